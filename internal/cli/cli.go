@@ -1,0 +1,99 @@
+// Package cli holds what the vinterdb and vinterdb-audit commands share: exit codes,
+// signal handling, JSON output and progress reports.
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"strconv"
+	"strings"
+	"syscall"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+)
+
+// Exit codes of every command.
+const (
+	ExitSuccess     = 0
+	ExitCheckFailed = 1
+	ExitError       = 2 // usage or I/O error
+)
+
+type checkError struct{ error }
+
+func (e checkError) Unwrap() error { return e.error }
+
+// MarkCheckFailed marks err as the negative result of a check that ran to completion,
+// which selects ExitCheckFailed. It returns nil if err is nil.
+func MarkCheckFailed(err error) error {
+	if err == nil {
+		return nil
+	}
+	return checkError{err}
+}
+
+// Main runs root with the arguments of the process and exits. The first SIGINT or SIGTERM
+// cancels the command's context; a second one ends the process at once.
+func Main(root *cobra.Command) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	os.Exit(Execute(ctx, root, os.Args[1:]))
+}
+
+// Execute runs root with arguments, prints any error to its error stream, and returns the exit code.
+func Execute(ctx context.Context, root *cobra.Command, arguments []string) int {
+	root.SilenceErrors = true
+	root.SilenceUsage = true
+	// A nil slice would make cobra read os.Args.
+	root.SetArgs(append([]string{}, arguments...))
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w (see `%s --help`)", err, command.CommandPath())
+	})
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return ExitSuccess
+	}
+	fmt.Fprintf(root.ErrOrStderr(), "%s: %v\n", command.CommandPath(), err)
+	if errors.As(err, new(checkError)) {
+		return ExitCheckFailed
+	}
+	return ExitError
+}
+
+// AddJSONFlag adds the --json flag of a reporting command and returns its value.
+func AddJSONFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("json", false, "print the result as JSON")
+}
+
+// WriteJSON writes value as indented JSON, followed by a newline.
+func WriteJSON(output io.Writer, value any) error {
+	encoder := json.NewEncoder(output)
+	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(value)
+}
+
+// EscapeText replaces control characters, bidirectional overrides and invalid UTF-8 with Go
+// escape sequences, so that text written by another party cannot control the terminal.
+func EscapeText(text string) string {
+	var escaped strings.Builder
+	for len(text) > 0 {
+		character, size := utf8.DecodeRuneInString(text)
+		isInvalid := character == utf8.RuneError && size == 1
+		if isInvalid || unicode.IsControl(character) || unicode.Is(unicode.Bidi_Control, character) {
+			quoted := strconv.QuoteToASCII(text[:size])
+			escaped.WriteString(quoted[1 : len(quoted)-1])
+		} else {
+			escaped.WriteString(text[:size])
+		}
+		text = text[size:]
+	}
+	return escaped.String()
+}

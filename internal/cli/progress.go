@@ -1,0 +1,34 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"sync"
+	"time"
+)
+
+const progressInterval = time.Second
+
+// Progress prints at most one progress line per second, and none for work that takes less.
+// It is safe for concurrent use.
+type Progress struct {
+	output   io.Writer
+	mutex    sync.Mutex
+	lastTime time.Time
+}
+
+// NewProgress returns a Progress that writes to output, normally standard error.
+func NewProgress(output io.Writer) *Progress {
+	return &Progress{output: output, lastTime: time.Now()}
+}
+
+// Printf prints one line, unless the previous one is less than a second old.
+func (p *Progress) Printf(format string, arguments ...any) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if time.Since(p.lastTime) < progressInterval {
+		return
+	}
+	p.lastTime = time.Now()
+	fmt.Fprintf(p.output, format+"\n", arguments...)
+}
