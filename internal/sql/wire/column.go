@@ -1,0 +1,107 @@
+package wire
+
+// ColumnType is the protocol's type code of a column or parameter.
+type ColumnType uint8
+
+// Column types. ENUM and SET columns are sent as TypeString with a flag, and all
+// TEXT and BLOB sizes as TypeBlob.
+const (
+	typeOldDecimal ColumnType = 0
+	TypeTinyInt    ColumnType = 1
+	TypeSmallInt   ColumnType = 2
+	TypeInt        ColumnType = 3
+	TypeFloat      ColumnType = 4
+	TypeDouble     ColumnType = 5
+	TypeNull       ColumnType = 6
+	TypeTimestamp  ColumnType = 7
+	TypeBigInt     ColumnType = 8
+	TypeMediumInt  ColumnType = 9
+	TypeDate       ColumnType = 10
+	TypeTime       ColumnType = 11
+	TypeDateTime   ColumnType = 12
+	TypeYear       ColumnType = 13
+	TypeBit        ColumnType = 16
+	TypeJSON       ColumnType = 245
+	TypeDecimal    ColumnType = 246
+	typeTinyBlob   ColumnType = 249
+	typeMediumBlob ColumnType = 250
+	typeLongBlob   ColumnType = 251
+	TypeBlob       ColumnType = 252
+	TypeVarString  ColumnType = 253
+	TypeString     ColumnType = 254
+)
+
+// getIntegerSize returns the size of the type's binary form, or 0 if the type is
+// not an integer.
+func (columnType ColumnType) getIntegerSize() int {
+	switch columnType {
+	case TypeTinyInt:
+		return 1
+	case TypeSmallInt, TypeYear:
+		return 2
+	case TypeMediumInt, TypeInt:
+		return 4
+	case TypeBigInt:
+		return 8
+	default:
+		return 0
+	}
+}
+
+// ColumnFlags are the attributes of a column.
+type ColumnFlags uint16
+
+// Column flags.
+const (
+	FlagNotNull       ColumnFlags = 1 << 0
+	FlagPrimaryKey    ColumnFlags = 1 << 1
+	FlagBlob          ColumnFlags = 1 << 4
+	FlagUnsigned      ColumnFlags = 1 << 5
+	FlagBinary        ColumnFlags = 1 << 7
+	FlagEnum          ColumnFlags = 1 << 8
+	FlagAutoIncrement ColumnFlags = 1 << 9
+	FlagSet           ColumnFlags = 1 << 11
+)
+
+// Collation IDs that MySQL and MariaDB clients both know. Clients use a column's
+// collation only to choose its character set.
+const (
+	CollationUTF8   = 45
+	CollationBinary = 63
+)
+
+// Column describes one column of a result set.
+type Column struct {
+	Database      string
+	Table         string
+	OriginalTable string
+	Name          string
+	OriginalName  string
+	// MaxLength is the longest text form of a value, in bytes.
+	MaxLength   uint32
+	CollationID uint16
+	Flags       ColumnFlags
+	Type        ColumnType
+	// Scale is the number of fractional digits; 31 means that it is not fixed.
+	Scale uint8
+}
+
+func (conn *Conn) writeColumns(columns []Column) {
+	const fixedFieldsSize = 12
+	for index := range columns {
+		column := &columns[index]
+		conn.beginPacket()
+		output := conn.output
+		for _, name := range [...]string{"def", column.Database, column.Table, column.OriginalTable, column.Name, column.OriginalName} {
+			output = appendLengthPrefixed(output, name)
+		}
+		output = appendFixed(append(output, fixedFieldsSize), uint64(column.CollationID), 2)
+		output = appendFixed(output, uint64(column.MaxLength), 4)
+		output = appendFixed(append(output, byte(column.Type)), uint64(column.Flags), 2)
+		conn.output = append(output, column.Scale, 0, 0)
+		conn.endPacket()
+	}
+	if len(columns) > 0 && !conn.hasCapability(clientDeprecateEOF) {
+		conn.writeEOF()
+	}
+}

@@ -1,0 +1,172 @@
+package wire
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"net"
+)
+
+const (
+	commandQuit            = 0x01
+	commandInitDatabase    = 0x02
+	commandQuery           = 0x03
+	commandFieldList       = 0x04
+	commandPing            = 0x0e
+	commandPrepare         = 0x16
+	commandExecute         = 0x17
+	commandSendLongData    = 0x18
+	commandCloseStatement  = 0x19
+	commandResetStatement  = 0x1a
+	commandSetOption       = 0x1b
+	commandResetConnection = 0x1f
+)
+
+// Session executes the commands of one authenticated connection, one at a time.
+// An error that a method returns is sent to the client.
+type Session interface {
+	// UseDatabase selects the default database.
+	UseDatabase(name string) error
+	// Query executes text and writes one OK packet or result set per statement
+	// to the connection. All but the last have StatusMoreResults set.
+	Query(text string) error
+	// Prepare parses a statement with placeholders.
+	Prepare(text string) (Statement, error)
+	// Reset restores the state that the session had after authentication, except
+	// for the default database.
+	Reset() error
+	// Close releases the session when the connection ends.
+	Close()
+}
+
+// Serve runs the handshake and then executes commands until the client
+// disconnects. It closes socket, and returns nil after an orderly disconnect.
+func Serve(socket net.Conn, options Options) error {
+	defer socket.Close()
+	conn := &Conn{
+		Status:        StatusAutocommit,
+		socket:        socket,
+		stream:        socket,
+		reader:        bufio.NewReaderSize(socket, readBufferSize),
+		maxPacketSize: maxHandshakePacketSize,
+	}
+	session, err := conn.runHandshake(&options)
+	if errors.Is(err, io.EOF) {
+		return nil
+	} else if err != nil {
+		conn.writeError(err)
+		_ = conn.flush() // The handshake error is the one to report.
+		return err
+	}
+	defer session.Close()
+	conn.maxPacketSize = options.MaxPacketSize
+	for conn.flush() == nil {
+		conn.releaseLargeBuffers()
+		conn.sequence, conn.WarningCount, conn.result = 0, 0, resultState{}
+		conn.Status &^= StatusMoreResults
+		if err := conn.runCommand(session); err != nil {
+			conn.writeError(err)
+		}
+	}
+	if errors.Is(conn.streamErr, io.EOF) {
+		return nil
+	}
+	return conn.streamErr
+}
+
+func (conn *Conn) runCommand(session Session) error {
+	payload, err := conn.readPacket()
+	if err != nil {
+		return err
+	}
+	reader := payloadReader{remaining: payload}
+	switch command := reader.readFixed(1); command {
+	case commandQuery:
+		return session.Query(string(reader.remaining))
+	case commandExecute:
+		return conn.executeStatement(&reader)
+	case commandPrepare:
+		return conn.prepareStatement(session, string(reader.remaining))
+	case commandSendLongData:
+		conn.storeLongData(&reader)
+	case commandCloseStatement:
+		conn.closeStatement(&reader)
+	case commandResetStatement:
+		return conn.acknowledge(conn.resetStatement(&reader))
+	case commandInitDatabase:
+		return conn.acknowledge(session.UseDatabase(string(reader.remaining)))
+	case commandResetConnection:
+		conn.statements, conn.preparedSize, conn.longDataSize = nil, 0, 0
+		return conn.acknowledge(session.Reset())
+	case commandPing:
+		conn.WriteOK(OK{})
+	case commandSetOption:
+		conn.capabilities &^= clientMultiStatements
+		if reader.readFixed(2) == 0 && !reader.isMalformed {
+			conn.capabilities |= clientMultiStatements
+		}
+		conn.EndResultSet()
+	case commandQuit:
+		return conn.failStream(io.EOF)
+	case commandFieldList:
+		return NewError(CodeUnknownCommand, "COM_FIELD_LIST is not supported; use SHOW COLUMNS")
+	default:
+		return NewError(CodeUnknownCommand, "Protocol command 0x%02x is not supported", command)
+	}
+	return nil
+}
+
+// acknowledge writes an OK packet unless err is set, and returns err.
+func (conn *Conn) acknowledge(err error) error {
+	if err == nil {
+		conn.WriteOK(OK{})
+	}
+	return err
+}
+
+// RequestLocalFile asks the client for the file of a LOAD DATA LOCAL statement.
+// The caller must close the reader before it writes the statement's result.
+func (conn *Conn) RequestLocalFile(name string) (io.ReadCloser, error) {
+	if !conn.hasCapability(clientLocalFiles) {
+		return nil, NewError(CodeLocalFileDisabled, "Loading local data is disabled in the client")
+	}
+	conn.beginPacket()
+	conn.output = append(append(conn.output, markerLocalFile), name...)
+	conn.endPacket()
+	if err := conn.flush(); err != nil {
+		return nil, err
+	}
+	return &localFileReader{conn: conn}, nil
+}
+
+// localFileReader reads packets up to the empty one that ends the file.
+type localFileReader struct {
+	conn    *Conn
+	pending []byte
+	err     error
+}
+
+func (reader *localFileReader) Read(buffer []byte) (int, error) {
+	if len(reader.pending) == 0 && reader.err == nil {
+		reader.pending, reader.err = reader.conn.readPacket()
+		switch {
+		case errors.Is(reader.err, io.EOF):
+			// A disconnect must not look like the end of the file, or a part of
+			// the file would be committed.
+			reader.err = io.ErrUnexpectedEOF
+		case reader.err != nil:
+			reader.err = reader.conn.failStream(reader.err)
+		case len(reader.pending) == 0:
+			reader.err = io.EOF
+		}
+	}
+	size := copy(buffer, reader.pending)
+	reader.pending = reader.pending[size:]
+	return size, reader.err
+}
+
+// Close skips the rest of the file, which the client sends in any case.
+func (reader *localFileReader) Close() error {
+	_, err := io.Copy(io.Discard, reader)
+	return err
+}

@@ -1,0 +1,152 @@
+// Package wire implements the server side of the MySQL client/server protocol:
+// framing, the handshake, commands and result sets. It knows nothing about SQL.
+//
+// A command costs one read and one write system call, and rows are encoded
+// directly into the output buffer. journal/mysql-protocol.md explains why the
+// protocol layer of the SQL library is not used.
+package wire
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+)
+
+const (
+	headerSize = 4
+	// maxFrameSize is the largest payload of one frame. A packet of this size or
+	// more continues in the next frame.
+	maxFrameSize = 1<<24 - 1
+	// readBufferSize is small because a node holds thousands of idle connections.
+	readBufferSize = 4 << 10
+	// flushThreshold is the buffered output size at which a result set is sent
+	// before it is complete.
+	flushThreshold = 64 << 10
+	// maxRetainedBufferSize is the largest buffer kept between commands.
+	maxRetainedBufferSize = 2 * flushThreshold
+)
+
+// Conn is one client connection. Only Close may be called concurrently with
+// other methods.
+type Conn struct {
+	// Status is sent with every OK packet and at the end of every result set.
+	Status Status
+	// WarningCount is sent together with Status.
+	WarningCount uint16
+
+	socket        net.Conn // as accepted, below TLS
+	stream        net.Conn // socket, or the TLS connection over it
+	reader        *bufio.Reader
+	capabilities  capability
+	maxPacketSize int
+	sequence      byte
+	input         []byte
+	output        []byte
+	// streamErr is the first error after which the stream is unusable.
+	streamErr error
+
+	packetStart int // offset in output of the packet being written
+	result      resultState
+
+	statements      map[uint32]*preparedStatement
+	lastStatementID uint32
+	preparedSize    int // total length of the texts in statements
+	longDataSize    int // total length of the long data in statements
+	parameters      []Parameter
+}
+
+// Close closes the socket, which ends Serve and fails any blocked read or write.
+func (conn *Conn) Close() error { return conn.socket.Close() }
+
+// RemoteAddr returns the client's network address.
+func (conn *Conn) RemoteAddr() net.Addr { return conn.socket.RemoteAddr() }
+
+// AllowsMultiStatements reports whether a query may hold several statements.
+func (conn *Conn) AllowsMultiStatements() bool { return conn.hasCapability(clientMultiStatements) }
+
+// CountsFoundRows reports whether the client asked for UPDATE to count matched
+// rows instead of changed rows.
+func (conn *Conn) CountsFoundRows() bool { return conn.hasCapability(clientFoundRows) }
+
+func (conn *Conn) hasCapability(flag capability) bool { return conn.capabilities&flag != 0 }
+
+// readPacket returns the next payload, which is valid until the next call. A
+// packet above maxPacketSize is skipped without being stored, and yields *Error.
+func (conn *Conn) readPacket() ([]byte, error) {
+	conn.input = conn.input[:0]
+	packetSize := 0
+	for frameSize := maxFrameSize; frameSize == maxFrameSize; {
+		header, err := conn.reader.Peek(headerSize)
+		if err != nil {
+			return nil, conn.failStream(err)
+		}
+		if header[3] != conn.sequence {
+			return nil, conn.failStream(fmt.Errorf("read packet: expected sequence number %d, actual %d", conn.sequence, header[3]))
+		}
+		conn.sequence++
+		frameSize = int(header[0]) | int(header[1])<<8 | int(header[2])<<16
+		packetSize += frameSize
+		if packetSize > conn.maxPacketSize {
+			_, err = conn.reader.Discard(headerSize + frameSize)
+		} else if _, err = conn.reader.Discard(headerSize); err == nil {
+			conn.input = slices.Grow(conn.input, frameSize)[:packetSize]
+			_, err = io.ReadFull(conn.reader, conn.input[packetSize-frameSize:])
+		}
+		if err != nil {
+			return nil, conn.failStream(err)
+		}
+	}
+	if packetSize > conn.maxPacketSize {
+		return nil, conn.newPacketSizeError(packetSize)
+	}
+	return conn.input, nil
+}
+
+func (conn *Conn) newPacketSizeError(size int) *Error {
+	return NewError(CodePacketTooLarge, "Got a packet of %d bytes, bigger than 'max_allowed_packet' (%d bytes)", size, conn.maxPacketSize)
+}
+
+func (conn *Conn) failStream(err error) error {
+	if conn.streamErr == nil {
+		conn.streamErr = err
+	}
+	return conn.streamErr
+}
+
+func (conn *Conn) beginPacket() {
+	conn.packetStart = len(conn.output)
+	conn.output = append(conn.output, 0, 0, 0, 0)
+}
+
+// endPacket fills in the header of the current packet and splits it into frames.
+func (conn *Conn) endPacket() {
+	for start := conn.packetStart; ; {
+		size := min(len(conn.output)-start-headerSize, maxFrameSize)
+		copy(conn.output[start:], []byte{byte(size), byte(size >> 8), byte(size >> 16), conn.sequence})
+		conn.sequence++
+		if size < maxFrameSize {
+			return
+		}
+		start += headerSize + size
+		conn.output = slices.Insert(conn.output, start, 0, 0, 0, 0)
+	}
+}
+
+func (conn *Conn) flush() error {
+	if conn.streamErr == nil && len(conn.output) > 0 {
+		_, conn.streamErr = conn.stream.Write(conn.output)
+	}
+	conn.output = conn.output[:0]
+	return conn.streamErr
+}
+
+func (conn *Conn) releaseLargeBuffers() {
+	if cap(conn.input) > maxRetainedBufferSize {
+		conn.input, conn.parameters = nil, nil
+	}
+	if cap(conn.output) > maxRetainedBufferSize {
+		conn.output = nil
+	}
+}

@@ -1,0 +1,210 @@
+package wire
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Code is a MySQL error number.
+type Code uint16
+
+// The error numbers that the server produces itself.
+const (
+	CodeDatabaseExists            Code = 1007
+	CodeDropUnknownDatabase       Code = 1008
+	CodeTooManyConnections        Code = 1040
+	CodeBadHandshake              Code = 1043
+	CodeDatabaseAccessDenied      Code = 1044
+	CodeAccessDenied              Code = 1045
+	CodeNoDatabaseSelected        Code = 1046
+	CodeUnknownCommand            Code = 1047
+	CodeNullInNotNullColumn       Code = 1048
+	CodeUnknownDatabase           Code = 1049
+	CodeTableExists               Code = 1050
+	CodeDropUnknownTable          Code = 1051
+	CodeAmbiguousColumn           Code = 1052
+	CodeUnknownColumn             Code = 1054
+	CodeNotInGroupBy              Code = 1055
+	CodeIdentifierTooLong         Code = 1059
+	CodeDuplicateColumn           Code = 1060
+	CodeDuplicateIndexName        Code = 1061
+	CodeDuplicateEntry            Code = 1062
+	CodeWrongColumnSpecifier      Code = 1063
+	CodeSyntax                    Code = 1064
+	CodeEmptyQuery                Code = 1065
+	CodeDuplicateAlias            Code = 1066
+	CodeInvalidDefault            Code = 1067
+	CodeMultiplePrimaryKeys       Code = 1068
+	CodeKeyTooLong                Code = 1071
+	CodeUnknownKeyColumn          Code = 1072
+	CodeWrongAutoIncrementKey     Code = 1075
+	CodeDropAllColumns            Code = 1090
+	CodeDropUnknownColumnOrKey    Code = 1091
+	CodeUnknownConnection         Code = 1094
+	CodeKillDenied                Code = 1095
+	CodeUnknown                   Code = 1105
+	CodeColumnSpecifiedTwice      Code = 1110
+	CodeRowTooLarge               Code = 1118
+	CodeValueCountMismatch        Code = 1136
+	CodeUnknownGrant              Code = 1141
+	CodeTableAccessDenied         Code = 1142
+	CodeUnknownTable              Code = 1146
+	CodePacketTooLarge            Code = 1153
+	CodeBlobKeyWithoutLength      Code = 1170
+	CodeUnknownIndex              Code = 1176
+	CodeUnknownOutcome            Code = 1180
+	CodeUnknownSystemVariable     Code = 1193
+	CodeTransactionTooLarge       Code = 1197
+	CodeLockWaitTimeout           Code = 1205
+	CodeWrongArguments            Code = 1210
+	CodeConflict                  Code = 1213
+	CodePrivilegeRequired         Code = 1227
+	CodeWrongValueForVariable     Code = 1231
+	CodeNotSupported              Code = 1235
+	CodeSubqueryReturnsManyRows   Code = 1242
+	CodeUnknownStatement          Code = 1243
+	CodeOutOfRange                Code = 1264
+	CodeDataTruncated             Code = 1265
+	CodeNotUpdatable              Code = 1288
+	CodeWriteRefused              Code = 1290
+	CodeIncorrectTemporalValue    Code = 1292
+	CodeDoesNotExist              Code = 1305
+	CodeInterrupted               Code = 1317
+	CodeWrongObjectType           Code = 1347
+	CodeNoDefault                 Code = 1364
+	CodeDivisionByZero            Code = 1365
+	CodeIncorrectValue            Code = 1366
+	CodeTooManyPlaceholders       Code = 1390
+	CodeAccountOperationFailed    Code = 1396
+	CodeDataTooLong               Code = 1406
+	CodeRowIsReferenced           Code = 1451
+	CodeNoReferencedRow           Code = 1452
+	CodeTooManyPreparedStatements Code = 1461
+	CodeNestingTooDeep            Code = 1473
+	CodeIndexNeededByForeignKey   Code = 1553
+	CodeOverloaded                Code = 1637
+	CodeArithmeticOverflow        Code = 1690
+	CodeTruncateReferencedTable   Code = 1701
+	CodeReadOnlyTransaction       Code = 1792
+	CodeInvalidPassword           Code = 1819
+	CodeMissingReferencedIndex    Code = 1822
+	CodeDuplicateConstraintName   Code = 1826
+	CodeColumnNeededByForeignKey  Code = 1828
+	CodeMalformedPacket           Code = 1835
+	CodeStatementTimeout          Code = 3024
+	CodeTLSRequired               Code = 3159
+	CodeQueryMemoryExceeded       Code = 3170
+	CodeDropReferencedTable       Code = 3730
+	CodeIncompatibleForeignKey    Code = 3780
+	CodeLocalFileDisabled         Code = 3948
+	CodeCheckViolated             Code = 4025
+)
+
+var sqlStates = map[Code]string{
+	CodeTooManyConnections:        "08004",
+	CodeBadHandshake:              "08S01",
+	CodeDatabaseAccessDenied:      "42000",
+	CodeAccessDenied:              "28000",
+	CodeNoDatabaseSelected:        "3D000",
+	CodeUnknownCommand:            "08S01",
+	CodeNullInNotNullColumn:       "23000",
+	CodeUnknownDatabase:           "42000",
+	CodeTableExists:               "42S01",
+	CodeDropUnknownTable:          "42S02",
+	CodeAmbiguousColumn:           "23000",
+	CodeUnknownColumn:             "42S22",
+	CodeNotInGroupBy:              "42000",
+	CodeIdentifierTooLong:         "42000",
+	CodeDuplicateColumn:           "42S21",
+	CodeDuplicateIndexName:        "42000",
+	CodeDuplicateEntry:            "23000",
+	CodeWrongColumnSpecifier:      "42000",
+	CodeSyntax:                    "42000",
+	CodeEmptyQuery:                "42000",
+	CodeDuplicateAlias:            "42000",
+	CodeInvalidDefault:            "42000",
+	CodeMultiplePrimaryKeys:       "42000",
+	CodeKeyTooLong:                "42000",
+	CodeUnknownKeyColumn:          "42000",
+	CodeWrongAutoIncrementKey:     "42000",
+	CodeDropAllColumns:            "42000",
+	CodeDropUnknownColumnOrKey:    "42000",
+	CodeColumnSpecifiedTwice:      "42000",
+	CodeRowTooLarge:               "42000",
+	CodeValueCountMismatch:        "21S01",
+	CodeUnknownGrant:              "42000",
+	CodeTableAccessDenied:         "42000",
+	CodeUnknownTable:              "42S02",
+	CodePacketTooLarge:            "08S01",
+	CodeBlobKeyWithoutLength:      "42000",
+	CodeUnknownIndex:              "42000",
+	CodeUnknownOutcome:            "08007",
+	CodeConflict:                  "40001",
+	CodePrivilegeRequired:         "42000",
+	CodeWrongValueForVariable:     "42000",
+	CodeNotSupported:              "42000",
+	CodeSubqueryReturnsManyRows:   "21000",
+	CodeOutOfRange:                "22003",
+	CodeDataTruncated:             "01000",
+	CodeIncorrectTemporalValue:    "22007",
+	CodeDoesNotExist:              "42000",
+	CodeInterrupted:               "70100",
+	CodeDivisionByZero:            "22012",
+	CodeIncorrectValue:            "22007",
+	CodeDataTooLong:               "22001",
+	CodeRowIsReferenced:           "23000",
+	CodeNoReferencedRow:           "23000",
+	CodeTooManyPreparedStatements: "42000",
+	CodeArithmeticOverflow:        "22003",
+	CodeTruncateReferencedTable:   "42000",
+	CodeReadOnlyTransaction:       "25006",
+	CodeLocalFileDisabled:         "42000",
+	CodeCheckViolated:             "23000",
+}
+
+// SQLState returns the five-character SQLSTATE that accompanies the code.
+func (code Code) SQLState() string {
+	if state, isListed := sqlStates[code]; isListed {
+		return state
+	}
+	return "HY000"
+}
+
+// Error is an error that the client receives with its number and SQLSTATE.
+type Error struct {
+	Code    Code
+	Message string
+}
+
+// NewError returns an Error with a formatted message.
+func NewError(code Code, format string, arguments ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func (err *Error) Error() string { return err.Message }
+
+// HasCode reports whether err is or wraps an Error with the code.
+func HasCode(err error, code Code) bool {
+	clientError, isClientError := errors.AsType[*Error](err)
+	return isClientError && clientError.Code == code
+}
+
+// maxMessageSize truncates messages that quote a large value or statement.
+const maxMessageSize = 2048
+
+// writeError ends the response with err. The protocol allows an error instead of
+// any row, so the connection stays usable after a result set fails midway.
+func (conn *Conn) writeError(err error) {
+	conn.DiscardResultSet()
+	clientError, isClientError := errors.AsType[*Error](err)
+	if !isClientError {
+		clientError = &Error{Code: CodeUnknown, Message: err.Error()}
+	}
+	conn.beginPacket()
+	conn.output = appendFixed(append(conn.output, markerError), uint64(clientError.Code), 2)
+	if conn.hasCapability(clientProtocol41) {
+		conn.output = append(append(conn.output, '#'), clientError.Code.SQLState()...)
+	}
+	conn.output = append(conn.output, clientError.Message[:min(len(clientError.Message), maxMessageSize)]...)
+	conn.endPacket()
+}
