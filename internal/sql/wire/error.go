@@ -44,6 +44,7 @@ const (
 	CodeKillDenied                Code = 1095
 	CodeUnknown                   Code = 1105
 	CodeColumnSpecifiedTwice      Code = 1110
+	CodeTooManyTables             Code = 1116
 	CodeRowTooLarge               Code = 1118
 	CodeValueCountMismatch        Code = 1136
 	CodeUnknownGrant              Code = 1141
@@ -207,4 +208,9 @@ func (conn *Conn) writeError(err error) {
 	}
 	conn.output = append(conn.output, clientError.Message[:min(len(clientError.Message), maxMessageSize)]...)
 	conn.endPacket()
+}
+
+// NewNotSupportedError returns the error that refuses a feature by name.
+func NewNotSupportedError(format string, arguments ...any) *Error {
+	return NewError(CodeNotSupported, "VinterDB does not support "+format, arguments...)
 }

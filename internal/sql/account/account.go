@@ -1,0 +1,113 @@
+// Package account models one party's SQL users and their grants, and the
+// encrypted record in which the ledger carries them to the party's nodes.
+package account
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/vinterhall/vinterdb/internal/sql/parse"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+)
+
+// Scope is everything (the zero value), a database or a table, in lower case.
+type Scope struct {
+	Database string
+	Table    string
+}
+
+// NewScope returns the scope of a table, or of a database if table is empty.
+func NewScope(database, table string) Scope {
+	return Scope{Database: strings.ToLower(database), Table: strings.ToLower(table)}
+}
+
+func (scope Scope) contains(other Scope) bool {
+	return scope.Database == "" || scope.Database == other.Database && (scope.Table == "" || scope.Table == other.Table)
+}
+
+func (scope Scope) getAllPrivileges() Privileges {
+	if scope.Database == "" {
+		return All
+	}
+	return All &^ globalOnly
+}
+
+// String returns the scope as GRANT writes it.
+func (scope Scope) String() string {
+	switch {
+	case scope.Database == "":
+		return "*.*"
+	case scope.Table == "":
+		return parse.QuoteIdentifier(scope.Database) + ".*"
+	default:
+		return parse.QuoteIdentifier(scope.Database) + "." + parse.QuoteIdentifier(scope.Table)
+	}
+}
+
+// Grant is the privileges that an account holds on one scope.
+type Grant struct {
+	Scope      Scope
+	Privileges Privileges
+}
+
+// Account is one SQL user.
+type Account struct {
+	Name     string
+	Verifier wire.PasswordVerifier
+	IsLocked bool
+	Grants   []Grant
+}
+
+// NewAdministrator returns an account with every privilege.
+func NewAdministrator(name, password string) *Account {
+	return &Account{Name: name, Verifier: wire.NewPasswordVerifier(password), Grants: []Grant{{Privileges: All | GrantOption}}}
+}
+
+// CheckPrivileges returns MySQL's error unless the account holds all of required
+// on scope or on a scope that contains it.
+func (account *Account) CheckPrivileges(required Privileges, scope Scope) error {
+	missing := required
+	for _, grant := range account.Grants {
+		if grant.Scope.contains(scope) {
+			missing &^= grant.Privileges
+		}
+	}
+	switch {
+	case missing == 0:
+		return nil
+	case scope.Database == "":
+		return wire.NewError(wire.CodePrivilegeRequired, "Access denied; you need the %s privilege for this operation", missing)
+	case scope.Table == "":
+		return wire.NewError(wire.CodeDatabaseAccessDenied, "Access denied for user '%s' to database '%s'", account.Name, scope.Database)
+	default:
+		return wire.NewError(wire.CodeTableAccessDenied, "%s command denied to user '%s' for table %s", missing, account.Name, scope)
+	}
+}
+
+// CanSee reports whether the account holds any privilege on scope or inside it.
+func (account *Account) CanSee(scope Scope) bool {
+	return slices.ContainsFunc(account.Grants, func(grant Grant) bool {
+		return grant.Privileges&^(globalOnly|GrantOption) != 0 && (grant.Scope.contains(scope) || scope.contains(grant.Scope))
+	})
+}
+
+// FormatGrants returns the statements that SHOW GRANTS lists.
+func (account *Account) FormatGrants() []string {
+	grants := account.Grants
+	if !slices.ContainsFunc(grants, func(grant Grant) bool { return grant.Scope == Scope{} }) {
+		grants = append([]Grant{{}}, grants...)
+	}
+	statements := make([]string, len(grants))
+	for index, grant := range grants {
+		names := (grant.Privileges &^ GrantOption).String()
+		if grant.Privileges&^GrantOption == grant.Scope.getAllPrivileges() {
+			names = "ALL PRIVILEGES"
+		}
+		statements[index] = fmt.Sprintf("GRANT %s ON %s TO %s@`%%`", names, grant.Scope, parse.QuoteIdentifier(account.Name))
+		if grant.Privileges&GrantOption != 0 {
+			statements[index] += " WITH GRANT OPTION"
+		}
+	}
+	return statements
+}

@@ -1,0 +1,220 @@
+package parse
+
+import (
+	"strconv"
+	"strings"
+
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+)
+
+type tokenKind uint8
+
+const (
+	tokenEnd tokenKind = iota
+	// tokenWord is a keyword, an unquoted identifier or digits.
+	tokenWord
+	tokenQuotedIdentifier
+	tokenString
+	tokenSymbol
+)
+
+type token struct {
+	kind tokenKind
+	// text is the source text, with quotes.
+	text   string
+	offset int
+}
+
+func (token token) getEnd() int { return token.offset + len(token.text) }
+
+// matches reports whether the token is the keyword or symbol.
+func (token token) matches(text string) bool { return strings.EqualFold(token.text, text) }
+
+// lexer splits text into tokens as far as is needed to find the end of a
+// statement, measure it, and recognize syntax that the library's grammar lacks
+// or discards. It skips comments, except for executable ones.
+type lexer struct {
+	text       string
+	offset     int
+	ansiQuotes bool
+	// markers are the delimiters of executable comments, and whole comments that
+	// are meant for other server versions.
+	markers             []token
+	isInsideExecutable  bool
+	hasUnterminatedText bool
+}
+
+func isWordCharacter(character byte) bool {
+	return character|0x20 >= 'a' && character|0x20 <= 'z' || character >= '0' && character <= '9' ||
+		character == '_' || character == '$' || character >= 0x80
+}
+
+func (lexer *lexer) readToken() token {
+	for lexer.offset < len(lexer.text) {
+		rest := lexer.text[lexer.offset:]
+		switch first := rest[0]; {
+		case first == ' ' || first >= '\t' && first <= '\r':
+			lexer.offset++
+		case isWordCharacter(first):
+			size := 1
+			for size < len(rest) && isWordCharacter(rest[size]) {
+				size++
+			}
+			return lexer.takeToken(tokenWord, size)
+		case first == '`' || first == '"' && lexer.ansiQuotes:
+			return lexer.readQuoted(tokenQuotedIdentifier)
+		case first == '\'' || first == '"':
+			return lexer.readQuoted(tokenString)
+		case first == '#' || strings.HasPrefix(rest, "--") && (len(rest) == 2 || rest[2] <= ' '):
+			line, _, _ := strings.Cut(rest, "\n")
+			lexer.offset += len(line)
+		case strings.HasPrefix(rest, "/*"):
+			lexer.skipComment(rest)
+		case lexer.isInsideExecutable && strings.HasPrefix(rest, "*/"):
+			lexer.isInsideExecutable = false
+			lexer.markers = append(lexer.markers, lexer.takeToken(tokenSymbol, len("*/")))
+		default:
+			return lexer.takeToken(tokenSymbol, 1)
+		}
+	}
+	return token{kind: tokenEnd, offset: len(lexer.text)}
+}
+
+func (lexer *lexer) takeToken(kind tokenKind, size int) token {
+	lexer.offset += size
+	return token{kind: kind, text: lexer.text[lexer.offset-size : lexer.offset], offset: lexer.offset - size}
+}
+
+func (lexer *lexer) readQuoted(kind tokenKind) token {
+	rest := lexer.text[lexer.offset:]
+	for index := 1; index < len(rest); index++ {
+		switch {
+		case rest[index] == '\\' && kind == tokenString:
+			index++
+		case rest[index] != rest[0]:
+		case index+1 < len(rest) && rest[index+1] == rest[0]:
+			index++
+		default:
+			return lexer.takeToken(kind, index+1)
+		}
+	}
+	lexer.hasUnterminatedText = true
+	return lexer.takeToken(kind, len(rest))
+}
+
+func (lexer *lexer) skipComment(rest string) {
+	body, _, isTerminated := strings.Cut(rest[len("/*"):], "*/")
+	if !isTerminated {
+		lexer.offset, lexer.hasUnterminatedText = len(lexer.text), true
+		return
+	}
+	size := len("/*") + len(body) + len("*/")
+	code, isConditional := strings.CutPrefix(body, "!")
+	if !isConditional {
+		lexer.offset += size
+		return
+	}
+	digits := code[:len(code)-len(strings.TrimLeft(code, "0123456789"))]
+	if version, _ := strconv.Atoi(digits); version <= MySQLVersion || version == ExtensionVersion {
+		lexer.isInsideExecutable, size = true, len("/*!")+len(digits)
+	}
+	lexer.markers = append(lexer.markers, lexer.takeToken(tokenSymbol, size))
+}
+
+// cursor is a position in a statement's tokens, for recursive-descent parsing.
+// After the first syntax error it matches nothing, so callers check err once.
+type cursor struct {
+	lexer   lexer
+	current token
+	err     error
+}
+
+func newCursor(text string, options Options) *cursor {
+	cursor := &cursor{lexer: lexer{text: text, ansiQuotes: options.AnsiQuotes}}
+	cursor.advance()
+	return cursor
+}
+
+func (cursor *cursor) advance() token {
+	previous := cursor.current
+	cursor.current = cursor.lexer.readToken()
+	return previous
+}
+
+func (cursor *cursor) isAtEnd() bool { return cursor.current.kind == tokenEnd }
+
+// accept consumes the space-separated keywords and symbols if they come next.
+func (cursor *cursor) accept(phrase string) bool {
+	start := *cursor
+	for word := range strings.SplitSeq(phrase, " ") {
+		if !cursor.current.matches(word) {
+			*cursor = start
+			return false
+		}
+		cursor.advance()
+	}
+	return true
+}
+
+func (cursor *cursor) expect(phrase string) {
+	if !cursor.accept(phrase) {
+		cursor.failSyntax(phrase)
+	}
+}
+
+// failSyntax reports an offset instead of the text, which may be a password.
+func (cursor *cursor) failSyntax(expected string) {
+	cursor.fail(wire.NewError(wire.CodeSyntax, "Syntax error at position %d: expected %s", cursor.current.offset+1, expected))
+}
+
+func (cursor *cursor) fail(err error) {
+	if cursor.err == nil {
+		cursor.err, cursor.lexer.offset = err, len(cursor.lexer.text)
+		cursor.advance()
+	}
+}
+
+func (cursor *cursor) finish() error {
+	if !cursor.isAtEnd() {
+		cursor.failSyntax("the end of the statement")
+	}
+	return cursor.err
+}
+
+// readName consumes an identifier or a string and returns its value.
+func (cursor *cursor) readName() string {
+	if cursor.current.kind == tokenEnd || cursor.current.kind == tokenSymbol {
+		cursor.failSyntax("a name")
+		return ""
+	}
+	return unquote(cursor.advance())
+}
+
+var stringEscapes = map[byte]string{'0': "\x00", 'b': "\b", 'n': "\n", 'r': "\r", 't': "\t", 'Z': "\x1a", '%': `\%`, '_': `\_`}
+
+func unquote(token token) string {
+	if token.kind == tokenWord {
+		return token.text
+	}
+	var value strings.Builder
+	for index := 1; index < len(token.text)-1; index++ {
+		isEscape := token.text[index] == '\\' && token.kind == tokenString
+		if isEscape || token.text[index] == token.text[0] {
+			index++
+		}
+		if replacement, isSpecial := stringEscapes[token.text[index]]; isEscape && isSpecial {
+			value.WriteString(replacement)
+		} else {
+			value.WriteByte(token.text[index])
+		}
+	}
+	return value.String()
+}
+
+var stringQuoter = strings.NewReplacer(`\`, `\\`, `'`, `''`, "\x00", `\0`, "\n", `\n`, "\r", `\r`)
+
+// QuoteString returns value as an SQL string literal.
+func QuoteString(value string) string { return "'" + stringQuoter.Replace(value) + "'" }
+
+// QuoteIdentifier returns name as a quoted SQL identifier.
+func QuoteIdentifier(name string) string { return "`" + strings.ReplaceAll(name, "`", "``") + "`" }

@@ -1,0 +1,186 @@
+// Package parse turns SQL text into statements. It uses the grammar of the SQL
+// library and adds what that lacks: limits that hold before the parser recurses,
+// VinterDB's own syntax, and the refusal by name of syntax that the grammar
+// accepts and then discards.
+package parse
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+)
+
+const (
+	// MySQLVersion is the newest version whose /*!NNNNN ... */ comments are executed.
+	MySQLVersion = 80033
+	// ExtensionVersion marks comments that VinterDB executes and that MySQL and
+	// MariaDB skip, so that one dump loads into all three.
+	ExtensionVersion = 99999
+
+	// MaxParenthesisDepth limits nested parentheses.
+	MaxParenthesisDepth = 100
+	// MaxExpressionDepth limits the depth of the syntax tree. A chain of n
+	// operators has depth n.
+	MaxExpressionDepth = 2000
+	// MaxSelectDepth limits nested subqueries.
+	MaxSelectDepth = 16
+	// MaxJoinTableCount limits the tables of one FROM clause.
+	MaxJoinTableCount = 61
+	// maxPathTokenCount bounds the recursion of the parser, which runs before the
+	// tree can be measured. A stack overflow would end the process.
+	maxPathTokenCount = 200_000
+)
+
+// Options are the parts of sql_mode that change the grammar.
+type Options = ast.ParserOptions
+
+// Statement is one parsed statement. Either Tree or Command is set.
+type Statement struct {
+	// Text is the statement without its semicolon, with executable comments expanded.
+	Text           string
+	Tree           ast.Statement
+	Command        Command
+	ParameterCount int
+
+	// Policy is the POLICY clause of CREATE TABLE or ALTER TABLE.
+	Policy *Policy
+	// ConvertsColumns distinguishes ALTER TABLE ... CONVERT TO CHARACTER SET from
+	// a change of the table's default.
+	ConvertsColumns bool
+	// IsChained is set by AND CHAIN after COMMIT or ROLLBACK.
+	IsChained bool
+	// LocksRows is set if a SELECT has FOR UPDATE.
+	LocksRows bool
+	// ReadsHistory is set if a table has AS OF.
+	ReadsHistory bool
+}
+
+// Parse parses text, which must hold exactly one statement.
+func Parse(text string, options Options) (*Statement, error) {
+	statement, remainder, err := ParseFirst(text, options)
+	if err == nil && remainder != "" {
+		return nil, wire.NewError(wire.CodeSyntax, "Syntax error at position %d: expected one statement", len(text)-len(remainder)+1)
+	}
+	return statement, err
+}
+
+// ParseFirst parses the first statement of text. remainder is empty if no other
+// statement follows.
+func ParseFirst(text string, options Options) (statement *Statement, remainder string, err error) {
+	if strings.TrimSpace(text) == "" {
+		return nil, "", wire.NewError(wire.CodeEmptyQuery, "Query was empty")
+	}
+	statement = &Statement{}
+	if remainder, err = statement.scanText(text, options); err != nil {
+		return nil, "", err
+	}
+	cursor := newCursor(statement.Text, options)
+	if statement.Command = parseCommand(cursor); statement.Command != nil {
+		return statement, remainder, cursor.finish()
+	}
+	if err := statement.parseExtensions(cursor); err != nil {
+		return nil, "", err
+	}
+	if statement.Tree, err = ast.ParseWithOptions(context.Background(), statement.Text, options); err != nil {
+		return nil, "", wire.NewError(wire.CodeSyntax, "%v", err)
+	}
+	return statement, remainder, statement.validateTree()
+}
+
+// ParseExpression parses a stored expression, such as a column's default.
+func ParseExpression(text string) (ast.Expr, error) {
+	statement, err := Parse("SELECT "+text, Options{})
+	if err != nil {
+		return nil, err
+	}
+	if query, isSelect := statement.Tree.(*ast.Select); isSelect && len(query.SelectExprs) == 1 && len(query.From) == 0 {
+		if aliased, isExpression := query.SelectExprs[0].(*ast.AliasedExpr); isExpression {
+			return aliased.Expr, nil
+		}
+	}
+	return nil, wire.NewError(wire.CodeSyntax, "Expected one expression, actual %q", text)
+}
+
+// pathSize counts the tokens of one comma-separated element of a parenthesized
+// list, which bounds the depth of its syntax tree.
+type pathSize struct{ own, deepestChild, deepestSibling int }
+
+func (size pathSize) getTotal() int { return max(size.own+size.deepestChild, size.deepestSibling) }
+
+// edit replaces the source text from start to end.
+type edit struct {
+	start, end  int
+	replacement string
+}
+
+// scanText sets Text and ParameterCount from the first statement of text.
+func (statement *Statement) scanText(text string, options Options) (remainder string, err error) {
+	lexer := lexer{text: text, ansiQuotes: options.AnsiQuotes}
+	path := make([]pathSize, 1, 8)
+	var edits []edit
+	var previous token
+	first := lexer.readToken()
+	for current := first; current.kind != tokenEnd && current.text != ";"; previous, current = current, lexer.readToken() {
+		top := &path[len(path)-1]
+		top.own++
+		isAdjacent := previous.getEnd() == current.offset
+		switch {
+		case top.getTotal() > maxPathTokenCount:
+			return "", wire.NewError(wire.CodeNestingTooDeep, "An expression has more than %d tokens", maxPathTokenCount)
+		case current.text == "(":
+			if path = append(path, pathSize{}); len(path) > MaxParenthesisDepth+1 {
+				return "", wire.NewError(wire.CodeNestingTooDeep, "Parentheses are nested more than %d deep", MaxParenthesisDepth)
+			}
+		case current.text == ")" && len(path) > 1:
+			path = path[:len(path)-1]
+			path[len(path)-1].deepestChild = max(path[len(path)-1].deepestChild, top.getTotal())
+		case current.text == ",":
+			*top = pathSize{deepestSibling: top.getTotal()}
+		case current.text == "?":
+			statement.ParameterCount++
+		case current.text == "\x00":
+			return "", wire.NewError(wire.CodeSyntax, "Syntax error at position %d: NUL outside a string", current.offset+1)
+		case isAdjacent && previous.text == current.text && (current.text == "-" || current.text == "/"):
+			// The library would read 5--3 and 5//3 as 5 and a comment.
+			edits = append(edits, edit{current.offset, current.offset, " "})
+		case previous.matches("for") && current.matches("share"):
+			edits = append(edits, edit{previous.offset, previous.getEnd(), "LOCK IN"}, edit{current.getEnd(), current.getEnd(), " MODE"})
+		}
+	}
+	for _, marker := range lexer.markers {
+		if marker.offset > first.offset && marker.offset < previous.offset {
+			edits = append(edits, edit{marker.offset, marker.getEnd(), " "})
+		}
+	}
+	if lexer.hasUnterminatedText {
+		return "", wire.NewError(wire.CodeSyntax, "Syntax error: a string, identifier or comment is not terminated")
+	}
+	statement.Text = applyEdits(text, first.offset, max(first.offset, previous.getEnd()), edits)
+	end := lexer.offset
+	for next := lexer.readToken(); next.kind != tokenEnd; next = lexer.readToken() {
+		if next.text != ";" {
+			return text[end:], nil
+		}
+		end = lexer.offset
+	}
+	return "", nil
+}
+
+func applyEdits(text string, start, end int, edits []edit) string {
+	if len(edits) == 0 {
+		return text[start:end]
+	}
+	slices.SortStableFunc(edits, func(left, right edit) int { return left.start - right.start })
+	var edited strings.Builder
+	for _, edit := range edits {
+		edited.WriteString(text[start:edit.start])
+		edited.WriteString(edit.replacement)
+		start = edit.end
+	}
+	edited.WriteString(text[start:end])
+	return edited.String()
+}

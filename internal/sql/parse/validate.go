@@ -1,0 +1,103 @@
+package parse
+
+import (
+	"strings"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+)
+
+// validateTree enforces the limits on the tree, refuses unsupported clauses, and
+// sets the flags that depend on clauses at any depth.
+func (statement *Statement) validateTree() error {
+	depth := 0
+	tableCounts := make([]int, 1, 4) // for the statement and each enclosing SELECT
+	return Walk(&statement.Tree, Visitor{
+		Enter: func(node ast.SQLNode) error {
+			if depth++; depth > MaxExpressionDepth {
+				return wire.NewError(wire.CodeNestingTooDeep, "An expression is nested more than %d deep", MaxExpressionDepth)
+			}
+			switch node.(type) {
+			case *ast.Select:
+				if tableCounts = append(tableCounts, 0); len(tableCounts) > MaxSelectDepth+1 {
+					return wire.NewError(wire.CodeNestingTooDeep, "SELECT is nested more than %d deep", MaxSelectDepth)
+				}
+			case *ast.AliasedTableExpr:
+				if tableCounts[len(tableCounts)-1]++; tableCounts[len(tableCounts)-1] > MaxJoinTableCount {
+					return wire.NewError(wire.CodeTooManyTables, "A join has more than %d tables", MaxJoinTableCount)
+				}
+			}
+			return statement.validateNode(node)
+		},
+		Leave: func(node ast.SQLNode) ast.SQLNode {
+			depth--
+			if _, isSelect := node.(*ast.Select); isSelect {
+				tableCounts = tableCounts[:len(tableCounts)-1]
+			}
+			return node
+		},
+	})
+}
+
+func (statement *Statement) validateNode(node ast.SQLNode) error {
+	switch node := node.(type) {
+	case *ast.Select:
+		return statement.validateLock(node.Lock)
+	case *ast.SetOp:
+		return statement.validateLock(node.Lock)
+	case *ast.Into:
+		if len(node.Variables) == 0 {
+			return wire.NewNotSupportedError("INTO OUTFILE and INTO DUMPFILE: statements cannot access the server's files")
+		}
+	case *ast.Load:
+		if !node.Local {
+			return wire.NewNotSupportedError("LOAD DATA without LOCAL: statements cannot access the server's files")
+		}
+		return refusePartitions(node.Partition)
+	case *ast.FuncExpr:
+		switch name := strings.ToUpper(node.Name.String()); name {
+		case "LOAD_FILE":
+			return wire.NewNotSupportedError("LOAD_FILE: statements cannot access the server's files")
+		case "GET_LOCK", "RELEASE_LOCK", "RELEASE_ALL_LOCKS", "IS_FREE_LOCK", "IS_USED_LOCK":
+			return wire.NewNotSupportedError("%s: a named lock would not exclude the clients of other nodes", name)
+		}
+	case *ast.MatchExpr:
+		return wire.NewNotSupportedError("MATCH ... AGAINST")
+	case *ast.AliasedTableExpr:
+		if node.AsOf != nil && node.AsOf.Time == nil {
+			return wire.NewNotSupportedError("ranges in FOR SYSTEM_TIME; use LEDGER_CHANGES")
+		}
+		statement.ReadsHistory = statement.ReadsHistory || node.AsOf != nil
+		return refusePartitions(node.Partitions)
+	case *ast.Insert:
+		return refusePartitions(node.Partitions)
+	case *ast.Delete:
+		return refusePartitions(node.Partitions)
+	case *ast.PartitionSpec:
+		return wire.NewNotSupportedError("partitions")
+	}
+	return nil
+}
+
+func refusePartitions(partitions ast.Partitions) error {
+	if len(partitions) > 0 {
+		return wire.NewNotSupportedError("partitions")
+	}
+	return nil
+}
+
+// validateLock accepts shared locks without further action, because every read
+// is validated at commit.
+func (statement *Statement) validateLock(lock *ast.Lock) error {
+	switch {
+	case lock == nil:
+	case strings.HasSuffix(lock.Type, " skip locked"):
+		return wire.NewNotSupportedError("SKIP LOCKED")
+	case strings.HasSuffix(lock.Type, " nowait"):
+		return wire.NewNotSupportedError("NOWAIT")
+	case strings.HasPrefix(lock.Type, ast.ForUpdateStr):
+		statement.LocksRows = true
+	}
+	return nil
+}
