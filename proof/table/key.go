@@ -92,6 +92,19 @@ func (schema *Schema) AppendIndexKey(buffer []byte, index *Index, values []Value
 	return buffer
 }
 
+// AppendIndexEntry appends the index key of an encoded row and then primaryKey. With a nil primaryKey it
+// gives the index key alone, which for the primary index is the row's primary key.
+func (schema *Schema) AppendIndexEntry(buffer []byte, index *Index, primaryKey, row []byte) ([]byte, error) {
+	for position, ordinal := range index.ordinals {
+		value, err := schema.DecodeValue(row, ordinal)
+		if err != nil {
+			return nil, err
+		}
+		buffer = schema.AppendIndexKeyValue(buffer, index, position, value)
+	}
+	return append(buffer, primaryKey...), nil
+}
+
 // AppendIndexKeyValue appends value as the index's column at position, truncated to its prefix length.
 func (schema *Schema) AppendIndexKeyValue(buffer []byte, index *Index, position int, value Value) []byte {
 	columnType := &schema.Columns[index.ordinals[position]].Type

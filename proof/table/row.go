@@ -60,28 +60,43 @@ func (schema *Schema) DecodeRow(values []Value, row []byte) error {
 
 // DecodeColumns is DecodeRow for the columns that columns may contain. Other elements stay unchanged.
 func (schema *Schema) DecodeColumns(values []Value, row []byte, columns ColumnSet) error {
-	var current field
+	var cursor field
 	for _, ordinal := range schema.ordinalsInIDOrder {
-		column := &schema.Columns[ordinal]
-		if !columns.MayContain(column.ID) {
-			continue
-		}
-		for current.tag < uint64(column.ID) && current.end < len(row) {
-			offset := current.end
-			if current = parseField(row, offset); current.end < 0 {
-				return schema.newMalformedRowError(offset, reasonInvalidField)
+		if column := &schema.Columns[ordinal]; columns.MayContain(column.ID) {
+			var isValid bool
+			if values[ordinal], isValid = cursor.seekValue(row, column); !isValid {
+				return schema.newUndecodableColumnError(column)
 			}
-		}
-		if current.tag != uint64(column.ID) {
-			values[ordinal] = column.Fill
-			continue
-		}
-		var isValid bool
-		if values[ordinal], isValid = current.decodeValue(row, column.Type.ValueKind(), column.Type.Scale); !isValid {
-			return schema.newMalformedRowError(current.end, reasonWrongType)
 		}
 	}
 	return nil
+}
+
+// DecodeValue decodes one column of a stored row.
+func (schema *Schema) DecodeValue(row []byte, ordinal int) (Value, error) {
+	var cursor field
+	value, isValid := cursor.seekValue(row, &schema.Columns[ordinal])
+	if !isValid {
+		return Value{}, schema.newUndecodableColumnError(&schema.Columns[ordinal])
+	}
+	return value, nil
+}
+
+func (schema *Schema) newUndecodableColumnError(column *Column) error {
+	return fmt.Errorf("row of table %s: %w at or before column %q", schema.QualifiedName(), canon.ErrMalformed, column.Name)
+}
+
+// seekValue advances to the first field of row whose tag is at least the column's ID, and returns the column's value.
+func (parsed *field) seekValue(row []byte, column *Column) (value Value, isValid bool) {
+	for parsed.tag < uint64(column.ID) && parsed.end < len(row) {
+		if *parsed = parseField(row, parsed.end); parsed.end < 0 {
+			return Value{}, false
+		}
+	}
+	if parsed.tag != uint64(column.ID) {
+		return column.Fill, true
+	}
+	return parsed.decodeValue(row, column.Type.ValueKind(), column.Type.Scale)
 }
 
 // ValidateRow checks an untrusted inserted row and decodes it into values. The row must have a valid

@@ -38,6 +38,9 @@ func (columnType *Type) AppendText(buffer []byte, value Value) []byte {
 
 // FormatValue returns what AppendText appends.
 func (columnType *Type) FormatValue(value Value) string {
+	if columnType.Kind == TypeEnum && value.kind == KindUint && value.Uint()-1 < uint64(len(columnType.Members)) {
+		return columnType.Members[value.number-1]
+	}
 	return string(columnType.AppendText(nil, value))
 }
 

@@ -1,0 +1,167 @@
+package expr
+
+import (
+	"fmt"
+	"math"
+	"math/big"
+	"math/bits"
+
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// divisionScaleIncrement is MySQL's default div_precision_increment.
+const divisionScaleIncrement = 4
+
+var arithmeticSymbols = map[Operator]string{OpAdd: "+", OpSubtract: "-", OpMultiply: "*", OpDivide: "/", OpIntegerDivide: "DIV", OpModulo: "%"}
+
+// chargeNumber charges for an operand that is likely to need arbitrary-precision arithmetic.
+func (evaluator *Evaluator) chargeNumber(number table.Value) {
+	const maxSmallScale = 9
+	if _, fits := number.Coefficient(); !fits || number.Scale() > maxSmallScale {
+		evaluator.chargeWork(workPerBigNumber)
+	}
+}
+
+func (evaluator *Evaluator) evaluateArithmetic(node *Node) table.Value {
+	var operands [3]table.Value
+	hasNull := false
+	for index := range node.Operands {
+		operand := evaluator.evaluateNode(&node.Operands[index])
+		if !operand.IsNull() && !operand.IsExactNumber() {
+			return evaluator.recordTypeError(node, operand)
+		}
+		evaluator.chargeNumber(operand)
+		operands[index], hasNull = operand, hasNull || operand.IsNull()
+	}
+	if hasNull {
+		return table.Value{}
+	}
+	result, err := operands[0], error(nil)
+	switch node.Operator {
+	case OpNegate, OpAbsolute:
+		if node.Operator == OpNegate || result.Sign() < 0 {
+			result, err = negateNumber(result)
+		}
+	case OpRound:
+		if result.Kind() == table.KindDecimal {
+			result, err = castDecimal(result, table.NewInt(table.MaxDecimalPrecision), operands[1])
+		}
+	case OpCastDecimal:
+		result, err = castDecimal(result, operands[1], operands[2])
+	case OpDivide, OpIntegerDivide, OpModulo:
+		evaluator.chargeWork(workPerBigNumber)
+		fallthrough
+	default:
+		result, err = ApplyArithmetic(node.Operator, operands[0], operands[1])
+	}
+	if err != nil {
+		return evaluator.recordError(err)
+	}
+	return result
+}
+
+func negateNumber(number table.Value) (table.Value, error) {
+	negated := addDecimals(table.NewDecimal(0, 0), number.ToDecimal(), true)
+	if number.Kind() == table.KindDecimal {
+		return negated, nil
+	}
+	if result, fits := narrowToInteger(negated, false); fits {
+		return result, nil
+	}
+	return table.Value{}, fmt.Errorf("%w: -(%v)", ErrOverflow, number)
+}
+
+func castDecimal(number, precision, scale table.Value) (table.Value, error) {
+	if precision.Kind() != table.KindInt || scale.Kind() != table.KindInt || precision.Uint() > table.MaxDecimalPrecision || scale.Uint() > table.MaxDecimalScale {
+		return table.Value{}, fmt.Errorf("%w: invalid DECIMAL(%v,%v)", ErrType, precision, scale)
+	}
+	result := number.Rescale(uint8(scale.Int()))
+	if !result.FitsPrecision(int(precision.Int())) {
+		return table.Value{}, fmt.Errorf("%w: %v does not fit DECIMAL(%v,%v)", ErrOverflow, number, precision, scale)
+	}
+	return result, nil
+}
+
+// ApplyArithmetic applies one of OpAdd to OpModulo to two integers or decimals. As in MySQL, an integer
+// result is unsigned if either operand is, except that a remainder follows the dividend.
+func ApplyArithmetic(operator Operator, left, right table.Value) (table.Value, error) {
+	var result table.Value
+	switch operator {
+	case OpAdd, OpSubtract:
+		result = addDecimals(left.ToDecimal(), right.ToDecimal(), operator == OpSubtract)
+	case OpMultiply:
+		result = multiplyDecimals(left.ToDecimal(), right.ToDecimal())
+	default:
+		if right.Sign() == 0 {
+			return table.Value{}, nil
+		}
+		result = divideDecimals(operator, left.ToDecimal(), right.ToDecimal())
+	}
+	var fits bool
+	if operator == OpDivide || operator != OpIntegerDivide && (left.Kind() == table.KindDecimal || right.Kind() == table.KindDecimal) {
+		fits = IsWithinDecimalLimits(result)
+	} else {
+		result, fits = narrowToInteger(result, left.Kind() == table.KindUint || right.Kind() == table.KindUint && operator != OpModulo)
+	}
+	if !fits {
+		return table.Value{}, fmt.Errorf("%w: %v %s %v", ErrOverflow, left, arithmeticSymbols[operator], right)
+	}
+	return result, nil
+}
+
+func narrowToInteger(decimal table.Value, isUnsigned bool) (integer table.Value, fits bool) {
+	if coefficient, isSmall := decimal.Coefficient(); isSmall && !isUnsigned {
+		return table.NewInt(coefficient), true
+	}
+	integerType := table.Type{Kind: table.TypeBigInt, Unsigned: isUnsigned}
+	integer, err := integerType.Convert(decimal)
+	return integer, err == nil
+}
+
+func addDecimals(left, right table.Value, isSubtraction bool) table.Value {
+	scale := max(left.Scale(), right.Scale())
+	left, right = left.Rescale(scale), right.Rescale(scale)
+	leftCoefficient, leftFits := left.Coefficient()
+	if rightCoefficient, rightFits := right.Coefficient(); leftFits && rightFits && rightCoefficient != math.MinInt64 {
+		if isSubtraction {
+			rightCoefficient = -rightCoefficient
+		}
+		if sum := leftCoefficient + rightCoefficient; (sum > leftCoefficient) == (rightCoefficient > 0) {
+			return table.NewDecimal(sum, scale)
+		}
+	}
+	result := left.BigCoefficient()
+	if isSubtraction {
+		return table.NewBigDecimal(result.Sub(result, right.BigCoefficient()), scale)
+	}
+	return table.NewBigDecimal(result.Add(result, right.BigCoefficient()), scale)
+}
+
+func multiplyDecimals(left, right table.Value) table.Value {
+	scale := left.Scale() + right.Scale()
+	leftCoefficient, leftFits := left.Coefficient()
+	rightCoefficient, rightFits := right.Coefficient()
+	product := table.NewDecimal(leftCoefficient*rightCoefficient, scale)
+	if !leftFits || !rightFits || countSignificantBits(leftCoefficient)+countSignificantBits(rightCoefficient) > 62 {
+		product = table.NewBigDecimal(new(big.Int).Mul(left.BigCoefficient(), right.BigCoefficient()), scale)
+	}
+	return product.Rescale(min(scale, table.MaxDecimalScale))
+}
+
+// countSignificantBits returns the smallest n for which -2^n <= number < 2^n.
+func countSignificantBits(number int64) int { return bits.Len64(uint64(number ^ number>>63)) }
+
+func divideDecimals(operator Operator, left, right table.Value) table.Value {
+	commonScale := max(left.Scale(), right.Scale())
+	dividend, divisor := left.Rescale(commonScale).BigCoefficient(), right.Rescale(commonScale).BigCoefficient()
+	switch operator {
+	case OpIntegerDivide:
+		return table.NewBigDecimal(dividend.Quo(dividend, divisor), 0)
+	case OpModulo:
+		return table.NewBigDecimal(dividend.Rem(dividend, divisor), commonScale)
+	}
+	// One extra truncated digit is enough to round half away from zero.
+	scale := min(left.Scale()+divisionScaleIncrement, table.MaxDecimalScale)
+	dividend.Mul(dividend, table.ComputePowerOfTen(int(scale)+1))
+	return table.NewBigDecimal(dividend.Quo(dividend, divisor), scale+1).Rescale(scale)
+}
