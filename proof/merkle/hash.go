@@ -21,7 +21,7 @@ const (
 )
 
 // ErrInvalidProof is wrapped by every error that reports a failed verification.
-var ErrInvalidProof = errors.New("invalid proof")
+var ErrInvalidProof = errors.New("verification failed")
 
 // Hash is a SHA-256 value. Its text and JSON form is lowercase hexadecimal.
 type Hash [HashSize]byte

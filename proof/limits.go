@@ -1,0 +1,137 @@
+package proof
+
+import (
+	"time"
+
+	"github.com/vinterhall/vinterdb/proof/canon"
+)
+
+// Limits are the parameters on which all nodes must agree. Only a quorum changes them.
+type Limits struct {
+	// A quorum is QuorumNumerator/QuorumDenominator of the parties, rounded up.
+	QuorumNumerator   int `json:"quorum_numerator"`
+	QuorumDenominator int `json:"quorum_denominator"`
+
+	// MaxTransactionBytes bounds Transaction.Body.
+	MaxTransactionBytes  int `json:"max_transaction_bytes"`
+	MaxTransactionReads  int `json:"max_transaction_reads"`
+	MaxTransactionWrites int `json:"max_transaction_writes"`
+	MaxRowBytes          int `json:"max_row_bytes"`
+	// MaxTables also bounds the numbers of views and databases.
+	MaxTables int `json:"max_tables"`
+	// ConflictWindowWrites is the number of recent writes against which replay checks reads.
+	ConflictWindowWrites int `json:"conflict_window_writes"`
+	// SchemaStepRows is the number of rows that one step of a backfill or validation processes.
+	SchemaStepRows int `json:"schema_step_rows"`
+
+	// MaxSubmissionBytes and MaxBatchBytes bound the complete encodings.
+	MaxSubmissionBytes        int `json:"max_submission_bytes"`
+	MaxSubmissionTransactions int `json:"max_submission_transactions"`
+	MaxBatchBytes             int `json:"max_batch_bytes"`
+	MaxBatchSubmissions       int `json:"max_batch_submissions"`
+	MaxBatchTransactions      int `json:"max_batch_transactions"`
+	// SubmissionsPerSecond is the network-wide budget of submission signatures.
+	SubmissionsPerSecond     int `json:"submissions_per_second"`
+	MaxClockSkewMilliseconds int `json:"max_clock_skew_milliseconds"`
+
+	// The Interval fields define the countersigned intervals: see StartsInterval and EndsInterval.
+	IntervalMilliseconds int `json:"interval_milliseconds"`
+	IntervalBatches      int `json:"interval_batches"`
+	IntervalTransactions int `json:"interval_transactions"`
+
+	// MaxPartyNodeChanges bounds how often one party may set its nodes, and with that the memory
+	// that it can make every other node spend on the membership history.
+	MaxPartyNodeChanges int `json:"max_party_node_changes"`
+}
+
+// BatchOverheadBytes exceeds the size of a batch's header and framing, without a ConfigChange.
+// Valid limits leave that much room beside a submission of the maximum size.
+const BatchOverheadBytes = 1 << 10
+
+// DefaultLimits returns the limits of a new network.
+func DefaultLimits() Limits {
+	var limits Limits
+	for _, field := range limits.listFields() {
+		*field.value = field.defaultValue
+	}
+	return limits
+}
+
+type limitField struct {
+	name                           string
+	value                          *int
+	minimum, defaultValue, maximum int
+}
+
+// listFields returns the fields in encoding order.
+func (limits *Limits) listFields() []limitField {
+	return []limitField{
+		{"quorum_numerator", &limits.QuorumNumerator, 1, 2, 1000},
+		{"quorum_denominator", &limits.QuorumDenominator, 1, 3, 1000},
+		{"max_transaction_bytes", &limits.MaxTransactionBytes, 1, 8 << 20, 1 << 28},
+		{"max_transaction_reads", &limits.MaxTransactionReads, 1, 200_000, 1 << 24},
+		{"max_transaction_writes", &limits.MaxTransactionWrites, 1, 100_000, 1 << 24},
+		{"max_row_bytes", &limits.MaxRowBytes, 1, 4 << 20, 1 << 26},
+		{"max_tables", &limits.MaxTables, 1, 4096, 1 << 20},
+		{"conflict_window_writes", &limits.ConflictWindowWrites, 1, 1 << 20, 1 << 28},
+		{"schema_step_rows", &limits.SchemaStepRows, 1, 2048, 1 << 20},
+		{"max_submission_bytes", &limits.MaxSubmissionBytes, 1, 9 << 20, 1 << 29},
+		{"max_submission_transactions", &limits.MaxSubmissionTransactions, 1, 4096, 1 << 20},
+		{"max_batch_bytes", &limits.MaxBatchBytes, 1, 10 << 20, 1 << 30},
+		{"max_batch_submissions", &limits.MaxBatchSubmissions, 1, 1024, 1 << 20},
+		{"max_batch_transactions", &limits.MaxBatchTransactions, 1, 16384, 1 << 20},
+		{"submissions_per_second", &limits.SubmissionsPerSecond, 1, 6000, 1 << 20},
+		{"max_clock_skew_milliseconds", &limits.MaxClockSkewMilliseconds, 1, 5000, 86_400_000},
+		{"interval_milliseconds", &limits.IntervalMilliseconds, 1, 250, 60_000},
+		{"interval_batches", &limits.IntervalBatches, 1, 1024, 1 << 20},
+		{"interval_transactions", &limits.IntervalTransactions, 1, 1 << 16, 1 << 24},
+		{"max_party_node_changes", &limits.MaxPartyNodeChanges, 1, 1000, 1 << 20},
+	}
+}
+
+// Validate checks the range of each field and the relations between fields.
+func (limits Limits) Validate() error {
+	for _, field := range limits.listFields() {
+		if *field.value < field.minimum || *field.value > field.maximum {
+			return NewInvalidError("limit %s=%d is outside [%d, %d]", field.name, *field.value, field.minimum, field.maximum)
+		}
+	}
+	switch {
+	case limits.QuorumNumerator > limits.QuorumDenominator || 2*limits.QuorumNumerator <= limits.QuorumDenominator:
+		return NewInvalidError("quorum=%d/%d must be above 1/2 and at most 1", limits.QuorumNumerator, limits.QuorumDenominator)
+	case limits.MaxTransactionBytes+SubmissionOverheadBytes+TransactionOverheadBytes > limits.MaxSubmissionBytes:
+		return NewInvalidError("max_submission_bytes=%d must exceed max_transaction_bytes=%d by at least %d",
+			limits.MaxSubmissionBytes, limits.MaxTransactionBytes, SubmissionOverheadBytes+TransactionOverheadBytes)
+	case limits.MaxSubmissionBytes+BatchOverheadBytes > limits.MaxBatchBytes:
+		return NewInvalidError("max_batch_bytes=%d must exceed max_submission_bytes=%d by at least %d",
+			limits.MaxBatchBytes, limits.MaxSubmissionBytes, BatchOverheadBytes)
+	case limits.MaxSubmissionTransactions > limits.MaxBatchTransactions:
+		return NewInvalidError("max_submission_transactions=%d exceeds max_batch_transactions=%d",
+			limits.MaxSubmissionTransactions, limits.MaxBatchTransactions)
+	}
+	return nil
+}
+
+// MaxClockSkew returns MaxClockSkewMilliseconds as a duration.
+func (limits Limits) MaxClockSkew() time.Duration {
+	return time.Duration(limits.MaxClockSkewMilliseconds) * time.Millisecond
+}
+
+// IntervalDuration returns IntervalMilliseconds as a duration.
+func (limits Limits) IntervalDuration() time.Duration {
+	return time.Duration(limits.IntervalMilliseconds) * time.Millisecond
+}
+
+func (limits Limits) append(buffer []byte) []byte {
+	for _, field := range limits.listFields() {
+		buffer = canon.AppendCount(buffer, *field.value)
+	}
+	return buffer
+}
+
+func readLimits(reader *canon.Reader) (limits Limits) {
+	for _, field := range limits.listFields() {
+		*field.value = int(reader.ReadUvarint32())
+	}
+	return limits
+}

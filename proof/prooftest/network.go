@@ -1,0 +1,82 @@
+// Package prooftest builds networks with known private keys, for tests.
+package prooftest
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// DeriveKey returns a deterministic private key. Every node and party that this package creates
+// has the key DeriveKey(name), and its signing functions rely on that.
+func DeriveKey(name string) ed25519.PrivateKey {
+	seed := sha256.Sum256([]byte(name))
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+// NewNode returns a node without an address.
+func NewNode(id proof.NodeID, name string, role proof.Role, party proof.PartyID) proof.Node {
+	return proof.Node{ID: id, Name: name, Role: role, Party: party, PublicKey: proof.GetPublicKey(DeriveKey(name))}
+}
+
+// NewParty returns "partyN" with the nodes "partyN-replica1" and so on, and then "partyN-verifier".
+func NewParty(id proof.PartyID, firstNodeID proof.NodeID, replicaCount int) proof.Party {
+	name := fmt.Sprintf("party%d", id)
+	party := proof.Party{ID: id, Name: name, AdminKey: proof.GetPublicKey(DeriveKey(name))}
+	for index := range proof.NodeID(replicaCount) {
+		party.Nodes = append(party.Nodes, NewNode(firstNodeID+index, fmt.Sprintf("%s-replica%d", name, index+1), proof.RoleReplica, id))
+	}
+	party.Nodes = append(party.Nodes, NewNode(firstNodeID+proof.NodeID(replicaCount), name+"-verifier", proof.RoleVerifier, id))
+	return party
+}
+
+// NewGenesis returns a network with default limits and the database "trade". The log nodes "log1"
+// and so on have the IDs from 1, and the parties' nodes follow.
+func NewGenesis(partyCount, replicaCount, logNodeCount int) *proof.Genesis {
+	genesis := &proof.Genesis{Version: proof.FormatVersion, Name: "test", Limits: proof.DefaultLimits(), Databases: []string{"trade"}}
+	for index := range proof.NodeID(logNodeCount) {
+		genesis.LogNodes = append(genesis.LogNodes, NewNode(index+1, fmt.Sprintf("log%d", index+1), proof.RoleLog, 0))
+	}
+	for index := range partyCount {
+		firstNodeID := proof.NodeID(1 + logNodeCount + index*(replicaCount+1))
+		genesis.Parties = append(genesis.Parties, NewParty(proof.PartyID(index+1), firstNodeID, replicaCount))
+	}
+	return genesis
+}
+
+// SignCheckpoint signs head with the first majority of the log nodes.
+func SignCheckpoint(membership *proof.Membership, head proof.LogHead) proof.Checkpoint {
+	var signatures []proof.NodeSignature
+	for _, node := range membership.LogNodes[:membership.Majority()] {
+		signatures = append(signatures, head.Sign(membership.NetworkID, node.ID, DeriveKey(node.Name)))
+	}
+	return proof.NewCheckpoint(head, signatures)
+}
+
+// SignStatement signs statement with the first quorum of the verifiers.
+func SignStatement(membership *proof.Membership, statement proof.Statement) proof.QuorumStatement {
+	var signatures []proof.NodeSignature
+	for _, node := range membership.ListNodes(proof.RoleVerifier)[:membership.Quorum()] {
+		signatures = append(signatures, statement.Sign(membership.NetworkID, node.ID, DeriveKey(node.Name)).NodeSignature)
+	}
+	return proof.NewQuorumStatement(statement, signatures)
+}
+
+// ApproveAction proposes action and approves it with the party concerned or the first quorum of parties.
+func ApproveAction(membership *proof.Membership, action proof.ConfigAction) (*proof.ConfigChange, error) {
+	change, err := membership.Propose(action)
+	if err != nil {
+		return nil, err
+	}
+	approvers := membership.Parties[:membership.Quorum()]
+	if action.SetPartyNodes != nil {
+		party, _ := membership.FindParty(action.SetPartyNodes.Party)
+		approvers = []proof.Party{party}
+	}
+	for _, party := range approvers {
+		change.Approve(membership.NetworkID, party.ID, DeriveKey(party.Name))
+	}
+	return change, nil
+}

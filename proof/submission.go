@@ -1,0 +1,220 @@
+package proof
+
+import (
+	"crypto/ed25519"
+	"fmt"
+
+	"github.com/vinterhall/vinterdb/proof/canon"
+	"github.com/vinterhall/vinterdb/proof/merkle"
+)
+
+const (
+	// SubmissionOverheadBytes exceeds the encoded size of a submission without its transactions.
+	SubmissionOverheadBytes = 160
+
+	minimumSubmissionBytes = 78
+)
+
+// Submission is a node's signed list of transactions, possibly empty. Fill the fields up to
+// Transactions and call Sign. A signed or decoded submission must not be modified.
+type Submission struct {
+	Node NodeID
+	// Incarnation is a random number that the node draws at each start.
+	Incarnation uint64
+	// Sequence 0 registers Incarnation. Replay rejects a later sequence that does not increase.
+	Sequence uint64
+	// PreviousIncarnation is the incarnation that a registration replaces, or 0 if there is none.
+	PreviousIncarnation uint64
+	// SignedTime is the node's clock, against which verifiers check batch timestamps.
+	SignedTime Timestamp
+	// Probe is zero, or the LogHead.Hash of a checkpoint that the node holds. A log that includes the
+	// submission at or below that checkpoint's height proves its own rollback.
+	Probe        Hash
+	Transactions []Transaction
+
+	// Sign and decoding set the remaining fields.
+	Signature         Signature
+	TransactionHashes []Hash
+	TransactionRoot   Hash
+	Encoded           []byte
+}
+
+// SubmissionSummary is a Submission with its transactions replaced by their count and root.
+type SubmissionSummary struct {
+	Node                NodeID    `json:"node"`
+	Incarnation         uint64    `json:"incarnation,string"`
+	Sequence            uint64    `json:"sequence,string"`
+	PreviousIncarnation uint64    `json:"previous_incarnation,string"`
+	SignedTime          Timestamp `json:"signed_time,string"`
+	Probe               Hash      `json:"probe,omitzero"`
+	TransactionCount    uint32    `json:"transaction_count"`
+	TransactionRoot     Hash      `json:"transaction_root"`
+	Signature           Signature `json:"signature"`
+}
+
+// Summarize returns the summary of a signed or decoded submission, without hashing.
+func (submission *Submission) Summarize() SubmissionSummary {
+	return SubmissionSummary{
+		submission.Node, submission.Incarnation, submission.Sequence, submission.PreviousIncarnation, submission.SignedTime,
+		submission.Probe, uint32(len(submission.Transactions)), submission.TransactionRoot, submission.Signature,
+	}
+}
+
+// appendPrefix appends the fields that start the encoding, the signed message and the leaf alike.
+func (summary *SubmissionSummary) appendPrefix(buffer []byte) []byte {
+	buffer = canon.AppendUvarint(buffer, summary.Node)
+	buffer = canon.AppendUint64(buffer, summary.Incarnation)
+	buffer = canon.AppendUvarint(buffer, summary.Sequence)
+	buffer = canon.AppendUvarint(buffer, summary.PreviousIncarnation)
+	buffer = canon.AppendVarint(buffer, summary.SignedTime)
+	buffer = appendOptionalHash(buffer, summary.Probe)
+	return canon.AppendUvarint(buffer, summary.TransactionCount)
+}
+
+func (summary *SubmissionSummary) buildMessage(membership *Membership) []byte {
+	return append(summary.appendPrefix(membership.beginMessage(contextSubmission)), summary.TransactionRoot[:]...)
+}
+
+// Hash returns the submission's leaf hash under Header.SubmissionRoot.
+func (summary *SubmissionSummary) Hash() Hash {
+	var scratch [SubmissionOverheadBytes + merkle.HashSize]byte
+	content := append(summary.appendPrefix(scratch[:0]), summary.TransactionRoot[:]...)
+	return merkle.HashLeaf(append(content, summary.Signature[:]...))
+}
+
+// Verify checks that a replica or verifier of membership signed the submission in membership's
+// epoch, and returns that node.
+func (summary *SubmissionSummary) Verify(membership *Membership) (Node, error) {
+	node, found := membership.FindNode(summary.Node)
+	if !found || node.Role == RoleLog {
+		return Node{}, NewInvalidError("submitting node=%d is not a current party node", summary.Node)
+	}
+	return node, verifyMessage(node.Name, node.PublicKey, summary.buildMessage(membership), summary.Signature)
+}
+
+// Hash returns the submission's leaf hash under Header.SubmissionRoot.
+func (submission *Submission) Hash() Hash {
+	summary := submission.Summarize()
+	return summary.Hash()
+}
+
+// Verify checks the signature as SubmissionSummary.Verify does. The caller must still compare each
+// transaction's Party with the returned node's.
+func (submission *Submission) Verify(membership *Membership) (Node, error) {
+	summary := submission.Summarize()
+	return summary.Verify(membership)
+}
+
+// Sign signs and encodes the submission. A caller that already has the hash of every transaction
+// may set TransactionHashes first. Each transaction must pass Validate, or no node decodes the result.
+func (submission *Submission) Sign(membership *Membership, privateKey ed25519.PrivateKey) {
+	if len(submission.TransactionHashes) != len(submission.Transactions) {
+		submission.hashTransactions(make([]Hash, len(submission.Transactions)))
+	}
+	submission.TransactionRoot = merkle.ComputeRoot(submission.TransactionHashes)
+	summary := submission.Summarize()
+	submission.Signature = signMessage(privateKey, summary.buildMessage(membership))
+	size := SubmissionOverheadBytes
+	for index := range submission.Transactions {
+		size += submission.Transactions[index].EncodedSize()
+	}
+	submission.Encoded = submission.Append(make([]byte, 0, size))
+}
+
+func (submission *Submission) hashTransactions(hashes []Hash) {
+	for index := range submission.Transactions {
+		hashes[index] = submission.Transactions[index].Hash()
+	}
+	submission.TransactionHashes = hashes
+}
+
+// Append appends the canonical encoding, computed from the fields and not from Encoded.
+func (submission *Submission) Append(buffer []byte) []byte {
+	summary := submission.Summarize()
+	buffer = summary.appendPrefix(append(buffer, FormatVersion))
+	for index := range submission.Transactions {
+		buffer = submission.Transactions[index].Append(buffer)
+	}
+	return append(buffer, submission.Signature[:]...)
+}
+
+// CheckLimits checks the encoded size and the transaction count.
+func (submission *Submission) CheckLimits(limits Limits) error {
+	if len(submission.Encoded) > limits.MaxSubmissionBytes || len(submission.Transactions) > limits.MaxSubmissionTransactions {
+		return NewInvalidError("submission has %d bytes and %d transactions, the maxima are %d and %d",
+			len(submission.Encoded), len(submission.Transactions), limits.MaxSubmissionBytes, limits.MaxSubmissionTransactions)
+	}
+	return nil
+}
+
+// DecodeSubmission decodes and hashes a submission without checking its signature or limits.
+// It accepts exactly the submissions that DecodeBatch accepts.
+func DecodeSubmission(encoded []byte) (Submission, error) {
+	if len(encoded) > 0 && encoded[0] > FormatVersion {
+		return Submission{}, CheckVersion("submission", uint32(encoded[0]))
+	}
+	decoder := submissionDecoder{input: encoded, reader: canon.NewReader(encoded)}
+	var submission Submission
+	decoder.read(&submission)
+	if err := decoder.reader.Finish(); err != nil {
+		return Submission{}, fmt.Errorf("decode submission: %w", err)
+	}
+	return submission, nil
+}
+
+type submissionDecoder struct {
+	input    []byte
+	reader   canon.Reader
+	interner userInterner
+	// transactions and hashes are the unused parts of arrays that a batch's submissions share.
+	transactions []Transaction
+	hashes       []Hash
+}
+
+func (decoder *submissionDecoder) read(submission *Submission) {
+	reader := &decoder.reader
+	start := reader.Offset()
+	if version := reader.ReadUint8(); version != FormatVersion {
+		reader.Failf("submission version=%d, expected %d", version, FormatVersion)
+	}
+	submission.Node = NodeID(reader.ReadUvarint32())
+	submission.Incarnation = reader.ReadUint64()
+	submission.Sequence = reader.ReadUvarint()
+	submission.PreviousIncarnation = reader.ReadUvarint()
+	submission.SignedTime = Timestamp(reader.ReadVarint())
+	submission.Probe = readOptionalHash(reader)
+	if count := reader.ReadCount(minimumTransactionBytes); count > 0 {
+		if count > len(decoder.transactions) {
+			decoder.transactions, decoder.hashes = make([]Transaction, count), make([]Hash, count)
+		}
+		submission.Transactions = decoder.transactions[:count:count]
+		for index := range submission.Transactions {
+			submission.Transactions[index].read(reader, &decoder.interner)
+		}
+		if reader.Err() != nil {
+			return
+		}
+		submission.hashTransactions(decoder.hashes[:count:count])
+		decoder.transactions, decoder.hashes = decoder.transactions[count:], decoder.hashes[count:]
+	}
+	submission.TransactionRoot = merkle.ComputeRoot(submission.TransactionHashes)
+	reader.ReadInto(submission.Signature[:])
+	submission.Encoded = decoder.input[start:reader.Offset():reader.Offset()]
+}
+
+// appendOptionalHash appends a presence flag and then, unless it is zero, hash.
+func appendOptionalHash(buffer []byte, hash Hash) []byte {
+	if hash.IsZero() {
+		return canon.AppendBool(buffer, false)
+	}
+	return append(canon.AppendBool(buffer, true), hash[:]...)
+}
+
+func readOptionalHash(reader *canon.Reader) (hash Hash) {
+	if reader.ReadBool() {
+		if hash = ReadHash(reader); hash.IsZero() {
+			reader.Failf("optional hash is present but zero")
+		}
+	}
+	return hash
+}

@@ -1,0 +1,86 @@
+package proof
+
+import (
+	"fmt"
+
+	"github.com/vinterhall/vinterdb/proof/canon"
+	"github.com/vinterhall/vinterdb/proof/merkle"
+)
+
+const (
+	versionFlagTombstone = 1 << iota
+	versionFlagHasPrevious
+)
+
+// Version is one entry of a table's version log: one write of one row.
+type Version struct {
+	// Key is the encoded primary key.
+	Key []byte
+	// Row is the whole encoded row. It is nil for a tombstone.
+	Row []byte
+	// Columns is the encoded set of columns that the transaction wrote.
+	Columns []byte
+	Height  Height
+	// Position is that of the responsible transaction, or 0 for a system row that replay wrote on
+	// its own. For a row that a schema change copied, it lies in an earlier batch than Height.
+	Position Position
+	// Previous is the index of the key's preceding version, if HasPrevious.
+	Previous    VersionIndex
+	HasPrevious bool
+	IsTombstone bool
+}
+
+// Append appends the canonical encoding, which HashVersion hashes.
+func (version *Version) Append(buffer []byte) []byte {
+	var flags byte
+	if version.IsTombstone {
+		flags |= versionFlagTombstone
+	}
+	if version.HasPrevious {
+		flags |= versionFlagHasPrevious
+	}
+	buffer = canon.AppendUvarint(append(buffer, flags), version.Height)
+	buffer = canon.AppendUvarint(buffer, version.Position)
+	if version.HasPrevious {
+		buffer = canon.AppendUvarint(buffer, version.Previous)
+	}
+	buffer = canon.AppendBytes(buffer, version.Key)
+	buffer = canon.AppendBytes(buffer, version.Columns)
+	if !version.IsTombstone {
+		buffer = canon.AppendBytes(buffer, version.Row)
+	}
+	return buffer
+}
+
+// ReadVersion is the inverse of Version.Append. It does not allocate.
+func ReadVersion(reader *canon.Reader) (version Version) {
+	flags := reader.ReadUint8()
+	if flags&^(versionFlagTombstone|versionFlagHasPrevious) != 0 {
+		reader.Failf("unknown version flags=%#x", flags)
+	}
+	version.IsTombstone, version.HasPrevious = flags&versionFlagTombstone != 0, flags&versionFlagHasPrevious != 0
+	version.Height = Height(reader.ReadUvarint())
+	version.Position = Position(reader.ReadUvarint())
+	if version.HasPrevious {
+		version.Previous = VersionIndex(reader.ReadUvarint())
+	}
+	version.Key = reader.ReadBytes()
+	version.Columns = reader.ReadBytes()
+	if !version.IsTombstone {
+		version.Row = reader.ReadBytes()
+	}
+	return version
+}
+
+// DecodeVersion decodes a version. It does not allocate.
+func DecodeVersion(encoded []byte) (Version, error) {
+	reader := canon.NewReader(encoded)
+	version := ReadVersion(&reader)
+	if err := reader.Finish(); err != nil {
+		return Version{}, fmt.Errorf("decode version: %w", err)
+	}
+	return version, nil
+}
+
+// HashVersion returns the leaf hash of an encoded version in its table's version tree.
+func HashVersion(encoded []byte) Hash { return merkle.HashLeaf(encoded) }
