@@ -1,0 +1,117 @@
+// Package durable provides crash-safe files and checksummed records on a vfs.FS.
+package durable
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// ErrCorrupt is wrapped by every error that reports damaged stored data, as opposed to failed I/O.
+var ErrCorrupt = errors.New("corrupt data")
+
+// MakeDirectory creates directory and its missing parents. They are durable on return.
+func MakeDirectory(fileSystem vfs.FS, directory string) error {
+	parent := fileSystem.PathDir(directory)
+	if _, err := fileSystem.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if parent == directory {
+		return nil
+	}
+	if err := MakeDirectory(fileSystem, parent); err != nil {
+		return err
+	}
+	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	return SyncDirectory(fileSystem, parent)
+}
+
+// SyncDirectory makes the creation, renaming and removal of the files in directory durable.
+func SyncDirectory(fileSystem vfs.FS, directory string) error {
+	handle, err := fileSystem.OpenDir(directory)
+	if err == nil {
+		err = errors.Join(handle.Sync(), handle.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("sync directory %s: %w", directory, err)
+	}
+	return nil
+}
+
+// WriteFile replaces the file at path. The content is durable on return, and a crash leaves either
+// the old or the new content. Calls for one path must not overlap.
+func WriteFile(fileSystem vfs.FS, path string, content []byte) error {
+	return StreamFile(fileSystem, path, func(writer io.Writer) error {
+		_, err := writer.Write(content)
+		return err
+	})
+}
+
+// StreamFile is WriteFile for content that writeContent produces piece by piece.
+func StreamFile(fileSystem vfs.FS, path string, writeContent func(io.Writer) error) error {
+	temporaryPath := path + ".tmp"
+	file, err := fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	// WriteAt is used because vfs.File.Write may modify its argument.
+	if err = writeContent(io.NewOffsetWriter(file, 0)); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = fileSystem.Rename(temporaryPath, path)
+	}
+	if err != nil {
+		_ = fileSystem.Remove(temporaryPath) // A leftover is harmless: the next write replaces it.
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return SyncDirectory(fileSystem, fileSystem.PathDir(path))
+}
+
+// CopyFile copies sourcePath to destinationPath with the guarantees of WriteFile.
+func CopyFile(fileSystem vfs.FS, sourcePath, destinationPath string) error {
+	source, err := fileSystem.Open(sourcePath)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	return StreamFile(fileSystem, destinationPath, func(writer io.Writer) error {
+		_, err := io.Copy(writer, source)
+		return err
+	})
+}
+
+// ReadFile returns the content of the file at path. The error wraps fs.ErrNotExist if there is none.
+func ReadFile(fileSystem vfs.FS, path string) ([]byte, error) {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	content := make([]byte, info.Size())
+	if err := ReadAt(file, content, 0); err != nil {
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	}
+	return content, nil
+}
+
+// ReadAt fills destination from offset. A file that ends early is reported as ErrCorrupt.
+func ReadAt(file io.ReaderAt, destination []byte, offset int64) error {
+	count, err := file.ReadAt(destination, offset)
+	if count == len(destination) {
+		return nil
+	}
+	if errors.Is(err, io.EOF) {
+		return fmt.Errorf("%w: expected %d bytes at offset=%d, the file has %d", ErrCorrupt, len(destination), offset, count)
+	}
+	return err
+}
