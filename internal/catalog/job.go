@@ -1,0 +1,105 @@
+package catalog
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// Job is an ALTER TABLE that is visiting the existing rows in bounded steps. The table keeps its schema
+// until the last step installs Target.
+type Job struct {
+	Table table.ID
+	// Target has a new table ID if the rows are rewritten.
+	Target *table.Schema
+	// Position and Party are those of the transaction that started the job.
+	Position proof.Position
+	Party    proof.PartyID
+	// Cursor is the primary key at which the next step starts. All rows below it satisfy Target.
+	Cursor   []byte
+	RowCount uint64
+	// StepTime is the ledger time of the last step, or 0 before the first.
+	StepTime proof.Timestamp
+
+	// Working has the columns and indexes of both the current schema and Target. The catalog derives it,
+	// except for a rewrite.
+	Working *table.Schema
+}
+
+// IsRewrite reports whether the job copies the rows into a new table.
+func (job *Job) IsRewrite() bool { return job.Target.ID != job.Table }
+
+// HasProcessed reports whether the job has passed the row at key.
+func (job *Job) HasProcessed(key []byte) bool { return bytes.Compare(key, job.Cursor) < 0 }
+
+// EncodeRow returns the job's row of Jobs.
+func (job *Job) EncodeRow() Row {
+	return encodeRow(Jobs, newNumber(job.Table), table.NewBytes(job.Target.AppendEncoding(nil)), newNumber(job.Position),
+		newNumber(job.Party), table.NewBytes(job.Cursor), newNumber(job.RowCount), newNumber(job.StepTime))
+}
+
+// EncodeDeletion returns the deletion of the job's row.
+func (job *Job) EncodeDeletion() Row { return encodeDeletion(Jobs, newNumber(job.Table)) }
+
+// BuildWorkingSchema returns Job.Working. It fails if the union exceeds the limits of a schema.
+func BuildWorkingSchema(current, target *table.Schema) (*table.Schema, error) {
+	working := current.Clone()
+	for _, column := range target.Columns {
+		if current.GetColumn(column.ID) == nil {
+			working.Columns = append(working.Columns, table.Column{ID: column.ID, Type: column.Type, Nullable: true, Fill: column.Fill})
+		}
+	}
+	for _, index := range target.Indexes {
+		if current.GetIndex(index.ID) == nil {
+			index.Columns = slices.Clone(index.Columns)
+			working.Indexes = append(working.Indexes, index)
+		}
+	}
+	// The two schemas may use one name for different objects.
+	for i := range working.Columns {
+		working.Columns[i].Name = fmt.Sprint("column", working.Columns[i].ID)
+	}
+	for i := range working.Indexes {
+		working.Indexes[i].Name = fmt.Sprint("index", working.Indexes[i].ID)
+	}
+	return working, working.Finalize()
+}
+
+// JobResult is the end of a job.
+type JobResult struct {
+	// Position is that of the transaction that started the job.
+	Position proof.Position
+	// Code is OutcomeCommitted if the schema was installed. Otherwise Key and Detail are as in an Outcome.
+	Code     proof.OutcomeCode
+	Key      []byte
+	Detail   string
+	RowCount uint64
+}
+
+// EncodeRow returns the result's row of JobResults.
+func (result JobResult) EncodeRow() Row {
+	return encodeRow(JobResults, newNumber(result.Position), newNumber(result.Code), table.NewBytes(result.Key),
+		table.NewString(result.Detail), newNumber(result.RowCount))
+}
+
+// ReadJobResult returns the result of the job that the transaction at position started, once it has ended.
+// A transaction starts at most one job.
+func ReadJobResult(get Getter, position proof.Position) (JobResult, bool, error) {
+	values, isFound, err := readRow(get, JobResults, newNumber(position))
+	return JobResult{
+		Position: position, Code: proof.OutcomeCode(values[1].Uint()), Key: values[2].Bytes(), Detail: values[3].Text(), RowCount: values[4].Uint(),
+	}, isFound, err
+}
+
+// FindJob returns the running job that the transaction at position started.
+func (catalog *Catalog) FindJob(position proof.Position) *Job {
+	for _, job := range catalog.jobs {
+		if job.Position == position {
+			return job
+		}
+	}
+	return nil
+}
