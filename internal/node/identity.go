@@ -1,0 +1,98 @@
+package node
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/vinterhall/vinterdb/internal/transport"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+const membershipFileType = "membership"
+
+// MembershipFile lists a network's configuration changes in ledger order. Each change carries its
+// approvals, so the file needs no trust beyond the genesis file.
+type MembershipFile struct {
+	Type    string                `json:"type"`
+	Version uint32                `json:"version"`
+	Changes []*proof.ConfigChange `json:"changes"`
+}
+
+// NewMembershipFile returns the file that holds changes.
+func NewMembershipFile(changes []*proof.ConfigChange) MembershipFile {
+	return MembershipFile{Type: membershipFileType, Version: proof.FormatVersion, Changes: changes}
+}
+
+// LoadMembership returns the membership after the changes in the MembershipFile at path, or the one
+// of genesis if path is empty.
+func LoadMembership(genesis *proof.Genesis, path string) (*proof.Membership, error) {
+	membership, err := proof.NewMembership(genesis)
+	if err != nil || path == "" {
+		return membership, err
+	}
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var file MembershipFile
+	if err := json.Unmarshal(content, &file); err != nil {
+		return nil, fmt.Errorf("membership file %s: %w", path, err)
+	}
+	if file.Type != membershipFileType {
+		return nil, fmt.Errorf("membership file %s: type=%q, expected %q", path, file.Type, membershipFileType)
+	}
+	if err := proof.CheckVersion("membership file "+path, file.Version); err != nil {
+		return nil, err
+	}
+	for index, change := range file.Changes {
+		if change == nil {
+			return nil, fmt.Errorf("membership file %s: change %d is null", path, index)
+		}
+		if membership, err = membership.Apply(change); err != nil {
+			return nil, fmt.Errorf("membership file %s: change %d: %w", path, index, err)
+		}
+	}
+	return membership, nil
+}
+
+// Identity is a node's key and its entry in the network.
+type Identity struct {
+	Genesis *proof.Genesis
+	// InitialMembership results from the genesis and membership files. The ledger may hold a newer one.
+	InitialMembership *proof.Membership
+	PrivateKey        ed25519.PrivateKey
+	Self              proof.Node
+	// PartyName is empty for a log node.
+	PartyName string
+}
+
+// LoadIdentity reads the genesis, membership and key files that config names.
+func LoadIdentity(config Config) (identity Identity, err error) {
+	if identity.Genesis, err = proof.LoadGenesis(config.GenesisFile); err != nil {
+		return Identity{}, err
+	}
+	if identity.InitialMembership, err = LoadMembership(identity.Genesis, config.MembershipFile); err != nil {
+		return Identity{}, err
+	}
+	if identity.PrivateKey, err = LoadKeyFile(config.KeyFile); err != nil {
+		return Identity{}, err
+	}
+	publicKey := proof.PublicKey(identity.PrivateKey.Public().(ed25519.PublicKey))
+	self, found := identity.InitialMembership.FindNodeByKey(publicKey)
+	if !found {
+		return Identity{}, fmt.Errorf("key_file=%s: no node has the public key %x; a node added after genesis needs membership_file", config.KeyFile, publicKey[:])
+	}
+	party, _ := identity.InitialMembership.FindParty(self.Party)
+	identity.Self, identity.PartyName = self, party.Name
+	return identity, nil
+}
+
+// NewEndpoint returns an endpoint that connects as this node. logger may be nil.
+func (identity *Identity) NewEndpoint(config Config, logger *slog.Logger) (*transport.Endpoint, error) {
+	return transport.NewEndpoint(transport.Options{
+		PrivateKey: identity.PrivateKey, Membership: identity.InitialMembership, PeerAddresses: config.PeerAddresses, Logger: logger,
+	})
+}

@@ -1,0 +1,58 @@
+package node
+
+import "github.com/vinterhall/vinterdb/proof"
+
+// Status is the body of GET /v1/status. A role's status source fills the fields from Height on; the
+// runtime fills the others.
+type Status struct {
+	Name      string     `json:"name"`
+	Role      proof.Role `json:"role"`
+	Party     string     `json:"party,omitempty"`
+	NetworkID proof.Hash `json:"network_id"`
+	// Alarms are the integrity alarms that no operator has acknowledged. An outage is never an alarm.
+	Alarms []Alarm `json:"alarms"`
+
+	// Height is the newest checkpointed height on a log node, and the newest replayed one elsewhere.
+	Height proof.Height `json:"height"`
+	Epoch  proof.Epoch  `json:"epoch"`
+	Stale  bool         `json:"stale"`
+	// Ready decides /readyz: the node has caught up and does its job.
+	Ready bool `json:"ready"`
+	// Detail says why the node is stale or not ready.
+	Detail string `json:"detail,omitempty"`
+	// Leader is set on log nodes only.
+	Leader *bool `json:"leader,omitempty"`
+
+	// CountersignedHeight is the newest height that this party's verifier has countersigned.
+	CountersignedHeight proof.Height `json:"countersigned_height"`
+	// CountersignatureLagSeconds is the age of the oldest batch above CountersignedHeight, or 0.
+	CountersignatureLagSeconds float64 `json:"countersignature_lag_seconds"`
+	// QuorumHeight is the newest height that a quorum of parties has countersigned.
+	QuorumHeight proof.Height  `json:"quorum_height"`
+	Parties      []PartyStatus `json:"parties,omitempty"`
+}
+
+// PartyStatus is the progress of one party's verifier, as far as this node knows.
+type PartyStatus struct {
+	Party               string       `json:"party"`
+	CountersignedHeight proof.Height `json:"countersigned_height"`
+}
+
+// SetStatusSource installs the role's status function, which must be safe for concurrent use. Until
+// then the node reports itself as starting.
+func (runtime *Runtime) SetStatusSource(source func() Status) { runtime.statusSource.Store(&source) }
+
+// GetStatus returns the node's current status.
+func (runtime *Runtime) GetStatus() Status {
+	status := Status{Stale: true, Detail: "starting"}
+	if source := runtime.statusSource.Load(); source != nil {
+		status = (*source)()
+	}
+	if runtime.Self.Role == proof.RoleLog && status.Leader == nil {
+		status.Leader = new(false)
+	}
+	status.Name, status.Role, status.Party = runtime.Self.Name, runtime.Self.Role, runtime.PartyName
+	status.NetworkID = runtime.Endpoint.Membership().NetworkID
+	status.Alarms = runtime.Alarms.ListActive()
+	return status
+}

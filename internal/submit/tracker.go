@@ -1,0 +1,247 @@
+// Package submit is the origin's side of the submission protocol, without I/O or a clock of its own.
+//
+// It guarantees that replay executes a transaction at most once, although the log may lose, delay,
+// reorder or repeat submissions. Replay accepts a submission only if it belongs to the node's current
+// incarnation and has a greater sequence than the last accepted one. So once the origin has replayed
+// an accepted submission, every earlier one that was not accepted never will be, and only then are
+// its transactions sent again. The log's own word that it dropped a submission is never relied on.
+package submit
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+const (
+	// probeTimeout is the silence after which an empty submission settles the unanswered ones.
+	probeTimeout = 300 * time.Millisecond
+	// lossBackoff is the pause after the log reported that it dropped a submission.
+	lossBackoff = 20 * time.Millisecond
+	// busyInterval is the shortest time between submissions while one is unanswered. Each submission
+	// costs every node a signature check.
+	busyInterval = 2 * time.Millisecond
+	// targetSubmissionBytes limits how long one submission occupies a connection. A single larger
+	// transaction is still sent.
+	targetSubmissionBytes = 1 << 20
+)
+
+var (
+	// ErrQueueFull means that Enqueue refused a transaction.
+	ErrQueueFull = errors.New("submission queue is full")
+	// ErrSuperseded means that another process has registered an incarnation with this node's key.
+	ErrSuperseded = errors.New("another process is using this node's key")
+)
+
+// Config configures a Tracker.
+type Config struct {
+	Node proof.NodeID
+	// Incarnation is random, not 0, and new for each Tracker.
+	Incarnation uint64
+	// MaxPendingTransactions and MaxPendingBytes bound the transactions that are queued or sent.
+	MaxPendingTransactions int
+	MaxPendingBytes        int
+}
+
+// Entry is a transaction that has no position yet. Waiter is the caller's.
+type Entry[Waiter any] struct {
+	Transaction proof.Transaction
+	Hash        proof.Hash
+	Waiter      Waiter
+
+	state entryState
+}
+
+type entryState uint8
+
+const (
+	stateQueued entryState = iota
+	stateSent
+	stateSentAndCanceled
+	stateRemoved
+)
+
+type sentSubmission[Waiter any] struct {
+	sequence uint64
+	entries  []*Entry[Waiter]
+}
+
+// Tracker follows one incarnation's transactions from Enqueue to their position. It is not safe for
+// concurrent use. Times come from any one monotonic clock.
+type Tracker[Waiter any] struct {
+	config Config
+	// ledgerIncarnation is the node's incarnation at the newest replayed height, or 0.
+	ledgerIncarnation uint64
+	lastSequence      uint64
+	queue             []*Entry[Waiter]
+	sent              []sentSubmission[Waiter] // ascending sequences; none is empty
+	pendingCount      int
+	pendingBytes      int
+	lastSendTime      time.Time
+	backoffEnd        time.Time
+	needsProbe        bool
+}
+
+// NewTracker returns a Tracker whose first submission registers config.Incarnation.
+func NewTracker[Waiter any](config Config) *Tracker[Waiter] {
+	return &Tracker[Waiter]{config: config, needsProbe: true}
+}
+
+// IsRegistered reports whether replay has accepted the registration. Transactions wait until then.
+func (tracker *Tracker[Waiter]) IsRegistered() bool {
+	return tracker.ledgerIncarnation == tracker.config.Incarnation
+}
+
+// PendingCount returns the number of transactions that are queued or sent.
+func (tracker *Tracker[Waiter]) PendingCount() int { return tracker.pendingCount }
+
+// Enqueue adds entry, whose Transaction and Hash are set, or returns ErrQueueFull.
+func (tracker *Tracker[Waiter]) Enqueue(entry *Entry[Waiter]) error {
+	if tracker.pendingCount >= tracker.config.MaxPendingTransactions || tracker.pendingBytes >= tracker.config.MaxPendingBytes {
+		return ErrQueueFull
+	}
+	tracker.pendingCount++
+	tracker.pendingBytes += len(entry.Transaction.Body)
+	entry.state = stateQueued
+	tracker.queue = append(tracker.queue, entry)
+	return nil
+}
+
+// Cancel stops entry from being sent again. It returns true if the transaction is certain never to
+// be executed, and false if ObserveAccepted has returned it or still may.
+func (tracker *Tracker[Waiter]) Cancel(entry *Entry[Waiter]) bool {
+	switch entry.state {
+	case stateQueued:
+		tracker.remove(entry)
+		// Entries time out in queue order, so this frees them without a search.
+		for len(tracker.queue) > 0 && tracker.queue[0].state == stateRemoved {
+			tracker.queue = tracker.queue[1:]
+		}
+		return true
+	case stateSent:
+		entry.state = stateSentAndCanceled
+	}
+	return false
+}
+
+func (tracker *Tracker[Waiter]) remove(entry *Entry[Waiter]) {
+	entry.state = stateRemoved
+	tracker.pendingCount--
+	tracker.pendingBytes -= len(entry.Transaction.Body)
+}
+
+// GetSendTime returns the time from which TakeSubmission is due, or false if there is nothing to
+// send. minimumInterval is this node's share of the network's submission budget.
+func (tracker *Tracker[Waiter]) GetSendTime(minimumInterval time.Duration) (time.Time, bool) {
+	hasTransactions := tracker.IsRegistered() && len(tracker.queue) > 0
+	interval := minimumInterval
+	switch {
+	case hasTransactions && len(tracker.sent) > 0:
+		interval = max(interval, busyInterval)
+	case hasTransactions || tracker.needsProbe:
+	case len(tracker.sent) > 0 || !tracker.IsRegistered():
+		interval = max(interval, probeTimeout)
+	default:
+		return time.Time{}, false
+	}
+	if sendTime := tracker.lastSendTime.Add(interval); sendTime.After(tracker.backoffEnd) {
+		return sendTime, true
+	}
+	return tracker.backoffEnd, true
+}
+
+// TakeSubmission returns the next submission: the registration, the oldest queued transactions, or
+// an empty probe. The caller sets SignedTime, signs it and sends it.
+func (tracker *Tracker[Waiter]) TakeSubmission(now time.Time, limits proof.Limits) proof.Submission {
+	tracker.lastSendTime, tracker.needsProbe = now, false
+	submission := proof.Submission{Node: tracker.config.Node, Incarnation: tracker.config.Incarnation}
+	if !tracker.IsRegistered() {
+		submission.PreviousIncarnation = tracker.ledgerIncarnation
+		return submission
+	}
+	tracker.lastSequence++
+	submission.Sequence = tracker.lastSequence
+	entries := tracker.takeEntries(limits)
+	if len(entries) == 0 {
+		return submission
+	}
+	submission.Transactions = make([]proof.Transaction, len(entries))
+	submission.TransactionHashes = make([]proof.Hash, len(entries))
+	for index, entry := range entries {
+		submission.Transactions[index], submission.TransactionHashes[index] = entry.Transaction, entry.Hash
+	}
+	tracker.sent = append(tracker.sent, sentSubmission[Waiter]{submission.Sequence, entries})
+	return submission
+}
+
+func (tracker *Tracker[Waiter]) takeEntries(limits proof.Limits) []*Entry[Waiter] {
+	remainingBytes := min(targetSubmissionBytes, limits.MaxSubmissionBytes-proof.SubmissionOverheadBytes)
+	entries := make([]*Entry[Waiter], 0, min(len(tracker.queue), limits.MaxSubmissionTransactions))
+	consumedCount := 0
+	for _, entry := range tracker.queue {
+		if entry.state == stateQueued {
+			remainingBytes -= entry.Transaction.EncodedSize()
+			if len(entries) == cap(entries) || (remainingBytes < 0 && len(entries) > 0) {
+				break
+			}
+			entry.state = stateSent
+			entries = append(entries, entry)
+		}
+		consumedCount++
+	}
+	tracker.queue = slices.Delete(tracker.queue, 0, consumedCount)
+	return entries
+}
+
+// RequestProbe makes a submission due even if no transaction is queued. The caller uses it after a
+// leader change, and to advance ledger time.
+func (tracker *Tracker[Waiter]) RequestProbe() { tracker.needsProbe = true }
+
+// ObserveLoss reports that a submission was not sent, or that the log says it dropped one.
+func (tracker *Tracker[Waiter]) ObserveLoss(now time.Time) {
+	tracker.needsProbe, tracker.backoffEnd = true, now.Add(lossBackoff)
+}
+
+// ObserveIncarnation reports the node's incarnation in the replayed state: once at the start, and
+// after each accepted registration of this node. It returns ErrSuperseded if that replaces ours.
+func (tracker *Tracker[Waiter]) ObserveIncarnation(incarnation uint64) error {
+	if incarnation == tracker.ledgerIncarnation {
+		return nil
+	}
+	if tracker.IsRegistered() {
+		return ErrSuperseded
+	}
+	tracker.ledgerIncarnation = incarnation
+	tracker.needsProbe = !tracker.IsRegistered()
+	return nil
+}
+
+// ObserveAccepted reports that replay accepted this incarnation's submission with the given sequence.
+// The caller reports every one, in ledger order. It returns that submission's entries in order, and
+// queues the transactions of all earlier unanswered submissions again.
+func (tracker *Tracker[Waiter]) ObserveAccepted(sequence uint64) (accepted []*Entry[Waiter]) {
+	var lost []*Entry[Waiter]
+	settledCount := 0
+	for _, submission := range tracker.sent {
+		if submission.sequence > sequence {
+			break
+		}
+		settledCount++
+		if submission.sequence == sequence {
+			accepted = submission.entries
+		}
+		for _, entry := range submission.entries {
+			if submission.sequence == sequence || entry.state == stateSentAndCanceled {
+				tracker.remove(entry)
+			} else {
+				entry.state = stateQueued
+				lost = append(lost, entry)
+			}
+		}
+	}
+	tracker.sent = slices.Delete(tracker.sent, 0, settledCount)
+	tracker.queue = slices.Insert(tracker.queue, 0, lost...)
+	return accepted
+}

@@ -1,0 +1,185 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+const (
+	// MaxPayloadSize is the largest payload of one frame.
+	MaxPayloadSize = 128 << 20
+
+	frameHeaderSize = 5
+	bufferSize      = 16 << 10
+	// allocationStep bounds what a peer can make Receive allocate before it sends the bytes.
+	allocationStep = 1 << 20
+	// sendTimeout closes a connection whose peer has stopped reading.
+	sendTimeout = 20 * time.Second
+)
+
+// Conn is an authenticated stream of frames. A frame is a kind byte, a big-endian uint32 payload
+// length and the payload. After any error, a timeout included, the Conn is closed.
+//
+// Send, Buffer, Flush and Close are safe for concurrent use. Receive needs a single caller.
+type Conn struct {
+	socket net.Conn
+	peer   proof.Node
+	reader *bufio.Reader
+
+	writeMutex sync.Mutex
+	writer     *bufio.Writer // guarded by writeMutex
+
+	closeOnce sync.Once
+	onClose   func()
+}
+
+func newConn(session *tls.Conn) *Conn {
+	return &Conn{
+		socket: session.NetConn(),
+		// crypto/tls buffers whole records, so the reader only has to hold a frame header.
+		reader: bufio.NewReaderSize(session, 64),
+		writer: bufio.NewWriterSize(session, bufferSize),
+	}
+}
+
+// Peer returns the node whose key the other side proved in the TLS handshake.
+func (conn *Conn) Peer() proof.Node { return conn.peer }
+
+// Send writes one frame, whose payload is the concatenation of parts, and flushes.
+func (conn *Conn) Send(kind byte, parts ...[]byte) error {
+	conn.writeMutex.Lock()
+	defer conn.writeMutex.Unlock()
+	if err := conn.writeFrame(kind, parts); err != nil {
+		return conn.closeOnError("send to", err)
+	}
+	return conn.closeOnError("send to", conn.writer.Flush())
+}
+
+// Buffer is Send without the flush. It still blocks when the buffer and the socket are full.
+func (conn *Conn) Buffer(kind byte, parts ...[]byte) error {
+	conn.writeMutex.Lock()
+	defer conn.writeMutex.Unlock()
+	return conn.closeOnError("send to", conn.writeFrame(kind, parts))
+}
+
+// Flush writes the buffered frames to the socket.
+func (conn *Conn) Flush() error {
+	conn.writeMutex.Lock()
+	defer conn.writeMutex.Unlock()
+	if err := conn.socket.SetWriteDeadline(time.Now().Add(sendTimeout)); err != nil {
+		return conn.closeOnError("send to", err)
+	}
+	return conn.closeOnError("send to", conn.writer.Flush())
+}
+
+func (conn *Conn) writeFrame(kind byte, parts [][]byte) error {
+	payloadSize := 0
+	for _, part := range parts {
+		payloadSize += len(part)
+	}
+	if err := checkPayloadSize(payloadSize); err != nil {
+		return err
+	}
+	if err := conn.socket.SetWriteDeadline(time.Now().Add(sendTimeout)); err != nil {
+		return err
+	}
+	header := binary.BigEndian.AppendUint32(append(conn.writer.AvailableBuffer(), kind), uint32(payloadSize))
+	// bufio.Writer keeps its first error, so the result of the last Write covers all of them.
+	_, err := conn.writer.Write(header)
+	for _, part := range parts {
+		_, err = conn.writer.Write(part)
+	}
+	return err
+}
+
+// Receive reads the next frame. A timeout of 0 waits without limit. The caller owns the payload.
+func (conn *Conn) Receive(timeout time.Duration) (kind byte, payload []byte, err error) {
+	kind, payload, err = conn.readFrame(timeout)
+	return kind, payload, conn.closeOnError("receive from", err)
+}
+
+func (conn *Conn) readFrame(timeout time.Duration) (byte, []byte, error) {
+	if err := conn.setReadTimeout(timeout); err != nil {
+		return 0, nil, err
+	}
+	header, err := conn.reader.Peek(frameHeaderSize)
+	if err != nil {
+		return 0, nil, err
+	}
+	kind, payloadSize := header[0], int(binary.BigEndian.Uint32(header[1:]))
+	if err := checkPayloadSize(payloadSize); err != nil {
+		return 0, nil, err
+	}
+	if _, err := conn.reader.Discard(frameHeaderSize); err != nil {
+		return 0, nil, err
+	}
+	payload := make([]byte, min(payloadSize, allocationStep))
+	for offset := 0; ; {
+		if _, err := io.ReadFull(conn.reader, payload[offset:]); err != nil {
+			return 0, nil, err
+		}
+		if offset = len(payload); offset == payloadSize {
+			return kind, payload, nil
+		}
+		growth := min(offset, payloadSize-offset)
+		payload = slices.Grow(payload, growth)[:offset+growth]
+		// A large frame that is making progress on a slow link gets the timeout for each allocationStep.
+		if err := conn.setReadTimeout(timeout * time.Duration(1+growth/allocationStep)); err != nil {
+			return 0, nil, err
+		}
+	}
+}
+
+func (conn *Conn) setReadTimeout(timeout time.Duration) error {
+	if timeout == 0 {
+		return conn.socket.SetReadDeadline(time.Time{})
+	}
+	return conn.socket.SetReadDeadline(time.Now().Add(timeout))
+}
+
+func checkPayloadSize(payloadSize int) error {
+	if payloadSize > MaxPayloadSize {
+		return fmt.Errorf("frame payload of %d bytes exceeds the limit of %d", payloadSize, MaxPayloadSize)
+	}
+	return nil
+}
+
+// Close closes the socket, which unblocks Send and Receive. It skips the TLS close notification,
+// because that can block on a paused peer and frames already reveal truncation.
+func (conn *Conn) Close() error {
+	var err error
+	conn.closeOnce.Do(func() {
+		err = conn.socket.Close()
+		if conn.onClose != nil {
+			conn.onClose()
+		}
+	})
+	return err
+}
+
+func (conn *Conn) closeOnError(operation string, err error) error {
+	if err == nil {
+		return nil
+	}
+	conn.Close()
+	return fmt.Errorf("%s %s: %w", operation, conn.peer.Name, err)
+}
+
+// runHandler calls handler and closes conn when handler returns or ctx ends.
+func (conn *Conn) runHandler(ctx context.Context, handler Handler) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer conn.Close()
+	context.AfterFunc(ctx, func() { conn.Close() })
+	return handler(ctx, conn)
+}

@@ -1,0 +1,65 @@
+package transport
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"math/big"
+
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// ErrUnknownPeer means that the other side's key belongs to no node of the current membership.
+var ErrUnknownPeer = errors.New("peer key is not in the membership")
+
+// newTLSConfig returns the configuration for both directions. The self-signed certificate only
+// carries the node's key: identifyPeer replaces chain, name and expiry checks, while crypto/tls still
+// verifies that the peer holds the private key.
+func (endpoint *Endpoint) newTLSConfig(privateKey ed25519.PrivateKey) (*tls.Config, error) {
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, privateKey.Public(), privateKey)
+	if err != nil {
+		return nil, fmt.Errorf("create node certificate: %w", err)
+	}
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: privateKey}},
+		ClientAuth:                  tls.RequireAnyClientCert,
+		InsecureSkipVerify:          true,
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			_, err := endpoint.identifyPeer(state)
+			return err
+		},
+	}, nil
+}
+
+func (endpoint *Endpoint) identifyPeer(state tls.ConnectionState) (proof.Node, error) {
+	if len(state.PeerCertificates) == 0 {
+		return proof.Node{}, fmt.Errorf("%w: no certificate", ErrUnknownPeer)
+	}
+	publicKey, isEd25519 := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	if !isEd25519 {
+		return proof.Node{}, fmt.Errorf("%w: the key is not Ed25519", ErrUnknownPeer)
+	}
+	peer, found := endpoint.findPeer(proof.PublicKey(publicKey))
+	if !found {
+		return proof.Node{}, fmt.Errorf("%w: key=%x", ErrUnknownPeer, []byte(publicKey))
+	}
+	return peer, nil
+}
+
+func (endpoint *Endpoint) findPeer(publicKey proof.PublicKey) (proof.Node, bool) {
+	if extraPeers := endpoint.extraPeers.Load(); extraPeers != nil {
+		for _, peer := range *extraPeers {
+			if peer.PublicKey == publicKey {
+				return peer, true
+			}
+		}
+	}
+	return endpoint.Membership().FindNodeByKey(publicKey)
+}
