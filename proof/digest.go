@@ -54,12 +54,12 @@ func (summary *TableSummary) Append(buffer []byte) []byte {
 
 // ReadTableSummary is the inverse of TableSummary.Append.
 func ReadTableSummary(reader *canon.Reader) TableSummary {
-	return TableSummary{TableID(reader.ReadUvarint32()), reader.ReadUvarint(), ReadHash(reader), ReadHash(reader)}
+	return TableSummary{TableID(reader.ReadUvarint()), reader.ReadUvarint(), ReadHash(reader), ReadHash(reader)}
 }
 
 // Hash returns the summary's leaf hash in the table tree. It does not allocate.
 func (summary *TableSummary) Hash() Hash {
-	var scratch [16 + 2*merkle.HashSize]byte
+	var scratch [20 + 2*merkle.HashSize]byte
 	return merkle.HashLeaf(summary.Append(scratch[:0]))
 }
 

@@ -17,6 +17,8 @@ type Limits struct {
 	MaxTransactionReads  int `json:"max_transaction_reads"`
 	MaxTransactionWrites int `json:"max_transaction_writes"`
 	MaxRowBytes          int `json:"max_row_bytes"`
+	// MaxTransactionWorkBytes bounds the rows that replay reads and writes for one transaction.
+	MaxTransactionWorkBytes int `json:"max_transaction_work_bytes"`
 	// MaxTables also bounds the numbers of views and databases.
 	MaxTables int `json:"max_tables"`
 	// ConflictWindowWrites is the number of recent writes against which replay checks reads.
@@ -72,6 +74,7 @@ func (limits *Limits) listFields() []limitField {
 		{"max_transaction_reads", &limits.MaxTransactionReads, 1, 200_000, 1 << 24},
 		{"max_transaction_writes", &limits.MaxTransactionWrites, 1, 100_000, 1 << 24},
 		{"max_row_bytes", &limits.MaxRowBytes, 1, 4 << 20, 1 << 26},
+		{"max_transaction_work_bytes", &limits.MaxTransactionWorkBytes, 1, 256 << 20, 1 << 30},
 		{"max_tables", &limits.MaxTables, 1, 4096, 1 << 20},
 		{"conflict_window_writes", &limits.ConflictWindowWrites, 1, 1 << 20, 1 << 28},
 		{"schema_step_rows", &limits.SchemaStepRows, 1, 2048, 1 << 20},

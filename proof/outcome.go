@@ -129,7 +129,7 @@ func ReadOutcome(reader *canon.Reader) Outcome {
 	if outcome.IsCommitted() {
 		return outcome
 	}
-	outcome.Table = TableID(reader.ReadUvarint32())
+	outcome.Table = TableID(reader.ReadUvarint())
 	if key := reader.ReadBytes(); len(key) > 0 {
 		outcome.Key = key
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/proof/merkle"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // FormatVersion is the newest version of the ledger formats and replay rules that this code supports.
@@ -40,11 +41,11 @@ type (
 	// Epoch is 1 at genesis and increases with each recovery from a fork.
 	Epoch uint64
 	// PartyID identifies a party. IDs start at 1 and are never reused.
-	PartyID uint32
+	PartyID = table.PartyID
 	// NodeID identifies a node. IDs lie in [1, MaxNodeID] and are never reused.
 	NodeID uint32
 	// TableID identifies a table. IDs start at 1 and are never reused.
-	TableID uint32
+	TableID = table.ID
 	// PublicKey is an Ed25519 public key, in hexadecimal in JSON.
 	PublicKey [ed25519.PublicKeySize]byte
 	// Signature is an Ed25519 signature, in hexadecimal in JSON.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/proof/canon"
 	"github.com/vinterhall/vinterdb/proof/merkle"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 const (
@@ -18,8 +19,8 @@ type Version struct {
 	Key []byte
 	// Row is the whole encoded row. It is nil for a tombstone.
 	Row []byte
-	// Columns is the encoded set of columns that the transaction wrote.
-	Columns []byte
+	// Columns is the set of columns that the transaction wrote.
+	Columns table.ColumnSet
 	Height  Height
 	// Position is that of the responsible transaction, or 0 for a system row that replay wrote on
 	// its own. For a row that a schema change copied, it lies in an earlier batch than Height.
@@ -45,7 +46,8 @@ func (version *Version) Append(buffer []byte) []byte {
 		buffer = canon.AppendUvarint(buffer, version.Previous)
 	}
 	buffer = canon.AppendBytes(buffer, version.Key)
-	buffer = canon.AppendBytes(buffer, version.Columns)
+	// In zigzag form, the full set of an insert takes one byte.
+	buffer = canon.AppendVarint(buffer, int64(version.Columns))
 	if !version.IsTombstone {
 		buffer = canon.AppendBytes(buffer, version.Row)
 	}
@@ -65,7 +67,7 @@ func ReadVersion(reader *canon.Reader) (version Version) {
 		version.Previous = VersionIndex(reader.ReadUvarint())
 	}
 	version.Key = reader.ReadBytes()
-	version.Columns = reader.ReadBytes()
+	version.Columns = table.ColumnSet(reader.ReadVarint())
 	if !version.IsTombstone {
 		version.Row = reader.ReadBytes()
 	}
