@@ -110,3 +110,17 @@ func AppendCover(hashes []Hash, reader NodeReader, begin, end uint64) ([]Hash, e
 	}
 	return hashes, nil
 }
+
+// GetLeaf returns the hash of leaf index, which must be below Size.
+func (tree *Tree) GetLeaf(index uint64) Hash {
+	return tree.nodes[2*index-uint64(bits.OnesCount64(index))]
+}
+
+// AppendPath appends the audit path of leaf index to path. It panics unless index is below Size.
+func (tree *Tree) AppendPath(path []Hash, index uint64) []Hash {
+	path, err := AppendInclusionPath(path, tree, index, tree.size)
+	if err != nil {
+		panic(err)
+	}
+	return path
+}
