@@ -44,6 +44,7 @@ const (
 	CodeKillDenied                Code = 1095
 	CodeUnknown                   Code = 1105
 	CodeColumnSpecifiedTwice      Code = 1110
+	CodeInvalidAggregateUse       Code = 1111
 	CodeTooManyTables             Code = 1116
 	CodeRowTooLarge               Code = 1118
 	CodeValueCountMismatch        Code = 1136
@@ -68,7 +69,9 @@ const (
 	CodeDataTruncated             Code = 1265
 	CodeNotUpdatable              Code = 1288
 	CodeWriteRefused              Code = 1290
-	CodeIncorrectTemporalValue    Code = 1292
+	CodeTruncatedValue            Code = 1292
+	CodeUnknownTimeZone           Code = 1298
+	CodeResultTooLarge            Code = 1301
 	CodeDoesNotExist              Code = 1305
 	CodeInterrupted               Code = 1317
 	CodeWrongObjectType           Code = 1347
@@ -147,7 +150,7 @@ var sqlStates = map[Code]string{
 	CodeSubqueryReturnsManyRows:   "21000",
 	CodeOutOfRange:                "22003",
 	CodeDataTruncated:             "01000",
-	CodeIncorrectTemporalValue:    "22007",
+	CodeTruncatedValue:            "22007",
 	CodeDoesNotExist:              "42000",
 	CodeInterrupted:               "70100",
 	CodeDivisionByZero:            "22012",

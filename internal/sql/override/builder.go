@@ -1,0 +1,161 @@
+package override
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
+	"github.com/dolthub/go-mysql-server/sql/iters"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/rowexec"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+// builder creates the iterators of the plan nodes that this package replaces or
+// meters. For any other node it returns nil, and the library creates the iterator.
+type builder struct{ library *rowexec.BaseBuilder }
+
+// InstallBuilder makes library use this package's iterators.
+func InstallBuilder(library *rowexec.BaseBuilder) {
+	library.PriorityBuilder = builder{library: library}
+}
+
+// meteredNode marks the input of a node that buffers its rows.
+type meteredNode struct {
+	sql.Node
+	isCached bool
+}
+
+func isMetered(node sql.Node) bool {
+	_, isMetered := node.(*meteredNode)
+	return isMetered
+}
+
+func (builder builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIter, error) {
+	// A join builds its inner side for each outer row, so this stops a killed join.
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	switch node := node.(type) {
+	case *meteredNode:
+		child, err := builder.library.Build(ctx, node.Node, row)
+		return &meteredIterator{RowIter: child, isCached: node.isCached}, err
+	case *plan.Distinct:
+		child, err := builder.library.Build(ctx, node.Child, row)
+		return &distinctIterator{child: child, schema: node.Schema(ctx)}, err
+	case *plan.GroupBy:
+		if buffersGroupRows(node) && !isMetered(node.Child) {
+			return builder.buildWithMeteredInput(ctx, node, row)
+		} else if len(node.GroupByExprs) > 0 {
+			child, err := builder.library.Build(ctx, node.Child, row)
+			return &groupIterator{node: node, child: child}, err
+		}
+	case *plan.Sort, *plan.Window:
+		return builder.buildWithMeteredInput(ctx, node, row)
+	case *plan.TopN:
+		const maxUnmeteredRowCount = 10_000
+		if limit, err := iters.GetInt64Value(ctx, node.Limit); err == nil && limit > maxUnmeteredRowCount {
+			return builder.buildWithMeteredInput(ctx, node, row)
+		}
+	case *plan.SetOp:
+		return builder.buildSetOperation(ctx, node, row)
+	case *plan.HashLookup:
+		// The node holds the hash table, so it is changed in place.
+		if !isMetered(node.Child) {
+			node.Child = &meteredNode{Node: node.Child, isCached: true}
+			node.LeftProbeKey, node.RightEntryKey, node.CompareType = &joinKey{node.LeftProbeKey}, &joinKey{node.RightEntryKey}, types.LongBlob
+		}
+	case *plan.CachedResults:
+		if !isMetered(node.Child) {
+			node.Child = &meteredNode{Node: node.Child, isCached: true}
+		}
+	}
+	return nil, nil
+}
+
+func (builder builder) buildWithMeteredInput(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIter, error) {
+	input := node.Children()[0]
+	if isMetered(input) {
+		return nil, nil
+	}
+	metered, err := node.WithChildren(ctx, &meteredNode{Node: input})
+	if err != nil {
+		return nil, err
+	}
+	return builder.library.Build(ctx, metered, row)
+}
+
+func buffersGroupRows(node *plan.GroupBy) bool {
+	return slices.ContainsFunc(node.SelectDeps, func(selected sql.Expression) bool {
+		switch selected.(type) {
+		case *aggregation.GroupConcat, *aggregation.JsonArray, *aggregation.JSONObjectAgg:
+			return true
+		}
+		return false
+	})
+}
+
+// buildSetOperation applies DISTINCT, ORDER BY, OFFSET and LIMIT in that order. The
+// library skips the offset before it sorts.
+func (builder builder) buildSetOperation(ctx *sql.Context, node *plan.SetOp, row sql.Row) (sql.RowIter, error) {
+	isDistinctUnion := node.Distinct && node.SetOpType == plan.UnionType
+	if !isDistinctUnion && len(node.SortConditions) == 0 {
+		return nil, nil
+	}
+	plain := node.WithDistinct(node.Distinct && !isDistinctUnion)
+	plain.SortConditions, plain.Offset, plain.Limit = nil, nil, nil
+	var result sql.Node = plain
+	if isDistinctUnion {
+		result = plan.NewDistinct(result)
+	}
+	if len(node.SortConditions) > 0 {
+		result = plan.NewSort(node.SortConditions, result)
+	}
+	if node.Offset != nil {
+		result = plan.NewOffset(node.Offset, result)
+	}
+	if node.Limit != nil {
+		result = plan.NewLimit(node.Limit, result)
+	}
+	return builder.library.Build(ctx, result, row)
+}
+
+// joinKey is the key of a hash join as bytes. The library hashes strings of
+// different lengths without their collation, and so misses matches.
+type joinKey struct{ sql.Expression }
+
+func (key *joinKey) Type(*sql.Context) sql.Type { return types.LongBlob }
+
+func (key *joinKey) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	operands, isTuple := key.Expression.(expression.Tuple)
+	if !isTuple {
+		operands = expression.Tuple{key.Expression}
+	}
+	encoded, _, err := appendExpressionKey(ctx, nil, operands, row)
+	return encoded, err
+}
+
+// subqueryBuilder meters the result of a subquery, which the library collects in memory.
+type subqueryBuilder struct{ library *rowexec.BaseBuilder }
+
+func (builder subqueryBuilder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIter, error) {
+	return builder.library.Build(ctx, &meteredNode{Node: node}, row)
+}
+
+// MeterSubqueries returns an analyzed plan in which the results of subqueries count
+// against the statement's budget.
+func MeterSubqueries(ctx *sql.Context, library *rowexec.BaseBuilder, root sql.Node) (sql.Node, error) {
+	root, _, err := transform.NodeWithOpaque(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+		return transform.OneNodeExpressions(ctx, node, func(ctx *sql.Context, operand sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+			subquery, isSubquery := operand.(*plan.Subquery)
+			if !isSubquery {
+				return operand, transform.SameTree, nil
+			}
+			query, err := MeterSubqueries(ctx, library, subquery.Query)
+			return subquery.WithQuery(query).WithExecBuilder(subqueryBuilder{library}), transform.NewTree, err
+		})
+	})
+	return root, err
+}

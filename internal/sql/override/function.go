@@ -1,0 +1,195 @@
+package override
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/vinterhall/vinterdb/internal/sql/sqltype"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// MaxStringSize limits the result of the functions that can multiply a string's size.
+const MaxStringSize = 16 << 20
+
+// Function is a scalar function over stored values.
+type Function struct {
+	Name       string
+	Arguments  []sql.Expression
+	ResultType sql.Type
+	// Compute is called unless an argument is NULL, which makes the result NULL.
+	Compute func(ctx *sql.Context, arguments []table.Value) (table.Value, error)
+}
+
+// Resolved implements sql.Expression.
+func (function *Function) Resolved() bool {
+	return expression.ExpressionsResolved(function.Arguments...)
+}
+
+// Type implements sql.Expression.
+func (function *Function) Type(*sql.Context) sql.Type { return function.ResultType }
+
+// IsNullable implements sql.Expression.
+func (function *Function) IsNullable(*sql.Context) bool { return true }
+
+// Children implements sql.Expression.
+func (function *Function) Children() []sql.Expression { return function.Arguments }
+
+func (function *Function) String() string { return formatCall(function.Name, function.Arguments) }
+
+func formatCall(name string, arguments []sql.Expression) string {
+	texts := make([]string, len(arguments))
+	for index, argument := range arguments {
+		texts[index] = argument.String()
+	}
+	return name + "(" + strings.Join(texts, ", ") + ")"
+}
+
+// WithChildren implements sql.Expression.
+func (function *Function) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	changed := *function
+	changed.Arguments = children
+	return &changed, nil
+}
+
+// CollationCoercibility implements sql.CollationCoercible.
+func (function *Function) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
+	return function.ResultType.CollationCoercibility(ctx)
+}
+
+// Eval implements sql.Expression.
+func (function *Function) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	arguments := make([]table.Value, len(function.Arguments))
+	for index, argument := range function.Arguments {
+		var err error
+		if arguments[index], err = Evaluate(ctx, argument, row); err != nil || arguments[index].IsNull() {
+			return nil, err
+		}
+	}
+	result, err := function.Compute(ctx, arguments)
+	if result.Kind() == table.KindString && types.IsBinaryType(function.ResultType) {
+		return []byte(result.Text()), err
+	}
+	return sqltype.BoxValue(result), err
+}
+
+// Evaluate returns the result of operand as a stored value.
+func Evaluate(ctx *sql.Context, operand sql.Expression, row sql.Row) (table.Value, error) {
+	boxed, err := operand.Eval(ctx, row)
+	if err != nil {
+		return table.Value{}, err
+	}
+	return sqltype.FromLibraryValue(ctx, operand.Type(ctx), boxed)
+}
+
+// LookUpFunction returns the replacement of the library's function name, which is
+// in lower case.
+func LookUpFunction(name string) (sql.Function, bool) {
+	var bind BindFunc
+	switch name {
+	case countName, sumName, averageName:
+		bind = func(ctx *sql.Context, arguments []sql.Expression) (sql.Expression, error) {
+			return newAggregate(ctx, name, arguments)
+		}
+	case "mod":
+		return sql.Function2{Name: name, Fn: func(ctx *sql.Context, left, right sql.Expression) sql.Expression {
+			return newArithmetic(ctx, ast.ModStr, left, right)
+		}}, true
+	case "round":
+		bind = bindRound
+	case "repeat", "space", "lpad", "rpad", "replace":
+		bind = func(ctx *sql.Context, arguments []sql.Expression) (sql.Expression, error) {
+			return limitResultSize(ctx, name, arguments)
+		}
+	default:
+		return nil, false
+	}
+	return sql.FunctionN{Name: name, Fn: func(ctx *sql.Context, arguments ...sql.Expression) (sql.Expression, error) {
+		return bind(ctx, arguments)
+	}}, true
+}
+
+// bindRound gives ROUND of a decimal the scale that it rounds to.
+func bindRound(ctx *sql.Context, arguments []sql.Expression) (sql.Expression, error) {
+	rounded, err := function.NewRound(ctx, arguments...)
+	if err != nil || !types.IsDecimal(arguments[0].Type(ctx)) {
+		return rounded, err
+	}
+	digitCount := table.NewInt(0)
+	if len(arguments) == 2 {
+		if !isConstant(ctx, arguments[1]) {
+			return rounded, nil
+		}
+		if digitCount, err = Evaluate(ctx, arguments[1], nil); digitCount.Kind() != table.KindInt || digitCount.Uint() >= table.MaxDecimalScale {
+			return rounded, err
+		}
+	}
+	scale := uint8(digitCount.Int())
+	return &Function{
+		Name: "round", Arguments: append([]sql.Expression{keepGuardDigits(arguments[0])}, arguments[1:]...), ResultType: newDecimalType(scale),
+		Compute: func(ctx *sql.Context, values []table.Value) (table.Value, error) {
+			number, err := toExactNumber(ctx, types.LongText, values[0])
+			return number.Rescale(scale), err
+		},
+	}, nil
+}
+
+// limitResultSize wraps a string function of the library, which would otherwise
+// allocate whatever size its arguments ask for.
+func limitResultSize(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
+	original := function.BuiltIns[slices.IndexFunc(function.BuiltIns, func(builtIn sql.Function) bool { return builtIn.FunctionName() == name })]
+	fields := make([]sql.Expression, len(arguments))
+	for index, argument := range arguments {
+		fields[index] = expression.NewGetField(index, getTextType(ctx, argument), "", false)
+	}
+	call, err := original.NewInstance(ctx, fields)
+	if err != nil {
+		return nil, err
+	}
+	compute := func(ctx *sql.Context, values []table.Value) (table.Value, error) {
+		texts, row := make([]string, len(values)), make(sql.Row, len(values))
+		for index, value := range values {
+			texts[index] = sqltype.FormatValue(arguments[index].Type(ctx), value)
+			row[index] = texts[index]
+		}
+		if size := estimateResultSize(name, texts); size > MaxStringSize {
+			return table.Value{}, wire.NewError(wire.CodeResultTooLarge, "The result of %s() would have %.0f bytes; the limit is %d", name, size, MaxStringSize)
+		}
+		return Evaluate(ctx, call, row)
+	}
+	return &Function{Name: name, Arguments: arguments, ResultType: fields[0].Type(ctx), Compute: compute}, nil
+}
+
+func estimateResultSize(name string, arguments []string) float64 {
+	count, _ := sqltype.ToFloat(types.LongText, table.NewString(arguments[min(1, len(arguments)-1)]))
+	switch name {
+	case "repeat":
+		return count * float64(len(arguments[0]))
+	case "replace":
+		return float64(len(arguments[0]) + strings.Count(arguments[0], arguments[1])*(len(arguments[2])-len(arguments[1])))
+	default:
+		return count
+	}
+}
+
+// getTextType returns the unbounded string type that can hold the text of operand.
+func getTextType(ctx *sql.Context, operand sql.Expression) sql.Type {
+	collated, isCollated := operand.Type(ctx).(sql.TypeWithCollation)
+	if !isCollated {
+		return newTextType(ctx.GetCollation())
+	}
+	return newTextType(collated.Collation())
+}
+
+func newTextType(collation sql.CollationID) sql.Type {
+	if collation == sql.Collation_binary {
+		return types.LongBlob
+	}
+	return types.CreateLongText(collation)
+}

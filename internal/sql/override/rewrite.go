@@ -1,0 +1,149 @@
+// Package override replaces the parts of the SQL library that give wrong results
+// or use unbounded memory: arithmetic, comparisons between different types, SUM,
+// AVG, DISTINCT and GROUP BY. journal/sql-library.md lists the defects.
+//
+// The replacements enter through the library's extension points, so the library
+// itself is not modified: RewriteTree before binding, LookUpFunction during
+// binding, and InstallBuilder for execution.
+package override
+
+import (
+	"context"
+	"math"
+	"strconv"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/vinterhall/vinterdb/internal/sql/parse"
+)
+
+// BindFunc builds an expression from its bound operands.
+type BindFunc func(ctx *sql.Context, operands []sql.Expression) (sql.Expression, error)
+
+type injection struct {
+	original ast.Expr
+	bind     BindFunc
+}
+
+// Inject returns a syntax node that prints as original and is bound by bind.
+func Inject(original ast.Expr, bind BindFunc, operands ...ast.Expr) ast.Expr {
+	return ast.InjectedExpr{Expression: &injection{original: original, bind: bind}, Children: operands}
+}
+
+func (injection *injection) String() string { return ast.String(injection.original) }
+
+func (injection *injection) WithResolvedChildren(ctx context.Context, children []any) (any, error) {
+	operands := make([]sql.Expression, len(children))
+	for index, child := range children {
+		operands[index] = child.(sql.Expression)
+	}
+	return injection.bind(ctx.(*sql.Context), operands)
+}
+
+// RewriteTree replaces operators in the tree at *root. It must run before binding,
+// because the binder derives the types of enclosing expressions from theirs.
+func RewriteTree[T ast.SQLNode](root *T) error {
+	return parse.Walk(root, parse.Visitor{Leave: rewriteNode})
+}
+
+func rewriteNode(node ast.SQLNode) ast.SQLNode {
+	switch node := node.(type) {
+	case *ast.BinaryExpr:
+		_, isLeftInterval := node.Left.(*ast.IntervalExpr)
+		_, isRightInterval := node.Right.(*ast.IntervalExpr)
+		if symbol := strings.ToLower(node.Operator); arithmeticOperators[symbol] != 0 && !isLeftInterval && !isRightInterval {
+			return injectArithmetic(node, symbol, node.Left, node.Right)
+		}
+	case *ast.UnaryExpr:
+		if _, isLiteral := node.Expr.(*ast.SQLVal); node.Operator == ast.MinusStr && !isLiteral {
+			return Inject(node, bindNegation, node.Expr)
+		}
+	case *ast.ComparisonExpr:
+		return rewriteComparison(node)
+	case *ast.RangeCond:
+		between := &ast.RangeCond{Operator: ast.BetweenStr, Left: node.Left, From: node.From, To: node.To}
+		return negateIf(node.Operator == ast.NotBetweenStr, Inject(between, bindBetween, node.Left, node.From, node.To))
+	case *ast.FuncExpr:
+		rewriteDistinctAggregate(node)
+	case *ast.SQLVal:
+		return rewriteInteger(node)
+	case *ast.Order:
+		node.Expr = RestoreLiteral(node.Expr)
+	case *ast.Select:
+		for index, grouping := range node.GroupBy {
+			node.GroupBy[index] = RestoreLiteral(grouping)
+		}
+	}
+	return node
+}
+
+// rewriteInteger makes a literal signed, as in MySQL. The library types 200 as
+// unsigned, which would make 100 - 200 an overflow.
+func rewriteInteger(literal *ast.SQLVal) ast.Expr {
+	if literal.Type != ast.IntVal {
+		return literal
+	}
+	value, err := strconv.ParseInt(string(literal.Val), 10, 64)
+	if err != nil || value <= math.MaxInt8 {
+		return literal
+	}
+	return Inject(literal, func(*sql.Context, []sql.Expression) (sql.Expression, error) {
+		return expression.NewLiteral(value, types.Int64), nil
+	})
+}
+
+// RestoreLiteral returns the literal that RewriteTree replaced by node, or node.
+func RestoreLiteral(node ast.Expr) ast.Expr {
+	if injected, isInjected := node.(ast.InjectedExpr); isInjected && len(injected.Children) == 0 {
+		return injected.Expression.(*injection).original
+	}
+	return node
+}
+
+func negateIf(isNegated bool, condition ast.Expr) ast.Expr {
+	if isNegated {
+		return &ast.NotExpr{Expr: &ast.ParenExpr{Expr: condition}}
+	}
+	return condition
+}
+
+func rewriteComparison(node *ast.ComparisonExpr) ast.Expr {
+	operator, isNegated := strings.CutPrefix(strings.ToLower(node.Operator), "not ")
+	if operator == ast.NotEqualStr {
+		operator, isNegated = ast.EqualStr, true
+	}
+	positive := &ast.ComparisonExpr{Operator: operator, Left: node.Left, Right: node.Right}
+	candidates, isList := node.Right.(ast.ValTuple)
+	switch {
+	case operator == ast.InStr && isList:
+		return negateIf(isNegated, Inject(positive, bindInList, append(ast.Exprs{node.Left}, candidates...)...))
+	case operator == ast.LikeStr && node.Escape == nil:
+		return negateIf(isNegated, Inject(positive, bindLike, node.Left, node.Right))
+	case mirroredOperators[operator] != "":
+		bind := func(ctx *sql.Context, operands []sql.Expression) (sql.Expression, error) {
+			return newComparison(ctx, operator, operands[0], operands[1])
+		}
+		return negateIf(isNegated, Inject(positive, bind, node.Left, node.Right))
+	}
+	return node
+}
+
+func rewriteDistinctAggregate(call *ast.FuncExpr) {
+	if name := call.Name.Lowered(); !call.Distinct || name != countName && name != sumName && name != averageName {
+		return
+	}
+	var arguments ast.ValTuple
+	for _, argument := range call.Exprs {
+		aliased, isExpression := argument.(*ast.AliasedExpr)
+		if !isExpression {
+			return
+		}
+		arguments = append(arguments, aliased.Expr)
+	}
+	marked := Inject(&ast.UnaryExpr{Operator: "distinct ", Expr: arguments}, bindDistinctArguments, arguments...)
+	call.Distinct, call.Exprs = false, ast.SelectExprs{&ast.AliasedExpr{Expr: marked}}
+}
