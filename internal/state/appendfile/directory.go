@@ -1,0 +1,141 @@
+// Package appendfile implements append-only files with one writer and lock-free readers.
+//
+// Appended bytes stay in memory until Flush, and flushed bytes are read through a shared block
+// cache, so neither an append nor a read of recently used data makes a system call. A file does not
+// know its own size: the caller records it after Flush and passes it to OpenFile, which discards
+// whatever a crash left beyond it.
+package appendfile
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vinterhall/vinterdb/internal/durable"
+)
+
+// maxOpenHandles bounds the file descriptors of a Directory, whatever the number of its files.
+const maxOpenHandles = 512
+
+// ErrCorrupt is wrapped by every error that reports damaged or missing stored data.
+var ErrCorrupt = fmt.Errorf("%w in the state store", durable.ErrCorrupt)
+
+// Directory is a set of files that share a block cache. It is safe for concurrent use.
+type Directory struct {
+	fileSystem vfs.FS
+	path       string
+	cache      blockCache
+	lastFileID atomic.Uint64
+	readCount  atomic.Uint64
+
+	// mutex guards handles. Readers hold it shared while they use a handle.
+	mutex   sync.RWMutex
+	handles map[string]vfs.File // nil after Close.
+}
+
+// NewDirectory uses the existing directory at path. The cache grows on demand up to cacheBytes.
+func NewDirectory(fileSystem vfs.FS, path string, cacheBytes int64) *Directory {
+	return &Directory{fileSystem: fileSystem, path: path, cache: newBlockCache(cacheBytes), handles: map[string]vfs.File{}}
+}
+
+// ReadCount returns the number of read system calls so far.
+func (directory *Directory) ReadCount() uint64 { return directory.readCount.Load() }
+
+// Close releases all file descriptors. It flushes nothing.
+func (directory *Directory) Close() error {
+	directory.mutex.Lock()
+	defer directory.mutex.Unlock()
+	var err error
+	for _, handle := range directory.handles {
+		err = errors.Join(err, handle.Close())
+	}
+	directory.handles = nil
+	return err
+}
+
+// readAt fills destination from the named file.
+func (directory *Directory) readAt(name string, destination []byte, offset uint64) error {
+	directory.readCount.Add(1)
+	var err error
+	for isOpen := false; !isOpen && err == nil; {
+		if isOpen, err = directory.readIfOpen(name, destination, offset); !isOpen {
+			err = directory.openHandle(name)
+		}
+	}
+	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%w: the file is truncated or missing", ErrCorrupt)
+	}
+	if err != nil {
+		return fmt.Errorf("read %s: offset=%d length=%d: %w", name, offset, len(destination), err)
+	}
+	return nil
+}
+
+func (directory *Directory) readIfOpen(name string, destination []byte, offset uint64) (isOpen bool, err error) {
+	directory.mutex.RLock()
+	defer directory.mutex.RUnlock()
+	handle, isOpen := directory.handles[name]
+	if !isOpen {
+		return false, nil
+	}
+	if length, err := handle.ReadAt(destination, int64(offset)); length < len(destination) {
+		return true, err
+	}
+	return true, nil
+}
+
+func (directory *Directory) openHandle(name string) error {
+	directory.mutex.Lock()
+	defer directory.mutex.Unlock()
+	if directory.handles == nil {
+		return fs.ErrClosed
+	}
+	if _, isOpen := directory.handles[name]; isOpen {
+		return nil
+	}
+	for victimName, victim := range directory.handles {
+		if len(directory.handles) < maxOpenHandles {
+			break
+		}
+		delete(directory.handles, victimName)
+		_ = victim.Close() // A read-only handle has nothing to lose.
+	}
+	handle, err := directory.fileSystem.Open(directory.fileSystem.PathJoin(directory.path, name))
+	if err == nil {
+		directory.handles[name] = handle
+	}
+	return err
+}
+
+// writeAt durably writes the concatenation of chunks to the named file. It writes and syncs through
+// one descriptor, because Linux may not report a writeback error to a descriptor opened later.
+func (directory *Directory) writeAt(name string, chunks [][]byte, offset uint64) error {
+	handle, err := directory.fileSystem.OpenReadWrite(directory.fileSystem.PathJoin(directory.path, name), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = errors.Join(writeChunks(handle, chunks, int64(offset)), handle.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("write %s: offset=%d: %w", name, offset, err)
+	}
+	return nil
+}
+
+func writeChunks(handle vfs.File, chunks [][]byte, offset int64) error {
+	const chunksPerWrite = 64
+	buffer := make([]byte, 0, min(len(chunks), chunksPerWrite)*BlockSize)
+	for index, chunk := range chunks {
+		buffer = append(buffer, chunk...)
+		if (index+1)%chunksPerWrite == 0 || index+1 == len(chunks) {
+			if _, err := handle.WriteAt(buffer, offset); err != nil {
+				return err
+			}
+			offset, buffer = offset+int64(len(buffer)), buffer[:0]
+		}
+	}
+	return handle.SyncData()
+}

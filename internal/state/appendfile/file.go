@@ -1,0 +1,195 @@
+package appendfile
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// tail lists the blocks that are not yet completely on disk. A tail is immutable, except that the
+// writer fills its last block beyond the bytes that readers may access.
+type tail struct {
+	fileID     uint64 // Identifies the file's earlier blocks in the cache.
+	firstIndex uint64
+	blocks     []*block
+}
+
+// File is one append-only file. One goroutine at a time may call Append, Size and Overwrite. Any
+// goroutine may read or flush bytes whose Append happened before.
+type File struct {
+	directory *Directory
+	name      string
+	size      uint64
+
+	tailMutex sync.Mutex           // Serializes replacements of tail.
+	tail      atomic.Pointer[tail] // nil until the first use.
+
+	flushMutex  sync.Mutex // Serializes disk writes.
+	flushedSize atomic.Uint64
+}
+
+// OpenFile returns the named file, of which size bytes are valid. It performs no I/O. The first
+// Flush creates a missing file; the caller then syncs the directory.
+func (directory *Directory) OpenFile(name string, size uint64) *File {
+	file := &File{directory: directory, name: name, size: size}
+	file.flushedSize.Store(size)
+	return file
+}
+
+// Size returns the number of appended bytes.
+func (file *File) Size() uint64 { return file.size }
+
+// FlushedSize returns the number of durable bytes.
+func (file *File) FlushedSize() uint64 { return file.flushedSize.Load() }
+
+func (file *File) getTail() (*tail, error) {
+	if current := file.tail.Load(); current != nil {
+		return current, nil
+	}
+	return file.loadTail()
+}
+
+func (file *File) loadTail() (*tail, error) {
+	file.tailMutex.Lock()
+	defer file.tailMutex.Unlock()
+	if current := file.tail.Load(); current != nil {
+		return current, nil
+	}
+	size := file.FlushedSize()
+	loaded := &tail{fileID: file.directory.lastFileID.Add(1), firstIndex: size / BlockSize}
+	if length := size % BlockSize; length > 0 {
+		loaded.blocks = []*block{new(block)}
+		if err := file.directory.readAt(file.name, loaded.blocks[0][:length], size-length); err != nil {
+			return nil, err
+		}
+	}
+	file.tail.Store(loaded)
+	return loaded, nil
+}
+
+// Append copies data to the end of the file, in memory.
+func (file *File) Append(data []byte) error {
+	current, err := file.getTail()
+	if err != nil {
+		return err
+	}
+	for len(data) > 0 {
+		if file.size%BlockSize == 0 {
+			current = file.extendTail()
+		}
+		length := copy(current.blocks[len(current.blocks)-1][file.size%BlockSize:], data)
+		file.size += uint64(length)
+		data = data[length:]
+	}
+	return nil
+}
+
+func (file *File) extendTail() *tail {
+	file.tailMutex.Lock()
+	defer file.tailMutex.Unlock()
+	extended := *file.tail.Load()
+	extended.blocks = append(extended.blocks, new(block))
+	file.tail.Store(&extended)
+	return &extended
+}
+
+// Flush makes the first size bytes durable and moves their complete blocks to the cache.
+func (file *File) Flush(size uint64) error {
+	file.flushMutex.Lock()
+	defer file.flushMutex.Unlock()
+	start := file.FlushedSize()
+	if size <= start {
+		return nil
+	}
+	current := file.tail.Load()
+	var chunks [][]byte
+	for offset := start; offset < size; {
+		chunk := current.blocks[offset/BlockSize-current.firstIndex][offset%BlockSize:]
+		chunk = chunk[:min(uint64(len(chunk)), size-offset)]
+		chunks = append(chunks, chunk)
+		offset += uint64(len(chunk))
+	}
+	if err := file.directory.writeAt(file.name, chunks, start); err != nil {
+		return err
+	}
+	file.flushedSize.Store(size)
+
+	completeCount := size/BlockSize - current.firstIndex
+	for index, data := range current.blocks[:completeCount] {
+		file.directory.cache.putBlock(blockKey{current.fileID, current.firstIndex + uint64(index)}, data)
+	}
+	file.tailMutex.Lock()
+	defer file.tailMutex.Unlock()
+	remaining := slices.Clone(file.tail.Load().blocks[completeCount:])
+	file.tail.Store(&tail{fileID: current.fileID, firstIndex: size / BlockSize, blocks: remaining})
+	return nil
+}
+
+// Overwrite durably replaces flushed bytes, to repair them.
+func (file *File) Overwrite(offset uint64, data []byte) error {
+	file.flushMutex.Lock()
+	defer file.flushMutex.Unlock()
+	end := offset + uint64(len(data))
+	if end < offset || end > file.FlushedSize() {
+		return fmt.Errorf("overwrite %s: range [%d, %d) exceeds flushedSize=%d", file.name, offset, end, file.FlushedSize())
+	}
+	if err := file.directory.writeAt(file.name, [][]byte{data}, offset); err != nil {
+		return err
+	}
+	file.tailMutex.Lock()
+	defer file.tailMutex.Unlock()
+	current := file.tail.Load()
+	if current == nil {
+		return nil
+	}
+	// A new file ID also invalidates damaged blocks that concurrent readers are about to cache.
+	repaired := &tail{fileID: file.directory.lastFileID.Add(1), firstIndex: current.firstIndex, blocks: slices.Clone(current.blocks)}
+	if tailOffset := current.firstIndex * BlockSize; end > tailOffset {
+		first, start := *current.blocks[0], max(offset, tailOffset)
+		copy(first[start-tailOffset:], data[start-offset:])
+		repaired.blocks[0] = &first
+	}
+	file.tail.Store(repaired)
+	return nil
+}
+
+// readWindow returns the bytes from offset to the end of its block.
+func (file *File) readWindow(offset uint64) ([]byte, error) {
+	current, err := file.getTail()
+	if err != nil {
+		return nil, err
+	}
+	index := offset / BlockSize
+	if index >= current.firstIndex {
+		if index-current.firstIndex >= uint64(len(current.blocks)) {
+			return nil, file.newRangeError(offset)
+		}
+		return current.blocks[index-current.firstIndex][offset%BlockSize:], nil
+	}
+	key := blockKey{current.fileID, index}
+	data := file.directory.cache.getBlock(key)
+	if data == nil {
+		data = new(block)
+		if err := file.directory.readAt(file.name, data[:], index*BlockSize); err != nil {
+			return nil, err
+		}
+		file.directory.cache.putBlock(key, data)
+	}
+	return data[offset%BlockSize:], nil
+}
+
+// readUncachedWindow returns flushed bytes from offset on, as the file system holds them.
+func (file *File) readUncachedWindow(offset uint64) ([]byte, error) {
+	const windowSize = 16 * BlockSize
+	size := file.FlushedSize()
+	if offset >= size {
+		return nil, file.newRangeError(offset)
+	}
+	window := make([]byte, min(windowSize, size-offset))
+	return window, file.directory.readAt(file.name, window, offset)
+}
+
+func (file *File) newRangeError(offset uint64) error {
+	return fmt.Errorf("%w: offset=%d is beyond the end of %s", ErrCorrupt, offset, file.name)
+}

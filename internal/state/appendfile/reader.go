@@ -1,0 +1,88 @@
+package appendfile
+
+import (
+	"encoding/binary"
+	"fmt"
+)
+
+// Reader reads a File sequentially. The caller must stay within the appended bytes.
+type Reader struct {
+	file       *File
+	offset     uint64
+	window     []byte // Starts at offset.
+	isUncached bool
+}
+
+// NewReader returns a reader at offset.
+func (file *File) NewReader(offset uint64) Reader { return Reader{file: file, offset: offset} }
+
+// NewUncachedReader returns a reader of flushed bytes that neither consults nor fills the cache.
+func (file *File) NewUncachedReader(offset uint64) Reader {
+	return Reader{file: file, offset: offset, isUncached: true}
+}
+
+// Offset returns the offset of the next byte.
+func (reader *Reader) Offset() uint64 { return reader.offset }
+
+// Skip advances by length bytes without reading them.
+func (reader *Reader) Skip(length uint64) {
+	reader.offset += length
+	reader.window = reader.window[min(length, uint64(len(reader.window))):]
+}
+
+func (reader *Reader) fillWindow() (err error) {
+	switch {
+	case len(reader.window) > 0:
+	case reader.isUncached:
+		reader.window, err = reader.file.readUncachedWindow(reader.offset)
+	default:
+		reader.window, err = reader.file.readWindow(reader.offset)
+	}
+	return err
+}
+
+// ReadBytes returns the next length bytes. The result is immutable and stays valid; it aliases a
+// cached block unless it spans several.
+func (reader *Reader) ReadBytes(length uint64) ([]byte, error) {
+	// A damaged length must fail at the end of the file, not in the allocator.
+	const maxPreallocation = 1 << 20
+	var result []byte
+	for remaining := length; remaining > 0; {
+		if err := reader.fillWindow(); err != nil {
+			return nil, err
+		}
+		chunkLength := min(remaining, uint64(len(reader.window)))
+		chunk := reader.window[:chunkLength:chunkLength]
+		reader.Skip(chunkLength)
+		if chunkLength == length {
+			return chunk, nil
+		}
+		if result == nil {
+			result = make([]byte, 0, min(length, maxPreallocation))
+		}
+		result = append(result, chunk...)
+		remaining -= chunkLength
+	}
+	return result, nil
+}
+
+// ReadUvarint reads an unsigned LEB128 number.
+func (reader *Reader) ReadUvarint() (uint64, error) {
+	if value, length := binary.Uvarint(reader.window); length > 0 {
+		reader.Skip(uint64(length))
+		return value, nil
+	}
+	var value uint64
+	for shift := 0; shift < 64; shift += 7 {
+		if err := reader.fillWindow(); err != nil {
+			return 0, err
+		}
+		next := reader.window[0]
+		reader.Skip(1)
+		value |= uint64(next&0x7f) << shift
+		if next < 0x80 {
+			return value, nil
+		}
+	}
+	return 0, fmt.Errorf("%w: uvarint before offset=%d of %s overflows", ErrCorrupt, reader.offset, reader.file.name)
+}

@@ -1,0 +1,111 @@
+package state
+
+import (
+	"bytes"
+	"math"
+
+	"github.com/vinterhall/vinterdb/internal/state/lsm"
+	"github.com/vinterhall/vinterdb/internal/state/overlay"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+const maxHeight proof.Height = math.MaxUint64
+
+// The sources of index entries. For equal keys, the first one wins.
+const (
+	sourceActive = iota
+	sourcePrevious
+	sourceLive
+	sourceDead
+	sourceCount
+)
+
+// entryIterator merges the sources of one index.
+type entryIterator struct {
+	overlays  [sourceLive]overlay.Iterator
+	stored    [sourceCount]*lsm.Iterator // nil for the overlays and for sources that are not needed.
+	heads     [sourceCount]overlay.Item
+	hasHead   [sourceCount]bool
+	isUsed    [sourceCount]bool // The head was returned or overridden, so the source must advance.
+	isReverse bool
+
+	item *overlay.Item // Valid until the next call of next.
+	err  error
+}
+
+// open starts a scan that includes at least every entry that was live at or after height.
+func (entries *entryIterator) open(store *Store, space lsm.Space, bounds Range, height proof.Height) {
+	entries.isReverse = bounds.IsReverse
+	for {
+		view := store.view.Load()
+		entries.isUsed = [sourceCount]bool{true, true, true, true}
+		entries.overlays[sourceActive] = view.active.getTree(space).NewIterator(bounds.Lower, bounds.Upper, bounds.IsReverse)
+		entries.overlays[sourcePrevious] = view.previous.getTree(space).NewIterator(bounds.Lower, bounds.Upper, bounds.IsReverse)
+		entries.stored[sourceLive], entries.err = store.lsm.ScanRange(space, bounds.Lower, bounds.Upper, bounds.IsReverse)
+		if entries.err == nil && height < view.previous.baseHeight {
+			entries.stored[sourceDead], entries.err = store.lsm.ScanRange(toDeadSpace(space), bounds.Lower, bounds.Upper, bounds.IsReverse)
+		}
+		if entries.err != nil || store.view.Load() == view {
+			return
+		}
+		entries.close()
+	}
+}
+
+func (entries *entryIterator) next() bool {
+	entries.item = nil
+	for source := range sourceCount {
+		if entries.isUsed[source] && entries.err == nil {
+			entries.hasHead[source], entries.err = entries.advanceSource(source)
+			entries.isUsed[source] = false
+		}
+		if !entries.hasHead[source] {
+			continue
+		}
+		order := -1
+		if entries.item != nil {
+			if order = bytes.Compare(entries.heads[source].Key, entries.item.Key); entries.isReverse {
+				order = -order
+			}
+		}
+		if order < 0 {
+			entries.item = &entries.heads[source]
+			clear(entries.isUsed[:source])
+		}
+		entries.isUsed[source] = order <= 0
+	}
+	return entries.item != nil && entries.err == nil
+}
+
+func (entries *entryIterator) advanceSource(source int) (hasHead bool, err error) {
+	head := &entries.heads[source]
+	if source < sourceLive {
+		item := entries.overlays[source].Next()
+		if item != nil {
+			*head = *item
+		}
+		return item != nil, nil
+	}
+	stored := entries.stored[source]
+	if stored == nil {
+		return false, nil
+	}
+	if !stored.Next() {
+		return false, stored.Err()
+	}
+	value, err := stored.Value()
+	if err == nil {
+		head.Key, head.IsDead = stored.Key(), source == sourceDead
+		head.Version, err = decodeIndexValue(value)
+	}
+	return err == nil, err
+}
+
+func (entries *entryIterator) close() {
+	for source, stored := range entries.stored {
+		if stored != nil {
+			stored.Close()
+		}
+		entries.stored[source], entries.hasHead[source], entries.isUsed[source] = nil, false, false
+	}
+}

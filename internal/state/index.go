@@ -1,0 +1,211 @@
+package state
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/vinterhall/vinterdb/internal/state/lsm"
+	"github.com/vinterhall/vinterdb/internal/state/overlay"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// spaceKind is the first byte of an LSM key. The numbers are part of the storage format.
+type spaceKind byte
+
+const (
+	// spaceManifest holds the manifests of the last sync point.
+	spaceManifest spaceKind = iota + 1
+	// spaceBitmap holds the entries of package bitmap.
+	spaceBitmap
+	// spaceAnchor holds (primary key, version index) of every anchorInterval-th version of a key.
+	spaceAnchor
+	// spaceLive maps the current entries of an index to a version of their row: the newest one for
+	// the primary index, otherwise one since which the row has had the entry.
+	spaceLive
+	// spaceDead maps each entry that was ever removed to the version that last removed it. Reads of
+	// the current state skip this space, so history does not slow them down. spaceLive overrides it.
+	spaceDead
+)
+
+func newSpace(kind spaceKind, id table.ID, index table.IndexID) (space lsm.Space) {
+	space[0] = byte(kind)
+	binary.BigEndian.PutUint32(space[1:], uint32(id))
+	binary.BigEndian.PutUint32(space[5:], uint32(index))
+	return space
+}
+
+func toDeadSpace(space lsm.Space) lsm.Space {
+	space[0] = byte(spaceDead)
+	return space
+}
+
+func appendAnchorKey(buffer, key []byte, index uint64) []byte {
+	return canon.AppendUint64(canon.AppendBytes(buffer, key), index)
+}
+
+func decodeIndexValue(value []byte) (versionIndex uint64, err error) {
+	versionIndex, length := binary.Uvarint(value)
+	if length <= 0 {
+		return 0, fmt.Errorf("%w: index value %x is not a version index", ErrCorrupt, string(value))
+	}
+	return versionIndex, nil
+}
+
+// generation holds the index changes between two sync points.
+type generation struct {
+	// baseHeight is the height after which the changes begin.
+	baseHeight proof.Height
+
+	mutex sync.RWMutex
+	trees map[lsm.Space]*overlay.Tree
+}
+
+func newGeneration(baseHeight proof.Height) *generation {
+	return &generation{baseHeight: baseHeight, trees: map[lsm.Space]*overlay.Tree{}}
+}
+
+func (changes *generation) getTree(space lsm.Space) *overlay.Tree {
+	changes.mutex.RLock()
+	defer changes.mutex.RUnlock()
+	return changes.trees[space]
+}
+
+func (changes *generation) getOrCreateTree(space lsm.Space) *overlay.Tree {
+	tree := changes.getTree(space)
+	if tree == nil {
+		changes.mutex.Lock()
+		defer changes.mutex.Unlock()
+		tree = new(overlay.Tree) // Each space has one writer.
+		changes.trees[space] = tree
+	}
+	return tree
+}
+
+// writeChanges writes a generation that no longer changes, in key order.
+func (changes *generation) writeChanges(writer *lsm.Writer) {
+	spaces := slices.SortedFunc(maps.Keys(changes.trees), func(left, right lsm.Space) int { return bytes.Compare(left[:], right[:]) })
+	var value []byte
+	var spacesWithDeadEntries []lsm.Space
+	for _, space := range spaces {
+		hasDeadEntries := false
+		items := changes.trees[space].NewIterator(nil, nil, false)
+		for item := items.Next(); item != nil; item = items.Next() {
+			hasDeadEntries = hasDeadEntries || item.IsDead
+			if !item.IsDead {
+				value = canon.AppendUvarint(value[:0], item.Version)
+				writer.Set(space, item.Key, value)
+			} else if !item.IsNew {
+				writer.Delete(space, item.Key)
+			}
+		}
+		if hasDeadEntries {
+			spacesWithDeadEntries = append(spacesWithDeadEntries, space)
+		}
+	}
+	for _, space := range spacesWithDeadEntries {
+		items := changes.trees[space].NewIterator(nil, nil, false)
+		for item := items.Next(); item != nil; item = items.Next() {
+			if item.IsDead {
+				value = canon.AppendUvarint(value[:0], item.Version)
+				writer.Set(toDeadSpace(space), item.Key, value)
+			}
+		}
+	}
+}
+
+// indexView is the newest state of all indexes: active overrides previous, which overrides the LSM.
+//
+// The LSM holds everything up to previous.baseHeight, and previous too once its sync point is
+// complete. It never holds part of active while this view is current, so a reader that still finds
+// its view current after reading the LSM has seen a consistent state. previous stays in the view
+// after its sync point, as a cache of recent keys and so that recent snapshots can skip spaceDead.
+type indexView struct {
+	active, previous *generation
+}
+
+// findNewestVersion returns the index of a version of key that is at least as new as its version at
+// height. It may miss a key that was deleted at or before height; pass height 0 to find those too.
+func (target *tableStore) findNewestVersion(key []byte, height proof.Height) (index uint64, found bool, err error) {
+	store, space := target.store, newSpace(spaceLive, target.id, table.PrimaryIndex)
+	for {
+		view := store.view.Load()
+		for _, changes := range [...]*generation{view.active, view.previous} {
+			if entry, found := changes.getTree(space).Get(key); found {
+				return entry.Version, true, nil
+			}
+		}
+		var buffer [binary.MaxVarintLen64]byte
+		value, found, err := store.lsm.AppendValue(buffer[:0], space, key)
+		if err == nil && !found && height < view.previous.baseHeight {
+			value, found, err = store.lsm.AppendValue(buffer[:0], toDeadSpace(space), key)
+		}
+		if found {
+			index, err = decodeIndexValue(value)
+			return index, err == nil, err
+		}
+		if err != nil || store.view.Load() == view {
+			return 0, false, err
+		}
+	}
+}
+
+// findVersion reads the newest version of key below versionCount. height is as for findNewestVersion.
+func (reader *versionReader) findVersion(key []byte, versionCount uint64, height proof.Height) (found bool, err error) {
+	index, found, err := reader.table.findNewestVersion(key, height)
+	if !found {
+		return false, err
+	}
+	if found, err = reader.rewindVersions(index, versionCount); err == nil && !bytes.Equal(reader.version.Key, key) {
+		return false, reader.newCorruptionError(fmt.Sprintf("expected key %x, actual %x", string(key), reader.version.Key))
+	}
+	return found, err
+}
+
+// rewindVersions reads the newest version below versionCount of the key of the version at index.
+func (reader *versionReader) rewindVersions(index, versionCount uint64) (found bool, err error) {
+	if index >= versionCount {
+		if err := reader.findOldestVersionFrom(index, versionCount); err != nil || !reader.version.HasPrevious {
+			return false, err
+		}
+		index = uint64(reader.version.Previous)
+	}
+	err = reader.readVersion(index)
+	return err == nil, err
+}
+
+// findOldestVersionFrom reads the oldest version at or above limit of the key of the version at
+// index, which must itself be at or above limit.
+func (reader *versionReader) findOldestVersionFrom(index, limit uint64) error {
+	version := &reader.version
+	for hasUsedAnchor := false; ; {
+		err := reader.readVersion(index)
+		if err != nil || !version.HasPrevious || uint64(version.Previous) < limit {
+			return err
+		}
+		index = uint64(version.Previous)
+		if version.isAnchor() && !hasUsedAnchor {
+			hasUsedAnchor = true
+			if index, err = reader.table.findAnchor(version.Key, limit, index); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// findAnchor returns the first anchor of key in [begin, end), or end if there is none.
+func (target *tableStore) findAnchor(key []byte, begin, end uint64) (uint64, error) {
+	var entries entryIterator
+	bounds := Range{Lower: appendAnchorKey(nil, key, begin), Upper: appendAnchorKey(nil, key, end)}
+	entries.open(target.store, newSpace(spaceAnchor, target.id, 0), bounds, maxHeight)
+	defer entries.close()
+	if entries.next() {
+		return entries.item.Version, nil
+	}
+	return end, entries.err
+}

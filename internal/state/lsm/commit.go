@@ -1,0 +1,100 @@
+package lsm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	targetFileBytes = 4 << 20
+	// minFileBytes is the size from which a file ends with its key space. A file that covers one
+	// space overlaps fewer others, so ascending keys skip compaction; tiny files would accumulate.
+	minFileBytes = 128 << 10
+)
+
+// Space is the fixed-length prefix that separates independent sets of keys.
+type Space [9]byte
+
+// Writer collects the writes of one commit, which must be in ascending order of (space, key). The
+// first error makes later writes no-ops and is returned by Commit.
+type Writer struct {
+	db        *DB
+	directory string
+	paths     []string
+	table     *sstable.Writer
+	fileBytes int
+	space     Space
+	key       []byte
+	err       error
+}
+
+// Commit atomically and durably applies the writes that fill makes.
+func (db *DB) Commit(fill func(*Writer)) error {
+	fileSystem := db.options.FS
+	writer := &Writer{db: db, directory: fileSystem.PathJoin(db.options.Directory, "ingest")}
+	if err := errors.Join(fileSystem.RemoveAll(writer.directory), fileSystem.MkdirAll(writer.directory, 0o700)); err != nil {
+		return err
+	}
+	fill(writer)
+	writer.finishFile()
+	if writer.err != nil {
+		return writer.err
+	}
+	defer db.ReleaseIterators()
+	return classifyError(db.callUnlessHalted(func() error { return db.pebble.Ingest(context.Background(), writer.paths) }))
+}
+
+// Set stores value under key.
+func (writer *Writer) Set(space Space, key, value []byte) {
+	if writer.prepareKey(space, key) {
+		writer.fileBytes += len(value)
+		writer.err = writer.table.Set(writer.key, value)
+	}
+}
+
+// Delete removes key.
+func (writer *Writer) Delete(space Space, key []byte) {
+	if writer.prepareKey(space, key) {
+		writer.err = writer.table.Delete(writer.key)
+	}
+}
+
+func (writer *Writer) prepareKey(space Space, key []byte) (isReady bool) {
+	if writer.fileBytes >= targetFileBytes || writer.fileBytes >= minFileBytes && space != writer.space {
+		writer.finishFile()
+	}
+	if writer.table == nil && writer.err == nil {
+		writer.startFile()
+	}
+	writer.space = space
+	writer.key = appendFullKey(writer.key[:0], space, key)
+	writer.fileBytes += len(key)
+	return writer.err == nil
+}
+
+func (writer *Writer) startFile() {
+	db := writer.db
+	path := db.options.FS.PathJoin(writer.directory, fmt.Sprintf("%d.sst", len(writer.paths)))
+	var file vfs.File
+	if file, writer.err = db.options.FS.Create(path, vfs.WriteCategoryUnspecified); writer.err != nil {
+		return
+	}
+	writer.paths = append(writer.paths, path)
+	writer.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), db.pebbleOptions.MakeWriterOptions(0, db.pebble.TableFormat()))
+}
+
+func (writer *Writer) finishFile() {
+	if writer.table != nil {
+		writer.err = errors.Join(writer.err, writer.table.Close()) // Close syncs the file.
+	}
+	writer.table, writer.fileBytes = nil, 0
+}
+
+func appendFullKey(buffer []byte, space Space, key []byte) []byte {
+	return append(append(buffer, space[:]...), key...)
+}

@@ -1,0 +1,147 @@
+// Package lsm adapts Pebble to the access pattern of the state store: rare, large, sorted and
+// atomic commits, and many lookups of absent keys.
+//
+// Commits are ingested as sstables, so Pebble uses neither a write-ahead log nor a memtable, and the
+// content is constant between two commits. That lets readers reuse iterators and remember empty key
+// ranges.
+package lsm
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vinterhall/vinterdb/internal/state/appendfile"
+)
+
+// ErrClosed is returned by reads that start after Close.
+var ErrClosed = errors.New("state store is closed")
+
+// Options configures a DB. All fields are required.
+type Options struct {
+	Directory  string
+	FS         vfs.FS
+	CacheBytes int64
+	Logger     *slog.Logger
+	// OnFailure receives errors of background work. It must not block.
+	OnFailure func(error)
+}
+
+// DB is a sorted key-value store. Reads are safe for concurrent use; commits must be serialized.
+type DB struct {
+	options       Options
+	pebbleOptions *pebble.Options
+	pebble        *pebble.DB
+	epoch         atomic.Pointer[readEpoch]
+
+	// closeMutex is held shared while an iterator is created, which panics on a closed database.
+	closeMutex sync.RWMutex
+	isClosed   bool
+
+	haltOnce  sync.Once
+	halted    chan struct{} // Closed when Pebble reports a fatal error.
+	haltError error
+}
+
+// Open opens or creates the database.
+func Open(options Options) (*DB, error) {
+	db := &DB{options: options, halted: make(chan struct{})}
+	db.epoch.Store(new(readEpoch))
+	db.pebbleOptions = db.buildPebbleOptions()
+	err := db.callUnlessHalted(func() (err error) {
+		db.pebble, err = pebble.Open(options.Directory, db.pebbleOptions)
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", options.Directory, classifyError(err))
+	}
+	return db, nil
+}
+
+func (db *DB) buildPebbleOptions() *pebble.Options {
+	options := &pebble.Options{
+		FS:                 db.options.FS,
+		CacheSize:          db.options.CacheBytes,
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		DisableWAL:         true,
+		MemTableSize:       64 << 10,
+		Logger:             pebbleLogger{db},
+		EventListener: &pebble.EventListener{
+			BackgroundError: db.reportFailure,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { db.reportFailure(info.Details) },
+		},
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	for level := range options.TargetFileSizes {
+		// A file has one filter block, so small files keep a cache miss on a filter cheap.
+		options.TargetFileSizes[level] = targetFileBytes
+	}
+	options.EnsureDefaults()
+	return options
+}
+
+func (db *DB) reportFailure(err error) {
+	if !errors.Is(err, pebble.ErrCancelledCompaction) {
+		db.options.OnFailure(fmt.Errorf("index %s: %w", db.options.Directory, classifyError(err)))
+	}
+}
+
+func classifyError(err error) error {
+	if err != nil && pebble.IsCorruptionError(err) {
+		return fmt.Errorf("%w: %w", appendfile.ErrCorrupt, err)
+	}
+	return err
+}
+
+// callUnlessHalted runs an operation that may never return because of a fatal error.
+func (db *DB) callUnlessHalted(operation func() error) error {
+	result := make(chan error, 1)
+	go func() { result <- operation() }()
+	select {
+	case err := <-result:
+		return err
+	case <-db.halted:
+		return db.haltError
+	}
+}
+
+// Close closes the database. All iterators must be closed first.
+func (db *DB) Close() error {
+	db.closeMutex.Lock()
+	db.isClosed = true
+	db.closeMutex.Unlock()
+	db.ReleaseIterators()
+	return db.callUnlessHalted(db.pebble.Close)
+}
+
+// pebbleLogger implements pebble.Logger.
+type pebbleLogger struct{ db *DB }
+
+func (logger pebbleLogger) Infof(format string, arguments ...any) {
+	logger.db.options.Logger.Debug("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+func (logger pebbleLogger) Errorf(format string, arguments ...any) {
+	logger.db.options.Logger.Error("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf is called when a manifest write has an unknown outcome. If it returned, Pebble would delete
+// files that the manifest may reference. It blocks instead of exiting, so the node can shut down
+// and report the error.
+func (logger pebbleLogger) Fatalf(format string, arguments ...any) {
+	db := logger.db
+	db.haltOnce.Do(func() {
+		db.haltError = fmt.Errorf(format, arguments...)
+		db.reportFailure(db.haltError)
+		close(db.halted)
+	})
+	select {}
+}

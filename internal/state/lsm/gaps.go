@@ -1,0 +1,70 @@
+package lsm
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+	"sync"
+)
+
+const (
+	// initialProbeCredit is how many seeks an epoch spends on a space before gaps must pay off.
+	initialProbeCredit = 512
+	maxGapCount        = 4096
+)
+
+// gap is a range [lower, upper) without keys. A nil upper is the end of the space.
+type gap struct{ lower, upper []byte }
+
+// gapCache remembers empty ranges of one space. Applications mostly insert, and then look up, keys
+// at the ends of a few ascending ranges, so one seek per range answers all such lookups of an epoch.
+//
+// Finding a gap takes a seek that cannot use Bloom filters. Each one spends credit and each hit
+// earns it, so spaces with random keys stop probing.
+type gapCache struct {
+	mutex  sync.Mutex
+	gaps   []gap // Disjoint and ascending.
+	credit int
+}
+
+// findGap returns the index of the first gap that ends after key.
+func (cache *gapCache) findGap(key []byte) int {
+	return sort.Search(len(cache.gaps), func(index int) bool {
+		upper := cache.gaps[index].upper
+		return upper == nil || bytes.Compare(key, upper) < 0
+	})
+}
+
+// lookUpGap returns the gap that contains key. Without one, it says whether to probe for it.
+func (cache *gapCache) lookUpGap(key []byte) (known gap, found, shouldProbe bool) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if index := cache.findGap(key); index < len(cache.gaps) && bytes.Compare(cache.gaps[index].lower, key) <= 0 {
+		cache.credit = min(cache.credit+1, initialProbeCredit)
+		return cache.gaps[index], true, false
+	}
+	if cache.credit == 0 || len(cache.gaps) >= maxGapCount {
+		return gap{}, false, false
+	}
+	cache.credit--
+	return gap{}, false, true
+}
+
+// addGap records that nextKey, or nothing if it is nil, is the first key at or after key.
+func (cache *gapCache) addGap(key, nextKey []byte) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	index := cache.findGap(key)
+	if index == len(cache.gaps) || !bytes.Equal(cache.gaps[index].upper, nextKey) {
+		cache.gaps = slices.Insert(cache.gaps, index, gap{bytes.Clone(key), bytes.Clone(nextKey)})
+	} else if bytes.Compare(key, cache.gaps[index].lower) < 0 {
+		cache.gaps[index].lower = bytes.Clone(key)
+	}
+}
+
+// refundProbe returns the credit of a probe that was not needed, because the key exists.
+func (cache *gapCache) refundProbe() {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	cache.credit++
+}

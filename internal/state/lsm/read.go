@@ -1,0 +1,247 @@
+package lsm
+
+import (
+	"bytes"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const maxIdleIteratorsPerSpace = 8
+
+// readEpoch holds what readers share while the content is constant.
+type readEpoch struct {
+	mutex     sync.RWMutex
+	spaces    map[Space]*spaceCache
+	isRetired bool
+}
+
+type spaceCache struct {
+	space Space
+	gaps  gapCache
+
+	mutex     sync.Mutex
+	idle      []*Iterator
+	isRetired bool
+}
+
+func (db *DB) getSpaceCache(space Space) *spaceCache {
+	epoch := db.epoch.Load()
+	epoch.mutex.RLock()
+	cache := epoch.spaces[space]
+	epoch.mutex.RUnlock()
+	if cache != nil {
+		return cache
+	}
+	epoch.mutex.Lock()
+	defer epoch.mutex.Unlock()
+	if epoch.spaces == nil {
+		epoch.spaces = map[Space]*spaceCache{}
+	}
+	if epoch.spaces[space] == nil {
+		epoch.spaces[space] = &spaceCache{space: space, gaps: gapCache{credit: initialProbeCredit}, isRetired: epoch.isRetired}
+	}
+	return epoch.spaces[space]
+}
+
+// ReleaseIterators closes the idle iterators, which keep compacted files from being deleted.
+func (db *DB) ReleaseIterators() {
+	epoch := db.epoch.Swap(new(readEpoch))
+	epoch.mutex.Lock()
+	defer epoch.mutex.Unlock()
+	epoch.isRetired = true
+	for _, cache := range epoch.spaces {
+		cache.mutex.Lock()
+		for _, iterator := range cache.idle {
+			_ = iterator.pebble.Close() // Only iterators without an error become idle.
+		}
+		cache.idle, cache.isRetired = nil, true
+		cache.mutex.Unlock()
+	}
+}
+
+// Iterator visits a key range of one space, as of its creation.
+type Iterator struct {
+	cache        *spaceCache
+	pebble       *pebble.Iterator
+	buffer       []byte
+	isWholeSpace bool
+	isReverse    bool
+	isStarted    bool
+}
+
+func (db *DB) acquireIterator(cache *spaceCache) (*Iterator, error) {
+	cache.mutex.Lock()
+	if last := len(cache.idle) - 1; last >= 0 {
+		defer cache.mutex.Unlock()
+		iterator := cache.idle[last]
+		cache.idle = cache.idle[:last]
+		return iterator, nil
+	}
+	cache.mutex.Unlock()
+
+	db.closeMutex.RLock()
+	defer db.closeMutex.RUnlock()
+	if db.isClosed {
+		return nil, ErrClosed
+	}
+	created, err := db.pebble.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	return &Iterator{cache: cache, pebble: created}, nil
+}
+
+// SetRange restarts the iterator on [lower, upper). A nil upper is the end of the space.
+func (iterator *Iterator) SetRange(lower, upper []byte, isReverse bool) {
+	iterator.isReverse, iterator.isStarted = isReverse, false
+	isWholeSpace := lower == nil && upper == nil
+	if isWholeSpace && iterator.isWholeSpace {
+		return
+	}
+	iterator.isWholeSpace = isWholeSpace
+	space := iterator.cache.space
+	iterator.buffer = appendFullKey(iterator.buffer[:0], space, lower)
+	lowerLength := len(iterator.buffer)
+	for index := len(space) - 1; upper == nil && index >= 0; index-- {
+		if space[index]++; space[index] != 0 {
+			break
+		}
+	}
+	iterator.buffer = appendFullKey(iterator.buffer, space, upper)
+	iterator.pebble.SetBounds(iterator.buffer[:lowerLength], iterator.buffer[lowerLength:])
+}
+
+// Next advances to the next key and reports whether there is one.
+func (iterator *Iterator) Next() bool {
+	isStarted := iterator.isStarted
+	iterator.isStarted = true
+	switch {
+	case isStarted && iterator.isReverse:
+		return iterator.pebble.Prev()
+	case isStarted:
+		return iterator.pebble.Next()
+	case iterator.isReverse:
+		return iterator.pebble.Last()
+	}
+	return iterator.pebble.First()
+}
+
+// Key returns the current key, without its space. It is valid until the iterator moves.
+func (iterator *Iterator) Key() []byte { return iterator.pebble.Key()[len(Space{}):] }
+
+// Value returns the current value. It is valid until the iterator moves.
+func (iterator *Iterator) Value() ([]byte, error) {
+	value, err := iterator.pebble.ValueAndErr()
+	return value, classifyError(err)
+}
+
+// Err returns the error that made Next return false.
+func (iterator *Iterator) Err() error { return classifyError(iterator.pebble.Error()) }
+
+// Close releases the iterator for reuse.
+func (iterator *Iterator) Close() {
+	cache := iterator.cache
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if cache.isRetired || len(cache.idle) == maxIdleIteratorsPerSpace || iterator.Err() != nil {
+		_ = iterator.pebble.Close() // Repeats the result of Err.
+		return
+	}
+	cache.idle = append(cache.idle, iterator)
+}
+
+// probeGap seeks the first key at or after key and records the gap before it.
+func (iterator *Iterator) probeGap(key []byte) (found bool) {
+	iterator.SetRange(nil, nil, false)
+	iterator.buffer = appendFullKey(iterator.buffer[:0], iterator.cache.space, key)
+	switch isValid := iterator.pebble.SeekGE(iterator.buffer); {
+	case isValid && bytes.Equal(iterator.Key(), key):
+		return true
+	case isValid:
+		iterator.cache.gaps.addGap(key, iterator.Key())
+	case iterator.Err() == nil:
+		iterator.cache.gaps.addGap(key, nil)
+	}
+	return false
+}
+
+// NewIterator returns an iterator over the whole space.
+func (db *DB) NewIterator(space Space) (*Iterator, error) {
+	iterator, err := db.acquireIterator(db.getSpaceCache(space))
+	if err == nil {
+		iterator.SetRange(nil, nil, false)
+	}
+	return iterator, err
+}
+
+// ScanRange returns an iterator over [lower, upper), or nil if that range is known to be empty.
+func (db *DB) ScanRange(space Space, lower, upper []byte, isReverse bool) (*Iterator, error) {
+	if upper != nil && bytes.Compare(lower, upper) >= 0 {
+		return nil, nil
+	}
+	cache := db.getSpaceCache(space)
+	known, found, shouldProbe := cache.gaps.lookUpGap(lower)
+	if found && (known.upper == nil || upper != nil && bytes.Compare(upper, known.upper) <= 0) {
+		return nil, nil
+	}
+	iterator, err := db.acquireIterator(cache)
+	if err != nil {
+		return nil, err
+	}
+	if shouldProbe && !iterator.probeGap(lower) && iterator.Err() != nil {
+		defer iterator.Close()
+		return nil, iterator.Err()
+	}
+	iterator.SetRange(lower, upper, isReverse)
+	return iterator, nil
+}
+
+// AppendValue appends the value of key to buffer.
+func (db *DB) AppendValue(buffer []byte, space Space, key []byte) (result []byte, found bool, err error) {
+	cache := db.getSpaceCache(space)
+	_, isAbsent, shouldProbe := cache.gaps.lookUpGap(key)
+	if isAbsent {
+		return buffer, false, nil
+	}
+	iterator, err := db.acquireIterator(cache)
+	if err != nil {
+		return buffer, false, err
+	}
+	defer iterator.Close()
+	iterator.SetRange(nil, nil, false)
+	iterator.buffer = appendFullKey(iterator.buffer[:0], space, key)
+	if iterator.pebble.SeekPrefixGE(iterator.buffer) {
+		if shouldProbe {
+			cache.gaps.refundProbe()
+		}
+		value, err := iterator.Value()
+		return append(buffer, value...), err == nil, err
+	}
+	if shouldProbe && iterator.Err() == nil {
+		iterator.probeGap(key)
+	}
+	return buffer, false, iterator.Err()
+}
+
+// VisitRange calls visit for each entry in [lower, upper). Its arguments are valid during the call.
+func (iterator *Iterator) VisitRange(lower, upper []byte, visit func(key, value []byte)) error {
+	for iterator.SetRange(lower, upper, false); iterator.Next(); {
+		value, err := iterator.Value()
+		if err != nil {
+			return err
+		}
+		visit(iterator.Key(), value)
+	}
+	return iterator.Err()
+}
+
+// VisitRange is Iterator.VisitRange on the current content of space.
+func (db *DB) VisitRange(space Space, lower, upper []byte, visit func(key, value []byte)) error {
+	iterator, err := db.acquireIterator(db.getSpaceCache(space))
+	if err != nil {
+		return err
+	}
+	defer iterator.Close()
+	return iterator.VisitRange(lower, upper, visit)
+}

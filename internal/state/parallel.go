@@ -1,0 +1,46 @@
+package state
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// serialWorkLimit is how long runTasks works alone. Waking another thread costs about as much CPU as
+// ten cached lookups, so small batches run on the caller's goroutine unless they wait for the disk.
+const serialWorkLimit = 300 * time.Microsecond
+
+// runTasks calls run for each index below taskCount, on up to workerCount goroutines, and returns
+// one of the errors. With isLarge, it does not try to finish alone first.
+func runTasks(taskCount, workerCount int, isLarge bool, run func(index int) error) error {
+	startedCount := 0
+	for start := time.Now(); startedCount < taskCount && !isLarge; startedCount++ {
+		if err := run(startedCount); err != nil {
+			return err
+		}
+		isLarge = startedCount%4 == 0 && time.Since(start) > serialWorkLimit
+	}
+	if startedCount == taskCount {
+		return nil
+	}
+	var nextIndex atomic.Int64
+	var failure atomic.Pointer[error]
+	nextIndex.Store(int64(startedCount))
+	runWorker := func() {
+		for index := int(nextIndex.Add(1)) - 1; index < taskCount && failure.Load() == nil; index = int(nextIndex.Add(1)) - 1 {
+			if err := run(index); err != nil {
+				failure.Store(new(err))
+			}
+		}
+	}
+	var workers sync.WaitGroup
+	for range min(workerCount, taskCount-startedCount) - 1 {
+		workers.Go(runWorker)
+	}
+	runWorker()
+	workers.Wait()
+	if err := failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}

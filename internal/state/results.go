@@ -1,0 +1,198 @@
+package state
+
+import (
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"github.com/vinterhall/vinterdb/internal/state/recordlog"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
+	"github.com/vinterhall/vinterdb/proof/merkle"
+)
+
+// Record h-1 of the result log describes height h:
+//
+//	proof.ResultLeaf
+//	bool    the table list is complete, not only the tables that changed
+//	bytes   per table, in ascending order of ID: proof.TableSummary, uvarint row count
+//	list    proof.Outcome
+
+// Result is the result of one batch.
+type Result struct {
+	proof.ResultLeaf
+	// Outcomes is in position order.
+	Outcomes []proof.Outcome
+	// ResultRoot is the root of the result tree at Height. Only Writer.Commit sets it.
+	ResultRoot proof.Hash
+}
+
+type tableResult struct {
+	proof.TableSummary
+	rowCount uint64
+}
+
+func readTableResult(reader *canon.Reader) tableResult {
+	return tableResult{proof.ReadTableSummary(reader), reader.ReadUvarint()}
+}
+
+// resultRecord is a record of the result log with its two lists still encoded.
+type resultRecord struct {
+	leaf             proof.ResultLeaf
+	isComplete       bool
+	tables, outcomes []byte
+}
+
+func (record *resultRecord) appendPayload(buffer []byte) []byte {
+	buffer = canon.AppendBool(record.leaf.Append(buffer), record.isComplete)
+	return append(canon.AppendBytes(buffer, record.tables), record.outcomes...)
+}
+
+func decodeResultRecord(payload []byte) (resultRecord, error) {
+	reader := canon.NewReader(payload)
+	record := resultRecord{leaf: proof.ReadResultLeaf(&reader), isComplete: reader.ReadBool(), tables: reader.ReadBytes()}
+	record.outcomes = reader.ReadRaw(reader.Remaining())
+	return record, reader.Err()
+}
+
+func hashResultPayload(payload []byte) proof.Hash {
+	reader := canon.NewReader(payload)
+	return proof.ReadResultLeaf(&reader).Hash()
+}
+
+func appendOutcomes(buffer []byte, outcomes []proof.Outcome) []byte {
+	buffer = canon.AppendCount(buffer, len(outcomes))
+	for index := range outcomes {
+		buffer = outcomes[index].Append(buffer)
+	}
+	return buffer
+}
+
+func decodeOutcomes(encoded []byte) ([]proof.Outcome, error) {
+	reader := canon.NewReader(encoded)
+	outcomes := make([]proof.Outcome, reader.ReadCount(2))
+	for index := range outcomes {
+		outcomes[index] = proof.ReadOutcome(&reader)
+	}
+	return outcomes, reader.Finish()
+}
+
+// needsCompleteRecord spaces complete records so that they add at most one table per height.
+func needsCompleteRecord(height proof.Height, tableCount int) bool {
+	const minIntervalBits = 5
+	return bits.TrailingZeros64(uint64(height)) >= max(minIntervalBits, bits.Len(uint(tableCount)))
+}
+
+func wrapResultError(height proof.Height, err error) error {
+	if err != nil {
+		return fmt.Errorf("%w: result of height=%d: %w", ErrCorrupt, height, err)
+	}
+	return nil
+}
+
+func (store *Store) readResultRecord(height proof.Height) (resultRecord, error) {
+	if height == 0 {
+		return resultRecord{}, fmt.Errorf("height=%d has no result: heights start at 1", height)
+	}
+	if err := store.Snapshot().checkApplied(height); err != nil {
+		return resultRecord{}, err
+	}
+	cursor := store.results.NewCursor()
+	payload, err := cursor.ReadRecord(uint64(height) - 1)
+	if err != nil {
+		return resultRecord{}, err
+	}
+	record, err := decodeResultRecord(payload)
+	return record, wrapResultError(height, err)
+}
+
+// ReadResult returns the outcomes and digest of an applied height.
+func (store *Store) ReadResult(height proof.Height) (Result, error) {
+	record, err := store.readResultRecord(height)
+	if err != nil {
+		return Result{}, err
+	}
+	outcomes, err := decodeOutcomes(record.outcomes)
+	return Result{ResultLeaf: record.leaf, Outcomes: outcomes}, wrapResultError(height, err)
+}
+
+// ReadResultLeaf is ReadResult without the cost of decoding the outcomes.
+func (store *Store) ReadResultLeaf(height proof.Height) (proof.ResultLeaf, error) {
+	record, err := store.readResultRecord(height)
+	return record.leaf, err
+}
+
+// ReadDigest returns the state digest at an applied height, or at height 0.
+func (store *Store) ReadDigest(height proof.Height) (proof.Hash, error) {
+	if height == 0 {
+		return proof.ComputeStateDigest(nil), nil
+	}
+	leaf, err := store.ReadResultLeaf(height)
+	return leaf.StateDigest, err
+}
+
+// readTableResults collects the newest entry of each table, back to the last complete record.
+func (store *Store) readTableResults(height proof.Height) ([]tableResult, error) {
+	newest := store.Snapshot()
+	if err := newest.checkApplied(height); err != nil {
+		return nil, err
+	}
+	results := make([]tableResult, len(newest.tables))
+	for isComplete := false; !isComplete && height > 0; height-- {
+		record, err := store.readResultRecord(height)
+		if err != nil {
+			return nil, err
+		}
+		reader := canon.NewReader(record.tables)
+		for reader.Remaining() > 0 {
+			result := readTableResult(&reader)
+			if index, found := newest.findTable(result.Table); !found {
+				reader.Failf("unknown table=%d", result.Table)
+			} else if results[index].VersionCount == 0 {
+				results[index] = result
+			}
+		}
+		if err := reader.Err(); err != nil {
+			return nil, wrapResultError(height, err)
+		}
+		isComplete = record.isComplete
+	}
+	return slices.DeleteFunc(results, func(result tableResult) bool { return result.VersionCount == 0 }), nil
+}
+
+// ReadTables returns the leaves of the state digest at height: the summary of every table that has a
+// version, in ascending order of ID.
+func (store *Store) ReadTables(height proof.Height) ([]proof.TableSummary, error) {
+	results, err := store.readTableResults(height)
+	summaries := make([]proof.TableSummary, len(results))
+	for index := range results {
+		summaries[index] = results[index].TableSummary
+	}
+	return summaries, err
+}
+
+// ResultTree returns the result tree over the heights applied so far. Height h is leaf h-1.
+func (store *Store) ResultTree() merkle.NodeReader {
+	return treeReader{store.results, uint64(store.Height())}
+}
+
+// ResultRootAt returns the root of the result tree at an applied height.
+func (store *Store) ResultRootAt(height proof.Height) (proof.Hash, error) {
+	if err := store.Snapshot().checkApplied(height); err != nil {
+		return proof.Hash{}, err
+	}
+	return merkle.ReadRoot(store.ResultTree(), uint64(height))
+}
+
+// treeReader restricts a log's Merkle tree to its first size leaves.
+type treeReader struct {
+	log  *recordlog.Log
+	size uint64
+}
+
+func (tree treeReader) ReadNode(level uint8, index uint64) (proof.Hash, error) {
+	if index >= tree.size>>level {
+		return proof.Hash{}, fmt.Errorf("node level=%d index=%d is incomplete in a tree of size=%d", level, index, tree.size)
+	}
+	return tree.log.ReadNode(level, index)
+}

@@ -1,0 +1,211 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vinterhall/vinterdb/internal/durable"
+	"github.com/vinterhall/vinterdb/internal/state/bitmap"
+	"github.com/vinterhall/vinterdb/internal/state/lsm"
+	"github.com/vinterhall/vinterdb/internal/state/recordlog"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// A sync point first flushes the logs and then commits, in one atomic LSM ingestion, the index and
+// bitmap changes with the manifests that say how much of each log is valid. Nothing is updated in
+// place, so a crash at any moment leaves the previous sync point intact.
+//
+// In spaceManifest, the empty key holds formatVersion and the extent of the result log. Each other
+// key is a big-endian table ID and holds a tableManifest.
+
+// formatVersion is the version of the layout of the whole state directory.
+const formatVersion uint64 = 1
+
+type tableManifest struct {
+	extent     recordlog.Extent
+	rowCount   uint64
+	bitmapRoot proof.Hash
+}
+
+func (manifest *tableManifest) encode() []byte {
+	return append(canon.AppendUvarint(recordlog.AppendExtent(nil, &manifest.extent), manifest.rowCount), manifest.bitmapRoot[:]...)
+}
+
+func readTableManifest(reader *canon.Reader) tableManifest {
+	return tableManifest{recordlog.ReadExtent(reader), reader.ReadUvarint(), proof.ReadHash(reader)}
+}
+
+func (store *Store) loadSyncPoint() error {
+	snapshot := &Snapshot{superseded: make(chan struct{})}
+	var resultExtent recordlog.Extent
+	var decodeErr error
+	err := store.lsm.VisitRange(newSpace(spaceManifest, 0, 0), nil, nil, func(key, value []byte) {
+		keyReader, reader := canon.NewReader(key), canon.NewReader(value)
+		switch {
+		case decodeErr != nil:
+			return
+		case len(key) > 0:
+			snapshot.tables = append(snapshot.tables, store.addTable(table.ID(keyReader.ReadUint32()), readTableManifest(&reader)).getCounts())
+		default:
+			if version := reader.ReadUvarint(); version != formatVersion {
+				decodeErr = fmt.Errorf("storage format version=%d is not supported: this binary reads version=%d", version, formatVersion)
+				return
+			}
+			resultExtent = recordlog.ReadExtent(&reader)
+		}
+		if err := reader.Finish(); err != nil {
+			decodeErr = fmt.Errorf("%w: manifest key=%x: %w", ErrCorrupt, key, err)
+		}
+	})
+	if err := errors.Join(err, decodeErr); err != nil {
+		return err
+	}
+	snapshot.height = proof.Height(resultExtent.RecordCount())
+	store.results = recordlog.Open(store.files, "results", resultExtent, hashResultPayload)
+	store.syncedHeight.Store(uint64(snapshot.height))
+	store.view.Store(&indexView{active: newGeneration(snapshot.height), previous: newGeneration(snapshot.height)})
+	store.snapshot.Store(snapshot)
+	snapshot.catalog, err = snapshot.loadCatalog()
+	return err
+}
+
+// logExtent is a prefix of a log.
+type logExtent struct {
+	log    *recordlog.Log
+	extent recordlog.Extent
+}
+
+// syncPoint is an immutable copy of the changes since the previous sync point.
+type syncPoint struct {
+	height       proof.Height
+	resultExtent recordlog.Extent
+	tables       []tableSyncPoint // In ascending order of ID.
+	indexes      *generation
+	bitmapEpoch  uint64
+}
+
+type tableSyncPoint struct {
+	table         *tableStore
+	manifest      tableManifest
+	bitmapChanges []bitmap.Change
+}
+
+// Sync makes the newest applied height durable. It must not be called between Begin and Commit.
+func (store *Store) Sync() error {
+	store.syncMutex.Lock()
+	defer store.syncMutex.Unlock()
+	point, err := store.captureSyncPoint()
+	if point == nil {
+		store.lsm.ReleaseIterators()
+		return err
+	}
+	if err := store.writeSyncPoint(point); err != nil {
+		store.setFailure(fmt.Errorf("sync state %s: height=%d: %w", store.options.Directory, point.height, err))
+		return store.Err()
+	}
+	store.bitmapPool.MarkDurable(point.bitmapEpoch)
+	store.syncedHeight.Store(uint64(point.height))
+	return nil
+}
+
+// captureSyncPoint returns nil if nothing changed.
+func (store *Store) captureSyncPoint() (*syncPoint, error) {
+	store.writeMutex.Lock()
+	defer store.writeMutex.Unlock()
+	snapshot := store.Snapshot()
+	if err := store.Err(); err != nil || snapshot.height == store.SyncedHeight() {
+		return nil, err
+	}
+	point := &syncPoint{height: snapshot.height, resultExtent: store.results.CopyExtent(), indexes: store.view.Load().active}
+	for _, counts := range snapshot.tables {
+		if target := counts.table; target.isUnsynced {
+			manifest := tableManifest{target.log.CopyExtent(), target.rowCount, target.summary.BitmapRoot}
+			point.tables = append(point.tables, tableSyncPoint{target, manifest, target.bitmap.CollectChanges()})
+			target.isUnsynced, target.unflushedBytes = false, 0
+		} else {
+			target.batch = tableBatch{} // Releases the buffers of an idle table.
+		}
+	}
+	point.bitmapEpoch = store.bitmapPool.EndEpoch()
+	store.view.Store(&indexView{active: newGeneration(snapshot.height), previous: point.indexes})
+	store.unsyncedBytes = 0
+	select {
+	case <-store.syncRequests:
+	default:
+	}
+	close(store.captured)
+	store.captured = make(chan struct{})
+	return point, nil
+}
+
+func (store *Store) writeSyncPoint(point *syncPoint) error {
+	const maxConcurrentFlushes = 8
+	var flushes errgroup.Group
+	flushes.SetLimit(maxConcurrentFlushes)
+	if store.options.BeforeSync != nil {
+		flushes.Go(func() error { return store.options.BeforeSync(point.height) })
+	}
+	flushes.Go(func() error { return store.results.Flush(&point.resultExtent) })
+	for _, changed := range point.tables {
+		flushes.Go(func() error { return changed.table.log.Flush(&changed.manifest.extent) })
+	}
+	if err := flushes.Wait(); err != nil {
+		return err
+	}
+	if err := durable.SyncDirectory(store.options.FS, store.getLogDirectory()); err != nil {
+		return err
+	}
+	return store.lsm.Commit(point.writeChanges)
+}
+
+func (point *syncPoint) writeChanges(writer *lsm.Writer) {
+	manifestSpace := newSpace(spaceManifest, 0, 0)
+	writer.Set(manifestSpace, nil, recordlog.AppendExtent(canon.AppendUvarint(nil, formatVersion), &point.resultExtent))
+	for _, changed := range point.tables {
+		writer.Set(manifestSpace, canon.AppendUint32(nil, uint32(changed.table.id)), changed.manifest.encode())
+	}
+	for _, changed := range point.tables {
+		for _, change := range changed.bitmapChanges {
+			writer.Set(newSpace(spaceBitmap, changed.table.id, 0), change.Key, change.Value)
+		}
+	}
+	point.indexes.writeChanges(writer)
+}
+
+func (store *Store) runSyncLoop() {
+	timer := time.NewTimer(store.options.SyncInterval)
+	defer timer.Stop()
+	for {
+		select {
+		case <-store.closing:
+			return
+		case <-store.syncRequests:
+		case <-timer.C:
+		}
+		if store.Sync() != nil {
+			return
+		}
+		timer.Reset(store.options.SyncInterval)
+	}
+}
+
+// runFlushLoop writes the logs out in small steps between sync points. One large write per sync
+// point would delay the fsyncs of other files on the same disk.
+func (store *Store) runFlushLoop() {
+	for {
+		select {
+		case <-store.closing:
+			return
+		case request := <-store.flushQueue:
+			if err := request.log.Flush(&request.extent); err != nil {
+				store.setFailure(fmt.Errorf("flush state %s: %w", store.options.Directory, err))
+				return
+			}
+		}
+	}
+}
