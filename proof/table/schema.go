@@ -196,6 +196,9 @@ func (schema *Schema) HasHiddenPrimaryKey() bool {
 	return schema.Columns[schema.primary.ordinals[0]].Hidden
 }
 
+// HasExactColumnSets reports whether each column has its own bit in a ColumnSet.
+func (schema *Schema) HasExactColumnSets() bool { return schema.LastColumnID <= 64 }
+
 func (schema *Schema) raiseLastIDs() {
 	for ordinal := range schema.Columns {
 		schema.LastColumnID = max(schema.LastColumnID, schema.Columns[ordinal].ID)
