@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"time"
 
 	"github.com/go-sql-driver/mysql"
@@ -25,6 +26,8 @@ type Options struct {
 	UseTextProtocol bool
 	// RequestReceipts makes Commit return receipts. Only VinterDB supports it.
 	RequestReceipts bool
+	// CloseWithContext closes the socket when Dial's context ends, which fails a statement in progress.
+	CloseWithContext bool
 }
 
 // The driver's methods without a context avoid one copy of the arguments per statement.
@@ -42,11 +45,12 @@ type driverStatement interface {
 // Conn is one connection. It is not safe for concurrent use. Arguments must be of the types
 // int64, uint64, string or []byte.
 type Conn struct {
-	conn       driverConn
-	options    Options
-	statements map[string]driverStatement
-	row        Row
-	receipt    []byte
+	conn             driverConn
+	options          Options
+	statements       map[string]driverStatement
+	row              Row
+	receipt          []byte
+	stopContextWatch func() bool
 }
 
 // Dial connects to dsn, which has go-sql-driver's form: user:password@tcp(host:port)/database.
@@ -59,6 +63,16 @@ func Dial(ctx context.Context, dsn string, options Options) (*Conn, error) {
 	config.InterpolateParams = options.UseTextProtocol
 	config.ParseTime = false
 	config.Logger = &mysql.NopLogger{}
+	conn := &Conn{options: options, statements: map[string]driverStatement{}}
+	if options.CloseWithContext {
+		config.DialFunc = func(dialContext context.Context, network, address string) (net.Conn, error) {
+			socket, err := new(net.Dialer).DialContext(dialContext, network, address)
+			if err == nil {
+				conn.stopContextWatch = context.AfterFunc(ctx, func() { socket.Close() })
+			}
+			return socket, err
+		}
+	}
 	connector, err := mysql.NewConnector(config)
 	if err != nil {
 		return nil, err
@@ -67,13 +81,13 @@ func Dial(ctx context.Context, dsn string, options Options) (*Conn, error) {
 	if options.Timeout > 0 {
 		connectTimeout = options.Timeout
 	}
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	connectContext, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	connection, err := connector.Connect(ctx)
+	connection, err := connector.Connect(connectContext)
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", config.Addr, err)
 	}
-	conn := &Conn{conn: connection.(driverConn), options: options, statements: map[string]driverStatement{}}
+	conn.conn = connection.(driverConn)
 	if options.RequestReceipts {
 		if _, err := conn.Exec("SET ledger_commit_result = 'receipt'"); err != nil {
 			conn.Close()
@@ -85,6 +99,9 @@ func Dial(ctx context.Context, dsn string, options Options) (*Conn, error) {
 
 // Close closes the connection, which rolls back any open transaction.
 func (c *Conn) Close() {
+	if c.stopContextWatch != nil {
+		c.stopContextWatch()
+	}
 	_ = c.conn.Close()
 }
 

@@ -75,3 +75,8 @@ func (r *Row) Cents(index int) int64 {
 	}
 	return value
 }
+
+// Values returns the driver's values: int64 for a signed integer, []byte for text, decimals and times.
+func (r *Row) Values() []driver.Value {
+	return r.values
+}

@@ -1,0 +1,93 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vinterhall/vinterdb/internal/cluster"
+)
+
+const (
+	defaultDataDirectory = ".dev"
+	devStartupTimeout    = 5 * time.Minute
+)
+
+func init() { registerCommand(newDevCommand) }
+
+// addDataDirectoryFlag adds the flag that names the directory with cluster.json.
+func addDataDirectoryFlag(command *cobra.Command) *string {
+	return command.Flags().String("data-dir", defaultDataDirectory, "directory of the local network, which holds its cluster.json")
+}
+
+func newDevCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "dev",
+		Short: "Run a local network",
+		Long: "Run every node of a network as its own process on loopback, until SIGINT or SIGTERM.\n" +
+			"An existing data directory is resumed. A node that exits is not restarted.",
+		Args: cobra.NoArgs,
+	}
+	var options cluster.Options
+	dataDirectory, flags, defaults := addDataDirectoryFlag(command), command.Flags(), cluster.DefaultTopology
+	topologyFlags := map[string]*int{}
+	addTopologyFlag := func(value *int, name string, defaultValue int, usage string) {
+		flags.IntVar(value, name, defaultValue, usage)
+		topologyFlags[name] = value
+	}
+	addTopologyFlag(&options.PartyCount, "parties", defaults.PartyCount, "number of parties")
+	addTopologyFlag(&options.ReplicaCount, "replicas", defaults.ReplicaCount, "replica nodes per party")
+	addTopologyFlag(&options.LogNodeCount, "log-nodes", defaults.LogNodeCount, "number of log nodes")
+	addTopologyFlag(&options.BasePort, "base-port", defaults.BasePort, "first of at most 1,000 consecutive ports")
+	flags.DurationVar(&options.RoundTrip, "round-trip", 0, "round-trip time to add between each party and the log, and between parties")
+	flags.IntVar(&options.CoresPerPartyNode, "cores-per-node", 0, "pin each replica node and verifier to this many cores of its own, the highest-numbered ones")
+	flags.IntVar(&options.CacheMiB, "cache-mib", 0, "set storage.cache_mib of every node")
+
+	command.RunE = func(*cobra.Command, []string) (err error) {
+		for name, value := range topologyFlags {
+			if !flags.Changed(name) {
+				*value = 0 // An existing directory decides.
+			} else if *value < 1 {
+				return fmt.Errorf("--%s=%d, expected at least 1", name, *value)
+			}
+		}
+		options.DataDirectory = *dataDirectory
+		if options.Binary, err = os.Executable(); err != nil {
+			return err
+		}
+		options.OnUnexpectedExit = func(node cluster.Node, state *os.ProcessState) {
+			command.PrintErrf("%s ended with %v; see %s\nTo restart it: %s\n", node.Name, state, node.LogFile, cluster.FormatCommand(node.Command...))
+		}
+		network, err := cluster.Open(options)
+		if err != nil {
+			return err
+		}
+		return errors.Join(serveNetwork(command, network), network.Close())
+	}
+	return command
+}
+
+func serveNetwork(command *cobra.Command, network *cluster.Cluster) error {
+	command.PrintErrf("Starting %d nodes in %s\n", len(network.Nodes), network.DataDirectory)
+	ctx, cancel := context.WithTimeout(command.Context(), devStartupTimeout)
+	defer cancel()
+	if err := network.Start(ctx); command.Context().Err() != nil {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	var directoryArgument string
+	if flag := command.Flag("data-dir"); flag.Changed {
+		directoryArgument = flag.Value.String()
+	}
+	if err := network.WriteInstructions(command.OutOrStdout(), os.Args[0], directoryArgument); err != nil {
+		return err
+	}
+	<-command.Context().Done()
+	command.PrintErrln("Stopping")
+	return nil
+}

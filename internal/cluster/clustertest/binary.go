@@ -1,0 +1,111 @@
+package clustertest
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/cluster"
+)
+
+// builds maps an output path to the func() error that builds it once per test process.
+var builds sync.Map
+
+// FindModuleRoot returns the directory of go.mod.
+func FindModuleRoot(t testing.TB) string {
+	t.Helper()
+	directory, err := os.Getwd()
+	require.NoError(t, err)
+	for {
+		if _, err := os.Stat(filepath.Join(directory, "go.mod")); err == nil {
+			return directory
+		}
+		require.NotEqual(t, directory, filepath.Dir(directory), "no go.mod above the working directory")
+		directory = filepath.Dir(directory)
+	}
+}
+
+// BuildBinary builds a main package, such as "cmd/vinterdb", and returns the executable's path.
+// Executables stay under bin/test, where `go build` relinks them only after a source change.
+func BuildBinary(t testing.TB, packageDirectory string, buildTags ...string) string {
+	t.Helper()
+	root := FindModuleRoot(t)
+	tags := strings.Join(append([]string{"gms_pure_go"}, buildTags...), ",")
+	outputPath := filepath.Join(root, "bin", "test", tags, filepath.Base(packageDirectory))
+	build, _ := builds.LoadOrStore(outputPath, sync.OnceValue(func() error {
+		return errors.Join(registerSourcesWithTestCache(root), runGoBuild(root, packageDirectory, tags, outputPath))
+	}))
+	require.NoError(t, build.(func() error)())
+	return outputPath
+}
+
+// registerSourcesWithTestCache makes `go test` discard a cached result when the server's code
+// changes. It tracks the directories that a test lists, but not what a child process compiles.
+func registerSourcesWithTestCache(root string) error {
+	var problems []error
+	for _, directory := range []string{"cmd", "internal", "proof", "examples/trade"} {
+		problems = append(problems, filepath.WalkDir(filepath.Join(root, directory), func(_ string, _ fs.DirEntry, err error) error { return err }))
+	}
+	return errors.Join(problems...)
+}
+
+func runGoBuild(root, packageDirectory, tags, outputPath string) error {
+	if err := os.MkdirAll(filepath.Dir(outputPath), 0o755); err != nil {
+		return err
+	}
+	// The lock makes concurrent test processes wait for one build instead of repeating it.
+	lock, err := os.Create(outputPath + ".lock")
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
+		return fmt.Errorf("lock %s: %w", lock.Name(), err)
+	}
+	command := exec.Command("go", "build", "-trimpath", "-buildvcs=false", "-tags", tags, "-o", outputPath, "./"+packageDirectory)
+	command.Dir, command.Env = root, append(os.Environ(), "CGO_ENABLED=0")
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("%v: %w\n%s", command, err, output)
+	}
+	return nil
+}
+
+// CommandResult is the result of a command that ran to its end.
+type CommandResult struct {
+	Stdout, Stderr string
+	ExitCode       int
+}
+
+// NewCommand returns a command for "vinterdb" or "vinterdb-audit" that is killed when the test ends.
+func NewCommand(t testing.TB, binaryName string, arguments ...string) *exec.Cmd {
+	t.Helper()
+	binary := BuildBinary(t, "cmd/"+binaryName)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*Timeout)
+	t.Cleanup(cancel)
+	command := exec.CommandContext(ctx, binary, arguments...)
+	command.SysProcAttr = cluster.NewChildAttributes()
+	return command
+}
+
+// RunCommand runs "vinterdb" or "vinterdb-audit" without input.
+func RunCommand(t testing.TB, binaryName string, arguments ...string) CommandResult {
+	t.Helper()
+	command := NewCommand(t, binaryName, arguments...)
+	var stdout, stderr bytes.Buffer
+	command.Stdout, command.Stderr = &stdout, &stderr
+	if err := command.Run(); !errors.As(err, new(*exec.ExitError)) {
+		require.NoError(t, err)
+	}
+	return CommandResult{stdout.String(), stderr.String(), command.ProcessState.ExitCode()}
+}

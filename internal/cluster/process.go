@@ -1,0 +1,96 @@
+package cluster
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+const shutdownTimeout = 15 * time.Second
+
+// process is one run of a node.
+type process struct {
+	command *exec.Cmd
+	// exited is closed once the process has been reaped and command.ProcessState is set.
+	exited        chan struct{}
+	isTerminating atomic.Bool
+}
+
+// startProcess runs arguments with its output appended to logFile. It pins the process to cpus, if any.
+func startProcess(arguments []string, logFile string, cpus []int) (*process, error) {
+	output, err := os.OpenFile(logFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer output.Close()
+	p := &process{command: exec.Command(arguments[0], arguments[1:]...), exited: make(chan struct{})}
+	p.command.Stdout, p.command.Stderr = output, output
+	p.command.SysProcAttr = NewChildAttributes()
+	started := make(chan error)
+	go func() {
+		// A child inherits its CPU affinity from the thread that forks it, and gets the parent-death
+		// signal when that thread ends. The thread stays locked, so it ends with this goroutine.
+		runtime.LockOSThread()
+		defer close(p.exited)
+		var err error
+		if len(cpus) > 0 {
+			err = pinThread(cpus)
+		}
+		if err == nil {
+			err = p.command.Start()
+		}
+		started <- err
+		if err == nil {
+			_ = p.command.Wait() // ProcessState holds the result.
+		}
+	}()
+	return p, <-started
+}
+
+func (p *process) isRunning() bool {
+	select {
+	case <-p.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+// terminate sends signal and waits for the exit. It sends SIGKILL after shutdownTimeout.
+func (p *process) terminate(signal syscall.Signal) error {
+	p.isTerminating.Store(true)
+	// Signaling fails only for a process that has already exited.
+	_ = p.command.Process.Signal(signal)
+	_ = p.command.Process.Signal(syscall.SIGCONT)
+	select {
+	case <-p.exited:
+		return nil
+	case <-time.After(shutdownTimeout):
+		_ = p.command.Process.Kill()
+		<-p.exited
+		return fmt.Errorf("no exit within %v of signal %q; sent SIGKILL", shutdownTimeout, signal)
+	}
+}
+
+// ReadLogTail returns the last lineCount lines of the node's log, or the reason why it cannot.
+func (n Node) ReadLogTail(lineCount int) string {
+	const maximumSize = 64 << 10
+	file, err := os.Open(n.LogFile)
+	if err != nil {
+		return err.Error()
+	}
+	defer file.Close()
+	_, _ = file.Seek(-maximumSize, io.SeekEnd) // A shorter file is read from its start.
+	content, err := io.ReadAll(file)
+	if err != nil {
+		return err.Error()
+	}
+	lines := strings.Split(strings.TrimSpace(string(content)), "\n")
+	return strings.Join(lines[max(0, len(lines)-lineCount):], "\n")
+}
