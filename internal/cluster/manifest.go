@@ -77,6 +77,15 @@ func LoadManifest(dataDirectory string) (*Manifest, error) {
 	return &manifest, nil
 }
 
+// LoadTrust reads the genesis file and returns the verifier of this network's receipts and proofs.
+func (m *Manifest) LoadTrust() (*proof.Trust, error) {
+	genesis, err := proof.LoadGenesis(m.GenesisFile)
+	if err != nil {
+		return nil, err
+	}
+	return proof.NewTrust(genesis)
+}
+
 // ListNodes returns the nodes of one role.
 func (m *Manifest) ListNodes(role proof.Role) []Node {
 	return slices.DeleteFunc(slices.Clone(m.Nodes), func(n Node) bool { return n.Role != role })

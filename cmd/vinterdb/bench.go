@@ -1,0 +1,82 @@
+package main
+
+import (
+	"math/rand/v2"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vinterhall/vinterdb/internal/bench"
+	"github.com/vinterhall/vinterdb/internal/cli"
+	"github.com/vinterhall/vinterdb/internal/cluster"
+)
+
+func init() { registerCommand(newBenchCommand) }
+
+func newBenchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Run a self-checking workload",
+		Long: "Run a workload, report throughput, latency and cost, and check every answer.\n" +
+			"The run drops and recreates its own seven tables, whose names start with bench_.",
+		Example: "  vinterdb bench\n" +
+			"  vinterdb bench --rate 1000,5000,20000 --duration 30s --connections 1000\n" +
+			"  vinterdb bench --workload hot-prices --dsn 'bench@tcp(127.0.0.1:3306)/bench'",
+		Args: cobra.NoArgs,
+	}
+	options := bench.NewOptions(bench.Trade)
+	dataDirectory, useJSON, flags := addDataDirectoryFlag(command), cli.AddJSONFlag(command), command.Flags()
+	dsns := flags.StringSlice("dsn", nil, "drive these MySQL-compatible nodes instead, without receipts or ledger checks")
+	includeSeries := flags.Bool("series", false, "also print one line per second (always part of --json)")
+	flags.StringVar((*string)(&options.Workload), "workload", string(bench.Trade), "trade or hot-prices")
+	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the data and the traffic (default random)")
+	flags.Int64Var(&options.RowCount, "rows", options.RowCount, "trade rows to load before the run")
+	flags.IntVar(&options.PriceCount, "prices", options.PriceCount, "rows in the price table")
+	flags.IntVar(&options.AccountCount, "accounts", options.AccountCount, "rows in the account table")
+	flags.BoolVar(&options.ReuseData, "reuse-data", false, "keep the tables of an earlier run and extend them to --rows")
+	flags.IntVar(&options.ConnectionCount, "connections", options.ConnectionCount, "connections over all parties")
+	flags.IntVar(&options.LockingClientsPerParty, "locking-clients", 0, "closed-loop SELECT ... FOR UPDATE clients per party (default 2 for hot-prices)")
+	flags.IntSliceVar(&options.Rates, "rate", nil, "open loop: write transactions per second, one value per step (default closed loop)")
+	flags.DurationVar(&options.StepDuration, "duration", options.StepDuration, "duration of each step")
+	flags.DurationVar(&options.Warmup, "warmup", options.Warmup, "unmeasured time before the first step, at its rate")
+	flags.DurationVar(&options.Timeout, "timeout", options.Timeout, "limit for each reply, and for retrying one transaction")
+	flags.BoolVar(&options.UseTextProtocol, "text-protocol", false, "send statements as text instead of preparing them")
+	flags.IntVar(&options.ReceiptSampleSize, "receipt-sample", options.ReceiptSampleSize, "most receipts whose proofs are verified")
+	flags.BoolVar(&options.VerifyAllReceipts, "verify-all-receipts", false, "verify every receipt on arrival, not only a sample after the run")
+	flags.BoolVar(&options.AllowDownNodes, "allow-down-nodes", false, "check only the nodes that are reachable after the run")
+	command.MarkFlagsMutuallyExclusive("data-dir", "dsn")
+
+	command.RunE = func(*cobra.Command, []string) error {
+		if !flags.Changed("seed") {
+			options.Seed = uint64(rand.Uint32())
+		}
+		if !flags.Changed("locking-clients") {
+			options.LockingClientsPerParty = bench.NewOptions(options.Workload).LockingClientsPerParty
+		}
+		target := bench.NewDSNTarget(*dsns)
+		if len(*dsns) == 0 {
+			manifest, err := cluster.LoadManifest(*dataDirectory)
+			if err != nil {
+				return err
+			}
+			target = bench.NewClusterTarget(manifest)
+		}
+		benchmark, err := bench.New(target, options, command.ErrOrStderr())
+		if err != nil {
+			return err
+		}
+		report, err := benchmark.Run(command.Context())
+		if err != nil {
+			return err
+		}
+		if *useJSON {
+			err = cli.WriteJSON(command.OutOrStdout(), report)
+		} else {
+			err = report.WriteText(command.OutOrStdout(), *includeSeries)
+		}
+		if err != nil {
+			return err
+		}
+		return cli.MarkCheckFailed(report.Checks.Err())
+	}
+	return command
+}

@@ -1,0 +1,137 @@
+package bench
+
+import (
+	"database/sql/driver"
+	"slices"
+	"sync"
+
+	"github.com/vinterhall/vinterdb/internal/sqlclient"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+type priceRow struct{ cents, quantity int64 }
+
+// content summarizes the benchmark's tables. Its size does not depend on the number of trades.
+type content struct {
+	tables   [tableCount]rowSummary
+	balances map[int64]int64
+	prices   map[int64]priceRow
+	// goods is filled only when the content is read from the database.
+	goods map[goodsKey]goodsTotal
+}
+
+type goodsKey struct {
+	table  tableID
+	status string
+}
+
+type goodsTotal struct{ rowCount, quantity int64 }
+
+func (t goodsTotal) add(other goodsTotal) goodsTotal {
+	return goodsTotal{t.rowCount + other.rowCount, t.quantity + other.quantity}
+}
+
+func newContent() content {
+	return content{balances: map[int64]int64{}, prices: map[int64]priceRow{}, goods: map[goodsKey]goodsTotal{}}
+}
+
+// effect is what one transaction changes if it commits. Exactly one of its three groups is set.
+type effect struct {
+	insertedKey driver.Value
+	table       tableID
+	rowHash     uint64
+
+	paymentID, contractID, buyerID, sellerID, amountCents int64
+
+	priceID, newPriceCents, quantityDelta int64
+}
+
+// priceUncertainty bounds the effect of the writes to one price whose outcome is unknown. Unlike
+// inserts and payments, they leave no key by which they could be looked up.
+type priceUncertainty struct {
+	quantityDecrease, quantityIncrease int64
+	possibleCents                      []int64
+}
+
+// model tracks the content that the acknowledged transactions must have produced.
+type model struct {
+	mutex    sync.Mutex
+	expected content
+	// pricePositions holds the ledger position of the newest absolute write to each price.
+	pricePositions map[int64]proof.Position
+	unknownEffects []effect
+	uncertainties  map[int64]priceUncertainty
+}
+
+func newModel() *model {
+	return &model{expected: newContent(), pricePositions: map[int64]proof.Position{}, uncertainties: map[int64]priceUncertainty{}}
+}
+
+func (m *model) addLoadedRows(rows [tableCount][]driver.Value) {
+	for table, values := range rows {
+		definition := &tableDefinitions[table]
+		var summary rowSummary
+		for row := range slices.Chunk(values, definition.countColumns()) {
+			summary.add(rowSummary{1, definition.hashRow(row)})
+		}
+		m.mutex.Lock()
+		m.expected.tables[table].add(summary)
+		m.mutex.Unlock()
+	}
+}
+
+// applyEffect records a committed transaction. position is 0 on a target without a ledger.
+func (m *model) applyEffect(e *effect, position proof.Position) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	switch {
+	case e.insertedKey != nil:
+		m.expected.tables[e.table].add(rowSummary{1, e.rowHash})
+	case e.paymentID != 0:
+		m.expected.balances[e.buyerID] -= e.amountCents
+		m.expected.balances[e.sellerID] += e.amountCents
+	default:
+		price := m.expected.prices[e.priceID]
+		price.quantity += e.quantityDelta
+		if e.newPriceCents != 0 && position >= m.pricePositions[e.priceID] {
+			price.cents, m.pricePositions[e.priceID] = e.newPriceCents, position
+		}
+		m.expected.prices[e.priceID] = price
+	}
+}
+
+func (m *model) addUnknownEffect(e *effect) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.unknownEffects = append(m.unknownEffects, *e)
+}
+
+// resolveUnknownEffects looks up which transactions without a reply have committed. No client may be running.
+func (m *model) resolveUnknownEffects(conn *sqlclient.Conn) error {
+	for ; len(m.unknownEffects) > 0; m.unknownEffects = m.unknownEffects[1:] {
+		e := &m.unknownEffects[0]
+		var rowCount int64
+		var err error
+		switch {
+		case e.insertedKey != nil:
+			rowCount, err = conn.QueryInt("SELECT COUNT(*) FROM "+tableDefinitions[e.table].name+" WHERE id = ?", e.insertedKey)
+		case e.paymentID != 0:
+			rowCount, err = conn.QueryInt("SELECT COUNT(*) FROM bench_contracts WHERE id = ? AND payment_id = ?", e.contractID, e.paymentID)
+		default:
+			uncertainty := m.uncertainties[e.priceID]
+			uncertainty.quantityDecrease += max(0, -e.quantityDelta)
+			uncertainty.quantityIncrease += max(0, e.quantityDelta)
+			if e.newPriceCents != 0 {
+				uncertainty.possibleCents = append(uncertainty.possibleCents, e.newPriceCents)
+			}
+			m.uncertainties[e.priceID] = uncertainty
+		}
+		if err != nil {
+			return err
+		}
+		if rowCount > 0 {
+			m.applyEffect(e, 0)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,67 @@
+package bench
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"text/tabwriter"
+)
+
+// WriteText writes the report as tables. includeSeries adds one line per second.
+func (r *Report) WriteText(output io.Writer, includeSeries bool) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "Workload %s, seed %d, %d loaded rows, %d parties, %d connections\n",
+		r.Workload, r.Seed, r.LoadedRowCount, r.PartyCount, r.ConnectionCount)
+	for _, step := range r.Steps {
+		step.writeText(table)
+	}
+	if includeSeries {
+		fmt.Fprint(table, "\nSecond\tCommits\tAborts\tErrors\tp50 ms\tp99 ms\tMax ms\tMax lag ms\n")
+		for _, second := range r.Series {
+			fmt.Fprintf(table, "%d\t%d\t%d\t%d\t%.1f\t%.1f\t%.1f\t%.0f\n", second.Second, second.Completed, second.Aborts,
+				second.RetriedErrors, second.Latency.P50, second.Latency.P99, second.Latency.Maximum, second.MaximumLagMilliseconds)
+		}
+	}
+	fmt.Fprintf(table, "\nLongest time without a commit: %.0f ms\n\n", r.LongestCommitGapMilliseconds)
+	for _, check := range r.Checks {
+		result := "FAIL"
+		if check.HasPassed {
+			result = "ok"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\n", result, check.Name, check.Detail)
+	}
+	return table.Flush()
+}
+
+func (s *StepReport) writeText(table io.Writer) {
+	load := "Closed loop"
+	if s.OfferedRate != nil {
+		load = fmt.Sprintf("Open loop at %d tx/s", *s.OfferedRate)
+	}
+	fmt.Fprintf(table, "\n%s for %g s: %.0f tx/s committed, p99 %.1f ms\n", load, s.DurationSeconds, s.Writes.PerSecond, s.Writes.Latency.P99)
+	fmt.Fprint(table, "  Operation\tPer second\tp50 ms\tp99 ms\tp99.9 ms\tAborts\tErrors\tTimed out\tUnknown\n")
+	for _, statistics := range append([]Statistics{s.Writes, s.Reads}, s.Operations...) {
+		if statistics.Counts != (Counts{}) {
+			fmt.Fprintf(table, "  %s\t%.0f\t%.2f\t%.2f\t%.2f\t%.2f%%\t%d\t%d\t%d\n", statistics.Name, statistics.PerSecond,
+				statistics.Latency.P50, statistics.Latency.P99, statistics.Latency.P999, 100*statistics.AbortRate,
+				statistics.RetriedErrors, statistics.TimedOut, statistics.UnknownOutcomes)
+		}
+	}
+	if len(s.LockingByParty) > 0 {
+		compareCommits := func(a, b Statistics) int { return cmp.Compare(a.Completed, b.Completed) }
+		fewest, most := slices.MinFunc(s.LockingByParty, compareCommits), slices.MaxFunc(s.LockingByParty, compareCommits)
+		fmt.Fprintf(table, "  FOR UPDATE commits per party: from %d (%s) to %d (%s)\n", fewest.Completed, fewest.Name, most.Completed, most.Name)
+	}
+	if s.Lag != nil {
+		fmt.Fprintf(table, "  Countersignature lag of the slowest verifier: p50 %.0f ms, p99 %.0f ms, max %.0f ms\n", s.Lag.P50, s.Lag.P99, s.Lag.Maximum)
+	}
+	if len(s.Roles) > 0 {
+		fmt.Fprint(table, "\n  Per transaction and node\tCPU µs\tDisk written B\tDisk read B\tSent B\tReceived B\tPeak memory MiB\n")
+	}
+	for _, usage := range s.Roles {
+		fmt.Fprintf(table, "  %s (%d)\t%.1f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\n", usage.Role, usage.NodeCount, usage.CPUMicroseconds,
+			usage.DiskWrittenBytes, usage.DiskReadBytes, usage.NetworkSentBytes, usage.NetworkReceivedBytes, usage.PeakMemoryBytes/(1<<20))
+	}
+	fmt.Fprintf(table, "  Load generator: %.1f µs of CPU per transaction\n", s.GeneratorCPUMicroseconds)
+}
