@@ -1,0 +1,69 @@
+package ledger
+
+import (
+	"sync"
+
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+const maxCachedHeaders = 4096
+
+type cacheEntry struct {
+	header proof.Header
+	batch  *proof.Batch // nil once evicted
+}
+
+// batchCache holds the newest consecutive headers, and the decoded batches of the newest of those.
+// Replay, receipts and the relay thereby share the one decoding of each batch.
+type batchCache struct {
+	maxBytes int64
+
+	mutex        sync.RWMutex
+	entries      []cacheEntry
+	evictedCount int // entries[:evictedCount] have no batch
+	byteCount    int64
+}
+
+func (cache *batchCache) addBatch(batch *proof.Batch) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	cache.entries = append(cache.entries, cacheEntry{batch.Header, batch})
+	cache.byteCount += int64(len(batch.Encoded))
+	for cache.byteCount > cache.maxBytes && cache.evictedCount < len(cache.entries)-1 {
+		cache.evictBatch(cache.evictedCount)
+		cache.evictedCount++
+	}
+	if len(cache.entries) > maxCachedHeaders {
+		cache.evictBatch(0)
+		cache.entries, cache.evictedCount = cache.entries[1:], max(cache.evictedCount-1, 0)
+	}
+}
+
+func (cache *batchCache) evictBatch(index int) {
+	if entry := &cache.entries[index]; entry.batch != nil {
+		cache.byteCount -= int64(len(entry.batch.Encoded))
+		entry.batch = nil
+	}
+}
+
+func (cache *batchCache) truncateAfter(height proof.Height) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	for last := len(cache.entries) - 1; last >= 0 && cache.entries[last].header.Height > height; last-- {
+		cache.evictBatch(last)
+		cache.entries, cache.evictedCount = cache.entries[:last], min(cache.evictedCount, last)
+	}
+}
+
+func (cache *batchCache) findEntry(height proof.Height) (entry cacheEntry, found bool) {
+	cache.mutex.RLock()
+	defer cache.mutex.RUnlock()
+	if len(cache.entries) == 0 {
+		return entry, false
+	}
+	// The subtraction wraps around for a height below the first entry.
+	if index := height - cache.entries[0].header.Height; index < proof.Height(len(cache.entries)) {
+		return cache.entries[index], true
+	}
+	return entry, false
+}
