@@ -1,0 +1,54 @@
+package ledger
+
+import (
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/merkle"
+)
+
+// CompareCheckpoint compares an unverified checkpoint from another node with this ledger. It returns
+// nil if the ledger has the same root at that height, ErrNotFound if its own checkpoint is lower,
+// and otherwise the result of ProveFork. Signatures are verified only in the last case.
+func (store *Store) CompareCheckpoint(foreign *proof.Checkpoint) (*proof.Evidence, error) {
+	if err := checkHeight(foreign.Height, store.CheckpointHeight()); err != nil {
+		return nil, err
+	}
+	if root, err := store.RootAt(foreign.Height); err != nil || root == foreign.Root {
+		return nil, err
+	}
+	checkpoint, err := store.Membership().ProveForeignCheckpoint(*foreign)
+	if err != nil {
+		return nil, err
+	}
+	return store.ProveFork(foreign.Height, proof.Branch{Checkpoint: checkpoint, Root: foreign.Root})
+}
+
+// ProveFork returns verified evidence that foreign, as Branches[0], and this ledger differ at height.
+// The error wraps proof.ErrInvalid if they prove no fork, so neither a forged branch nor a damaged
+// local tree can accuse the ordering service.
+func (store *Store) ProveFork(height proof.Height, foreign proof.Branch) (*proof.Evidence, error) {
+	head := store.published.Load()
+	if head.checkpoint == nil {
+		return nil, checkHeight(height, 0)
+	}
+	if err := checkHeight(height, head.checkpoint.Height); err != nil {
+		return nil, err
+	}
+	own, err := proof.ProveBranch(store.tree, head.history.ProveCheckpoint(*head.checkpoint), height)
+	if err != nil {
+		return nil, err
+	}
+	evidence := store.NewEvidence()
+	evidence.Fork = &proof.ForkEvidence{Height: height, Branches: [2]proof.Branch{foreign, own}}
+	if _, err := evidence.Verify(head.history.NewTrust()); err != nil {
+		return nil, err
+	}
+	return evidence, nil
+}
+
+// NewEvidence returns an evidence document of this network, in which the caller sets one member.
+func (store *Store) NewEvidence() *proof.Evidence {
+	return &proof.Evidence{Envelope: proof.NewEnvelope(proof.TypeEvidence, store.Membership().Latest().NetworkID)}
+}
+
+// Frontier returns a copy of the log tree's frontier. It must not overlap a write.
+func (store *Store) Frontier() merkle.Frontier { return store.tree.Frontier() }

@@ -1,0 +1,114 @@
+package relay
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/vinterhall/vinterdb/internal/ledger"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
+	"github.com/vinterhall/vinterdb/proof/merkle"
+)
+
+// ingestGroup verifies a group against its commit frame and appends the batches that are new.
+func (subscriber *Subscriber) ingestGroup(batches []*proof.Batch, commit []byte) error {
+	reader := canon.NewReader(commit)
+	lastHeight, checkpoint, coverHashes := proof.Height(reader.ReadUvarint()), proof.ReadCheckpoint(&reader), proof.ReadHashes(&reader)
+	if err := reader.Err(); err != nil {
+		return err
+	}
+	subscriber.ingestMutex.Lock()
+	defer subscriber.ingestMutex.Unlock()
+	store, endpoint := subscriber.config.Store, subscriber.config.Endpoint
+	if epoch := endpoint.Membership().Epoch; checkpoint.Epoch < epoch {
+		return fmt.Errorf("checkpoint has epoch=%d, expected at least %d", checkpoint.Epoch, epoch)
+	}
+	height, history := store.Height(), store.Membership()
+	if lastHeight < height {
+		return nil
+	}
+	if lastHeight-height > proof.Height(len(batches)) {
+		return fmt.Errorf("a group of %d batches up to height=%d does not follow height %d", len(batches), lastHeight, height)
+	}
+	batches = batches[len(batches)-int(lastHeight-height):]
+
+	frontier := store.Frontier()
+	for _, batch := range batches {
+		frontier.Append(batch.Header.Hash())
+		var err error
+		if history, err = history.Apply(proof.Height(frontier.Size()), batch.ConfigChange); err != nil {
+			return err
+		}
+	}
+	history = ledger.ReadChanges(&reader, history)
+	if err := errors.Join(reader.Finish(), frontier.VerifyRoot(uint64(checkpoint.Height), coverHashes, checkpoint.Root)); err != nil {
+		return fmt.Errorf("batches up to height=%d: %w", lastHeight, err)
+	}
+	if err := checkpoint.Verify(history.At(checkpoint.Height)); err != nil {
+		return err
+	}
+	subscriber.receivedHeight.Store(uint64(max(subscriber.ReceivedHeight(), checkpoint.Height)))
+
+	var reachedCheckpoint *proof.Checkpoint
+	if checkpoint.Height == lastHeight {
+		reachedCheckpoint = &checkpoint
+	}
+	oldHistory := store.Membership()
+	err := store.AppendCommitted(batches, reachedCheckpoint)
+	if newHistory := store.Membership(); newHistory != oldHistory {
+		endpoint.SetMembership(newHistory.Latest())
+	}
+	if refused := batches[store.Height()-height:]; errors.Is(err, proof.ErrInvalid) && len(refused) > 0 {
+		subscriber.reportEvidence(proveBrokenChain(store, refused, coverHashes, history.ProveCheckpoint(checkpoint)))
+	}
+	subscriber.freshness.matchPending()
+	return err
+}
+
+// proveBrokenChain returns evidence that the first of batches, although under checkpoint, does not
+// follow the last header of store. It returns nil if the defect is of no provable kind.
+func proveBrokenChain(store *ledger.Store, batches []*proof.Batch, coverHashes []proof.Hash, checkpoint proof.CheckpointProof) *proof.Evidence {
+	tree, frontier := extendedTree{store.Tree(), map[nodeKey]proof.Hash{}}, store.Frontier()
+	for _, batch := range batches {
+		frontier.AppendSubtree(0, batch.Header.Hash(), tree.addNode)
+	}
+	for level := range merkle.CoverRange(frontier.Size(), uint64(checkpoint.Height)) {
+		frontier.AppendSubtree(level, coverHashes[0], tree.addNode)
+		coverHashes = coverHashes[1:]
+	}
+	previous := store.LastHeader()
+	previousPath, previousErr := merkle.ProveInclusion(tree, uint64(previous.Height)-1, uint64(checkpoint.Height))
+	nextPath, nextErr := merkle.ProveInclusion(tree, uint64(previous.Height), uint64(checkpoint.Height))
+	evidence := store.NewEvidence()
+	evidence.BrokenChain = &proof.BrokenChainEvidence{
+		Previous:   proof.HeaderProof{Header: previous, LogPath: previousPath},
+		Next:       proof.HeaderProof{Header: batches[0].Header, LogPath: nextPath},
+		Checkpoint: checkpoint,
+	}
+	if _, err := evidence.Verify(store.Membership().NewTrust()); errors.Join(err, previousErr, nextErr) != nil {
+		return nil
+	}
+	return evidence
+}
+
+type nodeKey struct {
+	level uint8
+	index uint64
+}
+
+// extendedTree is a stored tree plus nodes that are only in memory.
+type extendedTree struct {
+	stored merkle.NodeReader
+	added  map[nodeKey]proof.Hash
+}
+
+func (tree extendedTree) addNode(level uint8, index uint64, hash proof.Hash) {
+	tree.added[nodeKey{level, index}] = hash
+}
+
+func (tree extendedTree) ReadNode(level uint8, index uint64) (proof.Hash, error) {
+	if hash, found := tree.added[nodeKey{level, index}]; found {
+		return hash, nil
+	}
+	return tree.stored.ReadNode(level, index)
+}

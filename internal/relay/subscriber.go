@@ -1,0 +1,100 @@
+package relay
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vinterhall/vinterdb/internal/ledger"
+	"github.com/vinterhall/vinterdb/internal/transport"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+const syncInterval = time.Second
+
+// SubscriberConfig configures NewSubscriber.
+type SubscriberConfig struct {
+	// Endpoint's membership selects the sources, and the subscriber keeps it current.
+	Endpoint *transport.Endpoint
+	// Store must have no other appender.
+	Store *ledger.Store
+	// Server, if not nil, forwards heartbeats to the node's siblings.
+	Server *Server
+	Self   proof.Node
+	Logger *slog.Logger
+	// OnEvidence, if not nil, receives proof that a source's log conflicts with Store or with itself.
+	// It is called concurrently, and again for as long as the conflict lasts.
+	OnEvidence func(*proof.Evidence)
+}
+
+// Subscriber keeps a party node's ledger current. It appends only batches that it has verified to be
+// under a checkpoint, so all of the ledger may be replayed. It never waits for replay.
+type Subscriber struct {
+	config         SubscriberConfig
+	freshness      freshnessTracker
+	receivedHeight atomic.Uint64
+	sourceName     atomic.Pointer[string]
+	// linkChanges wakes the source selection.
+	linkChanges chan struct{}
+
+	// ingestMutex serializes appends: the streams of two sources overlap during a switch.
+	ingestMutex sync.Mutex
+}
+
+// NewSubscriber returns a subscriber, which is stale until Run has received a heartbeat.
+func NewSubscriber(config SubscriberConfig) *Subscriber {
+	return &Subscriber{
+		config: config, freshness: freshnessTracker{store: config.Store, server: config.Server}, linkChanges: make(chan struct{}, 1),
+	}
+}
+
+// Run follows the log until ctx ends, the store fails, or the ledger activates an unsupported format.
+func (subscriber *Subscriber) Run(ctx context.Context) error {
+	subscriber.config.Endpoint.SetMembership(subscriber.config.Store.Membership().Latest())
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return subscriber.syncPeriodically(ctx) })
+	group.Go(func() error { return subscriber.maintainSources(ctx) })
+	return group.Wait()
+}
+
+// ReceivedHeight returns the highest height known to be under a checkpoint. During a catch-up it is
+// above the ledger's height.
+func (subscriber *Subscriber) ReceivedHeight() proof.Height {
+	return max(proof.Height(subscriber.receivedHeight.Load()), subscriber.config.Store.Height())
+}
+
+// SourceName returns the name of the node that streams batches to this one, or "".
+func (subscriber *Subscriber) SourceName() string {
+	if name := subscriber.sourceName.Load(); name != nil {
+		return *name
+	}
+	return ""
+}
+
+// syncPeriodically bounds what a power loss makes the node fetch again. An idle ledger costs no wake-up.
+func (subscriber *Subscriber) syncPeriodically(ctx context.Context) error {
+	store := subscriber.config.Store
+	for {
+		if err := store.WaitForHeight(ctx, store.SyncedHeight()+1); err != nil {
+			return err
+		}
+		select {
+		case <-time.After(syncInterval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if err := store.Sync(); err != nil {
+			return err
+		}
+	}
+}
+
+func (subscriber *Subscriber) reportEvidence(evidence *proof.Evidence) {
+	if evidence != nil && subscriber.config.OnEvidence != nil {
+		subscriber.config.OnEvidence(evidence)
+	}
+}
