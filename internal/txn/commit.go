@@ -21,6 +21,8 @@ type CommitRequest struct {
 	Body           []byte
 	User           string
 	IdempotencyKey string
+	// Locks are the row locks that the transaction holds.
+	Locks []RowLock
 }
 
 // CommitResult describes an ordered transaction, whether it committed or aborted.
@@ -48,7 +50,9 @@ func (err *UnknownOutcomeError) Error() string {
 // reduce aborts and never affect an outcome.
 type RowLocker interface {
 	// LockRow waits until the caller holds the row and this node has applied the previous holder's
-	// commit. It may also return without a lock, with a nil release, for example if the row is not
-	// contended or the wait timed out. It must not retain key.
-	LockRow(ctx context.Context, tableID table.ID, key []byte) (release func(), err error)
+	// commit. It returns a nil lock if none is needed or granted. It must not retain key.
+	LockRow(ctx context.Context, tableID table.ID, key []byte) (RowLock, error)
 }
+
+// RowLock is a held lock. Release is idempotent.
+type RowLock interface{ Release() }

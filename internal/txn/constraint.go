@@ -1,0 +1,95 @@
+package txn
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/vinterhall/vinterdb/internal/expr"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// checkConstraints reports on the snapshot what replay would reject, so that the statement fails instead
+// of the commit. Replay checks again at the ledger position, so a check that passes records no read.
+func (transaction *Transaction) checkConstraints(write *bufferedWrite, values []table.Value, assigned table.ColumnSet) error {
+	schema := write.table.schema
+	if limit := transaction.options.Limits.MaxRowBytes; len(write.data) > limit {
+		return fmt.Errorf("%w: %d bytes in table %s exceed the limit of %d", ErrRowTooLarge, len(write.data), schema.QualifiedName(), limit)
+	}
+	if len(schema.Checks) == 0 && !isIndexed(schema, assigned) {
+		return nil
+	}
+	if values == nil {
+		values, _, _ = transaction.getScratchRows(schema)
+		if err := schema.DecodeRow(values, write.data); err != nil {
+			return err
+		}
+	}
+	if err := transaction.evaluateChecks(schema, values); err != nil {
+		return err
+	}
+	for position := range schema.Indexes {
+		index := &schema.Indexes[position]
+		if !index.ColumnSet().Intersects(assigned) {
+			continue
+		}
+		transaction.scratchBytes = schema.AppendIndexKey(transaction.scratchBytes[:0], index, values)
+		if err := checkKeyLength(schema, index, transaction.scratchBytes); err != nil {
+			return err
+		}
+		if index.Unique && !index.HasNull(values) {
+			if err := transaction.checkUniqueKey(write, index, transaction.scratchBytes); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func isIndexed(schema *table.Schema, columns table.ColumnSet) bool {
+	for position := range schema.Indexes {
+		if schema.Indexes[position].ColumnSet().Intersects(columns) {
+			return true
+		}
+	}
+	return false
+}
+
+func checkKeyLength(schema *table.Schema, index *table.Index, key []byte) error {
+	if len(key) > table.MaxKeyLength {
+		return fmt.Errorf("%w: %d bytes for %s.%s exceed the limit of %d", ErrKeyTooLong, len(key), schema.Name, index.Name, table.MaxKeyLength)
+	}
+	return nil
+}
+
+func (transaction *Transaction) evaluateChecks(schema *table.Schema, values []table.Value) error {
+	transaction.evaluator.Row, transaction.evaluator.Proposed = values, nil
+	for position := range schema.Checks {
+		check := &schema.Checks[position]
+		if check.NotEnforced {
+			continue
+		}
+		result, err := transaction.evaluator.EvaluateEncoded(check.Expression, schema)
+		if err != nil {
+			return fmt.Errorf("check constraint %q: %w", check.Name, err)
+		}
+		if expr.IsFalse(result) {
+			return &CheckError{Schema: schema, Check: check}
+		}
+	}
+	return nil
+}
+
+func (transaction *Transaction) checkUniqueKey(write *bufferedWrite, index *table.Index, key []byte) error {
+	schema := write.table.schema
+	iterator := transaction.openIterator(write.table, schema, index.ID, key, table.AppendPrefixEnd(key), false)
+	defer iterator.Close()
+	for iterator.Next() {
+		if existingKey := iterator.Key(); !bytes.Equal(existingKey, write.Key) {
+			if _, err := transaction.Get(schema, existingKey, index.ColumnSet()); err != nil {
+				return err
+			}
+			return &DuplicateKeyError{Schema: schema, Index: index, IndexKey: bytes.Clone(key), PrimaryKey: existingKey}
+		}
+	}
+	return iterator.Err()
+}

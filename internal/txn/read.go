@@ -1,0 +1,144 @@
+package txn
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/vinterhall/vinterdb/internal/txbody"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// rangeRead is a recorded scan.
+type rangeRead struct {
+	txbody.Range
+	// baseRowCount is the number of committed rows in the range.
+	baseRowCount int
+}
+
+// Get returns the encoded row with the given primary key, or nil, including the transaction's own writes.
+// It records a read of the row's existence and of columns. The caller must not use other columns, except
+// those of the primary key.
+func (transaction *Transaction) Get(schema *table.Schema, key []byte, columns table.ColumnSet) ([]byte, error) {
+	if !transaction.IsReadOnly() {
+		accessed, err := transaction.getTable(schema)
+		if err != nil {
+			return nil, err
+		}
+		if !accessed.isFullyRead || accessed.findRow(key) != nil {
+			_, row, err := transaction.loadRow(schema, key)
+			if err != nil {
+				return nil, err
+			}
+			transaction.recordRead(accessed, row, row.lastWrite, columns)
+			return row.getData(), nil
+		}
+		accessed.fullyReadColumns |= columns
+	}
+	row, err := readCommittedRow(transaction.snapshot, schema.ID, key)
+	return row.Data, err
+}
+
+// recordRead records that the caller observed columns of the row as write left it, or as committed if
+// write is nil. What it records are the committed columns that those values depend on. This is how a
+// deferred operation becomes an ordinary read and write: once its inputs are reads, its result is fixed.
+func (transaction *Transaction) recordRead(accessed *tableState, row *rowState, write *bufferedWrite, columns table.ColumnSet) {
+	if write == nil {
+		transaction.recordBaseRead(accessed, row, columns)
+	} else if !write.isReplaced {
+		transaction.recordBaseRead(accessed, row, write.resolveColumns(columns))
+	}
+}
+
+func (transaction *Transaction) recordBaseRead(accessed *tableState, row *rowState, columns table.ColumnSet) {
+	if row.baseHeight < transaction.Height() {
+		transaction.oldestReadHeight, transaction.isPinned = min(transaction.oldestReadHeight, row.baseHeight), true
+	}
+	if accessed.isFullyRead {
+		accessed.fullyReadColumns |= columns
+		return
+	}
+	if row.readColumns |= columns; !row.isRead {
+		row.isRead = true
+		transaction.countRead(len(row.key))
+	}
+}
+
+func (transaction *Transaction) recordRange(accessed *tableState, read *rangeRead) {
+	if accessed.isFullyRead {
+		accessed.absorbRange(read)
+		return
+	}
+	accessed.ranges = append(accessed.ranges, read)
+	transaction.countRead(len(read.Lower) + len(read.Upper))
+}
+
+// countRead accounts for a new read and keeps the read set within the limits of a body.
+func (transaction *Transaction) countRead(keyBytes int) {
+	transaction.readCount++
+	transaction.readBytes += keyBytes + operationOverhead
+	// Half of the count is left for the ranges that replace coalesced reads.
+	if limits := transaction.options.Limits; transaction.readCount > limits.MaxTransactionReads/2 || transaction.readBytes > limits.MaxTransactionBytes/2 {
+		transaction.coalesceReads(slices.MaxFunc(transaction.tables, func(left, right *tableState) int {
+			return cmp.Compare(left.countReads(), right.countReads())
+		}))
+	}
+}
+
+func (accessed *tableState) countReads() int {
+	count := len(accessed.ranges)
+	for _, row := range accessed.rows {
+		if row.isRead {
+			count++
+		}
+	}
+	return count
+}
+
+// coalesceReads replaces a table's reads by one that covers all of its rows. That can add conflicts, but
+// bounds the memory and the body of a transaction however much it reads.
+func (transaction *Transaction) coalesceReads(accessed *tableState) {
+	count := accessed.countReads()
+	if count == 0 {
+		return
+	}
+	transaction.readCount -= count
+	for _, read := range accessed.ranges {
+		transaction.readBytes -= len(read.Lower) + len(read.Upper) + operationOverhead
+		accessed.absorbRange(read)
+	}
+	rows := accessed.rows
+	accessed.isFullyRead, accessed.ranges, accessed.rows, accessed.rowsByKey = true, nil, nil, nil
+	for _, row := range rows {
+		if row.isRead {
+			transaction.readBytes -= len(row.key) + operationOverhead
+			accessed.fullyReadColumns |= row.readColumns
+			row.isRead = false
+		}
+		if row.lastWrite != nil {
+			accessed.addRow(row)
+		}
+	}
+}
+
+func (accessed *tableState) absorbRange(read *rangeRead) {
+	accessed.fullyReadColumns |= read.Columns | accessed.schema.GetIndex(read.Index).ColumnSet()
+}
+
+func (accessed *tableState) listReads(includesHints bool) (reads []txbody.Read, ranges []txbody.Range) {
+	if accessed.isFullyRead {
+		return nil, []txbody.Range{{Index: table.PrimaryIndex, Columns: accessed.fullyReadColumns}}
+	}
+	for _, row := range accessed.rows {
+		if row.isRead {
+			read := txbody.Read{Key: row.key, Columns: row.readColumns}
+			if includesHints {
+				read.Hint = row.getHint()
+			}
+			reads = append(reads, read)
+		}
+	}
+	for _, read := range accessed.ranges {
+		ranges = append(ranges, read.Range)
+	}
+	return reads, ranges
+}

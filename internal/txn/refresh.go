@@ -1,0 +1,176 @@
+package txn
+
+import (
+	"slices"
+
+	"github.com/vinterhall/vinterdb/internal/state"
+	"github.com/vinterhall/vinterdb/internal/txbody"
+)
+
+// Refresh runs before every statement, so its work is bounded: a transaction that has accessed more stays
+// on its snapshot. The unit is the check of one row by its version.
+const (
+	maxRefreshCost    = 128
+	refreshRangeCost  = 24
+	refreshLookupCost = 4
+)
+
+// rowChange is the new state of a row whose committed version differs at the newer snapshot.
+type rowChange struct {
+	table *tableState
+	row   *rowState
+	base  state.Row
+	// writes are the row's writes in order, and results the rows that they produce from base.
+	writes  []*bufferedWrite
+	results [][]byte
+}
+
+// refresher checks a transaction against a newer snapshot without changing it.
+type refresher struct {
+	transaction *Transaction
+	snapshot    *state.Snapshot
+	cost        int
+	changes     []rowChange
+}
+
+// Refresh moves the transaction to the newest snapshot if all of its reads and assertions hold there.
+// Rows that it reads afterwards are then current, instead of certain to conflict. It does nothing while
+// an iterator is open. The error is a storage error.
+func (transaction *Transaction) Refresh() error {
+	if transaction.isPinned || transaction.openIteratorCount > 0 {
+		return nil
+	}
+	check := refresher{transaction: transaction, snapshot: transaction.store.Snapshot()}
+	if check.snapshot.Height() <= transaction.Height() {
+		return nil
+	}
+	for _, accessed := range transaction.tables {
+		if isValid, err := check.validateTable(accessed); err != nil || !isValid {
+			transaction.isPinned = true
+			return err
+		}
+	}
+	for _, change := range check.changes {
+		change.row.base, change.row.baseIndex = change.base.Data, change.base.Index
+		for index, write := range change.writes {
+			write.data, change.table.indexes = change.results[index], nil
+		}
+	}
+	transaction.snapshot = check.snapshot
+	for _, accessed := range transaction.tables {
+		for _, row := range accessed.rows {
+			if row.dependsOnBase() {
+				row.baseHeight = transaction.Height()
+			}
+		}
+	}
+	return nil
+}
+
+// dependsOnBase is false for a row that was only inserted. Looking up its key again would cost more than
+// the rest of a refresh, and replay checks it in any case.
+func (row *rowState) dependsOnBase() bool {
+	first := row.lastWrite
+	for first != nil && first.previous != nil {
+		first = first.previous
+	}
+	return row.isRead || first != nil && first.Kind != txbody.Insert
+}
+
+// chargeCost reports whether the refresh may continue.
+func (check *refresher) chargeCost(cost int) bool {
+	check.cost += cost
+	return check.cost <= maxRefreshCost
+}
+
+func (check *refresher) validateTable(accessed *tableState) (bool, error) {
+	id := accessed.schema.ID
+	if !isCurrentSchema(check.snapshot, accessed.schema) || !check.chargeCost(max(len(accessed.rows), len(accessed.writes))) {
+		return false, nil
+	}
+	if check.snapshot.VersionCount(id) == check.transaction.snapshot.VersionCount(id) {
+		return true, nil
+	}
+	for _, read := range accessed.ranges {
+		if isValid, err := check.validateRange(accessed, read); err != nil || !isValid {
+			return false, err
+		}
+	}
+	for _, row := range accessed.rows {
+		if isValid, err := check.validateRow(accessed, row); err != nil || !isValid {
+			return false, err
+		}
+	}
+	return !accessed.isFullyRead, nil
+}
+
+// validateRange checks that the range has as many rows as before and that none of them is new.
+func (check *refresher) validateRange(accessed *tableState, read *rangeRead) (bool, error) {
+	if !check.chargeCost(refreshRangeCost + 2*read.baseRowCount) {
+		return false, nil
+	}
+	iterator := check.snapshot.Scan(accessed.schema.ID, state.Range{Index: read.Index, Lower: read.Lower, Upper: read.Upper})
+	defer iterator.Close()
+	rowCount := 0
+	for ; iterator.Next(); rowCount++ {
+		if iterator.Row().Height > check.transaction.Height() {
+			return false, nil
+		}
+	}
+	return rowCount == read.baseRowCount, iterator.Err()
+}
+
+func (check *refresher) validateRow(accessed *tableState, row *rowState) (bool, error) {
+	if !row.dependsOnBase() {
+		return true, nil
+	}
+	if row.base != nil {
+		// The snapshot was taken first, so a version that is live now is live in it.
+		if isLive, err := check.transaction.store.IsLive(accessed.schema.ID, row.baseIndex); err != nil || isLive {
+			return isLive, err
+		}
+	}
+	if !check.chargeCost(refreshLookupCost) {
+		return false, nil
+	}
+	base, err := readCommittedRow(check.snapshot, accessed.schema.ID, row.key)
+	if err != nil || base.Data == nil && row.base == nil {
+		return true, err
+	}
+	if isValid, err := check.validateRead(accessed, row, base.Data); err != nil || !isValid {
+		return false, err
+	}
+	return check.reapplyWrites(rowChange{table: accessed, row: row, base: base}), nil
+}
+
+// validateRead compares values, so a column that was rewritten with the same value does not stop a refresh.
+func (check *refresher) validateRead(accessed *tableState, row *rowState, newBase []byte) (bool, error) {
+	if !row.isRead || row.base == nil || newBase == nil {
+		return !row.isRead, nil
+	}
+	expected, actual, _ := check.transaction.getScratchRows(accessed.schema)
+	if err := accessed.schema.DecodeColumns(expected, row.base, row.readColumns); err != nil {
+		return false, err
+	}
+	copy(actual, expected)
+	err := accessed.schema.DecodeColumns(actual, newBase, row.readColumns)
+	return slices.Equal(expected, actual), err
+}
+
+// reapplyWrites reports whether the row's writes have their asserted effects on the new base row.
+func (check *refresher) reapplyWrites(change rowChange) bool {
+	for write := change.row.lastWrite; write != nil; write = write.previous {
+		change.writes = append(change.writes, write)
+	}
+	slices.Reverse(change.writes)
+	current := change.base.Data
+	for _, write := range change.writes {
+		result, effect, err := check.transaction.applyWrite(write, current)
+		if err != nil || effect == 0 || write.Allowed != 0 && effect&write.Allowed == 0 {
+			return false
+		}
+		current, change.results = result, append(change.results, result)
+	}
+	check.changes = append(check.changes, change)
+	return true
+}

@@ -1,0 +1,330 @@
+package txn
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/expr"
+	"github.com/vinterhall/vinterdb/internal/state"
+	"github.com/vinterhall/vinterdb/internal/txbody"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// Options configure a transaction that may write.
+type Options struct {
+	// Limits are the network's current limits. Nil selects proof.DefaultLimits.
+	Limits *proof.Limits
+	// Locker may be nil.
+	Locker RowLocker
+	// CountsMatchedRows is MySQL's CLIENT_FOUND_ROWS.
+	CountsMatchedRows bool
+	// IsAutocommit says that the transaction is one statement whose result is reported only after the
+	// commit. Its deferred operations then carry no assertion, and must not be followed by reads.
+	IsAutocommit bool
+}
+
+var defaultLimits = proof.DefaultLimits()
+
+// Transaction is not safe for concurrent use. Its methods do not retain their key and value arguments.
+// Returned rows and keys are immutable and stay valid. A write that fails buffers nothing.
+type Transaction struct {
+	// store is nil for a read-only transaction.
+	store    *state.Store
+	snapshot *state.Snapshot
+	options  Options
+
+	tables   []*tableState
+	writes   []*bufferedWrite
+	commands []txbody.Command
+	locks    map[lockKey]RowLock
+
+	readCount, readBytes, writeBytes int
+	// oldestReadHeight is below the snapshot's height only if a recorded read was never verified at the snapshot.
+	oldestReadHeight proof.Height
+	// isPinned is set once the snapshot can no longer be refreshed.
+	isPinned          bool
+	openIteratorCount int
+
+	evaluator expr.Evaluator
+	// scratchValues and scratchBytes are reused within one call.
+	scratchValues []table.Value
+	scratchBytes  []byte
+}
+
+type lockKey struct {
+	table table.ID
+	key   string
+}
+
+// tableState holds the reads and writes of one table.
+type tableState struct {
+	schema *table.Schema
+	// rows is in order of first access. rowsByKey indexes it once it is too long to search.
+	rows      []*rowState
+	rowsByKey map[string]*rowState
+	ranges    []*rangeRead
+	// isFullyRead replaces the individual reads by a scan of fullyReadColumns of all rows.
+	isFullyRead      bool
+	fullyReadColumns table.ColumnSet
+
+	writes  []*bufferedWrite
+	indexes []*writeIndex
+}
+
+// rowState describes one primary key that the transaction has looked up or written.
+type rowState struct {
+	key []byte
+	// base is the committed row at baseHeight, or nil, and baseIndex its version.
+	base       []byte
+	baseIndex  proof.VersionIndex
+	baseHeight proof.Height
+	// isRead says that the caller has observed whether base exists, and its readColumns.
+	isRead      bool
+	readColumns table.ColumnSet
+	lastWrite   *bufferedWrite
+}
+
+// Begin starts a transaction on the store's newest snapshot.
+func Begin(store *state.Store, options Options) *Transaction {
+	if options.Limits == nil {
+		options.Limits = &defaultLimits
+	}
+	return &Transaction{store: store, snapshot: store.Snapshot(), options: options, oldestReadHeight: math.MaxUint64}
+}
+
+// BeginReadOnly starts a transaction that stays on snapshot, records nothing and refuses writes.
+func BeginReadOnly(snapshot *state.Snapshot) *Transaction {
+	return &Transaction{snapshot: snapshot, isPinned: true}
+}
+
+// Snapshot returns the committed state that the transaction reads. Reading it directly records nothing.
+func (transaction *Transaction) Snapshot() *state.Snapshot { return transaction.snapshot }
+
+// Height returns the height of the snapshot. Only Refresh and LockRow change it.
+func (transaction *Transaction) Height() proof.Height { return transaction.snapshot.Height() }
+
+// Catalog returns the catalog of the snapshot.
+func (transaction *Transaction) Catalog() *catalog.Catalog { return transaction.snapshot.Catalog() }
+
+// IsReadOnly reports whether the transaction came from BeginReadOnly.
+func (transaction *Transaction) IsReadOnly() bool { return transaction.store == nil }
+
+// IsAutocommit returns Options.IsAutocommit.
+func (transaction *Transaction) IsAutocommit() bool { return transaction.options.IsAutocommit }
+
+// HasWrites reports whether the transaction needs a commit.
+func (transaction *Transaction) HasWrites() bool {
+	for _, write := range transaction.writes {
+		if write.Allowed != txbody.EffectNotMatched {
+			return true
+		}
+	}
+	return len(transaction.commands) > 0
+}
+
+// AddCommand buffers a schema command. A transaction cannot have both commands and row writes.
+func (transaction *Transaction) AddCommand(command txbody.Command) error {
+	if transaction.IsReadOnly() {
+		return ErrReadOnly
+	}
+	if len(transaction.commands) == txbody.MaxCommands {
+		return fmt.Errorf("%w: more than %d schema commands", ErrTransactionTooLarge, txbody.MaxCommands)
+	}
+	transaction.commands = append(transaction.commands, command)
+	return nil
+}
+
+// LockRow takes the advisory lock of a row until Close, and then calls Refresh so that a following Get
+// sees the previous holder's write. Call it before anything depends on Height, with no iterator open.
+func (transaction *Transaction) LockRow(ctx context.Context, schema *table.Schema, key []byte) error {
+	if transaction.options.Locker == nil || transaction.locks[lockKey{schema.ID, string(key)}] != nil {
+		return nil
+	}
+	if _, err := transaction.getTable(schema); err != nil {
+		return err
+	}
+	lock, err := transaction.options.Locker.LockRow(ctx, schema.ID, key)
+	if err != nil {
+		return err
+	}
+	if lock != nil {
+		if transaction.locks == nil {
+			transaction.locks = map[lockKey]RowLock{}
+		}
+		transaction.locks[lockKey{schema.ID, string(key)}] = lock
+	}
+	return transaction.Refresh()
+}
+
+// ListLocks returns the held row locks, for CommitRequest.Locks.
+func (transaction *Transaction) ListLocks() (locks []RowLock) {
+	for _, lock := range transaction.locks {
+		locks = append(locks, lock)
+	}
+	return locks
+}
+
+// Close releases the row locks. Call it after the commit has returned, or to roll back. It is idempotent.
+func (transaction *Transaction) Close() {
+	for _, lock := range transaction.locks {
+		lock.Release()
+	}
+	transaction.locks = nil
+}
+
+// EncodeBody returns the encoded transaction body. All iterators must be closed.
+func (transaction *Transaction) EncodeBody() ([]byte, error) {
+	switch {
+	case transaction.IsReadOnly():
+		return nil, ErrReadOnly
+	case transaction.openIteratorCount > 0:
+		return nil, fmt.Errorf("encode transaction: %d iterators are open, so their reads are not recorded", transaction.openIteratorCount)
+	case len(transaction.commands) > 0 && len(transaction.writes) > 0:
+		return nil, errors.New("encode transaction: schema commands cannot be combined with row writes")
+	}
+	limit := transaction.options.Limits.MaxTransactionBytes
+	encoded := transaction.encodeAccesses()
+	if len(encoded) > limit {
+		for _, accessed := range transaction.tables {
+			transaction.coalesceReads(accessed)
+		}
+		if encoded = transaction.encodeAccesses(); len(encoded) > limit {
+			return nil, fmt.Errorf("%w: %d bytes exceed the limit of %d", ErrTransactionTooLarge, len(encoded), limit)
+		}
+	}
+	return encoded, nil
+}
+
+func (transaction *Transaction) encodeAccesses() []byte {
+	body := txbody.Body{
+		SnapshotHeight:    min(transaction.Height(), transaction.oldestReadHeight),
+		CountsMatchedRows: transaction.options.CountsMatchedRows,
+		Tables:            make([]txbody.TableAccess, len(transaction.tables)),
+		Commands:          transaction.commands,
+	}
+	for position, accessed := range transaction.tables {
+		access := &body.Tables[position]
+		access.ID, access.SchemaVersion = accessed.schema.ID, accessed.schema.Version
+		access.Reads, access.Ranges = accessed.listReads(len(transaction.Catalog().ListReferences(access.ID)) > 0)
+		access.Writes = make([]txbody.Write, len(accessed.writes))
+		for index, write := range accessed.writes {
+			access.Writes[index] = write.Write
+			access.Writes[index].Hint = write.row.getHint()
+		}
+	}
+	return body.AppendEncoding(make([]byte, 0, operationOverhead*(1+len(body.Tables))+transaction.readBytes+transaction.writeBytes))
+}
+
+// operationOverhead estimates the bytes that a read or write takes in a body besides its keys, row and expressions.
+const operationOverhead = 12
+
+func (transaction *Transaction) getTable(schema *table.Schema) (*tableState, error) {
+	if transaction.IsReadOnly() {
+		return nil, ErrReadOnly
+	}
+	for _, accessed := range transaction.tables {
+		if accessed.schema.ID == schema.ID && accessed.schema.Version == schema.Version {
+			return accessed, nil
+		}
+	}
+	if !isCurrentSchema(transaction.snapshot, schema) {
+		return nil, fmt.Errorf("%w: table %s no longer has version %d", ErrSchemaChanged, schema.QualifiedName(), schema.Version)
+	}
+	accessed := &tableState{schema: schema}
+	transaction.tables = append(transaction.tables, accessed)
+	return accessed, nil
+}
+
+func isCurrentSchema(snapshot *state.Snapshot, schema *table.Schema) bool {
+	current := snapshot.Catalog().GetSchema(schema.ID)
+	return current != nil && current.Version == schema.Version
+}
+
+// loadRow returns the state of a key with its base row loaded. It records no read.
+func (transaction *Transaction) loadRow(schema *table.Schema, key []byte) (*tableState, *rowState, error) {
+	accessed, err := transaction.getTable(schema)
+	if err != nil {
+		return nil, nil, err
+	}
+	row := accessed.findRow(key)
+	if row != nil && (row.lastWrite != nil || row.baseHeight == transaction.Height()) {
+		return accessed, row, nil
+	}
+	base, err := readCommittedRow(transaction.snapshot, schema.ID, key)
+	if err != nil {
+		return nil, nil, err
+	}
+	if row == nil {
+		if row = (&rowState{key: base.Key}); base.Data == nil {
+			row.key = bytes.Clone(key)
+		}
+		accessed.addRow(row)
+	}
+	row.base, row.baseIndex, row.baseHeight = base.Data, base.Index, transaction.Height()
+	return accessed, row, nil
+}
+
+// readCommittedRow returns the zero Row for an absent key.
+func readCommittedRow(snapshot *state.Snapshot, id table.ID, key []byte) (state.Row, error) {
+	row, isFound, err := snapshot.Get(id, key)
+	if err != nil || !isFound {
+		return state.Row{}, err
+	}
+	return row, nil
+}
+
+const maxLinearSearchRows = 8
+
+func (accessed *tableState) findRow(key []byte) *rowState {
+	if accessed.rowsByKey != nil {
+		return accessed.rowsByKey[string(key)]
+	}
+	for _, row := range accessed.rows {
+		if bytes.Equal(row.key, key) {
+			return row
+		}
+	}
+	return nil
+}
+
+func (accessed *tableState) addRow(row *rowState) {
+	if accessed.rows = append(accessed.rows, row); len(accessed.rows) <= maxLinearSearchRows {
+		return
+	}
+	if accessed.rowsByKey == nil {
+		accessed.rowsByKey = map[string]*rowState{}
+	}
+	for _, unindexed := range accessed.rows[len(accessed.rowsByKey):] {
+		accessed.rowsByKey[string(unindexed.key)] = unindexed
+	}
+}
+
+// getData returns the row as the transaction sees it, or nil.
+func (row *rowState) getData() []byte {
+	if row.lastWrite != nil {
+		return row.lastWrite.data
+	}
+	return row.base
+}
+
+func (row *rowState) getHint() txbody.Hint {
+	if row.base == nil {
+		return 0
+	}
+	return txbody.NewHint(row.baseIndex)
+}
+
+// getScratchRows returns three reusable rows of the schema's width.
+func (transaction *Transaction) getScratchRows(schema *table.Schema) (first, second, third []table.Value) {
+	width := len(schema.Columns)
+	if len(transaction.scratchValues) < 3*width {
+		transaction.scratchValues = make([]table.Value, 3*width)
+	}
+	values := transaction.scratchValues
+	return values[:width], values[width : 2*width], values[2*width : 3*width]
+}

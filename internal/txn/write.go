@@ -1,0 +1,247 @@
+package txn
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/vinterhall/vinterdb/internal/txbody"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// bufferedWrite is one operation of the body, with the row that it produces on the snapshot.
+type bufferedWrite struct {
+	txbody.Write
+	dependencies
+	table    *tableState
+	row      *rowState
+	previous *bufferedWrite // the same row's preceding write
+	sequence int            // the index in Transaction.writes
+	// data is the row after the write, or nil if there is none.
+	data []byte
+	// inputColumns holds the columns that determine the effect and the result of a deferred operation.
+	inputColumns table.ColumnSet
+}
+
+// dependencies describes how a written row derives from the committed row.
+type dependencies struct {
+	// isReplaced is set after an insert or a delete: nothing of the committed row remains.
+	isReplaced bool
+	// overwrittenColumns were assigned constants.
+	overwrittenColumns table.ColumnSet
+	// deferredColumns were assigned by deferred operations, from deferredInputs of the committed row.
+	deferredColumns, deferredInputs table.ColumnSet
+}
+
+// resolveColumns returns the columns of the committed row that determine columns of the written row.
+func (derived dependencies) resolveColumns(columns table.ColumnSet) table.ColumnSet {
+	if columns.Intersects(derived.deferredColumns) {
+		return columns&^derived.overwrittenColumns | derived.deferredInputs
+	}
+	return columns &^ derived.overwrittenColumns
+}
+
+// Insert adds a row. values must be valid for their columns, except that Insert fills in a hidden primary
+// key that is NULL. It checks unique keys and CHECK constraints, but not foreign keys or policies.
+//
+// An insert records no read. If a concurrent transaction takes the key first, replay aborts this one with
+// proof.OutcomeDuplicateKey.
+func (transaction *Transaction) Insert(schema *table.Schema, values []table.Value) error {
+	if ordinal := schema.GetIndex(table.PrimaryIndex).Ordinals()[0]; schema.Columns[ordinal].Hidden && values[ordinal].IsNull() {
+		values[ordinal] = transaction.generateHiddenKey()
+	}
+	write, err := transaction.startRowWrite(txbody.Insert, schema, values)
+	if err != nil {
+		return err
+	}
+	if write.data != nil {
+		transaction.recordRead(write.table, write.row, write.previous, 0)
+		return &DuplicateKeyError{Schema: schema, Index: schema.GetIndex(table.PrimaryIndex), IndexKey: write.Key, PrimaryKey: write.Key}
+	}
+	write.data, write.isReplaced = write.Row, true
+	return transaction.finishWrite(write, values, table.AllColumns)
+}
+
+// generateHiddenKey returns a key that sorts in insertion order within a node: five bytes of height, three
+// of the write's sequence and eight random ones.
+func (transaction *Transaction) generateHiddenKey() table.Value {
+	key := make([]byte, table.HiddenKeyLength)
+	binary.BigEndian.PutUint64(key, uint64(transaction.Height())<<24+uint64(len(transaction.writes)))
+	rand.Read(key[8:])
+	return table.NewBytes(key)
+}
+
+// Update assigns columns of the row at key from values, which must hold a valid value for every column
+// that the set may contain. It is a blind write: it records no read, so a caller that derives values or
+// an affected-row count from the old row must have read those columns. Checks are as for Insert.
+func (transaction *Transaction) Update(schema *table.Schema, key []byte, values []table.Value, columns table.ColumnSet) error {
+	write, err := transaction.startExistingRowWrite(txbody.Update, schema, key)
+	if err != nil {
+		return err
+	}
+	for _, ordinal := range schema.GetIndex(table.PrimaryIndex).Ordinals() {
+		if columns.MayContain(schema.Columns[ordinal].ID) {
+			if current, err := schema.DecodeValue(write.data, ordinal); err != nil || current != values[ordinal] {
+				return transaction.moveRow(write, values, columns)
+			}
+		}
+	}
+	if !schema.HasExactColumnSets() {
+		// The delta also rewrites the columns that share a bit with an assigned one, with their old values.
+		transaction.recordRead(write.table, write.row, write.previous, columns)
+	}
+	write.Row = transaction.cloneScratch(schema.AppendDelta(transaction.scratchBytes[:0], values, columns))
+	if len(write.Row) == 0 {
+		transaction.recordRead(write.table, write.row, write.previous, 0)
+		return nil
+	}
+	if write.data, _, err = transaction.applyWrite(write, write.data); err != nil {
+		return err
+	}
+	write.overwrittenColumns |= columns
+	write.deferredColumns &^= columns
+	return transaction.finishWrite(write, nil, columns)
+}
+
+// moveRow changes a row's primary key with a delete and an insert.
+func (transaction *Transaction) moveRow(write *bufferedWrite, values []table.Value, columns table.ColumnSet) error {
+	schema, moved := write.table.schema, slices.Clone(values)
+	transaction.recordRead(write.table, write.row, write.previous, ^columns)
+	if err := schema.DecodeColumns(moved, write.data, ^columns); err != nil {
+		return err
+	}
+	savepoint := transaction.Savepoint()
+	if err := transaction.Delete(schema, write.Key); err != nil {
+		return err
+	}
+	err := transaction.Insert(schema, moved)
+	if err != nil {
+		transaction.RollbackTo(savepoint)
+	}
+	return err
+}
+
+// Delete removes the row at key. It records no read.
+func (transaction *Transaction) Delete(schema *table.Schema, key []byte) error {
+	write, err := transaction.startExistingRowWrite(txbody.Delete, schema, key)
+	if err != nil {
+		return err
+	}
+	write.data, write.isReplaced = nil, true
+	return transaction.finishWrite(write, nil, 0)
+}
+
+// startWrite returns a write that is not yet buffered and whose data is still the current row.
+func (transaction *Transaction) startWrite(kind txbody.WriteKind, schema *table.Schema, key []byte) (*bufferedWrite, error) {
+	accessed, row, err := transaction.loadRow(schema, key)
+	if err != nil {
+		return nil, err
+	}
+	write := &bufferedWrite{Write: txbody.Write{Kind: kind, Key: row.key}, table: accessed, row: row, previous: row.lastWrite, data: row.getData()}
+	if write.previous != nil {
+		write.dependencies = write.previous.dependencies
+	}
+	return write, nil
+}
+
+func (transaction *Transaction) startExistingRowWrite(kind txbody.WriteKind, schema *table.Schema, key []byte) (*bufferedWrite, error) {
+	write, err := transaction.startWrite(kind, schema, key)
+	if err == nil && write.data == nil {
+		transaction.recordRead(write.table, write.row, write.previous, 0)
+		return nil, fmt.Errorf("%w: table %s, key %s", ErrRowNotFound, schema.QualifiedName(), schema.FormatKey(table.PrimaryIndex, key))
+	}
+	return write, err
+}
+
+// startRowWrite starts a write that carries a whole row.
+func (transaction *Transaction) startRowWrite(kind txbody.WriteKind, schema *table.Schema, values []table.Value) (*bufferedWrite, error) {
+	transaction.scratchBytes = schema.AppendPrimaryKey(slices.Grow(transaction.scratchBytes[:0], initialScratchBytes), values)
+	if err := checkKeyLength(schema, schema.GetIndex(table.PrimaryIndex), transaction.scratchBytes); err != nil {
+		return nil, err
+	}
+	write, err := transaction.startWrite(kind, schema, transaction.scratchBytes)
+	if err == nil {
+		write.Row = transaction.cloneScratch(schema.AppendRow(transaction.scratchBytes[:0], values))
+	}
+	return write, err
+}
+
+const initialScratchBytes = 256
+
+// cloneScratch returns a copy of content, which was appended to scratchBytes, and keeps the grown buffer.
+func (transaction *Transaction) cloneScratch(content []byte) []byte {
+	transaction.scratchBytes = content
+	return bytes.Clone(content)
+}
+
+// finishWrite checks the constraints on the assigned columns and the limits, then buffers the write.
+// values is the decoded write.data, or nil.
+func (transaction *Transaction) finishWrite(write *bufferedWrite, values []table.Value, assigned table.ColumnSet) error {
+	if write.data != nil && assigned != 0 {
+		if err := transaction.checkConstraints(write, values, assigned); err != nil {
+			// The caller can observe the error, which may depend on any column.
+			transaction.recordRead(write.table, write.row, write.previous, table.AllColumns)
+			return err
+		}
+	}
+	limits, size := transaction.options.Limits, write.estimateSize()
+	if len(transaction.writes) >= limits.MaxTransactionWrites {
+		return fmt.Errorf("%w: more than %d writes", ErrTransactionTooLarge, limits.MaxTransactionWrites)
+	}
+	if transaction.writeBytes+size > limits.MaxTransactionBytes {
+		return fmt.Errorf("%w: more than %d bytes", ErrTransactionTooLarge, limits.MaxTransactionBytes)
+	}
+	accessed := write.table
+	if accessed.isFullyRead && accessed.findRow(write.Key) == nil {
+		// Coalescing the reads dropped the row while this write was being prepared.
+		accessed.addRow(write.row)
+	}
+	write.sequence, write.row.lastWrite = len(transaction.writes), write
+	transaction.writes, accessed.writes = append(transaction.writes, write), append(accessed.writes, write)
+	transaction.writeBytes += size
+	return nil
+}
+
+func (write *bufferedWrite) estimateSize() int {
+	size := operationOverhead + len(write.Row) + len(write.Condition)
+	if write.Kind.HasKey() {
+		size += len(write.Key)
+	}
+	for _, assignment := range write.Assignments {
+		size += 4 + len(assignment.Expression)
+	}
+	return size
+}
+
+// Savepoint marks a state of the write buffer. It holds no resources.
+type Savepoint struct{ writeCount, commandCount int }
+
+// Savepoint returns the current state of the write buffer.
+func (transaction *Transaction) Savepoint() Savepoint {
+	return Savepoint{len(transaction.writes), len(transaction.commands)}
+}
+
+// RollbackTo discards the writes after savepoint. Later savepoints and all open iterators become invalid.
+//
+// Reads and locks stay, because the caller has seen their results. For the same reason, what a discarded
+// write revealed becomes a read: whether its row existed, and the inputs of a deferred operation.
+func (transaction *Transaction) RollbackTo(savepoint Savepoint) {
+	transaction.commands = transaction.commands[:min(savepoint.commandCount, len(transaction.commands))]
+	for len(transaction.writes) > savepoint.writeCount {
+		write := transaction.writes[len(transaction.writes)-1]
+		accessed := write.table
+		transaction.writes, accessed.writes = removeLast(transaction.writes), removeLast(accessed.writes)
+		transaction.writeBytes -= write.estimateSize()
+		write.row.lastWrite = write.previous
+		transaction.recordRead(accessed, write.row, write.previous, write.inputColumns)
+		for _, index := range accessed.indexes {
+			index.truncateWrites(len(accessed.writes))
+		}
+	}
+}
+
+func removeLast(writes []*bufferedWrite) []*bufferedWrite {
+	return slices.Delete(writes, len(writes)-1, len(writes))
+}
