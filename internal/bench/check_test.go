@@ -1,0 +1,74 @@
+package bench
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/prooftest"
+)
+
+// test/mainjob plants the violations that SQL can produce in a running network. This file plants the others.
+
+func TestLedgerChecksFindPlantedViolations(t *testing.T) {
+	heights := heightInterval{5, 9}
+	for expected, plant := range map[string]func(*ledgerView){
+		"":                                func(*ledgerView) {},
+		"ledger.batches differs":          func(v *ledgerView) { v.digests.hashSum++ },
+		"expected 5 batches":              func(v *ledgerView) { v.digests.rowCount-- },
+		"ledger.transactions differs":     func(v *ledgerView) { v.outcomes.hashSum++ },
+		"from height 7, actual 8":         func(v *ledgerView) { v.countersigned[1].first = 8 },
+		"from height 7, actual 6":         func(v *ledgerView) { v.countersigned[1].first = 6 },
+		"from height 5, actual 7":         func(v *ledgerView) { v.countersigned = v.countersigned[1:] },
+		"no countersignature for heights": func(v *ledgerView) { v.countersigned = v.countersigned[:1] },
+	} {
+		views := make([]ledgerView, 2)
+		for index := range views {
+			views[index] = ledgerView{digests: rowSummary{5, 1}, outcomes: rowSummary{20, 2}, countersigned: []heightInterval{{3, 6}, {7, 9}}}
+		}
+		plant(&views[1])
+		var checks Checks
+		checks.addResult("digests", checkDigests(views, heights), "")
+		checks.addResult("aborts", checkOutcomes(views), "")
+		checks.addResult("countersignatures", checkCountersignatures(views, heights, false), "")
+		if expected == "" {
+			require.NoError(t, checks.Err())
+		} else {
+			require.ErrorContains(t, checks.Err(), expected)
+		}
+	}
+}
+
+func TestInvalidReceiptsAreRejected(t *testing.T) {
+	trust, err := proof.NewTrust(prooftest.NewGenesis(1, 1, 1))
+	require.NoError(t, err)
+	log := newReceiptLog(trust, NewOptions(Trade))
+	addReceipt := func(receipt string) error {
+		_, err := log.addReceipt([]byte(receipt), 0, rand.New(rand.NewPCG(1, 1)))
+		return err
+	}
+	const unsigned = `{"transaction_hash":"ab","position":5000000000,"height":3,"outcome":"committed"}`
+	require.NoError(t, addReceipt(unsigned))
+	require.Error(t, verifyReceipts(trust, log.sample))
+	require.ErrorContains(t, addReceipt(unsigned), "two commits got a receipt for position=5000000000")
+	require.ErrorContains(t, addReceipt(`{"position":8,"height":3,"outcome":"aborted"}`), "expected the receipt of a committed")
+	require.ErrorContains(t, addReceipt(""), "expected the receipt of a committed")
+	log.verifiesAll = true
+	require.Error(t, addReceipt(`{"position":9,"height":3,"outcome":"committed"}`))
+}
+
+func TestUnknownPriceWritesWidenOnlyTheirOwnRange(t *testing.T) {
+	m := newModel()
+	m.expected.prices[1] = priceRow{100, 50}
+	m.applyEffect(&effect{priceID: 1, newPriceCents: 300}, 9)
+	m.applyEffect(&effect{priceID: 1, newPriceCents: 200}, 8)
+	m.addUnknownEffect(&effect{priceID: 1, quantityDelta: -5})
+	m.addUnknownEffect(&effect{priceID: 1, newPriceCents: 400})
+	require.NoError(t, m.resolveUnknownEffects(nil))
+	for row, expected := range map[priceRow]bool{{300, 50}: true, {400, 45}: true, {200, 50}: false, {300, 51}: false, {300, 44}: false} {
+		err := m.checkPrices(content{prices: map[int64]priceRow{1: row}}, true)
+		require.Equal(t, expected, err == nil, "row=%+v: %v", row, err)
+	}
+}
