@@ -107,7 +107,7 @@ func (action *ConfigAction) append(buffer []byte) []byte {
 		return append(buffer, action.SetAdminKey.AdminKey[:]...)
 	case action.SetPartyNodes != nil:
 		buffer = canon.AppendUvarint(append(buffer, tagSetPartyNodes), action.SetPartyNodes.Party)
-		return appendNodes(buffer, action.SetPartyNodes.Nodes)
+		return AppendNodes(buffer, action.SetPartyNodes.Nodes)
 	case action.ReplaceLogNode != nil:
 		buffer = canon.AppendUvarint(append(buffer, tagReplaceLogNode), action.ReplaceLogNode.Removed)
 		return action.ReplaceLogNode.Added.append(buffer)
@@ -118,7 +118,7 @@ func (action *ConfigAction) append(buffer []byte) []byte {
 	case action.RecoverFork != nil:
 		buffer = canon.AppendUvarint(append(buffer, tagRecoverFork), action.RecoverFork.SurvivingHeight)
 		buffer = append(buffer, action.RecoverFork.SurvivingRoot[:]...)
-		return appendNodes(buffer, action.RecoverFork.LogNodes)
+		return AppendNodes(buffer, action.RecoverFork.LogNodes)
 	}
 	return append(buffer, 0)
 }
@@ -132,7 +132,7 @@ func readConfigAction(reader *canon.Reader) (action ConfigAction) {
 	case tagSetAdminKey:
 		action.SetAdminKey = &PartyAdminKey{PartyID(reader.ReadUvarint32()), PublicKey(ReadHash(reader))}
 	case tagSetPartyNodes:
-		action.SetPartyNodes = &PartyNodes{PartyID(reader.ReadUvarint32()), readNodes(reader)}
+		action.SetPartyNodes = &PartyNodes{PartyID(reader.ReadUvarint32()), ReadNodes(reader)}
 	case tagReplaceLogNode:
 		action.ReplaceLogNode = &LogNodeReplacement{NodeID(reader.ReadUvarint32()), readNode(reader)}
 	case tagSetLimits:
@@ -140,7 +140,7 @@ func readConfigAction(reader *canon.Reader) (action ConfigAction) {
 	case tagActivateFormat:
 		action.ActivateFormat = new(reader.ReadUvarint32())
 	case tagRecoverFork:
-		action.RecoverFork = &ForkRecovery{Height(reader.ReadUvarint()), ReadHash(reader), readNodes(reader)}
+		action.RecoverFork = &ForkRecovery{Height(reader.ReadUvarint()), ReadHash(reader), ReadNodes(reader)}
 	default:
 		reader.Failf("unknown configuration action tag=%d", tag)
 	}

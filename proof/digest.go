@@ -45,7 +45,7 @@ type TableSummary struct {
 }
 
 // Append appends the canonical encoding.
-func (summary *TableSummary) Append(buffer []byte) []byte {
+func (summary TableSummary) Append(buffer []byte) []byte {
 	buffer = canon.AppendUvarint(buffer, summary.Table)
 	buffer = canon.AppendUvarint(buffer, summary.VersionCount)
 	buffer = append(buffer, summary.VersionRoot[:]...)
@@ -58,7 +58,7 @@ func ReadTableSummary(reader *canon.Reader) TableSummary {
 }
 
 // Hash returns the summary's leaf hash in the table tree. It does not allocate.
-func (summary *TableSummary) Hash() Hash {
+func (summary TableSummary) Hash() Hash {
 	var scratch [20 + 2*merkle.HashSize]byte
 	return merkle.HashLeaf(summary.Append(scratch[:0]))
 }
@@ -71,18 +71,9 @@ func HashStateDigest(tableCount uint64, tableRoot Hash) Hash {
 	return merkle.HashWithPrefix(prefixStateDigest, append(canon.AppendUvarint(scratch[:0], tableCount), tableRoot[:]...))
 }
 
-// HashTableSummaries returns the leaf hashes of the table tree.
-func HashTableSummaries(summaries []TableSummary) []Hash {
-	hashes := make([]Hash, len(summaries))
-	for index := range summaries {
-		hashes[index] = summaries[index].Hash()
-	}
-	return hashes
-}
-
 // ComputeStateDigest is HashStateDigest over the tree of summaries.
 func ComputeStateDigest(summaries []TableSummary) Hash {
-	return HashStateDigest(uint64(len(summaries)), merkle.ComputeRoot(HashTableSummaries(summaries)))
+	return HashStateDigest(uint64(len(summaries)), merkle.ComputeRoot(merkle.HashLeaves(summaries)))
 }
 
 // ResultLeaf is the result of replaying one batch. That of height h is leaf h-1 of the result tree.

@@ -76,7 +76,7 @@ func (genesis *Genesis) NetworkID() Hash {
 	buffer := canon.AppendUvarint(nil, genesis.Version)
 	buffer = canon.AppendString(buffer, genesis.Name)
 	buffer = appendList(buffer, genesis.Parties, (*Party).append)
-	buffer = appendNodes(buffer, genesis.LogNodes)
+	buffer = AppendNodes(buffer, genesis.LogNodes)
 	buffer = genesis.Limits.append(buffer)
 	buffer = appendList(buffer, genesis.Databases, func(name *string, buffer []byte) []byte {
 		return canon.AppendString(buffer, *name)

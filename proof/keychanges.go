@@ -59,9 +59,7 @@ func (history *MembershipHistory) ProveStatement(statement QuorumStatement) Stat
 	target := history.getMembership(count)
 	statement.Signatures = statement.Signatures[:min(len(statement.Signatures), target.Quorum())]
 	return StatementProof{statement, history.selectKeyChanges(count, statement.Signatures, func(membership *Membership) bool {
-		// The same parties, so that a report can name each one and give their number.
-		return membership.Epoch == target.Epoch && membership.Quorum() == target.Quorum() &&
-			membership.highestPartyID == target.highestPartyID && len(membership.Parties) == len(target.Parties)
+		return membership.Epoch == target.Epoch && membership.Quorum() == target.Quorum()
 	})}
 }
 

@@ -114,17 +114,19 @@ func readNode(reader *canon.Reader) Node {
 	}
 }
 
-func appendNodes(buffer []byte, nodes []Node) []byte {
+// AppendNodes appends the canonical encoding of a node list.
+func AppendNodes(buffer []byte, nodes []Node) []byte {
 	return appendList(buffer, nodes, (*Node).append)
 }
 
-func readNodes(reader *canon.Reader) []Node { return readList(reader, len(PublicKey{}), readNode) }
+// ReadNodes is the inverse of AppendNodes. It does not validate the nodes.
+func ReadNodes(reader *canon.Reader) []Node { return readList(reader, len(PublicKey{}), readNode) }
 
 func (party *Party) append(buffer []byte) []byte {
 	buffer = canon.AppendUvarint(buffer, party.ID)
 	buffer = canon.AppendString(buffer, party.Name)
 	buffer = append(buffer, party.AdminKey[:]...)
-	return appendNodes(buffer, party.Nodes)
+	return AppendNodes(buffer, party.Nodes)
 }
 
 func readParty(reader *canon.Reader) Party {
@@ -132,6 +134,6 @@ func readParty(reader *canon.Reader) Party {
 		ID:       PartyID(reader.ReadUvarint32()),
 		Name:     reader.ReadString(),
 		AdminKey: PublicKey(ReadHash(reader)),
-		Nodes:    readNodes(reader),
+		Nodes:    ReadNodes(reader),
 	}
 }

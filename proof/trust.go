@@ -137,14 +137,20 @@ func (trust *Trust) verifyAgainstPin(changes KeyChanges, verify func(*Membership
 	return nil
 }
 
-// FindPartyName returns the name of a party that the genesis file or verified changes admitted,
-// even if it has been removed since.
-func (trust *Trust) FindPartyName(changes KeyChanges, id PartyID) (string, bool) {
-	for index := range changes {
-		if party := changes[index].Action.AdmitParty; party != nil && party.ID == id {
-			return party.Name, true
-		}
+// VerifySubmission checks the signature of a submission in a batch of epoch, and returns the signing
+// node and its party.
+func (trust *Trust) VerifySubmission(submission *SubmissionSummary, epoch Epoch, changes KeyChanges) (Node, Party, error) {
+	membership, err := trust.ResolveKeys(changes)
+	if err != nil {
+		return Node{}, Party{}, err
 	}
-	party, found := trust.genesis.FindParty(id)
-	return party.Name, found
+	// A node keeps its key across epochs, so changes need not include the recoveries.
+	inEpoch := *membership
+	inEpoch.Epoch = epoch
+	node, err := submission.Verify(&inEpoch)
+	party, _ := membership.FindParty(node.Party)
+	return node, party, err
 }
+
+// PinnedHeight returns the LastHeight of the pinned statement, or 0 without one.
+func (trust *Trust) PinnedHeight() Height { return trust.pinnedStatement.LastHeight }
