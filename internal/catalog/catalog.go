@@ -14,7 +14,7 @@ import (
 // Database is a namespace of tables and views.
 type Database struct {
 	Name string
-	// Owner is 0 for a database of the genesis file, which nobody may alter or drop.
+	// Owner is 0 for a database of the genesis file, which only a quorum may alter or drop.
 	Owner     proof.PartyID
 	Collation table.Collation
 }

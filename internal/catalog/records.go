@@ -26,16 +26,43 @@ func EncodeIdempotencyKey(party proof.PartyID, key []byte) []byte {
 	return encodeKey(IdempotencyKeys, newNumber(party), table.NewBytes(key))
 }
 
-// EncodeIdempotencyRow returns the row which records that the transaction at position committed with key.
-func EncodeIdempotencyRow(party proof.PartyID, key []byte, position proof.Position) Row {
-	return encodeRow(IdempotencyKeys, newNumber(party), table.NewBytes(key), newNumber(position))
+// IdempotencyRecord is the state of an idempotency key. Aborted transactions leave no trace in it.
+type IdempotencyRecord struct {
+	// Position, unless 0, is that of the transaction that committed with the key.
+	Position proof.Position
+	// FenceHeight is the height of the last txbody.FenceIdempotencyKey while Position is 0.
+	FenceHeight proof.Height
+}
+
+// EncodeRow returns the key's row of IdempotencyKeys.
+func (record IdempotencyRecord) EncodeRow(party proof.PartyID, key []byte) Row {
+	return encodeRow(IdempotencyKeys, newNumber(party), table.NewBytes(key), newNumber(record.Position), newNumber(record.FenceHeight))
+}
+
+// ReadIdempotencyRecord returns the state of a key of party. It is zero for an unused key.
+func ReadIdempotencyRecord(get Getter, party proof.PartyID, key []byte) (IdempotencyRecord, error) {
+	values, _, err := readRow(get, IdempotencyKeys, newNumber(party), table.NewBytes(key))
+	return IdempotencyRecord{Position: proof.Position(values[2].Uint()), FenceHeight: proof.Height(values[3].Uint())}, err
 }
 
 // LookUpIdempotencyKey returns the position of the transaction of party that committed with key.
-// Aborted transactions leave no trace here.
 func LookUpIdempotencyKey(get Getter, party proof.PartyID, key []byte) (proof.Position, bool, error) {
-	values, isFound, err := readRow(get, IdempotencyKeys, newNumber(party), table.NewBytes(key))
-	return proof.Position(values[2].Uint()), isFound, err
+	record, err := ReadIdempotencyRecord(get, party, key)
+	return record.Position, record.Position != 0, err
+}
+
+// EncodePartyRecord returns a row of PartyRecords.
+func EncodePartyRecord(party proof.PartyID, name string, value []byte) Row {
+	return encodeRow(PartyRecords, newNumber(party), table.NewString(name), table.NewBytes(value))
+}
+
+// ReadPartyRecord returns a copy of the value of a record, or nil if there is none.
+func ReadPartyRecord(get Getter, party proof.PartyID, name string) ([]byte, error) {
+	values, isFound, err := readRow(get, PartyRecords, newNumber(party), table.NewString(name))
+	if !isFound {
+		return nil, err
+	}
+	return append([]byte{}, values[2].Text()...), nil
 }
 
 // MaxAutoIncrement is the largest AUTO_INCREMENT value. It is exact as a double, as JavaScript clients need.
@@ -59,6 +86,11 @@ func ReadCounter(get Getter, id table.ID) (uint64, error) {
 // EncodeVoteRow returns a row of Votes.
 func EncodeVoteRow(id table.ID, party proof.PartyID, proposal proof.Hash) Row {
 	return encodeRow(Votes, newNumber(id), newNumber(party), table.NewBytes(proposal[:]))
+}
+
+// EncodeVoteDeletion returns the deletion of a row of Votes.
+func EncodeVoteDeletion(id table.ID, party proof.PartyID) Row {
+	return encodeDeletion(Votes, newNumber(id), newNumber(party))
 }
 
 // ReadVote returns the proposal on a table that party approved last, or the zero hash.

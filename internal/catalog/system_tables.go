@@ -50,9 +50,9 @@ var (
 	// Sequences has the last accepted submission of each node. See Sequence.
 	Sequences = defineTable(SequencesID, "sequences", 1,
 		defineNumber("node"), defineNumber("incarnation"), defineNumber("sequence"))
-	// IdempotencyKeys has a row for each committed transaction with an idempotency key.
+	// IdempotencyKeys has a row for each key that has committed or been fenced. See IdempotencyRecord.
 	IdempotencyKeys = defineTable(IdempotencyKeysID, "idempotency_keys", 2,
-		defineNumber("party"), defineBytes("idempotency_key"), defineNumber("position"))
+		defineNumber("party"), defineBytes("idempotency_key"), defineNumber("position"), defineNumber("fence_height"))
 	// PartyRecords holds values that a party shares among its nodes, such as encrypted SQL accounts. It is
 	// the only system table that a transaction body may read and write directly. A party may write only
 	// rows whose first column is its own ID.

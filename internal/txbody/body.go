@@ -14,6 +14,9 @@ const FormatVersion = 1
 type Body struct {
 	// SnapshotHeight is the height at which all reads hold and all schemas were resolved.
 	SnapshotHeight proof.Height
+	// IdempotencyHeight is the origin's height when the client set the idempotency key, or 0 without a key.
+	// See FenceIdempotencyKey.
+	IdempotencyHeight proof.Height
 	// CountsMatchedRows makes the affected-row count include unchanged rows, like MySQL's CLIENT_FOUND_ROWS.
 	CountsMatchedRows bool
 	Tables            []TableAccess
@@ -40,7 +43,9 @@ type Hint uint64
 func NewHint(index proof.VersionIndex) Hint { return Hint(index) + 1 }
 
 // GetIndex returns the hinted version, if there is one.
-func (hint Hint) GetIndex() (proof.VersionIndex, bool) { return proof.VersionIndex(hint - 1), hint != 0 }
+func (hint Hint) GetIndex() (proof.VersionIndex, bool) {
+	return proof.VersionIndex(hint - 1), hint != 0
+}
 
 // Read is a lookup by primary key. It covers whether the row exists, and its Columns.
 type Read struct {

@@ -14,7 +14,7 @@ const MaxCommands = 4096
 // AppendEncoding appends the canonical encoding of the body.
 func (body *Body) AppendEncoding(buffer []byte) []byte {
 	buffer = canon.AppendUvarint(append(buffer, FormatVersion), body.SnapshotHeight)
-	buffer = canon.AppendBool(buffer, body.CountsMatchedRows)
+	buffer = canon.AppendBool(canon.AppendUvarint(buffer, body.IdempotencyHeight), body.CountsMatchedRows)
 	buffer = canon.AppendCount(buffer, len(body.Tables))
 	for i := range body.Tables {
 		buffer = body.Tables[i].appendEncoding(buffer)
@@ -109,7 +109,10 @@ func (decoder *Decoder) Decode(encoded []byte) (Body, error) {
 	if version := reader.ReadUint8(); version != FormatVersion {
 		reader.Failf("format version %d, this program supports version %d", version, FormatVersion)
 	}
-	body := Body{SnapshotHeight: proof.Height(reader.ReadUvarint()), CountsMatchedRows: reader.ReadBool()}
+	body := Body{
+		SnapshotHeight: proof.Height(reader.ReadUvarint()), IdempotencyHeight: proof.Height(reader.ReadUvarint()),
+		CountsMatchedRows: reader.ReadBool(),
+	}
 	body.Tables = decoder.tables.allocate(reader.ReadCount(5))
 	for i := range body.Tables {
 		decoder.readTableAccess(&reader, &body.Tables[i])

@@ -27,6 +27,7 @@ const (
 	tagPutView
 	tagDropView
 	tagReserveAutoIncrement
+	tagFenceIdempotencyKey
 )
 
 // CreateDatabase adds a database that the transaction's party owns. Every party may create tables in it.
@@ -82,6 +83,11 @@ type ReserveAutoIncrement struct {
 	Table          table.ID
 	Count, Minimum uint64
 }
+
+// FenceIdempotencyKey makes "not committed" final for a key of the transaction's party. Unless the key has
+// committed, every later transaction with that key expires if its IdempotencyHeight is below the height of
+// the fence. The transaction's affected-row count is the position that committed with the key, or 0.
+type FenceIdempotencyKey struct{ Key []byte }
 
 // AppendCommands appends a list of commands as it appears at the end of a body.
 func AppendCommands(buffer []byte, commands []Command) []byte {
@@ -149,6 +155,10 @@ func (command ReserveAutoIncrement) appendEncoding(buffer []byte) []byte {
 	return canon.AppendUvarint(canon.AppendUvarint(buffer, command.Count), command.Minimum)
 }
 
+func (command FenceIdempotencyKey) appendEncoding(buffer []byte) []byte {
+	return canon.AppendBytes(append(buffer, tagFenceIdempotencyKey), command.Key)
+}
+
 func readCommands(reader *canon.Reader) (commands []Command) {
 	count := reader.ReadCount(2)
 	if count > MaxCommands {
@@ -190,6 +200,8 @@ func readCommand(reader *canon.Reader) Command {
 		return DropView{Database: reader.ReadString(), Name: reader.ReadString()}
 	case tagReserveAutoIncrement:
 		return ReserveAutoIncrement{Table: table.ID(reader.ReadUvarint()), Count: reader.ReadUvarint(), Minimum: reader.ReadUvarint()}
+	case tagFenceIdempotencyKey:
+		return FenceIdempotencyKey{Key: reader.ReadBytes()}
 	}
 	reader.Failf("unknown command tag %d", tag)
 	return nil

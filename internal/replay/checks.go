@@ -1,0 +1,85 @@
+package replay
+
+import (
+	"fmt"
+	"maps"
+
+	"github.com/vinterhall/vinterdb/internal/expr"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+type decodedCheck struct {
+	name       string
+	expression *expr.Node
+	columns    table.ColumnSet
+}
+
+// decodeChecks decodes all CHECK constraints and returns those that are enforced.
+func decodeChecks(schema *table.Schema) (checks []decodedCheck, err error) {
+	for _, check := range schema.Checks {
+		expression, err := expr.Decode(check.Expression, schema)
+		if err != nil {
+			return nil, fmt.Errorf("CHECK constraint %q of table %s: %w", check.Name, schema.QualifiedName(), err)
+		}
+		if !check.NotEnforced {
+			checks = append(checks, decodedCheck{name: check.Name, expression: expression, columns: expression.CollectColumns()})
+		}
+	}
+	return checks, nil
+}
+
+func (executor *executor) getChecks(schema *table.Schema) ([]decodedCheck, error) {
+	if cached, isCached := executor.checks[schema]; isCached {
+		return cached, nil
+	}
+	checks, err := decodeChecks(schema)
+	executor.checks[schema] = checks
+	return checks, err
+}
+
+// evictChecks forgets the schemas that the catalog no longer has.
+func (executor *executor) evictChecks() {
+	maps.DeleteFunc(executor.checks, func(schema *table.Schema, _ []decodedCheck) bool {
+		return executor.catalog.GetSchema(schema.ID) != schema
+	})
+}
+
+// checkRow checks the size of a new row and the CHECK constraints that its written columns can affect.
+func (executor *executor) checkRow(change *rowChange) error {
+	schema := change.schema
+	if err := executor.chargeWork(len(change.newRow) + workPerColumn*len(schema.Columns)); err != nil {
+		return err
+	}
+	if len(change.newRow) > executor.membership.Limits.MaxRowBytes {
+		return newLimitAbort("max_row_bytes").withRow(schema.ID, change.key)
+	}
+	if change.newRow == nil || len(schema.Checks) == 0 {
+		return nil
+	}
+	checks, err := executor.getChecks(schema)
+	if err != nil {
+		return err
+	}
+	values := resizeValues(&executor.updated, schema)
+	executor.evaluator.Row, executor.evaluator.Proposed = values, nil
+	for _, check := range checks {
+		if change.oldRow != nil && !check.columns.Intersects(change.columns) {
+			continue
+		}
+		if err := schema.DecodeColumns(values, change.newRow, check.columns); err != nil {
+			return err
+		}
+		result, evaluationErr := executor.evaluator.Evaluate(check.expression)
+		executor.evaluator.Work += uint64(workPerColumn*len(schema.Columns)) << expressionWorkShift
+		switch err := executor.chargeExpressions(); {
+		case err != nil:
+			return err
+		case evaluationErr != nil:
+			return newValueAbort(evaluationErr).withRow(schema.ID, change.key)
+		case expr.IsFalse(result):
+			return newAbort(proof.OutcomeCheckViolation, check.name).withRow(schema.ID, change.key)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,178 @@
+package replay
+
+import (
+	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/expr"
+	"github.com/vinterhall/vinterdb/internal/state"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// executor is the serial stage of replay. It stages the changes of one transaction, job step or
+// bookkeeping update, validates them, and only then hands them to the state writer, which cannot roll back.
+type executor struct {
+	window *window
+	checks map[*table.Schema][]decodedCheck
+	jobs   jobIndex
+
+	// The current batch.
+	writer *state.Writer
+	// snapshot is the state before the batch.
+	snapshot   *state.Snapshot
+	header     *proof.Header
+	membership *proof.Membership
+	// committedCatalog excludes the staged changes.
+	committedCatalog *catalog.Catalog
+	hasTableChanges  bool
+
+	// The current changes.
+	position proof.Position
+	party    *proof.Party
+	// catalog includes the staged changes.
+	catalog *catalog.Catalog
+	changes changeSet
+	meter   workMeter
+
+	// retained holds derived keys and rows, which the state writer aliases.
+	retained                   arena
+	entries                    entryList
+	prefixes                   prefixCache
+	evaluator                  expr.Evaluator
+	current, proposed, updated []table.Value
+	keyBuffer, rowBuffer       []byte
+	deltaBuffer                []byte
+}
+
+func (executor *executor) beginBatch(writer *state.Writer, snapshot *state.Snapshot, prepared *Prepared) {
+	executor.writer, executor.snapshot = writer, snapshot
+	executor.header, executor.membership = &prepared.Batch.Header, prepared.membership
+	executor.committedCatalog, executor.catalog, executor.hasTableChanges = snapshot.Catalog(), snapshot.Catalog(), false
+}
+
+// finishBatch stores the layout of the conflict window if a restart could not derive it from the stored one.
+func (executor *executor) finishBatch() error {
+	hasRotated := executor.window.rotate(executor.header.Height, uint64(executor.membership.Limits.ConflictWindowWrites))
+	if !hasRotated && !executor.hasTableChanges {
+		return nil
+	}
+	executor.beginChanges(0)
+	if err := executor.stageSystemRow(executor.window.getLayout(executor.header.Height).EncodeRow()); err != nil {
+		return err
+	}
+	return executor.commitChanges()
+}
+
+// beginChanges discards whatever is staged and starts unmetered changes at position.
+func (executor *executor) beginChanges(position proof.Position) {
+	executor.discardChanges()
+	executor.position, executor.meter, executor.evaluator.Work = position, newUnlimitedMeter(), 0
+}
+
+func (executor *executor) discardChanges() {
+	executor.catalog = executor.committedCatalog
+	executor.changes.reset()
+	executor.entries.reset()
+	executor.prefixes.reset()
+}
+
+// getRow returns a row as the staged changes leave it, or nil, with the position that wrote it.
+func (executor *executor) getRow(id table.ID, key []byte) ([]byte, proof.Position, error) {
+	if change := executor.changes.find(id, key); change != nil {
+		return change.newRow, executor.position, executor.chargeWork(workPerLookup + len(change.newRow))
+	}
+	row, isFound, err := executor.writer.Get(id, key)
+	if err != nil {
+		return nil, 0, err
+	}
+	if !isFound {
+		return nil, 0, executor.chargeWork(workPerLookup)
+	}
+	return row.Data, row.Position, executor.chargeWork(workPerLookup + len(row.Data))
+}
+
+// getData is getRow as a catalog.Getter.
+func (executor *executor) getData(id table.ID, key []byte) ([]byte, error) {
+	data, _, err := executor.getRow(id, key)
+	return data, err
+}
+
+// stageSystemRow stages a write to a system table and updates the catalog.
+func (executor *executor) stageSystemRow(row catalog.Row) error {
+	oldRow, err := executor.getData(row.Table, row.Key)
+	if err != nil {
+		return err
+	}
+	executor.changes.stage(executor.catalog.GetSchema(row.Table), row.Key, oldRow, row.Data, table.AllColumns)
+	next, err := executor.catalog.WithRow(row.Table, row.Key, row.Data)
+	if err != nil {
+		return err
+	}
+	work := len(row.Data)
+	if next != executor.catalog {
+		// Decoding a definition and copying the catalog cost far more than copying the row.
+		work = 8*work + workPerCatalogObject*next.CountObjects()
+	}
+	executor.catalog = next
+	return executor.chargeWork(work)
+}
+
+// stageSystemRows calls stageSystemRow for each row.
+func (executor *executor) stageSystemRows(rows ...catalog.Row) error {
+	for _, row := range rows {
+		if err := executor.stageSystemRow(row); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// commitChanges writes one version for each staged key, in the order of the keys' first writes.
+func (executor *executor) commitChanges() error {
+	for i := range executor.changes.rows {
+		change := &executor.changes.rows[i]
+		if change.oldRow == nil && change.newRow == nil {
+			continue
+		}
+		id, indexingSchema := change.schema.ID, change.schema
+		if change.table != nil {
+			executor.window.addChange(change, &executor.entries, executor.header.Height, executor.position)
+			if executor.catalog.HasJobs() {
+				indexingSchema = executor.catalog.GetIndexingSchema(id, change.key)
+			}
+		}
+		write := state.Write{Key: change.key, Data: change.newRow, Position: executor.position, Columns: change.columns}
+		if _, err := executor.writer.Put(id, indexingSchema, write); err != nil {
+			return err
+		}
+		if id == catalog.TablesID {
+			executor.hasTableChanges = true
+		}
+	}
+	if executor.catalog != executor.committedCatalog {
+		executor.committedCatalog = executor.catalog
+		executor.evictChecks()
+	}
+	return nil
+}
+
+// arena copies small byte slices into shared chunks. It never reuses memory.
+type arena struct{ free []byte }
+
+const arenaChunkBytes = 32 << 10
+
+func (arena *arena) copyBytes(content []byte) []byte {
+	if len(content) > len(arena.free) {
+		arena.free = make([]byte, max(len(content), arenaChunkBytes))
+	}
+	copied := arena.free[:copy(arena.free, content):len(content)]
+	arena.free = arena.free[len(content):]
+	return copied
+}
+
+// resizeValues makes *values a row of schema, with unspecified content, and returns it.
+func resizeValues(values *[]table.Value, schema *table.Schema) []table.Value {
+	if cap(*values) < len(schema.Columns) {
+		*values = make([]table.Value, len(schema.Columns))
+	}
+	return (*values)[:len(schema.Columns)]
+}

@@ -1,0 +1,242 @@
+package replay
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// jobPlan lists what a job must establish for each row.
+type jobPlan struct {
+	*catalog.Job
+	current            *table.Schema
+	newIndexes         []*table.Index
+	newForeignKeys     []*table.ForeignKey
+	newNotNullOrdinals []int
+}
+
+func newJobPlan(current *table.Schema, job *catalog.Job) *jobPlan {
+	return &jobPlan{
+		Job: job, current: current, newIndexes: listNewIndexes(current, job.Target),
+		newForeignKeys: listNewForeignKeys(current, job.Target), newNotNullOrdinals: listNewNotNullOrdinals(current, job.Target),
+	}
+}
+
+// jobIndex caches, for one catalog, the jobs that a write to each table concerns: the table's own, and
+// those that are adding a foreign key to it.
+type jobIndex struct {
+	catalog *catalog.Catalog
+	plans   map[table.ID][]*jobPlan
+}
+
+func (index *jobIndex) update(current *catalog.Catalog) {
+	if index.catalog == current {
+		return
+	}
+	index.catalog, index.plans = current, map[table.ID][]*jobPlan{}
+	for _, job := range current.ListJobs() {
+		plan := newJobPlan(current.GetSchema(job.Table), job)
+		index.plans[job.Table] = appendUnique(index.plans[job.Table], plan)
+		for _, key := range plan.newForeignKeys {
+			index.plans[key.ParentTable] = appendUnique(index.plans[key.ParentTable], plan)
+		}
+	}
+}
+
+func appendUnique(plans []*jobPlan, plan *jobPlan) []*jobPlan {
+	if slices.Contains(plans, plan) {
+		return plans
+	}
+	return append(plans, plan)
+}
+
+// maintainJobs applies the staged changes of a valid transaction to the rows that jobs have already
+// passed. A change that violates a job's target ends the job, not the transaction: the target is not in
+// force yet.
+func (executor *executor) maintainJobs() error {
+	if !executor.catalog.HasJobs() {
+		return nil
+	}
+	executor.jobs.update(executor.catalog)
+	var plans []*jobPlan
+	for i := range executor.changes.rows {
+		for _, plan := range executor.jobs.plans[executor.changes.rows[i].schema.ID] {
+			plans = appendUnique(plans, plan)
+		}
+	}
+	changes := executor.changes.rows
+	for _, plan := range plans {
+		err := executor.maintainJob(plan, changes)
+		if abort := asAbort(err); abort != nil && !executor.meter.isExhausted() {
+			err = executor.endJob(plan.Job, abort.outcome)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (executor *executor) maintainJob(plan *jobPlan, staged []rowChange) error {
+	if err := executor.chargeWork(len(staged) * (1 + len(plan.newForeignKeys))); err != nil {
+		return err
+	}
+	var changes []rowChange
+	for _, change := range staged {
+		if change.schema.ID == plan.Table && plan.HasProcessed(change.key) {
+			changes = append(changes, change)
+		}
+	}
+	// All old copies go first, because a new primary key may pass from one row to another.
+	for i := range changes {
+		if err := executor.removeCopy(plan, &changes[i]); err != nil {
+			return err
+		}
+	}
+	for i := range changes {
+		if err := executor.migrateRow(plan, &changes[i]); err != nil {
+			return err
+		}
+	}
+	if err := executor.checkTargetKeys(plan, changes); err != nil {
+		return err
+	}
+	for _, key := range plan.newForeignKeys {
+		for i := range staged {
+			if staged[i].schema.ID != key.ParentTable {
+				continue
+			}
+			if err := executor.checkChildren(&staged[i], catalog.Reference{Child: plan.Target, ForeignKey: key}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// removeCopy deletes the copy that a rewrite made of the old row of change, which becomes an insertion.
+func (executor *executor) removeCopy(plan *jobPlan, change *rowChange) error {
+	if !plan.IsRewrite() || change.oldRow == nil {
+		return nil
+	}
+	key, row, err := executor.convertRow(plan, change.key, change.oldRow)
+	if err != nil {
+		return err
+	}
+	executor.changes.stage(plan.Target, key, row, nil, table.AllColumns)
+	change.oldRow, change.columns = nil, table.AllColumns
+	return executor.chargeWork(workPerLookup + len(row))
+}
+
+// migrateRow turns change into a change of the job's target and checks the new row by itself. For a
+// rewrite it stages the converted row.
+func (executor *executor) migrateRow(plan *jobPlan, change *rowChange) (err error) {
+	target := plan.Target
+	if change.schema = target; change.newRow == nil {
+		return nil
+	}
+	if plan.IsRewrite() {
+		if change.key, change.newRow, err = executor.convertRow(plan, change.key, change.newRow); err != nil {
+			return err
+		}
+	}
+	if err := executor.checkNotNull(change, plan.newNotNullOrdinals); err != nil {
+		return err
+	}
+	if err := executor.checkRow(change); err != nil {
+		return err
+	}
+	if err := executor.deriveEntries(change); err != nil || !plan.IsRewrite() {
+		return err
+	}
+	existing, err := executor.getData(target.ID, change.key)
+	if err != nil {
+		return err
+	}
+	if existing != nil {
+		return newDuplicateAbort(target, target.GetIndex(table.PrimaryIndex), change.key)
+	}
+	executor.changes.stage(target, change.key, nil, change.newRow, table.AllColumns)
+	return nil
+}
+
+func (executor *executor) checkNotNull(change *rowChange, ordinals []int) error {
+	if len(ordinals) == 0 {
+		return nil
+	}
+	values := resizeValues(&executor.updated, change.schema)
+	if err := change.schema.DecodeRow(values, change.newRow); err != nil {
+		return err
+	}
+	for _, ordinal := range ordinals {
+		if values[ordinal].IsNull() {
+			return newAbort(proof.OutcomeNullViolation, change.schema.Columns[ordinal].Name).withRow(change.schema.ID, change.key)
+		}
+	}
+	return nil
+}
+
+// checkTargetKeys checks the new unique and foreign keys for migrated changes.
+func (executor *executor) checkTargetKeys(plan *jobPlan, changes []rowChange) error {
+	for i := range changes {
+		for _, index := range plan.newIndexes {
+			if err := executor.checkUnique(&changes[i], index); err != nil {
+				return err
+			}
+		}
+		for _, key := range plan.newForeignKeys {
+			if err := executor.checkParent(&changes[i], key); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// convertRow returns the key and content that a row has in the target of a rewrite. They depend on nothing
+// but the row, so that a later write finds the copy again.
+func (executor *executor) convertRow(plan *jobPlan, key, row []byte) (targetKey, targetRow []byte, err error) {
+	values, converted := resizeValues(&executor.current, plan.current), resizeValues(&executor.updated, plan.Target)
+	if err := plan.current.DecodeRow(values, row); err != nil {
+		return nil, nil, err
+	}
+	for ordinal := range plan.Target.Columns {
+		column := &plan.Target.Columns[ordinal]
+		switch sourceOrdinal := plan.current.GetOrdinal(column.ID); {
+		case sourceOrdinal >= 0:
+			converted[ordinal], err = convertValue(values[sourceOrdinal], &plan.current.Columns[sourceOrdinal].Type, &column.Type)
+		case column.Hidden:
+			hash := sha256.Sum256(key)
+			converted[ordinal] = table.NewBytes(hash[:table.HiddenKeyLength])
+		default:
+			converted[ordinal] = column.Fill
+		}
+		if err == nil && converted[ordinal].IsNull() && !column.Nullable {
+			err = table.ErrNull
+		}
+		if err != nil {
+			return nil, nil, newValueAbort(&table.ColumnError{Column: column, Err: err}).withRow(plan.Table, key)
+		}
+	}
+	if targetKey = executor.derivePrimaryKey(plan.Target, converted); !isValidKeyLength(targetKey) {
+		return nil, nil, newKeyLengthAbort().withRow(plan.Table, key)
+	}
+	executor.rowBuffer = plan.Target.AppendRow(executor.rowBuffer[:0], converted)
+	return targetKey, executor.retained.copyBytes(executor.rowBuffer), nil
+}
+
+// convertValue converts a value as an assignment would. Between families of types, and for the members of
+// an ENUM or SET, it goes through the value's text.
+func convertValue(value table.Value, from, to *table.Type) (table.Value, error) {
+	isExactTarget := to.IsInteger() || to.Kind == table.TypeDecimal
+	switch {
+	case value.IsNull():
+		return value, nil
+	case value.IsExactNumber() && isExactTarget, value.Kind() == to.ValueKind() && len(to.Members) == 0:
+		return to.Convert(value)
+	}
+	return to.Parse(string(from.AppendText(nil, value)))
+}

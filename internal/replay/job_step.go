@@ -1,0 +1,159 @@
+package replay
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/state"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// A batch runs at most one job step, before its transactions. The log does not wait for replay, so a step
+// in every batch could outrun all nodes. Instead a node requests each step with an empty submission,
+// after it has replayed the previous one. Steps also run unrequested, slowly, so no job depends on a node.
+//
+// The numbers are part of the format.
+const (
+	// MinStepInterval is the least ledger time between two steps.
+	MinStepInterval = 2 * time.Millisecond
+	// MaxStepInterval is the ledger time after which any batch runs a step.
+	MaxStepInterval = 100 * time.Millisecond
+
+	// maxStepWork ends a step before SchemaStepRows if the rows are large.
+	maxStepWork = 8 << 20
+)
+
+// advanceJobs runs one step of the job that has waited longest, if one is due.
+func (executor *executor) advanceJobs(isRequested bool) error {
+	if !executor.catalog.HasJobs() {
+		return nil
+	}
+	interval := MaxStepInterval
+	if isRequested {
+		interval = MinStepInterval
+	}
+	jobs := executor.catalog.ListJobs()
+	compareStepTimes := func(left, right *catalog.Job) int { return cmp.Compare(left.StepTime, right.StepTime) }
+	if executor.header.Timestamp < slices.MaxFunc(jobs, compareStepTimes).StepTime.Add(interval) {
+		return nil
+	}
+	job := *slices.MinFunc(jobs, compareStepTimes)
+	executor.beginChanges(job.Position)
+	err := executor.stageStep(&job)
+	if abort := asAbort(err); abort != nil {
+		executor.discardChanges()
+		err = executor.endJob(&job, abort.outcome)
+	}
+	if err != nil {
+		return err
+	}
+	return executor.commitChanges()
+}
+
+// stageStep processes the next rows and updates job, which is a copy.
+func (executor *executor) stageStep(job *catalog.Job) error {
+	plan := newJobPlan(executor.catalog.GetSchema(job.Table), job)
+	rows, nextKey, err := executor.readStepRows(job)
+	if err != nil {
+		return err
+	}
+	changes := make([]rowChange, 0, len(rows))
+	for _, row := range rows {
+		if executor.meter.used >= maxStepWork {
+			nextKey = row.Key
+			break
+		}
+		changes = append(changes, rowChange{key: row.Key, newRow: row.Data, columns: table.AllColumns})
+		if err := executor.migrateRow(plan, &changes[len(changes)-1]); err != nil {
+			return err
+		}
+		// The lookups of checkTargetKeys count toward the step before they happen.
+		executor.meter.used += uint64(workPerScan * (len(plan.newIndexes) + len(plan.newForeignKeys)))
+	}
+	if err := executor.backfillIndexes(plan, rows[:len(changes)]); err != nil {
+		return err
+	}
+	if err := executor.checkTargetKeys(plan, changes); err != nil {
+		return err
+	}
+	job.Cursor, job.RowCount, job.StepTime = nextKey, job.RowCount+uint64(len(changes)), executor.header.Timestamp
+	if nextKey != nil {
+		return executor.stageSystemRow(job.EncodeRow())
+	}
+	return executor.completeJob(job)
+}
+
+// readStepRows returns the next rows, and the key after them or nil at the end of the table. Deleted keys
+// count toward the step's size, because skipping them takes time too.
+func (executor *executor) readStepRows(job *catalog.Job) (rows []state.Row, nextKey []byte, err error) {
+	versions := executor.snapshot.ScanVersions(job.Table, state.Range{Lower: job.Cursor})
+	defer versions.Close()
+	for keyCount, byteCount := 0, 0; versions.Next(); keyCount++ {
+		row := versions.Row()
+		if keyCount >= executor.membership.Limits.SchemaStepRows || byteCount >= maxStepWork {
+			return rows, row.Key, nil
+		}
+		if byteCount += len(row.Data); row.Data != nil {
+			rows = append(rows, row)
+		}
+	}
+	return rows, nil, versions.Err()
+}
+
+func (executor *executor) backfillIndexes(plan *jobPlan, rows []state.Row) error {
+	if plan.IsRewrite() {
+		return nil
+	}
+	for _, index := range plan.newIndexes {
+		for _, row := range rows {
+			if err := executor.writer.BackfillIndex(plan.Working, index.ID, row); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// completeJob installs the job's target. After a rewrite, the new table takes over the old one's name,
+// AUTO_INCREMENT counter and child tables.
+func (executor *executor) completeJob(job *catalog.Job) error {
+	current := executor.catalog.GetTable(job.Table)
+	if err := executor.validateTarget(current.Schema, job.Target); err != nil {
+		return err
+	}
+	if err := executor.endJob(job, proof.Outcome{Code: proof.OutcomeCommitted}); err != nil {
+		return err
+	}
+	target := job.Target.Clone()
+	target.Version = current.Schema.Version
+	if !job.IsRewrite() {
+		return executor.installSchema(target, current.Predecessor)
+	}
+	nextValue, err := catalog.ReadCounter(executor.getData, job.Table)
+	if err != nil {
+		return err
+	}
+	if err := executor.stageSystemRows(current.EncodeDeletion(), catalog.EncodeCounterRow(target.ID, nextValue)); err != nil {
+		return err
+	}
+	references := executor.catalog.ListReferences(job.Table)
+	for i, reference := range references {
+		if i > 0 && references[i-1].Child == reference.Child {
+			continue
+		}
+		child := reference.Child.Clone()
+		redirectForeignKeys(child, job.Table, target.ID)
+		if err := executor.installSchema(child, executor.catalog.GetTable(child.ID).Predecessor); err != nil {
+			return err
+		}
+	}
+	return executor.installSchema(target, job.Table)
+}
+
+func (executor *executor) endJob(job *catalog.Job, outcome proof.Outcome) error {
+	result := catalog.JobResult{Position: job.Position, Code: outcome.Code, Key: outcome.Key, Detail: outcome.Detail, RowCount: job.RowCount}
+	return executor.stageSystemRows(job.EncodeDeletion(), result.EncodeRow())
+}

@@ -1,0 +1,178 @@
+package replay
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/vinterhall/vinterdb/internal/state"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// indexPrefix stands for the leading columns of an index, by which a unique or foreign key finds rows.
+type indexPrefix struct {
+	schema      *table.Schema
+	index       *table.Index
+	columnCount int
+}
+
+func newFullPrefix(schema *table.Schema, index *table.Index) indexPrefix {
+	return indexPrefix{schema, index, len(index.Columns)}
+}
+
+// encodePrefix returns the key encoding of the prefix's columns in row. It returns nil if row is absent or
+// one of them is NULL, which exempts a row from unique and foreign keys. The result is valid until the
+// staged changes are committed or discarded.
+func (executor *executor) encodePrefix(prefix indexPrefix, row []byte) ([]byte, error) {
+	if row == nil {
+		return nil, nil
+	}
+	if err := executor.chargeWork(workPerColumn * prefix.columnCount * len(prefix.schema.Columns)); err != nil {
+		return nil, err
+	}
+	buffer := executor.prefixes.buffer
+	start := len(buffer)
+	for i, ordinal := range prefix.index.Ordinals()[:prefix.columnCount] {
+		value, err := prefix.schema.DecodeValue(row, ordinal)
+		if err != nil || value.IsNull() {
+			return nil, err
+		}
+		buffer = prefix.schema.AppendIndexKeyValue(buffer, prefix.index, i, value)
+	}
+	executor.prefixes.buffer = buffer
+	return buffer[start:len(buffer):len(buffer)], executor.chargeWork(len(buffer) - start)
+}
+
+// findGainedPrefix returns the prefix that row has, unless otherRow has the same.
+func (executor *executor) findGainedPrefix(prefix indexPrefix, row, otherRow []byte) ([]byte, error) {
+	gained, err := executor.encodePrefix(prefix, row)
+	if err != nil || gained == nil {
+		return nil, err
+	}
+	other, err := executor.encodePrefix(prefix, otherRow)
+	if err != nil || bytes.Equal(gained, other) {
+		return nil, err
+	}
+	return gained, nil
+}
+
+// prefixCache holds, for each index prefix that was queried, the sorted values of the staged rows.
+type prefixCache struct {
+	buffer []byte
+	values [][]byte
+	staged map[indexPrefix][][]byte
+}
+
+func (cache *prefixCache) reset() {
+	cache.buffer, cache.values = cache.buffer[:0], cache.values[:0]
+	if len(cache.staged) > maxLinearChanges {
+		cache.staged = nil // Clearing a map takes time in proportion to the largest size that it ever had.
+	}
+	clear(cache.staged)
+}
+
+// listStagedPrefixes requires that no more changes of the prefix's table will be staged.
+func (executor *executor) listStagedPrefixes(prefix indexPrefix) ([][]byte, error) {
+	cache := &executor.prefixes
+	if values, isCached := cache.staged[prefix]; isCached {
+		return values, nil
+	}
+	start := len(cache.values)
+	for i := range executor.changes.rows {
+		if change := &executor.changes.rows[i]; change.schema.ID == prefix.schema.ID {
+			value, err := executor.encodePrefix(prefix, change.newRow)
+			if err != nil {
+				return nil, err
+			}
+			if value != nil {
+				cache.values = append(cache.values, value)
+			}
+		}
+	}
+	values := cache.values[start:]
+	slices.SortFunc(values, bytes.Compare)
+	if cache.staged == nil {
+		cache.staged = map[indexPrefix][][]byte{}
+	}
+	cache.staged[prefix] = values
+	return values, executor.chargeWork(len(executor.changes.rows))
+}
+
+// hasRows reports whether at least minCount rows have value as their prefix, once the staged changes apply.
+func (executor *executor) hasRows(prefix indexPrefix, value []byte, minCount int) (bool, error) {
+	id := prefix.schema.ID
+	if prefix.index.ID == table.PrimaryIndex && prefix.columnCount == len(prefix.index.Columns) {
+		row, err := executor.getData(id, value)
+		return row != nil && minCount == 1, err
+	}
+	staged, err := executor.listStagedPrefixes(prefix)
+	if err != nil {
+		return false, err
+	}
+	for i, _ := slices.BinarySearchFunc(staged, value, bytes.Compare); i < len(staged) && bytes.Equal(staged[i], value); i++ {
+		if minCount--; minCount == 0 {
+			return true, nil
+		}
+	}
+	if err := executor.chargeWork(workPerScan); err != nil {
+		return false, err
+	}
+	executor.keyBuffer = table.AppendPrefixEnd(append(executor.keyBuffer[:0], value...))
+	rows := executor.writer.Scan(id, prefix.schema, state.Range{Index: prefix.index.ID, Lower: value, Upper: executor.keyBuffer})
+	defer rows.Close()
+	for minCount > 0 && rows.Next() {
+		row := rows.Row()
+		if err := executor.chargeWork(workPerLookup + len(row.Data)); err != nil {
+			return false, err
+		}
+		if executor.changes.find(id, row.Key) == nil {
+			minCount--
+		}
+	}
+	return minCount == 0, rows.Err()
+}
+
+// checkKeys checks the unique and foreign keys that change affects.
+func (executor *executor) checkKeys(change *rowChange) error {
+	schema := change.schema
+	for i := range schema.Indexes {
+		if err := executor.checkUnique(change, &schema.Indexes[i]); err != nil {
+			return err
+		}
+	}
+	for i := range schema.ForeignKeys {
+		if err := executor.checkParent(change, &schema.ForeignKeys[i]); err != nil {
+			return err
+		}
+	}
+	if change.oldRow == nil {
+		return nil
+	}
+	for _, reference := range executor.catalog.ListReferences(schema.ID) {
+		if err := executor.checkChildren(change, reference); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkUnique requires that the new row of change is staged or indexed.
+func (executor *executor) checkUnique(change *rowChange, index *table.Index) error {
+	if !index.Unique || !index.ColumnSet().Intersects(change.columns) {
+		return nil
+	}
+	prefix := newFullPrefix(change.schema, index)
+	value, err := executor.findGainedPrefix(prefix, change.newRow, change.oldRow)
+	if err != nil || value == nil {
+		return err
+	}
+	if isDuplicate, err := executor.hasRows(prefix, value, 2); err != nil || !isDuplicate {
+		return err
+	}
+	return newDuplicateAbort(change.schema, index, value)
+}
+
+// newDuplicateAbort is the only abort whose key is an index key instead of a primary key.
+func newDuplicateAbort(schema *table.Schema, index *table.Index, indexKey []byte) *abortError {
+	return newAbort(proof.OutcomeDuplicateKey, index.Name).withRow(schema.ID, indexKey)
+}

@@ -1,0 +1,52 @@
+package replay
+
+import (
+	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// checkPolicy aborts unless the table's policy lets the current party make change.
+func (executor *executor) checkPolicy(change *rowChange) error {
+	policy := &change.schema.Policy
+	permission, rule := &policy.Update, "update"
+	switch {
+	case change.oldRow == nil:
+		permission, rule = &policy.Insert, "insert"
+	case policy.AppendOnly:
+		return newPolicyAbort(change, "append only")
+	case change.newRow == nil:
+		permission, rule = &policy.Delete, "delete"
+	}
+	if !permission.Allows(executor.party.ID) {
+		return newPolicyAbort(change, rule)
+	}
+	switch {
+	case change.schema.ID == catalog.PartyRecordsID:
+		return checkOwner(change, 0, table.NewUint(uint64(executor.party.ID)))
+	case policy.OwnerColumn != 0:
+		return checkOwner(change, change.schema.GetOrdinal(policy.OwnerColumn), table.NewString(executor.party.Name))
+	}
+	return nil
+}
+
+// checkOwner compares bytes, whatever the column's collation: two parties' names may differ only in case.
+func checkOwner(change *rowChange, ordinal int, expected table.Value) error {
+	for _, row := range [...][]byte{change.oldRow, change.newRow} {
+		if row == nil {
+			continue
+		}
+		actual, err := change.schema.DecodeValue(row, ordinal)
+		if err != nil {
+			return err
+		}
+		if actual != expected {
+			return newPolicyAbort(change, "owner column")
+		}
+	}
+	return nil
+}
+
+func newPolicyAbort(change *rowChange, rule string) error {
+	return newAbort(proof.OutcomePermissionDenied, rule).withRow(change.schema.ID, change.key)
+}

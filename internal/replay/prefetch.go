@@ -1,0 +1,67 @@
+package replay
+
+import (
+	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/state"
+	"github.com/vinterhall/vinterdb/internal/txbody"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// prefetchRows lets the store load, in parallel, the rows that the batch will probably look up. It affects
+// no result, so it skips whatever is invalid.
+func (executor *executor) prefetchRows(prepared *Prepared, statuses []SubmissionStatus) error {
+	for i, status := range statuses {
+		if status != Accepted {
+			continue
+		}
+		submission := &prepared.submissions[i]
+		for j := range submission.bodies {
+			if key := submission.Transactions[j].IdempotencyKey; len(key) > 0 {
+				executor.requestRow(catalog.IdempotencyKeysID, catalog.EncodeIdempotencyKey(submission.party.ID, key), 0)
+			}
+			for k := range submission.bodies[j].Tables {
+				executor.requestAccess(&submission.bodies[j].Tables[k])
+			}
+		}
+	}
+	return executor.writer.Prefetch()
+}
+
+func (executor *executor) requestAccess(access *txbody.TableAccess) {
+	accessed := executor.catalog.GetTable(access.ID)
+	if accessed == nil || accessed.Schema.Version != access.SchemaVersion {
+		return
+	}
+	schema := accessed.Schema
+	for _, lookup := range access.Reads {
+		if lookup.Hint != 0 && len(executor.catalog.ListReferences(access.ID)) > 0 {
+			executor.requestRow(access.ID, lookup.Key, lookup.Hint)
+		}
+	}
+	for i := range access.Writes {
+		write := &access.Writes[i]
+		if write.Kind.HasKey() {
+			executor.requestRow(access.ID, write.Key, write.Hint)
+			continue
+		}
+		key, err := schema.AppendIndexEntry(executor.keyBuffer[:0], schema.GetIndex(table.PrimaryIndex), nil, write.Row)
+		if err != nil || len(key) > table.MaxKeyLength {
+			return
+		}
+		executor.keyBuffer = key
+		executor.requestRow(access.ID, key, write.Hint)
+	}
+}
+
+func (executor *executor) requestRow(id table.ID, key []byte, hint txbody.Hint) {
+	if !isValidKeyLength(key) {
+		return
+	}
+	var stateHint state.Hint
+	if index, hasHint := hint.GetIndex(); hasHint {
+		stateHint = state.HintVersion(index)
+	}
+	executor.writer.Request(id, key, stateHint)
+}
+
+func isValidKeyLength(key []byte) bool { return len(key) > 0 && len(key) <= table.MaxKeyLength }

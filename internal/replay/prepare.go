@@ -1,0 +1,104 @@
+package replay
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/vinterhall/vinterdb/internal/txbody"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// Prepared is a batch after the checks that need no state.
+type Prepared struct {
+	Batch       *proof.Batch
+	membership  *proof.Membership
+	submissions []preparedSubmission
+}
+
+type preparedSubmission struct {
+	*proof.Submission
+	// status is Accepted if only the sequence remains to be checked.
+	status SubmissionStatus
+	party  proof.Party
+	bodies []preparedBody
+}
+
+type preparedBody struct {
+	txbody.Body
+	// rejection is set if the body is malformed or exceeds a limit. Body is then empty.
+	rejection error
+}
+
+// minSubmissionsPerWorker keeps small batches on the calling goroutine. Waking a thread costs about a
+// fifth of a signature check.
+const minSubmissionsPerWorker = 4
+
+// Prepare verifies the signatures of a batch and decodes its bodies. membership is the one in force at
+// the batch's height. Prepare reads no state: it may run for several batches at once, and during Apply.
+func (replayer *Replayer) Prepare(batch *proof.Batch, membership *proof.Membership) *Prepared {
+	prepared := &Prepared{Batch: batch, membership: membership, submissions: make([]preparedSubmission, len(batch.Submissions))}
+	var claimedCount atomic.Int64
+	prepareSubmissions := func() {
+		var decoder txbody.Decoder
+		for i := int(claimedCount.Add(1)) - 1; i < len(batch.Submissions); i = int(claimedCount.Add(1)) - 1 {
+			prepared.submissions[i] = prepareSubmission(&batch.Submissions[i], membership, &decoder)
+		}
+	}
+	var workers sync.WaitGroup
+	for range min(replayer.workerCount, len(batch.Submissions)/minSubmissionsPerWorker) - 1 {
+		workers.Go(prepareSubmissions)
+	}
+	prepareSubmissions()
+	workers.Wait()
+	return prepared
+}
+
+func prepareSubmission(submission *proof.Submission, membership *proof.Membership, decoder *txbody.Decoder) preparedSubmission {
+	prepared := preparedSubmission{Submission: submission}
+	node, err := submission.Verify(membership)
+	switch {
+	case err != nil:
+		prepared.status = RejectedSignature
+	case node.Role != proof.RoleReplica && len(submission.Transactions) > 0:
+		prepared.status = RejectedRole
+	case submission.CheckLimits(membership.Limits) != nil:
+		prepared.status = RejectedSize
+	default:
+		prepared.status = Accepted
+		prepared.party, _ = membership.FindParty(node.Party)
+		prepared.bodies = make([]preparedBody, len(submission.Transactions))
+		for i := range prepared.bodies {
+			prepared.bodies[i] = prepareBody(submission.Transactions[i].Body, &membership.Limits, decoder)
+		}
+	}
+	return prepared
+}
+
+func prepareBody(encoded []byte, limits *proof.Limits, decoder *txbody.Decoder) preparedBody {
+	if len(encoded) > limits.MaxTransactionBytes {
+		return preparedBody{rejection: newLimitAbort("max_transaction_bytes")}
+	}
+	body, err := decoder.Decode(encoded)
+	readCount, writeCount := body.CountOperations()
+	switch {
+	case err != nil:
+		return preparedBody{rejection: newAbort(proof.OutcomeMalformed, "body encoding")}
+	case readCount > limits.MaxTransactionReads:
+		return preparedBody{rejection: newLimitAbort("max_transaction_reads")}
+	case writeCount > limits.MaxTransactionWrites:
+		return preparedBody{rejection: newLimitAbort("max_transaction_writes")}
+	case len(body.Commands) > 0 && writeCount > len(body.Commands):
+		return preparedBody{rejection: newAbort(proof.OutcomeMalformed, "commands together with row writes")}
+	}
+	return preparedBody{Body: body}
+}
+
+// hasEmptySubmission reports whether an accepted submission has no transactions, which requests a job step.
+func (prepared *Prepared) hasEmptySubmission(statuses []SubmissionStatus) bool {
+	for i, status := range statuses {
+		if status == Accepted && len(prepared.submissions[i].Transactions) == 0 {
+			return true
+		}
+	}
+	return false
+}

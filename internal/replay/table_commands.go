@@ -1,0 +1,153 @@
+package replay
+
+import (
+	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/txbody"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+func (executor *executor) getUserTable(id table.ID) (*catalog.Table, error) {
+	found := executor.catalog.GetTable(id)
+	if found == nil || id < catalog.FirstUserTableID {
+		return nil, newAbort(proof.OutcomeSchemaChanged, "").withTable(id)
+	}
+	return found, nil
+}
+
+func (executor *executor) allocateTableID() (table.ID, error) {
+	next, err := catalog.ReadCounter(executor.getData, catalog.TablesID)
+	if err != nil {
+		return 0, err
+	}
+	return table.ID(next), executor.stageSystemRow(catalog.EncodeCounterRow(catalog.TablesID, next+1))
+}
+
+// installSchema stages schema, which it takes over, as the next version of its table.
+func (executor *executor) installSchema(schema *table.Schema, predecessor table.ID) (err error) {
+	if schema.Database, err = executor.checkFreeName(schema.Database, schema.Name, schema.ID); err != nil {
+		return err
+	}
+	// Every stored row has its key columns. Without fill values, deriving a key costs no more than the row's length.
+	for _, id := range schema.PrimaryKey {
+		schema.GetColumn(id).Fill = table.Value{}
+	}
+	schema.Version++
+	installed := catalog.Table{Schema: schema, SchemaHeight: executor.header.Height, Predecessor: predecessor}
+	return executor.stageSystemRow(installed.EncodeRow())
+}
+
+// authorizeTable returns a table that the party may change, alone or by voting.
+func (run *commandRun) authorizeTable(id table.ID) (*catalog.Table, error) {
+	current, err := run.getUserTable(id)
+	if err != nil {
+		return nil, err
+	}
+	run.changedTables = append(run.changedTables, id)
+	if err := run.authorizeOwner(current.Schema.Owner, current.Schema); err != nil {
+		return nil, err
+	}
+	return current, run.chargeWork(workPerCatalogObject * len(current.Schema.Columns))
+}
+
+// authorizeIdleTable is authorizeTable for a table without a running job.
+func (run *commandRun) authorizeIdleTable(id table.ID) (*catalog.Table, error) {
+	current, err := run.authorizeTable(id)
+	if err == nil && run.catalog.GetJob(id) != nil {
+		return nil, newSchemaAbort("another schema change of the table is running").withTable(id)
+	}
+	return current, err
+}
+
+// validateDefinition checks what Schema.Finalize cannot, except the foreign keys' indexes and types.
+// current is the schema that target replaces, or nil.
+func (run *commandRun) validateDefinition(current, target *table.Schema) error {
+	if target.Finalize() != nil {
+		return newSchemaAbort("invalid schema")
+	}
+	if _, err := decodeChecks(target); err != nil {
+		return newSchemaAbort("a CHECK constraint is malformed or refers to an unknown column")
+	}
+	// A child row keeps its parent from being deleted, so not every party may add one.
+	for i := range target.ForeignKeys {
+		key := &target.ForeignKeys[i]
+		parent := run.getParent(target, key)
+		if parent == nil || parent == target || current != nil && hasForeignKey(current, key) {
+			continue
+		}
+		if parent.Owner != target.Owner && !parent.Policy.Insert.Allows(target.Owner) {
+			return newAbort(proof.OutcomePermissionDenied, "references").withTable(parent.ID)
+		}
+	}
+	return nil
+}
+
+func (run *commandRun) createTable(schema *table.Schema) (err error) {
+	if err := run.checkObjectQuota(); err != nil {
+		return err
+	}
+	if schema.ID, err = run.allocateTableID(); err != nil {
+		return err
+	}
+	schema.Version, schema.Owner = 0, run.party.ID
+	redirectForeignKeys(schema, 0, schema.ID)
+	if err := run.validateDefinition(nil, schema); err != nil {
+		return err
+	}
+	run.changedTables = append(run.changedTables, schema.ID)
+	return run.installSchema(schema, 0)
+}
+
+func (run *commandRun) renameTable(command txbody.RenameTable) error {
+	current, err := run.authorizeIdleTable(command.Table)
+	if err != nil {
+		return err
+	}
+	schema := current.Schema.Clone()
+	schema.Database, schema.Name = command.Database, command.Name
+	return run.installSchema(schema, current.Predecessor)
+}
+
+func (run *commandRun) truncateTable(id table.ID) error {
+	current, err := run.authorizeIdleTable(id)
+	if err != nil {
+		return err
+	}
+	if current.Schema.Policy.AppendOnly {
+		return newAbort(proof.OutcomePermissionDenied, "append only").withTable(id)
+	}
+	schema := current.Schema.Clone()
+	if schema.ID, err = run.allocateTableID(); err != nil {
+		return err
+	}
+	redirectForeignKeys(schema, id, schema.ID)
+	if err := run.stageSystemRow(current.EncodeDeletion()); err != nil {
+		return err
+	}
+	run.changedTables = append(run.changedTables, schema.ID)
+	return run.installSchema(schema, id)
+}
+
+func (run *commandRun) dropTable(id table.ID) error {
+	current, err := run.authorizeTable(id)
+	if err != nil {
+		return err
+	}
+	if job := run.catalog.GetJob(id); job != nil {
+		if err := run.endJob(job, newSchemaAbort("the table was dropped").outcome); err != nil {
+			return err
+		}
+	}
+	return run.stageSystemRow(current.EncodeDeletion())
+}
+
+func (run *commandRun) cancelJob(id table.ID) error {
+	if _, err := run.authorizeTable(id); err != nil {
+		return err
+	}
+	job := run.catalog.GetJob(id)
+	if job == nil {
+		return newSchemaAbort("no schema change of the table is running").withTable(id)
+	}
+	return run.endJob(job, newSchemaAbort("the schema change was canceled").outcome)
+}

@@ -1,0 +1,120 @@
+package replay
+
+import (
+	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/replay/conflict"
+	"github.com/vinterhall/vinterdb/internal/txbody"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+func (executor *executor) executeTransaction(position proof.Position, transaction *proof.Transaction, body *preparedBody) (proof.Outcome, error) {
+	executor.beginChanges(position)
+	executor.meter = newTransactionMeter(len(transaction.Body))
+	affectedRows, err := executor.stageTransaction(transaction, body)
+	outcome := proof.Outcome{Code: proof.OutcomeCommitted, AffectedRows: affectedRows}
+	if err != nil {
+		abort := asAbort(err)
+		if abort == nil {
+			return proof.Outcome{}, err
+		}
+		outcome = abort.outcome
+		executor.discardChanges()
+	}
+	if err := executor.stageBudget(executor.meter); err != nil {
+		return proof.Outcome{}, err
+	}
+	return outcome, executor.commitChanges()
+}
+
+// stageTransaction validates a transaction and stages its changes. The order of the checks decides the
+// outcome of a transaction that fails several, so it is part of the format.
+func (executor *executor) stageTransaction(transaction *proof.Transaction, body *preparedBody) (affectedRows uint64, err error) {
+	if err := executor.checkEnvelope(transaction, body); err != nil {
+		return 0, err
+	}
+	if body.SnapshotHeight >= executor.header.Height {
+		return 0, newAbort(proof.OutcomeMalformed, "snapshot height")
+	}
+	for i := range body.Tables {
+		if err := executor.checkReads(&body.Tables[i], body.SnapshotHeight); err != nil {
+			return 0, err
+		}
+	}
+	if len(body.Commands) > 0 {
+		affectedRows, err = executor.stageCommands(body.Commands)
+	} else {
+		affectedRows, err = executor.stageWrites(&body.Body)
+	}
+	if err != nil || len(transaction.IdempotencyKey) == 0 {
+		return affectedRows, err
+	}
+	record := catalog.IdempotencyRecord{Position: executor.position}
+	return affectedRows, executor.stageSystemRow(record.EncodeRow(transaction.Party, transaction.IdempotencyKey))
+}
+
+func (executor *executor) checkEnvelope(transaction *proof.Transaction, body *preparedBody) error {
+	if transaction.Party != executor.party.ID {
+		return newAbort(proof.OutcomePermissionDenied, "party of the submitting node")
+	}
+	if body.rejection != nil {
+		return body.rejection
+	}
+	if len(transaction.IdempotencyKey) > 0 {
+		switch record, err := catalog.ReadIdempotencyRecord(executor.getData, transaction.Party, transaction.IdempotencyKey); {
+		case err != nil:
+			return err
+		case record.Position != 0:
+			return newAbort(proof.OutcomeDuplicateRequest, "").withWinner(record.Position)
+		case body.IdempotencyHeight < record.FenceHeight:
+			return newAbort(proof.OutcomeExpired, "fenced")
+		}
+	}
+	if executor.header.Timestamp > transaction.Expiry {
+		return newAbort(proof.OutcomeExpired, "")
+	}
+	return nil
+}
+
+// checkReads aborts if the table's schema, or anything that access read, changed after snapshotHeight.
+func (executor *executor) checkReads(access *txbody.TableAccess, snapshotHeight proof.Height) error {
+	read := executor.catalog.GetTable(access.ID)
+	switch {
+	case read == nil && access.ID < catalog.FirstUserTableID:
+		return newAbort(proof.OutcomePermissionDenied, "system table").withTable(access.ID)
+	case read == nil, read.Schema.Version != access.SchemaVersion, read.SchemaHeight > snapshotHeight:
+		return newAbort(proof.OutcomeSchemaChanged, "").withTable(access.ID)
+	case len(access.Reads) == 0 && len(access.Ranges) == 0:
+		return nil
+	case snapshotHeight < executor.window.getOldestSnapshot():
+		return newAbort(proof.OutcomeSnapshotTooOld, "").withTable(access.ID)
+	}
+	work := workPerRead*len(access.Reads) + workPerRange*len(access.Ranges)
+	if err := executor.chargeWork(work * executor.window.countGenerations(snapshotHeight)); err != nil {
+		return err
+	}
+	var scratch [generationsPerWindow + 2]*tableWrites
+	generations, err := executor.window.appendWrites(scratch[:0], read, snapshotHeight)
+	if err != nil {
+		return err
+	}
+	for _, lookup := range access.Reads {
+		for _, writes := range generations {
+			if winner, isFound := writes.FindRowConflict(snapshotHeight, lookup.Key, conflict.Mask{Columns: lookup.Columns, Presence: true}); isFound {
+				return newAbort(proof.OutcomeConflict, "").withRow(access.ID, winner.Key).withWinner(winner.Position)
+			}
+		}
+	}
+	for _, scanned := range access.Ranges {
+		index := read.Schema.GetIndex(scanned.Index)
+		if index == nil {
+			return newAbort(proof.OutcomeMalformed, "index of a range").withTable(access.ID)
+		}
+		mask := conflict.Mask{Columns: scanned.Columns, Presence: true}
+		for _, writes := range generations {
+			if winner, isFound := writes.FindRangeConflict(snapshotHeight, scanned.Index, scanned.Lower, scanned.Upper, mask); isFound {
+				return newAbort(proof.OutcomeConflict, index.Name).withRow(access.ID, winner.Key).withWinner(winner.Position)
+			}
+		}
+	}
+	return nil
+}

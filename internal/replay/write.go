@@ -1,0 +1,166 @@
+package replay
+
+import (
+	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/txbody"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// stageWrites stages the writes of a body, and then checks the constraints that span rows.
+func (executor *executor) stageWrites(body *txbody.Body) (affectedRows uint64, err error) {
+	for i := range body.Tables {
+		access := &body.Tables[i]
+		written := executor.catalog.GetTable(access.ID)
+		for j := range access.Writes {
+			write := &access.Writes[j]
+			effect, err := executor.stageWrite(written, write, body.SnapshotHeight)
+			if err != nil {
+				return 0, err
+			}
+			affectedRows += write.Kind.CountAffectedRows(effect, body.CountsMatchedRows)
+		}
+	}
+	for i := range executor.changes.rows {
+		if err := executor.deriveEntries(&executor.changes.rows[i]); err != nil {
+			return 0, err
+		}
+	}
+	for i := range executor.changes.rows {
+		if err := executor.checkKeys(&executor.changes.rows[i]); err != nil {
+			return 0, err
+		}
+	}
+	return affectedRows, executor.maintainJobs()
+}
+
+func (executor *executor) deriveEntries(change *rowChange) error {
+	if len(change.schema.Indexes) == 0 {
+		return nil
+	}
+	byteCount, err := executor.entries.addChange(change)
+	if err != nil {
+		return err
+	}
+	// Finding an indexed column takes a pass over the row's fields.
+	return executor.chargeWork(byteCount + (change.endEntry-change.firstEntry)*(workPerIndexEntry+workPerColumn*len(change.schema.Columns)))
+}
+
+func (executor *executor) stageWrite(written *catalog.Table, write *txbody.Write, snapshotHeight proof.Height) (txbody.Effect, error) {
+	schema := written.Schema
+	key, proposed, err := executor.resolveKey(schema, write)
+	if err != nil {
+		return 0, err
+	}
+	currentRow, lastWriter, err := executor.getRow(schema.ID, key)
+	if err != nil {
+		return 0, err
+	}
+
+	change := rowChange{schema: schema, key: key, oldRow: currentRow, columns: table.AllColumns}
+	effect := txbody.EffectChanged
+	switch {
+	case currentRow == nil && proposed != nil:
+		change.newRow, effect = write.Row, txbody.EffectInserted
+	case currentRow == nil && write.Kind.IsDeferred():
+		effect = txbody.EffectNotMatched
+	case currentRow == nil:
+		return 0, executor.explainMissingRow(proof.OutcomeConflict, schema, key, snapshotHeight)
+	case write.Kind == txbody.Insert:
+		return 0, newDuplicateAbort(schema, schema.GetIndex(table.PrimaryIndex), key).withWinner(lastWriter)
+	case write.Kind == txbody.Update:
+		err = executor.applyDelta(&change, write.Row)
+	case write.Kind.IsDeferred():
+		effect, err = executor.applyDeferred(&change, write, proposed)
+	}
+	switch isAllowed := write.Allowed == 0 || write.Allowed&effect != 0; {
+	case err != nil:
+		return 0, err
+	case !isAllowed && currentRow == nil:
+		return 0, executor.explainMissingRow(proof.OutcomeAssertionFailed, schema, key, snapshotHeight)
+	case !isAllowed:
+		return 0, newAbort(proof.OutcomeAssertionFailed, "").withRow(schema.ID, key).withWinner(lastWriter)
+	case effect == txbody.EffectNotMatched:
+		return effect, nil
+	}
+
+	if err := executor.checkPolicy(&change); err != nil {
+		return 0, err
+	}
+	if err := executor.checkRow(&change); err != nil {
+		return 0, err
+	}
+	executor.changes.stage(schema, key, currentRow, change.newRow, change.columns).table = written
+	return effect, nil
+}
+
+// resolveKey returns the primary key of a write and, if it carries a whole row, that row validated and decoded.
+func (executor *executor) resolveKey(schema *table.Schema, write *txbody.Write) (key []byte, proposed []table.Value, err error) {
+	key = write.Key
+	if !write.Kind.HasKey() {
+		proposed = resizeValues(&executor.proposed, schema)
+		if err := schema.ValidateRow(proposed, write.Row); err != nil {
+			return nil, nil, newValueAbort(err).withTable(schema.ID)
+		}
+		key = executor.derivePrimaryKey(schema, proposed)
+	}
+	if !isValidKeyLength(key) {
+		return nil, nil, newKeyLengthAbort().withTable(schema.ID)
+	}
+	return key, proposed, nil
+}
+
+func (executor *executor) derivePrimaryKey(schema *table.Schema, values []table.Value) []byte {
+	executor.keyBuffer = schema.AppendPrimaryKey(executor.keyBuffer[:0], values)
+	return executor.retained.copyBytes(executor.keyBuffer)
+}
+
+// explainMissingRow returns an abort with code that names the transaction which deleted the row after
+// snapshotHeight, if the window has it.
+func (executor *executor) explainMissingRow(code proof.OutcomeCode, schema *table.Schema, key []byte, snapshotHeight proof.Height) error {
+	missing := newAbort(code, "").withRow(schema.ID, key)
+	err := executor.checkReads(&txbody.TableAccess{ID: schema.ID, SchemaVersion: schema.Version, Reads: []txbody.Read{{Key: key}}}, snapshotHeight)
+	if abort := asAbort(err); abort != nil {
+		return missing.withWinner(abort.outcome.WinningPosition)
+	}
+	if err != nil {
+		return err
+	}
+	return missing
+}
+
+func (executor *executor) applyDelta(change *rowChange, delta []byte) (err error) {
+	if change.columns, err = change.schema.ValidateDelta(resizeValues(&executor.updated, change.schema), delta); err != nil {
+		return newValueAbort(err).withRow(change.schema.ID, change.key)
+	}
+	return executor.mergeDelta(change, delta)
+}
+
+func (executor *executor) mergeDelta(change *rowChange, delta []byte) error {
+	merged, err := change.schema.AppendMergedRow(executor.rowBuffer[:0], change.oldRow, delta)
+	if err != nil {
+		return err
+	}
+	executor.rowBuffer, change.newRow = merged, executor.retained.copyBytes(merged)
+	return nil
+}
+
+func (executor *executor) applyDeferred(change *rowChange, write *txbody.Write, proposed []table.Value) (txbody.Effect, error) {
+	schema := change.schema
+	current, updated := resizeValues(&executor.current, schema), resizeValues(&executor.updated, schema)
+	if err := schema.DecodeRow(current, change.oldRow); err != nil {
+		return 0, err
+	}
+	effect, columns, evaluationErr := write.EvaluateDeferred(&executor.evaluator, schema, current, proposed, updated)
+	if err := executor.chargeExpressions(); err != nil {
+		return 0, err
+	}
+	if evaluationErr != nil {
+		return 0, newValueAbort(evaluationErr).withRow(schema.ID, change.key)
+	}
+	if effect == txbody.EffectNotMatched || write.Kind == txbody.DeferredDelete {
+		return effect, nil
+	}
+	change.columns, executor.deltaBuffer = columns, schema.AppendDelta(executor.deltaBuffer[:0], updated, columns)
+	return effect, executor.mergeDelta(change, executor.deltaBuffer)
+}
