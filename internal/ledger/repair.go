@@ -37,7 +37,7 @@ func (store *Store) VerifyBatch(height proof.Height, checkpoint *proof.Checkpoin
 		err = fmt.Errorf("index entry has next_position=%d and timestamp=%d, expected %d and %d",
 			entry.nextPosition, entry.timestamp, batch.Header.NextPosition(), batch.Header.Timestamp)
 	} else {
-		err = verifyBatchProof(height, batch, checkpoint, hashes)
+		err = VerifyBatchProof(height, batch, checkpoint.LogHead, hashes)
 	}
 	return len(batch.Encoded), store.describeReadError(height, markCorrupt(err))
 }
@@ -51,8 +51,9 @@ func (store *Store) ProveBatch(height, treeHeight proof.Height) ([]proof.Hash, e
 	return merkle.ProveRange(store.tree, uint64(height-1), uint64(height), uint64(treeHeight))
 }
 
-func verifyBatchProof(height proof.Height, batch *proof.Batch, checkpoint *proof.Checkpoint, hashes []proof.Hash) error {
-	return merkle.VerifyRange([]proof.Hash{batch.Header.Hash()}, uint64(height-1), uint64(checkpoint.Height), hashes, checkpoint.Root)
+// VerifyBatchProof checks with a result of ProveBatch that batch is at height in the log of head.
+func VerifyBatchProof(height proof.Height, batch *proof.Batch, head proof.LogHead, hashes []proof.Hash) error {
+	return merkle.VerifyRange([]proof.Hash{batch.Header.Hash()}, uint64(height-1), uint64(head.Height), hashes, head.Root)
 }
 
 // RepairBatch replaces a stored batch, its index entry and the tree nodes beside its path. batch and
@@ -65,7 +66,7 @@ func (store *Store) RepairBatch(batch *proof.Batch, checkpoint *proof.Checkpoint
 	if err := checkHeight(height, checkpoint.Height); err != nil {
 		return err
 	}
-	if err := verifyBatchProof(height, batch, checkpoint, hashes); err != nil {
+	if err := VerifyBatchProof(height, batch, checkpoint.LogHead, hashes); err != nil {
 		return fmt.Errorf("replacement for height=%d: %w", height, err)
 	}
 	leafIndex := uint64(height - 1)

@@ -1,7 +1,11 @@
 // Package notify broadcasts "something changed" to goroutines that wait in a select.
 package notify
 
-import "sync"
+import (
+	"context"
+	"sync"
+	"time"
+)
 
 // Signal wakes every waiter on Broadcast. The zero value is ready for use, and a Broadcast without
 // waiters does not allocate.
@@ -28,5 +32,15 @@ func (signal *Signal) Broadcast() {
 	if signal.channel != nil {
 		close(signal.channel)
 		signal.channel = nil
+	}
+}
+
+// Sleep waits for duration, or returns ctx.Err() if ctx ends first.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }

@@ -40,6 +40,7 @@ func NewServer(config ServerConfig) *Server {
 	server := &Server{store: config.Store, logger: config.Logger}
 	if config.Endpoint != nil {
 		config.Endpoint.Handle(ServiceName, server.ServeConnection)
+		config.Endpoint.Handle(fetchServiceName, server.serveFetches)
 	}
 	return server
 }

@@ -1,0 +1,129 @@
+package integrity
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/vinterhall/vinterdb/internal/ledger"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
+)
+
+// A notice is one of these bytes and then JSON.
+const (
+	noticeEvidence byte = 1 // a proof.Evidence
+	noticeRecovery byte = 2 // the proof.KeyChanges that end with a fork recovery
+
+	maxNoticesPerReport = 4
+	maxDocumentBytes    = 16 << 20
+)
+
+// Report is what a party node tells a peer about its view of the log.
+type Report struct {
+	// Checkpoint is the sender's newest one, or nil.
+	Checkpoint *proof.Checkpoint
+	notices    [][]byte
+}
+
+// Append appends the encoding of the report.
+func (report Report) Append(buffer []byte) []byte {
+	buffer = canon.AppendCount(ledger.AppendOptionalCheckpoint(buffer, report.Checkpoint), len(report.notices))
+	for _, notice := range report.notices {
+		buffer = canon.AppendBytes(buffer, notice)
+	}
+	return buffer
+}
+
+// ReadReport is the inverse of Report.Append.
+func ReadReport(reader *canon.Reader) Report {
+	report := Report{Checkpoint: ledger.ReadOptionalCheckpoint(reader)}
+	for index := range reader.ReadCount(2) {
+		notice := reader.ReadBytes()
+		if index == maxNoticesPerReport || len(notice) == 0 || len(notice) > maxDocumentBytes {
+			reader.Failf("notice %d has %d bytes, expected at most %d notices of 1 to %d bytes", index, len(notice), maxNoticesPerReport, maxDocumentBytes)
+			break
+		}
+		report.notices = append(report.notices, notice)
+	}
+	return report
+}
+
+// Reporter builds the reports for one connection, and sends each notice on it once. It is not safe
+// for concurrent use.
+type Reporter struct {
+	guard           *Guard
+	sentCheckpoint  *proof.Checkpoint
+	sentNoticeCount int
+}
+
+// NewReporter returns the Reporter of a new connection.
+func (guard *Guard) NewReporter() *Reporter { return &Reporter{guard: guard} }
+
+func (reporter *Reporter) listUnsentNotices() [][]byte {
+	reporter.guard.mutex.Lock()
+	defer reporter.guard.mutex.Unlock()
+	return reporter.guard.notices[reporter.sentNoticeCount:]
+}
+
+// HasChanges reports whether the next report would tell the peer something new.
+func (reporter *Reporter) HasChanges() bool {
+	return reporter.guard.store.Checkpoint() != reporter.sentCheckpoint || len(reporter.listUnsentNotices()) > 0
+}
+
+// BuildReport returns the next report, which the caller must send.
+func (reporter *Reporter) BuildReport() Report {
+	notices := reporter.listUnsentNotices()
+	notices = notices[:min(len(notices), maxNoticesPerReport)]
+	reporter.sentNoticeCount += len(notices)
+	reporter.sentCheckpoint = reporter.guard.store.Checkpoint()
+	return Report{reporter.sentCheckpoint, notices}
+}
+
+// addNotice requires guard.mutex.
+func (guard *Guard) addNotice(kind byte, content []byte) {
+	if len(content) < maxDocumentBytes {
+		guard.notices = append(guard.notices, append([]byte{kind}, content...))
+	}
+	guard.changes.Broadcast()
+}
+
+// AcceptReport verifies and acts on the notices of a peer's report, and compares its checkpoint with
+// the ledger. It reports whether that checkpoint is too high to compare; an honest peer then makes
+// the comparison when it gets this node's report.
+func (guard *Guard) AcceptReport(peer proof.Node, report Report) (isAhead bool) {
+	for _, notice := range report.notices {
+		if err := guard.acceptNotice(notice[0], notice[1:]); err != nil {
+			guard.runtime.Logger.Warn("refused a notice", "peer", peer.Name, "error", err)
+		}
+	}
+	return report.Checkpoint != nil && guard.CheckCheckpoint(report.Checkpoint)
+}
+
+// CheckCheckpoint raises an alarm if an unverified checkpoint proves a fork. It reports whether the
+// checkpoint is above the ledger's and so cannot be compared yet.
+func (guard *Guard) CheckCheckpoint(checkpoint *proof.Checkpoint) (isAhead bool) {
+	evidence, err := guard.store.CompareCheckpoint(checkpoint)
+	if evidence != nil {
+		guard.ReportEvidence(evidence)
+	}
+	return checkpoint.Height > 0 && errors.Is(err, ledger.ErrNotFound)
+}
+
+func (guard *Guard) acceptNotice(kind byte, content []byte) error {
+	switch kind {
+	case noticeEvidence:
+		evidence, err := proof.ParseDocument[proof.Evidence](content)
+		if err == nil {
+			_, err = guard.AcceptEvidence(evidence)
+		}
+		return err
+	case noticeRecovery:
+		var changes proof.KeyChanges
+		if err := json.Unmarshal(content, &changes); err != nil {
+			return err
+		}
+		return guard.acceptRecoveryChain(changes)
+	}
+	return fmt.Errorf("unknown notice kind=%d", kind)
+}
