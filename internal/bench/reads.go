@@ -49,19 +49,17 @@ func (c *client) attemptRead(kind operationKind) error {
 
 // readAndCheck runs a query whose first column must equal its argument id.
 func (c *client) readAndCheck(query string, id int64, maximumRowCount int, isValid func(*sqlclient.Row) bool) error {
-	var invalidRow []string
+	var invalidRow string
 	rowCount, err := c.conn.Query(query, func(row *sqlclient.Row) {
-		if invalidRow == nil && (row.Int(0) != id || !isValid(row)) {
-			for index := range row.Values() {
-				invalidRow = append(invalidRow, row.Text(index))
-			}
+		if row.Int(0) != id || !isValid(row) {
+			invalidRow = row.String()
 		}
 	}, id)
 	switch isLoaded := id < 1<<runNumberShift; {
 	case err != nil:
 		return err
-	case invalidRow != nil:
-		return fmt.Errorf("%s: %w: id=%d: invalid row %q", query, sqlclient.ErrUnexpectedResult, id, invalidRow)
+	case invalidRow != "":
+		return fmt.Errorf("%s: %w: id=%d: invalid row %s", query, sqlclient.ErrUnexpectedResult, id, invalidRow)
 	case rowCount > maximumRowCount || rowCount == 0 && isLoaded:
 		return fmt.Errorf("%s: %w: id=%d: expected 1 to %d rows, actual %d", query, sqlclient.ErrUnexpectedResult, id, maximumRowCount, rowCount)
 	}

@@ -22,7 +22,7 @@ const (
 func (b *Benchmark) listReachableNodes(ctx context.Context, nodes []cluster.Node) (reachable []cluster.Node, height proof.Height, _ error) {
 	for index, result := range cluster.GetStatuses(ctx, nodes) {
 		if result.Err == nil {
-			reachable, height = append(reachable, nodes[index]), max(height, result.Status.Height)
+			reachable, height = append(reachable, nodes[index]), max(height, result.Height)
 		} else if !b.options.AllowDownNodes {
 			return nil, 0, fmt.Errorf("%s is unreachable (pass --allow-down-nodes if that is intended): %w", nodes[index].Name, result.Err)
 		}

@@ -50,6 +50,7 @@ type Conn struct {
 	statements       map[string]driverStatement
 	row              Row
 	receipt          []byte
+	columns          []string
 	stopContextWatch func() bool
 }
 
@@ -159,7 +160,8 @@ func (c *Conn) Query(query string, visit func(*Row), arguments ...driver.Value) 
 		return 0, err
 	}
 	defer rows.Close()
-	c.row.reset(len(rows.Columns()))
+	c.columns = rows.Columns()
+	c.row.reset(len(c.columns))
 	for ; ; rowCount++ {
 		if err := rows.Next(c.row.values); errors.Is(err, io.EOF) {
 			return rowCount, nil
@@ -171,6 +173,9 @@ func (c *Conn) Query(query string, visit func(*Row), arguments ...driver.Value) 
 		}
 	}
 }
+
+// Columns returns the column names of the last Query.
+func (c *Conn) Columns() []string { return c.columns }
 
 // QueryRow is Query for a statement that must return exactly one row.
 func (c *Conn) QueryRow(query string, visit func(*Row), arguments ...driver.Value) error {

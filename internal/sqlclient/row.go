@@ -76,6 +76,15 @@ func (r *Row) Cents(index int) int64 {
 	return value
 }
 
+// String returns the quoted text of all columns.
+func (r *Row) String() string {
+	texts := make([]string, len(r.values))
+	for index := range texts {
+		texts[index] = r.Text(index)
+	}
+	return fmt.Sprintf("%q", texts)
+}
+
 // Values returns the driver's values: int64 for a signed integer, []byte for text, decimals and times.
 func (r *Row) Values() []driver.Value {
 	return r.values

@@ -74,14 +74,20 @@ func Open(t testing.TB, options cluster.Options) *Cluster {
 	opened, err := cluster.Open(options)
 	require.NoError(t, err)
 	t.Cleanup(func() {
-		for _, member := range opened.Nodes {
-			if t.Failed() {
-				t.Logf("last log lines of %s:\n%s", member.Name, member.ReadLogTail(15))
-			}
-		}
+		PrintLogsAfterFailure(t, opened.Nodes)
 		require.NoError(t, errors.Join(opened.TerminateNodes(syscall.SIGKILL, cluster.ListNames(opened.Nodes)...), opened.Close()))
 	})
 	return &Cluster{opened, t}
+}
+
+// PrintLogsAfterFailure prints the last log lines of each node if t has failed.
+func PrintLogsAfterFailure(t testing.TB, nodes []cluster.Node) {
+	if !t.Failed() {
+		return
+	}
+	for _, member := range nodes {
+		t.Logf("last log lines of %s:\n%s", member.Name, member.ReadLogTail(15))
+	}
 }
 
 // WithTest returns the same network for use in the subtest t.
