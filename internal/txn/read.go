@@ -50,9 +50,6 @@ func (transaction *Transaction) recordRead(accessed *tableState, row *rowState, 
 }
 
 func (transaction *Transaction) recordBaseRead(accessed *tableState, row *rowState, columns table.ColumnSet) {
-	if row.baseHeight < transaction.Height() {
-		transaction.oldestReadHeight, transaction.isPinned = min(transaction.oldestReadHeight, row.baseHeight), true
-	}
 	if accessed.isFullyRead {
 		accessed.fullyReadColumns |= columns
 		return

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/state"
-	"github.com/vinterhall/vinterdb/internal/txbody"
 )
 
 // Refresh runs before every statement, so its work is bounded: a transaction that has accessed more stays
@@ -57,24 +56,7 @@ func (transaction *Transaction) Refresh() error {
 		}
 	}
 	transaction.snapshot = check.snapshot
-	for _, accessed := range transaction.tables {
-		for _, row := range accessed.rows {
-			if row.dependsOnBase() {
-				row.baseHeight = transaction.Height()
-			}
-		}
-	}
 	return nil
-}
-
-// dependsOnBase is false for a row that was only inserted. Looking up its key again would cost more than
-// the rest of a refresh, and replay checks it in any case.
-func (row *rowState) dependsOnBase() bool {
-	first := row.lastWrite
-	for first != nil && first.previous != nil {
-		first = first.previous
-	}
-	return row.isRead || first != nil && first.Kind != txbody.Insert
 }
 
 // chargeCost reports whether the refresh may continue.
@@ -121,9 +103,6 @@ func (check *refresher) validateRange(accessed *tableState, read *rangeRead) (bo
 }
 
 func (check *refresher) validateRow(accessed *tableState, row *rowState) (bool, error) {
-	if !row.dependsOnBase() {
-		return true, nil
-	}
 	if row.base != nil {
 		// The snapshot was taken first, so a version that is live now is live in it.
 		if isLive, err := check.transaction.store.IsLive(accessed.schema.ID, row.baseIndex); err != nil || isLive {

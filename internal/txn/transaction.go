@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/expr"
@@ -44,8 +43,7 @@ type Transaction struct {
 	locks    map[lockKey]RowLock
 
 	readCount, readBytes, writeBytes int
-	// oldestReadHeight is below the snapshot's height only if a recorded read was never verified at the snapshot.
-	oldestReadHeight proof.Height
+	idempotencyHeight                proof.Height
 	// isPinned is set once the snapshot can no longer be refreshed.
 	isPinned          bool
 	openIteratorCount int
@@ -79,10 +77,9 @@ type tableState struct {
 // rowState describes one primary key that the transaction has looked up or written.
 type rowState struct {
 	key []byte
-	// base is the committed row at baseHeight, or nil, and baseIndex its version.
-	base       []byte
-	baseIndex  proof.VersionIndex
-	baseHeight proof.Height
+	// base is the row in the snapshot, or nil, and baseIndex its version.
+	base      []byte
+	baseIndex proof.VersionIndex
 	// isRead says that the caller has observed whether base exists, and its readColumns.
 	isRead      bool
 	readColumns table.ColumnSet
@@ -94,7 +91,7 @@ func Begin(store *state.Store, options Options) *Transaction {
 	if options.Limits == nil {
 		options.Limits = &defaultLimits
 	}
-	return &Transaction{store: store, snapshot: store.Snapshot(), options: options, oldestReadHeight: math.MaxUint64}
+	return &Transaction{store: store, snapshot: store.Snapshot(), options: options}
 }
 
 // BeginReadOnly starts a transaction that stays on snapshot, records nothing and refuses writes.
@@ -137,6 +134,11 @@ func (transaction *Transaction) AddCommand(command txbody.Command) error {
 	}
 	transaction.commands = append(transaction.commands, command)
 	return nil
+}
+
+// SetIdempotencyHeight sets txbody.Body.IdempotencyHeight.
+func (transaction *Transaction) SetIdempotencyHeight(height proof.Height) {
+	transaction.idempotencyHeight = height
 }
 
 // LockRow takes the advisory lock of a row until Close, and then calls Refresh so that a following Get
@@ -202,7 +204,8 @@ func (transaction *Transaction) EncodeBody() ([]byte, error) {
 
 func (transaction *Transaction) encodeAccesses() []byte {
 	body := txbody.Body{
-		SnapshotHeight:    min(transaction.Height(), transaction.oldestReadHeight),
+		SnapshotHeight:    transaction.Height(),
+		IdempotencyHeight: transaction.idempotencyHeight,
 		CountsMatchedRows: transaction.options.CountsMatchedRows,
 		Tables:            make([]txbody.TableAccess, len(transaction.tables)),
 		Commands:          transaction.commands,
@@ -251,21 +254,18 @@ func (transaction *Transaction) loadRow(schema *table.Schema, key []byte) (*tabl
 	if err != nil {
 		return nil, nil, err
 	}
-	row := accessed.findRow(key)
-	if row != nil && (row.lastWrite != nil || row.baseHeight == transaction.Height()) {
+	if row := accessed.findRow(key); row != nil {
 		return accessed, row, nil
 	}
 	base, err := readCommittedRow(transaction.snapshot, schema.ID, key)
 	if err != nil {
 		return nil, nil, err
 	}
-	if row == nil {
-		if row = (&rowState{key: base.Key}); base.Data == nil {
-			row.key = bytes.Clone(key)
-		}
-		accessed.addRow(row)
+	row := &rowState{key: base.Key, base: base.Data, baseIndex: base.Index}
+	if base.Data == nil {
+		row.key = bytes.Clone(key)
 	}
-	row.base, row.baseIndex, row.baseHeight = base.Data, base.Index, transaction.Height()
+	accessed.addRow(row)
 	return accessed, row, nil
 }
 
