@@ -270,3 +270,14 @@ func sortSignatures(signatures []NodeSignature) []NodeSignature {
 func readNodeSignatures(reader *canon.Reader) []NodeSignature {
 	return readList(reader, len(Signature{}), ReadNodeSignature)
 }
+
+// ListSigningParties returns the name of each signer's party, for verified signatures.
+func (membership *Membership) ListSigningParties(signatures []NodeSignature) []string {
+	names := make([]string, len(signatures))
+	for index, signature := range signatures {
+		node, _ := membership.FindNode(signature.Node)
+		party, _ := membership.FindParty(node.Party)
+		names[index] = party.Name
+	}
+	return names
+}
