@@ -12,9 +12,10 @@ type DocumentType string
 
 // The document types that this package verifies. Package claim defines those about rows.
 const (
-	TypeReceipt   DocumentType = "receipt"
-	TypeStatement DocumentType = "statement"
-	TypeEvidence  DocumentType = "evidence"
+	TypeReceipt    DocumentType = "receipt"
+	TypeCheckpoint DocumentType = "checkpoint"
+	TypeStatement  DocumentType = "statement"
+	TypeEvidence   DocumentType = "evidence"
 )
 
 // Envelope holds the members with which every JSON document starts.
@@ -75,4 +76,20 @@ func (document *StatementDocument) Verify(trust *Trust) (*Membership, error) {
 		return nil, err
 	}
 	return trust.verifyMembership(&document.Statement)
+}
+
+// CheckpointDocument proves that the log saved the batches up to a height. It accompanies an alarm
+// about withheld batches, and does not show why they are unavailable.
+type CheckpointDocument struct {
+	Envelope
+	Checkpoint CheckpointProof `json:"checkpoint"`
+}
+
+// Verify checks every member of the document.
+func (document *CheckpointDocument) Verify(trust *Trust) error {
+	if err := trust.VerifyEnvelope(document.Envelope, TypeCheckpoint); err != nil {
+		return err
+	}
+	_, err := trust.verifyPinnedCheckpoint(&document.Checkpoint)
+	return err
 }

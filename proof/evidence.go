@@ -69,10 +69,7 @@ func (finding *Finding) verifyCheckpoints(trust *Trust, checkpoints ...*Checkpoi
 		if checkpoint.Epoch != checkpoints[0].Epoch {
 			return nil, NewInvalidError("checkpoints of the epochs %d and %d cannot conflict", checkpoints[0].Epoch, checkpoint.Epoch)
 		}
-		membership, err := trust.VerifyCheckpoint(checkpoint)
-		if err == nil {
-			err = trust.verifyAgainstPin(checkpoint.KeyChanges, checkpoint.Verify)
-		}
+		membership, err := trust.verifyPinnedCheckpoint(checkpoint)
 		if err != nil {
 			return nil, err
 		}

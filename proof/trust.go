@@ -88,6 +88,14 @@ func (trust *Trust) VerifyCheckpoint(checkpoint *CheckpointProof) (*Membership, 
 	})
 }
 
+func (trust *Trust) verifyPinnedCheckpoint(checkpoint *CheckpointProof) (*Membership, error) {
+	membership, err := trust.VerifyCheckpoint(checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	return membership, trust.verifyAgainstPin(checkpoint.KeyChanges, checkpoint.Verify)
+}
+
 // VerifyStatement checks a statement against the genesis file and the pin, and returns the result
 // of ResolveKeys.
 func (trust *Trust) VerifyStatement(statement *StatementProof) (*Membership, error) {

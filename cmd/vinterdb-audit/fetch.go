@@ -1,0 +1,84 @@
+package main
+
+import (
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vinterhall/vinterdb/internal/audit"
+	"github.com/vinterhall/vinterdb/internal/audit/auditor"
+)
+
+// setFetchAction is setOnlineAction for a command that saves one verified document.
+func (session *session) setFetchAction(command *cobra.Command, fetch func(*auditor.Client) (*auditor.Answer, error)) {
+	outputPath := command.Flags().String("output", "", "`file` for the proof")
+	requireFlags(command, "output")
+	session.setOnlineAction(command, func(client *auditor.Client) (*auditor.Report, error) {
+		answer, err := fetch(client)
+		if err != nil {
+			return nil, err
+		}
+		return answer.Report, os.WriteFile(*outputPath, answer.Document, 0o666)
+	})
+}
+
+func (session *session) newProveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "prove",
+		Short: "Prove a row, its absence, or a complete key range",
+		Long: "Prove a row, its absence, or a complete key range.\n" +
+			"Repeat --key, --from and --to once per leading column of the index. Bounds are inclusive.\n" +
+			`Write NULL as \N and binary values as 0x and hexadecimal digits.`,
+		Example: "  vinterdb-audit --genesis genesis.json prove --url $URL --table trade.prices --key 7 --time 2027-03-03T14:05:00+01:00 --output price.json",
+	}
+	var query audit.Query
+	addTableFlag(command, &query)
+	addStateFlags(command, &query)
+	command.Flags().StringVar(&query.Index, "index", "", "`name` of a secondary index (default the primary key)")
+	command.Flags().StringArrayVar(&query.Key, "key", nil, "`value` of the next index column")
+	command.Flags().StringArrayVar(&query.From, "from", nil, "lowest `value` of the next index column")
+	command.Flags().StringArrayVar(&query.To, "to", nil, "highest `value` of the next index column")
+	command.MarkFlagsOneRequired("key", "from", "to")
+	command.MarkFlagsMutuallyExclusive("key", "from")
+	command.MarkFlagsMutuallyExclusive("key", "to")
+	session.setFetchAction(command, func(client *auditor.Client) (*auditor.Answer, error) {
+		return client.FetchRows(command.Context(), query)
+	})
+	return command
+}
+
+func (session *session) newChangesCommand() *cobra.Command {
+	command := &cobra.Command{Use: "changes", Short: "Prove every change to a table or row, with party, time and transaction"}
+	var query audit.Query
+	addTableFlag(command, &query)
+	addHeightRangeFlags(command, &query)
+	command.Flags().StringArrayVar(&query.Key, "key", nil, "`value` of the next primary key column (default all rows)")
+	session.setFetchAction(command, func(client *auditor.Client) (*auditor.Answer, error) {
+		return client.FetchChanges(command.Context(), query)
+	})
+	return command
+}
+
+func (session *session) newStatementCommand() *cobra.Command {
+	command := &cobra.Command{Use: "statement", Short: "Save the newest countersigned statement, for --trusted-statement"}
+	session.setFetchAction(command, func(client *auditor.Client) (*auditor.Answer, error) {
+		return client.FetchStatement(command.Context())
+	})
+	return command
+}
+
+func (session *session) newExportCommand() *cobra.Command {
+	command := &cobra.Command{Use: "export", Short: "Save an exact table as CSV, with its proof"}
+	var query audit.Query
+	var options auditor.ExportOptions
+	addTableFlag(command, &query)
+	addStateFlags(command, &query)
+	command.Flags().StringVar(&options.OutputDirectory, "output", "", "missing or empty `directory` for the export")
+	command.Flags().BoolVar(&options.IsRaw, "raw", false, "do not put an apostrophe before text that a spreadsheet would evaluate")
+	requireFlags(command, "output")
+	session.setOnlineAction(command, func(client *auditor.Client) (*auditor.Report, error) {
+		options.Progress = session.progress
+		return client.DownloadExport(command.Context(), query, options)
+	})
+	return command
+}

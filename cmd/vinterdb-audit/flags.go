@@ -1,0 +1,56 @@
+package main
+
+import (
+	"errors"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vinterhall/vinterdb/internal/audit"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		command.Flag(name).Usage += " (required)"
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+}
+
+func addTableFlag(command *cobra.Command, query *audit.Query) {
+	command.Flags().StringVar(&query.Table, "table", "", "`DATABASE.TABLE`, as named at the selected height")
+	requireFlags(command, "table")
+}
+
+func addHeightFlag(command *cobra.Command, height *proof.Height, name, usage string) {
+	command.Flags().Func(name, usage, func(text string) error {
+		value, err := strconv.ParseUint(text, 10, 64)
+		if err != nil || value == 0 {
+			return errors.New("expected a height, which is an integer from 1")
+		}
+		*height = proof.Height(value)
+		return nil
+	})
+}
+
+// addStateFlags adds the flags that select one height.
+func addStateFlags(command *cobra.Command, query *audit.Query) {
+	addHeightFlag(command, &query.Height, "height", "ledger `height` (default the newest)")
+	command.Flags().Func("time", "ledger `time` in RFC 3339, with its offset", func(text string) error {
+		instant, err := time.Parse(time.RFC3339Nano, text)
+		if err != nil {
+			return errors.New("expected RFC 3339 with an offset, such as 2027-03-03T14:05:00+01:00")
+		}
+		query.Time = new(proof.NewTimestamp(instant))
+		return nil
+	})
+	command.MarkFlagsMutuallyExclusive("height", "time")
+}
+
+// addHeightRangeFlags adds the flags that select an inclusive range of heights.
+func addHeightRangeFlags(command *cobra.Command, query *audit.Query) {
+	addHeightFlag(command, &query.FromHeight, "from-height", "first `height`")
+	addHeightFlag(command, &query.Height, "to-height", "last `height` (default the newest)")
+	requireFlags(command, "from-height")
+}

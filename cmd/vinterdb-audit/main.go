@@ -1,0 +1,88 @@
+// Command vinterdb-audit requests proofs from a VinterDB verifier, and verifies receipts, proofs,
+// exports and evidence offline. It trusts only the genesis file.
+package main
+
+import (
+	"cmp"
+	"errors"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vinterhall/vinterdb/internal/audit/auditor"
+	"github.com/vinterhall/vinterdb/internal/cli"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+func main() { cli.Main(newRootCommand()) }
+
+// session holds the flags that the subcommands share, and what they load.
+type session struct {
+	genesisPath, trustedStatementPath string
+	isJSON                            bool
+	clientOptions                     auditor.ClientOptions
+
+	genesis  *proof.Genesis
+	trust    *proof.Trust
+	progress auditor.ProgressFunc
+}
+
+func newRootCommand() *cobra.Command {
+	session := new(session)
+	root := &cobra.Command{
+		Use:   "vinterdb-audit",
+		Short: "Request and verify proofs about a VinterDB ledger",
+		Long: "Request and verify proofs about a VinterDB ledger, trusting only its genesis file.\n" +
+			"Exit codes: 0 authentic, 1 a check failed, 2 usage or I/O error.",
+	}
+	flags := root.PersistentFlags()
+	flags.StringVar(&session.genesisPath, "genesis", "", "genesis `file` of the network (required)")
+	flags.StringVar(&session.trustedStatementPath, "trusted-statement", "", "statement `file`; rejects signatures by keys that it shows as retired")
+	flags.BoolVar(&session.isJSON, "json", false, "print the result as JSON")
+	root.AddCommand(session.newVerifyCommand(), session.newProveCommand(), session.newChangesCommand(),
+		session.newExportCommand(), session.newStatementCommand())
+	return root
+}
+
+// setAction makes command load the trust anchors, call action and print its report.
+func (session *session) setAction(command *cobra.Command, action func(arguments []string) (*auditor.Report, error)) {
+	command.RunE = func(_ *cobra.Command, arguments []string) (err error) {
+		if session.genesisPath == "" {
+			return errors.New("flag --genesis is required")
+		}
+		if session.genesis, session.trust, err = auditor.LoadTrust(session.genesisPath, session.trustedStatementPath); err != nil {
+			return err
+		}
+		session.progress = cli.NewProgress(command.ErrOrStderr()).Printf
+		report, err := action(arguments)
+		switch {
+		case auditor.IsVerificationFailure(err):
+			return cli.MarkCheckFailed(err)
+		case err != nil:
+			return err
+		case session.isJSON:
+			return cli.WriteJSON(command.OutOrStdout(), report)
+		}
+		return report.WriteText(command.OutOrStdout())
+	}
+}
+
+// setOnlineAction is setAction for a command that contacts a verifier. It adds the flags for that.
+func (session *session) setOnlineAction(command *cobra.Command, action func(*auditor.Client) (*auditor.Report, error)) {
+	options := &session.clientOptions
+	command.Args = cobra.NoArgs
+	command.Flags().StringVar(&options.URL, "url", "", "HTTP address of any verifier")
+	command.Flags().StringVar(&options.Token, "token", "", "bearer token (default $VINTERDB_TOKEN)")
+	command.Flags().StringVar(&options.CAFile, "ca-file", "", "PEM `file` with the authority of the verifier's TLS certificate")
+	requireFlags(command, "url")
+	session.setAction(command, func([]string) (*auditor.Report, error) {
+		if options.Token = cmp.Or(options.Token, os.Getenv("VINTERDB_TOKEN")); options.Token == "" {
+			return nil, errors.New("a token is required: set --token or VINTERDB_TOKEN")
+		}
+		client, err := auditor.NewClient(session.trust, *options)
+		if err != nil {
+			return nil, err
+		}
+		return action(client)
+	})
+}

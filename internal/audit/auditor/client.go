@@ -1,0 +1,204 @@
+package auditor
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+
+	"github.com/vinterhall/vinterdb/internal/audit"
+	"github.com/vinterhall/vinterdb/internal/cli"
+	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/claim"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// ClientOptions configures a Client.
+type ClientOptions struct {
+	// URL is a verifier's HTTP address. Off loopback it must use https, which protects Token.
+	URL, Token string
+	// CAFile optionally holds PEM certificates that replace the system's certificate authorities.
+	CAFile string
+}
+
+// Client requests proofs from a verifier that it does not trust. Each method verifies the response and
+// checks that it answers the query.
+type Client struct {
+	trust   *proof.Trust
+	baseURL *url.URL
+	token   string
+	http    http.Client
+}
+
+// NewClient validates options. It opens no connection.
+func NewClient(trust *proof.Trust, options ClientOptions) (*Client, error) {
+	baseURL, err := url.Parse(options.URL)
+	if err != nil || baseURL.Host == "" || baseURL.Scheme != "http" && baseURL.Scheme != "https" {
+		return nil, fmt.Errorf("url=%q must have the form https://HOST:PORT", options.URL)
+	}
+	if host := baseURL.Hostname(); baseURL.Scheme == "http" && host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		return nil, fmt.Errorf("url=%q is not on loopback and must use https", options.URL)
+	}
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.DisableKeepAlives = true
+	if options.CAFile != "" {
+		certificates, err := os.ReadFile(options.CAFile)
+		if err != nil {
+			return nil, err
+		}
+		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
+		if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(certificates) {
+			return nil, fmt.Errorf("%s contains no PEM certificate", options.CAFile)
+		}
+	}
+	return &Client{trust, baseURL, options.Token, http.Client{
+		Transport:     transport,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}}, nil
+}
+
+// StatusError is a verifier's refusal.
+type StatusError struct {
+	StatusCode int
+	Message    string
+}
+
+func (err *StatusError) Error() string {
+	return fmt.Sprintf("the verifier answered %d %s: %s", err.StatusCode, http.StatusText(err.StatusCode), cli.EscapeText(err.Message))
+}
+
+// responseBody turns an error trailer into a read error.
+type responseBody struct{ response *http.Response }
+
+func (body responseBody) Read(buffer []byte) (int, error) {
+	count, err := body.response.Body.Read(buffer)
+	if message := body.response.Trailer.Get(audit.ErrorTrailer); errors.Is(err, io.EOF) && message != "" {
+		err = &StatusError{http.StatusInternalServerError, message}
+	} else if errors.Is(err, io.ErrUnexpectedEOF) {
+		// Not wrapped: a decoder would report it as a truncated proof.
+		err = errors.New("the verifier closed the connection during its response")
+	}
+	return count, err
+}
+
+// sendQuery passes the body of a successful response to consume.
+func (client *Client) sendQuery(ctx context.Context, path string, query audit.Query, consume func(io.Reader) error) error {
+	encoded, err := json.Marshal(query)
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, client.baseURL.JoinPath(path).String(), bytes.NewReader(encoded))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", "Bearer "+client.token)
+	request.Header.Set("Content-Type", "application/json")
+	response, err := client.http.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusOK {
+		return consume(responseBody{response})
+	}
+	var refusal node.ErrorResponse
+	if json.NewDecoder(io.LimitReader(response.Body, 64<<10)).Decode(&refusal) != nil {
+		refusal.Error = fmt.Sprintf("%s does not serve proofs; use the HTTP address of a running verifier", client.baseURL.Redacted())
+	}
+	return &StatusError{response.StatusCode, refusal.Error}
+}
+
+func (client *Client) fetchJSON(ctx context.Context, path string, query audit.Query) (content []byte, err error) {
+	err = client.sendQuery(ctx, path, query, func(body io.Reader) error {
+		content, err = readDocument(body)
+		return err
+	})
+	return content, err
+}
+
+// Answer is a verified document and its description.
+type Answer struct {
+	Document []byte
+	Report   *Report
+}
+
+func (client *Client) fetchAnswer(ctx context.Context, path string, query audit.Query, expectedType proof.DocumentType) (*Answer, error) {
+	content, err := client.fetchJSON(ctx, path, query)
+	if err != nil {
+		return nil, err
+	}
+	report, err := VerifyDocument(client.trust, content)
+	switch {
+	case err != nil:
+	case report.Type != expectedType:
+		err = newMismatchError("type", expectedType, report.Type)
+	case report.FromHeight != query.FromHeight:
+		err = newMismatchError("from_height", query.FromHeight, report.FromHeight)
+	case report.subject == nil:
+		err = client.checkHeight(&query, report.Height)
+	default:
+		err = client.checkQuestion(&query, report.subject, report.keyRange)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &Answer{content, report}, nil
+}
+
+func newMismatchError(field string, expected, actual any) error {
+	return proof.NewInvalidError("the verifier answered another question: expected %s %v, actual %v", field, expected, actual)
+}
+
+// checkQuestion rejects an authentic proof about another table, height, time or key range.
+func (client *Client) checkQuestion(query *audit.Query, subject *claim.VerifiedSubject, actualRange claim.KeyRange) error {
+	database, name, err := query.SplitTableName()
+	if err != nil {
+		return err
+	}
+	if schema := subject.Schema; table.FoldName(database) != table.FoldName(schema.Database) || table.FoldName(name) != table.FoldName(schema.Name) {
+		return newMismatchError("table", query.Table, quoteName(schema.QualifiedName()))
+	}
+	if query.Time != nil && (subject.Time == nil || *subject.Time != *query.Time) {
+		return newMismatchError("time", query.Time, subject.Time)
+	}
+	expectedRange, err := query.EncodeRange(subject.Schema)
+	if err != nil || expectedRange.Index != actualRange.Index || !bytes.Equal(expectedRange.From, actualRange.From) || !bytes.Equal(expectedRange.To, actualRange.To) {
+		return newMismatchError("key range", expectedRange, actualRange)
+	}
+	return client.checkHeight(query, subject.Header.Height)
+}
+
+// checkHeight cannot tell whether a height is the newest one, except that a pin gives a lower bound.
+func (client *Client) checkHeight(query *audit.Query, actual proof.Height) error {
+	if query.Height != 0 && actual != query.Height {
+		return newMismatchError("height", query.Height, actual)
+	}
+	if pinned := client.trust.PinnedHeight(); query.Height == 0 && query.Time == nil && actual < pinned {
+		return newMismatchError("a height of at least", pinned, actual)
+	}
+	return nil
+}
+
+// FetchStatement returns the verifier's newest quorum statement.
+func (client *Client) FetchStatement(ctx context.Context) (*Answer, error) {
+	return client.fetchAnswer(ctx, audit.PathStatement, audit.Query{}, proof.TypeStatement)
+}
+
+// FetchRows returns the proof of a row, its absence, or a complete key range.
+func (client *Client) FetchRows(ctx context.Context, query audit.Query) (*Answer, error) {
+	return client.fetchAnswer(ctx, audit.PathRows, query, claim.TypeRows)
+}
+
+// FetchChanges returns the proof of every change to a table or row in a range of heights.
+func (client *Client) FetchChanges(ctx context.Context, query audit.Query) (*Answer, error) {
+	return client.fetchAnswer(ctx, audit.PathChanges, query, claim.TypeChanges)
+}

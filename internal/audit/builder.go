@@ -1,0 +1,209 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/state"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/claim"
+	"github.com/vinterhall/vinterdb/proof/merkle"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// builder assembles one document. It keeps its first error, after which its methods return zero or
+// partial values, so a document is written as one expression and checked once.
+type builder struct {
+	ctx context.Context
+	*Source
+	anchor
+	// snapshot is at the query's height, where table has the queried name.
+	snapshot *state.Snapshot
+	table    *catalog.Table
+	subject  claim.Subject
+	// newest is the state at the statement's last height.
+	newest provenState
+
+	bitmaps        map[table.ID]*state.Bitmap
+	remainingBytes int
+	err            error
+}
+
+// buildDocument proves the subject of query and passes a builder for the remainder to build.
+func buildDocument[T any](ctx context.Context, prover *Prover, query *Query, build func(*builder) *T) (*T, error) {
+	database, name, err := query.SplitTableName()
+	if err != nil {
+		return nil, err
+	}
+	height, acquired, err := prover.waitForAnchor(ctx, query)
+	if err != nil {
+		return nil, err
+	}
+	builder := &builder{ctx: ctx, Source: &prover.source, anchor: acquired, bitmaps: map[table.ID]*state.Bitmap{}, remainingBytes: prover.source.MaxDocumentBytes}
+	defer builder.close()
+	if builder.snapshot, err = builder.State.SnapshotAt(height); err != nil {
+		return nil, err
+	}
+	if builder.table = builder.snapshot.Catalog().FindTable(database, name); builder.table == nil {
+		return nil, fmt.Errorf("%w: table %q does not exist at height=%d", ErrNotFound, query.Table, height)
+	}
+	if builder.proveSubject(query.Time); builder.err != nil {
+		return nil, builder.err
+	}
+	document := build(builder)
+	if builder.err != nil {
+		return nil, builder.err
+	}
+	return document, nil
+}
+
+func (builder *builder) close() {
+	for _, bitmap := range builder.bitmaps {
+		bitmap.Close()
+	}
+	builder.release()
+}
+
+// recordError keeps the first error and reports whether the builder has failed.
+func (builder *builder) recordError(err error) (hasFailed bool) {
+	builder.err = cmp.Or(builder.err, err, builder.ctx.Err())
+	return builder.err != nil
+}
+
+// chargeBytes accounts for one JSON object with contentBytes of binary data and hashCount hashes.
+func (builder *builder) chargeBytes(contentBytes, hashCount int) {
+	const objectOverheadBytes, quotedHashBytes = 32, 2*merkle.HashSize + 3
+	if builder.remainingBytes -= objectOverheadBytes + 2*contentBytes + hashCount*quotedHashBytes; builder.remainingBytes < 0 {
+		builder.recordError(fmt.Errorf("%w: the proof would exceed %d bytes; request fewer keys or heights, or export the table",
+			ErrInvalidQuery, builder.MaxDocumentBytes))
+	}
+}
+
+func (builder *builder) proveSubject(time *proof.Timestamp) {
+	history, height := builder.Ledger.Membership(), builder.snapshot.Height()
+	builder.newest = builder.proveState(builder.statement.LastHeight)
+	builder.subject = claim.Subject{
+		Envelope: proof.NewEnvelope("", history.Latest().NetworkID), Height: height,
+		Statement: history.ProveStatement(builder.statement), Batch: builder.proveHeader(height),
+		State: builder.newest.StateProof, Catalog: builder.proveTable(builder.newest, catalog.TablesID),
+		Schema: builder.proveRow(catalog.TablesID, builder.getVersion(catalog.TablesID, catalog.EncodeTableKey(builder.table.Schema.ID))),
+	}
+	if time != nil {
+		builder.subject.Time = &claim.TimeProof{Timestamp: *time, NextBatch: builder.proveHeader(height + 1)}
+	}
+}
+
+func (builder *builder) getSubject(documentType proof.DocumentType) claim.Subject {
+	subject := builder.subject
+	subject.Type = documentType
+	return subject
+}
+
+func (builder *builder) proveHeader(height proof.Height) (headerProof proof.HeaderProof) {
+	header, err := builder.Ledger.ReadHeader(height)
+	if err == nil {
+		headerProof, err = proof.ProveHeader(builder.Ledger.Tree(), header, builder.statement.LastHeight)
+	}
+	builder.recordError(err)
+	return headerProof
+}
+
+type provenState struct {
+	claim.StateProof
+	summaries []proof.TableSummary
+}
+
+func (proven provenState) getVersionCount(id table.ID) uint64 {
+	for _, summary := range proven.summaries {
+		if summary.Table == id {
+			return summary.VersionCount
+		}
+	}
+	return 0
+}
+
+func (builder *builder) proveState(height proof.Height) provenState {
+	summaries, tablesErr := builder.State.ReadTables(height)
+	result, resultErr := proveResult(builder.State, height, builder.statement.LastHeight)
+	builder.recordError(cmp.Or(tablesErr, resultErr))
+	return provenState{claim.StateProof{
+		Height: height, OutcomesRoot: result.OutcomesRoot, ResultPath: result.ResultPath,
+		TableCount: uint64(len(summaries)), TableRoot: merkle.ComputeRoot(merkle.HashLeaves(summaries)),
+	}, summaries}
+}
+
+func proveResult(store *state.Store, height, treeHeight proof.Height) (proof.ResultProof, error) {
+	leaf, err := store.ReadResultLeaf(height)
+	if err != nil {
+		return proof.ResultProof{}, err
+	}
+	return proof.ProveResult(store.ResultTree(), leaf, treeHeight)
+}
+
+func (builder *builder) proveTable(proven provenState, id table.ID) claim.TableProof {
+	lookup, err := merkle.ProveLookup(proven.summaries, func(summary proof.TableSummary) int { return cmp.Compare(summary.Table, id) })
+	builder.recordError(err)
+	return lookup
+}
+
+// findVersion returns the newest version of key at the query's height.
+func (builder *builder) findVersion(id table.ID, key []byte) (state.Version, bool) {
+	version, found, err := builder.snapshot.GetVersion(id, key)
+	builder.recordError(err)
+	return version, found
+}
+
+// getVersion is findVersion for a key that must have a version.
+func (builder *builder) getVersion(id table.ID, key []byte) state.Version {
+	version, found := builder.findVersion(id, key)
+	if !found {
+		builder.recordError(fmt.Errorf("%w: table=%d lacks key=%x at height=%d", state.ErrCorrupt, id, key, builder.snapshot.Height()))
+	}
+	return version
+}
+
+func (builder *builder) readVersion(id table.ID, index proof.VersionIndex) state.Version {
+	version, err := builder.State.ReadVersion(id, index)
+	builder.recordError(err)
+	return version
+}
+
+func (builder *builder) proveVersion(id table.ID, version state.Version) claim.VersionProof {
+	path, err := merkle.ProveInclusion(builder.State.VersionTree(id), uint64(version.Index), builder.newest.getVersionCount(id))
+	builder.recordError(err)
+	builder.chargeBytes(len(version.Encoded), len(path))
+	return claim.VersionProof{Index: version.Index, Encoded: version.Encoded, Path: path}
+}
+
+// proveRow proves a result of findVersion.
+func (builder *builder) proveRow(id table.ID, version state.Version) claim.RowProof {
+	row := claim.RowProof{VersionProof: builder.proveVersion(id, version)}
+	successor, found, err := builder.State.FindSuccessor(id, version)
+	switch {
+	case builder.recordError(err):
+	case found && successor.Height <= builder.statement.LastHeight:
+		row.Successor = new(builder.proveVersion(id, successor))
+	default:
+		row.Live = builder.proveLiveBit(id, version.Index)
+	}
+	return row
+}
+
+func (builder *builder) proveLiveBit(id table.ID, index proof.VersionIndex) *claim.LiveProof {
+	if builder.bitmaps[id] == nil {
+		bitmap, err := builder.State.OpenBitmap(id, builder.statement.LastHeight)
+		if err != nil {
+			builder.recordError(err)
+			return nil
+		}
+		builder.bitmaps[id] = bitmap
+	}
+	bitmap, leafIndex := builder.bitmaps[id], uint64(index/proof.BitmapLeafBits)
+	leaf, leafErr := bitmap.ReadLeaf(leafIndex)
+	path, pathErr := merkle.ProveInclusion(bitmap, leafIndex, proof.CountBitmapLeaves(builder.newest.getVersionCount(id)))
+	builder.recordError(cmp.Or(leafErr, pathErr))
+	builder.chargeBytes(len(leaf), len(path))
+	return &claim.LiveProof{Leaf: leaf[:], Path: path}
+}

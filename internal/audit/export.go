@@ -1,0 +1,133 @@
+package audit
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/vinterhall/vinterdb/internal/state"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/claim"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+const (
+	// maxRewoundVersions bounds the versions by which an export moves the stored bitmap back, because
+	// each can pin one bitmap leaf in memory.
+	maxRewoundVersions = 1 << 16
+	// leavesPerScan bounds the bitmap that one scan of the keys rebuilds to 256 MiB, or 2^31 versions.
+	leavesPerScan = 1 << 20
+)
+
+// WriteExport writes a claim.ExportDocument as one line of JSON, followed by its version stream.
+func (prover *Prover) WriteExport(ctx context.Context, query Query, output io.Writer) error {
+	exporter := exporter{ctx: ctx, store: prover.source.State}
+	document, err := buildDocument(ctx, prover, &query, func(builder *builder) *claim.ExportDocument {
+		exporter.snapshot, exporter.id = builder.snapshot, builder.table.Schema.ID
+		exported := builder.proveState(builder.snapshot.Height())
+		return &claim.ExportDocument{
+			Subject: builder.getSubject(claim.TypeExport), ExportedState: exported.StateProof, Table: builder.proveTable(exported, exporter.id),
+		}
+	})
+	if err == nil {
+		err = json.NewEncoder(output).Encode(document)
+	}
+	if err != nil {
+		return err
+	}
+	exporter.writer = claim.StreamWriter{Output: output, VersionTree: exporter.store.VersionTree(exporter.id)}
+	return exporter.writeStream()
+}
+
+type exporter struct {
+	ctx      context.Context
+	store    *state.Store
+	snapshot *state.Snapshot
+	id       table.ID
+	writer   claim.StreamWriter
+}
+
+func (exporter *exporter) writeStream() (err error) {
+	versionCount := exporter.snapshot.VersionCount(exporter.id)
+	leafCount, laterCount := proof.CountBitmapLeaves(versionCount), exporter.store.Snapshot().VersionCount(exporter.id)-versionCount
+	// Both ways cost O(keys), but the stored bitmap saves one random read per key.
+	if laterCount <= maxRewoundVersions && laterCount+leafCount <= exporter.snapshot.RowCount(exporter.id) {
+		err = exporter.writeFromBitmap(leafCount)
+	} else {
+		for firstLeaf := uint64(0); firstLeaf < leafCount && err == nil; firstLeaf += leavesPerScan {
+			err = exporter.writeFromScan(firstLeaf)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return exporter.writer.Finish(versionCount)
+}
+
+func (exporter *exporter) writeFromBitmap(leafCount uint64) error {
+	bitmap, err := exporter.store.OpenBitmap(exporter.id, exporter.snapshot.Height())
+	if err != nil {
+		return err
+	}
+	defer bitmap.Close()
+	for leafIndex := range leafCount {
+		leaf, err := bitmap.ReadLeaf(leafIndex)
+		if err == nil {
+			err = exporter.writeLeaf(leafIndex, &leaf)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeFromScan rebuilds leavesPerScan leaves from the newest version of each key and writes them.
+func (exporter *exporter) writeFromScan(firstLeaf uint64) error {
+	leaves := map[uint64]*proof.BitmapLeaf{}
+	versions := exporter.snapshot.ScanVersions(exporter.id, state.Range{})
+	for exporter.ctx.Err() == nil && versions.Next() {
+		index := versions.Version().Index
+		if leafIndex := uint64(index / proof.BitmapLeafBits); leafIndex >= firstLeaf && leafIndex < firstLeaf+leavesPerScan {
+			if leaves[leafIndex] == nil {
+				leaves[leafIndex] = new(proof.BitmapLeaf)
+			}
+			leaves[leafIndex].Set(index)
+		}
+	}
+	if versions.Close(); versions.Err() != nil {
+		return versions.Err()
+	}
+	for _, leafIndex := range slices.Sorted(maps.Keys(leaves)) {
+		if err := exporter.writeLeaf(leafIndex, leaves[leafIndex]); err != nil {
+			return err
+		}
+	}
+	return exporter.ctx.Err()
+}
+
+// writeLeaf writes the live versions of one leaf, reading each run of adjacent ones sequentially.
+func (exporter *exporter) writeLeaf(leafIndex uint64, leaf *proof.BitmapLeaf) error {
+	leafEnd := proof.VersionIndex(leafIndex+1) * proof.BitmapLeafBits
+	for begin := leafEnd - proof.BitmapLeafBits; begin < leafEnd; begin++ {
+		if !leaf.IsLive(begin) {
+			continue
+		}
+		end := begin + 1
+		for end < leafEnd && leaf.IsLive(end) {
+			end++
+		}
+		for version, err := range exporter.store.ReadVersions(exporter.id, begin, end) {
+			if err == nil {
+				err = exporter.writer.WriteVersion(version.Index, version.Encoded)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		begin = end
+	}
+	return exporter.ctx.Err()
+}

@@ -1,0 +1,187 @@
+package audit
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/node"
+)
+
+// The HTTP paths. Each takes a POST with a JSON Query.
+const (
+	PathStatement = "/v1/audit/statement"
+	PathRows      = "/v1/audit/rows"
+	PathChanges   = "/v1/audit/changes"
+	PathExport    = "/v1/audit/export"
+)
+
+// ErrorTrailer is the HTTP trailer that reports an error after a stream has started.
+const ErrorTrailer = "Vinterdb-Error"
+
+// Bounds on the share of a verifier that auditors can occupy.
+const (
+	maxConcurrentDocuments = 4
+	maxConcurrentStreams   = 2
+	maxQueryBytes          = 64 << 10
+	writeTimeout           = time.Minute
+	writeChunkBytes        = 64 << 10
+)
+
+var errForbidden = errors.New("forbidden")
+
+// Router registers a handler behind a bearer token. *node.Runtime implements it.
+type Router interface {
+	HandleHTTP(pattern string, scope node.Scope, handler http.Handler)
+}
+
+// endpoint is one HTTP path.
+type endpoint struct {
+	slots       chan struct{}
+	contentType string
+	authorize   func(node.Grant, *Query) error
+	write       func(context.Context, Query, io.Writer) error
+}
+
+// Mount registers the prover's HTTP API.
+func (prover *Prover) Mount(router Router) {
+	const jsonType, streamType = "application/json", "application/octet-stream"
+	for path, target := range map[string]endpoint{
+		PathStatement: {prover.documentSlots, jsonType, func(node.Grant, *Query) error { return nil }, encodeResult(prover.ProveStatement)},
+		PathRows:      {prover.documentSlots, jsonType, AuthorizeTable, encodeResult(prover.ProveRows)},
+		PathChanges:   {prover.documentSlots, jsonType, AuthorizeTable, encodeResult(prover.ProveChanges)},
+		PathExport:    {prover.streamSlots, streamType, AuthorizeTable, prover.WriteExport},
+	} {
+		router.HandleHTTP("POST "+path, node.ScopeAudit, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			stream := &responseStream{response: response, contentType: target.contentType}
+			if err := prover.serveRequest(target, stream, request); err != nil {
+				stream.reportError(err)
+			}
+		}))
+	}
+}
+
+func encodeResult[T any](prove func(context.Context, Query) (T, error)) func(context.Context, Query, io.Writer) error {
+	return func(ctx context.Context, query Query, output io.Writer) error {
+		document, err := prove(ctx, query)
+		if err != nil {
+			return err
+		}
+		return json.NewEncoder(output).Encode(document)
+	}
+}
+
+// AuthorizeTable checks that grant covers the queried table. The Prove methods do not check it.
+func AuthorizeTable(grant node.Grant, query *Query) error {
+	database, name, err := query.SplitTableName()
+	if err == nil && !grant.AllowsTable(database, name) {
+		return fmt.Errorf("%w: token %q does not cover table %q", errForbidden, grant.Name, query.Table)
+	}
+	return err
+}
+
+func (prover *Prover) serveRequest(target endpoint, stream *responseStream, request *http.Request) error {
+	var query Query
+	decoder := json.NewDecoder(http.MaxBytesReader(stream.response, request.Body, maxQueryBytes))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&query); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidQuery, err)
+	}
+	if err := target.authorize(node.GetGrant(request.Context()), &query); err != nil {
+		return err
+	}
+
+	prover.requestMutex.RLock()
+	defer prover.requestMutex.RUnlock()
+	ctx, cancel := context.WithCancel(prover.lifetime)
+	defer cancel()
+	defer context.AfterFunc(request.Context(), cancel)()
+	select {
+	case target.slots <- struct{}{}:
+		defer func() { <-target.slots }()
+	case <-ctx.Done():
+	case <-time.After(prover.source.WaitTimeout):
+		return fmt.Errorf("%w: this verifier is already serving %d such requests", ErrUnavailable, cap(target.slots))
+	}
+	if ctx.Err() != nil {
+		return fmt.Errorf("%w: the verifier is stopping", ErrUnavailable)
+	}
+
+	defer stream.interruptWhenDone(prover.lifetime)()
+	output := bufio.NewWriterSize(stream, writeChunkBytes)
+	if err := target.write(ctx, query, output); err != nil {
+		return err
+	}
+	return output.Flush()
+}
+
+// responseStream writes a response body with a deadline per chunk, so that a stalled client cannot
+// hold a slot.
+type responseStream struct {
+	ctx         context.Context
+	response    http.ResponseWriter
+	contentType string
+	hasStarted  bool
+}
+
+// interruptWhenDone makes a blocked Write fail when ctx ends, until the result is called.
+func (stream *responseStream) interruptWhenDone(ctx context.Context) (stop func()) {
+	stream.ctx = ctx
+	interrupted := make(chan struct{})
+	cancel := context.AfterFunc(ctx, func() {
+		defer close(interrupted)
+		stream.setDeadline(time.Now())
+	})
+	return func() {
+		if !cancel() {
+			<-interrupted
+		}
+	}
+}
+
+func (stream *responseStream) setDeadline(deadline time.Time) {
+	// It fails only if the connection is closed, and then the next write fails too.
+	_ = http.NewResponseController(stream.response).SetWriteDeadline(deadline)
+}
+
+func (stream *responseStream) Write(content []byte) (written int, err error) {
+	if !stream.hasStarted {
+		stream.hasStarted = true
+		stream.response.Header().Set("Content-Type", stream.contentType)
+		stream.response.Header().Set("X-Content-Type-Options", "nosniff")
+		stream.response.Header().Set("Trailer", ErrorTrailer)
+	}
+	for written < len(content) && err == nil {
+		if stream.setDeadline(time.Now().Add(writeTimeout)); stream.ctx.Err() != nil {
+			return written, stream.ctx.Err()
+		}
+		var count int
+		count, err = stream.response.Write(content[written:min(len(content), written+writeChunkBytes)])
+		written += count
+	}
+	return written, err
+}
+
+func (stream *responseStream) reportError(err error) {
+	statusCode := http.StatusInternalServerError
+	switch {
+	case stream.hasStarted:
+		stream.response.Header().Set(ErrorTrailer, strconv.QuoteToASCII(err.Error()))
+		return
+	case errors.Is(err, ErrInvalidQuery):
+		statusCode = http.StatusBadRequest
+	case errors.Is(err, errForbidden):
+		statusCode = http.StatusForbidden
+	case errors.Is(err, ErrNotFound):
+		statusCode = http.StatusNotFound
+	case errors.Is(err, ErrUnavailable):
+		statusCode = http.StatusServiceUnavailable
+	}
+	node.WriteError(stream.response, statusCode, err)
+}

@@ -1,0 +1,178 @@
+// Package audit builds the proofs of package claim from a verifier's stores, and serves them over
+// HTTP. Package auditor is the other side.
+package audit
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/vinterhall/vinterdb/internal/keyindex"
+	"github.com/vinterhall/vinterdb/internal/ledger"
+	"github.com/vinterhall/vinterdb/internal/state"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+const (
+	pollInterval         = 10 * time.Millisecond
+	batchRequestInterval = 100 * time.Millisecond
+
+	// DefaultMaxDocumentBytes is the default of Source.MaxDocumentBytes.
+	DefaultMaxDocumentBytes = 64 << 20
+)
+
+// Source is what a Prover reads.
+type Source struct {
+	Ledger   *ledger.Store
+	State    *state.Store
+	KeyIndex *keyindex.Index
+	// GetStatement returns the newest quorum statement that matches Ledger and State.
+	GetStatement func() (proof.QuorumStatement, bool)
+	// RequestBatch makes an idle ledger grow by one batch, without blocking. The proof of a time needs
+	// a later batch, and the key index backfills a new index only as intervals pass.
+	RequestBatch func()
+
+	// WaitTimeout bounds how long a request waits for countersignatures. The default is 5 s.
+	WaitTimeout time.Duration
+	// MaxDocumentBytes approximately bounds a JSON proof, which both sides hold in memory.
+	MaxDocumentBytes int
+}
+
+// Prover answers queries. It is safe for concurrent use.
+type Prover struct {
+	source        Source
+	batchRequests *rate.Limiter
+
+	// Each HTTP request holds requestMutex shared, and one slot of either channel.
+	requestMutex               sync.RWMutex
+	documentSlots, streamSlots chan struct{}
+	lifetime                   context.Context
+	endLifetime                context.CancelFunc
+}
+
+// NewProver returns a prover, which must be closed before the stores are.
+func NewProver(source Source) *Prover {
+	source.WaitTimeout = cmp.Or(source.WaitTimeout, 5*time.Second)
+	source.MaxDocumentBytes = cmp.Or(source.MaxDocumentBytes, DefaultMaxDocumentBytes)
+	prover := &Prover{
+		source: source, batchRequests: rate.NewLimiter(rate.Every(batchRequestInterval), 1),
+		documentSlots: make(chan struct{}, maxConcurrentDocuments), streamSlots: make(chan struct{}, maxConcurrentStreams),
+	}
+	prover.lifetime, prover.endLifetime = context.WithCancel(context.Background())
+	return prover
+}
+
+// Close ends all HTTP requests, waits for them, and refuses later ones.
+func (prover *Prover) Close() {
+	prover.endLifetime()
+	prover.requestMutex.Lock()
+	defer prover.requestMutex.Unlock()
+}
+
+// waitUntil polls condition and returns false if WaitTimeout passes or ctx ends first.
+func (prover *Prover) waitUntil(ctx context.Context, condition func() bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, prover.source.WaitTimeout)
+	defer cancel()
+	for !condition() {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-time.After(pollInterval):
+		}
+	}
+	return true
+}
+
+func (prover *Prover) requestBatch() {
+	if prover.source.RequestBatch != nil && prover.batchRequests.Allow() {
+		prover.source.RequestBatch()
+	}
+}
+
+// anchor is a quorum statement with, if it is available, the key index that it commits to.
+type anchor struct {
+	statement proof.QuorumStatement
+	keyIndex  *keyindex.Anchor
+}
+
+func (anchor anchor) release() {
+	if anchor.keyIndex != nil {
+		anchor.keyIndex.Release()
+	}
+}
+
+// acquireAnchor prefers a statement with a key index, if that reaches height. The result may be
+// below height, and is zero before the first quorum.
+func (prover *Prover) acquireAnchor(height proof.Height) anchor {
+	statement, _ := prover.source.GetStatement()
+	if indexed, found := prover.source.KeyIndex.AcquireAnchor(); found {
+		if indexed.Statement.LastHeight >= min(height, statement.LastHeight) {
+			return anchor{indexed.Statement, indexed}
+		}
+		indexed.Release()
+	}
+	return anchor{statement: statement}
+}
+
+// waitForAnchor returns the height that query selects and an anchor at or above it.
+func (prover *Prover) waitForAnchor(ctx context.Context, query *Query) (proof.Height, anchor, error) {
+	height, err := prover.resolveHeight(ctx, query)
+	if err != nil {
+		return 0, anchor{}, err
+	}
+	var acquired anchor
+	prover.waitUntil(ctx, func() bool {
+		acquired.release()
+		acquired = prover.acquireAnchor(height)
+		return acquired.statement.LastHeight >= height && acquired.keyIndex != nil
+	})
+	countersignedHeight := acquired.statement.LastHeight
+	if isNewest := query.Height == 0 && query.Time == nil; isNewest && countersignedHeight > 0 {
+		height = min(height, countersignedHeight)
+	}
+	if countersignedHeight < height {
+		acquired.release()
+		return 0, anchor{}, fmt.Errorf("%w: height=%d is not countersigned; a quorum has reached height=%d", ErrUnavailable, height, countersignedHeight)
+	}
+	return height, acquired, nil
+}
+
+func (prover *Prover) resolveHeight(ctx context.Context, query *Query) (proof.Height, error) {
+	store := prover.source.Ledger
+	switch {
+	case query.Time == nil:
+		return cmp.Or(query.Height, store.Height(), 1), nil
+	case query.Height != 0:
+		return 0, fmt.Errorf("%w: height excludes time", ErrInvalidQuery)
+	}
+	hasLaterBatch := prover.waitUntil(ctx, func() bool {
+		if store.LastHeader().Timestamp > *query.Time {
+			return true
+		}
+		prover.requestBatch()
+		return false
+	})
+	if last := store.LastHeader(); !hasLaterBatch {
+		return 0, fmt.Errorf("%w: no batch is later than time=%s, so the state at that time is not final; the newest is height=%d at %s",
+			ErrUnavailable, *query.Time, last.Height, last.Timestamp)
+	}
+	height, err := store.FindHeightByTime(*query.Time)
+	if err == nil && height == 0 {
+		err = fmt.Errorf("%w: the ledger starts after time=%s", ErrNotFound, *query.Time)
+	}
+	return height, err
+}
+
+// ProveStatement returns the newest quorum statement as a document that an auditor can pin.
+func (prover *Prover) ProveStatement(ctx context.Context, query Query) (*proof.StatementDocument, error) {
+	_, acquired, err := prover.waitForAnchor(ctx, &query)
+	if err != nil {
+		return nil, err
+	}
+	defer acquired.release()
+	return proof.NewStatementDocument(prover.source.Ledger.Membership(), acquired.statement), nil
+}

@@ -1,0 +1,128 @@
+package audit
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/claim"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// The classes of errors that are not the prover's fault.
+var (
+	// ErrInvalidQuery means that the query is malformed or exceeds a limit.
+	ErrInvalidQuery = errors.New("invalid query")
+	// ErrNotFound means that the table or index does not exist at the height.
+	ErrNotFound = errors.New("not found")
+	// ErrUnavailable means that the same query may succeed later.
+	ErrUnavailable = errors.New("proof is not available now")
+)
+
+// NullText stands for NULL in a query's key values and in exported CSV.
+const NullText = `\N`
+
+// Query is an auditor's question. Key values are in the text form that ParseValue accepts.
+type Query struct {
+	// Table is "DATABASE.TABLE", split at the first dot: the table's name at the selected height.
+	Table string `json:"table,omitempty"`
+	// Index names a secondary index. Empty means the primary key.
+	Index string `json:"index,omitempty"`
+	// Key selects the rows whose leading index columns have these values. Otherwise From and To are
+	// inclusive bounds on the leading columns, and an empty one is unbounded.
+	Key  []string `json:"key,omitempty"`
+	From []string `json:"from,omitempty"`
+	To   []string `json:"to,omitempty"`
+	// Height or Time selects the state. Without either, it is the newest one.
+	Height proof.Height     `json:"height,omitempty"`
+	Time   *proof.Timestamp `json:"time,omitempty"`
+	// FromHeight is the first height of a query for changes or a replay, which ends at the selected state.
+	FromHeight proof.Height `json:"from_height,omitempty"`
+}
+
+// SplitTableName returns the two parts of Table.
+func (query *Query) SplitTableName() (database, name string, err error) {
+	database, name, _ = strings.Cut(query.Table, ".")
+	if database == "" || name == "" {
+		return "", "", fmt.Errorf("%w: table=%q must have the form DATABASE.TABLE", ErrInvalidQuery, query.Table)
+	}
+	return database, name, nil
+}
+
+// EncodeRange returns the key range that the query selects in schema.
+func (query *Query) EncodeRange(schema *table.Schema) (keyRange claim.KeyRange, err error) {
+	index := schema.GetIndex(table.PrimaryIndex)
+	if query.Index != "" {
+		if index = schema.FindIndex(query.Index); index == nil {
+			var names []string
+			for _, existing := range schema.ListIndexes() {
+				names = append(names, existing.Name)
+			}
+			return keyRange, fmt.Errorf("%w: index=%q; the indexes of table %q at that height are %q", ErrNotFound, query.Index, query.Table, names)
+		}
+	}
+	from, to := query.From, query.To
+	if len(query.Key) > 0 {
+		if len(from)+len(to) > 0 {
+			return keyRange, fmt.Errorf("%w: key excludes from and to", ErrInvalidQuery)
+		}
+		from, to = query.Key, query.Key
+	}
+	keyRange.Index = index.ID
+	if keyRange.From, err = encodeBound(schema, index, from); err != nil {
+		return keyRange, err
+	}
+	keyRange.To, err = encodeBound(schema, index, to)
+	return keyRange, err
+}
+
+// EncodeChangedKey returns the primary key of a query for changes. It is empty for the whole table.
+func (query *Query) EncodeChangedKey(schema *table.Schema) ([]byte, error) {
+	if query.Index != "" || len(query.From)+len(query.To) > 0 || len(query.Key) != 0 && len(query.Key) != len(schema.PrimaryKey) {
+		return nil, fmt.Errorf("%w: changes take no key, or all %d values of the primary key", ErrInvalidQuery, len(schema.PrimaryKey))
+	}
+	return encodeBound(schema, schema.GetIndex(table.PrimaryIndex), query.Key)
+}
+
+func encodeBound(schema *table.Schema, index *table.Index, texts []string) (bound []byte, err error) {
+	if len(texts) > len(index.Columns) {
+		return nil, fmt.Errorf("%w: %d key values for the %d columns of index %q", ErrInvalidQuery, len(texts), len(index.Columns), index.Name)
+	}
+	for position, text := range texts {
+		column := schema.GetColumn(index.Columns[position])
+		value, err := ParseValue(&column.Type, text)
+		if err != nil {
+			return nil, fmt.Errorf("%w: key value %q for column %q of type %s: %w", ErrInvalidQuery, text, column.Name, column.Type, err)
+		}
+		bound = schema.AppendIndexKeyValue(bound, index, position, value)
+	}
+	return bound, nil
+}
+
+// ParseValue parses NullText, 0x and hexadecimal digits for a binary type, or MySQL's text form.
+func ParseValue(columnType *table.Type, text string) (table.Value, error) {
+	if text == NullText {
+		return table.Value{}, nil
+	}
+	if digits, isHex := strings.CutPrefix(text, "0x"); isHex && columnType.IsBinaryString() {
+		content, err := hex.DecodeString(digits)
+		if err != nil {
+			return table.Value{}, err
+		}
+		text = string(content)
+	}
+	return columnType.Parse(text)
+}
+
+// AppendValue is the inverse of ParseValue.
+func AppendValue(buffer []byte, columnType *table.Type, value table.Value) []byte {
+	switch {
+	case value.IsNull():
+		return append(buffer, NullText...)
+	case columnType.IsBinaryString():
+		return hex.AppendEncode(append(buffer, "0x"...), value.Bytes())
+	}
+	return columnType.AppendText(buffer, value)
+}

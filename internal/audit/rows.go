@@ -1,0 +1,73 @@
+package audit
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/vinterhall/vinterdb/internal/keyindex"
+	"github.com/vinterhall/vinterdb/proof/claim"
+	"github.com/vinterhall/vinterdb/proof/keyrun"
+)
+
+// ProveRows proves a row, its absence, or all rows of a key range.
+func (prover *Prover) ProveRows(ctx context.Context, query Query) (document *claim.RowsDocument, err error) {
+	prover.waitUntil(ctx, func() bool {
+		document, err = buildDocument(ctx, prover, &query, func(builder *builder) *claim.RowsDocument { return builder.proveRows(&query) })
+		isBackfilling := errors.Is(err, keyindex.ErrNotCovered)
+		if isBackfilling {
+			prover.requestBatch()
+		}
+		return !isBackfilling
+	})
+	return document, err
+}
+
+func (builder *builder) proveRows(query *Query) *claim.RowsDocument {
+	schema := builder.table.Schema
+	keyRange, err := query.EncodeRange(schema)
+	if builder.recordError(err) {
+		return nil
+	}
+	selection, isSingleKey, err := keyRange.Resolve(schema, builder.snapshot.Height())
+	if err == nil && bytes.Compare(selection.Lower, selection.Upper) >= 0 {
+		err = fmt.Errorf("%w: from=%q is above to=%q", ErrInvalidQuery, query.From, query.To)
+	}
+	if builder.recordError(err) {
+		return nil
+	}
+	document := &claim.RowsDocument{Subject: builder.getSubject(claim.TypeRows), Range: keyRange, Table: builder.proveTable(builder.newest, schema.ID)}
+	if isSingleKey {
+		if version, found := builder.findVersion(schema.ID, keyRange.From); found {
+			document.Rows = []claim.RowProof{builder.proveRow(schema.ID, version)}
+			return document
+		}
+	}
+	if document.KeyIndex = builder.proveKeyRange(selection); builder.err != nil {
+		return nil
+	}
+	keys, err := claim.VerifyCandidateKeys(document.KeyIndex, &builder.statement.Statement, schema, selection)
+	builder.recordError(err)
+	for index := 0; index < len(keys) && builder.err == nil; index++ {
+		document.Rows = append(document.Rows, builder.proveRow(schema.ID, builder.getVersion(schema.ID, keys[index])))
+	}
+	return document
+}
+
+func (builder *builder) proveKeyRange(selection keyrun.Range) *keyrun.RangeProof {
+	if builder.keyIndex == nil {
+		builder.recordError(fmt.Errorf("%w: this verifier's key index has no countersigned state at height=%d yet; it is at height=%d",
+			ErrUnavailable, selection.Height, builder.KeyIndex.Height()))
+		return nil
+	}
+	// Blocks are hexadecimal in JSON and expand again as keys, so they get a fraction of the budget.
+	rangeProof, err := builder.keyIndex.ProveRange(selection, builder.remainingBytes/8)
+	if errors.Is(err, keyindex.ErrRangeTooLarge) {
+		err = fmt.Errorf("%w: %w; request fewer keys, or export the table", ErrInvalidQuery, err)
+	} else if errors.Is(err, keyindex.ErrNotCovered) {
+		err = fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	builder.recordError(err)
+	return rangeProof
+}
