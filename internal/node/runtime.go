@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -145,6 +146,22 @@ func (runtime *Runtime) loadSecrets() error {
 // GetDataPath returns the path of name inside the data directory.
 func (runtime *Runtime) GetDataPath(name string) string {
 	return runtime.FS.PathJoin(runtime.Config.DataDirectory, name)
+}
+
+// RemoveDataPath durably removes name from the data directory. A crash leaves all of it or none.
+func (runtime *Runtime) RemoveDataPath(name string) error {
+	path := runtime.GetDataPath(name)
+	removedPath := path + ".removed"
+	if err := runtime.FS.RemoveAll(removedPath); err != nil {
+		return err
+	}
+	if err := runtime.FS.Rename(path, removedPath); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if err := durable.SyncDirectory(runtime.FS, runtime.Config.DataDirectory); err != nil {
+		return err
+	}
+	return runtime.FS.RemoveAll(removedPath)
 }
 
 // serve runs the peer and HTTP servers for as long as the role runs.

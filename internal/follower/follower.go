@@ -1,0 +1,158 @@
+// Package follower is what replica nodes and verifiers share: a verified copy of the ledger, and the
+// state that results from replaying it.
+package follower
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vinterhall/vinterdb/internal/durable"
+	"github.com/vinterhall/vinterdb/internal/integrity"
+	"github.com/vinterhall/vinterdb/internal/ledger"
+	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/internal/relay"
+	"github.com/vinterhall/vinterdb/internal/replay"
+	"github.com/vinterhall/vinterdb/internal/state"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// Subdirectories of the data directory.
+const (
+	LedgerDirectoryName = "ledger"
+	StateDirectoryName  = "state"
+)
+
+// Options holds a role's hooks.
+type Options struct {
+	// DiscardAbove durably discards what the role has derived from the batches above height, which a
+	// fork recovery is about to remove. It may be called again after a crash.
+	DiscardAbove func(height proof.Height) error
+}
+
+// Follower keeps a party node's ledger and state current. Its exported fields never change.
+type Follower struct {
+	Ledger     *ledger.Store
+	State      *state.Store
+	Subscriber *relay.Subscriber
+	Guard      *integrity.Guard
+
+	runtime        *node.Runtime
+	options        Options
+	committedCount atomic.Uint64
+	abortedCount   atomic.Uint64
+}
+
+// Open opens the stores in the node's data directory. Nothing advances until Run.
+func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Follower, error) {
+	store, err := ledger.Open(ledger.Options{
+		FS: runtime.FS, Directory: runtime.GetDataPath(LedgerDirectoryName),
+		ArchiveDirectory: runtime.Config.Storage.ArchiveDirectory, Genesis: runtime.Genesis,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open the ledger: %w", err)
+	}
+	runtime.Endpoint.SetMembership(store.Membership().Latest())
+	follower := &Follower{Ledger: store, runtime: runtime, options: options}
+	server := relay.NewServer(relay.ServerConfig{Endpoint: runtime.Endpoint, Store: store, Logger: runtime.Logger})
+	if follower.Guard, err = integrity.OpenGuard(ctx, runtime, store, follower.discardAbove); err == nil {
+		err = follower.openState()
+	}
+	if err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	follower.Subscriber = relay.NewSubscriber(relay.SubscriberConfig{
+		Endpoint: runtime.Endpoint, Store: store, Server: server, Self: runtime.Self, Logger: runtime.Logger,
+		OnEvidence: follower.Guard.ReportEvidence,
+	})
+	runtime.RegisterCounter("committed_transactions_total", "Replayed transactions of all parties that committed.", follower.committedCount.Load)
+	runtime.RegisterCounter("aborted_transactions_total", "Replayed transactions of all parties that aborted.", follower.abortedCount.Load)
+	runtime.RegisterGauge("replay_backlog_batches", "Checkpointed batches that this node has not replayed.", func() float64 {
+		return max(0, float64(follower.Subscriber.ReceivedHeight())-float64(follower.State.Height()))
+	})
+	return follower, nil
+}
+
+func (follower *Follower) getStateOptions() state.Options {
+	runtime := follower.runtime
+	return state.Options{
+		Directory: runtime.GetDataPath(StateDirectoryName), FS: runtime.FS, Logger: runtime.Logger,
+		CacheBytes: int64(runtime.Config.Storage.CacheMiB) << 20,
+		BeforeSync: func(proof.Height) error { return follower.Ledger.Sync() },
+	}
+}
+
+func (follower *Follower) openState() (err error) {
+	if follower.State, err = state.Open(follower.getStateOptions()); err != nil {
+		return fmt.Errorf("open the state: %w", err)
+	}
+	if stateHeight, ledgerHeight := follower.State.Height(), follower.Ledger.Height(); stateHeight > ledgerHeight {
+		return errors.Join(follower.State.Close(), fmt.Errorf(
+			"%w: the state is at height=%d but the ledger ends at height=%d; empty data_dir to copy both from a peer",
+			durable.ErrCorrupt, stateHeight, ledgerHeight))
+	}
+	return nil
+}
+
+func (follower *Follower) discardAbove(height proof.Height) error {
+	if err := follower.runtime.RemoveDataPath(StateDirectoryName); err != nil {
+		return err
+	}
+	return follower.options.DiscardAbove(height)
+}
+
+// Run follows the ledger until ctx ends or a store fails. After each batch is visible in State it calls
+// onApplied, which may be nil and delays replay for as long as it runs.
+func (follower *Follower) Run(ctx context.Context, onApplied func(*proof.Batch, *replay.Result) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return follower.Subscriber.Run(ctx) })
+	group.Go(func() error { return follower.Guard.Run(ctx) })
+	group.Go(func() error { return integrity.MaintainLedger(ctx, follower.runtime, follower.Ledger) })
+	group.Go(func() error { return follower.replayLedger(ctx, onApplied) })
+	group.Go(func() error {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-follower.Ledger.Failed():
+			return follower.Ledger.Err()
+		case <-follower.State.Failed():
+			return follower.State.Err()
+		}
+	})
+	return group.Wait()
+}
+
+// Close makes the applied height durable and closes the stores. Run must have returned.
+func (follower *Follower) Close() error {
+	return errors.Join(follower.State.Close(), follower.Ledger.Close())
+}
+
+// GetStatus returns the status fields that do not depend on the role.
+func (follower *Follower) GetStatus() node.Status {
+	height := follower.State.Height()
+	status := node.Status{Height: height, Epoch: follower.Ledger.Membership().Latest().Epoch}
+	switch receivedHeight := follower.Subscriber.ReceivedHeight(); {
+	case follower.Guard.IsForked():
+		status.Detail = "the log is forked"
+	case follower.Subscriber.IsFresh(height):
+		status.Ready = true
+	case receivedHeight > height:
+		status.Detail = fmt.Sprintf("catching up: %d batches behind", receivedHeight-height)
+	default:
+		status.Detail = "no heartbeat from a log leader"
+	}
+	status.Stale = !status.Ready
+	return status
+}
+
+// GetCountersignatureLag returns the age in seconds of the oldest batch above countersignedHeight, or 0.
+func (follower *Follower) GetCountersignatureLag(countersignedHeight proof.Height) float64 {
+	header, err := follower.Ledger.ReadHeader(countersignedHeight + 1)
+	if err != nil {
+		return 0
+	}
+	return max(0, follower.runtime.Now().Sub(header.Timestamp.Time()).Seconds())
+}

@@ -1,0 +1,187 @@
+// Package hashindex maps transaction hashes to positions, for resolving unknown outcomes.
+//
+// Every transaction is added and almost none is looked up, so the index is the cheapest to write that
+// still avoids a scan of the ledger: entries collect in an append-only tail, and each full tail becomes
+// a sorted run that is never merged. A lookup is one binary search per run.
+package hashindex
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"slices"
+	"sort"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vinterhall/vinterdb/internal/durable"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
+)
+
+// DefaultRunLength makes a run of 20 MiB, and 2,000 runs for 2 billion transactions.
+const DefaultRunLength = 1 << 20
+
+const entrySize = 16 + durable.ChecksumSize
+
+var (
+	entriesFormat  = durable.Format{Name: "transaction hash entries", Version: 1}
+	manifestFormat = durable.Format{Name: "transaction hash manifest", Version: 1}
+)
+
+type entry struct {
+	hashPrefix uint64
+	position   proof.Position
+}
+
+func (e entry) appendEncoding(buffer []byte) []byte {
+	return durable.AppendChecksum(canon.AppendUint64(canon.AppendUint64(buffer, e.hashPrefix), e.position), len(buffer))
+}
+
+func readEntries(array *durable.Array, first, count uint64) ([]entry, error) {
+	encoded := make([]byte, count*entrySize)
+	if err := array.Read(first, encoded); err != nil {
+		return nil, err
+	}
+	entries := make([]entry, 0, count)
+	for chunk := range slices.Chunk(encoded, entrySize) {
+		if _, err := durable.VerifyChecksum(chunk); err != nil {
+			return nil, err
+		}
+		entries = append(entries, entry{binary.BigEndian.Uint64(chunk), proof.Position(binary.BigEndian.Uint64(chunk[8:]))})
+	}
+	return entries, nil
+}
+
+// Index is not safe for concurrent use. After a crash it reopens at the Height of its last Sync.
+type Index struct {
+	fileSystem   vfs.FS
+	manifestPath string
+	runLength    uint64
+	runs, tail   *durable.Array
+	height       proof.Height
+}
+
+// Open opens or creates the index in directory. runLength applies to a new index only.
+func Open(fileSystem vfs.FS, directory string, runLength uint64) (*Index, error) {
+	if err := durable.MakeDirectory(fileSystem, directory); err != nil {
+		return nil, err
+	}
+	index := &Index{fileSystem: fileSystem, manifestPath: fileSystem.PathJoin(directory, "manifest"), runLength: runLength}
+	var runEntryCount, tailEntryCount uint64
+	manifest, err := manifestFormat.ReadFile(fileSystem, index.manifestPath)
+	if err == nil {
+		reader := canon.NewReader(manifest)
+		index.height, index.runLength = proof.Height(reader.ReadUvarint()), reader.ReadUvarint()
+		runEntryCount, tailEntryCount = reader.ReadUvarint(), reader.ReadUvarint()
+		err = reader.Finish()
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if index.runs, err = durable.OpenArray(fileSystem, fileSystem.PathJoin(directory, "runs"), entriesFormat, entrySize); err != nil {
+		return nil, err
+	}
+	if index.tail, err = durable.OpenArray(fileSystem, fileSystem.PathJoin(directory, "tail"), entriesFormat, entrySize); err != nil {
+		return nil, errors.Join(err, index.runs.Close())
+	}
+	if err := errors.Join(index.runs.Truncate(runEntryCount), index.tail.Truncate(tailEntryCount)); err != nil {
+		return nil, errors.Join(err, index.Close())
+	}
+	return index, nil
+}
+
+// Close releases the files without syncing them.
+func (index *Index) Close() error { return errors.Join(index.runs.Close(), index.tail.Close()) }
+
+// Height returns the newest height whose batch has been added.
+func (index *Index) Height() proof.Height { return index.height }
+
+// AddBatch adds the transactions of party in batch, which is at Height+1.
+func (index *Index) AddBatch(batch *proof.Batch, party proof.PartyID) error {
+	var buffer [entrySize]byte
+	position := batch.Header.FirstPosition
+	for submissionIndex := range batch.Submissions {
+		submission := &batch.Submissions[submissionIndex]
+		for offset := range submission.Transactions {
+			added := entry{binary.BigEndian.Uint64(submission.TransactionHashes[offset][:]), position}
+			position++
+			if submission.Transactions[offset].Party != party {
+				continue
+			}
+			if err := index.tail.Append(added.appendEncoding(buffer[:0])); err != nil {
+				return err
+			}
+			if index.tail.Count() == index.runLength {
+				if err := index.sortTailIntoRun(); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	index.height = batch.Header.Height
+	return nil
+}
+
+// sortTailIntoRun syncs before the tail is reused. A crash can then make the caller add the current
+// batch again, which only repeats entries.
+func (index *Index) sortTailIntoRun() error {
+	entries, err := readEntries(index.tail, 0, index.runLength)
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(entries, func(left, right entry) int { return cmp.Compare(left.hashPrefix, right.hashPrefix) })
+	encoded := make([]byte, 0, len(entries)*entrySize)
+	for _, sorted := range entries {
+		encoded = sorted.appendEncoding(encoded)
+	}
+	if err := index.runs.Append(encoded); err != nil {
+		return err
+	}
+	if err := index.tail.Truncate(0); err != nil {
+		return err
+	}
+	return index.Sync()
+}
+
+// Sync makes the index durable up to Height.
+func (index *Index) Sync() error {
+	if err := errors.Join(index.runs.Sync(), index.tail.Sync()); err != nil {
+		return err
+	}
+	var manifest []byte
+	for _, field := range []uint64{uint64(index.height), index.runLength, index.runs.Count(), index.tail.Count()} {
+		manifest = canon.AppendUvarint(manifest, field)
+	}
+	return manifestFormat.WriteFile(index.fileSystem, index.manifestPath, manifest)
+}
+
+// FindCandidates returns, in ascending order, the positions whose hashes start with the same eight
+// bytes as hash. The caller compares the whole hashes in the ledger.
+func (index *Index) FindCandidates(hash proof.Hash) ([]proof.Position, error) {
+	hashPrefix := binary.BigEndian.Uint64(hash[:])
+	tail, err := readEntries(index.tail, 0, index.tail.Count())
+	var positions []proof.Position
+	for _, candidate := range tail {
+		if candidate.hashPrefix == hashPrefix {
+			positions = append(positions, candidate.position)
+		}
+	}
+	for runStart := uint64(0); err == nil && runStart < index.runs.Count(); runStart += index.runLength {
+		readEntry := func(offset int) entry {
+			entries, readErr := readEntries(index.runs, runStart+uint64(offset), 1)
+			if readErr != nil {
+				err = readErr
+				return entry{hashPrefix: ^hashPrefix}
+			}
+			return entries[0]
+		}
+		offset := sort.Search(int(index.runLength), func(offset int) bool { return readEntry(offset).hashPrefix >= hashPrefix })
+		for ; offset < int(index.runLength) && readEntry(offset).hashPrefix == hashPrefix; offset++ {
+			positions = append(positions, readEntry(offset).position)
+		}
+	}
+	slices.Sort(positions)
+	return slices.Compact(positions), err
+}
