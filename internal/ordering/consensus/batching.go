@@ -1,0 +1,176 @@
+package consensus
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/logclient"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+const (
+	// Every node of the network pays for each batch with a checkpoint verification and a state digest.
+	// The gap after a batch therefore grows with its transactions, from none after a lone commit to
+	// maxBatchGap under load. journal/ordering-batching.md has the measurements.
+	batchGapPerTransaction = 500 * time.Microsecond
+	maxBatchGap            = 3 * time.Millisecond
+	// minClosingDelay is how long traffic must have stopped before an empty batch closes the interval.
+	minClosingDelay = 50 * time.Millisecond
+
+	maxUncheckpointedBatches = 64
+	maxUncheckpointedBytes   = 32 << 20
+
+	// The leader orders at most submissionBudgetFactor times Limits.SubmissionsPerSecond, with bursts of
+	// submissionBurst. Honest nodes pace themselves to the limit, so only a flooding party waits.
+	submissionBudgetFactor = 2
+	submissionBurst        = 250 * time.Millisecond
+)
+
+// batchPacer holds the monotonic times that decide when the next batch is due.
+type batchPacer struct {
+	// idleDeadline applies if every batch has a checkpoint, and busyDeadline otherwise.
+	idleDeadline, busyDeadline time.Duration
+	// closingDeadline is when an empty batch must close the countersigned interval.
+	closingDeadline time.Duration
+	// budgetUsedUntil is the time up to which the submission budget has been spent.
+	budgetUsedUntil time.Duration
+}
+
+// Submit queues a decoded submission for ordering. client gets a reply only if the submission will
+// never be ordered. Its signature is checked in replay: here the connection authenticates it.
+func (node *Node) Submit(client Client, requestID uint64, submission proof.Submission) {
+	node.handleInput(func() {
+		queued := &queuedSubmission{request{client, requestID}, submission}
+		membership := node.getMembership()
+		if !node.acceptsRequests() {
+			queued.reject(logclient.CodeNotLeader)
+		} else if err := queued.validate(membership); err != nil {
+			queued.rejectAsInvalid(err)
+		} else if !node.leadership.queue.push(client.Peer().Party, len(membership.Parties), queued) {
+			node.overloadCount++
+			queued.reject(logclient.CodeOverloaded)
+		}
+	})
+}
+
+// GetOverloadCount returns the number of submissions rejected with CodeOverloaded.
+func (node *Node) GetOverloadCount() uint64 { return node.overloadCount }
+
+func (queued *queuedSubmission) validate(membership *proof.Membership) error {
+	sender := queued.client.Peer()
+	named, found := membership.FindNode(queued.submission.Node)
+	if !found || named.Role == proof.RoleLog || named.PublicKey != sender.PublicKey {
+		return fmt.Errorf("the submission names node=%d, which is not a party node with the key of the sender %s", queued.submission.Node, sender.Name)
+	}
+	return queued.submission.CheckLimits(membership.Limits)
+}
+
+func (node *Node) rejectWaitingRequests() {
+	node.leadership.queue.drain(func(queued *queuedSubmission) bool {
+		queued.reject(logclient.CodeNotLeader)
+		return true
+	})
+	for _, waiting := range node.leadership.proposals {
+		waiting.reject(logclient.CodeNotLeader)
+	}
+	node.leadership.proposals = nil
+}
+
+// advanceBatching appends the batches that are due.
+func (node *Node) advanceBatching() time.Duration {
+	leadership := node.leadership
+	for node.acceptsRequests() {
+		last := node.log.LastHeader()
+		// A configuration change is ordered alone, between two checkpoints.
+		isChanging := len(leadership.proposals) > 0 || !last.ConfigChangeHash.IsZero() || node.voters.isJoint()
+		switch {
+		case isChanging && len(leadership.uncheckpointed) > 0,
+			len(leadership.uncheckpointed) >= maxUncheckpointedBatches,
+			leadership.uncheckpointedBytes >= maxUncheckpointedBytes:
+			return noDeadline
+		case len(leadership.proposals) > 0 && node.processProposal():
+		case node.checkFormatVersion(last.Height+1) != nil:
+			return noDeadline
+		case !containsNode(node.voters.incoming, node.config.Self):
+			node.startHandover()
+			return noDeadline
+		case node.voters.isJoint() || !last.ConfigChangeHash.IsZero() || last.Height < leadership.fenceHeight:
+			// After a change, this also yields a checkpoint and a statement under the new membership.
+			node.proposeBatch(nil, nil)
+		default:
+			if deadline := leadership.getBatchDeadline(); node.now < deadline {
+				return deadline
+			}
+			node.proposeBatch(node.takeSubmissions(), nil)
+		}
+	}
+	return noDeadline
+}
+
+func (leadership *leadership) getBatchDeadline() time.Duration {
+	switch pacer := &leadership.pacer; {
+	case leadership.queue.isEmpty():
+		return pacer.closingDeadline
+	case len(leadership.uncheckpointed) == 0:
+		return max(pacer.idleDeadline, pacer.budgetUsedUntil-submissionBurst)
+	default:
+		return max(pacer.busyDeadline, pacer.budgetUsedUntil-submissionBurst)
+	}
+}
+
+// takeSubmissions removes the content of the next batch from the queue.
+func (node *Node) takeSubmissions() (submissions []proof.Submission) {
+	membership, pacer := node.getMembership(), &node.leadership.pacer
+	limits := &membership.Limits
+	size, transactionCount := proof.BatchOverheadBytes, 0
+	node.leadership.queue.drain(func(queued *queuedSubmission) bool {
+		// Limits and keys can have changed since the submission was admitted.
+		if err := queued.validate(membership); err != nil {
+			queued.rejectAsInvalid(err)
+			return true
+		}
+		size += len(queued.submission.Encoded)
+		transactionCount += len(queued.submission.Transactions)
+		if size > limits.MaxBatchBytes || transactionCount > limits.MaxBatchTransactions ||
+			len(submissions) == limits.MaxBatchSubmissions || pacer.budgetUsedUntil-submissionBurst > node.now {
+			return false
+		}
+		pacer.budgetUsedUntil = max(pacer.budgetUsedUntil, node.now) + time.Second/time.Duration(submissionBudgetFactor*limits.SubmissionsPerSecond)
+		submissions = append(submissions, queued.submission)
+		return true
+	})
+	return submissions
+}
+
+func (node *Node) proposeBatch(submissions []proof.Submission, change *proof.ConfigChange) {
+	batch := node.buildBatch(submissions, change)
+	node.stagedBatches = []*proof.Batch{batch}
+	stopOnError(node.raft.Propose(batch.Encoded))
+	node.processRaftOutput()
+}
+
+// buildBatch returns the leader's next batch, which the caller must append.
+func (node *Node) buildBatch(submissions []proof.Submission, change *proof.ConfigChange) *proof.Batch {
+	leadership, membership, previous := node.leadership, node.getMembership(), node.log.LastHeader()
+	stopOnError(node.checkFormatVersion(previous.Height + 1))
+	batch := proof.NewBatch(membership, &previous, node.hardState.Term, node.estimateTime(), submissions, change)
+	if len(leadership.uncheckpointed) == 0 {
+		leadership.progressDeadline = node.now + checkpointTimeout
+	}
+	leadership.uncheckpointed = append(leadership.uncheckpointed, uncheckpointedBatch{height: batch.Header.Height, size: len(batch.Encoded)})
+	leadership.uncheckpointedBytes += len(batch.Encoded)
+	leadership.pacer.recordBatch(node.now, &batch.Header, membership.Limits)
+	return batch
+}
+
+func (pacer *batchPacer) recordBatch(now time.Duration, header *proof.Header, limits proof.Limits) {
+	load := max(header.TransactionCount, header.SubmissionCount, 1) - 1
+	pacer.idleDeadline = now + min(maxBatchGap, batchGapPerTransaction*time.Duration(load))
+	pacer.busyDeadline = now + maxBatchGap
+	pacer.closingDeadline = noDeadline
+	if !limits.EndsInterval(header) {
+		interval := limits.IntervalDuration()
+		elapsed := time.Duration(int64(header.Timestamp)%interval.Microseconds()) * time.Microsecond
+		pacer.closingDeadline = now + max(interval-elapsed, minClosingDelay)
+	}
+}

@@ -1,0 +1,155 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+const (
+	// Followers get a heartbeat at every tick: alternately the library's periodic one, and one that
+	// confirms the quorum for Environment.PublishHeartbeat.
+	tickInterval         = 100 * time.Millisecond
+	ticksPerConfirmation = 2
+	// quorumCheckTicks is the period in which a leader must hear from a majority, or it steps down.
+	quorumCheckTicks        = 10
+	followerActivityTimeout = 500 * time.Millisecond
+	// HandoverTimeout bounds one attempt to transfer the leadership.
+	HandoverTimeout = quorumCheckTicks * tickInterval
+	// checkpointTimeout is how long a leader whose followers answer may fail to produce a checkpoint.
+	checkpointTimeout = 5 * time.Second
+)
+
+// leadership is the state of a leader in one term.
+type leadership struct {
+	nextTick  time.Duration
+	tickCount uint64
+	followers map[proof.NodeID]*follower
+	// transferee is the node to which the leadership is being transferred, or 0.
+	transferee proof.NodeID
+	// uncheckpointed holds the batches of this term above the checkpoint, in order.
+	uncheckpointed      []uncheckpointedBatch
+	uncheckpointedBytes int
+	// progressDeadline applies while uncheckpointed is not empty.
+	progressDeadline time.Duration
+
+	queue     fairQueue
+	proposals []proposal
+	pacer     batchPacer
+	// fenceHeight is a height that the log must reach, because a recovering node waits for it.
+	fenceHeight proof.Height
+}
+
+// follower is what a leader knows about another node, beyond Raft's progress tracking.
+type follower struct {
+	activeUntil          time.Duration
+	sentCheckpointHeight proof.Height
+	// fenceHeight is the first height that was appended after the leader learned of fencedIncarnation.
+	fencedIncarnation uint64
+	fenceHeight       proof.Height
+}
+
+func (node *Node) beginLeadership() {
+	node.leadership = &leadership{nextTick: node.now + tickInterval, followers: map[proof.NodeID]*follower{}}
+}
+
+func (leadership *leadership) getFollower(id proof.NodeID) *follower {
+	if leadership.followers[id] == nil {
+		leadership.followers[id] = &follower{}
+	}
+	return leadership.followers[id]
+}
+
+func (node *Node) isActive(id proof.NodeID) bool {
+	return id == node.config.Self || node.now < node.leadership.getFollower(id).activeUntil
+}
+
+func (node *Node) acceptsRequests() bool {
+	return node.err == nil && node.leadership != nil && node.leadership.transferee == 0 && !node.election.isStopping
+}
+
+func (node *Node) advanceLeadership() time.Duration {
+	if node.leadership != nil && node.now >= node.leadership.nextTick {
+		node.tickLeader()
+	}
+	if node.leadership == nil {
+		return noDeadline
+	}
+	return min(node.advanceBatching(), node.leadership.nextTick)
+}
+
+func (node *Node) tickLeader() {
+	leadership := node.leadership
+	if len(leadership.uncheckpointed) > 0 && node.now >= leadership.progressDeadline && len(node.voters.peers) > 0 {
+		node.logger.Warn("resigning: no checkpoint was formed", "timeout", checkpointTimeout, "height", node.log.CheckpointHeight())
+		node.election.ignoredUntil[node.config.Self] = node.now + faultyLeaderTimeout
+		node.startRaft()
+		return
+	}
+	leadership.nextTick = node.now + tickInterval
+	leadership.tickCount++
+	node.raft.Tick()
+	leadership.transferee = proof.NodeID(node.raft.BasicStatus().LeadTransferee)
+	node.processRaftOutput()
+	if node.leadership != nil && leadership.tickCount%ticksPerConfirmation == 1 && node.hasCheckpointInTerm() {
+		node.requestConfirmation()
+		node.processRaftOutput()
+	}
+}
+
+// requestConfirmation starts a round of heartbeats that ends in publishHeartbeat.
+func (node *Node) requestConfirmation() {
+	node.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, uint64(node.now)))
+}
+
+func (node *Node) publishHeartbeat(confirmation raft.ReadState) {
+	if node.leadership != nil {
+		node.environment.PublishHeartbeat(Heartbeat{
+			Term: node.hardState.Term, Height: node.log.CheckpointHeight(),
+			ConfirmedAt: time.Duration(binary.BigEndian.Uint64(confirmation.RequestCtx)),
+		})
+	}
+}
+
+// PrepareStop begins a planned stop: the node no longer campaigns or takes requests. It reports
+// whether a transfer of the leadership has started. The caller should then keep the node running
+// until Status names another leader, or for HandoverTimeout.
+func (node *Node) PrepareStop() (isHandingOver bool) {
+	node.handleInput(func() {
+		node.election.isStopping = true
+		isHandingOver = node.leadership != nil && node.startHandover()
+	})
+	return isHandingOver
+}
+
+// IsHandoverPending reports whether a node that PrepareStop found leading should still wait.
+func (node *Node) IsHandoverPending() bool {
+	if node.leadership != nil {
+		return node.leadership.transferee != 0 && node.isActive(node.leadership.transferee)
+	}
+	return node.election.leader == 0
+}
+
+// startHandover transfers the leadership to the active follower with the longest log, if there is one.
+func (node *Node) startHandover() bool {
+	var transferee proof.NodeID
+	var longestMatch uint64
+	node.raft.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id := proof.NodeID(raftID); id != node.config.Self && node.isActive(id) && progress.Match > longestMatch {
+			transferee, longestMatch = id, progress.Match
+		}
+	})
+	if transferee == 0 {
+		return false
+	}
+	node.logger.Info("handing over the leadership", "transferee_id", transferee)
+	node.leadership.transferee = transferee
+	node.rejectWaitingRequests()
+	node.raft.TransferLeader(uint64(transferee))
+	node.processRaftOutput()
+	return true
+}

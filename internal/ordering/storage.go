@@ -1,0 +1,98 @@
+package ordering
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vinterhall/vinterdb/internal/durable"
+	"github.com/vinterhall/vinterdb/internal/ledger"
+	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/internal/ordering/consensus"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
+)
+
+// Names inside the data directory.
+const (
+	ledgerDirectoryName = "ledger"
+	hardStateFileName   = "raft-state"
+)
+
+var hardStateFormat = durable.Format{Name: "vinterdb raft state", Version: 1}
+
+func openLedger(fileSystem vfs.FS, config node.Config, genesis *proof.Genesis) (*ledger.Store, error) {
+	return ledger.Open(ledger.Options{
+		FS: fileSystem, Directory: fileSystem.PathJoin(config.DataDirectory, ledgerDirectoryName),
+		ArchiveDirectory: config.Storage.ArchiveDirectory, Genesis: genesis,
+	})
+}
+
+func appendHardState(buffer []byte, state consensus.HardState) []byte {
+	return canon.AppendUint32(canon.AppendUint64(buffer, state.Term), state.Vote)
+}
+
+func readHardState(reader *canon.Reader) consensus.HardState {
+	return consensus.HardState{Term: reader.ReadUint64(), Vote: proof.NodeID(reader.ReadUint32())}
+}
+
+// loadHardState returns the zero state if the file at path does not exist.
+func loadHardState(fileSystem vfs.FS, path string) (consensus.HardState, error) {
+	payload, err := hardStateFormat.ReadFile(fileSystem, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return consensus.HardState{}, nil
+	} else if err != nil {
+		return consensus.HardState{}, err
+	}
+	reader := canon.NewReader(payload)
+	state := readHardState(&reader)
+	return state, reader.Finish()
+}
+
+type syncRequest struct {
+	mark       consensus.Mark
+	storesMark bool
+}
+
+func (service *logNode) StartSync(mark consensus.Mark, storesMark bool) {
+	service.syncRequests <- syncRequest{mark, storesMark}
+}
+
+// runSyncs performs the disk syncs. Its first error stops the node: after a failed sync the content of
+// the disk is unknown, so nothing that waits for it may be acknowledged.
+func (service *logNode) runSyncs(ctx context.Context) error {
+	var storedState consensus.HardState
+	refreshTicker := time.NewTicker(markRefreshInterval)
+	defer refreshTicker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-refreshTicker.C:
+			service.marks.refresh()
+		case request := <-service.syncRequests:
+			if state := request.mark.HardState; state != storedState {
+				path := service.runtime.GetDataPath(hardStateFileName)
+				if err := hardStateFormat.WriteFile(service.runtime.FS, path, appendHardState(nil, state)); err != nil {
+					return fmt.Errorf("store term=%d and the vote: %w", state.Term, err)
+				}
+				storedState = state
+			}
+			start := time.Now()
+			if err := service.store.Sync(); err != nil {
+				return err
+			}
+			service.syncDuration.Observe(time.Since(start).Seconds())
+			if request.storesMark {
+				if err := service.marks.store(request.mark); err != nil {
+					return err
+				}
+			}
+			service.update((*consensus.Node).CompleteSync)
+		}
+	}
+}
