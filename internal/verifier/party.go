@@ -1,0 +1,108 @@
+package verifier
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vinterhall/vinterdb/internal/integrity"
+	"github.com/vinterhall/vinterdb/internal/notify"
+	"github.com/vinterhall/vinterdb/internal/transport"
+	"github.com/vinterhall/vinterdb/internal/verifier/verifierclient"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
+)
+
+const minSummaryInterval = 50 * time.Millisecond
+
+// partyServer is the verifier's side of package verifierclient.
+type partyServer struct {
+	*environment
+	tally   *tally
+	witness *witness
+}
+
+func (server *partyServer) registerServices() {
+	for service, handler := range map[string]transport.Handler{
+		verifierclient.SummaryService: server.serveSummaries, verifierclient.SignatureService: server.serveSignatures,
+	} {
+		server.runtime.Endpoint.Handle(service, func(ctx context.Context, conn *transport.Conn) error {
+			if peer := conn.Peer(); peer.Party != server.runtime.Self.Party {
+				return fmt.Errorf("%s does not belong to party %s", peer.Name, server.runtime.PartyName)
+			}
+			return handler(ctx, conn)
+		})
+	}
+}
+
+func (server *partyServer) serveSummaries(ctx context.Context, conn *transport.Conn) error {
+	var reports notify.Signal
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		for {
+			_, payload, err := conn.Receive(verifierclient.ReceiveTimeout)
+			if err != nil {
+				return err
+			}
+			reader := canon.NewReader(payload)
+			report := integrity.ReadReport(&reader)
+			if err := reader.Finish(); err != nil {
+				return err
+			}
+			server.witness.acceptReport(conn.Peer(), report)
+			reports.Broadcast()
+		}
+	})
+	group.Go(func() error {
+		for reporter := server.guard.NewReporter(); ; {
+			reported, tallyChanged, guardChanged := reports.Changed(), server.tally.changes.Changed(), server.guard.Changed()
+			summary := verifierclient.Summary{
+				Report: reporter.BuildReport(), CountersignedHeights: server.tally.listHeights(), Statement: server.tally.getStatement(),
+				Alarms: slices.DeleteFunc(server.runtime.Alarms.ListActive(), integrity.HasEvidence),
+			}
+			if err := conn.Send(verifierclient.FrameKind, summary.Encode()); err != nil {
+				return err
+			}
+			if err := notify.Sleep(ctx, minSummaryInterval); err != nil {
+				return err
+			}
+			select {
+			case <-reported:
+			case <-tallyChanged:
+			case <-guardChanged:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	})
+	return group.Wait()
+}
+
+func (server *partyServer) serveSignatures(_ context.Context, conn *transport.Conn) error {
+	for {
+		_, payload, err := conn.Receive(verifierclient.ReceiveTimeout)
+		if err != nil {
+			return err
+		}
+		reader := canon.NewReader(payload)
+		height, limit := proof.Height(reader.ReadUvarint()), min(reader.ReadUvarint(), verifierclient.MaxSignaturesPerReply)
+		if err := reader.Finish(); err != nil {
+			return err
+		}
+		signatures, err := server.signatures.readFrom(height, int(limit))
+		if err != nil {
+			server.runtime.Logger.Error("read countersignatures", "height", height, "error", err)
+			return err
+		}
+		reply := canon.AppendCount(nil, len(signatures))
+		for _, signature := range signatures {
+			reply = signature.Append(reply)
+		}
+		if err := conn.Send(verifierclient.FrameKind, reply); err != nil {
+			return err
+		}
+	}
+}

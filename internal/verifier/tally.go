@@ -1,0 +1,316 @@
+package verifier
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/internal/notify"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+const (
+	maxRequestedHeights = 4
+	// recentSignatureCount is the number of each peer's newest signatures that are kept unrequested.
+	recentSignatureCount = 4
+	// disputeTimeout is how long a disagreement waits for a quorum before it raises an alarm without evidence.
+	disputeTimeout = 5 * time.Second
+)
+
+// tally collects the other verifiers' countersignatures into quorum statements and finds dissent.
+//
+// A statement covers all earlier heights, so a quorum is needed only for some recent interval and not
+// for each one. The tally requests signatures for one target interval at a time, which a quorum is
+// known to have reached, and for each disputed interval. Its work per gossip message is constant.
+type tally struct {
+	*environment
+	// onQuorum is called with each new quorum statement that equals this verifier's own.
+	onQuorum func(proof.QuorumStatement)
+	changes  notify.Signal
+
+	mutex        sync.Mutex
+	peers        map[proof.NodeID]*peerRecord
+	statement    *proof.QuorumStatement
+	targetHeight proof.Height // 0 if there is none
+}
+
+type verifiedSignature struct {
+	proof.Countersignature
+	// membership verified the signature. It was a guess if the ledger had not reached that height.
+	membership *proof.Membership
+}
+
+type peerRecord struct {
+	node             proof.Node
+	newest           proof.Countersignature
+	signatures       map[proof.Height]verifiedSignature
+	requestedHeights []proof.Height // by the peer
+
+	// uncomparedHeight is that of the oldest signature that awaits this verifier's own, or 0.
+	uncomparedHeight proof.Height
+	agreedHeight     proof.Height
+	isDiverged       bool
+	// disputedHeight is that of the first signature seen that differs for the same log, or 0.
+	disputedHeight proof.Height
+	disputedAt     time.Time
+}
+
+// acceptSignatures takes the signatures and the requests of one gossip message. It ignores a
+// signature that is invalid or not from the party of peer.
+func (tally *tally) acceptSignatures(peer proof.Node, signatures []proof.Countersignature, requestedHeights []proof.Height) error {
+	tally.mutex.Lock()
+	defer tally.mutex.Unlock()
+	record := tally.peers[peer.ID]
+	if record == nil {
+		record = &peerRecord{node: peer, signatures: map[proof.Height]verifiedSignature{}}
+		tally.peers[peer.ID] = record
+	}
+	if !slices.Equal(record.requestedHeights, requestedHeights) {
+		record.requestedHeights = requestedHeights
+		tally.changes.Broadcast()
+	}
+	var newHeights []proof.Height
+	for _, signature := range signatures {
+		height := signature.LastHeight
+		verified := verifiedSignature{signature, tally.ledger.Membership().At(height)}
+		if record.signatures[height] == verified {
+			continue
+		}
+		if signer, err := signature.Verify(verified.membership); err != nil || signer.Party != peer.Party {
+			continue
+		}
+		record.signatures[height], newHeights = verified, append(newHeights, height)
+		if signature.Epoch > record.newest.Epoch || signature.Epoch == record.newest.Epoch && height > record.newest.LastHeight {
+			record.newest = signature
+		}
+		if err := tally.compareWithOwn(record, height); err != nil {
+			return err
+		}
+	}
+	if len(newHeights) == 0 {
+		return nil
+	}
+	defer tally.pruneSignatures(record)
+	return tally.countSignatures(newHeights)
+}
+
+// acceptOwnProgress must be called after this verifier has published signatures.
+func (tally *tally) acceptOwnProgress() error {
+	tally.mutex.Lock()
+	defer tally.mutex.Unlock()
+	heights := []proof.Height{tally.signatures.getNewest().LastHeight}
+	for _, record := range tally.peers {
+		if height := record.uncomparedHeight; height != 0 && height <= heights[0] {
+			record.uncomparedHeight, heights = 0, append(heights, height)
+			if err := errors.Join(tally.compareWithOwn(record, height), tally.compareWithOwn(record, record.newest.LastHeight)); err != nil {
+				return err
+			}
+		}
+	}
+	return tally.countSignatures(heights)
+}
+
+func (tally *tally) compareWithOwn(record *peerRecord, height proof.Height) error {
+	if height > tally.signatures.getNewest().LastHeight {
+		if record.uncomparedHeight == 0 || height < record.uncomparedHeight {
+			record.uncomparedHeight = height
+		}
+		return nil
+	}
+	own, found, err := tally.signatures.findCovering(height)
+	if !found {
+		return err
+	}
+	theirs := record.signatures[height].Statement
+	if record.isDiverged = theirs != own.Statement; !record.isDiverged {
+		record.agreedHeight = max(record.agreedHeight, height)
+		return nil
+	}
+	// A signature for another log is no dissent. The witness proves that fork from checkpoints.
+	logRoot, err := tally.ledger.RootAt(min(height, tally.ledger.Height()))
+	if err == nil && logRoot == theirs.LogRoot && record.disputedHeight == 0 {
+		record.disputedHeight, record.disputedAt = height, time.Now()
+	}
+	return err
+}
+
+// countSignatures looks for a quorum at each of heights, and then selects a new target if needed.
+func (tally *tally) countSignatures(heights []proof.Height) error {
+	defer tally.changes.Broadcast()
+	slices.Sort(heights)
+	for _, height := range slices.Compact(heights) {
+		if err := tally.countSignaturesAt(height); err != nil {
+			return err
+		}
+	}
+	if tally.targetHeight > tally.getQuorumHeight() {
+		return nil
+	}
+	// The target is one of this verifier's own intervals, so every honest peer reaches it, whatever
+	// heights the others claim.
+	tally.targetHeight = 0
+	ownHeight, partyHeights := tally.signatures.getNewest().LastHeight, slices.Sorted(maps.Values(tally.listHeightsLocked()))
+	surplusCount := len(partyHeights) - tally.ledger.Membership().At(ownHeight).Quorum()
+	if surplusCount < 0 {
+		return nil
+	}
+	target, found, err := tally.signatures.findCovering(min(partyHeights[surplusCount], ownHeight))
+	if !found || target.LastHeight <= tally.getQuorumHeight() {
+		return err
+	}
+	tally.targetHeight = target.LastHeight
+	return tally.countSignaturesAt(target.LastHeight)
+}
+
+func (tally *tally) countSignaturesAt(height proof.Height) error {
+	own, found, err := tally.signatures.findCovering(height)
+	if !found || own.LastHeight != height {
+		return err
+	}
+	membership := tally.ledger.Membership().At(height)
+	all := []proof.Countersignature{own}
+	signers := map[proof.Statement]map[proof.PartyID]proof.NodeSignature{own.Statement: {tally.runtime.Self.Party: own.NodeSignature}}
+	for _, record := range tally.peers {
+		if signature := record.signatures[height]; signature.membership == membership {
+			if signers[signature.Statement] == nil {
+				signers[signature.Statement] = map[proof.PartyID]proof.NodeSignature{}
+			}
+			signers[signature.Statement][record.node.Party] = signature.NodeSignature
+			all = append(all, signature.Countersignature)
+		}
+	}
+	for statement, partySignatures := range signers {
+		if len(partySignatures) < membership.Quorum() {
+			continue
+		}
+		agreed := proof.NewQuorumStatement(statement, slices.Collect(maps.Values(partySignatures)))
+		if statement == own.Statement && height > tally.getQuorumHeight() {
+			tally.statement = &agreed
+			tally.onQuorum(agreed)
+		}
+		for _, dissent := range all {
+			if dissent.Statement != statement && dissent.LogRoot == statement.LogRoot && !tally.guard.IsAccused(dissent.Node) {
+				evidence := tally.ledger.NewEvidence()
+				evidence.WrongStatement = &proof.WrongStatementEvidence{Statement: tally.ledger.Membership().ProveMembership(agreed), Dissent: dissent}
+				tally.guard.ReportEvidence(evidence)
+			}
+		}
+	}
+	return nil
+}
+
+func (tally *tally) pruneSignatures(record *peerRecord) {
+	heights := slices.Sorted(maps.Keys(record.signatures))
+	keptHeights := append(tally.listRequestedHeights(), record.uncomparedHeight, record.disputedHeight, record.newest.LastHeight)
+	for _, height := range heights[:max(0, len(heights)-recentSignatureCount)] {
+		if !slices.Contains(keptHeights, height) {
+			delete(record.signatures, height)
+		}
+	}
+}
+
+func (tally *tally) getQuorumHeight() proof.Height {
+	if tally.statement == nil {
+		return 0
+	}
+	return tally.statement.LastHeight
+}
+
+func (tally *tally) hasOpenDispute(record *peerRecord) bool {
+	return record.disputedHeight != 0 && !tally.guard.IsAccused(record.node.ID) && !tally.guard.IsAccused(tally.runtime.Self.ID)
+}
+
+// listRequestedHeights returns the target first, and then every disputed height.
+func (tally *tally) listRequestedHeights() (heights []proof.Height) {
+	for _, record := range tally.peers {
+		if tally.hasOpenDispute(record) {
+			heights = append(heights, record.disputedHeight)
+		}
+	}
+	slices.Sort(heights)
+	if heights = slices.Compact(heights); tally.targetHeight > tally.getQuorumHeight() {
+		return slices.Insert(heights, 0, tally.targetHeight)
+	}
+	return heights
+}
+
+// buildOffer returns what the next gossip message to peer says about countersignatures.
+func (tally *tally) buildOffer(peer proof.NodeID) (offer signatureOffer, err error) {
+	tally.mutex.Lock()
+	offer.requestedHeights = tally.listRequestedHeights()
+	heights := []proof.Height{tally.signatures.getNewest().LastHeight}
+	if record := tally.peers[peer]; record != nil {
+		heights = append(heights, record.requestedHeights...)
+	}
+	tally.mutex.Unlock()
+	offer.requestedHeights = offer.requestedHeights[:min(len(offer.requestedHeights), maxRequestedHeights)]
+	for _, height := range heights {
+		signature, found, err := tally.signatures.findCovering(height)
+		if err != nil {
+			return offer, err
+		}
+		if found && !slices.Contains(offer.signatures, signature) {
+			offer.signatures = append(offer.signatures, signature)
+		}
+	}
+	return offer, nil
+}
+
+// getNewestSignature returns the newest signature received from peer, or the zero value.
+func (tally *tally) getNewestSignature(peer proof.NodeID) proof.Countersignature {
+	tally.mutex.Lock()
+	defer tally.mutex.Unlock()
+	if record := tally.peers[peer]; record != nil {
+		return record.newest
+	}
+	return proof.Countersignature{}
+}
+
+// getStatement returns the newest quorum statement that equals this verifier's own, or nil.
+func (tally *tally) getStatement() *proof.QuorumStatement {
+	tally.mutex.Lock()
+	defer tally.mutex.Unlock()
+	return tally.statement
+}
+
+// listHeights returns each party's countersigned height. That of a party that signs other statements
+// than this verifier stays where the two last agreed.
+func (tally *tally) listHeights() map[proof.PartyID]proof.Height {
+	tally.mutex.Lock()
+	defer tally.mutex.Unlock()
+	return tally.listHeightsLocked()
+}
+
+func (tally *tally) listHeightsLocked() map[proof.PartyID]proof.Height {
+	heights := make(map[proof.PartyID]proof.Height, len(tally.peers)+1)
+	heights[tally.runtime.Self.Party] = tally.signatures.getNewest().LastHeight
+	for _, record := range tally.peers {
+		height := record.newest.LastHeight
+		if record.isDiverged {
+			height = record.agreedHeight
+		}
+		heights[record.node.Party] = max(heights[record.node.Party], height)
+	}
+	return heights
+}
+
+// raiseOpenDisputes raises an alarm for each disagreement that no quorum has decided by now.
+func (tally *tally) raiseOpenDisputes(now time.Time) (err error) {
+	tally.mutex.Lock()
+	defer tally.mutex.Unlock()
+	for _, record := range tally.peers {
+		if !tally.hasOpenDispute(record) || now.Sub(record.disputedAt) < disputeTimeout {
+			continue
+		}
+		subject := fmt.Sprintf("%s or %s", tally.runtime.Self.Name, record.node.Name)
+		message := fmt.Sprintf("Either %s signed a wrong statement: they differ about the same log at height %d, and no quorum has decided. "+
+			"To decide, run vinterdb-audit replay --from-height %d --to-height %[2]d.",
+			subject, record.disputedHeight, min(record.agreedHeight+1, record.disputedHeight))
+		err = errors.Join(err, tally.runtime.Alarms.Raise(node.Alarm{Kind: node.AlarmWrongState, Subject: subject, Message: message, Height: record.disputedHeight}, nil))
+	}
+	return err
+}

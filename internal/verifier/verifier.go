@@ -1,0 +1,177 @@
+// Package verifier implements the verifier role, which has two independent loops. The countersigner
+// signs a statement for every interval that the node has replayed. The witness compares checkpoints
+// with other nodes and never waits for replay. docs/verification.md describes both.
+package verifier
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vinterhall/vinterdb/internal/audit"
+	"github.com/vinterhall/vinterdb/internal/durable"
+	"github.com/vinterhall/vinterdb/internal/integrity"
+	"github.com/vinterhall/vinterdb/internal/keyindex"
+	"github.com/vinterhall/vinterdb/internal/ledger"
+	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/internal/notify"
+	"github.com/vinterhall/vinterdb/internal/relay"
+	"github.com/vinterhall/vinterdb/internal/state"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
+)
+
+const (
+	checkInterval         = 250 * time.Millisecond
+	keyIndexDirectoryName = "keyindex"
+	statementFileName     = "quorum-statement"
+	statementSaveInterval = 5 * time.Second
+)
+
+var statementFormat = durable.Format{Name: "vinterdb quorum statement", Version: 1}
+
+// Source is a ledger and its state, which the caller of Serve keeps current.
+type Source struct {
+	Ledger     *ledger.Store
+	State      *state.Store
+	Subscriber *relay.Subscriber
+	Guard      *integrity.Guard
+}
+
+// environment holds what the parts of a verifier share.
+type environment struct {
+	runtime    *node.Runtime
+	ledger     *ledger.Store
+	state      *state.Store
+	subscriber *relay.Subscriber
+	guard      *integrity.Guard
+	signatures *signatureLog
+	submitter  *submitter
+}
+
+type verifier struct {
+	*environment
+	signer  *countersigner
+	tally   *tally
+	witness *witness
+	clocks  *clockMonitor
+}
+
+// Serve countersigns and witnesses source until ctx ends or I/O fails.
+func Serve(ctx context.Context, runtime *node.Runtime, source Source) (err error) {
+	keys, err := loadSigningKeys(runtime)
+	if err != nil {
+		return err
+	}
+	signatures, err := openSignatureLog(runtime.FS, runtime.GetDataPath(signatureFileName))
+	if err != nil {
+		return err
+	}
+	defer signatures.close()
+	keyIndex, err := keyindex.Open(keyindex.Options{
+		FS: runtime.FS, Directory: runtime.GetDataPath(keyIndexDirectoryName), Store: source.State, Logger: runtime.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, keyIndex.Close()) }()
+
+	submitter := &submitter{runtime, make(chan proof.Hash, 4)}
+	shared := &environment{runtime, source.Ledger, source.State, source.Subscriber, source.Guard, signatures, submitter}
+	tally := &tally{environment: shared, onQuorum: keyIndex.SetQuorumStatement, peers: map[proof.NodeID]*peerRecord{}}
+	witness := &witness{environment: shared, sightings: map[sightingKey]sighting{}}
+	clocks := &clockMonitor{environment: shared, peerClocks: map[proof.PartyID]clockReading{}}
+	signer := &countersigner{environment: shared, keyIndex: keyIndex, keys: keys, onPublish: tally.acceptOwnProgress}
+	receipts := &receiptChecker{shared, source.Ledger.Membership().NewTrust(), tally, witness}
+	witness.recheckReceipt = receipts.recheckReceipt
+	verifier := &verifier{shared, signer, tally, witness, clocks}
+	if err := errors.Join(signer.publishSignatures(), verifier.loadStatement()); err != nil {
+		return err
+	}
+
+	prover := audit.NewProver(audit.Source{
+		Ledger: source.Ledger, State: source.State, KeyIndex: keyIndex, GetStatement: verifier.getProvableStatement,
+		RequestBatch: func() { submitter.requestSubmission(proof.Hash{}) },
+	})
+	defer prover.Close()
+	prover.Mount(runtime)
+	(&partyServer{shared, tally, witness}).registerServices()
+	runtime.Endpoint.Handle(recallService, tally.serveRecall)
+	runtime.HandleHTTP("POST /v1/receipts", node.ScopeAudit, integrity.NewDocumentHandler(receipts.checkDocument))
+	verifier.registerStatus()
+
+	group, ctx := errgroup.WithContext(ctx)
+	for _, run := range []func(context.Context) error{signer.run, (&gossip{shared, tally, witness, clocks}).run, submitter.run, verifier.runChecks} {
+		group.Go(func() error { return run(ctx) })
+	}
+	return errors.Join(group.Wait(), verifier.saveStatement())
+}
+
+// DiscardAbove removes what a stopped verifier has derived from the batches above height, which a fork
+// recovery abandons. Its countersignatures for them are kept beside the branch.
+func DiscardAbove(runtime *node.Runtime, height proof.Height) error {
+	return errors.Join(
+		runtime.FS.RemoveAll(runtime.GetDataPath(keyIndexDirectoryName)),
+		durable.SyncDirectory(runtime.FS, runtime.Config.DataDirectory),
+		abandonSignatures(runtime.FS, runtime.GetDataPath(signatureFileName), runtime.GetDataPath(integrity.BranchDirectoryName), height))
+}
+
+// runChecks runs the checks that depend on the passage of time.
+func (verifier *verifier) runChecks(ctx context.Context) error {
+	savedStatement, savedAt := verifier.tally.getStatement(), time.Now()
+	for {
+		if err := notify.Sleep(ctx, checkInterval); err != nil {
+			return err
+		}
+		height := verifier.ledger.Height()
+		err := errors.Join(
+			verifier.witness.checkSightings(verifier.subscriber.GetNewestConfirmation()),
+			verifier.clocks.checkNewestBatch(height, verifier.subscriber.IsFresh(height)),
+			verifier.tally.raiseOpenDisputes(time.Now()))
+		if statement := verifier.tally.getStatement(); statement != savedStatement && time.Since(savedAt) >= statementSaveInterval {
+			savedStatement, savedAt, err = statement, time.Now(), errors.Join(err, verifier.saveStatement())
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (verifier *verifier) getProvableStatement() (proof.QuorumStatement, bool) {
+	// After a power loss the stored statement can be ahead of the state.
+	if statement := verifier.tally.getStatement(); statement != nil && statement.LastHeight <= verifier.state.Height() {
+		return *statement, true
+	}
+	return proof.QuorumStatement{}, false
+}
+
+// saveStatement lets a verifier that restarts without its peers still serve proofs.
+func (verifier *verifier) saveStatement() error {
+	statement := verifier.tally.getStatement()
+	if statement == nil {
+		return nil
+	}
+	return statementFormat.WriteFile(verifier.runtime.FS, verifier.runtime.GetDataPath(statementFileName), statement.Append(nil))
+}
+
+// loadStatement ignores a missing, damaged or abandoned statement, because gossip forms a new one.
+func (verifier *verifier) loadStatement() error {
+	content, err := statementFormat.ReadFile(verifier.runtime.FS, verifier.runtime.GetDataPath(statementFileName))
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, durable.ErrCorrupt) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	reader := canon.NewReader(content)
+	statement := proof.ReadQuorumStatement(&reader)
+	own, found, err := verifier.signatures.findCovering(statement.LastHeight)
+	if found && reader.Finish() == nil && own.Statement == statement.Statement {
+		verifier.tally.statement = &statement
+		verifier.tally.onQuorum(statement)
+	}
+	return err
+}
