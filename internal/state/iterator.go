@@ -82,9 +82,15 @@ func (iterator *Iterator) resolveEntry() (found bool, err error) {
 	case iterator.index == nil:
 		return true, nil
 	default:
-		iterator.scratch, err = iterator.schema.AppendIndexEntry(iterator.scratch[:0], iterator.index, version.Key, version.Row)
-		return err == nil && bytes.Equal(iterator.scratch, entry.Key), err
+		return iterator.matchesSecondaryEntry()
 	}
+}
+
+// matchesSecondaryEntry reports whether the version just read has the current entry.
+func (iterator *Iterator) matchesSecondaryEntry() (matches bool, err error) {
+	version := &iterator.reader.version
+	iterator.scratch, err = iterator.schema.AppendIndexEntry(iterator.scratch[:0], iterator.index, version.Key, version.Row)
+	return err == nil && bytes.Equal(iterator.scratch, iterator.entries.item.Key), err
 }
 
 func (iterator *Iterator) resolveUnchangedSecondaryEntry() (found bool, err error) {

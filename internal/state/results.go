@@ -15,8 +15,12 @@ import (
 //
 //	proof.ResultLeaf
 //	bool    the table list is complete, not only the tables that changed
-//	bytes   per table, in ascending order of ID: proof.TableSummary, uvarint row count
+//	bytes   per table, in ascending order of ID: proof.TableSummary, uvarint row count,
+//	        uvarint number of versions added at this height
 //	list    proof.Outcome
+
+// maxOutcomeCount is the largest valid proof.Limits.MaxBatchTransactions.
+const maxOutcomeCount = 1 << 20
 
 // Result is the result of one batch.
 type Result struct {
@@ -29,11 +33,11 @@ type Result struct {
 
 type tableResult struct {
 	proof.TableSummary
-	rowCount uint64
+	rowCount, addedCount uint64
 }
 
 func readTableResult(reader *canon.Reader) tableResult {
-	return tableResult{proof.ReadTableSummary(reader), reader.ReadUvarint()}
+	return tableResult{proof.ReadTableSummary(reader), reader.ReadUvarint(), reader.ReadUvarint()}
 }
 
 // resultRecord is a record of the result log with its two lists still encoded.
@@ -70,7 +74,11 @@ func appendOutcomes(buffer []byte, outcomes []proof.Outcome) []byte {
 
 func decodeOutcomes(encoded []byte) ([]proof.Outcome, error) {
 	reader := canon.NewReader(encoded)
-	outcomes := make([]proof.Outcome, reader.ReadCount(2))
+	count := reader.ReadCount(2)
+	if count > maxOutcomeCount {
+		return nil, fmt.Errorf("outcome count=%d exceeds %d", count, maxOutcomeCount)
+	}
+	outcomes := make([]proof.Outcome, count)
 	for index := range outcomes {
 		outcomes[index] = proof.ReadOutcome(&reader)
 	}

@@ -80,6 +80,7 @@ type Store struct {
 	bitmapPool *bitmap.Pool
 	results    *recordlog.Log
 	catalogs   catalogCache
+	damage     chan *DamageError
 
 	snapshot atomic.Pointer[Snapshot]
 	view     atomic.Pointer[indexView]
@@ -114,6 +115,7 @@ func Open(options Options) (*Store, error) {
 		options:      options,
 		bitmapPool:   bitmap.NewPool(options.CacheBytes / 4),
 		tables:       map[table.ID]*tableStore{},
+		damage:       make(chan *DamageError, 1),
 		captured:     make(chan struct{}),
 		syncRequests: make(chan struct{}, 1),
 		flushQueue:   make(chan logExtent, 16),
@@ -147,7 +149,8 @@ func (store *Store) openFiles() (err error) {
 		return err
 	}
 	if err := store.loadSyncPoint(); err != nil {
-		return errors.Join(err, store.lsm.Close(), store.files.Close())
+		store.files.Close()
+		return errors.Join(err, store.lsm.Close())
 	}
 	return nil
 }
@@ -162,7 +165,8 @@ func (store *Store) Close() (err error) {
 		store.setFailure(ErrClosed)
 		store.syncMutex.Lock()
 		defer store.syncMutex.Unlock()
-		err = errors.Join(err, store.lsm.Close(), store.files.Close())
+		store.files.Close()
+		err = errors.Join(err, store.lsm.Close())
 	})
 	return err
 }

@@ -27,6 +27,7 @@ import (
 const formatVersion uint64 = 1
 
 type tableManifest struct {
+	id         table.ID
 	extent     recordlog.Extent
 	rowCount   uint64
 	bitmapRoot proof.Hash
@@ -36,37 +37,50 @@ func (manifest *tableManifest) encode() []byte {
 	return append(canon.AppendUvarint(recordlog.AppendExtent(nil, &manifest.extent), manifest.rowCount), manifest.bitmapRoot[:]...)
 }
 
-func readTableManifest(reader *canon.Reader) tableManifest {
-	return tableManifest{recordlog.ReadExtent(reader), reader.ReadUvarint(), proof.ReadHash(reader)}
+// manifestSet describes one sync point.
+type manifestSet struct {
+	resultExtent recordlog.Extent
+	tables       []tableManifest // In ascending order of ID.
+}
+
+func (store *Store) readManifests() (manifests manifestSet, err error) {
+	var decodeErr error
+	err = store.lsm.VisitRange(newSpace(spaceManifest, 0, 0), nil, nil, func(key, value []byte) {
+		if decodeErr == nil {
+			decodeErr = manifests.decodeEntry(key, value)
+		}
+	})
+	return manifests, errors.Join(err, decodeErr)
+}
+
+func (manifests *manifestSet) decodeEntry(key, value []byte) error {
+	keyReader, reader := canon.NewReader(key), canon.NewReader(value)
+	if len(key) > 0 {
+		id := table.ID(keyReader.ReadUint32())
+		manifests.tables = append(manifests.tables, tableManifest{id, recordlog.ReadExtent(&reader), reader.ReadUvarint(), proof.ReadHash(&reader)})
+	} else if version := reader.ReadUvarint(); version == formatVersion {
+		manifests.resultExtent = recordlog.ReadExtent(&reader)
+	} else {
+		return fmt.Errorf("%w: the state has version=%d, this binary reads version=%d", durable.ErrUnsupportedVersion, version, formatVersion)
+	}
+	if err := errors.Join(keyReader.Finish(), reader.Finish()); err != nil {
+		return fmt.Errorf("%w: manifest key=%x: %w", ErrCorrupt, key, err)
+	}
+	return nil
 }
 
 func (store *Store) loadSyncPoint() error {
-	snapshot := &Snapshot{superseded: make(chan struct{})}
-	var resultExtent recordlog.Extent
-	var decodeErr error
-	err := store.lsm.VisitRange(newSpace(spaceManifest, 0, 0), nil, nil, func(key, value []byte) {
-		keyReader, reader := canon.NewReader(key), canon.NewReader(value)
-		switch {
-		case decodeErr != nil:
-			return
-		case len(key) > 0:
-			snapshot.tables = append(snapshot.tables, store.addTable(table.ID(keyReader.ReadUint32()), readTableManifest(&reader)).getCounts())
-		default:
-			if version := reader.ReadUvarint(); version != formatVersion {
-				decodeErr = fmt.Errorf("storage format version=%d is not supported: this binary reads version=%d", version, formatVersion)
-				return
-			}
-			resultExtent = recordlog.ReadExtent(&reader)
-		}
-		if err := reader.Finish(); err != nil {
-			decodeErr = fmt.Errorf("%w: manifest key=%x: %w", ErrCorrupt, key, err)
-		}
-	})
-	if err := errors.Join(err, decodeErr); err != nil {
+	manifests, err := store.readManifests()
+	if err != nil {
 		return err
 	}
-	snapshot.height = proof.Height(resultExtent.RecordCount())
-	store.results = recordlog.Open(store.files, "results", resultExtent, hashResultPayload)
+	snapshot := &Snapshot{height: proof.Height(manifests.resultExtent.RecordCount()), superseded: make(chan struct{})}
+	for _, manifest := range manifests.tables {
+		target := store.addTable(manifest)
+		store.digestTree.setTable(&target.summary)
+		snapshot.tables = append(snapshot.tables, target.getCounts())
+	}
+	store.results = recordlog.Open(store.files, "results", manifests.resultExtent, hashResultPayload)
 	store.syncedHeight.Store(uint64(snapshot.height))
 	store.view.Store(&indexView{active: newGeneration(snapshot.height), previous: newGeneration(snapshot.height)})
 	store.snapshot.Store(snapshot)
@@ -124,7 +138,7 @@ func (store *Store) captureSyncPoint() (*syncPoint, error) {
 	point := &syncPoint{height: snapshot.height, resultExtent: store.results.CopyExtent(), indexes: store.view.Load().active}
 	for _, counts := range snapshot.tables {
 		if target := counts.table; target.isUnsynced {
-			manifest := tableManifest{target.log.CopyExtent(), target.rowCount, target.summary.BitmapRoot}
+			manifest := tableManifest{target.id, target.log.CopyExtent(), target.rowCount, target.summary.BitmapRoot}
 			point.tables = append(point.tables, tableSyncPoint{target, manifest, target.bitmap.CollectChanges()})
 			target.isUnsynced, target.unflushedBytes = false, 0
 		} else {

@@ -63,8 +63,8 @@ type tableStore struct {
 	batch          tableBatch
 }
 
-func (store *Store) addTable(id table.ID, manifest tableManifest) *tableStore {
-	versionCount := manifest.extent.RecordCount()
+func (store *Store) addTable(manifest tableManifest) *tableStore {
+	id, versionCount := manifest.id, manifest.extent.RecordCount()
 	added := &tableStore{
 		store:    store,
 		id:       id,
@@ -101,7 +101,7 @@ func (target *tableStore) newVersionReader() versionReader {
 func (reader *versionReader) readVersion(index uint64) error {
 	payload, err := reader.cursor.ReadRecord(index)
 	if err != nil {
-		return err
+		return reader.table.reportReadError(err)
 	}
 	version := &reader.version
 	version.Index, version.Encoded = proof.VersionIndex(index), payload[min(1, len(payload)):]

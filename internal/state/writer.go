@@ -163,7 +163,7 @@ func (writer *Writer) Scan(id table.ID, schema *table.Schema, bounds Range) *Ite
 func (writer *Writer) Put(id table.ID, schema *table.Schema, write Write) (proof.VersionIndex, error) {
 	target := writer.useTable(id)
 	if target == nil {
-		writer.store.addTable(id, tableManifest{})
+		writer.store.addTable(tableManifest{id: id})
 		target = writer.useTable(id)
 	}
 	writer.hasWritten = true
@@ -207,11 +207,19 @@ func (writer *Writer) finishBatch() {
 // Commit computes the digest, records outcomes and publishes the snapshot. It does not wait for the
 // disk. After an error the store has failed.
 func (writer *Writer) Commit(outcomes []proof.Outcome) (Result, error) {
+	return writer.commitBatch(outcomes, nil)
+}
+
+// commitBatch is Commit, which also fails if expectedLeaf is not nil and differs from the result.
+func (writer *Writer) commitBatch(outcomes []proof.Outcome, expectedLeaf *proof.ResultLeaf) (Result, error) {
 	store := writer.store
 	writer.hasWritten = true
 	snapshot, err := writer.buildSnapshot()
 	if err == nil {
 		err = writer.appendResult(snapshot, outcomes)
+	}
+	if err == nil && expectedLeaf != nil && *expectedLeaf != writer.record.leaf {
+		err = fmt.Errorf("%w: expected result %+v, actual %+v", ErrCorrupt, *expectedLeaf, writer.record.leaf)
 	}
 	if err != nil {
 		writer.Abort(err)
@@ -254,22 +262,16 @@ func (writer *Writer) buildSnapshot() (*Snapshot, error) {
 		if counts := target.getCounts(); counts != snapshot.tables[index] {
 			snapshot.tables[index], target.isUnsynced = counts, true
 			writer.record.tables = target.appendResult(writer.record.tables)
-			if store.digestTree.leafCount == len(snapshot.tables) {
-				store.digestTree.setLeaf(index, &target.summary)
-			}
-		}
-	}
-	if store.digestTree.leafCount != len(snapshot.tables) {
-		store.digestTree.resize(len(snapshot.tables))
-		for index, counts := range snapshot.tables {
-			store.digestTree.setLeaf(index, &counts.table.summary)
+			store.digestTree.setTable(&target.summary)
 		}
 	}
 	return snapshot, nil
 }
 
+// appendResult appends the table's tableResult for the batch that is being committed.
 func (target *tableStore) appendResult(buffer []byte) []byte {
-	return canon.AppendUvarint(target.summary.Append(buffer), target.rowCount)
+	addedCount := target.summary.VersionCount - target.store.Snapshot().VersionCount(target.id)
+	return canon.AppendUvarint(canon.AppendUvarint(target.summary.Append(buffer), target.rowCount), addedCount)
 }
 
 func (writer *Writer) appendResult(snapshot *Snapshot, outcomes []proof.Outcome) error {

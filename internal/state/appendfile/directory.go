@@ -47,15 +47,28 @@ func NewDirectory(fileSystem vfs.FS, path string, cacheBytes int64) *Directory {
 func (directory *Directory) ReadCount() uint64 { return directory.readCount.Load() }
 
 // Close releases all file descriptors. It flushes nothing.
-func (directory *Directory) Close() error {
+func (directory *Directory) Close() {
 	directory.mutex.Lock()
 	defer directory.mutex.Unlock()
-	var err error
-	for _, handle := range directory.handles {
-		err = errors.Join(err, handle.Close())
-	}
+	directory.closeHandles(0)
 	directory.handles = nil
-	return err
+}
+
+// ReopenFiles makes later reads open their files again, in case one was replaced.
+func (directory *Directory) ReopenFiles() {
+	directory.mutex.Lock()
+	defer directory.mutex.Unlock()
+	directory.closeHandles(0)
+}
+
+func (directory *Directory) closeHandles(remainingCount int) {
+	for name, handle := range directory.handles {
+		if len(directory.handles) <= remainingCount {
+			return
+		}
+		delete(directory.handles, name)
+		_ = handle.Close() // A read-only handle has nothing to lose.
+	}
 }
 
 // readAt fills destination from the named file.
@@ -98,13 +111,7 @@ func (directory *Directory) openHandle(name string) error {
 	if _, isOpen := directory.handles[name]; isOpen {
 		return nil
 	}
-	for victimName, victim := range directory.handles {
-		if len(directory.handles) < maxOpenHandles {
-			break
-		}
-		delete(directory.handles, victimName)
-		_ = victim.Close() // A read-only handle has nothing to lose.
-	}
+	directory.closeHandles(maxOpenHandles - 1)
 	handle, err := directory.fileSystem.Open(directory.fileSystem.PathJoin(directory.path, name))
 	if err == nil {
 		directory.handles[name] = handle

@@ -126,14 +126,16 @@ func (file *File) Flush(size uint64) error {
 	return nil
 }
 
-// Overwrite durably replaces flushed bytes, to repair them.
+// Overwrite durably replaces flushed bytes, to repair them. It ignores the rest of data.
 func (file *File) Overwrite(offset uint64, data []byte) error {
 	file.flushMutex.Lock()
 	defer file.flushMutex.Unlock()
-	end := offset + uint64(len(data))
-	if end < offset || end > file.FlushedSize() {
-		return fmt.Errorf("overwrite %s: range [%d, %d) exceeds flushedSize=%d", file.name, offset, end, file.FlushedSize())
+	end := min(offset+uint64(len(data)), file.FlushedSize())
+	if end <= offset {
+		return nil
 	}
+	data = data[:end-offset]
+	file.directory.ReopenFiles()
 	if err := file.directory.writeAt(file.name, [][]byte{data}, offset); err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math/bits"
+	"sync/atomic"
 
 	"github.com/vinterhall/vinterdb/internal/state/appendfile"
 	"github.com/vinterhall/vinterdb/proof/canon"
@@ -84,6 +85,10 @@ type encoder struct {
 	records, offsets, tree []byte
 }
 
+func (encoder *encoder) clearBuffers() {
+	encoder.records, encoder.offsets, encoder.tree = encoder.records[:0], encoder.offsets[:0], encoder.tree[:0]
+}
+
 func (encoder *encoder) addRecord(payload []byte, leafHash merkle.Hash) {
 	index, start := encoder.extent.RecordCount(), len(encoder.records)
 	if index%recordsPerOffset == 0 {
@@ -107,6 +112,8 @@ type Log struct {
 	hashPayload            func(payload []byte) merkle.Hash
 	records, offsets, tree *appendfile.File
 	encoder                encoder
+	// damagedGroupEnd is the end index of a group that failed a scrub and must not be read, or 0.
+	damagedGroupEnd atomic.Uint64
 }
 
 // Open returns the named log without performing I/O. hashPayload computes a record's leaf hash and
@@ -126,7 +133,7 @@ func Open(directory *appendfile.Directory, name string, extent Extent, hashPaylo
 // Append copies one record to the end of the log, in memory. After an error the log is unusable.
 func (log *Log) Append(payload []byte) error {
 	encoder := &log.encoder
-	encoder.records, encoder.offsets, encoder.tree = encoder.records[:0], encoder.offsets[:0], encoder.tree[:0]
+	encoder.clearBuffers()
 	encoder.addRecord(payload, log.hashPayload(payload))
 	return errors.Join(log.records.Append(encoder.records), log.offsets.Append(encoder.offsets), log.tree.Append(encoder.tree))
 }
@@ -199,13 +206,16 @@ func (cursor *Cursor) ReadRecord(index uint64) ([]byte, error) {
 }
 
 func (cursor *Cursor) seekAndRead(index uint64) ([]byte, error) {
-	groupStart := index - index%recordsPerOffset
-	if cursor.nextIndex == 0 || cursor.nextIndex < groupStart || cursor.nextIndex > index {
-		offset, err := readOffset(cursor.log.offsets.NewReader(computeOffsetBytes(groupStart)))
+	if index-index%GroupLength+GroupLength == cursor.log.damagedGroupEnd.Load() {
+		return nil, fmt.Errorf("%w: the record failed a scrub and awaits repair", appendfile.ErrCorrupt)
+	}
+	indexWithOffset := index - index%recordsPerOffset
+	if cursor.nextIndex == 0 || cursor.nextIndex < indexWithOffset || cursor.nextIndex > index {
+		offset, err := readOffset(cursor.log.offsets.NewReader(computeOffsetBytes(indexWithOffset)))
 		if err != nil {
 			return nil, err
 		}
-		cursor.reader, cursor.nextIndex = cursor.log.records.NewReader(offset), groupStart
+		cursor.reader, cursor.nextIndex = cursor.log.records.NewReader(offset), indexWithOffset
 	}
 	for range index - cursor.nextIndex {
 		length, err := cursor.reader.ReadUvarint()

@@ -1,0 +1,101 @@
+package recordlog
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/vinterhall/vinterdb/internal/state/appendfile"
+)
+
+// GroupLength is the number of records under the lowest stored tree node, which is the precision
+// with which a scrub locates damage, and the unit of repair.
+const GroupLength = 1 << lowestStoredLevel
+
+// Scrubber re-encodes a log's records from the start and compares the result with its three files,
+// bypassing the cache.
+type Scrubber struct {
+	log                    *Log
+	end                    Extent
+	encoder                encoder
+	records, offsets, tree appendfile.Reader
+}
+
+// NewScrubber returns a scrubber of the records within end, which must be flushed.
+func (log *Log) NewScrubber(end Extent) *Scrubber {
+	scrubber := &Scrubber{log: log, end: end}
+	scrubber.restartAt(Extent{})
+	return scrubber
+}
+
+func (scrubber *Scrubber) restartAt(start Extent) {
+	scrubber.encoder.extent = start
+	scrubber.records = scrubber.log.records.NewUncachedReader(start.RecordBytes)
+	scrubber.offsets = scrubber.log.offsets.NewUncachedReader(computeOffsetBytes(start.RecordCount()))
+	scrubber.tree = scrubber.log.tree.NewUncachedReader(computeTreeBytes(start.RecordCount()))
+}
+
+// CheckNextGroup checks one group. After a *CorruptionError, reads of that group fail until
+// RewriteGroup, and the next call checks it again. An edit that also replaced the tree nodes cannot
+// be located; it is reported at the end as a plain appendfile.ErrCorrupt.
+func (scrubber *Scrubber) CheckNextGroup() (isDone bool, err error) {
+	checked := &scrubber.encoder.extent
+	if checked.RecordCount() == scrubber.end.RecordCount() {
+		if expected, actual := scrubber.end.Frontier.Root(), checked.Frontier.Root(); expected != actual {
+			return true, fmt.Errorf("%w: %s: expected root %s, actual %s", appendfile.ErrCorrupt, scrubber.log.name, expected, actual)
+		}
+		return true, nil
+	}
+	start := Extent{RecordBytes: checked.RecordBytes, Frontier: checked.Frontier.Clone()}
+	if err = scrubber.compareGroup(); errors.Is(err, appendfile.ErrCorrupt) {
+		scrubber.restartAt(start)
+		scrubber.log.damagedGroupEnd.Store(start.RecordCount() + GroupLength)
+	}
+	return false, scrubber.log.wrapError(start.RecordCount(), err)
+}
+
+func (scrubber *Scrubber) compareGroup() error {
+	encoder := &scrubber.encoder
+	encoder.clearBuffers()
+	for range min(GroupLength, scrubber.end.RecordCount()-encoder.extent.RecordCount()) {
+		payload, err := readPayload(&scrubber.records, encoder.extent.RecordCount())
+		if err != nil {
+			return err
+		}
+		encoder.addRecord(payload, scrubber.log.hashPayload(payload))
+	}
+	return errors.Join(compareBytes(&scrubber.offsets, encoder.offsets, "offsets"), compareBytes(&scrubber.tree, encoder.tree, "tree nodes"))
+}
+
+func compareBytes(reader *appendfile.Reader, expected []byte, description string) error {
+	actual, err := reader.ReadBytes(uint64(len(expected)))
+	if err == nil && !bytes.Equal(expected, actual) {
+		return fmt.Errorf("%w: the next %d records do not match their stored %s", appendfile.ErrCorrupt, GroupLength, description)
+	}
+	return err
+}
+
+// FindRecordEnd returns the offset after an intact record.
+func (log *Log) FindRecordEnd(index uint64) (uint64, error) {
+	cursor := log.NewCursor()
+	_, err := cursor.ReadRecord(index)
+	return cursor.reader.Offset(), err
+}
+
+// RewriteGroup durably overwrites the group that follows start with authentic payloads. It must not
+// run concurrently with Append.
+func (log *Log) RewriteGroup(start Extent, payloads [][]byte) error {
+	firstIndex := start.RecordCount()
+	encoder := encoder{extent: Extent{RecordBytes: start.RecordBytes, Frontier: start.Frontier.Clone()}}
+	for _, payload := range payloads {
+		encoder.addRecord(payload, log.hashPayload(payload))
+	}
+	err := errors.Join(
+		log.records.Overwrite(start.RecordBytes, encoder.records),
+		log.offsets.Overwrite(computeOffsetBytes(firstIndex), encoder.offsets),
+		log.tree.Overwrite(computeTreeBytes(firstIndex), encoder.tree))
+	if err == nil {
+		log.damagedGroupEnd.CompareAndSwap(firstIndex+GroupLength, 0)
+	}
+	return err
+}

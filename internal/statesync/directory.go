@@ -1,0 +1,95 @@
+package statesync
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vinterhall/vinterdb/internal/durable"
+	"github.com/vinterhall/vinterdb/internal/state"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// WriteBackup atomically writes the state at height to the file at path, while store stays in use.
+func WriteBackup(ctx context.Context, fileSystem vfs.FS, path string, store *state.Store, height proof.Height) error {
+	return durable.StreamFile(fileSystem, path, func(writer io.Writer) error {
+		return WriteSnapshot(ctx, writer, store, Span{FirstHeight: 1, LastHeight: height, RootHeight: height})
+	})
+}
+
+// RestoreBackup is ReadSnapshot from a file of WriteBackup, whose height must be target.RootHeight.
+func RestoreBackup(ctx context.Context, fileSystem vfs.FS, path string, store *state.Store, target Target) error {
+	file, err := fileSystem.Open(path, vfs.SequentialReadsOption)
+	if err != nil {
+		return err
+	}
+	return errors.Join(ReadSnapshot(ctx, file, store, target), file.Close())
+}
+
+// DeleteState atomically deletes the directory of a closed store, if it exists.
+func DeleteState(fileSystem vfs.FS, directory string) error {
+	deletedDirectory := directory + ".deleted"
+	if err := fileSystem.RemoveAll(deletedDirectory); err != nil {
+		return err
+	}
+	if err := renameDirectory(fileSystem, directory, deletedDirectory); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return fileSystem.RemoveAll(deletedDirectory)
+}
+
+func renameDirectory(fileSystem vfs.FS, oldPath, newPath string) error {
+	if err := fileSystem.Rename(oldPath, newPath); err != nil {
+		return err
+	}
+	return durable.SyncDirectory(fileSystem, fileSystem.PathDir(newPath))
+}
+
+// RollBackState removes the heights above height from a closed store, for recovery from a fork. It
+// copies the earlier heights to a new directory, so it needs as much free space as the state takes.
+// After a crash it resumes; at worst the store is then empty.
+func RollBackState(ctx context.Context, options state.Options, height proof.Height) error {
+	options.FS, options.BeforeSync = cmp.Or(options.FS, vfs.Default), nil
+	source, err := state.Open(options)
+	if err != nil {
+		return err
+	}
+	copyOptions := options
+	copyOptions.Directory = fmt.Sprintf("%s.rollback-%d", options.Directory, height)
+	if source.Height() <= height {
+		return errors.Join(source.Close(), DeleteState(options.FS, copyOptions.Directory))
+	}
+	destination, err := state.Open(copyOptions)
+	if err == nil {
+		err = errors.Join(copyHeights(ctx, source, destination, height), destination.Close())
+	}
+	if err := errors.Join(err, source.Close()); err != nil {
+		return fmt.Errorf("roll back state to height=%d: %w", height, err)
+	}
+	if err := DeleteState(options.FS, options.Directory); err != nil {
+		return err
+	}
+	return renameDirectory(options.FS, copyOptions.Directory, options.Directory)
+}
+
+func copyHeights(ctx context.Context, source, destination *state.Store, lastHeight proof.Height) error {
+	var exported []byte
+	for height := destination.Height() + 1; height <= lastHeight; height++ {
+		leaf, err := source.ReadResultLeaf(height)
+		if err == nil {
+			exported, err = source.ExportHeight(exported[:0], height)
+		}
+		if err == nil {
+			err = destination.ImportHeight(exported, leaf.Hash())
+		}
+		if err := errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,193 @@
+package statesync
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/state"
+	"github.com/vinterhall/vinterdb/internal/transport"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// A connection carries one request. The response is any number of data frames and an end frame,
+// whose payload is empty or an error message.
+const serviceName = "statesync"
+
+const (
+	frameSnapshotRequest byte = iota + 1
+	framePatchRequest
+	frameData
+	frameEnd
+)
+
+const (
+	receiveTimeout = 5 * time.Second
+	// maxRequestsPerPeer bounds the memory and CPU that one node can occupy at another.
+	maxRequestsPerPeer = 2
+)
+
+// server answers other nodes' requests for snapshots and patches.
+type server struct {
+	store *state.Store
+
+	mutex         sync.Mutex
+	requestCounts map[proof.NodeID]int
+}
+
+// Serve makes endpoint answer the requests of other nodes' Clients from store.
+func Serve(endpoint *transport.Endpoint, store *state.Store) {
+	endpoint.Handle(serviceName, (&server{store: store, requestCounts: map[proof.NodeID]int{}}).handleConnection)
+}
+
+func (server *server) addRequests(peer proof.NodeID, delta int) (requestCount int) {
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	server.requestCounts[peer] += delta
+	return server.requestCounts[peer]
+}
+
+func (server *server) handleConnection(ctx context.Context, conn *transport.Conn) error {
+	defer server.addRequests(conn.Peer().ID, -1)
+	if server.addRequests(conn.Peer().ID, 1) > maxRequestsPerPeer {
+		return conn.Send(frameEnd, fmt.Appendf(nil, "more than %d concurrent requests", maxRequestsPerPeer))
+	}
+	kind, request, err := conn.Receive(receiveTimeout)
+	if err != nil {
+		return err
+	}
+	if err := server.writeResponse(ctx, frameWriter{conn}, kind, request); err != nil {
+		return conn.Send(frameEnd, []byte(err.Error()))
+	}
+	return conn.Send(frameEnd)
+}
+
+func (server *server) writeResponse(ctx context.Context, writer io.Writer, kind byte, request []byte) error {
+	switch kind {
+	case frameSnapshotRequest:
+		span, err := decodeSpan(request)
+		if err != nil {
+			return err
+		}
+		return WriteSnapshot(ctx, writer, server.store, span)
+	case framePatchRequest:
+		reader := canon.NewReader(request)
+		patch, err := server.store.ExportPatch(state.PatchRequest{
+			Table: table.ID(reader.ReadUvarint32()), FirstIndex: reader.ReadUvarint(), VersionCount: reader.ReadUvarint(),
+		})
+		if err = errors.Join(reader.Finish(), err); err == nil {
+			_, err = writer.Write(patch)
+		}
+		return err
+	}
+	return fmt.Errorf("unknown request kind=%d", kind)
+}
+
+type frameWriter struct{ conn *transport.Conn }
+
+func (writer frameWriter) Write(data []byte) (length int, err error) {
+	for chunk := range slices.Chunk(data, streamBufferBytes) {
+		if err := writer.conn.Send(frameData, chunk); err != nil {
+			return length, err
+		}
+		length += len(chunk)
+	}
+	return length, nil
+}
+
+// frameReader reads a response. The peer must deliver streamBufferBytes per receiveTimeout of
+// waiting, so it cannot stall a transfer with tiny frames.
+type frameReader struct {
+	conn          *transport.Conn
+	unread        []byte
+	receivedBytes int
+	waitDuration  time.Duration
+}
+
+func (reader *frameReader) Read(destination []byte) (int, error) {
+	for len(reader.unread) == 0 {
+		if reader.receivedBytes >= streamBufferBytes {
+			reader.receivedBytes, reader.waitDuration = 0, 0
+		} else if reader.waitDuration >= receiveTimeout {
+			return 0, fmt.Errorf("peer sent only %d bytes in %s", reader.receivedBytes, reader.waitDuration)
+		}
+		start := time.Now()
+		kind, payload, err := reader.conn.Receive(receiveTimeout)
+		switch {
+		case err != nil:
+			return 0, fmt.Errorf("receive response: %w", err)
+		case kind == frameEnd && len(payload) == 0:
+			return 0, io.EOF
+		case kind != frameData:
+			return 0, fmt.Errorf("peer refused the request: %.500q", payload)
+		}
+		reader.unread, reader.receivedBytes, reader.waitDuration = payload, reader.receivedBytes+len(payload), reader.waitDuration+time.Since(start)
+	}
+	length := copy(destination, reader.unread)
+	reader.unread = reader.unread[length:]
+	return length, nil
+}
+
+// Client fetches state from other nodes, none of which it trusts.
+type Client struct {
+	Endpoint *transport.Endpoint
+	// ListPeers returns the other replicas and verifiers, in order of preference.
+	ListPeers func() []proof.Node
+}
+
+func (client Client) callPeer(ctx context.Context, peer proof.Node, kind byte, request []byte, readResponse func(io.Reader) error) error {
+	return client.Endpoint.Call(ctx, peer, serviceName, func(_ context.Context, conn *transport.Conn) error {
+		if err := conn.Send(kind, request); err != nil {
+			return err
+		}
+		return readResponse(&frameReader{conn: conn})
+	})
+}
+
+// tryPeers calls attempt with each peer until one succeeds or the problem turns out to be local.
+func (client Client) tryPeers(ctx context.Context, store *state.Store, attempt func(peer proof.Node) error) error {
+	failures := []error{errors.New("no peer supplied the data")}
+	for _, peer := range client.ListPeers() {
+		err := attempt(peer)
+		if err == nil || errors.Is(err, state.ErrCorrupt) || ctx.Err() != nil || store.Err() != nil {
+			return err
+		}
+		failures = append(failures, fmt.Errorf("peer %s: %w", peer.Name, err))
+	}
+	return errors.Join(failures...)
+}
+
+// FetchSnapshot brings store to target.Height. It tries each peer once, continuing where the last
+// one stopped. Nothing else may write to store meanwhile.
+func (client Client) FetchSnapshot(ctx context.Context, store *state.Store, target Target) error {
+	if store.Height() >= target.Height {
+		return nil
+	}
+	return client.tryPeers(ctx, store, func(peer proof.Node) error {
+		span := Span{FirstHeight: store.Height() + 1, LastHeight: target.Height, RootHeight: target.RootHeight}
+		return client.callPeer(ctx, peer, frameSnapshotRequest, span.encode(), func(response io.Reader) error {
+			return ReadSnapshot(ctx, response, store, target)
+		})
+	})
+}
+
+// RepairDamage restores damaged versions. It tries each peer once. If the error wraps
+// state.ErrCorrupt, no peer can help and the state must be rebuilt.
+func (client Client) RepairDamage(ctx context.Context, store *state.Store, damage *state.DamageError) error {
+	return client.tryPeers(ctx, store, func(peer proof.Node) error {
+		return store.Repair(damage, func(request state.PatchRequest) (patch []byte, err error) {
+			encoded := canon.AppendUvarint(canon.AppendUvarint(canon.AppendUvarint(nil, request.Table), request.FirstIndex), request.VersionCount)
+			err = client.callPeer(ctx, peer, framePatchRequest, encoded, func(response io.Reader) (err error) {
+				patch, err = io.ReadAll(io.LimitReader(response, maxHeightBytes))
+				return err
+			})
+			return patch, err
+		})
+	})
+}

@@ -1,0 +1,99 @@
+package statesync
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/notify"
+	"github.com/vinterhall/vinterdb/internal/state"
+)
+
+const (
+	defaultPassInterval = time.Minute
+	// maxFirstPassDelay makes an edit of a stopped node's files show soon after its start.
+	maxFirstPassDelay = 2 * time.Second
+	// A pass works for workSlice and then sleeps sleepFactor times as long, which uses 2% of a core.
+	workSlice        = 10 * time.Millisecond
+	sleepFactor      = 49
+	repairRetryDelay = time.Second
+)
+
+// Scrubber checks a store in the background, and repairs the damage that it or any read finds.
+type Scrubber struct {
+	Store  *state.Store
+	Client Client
+	Logger *slog.Logger
+	// OnDamage is called before each repair.
+	OnDamage func(*state.DamageError)
+	// PassInterval is the pause between two passes. The default is one minute.
+	PassInterval time.Duration
+}
+
+// Run scrubs until ctx ends. If the error wraps state.ErrCorrupt, the damage cannot be repaired in
+// place: the caller closes the store, calls DeleteState and fetches or replays the state again.
+func (scrubber Scrubber) Run(ctx context.Context) error {
+	interval := cmp.Or(scrubber.PassInterval, defaultPassInterval)
+	for delay := min(interval, maxFirstPassDelay); ; delay = interval {
+		if err := scrubber.repairReportedDamage(ctx, delay); err != nil {
+			return err
+		}
+		if err := scrubber.runPass(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (scrubber Scrubber) runPass(ctx context.Context) error {
+	sliceStart := time.Now()
+	return scrubber.Store.Scrub(state.ScrubHooks{
+		Repair: func(damage *state.DamageError) error { return scrubber.repairDamage(ctx, damage) },
+		Throttle: func() (err error) {
+			if time.Since(sliceStart) >= workSlice {
+				err = scrubber.repairReportedDamage(ctx, sleepFactor*workSlice)
+				sliceStart = time.Now()
+			}
+			return err
+		},
+	})
+}
+
+// repairReportedDamage waits for duration, and meanwhile repairs the damage that reads report.
+func (scrubber Scrubber) repairReportedDamage(ctx context.Context, duration time.Duration) error {
+	for timeout := time.After(duration); ; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-timeout:
+			return nil
+		case damage := <-scrubber.Store.Damage():
+			if _, err := scrubber.Store.ReadVersion(damage.Table, damage.Index); err == nil {
+				continue // It was repaired after the report.
+			}
+			if err := scrubber.repairDamage(ctx, damage); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// repairDamage retries until a peer is reachable and has caught up.
+func (scrubber Scrubber) repairDamage(ctx context.Context, damage *state.DamageError) error {
+	scrubber.OnDamage(damage)
+	for {
+		err := scrubber.Client.RepairDamage(ctx, scrubber.Store, damage)
+		if err == nil {
+			scrubber.Logger.Info("repaired damaged versions", "table", damage.Table, "version", damage.Index)
+			return nil
+		}
+		if errors.Is(err, state.ErrCorrupt) || scrubber.Store.Err() != nil {
+			return err
+		}
+		scrubber.Logger.Warn("repair failed, retrying", "table", damage.Table, "version", damage.Index, "error", err)
+		if err := notify.Sleep(ctx, repairRetryDelay); err != nil {
+			return err
+		}
+	}
+}
