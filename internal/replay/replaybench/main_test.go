@@ -1,0 +1,70 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/cli"
+	"github.com/vinterhall/vinterdb/internal/ledger"
+	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
+	"github.com/vinterhall/vinterdb/internal/txbody"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/prooftest"
+)
+
+func runCommand(t *testing.T, arguments ...string) (reports []report) {
+	var output bytes.Buffer
+	command, directory := newCommand(), t.TempDir()
+	command.SetOut(&output)
+	require.Equal(t, cli.ExitSuccess, cli.Execute(t.Context(), command, append(arguments, "--directory", directory)))
+	for decoder := json.NewDecoder(&output); decoder.More(); {
+		reports = append(reports, report{})
+		require.NoError(t, decoder.Decode(&reports[len(reports)-1]))
+	}
+	remainingFiles, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Empty(t, remainingFiles)
+	return reports
+}
+
+// The command itself fails if replay contradicts the generator's predictions.
+func TestGeneratedLedger(t *testing.T) {
+	reports := runCommand(t, "--rows", "1,40000", "--transactions", "5000")
+	require.Len(t, reports, 2)
+	require.GreaterOrEqual(t, reports[1].Rows, uint64(40_000))
+	require.EqualValues(t, 5000, reports[1].Transactions)
+	require.Positive(t, reports[1].Aborts)
+}
+
+func TestRecordedLedger(t *testing.T) {
+	source := replaytest.New(t, replaytest.Options{})
+	for value := range byte(5) {
+		source.RequireCommitted(source.Commit(1, txbody.NewPartyRecordBody(1, "name", []byte{value})))
+	}
+	directory, genesisFile := t.TempDir(), filepath.Join(t.TempDir(), "genesis.json")
+	content, err := json.Marshal(source.Genesis)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(genesisFile, content, 0o600))
+	recorded, err := ledger.Open(ledger.Options{FS: vfs.Default, Directory: directory, Genesis: source.Genesis})
+	require.NoError(t, err)
+	for _, batch := range source.Batches {
+		require.NoError(t, recorded.Append(batch))
+	}
+	root, err := recorded.RootAt(recorded.Height())
+	require.NoError(t, err)
+	checkpoint := prooftest.SignCheckpoint(source.History.Latest(), proof.LogHead{Epoch: 1, Term: 1, Height: recorded.Height(), Root: root})
+	require.NoError(t, recorded.SetCheckpoint(&checkpoint))
+	require.NoError(t, recorded.Close())
+
+	actual := runCommand(t, "--ledger", directory, "--genesis", genesisFile, "--from-height", "4")[0]
+	expectedDigest, err := source.Store.ReadDigest(source.Store.Height())
+	require.NoError(t, err)
+	require.Equal(t, expectedDigest, actual.StateDigest)
+	require.EqualValues(t, 3, actual.Transactions)
+}
