@@ -34,39 +34,6 @@ func VerifyRange(leafHashes []Hash, begin, treeSize uint64, hashes []Hash, root 
 	return frontier.VerifyRoot(treeSize, hashes, root)
 }
 
-// ProveLeaves returns the multiproof of the leaves at indexes, which must be strictly ascending.
-func ProveLeaves(reader NodeReader, indexes []uint64, treeSize uint64) (hashes []Hash, err error) {
-	var next uint64
-	for _, index := range indexes {
-		if index < next || index >= treeSize {
-			return nil, fmt.Errorf("prove leaves: index=%d is outside [%d, %d)", index, next, treeSize)
-		}
-		if hashes, err = AppendCover(hashes, reader, next, index); err != nil {
-			return nil, err
-		}
-		next = index + 1
-	}
-	return AppendCover(hashes, reader, next, treeSize)
-}
-
-// VerifyLeaves checks that leafHashes[i] is the leaf at indexes[i], and that indexes is strictly ascending.
-func VerifyLeaves(leafHashes []Hash, indexes []uint64, treeSize uint64, hashes []Hash, root Hash) (err error) {
-	if len(leafHashes) != len(indexes) {
-		return fmt.Errorf("%w: %d leaf hashes for %d indexes", ErrInvalidProof, len(leafHashes), len(indexes))
-	}
-	var frontier Frontier
-	for offset, index := range indexes {
-		if index >= treeSize {
-			return fmt.Errorf("%w: index=%d is outside treeSize=%d", ErrInvalidProof, index, treeSize)
-		}
-		if hashes, err = frontier.ExtendTo(index, hashes); err != nil {
-			return err
-		}
-		frontier.Append(leafHashes[offset])
-	}
-	return frontier.VerifyRoot(treeSize, hashes, root)
-}
-
 // VerifyRoot ends a streamed multiproof: it extends the frontier to treeSize with all of hashes and
 // compares the result with root.
 func (frontier *Frontier) VerifyRoot(treeSize uint64, hashes []Hash, root Hash) error {
