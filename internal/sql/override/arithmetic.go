@@ -67,7 +67,7 @@ func (class numberClass) isInteger() bool {
 }
 
 func classifyNumber(ctx *sql.Context, operand sql.Expression) numberClass {
-	switch operandType := getPlainType(ctx, operand); {
+	switch operandType := GetPlainType(ctx, operand); {
 	case types.IsFloat(operandType) || types.IsJSON(operandType):
 		return numberClass{kind: table.KindFloat64}
 	case types.IsDecimal(operandType):
@@ -87,8 +87,8 @@ func classifyNumber(ctx *sql.Context, operand sql.Expression) numberClass {
 	return numberClass{kind: table.KindString, scale: table.MaxDecimalScale}
 }
 
-// getPlainType returns the type of operand without the wrapper of a system variable.
-func getPlainType(ctx *sql.Context, operand sql.Expression) sql.Type {
+// GetPlainType returns the type of operand without the wrapper of a system variable.
+func GetPlainType(ctx *sql.Context, operand sql.Expression) sql.Type {
 	operandType := operand.Type(ctx)
 	if variableType, isVariable := operandType.(sql.SystemVariableType); isVariable {
 		return variableType.UnderlyingType()

@@ -65,7 +65,7 @@ func fitConstant(ctx *sql.Context, operator string, column, operand sql.Expressi
 	if _, isColumn := column.(*expression.GetField); !isColumn || !isConstant(ctx, operand) {
 		return nil, 0, nil
 	}
-	columnType, operandType := column.Type(ctx), getPlainType(ctx, operand)
+	columnType, operandType := column.Type(ctx), GetPlainType(ctx, operand)
 	constant, err := Evaluate(ctx, operand, nil)
 	if err != nil || constant.IsNull() || getFamily(operandType) == familyOther {
 		return nil, 0, err
@@ -170,7 +170,7 @@ func resolveCollation(ctx *sql.Context, left, right sql.Expression) sql.Collatio
 // coerceOperands converts the operands of a comparison to their common type,
 // unless they belong to one family already.
 func coerceOperands(ctx *sql.Context, left, right sql.Expression) (sql.Expression, sql.Expression) {
-	leftType, rightType := getPlainType(ctx, left), getPlainType(ctx, right)
+	leftType, rightType := GetPlainType(ctx, left), GetPlainType(ctx, right)
 	leftFamily, rightFamily := getFamily(leftType), getFamily(rightType)
 	hasFamily := func(family family) bool { return leftFamily == family || rightFamily == family }
 	var common sql.Type
@@ -202,7 +202,7 @@ func isWide(integerType sql.Type) bool {
 }
 
 func newCoercion(ctx *sql.Context, operand sql.Expression, target sql.Type) sql.Expression {
-	sourceType, targetFamily := getPlainType(ctx, operand), getFamily(target)
+	sourceType, targetFamily := GetPlainType(ctx, operand), getFamily(target)
 	convert := func(ctx *sql.Context, arguments []table.Value) (table.Value, error) {
 		switch value := arguments[0]; targetFamily {
 		case familyFloat:

@@ -215,3 +215,12 @@ func ChooseFormat(libraryType sql.Type, value table.Value) (table.Type, table.Va
 	}
 	return format, value
 }
+
+// ShiftTimestamp adds offset to a TIMESTAMP, which is stored in UTC and shown in
+// the session's time zone. It returns values of other types unchanged.
+func ShiftTimestamp(columnType *table.Type, value table.Value, offset time.Duration) table.Value {
+	if offset == 0 || columnType.Kind != table.TypeTimestamp || value.IsNull() {
+		return value
+	}
+	return table.NewDatetime(value.Int() + offset.Microseconds())
+}

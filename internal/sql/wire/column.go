@@ -86,14 +86,35 @@ type Column struct {
 	Scale uint8
 }
 
-func (conn *Conn) writeColumns(columns []Column) {
+// LabelField selects one of the names in a column's description.
+type LabelField uint8
+
+// The fields that can carry a label, in the order in which they are sent.
+const (
+	LabelNone LabelField = iota
+	LabelCatalog
+	LabelDatabase
+	LabelTable
+)
+
+// Label is text that is appended to one name of every column of a result set.
+type Label struct {
+	Field  LabelField
+	Suffix []byte
+}
+
+func (conn *Conn) writeColumns(columns []Column, label Label) {
 	const fixedFieldsSize = 12
 	for index := range columns {
 		column := &columns[index]
 		conn.beginPacket()
 		output := conn.output
-		for _, name := range [...]string{"def", column.Database, column.Table, column.OriginalTable, column.Name, column.OriginalName} {
-			output = appendLengthPrefixed(output, name)
+		for position, name := range [...]string{"def", column.Database, column.Table, column.OriginalTable, column.Name, column.OriginalName} {
+			var suffix []byte
+			if label.Field == LabelField(position+1) {
+				suffix = label.Suffix
+			}
+			output = append(append(appendLength(output, uint64(len(name)+len(suffix))), name...), suffix...)
 		}
 		output = appendFixed(append(output, fixedFieldsSize), uint64(column.CollationID), 2)
 		output = appendFixed(output, uint64(column.MaxLength), 4)

@@ -28,7 +28,7 @@ const (
 	maxRetainedBufferSize = 2 * flushThreshold
 )
 
-// Conn is one client connection. Only Close may be called concurrently with
+// Conn is one client connection. Only Close and IsDisconnected may run concurrently with
 // other methods.
 type Conn struct {
 	// Status is sent with every OK packet and at the end of every result set.

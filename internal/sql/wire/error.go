@@ -35,6 +35,7 @@ const (
 	CodeDuplicateAlias            Code = 1066
 	CodeInvalidDefault            Code = 1067
 	CodeMultiplePrimaryKeys       Code = 1068
+	CodeTooManyIndexes            Code = 1069
 	CodeKeyTooLong                Code = 1071
 	CodeUnknownKeyColumn          Code = 1072
 	CodeWrongAutoIncrementKey     Code = 1075
@@ -43,9 +44,11 @@ const (
 	CodeUnknownConnection         Code = 1094
 	CodeKillDenied                Code = 1095
 	CodeUnknown                   Code = 1105
+	CodeUnknownDeleteTarget       Code = 1109
 	CodeColumnSpecifiedTwice      Code = 1110
 	CodeInvalidAggregateUse       Code = 1111
 	CodeTooManyTables             Code = 1116
+	CodeTooManyColumns            Code = 1117
 	CodeRowTooLarge               Code = 1118
 	CodeValueCountMismatch        Code = 1136
 	CodeUnknownGrant              Code = 1141
@@ -63,6 +66,7 @@ const (
 	CodePrivilegeRequired         Code = 1227
 	CodeWrongValueForVariable     Code = 1231
 	CodeNotSupported              Code = 1235
+	CodeReadOnlyVariable          Code = 1238
 	CodeSubqueryReturnsManyRows   Code = 1242
 	CodeUnknownStatement          Code = 1243
 	CodeOutOfRange                Code = 1264
@@ -84,24 +88,30 @@ const (
 	CodeRowIsReferenced           Code = 1451
 	CodeNoReferencedRow           Code = 1452
 	CodeTooManyPreparedStatements Code = 1461
+	CodeRecursiveView             Code = 1462
 	CodeNestingTooDeep            Code = 1473
 	CodeIndexNeededByForeignKey   Code = 1553
+	CodeTransactionInProgress     Code = 1568
 	CodeOverloaded                Code = 1637
+	CodeStaleRead                 Code = 1642
 	CodeArithmeticOverflow        Code = 1690
 	CodeTruncateReferencedTable   Code = 1701
 	CodeReadOnlyTransaction       Code = 1792
+	CodeInternal                  Code = 1815
 	CodeInvalidPassword           Code = 1819
 	CodeMissingReferencedIndex    Code = 1822
 	CodeDuplicateConstraintName   Code = 1826
-	CodeColumnNeededByForeignKey  Code = 1828
+	CodeColumnInUse               Code = 1828
 	CodeMalformedPacket           Code = 1835
+	CodeCascadeTooDeep            Code = 3008
 	CodeStatementTimeout          Code = 3024
+	CodeInvalidJSON               Code = 3140
 	CodeTLSRequired               Code = 3159
 	CodeQueryMemoryExceeded       Code = 3170
 	CodeDropReferencedTable       Code = 3730
 	CodeIncompatibleForeignKey    Code = 3780
+	CodeCheckViolated             Code = 3819
 	CodeLocalFileDisabled         Code = 3948
-	CodeCheckViolated             Code = 4025
 )
 
 var sqlStates = map[Code]string{
@@ -128,11 +138,13 @@ var sqlStates = map[Code]string{
 	CodeDuplicateAlias:            "42000",
 	CodeInvalidDefault:            "42000",
 	CodeMultiplePrimaryKeys:       "42000",
+	CodeTooManyIndexes:            "42000",
 	CodeKeyTooLong:                "42000",
 	CodeUnknownKeyColumn:          "42000",
 	CodeWrongAutoIncrementKey:     "42000",
 	CodeDropAllColumns:            "42000",
 	CodeDropUnknownColumnOrKey:    "42000",
+	CodeUnknownDeleteTarget:       "42S02",
 	CodeColumnSpecifiedTwice:      "42000",
 	CodeRowTooLarge:               "42000",
 	CodeValueCountMismatch:        "21S01",
@@ -159,11 +171,13 @@ var sqlStates = map[Code]string{
 	CodeRowIsReferenced:           "23000",
 	CodeNoReferencedRow:           "23000",
 	CodeTooManyPreparedStatements: "42000",
+	CodeTransactionInProgress:     "25001",
+	CodeStaleRead:                 "01000",
 	CodeArithmeticOverflow:        "22003",
 	CodeTruncateReferencedTable:   "42000",
 	CodeReadOnlyTransaction:       "25006",
+	CodeInvalidJSON:               "22032",
 	CodeLocalFileDisabled:         "42000",
-	CodeCheckViolated:             "23000",
 }
 
 // SQLState returns the five-character SQLSTATE that accompanies the code.

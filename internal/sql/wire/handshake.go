@@ -25,12 +25,13 @@ const (
 	clientMultiStatements  capability = 1 << 16
 	clientMultiResults     capability = 1 << 17
 	clientPluginAuth       capability = 1 << 19
+	clientConnectAttributes capability = 1 << 20
 	clientLongAuthResponse capability = 1 << 21
 	clientDeprecateEOF     capability = 1 << 24
 
 	serverCapabilities = clientLongPassword | clientFoundRows | clientLongFlag | clientConnectWithDB |
 		clientLocalFiles | clientProtocol41 | clientTransactions | clientSecureConnection | clientMultiStatements |
-		clientMultiResults | clientPluginAuth | clientLongAuthResponse | clientDeprecateEOF
+		clientMultiResults | clientPluginAuth | clientConnectAttributes | clientLongAuthResponse | clientDeprecateEOF
 )
 
 const (
@@ -66,6 +67,8 @@ type Login struct {
 	User        string
 	Database    string
 	CollationID uint8
+	// ClientName is the name of the driver, if it sent one.
+	ClientName string
 
 	plugin    string
 	challenge []byte
@@ -177,6 +180,13 @@ func decodeLogin(payload []byte, login *Login) (capability, error) {
 	}
 	if reader.isMalformed || capabilities&clientProtocol41 == 0 {
 		return capabilities, NewError(CodeBadHandshake, "Bad handshake: expected a protocol 4.1 response")
+	}
+	// The attributes are optional, so a truncated list is not an error.
+	attributes := payloadReader{remaining: reader.readLengthPrefixed()}
+	for capabilities&clientConnectAttributes != 0 && len(attributes.remaining) > 0 {
+		if name, value := attributes.readLengthPrefixed(), attributes.readLengthPrefixed(); string(name) == "_client_name" {
+			login.ClientName = string(value)
+		}
 	}
 	return capabilities, nil
 }

@@ -65,12 +65,12 @@ func (conn *Conn) writeEOF() {
 // columns unchanged until EndResultSet. Each row is written with BeginRow, one
 // Append call per column, and EndRow; the connection chooses the text or the
 // binary row format.
-func (conn *Conn) BeginResultSet(columns []Column) {
+func (conn *Conn) BeginResultSet(columns []Column, label Label) {
 	conn.result = resultState{isBinary: conn.result.isBinary, columns: columns, start: len(conn.output), startSequence: conn.sequence}
 	conn.beginPacket()
 	conn.output = appendLength(conn.output, uint64(len(columns)))
 	conn.endPacket()
-	conn.writeColumns(columns)
+	conn.writeColumns(columns, label)
 }
 
 // EndResultSet completes the result set with the current Status and WarningCount.

@@ -61,10 +61,18 @@ type preparedStatement struct {
 	longDataErr error
 }
 
-func (conn *Conn) prepareStatement(session Session, text string) error {
-	if len(conn.statements) >= MaxPreparedStatements || conn.preparedSize+len(text) > MaxPreparedSize {
+// CheckPreparedLimits checks the number of prepared statements and the total size of their texts.
+func CheckPreparedLimits(count, size int) error {
+	if count > MaxPreparedStatements || size > MaxPreparedSize {
 		return NewError(CodeTooManyPreparedStatements, "A connection can hold at most %d prepared statements with %d bytes of text",
 			MaxPreparedStatements, MaxPreparedSize)
+	}
+	return nil
+}
+
+func (conn *Conn) prepareStatement(session Session, text string) error {
+	if err := CheckPreparedLimits(len(conn.statements)+1, conn.preparedSize+len(text)); err != nil {
+		return err
 	}
 	statement, err := session.Prepare(text)
 	if err != nil {
@@ -95,8 +103,8 @@ func (conn *Conn) prepareStatement(session Session, text string) error {
 	for index := range placeholders {
 		placeholders[index] = Column{Name: "?", Type: TypeVarString, CollationID: CollationBinary}
 	}
-	conn.writeColumns(placeholders)
-	conn.writeColumns(columns)
+	conn.writeColumns(placeholders, Label{})
+	conn.writeColumns(columns, Label{})
 	return nil
 }
 

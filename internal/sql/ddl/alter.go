@@ -1,0 +1,222 @@
+package ddl
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strings"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/vinterhall/vinterdb/internal/sql/account"
+	"github.com/vinterhall/vinterdb/internal/sql/parse"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/txbody"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+func (planner *planner) alterTable(tree *ast.AlterTable) error {
+	required := account.Index
+	for _, clause := range tree.Statements {
+		if clause.Action == ast.RenameStr && len(tree.Statements) > 1 {
+			return wire.NewNotSupportedError("RENAME together with other changes in one ALTER TABLE")
+		} else if clause.Action == ast.RenameStr {
+			return planner.renameTables(clause)
+		} else if clause.IndexSpec == nil || clause.IndexSpec.Type == ast.PrimaryStr {
+			required = account.Alter
+		}
+	}
+	name, err := planner.authorizeName(tree.Table, required)
+	if err != nil {
+		return err
+	}
+	current, err := FindSchema(planner.Catalog, name)
+	if err != nil {
+		return err
+	}
+	editor := &tableEditor{planner: planner, schema: current.Clone()}
+	for _, clause := range tree.Statements {
+		if err := editor.applyClause(clause); err != nil {
+			return err
+		}
+	}
+	if err := editor.finishSchema(); err != nil {
+		return err
+	}
+	if !bytes.Equal(editor.schema.AppendEncoding(nil), current.AppendEncoding(nil)) {
+		planner.addCommand(txbody.AlterTable{Schema: editor.schema})
+	} else if planner.NextAutoIncrement == 0 && len(planner.Notes)+len(planner.DeferredForeignKeys) == 0 {
+		planner.Notes = append(planner.Notes, wire.NewError(wire.CodeUnknown, "The statement does not change table '%s'", name.Table))
+	}
+	return nil
+}
+
+// applyClause accepts clauses that only tune MySQL's storage, such as ALGORITHM,
+// and which the parser leaves empty.
+func (editor *tableEditor) applyClause(clause *ast.DDL) error {
+	switch action := strings.ToLower(clause.ColumnAction); {
+	case action == ast.AddStr:
+		editor.addConstraints(clause.TableSpec.Constraints...)
+		return editor.addColumn(clause.TableSpec.Columns[0], clause.ColumnOrder)
+	case action == ast.ModifyStr || action == ast.ChangeStr:
+		editor.addConstraints(clause.TableSpec.Constraints...)
+		return editor.modifyColumn(clause)
+	case action == ast.RenameStr:
+		return editor.renameColumn(clause.Column, clause.ToColumn.String())
+	case action == ast.DropStr:
+		return editor.dropColumn(clause.Column)
+	case clause.ConstraintAction == ast.AddStr:
+		editor.addConstraints(clause.TableSpec.Constraints...)
+	case clause.ConstraintAction == ast.DropStr:
+		return editor.dropConstraint(clause.TableSpec.Constraints[0])
+	case clause.ConstraintAction != "":
+		return wire.NewNotSupportedError("RENAME CONSTRAINT")
+	case clause.IndexSpec != nil:
+		return editor.changeIndex(clause.IndexSpec, clause.IfExists || clause.IfNotExists)
+	case clause.DefaultSpec != nil:
+		column, err := editor.findColumn(clause.DefaultSpec.Column)
+		if err != nil {
+			return err
+		}
+		return editor.setDefault(column, clause.DefaultSpec.Value)
+	case clause.AutoIncSpec != nil:
+		return editor.setNextAutoIncrement(ast.String(clause.AutoIncSpec.Value))
+	case clause.AlterCollationSpec != nil:
+		return editor.changeCollation(clause.AlterCollationSpec)
+	case clause.AlterCommentSpec != nil:
+		editor.schema.Comment = clause.AlterCommentSpec.Comment
+	}
+	return nil
+}
+
+func (editor *tableEditor) modifyColumn(clause *ast.DDL) error {
+	column, err := editor.findColumn(clause.Column)
+	if err != nil {
+		return err
+	}
+	modified, err := editor.defineColumn(clause.TableSpec.Columns[0])
+	if err != nil {
+		return err
+	}
+	if err := editor.renameColumn(clause.Column, modified.Name); err != nil {
+		return err
+	}
+	changeType(column, modified.Type)
+	modified.ID, modified.Fill = column.ID, column.Fill
+	*column = modified
+	return editor.moveColumn(modified.Name, clause.ColumnOrder)
+}
+
+func changeType(column *table.Column, target table.Type) {
+	if !column.Type.CanWidenTo(&target) {
+		column.Fill = table.Value{} // The table is rewritten, after which every row stores the column.
+	}
+	column.Type = target
+}
+
+// visitCheckColumns calls visit for each column reference of a CHECK constraint,
+// and stores the text with any changes that visit made.
+func visitCheckColumns(check *table.Check, visit func(*ast.ColName)) error {
+	condition, err := parse.ParseExpression(check.SQL)
+	if err != nil {
+		return err
+	}
+	err = parse.Walk(&condition, parse.Visitor{Enter: func(node ast.SQLNode) error {
+		if reference, isColumn := node.(*ast.ColName); isColumn {
+			visit(reference)
+		}
+		return nil
+	}})
+	check.SQL = ast.String(condition)
+	return err
+}
+
+func isSameName(left, right string) bool { return table.FoldName(left) == table.FoldName(right) }
+
+func (editor *tableEditor) renameColumn(from ast.ColIdent, to string) error {
+	column, err := editor.findColumn(from)
+	if err != nil || column.Name == to {
+		return err
+	}
+	err = editor.checkColumnName(to, column.ID)
+	for index := range editor.schema.Checks {
+		err = cmp.Or(err, visitCheckColumns(&editor.schema.Checks[index], func(reference *ast.ColName) {
+			if isSameName(reference.Name.String(), column.Name) {
+				reference.Name = ast.NewColIdent(to)
+			}
+		}))
+	}
+	column.Name = to
+	return err
+}
+
+func newCannotDropError(name string) *wire.Error {
+	return wire.NewError(wire.CodeDropUnknownColumnOrKey, "Can't DROP '%s'; check that it exists", name)
+}
+
+// dropColumn also removes the column from indexes, and drops the indexes and CHECK
+// constraints that have no other column. It never narrows a unique key, which
+// would silently make a stricter constraint.
+func (editor *tableEditor) dropColumn(name ast.ColIdent) error {
+	schema := editor.schema
+	column, err := editor.findColumn(name)
+	if err != nil {
+		return newCannotDropError(name.String())
+	}
+	id := column.ID
+	newInUseError := func(user string) error {
+		return wire.NewError(wire.CodeColumnInUse, "Cannot drop column '%s': '%s' needs it", name.String(), user)
+	}
+	for _, key := range schema.ForeignKeys {
+		if slices.Contains(key.Columns, id) {
+			return newInUseError(key.Name)
+		}
+	}
+	if slices.Equal(schema.PrimaryKey, []table.ColumnID{id}) {
+		schema.PrimaryKey = nil
+	} else if slices.Contains(schema.PrimaryKey, id) {
+		return newInUseError("PRIMARY")
+	}
+	for position := range schema.Indexes {
+		index := &schema.Indexes[position]
+		if offset := slices.Index(index.Columns, id); offset >= 0 && index.Unique && len(index.Columns) > 1 {
+			return newInUseError(index.Name)
+		} else if offset >= 0 {
+			index.Columns = slices.Delete(index.Columns, offset, offset+1)
+			if index.PrefixLengths != nil {
+				index.PrefixLengths = slices.Delete(index.PrefixLengths, offset, offset+1)
+			}
+		}
+	}
+	schema.Indexes = slices.DeleteFunc(schema.Indexes, func(index table.Index) bool { return len(index.Columns) == 0 })
+	schema.Checks = slices.DeleteFunc(schema.Checks, func(check table.Check) bool {
+		var usesColumn, usesOthers bool
+		err = cmp.Or(err, visitCheckColumns(&check, func(reference *ast.ColName) {
+			isDropped := isSameName(reference.Name.String(), name.String())
+			usesColumn, usesOthers = usesColumn || isDropped, usesOthers || !isDropped
+		}))
+		if usesColumn && usesOthers {
+			err = newInUseError(check.Name)
+		}
+		return usesColumn
+	})
+	schema.Columns = slices.DeleteFunc(schema.Columns, func(column table.Column) bool { return column.ID == id })
+	if !slices.ContainsFunc(schema.Columns, func(column table.Column) bool { return !column.Hidden }) {
+		return wire.NewError(wire.CodeDropAllColumns, "You can't delete all columns with ALTER TABLE; use DROP TABLE instead")
+	}
+	return err
+}
+
+func (editor *tableEditor) changeCollation(clause *ast.AlterCollationSpec) (err error) {
+	schema := editor.schema
+	if schema.Collation, err = ResolveCollation(clause.CharacterSet, clause.Collation, schema.Collation); err != nil || !editor.statement.ConvertsColumns {
+		return err
+	}
+	for ordinal := range schema.Columns {
+		if converted := schema.Columns[ordinal].Type; converted.IsCharacterString() || converted.Members != nil {
+			converted.Collation = schema.Collation
+			changeType(&schema.Columns[ordinal], converted)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,159 @@
+package ddl
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/vinterhall/vinterdb/internal/sql/account"
+	"github.com/vinterhall/vinterdb/internal/sql/compile"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+func (editor *tableEditor) findCheck(name string) int {
+	return slices.IndexFunc(editor.schema.Checks, func(check table.Check) bool { return isSameName(check.Name, name) })
+}
+
+func (editor *tableEditor) findForeignKey(name string) int {
+	return slices.IndexFunc(editor.schema.ForeignKeys, func(key table.ForeignKey) bool { return isSameName(key.Name, name) })
+}
+
+// chooseConstraintName returns name, or MySQL's generated name if it is empty.
+func (editor *tableEditor) chooseConstraintName(name, infix string, find func(string) int) (string, error) {
+	if find(name) >= 0 {
+		return "", wire.NewError(wire.CodeDuplicateConstraintName, "Duplicate constraint name '%s'", name)
+	}
+	for number := 1; name == "" || find(name) >= 0; number++ {
+		name = fmt.Sprintf("%.54s_%s_%d", editor.schema.Name, infix, number)
+	}
+	return name, nil
+}
+
+func (editor *tableEditor) addConstraint(constraint *ast.ConstraintDefinition) error {
+	if definition, isForeignKey := constraint.Details.(*ast.ForeignKeyDefinition); isForeignKey {
+		return editor.addForeignKey(constraint.Name, definition)
+	}
+	condition := constraint.Details.(*ast.CheckConstraintDefinition).Expr
+	name, err := editor.chooseConstraintName(constraint.Name, "chk", editor.findCheck)
+	if err != nil {
+		return err
+	}
+	encoded, err := compile.Check(editor.schema, condition)
+	if err != nil {
+		return wire.NewNotSupportedError("the CHECK constraint '%s', which every party must evaluate identically: %v", name, err)
+	}
+	editor.schema.Checks = append(editor.schema.Checks, table.Check{Name: name, Expression: encoded, SQL: ast.String(condition)})
+	return nil
+}
+
+func (editor *tableEditor) dropConstraint(constraint *ast.ConstraintDefinition) error {
+	schema := editor.schema
+	_, isCheck := constraint.Details.(*ast.CheckConstraintDefinition)
+	_, isForeignKey := constraint.Details.(*ast.ForeignKeyDefinition)
+	if position := editor.findCheck(constraint.Name); position >= 0 && !isForeignKey {
+		schema.Checks = slices.Delete(schema.Checks, position, position+1)
+	} else if position := editor.findForeignKey(constraint.Name); position >= 0 && !isCheck {
+		schema.ForeignKeys = slices.Delete(schema.ForeignKeys, position, position+1)
+	} else if position := editor.findIndex(constraint.Name); position >= 0 && constraint.Details == nil && schema.Indexes[position].Unique {
+		schema.Indexes = slices.Delete(schema.Indexes, position, position+1)
+	} else {
+		return newCannotDropError(constraint.Name)
+	}
+	return nil
+}
+
+var referentialActions = map[ast.ReferenceAction]table.ReferentialAction{
+	ast.Restrict: table.ActionRestrict, ast.NoAction: table.ActionNoAction, ast.Cascade: table.ActionCascade, ast.SetNull: table.ActionSetNull,
+}
+
+// foreignKeyDefinition is a foreign key by names instead of IDs.
+type foreignKeyDefinition struct {
+	name                   string
+	parent                 Name
+	columns, parentColumns []string
+	onDelete, onUpdate     table.ReferentialAction
+}
+
+func listNames(columns ast.Columns) []string {
+	names := make([]string, len(columns))
+	for index, column := range columns {
+		names[index] = column.String()
+	}
+	return names
+}
+
+func resolveColumns(schema *table.Schema, names []string) ([]table.ColumnID, error) {
+	ids := make([]table.ColumnID, len(names))
+	for index, name := range names {
+		ordinal := schema.FindOrdinal(name)
+		if ordinal < 0 || schema.Columns[ordinal].Hidden {
+			return nil, wire.NewError(wire.CodeUnknownKeyColumn, "Key column '%s' doesn't exist in table '%s'", name, schema.Name)
+		}
+		ids[index] = schema.Columns[ordinal].ID
+	}
+	return ids, nil
+}
+
+func (editor *tableEditor) addForeignKey(name string, clause *ast.ForeignKeyDefinition) error {
+	schema := editor.schema
+	if clause.OnDelete == ast.SetDefault || clause.OnUpdate == ast.SetDefault {
+		return wire.NewNotSupportedError("the referential action SET DEFAULT")
+	}
+	parentName, nameErr := QualifyName(clause.ReferencedTable, schema.Database)
+	definition := foreignKeyDefinition{
+		name: name, parent: parentName, columns: listNames(clause.Source), parentColumns: listNames(clause.ReferencedColumns),
+		onDelete: referentialActions[clause.OnDelete], onUpdate: referentialActions[clause.OnUpdate],
+	}
+	columns, err := resolveColumns(schema, definition.columns)
+	if err = cmp.Or(nameErr, err, editor.User.CheckPrivileges(account.References, account.NewScope(parentName.Database, parentName.Table))); err != nil {
+		return err
+	}
+	if FindIndexOn(schema, columns) == nil {
+		index := indexDefinition{name: cmp.Or(name, clause.Index)}
+		for _, column := range clause.Source {
+			index.fields = append(index.fields, &ast.IndexField{Column: column})
+		}
+		if err := cmp.Or(editor.addIndex(index), schema.Finalize()); err != nil {
+			return err
+		}
+	}
+	if editor.DefersForeignKeys {
+		editor.DeferredForeignKeys = append(editor.DeferredForeignKeys, DeferredForeignKey{Child: getName(schema), Definition: definition.format("")})
+		return nil
+	}
+	return editor.linkForeignKey(definition, columns)
+}
+
+func (editor *tableEditor) linkForeignKey(definition foreignKeyDefinition, columns []table.ColumnID) (err error) {
+	schema, parent := editor.schema, editor.schema
+	if !isSameName(definition.parent.String(), getName(schema).String()) {
+		if parent, err = FindSchema(editor.Catalog, definition.parent); err != nil {
+			return err
+		}
+	}
+	key := table.ForeignKey{Columns: columns, ParentTable: parent.ID, OnDelete: definition.onDelete, OnUpdate: definition.onUpdate}
+	if key.Name, err = editor.chooseConstraintName(definition.name, "ibfk", editor.findForeignKey); err != nil {
+		return err
+	}
+	if key.ParentColumns, err = resolveColumns(parent, definition.parentColumns); err != nil {
+		return err
+	}
+	if len(key.ParentColumns) != len(columns) || FindUniqueIndexOn(parent, key.ParentColumns) == nil {
+		return wire.NewError(wire.CodeMissingReferencedIndex, "The foreign key '%s' must refer to a whole primary key or unique index of table '%s'", key.Name, parent.Name)
+	}
+	for position, id := range columns {
+		column, referenced := schema.GetColumn(id), parent.GetColumn(key.ParentColumns[position])
+		if !column.Type.CanWidenTo(&referenced.Type) && !referenced.Type.CanWidenTo(&column.Type) {
+			return wire.NewError(wire.CodeIncompatibleForeignKey, "The columns '%s' (%v, %v) and '%s' (%v, %v) of the foreign key '%s' are incompatible",
+				column.Name, column.Type, column.Type.Collation, referenced.Name, referenced.Type, referenced.Type.Collation, key.Name)
+		}
+		if !column.Nullable && (key.OnDelete == table.ActionSetNull || key.OnUpdate == table.ActionSetNull) {
+			return wire.NewError(wire.CodeIncompatibleForeignKey, "Column '%s' cannot be NOT NULL: the foreign key '%s' has SET NULL", column.Name, key.Name)
+		}
+	}
+	schema.ForeignKeys = append(schema.ForeignKeys, key)
+	return nil
+}

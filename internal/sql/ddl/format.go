@@ -1,0 +1,190 @@
+package ddl
+
+import (
+	"fmt"
+	"strings"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/sql/parse"
+	"github.com/vinterhall/vinterdb/internal/sql/sqltype"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// FormatCreateTable returns the statement that SHOW CREATE TABLE shows.
+// nextAutoIncrement is omitted if it is at most 1.
+func FormatCreateTable(schema *table.Schema, objects *catalog.Catalog, membership *proof.Membership, nextAutoIncrement uint64) string {
+	var lines []string
+	for _, column := range schema.Columns {
+		if !column.Hidden {
+			lines = append(lines, formatColumn(column, schema.Collation))
+		}
+	}
+	for _, index := range schema.ListIndexes() {
+		if index.ID != table.PrimaryIndex || !schema.HasHiddenPrimaryKey() {
+			lines = append(lines, formatIndex(schema, index))
+		}
+	}
+	for _, key := range schema.ForeignKeys {
+		lines = append(lines, describeForeignKey(schema, &key, objects.GetSchema(key.ParentTable)).format(schema.Database))
+	}
+	for _, check := range schema.Checks {
+		lines = append(lines, fmt.Sprintf("CONSTRAINT %s CHECK (%s)", parse.QuoteIdentifier(check.Name), FormatExpression(check.SQL)))
+	}
+	text := fmt.Sprintf("CREATE TABLE %s (\n  %s\n) ENGINE=InnoDB", parse.QuoteIdentifier(schema.Name), strings.Join(lines, ",\n  "))
+	if nextAutoIncrement > 1 {
+		text += fmt.Sprintf(" AUTO_INCREMENT=%d", nextAutoIncrement)
+	}
+	text += fmt.Sprintf(" DEFAULT CHARSET=%s COLLATE=%s", sqltype.ToLibraryCollation(schema.Collation).CharacterSet(), schema.Collation)
+	if schema.Comment != "" {
+		text += " COMMENT=" + parse.QuoteString(schema.Comment)
+	}
+	if rules := FormatPolicy(schema, membership); strings.Contains(rules, "*/") {
+		text += " POLICY (" + rules + ")"
+	} else if rules != "" {
+		text += fmt.Sprintf(" /*!%d POLICY (%s) */", parse.ExtensionVersion, rules)
+	}
+	return text
+}
+
+// FormatExpression prints a stored expression from its syntax tree. The text comes
+// from the table's owner, so it must not reach another party's dump unparsed.
+func FormatExpression(text string) string {
+	parsed, err := parse.ParseExpression(text)
+	if err != nil {
+		return parse.QuoteString(text)
+	}
+	return ast.String(parsed)
+}
+
+func formatColumn(column table.Column, tableCollation table.Collation) string {
+	text := parse.QuoteIdentifier(column.Name) + " " + column.Type.String()
+	if collation := column.Type.Collation; collation != tableCollation && (column.Type.IsCharacterString() || column.Type.Members != nil) {
+		text += fmt.Sprintf(" CHARACTER SET %s COLLATE %s", sqltype.ToLibraryCollation(collation).CharacterSet(), collation)
+	}
+	if !column.Nullable {
+		text += " NOT NULL"
+	} else if column.Type.Kind == table.TypeTimestamp {
+		text += " NULL"
+	}
+	if column.Default != "" {
+		text += " DEFAULT " + FormatExpression(column.Default)
+	} else if column.Nullable {
+		text += " DEFAULT NULL"
+	}
+	if column.OnUpdate != "" {
+		text += " ON UPDATE " + FormatExpression(column.OnUpdate)
+	}
+	if column.AutoIncrement {
+		text += " AUTO_INCREMENT"
+	}
+	return text + formatComment(column.Comment)
+}
+
+func formatComment(comment string) string {
+	if comment == "" {
+		return ""
+	}
+	return " COMMENT " + parse.QuoteString(comment)
+}
+
+func formatIndex(schema *table.Schema, index *table.Index) string {
+	fields := ListColumnNames(schema, index.Columns)
+	for position, name := range fields {
+		if fields[position] = parse.QuoteIdentifier(name); index.PrefixLengths != nil && index.PrefixLengths[position] > 0 {
+			fields[position] += fmt.Sprintf("(%d)", index.PrefixLengths[position])
+		}
+	}
+	kind := "KEY " + parse.QuoteIdentifier(index.Name)
+	if index.ID == table.PrimaryIndex {
+		kind = "PRIMARY KEY"
+	} else if index.Unique {
+		kind = "UNIQUE " + kind
+	}
+	return kind + " (" + strings.Join(fields, ",") + ")" + formatComment(index.Comment)
+}
+
+// ListColumnNames returns the names of columns of a finalized schema.
+func ListColumnNames(schema *table.Schema, ids []table.ColumnID) []string {
+	names := make([]string, len(ids))
+	for index, id := range ids {
+		names[index] = schema.GetColumn(id).Name
+	}
+	return names
+}
+
+func formatNames(names []string) string {
+	quoted := make([]string, len(names))
+	for index, name := range names {
+		quoted[index] = parse.QuoteIdentifier(name)
+	}
+	return "(" + strings.Join(quoted, ", ") + ")"
+}
+
+func describeForeignKey(child *table.Schema, key *table.ForeignKey, parent *table.Schema) foreignKeyDefinition {
+	return foreignKeyDefinition{
+		name: key.Name, parent: getName(parent), onDelete: key.OnDelete, onUpdate: key.OnUpdate,
+		columns: ListColumnNames(child, key.Columns), parentColumns: ListColumnNames(parent, key.ParentColumns),
+	}
+}
+
+// FormatAction returns the SQL of a referential action, or "" if none was declared.
+func FormatAction(action table.ReferentialAction) string {
+	return [...]string{table.ActionRestrict: "RESTRICT", table.ActionNoAction: "NO ACTION", table.ActionCascade: "CASCADE", table.ActionSetNull: "SET NULL"}[action]
+}
+
+// format omits the parent's database if it is defaultDatabase.
+func (definition foreignKeyDefinition) format(defaultDatabase string) string {
+	parent := definition.parent.String()
+	if definition.parent.Database == defaultDatabase {
+		parent = parse.QuoteIdentifier(definition.parent.Table)
+	}
+	text := fmt.Sprintf("FOREIGN KEY %s REFERENCES %s %s", formatNames(definition.columns), parent, formatNames(definition.parentColumns))
+	if definition.name != "" {
+		text = "CONSTRAINT " + parse.QuoteIdentifier(definition.name) + " " + text
+	}
+	if definition.onDelete != table.ActionDefault {
+		text += " ON DELETE " + FormatAction(definition.onDelete)
+	}
+	if definition.onUpdate != table.ActionDefault {
+		text += " ON UPDATE " + FormatAction(definition.onUpdate)
+	}
+	return text
+}
+
+// FormatPolicy returns the rules of a table's POLICY clause, or "" for the default
+// policy. It omits parties that have left the network.
+func FormatPolicy(schema *table.Schema, membership *proof.Membership) string {
+	policy := schema.Policy
+	var rules []string
+	for index, permission := range []table.Permission{policy.Insert, policy.Update, policy.Delete} {
+		if permission.Restricted && (index == 0 || !policy.AppendOnly) {
+			rules = append(rules, []string{"INSERT", "UPDATE", "DELETE"}[index]+" BY "+formatParties(permission.Parties, membership))
+		}
+	}
+	if policy.AppendOnly {
+		rules = append(rules, "APPEND ONLY")
+	}
+	if policy.OwnerColumn != 0 {
+		rules = append(rules, "OWNER COLUMN "+parse.QuoteIdentifier(schema.GetColumn(policy.OwnerColumn).Name))
+	}
+	if policy.QuorumControlled {
+		rules = append(rules, "ALTER BY QUORUM")
+	}
+	return strings.Join(rules, ", ")
+}
+
+func formatParties(ids []proof.PartyID, membership *proof.Membership) string {
+	var names []string
+	for _, id := range ids {
+		if party, exists := membership.FindParty(id); exists {
+			names = append(names, parse.QuoteString(party.Name))
+		}
+	}
+	if len(names) == 0 {
+		return "NONE"
+	}
+	return "(" + strings.Join(names, ", ") + ")"
+}

@@ -1,0 +1,136 @@
+package dml
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/sql/ddl"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+func selectValues(schema *table.Schema, values []table.Value, ids []table.ColumnID) []table.Value {
+	selected := make([]table.Value, len(ids))
+	for position, id := range ids {
+		selected[position] = values[schema.GetOrdinal(id)]
+	}
+	return selected
+}
+
+// findRows returns the primary keys of at most limit rows whose entries in index
+// start with values. No row matches NULL.
+func (writer Writer) findRows(schema *table.Schema, index *table.Index, values []table.Value, limit int) ([][]byte, error) {
+	if slices.ContainsFunc(values, table.Value.IsNull) {
+		return nil, nil
+	}
+	if index == nil {
+		return nil, fmt.Errorf("table %s lacks the index of a foreign key", schema.QualifiedName())
+	}
+	var prefix []byte
+	for position, value := range values {
+		prefix = schema.AppendIndexKeyValue(prefix, index, position, value)
+	}
+	if index.ID == table.PrimaryIndex && len(values) == len(index.Columns) {
+		if data, err := writer.Transaction.Get(schema, prefix, 0); data == nil {
+			return nil, err
+		}
+		return [][]byte{prefix}, nil
+	}
+	scan := writer.Transaction.Scan(schema, index.ID, prefix, table.AppendPrefixEnd(slices.Clip(prefix)), false, 0)
+	defer scan.Close()
+	var keys [][]byte
+	for len(keys) < limit && scan.Next() {
+		keys = append(keys, scan.Key())
+	}
+	return keys, scan.Err()
+}
+
+// CheckParents checks that the parent rows exist for the foreign keys of a row that
+// have an assigned column.
+func (writer Writer) CheckParents(schema *table.Schema, values []table.Value, assigned table.ColumnSet) error {
+	for _, key := range schema.ForeignKeys {
+		referenced := selectValues(schema, values, key.Columns)
+		if !assigned.Intersects(table.NewColumnSet(key.Columns...)) || slices.ContainsFunc(referenced, table.Value.IsNull) {
+			continue
+		}
+		parent := writer.Transaction.Catalog().GetSchema(key.ParentTable)
+		if parents, err := writer.findRows(parent, ddl.FindUniqueIndexOn(parent, key.ParentColumns), referenced, 1); err != nil {
+			return err
+		} else if len(parents) == 0 {
+			return wire.NewError(wire.CodeNoReferencedRow, "Cannot add or update a child row: a foreign key constraint fails (%s, CONSTRAINT '%s'): table '%s' has no row %v",
+				schema.QualifiedName(), key.Name, parent.Name, referenced)
+		}
+	}
+	return nil
+}
+
+// applyActions applies the referential actions for a parent row that changed from
+// before to after, or was deleted if after is nil.
+func (writer Writer) applyActions(parent *table.Schema, before, after []table.Value) error {
+	for _, reference := range writer.Transaction.Catalog().ListReferences(parent.ID) {
+		key := reference.ForeignKey
+		oldValues, action := selectValues(parent, before, key.ParentColumns), key.OnDelete
+		var newValues []table.Value
+		if after != nil {
+			newValues, action = selectValues(parent, after, key.ParentColumns), key.OnUpdate
+		}
+		if !slices.Equal(oldValues, newValues) {
+			if err := writer.applyAction(reference, action, oldValues, newValues); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// applyAction deletes the children, or gives them newValues.
+func (writer Writer) applyAction(reference catalog.Reference, action table.ReferentialAction, oldValues, newValues []table.Value) error {
+	// Children are read in pages, so that the transaction's size limit ends a
+	// cascade before the keys of all its children are in memory.
+	const pageSize = 256
+	child, key := reference.Child, reference.ForeignKey
+	isRestricted := action != table.ActionCascade && action != table.ActionSetNull
+	if action == table.ActionSetNull {
+		newValues = make([]table.Value, len(key.Columns))
+	}
+	writer.cascadeDepth++
+	for limit := pageSize; ; limit *= 2 {
+		children, err := writer.findRows(child, ddl.FindIndexOn(child, key.Columns), oldValues, limit)
+		switch {
+		case err != nil || len(children) == 0:
+			return err
+		case isRestricted:
+			return wire.NewError(wire.CodeRowIsReferenced, "Cannot delete or update a parent row: a foreign key constraint fails (%s, CONSTRAINT '%s') for %v",
+				child.QualifiedName(), key.Name, oldValues)
+		case writer.cascadeDepth > MaxCascadeDepth:
+			return wire.NewError(wire.CodeCascadeTooDeep, "Foreign key cascade delete/update exceeds the maximum depth of %d", MaxCascadeDepth)
+		}
+		for _, childKey := range children {
+			// A deeper cascade may have removed the child already.
+			if err := writer.writeChild(reference, childKey, newValues); err != nil && !errors.Is(err, txn.ErrRowNotFound) {
+				return err
+			}
+		}
+		if len(children) < limit {
+			return nil
+		}
+	}
+}
+
+func (writer Writer) writeChild(reference catalog.Reference, childKey []byte, newValues []table.Value) error {
+	child, ids := reference.Child, reference.ForeignKey.Columns
+	if newValues == nil {
+		return writer.Delete(child, childKey)
+	}
+	values, err := writer.readRow(child, childKey, table.NewColumnSet(ids...))
+	for position := 0; position < len(ids) && err == nil; position++ {
+		values[child.GetOrdinal(ids[position])], err = child.GetColumn(ids[position]).Convert(newValues[position])
+	}
+	if err != nil {
+		return err
+	}
+	return writer.Update(child, childKey, values, table.NewColumnSet(ids...))
+}

@@ -1,0 +1,146 @@
+// Package dml executes INSERT, REPLACE, UPDATE and DELETE. The SQL library finds
+// the rows and evaluates the expressions; this package converts the values and
+// writes them. journal/sql-library.md explains why the library's own writes are
+// not used.
+package dml
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/txbody"
+	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// MaxCascadeDepth limits chains of referential actions, as in MySQL.
+const MaxCascadeDepth = 15
+
+// Writer writes rows, and adds write policies and foreign keys to the checks of
+// txn.Transaction. Replay enforces both again. Referential actions exist only
+// here: they reach the ledger as ordinary writes.
+//
+// After an error the caller must roll back to a savepoint from before the call.
+type Writer struct {
+	Transaction *txn.Transaction
+	PartyID     proof.PartyID
+	PartyName   string
+
+	cascadeDepth int
+}
+
+// CheckPermission checks that the table's policy allows the party a write of kind
+// txbody.Insert, txbody.Update or txbody.Delete.
+func (writer Writer) CheckPermission(schema *table.Schema, kind txbody.WriteKind) error {
+	verb, permission := "INSERT", schema.Policy.Insert
+	switch kind {
+	case txbody.Update:
+		verb, permission = "UPDATE", schema.Policy.Update
+	case txbody.Delete:
+		verb, permission = "DELETE", schema.Policy.Delete
+	}
+	if permission.Allows(writer.PartyID) && (kind == txbody.Insert || !schema.Policy.AppendOnly) {
+		return nil
+	}
+	return wire.NewError(wire.CodeTableAccessDenied, "%s command denied to party '%s' by the policy of table '%s'", verb, writer.PartyName, schema.Name)
+}
+
+// CheckOwner checks the owner column of a row, if the table's policy has one.
+func (writer Writer) CheckOwner(schema *table.Schema, values []table.Value) error {
+	if schema.Policy.OwnerColumn == 0 {
+		return nil
+	}
+	if ordinal := schema.GetOrdinal(schema.Policy.OwnerColumn); values[ordinal].Text() != writer.PartyName {
+		return wire.NewError(wire.CodeTableAccessDenied, "Write denied to party '%s' by the policy of table '%s': the row's column '%s' is %v",
+			writer.PartyName, schema.Name, schema.Columns[ordinal].Name, values[ordinal])
+	}
+	return nil
+}
+
+// Insert adds a row whose values are valid for their columns.
+func (writer Writer) Insert(schema *table.Schema, values []table.Value) error {
+	if err := cmp.Or(writer.CheckPermission(schema, txbody.Insert), writer.CheckOwner(schema, values)); err != nil {
+		return err
+	}
+	if err := writer.Transaction.Insert(schema, values); err != nil {
+		return err
+	}
+	return writer.CheckParents(schema, values, table.AllColumns)
+}
+
+// Update assigns columns of the row at key. Only those elements of values are used.
+func (writer Writer) Update(schema *table.Schema, key []byte, values []table.Value, assigned table.ColumnSet) error {
+	if err := writer.CheckPermission(schema, txbody.Update); err != nil {
+		return err
+	}
+	before, err := writer.readConstrainedColumns(schema, key, assigned)
+	if err != nil {
+		return err
+	}
+	if err := writer.Transaction.Update(schema, key, values, assigned); err != nil || before == nil {
+		return err
+	}
+	after := slices.Clone(before)
+	for ordinal := range after {
+		if assigned.MayContain(schema.Columns[ordinal].ID) {
+			after[ordinal] = values[ordinal]
+		}
+	}
+	return cmp.Or(writer.CheckOwner(schema, after), writer.applyActions(schema, before, after), writer.CheckParents(schema, after, assigned))
+}
+
+// Delete removes the row at key.
+func (writer Writer) Delete(schema *table.Schema, key []byte) error {
+	if err := writer.CheckPermission(schema, txbody.Delete); err != nil {
+		return err
+	}
+	before, err := writer.readConstrainedColumns(schema, key, table.AllColumns)
+	if err != nil {
+		return err
+	}
+	if err := writer.Transaction.Delete(schema, key); err != nil || before == nil {
+		return err
+	}
+	return writer.applyActions(schema, before, nil)
+}
+
+// readConstrainedColumns reads the columns that the policy and the foreign keys need
+// to judge a write of the assigned columns, and checks the row's owner. It returns
+// nil if they need none, so that the write stays blind.
+func (writer Writer) readConstrainedColumns(schema *table.Schema, key []byte, assigned table.ColumnSet) ([]table.Value, error) {
+	var needed table.ColumnSet
+	addIfAssigned := func(ids []table.ColumnID) {
+		if columns := table.NewColumnSet(ids...); columns.Intersects(assigned) {
+			needed |= columns
+		}
+	}
+	for _, foreignKey := range schema.ForeignKeys {
+		addIfAssigned(foreignKey.Columns)
+	}
+	for _, reference := range writer.Transaction.Catalog().ListReferences(schema.ID) {
+		addIfAssigned(reference.ForeignKey.ParentColumns)
+	}
+	if schema.Policy.OwnerColumn != 0 {
+		needed = needed.With(schema.Policy.OwnerColumn)
+	}
+	if needed == 0 {
+		return nil, nil
+	}
+	values, err := writer.readRow(schema, key, needed)
+	if err != nil {
+		return nil, err
+	}
+	return values, writer.CheckOwner(schema, values)
+}
+
+// readRow leaves the values of other columns NULL.
+func (writer Writer) readRow(schema *table.Schema, key []byte, columns table.ColumnSet) ([]table.Value, error) {
+	data, err := writer.Transaction.Get(schema, key, columns)
+	if err != nil || data == nil {
+		return nil, cmp.Or(err, txn.ErrRowNotFound)
+	}
+	values := make([]table.Value, len(schema.Columns))
+	return values, schema.DecodeColumns(values, data, columns)
+}

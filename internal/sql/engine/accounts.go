@@ -1,0 +1,153 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/sql/account"
+	"github.com/vinterhall/vinterdb/internal/sql/dml"
+	"github.com/vinterhall/vinterdb/internal/sql/parse"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// accountStore reads the party's accounts from its encrypted row of catalog.PartyRecords.
+type accountStore struct {
+	node          Node
+	administrator *account.Account
+	cipher        *account.Cipher
+	key           []byte
+	cached        atomic.Pointer[cachedDirectory]
+}
+
+// cachedDirectory is valid while catalog.PartyRecords has versionCount versions.
+type cachedDirectory struct {
+	directory    account.Directory
+	versionCount uint64
+}
+
+// recordValueOrdinal is that of the value column of catalog.PartyRecords.
+const recordValueOrdinal = 2
+
+func newAccountStore(config Config) (*accountStore, error) {
+	if config.AdminUser == "" || config.AdminPassword == "" || len(config.AdminUser) > account.MaxNameSize {
+		return nil, fmt.Errorf("the SQL administrator needs a password and a user name of 1 to %d bytes", account.MaxNameSize)
+	}
+	cipher, err := account.NewCipher(config.PartySecret)
+	if err != nil {
+		return nil, err
+	}
+	store := &accountStore{node: config.Node, administrator: account.NewAdministrator(config.AdminUser, config.AdminPassword), cipher: cipher}
+	store.key = catalog.PartyRecords.AppendPrimaryKey(nil, store.newRow(nil))
+	return store, nil
+}
+
+func (store *accountStore) newRow(record []byte) []table.Value {
+	return []table.Value{table.NewUint(uint64(store.node.Party())), table.NewString(store.cipher.RecordName()), table.NewBytes(record)}
+}
+
+// decodeRow returns an empty directory for a nil row.
+func (store *accountStore) decodeRow(row []byte) (account.Directory, error) {
+	if row == nil {
+		return account.Directory{}, nil
+	}
+	record, err := catalog.PartyRecords.DecodeValue(row, recordValueOrdinal)
+	if err != nil {
+		return nil, err
+	}
+	return store.cipher.Decrypt(record.Bytes())
+}
+
+// findAccount returns the account at the newest height, or nil. The account is immutable.
+func (store *accountStore) findAccount(name string) (*account.Account, error) {
+	if name == store.administrator.Name {
+		return store.administrator, nil
+	}
+	snapshot, cached := store.node.Store().Snapshot(), store.cached.Load()
+	if versionCount := snapshot.VersionCount(catalog.PartyRecordsID); cached == nil || cached.versionCount != versionCount {
+		row, err := snapshot.GetData(catalog.PartyRecordsID, store.key)
+		if err != nil {
+			return nil, err
+		}
+		cached = &cachedDirectory{versionCount: versionCount}
+		if cached.directory, err = store.decodeRow(row); err != nil {
+			return nil, err
+		}
+		store.cached.Store(cached)
+	}
+	return cached.directory[name], nil
+}
+
+// changeAccounts reads the record and writes it back, so concurrent changes conflict.
+func (store *accountStore) changeAccounts(transaction *txn.Transaction, editor account.Editor, command parse.Command) error {
+	row, err := transaction.Get(catalog.PartyRecords, store.key, table.AllColumns)
+	if err != nil {
+		return err
+	}
+	if editor.Directory, err = store.decodeRow(row); err != nil {
+		return err
+	}
+	if err := editor.Apply(command); err != nil {
+		return err
+	}
+	values := store.newRow(store.cipher.Encrypt(editor.Directory))
+	if row == nil {
+		return transaction.Insert(catalog.PartyRecords, values)
+	}
+	return transaction.Update(catalog.PartyRecords, store.key, values, table.AllColumns)
+}
+
+func (engine *Engine) authenticate(login *wire.Login) (*account.Account, error) {
+	engine.node.BeginRead(context.Background()) // The account may just have been created on another node.
+	user, err := engine.accounts.findAccount(login.User)
+	if err != nil {
+		engine.logger.Error("SQL accounts cannot be read", "error", err)
+	}
+	// An unknown user gets the same work and the same answer as a wrong password.
+	if candidate := cmp.Or(user, &account.Account{IsLocked: true}); !login.MatchesPassword(candidate.Verifier) || candidate.IsLocked {
+		return nil, wire.NewError(wire.CodeAccessDenied, "Access denied for user '%s'", login.User)
+	}
+	return user, nil
+}
+
+func (session *Session) executeCommand(command parse.Command) error {
+	switch command := command.(type) {
+	case *parse.NoOperation:
+		return session.WriteResult(dml.Result{})
+	case *parse.ShowGrants:
+		return session.showGrants(cmp.Or(command.User, session.userName))
+	}
+	session.process.startStatement("(account statement)") // The text may hold a password.
+	if err := session.commitImplicitly(); err != nil {
+		return err
+	}
+	accounts := session.engine.accounts
+	if _, err := session.runAutocommit(true, func(transaction *txn.Transaction) error {
+		editor := account.Editor{Actor: session.user, ReservedName: accounts.administrator.Name, DefaultDatabase: session.database}
+		return accounts.changeAccounts(transaction, editor, command)
+	}); err != nil {
+		return err
+	}
+	return session.WriteResult(dml.Result{})
+}
+
+func (session *Session) showGrants(name string) error {
+	if _, err := session.beginRead(); err != nil {
+		return err
+	}
+	if err := session.user.CheckPrivileges(account.CreateUser, account.Scope{}); err != nil && name != session.userName {
+		return err
+	}
+	user, err := session.engine.accounts.findAccount(name)
+	if err != nil {
+		return err
+	} else if user == nil {
+		return wire.NewError(wire.CodeUnknownGrant, "There is no such grant defined for user '%s'", name)
+	}
+	return session.writeTextRows([]string{"Grants for " + name + "@%"}, slices.Collect(slices.Chunk(user.FormatGrants(), 1))...)
+}

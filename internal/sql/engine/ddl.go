@@ -1,0 +1,136 @@
+package engine
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/sql/ddl"
+	"github.com/vinterhall/vinterdb/internal/sql/dml"
+	"github.com/vinterhall/vinterdb/internal/sql/parse"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// executeDDL commits an open transaction and then the schema statement, as MySQL does.
+// It returns once the change is in force, or with a message if votes are missing.
+func (session *Session) executeDDL(statement *parse.Statement) (message string, err error) {
+	if err := session.commitImplicitly(); err != nil {
+		return "", err
+	}
+	var planned *ddl.Plan
+	commit, err := session.runAutocommit(true, func(transaction *txn.Transaction) error {
+		return session.library.runWithContext(session.Context(), func(library *librarySession) (err error) {
+			planned, err = library.planDDL(statement)
+			for _, command := range planned.Commands {
+				err = cmp.Or(err, transaction.AddCommand(command))
+			}
+			return err
+		})
+	})
+	if err != nil || commit.IsRepeated {
+		return "", err
+	}
+	for _, note := range planned.Notes {
+		session.addWarning("Note", note)
+	}
+	if commit.AffectedRows > 0 {
+		message = fmt.Sprintf("Vote recorded; the change takes effect when %d more parties run the same statement", commit.AffectedRows)
+		session.addWarning("Warning", wire.NewError(wire.CodeUnknown, "%s", message))
+		return message, nil
+	}
+	if err := session.waitForJob(commit.Position); err != nil {
+		return "", err
+	}
+	session.deferForeignKeys(planned)
+	node := session.engine.node
+	if schema := node.Store().Snapshot().Catalog().FindSchema(planned.Table.Database, planned.Table.Table); schema != nil && planned.NextAutoIncrement > 1 && dml.FindAutoIncrement(schema) >= 0 {
+		err = node.ObserveAutoIncrement(session.Context(), schema.ID, planned.NextAutoIncrement-1)
+	}
+	return "", err
+}
+
+func (library *librarySession) planDDL(statement *parse.Statement) (*ddl.Plan, error) {
+	planned, err := ddl.PlanStatement(ddl.Environment{
+		Catalog: library.transaction.Catalog(), Membership: library.engine.getMembership(), Party: library.engine.node.Party(),
+		User: library.user, Database: library.database, SQLMode: sql.LoadSqlMode(library.ctx).String(),
+		DefersForeignKeys: !library.getFlag(foreignKeyChecksVariable),
+		EvaluateDefault: func(column *table.Column) (table.Value, error) {
+			return library.EvaluateDefault(column, column.Default)
+		},
+	}, statement)
+	if tree, isDDL := statement.Tree.(*ast.DDL); err == nil && isDDL && tree.ViewSpec != nil && len(planned.Commands) > 0 {
+		// The view's query must bind, with unqualified tables in the view's database.
+		defer func(previous string) { library.database = previous }(library.database)
+		library.database = planned.Table.Database
+		_, _, err = library.bindStatement(tree.ViewSpec.ViewExpr)
+	}
+	return planned, err
+}
+
+// waitForJob waits for the background job that the transaction at position started, if
+// any. The job continues if the statement is killed or its client disconnects.
+func (session *Session) waitForJob(position proof.Position) error {
+	node := session.engine.node
+	var target *table.Schema
+	for position != 0 {
+		snapshot := node.Store().Snapshot()
+		job := snapshot.Catalog().FindJob(position)
+		if job == nil {
+			result, hadJob, err := catalog.ReadJobResult(snapshot.GetData, position)
+			if err != nil || !hadJob || result.Code == proof.OutcomeCommitted {
+				return err
+			}
+			return &abortError{outcome: proof.Outcome{Code: result.Code, Key: result.Key, Detail: result.Detail}, position: position, schema: target}
+		}
+		if target = job.Target; node.WaitForHeight(session.Context(), snapshot.Height()+1) != nil {
+			return wire.NewError(wire.CodeInterrupted, "Query execution was interrupted; the schema change at position %d continues: see ledger.schema_changes", position)
+		}
+	}
+	return nil
+}
+
+func (session *Session) deferForeignKeys(planned *ddl.Plan) {
+	session.deferredForeignKeys = slices.DeleteFunc(session.deferredForeignKeys, func(key ddl.DeferredForeignKey) bool {
+		return slices.Contains(planned.DroppedTables, key.Child)
+	})
+	for _, key := range planned.DeferredForeignKeys {
+		session.deferredForeignKeys = append(session.deferredForeignKeys, key)
+		session.addWarning("Note", wire.NewError(wire.CodeUnknown, "Table %s gets %s when foreign_key_checks is set to 1", key.Child, key.Definition))
+	}
+}
+
+// addDeferredForeignKeys adds and validates the foreign keys that foreign_key_checks = 0 held back.
+func (session *Session) addDeferredForeignKeys() error {
+	keys := session.deferredForeignKeys
+	if len(keys) == 0 {
+		return nil
+	}
+	if err := session.commitImplicitly(); err != nil {
+		return err
+	}
+	session.deferredForeignKeys, session.values[foreignKeyChecksVariable] = nil, int8(1)
+	var failure *wire.Error
+	for _, key := range keys {
+		text := fmt.Sprintf("ALTER TABLE %s ADD %s", key.Child, key.Definition)
+		statement, err := parse.Parse(text, parse.Options{})
+		if err == nil {
+			_, err = session.executeDDL(statement)
+		}
+		if cause, _ := errors.AsType[*wire.Error](translateError(err)); cause != nil {
+			failure = cmp.Or(failure, &wire.Error{Code: cause.Code, Message: "Deferred foreign keys were not added:"})
+			failure.Message += fmt.Sprintf(" %s: %v.", text, cause)
+		}
+	}
+	if session.statement = (statementState{}); failure != nil {
+		return failure
+	}
+	return nil
+}

@@ -1,0 +1,128 @@
+// Package engine executes SQL statements for the sessions of one replica node. It
+// owns a session's transaction, settings and privileges, and sends each statement
+// to the SQL library (queries), package dml or package ddl.
+package engine
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
+
+	"github.com/vinterhall/vinterdb/internal/sql/dml"
+	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
+	"github.com/vinterhall/vinterdb/internal/sql/override"
+	"github.com/vinterhall/vinterdb/internal/sql/relation"
+	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// ServerVersion is the version that clients see. Drivers choose their dialect by it.
+const ServerVersion = "8.0.33-VinterDB"
+
+const (
+	// MaxPacketSize limits a statement with its parameters, in bytes.
+	MaxPacketSize = 16 << 20
+	// DefaultQueryMemoryLimit is the default of Config.QueryMemoryLimit.
+	DefaultQueryMemoryLimit = 512 << 20
+	// memoryPoolFactor is how many statements can be at that limit together.
+	memoryPoolFactor = 4
+)
+
+// ContendedKey is a row of ledger.contended_keys.
+type ContendedKey = ledgerdb.ContendedKey
+
+// Node is the replica node on which statements run. It is safe for concurrent use.
+type Node interface {
+	ledgerdb.Node
+	dml.AutoIncrementAllocator
+
+	// Party returns the node's party.
+	Party() proof.PartyID
+	// BeginRead is called before a statement takes a snapshot. Unless it reports
+	// the node as stale, the snapshot has every write that the party acknowledged.
+	BeginRead(ctx context.Context) (isStale bool)
+	// Commit orders a transaction and returns once this node has applied it.
+	Commit(ctx context.Context, request txn.CommitRequest) (txn.CommitResult, error)
+	// AppendReceipt appends the JSON receipt of an applied transaction.
+	AppendReceipt(buffer []byte, position proof.Position) ([]byte, error)
+	// LookUpOutcome returns a receipt, "pending" or "not_committed".
+	LookUpOutcome(ctx context.Context, keyOrHash string) (string, error)
+	// WaitForHeight returns nil once the node has applied height, or the error of ctx.
+	WaitForHeight(ctx context.Context, height proof.Height) error
+	// PeekAutoIncrement returns the value that the node would probably allocate next.
+	PeekAutoIncrement(id table.ID) (uint64, error)
+	// RowLocker may return nil.
+	RowLocker() txn.RowLocker
+}
+
+// Config configures an Engine.
+type Config struct {
+	Node Node
+	// AdminUser and AdminPassword define the party's first account, which has every privilege.
+	AdminUser, AdminPassword string
+	// PartySecret encrypts the party's other accounts. It is equal on all its nodes.
+	PartySecret []byte
+	// QueryMemoryLimit bounds the estimated memory of one statement, in bytes. 0 selects the default.
+	QueryMemoryLimit int64
+}
+
+// Engine holds what the sessions of a node share. It is safe for concurrent use.
+type Engine struct {
+	node       Node
+	logger     *slog.Logger
+	analyzer   *analyzer.Analyzer
+	accounts   *accountStore
+	memoryPool override.MemoryPool
+
+	mutex       sync.RWMutex // protects the maps
+	sessions    map[uint32]*Session
+	definitions map[*table.Schema]*relation.Definition
+}
+
+// New returns an engine without sessions.
+func New(config Config, logger *slog.Logger) (*Engine, error) {
+	accounts, err := newAccountStore(config)
+	if err = cmp.Or(err, registerSystemVariables()); err != nil {
+		return nil, err
+	}
+	engine := &Engine{
+		node: config.Node, logger: logger, accounts: accounts,
+		analyzer: analyzer.NewBuilder(provider{}).AddOverrides(sql.EngineOverrides{Builder: sql.BuilderOverrides{Parser: viewParser{sql.DefaultMySQLParser}}}).Build(),
+		sessions: map[uint32]*Session{}, definitions: map[*table.Schema]*relation.Definition{},
+	}
+	engine.memoryPool.Limit = memoryPoolFactor * cmp.Or(config.QueryMemoryLimit, DefaultQueryMemoryLimit)
+	// Tables check privileges themselves, when they are read or written.
+	engine.analyzer.Catalog.AuthHandler = sql.NoopAuthorizationHandler{}
+	override.InstallBuilder(engine.analyzer.ExecBuilder)
+	return engine, nil
+}
+
+func (engine *Engine) getMembership() *proof.Membership {
+	return engine.node.Ledger().Membership().Latest()
+}
+
+func (engine *Engine) getDefinition(schema *table.Schema) (*relation.Definition, error) {
+	const maxCachedDefinitions = 1024
+	engine.mutex.RLock()
+	definition := engine.definitions[schema]
+	engine.mutex.RUnlock()
+	if definition != nil {
+		return definition, nil
+	}
+	definition, err := relation.NewDefinition(schema)
+	if err != nil {
+		return nil, err
+	}
+	engine.mutex.Lock()
+	defer engine.mutex.Unlock()
+	if len(engine.definitions) >= maxCachedDefinitions {
+		clear(engine.definitions)
+	}
+	engine.definitions[schema] = definition
+	return definition, nil
+}

@@ -1,0 +1,176 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer/analyzererrors"
+
+	"github.com/vinterhall/vinterdb/internal/expr"
+	"github.com/vinterhall/vinterdb/internal/replay"
+	"github.com/vinterhall/vinterdb/internal/sql/dml"
+	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// abortError reports a transaction that was ordered and aborted.
+type abortError struct {
+	outcome  proof.Outcome
+	position proof.Position
+	schema   *table.Schema // of outcome.Table, or nil
+}
+
+func (abort *abortError) Error() string {
+	return fmt.Sprintf("The transaction at position %d was aborted: %s", abort.position, ledgerdb.DescribeAbort(abort.outcome, abort.schema))
+}
+
+var outcomeCodes = map[proof.OutcomeCode]wire.Code{
+	proof.OutcomeConflict:                wire.CodeConflict,
+	proof.OutcomeSnapshotTooOld:          wire.CodeConflict,
+	proof.OutcomeSchemaChanged:           wire.CodeConflict,
+	proof.OutcomeAssertionFailed:         wire.CodeConflict,
+	proof.OutcomeExpired:                 wire.CodeConflict,
+	proof.OutcomePermissionDenied:        wire.CodeTableAccessDenied,
+	proof.OutcomeDuplicateKey:            wire.CodeDuplicateEntry,
+	proof.OutcomeCheckViolation:          wire.CodeCheckViolated,
+	proof.OutcomeForeignKeyParentMissing: wire.CodeNoReferencedRow,
+	proof.OutcomeForeignKeyChildExists:   wire.CodeRowIsReferenced,
+	proof.OutcomeNullViolation:           wire.CodeNullInNotNullColumn,
+	proof.OutcomeInvalidValue:            wire.CodeIncorrectValue,
+	proof.OutcomeOutOfRange:              wire.CodeOutOfRange,
+	proof.OutcomeDataTooLong:             wire.CodeDataTooLong,
+	proof.OutcomeDivisionByZero:          wire.CodeDivisionByZero,
+	proof.OutcomeLimitExceeded:           wire.CodeTransactionTooLarge,
+	proof.OutcomeObjectExists:            wire.CodeTableExists,
+	proof.OutcomeObjectNotFound:          wire.CodeUnknownTable,
+}
+
+func (abort *abortError) translate() *wire.Error {
+	outcome := abort.outcome
+	switch code := cmp.Or(outcomeCodes[outcome.Code], wire.CodeUnknown); {
+	case code == wire.CodeConflict:
+		return wire.NewError(code, "%v; try restarting transaction", abort)
+	case code == wire.CodeTransactionTooLarge && outcome.Detail == replay.DetailWorkBudget:
+		return wire.NewError(wire.CodeOverloaded, "%v; back off and retry", abort)
+	case code == wire.CodeDuplicateEntry && abort.schema != nil && abort.schema.FindIndex(outcome.Detail) != nil:
+		return dml.NewDuplicateEntryError(abort.schema, abort.schema.FindIndex(outcome.Detail), outcome.Key)
+	default:
+		return wire.NewError(code, "%v", abort)
+	}
+}
+
+// isRetryable reports whether err comes from a race with another transaction. A key
+// violation that the origin did not see is one: running the statement again gives
+// the result that it has after the winner, which for an upsert is no error.
+func isRetryable(err error) bool {
+	abort, isAbort := errors.AsType[*abortError](err)
+	if !isAbort {
+		return errors.Is(err, txn.ErrSchemaChanged)
+	}
+	switch abort.outcome.Code {
+	case proof.OutcomeConflict, proof.OutcomeSnapshotTooOld, proof.OutcomeSchemaChanged, proof.OutcomeAssertionFailed, proof.OutcomeDuplicateKey,
+		proof.OutcomeForeignKeyParentMissing, proof.OutcomeForeignKeyChildExists, proof.OutcomeObjectExists, proof.OutcomeObjectNotFound:
+		return true
+	}
+	return false
+}
+
+var sentinelCodes = []struct {
+	sentinel error
+	code     wire.Code
+}{
+	{txn.ErrStale, wire.CodeWriteRefused},
+	{txn.ErrOverloaded, wire.CodeOverloaded},
+	{txn.ErrReadOnly, wire.CodeReadOnlyTransaction},
+	{txn.ErrSchemaChanged, wire.CodeConflict},
+	{txn.ErrTransactionTooLarge, wire.CodeTransactionTooLarge},
+	{txn.ErrRowTooLarge, wire.CodeRowTooLarge},
+	{txn.ErrKeyTooLong, wire.CodeKeyTooLong},
+	{expr.ErrOverflow, wire.CodeArithmeticOverflow},
+	{table.ErrOutOfRange, wire.CodeArithmeticOverflow},
+	{context.DeadlineExceeded, wire.CodeStatementTimeout},
+}
+
+// libraryCodes lists the errors to which the library does not give MySQL's number.
+var libraryCodes = []struct {
+	matches func(error) bool
+	code    wire.Code
+}{
+	{sql.ErrColumnNotFound.Is, wire.CodeUnknownColumn},
+	{sql.ErrTableColumnNotFound.Is, wire.CodeUnknownColumn},
+	{sql.ErrAmbiguousColumnName.Is, wire.CodeAmbiguousColumn},
+	{sql.ErrAmbiguousColumnOrAliasName.Is, wire.CodeAmbiguousColumn},
+	{sql.ErrDuplicateAliasOrTable.Is, wire.CodeDuplicateAlias},
+	{sql.ErrNoDatabaseSelected.Is, wire.CodeNoDatabaseSelected},
+	{sql.ErrFunctionNotFound.Is, wire.CodeDoesNotExist},
+	{sql.ErrUnknownSystemVariable.Is, wire.CodeUnknownSystemVariable},
+	{sql.ErrInvalidSystemVariableValue.Is, wire.CodeWrongValueForVariable},
+	{sql.ErrSyntaxError.Is, wire.CodeSyntax},
+	{sql.ErrUnsupportedFeature.Is, wire.CodeNotSupported},
+	{sql.ErrUnsupportedSyntax.Is, wire.CodeNotSupported},
+	{sql.ErrValueOutOfRange.Is, wire.CodeArithmeticOverflow},
+	{analyzererrors.ErrValidationGroupBy.Is, wire.CodeNotInGroupBy},
+}
+
+// translateError returns nil or a *wire.Error.
+func translateError(err error) error {
+	if err == nil {
+		return nil
+	}
+	if clientError, isTranslated := errors.AsType[*wire.Error](err); isTranslated {
+		return clientError
+	}
+	if abort, isAbort := errors.AsType[*abortError](err); isAbort {
+		return abort.translate()
+	}
+	if _, isUnknown := errors.AsType[*txn.UnknownOutcomeError](err); isUnknown {
+		return wire.NewError(wire.CodeUnknownOutcome, "%v", err)
+	}
+	if columnError, isColumnError := errors.AsType[*table.ColumnError](err); isColumnError {
+		return translateColumnError(columnError)
+	}
+	if violation := dml.DescribeViolation(err); violation != nil {
+		return violation
+	}
+	for _, entry := range sentinelCodes {
+		if errors.Is(err, entry.sentinel) {
+			return wire.NewError(entry.code, "%v", err)
+		}
+	}
+	if errors.Is(err, context.Canceled) {
+		return wire.NewError(wire.CodeInterrupted, "Query execution was interrupted")
+	}
+	for _, entry := range libraryCodes {
+		if entry.matches(err) {
+			return wire.NewError(entry.code, "%v", err)
+		}
+	}
+	libraryError := sql.CastSQLError(err)
+	return &wire.Error{Code: wire.Code(libraryError.Num), Message: libraryError.Message}
+}
+
+func translateColumnError(err *table.ColumnError) *wire.Error {
+	name, columnType := err.Column.Name, &err.Column.Type
+	switch {
+	case errors.Is(err, table.ErrNull):
+		return wire.NewError(wire.CodeNullInNotNullColumn, "Column '%s' cannot be null", name)
+	case errors.Is(err, table.ErrTooLong):
+		return wire.NewError(wire.CodeDataTooLong, "Data too long for column '%s' of type %v", name, columnType)
+	case columnType.ValueKind() == table.KindDatetime || columnType.Kind == table.TypeTime:
+		return wire.NewError(wire.CodeTruncatedValue, "Incorrect value for column '%s': %v", name, err.Err)
+	case columnType.Members != nil:
+		return wire.NewError(wire.CodeDataTruncated, "Data truncated for column '%s': %v", name, err.Err)
+	case errors.Is(err, table.ErrOutOfRange):
+		return wire.NewError(wire.CodeOutOfRange, "Out of range value for column '%s': %v", name, err.Err)
+	case columnType.Kind == table.TypeJSON:
+		return wire.NewError(wire.CodeInvalidJSON, "Invalid JSON text for column '%s': %v", name, err.Err)
+	default:
+		return wire.NewError(wire.CodeIncorrectValue, "Incorrect value for column '%s': %v", name, err.Err)
+	}
+}

@@ -1,0 +1,148 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/vinterhall/vinterdb/internal/sql/account"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+)
+
+// process is the part of a session that SHOW PROCESSLIST and KILL access from other
+// goroutines. The session's own goroutine writes it under mutex and reads it without.
+type process struct {
+	mutex sync.Mutex
+	// ctx is shared by the statements until one is killed, so that a statement allocates none.
+	ctx       context.Context
+	cancel    context.CancelFunc
+	isRunning bool
+	isClosed  bool
+	text      string
+	database  string
+	startTime time.Time
+}
+
+func (process *process) renewContext() {
+	process.ctx, process.cancel = context.WithCancel(context.Background())
+}
+
+func (process *process) startStatement(text string) {
+	process.mutex.Lock()
+	defer process.mutex.Unlock()
+	process.isRunning, process.text, process.startTime = true, text, time.Now()
+}
+
+func (process *process) finishStatement() {
+	process.mutex.Lock()
+	defer process.mutex.Unlock()
+	if process.isRunning, process.text = false, ""; process.startTime.IsZero() {
+		process.startTime = time.Now()
+	}
+	if process.ctx.Err() != nil && !process.isClosed {
+		process.renewContext()
+	}
+}
+
+func (process *process) setDatabase(name string) {
+	process.mutex.Lock()
+	defer process.mutex.Unlock()
+	process.database = name
+}
+
+// interrupt cancels the running statement and, if closesConnection, ends the session.
+func (session *Session) interrupt(closesConnection bool) {
+	process := &session.process
+	process.mutex.Lock()
+	defer process.mutex.Unlock()
+	if closesConnection {
+		process.isClosed = true
+		_ = session.conn.Close() // It may be closed already.
+	}
+	if process.isRunning || closesConnection {
+		process.cancel()
+	}
+}
+
+func (engine *Engine) listSessions() []*Session {
+	engine.mutex.RLock()
+	defer engine.mutex.RUnlock()
+	return slices.Collect(maps.Values(engine.sessions))
+}
+
+// CloseSessions cancels all running statements and closes their connections.
+func (engine *Engine) CloseSessions() {
+	for _, session := range engine.listSessions() {
+		session.interrupt(true)
+	}
+}
+
+// CloseAbandonedSessions ends the statements that have run for minimumAge and whose
+// client has disconnected.
+func (engine *Engine) CloseAbandonedSessions(minimumAge time.Duration) {
+	for _, session := range engine.listSessions() {
+		described := session.describeProcess()
+		if described.Command == sql.ProcessCommandQuery && time.Since(described.StartedAt) >= minimumAge && session.conn.IsDisconnected() {
+			session.interrupt(true)
+		}
+	}
+}
+
+func (session *Session) describeProcess() sql.Process {
+	process := &session.process
+	process.mutex.Lock()
+	defer process.mutex.Unlock()
+	described := sql.Process{
+		Connection: session.id, User: session.userName, Database: process.database,
+		Command: sql.ProcessCommandSleep, Query: process.text, StartedAt: process.startTime,
+	}
+	if process.isRunning {
+		described.Command = sql.ProcessCommandQuery
+	}
+	return described
+}
+
+func (session *Session) killSession(tree *ast.Kill) error {
+	value, err := session.evaluateExpression(tree.ConnID)
+	if err != nil {
+		return err
+	}
+	sessions := session.engine.listSessions()
+	index := slices.IndexFunc(sessions, func(other *Session) bool { return strconv.Itoa(int(other.id)) == fmt.Sprint(value.Value()) })
+	if index < 0 {
+		return wire.NewError(wire.CodeUnknownConnection, "Unknown thread id: %v", value)
+	}
+	if sessions[index].userName != session.userName && session.user.CheckPrivileges(account.Super, account.Scope{}) != nil {
+		return wire.NewError(wire.CodeKillDenied, "You are not owner of thread %v", value)
+	}
+	sessions[index].interrupt(tree.Connection)
+	return nil
+}
+
+// processList shows a session the connections that its user may see.
+type processList struct {
+	sql.EmptyProcessList
+	viewer *Session
+}
+
+func (list processList) Processes() []sql.Process {
+	seesAll := list.viewer.user.CheckPrivileges(account.Process, account.Scope{}) == nil
+	var processes []sql.Process
+	for _, session := range list.viewer.engine.listSessions() {
+		if seesAll || session.userName == list.viewer.userName {
+			described := session.describeProcess()
+			described.Host = session.conn.RemoteAddr().String()
+			processes = append(processes, described)
+		}
+	}
+	slices.SortFunc(processes, func(left, right sql.Process) int { return cmp.Compare(left.Connection, right.Connection) })
+	return processes
+}

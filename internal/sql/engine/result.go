@@ -1,0 +1,137 @@
+package engine
+
+import (
+	"math"
+	"strconv"
+
+	"github.com/vinterhall/vinterdb/internal/sql/dml"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+func (session *Session) updateStatus() {
+	conn := session.conn
+	conn.Status &= wire.StatusMoreResults
+	if session.isAutocommit {
+		conn.Status |= wire.StatusAutocommit
+	}
+	if session.IsInTransaction() {
+		conn.Status |= wire.StatusInTransaction
+	}
+	conn.WarningCount = uint16(len(session.warnings))
+}
+
+// getHeight returns the height that the statement reads. A row lock can raise it
+// during the statement.
+func (session *Session) getHeight() proof.Height {
+	if session.transaction != nil {
+		return session.transaction.Height()
+	}
+	return max(session.statement.height, session.statement.commit.Height)
+}
+
+// BeginResultSet starts a result set that is labeled with the statement's height, and
+// raises a warning if it is stale. Write the rows to the connection.
+func (session *Session) BeginResultSet(columns []wire.Column) {
+	if statement := &session.statement; !statement.hasSnapshot && statement.commit.Position == 0 {
+		statement.isStale = session.engine.node.BeginRead(session.Context())
+		statement.height = session.engine.node.Store().Height()
+	}
+	session.labelSuffix = strconv.AppendUint(append(session.labelSuffix[:0], '@'), uint64(session.getHeight()), 10)
+	if session.statement.isStale {
+		session.labelSuffix = append(session.labelSuffix, ":stale"...)
+		session.addWarning("Warning", wire.NewError(wire.CodeStaleRead, "Stale read at ledger height %d: this node may lack newer transactions", session.getHeight()))
+	}
+	session.updateStatus()
+	session.conn.BeginResultSet(columns, wire.Label{Field: session.labelField, Suffix: session.labelSuffix})
+}
+
+// EndResultSet completes a result set. foundRowCount becomes FOUND_ROWS().
+func (session *Session) EndResultSet(foundRowCount int64) {
+	session.queryInfo.RowCount.Store(-1)
+	session.queryInfo.FoundRows.Store(foundRowCount)
+	session.updateStatus()
+	session.conn.EndResultSet()
+}
+
+func newTextColumn(name string) wire.Column {
+	return wire.Column{Name: name, Type: wire.TypeVarString, CollationID: wire.CollationUTF8, MaxLength: math.MaxUint16}
+}
+
+func newCountColumn(name string) wire.Column {
+	return wire.Column{Name: name, Type: wire.TypeBigInt, CollationID: wire.CollationBinary, Flags: wire.FlagUnsigned, MaxLength: 20}
+}
+
+var receiptColumns = []wire.Column{newCountColumn("affected_rows"), newCountColumn("last_insert_id"), newTextColumn("receipt")}
+
+// WriteResult reports a successful statement that is not a query. If the statement
+// committed and the session asked for receipts, the report is a row.
+func (session *Session) WriteResult(result dml.Result) error {
+	commit := session.statement.commit
+	if commit.IsRepeated {
+		result = dml.Result{OK: wire.OK{AffectedRows: commit.AffectedRows}}
+	}
+	if result.GeneratedID != 0 {
+		session.queryInfo.LastInsertId.Store(int64(result.GeneratedID))
+	}
+	session.queryInfo.RowCount.Store(int64(result.AffectedRows))
+	if !session.statement.hasCommit || !session.returnsReceipts {
+		session.updateStatus()
+		session.conn.WriteOK(result.OK)
+		return nil
+	}
+	receipt, conn := session.buildReceipt(commit.Position), session.conn
+	session.BeginResultSet(receiptColumns)
+	conn.BeginRow()
+	conn.AppendUint(result.AffectedRows)
+	conn.AppendUint(result.LastInsertID)
+	if receipt == nil {
+		conn.AppendNull()
+	} else {
+		conn.AppendText(receipt)
+	}
+	if err := conn.EndRow(); err != nil {
+		return err
+	}
+	conn.EndResultSet()
+	return nil
+}
+
+// buildReceipt returns nil for position 0. A failure is only a warning, because an
+// error would tell the client that its committed transaction failed.
+func (session *Session) buildReceipt(position proof.Position) []byte {
+	if position == 0 {
+		return nil
+	}
+	receipt, err := session.engine.node.AppendReceipt(session.scratch[:0], position)
+	if err != nil {
+		session.addWarning("Warning", wire.NewError(wire.CodeUnknown, "The transaction committed at position %d, but its receipt is unavailable: %v", position, err))
+		return nil
+	}
+	session.scratch = receipt
+	return receipt
+}
+
+// writeTextRows sends a small result set that the engine computed itself.
+func (session *Session) writeTextRows(names []string, rows ...[]string) error {
+	columns := make([]wire.Column, len(names))
+	for index, name := range names {
+		columns[index] = newTextColumn(name)
+	}
+	return session.writeRows(columns, rows)
+}
+
+func (session *Session) writeRows(columns []wire.Column, rows [][]string) error {
+	session.BeginResultSet(columns)
+	for _, row := range rows {
+		session.conn.BeginRow()
+		for _, text := range row {
+			session.conn.AppendText([]byte(text))
+		}
+		if err := session.conn.EndRow(); err != nil {
+			return err
+		}
+	}
+	session.EndResultSet(int64(len(rows)))
+	return nil
+}

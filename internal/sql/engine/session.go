@@ -1,0 +1,198 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/sql/account"
+	"github.com/vinterhall/vinterdb/internal/sql/ddl"
+	"github.com/vinterhall/vinterdb/internal/sql/dml"
+	"github.com/vinterhall/vinterdb/internal/sql/parse"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// maxStoredWarnings is MySQL's default max_error_count.
+const maxStoredWarnings = 1024
+
+// Session is the state of one connection. Only its connection's goroutine uses it.
+//
+// Every statement runs between StartStatement and FinishStatement. In between, the
+// caller either calls Execute, or runs its own plan with RunStatement and reports
+// the result with WriteResult or BeginResultSet.
+type Session struct {
+	sessionState
+	process process
+
+	engine    *Engine
+	conn      *wire.Conn
+	id        uint32
+	userName  string
+	user      *account.Account
+	partyName string
+	database  string
+	// initialSettings are those of the handshake, which Reset restores.
+	initialSettings map[string]any
+	settingsVersion uint64
+	// scratch and labelSuffix are reusable buffers.
+	scratch, labelSuffix []byte
+}
+
+// sessionState is the part of a session that Reset clears.
+type sessionState struct {
+	settings
+	transactionState
+	statement statementState
+	// library is created by the first statement that needs the SQL library.
+	library *librarySession
+
+	// previousWarnings are those of the previous statement, for SHOW WARNINGS.
+	warnings, previousWarnings []*sql.Warning
+	queryInfo                  sql.LastQueryInfo
+	// lastPosition is that of the transaction that LAST_RECEIPT() describes, or 0.
+	lastPosition        proof.Position
+	namedStatements     map[string]*parse.Statement
+	deferredForeignKeys []ddl.DeferredForeignKey
+}
+
+// statementState lasts for one statement.
+type statementState struct {
+	// hasSnapshot says that height and isStale describe what the statement read.
+	hasSnapshot bool
+	height      proof.Height
+	isStale     bool
+	// commit is set if the statement ended a transaction that may have written.
+	commit    Commit
+	hasCommit bool
+}
+
+// OpenSession authenticates a client.
+func (engine *Engine) OpenSession(conn *wire.Conn, id uint32, login *wire.Login) (*Session, error) {
+	user, err := engine.authenticate(login)
+	if err != nil {
+		return nil, err
+	}
+	party, _ := engine.getMembership().FindParty(engine.node.Party())
+	session := &Session{engine: engine, conn: conn, id: id, userName: user.Name, user: user, partyName: party.Name, initialSettings: chooseInitialSettings(login)}
+	session.process.renewContext()
+	if err = session.resetSettings(); err == nil && login.Database != "" {
+		err = session.UseDatabase(login.Database)
+	}
+	if err != nil {
+		return nil, err
+	}
+	session.process.finishStatement()
+	engine.mutex.Lock()
+	defer engine.mutex.Unlock()
+	engine.sessions[id] = session
+	return session, nil
+}
+
+// Reset rolls back, and restores the state after authentication except for the default database.
+func (session *Session) Reset() error {
+	session.Rollback()
+	err := session.addDeferredForeignKeys()
+	session.sessionState = sessionState{}
+	return cmp.Or(session.resetSettings(), translateError(err))
+}
+
+// Close rolls back and unregisters the session.
+func (session *Session) Close() {
+	session.Rollback()
+	if err := session.addDeferredForeignKeys(); err != nil {
+		session.engine.logger.Warn("foreign keys deferred by foreign_key_checks=0 were not added", "user", session.userName, "error", err)
+	}
+	session.engine.mutex.Lock()
+	defer session.engine.mutex.Unlock()
+	delete(session.engine.sessions, session.id)
+}
+
+// StartStatement begins a statement. text is what SHOW PROCESSLIST shows.
+func (session *Session) StartStatement(text string) {
+	session.statement = statementState{}
+	session.previousWarnings, session.warnings = session.warnings, nil
+	session.process.startStatement(text)
+}
+
+// FinishStatement ends a statement whose result is err, and returns the error for the client.
+func (session *Session) FinishStatement(err error) error {
+	session.process.finishStatement()
+	if err == nil {
+		return nil
+	}
+	if !session.IsInTransaction() {
+		session.idempotencyKey = ""
+	}
+	clientError := translateError(err).(*wire.Error)
+	session.addWarning("Error", clientError)
+	session.queryInfo.RowCount.Store(-1)
+	session.updateStatus()
+	return clientError
+}
+
+func (session *Session) addWarning(level string, warning *wire.Error) {
+	if len(session.warnings) < maxStoredWarnings {
+		session.warnings = append(session.warnings, &sql.Warning{Level: level, Code: int(warning.Code), Message: warning.Message})
+	}
+}
+
+// UseDatabase selects the default database.
+func (session *Session) UseDatabase(name string) error {
+	if _, err := session.beginRead(); err != nil {
+		return err
+	}
+	switch database := session.engine.node.Store().Snapshot().Catalog().FindDatabase(name); {
+	case strings.EqualFold(name, sql.InformationSchemaDatabaseName):
+	case !session.user.CanSee(account.NewScope(name, "")):
+		return session.user.CheckPrivileges(account.Select, account.NewScope(name, ""))
+	case database != nil:
+		name = database.Name
+	case !strings.EqualFold(name, catalog.SystemDatabase):
+		return wire.NewError(wire.CodeUnknownDatabase, "Unknown database '%s'", name)
+	}
+	session.database = name
+	session.process.setDatabase(name)
+	session.settingsVersion++
+	return nil
+}
+
+// Database returns the default database, or "".
+func (session *Session) Database() string { return session.database }
+
+// Context returns the context of the running statement, which KILL cancels.
+func (session *Session) Context() context.Context { return session.process.ctx }
+
+// SettingsVersion changes whenever the default database or a setting that affects
+// the meaning of a statement does. Privileges are not covered: check them for each execution.
+func (session *Session) SettingsVersion() uint64 { return session.settingsVersion }
+
+// CheckTablePrivilege returns MySQL's error unless the user has the privileges.
+func (session *Session) CheckTablePrivilege(required account.Privileges, database, name string) error {
+	return session.user.CheckPrivileges(required, account.NewScope(database, name))
+}
+
+// CountsFoundRows reports whether unchanged rows count as affected.
+func (session *Session) CountsFoundRows() bool { return session.conn.CountsFoundRows() }
+
+// Writer returns a writer on the transaction of the running statement.
+func (session *Session) Writer() dml.Writer {
+	return dml.Writer{Transaction: session.transaction, PartyID: session.engine.node.Party(), PartyName: session.partyName}
+}
+
+// AssignAutoIncrement generates a value for each NULL in the AUTO_INCREMENT column of
+// rows and, unless sql_mode has NO_AUTO_VALUE_ON_ZERO, for each 0.
+func (session *Session) AssignAutoIncrement(schema *table.Schema, rows [][]table.Value) (firstGenerated uint64, err error) {
+	if ordinal := dml.FindAutoIncrement(schema); ordinal >= 0 && !session.keepsZeroAutoIncrement {
+		for _, values := range rows {
+			if values[ordinal].Int() == 0 {
+				values[ordinal] = table.Value{}
+			}
+		}
+	}
+	return dml.AssignAutoIncrement(session.Context(), session.engine.node, schema, rows)
+}

@@ -1,0 +1,309 @@
+package engine
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/sql/dml"
+	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+const (
+	// MaxAttempts limits how often the server runs an autocommit statement that loses a conflict.
+	MaxAttempts = 10
+	// MaxSavepoints limits the savepoints of a transaction.
+	MaxSavepoints = 10_000
+)
+
+type transactionState struct {
+	// transaction is created by the first statement after BEGIN, so that its snapshot is fresh.
+	transaction *txn.Transaction
+	// isExplicit is set by BEGIN, and holdsReadLocks by LOCK TABLES ... READ.
+	isExplicit, holdsReadLocks bool
+	// accessMode is ast.TxReadOnly or ast.TxReadWrite, or "" for the session's default.
+	accessMode string
+	// hasStaleSnapshot says that the node was stale when the snapshot was last the newest.
+	hasStaleSnapshot bool
+	savepoints       []savepoint
+
+	idempotencyKey string
+	// idempotencyHeight is the height at which the key was set. A later LEDGER_OUTCOME
+	// that answered not_committed prevents the commit.
+	idempotencyHeight proof.Height
+}
+
+type savepoint struct {
+	name string
+	mark txn.Savepoint
+}
+
+// Commit describes a committed transaction. It is zero if there was nothing to order.
+type Commit struct {
+	Position     proof.Position
+	Height       proof.Height
+	AffectedRows uint64
+	// IsRepeated says that the fields describe an earlier transaction with the same
+	// idempotency key, and that nothing was written now.
+	IsRepeated bool
+}
+
+// Transaction returns the transaction of the running statement.
+func (session *Session) Transaction() *txn.Transaction { return session.transaction }
+
+// IsInTransaction reports whether a transaction stays open between statements.
+func (session *Session) IsInTransaction() bool {
+	return session.isExplicit || !session.isAutocommit && session.transaction != nil
+}
+
+func (session *Session) isReadOnly() bool {
+	return session.accessMode == ast.TxReadOnly || session.accessMode == "" && session.isReadOnlyByDefault
+}
+
+// beginRead waits for the party's acknowledged writes, and reloads the user's account.
+func (session *Session) beginRead() (isStale bool, err error) {
+	isStale = session.engine.node.BeginRead(session.Context())
+	user, err := session.engine.accounts.findAccount(session.userName)
+	if err != nil {
+		return isStale, err
+	} else if user == nil || user.IsLocked {
+		return isStale, wire.NewError(wire.CodeAccessDenied, "Access denied for user '%s': the account was dropped or locked", session.userName)
+	}
+	session.user = user
+	return isStale, nil
+}
+
+// RunStatement calls run in the session's transaction, and undoes its writes if it fails.
+//
+// In autocommit mode it also commits. If that loses a conflict it calls run again on a
+// new snapshot, so a write statement must send nothing before RunStatement returns.
+func (session *Session) RunStatement(isWrite bool, run func(*txn.Transaction) error) (Commit, error) {
+	if session.isExplicit || !session.isAutocommit {
+		return Commit{}, session.runAttempt(isWrite, false, run)
+	}
+	return session.runAutocommit(isWrite, run)
+}
+
+func (session *Session) runAutocommit(isWrite bool, run func(*txn.Transaction) error) (Commit, error) {
+	if !isWrite {
+		// A read leaves the idempotency key and SET TRANSACTION to the next transaction.
+		defer session.closeTransaction()
+		return Commit{}, session.runAttempt(false, true, run)
+	}
+	defer session.Rollback()
+	session.lastPosition = 0
+	for attempt := 1; ; attempt++ {
+		err := session.runAttempt(true, true, run)
+		if err == nil {
+			err = session.commitTransaction()
+		}
+		if err == nil || attempt == MaxAttempts || !isRetryable(err) {
+			return session.statement.commit, err
+		}
+		session.closeTransaction()
+		session.warnings = nil
+		// The first retry is immediate. Later ones spread out, so that contenders take turns.
+		if attempt > 1 {
+			time.Sleep(rand.N(time.Millisecond << min(attempt-2, 5)))
+		}
+	}
+}
+
+func (session *Session) runAttempt(isWrite, isAutocommit bool, run func(*txn.Transaction) error) error {
+	isStale, err := session.beginRead()
+	switch {
+	case err != nil || session.Context().Err() != nil:
+		return cmp.Or(err, session.Context().Err())
+	case isWrite && session.isReadOnly():
+		return txn.ErrReadOnly
+	case isWrite && isStale:
+		return txn.ErrStale
+	}
+	newestHeight := session.engine.node.Store().Height()
+	if session.transaction == nil {
+		session.transaction = session.beginTransaction(isWrite, isAutocommit)
+	} else if err := session.transaction.Refresh(); err != nil {
+		return err
+	}
+	transaction := session.transaction
+	session.hasStaleSnapshot = isStale || session.hasStaleSnapshot && transaction.Height() < newestHeight
+	session.statement = statementState{hasSnapshot: true, height: transaction.Height(), isStale: session.hasStaleSnapshot}
+	mark := transaction.Savepoint()
+	if err = run(transaction); err == nil {
+		return nil
+	}
+	transaction.RollbackTo(mark)
+	if isWrite && dml.DescribeViolation(err) != nil {
+		// A repeated request collides with its own earlier writes. Its commit reports the first one.
+		if position, lookUpErr := session.findRepeatedRequest(); position != 0 || lookUpErr != nil {
+			return lookUpErr
+		}
+	}
+	if !isAutocommit && isRetryable(err) {
+		session.Rollback() // The client gets error 1213, which promises a rollback.
+	}
+	return err
+}
+
+func (session *Session) beginTransaction(isWrite, isAutocommit bool) *txn.Transaction {
+	node := session.engine.node
+	if session.isReadOnly() || isAutocommit && !isWrite {
+		return txn.BeginReadOnly(node.Store().Snapshot())
+	}
+	return txn.Begin(node.Store(), txn.Options{
+		Limits: &session.engine.getMembership().Limits, Locker: node.RowLocker(),
+		CountsMatchedRows: session.CountsFoundRows(), IsAutocommit: isAutocommit,
+	})
+}
+
+// findRepeatedRequest returns the position at which the idempotency key committed, or 0.
+func (session *Session) findRepeatedRequest() (proof.Position, error) {
+	if session.idempotencyKey == "" {
+		return 0, nil
+	}
+	node := session.engine.node
+	position, _, err := catalog.LookUpIdempotencyKey(node.Store().Snapshot().GetData, node.Party(), []byte(session.idempotencyKey))
+	return position, err
+}
+
+// commitTransaction orders the transaction if it has writes. The caller ends it afterwards.
+func (session *Session) commitTransaction() error {
+	session.statement.hasCommit = true
+	if position, err := session.findRepeatedRequest(); position != 0 || err != nil {
+		return cmp.Or(err, session.reportRepeatedRequest(position))
+	}
+	transaction := session.transaction
+	if transaction == nil || !transaction.HasWrites() {
+		return nil
+	}
+	session.lastPosition = 0
+	transaction.SetIdempotencyHeight(session.idempotencyHeight)
+	body, err := transaction.EncodeBody()
+	if err != nil {
+		return err
+	}
+	request := txn.CommitRequest{Body: body, User: session.userName, IdempotencyKey: session.idempotencyKey, Locks: transaction.ListLocks()}
+	result, err := session.engine.node.Commit(session.Context(), request)
+	if err != nil {
+		return err
+	}
+	switch session.lastPosition = result.Position; result.Outcome.Code {
+	case proof.OutcomeCommitted:
+		session.statement.commit = Commit{Position: result.Position, Height: result.Height, AffectedRows: result.Outcome.AffectedRows}
+		return nil
+	case proof.OutcomeDuplicateRequest:
+		return session.reportRepeatedRequest(result.Outcome.WinningPosition)
+	default:
+		return &abortError{outcome: result.Outcome, position: result.Position, schema: transaction.Catalog().GetSchema(result.Outcome.Table)}
+	}
+}
+
+func (session *Session) reportRepeatedRequest(position proof.Position) error {
+	height, outcome, err := ledgerdb.ReadOutcome(session.engine.node, position)
+	if err != nil {
+		return err
+	}
+	session.lastPosition = position
+	session.statement.commit = Commit{Position: position, Height: height, AffectedRows: outcome.AffectedRows, IsRepeated: true}
+	session.addWarning("Note", wire.NewError(wire.CodeUnknown, "The idempotency key already committed at position %d; nothing was written again", position))
+	return nil
+}
+
+// Begin commits an open transaction and starts an explicit one.
+func (session *Session) Begin() error {
+	err := session.commitImplicitly()
+	session.isExplicit = err == nil
+	return err
+}
+
+// commitImplicitly ends an open transaction before a statement that cannot be part of one.
+func (session *Session) commitImplicitly() error {
+	if !session.IsInTransaction() {
+		return nil
+	}
+	err := session.Commit()
+	session.statement = statementState{}
+	return err
+}
+
+// Commit ends the transaction, whether or not it commits.
+func (session *Session) Commit() error {
+	defer session.Rollback()
+	return session.commitTransaction()
+}
+
+// Rollback ends the transaction without committing it.
+func (session *Session) Rollback() {
+	session.closeTransaction()
+	session.transactionState = transactionState{}
+}
+
+func (session *Session) closeTransaction() {
+	if session.transaction != nil {
+		session.transaction.Close()
+	}
+	session.transaction, session.hasStaleSnapshot = nil, false
+}
+
+func (session *Session) findSavepoint(name string) int {
+	return slices.IndexFunc(session.savepoints, func(savepoint savepoint) bool { return strings.EqualFold(savepoint.name, name) })
+}
+
+// addSavepoint has no effect outside a transaction, as in MySQL.
+func (session *Session) addSavepoint(name string) error {
+	if index := session.findSavepoint(name); index >= 0 {
+		session.savepoints = slices.Delete(session.savepoints, index, index+1)
+	} else if len(session.savepoints) >= MaxSavepoints || len(name) > table.MaxNameLength {
+		return wire.NewError(wire.CodeTransactionTooLarge, "A transaction can have %d savepoints with names of at most %d bytes", MaxSavepoints, table.MaxNameLength)
+	}
+	_, err := session.RunStatement(false, func(transaction *txn.Transaction) error {
+		if session.IsInTransaction() {
+			session.savepoints = append(session.savepoints, savepoint{name: name, mark: transaction.Savepoint()})
+		}
+		return nil
+	})
+	return err
+}
+
+// endSavepoint releases a savepoint or rolls back to it. Both remove the later ones.
+func (session *Session) endSavepoint(name string, rollsBack bool) error {
+	index := session.findSavepoint(name)
+	if index < 0 {
+		return wire.NewError(wire.CodeDoesNotExist, "SAVEPOINT %s does not exist", name)
+	}
+	if rollsBack {
+		session.transaction.RollbackTo(session.savepoints[index].mark)
+		index++
+	}
+	session.savepoints = session.savepoints[:index]
+	return nil
+}
+
+// lockTables serves dump tools. READ locks become a read-only transaction, which gives
+// the same consistent view without blocking anyone. A WRITE lock cannot exclude other
+// parties, so it is accepted only with the settings that a dump makes before it.
+func (session *Session) lockTables(tree *ast.LockTables) error {
+	if !slices.ContainsFunc(tree.Tables, func(locked *ast.TableAndLockType) bool {
+		return locked.Lock != ast.LockRead && locked.Lock != ast.LockReadLocal
+	}) {
+		if err := session.Begin(); err != nil {
+			return err
+		}
+		session.accessMode, session.holdsReadLocks = ast.TxReadOnly, true
+		return nil
+	}
+	if session.getFlag(uniqueChecksVariable) {
+		return wire.NewNotSupportedError("LOCK TABLES ... WRITE; use a transaction")
+	}
+	session.addWarning("Warning", wire.NewNotSupportedError("LOCK TABLES ... WRITE; other sessions can still write"))
+	return session.commitImplicitly()
+}

@@ -1,0 +1,248 @@
+package ledgerdb
+
+import (
+	"cmp"
+	"encoding/hex"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/vinterhall/vinterdb/internal/sql/ddl"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+var virtualTables = []*virtualTable{
+	defineTable(virtualTable{name: "alarms", listRows: source.listAlarms, columns: sql.Schema{
+		{Name: "id", Type: NameType}, {Name: "kind", Type: NameType}, {Name: "subject", Type: TextType}, {Name: "message", Type: TextType},
+		{Name: "height", Type: numberType}, {Name: "raised_at", Type: timeType}, {Name: "acknowledged", Type: types.Boolean},
+		{Name: "evidence_file", Type: TextType, Nullable: true}, {Name: "evidence", Type: TextType, Nullable: true},
+	}}),
+	defineTable(virtualTable{name: "batches", indexes: []pageReader{source.readBatchByHeight, source.readBatchesByTime}, columns: sql.Schema{
+		{Name: "height", Type: numberType}, {Name: "timestamp", Type: timeType}, {Name: "transaction_count", Type: numberType},
+		{Name: "state_digest", Type: NameType}, {Name: "first_position", Type: numberType},
+	}}),
+	defineTable(virtualTable{name: "contended_keys", listRows: source.listContendedKeys, columns: sql.Schema{
+		{Name: "table_name", Type: NameType}, {Name: "row_key", Type: TextType}, {Name: "abort_count", Type: numberType},
+		{Name: "last_position", Type: numberType},
+	}}),
+	defineTable(virtualTable{name: "countersignatures", indexes: []pageReader{source.readCountersignatures, source.readCountersignatures}, columns: sql.Schema{
+		{Name: "first_height", Type: numberType}, {Name: "last_height", Type: numberType}, {Name: "signature", Type: NameType},
+		{Name: "log_root", Type: NameType}, {Name: "result_root", Type: NameType},
+	}}),
+	defineTable(virtualTable{name: "parties", listRows: source.listParties, columns: sql.Schema{
+		{Name: "party", Type: NameType}, {Name: "countersigned_height", Type: numberType}, {Name: "party_id", Type: numberType},
+	}}),
+	defineTable(virtualTable{name: "policies", listRows: source.listPolicies, columns: sql.Schema{
+		{Name: "table_name", Type: NameType}, {Name: "owner", Type: NameType, Nullable: true}, {Name: "policy", Type: TextType},
+	}}),
+	defineTable(virtualTable{name: "schema_changes", listRows: source.listSchemaChanges, columns: sql.Schema{
+		{Name: "table_name", Type: NameType}, {Name: "position", Type: numberType}, {Name: "party", Type: NameType, Nullable: true},
+		{Name: "processed_rows", Type: numberType}, {Name: "total_rows", Type: numberType},
+	}}),
+	defineTable(virtualTable{name: "transactions", indexes: []pageReader{source.readTransactionsByPosition, source.readTransactionsByHeight}, columns: sql.Schema{
+		{Name: "position", Type: numberType}, {Name: "height", Type: numberType}, {Name: "party", Type: NameType, Nullable: true},
+		{Name: "transaction_hash", Type: NameType}, {Name: "outcome", Type: NameType}, {Name: "abort_reason", Type: TextType, Nullable: true},
+		{Name: "user", Type: NameType},
+	}}),
+}
+
+// getFuturePage returns the empty page of all values above newest.
+func getFuturePage[T ~uint64 | ~int64](newest T) page {
+	return page{first: int64(newest) + 1, last: math.MaxInt64}
+}
+
+func (source source) readBatchByHeight(height int64) (page, error) {
+	if proof.Height(height) > source.snapshot.Height() {
+		return getFuturePage(source.snapshot.Height()), nil
+	}
+	header, headerErr := source.Ledger().ReadHeader(proof.Height(height))
+	digest, digestErr := source.Store().ReadDigest(proof.Height(height))
+	row := sql.Row{height, source.convertTime(header.Timestamp), int64(header.TransactionCount), digest.String(), int64(header.FirstPosition)}
+	return page{rows: []sql.Row{row}, first: height, last: height}, cmp.Or(headerErr, digestErr)
+}
+
+// readBatchesByTime returns the batches with the newest timestamp at or before timestamp.
+// The page extends to the next batch.
+func (source source) readBatchesByTime(timestamp int64) (page, error) {
+	height, err := source.Ledger().FindHeightByTime(proof.Timestamp(timestamp))
+	found := page{first: 1, last: math.MaxInt64}
+	if height = min(height, source.snapshot.Height()); err == nil && height < source.snapshot.Height() {
+		var next proof.Header
+		next, err = source.Ledger().ReadHeader(height + 1)
+		found.last = int64(next.Timestamp) - 1
+	}
+	for ; height > 0 && err == nil; height-- {
+		var batch page
+		batch, err = source.readBatchByHeight(int64(height))
+		batchTime := source.getIndexValue(batch.rows[0][1])
+		if found.rows != nil && batchTime != found.first {
+			break
+		}
+		found.first, found.rows = batchTime, append(found.rows, batch.rows...)
+	}
+	slices.Reverse(found.rows)
+	return found, err
+}
+
+func (source source) readTransactionsByPosition(position int64) (page, error) {
+	newest, err := source.Ledger().ReadHeader(source.snapshot.Height())
+	if err != nil || proof.Position(position) >= newest.NextPosition() {
+		return getFuturePage(newest.NextPosition() - 1), err
+	}
+	height, err := source.Ledger().FindHeightByPosition(proof.Position(position))
+	if err != nil {
+		return page{}, err
+	}
+	found, err := source.readTransactionsByHeight(int64(height))
+	if err != nil {
+		return page{}, err
+	}
+	return page{rows: found.rows, first: found.rows[0][0].(int64), last: found.rows[len(found.rows)-1][0].(int64)}, nil
+}
+
+func (source source) readTransactionsByHeight(value int64) (page, error) {
+	height, found := proof.Height(value), page{first: value, last: value}
+	if height > source.snapshot.Height() {
+		return getFuturePage(source.snapshot.Height()), nil
+	}
+	batch, batchErr := source.Ledger().ReadBatch(height)
+	result, resultErr := source.Store().ReadResult(height)
+	if err := cmp.Or(batchErr, resultErr); err != nil {
+		return page{}, err
+	}
+	for _, submission := range batch.Submissions {
+		for _, transaction := range submission.Transactions {
+			index := len(found.rows)
+			outcome := result.Outcomes[index]
+			var reason any
+			if !outcome.IsCommitted() {
+				// The schema of that time keeps the text the same on every node and at every later height.
+				past, err := source.Store().SnapshotAt(height)
+				if err != nil {
+					return page{}, err
+				}
+				reason = DescribeAbort(outcome, past.Catalog().GetSchema(outcome.Table))
+			}
+			found.rows = append(found.rows, sql.Row{
+				int64(batch.Header.FirstPosition) + int64(index), value, source.getPartyName(transaction.Party, height),
+				batch.TransactionHashes[index].String(), string(outcome.Status()), reason, transaction.User,
+			})
+		}
+	}
+	return found, nil
+}
+
+// DescribeAbort names the reason, table, key and winner of an abort. schema is that of
+// outcome.Table, or nil if it is unknown.
+func DescribeAbort(outcome proof.Outcome, schema *table.Schema) string {
+	text := outcome.Code.String()
+	if outcome.Detail != "" {
+		text += " (" + outcome.Detail + ")"
+	}
+	if schema != nil {
+		text += " on table " + schema.QualifiedName()
+	}
+	if schema != nil && len(outcome.Key) > 0 {
+		index := table.PrimaryIndex
+		if unique := schema.FindIndex(outcome.Detail); unique != nil && outcome.Code == proof.OutcomeDuplicateKey {
+			index = unique.ID
+		}
+		text += ", key " + schema.FormatKey(index, outcome.Key)
+	}
+	if outcome.WinningPosition != 0 {
+		text += fmt.Sprintf(", winning position %d", outcome.WinningPosition)
+	}
+	return text
+}
+
+// ReadOutcome returns the height and outcome of an applied transaction.
+func ReadOutcome(node Node, position proof.Position) (proof.Height, proof.Outcome, error) {
+	height, err := node.Ledger().FindHeightByPosition(position)
+	if err != nil {
+		return 0, proof.Outcome{}, err
+	}
+	header, headerErr := node.Ledger().ReadHeader(height)
+	result, resultErr := node.Store().ReadResult(height)
+	if err := cmp.Or(headerErr, resultErr); err != nil {
+		return 0, proof.Outcome{}, err
+	}
+	return height, result.Outcomes[position-header.FirstPosition], nil
+}
+
+// readCountersignatures serves both height columns, because intervals are contiguous.
+func (source source) readCountersignatures(height int64) (page, error) {
+	const pageSize = 256
+	signatures, err := source.ReadCountersignatures(source.ctx, proof.Height(height), pageSize)
+	if err != nil || len(signatures) == 0 {
+		return getFuturePage(min(int64(source.GetCountersignedHeight(source.session.Writer().PartyID)), height-1)), err
+	}
+	found := page{first: min(int64(signatures[0].FirstHeight), height), last: max(int64(signatures[len(signatures)-1].LastHeight), height)}
+	for _, signed := range signatures {
+		found.rows = append(found.rows, sql.Row{
+			int64(signed.FirstHeight), int64(signed.LastHeight), hex.EncodeToString(signed.Signature[:]), signed.LogRoot.String(), signed.ResultRoot.String(),
+		})
+	}
+	return found, nil
+}
+
+func (source source) listParties() (rows []sql.Row) {
+	for _, party := range source.Ledger().Membership().At(source.snapshot.Height() + 1).Parties {
+		rows = append(rows, sql.Row{party.Name, int64(source.GetCountersignedHeight(party.ID)), int64(party.ID)})
+	}
+	return rows
+}
+
+func (source source) listAlarms() (rows []sql.Row) {
+	for _, alarm := range source.ListAlarms() {
+		var path, evidence any
+		if alarm.EvidenceFile != "" {
+			content, err := os.ReadFile(alarm.EvidenceFile)
+			if path = alarm.EvidenceFile; err == nil {
+				evidence = string(content)
+			} else {
+				source.ctx.Warn(int(wire.CodeUnknown), "The evidence of alarm %s cannot be read: %v", alarm.ID, err)
+			}
+		}
+		rows = append(rows, sql.Row{
+			alarm.ID, string(alarm.Kind), alarm.Subject, alarm.Message, int64(alarm.Height),
+			source.convertTime(proof.Timestamp(alarm.RaisedAt.UnixMicro())), alarm.Acknowledged, path, evidence,
+		})
+	}
+	return rows
+}
+
+func (source source) listContendedKeys() (rows []sql.Row) {
+	for _, contended := range source.ListContendedKeys() {
+		if schema := source.snapshot.Catalog().GetSchema(contended.Table); schema != nil {
+			rows = append(rows, sql.Row{schema.QualifiedName(), schema.FormatKey(table.PrimaryIndex, contended.Key), int64(contended.AbortCount), int64(contended.LastPosition)})
+		}
+	}
+	return rows
+}
+
+func (source source) listPolicies() (rows []sql.Row) {
+	objects, height := source.snapshot.Catalog(), source.snapshot.Height()
+	for _, database := range objects.ListDatabases() {
+		for _, stored := range objects.ListTables(database.Name) {
+			policy := ddl.FormatPolicy(stored.Schema, source.Ledger().Membership().At(height))
+			rows = append(rows, sql.Row{stored.Schema.QualifiedName(), source.getPartyName(stored.Schema.Owner, height), policy})
+		}
+	}
+	return rows
+}
+
+func (source source) listSchemaChanges() (rows []sql.Row) {
+	for _, job := range source.snapshot.Catalog().ListJobs() {
+		rows = append(rows, sql.Row{
+			job.Target.QualifiedName(), int64(job.Position), source.getPartyName(job.Party, source.snapshot.Height()),
+			int64(job.RowCount), int64(source.snapshot.RowCount(job.Table)),
+		})
+	}
+	return rows
+}

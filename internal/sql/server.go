@@ -1,0 +1,123 @@
+// Package sql is the MySQL server of a replica node. It accepts connections, and joins
+// the protocol (package wire) to the sessions that execute statements (package engine).
+package sql
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/sql/engine"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+)
+
+const (
+	// DefaultMaxConnections is the default of Config.MaxConnections.
+	DefaultMaxConnections = 10_000
+	// disconnectCheckInterval is how often long statements are checked for a client that is gone.
+	disconnectCheckInterval = 2 * time.Second
+	acceptRetryDelay        = 100 * time.Millisecond
+)
+
+// Config configures a Server.
+type Config struct {
+	// Listener is closed by Serve.
+	Listener net.Listener
+	// TLS is offered to clients unless it is nil. RequireTLS refuses clients that do not use it.
+	TLS        *tls.Config
+	RequireTLS bool
+	// MaxConnections counts connections from the moment they are accepted. 0 selects the default.
+	MaxConnections int
+	Logger         *slog.Logger
+	Engine         engine.Config
+}
+
+// Server serves the MySQL protocol on one listener.
+type Server struct {
+	config          Config
+	engine          *engine.Engine
+	connectionCount atomic.Int64
+}
+
+// NewServer validates config.
+func NewServer(config Config) (*Server, error) {
+	if config.RequireTLS && config.TLS == nil {
+		return nil, errors.New("the SQL server requires TLS but has no certificate")
+	}
+	config.MaxConnections, config.Logger = cmp.Or(config.MaxConnections, DefaultMaxConnections), cmp.Or(config.Logger, slog.Default())
+	statementEngine, err := engine.New(config.Engine, config.Logger)
+	if err != nil {
+		return nil, err
+	}
+	return &Server{config: config, engine: statementEngine}, nil
+}
+
+// Serve accepts connections until ctx ends, and returns nil once all are closed.
+func (server *Server) Serve(ctx context.Context) error {
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	goroutines.Go(func() { server.superviseSessions(ctx) })
+	for id := uint32(1); ; id++ {
+		switch socket, err := server.config.Listener.Accept(); {
+		case err == nil:
+			goroutines.Go(func() { server.serveConnection(ctx, socket, id) })
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			server.config.Logger.Warn("accepting an SQL connection failed", "error", err)
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+func (server *Server) superviseSessions(ctx context.Context) {
+	for ticks := time.Tick(disconnectCheckInterval); ; {
+		select {
+		case <-ticks:
+			server.engine.CloseAbandonedSessions(disconnectCheckInterval)
+		case <-ctx.Done():
+			_ = server.config.Listener.Close() // It may be closed already.
+			server.engine.CloseSessions()
+			return
+		}
+	}
+}
+
+func (server *Server) serveConnection(ctx context.Context, socket net.Conn, id uint32) {
+	config := &server.config
+	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
+	defer server.connectionCount.Add(-1)
+	defer func() {
+		if cause := recover(); cause != nil {
+			config.Logger.Error("SQL connection panicked", "cause", cause, "stack", string(debug.Stack()))
+		}
+	}()
+	var err error
+	if server.connectionCount.Add(1) > int64(config.MaxConnections) {
+		err = wire.Refuse(socket, wire.NewError(wire.CodeTooManyConnections, "Too many connections: the limit is %d", config.MaxConnections))
+	} else {
+		err = wire.Serve(socket, wire.Options{
+			ConnectionID: id, ServerVersion: engine.ServerVersion, TLS: config.TLS, RequireTLS: config.RequireTLS, MaxPacketSize: engine.MaxPacketSize,
+			OpenSession: func(conn *wire.Conn, login *wire.Login) (wire.Session, error) {
+				session, err := server.engine.OpenSession(conn, id, login)
+				return &handler{Session: session, conn: conn}, err
+			},
+		})
+	}
+	if wire.HasCode(err, wire.CodeAccessDenied) {
+		config.Logger.Warn("SQL authentication failed", "client", socket.RemoteAddr().String())
+	} else if err != nil {
+		config.Logger.Debug("SQL connection ended", "client", socket.RemoteAddr().String(), "error", err)
+	}
+}
