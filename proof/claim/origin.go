@@ -3,6 +3,7 @@ package claim
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/merkle"
@@ -42,7 +43,8 @@ type Origin struct {
 
 // assignOrigins verifies batches and sets the Origin of each change.
 func assignOrigins(trust *proof.Trust, statement *proof.Statement, batches []BatchProof, changes []Change) error {
-	origins, transactionCount := map[proof.Position]*Origin{}, 0
+	origins := map[proof.Position]*Origin{}
+	var positions []proof.Position
 	for _, batch := range batches {
 		if err := batch.Verify(statement.LastHeight, statement.LogRoot); err != nil {
 			return err
@@ -51,7 +53,9 @@ func assignOrigins(trust *proof.Trust, statement *proof.Statement, batches []Bat
 			if err := submission.verify(trust, &batch.Header, origins); err != nil {
 				return fmt.Errorf("submission of node=%d at height=%d: %w", submission.Node, batch.Header.Height, err)
 			}
-			transactionCount += len(submission.Transactions)
+			for _, transaction := range submission.Transactions {
+				positions = append(positions, transaction.Position)
+			}
 		}
 	}
 	isUsed := map[proof.Position]bool{}
@@ -62,8 +66,8 @@ func assignOrigins(trust *proof.Trust, statement *proof.Statement, batches []Bat
 		}
 		isUsed[change.Position] = true
 	}
-	if len(isUsed) != transactionCount {
-		return proof.NewInvalidError("expected %d transactions, actual %d", len(isUsed), transactionCount)
+	if len(isUsed) != len(positions) || !slices.IsSorted(positions) {
+		return proof.NewInvalidError("expected %d transactions in position order, actual %d", len(isUsed), len(positions))
 	}
 	return nil
 }
