@@ -35,8 +35,8 @@ const (
 
 func newSpace(kind spaceKind, id table.ID, index table.IndexID) (space lsm.Space) {
 	space[0] = byte(kind)
-	binary.BigEndian.PutUint32(space[1:], uint32(id))
-	binary.BigEndian.PutUint32(space[5:], uint32(index))
+	binary.BigEndian.PutUint64(space[4:], uint64(id))
+	binary.BigEndian.PutUint32(space[12:], uint32(index))
 	return space
 }
 

@@ -57,15 +57,12 @@ func commitWrites(t testing.TB, store *state.Store, schema *table.Schema, writes
 	return result
 }
 
-// copyHeights imports the heights that destination lacks.
-func copyHeights(t testing.TB, source, destination *state.Store) {
-	for height := destination.Height() + 1; height <= source.Height(); height++ {
-		exported, err := source.ExportHeight(nil, height)
-		require.NoError(t, err)
-		leaf, err := source.ReadResultLeaf(height)
-		require.NoError(t, err)
-		require.NoError(t, destination.ImportHeight(exported, leaf.Hash()))
-	}
+func exportHeight(t testing.TB, store *state.Store, height proof.Height) (exported []byte, leafHash proof.Hash) {
+	exported, err := store.ExportHeight(nil, height)
+	require.NoError(t, err)
+	leaf, err := store.ReadResultLeaf(height)
+	require.NoError(t, err)
+	return exported, leaf.Hash()
 }
 
 func TestStoreMatchesModel(t *testing.T) {
@@ -302,7 +299,9 @@ func TestRecoveryFromPowerLossAtEveryWrite(t *testing.T) {
 		recovered := statetest.Open(t, image.fileSystem)
 		require.Contains(t, []proof.Height{image.syncedHeight, image.syncedHeight + batchesPerSync}, recovered.Height())
 		model.RequireHeight(recovered, recovered.Height())
-		copyHeights(t, store, recovered)
+		for recovered.Height() < store.Height() {
+			require.NoError(t, recovered.ImportHeight(exportHeight(t, store, recovered.Height()+1)))
+		}
 		require.NoError(t, recovered.Close())
 
 		recovered = statetest.Open(t, image.fileSystem)

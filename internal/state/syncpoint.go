@@ -56,7 +56,7 @@ func (store *Store) readManifests() (manifests manifestSet, err error) {
 func (manifests *manifestSet) decodeEntry(key, value []byte) error {
 	keyReader, reader := canon.NewReader(key), canon.NewReader(value)
 	if len(key) > 0 {
-		id := table.ID(keyReader.ReadUint32())
+		id := table.ID(keyReader.ReadUint64())
 		manifests.tables = append(manifests.tables, tableManifest{id, recordlog.ReadExtent(&reader), reader.ReadUvarint(), proof.ReadHash(&reader)})
 	} else if version := reader.ReadUvarint(); version == formatVersion {
 		manifests.resultExtent = recordlog.ReadExtent(&reader)
@@ -181,7 +181,7 @@ func (point *syncPoint) writeChanges(writer *lsm.Writer) {
 	manifestSpace := newSpace(spaceManifest, 0, 0)
 	writer.Set(manifestSpace, nil, recordlog.AppendExtent(canon.AppendUvarint(nil, formatVersion), &point.resultExtent))
 	for _, changed := range point.tables {
-		writer.Set(manifestSpace, canon.AppendUint32(nil, uint32(changed.table.id)), changed.manifest.encode())
+		writer.Set(manifestSpace, canon.AppendUint64(nil, changed.table.id), changed.manifest.encode())
 	}
 	for _, changed := range point.tables {
 		for _, change := range changed.bitmapChanges {

@@ -79,7 +79,7 @@ func (server *server) writeResponse(ctx context.Context, writer io.Writer, kind 
 	case framePatchRequest:
 		reader := canon.NewReader(request)
 		patch, err := server.store.ExportPatch(state.PatchRequest{
-			Table: table.ID(reader.ReadUvarint32()), FirstIndex: reader.ReadUvarint(), VersionCount: reader.ReadUvarint(),
+			Table: table.ID(reader.ReadUvarint()), FirstIndex: reader.ReadUvarint(), VersionCount: reader.ReadUvarint(),
 		})
 		if err = errors.Join(reader.Finish(), err); err == nil {
 			_, err = writer.Write(patch)

@@ -18,7 +18,7 @@ const (
 )
 
 // Space is the fixed-length prefix that separates independent sets of keys.
-type Space [9]byte
+type Space [16]byte
 
 // Writer collects the writes of one commit, which must be in ascending order of (space, key). The
 // first error makes later writes no-ops and is returned by Commit.

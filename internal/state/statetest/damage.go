@@ -1,0 +1,30 @@
+package statetest
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/durable"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// GetLogPath returns the path of a table's "records", "offsets" or "tree" file in a store from Open.
+func GetLogPath(id table.ID, extension string) string {
+	return fmt.Sprintf("%s/logs/table-%d.%s", Directory, id, extension)
+}
+
+// EditFile replaces the file at path with the result of edit.
+func EditFile(t testing.TB, fileSystem vfs.FS, path string, edit func(content []byte) []byte) {
+	content, err := durable.ReadFile(fileSystem, path)
+	require.NoError(t, err)
+	require.NoError(t, durable.WriteFile(fileSystem, path, edit(content)))
+}
+
+// FlipMiddleBit is an argument for EditFile.
+func FlipMiddleBit(content []byte) []byte {
+	content[len(content)/2] ^= 1
+	return content
+}

@@ -1,0 +1,41 @@
+package state_test
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/state"
+	"github.com/vinterhall/vinterdb/internal/state/statetest"
+)
+
+func TestImportRejectsEveryEditAndTruncation(t *testing.T) {
+	source, destination, model := statetest.Open(t, vfs.NewMem()), statetest.Open(t, vfs.NewMem()), statetest.NewModel(t, 2)
+	for range 10 {
+		model.ApplyBatches(source, 1)
+		exported, leafHash := exportHeight(t, source, source.Height())
+		for offset := range exported {
+			require.ErrorIs(t, destination.ImportHeight(exported[:offset], leafHash), state.ErrUnauthentic)
+			exported[offset] ^= 1
+			require.ErrorIs(t, destination.ImportHeight(exported, leafHash), state.ErrUnauthentic)
+			exported[offset] ^= 1
+		}
+		require.NoError(t, destination.ImportHeight(exported, leafHash))
+		require.ErrorIs(t, destination.ImportHeight(exported, leafHash), state.ErrUnauthentic)
+	}
+	model.RequireStore(destination)
+}
+
+func FuzzImportHeight(f *testing.F) {
+	source, destination := statetest.Open(f, vfs.NewMem()), statetest.Open(f, vfs.NewMem())
+	statetest.NewModel(f, 2).ApplyBatches(source, 1)
+	original, leafHash := exportHeight(f, source, 1)
+	f.Add(original[:len(original)-1])
+	f.Fuzz(func(t *testing.T, exported []byte) {
+		if !bytes.Equal(exported, original) {
+			require.ErrorIs(t, destination.ImportHeight(exported, leafHash), state.ErrUnauthentic)
+		}
+	})
+}
