@@ -126,6 +126,8 @@ type Table struct {
 	ordinals    []int
 	columns     sql.Schema
 	projections []string
+	// unprojectedColumns is what columns was before WithProjections, or nil.
+	unprojectedColumns sql.Schema
 }
 
 var (
@@ -167,6 +169,21 @@ func (source *Table) String() string { return source.Name() }
 // Schema implements sql.Table.
 func (source *Table) Schema(*sql.Context) sql.Schema { return source.columns }
 
+// PrimaryKeySchema implements sql.PrimaryKeyTable. The planner maps column IDs through
+// it, so it ignores the projection.
+func (source *Table) PrimaryKeySchema(*sql.Context) sql.PrimaryKeySchema {
+	keyed := sql.PrimaryKeySchema{Schema: source.unprojectedColumns}
+	if keyed.Schema == nil {
+		keyed.Schema = source.columns
+	}
+	for _, ordinal := range source.Definition.Schema.GetIndex(table.PrimaryIndex).Ordinals() {
+		if position := slices.Index(source.VisibleOrdinals, ordinal); position >= 0 {
+			keyed.PkOrdinals = append(keyed.PkOrdinals, position)
+		}
+	}
+	return keyed
+}
+
 // Collation implements sql.Table.
 func (source *Table) Collation() sql.CollationID {
 	return sqltype.ToLibraryCollation(source.Definition.Schema.Collation)
@@ -177,7 +194,7 @@ func (source *Table) Projections() []string { return source.projections }
 
 // WithProjections implements sql.ProjectedTable. The projection is also the set of
 // columns that the transaction records as read.
-func (source *Table) WithProjections(_ *sql.Context, names []string) (sql.Table, error) {
+func (source *Table) WithProjections(ctx *sql.Context, names []string) (sql.Table, error) {
 	ordinals := make([]int, len(names))
 	for index, name := range names {
 		position := source.columns.IndexOfColName(name)
@@ -187,7 +204,7 @@ func (source *Table) WithProjections(_ *sql.Context, names []string) (sql.Table,
 		ordinals[index] = source.ordinals[position]
 	}
 	projected := source.withOrdinals(ordinals)
-	projected.projections = names
+	projected.projections, projected.unprojectedColumns = names, source.PrimaryKeySchema(ctx).Schema
 	return projected, nil
 }
 

@@ -1,0 +1,153 @@
+package sqltest
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/ledger"
+	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/internal/sql/engine"
+	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
+	"github.com/vinterhall/vinterdb/internal/state"
+	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// Node implements engine.Node by applying each transaction as a batch of its own.
+type Node struct {
+	Address string
+	IsStale atomic.Bool
+	// BeforeCommit, if set, runs before each transaction is ordered. Commit returns its error.
+	BeforeCommit atomic.Pointer[func() error]
+
+	// These are the contents of the ledger's tables. Set them before the first connection.
+	Countersignatures []proof.Countersignature
+	Alarms            []node.Alarm
+	ContendedKeys     []engine.ContendedKey
+
+	network *Network
+	party   proof.PartyID
+	// lockedKeys is protected by network.mutex.
+	lockedKeys [][]byte
+}
+
+// Store implements engine.Node.
+func (simulated *Node) Store() *state.Store { return simulated.network.Replay.Store }
+
+// Ledger implements engine.Node.
+func (simulated *Node) Ledger() *ledger.Store { return simulated.network.ledger }
+
+// Party implements engine.Node.
+func (simulated *Node) Party() proof.PartyID { return simulated.party }
+
+// BeginRead implements engine.Node.
+func (simulated *Node) BeginRead(context.Context) bool { return simulated.IsStale.Load() }
+
+// Commit implements engine.Node.
+func (simulated *Node) Commit(_ context.Context, request txn.CommitRequest) (txn.CommitResult, error) {
+	if simulated.IsStale.Load() {
+		return txn.CommitResult{}, txn.ErrStale
+	}
+	if hook := simulated.BeforeCommit.Load(); hook != nil {
+		if err := (*hook)(); err != nil {
+			return txn.CommitResult{}, err
+		}
+	}
+	ordered := simulated.network.Replay.CommitTransaction(proof.Transaction{
+		Party: simulated.party, User: request.User, IdempotencyKey: []byte(request.IdempotencyKey), Body: request.Body,
+	})
+	return txn.CommitResult{TransactionHash: ordered.TransactionHash, Position: ordered.Position, Height: ordered.Height, Outcome: ordered.Outcome}, nil
+}
+
+// AppendReceipt implements engine.Node, with only the position and the outcome.
+func (simulated *Node) AppendReceipt(buffer []byte, position proof.Position) ([]byte, error) {
+	_, outcome, err := ledgerdb.ReadOutcome(simulated, position)
+	return fmt.Appendf(buffer, `{"position":%d,"outcome":%q}`, position, outcome.Status()), err
+}
+
+// LookUpOutcome implements engine.Node for idempotency keys.
+func (simulated *Node) LookUpOutcome(_ context.Context, key string) (string, error) {
+	position, isCommitted, err := catalog.LookUpIdempotencyKey(simulated.Store().Snapshot().GetData, simulated.party, []byte(key))
+	if !isCommitted {
+		return "not_committed", err
+	}
+	receipt, err := simulated.AppendReceipt(nil, position)
+	return string(receipt), err
+}
+
+// WaitForHeight implements engine.Node. It also advances schema changes, as a replica would.
+func (simulated *Node) WaitForHeight(ctx context.Context, height proof.Height) error {
+	if simulated.Store().Snapshot().Catalog().HasJobs() {
+		simulated.network.Replay.RunJobStep()
+	}
+	return simulated.Store().WaitForHeight(ctx, height)
+}
+
+// advanceCounter takes count values, none below minimum, and returns the first.
+func (network *Network) advanceCounter(id table.ID, count, minimum uint64) uint64 {
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	first := max(network.nextAutoIncrement[id], minimum)
+	network.nextAutoIncrement[id] = first + count
+	return first
+}
+
+// AllocateAutoIncrement implements engine.Node.
+func (simulated *Node) AllocateAutoIncrement(_ context.Context, id table.ID, count uint64) (uint64, error) {
+	return simulated.network.advanceCounter(id, count, 1), nil
+}
+
+// ObserveAutoIncrement implements engine.Node.
+func (simulated *Node) ObserveAutoIncrement(_ context.Context, id table.ID, value uint64) error {
+	simulated.network.advanceCounter(id, 0, value+1)
+	return nil
+}
+
+// PeekAutoIncrement implements engine.Node.
+func (simulated *Node) PeekAutoIncrement(id table.ID) (uint64, error) {
+	return simulated.network.advanceCounter(id, 0, 1), nil
+}
+
+// RowLocker implements engine.Node.
+func (simulated *Node) RowLocker() txn.RowLocker { return simulated }
+
+// LockRow implements txn.RowLocker. It records the request and grants no lock.
+func (simulated *Node) LockRow(_ context.Context, _ table.ID, key []byte) (txn.RowLock, error) {
+	simulated.network.mutex.Lock()
+	defer simulated.network.mutex.Unlock()
+	simulated.lockedKeys = append(simulated.lockedKeys, bytes.Clone(key))
+	return nil, nil
+}
+
+// TakeLockedKeys returns the keys that were passed to LockRow since the last call.
+func (simulated *Node) TakeLockedKeys() (keys [][]byte) {
+	simulated.network.mutex.Lock()
+	defer simulated.network.mutex.Unlock()
+	keys, simulated.lockedKeys = simulated.lockedKeys, nil
+	return keys
+}
+
+// ReadCountersignatures implements engine.Node.
+func (simulated *Node) ReadCountersignatures(_ context.Context, from proof.Height, limit int) ([]proof.Countersignature, error) {
+	signatures := slices.DeleteFunc(slices.Clone(simulated.Countersignatures), func(signed proof.Countersignature) bool { return signed.LastHeight < from })
+	return signatures[:min(limit, len(signatures))], nil
+}
+
+// GetCountersignedHeight implements engine.Node.
+func (simulated *Node) GetCountersignedHeight(party proof.PartyID) proof.Height {
+	if party != simulated.party || len(simulated.Countersignatures) == 0 {
+		return 0
+	}
+	return simulated.Countersignatures[len(simulated.Countersignatures)-1].LastHeight
+}
+
+// ListAlarms implements engine.Node.
+func (simulated *Node) ListAlarms() []node.Alarm { return simulated.Alarms }
+
+// ListContendedKeys implements engine.Node.
+func (simulated *Node) ListContendedKeys() []engine.ContendedKey { return simulated.ContendedKeys }
