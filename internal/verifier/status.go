@@ -1,8 +1,6 @@
 package verifier
 
 import (
-	"fmt"
-
 	"github.com/vinterhall/vinterdb/internal/node"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -15,23 +13,11 @@ func (verifier *verifier) registerStatus() {
 
 func (verifier *verifier) getStatus() node.Status {
 	membership, partyHeights := verifier.runtime.Endpoint.Membership(), verifier.tally.listHeights()
-	status := node.Status{
-		Height: verifier.state.Height(), Epoch: membership.Epoch, CountersignedHeight: verifier.signatures.getNewest().LastHeight,
-	}
-	switch {
-	case verifier.guard.IsForked():
-		status.Detail = "the log is forked"
-	case !verifier.subscriber.IsFresh(verifier.ledger.Height()):
-		status.Detail = "no recent heartbeat of the log leader matches this ledger"
-	case !verifier.subscriber.IsFresh(status.Height):
-		status.Detail = fmt.Sprintf("replaying up to height %d", verifier.subscriber.ReceivedHeight())
-	}
-	status.Stale, status.Ready = status.Detail != "", status.Detail == ""
+	status := verifier.source.GetStatus()
+	status.CountersignedHeight = verifier.signatures.getNewest().LastHeight
+	status.CountersignatureLagSeconds = verifier.source.GetCountersignatureLag(proof.Height(verifier.signer.coveredHeight.Load()))
 	if statement := verifier.tally.getStatement(); statement != nil {
 		status.QuorumHeight = statement.LastHeight
-	}
-	if oldest, err := verifier.ledger.ReadHeader(proof.Height(verifier.signer.coveredHeight.Load()) + 1); err == nil {
-		status.CountersignatureLagSeconds = max(0, verifier.runtime.Now().Sub(oldest.Timestamp.Time()).Seconds())
 	}
 	for _, party := range membership.Parties {
 		status.Parties = append(status.Parties, node.PartyStatus{Party: party.Name, CountersignedHeight: partyHeights[party.ID]})

@@ -13,12 +13,12 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/audit"
 	"github.com/vinterhall/vinterdb/internal/durable"
+	"github.com/vinterhall/vinterdb/internal/follower"
 	"github.com/vinterhall/vinterdb/internal/integrity"
 	"github.com/vinterhall/vinterdb/internal/keyindex"
 	"github.com/vinterhall/vinterdb/internal/ledger"
 	"github.com/vinterhall/vinterdb/internal/node"
 	"github.com/vinterhall/vinterdb/internal/notify"
-	"github.com/vinterhall/vinterdb/internal/relay"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
@@ -33,20 +33,11 @@ const (
 
 var statementFormat = durable.Format{Name: "vinterdb quorum statement", Version: 1}
 
-// Source is a ledger and its state, which the caller of Serve keeps current.
-type Source struct {
-	Ledger     *ledger.Store
-	State      *state.Store
-	Subscriber *relay.Subscriber
-	Guard      *integrity.Guard
-}
-
 // environment holds what the parts of a verifier share.
 type environment struct {
 	runtime    *node.Runtime
 	ledger     *ledger.Store
 	state      *state.Store
-	subscriber *relay.Subscriber
 	guard      *integrity.Guard
 	signatures *signatureLog
 	submitter  *submitter
@@ -54,14 +45,30 @@ type environment struct {
 
 type verifier struct {
 	*environment
+	source  *follower.Follower
 	signer  *countersigner
 	tally   *tally
 	witness *witness
 	clocks  *clockMonitor
 }
 
-// Serve countersigns and witnesses source until ctx ends or I/O fails.
-func Serve(ctx context.Context, runtime *node.Runtime, source Source) (err error) {
+// Run runs a verifier until ctx ends or I/O fails. It is a node.RoleFunc.
+func Run(ctx context.Context, runtime *node.Runtime) (err error) {
+	source, err := follower.Open(ctx, runtime, follower.Options{
+		DiscardAbove: func(height proof.Height) error { return discardAbove(runtime, height) },
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, source.Close()) }()
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return source.Run(ctx, nil) })
+	group.Go(func() error { return verifySource(ctx, runtime, source) })
+	return group.Wait()
+}
+
+// verifySource countersigns and witnesses source, which the caller keeps current.
+func verifySource(ctx context.Context, runtime *node.Runtime, source *follower.Follower) (err error) {
 	keys, err := loadSigningKeys(runtime)
 	if err != nil {
 		return err
@@ -80,14 +87,14 @@ func Serve(ctx context.Context, runtime *node.Runtime, source Source) (err error
 	defer func() { err = errors.Join(err, keyIndex.Close()) }()
 
 	submitter := &submitter{runtime, make(chan proof.Hash, 4)}
-	shared := &environment{runtime, source.Ledger, source.State, source.Subscriber, source.Guard, signatures, submitter}
+	shared := &environment{runtime, source.Ledger, source.State, source.Guard, signatures, submitter}
 	tally := &tally{environment: shared, onQuorum: keyIndex.SetQuorumStatement, peers: map[proof.NodeID]*peerRecord{}}
 	witness := &witness{environment: shared, sightings: map[sightingKey]sighting{}}
 	clocks := &clockMonitor{environment: shared, peerClocks: map[proof.PartyID]clockReading{}}
 	signer := &countersigner{environment: shared, keyIndex: keyIndex, keys: keys, onPublish: tally.acceptOwnProgress}
 	receipts := &receiptChecker{shared, source.Ledger.Membership().NewTrust(), tally, witness}
 	witness.recheckReceipt = receipts.recheckReceipt
-	verifier := &verifier{shared, signer, tally, witness, clocks}
+	verifier := &verifier{shared, source, signer, tally, witness, clocks}
 	if err := errors.Join(signer.publishSignatures(), verifier.loadStatement()); err != nil {
 		return err
 	}
@@ -110,12 +117,11 @@ func Serve(ctx context.Context, runtime *node.Runtime, source Source) (err error
 	return errors.Join(group.Wait(), verifier.saveStatement())
 }
 
-// DiscardAbove removes what a stopped verifier has derived from the batches above height, which a fork
+// discardAbove removes what a stopped verifier has derived from the batches above height, which a fork
 // recovery abandons. Its countersignatures for them are kept beside the branch.
-func DiscardAbove(runtime *node.Runtime, height proof.Height) error {
+func discardAbove(runtime *node.Runtime, height proof.Height) error {
 	return errors.Join(
-		runtime.FS.RemoveAll(runtime.GetDataPath(keyIndexDirectoryName)),
-		durable.SyncDirectory(runtime.FS, runtime.Config.DataDirectory),
+		runtime.RemoveDataPath(keyIndexDirectoryName),
 		abandonSignatures(runtime.FS, runtime.GetDataPath(signatureFileName), runtime.GetDataPath(integrity.BranchDirectoryName), height))
 }
 
@@ -128,8 +134,8 @@ func (verifier *verifier) runChecks(ctx context.Context) error {
 		}
 		height := verifier.ledger.Height()
 		err := errors.Join(
-			verifier.witness.checkSightings(verifier.subscriber.GetNewestConfirmation()),
-			verifier.clocks.checkNewestBatch(height, verifier.subscriber.IsFresh(height)),
+			verifier.witness.checkSightings(verifier.source.Subscriber.GetNewestConfirmation()),
+			verifier.clocks.checkNewestBatch(height, verifier.source.Subscriber.IsFresh(height)),
 			verifier.tally.raiseOpenDisputes(time.Now()))
 		if statement := verifier.tally.getStatement(); statement != savedStatement && time.Since(savedAt) >= statementSaveInterval {
 			savedStatement, savedAt, err = statement, time.Now(), errors.Join(err, verifier.saveStatement())
