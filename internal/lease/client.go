@@ -45,12 +45,13 @@ func NewClient(endpoint *transport.Endpoint, getLeader func() (proof.Node, bool)
 }
 
 // Run keeps the client connected to the current leader until ctx ends.
-func (client *Client) Run(ctx context.Context) {
+func (client *Client) Run(ctx context.Context) error {
 	ticker := time.NewTicker(leaderPollInterval)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
 		client.runUntilLeaderChanges(ctx, ticker.C)
 	}
+	return nil
 }
 
 func (client *Client) runUntilLeaderChanges(ctx context.Context, ticks <-chan time.Time) {

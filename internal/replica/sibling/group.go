@@ -118,7 +118,7 @@ func (group *Group) Hold(height proof.Height, release func()) {
 }
 
 // Run maintains the connections, timeouts and marks until ctx ends.
-func (group *Group) Run(ctx context.Context) {
+func (group *Group) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	lastWriteTimes := map[proof.NodeID]time.Time{}
@@ -148,7 +148,7 @@ func (group *Group) Run(ctx context.Context) {
 		group.mutex.Unlock()
 		select {
 		case <-ctx.Done():
-			return
+			return nil
 		case <-changed:
 		case <-tick:
 		}
