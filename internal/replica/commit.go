@@ -1,0 +1,151 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/lease"
+	"github.com/vinterhall/vinterdb/internal/replica/sibling"
+	"github.com/vinterhall/vinterdb/internal/txbody"
+	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+const (
+	// transactionLifetime is the ledger time from the origin's newest applied batch to a transaction's
+	// expiry. No clock is involved, so any node can tell when a transaction that it never saw has
+	// expired. All nodes of a party must use one value.
+	transactionLifetime = 10 * time.Second
+	// maxTimestampAge is the idle time after which a commit first advances ledger time.
+	maxTimestampAge = 4 * time.Second
+	// A commit waits for its outcome in steps of commitPollInterval. It gives up after the first step
+	// that ends on a stale node, and in any case after transactionLifetime.
+	commitPollInterval = 4 * time.Second
+)
+
+// Commit orders a transaction and returns its outcome once every node of the party that serves
+// unlabeled reads has applied it.
+func (r *replica) Commit(ctx context.Context, request txn.CommitRequest) (txn.CommitResult, error) {
+	r.activeCommitCount.Add(1)
+	defer r.activeCommitCount.Add(-1)
+	if r.isDraining.Load() {
+		return txn.CommitResult{}, fmt.Errorf("%w: the node is stopping", txn.ErrStale)
+	}
+	start := time.Now()
+	leases := r.acquireWriteLeases(ctx, request)
+	result, err := r.orderTransaction(ctx, request, leases)
+	for _, held := range leases {
+		held.ReleaseAfterWrite(result.Height)
+	}
+	if err == nil {
+		r.commitLatency.Observe(time.Since(start).Seconds())
+	} else if _, isUnknown := errors.AsType[*txn.UnknownOutcomeError](err); isUnknown {
+		r.unknownOutcomeCount.Add(1)
+	} else {
+		r.refusedCount.Add(1)
+	}
+	return result, err
+}
+
+func (r *replica) orderTransaction(ctx context.Context, request txn.CommitRequest, leases []*lease.Lease) (txn.CommitResult, error) {
+	current, err := r.getWritableView(ctx)
+	if err != nil {
+		return txn.CommitResult{}, err
+	}
+	if limit := current.membership.Limits.MaxTransactionBytes; len(request.Body) > limit {
+		return txn.CommitResult{}, fmt.Errorf("%w: %d bytes, the limit is %d", txn.ErrTransactionTooLarge, len(request.Body), limit)
+	}
+	commit := &pendingCommit{
+		Transaction: proof.Transaction{
+			Party: r.Party(), Nonce: rand.Uint64(), User: request.User, Expiry: current.timestamp.Add(transactionLifetime),
+			IdempotencyKey: []byte(request.IdempotencyKey), Body: request.Body,
+		},
+		Waiter: commitWaiter{done: make(chan struct{})},
+	}
+	if err := commit.Transaction.Validate(); err != nil {
+		return txn.CommitResult{}, err
+	}
+	commit.Hash = commit.Transaction.Hash()
+	for _, held := range leases {
+		held.ReleaseWhenOrdered(commit.Hash)
+	}
+	r.submitter.updateTracker(func() { err = r.submitter.tracker.Enqueue(commit) })
+	if err != nil {
+		return txn.CommitResult{}, fmt.Errorf("%w: %w", txn.ErrOverloaded, err)
+	}
+	return r.waitForOutcome(ctx, commit)
+}
+
+// getWritableView returns a view whose timestamp is recent enough to derive an expiry from.
+func (r *replica) getWritableView(ctx context.Context) (*view, error) {
+	current := r.view.Load()
+	if !r.isStale(current) && time.Since(current.appliedTime) > maxTimestampAge {
+		ctx, cancel := context.WithTimeout(ctx, commitPollInterval)
+		defer cancel()
+		r.submitter.requestProbe()
+		if err := r.waitUntil(ctx, func() bool { return r.view.Load() != current || r.isStale(current) }); err != nil {
+			return nil, fmt.Errorf("%w: the log does not answer", txn.ErrStale)
+		}
+		current = r.view.Load()
+	}
+	if r.isStale(current) {
+		return nil, fmt.Errorf("%w: %s", txn.ErrStale, r.getStatus().Detail)
+	}
+	return current, nil
+}
+
+func (r *replica) waitForOutcome(ctx context.Context, commit *pendingCommit) (txn.CommitResult, error) {
+	timer := time.NewTimer(commitPollInterval)
+	defer timer.Stop()
+	for waited := commitPollInterval; ; waited += commitPollInterval {
+		select {
+		case <-commit.Waiter.done:
+			return commit.Waiter.result, nil
+		case <-ctx.Done():
+		case <-timer.C:
+		}
+		if ctx.Err() != nil || waited > transactionLifetime || r.isStale(r.view.Load()) || !r.submitter.log.HasLeader() {
+			return r.cancelCommit(commit)
+		}
+		timer.Reset(commitPollInterval)
+	}
+}
+
+func (r *replica) cancelCommit(commit *pendingCommit) (txn.CommitResult, error) {
+	var isNeverExecuted, isOrdered bool
+	r.submitter.updateTracker(func() {
+		isNeverExecuted, isOrdered = r.submitter.tracker.Cancel(commit), commit.Waiter.result.Position != 0
+	})
+	switch {
+	case isOrdered:
+		select {
+		case <-commit.Waiter.done:
+		case <-time.After(sibling.Window):
+		}
+		return commit.Waiter.result, nil
+	case !isNeverExecuted:
+		return txn.CommitResult{}, &txn.UnknownOutcomeError{TransactionHash: commit.Hash}
+	case r.submitter.log.HasLeader():
+		return txn.CommitResult{}, fmt.Errorf("%w: the log did not admit the transaction in time", txn.ErrOverloaded)
+	default:
+		return txn.CommitResult{}, fmt.Errorf("%w: no connection to the log leader", txn.ErrStale)
+	}
+}
+
+// commitSystemBody commits a transaction of the node itself, which has no SQL user, and returns its
+// affected-row count. An abort is an error.
+func (r *replica) commitSystemBody(ctx context.Context, body *txbody.Body) (uint64, error) {
+	body.SnapshotHeight = r.Store().Height()
+	result, err := r.orderTransaction(ctx, txn.CommitRequest{Body: body.AppendEncoding(nil)}, nil)
+	if err == nil && !result.Outcome.IsCommitted() {
+		err = fmt.Errorf("the transaction at position=%d aborted: %s %s", result.Position, result.Outcome.Code, result.Outcome.Detail)
+	}
+	return result.Outcome.AffectedRows, err
+}
+
+func (r *replica) commitCommand(ctx context.Context, command txbody.Command) (uint64, error) {
+	return r.commitSystemBody(ctx, &txbody.Body{Commands: []txbody.Command{command}})
+}

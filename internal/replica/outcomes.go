@@ -1,0 +1,195 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/replica/hashindex"
+	"github.com/vinterhall/vinterdb/internal/txbody"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+const (
+	hashIndexDirectoryName = "transaction-hashes"
+	// The index follows the ledger closely enough to find the batches in the ledger's cache.
+	hashIndexUpdateInterval = 50 * time.Millisecond
+	hashIndexSyncInterval   = 10 * time.Second
+	// hashIndexStepBatches bounds the batches that are added under one hold of the mutex.
+	hashIndexStepBatches = 1024
+	maxInquiries         = 1 << 16
+
+	outcomePending      = "pending"
+	outcomeNotCommitted = "not_committed"
+)
+
+// outcomeResolver finds the party's transactions by hash.
+type outcomeResolver struct {
+	replica *replica
+	mutex   sync.Mutex
+	index   *hashindex.Index
+	// expiryBounds holds, for each hash that was asked for and not found, a ledger time at or after the
+	// transaction's expiry.
+	expiryBounds map[proof.Hash]proof.Timestamp
+}
+
+func openOutcomeResolver(r *replica) (*outcomeResolver, error) {
+	index, err := hashindex.Open(r.runtime.FS, r.runtime.GetDataPath(hashIndexDirectoryName), hashindex.DefaultRunLength)
+	return &outcomeResolver{replica: r, index: index, expiryBounds: map[proof.Hash]proof.Timestamp{}}, err
+}
+
+func (resolver *outcomeResolver) close() error {
+	return errors.Join(resolver.index.Sync(), resolver.index.Close())
+}
+
+func (resolver *outcomeResolver) run(ctx context.Context) error {
+	r := resolver.replica
+	for syncTime := time.Now(); ; {
+		resolver.mutex.Lock()
+		isCurrent, err := resolver.updateIndex(ctx, r.Store().Height())
+		if err == nil && time.Since(syncTime) > hashIndexSyncInterval {
+			syncTime, err = time.Now(), resolver.index.Sync()
+		}
+		indexedHeight := resolver.index.Height()
+		resolver.mutex.Unlock()
+		if err != nil {
+			return err
+		}
+		if isCurrent {
+			time.Sleep(hashIndexUpdateInterval)
+		}
+		if err := errors.Join(ctx.Err(), r.WaitForHeight(ctx, indexedHeight+1)); err != nil {
+			return err
+		}
+	}
+}
+
+// updateIndex adds a bounded number of batches and reports whether the index has reached height.
+func (resolver *outcomeResolver) updateIndex(ctx context.Context, height proof.Height) (isCurrent bool, err error) {
+	for step := 0; step < hashIndexStepBatches && resolver.index.Height() < height; step++ {
+		batch, err := resolver.replica.follower.WaitForBatch(ctx, resolver.index.Height()+1)
+		if err != nil {
+			return false, err
+		}
+		if err := resolver.index.AddBatch(batch, resolver.replica.Party()); err != nil {
+			return false, err
+		}
+	}
+	return resolver.index.Height() >= height, nil
+}
+
+// findTransaction returns the position at which the transaction was executed. If there is none, it
+// returns 0 and whether that is final.
+func (resolver *outcomeResolver) findTransaction(ctx context.Context, hash proof.Hash) (position proof.Position, isFinal bool, err error) {
+	resolver.mutex.Lock()
+	defer resolver.mutex.Unlock()
+	current := resolver.replica.view.Load()
+	isCurrent, err := resolver.updateIndex(ctx, current.height)
+	if err != nil {
+		return 0, false, err
+	}
+	candidates, err := resolver.index.FindCandidates(hash)
+	if err != nil {
+		return 0, false, err
+	}
+	for _, candidate := range candidates {
+		if isExecuted, err := resolver.replica.isExecutedAt(hash, candidate, current.height); err != nil || isExecuted {
+			return candidate, true, err
+		}
+	}
+	expiryBound, hasBound := resolver.expiryBounds[hash]
+	return 0, isCurrent && hasBound && current.timestamp > expiryBound, nil
+}
+
+// boundExpiry records that the transaction's origin had applied no batch later than timestamp.
+func (resolver *outcomeResolver) boundExpiry(hash proof.Hash, timestamp proof.Timestamp) {
+	resolver.mutex.Lock()
+	defer resolver.mutex.Unlock()
+	if len(resolver.expiryBounds) >= maxInquiries {
+		maps.DeleteFunc(resolver.expiryBounds, func(_ proof.Hash, bound proof.Timestamp) bool { return bound.Add(time.Minute) < timestamp })
+	}
+	if _, hasBound := resolver.expiryBounds[hash]; !hasBound && len(resolver.expiryBounds) < maxInquiries {
+		resolver.expiryBounds[hash] = timestamp.Add(transactionLifetime)
+	}
+}
+
+func (resolver *outcomeResolver) hasExpiryBound(hash proof.Hash) bool {
+	resolver.mutex.Lock()
+	defer resolver.mutex.Unlock()
+	_, hasBound := resolver.expiryBounds[hash]
+	return hasBound
+}
+
+// isExecutedAt is false for a copy of the transaction that the log repeated or another party submitted.
+func (r *replica) isExecutedAt(hash proof.Hash, position proof.Position, appliedHeight proof.Height) (bool, error) {
+	if lastHeader := r.Ledger().LastHeader(); position >= lastHeader.NextPosition() {
+		return false, nil
+	}
+	height, err := r.Ledger().FindHeightByPosition(position)
+	if err != nil || height > appliedHeight {
+		return false, err
+	}
+	batch, err := r.Ledger().ReadBatch(height)
+	if err != nil {
+		return false, err
+	}
+	result, err := r.Store().ReadResult(height)
+	if err != nil {
+		return false, err
+	}
+	submissionIndex, _, _ := batch.LocateTransaction(position)
+	origin, _ := r.Ledger().Membership().At(height).FindNode(batch.Submissions[submissionIndex].Node)
+	offset := position - batch.Header.FirstPosition
+	return batch.TransactionHashes[offset] == hash && origin.Party == r.Party() && result.Outcomes[offset].Code != proof.OutcomeSubmissionRejected, nil
+}
+
+// LookUpOutcome returns the receipt of the party's transaction with the given idempotency key or
+// hash, "pending", or a final "not_committed".
+//
+// For a key it commits a fence, after which no earlier attempt with that key can commit. Text that could
+// be a hash is treated as both: the fence is later than any batch that the transaction's origin had
+// applied, so the transaction has expired transactionLifetime after it.
+func (r *replica) LookUpOutcome(ctx context.Context, keyOrHash string) (string, error) {
+	key := []byte(keyOrHash)
+	if len(key) == 0 || len(key) > proof.MaxIdempotencyKeyBytes {
+		return outcomeNotCommitted, nil
+	}
+	position, isFinal, err := catalog.LookUpIdempotencyKey(r.Store().Snapshot().GetData, r.Party(), key)
+	var hash proof.Hash
+	isHash := hash.UnmarshalText([]byte(strings.ToLower(keyOrHash))) == nil
+	if err == nil && !isFinal && isHash {
+		position, isFinal, err = r.outcomes.findTransaction(ctx, hash)
+	}
+	switch {
+	case err != nil:
+		return "", err
+	case position != 0:
+		return r.formatReceipt(position)
+	case isHash && !isFinal && r.outcomes.hasExpiryBound(hash):
+		if time.Since(r.view.Load().appliedTime) > time.Second {
+			r.submitter.requestProbe()
+		}
+		return outcomePending, nil
+	}
+	committedPosition, err := r.commitCommand(ctx, txbody.FenceIdempotencyKey{Key: key})
+	switch {
+	case err != nil:
+		return outcomePending, ctx.Err()
+	case committedPosition != 0:
+		return r.formatReceipt(proof.Position(committedPosition))
+	case isHash && !isFinal:
+		r.outcomes.boundExpiry(hash, r.view.Load().timestamp)
+		return outcomePending, nil
+	default:
+		return outcomeNotCommitted, nil
+	}
+}
+
+func (r *replica) formatReceipt(position proof.Position) (string, error) {
+	receipt, err := r.AppendReceipt(nil, position)
+	return string(receipt), err
+}

@@ -1,0 +1,204 @@
+// Package replica is the replica role. It serves SQL on the replayed state, submits the resulting
+// transactions to the log and answers each with its outcome.
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vinterhall/vinterdb/internal/follower"
+	"github.com/vinterhall/vinterdb/internal/lease"
+	"github.com/vinterhall/vinterdb/internal/ledger"
+	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/internal/notify"
+	"github.com/vinterhall/vinterdb/internal/replica/autoincrement"
+	"github.com/vinterhall/vinterdb/internal/replica/sibling"
+	"github.com/vinterhall/vinterdb/internal/sql"
+	"github.com/vinterhall/vinterdb/internal/sql/engine"
+	"github.com/vinterhall/vinterdb/internal/state"
+	"github.com/vinterhall/vinterdb/internal/verifier/verifierclient"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// drainTimeout bounds each of the two waits of a planned stop: for commits in flight, and for the mark
+// that tells the siblings not to wait for this node.
+const drainTimeout = time.Second
+
+// replica implements engine.Node.
+type replica struct {
+	*autoincrement.Allocator
+	runtime    *node.Runtime
+	follower   *follower.Follower
+	verifier   *verifierclient.Client
+	submitter  *submitter
+	siblings   *sibling.Group
+	leases     *lease.Client
+	outcomes   *outcomeResolver
+	receipts   receiptCache
+	contention contentionTracker
+
+	view        atomic.Pointer[view]
+	viewChanged notify.Signal
+	isDraining  atomic.Bool
+	// activeCommitCount is the number of running Commit calls.
+	activeCommitCount atomic.Int64
+
+	commitLatency       prometheus.Histogram
+	refusedCount        atomic.Uint64
+	unknownOutcomeCount atomic.Uint64
+}
+
+// Run is the node.RoleFunc of a replica node.
+func Run(ctx context.Context, runtime *node.Runtime) (err error) {
+	if runtime.Config.SQL.Listen == "" {
+		return errors.New("a replica node needs the [sql] section in its configuration")
+	}
+	r := &replica{runtime: runtime}
+	r.follower, err = follower.Open(ctx, runtime, follower.Options{
+		DiscardAbove: func(proof.Height) error { return runtime.RemoveDataPath(hashIndexDirectoryName) },
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, r.follower.Close()) }()
+	if r.outcomes, err = openOutcomeResolver(r); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, r.outcomes.close()) }()
+
+	r.Allocator = autoincrement.NewAllocator(ledgerCounters{r})
+	r.verifier = verifierclient.New(verifierclient.Config{Runtime: runtime, Ledger: r.Ledger(), Guard: r.follower.Guard})
+	r.submitter = newSubmitter(runtime)
+	r.leases = lease.NewClient(runtime.Endpoint, r.submitter.log.GetLeader)
+	r.siblings = sibling.NewGroup(sibling.Config{Self: runtime.Self, Endpoint: runtime.Endpoint, WriteMark: r.writeMark, IsCaughtUp: r.isCaughtUp})
+	if err := r.loadView(); err != nil {
+		return err
+	}
+	r.commitLatency = runtime.RegisterLatencyHistogram("commit_duration_seconds", "Time from COMMIT to its outcome at this node.")
+	runtime.RegisterCounter("refused_commits_total", "Commits refused because this node was stale or overloaded.", r.refusedCount.Load)
+	runtime.RegisterCounter("unknown_outcomes_total", "Commits that ended without a known outcome.", r.unknownOutcomeCount.Load)
+	runtime.SetStatusSource(r.getStatus)
+	return r.run(ctx)
+}
+
+// run keeps the commit path alive after ctx ends, until the commits in flight have their outcomes.
+func (r *replica) run(ctx context.Context) error {
+	workerContext, stopWorkers := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopWorkers()
+	group, workerContext := errgroup.WithContext(workerContext)
+	group.Go(func() error { return r.follower.Run(workerContext, r.observeBatch) })
+	for _, worker := range []func(context.Context) error{
+		r.submitter.log.Run, r.submitter.run, r.verifier.Run, r.siblings.Run, r.leases.Run, r.outcomes.run, r.driveSchemaJobs,
+	} {
+		group.Go(func() error { return worker(workerContext) })
+	}
+	group.Go(func() error {
+		defer stopWorkers()
+		sqlContext, stopSQL := context.WithCancel(workerContext)
+		defer stopSQL()
+		defer context.AfterFunc(ctx, func() {
+			r.drainCommits()
+			stopSQL()
+		})()
+		if err := r.serveSQL(sqlContext); err != nil && sqlContext.Err() == nil {
+			return fmt.Errorf("serve SQL: %w", err)
+		}
+		markContext, cancel := context.WithTimeout(workerContext, drainTimeout)
+		defer cancel()
+		// Without the mark, the siblings detach this node themselves after one slow commit.
+		if len(r.view.Load().replicas) > 1 {
+			_ = r.writeMark(markContext, r.runtime.Self.ID, sibling.Stopped)
+		}
+		return nil
+	})
+	if err := group.Wait(); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+func (r *replica) drainCommits() {
+	r.isDraining.Store(true)
+	const pollInterval = 10 * time.Millisecond
+	deadline := time.Now().Add(drainTimeout)
+	// The last sleep lets the connections write their replies.
+	for isDrained := false; !isDrained; time.Sleep(pollInterval) {
+		isDrained = r.activeCommitCount.Load() == 0 || time.Now().After(deadline)
+	}
+}
+
+func (r *replica) serveSQL(ctx context.Context) error {
+	config := r.runtime.Config.SQL
+	password, err := node.LoadSecretFile(config.AdminPasswordFile)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", config.Listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	host, _, _ := net.SplitHostPort(listener.Addr().String())
+	server, err := sql.NewServer(sql.Config{
+		Listener: listener, TLS: r.runtime.ClientTLS, RequireTLS: !node.IsLoopbackHost(host),
+		MaxConnections: config.MaxConnections, Logger: r.runtime.Logger,
+		Engine: engine.Config{
+			Node: r, AdminUser: config.AdminUser, AdminPassword: password, PartySecret: r.runtime.PartySecret,
+			QueryMemoryLimit: int64(config.QueryMemoryMiB) << 20,
+		},
+	})
+	if err != nil {
+		return err
+	}
+	return server.Serve(ctx)
+}
+
+func (r *replica) getStatus() node.Status {
+	status, current := r.follower.GetStatus(), r.view.Load()
+	if status.Ready {
+		switch {
+		case !current.isRegistered:
+			status.Stale, status.Ready, status.Detail = true, false, "registering with the log"
+		case r.isDraining.Load():
+			status.Ready, status.Detail = false, "stopping"
+		case !r.submitter.log.HasLeader():
+			status.Ready, status.Detail = false, "no connection to the log leader"
+		}
+	}
+	status.CountersignedHeight = r.GetCountersignedHeight(r.Party())
+	status.CountersignatureLagSeconds = r.follower.GetCountersignatureLag(status.CountersignedHeight)
+	if statement := r.verifier.GetQuorumStatement(); statement != nil {
+		status.QuorumHeight = statement.LastHeight
+	}
+	for _, party := range current.membership.Parties {
+		status.Parties = append(status.Parties, node.PartyStatus{Party: party.Name, CountersignedHeight: r.GetCountersignedHeight(party.ID)})
+	}
+	return status
+}
+
+func (r *replica) Store() *state.Store { return r.follower.State }
+
+func (r *replica) Ledger() *ledger.Store { return r.follower.Ledger }
+
+func (r *replica) Party() proof.PartyID { return r.runtime.Self.Party }
+
+func (r *replica) WaitForHeight(ctx context.Context, height proof.Height) error {
+	return r.Store().WaitForHeight(ctx, height)
+}
+
+func (r *replica) ReadCountersignatures(ctx context.Context, from proof.Height, limit int) ([]proof.Countersignature, error) {
+	return r.verifier.ReadCountersignatures(ctx, from, limit)
+}
+
+func (r *replica) GetCountersignedHeight(party proof.PartyID) proof.Height {
+	return r.verifier.GetCountersignedHeight(party)
+}
+
+func (r *replica) ListAlarms() []node.Alarm { return r.runtime.Alarms.List() }

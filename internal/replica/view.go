@@ -1,0 +1,149 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/replay"
+	"github.com/vinterhall/vinterdb/internal/replica/sibling"
+	"github.com/vinterhall/vinterdb/internal/txbody"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// stalenessPollInterval is how often a waiting read checks whether the node has become stale.
+const stalenessPollInterval = 100 * time.Millisecond
+
+// view is what the node knows at one applied height. It is immutable. The store may be one batch ahead.
+type view struct {
+	height      proof.Height
+	timestamp   proof.Timestamp
+	appliedTime time.Time
+	// membership is in force at the next height.
+	membership *proof.Membership
+	// replicas are the party's replica nodes, this one included.
+	replicas     []proof.Node
+	mark         sibling.Mark
+	isRegistered bool
+	// partyRecordVersionCount detects a batch that may have changed a mark.
+	partyRecordVersionCount uint64
+}
+
+// loadView publishes the view of the state on disk.
+func (r *replica) loadView() (err error) {
+	var header proof.Header
+	snapshot := r.Store().Snapshot()
+	header.Height = snapshot.Height()
+	sequence, err := catalog.ReadSequence(snapshot.GetData, r.runtime.Self.ID)
+	if err != nil {
+		return err
+	}
+	if err := r.submitter.tracker.ObserveIncarnation(sequence.Incarnation); err != nil {
+		return err
+	}
+	// The timestamp stays unknown, because nothing commits before the registration has been applied.
+	return r.publishView(view{}, &header, false)
+}
+
+// observeBatch runs after each replayed batch.
+func (r *replica) observeBatch(batch *proof.Batch, result *replay.Result) error {
+	ordered, isRegistered, err := r.submitter.observeBatch(batch, result)
+	if err != nil {
+		return err
+	}
+	if err := r.publishView(*r.view.Load(), &batch.Header, isRegistered); err != nil {
+		return err
+	}
+	r.siblings.ObserveApplied(batch)
+	// A client that retries after an abort must already find the row marked as contended.
+	r.observeConflicts(result.Outcomes)
+	if len(ordered) > 0 {
+		r.siblings.Hold(batch.Header.Height, func() {
+			for _, commit := range ordered {
+				close(commit.Waiter.done)
+			}
+		})
+	}
+	return nil
+}
+
+func (r *replica) publishView(next view, header *proof.Header, isRegistered bool) error {
+	next.height, next.timestamp, next.appliedTime, next.isRegistered = header.Height, header.Timestamp, time.Now(), isRegistered
+	snapshot := r.Store().Snapshot()
+	membership, versionCount := r.Ledger().Membership().At(header.Height+1), snapshot.VersionCount(catalog.PartyRecordsID)
+	if membership != next.membership || versionCount != next.partyRecordVersionCount {
+		next.membership, next.partyRecordVersionCount = membership, versionCount
+		party, _ := membership.FindParty(r.Party())
+		next.replicas = slices.DeleteFunc(slices.Clone(party.Nodes), func(member proof.Node) bool { return member.Role != proof.RoleReplica })
+		marks := map[proof.NodeID]sibling.Mark{}
+		for _, member := range next.replicas {
+			record, err := catalog.ReadPartyRecord(snapshot.GetData, r.Party(), formatMarkName(member.ID))
+			if err != nil {
+				return err
+			}
+			if len(record) > 0 {
+				marks[member.ID] = sibling.Mark(record[0])
+			}
+		}
+		next.mark = marks[r.runtime.Self.ID]
+		r.siblings.SetMembers(next.replicas, marks)
+	}
+	r.view.Store(&next)
+	r.viewChanged.Broadcast()
+	return nil
+}
+
+func formatMarkName(id proof.NodeID) string { return fmt.Sprintf("sibling/%d", id) }
+
+func (r *replica) writeMark(ctx context.Context, id proof.NodeID, mark sibling.Mark) error {
+	_, err := r.commitSystemBody(ctx, txbody.NewPartyRecordBody(r.Party(), formatMarkName(id), []byte{byte(mark)}))
+	r.runtime.Logger.Info("wrote a sibling mark", "sibling_id", id, "mark", mark, "error", err)
+	return err
+}
+
+func (r *replica) isStale(current *view) bool {
+	return !current.isRegistered || r.follower.Guard.IsForked() || !r.follower.Subscriber.IsFresh(current.height)
+}
+
+// hasConfirmation reports whether a node with the given view and mark may serve a read that began at readStart.
+func (r *replica) hasConfirmation(current *view, mark sibling.Mark, readStart time.Time) bool {
+	return !r.follower.Subscriber.GetConfirmedTime(current.height).Before(sibling.GetRequiredConfirmation(mark, readStart))
+}
+
+func (r *replica) isCaughtUp() bool {
+	current := r.view.Load()
+	return !r.isStale(current) && r.hasConfirmation(current, sibling.Attached, time.Now())
+}
+
+// BeginRead returns false once a new snapshot contains every commit that a node of this party has
+// answered, or true if the node is stale. It waits only while the node lags; see package sibling.
+func (r *replica) BeginRead(ctx context.Context) (isStale bool) {
+	readStart := time.Now()
+	isDecided := func() bool {
+		current := r.view.Load()
+		isStale = r.isStale(current)
+		return isStale || r.hasConfirmation(current, current.mark, readStart)
+	}
+	return !isDecided() && r.waitUntil(ctx, isDecided) != nil || isStale
+}
+
+// waitUntil waits for a condition on the view or on the node's freshness.
+func (r *replica) waitUntil(ctx context.Context, isSatisfied func() bool) error {
+	ticker := time.NewTicker(stalenessPollInterval)
+	defer ticker.Stop()
+	for {
+		viewChanged, freshnessChanged := r.viewChanged.Changed(), r.follower.Subscriber.Changed()
+		if isSatisfied() {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-viewChanged:
+		case <-freshnessChanged:
+		case <-ticker.C:
+		}
+	}
+}
