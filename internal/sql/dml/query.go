@@ -125,10 +125,10 @@ func BindExpressions(ctx *sql.Context, query ast.Select, values []ast.Expr) ([]s
 	if err != nil {
 		return nil, err
 	}
-	if projection, isProjection := root.(*plan.Project); isProjection {
+	for projection, isProjection := root.(*plan.Project); isProjection; projection, isProjection = projection.Child.(*plan.Project) {
 		switch projection.Child.(type) {
 		case *plan.ResolvedTable, *plan.TableAlias:
-			return projection.Projections[:len(values)], nil
+			return root.(*plan.Project).Projections[:len(values)], nil
 		}
 	}
 	return nil, wire.NewError(wire.CodeInvalidAggregateUse, "Invalid use of group function")

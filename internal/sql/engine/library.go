@@ -36,12 +36,13 @@ type librarySession struct {
 	userVariableSize int
 
 	// The remaining fields belong to the running statement.
-	ctx      *sql.Context
-	current  *parse.Statement
-	bindings map[string]sql.Expression
-	cursors  relation.Cursors
-	memory   override.MemoryBudget
-	defaults map[string]sql.Expression
+	ctx                *sql.Context
+	current            *parse.Statement
+	bindings           map[string]sql.Expression
+	cursors            relation.Cursors
+	memory             override.MemoryBudget
+	defaults           map[string]sql.Expression
+	appliesSelectLimit bool
 	// strictErr is the first warning that strict mode makes an error in a write.
 	strictErr error
 }
@@ -90,6 +91,7 @@ func (library *librarySession) runWithContext(ctx context.Context, run func(*lib
 		}
 		err = cmp.Or(err, library.cursors.CloseAll(library.ctx))
 		library.memory.Reset()
+		library.appliesSelectLimit = false
 		library.ctx, library.defaults, library.strictErr, library.cursors.OnRow = nil, nil, nil, nil
 	}()
 	return run(library)
@@ -181,6 +183,11 @@ func (library *librarySession) GetCharacterSet() sql.CharacterSetID {
 }
 
 func (library *librarySession) GetSessionVariable(_ *sql.Context, name string) (any, error) {
+	// The limit must not apply to the queries that find the rows of a write.
+	if name == selectLimitVariable && !library.appliesSelectLimit {
+		_, value, _ := sql.SystemVariables.GetGlobal(name)
+		return value, nil
+	}
 	return library.getVariable(name)
 }
 

@@ -25,6 +25,7 @@ const MaxLockedRows = 64
 func (session *Session) executeQuery(tree ast.Statement, locksRows bool) error {
 	var columns []wire.Column
 	_, err := session.runInLibrary(false, func(library *librarySession) error {
+		library.appliesSelectLimit = true
 		if locksRows && !session.transaction.IsReadOnly() {
 			if err := library.lockRows(tree); err != nil {
 				return err

@@ -27,6 +27,7 @@ const (
 	idempotencyKeyVariable   = "idempotency_key"
 	foreignKeyChecksVariable = "foreign_key_checks"
 	uniqueChecksVariable     = "unique_checks"
+	selectLimitVariable      = "sql_select_limit"
 	isolationLevel           = "SERIALIZABLE"
 )
 
@@ -102,8 +103,8 @@ func (session *Session) Collation() table.Collation { return session.collation }
 
 // HasSelectLimit reports whether sql_select_limit differs from its default.
 func (session *Session) HasSelectLimit() bool {
-	_, defaultLimit, _ := sql.SystemVariables.GetGlobal("sql_select_limit")
-	limit, isSet := session.values["sql_select_limit"]
+	_, defaultLimit, _ := sql.SystemVariables.GetGlobal(selectLimitVariable)
+	limit, isSet := session.values[selectLimitVariable]
 	return isSet && limit != defaultLimit
 }
 
@@ -153,7 +154,7 @@ func (session *Session) setVariable(name string, value any) error {
 // storedVariables need no action when they are set: the library or a later statement
 // reads them, or they tune something in MySQL that affects no result.
 var storedVariables = []string{
-	foreignKeyChecksVariable, uniqueChecksVariable, "sql_select_limit", "group_concat_max_len", "sql_notes", "sql_warnings",
+	foreignKeyChecksVariable, uniqueChecksVariable, selectLimitVariable, "group_concat_max_len", "sql_notes", "sql_warnings",
 	"sql_quote_show_create", "sql_big_selects", "sql_log_bin", "wait_timeout", "interactive_timeout", "net_read_timeout",
 	"net_write_timeout", "lock_wait_timeout", "innodb_lock_wait_timeout", "innodb_strict_mode", "default_storage_engine",
 	"sort_buffer_size", "join_buffer_size", "tmp_table_size", "max_heap_table_size", "optimizer_switch",

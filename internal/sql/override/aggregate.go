@@ -44,6 +44,8 @@ func newAggregate(ctx *sql.Context, name string, arguments []sql.Expression) (sq
 		return nil, sql.ErrInvalidArgumentNumber.New(name, 1, len(arguments))
 	}
 	created := &aggregate{name: name, arguments: arguments}
+	// The library answers COUNT(NULL) like COUNT(1).
+	created.isDistinct = name == countName && arguments[0].Type(ctx) == types.Null
 	if mark, isFunction := arguments[0].(*Function); isFunction && mark.Name == distinctName {
 		created.arguments, created.isDistinct = mark.Arguments, true
 	}

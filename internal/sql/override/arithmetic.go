@@ -10,15 +10,11 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/expr"
+	"github.com/vinterhall/vinterdb/internal/sql/compile"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltype"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
-
-var arithmeticOperators = map[string]expr.Operator{
-	ast.PlusStr: expr.OpAdd, ast.MinusStr: expr.OpSubtract, ast.MultStr: expr.OpMultiply,
-	ast.DivStr: expr.OpDivide, ast.IntDivStr: expr.OpIntegerDivide, ast.ModStr: expr.OpModulo,
-}
 
 const (
 	// divisionScaleIncrement is MySQL's default div_precision_increment.
@@ -44,6 +40,13 @@ func injectArithmetic(original ast.Expr, symbol string, left, right ast.Expr) as
 	return Inject(original, func(ctx *sql.Context, operands []sql.Expression) (sql.Expression, error) {
 		return newArithmetic(ctx, symbol, operands[0], operands[1]), nil
 	}, left, right)
+}
+
+func bindModulo(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
+	if len(arguments) != 2 {
+		return nil, sql.ErrInvalidArgumentNumber.New(name, 2, len(arguments))
+	}
+	return newArithmetic(ctx, ast.ModStr, arguments[0], arguments[1]), nil
 }
 
 func bindNegation(ctx *sql.Context, operands []sql.Expression) (sql.Expression, error) {
@@ -110,7 +113,7 @@ func keepGuardDigits(operand sql.Expression) sql.Expression {
 }
 
 func newArithmetic(ctx *sql.Context, symbol string, left, right sql.Expression) sql.Expression {
-	operator := arithmeticOperators[symbol]
+	operator := compile.ArithmeticOperators[symbol]
 	return &arithmetic{
 		BinaryExpressionStub: expression.BinaryExpressionStub{LeftChild: keepGuardDigits(left), RightChild: keepGuardDigits(right)},
 		symbol:               symbol,

@@ -44,7 +44,7 @@ func (builder builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 		return &meteredIterator{RowIter: child, isCached: node.isCached}, err
 	case *plan.Distinct:
 		child, err := builder.library.Build(ctx, node.Child, row)
-		return &distinctIterator{child: child, schema: node.Schema(ctx)}, err
+		return &distinctIterator{child: child, collations: listCollations(ctx, node.Child)}, err
 	case *plan.GroupBy:
 		if buffersGroupRows(node) && !isMetered(node.Child) {
 			return builder.buildWithMeteredInput(ctx, node, row)
@@ -52,9 +52,16 @@ func (builder builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 			child, err := builder.library.Build(ctx, node.Child, row)
 			return &groupIterator{node: node, child: child}, err
 		}
-	case *plan.Sort, *plan.Window:
+	case *plan.Window:
+		if err := correctFrames(ctx, node); err != nil {
+			return nil, err
+		}
+		return builder.buildWithMeteredInput(ctx, node, row)
+	case *plan.Sort:
+		applyCollations(ctx, node.SortConditions)
 		return builder.buildWithMeteredInput(ctx, node, row)
 	case *plan.TopN:
+		applyCollations(ctx, node.SortConditions)
 		const maxUnmeteredRowCount = 10_000
 		if limit, err := iters.GetInt64Value(ctx, node.Limit); err == nil && limit > maxUnmeteredRowCount {
 			return builder.buildWithMeteredInput(ctx, node, row)
@@ -85,6 +92,42 @@ func (builder builder) buildWithMeteredInput(ctx *sql.Context, node sql.Node, ro
 		return nil, err
 	}
 	return builder.library.Build(ctx, metered, row)
+}
+
+// applyCollations makes a computed string sort under the collation of its operands. The
+// library gives the result of every string function a binary collation.
+func applyCollations(ctx *sql.Context, conditions sql.SortConditions) {
+	for index, condition := range conditions {
+		if collation, _ := sql.GetCoercibility(ctx, condition.Expr); types.IsTextOnly(condition.Expr.Type(ctx)) && collation != condition.Expr.Type(ctx).(sql.StringType).Collation() {
+			conditions[index].Expr = newCoercion(ctx, condition.Expr, newTextType(collation))
+		}
+	}
+}
+
+// listCollations returns the collation of each column of node, from the expression that computes it.
+func listCollations(ctx *sql.Context, node sql.Node) (collations []sql.CollationID) {
+	switch node := node.(type) {
+	case *plan.SetOp:
+		return listCollations(ctx, node.Left())
+	case *plan.Project:
+		for _, projection := range node.Projections {
+			if alias, isAlias := projection.(*expression.Alias); isAlias {
+				projection = alias.Child
+			}
+			// A UNION converts its columns to a common type.
+			if converted, isConverted := projection.(*expression.Convert); isConverted && types.IsTextOnly(converted.Child.Type(ctx)) {
+				projection = converted.Child
+			}
+			collation, _ := sql.GetCoercibility(ctx, projection)
+			collations = append(collations, collation)
+		}
+	default:
+		for _, column := range node.Schema(ctx) {
+			collation, _ := column.Type.CollationCoercibility(ctx)
+			collations = append(collations, collation)
+		}
+	}
+	return collations
 }
 
 func buffersGroupRows(node *plan.GroupBy) bool {

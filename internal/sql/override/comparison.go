@@ -73,6 +73,9 @@ func newComparison(ctx *sql.Context, operator string, left, right sql.Expression
 		return nil, err
 	case nearest == nil:
 		left, right = coerceOperands(ctx, left, right)
+		if subquery, isSubquery := right.(*plan.Subquery); isSubquery {
+			return newSubqueryComparison(operator, left, subquery), nil
+		}
 		return newLibraryComparison(operator, left, right), nil
 	case order == 0:
 	case operator == ast.EqualStr:

@@ -1,14 +1,11 @@
 package override
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/sql/sqltype"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
@@ -73,6 +70,9 @@ func (function *Function) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		}
 	}
 	result, err := function.Compute(ctx, arguments)
+	if len(result.Text()) > MaxStringSize {
+		return nil, newResultSizeError(float64(len(result.Text())))
+	}
 	if result.Kind() == table.KindString && types.IsBinaryType(function.ResultType) {
 		return []byte(result.Text()), err
 	}
@@ -88,67 +88,51 @@ func Evaluate(ctx *sql.Context, operand sql.Expression, row sql.Row) (table.Valu
 	return sqltype.FromLibraryValue(ctx, operand.Type(ctx), boxed)
 }
 
+var replacedFunctions = map[string]func(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error){
+	countName: newAggregate, sumName: newAggregate, averageName: newAggregate,
+	"mod": bindModulo, "round": bindRound, "greatest": bindExtremum, "least": bindExtremum, "unix_timestamp": bindUnixTimestamp,
+	"abs": bindWithCopiedDecimal, "ceil": bindWithCopiedDecimal, "ceiling": bindWithCopiedDecimal,
+	"floor": bindWithCopiedDecimal, "truncate": bindWithCopiedDecimal,
+	"repeat": limitResultSize, "space": limitResultSize, "lpad": limitResultSize, "rpad": limitResultSize, "replace": limitResultSize,
+	"concat": bindCollated, "concat_ws": bindCollated, "lower": bindCollated, "upper": bindCollated, "lcase": bindCollated,
+	"ucase": bindCollated, "left": bindCollated, "right": bindCollated, "substring": bindCollated, "substr": bindCollated,
+	"mid": bindCollated, "substring_index": bindCollated, "ltrim": bindCollated, "rtrim": bindCollated, "reverse": bindCollated,
+	"coalesce": bindCollated, "ifnull": bindCollated, "nullif": bindCollated, "if": bindCollated,
+}
+
 // LookUpFunction returns the replacement of the library's function name, which is
 // in lower case.
 func LookUpFunction(name string) (sql.Function, bool) {
-	var bind BindFunc
-	switch name {
-	case countName, sumName, averageName:
-		bind = func(ctx *sql.Context, arguments []sql.Expression) (sql.Expression, error) {
-			return newAggregate(ctx, name, arguments)
-		}
-	case "mod":
-		return sql.Function2{Name: name, Fn: func(ctx *sql.Context, left, right sql.Expression) sql.Expression {
-			return newArithmetic(ctx, ast.ModStr, left, right)
-		}}, true
-	case "round":
-		bind = bindRound
-	case "repeat", "space", "lpad", "rpad", "replace":
-		bind = func(ctx *sql.Context, arguments []sql.Expression) (sql.Expression, error) {
-			return limitResultSize(ctx, name, arguments)
-		}
-	default:
+	bind, isReplaced := replacedFunctions[name]
+	if !isReplaced {
 		return nil, false
 	}
 	return sql.FunctionN{Name: name, Fn: func(ctx *sql.Context, arguments ...sql.Expression) (sql.Expression, error) {
-		return bind(ctx, arguments)
+		return bind(ctx, name, arguments)
 	}}, true
 }
 
-// bindRound gives ROUND of a decimal the scale that it rounds to.
-func bindRound(ctx *sql.Context, arguments []sql.Expression) (sql.Expression, error) {
-	rounded, err := function.NewRound(ctx, arguments...)
-	if err != nil || !types.IsDecimal(arguments[0].Type(ctx)) {
-		return rounded, err
+// bindCollated gives the result of a string function the collation of its arguments, so
+// that it keeps that collation as a column of a derived table or under an alias.
+func bindCollated(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
+	call, err := findBuiltIn(name).NewInstance(ctx, arguments)
+	if err != nil || !types.IsTextOnly(call.Type(ctx)) {
+		return call, err
 	}
-	digitCount := table.NewInt(0)
-	if len(arguments) == 2 {
-		if !isConstant(ctx, arguments[1]) {
-			return rounded, nil
-		}
-		if digitCount, err = Evaluate(ctx, arguments[1], nil); digitCount.Kind() != table.KindInt || digitCount.Uint() >= table.MaxDecimalScale {
-			return rounded, err
-		}
+	if collation, _ := sql.GetCoercibility(ctx, call); collation != sql.Collation_binary {
+		return newCoercion(ctx, call, newTextType(collation)), nil
 	}
-	scale := uint8(digitCount.Int())
-	return &Function{
-		Name: "round", Arguments: append([]sql.Expression{keepGuardDigits(arguments[0])}, arguments[1:]...), ResultType: newDecimalType(scale),
-		Compute: func(ctx *sql.Context, values []table.Value) (table.Value, error) {
-			number, err := toExactNumber(ctx, types.LongText, values[0])
-			return number.Rescale(scale), err
-		},
-	}, nil
+	return call, nil
 }
 
 // limitResultSize wraps a string function of the library, which would otherwise
 // allocate whatever size its arguments ask for.
 func limitResultSize(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
-	original := function.BuiltIns[slices.IndexFunc(function.BuiltIns, func(builtIn sql.Function) bool { return builtIn.FunctionName() == name })]
 	fields := make([]sql.Expression, len(arguments))
 	for index, argument := range arguments {
 		fields[index] = expression.NewGetField(index, getTextType(ctx, argument), "", false)
 	}
-	call, err := original.NewInstance(ctx, fields)
+	call, err := findBuiltIn(name).NewInstance(ctx, fields)
 	if err != nil {
 		return nil, err
 	}
@@ -159,11 +143,15 @@ func limitResultSize(ctx *sql.Context, name string, arguments []sql.Expression) 
 			row[index] = texts[index]
 		}
 		if size := estimateResultSize(name, texts); size > MaxStringSize {
-			return table.Value{}, wire.NewError(wire.CodeResultTooLarge, "The result of %s() would have %.0f bytes; the limit is %d", name, size, MaxStringSize)
+			return table.Value{}, newResultSizeError(size)
 		}
 		return Evaluate(ctx, call, row)
 	}
 	return &Function{Name: name, Arguments: arguments, ResultType: fields[0].Type(ctx), Compute: compute}, nil
+}
+
+func newResultSizeError(size float64) error {
+	return wire.NewError(wire.CodeResultTooLarge, "The result of a string function would have %.0f bytes; the limit is %d", size, MaxStringSize)
 }
 
 func estimateResultSize(name string, arguments []string) float64 {

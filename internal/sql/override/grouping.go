@@ -82,10 +82,10 @@ func (set *keySet) addKey(ctx *sql.Context, key []byte) (isNew bool, err error) 
 }
 
 type distinctIterator struct {
-	child  sql.RowIter
-	schema sql.Schema
-	seen   keySet
-	key    []byte
+	child      sql.RowIter
+	collations []sql.CollationID
+	seen       keySet
+	key        []byte
 }
 
 func (iterator *distinctIterator) Next(ctx *sql.Context) (sql.Row, error) {
@@ -96,9 +96,8 @@ func (iterator *distinctIterator) Next(ctx *sql.Context) (sql.Row, error) {
 		}
 		iterator.key = iterator.key[:0]
 		// In a subquery, the columns of the outer row come first.
-		for index, boxed := range row[len(row)-len(iterator.schema):] {
-			collation, _ := iterator.schema[index].Type.CollationCoercibility(ctx)
-			if iterator.key, err = appendValueKey(ctx, iterator.key, boxed, collation); err != nil {
+		for index, boxed := range row[len(row)-len(iterator.collations):] {
+			if iterator.key, err = appendValueKey(ctx, iterator.key, boxed, iterator.collations[index]); err != nil {
 				return nil, err
 			}
 		}

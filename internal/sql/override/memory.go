@@ -4,8 +4,8 @@ import (
 	"sync/atomic"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/vinterhall/vinterdb/internal/sql/sqltype"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 )
 
@@ -78,8 +78,8 @@ func EstimateRowSize(row sql.Row) int {
 			size += len(value)
 		case []byte:
 			size += len(value)
-		case *types.LazyJSONDocument:
-			size += len(value.Bytes)
+		case sqltype.StoredJSON:
+			size += len(value)
 		}
 	}
 	return size

@@ -18,6 +18,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/vinterhall/vinterdb/internal/sql/compile"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 )
 
@@ -50,13 +51,18 @@ func RewriteTree[T ast.SQLNode](root *T) error {
 	return parse.Walk(root, parse.Visitor{Leave: rewriteNode})
 }
 
+// dateFunctions replace the operators with an INTERVAL, which turn a DATE into a DATETIME.
+var dateFunctions = map[string]string{ast.PlusStr: "date_add", ast.MinusStr: "date_sub"}
+
 func rewriteNode(node ast.SQLNode) ast.SQLNode {
 	switch node := node.(type) {
 	case *ast.BinaryExpr:
 		_, isLeftInterval := node.Left.(*ast.IntervalExpr)
 		_, isRightInterval := node.Right.(*ast.IntervalExpr)
-		if symbol := strings.ToLower(node.Operator); arithmeticOperators[symbol] != 0 && !isLeftInterval && !isRightInterval {
+		if symbol := strings.ToLower(node.Operator); compile.ArithmeticOperators[symbol] != 0 && !isLeftInterval && !isRightInterval {
 			return injectArithmetic(node, symbol, node.Left, node.Right)
+		} else if name := dateFunctions[symbol]; name != "" && isRightInterval {
+			return &ast.FuncExpr{Name: ast.NewColIdent(name), Exprs: ast.SelectExprs{&ast.AliasedExpr{Expr: node.Left}, &ast.AliasedExpr{Expr: node.Right}}}
 		}
 	case *ast.UnaryExpr:
 		if _, isLiteral := node.Expr.(*ast.SQLVal); node.Operator == ast.MinusStr && !isLiteral {
@@ -118,9 +124,12 @@ func rewriteComparison(node *ast.ComparisonExpr) ast.Expr {
 	}
 	positive := &ast.ComparisonExpr{Operator: operator, Left: node.Left, Right: node.Right}
 	candidates, isList := node.Right.(ast.ValTuple)
+	_, isSubquery := node.Right.(*ast.Subquery)
 	switch {
 	case operator == ast.InStr && isList:
 		return negateIf(isNegated, Inject(positive, bindInList, append(ast.Exprs{node.Left}, candidates...)...))
+	case operator == ast.InStr && isSubquery:
+		return negateIf(isNegated, Inject(positive, bindInSubquery, node.Left, node.Right))
 	case operator == ast.LikeStr && node.Escape == nil:
 		return negateIf(isNegated, Inject(positive, bindLike, node.Left, node.Right))
 	case mirroredOperators[operator] != "":

@@ -1,6 +1,8 @@
 package relation
 
 import (
+	"slices"
+
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -52,8 +54,14 @@ func (*Index) IsGenerated() bool { return false }
 // IndexType implements sql.Index.
 func (*Index) IndexType() string { return "BTREE" }
 
-// CanSupport implements sql.Index.
-func (*Index) CanSupport(*sql.Context, ...sql.Range) bool { return true }
+// CanSupport implements sql.Index. It declines a range that restricts later columns but
+// not the first, because reading the whole index is slower than reading the table.
+func (*Index) CanSupport(_ *sql.Context, ranges ...sql.Range) bool {
+	return !slices.ContainsFunc(ranges, func(candidate sql.Range) bool {
+		columnRanges, _ := candidate.(sql.MySQLRange)
+		return slices.IndexFunc(columnRanges, func(column sql.MySQLRangeColumnExpr) bool { return column.Type() != sql.RangeType_All }) > 0
+	})
+}
 
 // CanSupportOrderBy implements sql.Index. It concerns vector distances only.
 func (*Index) CanSupportOrderBy(sql.Expression) bool { return false }

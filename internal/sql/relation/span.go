@@ -139,17 +139,38 @@ func (source *Table) convertKey(ctx *sql.Context, ordinal int, boxed any) (value
 // isInRanges tests a row of an inexact span. The library drops the condition of a
 // lookup join, so a lookup must return only rows that match.
 func (source *Table) isInRanges(ctx *sql.Context, index *table.Index, ranges []sql.MySQLRange, values []table.Value) (bool, error) {
-	point := make(sql.MySQLRange, len(ranges[0]))
-	for position, ordinal := range index.Ordinals()[:len(point)] {
-		boxed, columnType := source.BoxValue(ordinal, values[ordinal], ctx.Session.(Session).TimeZoneOffset()), source.Columns[ordinal].Type
-		if point[position] = sql.NullRangeColumnExpr(columnType); boxed != nil {
-			point[position] = sql.ClosedRangeColumnExpr(boxed, boxed, columnType)
-		}
-	}
 	for _, columnRanges := range ranges {
-		if isInside, err := point.IsSubsetOf(ctx, columnRanges); isInside || err != nil {
-			return isInside, err
+		isInside := true
+		for position, columnRange := range columnRanges {
+			ordinal := index.Ordinals()[position]
+			boxed := source.BoxValue(ordinal, values[ordinal], ctx.Session.(Session).TimeZoneOffset())
+			isAboveLower, lowerErr := isAboveCut(ctx, source.Columns[ordinal].Type, boxed, columnRange.LowerBound)
+			isAboveUpper, upperErr := isAboveCut(ctx, source.Columns[ordinal].Type, boxed, columnRange.UpperBound)
+			if err := cmp.Or(lowerErr, upperErr); err != nil {
+				return false, err
+			}
+			isInside = isInside && isAboveLower && !isAboveUpper
+		}
+		if isInside {
+			return true, nil
 		}
 	}
 	return false, nil
+}
+
+func isAboveCut(ctx *sql.Context, columnType sql.Type, boxed any, bound sql.MySQLRangeCut) (bool, error) {
+	switch bound.(type) {
+	case sql.BelowNull:
+		return true, nil
+	case sql.AboveNull:
+		return boxed != nil, nil
+	case sql.AboveAll:
+		return false, nil
+	}
+	if boxed == nil {
+		return false, nil
+	}
+	order, err := columnType.Compare(ctx, boxed, sql.GetMySQLRangeCutKey(bound))
+	_, isBelow := bound.(sql.Below)
+	return order > 0 || order == 0 && isBelow, err
 }

@@ -33,7 +33,7 @@ func ToLibraryValue(columnType *table.Type, value table.Value) any {
 		// The copy protects the store's cache from functions that modify their argument.
 		return []byte(value.Text())
 	case table.TypeJSON:
-		return types.NewLazyJSONDocument([]byte(value.Text()))
+		return StoredJSON(value.Text())
 	default:
 		return BoxValue(value)
 	}
@@ -124,6 +124,8 @@ func FromLibraryValue(ctx *sql.Context, libraryType sql.Type, value any) (table.
 		return table.NewDatetime(value.Add(time.Duration(zoneOffset) * time.Second).UnixMicro()), nil
 	case types.Timespan:
 		return table.NewTime(value.AsMicroseconds()), nil
+	case StoredJSON:
+		return table.NewString(string(value)), nil
 	case sql.JSONWrapper:
 		text, err := types.JsonToMySqlString(ctx, value)
 		return table.NewString(text), err

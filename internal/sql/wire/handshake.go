@@ -13,21 +13,21 @@ import (
 type capability uint32
 
 const (
-	clientLongPassword     capability = 1 << 0
-	clientFoundRows        capability = 1 << 1
-	clientLongFlag         capability = 1 << 2
-	clientConnectWithDB    capability = 1 << 3
-	clientLocalFiles       capability = 1 << 7
-	clientProtocol41       capability = 1 << 9
-	clientSSL              capability = 1 << 11
-	clientTransactions     capability = 1 << 13
-	clientSecureConnection capability = 1 << 15
-	clientMultiStatements  capability = 1 << 16
-	clientMultiResults     capability = 1 << 17
-	clientPluginAuth       capability = 1 << 19
+	clientLongPassword      capability = 1 << 0
+	clientFoundRows         capability = 1 << 1
+	clientLongFlag          capability = 1 << 2
+	clientConnectWithDB     capability = 1 << 3
+	clientLocalFiles        capability = 1 << 7
+	clientProtocol41        capability = 1 << 9
+	clientSSL               capability = 1 << 11
+	clientTransactions      capability = 1 << 13
+	clientSecureConnection  capability = 1 << 15
+	clientMultiStatements   capability = 1 << 16
+	clientMultiResults      capability = 1 << 17
+	clientPluginAuth        capability = 1 << 19
 	clientConnectAttributes capability = 1 << 20
-	clientLongAuthResponse capability = 1 << 21
-	clientDeprecateEOF     capability = 1 << 24
+	clientLongAuthResponse  capability = 1 << 21
+	clientDeprecateEOF      capability = 1 << 24
 
 	serverCapabilities = clientLongPassword | clientFoundRows | clientLongFlag | clientConnectWithDB |
 		clientLocalFiles | clientProtocol41 | clientTransactions | clientSecureConnection | clientMultiStatements |

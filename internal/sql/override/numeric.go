@@ -1,0 +1,94 @@
+package override
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
+
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+func findBuiltIn(name string) sql.Function {
+	return function.BuiltIns[slices.IndexFunc(function.BuiltIns, func(builtIn sql.Function) bool { return builtIn.FunctionName() == name })]
+}
+
+// bindWithCopiedDecimal serves FLOOR and similar functions, which overwrite a decimal
+// argument in place and so change the column for the rest of the select list.
+func bindWithCopiedDecimal(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
+	if len(arguments) > 0 && types.IsDecimal(arguments[0].Type(ctx)) {
+		arguments = append([]sql.Expression{newCoercion(ctx, arguments[0], arguments[0].Type(ctx))}, arguments[1:]...)
+	}
+	return findBuiltIn(name).NewInstance(ctx, arguments)
+}
+
+// findExactType returns the type that holds all operands, or nil unless all are exact numbers.
+func findExactType(ctx *sql.Context, operands []sql.Expression) sql.Type {
+	isInteger, scale := true, uint8(0)
+	for _, operand := range operands {
+		family := getFamily(GetPlainType(ctx, operand))
+		if family == familyOther || family > familyDecimal {
+			return nil
+		}
+		isInteger, scale = isInteger && family == familySigned, max(scale, classifyNumber(ctx, operand).scale)
+	}
+	if isInteger {
+		return types.Int64
+	}
+	return newDecimalType(scale)
+}
+
+// bindExtremum is GREATEST or LEAST, which the library computes as DOUBLE.
+func bindExtremum(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
+	resultType := findExactType(ctx, arguments)
+	if resultType == nil || len(arguments) < 2 {
+		return findBuiltIn(name).NewInstance(ctx, arguments)
+	}
+	choose := slices.MinFunc[[]table.Value]
+	if name == "greatest" {
+		choose = slices.MaxFunc[[]table.Value]
+	}
+	return &Function{Name: name, Arguments: arguments, ResultType: resultType, Compute: func(_ *sql.Context, values []table.Value) (table.Value, error) {
+		chosen := choose(values, func(left, right table.Value) int { return table.Compare(left, right, table.CollationBinary) })
+		if resultType != types.Int64 {
+			chosen = chosen.ToDecimal()
+		}
+		return chosen, nil
+	}}, nil
+}
+
+// bindUnixTimestamp passes a TIMESTAMP as a DATETIME, because it is already in the session's time zone.
+func bindUnixTimestamp(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
+	if len(arguments) == 1 && types.IsTimestampType(arguments[0].Type(ctx)) {
+		localType := types.MustCreateDatetimeType(sqltypes.Datetime, arguments[0].Type(ctx).(sql.DatetimeType).Precision())
+		arguments = []sql.Expression{newCoercion(ctx, arguments[0], localType)}
+	}
+	return findBuiltIn(name).NewInstance(ctx, arguments)
+}
+
+// bindRound gives ROUND of a decimal the scale that it rounds to.
+func bindRound(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
+	rounded, err := bindWithCopiedDecimal(ctx, name, arguments)
+	if err != nil || !types.IsDecimal(arguments[0].Type(ctx)) {
+		return rounded, err
+	}
+	digitCount := table.NewInt(0)
+	if len(arguments) == 2 {
+		if !isConstant(ctx, arguments[1]) {
+			return rounded, nil
+		}
+		if digitCount, err = Evaluate(ctx, arguments[1], nil); digitCount.Kind() != table.KindInt || digitCount.Uint() >= table.MaxDecimalScale {
+			return rounded, err
+		}
+	}
+	scale := uint8(digitCount.Int())
+	return &Function{
+		Name: name, Arguments: append([]sql.Expression{keepGuardDigits(arguments[0])}, arguments[1:]...), ResultType: newDecimalType(scale),
+		Compute: func(ctx *sql.Context, values []table.Value) (table.Value, error) {
+			number, err := toExactNumber(ctx, types.LongText, values[0])
+			return number.Rescale(scale), err
+		},
+	}, nil
+}
