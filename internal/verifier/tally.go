@@ -130,12 +130,21 @@ func (tally *tally) compareWithOwn(record *peerRecord, height proof.Height) erro
 		record.agreedHeight = max(record.agreedHeight, height)
 		return nil
 	}
-	// A signature for another log is no dissent. The witness proves that fork from checkpoints.
-	logRoot, err := tally.ledger.RootAt(min(height, tally.ledger.Height()))
-	if err == nil && logRoot == theirs.LogRoot && record.disputedHeight == 0 {
+	if record.disputedHeight == 0 && tally.isDissent(theirs, own.Statement) {
 		record.disputedHeight, record.disputedAt = height, time.Now()
 	}
-	return err
+	return nil
+}
+
+// isDissent tells a false statement from one that differs from own only because the log forked, which
+// the witness proves from checkpoints. A fork just after LastHeight can move the end of the interval.
+func (tally *tally) isDissent(theirs, own proof.Statement) bool {
+	if theirs.LastHeight == own.LastHeight {
+		return theirs.LogRoot == own.LogRoot
+	}
+	logRoot, logErr := tally.ledger.RootAt(theirs.LastHeight)
+	resultRoot, resultErr := tally.state.ResultRootAt(theirs.LastHeight)
+	return logErr == nil && resultErr == nil && logRoot == theirs.LogRoot && resultRoot != theirs.ResultRoot
 }
 
 // countSignatures looks for a quorum at each of heights, and then selects a new target if needed.
