@@ -38,8 +38,20 @@ func signMessage(privateKey ed25519.PrivateKey, message []byte) Signature {
 	return Signature(ed25519.Sign(privateKey, message))
 }
 
-func verifyMessage(signerName string, key PublicKey, message []byte, signature Signature) error {
-	if !ed25519.Verify(key[:], message, signature[:]) {
+// SignatureVerifier checks Ed25519 signatures. An implementation must be safe for concurrent use and
+// accept exactly the signatures that crypto/ed25519 accepts, or replay would diverge.
+type SignatureVerifier interface {
+	VerifySignature(key PublicKey, message []byte, signature Signature) bool
+}
+
+type standardSignatureVerifier struct{}
+
+func (standardSignatureVerifier) VerifySignature(key PublicKey, message []byte, signature Signature) bool {
+	return ed25519.Verify(key[:], message, signature[:])
+}
+
+func (membership *Membership) verifyMessage(signerName string, key PublicKey, message []byte, signature Signature) error {
+	if !membership.signatureVerifier.VerifySignature(key, message, signature) {
 		return NewInvalidError("signature does not match key=%s of %q", key, signerName)
 	}
 	return nil

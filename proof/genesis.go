@@ -20,6 +20,10 @@ type Genesis struct {
 	Limits   Limits  `json:"limits"`
 	// Databases exist from the start, and every party may create tables in them.
 	Databases []string `json:"databases,omitempty"`
+
+	// SignatureVerifier is not part of the file or of its hash. If set, it replaces crypto/ed25519 in
+	// every Membership and Trust derived from this value.
+	SignatureVerifier SignatureVerifier `json:"-"`
 }
 
 // ParseGenesis decodes and validates the content of a genesis file.

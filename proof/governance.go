@@ -78,7 +78,7 @@ func (membership *Membership) VerifyApprovals(change *ConfigChange) error {
 		case own != nil && own.Party != approval.Party:
 			return NewInvalidError("party=%d cannot approve the nodes of party=%d", approval.Party, own.Party)
 		}
-		if err := verifyMessage(party.Name, party.AdminKey, message, approval.Signature); err != nil {
+		if err := membership.verifyMessage(party.Name, party.AdminKey, message, approval.Signature); err != nil {
 			return err
 		}
 	}

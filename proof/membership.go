@@ -32,6 +32,8 @@ type Membership struct {
 	highestPartyID PartyID
 	retiredNodeIDs []NodeID // Sorted.
 	nodesByID      map[NodeID]*Node
+
+	signatureVerifier SignatureVerifier
 }
 
 // NewMembership validates genesis and returns the membership at height 1.
@@ -44,6 +46,7 @@ func NewMembership(genesis *Genesis) (*Membership, error) {
 		NetworkID: networkID, Epoch: 1, FormatVersion: genesis.Version, Limits: genesis.Limits,
 		LogNodes: slices.Clone(genesis.LogNodes), Hash: networkID,
 		quorumHash: networkID, partySequences: map[PartyID]uint64{},
+		signatureVerifier: cmp.Or[SignatureVerifier](genesis.SignatureVerifier, standardSignatureVerifier{}),
 	}
 	for _, party := range genesis.Parties {
 		if err := membership.addParty(party); err != nil {
@@ -242,7 +245,7 @@ func (membership *Membership) verifyNodeSignature(role Role, message []byte, sig
 	if !found || node.Role != role {
 		return Node{}, NewInvalidError("signer node=%d is not a current %s node", signature.Node, role)
 	}
-	return node, verifyMessage(node.Name, node.PublicKey, message, signature.Signature)
+	return node, membership.verifyMessage(node.Name, node.PublicKey, message, signature.Signature)
 }
 
 // verifyNodeSignatures is verifyNodeSignature for a list in strictly ascending order of node ID.

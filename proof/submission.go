@@ -89,7 +89,7 @@ func (summary *SubmissionSummary) Verify(membership *Membership) (Node, error) {
 	if !found || node.Role == RoleLog {
 		return Node{}, NewInvalidError("submitting node=%d is not a current party node", summary.Node)
 	}
-	return node, verifyMessage(node.Name, node.PublicKey, summary.buildMessage(membership), summary.Signature)
+	return node, membership.verifyMessage(node.Name, node.PublicKey, summary.buildMessage(membership), summary.Signature)
 }
 
 // Hash returns the submission's leaf hash under Header.SubmissionRoot.
