@@ -40,7 +40,7 @@ func newRootCommand() *cobra.Command {
 	flags.StringVar(&session.trustedStatementPath, "trusted-statement", "", "statement `file`; rejects signatures by keys that it shows as retired")
 	flags.BoolVar(&session.isJSON, "json", false, "print the result as JSON")
 	root.AddCommand(session.newVerifyCommand(), session.newProveCommand(), session.newChangesCommand(),
-		session.newExportCommand(), session.newStatementCommand())
+		session.newExportCommand(), session.newStatementCommand(), session.newReplayCommand())
 	return root
 }
 

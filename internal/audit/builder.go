@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/ledger"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/claim"
@@ -101,13 +102,18 @@ func (builder *builder) getSubject(documentType proof.DocumentType) claim.Subjec
 	return subject
 }
 
-func (builder *builder) proveHeader(height proof.Height) (headerProof proof.HeaderProof) {
-	header, err := builder.Ledger.ReadHeader(height)
-	if err == nil {
-		headerProof, err = proof.ProveHeader(builder.Ledger.Tree(), header, builder.statement.LastHeight)
-	}
+func (builder *builder) proveHeader(height proof.Height) proof.HeaderProof {
+	headerProof, err := proveHeader(builder.Ledger, height, builder.statement.LastHeight)
 	builder.recordError(err)
 	return headerProof
+}
+
+func proveHeader(store *ledger.Store, height, treeHeight proof.Height) (proof.HeaderProof, error) {
+	header, err := store.ReadHeader(height)
+	if err != nil {
+		return proof.HeaderProof{}, err
+	}
+	return proof.ProveHeader(store.Tree(), header, treeHeight)
 }
 
 type provenState struct {

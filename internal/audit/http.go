@@ -16,10 +16,13 @@ import (
 
 // The HTTP paths. Each takes a POST with a JSON Query.
 const (
-	PathStatement = "/v1/audit/statement"
-	PathRows      = "/v1/audit/rows"
-	PathChanges   = "/v1/audit/changes"
-	PathExport    = "/v1/audit/export"
+	PathStatement      = "/v1/audit/statement"
+	PathRows           = "/v1/audit/rows"
+	PathChanges        = "/v1/audit/changes"
+	PathExport         = "/v1/audit/export"
+	PathReplayPlan     = "/v1/audit/replay/plan"
+	PathReplaySnapshot = "/v1/audit/replay/snapshot"
+	PathReplayBatches  = "/v1/audit/replay/batches"
 )
 
 // ErrorTrailer is the HTTP trailer that reports an error after a stream has started.
@@ -53,10 +56,13 @@ type endpoint struct {
 func (prover *Prover) Mount(router Router) {
 	const jsonType, streamType = "application/json", "application/octet-stream"
 	for path, target := range map[string]endpoint{
-		PathStatement: {prover.documentSlots, jsonType, func(node.Grant, *Query) error { return nil }, encodeResult(prover.ProveStatement)},
-		PathRows:      {prover.documentSlots, jsonType, AuthorizeTable, encodeResult(prover.ProveRows)},
-		PathChanges:   {prover.documentSlots, jsonType, AuthorizeTable, encodeResult(prover.ProveChanges)},
-		PathExport:    {prover.streamSlots, streamType, AuthorizeTable, prover.WriteExport},
+		PathStatement:      {prover.documentSlots, jsonType, func(node.Grant, *Query) error { return nil }, encodeResult(prover.ProveStatement)},
+		PathRows:           {prover.documentSlots, jsonType, AuthorizeTable, encodeResult(prover.ProveRows)},
+		PathChanges:        {prover.documentSlots, jsonType, AuthorizeTable, encodeResult(prover.ProveChanges)},
+		PathExport:         {prover.streamSlots, streamType, AuthorizeTable, prover.WriteExport},
+		PathReplayPlan:     {prover.documentSlots, jsonType, authorizeAllTables, encodeResult(prover.planReplay)},
+		PathReplaySnapshot: {prover.streamSlots, streamType, authorizeAllTables, prover.writeSnapshot},
+		PathReplayBatches:  {prover.streamSlots, streamType, authorizeAllTables, prover.writeBatches},
 	} {
 		router.HandleHTTP("POST "+path, node.ScopeAudit, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 			stream := &responseStream{response: response, contentType: target.contentType}
@@ -84,6 +90,13 @@ func AuthorizeTable(grant node.Grant, query *Query) error {
 		return fmt.Errorf("%w: token %q does not cover table %q", errForbidden, grant.Name, query.Table)
 	}
 	return err
+}
+
+func authorizeAllTables(grant node.Grant, _ *Query) error {
+	if len(grant.Tables) > 0 {
+		return fmt.Errorf("%w: a replay reads every table, but token %q covers only %q", errForbidden, grant.Name, grant.Tables)
+	}
+	return nil
 }
 
 func (prover *Prover) serveRequest(target endpoint, stream *responseStream, request *http.Request) error {

@@ -40,6 +40,9 @@ type Query struct {
 	Time   *proof.Timestamp `json:"time,omitempty"`
 	// FromHeight is the first height of a query for changes or a replay, which ends at the selected state.
 	FromHeight proof.Height `json:"from_height,omitempty"`
+	// StatementHeight and CheckpointHeight tie the streams of a replay to the roots in its ReplayPlan.
+	StatementHeight  proof.Height `json:"statement_height,omitempty"`
+	CheckpointHeight proof.Height `json:"checkpoint_height,omitempty"`
 }
 
 // SplitTableName returns the two parts of Table.

@@ -233,6 +233,13 @@ func TestScopedTokenSeesOnlyItsTables(t *testing.T) {
 	requireStatus(t, err, http.StatusForbidden, offers)
 	_, err = client.DownloadExport(t.Context(), audit.Query{Table: offers}, auditor.ExportOptions{OutputDirectory: t.TempDir()})
 	requireStatus(t, err, http.StatusForbidden, offers)
+	url := audittest.StartServer(t, dispute.prover, node.Grant{Tables: []string{"trade.*"}})
+	for _, path := range []string{audit.PathReplayPlan, audit.PathReplaySnapshot, audit.PathReplayBatches} {
+		response, err := http.Post(url+path, "application/json", strings.NewReader(`{"from_height":5,"height":9,"statement_height":9}`))
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusForbidden, response.StatusCode, path)
+	}
 }
 
 // NewClient only parses the URL; this test opens no connection.

@@ -32,6 +32,10 @@ type Report struct {
 	Position        proof.Position `json:"position,omitempty"`
 	Outcome         proof.Status   `json:"outcome,omitempty"`
 
+	// StateDigest and ResultRoot are what a replay computed at Height.
+	StateDigest proof.Hash `json:"state_digest,omitzero"`
+	ResultRoot  proof.Hash `json:"result_root,omitzero"`
+
 	Finding *proof.Finding `json:"finding,omitempty"`
 
 	Table      string       `json:"table,omitempty"`

@@ -10,6 +10,7 @@ import (
 	"os"
 
 	"github.com/vinterhall/vinterdb/internal/audit"
+	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
 	"github.com/vinterhall/vinterdb/proof/claim"
@@ -21,7 +22,8 @@ const MaxDocumentBytes = 4 * audit.DefaultMaxDocumentBytes
 // IsVerificationFailure reports whether err rejects the content of a document, as opposed to a
 // failure to obtain it.
 func IsVerificationFailure(err error) bool {
-	return errors.Is(err, proof.ErrInvalid) || errors.Is(err, canon.ErrMalformed) || errors.Is(err, proof.ErrUnsupportedVersion)
+	return errors.Is(err, proof.ErrInvalid) || errors.Is(err, canon.ErrMalformed) || errors.Is(err, proof.ErrUnsupportedVersion) ||
+		errors.Is(err, state.ErrUnauthentic)
 }
 
 func readDocument(input io.Reader) ([]byte, error) {
