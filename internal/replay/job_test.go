@@ -22,7 +22,7 @@ import (
 const stepRows = 4
 
 // newJobLedger returns a ledger whose tables "items" and "parents" have the rows (n, n, "n") below rowCount.
-func newJobLedger(t *testing.T, rowCount int64) *replaytest.Ledger {
+func newJobLedger(t testing.TB, rowCount int64) *replaytest.Ledger {
 	ledger := replaytest.New(t, replaytest.Options{EditLimits: func(limits *proof.Limits) {
 		limits.SchemaStepRows, limits.ConflictWindowWrites = stepRows, 600
 	}})
