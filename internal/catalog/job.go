@@ -21,7 +21,7 @@ type Job struct {
 	// Cursor is the primary key at which the next step starts. All rows below it satisfy Target.
 	Cursor   []byte
 	RowCount uint64
-	// StepTime is the ledger time of the last step, or 0 before the first.
+	// StepTime is the ledger time at which the last step ends, or 0 before the first.
 	StepTime proof.Timestamp
 
 	// Working has the columns and indexes of both the current schema and Target. The catalog derives it,

@@ -85,7 +85,9 @@ type indexEntry struct {
 	isMoved bool
 }
 
-func (list *entryList) reset() { list.buffer, list.entries = list.buffer[:0], list.entries[:0] }
+func (list *entryList) reset() {
+	list.buffer, list.entries = truncateScratch(list.buffer), truncateScratch(list.entries)
+}
 
 // addChange derives the entries that a row has before and after change, and returns their total length.
 // It aborts if an index key is too long.

@@ -2,7 +2,6 @@ package replay
 
 import (
 	"fmt"
-	"maps"
 
 	"github.com/vinterhall/vinterdb/internal/expr"
 	"github.com/vinterhall/vinterdb/proof"
@@ -29,26 +28,46 @@ func decodeChecks(schema *table.Schema) (checks []decodedCheck, err error) {
 	return checks, nil
 }
 
-func (executor *executor) getChecks(schema *table.Schema) ([]decodedCheck, error) {
-	if cached, isCached := executor.checks[schema]; isCached {
+// checkCache holds decoded CHECK constraints. They take about a hundred times their encoded size, so it
+// starts afresh when it reaches maxCachedCheckBytes.
+type checkCache struct {
+	checks       map[*table.Schema][]decodedCheck
+	encodedBytes int
+}
+
+const (
+	maxCachedCheckBytes = 512 << 10
+	// cachedSchemaBytes is added for each schema, which the cache keeps alive.
+	cachedSchemaBytes = 1 << 10
+)
+
+func (cache *checkCache) getChecks(schema *table.Schema) ([]decodedCheck, error) {
+	if cached, isCached := cache.checks[schema]; isCached {
 		return cached, nil
 	}
 	checks, err := decodeChecks(schema)
-	executor.checks[schema] = checks
-	return checks, err
+	if err != nil {
+		return nil, err
+	}
+	if cache.checks == nil || cache.encodedBytes >= maxCachedCheckBytes {
+		*cache = checkCache{checks: map[*table.Schema][]decodedCheck{}}
+	}
+	cache.checks[schema] = checks
+	cache.encodedBytes += cachedSchemaBytes + countCheckBytes(schema)
+	return checks, nil
 }
 
-// evictChecks forgets the schemas that the catalog no longer has.
-func (executor *executor) evictChecks() {
-	maps.DeleteFunc(executor.checks, func(schema *table.Schema, _ []decodedCheck) bool {
-		return executor.catalog.GetSchema(schema.ID) != schema
-	})
+func countCheckBytes(schema *table.Schema) (byteCount int) {
+	for i := range schema.Checks {
+		byteCount += len(schema.Checks[i].Expression)
+	}
+	return byteCount
 }
 
 // checkRow checks the size of a new row and the CHECK constraints that its written columns can affect.
 func (executor *executor) checkRow(change *rowChange) error {
 	schema := change.schema
-	if err := executor.chargeWork(len(change.newRow) + workPerColumn*len(schema.Columns)); err != nil {
+	if err := executor.chargeWork(len(change.newRow) + workPerColumn*len(schema.Columns) + workPerCheckByte*countCheckBytes(schema)); err != nil {
 		return err
 	}
 	if len(change.newRow) > executor.membership.Limits.MaxRowBytes {
@@ -57,7 +76,7 @@ func (executor *executor) checkRow(change *rowChange) error {
 	if change.newRow == nil || len(schema.Checks) == 0 {
 		return nil
 	}
-	checks, err := executor.getChecks(schema)
+	checks, err := executor.checks.getChecks(schema)
 	if err != nil {
 		return err
 	}

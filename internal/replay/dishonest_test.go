@@ -134,9 +134,12 @@ func TestWorkBudgetBoundsWriteAmplification(t *testing.T) {
 	require.EqualValues(t, 1+expectedCount+1, ledger.Store.Snapshot().VersionCount(schema.ID))
 
 	ledger.Restart()
+	cheap := replaytest.NewInsert(schema, table.NewInt(2), table.NewInt(0), table.NewString("within the allowance"))
+	requireAbort(t, proof.OutcomeLimitExceeded, replay.DetailWorkBudget, ledger.Commit(2, ledger.NewBody(schema, cheap)))
+	ledger.Now = ledger.Now.Add(400 * time.Millisecond) // This repays the debt, but little more.
+	ledger.CommitWrites(2, schema, cheap)
 	requireAbort(t, proof.OutcomeLimitExceeded, replay.DetailWorkBudget, ledger.Commit(2, ledger.NewBody(schema, update)))
-	ledger.CommitWrites(2, schema, replaytest.NewInsert(schema, table.NewInt(2), table.NewInt(0), table.NewString("within the allowance")))
-	ledger.Now = ledger.Now.Add(4 * time.Second)
+	ledger.Now = ledger.Now.Add(5 * time.Second)
 	ledger.CommitWrites(2, schema, slices.Repeat([]txbody.Write{update}, expectedCount)...)
 	requireAbort(t, proof.OutcomeLimitExceeded, "max_transaction_work_bytes",
 		ledger.Commit(1, ledger.NewBody(schema, slices.Repeat([]txbody.Write{update}, expectedCount+1)...)))

@@ -12,8 +12,10 @@ import (
 // bookkeeping update, validates them, and only then hands them to the state writer, which cannot roll back.
 type executor struct {
 	window *window
-	checks map[*table.Schema][]decodedCheck
+	checks checkCache
 	jobs   jobIndex
+	// budgets mirrors the rows of catalog.WorkBudgets that have been read.
+	budgets map[proof.PartyID]catalog.WorkBudget
 
 	// The current batch.
 	writer *state.Writer
@@ -148,10 +150,7 @@ func (executor *executor) commitChanges() error {
 			executor.hasTableChanges = true
 		}
 	}
-	if executor.catalog != executor.committedCatalog {
-		executor.committedCatalog = executor.catalog
-		executor.evictChecks()
-	}
+	executor.committedCatalog = executor.catalog
 	return nil
 }
 
@@ -167,6 +166,15 @@ func (arena *arena) copyBytes(content []byte) []byte {
 	copied := arena.free[:copy(arena.free, content):len(content)]
 	arena.free = arena.free[len(content):]
 	return copied
+}
+
+// truncateScratch empties a reused slice, and releases it if a large transaction made it grow.
+func truncateScratch[T any](scratch []T) []T {
+	const maxRetainedLength = 1 << 20
+	if cap(scratch) > maxRetainedLength {
+		return nil
+	}
+	return scratch[:0]
 }
 
 // resizeValues makes *values a row of schema, with unspecified content, and returns it.

@@ -16,13 +16,22 @@ type jobPlan struct {
 	newIndexes         []*table.Index
 	newForeignKeys     []*table.ForeignKey
 	newNotNullOrdinals []int
+	// lookupCount is the number of new unique and foreign keys.
+	lookupCount int
 }
 
 func newJobPlan(current *table.Schema, job *catalog.Job) *jobPlan {
-	return &jobPlan{
+	plan := &jobPlan{
 		Job: job, current: current, newIndexes: listNewIndexes(current, job.Target),
 		newForeignKeys: listNewForeignKeys(current, job.Target), newNotNullOrdinals: listNewNotNullOrdinals(current, job.Target),
 	}
+	plan.lookupCount = len(plan.newForeignKeys)
+	for _, index := range plan.newIndexes {
+		if index.Unique {
+			plan.lookupCount++
+		}
+	}
+	return plan
 }
 
 // jobIndex caches, for one catalog, the jobs that a write to each table concerns: the table's own, and
@@ -207,6 +216,8 @@ func (executor *executor) convertRow(plan *jobPlan, key, row []byte) (targetKey,
 		column := &plan.Target.Columns[ordinal]
 		switch sourceOrdinal := plan.current.GetOrdinal(column.ID); {
 		case sourceOrdinal >= 0:
+			// Finding a member of an ENUM or SET compares the text with each.
+			executor.meter.used += uint64(len(column.Type.Members) * (workPerColumn + len(values[sourceOrdinal].Text())))
 			converted[ordinal], err = convertValue(values[sourceOrdinal], &plan.current.Columns[sourceOrdinal].Type, &column.Type)
 		case column.Hidden:
 			hash := sha256.Sum256(key)
@@ -233,7 +244,7 @@ func (executor *executor) convertRow(plan *jobPlan, key, row []byte) (targetKey,
 func convertValue(value table.Value, from, to *table.Type) (table.Value, error) {
 	isExactTarget := to.IsInteger() || to.Kind == table.TypeDecimal
 	switch {
-	case value.IsNull():
+	case value.IsNull(), from.CanWidenTo(to):
 		return value, nil
 	case value.IsExactNumber() && isExactTarget, value.Kind() == to.ValueKind() && len(to.Members) == 0:
 		return to.Convert(value)

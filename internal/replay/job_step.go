@@ -14,16 +14,18 @@ import (
 // A batch runs at most one job step, before its transactions. The log does not wait for replay, so a step
 // in every batch could outrun all nodes. Instead a node requests each step with an empty submission,
 // after it has replayed the previous one. Steps also run unrequested, slowly, so no job depends on a node.
+// Because a dishonest node need not wait, a step also lasts in ledger time, in proportion to its work.
 //
 // The numbers are part of the format.
 const (
-	// MinStepInterval is the least ledger time between two steps.
+	// MinStepInterval is the least ledger time from the end of one step to the next.
 	MinStepInterval = 2 * time.Millisecond
 	// MaxStepInterval is the ledger time after which any batch runs a step.
 	MaxStepInterval = 100 * time.Millisecond
 
 	// maxStepWork ends a step before SchemaStepRows if the rows are large.
-	maxStepWork = 8 << 20
+	maxStepWork            = 8 << 20
+	stepWorkPerMicrosecond = 256
 )
 
 // advanceJobs runs one step of the job that has waited longest, if one is due.
@@ -46,6 +48,10 @@ func (executor *executor) advanceJobs(isRequested bool) error {
 	if abort := asAbort(err); abort != nil {
 		executor.discardChanges()
 		err = executor.endJob(&job, abort.outcome)
+	}
+	if err == nil && executor.catalog.GetJob(job.Table) == nil {
+		// No row remains to pace the last step of a job.
+		err = executor.chargeBudget(job.Party, executor.meter.used)
 	}
 	if err != nil {
 		return err
@@ -71,7 +77,7 @@ func (executor *executor) stageStep(job *catalog.Job) error {
 			return err
 		}
 		// The lookups of checkTargetKeys count toward the step before they happen.
-		executor.meter.used += uint64(workPerScan * (len(plan.newIndexes) + len(plan.newForeignKeys)))
+		executor.meter.used += uint64(workPerScan * plan.lookupCount)
 	}
 	if err := executor.backfillIndexes(plan, rows[:len(changes)]); err != nil {
 		return err
@@ -79,7 +85,8 @@ func (executor *executor) stageStep(job *catalog.Job) error {
 	if err := executor.checkTargetKeys(plan, changes); err != nil {
 		return err
 	}
-	job.Cursor, job.RowCount, job.StepTime = nextKey, job.RowCount+uint64(len(changes)), executor.header.Timestamp
+	job.Cursor, job.RowCount = nextKey, job.RowCount+uint64(len(changes))
+	job.StepTime = executor.header.Timestamp + proof.Timestamp(executor.meter.used/stepWorkPerMicrosecond)
 	if nextKey != nil {
 		return executor.stageSystemRow(job.EncodeRow())
 	}
@@ -96,6 +103,7 @@ func (executor *executor) readStepRows(job *catalog.Job) (rows []state.Row, next
 		if keyCount >= executor.membership.Limits.SchemaStepRows || byteCount >= maxStepWork {
 			return rows, row.Key, nil
 		}
+		executor.meter.used += workPerLookup
 		if byteCount += len(row.Data); row.Data != nil {
 			rows = append(rows, row)
 		}

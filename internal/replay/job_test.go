@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -234,6 +235,7 @@ func TestJobStepsArePacedByLedgerTime(t *testing.T) {
 	requireSteps(1, 0)
 	ledger.AppendBatch(ledger.SignSubmission(ledger.GetReplica(3)))
 	requireSteps(1, 0)
+	ledger.Now = ledger.Now.Add(replay.MinStepInterval)
 	ledger.AppendBatch()
 	requireSteps(1, 0)
 	ledger.AppendBatch(ledger.SignSubmission(ledger.GetReplica(3)))
@@ -241,6 +243,20 @@ func TestJobStepsArePacedByLedgerTime(t *testing.T) {
 	ledger.Now = ledger.Now.Add(replay.MaxStepInterval)
 	ledger.AppendBatch()
 	requireSteps(2, 1)
+}
+
+func TestExpensiveStepDelaysTheNext(t *testing.T) {
+	ledger := newJobLedger(t, 0)
+	schema := ledger.CreateTable(1, newSchema("documents", table.Column{Name: "content", Type: blobType, Nullable: true}))
+	for id := range int64(stepRows + 1) {
+		ledger.CommitWrites(1, schema, replaytest.NewInsert(schema, table.NewInt(id), table.NewBytes(make([]byte, 1<<20))))
+	}
+	startAlter(t, ledger, "documents", forbidNull)
+	start := ledger.Now
+	for ledger.Store.Snapshot().Catalog().HasJobs() {
+		ledger.AppendBatch(ledger.SignSubmission(ledger.GetReplica(3)))
+	}
+	require.GreaterOrEqual(t, ledger.Now, start.Add(16*time.Millisecond), "4 MiB of work last 16 ms")
 }
 
 func TestRewriteKeepsHistoryCounterAndChildren(t *testing.T) {

@@ -64,7 +64,7 @@ type prefixCache struct {
 }
 
 func (cache *prefixCache) reset() {
-	cache.buffer, cache.values = cache.buffer[:0], cache.values[:0]
+	cache.buffer, cache.values = truncateScratch(cache.buffer), truncateScratch(cache.values)
 	if len(cache.staged) > maxLinearChanges {
 		cache.staged = nil // Clearing a map takes time in proportion to the largest size that it ever had.
 	}

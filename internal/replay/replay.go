@@ -45,7 +45,7 @@ func New(store *state.Store, genesis *proof.Genesis, options Options) (*Replayer
 	}
 	return &Replayer{
 		store: store, genesisDatabases: genesis.Databases, workerCount: options.WorkerCount,
-		executor: executor{window: window, checks: map[*table.Schema][]decodedCheck{}},
+		executor: executor{window: window, budgets: map[proof.PartyID]catalog.WorkBudget{}},
 	}, nil
 }
 

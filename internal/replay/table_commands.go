@@ -47,7 +47,9 @@ func (run *commandRun) authorizeTable(id table.ID) (*catalog.Table, error) {
 	if err := run.authorizeOwner(current.Schema.Owner, current.Schema); err != nil {
 		return nil, err
 	}
-	return current, run.chargeWork(workPerCatalogObject * len(current.Schema.Columns))
+	// A command may copy the schema and then abort. Reading its row charges work in proportion.
+	_, err = run.getData(catalog.TablesID, catalog.EncodeTableKey(id))
+	return current, err
 }
 
 // authorizeIdleTable is authorizeTable for a table without a running job.

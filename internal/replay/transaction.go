@@ -9,7 +9,6 @@ import (
 
 func (executor *executor) executeTransaction(position proof.Position, transaction *proof.Transaction, body *preparedBody) (proof.Outcome, error) {
 	executor.beginChanges(position)
-	executor.meter = newTransactionMeter(len(transaction.Body))
 	affectedRows, err := executor.stageTransaction(transaction, body)
 	outcome := proof.Outcome{Code: proof.OutcomeCommitted, AffectedRows: affectedRows}
 	if err != nil {
@@ -20,7 +19,7 @@ func (executor *executor) executeTransaction(position proof.Position, transactio
 		outcome = abort.outcome
 		executor.discardChanges()
 	}
-	if err := executor.stageBudget(executor.meter); err != nil {
+	if err := executor.stopMeter(); err != nil {
 		return proof.Outcome{}, err
 	}
 	return outcome, executor.commitChanges()
@@ -34,6 +33,9 @@ func (executor *executor) stageTransaction(transaction *proof.Transaction, body 
 	}
 	if body.SnapshotHeight >= executor.header.Height {
 		return 0, newAbort(proof.OutcomeMalformed, "snapshot height")
+	}
+	if err := executor.startMeter(len(transaction.Body)); err != nil {
+		return 0, err
 	}
 	for i := range body.Tables {
 		if err := executor.checkReads(&body.Tables[i], body.SnapshotHeight); err != nil {

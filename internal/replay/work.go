@@ -6,12 +6,15 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/proof"
 )
 
 // A few bytes of a body can make replay copy a row of megabytes, so size limits alone do not bound the
 // time and memory of a batch. Replay meters work, in units of about one byte of row data. Each transaction
 // has an allowance in proportion to its size. Work beyond that, committed or not, comes out of its
-// party's budget, which holds MaxTransactionWorkBytes and refills with ledger time.
+// party's budget, which holds MaxTransactionWorkBytes and refills with ledger time. The cost of an
+// operation is often known only afterwards, so a budget can be overdrawn; all transactions of the party
+// then abort at once until the debt is repaid.
 //
 // The numbers decide outcomes, so they are part of the format.
 const (
@@ -22,41 +25,87 @@ const (
 	workPerRead          = 16
 	workPerRange         = 512
 	workPerLookup        = 256
-	workPerScan          = 1024
+	workPerScan          = 512
 	workPerColumn        = 4
 	workPerIndexEntry    = 128
 	workPerCatalogObject = 64
+	workPerCheckByte     = 4
 	expressionWorkShift  = 2
 )
 
 // DetailWorkBudget is the detail of an OutcomeLimitExceeded that is temporary: the party's recent
-// transactions used up its work budget, which refills within four seconds.
+// transactions used up its work budget, which refills within seconds.
 const DetailWorkBudget = "work budget"
 
 // workMeter counts the work of one transaction.
 type workMeter struct {
 	used, allowance uint64
-	// limit equals allowance until the party's budget has been read.
-	limit     uint64
-	hasBudget bool
-	budget    catalog.WorkBudget
+	// limit is allowance plus what remains of the party's budget.
+	limit         uint64
+	hasFullBudget bool
 }
 
-func newUnlimitedMeter() workMeter { return workMeter{limit: math.MaxUint64} }
-
-func newTransactionMeter(bodyLength int) workMeter {
-	allowance := allowancePerTransaction + allowancePerBodyByte*uint64(bodyLength)
-	return workMeter{allowance: allowance, limit: allowance}
+func newUnlimitedMeter() workMeter {
+	return workMeter{allowance: math.MaxUint64, limit: math.MaxUint64}
 }
 
 func (meter *workMeter) isExhausted() bool { return meter.used > meter.limit }
 
+// readBudget returns a party's budget, refilled up to the time of the batch.
+func (executor *executor) readBudget(party proof.PartyID) (budget catalog.WorkBudget, err error) {
+	budget, isCached := executor.budgets[party]
+	if !isCached {
+		if budget, err = catalog.ReadWorkBudget(executor.writer.GetData, party); err != nil {
+			return budget, err
+		}
+		executor.budgets[party] = budget
+	}
+	if budget.Used > 0 {
+		refillTime := uint64(budgetRefillTime.Microseconds())
+		high, low := bits.Mul64(uint64(executor.membership.Limits.MaxTransactionWorkBytes), uint64(executor.header.Timestamp-budget.Time))
+		refill, _ := bits.Div64(min(high, refillTime-1), low, refillTime)
+		budget.Used -= min(budget.Used, refill)
+	}
+	budget.Time = executor.header.Timestamp
+	return budget, nil
+}
+
+// chargeBudget stages the use of work from a party's budget. The caller must commit the change.
+func (executor *executor) chargeBudget(party proof.PartyID, work uint64) error {
+	budget, err := executor.readBudget(party)
+	if err != nil {
+		return err
+	}
+	budget.Used += work
+	executor.budgets[party] = budget
+	return executor.stageSystemRow(budget.EncodeRow(party))
+}
+
+// startMeter starts to meter a transaction of the current party. It aborts if the party is in debt.
+func (executor *executor) startMeter(bodyLength int) error {
+	budget, err := executor.readBudget(executor.party.ID)
+	if err != nil {
+		return err
+	}
+	capacity := uint64(executor.membership.Limits.MaxTransactionWorkBytes)
+	if budget.Used > capacity {
+		return newLimitAbort(DetailWorkBudget)
+	}
+	allowance := allowancePerTransaction + allowancePerBodyByte*uint64(bodyLength)
+	executor.meter = workMeter{allowance: allowance, limit: allowance + capacity - budget.Used, hasFullBudget: budget.Used == 0}
+	return nil
+}
+
 // chargeWork aborts the transaction if it has used up its allowance and its party's budget.
 func (executor *executor) chargeWork(units int) error {
-	if executor.meter.used += uint64(units); !executor.meter.isExhausted() {
+	meter := &executor.meter
+	switch meter.used += uint64(units); {
+	case !meter.isExhausted():
 		return nil
+	case !meter.hasFullBudget:
+		return newLimitAbort(DetailWorkBudget)
 	}
-	return executor.drawOnBudget()
+	return newLimitAbort("max_transaction_work_bytes")
 }
 
 // chargeExpressions charges the evaluations since its last call.
@@ -66,35 +115,11 @@ func (executor *executor) chargeExpressions() error {
 	return executor.chargeWork(int(work >> expressionWorkShift))
 }
 
-func (executor *executor) drawOnBudget() error {
-	meter := &executor.meter
-	if !meter.hasBudget {
-		budget, err := catalog.ReadWorkBudget(executor.writer.GetData, executor.party.ID)
-		if err != nil {
-			return err
-		}
-		capacity, refillTime := uint64(executor.membership.Limits.MaxTransactionWorkBytes), uint64(budgetRefillTime.Microseconds())
-		high, low := bits.Mul64(capacity, min(uint64(executor.header.Timestamp-budget.Time), refillTime))
-		refill, _ := bits.Div64(high, low, refillTime)
-		used := min(budget.Used, capacity)
-		meter.budget = catalog.WorkBudget{Used: used - min(used, refill), Time: executor.header.Timestamp}
-		meter.hasBudget, meter.limit = true, meter.allowance+capacity-meter.budget.Used
-	}
-	switch {
-	case !meter.isExhausted():
-		return nil
-	case meter.budget.Used > 0:
-		return newLimitAbort(DetailWorkBudget)
-	}
-	return newLimitAbort("max_transaction_work_bytes")
-}
-
-// stageBudget ends metering, and records the work of meter that exceeded its allowance.
-func (executor *executor) stageBudget(meter workMeter) error {
-	executor.meter = newUnlimitedMeter()
-	if !meter.hasBudget {
+// stopMeter ends metering, and stages the party's budget if the transaction exceeded its allowance.
+func (executor *executor) stopMeter() error {
+	meter := executor.meter
+	if executor.meter = newUnlimitedMeter(); meter.used <= meter.allowance {
 		return nil
 	}
-	meter.budget.Used += meter.used - meter.allowance
-	return executor.stageSystemRow(meter.budget.EncodeRow(executor.party.ID))
+	return executor.chargeBudget(executor.party.ID, meter.used-meter.allowance)
 }

@@ -76,6 +76,17 @@ func TestNewerFormatIsRefusedByName(t *testing.T) {
 	require.ErrorContains(t, err, "format version 2, this program supports version 1")
 }
 
+func TestShortSchemasCannotDecodeToLargeOnes(t *testing.T) {
+	schema := newTestSchema(t)
+	schema.LastColumnID = table.MaxColumnID
+	body := Body{Commands: []Command{AlterTable{schema}}}
+	_, err := Decode(body.AppendEncoding(nil))
+	require.NoError(t, err)
+	body.Commands = append(body.Commands, CreateTable{schema})
+	_, err = Decode(body.AppendEncoding(nil))
+	require.ErrorContains(t, err, "highest column IDs")
+}
+
 func FuzzDecode(f *testing.F) {
 	complete := newCompleteBody(f)
 	f.Add(complete.AppendEncoding(nil))

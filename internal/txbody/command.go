@@ -164,13 +164,15 @@ func readCommands(reader *canon.Reader) (commands []Command) {
 	if count > MaxCommands {
 		reader.Failf("%d commands exceed the limit of %d", count, MaxCommands)
 	}
+	// A decoded schema has a lookup table up to its highest column ID, however short its encoding is.
+	remainingColumnIDs := table.MaxColumnID + reader.Remaining()
 	for ; count > 0 && reader.Err() == nil; count-- {
-		commands = append(commands, readCommand(reader))
+		commands = append(commands, readCommand(reader, &remainingColumnIDs))
 	}
 	return commands
 }
 
-func readCommand(reader *canon.Reader) Command {
+func readCommand(reader *canon.Reader, remainingColumnIDs *int) Command {
 	tag := reader.ReadUint8()
 	switch tag {
 	case tagCreateDatabase:
@@ -180,9 +182,9 @@ func readCommand(reader *canon.Reader) Command {
 	case tagDropDatabase:
 		return DropDatabase{Name: reader.ReadString()}
 	case tagCreateTable:
-		return CreateTable{Schema: readSchema(reader)}
+		return CreateTable{Schema: readSchema(reader, remainingColumnIDs)}
 	case tagAlterTable:
-		return AlterTable{Schema: readSchema(reader)}
+		return AlterTable{Schema: readSchema(reader, remainingColumnIDs)}
 	case tagRenameTable:
 		return RenameTable{Table: table.ID(reader.ReadUvarint()), Database: reader.ReadString(), Name: reader.ReadString()}
 	case tagTruncateTable:
@@ -211,7 +213,7 @@ func readCommand(reader *canon.Reader) Command {
 // It is part of the format.
 const MaxDefinitionBytes = 128 << 10
 
-func readSchema(reader *canon.Reader) *table.Schema {
+func readSchema(reader *canon.Reader, remainingColumnIDs *int) *table.Schema {
 	encoded := reader.ReadBytes()
 	if len(encoded) > MaxDefinitionBytes {
 		reader.Failf("schema of %d bytes exceeds the limit of %d", len(encoded), MaxDefinitionBytes)
@@ -220,6 +222,8 @@ func readSchema(reader *canon.Reader) *table.Schema {
 	schema, err := table.DecodeSchema(encoded)
 	if err != nil {
 		reader.Failf("%v", err)
+	} else if *remainingColumnIDs -= int(schema.LastColumnID); *remainingColumnIDs < 0 {
+		reader.Failf("the highest column IDs of the schemas exceed their limit by %d", -*remainingColumnIDs)
 	}
 	return schema
 }

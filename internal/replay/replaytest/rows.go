@@ -70,7 +70,9 @@ func (ledger *Ledger) RequireCommitted(outcome proof.Outcome) {
 func (ledger *Ledger) RunJobStep() {
 	ledger.mutex.Lock()
 	defer ledger.mutex.Unlock()
-	ledger.Now = ledger.Now.Add(replay.MinStepInterval)
+	for _, job := range ledger.Store.Snapshot().Catalog().ListJobs() {
+		ledger.Now = max(ledger.Now, job.StepTime.Add(replay.MinStepInterval))
+	}
 	ledger.AppendBatch(ledger.SignSubmission(ledger.History.Latest().ListNodes(proof.RoleReplica)[0]))
 }
 
