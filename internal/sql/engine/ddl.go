@@ -14,6 +14,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -66,13 +67,24 @@ func (library *librarySession) planDDL(statement *parse.Statement) (*ddl.Plan, e
 			return library.EvaluateDefault(column, column.Default)
 		},
 	}, statement)
-	if tree, isDDL := statement.Tree.(*ast.DDL); err == nil && isDDL && tree.ViewSpec != nil && len(planned.Commands) > 0 {
-		// The view's query must bind, with unqualified tables in the view's database.
-		defer func(previous string) { library.database = previous }(library.database)
-		library.database = planned.Table.Database
-		_, _, err = library.bindStatement(tree.ViewSpec.ViewExpr)
+	for _, command := range planned.Commands {
+		if view, isView := command.(txbody.PutView); isView && err == nil {
+			err = library.checkViewQuery(view)
+		}
 	}
 	return planned, err
+}
+
+// checkViewQuery binds the query of a new view as a later use of the view will.
+func (library *librarySession) checkViewQuery(view txbody.PutView) error {
+	tree, _, _, err := viewParser{}.ParseWithOptions(library.ctx, view.Definition, ';', false, library.parserOptions)
+	if err != nil {
+		return err
+	}
+	defer func(previous string) { library.database = previous }(library.database)
+	library.database = view.Database
+	_, _, err = library.bindStatement(tree.(*ast.DDL).ViewSpec.ViewExpr)
+	return err
 }
 
 // waitForJob waits for the background job that the transaction at position started, if

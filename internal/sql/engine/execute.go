@@ -31,7 +31,17 @@ func NewStatement(parsed *parse.Statement) (*Statement, error) {
 // ParameterCount returns the number of placeholders.
 func (statement *Statement) ParameterCount() int { return statement.parsed.ParameterCount }
 
+// rewriteStatement leaves a schema statement as written, because its expressions are stored.
 func rewriteStatement(statement *parse.Statement) error {
+	switch statement.Tree.(type) {
+	case *ast.DDL, *ast.AlterTable:
+		return nil
+	default:
+		return rewriteTree(statement)
+	}
+}
+
+func rewriteTree(statement *parse.Statement) error {
 	err := cmp.Or(dml.PrepareTree(statement.Tree), override.RewriteTree(&statement.Tree))
 	if _, isShow := statement.Tree.(*ast.Show); err == nil && (isShow || statement.ReadsHistory) {
 		err = parse.Walk(&statement.Tree, parse.Visitor{Enter: rewriteAsOf})

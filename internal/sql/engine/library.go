@@ -216,6 +216,6 @@ func (viewParser) ParseWithOptions(_ context.Context, text string, _ rune, _ boo
 	if err != nil {
 		return nil, "", "", err
 	}
-	err = rewriteStatement(statement)
+	err = rewriteTree(statement)
 	return statement.Tree, statement.Text, "", err
 }

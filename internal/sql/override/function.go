@@ -29,6 +29,12 @@ func (function *Function) Resolved() bool {
 	return expression.ExpressionsResolved(function.Arguments...)
 }
 
+// FunctionName implements sql.FunctionExpression.
+func (function *Function) FunctionName() string { return function.Name }
+
+// Description implements sql.FunctionExpression.
+func (function *Function) Description() string { return "" }
+
 // Type implements sql.Expression.
 func (function *Function) Type(*sql.Context) sql.Type { return function.ResultType }
 

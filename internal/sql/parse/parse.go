@@ -86,7 +86,7 @@ func ParseFirst(text string, options Options) (statement *Statement, remainder s
 		return nil, "", err
 	}
 	if statement.Tree, err = ast.ParseWithOptions(context.Background(), statement.Text, options); err != nil {
-		return nil, "", wire.NewError(wire.CodeSyntax, "%v", err)
+		return nil, "", wire.NewError(wire.CodeSyntax, "%s", err.Error())
 	}
 	return statement, remainder, statement.validateTree()
 }
@@ -122,9 +122,9 @@ func (statement *Statement) scanText(text string, options Options) (remainder st
 	lexer := lexer{text: text, ansiQuotes: options.AnsiQuotes}
 	path := make([]pathSize, 1, 8)
 	var edits []edit
-	var previous token
+	var beforePrevious, previous token
 	first := lexer.readToken()
-	for current := first; current.kind != tokenEnd && current.text != ";"; previous, current = current, lexer.readToken() {
+	for current := first; current.kind != tokenEnd && current.text != ";"; beforePrevious, previous, current = previous, current, lexer.readToken() {
 		top := &path[len(path)-1]
 		top.own++
 		isAdjacent := previous.getEnd() == current.offset
@@ -147,6 +147,9 @@ func (statement *Statement) scanText(text string, options Options) (remainder st
 		case isAdjacent && previous.text == current.text && (current.text == "-" || current.text == "/"):
 			// The library would read 5--3 and 5//3 as 5 and a comment.
 			edits = append(edits, edit{current.offset, current.offset, " "})
+		case beforePrevious.matches("names") && first.matches("set") && current.matches("collate"):
+			// The grammar discards the collation of SET NAMES.
+			edits = append(edits, edit{current.offset, current.getEnd(), ", collation_connection ="})
 		case previous.matches("for") && current.matches("share"):
 			edits = append(edits, edit{previous.offset, previous.getEnd(), "LOCK IN"}, edit{current.getEnd(), current.getEnd(), " MODE"})
 		}
