@@ -1,7 +1,10 @@
 package override
 
 import (
+	"fmt"
+	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -11,6 +14,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/rowexec"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/vinterhall/vinterdb/internal/sql/parse"
 )
 
 // builder creates the iterators of the plan nodes that this package replaces or
@@ -74,6 +80,9 @@ func (builder builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 			node.Child = &meteredNode{Node: node.Child, isCached: true}
 			node.LeftProbeKey, node.RightEntryKey, node.CompareType = &joinKey{node.LeftProbeKey}, &joinKey{node.RightEntryKey}, types.LongBlob
 		}
+	case *plan.ShowColumns:
+		rows, err := rowexec.NewBuilder(nil, builder.library.EngineOverrides).Build(ctx, node, row)
+		return showColumnsIterator{RowIter: rows, defaultIndex: node.Schema(ctx).IndexOfColName("Default")}, err
 	case *plan.CachedResults:
 		if !isMetered(node.Child) {
 			node.Child = &meteredNode{Node: node.Child, isCached: true}
@@ -201,4 +210,28 @@ func MeterSubqueries(ctx *sql.Context, library *rowexec.BaseBuilder, root sql.No
 		})
 	})
 	return root, err
+}
+
+// showColumnsIterator gives SHOW COLUMNS the form that ORMs parse: a type without its
+// collation, and a default without quotes.
+type showColumnsIterator struct {
+	sql.RowIter
+	defaultIndex int
+}
+
+var collationSuffix = regexp.MustCompile(`( CHARACTER SET \w+)?( COLLATE \w+)?$`)
+
+func (iterator showColumnsIterator) Next(ctx *sql.Context) (sql.Row, error) {
+	row, err := iterator.RowIter.Next(ctx)
+	if err != nil {
+		return nil, err
+	}
+	row[1] = collationSuffix.ReplaceAllString(fmt.Sprint(row[1]), "")
+	if text, _ := row[iterator.defaultIndex].(string); strings.HasPrefix(text, "'") {
+		parsed, _ := parse.ParseExpression(text) // Anything but a string literal stays as it is.
+		if literal, isLiteral := parsed.(*ast.SQLVal); isLiteral {
+			row[iterator.defaultIndex] = string(literal.Val)
+		}
+	}
+	return row, nil
 }

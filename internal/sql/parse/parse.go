@@ -5,7 +5,6 @@
 package parse
 
 import (
-	"context"
 	"slices"
 	"strings"
 
@@ -85,8 +84,8 @@ func ParseFirst(text string, options Options) (statement *Statement, remainder s
 	if err := statement.parseExtensions(cursor); err != nil {
 		return nil, "", err
 	}
-	if statement.Tree, err = ast.ParseWithOptions(context.Background(), statement.Text, options); err != nil {
-		return nil, "", wire.NewError(wire.CodeSyntax, "%s", err.Error())
+	if err := statement.parseTree(options); err != nil {
+		return nil, "", err
 	}
 	return statement, remainder, statement.validateTree()
 }
