@@ -9,6 +9,8 @@ package overlay
 import (
 	"bytes"
 	"encoding/binary"
+	"math/bits"
+	"sort"
 	"sync"
 )
 
@@ -98,33 +100,32 @@ func (tree *Tree) getKey(item *slot) []byte {
 }
 
 // searchSlots returns the index of the first slot at or after begin whose key is not below target.
+//
+// It counts the smaller prefixes without branching. The loads of a linear scan are independent, so a
+// node that is not in the CPU cache costs one memory latency, where a binary search costs four.
 func (tree *Tree) searchSlots(current *node, begin int, target *searchKey) (index int, isEqual bool) {
-	for end := current.count; begin < end; {
-		middle := int(uint(begin+end) >> 1)
-		item := &current.slots[middle]
-		var isBelow bool
-		switch {
-		case item.high != target.high:
-			isBelow = item.high < target.high
-		case item.low != target.low:
-			isBelow = item.low < target.low
-		default:
-			order := int(item.keyLocation&MaxKeyLength) - len(target.key)
-			if len(target.key) > prefixLength {
-				order = bytes.Compare(tree.getKey(item), target.key)
-			}
-			if order == 0 {
-				return middle, true
-			}
-			isBelow = order < 0
-		}
-		if isBelow {
-			begin = middle + 1
-		} else {
-			end = middle
-		}
+	slots, high, low := current.slots[begin:current.count], target.high, target.low
+	var belowCount uint64
+	for offset := range slots {
+		_, borrow := bits.Sub64(slots[offset].low, low, 0)
+		_, borrow = bits.Sub64(slots[offset].high, high, borrow)
+		belowCount += borrow
 	}
-	return begin, false
+	index = begin + int(belowCount)
+	if index == current.count || current.slots[index].high != high || current.slots[index].low != low {
+		return index, false
+	}
+	if len(target.key) <= prefixLength && len(target.key) == int(current.slots[index].keyLocation&MaxKeyLength) {
+		return index, true
+	}
+	offset, isEqual := sort.Find(current.count-index, func(offset int) int {
+		item := &current.slots[index+offset]
+		if item.high != high || item.low != low {
+			return -1
+		}
+		return bytes.Compare(target.key, tree.getKey(item))
+	})
+	return index + offset, isEqual
 }
 
 // findChild returns the slot of the child that covers target.
