@@ -50,7 +50,7 @@ type Options struct {
 	Directory string
 	FS        vfs.FS
 	Logger    *slog.Logger
-	// CacheBytes bounds the caches of rows, index blocks and bitmaps together. They grow on demand.
+	// CacheBytes bounds the caches of rows, index blocks, key filters and bitmaps together. They grow on demand.
 	CacheBytes int64
 	// A sync point starts when SyncBytes of versions and index entries have accumulated, and after
 	// every SyncInterval with a change. Together they bound the replay after a crash.
@@ -113,7 +113,7 @@ func Open(options Options) (*Store, error) {
 	options.applyDefaults()
 	store := &Store{
 		options:      options,
-		bitmapPool:   bitmap.NewPool(options.CacheBytes / 4),
+		bitmapPool:   bitmap.NewPool(options.CacheBytes / 8),
 		tables:       map[table.ID]*tableStore{},
 		damage:       make(chan *DamageError, 1),
 		captured:     make(chan struct{}),
@@ -143,7 +143,7 @@ func (store *Store) openFiles() (err error) {
 	store.files = appendfile.NewDirectory(options.FS, store.getLogDirectory(), options.CacheBytes/4)
 	store.lsm, err = lsm.Open(lsm.Options{
 		Directory: options.FS.PathJoin(options.Directory, "index"), FS: options.FS,
-		CacheBytes: options.CacheBytes / 2, Logger: options.Logger, OnFailure: store.setFailure,
+		CacheBytes: options.CacheBytes * 3 / 8, FilterBytes: options.CacheBytes / 4, Logger: options.Logger, OnFailure: store.setFailure,
 	})
 	if err != nil {
 		return err

@@ -2,10 +2,12 @@ package state
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"hash/maphash"
 
 	"github.com/vinterhall/vinterdb/internal/state/overlay"
+	"github.com/vinterhall/vinterdb/internal/state/recordlog"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -71,27 +73,40 @@ func (batch *tableBatch) reset() {
 	batch.isUsed, batch.addedBytes = false, 0
 }
 
-// loadSlot reads the newest applied version of a slot's key. Different slots may load concurrently.
-func (target *tableStore) loadSlot(slot *keySlot) (err error) {
+// maxSpeculativeLength is the longest record that is read for a hint or a prefetch. Replay does not
+// meter those reads, so a small transaction must not be able to make them expensive.
+const maxSpeculativeLength = 16 << 10
+
+// loadSlot reads the newest applied version of a slot's key. With a maxLength other than 0, it leaves
+// the slot of a longer record unloaded. Different slots may load concurrently.
+func (target *tableStore) loadSlot(slot *keySlot, maxLength uint64) (err error) {
 	reader, versionCount := target.newVersionReader(), target.log.RecordCount()
-	if index := uint64(slot.hint.index); slot.hint.isSet && index < versionCount {
-		isLive, err := target.bitmap.IsSet(index)
-		if isLive {
-			err = reader.readVersion(index)
-		}
-		if err != nil {
-			return err
-		}
-		slot.hasVersion = isLive && bytes.Equal(reader.version.Key, slot.key)
+	if slot.hint.isSet && uint64(slot.hint.index) < versionCount {
+		slot.hasVersion, err = reader.followHint(slot.key, uint64(slot.hint.index))
 	}
-	if !slot.hasVersion {
+	if !slot.hasVersion && err == nil {
+		reader.cursor.MaxLength = maxLength
 		slot.hasVersion, err = reader.findVersion(slot.key, versionCount, 0)
 	}
 	if slot.hasVersion {
 		slot.version = reader.version
 	}
-	slot.isLoaded = err == nil
+	if slot.isLoaded = err == nil; errors.Is(err, recordlog.ErrRecordTooLong) {
+		return nil
+	}
 	return err
+}
+
+// followHint reads the version at index if it is the newest of key.
+func (reader *versionReader) followHint(key []byte, index uint64) (found bool, err error) {
+	if isLive, err := reader.table.bitmap.IsSet(index); !isLive {
+		return false, err
+	}
+	reader.cursor.MaxLength = maxSpeculativeLength
+	if err = reader.readVersion(index); errors.Is(err, recordlog.ErrRecordTooLong) {
+		return false, nil
+	}
+	return err == nil && bytes.Equal(reader.version.Key, key), err
 }
 
 // getSlot returns the loaded slot of key. It is valid until the next slot is created.
@@ -101,7 +116,7 @@ func (target *tableStore) getSlot(key []byte) (*keySlot, error) {
 	if slot.isLoaded {
 		return slot, nil
 	}
-	return slot, target.loadSlot(slot)
+	return slot, target.loadSlot(slot, 0)
 }
 
 func (target *tableStore) queueWrite(schema *table.Schema, height proof.Height, write *Write) (proof.VersionIndex, error) {

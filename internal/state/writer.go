@@ -117,7 +117,7 @@ func (writer *Writer) Prefetch() error {
 		if slot.isLoaded || loadedBytes.Load() >= maxPrefetchBytes {
 			return nil
 		}
-		err := target.loadSlot(slot)
+		err := target.loadSlot(slot, maxSpeculativeLength)
 		if slot.hasVersion {
 			loadedBytes.Add(int64(max(len(slot.version.Encoded), appendfile.BlockSize)))
 		}
@@ -147,6 +147,16 @@ func (writer *Writer) GetData(id table.ID, key []byte) ([]byte, error) {
 // Scan visits rows with this batch's writes. schema is needed for a secondary index. The iterator
 // must be closed before the next Put to the same table.
 func (writer *Writer) Scan(id table.ID, schema *table.Schema, bounds Range) *Iterator {
+	return writer.openIterator(id, schema, bounds, false)
+}
+
+// ScanVersions is Scan of the primary index with tombstones. bounds.Index is ignored.
+func (writer *Writer) ScanVersions(id table.ID, bounds Range) *Iterator {
+	bounds.Index = table.PrimaryIndex
+	return writer.openIterator(id, nil, bounds, true)
+}
+
+func (writer *Writer) openIterator(id table.ID, schema *table.Schema, bounds Range, includesTombstones bool) *Iterator {
 	target := writer.useTable(id)
 	if target == nil {
 		return &Iterator{}
@@ -155,7 +165,7 @@ func (writer *Writer) Scan(id table.ID, schema *table.Schema, bounds Range) *Ite
 		writer.store.setFailure(err)
 		return &Iterator{entries: entryIterator{err: err}}
 	}
-	return newIterator(target.getCounts(), writer.height, schema, bounds, false)
+	return newIterator(target.getCounts(), writer.height, schema, bounds, includesTombstones)
 }
 
 // Put appends a version, which cannot be undone. The slices of write must stay unchanged until Commit.

@@ -29,12 +29,15 @@ type Writer struct {
 	table     *sstable.Writer
 	fileBytes int
 	space     Space
+	filter    *filterState
 	key       []byte
 	err       error
 }
 
 // Commit atomically and durably applies the writes that fill makes.
 func (db *DB) Commit(fill func(*Writer)) error {
+	db.commitMutex.Lock()
+	defer db.commitMutex.Unlock()
 	fileSystem := db.options.FS
 	writer := &Writer{db: db, directory: fileSystem.PathJoin(db.options.Directory, "ingest")}
 	if err := errors.Join(fileSystem.RemoveAll(writer.directory), fileSystem.MkdirAll(writer.directory, 0o700)); err != nil {
@@ -54,6 +57,9 @@ func (writer *Writer) Set(space Space, key, value []byte) {
 	if writer.prepareKey(space, key) {
 		writer.fileBytes += len(value)
 		writer.err = writer.table.Set(writer.key, value)
+		if filter := writer.filter.filter; filter != nil {
+			filter.addKey(key)
+		}
 	}
 }
 
@@ -71,7 +77,9 @@ func (writer *Writer) prepareKey(space Space, key []byte) (isReady bool) {
 	if writer.table == nil && writer.err == nil {
 		writer.startFile()
 	}
-	writer.space = space
+	if writer.filter == nil || writer.space != space {
+		writer.space, writer.filter = space, writer.db.getFilterState(space)
+	}
 	writer.key = appendFullKey(writer.key[:0], space, key)
 	writer.fileBytes += len(key)
 	return writer.err == nil

@@ -26,15 +26,16 @@ var ErrClosed = errors.New("state store is closed")
 
 // Options configures a DB. All fields are required.
 type Options struct {
-	Directory  string
-	FS         vfs.FS
-	CacheBytes int64
-	Logger     *slog.Logger
+	Directory string
+	FS        vfs.FS
+	// CacheBytes bounds the block cache, and FilterBytes the key filters of all spaces.
+	CacheBytes, FilterBytes int64
+	Logger                  *slog.Logger
 	// OnFailure receives errors of background work. It must not block.
 	OnFailure func(error)
 }
 
-// DB is a sorted key-value store. Reads are safe for concurrent use; commits must be serialized.
+// DB is a sorted key-value store. It is safe for concurrent use.
 type DB struct {
 	options       Options
 	pebbleOptions *pebble.Options
@@ -43,7 +44,12 @@ type DB struct {
 
 	// closeMutex is held shared while an iterator is created, which panics on a closed database.
 	closeMutex sync.RWMutex
-	isClosed   bool
+	isClosed   atomic.Bool
+
+	commitMutex     sync.Mutex
+	filterWordCount int64    // Guarded by commitMutex.
+	filters         sync.Map // Maps a Space to its *filterState.
+	filterBuilds    sync.WaitGroup
 
 	haltOnce  sync.Once
 	halted    chan struct{} // Closed when Pebble reports a fatal error.
@@ -116,8 +122,9 @@ func (db *DB) callUnlessHalted(operation func() error) error {
 // Close closes the database. All iterators must be closed first.
 func (db *DB) Close() error {
 	db.closeMutex.Lock()
-	db.isClosed = true
+	db.isClosed.Store(true)
 	db.closeMutex.Unlock()
+	db.filterBuilds.Wait()
 	db.ReleaseIterators()
 	return db.callUnlessHalted(db.pebble.Close)
 }

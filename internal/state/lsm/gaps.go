@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	// initialProbeCredit is how many seeks an epoch spends on a space before gaps must pay off.
-	initialProbeCredit = 512
+	// probeCost is the number of hits that earn one probe.
+	probeCost = 4
+	// initialProbeCredit is what an epoch spends on a space without any hit.
+	initialProbeCredit = 512 * probeCost
 	maxGapCount        = 4096
 )
 
@@ -43,10 +45,10 @@ func (cache *gapCache) lookUpGap(key []byte) (known gap, found, shouldProbe bool
 		cache.credit = min(cache.credit+1, initialProbeCredit)
 		return cache.gaps[index], true, false
 	}
-	if cache.credit == 0 || len(cache.gaps) >= maxGapCount {
+	if cache.credit < probeCost || len(cache.gaps) >= maxGapCount {
 		return gap{}, false, false
 	}
-	cache.credit--
+	cache.credit -= probeCost
 	return gap{}, false, true
 }
 
@@ -66,5 +68,5 @@ func (cache *gapCache) addGap(key, nextKey []byte) {
 func (cache *gapCache) refundProbe() {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	cache.credit++
+	cache.credit += probeCost
 }

@@ -17,8 +17,9 @@ type readEpoch struct {
 }
 
 type spaceCache struct {
-	space Space
-	gaps  gapCache
+	space  Space
+	gaps   gapCache
+	filter *filterState
 
 	mutex     sync.Mutex
 	idle      []*Iterator
@@ -39,7 +40,7 @@ func (db *DB) getSpaceCache(space Space) *spaceCache {
 		epoch.spaces = map[Space]*spaceCache{}
 	}
 	if epoch.spaces[space] == nil {
-		epoch.spaces[space] = &spaceCache{space: space, gaps: gapCache{credit: initialProbeCredit}, isRetired: epoch.isRetired}
+		epoch.spaces[space] = &spaceCache{space: space, filter: db.getFilterState(space), gaps: gapCache{credit: initialProbeCredit}, isRetired: epoch.isRetired}
 	}
 	return epoch.spaces[space]
 }
@@ -82,7 +83,7 @@ func (db *DB) acquireIterator(cache *spaceCache) (*Iterator, error) {
 
 	db.closeMutex.RLock()
 	defer db.closeMutex.RUnlock()
-	if db.isClosed {
+	if db.isClosed.Load() {
 		return nil, ErrClosed
 	}
 	created, err := db.pebble.NewIter(&pebble.IterOptions{UseL6Filters: true})
@@ -200,6 +201,9 @@ func (db *DB) ScanRange(space Space, lower, upper []byte, isReverse bool) (*Iter
 // AppendValue appends the value of key to buffer.
 func (db *DB) AppendValue(buffer []byte, space Space, key []byte) (result []byte, found bool, err error) {
 	cache := db.getSpaceCache(space)
+	if cache.filter.excludesKey(key) {
+		return buffer, false, nil
+	}
 	_, isAbsent, shouldProbe := cache.gaps.lookUpGap(key)
 	if isAbsent {
 		return buffer, false, nil
@@ -218,7 +222,9 @@ func (db *DB) AppendValue(buffer []byte, space Space, key []byte) (result []byte
 		value, err := iterator.Value()
 		return append(buffer, value...), err == nil, err
 	}
-	if shouldProbe && iterator.Err() == nil {
+	if !shouldProbe {
+		db.recordMiss(space, cache.filter)
+	} else if iterator.Err() == nil {
 		iterator.probeGap(key)
 	}
 	return buffer, false, iterator.Err()

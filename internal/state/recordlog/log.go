@@ -30,6 +30,9 @@ const (
 	lowestStoredLevel = 5
 )
 
+// ErrRecordTooLong means that a record exceeds Cursor.MaxLength.
+var ErrRecordTooLong = errors.New("record exceeds the cursor's MaxLength")
+
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // Extent describes the valid prefix of a log. The owner stores it after Flush and passes it to Open.
@@ -185,6 +188,9 @@ func (log *Log) ReadNode(level uint8, index uint64) (merkle.Hash, error) {
 
 // Cursor reads records in any order, and nearby ascending ones without reading an offset.
 type Cursor struct {
+	// MaxLength, unless 0, makes a longer record fail with ErrRecordTooLong before it is read.
+	MaxLength uint64
+
 	log       *Log
 	reader    appendfile.Reader
 	nextIndex uint64 // The record at which reader stands; 0 if reader is not positioned.
@@ -224,7 +230,7 @@ func (cursor *Cursor) seekAndRead(index uint64) ([]byte, error) {
 		}
 		cursor.reader.Skip(checksumSize + length)
 	}
-	return readPayload(&cursor.reader, index)
+	return readPayload(&cursor.reader, index, cursor.MaxLength)
 }
 
 func readOffset(reader appendfile.Reader) (uint64, error) {
@@ -235,10 +241,13 @@ func readOffset(reader appendfile.Reader) (uint64, error) {
 	return binary.BigEndian.Uint64(encoded), nil
 }
 
-func readPayload(reader *appendfile.Reader, index uint64) ([]byte, error) {
+func readPayload(reader *appendfile.Reader, index, maxLength uint64) ([]byte, error) {
 	length, err := reader.ReadUvarint()
 	if err != nil {
 		return nil, err
+	}
+	if maxLength > 0 && length > maxLength {
+		return nil, ErrRecordTooLong
 	}
 	if length >= 1<<30 {
 		return nil, fmt.Errorf("%w: implausible length=%d", appendfile.ErrCorrupt, length)

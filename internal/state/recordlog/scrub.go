@@ -58,7 +58,7 @@ func (scrubber *Scrubber) compareGroup() error {
 	encoder := &scrubber.encoder
 	encoder.clearBuffers()
 	for range min(GroupLength, scrubber.end.RecordCount()-encoder.extent.RecordCount()) {
-		payload, err := readPayload(&scrubber.records, encoder.extent.RecordCount())
+		payload, err := readPayload(&scrubber.records, encoder.extent.RecordCount(), 0)
 		if err != nil {
 			return err
 		}

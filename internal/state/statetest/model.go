@@ -125,6 +125,7 @@ func (model *Model) applyTransaction() proof.Outcome {
 	case choice == 1:
 		bounds := chooseRange(random, schema)
 		model.requireScan(schema, model.Height()+1, bounds, model.writer.Scan(id, schema, bounds))
+		require.Len(model.t, model.collectRows(model.writer.ScanVersions(id, state.Range{})), len(model.newest[id]))
 	case choice < 4:
 		return proof.Outcome{Code: proof.OutcomeConflict, Table: id, Key: []byte{1}, WinningPosition: model.position - 1}
 	default:
@@ -140,7 +141,7 @@ func (model *Model) writeRow(schema *table.Schema) {
 		rowID %= 2
 	}
 	if random.IntN(50) == 0 {
-		payloadLength = random.IntN(10_000)
+		payloadLength = random.IntN(24_000)
 	}
 	write := NewWrite(schema, rowID, random.IntN(categoryCount), bytes.Repeat([]byte{byte(model.position)}, payloadLength))
 	if write.Position = model.position; random.IntN(4) == 0 {
