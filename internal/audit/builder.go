@@ -3,9 +3,11 @@ package audit
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/keyindex"
 	"github.com/vinterhall/vinterdb/internal/ledger"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/proof"
@@ -33,7 +35,20 @@ type builder struct {
 }
 
 // buildDocument proves the subject of query and passes a builder for the remainder to build.
-func buildDocument[T any](ctx context.Context, prover *Prover, query *Query, build func(*builder) *T) (*T, error) {
+// It retries while the key index is catching up.
+func buildDocument[T any](ctx context.Context, prover *Prover, query *Query, build func(*builder) *T) (document *T, err error) {
+	prover.waitUntil(ctx, func() bool {
+		document, err = buildDocumentOnce(ctx, prover, query, build)
+		isBackfilling := errors.Is(err, keyindex.ErrNotCovered)
+		if isBackfilling {
+			prover.requestBatch()
+		}
+		return !isBackfilling && !errors.Is(err, errNoKeyIndexAnchor)
+	})
+	return document, err
+}
+
+func buildDocumentOnce[T any](ctx context.Context, prover *Prover, query *Query, build func(*builder) *T) (*T, error) {
 	database, name, err := query.SplitTableName()
 	if err != nil {
 		return nil, err

@@ -124,21 +124,22 @@ func (prover *Prover) waitForAnchor(ctx context.Context, query *Query) (proof.He
 	if err != nil {
 		return 0, anchor{}, err
 	}
+	requiredHeight := height
+	if query.Time != nil {
+		requiredHeight++ // The proof of a time includes the next header.
+	}
 	var acquired anchor
-	prover.waitUntil(ctx, func() bool {
+	isCountersigned := prover.waitUntil(ctx, func() bool {
 		acquired.release()
-		acquired = prover.acquireAnchor(height)
-		return acquired.statement.LastHeight >= height && acquired.keyIndex != nil
+		acquired = prover.acquireAnchor(requiredHeight)
+		return acquired.statement.LastHeight >= requiredHeight
 	})
-	countersignedHeight := acquired.statement.LastHeight
-	if isNewest := query.Height == 0 && query.Time == nil; isNewest && countersignedHeight > 0 {
-		height = min(height, countersignedHeight)
+	quorumHeight := acquired.statement.LastHeight
+	if isNewest := query.Height == 0 && query.Time == nil; isCountersigned || isNewest && quorumHeight > 0 {
+		return min(height, quorumHeight), acquired, nil
 	}
-	if countersignedHeight < height {
-		acquired.release()
-		return 0, anchor{}, fmt.Errorf("%w: height=%d is not countersigned; a quorum has reached height=%d", ErrUnavailable, height, countersignedHeight)
-	}
-	return height, acquired, nil
+	acquired.release()
+	return 0, anchor{}, fmt.Errorf("%w: height=%d is not countersigned; a quorum has reached height=%d", ErrUnavailable, requiredHeight, quorumHeight)
 }
 
 func (prover *Prover) resolveHeight(ctx context.Context, query *Query) (proof.Height, error) {

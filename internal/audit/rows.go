@@ -11,17 +11,11 @@ import (
 	"github.com/vinterhall/vinterdb/proof/keyrun"
 )
 
+var errNoKeyIndexAnchor = fmt.Errorf("%w: this verifier's key index has no countersigned state", ErrUnavailable)
+
 // ProveRows proves a row, its absence, or all rows of a key range.
-func (prover *Prover) ProveRows(ctx context.Context, query Query) (document *claim.RowsDocument, err error) {
-	prover.waitUntil(ctx, func() bool {
-		document, err = buildDocument(ctx, prover, &query, func(builder *builder) *claim.RowsDocument { return builder.proveRows(&query) })
-		isBackfilling := errors.Is(err, keyindex.ErrNotCovered)
-		if isBackfilling {
-			prover.requestBatch()
-		}
-		return !isBackfilling
-	})
-	return document, err
+func (prover *Prover) ProveRows(ctx context.Context, query Query) (*claim.RowsDocument, error) {
+	return buildDocument(ctx, prover, &query, func(builder *builder) *claim.RowsDocument { return builder.proveRows(&query) })
 }
 
 func (builder *builder) proveRows(query *Query) *claim.RowsDocument {
@@ -57,8 +51,7 @@ func (builder *builder) proveRows(query *Query) *claim.RowsDocument {
 
 func (builder *builder) proveKeyRange(selection keyrun.Range) *keyrun.RangeProof {
 	if builder.keyIndex == nil {
-		builder.recordError(fmt.Errorf("%w: this verifier's key index has no countersigned state at height=%d yet; it is at height=%d",
-			ErrUnavailable, selection.Height, builder.KeyIndex.Height()))
+		builder.recordError(fmt.Errorf("%w at height=%d; it has reached height=%d", errNoKeyIndexAnchor, selection.Height, builder.KeyIndex.Height()))
 		return nil
 	}
 	// Blocks are hexadecimal in JSON and expand again as keys, so they get a fraction of the budget.

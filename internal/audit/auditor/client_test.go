@@ -143,6 +143,7 @@ func requireStatus(t *testing.T, err error, expectedStatusCode int, expectedMess
 
 func TestBadQueriesGetSpecificErrors(t *testing.T) {
 	dispute := newDispute(t)
+	dispute.AppendBatch()
 	for statusCode, queries := range map[int]map[string]audit.Query{
 		http.StatusBadRequest: {
 			"DATABASE.TABLE":          {Table: "offers"},
@@ -160,8 +161,9 @@ func TestBadQueriesGetSpecificErrors(t *testing.T) {
 			"ledger starts after":        {Table: offers, Time: new(proof.Timestamp(1))},
 		},
 		http.StatusServiceUnavailable: {
-			"quorum has reached height=9": newKeyQuery(1, 10),
-			"is not final":                {Table: offers, Time: new(dispute.GetTimestamp(9))},
+			"quorum has reached height=9":    newKeyQuery(1, 10),
+			"is not final":                   {Table: offers, Time: new(dispute.GetTimestamp(10))},
+			"height=10 is not countersigned": {Table: offers, Time: new(dispute.GetTimestamp(9))},
 		},
 	} {
 		for expectedMessage, query := range queries {

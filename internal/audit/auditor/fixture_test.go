@@ -29,7 +29,10 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB) *fixture {
-	verifier := audittest.New(t, audittest.Options{})
+	return connectFixture(t, audittest.New(t, audittest.Options{}))
+}
+
+func connectFixture(t testing.TB, verifier *audittest.Verifier) *fixture {
 	created := &fixture{Verifier: verifier, t: t, prover: audit.NewProver(verifier.Source)}
 	created.client = newClient(t, verifier.Trust, audittest.StartServer(t, created.prover, node.Grant{}))
 	return created
