@@ -4,14 +4,13 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/integrity"
 	"github.com/vinterhall/vinterdb/internal/logclient"
-	"github.com/vinterhall/vinterdb/internal/node"
 	"github.com/vinterhall/vinterdb/internal/notify"
 	"github.com/vinterhall/vinterdb/internal/transport"
+	"github.com/vinterhall/vinterdb/internal/verifier/verifierclient"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
 )
@@ -87,17 +86,13 @@ type gossip struct {
 	clocks  *clockMonitor
 }
 
-func listOtherVerifiers(runtime *node.Runtime) []proof.Node {
-	return slices.DeleteFunc(runtime.Endpoint.Membership().ListNodes(proof.RoleVerifier), func(peer proof.Node) bool { return peer.ID == runtime.Self.ID })
-}
-
 func (gossip *gossip) run(ctx context.Context) error {
 	endpoint := gossip.runtime.Endpoint
 	endpoint.Handle(gossipService, gossip.serveConnection)
 	var peers logclient.PeerGroup
 	defer peers.Wait()
 	for {
-		peers.Update(ctx, listOtherVerifiers(gossip.runtime), func(ctx context.Context, peer proof.Node) {
+		peers.Update(ctx, verifierclient.ListOtherVerifiers(gossip.runtime), func(ctx context.Context, peer proof.Node) {
 			endpoint.Maintain(ctx, peer, gossipService, gossip.runConnection)
 		})
 		if err := notify.Sleep(ctx, maxGossipInterval); err != nil {

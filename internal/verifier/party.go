@@ -26,6 +26,12 @@ type partyServer struct {
 }
 
 func (server *partyServer) registerServices() {
+	server.runtime.Endpoint.Handle(verifierclient.StatementService, func(_ context.Context, conn *transport.Conn) error {
+		if statement := server.tally.getStatement(); statement != nil {
+			return conn.Send(verifierclient.FrameKind, statement.Append(nil))
+		}
+		return nil
+	})
 	for service, handler := range map[string]transport.Handler{
 		verifierclient.SummaryService: server.serveSummaries, verifierclient.SignatureService: server.serveSignatures,
 	} {

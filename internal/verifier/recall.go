@@ -11,6 +11,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/ledger"
 	"github.com/vinterhall/vinterdb/internal/node"
 	"github.com/vinterhall/vinterdb/internal/transport"
+	"github.com/vinterhall/vinterdb/internal/verifier/verifierclient"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
 )
@@ -62,7 +63,7 @@ func FindMaxSnapshotHeight(ctx context.Context, runtime *node.Runtime, store *le
 		}
 		admissionHeight = applied.Height
 	}
-	peers := listOtherVerifiers(runtime)
+	peers := verifierclient.ListOtherVerifiers(runtime)
 	signedHeights := make([]proof.Height, len(peers))
 	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
 	defer cancel()

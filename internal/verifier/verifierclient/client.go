@@ -136,11 +136,8 @@ func (client *Client) GetQuorumStatement() *proof.QuorumStatement {
 		if statement.LastHeight > store.Height() {
 			continue
 		}
-		if client.statement == nil || statement.LastHeight > client.statement.LastHeight {
-			root, err := store.RootAt(statement.LastHeight)
-			if err == nil && root == statement.LogRoot && statement.Verify(store.Membership().At(statement.LastHeight)) == nil {
-				client.statement = statement
-			}
+		if (client.statement == nil || statement.LastHeight > client.statement.LastHeight) && verifyStatement(store, statement) == nil {
+			client.statement = statement
 		}
 		client.unchecked = client.unchecked[index+1:]
 		break
