@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 
+	"github.com/vinterhall/vinterdb/internal/signature"
 	"github.com/vinterhall/vinterdb/internal/transport"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -74,6 +75,7 @@ func LoadIdentity(config Config) (identity Identity, err error) {
 	if identity.Genesis, err = proof.LoadGenesis(config.GenesisFile); err != nil {
 		return Identity{}, err
 	}
+	identity.Genesis.SignatureVerifier = new(signature.Verifier)
 	if identity.InitialMembership, err = LoadMembership(identity.Genesis, config.MembershipFile); err != nil {
 		return Identity{}, err
 	}

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"sync/atomic"
 	"time"
 
@@ -20,8 +19,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/notify"
 	"github.com/vinterhall/vinterdb/internal/replica/autoincrement"
 	"github.com/vinterhall/vinterdb/internal/replica/sibling"
-	"github.com/vinterhall/vinterdb/internal/sql"
-	"github.com/vinterhall/vinterdb/internal/sql/engine"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/internal/verifier/verifierclient"
 	"github.com/vinterhall/vinterdb/proof"
@@ -132,32 +129,6 @@ func (r *replica) drainCommits() {
 	for isDrained := false; !isDrained; time.Sleep(pollInterval) {
 		isDrained = r.activeCommitCount.Load() == 0 || time.Now().After(deadline)
 	}
-}
-
-func (r *replica) serveSQL(ctx context.Context) error {
-	config := r.runtime.Config.SQL
-	password, err := node.LoadSecretFile(config.AdminPasswordFile)
-	if err != nil {
-		return err
-	}
-	listener, err := net.Listen("tcp", config.Listen)
-	if err != nil {
-		return err
-	}
-	defer listener.Close()
-	host, _, _ := net.SplitHostPort(listener.Addr().String())
-	server, err := sql.NewServer(sql.Config{
-		Listener: listener, TLS: r.runtime.ClientTLS, RequireTLS: !node.IsLoopbackHost(host),
-		MaxConnections: config.MaxConnections, Logger: r.runtime.Logger,
-		Engine: engine.Config{
-			Node: r, AdminUser: config.AdminUser, AdminPassword: password, PartySecret: r.runtime.PartySecret,
-			QueryMemoryLimit: int64(config.QueryMemoryMiB) << 20,
-		},
-	})
-	if err != nil {
-		return err
-	}
-	return server.Serve(ctx)
 }
 
 func (r *replica) getStatus() node.Status {

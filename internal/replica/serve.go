@@ -1,0 +1,71 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"net"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/durable"
+	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/internal/sql"
+	"github.com/vinterhall/vinterdb/internal/sql/engine"
+)
+
+const (
+	// caughtUpFileName is an empty file which records that this disk has been current at least once.
+	caughtUpFileName = "caught-up"
+	// isolationTimeout is how long a starting node tries to catch up before it serves stale reads.
+	isolationTimeout = 3 * time.Second
+)
+
+// waitUntilServable delays SQL until the node has caught up. A node that starts while it is cut off
+// serves stale reads instead, unless its disk has never held the current state.
+func (r *replica) waitUntilServable(ctx context.Context) error {
+	start, path := time.Now(), r.runtime.GetDataPath(caughtUpFileName)
+	_, err := r.runtime.FS.Stat(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	wasCaughtUp := err == nil
+	err = r.waitUntil(ctx, func() bool {
+		current := r.view.Load()
+		hasAppliedKnownBatches := current.height >= max(r.Ledger().Height(), r.follower.Subscriber.ReceivedHeight())
+		isStalled := current.height == r.Ledger().Height() && time.Since(current.appliedTime) > isolationTimeout
+		return !r.isStale(current) || wasCaughtUp && time.Since(start) > isolationTimeout && (hasAppliedKnownBatches || isStalled)
+	})
+	if err != nil || wasCaughtUp {
+		return err
+	}
+	return durable.WriteFile(r.runtime.FS, path, nil)
+}
+
+func (r *replica) serveSQL(ctx context.Context) error {
+	config := r.runtime.Config.SQL
+	password, err := node.LoadSecretFile(config.AdminPasswordFile)
+	if err != nil {
+		return err
+	}
+	if err := r.waitUntilServable(ctx); err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", config.Listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	host, _, _ := net.SplitHostPort(listener.Addr().String())
+	server, err := sql.NewServer(sql.Config{
+		Listener: listener, TLS: r.runtime.ClientTLS, RequireTLS: !node.IsLoopbackHost(host),
+		MaxConnections: config.MaxConnections, Logger: r.runtime.Logger,
+		Engine: engine.Config{
+			Node: r, AdminUser: config.AdminUser, AdminPassword: password, PartySecret: r.runtime.PartySecret,
+			QueryMemoryLimit: int64(config.QueryMemoryMiB) << 20,
+		},
+	})
+	if err != nil {
+		return err
+	}
+	return server.Serve(ctx)
+}
