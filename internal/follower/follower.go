@@ -10,13 +10,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vinterhall/vinterdb/internal/durable"
 	"github.com/vinterhall/vinterdb/internal/integrity"
 	"github.com/vinterhall/vinterdb/internal/ledger"
 	"github.com/vinterhall/vinterdb/internal/node"
 	"github.com/vinterhall/vinterdb/internal/relay"
 	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/state"
+	"github.com/vinterhall/vinterdb/internal/statesync"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -31,6 +31,8 @@ type Options struct {
 	// DiscardAbove durably discards what the role has derived from the batches above height, which a
 	// fork recovery is about to remove. It may be called again after a crash.
 	DiscardAbove func(height proof.Height) error
+	// FindMaxSnapshotHeight, if set, limits the heights that the node copies instead of replaying.
+	FindMaxSnapshotHeight func(ctx context.Context, runtime *node.Runtime, store *ledger.Store) (proof.Height, error)
 }
 
 // Follower keeps a party node's ledger and state current. Its exported fields never change.
@@ -42,6 +44,7 @@ type Follower struct {
 
 	runtime        *node.Runtime
 	options        Options
+	corruption     atomic.Pointer[error]
 	committedCount atomic.Uint64
 	abortedCount   atomic.Uint64
 }
@@ -58,8 +61,17 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Followe
 	runtime.Endpoint.SetMembership(store.Membership().Latest())
 	follower := &Follower{Ledger: store, runtime: runtime, options: options}
 	server := relay.NewServer(relay.ServerConfig{Endpoint: runtime.Endpoint, Store: store, Logger: runtime.Logger})
-	if follower.Guard, err = integrity.OpenGuard(ctx, runtime, store, follower.discardAbove); err == nil {
+	discardAbove := func(height proof.Height) error {
+		if err := statesync.RollBackState(ctx, follower.getStateOptions(), height); err != nil {
+			return err
+		}
+		return options.DiscardAbove(height)
+	}
+	if follower.Guard, err = integrity.OpenGuard(ctx, runtime, store, discardAbove); err == nil {
 		err = follower.openState()
+	}
+	if errors.Is(err, state.ErrCorrupt) && follower.Guard != nil {
+		err = follower.recoverState(ctx, err)
 	}
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
@@ -68,6 +80,7 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Followe
 		Endpoint: runtime.Endpoint, Store: store, Server: server, Self: runtime.Self, Logger: runtime.Logger,
 		OnEvidence: follower.Guard.ReportEvidence,
 	})
+	statesync.Serve(runtime.Endpoint, follower.State)
 	runtime.RegisterCounter("committed_transactions_total", "Replayed transactions of all parties that committed.", follower.committedCount.Load)
 	runtime.RegisterCounter("aborted_transactions_total", "Replayed transactions of all parties that aborted.", follower.abortedCount.Load)
 	runtime.RegisterGauge("replay_backlog_batches", "Checkpointed batches that this node has not replayed.", func() float64 {
@@ -91,27 +104,27 @@ func (follower *Follower) openState() (err error) {
 	}
 	if stateHeight, ledgerHeight := follower.State.Height(), follower.Ledger.Height(); stateHeight > ledgerHeight {
 		return errors.Join(follower.State.Close(), fmt.Errorf(
-			"%w: the state is at height=%d but the ledger ends at height=%d; empty data_dir to copy both from a peer",
-			durable.ErrCorrupt, stateHeight, ledgerHeight))
+			"%w: the state is at height=%d but the ledger ends at height=%d", state.ErrCorrupt, stateHeight, ledgerHeight))
 	}
 	return nil
-}
-
-func (follower *Follower) discardAbove(height proof.Height) error {
-	if err := follower.runtime.RemoveDataPath(StateDirectoryName); err != nil {
-		return err
-	}
-	return follower.options.DiscardAbove(height)
 }
 
 // Run follows the ledger until ctx ends or a store fails. After each batch is visible in State it calls
 // onApplied, which may be nil and delays replay for as long as it runs.
 func (follower *Follower) Run(ctx context.Context, onApplied func(*proof.Batch, *replay.Result) error) error {
+	initialLedgerHeight := follower.Ledger.Height()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return follower.Subscriber.Run(ctx) })
 	group.Go(func() error { return follower.Guard.Run(ctx) })
 	group.Go(func() error { return integrity.MaintainLedger(ctx, follower.runtime, follower.Ledger) })
-	group.Go(func() error { return follower.replayLedger(ctx, onApplied) })
+	group.Go(func() error {
+		err := follower.fetchSnapshotIfFarBehind(ctx, initialLedgerHeight)
+		if err == nil {
+			group.Go(func() error { return follower.recordStateError(follower.scrubState(ctx)) })
+			err = follower.replayLedger(ctx, onApplied)
+		}
+		return follower.recordStateError(err)
+	})
 	group.Go(func() error {
 		select {
 		case <-ctx.Done():
@@ -119,15 +132,28 @@ func (follower *Follower) Run(ctx context.Context, onApplied func(*proof.Batch, 
 		case <-follower.Ledger.Failed():
 			return follower.Ledger.Err()
 		case <-follower.State.Failed():
-			return follower.State.Err()
+			return follower.recordStateError(follower.State.Err())
 		}
 	})
 	return group.Wait()
 }
 
-// Close makes the applied height durable and closes the stores. Run must have returned.
+// recordStateError remembers corruption for Close, and returns err.
+func (follower *Follower) recordStateError(err error) error {
+	if errors.Is(err, state.ErrCorrupt) {
+		follower.corruption.CompareAndSwap(nil, &err)
+	}
+	return err
+}
+
+// Close makes the applied height durable and closes the stores. Run must have returned. If corrupt state
+// ended Run, Close repairs or deletes it and returns node.ErrRestart.
 func (follower *Follower) Close() error {
-	return errors.Join(follower.State.Close(), follower.Ledger.Close())
+	err := follower.State.Close()
+	if cause := follower.corruption.Load(); cause != nil {
+		err = follower.recoverState(context.Background(), *cause)
+	}
+	return errors.Join(err, follower.Ledger.Close())
 }
 
 // GetStatus returns the status fields that do not depend on the role.

@@ -55,7 +55,8 @@ type verifier struct {
 // Run runs a verifier until ctx ends or I/O fails. It is a node.RoleFunc.
 func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	source, err := follower.Open(ctx, runtime, follower.Options{
-		DiscardAbove: func(height proof.Height) error { return discardAbove(runtime, height) },
+		DiscardAbove:          func(height proof.Height) error { return discardAbove(runtime, height) },
+		FindMaxSnapshotHeight: FindMaxSnapshotHeight,
 	})
 	if err != nil {
 		return err

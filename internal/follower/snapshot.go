@@ -1,0 +1,103 @@
+package follower
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/internal/statesync"
+	"github.com/vinterhall/vinterdb/internal/verifier/verifierclient"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+const (
+	// A starting node copies state instead of replaying if its ledger lacks snapshotLedgerGap batches,
+	// as on an old or empty disk, or its state lacks snapshotStateGap, as after an interrupted copy.
+	snapshotLedgerGap = 1_000
+	snapshotStateGap  = 50_000
+	// peerSilenceTimeout is how long a starting node waits for progress before it replays what it has.
+	peerSilenceTimeout = 2 * time.Second
+)
+
+// fetchSnapshotIfFarBehind returns node.ErrRestart if it advanced the state, because the role has not
+// seen the skipped batches. Replay reaches the same state, so a failed copy is not an error.
+func (follower *Follower) fetchSnapshotIfFarBehind(ctx context.Context, initialLedgerHeight proof.Height) error {
+	initialHeight, networkHeight := follower.State.Height(), follower.waitForNetworkHeight(ctx)
+	if networkHeight < initialLedgerHeight+snapshotLedgerGap && networkHeight < initialHeight+snapshotStateGap {
+		return nil
+	}
+	if err := follower.fetchSnapshot(ctx, networkHeight); err != nil && ctx.Err() == nil {
+		follower.runtime.Logger.Warn("no complete snapshot is available; replaying instead", "error", err)
+	}
+	if height := follower.State.Height(); height > initialHeight {
+		return fmt.Errorf("%w: installed a verified snapshot of heights %d to %d", node.ErrRestart, initialHeight+1, height)
+	}
+	return ctx.Err()
+}
+
+// waitForNetworkHeight returns the newest checkpoint height that a peer reports, or the local one.
+func (follower *Follower) waitForNetworkHeight(ctx context.Context) proof.Height {
+	ctx, cancel := context.WithTimeout(ctx, peerSilenceTimeout)
+	defer cancel()
+	for {
+		freshnessChanged, ledgerChanged := follower.Subscriber.Changed(), follower.Ledger.Changed()
+		localHeight, receivedHeight := follower.Ledger.Height(), follower.Subscriber.ReceivedHeight()
+		if receivedHeight > localHeight || follower.Subscriber.IsFresh(localHeight) || ctx.Err() != nil {
+			return max(localHeight, receivedHeight)
+		}
+		select {
+		case <-ctx.Done():
+		case <-freshnessChanged:
+		case <-ledgerChanged:
+		}
+	}
+}
+
+func (follower *Follower) fetchSnapshot(ctx context.Context, networkHeight proof.Height) error {
+	for height := follower.Ledger.Height(); height < networkHeight; height = follower.Ledger.Height() {
+		stepContext, cancel := context.WithTimeout(ctx, peerSilenceTimeout)
+		err := follower.Ledger.WaitForHeight(stepContext, height+1)
+		cancel()
+		if err != nil {
+			return fmt.Errorf("copy the ledger above height=%d: %w", height, err)
+		}
+	}
+	statement, err := verifierclient.FetchQuorumStatement(ctx, follower.runtime, follower.Ledger)
+	if err != nil {
+		return err
+	}
+	target := statesync.NewTarget(statement.Statement)
+	if follower.options.FindMaxSnapshotHeight != nil {
+		maxHeight, err := follower.options.FindMaxSnapshotHeight(ctx, follower.runtime, follower.Ledger)
+		if err != nil {
+			return err
+		}
+		target.Height = min(target.Height, maxHeight)
+	}
+	if target.Height <= follower.State.Height() {
+		return nil
+	}
+	return follower.getStateClient().FetchSnapshot(ctx, follower.State, target)
+}
+
+func (follower *Follower) getStateClient() statesync.Client {
+	return statesync.Client{Endpoint: follower.runtime.Endpoint, ListPeers: follower.listStatePeers}
+}
+
+// listStatePeers returns the party's other nodes, and then the other parties' nodes in random order.
+func (follower *Follower) listStatePeers() []proof.Node {
+	var siblings, others []proof.Node
+	for peer := range follower.runtime.Endpoint.Membership().Nodes() {
+		switch self := follower.runtime.Self; {
+		case peer.Role == proof.RoleLog || peer.ID == self.ID:
+		case peer.Party == self.Party:
+			siblings = append(siblings, peer)
+		default:
+			others = append(others, peer)
+		}
+	}
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	return append(siblings, others...)
+}
