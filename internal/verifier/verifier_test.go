@@ -1,0 +1,205 @@
+package verifier
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/follower"
+	"github.com/vinterhall/vinterdb/internal/integrity"
+	"github.com/vinterhall/vinterdb/internal/ledger/ledgertest"
+	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/internal/transport"
+	"github.com/vinterhall/vinterdb/internal/verifier/verifierclient"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/prooftest"
+)
+
+func TestSignaturesSurvivePowerLossAndAreEqualAfterDiskLoss(t *testing.T) {
+	network, random := newTestNetwork(t, 1), rand.New(rand.NewPCG(1, 1))
+	disk := vfs.NewCrashableMem()
+	var oldDisk *vfs.MemFS
+	for round := range 8 {
+		previousHeight := network.log.Height()
+		network.commitBatches(100)
+		verifier := network.startVerifier(1, disk)
+		status := network.waitForStatus(verifier, func(status node.Status) bool { return status.CountersignedHeight > previousHeight })
+		disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: round % 2 * 50, RNG: random})
+		verifier.stop()
+		log, err := openSignatureLog(disk, "/data/"+signatureFileName)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, log.getNewest().LastHeight, status.CountersignedHeight, "a published signature was not durable")
+		require.NoError(t, log.close())
+		if round == 2 {
+			oldDisk = disk.CrashClone(vfs.CrashCloneCfg{})
+		}
+	}
+	var expected []proof.Countersignature
+	for _, fileSystem := range []vfs.FS{disk, oldDisk, vfs.NewMem()} {
+		verifier := network.startVerifier(1, fileSystem)
+		actual := network.requireContiguousSignatures(verifier)
+		verifier.stop()
+		if expected == nil {
+			expected = actual
+		}
+		require.Equal(t, expected, actual)
+	}
+	// Intervals end at multiples of 5 batches and before multiples of 7 ms, however far replay lags.
+	for index, lastHeight := range []proof.Height{5, 6, 10, 13, 15, 20, 25, 27} {
+		require.Equal(t, lastHeight, expected[index].LastHeight)
+	}
+}
+
+func TestQuorumFormsOnlyWithEnoughPartiesAndSurvivesRestart(t *testing.T) {
+	network, disk := newTestNetwork(t, 4), vfs.NewMem()
+	height := network.commitBatches(30)
+	first, second := network.startVerifier(1, disk), network.startVerifier(2, vfs.NewMem())
+	status := network.waitForStatus(first, func(status node.Status) bool {
+		return status.CountersignedHeight == height && status.Parties[1].CountersignedHeight == height
+	})
+	require.Zero(t, status.QuorumHeight)
+
+	hasQuorum := func(status node.Status) bool { return status.QuorumHeight == height }
+	third := network.startVerifier(3, vfs.NewMem())
+	network.waitForStatus(first, hasQuorum)
+	statement, err := verifierclient.FetchQuorumStatement(t.Context(), second.Runtime, network.log)
+	require.NoError(t, err)
+	require.Equal(t, height, statement.LastHeight)
+
+	third.stop()
+	network.commitBatches(30)
+	for name, expected := range map[string]proof.Height{"party3-verifier": height, "party4-verifier": 0} {
+		idle := network.startNode(name, proof.RoleVerifier, vfs.NewMem(), waitForCancellation)
+		actual, err := FindMaxSnapshotHeight(t.Context(), idle.Runtime, network.log)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual, "%s may copy only what it has signed", name)
+	}
+	second.stop()
+	first.stop()
+	network.waitForStatus(network.startVerifier(1, disk), hasQuorum)
+}
+
+func TestKeyRotationDuringAnOutageSkipsNoInterval(t *testing.T) {
+	network := newTestNetwork(t, 1)
+	network.commitBatches(12)
+	membership := network.log.Membership().Latest()
+	nodes := slices.Clone(membership.Parties[0].Nodes)
+	nodes[1].PublicKey = proof.GetPublicKey(prooftest.DeriveKey("rotated"))
+	change, err := prooftest.ApproveAction(membership, proof.ConfigAction{SetPartyNodes: &proof.PartyNodes{Party: 1, Nodes: nodes}})
+	require.NoError(t, err)
+	ledgertest.CommitBatch(t, network.log, change)
+	network.commitBatches(12)
+	network.writeJSON("membership", node.NewMembershipFile([]*proof.ConfigChange{change}))
+	network.writeKey("party1-verifier", "rotated")
+	network.writeKey("party1-verifier"+previousKeySuffix, "party1-verifier")
+	network.requireContiguousSignatures(network.startVerifier(1, vfs.NewMem()))
+}
+
+func sendGossip(t *testing.T, sender, receiver testNode, message gossipMessage) {
+	clustertest.WaitUntil(t, func() error {
+		return sender.Endpoint.Call(t.Context(), receiver.Self, gossipService, func(_ context.Context, conn *transport.Conn) error {
+			err := conn.Send(gossipFrame, message.encode())
+			if err == nil {
+				_, _, err = conn.Receive(clustertest.Timeout)
+			}
+			return err
+		})
+	})
+}
+
+func TestDissentWithoutQuorumRaisesAnAlarmThatAccusesNeitherSide(t *testing.T) {
+	network := newTestNetwork(t, 2)
+	network.commitBatches(12)
+	honest := network.startVerifier(1, vfs.NewMem())
+	signatures := network.requireContiguousSignatures(honest)
+	liar := network.startNode("party2-verifier", proof.RoleVerifier, vfs.NewMem(), waitForCancellation)
+	signAsLiar := func(statement proof.Statement) proof.Countersignature {
+		return statement.Sign(liar.InitialMembership.NetworkID, liar.Self.ID, liar.PrivateKey)
+	}
+	badlySigned := signAsLiar(signatures[3].Statement)
+	badlySigned.Signature[0] ^= 1
+	signatures[1].ResultRoot[0] ^= 1
+	sendGossip(t, liar, honest, gossipMessage{offer: signatureOffer{signatures: []proof.Countersignature{
+		signAsLiar(signatures[0].Statement), signAsLiar(signatures[1].Statement), signatures[2], badlySigned,
+	}}})
+	status := network.waitForStatus(honest, func(status node.Status) bool { return len(status.Alarms) > 0 })
+	require.EqualValues(t, 5, status.QuorumHeight)
+	require.EqualValues(t, 5, status.Parties[1].CountersignedHeight)
+	require.Empty(t, status.Alarms[0].EvidenceFile)
+	require.Contains(t, status.Alarms[0].Message, "--from-height 6 --to-height 6")
+}
+
+func TestWitnessNeedsNoReplay(t *testing.T) {
+	network := newTestNetwork(t, 2)
+	witness := network.startNode("party1-verifier", proof.RoleVerifier, vfs.NewMem(), func(ctx context.Context, runtime *node.Runtime) error {
+		source, err := follower.Open(ctx, runtime, follower.Options{})
+		if err != nil {
+			return err
+		}
+		defer source.Close()
+		group, ctx := errgroup.WithContext(ctx)
+		group.Go(func() error { return source.Subscriber.Run(ctx) })
+		group.Go(func() error { return verifySource(ctx, runtime, source) })
+		return group.Wait()
+	})
+	peer := network.startNode("party2-verifier", proof.RoleVerifier, vfs.NewMem(), waitForCancellation)
+	otherBranch := ledgertest.OpenStore(t, peer.Genesis)
+	for range 3 {
+		ledgertest.CommitBatch(t, otherBranch, nil, []byte("other"))
+	}
+	// The checkpoint arrives once, before the ledger has reached it.
+	sendGossip(t, peer, witness, gossipMessage{report: integrity.Report{Checkpoint: otherBranch.Checkpoint()}})
+	network.commitBatches(5)
+	status := network.waitForStatus(witness, func(status node.Status) bool { return len(status.Alarms) > 0 })
+	require.Zero(t, status.Height)
+	require.Equal(t, node.AlarmFork, status.Alarms[0].Kind)
+	require.EqualValues(t, 3, status.Alarms[0].Height)
+}
+
+func TestSignatureLogRecoversATornTailAndAbandonsABranch(t *testing.T) {
+	const baseHeight, syncedCount = math.MaxUint64 - 10_000, 1000
+	disk := vfs.NewCrashableMem()
+	log, err := openSignatureLog(disk, "/log")
+	require.NoError(t, err)
+	var expected []proof.Countersignature
+	for index := range proof.Height(syncedCount + maxUnsyncedSignatures) {
+		if index == syncedCount {
+			require.NoError(t, log.syncEntries())
+		}
+		statement := proof.Statement{Epoch: math.MaxUint64, FirstHeight: baseHeight + 2*index, LastHeight: baseHeight + 2*index + 1}
+		expected = append(expected, proof.Countersignature{Statement: statement, NodeSignature: proof.NodeSignature{Node: math.MaxUint32, Signature: proof.Signature{63: 1}}})
+		require.NoError(t, log.appendEntry(expected[index]))
+	}
+	require.Equal(t, expected[syncedCount-1], log.getNewest())
+	readAll := func(fileSystem vfs.FS) []proof.Countersignature {
+		log, err := openSignatureLog(fileSystem, "/log")
+		require.NoError(t, err)
+		signatures, err := log.readFrom(0, math.MaxInt)
+		require.NoError(t, err)
+		return signatures
+	}
+	for seed := range uint64(10) {
+		crashed := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 70, RNG: rand.New(rand.NewPCG(seed, 0))})
+		actual := readAll(crashed)
+		require.Equal(t, expected[:max(len(actual), syncedCount)], actual)
+		require.NoError(t, abandonSignatures(crashed, "/log", "/", expected[300].LastHeight))
+		require.Equal(t, expected[:300], readAll(crashed))
+	}
+}
+
+func FuzzDecodeGossipMessage(f *testing.F) {
+	f.Add(gossipMessage{integrity.Report{Checkpoint: &proof.Checkpoint{}}, 5, signatureOffer{make([]proof.Countersignature, 2), []proof.Height{7}}}.encode())
+	f.Add([]byte{0, 1, 2, 1, '{', 0, 0, 0})
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		if message, err := decodeGossipMessage(payload); err == nil {
+			require.Equal(t, payload, message.encode())
+		}
+	})
+}
