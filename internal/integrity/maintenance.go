@@ -27,7 +27,7 @@ const (
 	scrubStepInterval       = 250 * time.Millisecond
 	// The pause after a pass is scrubPauseFactor times its duration, within these bounds.
 	scrubPauseFactor = 20
-	minScrubPause    = 5 * time.Second
+	minScrubPause    = 15 * time.Second
 	maxScrubPause    = time.Hour
 
 	scrubCursorFileName     = "ledger-scrub"

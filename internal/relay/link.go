@@ -54,8 +54,14 @@ func (link *link) getState() linkState {
 
 func (link *link) updateState(update func(*linkState)) {
 	link.mutex.Lock()
+	previous := link.state
 	update(&link.state)
+	// One more heartbeat from a healthy source cannot change the selection.
+	isSteady := link.state.heartbeatAt.After(previous.heartbeatAt) && link.state.healthySince.Equal(previous.healthySince) && link.state.term == previous.term
 	link.mutex.Unlock()
+	if isSteady {
+		return
+	}
 	select {
 	case link.subscriber.linkChanges <- struct{}{}:
 	default:

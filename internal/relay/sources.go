@@ -19,8 +19,7 @@ const (
 	// stableDuration is how long a sibling must be healthy to replace a source that works.
 	stableDuration = time.Second
 	// failurePenalty is how long a source that broke its stream ranks below the others.
-	failurePenalty    = 3 * time.Second
-	selectionInterval = 250 * time.Millisecond
+	failurePenalty = 3 * time.Second
 )
 
 // listUpstreamSiblings returns the nodes of self's party that precede it: replicas by ID, then
@@ -85,8 +84,8 @@ func selectSource(candidates []candidate, ledgerHeight proof.Height, now time.Ti
 	return best, found
 }
 
-// maintainSources keeps a link to each upstream sibling, and to each log node unless a stable
-// sibling is the source, and subscribes on the best link.
+// maintainSources subscribes on the best link. It keeps links to all upstream siblings and log nodes
+// until a stable sibling is the source, and then only to the siblings that could replace it.
 func (subscriber *Subscriber) maintainSources(ctx context.Context) error {
 	config := subscriber.config
 	links := map[proof.Node]*link{}
@@ -94,7 +93,7 @@ func (subscriber *Subscriber) maintainSources(ctx context.Context) error {
 	defer running.Wait()
 	ctx, stopLinks := context.WithCancel(ctx)
 	defer stopLinks()
-	for timer := time.NewTimer(selectionInterval); ; timer.Reset(selectionInterval) {
+	for timer := time.NewTimer(heartbeatTimeout); ; {
 		if err := proof.CheckVersion("the ledger", config.Store.Membership().Latest().FormatVersion); err != nil {
 			return fmt.Errorf("stopped after height=%d: %w", config.Store.Height(), err)
 		}
@@ -109,7 +108,8 @@ func (subscriber *Subscriber) maintainSources(ctx context.Context) error {
 		}
 		source, found := selectSource(candidates, config.Store.Height(), now)
 		if found && source.isStableSibling(now) {
-			peers = siblings
+			// Standby links would double the idle cost, and a new one takes only a few round trips.
+			peers = siblings[:slices.Index(siblings, source.peer)+1]
 		}
 		if source.peer.Name != subscriber.SourceName() {
 			subscriber.sourceName.Store(new(source.peer.Name))
@@ -130,6 +130,11 @@ func (subscriber *Subscriber) maintainSources(ctx context.Context) error {
 				running.Go(func() { config.Endpoint.Maintain(linkContext, peer, ServiceName, link.runConnection) })
 			}
 		}
+		delay := heartbeatTimeout
+		if source.isHealthy(now) {
+			delay -= now.Sub(source.heartbeatAt)
+		}
+		timer.Reset(delay)
 		select {
 		case <-subscriber.linkChanges:
 		case <-timer.C:

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vinterhall/vinterdb/internal/ledger"
+	"github.com/vinterhall/vinterdb/internal/notify"
 	"github.com/vinterhall/vinterdb/internal/transport"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -82,10 +83,8 @@ func (subscriber *Subscriber) syncPeriodically(ctx context.Context) error {
 		if err := store.WaitForHeight(ctx, store.SyncedHeight()+1); err != nil {
 			return err
 		}
-		select {
-		case <-time.After(syncInterval):
-		case <-ctx.Done():
-			return ctx.Err()
+		if err := notify.Sleep(ctx, syncInterval); err != nil {
+			return err
 		}
 		if err := store.Sync(); err != nil {
 			return err

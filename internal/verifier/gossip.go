@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/integrity"
-	"github.com/vinterhall/vinterdb/internal/logclient"
-	"github.com/vinterhall/vinterdb/internal/notify"
 	"github.com/vinterhall/vinterdb/internal/transport"
 	"github.com/vinterhall/vinterdb/internal/verifier/verifierclient"
 	"github.com/vinterhall/vinterdb/proof"
@@ -26,7 +24,7 @@ const (
 	// The intervals grow with the number of parties, which keeps a verifier's message rate constant.
 	gossipIntervalPerParty    = 25 * time.Millisecond
 	maxGossipInterval         = time.Second
-	keepaliveIntervalPerParty = 500 * time.Millisecond
+	keepaliveIntervalPerParty = 2 * time.Second
 )
 
 // signatureOffer holds the sender's newest countersignature, those that the receiver has requested,
@@ -87,18 +85,8 @@ type gossip struct {
 }
 
 func (gossip *gossip) run(ctx context.Context) error {
-	endpoint := gossip.runtime.Endpoint
-	endpoint.Handle(gossipService, gossip.serveConnection)
-	var peers logclient.PeerGroup
-	defer peers.Wait()
-	for {
-		peers.Update(ctx, verifierclient.ListOtherVerifiers(gossip.runtime), func(ctx context.Context, peer proof.Node) {
-			endpoint.Maintain(ctx, peer, gossipService, gossip.runConnection)
-		})
-		if err := notify.Sleep(ctx, maxGossipInterval); err != nil {
-			return err
-		}
-	}
+	gossip.runtime.Endpoint.Handle(gossipService, gossip.serveConnection)
+	return verifierclient.MaintainPeers(ctx, gossip.runtime, gossip.ledger, verifierclient.ListOtherVerifiers, gossipService, gossip.runConnection)
 }
 
 func (gossip *gossip) scaleByPartyCount(perParty time.Duration) time.Duration {

@@ -26,6 +26,7 @@ import (
 
 const (
 	checkInterval         = 250 * time.Millisecond
+	idleCheckInterval     = time.Second
 	keyIndexDirectoryName = "keyindex"
 	statementFileName     = "quorum-statement"
 	statementSaveInterval = 5 * time.Second
@@ -129,15 +130,22 @@ func discardAbove(runtime *node.Runtime, height proof.Height) error {
 // runChecks runs the checks that depend on the passage of time.
 func (verifier *verifier) runChecks(ctx context.Context) error {
 	savedStatement, savedAt := verifier.tally.getStatement(), time.Now()
-	for {
-		if err := notify.Sleep(ctx, checkInterval); err != nil {
+	for delay, knownAlarmCount := checkInterval, 0; ; {
+		if err := notify.Sleep(ctx, delay); err != nil {
 			return err
 		}
 		height := verifier.ledger.Height()
+		if delay = checkInterval; height == verifier.clocks.sampledHeight && verifier.witness.probe == nil {
+			delay = idleCheckInterval
+		}
 		err := errors.Join(
 			verifier.witness.checkSightings(verifier.source.Subscriber.GetNewestConfirmation()),
 			verifier.clocks.checkNewestBatch(height, verifier.source.Subscriber.IsFresh(height)),
 			verifier.tally.raiseOpenDisputes(time.Now()))
+		if alarmCount := len(verifier.runtime.Alarms.ListActive()); alarmCount != knownAlarmCount {
+			knownAlarmCount = alarmCount
+			verifier.tally.changes.Broadcast() // This sends a summary to the party's replicas.
+		}
 		if statement := verifier.tally.getStatement(); statement != savedStatement && time.Since(savedAt) >= statementSaveInterval {
 			savedStatement, savedAt, err = statement, time.Now(), errors.Join(err, verifier.saveStatement())
 		}

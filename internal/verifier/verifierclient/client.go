@@ -22,7 +22,11 @@ import (
 	"github.com/vinterhall/vinterdb/proof/canon"
 )
 
-const reportInterval = time.Second
+const (
+	reportInterval = time.Second
+	// idleReportInterval applies while the checkpoint stays the same. It is below ReceiveTimeout.
+	idleReportInterval = 3 * time.Second
+)
 
 // Config configures New. Every field is required.
 type Config struct {
@@ -47,22 +51,32 @@ type Client struct {
 // New returns a Client, which connects during Run.
 func New(config Config) *Client { return &Client{config: config} }
 
-func (client *Client) listVerifiers() []proof.Node {
-	runtime := client.config.Runtime
+func listOwnVerifiers(runtime *node.Runtime) []proof.Node {
 	party, _ := runtime.Endpoint.Membership().FindParty(runtime.Self.Party)
 	return slices.DeleteFunc(slices.Clone(party.Nodes), func(peer proof.Node) bool { return peer.Role != proof.RoleVerifier })
 }
 
 // Run maintains the connection until ctx ends, and returns ctx.Err().
 func (client *Client) Run(ctx context.Context) error {
+	return MaintainPeers(ctx, client.config.Runtime, client.config.Ledger, listOwnVerifiers, SummaryService, client.runConnection)
+}
+
+// MaintainPeers keeps a connection to each result of listPeers until ctx ends. Only a batch can change
+// the membership, so it calls listPeers again only after store has changed.
+func MaintainPeers(ctx context.Context, runtime *node.Runtime, store *ledger.Store, listPeers func(*node.Runtime) []proof.Node, service string, handler transport.Handler) error {
 	var peers logclient.PeerGroup
 	defer peers.Wait()
 	for {
-		peers.Update(ctx, client.listVerifiers(), func(ctx context.Context, peer proof.Node) {
-			client.config.Runtime.Endpoint.Maintain(ctx, peer, SummaryService, client.runConnection)
-		})
+		changed := store.Changed()
+		runtime.Endpoint.SetMembership(store.Membership().Latest())
+		peers.Update(ctx, listPeers(runtime), func(ctx context.Context, peer proof.Node) { runtime.Endpoint.Maintain(ctx, peer, service, handler) })
 		if err := notify.Sleep(ctx, reportInterval); err != nil {
 			return err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
 }
@@ -82,13 +96,19 @@ func (client *Client) runConnection(ctx context.Context, conn *transport.Conn) e
 	})
 	group.Go(func() error {
 		for reporter := client.config.Guard.NewReporter(); ; {
-			changed := client.config.Guard.Changed()
+			guardChanged, ledgerChanged := client.config.Guard.Changed(), client.config.Ledger.Changed()
 			if err := conn.Send(FrameKind, reporter.BuildReport().Append(nil)); err != nil {
 				return err
 			}
 			select {
-			case <-changed:
+			case <-guardChanged:
 			case <-time.After(reportInterval):
+			case <-ctx.Done():
+			}
+			select {
+			case <-guardChanged:
+			case <-ledgerChanged:
+			case <-time.After(idleReportInterval - reportInterval):
 			case <-ctx.Done():
 				return ctx.Err()
 			}
@@ -175,7 +195,7 @@ func (client *Client) ReadCountersignatures(ctx context.Context, from proof.Heig
 		return nil
 	}
 	err := fmt.Errorf("party %s has no verifier", client.config.Runtime.PartyName)
-	for _, verifier := range client.listVerifiers() {
+	for _, verifier := range listOwnVerifiers(client.config.Runtime) {
 		if err = client.config.Runtime.Endpoint.Call(ctx, verifier, SignatureService, readPages); err == nil {
 			return signatures, nil
 		}

@@ -12,7 +12,7 @@ import (
 
 // The services that a verifier offers to the nodes of its own party.
 const (
-	// On SummaryService the replica sends an integrity.Report every second. The verifier sends a
+	// On SummaryService the replica sends an integrity.Report periodically. The verifier sends a
 	// Summary after each report and whenever a countersigned height changes.
 	SummaryService = "verifier-summary/1"
 	// On SignatureService the request holds a height and a limit, as uvarints, and the reply a count
@@ -22,7 +22,7 @@ const (
 	// FrameKind is the kind of every frame of both services.
 	FrameKind byte = 1
 	// ReceiveTimeout is how long either side waits for a frame.
-	ReceiveTimeout = 3 * time.Second
+	ReceiveTimeout = 4 * time.Second
 	// MaxSignaturesPerReply bounds one reply of SignatureService.
 	MaxSignaturesPerReply = 4096
 )
