@@ -18,6 +18,7 @@ import (
 type options struct {
 	parentDirectory string
 	cacheMiB        int64
+	evictsPageCache bool
 	cpuProfile      string
 
 	rowCounts        []uint
@@ -42,6 +43,7 @@ func newCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&options.parentDirectory, "directory", "", "parent of the temporary state directory (default: the system's)")
 	flags.Int64Var(&options.cacheMiB, "cache-mib", 1024, "size of the state's caches")
+	flags.BoolVar(&options.evictsPageCache, "evict-page-cache", false, "drop the state from the page cache every second while measuring, as if it far exceeded memory")
 	flags.StringVar(&options.cpuProfile, "cpu-profile", "", "write a CPU profile of the last measurement to this file")
 	flags.UintSliceVar(&options.rowCounts, "rows", []uint{1_000_000}, "ascending row counts at which to measure a generated ledger")
 	flags.IntVar(&options.transactionCount, "transactions", 1_000_000, "generated transactions per measurement")

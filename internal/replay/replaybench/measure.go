@@ -60,9 +60,10 @@ type report struct {
 		Allocations       float64 `json:"allocations"`
 		AllocatedBytes    float64 `json:"allocated_bytes"`
 	} `json:"per_transaction"`
-	PeakMemoryMiB       int64      `json:"peak_memory_mib"`
-	RestartMilliseconds int64      `json:"restart_ms"`
-	StateDigest         proof.Hash `json:"state_digest"`
+	PeakMemoryMiB       int64         `json:"peak_memory_mib"`
+	RestartMilliseconds int64         `json:"restart_ms"`
+	Storage             storageReport `json:"storage"`
+	StateDigest         proof.Hash    `json:"state_digest"`
 }
 
 func (run *benchmark) openStore(genesis *proof.Genesis, getMembership func(proof.Height) *proof.Membership) (err error) {
@@ -161,8 +162,16 @@ func (run *benchmark) measureBatches(ctx context.Context, source batchSource) er
 	if err := run.waitUntilIdle(ctx); err != nil {
 		return err
 	}
-	result, err := run.profileBatches(ctx, source)
+	var result *report
+	err := run.runWithEviction(ctx, func() (err error) {
+		result, err = run.profileBatches(ctx, source)
+		return err
+	})
 	if err != nil {
+		return err
+	}
+	var samples []state.Change
+	if samples, result.Storage.Versions, err = run.sampleVersions(); err != nil {
 		return err
 	}
 	if err := run.closeStore(); err != nil {
@@ -174,6 +183,9 @@ func (run *benchmark) measureBatches(ctx context.Context, source batchSource) er
 	}
 	result.RestartMilliseconds = time.Since(start).Milliseconds()
 	if result.StateDigest, err = run.store.ReadDigest(run.store.Height()); err != nil {
+		return err
+	}
+	if err := run.runWithEviction(ctx, func() error { return run.measureStorage(&result.Storage, samples) }); err != nil {
 		return err
 	}
 	return cli.WriteJSON(run.output, result)
