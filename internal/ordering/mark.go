@@ -36,7 +36,7 @@ type markStore struct {
 
 // openMarkStore also removes the expired marks of all nodes.
 func openMarkStore(root string, networkID proof.Hash, self proof.NodeID, logger *slog.Logger) *markStore {
-	directory := filepath.Join(root, fmt.Sprintf("vinterdb-%d", os.Getuid()))
+	directory := getMarkDirectory(root)
 	err := prepareMemoryBackedDirectory(directory)
 	if err == nil {
 		err = removeExpiredMarks(directory)
@@ -46,6 +46,10 @@ func openMarkStore(root string, networkID proof.Hash, self proof.NodeID, logger 
 		return &markStore{}
 	}
 	return &markStore{path: filepath.Join(directory, fmt.Sprintf("%s-%d.mark", networkID, self)), logger: logger}
+}
+
+func getMarkDirectory(root string) string {
+	return filepath.Join(root, fmt.Sprintf("vinterdb-%d", os.Getuid()))
 }
 
 func removeExpiredMarks(directory string) error {

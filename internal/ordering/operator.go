@@ -1,12 +1,15 @@
 package ordering
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
+	"net/http"
 	"strings"
 
 	"github.com/vinterhall/vinterdb/internal/integrity"
 	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/internal/nodeclient"
 	"github.com/vinterhall/vinterdb/internal/ordering/consensus"
 )
 
@@ -48,6 +51,8 @@ func (service *logNode) buildStatus() node.Status {
 		Leader: new(core.Leader == service.runtime.Self.ID),
 	}
 	switch {
+	case status.Epoch < service.runtime.InitialMembership.Epoch:
+		status.Detail = "the log precedes a fork recovery; if no other log node serves the new epoch, run `vinterdb log rebuild`"
 	case core.IsRecovering:
 		status.Detail = "recovering after a restart" + service.describeAwaitedVoters()
 	case core.Leader == 0:
@@ -82,4 +87,9 @@ func (service *logNode) handleResume(content []byte) (any, error) {
 	err := errors.New("the log node is stopping")
 	service.update(func(core *consensus.Node) { err = core.ExcludeVoters(request.Without) })
 	return request, err
+}
+
+// RequestResume sends a ResumeRequest to the running log node that config describes.
+func RequestResume(ctx context.Context, config node.Config, without []string) error {
+	return nodeclient.Call(ctx, config, http.MethodPost, ResumePath, ResumeRequest{without}, nil)
 }

@@ -118,28 +118,41 @@ func (leadership *leadership) getBatchDeadline() time.Duration {
 	}
 }
 
+// BatchContent accumulates the submissions of one batch. The zero value is empty.
+type BatchContent struct {
+	Submissions            []proof.Submission
+	size, transactionCount int
+}
+
+// Add appends submission, or reports false if the batch would then exceed limits.
+func (content *BatchContent) Add(submission *proof.Submission, limits *proof.Limits) bool {
+	size, transactionCount := content.size+len(submission.Encoded), content.transactionCount+len(submission.Transactions)
+	if proof.BatchOverheadBytes+size > limits.MaxBatchBytes || transactionCount > limits.MaxBatchTransactions ||
+		len(content.Submissions) >= limits.MaxBatchSubmissions {
+		return false
+	}
+	*content = BatchContent{append(content.Submissions, *submission), size, transactionCount}
+	return true
+}
+
 // takeSubmissions removes the content of the next batch from the queue.
-func (node *Node) takeSubmissions() (submissions []proof.Submission) {
+func (node *Node) takeSubmissions() []proof.Submission {
 	membership, pacer := node.getMembership(), &node.leadership.pacer
-	limits := &membership.Limits
-	size, transactionCount := proof.BatchOverheadBytes, 0
+	budgetPerSubmission := time.Second / time.Duration(submissionBudgetFactor*membership.Limits.SubmissionsPerSecond)
+	var content BatchContent
 	node.leadership.queue.drain(func(queued *queuedSubmission) bool {
 		// Limits and keys can have changed since the submission was admitted.
 		if err := queued.validate(membership); err != nil {
 			queued.rejectAsInvalid(err)
 			return true
 		}
-		size += len(queued.submission.Encoded)
-		transactionCount += len(queued.submission.Transactions)
-		if size > limits.MaxBatchBytes || transactionCount > limits.MaxBatchTransactions ||
-			len(submissions) == limits.MaxBatchSubmissions || pacer.budgetUsedUntil-submissionBurst > node.now {
+		if pacer.budgetUsedUntil-submissionBurst > node.now || !content.Add(&queued.submission, &membership.Limits) {
 			return false
 		}
-		pacer.budgetUsedUntil = max(pacer.budgetUsedUntil, node.now) + time.Second/time.Duration(submissionBudgetFactor*limits.SubmissionsPerSecond)
-		submissions = append(submissions, queued.submission)
+		pacer.budgetUsedUntil = max(pacer.budgetUsedUntil, node.now) + budgetPerSubmission
 		return true
 	})
-	return submissions
+	return content.Submissions
 }
 
 func (node *Node) proposeBatch(submissions []proof.Submission, change *proof.ConfigChange) {

@@ -86,7 +86,7 @@ func New(config Config) (*Node, error) {
 		// After a process crash, what the node has just read may exist only in the page cache.
 		node.syncer.hasUnsyncedWrites = true
 		node.updateVoters()
-		if config.Mark != nil && node.isDiskCurrent(*config.Mark) {
+		if config.Mark != nil && !node.isInOldEpoch() && node.isDiskCurrent(*config.Mark) {
 			node.election.voteFloor = config.Mark.VoteFloor
 			node.endRecovery("the disk matches the high-water mark")
 		}

@@ -23,6 +23,12 @@ const (
 // startRaft creates the Raft state machine as a follower, from the hard state and the log.
 func (node *Node) startRaft() {
 	committed := uint64(node.log.CheckpointHeight())
+	for _, applied := range node.log.Membership().Changes() {
+		if applied.Change.Action.RecoverFork != nil {
+			// A rebuilt log has no checkpoint yet, but the parties' quorum has made it final.
+			committed = max(committed, uint64(applied.Height))
+		}
+	}
 	node.raft = getOrStop(raft.NewRawNode(&raft.Config{
 		ID: uint64(node.config.Self),
 		Storage: raftStorage{

@@ -67,14 +67,17 @@ func (node *Node) advanceRecovery() time.Duration {
 		return noDeadline
 	}
 	// Resuming after a survey deposes the leader, so the node prefers the fence while there is one.
-	if term, newest, isComplete := node.summarizeSurvey(); isComplete && node.now >= recovery.leaderPresentUntil {
+	sources := node.listFetchSources()
+	term, newest, isComplete := node.summarizeSurvey()
+	if isComplete && len(sources) == 0 && node.now >= recovery.leaderPresentUntil && !node.isInOldEpoch() {
 		node.setHardState(HardState{Term: max(term, node.hardState.Term) + 1})
 		node.setVoteFloor(newest)
 		node.endRecovery("all other voters have answered")
 		return noDeadline
 	}
-	if node.now >= recovery.fetchDeadline {
-		node.requestBatches()
+	if len(sources) > 0 && node.now >= recovery.fetchDeadline {
+		recovery.fetchSource, recovery.fetchDeadline = sources[node.config.Random.IntN(len(sources))], node.now+fetchTimeout
+		node.environment.Send(recovery.fetchSource, fetchRequest{max(recovery.fetchedHeight, node.log.CheckpointHeight()), node.getLastEntry()})
 	}
 	return node.now + queryInterval
 }
@@ -98,8 +101,13 @@ func (node *Node) recordFence(fence EntryID) {
 	}
 }
 
-// requestBatches asks a random peer with a newer checkpoint, and spares the leader if it can.
-func (node *Node) requestBatches() {
+// isInOldEpoch reports whether the log lacks a fork recovery that Config.Membership includes.
+func (node *Node) isInOldEpoch() bool {
+	return node.getMembership().Epoch < node.config.Membership.Epoch
+}
+
+// listFetchSources returns the peers with a newer checkpoint. It spares the leader if it can.
+func (node *Node) listFetchSources() []proof.NodeID {
 	var followers, leaders []proof.NodeID
 	for _, peer := range node.voters.peers {
 		switch answer := node.survey.reports[peer.ID]; {
@@ -110,14 +118,10 @@ func (node *Node) requestBatches() {
 			leaders = append(leaders, peer.ID)
 		}
 	}
-	sources := followers
-	if len(sources) == 0 {
-		sources = leaders
+	if len(followers) > 0 {
+		return followers
 	}
-	if recovery := &node.recovery; len(sources) > 0 {
-		recovery.fetchSource, recovery.fetchDeadline = sources[node.config.Random.IntN(len(sources))], node.now+fetchTimeout
-		node.environment.Send(recovery.fetchSource, fetchRequest{max(recovery.fetchedHeight, node.log.CheckpointHeight()), node.getLastEntry()})
-	}
+	return leaders
 }
 
 func (request fetchRequest) deliver(node *Node, sender proof.NodeID) {
