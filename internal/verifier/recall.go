@@ -47,10 +47,10 @@ func (tally *tally) serveRecall(_ context.Context, conn *transport.Conn) error {
 	return conn.Send(gossipFrame, tally.getNewestSignature(conn.Peer().ID).Append(nil))
 }
 
-// FindMaxSnapshotHeight returns the highest height whose state a verifier may copy instead of replaying:
+// findMaxSnapshotHeight returns the highest height whose state a verifier may copy instead of replaying:
 // the last one before its admission or, if peers show its own signature, the last one that it signed.
 // store must have caught up, because a signature counts only if it is about that ledger.
-func FindMaxSnapshotHeight(ctx context.Context, runtime *node.Runtime, store *ledger.Store) (proof.Height, error) {
+func findMaxSnapshotHeight(ctx context.Context, runtime *node.Runtime, store *ledger.Store) (proof.Height, error) {
 	keys, err := loadSigningKeys(runtime)
 	if err != nil {
 		return 0, err

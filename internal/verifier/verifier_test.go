@@ -77,7 +77,7 @@ func TestQuorumFormsOnlyWithEnoughPartiesAndSurvivesRestart(t *testing.T) {
 	network.commitBatches(30)
 	for name, expected := range map[string]proof.Height{"party3-verifier": height, "party4-verifier": 0} {
 		idle := network.startNode(name, proof.RoleVerifier, vfs.NewMem(), waitForCancellation)
-		actual, err := FindMaxSnapshotHeight(t.Context(), idle.Runtime, network.log)
+		actual, err := findMaxSnapshotHeight(t.Context(), idle.Runtime, network.log)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual, "%s may copy only what it has signed", name)
 	}
