@@ -17,6 +17,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/internal/statesync"
+	"github.com/vinterhall/vinterdb/internal/token"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -41,6 +42,7 @@ type Follower struct {
 	State      *state.Store
 	Subscriber *relay.Subscriber
 	Guard      *integrity.Guard
+	Tokens     *token.Directory
 
 	runtime        *node.Runtime
 	options        Options
@@ -76,6 +78,10 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Followe
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
+	if follower.Tokens, err = token.NewDirectory(runtime, follower.State); err != nil {
+		return nil, errors.Join(err, follower.Close())
+	}
+	runtime.SetTokenAuthenticator(follower.Tokens.Authenticate)
 	follower.Subscriber = relay.NewSubscriber(relay.SubscriberConfig{
 		Endpoint: runtime.Endpoint, Store: store, Server: server, Self: runtime.Self, Logger: runtime.Logger,
 		OnEvidence: follower.Guard.ReportEvidence,

@@ -149,3 +149,9 @@ func (r *replica) commitSystemBody(ctx context.Context, body *txbody.Body) (uint
 func (r *replica) commitCommand(ctx context.Context, command txbody.Command) (uint64, error) {
 	return r.commitSystemBody(ctx, &txbody.Body{Commands: []txbody.Command{command}})
 }
+
+// WritePartyRecord commits one of the party's records, or deletes it if value is nil.
+func (r *replica) WritePartyRecord(ctx context.Context, name string, value []byte) error {
+	_, err := r.commitSystemBody(ctx, txbody.NewPartyRecordBody(r.Party(), name, value))
+	return err
+}

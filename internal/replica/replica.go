@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vinterhall/vinterdb/internal/changefeed"
 	"github.com/vinterhall/vinterdb/internal/follower"
 	"github.com/vinterhall/vinterdb/internal/lease"
 	"github.com/vinterhall/vinterdb/internal/ledger"
@@ -82,6 +83,8 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	runtime.RegisterCounter("refused_commits_total", "Commits refused because this node was stale or overloaded.", r.refusedCount.Load)
 	runtime.RegisterCounter("unknown_outcomes_total", "Commits that ended without a known outcome.", r.unknownOutcomeCount.Load)
 	runtime.SetStatusSource(r.getStatus)
+	runtime.HandleHTTP("GET "+changefeed.Path, node.ScopeFeed, changefeed.NewHandler(r))
+	r.follower.Tokens.Mount(r)
 	return r.run(ctx)
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/replica/sibling"
-	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -98,7 +97,7 @@ func (r *replica) publishView(next view, header *proof.Header, isRegistered bool
 func formatMarkName(id proof.NodeID) string { return fmt.Sprintf("sibling/%d", id) }
 
 func (r *replica) writeMark(ctx context.Context, id proof.NodeID, mark sibling.Mark) error {
-	_, err := r.commitSystemBody(ctx, txbody.NewPartyRecordBody(r.Party(), formatMarkName(id), []byte{byte(mark)}))
+	err := r.WritePartyRecord(ctx, formatMarkName(id), []byte{byte(mark)})
 	r.runtime.Logger.Info("wrote a sibling mark", "sibling_id", id, "mark", mark, "error", err)
 	return err
 }

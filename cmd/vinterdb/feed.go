@@ -1,0 +1,42 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vinterhall/vinterdb/internal/changefeed"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+func init() { registerCommand(newFeedCommand) }
+
+func newFeedCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "feed DATABASE.TABLE...",
+		Short: "Print the committed changes of tables as JSON lines",
+		Long: "Print each committed change of the tables once, in ledger order, as one JSON object per line.\n" +
+			"With several --url values, the feed moves to the next node when one fails or is stale.",
+		Example: "  vinterdb feed trade.prices --follow --cursor-file prices.cursor",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	var consumer changefeed.Consumer
+	resolveClients := addAPIFlags(command, proof.RoleReplica)
+	command.Flags().StringVar(&consumer.Cursor, "cursor", changefeed.CursorStart, `"start", "now", or the cursor of the last processed event`)
+	command.Flags().BoolVarP(&consumer.IsFollowing, "follow", "f", false, "keep waiting for new changes")
+	cursorPath := command.Flags().String("cursor-file", "", "resume from this file if it exists, and keep it current")
+	command.RunE = func(_ *cobra.Command, tables []string) (err error) {
+		if consumer.Nodes, err = resolveClients(); err != nil {
+			return err
+		}
+		consumer.Tables = tables
+		consumer.ReportFailure = func(err error) { fmt.Fprintln(command.ErrOrStderr(), "reconnecting:", err) }
+		if err := changefeed.PrintChanges(command.Context(), consumer, command.OutOrStdout(), *cursorPath); !errors.Is(err, context.Canceled) {
+			return err
+		}
+		return nil
+	}
+	return command
+}

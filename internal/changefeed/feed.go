@@ -1,0 +1,250 @@
+// Package changefeed delivers the committed changes of tables, once each and in ledger order. The events
+// are a function of the ledger alone, so a cursor from one replica node resumes on any other.
+package changefeed
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/vinterhall/vinterdb/internal/audit"
+	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/ledger"
+	"github.com/vinterhall/vinterdb/internal/state"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+const maxTables = 256
+
+// Operation is the kind of an Event.
+type Operation string
+
+// The operations.
+const (
+	OperationInsert Operation = "insert"
+	OperationUpdate Operation = "update"
+	OperationDelete Operation = "delete"
+	// OperationTruncate removes all rows, because the name now denotes another table or none. The rows
+	// that the other table already has follow as inserts.
+	OperationTruncate Operation = "truncate"
+	// OperationProgress changes nothing. It says that all events up to Height have been delivered.
+	OperationProgress Operation = "progress"
+)
+
+// Values maps column names to their text form, or to nil for NULL.
+type Values map[string]*string
+
+// Event is one line of the feed.
+type Event struct {
+	// Cursor resumes the feed after this event.
+	Cursor    string       `json:"cursor"`
+	Operation Operation    `json:"operation"`
+	Table     string       `json:"table,omitempty"`
+	Height    proof.Height `json:"height"`
+	Time      string       `json:"time,omitempty"`
+	// These fields are absent where a schema change, and not a write of the row, caused the event.
+	Position        proof.Position `json:"position,omitempty"`
+	Party           string         `json:"party,omitempty"`
+	User            string         `json:"user,omitempty"`
+	TransactionHash proof.Hash     `json:"transaction_hash,omitzero"`
+
+	Old Values `json:"old,omitempty"`
+	New Values `json:"new,omitempty"`
+	// Stale, on a progress event, says that the node is cut off or behind.
+	Stale bool `json:"stale,omitempty"`
+}
+
+// Feed is one subscription. It is not safe for concurrent use.
+type Feed struct {
+	ledger *ledger.Store
+	state  *state.Store
+	names  []string // folded DATABASE.TABLE, sorted
+	// delivered is the consumer's position, and generated that of the events generated so far. After a
+	// resumption within a height, generated starts at the beginning of that height.
+	delivered, generated cursor
+	batch                *proof.Batch // of the newest delivered event
+	checksum             string
+	checksumHeight       proof.Height
+	emit                 func(Event) error
+}
+
+// Open subscribes to tables, each named DATABASE.TABLE, from a cursor.
+func Open(ledgerStore *ledger.Store, stateStore *state.Store, tables []string, cursorText string) (feed *Feed, err error) {
+	if len(tables) == 0 || len(tables) > maxTables {
+		return nil, fmt.Errorf("%w: %d tables, expected 1 to %d", ErrInvalidRequest, len(tables), maxTables)
+	}
+	feed = &Feed{ledger: ledgerStore, state: stateStore}
+	for _, name := range tables {
+		// A cursor proves that the name once existed, and the table may have been dropped since.
+		if (cursorText == CursorStart || cursorText == CursorNow) && findSchema(stateStore.Snapshot(), name) == nil {
+			return nil, fmt.Errorf("%w: table=%q is not an existing DATABASE.TABLE", ErrInvalidRequest, name)
+		}
+		feed.names = append(feed.names, table.FoldName(name))
+	}
+	slices.Sort(feed.names)
+	feed.names = slices.Compact(feed.names)
+	feed.delivered, err = feed.parseCursor(cursorText)
+	return feed, err
+}
+
+func findSchema(snapshot *state.Snapshot, name string) *table.Schema {
+	database, tableName, _ := strings.Cut(name, ".")
+	return snapshot.Catalog().FindSchema(database, tableName)
+}
+
+// ReadAvailable passes every undelivered event up to the applied height to emit, and returns the progress
+// event that follows them.
+func (feed *Feed) ReadAvailable(emit func(Event) error) (progress Event, err error) {
+	feed.emit = emit
+	for newest := feed.state.Snapshot(); feed.delivered.completedHeight < newest.Height(); {
+		feed.generated = cursor{completedHeight: feed.delivered.completedHeight}
+		lastHeight, err := feed.readSpan(feed.delivered.completedHeight+1, newest)
+		if err != nil {
+			return progress, err
+		}
+		feed.delivered = cursor{completedHeight: lastHeight}
+	}
+	progress = Event{Operation: OperationProgress, Height: feed.delivered.completedHeight}
+	progress.Cursor, err = feed.formatCursor(feed.delivered)
+	return progress, err
+}
+
+// readSpan generates the events of either one height that changes a table definition, or of the heights
+// up to the next such one.
+func (feed *Feed) readSpan(firstHeight proof.Height, newest *state.Snapshot) (lastHeight proof.Height, err error) {
+	before, err := feed.state.SnapshotAt(firstHeight - 1)
+	if err != nil {
+		return 0, err
+	}
+	lastHeight = newest.Height()
+	if count := before.VersionCount(catalog.TablesID); count < newest.VersionCount(catalog.TablesID) {
+		definition, err := feed.state.ReadVersion(catalog.TablesID, proof.VersionIndex(count))
+		if err != nil {
+			return 0, err
+		}
+		lastHeight = max(firstHeight, definition.Height-1)
+	}
+	after, err := feed.state.SnapshotAt(lastHeight)
+	if err != nil {
+		return 0, err
+	}
+	// First come the changes of the tables that had the names, then those of the tables that replace them.
+	var current, removed, added []*table.Schema
+	for _, name := range feed.names {
+		oldSchema, newSchema := findSchema(before, name), findSchema(after, name)
+		if oldSchema != nil && newSchema != nil && oldSchema.ID == newSchema.ID {
+			current = append(current, newSchema)
+			continue
+		}
+		if oldSchema != nil {
+			current, removed = append(current, oldSchema), append(removed, oldSchema)
+		}
+		if newSchema != nil {
+			added = append(added, newSchema)
+		}
+	}
+	if err := feed.generateChanges(current, firstHeight, lastHeight); err != nil {
+		return 0, err
+	}
+	for _, schema := range removed {
+		if err := feed.generateEvent(OperationTruncate, schema, lastHeight, state.Change{}); err != nil {
+			return 0, err
+		}
+	}
+	for _, schema := range added {
+		if err := feed.generateExistingRows(schema, before); err != nil {
+			return 0, err
+		}
+	}
+	return lastHeight, feed.generateChanges(added, firstHeight, lastHeight)
+}
+
+func (feed *Feed) generateChanges(schemas []*table.Schema, firstHeight, lastHeight proof.Height) error {
+	ids := make([]table.ID, len(schemas))
+	for index, schema := range schemas {
+		ids[index] = schema.ID
+	}
+	for change, err := range feed.state.ReadChanges(ids, firstHeight, lastHeight) {
+		operation := OperationUpdate
+		switch {
+		case err != nil:
+			return err
+		case change.IsTombstone && change.OldRow == nil:
+			continue // inserted and deleted by one transaction
+		case change.IsTombstone:
+			operation = OperationDelete
+		case change.OldRow == nil:
+			operation = OperationInsert
+		}
+		if err := feed.generateEvent(operation, schemas[slices.Index(ids, change.Table)], change.Height, change); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (feed *Feed) generateExistingRows(schema *table.Schema, before *state.Snapshot) error {
+	rows := before.Scan(schema.ID, state.Range{})
+	defer rows.Close()
+	for rows.Next() {
+		var change state.Change
+		change.Row = rows.Row().Data
+		if err := feed.generateEvent(OperationInsert, schema, before.Height()+1, change); err != nil {
+			return err
+		}
+	}
+	return rows.Err()
+}
+
+func (feed *Feed) generateEvent(operation Operation, schema *table.Schema, height proof.Height, change state.Change) (err error) {
+	if feed.generated.completedHeight != height-1 {
+		feed.generated = cursor{completedHeight: height - 1}
+	}
+	feed.generated.eventCount++
+	if feed.generated.completedHeight == feed.delivered.completedHeight && feed.generated.eventCount <= feed.delivered.eventCount {
+		return nil
+	}
+	if feed.batch == nil || feed.batch.Header.Height != height {
+		if feed.batch, err = feed.ledger.ReadBatch(height); err != nil {
+			return err
+		}
+	}
+	event := Event{Operation: operation, Table: schema.QualifiedName(), Height: height, Time: feed.batch.Header.Timestamp.String()}
+	if submissionIndex, transactionIndex, found := feed.batch.LocateTransaction(change.Position); found {
+		submission := &feed.batch.Submissions[submissionIndex]
+		transaction := &submission.Transactions[transactionIndex]
+		party, _ := feed.ledger.Membership().At(height).FindParty(transaction.Party)
+		event.Position, event.Party, event.User = change.Position, party.Name, transaction.User
+		event.TransactionHash = submission.TransactionHashes[transactionIndex]
+	}
+	var oldErr, newErr error
+	event.Old, oldErr = decodeValues(schema, change.OldRow)
+	event.New, newErr = decodeValues(schema, change.Row)
+	event.Cursor, err = feed.formatCursor(feed.generated)
+	if err = cmp.Or(err, oldErr, newErr); err != nil {
+		return err
+	}
+	feed.delivered = feed.generated
+	return feed.emit(event)
+}
+
+func decodeValues(schema *table.Schema, row []byte) (Values, error) {
+	if row == nil {
+		return nil, nil
+	}
+	decoded, texts, values := make([]table.Value, len(schema.Columns)), make([]string, len(schema.Columns)), Values{}
+	if err := schema.DecodeRow(decoded, row); err != nil {
+		return nil, err
+	}
+	var buffer []byte
+	for ordinal, value := range decoded {
+		column := &schema.Columns[ordinal]
+		if values[column.Name] = nil; !value.IsNull() {
+			buffer = audit.AppendValue(buffer[:0], &column.Type, value)
+			texts[ordinal], values[column.Name] = string(buffer), &texts[ordinal]
+		}
+	}
+	return values, nil
+}

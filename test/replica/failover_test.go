@@ -1,0 +1,108 @@
+package replica_test
+
+import (
+	"database/sql"
+	"encoding/json"
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/internal/sqlclient"
+)
+
+func isReady(status node.Status) bool { return status.Ready }
+
+func queryText(t *testing.T, db *sql.DB, query string, arguments ...any) (text string) {
+	t.Helper()
+	require.NoError(t, db.QueryRow(query, arguments...).Scan(&text))
+	return text
+}
+
+func TestClientReadsItsWritesOnASiblingThatWasPaused(t *testing.T) {
+	network := startOneParty(t)
+	writer, reader := network.OpenDB(replicaNames[0]), network.OpenDB(replicaNames[2])
+	executeStatements(t, writer, "CREATE TABLE counter (id INT PRIMARY KEY, n INT)", "INSERT INTO counter VALUES (1, 0)")
+	expected, unlabeledCount := 0, 0
+	// One commit is released by the timeout; several outlast the mark and no longer wait at all.
+	for _, pausedCommitCount := range []int{0, 0, 1, 0, 5, 0} {
+		if pausedCommitCount > 0 {
+			require.NoError(t, network.SignalNodes(syscall.SIGSTOP, replicaNames[2]))
+		}
+		for range max(1, pausedCommitCount) {
+			executeStatements(t, writer, "UPDATE counter SET n = n + 1 WHERE id = 1")
+			expected++
+		}
+		require.NoError(t, network.SignalNodes(syscall.SIGCONT, replicaNames[2]))
+		var actual int
+		var isStale bool
+		require.NoError(t, reader.QueryRow("SELECT n, LEDGER_IS_STALE() FROM counter").Scan(&actual, &isStale))
+		if !isStale {
+			unlabeledCount++
+			require.Equal(t, expected, actual)
+		}
+		network.WaitForStatus(replicaNames[2], isReady)
+	}
+	require.Positive(t, unlabeledCount)
+}
+
+func TestSiblingResolvesOutcomesWhileTheOriginIsDown(t *testing.T) {
+	network := startOneParty(t)
+	origin, sibling := network.OpenDB(replicaNames[2]), network.OpenDB(replicaNames[0])
+	origin.SetMaxOpenConns(1)
+	sibling.SetMaxOpenConns(1)
+	executeStatements(t, origin, "CREATE TABLE items (id INT PRIMARY KEY)", "SET idempotency_key = 'saved'", "INSERT INTO items VALUES (1)")
+	var receipt struct {
+		TransactionHash string `json:"transaction_hash"`
+	}
+	require.NoError(t, json.Unmarshal([]byte(queryText(t, origin, "SELECT LAST_RECEIPT()")), &receipt))
+
+	executeStatements(t, origin, "SET idempotency_key = 'lost'", "BEGIN", "INSERT INTO items VALUES (2)")
+	network.IsolateNodes(replicaNames[2])
+	_, err := origin.Exec("COMMIT")
+	require.EqualValues(t, 1180, sqlclient.GetErrorNumber(err), err)
+	lostHash := regexp.MustCompile("[0-9a-f]{64}").FindString(err.Error())
+
+	for _, keyOrHash := range []string{"saved", receipt.TransactionHash, strings.ToUpper(receipt.TransactionHash)} {
+		require.Contains(t, queryText(t, sibling, "SELECT LEDGER_OUTCOME(?)", keyOrHash), receipt.TransactionHash)
+	}
+	require.Equal(t, "pending", queryText(t, origin, "SELECT LEDGER_OUTCOME('lost')"))
+	require.Equal(t, "not_committed", queryText(t, sibling, "SELECT LEDGER_OUTCOME('lost')"))
+	require.Equal(t, "pending", queryText(t, sibling, "SELECT LEDGER_OUTCOME(?)", lostHash))
+	clustertest.WaitUntil(t, func() error {
+		if actual := queryText(t, sibling, "SELECT LEDGER_OUTCOME(?)", lostHash); actual != "not_committed" {
+			return fmt.Errorf("outcome=%s", actual)
+		}
+		return nil
+	})
+	executeStatements(t, sibling, "SET idempotency_key = 'lost'", "INSERT INTO items VALUES (3)")
+
+	network.Network.Heal()
+	network.WaitForStatus(replicaNames[2], isReady)
+	executeStatements(t, origin, "INSERT INTO items VALUES (4)")
+	require.Equal(t, "1,3,4", queryText(t, origin, "SELECT GROUP_CONCAT(id ORDER BY id) FROM items"))
+}
+
+func TestReplicaWithEmptyDiskStartsFromASnapshot(t *testing.T) {
+	const batchCount = 1100
+	network := startOneParty(t)
+	db, emptied := network.OpenDB(replicaNames[0]), network.GetNode(replicaNames[1])
+	network.StopNodes(replicaNames[1:]...)
+	require.NoError(t, os.RemoveAll(emptied.DataDirectory))
+	executeStatements(t, db, "CREATE TABLE items (id INT PRIMARY KEY AUTO_INCREMENT)")
+	for range batchCount {
+		executeStatements(t, db, "INSERT INTO items VALUES ()")
+	}
+	network.StartNodes(emptied.Name)
+	network.WaitForStatus(emptied.Name, isReady)
+	require.Equal(t, fmt.Sprint(batchCount, batchCount), queryText(t, network.OpenDB(emptied.Name), "SELECT CONCAT(COUNT(*), ' ', MAX(id)) FROM items"))
+	logText, err := os.ReadFile(emptied.DataDirectory + ".log")
+	require.NoError(t, err)
+	require.Contains(t, string(logText), "installed a verified snapshot")
+}
