@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -23,7 +24,7 @@ type Config struct {
 	Version     int    `toml:"version"`
 	GenesisFile string `toml:"genesis_file"`
 	// MembershipFile holds the configuration changes since genesis. A node needs it only if its key
-	// was added after genesis.
+	// was added after genesis. The default is KeyFile plus ".membership", if that exists.
 	MembershipFile string `toml:"membership_file,omitempty"`
 	// KeyFile holds the private key, which determines the node's name, role and party.
 	KeyFile string `toml:"key_file"`
@@ -151,6 +152,11 @@ func (config *Config) validateClientListener(name, address string) error {
 		return fmt.Errorf("%s=%q is not a loopback address, so tls.certificate_file and tls.key_file are required", name, address)
 	}
 	return nil
+}
+
+// GetMembershipPath returns MembershipFile, or its default beside the key file.
+func (config *Config) GetMembershipPath() string {
+	return cmp.Or(config.MembershipFile, config.KeyFile+".membership")
 }
 
 // IsLoopbackHost reports whether host is "localhost" or a loopback IP address.

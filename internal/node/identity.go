@@ -3,6 +3,7 @@ package node
 import (
 	"crypto/ed25519"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -76,7 +77,11 @@ func LoadIdentity(config Config) (identity Identity, err error) {
 		return Identity{}, err
 	}
 	identity.Genesis.SignatureVerifier = new(signature.Verifier)
-	if identity.InitialMembership, err = LoadMembership(identity.Genesis, config.MembershipFile); err != nil {
+	membershipPath := config.GetMembershipPath()
+	if _, err := os.Stat(membershipPath); errors.Is(err, os.ErrNotExist) {
+		membershipPath = config.MembershipFile
+	}
+	if identity.InitialMembership, err = LoadMembership(identity.Genesis, membershipPath); err != nil {
 		return Identity{}, err
 	}
 	if identity.PrivateKey, err = LoadKeyFile(config.KeyFile); err != nil {

@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -85,7 +86,7 @@ func RunWithConfig(ctx context.Context, config Config, fs vfs.FS, logger *slog.L
 			return fmt.Errorf("key_file=%s belongs to node %s with role %s, expected %s", config.KeyFile, runtime.Self.Name, runtime.Self.Role, role)
 		}
 		err = runtime.serve(ctx, runRole)
-		if ctx.Err() != nil && (errors.Is(err, ctx.Err()) || errors.Is(err, ErrRestart)) {
+		if ctx.Err() != nil && (errors.Is(err, context.Cause(ctx)) || errors.Is(err, ErrRestart)) {
 			return nil
 		}
 		if !errors.Is(err, ErrRestart) {
@@ -194,6 +195,16 @@ func (runtime *Runtime) serve(ctx context.Context, runRole RoleFunc) error {
 	context.AfterFunc(serverContext, func() { httpServer.Close() })
 
 	runtime.Logger.Info("starting", "role", runtime.Self.Role, "peer_listen", peerAddress, "http_listen", runtime.Config.HTTP.Listen)
+	ctx, requestRestart := context.WithCancelCause(ctx)
+	defer requestRestart(nil)
+	runtime.HandleHTTP("POST /v1/restart", ScopeAdmin, http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		const reply = `"restarting"`
+		response.Header().Set("Content-Length", strconv.Itoa(len(reply)))
+		// The restart proceeds even if the client has gone.
+		_, _ = io.WriteString(response, reply)
+		_ = http.NewResponseController(response).Flush()
+		requestRestart(ErrRestart)
+	}))
 	group, roleContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return runtime.Endpoint.Serve(serverContext, peerListener) })
 	group.Go(func() error {
@@ -206,5 +217,8 @@ func (runtime *Runtime) serve(ctx context.Context, runRole RoleFunc) error {
 		defer stopServers()
 		return runRole(roleContext, runtime)
 	})
-	return group.Wait()
+	if err := group.Wait(); err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
+		return err
+	}
+	return context.Cause(ctx)
 }
