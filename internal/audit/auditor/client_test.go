@@ -193,6 +193,7 @@ func TestOversizedProofIsRefused(t *testing.T) {
 }
 
 func TestProverRequestsBatchesForTimeAndBackfill(t *testing.T) {
+	t.Parallel()
 	dispute := newDispute(t)
 	schema := dispute.GetOffersSchema()
 	var writes []txbody.Write

@@ -120,6 +120,7 @@ func TestEditedExportDirectoryFails(t *testing.T) {
 }
 
 func TestLyingExportFailsAndLeavesNoFile(t *testing.T) {
+	t.Parallel()
 	dispute := newDispute(t)
 	id, respondWith := dispute.GetOffersSchema().ID, startLyingProver(t, dispute.Trust)
 	document, honestStream := dispute.readExport(7)

@@ -37,6 +37,7 @@ func (fixture *fixture) encodeProof(query audit.Query) []byte {
 }
 
 func TestEveryEditOfProofFails(t *testing.T) {
+	t.Parallel()
 	dispute := newDispute(t)
 	respondWith := startLyingProver(t, dispute.Trust)
 	for name, query := range dispute.listQueries() {

@@ -69,6 +69,7 @@ func applyRandomStep(fixture *fixture, random *rand.Rand, model modelState) mode
 }
 
 func TestProofsMatchModelOnRandomHistories(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			fixture, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))

@@ -91,6 +91,7 @@ func (grown *growingTable) measureProofs(b *testing.B, name string, expectedRowC
 
 func BenchmarkProofScaling(b *testing.B) {
 	verifier := audittest.New(b, audittest.Options{Genesis: prooftest.NewGenesis(40, 1, 5), Directory: b.TempDir(), CacheBytes: 1 << 30})
+	audittest.CreateOffers(verifier.Ledger)
 	grown := &growingTable{fixture: connectFixture(b, verifier), random: rand.New(rand.NewPCG(1, 0))}
 	pickHeight := func() proof.Height { return 3 + proof.Height(grown.random.Uint64N(uint64(grown.Store.Height()-2))) }
 	pickID := func() int { return int(2 * grown.random.Int64N(grown.rowCount)) }
