@@ -16,7 +16,7 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-var seedCount = flag.Uint64("seeds", 6, "number of random histories in TestRandomHistoriesAreSerializable")
+var seedCount = flag.Uint64("seeds", 12, "number of random histories in TestRandomHistoriesAreSerializable")
 
 // model runs commands serially on a map. Its rows are immutable.
 type model struct {

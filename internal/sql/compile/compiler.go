@@ -35,6 +35,8 @@ type Compiler struct {
 	Tables []Table
 	// AllowsProposed permits VALUES(column), which refers to the first table.
 	AllowsProposed bool
+	// ProposedAlias, unless empty, is a qualifier that names the proposed row.
+	ProposedAlias string
 	// Bindings has one element for each expr.OpParameter slot of the compiled expressions.
 	Bindings []Binding
 
@@ -172,6 +174,9 @@ func (compiler *Compiler) dispatchSyntax(source ast.Expr) (operand, error) {
 	case *ast.SQLVal:
 		return compileLiteral(source)
 	case *ast.ColName:
+		if compiler.ProposedAlias != "" && source.Qualifier.DbQualifier.IsEmpty() && source.Qualifier.Name.String() == compiler.ProposedAlias {
+			return compiler.compileColumn(expr.OpProposed, &ast.ColName{Name: source.Name})
+		}
 		return compiler.compileColumn(expr.OpColumn, source)
 	case *ast.ValuesFuncExpr:
 		if compiler.AllowsProposed {
