@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/sql/engine"
+	"github.com/vinterhall/vinterdb/internal/sql/fastpath"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 )
 
@@ -37,12 +38,19 @@ type Config struct {
 	MaxConnections int
 	Logger         *slog.Logger
 	Engine         engine.Config
+	// DisablesFastPath runs every statement on the general path, which is several times
+	// slower and has no deferred operations. Set it only to compare the results of the
+	// two paths. See journal/fast-path.md.
+	DisablesFastPath bool
+	// GeneralStatements, unless nil, counts the statements that the fast path did not handle.
+	GeneralStatements interface{ Inc() }
 }
 
 // Server serves the MySQL protocol on one listener.
 type Server struct {
 	config          Config
 	engine          *engine.Engine
+	fastPath        *fastpath.Executor
 	connectionCount atomic.Int64
 }
 
@@ -56,7 +64,7 @@ func NewServer(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Server{config: config, engine: statementEngine}, nil
+	return &Server{config: config, engine: statementEngine, fastPath: fastpath.NewExecutor(config.Engine.Node.Store())}, nil
 }
 
 // Serve accepts connections until ctx ends, and returns nil once all are closed.
@@ -111,7 +119,7 @@ func (server *Server) serveConnection(ctx context.Context, socket net.Conn, id u
 			ConnectionID: id, ServerVersion: engine.ServerVersion, TLS: config.TLS, RequireTLS: config.RequireTLS, MaxPacketSize: engine.MaxPacketSize,
 			OpenSession: func(conn *wire.Conn, login *wire.Login) (wire.Session, error) {
 				session, err := server.engine.OpenSession(conn, id, login)
-				return &handler{Session: session, conn: conn}, err
+				return &handler{Session: session, server: server}, err
 			},
 		})
 	}

@@ -52,7 +52,7 @@ func TestCheckEvaluatesLikeMySQL(t *testing.T) {
 	for expected, conditions := range map[string][]string{
 		"1": {
 			"price * id - 0.5 = 87", "price / 3 = 4.166667", "id % 2 = 1 AND id DIV 2 = 3", "-price < -12.4", "ABS(-id) = '7'",
-			"ROUND(price) = 13", "CAST(price AS DECIMAL(3,1)) = 12.5", "GREATEST(id, price, 3) = 12.5", "offers.id BETWEEN 7 AND 8",
+			"ROUND(price) = 13", "ROUND(id / 3 * 100, 4) = 233.3333", "CAST(price AS DECIMAL(3,1)) = 12.5", "GREATEST(id, price, 3) = 12.5", "offers.id BETWEEN 7 AND 8",
 			"weight > 0.1", "weight > -1e3", "name = 'ASA '", "TRIM(name) LIKE 'a_A'", "CHAR_LENGTH(name) = 4 AND LENGTH(name) = 5",
 			"CHAR_LENGTH(code) = 2", "code = x'c3a5'", "state IN ('OPEN', 'other')", "state > 'closed'", "due < '2027-03-03 00:00:01'",
 			"built >= 2000", "missing IS NULL", "missing IS NOT TRUE", "id IS TRUE", "COALESCE(missing, id) = 7", "id XOR 0",

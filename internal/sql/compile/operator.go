@@ -53,6 +53,12 @@ func (compiler *Compiler) compileArithmetic(operator expr.Operator, sources ...a
 	if err == nil && getFamily(compiled.valueType) != familyExact {
 		err = newUnsupportedError(ast.Exprs(sources), "must be integer or DECIMAL for arithmetic")
 	}
+	for _, operand := range compiled.node.Operands {
+		if operand.Operator == expr.OpDivide {
+			// MySQL keeps guard digits in a quotient that is computed further, so that 1 / 3 * 100 is 33.3333.
+			operand.Operands[0] = expr.NewOperation(expr.OpMultiply, operand.Operands[0], expr.NewConstant(table.NewDecimal(1e5, 5)))
+		}
+	}
 	return compiled, err
 }
 

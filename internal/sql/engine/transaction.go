@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -93,13 +94,17 @@ func (session *Session) RunStatement(isWrite bool, run func(*txn.Transaction) er
 	return session.runAutocommit(isWrite, run)
 }
 
-func (session *Session) runAutocommit(isWrite bool, run func(*txn.Transaction) error) (Commit, error) {
+func (session *Session) runAutocommit(isWrite bool, run func(*txn.Transaction) error) (_ Commit, err error) {
 	if !isWrite {
 		// A read leaves the idempotency key and SET TRANSACTION to the next transaction.
 		defer session.closeTransaction()
 		return Commit{}, session.runAttempt(false, true, run)
 	}
-	defer session.Rollback()
+	defer func() {
+		if session.closeTransaction(); !errors.Is(err, ErrFallback) {
+			session.Rollback()
+		}
+	}()
 	session.lastPosition = 0
 	for attempt := 1; ; attempt++ {
 		err := session.runAttempt(true, true, run)

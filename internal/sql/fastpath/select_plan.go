@@ -1,0 +1,169 @@
+package fastpath
+
+import (
+	"slices"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/vinterhall/vinterdb/internal/expr"
+	"github.com/vinterhall/vinterdb/internal/sql/account"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// selectPlan joins its tables by nested index lookups in the order of the FROM clause.
+type selectPlan struct {
+	accesses []*access
+	// isOuter marks the right tables of LEFT JOINs. Their conjuncts of WHERE are in postFilters, because
+	// they apply after a missing row has been replaced by NULLs.
+	isOuter     []bool
+	postFilters [][]expr.Node
+
+	outputs     []output
+	columns     []wire.Column
+	isAggregate bool
+	isDistinct  bool
+
+	// sortKeys is empty if the first table's index, scanned in the direction of isReverse, gives the order.
+	sortKeys  []orderKey
+	isReverse bool
+	limit     limitClause
+	locksRows bool
+}
+
+func (planner *planner) planSelect(tree *ast.Select, locksRows bool) error {
+	if tree.Into != nil || tree.With != nil || tree.Having != nil || len(tree.GroupBy) > 0 || len(tree.Window) > 0 ||
+		tree.QueryOpts.SQLCalcFoundRows || len(tree.QueryOpts.DistinctOn) > 0 || tree.Lock != nil && len(tree.Lock.Tables) > 0 {
+		return errUnsupported
+	}
+	query := &selectPlan{isDistinct: tree.QueryOpts.Distinct, locksRows: locksRows}
+	planner.plan.run = query.run
+	for _, source := range tree.From {
+		if _, isJoin := source.(*ast.JoinTableExpr); isJoin && len(tree.From) > 1 {
+			return errUnsupported
+		}
+		if err := planner.addSource(query, source); err != nil {
+			return err
+		}
+	}
+	if err := planner.addCondition(query, getCondition(tree.Where)); err != nil {
+		return err
+	}
+	if err := planner.addOutputs(query, tree.SelectExprs); err != nil {
+		return err
+	}
+	order, err := planner.resolveOrder(query, tree.OrderBy)
+	if err != nil {
+		return err
+	}
+	if query.limit, err = planner.compileLimit(tree.Limit); err != nil {
+		return err
+	}
+	planner.plan.columns = query.columns
+	return planner.choosePaths(query, order)
+}
+
+func (planner *planner) addSource(query *selectPlan, source ast.TableExpr) error {
+	join, isJoin := source.(*ast.JoinTableExpr)
+	if !isJoin {
+		join = &ast.JoinTableExpr{RightExpr: source}
+	} else if len(join.Condition.Using) > 0 || join.Join != ast.JoinStr && join.Join != ast.LeftJoinStr {
+		return errUnsupported
+	} else if err := planner.addSource(query, join.LeftExpr); err != nil {
+		return err
+	}
+	added, err := planner.addTable(join.RightExpr, account.Select)
+	if err != nil {
+		return err
+	}
+	accessed, isOuter := &access{Table: added}, join.Join == ast.LeftJoinStr
+	query.accesses, query.isOuter, query.postFilters = append(query.accesses, accessed), append(query.isOuter, isOuter), append(query.postFilters, nil)
+	if isOuter {
+		accessed.filters, err = planner.compileConjuncts(join.Condition.On)
+		return err
+	}
+	return planner.addCondition(query, join.Condition.On)
+}
+
+// addCondition gives each conjunct to the first table at which all of its columns are available.
+func (planner *planner) addCondition(query *selectPlan, condition ast.Expr) error {
+	conjuncts, err := planner.compileConjuncts(condition)
+	for _, conjunct := range conjuncts {
+		switch index := max(planner.findLastTable(&conjunct), 0); {
+		case len(query.accesses) == 0:
+			return errUnsupported
+		case query.isOuter[index]:
+			query.postFilters[index] = append(query.postFilters[index], conjunct)
+		default:
+			query.accesses[index].filters = append(query.accesses[index].filters, conjunct)
+		}
+	}
+	return err
+}
+
+func (planner *planner) resolveOrder(query *selectPlan, clauses ast.OrderBy) (order []orderKey, _ error) {
+	for _, clause := range clauses {
+		name, isColumn := clause.Expr.(*ast.ColName)
+		if !isColumn || query.isAggregate {
+			return nil, errUnsupported
+		}
+		// A name of the select list takes precedence over a column.
+		var matches []expr.Node
+		for index, column := range query.columns {
+			if name.Qualifier.IsEmpty() && table.FoldName(column.Name) == table.FoldName(name.Name.String()) {
+				matches = append(matches, query.outputs[index].node)
+			}
+		}
+		if len(matches) == 0 {
+			node, _, err := planner.CompileValue(name)
+			if err != nil {
+				return nil, err
+			}
+			matches = append(matches, node)
+		}
+		node := &matches[0]
+		isSelected := slices.ContainsFunc(query.outputs, func(selected output) bool {
+			return selected.node.Operator == expr.OpColumn && selected.node.Slot == node.Slot
+		})
+		if len(matches) > 1 || node.Operator != expr.OpColumn || node.Column.Type.Kind == table.TypeJSON || query.isDistinct && !isSelected {
+			return nil, errUnsupported
+		}
+		planner.addColumnReads(query.accesses, node)
+		order = append(order, orderKey{slot: node.Slot, collation: node.Column.Type.Collation, isDescending: clause.Direction == ast.DescScr})
+	}
+	return order, nil
+}
+
+func (planner *planner) choosePaths(query *selectPlan, order []orderKey) error {
+	for index, accessed := range query.accesses {
+		preferredOrder := order
+		if index > 0 {
+			preferredOrder = nil
+		}
+		if err := planner.choosePath(accessed, preferredOrder); err != nil {
+			return err
+		}
+		// Without a lookup by an earlier table's column, another join order or a hash join may be far better.
+		if index > 0 && !slices.ContainsFunc(accessed.equalities, func(equality restriction) bool { return planner.findLastTable(&equality.values[0]) >= 0 }) {
+			return errUnsupported
+		}
+		for _, filter := range slices.Concat(accessed.filters, query.postFilters[index]) {
+			planner.addColumnReads(query.accesses, &filter)
+		}
+	}
+	if query.locksRows && (len(query.accesses) != 1 || !query.accesses[0].hasPrimaryKeyLookups()) {
+		return errUnsupported
+	}
+	if len(query.accesses) == 0 {
+		return nil
+	}
+	first := query.accesses[0]
+	if first.isFullScan() && query.isAggregate || first.countFixedColumns() == 0 && len(query.accesses) > 1 {
+		return errUnsupported
+	}
+	isOrdered, isReverse := first.matchOrder(order)
+	if query.isReverse = isReverse; !isOrdered {
+		query.sortKeys = order
+	}
+	return nil
+}
