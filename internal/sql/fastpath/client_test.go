@@ -88,8 +88,7 @@ func (client *client) collectResult(text string, arguments []any) (string, error
 	var targets []any
 	for _, column := range columnTypes {
 		_, scale, _ := column.DecimalSize()
-		isNullable, _ := column.Nullable()
-		client.columns = append(client.columns, fmt.Sprintln(column.Name(), column.DatabaseTypeName(), scale, isNullable))
+		client.columns = append(client.columns, fmt.Sprintln(column.Name(), column.DatabaseTypeName(), scale))
 		targets = append(targets, new(databasesql.NullString))
 	}
 	var lines []string

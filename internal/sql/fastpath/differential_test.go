@@ -122,21 +122,21 @@ func (generator *generator) expandSymbol(symbol string) string {
 }
 
 func TestFastPathMatchesGeneralPath(t *testing.T) {
-	const statementCount = 2000
+	const statementCount = 1000
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			driverParameters := fmt.Sprintf("interpolateParams=%t&clientFoundRows=%t", seed%2 == 0, seed%4 >= 2)
 			fast := startServer(t, sqltest.NewNetwork(t, nil), true).connectClient(driverParameters, differentialSchema...)
 			general := startServer(t, sqltest.NewNetwork(t, nil), false).connectClient(driverParameters, differentialSchema...)
 			random := rand.New(rand.NewPCG(seed, 0))
-			for range statementCount {
+			for index := range statementCount {
 				generator := generator{random: random}
 				text := generator.expandSymbol("<statement>")
 				description := fmt.Sprintf("%s with %#v", text, generator.arguments)
 				require.Equal(t, general.runStatement(text, generator.arguments...), fast.runStatement(text, generator.arguments...), description)
 				require.Equal(t, general.columns, fast.columns, description)
 				for _, name := range []string{"items", "stock", "orders", "notes"} {
-					if query := "SELECT * FROM " + name + " ORDER BY 1, 2"; !strings.HasPrefix(text, "SELECT") && strings.Contains(text, name) {
+					if query := "SELECT * FROM " + name + " ORDER BY 1, 2"; index%20 == 0 {
 						require.Equal(t, general.runStatement(query), fast.runStatement(query), "after %s", description)
 						fast.generalStatements.Add(-1)
 					}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/expr"
@@ -187,11 +186,6 @@ func (query *selectPlan) computeOutputs(execution *execution, values []table.Val
 			values[index] = output.node.Value
 		default:
 			values[index] = execution.evaluator.Row[output.node.Slot]
-			if output.valueType.Kind == table.TypeJSON && !values[index].IsNull() {
-				var normalized string
-				normalized, err = types.JsonToMySqlString(execution.ctx, types.NewLazyJSONDocument(values[index].Bytes()))
-				values[index] = table.NewString(normalized)
-			}
 		}
 	}
 	return err

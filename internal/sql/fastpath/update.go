@@ -1,6 +1,7 @@
 package fastpath
 
 import (
+	"bytes"
 	"fmt"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -114,12 +115,29 @@ func (update *updatePlan) run(execution *execution) error {
 	if update.isBlind {
 		err = execution.visitPrefixes(update.accessed, false, changeRow)
 	} else {
-		err = execution.visitRows(update.accessed, false, changeRow)
+		err = execution.visitCollectedKeys(update.accessed, changeRow)
 	}
 	if result.AffectedRows = result.changedCount; execution.session.Conn().CountsFoundRows() {
 		result.AffectedRows = result.matchedCount
 	}
 	result.isDeferred, result.isUpdate = update.operation != nil, update.kind == txbody.Update
+	return err
+}
+
+// visitCollectedKeys finds all rows before it visits the first. A scan ignores later writes, but an IN list
+// opens one scan for each value, and an update can move a row into the range of a later one.
+func (execution *execution) visitCollectedKeys(accessed *access, visit func(key []byte) error) error {
+	var keys [][]byte
+	size := 0
+	err := execution.visitRows(accessed, false, func(key []byte) error {
+		if keys, size = append(keys, bytes.Clone(key)), size+valueSize+len(key); size > maxBufferedBytes {
+			return engine.ErrFallback
+		}
+		return nil
+	})
+	for index := 0; index < len(keys) && err == nil; index++ {
+		err = visit(keys[index])
+	}
 	return err
 }
 
