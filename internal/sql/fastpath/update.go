@@ -2,6 +2,7 @@ package fastpath
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -144,7 +145,11 @@ func (execution *execution) visitCollectedKeys(accessed *access, visit func(key 
 func (update *updatePlan) changeRow(execution *execution, key []byte) (txbody.Effect, error) {
 	schema := update.accessed.Schema
 	if update.operation == nil {
-		return txbody.EffectChanged, execution.writer.Delete(schema, key)
+		err := execution.writer.Delete(schema, key)
+		if errors.Is(err, txn.ErrRowNotFound) { // An earlier row's cascade has deleted it.
+			return txbody.EffectNotMatched, nil
+		}
+		return txbody.EffectChanged, err
 	}
 	if err := execution.checkExistingOwner(schema, key); err != nil {
 		return 0, err
