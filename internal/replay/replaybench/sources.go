@@ -11,6 +11,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/cli"
 	"github.com/vinterhall/vinterdb/internal/ledger"
 	"github.com/vinterhall/vinterdb/internal/replay/tradeledger"
+	"github.com/vinterhall/vinterdb/internal/signature"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -22,6 +23,7 @@ func (run *benchmark) measureRecorded(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	genesis.SignatureVerifier = new(signature.Verifier)
 	if _, err := os.Stat(run.options.ledgerDirectory); err != nil {
 		return err
 	}

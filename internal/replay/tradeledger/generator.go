@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/signature"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/prooftest"
@@ -89,6 +90,7 @@ func New(seed uint64) (*Generator, error) {
 		Genesis: prooftest.NewGenesis(partyCount, replicasPerParty, 5), random: rand.New(rand.NewPCG(seed, 0)),
 		now: proof.NewTimestamp(time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)), recentWrites: map[rowID]proof.Height{},
 	}
+	generator.Genesis.SignatureVerifier = new(signature.Verifier)
 	if generator.Membership, err = proof.NewMembership(generator.Genesis); err != nil {
 		return nil, err
 	}
