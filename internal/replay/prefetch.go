@@ -1,6 +1,8 @@
 package replay
 
 import (
+	"slices"
+
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/internal/txbody"
@@ -50,7 +52,28 @@ func (executor *executor) requestAccess(access *txbody.TableAccess) {
 		}
 		executor.keyBuffer = key
 		executor.requestRow(access.ID, key, write.Hint)
+		// Prefetching is not metered, so the length of the row limits its lookups.
+		const rowBytesPerParent = 4
+		for j := range min(len(schema.ForeignKeys), len(write.Row)/rowBytesPerParent) {
+			executor.requestParent(schema, &schema.ForeignKeys[j], write.Row)
+		}
 	}
+}
+
+func (executor *executor) requestParent(child *table.Schema, key *table.ForeignKey, row []byte) {
+	if !slices.Equal(key.ParentColumns, executor.getParent(child, key).PrimaryKey) {
+		return
+	}
+	executor.keyBuffer = executor.keyBuffer[:0]
+	for _, id := range key.Columns {
+		const maxTextLength = 256
+		value, err := child.DecodeValue(row, child.GetOrdinal(id))
+		if err != nil || value.IsNull() || len(value.Text()) > maxTextLength {
+			return
+		}
+		executor.keyBuffer = child.GetColumn(id).Type.AppendKeyValue(executor.keyBuffer, value)
+	}
+	executor.requestRow(key.ParentTable, executor.keyBuffer, 0)
 }
 
 func (executor *executor) requestRow(id table.ID, key []byte, hint txbody.Hint) {

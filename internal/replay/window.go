@@ -36,6 +36,8 @@ type generation struct {
 	tables map[table.ID]*tableWrites
 	// isComplete is true if tables has every table that the generation wrote.
 	isComplete bool
+	// previousTables predicts the sizes of the newest generation.
+	previousTables map[table.ID]*tableWrites
 }
 
 // tableWrites holds a generation's writes above schemaHeight. Older ones cannot matter: a transaction
@@ -138,6 +140,9 @@ func (generation *generation) getWrites(written *catalog.Table) *tableWrites {
 	writes := generation.tables[written.Schema.ID]
 	if writes == nil || writes.schemaHeight != written.SchemaHeight {
 		writes = &tableWrites{schemaHeight: written.SchemaHeight}
+		if previous := generation.previousTables[written.Schema.ID]; previous != nil && previous.schemaHeight == written.SchemaHeight {
+			writes.ReserveLike(&previous.TableWrites)
+		}
 		generation.tables[written.Schema.ID] = writes
 	}
 	return writes
@@ -166,7 +171,9 @@ func (window *window) rotate(height proof.Height, capacity uint64) bool {
 		first--
 		weight += window.generations[first].Weight
 	}
-	window.generations = append(slices.Delete(window.generations, 0, first), newGeneration(catalog.WindowGeneration{BaseHeight: height}, true))
+	next := newGeneration(catalog.WindowGeneration{BaseHeight: height}, true)
+	next.previousTables, window.getNewest().previousTables = window.getNewest().tables, nil
+	window.generations = append(slices.Delete(window.generations, 0, first), next)
 	return true
 }
 

@@ -45,6 +45,8 @@ type TableWrites struct {
 	slots    []slot
 	keyCount int
 	seed     maphash.Seed
+	// hashedCount writes are in slots. Row queries add the others, so a table that nobody reads is never hashed.
+	hashedCount int
 }
 
 type rowWrite struct {
@@ -62,21 +64,39 @@ type secondaryLog struct {
 	log   entryLog
 }
 
+// ReserveLike makes room in an empty TableWrites for about as many writes as previous has, which saves
+// growing its slices.
+func (writes *TableWrites) ReserveLike(previous *TableWrites) {
+	writes.writes, writes.primary = allocateLike(previous.writes), newLogLike(&previous.primary)
+	for i := range previous.secondary {
+		writes.secondary = append(writes.secondary, secondaryLog{previous.secondary[i].index, newLogLike(&previous.secondary[i].log)})
+	}
+}
+
+func newLogLike(previous *entryLog) entryLog {
+	return entryLog{keys: allocateLike(previous.keys), entries: allocateLike(previous.entries)}
+}
+
+func allocateLike[T any](previous []T) []T { return make([]T, 0, len(previous)+len(previous)/16) }
+
 // AddRow records a write. Heights must not decrease. The key is copied.
 func (writes *TableWrites) AddRow(key []byte, mask Mask, height proof.Height, position proof.Position) {
+	writes.primary.append(key, len(writes.writes), mask)
+	writes.writes = append(writes.writes, rowWrite{height: height, position: position})
+}
+
+// hashWrite makes a write the newest of its key in the hash table.
+func (writes *TableWrites) hashWrite(ordinal int) {
 	if 2*writes.keyCount >= len(writes.slots) {
 		writes.growSlots()
 	}
-	found, hash := writes.findSlot(key)
+	found, hash := writes.findSlot(writes.primary.getKey(uint32(ordinal)))
 	if found.write == 0 {
 		writes.keyCount++
 	}
-	ordinal := len(writes.writes)
-	writes.writes = append(writes.writes, rowWrite{height: height, position: position, older: found.write})
-	writes.primary.append(key, ordinal, mask)
-	*found = slot{hash: hash, write: uint32(ordinal + 1)}
+	writes.writes[ordinal].older, *found = found.write, slot{hash: hash, write: uint32(ordinal + 1)}
 
-	covered := mask
+	covered := writes.primary.entries[ordinal].getMask()
 	for link := &writes.writes[ordinal].older; *link != 0; {
 		older, olderMask := &writes.writes[*link-1], writes.primary.entries[*link-1].getMask()
 		if covered.unite(olderMask) == covered {
@@ -102,6 +122,9 @@ func (writes *TableWrites) AddEntry(index table.IndexID, entry []byte, mask Mask
 func (writes *TableWrites) FindRowConflict(snapshotHeight proof.Height, key []byte, mask Mask) (Winner, bool) {
 	if !writes.hasWritesAfter(snapshotHeight) {
 		return Winner{}, false
+	}
+	for ; writes.hashedCount < len(writes.writes); writes.hashedCount++ {
+		writes.hashWrite(writes.hashedCount)
 	}
 	found, _ := writes.findSlot(key)
 	for link := found.write; link != 0 && writes.writes[link-1].height > snapshotHeight; link = writes.writes[link-1].older {

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/btree"
 
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -25,7 +26,7 @@ func TestQueriesEqualLinearSearch(t *testing.T) {
 	for _, keyCount := range []int{5, 3000, 200_000} {
 		random := rand.New(rand.NewPCG(uint64(keyCount), 0))
 		generateEntry := func() entry {
-			return entry{random.IntN(keyCount), Mask{Columns: 1<<random.IntN(64) | 1<<random.IntN(64), Presence: random.IntN(50) == 0}}
+			return entry{random.IntN(keyCount), Mask{Columns: 1<<random.IntN(32) | 1<<(32+random.IntN(32)), Presence: random.IntN(50) == 0}}
 		}
 		var writes TableWrites
 		var entries [2][]entry
@@ -70,6 +71,8 @@ func TestChainOfHotRowStaysShort(t *testing.T) {
 	for ordinal := range 10_000 {
 		writes.AddRow([]byte("hot"), Mask{Columns: 1 << (ordinal % 3)}, 1, 1)
 	}
+	_, isFound := writes.FindRowConflict(0, []byte("hot"), Mask{Columns: 1 << 3})
+	require.False(t, isFound)
 	length := 0
 	for link := uint32(len(writes.writes)); link != 0; link = writes.writes[link-1].older {
 		length++
@@ -79,13 +82,14 @@ func TestChainOfHotRowStaysShort(t *testing.T) {
 
 const generationWrites = 1 << 16
 
-func BenchmarkAddRow(b *testing.B) {
+func BenchmarkAddAndFindRow(b *testing.B) {
 	var writes TableWrites
 	for random := rand.New(rand.NewPCG(1, 0)); b.Loop(); {
 		if len(writes.writes) == generationWrites {
 			writes = TableWrites{}
 		}
 		writes.AddRow(encodeKey(random.Int()), Mask{Presence: true}, 1, 1)
+		writes.FindRowConflict(0, encodeKey(random.Int()), Mask{Presence: true})
 	}
 }
 
@@ -102,5 +106,35 @@ func BenchmarkRangeWithoutConflict(b *testing.B) {
 				writes.FindRangeConflict(generationWrites-1-age, table.PrimaryIndex, []byte{0}, bytes.Repeat([]byte{0xff}, 5), Mask{Columns: 2})
 			}
 		})
+	}
+}
+
+func BenchmarkAddEntry(b *testing.B) {
+	writes := new(TableWrites)
+	for random := rand.New(rand.NewPCG(1, 0)); b.Loop(); {
+		if len(writes.writes) == generationWrites {
+			previous := writes
+			writes = new(TableWrites)
+			writes.ReserveLike(previous)
+		}
+		writes.AddRow(encodeKey(random.Int()), Mask{Presence: true}, 1, 1)
+	}
+}
+
+// BenchmarkOrderedTreeAlternative measures the design that this package replaces: a B-tree of the whole
+// window, with one insertion and one eviction per entry. See journal/conflict-window.md.
+func BenchmarkOrderedTreeAlternative(b *testing.B) {
+	var tree btree.Map[string, rowWrite]
+	random, keys := rand.New(rand.NewPCG(1, 0)), make([]string, 16*generationWrites)
+	replaceKey := func(index int) {
+		tree.Delete(keys[index])
+		keys[index] = string(encodeKey(random.Int()))
+		tree.Set(keys[index], rowWrite{})
+	}
+	for index := range keys {
+		replaceKey(index)
+	}
+	for index := 0; b.Loop(); index++ {
+		replaceKey(index % len(keys))
 	}
 }
