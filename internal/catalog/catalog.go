@@ -187,7 +187,7 @@ func (catalog *Catalog) CountObjects() int {
 // CountOwnedObjects returns the number of databases, user tables and views that party owns.
 func (catalog *Catalog) CountOwnedObjects(party proof.PartyID) int {
 	return countValues(catalog.databases, func(database *Database) bool { return database.Owner == party }) +
-		countValues(catalog.tables, func(owned *Table) bool { return proof.PartyID(owned.Schema.Owner) == party }) +
+		countValues(catalog.tables, func(owned *Table) bool { return owned.Schema.Owner == party }) +
 		countValues(catalog.views, func(view *View) bool { return view.Owner == party })
 }
 

@@ -2,6 +2,7 @@ package replay_test
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -144,4 +145,28 @@ func TestWorkBudgetBoundsWriteAmplification(t *testing.T) {
 	requireAbort(t, proof.OutcomeLimitExceeded, "max_transaction_work_bytes",
 		ledger.Commit(1, ledger.NewBody(schema, slices.Repeat([]txbody.Write{update}, expectedCount+1)...)))
 	requireReproducible(t, ledger, 0)
+}
+
+func TestDeletedChildKeysCountAsWork(t *testing.T) {
+	ledger := replaytest.New(t, replaytest.Options{EditLimits: func(limits *proof.Limits) { limits.MaxTransactionWorkBytes = 200_000 }})
+	parents, children := ledger.CreateTable(1, newItemSchema("parents")), newItemSchema("children")
+	children.PrimaryKey = []table.ColumnID{1, labelColumn}
+	addForeignKey(children, "parent", 1, parents.ID, 1)
+	children.Indexes = nil
+	children = ledger.CreateTable(1, children)
+	ledger.CommitWrites(1, parents, insertItem(parents, 1, 0, ""))
+	var inserts, deletes []txbody.Write
+	for number := range 1000 {
+		inserts = append(inserts, insertItem(children, 1, 0, fmt.Sprint(number)))
+		deletes = append(deletes, replaytest.NewDelete(children, table.NewInt(1), table.NewString(fmt.Sprint(number))))
+	}
+	ledger.CommitWrites(1, children, inserts...)
+	requireAbort(t, proof.OutcomeForeignKeyChildExists, "parent", ledger.Commit(2, ledger.NewBody(parents, deleteItem(parents, 1))))
+	ledger.CommitWrites(1, children, deletes...)
+	requireAbort(t, proof.OutcomeLimitExceeded, "max_transaction_work_bytes", ledger.Commit(2, ledger.NewBody(parents, deleteItem(parents, 1))))
+
+	finishAlter(t, ledger, startAlter(t, ledger, "children", func(schema *table.Schema) {
+		schema.AddIndex(table.Index{Name: "by_parent", Columns: []table.ColumnID{1}})
+	}))
+	ledger.CommitWrites(3, parents, deleteItem(parents, 1))
 }

@@ -31,8 +31,9 @@ func resolveForeignKey(child, parent *table.Schema, key *table.ForeignKey) (chil
 	return childPrefix, parentPrefix, err
 }
 
-// findIndexPrefix returns the first index that starts with the whole values of columns. If mustBeUnique,
-// the index must be unique and have no other columns.
+// findIndexPrefix returns an index that starts with the whole values of columns. If mustBeUnique,
+// the index must be unique and have no other columns. A part of the primary key is the last choice, because
+// scanning it visits deleted keys too.
 func findIndexPrefix(schema *table.Schema, columns []table.ColumnID, mustBeUnique bool) indexPrefix {
 	count := len(columns)
 	matches := func(index *table.Index) bool {
@@ -40,13 +41,17 @@ func findIndexPrefix(schema *table.Schema, columns []table.ColumnID, mustBeUniqu
 			(index.PrefixLengths == nil || slices.Max(index.PrefixLengths[:count]) == 0) &&
 			(!mustBeUnique || index.Unique && len(index.Columns) == count)
 	}
-	if primary := schema.GetIndex(table.PrimaryIndex); matches(primary) {
+	primary := schema.GetIndex(table.PrimaryIndex)
+	if matches(primary) && len(primary.Columns) == count {
 		return indexPrefix{schema, primary, count}
 	}
 	for i := range schema.Indexes {
 		if matches(&schema.Indexes[i]) {
 			return indexPrefix{schema, &schema.Indexes[i], count}
 		}
+	}
+	if matches(primary) {
+		return indexPrefix{schema, primary, count}
 	}
 	return indexPrefix{}
 }

@@ -118,14 +118,21 @@ func (executor *executor) hasRows(prefix indexPrefix, value []byte, minCount int
 		return false, err
 	}
 	executor.keyBuffer = table.AppendPrefixEnd(append(executor.keyBuffer[:0], value...))
-	rows := executor.writer.Scan(id, prefix.schema, state.Range{Index: prefix.index.ID, Lower: value, Upper: executor.keyBuffer})
+	bounds := state.Range{Index: prefix.index.ID, Lower: value, Upper: executor.keyBuffer}
+	var rows *state.Iterator
+	if prefix.index.ID == table.PrimaryIndex {
+		// The primary index keeps deleted keys forever, so skipping them must count as work.
+		rows = executor.writer.ScanVersions(id, bounds)
+	} else {
+		rows = executor.writer.Scan(id, prefix.schema, bounds)
+	}
 	defer rows.Close()
 	for minCount > 0 && rows.Next() {
 		row := rows.Row()
 		if err := executor.chargeWork(workPerLookup + len(row.Data)); err != nil {
 			return false, err
 		}
-		if executor.changes.find(id, row.Key) == nil {
+		if row.Data != nil && executor.changes.find(id, row.Key) == nil {
 			minCount--
 		}
 	}

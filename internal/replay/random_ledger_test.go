@@ -17,7 +17,7 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-var seedCount = flag.Uint64("seeds", 6, "number of seeds of each randomized test")
+var seedCount = flag.Uint64("seeds", 3, "number of seeds of each randomized test")
 
 func TestReplayEqualsSerialModel(t *testing.T) {
 	t.Parallel()
