@@ -29,7 +29,8 @@ type builder struct {
 	// newest is the state at the statement's last height.
 	newest provenState
 
-	bitmaps        map[table.ID]*state.Bitmap
+	bitmapPool     *bitmapPool
+	bitmaps        map[table.ID]*pooledBitmap
 	remainingBytes int
 	err            error
 }
@@ -57,7 +58,10 @@ func buildDocumentOnce[T any](ctx context.Context, prover *Prover, query *Query,
 	if err != nil {
 		return nil, err
 	}
-	builder := &builder{ctx: ctx, Source: &prover.source, anchor: acquired, bitmaps: map[table.ID]*state.Bitmap{}, remainingBytes: prover.source.MaxDocumentBytes}
+	builder := &builder{
+		ctx: ctx, Source: &prover.source, anchor: acquired, remainingBytes: prover.source.MaxDocumentBytes,
+		bitmapPool: prover.bitmapPool, bitmaps: map[table.ID]*pooledBitmap{},
+	}
 	defer builder.close()
 	if builder.snapshot, err = builder.State.SnapshotAt(height); err != nil {
 		return nil, err
@@ -77,7 +81,7 @@ func buildDocumentOnce[T any](ctx context.Context, prover *Prover, query *Query,
 
 func (builder *builder) close() {
 	for _, bitmap := range builder.bitmaps {
-		bitmap.Close()
+		builder.bitmapPool.release(bitmap)
 	}
 	builder.release()
 }
@@ -214,7 +218,7 @@ func (builder *builder) proveRow(id table.ID, version state.Version) claim.RowPr
 
 func (builder *builder) proveLiveBit(id table.ID, index proof.VersionIndex) *claim.LiveProof {
 	if builder.bitmaps[id] == nil {
-		bitmap, err := builder.State.OpenBitmap(id, builder.statement.LastHeight)
+		bitmap, err := builder.bitmapPool.acquire(id, builder.statement.LastHeight)
 		if err != nil {
 			builder.recordError(err)
 			return nil

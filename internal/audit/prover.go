@@ -46,6 +46,7 @@ type Source struct {
 type Prover struct {
 	source        Source
 	batchRequests *rate.Limiter
+	bitmapPool    *bitmapPool
 
 	// Each HTTP request holds requestMutex shared, and one slot of either channel.
 	requestMutex               sync.RWMutex
@@ -59,18 +60,21 @@ func NewProver(source Source) *Prover {
 	source.WaitTimeout = cmp.Or(source.WaitTimeout, 5*time.Second)
 	source.MaxDocumentBytes = cmp.Or(source.MaxDocumentBytes, DefaultMaxDocumentBytes)
 	prover := &Prover{
-		source: source, batchRequests: rate.NewLimiter(rate.Every(batchRequestInterval), 1),
+		source: source, bitmapPool: &bitmapPool{store: source.State},
+		batchRequests: rate.NewLimiter(rate.Every(batchRequestInterval), 1),
 		documentSlots: make(chan struct{}, maxConcurrentDocuments), streamSlots: make(chan struct{}, maxConcurrentStreams),
 	}
 	prover.lifetime, prover.endLifetime = context.WithCancel(context.Background())
 	return prover
 }
 
-// Close ends all HTTP requests, waits for them, and refuses later ones.
+// Close ends all HTTP requests, waits for them, and refuses later ones. Direct calls of the
+// other methods must have returned.
 func (prover *Prover) Close() {
 	prover.endLifetime()
 	prover.requestMutex.Lock()
 	defer prover.requestMutex.Unlock()
+	prover.bitmapPool.closeIdle()
 }
 
 // waitUntil polls condition and returns false if WaitTimeout passes or ctx ends first.

@@ -182,6 +182,7 @@ func TestOversizedProofIsRefused(t *testing.T) {
 	source := newDispute(t).Source
 	source.MaxDocumentBytes = 5000
 	prover := audit.NewProver(source)
+	defer prover.Close()
 	_, err := prover.ProveRows(t.Context(), newKeyQuery(1, 0))
 	require.NoError(t, err)
 	for _, index := range []string{"", "by_ask"} {
@@ -216,6 +217,7 @@ func TestProverRequestsBatchesForTimeAndBackfill(t *testing.T) {
 		dispute.Countersign()
 	}
 	dispute.prover = audit.NewProver(source)
+	defer dispute.prover.Close()
 	require.Equal(t, []string{"70999 799.99"}, listOffers(dispute.verifyDocument(dispute.proveRows(query))))
 	query.Time = new(dispute.Now)
 	require.Equal(t, []string{"70999 799.99"}, listOffers(dispute.verifyDocument(dispute.proveRows(query))))

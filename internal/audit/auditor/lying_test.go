@@ -145,10 +145,8 @@ func TestAuthenticProofOfAnotherQuestionFails(t *testing.T) {
 
 	otherGenesis := prooftest.NewGenesis(3, 1, 3)
 	otherGenesis.Name = "other"
-	other := audittest.New(t, audittest.Options{Genesis: otherGenesis})
+	other := connectFixture(t, audittest.New(t, audittest.Options{Genesis: otherGenesis}))
 	other.RecordDispute()
-	otherNetwork, err := audit.NewProver(other.Source).ProveRows(t.Context(), newKeyQuery(2, 0))
-	require.NoError(t, err)
 
 	archived := dispute.proveRows(audit.Query{Table: "trade.archive", Key: []string{"2"}})
 	otherSchema, oldSchema := *archived, *archived
@@ -158,7 +156,7 @@ func TestAuthenticProofOfAnotherQuestionFails(t *testing.T) {
 	respondWith := startLyingProver(t, pinned)
 	for expectedError, document := range map[string]*claim.RowsDocument{
 		"expected a height of at least": oldProof,
-		"belongs to network":            otherNetwork,
+		"belongs to network":            other.proveRows(newKeyQuery(2, 0)),
 		"expected table trade.offers":   archived,
 		"of table=65":                   &otherSchema,
 		"schema: verification failed":   &oldSchema,
