@@ -1,0 +1,98 @@
+package tamper
+
+import (
+	"bytes"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/cluster"
+	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/durable"
+	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/internal/verifier"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
+)
+
+// The party replaces its newest stored countersignature with one for another state, and its unmodified
+// verifier publishes that.
+func TestLyingVerifierIsNamed(t *testing.T) {
+	const liar, entrySize = "party3-verifier", 232
+	n := startNetwork(t, cluster.Options{})
+	n.startLoad()
+	n.StopNodes(liar)
+	path := filepath.Join(n.GetNode(liar).DataDirectory, "countersignatures")
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	entry := content[len(content)-entrySize:]
+	reader := canon.NewReader(entry)
+	signature := proof.ReadCountersignature(&reader)
+	signature.ResultRoot[0] ^= 1
+	privateKey, err := node.LoadKeyFile(n.GetKeyFile(liar))
+	require.NoError(t, err)
+	copy(entry, signature.Sign(n.Genesis.NetworkID(), signature.Node, privateKey).Append(nil))
+	content = durable.AppendChecksum(content[:len(content)-durable.ChecksumSize], len(content)-entrySize)
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+
+	require.NoError(t, n.StartNode(liar))
+	for _, alarm := range n.waitForAlarms(n.listPartyNodes(), node.AlarmWrongState) {
+		require.Equal(t, []string{liar}, listAccusedNames(n.auditFile(alarm.EvidenceFile)))
+	}
+	height := n.insertPrice("party1-replica1", 1).Height
+	n.WaitForStatus("party1-verifier", func(status node.Status) bool { return status.QuorumHeight >= height })
+
+	// The verifier itself notices the contradiction and signs nothing on top of it.
+	n.waitForAlarms([]string{liar}, node.AlarmCorruptState)
+	status := n.WaitForStatus(liar, func(status node.Status) bool { return status.Height >= height })
+	require.Equal(t, signature.LastHeight, status.CountersignedHeight)
+}
+
+// editStoredPrices replaces the price in every file under directory that has it.
+func editStoredPrices(t *testing.T, directory string) {
+	editedCount := 0
+	require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		content, err := os.ReadFile(path)
+		if err != nil || !bytes.Contains(content, []byte("price 4711")) {
+			return err
+		}
+		editedCount++
+		return os.WriteFile(path, bytes.ReplaceAll(content, []byte("price 4711"), []byte("price 1000")), 0o600)
+	}))
+	require.Positive(t, editedCount)
+}
+
+func TestEditedDiskIsNamedAndRepaired(t *testing.T) {
+	const victim = "party2-replica1"
+	for directory, kind := range map[string]node.AlarmKind{"state": node.AlarmCorruptState, "ledger": node.AlarmCorruptLedger} {
+		t.Run(directory, func(t *testing.T) {
+			n := startNetwork(t, cluster.Options{})
+			receipt := n.insertPrice("party1-replica1", 1)
+			n.startLoad()
+			n.waitForQuorum(receipt.Height)
+			n.StopNodes(victim)
+			editStoredPrices(t, filepath.Join(n.GetNode(victim).DataDirectory, directory))
+			require.NoError(t, n.StartNode(victim))
+			alarm := n.waitForAlarms([]string{victim}, kind)[0]
+			require.Contains(t, alarm.Subject+alarm.Message, map[string]string{"state": "prices", "ledger": fmt.Sprint("height=", receipt.Height)}[directory])
+
+			db := n.OpenDB(victim)
+			var note, content []byte
+			clustertest.WaitUntil(t, func() error {
+				return db.QueryRow(fmt.Sprintf("SELECT note, LEDGER_RECEIPT(%d) FROM prices WHERE id = 1", receipt.Position)).Scan(&note, &content)
+			})
+			require.Equal(t, "agreed price 4711", string(note))
+			rebuilt, err := proof.ParseDocument[proof.Receipt](content)
+			require.NoError(t, err)
+			require.Equal(t, receipt.TransactionHash, rebuilt.TransactionHash)
+			require.Equal(t, verifier.VerdictCountersigned, n.checkReceipt("party1-verifier", rebuilt).Verdict)
+		})
+	}
+}

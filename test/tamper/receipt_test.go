@@ -1,0 +1,98 @@
+package tamper
+
+import (
+	"net/http"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/cluster"
+	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/internal/verifier"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// issuePrivateReceipt returns a receipt from a branch, ten transactions long, that no running node has seen.
+func (n *network) issuePrivateReceipt() (receipt *proof.Receipt) {
+	const accomplice = "party3-replica1"
+	n.StopNodes("party3-verifier")
+	n.verifiers, n.replicas = n.verifiers[:2], n.replicas[:2]
+	original := n.log.GetMainBranch()
+	branch, err := original.RollBack(original.Store().Height())
+	require.NoError(n.t, err)
+	n.log.Show(branch, accomplice)
+	for id := range 10 {
+		receipt = n.insertPrice(accomplice, 100+id)
+	}
+	n.KillNodes(accomplice)
+	require.NoError(n.t, os.RemoveAll(n.GetNode(accomplice).DataDirectory))
+	return receipt
+}
+
+func TestReceiptFromABranchShownToOneClientNamesTheTransaction(t *testing.T) {
+	n := startNetwork(t, cluster.Options{})
+	lost := n.issuePrivateReceipt()
+	var honest *proof.Receipt
+	for id := 0; honest == nil || honest.Height <= lost.Checkpoint.Height || honest.Position < lost.Position; id++ {
+		honest = n.insertPrice("party1-replica1", id)
+	}
+	n.waitForQuorum(honest.Height)
+	require.Equal(t, verifier.VerdictCountersigned, n.checkReceipt("party2-verifier", honest).Verdict)
+	n.requireOnlyAlarms()
+
+	check := n.checkReceipt("party2-verifier", lost)
+	n.requireProvenFork()
+	require.Equal(t, verifier.VerdictMisbehavior, check.Verdict)
+	description := n.auditFile(n.writeDocument(check.Evidence)).Description
+	require.Contains(t, description, lost.TransactionHash.String())
+	require.Contains(t, description, "the other log has transaction")
+}
+
+func TestReceiptAboveAnIdleLogIsProvenByAProbe(t *testing.T) {
+	n := startNetwork(t, cluster.Options{})
+	require.Equal(t, verifier.VerdictPending, n.checkReceipt("party1-verifier", n.issuePrivateReceipt()).Verdict)
+	alarm := n.waitForAlarms(n.listPartyNodes(), node.AlarmRollback)[0]
+	require.Equal(t, proof.EvidenceRollback, n.auditFile(alarm.EvidenceFile).Kind)
+	n.requireWritesRefused("party2-replica1")
+}
+
+func TestReplicaThatAttestsAWrongOutcomeIsNamedAndForgeriesAreRefused(t *testing.T) {
+	n := startNetwork(t, cluster.Options{})
+	honest := n.insertPrice("party1-replica1", 1)
+	n.waitForQuorum(honest.Height)
+
+	forged := *honest
+	forged.Checkpoint.Root[0] ^= 1
+	statusCode, _ := n.postDocument("party2-verifier", "/v1/receipts", forged)
+	require.Equal(t, http.StatusBadRequest, statusCode)
+	store := n.log.GetMainBranch().Store()
+	evidence := store.NewEvidence()
+	evidence.Fork = &proof.ForkEvidence{Height: honest.Checkpoint.Height, Branches: [2]proof.Branch{
+		{Checkpoint: honest.Checkpoint, Root: honest.Checkpoint.Root}, {Checkpoint: forged.Checkpoint, Root: forged.Checkpoint.Root},
+	}}
+	statusCode, _ = n.postDocument("party2-verifier", "/v1/evidence", evidence)
+	require.Equal(t, http.StatusBadRequest, statusCode)
+	n.requireOnlyAlarms()
+
+	batch, err := store.ReadBatch(honest.Height)
+	require.NoError(t, err)
+	replica, _ := store.Membership().Latest().FindNodeByName("party1-replica1")
+	privateKey, err := node.LoadKeyFile(n.GetKeyFile(replica.Name))
+	require.NoError(t, err)
+	builder, err := proof.NewReceiptBuilder(proof.ReceiptSource{
+		History: store.Membership(), Header: batch.Header, TransactionHashes: batch.TransactionHashes, StateDigest: honest.StateDigest,
+		Outcomes:   slices.Repeat([]proof.Outcome{{Code: proof.OutcomeConflict}}, len(batch.TransactionHashes)),
+		Checkpoint: *store.Checkpoint(), LogTree: store.Tree(), Node: replica.ID, PrivateKey: privateKey,
+	})
+	require.NoError(t, err)
+	content, err := builder.Append(nil, honest.Position)
+	require.NoError(t, err)
+	falseReceipt, err := proof.ParseDocument[proof.Receipt](content)
+	require.NoError(t, err)
+	require.Equal(t, verifier.VerdictMisbehavior, n.checkReceipt("party2-verifier", falseReceipt).Verdict)
+	alarm := n.waitForAlarms(n.listPartyNodes(), node.AlarmWrongState)[0]
+	require.Equal(t, []string{replica.Name}, listAccusedNames(n.auditFile(alarm.EvidenceFile)))
+	n.insertPrice("party2-replica1", 2)
+}

@@ -1,0 +1,113 @@
+package tamper
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/cluster"
+	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/integrity"
+	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/internal/ordering"
+	"github.com/vinterhall/vinterdb/internal/verifier"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// startRecoveredLog starts a log node with a new key and address on the ledger of the stopped node
+// sourceName, and returns the recovery that the first two parties approved.
+func (n *network) startRecoveredLog(sourceName string) *proof.ConfigChange {
+	t, directory := n.t, n.t.TempDir()
+	sourceConfig, err := node.LoadConfig(n.GetNode(sourceName).ConfigFile)
+	require.NoError(t, err)
+	source, err := ordering.OpenOfflineLedger(sourceConfig, n.Genesis)
+	require.NoError(t, err)
+	defer source.Close()
+
+	config, err := node.LoadConfig(n.GetNode("log1").ConfigFile)
+	require.NoError(t, err)
+	config.KeyFile, config.DataDirectory = filepath.Join(directory, "key"), filepath.Join(directory, "data")
+	config.PeerListen = fmt.Sprint("127.0.0.1:", clustertest.ReservePorts(t, 1))
+	logKey, err := node.GenerateKeyFile(config.KeyFile)
+	require.NoError(t, err)
+	membership, checkpoint := source.Membership().Latest(), source.Checkpoint()
+	change, err := membership.Propose(proof.ConfigAction{RecoverFork: &proof.ForkRecovery{
+		SurvivingHeight: checkpoint.Height, SurvivingRoot: checkpoint.Root,
+		LogNodes: []proof.Node{{ID: 100, Name: "new-log", Role: proof.RoleLog, PublicKey: proof.GetPublicKey(logKey), Address: config.PeerListen}},
+	}})
+	require.NoError(t, err)
+	for _, party := range membership.Parties[:2] {
+		adminKey, err := node.LoadKeyFile(n.GetKeyFile(party.Name))
+		require.NoError(t, err)
+		change.Approve(membership.NetworkID, party.ID, adminKey)
+	}
+
+	config.MembershipFile = n.writeDocument(node.NewMembershipFile([]*proof.ConfigChange{change}))
+	destination, err := ordering.OpenOfflineLedger(config, n.Genesis)
+	require.NoError(t, err)
+	require.NoError(t, ordering.Rebuild(t.Context(), destination.Store, source.Store, change, func(proof.Height) {}))
+	require.NoError(t, destination.Close())
+	configFile := filepath.Join(directory, "new-log.toml")
+	require.NoError(t, node.WriteConfig(configFile, config))
+	require.NoError(t, n.StartNode("log1", n.GetNode("log1").Command[0], "log", "--config", configFile))
+	t.Cleanup(func() { n.KillNodes("log1") })
+	return change
+}
+
+func TestQuorumRecoversFromAFork(t *testing.T) {
+	n := startNetwork(t, cluster.Options{})
+	common := n.insertPrice("party3-replica1", 1)
+	n.waitForQuorum(common.Height)
+
+	// Only one side's verifiers run at a time, so both sides commit and countersign before the fork is noticed.
+	n.StopNodes("party1-verifier", "party2-verifier")
+	n.splitLogWithoutConflict("party3")
+	abandoned := n.insertPrice("party3-replica1", 3)
+	n.insertPrice("party1-replica1", 2)
+	n.WaitForStatus("party3-verifier", func(status node.Status) bool { return status.CountersignedHeight >= abandoned.Height })
+	require.NoError(t, n.StartNode("party1-verifier"))
+	require.NoError(t, n.StartNode("party2-verifier"))
+	n.requireProvenFork()
+
+	require.NoError(t, n.log.Close())
+	n.StopNodes("party1-replica1")
+	change := n.startRecoveredLog("party1-replica1")
+	minority := *change
+	minority.Approvals = change.Approvals[:1]
+	statusCode, _ := n.postDocument("party2-replica1", "/v1/fork-recovery", minority)
+	require.Equal(t, http.StatusBadRequest, statusCode)
+	statusCode, body := n.postDocument("party2-replica1", "/v1/fork-recovery", change)
+	require.Equal(t, http.StatusOK, statusCode, string(body))
+	require.NoError(t, n.StartNode("party1-replica1"))
+	for _, name := range n.listPartyNodes() {
+		n.WaitForStatus(name, func(status node.Status) bool { return status.Epoch == 2 && status.Ready })
+	}
+
+	resumed := n.insertPrice("party3-replica1", 4)
+	n.waitForQuorum(resumed.Height)
+	n.auditFile(n.writeDocument(resumed))
+	for _, name := range n.replicas {
+		require.Equal(t, "1,2,4", n.queryString(name, "SELECT GROUP_CONCAT(id ORDER BY id) FROM prices"))
+		require.Equal(t, resumed.StateDigest.String(), n.queryString(name, fmt.Sprintf("SELECT LEDGER_DIGEST(%d)", resumed.Height)))
+		require.Equal(t, "1", n.queryString(name, "SELECT SUM(last_height - first_height + 1) = MAX(last_height) FROM ledger.countersignatures"))
+	}
+	require.Equal(t, verifier.VerdictCountersigned, n.checkReceipt("party3-verifier", common).Verdict)
+	require.Equal(t, verifier.VerdictAbandoned, n.checkReceipt("party3-verifier", abandoned).Verdict)
+	n.requireOnlyAlarms(node.AlarmFork, node.AlarmRollback, node.AlarmRetiredKeyFork)
+
+	var branches []integrity.Branch
+	body, err := n.GetNode("party3-verifier").Get(t.Context(), "/v1/branches")
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(body, &branches))
+	require.Len(t, branches, 1)
+	var listed integrity.BranchTransaction
+	body, err = n.GetNode("party3-verifier").Get(t.Context(), "/v1/branches/"+branches[0].ID+"/transactions")
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(body, &listed))
+	require.Equal(t, abandoned.TransactionHash, listed.TransactionHash)
+	require.Equal(t, "party3", listed.Party)
+}
