@@ -116,7 +116,22 @@ func ParseValue(columnType *table.Type, text string) (table.Value, error) {
 		}
 		text = string(content)
 	}
-	return columnType.Parse(text)
+	value, err := columnType.Parse(text)
+	if err == nil && isRounded(columnType, text, value) {
+		return table.Value{}, fmt.Errorf("%w: it would be rounded to %s", table.ErrInvalidValue, columnType.FormatValue(value))
+	}
+	return value, err
+}
+
+// isRounded reports whether parsing changed a number or time, so that a proof would answer another question.
+func isRounded(columnType *table.Type, text string, parsed table.Value) bool {
+	exact := parsed
+	if number, err := table.ParseDecimal(text); err == nil && (columnType.IsInteger() || columnType.Kind == table.TypeDecimal) {
+		exact = number
+	} else if datetime, isValid := table.ParseDatetime(text); isValid && parsed.Kind() == table.KindDatetime {
+		exact = datetime
+	}
+	return table.Compare(exact, parsed, table.CollationBinary) != 0
 }
 
 // AppendValue is the inverse of ParseValue.

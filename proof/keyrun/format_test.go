@@ -28,11 +28,11 @@ func FuzzBlockRoundTrip(f *testing.F) {
 		var writer keyrun.BlockWriter
 		var expected, actual []string
 		for reader.Reset(block); reader.Next(); {
-			expected = append(expected, fmt.Sprint(reader.Key, reader.Height))
+			expected = append(expected, fmt.Sprintf("%x %d", reader.Key, reader.Height))
 			writer.Add(reader.Key, reader.Height)
 		}
 		for reader.Reset(writer.Finish()); reader.Next(); {
-			actual = append(actual, fmt.Sprint(reader.Key, reader.Height))
+			actual = append(actual, fmt.Sprintf("%x %d", reader.Key, reader.Height))
 		}
 		require.NoError(t, reader.Err())
 		require.Equal(t, expected, actual)

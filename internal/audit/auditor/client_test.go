@@ -146,13 +146,14 @@ func TestBadQueriesGetSpecificErrors(t *testing.T) {
 	dispute.AppendBatch()
 	for statusCode, queries := range map[int]map[string]audit.Query{
 		http.StatusBadRequest: {
-			"DATABASE.TABLE":          {Table: "offers"},
-			`"seven" for column "id"`: {Table: offers, Key: []string{"seven"}},
-			"2 key values for the 1":  {Table: offers, Key: []string{"1", "2"}},
-			"is above":                {Table: offers, From: []string{"9"}, To: []string{"8"}},
-			"key excludes from":       {Table: offers, Key: []string{"1"}, To: []string{"8"}},
-			"height excludes time":    {Table: offers, Height: 3, Time: new(proof.Timestamp(1))},
-			"request body too large":  {Table: offers, Key: []string{strings.Repeat("1", 70_000)}},
+			"DATABASE.TABLE":            {Table: "offers"},
+			`"seven" for column "id"`:   {Table: offers, Key: []string{"seven"}},
+			"2 key values for the 1":    {Table: offers, Key: []string{"1", "2"}},
+			"would be rounded to 20.00": {Table: offers, Index: "by_ask", To: []string{"4711", "19.995"}},
+			"is above":                  {Table: offers, From: []string{"9"}, To: []string{"8"}},
+			"key excludes from":         {Table: offers, Key: []string{"1"}, To: []string{"8"}},
+			"height excludes time":      {Table: offers, Height: 3, Time: new(proof.Timestamp(1))},
+			"request body too large":    {Table: offers, Key: []string{strings.Repeat("1", 70_000)}},
 		},
 		http.StatusNotFound: {
 			"does not exist at height=1": newKeyQuery(1, 1),
