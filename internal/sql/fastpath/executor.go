@@ -130,7 +130,7 @@ func controlTransaction(session *engine.Session, text string) (err error) {
 func (executor *Executor) runStatement(session *engine.Session, execution *execution, cached *statement) error {
 	// An open transaction may have an older catalog, but the kind of the statement is the same for it.
 	newest := cached.getPlan(executor.store.Snapshot().Catalog())
-	if newest == nil || cached.parsed.ParameterCount != len(execution.template.arguments) || !session.AllowsFastPath(newest.isWrite) {
+	if newest == nil || !session.AllowsFastPath(newest.isWrite) {
 		return engine.ErrFallback
 	}
 	commit, err := session.RunStatement(newest.isWrite, func(transaction *txn.Transaction) error {

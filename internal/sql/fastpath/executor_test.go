@@ -1,0 +1,132 @@
+package fastpath_test
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
+	"github.com/vinterhall/vinterdb/internal/sqlclient"
+)
+
+var priceSchema = []string{
+	`CREATE TABLE prices (id INT PRIMARY KEY, sku VARCHAR(9) UNIQUE, price DECIMAL(21,4), quantity BIGINT NOT NULL, note LONGTEXT,
+		changed_at TIMESTAMP(6) NULL ON UPDATE CURRENT_TIMESTAMP(6))`,
+	"CREATE TABLE totals (id INT PRIMARY KEY, total BIGINT NOT NULL)",
+	"INSERT INTO prices (id, sku, price, quantity) VALUES (1, 'a', 12345678901234567.0001, 100), (2, 'b', 5, 1)",
+}
+
+func startPriceServer(t *testing.T) (*sqltest.Network, *client) {
+	network := sqltest.NewNetwork(t, nil)
+	return network, startServer(t, network, true).connectClient("", priceSchema...)
+}
+
+func TestConcurrentWritesToOneRowNeverAbort(t *testing.T) {
+	const clientCount, roundCount = 8, 25
+	network, reader := startPriceServer(t)
+	firstPosition := network.Replay.LastPosition()
+	statements := []string{
+		"UPDATE prices SET quantity = quantity - 1 WHERE id = ? AND quantity >= 1",
+		"UPDATE prices SET price = price + '0.0001' WHERE sku = 'a' AND price > ?",
+		"INSERT INTO totals VALUES (?, 1) ON DUPLICATE KEY UPDATE total = total + VALUES(total)",
+	}
+	var soldCount counter
+	var clients sync.WaitGroup
+	for index := range clientCount {
+		client := reader.connectClient(fmt.Sprint("interpolateParams=", index%2 == 0), "SET time_zone = '+02:00'")
+		clients.Go(func() {
+			for range roundCount {
+				if client.runStatement(statements[0], 1) == "affected 1" {
+					soldCount.Inc()
+				}
+				client.runStatement("BEGIN")
+				client.runStatement(statements[1], 1)
+				client.runStatement("COMMIT")
+				client.runStatement(statements[2], 1)
+			}
+		})
+	}
+	clients.Wait()
+	require.EqualValues(t, len(statements)*clientCount*roundCount, network.Replay.LastPosition()-firstPosition, "a retry adds a position")
+	require.EqualValues(t, 100, soldCount.Load())
+	reader.requireFastResult("12345678901234567.0201,0,200", "SELECT price, quantity, total FROM prices p JOIN totals t ON t.id = p.id WHERE p.id = 1")
+	require.Equal(t, "1", reader.runStatement("SELECT changed_at BETWEEN NOW(6) - INTERVAL 1 HOUR AND NOW(6) FROM prices WHERE id = 1"))
+}
+
+func TestAutocommitReportsTheCountAtTheLedgerPosition(t *testing.T) {
+	network, client := startPriceServer(t)
+	const sell = "UPDATE prices SET quantity = quantity - 1 WHERE id = 2 AND quantity >= 1"
+	competitor := startServer(t, network, true).connectClient("")
+	sellFirst := func() error { competitor.runStatement(sell); return nil }
+	client.BeforeCommit.Store(&sellFirst)
+	client.requireFastResult("affected 0", sell)
+	client.requireFastResult("0", "SELECT quantity FROM prices WHERE id = 2")
+}
+
+func TestFallbackKeepsTheTransactionAndItsIdempotencyKey(t *testing.T) {
+	_, client := startPriceServer(t)
+	longNote := strings.Repeat("x", 600_000) // too long for a deferred operation, and for sorting two of them
+	for range 2 {
+		client.runStatement("SET idempotency_key = 'once'")
+		require.Equal(t, "affected 2", client.runStatement("UPDATE prices SET quantity = quantity + 1, note = ? WHERE id IN (1, 2)", longNote))
+	}
+	require.Equal(t, "2,"+longNote+" | 101,"+longNote, client.runStatement("SELECT quantity, note FROM prices ORDER BY quantity"))
+	client.requireFastResult("affected 0", "BEGIN")
+	client.requireFastResult("affected 1", "INSERT INTO totals VALUES (1, 1)")
+	require.Equal(t, "error 1048", client.runStatement("UPDATE prices SET quantity = IF(id = 1, 0, NULL) WHERE id IN (1, 2)"))
+	client.requireFastResult("affected 0", "COMMIT")
+	client.requireFastResult("101,1", "SELECT quantity, total FROM prices, totals WHERE prices.id = 1 AND totals.id = prices.id")
+}
+
+func TestCachedPlansFollowSchemaDatabaseAndPrivileges(t *testing.T) {
+	_, client := startPriceServer(t)
+	const query = "SELECT * FROM totals WHERE id = ?"
+	client.requireFastResult("affected 1", "INSERT INTO totals VALUES (1, 5)")
+	client.requireFastResult("1,5", query, 1)
+	client.runStatement("ALTER TABLE totals ADD COLUMN unit INT DEFAULT 7 FIRST")
+	client.requireFastResult("7,1,5", query, 1)
+	other := client.connectClient("", "CREATE DATABASE other", "USE other", "CREATE TABLE totals (id INT PRIMARY KEY)", "INSERT INTO totals VALUES (1)",
+		"CREATE USER clerk IDENTIFIED BY 'clerk password'", "GRANT SELECT ON trade.totals TO clerk")
+	other.requireFastResult("1", query, 1)
+
+	clerk, err := sqlclient.Dial(t.Context(), client.FormatDSN("clerk", "clerk password"), sqlclient.Options{})
+	require.NoError(t, err)
+	defer clerk.Close()
+	_, err = clerk.QueryInt(query, int64(1))
+	require.NoError(t, err)
+	_, err = clerk.Exec("INSERT INTO totals VALUES (1, 2, 3)")
+	require.EqualValues(t, 1142, sqlclient.GetErrorNumber(err))
+	client.runStatement("REVOKE SELECT ON trade.totals FROM clerk")
+	_, err = clerk.QueryInt(query, int64(1))
+	require.EqualValues(t, 1044, sqlclient.GetErrorNumber(err))
+}
+
+func TestLedgerFunctionsAndRowLocks(t *testing.T) {
+	network, client := startPriceServer(t)
+	client.TakeLockedKeys()
+	client.requireFastResult("affected 0", "BEGIN")
+	client.requireFastResult("100 | 1", "SELECT quantity FROM prices WHERE id IN (2, 1) FOR UPDATE")
+	require.Equal(t, [][]byte{{0x81, 1}, {0x81, 2}}, client.TakeLockedKeys())
+	client.requireFastResult("affected 0", "ROLLBACK")
+	client.IsStale.Store(true)
+	client.requireFastResult(fmt.Sprintf("%d,1", network.Replay.Store.Height()), "SELECT LEDGER_HEIGHT(), LEDGER_IS_STALE() FROM prices WHERE id = 1")
+	client.requireFastResult(fmt.Sprintf(`{"position":%d,"outcome":"committed"}`, network.Replay.LastPosition()), "SELECT LAST_RECEIPT()")
+	client.requireFastResult("error 1290", "DELETE FROM prices WHERE id = 1")
+}
+
+func TestSysbenchStatementsUseTheFastPath(t *testing.T) {
+	client := startServer(t, sqltest.NewNetwork(t, nil), true).connectClient("multiStatements=true",
+		"CREATE TABLE sbtest1 (id INTEGER NOT NULL AUTO_INCREMENT, k INTEGER DEFAULT '0' NOT NULL, c CHAR(120) DEFAULT '' NOT NULL, PRIMARY KEY (id), KEY (k))")
+	client.requireFastResult("affected 3, id 1", "INSERT INTO sbtest1(k, c) VALUES(5, 'b'),(6, 'a'),(7, 'b')")
+	client.requireFastResult("a", "SELECT c FROM sbtest1 WHERE id=?", 2)
+	client.requireFastResult("b | a", "SELECT c FROM sbtest1 WHERE id BETWEEN ? AND ?", 1, 2)
+	client.requireFastResult("18", "SELECT SUM(k) FROM sbtest1 WHERE id BETWEEN ? AND ?", 1, 100)
+	client.requireFastResult("a | b | b", "SELECT c FROM sbtest1 WHERE id BETWEEN ? AND ? ORDER BY c", 1, 100)
+	client.requireFastResult("a | b", "SELECT DISTINCT c FROM sbtest1 WHERE id BETWEEN ? AND ? ORDER BY c", 1, 100)
+	client.requireFastResult("affected 1", "UPDATE sbtest1 SET k=k+1 WHERE id=1; UPDATE sbtest1 SET c='c' WHERE id=1")
+	client.requireFastResult("affected 1", "DELETE FROM sbtest1 WHERE id=?", 2)
+	client.requireFastResult("affected 1, id 2", "INSERT INTO sbtest1 (id, k, c) VALUES (?, ?, ?)", 2, 1, "d")
+}
