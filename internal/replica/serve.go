@@ -7,6 +7,8 @@ import (
 	"net"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/vinterhall/vinterdb/internal/durable"
 	"github.com/vinterhall/vinterdb/internal/node"
 	"github.com/vinterhall/vinterdb/internal/sql"
@@ -56,9 +58,13 @@ func (r *replica) serveSQL(ctx context.Context) error {
 	}
 	defer listener.Close()
 	host, _, _ := net.SplitHostPort(listener.Addr().String())
+	generalStatements := prometheus.NewCounter(prometheus.CounterOpts{
+		Name: "vinterdb_general_path_statements_total", Help: "Statements that the general SQL engine ran instead of a compiled plan.",
+	})
+	r.runtime.Metrics.MustRegister(generalStatements)
 	server, err := sql.NewServer(sql.Config{
 		Listener: listener, TLS: r.runtime.ClientTLS, RequireTLS: !node.IsLoopbackHost(host),
-		MaxConnections: config.MaxConnections, Logger: r.runtime.Logger,
+		MaxConnections: config.MaxConnections, Logger: r.runtime.Logger, GeneralStatements: generalStatements,
 		Engine: engine.Config{
 			Node: r, AdminUser: config.AdminUser, AdminPassword: password, PartySecret: r.runtime.PartySecret,
 			QueryMemoryLimit: int64(config.QueryMemoryMiB) << 20,
