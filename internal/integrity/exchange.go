@@ -21,7 +21,8 @@ const (
 
 // Report is what a party node tells a peer about its view of the log.
 type Report struct {
-	// Checkpoint is the sender's newest one, or nil.
+	// Checkpoint is the sender's newest one, or nil. The sender may still be fetching its batches, so
+	// peers can expose a fork before a long catch-up ends.
 	Checkpoint *proof.Checkpoint
 	notices    [][]byte
 }
@@ -68,7 +69,7 @@ func (reporter *Reporter) listUnsentNotices() [][]byte {
 
 // HasChanges reports whether the next report would tell the peer something new.
 func (reporter *Reporter) HasChanges() bool {
-	return reporter.guard.store.Checkpoint() != reporter.sentCheckpoint || len(reporter.listUnsentNotices()) > 0
+	return reporter.guard.store.NewestCheckpoint() != reporter.sentCheckpoint || len(reporter.listUnsentNotices()) > 0
 }
 
 // BuildReport returns the next report, which the caller must send.
@@ -76,7 +77,7 @@ func (reporter *Reporter) BuildReport() Report {
 	notices := reporter.listUnsentNotices()
 	notices = notices[:min(len(notices), maxNoticesPerReport)]
 	reporter.sentNoticeCount += len(notices)
-	reporter.sentCheckpoint = reporter.guard.store.Checkpoint()
+	reporter.sentCheckpoint = reporter.guard.store.NewestCheckpoint()
 	return Report{reporter.sentCheckpoint, notices}
 }
 

@@ -52,6 +52,8 @@ type head struct {
 	header     proof.Header
 	history    *proof.MembershipHistory
 	checkpoint *proof.Checkpoint
+	// upcoming is a checkpoint that extends the ledger, during a catch-up. It is not stored.
+	upcoming *proof.Checkpoint
 	// committedHeight is the highest height known to be under some checkpoint.
 	committedHeight proof.Height
 }
@@ -177,6 +179,12 @@ func (store *Store) LastHeader() proof.Header { return store.published.Load().he
 
 // Checkpoint returns the newest checkpoint, whose height is at most Height, or nil.
 func (store *Store) Checkpoint() *proof.Checkpoint { return store.published.Load().checkpoint }
+
+// NewestCheckpoint is Checkpoint, except during a catch-up, when it returns the one being approached.
+func (store *Store) NewestCheckpoint() *proof.Checkpoint {
+	head := store.published.Load()
+	return cmp.Or(head.upcoming, head.checkpoint)
+}
 
 // CheckpointHeight returns the height of Checkpoint, or 0.
 func (store *Store) CheckpointHeight() proof.Height {

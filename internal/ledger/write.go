@@ -26,7 +26,8 @@ func (store *Store) SetCheckpoint(checkpoint *proof.Checkpoint) error {
 }
 
 // AppendCommitted appends batches that the caller knows to be under some checkpoint, and then sets
-// checkpoint unless it is nil. The batches before a refused one remain appended.
+// checkpoint unless it is nil. One above the last batch only becomes NewestCheckpoint. The batches
+// before a refused one remain appended.
 func (store *Store) AppendCommitted(batches []*proof.Batch, checkpoint *proof.Checkpoint) error {
 	return store.writeRecords(func() error {
 		for _, batch := range batches {
@@ -40,9 +41,11 @@ func (store *Store) AppendCommitted(batches []*proof.Batch, checkpoint *proof.Ch
 			}
 			store.staged.committedHeight = batch.Header.Height
 		}
-		if checkpoint == nil {
+		if checkpoint == nil || checkpoint.Height > store.staged.header.Height {
+			store.staged.upcoming = checkpoint
 			return nil
 		}
+		store.staged.upcoming = nil
 		return store.stageCheckpoint(checkpoint)
 	})
 }
@@ -162,7 +165,7 @@ func (store *Store) applyCheckpoint(checkpoint proof.Checkpoint) error {
 
 func (store *Store) applyTruncation(height proof.Height) (err error) {
 	staged := &store.staged
-	staged.header = proof.Header{}
+	staged.header, staged.upcoming = proof.Header{}, nil
 	if height > 0 {
 		if staged.header, err = store.readStoredHeader(height); err != nil {
 			return err

@@ -49,12 +49,8 @@ func (subscriber *Subscriber) ingestGroup(batches []*proof.Batch, commit []byte)
 	}
 	subscriber.receivedHeight.Store(uint64(max(subscriber.ReceivedHeight(), checkpoint.Height)))
 
-	var reachedCheckpoint *proof.Checkpoint
-	if checkpoint.Height == lastHeight {
-		reachedCheckpoint = &checkpoint
-	}
 	oldHistory := store.Membership()
-	err := store.AppendCommitted(batches, reachedCheckpoint)
+	err := store.AppendCommitted(batches, &checkpoint)
 	if newHistory := store.Membership(); newHistory != oldHistory {
 		endpoint.SetMembership(newHistory.Latest())
 	}

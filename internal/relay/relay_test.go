@@ -178,6 +178,8 @@ func TestEveryEditOfAGroupIsRefused(t *testing.T) {
 
 	require.NoError(t, subscriber.ingestGroup(batches[:3], commit))
 	require.EqualValues(t, 7, subscriber.ReceivedHeight())
+	require.EqualValues(t, 7, subscriber.config.Store.NewestCheckpoint().Height)
+	require.Nil(t, subscriber.config.Store.Checkpoint())
 	require.NoError(t, subscriber.ingestGroup(batches, encodeCommit(t, subscriber, batches, 7)), "groups may overlap")
 	require.EqualValues(t, 7, subscriber.config.Store.CheckpointHeight())
 }
