@@ -255,11 +255,19 @@ func TestArchivedBatchesStayProvable(t *testing.T) {
 
 	require.NoError(t, store.Close())
 	options.FS, options.ArchiveDirectory = memory, "/unmounted"
+	require.NoError(t, durable.MakeDirectory(memory, options.ArchiveDirectory))
 	store = openStore(t, options)
 	_, err = store.ReadBatch(330)
 	require.ErrorIs(t, err, ledger.ErrArchiveUnavailable)
 	_, err = store.ReadBatch(351)
 	require.NoError(t, err)
+	_, err = store.ArchiveBefore(t.Context(), batches[399].Header.Timestamp)
+	require.ErrorIs(t, err, ledger.ErrArchiveUnavailable)
+
+	options.Directory, options.ArchiveDirectory = "/other-ledger", "/archive"
+	createClosedLedger(t, options, 30)
+	_, err = openStore(t, options).ArchiveBefore(t.Context(), batches[399].Header.Timestamp)
+	require.ErrorContains(t, err, "holds files of another ledger")
 }
 
 // Whatever record follows the intact ones, Open either keeps those or reports corruption.

@@ -181,7 +181,9 @@ func (store *Store) applyEncodedBatch(encoded []byte) error {
 // activateSegment opens the segment for the next write. A torn tail is never overwritten, because
 // an intact record beyond the tear could then become readable again.
 func (store *Store) activateSegment(hasTornTail bool) (err error) {
-	if hasTornTail || store.end == 0 {
+	// The scan of a restored, older directory can end in the archive.
+	path := store.getPath(formatSegmentName(store.end.segment()))
+	if _, err := store.options.FS.Stat(path); hasTornTail || errors.Is(err, fs.ErrNotExist) {
 		if err := store.syncScannedSegment(); err != nil {
 			return err
 		}
@@ -190,6 +192,6 @@ func (store *Store) activateSegment(hasTornTail bool) (err error) {
 	if err := store.segments.removeLocalSegment(store.end.segment() + 1); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	store.activeSegment, err = store.options.FS.OpenReadWrite(store.getPath(formatSegmentName(store.end.segment())), vfs.WriteCategoryUnspecified)
+	store.activeSegment, err = store.options.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	return err
 }

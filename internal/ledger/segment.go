@@ -26,6 +26,7 @@ const (
 
 	recordOverhead  = durable.RecordHeaderSize + 1
 	maxOpenSegments = 32
+	segmentSuffix   = ".segment"
 )
 
 // location is a segment number, from 1, in the upper 32 bits and a byte offset in the lower 32.
@@ -43,7 +44,7 @@ func (location location) String() string {
 	return fmt.Sprintf("%s offset=%d", formatSegmentName(location.segment()), location.offset())
 }
 
-func formatSegmentName(number uint32) string { return fmt.Sprintf("%010d.segment", number) }
+func formatSegmentName(number uint32) string { return fmt.Sprintf("%010d%s", number, segmentSuffix) }
 
 // encodeSegmentLink returns the payload of a segment header, which names the end of the previous
 // segment. Recovery follows only a link that matches, because after a power loss a segment can exist
@@ -143,10 +144,8 @@ func (reader *segmentReader) openSegment(number uint32) error {
 
 // describeMissingSegment separates an archive that is not mounted, which is an outage, from damage.
 func (reader *segmentReader) describeMissingSegment(number uint32) error {
-	if directory := reader.options.ArchiveDirectory; directory != "" {
-		if _, err := reader.options.FS.Stat(directory); err != nil {
-			return fmt.Errorf("%w: %w", ErrArchiveUnavailable, err)
-		}
+	if _, err := checkArchive(reader.options); err != nil {
+		return err
 	}
 	return fmt.Errorf("%w: %s is missing", durable.ErrCorrupt, formatSegmentName(number))
 }
