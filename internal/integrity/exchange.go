@@ -4,6 +4,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/vinterhall/vinterdb/internal/ledger"
 	"github.com/vinterhall/vinterdb/proof"
@@ -17,6 +20,9 @@ const (
 
 	maxNoticesPerReport = 4
 	maxDocumentBytes    = 16 << 20
+	// These bound the parsing and logging that one party can cause. Honest notices are a few KiB, once per connection.
+	noticeBytesPerSecond = 256 << 10
+	noticeOverheadBytes  = 32 << 10
 )
 
 // Report is what a party node tells a peer about its view of the log.
@@ -94,6 +100,10 @@ func (guard *Guard) addNotice(kind byte, content []byte) {
 // the comparison when it gets this node's report.
 func (guard *Guard) AcceptReport(peer proof.Node, report Report) (isAhead bool) {
 	for _, notice := range report.notices {
+		limiter, _ := guard.noticeLimiters.LoadOrStore(peer.Party, rate.NewLimiter(noticeBytesPerSecond, 2*maxDocumentBytes))
+		if !limiter.(*rate.Limiter).AllowN(time.Now(), len(notice)+noticeOverheadBytes) {
+			continue
+		}
 		if err := guard.acceptNotice(notice[0], notice[1:]); err != nil {
 			guard.runtime.Logger.Warn("refused a notice", "peer", peer.Name, "error", err)
 		}

@@ -32,6 +32,8 @@ type Guard struct {
 	// recoveryEpoch is the epoch that the newest accepted recovery starts, or 0.
 	recoveryEpoch     proof.Epoch
 	isRestartRequired bool
+
+	noticeLimiters sync.Map // of proof.PartyID to *rate.Limiter
 }
 
 // forkVerdict caches IsForked for one membership.

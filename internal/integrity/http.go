@@ -27,7 +27,7 @@ func (guard *Guard) registerEndpoints() {
 		return map[string]proof.Epoch{"epoch": change.Epoch + 1}, guard.AcceptRecovery(&change)
 	}))
 	guard.runtime.HandleHTTP("GET /v1/branches", node.ScopeStatus, http.HandlerFunc(guard.serveBranches))
-	guard.runtime.HandleHTTP("GET /v1/branches/{id}/transactions", node.ScopeAudit, http.HandlerFunc(guard.serveBranches))
+	guard.runtime.HandleHTTP("GET /v1/branches/{id}/transactions", node.ScopeAdmin, http.HandlerFunc(guard.serveBranches))
 }
 
 // NewDocumentHandler returns a handler that passes the request body, up to 16 MiB, to process and
