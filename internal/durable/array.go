@@ -3,6 +3,7 @@ package durable
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,6 +21,10 @@ type Array struct {
 	file      vfs.File
 	path      string
 	entrySize uint64
+
+	// closeMutex is read-locked during a read of the file, which must not block appends.
+	closeMutex sync.RWMutex
+	isClosed   bool
 
 	mutex        sync.RWMutex
 	count        uint64
@@ -101,6 +106,11 @@ func (array *Array) Read(index uint64, destination []byte) error {
 	if len(destination) == 0 {
 		return nil
 	}
+	array.closeMutex.RLock()
+	defer array.closeMutex.RUnlock()
+	if array.isClosed {
+		return fmt.Errorf("read %s: %w", array.path, fs.ErrClosed)
+	}
 	// A separate buffer keeps destination from escaping to the heap on the path above.
 	buffer := make([]byte, len(destination))
 	if err := ReadAt(array.file, buffer, array.getFileOffset(index)); err != nil {
@@ -156,5 +166,10 @@ func (array *Array) Sync() error {
 	return nil
 }
 
-// Close releases the file without syncing it.
-func (array *Array) Close() error { return array.file.Close() }
+// Close releases the file without syncing it. It may overlap Read, but no write.
+func (array *Array) Close() error {
+	array.closeMutex.Lock()
+	defer array.closeMutex.Unlock()
+	array.isClosed = true
+	return array.file.Close()
+}

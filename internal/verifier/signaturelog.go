@@ -29,6 +29,8 @@ var signatureFormat = durable.Format{Name: "vinterdb countersignatures", Version
 type signatureLog struct {
 	entries   *durable.Array
 	published atomic.Pointer[publishedSignatures]
+	// failure is the error of a failed read of a published entry.
+	failure atomic.Pointer[error]
 }
 
 type publishedSignatures struct {
@@ -100,7 +102,12 @@ func (log *signatureLog) syncEntries() (err error) {
 func (log *signatureLog) getNewest() proof.Countersignature { return log.published.Load().newest }
 
 // readFrom returns up to limit entries, starting with the first whose LastHeight is at least height.
-func (log *signatureLog) readFrom(height proof.Height, limit int) ([]proof.Countersignature, error) {
+func (log *signatureLog) readFrom(height proof.Height, limit int) (signatures []proof.Countersignature, err error) {
+	defer func() {
+		if err != nil {
+			log.failure.Store(new(err))
+		}
+	}()
 	count := log.published.Load().count
 	lower, upper := uint64(0), count
 	// Most requests are for recent entries, which are in memory, so the first probe is near the end.
@@ -115,7 +122,6 @@ func (log *signatureLog) readFrom(height proof.Height, limit int) ([]proof.Count
 			upper = index
 		}
 	}
-	var signatures []proof.Countersignature
 	for index := lower; index < count && len(signatures) < limit; index++ {
 		signature, err := log.readEntry(index)
 		if err != nil {
@@ -124,6 +130,14 @@ func (log *signatureLog) readFrom(height proof.Height, limit int) ([]proof.Count
 		signatures = append(signatures, signature)
 	}
 	return signatures, nil
+}
+
+// getFailure returns the error that stops the verifier once a published entry is unreadable.
+func (log *signatureLog) getFailure() error {
+	if err := log.failure.Load(); err != nil {
+		return fmt.Errorf("%w; remove that file, and the verifier signs the same statements again", *err)
+	}
+	return nil
 }
 
 // findCovering returns the entry whose interval contains height.

@@ -139,6 +139,7 @@ func (verifier *verifier) runChecks(ctx context.Context) error {
 			delay = idleCheckInterval
 		}
 		err := errors.Join(
+			verifier.signatures.getFailure(),
 			verifier.witness.checkSightings(verifier.source.Subscriber.GetNewestConfirmation()),
 			verifier.clocks.checkNewestBatch(height, verifier.source.Subscriber.IsFresh(height)),
 			verifier.tally.raiseOpenDisputes(time.Now()))

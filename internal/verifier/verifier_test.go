@@ -192,6 +192,11 @@ func TestSignatureLogRecoversATornTailAndAbandonsABranch(t *testing.T) {
 		require.NoError(t, abandonSignatures(crashed, "/log", "/", expected[300].LastHeight))
 		require.Equal(t, expected[:300], readAll(crashed))
 	}
+
+	require.NoError(t, log.entries.Overwrite(7, make([]byte, signatureEntrySize)))
+	_, _, err = log.findCovering(expected[7].LastHeight)
+	require.Error(t, err)
+	require.ErrorContains(t, log.getFailure(), "index=7")
 }
 
 func FuzzDecodeGossipMessage(f *testing.F) {
