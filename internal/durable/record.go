@@ -2,6 +2,7 @@ package durable
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -71,7 +72,7 @@ func ReadRecord(reader io.Reader, maxPayloadSize int) ([]byte, error) {
 		count, err = io.ReadFull(reader, record[RecordHeaderSize:])
 		count += RecordHeaderSize
 	}
-	if err != nil && err != io.EOF && err != io.ErrUnexpectedEOF {
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
 		return nil, err
 	}
 	payload, _, err := DecodeRecord(record[:count])

@@ -243,7 +243,7 @@ func TestArchivedBatchesStayProvable(t *testing.T) {
 	require.NoError(t, err)
 	archivedNames, err := memory.List("/archive")
 	require.NoError(t, err)
-	require.Len(t, archivedNames, movedCount)
+	require.Len(t, archivedNames, movedCount+1, "the segments and the archive ID")
 	requireBatches(t, store, batches)
 
 	options.FS = memory.CrashClone(vfs.CrashCloneCfg{})

@@ -97,7 +97,7 @@ type testNode struct {
 func (network *testNetwork) startNode(name string, role proof.Role, fileSystem vfs.FS, run node.RoleFunc) testNode {
 	config := node.Config{
 		GenesisFile: network.getPath("genesis"), MembershipFile: network.getPath("membership"), KeyFile: network.getPath(name), DataDirectory: "/data",
-		HTTP: node.HTTPConfig{Listen: "127.0.0.1:0", TokenFile: network.getPath("token")},
+		PartySecretFile: network.getPath("token"), HTTP: node.HTTPConfig{Listen: "127.0.0.1:0", TokenFile: network.getPath("token")},
 	}
 	ctx, cancel := context.WithCancel(network.t.Context())
 	var started atomic.Pointer[node.Runtime]

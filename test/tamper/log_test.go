@@ -61,6 +61,13 @@ func TestSplitViewIsFlaggedAfterReconnecting(t *testing.T) {
 	}
 }
 
+func TestEvenSplitIsFlagged(t *testing.T) {
+	n := startNetwork(t, cluster.Options{Topology: cluster.Topology{PartyCount: *partyCount}})
+	n.startLoad()
+	n.splitLogWithoutConflict(slices.Concat(n.replicas[:*partyCount/2], n.verifiers[:*partyCount/2])...)
+	n.requireProvenFork()
+}
+
 // splitLogWithoutConflict forks the log so that no single node has seen batches of both branches.
 func (n *network) splitLogWithoutConflict(names ...string) {
 	original := n.log.GetMainBranch()

@@ -30,7 +30,10 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-var loadClientCount = flag.Int("load-clients", 1, "background clients per replica; each inserts a row every 20 ms")
+var (
+	partyCount      = flag.Int("parties", 4, "parties in TestEvenSplitIsFlagged")
+	loadClientCount = flag.Int("load-clients", 1, "background clients per replica; each inserts a row every 20 ms")
+)
 
 // network has three parties and a table of prices. Its ordering service is honest until a test says otherwise.
 type network struct {
