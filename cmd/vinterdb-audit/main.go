@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/vinterhall/vinterdb/internal/apiclient"
 	"github.com/vinterhall/vinterdb/internal/audit/auditor"
 	"github.com/vinterhall/vinterdb/internal/cli"
 	"github.com/vinterhall/vinterdb/proof"
@@ -20,7 +21,7 @@ func main() { cli.Main(newRootCommand()) }
 type session struct {
 	genesisPath, trustedStatementPath string
 	isJSON                            bool
-	clientOptions                     auditor.ClientOptions
+	clientOptions                     apiclient.Options
 
 	genesis  *proof.Genesis
 	trust    *proof.Trust

@@ -75,6 +75,15 @@ func New(options Options) (*Client, error) {
 
 // OpenStream sends a request for path, which may have a query, and returns the response body.
 func (client *Client) OpenStream(ctx context.Context, method, path string, body []byte) (io.ReadCloser, error) {
+	response, err := client.SendRequest(ctx, method, path, body)
+	if err != nil {
+		return nil, err
+	}
+	return response.Body, nil
+}
+
+// SendRequest is OpenStream for a caller that also needs the headers or trailers. It must close the body.
+func (client *Client) SendRequest(ctx context.Context, method, path string, body []byte) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(client.options.URL, "/")+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
@@ -85,7 +94,7 @@ func (client *Client) OpenStream(ctx context.Context, method, path string, body 
 		return nil, err
 	}
 	if response.StatusCode == http.StatusOK {
-		return response.Body, nil
+		return response, nil
 	}
 	defer response.Body.Close()
 	var refusal node.ErrorResponse

@@ -192,7 +192,7 @@ func (stream *responseStream) reportError(err error) {
 	case errors.Is(err, errForbidden):
 		statusCode = http.StatusForbidden
 	case errors.Is(err, ErrNotFound):
-		statusCode = http.StatusNotFound
+		statusCode = http.StatusUnprocessableEntity // 404 means that the node is no verifier.
 	case errors.Is(err, ErrUnavailable):
 		statusCode = http.StatusServiceUnavailable
 	}

@@ -170,7 +170,7 @@ func TestExitCodesSeparateFailedChecksFromUsageErrors(t *testing.T) {
 
 	outputPath := filepath.Join(t.TempDir(), "proof.json")
 	for expectedMessage, arguments := range map[string][]string{
-		"401 Unauthorized":      {"--token", "wrong"},
+		"status 401":            {"--token", "wrong"},
 		"does not exist":        {"--table", "trade.unknown"},
 		"with an offset":        {"--time", "2027-03-03 14:05"},
 		"an integer from 1":     {"--height", "0"},

@@ -3,77 +3,34 @@ package auditor
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
-	"net/url"
-	"os"
+	"strings"
 
+	"github.com/vinterhall/vinterdb/internal/apiclient"
 	"github.com/vinterhall/vinterdb/internal/audit"
-	"github.com/vinterhall/vinterdb/internal/cli"
-	"github.com/vinterhall/vinterdb/internal/node"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/claim"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// ClientOptions configures a Client.
-type ClientOptions struct {
-	// URL is a verifier's HTTP address. Off loopback it must use https, which protects Token.
-	URL, Token string
-	// CAFile optionally holds PEM certificates that replace the system's certificate authorities.
-	CAFile string
-}
-
 // Client requests proofs from a verifier that it does not trust. Each method verifies the response and
 // checks that it answers the query.
 type Client struct {
-	trust   *proof.Trust
-	baseURL *url.URL
-	token   string
-	http    http.Client
+	trust *proof.Trust
+	api   *apiclient.Client
 }
 
-// NewClient validates options. It opens no connection.
-func NewClient(trust *proof.Trust, options ClientOptions) (*Client, error) {
-	baseURL, err := url.Parse(options.URL)
-	if err != nil || baseURL.Host == "" || baseURL.Scheme != "http" && baseURL.Scheme != "https" {
-		return nil, fmt.Errorf("url=%q must have the form https://HOST:PORT", options.URL)
+// NewClient validates the options for a verifier's HTTP address. It opens no connection.
+func NewClient(trust *proof.Trust, options apiclient.Options) (*Client, error) {
+	api, err := apiclient.New(options)
+	if err != nil {
+		return nil, err
 	}
-	if host := baseURL.Hostname(); baseURL.Scheme == "http" && host != "localhost" && !net.ParseIP(host).IsLoopback() {
-		return nil, fmt.Errorf("url=%q is not on loopback and must use https", options.URL)
-	}
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.DisableKeepAlives = true
-	if options.CAFile != "" {
-		certificates, err := os.ReadFile(options.CAFile)
-		if err != nil {
-			return nil, err
-		}
-		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
-		if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(certificates) {
-			return nil, fmt.Errorf("%s contains no PEM certificate", options.CAFile)
-		}
-	}
-	return &Client{trust, baseURL, options.Token, http.Client{
-		Transport:     transport,
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}}, nil
-}
-
-// StatusError is a verifier's refusal.
-type StatusError struct {
-	StatusCode int
-	Message    string
-}
-
-func (err *StatusError) Error() string {
-	return fmt.Sprintf("the verifier answered %d %s: %s", err.StatusCode, http.StatusText(err.StatusCode), cli.EscapeText(err.Message))
+	return &Client{trust, api}, nil
 }
 
 // responseBody turns an error trailer into a read error.
@@ -82,7 +39,7 @@ type responseBody struct{ response *http.Response }
 func (body responseBody) Read(buffer []byte) (int, error) {
 	count, err := body.response.Body.Read(buffer)
 	if message := body.response.Trailer.Get(audit.ErrorTrailer); errors.Is(err, io.EOF) && message != "" {
-		err = &StatusError{http.StatusInternalServerError, message}
+		err = &apiclient.StatusError{StatusCode: http.StatusInternalServerError, Message: strings.Trim(message, `"`)}
 	} else if errors.Is(err, io.ErrUnexpectedEOF) {
 		// Not wrapped: a decoder would report it as a truncated proof.
 		err = errors.New("the verifier closed the connection during its response")
@@ -96,25 +53,14 @@ func (client *Client) sendQuery(ctx context.Context, path string, query audit.Qu
 	if err != nil {
 		return err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, client.baseURL.JoinPath(path).String(), bytes.NewReader(encoded))
-	if err != nil {
-		return err
-	}
-	request.Header.Set("Authorization", "Bearer "+client.token)
-	request.Header.Set("Content-Type", "application/json")
-	response, err := client.http.Do(request)
-	if err != nil {
+	response, err := client.api.SendRequest(ctx, http.MethodPost, path, encoded)
+	if refusal, isRefusal := errors.AsType[*apiclient.StatusError](err); isRefusal && refusal.StatusCode == http.StatusNotFound {
+		return fmt.Errorf("that node does not serve proofs; use the HTTP address of a running verifier: %w", err)
+	} else if err != nil {
 		return err
 	}
 	defer response.Body.Close()
-	if response.StatusCode == http.StatusOK {
-		return consume(responseBody{response})
-	}
-	var refusal node.ErrorResponse
-	if json.NewDecoder(io.LimitReader(response.Body, 64<<10)).Decode(&refusal) != nil {
-		refusal.Error = fmt.Sprintf("%s does not serve proofs; use the HTTP address of a running verifier", client.baseURL.Redacted())
-	}
-	return &StatusError{response.StatusCode, refusal.Error}
+	return consume(responseBody{response})
 }
 
 func (client *Client) fetchJSON(ctx context.Context, path string, query audit.Query) (content []byte, err error) {

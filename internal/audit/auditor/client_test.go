@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/apiclient"
 	"github.com/vinterhall/vinterdb/internal/audit"
 	"github.com/vinterhall/vinterdb/internal/audit/auditor"
 	"github.com/vinterhall/vinterdb/internal/audit/audittest"
@@ -135,7 +136,7 @@ func TestDroppedTableStaysProvableUnderReusedName(t *testing.T) {
 
 func requireStatus(t *testing.T, err error, expectedStatusCode int, expectedMessage string) {
 	t.Helper()
-	var refusal *auditor.StatusError
+	var refusal *apiclient.StatusError
 	require.ErrorAs(t, err, &refusal, expectedMessage)
 	require.Equal(t, expectedStatusCode, refusal.StatusCode, refusal.Message)
 	require.Contains(t, refusal.Message, expectedMessage)
@@ -155,7 +156,7 @@ func TestBadQueriesGetSpecificErrors(t *testing.T) {
 			"height excludes time":      {Table: offers, Height: 3, Time: new(proof.Timestamp(1))},
 			"request body too large":    {Table: offers, Key: []string{strings.Repeat("1", 70_000)}},
 		},
-		http.StatusNotFound: {
+		http.StatusUnprocessableEntity: {
 			"does not exist at height=1": newKeyQuery(1, 1),
 			`"ledger.party_records"`:     {Table: "ledger.party_records"},
 			`["PRIMARY" "by_ask"]`:       {Table: offers, Index: "by_price"},
@@ -250,6 +251,6 @@ func TestScopedTokenSeesOnlyItsTables(t *testing.T) {
 
 // NewClient only parses the URL; this test opens no connection.
 func TestClientRequiresTLSOffLoopback(t *testing.T) {
-	_, err := auditor.NewClient(nil, auditor.ClientOptions{URL: "http://verifier.invalid:7401"})
+	_, err := auditor.NewClient(nil, apiclient.Options{URL: "http://verifier.invalid:7401"})
 	require.ErrorContains(t, err, "must use https")
 }

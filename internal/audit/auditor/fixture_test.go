@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/apiclient"
 	"github.com/vinterhall/vinterdb/internal/audit"
 	"github.com/vinterhall/vinterdb/internal/audit/auditor"
 	"github.com/vinterhall/vinterdb/internal/audit/audittest"
@@ -45,7 +46,7 @@ func newDispute(t testing.TB) *fixture {
 }
 
 func newClient(t testing.TB, trust *proof.Trust, url string) *auditor.Client {
-	client, err := auditor.NewClient(trust, auditor.ClientOptions{URL: url, Token: "test"})
+	client, err := auditor.NewClient(trust, apiclient.Options{URL: url, Token: "test"})
 	require.NoError(t, err)
 	return client
 }
