@@ -15,12 +15,12 @@ import (
 )
 
 const (
-	leaderPingInterval = 400 * time.Millisecond
+	leaderPingInterval = 600 * time.Millisecond
 	leaderTimeout      = 1500 * time.Millisecond
 	// Connections to followers exist so that a new leader can announce itself without a handshake.
-	followerPingInterval = 2 * time.Second
+	followerPingInterval = 4 * time.Second
 	// IdleTimeout is how long either side keeps a connection on which it receives nothing.
-	IdleTimeout            = 5 * time.Second
+	IdleTimeout            = 10 * time.Second
 	membershipPollInterval = 250 * time.Millisecond
 	// maxQueuedBytes bounds the submissions that wait for the socket. The last one may exceed it.
 	maxQueuedBytes = 32 << 20

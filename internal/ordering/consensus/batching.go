@@ -9,11 +9,16 @@ import (
 )
 
 const (
-	// Every node of the network pays for each batch with a checkpoint verification and a state digest.
-	// The gap after a batch therefore grows with its transactions, from none after a lone commit to
-	// maxBatchGap under load. journal/ordering-batching.md has the measurements.
+	// Every node of the network pays for each batch with wake-ups, a checkpoint verification and a state
+	// digest. The gap after a batch is therefore zero only after a lone commit. It grows with the batch's
+	// transactions up to pipelineGap, and with the number of active submitters up to maxBatchGap.
+	// journal/ordering-batching.md has the measurements.
 	batchGapPerTransaction = 500 * time.Microsecond
-	maxBatchGap            = 3 * time.Millisecond
+	batchGapPerSubmitter   = time.Millisecond
+	maxBatchGap            = 10 * time.Millisecond
+	submitterWindow        = 50 * time.Millisecond
+	// pipelineGap is also the least gap while an earlier batch has no checkpoint.
+	pipelineGap = 3 * time.Millisecond
 	// minClosingDelay is how long traffic must have stopped before an empty batch closes the interval.
 	minClosingDelay = 50 * time.Millisecond
 
@@ -34,6 +39,10 @@ type batchPacer struct {
 	closingDeadline time.Duration
 	// budgetUsedUntil is the time up to which the submission budget has been spent.
 	budgetUsedUntil time.Duration
+	// submitters holds the nodes seen in the submitterWindow that ends at windowEnd.
+	submitters             map[proof.NodeID]struct{}
+	windowEnd              time.Duration
+	previousSubmitterCount int
 }
 
 // Submit queues a decoded submission for ordering. client gets a reply only if the submission will
@@ -172,14 +181,31 @@ func (node *Node) buildBatch(submissions []proof.Submission, change *proof.Confi
 	}
 	leadership.uncheckpointed = append(leadership.uncheckpointed, uncheckpointedBatch{height: batch.Header.Height, size: len(batch.Encoded)})
 	leadership.uncheckpointedBytes += len(batch.Encoded)
-	leadership.pacer.recordBatch(node.now, &batch.Header, membership.Limits)
+	leadership.pacer.recordBatch(node.now, batch, membership.Limits)
 	return batch
 }
 
-func (pacer *batchPacer) recordBatch(now time.Duration, header *proof.Header, limits proof.Limits) {
-	load := max(header.TransactionCount, header.SubmissionCount, 1) - 1
-	pacer.idleDeadline = now + min(maxBatchGap, batchGapPerTransaction*time.Duration(load))
-	pacer.busyDeadline = now + maxBatchGap
+// countSubmitters records the submitters of batch, and returns how many have been active recently.
+func (pacer *batchPacer) countSubmitters(now time.Duration, batch *proof.Batch) int {
+	if now >= pacer.windowEnd {
+		if now >= pacer.windowEnd+submitterWindow {
+			clear(pacer.submitters)
+		}
+		pacer.previousSubmitterCount, pacer.windowEnd = len(pacer.submitters), now+submitterWindow
+		pacer.submitters = map[proof.NodeID]struct{}{}
+	}
+	for index := range batch.Submissions {
+		pacer.submitters[batch.Submissions[index].Node] = struct{}{}
+	}
+	return max(len(pacer.submitters), pacer.previousSubmitterCount)
+}
+
+func (pacer *batchPacer) recordBatch(now time.Duration, batch *proof.Batch, limits proof.Limits) {
+	header := &batch.Header
+	gap := max(
+		min(pipelineGap, batchGapPerTransaction*time.Duration(len(batch.TransactionHashes)-1)),
+		min(maxBatchGap, batchGapPerSubmitter*time.Duration(pacer.countSubmitters(now, batch)-1)))
+	pacer.idleDeadline, pacer.busyDeadline = now+gap, now+max(gap, pipelineGap)
 	pacer.closingDeadline = noDeadline
 	if !limits.EndsInterval(header) {
 		interval := limits.IntervalDuration()

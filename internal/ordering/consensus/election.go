@@ -12,7 +12,7 @@ import (
 const (
 	// A follower that has heard nothing from its leader for leaderLease grants pre-votes to others,
 	// and campaigns after a further random delay of at most maxCampaignDelay.
-	leaderLease      = 600 * time.Millisecond
+	leaderLease      = 700 * time.Millisecond
 	minCampaignDelay = 10 * time.Millisecond
 	maxCampaignDelay = 150 * time.Millisecond
 	// campaignTimeout doubles with each term that produces no leader, at most maxCampaignBackoff times,

@@ -11,13 +11,11 @@ import (
 )
 
 const (
-	// Followers get a heartbeat at every tick: alternately the library's periodic one, and one that
-	// confirms the quorum for Environment.PublishHeartbeat.
-	tickInterval         = 100 * time.Millisecond
-	ticksPerConfirmation = 2
+	// At each tick the leader sends a round of heartbeats, whose answers confirm its quorum.
+	tickInterval = 200 * time.Millisecond
 	// quorumCheckTicks is the period in which a leader must hear from a majority, or it steps down.
-	quorumCheckTicks        = 10
-	followerActivityTimeout = 500 * time.Millisecond
+	quorumCheckTicks        = 5
+	followerActivityTimeout = leaderLease
 	// HandoverTimeout bounds one attempt to transfer the leadership.
 	HandoverTimeout = quorumCheckTicks * tickInterval
 	// checkpointTimeout is how long a leader whose followers answer may fail to produce a checkpoint.
@@ -27,7 +25,6 @@ const (
 // leadership is the state of a leader in one term.
 type leadership struct {
 	nextTick  time.Duration
-	tickCount uint64
 	followers map[proof.NodeID]*follower
 	// transferee is the node to which the leadership is being transferred, or 0.
 	transferee proof.NodeID
@@ -91,11 +88,10 @@ func (node *Node) tickLeader() {
 		return
 	}
 	leadership.nextTick = node.now + tickInterval
-	leadership.tickCount++
 	node.raft.Tick()
 	leadership.transferee = proof.NodeID(node.raft.BasicStatus().LeadTransferee)
 	node.processRaftOutput()
-	if node.leadership != nil && leadership.tickCount%ticksPerConfirmation == 1 && node.hasCheckpointInTerm() {
+	if node.leadership != nil && node.hasCheckpointInTerm() {
 		node.requestConfirmation()
 		node.processRaftOutput()
 	}

@@ -39,7 +39,7 @@ func (node *Node) startRaft() {
 		Applied: committed,
 		// Only a leader ticks. See electionState for the timers of the other roles.
 		ElectionTick:              quorumCheckTicks,
-		HeartbeatTick:             ticksPerConfirmation,
+		HeartbeatTick:             1,
 		CheckQuorum:               true,
 		PreVote:                   true,
 		AsyncStorageWrites:        true,

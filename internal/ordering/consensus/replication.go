@@ -94,6 +94,12 @@ func (node *Node) routeRaftOutput(message *raftpb.Message) {
 				node.releaseAfterSync(response)
 			}
 		}
+	case raftpb.MsgHeartbeat:
+		// Once the leader confirms its quorum at each tick, the library's periodic heartbeat, which has
+		// no context, would only double the idle traffic.
+		if len(message.Context) > 0 || !node.hasCheckpointInTerm() {
+			node.releaseMessage(message)
+		}
 	case raftpb.MsgVote:
 		// Recovery relies on a candidate's disk holding every term in which it can have received votes.
 		node.releaseAfterSync(message)
