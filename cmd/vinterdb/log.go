@@ -3,6 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/vinterhall/vinterdb/internal/cli"
+	"github.com/vinterhall/vinterdb/internal/governance"
 	"github.com/vinterhall/vinterdb/internal/node"
 	"github.com/vinterhall/vinterdb/internal/ordering"
 	"github.com/vinterhall/vinterdb/proof"
@@ -11,11 +13,44 @@ import (
 func init() { registerCommand(newLogCommand) }
 
 func newLogCommand() *cobra.Command {
-	command := &cobra.Command{Use: "log --config F", Short: "Run a log node", Args: cobra.NoArgs}
-	configPath := command.Flags().String("config", "", "the node's configuration file")
-	_ = command.MarkFlagRequired("config")
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		return node.Run(command.Context(), *configPath, command.ErrOrStderr(), proof.RoleLog, ordering.Run)
-	}
+	command := newNodeCommand(proof.RoleLog, "Run a log node, which orders transactions", ordering.Run)
+	command.AddCommand(newLogResumeCommand(), newLogRebuildCommand())
 	return command
+}
+
+func newLogResumeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "resume --config FILE --without NAME",
+		Short: "End a restarted log node's wait for one that is gone for good",
+		Long: "End a restarted log node's wait for one that is gone for good. Run it for each node that waits.\n" +
+			"The named nodes must never run again with their data. If a waiting node was restored from an old\n" +
+			"copy, saved transactions can be lost, which the verifiers then report as a fork.",
+		Args: cobra.NoArgs,
+	}
+	without := command.Flags().StringSlice("without", nil, "name of a log node that is gone for good")
+	cobra.CheckErr(command.MarkFlagRequired("without"))
+	return setConfiguredAction(command, "configuration file of the waiting log node", func(config node.Config, _ []string) error {
+		return ordering.RequestResume(command.Context(), config, *without)
+	})
+}
+
+func newLogRebuildCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "rebuild PROPOSAL... --config FILE --from DATA_DIR",
+		Short: "Fill a new log node's disk with the branch that an approved fork recovery continues",
+		Args:  cobra.MinimumNArgs(1),
+	}
+	dataDirectory := addRequiredFlag(command, "from", "data directory of a stopped node that holds the surviving branch")
+	archiveDirectory := command.Flags().String("from-archive", "", "that node's storage.archive_dir, if it has one")
+	return setConfiguredAction(command, "configuration file of the new log node", func(config node.Config, paths []string) error {
+		proposal, err := governance.LoadProposal(config.GenesisFile, paths...)
+		if err != nil {
+			return err
+		}
+		source := node.Config{DataDirectory: *dataDirectory, Storage: node.StorageConfig{ArchiveDirectory: *archiveDirectory}}
+		progress := cli.NewProgress(command.ErrOrStderr())
+		return ordering.RebuildDataDirectory(command.Context(), config, source, proposal, func(height proof.Height) {
+			progress.Printf("copied %d batches", height)
+		})
+	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vinterhall/vinterdb/internal/governance"
 	"github.com/vinterhall/vinterdb/internal/integrity"
 	"github.com/vinterhall/vinterdb/internal/ledger"
 	"github.com/vinterhall/vinterdb/internal/node"
@@ -86,6 +87,7 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Followe
 		Endpoint: runtime.Endpoint, Store: store, Server: server, Self: runtime.Self, Logger: runtime.Logger,
 		OnEvidence: follower.Guard.ReportEvidence,
 	})
+	governance.RegisterHTTP(runtime, store)
 	statesync.Serve(runtime.Endpoint, follower.State)
 	runtime.RegisterCounter("committed_transactions_total", "Replayed transactions of all parties that committed.", follower.committedCount.Load)
 	runtime.RegisterCounter("aborted_transactions_total", "Replayed transactions of all parties that aborted.", follower.abortedCount.Load)

@@ -31,9 +31,8 @@ func NewMembershipFile(changes []*proof.ConfigChange) MembershipFile {
 // LoadMembership returns the membership after the changes in the MembershipFile at path, or the one
 // of genesis if path is empty.
 func LoadMembership(genesis *proof.Genesis, path string) (*proof.Membership, error) {
-	membership, err := proof.NewMembership(genesis)
-	if err != nil || path == "" {
-		return membership, err
+	if path == "" {
+		return proof.NewMembership(genesis)
 	}
 	content, err := os.ReadFile(path)
 	if err != nil {
@@ -49,12 +48,25 @@ func LoadMembership(genesis *proof.Genesis, path string) (*proof.Membership, err
 	if err := proof.CheckVersion("membership file "+path, file.Version); err != nil {
 		return nil, err
 	}
-	for index, change := range file.Changes {
+	membership, err := ApplyChanges(genesis, file.Changes)
+	if err != nil {
+		return nil, fmt.Errorf("membership file %s: %w", path, err)
+	}
+	return membership, nil
+}
+
+// ApplyChanges verifies changes, which are in ledger order, and returns the membership after them.
+func ApplyChanges(genesis *proof.Genesis, changes []*proof.ConfigChange) (*proof.Membership, error) {
+	membership, err := proof.NewMembership(genesis)
+	if err != nil {
+		return nil, err
+	}
+	for index, change := range changes {
 		if change == nil {
-			return nil, fmt.Errorf("membership file %s: change %d is null", path, index)
+			return nil, fmt.Errorf("change %d is null", index)
 		}
 		if membership, err = membership.Apply(change); err != nil {
-			return nil, fmt.Errorf("membership file %s: change %d: %w", path, index, err)
+			return nil, fmt.Errorf("change %d: %w", index, err)
 		}
 	}
 	return membership, nil

@@ -7,9 +7,10 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/vinterhall/vinterdb/internal/apiclient"
+	"github.com/vinterhall/vinterdb/internal/governance"
 	"github.com/vinterhall/vinterdb/internal/integrity"
 	"github.com/vinterhall/vinterdb/internal/node"
-	"github.com/vinterhall/vinterdb/internal/nodeclient"
 	"github.com/vinterhall/vinterdb/internal/ordering/consensus"
 )
 
@@ -25,6 +26,7 @@ type ResumeRequest struct {
 func (service *logNode) registerOperatorInterface() {
 	runtime := service.runtime
 	runtime.SetStatusSource(service.buildStatus)
+	governance.RegisterHTTP(runtime, service.store)
 	runtime.HandleHTTP("POST "+ResumePath, node.ScopeAdmin, integrity.NewDocumentHandler(service.handleResume))
 
 	service.syncDuration = runtime.RegisterLatencyHistogram("log_sync_seconds", "Duration of a sync of the ledger.")
@@ -91,5 +93,5 @@ func (service *logNode) handleResume(content []byte) (any, error) {
 
 // RequestResume sends a ResumeRequest to the running log node that config describes.
 func RequestResume(ctx context.Context, config node.Config, without []string) error {
-	return nodeclient.Call(ctx, config, http.MethodPost, ResumePath, ResumeRequest{without}, nil)
+	return apiclient.CallOwnNode(ctx, config, http.MethodPost, ResumePath, ResumeRequest{without}, nil)
 }

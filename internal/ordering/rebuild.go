@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vinterhall/vinterdb/internal/durable"
+	"github.com/vinterhall/vinterdb/internal/governance"
 	"github.com/vinterhall/vinterdb/internal/ledger"
 	"github.com/vinterhall/vinterdb/internal/node"
 	"github.com/vinterhall/vinterdb/proof"
@@ -39,6 +40,31 @@ func OpenOfflineLedger(config node.Config, genesis *proof.Genesis) (*OfflineLedg
 // Close closes the ledger and releases the lock.
 func (offline *OfflineLedger) Close() error {
 	return errors.Join(offline.Store.Close(), offline.lock.Close())
+}
+
+// RebuildDataDirectory prepares the log node that config describes for the epoch that proposal starts.
+// source names the directories of a stopped node, or of a copy, that holds the surviving branch.
+func RebuildDataDirectory(ctx context.Context, config, source node.Config, proposal *governance.Proposal, reportProgress func(proof.Height)) (err error) {
+	genesis, err := proof.LoadGenesis(config.GenesisFile)
+	if err != nil {
+		return err
+	}
+	if _, err := vfs.Default.Stat(vfs.Default.PathJoin(source.DataDirectory, ledgerDirectoryName)); err != nil {
+		return fmt.Errorf("%s is not a node's data directory: %w", source.DataDirectory, err)
+	}
+	sourceLedger, err := OpenOfflineLedger(source, genesis)
+	if err != nil {
+		return err
+	}
+	defer sourceLedger.Close()
+	destination, err := OpenOfflineLedger(config, genesis)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(Rebuild(ctx, destination.Store, sourceLedger.Store, &proposal.Change, reportProgress), destination.Close()); err != nil {
+		return err
+	}
+	return proposal.Install(config)
 }
 
 // Rebuild makes destination the log of a new epoch: the surviving branch from source, and then the

@@ -5,15 +5,10 @@ import (
 	"fmt"
 
 	"github.com/vinterhall/vinterdb/internal/logclient"
-	"github.com/vinterhall/vinterdb/internal/transport"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-const (
-	maxWaitingProposals = 64
-	// MaxBatchBytes is the largest Limits.MaxBatchBytes that the transport can carry.
-	MaxBatchBytes = transport.MaxPayloadSize / 2
-)
+const maxWaitingProposals = 64
 
 type proposal struct {
 	request
@@ -88,10 +83,14 @@ func (node *Node) validateChange(change *proof.ConfigChange) error {
 		return errors.New("a fork recovery is not submitted to the forked log; install it with `vinterdb log rebuild`")
 	case size+proof.BatchOverheadBytes > membership.Limits.MaxBatchBytes:
 		return fmt.Errorf("the change has %d bytes and does not fit in max_batch_bytes=%d", size, membership.Limits.MaxBatchBytes)
-	case next.Limits.MaxBatchBytes > MaxBatchBytes:
-		return fmt.Errorf("max_batch_bytes=%d exceeds %d, the largest batch that nodes can exchange", next.Limits.MaxBatchBytes, MaxBatchBytes)
 	}
-	return node.checkFormatVersion(node.getLastEntry().Height + 1)
+	if replacement := change.Action.ReplaceLogNode; replacement != nil {
+		// Both nodes vote in the joint configuration, and connections identify a node by its key.
+		if _, isReused := membership.FindNodeByKey(replacement.Added.PublicKey); isReused {
+			return errors.New("the added log node has the key of the removed one")
+		}
+	}
+	return errors.Join(logclient.CheckBatchLimit(next.Limits), node.checkFormatVersion(node.getLastEntry().Height+1))
 }
 
 // hasMajorityWithout reports whether the log can continue while the successor of removed catches up.

@@ -1,0 +1,122 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vinterhall/vinterdb/internal/governance"
+	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+const adminKeyUsage = "file with the party's administration key"
+
+func init() { registerCommand(newKeyCommand) }
+
+func newKeyCommand() *cobra.Command {
+	return newCommandGroup("key", "Generate an organization's keys; rotate, revoke or add a party's nodes",
+		newKeyInitPartyCommand(), newKeyInitLogCommand(), newKeyGenerateCommand(),
+		newKeyRotateCommand(), newKeyRevokeCommand(), newKeyAddCommand())
+}
+
+type keyReport struct {
+	PublicKey proof.PublicKey `json:"public_key"`
+}
+
+func (report keyReport) String() string { return report.PublicKey.String() }
+
+// setInitAction makes command create the directory of the organization that its argument names.
+func setInitAction(command *cobra.Command, initialize func(directory, name string) error) *cobra.Command {
+	directory := addRequiredFlag(command, "output", "new directory for the keys, configurations and descriptor")
+	command.Args = cobra.ExactArgs(1)
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		if err := initialize(*directory, arguments[0]); err != nil {
+			return err
+		}
+		_, err := fmt.Fprintf(command.OutOrStdout(), "Share only %s. Put the network's genesis file at %s.\n",
+			filepath.Join(*directory, governance.DescriptorFileName), filepath.Join(*directory, governance.GenesisFileName))
+		return err
+	}
+	return command
+}
+
+func newKeyInitPartyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "init-party NAME --replica HOST:PORT... --verifier HOST:PORT --output DIR",
+		Short: "Generate a party's keys, node configurations and public descriptor",
+	}
+	replicas := command.Flags().StringSlice("replica", nil, "address at which other nodes reach a replica node")
+	verifier := addRequiredFlag(command, "verifier", "address at which other nodes reach the verifier")
+	return setInitAction(command, func(directory, name string) error { return governance.InitParty(directory, name, *replicas, *verifier) })
+}
+
+func newKeyInitLogCommand() *cobra.Command {
+	command := &cobra.Command{Use: "init-log NAME --address HOST:PORT --output DIR", Short: "Generate a log node's key, configuration and public descriptor"}
+	address := addRequiredFlag(command, "address", "address at which other nodes reach the log node")
+	return setInitAction(command, func(directory, name string) error { return governance.InitLogNode(directory, name, *address) })
+}
+
+func newKeyGenerateCommand() *cobra.Command {
+	command := &cobra.Command{Use: "generate FILE", Short: "Write a new private key and print its public key", Args: cobra.ExactArgs(1)}
+	printReport := addReportFlag(command)
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		publicKey, err := governance.GenerateKey(arguments[0])
+		if err != nil {
+			return err
+		}
+		return printReport(keyReport{publicKey})
+	}
+	return command
+}
+
+// setAdminAction makes command print the result of run for the party that its flags name.
+func setAdminAction(command *cobra.Command, configUsage string, run func(governance.PartyAdmin, []string) (fmt.Stringer, error)) *cobra.Command {
+	adminKeyPath, printReport := addRequiredFlag(command, "admin-key", adminKeyUsage), addReportFlag(command)
+	return setConfiguredAction(command, configUsage, func(config node.Config, arguments []string) error {
+		adminKey, err := node.LoadKeyFile(*adminKeyPath)
+		if err != nil {
+			return err
+		}
+		report, err := run(governance.PartyAdmin{Config: config, AdminKey: adminKey}, arguments)
+		if err != nil {
+			return err
+		}
+		return printReport(report)
+	})
+}
+
+func newKeyRotateCommand() *cobra.Command {
+	command := &cobra.Command{Use: "rotate --config FILE --admin-key FILE", Short: "Give a running replica node or verifier a new key", Args: cobra.NoArgs}
+	return setAdminAction(command, "configuration file of the node", func(admin governance.PartyAdmin, _ []string) (fmt.Stringer, error) {
+		publicKey, err := admin.RotateKey(command.Context())
+		return keyReport{publicKey}, err
+	})
+}
+
+func newKeyRevokeCommand() *cobra.Command {
+	command := &cobra.Command{Use: "revoke NODE --config FILE --admin-key FILE", Short: "Remove one of the party's nodes and its key", Args: cobra.ExactArgs(1)}
+	return setAdminAction(command, "configuration file of another running node", func(admin governance.PartyAdmin, arguments []string) (fmt.Stringer, error) {
+		height, err := admin.RevokeNode(command.Context(), arguments[0])
+		return changeReport{height}, err
+	})
+}
+
+func newKeyAddCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "add NODE --role ROLE --address HOST:PORT --public-key KEY --config FILE --admin-key FILE",
+		Short: "Add a node to the party",
+		Args:  cobra.ExactArgs(1),
+	}
+	role, address := addRequiredFlag(command, "role", "replica or verifier"), addRequiredFlag(command, "address", "address at which other nodes reach the node")
+	publicKey := addRequiredFlag(command, "public-key", "output of 'vinterdb key generate'")
+	return setAdminAction(command, runningNodeUsage, func(admin governance.PartyAdmin, arguments []string) (fmt.Stringer, error) {
+		added := governance.NodeDescriptor{Name: arguments[0], Role: proof.Role(*role), Address: *address}
+		if err := added.PublicKey.UnmarshalText([]byte(*publicKey)); err != nil {
+			return nil, fmt.Errorf("--public-key: %w", err)
+		}
+		height, err := admin.AddNode(command.Context(), added)
+		return changeReport{height}, err
+	})
+}
