@@ -1,0 +1,236 @@
+package membership_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vinterhall/vinterdb/internal/cli"
+	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/governance"
+	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// firstReplica carries the load and submits the proposals.
+const firstReplica = "farm-replica1"
+
+// startLoad inserts rows with positive IDs until the returned function is called. That function
+// requires that no commit failed, and that each of readers has exactly the acknowledged rows.
+func (c *consortium) startLoad() (stopAndCheck func(readers ...string)) {
+	db, rowCount := c.openDB(firstReplica), 0
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var writer errgroup.Group
+	writer.Go(func() error {
+		for ; ctx.Err() == nil; rowCount++ {
+			if _, err := db.Exec(fmt.Sprintf("INSERT INTO events (id) VALUES (%d)", rowCount+1)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return func(readers ...string) {
+		c.t.Helper()
+		cancel()
+		require.NoError(c.t, writer.Wait())
+		require.Positive(c.t, rowCount)
+		var height proof.Height
+		require.NoError(c.t, db.QueryRow("SELECT LEDGER_HEIGHT()").Scan(&height))
+		c.requireHealthy(height - 1)
+		for _, name := range readers {
+			var actual int
+			require.NoError(c.t, c.openDB(name).QueryRow("SELECT COUNT(*) FROM events WHERE id > 0").Scan(&actual))
+			require.Equal(c.t, rowCount, actual, name)
+		}
+	}
+}
+
+func TestAdmitAndRemoveParty(t *testing.T) {
+	t.Parallel()
+	c := foundConsortium(t, []string{"farm", "mill", "port"}, []string{"log1"})
+	stopLoad := c.startLoad()
+	// A joining node copies a snapshot only if it is more than 1,000 batches behind.
+	c.waitForStatus("mill-verifier", func(status node.Status) bool { return status.QuorumHeight > 1100 })
+	descriptor := c.initParty("yard", 1)
+	copies := c.collectApprovals(firstReplica, []string{"farm", "mill"}, "admit", descriptor)
+	c.requireRefusal("expected at least 2 approvals, actual 1", "proposal", "submit", copies[0], "--config", c.getConfigPath(firstReplica))
+	admissionHeight := c.submitProposal(firstReplica, copies)
+	require.Equal(t, admissionHeight, c.submitProposal("mill-verifier", copies))
+	c.joinNetwork(descriptor, copies)
+	c.requireHealthy(admissionHeight)
+	for _, name := range []string{"yard-replica1", "yard-verifier"} {
+		require.Contains(t, c.readFile(c.getPath(name, name+".log")), "installed a verified snapshot")
+	}
+	var firstSignedHeight proof.Height
+	clustertest.WaitUntil(t, func() error {
+		return c.openDB("yard-replica1").QueryRow("SELECT MIN(first_height) FROM ledger.countersignatures").Scan(&firstSignedHeight)
+	})
+	require.Equal(t, admissionHeight+1, firstSignedHeight)
+
+	receipts := []string{c.execute("port-replica1", "INSERT INTO events (id) VALUES (-1)"), c.execute("yard-replica1", "INSERT INTO events (id) VALUES (-2)")}
+	removalHeight := c.submitProposal(firstReplica, c.collectApprovals("yard-replica1", []string{"farm", "mill", "yard"}, "remove", "port"))
+	c.requireCutOff("port-replica1")
+	c.stopNodes(syscall.SIGTERM, "port-replica1", "port-verifier")
+	c.requireHealthy(removalHeight)
+	stopLoad("mill-replica1", "yard-replica1")
+	for _, receipt := range receipts {
+		c.runAudit("verify", receipt, "--expect", "committed")
+	}
+	require.Contains(t, c.run("proposal", "history", "--config", c.getConfigPath("log1")), "2. Remove party port")
+}
+
+func (c *consortium) requireCutOff(name string) {
+	c.t.Helper()
+	c.waitForStatus(name, func(status node.Status) bool { return status.Stale })
+	_, err := c.openDB(name).Exec("INSERT INTO events (id) VALUES (0)")
+	require.ErrorContains(c.t, err, "1290")
+}
+
+func TestReplaceLogNodes(t *testing.T) {
+	t.Parallel()
+	for _, originalNames := range [][]string{{"log1"}, {"log1", "log2", "log3"}} {
+		t.Run(strconv.Itoa(len(originalNames)), func(t *testing.T) {
+			c := foundConsortium(t, []string{"farm"}, originalNames)
+			oldReceipt := c.execute(firstReplica, "INSERT INTO events (id) VALUES (-1)")
+			// A single log node pauses until its successor runs, so only the larger log is under load.
+			stopLoad := func(...string) {}
+			if len(originalNames) > 1 {
+				stopLoad = c.startLoad()
+			}
+			for index, name := range originalNames {
+				if index == 1 {
+					c.stopNodes(syscall.SIGTERM, name)
+				}
+				descriptor := c.initLogNode("new" + name)
+				copies := c.collectApprovals(firstReplica, []string{"farm"}, "replace-log", name, descriptor)
+				submission := clustertest.NewCommand(t, "vinterdb", "proposal", "submit", copies[0], "--config", c.getConfigPath(firstReplica))
+				submission.Stderr = t.Output()
+				require.NoError(t, submission.Start())
+				c.joinNetwork(descriptor, copies)
+				require.NoError(t, submission.Wait())
+				if index != 1 {
+					c.stopNodes(syscall.SIGKILL, name)
+				}
+			}
+			stopLoad("farm-replica2")
+			c.requireHealthy(0)
+			c.runAudit("verify", oldReceipt, "--expect", "committed")
+			c.runAudit("verify", c.execute(firstReplica, "INSERT INTO events (id) VALUES (-2)"), "--expect", "committed")
+		})
+	}
+}
+
+func (c *consortium) proveRow(verifier string, id int) (proofPath string) {
+	c.t.Helper()
+	config, proofPath := c.loadConfig(verifier).HTTP, filepath.Join(c.t.TempDir(), "proof.json")
+	c.runAudit("prove", "--url", "http://"+config.Listen, "--token", c.readFile(config.TokenFile),
+		"--table", "trade.events", fmt.Sprintf("--key=%d", id), "--output", proofPath)
+	return proofPath
+}
+
+func (c *consortium) runAsAdmin(name string, arguments ...string) {
+	c.t.Helper()
+	c.run(append(arguments, "--config", c.getConfigPath(name), "--admin-key", c.getPath(name, governance.AdminKeyFileName))...)
+}
+
+func TestRotateRevokeAndAddNodes(t *testing.T) {
+	t.Parallel()
+	const name = "farm-replica2"
+	c := foundConsortium(t, []string{"farm", "mill"}, []string{"log1"})
+	documents := []string{c.execute(name, "INSERT INTO events (id) VALUES (-1)")}
+	stopLoad := c.startLoad()
+	c.requireHealthy(20)
+	documents = append(documents, c.proveRow("farm-verifier", -1))
+	c.requireRefusal("party mill has no node", "key", "rotate", "--config", c.getConfigPath(name), "--admin-key", c.getPath("mill", governance.AdminKeyFileName))
+	for _, rotated := range []string{name, "farm-verifier", "farm-verifier"} {
+		oldKey := c.loadIdentity(rotated).Self.PublicKey
+		c.runAsAdmin(rotated, "key", "rotate")
+		require.NotEqual(t, oldKey, c.loadIdentity(rotated).Self.PublicKey)
+		c.requireHealthy(c.waitForStatus("log1", func(status node.Status) bool { return status.Ready }).Height)
+	}
+	documents = append(documents, c.execute(name, "INSERT INTO events (id) VALUES (-2)"), c.proveRow("farm-verifier", -1))
+
+	c.runAsAdmin(firstReplica, "key", "revoke", name)
+	c.requireCutOff(name)
+	c.stopNodes(syscall.SIGTERM, name)
+
+	config, address := c.loadConfig(name), c.loadIdentity(name).Self.Address
+	config.KeyFile, config.DataDirectory = c.getPath(name, "added.key"), c.getPath(name, "added")
+	require.NoError(t, node.WriteConfig(c.getConfigPath("farm-added"), config))
+	publicKey := strings.TrimSpace(c.run("key", "generate", config.KeyFile))
+	c.runAsAdmin(firstReplica, "key", "add", "farm-added", "--role", "replica", "--address", address, "--public-key", publicKey)
+	clustertest.WaitUntil(t, func() error {
+		c.writeFile(config.GetMembershipPath(), c.run("proposal", "history", "--json", "--config", c.getConfigPath(firstReplica)))
+		_, err := node.LoadIdentity(config)
+		return err
+	})
+	c.startNodes("farm-added")
+	stopLoad("farm-added", "mill-replica1")
+	for _, document := range documents {
+		c.runAudit("verify", document)
+	}
+}
+
+func TestChangeLimitsAndActivateFormat(t *testing.T) {
+	t.Parallel()
+	c, approvers := foundConsortium(t, []string{"farm"}, []string{"log1", "log2", "log3"}), []string{"farm"}
+	c.execute(firstReplica, "INSERT INTO events VALUES (1, REPEAT('x', 5000))")
+	superseded := c.collectApprovals(firstReplica, approvers, "set-limits", "max_tables=10")
+	c.requireHealthy(c.submitProposal(firstReplica, c.collectApprovals(firstReplica, approvers, "set-limits", "max_row_bytes=4096")))
+	_, err := c.openDB(firstReplica).Exec("INSERT INTO events VALUES (2, REPEAT('x', 5000))")
+	require.ErrorContains(t, err, "4096")
+	c.requireRefusal("expected sequence=2", "proposal", "submit", superseded[0], "--config", c.getConfigPath(firstReplica))
+
+	height := c.submitProposal(firstReplica, c.collectApprovals(firstReplica, approvers, "activate-format", strconv.Itoa(proof.FormatVersion+1)))
+	for name, running := range c.processes {
+		clustertest.WaitUntil(t, func() error {
+			select {
+			case <-running.exited:
+				return nil
+			default:
+				return fmt.Errorf("%s is still running", name)
+			}
+		})
+		require.Equal(t, cli.ExitError, running.command.ProcessState.ExitCode(), name)
+		require.Regexp(t, fmt.Sprintf(`height=(%d|%d)\b.*upgrade VinterDB`, height, height+1), c.readFile(c.getPath(name, name+".log")))
+	}
+}
+
+func TestRebuildLogFromPartyLedger(t *testing.T) {
+	t.Parallel()
+	c := foundConsortium(t, []string{"farm", "mill"}, []string{"log1"})
+	oldReceipt := c.execute(firstReplica, "INSERT INTO events (id) VALUES (1)")
+	c.stopNodes(syscall.SIGKILL, "log1")
+
+	newNames, action := []string{"newlog1", "newlog2", "newlog3"}, []string{"recover-fork"}
+	for _, name := range newNames {
+		action = append(action, c.initLogNode(name))
+		c.receiveGenesis(action[len(action)-1])
+	}
+	copies := c.collectApprovals(firstReplica, []string{"farm", "mill"}, action...)
+	rebuildArguments := append([]string{"log", "rebuild", "--from", c.loadConfig(firstReplica).DataDirectory}, append(copies, "--config")...)
+	c.requireRefusal("must be stopped", append(rebuildArguments, c.getConfigPath(newNames[0]))...)
+	c.stopNodes(syscall.SIGTERM, firstReplica)
+	for _, name := range newNames {
+		c.run(append(rebuildArguments, c.getConfigPath(name))...)
+	}
+	c.startNodes(newNames...)
+	height := c.submitProposal("mill-verifier", copies)
+	c.startNodes(firstReplica)
+	c.requireHealthy(height)
+	c.runAudit("verify", oldReceipt, "--expect", "committed")
+	c.runAudit("verify", c.execute("mill-replica1", "INSERT INTO events (id) SELECT id + 1 FROM events"), "--expect", "committed")
+
+	c.stopNodes(syscall.SIGKILL, newNames[0])
+	require.NoError(t, os.RemoveAll(c.loadConfig(newNames[0]).DataDirectory))
+	c.startNodes(newNames[0])
+	c.requireHealthy(height)
+}
