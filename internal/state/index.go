@@ -135,10 +135,16 @@ func (target *tableStore) findNewestVersion(key []byte, height proof.Height) (in
 	store, space := target.store, newSpace(spaceLive, target.id, table.PrimaryIndex)
 	for {
 		view := store.view.Load()
-		for _, changes := range [...]*generation{view.active, view.previous} {
-			if entry, found := changes.getTree(space).Get(key); found {
-				return entry.Version, true, nil
-			}
+		if entry, found := view.active.getTree(space).Get(key); found {
+			return entry.Version, true, nil
+		}
+		// Once the LSM includes previous, most inserted keys are ruled out without searching either.
+		if store.SyncedHeight() == view.active.baseHeight && store.lsm.IsKnownAbsent(space, key) &&
+			store.lsm.IsKnownAbsent(toDeadSpace(space), key) && store.view.Load() == view {
+			return 0, false, nil
+		}
+		if entry, found := view.previous.getTree(space).Get(key); found {
+			return entry.Version, true, nil
 		}
 		var buffer [binary.MaxVarintLen64]byte
 		value, found, err := store.lsm.AppendValue(buffer[:0], space, key)

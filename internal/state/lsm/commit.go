@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -15,6 +16,8 @@ const (
 	// minFileBytes is the size from which a file ends with its key space. A file that covers one
 	// space overlaps fewer others, so ascending keys skip compaction; tiny files would accumulate.
 	minFileBytes = 128 << 10
+	// maxSublevelCount bounds the uncompacted commits, and with them the cost of a read.
+	maxSublevelCount = 32
 )
 
 // Space is the fixed-length prefix that separates independent sets of keys.
@@ -49,7 +52,17 @@ func (db *DB) Commit(fill func(*Writer)) error {
 		return writer.err
 	}
 	defer db.ReleaseIterators()
-	return classifyError(db.callUnlessHalted(func() error { return db.pebble.Ingest(context.Background(), writer.paths) }))
+	return classifyError(db.callUnlessHalted(func() error {
+		db.waitForCompaction()
+		return db.pebble.Ingest(context.Background(), writer.paths)
+	}))
+}
+
+// waitForCompaction applies backpressure, which Pebble does not do for ingestion.
+func (db *DB) waitForCompaction() {
+	for db.pebble.Metrics().Levels[0].Sublevels >= maxSublevelCount && !db.hasFailed.Load() {
+		time.Sleep(10 * time.Millisecond)
+	}
 }
 
 // Set stores value under key.

@@ -45,6 +45,7 @@ type DB struct {
 	// closeMutex is held shared while an iterator is created, which panics on a closed database.
 	closeMutex sync.RWMutex
 	isClosed   atomic.Bool
+	hasFailed  atomic.Bool
 
 	commitMutex     sync.Mutex
 	filterWordCount int64    // Guarded by commitMutex.
@@ -73,12 +74,18 @@ func Open(options Options) (*DB, error) {
 
 func (db *DB) buildPebbleOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:                 db.options.FS,
-		CacheSize:          db.options.CacheBytes,
-		FormatMajorVersion: pebble.FormatTableFormatV6,
-		DisableWAL:         true,
-		MemTableSize:       64 << 10,
-		Logger:             pebbleLogger{db},
+		FS:        db.options.FS,
+		CacheSize: db.options.CacheBytes,
+		// The last format with row-oriented blocks. Columnar blocks take half as much CPU again to compact.
+		FormatMajorVersion: pebble.FormatFlushableIngestExcises,
+		// Level 0 is compacted after eight commits instead of two. Every node pays for each compaction,
+		// and only one pays for each read. See journal/state-indexes.md.
+		L0CompactionThreshold:      16,
+		L0StopWritesThreshold:      2 * maxSublevelCount,
+		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 2 },
+		DisableWAL:                 true,
+		MemTableSize:               64 << 10,
+		Logger:                     pebbleLogger{db},
 		EventListener: &pebble.EventListener{
 			BackgroundError: db.reportFailure,
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { db.reportFailure(info.Details) },
@@ -96,6 +103,7 @@ func (db *DB) buildPebbleOptions() *pebble.Options {
 
 func (db *DB) reportFailure(err error) {
 	if !errors.Is(err, pebble.ErrCancelledCompaction) {
+		db.hasFailed.Store(true)
 		db.options.OnFailure(fmt.Errorf("index %s: %w", db.options.Directory, classifyError(err)))
 	}
 }

@@ -58,6 +58,7 @@ func TestGapsAndFiltersNeverHideAKey(t *testing.T) {
 			for _, number := range []uint64{random.Uint64N(keyRange), changed, keyRange} {
 				value, found, err := db.AppendValue(nil, space, encodeKey(number))
 				require.True(t, err == nil && found == exists[number] && found == bytes.Equal(value, encodeKey(number)), "number=%d", number)
+				require.False(t, found && db.IsKnownAbsent(space, encodeKey(number)))
 			}
 		}
 	}

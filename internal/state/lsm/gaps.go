@@ -37,13 +37,29 @@ func (cache *gapCache) findGap(key []byte) int {
 	})
 }
 
+// useGap returns the gap that contains key, and credits the hit.
+func (cache *gapCache) useGap(key []byte) (known gap, found bool) {
+	index := cache.findGap(key)
+	if index == len(cache.gaps) || bytes.Compare(key, cache.gaps[index].lower) < 0 {
+		return gap{}, false
+	}
+	cache.credit = min(cache.credit+1, initialProbeCredit)
+	return cache.gaps[index], true
+}
+
+func (cache *gapCache) containsKey(key []byte) bool {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	_, found := cache.useGap(key)
+	return found
+}
+
 // lookUpGap returns the gap that contains key. Without one, it says whether to probe for it.
 func (cache *gapCache) lookUpGap(key []byte) (known gap, found, shouldProbe bool) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if index := cache.findGap(key); index < len(cache.gaps) && bytes.Compare(cache.gaps[index].lower, key) <= 0 {
-		cache.credit = min(cache.credit+1, initialProbeCredit)
-		return cache.gaps[index], true, false
+	if known, found = cache.useGap(key); found {
+		return known, true, false
 	}
 	if cache.credit < probeCost || len(cache.gaps) >= maxGapCount {
 		return gap{}, false, false

@@ -198,6 +198,12 @@ func (db *DB) ScanRange(space Space, lower, upper []byte, isReverse bool) (*Iter
 	return iterator, nil
 }
 
+// IsKnownAbsent reports whether a filter or a gap rules key out. It never seeks.
+func (db *DB) IsKnownAbsent(space Space, key []byte) bool {
+	cache := db.getSpaceCache(space)
+	return cache.filter.excludesKey(key) || cache.gaps.containsKey(key)
+}
+
 // AppendValue appends the value of key to buffer.
 func (db *DB) AppendValue(buffer []byte, space Space, key []byte) (result []byte, found bool, err error) {
 	cache := db.getSpaceCache(space)
