@@ -57,6 +57,9 @@ func (transaction *Transaction) recordBaseRead(accessed *tableState, row *rowSta
 	if row.readColumns |= columns; !row.isRead {
 		row.isRead = true
 		transaction.countRead(len(row.key))
+		if transaction.rowBytes > MaxRowMemoryBytes/2 {
+			transaction.coalesceReads(accessed)
+		}
 	}
 }
 
@@ -113,6 +116,8 @@ func (transaction *Transaction) coalesceReads(accessed *tableState) {
 		}
 		if row.lastWrite != nil {
 			accessed.addRow(row)
+		} else {
+			transaction.rowBytes -= len(row.key) + len(row.base)
 		}
 	}
 }

@@ -27,6 +27,10 @@ type Options struct {
 	IsAutocommit bool
 }
 
+// MaxRowMemoryBytes limits the rows that a transaction holds. The limit on its body does not bound them,
+// because a short operation can update a long row.
+const MaxRowMemoryBytes = 256 << 20
+
 var defaultLimits = proof.DefaultLimits()
 
 // Transaction is not safe for concurrent use. Its methods do not retain their key and value arguments.
@@ -43,7 +47,9 @@ type Transaction struct {
 	locks    map[lockKey]RowLock
 
 	readCount, readBytes, writeBytes int
-	idempotencyHeight                proof.Height
+	// rowBytes is the length of the committed and the computed rows that the transaction holds.
+	rowBytes          int
+	idempotencyHeight proof.Height
 	// isPinned is set once the snapshot can no longer be refreshed.
 	isPinned          bool
 	openIteratorCount int
@@ -266,6 +272,7 @@ func (transaction *Transaction) loadRow(schema *table.Schema, key []byte) (*tabl
 		row.key = bytes.Clone(key)
 	}
 	accessed.addRow(row)
+	transaction.rowBytes += len(row.key) + len(row.base)
 	return accessed, row, nil
 }
 

@@ -84,6 +84,27 @@ func TestLimitsRefuseOnlyTheExcessWrite(t *testing.T) {
 	require.Equal(t, "[1 2 5 8]", session.beginSession(Options{}).runCommand("scan k 0 9 9 k"))
 }
 
+func TestShortUpdatesOfLongRowsHitTheMemoryLimit(t *testing.T) {
+	const noteLength = 512 << 10
+	ledger, schema := replaytest.New(t, replaytest.Options{}), &table.Schema{Database: "trade", Name: "notes", PrimaryKey: []table.ColumnID{1}}
+	schema.AddColumn(table.Column{Name: "id", Type: table.Type{Kind: table.TypeInt}})
+	revision := schema.AddColumn(table.Column{Name: "revision", Type: table.Type{Kind: table.TypeInt}})
+	schema.AddColumn(table.Column{Name: "note", Type: table.Type{Kind: table.TypeBlob, Length: table.LongBlobLength}})
+	schema = ledger.CreateTable(1, schema)
+	values := []table.Value{table.NewInt(1), table.NewInt(1), table.NewBytes(make([]byte, noteLength))}
+	ledger.CommitWrites(1, schema, replaytest.NewInsert(schema, values...))
+	transaction := Begin(ledger.Store, Options{})
+	updateRevision := func() error {
+		return transaction.Update(schema, schema.AppendPrimaryKey(nil, values), values, table.NewColumnSet(revision))
+	}
+	for range MaxRowMemoryBytes/noteLength - 1 {
+		require.NoError(t, updateRevision())
+	}
+	require.ErrorIs(t, updateRevision(), ErrTransactionTooLarge)
+	transaction.RollbackTo(Savepoint{})
+	require.NoError(t, updateRevision())
+}
+
 func TestReadOnlyTransactionKeepsItsSnapshot(t *testing.T) {
 	database := newSeededDatabase(t)
 	reader := &session{database: database, transaction: BeginReadOnly(database.Store.Snapshot())}

@@ -135,6 +135,9 @@ func (transaction *Transaction) Delete(schema *table.Schema, key []byte) error {
 
 // startWrite returns a write that is not yet buffered and whose data is still the current row.
 func (transaction *Transaction) startWrite(kind txbody.WriteKind, schema *table.Schema, key []byte) (*bufferedWrite, error) {
+	if transaction.rowBytes > MaxRowMemoryBytes {
+		return nil, fmt.Errorf("%w: the old and new versions of its rows exceed %d bytes", ErrTransactionTooLarge, MaxRowMemoryBytes)
+	}
 	accessed, row, err := transaction.loadRow(schema, key)
 	if err != nil {
 		return nil, err
@@ -197,10 +200,12 @@ func (transaction *Transaction) finishWrite(write *bufferedWrite, values []table
 	if accessed.isFullyRead && accessed.findRow(write.Key) == nil {
 		// Coalescing the reads dropped the row while this write was being prepared.
 		accessed.addRow(write.row)
+		transaction.rowBytes += len(write.Key) + len(write.row.base)
 	}
 	write.sequence, write.row.lastWrite = len(transaction.writes), write
 	transaction.writes, accessed.writes = append(transaction.writes, write), append(accessed.writes, write)
 	transaction.writeBytes += size
+	transaction.rowBytes += len(write.data)
 	return nil
 }
 
@@ -234,6 +239,7 @@ func (transaction *Transaction) RollbackTo(savepoint Savepoint) {
 		accessed := write.table
 		transaction.writes, accessed.writes = removeLast(transaction.writes), removeLast(accessed.writes)
 		transaction.writeBytes -= write.estimateSize()
+		transaction.rowBytes -= len(write.data)
 		write.row.lastWrite = write.previous
 		transaction.recordRead(accessed, write.row, write.previous, write.inputColumns)
 		for _, index := range accessed.indexes {

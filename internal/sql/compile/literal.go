@@ -36,11 +36,11 @@ func compileLiteral(literal *ast.SQLVal) (operand, error) {
 // ParseNumber parses a numeric literal with MySQL's types: BIGINT if it fits, then BIGINT UNSIGNED, then
 // DECIMAL, and DOUBLE only with an exponent.
 func ParseNumber(text string) (number table.Value, isValid bool) {
-	if strings.ContainsAny(text, "eE") {
+	number, err := table.ParseDecimal(text)
+	if err != nil && strings.ContainsAny(text, "eE") {
 		number, err := doubleType.Parse(text)
 		return number, err == nil
 	}
-	number, err := table.ParseDecimal(text)
 	if err != nil || strings.IndexByte(text, '.') >= 0 {
 		return number, err == nil && expr.IsWithinDecimalLimits(number)
 	}

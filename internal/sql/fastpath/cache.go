@@ -8,6 +8,7 @@ package fastpath
 import (
 	"sync"
 	"sync/atomic"
+	"weak"
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
@@ -41,7 +42,8 @@ type statement struct {
 
 // catalogPlan is the result of planning on one catalog. plan is nil if the statement is not supported.
 type catalogPlan struct {
-	catalog *catalog.Catalog
+	// catalog is weak, so that unused statements do not keep old catalogs in memory.
+	catalog weak.Pointer[catalog.Catalog]
 	plan    *plan
 }
 
@@ -80,8 +82,8 @@ func (cache *statementCache) loadStatement(database string, text []byte) *statem
 // getPlan returns nil if the statement is not supported on the catalog.
 func (statement *statement) getPlan(current *catalog.Catalog) *plan {
 	planned := statement.planned.Load()
-	if planned == nil || planned.catalog != current {
-		planned = &catalogPlan{catalog: current}
+	if planned == nil || planned.catalog.Value() != current {
+		planned = &catalogPlan{catalog: weak.Make(current)}
 		if statement.parsed != nil {
 			// The general path reports an invalid statement, so the reason is not needed.
 			planned.plan, _ = buildPlan(statement.parsed, statement.database, current)

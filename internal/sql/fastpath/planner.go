@@ -62,7 +62,7 @@ func buildPlan(parsed *parse.Statement, database string, current *catalog.Catalo
 		return nil, err
 	}
 	planner.plan.bindings = planner.Bindings
-	return &planner.plan, nil
+	return new(planner.plan), nil // A copy does not keep the planner in memory.
 }
 
 // addTable makes a table's columns available to the expressions compiled afterwards.
