@@ -4,7 +4,9 @@ GOLANGCI_LINT_VERSION := v2.15.0
 GO_FLAGS := -trimpath -tags $(BUILD_TAGS)
 export CGO_ENABLED ?= 0
 
-.PHONY: build dev test lint clean
+DIST_NAME = vinterdb-$(shell go env GOOS)-$(shell go env GOARCH)
+
+.PHONY: build dev demo dist test lint clean
 
 build:
 	go build $(GO_FLAGS) -o bin/ ./cmd/vinterdb ./cmd/vinterdb-audit
@@ -12,8 +14,19 @@ build:
 dev: build
 	exec bin/vinterdb dev $(DEV_FLAGS)
 
+demo: build
+	bin/vinterdb demo
+
+dist:
+	rm -rf dist/$(DIST_NAME)
+	CGO_ENABLED=0 go build $(GO_FLAGS) -ldflags '-s -w' -o dist/$(DIST_NAME)/bin/ ./cmd/vinterdb ./cmd/vinterdb-audit
+	cp -R README.md CHANGELOG.md docs deploy examples dist/$(DIST_NAME)/
+	tar -C dist -czf dist/$(DIST_NAME).tar.gz $(DIST_NAME)
+
+# The packages under test/ each start networks of real processes, so they run one at a time.
 test:
-	go test $(GO_FLAGS) -timeout 30m ./...
+	go test $(GO_FLAGS) -timeout 30m $$(go list $(GO_FLAGS) ./... | grep -v /vinterdb/test/)
+	go test $(GO_FLAGS) -timeout 30m -p 1 -count 1 ./test/...
 
 lint: bin/golangci-lint
 	go vet $(GO_FLAGS) ./...

@@ -69,3 +69,8 @@ func TestSecretFilesArePrivateAndNeverOverwritten(t *testing.T) {
 	_, err = node.LoadSecretFile(writeFile(t, t.TempDir(), "token", "short\n"))
 	require.ErrorContains(t, err, "5 characters")
 }
+
+func TestExampleConfigIsValid(t *testing.T) {
+	_, err := node.LoadConfig("../../deploy/replica.toml")
+	require.NoError(t, err)
+}

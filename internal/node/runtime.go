@@ -69,12 +69,9 @@ func Run(ctx context.Context, configPath string, logOutput io.Writer, role proof
 
 // RunWithConfig is Run with a loaded configuration, a file system for the data directory and a logger.
 func RunWithConfig(ctx context.Context, config Config, fs vfs.FS, logger *slog.Logger, role proof.Role, runRole RoleFunc) error {
-	if err := durable.MakeDirectory(fs, config.DataDirectory); err != nil {
-		return err
-	}
-	lock, err := fs.Lock(fs.PathJoin(config.DataDirectory, "LOCK"))
+	lock, err := LockDirectory(fs, config.DataDirectory)
 	if err != nil {
-		return fmt.Errorf("lock data_dir=%s, which another process may be using: %w", config.DataDirectory, err)
+		return err
 	}
 	defer lock.Close()
 	for {
@@ -94,6 +91,18 @@ func RunWithConfig(ctx context.Context, config Config, fs vfs.FS, logger *slog.L
 		}
 		runtime.Logger.Info("restarting", "reason", err)
 	}
+}
+
+// LockDirectory creates directory if necessary and keeps other processes from using it.
+func LockDirectory(fs vfs.FS, directory string) (io.Closer, error) {
+	if err := durable.MakeDirectory(fs, directory); err != nil {
+		return nil, err
+	}
+	lock, err := fs.Lock(fs.PathJoin(directory, "LOCK"))
+	if err != nil {
+		return nil, fmt.Errorf("lock the directory %s, which another process may be using: %w", directory, err)
+	}
+	return lock, nil
 }
 
 func newRuntime(config Config, fs vfs.FS, logger *slog.Logger) (*Runtime, error) {

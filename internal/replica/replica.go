@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vinterhall/vinterdb/internal/backup"
 	"github.com/vinterhall/vinterdb/internal/changefeed"
 	"github.com/vinterhall/vinterdb/internal/follower"
 	"github.com/vinterhall/vinterdb/internal/lease"
@@ -44,6 +45,7 @@ type replica struct {
 
 	view        atomic.Pointer[view]
 	viewChanged notify.Signal
+	isListening atomic.Bool
 	isDraining  atomic.Bool
 	// activeCommitCount is the number of running Commit calls.
 	activeCommitCount atomic.Int64
@@ -85,6 +87,7 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	runtime.SetStatusSource(r.getStatus)
 	runtime.HandleHTTP("GET "+changefeed.Path, node.ScopeFeed, changefeed.NewHandler(r))
 	r.follower.Tokens.Mount(r)
+	backup.Mount(runtime, r.Ledger(), r.Store(), r.verifier.GetQuorumStatement)
 	return r.run(ctx)
 }
 
@@ -140,6 +143,8 @@ func (r *replica) getStatus() node.Status {
 		switch {
 		case !current.isRegistered:
 			status.Stale, status.Ready, status.Detail = true, false, "registering with the log"
+		case !r.isListening.Load():
+			status.Ready, status.Detail = false, "starting the SQL server"
 		case r.isDraining.Load():
 			status.Ready, status.Detail = false, "stopping"
 		case !r.submitter.log.HasLeader():

@@ -57,6 +57,7 @@ func (r *replica) serveSQL(ctx context.Context) error {
 		return err
 	}
 	defer listener.Close()
+	r.isListening.Store(true)
 	host, _, _ := net.SplitHostPort(listener.Addr().String())
 	generalStatements := prometheus.NewCounter(prometheus.CounterOpts{
 		Name: "vinterdb_general_path_statements_total", Help: "Statements that the general SQL engine ran instead of a compiled plan.",

@@ -1,0 +1,100 @@
+package main
+
+import (
+	"crypto/rand"
+	"fmt"
+	"regexp"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vinterhall/vinterdb/internal/cli"
+	"github.com/vinterhall/vinterdb/internal/sqlclient"
+)
+
+func init() { registerCommand(newUserCommand) }
+
+var privilegesPattern = regexp.MustCompile(`^[A-Za-z]+( [A-Za-z]+)?(, ?[A-Za-z]+( [A-Za-z]+)?)*$`)
+
+// userAction runs one subcommand of `user` and returns the lines to print.
+type userAction func(conn *sqlclient.Conn, arguments []string) ([]string, error)
+
+func newUserCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "user",
+		Short:   "Manage the party's SQL users, once for all its nodes",
+		Long:    "Manage the party's SQL users. These are shorthands for CREATE USER, GRANT and related statements.",
+		Example: "  vinterdb user create clerk > clerk.password\n  vinterdb user grant clerk select,insert 'trade.*'",
+	}
+	addAction := func(usage, summary string, action userAction) {
+		subcommand := &cobra.Command{Use: usage, Short: summary, Args: cobra.ExactArgs(strings.Count(usage, " "))}
+		resolveDSN, useJSON := addDSNFlags(subcommand), cli.AddJSONFlag(subcommand)
+		subcommand.RunE = func(_ *cobra.Command, arguments []string) error {
+			dsn, err := resolveDSN()
+			if err != nil {
+				return err
+			}
+			conn, err := sqlclient.Dial(subcommand.Context(), dsn, sqlclient.Options{})
+			if err != nil {
+				return err
+			}
+			defer conn.Close()
+			lines, err := action(conn, arguments)
+			if err != nil {
+				return err
+			}
+			if *useJSON {
+				return cli.WriteJSON(subcommand.OutOrStdout(), append([]string{}, lines...))
+			}
+			for _, line := range lines {
+				fmt.Fprintln(subcommand.OutOrStdout(), cli.EscapeText(line))
+			}
+			return nil
+		}
+		command.AddCommand(subcommand)
+	}
+	addAction("create NAME", "Create a user without privileges, and print its generated password", newPasswordAction("CREATE"))
+	addAction("reset-password NAME", "Replace a user's password, and print the new one", newPasswordAction("ALTER"))
+	addAction("grant NAME PRIVILEGES DATABASE.TABLE", "Grant comma-separated privileges; * matches any name", newPrivilegeAction("GRANT %s ON %s TO %s"))
+	addAction("revoke NAME PRIVILEGES DATABASE.TABLE", "Revoke privileges", newPrivilegeAction("REVOKE %s ON %s FROM %s"))
+	addAction("drop NAME", "Delete a user", func(conn *sqlclient.Conn, arguments []string) ([]string, error) {
+		return queryFirstColumn(conn, "DROP USER "+quoteIdentifier(arguments[0]))
+	})
+	addAction("show NAME", "List a user's grants", func(conn *sqlclient.Conn, arguments []string) ([]string, error) {
+		return queryFirstColumn(conn, "SHOW GRANTS FOR "+quoteIdentifier(arguments[0]))
+	})
+	addAction("list", "List the users", func(conn *sqlclient.Conn, _ []string) ([]string, error) {
+		return queryFirstColumn(conn, "SELECT user FROM ledger.users ORDER BY user")
+	})
+	return command
+}
+
+func newPasswordAction(verb string) userAction {
+	return func(conn *sqlclient.Conn, arguments []string) ([]string, error) {
+		password := rand.Text()
+		_, err := conn.Exec(fmt.Sprintf("%s USER %s IDENTIFIED BY '%s'", verb, quoteIdentifier(arguments[0]), password))
+		return []string{password}, err
+	}
+}
+
+func newPrivilegeAction(format string) userAction {
+	return func(conn *sqlclient.Conn, arguments []string) ([]string, error) {
+		privileges, names := arguments[1], strings.SplitN(arguments[2], ".", 2)
+		if !privilegesPattern.MatchString(privileges) || len(names) != 2 {
+			return nil, fmt.Errorf("privileges=%q and object=%q, expected for example select,insert and trade.prices", privileges, arguments[2])
+		}
+		for index, name := range names {
+			if name != "*" {
+				names[index] = quoteIdentifier(name)
+			}
+		}
+		return queryFirstColumn(conn, fmt.Sprintf(format, privileges, strings.Join(names, "."), quoteIdentifier(arguments[0])))
+	}
+}
+
+func quoteIdentifier(name string) string { return "`" + strings.ReplaceAll(name, "`", "``") + "`" }
+
+func queryFirstColumn(conn *sqlclient.Conn, query string) (values []string, err error) {
+	_, err = conn.Query(query, func(row *sqlclient.Row) { values = append(values, row.Text(0)) })
+	return values, err
+}

@@ -1,0 +1,252 @@
+// Package backup copies a running node's ledger and state to a directory, and from there to a new node.
+//
+// Both directions are one operation: a copy that checks every batch against a checkpoint and every row
+// version against a quorum statement. So a backup needs no trust beyond the genesis file, and copying
+// into an existing backup transfers only the new heights.
+package backup
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vinterhall/vinterdb/internal/apiclient"
+	"github.com/vinterhall/vinterdb/internal/durable"
+	"github.com/vinterhall/vinterdb/internal/follower"
+	"github.com/vinterhall/vinterdb/internal/ledger"
+	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/internal/state"
+	"github.com/vinterhall/vinterdb/internal/statesync"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+const (
+	manifestType     proof.DocumentType = "backup"
+	manifestFileName                    = "backup.json"
+)
+
+// Manifest authenticates a backup. The ledger reaches Checkpoint, and the state reaches Statement, which
+// is nil before the first quorum. A restored node replays the heights between them.
+type Manifest struct {
+	proof.Envelope
+	Checkpoint proof.CheckpointProof `json:"checkpoint"`
+	Statement  *proof.StatementProof `json:"statement,omitempty"`
+}
+
+// Summary describes a verified copy.
+type Summary struct {
+	NetworkID    proof.Hash   `json:"network_id"`
+	LedgerHeight proof.Height `json:"ledger_height"`
+	StateHeight  proof.Height `json:"state_height"`
+	// Time is the timestamp of the last batch.
+	Time string `json:"time"`
+}
+
+// Copier makes verified copies for one network.
+type Copier struct {
+	Genesis        *proof.Genesis
+	ReportProgress func(format string, arguments ...any)
+}
+
+// CreateBackup creates or extends the backup in directory from a running replica node. If it fails, the
+// earlier backup in directory remains valid.
+func (copier Copier) CreateBackup(ctx context.Context, client *apiclient.Client, directory string) (Summary, error) {
+	var manifest Manifest
+	if err := client.CallJSON(ctx, "GET", httpPath, nil, &manifest); err != nil {
+		return Summary{}, err
+	}
+	lock, err := node.LockDirectory(vfs.Default, directory)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer lock.Close()
+	summary, err := copier.copyStores(ctx, manifest, openRemoteStreams(client), directory)
+	if err != nil {
+		return Summary{}, err
+	}
+	content, err := json.MarshalIndent(manifest, "", "  ")
+	if err != nil {
+		return Summary{}, err
+	}
+	return summary, durable.WriteFile(vfs.Default, filepath.Join(directory, manifestFileName), content)
+}
+
+// VerifyBackup restores the backup into a temporary directory, which it then deletes.
+func (copier Copier) VerifyBackup(ctx context.Context, directory string) (Summary, error) {
+	scratchDirectory, err := os.MkdirTemp("", "vinterdb-backup-")
+	if err != nil {
+		return Summary{}, err
+	}
+	summary, err := copier.RestoreBackup(ctx, directory, scratchDirectory, proof.RoleReplica)
+	return summary, errors.Join(err, os.RemoveAll(scratchDirectory))
+}
+
+// RestoreBackup fills the data directory of a stopped node that has no ledger. The copy becomes visible to
+// the node only once it is verified. A verifier gets the ledger only, because it may sign only what it has
+// replayed itself.
+func (copier Copier) RestoreBackup(ctx context.Context, directory, dataDirectory string, role proof.Role) (summary Summary, err error) {
+	if role == proof.RoleLog {
+		return Summary{}, errors.New("a log node is not restored from a backup: with an empty data_dir it copies the ledger from the other log nodes")
+	}
+	content, err := os.ReadFile(filepath.Join(directory, manifestFileName))
+	if err != nil {
+		return Summary{}, err
+	}
+	var manifest Manifest
+	if err := proof.UnmarshalStrict(content, &manifest); err != nil {
+		return Summary{}, fmt.Errorf("%s: %w", manifestFileName, err)
+	}
+	if role == proof.RoleVerifier {
+		manifest.Statement = nil
+	}
+	for _, locked := range []string{directory, dataDirectory} {
+		lock, err := node.LockDirectory(vfs.Default, locked)
+		if err != nil {
+			return Summary{}, err
+		}
+		defer lock.Close()
+	}
+	storeNames := []string{follower.LedgerDirectoryName, follower.StateDirectoryName}
+	for _, name := range storeNames {
+		if _, err := os.Stat(filepath.Join(dataDirectory, name)); err == nil {
+			return Summary{}, fmt.Errorf("data_dir=%s already holds a %s; move the directory aside first", dataDirectory, name)
+		}
+	}
+	stagingDirectory := filepath.Join(dataDirectory, "restore")
+	if err := os.RemoveAll(stagingDirectory); err != nil {
+		return Summary{}, err
+	}
+	source, err := copier.openStores(directory)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer func() { err = errors.Join(err, source.close(), os.RemoveAll(stagingDirectory)) }()
+	if summary, err = copier.copyStores(ctx, manifest, source.openStream, stagingDirectory); err != nil {
+		return Summary{}, err
+	}
+	for _, name := range storeNames {
+		if err := os.Rename(filepath.Join(stagingDirectory, name), filepath.Join(dataDirectory, name)); err != nil {
+			return Summary{}, err
+		}
+	}
+	return summary, durable.SyncDirectory(vfs.Default, dataDirectory)
+}
+
+func (copier Copier) openStores(directory string) (opened stores, err error) {
+	opened.ledger, err = ledger.Open(ledger.Options{FS: vfs.Default, Directory: filepath.Join(directory, follower.LedgerDirectoryName), Genesis: copier.Genesis})
+	if err != nil {
+		return stores{}, err
+	}
+	ledgerStore := opened.ledger
+	opened.state, err = state.Open(state.Options{
+		Directory: filepath.Join(directory, follower.StateDirectoryName), BeforeSync: func(proof.Height) error { return ledgerStore.Sync() },
+	})
+	if err != nil {
+		return stores{}, errors.Join(err, ledgerStore.Close())
+	}
+	return opened, nil
+}
+
+func (source stores) close() error {
+	return errors.Join(source.state.Close(), source.ledger.Sync(), source.ledger.Close())
+}
+
+func (copier Copier) verifyManifest(manifest Manifest) error {
+	trust, err := proof.NewTrust(copier.Genesis)
+	if err == nil {
+		err = trust.VerifyEnvelope(manifest.Envelope, manifestType)
+	}
+	if err == nil {
+		_, err = trust.VerifyCheckpoint(&manifest.Checkpoint)
+	}
+	if err == nil && manifest.Statement != nil {
+		_, err = trust.VerifyStatement(manifest.Statement)
+	}
+	return err
+}
+
+func (copier Copier) copyStores(ctx context.Context, manifest Manifest, openStream openStreamFunc, directory string) (summary Summary, err error) {
+	if err := copier.verifyManifest(manifest); err != nil {
+		return Summary{}, err
+	}
+	destination, err := copier.openStores(directory)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer func() { err = errors.Join(err, destination.close()) }()
+	readStream := func(name streamName, getHeight func() proof.Height, last proof.Height, consume func(io.Reader) error) error {
+		if getHeight() >= last {
+			return nil
+		}
+		stream, err := openStream(ctx, name, getHeight()+1, last)
+		if err != nil {
+			return err
+		}
+		defer stream.Close()
+		return consume(bufio.NewReaderSize(readerFunc(func(buffer []byte) (int, error) {
+			copier.ReportProgress("%s: height %d of %d", name, getHeight(), last)
+			if err := ctx.Err(); err != nil {
+				return 0, err
+			}
+			return stream.Read(buffer)
+		}), 1<<16))
+	}
+
+	checkpoint := &manifest.Checkpoint.Checkpoint
+	err = readStream(ledgerStream, destination.ledger.Height, checkpoint.Height, func(stream io.Reader) error {
+		return appendBatches(stream, destination.ledger, checkpoint.Height)
+	})
+	if err == nil {
+		err = checkLogRoot(destination.ledger, checkpoint.Height, checkpoint.Root)
+	}
+	if err == nil {
+		err = destination.ledger.SetCheckpoint(checkpoint)
+	}
+	if statement := manifest.Statement; err == nil && statement != nil {
+		if err = checkLogRoot(destination.ledger, statement.LastHeight, statement.LogRoot); err == nil {
+			err = readStream(stateStream, destination.state.Height, statement.LastHeight, func(stream io.Reader) error {
+				return statesync.ReadSnapshot(ctx, stream, destination.state, statesync.NewTarget(statement.Statement))
+			})
+		}
+	}
+	if err != nil {
+		return Summary{}, fmt.Errorf("copy to %s: %w", directory, err)
+	}
+	return Summary{manifest.NetworkID, destination.ledger.Height(), destination.state.Height(), destination.ledger.LastHeader().Timestamp.String()}, nil
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (read readerFunc) Read(buffer []byte) (int, error) { return read(buffer) }
+
+func appendBatches(stream io.Reader, store *ledger.Store, lastHeight proof.Height) error {
+	for store.Height() < lastHeight {
+		encoded, err := durable.ReadRecord(stream, store.Membership().Latest().Limits.MaxBatchBytes)
+		var batch *proof.Batch
+		if err == nil {
+			batch, err = proof.DecodeBatch(encoded)
+		}
+		if err == nil {
+			err = store.AppendCommitted([]*proof.Batch{batch}, nil)
+		}
+		if err != nil {
+			return fmt.Errorf("batch at height=%d: %w", store.Height()+1, err)
+		}
+	}
+	return nil
+}
+
+func checkLogRoot(store *ledger.Store, height proof.Height, expected proof.Hash) error {
+	actual, err := store.RootAt(height)
+	if err == nil && actual != expected {
+		return proof.NewInvalidError("log root at height=%d: expected %s, actual %s", height, expected, actual)
+	}
+	return err
+}
