@@ -91,7 +91,9 @@ func (network *testNetwork) writeKey(fileName, keyName string) {
 
 type testNode struct {
 	*node.Runtime
-	stop func()
+	// current differs from Runtime once the role has restarted.
+	current *atomic.Pointer[node.Runtime]
+	stop    func()
 }
 
 func (network *testNetwork) startNode(name string, role proof.Role, fileSystem vfs.FS, run node.RoleFunc) testNode {
@@ -100,11 +102,12 @@ func (network *testNetwork) startNode(name string, role proof.Role, fileSystem v
 		PartySecretFile: network.getPath("token"), HTTP: node.HTTPConfig{Listen: "127.0.0.1:0", TokenFile: network.getPath("token")},
 	}
 	ctx, cancel := context.WithCancel(network.t.Context())
-	var started atomic.Pointer[node.Runtime]
+	var first, current atomic.Pointer[node.Runtime]
 	var running sync.WaitGroup
 	running.Go(func() {
 		assert.NoError(network.t, node.RunWithConfig(ctx, config, fileSystem, slog.New(slog.DiscardHandler), role, func(ctx context.Context, runtime *node.Runtime) error {
-			started.Store(runtime)
+			current.Store(runtime)
+			first.CompareAndSwap(nil, runtime)
 			return run(ctx, runtime)
 		}))
 	})
@@ -113,8 +116,8 @@ func (network *testNetwork) startNode(name string, role proof.Role, fileSystem v
 		running.Wait()
 	}
 	network.t.Cleanup(stop)
-	require.Eventually(network.t, func() bool { return started.Load() != nil }, clustertest.Timeout, time.Millisecond)
-	return testNode{started.Load(), stop}
+	require.Eventually(network.t, func() bool { return first.Load() != nil }, clustertest.Timeout, time.Millisecond)
+	return testNode{first.Load(), &current, stop}
 }
 
 func (network *testNetwork) startVerifier(party int, fileSystem vfs.FS) testNode {
@@ -132,7 +135,7 @@ func (network *testNetwork) commitBatches(count int) proof.Height {
 func (network *testNetwork) waitForStatus(verifier testNode, isExpected func(node.Status) bool) (status node.Status) {
 	network.t.Helper()
 	clustertest.WaitUntil(network.t, func() error {
-		if status = verifier.GetStatus(); !isExpected(status) {
+		if status = verifier.current.Load().GetStatus(); !isExpected(status) {
 			return fmt.Errorf("unexpected status %+v", status)
 		}
 		return nil

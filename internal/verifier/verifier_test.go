@@ -86,6 +86,23 @@ func TestQuorumFormsOnlyWithEnoughPartiesAndSurvivesRestart(t *testing.T) {
 	network.waitForStatus(network.startVerifier(1, disk), hasQuorum)
 }
 
+func TestEmptyDiskCopiesSignedHeightsAndReplaysTheRest(t *testing.T) {
+	network := newTestNetwork(t, 3)
+	signedHeight := network.commitBatches(1200)
+	first, second, _ := network.startVerifier(1, vfs.NewMem()), network.startVerifier(2, vfs.NewMem()), network.startVerifier(3, vfs.NewMem())
+	network.waitForStatus(second, func(status node.Status) bool {
+		return status.QuorumHeight == signedHeight && status.Parties[0].CountersignedHeight == signedHeight
+	})
+	expected := network.requireContiguousSignatures(first)
+	first.stop()
+	height := network.commitBatches(50)
+	network.waitForStatus(second, func(status node.Status) bool { return status.QuorumHeight == height })
+
+	first = network.startVerifier(1, vfs.NewMem())
+	require.Equal(t, expected, network.requireContiguousSignatures(first)[:len(expected)])
+	require.NotSame(t, first.Runtime, first.current.Load(), "installing a snapshot restarts the role")
+}
+
 func TestKeyRotationDuringAnOutageSkipsNoInterval(t *testing.T) {
 	network := newTestNetwork(t, 1)
 	network.commitBatches(12)
