@@ -1,0 +1,31 @@
+#!/usr/bin/env bash
+# Installs the programs that the tests drive, on Debian. It skips what is already installed.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+missing_packages=()
+for package in mariadb-client mariadb-server sysbench python3-pymysql libmariadb-java; do
+  if [[ $(dpkg-query --show --showformat '${db:Status-Status}' "$package" 2>/dev/null) != installed ]]; then
+    missing_packages+=("$package")
+  fi
+done
+# These are often installed without the package manager.
+command -v chromium >/dev/null || missing_packages+=(chromium)
+command -v javac >/dev/null || missing_packages+=(default-jdk-headless)
+command -v npm >/dev/null || missing_packages+=(nodejs npm)
+
+run_as_root() {
+  if ((EUID == 0)); then "$@"; else sudo "$@"; fi
+}
+
+if ((${#missing_packages[@]} > 0)); then
+  run_as_root apt-get update --quiet
+  run_as_root env DEBIAN_FRONTEND=noninteractive apt-get install --quiet --yes --no-install-recommends "${missing_packages[@]}"
+fi
+
+cd test/clients/testdata/node
+installed_lock=node_modules/.installed-lock.json
+if ! cmp --silent package-lock.json "$installed_lock"; then
+  npm ci --ignore-scripts --no-audit --no-fund
+  cp package-lock.json "$installed_lock"
+fi
