@@ -37,7 +37,6 @@ func (r *replica) Commit(ctx context.Context, request txn.CommitRequest) (txn.Co
 	start := time.Now()
 	leases := r.acquireWriteLeases(ctx, request)
 	result, err := r.orderTransaction(ctx, request, leases)
-	r.backoff.observeOutcome(request.Locks, result.Outcome.IsCommitted())
 	for _, held := range leases {
 		held.ReleaseAfterWrite(result.Height)
 	}

@@ -73,7 +73,7 @@ func (r *replica) observeConflicts(outcomes []proof.Outcome) {
 	}
 }
 
-func (r *replica) RowLocker() txn.RowLocker { return &r.backoff }
+func (r *replica) RowLocker() txn.RowLocker { return r }
 
 // LockRow implements txn.RowLocker with an exclusive lease.
 func (r *replica) LockRow(ctx context.Context, tableID table.ID, key []byte) (txn.RowLock, error) {

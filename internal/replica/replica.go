@@ -42,7 +42,6 @@ type replica struct {
 	outcomes   *outcomeResolver
 	receipts   receiptCache
 	contention contentionTracker
-	backoff    backoffLocker
 
 	view        atomic.Pointer[view]
 	viewChanged notify.Signal
@@ -61,7 +60,7 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	if runtime.Config.SQL.Listen == "" {
 		return errors.New("a replica node needs the [sql] section in its configuration")
 	}
-	r := &replica{runtime: runtime, backoff: backoffLocker{windows: map[lease.RowID]time.Duration{}}}
+	r := &replica{runtime: runtime}
 	r.follower, err = follower.Open(ctx, runtime, follower.Options{
 		DiscardAbove: func(proof.Height) error { return runtime.RemoveDataPath(hashIndexDirectoryName) },
 	})
