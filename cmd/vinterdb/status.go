@@ -25,12 +25,13 @@ func newStatusCommand() *cobra.Command {
 	dataDirectory, useJSON := addDataDirectoryFlag(command), cli.AddJSONFlag(command)
 	urls := command.Flags().StringSlice("url", nil, "HTTP addresses of the nodes to ask instead of a local network")
 	token := command.Flags().String("token", "", "bearer token for --url (default $VINTERDB_TOKEN)")
+	caFile := command.Flags().String("ca-file", "", "PEM certificates to trust for --url instead of the system's")
 	command.MarkFlagsMutuallyExclusive("data-dir", "url")
 
 	command.RunE = func(*cobra.Command, []string) (err error) {
 		var nodes []cluster.Node
 		for _, url := range *urls {
-			nodes = append(nodes, cluster.Node{Name: url, HTTPURL: url, Token: cmp.Or(*token, os.Getenv("VINTERDB_TOKEN"))})
+			nodes = append(nodes, cluster.Node{Name: url, HTTPURL: url, CAFile: *caFile, Token: cmp.Or(*token, os.Getenv("VINTERDB_TOKEN"))})
 		}
 		if len(nodes) == 0 {
 			manifest, err := cluster.LoadManifest(*dataDirectory)

@@ -1,13 +1,14 @@
 -- A trade network: a buyer posts an ask, suppliers make offers, one offer becomes a contract,
 -- the goods are shipped, and the contract is settled between two accounts.
--- The file also loads into MySQL and MariaDB. `vinterdb bench` runs on a copy of these tables.
+-- The write policies are in versioned comments, which MySQL and MariaDB skip.
+-- `vinterdb bench` runs on a copy of these tables, without the policies.
 
 CREATE TABLE accounts (
   id      BIGINT        NOT NULL PRIMARY KEY,
   party   VARCHAR(64)   NOT NULL,
   name    VARCHAR(100)  NOT NULL,
   balance DECIMAL(18,2) NOT NULL
-);
+) /*!99999 POLICY (DELETE BY NONE) */;
 
 -- The list price and available stock of each product.
 CREATE TABLE prices (
@@ -31,6 +32,7 @@ CREATE TABLE asks (
   KEY by_product (product_id)
 );
 
+-- A supplier can write only the offers that carry its own party's name.
 CREATE TABLE offers (
   id         BIGINT        NOT NULL PRIMARY KEY,
   party      VARCHAR(64)   NOT NULL,
@@ -40,9 +42,9 @@ CREATE TABLE offers (
   created_at DATETIME      NOT NULL,
   details    VARCHAR(2048) NOT NULL,
   KEY by_ask (ask_id, unit_price)
-);
+) /*!99999 POLICY (OWNER COLUMN party) */;
 
--- status: signed, then shipped, then settled.
+-- status: signed, then shipped, then settled. Only a quorum of parties can alter or drop this table.
 CREATE TABLE contracts (
   id         BIGINT        NOT NULL PRIMARY KEY,
   ask_id     BIGINT        NOT NULL,
@@ -57,7 +59,7 @@ CREATE TABLE contracts (
   details    VARCHAR(2048) NOT NULL,
   KEY by_ask (ask_id),
   KEY by_buyer (buyer_id)
-);
+) /*!99999 POLICY (DELETE BY NONE, ALTER BY QUORUM) */;
 
 CREATE TABLE shipments (
   id          BIGINT        NOT NULL PRIMARY KEY,
@@ -66,7 +68,7 @@ CREATE TABLE shipments (
   created_at  DATETIME      NOT NULL,
   details     VARCHAR(2048) NOT NULL,
   KEY by_contract (contract_id)
-);
+) /*!99999 POLICY (APPEND ONLY) */;
 
 -- Scanners generate the keys, so they are random.
 CREATE TABLE shipment_events (
@@ -76,4 +78,4 @@ CREATE TABLE shipment_events (
   created_at  DATETIME      NOT NULL,
   details     VARCHAR(2048) NOT NULL,
   KEY by_shipment (shipment_id, created_at)
-);
+) /*!99999 POLICY (APPEND ONLY) */;

@@ -88,7 +88,8 @@ func (b *Benchmark) loadData(ctx context.Context) error {
 
 func (b *Benchmark) createTables(conn *sqlclient.Conn) error {
 	for _, statement := range sqlclient.SplitScript(trade.Schema) {
-		definition := tablePrefix + strings.TrimPrefix(statement, "CREATE TABLE ")
+		// The policies would keep a later run from dropping the tables.
+		definition, _, _ := strings.Cut(tablePrefix+strings.TrimPrefix(statement, "CREATE TABLE "), "/*!99999 POLICY")
 		name, _, _ := strings.Cut(definition, " ")
 		for _, query := range []string{"DROP TABLE IF EXISTS " + name, "CREATE TABLE " + definition} {
 			if _, err := conn.Exec(query); err != nil {

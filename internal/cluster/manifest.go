@@ -16,6 +16,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/apiclient"
 	"github.com/vinterhall/vinterdb/internal/node"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -47,6 +48,7 @@ type Node struct {
 	DataDirectory string     `json:"data_dir"`
 	HTTPURL       string     `json:"http_url"`
 	Token         string     `json:"token"`
+	CAFile        string     `json:"ca_file,omitempty"`
 	DSN           string     `json:"dsn,omitempty"`
 	ConfigFile    string     `json:"config_file"`
 	LogFile       string     `json:"log_file"`
@@ -118,21 +120,16 @@ func (m *Manifest) FindNode(name string) (Node, error) {
 func (n Node) Get(ctx context.Context, path string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(n.HTTPURL, "/")+path, nil)
+	client, err := apiclient.New(apiclient.Options{URL: n.HTTPURL, Token: n.Token, CAFile: n.CAFile})
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set("Authorization", "Bearer "+n.Token)
-	response, err := http.DefaultClient.Do(request)
+	body, err := client.OpenStream(ctx, http.MethodGet, path, nil)
 	if err != nil {
 		return nil, err
 	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, maximumResponseSize))
-	if err == nil && response.StatusCode != http.StatusOK {
-		err = fmt.Errorf("GET %s: %s: %.200s", request.URL, response.Status, bytes.TrimSpace(body))
-	}
-	return body, err
+	defer body.Close()
+	return io.ReadAll(io.LimitReader(body, maximumResponseSize))
 }
 
 // GetStatus reads the node's /v1/status.

@@ -38,8 +38,13 @@ func FindModuleRoot(t testing.TB) string {
 
 // BuildBinary builds a main package, such as "cmd/vinterdb", and returns the executable's path.
 // Executables stay under bin/test, where `go build` relinks them only after a source change.
+// If VINTERDB_TEST_BINARIES names a directory, its executables are used instead, so that a compiled
+// test can run on a machine without the source.
 func BuildBinary(t testing.TB, packageDirectory string, buildTags ...string) string {
 	t.Helper()
+	if directory := os.Getenv("VINTERDB_TEST_BINARIES"); directory != "" {
+		return filepath.Join(directory, filepath.Base(packageDirectory))
+	}
 	root := FindModuleRoot(t)
 	tags := strings.Join(append([]string{"gms_pure_go"}, buildTags...), ",")
 	outputPath := filepath.Join(root, "bin", "test", tags, filepath.Base(packageDirectory))

@@ -52,14 +52,15 @@ func Start(t testing.TB, options cluster.Options) *Cluster {
 }
 
 // Open creates a network, with a temporary directory, free ports and the current code where options
-// names none. When t ends its nodes are killed, and their last log lines are printed if t failed.
+// names none. When t ends its nodes are killed, and if t failed, the end of each temporary log is printed.
 // A node that exits by itself fails t, unless options.OnUnexpectedExit is set.
 func Open(t testing.TB, options cluster.Options) *Cluster {
 	t.Helper()
 	if options.Binary == "" {
 		options.Binary = BuildBinary(t, "cmd/vinterdb")
 	}
-	if options.DataDirectory == "" {
+	isTemporary := options.DataDirectory == ""
+	if isTemporary {
 		options.DataDirectory = t.TempDir()
 	}
 	if options.BasePort == 0 {
@@ -74,7 +75,9 @@ func Open(t testing.TB, options cluster.Options) *Cluster {
 	opened, err := cluster.Open(options)
 	require.NoError(t, err)
 	t.Cleanup(func() {
-		PrintLogsAfterFailure(t, opened.Nodes)
+		if isTemporary {
+			PrintLogsAfterFailure(t, opened.Nodes)
+		}
 		require.NoError(t, errors.Join(opened.TerminateNodes(syscall.SIGKILL, cluster.ListNames(opened.Nodes)...), opened.Close()))
 	})
 	return &Cluster{opened, t}

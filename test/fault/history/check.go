@@ -21,6 +21,7 @@ const (
 	CutOffIsStale    Guarantee = "cut-off node is stale"
 	NoFalseAlarm     Guarantee = "no false alarm"
 	NeverSkipped     Guarantee = "never skipped"
+	Auditable        Guarantee = "auditable"
 	SignedOnce       Guarantee = "signed once"
 )
 
@@ -57,6 +58,7 @@ func Check(history *History) []Violation {
 	c.checkReceipts()
 	c.checkReplicasAgree()
 	c.checkReadHeights()
+	c.checkExports()
 	c.checkAccounts()
 	c.checkFreshness()
 	c.checkCutOffs()

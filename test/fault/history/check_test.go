@@ -56,6 +56,7 @@ func buildValidHistory() *History {
 	history.Transactions[2].Transfer = &Transfer{Source: 0, Destination: 1, Amount: 30}
 	history.Transactions[4].Balances = &BalanceRead{Minimum: 51, Balances: map[int64]int64{1: 80}, Label: Label{Height: 5}}
 	history.SignatureSamples = map[string][]Countersignature{"b": {{2, 2, "second"}}}
+	history.Exports = []Export{{Height: 2, Lists: map[Key][]int64{1: {10}, 2: {11}}}}
 	return history
 }
 
@@ -147,6 +148,8 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 		}},
 		"widened interval": {NeverSkipped, "another node's", func(h *History) { h.Replicas[0].Countersignatures = []Countersignature{{1, 6, "all"}} }},
 		"unsigned end":     {NeverSkipped, "heights 3 to 6", func(h *History) { h.Replicas[0].Countersignatures = h.Replicas[0].Countersignatures[:2] }},
+		"omitted row":      {Auditable, "visible=false", func(h *History) { delete(h.Exports[0].Lists, 2) }},
+		"invented row":     {Auditable, "no prefix", func(h *History) { h.Exports[0].Lists[3] = []int64{1} }},
 		"second statement": {SignedOnce, "now has", func(h *History) { h.Replicas[1].Countersignatures[1].Signature = "other" }},
 	} {
 		t.Run(name, func(t *testing.T) {

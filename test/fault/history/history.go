@@ -24,6 +24,7 @@ type History struct {
 	FinalLists map[Key][]int64
 	Replicas   []ReplicaState
 	Alarms     []Alarm
+	Exports    []Export
 }
 
 // Key identifies a list: one column of one row. An absent row reads as empty lists.
@@ -142,6 +143,13 @@ type ReplicaState struct {
 type CutOff struct {
 	Node       string
 	Start, End time.Duration
+}
+
+// Export is the table of lists at a past height, as an auditor obtained and verified it.
+type Export struct {
+	Verifier string
+	Height   uint64
+	Lists    map[Key][]int64
 }
 
 // Alarm is an integrity alarm of one node.

@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"sort"
@@ -22,13 +23,36 @@ func (c *checker) checkReadHeights() {
 			if read.Height == 0 {
 				c.reportViolation(ExactHeight, "%v read key=%d without a height", reader, read.Key)
 			}
-			for index, value := range c.FinalLists[read.Key] {
-				writer := c.writers[element{read.Key, value}]
-				if isVisible := index < len(read.Elements); writer != nil && writer.Receipt != nil && isVisible != (writer.Receipt.Height <= read.Height) {
-					c.reportViolation(ExactHeight, "%v read key=%d at height=%d, with visible=%t for the append of %v", reader, read.Key, read.Height, isVisible, writer)
-				}
+			if err := c.checkVisibility(read.Key, len(read.Elements), read.Height); err != nil {
+				c.reportViolation(ExactHeight, "%v read %v", reader, err)
 			}
 		})
+	}
+}
+
+// checkVisibility requires that the list had the given length at height.
+func (c *checker) checkVisibility(key Key, length int, height uint64) error {
+	for index, value := range c.FinalLists[key] {
+		writer := c.writers[element{key, value}]
+		if isVisible := index < length; writer != nil && writer.Receipt != nil && isVisible != (writer.Receipt.Height <= height) {
+			return fmt.Errorf("key=%d at height=%d, with visible=%t for the append of %v", key, height, isVisible, writer)
+		}
+	}
+	return nil
+}
+
+func (c *checker) checkExports() {
+	for _, export := range c.Exports {
+		for key, list := range export.Lists {
+			if !hasPrefix(c.FinalLists[key], list) {
+				c.reportViolation(Auditable, "%s proved key=%d as %v, which is no prefix of the final %v", export.Verifier, key, list, c.FinalLists[key])
+			}
+		}
+		for key := range c.FinalLists {
+			if err := c.checkVisibility(key, len(export.Lists[key]), export.Height); err != nil {
+				c.reportViolation(Auditable, "%s proved %v", export.Verifier, err)
+			}
+		}
 	}
 }
 

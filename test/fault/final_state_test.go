@@ -1,0 +1,141 @@
+package fault
+
+import (
+	"bytes"
+	"encoding/csv"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/cluster"
+	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/internal/sqlclient"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/test/fault/history"
+)
+
+var finalQueries = []string{
+	"SELECT id, a, b FROM lists ORDER BY id",
+	"SELECT id, a, b FROM lists WHERE group_id >= 0 ORDER BY group_id, id",
+	"SELECT id, balance FROM accounts ORDER BY id",
+	"SELECT id FROM reservations ORDER BY id",
+}
+
+// readFinalState completes the history. No client may be running.
+func (s *session) readFinalState() {
+	c := s.newClient(0, clustertest.Timeout)
+	defer c.closeConnections()
+	replicas := s.network.ListNodes(proof.RoleReplica)
+	// A node submits in order, so after one more commit on each, no abandoned transaction is in flight.
+	var last history.Transaction
+	for _, replica := range replicas {
+		clustertest.WaitUntil(s.t, func() (err error) {
+			last, err = c.runTransaction(replica, func(a *attempt) error { return a.commit(a.formatUpsert(a.drawKey())) })
+			return err
+		})
+	}
+	finalHeight := proof.Height(last.Receipt.Height)
+	for _, member := range s.network.Nodes {
+		s.network.WaitForStatus(member.Name, func(status node.Status) bool {
+			isCountersigned := min(status.CountersignedHeight, status.QuorumHeight) >= finalHeight
+			return status.Height >= finalHeight && (isCountersigned || member.Role == proof.RoleLog)
+		})
+	}
+	for _, replica := range replicas {
+		_, err := c.runTransaction(replica, func(a *attempt) error { return a.readBalancesFrom(math.MinInt32) })
+		require.NoError(s.t, err)
+		s.history.Replicas = append(s.history.Replicas, s.readReplicaState(replica, last.Receipt.LedgerEntry))
+	}
+	s.history.FinalLists = map[history.Key][]int64{}
+	_, err := s.network.Dial(replicas[0].Name, sqlclient.Options{}).Query(finalQueries[0], collectLists(s.history.FinalLists))
+	require.NoError(s.t, err)
+	s.collectAlarms()
+	verifiers := s.network.ListNodes(proof.RoleVerifier)
+	for index, verifier := range verifiers {
+		height := s.schemaHeight + (int64(finalHeight)-s.schemaHeight)*int64(index+1)/int64(len(verifiers))
+		s.history.Exports = append(s.history.Exports, s.exportLists(verifier, uint64(height)))
+	}
+	for _, member := range append(replicas, verifiers...) {
+		log, err := os.ReadFile(member.LogFile)
+		require.NoError(s.t, err)
+		s.statistics.addCount("snapshots installed: "+string(member.Role), bytes.Count(log, []byte("installed a verified snapshot")))
+	}
+}
+
+// exportLists acts as an auditor. It also requests a proof of absence, which needs the verifier's key index.
+func (s *session) exportLists(verifier cluster.Node, height uint64) history.Export {
+	directory := s.t.TempDir()
+	for _, arguments := range [][]string{
+		{"export", "--output", filepath.Join(directory, "export")},
+		{"prove", "--output", filepath.Join(directory, "absence.json"), "--key=-1"},
+	} {
+		result := clustertest.RunCommand(s.t, "vinterdb-audit", append(arguments, "--genesis", s.network.GenesisFile,
+			"--url", verifier.HTTPURL, "--token", verifier.Token, "--table", "trade.lists", "--height", fmt.Sprint(height))...)
+		require.Zero(s.t, result.ExitCode, "%s at height=%d from %s: %s", arguments[0], height, verifier.Name, result.Stderr)
+	}
+	content, err := os.ReadFile(filepath.Join(directory, "export", "rows.csv"))
+	require.NoError(s.t, err)
+	records, err := csv.NewReader(bytes.NewReader(content)).ReadAll()
+	require.NoError(s.t, err)
+	require.Equal(s.t, []string{"id", "group_id", "a", "b"}, records[0])
+	export := history.Export{Verifier: verifier.Name, Height: height, Lists: map[history.Key][]int64{}}
+	for _, record := range records[1:] {
+		rowID, err := strconv.ParseInt(record[0], 10, 64)
+		require.NoError(s.t, err)
+		export.Lists[history.Key(2*rowID)], export.Lists[history.Key(2*rowID+1)] = parseList(record[2]), parseList(record[3])
+	}
+	return export
+}
+
+// collectAlarms runs whenever all nodes are up, because a node that loses its disk loses its alarms.
+func (s *session) collectAlarms() {
+	for _, result := range cluster.GetStatuses(s.t.Context(), s.network.Nodes) {
+		for _, raised := range result.Alarms {
+			if alarm := (history.Alarm{Node: result.Name, Kind: string(raised.Kind), Message: raised.Message}); !slices.Contains(s.history.Alarms, alarm) {
+				s.logEvent("alarm %+v", alarm)
+				s.history.Alarms = append(s.history.Alarms, alarm)
+			}
+		}
+	}
+}
+
+func (s *session) readReplicaState(replica cluster.Node, last history.LedgerEntry) history.ReplicaState {
+	state := history.ReplicaState{Node: replica.Name, Party: replica.Party}
+	conn := s.network.Dial(replica.Name, sqlclient.Options{})
+	rowCount, err := conn.Query("SELECT position, height, transaction_hash, outcome, abort_reason FROM ledger.transactions WHERE position <= ? ORDER BY position",
+		func(row *sqlclient.Row) {
+			state.AbortReasons = append(state.AbortReasons, row.Text(4))
+			state.Entries = append(state.Entries, history.LedgerEntry{
+				Position: uint64(row.Int(0)), Height: uint64(row.Int(1)), TransactionHash: row.Text(2), IsCommitted: row.Text(3) == "committed",
+			})
+		}, last.Position)
+	require.NoError(s.t, err, replica.Name)
+	require.EqualValues(s.t, last.Position, rowCount, "rows of ledger.transactions on %s", replica.Name)
+
+	rowCount, err = conn.Query("SELECT state_digest FROM ledger.batches WHERE height <= ? ORDER BY height",
+		func(row *sqlclient.Row) { state.Digests = append(state.Digests, row.Text(0)) }, last.Height)
+	require.NoError(s.t, err, replica.Name)
+	require.EqualValues(s.t, last.Height, rowCount, "rows of ledger.batches on %s", replica.Name)
+
+	for _, query := range finalQueries {
+		_, err := conn.Query(query, func(row *sqlclient.Row) { state.Rows = append(state.Rows, fmt.Sprint(row)) })
+		require.NoError(s.t, err, replica.Name)
+	}
+	state.Countersignatures, err = readCountersignatures(conn, 1)
+	require.NoError(s.t, err, replica.Name)
+	return state
+}
+
+func readCountersignatures(conn *sqlclient.Conn, firstHeight uint64) (signatures []history.Countersignature, err error) {
+	_, err = conn.Query("SELECT first_height, last_height, signature FROM ledger.countersignatures WHERE last_height >= ? ORDER BY last_height",
+		func(row *sqlclient.Row) {
+			signatures = append(signatures, history.Countersignature{FirstHeight: uint64(row.Int(0)), LastHeight: uint64(row.Int(1)), Signature: row.Text(2)})
+		}, firstHeight)
+	return signatures, err
+}
