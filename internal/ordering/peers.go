@@ -1,13 +1,17 @@
 package ordering
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
+	"os"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vinterhall/vinterdb/internal/logclient"
+	"github.com/vinterhall/vinterdb/internal/node"
 	"github.com/vinterhall/vinterdb/internal/ordering/consensus"
 	"github.com/vinterhall/vinterdb/internal/transport"
 	"github.com/vinterhall/vinterdb/proof"
@@ -33,6 +37,28 @@ type peerLinks struct {
 
 func newPeerLinks(ctx context.Context, endpoint *transport.Endpoint) *peerLinks {
 	return &peerLinks{ctx: ctx, endpoint: endpoint}
+}
+
+// findPredecessors reads consensus.Config.Predecessors from the node's membership file.
+func findPredecessors(runtime *node.Runtime) ([]proof.Node, error) {
+	if runtime.InitialMembership.Sequence == 0 {
+		return nil, nil
+	}
+	var file node.MembershipFile
+	content, err := os.ReadFile(runtime.Config.GetMembershipPath())
+	if err = cmp.Or(err, json.Unmarshal(content, &file)); err != nil {
+		return nil, err
+	}
+	for index, change := range file.Changes {
+		if replacement := change.Action.ReplaceLogNode; replacement != nil && replacement.Added.ID == runtime.Self.ID {
+			before, err := node.ApplyChanges(runtime.Genesis, file.Changes[:index])
+			if err != nil {
+				return nil, err
+			}
+			return before.LogNodes, nil
+		}
+	}
+	return nil, nil
 }
 
 func (service *logNode) SetPeers(peers []proof.Node) {

@@ -120,10 +120,14 @@ func (service *logNode) startCore() error {
 	if err != nil {
 		return err
 	}
+	predecessors, err := findPredecessors(runtime)
+	if err != nil {
+		return err
+	}
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:])
 	service.core, err = consensus.New(consensus.Config{
-		Self: runtime.Self.ID, PrivateKey: runtime.PrivateKey, Membership: runtime.InitialMembership,
+		Self: runtime.Self.ID, PrivateKey: runtime.PrivateKey, Membership: runtime.InitialMembership, Predecessors: predecessors,
 		Log: service.store, HardState: hardState, Mark: service.marks.load(),
 		Environment: service, Random: rand.New(rand.NewChaCha8(seed)), Logger: runtime.Logger,
 	})

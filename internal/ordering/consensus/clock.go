@@ -31,25 +31,47 @@ func (sample clockSample) deliver(node *Node, sender proof.NodeID) {
 	node.clock.offsets[sender] = proof.Timestamp(sample).Add(-node.now)
 }
 
-// estimateTime returns the median of the voters' clocks. If their number is even, it returns the
-// value between the two middle ones that is nearest to the local clock.
+// estimateTime returns the median of the voters' clocks.
 func (node *Node) estimateTime() proof.Timestamp {
 	local := node.environment.ReadWallClock()
 	readings := append(make([]proof.Timestamp, 0, proof.MaxLogNodes+1), local)
-	for _, voter := range node.voters.incoming {
+	for _, voter := range node.voters.listAll() {
 		if offset, found := node.clock.offsets[voter.ID]; found {
 			readings = append(readings, offset.Add(node.now))
 		}
 	}
 	slices.Sort(readings)
-	return min(max(local, readings[(len(readings)-1)/2]), readings[len(readings)/2])
+	lower, upper := readings[(len(readings)-1)/2], readings[len(readings)/2]
+	// With an even count, the two middle clocks can contradict each other. The later one is then right
+	// only if the earlier one is behind the ledger, because a future timestamp cannot be taken back.
+	switch tolerance := node.getMembership().Limits.MaxClockSkew() / 2; {
+	case upper <= lower.Add(tolerance):
+		return min(max(local, lower), upper)
+	case lower.Add(tolerance) < node.log.LastHeader().Timestamp:
+		return upper
+	default:
+		return lower
+	}
+}
+
+func (node *Node) getTimestampLimit() proof.Timestamp {
+	return max(node.environment.ReadWallClock(), node.estimateTime()).Add(node.getMembership().Limits.MaxClockSkew())
+}
+
+// getUnconfirmedTime returns the time to which the batches above the checkpoint move the ledger, or 0.
+// Voters refuse a candidate for which it is in the future, because they would refuse those batches.
+func (node *Node) getUnconfirmedTime() proof.Timestamp {
+	if last := node.log.LastHeader().Timestamp; last > readHeader(node.log, node.log.CheckpointHeight()).Timestamp {
+		return last
+	}
+	return 0
 }
 
 // validateTimestamps refuses a batch that moves ledger time into the future. Batches up to
 // commitHeight have been accepted by a majority already. A batch may always repeat the timestamp of
 // its predecessor, so ordering continues after all clocks have been set back.
 func (node *Node) validateTimestamps(previousHeight proof.Height, batches []*proof.Batch, commitHeight proof.Height) error {
-	limit := max(node.environment.ReadWallClock(), node.estimateTime()).Add(node.getMembership().Limits.MaxClockSkew())
+	limit := node.getTimestampLimit()
 	previous := readHeader(node.log, previousHeight).Timestamp
 	for _, batch := range batches {
 		if header := &batch.Header; header.Height > commitHeight && header.Timestamp > max(limit, previous) {

@@ -18,7 +18,9 @@ const (
 	// campaignTimeout doubles with each term that produces no leader, at most maxCampaignBackoff times,
 	// so that elections also complete on slow disks.
 	campaignTimeout    = 150 * time.Millisecond
-	maxCampaignBackoff = 4
+	maxCampaignBackoff = 5
+	// yieldInterval keeps a candidate that can send but not receive from suppressing all others.
+	yieldInterval = time.Second
 	// faultyLeaderTimeout is how long a leader that sent an invalid batch, or that resigned, is kept
 	// from being elected again.
 	faultyLeaderTimeout = 2 * time.Second
@@ -36,6 +38,9 @@ type electionState struct {
 	voteFloor    EntryID
 	ignoredUntil map[proof.NodeID]time.Duration
 	isStopping   bool
+	// hasYielded is set while the current pre-vote is abandoned in favor of another candidate.
+	hasYielded bool
+	nextYield  time.Duration
 }
 
 func (node *Node) advanceElection() time.Duration {
@@ -50,6 +55,7 @@ func (node *Node) advanceElection() time.Duration {
 	default:
 		election.deadline = node.now + node.drawDuration(campaignTimeout, 2*campaignTimeout)
 		if node.mayCampaign() && !node.syncer.isRunning {
+			election.hasYielded = false
 			stopOnError(node.raft.Campaign())
 			node.processRaftOutput()
 		}
@@ -68,8 +74,25 @@ func (node *Node) postponeElection(isNewTerm bool) {
 	if isNewTerm && node.raft != nil {
 		election.leaderlessTermCount++
 	}
-	timeout := campaignTimeout << min(election.leaderlessTermCount, maxCampaignBackoff)
+	timeout := campaignTimeout << min(max(election.leaderlessTermCount-1, 0), maxCampaignBackoff)
 	election.deadline = node.now + node.drawDuration(timeout, 2*timeout)
+}
+
+// yieldToCandidate avoids a split vote, which would double the failover time. A node postpones its
+// campaign for a candidate that it can vote for. Of two that have started, the lower ID continues.
+func (node *Node) yieldToCandidate(candidate proof.NodeID, request *RaftMessage) {
+	election := &node.election
+	if candidate == election.leader && request.Term > node.hardState.Term {
+		// The leader has stepped down, so its lease protects nothing.
+		node.forgetLeader()
+	}
+	if election.leader != 0 || node.now < election.nextYield || request.Term <= node.hardState.Term ||
+		(EntryID{request.LogTerm, proof.Height(request.Index)}).isOlderThan(node.getLastEntry()) ||
+		candidate > node.config.Self && node.raft.BasicStatus().RaftState == raft.StatePreCandidate {
+		return
+	}
+	election.hasYielded, election.nextYield = true, node.now+yieldInterval
+	node.postponeElection(false)
 }
 
 func (node *Node) forgetLeader() {
@@ -136,7 +159,10 @@ func (node *Node) admitsRaftMessage(sender proof.NodeID, message *RaftMessage) b
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		return !isIgnored
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		return !isIgnored && !EntryID{message.LogTerm, proof.Height(message.Index)}.isOlderThan(node.election.voteFloor)
+		return !isIgnored && !EntryID{message.LogTerm, proof.Height(message.Index)}.isOlderThan(node.election.voteFloor) &&
+			message.unconfirmedTime <= max(node.getTimestampLimit(), node.log.LastHeader().Timestamp)
+	case raftpb.MsgPreVoteResp:
+		return message.Reject || !node.election.hasYielded
 	case raftpb.MsgTimeoutNow:
 		return node.mayCampaign()
 	}

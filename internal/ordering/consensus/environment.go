@@ -79,6 +79,14 @@ type HardState struct {
 	Vote proof.NodeID
 }
 
+// getLastVotingTerm returns the highest term in which the node can have voted.
+func (state HardState) getLastVotingTerm() uint64 {
+	if state.Vote == 0 && state.Term > 0 {
+		return state.Term - 1
+	}
+	return state.Term
+}
+
 // Mark is the high-water mark of everything that a node has promised to others. It is kept in storage
 // that survives a process crash but neither a reboot nor a restore.
 type Mark struct {

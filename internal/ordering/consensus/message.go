@@ -113,6 +113,8 @@ type RaftMessage struct {
 	Context                                  []byte
 
 	epoch proof.Epoch
+	// unconfirmedTime accompanies a request for a vote. See Node.getUnconfirmedTime.
+	unconfirmedTime proof.Timestamp
 	// signatures accompany an acknowledgement.
 	signatures []headSignature
 	// checkpoint is the leader's newest, or nil.
@@ -139,6 +141,7 @@ func (message *RaftMessage) Encode() (byte, [][]byte) {
 	buffer = canon.AppendBool(buffer, message.Reject)
 	buffer = canon.AppendBytes(buffer, message.Context)
 	buffer = canon.AppendUvarint(buffer, message.epoch)
+	buffer = canon.AppendVarint(buffer, message.unconfirmedTime)
 	buffer = canon.AppendCount(buffer, len(message.signatures))
 	for _, signed := range message.signatures {
 		buffer = append(canon.AppendUvarint(buffer, signed.height), signed.signature[:]...)
@@ -153,6 +156,7 @@ func readRaftMessage(reader *canon.Reader) (*RaftMessage, error) {
 	}
 	message.Reject, message.Context = reader.ReadBool(), reader.ReadBytes()
 	message.epoch = proof.Epoch(reader.ReadUvarint())
+	message.unconfirmedTime = proof.Timestamp(reader.ReadVarint())
 	message.signatures = make([]headSignature, reader.ReadCount(len(proof.Signature{})))
 	for index := range message.signatures {
 		message.signatures[index].height = proof.Height(reader.ReadUvarint())
@@ -210,9 +214,10 @@ func readQuery(reader *canon.Reader) query {
 
 // report is the sender's state at some time after it received query.
 type report struct {
-	query            query
-	incarnation      uint64
-	epoch            proof.Epoch
+	query       query
+	incarnation uint64
+	epoch       proof.Epoch
+	// term is HardState.getLastVotingTerm.
 	term             uint64
 	last             EntryID
 	checkpointHeight proof.Height

@@ -21,15 +21,18 @@ import (
 // noDeadline is later than every reading of the monotonic clock.
 const noDeadline = time.Duration(math.MaxInt64)
 
-// Config configures a Node. Every field except Mark is required.
+// Config configures a Node. Every field except Predecessors and Mark is required.
 type Config struct {
 	Self       proof.NodeID
 	PrivateKey ed25519.PrivateKey
 	// Membership is the newest one known from outside the Log. It names the peers of a node whose Log
 	// has not reached it.
 	Membership *proof.Membership
-	Log        Log
-	HardState  HardState
+	// Predecessors are the log nodes before the replacement that added this one, if any. In a log of
+	// one node they are the only source of the batches.
+	Predecessors []proof.Node
+	Log          Log
+	HardState    HardState
 	// Mark is the last one stored, or nil if it has been lost.
 	Mark        *Mark
 	Environment Environment

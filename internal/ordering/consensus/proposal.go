@@ -19,15 +19,32 @@ type proposal struct {
 // refused. After CodeNotLeader the change may still be ordered; proposing it again is harmless.
 func (node *Node) Propose(client Client, requestID uint64, change *proof.ConfigChange) {
 	node.handleInput(func() {
-		switch waiting := (proposal{request{client, requestID}, change}); {
-		case !node.acceptsRequests():
+		waiting := proposal{request{client, requestID}, change}
+		if !node.acceptsRequests() {
 			waiting.reject(logclient.CodeNotLeader)
-		case len(node.leadership.proposals) >= maxWaitingProposals:
+		} else if len(node.leadership.proposals) >= maxWaitingProposals {
 			waiting.reject(logclient.CodeOverloaded)
-		default:
+		} else if !node.answerIfDecided(waiting) {
+			// A waiting proposal drains the pipeline, which a repeated or invalid one must not cause.
 			node.leadership.proposals = append(node.leadership.proposals, waiting)
 		}
 	})
+}
+
+// answerIfDecided replies to a proposal that is invalid or under a checkpoint, and reports whether it did.
+func (node *Node) answerIfDecided(waiting proposal) bool {
+	if height, found := findChange(node.log.Membership(), waiting.change); found {
+		if height > node.log.CheckpointHeight() {
+			return false
+		}
+		waiting.client.SendReply(logclient.Reply{RequestID: waiting.id, Code: logclient.CodeOrdered, Height: height})
+		return true
+	}
+	err := node.validateChange(waiting.change)
+	if err != nil {
+		waiting.rejectAsInvalid(err)
+	}
+	return err != nil
 }
 
 // processProposal answers or appends the first proposal, or reports false if it has to wait. Every
@@ -35,18 +52,12 @@ func (node *Node) Propose(client Client, requestID uint64, change *proof.ConfigC
 func (node *Node) processProposal() bool {
 	leadership := node.leadership
 	first := leadership.proposals[0]
-	if height, found := findChange(node.log.Membership(), first.change); found {
+	if node.answerIfDecided(first) {
 		leadership.proposals = leadership.proposals[1:]
-		first.client.SendReply(logclient.Reply{RequestID: first.id, Code: logclient.CodeOrdered, Height: height})
 		return true
 	}
 	if node.voters.isJoint() {
 		return false
-	}
-	if err := node.validateChange(first.change); err != nil {
-		leadership.proposals = leadership.proposals[1:]
-		first.rejectAsInvalid(err)
-		return true
 	}
 	if replacement := first.change.Action.ReplaceLogNode; replacement != nil {
 		if !node.hasMajorityWithout(replacement.Removed) {

@@ -13,7 +13,8 @@ import (
 
 const (
 	// maxMessageBytes bounds the batches in one message, except that one batch is always allowed.
-	maxMessageBytes = 1 << 20
+	maxMessageBytes   = 1 << 20
+	maxMessageBatches = 64
 	// The inflight limits bound what one follower has not acknowledged. They also bound how long one
 	// acknowledgement from a lagging follower can make the leader read from its disk.
 	maxInflightBytes    = 16 << 20
@@ -64,7 +65,7 @@ func (storage raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState,
 }
 
 func (storage raftStorage) Entries(begin, end, maxBytes uint64) (entries []*raftpb.Entry, _ error) {
-	batches, err := readEncodedBatches(storage.log, proof.Height(begin), proof.Height(end-1), maxBytes)
+	batches, err := readEncodedBatches(storage.log, proof.Height(begin), proof.Height(min(end, begin+maxMessageBatches)-1), maxBytes)
 	if err != nil && proof.Height(begin) <= storage.log.CheckpointHeight() {
 		// Only a lagging follower needs these batches. The library retries while the scrubber repairs them.
 		return nil, raft.ErrCompacted

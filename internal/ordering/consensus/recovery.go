@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	maxFetchBytes = 4 << 20
-	fetchTimeout  = time.Second
+	maxFetchBytes   = 4 << 20
+	maxFetchBatches = 2048
+	fetchTimeout    = time.Second
 	// reportTimeout is how long a recovering node counts on a peer after its last report.
 	reportTimeout = 500 * time.Millisecond
 )
@@ -70,7 +71,7 @@ func (node *Node) advanceRecovery() time.Duration {
 	sources := node.listFetchSources()
 	term, newest, isComplete := node.summarizeSurvey()
 	if isComplete && len(sources) == 0 && node.now >= recovery.leaderPresentUntil && !node.isInOldEpoch() {
-		node.setHardState(HardState{Term: max(term, node.hardState.Term) + 1})
+		node.setHardState(HardState{Term: max(term, node.hardState.getLastVotingTerm()) + 1})
 		node.setVoteFloor(newest)
 		node.endRecovery("all other voters have answered")
 		return noDeadline
@@ -133,7 +134,7 @@ func (request fetchRequest) deliver(node *Node, sender proof.NodeID) {
 	if node.containsEntry(request.last) {
 		commonHeight = request.last.Height
 	}
-	batches, err := readEncodedBatches(node.log, min(commonHeight, checkpoint.Height)+1, checkpoint.Height, maxFetchBytes)
+	batches, err := readEncodedBatches(node.log, min(commonHeight, checkpoint.Height)+1, min(commonHeight+maxFetchBatches, checkpoint.Height), maxFetchBytes)
 	if err != nil {
 		node.logger.Warn("cannot serve batches to a recovering node", "peer_id", sender, "error", err)
 		return

@@ -100,6 +100,12 @@ func (node *Node) routeRaftOutput(message *raftpb.Message) {
 		if len(message.Context) > 0 || !node.hasCheckpointInTerm() {
 			node.releaseMessage(message)
 		}
+	case raftpb.MsgApp:
+		// The batch that ends a joint configuration must not reach the removed node. It could then have
+		// the newest log without being able to campaign, and no candidate would meet a vote floor.
+		if destination := proof.NodeID(message.GetTo()); containsNode(node.voters.incoming, destination) || containsNode(node.voters.outgoing, destination) {
+			node.releaseMessage(message)
+		}
 	case raftpb.MsgVote:
 		// Recovery relies on a candidate's disk holding every term in which it can have received votes.
 		node.releaseAfterSync(message)
@@ -110,8 +116,8 @@ func (node *Node) routeRaftOutput(message *raftpb.Message) {
 
 func (node *Node) releaseAfterSync(message *raftpb.Message) {
 	switch syncer := &node.syncer; {
-	case len(syncer.afterRunning)+len(syncer.afterNext) >= maxMessagesAwaitingSync && message.GetTo() != uint64(node.config.Self):
-		// The disk has stalled. Raft tolerates the loss of a message to a peer.
+	case len(syncer.afterRunning)+len(syncer.afterNext) >= maxMessagesAwaitingSync:
+		// The disk has stalled. Raft tolerates lost messages.
 	case syncer.hasUnsyncedWrites:
 		syncer.afterNext = append(syncer.afterNext, message)
 	case syncer.isRunning:
@@ -158,6 +164,9 @@ func (node *Node) releaseMessage(message *raftpb.Message) {
 		epoch: node.getMembership().Epoch, signatures: signatures,
 		checkpoint: node.selectCheckpointToSend(destination, message.GetType() == raftpb.MsgHeartbeat),
 	}
+	if envelope.Type == raftpb.MsgVote || envelope.Type == raftpb.MsgPreVote {
+		envelope.unconfirmedTime = node.getUnconfirmedTime()
+	}
 	for _, entry := range message.Entries {
 		encoded := entry.Data
 		if len(encoded) == 0 {
@@ -186,6 +195,9 @@ func (message *RaftMessage) deliver(node *Node, sender proof.NodeID) {
 	if err := node.validateAppend(message); err != nil {
 		node.ignoreLeader(sender, err)
 		return
+	}
+	if message.Type == raftpb.MsgPreVote {
+		node.yieldToCandidate(sender, message)
 	}
 	unwrapped := &raftpb.Message{
 		Type: &message.Type, From: new(uint64(sender)), To: new(uint64(node.config.Self)),

@@ -53,7 +53,7 @@ func (node *Node) advanceSurvey() time.Duration {
 
 func (request query) deliver(node *Node, sender proof.NodeID) {
 	answer := &report{
-		query: request, incarnation: node.incarnation, epoch: node.getMembership().Epoch, term: node.hardState.Term,
+		query: request, incarnation: node.incarnation, epoch: node.getMembership().Epoch, term: node.hardState.getLastVotingTerm(),
 		last: node.getLastEntry(), checkpointHeight: node.log.CheckpointHeight(), voters: node.voters.listAll(),
 	}
 	if node.leadership != nil && request.isRecovering {

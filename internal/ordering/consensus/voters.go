@@ -90,7 +90,7 @@ func buildJointChange(outgoing, incoming []proof.Node) *raftpb.ConfChangeV2 {
 func (node *Node) updatePeers() {
 	peers := mergeNodes(node.voters.listAll(), node.listReportedVoters())
 	if configured := node.config.Membership; configured.Sequence > node.getMembership().Sequence {
-		peers = mergeNodes(configured.LogNodes, peers)
+		peers = mergeNodes(mergeNodes(configured.LogNodes, node.config.Predecessors), peers)
 	}
 	peers = slices.DeleteFunc(peers, func(peer proof.Node) bool { return peer.ID == node.config.Self })
 	if !slices.Equal(peers, node.voters.peers) {
