@@ -45,7 +45,7 @@ func TestReadsOfALongHistoryTouchFewBlocks(t *testing.T) {
 	}
 }
 
-func scanIndexes(t *testing.T, snapshot *state.Snapshot, bounds state.Range) (indexes []proof.VersionIndex) {
+func scanIndexes(t testing.TB, snapshot *state.Snapshot, bounds state.Range) (indexes []proof.VersionIndex) {
 	rows := snapshot.Scan(testTableID, bounds)
 	defer rows.Close()
 	for rows.Next() {

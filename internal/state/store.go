@@ -155,8 +155,8 @@ func (store *Store) openFiles() (err error) {
 	return nil
 }
 
-// Close writes a sync point, unless the store has failed, and releases all resources. The Writer and
-// every Iterator and Bitmap must be finished first. Only the first call has an effect.
+// Close writes a sync point, unless the store has failed, and releases all resources. It waits for
+// the Writer and for every Iterator and Bitmap. Only the first call has an effect.
 func (store *Store) Close() (err error) {
 	store.closeOnce.Do(func() {
 		close(store.closing)

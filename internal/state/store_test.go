@@ -148,7 +148,7 @@ func TestReadChangesReproducesTheRows(t *testing.T) {
 	for change, err := range store.ReadChanges(ids, 20, 50) {
 		require.NoError(t, err)
 		require.Greater(t, change.Position, lastPosition)
-		name := fmt.Sprint(change.Table, change.Key)
+		name := fmt.Sprintf("%d/%x", change.Table, change.Key)
 		expectedOldRow, isChanged := rows[name]
 		if !isChanged {
 			expectedOldRow, err = before.GetData(change.Table, change.Key)
@@ -174,6 +174,23 @@ func TestWaitForHeight(t *testing.T) {
 	require.ErrorIs(t, store.WaitForHeight(ctx, 4), context.Canceled)
 	require.NoError(t, store.Close())
 	require.ErrorIs(t, unreached.Wait(), state.ErrClosed)
+}
+
+func TestCloseWaitsForOpenIterators(t *testing.T) {
+	store := statetest.Open(t, vfs.NewMem())
+	statetest.NewModel(t, 1).ApplyBatches(store, 20)
+	require.NoError(t, store.Sync())
+	rows := store.Snapshot().Scan(testTableID, state.Range{})
+	require.True(t, rows.Next())
+	var closing errgroup.Group
+	closing.Go(store.Close)
+	require.Eventually(t, func() bool {
+		laterRows := store.Snapshot().Scan(testTableID, state.Range{})
+		defer laterRows.Close()
+		return errors.Is(laterRows.Err(), state.ErrClosed)
+	}, 5*time.Second, time.Millisecond)
+	rows.Close()
+	require.NoError(t, closing.Wait())
 }
 
 func TestAbortedWritesAreNeverVisibleOrDurable(t *testing.T) {

@@ -77,7 +77,7 @@ func (run *benchmark) measureAtRowCount(ctx context.Context, generator *tradeled
 			return nil, nil
 		}
 		run.progress.Printf("loading: %d of %d rows", generator.RowCount, rowCount)
-		return generator.BuildLoadBatch().Encoded, nil
+		return generator.BuildLoadBatch().Encoded, ctx.Err()
 	}
 	generateTrades := func(remaining int) batchSource {
 		return func() ([]byte, error) {

@@ -12,6 +12,8 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -43,9 +45,10 @@ type DB struct {
 	epoch         atomic.Pointer[readEpoch]
 
 	// closeMutex is held shared while an iterator is created, which panics on a closed database.
-	closeMutex sync.RWMutex
-	isClosed   atomic.Bool
-	hasFailed  atomic.Bool
+	closeMutex    sync.RWMutex
+	isClosed      atomic.Bool
+	openIterators sync.WaitGroup
+	hasFailed     atomic.Bool
 
 	commitMutex     sync.Mutex
 	filterWordCount int64    // Guarded by commitMutex.
@@ -83,6 +86,7 @@ func (db *DB) buildPebbleOptions() *pebble.Options {
 		L0CompactionThreshold:      16,
 		L0StopWritesThreshold:      2 * maxSublevelCount,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 2 },
+		MaxOpenFiles:               chooseMaxOpenFiles(),
 		DisableWAL:                 true,
 		MemTableSize:               64 << 10,
 		Logger:                     pebbleLogger{db},
@@ -99,6 +103,14 @@ func (db *DB) buildPebbleOptions() *pebble.Options {
 	}
 	options.EnsureDefaults()
 	return options
+}
+
+// chooseMaxOpenFiles returns a quarter of the descriptor limit. Pebble's default of 1,000 covers only
+// 4 GB of indexes, and reopening a file takes several reads.
+func chooseMaxOpenFiles() int {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // A failure leaves 0, which selects the default.
+	return int(min(limit.Cur/4, 1<<15))
 }
 
 func (db *DB) reportFailure(err error) {
@@ -127,14 +139,28 @@ func (db *DB) callUnlessHalted(operation func() error) error {
 	}
 }
 
-// Close closes the database. All iterators must be closed first.
+// Close waits for the open iterators and closes the database. After closeTimeout it returns an
+// error, and the database closes with its last iterator.
 func (db *DB) Close() error {
+	const closeTimeout = 10 * time.Second
 	db.closeMutex.Lock()
 	db.isClosed.Store(true)
 	db.closeMutex.Unlock()
-	db.filterBuilds.Wait()
 	db.ReleaseIterators()
-	return db.callUnlessHalted(db.pebble.Close)
+	result := make(chan error, 1)
+	go func() {
+		db.openIterators.Wait()
+		db.filterBuilds.Wait()
+		result <- db.pebble.Close()
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-db.halted:
+		return db.haltError
+	case <-time.After(closeTimeout):
+		return fmt.Errorf("close %s: an iterator or compaction is still running after %s", db.options.Directory, closeTimeout)
+	}
 }
 
 // pebbleLogger implements pebble.Logger.

@@ -54,7 +54,7 @@ func (db *DB) ReleaseIterators() {
 	for _, cache := range epoch.spaces {
 		cache.mutex.Lock()
 		for _, iterator := range cache.idle {
-			_ = iterator.pebble.Close() // Only iterators without an error become idle.
+			iterator.releaseFiles()
 		}
 		cache.idle, cache.isRetired = nil, true
 		cache.mutex.Unlock()
@@ -63,6 +63,7 @@ func (db *DB) ReleaseIterators() {
 
 // Iterator visits a key range of one space, as of its creation.
 type Iterator struct {
+	db           *DB
 	cache        *spaceCache
 	pebble       *pebble.Iterator
 	buffer       []byte
@@ -90,7 +91,8 @@ func (db *DB) acquireIterator(cache *spaceCache) (*Iterator, error) {
 	if err != nil {
 		return nil, classifyError(err)
 	}
-	return &Iterator{cache: cache, pebble: created}, nil
+	db.openIterators.Add(1)
+	return &Iterator{db: db, cache: cache, pebble: created}, nil
 }
 
 // SetRange restarts the iterator on [lower, upper). A nil upper is the end of the space.
@@ -146,10 +148,19 @@ func (iterator *Iterator) Close() {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	if cache.isRetired || len(cache.idle) == maxIdleIteratorsPerSpace || iterator.Err() != nil {
-		_ = iterator.pebble.Close() // Repeats the result of Err.
+		iterator.releaseFiles()
 		return
 	}
 	cache.idle = append(cache.idle, iterator)
+}
+
+func (iterator *Iterator) releaseFiles() {
+	select {
+	case <-iterator.db.halted: // Closing could wait for a mutex that pebbleLogger.Fatalf holds forever.
+	default:
+		_ = iterator.pebble.Close() // Repeats the result of Err.
+		iterator.db.openIterators.Done()
+	}
 }
 
 // probeGap seeks the first key at or after key and records the gap before it.
