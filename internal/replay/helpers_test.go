@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/durable/crashfs"
 	"github.com/vinterhall/vinterdb/internal/expr"
 	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
@@ -133,7 +134,7 @@ func requireReproducible(t testing.TB, ledger *replaytest.Ledger, seed uint64) {
 		workerCount, restartPeriod int
 		cacheBytes, syncBytes      int64
 	}{{1, 7, 64 << 10, 4 << 10}, {4, 40, 64 << 20, 0}} {
-		random, disk := rand.New(rand.NewPCG(seed, 1)), vfs.NewCrashableMem()
+		random, disk := rand.New(rand.NewPCG(seed, 1)), crashfs.New()
 		for isComplete := false; !isComplete; {
 			store, err := state.Open(state.Options{Directory: "state", FS: disk, CacheBytes: node.cacheBytes, SyncBytes: node.syncBytes})
 			require.NoError(t, err)

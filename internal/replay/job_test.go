@@ -223,6 +223,24 @@ func TestJobEndsWhenCommandInvalidatesIt(t *testing.T) {
 	}
 }
 
+func TestMakingAnIndexUniqueChecksExistingRows(t *testing.T) {
+	ledger := newJobLedger(t, 3)
+	finishAlter(t, ledger, startAlter(t, ledger, "items", addParentKey))
+	schema := findSchema(ledger, "items")
+	ledger.CommitWrites(1, schema, updateItem(schema, 1, 2, ""))
+	result := finishAlter(t, ledger, startAlter(t, ledger, "items", func(target *table.Schema) { target.Indexes[0].Unique = true }))
+	require.Equal(t, proof.OutcomeDuplicateKey, result.Code)
+}
+
+func TestRewriteEndsIfConvertedColumnGainsAChild(t *testing.T) {
+	ledger, child := newJobLedger(t, 12), newItemSchema("children")
+	position := startAlter(t, ledger, "parents", func(schema *table.Schema) { schema.Columns[0].Type = textType })
+	ledger.RunJobStep()
+	addParentKey(child)
+	ledger.CreateTable(2, child)
+	require.Equal(t, "foreign key parent refers to a column that would be dropped or converted", finishAlter(t, ledger, position).Detail)
+}
+
 func TestJobStepsArePacedByLedgerTime(t *testing.T) {
 	ledger := newJobLedger(t, 40)
 	startAlter(t, ledger, "items", addUniqueIndex)
