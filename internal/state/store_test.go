@@ -263,6 +263,23 @@ func TestReadersSeeWholeBatchesDuringSyncPoints(t *testing.T) {
 	require.NoError(t, store.Close())
 }
 
+func TestBatchesAndReadsProceedDuringAStalledSyncPoint(t *testing.T) {
+	model := statetest.NewModel(t, 4)
+	var store *state.Store
+	store, err := state.Open(state.Options{Directory: "state", FS: vfs.NewMem(), SyncInterval: time.Hour, BeforeSync: func(proof.Height) error {
+		model.ApplyBatches(store, 10)
+		model.RequireStore(store)
+		return nil
+	}})
+	require.NoError(t, err)
+	for range 3 {
+		model.ApplyBatches(store, 10)
+		require.NoError(t, store.Sync())
+		require.Equal(t, store.Height()-10, store.SyncedHeight())
+	}
+	require.NoError(t, store.Close())
+}
+
 func TestSyncIntervalSyncsTheLedgerFirst(t *testing.T) {
 	var ledgerHeight atomic.Uint64
 	errLedger := errors.New("ledger sync failed")
