@@ -98,6 +98,7 @@ func New(config Config, logger *slog.Logger) (*Engine, error) {
 	engine.memoryPool.Limit = memoryPoolFactor * cmp.Or(config.QueryMemoryLimit, DefaultQueryMemoryLimit)
 	// Tables check privileges themselves, when they are read or written.
 	engine.analyzer.Catalog.AuthHandler = sql.NoopAuthorizationHandler{}
+	engine.analyzer.Coster = relation.Coster{}
 	override.InstallBuilder(engine.analyzer.ExecBuilder)
 	return engine, nil
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
@@ -52,6 +53,10 @@ func (definition ledgerFunction) describe(name string) sql.Function {
 	return sql.FunctionN{Name: name, Fn: func(_ *sql.Context, arguments ...sql.Expression) (sql.Expression, error) {
 		if len(arguments) != definition.argumentCount {
 			return nil, sql.ErrInvalidArgumentNumber.New(name, definition.argumentCount, len(arguments))
+		}
+		if len(arguments) == 0 {
+			// Under ONLY_FULL_GROUP_BY the library takes an expression without operands for a column.
+			arguments = []sql.Expression{expression.NewTrue()}
 		}
 		compute := func(ctx *sql.Context, values []table.Value) (table.Value, error) {
 			return definition.compute(getSession(ctx), values)

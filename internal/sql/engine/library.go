@@ -112,6 +112,9 @@ func (library *librarySession) PlanQuery(tree ast.Statement) (sql.Node, error) {
 	}
 	planner := library.engine.analyzer
 	root, err := planner.Analyze(library.ctx, bound, nil, flags)
+	if err == nil {
+		root, err = relation.UseIndexOrder(library.ctx, root)
+	}
 	if err != nil || !flags.IsSet(sql.QFlagScalarSubquery) {
 		return root, err
 	}

@@ -1,0 +1,90 @@
+package relation
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+
+	"github.com/vinterhall/vinterdb/internal/sql/ddl"
+)
+
+// UseIndexOrder returns an analyzed plan in which ORDER BY ... LIMIT reads only the first
+// rows of an index range that has that order after its constant columns, as in
+// WHERE ask_id = 7 ORDER BY price LIMIT 10. The library would read and sort the whole
+// range, and the transaction would conflict with every write in it.
+func UseIndexOrder(ctx *sql.Context, root sql.Node) (sql.Node, error) {
+	root, _, err := transform.NodeWithOpaque(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+		top, isTop := node.(*plan.TopN)
+		if !isTop || top.CalcFoundRows {
+			return node, transform.SameTree, nil
+		}
+		ordered, err := orderByIndex(ctx, top.Child, top.SortConditions)
+		if ordered == nil || err != nil {
+			return node, transform.SameTree, err
+		}
+		return plan.NewLimit(top.Limit, ordered), transform.NewTree, nil
+	})
+	return root, err
+}
+
+// orderByIndex returns node with its rows in the order of conditions, or nil.
+func orderByIndex(ctx *sql.Context, node sql.Node, conditions sql.SortConditions) (sql.Node, error) {
+	switch node := node.(type) {
+	case *plan.Project, *plan.Filter, *plan.TableAlias:
+		child, err := orderByIndex(ctx, node.Children()[0], conditions)
+		if child == nil || err != nil {
+			return nil, err
+		}
+		return node.WithChildren(ctx, child)
+	case *plan.IndexedTableAccess:
+		source, isStored := node.UnderlyingTable().(*Table)
+		if !isStored || !node.IsStatic() {
+			return nil, nil
+		}
+		lookup, _, err := node.GetLookup(ctx, nil)
+		if err != nil || !matchesOrder(conditions, node.Columns(), source.listOrderedColumns(ctx, lookup)) {
+			return nil, err
+		}
+		lookup.IsReverse = conditions[0].Order == sql.Descending
+		return plan.NewStaticIndexedAccessForTableNode(ctx, node.TableNode, lookup)
+	default:
+		return nil, nil
+	}
+}
+
+// listOrderedColumns returns the names of the columns by which a lookup's rows are ordered.
+func (source *Table) listOrderedColumns(ctx *sql.Context, lookup sql.IndexLookup) []string {
+	schema, index := source.Definition.Schema, lookup.Index.(*Index).stored
+	ranges, _ := lookup.Ranges.(sql.MySQLRangeCollection)
+	if len(ranges) != 1 || index.PrefixLengths != nil {
+		return nil
+	}
+	constantCount := 0
+	for _, columnRange := range ranges[0] {
+		if columnRange.Type() != sql.RangeType_ClosedClosed {
+			break
+		}
+		lower, upper := sql.GetMySQLRangeCutKey(columnRange.LowerBound), sql.GetMySQLRangeCutKey(columnRange.UpperBound)
+		if order, err := columnRange.Typ.Compare(ctx, lower, upper); order != 0 || err != nil {
+			break
+		}
+		constantCount++
+	}
+	// The entries of a secondary index end with the primary key.
+	return ddl.ListColumnNames(schema, slices.Concat(index.Columns[constantCount:], schema.PrimaryKey))
+}
+
+func matchesOrder(conditions sql.SortConditions, tableColumns sql.ColSet, names []string) bool {
+	for position, condition := range conditions {
+		field, isField := condition.Expr.(*expression.GetField)
+		if !isField || position >= len(names) || condition.Order != conditions[0].Order ||
+			!tableColumns.Contains(field.Id()) || !strings.EqualFold(field.Name(), names[position]) {
+			return false
+		}
+	}
+	return true
+}
