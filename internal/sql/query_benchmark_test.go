@@ -38,7 +38,7 @@ var benchmarkQueries = []struct{ name, text string }{
 // BenchmarkQueries times the general path on 10,000 asks with 10 offers each. With
 // -reference it times that server instead.
 func BenchmarkQueries(b *testing.B) {
-	dsn := sqltest.NewNetwork(b, nil).StartNode(1, nil).FormatDSN(sqltest.AdminUser, sqltest.AdminPassword)
+	dsn := sqltest.NewNetwork(b, nil).StartNode(1, scriptMode{}.configureServer).FormatDSN(sqltest.AdminUser, sqltest.AdminPassword)
 	db, err := sql.Open("mysql", cmp.Or(*referenceDSN, dsn))
 	require.NoError(b, err)
 	defer db.Close()

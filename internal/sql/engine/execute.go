@@ -168,7 +168,19 @@ func (session *Session) executeControl(statement *parse.Statement) (err error) {
 
 func (session *Session) executeWrite(tree ast.Statement) (result dml.Result, err error) {
 	previousID := session.queryInfo.LastInsertId.Load()
+	attemptCount := 0
 	_, err = session.runInLibrary(true, func(library *librarySession) (err error) {
+		// An UPDATE that lost a conflict waits for its rows like SELECT ... FOR UPDATE.
+		if update, isUpdate := tree.(*ast.Update); isUpdate && attemptCount > 0 {
+			query := &ast.Select{
+				With: update.With, SelectExprs: ast.SelectExprs{&ast.StarExpr{}}, From: update.TableExprs,
+				Where: update.Where, OrderBy: update.OrderBy, Limit: update.Limit,
+			}
+			if err := library.lockRows(query); err != nil {
+				return err
+			}
+		}
+		attemptCount++
 		result, err = dml.Execute(library.ctx, tree)
 		return cmp.Or(library.strictErr, err)
 	})

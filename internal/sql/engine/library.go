@@ -9,7 +9,9 @@ import (
 	"runtime/debug"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
+	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -110,6 +112,11 @@ func (library *librarySession) PlanQuery(tree ast.Statement) (sql.Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	return library.optimizePlan(bound, flags)
+}
+
+// optimizePlan takes nil flags for a plan that may contain anything.
+func (library *librarySession) optimizePlan(bound sql.Node, flags *sql.QueryFlags) (sql.Node, error) {
 	planner := library.engine.analyzer
 	root, err := planner.Analyze(library.ctx, bound, nil, flags)
 	if err == nil {
@@ -135,6 +142,26 @@ func (library *librarySession) RunPlan(root sql.Node, visit func(sql.Row) error)
 		}
 	}
 	return err
+}
+
+func (library *librarySession) EvaluateSubquery(subquery *plan.Subquery) (*expression.Literal, error) {
+	if _, isDDL := library.current.Tree.(*ast.DDL); isDDL || library.bindings == nil {
+		return nil, nil
+	}
+	root, err := library.optimizePlan(subquery.Query, nil)
+	if err != nil {
+		return nil, err
+	}
+	var value any
+	rowCount := 0
+	err = library.RunPlan(root, func(row sql.Row) error {
+		if rowCount++; rowCount > 1 {
+			return sql.ErrExpectedSingleRow.New()
+		}
+		value = row[0]
+		return nil
+	})
+	return expression.NewLiteral(value, subquery.Type(library.ctx)), err
 }
 
 func (library *librarySession) EvaluateDefault(column *table.Column, text string) (table.Value, error) {

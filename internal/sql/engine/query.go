@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -56,6 +58,15 @@ func (library *librarySession) describeColumns(root sql.Node) (columns []wire.Co
 			columns = append(columns, sqltype.DescribeColumn(library.ctx, column))
 		}
 	}
+	// The library does not track which columns an outer join can make NULL.
+	transform.InspectWithOpaque(library.ctx, root, func(_ *sql.Context, node sql.Node) bool {
+		if join, isJoin := node.(*plan.JoinNode); isJoin && (join.Op.IsLeftOuter() || join.Op.IsRightOuter() || join.Op.IsFullOuter()) {
+			for index := range columns {
+				columns[index].Flags &^= wire.FlagNotNull
+			}
+		}
+		return true
+	})
 	return columns
 }
 

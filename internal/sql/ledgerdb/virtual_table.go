@@ -41,6 +41,7 @@ func defineTable(defined virtualTable) *virtualTable {
 	for _, column := range defined.columns {
 		column.Source, column.DatabaseSource = defined.name, catalog.SystemDatabase
 	}
+	defined.columns[0].PrimaryKey = defined.indexes != nil
 	return &defined
 }
 
@@ -72,7 +73,10 @@ func (virtual *virtualTable) RowCount(*sql.Context) (count uint64, isExact bool,
 
 func (virtual *virtualTable) GetIndexes(*sql.Context) (indexes []sql.Index, err error) {
 	for ordinal, column := range virtual.columns[:len(virtual.indexes)] {
-		indexes = append(indexes, &relation.Index{Name: column.Name, Unique: ordinal == 0, Columns: sql.Schema{column}})
+		index := &relation.Index{Name: column.Name, Unique: ordinal == 0, Columns: sql.Schema{column}}
+		if indexes = append(indexes, index); index.Unique {
+			index.Name = "PRIMARY" // The planner answers MIN and MAX from an index of this name.
+		}
 	}
 	return indexes, nil
 }
@@ -90,7 +94,7 @@ func (virtual *virtualTable) PartitionRows(ctx *sql.Context, partition sql.Parti
 	}
 	ordinal, intervals := 0, []interval{{first: 1, last: math.MaxInt64}}
 	if !lookup.IsEmpty() {
-		ordinal, intervals = virtual.columns.IndexOfColName(lookup.Index.ID()), source.convertRanges(lookup)
+		ordinal, intervals = virtual.columns.IndexOfColName(lookup.Index.(*relation.Index).Columns[0].Name), source.convertRanges(lookup)
 	}
 	return source.newIterator(func(emit func(sql.Row) error) (err error) {
 		for index := 0; index < len(intervals) && err == nil; index++ {

@@ -80,6 +80,14 @@ func (builder builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.
 			node.Child = &meteredNode{Node: node.Child, isCached: true}
 			node.LeftProbeKey, node.RightEntryKey, node.CompareType = &joinKey{node.LeftProbeKey}, &joinKey{node.RightEntryKey}, types.LongBlob
 		}
+	case *plan.RecursiveCte:
+		if union := node.Union(); union.Right() != nil && !isMetered(union.Right()) {
+			metered, err := node.WithChildren(ctx, union.Left(), &meteredNode{Node: union.Right(), isCached: true})
+			if err != nil {
+				return nil, err
+			}
+			return builder.library.Build(ctx, metered, row)
+		}
 	case *plan.ShowColumns:
 		rows, err := rowexec.NewBuilder(nil, builder.library.EngineOverrides).Build(ctx, node, row)
 		return showColumnsIterator{RowIter: rows, defaultIndex: node.Schema(ctx).IndexOfColName("Default")}, err
@@ -181,11 +189,7 @@ type joinKey struct{ sql.Expression }
 func (key *joinKey) Type(*sql.Context) sql.Type { return types.LongBlob }
 
 func (key *joinKey) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	operands, isTuple := key.Expression.(expression.Tuple)
-	if !isTuple {
-		operands = expression.Tuple{key.Expression}
-	}
-	encoded, _, err := appendExpressionKey(ctx, nil, operands, row)
+	encoded, _, err := appendExpressionKey(ctx, nil, []sql.Expression{key.Expression}, row)
 	return encoded, err
 }
 

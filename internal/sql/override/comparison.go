@@ -61,6 +61,11 @@ func newComparison(ctx *sql.Context, operator string, left, right sql.Expression
 	if rightTuple, isRightTuple := right.(expression.Tuple); isLeftTuple && isRightTuple {
 		return newRowComparison(ctx, operator, leftTuple, rightTuple)
 	}
+	left, leftErr := bindScalarSubquery(ctx, left)
+	right, rightErr := bindScalarSubquery(ctx, right)
+	if err := cmp.Or(leftErr, rightErr); err != nil {
+		return nil, err
+	}
 	if operator == ast.NullSafeEqualStr {
 		return newNullSafeEquals(ctx, left, right)
 	}
@@ -73,9 +78,6 @@ func newComparison(ctx *sql.Context, operator string, left, right sql.Expression
 		return nil, err
 	case nearest == nil:
 		left, right = coerceOperands(ctx, left, right)
-		if subquery, isSubquery := right.(*plan.Subquery); isSubquery {
-			return newSubqueryComparison(operator, left, subquery), nil
-		}
 		return newLibraryComparison(operator, left, right), nil
 	case order == 0:
 	case operator == ast.EqualStr:

@@ -7,6 +7,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
@@ -48,6 +49,13 @@ func appendValueKey(ctx *sql.Context, key []byte, boxed any, collation sql.Colla
 
 func appendExpressionKey(ctx *sql.Context, key []byte, expressions []sql.Expression, row sql.Row) (_ []byte, hasNull bool, _ error) {
 	for _, operand := range expressions {
+		if elements, isTuple := operand.(expression.Tuple); isTuple {
+			extended, hasNullElement, err := appendExpressionKey(ctx, key, elements, row)
+			if key, hasNull = extended, hasNull || hasNullElement; err != nil {
+				return nil, false, err
+			}
+			continue
+		}
 		boxed, err := operand.Eval(ctx, row)
 		if err != nil {
 			return nil, false, err

@@ -1,31 +1,38 @@
 package override
 
 import (
+	"bytes"
+	"cmp"
+	"slices"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
 // bindInSubquery keeps the library's IN, which the planner turns into a join, where it is
-// correct: if the operands need no conversion.
+// correct: for one column that needs no conversion.
 func bindInSubquery(ctx *sql.Context, operands []sql.Expression) (sql.Expression, error) {
 	left, subquery := operands[0], operands[1]
-	probe, member := coerceOperands(ctx, left, expression.NewGetField(0, subquery.Type(ctx), "", true))
-	if _, isCoerced := member.(*Function); isCoerced {
-		return &inSubquery{BinaryExpressionStub: expression.BinaryExpressionStub{LeftChild: probe, RightChild: subquery}, member: member}, nil
+	probes, isRow := left.(expression.Tuple)
+	memberTypes, _ := subquery.Type(ctx).(types.TupleType)
+	if !isRow {
+		probes, memberTypes = expression.Tuple{left}, types.TupleType{subquery.Type(ctx)}
 	}
-	if elements, isTuple := left.(expression.Tuple); isTuple {
-		probe = elements[0]
+	if columnCount := types.NumColumns(subquery.Type(ctx)); len(probes) != columnCount || len(probes) != len(memberTypes) {
+		return nil, sql.ErrInvalidOperandColumns.New(len(probes), columnCount)
 	}
-	return preventAntiJoin(plan.NewInSubquery(ctx, left, subquery), &alwaysTrue{expression.NewIsNull(probe)}), nil
-}
-
-// preventAntiJoin adds to a condition on a subquery another that does not change its value.
-// The planner would otherwise turn its negation into an anti join that mishandles NULL.
-func preventAntiJoin(condition, redundant sql.Expression) sql.Expression {
-	return expression.NewAnd(condition, redundant)
+	in := &inSubquery{subquery: subquery.(*plan.Subquery)}
+	for index, memberType := range memberTypes {
+		probe, member := coerceOperands(ctx, probes[index], expression.NewGetField(index, memberType, "", true))
+		in.probes, in.members = append(in.probes, probe), append(in.members, member)
+	}
+	if _, isCoerced := in.members[0].(*Function); isCoerced || isRow {
+		return in, nil
+	}
+	// The second condition keeps the planner from turning a negation into an anti join, which mishandles NULL.
+	return expression.NewAnd(plan.NewInSubquery(ctx, left, subquery), &alwaysTrue{expression.NewIsNull(left)}), nil
 }
 
 // alwaysTrue has an operand only so that the planner does not fold it.
@@ -39,65 +46,112 @@ func (*alwaysTrue) WithChildren(_ *sql.Context, children ...sql.Expression) (sql
 	return &alwaysTrue{expression.NewIsNull(children[0])}, nil
 }
 
-// inSubquery is IN for a subquery whose values must be converted to the type of LeftChild.
+// inSubquery is IN for a row, or for a value that must be converted.
 type inSubquery struct {
-	expression.BinaryExpressionStub
-	// member converts the only column of a row of the subquery.
-	member sql.Expression
+	subquery *plan.Subquery
+	// probes are evaluated on the outer row and members on a row of the subquery.
+	probes, members []sql.Expression
 
-	members           keySet
-	hasNull, isCached bool
+	// rows has the key of each value of each distinct row, and nil for NULL. nullRows are those with a NULL.
+	rows, nullRows [][][]byte
+	distinct       keySet
+	isCached       bool
 }
+
+func (in *inSubquery) Resolved() bool { return expression.ExpressionsResolved(in.Children()...) }
 
 func (in *inSubquery) Type(*sql.Context) sql.Type { return types.Boolean }
 
-func (in *inSubquery) String() string {
-	return "(" + in.LeftChild.String() + " IN " + in.RightChild.String() + ")"
+func (in *inSubquery) IsNullable(*sql.Context) bool { return true }
+
+func (in *inSubquery) String() string { return formatCall("in", in.Children()) }
+
+func (in *inSubquery) Children() []sql.Expression {
+	return append([]sql.Expression{in.subquery}, in.probes...)
 }
 
 func (in *inSubquery) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	return &inSubquery{BinaryExpressionStub: expression.BinaryExpressionStub{LeftChild: children[0], RightChild: children[1]}, member: in.member}, nil
+	return &inSubquery{subquery: children[0].(*plan.Subquery), probes: children[1:], members: in.members}, nil
 }
 
 func (in *inSubquery) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	if !in.isCached {
-		if err := in.loadMembers(ctx, row); err != nil {
+		if err := in.loadRows(ctx, row); err != nil {
 			return nil, err
 		}
 	}
-	key, isNull, err := appendExpressionKey(ctx, nil, []sql.Expression{in.LeftChild}, row)
-	if _, isMember := in.members.keys[string(key)]; isMember && !isNull {
-		return true, err
-	} else if in.hasNull || isNull && len(in.members.keys) > 0 {
+	probe, hasNull, err := computeValueKeys(ctx, in.probes, row)
+	if err != nil {
 		return nil, err
 	}
-	return false, err
+	candidates := in.nullRows
+	if hasNull {
+		candidates = in.rows
+	} else if _, isMember := in.distinct.keys[string(bytes.Join(probe, nil))]; isMember {
+		return true, nil
+	}
+	mayBeEqual := func(left, right []byte) bool { return left == nil || right == nil || bytes.Equal(left, right) }
+	if slices.ContainsFunc(candidates, func(member [][]byte) bool { return slices.EqualFunc(probe, member, mayBeEqual) }) {
+		return nil, nil
+	}
+	return false, nil
 }
 
-func (in *inSubquery) loadMembers(ctx *sql.Context, row sql.Row) error {
-	subquery := in.RightChild.(*plan.Subquery)
-	in.members.releaseMemory(ctx)
-	in.members, in.hasNull, in.isCached = keySet{}, false, subquery.CanCacheResults()
-	values, err := subquery.EvalMultiple(ctx, row)
-	for index := 0; index < len(values) && err == nil; index++ {
-		var key []byte
-		if key, _, err = appendExpressionKey(ctx, nil, []sql.Expression{in.member}, values[index:index+1]); err == nil {
-			_, err = in.members.addKey(ctx, key)
+func computeValueKeys(ctx *sql.Context, operands []sql.Expression, row sql.Row) (keys [][]byte, hasNull bool, err error) {
+	keys = make([][]byte, len(operands))
+	for index := 0; index < len(keys) && err == nil; index++ {
+		var isNull bool
+		if keys[index], isNull, err = appendExpressionKey(ctx, nil, operands[index:index+1], row); isNull {
+			keys[index], hasNull = nil, true
 		}
-		in.hasNull = in.hasNull || values[index] == nil
+	}
+	return keys, hasNull, err
+}
+
+func (in *inSubquery) loadRows(ctx *sql.Context, outerRow sql.Row) error {
+	in.distinct.releaseMemory(ctx)
+	in.rows, in.nullRows, in.distinct, in.isCached = nil, nil, keySet{}, in.subquery.CanCacheResults()
+	results, err := in.subquery.EvalMultiple(ctx, outerRow)
+	for _, result := range results {
+		row, isRow := result.([]any)
+		if !isRow {
+			row = []any{result}
+		}
+		keys, hasNull, keyErr := computeValueKeys(ctx, in.members, row)
+		isNew, memoryErr := in.distinct.addKey(ctx, bytes.Join(keys, nil))
+		if err := cmp.Or(keyErr, memoryErr); err != nil {
+			return err
+		} else if !isNew {
+			continue
+		}
+		if in.rows = append(in.rows, keys); hasNull {
+			in.nullRows = append(in.nullRows, keys)
+		}
 	}
 	return err
 }
 
-// newSubqueryComparison compares with a scalar subquery. The planner turns that into a join,
-// which can use an index but does not fail if the subquery has several rows. The second
-// comparison, which it cannot see into, does.
-func newSubqueryComparison(operator string, left sql.Expression, subquery *plan.Subquery) sql.Expression {
-	checked := newLibraryComparison(operator, left, &opaque{subquery.WithQuery(subquery.Query)})
-	if _, isColumn := left.(*expression.GetField); !isColumn || operator != ast.EqualStr || !subquery.CanCacheResults() {
-		return checked
+// SubqueryEvaluator is implemented by the session in a statement's context.
+type SubqueryEvaluator interface {
+	// EvaluateSubquery plans and runs an uncorrelated scalar subquery. It returns nil if
+	// the statement is only being described.
+	EvaluateSubquery(subquery *plan.Subquery) (*expression.Literal, error)
+}
+
+// bindScalarSubquery prepares an operand of a comparison. An uncorrelated subquery becomes
+// its value, so that an index applies. Any other is hidden from the planner, which would
+// turn the comparison into a join that mishandles NULL and accepts several rows.
+func bindScalarSubquery(ctx *sql.Context, operand sql.Expression) (sql.Expression, error) {
+	subquery, isSubquery := operand.(*plan.Subquery)
+	if !isSubquery || types.IsTuple(subquery.Type(ctx)) {
+		return operand, nil
 	}
-	return preventAntiJoin(expression.NewEquals(left, subquery), checked)
+	if subquery.CanCacheResults() {
+		if value, err := ctx.Session.(SubqueryEvaluator).EvaluateSubquery(subquery); value != nil || err != nil {
+			return value, err
+		}
+	}
+	return &opaque{subquery}, nil
 }
 
 // opaque hides the kind of an expression from the planner's rules.

@@ -131,6 +131,10 @@ func (statement *Statement) scanText(text string, options Options) (remainder st
 		case top.getTotal() > maxPathTokenCount:
 			return "", wire.NewError(wire.CodeNestingTooDeep, "An expression has more than %d tokens", maxPathTokenCount)
 		case current.text == "(":
+			if previous.matches("year") && strings.HasPrefix(text[current.offset:], "(4)") && (first.matches("create") || first.matches("alter")) {
+				// MariaDB's dumps spell the type YEAR(4), which the grammar lacks.
+				edits = append(edits, edit{current.offset, current.offset + len("(4)"), " "})
+			}
 			if path = append(path, pathSize{}); len(path) > MaxParenthesisDepth+1 {
 				return "", wire.NewError(wire.CodeNestingTooDeep, "Parentheses are nested more than %d deep", MaxParenthesisDepth)
 			}
@@ -149,9 +153,6 @@ func (statement *Statement) scanText(text string, options Options) (remainder st
 		case beforePrevious.matches("names") && first.matches("set") && current.matches("collate"):
 			// The grammar discards the collation of SET NAMES.
 			edits = append(edits, edit{current.offset, current.getEnd(), ", collation_connection ="})
-		case previous.matches("year") && strings.HasPrefix(text[current.offset:], "(4)") && (first.matches("create") || first.matches("alter")):
-			// MariaDB's dumps spell the type YEAR(4), which the grammar lacks.
-			edits = append(edits, edit{current.offset, current.offset + len("(4)"), " "})
 		case previous.matches("for") && current.matches("share"):
 			edits = append(edits, edit{previous.offset, previous.getEnd(), "LOCK IN"}, edit{current.getEnd(), current.getEnd(), " MODE"})
 		}

@@ -17,6 +17,10 @@ import (
 // WHERE ask_id = 7 ORDER BY price LIMIT 10. The library would read and sort the whole
 // range, and the transaction would conflict with every write in it.
 func UseIndexOrder(ctx *sql.Context, root sql.Node) (sql.Node, error) {
+	if explained, isExplain := root.(*plan.DescribeQuery); isExplain {
+		query, err := UseIndexOrder(ctx, explained.Query())
+		return explained.WithQuery(query), err
+	}
 	root, _, err := transform.NodeWithOpaque(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 		top, isTop := node.(*plan.TopN)
 		if !isTop || top.CalcFoundRows {

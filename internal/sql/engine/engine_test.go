@@ -1,0 +1,313 @@
+package engine_test
+
+import (
+	"bytes"
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/go-sql-driver/mysql"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/node"
+	sqlserver "github.com/vinterhall/vinterdb/internal/sql"
+	"github.com/vinterhall/vinterdb/internal/sql/engine"
+	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sqlclient"
+	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+const waitTimeout = 30 * time.Second
+
+// startNode returns a node whose table stock has the rows (1, 10) and (2, 20).
+func startNode(t *testing.T, editConfig func(*sqlserver.Config)) (*sqltest.Network, *sqltest.Node, *sql.DB) {
+	network := sqltest.NewNetwork(t, func(limits *proof.Limits) { limits.MaxTransactionWrites, limits.MaxRowBytes = 1000, 200_000 })
+	started := network.StartNode(1, func(config *sqlserver.Config) {
+		if config.DisablesFastPath = true; editConfig != nil {
+			editConfig(config)
+		}
+	})
+	db := openSession(started, "")
+	executeAll(t, db, "CREATE TABLE stock (id INT PRIMARY KEY, quantity BIGINT, note LONGTEXT)", "INSERT INTO stock (id, quantity) VALUES (1, 10), (2, 20)")
+	return network, started, db
+}
+
+// openSession returns a pool of one connection.
+func openSession(target *sqltest.Node, parameters string) *sql.DB {
+	db := target.OpenDB(parameters)
+	db.SetMaxOpenConns(1)
+	return db
+}
+
+func executeAll(t *testing.T, db *sql.DB, statements ...string) {
+	t.Helper()
+	for _, text := range statements {
+		_, err := db.Exec(text)
+		require.NoError(t, err, text)
+	}
+}
+
+func queryValue[T any](t *testing.T, db *sql.DB, text string, arguments ...any) (value T) {
+	t.Helper()
+	require.NoError(t, db.QueryRow(text, arguments...).Scan(&value), text)
+	return value
+}
+
+func requireCode(t *testing.T, db *sql.DB, expected wire.Code, text string, arguments ...any) *mysql.MySQLError {
+	t.Helper()
+	_, err := db.Exec(text, arguments...)
+	var actual *mysql.MySQLError
+	require.ErrorAs(t, err, &actual, "%.100s", text)
+	require.EqualValues(t, expected, actual.Number, actual.Message)
+	return actual
+}
+
+// numbers is a table of the integers 1 to 1000.
+const numbers = "WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < 1000) "
+
+func TestAutocommitRetriesLostConflictsUpToTheLimit(t *testing.T) {
+	network, origin, db := startNode(t, nil)
+	rival := openSession(network.StartNode(2, nil), "")
+	var rivalWrites atomic.Int64
+	origin.BeforeCommit.Store(new(func() (err error) {
+		if rivalWrites.Add(-1) >= 0 {
+			_, err = rival.Exec("UPDATE stock SET quantity = quantity + 1 WHERE id = 1")
+		}
+		return err
+	}))
+
+	rivalWrites.Store(3)
+	executeAll(t, db, "UPDATE stock SET quantity = quantity * 2 WHERE id = 1")
+	require.Equal(t, 26, queryValue[int](t, db, "SELECT quantity FROM stock WHERE id = 1"))
+	require.Len(t, origin.TakeLockedKeys(), 3, "each retry waits for the row")
+
+	rivalWrites.Store(100)
+	requireCode(t, db, wire.CodeConflict, "UPDATE stock SET quantity = quantity * 2 WHERE id = 1")
+	require.Equal(t, 26+engine.MaxAttempts, queryValue[int](t, db, "SELECT quantity FROM stock WHERE id = 1"))
+	require.Equal(t, 3+engine.MaxAttempts, queryValue[int](t, rival, "SELECT COUNT(abort_reason) FROM ledger.transactions WHERE outcome = 'aborted'"))
+}
+
+func TestCommitFailuresHaveTheirOwnCodesAndAreNotRetried(t *testing.T) {
+	_, origin, db := startNode(t, nil)
+	unknown := &txn.UnknownOutcomeError{TransactionHash: proof.Hash{0xab}}
+	for expected, cause := range map[wire.Code]error{wire.CodeOverloaded: txn.ErrOverloaded, wire.CodeUnknownOutcome: unknown} {
+		var attemptCount atomic.Int64
+		origin.BeforeCommit.Store(new(func() error { attemptCount.Add(1); return cause }))
+		actual := requireCode(t, db, expected, "DELETE FROM stock")
+		require.EqualValues(t, 1, attemptCount.Load())
+		require.True(t, queryValue[bool](t, db, "SELECT LAST_RECEIPT() IS NULL"), "an earlier receipt must not look like this request's")
+		if expected == wire.CodeUnknownOutcome {
+			require.Equal(t, "08007", string(actual.SQLState[:]))
+			require.Contains(t, actual.Message, unknown.TransactionHash.String())
+		}
+	}
+}
+
+func TestResultSetsCarryHeightAndStaleness(t *testing.T) {
+	_, origin, _ := startNode(t, nil)
+	db := openSession(origin, "columnsWithAlias=true&ledger_label=%27table%27")
+	for _, expected := range []string{"stock@3.id", "stock@3:stale.id"} {
+		rows, err := db.Query("SELECT id FROM stock WHERE id > ?", 100)
+		require.NoError(t, err)
+		actual, err := rows.Columns()
+		require.NoError(t, errors.Join(err, rows.Close(), rows.Err()))
+		require.Equal(t, []string{expected}, actual)
+		origin.IsStale.Store(true)
+	}
+}
+
+func TestParametersKeepTheirValues(t *testing.T) {
+	_, _, db := startNode(t, nil)
+	executeAll(t, db, "CREATE TABLE prices (id BIGINT UNSIGNED PRIMARY KEY, price DECIMAL(30,4), code VARBINARY(4), valid_from DATETIME(6), KEY (code))")
+	const id = uint64(math.MaxUint64)
+	code := []byte{0xff, 0, '\''}
+	_, err := db.Exec("INSERT INTO prices VALUES (?, ?, ?, ?)", id, "12345678901234567.0001", code, time.Date(2027, 3, 3, 14, 5, 0, 1000, time.UTC))
+	require.NoError(t, err)
+	_, err = db.Exec("UPDATE prices SET price = price + ? WHERE id = ?", "0.0001", id)
+	require.NoError(t, err)
+	require.Equal(t, "12345678901234567.0002", queryValue[string](t, db, "SELECT price FROM prices WHERE code = ? LIMIT ?", code, 1))
+	require.Equal(t, "12345678901234567.0001", queryValue[string](t, db, "SELECT price FROM prices AS OF ? WHERE id IN (?, ?)", 5, 1, id))
+	require.Equal(t, "2027-03-03 14:05:00.000001", queryValue[string](t, db, "SELECT valid_from FROM LEDGER_HISTORY(?, ?)", "prices", id))
+	require.Equal(t, 2, queryValue[int](t, db, "SELECT id FROM stock WHERE quantity = (SELECT MAX(quantity) + ? FROM stock) AND COALESCE(note, ?) LIKE CONCAT(?, '%')", 0, "ab", "a"))
+}
+
+func TestPreparedStatementSeesNewParametersAndSchemas(t *testing.T) {
+	_, _, db := startNode(t, nil)
+	upsert, err := db.Prepare("INSERT INTO stock (id, quantity) VALUES (?, ?) ON DUPLICATE KEY UPDATE quantity = quantity + VALUES(quantity)")
+	require.NoError(t, err)
+	defer upsert.Close()
+	for round := range 3 {
+		_, err := upsert.Exec(1, round)
+		require.NoError(t, err)
+		executeAll(t, db, fmt.Sprintf("ALTER TABLE stock ADD extra%d INT FIRST", round))
+	}
+	require.Equal(t, 13, queryValue[int](t, db, "SELECT quantity FROM stock WHERE id = 1"))
+}
+
+func TestSelectForUpdateLocksItsRowsInKeyOrder(t *testing.T) {
+	_, origin, db := startNode(t, nil)
+	executeAll(t, db, "BEGIN", "SELECT * FROM stock", "SELECT * FROM stock ORDER BY id DESC FOR UPDATE")
+	keys := origin.TakeLockedKeys()
+	require.Len(t, keys, 2)
+	require.True(t, slices.IsSortedFunc(keys, bytes.Compare))
+
+	executeAll(t, db, "INSERT INTO stock (id) "+numbers+"SELECT n + 2 FROM numbers LIMIT 100", "BEGIN", "SELECT * FROM stock FOR UPDATE", "COMMIT")
+	require.Empty(t, origin.TakeLockedKeys())
+}
+
+func TestLimitsRefuseAStatementAndKeepTheSession(t *testing.T) {
+	_, _, db := startNode(t, func(config *sqlserver.Config) { config.Engine.QueryMemoryLimit = 2 << 20 })
+	connectionID := queryValue[int](t, db, "SELECT CONNECTION_ID()")
+	const pairs = "FROM numbers a, numbers b"
+	for text, expected := range map[string]wire.Code{
+		"SELECT '" + strings.Repeat("x", engine.MaxPacketSize) + "'":                                 wire.CodePacketTooLarge,
+		"SELECT 1" + strings.Repeat("+1", 2_000_000):                                                 wire.CodeNestingTooDeep,
+		"UPDATE stock SET note = REPEAT('x', 300000)":                                                wire.CodeRowTooLarge,
+		"REPLACE INTO stock (id) " + numbers + "SELECT n FROM numbers":                               wire.CodeTransactionTooLarge,
+		"INSERT INTO stock (id) " + numbers + "SELECT a.n " + pairs:                                  wire.CodeQueryMemoryExceeded,
+		numbers + "SELECT a.n " + pairs + " ORDER BY b.n":                                            wire.CodeQueryMemoryExceeded,
+		numbers + "SELECT DISTINCT a.n, b.n " + pairs:                                                wire.CodeQueryMemoryExceeded,
+		numbers + "SELECT COUNT(*) " + pairs + " GROUP BY a.n, b.n":                                  wire.CodeQueryMemoryExceeded,
+		numbers + "SELECT GROUP_CONCAT(a.n) " + pairs:                                                wire.CodeQueryMemoryExceeded,
+		numbers + "SELECT ROW_NUMBER() OVER () " + pairs:                                             wire.CodeQueryMemoryExceeded,
+		numbers + "SELECT id IN (SELECT a.n " + pairs + ") FROM stock":                               wire.CodeQueryMemoryExceeded,
+		"WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n FROM r, stock) SELECT COUNT(*) FROM r": wire.CodeQueryMemoryExceeded,
+	} {
+		requireCode(t, db, expected, text)
+		require.Equal(t, connectionID, queryValue[int](t, db, "SELECT CONNECTION_ID()"), "%.100s", text)
+	}
+	executeAll(t, db, "SET max_execution_time = 1")
+	requireCode(t, db, wire.CodeStatementTimeout, numbers+"SELECT COUNT(*) "+pairs+", numbers c")
+	executeAll(t, db, "SET max_execution_time = 0")
+	require.Equal(t, connectionID, queryValue[int](t, db, "SELECT CONNECTION_ID()"))
+	require.Equal(t, 30, queryValue[int](t, db, "SELECT SUM(quantity) FROM stock WHERE note IS NULL"))
+}
+
+func waitForRunningCount(t *testing.T, db *sql.DB, expected int) {
+	const query = "SELECT COUNT(*) FROM information_schema.processlist WHERE info LIKE 'SELECT WAIT_FOR%'"
+	require.Eventually(t, func() bool { return queryValue[int](t, db, query) == expected }, waitTimeout, time.Millisecond)
+}
+
+const endlessQuery = "SELECT WAIT_FOR_HEIGHT(1000, 600)"
+
+func TestKillInterruptsAStatementOrEndsAConnection(t *testing.T) {
+	_, origin, db := startNode(t, nil)
+	victim := openSession(origin, "")
+	id := queryValue[int](t, victim, "SELECT CONNECTION_ID()")
+	executeAll(t, victim, "BEGIN", "DELETE FROM stock")
+	result := make(chan error)
+	go func() { _, err := victim.Exec(endlessQuery); result <- err }()
+	waitForRunningCount(t, db, 1)
+
+	executeAll(t, db, "CREATE USER clerk IDENTIFIED BY 'x'", "GRANT SELECT ON trade.* TO clerk")
+	clerk, err := sql.Open("mysql", origin.FormatDSN("clerk", "x"))
+	require.NoError(t, err)
+	defer clerk.Close()
+	waitForRunningCount(t, clerk, 0)
+	requireCode(t, clerk, wire.CodeKillDenied, fmt.Sprint("KILL ", id))
+
+	executeAll(t, db, fmt.Sprint("KILL QUERY ", id))
+	require.EqualValues(t, wire.CodeInterrupted, sqlclient.GetErrorNumber(<-result))
+	require.Zero(t, queryValue[int](t, victim, "SELECT COUNT(*) FROM stock"), "the transaction continues")
+
+	executeAll(t, db, fmt.Sprint("KILL ", id))
+	require.Eventually(t, func() bool {
+		return queryValue[int](t, db, "SELECT COUNT(*) FROM information_schema.processlist WHERE id = ?", id) == 0
+	}, waitTimeout, time.Millisecond)
+	require.Equal(t, 2, queryValue[int](t, db, "SELECT COUNT(*) FROM stock"))
+}
+
+func TestStatementEndsWhenItsClientDisconnects(t *testing.T) {
+	t.Parallel()
+	_, origin, db := startNode(t, nil)
+	ctx, cancel := context.WithCancel(t.Context())
+	client, result := openSession(origin, ""), make(chan error)
+	go func() { _, err := client.ExecContext(ctx, endlessQuery); result <- err }()
+	waitForRunningCount(t, db, 1)
+	cancel()
+	require.ErrorIs(t, <-result, context.Canceled)
+	waitForRunningCount(t, db, 0)
+}
+
+func TestLedgerHoldsNoPasswordOrVerifier(t *testing.T) {
+	_, origin, db := startNode(t, nil)
+	const password = "correct horse"
+	executeAll(t, db, "CREATE USER clerk IDENTIFIED BY '"+password+"'")
+	batch, err := origin.Ledger().ReadBatch(origin.Ledger().Height())
+	require.NoError(t, err)
+	require.True(t, bytes.Contains(batch.Encoded, []byte("sql_accounts/")))
+	verifier := wire.NewPasswordVerifier(password)
+	for _, secret := range [][]byte{[]byte(password), []byte("clerk"), verifier.DoubleSHA1[:], verifier.DoubleSHA256[:]} {
+		require.False(t, bytes.Contains(batch.Encoded, secret))
+	}
+}
+
+func TestLedgerTablesShowTheNodeState(t *testing.T) {
+	network, origin, _ := startNode(t, nil)
+	schema := origin.Store().Snapshot().Catalog().FindSchema("trade", "stock")
+	evidenceFile := filepath.Join(t.TempDir(), "evidence.json")
+	require.NoError(t, os.WriteFile(evidenceFile, []byte(`{"type":"evidence"}`), 0o600))
+	db := openSession(network.StartNode(1, func(config *sqlserver.Config) {
+		reporter := config.Engine.Node.(*sqltest.Node)
+		reporter.Alarms = []node.Alarm{{ID: "fork", EvidenceFile: evidenceFile, RaisedAt: time.Unix(1e9, 0)}}
+		reporter.ContendedKeys = []engine.ContendedKey{{Table: schema.ID, Key: schema.AppendPrimaryKey(nil, []table.Value{table.NewInt(2)}), AbortCount: 7}}
+		for first := proof.Height(1); first < 3000; first += 3 {
+			reporter.Countersignatures = append(reporter.Countersignatures, proof.Countersignature{Statement: proof.Statement{FirstHeight: first, LastHeight: first + 2}})
+		}
+	}), "")
+	for text, expected := range map[string]string{
+		"SELECT evidence FROM ledger.alarms WHERE NOT acknowledged":                                       `{"type":"evidence"}`,
+		"SELECT CONCAT(table_name, row_key, abort_count) FROM ledger.contended_keys":                      "trade.stock(2)7",
+		"SELECT countersigned_height FROM ledger.parties WHERE party = CURRENT_PARTY()":                   "3000",
+		"SELECT COUNT(*) FROM ledger.countersignatures":                                                   "1000",
+		"SELECT MAX(last_height) FROM ledger.countersignatures":                                           "3000",
+		"SELECT COUNT(*) FROM ledger.countersignatures WHERE last_height >= 5":                            "999",
+		"SELECT COUNT(*) FROM ledger.countersignatures WHERE first_height >= 5":                           "998",
+		"SELECT first_height FROM ledger.countersignatures WHERE 11 BETWEEN first_height AND last_height": "10",
+		"SELECT last_height FROM ledger.countersignatures ORDER BY last_height DESC LIMIT 2, 1":           "2994",
+	} {
+		require.Equal(t, expected, queryValue[string](t, db, text), text)
+	}
+}
+
+// A scan of a whole table is too slow at scale, and conflicts with every write to it.
+func TestSelectiveQueriesScanNoWholeTable(t *testing.T) {
+	_, _, db := startNode(t, nil)
+	executeAll(t, db, "CREATE TABLE moves (id INT PRIMARY KEY, stock_id INT, amount INT, KEY (stock_id, amount))",
+		"INSERT INTO moves "+numbers+"SELECT n, n DIV 4, n FROM numbers", "INSERT INTO stock (id) "+numbers+"SELECT n + 2 FROM numbers")
+	wholeTable := regexp.MustCompile(`(?m)\bTable$|ProcessTable|\[\{\[NULL, ∞\)|TopN`)
+	for _, text := range []string{
+		"SELECT * FROM stock s JOIN moves m ON m.stock_id = s.id WHERE s.id = 7",
+		"SELECT * FROM stock s JOIN moves m ON m.stock_id = s.id WHERE m.id BETWEEN 7 AND 9",
+		"SELECT * FROM stock s LEFT JOIN moves m ON m.stock_id = s.id WHERE s.id < 7",
+		"SELECT * FROM moves WHERE stock_id IN (SELECT id FROM stock WHERE id < 3)",
+		"SELECT * FROM moves WHERE id = (SELECT MAX(id) FROM stock)",
+		"SELECT * FROM moves WHERE stock_id = '7' ORDER BY amount DESC LIMIT 1",
+		"SELECT MAX(position) FROM ledger.transactions WHERE position < 5",
+		"SELECT * FROM ledger.transactions t JOIN ledger.batches b USING (height) WHERE t.position = 2",
+	} {
+		rows, err := db.Query("EXPLAIN " + text)
+		require.NoError(t, err)
+		var explanation, line string
+		for rows.Next() {
+			require.NoError(t, rows.Scan(&line))
+			explanation += line + "\n"
+		}
+		require.NoError(t, rows.Err())
+		require.Contains(t, explanation, "IndexedTableAccess")
+		require.NotRegexp(t, wholeTable, explanation, text)
+	}
+}
