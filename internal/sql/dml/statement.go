@@ -189,7 +189,8 @@ func (executor *executor) writeRow(write func() error) error {
 // constraint or foreign key, and otherwise nil.
 func DescribeViolation(err error) *wire.Error {
 	if duplicate, isDuplicate := errors.AsType[*txn.DuplicateKeyError](err); isDuplicate {
-		return NewDuplicateEntryError(duplicate.Schema, duplicate.Index, duplicate.IndexKey)
+		written, _ := errors.AsType[rowError](err)
+		return NewDuplicateEntryError(duplicate.Schema, duplicate.Index, duplicate.IndexKey, written.values)
 	}
 	if violated, isCheck := errors.AsType[*txn.CheckError](err); isCheck {
 		return wire.NewError(wire.CodeCheckViolated, "Check constraint '%s' is violated.", violated.Check.Name)
@@ -200,12 +201,17 @@ func DescribeViolation(err error) *wire.Error {
 	return nil
 }
 
-// NewDuplicateEntryError uses MySQL's exact wording, which ORMs parse.
-func NewDuplicateEntryError(schema *table.Schema, index *table.Index, key []byte) *wire.Error {
+// NewDuplicateEntryError uses MySQL's exact wording, which ORMs parse. A key has lost the
+// case of its strings, so values of the row take precedence. row may be nil or partial.
+func NewDuplicateEntryError(schema *table.Schema, index *table.Index, key []byte, row []table.Value) *wire.Error {
 	values, _, _ := schema.DecodeKey(index, key) // An undecodable key only leaves the entry empty.
 	texts := make([]string, len(values))
 	for position, value := range values {
-		columnType := &schema.Columns[index.Ordinals()[position]].Type
+		ordinal := index.Ordinals()[position]
+		columnType := &schema.Columns[ordinal].Type
+		if row != nil && table.Compare(row[ordinal], value, columnType.Collation) == 0 {
+			value = row[ordinal]
+		}
 		if texts[position] = columnType.FormatValue(value); columnType.IsBinaryString() {
 			texts[position] = fmt.Sprintf("0x%X", value.Bytes())
 		}

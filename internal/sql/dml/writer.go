@@ -31,6 +31,16 @@ type Writer struct {
 	cascadeDepth int
 }
 
+// rowError attaches the values of a failed write to its error, for the message.
+type rowError struct {
+	cause  error
+	values []table.Value
+}
+
+func (err rowError) Error() string { return err.cause.Error() }
+
+func (err rowError) Unwrap() error { return err.cause }
+
 // CheckPermission checks that the table's policy allows the party a write of kind
 // txbody.Insert, txbody.Update or txbody.Delete.
 func (writer Writer) CheckPermission(schema *table.Schema, kind txbody.WriteKind) error {
@@ -65,7 +75,7 @@ func (writer Writer) Insert(schema *table.Schema, values []table.Value) error {
 		return err
 	}
 	if err := writer.Transaction.Insert(schema, values); err != nil {
-		return err
+		return rowError{cause: err, values: slices.Clone(values)}
 	}
 	return writer.CheckParents(schema, values, table.AllColumns)
 }
@@ -79,8 +89,10 @@ func (writer Writer) Update(schema *table.Schema, key []byte, values []table.Val
 	if err != nil {
 		return err
 	}
-	if err := writer.Transaction.Update(schema, key, values, assigned); err != nil || before == nil {
-		return err
+	if err := writer.Transaction.Update(schema, key, values, assigned); err != nil {
+		return rowError{cause: err, values: slices.Clone(values)}
+	} else if before == nil {
+		return nil
 	}
 	after := slices.Clone(before)
 	for ordinal := range after {

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
@@ -68,6 +70,11 @@ func (store *accountStore) findAccount(name string) (*account.Account, error) {
 	if name == store.administrator.Name {
 		return store.administrator, nil
 	}
+	directory, err := store.readDirectory()
+	return directory[name], err
+}
+
+func (store *accountStore) readDirectory() (account.Directory, error) {
 	snapshot, cached := store.node.Store().Snapshot(), store.cached.Load()
 	if versionCount := snapshot.VersionCount(catalog.PartyRecordsID); cached == nil || cached.versionCount != versionCount {
 		row, err := snapshot.GetData(catalog.PartyRecordsID, store.key)
@@ -80,7 +87,21 @@ func (store *accountStore) findAccount(name string) (*account.Account, error) {
 		}
 		store.cached.Store(cached)
 	}
-	return cached.directory[name], nil
+	return cached.directory, nil
+}
+
+// ListAccounts returns only the user's own account unless the user may manage accounts.
+func (library *librarySession) ListAccounts() []*account.Account {
+	if library.user.CheckPrivileges(account.CreateUser, account.Scope{}) != nil {
+		return []*account.Account{library.user}
+	}
+	directory, err := library.engine.accounts.readDirectory()
+	if err != nil {
+		library.addWarning("Warning", wire.NewError(wire.CodeUnknown, "The party's accounts cannot be read: %v", err))
+	}
+	accounts := append(slices.Collect(maps.Values(directory)), library.engine.accounts.administrator)
+	slices.SortFunc(accounts, func(left, right *account.Account) int { return strings.Compare(left.Name, right.Name) })
+	return accounts
 }
 
 // changeAccounts reads the record and writes it back, so concurrent changes conflict.

@@ -100,7 +100,7 @@ func New(config Config, logger *slog.Logger) (*Engine, error) {
 	engine.analyzer.Catalog.AuthHandler = sql.NoopAuthorizationHandler{}
 	engine.analyzer.Coster = relation.Coster{}
 	override.InstallBuilder(engine.analyzer.ExecBuilder)
-	return engine, nil
+	return engine, relation.RestrictSortRemoval(engine.analyzer)
 }
 
 func (engine *Engine) getMembership() *proof.Membership {

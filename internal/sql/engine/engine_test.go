@@ -173,7 +173,6 @@ func TestLimitsRefuseAStatementAndKeepTheSession(t *testing.T) {
 	connectionID := queryValue[int](t, db, "SELECT CONNECTION_ID()")
 	const pairs = "FROM numbers a, numbers b"
 	for text, expected := range map[string]wire.Code{
-		"SELECT '" + strings.Repeat("x", engine.MaxPacketSize) + "'":                                 wire.CodePacketTooLarge,
 		"SELECT 1" + strings.Repeat("+1", 2_000_000):                                                 wire.CodeNestingTooDeep,
 		"UPDATE stock SET note = REPEAT('x', 300000)":                                                wire.CodeRowTooLarge,
 		"REPLACE INTO stock (id) " + numbers + "SELECT n FROM numbers":                               wire.CodeTransactionTooLarge,
@@ -194,6 +193,8 @@ func TestLimitsRefuseAStatementAndKeepTheSession(t *testing.T) {
 	executeAll(t, db, "SET max_execution_time = 0")
 	require.Equal(t, connectionID, queryValue[int](t, db, "SELECT CONNECTION_ID()"))
 	require.Equal(t, 30, queryValue[int](t, db, "SELECT SUM(quantity) FROM stock WHERE note IS NULL"))
+	// After this error the driver closes the connection.
+	requireCode(t, db, wire.CodePacketTooLarge, "SELECT '"+strings.Repeat("x", engine.MaxPacketSize)+"'")
 }
 
 func waitForRunningCount(t *testing.T, db *sql.DB, expected int) {

@@ -59,7 +59,7 @@ func (abort *abortError) translate() *wire.Error {
 	case code == wire.CodeTransactionTooLarge && outcome.Detail == replay.DetailWorkBudget:
 		return wire.NewError(wire.CodeOverloaded, "%v; back off and retry", abort)
 	case code == wire.CodeDuplicateEntry && abort.schema != nil && abort.schema.FindIndex(outcome.Detail) != nil:
-		return dml.NewDuplicateEntryError(abort.schema, abort.schema.FindIndex(outcome.Detail), outcome.Key)
+		return dml.NewDuplicateEntryError(abort.schema, abort.schema.FindIndex(outcome.Detail), outcome.Key, nil)
 	default:
 		return wire.NewError(code, "%v", abort)
 	}

@@ -49,7 +49,7 @@ type librarySession struct {
 	strictErr error
 }
 
-var _ dml.Session = (*librarySession)(nil)
+var _ ledgerdb.Session = (*librarySession)(nil)
 
 func getSession(ctx *sql.Context) *librarySession { return ctx.Session.(*librarySession) }
 

@@ -63,7 +63,7 @@ var registerSystemVariables = sync.OnceValue(func() error {
 	return sql.SystemVariables.AssignValues(map[string]any{
 		"version": ServerVersion, "version_comment": "VinterDB", "max_allowed_packet": MaxPacketSize,
 		"transaction_isolation": isolationLevel, "tx_isolation": isolationLevel,
-		"sql_mode": "STRICT_TRANS_TABLES,NO_ZERO_IN_DATE,NO_ZERO_DATE,ERROR_FOR_DIVISION_BY_ZERO,NO_ENGINE_SUBSTITUTION",
+		"sql_mode":  "STRICT_TRANS_TABLES,NO_ZERO_IN_DATE,NO_ZERO_DATE,ERROR_FOR_DIVISION_BY_ZERO,NO_ENGINE_SUBSTITUTION",
 		"time_zone": "+00:00", "lower_case_table_names": 2, "local_infile": 1,
 		"collation_connection": sqltype.DefaultCollation.String(), "collation_server": sqltype.DefaultCollation.String(),
 		// Package parse refuses file access. No path is below a device file, so the library does too.

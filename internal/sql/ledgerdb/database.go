@@ -19,6 +19,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/ledger"
 	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/internal/sql/account"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/relation"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltype"
@@ -54,6 +55,8 @@ type Node interface {
 type Session interface {
 	dml.Session
 	Node() Node
+	// ListAccounts returns the accounts of the party that the user may see, in order of name.
+	ListAccounts() []*account.Account
 }
 
 // The string types of the ledger's tables and functions.

@@ -50,6 +50,9 @@ var virtualTables = []*virtualTable{
 		{Name: "transaction_hash", Type: NameType}, {Name: "outcome", Type: NameType}, {Name: "abort_reason", Type: TextType, Nullable: true},
 		{Name: "user", Type: NameType},
 	}}),
+	defineTable(virtualTable{name: "users", listRows: source.listUsers, columns: sql.Schema{
+		{Name: "user", Type: NameType}, {Name: "is_locked", Type: types.Boolean},
+	}}),
 }
 
 // getFuturePage returns the empty page of all values above newest.
@@ -243,6 +246,13 @@ func (source source) listSchemaChanges() (rows []sql.Row) {
 			job.Target.QualifiedName(), int64(job.Position), source.getPartyName(job.Party, source.snapshot.Height()),
 			int64(job.RowCount), int64(source.snapshot.RowCount(job.Table)),
 		})
+	}
+	return rows
+}
+
+func (source source) listUsers() (rows []sql.Row) {
+	for _, user := range source.session.ListAccounts() {
+		rows = append(rows, sql.Row{user.Name, user.IsLocked})
 	}
 	return rows
 }

@@ -1,6 +1,7 @@
 package override
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -161,8 +162,8 @@ func buffersGroupRows(node *plan.GroupBy) bool {
 // library skips the offset before it sorts.
 func (builder builder) buildSetOperation(ctx *sql.Context, node *plan.SetOp, row sql.Row) (sql.RowIter, error) {
 	isDistinctUnion := node.Distinct && node.SetOpType == plan.UnionType
-	if !isDistinctUnion && len(node.SortConditions) == 0 {
-		return nil, nil
+	if !isDistinctUnion && len(node.SortConditions) == 0 && node.Offset == nil && node.Limit == nil {
+		return builder.buildMembership(ctx, node, row)
 	}
 	plain := node.WithDistinct(node.Distinct && !isDistinctUnion)
 	plain.SortConditions, plain.Offset, plain.Limit = nil, nil, nil
@@ -180,6 +181,20 @@ func (builder builder) buildSetOperation(ctx *sql.Context, node *plan.SetOp, row
 		result = plan.NewLimit(node.Limit, result)
 	}
 	return builder.library.Build(ctx, result, row)
+}
+
+// buildMembership returns nil for UNION ALL.
+func (builder builder) buildMembership(ctx *sql.Context, node *plan.SetOp, row sql.Row) (sql.RowIter, error) {
+	if node.SetOpType == plan.UnionType {
+		return nil, nil
+	}
+	collations := listCollations(ctx, node)
+	left, leftErr := builder.library.Build(ctx, node.Left(), row)
+	right, rightErr := builder.library.Build(ctx, node.Right(), row)
+	if node.Distinct {
+		left = &distinctIterator{child: left, collations: collations}
+	}
+	return &membershipIterator{node: node, left: left, right: right, collations: collations}, cmp.Or(leftErr, rightErr)
 }
 
 // joinKey is the key of a hash join as bytes. The library hashes strings of

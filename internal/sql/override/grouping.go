@@ -96,23 +96,23 @@ type distinctIterator struct {
 	key        []byte
 }
 
-func (iterator *distinctIterator) Next(ctx *sql.Context) (sql.Row, error) {
-	for {
-		row, err := iterator.child.Next(ctx)
-		if err != nil {
-			return nil, err
-		}
-		iterator.key = iterator.key[:0]
+// readKeyedRow returns the next row, and its key appended to key.
+func readKeyedRow(ctx *sql.Context, rows sql.RowIter, collations []sql.CollationID, key []byte) (sql.Row, []byte, error) {
+	row, err := rows.Next(ctx)
+	for index := 0; index < len(collations) && err == nil; index++ {
 		// In a subquery, the columns of the outer row come first.
-		for index, boxed := range row[len(row)-len(iterator.collations):] {
-			if iterator.key, err = appendValueKey(ctx, iterator.key, boxed, iterator.collations[index]); err != nil {
-				return nil, err
-			}
-		}
-		if isNew, err := iterator.seen.addKey(ctx, iterator.key); isNew {
-			return row, err
+		key, err = appendValueKey(ctx, key, row[len(row)-len(collations)+index], collations[index])
+	}
+	return row, key, err
+}
+
+func (iterator *distinctIterator) Next(ctx *sql.Context) (row sql.Row, err error) {
+	for isNew := false; !isNew && err == nil; {
+		if row, iterator.key, err = readKeyedRow(ctx, iterator.child, iterator.collations, iterator.key[:0]); err == nil {
+			isNew, err = iterator.seen.addKey(ctx, iterator.key)
 		}
 	}
+	return row, err
 }
 
 func (iterator *distinctIterator) Close(ctx *sql.Context) error {
@@ -218,3 +218,54 @@ func (buffer *firstValueBuffer) Update(ctx *sql.Context, row sql.Row) (err error
 func (buffer *firstValueBuffer) Eval(*sql.Context) (any, error) { return buffer.value, nil }
 
 func (buffer *firstValueBuffer) Dispose(*sql.Context) {}
+
+// membershipIterator computes INTERSECT or EXCEPT.
+type membershipIterator struct {
+	reservation
+	node        *plan.SetOp
+	left, right sql.RowIter
+	collations  []sql.CollationID
+	// counts holds the rows of right that no row of left has matched yet.
+	counts map[string]int
+}
+
+func (iterator *membershipIterator) Next(ctx *sql.Context) (sql.Row, error) {
+	if iterator.counts == nil {
+		if err := iterator.countRight(ctx); !errors.Is(err, io.EOF) {
+			return nil, err
+		}
+	}
+	for {
+		row, key, err := readKeyedRow(ctx, iterator.left, iterator.collations, nil)
+		if err != nil {
+			return nil, err
+		}
+		isMatched := iterator.counts[string(key)] > 0
+		if isMatched {
+			iterator.counts[string(key)]--
+		}
+		if isMatched == (iterator.node.SetOpType == plan.IntersectType) {
+			return row, nil
+		}
+	}
+}
+
+// countRight returns io.EOF after the last row.
+func (iterator *membershipIterator) countRight(ctx *sql.Context) error {
+	iterator.counts = map[string]int{}
+	for {
+		_, key, err := readKeyedRow(ctx, iterator.right, iterator.collations, nil)
+		if err == nil && iterator.counts[string(key)] == 0 {
+			err = iterator.reserveMemory(ctx, entryOverhead+len(key))
+		}
+		if err != nil {
+			return err
+		}
+		iterator.counts[string(key)]++
+	}
+}
+
+func (iterator *membershipIterator) Close(ctx *sql.Context) error {
+	iterator.releaseMemory(ctx)
+	return errors.Join(iterator.left.Close(ctx), iterator.right.Close(ctx))
+}

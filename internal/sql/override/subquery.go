@@ -66,12 +66,13 @@ func (in *inSubquery) IsNullable(*sql.Context) bool { return true }
 
 func (in *inSubquery) String() string { return formatCall("in", in.Children()) }
 
+// Children wraps the subquery in EXISTS, under which the library accepts several columns.
 func (in *inSubquery) Children() []sql.Expression {
-	return append([]sql.Expression{in.subquery}, in.probes...)
+	return append([]sql.Expression{plan.NewExistsSubquery(in.subquery)}, in.probes...)
 }
 
 func (in *inSubquery) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	return &inSubquery{subquery: children[0].(*plan.Subquery), probes: children[1:], members: in.members}, nil
+	return &inSubquery{subquery: children[0].(*plan.ExistsSubquery).Query, probes: children[1:], members: in.members}, nil
 }
 
 func (in *inSubquery) Eval(ctx *sql.Context, row sql.Row) (any, error) {

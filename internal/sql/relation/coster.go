@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/memo"
+	"github.com/dolthub/go-mysql-server/sql/transform"
 
 	"github.com/vinterhall/vinterdb/internal/state"
 )
@@ -23,6 +24,7 @@ const (
 	filterSelectivity = 0.5
 	// maxCountedRows bounds the index entries that one estimate reads.
 	maxCountedRows = 200
+	forbiddenCost  = 1e300
 )
 
 // Coster chooses join orders and methods. The library's own assumes that any index range
@@ -36,6 +38,9 @@ func (coster Coster) EstimateCost(ctx *sql.Context, candidate memo.RelExpr, _ sq
 		return coster.countRows(ctx, candidate.Children()[0]), nil
 	}
 	join := joined.JoinPrivate()
+	if join.Op.IsLeftOuter() && losesCondition(ctx, join, join.Group(), map[*memo.ExprGroup]bool{}) {
+		return forbiddenCost, nil
+	}
 	leftCount, rightCount := coster.countRows(ctx, join.Left), coster.countRows(ctx, join.Right)
 	// The planner gives a plain table the cost 0.
 	cost, rightCost := max(join.Left.Cost, leftCount), max(join.Right.Cost, rightCount)
@@ -60,6 +65,32 @@ func (coster Coster) EstimateCost(ctx *sql.Context, candidate memo.RelExpr, _ sq
 		cost += leftCount * (seekCost + rowsPerKey + rightCost)
 	}
 	return cost - join.Left.Cost - join.Right.Cost, nil
+}
+
+// losesCondition reports whether the planner moved an outer join above an inner join of
+// group whose condition reads the outer join's right side. It drops that condition.
+func losesCondition(ctx *sql.Context, outer *memo.JoinBase, group *memo.ExprGroup, isVisited map[*memo.ExprGroup]bool) bool {
+	nullable := outer.Right.RelProps.OutputTables()
+	if tables := group.RelProps.OutputTables(); isVisited[group] || tables.SubsetOf(nullable) || !tables.Intersects(nullable) {
+		return false
+	}
+	isVisited[group] = true
+	readsNullable := func(condition sql.Expression) bool {
+		return transform.InspectExpr(ctx, condition, func(_ *sql.Context, operand sql.Expression) bool {
+			field, isField := operand.(*expression.GetField)
+			return isField && nullable.Contains(int(field.TableId()))
+		})
+	}
+	for member := range group.Iter() {
+		if joined, isJoin := member.(memo.JoinRel); isJoin {
+			inner, isInner := member.(*memo.InnerJoin)
+			if join := joined.JoinPrivate(); isInner && slices.ContainsFunc(inner.Filter, readsNullable) ||
+				losesCondition(ctx, outer, join.Left, isVisited) || losesCondition(ctx, outer, join.Right, isVisited) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // estimate caches the result of countRows in a group's statistics.

@@ -1,10 +1,12 @@
 package relation
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
@@ -91,4 +93,77 @@ func matchesOrder(conditions sql.SortConditions, tableColumns sql.ColSet, names 
 		}
 	}
 	return true
+}
+
+// RestrictSortRemoval changes the planner's rule that replaces a sort by an index scan. Above
+// a join, the rule also accepts an index of the inner side, which does not order the result.
+// Here it sees only the table that drives the join.
+func RestrictSortRemoval(planner *analyzer.Analyzer) error {
+	for _, batch := range planner.Batches {
+		if index := slices.IndexFunc(batch.Rules, func(rule analyzer.Rule) bool { return rule.Id.String() == "replaceIdxSort" }); index >= 0 {
+			batch.Rules = slices.Clone(batch.Rules)
+			batch.Rules[index].Apply = restrictToDrivingTable(batch.Rules[index].Apply)
+			return nil
+		}
+	}
+	return errors.New("the SQL library has no rule replaceIdxSort")
+}
+
+func restrictToDrivingTable(original analyzer.RuleFunc) analyzer.RuleFunc {
+	return func(ctx *sql.Context, planner *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector, flags *sql.QueryFlags) (sql.Node, transform.TreeIdentity, error) {
+		removeSort := func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+			return original(ctx, planner, node, scope, selector, flags)
+		}
+		if !containsNode[*plan.JoinNode](ctx, root) {
+			return removeSort(ctx, root)
+		}
+		return transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+			if sorted, isSort := node.(*plan.Sort); isSort {
+				if ordered, err := orderDrivingTable(ctx, sorted.Child, sorted.SortConditions, removeSort); ordered != nil || err != nil {
+					return ordered, transform.NewTree, err
+				}
+			}
+			return node, transform.SameTree, nil
+		})
+	}
+}
+
+func containsNode[T sql.Node](ctx *sql.Context, root sql.Node) (isFound bool) {
+	transform.InspectWithOpaque(ctx, root, func(_ *sql.Context, node sql.Node) bool {
+		_, isMatch := node.(T)
+		isFound = isFound || isMatch
+		return !isFound
+	})
+	return isFound
+}
+
+// orderDrivingTable returns node with its leftmost table read in the order of conditions, or nil.
+func orderDrivingTable(ctx *sql.Context, node sql.Node, conditions sql.SortConditions, removeSort transform.NodeFunc) (sql.Node, error) {
+	switch typed := node.(type) {
+	case *plan.Project, *plan.Filter:
+	case *plan.JoinNode:
+		if typed.Op.IsMerge() || typed.Op.IsRange() || typed.Op.IsFullOuter() {
+			return nil, nil
+		}
+	case *plan.ResolvedTable, *plan.IndexedTableAccess, *plan.TableAlias:
+		if slices.ContainsFunc(conditions, func(condition sql.SortCondition) bool {
+			field, isField := condition.Expr.(*expression.GetField)
+			return !isField || !node.(plan.TableIdNode).Columns().Contains(field.Id())
+		}) {
+			return nil, nil
+		}
+		ordered, _, err := removeSort(ctx, plan.NewSort(conditions, node))
+		if err != nil || containsNode[*plan.Sort](ctx, ordered) {
+			return nil, err
+		}
+		return ordered, nil
+	default:
+		return nil, nil
+	}
+	children := slices.Clone(node.Children())
+	ordered, err := orderDrivingTable(ctx, children[0], conditions, removeSort)
+	if children[0] = ordered; ordered == nil {
+		return nil, err
+	}
+	return node.WithChildren(ctx, children...)
 }

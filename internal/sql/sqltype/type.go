@@ -110,7 +110,9 @@ func DescribeColumn(ctx *sql.Context, column *sql.Column) wire.Column {
 	case sql.StringType:
 		described.MaxLength = uint32(min(typed.MaxByteLength(), math.MaxUint32))
 	}
-	if types.IsFloat(libraryType) {
+	if types.IsBoolean(libraryType) {
+		described.MaxLength = 1 // Drivers map TINYINT(1) to their boolean type.
+	} else if types.IsFloat(libraryType) {
 		described.Scale = variableScale
 	}
 	if types.IsTextOnly(libraryType) || types.IsEnum(libraryType) || types.IsSet(libraryType) || types.IsJSON(libraryType) {

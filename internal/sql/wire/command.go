@@ -13,6 +13,7 @@ const (
 	commandQuery           = 0x03
 	commandFieldList       = 0x04
 	commandPing            = 0x0e
+	commandChangeUser      = 0x11
 	commandPrepare         = 0x16
 	commandExecute         = 0x17
 	commandSendLongData    = 0x18
@@ -58,13 +59,14 @@ func Serve(socket net.Conn, options Options) error {
 		_ = conn.flush() // The handshake error is the one to report.
 		return err
 	}
-	defer session.Close()
+	conn.session, conn.openSession = session, options.OpenSession
+	defer conn.closeSession()
 	conn.maxPacketSize = options.MaxPacketSize
-	for conn.flush() == nil {
+	for conn.flush() == nil && conn.session != nil {
 		conn.releaseLargeBuffers()
 		conn.sequence, conn.WarningCount, conn.result = 0, 0, resultState{}
 		conn.Status &^= StatusMoreResults
-		if err := conn.runCommand(session); err != nil {
+		if err := conn.runCommand(conn.session); err != nil {
 			conn.writeError(err)
 		}
 	}
@@ -98,6 +100,8 @@ func (conn *Conn) runCommand(session Session) error {
 	case commandResetConnection:
 		conn.statements, conn.preparedSize, conn.longDataSize = nil, 0, 0
 		return conn.acknowledge(session.Reset())
+	case commandChangeUser:
+		return conn.acknowledge(conn.changeUser(&reader))
 	case commandPing:
 		conn.WriteOK(OK{})
 	case commandSetOption:
@@ -114,6 +118,13 @@ func (conn *Conn) runCommand(session Session) error {
 		return NewError(CodeUnknownCommand, "Protocol command 0x%02x is not supported", command)
 	}
 	return nil
+}
+
+func (conn *Conn) closeSession() {
+	if conn.session != nil {
+		conn.session.Close()
+	}
+	conn.session, conn.statements, conn.preparedSize, conn.longDataSize = nil, nil, 0, 0
 }
 
 // acknowledge writes an OK packet unless err is set, and returns err.

@@ -47,6 +47,11 @@ type Conn struct {
 	// streamErr is the first error after which the stream is unusable.
 	streamErr error
 
+	// session is nil after a failed change of user, which ends the connection.
+	session     Session
+	openSession func(*Conn, *Login) (Session, error)
+	login       *Login
+
 	packetStart int // offset in output of the packet being written
 	result      resultState
 

@@ -87,8 +87,8 @@ func (conn *Conn) runHandshake(options *Options) (Session, error) {
 	if err := conn.socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return nil, err
 	}
-	// Clients treat the challenge as a C string, so it must not contain NUL.
-	login := &Login{challenge: []byte(rand.Text()[:challengeSize])}
+	login := &Login{challenge: newChallenge()}
+	conn.login = login
 	conn.writeGreeting(options, login.challenge)
 	payload, err := conn.exchangePackets()
 	if err != nil {
@@ -128,6 +128,27 @@ func (conn *Conn) runHandshake(options *Options) (Session, error) {
 	}
 	conn.WriteOK(OK{})
 	return session, nil
+}
+
+// newChallenge returns no NUL, because clients treat the challenge as a C string.
+func newChallenge() []byte { return []byte(rand.Text()[:challengeSize]) }
+
+// changeUser replaces the session. It ignores the response in the command, which answers
+// the handshake's challenge, and sends a new challenge.
+func (conn *Conn) changeUser(reader *payloadReader) error {
+	conn.closeSession()
+	login := conn.login
+	login.User, login.challenge = reader.readNullTerminated(), newChallenge()
+	reader.readBytes(reader.readFixed(1))
+	login.Database = reader.readNullTerminated()
+	if err := conn.switchToNativePassword(login); err != nil {
+		return err
+	}
+	session, err := conn.openSession(conn, login)
+	if err == nil {
+		conn.session = session
+	}
+	return err
 }
 
 func (conn *Conn) exchangePackets() ([]byte, error) {
