@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -29,11 +30,14 @@ func (c *consortium) startLoad() (stopAndCheck func(readers ...string)) {
 	db, rowCount := c.openDB(firstReplica), 0
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var writer errgroup.Group
+	var longestCommit time.Duration
 	writer.Go(func() error {
 		for ; ctx.Err() == nil; rowCount++ {
+			start := time.Now()
 			if _, err := db.Exec(fmt.Sprintf("INSERT INTO events (id) VALUES (%d)", rowCount+1)); err != nil {
 				return err
 			}
+			longestCommit = max(longestCommit, time.Since(start))
 		}
 		return nil
 	})
@@ -42,6 +46,7 @@ func (c *consortium) startLoad() (stopAndCheck func(readers ...string)) {
 		cancel()
 		require.NoError(c.t, writer.Wait())
 		require.Positive(c.t, rowCount)
+		c.t.Logf("%d commits, the longest took %s", rowCount, longestCommit)
 		var height proof.Height
 		require.NoError(c.t, db.QueryRow("SELECT LEDGER_HEIGHT()").Scan(&height))
 		c.requireHealthy(height - 1)
@@ -105,8 +110,9 @@ func TestReplaceLogNodes(t *testing.T) {
 			if len(originalNames) > 1 {
 				stopLoad = c.startLoad()
 			}
-			for index, name := range originalNames {
-				if index == 1 {
+			for _, name := range append(originalNames, "newlog1") {
+				isAlreadyStopped := name == "log2"
+				if isAlreadyStopped {
 					c.stopNodes(syscall.SIGTERM, name)
 				}
 				descriptor := c.initLogNode("new" + name)
@@ -116,7 +122,7 @@ func TestReplaceLogNodes(t *testing.T) {
 				require.NoError(t, submission.Start())
 				c.joinNetwork(descriptor, copies)
 				require.NoError(t, submission.Wait())
-				if index != 1 {
+				if !isAlreadyStopped {
 					c.stopNodes(syscall.SIGKILL, name)
 				}
 			}

@@ -193,13 +193,17 @@ func (service *Service) Show(branch *Branch, names ...string) {
 // Both branches get a different batch at once, so they conflict even without traffic.
 func (service *Service) Split(names ...string) (*Branch, error) {
 	original := service.GetMainBranch()
+	// The main branch must not grow until the named nodes have left it, or they would see both.
+	original.mutex.Lock()
+	defer original.mutex.Unlock()
 	branch, err := original.RollBack(original.store.Height())
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(original.AppendEmptyBatch(), branch.AppendEmptyBatch()); err != nil {
+	timestamp := max(original.readClock(), original.store.LastHeader().Timestamp)
+	if err := branch.appendBatch(timestamp+1, nil); err != nil {
 		return nil, err
 	}
 	service.Show(branch, names...)
-	return branch, nil
+	return branch, original.appendBatch(timestamp, nil)
 }

@@ -1,0 +1,52 @@
+package membership_test
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/logclient"
+	"github.com/vinterhall/vinterdb/internal/node"
+)
+
+func (c *consortium) waitForLeader(candidates []string) (leader node.Status) {
+	clustertest.WaitUntil(c.t, func() error {
+		for _, name := range candidates {
+			if leader = c.waitForStatus(name, func(status node.Status) bool { return status.Ready }); *leader.Leader {
+				return nil
+			}
+		}
+		return logclient.ErrNoLeader
+	})
+	return leader
+}
+
+func TestLosingLogLeaderFailsNoCommit(t *testing.T) {
+	t.Parallel()
+	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL, syscall.SIGSTOP} {
+		t.Run(signal.String(), func(t *testing.T) {
+			names := []string{"log1", "log2", "log3"}
+			c := foundConsortium(t, []string{"farm"}, names)
+			stopLoad := c.startLoad()
+			for range 3 {
+				lost := c.waitForLeader(names).Name
+				require.NoError(t, c.processes[lost].command.Process.Signal(signal))
+				successor := c.waitForLeader(slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == lost }))
+				c.waitForStatus(firstReplica, func(status node.Status) bool { return status.Height > successor.Height+10 })
+				if signal == syscall.SIGSTOP {
+					c.stopNodes(syscall.SIGKILL, lost)
+				} else {
+					<-c.processes[lost].exited
+				}
+				if signal == syscall.SIGTERM {
+					require.Contains(t, c.readFile(c.getPath(lost, lost+".log")), "handing over the leadership")
+				}
+				c.startNodes(lost)
+			}
+			stopLoad("farm-replica2")
+		})
+	}
+}
