@@ -1,0 +1,175 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/vinterhall/vinterdb/internal/sqlclient"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// Receipt proves that a transaction is saved in the ledger.
+type Receipt struct {
+	TransactionHash proof.Hash     `json:"transaction_hash"`
+	Position        proof.Position `json:"position"`
+	Height          proof.Height   `json:"height"`
+	Outcome         proof.Status   `json:"outcome"`
+	AffectedRows    uint64         `json:"affected_rows"`
+	// JSON is the complete document. Store it, and check it with proof.Trust.VerifyReceipt.
+	JSON []byte `json:"-"`
+}
+
+func parseReceipt(content []byte) (*Receipt, error) {
+	receipt := &Receipt{JSON: content}
+	if err := json.Unmarshal(content, receipt); err != nil {
+		return nil, fmt.Errorf("parse receipt %.80q: %w", content, err)
+	}
+	return receipt, nil
+}
+
+// Result describes a committed write.
+type Result struct {
+	// Receipt is nil if there was nothing to write, so that nothing entered the ledger.
+	Receipt *Receipt
+	// LastInsertID is the AUTO_INCREMENT value of Client.Exec. It is 0 if the commit's reply was lost,
+	// because the ledger does not record it. Transaction.Exec reports it before the commit.
+	LastInsertID uint64
+	// WasCommittedEarlier says that the idempotency key had committed before the call, which ran nothing.
+	WasCommittedEarlier bool
+}
+
+// ErrNotCommitted is the final answer of ResolveOutcome for a transaction that is not in the ledger.
+var ErrNotCommitted = errors.New("the transaction did not commit")
+
+// UnknownOutcomeError reports a write that may have committed, and about which no node gave a final
+// answer in time. Pass Key to ResolveOutcome later, or repeat the write with it.
+type UnknownOutcomeError struct {
+	Key string
+	Err error
+}
+
+func (err *UnknownOutcomeError) Error() string {
+	return fmt.Sprintf("the outcome of idempotency key %q is unknown: %v", err.Key, err.Err)
+}
+
+func (err *UnknownOutcomeError) Unwrap() error { return err.Err }
+
+// Exec runs one write as a transaction of its own, with the guarantees of RunTransaction. Prefer it
+// for contended rows: the server evaluates a relative update at its ledger position, without conflicts.
+func (c *Client) Exec(ctx context.Context, query string, arguments ...any) (Result, error) {
+	return c.ExecWithKey(ctx, "", query, arguments...)
+}
+
+// ExecWithKey is Exec with an idempotency key; see RunTransactionWithKey.
+func (c *Client) ExecWithKey(ctx context.Context, key, query string, arguments ...any) (Result, error) {
+	return c.commitOnce(ctx, key, func(conn session) (Result, error) { return conn.sendCommit(ctx, query, arguments...) })
+}
+
+// FindReceipt returns the receipt of the transaction that committed with key, or nil if none has
+// so far. Unlike ResolveOutcome it writes nothing, and an attempt in progress can still commit.
+func (c *Client) FindReceipt(ctx context.Context, key string) (receipt *Receipt, err error) {
+	err = c.runWithKey(ctx, key, func(conn session) error {
+		// An empty transaction is not submitted, but still reports an earlier use of its key.
+		result, err := conn.sendCommit(ctx, "COMMIT")
+		if unknown, isUnknown := errors.AsType[*UnknownOutcomeError](err); isUnknown {
+			return retryableError{unknown.Err}
+		}
+		receipt = result.Receipt
+		return err
+	})
+	return receipt, err
+}
+
+// ResolveOutcome waits for the final outcome of the transaction with an idempotency key or a
+// hexadecimal hash. After ErrNotCommitted, no earlier attempt can commit. For a hash, the receipt
+// may be that of an aborted transaction.
+func (c *Client) ResolveOutcome(ctx context.Context, keyOrHash string) (receipt *Receipt, err error) {
+	err = c.runWithRetries(ctx, c.writePool, func(conn session) error {
+		defer conn.Close()
+		var answer []byte
+		err := conn.QueryRowContext(ctx, "SELECT LEDGER_OUTCOME(?)", keyOrHash).Scan(&answer)
+		switch {
+		case err != nil:
+			return conn.markRetryable(err)
+		case string(answer) == "pending":
+			return retryableError{fmt.Errorf("%s reports the transaction as pending", conn.node.config.Addr)}
+		case string(answer) == "not_committed":
+			return ErrNotCommitted
+		}
+		receipt, err = parseReceipt(answer)
+		return err
+	})
+	return receipt, err
+}
+
+// runWithKey is runWithRetries on connections whose next commit uses key. It closes them.
+func (c *Client) runWithKey(ctx context.Context, key string, attempt func(session) error) error {
+	return c.runWithRetries(ctx, c.writePool, func(conn session) error {
+		defer conn.Close()
+		if _, err := conn.ExecContext(ctx, "SET idempotency_key = ?", key); err != nil {
+			return conn.markRetryable(err)
+		}
+		return attempt(conn)
+	})
+}
+
+// commitOnce resolves an unknown outcome before it retries. The key alone would prevent a second
+// commit, but the application's code could see the first one's writes and report a failure.
+func (c *Client) commitOnce(ctx context.Context, key string, attempt func(session) (Result, error)) (result Result, err error) {
+	if key == "" {
+		key = rand.Text()
+	} else if receipt, err := c.FindReceipt(ctx, key); receipt != nil || err != nil {
+		return Result{Receipt: receipt, WasCommittedEarlier: receipt != nil}, err
+	}
+	err = c.runWithKey(ctx, key, func(conn session) (err error) {
+		result, err = attempt(conn)
+		unknown, isUnknown := errors.AsType[*UnknownOutcomeError](err)
+		if !isUnknown || unknown.Key != "" { // An error with a key comes from another call, made by the application.
+			return err
+		}
+		conn.Close() // ResolveOutcome may need the pool's last connection.
+		result.Receipt, err = c.ResolveOutcome(ctx, key)
+		if errors.Is(err, ErrNotCommitted) {
+			return retryableError{fmt.Errorf("%w after: %s", err, unknown.Err.Error())}
+		} else if err != nil {
+			return &UnknownOutcomeError{Key: key, Err: errors.Join(unknown.Err, err)}
+		}
+		return nil
+	})
+	return result, err
+}
+
+// sendCommit runs COMMIT or an autocommit write. The receipt is part of that statement's reply, so
+// it cannot be that of another user of the connection. An *UnknownOutcomeError has no key yet.
+func (s session) sendCommit(ctx context.Context, query string, arguments ...any) (Result, error) {
+	if err := ctx.Err(); err != nil {
+		return Result{}, err
+	}
+	rows, err := s.QueryContext(ctx, query, arguments...)
+	if err != nil {
+		if class := s.classifyError(err); class == sqlclient.UnknownOutcome || class == sqlclient.ConnectionLost {
+			return Result{}, &UnknownOutcomeError{Err: err}
+		}
+		return Result{}, s.markRetryable(err)
+	}
+	defer rows.Close()
+	var result Result
+	var content []byte
+	if rows.Next() {
+		if err := rows.Scan(new(uint64), &result.LastInsertID, &content); err != nil && ctx.Err() == nil {
+			return Result{}, fmt.Errorf("expected a write, actual the query %.80q: %w", query, err)
+		}
+	}
+	if content != nil {
+		result.Receipt, err = parseReceipt(content)
+	} else {
+		err = errors.Join(rows.Err(), ctx.Err())
+	}
+	if err != nil {
+		return Result{}, &UnknownOutcomeError{Err: err}
+	}
+	return result, nil
+}

@@ -1,0 +1,122 @@
+package client
+
+import (
+	"context"
+	"database/sql"
+	"database/sql/driver"
+	"errors"
+	"fmt"
+	"net"
+
+	"github.com/go-sql-driver/mysql"
+)
+
+// OpenDB returns an ordinary pool, for ORMs and existing code, whose connections leave a stale or
+// unreachable node while a better one exists. Unlike a Client, it retries nothing and returns no receipts.
+func OpenDB(ctx context.Context, config Config) (*sql.DB, error) {
+	nodes, err := startMonitor(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	return openPool(config, nodes, func(*mysql.Config) {}), nil
+}
+
+func openPool(config Config, nodes *monitor, configure func(*mysql.Config)) *sql.DB {
+	pool := sql.OpenDB(&connector{monitor: nodes, configure: configure})
+	pool.SetMaxOpenConns(config.getMaxConnections())
+	pool.SetMaxIdleConns(config.getMaxConnections())
+	return pool
+}
+
+type connector struct {
+	monitor   *monitor
+	configure func(*mysql.Config)
+}
+
+func (*connector) Driver() driver.Driver { return &mysql.MySQLDriver{} }
+
+// Close is called by sql.DB.Close.
+func (c *connector) Close() error {
+	c.monitor.close()
+	return nil
+}
+
+func (c *connector) Connect(ctx context.Context) (driver.Conn, error) {
+	nodes, err := c.monitor.listUsableNodes()
+	if errors.Is(err, ErrMixedParties) {
+		return nil, err
+	}
+	for _, target := range nodes {
+		conn, connectErr := c.connectToNode(ctx, target)
+		if connectErr == nil {
+			return conn, nil
+		}
+		err = errors.Join(err, fmt.Errorf("connect to %s: %w", target.config.Addr, connectErr))
+	}
+	return nil, connectError{err}
+}
+
+// connectError distinguishes a failure to reach any node from the pool's own errors.
+type connectError struct{ error }
+
+func (err connectError) Unwrap() error { return err.error }
+
+func (c *connector) connectToNode(ctx context.Context, target *node) (driver.Conn, error) {
+	config := target.config.Clone()
+	c.configure(config)
+	config.Logger = &mysql.NopLogger{}
+	conn := &connection{monitor: c.monitor, node: target, stopSocketWatch: func() bool { return false }}
+	config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+		socket, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err == nil {
+			conn.stopSocketWatch = context.AfterFunc(c.monitor.getSocketContext(target), func() { socket.Close() })
+		}
+		return socket, err
+	}
+	inner, err := mysql.NewConnector(config)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.monitor.probeTimeout)
+	defer cancel()
+	opened, err := inner.Connect(ctx)
+	if err != nil {
+		conn.stopSocketWatch()
+		return nil, err
+	}
+	conn.driverConn = opened.(driverConn)
+	return conn, nil
+}
+
+// driverConn lists the optional interfaces that go-sql-driver's connection implements.
+type driverConn interface {
+	driver.Conn
+	driver.ConnBeginTx
+	driver.ConnPrepareContext
+	driver.ExecerContext
+	driver.NamedValueChecker
+	driver.Pinger
+	driver.QueryerContext
+	driver.SessionResetter
+	driver.Validator
+}
+
+type connection struct {
+	driverConn
+	monitor         *monitor
+	node            *node
+	stopSocketWatch func() bool
+}
+
+// ResetSession is called before the pool reuses the connection. driver.ErrBadConn replaces it.
+func (conn *connection) ResetSession(ctx context.Context) error {
+	if conn.node.getHealth() < conn.monitor.findBestHealth() {
+		return driver.ErrBadConn
+	}
+	return conn.driverConn.ResetSession(ctx)
+}
+
+func (conn *connection) Close() error {
+	conn.stopSocketWatch()
+	return conn.driverConn.Close()
+}

@@ -1,0 +1,118 @@
+package client
+
+import (
+	"context"
+	"database/sql"
+	"database/sql/driver"
+	"errors"
+)
+
+// Transaction is one attempt at a serializable transaction. It is not safe for concurrent use.
+// Do not run COMMIT, ROLLBACK or schema statements in it: they would end it on the server.
+type Transaction struct {
+	session session
+	// lastRows is the previous statement's result, if it was a query.
+	lastRows *Rows
+	// failure is the error that ended the transaction. Later statements return it, because the
+	// server would commit each of them separately.
+	failure error
+}
+
+// RunTransaction calls run in a transaction, and commits if run returns nil. After a conflict or
+// the failure of a node it calls run again, so run must have no effects outside the database.
+//
+// An error other than *UnknownOutcomeError means that this call committed nothing.
+func (c *Client) RunTransaction(ctx context.Context, run func(*Transaction) error) (Result, error) {
+	return c.RunTransactionWithKey(ctx, "", run)
+}
+
+// RunTransactionWithKey is RunTransaction with an idempotency key, such as an order number, which
+// commits at most once per party, also across restarts of the application. If the key has
+// already committed, the result is that transaction's. An empty key is replaced by a random one.
+func (c *Client) RunTransactionWithKey(ctx context.Context, key string, run func(*Transaction) error) (Result, error) {
+	return c.commitOnce(ctx, key, func(conn session) (Result, error) {
+		if err := conn.runStatements(ctx, run); err != nil {
+			return Result{}, err
+		}
+		result, err := conn.sendCommit(ctx, "COMMIT")
+		if err != nil {
+			conn.rollBack(ctx) // The driver does not send COMMIT if ctx has already ended.
+		}
+		return result, err
+	})
+}
+
+// runStatements leaves a transaction open only if it returns nil.
+func (s session) runStatements(ctx context.Context, run func(*Transaction) error) error {
+	transaction, hasSucceeded := &Transaction{session: s}, false
+	defer func() {
+		if !hasSucceeded { // also after a panic in run
+			_ = transaction.finishStatement()
+			s.rollBack(ctx)
+		}
+	}()
+	_, err := transaction.Exec(ctx, "BEGIN")
+	if err == nil {
+		err = run(transaction)
+	}
+	if failure := transaction.finishStatement(); failure != nil {
+		return failure
+	}
+	hasSucceeded = err == nil
+	return err
+}
+
+// rollBack discards the connection if necessary, so that no open transaction returns to the pool.
+func (s session) rollBack(ctx context.Context) {
+	if _, err := s.ExecContext(ctx, "ROLLBACK"); err != nil {
+		_ = s.Raw(func(any) error { return driver.ErrBadConn })
+	}
+}
+
+// startStatement refuses to close an unread result, which would silently end the caller's loop over it.
+func (t *Transaction) startStatement() error {
+	if t.lastRows != nil && !t.lastRows.isClosed {
+		return errors.New("the result of the transaction's previous query is still open")
+	}
+	return t.finishStatement()
+}
+
+// finishStatement closes the previous result and returns the error that ended the transaction, if any.
+func (t *Transaction) finishStatement() error {
+	if rows := t.lastRows; rows != nil {
+		t.lastRows = nil
+		t.recordFailure(t.session.markRetryable(errors.Join(rows.Close(), rows.Err())))
+	}
+	return t.failure
+}
+
+func (t *Transaction) recordFailure(err error) {
+	if errors.As(err, new(retryableError)) {
+		t.failure = err
+	}
+}
+
+// Exec runs a statement that returns no rows.
+func (t *Transaction) Exec(ctx context.Context, query string, arguments ...any) (sql.Result, error) {
+	if err := t.startStatement(); err != nil {
+		return nil, err
+	}
+	result, err := t.session.ExecContext(ctx, query, arguments...)
+	t.recordFailure(t.session.markRetryable(err))
+	return result, err
+}
+
+// Query runs a query. Close the result or read it to its end before the next statement.
+func (t *Transaction) Query(ctx context.Context, query string, arguments ...any) (_ *Rows, err error) {
+	if err := t.startStatement(); err != nil {
+		return nil, err
+	}
+	t.lastRows, err = t.session.queryWithLabel(ctx, query, arguments)
+	t.recordFailure(err)
+	return t.lastRows, err
+}
+
+// QueryRow is Query for one row.
+func (t *Transaction) QueryRow(ctx context.Context, query string, arguments ...any) Row {
+	return newRow(t.Query(ctx, query, arguments...))
+}
