@@ -113,6 +113,8 @@ func (session *Session) executeStatement(statement *parse.Statement, parameters 
 		return session.executeNamedStatement(tree)
 	case *ast.Insert, *ast.Update, *ast.Delete:
 		result, err = session.executeWrite(tree)
+	case *ast.Load:
+		result, err = session.executeLoadData(tree)
 	case *ast.DDL, *ast.AlterTable, *ast.DBDDL:
 		result.Info, err = session.executeDDL(statement)
 	default:
