@@ -1,0 +1,231 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vinterhall/vinterdb/client"
+	"github.com/vinterhall/vinterdb/internal/cli"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sqlclient"
+)
+
+// maxOpenChunks lets one chunk commit while the next one executes and a third one is prepared.
+const maxOpenChunks = 3
+
+// errRollBack ends a transaction that only tests rows.
+var errRollBack = errors.New("roll back")
+
+// loader commits chunks in file order, so the imported rows are always a prefix of the file.
+// Only the chunk whose predecessor has finished accesses report, lastLine and uncheckedRowCount.
+type loader struct {
+	*source
+	db     *client.Client
+	report *Report
+	// generation distinguishes the keys of deliberate repetitions of an import.
+	generation        string
+	lastLine          int
+	uncheckedRowCount int
+}
+
+// chunkProgress has channels that are closed when a chunk's INSERT has run and when it has committed.
+type chunkProgress struct{ executed, finished chan struct{} }
+
+func newChunkProgress() chunkProgress {
+	return chunkProgress{executed: make(chan struct{}), finished: make(chan struct{})}
+}
+
+func waitUntilClosed(ctx context.Context, channel <-chan struct{}) error {
+	select {
+	case <-channel:
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+func loadRows(ctx context.Context, db *client.Client, rows *source, report *Report) error {
+	l := &loader{source: rows, db: db, report: report}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxOpenChunks)
+	last := newChunkProgress()
+	close(last.executed)
+	close(last.finished)
+	scanErr := l.scanChunks(ctx, func(next *chunk) (err error) {
+		if l.generation == "" {
+			if l.generation, err = l.chooseGeneration(ctx, next); err != nil {
+				return err
+			}
+		}
+		previous, own := last, newChunkProgress()
+		last = own
+		group.Go(func() error { return l.loadChunk(ctx, next, previous, own) })
+		return nil
+	})
+	if err := cmp.Or(group.Wait(), scanErr); err != nil {
+		return l.describeFailure(err)
+	}
+	if report.ResumedRowCount > 0 {
+		report.addNote("%d rows were skipped because an earlier run imported them; --restart imports them again", report.ResumedRowCount)
+	}
+	if l.uncheckedRowCount > 0 {
+		report.addNote("%d rows were not checked against the table's constraints, because they need AUTO_INCREMENT values or may refer to earlier rows", l.uncheckedRowCount)
+	}
+	return nil
+}
+
+func (l *loader) describeFailure(err error) error {
+	switch committedCount := l.report.RowCount + l.report.ResumedRowCount; {
+	case l.options.IsDryRun:
+		return err
+	case committedCount > 0:
+		return fmt.Errorf("%w\nThe %d rows up to line %d are imported. Leave them in the file unchanged, and repeat the command (without --restart) to continue", err, committedCount, l.lastLine)
+	case errors.As(err, new(*client.UnknownOutcomeError)):
+		return fmt.Errorf("%w\nRepeat the command (without --restart) to continue", err)
+	}
+	return fmt.Errorf("%w\nNothing was imported", err)
+}
+
+func formatKey(generation string, rows *chunk) string {
+	return fmt.Sprintf("import/v1/%s/%x", generation, rows.digest)
+}
+
+// chooseGeneration continues the newest import that began with the same chunk. It starts another
+// one if the user asks for that, or if the table has been emptied since.
+func (l *loader) chooseGeneration(ctx context.Context, first *chunk) (string, error) {
+	if l.options.UpdatesExisting {
+		// Repeating an update is harmless, and skipping one is not: the rows may have changed since.
+		return rand.Text(), nil
+	}
+	var newest *client.Receipt
+	for generation := 0; ; generation++ {
+		receipt, err := l.db.FindReceipt(ctx, formatKey(strconv.Itoa(generation), first))
+		if receipt != nil {
+			newest = receipt
+			continue
+		} else if err != nil || newest == nil || l.options.Restarts {
+			return strconv.Itoa(generation), err
+		}
+		isEmpty, err := l.isTableEmpty(ctx, newest)
+		if !isEmpty {
+			generation--
+		}
+		return strconv.Itoa(generation), err
+	}
+}
+
+// isTableEmpty is false if the user may not read the table.
+func (l *loader) isTableEmpty(ctx context.Context, after *client.Receipt) (bool, error) {
+	rows, err := l.db.QueryAfter(ctx, after.Height, "SELECT 1 FROM "+l.name.String()+" LIMIT 1")
+	if wire.Code(sqlclient.GetErrorNumber(err)) == wire.CodeTableAccessDenied {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	defer rows.Close()
+	return !rows.Next(), rows.Err()
+}
+
+func (l *loader) loadChunk(ctx context.Context, rows *chunk, previous, own chunkProgress) (err error) {
+	var result client.Result
+	if l.options.IsDryRun {
+		result, err = l.testChunk(ctx, rows, previous)
+	} else {
+		result, err = l.commitChunk(ctx, rows, previous, own)
+	}
+	if err != nil {
+		return err
+	}
+	report := l.report
+	if l.lastLine = rows.lines[len(rows.lines)-1]; result.WasCommittedEarlier {
+		report.ResumedRowCount += len(rows.lines)
+	} else {
+		report.RowCount += len(rows.lines)
+	}
+	if result.Receipt != nil {
+		report.Position, report.Height = result.Receipt.Position, result.Receipt.Height
+	}
+	finishedCount := report.RowCount + report.ResumedRowCount
+	l.options.Progress.Printf("Processed %d of %d rows (%d%%)", finishedCount, l.rowCount, 100*finishedCount/max(l.rowCount, 1))
+	close(own.finished)
+	return nil
+}
+
+// commitChunk also executes in file order, which is then the order of AUTO_INCREMENT values.
+func (l *loader) commitChunk(ctx context.Context, rows *chunk, previous, own chunkProgress) (client.Result, error) {
+	key, statement := formatKey(l.generation, rows), l.formatInsert(rows, 0, len(rows.lines))
+	markExecuted := sync.OnceFunc(func() { close(own.executed) })
+	defer markExecuted()
+	prerequisite := previous.executed
+	if l.referencesItself || l.options.UpdatesExisting { // The statement may depend on the previous rows.
+		prerequisite = previous.finished
+	}
+	result, err := l.db.RunTransactionWithKey(ctx, key, func(transaction *client.Transaction) error {
+		if err := waitUntilClosed(ctx, prerequisite); err != nil {
+			return err
+		} else if _, err := transaction.Exec(ctx, statement); err != nil {
+			return err
+		}
+		markExecuted()
+		return waitUntilClosed(ctx, previous.finished)
+	})
+	if err == nil && !result.WasCommittedEarlier {
+		return result, nil
+	} else if waitErr := waitUntilClosed(ctx, previous.finished); waitErr != nil {
+		return result, cmp.Or(err, waitErr)
+	}
+	if isRejection(err) {
+		err = cmp.Or(l.findRejectedRow(ctx, rows), newContentError("lines %d to %d: %w", rows.lines[0], slices.Max(rows.lines), err))
+	}
+	return result, err
+}
+
+func isRejection(err error) bool {
+	return sqlclient.GetErrorNumber(err) != 0 && sqlclient.ClassifyError(err) == sqlclient.Permanent
+}
+
+// testChunk is commitChunk for a dry run.
+func (l *loader) testChunk(ctx context.Context, rows *chunk, previous chunkProgress) (client.Result, error) {
+	receipt, err := l.db.FindReceipt(ctx, formatKey(l.generation, rows))
+	switch err = cmp.Or(err, waitUntilClosed(ctx, previous.finished)); {
+	case err != nil || receipt != nil:
+	case rows.generatesIDs || l.referencesItself && l.report.RowCount > 0:
+		// A rollback does not return AUTO_INCREMENT values, and it removes the parents of later rows.
+		l.uncheckedRowCount += len(rows.lines)
+	default:
+		err = l.findRejectedRow(ctx, rows)
+	}
+	return client.Result{WasCommittedEarlier: receipt != nil}, err
+}
+
+// findRejectedRow inserts rows in a transaction that it rolls back, and halves each statement that
+// the server rejects. It returns the error of the first rejected row, or nil.
+func (l *loader) findRejectedRow(ctx context.Context, rows *chunk) error {
+	_, err := l.db.RunTransaction(ctx, func(transaction *client.Transaction) error {
+		for start, count := 0, len(rows.lines); start < len(rows.lines); {
+			count = min(count, len(rows.lines)-start)
+			switch _, err := transaction.Exec(ctx, l.formatInsert(rows, start, start+count)); {
+			case err == nil:
+				start += count
+			case !isRejection(err):
+				return err
+			case count == 1:
+				return newContentError("line %d: %s", rows.lines[start], cli.EscapeText(err.Error()))
+			default:
+				count = (count + 1) / 2
+			}
+		}
+		return errRollBack
+	})
+	if errors.Is(err, errRollBack) {
+		return nil
+	}
+	return err
+}
