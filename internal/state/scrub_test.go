@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vinterhall/vinterdb/internal/durable"
+	"github.com/vinterhall/vinterdb/internal/durable/crashfs"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/internal/state/statetest"
 	"github.com/vinterhall/vinterdb/proof"
@@ -19,13 +20,13 @@ import (
 
 // intactPeer is a synced store from whose disk the tests make damaged copies.
 type intactPeer struct {
-	disk  *vfs.MemFS
+	disk  *crashfs.FS
 	store *state.Store
 	model *statetest.Model
 }
 
 func newIntactPeer(t testing.TB) intactPeer {
-	disk := vfs.NewCrashableMem()
+	disk := crashfs.New()
 	peer := intactPeer{disk, statetest.Open(t, disk), statetest.NewModel(t, 5)}
 	peer.model.ApplyBatches(peer.store, 200)
 	require.NoError(t, peer.store.Sync())

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/durable/crashfs"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/internal/state/statetest"
 	"github.com/vinterhall/vinterdb/proof"
@@ -306,10 +307,10 @@ func TestSyncIntervalSyncsTheLedgerFirst(t *testing.T) {
 func TestRecoveryFromPowerLossAtEveryWrite(t *testing.T) {
 	const seed, batchesPerSync, syncCount = 7, 8, 3
 	type diskImage struct {
-		fileSystem   *vfs.MemFS
+		fileSystem   *crashfs.FS
 		syncedHeight proof.Height
 	}
-	disk, images := vfs.NewCrashableMem(), make(chan diskImage, 10_000)
+	disk, images := crashfs.New(), make(chan diskImage, 10_000)
 	var operationCount, syncedHeight atomic.Uint64
 	store := statetest.Open(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
@@ -347,7 +348,7 @@ func TestRecoveryFromPowerLossAtEveryWrite(t *testing.T) {
 func TestEveryFailedWriteStopsTheStoreAndLosesNothingSynced(t *testing.T) {
 	failureCount := 0
 	for failingOperation := int64(1); ; failingOperation++ {
-		disk := vfs.NewCrashableMem()
+		disk := crashfs.New()
 		var countdown atomic.Int64
 		store := statetest.Open(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && countdown.Add(-1) == 0 {

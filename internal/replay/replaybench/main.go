@@ -19,6 +19,7 @@ type options struct {
 	parentDirectory string
 	cacheMiB        int64
 	evictsPageCache bool
+	buildsKeyIndex  bool
 	cpuProfile      string
 
 	rowCounts        []uint
@@ -44,6 +45,7 @@ func newCommand() *cobra.Command {
 	flags.StringVar(&options.parentDirectory, "directory", "", "parent of the temporary state directory (default: the system's)")
 	flags.Int64Var(&options.cacheMiB, "cache-mib", 1024, "size of the state's caches")
 	flags.BoolVar(&options.evictsPageCache, "evict-page-cache", false, "drop the state from the page cache every second while measuring, as if it far exceeded memory")
+	flags.BoolVar(&options.buildsKeyIndex, "key-index", false, "also build the key index, as a verifier does, though between batches instead of beside them")
 	flags.StringVar(&options.cpuProfile, "cpu-profile", "", "write a CPU profile of the last measurement to this file")
 	flags.UintSliceVar(&options.rowCounts, "rows", []uint{1_000_000}, "ascending row counts at which to measure a generated ledger")
 	flags.IntVar(&options.transactionCount, "transactions", 1_000_000, "generated transactions per measurement")

@@ -35,11 +35,13 @@ func runCommand(t *testing.T, arguments ...string) (reports []report) {
 
 // The command itself fails if replay contradicts the generator's predictions.
 func TestGeneratedLedger(t *testing.T) {
-	reports := runCommand(t, "--rows", "1,40000", "--transactions", "5000")
+	reports := runCommand(t, "--rows", "1,40000", "--transactions", "5000", "--key-index")
 	require.Len(t, reports, 2)
 	require.GreaterOrEqual(t, reports[1].Rows, uint64(40_000))
 	require.EqualValues(t, 5000, reports[1].Transactions)
 	require.Positive(t, reports[1].Aborts)
+	require.Greater(t, reports[1].Storage.Versions, reports[1].Rows)
+	require.Positive(t, reports[1].Storage.KeyIndexBytesPerVersion)
 }
 
 func TestRecordedLedger(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/cli"
+	"github.com/vinterhall/vinterdb/internal/keyindex"
 	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/proof"
@@ -28,6 +29,8 @@ type benchmark struct {
 	progress  *cli.Progress
 
 	store         *state.Store
+	keyIndex      *keyindex.Index
+	lastHeader    proof.Header
 	replayer      *replay.Replayer
 	genesis       *proof.Genesis
 	getMembership func(proof.Height) *proof.Membership
@@ -72,14 +75,17 @@ func (run *benchmark) openStore(genesis *proof.Genesis, getMembership func(proof
 		return err
 	}
 	run.replayer, err = replay.New(run.store, genesis, replay.Options{})
-	return err
+	return errors.Join(err, run.openKeyIndex())
 }
 
-func (run *benchmark) closeStore() error {
-	if run.store == nil {
-		return nil
+func (run *benchmark) closeStore() (err error) {
+	if run.keyIndex != nil {
+		err, run.keyIndex = run.keyIndex.Close(), nil
 	}
-	return run.store.Close()
+	if run.store != nil {
+		err = errors.Join(err, run.store.Close())
+	}
+	return err
 }
 
 // replayBatches decodes, prepares and applies batches in a pipeline, as a node that is catching up does.
@@ -109,7 +115,7 @@ func (run *benchmark) replayBatches(ctx context.Context, source batchSource) err
 	})
 	group.Go(func() error {
 		for prepared := range queue {
-			if err := run.applyBatch(<-prepared); err != nil {
+			if err := run.applyBatch(ctx, <-prepared); err != nil {
 				return err
 			}
 		}
@@ -118,7 +124,7 @@ func (run *benchmark) replayBatches(ctx context.Context, source batchSource) err
 	return group.Wait()
 }
 
-func (run *benchmark) applyBatch(prepared *replay.Prepared) error {
+func (run *benchmark) applyBatch(ctx context.Context, prepared *replay.Prepared) error {
 	start := time.Now()
 	result, err := run.replayer.Apply(prepared)
 	if err != nil {
@@ -134,7 +140,7 @@ func (run *benchmark) applyBatch(prepared *replay.Prepared) error {
 			run.totals.abortCount++
 		}
 	}
-	return nil
+	return run.advanceKeyIndex(ctx, &prepared.Batch.Header)
 }
 
 func readUsage() (usage syscall.Rusage, cpuTime time.Duration) {

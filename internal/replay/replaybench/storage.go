@@ -22,11 +22,12 @@ import (
 
 // storageReport describes the stored state. The times are for uniformly chosen versions, after a restart.
 type storageReport struct {
-	Versions             uint64  `json:"versions"`
-	LogBytesPerVersion   float64 `json:"log_bytes_per_version"`
-	IndexBytesPerVersion float64 `json:"index_bytes_per_version"`
-	PointRead            latency `json:"point_read_us"`
-	PastRead             latency `json:"past_read_us"`
+	Versions                uint64  `json:"versions"`
+	LogBytesPerVersion      float64 `json:"log_bytes_per_version"`
+	IndexBytesPerVersion    float64 `json:"index_bytes_per_version"`
+	KeyIndexBytesPerVersion float64 `json:"key_index_bytes_per_version,omitzero"`
+	PointRead               latency `json:"point_read_us"`
+	PastRead                latency `json:"past_read_us"`
 	// VersionProof is the storage work of a row proof: the inclusion paths of a version and its successor.
 	VersionProof latency `json:"version_proof_us"`
 }
@@ -114,6 +115,7 @@ func (run *benchmark) measureStorage(result *storageReport, samples []state.Chan
 		return latency{durations[len(durations)/2], durations[len(durations)*99/100]}
 	}
 	result.LogBytesPerVersion, result.IndexBytesPerVersion = measureBytes("logs"), measureBytes("index")
+	result.KeyIndexBytesPerVersion = measureBytes(keyIndexSubdirectory)
 	result.PointRead = measureReads(func(sample state.Change) error { return run.readSample(sample, run.store.Height()) })
 	result.PastRead = measureReads(func(sample state.Change) error { return run.readSample(sample, sample.Height) })
 	result.VersionProof = measureReads(run.proveSample)
