@@ -187,6 +187,7 @@ func (r *round) damageFile() any {
 	}
 	require.NoError(r.t, os.WriteFile(path, content, 0o600))
 	r.damagedNodes.Store(name, true)
+	r.history.DamagedNodes = append(r.history.DamagedNodes, name)
 	require.NoError(r.t, r.network.StartNode(name))
 	time.Sleep(time.Second)
 	return fmt.Sprintf("%s %s at byte %d of %d", path, damage, offset, size)

@@ -4,17 +4,29 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"testing"
 
 	"github.com/vinterhall/vinterdb/internal/cluster"
 )
 
-// Tests use ports below the kernel's ephemeral range, so no outgoing connection takes the port of a stopped node.
 const (
-	firstTestPort  = 20000
 	portBlockSize  = 20
 	portBlockCount = 600
 )
+
+// findFirstTestPort places the test ports below the kernel's ephemeral range, so that no proxy or
+// outgoing connection takes the port of a node that is not running.
+func findFirstTestPort() int {
+	const preferredPort, firstUnprivilegedPort = 20000, 1024
+	var firstEphemeralPort int
+	content, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range") // absent on other systems
+	_, _ = fmt.Sscan(string(content), &firstEphemeralPort)
+	if port := firstEphemeralPort - portBlockSize*portBlockCount; port >= firstUnprivilegedPort {
+		return min(port, preferredPort)
+	}
+	return preferredPort
+}
 
 // ReservePorts returns the first of portCount consecutive free TCP ports on loopback. No other test,
 // in any process, gets them until t ends.
@@ -23,7 +35,7 @@ func ReservePorts(t testing.TB, portCount int) int {
 	blockCount := (portCount + portBlockSize - 1) / portBlockSize
 	var firstPort int
 	WaitUntil(t, func() error {
-		firstPort = firstTestPort + portBlockSize*rand.IntN(portBlockCount-blockCount+1)
+		firstPort = findFirstTestPort() + portBlockSize*rand.IntN(portBlockCount-blockCount+1)
 		release, err := lockPortBlocks(firstPort, blockCount)
 		if err == nil {
 			err = cluster.CheckPortsFree(firstPort, portCount)

@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // Guarantee names one checked statement of docs/guarantees.md.
@@ -64,11 +65,19 @@ func Check(history *History) []Violation {
 	c.checkCutOffs()
 	c.checkCountersignatures()
 	for _, alarm := range c.Alarms {
-		if alarm.Kind != "clock_skew" || !c.HasExcessiveClockSkew {
+		if !c.isJustified(alarm) {
 			c.reportViolation(NoFalseAlarm, "%s raised %s: %s", alarm.Node, alarm.Kind, alarm.Message)
 		}
 	}
 	return c.violations
+}
+
+// isJustified also accepts the copy that a replica node shows of its verifier's alarm.
+func (c *checker) isJustified(alarm Alarm) bool {
+	if alarm.Kind == "corrupt_state" || alarm.Kind == "corrupt_ledger" {
+		return slices.ContainsFunc(c.DamagedNodes, func(name string) bool { return name == alarm.Node || strings.Contains(alarm.Message, name) })
+	}
+	return alarm.Kind == "clock_skew" && c.HasExcessiveClockSkew
 }
 
 func (c *checker) reportViolation(guarantee Guarantee, format string, arguments ...any) {

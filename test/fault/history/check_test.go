@@ -143,6 +143,9 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 		"commit while cut off":    {CutOffIsStale, "got a receipt", func(h *History) { h.CutOffs = []CutOff{{"a1", 15 * time.Second, 25 * time.Second}} }},
 		"fork alarm":              {NoFalseAlarm, "fork", func(h *History) { h.Alarms, h.HasExcessiveClockSkew = []Alarm{{Kind: "fork"}}, true }},
 		"alarm without skew":      {NoFalseAlarm, "clock_skew", func(h *History) { h.Alarms = []Alarm{{Kind: "clock_skew"}} }},
+		"alarm about an intact node": {NoFalseAlarm, "corrupt_state", func(h *History) {
+			h.Alarms, h.DamagedNodes = []Alarm{{"a1", "corrupt_state", "the state of a1"}}, []string{"b1"}
+		}},
 		"skipped interval": {NeverSkipped, "from height=2", func(h *History) {
 			h.Replicas[0].Countersignatures = slices.Delete(h.Replicas[0].Countersignatures, 1, 2)
 		}},

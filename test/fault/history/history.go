@@ -19,6 +19,8 @@ type History struct {
 	SignatureSamples map[string][]Countersignature
 	// HasExcessiveClockSkew says that clocks differed by more than the genesis file permits.
 	HasExcessiveClockSkew bool
+	// DamagedNodes have run with a damaged file.
+	DamagedNodes []string
 
 	// The remaining fields are read after the last fault has ended.
 	FinalLists map[Key][]int64
