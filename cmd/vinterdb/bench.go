@@ -2,6 +2,7 @@ package main
 
 import (
 	"math/rand/v2"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -34,6 +35,7 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&options.AccountCount, "accounts", options.AccountCount, "rows in the account table")
 	flags.BoolVar(&options.ReuseData, "reuse-data", false, "keep the tables of an earlier run and extend them to --rows")
 	flags.IntVar(&options.ConnectionCount, "connections", options.ConnectionCount, "connections over all parties")
+	flags.IntVar(&options.ThreadCount, "threads", options.ThreadCount, "threads of the load generator")
 	flags.IntVar(&options.LockingClientsPerParty, "locking-clients", 0, "closed-loop SELECT ... FOR UPDATE clients per party (default 2 for hot-prices)")
 	flags.IntSliceVar(&options.Rates, "rate", nil, "open loop: write transactions per second, one value per step (default closed loop)")
 	flags.DurationVar(&options.StepDuration, "duration", options.StepDuration, "duration of each step")
@@ -64,6 +66,7 @@ func newBenchCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		debug.SetGCPercent(400) // The live heap is small, and collections would appear as server latency.
 		report, err := benchmark.Run(command.Context())
 		if err != nil {
 			return err

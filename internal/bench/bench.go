@@ -123,17 +123,22 @@ func (b *Benchmark) runClients(ctx context.Context, clients []*client) ([]usageS
 	b.schedule = &schedule{time.Now(), b.options.Warmup, b.options.StepDuration, max(1, len(b.options.Rates))}
 	b.recorder = newRecorder(b.schedule, b.options.Timeout, len(b.target.parties), len(verifiers))
 
-	runContext, abortRun := context.WithCancel(ctx)
-	defer abortRun()
-	workers, clientContext := errgroup.WithContext(runContext)
+	runContext, abortRun := context.WithCancelCause(ctx)
+	defer abortRun(nil)
 	arrivals := b.createArrivalProcesses()
-	for _, client := range clients {
-		workers.Go(func() error {
-			if client.isLocking {
-				return client.runOperations(clientContext, nil)
+	tasksByThread := make([][]*task, b.options.ThreadCount)
+	for index, client := range clients {
+		client.task.body = func() {
+			if err := client.runOperations(runContext, arrivals[client.partyIndex]); err != nil {
+				abortRun(err)
 			}
-			return client.runOperations(clientContext, arrivals[client.partyIndex])
-		})
+		}
+		thread := index % len(tasksByThread)
+		tasksByThread[thread] = append(tasksByThread[thread], &client.task)
+	}
+	threads, clientContext := errgroup.WithContext(runContext)
+	for _, tasks := range tasksByThread {
+		threads.Go(func() error { return runTasks(tasks) })
 	}
 	var monitors sync.WaitGroup
 	for index, verifier := range verifiers {
@@ -142,14 +147,15 @@ func (b *Benchmark) runClients(ctx context.Context, clients []*client) ([]usageS
 	usageSamples := make([]usageSample, b.schedule.stepCount+1)
 	for step := range usageSamples {
 		monitors.Go(func() {
-			b.schedule.sleepUntil(runContext, b.schedule.getStepStart(step))
+			b.schedule.sleepUntil(runContext, b.schedule.getStepStart(step), time.Sleep)
 			usageSamples[step] = b.sampleUsage(ctx)
 		})
 	}
 	monitors.Go(func() { b.printProgress(runContext) })
-	if b.clientErr = workers.Wait(); b.clientErr != nil {
-		abortRun()
+	if err := threads.Wait(); err != nil {
+		abortRun(err)
 	}
+	b.clientErr = context.Cause(runContext)
 	monitors.Wait()
 	return usageSamples, ctx.Err()
 }
@@ -172,7 +178,7 @@ func (b *Benchmark) printProgress(ctx context.Context) {
 	const secondsPerLine = 2
 	secondCount := int((b.schedule.getEnd() - b.schedule.warmup) / time.Second)
 	for elapsed := secondsPerLine; elapsed <= secondCount; elapsed += secondsPerLine {
-		if !b.schedule.sleepUntil(ctx, b.schedule.warmup+time.Duration(elapsed)*time.Second) {
+		if !b.schedule.sleepUntil(ctx, b.schedule.warmup+time.Duration(elapsed)*time.Second, time.Sleep) {
 			return
 		}
 		second := b.recorder.getSecondReport(elapsed - 1)

@@ -22,7 +22,9 @@ func (b *Benchmark) runQueryTasks(ctx context.Context, subject string, dsns []st
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.SetLimit(parallelQueryCount)
 	for index := range taskCount {
-		b.progress.Printf("reading %s: %d%%", subject, 100*index/taskCount)
+		if index > parallelQueryCount {
+			b.progress.Printf("reading %s: %d%%", subject, 100*(index-parallelQueryCount)/taskCount)
+		}
 		tasks.Go(func() error {
 			conn, err := dialForMaintenance(ctx, dsns[index%len(dsns)])
 			if err != nil {

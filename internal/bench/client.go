@@ -14,9 +14,10 @@ import (
 
 const maximumBackoff = 100 * time.Millisecond
 
-// client is one connection and the goroutine that uses it.
+// client is one connection and the task that uses it.
 type client struct {
 	*generator
+	task       task
 	benchmark  *Benchmark
 	partyIndex int
 	isLocking  bool
@@ -34,8 +35,11 @@ type client struct {
 func (c *client) connect(ctx context.Context) (err error) {
 	if c.conn == nil {
 		dsns, options := c.benchmark.target.parties[c.partyIndex].dsns, &c.benchmark.options
-		c.conn, err = sqlclient.Dial(ctx, dsns[c.dsnIndex%len(dsns)], sqlclient.Options{
-			Timeout: options.Timeout, UseTextProtocol: options.UseTextProtocol, RequestReceipts: c.benchmark.receipts != nil,
+		c.task.runBlocking(func() {
+			c.conn, err = sqlclient.Dial(ctx, dsns[c.dsnIndex%len(dsns)], sqlclient.Options{
+				Timeout: options.Timeout, UseTextProtocol: options.UseTextProtocol, RequestReceipts: c.benchmark.receipts != nil,
+				WrapSocket: c.task.wrapSocket,
+			})
 		})
 	}
 	return err
@@ -54,10 +58,10 @@ func (c *client) runOperations(ctx context.Context, arrivals *arrivalProcess) er
 	schedule, workload := c.benchmark.schedule, c.benchmark.options.Workload
 	for {
 		intendedStart := schedule.getElapsed()
-		if arrivals != nil {
+		if arrivals != nil && !c.isLocking {
 			intendedStart = arrivals.takeNextArrival()
 		}
-		if intendedStart >= schedule.getEnd() || !schedule.sleepUntil(ctx, intendedStart) {
+		if intendedStart >= schedule.getEnd() || !schedule.sleepUntil(ctx, intendedStart, c.task.sleep) {
 			return nil
 		}
 		c.setTime(schedule.startTime.Add(intendedStart))
@@ -120,7 +124,7 @@ func (c *client) runOperation(ctx context.Context, kind operationKind, intendedS
 				c.disconnect()
 			}
 			c.rollBack()
-			time.Sleep(backoff/2 + time.Duration(c.random.Int64N(int64(backoff/2))))
+			c.task.sleep(backoff/2 + time.Duration(c.random.Int64N(int64(backoff/2))))
 			backoff = min(2*backoff, maximumBackoff)
 		}
 	}

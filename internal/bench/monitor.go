@@ -10,13 +10,17 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-// statusPollInterval is also the most by which a measured lag exceeds the true one on an idle machine.
-const statusPollInterval = 25 * time.Millisecond
+// The poll interval is also the most by which a measured lag exceeds the true one on an idle machine.
+const (
+	minimumPollInterval   = 25 * time.Millisecond
+	maximumPollsPerSecond = 400
+)
 
 // measureLag polls one verifier until clientsDone is closed and it has countersigned every sampled
 // height. Heights that were acknowledged while the verifier was unreachable are left out.
 func (b *Benchmark) measureLag(ctx context.Context, verifierIndex int, verifier cluster.Node, clientsDone context.Context) {
-	for sampleIndex := 0; ctx.Err() == nil; time.Sleep(statusPollInterval) {
+	pollInterval := max(minimumPollInterval, time.Duration(len(b.target.listNodes(proof.RoleVerifier)))*time.Second/maximumPollsPerSecond)
+	for sampleIndex := 0; ctx.Err() == nil; time.Sleep(pollInterval) {
 		isLastPoll := clientsDone.Err() != nil
 		samples := b.receipts.getHeightSamples()
 		status, err := verifier.GetStatus(ctx)

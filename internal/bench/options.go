@@ -3,6 +3,7 @@ package bench
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"time"
 
@@ -30,6 +31,8 @@ type Options struct {
 	ReuseData bool
 
 	ConnectionCount int
+	// ThreadCount event loops share the connections.
+	ThreadCount int
 	// LockingClientsPerParty closed-loop clients run SELECT ... FOR UPDATE and then UPDATE on prices.
 	LockingClientsPerParty int
 	// Rates holds the write transactions per second of each open-loop step. Without any, the run is
@@ -55,6 +58,7 @@ func NewOptions(workload Workload) Options {
 	options := Options{
 		Workload: workload, RowCount: 100_000, PriceCount: 2000, AccountCount: 10_000, ConnectionCount: 64,
 		StepDuration: 10 * time.Second, Warmup: 2 * time.Second, Timeout: 10 * time.Second, ReceiptSampleSize: 20_000,
+		ThreadCount: min((runtime.GOMAXPROCS(0)+1)/2, 12),
 	}
 	if workload == HotPrices {
 		options.LockingClientsPerParty = 2
@@ -76,6 +80,7 @@ func (o *Options) validate() error {
 	requireRange("prices", int64(o.PriceCount), 1, 1e6)
 	requireRange("accounts", int64(o.AccountCount), 2, 1e6)
 	requireRange("connections", int64(o.ConnectionCount), 1, 1e5)
+	requireRange("threads", int64(o.ThreadCount), 1, 1000)
 	requireRange("locking-clients", int64(o.LockingClientsPerParty), 0, 1000)
 	requireRange("receipt-sample", int64(o.ReceiptSampleSize), 1, 1e7)
 	for _, rate := range o.Rates {

@@ -28,15 +28,14 @@ func (s *schedule) findStep(offset time.Duration) (step int, isMeasured bool) {
 	return step, offset >= s.warmup && step < s.stepCount
 }
 
-// sleepUntil reports whether ctx is still active at offset. It polls, because thousands of
-// goroutines that select on ctx.Done would contend for that channel's lock.
-func (s *schedule) sleepUntil(ctx context.Context, offset time.Duration) bool {
+// sleepUntil reports whether ctx is still active at offset.
+func (s *schedule) sleepUntil(ctx context.Context, offset time.Duration, sleep func(time.Duration)) bool {
 	for ctx.Err() == nil {
 		remaining := offset - s.getElapsed()
 		if remaining <= 0 {
 			return true
 		}
-		time.Sleep(min(remaining, 500*time.Millisecond))
+		sleep(min(remaining, 500*time.Millisecond))
 	}
 	return false
 }

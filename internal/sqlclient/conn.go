@@ -28,6 +28,8 @@ type Options struct {
 	RequestReceipts bool
 	// CloseWithContext closes the socket when Dial's context ends, which fails a statement in progress.
 	CloseWithContext bool
+	// WrapSocket, if set, replaces the socket that the driver uses.
+	WrapSocket func(net.Conn) net.Conn
 }
 
 // The driver's methods without a context avoid one copy of the arguments per statement.
@@ -65,14 +67,15 @@ func Dial(ctx context.Context, dsn string, options Options) (*Conn, error) {
 	config.ParseTime = false
 	config.Logger = &mysql.NopLogger{}
 	conn := &Conn{options: options, statements: map[string]driverStatement{}}
-	if options.CloseWithContext {
-		config.DialFunc = func(dialContext context.Context, network, address string) (net.Conn, error) {
-			socket, err := new(net.Dialer).DialContext(dialContext, network, address)
-			if err == nil {
-				conn.stopContextWatch = context.AfterFunc(ctx, func() { socket.Close() })
-			}
-			return socket, err
+	config.DialFunc = func(dialContext context.Context, network, address string) (net.Conn, error) {
+		socket, err := new(net.Dialer).DialContext(dialContext, network, address)
+		if err == nil && options.CloseWithContext {
+			conn.stopContextWatch = context.AfterFunc(ctx, func() { socket.Close() })
 		}
+		if err == nil && options.WrapSocket != nil {
+			return options.WrapSocket(socket), nil
+		}
+		return socket, err
 	}
 	connector, err := mysql.NewConnector(config)
 	if err != nil {
