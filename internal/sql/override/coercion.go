@@ -217,7 +217,7 @@ func newCoercion(ctx *sql.Context, operand sql.Expression, target sql.Type) sql.
 			}
 			return datetime, nil
 		default:
-			return value, nil
+			return table.NewString(sqltype.FormatValue(sourceType, value)), nil
 		}
 	}
 	return &Function{Name: "coerce", Arguments: []sql.Expression{operand}, ResultType: target, Compute: convert}

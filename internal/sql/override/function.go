@@ -1,6 +1,7 @@
 package override
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -100,35 +101,21 @@ var replacedFunctions = map[string]func(ctx *sql.Context, name string, arguments
 	"abs": bindWithCopiedDecimal, "ceil": bindWithCopiedDecimal, "ceiling": bindWithCopiedDecimal,
 	"floor": bindWithCopiedDecimal, "truncate": bindWithCopiedDecimal,
 	"repeat": limitResultSize, "space": limitResultSize, "lpad": limitResultSize, "rpad": limitResultSize, "replace": limitResultSize,
-	"concat": bindCollated, "concat_ws": bindCollated, "lower": bindCollated, "upper": bindCollated, "lcase": bindCollated,
-	"ucase": bindCollated, "left": bindCollated, "right": bindCollated, "substring": bindCollated, "substr": bindCollated,
-	"mid": bindCollated, "substring_index": bindCollated, "ltrim": bindCollated, "rtrim": bindCollated, "reverse": bindCollated,
-	"coalesce": bindCollated, "ifnull": bindCollated, "nullif": bindCollated, "if": bindCollated,
+	"coalesce": bindChoice, "ifnull": bindChoice, "if": bindChoice,
 }
 
 // LookUpFunction returns the replacement of the library's function name, which is
 // in lower case.
 func LookUpFunction(name string) (sql.Function, bool) {
 	bind, isReplaced := replacedFunctions[name]
-	if !isReplaced {
+	if slices.Contains(stringFunctions, name) {
+		bind = bindStringFunction
+	} else if !isReplaced {
 		return nil, false
 	}
 	return sql.FunctionN{Name: name, Fn: func(ctx *sql.Context, arguments ...sql.Expression) (sql.Expression, error) {
 		return bind(ctx, name, arguments)
 	}}, true
-}
-
-// bindCollated gives the result of a string function the collation of its arguments, so
-// that it keeps that collation as a column of a derived table or under an alias.
-func bindCollated(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
-	call, err := findBuiltIn(name).NewInstance(ctx, arguments)
-	if err != nil || !types.IsTextOnly(call.Type(ctx)) {
-		return call, err
-	}
-	if collation, _ := sql.GetCoercibility(ctx, call); collation != sql.Collation_binary {
-		return newCoercion(ctx, call, newTextType(collation)), nil
-	}
-	return call, nil
 }
 
 // limitResultSize wraps a string function of the library, which would otherwise

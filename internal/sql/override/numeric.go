@@ -43,6 +43,11 @@ func findExactType(ctx *sql.Context, operands []sql.Expression) sql.Type {
 // bindExtremum is GREATEST or LEAST, which the library computes as DOUBLE.
 func bindExtremum(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
 	resultType := findExactType(ctx, arguments)
+	if len(arguments) > 0 && !slices.ContainsFunc(arguments, func(argument sql.Expression) bool {
+		return !types.IsTime(argument.Type(ctx)) || !argument.Type(ctx).Equals(arguments[0].Type(ctx))
+	}) {
+		resultType = arguments[0].Type(ctx)
+	}
 	if resultType == nil || len(arguments) < 2 {
 		return findBuiltIn(name).NewInstance(ctx, arguments)
 	}

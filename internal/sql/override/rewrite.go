@@ -75,6 +75,17 @@ func rewriteNode(node ast.SQLNode) ast.SQLNode {
 		return negateIf(node.Operator == ast.NotBetweenStr, Inject(between, bindBetween, node.Left, node.From, node.To))
 	case *ast.FuncExpr:
 		rewriteDistinctAggregate(node)
+	case *ast.CaseExpr:
+		return Inject(node, bindCase, node)
+	case *ast.ConvertExpr:
+		if strings.EqualFold(node.Type.Type, "char") || strings.EqualFold(node.Type.Type, "binary") {
+			node.Expr = injectText(node.Expr)
+		}
+	case *ast.ConvertUsingExpr:
+		node.Expr = injectText(node.Expr)
+	case *ast.GroupConcatExpr:
+		// The library would use only the first of several arguments.
+		node.Exprs = ast.SelectExprs{&ast.AliasedExpr{Expr: &ast.FuncExpr{Name: ast.NewColIdent("concat"), Exprs: node.Exprs}}}
 	case *ast.SQLVal:
 		return rewriteInteger(node)
 	case *ast.Order:
@@ -129,7 +140,10 @@ func rewriteComparison(node *ast.ComparisonExpr) ast.Expr {
 	case operator == ast.InStr && isList:
 		return negateIf(isNegated, Inject(positive, bindInList, append(ast.Exprs{node.Left}, candidates...)...))
 	case operator == ast.InStr && isSubquery:
-		return negateIf(isNegated, Inject(positive, bindInSubquery, node.Left, node.Right))
+		bind := func(ctx *sql.Context, operands []sql.Expression) (sql.Expression, error) {
+			return bindInSubquery(ctx, operands[0], operands[1], isNegated)
+		}
+		return negateIf(isNegated, Inject(positive, bind, node.Left, node.Right))
 	case operator == ast.LikeStr && node.Escape == nil:
 		return negateIf(isNegated, Inject(positive, bindLike, node.Left, node.Right))
 	case mirroredOperators[operator] != "":

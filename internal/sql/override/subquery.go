@@ -12,9 +12,8 @@ import (
 )
 
 // bindInSubquery keeps the library's IN, which the planner turns into a join, where it is
-// correct: for one column that needs no conversion.
-func bindInSubquery(ctx *sql.Context, operands []sql.Expression) (sql.Expression, error) {
-	left, subquery := operands[0], operands[1]
+// correct: without negation, for one column that needs no conversion.
+func bindInSubquery(ctx *sql.Context, left, subquery sql.Expression, isNegated bool) (sql.Expression, error) {
 	probes, isRow := left.(expression.Tuple)
 	memberTypes, _ := subquery.Type(ctx).(types.TupleType)
 	if !isRow {
@@ -28,10 +27,11 @@ func bindInSubquery(ctx *sql.Context, operands []sql.Expression) (sql.Expression
 		probe, member := coerceOperands(ctx, probes[index], expression.NewGetField(index, memberType, "", true))
 		in.probes, in.members = append(in.probes, probe), append(in.members, member)
 	}
-	if _, isCoerced := in.members[0].(*Function); isCoerced || isRow {
+	_, isCoerced := in.members[0].(*Function)
+	if isNegated || isCoerced || isRow || getFamily(left.Type(ctx)) != getFamily(subquery.Type(ctx)) {
 		return in, nil
 	}
-	// The second condition keeps the planner from turning a negation into an anti join, which mishandles NULL.
+	// The second condition keeps the planner from turning an enclosing NOT into an anti join, which mishandles NULL.
 	return expression.NewAnd(plan.NewInSubquery(ctx, left, subquery), &alwaysTrue{expression.NewIsNull(left)}), nil
 }
 

@@ -7,7 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/memo"
-	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/sets"
 
 	"github.com/vinterhall/vinterdb/internal/state"
 )
@@ -68,29 +68,43 @@ func (coster Coster) EstimateCost(ctx *sql.Context, candidate memo.RelExpr, _ sq
 }
 
 // losesCondition reports whether the planner moved an outer join above an inner join of
-// group whose condition reads the outer join's right side. It drops that condition.
+// group whose condition needs the outer join's right side. It drops that condition.
 func losesCondition(ctx *sql.Context, outer *memo.JoinBase, group *memo.ExprGroup, isVisited map[*memo.ExprGroup]bool) bool {
 	nullable := outer.Right.RelProps.OutputTables()
 	if tables := group.RelProps.OutputTables(); isVisited[group] || tables.SubsetOf(nullable) || !tables.Intersects(nullable) {
 		return false
 	}
 	isVisited[group] = true
-	readsNullable := func(condition sql.Expression) bool {
-		return transform.InspectExpr(ctx, condition, func(_ *sql.Context, operand sql.Expression) bool {
-			field, isField := operand.(*expression.GetField)
-			return isField && nullable.Contains(int(field.TableId()))
-		})
-	}
 	for member := range group.Iter() {
-		if joined, isJoin := member.(memo.JoinRel); isJoin {
-			inner, isInner := member.(*memo.InnerJoin)
-			if join := joined.JoinPrivate(); isInner && slices.ContainsFunc(inner.Filter, readsNullable) ||
-				losesCondition(ctx, outer, join.Left, isVisited) || losesCondition(ctx, outer, join.Right, isVisited) {
-				return true
-			}
+		if inner, isInner := member.(*memo.InnerJoin); isInner && needsTables(ctx, inner, nullable) {
+			return true
+		}
+		if _, isJoin := member.(memo.JoinRel); isJoin && slices.ContainsFunc(member.Children(), func(child *memo.ExprGroup) bool {
+			return losesCondition(ctx, outer, child, isVisited)
+		}) {
+			return true
 		}
 	}
 	return false
+}
+
+// needsTables reports whether the planner applies a condition of join only after one of
+// tables. A condition that reads nothing of one side waits for all of that side.
+func needsTables(ctx *sql.Context, join *memo.InnerJoin, tables sets.FastIntSet) bool {
+	side := join.Left.RelProps.OutputTables()
+	if !side.Intersects(tables) {
+		side = join.Right.RelProps.OutputTables()
+	}
+	return slices.ContainsFunc(join.Filter, func(condition sql.Expression) bool {
+		var read sets.FastIntSet
+		sql.Inspect(ctx, condition, func(_ *sql.Context, operand sql.Expression) bool {
+			if field, isField := operand.(*expression.GetField); isField {
+				read.Add(int(field.TableId()))
+			}
+			return true
+		})
+		return read.Intersects(tables) || !read.Intersects(side)
+	})
 }
 
 // estimate caches the result of countRows in a group's statistics.
