@@ -115,7 +115,7 @@ func (server *Server) serveConnection(ctx context.Context, socket net.Conn, id u
 	if server.connectionCount.Add(1) > int64(config.MaxConnections) {
 		err = wire.Refuse(socket, wire.NewError(wire.CodeTooManyConnections, "Too many connections: the limit is %d", config.MaxConnections))
 	} else {
-		err = wire.Serve(wrapSocket(socket), wire.Options{
+		err = wire.Serve(socket, wire.Options{
 			ConnectionID: id, ServerVersion: engine.ServerVersion, TLS: config.TLS, RequireTLS: config.RequireTLS, MaxPacketSize: engine.MaxPacketSize,
 			OpenSession: func(conn *wire.Conn, login *wire.Login) (wire.Session, error) {
 				session, err := server.engine.OpenSession(conn, id, login)
