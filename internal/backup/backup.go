@@ -27,10 +27,9 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-const (
-	manifestType     proof.DocumentType = "backup"
-	manifestFileName                    = "backup.json"
-)
+const manifestType proof.DocumentType = "backup"
+
+const manifestFileName = "backup.json"
 
 // Manifest authenticates a backup. The ledger reaches Checkpoint, and the state reaches Statement, which
 // is nil before the first quorum. A restored node replays the heights between them.

@@ -41,7 +41,7 @@ func (tracker *contentionTracker) countAbort(row lease.RowID, outcome *proof.Out
 		} else if tracker.keys == nil {
 			tracker.keys = map[lease.RowID]*engine.ContendedKey{}
 		}
-		tracker.keys[row] = &engine.ContendedKey{Table: table.ID(outcome.Table), Key: slices.Clone(outcome.Key)}
+		tracker.keys[row] = &engine.ContendedKey{Table: outcome.Table, Key: slices.Clone(outcome.Key)}
 	}
 	tracker.keys[row].AbortCount++
 	tracker.keys[row].LastPosition = outcome.WinningPosition
@@ -66,7 +66,7 @@ func (r *replica) ListContendedKeys() []engine.ContendedKey {
 func (r *replica) observeConflicts(outcomes []proof.Outcome) {
 	for index := range outcomes {
 		if outcome := &outcomes[index]; outcome.Code == proof.OutcomeConflict {
-			row := lease.NewRowID(table.ID(outcome.Table), outcome.Key)
+			row := lease.NewRowID(outcome.Table, outcome.Key)
 			r.contention.countAbort(row, outcome)
 			r.leases.ObserveConflict(row)
 		}
