@@ -4,6 +4,7 @@ package changefeed
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -33,9 +34,6 @@ const (
 	OperationProgress Operation = "progress"
 )
 
-// Values maps column names to their text form, or to nil for NULL.
-type Values map[string]*string
-
 // Event is one line of the feed.
 type Event struct {
 	// Cursor resumes the feed after this event.
@@ -50,8 +48,9 @@ type Event struct {
 	User            string         `json:"user,omitempty"`
 	TransactionHash proof.Hash     `json:"transaction_hash,omitzero"`
 
-	Old Values `json:"old,omitempty"`
-	New Values `json:"new,omitempty"`
+	// Old and New are objects that map column names to their text form, or to null.
+	Old json.RawMessage `json:"old,omitempty"`
+	New json.RawMessage `json:"new,omitempty"`
 	// Stale, on a progress event, says that the node is cut off or behind.
 	Stale bool `json:"stale,omitempty"`
 }
@@ -220,8 +219,8 @@ func (feed *Feed) generateEvent(operation Operation, schema *table.Schema, heigh
 		event.TransactionHash = submission.TransactionHashes[transactionIndex]
 	}
 	var oldErr, newErr error
-	event.Old, oldErr = decodeValues(schema, change.OldRow)
-	event.New, newErr = decodeValues(schema, change.Row)
+	event.Old, oldErr = formatRow(schema, change.OldRow)
+	event.New, newErr = formatRow(schema, change.Row)
 	event.Cursor, err = feed.formatCursor(feed.generated)
 	if err = cmp.Or(err, oldErr, newErr); err != nil {
 		return err
@@ -230,21 +229,33 @@ func (feed *Feed) generateEvent(operation Operation, schema *table.Schema, heigh
 	return feed.emit(event)
 }
 
-func decodeValues(schema *table.Schema, row []byte) (Values, error) {
+func formatRow(schema *table.Schema, row []byte) (json.RawMessage, error) {
 	if row == nil {
 		return nil, nil
 	}
-	decoded, texts, values := make([]table.Value, len(schema.Columns)), make([]string, len(schema.Columns)), Values{}
-	if err := schema.DecodeRow(decoded, row); err != nil {
+	values := make([]table.Value, len(schema.Columns))
+	if err := schema.DecodeRow(values, row); err != nil {
 		return nil, err
 	}
-	var buffer []byte
-	for ordinal, value := range decoded {
+	var text []byte
+	object, separator := make([]byte, 0, 2*len(row)+16*len(values)), byte('{')
+	for ordinal, value := range values {
 		column := &schema.Columns[ordinal]
-		if values[column.Name] = nil; !value.IsNull() {
-			buffer = audit.AppendValue(buffer[:0], &column.Type, value)
-			texts[ordinal], values[column.Name] = string(buffer), &texts[ordinal]
+		object, separator = append(appendJSONString(append(object, separator), []byte(column.Name)), ':'), ','
+		if value.IsNull() {
+			object = append(object, "null"...)
+		} else {
+			text = audit.AppendValue(text[:0], &column.Type, value)
+			object = appendJSONString(object, text)
 		}
 	}
-	return values, nil
+	return append(object, '}'), nil
+}
+
+func appendJSONString(buffer, text []byte) []byte {
+	if slices.ContainsFunc(text, func(character byte) bool { return character < ' ' || character > '~' || character == '"' || character == '\\' }) {
+		escaped, _ := json.Marshal(string(text)) // encoding a string cannot fail
+		return append(buffer, escaped...)
+	}
+	return append(append(append(buffer, '"'), text...), '"')
 }

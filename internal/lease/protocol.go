@@ -25,7 +25,7 @@ const (
 	// holdTimeout ends a lease whose holder is slow, dead or deadlocked.
 	holdTimeout = 500 * time.Millisecond
 	// contentionLifetime is how long a conflict or an announcement marks a row as contended.
-	contentionLifetime   = 10 * time.Second
+	contentionLifetime   = 30 * time.Second
 	announcementInterval = 2 * time.Second
 	// maxRequestsPerNode bounds the leases that one node holds or waits for.
 	maxRequestsPerNode = 4096

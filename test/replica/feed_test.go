@@ -56,13 +56,13 @@ func TestFeedAndTokens(t *testing.T) {
 		"CREATE TABLE items (id INT PRIMARY KEY, price DECIMAL(8,2))", "CREATE TABLE other (id INT PRIMARY KEY)",
 		"INSERT INTO items VALUES (1, 1.50), (2, NULL)", "INSERT INTO other VALUES (1)", "UPDATE items SET price = price + 1 WHERE id = 1",
 		"DELETE FROM items WHERE id = 2", "ALTER TABLE items MODIFY price VARCHAR(10)", "TRUNCATE items",
-		"ALTER TABLE items ADD COLUMN note TEXT", "INSERT INTO items VALUES (3, 'x', 'n')")
+		"ALTER TABLE items ADD COLUMN note TEXT", "INSERT INTO items VALUES (3, 'x', '\"é')")
 
 	t.Run("every cursor resumes on another node", func(t *testing.T) {
 		events := readFeed(t, first, "trade.items")
 		var actual []string
 		for index, event := range events {
-			rows, err := json.Marshal([]changefeed.Values{event.Old, event.New})
+			rows, err := json.Marshal([]json.RawMessage{event.Old, event.New})
 			require.NoError(t, err)
 			actual = append(actual, fmt.Sprint(event.Operation, " ", event.Party, " ", string(rows)))
 			require.Equal(t, events[index+1:], readFeed(t, second, "trade.items", "--cursor", event.Cursor))
@@ -75,7 +75,7 @@ func TestFeedAndTokens(t *testing.T) {
 			`truncate  [null,null]`,
 			`insert  [null,{"id":"1","price":"2.50"}]`,
 			`truncate  [null,null]`,
-			`insert party1 [null,{"id":"3","note":"n","price":"x"}]`,
+			`insert party1 [null,{"id":"3","price":"x","note":"\"é"}]`,
 		}, actual)
 		require.Contains(t, runOnNode(t, first, "feed", "trade.other", "--cursor", events[0].Cursor).Stderr, "belongs to other tables")
 		require.Contains(t, runOnNode(t, first, "feed", "trade.missing").Stderr, "is not an existing")
