@@ -85,6 +85,17 @@ func TestInvalidFilesNameTheCause(t *testing.T) {
 	}
 }
 
+func TestNotationAppliesAcrossBatches(t *testing.T) {
+	f := newFixture(t, "day DATE, amount DECIMAL(4,3)")
+	ambiguousRows := strings.Repeat("1/2/2027;1,500\n", batchBytes/20)
+	_, err := f.importFile("day;amount\n13/2/2027;0,5\n"+ambiguousRows+"2/13/2027;1", Options{})
+	require.ErrorContains(t, err, `"2/13/2027" is not a valid date in the order dmy`)
+	_, err = f.importFile("day;amount\n"+ambiguousRows+"2/13/2027;0.5", Options{})
+	require.ErrorContains(t, err, `line 2, column 2 ("amount"): "1,500" is out of range`)
+	_, err = f.importFile("day;amount\n"+strings.Repeat("x;1\n", batchCount*batchBytes), Options{})
+	require.ErrorContains(t, err, "stopped checking after line 21")
+}
+
 func parseColumn(t testing.TB, definition string) *table.Column {
 	schema, err := ddl.ParseColumnsAndKeys("CREATE TABLE t (c " + definition + ") COLLATE utf8mb4_0900_ai_ci")
 	require.NoError(t, err)

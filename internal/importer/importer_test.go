@@ -144,3 +144,12 @@ func TestServerAcceptsEveryType(t *testing.T) {
 	require.Equal(t, "18446744073709551615 1e-300 0.1 65 2027 x,y [1] 2027-01-08 11:00:00 08:30:00 4142 \\'?\x00 5",
 		f.queryText("SELECT `a``b`, b, c, d + 0, e, f, g, h, i, HEX(j), k, l FROM t"))
 }
+
+func TestOptionsResolveAmbiguousValues(t *testing.T) {
+	f := newFixture(t, "day DATE, amount DECIMAL(9,3)")
+	for _, notation := range []Notation{{".", MonthFirst}, {",", DayFirst}} {
+		f.requireImport("day;amount\n1/2/2027;1.500", Options{Notation: notation}, 1, 0)
+	}
+	f.requireImport("amount,day\n2.500,2027-03-01", Options{}, 1, 0)
+	require.Equal(t, "2027-01-02 1.500,2027-02-01 1500.000,2027-03-01 2.500", f.queryText("SELECT * FROM t ORDER BY day"))
+}

@@ -14,12 +14,13 @@ import (
 
 	"github.com/vinterhall/vinterdb/client"
 	"github.com/vinterhall/vinterdb/internal/cli"
+	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/sqlclient"
 )
 
-// maxOpenChunks lets one chunk commit while the next one executes and a third one is prepared.
-const maxOpenChunks = 3
+// maxOpenChunks lets one chunk commit while the following ones execute.
+const maxOpenChunks = 4
 
 // errRollBack ends a transaction that only tests rows.
 var errRollBack = errors.New("roll back")
@@ -158,17 +159,22 @@ func (l *loader) loadChunk(ctx context.Context, rows *chunk, previous, own chunk
 	return nil
 }
 
-// commitChunk also executes in file order, which is then the order of AUTO_INCREMENT values.
+func (l *loader) waitUntilExecutable(ctx context.Context, previous chunkProgress) error {
+	switch {
+	case l.referencesItself || l.options.UpdatesExisting: // The statement may depend on the previous rows.
+		return waitUntilClosed(ctx, previous.finished)
+	case dml.FindAutoIncrement(l.schema) >= 0: // Generated values follow the order of the file.
+		return waitUntilClosed(ctx, previous.executed)
+	}
+	return nil
+}
+
 func (l *loader) commitChunk(ctx context.Context, rows *chunk, previous, own chunkProgress) (client.Result, error) {
 	key, statement := formatKey(l.generation, rows), l.formatInsert(rows, 0, len(rows.lines))
 	markExecuted := sync.OnceFunc(func() { close(own.executed) })
 	defer markExecuted()
-	prerequisite := previous.executed
-	if l.referencesItself || l.options.UpdatesExisting { // The statement may depend on the previous rows.
-		prerequisite = previous.finished
-	}
 	result, err := l.db.RunTransactionWithKey(ctx, key, func(transaction *client.Transaction) error {
-		if err := waitUntilClosed(ctx, prerequisite); err != nil {
+		if err := l.waitUntilExecutable(ctx, previous); err != nil {
 			return err
 		} else if _, err := transaction.Exec(ctx, statement); err != nil {
 			return err

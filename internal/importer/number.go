@@ -72,8 +72,9 @@ func removeThousandsSeparators(text string) (digits string, isValid bool) {
 
 // parseNumber takes text that is not empty. It refuses to round an exact number.
 func (notation *Notation) parseNumber(columnType *table.Type, text string) (table.Value, error) {
-	if isDigits(text) {
-		return columnType.Parse(text)
+	if suffix := text[countLeadingDigits(text):]; suffix == "" ||
+		notation.DecimalMark == "." && suffix[0] == '.' && len(suffix)-1 <= int(columnType.Scale) && isDigits(suffix[1:]) {
+		return columnType.Parse(text) // Most numbers need no normalization.
 	}
 	if strings.ContainsFunc(text, func(character rune) bool { return character > '~' }) {
 		text = typographicReplacer.Replace(text)

@@ -10,14 +10,16 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/vinterhall/vinterdb/internal/cli"
 	"github.com/vinterhall/vinterdb/internal/delimited"
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
-	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 const (
 	maxReportedProblems = 20
+	batchCount          = 8
 	// maxTrackedKeys bounds the memory of the search for duplicates within the file, to about
 	// 40 MB. The server finds the remaining ones during the import.
 	maxTrackedKeys = 1 << 20
@@ -25,10 +27,10 @@ const (
 
 var totalsPattern = regexp.MustCompile(`(?i)^\s*(grand total|totals?|totalt|sum|summa|summe)\s*:?\s*$`)
 
-// validation is one pass over the file that writes nothing.
+// validation is one pass over the file that writes nothing. Batches of records are converted
+// concurrently, and their results are merged in file order.
 type validation struct {
 	*source
-	row      []table.Value
 	problems []error
 	// ambiguousNumber and ambiguousDate are the first values that were skipped for lack of a notation.
 	ambiguousNumber, ambiguousDate *fieldError
@@ -36,7 +38,6 @@ type validation struct {
 	// collision, with a probability of 2^-44 per key, does not recur.
 	keyLines  map[uint64]int
 	seed      maphash.Seed
-	key       []byte
 	lastLine  int
 	lastLabel string
 }
@@ -44,8 +45,8 @@ type validation struct {
 // validateRows sets notation and rowCount, and returns the first problems in the file.
 func (s *source) validateRows(ctx context.Context) error {
 	s.rowCount = 0
-	pass := &validation{source: s, row: make([]table.Value, len(s.schema.Columns)), keyLines: map[uint64]int{}, seed: maphash.MakeSeed()}
-	if err := s.scanRecords(ctx, pass.checkRecord); err != nil {
+	pass := &validation{source: s, keyLines: map[uint64]int{}, seed: maphash.MakeSeed()}
+	if err := pass.scanBatches(ctx); err != nil {
 		return errors.Join(append(pass.problems, err)...)
 	}
 	if number := pass.ambiguousNumber; number != nil && s.notation.DecimalMark == "" {
@@ -68,13 +69,67 @@ func (s *source) validateRows(ctx context.Context) error {
 	return cli.MarkCheckFailed(errors.Join(pass.problems...))
 }
 
-func (pass *validation) checkRecord(line int, fields []delimited.Field) error {
-	if pass.rowCount++; pass.rowCount%defaultChunkRows == 0 {
-		pass.options.Progress.Printf("Checked %d rows", pass.rowCount)
+func (pass *validation) scanBatches(ctx context.Context) error {
+	// All batches circulate between the channels, so a send never blocks.
+	free, started := make(chan *recordBatch, batchCount), make(chan *recordBatch, batchCount)
+	for range batchCount {
+		free <- &recordBatch{source: *pass.source, initialNotation: pass.notation, seed: pass.seed}
 	}
-	pass.lastLine, pass.lastLabel = line, fields[slices.IndexFunc(fields, hasContent)].Text
-	problems := pass.convertRecord(pass.row, line, fields)
-	for _, problem := range problems {
+	merger, ctx := errgroup.WithContext(ctx)
+	merger.Go(func() error {
+		defer close(free)
+		for batch := range started {
+			batch.conversion.Wait()
+			if err := pass.mergeBatch(batch); err != nil {
+				return err
+			}
+			batch.reset(pass.notation)
+			free <- batch
+		}
+		return nil
+	})
+	current := <-free
+	startBatch := func() {
+		current.conversion.Go(current.convertRecords)
+		started <- current
+	}
+	err := pass.scanRecords(ctx, func(line int, fields []delimited.Field) error {
+		if isFull := current.addRecord(line, fields); isFull {
+			startBatch()
+			if current = <-free; current == nil {
+				return context.Canceled // The merger has failed.
+			}
+		}
+		return nil
+	})
+	if current != nil {
+		startBatch()
+	}
+	close(started)
+	return cmp.Or(merger.Wait(), err)
+}
+
+func (pass *validation) mergeBatch(batch *recordBatch) error {
+	if batch.initialNotation != pass.notation { // An earlier batch has determined the notation.
+		batch.initialNotation = pass.notation
+		batch.convertRecords()
+	}
+	pass.notation = batch.notation
+	for index := range batch.records {
+		checked := &batch.records[index]
+		pass.lastLine, pass.lastLabel = checked.line, checked.fields[slices.IndexFunc(checked.fields, hasContent)].Text
+		pass.mergeRecord(checked)
+		if len(pass.problems) >= maxReportedProblems {
+			return newContentError("stopped checking after line %d", checked.line)
+		}
+	}
+	pass.rowCount += len(batch.records)
+	pass.options.Progress.Printf("Checked %d rows", pass.rowCount)
+	return nil
+}
+
+func (pass *validation) mergeRecord(checked *record) {
+	for _, problem := range checked.problems {
 		switch field, _ := errors.AsType[*fieldError](problem); {
 		case errors.Is(problem, errAmbiguousNumber):
 			pass.ambiguousNumber = cmp.Or(pass.ambiguousNumber, field)
@@ -84,30 +139,12 @@ func (pass *validation) checkRecord(line int, fields []delimited.Field) error {
 			pass.problems = append(pass.problems, problem)
 		}
 	}
-	if len(problems) == 0 {
-		pass.checkKeys(line)
-	}
-	if len(pass.problems) >= maxReportedProblems {
-		return newContentError("stopped checking after line %d", line)
-	}
-	return nil
-}
-
-func (pass *validation) checkKeys(line int) {
-	hasKey := false
-	for _, index := range pass.uniqueIndexes {
-		if slices.ContainsFunc(index.Ordinals(), func(ordinal int) bool { return pass.row[ordinal].IsNull() }) {
-			continue
-		}
-		hasKey, pass.key = true, pass.schema.AppendIndexKey(pass.key[:0], index, pass.row)
-		hash := maphash.Bytes(pass.seed, pass.key) + uint64(index.ID)
-		if firstLine, isDuplicate := pass.keyLines[hash]; isDuplicate {
-			pass.problems = append(pass.problems, fmt.Errorf("line %d has the same %q as line %d, which must be unique", line, ddl.ListColumnNames(pass.schema, index.Columns), firstLine))
+	for _, key := range checked.keys {
+		if firstLine, isDuplicate := pass.keyLines[key.hash]; isDuplicate {
+			columns := ddl.ListColumnNames(pass.schema, key.index.Columns)
+			pass.problems = append(pass.problems, fmt.Errorf("line %d has the same %q as line %d, which must be unique", checked.line, columns, firstLine))
 		} else if len(pass.keyLines) < maxTrackedKeys {
-			pass.keyLines[hash] = line
+			pass.keyLines[key.hash] = checked.line
 		}
-	}
-	if !hasKey && pass.options.UpdatesExisting {
-		pass.problems = append(pass.problems, fmt.Errorf("line %d has an empty key, so each run of --update would insert it again", line))
 	}
 }
