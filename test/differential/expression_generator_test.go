@@ -3,6 +3,7 @@ package differential
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 )
 
 // generator builds statements over few distinct values, so that conditions often match.
@@ -124,8 +125,13 @@ func (source *generator) generateScalarSubquery(outer []string) string {
 
 func (source *generator) generateSubqueryCondition(outer []string) string {
 	alias, clauses := source.generateSubquerySource(outer)
+	// Not b: MariaDB finds -1 NOT IN an unsigned column although that holds a NULL.
+	operand, candidates := source.chooseColumn(outer...), alias+source.choose(".id", ".a", ".d")
+	if strings.HasSuffix(operand, ".d") {
+		candidates += " + 0" // MariaDB rounds a decimal operand to look it up in an integer index
+	}
 	return source.choose(
 		source.chooseNegation()+"EXISTS (SELECT 1"+clauses+")",
-		source.chooseColumn(outer...)+source.chooseNegation()+"IN (SELECT "+source.chooseColumn(alias)+clauses+")",
+		operand+source.chooseNegation()+"IN (SELECT "+candidates+clauses+")",
 		source.chooseColumn(outer...)+source.chooseComparison()+source.generateScalarSubquery(outer))
 }

@@ -66,13 +66,13 @@ func queryValue[T any](t *testing.T, db *sql.DB, text string, arguments ...any) 
 	return value
 }
 
-func requireCode(t *testing.T, db *sql.DB, expected wire.Code, text string, arguments ...any) *mysql.MySQLError {
+func requireCode(t *testing.T, db *sql.DB, expected wire.Code, text string, arguments ...any) mysql.MySQLError {
 	t.Helper()
 	_, err := db.Exec(text, arguments...)
 	var actual *mysql.MySQLError
 	require.ErrorAs(t, err, &actual, "%.100s", text)
 	require.EqualValues(t, expected, actual.Number, actual.Message)
-	return actual
+	return *actual
 }
 
 // numbers is a table of the integers 1 to 1000.

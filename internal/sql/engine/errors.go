@@ -123,6 +123,11 @@ func translateError(err error) error {
 	if err == nil {
 		return nil
 	}
+	return buildClientError(err)
+}
+
+// buildClientError is translateError for an err that is not nil.
+func buildClientError(err error) *wire.Error {
 	if clientError, isTranslated := errors.AsType[*wire.Error](err); isTranslated {
 		return clientError
 	}

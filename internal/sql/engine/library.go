@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"runtime/debug"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -227,9 +228,11 @@ func (library *librarySession) GetAllSessionVariables() map[string]any {
 	return values
 }
 
+var strictCodes = []wire.Code{wire.CodeDivisionByZero, wire.CodeTruncatedValue, wire.CodeWrongValueForFunction}
+
 func (library *librarySession) Warn(warning *sql.Warning) {
 	converted := &wire.Error{Code: wire.Code(warning.Code), Message: warning.Message}
-	if library.addWarning(warning.Level, converted); library.strictErr == nil && (converted.Code == wire.CodeDivisionByZero || converted.Code == wire.CodeTruncatedValue) {
+	if library.addWarning(warning.Level, converted); library.strictErr == nil && slices.Contains(strictCodes, converted.Code) {
 		library.strictErr = converted
 	}
 }

@@ -128,7 +128,7 @@ func (session *Session) FinishStatement(err error) error {
 	if !session.IsInTransaction() {
 		session.idempotencyKey = ""
 	}
-	clientError := translateError(err).(*wire.Error)
+	clientError := buildClientError(err)
 	session.addWarning("Error", clientError)
 	session.queryInfo.RowCount.Store(-1)
 	session.updateStatus()

@@ -170,7 +170,7 @@ func joinAlternatives(conditions []sql.Expression) sql.Expression {
 // explicit escape character turns off the library's own rewriting of LIKE, which
 // ignores escapes and has no upper bound under a case-insensitive collation.
 func bindLike(ctx *sql.Context, operands []sql.Expression) (sql.Expression, error) {
-	text, pattern := convertTemporalToText(ctx, operands[0]), operands[1]
+	text, pattern := convertToText(ctx, operands[0]), operands[1]
 	like := expression.NewLike(text, pattern, expression.NewLiteral(`\`, types.LongText))
 	_, isColumn := text.(*expression.GetField)
 	literal, isLiteral := pattern.(*expression.Literal)

@@ -100,7 +100,8 @@ var replacedFunctions = map[string]func(ctx *sql.Context, name string, arguments
 	"mod": bindModulo, "round": bindRound, "greatest": bindExtremum, "least": bindExtremum, "unix_timestamp": bindUnixTimestamp,
 	"abs": bindWithCopiedDecimal, "ceil": bindWithCopiedDecimal, "ceiling": bindWithCopiedDecimal,
 	"floor": bindWithCopiedDecimal, "truncate": bindWithCopiedDecimal,
-	"repeat": limitResultSize, "space": limitResultSize, "lpad": limitResultSize, "rpad": limitResultSize, "replace": limitResultSize,
+	"repeat": bindOnText, "space": bindOnText, "lpad": bindOnText, "rpad": bindOnText, "replace": bindOnText,
+	"locate": bindOnText, "insert": bindOnText, "str_to_date": bindOnText,
 	"coalesce": bindChoice, "ifnull": bindChoice, "if": bindChoice,
 }
 
@@ -118,9 +119,9 @@ func LookUpFunction(name string) (sql.Function, bool) {
 	}}, true
 }
 
-// limitResultSize wraps a string function of the library, which would otherwise
-// allocate whatever size its arguments ask for.
-func limitResultSize(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
+// bindOnText calls a function with the text of its arguments, none of them NULL, after checking
+// the size of the result. The library would allocate whatever size the arguments ask for.
+func bindOnText(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
 	fields := make([]sql.Expression, len(arguments))
 	for index, argument := range arguments {
 		fields[index] = expression.NewGetField(index, getTextType(ctx, argument), "", false)
@@ -128,6 +129,12 @@ func limitResultSize(ctx *sql.Context, name string, arguments []sql.Expression) 
 	call, err := findBuiltIn(name).NewInstance(ctx, fields)
 	if err != nil {
 		return nil, err
+	}
+	resultType, collation := call.Type(ctx), fields[0].Type(ctx).(sql.StringType).Collation()
+	if types.IsText(resultType) {
+		resultType = fields[0].Type(ctx)
+	} else if len(arguments) > 1 {
+		collation = resolveCollation(ctx, arguments[0], arguments[1])
 	}
 	compute := func(ctx *sql.Context, values []table.Value) (table.Value, error) {
 		texts, row := make([]string, len(values)), make(sql.Row, len(values))
@@ -138,9 +145,12 @@ func limitResultSize(ctx *sql.Context, name string, arguments []sql.Expression) 
 		if size := estimateResultSize(name, texts); size > MaxStringSize {
 			return table.Value{}, newResultSizeError(size)
 		}
+		if replacement := characterFunctions[name]; replacement != nil && collation != sql.Collation_binary {
+			return replacement(texts, collation), nil
+		}
 		return Evaluate(ctx, call, row)
 	}
-	return &Function{Name: name, Arguments: arguments, ResultType: fields[0].Type(ctx), Compute: compute}, nil
+	return &Function{Name: name, Arguments: arguments, ResultType: resultType, Compute: compute}, nil
 }
 
 func newResultSizeError(size float64) error {
@@ -154,8 +164,10 @@ func estimateResultSize(name string, arguments []string) float64 {
 		return count * float64(len(arguments[0]))
 	case "replace":
 		return float64(len(arguments[0]) + strings.Count(arguments[0], arguments[1])*(len(arguments[2])-len(arguments[1])))
-	default:
+	case "space", "lpad", "rpad":
 		return count
+	default:
+		return 0
 	}
 }
 

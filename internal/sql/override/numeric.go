@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 
+	"github.com/vinterhall/vinterdb/internal/sql/sqltype"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -48,6 +49,11 @@ func bindExtremum(ctx *sql.Context, name string, arguments []sql.Expression) (sq
 	}) {
 		resultType = arguments[0].Type(ctx)
 	}
+	collation := table.CollationBinary
+	if len(arguments) > 1 && !slices.ContainsFunc(arguments, func(argument sql.Expression) bool { return !types.IsTextOnly(argument.Type(ctx)) }) {
+		collation, _ = table.LookUpCollation(resolveCollation(ctx, arguments[0], arguments[1]).Name())
+		resultType = newTextType(sqltype.ToLibraryCollation(collation))
+	}
 	if resultType == nil || len(arguments) < 2 {
 		return findBuiltIn(name).NewInstance(ctx, arguments)
 	}
@@ -56,7 +62,7 @@ func bindExtremum(ctx *sql.Context, name string, arguments []sql.Expression) (sq
 		choose = slices.MaxFunc[[]table.Value]
 	}
 	return &Function{Name: name, Arguments: arguments, ResultType: resultType, Compute: func(_ *sql.Context, values []table.Value) (table.Value, error) {
-		chosen := choose(values, func(left, right table.Value) int { return table.Compare(left, right, table.CollationBinary) })
+		chosen := choose(values, func(left, right table.Value) int { return table.Compare(left, right, collation) })
 		if resultType != types.Int64 {
 			chosen = chosen.ToDecimal()
 		}

@@ -57,6 +57,7 @@ var dateFunctions = map[string]string{ast.PlusStr: "date_add", ast.MinusStr: "da
 func rewriteNode(node ast.SQLNode) ast.SQLNode {
 	switch node := node.(type) {
 	case *ast.BinaryExpr:
+		node.Left, node.Right = convertHexNumber(node.Left), convertHexNumber(node.Right)
 		_, isLeftInterval := node.Left.(*ast.IntervalExpr)
 		_, isRightInterval := node.Right.(*ast.IntervalExpr)
 		if symbol := strings.ToLower(node.Operator); compile.ArithmeticOperators[symbol] != 0 && !isLeftInterval && !isRightInterval {
@@ -80,6 +81,9 @@ func rewriteNode(node ast.SQLNode) ast.SQLNode {
 	case *ast.ConvertExpr:
 		if strings.EqualFold(node.Type.Type, "char") || strings.EqualFold(node.Type.Type, "binary") {
 			node.Expr = injectText(node.Expr)
+		} else if strings.EqualFold(node.Type.Type, "decimal") && (node.Type.Scale == nil || string(node.Type.Scale.Val) == "0") {
+			// The library keeps every fractional digit when the scale is 0.
+			return &ast.FuncExpr{Name: ast.NewColIdent("round"), Exprs: ast.SelectExprs{&ast.AliasedExpr{Expr: node}}}
 		}
 	case *ast.ConvertUsingExpr:
 		node.Expr = injectText(node.Expr)
@@ -111,6 +115,17 @@ func rewriteInteger(literal *ast.SQLVal) ast.Expr {
 	return Inject(literal, func(*sql.Context, []sql.Expression) (sql.Expression, error) {
 		return expression.NewLiteral(value, types.Int64), nil
 	})
+}
+
+// convertHexNumber returns the number that a literal such as 0x10 is next to another number.
+// The library always reads it as a string.
+func convertHexNumber(node ast.Expr) ast.Expr {
+	if literal, isLiteral := node.(*ast.SQLVal); isLiteral && literal.Type == ast.HexNum {
+		if value, err := strconv.ParseUint(string(literal.Val), 0, 64); err == nil {
+			return rewriteInteger(ast.NewIntVal(strconv.AppendUint(nil, value, 10)))
+		}
+	}
+	return node
 }
 
 // RestoreLiteral returns the literal that RewriteTree replaced by node, or node.
@@ -148,9 +163,16 @@ func rewriteComparison(node *ast.ComparisonExpr) ast.Expr {
 		return negateIf(isNegated, Inject(positive, bindLike, node.Left, node.Right))
 	case mirroredOperators[operator] != "":
 		bind := func(ctx *sql.Context, operands []sql.Expression) (sql.Expression, error) {
+			if types.IsNumber(operands[0].Type(ctx)) {
+				operands[1] = operands[len(operands)-1]
+			}
 			return newComparison(ctx, operator, operands[0], operands[1])
 		}
-		return negateIf(isNegated, Inject(positive, bind, node.Left, node.Right))
+		operands := ast.Exprs{node.Left, node.Right}
+		if literal, isLiteral := node.Right.(*ast.SQLVal); isLiteral && literal.Type == ast.HexNum {
+			operands = append(operands, convertHexNumber(literal))
+		}
+		return negateIf(isNegated, Inject(positive, bind, operands...))
 	}
 	return node
 }

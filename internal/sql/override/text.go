@@ -14,12 +14,12 @@ import (
 // that a DATE gets a time of day, and gives every string result a binary collation.
 var stringFunctions = strings.Fields(`
 	concat concat_ws lower upper lcase ucase left right substring substr mid substring_index ltrim rtrim reverse
-	length char_length character_length locate instr strcmp quote md5 sha sha1 sha2 crc32 to_base64`)
+	length char_length character_length instr strcmp quote md5 sha sha1 sha2 crc32 to_base64 json_object json_array`)
 
-// convertTemporalToText returns any other operand unchanged.
-func convertTemporalToText(ctx *sql.Context, operand sql.Expression) sql.Expression {
-	if operandType := operand.Type(ctx); types.IsTime(operandType) || types.IsTimespan(operandType) {
-		return newCoercion(ctx, operand, newTextType(ctx.GetCollation()))
+// convertToText converts a date, time, ENUM or SET, and returns any other operand unchanged.
+func convertToText(ctx *sql.Context, operand sql.Expression) sql.Expression {
+	if operandType := operand.Type(ctx); types.IsTime(operandType) || types.IsTimespan(operandType) || getFamily(operandType) == familyMember {
+		return newCoercion(ctx, operand, getTextType(ctx, operand))
 	}
 	return operand
 }
@@ -27,7 +27,7 @@ func convertTemporalToText(ctx *sql.Context, operand sql.Expression) sql.Express
 // injectText wraps the operand of syntax that takes a string, such as CAST(... AS CHAR).
 func injectText(operand ast.Expr) ast.Expr {
 	return Inject(operand, func(ctx *sql.Context, operands []sql.Expression) (sql.Expression, error) {
-		return convertTemporalToText(ctx, operands[0]), nil
+		return convertToText(ctx, operands[0]), nil
 	}, operand)
 }
 
@@ -35,7 +35,7 @@ func injectText(operand ast.Expr) ast.Expr {
 // that collation as a column of a derived table or under an alias.
 func bindStringFunction(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
 	for index, argument := range arguments {
-		arguments[index] = convertTemporalToText(ctx, argument)
+		arguments[index] = convertToText(ctx, argument)
 	}
 	call, err := findBuiltIn(name).NewInstance(ctx, arguments)
 	if err != nil || !types.IsTextOnly(call.Type(ctx)) {
@@ -59,10 +59,10 @@ func bindChoice(ctx *sql.Context, name string, arguments []sql.Expression) (sql.
 func bindCase(ctx *sql.Context, operands []sql.Expression) (sql.Expression, error) {
 	if choice, isCase := operands[0].(*expression.Case); isCase && types.IsTextOnly(choice.Type(ctx)) {
 		for index, branch := range choice.Branches {
-			choice.Branches[index].Value = convertTemporalToText(ctx, branch.Value)
+			choice.Branches[index].Value = convertToText(ctx, branch.Value)
 		}
 		if choice.Else != nil {
-			choice.Else = convertTemporalToText(ctx, choice.Else)
+			choice.Else = convertToText(ctx, choice.Else)
 		}
 	}
 	return operands[0], nil

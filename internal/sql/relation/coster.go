@@ -7,7 +7,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/memo"
-	"github.com/dolthub/go-mysql-server/sql/sets"
 
 	"github.com/vinterhall/vinterdb/internal/state"
 )
@@ -38,7 +37,7 @@ func (coster Coster) EstimateCost(ctx *sql.Context, candidate memo.RelExpr, _ sq
 		return coster.countRows(ctx, candidate.Children()[0]), nil
 	}
 	join := joined.JoinPrivate()
-	if join.Op.IsLeftOuter() && losesCondition(ctx, join, join.Group(), map[*memo.ExprGroup]bool{}) {
+	if isReorderedWrongly(ctx, joined) {
 		return forbiddenCost, nil
 	}
 	leftCount, rightCount := coster.countRows(ctx, join.Left), coster.countRows(ctx, join.Right)
@@ -67,64 +66,33 @@ func (coster Coster) EstimateCost(ctx *sql.Context, candidate memo.RelExpr, _ sq
 	return cost - join.Left.Cost - join.Right.Cost, nil
 }
 
-// losesCondition reports whether the planner moved an outer join above an inner join of
-// group whose condition needs the outer join's right side. It drops that condition.
-func losesCondition(ctx *sql.Context, outer *memo.JoinBase, group *memo.ExprGroup, isVisited map[*memo.ExprGroup]bool) bool {
-	nullable := outer.Right.RelProps.OutputTables()
-	if tables := group.RelProps.OutputTables(); isVisited[group] || tables.SubsetOf(nullable) || !tables.Intersects(nullable) {
-		return false
-	}
-	isVisited[group] = true
-	for member := range group.Iter() {
-		if inner, isInner := member.(*memo.InnerJoin); isInner && needsTables(ctx, inner, nullable) {
-			return true
-		}
-		if _, isJoin := member.(memo.JoinRel); isJoin && slices.ContainsFunc(member.Children(), func(child *memo.ExprGroup) bool {
-			return losesCondition(ctx, outer, child, isVisited)
-		}) {
-			return true
-		}
-	}
-	return false
-}
-
-// needsTables reports whether the planner applies a condition of join only after one of
-// tables. A condition that reads nothing of one side waits for all of that side.
-func needsTables(ctx *sql.Context, join *memo.InnerJoin, tables sets.FastIntSet) bool {
-	side := join.Left.RelProps.OutputTables()
-	if !side.Intersects(tables) {
-		side = join.Right.RelProps.OutputTables()
-	}
-	return slices.ContainsFunc(join.Filter, func(condition sql.Expression) bool {
-		var read sets.FastIntSet
-		sql.Inspect(ctx, condition, func(_ *sql.Context, operand sql.Expression) bool {
-			if field, isField := operand.(*expression.GetField); isField {
-				read.Add(int(field.TableId()))
-			}
-			return true
-		})
-		return read.Intersects(tables) || !read.Intersects(side)
-	})
-}
-
-// estimate caches the result of countRows in a group's statistics.
-type estimate struct {
+// groupFacts caches results for a group of equivalent plans in the group's statistics.
+type groupFacts struct {
 	sql.Statistic
-	rowCount float64
+	rowCount          float64 // 0 until it is computed
+	outerJoinCount    int
+	hasOuterJoinCount bool
+}
+
+func getFacts(group *memo.ExprGroup) *groupFacts {
+	facts, isCached := group.RelProps.GetStats().(*groupFacts)
+	if !isCached {
+		if facts = (&groupFacts{Statistic: group.RelProps.GetStats()}); facts.Statistic != nil {
+			group.RelProps.SetStats(facts)
+		}
+	}
+	return facts
 }
 
 func (coster Coster) countRows(ctx *sql.Context, group *memo.ExprGroup) float64 {
-	if cached, isCached := group.RelProps.GetStats().(estimate); isCached {
-		return cached.rowCount
+	facts := getFacts(group)
+	if facts.rowCount == 0 {
+		facts.rowCount = math.Inf(1)
+		for member := range group.Iter() {
+			facts.rowCount = max(1, min(facts.rowCount, coster.countMemberRows(ctx, member)))
+		}
 	}
-	rowCount := math.Inf(1)
-	for member := range group.Iter() {
-		rowCount = max(1, min(rowCount, coster.countMemberRows(ctx, member)))
-	}
-	if statistic := group.RelProps.GetStats(); statistic != nil {
-		group.RelProps.SetStats(estimate{Statistic: statistic, rowCount: rowCount})
-	}
-	return rowCount
+	return facts.rowCount
 }
 
 func (coster Coster) countMemberRows(ctx *sql.Context, member memo.RelExpr) float64 {

@@ -25,11 +25,9 @@ const (
 	CodeAmbiguousColumn           Code = 1052
 	CodeUnknownColumn             Code = 1054
 	CodeNotInGroupBy              Code = 1055
-	CodeIdentifierTooLong         Code = 1059
 	CodeDuplicateColumn           Code = 1060
 	CodeDuplicateIndexName        Code = 1061
 	CodeDuplicateEntry            Code = 1062
-	CodeWrongColumnSpecifier      Code = 1063
 	CodeSyntax                    Code = 1064
 	CodeEmptyQuery                Code = 1065
 	CodeDuplicateAlias            Code = 1066
@@ -60,7 +58,6 @@ const (
 	CodeUnknownOutcome            Code = 1180
 	CodeUnknownSystemVariable     Code = 1193
 	CodeTransactionTooLarge       Code = 1197
-	CodeLockWaitTimeout           Code = 1205
 	CodeWrongArguments            Code = 1210
 	CodeConflict                  Code = 1213
 	CodePrivilegeRequired         Code = 1227
@@ -85,6 +82,7 @@ const (
 	CodeTooManyPlaceholders       Code = 1390
 	CodeAccountOperationFailed    Code = 1396
 	CodeDataTooLong               Code = 1406
+	CodeWrongValueForFunction     Code = 1411
 	CodeRowIsReferenced           Code = 1451
 	CodeNoReferencedRow           Code = 1452
 	CodeTooManyPreparedStatements Code = 1461
@@ -108,7 +106,6 @@ const (
 	CodeInvalidJSON               Code = 3140
 	CodeTLSRequired               Code = 3159
 	CodeQueryMemoryExceeded       Code = 3170
-	CodeDropReferencedTable       Code = 3730
 	CodeIncompatibleForeignKey    Code = 3780
 	CodeCheckViolated             Code = 3819
 	CodeLocalFileDisabled         Code = 3948
@@ -128,11 +125,9 @@ var sqlStates = map[Code]string{
 	CodeAmbiguousColumn:           "23000",
 	CodeUnknownColumn:             "42S22",
 	CodeNotInGroupBy:              "42000",
-	CodeIdentifierTooLong:         "42000",
 	CodeDuplicateColumn:           "42S21",
 	CodeDuplicateIndexName:        "42000",
 	CodeDuplicateEntry:            "23000",
-	CodeWrongColumnSpecifier:      "42000",
 	CodeSyntax:                    "42000",
 	CodeEmptyQuery:                "42000",
 	CodeDuplicateAlias:            "42000",
