@@ -1,0 +1,47 @@
+# Using go-mysql-server
+
+The plan was to implement the library's storage interfaces and let it execute everything. It now only plans and runs queries (463e2ed),
+with many of its operators replaced (40ff305). A wrong value that reaches the ledger is signed by every party and stays there.
+
+## Defects
+
+The first ones came from reading its source. We guessed that queries were otherwise sound. They were not: generated statements compared
+with MariaDB (6102479) kept finding more.
+
+| Area | Defect |
+|---|---|
+| Writes | `UPDATE` clamped out-of-range values and skipped changes of case. `CHECK` ran before conversion |
+| Arithmetic | `BIGINT` wrapped. `SUM`, `GREATEST` and decimal plus string used doubles. `FLOOR` modified its argument. A cast to scale 0 kept the fraction |
+| Comparisons | A literal was rounded to the column's type, also in `IN` subqueries. `NOT IN` mishandled NULL |
+| Collations | Ignored by `DISTINCT`, hash joins, `UNION`, `INTERSECT` and `EXCEPT` |
+| Aggregates | `COUNT(NULL)`, the default window frame, and `GROUP_CONCAT` with several arguments were wrong |
+| Strings | `LPAD` and `LOCATE` counted bytes. Dates and `ENUM`s became the wrong text. JSON lost the digits of large numbers |
+| Plans | Join reordering dropped conditions or outer joins. A sort was removed for an index of a join's inner side. `UNION` applied `OFFSET` before sorting |
+| Grammar | `AND CHAIN`, `SET NAMES ... COLLATE` and `PARTITION` were parsed and discarded |
+
+`internal/sql/override` replaces operators in the syntax tree before binding, so the library needs no fork. At this rate of defects,
+functions that neither the generator nor the scripts cover probably have more.
+
+MariaDB is not a perfect reference. With an index it rounds a decimal to the integer column that it is compared with, and it gave wrong
+answers for row comparisons on the NULL-extended side of a join. The generator avoids those cases.
+
+## Join planning
+
+The library assumes that an index range holds half of its table, and so scanned 100,000 rows to join ten. `relation.Coster` counts up to 200
+index entries instead. Indexes also declare their order now, which removes sorts.
+
+Times are in µs, from single short runs of `BenchmarkQueries` without the fast path. The 8-core VM had a load average of 30 to 54, so
+differences below a factor of two are noise.
+
+| Query | Library's costs (f872b45) | Ours | MariaDB |
+|---|--:|--:|--:|
+| Join from one key | 339,105 | 694 | 250 |
+| Join from a secondary index | 129,005 | 845 | 327 |
+| `IN` subquery | 133,236 | 1,050 | 285 |
+| Newest rows of a key | 9,930 | 294 | 164 |
+| Join of both whole tables | 167,803 | 159,644 | 164,218 |
+| Group 100,000 rows | 77,416 | 64,472 | 33,133 |
+| Filter 100,000 rows | 127,433 | 113,315 | 32,819 |
+| Top rows of 100,000 | 136,686 | 202,812 | 42,234 |
+
+Full scans remain up to five times slower than MariaDB's.
