@@ -5,6 +5,7 @@ package main
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -75,15 +76,20 @@ func (session *session) setOnlineAction(command *cobra.Command, action func(*aud
 	command.Flags().StringVar(&options.URL, "url", "", "HTTP address of any verifier")
 	command.Flags().StringVar(&options.Token, "token", "", "bearer token (default $VINTERDB_TOKEN)")
 	command.Flags().StringVar(&options.CAFile, "ca-file", "", "PEM `file` with the authority of the verifier's TLS certificate")
+	stallTimeout := command.Flags().Duration("timeout", auditor.DefaultStallTimeout, "fail if the verifier sends no data for this long")
 	requireFlags(command, "url")
 	session.setAction(command, func([]string) (*auditor.Report, error) {
 		if options.Token = cmp.Or(options.Token, os.Getenv("VINTERDB_TOKEN")); options.Token == "" {
 			return nil, errors.New("a token is required: set --token or VINTERDB_TOKEN")
 		}
+		if *stallTimeout <= 0 {
+			return nil, fmt.Errorf("--timeout=%s, expected a positive duration", *stallTimeout)
+		}
 		client, err := auditor.NewClient(session.trust, *options)
 		if err != nil {
 			return nil, err
 		}
+		client.StallTimeout = *stallTimeout
 		return action(client)
 	})
 }

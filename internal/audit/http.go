@@ -37,7 +37,8 @@ const (
 	writeChunkBytes        = 64 << 10
 )
 
-var errForbidden = errors.New("forbidden")
+// ErrForbidden means that a token does not cover the requested data.
+var ErrForbidden = errors.New("forbidden")
 
 // Router registers a handler behind a bearer token. *node.Runtime implements it.
 type Router interface {
@@ -87,14 +88,14 @@ func encodeResult[T any](prove func(context.Context, Query) (T, error)) func(con
 func AuthorizeTable(grant node.Grant, query *Query) error {
 	database, name, err := query.SplitTableName()
 	if err == nil && !grant.AllowsTable(database, name) {
-		return fmt.Errorf("%w: token %q does not cover table %q", errForbidden, grant.Name, query.Table)
+		return fmt.Errorf("%w: token %q does not cover table %q", ErrForbidden, grant.Name, query.Table)
 	}
 	return err
 }
 
 func authorizeAllTables(grant node.Grant, _ *Query) error {
 	if len(grant.Tables) > 0 {
-		return fmt.Errorf("%w: a replay reads every table, but token %q covers only %q", errForbidden, grant.Name, grant.Tables)
+		return fmt.Errorf("%w: a replay reads every table, but token %q covers only %q", ErrForbidden, grant.Name, grant.Tables)
 	}
 	return nil
 }
@@ -110,17 +111,33 @@ func (prover *Prover) serveRequest(target endpoint, stream *responseStream, requ
 		return err
 	}
 
+	return prover.writeResponse(target.slots, stream, request, func(ctx context.Context, output io.Writer) error {
+		return target.write(ctx, query, output)
+	})
+}
+
+// ServeDocument responds with the output or error of write, under the concurrency limit and write
+// timeout of the prover's own documents. write may read the stores: Close cancels and awaits it.
+func (prover *Prover) ServeDocument(response http.ResponseWriter, request *http.Request, contentType string, write func(context.Context, io.Writer) error) {
+	stream := &responseStream{response: response, contentType: contentType}
+	if err := prover.writeResponse(prover.documentSlots, stream, request, write); err != nil {
+		stream.reportError(err)
+	}
+}
+
+// writeResponse calls write while it holds one of slots.
+func (prover *Prover) writeResponse(slots chan struct{}, stream *responseStream, request *http.Request, write func(context.Context, io.Writer) error) error {
 	prover.requestMutex.RLock()
 	defer prover.requestMutex.RUnlock()
 	ctx, cancel := context.WithCancel(prover.lifetime)
 	defer cancel()
 	defer context.AfterFunc(request.Context(), cancel)()
 	select {
-	case target.slots <- struct{}{}:
-		defer func() { <-target.slots }()
+	case slots <- struct{}{}:
+		defer func() { <-slots }()
 	case <-ctx.Done():
 	case <-time.After(prover.source.WaitTimeout):
-		return fmt.Errorf("%w: this verifier is already serving %d such requests", ErrUnavailable, cap(target.slots))
+		return fmt.Errorf("%w: this verifier is already serving %d such requests", ErrUnavailable, cap(slots))
 	}
 	if ctx.Err() != nil {
 		return fmt.Errorf("%w: the verifier is stopping", ErrUnavailable)
@@ -128,7 +145,7 @@ func (prover *Prover) serveRequest(target endpoint, stream *responseStream, requ
 
 	defer stream.interruptWhenDone(prover.lifetime)()
 	output := bufio.NewWriterSize(stream, writeChunkBytes)
-	if err := target.write(ctx, query, output); err != nil {
+	if err := write(ctx, output); err != nil {
 		return err
 	}
 	return output.Flush()
@@ -182,19 +199,24 @@ func (stream *responseStream) Write(content []byte) (written int, err error) {
 }
 
 func (stream *responseStream) reportError(err error) {
-	statusCode := http.StatusInternalServerError
-	switch {
-	case stream.hasStarted:
+	if stream.hasStarted {
 		stream.response.Header().Set(ErrorTrailer, strconv.QuoteToASCII(err.Error()))
 		return
-	case errors.Is(err, ErrInvalidQuery):
-		statusCode = http.StatusBadRequest
-	case errors.Is(err, errForbidden):
-		statusCode = http.StatusForbidden
-	case errors.Is(err, ErrNotFound):
-		statusCode = http.StatusUnprocessableEntity // 404 means that the node is no verifier.
-	case errors.Is(err, ErrUnavailable):
-		statusCode = http.StatusServiceUnavailable
 	}
-	node.WriteError(stream.response, statusCode, err)
+	node.WriteError(stream.response, GetStatusCode(err), err)
+}
+
+// GetStatusCode returns the HTTP status for the class of err.
+func GetStatusCode(err error) int {
+	switch {
+	case errors.Is(err, ErrInvalidQuery):
+		return http.StatusBadRequest
+	case errors.Is(err, ErrForbidden):
+		return http.StatusForbidden
+	case errors.Is(err, ErrNotFound):
+		return http.StatusUnprocessableEntity // 404 means that the node is no verifier.
+	case errors.Is(err, ErrUnavailable):
+		return http.StatusServiceUnavailable
+	}
+	return http.StatusInternalServerError
 }

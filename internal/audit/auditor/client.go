@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/vinterhall/vinterdb/internal/apiclient"
 	"github.com/vinterhall/vinterdb/internal/audit"
@@ -17,9 +18,18 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
+// DefaultStallTimeout is the initial value of Client.StallTimeout.
+const DefaultStallTimeout = 2 * time.Minute
+
+// ErrStalled is wrapped by the error of a request that exceeded Client.StallTimeout.
+var ErrStalled = errors.New("the verifier is stalled")
+
 // Client requests proofs from a verifier that it does not trust. Each method verifies the response and
 // checks that it answers the query.
 type Client struct {
+	// StallTimeout limits each wait for the next bytes of a response, not its total duration.
+	StallTimeout time.Duration
+
 	trust *proof.Trust
 	api   *apiclient.Client
 }
@@ -30,13 +40,18 @@ func NewClient(trust *proof.Trust, options apiclient.Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{trust, api}, nil
+	return &Client{DefaultStallTimeout, trust, api}, nil
 }
 
 // responseBody turns an error trailer into a read error.
-type responseBody struct{ response *http.Response }
+type responseBody struct {
+	response *http.Response
+	// startStallTimer cancels the request after the stall timeout, unless the timer is stopped.
+	startStallTimer func() *time.Timer
+}
 
 func (body responseBody) Read(buffer []byte) (int, error) {
+	defer body.startStallTimer().Stop()
 	count, err := body.response.Body.Read(buffer)
 	if message := body.response.Trailer.Get(audit.ErrorTrailer); errors.Is(err, io.EOF) && message != "" {
 		err = &apiclient.StatusError{StatusCode: http.StatusInternalServerError, Message: strings.Trim(message, `"`)}
@@ -48,19 +63,28 @@ func (body responseBody) Read(buffer []byte) (int, error) {
 }
 
 // sendQuery passes the body of a successful response to consume.
-func (client *Client) sendQuery(ctx context.Context, path string, query audit.Query, consume func(io.Reader) error) error {
+func (client *Client) sendQuery(ctx context.Context, path string, query audit.Query, consume func(io.Reader) error) (err error) {
 	encoded, err := json.Marshal(query)
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer func() {
+		if cancel(nil); err != nil && errors.Is(context.Cause(ctx), ErrStalled) {
+			err = fmt.Errorf("%w: it sent no data for timeout=%s", ErrStalled, client.StallTimeout)
+		}
+	}()
+	startStallTimer := func() *time.Timer { return time.AfterFunc(client.StallTimeout, func() { cancel(ErrStalled) }) }
+	timer := startStallTimer()
 	response, err := client.api.SendRequest(ctx, http.MethodPost, path, encoded)
+	timer.Stop()
 	if refusal, isRefusal := errors.AsType[*apiclient.StatusError](err); isRefusal && refusal.StatusCode == http.StatusNotFound {
 		return fmt.Errorf("that node does not serve proofs; use the HTTP address of a running verifier: %w", err)
 	} else if err != nil {
 		return err
 	}
 	defer response.Body.Close()
-	return consume(responseBody{response})
+	return consume(responseBody{response, startStallTimer})
 }
 
 func (client *Client) fetchJSON(ctx context.Context, path string, query audit.Query) (content []byte, err error) {

@@ -111,6 +111,7 @@ func describeRows(trust *proof.Trust, document *claim.RowsDocument) (*Report, er
 	report.keyRange, report.RowCount, report.Rows = verified.Range, new(uint64(len(verified.Rows))), []Values{}
 	for _, row := range verified.Rows {
 		report.Rows = append(report.Rows, formatRow(verified.Schema, row))
+		report.rowKeys = append(report.rowKeys, row.Key)
 	}
 	return report, nil
 }
@@ -151,10 +152,12 @@ func describeChanges(trust *proof.Trust, document *claim.ChangesDocument) (*Repo
 	report := describeSubject(trust, claim.TypeChanges, verified.VerifiedSubject, fmt.Sprintf("had received %s%s from height %d on",
 		formatExactCount(len(verified.Changes), "change"), describeRange(verified.Schema, keyRange), verified.FromHeight))
 	report.keyRange, report.FromHeight, report.Changes = keyRange, verified.FromHeight, []Change{}
+	report.tableIDs = []table.ID{verified.Schema.ID}
 	isDeleted := map[string]bool{}
 	for _, change := range verified.Changes {
 		if change.IsReplacement {
 			report.addColumns(change.Schema)
+			report.tableIDs = append(report.tableIDs, change.Schema.ID)
 		}
 		origin := change.Origin
 		report.Changes = append(report.Changes, Change{

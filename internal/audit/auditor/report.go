@@ -2,6 +2,7 @@ package auditor
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -49,6 +50,10 @@ type Report struct {
 	// The question that the document answers.
 	subject  *claim.VerifiedSubject
 	keyRange claim.KeyRange
+	// rowKeys has the encoded primary key of each element of Rows.
+	rowKeys [][]byte
+	// tableIDs lists the tables whose version logs Changes covers.
+	tableIDs []table.ID
 }
 
 // Values maps column names to values in the text form of audit.AppendValue, or to nil for NULL.
@@ -93,10 +98,29 @@ func (report *Report) addSentence(format string, arguments ...any) {
 
 func (report *Report) addColumns(schema *table.Schema) {
 	for _, column := range schema.Columns {
-		if !slices.Contains(report.Columns, column.Name) {
-			report.Columns = append(report.Columns, column.Name)
-		}
+		report.addColumn(column.Name)
 	}
+}
+
+func (report *Report) addColumn(name string) {
+	if !slices.Contains(report.Columns, name) {
+		report.Columns = append(report.Columns, name)
+	}
+}
+
+// sortChanges puts the concatenated histories of several rows in ledger order. Each history lists every
+// replacement of the table; the result lists it once.
+func (report *Report) sortChanges() {
+	isListed := map[proof.Position]bool{}
+	report.Changes = slices.DeleteFunc(report.Changes, func(change Change) (isRepeated bool) {
+		if change.Operation == OperationReplaceTable {
+			isRepeated, isListed[change.Position] = isListed[change.Position], true
+		}
+		return isRepeated
+	})
+	slices.SortStableFunc(report.Changes, func(left, right Change) int {
+		return cmp.Compare(left.Position, right.Position)
+	})
 }
 
 func formatRow(schema *table.Schema, row claim.Row) Values {

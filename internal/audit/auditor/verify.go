@@ -88,8 +88,11 @@ func VerifyPath(ctx context.Context, trust *proof.Trust, path string, progress P
 	return VerifyDocument(trust, content)
 }
 
-// VerifyDocument verifies a JSON document of any type.
+// VerifyDocument verifies a JSON document of any type, or an HTML dispute bundle.
 func VerifyDocument(trust *proof.Trust, content []byte) (*Report, error) {
+	if isBundle(content) {
+		return verifyBundle(trust, content)
+	}
 	documentType, err := proof.ParseDocumentType(content)
 	if err != nil {
 		return nil, err
