@@ -125,6 +125,7 @@ func newRuntime(config Config, fs vfs.FS, logger *slog.Logger) (*Runtime, error)
 	}
 	runtime.registerCommonMetrics()
 	runtime.registerCommonEndpoints()
+	runtime.registerPeerStatus()
 	return runtime, nil
 }
 

@@ -1,10 +1,8 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/lease"
@@ -16,58 +14,24 @@ import (
 )
 
 const (
-	maxContendedKeys = 1024
 	// maxLeasesPerCommit bounds the round trips that a large transaction spends on shared leases.
 	maxLeasesPerCommit = 8
 	// handoverTimeout bounds the wait for the previous holder's write.
 	handoverTimeout = 500 * time.Millisecond
 )
 
-// contentionTracker counts the aborts of all parties by key, since the node started. When it is full it
-// keeps the half with the most aborts.
-type contentionTracker struct {
-	mutex sync.Mutex
-	keys  map[lease.RowID]*engine.ContendedKey
-}
-
-func (tracker *contentionTracker) countAbort(row lease.RowID, outcome *proof.Outcome) {
-	tracker.mutex.Lock()
-	defer tracker.mutex.Unlock()
-	if tracker.keys[row] == nil {
-		if len(tracker.keys) == maxContendedKeys {
-			for _, evicted := range tracker.sortKeys()[maxContendedKeys/2:] {
-				delete(tracker.keys, lease.NewRowID(evicted.Table, evicted.Key))
-			}
-		} else if tracker.keys == nil {
-			tracker.keys = map[lease.RowID]*engine.ContendedKey{}
-		}
-		tracker.keys[row] = &engine.ContendedKey{Table: outcome.Table, Key: slices.Clone(outcome.Key)}
+func (r *replica) ListContendedKeys() (keys []engine.ContendedKey) {
+	for _, key := range r.contention.ListKeys() {
+		keys = append(keys, engine.ContendedKey(key))
 	}
-	tracker.keys[row].AbortCount++
-	tracker.keys[row].LastPosition = outcome.WinningPosition
-}
-
-func (tracker *contentionTracker) sortKeys() (sorted []engine.ContendedKey) {
-	for _, key := range tracker.keys {
-		sorted = append(sorted, *key)
-	}
-	slices.SortFunc(sorted, func(left, right engine.ContendedKey) int {
-		return cmp.Or(cmp.Compare(right.AbortCount, left.AbortCount), cmp.Compare(right.LastPosition, left.LastPosition))
-	})
-	return sorted
-}
-
-func (r *replica) ListContendedKeys() []engine.ContendedKey {
-	r.contention.mutex.Lock()
-	defer r.contention.mutex.Unlock()
-	return r.contention.sortKeys()
+	return keys
 }
 
 func (r *replica) observeConflicts(outcomes []proof.Outcome) {
+	r.contention.CountConflicts(outcomes)
 	for index := range outcomes {
 		if outcome := &outcomes[index]; outcome.Code == proof.OutcomeConflict {
 			row := lease.NewRowID(outcome.Table, outcome.Key)
-			r.contention.countAbort(row, outcome)
 			r.leases.ObserveConflict(row)
 		}
 	}

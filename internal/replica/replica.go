@@ -14,6 +14,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/backup"
 	"github.com/vinterhall/vinterdb/internal/changefeed"
+	"github.com/vinterhall/vinterdb/internal/contention"
 	"github.com/vinterhall/vinterdb/internal/follower"
 	"github.com/vinterhall/vinterdb/internal/lease"
 	"github.com/vinterhall/vinterdb/internal/ledger"
@@ -41,7 +42,7 @@ type replica struct {
 	leases     *lease.Client
 	outcomes   *outcomeResolver
 	receipts   receiptCache
-	contention contentionTracker
+	contention contention.Tracker
 
 	view        atomic.Pointer[view]
 	viewChanged notify.Signal

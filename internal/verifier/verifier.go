@@ -12,6 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vinterhall/vinterdb/internal/audit"
+	"github.com/vinterhall/vinterdb/internal/console"
+	"github.com/vinterhall/vinterdb/internal/contention"
 	"github.com/vinterhall/vinterdb/internal/durable"
 	"github.com/vinterhall/vinterdb/internal/follower"
 	"github.com/vinterhall/vinterdb/internal/integrity"
@@ -19,6 +21,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/ledger"
 	"github.com/vinterhall/vinterdb/internal/node"
 	"github.com/vinterhall/vinterdb/internal/notify"
+	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
@@ -64,13 +67,19 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	}
 	defer func() { err = errors.Join(err, source.Close()) }()
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return source.Run(ctx, nil) })
-	group.Go(func() error { return verifySource(ctx, runtime, source) })
+	conflicts := new(contention.Tracker)
+	group.Go(func() error {
+		return source.Run(ctx, func(_ *proof.Batch, result *replay.Result) error {
+			conflicts.CountConflicts(result.Outcomes)
+			return nil
+		})
+	})
+	group.Go(func() error { return verifySource(ctx, runtime, source, conflicts) })
 	return group.Wait()
 }
 
 // verifySource countersigns and witnesses source, which the caller keeps current.
-func verifySource(ctx context.Context, runtime *node.Runtime, source *follower.Follower) (err error) {
+func verifySource(ctx context.Context, runtime *node.Runtime, source *follower.Follower, conflicts *contention.Tracker) (err error) {
 	keys, err := loadSigningKeys(runtime)
 	if err != nil {
 		return err
@@ -110,10 +119,11 @@ func verifySource(ctx context.Context, runtime *node.Runtime, source *follower.F
 	(&partyServer{shared, tally, witness}).registerServices()
 	runtime.Endpoint.Handle(recallService, tally.serveRecall)
 	runtime.HandleHTTP("POST /v1/receipts", node.ScopeAudit, integrity.NewDocumentHandler(receipts.checkDocument))
+	webConsole := console.Mount(runtime, source, prover, conflicts)
 	verifier.registerStatus()
 
 	group, ctx := errgroup.WithContext(ctx)
-	for _, run := range []func(context.Context) error{signer.run, (&gossip{shared, tally, witness, clocks}).run, submitter.run, verifier.runChecks} {
+	for _, run := range []func(context.Context) error{signer.run, (&gossip{shared, tally, witness, clocks}).run, submitter.run, verifier.runChecks, webConsole.Run} {
 		group.Go(func() error { return run(ctx) })
 	}
 	return errors.Join(group.Wait(), verifier.saveStatement())

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/contention"
 	"github.com/vinterhall/vinterdb/internal/follower"
 	"github.com/vinterhall/vinterdb/internal/integrity"
 	"github.com/vinterhall/vinterdb/internal/ledger/ledgertest"
@@ -163,7 +164,7 @@ func TestWitnessNeedsNoReplay(t *testing.T) {
 		defer source.Close()
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(func() error { return source.Subscriber.Run(ctx) })
-		group.Go(func() error { return verifySource(ctx, runtime, source) })
+		group.Go(func() error { return verifySource(ctx, runtime, source, new(contention.Tracker)) })
 		return group.Wait()
 	})
 	peer := network.startNode("party2-verifier", proof.RoleVerifier, vfs.NewMem(), waitForCancellation)

@@ -1,0 +1,81 @@
+// Login and routing. A route is "#PAGE?PARAMETERS", so every view has a link that can be shared.
+import { fetchJSON, getToken, setToken, signOut } from "./api.js";
+import { renderDisputes } from "./disputes.js";
+import { createElement, createField, createForm, createGroup, createHint, createNotice, createSubmitButton, createTitle, setChildren } from "./dom.js";
+import { timeZone } from "./format.js";
+import { renderNetwork } from "./network.js";
+import { renderTables, renderTimeline } from "./tables.js";
+import { renderActivity, renderTransaction } from "./transactions.js";
+
+// render(parameters, signal) resolves to a page's content. signal aborts when the user leaves the page.
+const pages = [
+  { name: "network", label: "Network", scope: "status", render: renderNetwork },
+  { name: "tables", label: "Tables", scope: "audit", render: renderTables },
+  { name: "row", parent: "tables", scope: "audit", render: renderTimeline },
+  { name: "transactions", label: "Transactions", scope: "audit", render: renderActivity },
+  { name: "transaction", parent: "transactions", scope: "audit", render: renderTransaction },
+  { name: "disputes", label: "Disputes", scope: "audit", render: renderDisputes },
+];
+
+const [main, navigation, account, footer] = ["main", "nav", "#account", "footer"].map((selector) => document.querySelector(selector));
+let pageController = new AbortController();
+
+function showContent(...content) {
+  setChildren(main, content);
+  main.ariaBusy = "false";
+}
+
+function showLogin(reason) {
+  pageController.abort();
+  [navigation, account, footer].forEach((element) => setChildren(element));
+  const input = createElement("input", { name: "token", type: "password", required: true, pattern: "[ -~]+", autocomplete: "off" });
+  const signIn = () => {
+    setToken(input.value.trim());
+    return showPage();
+  };
+  showContent(createGroup("card login", createForm(signIn,
+    createTitle("Sign in", "This console is read-only."),
+    Boolean(reason) && createNotice("error", reason),
+    createField("Access token", input),
+    createSubmitButton("Sign in"),
+    createHint("Ask the operator of this verifier for a token. On a local network, ", createElement("code", {}, "vinterdb dev"), " prints where to find one."))));
+  input.focus();
+}
+
+function showSession(session, allowedPages, current) {
+  setChildren(navigation, allowedPages.filter((page) => page.label).map((page) =>
+    createElement("a", { href: `#${page.name}`, "aria-current": page.name === (current.parent ?? current.name) && "page" }, page.label)));
+  setChildren(account, `${session.name} at ${session.node}`, createElement("button", { click: () => signOut() }, "Sign out"));
+  setChildren(footer, `Times are in ${timeZone}. Network ${session.network}: `, createElement("code", {}, session.network_id));
+}
+
+async function showPage() {
+  if (!getToken()) {
+    return showLogin();
+  }
+  pageController.abort();
+  pageController = new AbortController();
+  const { signal } = pageController;
+  const [name, query] = location.hash.slice(1).split("?");
+  main.ariaBusy = "true";
+  let content;
+  try {
+    const session = await fetchJSON("session");
+    signal.throwIfAborted();
+    const allowedPages = pages.filter((page) => session.scopes.includes(page.scope) || session.scopes.includes("admin"));
+    const page = pages.find((candidate) => candidate.name === name) ?? allowedPages[0] ?? pages[0];
+    showSession(session, allowedPages, page);
+    content = await page.render(new URLSearchParams(query), signal);
+  } catch (error) {
+    content = [createNotice("error", error.message), createGroup("toolbar",
+      createElement("button", { click: () => history.back() }, "Go back"), createElement("button", { click: showPage }, "Try again"))];
+  }
+  if (!signal.aborted) {
+    showContent(content);
+    scrollTo(0, 0);
+  }
+}
+
+addEventListener("hashchange", showPage);
+addEventListener("signout", (event) => showLogin(event.detail));
+showPage();

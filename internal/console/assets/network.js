@@ -1,0 +1,127 @@
+import { downloadFile, fetchJSON } from "./api.js";
+import { createChart } from "./chart.js";
+import {
+  createBadge, createCard, createElement, createForm, createGroup, createHint, createNotice, createSelect, createStaleNotice,
+  createSubmitButton, createTable, createTitle, openPage, setChildren,
+} from "./dom.js";
+import { formatCount, formatDuration, formatNumber, formatTimestamp } from "./format.js";
+
+const refreshMilliseconds = 2000;
+const lagWarningSeconds = 5;
+const windows = [["60", "Last minute"], ["600", "Last 10 minutes"], ["3600", "Last hour"], ["86400", "Last 24 hours"], ["2592000", "Last 30 days"]];
+const alarmTitles = new Map([
+  ["fork", "The ordering service signed two different histories"],
+  ["retired_key_fork", "Retired log keys signed a different history"],
+  ["rollback", "The ordering service discarded saved transactions"],
+  ["withheld", "The ordering service is withholding saved transactions"],
+  ["wrong_state", "A node signed a wrong result"],
+  ["clock_skew", "Ledger time differs from the parties' clocks"],
+  ["corrupt_state", "Stored rows were damaged or edited"],
+  ["corrupt_ledger", "The stored ledger was damaged or edited"],
+]);
+
+export async function renderNetwork(parameters, signal) {
+  const windowSeconds = parameters.get("window") ?? windows[0][0];
+  const [health, alarms, body] = [createGroup("stack"), createGroup("stack"), createGroup("stack")];
+  let shownAlarms;
+
+  async function refreshContent() {
+    const network = await fetchJSON("network", { window: windowSeconds });
+    setChildren(health, createHealthNotice(network), createStaleNotice(network.stale));
+    setChildren(body, createMetrics(network), createCharts(network, windowSeconds), createParties(network));
+    // Replacing unchanged alarms would interrupt a click or a text selection.
+    if (shownAlarms !== JSON.stringify(network.alarms)) {
+      shownAlarms = JSON.stringify(network.alarms);
+      setChildren(alarms, health, network.alarms.toReversed().map(createAlarm));
+    }
+  }
+  function scheduleRefresh() {
+    setTimeout(async () => {
+      if (!signal.aborted) {
+        await refreshContent().catch((error) => setChildren(health, createNotice("error", "The figures below are out of date. ", error.message)));
+        scheduleRefresh();
+      }
+    }, refreshMilliseconds);
+  }
+
+  await refreshContent();
+  scheduleRefresh();
+  const windowSelect = createSelect("window", windows, windowSeconds, () => openPage("network", { window: windowSelect.value }));
+  windowSelect.ariaLabel = "Period of the plots";
+  return [createTitle("Network", "The whole network as this verifier sees it, updated every 2 seconds.", windowSelect), alarms, body];
+}
+
+const isHealthy = (node) => node.reachable && node.ready && !node.stale && !node.alarm_kinds;
+
+function createHealthNotice({ nodes, alarms }) {
+  const unhealthyCount = nodes.filter((node) => !isHealthy(node)).length;
+  if (alarms.some((alarm) => !alarm.acknowledged) || nodes.some((node) => node.alarm_kinds)) {
+    return createNotice("error", "An integrity alarm is active. Tell your operator, and keep the evidence.");
+  }
+  if (unhealthyCount > 0) {
+    return createNotice("warning", `Stale or unreachable: ${unhealthyCount} of ${formatCount(nodes.length, "node")}. No reachable node reports an integrity alarm.`);
+  }
+  return createNotice("success", `All ${nodes.length} nodes are up to date. No integrity alarm is active.`);
+}
+
+function createAlarm(alarm) {
+  const downloadEvidence = () => downloadFile(`evidence-${alarm.id}.json`, `../v1/alarms/${encodeURIComponent(alarm.id)}/evidence`);
+  return createCard([alarm.acknowledged ? createBadge("info", "Acknowledged") : createBadge("error", "Alarm"), alarmTitles.get(alarm.kind) ?? alarm.kind],
+    createElement("p", {}, alarm.message),
+    createGroup("title",
+      createHint(`Kind: ${alarm.kind}. Raised ${formatTimestamp(Date.parse(alarm.raised_at) * 1000)} at height ${formatNumber(alarm.height)}.`),
+      alarm.evidence_file ? createForm(downloadEvidence, createSubmitButton("Download evidence")) : createHint("This alarm has no evidence file.")));
+}
+
+function createMetrics(network) {
+  const createMetric = (label, value, explanation) => createCard(label, createElement("strong", {}, value), createHint(explanation));
+  const meanThroughput = network.throughput.reduce((sum, point) => sum + point.per_second, 0) / network.throughput.length;
+  const median = network.latency.at(-1)?.median;
+  return createGroup("metrics",
+    createMetric("Ledger height", formatNumber(network.height), "batches of transactions so far"),
+    createMetric("Countersigned height", formatNumber(network.quorum_height), `confirmed by at least ${network.quorum} of ${network.parties.length} parties`),
+    createMetric("Transactions per second", formatNumber(meanThroughput), "average over the period"),
+    createMetric("Commit latency", median ? formatDuration(median) : "–", median ? "current median, all parties" : "no commit in the last sample"));
+}
+
+function createCharts(network, windowSeconds) {
+  const range = { start: network.time - windowSeconds * 1e6, end: network.time };
+  const createPlot = (legend, options) => createCard("",
+    createGroup("title", createElement("h2", {}, options.label),
+      createGroup("toolbar", legend.map((text, index) => createElement("span", { class: `series-${index}` }, `● ${text}`)))),
+    createChart({ ...range, ...options }));
+  return createGroup("columns",
+    createPlot(["transactions per second"], {
+      label: "Throughput", points: network.throughput, fields: ["per_second"], formatValue: formatNumber, emptyText: "No transactions in this period",
+    }),
+    createPlot(["median", "99th percentile"], {
+      label: "Commit latency", points: network.latency, fields: ["median", "p99"], formatValue: formatDuration,
+      emptyText: "No commits sampled. Latency is recorded while this page is open.",
+    }));
+}
+
+function createNodeBadge(node) {
+  const height = `height ${formatNumber(node.height)}`;
+  if (!node.reachable) {
+    return createBadge("error", `${node.name}: unreachable`);
+  }
+  if (isHealthy(node)) {
+    return createBadge("success", `${node.name}${node.leader ? " (leader)" : ""} · ${formatNumber(node.height)}`, `Up to date at ${height}`);
+  }
+  const conditions = [node.stale ? "stale" : !node.ready && "not ready", node.alarm_kinds && `alarm (${node.alarm_kinds.join(", ")})`, node.detail, height];
+  return createBadge(node.alarm_kinds ? "error" : "warning", `${node.name}: ${conditions.filter(Boolean).join(", ")}`);
+}
+
+function createParties({ parties, nodes }) {
+  const listBadges = (party) => nodes.filter((node) => node.party === party).map(createNodeBadge);
+  const createLag = (seconds) => seconds < lagWarningSeconds ? formatDuration(seconds) : createBadge("warning", `${formatDuration(seconds)} behind`);
+  return createCard("Parties and nodes",
+    createHint("Every party re-executes the ledger and countersigns the result. Its lag is the age of the oldest batch that it has not signed."),
+    createTable(["Party", "Countersigned", "Lag", "Nodes and their heights"], [
+      ...parties.map((party) => [
+        createElement("b", {}, party.party), formatNumber(party.countersigned_height),
+        party.countersigned_height > 0 ? createLag(party.lag_seconds) : createBadge("warning", "no signature"), listBadges(party.party),
+      ]),
+      ["Ordering service", "–", "–", listBadges("")],
+    ]));
+}

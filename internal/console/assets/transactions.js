@@ -1,0 +1,78 @@
+import { downloadFile, fetchJSON } from "./api.js";
+import { createChangeTable, createOperationBadge } from "./changes.js";
+import {
+  createBadge, createCard, createElement, createField, createForm, createGroup, createHint, createLink, createNotice,
+  createStaleNotice, createSubmitButton, createTable, createTitle, openPage,
+} from "./dom.js";
+import { formatNumber, formatTimestamp } from "./format.js";
+
+const abortExplanations = {
+  conflict: "Another transaction changed data that this one had read, and was ordered first.",
+  snapshot_too_old: "It read data that was too old to check for conflicts.",
+  schema_changed: "The table's definition changed while it ran.",
+  assertion_failed: "A condition that held when it ran no longer held when it was ordered.",
+  expired: "It reached the ledger after its expiry time.",
+  duplicate_request: "The same request had already been committed.",
+  submission_rejected: "Its signature or sequence number was not accepted, so its author is not established.",
+  permission_denied: "The party is not allowed to make this change.",
+  duplicate_key: "A row with the same key already existed.",
+  check_violation: "A value violated one of the table's CHECK constraints.",
+  foreign_key_parent_missing: "It referred to a row that does not exist.",
+  foreign_key_child_exists: "Other rows still refer to a row that it changed.",
+};
+
+const createTransactionLink = (position) => createLink(String(position), "transaction", { position });
+const formatParty = (party) => party || "not established";
+
+function createOutcomeBadge(outcome) {
+  return outcome === "committed" ? createBadge("success", "Committed") : createBadge("error", `Aborted: ${outcome.replaceAll("_", " ")}`);
+}
+
+export async function renderActivity() {
+  const { recent, contended_keys: contendedKeys, stale } = await fetchJSON("activity");
+  const input = createElement("input", { name: "position", type: "number", min: 1, required: true });
+  return [
+    createTitle("Transactions", "Every transaction has a numbered position in the ledger, whether it committed or aborted.",
+      createForm(() => openPage("transaction", { position: input.value }), createGroup("toolbar", createField("Position", input), createSubmitButton("Find")))),
+    createStaleNotice(stale),
+    createCard("Most contended keys",
+      createHint("The rows on which concurrent transactions conflicted most often since this verifier started."),
+      contendedKeys.length === 0 ? createElement("p", {}, "No conflicts.") : createTable(["Table", "Key", "Aborted transactions", "Last winning transaction"],
+        contendedKeys.map((entry) => [
+          entry.table, createLink(entry.key_text, "row", { table: entry.table, key: entry.key }),
+          formatNumber(entry.abort_count), createTransactionLink(entry.winning_position),
+        ]))),
+    recent.length > 0 && createCard("Newest transactions", createTable(["Position", "Time", "Party", "User", "Outcome"], recent.map((entry) =>
+      [createTransactionLink(entry.position), formatTimestamp(entry.time), formatParty(entry.party), entry.user, createOutcomeBadge(entry.outcome)]))),
+  ];
+}
+
+/** entries is an array of [term, definition]. An entry without a definition is omitted. */
+function createDefinitions(entries) {
+  return createElement("dl", {}, entries.filter(([, definition]) => definition)
+    .map(([term, definition]) => [createElement("dt", {}, term), createElement("dd", {}, definition)]));
+}
+
+export async function renderTransaction(parameters) {
+  const transaction = await fetchJSON("transaction", parameters);
+  const { position, height, outcome, abort, changes } = transaction;
+  return [
+    createTitle(`Transaction ${position}`, "Its receipt proves the position and outcome to anyone who has the genesis file.",
+      createForm(() => downloadFile(`receipt-${position}.json`, "api/receipt", { position }), createSubmitButton("Download receipt"))),
+    createCard("", createDefinitions([
+      ["Outcome", createOutcomeBadge(outcome)], ["Party", formatParty(transaction.party)], ["User", transaction.user],
+      ["Time", formatTimestamp(transaction.time)], ["Height", formatNumber(height)], ["Hash", createElement("code", {}, transaction.hash)],
+    ])),
+    abort && createCard("Why it aborted",
+      createElement("p", {}, abortExplanations[outcome], " This transaction changed nothing."),
+      createDefinitions([
+        ["Table", abort.table], ["Key", abort.key_text], ["Detail", abort.detail],
+        ["Winning transaction", abort.winning_position && createTransactionLink(abort.winning_position)],
+      ])),
+    changes.map((change) => createCard(
+      [createOperationBadge(change), createLink(`${change.table} ${change.key_text}`, "row", { table: change.table, key: change.key, height })],
+      createChangeTable(change))),
+    transaction.has_more_changes && createNotice("info", `Only the first ${changes.length} changed rows are shown.`),
+    !abort && changes.length === 0 && createNotice("info", "No changed rows to show. Transactions also define tables, users and tokens."),
+  ];
+}
