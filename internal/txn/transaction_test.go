@@ -46,6 +46,16 @@ func TestConflictScenarios(t *testing.T) {
 	}
 }
 
+func TestKeyChangeInWideTableLosesNoConcurrentUpdate(t *testing.T) {
+	database := newDatabase(t, wideColumnIDs, nil)
+	database.CommitWrites(1, database.schema, replaytest.NewInsert(database.schema, command(strings.Fields("insert 1 0 0 0 1")).getRow()...))
+	mover, updater := database.beginSession(Options{}), database.beginSession(Options{})
+	require.Equal(t, "ok", mover.runCommand("update 1 k 2"))
+	require.Equal(t, "ok", updater.runCommand("update 1 u 9"))
+	require.Equal(t, "committed", updater.runCommand("commit"))
+	require.Equal(t, "conflict", mover.runCommand("commit"))
+}
+
 func TestScanIgnoresWritesMadeAfterItOpened(t *testing.T) {
 	session := newSeededDatabase(t).beginSession(Options{})
 	require.Equal(t, "ok", session.runCommand("insert 3 30 0 0 3"))

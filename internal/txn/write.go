@@ -81,16 +81,16 @@ func (transaction *Transaction) Update(schema *table.Schema, key []byte, values 
 	if err != nil {
 		return err
 	}
+	if !schema.HasExactColumnSets() {
+		// The columns that share a bit with an assigned one are rewritten too, with their old values.
+		transaction.recordRead(write.table, write.row, write.previous, columns)
+	}
 	for _, ordinal := range schema.GetIndex(table.PrimaryIndex).Ordinals() {
 		if columns.MayContain(schema.Columns[ordinal].ID) {
 			if current, err := schema.DecodeValue(write.data, ordinal); err != nil || current != values[ordinal] {
 				return transaction.moveRow(write, values, columns)
 			}
 		}
-	}
-	if !schema.HasExactColumnSets() {
-		// The delta also rewrites the columns that share a bit with an assigned one, with their old values.
-		transaction.recordRead(write.table, write.row, write.previous, columns)
 	}
 	write.Row = transaction.cloneScratch(schema.AppendDelta(transaction.scratchBytes[:0], values, columns))
 	if len(write.Row) == 0 {

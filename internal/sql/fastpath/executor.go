@@ -155,7 +155,7 @@ func (executor *Executor) runStatement(session *engine.Session, execution *execu
 
 // releaseExecution keeps the buffers of an execution, unless they are large, and drops its references.
 func (executor *Executor) releaseExecution(used *execution) {
-	const maxRetainedValues = 1 << 14
+	const maxRetainedValues = 1 << 18
 	if cap(used.template.arguments)+cap(used.values) > maxRetainedValues {
 		return
 	}
