@@ -1,0 +1,41 @@
+// Checks of the objects that receipts and row proofs share.
+import { check, checkEqual } from './errors.mjs';
+import { Membership } from './membership.mjs';
+import { computeInclusionRoot, hashLeaf } from './merkle.mjs';
+import { CheckpointPayload, Header, ResultLeaf, StatementPayload } from './structures.mjs';
+
+/** Verifies that a majority of the log nodes signed `checkpoint`, and returns the size and root of its log tree. */
+export function verifyCheckpoint(genesis, checkpoint) {
+  const membership = new Membership(genesis, checkpoint.key_changes);
+  checkEqual('checkpoint epoch', membership.epoch, checkpoint.epoch);
+  const message = membership.encodeMessage('checkpoint', checkpoint.epoch, CheckpointPayload.encode(checkpoint));
+  membership.verifyNodeSignatures('log', message, checkpoint.signatures, membership.majority);
+  return { size: checkpoint.height, root: checkpoint.root };
+}
+
+/** Verifies that a quorum of parties signed `statement`, and returns the size and root of its log tree. */
+export function verifyStatement(genesis, statement) {
+  const membership = new Membership(genesis, statement.key_changes);
+  const { first_height: firstHeight, last_height: lastHeight } = statement;
+  checkEqual('statement epoch', membership.epoch, statement.epoch);
+  check(1n <= firstHeight && firstHeight <= lastHeight, `invalid statement interval [${firstHeight}, ${lastHeight}]`);
+  const message = membership.encodeMessage('statement', statement.epoch, StatementPayload.encode(statement));
+  const signers = membership.verifyNodeSignatures('verifier', message, statement.signatures, membership.quorum);
+  checkEqual('count of distinct signing parties', signers.length, new Set(signers.map(({ party }) => party)).size);
+  return { size: lastHeight, root: statement.log_root };
+}
+
+/** Verifies that `header` is in `logTree`, and returns the header hash. */
+export function verifyHeader(logTree, header, path) {
+  checkEqual('header format_version', 1n, header.format_version);
+  const headerHash = hashLeaf(Header.encode(header));
+  checkEqual('log root', logTree.root, computeInclusionRoot(headerHash, header.height - 1n, logTree.size, path));
+  return headerHash;
+}
+
+/** Verifies that the ResultLeaf `result` is in the result tree of a verified `statement`. */
+export function verifyResult(statement, result, path) {
+  const leafHash = hashLeaf(ResultLeaf.encode(result));
+  const root = computeInclusionRoot(leafHash, result.height - 1n, statement.last_height, path);
+  checkEqual('result root', statement.result_root, root);
+}

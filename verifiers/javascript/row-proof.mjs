@@ -1,0 +1,115 @@
+import { decodeHex, Reader, uvarint } from './encoding.mjs';
+import { check, checkEqual, checkExactlyOne, UnsupportedError } from './errors.mjs';
+import { verifyHeader, verifyResult, verifyStatement } from './ledger.mjs';
+import { computeHash, computeInclusionRoot, computeRangeRoot, Domain, hashLeaf } from './merkle.mjs';
+import { RowsDocument, TableSummary } from './structures.mjs';
+import { decodeFields, decodeSchema, formatRow } from './table.mjs';
+import { formatLedgerTime } from './values.mjs';
+
+const CATALOG_TABLE_ID = 1n;
+const SCHEMA_COLUMN_ID = 2n;
+const BITS_PER_LEAF = 2048n;
+const TOMBSTONE_FLAG = 1;
+const PREVIOUS_FLAG = 2;
+
+/** Decodes a Version. `previous` is undefined for a key's first version, and `row` for a tombstone. */
+function decodeVersion(encoded) {
+  const reader = new Reader(encoded);
+  const flags = reader.readByte();
+  check(flags <= (TOMBSTONE_FLAG | PREVIOUS_FLAG), `unknown version flags=${flags}`);
+  const version = {
+    height: reader.readUvarint(),
+    position: reader.readUvarint(),
+    previous: flags & PREVIOUS_FLAG ? reader.readUvarint() : undefined,
+    key: reader.readBytes().toString('hex'),
+    columns: reader.readVarint(),
+    row: flags & TOMBSTONE_FLAG ? undefined : reader.readBytes(),
+  };
+  reader.checkEnd('a version');
+  return version;
+}
+
+/** Returns the TableSummary of `tableId`. A table with a provable row is never absent, so absence is an error. */
+function verifyTableLookup(state, tableId, { first_index: firstIndex, leaves = [], path }) {
+  const leafHashes = leaves.map((summary) => hashLeaf(TableSummary.encode(summary)));
+  checkEqual('table root', state.table_root, computeRangeRoot(leafHashes, firstIndex, state.table_count, path));
+  const summary = leaves.find(({ table }) => table === tableId);
+  check(summary, `the lookup does not contain table=${tableId}`);
+  return summary;
+}
+
+function verifyVersion(summary, { index, encoded, path }) {
+  const root = computeInclusionRoot(hashLeaf(decodeHex(encoded)), index, summary.version_count, path);
+  checkEqual(`version root of table=${summary.table}`, summary.version_root, root);
+  return decodeVersion(decodeHex(encoded));
+}
+
+/** Verifies that the version in `rowProof` was the newest of its key at `height`, and returns it. */
+function verifyNewestVersion(summary, height, rowProof) {
+  const { index, live } = rowProof;
+  const version = verifyVersion(summary, rowProof);
+  check(version.height <= height, `version index=${index} has height=${version.height}, above ${height}`);
+  checkExactlyOne(rowProof, 'successor', 'live');
+  if (live) {
+    const bitmap = decodeHex(live.leaf);
+    const leafCount = (summary.version_count + BITS_PER_LEAF - 1n) / BITS_PER_LEAF;
+    const root = computeInclusionRoot(hashLeaf(bitmap), index / BITS_PER_LEAF, leafCount, live.path);
+    checkEqual(`bitmap root of table=${summary.table}`, summary.bitmap_root, root);
+    const bitIndex = Number(index % BITS_PER_LEAF);
+    check(bitmap[bitIndex >> 3] & (1 << (bitIndex % 8)), `the live bit of version index=${index} is 0`);
+  } else {
+    const successor = verifyVersion(summary, rowProof.successor);
+    checkEqual('previous index of the successor', index, successor.previous);
+    check(successor.height > height, `the successor has height=${successor.height}, not above ${height}`);
+  }
+  return version;
+}
+
+function verifyTime(logTree, header, { timestamp, next_batch: nextBatch }) {
+  verifyHeader(logTree, nextBatch.header, nextBatch.log_path);
+  checkEqual('height of next_batch', header.height + 1n, nextBatch.header.height);
+  check(
+    header.timestamp <= timestamp && timestamp < nextBatch.header.timestamp,
+    `timestamp=${timestamp} is outside [${header.timestamp}, ${nextBatch.header.timestamp})`,
+  );
+}
+
+/** Verifies a document of type `rows` that proves one row or its deletion, and returns what it proves. */
+export function verifyRowProof(genesis, document) {
+  if ('key_index' in document) throw new UnsupportedError('proofs with key_index (absence, ranges) are not supported');
+  RowsDocument.validate(document, '$');
+  const { height, statement, batch, time, state, range, rows = [] } = document;
+
+  const logTree = verifyStatement(genesis, statement);
+  verifyHeader(logTree, batch.header, batch.log_path);
+  checkEqual('height', batch.header.height, height);
+  if (time) verifyTime(logTree, batch.header, time);
+
+  checkEqual('state height', statement.last_height, state.height);
+  const stateDigest = computeHash(Domain.stateDigest, uvarint.encode(state.table_count), decodeHex(state.table_root));
+  verifyResult(statement, { ...state, state_digest: stateDigest }, state.result_path);
+
+  const catalog = verifyTableLookup(state, CATALOG_TABLE_ID, document.catalog);
+  const catalogRow = verifyNewestVersion(catalog, height, document.schema).row;
+  check(catalogRow, `the schema is a tombstone at height=${height}`);
+  const schema = decodeSchema(decodeFields(catalogRow).get(SCHEMA_COLUMN_ID));
+
+  checkEqual('range.index', 0n, range.index);
+  checkEqual('range.to', range.from, range.to);
+  checkEqual('row proof count', 1, rows.length);
+  const version = verifyNewestVersion(verifyTableLookup(state, schema.tableId, document.table), height, rows[0]);
+  checkEqual('row key', range.from, version.key);
+
+  const columns = schema.columns.filter((column) => !column.isHidden);
+  return {
+    height,
+    time: formatLedgerTime(batch.header.timestamp),
+    ...(time && { requested_time: formatLedgerTime(time.timestamp) }),
+    countersigned_height: statement.last_height,
+    table: `${schema.database}.${schema.name}`,
+    encoded_key: version.key,
+    columns: columns.map(({ name }) => name),
+    rows: version.row ? [formatRow(columns, version.row)] : [],
+    row_count: version.row ? 1 : 0,
+  };
+}
