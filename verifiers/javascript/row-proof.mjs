@@ -100,7 +100,6 @@ export function verifyRowProof(genesis, document) {
   const version = verifyNewestVersion(verifyTableLookup(state, schema.tableId, document.table), height, rows[0]);
   checkEqual('row key', range.from, version.key);
 
-  const columns = schema.columns.filter((column) => !column.isHidden);
   return {
     height,
     time: formatLedgerTime(batch.header.timestamp),
@@ -108,8 +107,8 @@ export function verifyRowProof(genesis, document) {
     countersigned_height: statement.last_height,
     table: `${schema.database}.${schema.name}`,
     encoded_key: version.key,
-    columns: columns.map(({ name }) => name),
-    rows: version.row ? [formatRow(columns, version.row)] : [],
+    columns: schema.columns.map(({ name }) => name),
+    rows: version.row ? [formatRow(schema.columns, version.row)] : [],
     row_count: version.row ? 1 : 0,
   };
 }

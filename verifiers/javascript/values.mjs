@@ -32,16 +32,24 @@ function formatDecimal(payload, scale) {
   return scale === 0 ? sign + digits : `${sign}${digits.slice(0, -scale)}.${digits.slice(-scale)}`;
 }
 
-function formatFloat(bits) {
-  const [value] = new Float32Array(Uint32Array.of(Number(bits)).buffer);
-  for (let digitCount = 1; digitCount < 9; digitCount++) {
-    const rounded = Number(value.toPrecision(digitCount));
-    if (Math.fround(rounded) === value) return String(rounded);
-  }
-  return String(Number(value.toPrecision(9)));
+/** Writes the shortest digits of `rounded` in the notation that the magnitude of the exact `value` selects. */
+function formatFloatingPoint(value, rounded = value) {
+  const sign = value < 0 || Object.is(value, -0) ? '-' : '';
+  const [mantissa, exponentText] = Math.abs(rounded).toExponential().split('e');
+  const exponent = Number(exponentText);
+  if (value !== 0 && (Math.abs(value) < 1e-15 || Math.abs(value) >= 1e15)) return `${sign}${mantissa}e${exponent}`;
+  if (exponent < 0) return `${sign}0.${'0'.repeat(-exponent - 1)}${mantissa.replace('.', '')}`;
+  return sign + Math.abs(rounded);
 }
 
-const formatDouble = (bits) => String(new Float64Array(BigUint64Array.of(bits).buffer)[0]);
+function formatFloat(bits) {
+  const [value] = new Float32Array(Uint32Array.of(Number(bits)).buffer);
+  let digitCount = 1;
+  while (digitCount < 9 && Math.fround(Number(value.toPrecision(digitCount))) !== value) digitCount++;
+  return formatFloatingPoint(value, Number(value.toPrecision(digitCount)));
+}
+
+const formatDouble = (bits) => formatFloatingPoint(new Float64Array(BigUint64Array.of(bits).buffer)[0]);
 
 /** Returns the text form of a field's non-NULL `payload` in `column`. */
 export function formatValue(column, payload) {
