@@ -132,13 +132,14 @@ func fitDatetime(ctx *sql.Context, columnType sql.DatetimeType, constantType sql
 	return truncated, truncated.Compare(precise.Datetime())
 }
 
+// fitString returns a string for a binary column too: the planner compares constants with ==, which panics for []byte.
 func fitString(columnType sql.StringType, text string) (nearest any, order int) {
 	maxLength := int(columnType.MaxCharacterLength())
 	switch {
 	case columnType.Type() == sqltypes.Binary && len(text) < maxLength:
-		return append([]byte(text), make([]byte, maxLength-len(text))...), 1
+		return text + string(make([]byte, maxLength-len(text))), 1
 	case types.IsBinaryType(columnType):
-		return []byte(text[:min(len(text), maxLength)]), min(cmp.Compare(maxLength, len(text)), 0)
+		return text[:min(len(text), maxLength)], min(cmp.Compare(maxLength, len(text)), 0)
 	case !utf8.ValidString(text):
 		return nil, 0
 	case len(text) > maxLength && utf8.RuneCountInString(text) > maxLength:
