@@ -22,6 +22,8 @@ const (
 	// IdleTimeout is how long either side keeps a connection on which it receives nothing.
 	IdleTimeout            = 10 * time.Second
 	membershipPollInterval = 250 * time.Millisecond
+	// A ping waits behind the submissions before it, so they extend the timeout at this rate.
+	minUploadBytesPerSecond = 1 << 20
 	// maxQueuedBytes bounds the submissions that wait for the socket. The last one may exceed it.
 	maxQueuedBytes = 32 << 20
 )
@@ -75,7 +77,13 @@ type Client struct {
 type session struct {
 	conn   *transport.Conn
 	wakeup chan struct{}
-	// queue and queuedBytes are guarded by Client.mutex.
+	// closeTimer closes conn if the log node stays silent.
+	closeTimer *time.Timer
+	// The remaining fields are guarded by Client.mutex.
+	lastReceiveTime time.Time
+	// uploadTime is the time allowed for the largest recent write. It applies until uploadEnd.
+	uploadTime  time.Duration
+	uploadEnd   time.Time
 	queue       []request
 	queuedBytes int
 }
@@ -149,7 +157,11 @@ func (session *session) wakeWriter() {
 }
 
 func (client *Client) runSession(ctx context.Context, conn *transport.Conn) error {
-	current := &session{conn: conn, wakeup: make(chan struct{}, 1)}
+	current := &session{
+		conn: conn, wakeup: make(chan struct{}, 1),
+		closeTimer: time.AfterFunc(IdleTimeout, func() { conn.Close() }), lastReceiveTime: time.Now(),
+	}
+	defer current.closeTimer.Stop()
 	ctx, cancel := context.WithCancel(ctx)
 	var writer sync.WaitGroup
 	writer.Go(func() { client.writeFrames(ctx, current) })
@@ -176,6 +188,10 @@ func (client *Client) writeFrames(ctx context.Context, current *session) {
 		}
 		client.mutex.Lock()
 		queue, pingInterval := current.queue, followerPingInterval
+		if uploadTime := time.Duration(current.queuedBytes) * time.Second / minUploadBytesPerSecond; uploadTime > current.uploadTime {
+			current.uploadTime, current.uploadEnd = uploadTime, time.Now().Add(uploadTime)
+			client.resetCloseTimer(current)
+		}
 		current.queue, current.queuedBytes = nil, 0
 		if client.leader == current {
 			pingInterval = leaderPingInterval
@@ -197,13 +213,24 @@ func (client *Client) writeFrames(ctx context.Context, current *session) {
 	}
 }
 
+// resetCloseTimer needs client.mutex.
+func (client *Client) resetCloseTimer(current *session) {
+	timeout := IdleTimeout
+	if client.leader == current {
+		timeout = leaderTimeout
+	}
+	current.closeTimer.Reset(timeout + current.uploadTime - time.Since(current.lastReceiveTime))
+}
+
 func (client *Client) readFrames(current *session) error {
 	for {
-		timeout := IdleTimeout
-		if client.getLeaderSession() == current {
-			timeout = leaderTimeout
+		client.mutex.Lock()
+		if current.lastReceiveTime = time.Now(); current.lastReceiveTime.After(current.uploadEnd) {
+			current.uploadTime = 0
 		}
-		kind, payload, err := current.conn.Receive(timeout)
+		client.resetCloseTimer(current)
+		client.mutex.Unlock()
+		kind, payload, err := current.conn.Receive(0)
 		if err != nil {
 			return err
 		}

@@ -84,7 +84,7 @@ func TestFollowsHighestTermAndKeepsOrder(t *testing.T) {
 	}
 }
 
-func TestSilentLeaderBoundsQueueAndIsDropped(t *testing.T) {
+func TestSlowUploadBoundsQueueAndKeepsLeader(t *testing.T) {
 	client, events, connections := startClient(t)
 	content := make([]byte, maxQueuedBytes)
 	require.NoError(t, connections[0].Send(KindStatus, Status{1, true}.Encode()))
@@ -94,6 +94,13 @@ func TestSilentLeaderBoundsQueueAndIsDropped(t *testing.T) {
 		err = client.Submit(0, content)
 	}
 	require.ErrorIs(t, err, ErrOverloaded)
+	require.Never(t, func() bool { return !client.HasLeader() }, 2*leaderTimeout, leaderPingInterval)
+}
+
+func TestSilentLeaderIsDropped(t *testing.T) {
+	client, events, connections := startClient(t)
+	require.NoError(t, connections[0].Send(KindStatus, Status{1, true}.Encode()))
+	require.Equal(t, Event{Kind: EventLeaderChanged}, <-events)
 	require.Equal(t, Event{Kind: EventLeaderLost}, <-events)
 	require.False(t, client.HasLeader())
 }

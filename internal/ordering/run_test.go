@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -54,6 +55,7 @@ func TestRefusesInvalidSubmissions(t *testing.T) {
 		"the maxima are":                party.signSubmission(limits.MaxSubmissionTransactions+1, 0).Encoded,
 	} {
 		require.NoError(t, party.client.Submit(7, encoded))
+		require.Eventually(t, func() bool { return len(party.rejections) > 0 }, clustertest.Timeout, time.Millisecond, expected)
 		event := <-party.rejections
 		require.EqualValues(t, 7, event.ID)
 		require.ErrorIs(t, event.Err, logclient.ErrInvalid)

@@ -125,6 +125,8 @@ func (node *Node) recordContact(sender proof.NodeID, messageType raftpb.MessageT
 	switch messageType {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		node.election.deadline, node.election.leaderlessTermCount = node.now+leaderLease, 0
+	case raftpb.MsgForgetLeader:
+		node.scheduleCampaign()
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if node.leadership != nil {
 			node.leadership.getFollower(sender).activeUntil = node.now + followerActivityTimeout

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/vinterhall/vinterdb/proof"
@@ -16,6 +17,9 @@ const (
 	// quorumCheckTicks is the period in which a leader must hear from a majority, or it steps down.
 	quorumCheckTicks        = 5
 	followerActivityTimeout = leaderLease
+	// maxUnconfirmedTicks ends the term of a leader that can send but not receive. Its heartbeats renew
+	// the followers' leases, and the library's check can take two periods.
+	maxUnconfirmedTicks = 4
 	// HandoverTimeout bounds one attempt to transfer the leadership.
 	HandoverTimeout = quorumCheckTicks * tickInterval
 	// checkpointTimeout is how long a leader whose followers answer may fail to produce a checkpoint.
@@ -26,6 +30,8 @@ const (
 type leadership struct {
 	nextTick  time.Duration
 	followers map[proof.NodeID]*follower
+	// unconfirmedTickCount is the number of rounds of heartbeats since the last confirmation.
+	unconfirmedTickCount int
 	// transferee is the node to which the leadership is being transferred, or 0.
 	transferee proof.NodeID
 	// uncheckpointed holds the batches of this term above the checkpoint, in order.
@@ -82,9 +88,11 @@ func (node *Node) advanceLeadership() time.Duration {
 func (node *Node) tickLeader() {
 	leadership := node.leadership
 	if len(leadership.uncheckpointed) > 0 && node.now >= leadership.progressDeadline && len(node.voters.peers) > 0 {
-		node.logger.Warn("resigning: no checkpoint was formed", "timeout", checkpointTimeout, "height", node.log.CheckpointHeight())
-		node.election.ignoredUntil[node.config.Self] = node.now + faultyLeaderTimeout
-		node.startRaft()
+		node.resign("no checkpoint was formed", faultyLeaderTimeout)
+		return
+	}
+	if leadership.unconfirmedTickCount >= maxUnconfirmedTicks {
+		node.resign("no majority answers", leaderLease)
 		return
 	}
 	leadership.nextTick = node.now + tickInterval
@@ -92,9 +100,18 @@ func (node *Node) tickLeader() {
 	leadership.transferee = proof.NodeID(node.raft.BasicStatus().LeadTransferee)
 	node.processRaftOutput()
 	if node.leadership != nil && node.hasCheckpointInTerm() {
+		leadership.unconfirmedTickCount++
 		node.requestConfirmation()
 		node.processRaftOutput()
 	}
+}
+
+// resign makes the leader a follower that does not campaign for campaignDelay, and ends its leases.
+func (node *Node) resign(reason string, campaignDelay time.Duration) {
+	node.logger.Warn("resigning as the leader", "reason", reason, "height", node.log.CheckpointHeight())
+	node.election.ignoredUntil[node.config.Self] = node.now + campaignDelay
+	node.broadcast(&RaftMessage{Type: raftpb.MsgForgetLeader, Term: node.hardState.Term, epoch: node.getMembership().Epoch})
+	node.startRaft()
 }
 
 // requestConfirmation starts a round of heartbeats that ends in publishHeartbeat.
@@ -104,6 +121,7 @@ func (node *Node) requestConfirmation() {
 
 func (node *Node) publishHeartbeat(confirmation raft.ReadState) {
 	if node.leadership != nil {
+		node.leadership.unconfirmedTickCount = 0
 		node.environment.PublishHeartbeat(Heartbeat{
 			Term: node.hardState.Term, Height: node.log.CheckpointHeight(),
 			ConfirmedAt: time.Duration(binary.BigEndian.Uint64(confirmation.RequestCtx)),

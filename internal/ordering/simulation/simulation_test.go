@@ -107,6 +107,14 @@ func TestCommitsResume(t *testing.T) {
 		{"first start", 1500 * time.Millisecond, nil},
 		{"power loss", 2 * time.Second, (*host).losePower},
 		{"process crash", 2 * time.Second, func(h *host) { h.crashProcess(); h.closeConnections() }},
+		{"leader cannot receive", 2 * time.Second, func(h *host) {
+			h.world.judgeMessage = func(_, receiver *host, _ consensus.Message) verdict {
+				if receiver == h {
+					return drop
+				}
+				return deliver
+			}
+		}},
 		{"handover", 300 * time.Millisecond, func(h *host) { h.handleInput(func(core *consensus.Node) { core.PrepareStop() }) }},
 	} {
 		t.Run(test.name, func(t *testing.T) {
