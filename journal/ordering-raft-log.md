@@ -45,3 +45,17 @@ All were liveness bugs, fixed in 077356d. The tests on real processes passed wit
 | The same leader was elected and refused forever | With two clock samples it trusted its own, an hour ahead. Its refused batch made its log the longest | Vote requests carry the unconfirmed timestamp; of two contradicting clocks the earlier wins unless it is behind the ledger |
 | No candidate met the vote floor | The batch that ends a joint configuration reached only the removed node, which cannot campaign | That batch is not sent to it |
 | The second successor of a single log node never started | It knew only the genesis node and itself | The membership file also yields its predecessors |
+
+With those fixes, seeds 1 to 10,000 passed: 273,862 stops, 46,786 restored disks, 33,192 partitions, 4,056
+replaced log nodes and 1,324,386 transactions. After the change below, seeds 1 to 1,000 were run again.
+
+## A leader that can send but not receive
+
+The fault suite measured 2.4 s without commits: such a leader's heartbeats renew the leases until the
+library's quorum check fires. Simulated time until the next commit, 1,000 seeds, in ms:
+
+| Change, each on top of the previous one | Median | p99 | Maximum |
+|---|--:|--:|--:|
+| Resign after four unconfirmed rounds, then campaign | 1181 | 1825 | 2904 |
+| Announce the resignation instead of campaigning, because the others yielded to that campaign | 1030 | 1811 | 2045 |
+| Followers ignore its appends that arrive after the resignation | 1026 | 1181 | 1270 |

@@ -126,6 +126,8 @@ func (node *Node) recordContact(sender proof.NodeID, messageType raftpb.MessageT
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		node.election.deadline, node.election.leaderlessTermCount = node.now+leaderLease, 0
 	case raftpb.MsgForgetLeader:
+		// An append that the resignation has overtaken must not renew the lease.
+		node.election.ignoredUntil[sender] = max(node.election.ignoredUntil[sender], node.now+leaderLease)
 		node.scheduleCampaign()
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if node.leadership != nil {
