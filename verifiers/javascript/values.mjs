@@ -42,11 +42,21 @@ function formatFloatingPoint(value, rounded = value) {
   return sign + Math.abs(rounded);
 }
 
+/** JavaScript has no shortest form for binary32, so this tries both neighbors at each digit count. */
 function formatFloat(bits) {
   const [value] = new Float32Array(Uint32Array.of(Number(bits)).buffer);
-  let digitCount = 1;
-  while (digitCount < 9 && Math.fround(Number(value.toPrecision(digitCount))) !== value) digitCount++;
-  return formatFloatingPoint(value, Number(value.toPrecision(digitCount)));
+  const magnitude = Math.abs(value);
+  const [digits, exponent] = magnitude.toExponential(100).replace('.', '').split('e');
+  for (let digitCount = 1; digitCount <= 9; digitCount++) {
+    const lower = Number(digits.slice(0, digitCount));
+    const remainder = Number(`0.${digits.slice(digitCount)}`);
+    const isUpperNearer = remainder > 0.5 || (remainder === 0.5 && lower % 2 === 1);
+    const rounded = (isUpperNearer ? [lower + 1, lower] : [lower, lower + 1])
+      .map((coefficient) => Number(`${coefficient}e${exponent - digitCount + 1}`))
+      .find((candidate) => Math.fround(candidate) === magnitude);
+    if (rounded !== undefined) return formatFloatingPoint(value, rounded);
+  }
+  throw new RangeError(`FLOAT bits=${bits} are not a finite number`);
 }
 
 const formatDouble = (bits) => formatFloatingPoint(new Float64Array(BigUint64Array.of(bits).buffer)[0]);

@@ -1,0 +1,153 @@
+// Package vectors_test checks that the JavaScript verifier agrees with the Go verifier.
+package vectors_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/cli"
+	"github.com/vinterhall/vinterdb/internal/cluster"
+	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
+)
+
+type report map[string]any
+
+func runJavaScriptVerifier(t *testing.T, paths ...string) clustertest.CommandResult {
+	t.Helper()
+	script := filepath.Join(clustertest.FindModuleRoot(t), "verifiers", "javascript", "cli.mjs")
+	command := exec.CommandContext(t.Context(), clustertest.RequireProgram(t, "node"), append([]string{script}, paths...)...)
+	var stderr strings.Builder
+	command.Stderr = &stderr
+	stdout, err := command.Output()
+	require.NotNil(t, command.ProcessState, "start node: %v", err)
+	return clustertest.CommandResult{Stdout: string(stdout), Stderr: stderr.String(), ExitCode: command.ProcessState.ExitCode()}
+}
+
+func getVectorPath(t *testing.T, name string) string {
+	return filepath.Join(clustertest.FindModuleRoot(t), "proof", "testdata", name+".json")
+}
+
+func isSupportedVector(name string) bool {
+	return strings.HasPrefix(name, "receipt-") || strings.HasPrefix(name, "row-")
+}
+
+func parseReport(t *testing.T, result clustertest.CommandResult) (parsed report) {
+	t.Helper()
+	require.Equal(t, cli.ExitSuccess, result.ExitCode, result.Stderr)
+	require.NoError(t, json.Unmarshal([]byte(result.Stdout), &parsed))
+	return parsed
+}
+
+// requireEqualReports compares all members except those that only one verifier prints.
+func requireEqualReports(t *testing.T, expected, actual report) {
+	t.Helper()
+	delete(expected, "summary")
+	delete(actual, "encoded_key")
+	delete(actual, "requested_time")
+	require.Equal(t, expected, actual)
+}
+
+func TestVectors(t *testing.T) {
+	encoded, err := os.ReadFile(getVectorPath(t, "expected"))
+	require.NoError(t, err)
+	var expected struct {
+		Valid   map[string]report
+		Invalid map[string]string
+	}
+	require.NoError(t, json.Unmarshal(encoded, &expected))
+	require.Contains(t, expected.Valid, "receipt-committed")
+	require.Contains(t, expected.Invalid, "row-altered")
+	genesisPath := getVectorPath(t, "genesis")
+
+	for name, expectedReport := range expected.Valid {
+		if isSupportedVector(name) {
+			t.Run("valid/"+name, func(t *testing.T) {
+				result := runJavaScriptVerifier(t, genesisPath, getVectorPath(t, "valid/"+name))
+				requireEqualReports(t, expectedReport, parseReport(t, result))
+			})
+		}
+	}
+	for name := range expected.Invalid {
+		if isSupportedVector(name) {
+			t.Run("invalid/"+name, func(t *testing.T) {
+				result := runJavaScriptVerifier(t, genesisPath, getVectorPath(t, "invalid/"+name))
+				require.Equal(t, cli.ExitCheckFailed, result.ExitCode, result.Stderr)
+				// Node.js also exits with 1 on an uncaught exception, which does not name the document.
+				require.Contains(t, result.Stderr, name+".json: ")
+				require.Empty(t, result.Stdout)
+			})
+		}
+	}
+}
+
+func TestUsageErrorsAreNotFailedChecks(t *testing.T) {
+	genesisPath, receiptPath := getVectorPath(t, "genesis"), getVectorPath(t, "valid/receipt-committed")
+	for expectedMessage, paths := range map[string][]string{
+		"usage":                        {genesisPath},
+		"no such file":                 {genesisPath, getVectorPath(t, "absent")},
+		"genesis: unknown member":      {receiptPath, genesisPath},
+		"key_index":                    {genesisPath, getVectorPath(t, "valid/range-absent")},
+		"'statement' is not supported": {genesisPath, getVectorPath(t, "valid/statement")},
+	} {
+		result := runJavaScriptVerifier(t, paths...)
+		require.Equal(t, cli.ExitError, result.ExitCode, result.Stderr)
+		require.Contains(t, result.Stderr, expectedMessage)
+	}
+}
+
+// TestDocumentsFromRunningNetwork covers the column types and fill values that the vectors lack.
+func TestDocumentsFromRunningNetwork(t *testing.T) {
+	clustertest.RequireProgram(t, "node")
+	network := clustertest.Start(t, cluster.Options{Topology: clustertest.SmallTopology})
+	database, verifier := network.OpenDB("party1-replica1"), network.GetNode("party2-verifier")
+	database.SetMaxOpenConns(1)
+	for _, statement := range []string{
+		`CREATE TABLE samples (id BIGINT PRIMARY KEY, quantity BIGINT UNSIGNED, amount DECIMAL(50,4), ratio FLOAT,
+			weight DOUBLE, code CHAR(4), note TEXT, digest BINARY(3), due_date DATE, duration TIME(3), created DATETIME(6),
+			updated TIMESTAMP(2) NULL, vintage YEAR, grade ENUM('a','b'), tags SET('x','y','z'), flags BIT(9), details JSON)`,
+		`INSERT INTO samples VALUES (-300, 18446744073709551615, -123456789012345678901234567890.5, 0.1, 1e21, 'a', 'Åsa "😀"',
+			x'01', '0001-01-01', '-838:59:58.12', '1969-12-31 23:59:59.000001', '2030-01-01 00:00:00.25', 2020, 'b', 'x,z', 257,
+			'{"a": [1.50]}')`,
+		`INSERT INTO samples (id, amount, ratio, weight) VALUES (1, -0.01, 1e15, 1e15), (2, 0, 1048576.25, -1e-7),
+			(3, 1, -0e0, 9e-16), (4, 1, 1, 1)`,
+		`ALTER TABLE samples ADD fee DECIMAL(5,2) DEFAULT 1.5 FIRST, ADD kind ENUM('p','q') DEFAULT 'q', DROP code`,
+		`DELETE FROM samples WHERE id = 4`,
+	} {
+		_, err := database.Exec(statement)
+		require.NoError(t, err, statement)
+	}
+
+	documentPath := filepath.Join(t.TempDir(), "document.json")
+	compareVerifiers := func(auditArguments ...string) report {
+		auditArguments = append(auditArguments, "--genesis", network.GenesisFile, "--json")
+		expected := parseReport(t, clustertest.RunCommand(t, "vinterdb-audit", auditArguments...))
+		requireEqualReports(t, expected, parseReport(t, runJavaScriptVerifier(t, network.GenesisFile, documentPath)))
+		return expected
+	}
+	compareReceipt := func(query string) report {
+		var encoded []byte
+		require.NoError(t, database.QueryRow(query).Scan(&encoded))
+		require.NoError(t, os.WriteFile(documentPath, encoded, 0o600))
+		return compareVerifiers("verify", documentPath)
+	}
+
+	receipt := compareReceipt("SELECT LAST_RECEIPT()")
+	clustertest.WaitUntil(t, func() error {
+		if compareReceipt(fmt.Sprintf("SELECT LEDGER_RECEIPT(%v)", receipt["position"]))["countersigned_height"] == nil {
+			return fmt.Errorf("position=%v is not countersigned", receipt["position"])
+		}
+		return nil
+	})
+	for key, expectedRowCount := range map[string]int{"-300": 1, "1": 1, "2": 1, "3": 1, "4": 0} {
+		actual := compareVerifiers("prove", "--url", verifier.HTTPURL, "--token", verifier.Token, "--table", "trade.samples",
+			"--key="+key, "--height", fmt.Sprint(receipt["height"]), "--output", documentPath)
+		require.Len(t, actual["rows"], expectedRowCount, "key=%s", key)
+	}
+}
