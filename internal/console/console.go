@@ -4,6 +4,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"embed"
 	"encoding/json"
@@ -47,7 +48,7 @@ func Mount(runtime *node.Runtime, source *follower.Follower, prover *audit.Prove
 	console := &Console{runtime, source, prover, conflicts, newMonitor(runtime)}
 	runtime.HandleHTTP("GET /{$}", node.ScopePublic, http.RedirectHandler(Path, http.StatusFound))
 	console.handleHTTP("{file...}", node.ScopePublic, func(response http.ResponseWriter, request *http.Request) {
-		http.ServeFileFS(response, request, assets, "assets/"+request.PathValue("file"))
+		http.ServeFileFS(response, request, assets, "assets/"+cmp.Or(request.PathValue("file"), "index.html"))
 	})
 	console.handleHTTP("api/session", node.ScopePublic, console.serveSession)
 	console.handleAPI("network", node.ScopeStatus, jsonContentType, encodeJSON(console.describeNetwork))
