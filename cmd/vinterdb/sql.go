@@ -83,5 +83,6 @@ func newSQLCommand() *cobra.Command {
 		}
 		return shell.RunScript(command.Context(), command.InOrStdin())
 	}
+	addExportFlags(command)
 	return command
 }

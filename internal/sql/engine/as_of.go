@@ -29,6 +29,9 @@ func rewriteAsOf(node ast.SQLNode) error {
 
 func bindAsOf(ctx *sql.Context, operands []sql.Expression) (sql.Expression, error) {
 	session := getSession(ctx)
+	if session.isExport() {
+		return nil, ErrNoLedger
+	}
 	height := session.getHeight()
 	// A statement that is being prepared has no parameter values, and describes the current table.
 	if session.current.ParameterCount == 0 || session.bindings != nil {

@@ -69,6 +69,9 @@ type Config struct {
 	PartySecret []byte
 	// QueryMemoryLimit bounds the estimated memory of one statement, in bytes. 0 selects the default.
 	QueryMemoryLimit int64
+	// ExportHeight, unless 0, means that the store holds exported tables of that ledger height.
+	// The store's own heights then have no meaning, so writes and history are refused.
+	ExportHeight proof.Height
 }
 
 // Engine holds what the sessions of a node share. It is safe for concurrent use.
@@ -78,6 +81,8 @@ type Engine struct {
 	analyzer   *analyzer.Analyzer
 	accounts   *accountStore
 	memoryPool override.MemoryPool
+	// exportHeight is Config.ExportHeight.
+	exportHeight proof.Height
 
 	mutex       sync.RWMutex // protects the maps
 	sessions    map[uint32]*Session
@@ -91,7 +96,7 @@ func New(config Config, logger *slog.Logger) (*Engine, error) {
 		return nil, err
 	}
 	engine := &Engine{
-		node: config.Node, logger: logger, accounts: accounts,
+		node: config.Node, exportHeight: config.ExportHeight, logger: logger, accounts: accounts,
 		analyzer: analyzer.NewBuilder(provider{}).AddOverrides(sql.EngineOverrides{Builder: sql.BuilderOverrides{Parser: viewParser{sql.DefaultMySQLParser}}}).Build(),
 		sessions: map[uint32]*Session{}, definitions: map[*table.Schema]*relation.Definition{},
 	}

@@ -59,6 +59,9 @@ func (definition ledgerFunction) describe(name string) sql.Function {
 			arguments = []sql.Expression{expression.NewTrue()}
 		}
 		compute := func(ctx *sql.Context, values []table.Value) (table.Value, error) {
+			if getSession(ctx).isExport() && !isDefinedOnExport(name) {
+				return table.Value{}, ErrNoLedger
+			}
 			return definition.compute(getSession(ctx), values)
 		}
 		return &override.Function{Name: name, Arguments: arguments, ResultType: definition.resultType, Compute: compute}, nil

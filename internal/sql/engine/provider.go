@@ -30,6 +30,8 @@ func (provider) Database(ctx *sql.Context, name string) (sql.Database, error) {
 		return nil, session.CheckTablePrivilege(account.Select, name, "")
 	case stored != nil:
 		return database{name: stored.Name, collation: stored.Collation}, nil
+	case strings.EqualFold(name, catalog.SystemDatabase) && session.isExport():
+		return nil, ErrNoLedger
 	case strings.EqualFold(name, catalog.SystemDatabase):
 		return ledgerdb.Database{}, nil
 	case session.current.ReadsHistory || name == session.database:
@@ -60,7 +62,10 @@ func (provider) Function(_ *sql.Context, _, name string) (sql.Function, bool) {
 	return override.LookUpFunction(name)
 }
 
-func (provider) TableFunction(_ *sql.Context, name string) (sql.TableFunction, bool) {
+func (provider) TableFunction(ctx *sql.Context, name string) (sql.TableFunction, bool) {
+	if getSession(ctx).isExport() {
+		return nil, false
+	}
 	return ledgerdb.LookUpTableFunction(strings.ToLower(name))
 }
 

@@ -24,6 +24,9 @@ func (session *Session) updateStatus() {
 // getHeight returns the height that the statement reads. A row lock can raise it
 // during the statement.
 func (session *Session) getHeight() proof.Height {
+	if session.isExport() {
+		return session.engine.exportHeight
+	}
 	if session.transaction != nil {
 		return session.transaction.Height()
 	}

@@ -67,7 +67,7 @@ func (session *Session) IsInTransaction() bool {
 }
 
 func (session *Session) isReadOnly() bool {
-	return session.accessMode == ast.TxReadOnly || session.accessMode == "" && session.isReadOnlyByDefault
+	return session.isExport() || session.accessMode == ast.TxReadOnly || session.accessMode == "" && session.isReadOnlyByDefault
 }
 
 // beginRead waits for the party's acknowledged writes, and reloads the user's account.
