@@ -12,8 +12,8 @@ import (
 func (session *session) newVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify PATH",
-		Short: "Check a receipt, proof or evidence file, or an export directory, offline",
-		Long:  "Check a receipt, proof or evidence file, or an export directory, offline, and print what it proves.\nExit code 0 means that it is authentic, also for evidence of misbehavior.",
+		Short: "Check a receipt, proof, dispute bundle or evidence file, or an export directory, offline",
+		Long:  "Check a receipt, proof, dispute bundle or evidence file, or an export directory, offline, and print what it proves.\nExit code 0 means that it is authentic, also for evidence of misbehavior.",
 		Args:  cobra.ExactArgs(1),
 	}
 	var expectedOutcome proof.Status
