@@ -33,6 +33,8 @@ type chunk struct {
 	digest []byte
 	// generatesIDs says that a row needs an AUTO_INCREMENT value.
 	generatesIDs bool
+	// conditions has an SQL condition that matches each of the first sampleRowCount rows.
+	conditions []string
 }
 
 // formatInsert returns the statement for the rows [start, end) of rows.
@@ -78,6 +80,9 @@ func (s *source) scanChunks(ctx context.Context, visit func(*chunk) error) error
 		current.tuples = append(current.tuples, "),"...)
 		current.offsets, current.lines = append(current.offsets, len(current.tuples)), append(current.lines, line)
 		current.generatesIDs = current.generatesIDs || autoIncrement >= 0 && row[autoIncrement].IsNull()
+		if len(current.conditions) < sampleRowCount {
+			current.conditions = append(current.conditions, s.formatCondition(row))
+		}
 		if len(current.lines) < cmp.Or(s.options.chunkRows, defaultChunkRows) && len(current.tuples) < chunkBytes {
 			return nil
 		}

@@ -97,10 +97,26 @@ func TestResumeImportsEachRowOnce(t *testing.T) {
 	f.requireImport(content, Options{}, 95, 0)
 }
 
+func TestRemovedRowsAreNotSkipped(t *testing.T) {
+	f, content := newFixture(t, "n INT, previous INT"), formatSequence(25)
+	f.requireImport(content, Options{}, 25, 0)
+	f.execute("DELETE FROM t")
+	f.requireImport("n\n100", Options{}, 1, 0)
+	_, err := f.importFile(content, Options{})
+	require.ErrorContains(t, err, "changed or removed")
+	f.execute("CREATE UNIQUE INDEX by_n ON t (n)")
+	f.requireImport(content, Options{}, 25, 0)
+	f.requireImport(content, Options{}, 0, 25)
+
+	f.node.IsStale.Store(true)
+	_, err = f.importFile(content, Options{})
+	require.ErrorContains(t, err, "stale")
+}
+
 func TestResumeAfterCorrectingRejectedRow(t *testing.T) {
 	f, content := newFixture(t, "n INT, previous INT, CONSTRAINT allowed CHECK (n <> 37)"), formatSequence(95)
 	_, err := f.importFile(content, Options{})
-	require.Regexp(t, `line 38: .*'allowed'.*\nThe 30 rows up to line 31 are imported`, err)
+	require.Regexp(t, `line 38: .*'allowed'.*\nAt least the 30 rows up to line 31 are imported`, err)
 	require.Equal(t, "30 30 30", f.queryText(summaryQuery))
 	content = strings.Replace(content, "37,36\n", "", 1)
 	f.requireImport(content, Options{IsDryRun: true}, 64, 30)

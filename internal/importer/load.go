@@ -3,11 +3,9 @@ package importer
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -15,7 +13,6 @@ import (
 	"github.com/vinterhall/vinterdb/client"
 	"github.com/vinterhall/vinterdb/internal/cli"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/sqlclient"
 )
 
@@ -87,51 +84,11 @@ func (l *loader) describeFailure(err error) error {
 	case l.options.IsDryRun:
 		return err
 	case committedCount > 0:
-		return fmt.Errorf("%w\nThe %d rows up to line %d are imported. Leave them in the file unchanged, and repeat the command (without --restart) to continue", err, committedCount, l.lastLine)
-	case errors.As(err, new(*client.UnknownOutcomeError)):
+		return fmt.Errorf("%w\nAt least the %d rows up to line %d are imported. Leave them in the file unchanged, and repeat the command (without --restart) to continue", err, committedCount, l.lastLine)
+	case errors.As(err, new(*client.UnknownOutcomeError)), errors.Is(err, context.Canceled):
 		return fmt.Errorf("%w\nRepeat the command (without --restart) to continue", err)
 	}
 	return fmt.Errorf("%w\nNothing was imported", err)
-}
-
-func formatKey(generation string, rows *chunk) string {
-	return fmt.Sprintf("import/v1/%s/%x", generation, rows.digest)
-}
-
-// chooseGeneration continues the newest import that began with the same chunk. It starts another
-// one if the user asks for that, or if the table has been emptied since.
-func (l *loader) chooseGeneration(ctx context.Context, first *chunk) (string, error) {
-	if l.options.UpdatesExisting {
-		// Repeating an update is harmless, and skipping one is not: the rows may have changed since.
-		return rand.Text(), nil
-	}
-	var newest *client.Receipt
-	for generation := 0; ; generation++ {
-		receipt, err := l.db.FindReceipt(ctx, formatKey(strconv.Itoa(generation), first))
-		if receipt != nil {
-			newest = receipt
-			continue
-		} else if err != nil || newest == nil || l.options.Restarts {
-			return strconv.Itoa(generation), err
-		}
-		isEmpty, err := l.isTableEmpty(ctx, newest)
-		if !isEmpty {
-			generation--
-		}
-		return strconv.Itoa(generation), err
-	}
-}
-
-// isTableEmpty is false if the user may not read the table.
-func (l *loader) isTableEmpty(ctx context.Context, after *client.Receipt) (bool, error) {
-	rows, err := l.db.QueryAfter(ctx, after.Height, "SELECT 1 FROM "+l.name.String()+" LIMIT 1")
-	if wire.Code(sqlclient.GetErrorNumber(err)) == wire.CodeTableAccessDenied {
-		return false, nil
-	} else if err != nil {
-		return false, err
-	}
-	defer rows.Close()
-	return !rows.Next(), rows.Err()
 }
 
 func (l *loader) loadChunk(ctx context.Context, rows *chunk, previous, own chunkProgress) (err error) {

@@ -3,7 +3,6 @@ package importer
 import (
 	"fmt"
 	"hash/maphash"
-	"slices"
 	"sync"
 
 	"github.com/vinterhall/vinterdb/internal/delimited"
@@ -65,7 +64,7 @@ func (batch *recordBatch) convertRecords() {
 			continue
 		}
 		for _, index := range batch.uniqueIndexes {
-			if !slices.ContainsFunc(index.Ordinals(), func(ordinal int) bool { return row[ordinal].IsNull() }) {
+			if hasKey(row, index) {
 				encoded = batch.schema.AppendIndexKey(encoded[:0], index, row)
 				batch.keys = append(batch.keys, uniqueKey{index: index, hash: maphash.Bytes(batch.seed, encoded) + uint64(index.ID)})
 			}

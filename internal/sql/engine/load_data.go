@@ -23,7 +23,7 @@ func (session *Session) executeLoadData(tree *ast.Load) (result dml.Result, err 
 		return err
 	})
 	if failure, hasLine := errors.AsType[*dml.LineError](err); hasLine {
-		cause, advice := translateError(failure.Err).(*wire.Error), ""
+		cause, advice := buildClientError(failure.Err), ""
 		if cause.Code == wire.CodeTransactionTooLarge {
 			advice = largeFileAdvice
 		}
