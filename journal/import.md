@@ -1,0 +1,46 @@
+# Importing CSV
+
+The goal: any file that a spreadsheet saves, each row exactly once across interruptions, at 200,000 rows/s on 8 cores.
+
+## Resuming
+
+| Option (reasoned, not built, except the last two) | Problem |
+|---|---|
+| A state file with a run ID | It must be writable and travel with the CSV file. Losing it duplicates rows in a table without a key |
+| Keys from a hash of the whole file | Correcting a rejected line changes every key |
+| Keys from a running hash of the rows, chunks committed in any order | Chunks after a rejected one may have committed. Removing the bad line shifts their boundaries and imports them again |
+| The same keys, chunks committed in order (chosen) | About 13% slower, see below |
+
+Idempotency keys outlive their rows. The first version (151dca9) started over only if the table was empty. That was wrong:
+after recreating a table and loading two files, the second was reported as already imported. The importer now looks for the
+file's first rows in the table. `--update` uses random keys, because importing price lists A, B and A again must end with A.
+
+## Reading files
+
+Counting separators is misled by titles and decimal commas. The table's columns are known, so the importer takes the separator
+and line that name most of them. The decimal mark and date order can be decided by any row, even the last, which is one reason for
+two passes. The other is that a typing error should not leave half a file in a permanent ledger.
+
+Of 80 generated spellings of one sample, 61 gave the expected rows, 13 were refused with the cause (serial dates, units, a totals
+row), 5 differed because their content had been changed on purpose, and one kept its no-break spaces in a text column. An ENUM name
+with a decomposed accent was refused at first and is now normalized.
+
+## Speed
+
+One million rows of the example table `offers` (91 MB, one secondary index). Three log nodes, three replicas, a verifier and the
+importer shared 8 cores of an idle AMD EPYC VM. Rows/s of the whole command at 151dca9, three alternating runs each:
+
+| Variant | Runs |
+|---|---|
+| 8,192 rows per chunk, in order | 64,300 (first run on the VM, with a profiler), 93,700, 93,000 |
+| 2,048 rows | 72,700, 62,200, 64,200 |
+| 20,000 rows | 90,500, 83,800, 87,700 |
+| 8,192 rows, without waiting for the previous commit (a temporary edit of `commitChunk`) | 98,000, 107,000, 106,300 |
+
+CPU per row, in the second run of the series: origin 13.8 µs, each sibling 8.7, verifier 9.9, the log nodes together 3.9, importer 6.6.
+That is 52 µs, so 8 cores allow about 155,000 rows/s however well the importer is pipelined. The guess that replay costs 3 µs
+per inserted row was wrong by a factor of three, and four nodes pay it. The target needs a cheaper replay.
+
+cfb8970 removed two serial stages. Converting values concurrently took the first pass from 2.1 to 1.1 µs per row
+(`BenchmarkValidateRows`, one run each on a loaded machine whose load also fell, so the gain is uncertain). Chunks now execute
+concurrently, because the profile showed more time in executing a chunk (1.73 s in total) than in replaying it (1.25 s).
