@@ -26,19 +26,28 @@ func runTasks(taskCount, workerCount int, isLarge bool, run func(index int) erro
 	var nextIndex atomic.Int64
 	var failure atomic.Pointer[error]
 	nextIndex.Store(int64(startedCount))
+	// This counts tasks, not workers: on a busy node a worker may not start before all tasks are done.
+	var pendingTasks sync.WaitGroup
+	pendingTasks.Add(taskCount - startedCount)
 	runWorker := func() {
-		for index := int(nextIndex.Add(1)) - 1; index < taskCount && failure.Load() == nil; index = int(nextIndex.Add(1)) - 1 {
+		claimedCount := 0
+		for index := int(nextIndex.Add(1)) - 1; index < taskCount; index = int(nextIndex.Add(1)) - 1 {
+			if claimedCount++; failure.Load() != nil {
+				continue
+			}
 			if err := run(index); err != nil {
 				failure.Store(new(err))
 			}
 		}
+		if claimedCount > 0 {
+			pendingTasks.Add(-claimedCount)
+		}
 	}
-	var workers sync.WaitGroup
 	for range min(workerCount, taskCount-startedCount) - 1 {
-		workers.Go(runWorker)
+		go runWorker()
 	}
 	runWorker()
-	workers.Wait()
+	pendingTasks.Wait()
 	if err := failure.Load(); err != nil {
 		return *err
 	}
