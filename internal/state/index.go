@@ -129,6 +129,23 @@ type indexView struct {
 	active, previous *generation
 }
 
+// wasAbsentBeforeActive is true only if key had no version at active.baseHeight. Once the LSM includes
+// previous, it rules out most inserted keys without searching either.
+func (view *indexView) wasAbsentBeforeActive(store *Store, space lsm.Space, key []byte) bool {
+	return store.SyncedHeight() == view.active.baseHeight && store.lsm.IsKnownAbsent(space, key) &&
+		store.lsm.IsKnownAbsent(toDeadSpace(space), key) && store.view.Load() == view
+}
+
+// isKnownAbsent is true only if key has no version. It performs no I/O.
+func (target *tableStore) isKnownAbsent(key []byte) bool {
+	view, space := target.store.view.Load(), newSpace(spaceLive, target.id, table.PrimaryIndex)
+	if !view.wasAbsentBeforeActive(target.store, space, key) {
+		return false
+	}
+	_, found := view.active.getTree(space).Get(key)
+	return !found
+}
+
 // findNewestVersion returns the index of a version of key that is at least as new as its version at
 // height. It may miss a key that was deleted at or before height; pass height 0 to find those too.
 func (target *tableStore) findNewestVersion(key []byte, height proof.Height) (index uint64, found bool, err error) {
@@ -138,9 +155,7 @@ func (target *tableStore) findNewestVersion(key []byte, height proof.Height) (in
 		if entry, found := view.active.getTree(space).Get(key); found {
 			return entry.Version, true, nil
 		}
-		// Once the LSM includes previous, most inserted keys are ruled out without searching either.
-		if store.SyncedHeight() == view.active.baseHeight && store.lsm.IsKnownAbsent(space, key) &&
-			store.lsm.IsKnownAbsent(toDeadSpace(space), key) && store.view.Load() == view {
+		if view.wasAbsentBeforeActive(store, space, key) {
 			return 0, false, nil
 		}
 		if entry, found := view.previous.getTree(space).Get(key); found {

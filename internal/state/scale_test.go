@@ -45,6 +45,23 @@ func TestReadsOfALongHistoryTouchFewBlocks(t *testing.T) {
 	}
 }
 
+func TestLargeBatchesTellInsertsFromUpdates(t *testing.T) {
+	const batchSize = 1200
+	store := statetest.Open(t, vfs.NewMem())
+	schema, writes := createTable(t, store), make([]state.Write, batchSize)
+	for round := range 12 {
+		for index := range writes {
+			writes[index] = statetest.NewWrite(schema, round*batchSize/4+index, round, nil)
+		}
+		commitWrites(t, store, schema, writes...)
+		require.Equal(t, uint64(round*batchSize/4+batchSize), store.Snapshot().RowCount(testTableID))
+		if round%2 == 1 {
+			require.NoError(t, store.Sync())
+		}
+	}
+	require.NoError(t, scrubStore(store, nil))
+}
+
 func scanIndexes(t testing.TB, snapshot *state.Snapshot, bounds state.Range) (indexes []proof.VersionIndex) {
 	rows := snapshot.Scan(testTableID, bounds)
 	defer rows.Close()

@@ -110,6 +110,14 @@ func (writer *Writer) Prefetch() error {
 	const minConcurrentReads = 16
 	requests := writer.requests
 	writer.requests = requests[:0]
+	if len(requests) >= minParallelCount {
+		// For the keys of a bulk insert, workers would spend more on contended locks than on lookups.
+		requests = slices.DeleteFunc(requests, func(request slotRequest) bool {
+			slot := &request.table.batch.slots[request.slotIndex]
+			slot.isLoaded = slot.isLoaded || !slot.hint.isSet && request.table.isKnownAbsent(slot.key)
+			return slot.isLoaded
+		})
+	}
 	var loadedBytes atomic.Int64
 	return runTasks(len(requests), max(minConcurrentReads, runtime.GOMAXPROCS(0)), len(requests) >= minParallelCount, func(index int) error {
 		target := requests[index].table
