@@ -26,6 +26,8 @@ const (
 	minUploadBytesPerSecond = 1 << 20
 	// maxQueuedBytes bounds the submissions that wait for the socket. The last one may exceed it.
 	maxQueuedBytes = 32 << 20
+	// progressReportBytes is the replayed ledger size after which the leader is told at once.
+	progressReportBytes = 256 << 10
 )
 
 // EventKind classifies an Event.
@@ -71,6 +73,9 @@ type Client struct {
 	mutex      sync.Mutex
 	leader     *session
 	leaderTerm uint64
+	// replayedHeight is 0 until ReportProgress. unreportedBytes were replayed since the leader was last pinged.
+	replayedHeight  proof.Height
+	unreportedBytes int
 }
 
 // session is one connection to a log node.
@@ -149,6 +154,17 @@ func (client *Client) Submit(id uint64, encodedSubmission []byte) error {
 	return nil
 }
 
+// ReportProgress tells the leader that this node has replayed batch. The leader orders only a bounded
+// amount ahead of the parties.
+func (client *Client) ReportProgress(batch *proof.Batch) {
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	client.replayedHeight = batch.Header.Height
+	if client.unreportedBytes += len(batch.Encoded); client.unreportedBytes >= progressReportBytes && client.leader != nil {
+		client.leader.wakeWriter()
+	}
+}
+
 func (session *session) wakeWriter() {
 	select {
 	case session.wakeup <- struct{}{}:
@@ -193,14 +209,18 @@ func (client *Client) writeFrames(ctx context.Context, current *session) {
 			client.resetCloseTimer(current)
 		}
 		current.queue, current.queuedBytes = nil, 0
+		var progress []byte
 		if client.leader == current {
 			pingInterval = leaderPingInterval
+			if client.replayedHeight > 0 && (client.unreportedBytes >= progressReportBytes || time.Since(lastPing) >= pingInterval) {
+				progress, client.unreportedBytes = canon.AppendUvarint(nil, client.replayedHeight), 0
+			}
 		}
 		client.mutex.Unlock()
 
-		if time.Since(lastPing) >= pingInterval {
+		if progress != nil || time.Since(lastPing) >= pingInterval {
 			lastPing = time.Now()
-			_ = current.conn.Buffer(KindPing)
+			_ = current.conn.Buffer(KindPing, progress)
 		}
 		timer.Reset(pingInterval - time.Since(lastPing))
 		for _, queued := range queue {

@@ -14,7 +14,7 @@ const Service = "order/1"
 
 // Frame kinds of Service.
 const (
-	// KindPing has no payload and asks for a KindStatus frame.
+	// KindPing asks for a KindStatus frame. Its optional payload is the sender's replayed height, a uvarint.
 	KindPing byte = iota + 1
 	// KindSubmission holds a uvarint request ID and an encoded submission. Only a refusal gets a reply.
 	KindSubmission

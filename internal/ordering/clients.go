@@ -12,6 +12,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/ordering/consensus"
 	"github.com/vinterhall/vinterdb/internal/transport"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
 )
 
 const (
@@ -30,6 +31,8 @@ type Sequencer interface {
 	GetLimits() *proof.Limits
 	Submit(client consensus.Client, requestID uint64, submission proof.Submission)
 	Propose(client consensus.Client, requestID uint64, change *proof.ConfigChange)
+	// ObserveProgress reports that a node of party has replayed the ledger up to height.
+	ObserveProgress(party proof.PartyID, height proof.Height)
 }
 
 // ClientServer is the log's side of logclient.Service. It decodes and hashes submissions on each
@@ -101,6 +104,9 @@ func (server *ClientServer) handleFrame(session *clientSession, kind byte, paylo
 	var handleRequest func(*clientSession, uint64, []byte) error
 	switch kind {
 	case logclient.KindPing:
+		if reader := canon.NewReader(payload); len(payload) > 0 {
+			server.sequencer.ObserveProgress(session.Peer().Party, proof.Height(reader.ReadUvarint()))
+		}
 		select {
 		case session.pings <- struct{}{}:
 		default:
@@ -160,6 +166,10 @@ func (service *logNode) GetLimits() *proof.Limits { return &service.store.Member
 
 func (service *logNode) Submit(client consensus.Client, requestID uint64, submission proof.Submission) {
 	service.update(func(core *consensus.Node) { core.Submit(client, requestID, submission) })
+}
+
+func (service *logNode) ObserveProgress(party proof.PartyID, height proof.Height) {
+	service.update(func(core *consensus.Node) { core.ObserveProgress(party, height) })
 }
 
 func (service *logNode) Propose(client consensus.Client, requestID uint64, change *proof.ConfigChange) {

@@ -142,6 +142,7 @@ func (s *submitter) sendIfDue() (time.Duration, bool) {
 
 // observeBatch sets the results of this node's transactions in a replayed batch and returns them.
 func (s *submitter) observeBatch(batch *proof.Batch, result *replay.Result) (ordered []*pendingCommit, isRegistered bool, err error) {
+	s.log.ReportProgress(batch)
 	s.updateTracker(func() {
 		if elapsed := time.Since(s.periodStart); elapsed > activityPeriod {
 			s.activeNodeCount, s.periodStart = len(s.activeNodes), time.Now()

@@ -43,6 +43,7 @@ type batchPacer struct {
 	submitters             map[proof.NodeID]struct{}
 	windowEnd              time.Duration
 	previousSubmitterCount int
+	window                 replayWindow
 }
 
 // Submit queues a decoded submission for ordering. client gets a reply only if the submission will
@@ -110,7 +111,11 @@ func (node *Node) advanceBatching() time.Duration {
 			if deadline := leadership.getBatchDeadline(); node.now < deadline {
 				return deadline
 			}
-			node.proposeBatch(node.takeSubmissions(), nil)
+			freeBytes, retryTime := leadership.pacer.window.getFreeBytes(node.now)
+			if freeBytes == 0 {
+				return retryTime
+			}
+			node.proposeBatch(node.takeSubmissions(freeBytes), nil)
 		}
 	}
 	return noDeadline
@@ -144,8 +149,8 @@ func (content *BatchContent) Add(submission *proof.Submission, limits *proof.Lim
 	return true
 }
 
-// takeSubmissions removes the content of the next batch from the queue.
-func (node *Node) takeSubmissions() []proof.Submission {
+// takeSubmissions removes the content of the next batch from the queue. The last submission may exceed freeBytes.
+func (node *Node) takeSubmissions(freeBytes int) []proof.Submission {
 	membership, pacer := node.getMembership(), &node.leadership.pacer
 	budgetPerSubmission := time.Second / time.Duration(submissionBudgetFactor*membership.Limits.SubmissionsPerSecond)
 	var content BatchContent
@@ -155,7 +160,7 @@ func (node *Node) takeSubmissions() []proof.Submission {
 			queued.rejectAsInvalid(err)
 			return true
 		}
-		if pacer.budgetUsedUntil-submissionBurst > node.now || !content.Add(&queued.submission, &membership.Limits) {
+		if pacer.budgetUsedUntil-submissionBurst > node.now || content.size >= freeBytes || !content.Add(&queued.submission, &membership.Limits) {
 			return false
 		}
 		pacer.budgetUsedUntil = max(pacer.budgetUsedUntil, node.now) + budgetPerSubmission
@@ -202,6 +207,7 @@ func (pacer *batchPacer) countSubmitters(now time.Duration, batch *proof.Batch) 
 
 func (pacer *batchPacer) recordBatch(now time.Duration, batch *proof.Batch, limits proof.Limits) {
 	header := &batch.Header
+	pacer.window.addBatch(now, header.Height, len(batch.Encoded))
 	gap := max(
 		min(pipelineGap, batchGapPerTransaction*time.Duration(len(batch.TransactionHashes)-1)),
 		min(maxBatchGap, batchGapPerSubmitter*time.Duration(pacer.countSubmitters(now, batch)-1)))

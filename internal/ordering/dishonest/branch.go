@@ -147,3 +147,6 @@ func (branch sequencer) Submit(client consensus.Client, requestID uint64, submis
 func (sequencer) Propose(client consensus.Client, requestID uint64, _ *proof.ConfigChange) {
 	client.SendReply(logclient.Reply{RequestID: requestID, Code: logclient.CodeInvalid, Detail: "the dishonest ordering service orders no configuration changes"})
 }
+
+// ObserveProgress implements ordering.Sequencer. This service does not wait for replay.
+func (sequencer) ObserveProgress(proof.PartyID, proof.Height) {}
