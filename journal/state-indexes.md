@@ -1,0 +1,65 @@
+# Index writes and absent-key checks
+
+A `trade` transaction changes about two index entries and must show that each inserted key is new. With ordinary Pebble writes
+and `Get`, the starting estimates were 2.5 to 6 µs per entry and 9.5 µs per absent key, the largest part of replay.
+
+All numbers are single runs on an 8-core VM with a load average between 3 and 90. The same binary varied by 30% in CPU time, so
+we compared functions within profiles and trust only large differences. Unless stated, they are µs per transaction from
+`replaybench --cache-mib 256` at 1 million rows.
+
+## Overlay and ingestion (2299911)
+
+Changes collect in one B+ tree per index, and each sync point ingests them as sorted sstables. Pebble runs without a write-ahead log
+or memtable. Writing the sstables costs 0.9 µs. Because Pebble's content is constant between sync points, readers reuse
+iterators and remember empty key ranges, so ascending keys need one seek per range and sync point.
+
+Stable row IDs would let an update write nothing to the LSM. We did not build them: the overlay already absorbs updates of hot and
+recent rows, which leaves an estimated 0.03 entries per transaction, and the map from ID to version would need in-place writes with a journal.
+
+## What the profiles showed
+
+We guessed 0.25 µs per overlay operation. It was over 1 µs, all of it memory latency: between two batches, signature checks evict
+the trees from the CPU caches.
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| Branch-free linear search of a node instead of binary search (69df57e) | `Put` 3.5, `Get` 2.6 | 2.0, 1.8 | Yes |
+| Sentinel slots, so that a search need not first load the node header | 2.7, 2.2 | 3.8, 2.5 in a simultaneous run | No |
+| One in-memory Bloom filter per index with random keys (93d666e) | LSM lookups 1.6; 5.3 at 20 million rows | 0.7; an absent key costs 0.3 µs among 50 million entries | Yes |
+| Skip the previous overlay once it is ingested and the LSM rules the key out (8025ce4) | `Get` 1.9 | 0.7 | Yes |
+| Parallel prefetch and commit from 64 items instead of 512 | 22 in total, 9.4 serial | 30, 15.6, at a load average above 20 | No; repeat on an idle machine |
+| Wait for a batch's tasks instead of its workers | 47,800 and 43,900 tx/s for a whole party on a 32-core VM | 55,400 and 51,100 | Yes |
+| Rule out the keys of a bulk insert before starting workers (bbd7f1c) | Half of the lookup time was lock contention | Not measured | Yes |
+
+## Compaction
+
+Compaction grew from 2.4 µs at 1 million rows to 6.8 µs at 20 million. `BenchmarkSyncPoints` in `internal/state/lsm`, CPU µs:
+
+| Blocks | `L0CompactionThreshold` | Other | Million entries | Per entry | Per lookup of a present key |
+|---|--:|---|--:|--:|--:|
+| Columnar | 4 | Pebble's defaults | 30 | 4.5 | 13 |
+| Columnar | 8 | | 30 | 3.5 | 14 |
+| Columnar | 8 | 16 KiB blocks | 30 | 2.9 | 14 |
+| Row | 4 | | 30 | 3.0 | 12 |
+| Row | 8 | | 30 | 2.0 | 11 |
+| **Row** | **16** | | 30 | **1.6** | 10 |
+| Row | 16 | | 50 | 1.7 | 17 |
+| Row | 16 | 16 KiB blocks | 50 | 1.6 | 21 |
+| Row | 16 | Base level of 256 MiB | 50 | 1.7 | 15 |
+
+We had expected the newer columnar format to be faster. The chosen setting (8025ce4) costs space, 44 instead of 32 index bytes per
+version, and lets a range scan meet up to eight sorted runs in level 0. Every node compacts every entry but only one runs each read,
+so that is the better side of the trade.
+
+## Scale
+
+The first scale run measured a million transactions per size and showed 20.3 µs at 1 million rows and 32.5 µs at 10 million. Level 0 is
+compacted only every 3.2 million transactions, so the first window contained no compaction. Measurements now span 6.4 million;
+[docs/capacity.md](../docs/capacity.md) has them.
+
+At 101 million rows without a page cache, the profile gave 9.0 µs to loading rows, 7.4 to compaction, 6.6 to applying writes, 4.5 to
+signatures and 3.7 to the replay rules. The starved process reached only 12,000 tx/s, so the timer halved the size of its sync points,
+which raises the compaction share.
+
+Next to try: size-tiered runs per index instead of leveled compaction, and descending the overlay for all keys of a batch together,
+so that their cache misses overlap.
