@@ -114,7 +114,10 @@ func TestRotationResumesAfterEachFileStep(t *testing.T) {
 		require.NoError(t, CreateDocument(filepath.Join("farm", GenesisFileName), genesis))
 		config, err := node.LoadConfig("farm/farm-replica1.toml")
 		require.NoError(t, err)
-		server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) { node.WriteJSON(response, http.StatusOK, "") }))
+		responses := map[string]any{"/v1/restart": "", "/v1/status": node.Status{Ready: true}}
+		server := httptest.NewUnstartedServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			node.WriteJSON(response, http.StatusOK, responses[request.URL.Path])
+		}))
 		t.Cleanup(server.Close)
 		config.HTTP.Listen = server.Listener.Addr().String()
 		old, err := node.LoadIdentity(config)
@@ -131,6 +134,8 @@ func TestRotationResumesAfterEachFileStep(t *testing.T) {
 		})
 		require.NoError(t, err)
 		require.NoError(t, proposal.Install(config))
+		responses[membershipPath] = LedgerView{Changes: []*proof.ConfigChange{&proposal.Change}}
+		server.Start()
 		if hasMovedOldKey {
 			require.NoError(t, os.Rename(config.KeyFile, config.KeyFile+previousKeySuffix))
 		}

@@ -10,12 +10,15 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vinterhall/vinterdb/internal/apiclient"
 	"github.com/vinterhall/vinterdb/internal/durable"
+	"github.com/vinterhall/vinterdb/internal/logclient"
 	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/internal/notify"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -24,6 +27,28 @@ const (
 	nextKeySuffix     = ".next"
 	previousKeySuffix = ".previous"
 )
+
+const (
+	// catchUpTimeout bounds the wait for a node to restart, or to learn of a change that the log has ordered.
+	catchUpTimeout = 30 * time.Second
+	retryInterval  = 100 * time.Millisecond
+)
+
+// retryUntilTimeout repeats attempt while its error satisfies isRetryable, and starts none after
+// catchUpTimeout. It returns the last error.
+func retryUntilTimeout(ctx context.Context, isRetryable func(error) bool, attempt func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	for {
+		if err := attempt(); err == nil || !isRetryable(err) || notify.Sleep(ctx, retryInterval) != nil {
+			return err
+		}
+	}
+}
+
+// isOutdatedViewError reports whether the log refused a change. The change was valid in the node's
+// LedgerView, so that view lacks an earlier change.
+func isOutdatedViewError(err error) bool { return errors.Is(err, logclient.ErrInvalid) }
 
 // PartyAdmin changes the nodes of one party, which needs no other party's approval.
 type PartyAdmin struct {
@@ -49,16 +74,20 @@ func (admin PartyAdmin) proposeNodes(view *LedgerView, edit func(party *proof.Pa
 	return proposal, proposal.Approve(admin.AdminKey)
 }
 
-func (admin PartyAdmin) submitNodes(ctx context.Context, edit func(*LedgerView, *proof.Party) error) (proof.Height, error) {
-	view, err := FetchLedgerView(ctx, admin.Config)
-	if err != nil {
-		return 0, err
-	}
-	proposal, err := admin.proposeNodes(view, func(party *proof.Party) error { return edit(view, party) })
-	if err != nil {
-		return 0, err
-	}
-	return proposal.Submit(ctx, admin.Config)
+func (admin PartyAdmin) submitNodes(ctx context.Context, edit func(*LedgerView, *proof.Party) error) (height proof.Height, err error) {
+	err = retryUntilTimeout(ctx, isOutdatedViewError, func() error {
+		view, err := FetchLedgerView(ctx, admin.Config)
+		if err != nil {
+			return err
+		}
+		proposal, err := admin.proposeNodes(view, func(party *proof.Party) error { return edit(view, party) })
+		if err != nil {
+			return err
+		}
+		height, err = proposal.Submit(ctx, admin.Config)
+		return err
+	})
+	return height, err
 }
 
 func findNodeIndex(party *proof.Party, name string) (int, error) {
@@ -98,8 +127,8 @@ func (admin PartyAdmin) AddNode(ctx context.Context, added NodeDescriptor) (proo
 	})
 }
 
-// RotateKey gives the node that Config describes a new key, and has the node load it. The new key is
-// on disk before the ledger names it, so a repeated call completes an interrupted rotation.
+// RotateKey gives the node that Config describes a new key, and waits until the node uses it. The new
+// key is on disk before the ledger names it, so a repeated call completes an interrupted rotation.
 func (admin PartyAdmin) RotateKey(ctx context.Context) (proof.PublicKey, error) {
 	config := admin.Config
 	nextKey, err := node.LoadKeyFile(config.KeyFile + nextKeySuffix)
@@ -110,7 +139,7 @@ func (admin PartyAdmin) RotateKey(ctx context.Context) (proof.PublicKey, error) 
 		err = durable.SyncDirectory(vfs.Default, filepath.Dir(config.KeyFile))
 	}
 	if err == nil {
-		err = admin.registerNextKey(ctx, nextKey)
+		err = retryUntilTimeout(ctx, isOutdatedViewError, func() error { return admin.registerNextKey(ctx, nextKey) })
 	}
 	if err == nil {
 		err = promoteNextKey(config.KeyFile)
@@ -121,7 +150,33 @@ func (admin PartyAdmin) RotateKey(ctx context.Context) (proof.PublicKey, error) 
 	if err := apiclient.CallOwnNode(ctx, config, http.MethodPost, "/v1/restart", nil, nil); err != nil {
 		return proof.PublicKey{}, fmt.Errorf("the key is rotated, but the node must be restarted by hand: %w", err)
 	}
-	return proof.GetPublicKey(nextKey), nil
+	publicKey := proof.GetPublicKey(nextKey)
+	err = retryUntilTimeout(ctx, func(error) bool { return true }, func() error { return checkRotationComplete(ctx, config, publicKey) })
+	if err != nil {
+		return proof.PublicKey{}, fmt.Errorf("the key is rotated, but the node has not resumed after its restart: %w", err)
+	}
+	return publicKey, nil
+}
+
+// checkRotationComplete succeeds once the node's ledger names publicKey and, on a replica node, SQL is served.
+// A verifier need not be ready, because its replay may be far behind.
+func checkRotationComplete(ctx context.Context, config node.Config, publicKey proof.PublicKey) error {
+	view, err := FetchLedgerView(ctx, config)
+	if err != nil {
+		return err
+	}
+	self, found := view.Membership.FindNodeByKey(publicKey)
+	if !found {
+		return fmt.Errorf("its ledger at height=%d lacks key=%s", view.Head.Height, publicKey)
+	}
+	if self.Role != proof.RoleReplica {
+		return nil
+	}
+	var status node.Status
+	if err := apiclient.CallOwnNode(ctx, config, http.MethodGet, "/v1/status", nil, &status); err != nil || status.Ready {
+		return err
+	}
+	return fmt.Errorf("node %s is not ready: %s", self.Name, status.Detail)
 }
 
 // registerNextKey puts nextKey in the ledger and then in the node's membership file, unless it is there.

@@ -3,6 +3,7 @@ package membership_test
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vinterhall/vinterdb/internal/apiclient"
 	"github.com/vinterhall/vinterdb/internal/cli"
 	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
 	"github.com/vinterhall/vinterdb/internal/governance"
@@ -239,4 +241,17 @@ func TestRebuildLogFromPartyLedger(t *testing.T) {
 	require.NoError(t, os.RemoveAll(c.loadConfig(newNames[0]).DataDirectory))
 	c.startNodes(newNames[0])
 	c.requireHealthy(height)
+}
+
+// The first replica relays the ledger to its siblings, so they learn of its rotation only after a failover.
+func TestConsecutiveKeyCommands(t *testing.T) {
+	t.Parallel()
+	c := foundConsortium(t, []string{"farm", "mill"}, []string{"log1"})
+	c.runAsAdmin(firstReplica, "key", "rotate")
+	var status node.Status
+	require.NoError(t, apiclient.CallOwnNode(t.Context(), c.loadConfig(firstReplica), http.MethodGet, "/v1/status", nil, &status))
+	require.True(t, status.Ready, status.Detail)
+	c.runAsAdmin("farm-verifier", "key", "rotate")
+	c.runAsAdmin(firstReplica, "key", "revoke", "farm-replica2")
+	c.runAudit("verify", c.execute(firstReplica, "INSERT INTO events (id) VALUES (-1)"))
 }
