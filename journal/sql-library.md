@@ -16,7 +16,7 @@ with MariaDB (6102479) kept finding more.
 | Collations | Ignored by `DISTINCT`, hash joins, `UNION`, `INTERSECT` and `EXCEPT` |
 | Aggregates | `COUNT(NULL)`, the default window frame, and `GROUP_CONCAT` with several arguments were wrong |
 | Strings | `LPAD` and `LOCATE` counted bytes. Dates and `ENUM`s became the wrong text. JSON lost the digits of large numbers |
-| Plans | Join reordering dropped conditions or outer joins. A sort was removed for an index of a join's inner side. `UNION` applied `OFFSET` before sorting |
+| Plans | Join reordering dropped conditions or outer joins. A sort was removed for an index of a join's inner side. `EXISTS` as a join lost aggregates and `LIMIT`. `UNION` applied `OFFSET` before sorting |
 | Grammar | `AND CHAIN`, `SET NAMES ... COLLATE` and `PARTITION` were parsed and discarded |
 
 `internal/sql/override` replaces operators in the syntax tree before binding, so the library needs no fork. At this rate of defects,

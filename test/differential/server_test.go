@@ -33,6 +33,7 @@ func startMariaDB(t *testing.T) *sql.DB {
 	require.NoError(t, err)
 	options := []string{
 		"--no-defaults", "--datadir=" + directory, "--user=" + current.Username,
+		"--tmpdir=" + t.TempDir(), // A starting server deletes the temporary tables that it finds there.
 		"--innodb-flush-log-at-trx-commit=0", "--innodb-log-file-size=8M", "--innodb-file-per-table=0",
 	}
 	output, err := exec.Command("mariadb-install-db", append(options, "--auth-root-authentication-method=normal")...).CombinedOutput()

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"strconv"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -15,6 +16,9 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
+
+// maxClientClockSkew is how far an AS OF time may be ahead of the node's clock.
+const maxClientClockSkew = time.Minute
 
 // rewriteAsOf makes every AS OF clause evaluate to a height in decimal digits.
 func rewriteAsOf(node ast.SQLNode) error {
@@ -60,7 +64,11 @@ func (library *librarySession) resolveHeight(value table.Value) (proof.Height, e
 	if err != nil || local.IsNull() {
 		return 0, wire.NewError(wire.CodeWrongArguments, "AS OF needs a height or a time, not %v", value)
 	}
-	height, err := library.engine.node.Ledger().FindHeightByTime(proof.Timestamp(local.Int() - library.timeZoneOffset.Microseconds()))
+	microseconds := local.Int() - library.timeZoneOffset.Microseconds()
+	height, err := library.engine.node.Ledger().FindHeightByTime(proof.Timestamp(microseconds))
+	if height >= newest && time.Until(time.UnixMicro(microseconds)) > maxClientClockSkew {
+		return 0, wire.NewError(wire.CodeWrongArguments, "AS OF %v is in the future", value)
+	}
 	return min(height, newest), err
 }
 

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"encoding/json"
 	"math"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/vinterhall/vinterdb/internal/sql/account"
 	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
 	"github.com/vinterhall/vinterdb/internal/sql/override"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltype"
@@ -87,7 +89,28 @@ func computeReceipt(library *librarySession, arguments []table.Value) (table.Val
 	if err != nil || position >= header.NextPosition() {
 		return table.Value{}, err
 	}
+	if err := library.checkReceiptAccess(position); err != nil {
+		return table.Value{}, err
+	}
 	return library.readReceipt(position)
+}
+
+// checkReceiptAccess keeps the row key in an aborted transaction's receipt from a user who
+// can read neither its table nor ledger.transactions.
+func (session *Session) checkReceiptAccess(position proof.Position) error {
+	if position == session.lastPosition || session.CheckTablePrivilege(account.Select, ledgerdb.Database{}.Name(), "transactions") == nil {
+		return nil
+	}
+	node := session.engine.node
+	_, outcome, err := ledgerdb.ReadOutcome(node, position)
+	if err != nil || len(outcome.Key) == 0 {
+		return err
+	}
+	if schema := node.Store().Snapshot().Catalog().GetSchema(outcome.Table); schema != nil && session.CheckTablePrivilege(account.Select, schema.Database, schema.Name) == nil {
+		return nil
+	}
+	return wire.NewError(wire.CodeTableAccessDenied,
+		"The transaction at position %d was aborted; its receipt holds a row key, and needs SELECT on that table or on ledger.transactions", position)
 }
 
 // computeDigest returns NULL for a height that the node has not applied.
@@ -103,6 +126,10 @@ func computeDigest(library *librarySession, arguments []table.Value) (table.Valu
 
 func computeOutcome(library *librarySession, arguments []table.Value) (table.Value, error) {
 	outcome, err := library.engine.node.LookUpOutcome(library.ctx, sqltype.FormatValue(types.LongText, arguments[0]))
+	var receipt struct{ Position proof.Position }
+	if err == nil && json.Unmarshal([]byte(outcome), &receipt) == nil {
+		err = library.checkReceiptAccess(receipt.Position)
+	}
 	return table.NewString(outcome), err
 }
 

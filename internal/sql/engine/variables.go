@@ -38,6 +38,7 @@ type settings struct {
 
 	isAutocommit, isReadOnlyByDefault bool
 	returnsReceipts                   bool
+	hasSelectLimit                    bool
 	keepsZeroAutoIncrement            bool
 	labelField                        wire.LabelField
 	timeZoneOffset                    time.Duration
@@ -103,11 +104,7 @@ func (session *Session) ParserOptions() parse.Options { return session.parserOpt
 func (session *Session) Collation() table.Collation { return session.collation }
 
 // HasSelectLimit reports whether sql_select_limit differs from its default.
-func (session *Session) HasSelectLimit() bool {
-	_, defaultLimit, _ := sql.SystemVariables.GetGlobal(selectLimitVariable)
-	limit, isSet := session.values[selectLimitVariable]
-	return isSet && limit != defaultLimit
-}
+func (session *Session) HasSelectLimit() bool { return session.hasSelectLimit }
 
 func (session *Session) getVariable(name string) (any, error) {
 	name = strings.ToLower(name)
@@ -155,7 +152,7 @@ func (session *Session) setVariable(name string, value any) error {
 // storedVariables need no action when they are set: the library or a later statement
 // reads them, or they tune something in MySQL that affects no result.
 var storedVariables = []string{
-	foreignKeyChecksVariable, uniqueChecksVariable, selectLimitVariable, "group_concat_max_len", "sql_notes", "sql_warnings",
+	foreignKeyChecksVariable, uniqueChecksVariable, "group_concat_max_len", "sql_notes", "sql_warnings",
 	"sql_quote_show_create", "sql_big_selects", "sql_log_bin", "wait_timeout", "interactive_timeout", "net_read_timeout",
 	"net_write_timeout", "lock_wait_timeout", "innodb_lock_wait_timeout", "innodb_strict_mode", "default_storage_engine",
 	"sort_buffer_size", "join_buffer_size", "tmp_table_size", "max_heap_table_size", "optimizer_switch",
@@ -177,6 +174,9 @@ func (session *Session) applyVariable(name string, value any) (_ any, err error)
 		session.isReadOnlyByDefault = isOn
 	case "transaction_isolation", "tx_isolation":
 		return isolationLevel, nil
+	case selectLimitVariable:
+		_, defaultLimit, _ := sql.SystemVariables.GetGlobal(name)
+		session.hasSelectLimit = value != defaultLimit
 	case commitResultVariable:
 		session.returnsReceipts = text == "receipt"
 	case labelVariable:

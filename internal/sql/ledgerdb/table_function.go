@@ -81,7 +81,7 @@ func (call *versionFunction) NewInstance(ctx *sql.Context, database sql.Database
 // findLineage returns the tables whose last name is name, dropped or not, and those that
 // they replaced through TRUNCATE or a rewrite.
 func (source source) findLineage(name ddl.Name) (lineage []*table.Schema, err error) {
-	isPredecessor := map[table.ID]bool{}
+	isSuccessorIncluded := map[table.ID]bool{}
 	versions := source.snapshot.ScanVersions(catalog.TablesID, state.Range{IsReverse: true})
 	defer versions.Close()
 	for versions.Next() {
@@ -96,8 +96,12 @@ func (source source) findLineage(name ddl.Name) (lineage []*table.Schema, err er
 			return nil, err
 		}
 		schema := stored.Schema
-		if isPredecessor[schema.ID] || table.FoldName(schema.Database) == table.FoldName(name.Database) && table.FoldName(schema.Name) == table.FoldName(name.Table) {
-			lineage, isPredecessor[stored.Predecessor] = append(lineage, schema), true
+		isIncluded, isReplaced := isSuccessorIncluded[schema.ID]
+		if !isReplaced {
+			isIncluded = table.FoldName(schema.Database) == table.FoldName(name.Database) && table.FoldName(schema.Name) == table.FoldName(name.Table)
+		}
+		if isSuccessorIncluded[stored.Predecessor] = isIncluded; isIncluded {
+			lineage = append(lineage, schema)
 		}
 	}
 	if slices.Reverse(lineage); len(lineage) == 0 && versions.Err() == nil {

@@ -76,6 +76,8 @@ func rewriteNode(node ast.SQLNode) ast.SQLNode {
 		return negateIf(node.Operator == ast.NotBetweenStr, Inject(between, bindBetween, node.Left, node.From, node.To))
 	case *ast.FuncExpr:
 		rewriteDistinctAggregate(node)
+	case *ast.ExistsExpr:
+		return Inject(node, bindExists, node)
 	case *ast.CaseExpr:
 		return Inject(node, bindCase, node)
 	case *ast.ConvertExpr:

@@ -35,6 +35,47 @@ func bindInSubquery(ctx *sql.Context, left, subquery sql.Expression, isNegated b
 	return expression.NewAnd(plan.NewInSubquery(ctx, left, subquery), &alwaysTrue{expression.NewIsNull(left)}), nil
 }
 
+// bindExists keeps the planner from turning EXISTS into a join where that is wrong. It discards
+// an aggregate or LIMIT, and misnumbers the columns after joining an uncorrelated subquery.
+func bindExists(_ *sql.Context, operands []sql.Expression) (sql.Expression, error) {
+	exists, isExists := operands[0].(*plan.ExistsSubquery)
+	if !isExists {
+		return operands[0], nil
+	}
+	canJoin := !exists.Query.Correlated().Empty()
+	for node := exists.Query.Query; canJoin && len(node.Children()) == 1; node = node.Children()[0] {
+		switch node.(type) {
+		case *plan.GroupBy, *plan.Limit, *plan.Offset:
+			canJoin = false
+		}
+	}
+	if canJoin {
+		return exists, nil
+	}
+	return &existsFilter{ExistsSubquery: exists}, nil
+}
+
+// existsFilter is an EXISTS that the planner does not recognize. It runs an uncorrelated subquery once.
+type existsFilter struct {
+	*plan.ExistsSubquery
+	result any
+}
+
+func (filter *existsFilter) Children() []sql.Expression {
+	return []sql.Expression{filter.ExistsSubquery}
+}
+
+func (*existsFilter) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &existsFilter{ExistsSubquery: children[0].(*plan.ExistsSubquery)}, nil
+}
+
+func (filter *existsFilter) Eval(ctx *sql.Context, row sql.Row) (_ any, err error) {
+	if filter.result == nil || !filter.Query.CanCacheResults() {
+		filter.result, err = filter.ExistsSubquery.Eval(ctx, row)
+	}
+	return filter.result, err
+}
+
 // alwaysTrue has an operand only so that the planner does not fold it.
 type alwaysTrue struct{ sql.Expression }
 
