@@ -44,4 +44,4 @@ differences below a factor of two are noise.
 | Filter 100,000 rows | 127,433 | 113,315 | 32,819 |
 | Top rows of 100,000 | 136,686 | 202,812 | 42,234 |
 
-Full scans remain up to five times slower than MariaDB's.
+Full scans remain about two to five times slower than MariaDB's.
