@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -135,6 +136,9 @@ func (database database) GetViewDefinition(ctx *sql.Context, name string) (sql.V
 	view := session.transaction.Catalog().FindView(database.name, name)
 	if view == nil || !session.user.CanSee(account.NewScope(database.name, name)) {
 		return sql.ViewDefinition{}, false, nil
+	}
+	if !slices.Contains(session.usedViews, *view) {
+		session.usedViews = append(session.usedViews, *view)
 	}
 	query, err := ddl.ValidateView(session.transaction.Catalog(), view)
 	return sql.ViewDefinition{Name: view.Name, TextDefinition: query, CreateViewStatement: view.Definition, SqlMode: view.SQLMode}, err == nil, err
