@@ -3,6 +3,7 @@ package txn
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/expr"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -91,5 +92,21 @@ func (transaction *Transaction) checkUniqueKey(write *bufferedWrite, index *tabl
 			return &DuplicateKeyError{Schema: schema, Index: index, IndexKey: bytes.Clone(key), PrimaryKey: existingKey}
 		}
 	}
+	write.uniqueChecks = append(write.uniqueChecks, new(iterator.read))
 	return iterator.Err()
+}
+
+// recordUniqueChecks turns the table's unique checks into reads. Replay checks only the keys that rows have
+// at the end of the transaction. That covers the earlier checks as long as no key is removed, whether the
+// transaction's own or one that a concurrent transaction has put into a row that this one overwrites.
+func (transaction *Transaction) recordUniqueChecks(accessed *tableState) {
+	for _, read := range accessed.uniqueChecks {
+		transaction.resolveMembership(accessed, accessed.getWriteIndex(accessed.schema.GetIndex(read.Index)))
+		transaction.recordRange(accessed, read)
+	}
+	accessed.uniqueChecks = nil
+}
+
+func hasUniqueIndexOn(schema *table.Schema, columns table.ColumnSet) bool {
+	return slices.ContainsFunc(schema.Indexes, func(index table.Index) bool { return index.Unique && index.ColumnSet().Intersects(columns) })
 }

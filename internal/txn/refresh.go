@@ -73,7 +73,7 @@ func (check *refresher) validateTable(accessed *tableState) (bool, error) {
 	if check.snapshot.VersionCount(id) == check.transaction.snapshot.VersionCount(id) {
 		return true, nil
 	}
-	for _, read := range accessed.ranges {
+	for _, read := range slices.Concat(accessed.ranges, accessed.uniqueChecks) {
 		if isValid, err := check.validateRange(accessed, read); err != nil || !isValid {
 			return false, err
 		}
@@ -145,8 +145,15 @@ func (check *refresher) reapplyWrites(change rowChange) bool {
 	current := change.base.Data
 	for _, write := range change.writes {
 		result, effect, err := check.transaction.applyWrite(write, current)
-		if err != nil || effect == 0 || write.Allowed != 0 && effect&write.Allowed == 0 {
+		// On another base row, a write could produce a unique key that was never checked.
+		if err != nil || len(write.uniqueChecks) > 0 || effect == 0 || write.Allowed != 0 && effect&write.Allowed == 0 {
 			return false
+		}
+		if schema := change.table.schema; result != nil && len(schema.Checks) > 0 {
+			values, _, _ := check.transaction.getScratchRows(schema)
+			if schema.DecodeRow(values, result) != nil || check.transaction.evaluateChecks(schema, values) != nil {
+				return false
+			}
 		}
 		current, change.results = result, append(change.results, result)
 	}

@@ -21,13 +21,11 @@ var seedCount = flag.Uint64("seeds", 12, "number of random histories in TestRand
 // model runs commands serially on a map. Its rows are immutable.
 type model struct {
 	rows, savedRows map[int64][]table.Value
-	// defersUniqueIndex lets a write through that duplicates u, as replay does until the transaction ends.
-	defersUniqueIndex bool
 }
 
 func (model *model) hasDuplicate(key int64, values []table.Value) bool {
 	for otherKey, other := range model.rows {
-		if otherKey != key && (other[0] == values[0] || other[4] == values[4] && !model.defersUniqueIndex) {
+		if otherKey != key && (other[0] == values[0] || other[4] == values[4]) {
 			return true
 		}
 	}
@@ -124,7 +122,7 @@ func generateCommand(random *rand.Rand) string {
 		fmt.Sprintf("insert %d %d %d 0 %d", key, small, random.IntN(4), unique),
 		fmt.Sprintf("upsert %d %d %d 1 %d", key, random.IntN(2), small, unique),
 		fmt.Sprintf("update %d %c %d", key, chooseLetter("kaaabbcu"), small),
-		fmt.Sprintf("add %d %c %d", key, chooseLetter("abc"), small-2),
+		fmt.Sprintf("add %d %c %d", key, chooseLetter("aabbcu"), small-2),
 		fmt.Sprintf("copy %d %c %c", key, chooseLetter("abc"), chooseLetter("abc")),
 	}
 	rareChoices := []string{fmt.Sprintf("delete %d", key), fmt.Sprintf("delete-if-zero %d %c", key, chooseLetter("abc")), "savepoint", "rollback"}
@@ -141,15 +139,10 @@ type recordedSession struct {
 func (recorded *recordedSession) verifyResults(rows map[int64][]table.Value) map[int64][]table.Value {
 	serial := model{rows: maps.Clone(rows), savedRows: rows}
 	var expected []string
-	for index, text := range recorded.commands {
-		serial.defersUniqueIndex = recorded.results[index] != "duplicate"
+	for _, text := range recorded.commands {
 		expected = append(expected, serial.runCommand(strings.Fields(text)))
 	}
 	require.Equal(recorded.t, expected, recorded.results, "commands %q on rows %v", recorded.commands, rows)
-	serial.defersUniqueIndex = false
-	for key, values := range serial.rows {
-		require.False(recorded.t, serial.hasDuplicate(key, values))
-	}
 	return serial.rows
 }
 

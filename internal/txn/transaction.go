@@ -72,6 +72,8 @@ type tableState struct {
 	rows      []*rowState
 	rowsByKey map[string]*rowState
 	ranges    []*rangeRead
+	// uniqueChecks are the unique keys that buffered writes found free. See recordUniqueChecks.
+	uniqueChecks []*rangeRead
 	// isFullyRead replaces the individual reads by a scan of fullyReadColumns of all rows.
 	isFullyRead      bool
 	fullyReadColumns table.ColumnSet

@@ -23,6 +23,8 @@ type bufferedWrite struct {
 	data []byte
 	// inputColumns holds the columns that determine the effect and the result of a deferred operation.
 	inputColumns table.ColumnSet
+	// uniqueChecks are the unique keys that the write found free.
+	uniqueChecks []*rangeRead
 }
 
 // dependencies describes how a written row derives from the committed row.
@@ -130,7 +132,7 @@ func (transaction *Transaction) Delete(schema *table.Schema, key []byte) error {
 		return err
 	}
 	write.data, write.isReplaced = nil, true
-	return transaction.finishWrite(write, nil, 0)
+	return transaction.finishWrite(write, nil, table.AllColumns)
 }
 
 // startWrite returns a write that is not yet buffered and whose data is still the current row.
@@ -197,6 +199,10 @@ func (transaction *Transaction) finishWrite(write *bufferedWrite, values []table
 		return fmt.Errorf("%w: more than %d bytes", ErrTransactionTooLarge, limits.MaxTransactionBytes)
 	}
 	accessed := write.table
+	if write.row.getData() != nil && hasUniqueIndexOn(accessed.schema, assigned) {
+		transaction.recordUniqueChecks(accessed)
+	}
+	accessed.uniqueChecks = append(accessed.uniqueChecks, write.uniqueChecks...)
 	if accessed.isFullyRead && accessed.findRow(write.Key) == nil {
 		// Coalescing the reads dropped the row while this write was being prepared.
 		accessed.addRow(write.row)
@@ -231,16 +237,22 @@ func (transaction *Transaction) Savepoint() Savepoint {
 // RollbackTo discards the writes after savepoint. Later savepoints and all open iterators become invalid.
 //
 // Reads and locks stay, because the caller has seen their results. For the same reason, what a discarded
-// write revealed becomes a read: whether its row existed, and the inputs of a deferred operation.
+// write revealed becomes a read: whether its row existed, that its constraints held, and the inputs of a
+// deferred operation.
 func (transaction *Transaction) RollbackTo(savepoint Savepoint) {
 	transaction.commands = transaction.commands[:min(savepoint.commandCount, len(transaction.commands))]
+	for _, write := range transaction.writes[min(savepoint.writeCount, len(transaction.writes)):] {
+		transaction.recordUniqueChecks(write.table)
+	}
 	for len(transaction.writes) > savepoint.writeCount {
 		write := transaction.writes[len(transaction.writes)-1]
 		accessed := write.table
 		transaction.writes, accessed.writes = removeLast(transaction.writes), removeLast(accessed.writes)
 		transaction.writeBytes -= write.estimateSize()
 		transaction.rowBytes -= len(write.data)
-		write.row.lastWrite = write.previous
+		if write.row.lastWrite = write.previous; len(accessed.schema.Checks) > 0 {
+			write.inputColumns = table.AllColumns
+		}
 		transaction.recordRead(accessed, write.row, write.previous, write.inputColumns)
 		for _, index := range accessed.indexes {
 			index.truncateWrites(len(accessed.writes))

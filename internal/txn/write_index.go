@@ -26,18 +26,20 @@ type writeEntry struct {
 
 func isEntryLess(left, right writeEntry) bool { return bytes.Compare(left.key, right.key) < 0 }
 
-// indexWrites returns the write index for index with all buffered writes in it.
-func (accessed *tableState) indexWrites(index *table.Index) (*writeIndex, error) {
-	var written *writeIndex
-	for _, candidate := range accessed.indexes {
-		if candidate.index.ID == index.ID {
-			written = candidate
+func (accessed *tableState) getWriteIndex(index *table.Index) *writeIndex {
+	for _, written := range accessed.indexes {
+		if written.index.ID == index.ID {
+			return written
 		}
 	}
-	if written == nil {
-		written = &writeIndex{index: index, entries: btree.NewBTreeGOptions(isEntryLess, btree.Options{NoLocks: true})}
-		accessed.indexes = append(accessed.indexes, written)
-	}
+	written := &writeIndex{index: index, entries: btree.NewBTreeGOptions(isEntryLess, btree.Options{NoLocks: true})}
+	accessed.indexes = append(accessed.indexes, written)
+	return written
+}
+
+// indexWrites returns the write index for index with all buffered writes in it.
+func (accessed *tableState) indexWrites(index *table.Index) (*writeIndex, error) {
+	written := accessed.getWriteIndex(index)
 	for ; written.indexedCount < len(accessed.writes); written.indexedCount++ {
 		if write := accessed.writes[written.indexedCount]; write.data != nil {
 			key, err := write.computeEntryKey(nil, index)
