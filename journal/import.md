@@ -44,3 +44,16 @@ per inserted row was wrong by a factor of three, and four nodes pay it. The targ
 cfb8970 removed two serial stages. Converting values concurrently took the first pass from 2.1 to 1.1 µs per row
 (`BenchmarkValidateRows`, one run each on a loaded machine whose load also fell, so the gain is uncertain). Chunks now execute
 concurrently, because the profile showed more time in executing a chunk (1.73 s in total) than in replaying it (1.25 s).
+
+The profile also led to two server changes: the fast path keeps larger argument buffers, and replay rules out absent keys before
+it starts workers. They were not timed separately. With all of these (bbd7f1c), on another VM of the same kind, not
+alternated with the old version:
+
+| Nodes on the 8 cores | Runs, rows/s | CPU per row, second run |
+|---|---|---|
+| 3 log nodes, 3 replicas, verifier | 79,700, 96,800, 145,000 | 46 µs |
+| 1 log node, 1 replica, verifier | 145,600, 153,700, 145,500 | 22 µs |
+
+The target is missed. The small network uses under half of the cores, so there the limit is probably the serial path: the first
+pass, and then ordering and replaying one chunk at a time. The rise over the first three runs is unexplained; first-touch page
+faults, which are expensive on this VM, are the suspect.
