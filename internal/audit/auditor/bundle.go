@@ -114,8 +114,8 @@ func describeBundle(trust *proof.Trust, document *bundleDocument) (*Report, erro
 		report.Changes = append(report.Changes, history.Changes...)
 	}
 	report.sortChanges()
-	report.addSentence("From then up to height %d (%s), those rows received %s. Rows that entered the selection later are not covered.",
-		lastHeight, document.Changes[0].Batch.Header.Timestamp, formatExactCount(len(report.Changes), "change"))
+	report.addSentence("After height %d and up to height %d (%s), those rows received %s. Rows that entered the selection later are not covered.",
+		report.Height, lastHeight, document.Changes[0].Batch.Header.Timestamp, formatExactCount(len(report.Changes), "change"))
 	return report, nil
 }
 
