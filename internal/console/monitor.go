@@ -30,13 +30,17 @@ type nodeSample struct {
 
 // networkSample is immutable once published.
 type networkSample struct {
+	// status is this verifier's at timestamp, just before it queried nodes. A newer one would show
+	// countersigned heights above the nodes' own heights.
+	status     node.Status
+	timestamp  proof.Timestamp
 	nodes      []nodeSample
 	histograms map[proof.NodeID][]node.LatencyBucket
 	latency    []latencyPoint
 }
 
 // monitor polls every node's status. It does so only on demand, because 40 verifiers that always polled
-// 165 nodes would make 3,300 TLS handshakes per second on an idle network.
+// 165 nodes would make about 3,300 TLS handshakes per second on an idle network.
 type monitor struct {
 	runtime  *node.Runtime
 	requests chan struct{}
@@ -94,7 +98,7 @@ func (monitor *monitor) run(ctx context.Context) error {
 func (monitor *monitor) takeSample(ctx context.Context, previous *networkSample) *networkSample {
 	membership, timestamp := monitor.runtime.Endpoint.Membership(), proof.NewTimestamp(monitor.runtime.Now())
 	members := slices.Collect(membership.Nodes())
-	sample := &networkSample{make([]nodeSample, len(members)), map[proof.NodeID][]node.LatencyBucket{}, []latencyPoint{}}
+	sample := &networkSample{monitor.runtime.GetStatus(), timestamp, make([]nodeSample, len(members)), map[proof.NodeID][]node.LatencyBucket{}, []latencyPoint{}}
 	var calls sync.WaitGroup
 	for index, member := range members {
 		calls.Go(func() {

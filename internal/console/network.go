@@ -51,14 +51,15 @@ func (console *Console) describeNetwork(ctx context.Context, request apiRequest)
 	if err != nil {
 		return nil, err
 	}
-	status := console.runtime.GetStatus()
+	status, sampleAge := sample.status, console.runtime.Now().Sub(sample.timestamp.Time())
 	description := &networkDescription{
-		Time: proof.NewTimestamp(console.runtime.Now()), Height: status.Height, QuorumHeight: status.QuorumHeight, Stale: status.Stale,
+		Time: sample.timestamp, Height: status.Height, QuorumHeight: status.QuorumHeight, Stale: status.Stale,
 		Quorum: console.runtime.Endpoint.Membership().Quorum(), Alarms: console.runtime.Alarms.List(),
 		Parties: []partyDescription{}, Nodes: sample.nodes, Latency: sample.latency,
 	}
 	for _, party := range status.Parties {
-		description.Parties = append(description.Parties, partyDescription{party, console.source.GetCountersignatureLag(party.CountersignedHeight)})
+		lagSeconds := max(0, console.source.GetCountersignatureLag(party.CountersignedHeight)-sampleAge.Seconds())
+		description.Parties = append(description.Parties, partyDescription{party, lagSeconds})
 	}
 	description.Throughput, err = console.measureThroughput(description.Time, time.Duration(windowSeconds)*time.Second)
 	return description, err

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/vinterhall/vinterdb/internal/audit"
 	"github.com/vinterhall/vinterdb/internal/audit/auditor"
@@ -83,6 +84,9 @@ func (console *Console) readTimeline(ctx context.Context, request apiRequest) (*
 		}
 		err = cmp.Or(err, ctx.Err(), console.appendEntry(result, request, selected.Schema, change))
 	}
+	if len(result.Versions) > 0 {
+		result.KeyText = result.Versions[0].KeyText
+	}
 	return result, err
 }
 
@@ -135,7 +139,7 @@ func describeChange(schema *table.Schema, change state.Change) (rowChange, error
 		return rowChange{}, err
 	}
 	described := rowChange{
-		Table: schema.QualifiedName(), Key: bytes.Clone(change.Key), KeyText: schema.FormatKey(table.PrimaryIndex, change.Key), Operation: auditor.OperationUpdate,
+		Table: schema.QualifiedName(), Key: bytes.Clone(change.Key), KeyText: formatChangedKey(schema, change), Operation: auditor.OperationUpdate,
 	}
 	if change.IsTombstone {
 		described.Operation = auditor.OperationDelete
@@ -149,4 +153,22 @@ func describeChange(schema *table.Schema, change state.Change) (rowChange, error
 	}
 	truncateCells(append(oldCells, newCells...))
 	return described, nil
+}
+
+// formatChangedKey takes the values from the row, because an encoded key has lost the case and accents
+// that its collation ignores.
+func formatChangedKey(schema *table.Schema, change state.Change) string {
+	encodedRow := change.Row
+	if change.IsTombstone {
+		encodedRow = change.OldRow
+	}
+	var texts []string
+	for _, ordinal := range schema.GetIndex(table.PrimaryIndex).Ordinals() {
+		value, err := schema.DecodeValue(encodedRow, ordinal)
+		if err != nil || encodedRow == nil {
+			return schema.FormatKey(table.PrimaryIndex, change.Key)
+		}
+		texts = append(texts, string(audit.AppendValue(nil, &schema.Columns[ordinal].Type, value)))
+	}
+	return "(" + strings.Join(texts, ", ") + ")"
 }

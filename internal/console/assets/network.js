@@ -114,7 +114,9 @@ function createNodeBadge(node) {
 
 function createParties({ parties, nodes }) {
   const listBadges = (party) => nodes.filter((node) => node.party === party).map(createNodeBadge);
-  const createLag = (seconds) => seconds < lagWarningSeconds ? formatDuration(seconds) : createBadge("warning", `${formatDuration(seconds)} behind`);
+  const createLag = (seconds) => seconds < lagWarningSeconds
+    ? createElement("span", { class: "nowrap" }, formatDuration(seconds))
+    : createBadge("warning", createElement("span", { class: "nowrap" }, `${formatDuration(seconds)} behind`));
   return createCard("Parties and nodes",
     createHint("Every party re-executes the ledger and countersigns the result. Its lag is the age of the oldest batch that it has not signed."),
     createTable(["Party", "Countersigned", "Lag", "Nodes and their heights"], [

@@ -35,44 +35,34 @@ function createStateControls(parameters) {
   return { elements: [createField("As of", modeSelect), fields], listParameters };
 }
 
-/** Returns the values of inputs without the trailing empty ones. */
-function readBound(inputs) {
-  const values = inputs.map((input) => input.value);
-  const bound = values.slice(0, values.findLastIndex(Boolean) + 1);
-  if (bound.includes("")) {
-    throw new Error("Fill in the columns from left to right. Only the last ones may be empty.");
-  }
-  return bound;
-}
-
+/**
+ * A search uses the leading columns of one index. Only the last of them can have a range, because bounds
+ * compare as tuples: a range on an earlier column would not restrict the later ones.
+ */
 function createRangeControls(indexes, parameters) {
-  let initialValues = { from: parameters.getAll("from"), to: parameters.getAll("to") };
-  const isMatch = JSON.stringify(initialValues.from) === JSON.stringify(initialValues.to);
-  const initialMode = !isMatch ? "range" : initialValues.from.length > 0 ? "match" : "all";
+  let [initialFrom, initialTo] = [parameters.getAll("from"), parameters.getAll("to")];
+  const isMatch = JSON.stringify(initialFrom) === JSON.stringify(initialTo);
+  const initialMode = !isMatch ? "range" : initialFrom.length > 0 ? "match" : "all";
+  const prefixes = indexes.flatMap(({ name, columns }) => columns.map((_, index) => ({ name, columns: columns.slice(0, index + 1) })));
   const modeSelect = createSelect("rows", [["all", "All rows"], ["match", "Matching a value"], ["range", "In a range"]], initialMode, updateFields);
-  const indexSelect = createSelect("index", indexes.map((index) => [index.name, index.columns.join(", ")]), parameters.get("index"), updateFields);
+  const prefixSelect = createSelect("index", prefixes.map(({ name, columns }) => [`${name}:${columns.length}`, columns.join(" and ")]),
+    `${parameters.get("index") ?? ""}:${Math.max(initialFrom.length, initialTo.length)}`, updateFields);
+  const getPrefix = () => prefixes[prefixSelect.selectedIndex] ?? { name: "", columns: [] };
   const fields = createGroup("toolbar");
-  let inputs;
 
   function updateFields() {
-    const columns = indexes[indexSelect.selectedIndex]?.columns ?? [];
-    const createInputs = (name) => columns.map((_, index) => createElement("input", {
-      name, size: 12, value: initialValues[name][index], required: index === 0 && modeSelect.value === "match", placeholder: index > 0 && "any",
-    }));
-    const createFields = (name, suffix) => inputs[name].map((input, index) => createField(`${columns[index]} ${suffix}`, input));
-    inputs = { from: createInputs("from"), to: createInputs("to") };
-    initialValues = { from: [], to: [] };
-    setChildren(fields, modeSelect.value !== "all" && createField("Search by", indexSelect),
-      modeSelect.value === "match" && createFields("from", "is"),
-      modeSelect.value === "range" && [createFields("from", "from"), createFields("to", "up to")]);
+    const createInput = (label, name, value) =>
+      createField(label, createElement("input", { name, value, size: 12, required: name === "equal", placeholder: name !== "equal" && "no limit" }));
+    const createInputs = (column, index, columns) => modeSelect.value === "range" && index === columns.length - 1
+      ? [createInput(`${column} at least`, "from", initialFrom[index]), createInput(`${column} at most`, "to", initialTo[index])]
+      : createInput(`${column} is`, "equal", initialFrom[index]);
+    setChildren(fields, modeSelect.value !== "all" && [createField("Search by", prefixSelect), getPrefix().columns.map(createInputs)]);
+    [initialFrom, initialTo] = [[], []];
   }
   function listParameters() {
-    if (modeSelect.value === "all") {
-      return [];
-    }
-    const from = readBound(inputs.from);
-    const to = modeSelect.value === "match" ? from : readBound(inputs.to);
-    return [["index", indexSelect.value], ...from.map((value) => ["from", value]), ...to.map((value) => ["to", value])];
+    const inputs = [...fields.querySelectorAll("input")].filter((input) => input.value !== "");
+    const bounds = inputs.flatMap(({ name, value }) => name === "equal" ? [["from", value], ["to", value]] : [[name, value]]);
+    return bounds.length > 0 ? [["index", getPrefix().name], ...bounds] : [];
   }
   updateFields();
   return { elements: [createField("Rows", modeSelect), fields], listParameters };

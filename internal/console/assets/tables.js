@@ -39,8 +39,8 @@ async function renderRows(list, table, parameters) {
       createGroup("", createElement("h2", {}, table),
         createHint(`At height ${formatNumber(list.height)} (${formatTimestamp(list.time)}) the table had ${formatCount(rowCount, "row")}.`)),
       createLink("Prove this selection", "disputes", disputed, "button")),
-    createTable([...page.columns, ""], page.rows.map(({ key, cells }) =>
-      [...cells.map(createValue), createLink("Timeline", "row", { table, height: list.height, key })])),
+    createTable(["", ...page.columns], page.rows.map(({ key, cells }) =>
+      [createLink("Timeline", "row", { table, height: list.height, key }), ...cells.map(createValue)])),
     page.rows.length === 0 && createHint("No rows match."),
     page.next && createGroup("toolbar", createLink("Next page", "tables", [...selection, ["start", page.next]], "button")));
 }
