@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -36,6 +37,12 @@ func (transaction *Transaction) Get(schema *table.Schema, key []byte, columns ta
 	}
 	row, err := readCommittedRow(transaction.snapshot, schema.ID, key)
 	return row.Data, err
+}
+
+// ReadView records a read of the definition of a view in the transaction's catalog.
+func (transaction *Transaction) ReadView(view *catalog.View) error {
+	_, err := transaction.Get(catalog.Views, view.EncodeDeletion().Key, table.AllColumns)
+	return err
 }
 
 // recordRead records that the caller observed columns of the row as write left it, or as committed if
@@ -84,7 +91,11 @@ func (transaction *Transaction) countRead(keyBytes int) {
 	}
 }
 
+// countReads returns the number of reads that coalesceReads would replace. Replay accepts no range on views.
 func (accessed *tableState) countReads() int {
+	if accessed.schema.ID == catalog.ViewsID {
+		return 0
+	}
 	count := len(accessed.ranges)
 	for _, row := range accessed.rows {
 		if row.isRead {

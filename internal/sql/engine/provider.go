@@ -3,7 +3,6 @@ package engine
 import (
 	"cmp"
 	"errors"
-	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -137,8 +136,8 @@ func (database database) GetViewDefinition(ctx *sql.Context, name string) (sql.V
 	if view == nil || !session.user.CanSee(account.NewScope(database.name, name)) {
 		return sql.ViewDefinition{}, false, nil
 	}
-	if !slices.Contains(session.usedViews, *view) {
-		session.usedViews = append(session.usedViews, *view)
+	if err := session.transaction.ReadView(view); err != nil {
+		return sql.ViewDefinition{}, false, err
 	}
 	query, err := ddl.ValidateView(session.transaction.Catalog(), view)
 	return sql.ViewDefinition{Name: view.Name, TextDefinition: query, CreateViewStatement: view.Definition, SqlMode: view.SQLMode}, err == nil, err

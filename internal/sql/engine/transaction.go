@@ -3,7 +3,6 @@ package engine
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -37,9 +36,6 @@ type transactionState struct {
 	// hasStaleSnapshot says that the node was stale when the snapshot was last the newest.
 	hasStaleSnapshot bool
 	savepoints       []savepoint
-	// usedViews are the definitions that the transaction expanded. They are not in its read
-	// set, so they stop snapshot refreshes, and only this node checks them at commit.
-	usedViews []catalog.View
 
 	idempotencyKey string
 	// idempotencyHeight is the height at which the key was set. A later LEDGER_OUTCOME
@@ -140,10 +136,8 @@ func (session *Session) runAttempt(isWrite, isAutocommit bool, run func(*txn.Tra
 	newestHeight := session.engine.node.Store().Height()
 	if session.transaction == nil {
 		session.transaction = session.beginTransaction(isWrite, isAutocommit)
-	} else if len(session.usedViews) == 0 {
-		if err := session.transaction.Refresh(); err != nil {
-			return err
-		}
+	} else if err := session.transaction.Refresh(); err != nil {
+		return err
 	}
 	transaction := session.transaction
 	session.hasStaleSnapshot = isStale || session.hasStaleSnapshot && transaction.Height() < newestHeight
@@ -197,11 +191,6 @@ func (session *Session) commitTransaction() error {
 		return nil
 	}
 	session.lastPosition = 0
-	for _, used := range session.usedViews {
-		if current := session.engine.node.Store().Snapshot().Catalog().FindView(used.Database, used.Name); current == nil || *current != used {
-			return fmt.Errorf("view %s.%s: %w", used.Database, used.Name, txn.ErrSchemaChanged)
-		}
-	}
 	transaction.SetIdempotencyHeight(session.idempotencyHeight)
 	body, err := transaction.EncodeBody()
 	if err != nil {
@@ -264,7 +253,6 @@ func (session *Session) Rollback() {
 }
 
 func (session *Session) closeTransaction() {
-	session.usedViews = nil
 	if session.transaction != nil {
 		session.transaction.Close()
 	}
