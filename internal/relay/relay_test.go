@@ -212,3 +212,30 @@ func FuzzDecodeFrames(f *testing.F) {
 		require.Error(t, subscriber.ingestGroup(batches[:3], payload), "no checkpoint covers the edited batch")
 	})
 }
+
+func TestLaggingSubscriberReachesACheckpointWhileTheLogGrows(t *testing.T) {
+	const backlogHeight = 32 // two batches per group, and far more bytes than the sockets buffer
+	network := newTestNetwork(t)
+	source, body := network.startServer("log1"), make([]byte, maxGroupBytes/2)
+	for range backlogHeight {
+		ledgertest.CommitBatch(t, source.store, nil, body)
+	}
+	conn, err := network.startServer("party1-replica1").endpoint.Dial(t.Context(), source.self, ServiceName)
+	require.NoError(t, err)
+	defer conn.Close()
+	emptyRoot, err := source.store.RootAt(0)
+	require.NoError(t, err)
+	require.NoError(t, conn.Send(frameSubscribe, logPrefix{root: emptyRoot}.encode()))
+	for {
+		kind, payload, err := conn.Receive(time.Minute)
+		require.NoError(t, err)
+		if kind != frameCommit {
+			continue
+		}
+		if reader := canon.NewReader(payload); reader.ReadUvarint() >= backlogHeight {
+			require.Equal(t, proof.Height(backlogHeight), proof.ReadCheckpoint(&reader).Height)
+			return
+		}
+		ledgertest.CommitBatch(t, source.store, nil, body)
+	}
+}

@@ -171,12 +171,17 @@ func (server *Server) streamBatches(ctx context.Context, conn *transport.Conn, s
 	var subscription *logPrefix
 	var sentHeight proof.Height
 	var hasSentGroup bool
+	var checkpoint *proof.Checkpoint
 	for {
 		var changed <-chan struct{}
 		if subscription != nil && len(subscriptions) == 0 {
 			changed = server.store.Changed()
+			// A subscriber can use a checkpoint, for receipts and for its siblings, only once it has all the
+			// batches. So the stream finishes one before it takes the next, or a lagging one would get none.
+			if !hasSentGroup || sentHeight >= checkpoint.Height {
+				checkpoint = server.store.Checkpoint()
+			}
 			// The first group may be empty: the subscriber can have the batches without their checkpoint.
-			checkpoint := server.store.Checkpoint()
 			if checkpoint != nil && (checkpoint.Height > sentHeight || checkpoint.Height == sentHeight && !hasSentGroup) {
 				if !hasSentGroup {
 					root, err := server.store.RootAt(sentHeight)

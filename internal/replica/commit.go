@@ -76,7 +76,30 @@ func (r *replica) orderTransaction(ctx context.Context, request txn.CommitReques
 	if err != nil {
 		return txn.CommitResult{}, fmt.Errorf("%w: %w", txn.ErrOverloaded, err)
 	}
-	return r.waitForOutcome(ctx, commit)
+	result, err := r.waitForOutcome(ctx, commit)
+	if err == nil && !r.waitForCheckpoint(result.Height) {
+		return txn.CommitResult{}, &txn.UnknownOutcomeError{TransactionHash: commit.Hash}
+	}
+	return result, err
+}
+
+// waitForCheckpoint reports whether a receipt for height can be built. A node that is catching up applies
+// batches before it has all those under their checkpoint, and no commit is answered without a receipt.
+func (r *replica) waitForCheckpoint(height proof.Height) bool {
+	if r.Ledger().CheckpointHeight() >= height {
+		return true
+	}
+	for timeout := time.After(commitPollInterval); ; {
+		changed := r.Ledger().Changed()
+		if r.Ledger().CheckpointHeight() >= height {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-timeout:
+			return false
+		}
+	}
 }
 
 // getWritableView returns a view whose timestamp is recent enough to derive an expiry from.
