@@ -177,7 +177,27 @@ func (a *attempt) appendInAutocommit() error {
 		return err
 	}
 	a.repeatableWrite = a.formatUpsert(a.drawKey())
-	return a.commit(a.repeatableWrite)
+	isDuplicated := a.random.IntN(8) == 0 && a.sendDuplicate()
+	err := a.commit(a.repeatableWrite)
+	if err != nil && isDuplicated {
+		a.record.Outcome = history.Unknown
+	}
+	return err
+}
+
+// sendDuplicate sends the write on a second connection, so that two attempts with one idempotency key are in flight.
+func (a *attempt) sendDuplicate() bool {
+	conn, err := a.newClient(0, shortClientTimeout).getConnection(drawElement(a.random, a.replicas[a.record.Party]))
+	if err == nil {
+		key, query := a.lookupKey, a.repeatableWrite
+		a.lookups.Go(func() {
+			defer conn.Close()
+			if setIdempotencyKey(conn, key) == nil {
+				_, _, _ = conn.Commit(query) // The final lists show whether it applied twice.
+			}
+		})
+	}
+	return err == nil
 }
 
 func (a *attempt) readInAutocommit() error { return a.readGroup(a.drawGroup(), 0) }

@@ -39,9 +39,6 @@ func (c *checker) checkSerializability() {
 		}
 	}
 	for _, reader := range c.Transactions {
-		if reader.ReservationCount > ReservationLimit {
-			c.reportViolation(Serializable, "%v read %d reservations, the limit is %d", reader, reader.ReservationCount, ReservationLimit)
-		}
 		visitExternalReads(reader, func(read Operation, isComplete bool) {
 			switch {
 			case !isComplete:
@@ -56,6 +53,11 @@ func (c *checker) checkSerializability() {
 	}
 	if cycle := graph.findCycle(c.Transactions); cycle != "" {
 		c.reportViolation(Serializable, "dependency cycle: %s", cycle)
+	}
+	for _, reader := range c.Transactions {
+		if reader.ReservationCount > ReservationLimit {
+			c.reportViolation(Serializable, "%v read %d reservations, the limit is %d", reader, reader.ReservationCount, ReservationLimit)
+		}
 	}
 }
 

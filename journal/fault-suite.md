@@ -1,0 +1,41 @@
+# Fault suite
+
+## Problem
+
+The ledger already claims a serial order, but a check that trusts it would accept a server that reports wrong positions or
+heights. The suite needs evidence that comes from clients alone.
+
+## Choice
+
+A search for a linearization is exponential in concurrent unknown outcomes, and reads at another party are not meant to be
+linearizable. A bank invariant is cheap but misses write skew. Append-only lists give each key's write order and each read's
+version, so dependency cycles are found in linear time. Only that design was built. Ledger positions and height labels are then
+checked against the lists, not assumed. Transfers and reservations cover what lists cannot: guarded deferred updates and deletes.
+
+A partition holds bytes and delivers them on healing, instead of resetting connections. A reset would tell both sides at once,
+and would never deliver an old heartbeat late.
+
+## Does it find defects?
+
+Five defects were compiled into a server, one at a time, with `go build -overlay`, and run for 20 faults or fewer.
+
+| Defect | Reported as |
+|---|---|
+| Replay ignores range reads | A dependency cycle of three transactions; 5 reservations with a limit of 3 |
+| Reads never wait and are never labeled | Read-your-writes, bounded staleness and cut-off violations |
+| The origin replies without waiting for its siblings | Read-your-writes violation |
+| An unknown outcome is reported as error 1290 | A refused transaction's element in a final list |
+| Replay ignores a repeated idempotency key | **Not found at first** |
+
+Clients retried only after a failure, and no such retry applied twice in that run; the likely reason is that the origin answers
+a known duplicate itself. Now one in eight autocommit writes is sent on two connections at once, and the defect shows within six faults.
+
+## What it found
+
+- A replica node with an empty disk accepted connections before it had caught up, and answered "Unknown database".
+  Fixed in `a176183`.
+- A leader that could send but not receive stopped commits for 2.4 s, above the 2 s target. It now resigns sooner.
+
+Failures that were the suite's own: it ran DDL from a party that did not own the table; it did not expect the documented
+refusal of a second concurrent schema change; it counted a true alarm about a file that it had damaged as false; and on a
+machine whose ephemeral ports start at 16384, its proxies took the nodes' ports.
