@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -37,7 +38,7 @@ type StepReport struct {
 	DurationSeconds float64    `json:"duration_seconds"`
 	Writes          Statistics `json:"writes"`
 	Reads           Statistics `json:"reads"`
-	// Lag is the countersignature lag of the verifier with the highest p99.
+	// Lag holds, for each percentile, the highest countersignature lag of any verifier.
 	Lag *Percentiles `json:"countersignature_lag_ms,omitempty"`
 	// IsWithinLimits is true for an open-loop step whose p99 latency and lag are within the limits.
 	IsWithinLimits           bool         `json:"within_limits"`
@@ -163,8 +164,9 @@ func (b *Benchmark) buildStepReport(step int, start, end usageSample) StepReport
 		}
 	}
 	for _, histogram := range accumulators.lagByVerifier {
-		if lag := histogram.getPercentiles(); histogram.histogram != nil && (report.Lag == nil || lag.P99 > report.Lag.P99) {
-			report.Lag = &lag
+		if histogram.histogram != nil {
+			lag, worst := histogram.getPercentiles(), cmp.Or(report.Lag, &Percentiles{})
+			report.Lag = &Percentiles{max(worst.P50, lag.P50), max(worst.P99, lag.P99), max(worst.P999, lag.P999), max(worst.Maximum, lag.Maximum)}
 		}
 	}
 	if len(b.options.Rates) > 0 {
