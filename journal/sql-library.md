@@ -25,6 +25,11 @@ functions that neither the generator nor the scripts cover probably have more.
 MariaDB is not a perfect reference. With an index it rounds a decimal to the integer column that it is compared with, and it gave wrong
 answers for row comparisons on the NULL-extended side of a join. The generator avoids those cases.
 
+A run of 32 seeds with 1,500 writes each had two upserts that affected 0 rows here and 1 in MariaDB 10.11.19. The defect is MariaDB's and
+reproduces on it alone: with `d INT DEFAULT 7` and a row whose `d` is NULL, `ON DUPLICATE KEY UPDATE d = d` reports 1, the count of an insert.
+It reports 0 without the default, or on MyISAM. We keep 0, because applications take 1 to mean that a row was inserted. The generator still
+produces these statements, and the test expects 0 when MariaDB reports 1 while its row count stays the same.
+
 ## Join planning
 
 The library assumes that an index range holds half of its table, and so scanned 100,000 rows to join ten. `relation.Coster` counts up to 200

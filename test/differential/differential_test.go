@@ -62,7 +62,7 @@ func compareWrites(t *testing.T, reference *sql.DB, seed uint64) {
 	for range *statementCount {
 		tableName := source.chooseTable()
 		text := source.generateWrite(tableName)
-		if servers.compareStatement(text).affectedRows > 0 {
+		if servers.compareWrite(tableName, text).affectedRows > 0 {
 			changeCount++
 		}
 		servers.compareStatement("SELECT id, a, b, d, HEX(s), day FROM " + tableName)

@@ -90,6 +90,32 @@ type outcome struct {
 // compareStatement reports a difference as a test failure, and returns MariaDB's outcome.
 func (servers *comparison) compareStatement(text string) outcome {
 	expected, expectedErr := runStatement(servers.reference, text, false)
+	return servers.checkOutcome(text, expected, expectedErr)
+}
+
+// compareWrite is compareStatement for a write to tableName. It corrects one defect of MariaDB: an upsert
+// that changes nothing reports 1 affected row, as for an insert, if it assigns NULL to a column that is
+// NULL and has a non-NULL default. MariaDB's row count distinguishes the two cases.
+func (servers *comparison) compareWrite(tableName, text string) outcome {
+	if !strings.Contains(text, "ON DUPLICATE KEY UPDATE") {
+		return servers.compareStatement(text)
+	}
+	previousRowCount := servers.countReferenceRows(tableName)
+	expected, expectedErr := runStatement(servers.reference, text, false)
+	if expected.affectedRows == 1 && servers.countReferenceRows(tableName) == previousRowCount {
+		servers.t.Logf("MariaDB reported 1 affected row without an insert, expecting 0: %s", text)
+		expected.affectedRows = 0
+	}
+	return servers.checkOutcome(text, expected, expectedErr)
+}
+
+func (servers *comparison) countReferenceRows(tableName string) (rowCount int) {
+	require.NoError(servers.t, servers.reference.QueryRow("SELECT COUNT(*) FROM "+tableName).Scan(&rowCount))
+	return rowCount
+}
+
+// checkOutcome runs text on VinterDB and returns expected.
+func (servers *comparison) checkOutcome(text string, expected outcome, expectedErr error) outcome {
 	actual, actualErr := runStatement(servers.tested, text, servers.prepares)
 	if !reflect.DeepEqual(expected, actual) || (expectedErr == nil) != (actualErr == nil) {
 		servers.t.Errorf("%s\nexpected %.300s %v\nactual   %.300s %v", text, fmt.Sprint(len(expected.rows), expected), expectedErr, fmt.Sprint(len(actual.rows), actual), actualErr)
