@@ -12,7 +12,7 @@ import (
 //
 // Table 0 is parents(id, code UNIQUE, category INDEXED, quantity CHECK >= 0).
 // Table 1 is children(id, parent_id REFERENCES parents.id, parent_code REFERENCES parents.code, quantity CHECK >= 0).
-// In both, index n is on column n.
+// In both, index n is on column n. There is at most one view, which party 1 owns.
 
 const (
 	modelNull     = -1000
@@ -50,6 +50,9 @@ type modelTransaction struct {
 	idempotencyKey string
 	reads          []modelRead
 	writes         []modelWrite
+	readsView      bool
+	// viewCommand is "", "put" or "drop". A transaction with a command has no writes.
+	viewCommand string
 }
 
 type modelOutcome struct {
@@ -75,6 +78,8 @@ type model struct {
 	windowWrites    int
 	// generationBases lists the base heights of the window's generations.
 	generationBases []int
+	// viewHeight is the height of the view's definition, or 0 while the view does not exist.
+	viewHeight int
 }
 
 func newModel(height, windowWrites int) *model {
@@ -115,6 +120,15 @@ func (model *model) executeTransaction(transaction *modelTransaction, position p
 	if outcome := model.checkReads(transaction); outcome.Code != "" {
 		return outcome
 	}
+	switch transaction.viewCommand {
+	case "put":
+		model.viewHeight = len(model.snapshots)
+	case "drop":
+		if model.viewHeight == 0 {
+			return modelOutcome{Code: "object_not_found"}
+		}
+		model.viewHeight = 0
+	}
 	next := modelDatabase{maps.Clone(model.database[0]), maps.Clone(model.database[1])}
 	written := [2]map[int64]modelColumns{{}, {}}
 	outcome := modelOutcome{Code: "committed"}
@@ -151,6 +165,9 @@ func (model *model) executeTransaction(transaction *modelTransaction, position p
 }
 
 func (model *model) checkReads(transaction *modelTransaction) modelOutcome {
+	if transaction.readsView && (model.viewHeight == 0 || model.viewHeight > transaction.snapshot) {
+		return modelOutcome{Code: "view_changed"}
+	}
 	for table, schemaHeight := range model.schemaHeights {
 		if transaction.snapshot < schemaHeight {
 			return modelOutcome{Code: "schema_changed"}

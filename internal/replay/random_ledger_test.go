@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/expr"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
 	"github.com/vinterhall/vinterdb/internal/txbody"
@@ -25,6 +26,7 @@ func TestReplayEqualsSerialModel(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			run := newModelRun(t, seed, codeCounts)
+			run.usesView = true
 			for range 250 {
 				run.appendBatch()
 				switch run.random.IntN(60) {
@@ -42,7 +44,7 @@ func TestReplayEqualsSerialModel(t *testing.T) {
 	t.Log(codeCounts)
 	require.ElementsMatch(t, []string{
 		"committed", "conflict", "snapshot_too_old", "schema_changed", "assertion_failed", "expired", "duplicate_request",
-		"missing_row", "duplicate_primary_key", "check_violation", "key_violation",
+		"missing_row", "duplicate_primary_key", "check_violation", "key_violation", "view_changed", "object_not_found",
 	}, slices.Collect(maps.Keys(codeCounts)), "the generator must reach every rule")
 }
 
@@ -55,6 +57,8 @@ type modelRun struct {
 	ledger     *replaytest.Ledger
 	model      *model
 	codeCounts map[string]int
+	// usesView makes transactions read, replace and drop reportView.
+	usesView bool
 }
 
 func newModelRun(t *testing.T, seed uint64, codeCounts map[string]int) *modelRun {
@@ -124,6 +128,8 @@ func summarizeOutcome(outcome proof.Outcome, expectedCode string) modelOutcome {
 		return modelOutcome{Code: "key_violation"}
 	case code == proof.OutcomeConflict && expectedCode == "missing_row":
 		return modelOutcome{Code: expectedCode}
+	case code == proof.OutcomeSchemaChanged && outcome.Table == catalog.ViewsID:
+		return modelOutcome{Code: "view_changed"}
 	case code == proof.OutcomeAssertionFailed:
 		return modelOutcome{Code: code.String()}
 	}
@@ -168,6 +174,10 @@ func (run *modelRun) generateTransaction(party proof.PartyID) *modelTransaction 
 		for range []int{0, 0, 0, 1, 1, 1, 2, 3, 24}[random.IntN(9)] {
 			transaction.writes = append(transaction.writes, run.generateWrite(number, transaction.writes))
 		}
+	}
+	transaction.readsView = run.usesView && random.IntN(10) == 0
+	if run.usesView && party == 1 && random.IntN(20) == 0 {
+		transaction.viewCommand, transaction.writes = []string{"put", "put", "drop"}[random.IntN(3)], nil
 	}
 	return transaction
 }
@@ -229,6 +239,10 @@ func (run *modelRun) encodeTransaction(source *modelTransaction) proof.Transacti
 	for _, write := range source.writes {
 		body.Tables[write.table].Writes = append(body.Tables[write.table].Writes, run.encodeWrite(write))
 	}
+	if source.readsView {
+		body.Tables = slices.Insert(body.Tables, 0, newViewRead(reportView.EncodeDeletion().Key))
+	}
+	body.Commands = map[string][]txbody.Command{"put": {putReportView}, "drop": {dropReportView}}[source.viewCommand]
 	transaction := replaytest.NewTransaction(source.party, &body)
 	if transaction.IdempotencyKey, transaction.Expiry = []byte(source.idempotencyKey), run.ledger.Now; source.isExpired {
 		transaction.Expiry--

@@ -5,7 +5,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/replay/conflict"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof"
-	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 func (executor *executor) executeTransaction(position proof.Position, transaction *proof.Transaction, body *preparedBody) (proof.Outcome, error) {
@@ -81,7 +80,7 @@ func (executor *executor) checkEnvelope(transaction *proof.Transaction, body *pr
 // checkViewReads aborts if one of the views was replaced or dropped after snapshotHeight.
 func (executor *executor) checkViewReads(reads []txbody.Read, snapshotHeight proof.Height) error {
 	for _, lookup := range reads {
-		if len(lookup.Key) == 0 || len(lookup.Key) > table.MaxKeyLength {
+		if !isValidKeyLength(lookup.Key) {
 			return newAbort(proof.OutcomeMalformed, "key of a view").withTable(catalog.ViewsID)
 		}
 		row, isFound, err := executor.writer.Get(catalog.ViewsID, lookup.Key)

@@ -100,6 +100,36 @@ func TestAutocommitRetriesLostConflictsUpToTheLimit(t *testing.T) {
 	require.Equal(t, 3+engine.MaxAttempts, queryValue[int](t, rival, "SELECT COUNT(abort_reason) FROM ledger.transactions WHERE outcome = 'aborted'"))
 }
 
+// The view changes after the origin has encoded the body, so only replay can detect it.
+func TestViewReplacedDuringCommitAbortsItsReader(t *testing.T) {
+	for _, statement := range []string{
+		"INSERT INTO stock (id, quantity) SELECT 3, amount FROM setting",
+		"INSERT INTO stock (id, quantity) SELECT 3, amount FROM nested",
+		"UPDATE stock SET quantity = (SELECT amount FROM SETTING) WHERE id = 2",
+		"UPDATE stock JOIN nested ON id = 2 SET quantity = amount",
+	} {
+		network, origin, db := startNode(t, func(config *sqlserver.Config) { config.DisablesFastPath = false })
+		owner := openSession(network.StartNode(2, nil), "")
+		executeAll(t, owner, "CREATE VIEW setting AS SELECT 100 AS amount", "CREATE VIEW nested AS SELECT * FROM setting")
+		replaceViewBeforeCommit := func(amount int) {
+			origin.BeforeCommit.Store(new(func() error {
+				origin.BeforeCommit.Store(nil)
+				_, err := owner.Exec(fmt.Sprintf("CREATE OR REPLACE VIEW setting AS SELECT %d AS amount", amount))
+				return err
+			}))
+		}
+
+		replaceViewBeforeCommit(200)
+		executeAll(t, db, "BEGIN", statement)
+		require.Contains(t, requireCode(t, db, wire.CodeConflict, "COMMIT").Message, "schema_changed on table ledger.views")
+		require.Equal(t, 20, queryValue[int](t, db, "SELECT MAX(quantity) FROM stock"), statement)
+
+		replaceViewBeforeCommit(300)
+		executeAll(t, db, statement)
+		require.Equal(t, 300, queryValue[int](t, db, "SELECT MAX(quantity) FROM stock"), "autocommit must retry with the new definition: %s", statement)
+	}
+}
+
 func TestCommitFailuresHaveTheirOwnCodesAndAreNotRetried(t *testing.T) {
 	_, origin, db := startNode(t, nil)
 	unknown := &txn.UnknownOutcomeError{TransactionHash: proof.Hash{0xab}}
