@@ -33,7 +33,7 @@ const (
 	scrubCursorFileName     = "ledger-scrub"
 	scrubCursorSaveInterval = time.Minute
 	repairRetryDelay        = time.Second
-	archiveInterval         = 10 * time.Minute
+	defaultArchiveInterval  = 10 * time.Minute
 )
 
 var scrubCursorFormat = durable.Format{Name: "vinterdb ledger scrub cursor", Version: 1}
@@ -42,19 +42,23 @@ var scrubCursorFormat = durable.Format{Name: "vinterdb ledger scrub cursor", Ver
 // at the configured rate, raises an alarm on damage and repairs it from a peer, and moves old
 // segments to the archive directory if one is configured.
 func MaintainLedger(ctx context.Context, runtime *node.Runtime, store *ledger.Store) error {
+	return maintainLedger(ctx, runtime, store, defaultArchiveInterval)
+}
+
+func maintainLedger(ctx context.Context, runtime *node.Runtime, store *ledger.Store, archiveInterval time.Duration) error {
 	scrubber := &scrubber{runtime: runtime, store: store}
 	runtime.RegisterCounter("ledger_scrubbed_batches_total", "Stored batches that the scrub has rehashed.", scrubber.scrubbedCount.Load)
 	runtime.RegisterCounter("ledger_repaired_batches_total", "Damaged batches that were fetched again from a peer.", scrubber.repairedCount.Load)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return scrubber.run(ctx) })
 	if storage := runtime.Config.Storage; storage.ArchiveDirectory != "" && storage.ArchiveAfterDays > 0 {
-		group.Go(func() error { return archivePeriodically(ctx, runtime, store) })
+		group.Go(func() error { return archivePeriodically(ctx, runtime, store, archiveInterval) })
 	}
 	return group.Wait()
 }
 
 // archivePeriodically only logs a failure: the segments stay where they are, and the node keeps working.
-func archivePeriodically(ctx context.Context, runtime *node.Runtime, store *ledger.Store) error {
+func archivePeriodically(ctx context.Context, runtime *node.Runtime, store *ledger.Store, interval time.Duration) error {
 	for {
 		cutoff := runtime.Now().AddDate(0, 0, -runtime.Config.Storage.ArchiveAfterDays)
 		if movedCount, err := store.ArchiveBefore(ctx, proof.NewTimestamp(cutoff)); err != nil && ctx.Err() == nil {
@@ -62,7 +66,7 @@ func archivePeriodically(ctx context.Context, runtime *node.Runtime, store *ledg
 		} else if movedCount > 0 {
 			runtime.Logger.Info("archived ledger segments", "moved_count", movedCount)
 		}
-		if err := notify.Sleep(ctx, archiveInterval); err != nil {
+		if err := notify.Sleep(ctx, interval); err != nil {
 			return err
 		}
 	}

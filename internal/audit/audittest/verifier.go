@@ -29,6 +29,8 @@ type Options struct {
 	// Directory keeps the stores on disk instead of in memory.
 	Directory  string
 	CacheBytes int64
+	// Ledger configures the batch store. New sets its FS, Directory and Genesis.
+	Ledger ledger.Options
 }
 
 // Verifier is a replaytest.Ledger whose test decides where intervals end. The same calls always give
@@ -49,7 +51,8 @@ func New(t testing.TB, options Options) *Verifier {
 		fileSystem = vfs.NewMem()
 	}
 	getPath := func(name string) string { return fileSystem.PathJoin(options.Directory, name) }
-	batches, err := ledger.Open(ledger.Options{FS: fileSystem, Directory: getPath("ledger"), Genesis: genesis})
+	options.Ledger.FS, options.Ledger.Directory, options.Ledger.Genesis = fileSystem, getPath("ledger"), genesis
+	batches, err := ledger.Open(options.Ledger)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, batches.Close()) })
 
