@@ -253,7 +253,9 @@ func formatRow(schema *table.Schema, row []byte) (json.RawMessage, error) {
 }
 
 func appendJSONString(buffer, text []byte) []byte {
-	if slices.ContainsFunc(text, func(character byte) bool { return character < ' ' || character > '~' || character == '"' || character == '\\' }) {
+	if slices.ContainsFunc(text, func(character byte) bool {
+		return character < ' ' || character > '~' || character == '"' || character == '\\'
+	}) {
 		escaped, _ := json.Marshal(string(text)) // encoding a string cannot fail
 		return append(buffer, escaped...)
 	}

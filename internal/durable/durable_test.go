@@ -11,13 +11,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/durable/crashfs"
 )
 
 var testFormat = Format{Name: "test data", Version: 1}
 
 func TestWriteFileIsAtomicAtEveryFailedOperation(t *testing.T) {
 	for operationIndex := int32(0); ; operationIndex++ {
-		memory := vfs.NewCrashableMem()
+		memory := crashfs.New()
 		require.NoError(t, MakeDirectory(memory, "/a/b"))
 		require.NoError(t, testFormat.WriteFile(memory, "/a/b/file", []byte("old")))
 		failing := errorfs.Wrap(memory, errorfs.ErrInjected.If(errorfs.OnIndex(operationIndex)))

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/durable"
+	"github.com/vinterhall/vinterdb/internal/durable/crashfs"
 	"github.com/vinterhall/vinterdb/proof/merkle"
 )
 
@@ -16,7 +17,7 @@ func TestTreeEqualsMemoryTreeAcrossCrashesAndTruncation(t *testing.T) {
 	for _, baseLevel := range []uint8{0, 1, 4} {
 		t.Run(fmt.Sprint("baseLevel=", baseLevel), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(1, uint64(baseLevel)))
-			fileSystem := vfs.NewCrashableMem()
+			fileSystem := crashfs.New()
 			var leaves []merkle.Hash
 			syncedSize := 0
 			openTree := func() *Tree {

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vinterhall/vinterdb/internal/durable/crashfs"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/proof"
@@ -132,7 +133,7 @@ func TestScheduleAndRootAreFrozen(t *testing.T) {
 }
 
 func TestPowerLossKeepsRootsAndBoundsRecovery(t *testing.T) {
-	fixture, fileSystem, random := newFixture(t), vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 0))
+	fixture, fileSystem, random := newFixture(t), crashfs.New(), rand.New(rand.NewPCG(1, 0))
 	index := fixture.openIndex(fileSystem)
 	for height := proof.Height(1); height < lastTestHeight; height += 4 {
 		require.NoError(t, fixture.advanceIndex(index, height, height))

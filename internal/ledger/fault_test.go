@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/durable"
+	"github.com/vinterhall/vinterdb/internal/durable/crashfs"
 	"github.com/vinterhall/vinterdb/internal/ledger"
 	"github.com/vinterhall/vinterdb/internal/ledger/ledgertest"
 	"github.com/vinterhall/vinterdb/proof"
@@ -85,7 +86,7 @@ func TestOpenCostDoesNotGrowWithLength(t *testing.T) {
 
 func TestFailedWriteStopsTheStoreAndLosesNothingSynced(t *testing.T) {
 	for failingIndex := range int64(70) {
-		memory := vfs.NewCrashableMem()
+		memory := crashfs.New()
 		var remainingCount atomic.Int64
 		store, err := ledger.Open(newOptions(errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && remainingCount.Add(-1) == 0 {
@@ -160,7 +161,7 @@ func TestInvalidInputChangesNothing(t *testing.T) {
 
 func TestRewindSurvivesPowerLoss(t *testing.T) {
 	for _, height := range []proof.Height{0, 7} {
-		memory := vfs.NewCrashableMem()
+		memory := crashfs.New()
 		batches := createClosedLedger(t, newOptions(memory), 30)[:height]
 		store := openStore(t, newOptions(memory))
 		require.NoError(t, store.Rewind(height))
@@ -233,7 +234,7 @@ func TestVerifyFindsDamageAndRepairRemovesIt(t *testing.T) {
 }
 
 func TestArchivedBatchesStayProvable(t *testing.T) {
-	memory := vfs.NewCrashableMem()
+	memory := crashfs.New()
 	options := newOptions(memory)
 	options.ArchiveDirectory = "/archive"
 	batches := createClosedLedger(t, options, 400)

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/durable/crashfs"
 	"github.com/vinterhall/vinterdb/internal/ledger"
 	"github.com/vinterhall/vinterdb/internal/ledger/ledgertest"
 	"github.com/vinterhall/vinterdb/proof"
@@ -71,7 +72,7 @@ func TestRandomOperationsSurvivePowerLoss(t *testing.T) {
 	for seed := range uint64(25) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
-			fileSystem := vfs.NewCrashableMem()
+			fileSystem := crashfs.New()
 			store := openStore(t, newOptions(fileSystem))
 			var batches []*proof.Batch
 			var syncedCheckpointHeight proof.Height

@@ -13,6 +13,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
 	"github.com/vinterhall/vinterdb/internal/contention"
+	"github.com/vinterhall/vinterdb/internal/durable/crashfs"
 	"github.com/vinterhall/vinterdb/internal/follower"
 	"github.com/vinterhall/vinterdb/internal/integrity"
 	"github.com/vinterhall/vinterdb/internal/ledger/ledgertest"
@@ -25,8 +26,8 @@ import (
 
 func TestSignaturesSurvivePowerLossAndAreEqualAfterDiskLoss(t *testing.T) {
 	network, random := newTestNetwork(t, 1), rand.New(rand.NewPCG(1, 1))
-	disk := vfs.NewCrashableMem()
-	var oldDisk *vfs.MemFS
+	disk := crashfs.New()
+	var oldDisk *crashfs.FS
 	for round := range 8 {
 		previousHeight := network.log.Height()
 		network.commitBatches(100)
@@ -183,7 +184,7 @@ func TestWitnessNeedsNoReplay(t *testing.T) {
 
 func TestSignatureLogRecoversATornTailAndAbandonsABranch(t *testing.T) {
 	const baseHeight, syncedCount = math.MaxUint64 - 10_000, 1000
-	disk := vfs.NewCrashableMem()
+	disk := crashfs.New()
 	log, err := openSignatureLog(disk, "/log")
 	require.NoError(t, err)
 	var expected []proof.Countersignature
