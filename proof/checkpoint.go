@@ -97,6 +97,3 @@ func (checkpoint Checkpoint) Append(buffer []byte) []byte {
 func ReadCheckpoint(reader *canon.Reader) Checkpoint {
 	return Checkpoint{ReadLogHead(reader), readNodeSignatures(reader)}
 }
-
-// DecodeCheckpoint decodes a checkpoint without verifying it.
-func DecodeCheckpoint(encoded []byte) (Checkpoint, error) { return decodeAll(encoded, ReadCheckpoint) }

@@ -119,9 +119,6 @@ func (transaction *Transaction) Catalog() *catalog.Catalog { return transaction.
 // IsReadOnly reports whether the transaction came from BeginReadOnly.
 func (transaction *Transaction) IsReadOnly() bool { return transaction.store == nil }
 
-// IsAutocommit returns Options.IsAutocommit.
-func (transaction *Transaction) IsAutocommit() bool { return transaction.options.IsAutocommit }
-
 // HasWrites reports whether the transaction needs a commit.
 func (transaction *Transaction) HasWrites() bool {
 	for _, write := range transaction.writes {

@@ -38,13 +38,6 @@ func (hash Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, ha
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (hash *Hash) UnmarshalText(text []byte) error { return DecodeHex(hash[:], text) }
 
-// ParseHash parses 64 lowercase hexadecimal digits.
-func ParseHash(text string) (Hash, error) {
-	var hash Hash
-	err := hash.UnmarshalText([]byte(text))
-	return hash, err
-}
-
 // hexDigitValues maps a lowercase hexadecimal digit to its value and any other byte to 0xff.
 var hexDigitValues = func() (values [256]byte) {
 	for index := range values {

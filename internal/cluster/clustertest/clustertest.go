@@ -9,7 +9,6 @@ import (
 	"context"
 	"database/sql"
 	"errors"
-	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -23,7 +22,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/cluster"
 	"github.com/vinterhall/vinterdb/internal/node"
 	"github.com/vinterhall/vinterdb/internal/sqlclient"
-	"github.com/vinterhall/vinterdb/proof"
 )
 
 const (
@@ -164,25 +162,6 @@ func (c *Cluster) WaitForStatus(name string, isExpected func(node.Status) bool) 
 		})
 	})
 	return last
-}
-
-// WaitForLeader waits until exactly one reachable log node is the leader, and returns its name.
-func (c *Cluster) WaitForLeader() string {
-	c.t.Helper()
-	var leaders []string
-	WaitUntil(c.t, func() error {
-		leaders = nil
-		for _, result := range cluster.GetStatuses(c.t.Context(), c.ListNodes(proof.RoleLog)) {
-			if result.Leader != nil && *result.Leader {
-				leaders = append(leaders, result.Name)
-			}
-		}
-		if len(leaders) != 1 {
-			return fmt.Errorf("expected one leader, actual %v", leaders)
-		}
-		return nil
-	})
-	return leaders[0]
 }
 
 // OpenDB returns a pool of connections to a replica node as its party's administrator, closed when

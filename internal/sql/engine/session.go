@@ -38,7 +38,6 @@ type Session struct {
 	database  string
 	// initialSettings are those of the handshake, which Reset restores.
 	initialSettings map[string]any
-	settingsVersion uint64
 	// scratch and labelSuffix are reusable buffers.
 	scratch, labelSuffix []byte
 }
@@ -157,7 +156,6 @@ func (session *Session) UseDatabase(name string) error {
 	}
 	session.database = name
 	session.process.setDatabase(name)
-	session.settingsVersion++
 	return nil
 }
 
@@ -166,10 +164,6 @@ func (session *Session) Database() string { return session.database }
 
 // Context returns the context of the running statement, which KILL cancels.
 func (session *Session) Context() context.Context { return session.process.ctx }
-
-// SettingsVersion changes whenever the default database or a setting that affects
-// the meaning of a statement does. Privileges are not covered: check them for each execution.
-func (session *Session) SettingsVersion() uint64 { return session.settingsVersion }
 
 // CheckTablePrivilege returns MySQL's error unless the user has the privileges.
 func (session *Session) CheckTablePrivilege(required account.Privileges, database, name string) error {

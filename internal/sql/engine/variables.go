@@ -86,7 +86,6 @@ func chooseInitialSettings(login *wire.Login) map[string]any {
 
 func (session *Session) resetSettings() (err error) {
 	session.settings = settings{values: map[string]any{}, isAutocommit: true, labelField: wire.LabelDatabase, collation: sqltype.DefaultCollation}
-	session.settingsVersion++
 	for name, value := range session.initialSettings {
 		err = cmp.Or(err, session.setVariable(name, value))
 	}
@@ -140,9 +139,6 @@ func (session *Session) setVariable(name string, value any) error {
 		return err
 	}
 	session.values[name] = converted
-	if name != "autocommit" {
-		session.settingsVersion++
-	}
 	if name == foreignKeyChecksVariable && session.getFlag(name) {
 		return session.addDeferredForeignKeys()
 	}

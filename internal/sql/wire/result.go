@@ -12,10 +12,9 @@ type Status uint16
 
 // Status flags.
 const (
-	StatusInTransaction      Status = 1 << 0
-	StatusAutocommit         Status = 1 << 1
-	StatusMoreResults        Status = 1 << 3
-	StatusNoBackslashEscapes Status = 1 << 9
+	StatusInTransaction Status = 1 << 0
+	StatusAutocommit    Status = 1 << 1
+	StatusMoreResults   Status = 1 << 3
 )
 
 // OK is the result of a statement without a result set.
