@@ -167,3 +167,13 @@ func ComputeOutcomesRoot(outcomes []Outcome) Hash {
 	}
 	return frontier.Root()
 }
+
+// FormatKey returns the text of Key, given the schema of Table. Key belongs to the unique index that
+// Detail names if Code is OutcomeDuplicateKey, and otherwise to the primary key.
+func (outcome *Outcome) FormatKey(schema *table.Schema) string {
+	index := table.PrimaryIndex
+	if unique := schema.FindIndex(outcome.Detail); unique != nil && outcome.Code == OutcomeDuplicateKey {
+		index = unique.ID
+	}
+	return schema.FormatKey(index, outcome.Key)
+}

@@ -2,7 +2,6 @@ package sql_test
 
 import (
 	"cmp"
-	"context"
 	"database/sql"
 	"fmt"
 	"testing"
@@ -42,30 +41,19 @@ func BenchmarkQueries(b *testing.B) {
 	db, err := sql.Open("mysql", cmp.Or(*referenceDSN, dsn))
 	require.NoError(b, err)
 	defer db.Close()
-	executeAll(b, db, "DROP TABLE IF EXISTS offers, asks",
+	sqltest.ExecuteAll(b, db, "DROP TABLE IF EXISTS offers, asks",
 		"CREATE TABLE asks (id BIGINT PRIMARY KEY, product INT NOT NULL, KEY (product))",
 		"CREATE TABLE offers (id BIGINT PRIMARY KEY, ask_id BIGINT NOT NULL, supplier INT NOT NULL, price DECIMAL(12,2), note VARCHAR(40), KEY (ask_id), KEY (supplier, price))",
 		`INSERT INTO asks WITH RECURSIVE digits (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM digits WHERE n < 99)
 			SELECT 1 + 100 * high.n + low.n, (100 * high.n + low.n) % 1000 FROM digits high, digits low`)
 	for round := range 10 {
-		executeAll(b, db, fmt.Sprintf("INSERT INTO offers SELECT id + %[1]d0000, id, (id + %[1]d) %% 40, id * 7919 %% 100000 / 100, MD5(id + %[1]d0000) FROM asks", round))
+		sqltest.ExecuteAll(b, db, fmt.Sprintf("INSERT INTO offers SELECT id + %[1]d0000, id, (id + %[1]d) %% 40, id * 7919 %% 100000 / 100, MD5(id + %[1]d0000) FROM asks", round))
 	}
 	for _, query := range benchmarkQueries {
 		b.Run(query.name, func(b *testing.B) {
 			for b.Loop() {
-				executeAll(b, db, query.text)
+				sqltest.ExecuteAll(b, db, query.text)
 			}
 		})
-	}
-}
-
-type executor interface {
-	ExecContext(ctx context.Context, text string, arguments ...any) (sql.Result, error)
-}
-
-func executeAll(t testing.TB, target executor, statements ...string) {
-	for _, text := range statements {
-		_, err := target.ExecContext(t.Context(), text)
-		require.NoError(t, err, text)
 	}
 }

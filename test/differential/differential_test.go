@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 )
 
 var (
@@ -44,7 +46,7 @@ func compareQueries(t *testing.T, reference *sql.DB, seed uint64) {
 	servers, source := newComparison(t, reference, seed), newGenerator(seed)
 	source.usesFractions = true
 	servers.executeOnBoth(slices.Concat(tableDefinitions, source.generateInitialRows())...)
-	servers.executeOn(servers.tested, keyDefinitions...)
+	sqltest.ExecuteAll(t, servers.tested, keyDefinitions...)
 	nonEmptyCount := 0
 	for range *statementCount {
 		if len(servers.compareStatement(source.generateQuery()).rows) > 0 {

@@ -68,16 +68,9 @@ func newComparison(t *testing.T, reference *sql.DB, seed uint64) *comparison {
 	return servers
 }
 
-func (servers *comparison) executeOn(db *sql.DB, statements ...string) {
-	for _, text := range statements {
-		_, err := db.Exec(text)
-		require.NoError(servers.t, err, text)
-	}
-}
-
 func (servers *comparison) executeOnBoth(statements ...string) {
-	servers.executeOn(servers.reference, statements...)
-	servers.executeOn(servers.tested, statements...)
+	sqltest.ExecuteAll(servers.t, servers.reference, statements...)
+	sqltest.ExecuteAll(servers.t, servers.tested, statements...)
 }
 
 // outcome is what a client observes of one statement.

@@ -41,7 +41,7 @@ func startNode(t *testing.T, editConfig func(*sqlserver.Config)) (*sqltest.Netwo
 		}
 	})
 	db := openSession(started, "")
-	executeAll(t, db, "CREATE TABLE stock (id INT PRIMARY KEY, quantity BIGINT, note LONGTEXT)", "INSERT INTO stock (id, quantity) VALUES (1, 10), (2, 20)")
+	sqltest.ExecuteAll(t, db, "CREATE TABLE stock (id INT PRIMARY KEY, quantity BIGINT, note LONGTEXT)", "INSERT INTO stock (id, quantity) VALUES (1, 10), (2, 20)")
 	return network, started, db
 }
 
@@ -50,14 +50,6 @@ func openSession(target *sqltest.Node, parameters string) *sql.DB {
 	db := target.OpenDB(parameters)
 	db.SetMaxOpenConns(1)
 	return db
-}
-
-func executeAll(t *testing.T, db *sql.DB, statements ...string) {
-	t.Helper()
-	for _, text := range statements {
-		_, err := db.Exec(text)
-		require.NoError(t, err, text)
-	}
 }
 
 func queryValue[T any](t *testing.T, db *sql.DB, text string, arguments ...any) (value T) {
@@ -90,7 +82,7 @@ func TestAutocommitRetriesLostConflictsUpToTheLimit(t *testing.T) {
 	}))
 
 	rivalWrites.Store(3)
-	executeAll(t, db, "UPDATE stock SET quantity = quantity * 2 WHERE id = 1")
+	sqltest.ExecuteAll(t, db, "UPDATE stock SET quantity = quantity * 2 WHERE id = 1")
 	require.Equal(t, 26, queryValue[int](t, db, "SELECT quantity FROM stock WHERE id = 1"))
 	require.Len(t, origin.TakeLockedKeys(), 3, "each retry waits for the row")
 
@@ -110,7 +102,7 @@ func TestViewReplacedDuringCommitAbortsItsReader(t *testing.T) {
 	} {
 		network, origin, db := startNode(t, func(config *sqlserver.Config) { config.DisablesFastPath = false })
 		owner := openSession(network.StartNode(2, nil), "")
-		executeAll(t, owner, "CREATE VIEW setting AS SELECT 100 AS amount", "CREATE VIEW nested AS SELECT * FROM setting")
+		sqltest.ExecuteAll(t, owner, "CREATE VIEW setting AS SELECT 100 AS amount", "CREATE VIEW nested AS SELECT * FROM setting")
 		replaceViewBeforeCommit := func(amount int) {
 			origin.BeforeCommit.Store(new(func() error {
 				origin.BeforeCommit.Store(nil)
@@ -120,12 +112,12 @@ func TestViewReplacedDuringCommitAbortsItsReader(t *testing.T) {
 		}
 
 		replaceViewBeforeCommit(200)
-		executeAll(t, db, "BEGIN", statement)
+		sqltest.ExecuteAll(t, db, "BEGIN", statement)
 		require.Contains(t, requireCode(t, db, wire.CodeConflict, "COMMIT").Message, "schema_changed on table ledger.views")
 		require.Equal(t, 20, queryValue[int](t, db, "SELECT MAX(quantity) FROM stock"), statement)
 
 		replaceViewBeforeCommit(300)
-		executeAll(t, db, statement)
+		sqltest.ExecuteAll(t, db, statement)
 		require.Equal(t, 300, queryValue[int](t, db, "SELECT MAX(quantity) FROM stock"), "autocommit must retry with the new definition: %s", statement)
 	}
 }
@@ -161,7 +153,7 @@ func TestResultSetsCarryHeightAndStaleness(t *testing.T) {
 
 func TestParametersKeepTheirValues(t *testing.T) {
 	_, _, db := startNode(t, nil)
-	executeAll(t, db, "CREATE TABLE prices (id BIGINT UNSIGNED PRIMARY KEY, price DECIMAL(30,4), code VARBINARY(4), valid_from DATETIME(6), KEY (code))")
+	sqltest.ExecuteAll(t, db, "CREATE TABLE prices (id BIGINT UNSIGNED PRIMARY KEY, price DECIMAL(30,4), code VARBINARY(4), valid_from DATETIME(6), KEY (code))")
 	const id = uint64(math.MaxUint64)
 	code := []byte{0xff, 0, '\''}
 	_, err := db.Exec("INSERT INTO prices VALUES (?, ?, ?, ?)", id, "12345678901234567.0001", code, time.Date(2027, 3, 3, 14, 5, 0, 1000, time.UTC))
@@ -182,19 +174,19 @@ func TestPreparedStatementSeesNewParametersAndSchemas(t *testing.T) {
 	for round := range 3 {
 		_, err := upsert.Exec(1, round)
 		require.NoError(t, err)
-		executeAll(t, db, fmt.Sprintf("ALTER TABLE stock ADD extra%d INT FIRST", round))
+		sqltest.ExecuteAll(t, db, fmt.Sprintf("ALTER TABLE stock ADD extra%d INT FIRST", round))
 	}
 	require.Equal(t, 13, queryValue[int](t, db, "SELECT quantity FROM stock WHERE id = 1"))
 }
 
 func TestSelectForUpdateLocksItsRowsInKeyOrder(t *testing.T) {
 	_, origin, db := startNode(t, nil)
-	executeAll(t, db, "BEGIN", "SELECT * FROM stock", "SELECT * FROM stock ORDER BY id DESC FOR UPDATE")
+	sqltest.ExecuteAll(t, db, "BEGIN", "SELECT * FROM stock", "SELECT * FROM stock ORDER BY id DESC FOR UPDATE")
 	keys := origin.TakeLockedKeys()
 	require.Len(t, keys, 2)
 	require.True(t, slices.IsSortedFunc(keys, bytes.Compare))
 
-	executeAll(t, db, "INSERT INTO stock (id) "+numbers+"SELECT n + 2 FROM numbers LIMIT 100", "BEGIN", "SELECT * FROM stock FOR UPDATE", "COMMIT")
+	sqltest.ExecuteAll(t, db, "INSERT INTO stock (id) "+numbers+"SELECT n + 2 FROM numbers LIMIT 100", "BEGIN", "SELECT * FROM stock FOR UPDATE", "COMMIT")
 	require.Empty(t, origin.TakeLockedKeys())
 }
 
@@ -218,9 +210,9 @@ func TestLimitsRefuseAStatementAndKeepTheSession(t *testing.T) {
 		requireCode(t, db, expected, text)
 		require.Equal(t, connectionID, queryValue[int](t, db, "SELECT CONNECTION_ID()"), "%.100s", text)
 	}
-	executeAll(t, db, "SET max_execution_time = 1")
+	sqltest.ExecuteAll(t, db, "SET max_execution_time = 1")
 	requireCode(t, db, wire.CodeStatementTimeout, numbers+"SELECT COUNT(*) "+pairs+", numbers c")
-	executeAll(t, db, "SET max_execution_time = 0")
+	sqltest.ExecuteAll(t, db, "SET max_execution_time = 0")
 	require.Equal(t, connectionID, queryValue[int](t, db, "SELECT CONNECTION_ID()"))
 	require.Equal(t, 30, queryValue[int](t, db, "SELECT SUM(quantity) FROM stock WHERE note IS NULL"))
 	// After this error the driver closes the connection.
@@ -238,23 +230,23 @@ func TestKillInterruptsAStatementOrEndsAConnection(t *testing.T) {
 	_, origin, db := startNode(t, nil)
 	victim := openSession(origin, "")
 	id := queryValue[int](t, victim, "SELECT CONNECTION_ID()")
-	executeAll(t, victim, "BEGIN", "DELETE FROM stock")
+	sqltest.ExecuteAll(t, victim, "BEGIN", "DELETE FROM stock")
 	result := make(chan error)
 	go func() { _, err := victim.Exec(endlessQuery); result <- err }()
 	waitForRunningCount(t, db, 1)
 
-	executeAll(t, db, "CREATE USER clerk IDENTIFIED BY 'x'", "GRANT SELECT ON trade.* TO clerk")
+	sqltest.ExecuteAll(t, db, "CREATE USER clerk IDENTIFIED BY 'x'", "GRANT SELECT ON trade.* TO clerk")
 	clerk, err := sql.Open("mysql", origin.FormatDSN("clerk", "x"))
 	require.NoError(t, err)
 	defer clerk.Close()
 	waitForRunningCount(t, clerk, 0)
 	requireCode(t, clerk, wire.CodeKillDenied, fmt.Sprint("KILL ", id))
 
-	executeAll(t, db, fmt.Sprint("KILL QUERY ", id))
+	sqltest.ExecuteAll(t, db, fmt.Sprint("KILL QUERY ", id))
 	require.EqualValues(t, wire.CodeInterrupted, sqlclient.GetErrorNumber(<-result))
 	require.Zero(t, queryValue[int](t, victim, "SELECT COUNT(*) FROM stock"), "the transaction continues")
 
-	executeAll(t, db, fmt.Sprint("KILL ", id))
+	sqltest.ExecuteAll(t, db, fmt.Sprint("KILL ", id))
 	require.Eventually(t, func() bool {
 		return queryValue[int](t, db, "SELECT COUNT(*) FROM information_schema.processlist WHERE id = ?", id) == 0
 	}, waitTimeout, time.Millisecond)
@@ -276,7 +268,7 @@ func TestStatementEndsWhenItsClientDisconnects(t *testing.T) {
 func TestLedgerHoldsNoPasswordOrVerifier(t *testing.T) {
 	_, origin, db := startNode(t, nil)
 	const password = "correct horse"
-	executeAll(t, db, "CREATE USER clerk IDENTIFIED BY '"+password+"'")
+	sqltest.ExecuteAll(t, db, "CREATE USER clerk IDENTIFIED BY '"+password+"'")
 	batch, err := origin.Ledger().ReadBatch(origin.Ledger().Height())
 	require.NoError(t, err)
 	require.True(t, bytes.Contains(batch.Encoded, []byte("sql_accounts/")))
@@ -317,7 +309,7 @@ func TestLedgerTablesShowTheNodeState(t *testing.T) {
 // A scan of a whole table is too slow at scale, and conflicts with every write to it.
 func TestSelectiveQueriesScanNoWholeTable(t *testing.T) {
 	_, _, db := startNode(t, nil)
-	executeAll(t, db, "CREATE TABLE moves (id INT PRIMARY KEY, stock_id INT, amount INT, KEY (stock_id, amount))",
+	sqltest.ExecuteAll(t, db, "CREATE TABLE moves (id INT PRIMARY KEY, stock_id INT, amount INT, KEY (stock_id, amount))",
 		"INSERT INTO moves "+numbers+"SELECT n, n DIV 4, n FROM numbers", "INSERT INTO stock (id) "+numbers+"SELECT n + 2 FROM numbers")
 	wholeTable := regexp.MustCompile(`(?m)\bTable$|ProcessTable|\[\{\[NULL, ∞\)|TopN`)
 	for _, text := range []string{

@@ -152,11 +152,7 @@ func DescribeAbort(outcome proof.Outcome, schema *table.Schema) string {
 		text += " on table " + schema.QualifiedName()
 	}
 	if schema != nil && len(outcome.Key) > 0 {
-		index := table.PrimaryIndex
-		if unique := schema.FindIndex(outcome.Detail); unique != nil && outcome.Code == proof.OutcomeDuplicateKey {
-			index = unique.ID
-		}
-		text += ", key " + schema.FormatKey(index, outcome.Key)
+		text += ", key " + outcome.FormatKey(schema)
 	}
 	if outcome.WinningPosition != 0 {
 		text += fmt.Sprintf(", winning position %d", outcome.WinningPosition)

@@ -44,7 +44,8 @@ type lexer struct {
 	hasUnterminatedText bool
 }
 
-func isWordCharacter(character byte) bool {
+// IsWordCharacter reports whether character can be part of a keyword, an unquoted identifier or a number.
+func IsWordCharacter(character byte) bool {
 	return character|0x20 >= 'a' && character|0x20 <= 'z' || character >= '0' && character <= '9' ||
 		character == '_' || character == '$' || character >= 0x80
 }
@@ -55,9 +56,9 @@ func (lexer *lexer) readToken() token {
 		switch first := rest[0]; {
 		case first == ' ' || first >= '\t' && first <= '\r':
 			lexer.offset++
-		case isWordCharacter(first):
+		case IsWordCharacter(first):
 			size := 1
-			for size < len(rest) && isWordCharacter(rest[size]) {
+			for size < len(rest) && IsWordCharacter(rest[size]) {
 				size++
 			}
 			return lexer.takeToken(tokenWord, size)

@@ -2,9 +2,6 @@ package parse
 
 import "strings"
 
-// IsWordCharacter reports whether character can be part of a keyword, an unquoted identifier or a number.
-func IsWordCharacter(character byte) bool { return isWordCharacter(character) }
-
 // ReadQuoted reads the string or backquoted identifier at the start of text. length includes the quotes,
 // and is 0 if the closing one is missing. A value without escapes aliases text.
 func ReadQuoted(text string) (value string, length int) {
