@@ -240,15 +240,3 @@ func (library *librarySession) Warn(warning *sql.Warning) {
 func (library *librarySession) Warnings() []*sql.Warning { return library.warnings }
 
 func (library *librarySession) WarningCount() uint16 { return uint16(len(library.warnings)) }
-
-// viewParser gives stored views the same checks and rewriting as a client's statement.
-type viewParser struct{ sql.Parser }
-
-func (viewParser) ParseWithOptions(_ context.Context, text string, _ rune, _ bool, options parse.Options) (tree ast.Statement, parsed, remainder string, err error) {
-	statement, err := parse.Parse(text, options)
-	if err != nil {
-		return nil, "", "", err
-	}
-	err = rewriteTree(statement)
-	return statement.Tree, statement.Text, "", err
-}

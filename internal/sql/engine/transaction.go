@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -16,7 +15,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
-	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 const (
@@ -41,11 +39,6 @@ type transactionState struct {
 	// idempotencyHeight is the height at which the key was set. A later LEDGER_OUTCOME
 	// that answered not_committed prevents the commit.
 	idempotencyHeight proof.Height
-}
-
-type savepoint struct {
-	name string
-	mark txn.Savepoint
 }
 
 // Commit describes a committed transaction. It is zero if there was nothing to order.
@@ -257,40 +250,6 @@ func (session *Session) closeTransaction() {
 		session.transaction.Close()
 	}
 	session.transaction, session.hasStaleSnapshot = nil, false
-}
-
-func (session *Session) findSavepoint(name string) int {
-	return slices.IndexFunc(session.savepoints, func(savepoint savepoint) bool { return strings.EqualFold(savepoint.name, name) })
-}
-
-// addSavepoint has no effect outside a transaction, as in MySQL.
-func (session *Session) addSavepoint(name string) error {
-	if index := session.findSavepoint(name); index >= 0 {
-		session.savepoints = slices.Delete(session.savepoints, index, index+1)
-	} else if len(session.savepoints) >= MaxSavepoints || len(name) > table.MaxNameLength {
-		return wire.NewError(wire.CodeTransactionTooLarge, "A transaction can have %d savepoints with names of at most %d bytes", MaxSavepoints, table.MaxNameLength)
-	}
-	_, err := session.RunStatement(false, func(transaction *txn.Transaction) error {
-		if session.IsInTransaction() {
-			session.savepoints = append(session.savepoints, savepoint{name: name, mark: transaction.Savepoint()})
-		}
-		return nil
-	})
-	return err
-}
-
-// endSavepoint releases a savepoint or rolls back to it. Both remove the later ones.
-func (session *Session) endSavepoint(name string, rollsBack bool) error {
-	index := session.findSavepoint(name)
-	if index < 0 {
-		return wire.NewError(wire.CodeDoesNotExist, "SAVEPOINT %s does not exist", name)
-	}
-	if rollsBack {
-		session.transaction.RollbackTo(session.savepoints[index].mark)
-		index++
-	}
-	session.savepoints = session.savepoints[:index]
-	return nil
 }
 
 // lockTables serves dump tools. READ locks become a read-only transaction, which gives

@@ -1,0 +1,51 @@
+package ddl
+
+import (
+	"cmp"
+	"strings"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/sql/account"
+	"github.com/vinterhall/vinterdb/internal/sql/sqltype"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/txbody"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+func (planner *planner) changeDatabase(tree *ast.DBDDL) error {
+	name := cmp.Or(tree.DBName, planner.Database)
+	required := map[string]account.Privileges{ast.CreateStr: account.Create, ast.AlterStr: account.Alter, ast.DropStr: account.Drop}[tree.Action]
+	if err := cmp.Or(table.ValidateName("database", name), planner.User.CheckPrivileges(required, account.NewScope(name, ""))); err != nil {
+		return err
+	}
+	options := map[string]string{}
+	for _, option := range tree.CharsetCollate {
+		options[strings.ToLower(option.Type)] = option.Value
+	}
+	collation, err := ResolveCollation(cmp.Or(options["character set"], options["charset"]), options["collate"], sqltype.DefaultCollation)
+	if err != nil {
+		return err
+	}
+	switch existing, findErr := planner.findDatabase(name); {
+	case catalog.IsReservedDatabase(name) || tree.Action == ast.AlterStr && existing == nil:
+		return findErr
+	case strings.EqualFold(options["encryption"], "y"):
+		return wire.NewNotSupportedError("database encryption")
+	case tree.Action == ast.AlterStr:
+		planner.addCommand(txbody.AlterDatabase{Name: existing.Name, Collation: collation})
+	case tree.Action == ast.CreateStr && existing != nil:
+		return planner.tolerateIf(tree.IfNotExists, wire.NewError(wire.CodeDatabaseExists, "Can't create database '%s'; database exists", name))
+	case tree.Action == ast.CreateStr:
+		planner.addCommand(txbody.CreateDatabase{Name: name, Collation: collation})
+	case existing == nil:
+		return planner.tolerateIf(tree.IfExists, wire.NewError(wire.CodeDropUnknownDatabase, "Can't drop database '%s'; database doesn't exist", name))
+	default:
+		planner.addCommand(txbody.DropDatabase{Name: existing.Name})
+		for _, dropped := range planner.Catalog.ListTables(name) {
+			planner.DroppedTables = append(planner.DroppedTables, getName(dropped.Schema))
+		}
+	}
+	return nil
+}

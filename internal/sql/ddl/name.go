@@ -1,0 +1,49 @@
+package ddl
+
+import (
+	"cmp"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/sql/parse"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// Name is the qualified name of a table or view.
+type Name struct{ Database, Table string }
+
+func getName(schema *table.Schema) Name { return Name{Database: schema.Database, Table: schema.Name} }
+
+// String returns the name as SQL.
+func (name Name) String() string {
+	return parse.QuoteIdentifier(name.Database) + "." + parse.QuoteIdentifier(name.Table)
+}
+
+// QualifyName completes name with the default database.
+func QualifyName(name ast.TableName, defaultDatabase string) (Name, error) {
+	qualified := Name{Database: cmp.Or(name.DbQualifier.String(), defaultDatabase), Table: name.Name.String()}
+	if qualified.Database == "" {
+		return Name{}, wire.NewError(wire.CodeNoDatabaseSelected, "No database selected")
+	}
+	return qualified, nil
+}
+
+// FindSchema returns the schema of a user table, or MySQL's error.
+func FindSchema(objects *catalog.Catalog, name Name) (*table.Schema, error) {
+	switch schema := objects.FindSchema(name.Database, name.Table); {
+	case schema != nil:
+		return schema, nil
+	case objects.FindView(name.Database, name.Table) != nil:
+		return nil, wire.NewError(wire.CodeWrongObjectType, "'%s.%s' is a view, not a base table", name.Database, name.Table)
+	case catalog.IsReservedDatabase(name.Database):
+		return nil, newReservedDatabaseError(name.Database)
+	default:
+		return nil, wire.NewError(wire.CodeUnknownTable, "Table '%s.%s' doesn't exist", name.Database, name.Table)
+	}
+}
+
+func newReservedDatabaseError(name string) error {
+	return wire.NewError(wire.CodeDatabaseAccessDenied, "Access denied: the database '%s' belongs to the server and cannot be changed", name)
+}

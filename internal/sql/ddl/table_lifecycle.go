@@ -1,0 +1,121 @@
+package ddl
+
+import (
+	"cmp"
+	"slices"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/vinterhall/vinterdb/internal/sql/account"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/txbody"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+func newUnknownTableError(name Name) *wire.Error {
+	return wire.NewError(wire.CodeDropUnknownTable, "Unknown table '%s.%s'", name.Database, name.Table)
+}
+
+func (planner *planner) dropTables(tree *ast.DDL) error {
+	var dropped []table.ID
+	for _, tableName := range tree.FromTables {
+		name, err := planner.authorizeName(tableName, account.Drop)
+		if err != nil {
+			return err
+		}
+		if schema := planner.Catalog.FindSchema(name.Database, name.Table); schema == nil {
+			if err := planner.tolerateIf(tree.IfExists, newUnknownTableError(name)); err != nil {
+				return err
+			}
+		} else if !slices.Contains(dropped, schema.ID) {
+			dropped, planner.DroppedTables = append(dropped, schema.ID), append(planner.DroppedTables, getName(schema))
+		}
+	}
+	if err := planner.detachChildren(dropped); err != nil {
+		return err
+	}
+	for _, id := range dropped {
+		planner.addCommand(txbody.DropTable{Table: id})
+	}
+	return nil
+}
+
+// detachChildren defers the foreign keys that refer to dropped tables from tables that remain.
+func (planner *planner) detachChildren(dropped []table.ID) error {
+	detached := slices.Clone(dropped)
+	for _, parent := range dropped {
+		for _, reference := range planner.Catalog.ListReferences(parent) {
+			if slices.Contains(detached, reference.Child.ID) {
+				continue
+			}
+			child := reference.Child.Clone()
+			if !planner.DefersForeignKeys {
+				return wire.NewError(wire.CodeRowIsReferenced, "Cannot drop table '%s': the foreign key '%s' of table '%s' refers to it",
+					planner.Catalog.GetSchema(parent).Name, reference.ForeignKey.Name, child.Name)
+			}
+			child.ForeignKeys = slices.DeleteFunc(child.ForeignKeys, func(key table.ForeignKey) bool {
+				if !slices.Contains(dropped, key.ParentTable) {
+					return false
+				}
+				definition := describeForeignKey(reference.Child, &key, planner.Catalog.GetSchema(key.ParentTable)).format("")
+				planner.DeferredForeignKeys = append(planner.DeferredForeignKeys, DeferredForeignKey{Child: getName(child), Definition: definition})
+				return true
+			})
+			if err := cmp.Or(planner.User.CheckPrivileges(account.Alter, account.NewScope(child.Database, child.Name)), child.Finalize()); err != nil {
+				return err
+			}
+			detached = append(detached, child.ID)
+			planner.addCommand(txbody.AlterTable{Schema: child})
+		}
+	}
+	return nil
+}
+
+// renameTables follows the names through the pairs, so that two tables can be swapped.
+func (planner *planner) renameTables(tree *ast.DDL) error {
+	renamed := map[string]*table.Schema{} // nil for a name that has become free
+	for index := range tree.FromTables {
+		from, fromErr := planner.authorizeName(tree.FromTables[index], account.Alter|account.Drop)
+		to, toErr := planner.authorizeNewName(tree.ToTables[index], account.Create|account.Insert)
+		if err := cmp.Or(fromErr, toErr); err != nil {
+			return err
+		}
+		fromKey, toKey := table.FoldName(from.String()), table.FoldName(to.String())
+		schema, isRenamed := renamed[fromKey]
+		if !isRenamed {
+			if schema, fromErr = FindSchema(planner.Catalog, from); fromErr != nil {
+				return fromErr
+			}
+		} else if schema == nil {
+			return newUnknownTableError(from)
+		}
+		if occupant, isRenamed := renamed[toKey]; occupant != nil || !isRenamed && planner.isNameTaken(to) {
+			return newExistsError(to)
+		}
+		renamed[fromKey], renamed[toKey] = nil, schema
+		planner.addCommand(txbody.RenameTable{Table: schema.ID, Database: to.Database, Name: to.Table})
+	}
+	return nil
+}
+
+func (planner *planner) truncateTable(tableName ast.TableName) error {
+	name, err := planner.authorizeName(tableName, account.Drop)
+	if err != nil {
+		return err
+	}
+	schema, err := FindSchema(planner.Catalog, name)
+	if err != nil {
+		return err
+	}
+	for _, reference := range planner.Catalog.ListReferences(schema.ID) {
+		if reference.Child.ID != schema.ID && !planner.DefersForeignKeys {
+			return wire.NewError(wire.CodeTruncateReferencedTable, "Cannot truncate table '%s': the foreign key '%s' of table '%s' refers to it",
+				schema.Name, reference.ForeignKey.Name, reference.Child.Name)
+		}
+	}
+	if err := planner.detachChildren([]table.ID{schema.ID}); err != nil {
+		return err
+	}
+	planner.addCommand(txbody.TruncateTable{Table: schema.ID})
+	return nil
+}

@@ -1,0 +1,49 @@
+package engine
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+type savepoint struct {
+	name string
+	mark txn.Savepoint
+}
+
+func (session *Session) findSavepoint(name string) int {
+	return slices.IndexFunc(session.savepoints, func(savepoint savepoint) bool { return strings.EqualFold(savepoint.name, name) })
+}
+
+// addSavepoint has no effect outside a transaction, as in MySQL.
+func (session *Session) addSavepoint(name string) error {
+	if index := session.findSavepoint(name); index >= 0 {
+		session.savepoints = slices.Delete(session.savepoints, index, index+1)
+	} else if len(session.savepoints) >= MaxSavepoints || len(name) > table.MaxNameLength {
+		return wire.NewError(wire.CodeTransactionTooLarge, "A transaction can have %d savepoints with names of at most %d bytes", MaxSavepoints, table.MaxNameLength)
+	}
+	_, err := session.RunStatement(false, func(transaction *txn.Transaction) error {
+		if session.IsInTransaction() {
+			session.savepoints = append(session.savepoints, savepoint{name: name, mark: transaction.Savepoint()})
+		}
+		return nil
+	})
+	return err
+}
+
+// endSavepoint releases a savepoint or rolls back to it. Both remove the later ones.
+func (session *Session) endSavepoint(name string, rollsBack bool) error {
+	index := session.findSavepoint(name)
+	if index < 0 {
+		return wire.NewError(wire.CodeDoesNotExist, "SAVEPOINT %s does not exist", name)
+	}
+	if rollsBack {
+		session.transaction.RollbackTo(session.savepoints[index].mark)
+		index++
+	}
+	session.savepoints = session.savepoints[:index]
+	return nil
+}
