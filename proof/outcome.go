@@ -7,6 +7,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/proof/canon"
 	"github.com/vinterhall/vinterdb/proof/merkle"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // OutcomeCode says that a transaction committed, or why it aborted. The zero value is invalid.
