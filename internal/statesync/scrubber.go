@@ -33,7 +33,7 @@ type Scrubber struct {
 }
 
 // Run scrubs until ctx ends. If the error wraps state.ErrCorrupt, the damage cannot be repaired in
-// place: the caller closes the store, calls DeleteState and fetches or replays the state again.
+// place: the caller closes and deletes the store, and fetches or replays the state again.
 func (scrubber Scrubber) Run(ctx context.Context) error {
 	interval := cmp.Or(scrubber.PassInterval, defaultPassInterval)
 	for delay := min(interval, maxFirstPassDelay); ; delay = interval {

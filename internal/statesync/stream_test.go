@@ -98,20 +98,20 @@ func FuzzReadSnapshot(f *testing.F) {
 	})
 }
 
-func TestBackupRestoresAnyEarlierHeight(t *testing.T) {
-	fileSystem := vfs.NewMem()
-	source, model := generateHistory(t, fileSystem, 1, 60)
+func TestSnapshotRestoresAnyEarlierHeight(t *testing.T) {
+	var stream bytes.Buffer
+	source, model := generateHistory(t, vfs.NewMem(), 1, 60)
 	target := getTarget(t, source)
 	model.ApplyBatches(source, 5)
-	require.NoError(t, WriteBackup(t.Context(), fileSystem, "backup", source, target.Height))
+	require.NoError(t, WriteSnapshot(t.Context(), &stream, source, Span{1, 60, 60}))
 
 	store := statetest.Open(t, vfs.NewMem())
 	for _, target.Height = range []proof.Height{25, 60} {
-		require.NoError(t, RestoreBackup(t.Context(), fileSystem, "backup", store, target))
+		require.NoError(t, ReadSnapshot(t.Context(), bytes.NewReader(stream.Bytes()), store, target))
 		require.Equal(t, target.Height, store.Height())
 		model.RequireStore(store)
 	}
-	require.ErrorIs(t, WriteBackup(t.Context(), fileSystem, "backup", source, 66), state.ErrHeightNotApplied)
+	require.ErrorIs(t, WriteSnapshot(t.Context(), &stream, source, Span{1, 66, 66}), state.ErrHeightNotApplied)
 }
 
 func TestRollBackState(t *testing.T) {
@@ -131,7 +131,7 @@ func TestRollBackState(t *testing.T) {
 	model.RequireStore(store)
 	require.NoError(t, store.Close())
 
-	require.NoError(t, DeleteState(options.FS, options.Directory))
+	require.NoError(t, deleteState(options.FS, options.Directory))
 	remainingNames, err := options.FS.List("")
 	require.NoError(t, err)
 	require.Empty(t, remainingNames)

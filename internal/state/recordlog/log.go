@@ -108,8 +108,8 @@ func (encoder *encoder) addRecord(payload []byte, leafHash merkle.Hash) {
 	})
 }
 
-// Log is one record log. One goroutine at a time may call Append, RecordCount, ComputeRoot,
-// CopyExtent and UnflushedBytes. Any goroutine may read or flush records whose Append happened before.
+// Log is one record log. One goroutine at a time may call Append, RecordCount, ComputeRoot and
+// CopyExtent. Any goroutine may read or flush records whose Append happened before.
 type Log struct {
 	name                   string
 	hashPayload            func(payload []byte) merkle.Hash
@@ -151,9 +151,6 @@ func (log *Log) ComputeRoot() merkle.Hash { return log.encoder.extent.Frontier.R
 func (log *Log) CopyExtent() Extent {
 	return Extent{RecordBytes: log.encoder.extent.RecordBytes, Frontier: log.encoder.extent.Frontier.Clone()}
 }
-
-// UnflushedBytes returns the size of the records that exist only in memory.
-func (log *Log) UnflushedBytes() uint64 { return log.records.Size() - log.records.FlushedSize() }
 
 // Flush makes the records within extent durable.
 func (log *Log) Flush(extent *Extent) error {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,24 +14,8 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-// WriteBackup atomically writes the state at height to the file at path, while store stays in use.
-func WriteBackup(ctx context.Context, fileSystem vfs.FS, path string, store *state.Store, height proof.Height) error {
-	return durable.StreamFile(fileSystem, path, func(writer io.Writer) error {
-		return WriteSnapshot(ctx, writer, store, Span{FirstHeight: 1, LastHeight: height, RootHeight: height})
-	})
-}
-
-// RestoreBackup is ReadSnapshot from a file of WriteBackup, whose height must be target.RootHeight.
-func RestoreBackup(ctx context.Context, fileSystem vfs.FS, path string, store *state.Store, target Target) error {
-	file, err := fileSystem.Open(path, vfs.SequentialReadsOption)
-	if err != nil {
-		return err
-	}
-	return errors.Join(ReadSnapshot(ctx, file, store, target), file.Close())
-}
-
-// DeleteState atomically deletes the directory of a closed store, if it exists.
-func DeleteState(fileSystem vfs.FS, directory string) error {
+// deleteState atomically deletes the directory of a closed store, if it exists.
+func deleteState(fileSystem vfs.FS, directory string) error {
 	deletedDirectory := directory + ".deleted"
 	if err := fileSystem.RemoveAll(deletedDirectory); err != nil {
 		return err
@@ -62,7 +45,7 @@ func RollBackState(ctx context.Context, options state.Options, height proof.Heig
 	copyOptions := options
 	copyOptions.Directory = fmt.Sprintf("%s.rollback-%d", options.Directory, height)
 	if source.Height() <= height {
-		return errors.Join(source.Close(), DeleteState(options.FS, copyOptions.Directory))
+		return errors.Join(source.Close(), deleteState(options.FS, copyOptions.Directory))
 	}
 	destination, err := state.Open(copyOptions)
 	if err == nil {
@@ -71,7 +54,7 @@ func RollBackState(ctx context.Context, options state.Options, height proof.Heig
 	if err := errors.Join(err, source.Close()); err != nil {
 		return fmt.Errorf("roll back state to height=%d: %w", height, err)
 	}
-	if err := DeleteState(options.FS, options.Directory); err != nil {
+	if err := deleteState(options.FS, options.Directory); err != nil {
 		return err
 	}
 	return renameDirectory(options.FS, copyOptions.Directory, options.Directory)
