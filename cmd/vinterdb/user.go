@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vinterhall/vinterdb/internal/cli"
+	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sqlclient"
 )
 
@@ -58,10 +59,10 @@ func newUserCommand() *cobra.Command {
 	addAction("grant NAME PRIVILEGES DATABASE.TABLE", "Grant comma-separated privileges; * matches any name", newPrivilegeAction("GRANT %s ON %s TO %s"))
 	addAction("revoke NAME PRIVILEGES DATABASE.TABLE", "Revoke privileges", newPrivilegeAction("REVOKE %s ON %s FROM %s"))
 	addAction("drop NAME", "Delete a user", func(conn *sqlclient.Conn, arguments []string) ([]string, error) {
-		return queryFirstColumn(conn, "DROP USER "+quoteIdentifier(arguments[0]))
+		return queryFirstColumn(conn, "DROP USER "+parse.QuoteIdentifier(arguments[0]))
 	})
 	addAction("show NAME", "List a user's grants", func(conn *sqlclient.Conn, arguments []string) ([]string, error) {
-		return queryFirstColumn(conn, "SHOW GRANTS FOR "+quoteIdentifier(arguments[0]))
+		return queryFirstColumn(conn, "SHOW GRANTS FOR "+parse.QuoteIdentifier(arguments[0]))
 	})
 	addAction("list", "List the users", func(conn *sqlclient.Conn, _ []string) ([]string, error) {
 		return queryFirstColumn(conn, "SELECT user FROM ledger.users ORDER BY user")
@@ -72,7 +73,7 @@ func newUserCommand() *cobra.Command {
 func newPasswordAction(verb string) userAction {
 	return func(conn *sqlclient.Conn, arguments []string) ([]string, error) {
 		password := rand.Text()
-		_, err := conn.Exec(fmt.Sprintf("%s USER %s IDENTIFIED BY '%s'", verb, quoteIdentifier(arguments[0]), password))
+		_, err := conn.Exec(fmt.Sprintf("%s USER %s IDENTIFIED BY '%s'", verb, parse.QuoteIdentifier(arguments[0]), password))
 		return []string{password}, err
 	}
 }
@@ -85,14 +86,12 @@ func newPrivilegeAction(format string) userAction {
 		}
 		for index, name := range names {
 			if name != "*" {
-				names[index] = quoteIdentifier(name)
+				names[index] = parse.QuoteIdentifier(name)
 			}
 		}
-		return queryFirstColumn(conn, fmt.Sprintf(format, privileges, strings.Join(names, "."), quoteIdentifier(arguments[0])))
+		return queryFirstColumn(conn, fmt.Sprintf(format, privileges, strings.Join(names, "."), parse.QuoteIdentifier(arguments[0])))
 	}
 }
-
-func quoteIdentifier(name string) string { return "`" + strings.ReplaceAll(name, "`", "``") + "`" }
 
 func queryFirstColumn(conn *sqlclient.Conn, query string) (values []string, err error) {
 	_, err = conn.Query(query, func(row *sqlclient.Row) { values = append(values, row.Text(0)) })
