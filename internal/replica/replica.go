@@ -23,7 +23,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/replica/autoincrement"
 	"github.com/vinterhall/vinterdb/internal/replica/sibling"
 	"github.com/vinterhall/vinterdb/internal/state"
-	"github.com/vinterhall/vinterdb/internal/verifier/verifierclient"
+	"github.com/vinterhall/vinterdb/internal/verifierclient"
 	"github.com/vinterhall/vinterdb/proof"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/integrity"
 	"github.com/vinterhall/vinterdb/internal/transport"
-	"github.com/vinterhall/vinterdb/internal/verifier/verifierclient"
+	"github.com/vinterhall/vinterdb/internal/verifierclient"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
 )

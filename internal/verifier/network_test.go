@@ -24,7 +24,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/node"
 	"github.com/vinterhall/vinterdb/internal/notify"
 	"github.com/vinterhall/vinterdb/internal/relay"
-	"github.com/vinterhall/vinterdb/internal/verifier/verifierclient"
+	"github.com/vinterhall/vinterdb/internal/verifierclient"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/prooftest"
 )
