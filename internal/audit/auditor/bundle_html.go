@@ -10,7 +10,7 @@ import (
 
 // Verification compares a bundle with this rendering byte for byte. Neither the rendering nor the
 // sentences of describeBundle may change within a format version; testdata/bundle.html detects that.
-// html/template and the Unicode tables are not used, because they change between Go releases.
+// html/template is not used, because its escaping can change between Go releases.
 
 const (
 	bundleDocumentPrefix = `<script type="application/json" id="vinterdb-bundle">`

@@ -1,0 +1,56 @@
+# The console and its dispute bundle
+
+## Problem
+
+An arbitrator reads a report, not a proof. If the two are separate files, a party can send an authentic proof with a
+false report. A console also shows text that 39 competitors wrote, and needs facts that one verifier does not have:
+which nodes are stale, and how long commits take.
+
+## The bundle
+
+Only the last option was built; the others were rejected by reasoning.
+
+| Option | Result |
+|---|---|
+| A ZIP file with the proofs and a report | Readers disagree on duplicate entries, so the verified report need not be the displayed one |
+| JSON with the report as a string | Not readable without a tool |
+| One HTML file that is a function of its embedded proofs | Verification renders it again and compares bytes. It opens in any browser |
+
+The cost is that the wording is now a format. It cannot depend on `html/template`, and a stored bundle in the tests
+detects changes. One dependency remains: unusual identifiers and string bounds in the claim use Go's `%q`, whose set of
+printable characters grows with Unicode. A bundle whose claim has a still unassigned code point could fail under a
+later Go release.
+
+Embedding authentic proofs is not enough. A true proof of "no change" for another key, table or starting height would
+hide a change, so verification ties each history to its row.
+
+## Node status
+
+Continuous polling by 40 verifiers of 165 nodes every 2 s would be about 3,300 TLS handshakes per second (calculated,
+not measured). A verifier therefore polls only while its page is in use, and the latency plot starts empty. Throughput
+needs no samples: headers have timestamps and positions, so any period takes 61 lookups.
+
+## Mistakes that the screenshots and browser tests showed
+
+- Range fields for each column of a composite index looked like independent filters, but bounds compare as tuples. Now
+  only the last column can have a range.
+- Node heights came from the last poll and countersigned heights from the request, so parties seemed to have signed
+  about 90 batches that they did not have. Both now come from one sample.
+- Keys formatted from their encoding appeared in upper case under a case-insensitive collation. Timelines and changed
+  rows now use the row's values; aborts and contended keys have only the encoding.
+- The timeline link was the last column, outside the window for the contracts table.
+
+## SQL on an export
+
+A table backed by the version stream would need no copy, but has no index, and its rows are authentic only once the
+stream has ended. Loading into a temporary state store keeps the indexes, and verifies before the first query. That
+store's heights count load batches, so `AS OF` would have returned a partial table; the engine refuses it for an export.
+
+Peak resident memory in MiB and CPU seconds, single runs on a heavily loaded 8-core VM, for four columns and one
+secondary index with scattered keys:
+
+| Rows | `export` | `verify` | `sql --export`, with a full scan |
+|--:|--:|--:|--:|
+| 100,000 | 21, 0.1 s | 20, 0.2 s | 71, 0.8 s |
+| 1,000,000 | 22, 1.4 s | 22, 1.5 s | 146, 7.1 s |
+| 4,000,000 | 22, 5.8 s | 22, 5.3 s | 198, 29 s |
