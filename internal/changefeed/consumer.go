@@ -71,7 +71,7 @@ func (consumer *Consumer) readStream(ctx context.Context, client *apiclient.Clie
 		if event.Stale {
 			return true, errStaleNode
 		}
-		if event.Operation == OperationProgress && !consumer.IsFollowing {
+		if event.Operation == OperationProgress && !event.More && !consumer.IsFollowing {
 			return false, nil
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/ledger"
@@ -52,6 +53,8 @@ type Event struct {
 	New json.RawMessage `json:"new,omitempty"`
 	// Stale, on a progress event, says that the node is cut off or behind.
 	Stale bool `json:"stale,omitempty"`
+	// More, on a progress event, says that the node has already applied later heights.
+	More bool `json:"more,omitempty"`
 }
 
 // Feed is one subscription. It is not safe for concurrent use.
@@ -92,11 +95,12 @@ func findSchema(snapshot *state.Snapshot, name string) *table.Schema {
 	return snapshot.Catalog().FindSchema(database, tableName)
 }
 
-// ReadAvailable passes every undelivered event up to the applied height to emit, and returns the progress
-// event that follows them.
+// ReadAvailable passes undelivered events to emit, up to the applied height or for about progressInterval,
+// and returns the progress event that follows them.
 func (feed *Feed) ReadAvailable(emit func(Event) error) (progress Event, err error) {
 	feed.emit = emit
-	for newest := feed.state.Snapshot(); feed.delivered.completedHeight < newest.Height(); {
+	newest := feed.state.Snapshot()
+	for start := time.Now(); feed.delivered.completedHeight < newest.Height() && time.Since(start) < progressInterval; {
 		feed.generated = cursor{completedHeight: feed.delivered.completedHeight}
 		lastHeight, err := feed.readSpan(feed.delivered.completedHeight+1, newest)
 		if err != nil {
@@ -104,26 +108,23 @@ func (feed *Feed) ReadAvailable(emit func(Event) error) (progress Event, err err
 		}
 		feed.delivered = cursor{completedHeight: lastHeight}
 	}
-	progress = Event{Operation: OperationProgress, Height: feed.delivered.completedHeight}
+	progress = Event{Operation: OperationProgress, Height: feed.delivered.completedHeight, More: feed.delivered.completedHeight < newest.Height()}
 	progress.Cursor, err = feed.formatCursor(feed.delivered)
 	return progress, err
 }
 
-// readSpan generates the events of either one height that changes a table definition, or of the heights
+// readSpan generates the events of either one height that redefines a subscribed table, or of the heights
 // up to the next such one.
 func (feed *Feed) readSpan(firstHeight proof.Height, newest *state.Snapshot) (lastHeight proof.Height, err error) {
 	before, err := feed.state.SnapshotAt(firstHeight - 1)
 	if err != nil {
 		return 0, err
 	}
-	lastHeight = newest.Height()
-	if count := before.VersionCount(catalog.TablesID); count < newest.VersionCount(catalog.TablesID) {
-		definition, err := feed.state.ReadVersion(catalog.TablesID, proof.VersionIndex(count))
-		if err != nil {
-			return 0, err
-		}
-		lastHeight = max(firstHeight, definition.Height-1)
+	definitionHeight, err := feed.findNextDefinition(before, newest)
+	if err != nil {
+		return 0, err
 	}
+	lastHeight = max(firstHeight, definitionHeight-1)
 	after, err := feed.state.SnapshotAt(lastHeight)
 	if err != nil {
 		return 0, err
@@ -157,6 +158,31 @@ func (feed *Feed) readSpan(firstHeight proof.Height, newest *state.Snapshot) (la
 		}
 	}
 	return lastHeight, feed.generateChanges(added, firstHeight, lastHeight)
+}
+
+// findNextDefinition returns the first height above before that changes what a subscribed name denotes, or
+// the height after newest. Other tables' definitions are skipped, because a past catalog is expensive to load.
+func (feed *Feed) findNextDefinition(before, newest *state.Snapshot) (proof.Height, error) {
+	subscribedKeys := map[string]bool{}
+	for _, name := range feed.names {
+		if schema := findSchema(before, name); schema != nil {
+			subscribedKeys[string(catalog.EncodeTableKey(schema.ID))] = true
+		}
+	}
+	first, end := proof.VersionIndex(before.VersionCount(catalog.TablesID)), proof.VersionIndex(newest.VersionCount(catalog.TablesID))
+	for version, err := range feed.state.ReadVersions(catalog.TablesID, first, end) {
+		if err != nil || subscribedKeys[string(version.Key)] {
+			return version.Height, err
+		}
+		if version.IsTombstone {
+			continue
+		}
+		defined, err := catalog.DecodeTable(version.Row)
+		if err != nil || slices.Contains(feed.names, table.FoldName(defined.Schema.QualifiedName())) {
+			return version.Height, err
+		}
+	}
+	return newest.Height() + 1, nil
 }
 
 func (feed *Feed) generateChanges(schemas []*table.Schema, firstHeight, lastHeight proof.Height) error {

@@ -87,7 +87,7 @@ func streamEvents(ctx context.Context, response http.ResponseWriter, replica Rep
 			return err
 		}
 		progress.Stale = isStale
-		if err := errors.Join(writeEvent(progress), buffered.Flush(), controller.Flush(), ctx.Err()); err != nil || !isFollowing {
+		if err := errors.Join(writeEvent(progress), buffered.Flush(), controller.Flush(), ctx.Err()); err != nil || !isFollowing && !progress.More {
 			return err
 		}
 		time.Sleep(flushInterval)

@@ -81,6 +81,14 @@ func TestFeedAndTokens(t *testing.T) {
 		require.Contains(t, runOnNode(t, first, "feed", "trade.missing").Stderr, "is not an existing")
 	})
 
+	t.Run("renamed table brings its rows", func(t *testing.T) {
+		executeStatements(t, db, "CREATE TABLE draft (id INT PRIMARY KEY)", "INSERT INTO draft VALUES (1)", "CREATE TABLE unrelated (id INT)",
+			"RENAME TABLE draft TO published", "DROP TABLE unrelated", "INSERT INTO published VALUES (2)")
+		events := readFeed(t, first, "trade.published")
+		require.Len(t, events, 2)
+		require.JSONEq(t, `{"id":"1"}`, string(events[0].New))
+	})
+
 	t.Run("cursor file", func(t *testing.T) {
 		arguments := []string{"trade.other", "--cursor-file", filepath.Join(t.TempDir(), "cursor")}
 		require.Len(t, readFeed(t, first, arguments...), 1)
