@@ -153,12 +153,8 @@ func describeAbort(outcome *proof.Outcome, schema *table.Schema) *abortDescripti
 	if schema == nil {
 		return description
 	}
-	indexID := table.PrimaryIndex
-	if unique := schema.FindIndex(outcome.Detail); unique != nil && outcome.Code == proof.OutcomeDuplicateKey {
-		indexID = unique.ID
-	}
 	if description.Table = schema.QualifiedName(); len(outcome.Key) > 0 {
-		description.KeyText = schema.FormatKey(indexID, outcome.Key)
+		description.KeyText = outcome.FormatKey(schema)
 	}
 	return description
 }
