@@ -83,6 +83,18 @@ func (r *replica) orderTransaction(ctx context.Context, request txn.CommitReques
 	return result, err
 }
 
+// ConfirmCommit waits until an earlier commit at height may be reported, on the same conditions as in Commit.
+func (r *replica) ConfirmCommit(ctx context.Context, height proof.Height) error {
+	// The store can be one batch ahead of the view, and so of the siblings' marks.
+	if err := r.waitUntil(ctx, func() bool { return r.view.Load().height >= height }); err != nil {
+		return err
+	}
+	if !r.waitForCheckpoint(height) {
+		return fmt.Errorf("no checkpoint for height=%d arrived within %v", height, commitPollInterval)
+	}
+	return r.siblings.WaitForRelease(ctx, height)
+}
+
 // waitForCheckpoint reports whether a receipt for height can be built. A node that is catching up applies
 // batches before it has all those under their checkpoint, and no commit is answered without a receipt.
 func (r *replica) waitForCheckpoint(height proof.Height) bool {

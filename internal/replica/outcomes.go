@@ -168,7 +168,7 @@ func (r *replica) LookUpOutcome(ctx context.Context, keyOrHash string) (string, 
 	case err != nil:
 		return "", err
 	case position != 0:
-		return r.formatReceipt(position)
+		return r.formatOutcome(ctx, position)
 	case isHash && !isFinal && r.outcomes.hasExpiryBound(hash):
 		if time.Since(r.view.Load().appliedTime) > time.Second {
 			r.submitter.requestProbe()
@@ -180,7 +180,7 @@ func (r *replica) LookUpOutcome(ctx context.Context, keyOrHash string) (string, 
 	case err != nil:
 		return outcomePending, ctx.Err()
 	case committedPosition != 0:
-		return r.formatReceipt(proof.Position(committedPosition))
+		return r.formatOutcome(ctx, proof.Position(committedPosition))
 	case isHash && !isFinal:
 		r.outcomes.boundExpiry(hash, r.view.Load().timestamp)
 		return outcomePending, nil
@@ -189,7 +189,15 @@ func (r *replica) LookUpOutcome(ctx context.Context, keyOrHash string) (string, 
 	}
 }
 
-func (r *replica) formatReceipt(position proof.Position) (string, error) {
+// formatOutcome returns the receipt of an applied transaction, or "pending" if it may not be reported yet.
+func (r *replica) formatOutcome(ctx context.Context, position proof.Position) (string, error) {
+	height, err := r.Ledger().FindHeightByPosition(position)
+	if err != nil {
+		return "", err
+	}
+	if r.ConfirmCommit(ctx, height) != nil {
+		return outcomePending, ctx.Err()
+	}
 	receipt, err := r.AppendReceipt(nil, position)
 	return string(receipt), err
 }

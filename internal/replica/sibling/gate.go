@@ -65,6 +65,8 @@ type heldBatch struct {
 type gate struct {
 	siblings map[proof.NodeID]*progress
 	held     []heldBatch // ascending heights
+	// expiredHeight was applied more than Window ago.
+	expiredHeight proof.Height
 }
 
 // setMark records a sibling's mark at the newest applied height, and adds an unknown sibling.
@@ -101,7 +103,7 @@ func (g *gate) isDue(batch heldBatch, now time.Time) bool {
 	for _, sibling := range g.siblings {
 		isExempt := sibling.mark != Attached && now.After(sibling.exemptionTime)
 		if sibling.acknowledgedHeight < batch.height && !isExempt {
-			return now.Sub(batch.appliedTime) > Window
+			return batch.height <= g.expiredHeight || now.Sub(batch.appliedTime) > Window
 		}
 	}
 	return true

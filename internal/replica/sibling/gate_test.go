@@ -3,6 +3,7 @@ package sibling
 import (
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -88,4 +89,20 @@ func TestOnlyAnAttachedSiblingKeepsDelayingCommits(t *testing.T) {
 		require.Empty(t, writer.listLateSiblings(start))
 		require.Equal(t, mark == Attached, len(writer.listLateSiblings(start.Add(lateTimeout))) == 1, "mark=%d", mark)
 	}
+}
+
+func TestEarlierCommitIsReleasedByAnAcknowledgementOrAfterOneWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		group := &Group{appliedHeight: 9, gate: gate{siblings: map[proof.NodeID]*progress{reader: {acknowledgedHeight: 5}}}}
+		measureWait := func(height proof.Height) time.Duration {
+			start := time.Now()
+			require.NoError(t, group.WaitForRelease(t.Context(), height))
+			return time.Since(start)
+		}
+		require.Zero(t, measureWait(5))
+		require.Greater(t, measureWait(6), Window)
+		require.Zero(t, measureWait(9))
+		group.appliedHeight = 10
+		require.Greater(t, measureWait(10), Window)
+	})
 }

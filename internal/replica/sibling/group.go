@@ -117,6 +117,31 @@ func (group *Group) Hold(height proof.Height, release func()) {
 	}
 }
 
+// WaitForRelease is Hold for any applied height. Siblings acknowledge only to a batch's origins, so
+// it can take Window, but only once for all heights that are applied when it starts.
+func (group *Group) WaitForRelease(ctx context.Context, height proof.Height) error {
+	group.mutex.Lock()
+	appliedHeight, start := group.appliedHeight, time.Now()
+	group.mutex.Unlock()
+	for {
+		group.mutex.Lock()
+		now := time.Now()
+		if now.Sub(start) > Window {
+			group.gate.expiredHeight = max(group.gate.expiredHeight, appliedHeight)
+		}
+		isDue := group.gate.isDue(heldBatch{height: height, appliedTime: start}, now)
+		group.mutex.Unlock()
+		if isDue {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
 // Run maintains the connections, timeouts and marks until ctx ends.
 func (group *Group) Run(ctx context.Context) error {
 	var workers sync.WaitGroup

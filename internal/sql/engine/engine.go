@@ -48,6 +48,9 @@ type Node interface {
 	BeginRead(ctx context.Context) (isStale bool)
 	// Commit orders a transaction and returns once this node has applied it.
 	Commit(ctx context.Context, request txn.CommitRequest) (txn.CommitResult, error)
+	// ConfirmCommit waits until a commit found in the state at height has what Commit
+	// ensures: a receipt, and visibility on all nodes of the party.
+	ConfirmCommit(ctx context.Context, height proof.Height) error
 	// AppendReceipt appends the JSON receipt of an applied transaction.
 	AppendReceipt(buffer []byte, position proof.Position) ([]byte, error)
 	// LookUpOutcome returns a receipt, "pending" or "not_committed".

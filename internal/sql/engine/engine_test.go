@@ -138,6 +138,21 @@ func TestCommitFailuresHaveTheirOwnCodesAndAreNotRetried(t *testing.T) {
 	}
 }
 
+func TestCommitWithoutAReceiptIsReportedAsUnknown(t *testing.T) {
+	_, origin, db := startNode(t, nil)
+	const setKey, write = "SET idempotency_key = 'order 1'", "UPDATE stock SET quantity = quantity + 1"
+	origin.LacksCheckpoint.Store(true)
+	for _, commitResult := range []string{"receipt", "receipt", "ok"} { // the first attempt and two repetitions
+		sqltest.ExecuteAll(t, db, "SET ledger_commit_result = '"+commitResult+"'", setKey)
+		require.Contains(t, requireCode(t, db, wire.CodeUnknownOutcome, write).Message, "receipt is unavailable")
+	}
+
+	origin.LacksCheckpoint.Store(false)
+	sqltest.ExecuteAll(t, db, setKey, write)
+	require.Contains(t, queryValue[string](t, db, "SELECT LAST_RECEIPT()"), "committed")
+	require.Equal(t, 21, queryValue[int](t, db, "SELECT MAX(quantity) FROM stock"))
+}
+
 func TestResultSetsCarryHeightAndStaleness(t *testing.T) {
 	_, origin, _ := startNode(t, nil)
 	db := openSession(origin, "columnsWithAlias=true&ledger_label=%27table%27")

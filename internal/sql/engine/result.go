@@ -83,7 +83,11 @@ func (session *Session) WriteResult(result dml.Result) error {
 		session.conn.WriteOK(result.OK)
 		return nil
 	}
-	receipt, conn := session.buildReceipt(commit.Position), session.conn
+	receipt, err := session.buildReceipt(commit.Position)
+	if err != nil {
+		return err
+	}
+	conn := session.conn
 	session.BeginResultSet(receiptColumns)
 	conn.BeginRow()
 	conn.AppendUint(result.AffectedRows)
@@ -100,19 +104,22 @@ func (session *Session) WriteResult(result dml.Result) error {
 	return nil
 }
 
-// buildReceipt returns nil for position 0. A failure is only a warning, because an
-// error would tell the client that its committed transaction failed.
-func (session *Session) buildReceipt(position proof.Position) []byte {
+// buildReceipt returns nil only for position 0, which means that there was nothing to write.
+func (session *Session) buildReceipt(position proof.Position) ([]byte, error) {
 	if position == 0 {
-		return nil
+		return nil, nil
 	}
 	receipt, err := session.engine.node.AppendReceipt(session.scratch[:0], position)
 	if err != nil {
-		session.addWarning("Warning", wire.NewError(wire.CodeUnknown, "The transaction committed at position %d, but its receipt is unavailable: %v", position, err))
-		return nil
+		return nil, newMissingReceiptError(position, err)
 	}
 	session.scratch = receipt
-	return receipt
+	return receipt, nil
+}
+
+// newMissingReceiptError has the code of an unknown outcome, the only one that does not say that the transaction failed.
+func newMissingReceiptError(position proof.Position, cause error) error {
+	return wire.NewError(wire.CodeUnknownOutcome, "The transaction was ordered at position %d, but its receipt is unavailable: %v", position, cause)
 }
 
 // writeTextRows sends a small result set that the engine computed itself.

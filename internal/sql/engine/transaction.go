@@ -211,6 +211,9 @@ func (session *Session) reportRepeatedRequest(position proof.Position) error {
 		return err
 	}
 	session.lastPosition = position
+	if err := session.engine.node.ConfirmCommit(session.Context(), height); err != nil {
+		return newMissingReceiptError(position, err)
+	}
 	session.statement.commit = Commit{Position: position, Height: height, AffectedRows: outcome.AffectedRows, IsRepeated: true}
 	session.addWarning("Note", wire.NewError(wire.CodeUnknown, "The idempotency key already committed at position %d; nothing was written again", position))
 	return nil

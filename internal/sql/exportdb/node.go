@@ -52,6 +52,7 @@ func (readOnlyNode) LookUpOutcome(context.Context, string) (string, error) {
 	return "", engine.ErrNoLedger
 }
 
+func (readOnlyNode) ConfirmCommit(context.Context, proof.Height) error { return engine.ErrNoLedger }
 func (readOnlyNode) WaitForHeight(context.Context, proof.Height) error { return engine.ErrNoLedger }
 
 func (readOnlyNode) ReadCountersignatures(context.Context, proof.Height, int) ([]proof.Countersignature, error) {

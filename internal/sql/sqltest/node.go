@@ -24,6 +24,8 @@ type Node struct {
 	IsStale atomic.Bool
 	// BeforeCommit, if set, runs before each transaction is ordered. Commit returns its error.
 	BeforeCommit atomic.Pointer[func() error]
+	// LacksCheckpoint makes ConfirmCommit and AppendReceipt fail, as on a node that is catching up.
+	LacksCheckpoint atomic.Bool
 
 	// These are the contents of the ledger's tables. Set them before the first connection.
 	Countersignatures []proof.Countersignature
@@ -64,8 +66,19 @@ func (simulated *Node) Commit(_ context.Context, request txn.CommitRequest) (txn
 	return txn.CommitResult{TransactionHash: ordered.TransactionHash, Position: ordered.Position, Height: ordered.Height, Outcome: ordered.Outcome}, nil
 }
 
+// ConfirmCommit implements engine.Node.
+func (simulated *Node) ConfirmCommit(_ context.Context, height proof.Height) error {
+	if simulated.LacksCheckpoint.Load() {
+		return fmt.Errorf("no checkpoint for height=%d", height)
+	}
+	return nil
+}
+
 // AppendReceipt implements engine.Node, with only the position and the outcome.
 func (simulated *Node) AppendReceipt(buffer []byte, position proof.Position) ([]byte, error) {
+	if simulated.LacksCheckpoint.Load() {
+		return buffer, fmt.Errorf("no checkpoint for position=%d", position)
+	}
 	_, outcome, err := ledgerdb.ReadOutcome(simulated, position)
 	return fmt.Appendf(buffer, `{"position":%d,"outcome":%q}`, position, outcome.Status()), err
 }
