@@ -198,7 +198,7 @@ func (s *session) settleOutcome(record *history.Transaction, lookupKey, repeatab
 			s.statistics.addCount("outcomes settled while the origin was down", 1)
 		}
 		s.statistics.addDuration("time to settle an unknown outcome", s.getElapsed()-record.End)
-		record.WasLookedUp = true
+		record.WasLookedUp, record.LookupEnd = true, s.getElapsed()
 		s.recordTransaction(record)
 		return
 	}

@@ -97,10 +97,22 @@ func (s *session) exportLists(verifier cluster.Node, height uint64) history.Expo
 func (s *session) collectAlarms() {
 	for _, result := range cluster.GetStatuses(s.t.Context(), s.network.Nodes) {
 		for _, raised := range result.Alarms {
-			if alarm := (history.Alarm{Node: result.Name, Kind: string(raised.Kind), Message: raised.Message}); !slices.Contains(s.history.Alarms, alarm) {
+			alarm := history.Alarm{
+				Node: result.Name, Kind: string(raised.Kind), Subject: raised.Subject, Message: raised.Message,
+				RaisedAt: raised.RaisedAt.Sub(s.startTime), SeenAt: s.getElapsed(),
+			}
+			if !slices.ContainsFunc(s.history.Alarms, func(known history.Alarm) bool {
+				known.SeenAt = alarm.SeenAt
+				return known == alarm
+			}) {
 				s.logEvent("alarm %+v", alarm)
 				s.history.Alarms = append(s.history.Alarms, alarm)
 			}
+		}
+	}
+	for index := range s.history.Damages {
+		if damage := &s.history.Damages[index]; damage.End == 0 {
+			damage.End = s.getElapsed()
 		}
 	}
 }

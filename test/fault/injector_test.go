@@ -41,6 +41,8 @@ type round struct {
 	isSuspended   map[string]bool
 	cutOffStarts  map[string]time.Duration
 	recoverySteps []func()
+	// skewedVerifiers holds the verifiers whose clock is off by more than the genesis file permits.
+	skewedVerifiers map[string]bool
 }
 
 // newInjector restarts the network once, to take the first backup of every disk.
@@ -79,7 +81,7 @@ func (i *injector) injectFaults(faultCount int) {
 		}
 		r := &round{
 			injector: i, random: rand.New(rand.NewPCG(i.scheduleRandom.Uint64(), 0)),
-			isSuspended: map[string]bool{}, cutOffStarts: map[string]time.Duration{},
+			isSuspended: map[string]bool{}, cutOffStarts: map[string]time.Duration{}, skewedVerifiers: map[string]bool{},
 		}
 		faultCount -= r.runRound(kinds)
 		if i.scheduleRandom.IntN(4) != 0 {
@@ -110,8 +112,9 @@ func (r *round) sleepUpTo(limit time.Duration) {
 // runRound returns the number of faults that found a target.
 func (r *round) runRound(kinds []faultKind) (injectedCount int) {
 	roundName, isLong := "several faults", slices.ContainsFunc(kinds, func(kind faultKind) bool { return r.random.Float64() < kind.longShare })
+	var leaderName string
 	if len(kinds) == 1 && len(r.isImpaired) == 0 {
-		roundName = kinds[0].name
+		roundName, leaderName = kinds[0].name, r.queryLeaderName()
 	}
 	for _, kind := range kinds {
 		r.sleepUpTo(300 * time.Millisecond)
@@ -120,6 +123,9 @@ func (r *round) runRound(kinds []faultKind) (injectedCount int) {
 			r.statistics.addCount("faults: "+kind.name, 1)
 			injectedCount++
 		}
+	}
+	if r.isImpaired[leaderName] {
+		roundName += " (leader affected)"
 	}
 	r.statistics.addCount("faults", injectedCount)
 	r.statistics.addCount(fmt.Sprintf("rounds with %d faults", injectedCount), 1)

@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"fmt"
 	"io/fs"
 	"os"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/cluster"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/test/fault/history"
 )
 
 type faultKind struct {
@@ -57,14 +59,19 @@ func (r *round) drawParty() []string {
 
 // findLeader returns any log node while there is no leader.
 func (r *round) findLeader() []string {
+	fallback := r.drawNodes(r.network.ListNodes(proof.RoleLog), 1)[0]
+	return []string{cmp.Or(r.queryLeaderName(), fallback)}
+}
+
+// queryLeaderName returns "" while there is no leader.
+func (r *round) queryLeaderName() string {
 	logNodes := r.network.ListNodes(proof.RoleLog)
-	fallback := r.drawNodes(logNodes, 1)
 	for _, result := range cluster.GetStatuses(r.t.Context(), slices.DeleteFunc(logNodes, func(n cluster.Node) bool { return r.isSuspended[n.Name] })) {
 		if result.Leader != nil && *result.Leader {
-			return []string{result.Name}
+			return result.Name
 		}
 	}
-	return fallback
+	return ""
 }
 
 func (r *round) drawTargets() []string {
@@ -187,7 +194,11 @@ func (r *round) damageFile() any {
 	}
 	require.NoError(r.t, os.WriteFile(path, content, 0o600))
 	r.damagedNodes.Store(name, true)
-	r.history.DamagedNodes = append(r.history.DamagedNodes, name)
+	record := history.Damage{Node: name, Start: r.getElapsed()}
+	if member := r.network.GetNode(name); member.Role == proof.RoleVerifier {
+		record.RelayNodes = cluster.ListNames(r.replicas[member.Party])
+	}
+	r.history.Damages = append(r.history.Damages, record)
 	require.NoError(r.t, r.network.StartNode(name))
 	time.Sleep(time.Second)
 	return fmt.Sprintf("%s %s at byte %d of %d", path, damage, offset, size)
@@ -232,8 +243,10 @@ func (r *round) skewClock() any {
 		return nil
 	}
 	offset := drawElement(r.random, []time.Duration{time.Second, 2 * time.Second, 30 * time.Second, time.Hour})
-	if offset > r.network.Genesis.Limits.MaxClockSkew() {
-		r.history.HasExcessiveClockSkew = true
+	if offset > r.network.Genesis.Limits.MaxClockSkew() && r.network.GetNode(name).Role == proof.RoleVerifier {
+		if r.skewedVerifiers[name] = true; 2*len(r.skewedVerifiers) > len(r.network.Genesis.Parties) {
+			r.history.HasExcessiveClockSkew = true
+		}
 	}
 	offset *= drawElement(r.random, []time.Duration{-1, 1})
 	path := r.network.GetNode(name).DataDirectory + ".clock-offset"

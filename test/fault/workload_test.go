@@ -249,6 +249,7 @@ func (a *attempt) changeReservation() error {
 	if err := a.beginTransaction(false); err != nil {
 		return err
 	}
+	a.record.ChangesReservation = true
 	var ids []int64
 	_, err := a.conn.Query("SELECT id FROM reservations", func(row *sqlclient.Row) { ids = append(ids, row.Int(0)) })
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 // Guarantee names one checked statement of docs/guarantees.md.
@@ -72,12 +73,17 @@ func Check(history *History) []Violation {
 	return c.violations
 }
 
-// isJustified also accepts the copy that a replica node shows of its verifier's alarm.
+// isJustified reports whether alarm is a true report of a fault that the test injected.
 func (c *checker) isJustified(alarm Alarm) bool {
-	if alarm.Kind == "corrupt_state" || alarm.Kind == "corrupt_ledger" {
-		return slices.ContainsFunc(c.DamagedNodes, func(name string) bool { return name == alarm.Node || strings.Contains(alarm.Message, name) })
+	if alarm.Kind != "corrupt_state" && alarm.Kind != "corrupt_ledger" {
+		return alarm.Kind == "clock_skew" && c.HasExcessiveClockSkew
 	}
-	return alarm.Kind == "clock_skew" && c.HasExcessiveClockSkew
+	subjectNode, _, _ := strings.Cut(alarm.Subject, " table ")
+	return slices.ContainsFunc(c.Damages, func(damage Damage) bool {
+		containsTime := func(instant time.Duration) bool { return damage.Start <= instant && instant <= damage.End }
+		return subjectNode == damage.Node && (alarm.Node == damage.Node || slices.Contains(damage.RelayNodes, alarm.Node)) &&
+			(containsTime(alarm.RaisedAt) || containsTime(alarm.SeenAt))
+	})
 }
 
 func (c *checker) reportViolation(guarantee Guarantee, format string, arguments ...any) {

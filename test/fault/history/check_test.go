@@ -60,6 +60,13 @@ func buildValidHistory() *History {
 	return history
 }
 
+// addDamageWithAlarm returns a replica node's copy of a justified alarm.
+func addDamageWithAlarm(history *History) *Alarm {
+	history.Damages = []Damage{{Node: "a-verifier", RelayNodes: []string{"a1"}, Start: 10 * time.Second, End: 20 * time.Second}}
+	history.Alarms = []Alarm{{Node: "a1", Kind: "corrupt_state", Subject: "a-verifier table trade.lists", Message: "a-verifier", SeenAt: 19 * time.Second}}
+	return &history.Alarms[0]
+}
+
 func requireViolation(t *testing.T, history *History, expected Guarantee, expectedDetail string) {
 	t.Helper()
 	actual := slices.DeleteFunc(Check(history), func(violation Violation) bool { return violation.Guarantee != expected })
@@ -68,9 +75,13 @@ func requireViolation(t *testing.T, history *History, expected Guarantee, expect
 
 func TestValidHistoriesPass(t *testing.T) {
 	for name, edit := range map[string]func(*History){
-		"unchanged":           func(*History) {},
-		"unknown but applied": func(h *History) { h.Transactions[0].Outcome, h.Transactions[0].Receipt = Unknown, nil },
-		"alarm for real skew": func(h *History) { h.Alarms, h.HasExcessiveClockSkew = []Alarm{{Kind: "clock_skew"}}, true },
+		"unchanged":             func(*History) {},
+		"unknown but applied":   func(h *History) { h.Transactions[0].Outcome, h.Transactions[0].Receipt = Unknown, nil },
+		"alarm for real skew":   func(h *History) { h.Alarms, h.HasExcessiveClockSkew = []Alarm{{Kind: "clock_skew"}}, true },
+		"alarm for real damage": func(h *History) { addDamageWithAlarm(h) },
+		"read before a look-up": func(h *History) {
+			h.Transactions[2].WasLookedUp, h.Transactions[2].LookupEnd, h.Transactions[3].Operations[0].Height = true, 31*time.Second, 3
+		},
 		"old read, but stale": func(h *History) {
 			h.Transactions[3].Operations = []Operation{{Key: 1, Label: Label{Height: 1, IsStale: true}}}
 		},
@@ -139,12 +150,20 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 		"old read elsewhere": {BoundedStaleness, "height=3", func(h *History) {
 			h.Transactions[3].Party, h.Transactions[3].Operations[0].Height = "b", 3
 		}},
-		"unlabeled while cut off": {CutOffIsStale, "stale label", func(h *History) { h.CutOffs = []CutOff{{"a1", 25 * time.Second, 35 * time.Second}} }},
-		"commit while cut off":    {CutOffIsStale, "got a receipt", func(h *History) { h.CutOffs = []CutOff{{"a1", 15 * time.Second, 25 * time.Second}} }},
-		"fork alarm":              {NoFalseAlarm, "fork", func(h *History) { h.Alarms, h.HasExcessiveClockSkew = []Alarm{{Kind: "fork"}}, true }},
-		"alarm without skew":      {NoFalseAlarm, "clock_skew", func(h *History) { h.Alarms = []Alarm{{Kind: "clock_skew"}} }},
-		"alarm about an intact node": {NoFalseAlarm, "corrupt_state", func(h *History) {
-			h.Alarms, h.DamagedNodes = []Alarm{{"a1", "corrupt_state", "the state of a1"}}, []string{"b1"}
+		"unlabeled while cut off":    {CutOffIsStale, "stale label", func(h *History) { h.CutOffs = []CutOff{{"a1", 25 * time.Second, 35 * time.Second}} }},
+		"commit while cut off":       {CutOffIsStale, "got a receipt", func(h *History) { h.CutOffs = []CutOff{{"a1", 15 * time.Second, 25 * time.Second}} }},
+		"fork alarm":                 {NoFalseAlarm, "fork", func(h *History) { h.Alarms, h.HasExcessiveClockSkew = []Alarm{{Kind: "fork"}}, true }},
+		"alarm without skew":         {NoFalseAlarm, "clock_skew", func(h *History) { h.Alarms = []Alarm{{Kind: "clock_skew"}} }},
+		"alarm about an intact node": {NoFalseAlarm, "corrupt_state", func(h *History) { addDamageWithAlarm(h).Subject = "a1" }},
+		"alarm at another party":     {NoFalseAlarm, "corrupt_state", func(h *History) { addDamageWithAlarm(h).Node = "b1" }},
+		"alarm before the damage":    {NoFalseAlarm, "corrupt_state", func(h *History) { addDamageWithAlarm(h).SeenAt = time.Second }},
+		"alarm after the repair":     {NoFalseAlarm, "corrupt_state", func(h *History) { addDamageWithAlarm(h).SeenAt = time.Minute }},
+		"contradicted signature":     {NoFalseAlarm, "corrupt_state", func(h *History) { addDamageWithAlarm(h).Subject = "countersignatures of a-verifier" }},
+		"reservation without a receipt": {Saved, "no receipt", func(h *History) {
+			h.Transactions = append(h.Transactions, &Transaction{Outcome: Committed, ChangesReservation: true})
+		}},
+		"looked-up commit unread": {ReadYourWrites, "height=3", func(h *History) {
+			h.Transactions[2].WasLookedUp, h.Transactions[2].LookupEnd, h.Transactions[3].Operations[0].Height = true, 29*time.Second, 3
 		}},
 		"skipped interval": {NeverSkipped, "from height=2", func(h *History) {
 			h.Replicas[0].Countersignatures = slices.Delete(h.Replicas[0].Countersignatures, 1, 2)

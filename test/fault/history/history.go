@@ -17,10 +17,9 @@ type History struct {
 	CutOffs      []CutOff
 	// SignatureSamples were read during the run, by party.
 	SignatureSamples map[string][]Countersignature
-	// HasExcessiveClockSkew says that clocks differed by more than the genesis file permits.
+	// HasExcessiveClockSkew says that most verifiers' clocks were off at once by more than the genesis file permits.
 	HasExcessiveClockSkew bool
-	// DamagedNodes have run with a damaged file.
-	DamagedNodes []string
+	Damages               []Damage
 
 	// The remaining fields are read after the last fault has ended.
 	FinalLists map[Key][]int64
@@ -57,16 +56,22 @@ type Transaction struct {
 	Start, End time.Duration
 	Outcome    Outcome
 	// WasLookedUp says that the outcome was unknown at End and comes from LEDGER_OUTCOME or a retry.
-	WasLookedUp bool     `json:",omitempty"`
-	Error       string   `json:",omitempty"`
-	Receipt     *Receipt `json:",omitempty"`
+	WasLookedUp bool `json:",omitempty"`
+	// LookupEnd follows the reply that settled the outcome.
+	LookupEnd time.Duration `json:",omitempty"`
+	Error     string        `json:",omitempty"`
+	Receipt   *Receipt      `json:",omitempty"`
 
 	Operations []Operation  `json:",omitempty"`
 	Transfer   *Transfer    `json:",omitempty"`
 	Balances   *BalanceRead `json:",omitempty"`
 	// ReservationCount is the number of reservation rows that the transaction read.
-	ReservationCount int `json:",omitempty"`
+	ReservationCount   int  `json:",omitempty"`
+	ChangesReservation bool `json:",omitempty"`
 }
+
+// getOutcomeTime returns when the client had learned the outcome.
+func (t *Transaction) getOutcomeTime() time.Duration { return max(t.End, t.LookupEnd) }
 
 func (t *Transaction) String() string {
 	description := fmt.Sprintf("T%d(%s on %s at %v", t.ID, t.Outcome, t.Node, t.Start.Round(time.Millisecond))
@@ -155,4 +160,16 @@ type Export struct {
 }
 
 // Alarm is an integrity alarm of one node.
-type Alarm struct{ Node, Kind, Message string }
+type Alarm struct {
+	Node, Kind, Subject, Message string
+	// RaisedAt is by the node's clock, which may be skewed. SeenAt is when the test first read the alarm.
+	RaisedAt, SeenAt time.Duration
+}
+
+// Damage lasts from the test's damaging a node's file until the network has recovered and its alarms have been read.
+type Damage struct {
+	Node string
+	// RelayNodes show copies of Node's alarms: a verifier's replica nodes.
+	RelayNodes []string
+	Start, End time.Duration
+}

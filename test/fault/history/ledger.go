@@ -14,7 +14,7 @@ func (c *checker) checkReceipts() {
 		receipt := transaction.Receipt
 		if receipt == nil {
 			hasAppend := slices.ContainsFunc(transaction.Operations, func(operation Operation) bool { return operation.Appended != 0 })
-			if transaction.Outcome == Committed && (hasAppend || transaction.Transfer != nil) {
+			if transaction.Outcome == Committed && (hasAppend || transaction.Transfer != nil || transaction.ChangesReservation) {
 				c.reportViolation(Saved, "%v has no receipt", transaction)
 			}
 			continue

@@ -124,7 +124,7 @@ func (a acknowledgements) addIfHighest(transaction *Transaction) acknowledgement
 // findMissed returns the earliest commit above height if it was acknowledged before deadline, or else nil.
 func (a acknowledgements) findMissed(height uint64, deadline time.Duration) *Transaction {
 	index := sort.Search(len(a), func(index int) bool { return a[index].Receipt.Height > height })
-	if index < len(a) && a[index].End < deadline {
+	if index < len(a) && a[index].getOutcomeTime() < deadline {
 		return a[index]
 	}
 	return nil
@@ -135,8 +135,8 @@ func (a acknowledgements) findMissed(height uint64, deadline time.Duration) *Tra
 func (c *checker) checkFreshness() {
 	var inNetwork acknowledgements
 	byParty := map[string]acknowledgements{}
-	for _, transaction := range slices.SortedFunc(slices.Values(c.Transactions), func(a, b *Transaction) int { return cmp.Compare(a.End, b.End) }) {
-		if transaction.Outcome == Committed && transaction.Receipt != nil && !transaction.WasLookedUp {
+	for _, transaction := range slices.SortedFunc(slices.Values(c.Transactions), func(a, b *Transaction) int { return cmp.Compare(a.getOutcomeTime(), b.getOutcomeTime()) }) {
+		if transaction.Outcome == Committed && transaction.Receipt != nil {
 			inNetwork = inNetwork.addIfHighest(transaction)
 			byParty[transaction.Party] = byParty[transaction.Party].addIfHighest(transaction)
 		}
@@ -151,7 +151,7 @@ func (c *checker) checkFreshness() {
 			BoundedStaleness: inNetwork.findMissed(label.Height, reader.Start-StalenessLimit),
 		} {
 			if missed != nil {
-				c.reportViolation(guarantee, "%v read height=%d without a stale label, %v after the reply to %v", reader, label.Height, reader.Start-missed.End, missed)
+				c.reportViolation(guarantee, "%v read height=%d without a stale label, %v after the reply to %v", reader, label.Height, reader.Start-missed.getOutcomeTime(), missed)
 			}
 		}
 	}
