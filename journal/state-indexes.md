@@ -59,7 +59,8 @@ compacted only every 3.2 million transactions, so the first window contained no 
 
 At 101 million rows without a page cache, the profile gave 9.0 µs to loading rows, 7.4 to compaction, 6.6 to applying writes, 4.5 to
 signatures and 3.7 to the replay rules. The starved process reached only 12,000 tx/s, so the timer halved the size of its sync points,
-which raises the compaction share.
+which raises the compaction share. At 201 million rows the machine was less loaded: 43,000 tx/s, with 8.4 µs for loading rows, 4.5 for
+compaction and 5.9 for applying writes.
 
 Next to try: size-tiered runs per index instead of leveled compaction, and descending the overlay for all keys of a batch together,
 so that their cache misses overlap.
