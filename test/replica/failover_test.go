@@ -52,6 +52,31 @@ func TestClientReadsItsWritesOnASiblingThatWasPaused(t *testing.T) {
 	require.Positive(t, unlabeledCount)
 }
 
+func TestRepeatedCommitIsAnsweredOnlyWhenSiblingsCannotMissIt(t *testing.T) {
+	for _, repetition := range []string{"INSERT INTO items VALUES (1)", "SELECT LEDGER_OUTCOME('order')"} {
+		t.Run(strings.Fields(repetition)[0], func(t *testing.T) {
+			network := startOneParty(t)
+			first, second, reader := network.OpenDB(replicaNames[0]), network.OpenDB(replicaNames[0]), network.OpenDB(replicaNames[2])
+			executeStatements(t, first, "CREATE TABLE items (id INT PRIMARY KEY)")
+			for _, db := range []*sql.DB{first, second, reader} {
+				db.SetMaxOpenConns(1)
+				executeStatements(t, db, "SET idempotency_key = 'order'")
+			}
+			network.IsolateNodes(replicaNames[2])
+			firstResult := make(chan error, 1)
+			go func() {
+				_, err := first.Exec("INSERT INTO items VALUES (1)")
+				firstResult <- err
+			}()
+			clustertest.WaitUntil(t, func() error { return second.QueryRow("SELECT id FROM items").Scan(new(int)) })
+
+			executeStatements(t, second, repetition)
+			require.Equal(t, "1", queryText(t, reader, "SELECT LEDGER_IS_STALE()"), "the cut-off node lacks an acknowledged commit")
+			require.NoError(t, <-firstResult)
+		})
+	}
+}
+
 func TestSiblingResolvesOutcomesWhileTheOriginIsDown(t *testing.T) {
 	network := startOneParty(t)
 	origin, sibling := network.OpenDB(replicaNames[2]), network.OpenDB(replicaNames[0])
