@@ -43,11 +43,8 @@ func isRounded(columnType *table.Type, text string, parsed table.Value) bool {
 
 // AppendValue is the inverse of ParseValue.
 func AppendValue(buffer []byte, columnType *table.Type, value table.Value) []byte {
-	switch {
-	case value.IsNull():
+	if value.IsNull() {
 		return append(buffer, NullText...)
-	case columnType.IsBinaryString():
-		return hex.AppendEncode(append(buffer, "0x"...), value.Bytes())
 	}
-	return columnType.AppendText(buffer, value)
+	return columnType.AppendPrintableText(buffer, value)
 }

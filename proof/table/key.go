@@ -236,13 +236,10 @@ func (schema *Schema) FormatKey(id IndexID, key []byte) string {
 		if position > 0 {
 			text = append(text, ", "...)
 		}
-		switch columnType := &schema.Columns[index.ordinals[position]].Type; {
-		case value.kind != KindString:
-			text = columnType.AppendText(text, value)
-		case columnType.IsBinaryString():
-			text = fmt.Appendf(text, "0x%x", value.text)
-		default:
+		if columnType := &schema.Columns[index.ordinals[position]].Type; value.kind == KindString && !columnType.IsBinaryString() {
 			text = strconv.AppendQuote(text, value.text)
+		} else {
+			text = columnType.AppendPrintableText(text, value)
 		}
 	}
 	return string(append(text, ')'))

@@ -2,6 +2,7 @@ package table
 
 import (
 	"bytes"
+	"encoding/hex"
 	"math"
 	"slices"
 	"strconv"
@@ -34,6 +35,15 @@ func (columnType *Type) AppendText(buffer []byte, value Value) []byte {
 		return buffer
 	}
 	return value.appendText(buffer, 0)
+}
+
+// AppendPrintableText is AppendText for output that must be valid UTF-8, such as JSON and CSV:
+// a binary string is appended as 0x and lowercase hexadecimal digits.
+func (columnType *Type) AppendPrintableText(buffer []byte, value Value) []byte {
+	if value.kind == KindString && columnType.IsBinaryString() {
+		return hex.AppendEncode(append(buffer, "0x"...), value.Bytes())
+	}
+	return columnType.AppendText(buffer, value)
 }
 
 // FormatValue returns what AppendText appends.

@@ -2,7 +2,6 @@ package ledgerdb
 
 import (
 	"cmp"
-	"encoding/hex"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -193,7 +192,7 @@ func (reader *versionReader) convertValue(value table.Value, storedType *table.T
 }
 
 // formatJSON returns a row as a JSON object, or nil for no row. Values are strings, so
-// that no client rounds a BIGINT or a DECIMAL. Binary strings are hexadecimal.
+// that no client rounds a BIGINT or a DECIMAL. Binary strings are 0x and hexadecimal digits.
 func formatJSON(schema *table.Schema, data []byte) (any, error) {
 	if data == nil {
 		return nil, nil
@@ -205,10 +204,8 @@ func formatJSON(schema *table.Schema, data []byte) (any, error) {
 		case column.Hidden:
 		case value.IsNull():
 			fields[column.Name] = nil
-		case column.Type.IsBinaryString():
-			fields[column.Name] = hex.EncodeToString(value.Bytes())
 		default:
-			fields[column.Name] = column.Type.FormatValue(value)
+			fields[column.Name] = string(column.Type.AppendPrintableText(nil, value))
 		}
 	}
 	return types.JSONDocument{Val: fields}, err
