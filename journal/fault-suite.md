@@ -39,3 +39,23 @@ a known duplicate itself. Now one in eight autocommit writes is sent on two conn
 Failures that were the suite's own: it ran DDL from a party that did not own the table; it did not expect the documented
 refusal of a second concurrent schema change; it counted a true alarm about a file that it had damaged as false; and on a
 machine whose ephemeral ports start at 16384, its proxies took the nodes' ports.
+
+## Review of the checker
+
+The alarm in that failed run was true: the suite had truncated the verifier's `table-4.offsets`, of 800 bytes, 1.7 s before
+the alarm that named that file and length. But the new rule was too loose. A damaged file excused every corruption alarm from or about
+that node, even before the damage or after the repair, and one skewed clock excused every clock alarm. Both rules now match the fault.
+
+The review also found a product defect that the random faults had missed. A retry with a committed idempotency key, and
+`LEDGER_OUTCOME`, answered from local state without waiting for a checkpoint or for the siblings. A cut-off sibling could then serve
+an unlabeled read without the commit. `test/replica` reproduces it, and the checker now counts those answers as acknowledgements.
+
+## Slow links
+
+One node's clients went 37 s without a commit. The first guess, contention on rows, was not the main cause. On a loaded 8-core VM, a
+600 ms round trip to the leader reproduced gaps of 20 to 27 s. Confirmations are then older than the 750 ms sibling window, so every
+statement waits 1.2 s for a new one. A transaction takes 4 to 7 s, and the suite's index changes abort it. One of a node's two
+clients times out after 1 s, and the other spends much of its time on reads.
+
+A client that inserted into another table meanwhile committed at least every 3.1 s on every node, without an error. With the delay on a
+follower it took at most 0.12 s. So the log does not stall. Moving the leadership away from a slow node would remove the delay; it is not built.
