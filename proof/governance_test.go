@@ -87,13 +87,13 @@ func TestPartyCannotBlockItsRemovalByRotatingKeys(t *testing.T) {
 func TestPartyCannotTakeOverOtherIdentities(t *testing.T) {
 	log := newTestLog(t, 1)
 	log.applyAction(log.newLogReplacement(0))
-	victim := log.history.Latest().Parties[1].Nodes[0]
+	otherPartyNode := log.history.Latest().Parties[1].Nodes[0]
 	for expectedError, edit := range map[string]func(*proof.Node){
-		"id=6 is or was in use": func(node *proof.Node) { node.ID = victim.ID },
+		"id=6 is or was in use": func(node *proof.Node) { node.ID = otherPartyNode.ID },
 		"id=1 is or was in use": func(node *proof.Node) { node.ID = 1 },
-		"appears twice":         func(node *proof.Node) { node.Name = victim.Name },
-		"have the same key":     func(node *proof.Node) { node.PublicKey = victim.PublicKey },
-		"expected party=1":      func(node *proof.Node) { node.Party = victim.Party },
+		"appears twice":         func(node *proof.Node) { node.Name = otherPartyNode.Name },
+		"have the same key":     func(node *proof.Node) { node.PublicKey = otherPartyNode.PublicKey },
+		"expected party=1":      func(node *proof.Node) { node.Party = otherPartyNode.Party },
 		"is not allowed":        func(node *proof.Node) { node.Role = proof.RoleLog },
 		"cannot change its":     func(node *proof.Node) { node.Role = proof.RoleVerifier },
 	} {

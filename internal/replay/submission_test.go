@@ -58,7 +58,7 @@ func TestSubmissionsApplyAtMostOnce(t *testing.T) {
 
 func TestForgedSubmissionsChangeNothing(t *testing.T) {
 	ledger := replaytest.New(t, replaytest.Options{EditLimits: func(limits *proof.Limits) { limits.MaxSubmissionTransactions = 1 }})
-	membership, victim := ledger.History.Latest(), ledger.GetReplica(2)
+	membership, impersonated := ledger.History.Latest(), ledger.GetReplica(2)
 	verifier, otherEpoch := membership.ListNodes(proof.RoleVerifier)[1], *membership
 	otherEpoch.Epoch++
 	transaction := replaytest.NewTransaction(2, txbody.NewPartyRecordBody(2, "accounts", []byte("forged")))
@@ -71,12 +71,12 @@ func TestForgedSubmissionsChangeNothing(t *testing.T) {
 		transactionCount int
 		expected         replay.SubmissionStatus
 	}{
-		{victim.ID, "party1-replica1", membership, 1, replay.RejectedSignature},
-		{victim.ID, victim.Name, &otherEpoch, 1, replay.RejectedSignature},
-		{999, victim.Name, membership, 1, replay.RejectedSignature},
+		{impersonated.ID, "party1-replica1", membership, 1, replay.RejectedSignature},
+		{impersonated.ID, impersonated.Name, &otherEpoch, 1, replay.RejectedSignature},
+		{999, impersonated.Name, membership, 1, replay.RejectedSignature},
 		{1, "log1", membership, 1, replay.RejectedSignature},
 		{verifier.ID, verifier.Name, membership, 1, replay.RejectedRole},
-		{victim.ID, victim.Name, membership, 2, replay.RejectedSize},
+		{impersonated.ID, impersonated.Name, membership, 2, replay.RejectedSize},
 	} {
 		submission := proof.Submission{Node: forgery.node, Incarnation: 1, Transactions: []proof.Transaction{transaction, transaction}[:forgery.transactionCount]}
 		submission.Sign(forgery.membership, prooftest.DeriveKey(forgery.signerName))

@@ -138,14 +138,14 @@ func TestDissentWithoutQuorumRaisesAnAlarmThatAccusesNeitherSide(t *testing.T) {
 	network.commitBatches(12)
 	honest := network.startVerifier(1, vfs.NewMem())
 	signatures := network.requireContiguousSignatures(honest)
-	liar := network.startNode("party2-verifier", proof.RoleVerifier, vfs.NewMem(), waitForCancellation)
+	dishonest := network.startNode("party2-verifier", proof.RoleVerifier, vfs.NewMem(), waitForCancellation)
 	signAsLiar := func(statement proof.Statement) proof.Countersignature {
-		return statement.Sign(liar.InitialMembership.NetworkID, liar.Self.ID, liar.PrivateKey)
+		return statement.Sign(dishonest.InitialMembership.NetworkID, dishonest.Self.ID, dishonest.PrivateKey)
 	}
 	badlySigned := signAsLiar(signatures[3].Statement)
 	badlySigned.Signature[0] ^= 1
 	signatures[1].ResultRoot[0] ^= 1
-	sendGossip(t, liar, honest, gossipMessage{offer: signatureOffer{signatures: []proof.Countersignature{
+	sendGossip(t, dishonest, honest, gossipMessage{offer: signatureOffer{signatures: []proof.Countersignature{
 		signAsLiar(signatures[0].Statement), signAsLiar(signatures[1].Statement), signatures[2], badlySigned,
 	}}})
 	status := network.waitForStatus(honest, func(status node.Status) bool { return len(status.Alarms) > 0 })

@@ -22,33 +22,33 @@ import (
 // The party replaces its newest stored countersignature with one for another state, and its unmodified
 // verifier publishes that.
 func TestLyingVerifierIsNamed(t *testing.T) {
-	const liar, entrySize = "party3-verifier", 232
+	const dishonestVerifier, entrySize = "party3-verifier", 232
 	n := startNetwork(t, cluster.Options{})
 	n.startLoad()
-	n.StopNodes(liar)
-	path := filepath.Join(n.GetNode(liar).DataDirectory, "countersignatures")
+	n.StopNodes(dishonestVerifier)
+	path := filepath.Join(n.GetNode(dishonestVerifier).DataDirectory, "countersignatures")
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	entry := content[len(content)-entrySize:]
 	reader := canon.NewReader(entry)
 	signature := proof.ReadCountersignature(&reader)
 	signature.ResultRoot[0] ^= 1
-	privateKey, err := node.LoadKeyFile(n.GetKeyFile(liar))
+	privateKey, err := node.LoadKeyFile(n.GetKeyFile(dishonestVerifier))
 	require.NoError(t, err)
 	copy(entry, signature.Sign(n.Genesis.NetworkID(), signature.Node, privateKey).Append(nil))
 	content = durable.AppendChecksum(content[:len(content)-durable.ChecksumSize], len(content)-entrySize)
 	require.NoError(t, os.WriteFile(path, content, 0o600))
 
-	require.NoError(t, n.StartNode(liar))
+	require.NoError(t, n.StartNode(dishonestVerifier))
 	for _, alarm := range n.waitForAlarms(n.listPartyNodes(), node.AlarmWrongState) {
-		require.Equal(t, []string{liar}, listAccusedNames(n.auditFile(alarm.EvidenceFile)))
+		require.Equal(t, []string{dishonestVerifier}, listAccusedNames(n.auditFile(alarm.EvidenceFile)))
 	}
 	height := n.insertPrice("party1-replica1", 1).Height
 	n.WaitForStatus("party1-verifier", func(status node.Status) bool { return status.QuorumHeight >= height })
 
 	// The verifier itself notices the contradiction and signs nothing on top of it.
-	n.waitForAlarms([]string{liar}, node.AlarmCorruptState)
-	status := n.WaitForStatus(liar, func(status node.Status) bool { return status.Height >= height })
+	n.waitForAlarms([]string{dishonestVerifier}, node.AlarmCorruptState)
+	status := n.WaitForStatus(dishonestVerifier, func(status node.Status) bool { return status.Height >= height })
 	require.Equal(t, signature.LastHeight, status.CountersignedHeight)
 }
 
@@ -70,20 +70,20 @@ func editStoredPrices(t *testing.T, directory string) {
 }
 
 func TestEditedDiskIsNamedAndRepaired(t *testing.T) {
-	const victim = "party2-replica1"
+	const editedNode = "party2-replica1"
 	for directory, kind := range map[string]node.AlarmKind{"state": node.AlarmCorruptState, "ledger": node.AlarmCorruptLedger} {
 		t.Run(directory, func(t *testing.T) {
 			n := startNetwork(t, cluster.Options{})
 			receipt := n.insertPrice("party1-replica1", 1)
 			n.startLoad()
 			n.waitForQuorum(receipt.Height)
-			n.StopNodes(victim)
-			editStoredPrices(t, filepath.Join(n.GetNode(victim).DataDirectory, directory))
-			require.NoError(t, n.StartNode(victim))
-			alarm := n.waitForAlarms([]string{victim}, kind)[0]
+			n.StopNodes(editedNode)
+			editStoredPrices(t, filepath.Join(n.GetNode(editedNode).DataDirectory, directory))
+			require.NoError(t, n.StartNode(editedNode))
+			alarm := n.waitForAlarms([]string{editedNode}, kind)[0]
 			require.Contains(t, alarm.Subject+alarm.Message, map[string]string{"state": "prices", "ledger": fmt.Sprint("height=", receipt.Height)}[directory])
 
-			db := n.OpenDB(victim)
+			db := n.OpenDB(editedNode)
 			var note, content []byte
 			clustertest.WaitUntil(t, func() error {
 				return db.QueryRow(fmt.Sprintf("SELECT note, LEDGER_RECEIPT(%d) FROM prices WHERE id = 1", receipt.Position)).Scan(&note, &content)

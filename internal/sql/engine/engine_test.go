@@ -243,11 +243,11 @@ const endlessQuery = "SELECT WAIT_FOR_HEIGHT(1000, 600)"
 
 func TestKillInterruptsAStatementOrEndsAConnection(t *testing.T) {
 	_, origin, db := startNode(t, nil)
-	victim := openSession(origin, "")
-	id := queryValue[int](t, victim, "SELECT CONNECTION_ID()")
-	sqltest.ExecuteAll(t, victim, "BEGIN", "DELETE FROM stock")
+	targetSession := openSession(origin, "")
+	id := queryValue[int](t, targetSession, "SELECT CONNECTION_ID()")
+	sqltest.ExecuteAll(t, targetSession, "BEGIN", "DELETE FROM stock")
 	result := make(chan error)
-	go func() { _, err := victim.Exec(endlessQuery); result <- err }()
+	go func() { _, err := targetSession.Exec(endlessQuery); result <- err }()
 	waitForRunningCount(t, db, 1)
 
 	sqltest.ExecuteAll(t, db, "CREATE USER clerk IDENTIFIED BY 'x'", "GRANT SELECT ON trade.* TO clerk")
@@ -259,7 +259,7 @@ func TestKillInterruptsAStatementOrEndsAConnection(t *testing.T) {
 
 	sqltest.ExecuteAll(t, db, fmt.Sprint("KILL QUERY ", id))
 	require.EqualValues(t, wire.CodeInterrupted, sqlclient.GetErrorNumber(<-result))
-	require.Zero(t, queryValue[int](t, victim, "SELECT COUNT(*) FROM stock"), "the transaction continues")
+	require.Zero(t, queryValue[int](t, targetSession, "SELECT COUNT(*) FROM stock"), "the transaction continues")
 
 	sqltest.ExecuteAll(t, db, fmt.Sprint("KILL ", id))
 	require.Eventually(t, func() bool {
