@@ -23,7 +23,7 @@ have to buffer all of that range. Each group of about 2 MiB instead carries the 
 
 ## Idle cost
 
-The first version kept a standby connection to every earlier sibling, and ran the source selection at each heartbeat. I had guessed 50 µs per message,
+The first version kept a standby connection to every earlier sibling, and ran the source selection at each heartbeat. We had guessed 50 µs per message,
 which would have been negligible. Percent of one core per node, 3 parties, one run of 15 s each on a loaded 8-core VM:
 
 | Version | Replica 1 | Replica 2 | Replica 3 | Verifier | Log node |

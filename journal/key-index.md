@@ -5,7 +5,7 @@ adds sorted Merkle runs at the verifiers. All timings come from single runs on a
 
 ## One root in the statement
 
-The starting design had verifiers countersign each run separately. With about 50 runs and a quorum of 27, one proof of
+The first plan had verifiers countersign each run separately. With about 50 runs and a quorum of 27, one proof of
 absence would have carried an estimated 1,350 signatures, and runs would have needed their own gossip and storage. We
 put one hash over the list of runs into the ordinary statement instead.
 

@@ -1,7 +1,7 @@
 # Index writes and absent-key checks
 
 A `trade` transaction changes about two index entries and must show that each inserted key is new. With ordinary Pebble writes
-and `Get`, the starting estimates were 2.5 to 6 µs per entry and 9.5 µs per absent key, the largest part of replay.
+and `Get`, the first estimates were 2.5 to 6 µs per entry and 9.5 µs per absent key, the largest part of replay.
 
 All numbers are single runs on an 8-core VM with a load average between 3 and 90. The same binary varied by 30% in CPU time, so
 we compared functions within profiles and trust only large differences. Unless stated, they are µs per transaction from
@@ -28,7 +28,7 @@ the trees from the CPU caches.
 | One in-memory Bloom filter per index with random keys (93d666e) | LSM lookups 1.6; 5.3 at 20 million rows | 0.7; an absent key costs 0.3 µs among 50 million entries | Yes |
 | Skip the previous overlay once it is ingested and the LSM rules the key out (8025ce4) | `Get` 1.9 | 0.7 | Yes |
 | Parallel prefetch and commit from 64 items instead of 512 | 22 in total, 9.4 serial | 30, 15.6, at a load average above 20 | No; repeat on an idle machine |
-| Wait for a batch's tasks instead of its workers | 47,800 and 43,900 tx/s for a whole party on a 32-core VM | 55,400 and 51,100 | Yes |
+| Wait for a batch's tasks instead of its workers (1f41f08) | 47,800 and 43,900 tx/s for a whole party on a 32-core VM | 55,400 and 51,100 | Yes |
 | Rule out the keys of a bulk insert before starting workers (bbd7f1c) | Half of the lookup time was lock contention | Not measured | Yes |
 
 ## Compaction

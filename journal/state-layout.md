@@ -6,7 +6,7 @@ versions. The first version is commit 2299911. Timings are single runs of `go te
 
 ## Snapshots that pin nothing
 
-The starting plan was MVCC: a Pebble snapshot and an overlay with a value chain per key, both reference-counted. Then 10,000
+The first plan was MVCC: a Pebble snapshot and an overlay with a value chain per key, both reference-counted. Then 10,000
 connections with open transactions could each pin an overlay of tens of megabytes, and `AS OF` would still need a second mechanism.
 
 Versions already point to their predecessors, so a snapshot became only the version counts, and a read steps back from the

@@ -1,0 +1,38 @@
+# Journal
+
+Each entry records one design decision: the problem, the options, their measurements and the wrong guesses. Its figures date
+from that decision. The current ones are in [performance.md](../docs/performance.md) and
+[capacity.md](../docs/capacity.md).
+
+| Area | Entry | Subject |
+|---|---|---|
+| Whole system | [baseline](baseline.md) | The first working version and its cost |
+| | [end-to-end-throughput](end-to-end-throughput.md) | What limits one party's throughput |
+| | [consortium-scale](consortium-scale.md) | Running forty parties |
+| | [fault-suite](fault-suite.md) | Checking the guarantees from the clients' side |
+| | [load-generator](load-generator.md) | The benchmark's own CPU cost, and checks in bounded memory |
+| Ordering | [ordering-raft-log](ordering-raft-log.md) | The ledger as the Raft log, and elections |
+| | [ordering-batching](ordering-batching.md) | When the leader closes a batch |
+| | [ordering-restart-rule](ordering-restart-rule.md) | Restarting a log node whose disk may be old |
+| | [ledger-store](ledger-store.md) | Segments, syncs and repair |
+| | [freshness](freshness.md) | Detecting staleness without comparing clocks |
+| Transactions | [origin-transactions](origin-transactions.md) | Read sets, deferred operations and snapshot refresh |
+| | [hot-rows](hot-rows.md) | Leases or backoff for contended rows |
+| | [read-your-writes](read-your-writes.md) | Reads across a party's replica nodes |
+| | [unknown-outcomes](unknown-outcomes.md) | Making "not committed" final |
+| Replay | [replay-cost](replay-cost.md) | CPU per transaction |
+| | [conflict-window](conflict-window.md) | Finding conflicting writes |
+| | [replay-work-and-schema-jobs](replay-work-and-schema-jobs.md) | Work limits, and schema changes under load |
+| State | [state-layout](state-layout.md) | Versions, snapshots and bitmaps |
+| | [state-indexes](state-indexes.md) | Index writes, absent keys and compaction |
+| | [state-transfer](state-transfer.md) | Copying and repairing state from an untrusted peer |
+| Proofs | [receipts](receipts.md) | Authenticating outcomes, and key changes |
+| | [key-index](key-index.md) | Proofs of absence and their cost |
+| | [gossip](gossip.md) | Verifier gossip and detection times |
+| | [second-verifier](second-verifier.md) | Testing the format documents with a JavaScript verifier |
+| | [console](console.md) | The console, dispute bundles and SQL on exports |
+| SQL | [sql-library](sql-library.md) | Defects and join planning of go-mysql-server |
+| | [mysql-protocol](mysql-protocol.md) | Why the protocol server is not the library's |
+| | [fast-path](fast-path.md) | Compiled plans |
+| | [client](client.md) | The Go package, and what real drivers found |
+| | [import](import.md) | Resuming, reading files and speed |
