@@ -8,7 +8,7 @@ CREATE TABLE accounts (
   party   VARCHAR(64)   NOT NULL,
   name    VARCHAR(100)  NOT NULL,
   balance DECIMAL(18,2) NOT NULL
-) /*!99999 POLICY (DELETE BY NONE) */;
+) /*!99999 POLICY (DELETE BY NONE, ALTER BY QUORUM) */;
 
 -- The list price and available stock of each product.
 CREATE TABLE prices (
@@ -42,7 +42,7 @@ CREATE TABLE offers (
   created_at DATETIME      NOT NULL,
   details    VARCHAR(2048) NOT NULL,
   KEY by_ask (ask_id, unit_price)
-) /*!99999 POLICY (OWNER COLUMN party) */;
+) /*!99999 POLICY (OWNER COLUMN party, ALTER BY QUORUM) */;
 
 -- status: signed, then shipped, then settled. Only a quorum of parties can alter or drop this table.
 CREATE TABLE contracts (
@@ -68,7 +68,7 @@ CREATE TABLE shipments (
   created_at  DATETIME      NOT NULL,
   details     VARCHAR(2048) NOT NULL,
   KEY by_contract (contract_id)
-) /*!99999 POLICY (APPEND ONLY) */;
+) /*!99999 POLICY (APPEND ONLY, ALTER BY QUORUM) */;
 
 -- Scanners generate the keys, so they are random.
 CREATE TABLE shipment_events (
@@ -78,4 +78,4 @@ CREATE TABLE shipment_events (
   created_at  DATETIME      NOT NULL,
   details     VARCHAR(2048) NOT NULL,
   KEY by_shipment (shipment_id, created_at)
-) /*!99999 POLICY (APPEND ONLY) */;
+) /*!99999 POLICY (APPEND ONLY, ALTER BY QUORUM) */;
