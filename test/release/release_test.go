@@ -46,7 +46,7 @@ func followQuickStart(t *testing.T, directory, devScript, quickStartScript strin
 		}
 		return nil
 	})
-	runScript(t, directory, "bin/vinterdb bench --duration 1s --warmup 0s --rows 500 --accounts 500")
+	runScript(t, directory, "bin/vinterdb bench --duration 1s --warmup 0s --rows 1000 --accounts 1000")
 }
 
 func TestQuickStartOutsideTheCheckout(t *testing.T) {
