@@ -185,6 +185,9 @@ func (c *Cluster) prepareNode(plan nodePlan, peerAddresses map[string]string) (N
 		DataDirectory: config.DataDirectory, HTTPURL: "http://" + config.HTTP.Listen, Token: secrets[config.HTTP.TokenFile],
 		ConfigFile: configFile, LogFile: c.resolvePath(plan.Name + ".log"),
 	}
+	if config.TLS != (node.TLSConfig{}) {
+		member.HTTPURL, member.CAFile = "https://"+config.HTTP.Listen, config.TLS.CertificateFile
+	}
 	if plan.Role == proof.RoleReplica {
 		member.DSN = fmt.Sprintf("%s:%s@tcp(%s)/%s", config.SQL.AdminUser, secrets[config.SQL.AdminPasswordFile], config.SQL.Listen, Database)
 	}
