@@ -27,7 +27,8 @@ import (
 
 const (
 	portsPerNode = 3
-	maxNodeCount = 24
+	// extraNodeCount bounds the nodes other than one replica node and one verifier per founding party.
+	extraNodeCount = 22
 )
 
 // consortium gives each organization a directory, which is named by the part of a node's name before
@@ -46,7 +47,7 @@ type process struct {
 
 // foundConsortium starts a network whose first party has two replica nodes.
 func foundConsortium(t *testing.T, parties, logNodes []string) *consortium {
-	c := &consortium{t, t.TempDir(), clustertest.ReservePorts(t, portsPerNode*maxNodeCount), map[string]*process{}}
+	c := &consortium{t, t.TempDir(), clustertest.ReservePorts(t, portsPerNode*(2*len(parties)+extraNodeCount)), map[string]*process{}}
 	var descriptors []string
 	for index, name := range parties {
 		descriptors = append(descriptors, c.initParty(name, max(1, 2-index)))

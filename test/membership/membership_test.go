@@ -2,10 +2,12 @@ package membership_test
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -26,6 +28,11 @@ import (
 // firstReplica carries the load and submits the proposals.
 const firstReplica = "farm-replica1"
 
+var (
+	partyCount     = flag.Int("parties", 3, "founding parties in TestAdmitAndRemoveParty, at least 3")
+	commitInterval = flag.Duration("commit-interval", 0, "delay between two commits of the load")
+)
+
 // startLoad inserts rows with positive IDs until the returned function is called. That function
 // requires that no commit failed, and that each of readers has exactly the acknowledged rows.
 func (c *consortium) startLoad() (stopAndCheck func(readers ...string)) {
@@ -40,6 +47,7 @@ func (c *consortium) startLoad() (stopAndCheck func(readers ...string)) {
 				return err
 			}
 			longestCommit = max(longestCommit, time.Since(start))
+			time.Sleep(*commitInterval)
 		}
 		return nil
 	})
@@ -62,13 +70,21 @@ func (c *consortium) startLoad() (stopAndCheck func(readers ...string)) {
 
 func TestAdmitAndRemoveParty(t *testing.T) {
 	t.Parallel()
-	c := foundConsortium(t, []string{"farm", "mill", "port"}, []string{"log1"})
+	require.GreaterOrEqual(t, *partyCount, 3, "-parties")
+	parties := []string{"farm", "mill"}
+	for index := range *partyCount - 3 {
+		parties = append(parties, fmt.Sprint("party", index))
+	}
+	c := foundConsortium(t, append(slices.Clone(parties), "port"), []string{"log1"})
+	admissionQuorum, removalQuorum := (2*(*partyCount)+2)/3, (2*(*partyCount+1)+2)/3
 	stopLoad := c.startLoad()
 	// A joining node copies a snapshot only if it is more than 1,000 batches behind.
-	c.waitForStatus("mill-verifier", func(status node.Status) bool { return status.QuorumHeight > 1100 })
+	for height := proof.Height(100); height <= 1100; height += 100 {
+		c.waitForStatus("mill-verifier", func(status node.Status) bool { return status.QuorumHeight > height })
+	}
 	descriptor := c.initParty("yard", 1)
-	copies := c.collectApprovals(firstReplica, []string{"farm", "mill"}, "admit", descriptor)
-	c.requireRefusal("expected at least 2 approvals, actual 1", "proposal", "submit", copies[0], "--config", c.getConfigPath(firstReplica))
+	copies := c.collectApprovals(firstReplica, parties[:admissionQuorum], "admit", descriptor)
+	c.requireRefusal(fmt.Sprintf("expected at least %d approvals, actual 1", admissionQuorum), "proposal", "submit", copies[0], "--config", c.getConfigPath(firstReplica))
 	admissionHeight := c.submitProposal(firstReplica, copies)
 	require.Equal(t, admissionHeight, c.submitProposal("mill-verifier", copies))
 	c.joinNetwork(descriptor, copies)
@@ -81,9 +97,10 @@ func TestAdmitAndRemoveParty(t *testing.T) {
 		return c.openDB("yard-replica1").QueryRow("SELECT MIN(first_height) FROM ledger.countersignatures").Scan(&firstSignedHeight)
 	})
 	require.Equal(t, admissionHeight+1, firstSignedHeight)
+	t.Logf("party %d was admitted at height=%d and countersigned from height=%d", *partyCount+1, admissionHeight, firstSignedHeight)
 
 	receipts := []string{c.execute("port-replica1", "INSERT INTO events (id) VALUES (-1)"), c.execute("yard-replica1", "INSERT INTO events (id) VALUES (-2)")}
-	removalHeight := c.submitProposal(firstReplica, c.collectApprovals("yard-replica1", []string{"farm", "mill", "yard"}, "remove", "port"))
+	removalHeight := c.submitProposal(firstReplica, c.collectApprovals("yard-replica1", append([]string{"yard"}, parties[:removalQuorum-1]...), "remove", "port"))
 	c.requireCutOff("port-replica1")
 	c.stopNodes(syscall.SIGTERM, "port-replica1", "port-verifier")
 	c.requireHealthy(removalHeight)
