@@ -30,7 +30,7 @@ type page struct {
 	downloadDirectory string
 }
 
-func openPage(t *testing.T, url string) *page {
+func openPage(t *testing.T, url string, extraOptions ...chromedp.ExecAllocatorOption) *page {
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(clustertest.RequireProgram(t, "chromium")), chromedp.DisableGPU,
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0), chromedp.Env("TZ="+browserTimeZone), chromedp.StartTimeout(clustertest.Timeout),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
@@ -40,7 +40,7 @@ func openPage(t *testing.T, url string) *page {
 	downloadDirectory := t.TempDir()
 	ctx, cancelTimeout := context.WithTimeout(context.Background(), 3*clustertest.Timeout)
 	t.Cleanup(cancelTimeout)
-	ctx, stopBrowser := chromedp.NewExecAllocator(ctx, options...)
+	ctx, stopBrowser := chromedp.NewExecAllocator(ctx, append(options, extraOptions...)...)
 	t.Cleanup(stopBrowser)
 	ctx, closeTab := chromedp.NewContext(ctx)
 	t.Cleanup(closeTab)

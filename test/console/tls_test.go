@@ -1,0 +1,99 @@
+package console_test
+
+import (
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/base64"
+	"encoding/pem"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/cluster"
+	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/internal/sqlclient"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// writeCertificate writes a self-signed certificate for 127.0.0.1 and its key. Chromium pins it by publicKeyHash.
+func writeCertificate(t *testing.T) (files node.TLSConfig, publicKeyHash string) {
+	source := httptest.NewTLSServer(nil)
+	source.Close()
+	key, err := x509.MarshalPKCS8PrivateKey(source.TLS.Certificates[0].PrivateKey)
+	require.NoError(t, err)
+	files = node.TLSConfig{CertificateFile: filepath.Join(t.TempDir(), "tls.crt"), KeyFile: filepath.Join(t.TempDir(), "tls.key")}
+	require.NoError(t, os.WriteFile(files.CertificateFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: source.Certificate().Raw}), 0o600))
+	require.NoError(t, os.WriteFile(files.KeyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
+	hash := sha256.Sum256(source.Certificate().RawSubjectPublicKeyInfo)
+	return files, base64.StdEncoding.EncodeToString(hash[:])
+}
+
+func loadPublicKey(t *testing.T, member cluster.Node) proof.PublicKey {
+	config, err := node.LoadConfig(member.ConfigFile)
+	require.NoError(t, err)
+	identity, err := node.LoadIdentity(config)
+	require.NoError(t, err)
+	return identity.Self.PublicKey
+}
+
+func TestClientsAndCommandsUseTLS(t *testing.T) {
+	t.Parallel()
+	const loopbackName, wildcardName = "party1-replica1", "party2-replica1"
+	files, publicKeyHash := writeCertificate(t)
+	network := clustertest.Start(t, cluster.Options{Topology: clustertest.SmallTopology, EditConfig: func(name string, config *node.Config) {
+		config.TLS = files
+		if name == wildcardName {
+			config.SQL.Listen = strings.Replace(config.SQL.Listen, "127.0.0.1", "0.0.0.0", 1)
+		}
+	}})
+	loopback, wildcard, verifier := network.GetNode(loopbackName), network.GetNode(wildcardName), network.GetNode(verifierName)
+	wildcard.DSN = strings.Replace(wildcard.DSN, "0.0.0.0", "127.0.0.1", 1)
+	runSQL := func(t *testing.T, member cluster.Node, script string) string {
+		command := clustertest.NewCommand(t, "vinterdb", "sql", "--dsn", member.DSN+"?tls=true", "-e", script)
+		command.Env = append(os.Environ(), "SSL_CERT_FILE="+files.CertificateFile)
+		command.Stderr = t.Output()
+		output, err := command.Output()
+		require.NoError(t, err)
+		return strings.TrimSpace(string(output))
+	}
+	runSQL(t, loopback, "CREATE TABLE items (id INT PRIMARY KEY)")
+
+	t.Run("SQL", func(t *testing.T) {
+		require.Equal(t, "1", runSQL(t, loopback, "INSERT INTO items VALUES (1); SELECT id FROM items WHERE id = 1"))
+		require.Equal(t, "2", runSQL(t, wildcard, "SELECT 2"))
+		_, err := sqlclient.Dial(t.Context(), wildcard.DSN, sqlclient.Options{})
+		require.EqualValues(t, 3159, sqlclient.GetErrorNumber(err), err)
+		require.NoError(t, network.WithTest(t).OpenDB(loopbackName).Ping(), "TLS is optional on a loopback listener")
+	})
+	t.Run("status", func(t *testing.T) {
+		arguments := []string{"status", "--url", loopback.HTTPURL + "," + verifier.HTTPURL, "--token", verifier.Token}
+		untrusted := clustertest.RunCommand(t, "vinterdb", arguments...)
+		require.NotZero(t, untrusted.ExitCode)
+		require.Contains(t, untrusted.Stdout, "certificate")
+		trusted := clustertest.RunCommand(t, "vinterdb", append(arguments, "--ca-file", files.CertificateFile)...)
+		require.Zero(t, trusted.ExitCode, trusted.Stderr)
+		require.Contains(t, trusted.Stdout, loopbackName)
+		require.Contains(t, trusted.Stdout, verifierName)
+	})
+	t.Run("console login", func(t *testing.T) {
+		page := openPage(t, verifier.HTTPURL, chromedp.Flag("ignore-certificate-errors-spki-list", publicKeyHash))
+		page.submitToken(verifier.Token)
+		page.waitForText("Parties and nodes")
+		require.Equal(t, "https:", evaluateScript[string](page, "location.protocol"))
+	})
+	t.Run("key rotate", func(t *testing.T) {
+		for _, member := range []cluster.Node{loopback, verifier} {
+			oldKey := loadPublicKey(t, member)
+			result := clustertest.RunCommand(t, "vinterdb", "key", "rotate", "--config", member.ConfigFile, "--admin-key", network.GetKeyFile(member.Party))
+			require.Zero(t, result.ExitCode, result.Stderr)
+			require.NotEqual(t, oldKey, loadPublicKey(t, member))
+		}
+		require.Equal(t, "3", runSQL(t, loopback, "INSERT INTO items VALUES (3); SELECT id FROM items WHERE id = 3"))
+	})
+}
