@@ -98,7 +98,9 @@ func checkDiskFailure(t *testing.T, name string, injectedError error, failingKin
 	executeStatements(t, first, fmt.Sprintf("INSERT INTO items VALUES (%d)", maxID+1))
 	height := network.WaitForStatus(replicaNames[0], isReady).Height
 	for _, member := range network.ListPartyNodes("party1") {
-		status := network.WaitForStatus(member.Name, func(status node.Status) bool { return status.Ready && min(status.Height, status.QuorumHeight) >= height })
+		status := network.WaitForStatus(member.Name, func(status node.Status) bool {
+			return status.Ready && min(status.Height, status.QuorumHeight) >= height
+		})
 		require.Empty(t, status.Alarms, member.Name)
 		if member.Role == proof.RoleReplica {
 			actual := queryText(t, network.OpenDB(member.Name), "SELECT COUNT(*) FROM items WHERE id BETWEEN ? AND ?", minID, maxID)
