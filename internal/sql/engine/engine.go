@@ -106,6 +106,7 @@ func New(config Config, logger *slog.Logger) (*Engine, error) {
 	engine.memoryPool.Limit = memoryPoolFactor * cmp.Or(config.QueryMemoryLimit, DefaultQueryMemoryLimit)
 	// Tables check privileges themselves, when they are read or written.
 	engine.analyzer.Catalog.AuthHandler = sql.NoopAuthorizationHandler{}
+	engine.analyzer.Catalog.InfoSchema = informationSchema{engine.analyzer.Catalog.InfoSchema}
 	engine.analyzer.Coster = relation.Coster{}
 	override.InstallBuilder(engine.analyzer.ExecBuilder)
 	return engine, relation.RestrictSortRemoval(engine.analyzer)
