@@ -38,3 +38,6 @@ The log limited submissions per second but not their size, so one party could or
 replicas stale. A fixed rate cannot fix that: a byte of small rows costs far more replay than a byte of large ones. Replica nodes now
 report their applied height, and the leader stays within 4 MiB of the faster half of the parties (55533bc). In `test/replica`, a
 million flood transactions keep the backlog within that window while honest commits succeed; without the reports the test fails.
+
+With race-detector builds, which replay several times slower, the honest replica still went stale: 4 MiB was about 90,000 tiny
+transactions. Each now counts as at least 192 bytes.

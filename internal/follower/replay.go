@@ -52,13 +52,15 @@ func (follower *Follower) replayLedger(ctx context.Context, onApplied func(*proo
 				return ctx.Err()
 			case prepared := <-outputs[worker]:
 				result, err := replayer.Apply(prepared)
-				if err == nil && onApplied != nil {
-					err = onApplied(prepared.Batch, result)
-				}
 				if err != nil {
 					return err
 				}
 				follower.countOutcomes(result.Outcomes)
+				if onApplied != nil {
+					if err := onApplied(prepared.Batch, result); err != nil {
+						return err
+					}
+				}
 			}
 		}
 	})

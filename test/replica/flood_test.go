@@ -51,8 +51,8 @@ func floodLog(t *testing.T, configPath string) {
 }
 
 func TestFloodingPartyCannotOutrunReplay(t *testing.T) {
-	// The leader's window is 4 MiB, and each flood transaction has more than 30 bytes.
-	const maxBacklog, floodCount = 4<<20/30 + 1000, 1_000_000
+	// The leader's window is 4 MiB, and a transaction counts as at least 192 bytes.
+	const maxBacklog, floodCount = 4<<20/192 + 1100, 1_000_000
 	network := clustertest.Open(t, cluster.Options{Topology: clustertest.SmallTopology})
 	network.StartNodes("log1", "party1-replica1")
 	network.WaitForStatus("party1-replica1", isReady)
@@ -65,7 +65,7 @@ func TestFloodingPartyCannotOutrunReplay(t *testing.T) {
 		require.NoError(t, err)
 		replicaMetrics, err := network.GetNode("party1-replica1").GetMetrics(t.Context())
 		require.NoError(t, err)
-		replayedCount := replicaMetrics["vinterdb_committed_transactions_total"]
+		replayedCount := replicaMetrics["vinterdb_committed_transactions_total"] + replicaMetrics["vinterdb_aborted_transactions_total"]
 		require.Less(t, logMetrics["vinterdb_log_position"]-replayedCount, float64(maxBacklog))
 		if replayedCount < floodCount {
 			return fmt.Errorf("replayed %.0f transactions", replayedCount)

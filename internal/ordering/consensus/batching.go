@@ -160,7 +160,7 @@ func (node *Node) takeSubmissions(freeBytes int) []proof.Submission {
 			queued.rejectAsInvalid(err)
 			return true
 		}
-		if pacer.budgetUsedUntil-submissionBurst > node.now || content.size >= freeBytes || !content.Add(&queued.submission, &membership.Limits) {
+		if pacer.budgetUsedUntil-submissionBurst > node.now || estimateReplayBytes(content.size, content.transactionCount) >= freeBytes || !content.Add(&queued.submission, &membership.Limits) {
 			return false
 		}
 		pacer.budgetUsedUntil = max(pacer.budgetUsedUntil, node.now) + budgetPerSubmission
@@ -207,7 +207,7 @@ func (pacer *batchPacer) countSubmitters(now time.Duration, batch *proof.Batch) 
 
 func (pacer *batchPacer) recordBatch(now time.Duration, batch *proof.Batch, limits proof.Limits) {
 	header := &batch.Header
-	pacer.window.addBatch(now, header.Height, len(batch.Encoded))
+	pacer.window.addBatch(now, header.Height, estimateReplayBytes(len(batch.Encoded), len(batch.TransactionHashes)))
 	gap := max(
 		min(pipelineGap, batchGapPerTransaction*time.Duration(len(batch.TransactionHashes)-1)),
 		min(maxBatchGap, batchGapPerSubmitter*time.Duration(pacer.countSubmitters(now, batch)-1)))

@@ -36,6 +36,11 @@ type unreplayedBatch struct {
 	expiry time.Duration
 }
 
+// estimateReplayBytes counts a tiny transaction as an ordinary one, because it takes as long to replay.
+func estimateReplayBytes(size, transactionCount int) int {
+	return max(size, costPerTransaction*transactionCount)
+}
+
 // ObserveProgress records that a node of party has replayed the ledger up to height.
 func (node *Node) ObserveProgress(party proof.PartyID, height proof.Height) {
 	node.handleInput(func() {
