@@ -22,13 +22,25 @@ type networkClock struct {
 func (node *Node) advanceClock() time.Duration {
 	if node.now >= node.clock.nextSample {
 		node.clock.nextSample = node.now + ClockInterval
-		node.broadcast(clockSample(node.environment.ReadWallClock()))
+		for _, peer := range node.voters.peers {
+			node.sendClockSample(peer.ID)
+		}
+		node.handOverIfSlow()
 	}
 	return node.clock.nextSample
 }
 
+func (node *Node) sendClockSample(peer proof.NodeID) {
+	sample := clockSample{wallClock: node.environment.ReadWallClock(), sentAt: node.now, majorityRoundTrip: node.getMajorityRoundTrip()}
+	if received, found := node.findRecentSample(peer); found {
+		sample.echo = received.sample.sentAt + node.now - received.receivedAt
+	}
+	node.environment.Send(peer, sample)
+}
+
 func (sample clockSample) deliver(node *Node, sender proof.NodeID) {
-	node.clock.offsets[sender] = proof.Timestamp(sample).Add(-node.now)
+	node.clock.offsets[sender] = sample.wallClock.Add(-node.now)
+	node.roundTrips.peers[sender] = peerRoundTrip{sample, node.now}
 }
 
 // estimateTime returns the median of the voters' clocks.

@@ -160,10 +160,14 @@ func (node *Node) startHandover() bool {
 	if transferee == 0 {
 		return false
 	}
+	node.transferLeadership(transferee)
+	return true
+}
+
+func (node *Node) transferLeadership(transferee proof.NodeID) {
 	node.logger.Info("handing over the leadership", "transferee_id", transferee)
 	node.leadership.transferee = transferee
 	node.rejectWaitingRequests()
 	node.raft.TransferLeader(uint64(transferee))
 	node.processRaftOutput()
-	return true
 }

@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -37,7 +38,7 @@ func DecodeMessage(kind byte, payload []byte) (message Message, err error) {
 	case KindRaft:
 		message, err = readRaftMessage(&reader)
 	case KindClock:
-		message = clockSample(reader.ReadVarint())
+		message = readClockSample(&reader)
 	case KindQuery:
 		message = readQuery(&reader)
 	case KindReport:
@@ -188,11 +189,23 @@ func (message *RaftMessage) isWellFormed() bool {
 	return false
 }
 
-// clockSample is the sender's wall clock.
-type clockSample proof.Timestamp
+// clockSample is the sender's wall clock, and its part of the round-trip measurement.
+type clockSample struct {
+	wallClock proof.Timestamp
+	// sentAt is the sender's monotonic clock. echo is the receiver's last sentAt plus the time since it arrived, or 0.
+	sentAt, echo time.Duration
+	// majorityRoundTrip is the sender's Node.getMajorityRoundTrip.
+	majorityRoundTrip time.Duration
+}
 
 func (sample clockSample) Encode() (byte, [][]byte) {
-	return KindClock, [][]byte{canon.AppendVarint(nil, sample)}
+	buffer := canon.AppendVarint(canon.AppendVarint(nil, sample.wallClock), sample.sentAt)
+	return KindClock, [][]byte{canon.AppendVarint(canon.AppendVarint(buffer, sample.echo), sample.majorityRoundTrip)}
+}
+
+func readClockSample(reader *canon.Reader) clockSample {
+	readDuration := func() time.Duration { return time.Duration(reader.ReadVarint()) }
+	return clockSample{proof.Timestamp(reader.ReadVarint()), readDuration(), readDuration(), readDuration()}
 }
 
 // query asks for a report.

@@ -65,6 +65,7 @@ type Node struct {
 	stagedBatches []*proof.Batch
 
 	clock       networkClock
+	roundTrips  roundTripState
 	syncer      syncState
 	election    electionState
 	voters      voterState
@@ -79,6 +80,7 @@ func New(config Config) (*Node, error) {
 		config: config, log: config.Log, environment: config.Environment, logger: config.Logger,
 		incarnation: config.Random.Uint64() | 1, hardState: config.HardState,
 		clock:       networkClock{offsets: map[proof.NodeID]proof.Timestamp{}},
+		roundTrips:  roundTripState{peers: map[proof.NodeID]peerRoundTrip{}},
 		election:    electionState{ignoredUntil: map[proof.NodeID]time.Duration{}},
 		survey:      newSurveyState(),
 		checkpoints: checkpointState{stopDeadline: noDeadline},

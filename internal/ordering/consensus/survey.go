@@ -59,7 +59,7 @@ func (request query) deliver(node *Node, sender proof.NodeID) {
 	if node.leadership != nil && request.isRecovering {
 		answer.fence = node.assignFence(sender, request.incarnation)
 	}
-	node.environment.Send(sender, clockSample(node.environment.ReadWallClock()))
+	node.sendClockSample(sender)
 	node.environment.Send(sender, answer)
 }
 
