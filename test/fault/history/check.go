@@ -78,8 +78,8 @@ func (c *checker) isJustified(alarm Alarm) bool {
 	if alarm.Kind != "corrupt_state" && alarm.Kind != "corrupt_ledger" {
 		return alarm.Kind == "clock_skew" && c.HasExcessiveClockSkew
 	}
-	subjectNode, _, _ := strings.Cut(alarm.Subject, " table ")
 	return slices.ContainsFunc(c.Damages, func(damage Damage) bool {
+		subjectNode, _, _ := strings.Cut(strings.TrimSuffix(alarm.Subject, ", reported by "+damage.Node), " table ")
 		containsTime := func(instant time.Duration) bool { return damage.Start <= instant && instant <= damage.End }
 		return subjectNode == damage.Node && (alarm.Node == damage.Node || slices.Contains(damage.RelayNodes, alarm.Node)) &&
 			(containsTime(alarm.RaisedAt) || containsTime(alarm.SeenAt))

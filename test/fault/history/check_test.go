@@ -75,10 +75,11 @@ func requireViolation(t *testing.T, history *History, expected Guarantee, expect
 
 func TestValidHistoriesPass(t *testing.T) {
 	for name, edit := range map[string]func(*History){
-		"unchanged":             func(*History) {},
-		"unknown but applied":   func(h *History) { h.Transactions[0].Outcome, h.Transactions[0].Receipt = Unknown, nil },
-		"alarm for real skew":   func(h *History) { h.Alarms, h.HasExcessiveClockSkew = []Alarm{{Kind: "clock_skew"}}, true },
-		"alarm for real damage": func(h *History) { addDamageWithAlarm(h) },
+		"unchanged":                     func(*History) {},
+		"unknown but applied":           func(h *History) { h.Transactions[0].Outcome, h.Transactions[0].Receipt = Unknown, nil },
+		"alarm for real skew":           func(h *History) { h.Alarms, h.HasExcessiveClockSkew = []Alarm{{Kind: "clock_skew"}}, true },
+		"alarm for real damage":         func(h *History) { addDamageWithAlarm(h) },
+		"relayed alarm without a table": func(h *History) { addDamageWithAlarm(h).Subject = "a-verifier, reported by a-verifier" },
 		"read before a look-up": func(h *History) {
 			h.Transactions[2].WasLookedUp, h.Transactions[2].LookupEnd, h.Transactions[3].Operations[0].Height = true, 31*time.Second, 3
 		},
