@@ -58,4 +58,12 @@ statement waits 1.2 s for a new one. A transaction takes 4 to 7 s, and the suite
 clients times out after 1 s, and the other spends much of its time on reads.
 
 A client that inserted into another table meanwhile committed at least every 3.1 s on every node, without an error. With the delay on a
-follower it took at most 0.12 s. So the log does not stall. Moving the leadership away from a slow node would remove the delay; it is not built.
+follower it took at most 0.12 s. Because the log did not stall, this was first documented as a limit. That was wrong: in the next long run (seed 2),
+two of 20 networks had a healthy node that committed nothing for 60 s, and one of those nodes was refusing writes as stale.
+
+Log nodes now measure their round trips with the clock samples that they already exchange, and a slow leader hands over (`cc8fe6a`).
+The rule compares nodes, because a fixed limit would move the leadership forever on a network whose links are all slow. The inserting
+client went from 12-17 to 366-400 commits in 30 s; two of six nodes still refused some of its writes as stale. The same long run then
+passed, and a slow leader cost at most 4.5 s.
+
+That run also failed twice on true alarms: the stricter rule did not expect the suffix that a replica node adds to a relayed subject.
