@@ -146,6 +146,13 @@ func TestReplaceLogNodes(t *testing.T) {
 				}
 			}
 			stopLoad("farm-replica2")
+			if len(originalNames) == 1 {
+				// The last heartbeat from before the pause can expire just ahead of the successor's first.
+				db := c.openDB(firstReplica)
+				clustertest.WaitUntil(t, func() error {
+					return db.QueryRow("SELECT id FROM events WHERE NOT LEDGER_IS_STALE()").Scan(new(int))
+				})
+			}
 			c.requireHealthy(0)
 			c.runAudit("verify", oldReceipt, "--expect", "committed")
 			c.runAudit("verify", c.execute(firstReplica, "INSERT INTO events (id) VALUES (-2)"), "--expect", "committed")
