@@ -65,10 +65,11 @@ func TestFloodingPartyCannotOutrunReplay(t *testing.T) {
 		require.NoError(t, err)
 		replicaMetrics, err := network.GetNode("party1-replica1").GetMetrics(t.Context())
 		require.NoError(t, err)
-		replayedCount := replicaMetrics["vinterdb_committed_transactions_total"] + replicaMetrics["vinterdb_aborted_transactions_total"]
+		committedCount := replicaMetrics["vinterdb_committed_transactions_total"]
+		replayedCount := committedCount + replicaMetrics["vinterdb_aborted_transactions_total"]
 		require.Less(t, logMetrics["vinterdb_log_position"]-replayedCount, float64(maxBacklog))
-		if replayedCount < floodCount {
-			return fmt.Errorf("replayed %.0f transactions", replayedCount)
+		if committedCount < floodCount {
+			return fmt.Errorf("committed %.0f transactions", committedCount)
 		}
 		return nil
 	})

@@ -14,7 +14,9 @@ const (
 	slowLeaderSampleCount = 3
 	// slowHandoverInterval limits a node's handovers when load makes every leader's links slow.
 	slowHandoverInterval = 30 * time.Second
-	roundTripLifetime    = 2 * ClockInterval
+	// maxHandoverAttempts bounds the attempts in that interval, because each failed one pauses commits.
+	maxHandoverAttempts = 3
+	roundTripLifetime   = 2 * ClockInterval
 )
 
 // roundTripState measures the links between log nodes with the clock samples. It affects only which
@@ -22,7 +24,8 @@ const (
 type roundTripState struct {
 	peers           map[proof.NodeID]peerRoundTrip
 	slowSampleCount int
-	// A handover may be repeated in handoverTerm, and in later terms from nextHandoverTime on.
+	// Until nextHandoverTime, a handover may only be repeated in handoverTerm, where it has failed.
+	attemptCount     int
 	handoverTerm     uint64
 	nextHandoverTime time.Duration
 }
@@ -81,8 +84,15 @@ func (node *Node) handOverIfSlow() {
 		return
 	}
 	state.slowSampleCount++
-	if state.slowSampleCount >= slowLeaderSampleCount && (state.handoverTerm == node.hardState.Term || node.now >= state.nextHandoverTime) {
-		state.slowSampleCount, state.handoverTerm, state.nextHandoverTime = 0, node.hardState.Term, node.now+slowHandoverInterval
+	if state.slowSampleCount < slowLeaderSampleCount {
+		return
+	}
+	if node.now >= state.nextHandoverTime {
+		state.attemptCount, state.handoverTerm, state.nextHandoverTime = 0, node.hardState.Term, node.now+slowHandoverInterval
+	}
+	if state.handoverTerm == node.hardState.Term && state.attemptCount < maxHandoverAttempts {
+		state.slowSampleCount = 0
+		state.attemptCount++
 		node.transferLeadership(transferee)
 	}
 }
