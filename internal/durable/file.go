@@ -115,3 +115,18 @@ func ReadAt(file io.ReaderAt, destination []byte, offset int64) error {
 	}
 	return err
 }
+
+// RemoveDirectory durably removes directory, if it exists. A crash leaves all of it or none.
+func RemoveDirectory(fileSystem vfs.FS, directory string) error {
+	removedPath := directory + ".removed"
+	if err := fileSystem.RemoveAll(removedPath); err != nil {
+		return err
+	}
+	if err := fileSystem.Rename(directory, removedPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := SyncDirectory(fileSystem, fileSystem.PathDir(directory)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return fileSystem.RemoveAll(removedPath)
+}

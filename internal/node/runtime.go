@@ -12,7 +12,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -161,18 +160,7 @@ func (runtime *Runtime) GetDataPath(name string) string {
 
 // RemoveDataPath durably removes name from the data directory. A crash leaves all of it or none.
 func (runtime *Runtime) RemoveDataPath(name string) error {
-	path := runtime.GetDataPath(name)
-	removedPath := path + ".removed"
-	if err := runtime.FS.RemoveAll(removedPath); err != nil {
-		return err
-	}
-	if err := runtime.FS.Rename(path, removedPath); err != nil && !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	if err := durable.SyncDirectory(runtime.FS, runtime.Config.DataDirectory); err != nil {
-		return err
-	}
-	return runtime.FS.RemoveAll(removedPath)
+	return durable.RemoveDirectory(runtime.FS, runtime.GetDataPath(name))
 }
 
 // serve runs the peer and HTTP servers for as long as the role runs.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -13,18 +12,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/proof"
 )
-
-// deleteState atomically deletes the directory of a closed store, if it exists.
-func deleteState(fileSystem vfs.FS, directory string) error {
-	deletedDirectory := directory + ".deleted"
-	if err := fileSystem.RemoveAll(deletedDirectory); err != nil {
-		return err
-	}
-	if err := renameDirectory(fileSystem, directory, deletedDirectory); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return fileSystem.RemoveAll(deletedDirectory)
-}
 
 func renameDirectory(fileSystem vfs.FS, oldPath, newPath string) error {
 	if err := fileSystem.Rename(oldPath, newPath); err != nil {
@@ -45,7 +32,7 @@ func RollBackState(ctx context.Context, options state.Options, height proof.Heig
 	copyOptions := options
 	copyOptions.Directory = fmt.Sprintf("%s.rollback-%d", options.Directory, height)
 	if source.Height() <= height {
-		return errors.Join(source.Close(), deleteState(options.FS, copyOptions.Directory))
+		return errors.Join(source.Close(), durable.RemoveDirectory(options.FS, copyOptions.Directory))
 	}
 	destination, err := state.Open(copyOptions)
 	if err == nil {
@@ -54,7 +41,7 @@ func RollBackState(ctx context.Context, options state.Options, height proof.Heig
 	if err := errors.Join(err, source.Close()); err != nil {
 		return fmt.Errorf("roll back state to height=%d: %w", height, err)
 	}
-	if err := deleteState(options.FS, options.Directory); err != nil {
+	if err := durable.RemoveDirectory(options.FS, options.Directory); err != nil {
 		return err
 	}
 	return renameDirectory(options.FS, copyOptions.Directory, options.Directory)

@@ -131,7 +131,7 @@ func TestRollBackState(t *testing.T) {
 	model.RequireStore(store)
 	require.NoError(t, store.Close())
 
-	require.NoError(t, deleteState(options.FS, options.Directory))
+	require.NoError(t, durable.RemoveDirectory(options.FS, options.Directory))
 	remainingNames, err := options.FS.List("")
 	require.NoError(t, err)
 	require.Empty(t, remainingNames)
