@@ -35,8 +35,12 @@ func startProcess(arguments []string, logFile string, cpus []int) (*process, err
 	started := make(chan error)
 	go func() {
 		// A child inherits its CPU affinity from the thread that forks it, and gets the parent-death
-		// signal when that thread ends. The thread stays locked, so it ends with this goroutine.
+		// signal when that thread ends. Only a pinned thread stays locked and so ends with this goroutine:
+		// ending it also kills any other child that was forked from it earlier.
 		runtime.LockOSThread()
+		if len(cpus) == 0 {
+			defer runtime.UnlockOSThread()
+		}
 		defer close(p.exited)
 		var err error
 		if len(cpus) > 0 {
