@@ -63,7 +63,7 @@ func (s *submitter) updateTracker(update func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	update()
-	if sendTime, isDue := s.getSendTime(); isDue && (s.plannedSendTime.IsZero() || sendTime.Before(s.plannedSendTime)) {
+	if sendTime, isDue := s.tracker.GetSendTime(); isDue && (s.plannedSendTime.IsZero() || sendTime.Before(s.plannedSendTime)) {
 		select {
 		case s.wake <- struct{}{}:
 		default:
@@ -71,11 +71,11 @@ func (s *submitter) updateTracker(update func()) {
 	}
 }
 
-// getSendTime paces the node so that all active nodes together stay within the network's budget.
-func (s *submitter) getSendTime() (time.Time, bool) {
+// shareBudget paces the node so that all active nodes together stay within the network's budget.
+func (s *submitter) shareBudget() {
 	nodeCount := max(1, s.activeNodeCount, len(s.activeNodes))
 	budget := s.runtime.Endpoint.Membership().Limits.SubmissionsPerSecond
-	return s.tracker.GetSendTime(time.Duration(nodeCount) * time.Second / time.Duration(budget))
+	s.tracker.SetBudgetInterval(time.Duration(nodeCount) * time.Second / time.Duration(budget))
 }
 
 func (s *submitter) requestProbe() { s.updateTracker(s.tracker.RequestProbe) }
@@ -118,7 +118,7 @@ func (s *submitter) sendIfDue() (time.Duration, bool) {
 		// EventLeaderChanged ends the wait.
 		hasLeader := s.log.HasLeader()
 		s.mutex.Lock()
-		sendTime, isDue := s.getSendTime()
+		sendTime, isDue := s.tracker.GetSendTime()
 		s.plannedSendTime = time.Time{}
 		if !isDue || !hasLeader {
 			s.mutex.Unlock()
@@ -167,6 +167,7 @@ func (s *submitter) observeBatch(batch *proof.Batch, result *replay.Result) (ord
 			}
 			firstOffset += len(submission.Transactions)
 		}
+		s.shareBudget()
 		isRegistered = s.tracker.IsRegistered()
 	})
 	return ordered, isRegistered, err

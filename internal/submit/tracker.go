@@ -20,9 +20,13 @@ const (
 	probeTimeout = 300 * time.Millisecond
 	// lossBackoff is the pause after the log reported that it dropped a submission.
 	lossBackoff = 20 * time.Millisecond
-	// busyInterval is the shortest time between submissions while one is unanswered. Each submission
-	// costs every node a signature check.
-	busyInterval = 2 * time.Millisecond
+	// Each submission costs every node a signature check. So while one is unanswered, the next waits for
+	// busyIntervalPerTransaction times the pending transactions, which measure the load, up to maxBusyInterval.
+	busyIntervalPerTransaction = 40 * time.Microsecond
+	maxBusyInterval            = 2 * time.Millisecond
+	// burstSubmissionCount is how many submissions a node that is below its share of the network's
+	// budget may send without a pause.
+	burstSubmissionCount = 4
 	// targetSubmissionBytes limits how long one submission occupies a connection. A single larger
 	// transaction is still sent.
 	targetSubmissionBytes = 1 << 20
@@ -82,6 +86,9 @@ type Tracker[Waiter any] struct {
 	lastSendTime      time.Time
 	backoffEnd        time.Time
 	needsProbe        bool
+	// Each submission spends budgetInterval of the node's budget, which is used up to budgetUsedUntil.
+	budgetInterval  time.Duration
+	budgetUsedUntil time.Time
 }
 
 // NewTracker returns a Tracker whose first submission registers config.Incarnation.
@@ -132,30 +139,37 @@ func (tracker *Tracker[Waiter]) remove(entry *Entry[Waiter]) {
 	tracker.pendingBytes -= len(entry.Transaction.Body)
 }
 
-// GetSendTime returns the time from which TakeSubmission is due, or false if there is nothing to
-// send. minimumInterval is this node's share of the network's submission budget.
-func (tracker *Tracker[Waiter]) GetSendTime(minimumInterval time.Duration) (time.Time, bool) {
+// SetBudgetInterval sets the least mean time between submissions, which is this node's share of the
+// network's submission budget.
+func (tracker *Tracker[Waiter]) SetBudgetInterval(interval time.Duration) {
+	tracker.budgetInterval = interval
+}
+
+// GetSendTime returns the time from which TakeSubmission is due, or false if there is nothing to send.
+func (tracker *Tracker[Waiter]) GetSendTime() (time.Time, bool) {
 	hasTransactions := tracker.IsRegistered() && len(tracker.queue) > 0
-	interval := minimumInterval
+	var interval time.Duration
 	switch {
 	case hasTransactions && len(tracker.sent) > 0:
-		interval = max(interval, busyInterval)
+		// The timers of an idle Go process would round a fraction of a millisecond up.
+		interval = min(maxBusyInterval, busyIntervalPerTransaction*time.Duration(tracker.pendingCount)).Truncate(time.Millisecond)
 	case hasTransactions || tracker.needsProbe:
 	case len(tracker.sent) > 0 || !tracker.IsRegistered():
-		interval = max(interval, probeTimeout)
+		interval = probeTimeout
 	default:
 		return time.Time{}, false
 	}
-	if sendTime := tracker.lastSendTime.Add(interval); sendTime.After(tracker.backoffEnd) {
-		return sendTime, true
-	}
-	return tracker.backoffEnd, true
+	budgetTime := tracker.budgetUsedUntil.Add(-(burstSubmissionCount - 1) * tracker.budgetInterval)
+	return findLatest(tracker.lastSendTime.Add(interval), budgetTime, tracker.backoffEnd), true
 }
+
+func findLatest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 
 // TakeSubmission returns the next submission: the registration, the oldest queued transactions, or
 // an empty probe. The caller sets SignedTime, signs it and sends it.
 func (tracker *Tracker[Waiter]) TakeSubmission(now time.Time, limits proof.Limits) proof.Submission {
 	tracker.lastSendTime, tracker.needsProbe = now, false
+	tracker.budgetUsedUntil = findLatest(tracker.budgetUsedUntil, now).Add(tracker.budgetInterval)
 	submission := proof.Submission{Node: tracker.config.Node, Incarnation: tracker.config.Incarnation}
 	if !tracker.IsRegistered() {
 		submission.PreviousIncarnation = tracker.ledgerIncarnation

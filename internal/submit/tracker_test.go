@@ -50,7 +50,7 @@ func TestEachTransactionExecutesOnceOnAnUnreliableLog(t *testing.T) {
 					isNeverExecuted[index] = tracker.Cancel(entries[index])
 				}
 			}
-			if sendTime, isDue := tracker.GetSendTime(0); isDue && !sendTime.After(now) {
+			if sendTime, isDue := tracker.GetSendTime(); isDue && !sendTime.After(now) {
 				inTransit = append(inTransit, tracker.TakeSubmission(now, proof.DefaultLimits()))
 			}
 			if len(inTransit) == 0 || random.IntN(4) == 0 {
@@ -86,14 +86,44 @@ func TestEachTransactionExecutesOnceOnAnUnreliableLog(t *testing.T) {
 
 func TestIdleTrackerSendsNothingAndThenSendsAtOnce(t *testing.T) {
 	tracker := newRegisteredTracker(t, 1)
-	_, isDue := tracker.GetSendTime(time.Millisecond)
+	_, isDue := tracker.GetSendTime()
 	require.False(t, isDue)
 
 	require.NoError(t, tracker.Enqueue(newEntry(0)))
-	sendTime, isDue := tracker.GetSendTime(time.Millisecond)
+	sendTime, isDue := tracker.GetSendTime()
 	require.True(t, isDue)
-	require.Equal(t, startTime.Add(time.Millisecond), sendTime)
+	require.Equal(t, startTime, sendTime)
 	require.ErrorIs(t, tracker.Enqueue(newEntry(1)), submit.ErrQueueFull)
+}
+
+func TestBusyTrackerStaysWithinItsBudget(t *testing.T) {
+	const budgetInterval = 20 * time.Millisecond
+	tracker := newRegisteredTracker(t, 1000)
+	tracker.SetBudgetInterval(budgetInterval)
+	var sendOffsets []time.Duration
+	for index := range 1000 {
+		now := startTime.Add(time.Duration(index) * time.Millisecond)
+		require.NoError(t, tracker.Enqueue(newEntry(index)))
+		if sendTime, _ := tracker.GetSendTime(); !sendTime.After(now) {
+			tracker.ObserveAccepted(tracker.TakeSubmission(now, proof.DefaultLimits()).Sequence)
+			sendOffsets = append(sendOffsets, now.Sub(startTime))
+		}
+	}
+	require.Equal(t, []time.Duration{0, time.Millisecond, 2 * time.Millisecond, 3 * time.Millisecond, budgetInterval}, sendOffsets[:5])
+	require.Len(t, sendOffsets, 3+int(time.Second/budgetInterval))
+}
+
+func TestSubmissionIntervalGrowsWithPendingTransactions(t *testing.T) {
+	for pendingCount, expected := range map[int]time.Duration{2: 0, 25: time.Millisecond, 500: 2 * time.Millisecond} {
+		tracker := newRegisteredTracker(t, pendingCount)
+		require.NoError(t, tracker.Enqueue(newEntry(0)))
+		tracker.TakeSubmission(startTime, proof.DefaultLimits())
+		for index := 1; index < pendingCount; index++ {
+			require.NoError(t, tracker.Enqueue(newEntry(index)))
+		}
+		sendTime, _ := tracker.GetSendTime()
+		require.Equal(t, expected, sendTime.Sub(startTime), "pendingCount=%d", pendingCount)
+	}
 }
 
 func TestForeignRegistrationSupersedesTracker(t *testing.T) {

@@ -10,13 +10,13 @@ import (
 
 const (
 	// Every node of the network pays for each batch with wake-ups, a checkpoint verification and a state
-	// digest. The gap after a batch is therefore zero only after a lone commit. It grows with the batch's
-	// transactions up to pipelineGap, and with the number of active submitters up to maxBatchGap.
-	// journal/ordering-batching.md has the measurements.
-	batchGapPerTransaction = 500 * time.Microsecond
-	batchGapPerSubmitter   = time.Millisecond
-	maxBatchGap            = 10 * time.Millisecond
-	submitterWindow        = 50 * time.Millisecond
+	// digest. A lightly loaded network can afford that, so its next batch waits only for the checkpoint of
+	// the previous one. The gap grows with the transaction rate up to pipelineGap at fullGapRate per second,
+	// and with the number of active submitters up to maxBatchGap. journal/ordering-batching.md has the measurements.
+	fullGapRate          = 30_000
+	batchGapPerSubmitter = 250 * time.Microsecond
+	maxBatchGap          = 10 * time.Millisecond
+	loadWindow           = 50 * time.Millisecond
 	// pipelineGap is also the least gap while an earlier batch has no checkpoint.
 	pipelineGap = 3 * time.Millisecond
 	// minClosingDelay is how long traffic must have stopped before an empty batch closes the interval.
@@ -39,11 +39,17 @@ type batchPacer struct {
 	closingDeadline time.Duration
 	// budgetUsedUntil is the time up to which the submission budget has been spent.
 	budgetUsedUntil time.Duration
-	// submitters holds the nodes seen in the submitterWindow that ends at windowEnd.
-	submitters             map[proof.NodeID]struct{}
-	windowEnd              time.Duration
-	previousSubmitterCount int
-	window                 replayWindow
+	load            loadMeter
+	window          replayWindow
+}
+
+// loadMeter measures the traffic in the loadWindow that ends at windowEnd.
+type loadMeter struct {
+	windowEnd        time.Duration
+	submitters       map[proof.NodeID]struct{}
+	transactionCount int
+	// previousGap is the result of the window before.
+	previousGap time.Duration
 }
 
 // Submit queues a decoded submission for ordering. client gets a reply only if the submission will
@@ -190,27 +196,35 @@ func (node *Node) buildBatch(submissions []proof.Submission, change *proof.Confi
 	return batch
 }
 
-// countSubmitters records the submitters of batch, and returns how many have been active recently.
-func (pacer *batchPacer) countSubmitters(now time.Duration, batch *proof.Batch) int {
-	if now >= pacer.windowEnd {
-		if now >= pacer.windowEnd+submitterWindow {
-			clear(pacer.submitters)
+// addBatch records batch, and returns the gap that the recent traffic requires after it.
+func (meter *loadMeter) addBatch(now time.Duration, batch *proof.Batch) time.Duration {
+	if now >= meter.windowEnd {
+		next := loadMeter{windowEnd: now + loadWindow, submitters: map[proof.NodeID]struct{}{}}
+		if now < meter.windowEnd+loadWindow {
+			next.previousGap = meter.computeGap()
 		}
-		pacer.previousSubmitterCount, pacer.windowEnd = len(pacer.submitters), now+submitterWindow
-		pacer.submitters = map[proof.NodeID]struct{}{}
+		*meter = next
 	}
 	for index := range batch.Submissions {
-		pacer.submitters[batch.Submissions[index].Node] = struct{}{}
+		meter.submitters[batch.Submissions[index].Node] = struct{}{}
 	}
-	return max(len(pacer.submitters), pacer.previousSubmitterCount)
+	meter.transactionCount += len(batch.TransactionHashes)
+	return max(meter.computeGap(), meter.previousGap)
+}
+
+// computeGap rounds down to milliseconds, because the timers of an idle Go process round up.
+func (meter *loadMeter) computeGap() time.Duration {
+	rate := time.Duration(meter.transactionCount) * (time.Second / loadWindow)
+	return max(
+		min(pipelineGap, pipelineGap*rate/fullGapRate),
+		min(maxBatchGap, batchGapPerSubmitter*time.Duration(len(meter.submitters))),
+	).Truncate(time.Millisecond)
 }
 
 func (pacer *batchPacer) recordBatch(now time.Duration, batch *proof.Batch, limits proof.Limits) {
 	header := &batch.Header
 	pacer.window.addBatch(now, header.Height, estimateReplayBytes(len(batch.Encoded), len(batch.TransactionHashes)))
-	gap := max(
-		min(pipelineGap, batchGapPerTransaction*time.Duration(len(batch.TransactionHashes)-1)),
-		min(maxBatchGap, batchGapPerSubmitter*time.Duration(pacer.countSubmitters(now, batch)-1)))
+	gap := pacer.load.addBatch(now, batch)
 	pacer.idleDeadline, pacer.busyDeadline = now+gap, now+max(gap, pipelineGap)
 	pacer.closingDeadline = noDeadline
 	if !limits.EndsInterval(header) {

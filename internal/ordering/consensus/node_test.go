@@ -115,7 +115,7 @@ func TestLoneSubmitterIsOrderedWithoutDelay(t *testing.T) {
 }
 
 func TestManySubmittersShareBatches(t *testing.T) {
-	const submitterCount, submissionCount = 12, 1000
+	const submitterCount, submissionCount = 40, 2000
 	node := startNode(t, prooftest.NewGenesis(submitterCount, 1, 1))
 	for index := range submissionCount {
 		node.submit(node.connectClient(index%submitterCount), uint64(index), 10)
@@ -123,7 +123,23 @@ func TestManySubmittersShareBatches(t *testing.T) {
 	}
 	node.runFor(maxBatchGap)
 	require.Len(t, node.listOrdered(), submissionCount)
-	require.InDelta(t, int(submissionCount*time.Millisecond/maxBatchGap), int(node.store.Height()), 10)
+	require.InDelta(t, int(submissionCount*time.Millisecond/maxBatchGap), int(node.store.Height()), 15)
+}
+
+func TestBatchGapFollowsTheTransactionRate(t *testing.T) {
+	var meter loadMeter
+	var now time.Duration
+	for _, step := range []struct {
+		transactionsPerMillisecond int
+		expected                   time.Duration
+	}{{5, 0}, {100, pipelineGap}, {15, time.Millisecond}, {1, 0}} {
+		batch := &proof.Batch{Submissions: make([]proof.Submission, 1), TransactionHashes: make([]proof.Hash, step.transactionsPerMillisecond)}
+		var actual time.Duration
+		for end := now + 2*loadWindow; now < end; now += time.Millisecond {
+			actual = meter.addBatch(now, batch)
+		}
+		require.Equal(t, step.expected, actual, "transactionsPerMillisecond=%d", step.transactionsPerMillisecond)
+	}
 }
 
 func TestFloodingPartyIsRejectedAndDelaysNoOther(t *testing.T) {

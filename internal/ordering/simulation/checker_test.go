@@ -119,7 +119,7 @@ func (c *checker) inspectHeartbeat(leader *host, heartbeat consensus.Heartbeat) 
 // isConverged reports whether every transaction is settled and every voter holds the whole, closed log.
 func (c *checker) isConverged() bool {
 	for _, o := range c.world.origins {
-		if _, hasWork := o.tracker.GetSendTime(0); hasWork || o.tracker.PendingCount() > 0 {
+		if _, hasWork := o.tracker.GetSendTime(); hasWork || o.tracker.PendingCount() > 0 {
 			return false
 		}
 	}

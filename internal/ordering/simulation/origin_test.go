@@ -78,7 +78,7 @@ func (o *origin) poll() {
 			o.tracker.RequestProbe()
 		}
 	}
-	if sendTime, isDue := o.tracker.GetSendTime(0); isDue && o.leader != nil && !sendTime.After(o.readClock()) {
+	if sendTime, isDue := o.tracker.GetSendTime(); isDue && o.leader != nil && !sendTime.After(o.readClock()) {
 		unsigned, leader := o.tracker.TakeSubmission(o.readClock(), w.genesis.Latest().Limits), o.leader
 		// The log does not check the signature, so the simulation saves the time to make one.
 		submission := mustGet(proof.DecodeSubmission(unsigned.Append(nil)))
