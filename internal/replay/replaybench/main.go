@@ -18,12 +18,13 @@ import (
 type options struct {
 	parentDirectory string
 	cacheMiB        int64
-	evictsPageCache bool
+	dataDirectory   string
 	buildsKeyIndex  bool
 	cpuProfile      string
 
 	rowCounts        []uint
 	transactionCount int
+	killAfterCount   int
 	shape            tradeledger.Shape
 	seed             uint64
 
@@ -43,12 +44,13 @@ func newCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.parentDirectory, "directory", "", "parent of the temporary state directory (default: the system's)")
+	flags.StringVar(&options.dataDirectory, "data-directory", "", "keep the generated ledger and its state in this directory, and continue from its content")
 	flags.Int64Var(&options.cacheMiB, "cache-mib", 1024, "size of the state's caches")
-	flags.BoolVar(&options.evictsPageCache, "evict-page-cache", false, "drop the state from the page cache every second while measuring, as if it far exceeded memory")
-	flags.BoolVar(&options.buildsKeyIndex, "key-index", false, "also build the key index, as a verifier does, though between batches instead of beside them")
+	flags.BoolVar(&options.buildsKeyIndex, "key-index", false, "act as a verifier: also build the key index, and time proofs")
 	flags.StringVar(&options.cpuProfile, "cpu-profile", "", "write a CPU profile of the last measurement to this file")
 	flags.UintSliceVar(&options.rowCounts, "rows", []uint{1_000_000}, "ascending row counts at which to measure a generated ledger")
-	flags.IntVar(&options.transactionCount, "transactions", 1_000_000, "generated transactions per measurement")
+	flags.IntVar(&options.transactionCount, "transactions", 1_000_000, "generated transactions per measurement; 0 only loads the rows")
+	flags.IntVar(&options.killAfterCount, "kill-after", 0, "finally replay this many more transactions and end with SIGKILL; the next run reports the recovery")
 	flags.IntVar(&options.shape.BatchSize, "batch-size", 100, "generated transactions per batch")
 	flags.IntVar(&options.shape.SubmissionSize, "submission-size", 8, "generated transactions per signature")
 	flags.Uint64Var(&options.seed, "seed", 1, "seed of the generated ledger")
@@ -56,22 +58,29 @@ func newCommand() *cobra.Command {
 	flags.StringVar(&options.genesisFile, "genesis", "", "genesis file of --ledger")
 	flags.Uint64Var(&options.firstHeight, "from-height", 1, "first measured height of --ledger; earlier batches are replayed unmeasured")
 	command.MarkFlagsRequiredTogether("ledger", "genesis")
+	command.MarkFlagsMutuallyExclusive("ledger", "data-directory")
 	return command
 }
 
 func runBenchmark(ctx context.Context, options options, output io.Writer, progress *cli.Progress) (err error) {
-	if min(options.transactionCount, options.shape.BatchSize, options.shape.SubmissionSize, int(options.cacheMiB)) < 1 {
-		return fmt.Errorf("--transactions=%d, --batch-size=%d, --submission-size=%d and --cache-mib=%d must be positive",
-			options.transactionCount, options.shape.BatchSize, options.shape.SubmissionSize, options.cacheMiB)
+	if min(options.shape.BatchSize, options.shape.SubmissionSize, int(options.cacheMiB)) < 1 {
+		return fmt.Errorf("--batch-size=%d, --submission-size=%d and --cache-mib=%d must be positive",
+			options.shape.BatchSize, options.shape.SubmissionSize, options.cacheMiB)
 	}
-	directory, err := os.MkdirTemp(options.parentDirectory, "replaybench")
-	if err != nil {
-		return err
+	if options.killAfterCount > 0 && options.dataDirectory == "" {
+		return fmt.Errorf("--kill-after=%d requires --data-directory", options.killAfterCount)
 	}
-	run := &benchmark{options: options, directory: directory, output: output, progress: progress}
-	defer func() { err = errors.Join(err, run.closeStore(), os.RemoveAll(directory)) }()
+	if options.dataDirectory == "" {
+		if options.dataDirectory, err = os.MkdirTemp(options.parentDirectory, "replaybench"); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, os.RemoveAll(options.dataDirectory)) }()
+	}
+	run := &benchmark{options: options, output: output, progress: progress}
+	defer func() { err = errors.Join(err, run.closeStores()) }()
 	if options.ledgerDirectory != "" {
 		return run.measureRecorded(ctx)
 	}
+	run.options.ledgerDirectory = run.getPath(ledgerDirectoryName)
 	return run.measureGenerated(ctx)
 }

@@ -42,6 +42,18 @@ func TestGeneratedLedger(t *testing.T) {
 	require.Positive(t, reports[1].Aborts)
 	require.Greater(t, reports[1].Storage.Versions, reports[1].Rows)
 	require.Positive(t, reports[1].Storage.KeyIndexBytesPerVersion)
+	require.Positive(t, reports[1].Storage.AbsenceProof.Median)
+}
+
+func TestDataDirectoryIsContinuedInEitherRole(t *testing.T) {
+	arguments := []string{"--data-directory", t.TempDir(), "--rows", "60000", "--transactions"}
+	loaded := runCommand(t, append(arguments, "0", "--key-index")...)[0]
+	require.Equal(t, loaded.StateDigest, runCommand(t, append(arguments, "0")...)[0].StateDigest)
+	replica := runCommand(t, append(arguments, "2000")...)[0]
+	verifier := runCommand(t, append(arguments, "2000", "--key-index")...)[0]
+	require.Greater(t, verifier.WarmUp.Rows, replica.Rows)
+	require.Zero(t, verifier.Start.ReplayedTransactions)
+	require.Positive(t, verifier.Storage.RowProof.Median)
 }
 
 func TestRecordedLedger(t *testing.T) {

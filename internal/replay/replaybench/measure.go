@@ -12,40 +12,41 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/cli"
-	"github.com/vinterhall/vinterdb/internal/keyindex"
-	"github.com/vinterhall/vinterdb/internal/replay"
-	"github.com/vinterhall/vinterdb/internal/state"
+	"github.com/vinterhall/vinterdb/internal/replay/tradeledger"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
 type benchmark struct {
+	partyNode
 	options   options
-	directory string
 	output    io.Writer
 	progress  *cli.Progress
-
-	store         *state.Store
-	keyIndex      *keyindex.Index
-	lastHeader    proof.Header
-	replayer      *replay.Replayer
-	genesis       *proof.Genesis
-	getMembership func(proof.Height) *proof.Membership
-	totals        totals
+	generator *tradeledger.Generator // Nil for a recorded ledger.
 }
 
-// totals count everything since the start of the process.
-type totals struct {
-	batchCount, submissionCount, transactionCount, abortCount, ledgerBytes uint64
-	applyTime                                                              time.Duration
-}
-
-// report is the result of one measurement. CPU time includes garbage collection, and the sync and
-// compaction that follow the last batch.
+// report is the result for one row count.
 type report struct {
+	Start  startReport  `json:"start,omitzero"`
+	WarmUp replayReport `json:"warm_up,omitzero"`
+	replayReport
+	PeakMemoryMiB int64         `json:"peak_memory_mib"`
+	LiveHeapMiB   uint64        `json:"live_heap_mib"`
+	Storage       storageReport `json:"storage,omitzero"`
+	StateDigest   proof.Hash    `json:"state_digest"`
+}
+
+// startReport describes a start with an empty page cache, until the node is at the end of its ledger.
+type startReport struct {
+	OpenMilliseconds     int64  `json:"open_ms"`
+	TotalMilliseconds    int64  `json:"total_ms"`
+	ReplayedTransactions uint64 `json:"replayed_transactions"`
+}
+
+// replayReport describes the replay of stored batches. CPU time includes garbage collection, and the
+// sync and compaction that follow the last batch. Disk reads include the ledger.
+type replayReport struct {
 	Rows                  uint64  `json:"rows"`
 	Batches               uint64  `json:"batches"`
 	Submissions           uint64  `json:"submissions"`
@@ -54,98 +55,51 @@ type report struct {
 	Cores                 int     `json:"cores"`
 	TransactionsPerSecond float64 `json:"transactions_per_second"`
 	PerTransaction        struct {
-		CPUMicroseconds float64 `json:"cpu_us"`
-		// ApplyMicroseconds is the wall time of the stage that cannot overlap itself.
-		ApplyMicroseconds float64 `json:"apply_us"`
-		LedgerBytes       float64 `json:"ledger_bytes"`
-		DiskWrittenBytes  float64 `json:"disk_written_bytes"`
-		DiskReadBytes     float64 `json:"disk_read_bytes"`
-		Allocations       float64 `json:"allocations"`
-		AllocatedBytes    float64 `json:"allocated_bytes"`
+		CPUMicroseconds  float64 `json:"cpu_us"`
+		LedgerBytes      float64 `json:"ledger_bytes"`
+		DiskWrittenBytes float64 `json:"disk_written_bytes"`
+		DiskReadBytes    float64 `json:"disk_read_bytes"`
+		// DeviceReads includes the requests of other processes to the same disk.
+		DeviceReads    float64 `json:"device_reads"`
+		Allocations    float64 `json:"allocations"`
+		AllocatedBytes float64 `json:"allocated_bytes"`
 	} `json:"per_transaction"`
-	PeakMemoryMiB       int64         `json:"peak_memory_mib"`
-	RestartMilliseconds int64         `json:"restart_ms"`
-	Storage             storageReport `json:"storage"`
-	StateDigest         proof.Hash    `json:"state_digest"`
 }
 
-func (run *benchmark) openStore(genesis *proof.Genesis, getMembership func(proof.Height) *proof.Membership) (err error) {
-	run.genesis, run.getMembership = genesis, getMembership
-	if run.store, err = state.Open(state.Options{Directory: filepath.Join(run.directory, "state"), CacheBytes: run.options.cacheMiB << 20}); err != nil {
-		return err
-	}
-	run.replayer, err = replay.New(run.store, genesis, replay.Options{})
-	return errors.Join(err, run.openKeyIndex())
-}
-
-func (run *benchmark) closeStore() (err error) {
-	if run.keyIndex != nil {
-		err, run.keyIndex = run.keyIndex.Close(), nil
-	}
-	if run.store != nil {
-		err = errors.Join(err, run.store.Close())
-	}
-	return err
-}
-
-// replayBatches decodes, prepares and applies batches in a pipeline, as a node that is catching up does.
-func (run *benchmark) replayBatches(ctx context.Context, source batchSource) error {
-	const queueLength = 16
-	group, ctx := errgroup.WithContext(ctx)
-	queue := make(chan chan *replay.Prepared, queueLength)
-	group.Go(func() error {
-		defer close(queue)
-		for {
-			encoded, err := source()
-			if err != nil || encoded == nil {
-				return err
-			}
-			batch, err := proof.DecodeBatch(encoded)
-			if err != nil {
-				return err
-			}
-			prepared := make(chan *replay.Prepared, 1)
-			go func() { prepared <- run.replayer.Prepare(batch, run.getMembership(batch.Header.Height)) }()
-			select {
-			case queue <- prepared:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		}
-	})
-	group.Go(func() error {
-		for prepared := range queue {
-			if err := run.applyBatch(ctx, <-prepared); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	return group.Wait()
-}
-
-func (run *benchmark) applyBatch(ctx context.Context, prepared *replay.Prepared) error {
-	start := time.Now()
-	result, err := run.replayer.Apply(prepared)
-	if err != nil {
-		return err
-	}
-	run.totals.applyTime += time.Since(start)
-	run.totals.batchCount++
-	run.totals.submissionCount += uint64(len(result.Submissions))
-	run.totals.transactionCount += uint64(len(result.Outcomes))
-	run.totals.ledgerBytes += uint64(len(prepared.Batch.Encoded))
-	for i := range result.Outcomes {
-		if !result.Outcomes[i].IsCommitted() {
-			run.totals.abortCount++
-		}
-	}
-	return run.advanceKeyIndex(ctx, &prepared.Batch.Header)
+func (run *benchmark) getPath(name string) string {
+	return filepath.Join(run.options.dataDirectory, name)
 }
 
 func readUsage() (usage syscall.Rusage, cpuTime time.Duration) {
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
 	return usage, time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func (run *benchmark) printReport(result *report) (err error) {
+	const maxrssUnitsPerMiB = 1024 // On Linux.
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	usage, _ := readUsage()
+	result.PeakMemoryMiB, result.LiveHeapMiB = usage.Maxrss/maxrssUnitsPerMiB, memory.HeapAlloc>>20
+	if result.StateDigest, err = run.store.ReadDigest(run.store.Height()); err != nil {
+		return err
+	}
+	return cli.WriteJSON(run.output, result)
+}
+
+func (run *benchmark) measureStart(ctx context.Context, genesis *proof.Genesis) (result startReport, err error) {
+	if err := visitFiles(run.options.dataDirectory, evictFile); err != nil {
+		return result, err
+	}
+	start := time.Now()
+	if err := run.openStores(&run.options, genesis); err != nil || run.ledger.Height() == 0 {
+		return result, err
+	}
+	result.OpenMilliseconds = time.Since(start).Milliseconds()
+	err = run.followLedger(ctx, unlimitedHeight)
+	result.TotalMilliseconds, result.ReplayedTransactions = time.Since(start).Milliseconds(), run.totals.transactionCount
+	return result, err
 }
 
 // waitUntilIdle syncs the state and waits for background compaction to end.
@@ -164,61 +118,33 @@ func (run *benchmark) waitUntilIdle(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (run *benchmark) measureBatches(ctx context.Context, source batchSource) error {
-	if err := run.waitUntilIdle(ctx); err != nil {
-		return err
+// measureReplay replays the stored batches up to lastHeight.
+func (run *benchmark) measureReplay(ctx context.Context, lastHeight proof.Height) (result replayReport, err error) {
+	if err := errors.Join(run.waitUntilIdle(ctx), visitFiles(run.options.ledgerDirectory, evictFile)); err != nil {
+		return result, err
 	}
-	var result *report
-	err := run.runWithEviction(ctx, func() (err error) {
-		result, err = run.profileBatches(ctx, source)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	var samples []state.Change
-	if samples, result.Storage.Versions, err = run.sampleVersions(); err != nil {
-		return err
-	}
-	if err := run.closeStore(); err != nil {
-		return err
-	}
-	start := time.Now()
-	if err := run.openStore(run.genesis, run.getMembership); err != nil {
-		return err
-	}
-	result.RestartMilliseconds = time.Since(start).Milliseconds()
-	if result.StateDigest, err = run.store.ReadDigest(run.store.Height()); err != nil {
-		return err
-	}
-	if err := run.runWithEviction(ctx, func() error { return run.measureStorage(&result.Storage, samples) }); err != nil {
-		return err
-	}
-	return cli.WriteJSON(run.output, result)
-}
-
-func (run *benchmark) profileBatches(ctx context.Context, source batchSource) (*report, error) {
 	if run.options.cpuProfile != "" {
 		file, err := os.Create(run.options.cpuProfile)
 		if err != nil {
-			return nil, err
+			return result, err
 		}
 		defer file.Close()
 		if err := pprof.StartCPUProfile(file); err != nil {
-			return nil, err
+			return result, err
 		}
 		defer pprof.StopCPUProfile()
 	}
 	var memoryBefore, memoryAfter runtime.MemStats
 	runtime.ReadMemStats(&memoryBefore)
-	result, before, start := &report{Rows: run.countRows(), Cores: runtime.GOMAXPROCS(0)}, run.totals, time.Now()
+	result.Rows, result.Cores = run.countRows(), runtime.GOMAXPROCS(0)
+	before, start, readsBefore := run.totals, time.Now(), countDeviceReads(run.options.dataDirectory)
 	usageBefore, cpuBefore := readUsage()
-	if err := run.replayBatches(ctx, source); err != nil {
-		return nil, err
+	if err := run.followLedger(ctx, lastHeight); err != nil {
+		return result, err
 	}
 	elapsed, after := time.Since(start), run.totals
 	if err := run.waitUntilIdle(ctx); err != nil {
-		return nil, err
+		return result, err
 	}
 	usageAfter, cpuAfter := readUsage()
 	runtime.ReadMemStats(&memoryAfter)
@@ -226,18 +152,17 @@ func (run *benchmark) profileBatches(ctx context.Context, source batchSource) (*
 	result.Batches, result.Submissions = after.batchCount-before.batchCount, after.submissionCount-before.submissionCount
 	result.Transactions, result.Aborts = after.transactionCount-before.transactionCount, after.abortCount-before.abortCount
 	if result.Transactions == 0 {
-		return nil, errors.New("the measured batches contain no transaction")
+		return result, errors.New("the measured batches contain no transaction")
 	}
-	// The units of getrusage on Linux.
-	const bytesPerBlock, unitsPerMiB = 512, 1024
-	computeAverage := func(total float64) float64 { return math.Round(100*total/float64(result.Transactions)) / 100 }
-	result.TransactionsPerSecond, result.PeakMemoryMiB = math.Round(float64(result.Transactions)/elapsed.Seconds()), usageAfter.Maxrss/unitsPerMiB
+	const bytesPerBlock = 512 // The unit of getrusage on Linux.
+	computeAverage := func(total float64) float64 { return math.Round(1000*total/float64(result.Transactions)) / 1000 }
+	result.TransactionsPerSecond = math.Round(float64(result.Transactions) / elapsed.Seconds())
 	average := &result.PerTransaction
 	average.CPUMicroseconds = computeAverage(float64((cpuAfter - cpuBefore).Microseconds()))
-	average.ApplyMicroseconds = computeAverage(float64((after.applyTime - before.applyTime).Microseconds()))
 	average.LedgerBytes = computeAverage(float64(after.ledgerBytes - before.ledgerBytes))
 	average.DiskWrittenBytes = computeAverage(bytesPerBlock * float64(usageAfter.Oublock-usageBefore.Oublock))
 	average.DiskReadBytes = computeAverage(bytesPerBlock * float64(usageAfter.Inblock-usageBefore.Inblock))
+	average.DeviceReads = computeAverage(float64(countDeviceReads(run.options.dataDirectory) - readsBefore))
 	average.Allocations = computeAverage(float64(memoryAfter.Mallocs - memoryBefore.Mallocs))
 	average.AllocatedBytes = computeAverage(float64(memoryAfter.TotalAlloc - memoryBefore.TotalAlloc))
 	return result, nil

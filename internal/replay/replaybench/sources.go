@@ -2,21 +2,25 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vinterhall/vinterdb/internal/cli"
-	"github.com/vinterhall/vinterdb/internal/ledger"
+	"github.com/vinterhall/vinterdb/internal/durable"
+	"github.com/vinterhall/vinterdb/internal/notify"
 	"github.com/vinterhall/vinterdb/internal/replay/tradeledger"
 	"github.com/vinterhall/vinterdb/internal/signature"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-// batchSource returns the next encoded batch, or nil at the end.
-type batchSource func() ([]byte, error)
+var generatorFormat = durable.Format{Name: "vinterdb replaybench generator", Version: 1}
 
 func (run *benchmark) measureRecorded(ctx context.Context) error {
 	genesis, err := proof.LoadGenesis(run.options.genesisFile)
@@ -27,117 +31,184 @@ func (run *benchmark) measureRecorded(ctx context.Context) error {
 	if _, err := os.Stat(run.options.ledgerDirectory); err != nil {
 		return err
 	}
-	recorded, err := ledger.Open(ledger.Options{FS: vfs.Default, Directory: run.options.ledgerDirectory, Genesis: genesis})
-	if err != nil {
+	if err := run.openStores(&run.options, genesis); err != nil {
 		return err
 	}
-	defer recorded.Close()
-	firstHeight, lastHeight := proof.Height(run.options.firstHeight), recorded.CheckpointHeight()
+	firstHeight, lastHeight := proof.Height(run.options.firstHeight), run.ledger.CheckpointHeight()
 	if firstHeight < 1 || firstHeight > lastHeight {
 		return fmt.Errorf("--from-height=%d is outside the ledger's heights 1 to %d", firstHeight, lastHeight)
 	}
-	if err := run.openStore(genesis, recorded.Membership().At); err != nil {
+	if err := run.followLedger(ctx, firstHeight-1); err != nil {
 		return err
 	}
-	var height proof.Height
-	readUpTo := func(limit proof.Height) batchSource {
-		return func() ([]byte, error) {
-			if height == limit {
-				return nil, nil
-			}
-			height++
-			return recorded.ReadEncodedBatch(height)
-		}
-	}
-	if err := run.replayBatches(ctx, readUpTo(firstHeight-1)); err != nil {
+	var result report
+	if result.replayReport, err = run.measureReplay(ctx, lastHeight); err != nil {
 		return err
 	}
-	return run.measureBatches(ctx, readUpTo(lastHeight))
+	if result.Storage, err = run.measureStorage(ctx); err != nil {
+		return err
+	}
+	return run.printReport(&result)
 }
 
-func (run *benchmark) measureGenerated(ctx context.Context) error {
-	generator, err := tradeledger.New(run.options.seed)
-	if err != nil {
+func (run *benchmark) measureGenerated(ctx context.Context) (err error) {
+	if run.generator, err = tradeledger.New(run.options.seed); err != nil {
 		return err
 	}
-	if err := run.openStore(generator.Genesis, func(proof.Height) *proof.Membership { return generator.Membership }); err != nil {
+	var result report
+	if result.Start, err = run.measureStart(ctx, run.generator.Genesis); err != nil {
+		return err
+	}
+	if err := run.restoreGenerator(); err != nil {
 		return err
 	}
 	for _, rowCount := range run.options.rowCounts {
-		if err := run.measureAtRowCount(ctx, generator, uint64(rowCount)); err != nil {
+		if err := run.loadRows(ctx, uint64(rowCount)); err != nil {
+			return err
+		}
+		if run.options.transactionCount > 0 {
+			if err := run.measureTrades(ctx, &result); err != nil {
+				return err
+			}
+		}
+		if err := errors.Join(run.checkPredictions(), run.saveGenerator()); err != nil {
+			return err
+		}
+		if err := run.printReport(&result); err != nil {
+			return err
+		}
+		result = report{}
+	}
+	if run.options.killAfterCount > 0 {
+		return run.killAfterTrades(ctx)
+	}
+	if err := run.closeStores(); err != nil {
+		return err
+	}
+	return run.removeOldSegments()
+}
+
+func (run *benchmark) restoreGenerator() error {
+	if run.ledger.Height() == 0 {
+		return nil
+	}
+	saved, err := generatorFormat.ReadFile(vfs.Default, run.getPath(generatorFileName))
+	if err == nil {
+		err = run.generator.RestoreProgress(saved, run.ledger.LastHeader())
+	}
+	if err != nil {
+		return fmt.Errorf("--data-directory=%s is not from a completed run: %w", run.options.dataDirectory, err)
+	}
+	run.totals.abortCount = run.generator.AbortCount
+	return nil
+}
+
+func (run *benchmark) saveGenerator() error {
+	saved, err := run.generator.SaveProgress()
+	if err = errors.Join(err, run.ledger.Sync()); err != nil {
+		return err
+	}
+	return generatorFormat.WriteFile(vfs.Default, run.getPath(generatorFileName), saved)
+}
+
+// removeOldSegments deletes what a node would archive. The node must have synced the end of the ledger.
+func (run *benchmark) removeOldSegments() error {
+	const keptSegmentCount = 3
+	if _, err := os.Stat(run.getPath(keyIndexDirectoryName)); !run.options.buildsKeyIndex && !errors.Is(err, fs.ErrNotExist) {
+		return err // The key index needs the headers to catch up in a later run.
+	}
+	paths, err := filepath.Glob(filepath.Join(run.options.ledgerDirectory, "*.segment"))
+	for _, path := range paths[:max(0, len(paths)-keptSegmentCount)] {
+		err = errors.Join(err, os.Truncate(path, 0), os.Remove(path)) // The ledger may hold the file open.
+	}
+	return err
+}
+
+func (run *benchmark) loadRows(ctx context.Context, rowCount uint64) error {
+	const rowsPerStep, maxUnappliedBatches = 4_000_000, 8
+	for !run.generator.IsLoaded(rowCount) {
+		stepRowCount := min(rowCount, run.generator.RowCount+rowsPerStep)
+		err := run.followLedger(ctx, unlimitedHeight, func(ctx context.Context) (err error) {
+			for err == nil && !run.generator.IsLoaded(stepRowCount) {
+				run.progress.Printf("loading: %d of %d rows", run.generator.RowCount, rowCount)
+				batch := run.generator.BuildLoadBatch()
+				err = errors.Join(run.ledger.Append(batch), ctx.Err(),
+					run.store.WaitForHeight(ctx, max(batch.Header.Height, maxUnappliedBatches)-maxUnappliedBatches))
+			}
+			return errors.Join(err, run.saveGenerator())
+		})
+		if err = errors.Join(err, run.store.Sync()); err == nil {
+			err = run.removeOldSegments()
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (run *benchmark) measureAtRowCount(ctx context.Context, generator *tradeledger.Generator, rowCount uint64) error {
-	generateLoad := func() ([]byte, error) {
-		if generator.IsLoaded(rowCount) {
-			return nil, nil
-		}
-		run.progress.Printf("loading: %d of %d rows", generator.RowCount, rowCount)
-		return generator.BuildLoadBatch().Encoded, ctx.Err()
+// appendTrades extends the ledger without replaying it, so that generating costs a measurement nothing.
+func (run *benchmark) appendTrades(ctx context.Context, transactionCount int) (err error) {
+	for ; transactionCount > 0 && err == nil; transactionCount -= run.options.shape.BatchSize {
+		err = errors.Join(run.ledger.Append(run.generator.BuildTradeBatch(run.options.shape)), ctx.Err())
 	}
-	generateTrades := func(remaining int) batchSource {
-		return func() ([]byte, error) {
-			if remaining <= 0 {
-				return nil, ctx.Err()
-			}
-			remaining -= run.options.shape.BatchSize
-			return generator.BuildTradeBatch(run.options.shape).Encoded, ctx.Err()
+	return errors.Join(err, run.saveGenerator())
+}
+
+func (run *benchmark) measureTrades(ctx context.Context, result *report) error {
+	// The warm-up fills the pools of open trades, the caches and the key filters.
+	for _, phase := range []struct {
+		result           *replayReport
+		transactionCount int
+	}{{&result.WarmUp, 1 + run.options.transactionCount/5}, {&result.replayReport, run.options.transactionCount}} {
+		err := run.appendTrades(ctx, phase.transactionCount)
+		if err == nil {
+			*phase.result, err = run.measureReplay(ctx, unlimitedHeight)
 		}
-	}
-	// The unmeasured trades fill the pools of open trades and warm the caches.
-	for _, source := range []batchSource{generateLoad, generateTrades(run.options.transactionCount / 5)} {
-		if err := run.replayBatches(ctx, source); err != nil {
+		if err != nil {
 			return err
 		}
 	}
-	spool, err := os.Create(filepath.Join(run.directory, "batches"))
-	if err != nil {
-		return err
-	}
-	defer spool.Close()
-	source, err := spoolBatches(spool, generateTrades(run.options.transactionCount))
-	if err != nil {
-		return err
-	}
-	if err := run.measureBatches(ctx, source); err != nil {
-		return err
-	}
-	return run.checkPredictions(generator)
+	readsDone := make(chan struct{})
+	return run.followLedger(ctx, unlimitedHeight,
+		func(ctx context.Context) error { return run.appendTradesInRealTime(ctx, readsDone) },
+		func(ctx context.Context) (err error) {
+			defer close(readsDone)
+			result.Storage, err = run.measureStorage(ctx)
+			return err
+		})
 }
 
-// spoolBatches drains source into file, so that generating batches costs the measurement neither CPU time
-// nor heap, and returns a source that reads them back.
-func spoolBatches(file *os.File, source batchSource) (batchSource, error) {
-	offsets := []int64{0}
+// appendTradesInRealTime appends each batch at its ledger time until done is closed.
+func (run *benchmark) appendTradesInRealTime(ctx context.Context, done <-chan struct{}) error {
+	start, firstTimestamp := time.Now(), run.ledger.LastHeader().Timestamp.Time()
 	for {
-		encoded, err := source()
-		if err == nil {
-			_, err = file.Write(encoded)
+		select {
+		case <-done:
+			return nil
+		default:
 		}
-		if err != nil {
-			return nil, err
+		batch := run.generator.BuildTradeBatch(run.options.shape)
+		delay := batch.Header.Timestamp.Time().Sub(firstTimestamp) - time.Since(start)
+		if err := errors.Join(notify.Sleep(ctx, delay), run.ledger.Append(batch)); err != nil {
+			return errors.Join(err, run.saveGenerator())
 		}
-		if encoded == nil {
-			break
-		}
-		offsets = append(offsets, offsets[len(offsets)-1]+int64(len(encoded)))
 	}
-	return func() ([]byte, error) {
-		if len(offsets) == 1 {
-			return nil, nil
-		}
-		encoded := make([]byte, offsets[1]-offsets[0])
-		_, err := file.ReadAt(encoded, offsets[0])
-		offsets = offsets[1:]
-		return encoded, err
-	}, file.Sync()
 }
 
-func (run *benchmark) checkPredictions(generator *tradeledger.Generator) error {
+// killAfterTrades ends the process as a crash does, so that the next run measures the recovery.
+func (run *benchmark) killAfterTrades(ctx context.Context) error {
+	if err := run.appendTrades(ctx, run.options.killAfterCount); err != nil {
+		return err
+	}
+	if err := run.followLedger(ctx, unlimitedHeight); err != nil {
+		return err
+	}
+	return syscall.Kill(os.Getpid(), syscall.SIGKILL)
+}
+
+func (run *benchmark) checkPredictions() error {
+	generator := run.generator
 	if run.totals.abortCount != generator.AbortCount || run.countRows() != generator.RowCount {
 		return cli.MarkCheckFailed(fmt.Errorf("expected %d aborts and %d rows, actual %d and %d",
 			generator.AbortCount, generator.RowCount, run.totals.abortCount, run.countRows()))

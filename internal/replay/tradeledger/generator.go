@@ -40,6 +40,7 @@ type Generator struct {
 	// RowCount and AbortCount are what replaying all batches so far must give.
 	RowCount, AbortCount uint64
 
+	source     *rand.PCG
 	random     *rand.Rand
 	values     valueSource
 	lastHeader proof.Header
@@ -76,8 +77,8 @@ type tableState struct {
 
 // load records where consecutive loaded trades start, from which their versions follow.
 type load struct {
-	firstTrade    int64
-	firstVersions [tableCount]proof.VersionIndex
+	FirstTrade    int64
+	FirstVersions [tableCount]proof.VersionIndex
 }
 
 // New returns a generator for a network of 40 parties with three replicas each.
@@ -86,8 +87,9 @@ func New(seed uint64) (*Generator, error) {
 	if err != nil {
 		return nil, err
 	}
+	source := rand.NewPCG(seed, 0)
 	generator := &Generator{
-		Genesis: prooftest.NewGenesis(partyCount, replicasPerParty, 5), random: rand.New(rand.NewPCG(seed, 0)),
+		Genesis: prooftest.NewGenesis(partyCount, replicasPerParty, 5), source: source, random: rand.New(source),
 		now: proof.NewTimestamp(time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)), recentWrites: map[rowID]proof.Height{},
 	}
 	generator.Genesis.SignatureVerifier = new(signature.Verifier)
@@ -149,9 +151,9 @@ func (generator *Generator) loadHotTable(id table.ID, rowCount int64) {
 func (generator *Generator) loadTrades() {
 	if generator.tradeCount == 0 || generator.getLoadedRow(Asks, generator.tradeCount).version != generator.getTable(Asks).versionCount ||
 		generator.getLoadedRow(Contracts, generator.tradeCount).version != generator.getTable(Contracts).versionCount {
-		started := load{firstTrade: generator.tradeCount}
+		started := load{FirstTrade: generator.tradeCount}
 		for number := range generator.tables {
-			started.firstVersions[number] = generator.tables[number].versionCount
+			started.FirstVersions[number] = generator.tables[number].versionCount
 		}
 		generator.loads = append(generator.loads, started)
 	}
@@ -169,11 +171,19 @@ func (generator *Generator) loadTrades() {
 // getLoadedRow returns the ask or contract of a loaded trade, with the version that the load wrote.
 func (generator *Generator) getLoadedRow(id table.ID, trade int64) rowReference {
 	index := len(generator.loads) - 1
-	for generator.loads[index].firstTrade > trade {
+	for generator.loads[index].FirstTrade > trade {
 		index--
 	}
 	found := &generator.loads[index]
-	return rowReference{rowID{id, trade}, found.firstVersions[id-Accounts] + proof.VersionIndex(trade-found.firstTrade)}
+	return rowReference{rowID{id, trade}, found.FirstVersions[id-Accounts] + proof.VersionIndex(trade-found.FirstTrade)}
+}
+
+// DrawLoadedRow chooses uniformly among the loaded rows with integer keys. It may overlap BuildTradeBatch.
+func (generator *Generator) DrawLoadedRow(random *rand.Rand) (id table.ID, key int64) {
+	if id = []table.ID{Asks, Contracts, Shipments, Offers, Offers}[random.IntN(5)]; id == Offers {
+		return id, random.Int64N(2 * generator.tradeCount)
+	}
+	return id, random.Int64N(generator.tradeCount)
 }
 
 // BuildTradeBatch returns a batch of the workload's transactions. IsLoaded must be true.
