@@ -1,19 +1,26 @@
 package overlay
 
-const (
-	firstChunkLength = 8
-	maxChunkLength   = 256
+import (
+	"bytes"
+	"sync/atomic"
+
+	"github.com/vinterhall/vinterdb/internal/state/cpucache"
 )
 
-// Iterator visits a key range. It copies items out in chunks and holds no lock between calls, so
-// it never blocks the writer for long. It returns every key that was in the range at its creation,
-// with an entry at least that recent, and possibly keys added since.
+// Iterator visits a key range, one leaf at a time. It returns every key that was in the range at its
+// creation, with an entry at least that recent, and possibly keys added since.
 type Iterator struct {
-	tree         *Tree // nil once the range is exhausted.
+	tree         *Tree
 	lower, upper []byte
 	isReverse    bool
-	chunk        []Item
-	nextIndex    int
+
+	leaf  *leaf
+	order slotOrder
+	// beginRank and endRank delimit the keys of leaf that remain to be returned.
+	beginRank, endRank int
+	// separator lies between leaf and the next one to visit. It is nil if leaf is the last.
+	separator *storedKey
+	item      Item
 }
 
 // NewIterator returns an iterator over [lower, upper). A nil upper is unbounded.
@@ -23,66 +30,80 @@ func (tree *Tree) NewIterator(lower, upper []byte, isReverse bool) Iterator {
 
 // Next returns the next item, or nil at the end. The item is valid until the next call.
 func (iterator *Iterator) Next() *Item {
-	if iterator.nextIndex == len(iterator.chunk) && !iterator.fetchChunk() {
-		return nil
+	for iterator.beginRank >= iterator.endRank {
+		if !iterator.loadNextLeaf() {
+			return nil
+		}
 	}
-	iterator.nextIndex++
-	return &iterator.chunk[iterator.nextIndex-1]
+	rank := iterator.beginRank
+	if iterator.isReverse {
+		iterator.endRank--
+		rank = iterator.endRank
+	} else {
+		iterator.beginRank++
+	}
+	slot := iterator.order.getSlot(rank)
+	iterator.item.Key = iterator.tree.arena.getKey(&iterator.leaf.keys[slot])
+	iterator.item.Entry = unpackEntry(atomic.LoadUint64(&iterator.leaf.values[slot]))
+	return &iterator.item
 }
 
-func (iterator *Iterator) fetchChunk() bool {
-	tree := iterator.tree
-	if tree == nil {
+// findNextLeaf descends from root to the leaf that covers the keys in (lowerFence, upperFence]. A nil
+// fence is unbounded.
+func (iterator *Iterator) findNextLeaf(root *branch) (found *leaf, lowerFence, upperFence *storedKey) {
+	arena := &iterator.tree.arena
+	var target *searchKey
+	switch {
+	case iterator.separator != nil:
+		target = new(newSearchKey(arena.getKey(iterator.separator)))
+	case !iterator.isReverse:
+		target = new(newSearchKey(iterator.lower))
+	case iterator.upper != nil:
+		target = new(newSearchKey(iterator.upper))
+	}
+	for parent := root; found == nil; {
+		next, order, rank := parent.findChild(target, iterator.separator != nil && !iterator.isReverse, arena)
+		if rank > 0 {
+			lowerFence = &parent.keys[order.getSlot(rank-1)]
+		}
+		if rank < order.countSlots() {
+			upperFence = &parent.keys[order.getSlot(rank)]
+		}
+		found, parent = next.leaf, next.branch
+	}
+	return found, lowerFence, upperFence
+}
+
+func (iterator *Iterator) loadNextLeaf() bool {
+	root := iterator.tree.loadRoot()
+	if root == nil || iterator.leaf != nil && iterator.separator == nil {
 		return false
 	}
-	limit := firstChunkLength
-	if length := len(iterator.chunk); length > 0 {
-		limit = min(4*length, maxChunkLength)
-		if lastKey := iterator.chunk[length-1].Key; iterator.isReverse {
-			iterator.upper = append([]byte{}, lastKey...)
-		} else {
-			iterator.lower = append(lastKey, 0) // Copies: the capacity of a key equals its length.
+	current, lowerFence, upperFence := iterator.findNextLeaf(root)
+	arena, order := &iterator.tree.arena, current.loadOrder()
+	beginRank, endRank := 0, order.countSlots()
+	if lowerFence == nil || bytes.Compare(arena.getKey(lowerFence), iterator.lower) < 0 {
+		beginRank, _ = current.findRank(order, new(newSearchKey(iterator.lower)), arena)
+		lowerFence = nil
+	}
+	if iterator.upper != nil && (upperFence == nil || bytes.Compare(iterator.upper, arena.getKey(upperFence)) <= 0) {
+		endRank, _ = current.findRank(order, new(newSearchKey(iterator.upper)), arena)
+		upperFence = nil
+	} else if upperFence != nil {
+		// During a split, the parent briefly has the new separator and still the old, whole child.
+		var isEqual bool
+		if endRank, isEqual = current.findRank(order, new(newSearchKey(arena.getKey(upperFence))), arena); isEqual {
+			endRank++
 		}
 	}
-	iterator.chunk, iterator.nextIndex = iterator.chunk[:0], 0
-	lower, upper := newSearchKey(iterator.lower), newSearchKey(iterator.upper)
-	tree.mutex.RLock()
-	if len(tree.nodes) > 0 {
-		iterator.collectItems(tree.nodes[tree.root], &lower, &upper, limit)
+	if iterator.separator = upperFence; iterator.isReverse {
+		iterator.separator = lowerFence
 	}
-	tree.mutex.RUnlock()
-	if len(iterator.chunk) < limit {
-		iterator.tree = nil
-	}
-	return len(iterator.chunk) > 0
-}
-
-func (iterator *Iterator) collectItems(current *node, lower, upper *searchKey, limit int) {
-	tree := iterator.tree
-	begin, end := 0, current.count
-	if current.isLeaf {
-		begin, _ = tree.searchSlots(current, 0, lower)
-		if upper.key != nil {
-			end, _ = tree.searchSlots(current, begin, upper)
-		}
-	} else {
-		begin = tree.findChild(current, lower)
-		if upper.key != nil {
-			end, _ = tree.searchSlots(current, begin+1, upper)
+	iterator.leaf, iterator.order, iterator.beginRank, iterator.endRank = current, order, beginRank, endRank
+	for rank := beginRank; rank < endRank; rank++ {
+		if stored := &current.keys[order.getSlot(rank)]; stored[maxInlineLength] > maxInlineLength {
+			cpucache.PrefetchBytes(arena.locateKey(stored)[:maxInlineLength+2])
 		}
 	}
-	for step := 0; step < end-begin && len(iterator.chunk) < limit; step++ {
-		item := &current.slots[begin+step]
-		if iterator.isReverse {
-			item = &current.slots[end-1-step]
-		}
-		if !current.isLeaf {
-			iterator.collectItems(tree.nodes[item.value], lower, upper, limit)
-			continue
-		}
-		if iterator.chunk == nil {
-			iterator.chunk = make([]Item, 0, firstChunkLength)
-		}
-		iterator.chunk = append(iterator.chunk, Item{tree.getKey(item), unpackEntry(item.value)})
-	}
+	return true
 }

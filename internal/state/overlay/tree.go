@@ -1,28 +1,15 @@
 // Package overlay implements the in-memory ordered map that holds one index's changes between two
 // sync points.
 //
-// It is an insert-only B+ tree whose nodes contain no pointers, so the garbage collector does not
-// scan them, and whose slots embed the first 16 bytes of each key, so most comparisons touch no
-// other memory.
+// It is an insert-only B+ tree with one writer and lock-free readers. An insertion fills an unused slot
+// and publishes it with one atomic store. A split builds new nodes and leaves the full one unchanged for
+// the readers that are in it. Leaves contain no pointers, so the garbage collector does not scan them,
+// and slots embed short keys and the prefixes of long ones, so most comparisons touch no other memory.
 package overlay
 
-import (
-	"bytes"
-	"encoding/binary"
-	"math/bits"
-	"sort"
-	"sync"
-)
+import "sync/atomic"
 
 const (
-	nodeCapacity = 31 // Makes a node fit the allocator's 1 KiB size class.
-	nodeBytes    = 1024
-	prefixLength = 16
-	lengthBits   = 24
-
-	// MaxKeyLength is the length of the longest key that a Tree accepts.
-	MaxKeyLength = 1<<lengthBits - 1
-
 	deadFlag  = 1
 	newFlag   = 2
 	flagCount = 2
@@ -60,168 +47,119 @@ func unpackEntry(value uint64) Entry {
 	return Entry{Version: value >> flagCount, IsDead: value&deadFlag != 0, IsNew: value&newFlag != 0}
 }
 
-type slot struct {
-	high, low   uint64 // The key's first prefixLength bytes, zero-padded, big-endian.
-	keyLocation uint64 // Offset in Tree.keys << lengthBits | length.
-	value       uint64 // A packed Entry in a leaf, otherwise the index of a child node.
-}
-
-// node is a leaf or an interior node. An interior slot holds the smallest key of its child; the key
-// of slot 0 is ignored.
-type node struct {
-	count  int
-	isLeaf bool
-	slots  [nodeCapacity]slot
-}
-
-type searchKey struct {
-	high, low uint64
-	key       []byte
-}
-
-func newSearchKey(key []byte) searchKey {
-	var prefix [prefixLength]byte
-	copy(prefix[:], key)
-	return searchKey{binary.BigEndian.Uint64(prefix[:8]), binary.BigEndian.Uint64(prefix[8:]), key}
-}
-
-// Tree is safe for concurrent use. The zero value is empty, and a nil *Tree reads as empty.
+// Tree allows one goroutine to call Put while any number of others read. The zero value is empty, and a
+// nil *Tree reads as empty.
 type Tree struct {
-	mutex sync.RWMutex
-	nodes []*node
-	root  uint64
-	keys  []byte
+	root  atomic.Pointer[branch]
+	arena keyArena
+	// byteCount is the size of the reachable nodes and keys. It belongs to the writer.
+	byteCount int
 }
 
-func (tree *Tree) getKey(item *slot) []byte {
-	start := item.keyLocation >> lengthBits
-	end := start + item.keyLocation&MaxKeyLength
-	return tree.keys[start:end:end]
-}
-
-// searchSlots returns the index of the first slot at or after begin whose key is not below target.
-//
-// It counts the smaller prefixes without branching. The loads of a linear scan are independent, so a
-// node that is not in the CPU cache costs one memory latency, where a binary search costs four.
-func (tree *Tree) searchSlots(current *node, begin int, target *searchKey) (index int, isEqual bool) {
-	slots, high, low := current.slots[begin:current.count], target.high, target.low
-	var belowCount uint64
-	for offset := range slots {
-		_, borrow := bits.Sub64(slots[offset].low, low, 0)
-		_, borrow = bits.Sub64(slots[offset].high, high, borrow)
-		belowCount += borrow
+func (tree *Tree) loadRoot() *branch {
+	if tree == nil {
+		return nil
 	}
-	index = begin + int(belowCount)
-	if index == current.count || current.slots[index].high != high || current.slots[index].low != low {
-		return index, false
-	}
-	if len(target.key) <= prefixLength && len(target.key) == int(current.slots[index].keyLocation&MaxKeyLength) {
-		return index, true
-	}
-	offset, isEqual := sort.Find(current.count-index, func(offset int) int {
-		item := &current.slots[index+offset]
-		if item.high != high || item.low != low {
-			return -1
-		}
-		return bytes.Compare(target.key, tree.getKey(item))
-	})
-	return index + offset, isEqual
-}
-
-// findChild returns the slot of the child that covers target.
-func (tree *Tree) findChild(current *node, target *searchKey) int {
-	index, isEqual := tree.searchSlots(current, 1, target)
-	if isEqual {
-		return index
-	}
-	return index - 1
+	return tree.root.Load()
 }
 
 // Get returns the entry of key.
 func (tree *Tree) Get(key []byte) (entry Entry, found bool) {
-	if tree == nil {
+	current := child{branch: tree.loadRoot()}
+	if current.branch == nil {
 		return Entry{}, false
 	}
 	target := newSearchKey(key)
-	tree.mutex.RLock()
-	defer tree.mutex.RUnlock()
-	if len(tree.nodes) == 0 {
-		return Entry{}, false
+	for current.leaf == nil {
+		current, _, _ = current.branch.findChild(&target, false, &tree.arena)
 	}
-	current := tree.nodes[tree.root]
-	for !current.isLeaf {
-		current = tree.nodes[current.slots[tree.findChild(current, &target)].value]
-	}
-	if index, found := tree.searchSlots(current, 0, &target); found {
-		return unpackEntry(current.slots[index].value), true
+	order := current.leaf.loadOrder()
+	if rank, found := current.leaf.findRank(order, &target, &tree.arena); found {
+		return unpackEntry(atomic.LoadUint64(&current.leaf.values[order.getSlot(rank)])), true
 	}
 	return Entry{}, false
 }
 
 // Put sets the entry of key, which it copies, and returns the number of bytes by which the tree grew.
-// The length of key must not exceed MaxKeyLength.
 func (tree *Tree) Put(key []byte, entry Entry) (addedBytes int) {
-	target := newSearchKey(key)
-	tree.mutex.Lock()
-	defer tree.mutex.Unlock()
-	oldSize := len(tree.nodes)*nodeBytes + len(tree.keys)
-	if len(tree.nodes) == 0 {
-		tree.addNode(&node{isLeaf: true})
+	target, root, oldByteCount := newSearchKey(key), tree.root.Load(), tree.byteCount
+	if root == nil {
+		root = new(branch)
+		root.storeChild(firstChildSlot, child{leaf: new(leaf)})
+		tree.byteCount += branchBytes + leafBytes
+		tree.root.Store(root)
 	}
-	if sibling, isSplit := tree.insertKey(tree.nodes[tree.root], &target, packEntry(entry)); isSplit {
-		tree.root = tree.addNode(&node{count: 2, slots: [nodeCapacity]slot{{value: tree.root}, sibling}})
+	var halves split
+	if tree.insertIntoBranch(root, &target, packEntry(entry), &halves) {
+		root = new(branch)
+		root.replaceChild(0, &halves)
+		tree.byteCount += branchBytes
+		tree.root.Store(root)
 	}
-	return len(tree.nodes)*nodeBytes + len(tree.keys) - oldSize
+	return tree.byteCount - oldByteCount
 }
 
-func (tree *Tree) addNode(added *node) uint64 {
-	tree.nodes = append(tree.nodes, added)
-	return uint64(len(tree.nodes) - 1)
-}
-
-// insertKey returns the parent's slot for a new right sibling if current had to be split.
-func (tree *Tree) insertKey(current *node, target *searchKey, value uint64) (sibling slot, isSplit bool) {
-	if !current.isLeaf {
-		index := tree.findChild(current, target)
-		if child, isSplit := tree.insertKey(tree.nodes[current.slots[index].value], target, value); isSplit {
-			return tree.insertSlot(current, index+1, child)
-		}
-		return slot{}, false
-	}
-	index, found := tree.searchSlots(current, 0, target)
-	if found {
-		item := &current.slots[index]
-		item.value = value&^newFlag | item.value&newFlag
-		return slot{}, false
-	}
-	location := uint64(len(tree.keys))<<lengthBits | uint64(len(target.key))
-	if required := len(tree.keys) + len(target.key); required > cap(tree.keys) {
-		// Doubling copies less than the built-in growth factor of 1.25.
-		tree.keys = append(make([]byte, 0, 2*required), tree.keys...)
-	}
-	tree.keys = append(tree.keys, target.key...)
-	return tree.insertSlot(current, index, slot{target.high, target.low, location, value})
-}
-
-func (tree *Tree) insertSlot(current *node, index int, item slot) (sibling slot, isSplit bool) {
-	if current.count < nodeCapacity {
-		copy(current.slots[index+1:], current.slots[index:current.count])
-		current.slots[index] = item
-		current.count++
-		return slot{}, false
-	}
-	// Splitting near the insertion point leaves almost full nodes behind ascending keys. The upper
-	// limit keeps descending keys from getting a node each.
-	splitIndex := min(max(index, nodeCapacity/2), nodeCapacity-4)
-	right := &node{isLeaf: current.isLeaf}
-	right.count = copy(right.slots[:], current.slots[splitIndex:])
-	current.count = splitIndex
-	if index > splitIndex {
-		tree.insertSlot(right, index-splitIndex, item)
+// insertIntoBranch sets halves if current had to be split.
+func (tree *Tree) insertIntoBranch(current *branch, target *searchKey, value uint64, halves *split) (isSplit bool) {
+	next, order, rank := current.findChild(target, false, &tree.arena)
+	if next.leaf != nil {
+		isSplit = tree.insertIntoLeaf(next.leaf, target, value, halves)
 	} else {
-		tree.insertSlot(current, index, item)
+		isSplit = tree.insertIntoBranch(next.branch, target, value, halves)
 	}
-	sibling = right.slots[0]
-	sibling.value = tree.addNode(right)
-	return sibling, true
+	if !isSplit {
+		return false
+	}
+	if order.countSlots() < nodeCapacity {
+		current.replaceChild(rank, halves)
+		return false
+	}
+	splitRank := chooseSplitRank(rank)
+	left, right := current.copyRanks(0, splitRank), current.copyRanks(splitRank+1, nodeCapacity)
+	if rank <= splitRank {
+		left.replaceChild(rank, halves)
+	} else {
+		right.replaceChild(rank-splitRank-1, halves)
+	}
+	*halves = split{child{branch: left}, child{branch: right}, current.keys[order.getSlot(splitRank)]}
+	tree.byteCount += branchBytes
+	return true
+}
+
+// chooseSplitRank splits near the insertion point, which leaves almost full nodes behind ascending keys.
+func chooseSplitRank(insertedRank int) int {
+	return min(max(insertedRank, nodeCapacity/2), nodeCapacity-3)
+}
+
+// insertIntoLeaf sets halves if current had to be split.
+func (tree *Tree) insertIntoLeaf(current *leaf, target *searchKey, value uint64, halves *split) (isSplit bool) {
+	order := current.loadOrder()
+	rank, found := current.findRank(order, target, &tree.arena)
+	if found {
+		stored := &current.values[order.getSlot(rank)]
+		atomic.StoreUint64(stored, value&^newFlag|*stored&newFlag)
+		return false
+	}
+	if isSplit = order.countSlots() == nodeCapacity; isSplit {
+		// After its last key, the full leaf loses nothing and so can remain the left half.
+		left, splitRank := current, nodeCapacity
+		if rank < nodeCapacity {
+			splitRank = chooseSplitRank(rank)
+			left = current.copyRanks(0, splitRank)
+		}
+		right := current.copyRanks(splitRank, nodeCapacity)
+		*halves = split{child{leaf: left}, child{leaf: right}, current.keys[order.getSlot(splitRank-1)]}
+		if current = left; rank >= splitRank {
+			current, rank = right, rank-splitRank
+		}
+		order = current.loadOrder()
+		tree.byteCount += leafBytes
+	}
+	if len(target.key) > maxInlineLength {
+		tree.byteCount += len(target.key)
+	}
+	key := tree.arena.storeKey(target.key)
+	current.values[order.countSlots()] = value
+	current.insertKey(order, rank, &key)
+	return isSplit
 }

@@ -1,0 +1,13 @@
+// Package cpucache issues CPU prefetch instructions, so that the cache misses of independent lookups
+// overlap. A prefetch never faults and has no effect on the program's results.
+package cpucache
+
+import "unsafe"
+
+// PrefetchValue starts loading *value into the CPU cache.
+func PrefetchValue[T any](value *T) { prefetchRange(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
+
+// PrefetchBytes starts loading data into the CPU cache.
+func PrefetchBytes(data []byte) {
+	prefetchRange(unsafe.Pointer(unsafe.SliceData(data)), uintptr(len(data)))
+}
