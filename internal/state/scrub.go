@@ -1,7 +1,9 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/state/recordlog"
 	"github.com/vinterhall/vinterdb/proof"
@@ -11,49 +13,77 @@ import (
 
 // ScrubHooks connects Scrub to its caller. An error from a hook ends the scrub.
 type ScrubHooks struct {
-	// Throttle is called after each small step, and may sleep.
-	Throttle func() error
+	// Throttle is called after each small step, and may sleep. If it calls saveCursor, a Scrub that
+	// follows an interruption, also in another process, resumes at this step.
+	Throttle func(saveCursor func() error) error
 	// Repair is called for damaged versions, which are not served from then on. If it returns nil,
 	// they are checked again.
 	Repair func(*DamageError) error
 }
 
+type scrubPass struct {
+	store  *Store
+	hooks  ScrubHooks
+	cursor scrubCursor
+}
+
 // Scrub checks everything up to the last sync point, while the store stays in use. It rehashes every
-// version and result, which detects edits that left a valid checksum, and compares the indexes with the rows.
+// version and result, which detects edits that left a valid checksum, and compares the indexes with the
+// rows. If an interrupted pass has saved its cursor, Scrub completes that pass instead.
 func (store *Store) Scrub(hooks ScrubHooks) error {
 	manifests, err := store.readManifests()
 	if err != nil {
 		return err
 	}
 	store.files.ReopenFiles()
+	pass := &scrubPass{store, hooks, store.loadScrubCursor()}
 	var summaries []proof.TableSummary
 	for _, manifest := range manifests.tables {
-		if err := store.Snapshot().getCounts(manifest.id).table.scrubLog(manifest.extent, hooks); err != nil {
+		if err := pass.runStep(scrubPhaseVersions, manifest.id, func() error { return pass.scrubVersions(manifest.extent) }); err != nil {
 			return err
 		}
 		summaries = append(summaries, proof.TableSummary{
 			Table: manifest.id, VersionCount: manifest.extent.RecordCount(), VersionRoot: manifest.extent.Frontier.Root(), BitmapRoot: manifest.bitmapRoot,
 		})
 	}
-	if err := store.scrubResults(manifests.resultExtent, proof.ComputeStateDigest(summaries), hooks); err != nil {
+	scrubResults := func() error { return pass.scrubResults(manifests.resultExtent, proof.ComputeStateDigest(summaries)) }
+	if err := pass.runStep(scrubPhaseResults, 0, scrubResults); err != nil {
 		return err
 	}
 	for _, manifest := range manifests.tables {
-		if err := store.Snapshot().scrubIndexes(manifest.id, hooks); err != nil {
+		if err := pass.runStep(scrubPhaseIndexes, manifest.id, pass.scrubIndexes); err != nil {
 			return err
 		}
 	}
-	return nil
+	return store.removeScrubCursor()
 }
 
-func (target *tableStore) scrubLog(extent recordlog.Extent, hooks ScrubHooks) error {
-	for scrubber := target.log.NewScrubber(extent); ; {
+// runStep calls check with the cursor in the given step, unless the cursor is past it.
+func (pass *scrubPass) runStep(phase scrubPhase, id table.ID, check func() error) error {
+	order := cmp.Or(cmp.Compare(pass.cursor.phase, phase), cmp.Compare(pass.cursor.table, id))
+	if order > 0 {
+		return nil
+	}
+	if order < 0 {
+		pass.cursor = scrubCursor{phase: phase, table: id}
+	}
+	return check()
+}
+
+func (pass *scrubPass) throttleLog(scrubber *recordlog.Scrubber) error {
+	pass.cursor.checked = scrubber.GetChecked()
+	return pass.hooks.Throttle(pass.saveCursor)
+}
+
+func (pass *scrubPass) scrubVersions(extent recordlog.Extent) error {
+	target := pass.store.Snapshot().getCounts(pass.cursor.table).table
+	for scrubber := target.log.NewScrubber(pass.cursor.checked, extent); ; {
 		isDone, err := scrubber.CheckNextGroup()
 		if damage := target.convertDamage(err); damage != nil {
-			err = hooks.Repair(damage)
+			err = pass.hooks.Repair(damage)
 		}
 		if err == nil {
-			err = hooks.Throttle()
+			err = pass.throttleLog(scrubber)
 		}
 		if isDone || err != nil {
 			return err
@@ -62,30 +92,31 @@ func (target *tableStore) scrubLog(extent recordlog.Extent, hooks ScrubHooks) er
 }
 
 // scrubResults checks the result leaves against the result root, and each record against its leaf.
-func (store *Store) scrubResults(extent recordlog.Extent, finalDigest proof.Hash, hooks ScrubHooks) error {
-	scrubber, lastHeight := store.results.NewScrubber(extent), proof.Height(extent.RecordCount())
+func (pass *scrubPass) scrubResults(extent recordlog.Extent, finalDigest proof.Hash) error {
+	store, lastHeight := pass.store, proof.Height(extent.RecordCount())
+	scrubber := store.results.NewScrubber(pass.cursor.checked, extent)
+	checked := scrubber.GetChecked()
+	height := proof.Height(checked.RecordCount())
+	summaries, err := store.ReadTables(height)
 	var tables digestTree
-	for height := proof.Height(1); height <= lastHeight; height++ {
-		if (height-1)%recordlog.GroupLength == 0 {
-			if _, err := scrubber.CheckNextGroup(); err != nil {
-				return err
-			}
-			if err := hooks.Throttle(); err != nil {
-				return err
+	for index := range summaries {
+		tables.setTable(&summaries[index])
+	}
+	for isDone := false; !isDone && err == nil; {
+		isDone, err = scrubber.CheckNextGroup()
+		for groupEnd := min(height+recordlog.GroupLength, lastHeight); height < groupEnd && err == nil; height++ {
+			var record resultRecord
+			if record, err = store.readResultRecord(height + 1); err == nil {
+				err = wrapResultError(height+1, record.compareWithLeaf(&tables))
 			}
 		}
-		record, err := store.readResultRecord(height)
-		if err != nil {
-			return err
-		}
-		if err := record.compareWithLeaf(&tables); err != nil {
-			return wrapResultError(height, err)
+		if err == nil {
+			err = pass.throttleLog(scrubber)
 		}
 	}
-	if expected := tables.computeDigest(); expected != finalDigest {
+	if expected := tables.computeDigest(); err == nil && expected != finalDigest {
 		return wrapResultError(lastHeight, fmt.Errorf("expected state digest %s, the stored tables have %s", expected, finalDigest))
 	}
-	_, err := scrubber.CheckNextGroup()
 	return err
 }
 
@@ -104,27 +135,36 @@ func (record *resultRecord) compareWithLeaf(tables *digestTree) error {
 }
 
 // scrubIndexes checks that each index has one entry per row. It holds no iterator while it is throttled.
-func (snapshot *Snapshot) scrubIndexes(id table.ID, hooks ScrubHooks) error {
-	schema := snapshot.catalog.GetSchema(id)
-	indexes := []*table.Index{{ID: table.PrimaryIndex}}
-	if schema != nil {
-		indexes = schema.ListIndexes()
+func (pass *scrubPass) scrubIndexes() (err error) {
+	cursor, snapshot := &pass.cursor, pass.store.Snapshot()
+	if cursor.height == 0 || cursor.height > snapshot.Height() { // A crash can lose the cursor's height.
+		*cursor = scrubCursor{phase: cursor.phase, table: cursor.table, height: snapshot.Height()}
+	} else if snapshot, err = pass.store.SnapshotAt(cursor.height); err != nil {
+		return err
 	}
-	for _, index := range indexes {
-		var entryCount uint64
-		for bounds := (Range{Index: index.ID, Lower: []byte{}}); bounds.Lower != nil; {
-			checkedCount, nextKey, err := snapshot.Scan(id, bounds).scrubEntries()
-			if err == nil {
-				err = hooks.Throttle()
+	indexIDs := []table.IndexID{table.PrimaryIndex}
+	if schema := snapshot.catalog.GetSchema(cursor.table); schema != nil {
+		for _, index := range schema.Indexes {
+			indexIDs = append(indexIDs, index.ID)
+		}
+	}
+	slices.Sort(indexIDs)
+	firstOrdinal, _ := slices.BinarySearch(indexIDs, cursor.index)
+	for _, cursor.index = range indexIDs[firstOrdinal:] {
+		for isDone := false; !isDone; isDone = cursor.nextKey == nil {
+			if err := pass.hooks.Throttle(pass.saveCursor); err != nil {
+				return err
 			}
+			checkedCount, nextKey, err := snapshot.Scan(cursor.table, Range{Index: cursor.index, Lower: cursor.nextKey}).scrubEntries()
 			if err != nil {
 				return err
 			}
-			entryCount, bounds.Lower = entryCount+checkedCount, nextKey
+			cursor.entryCount, cursor.nextKey = cursor.entryCount+checkedCount, nextKey
 		}
-		if expected := snapshot.RowCount(id); expected != entryCount {
-			return fmt.Errorf("%w: table=%d index=%d: expected %d entries, actual %d", ErrCorrupt, id, index.ID, expected, entryCount)
+		if expected := snapshot.RowCount(cursor.table); expected != cursor.entryCount {
+			return fmt.Errorf("%w: table=%d index=%d: expected %d entries, actual %d", ErrCorrupt, cursor.table, cursor.index, expected, cursor.entryCount)
 		}
+		cursor.entryCount = 0
 	}
 	return nil
 }

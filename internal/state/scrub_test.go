@@ -1,9 +1,11 @@
 package state_test
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"io/fs"
 	"strings"
 	"testing"
 
@@ -39,7 +41,7 @@ func scrubStore(store *state.Store, repair func(*state.DamageError) error) error
 	if repair == nil {
 		repair = func(damage *state.DamageError) error { return damage }
 	}
-	return store.Scrub(state.ScrubHooks{Throttle: func() error { return nil }, Repair: repair})
+	return store.Scrub(state.ScrubHooks{Throttle: func(func() error) error { return nil }, Repair: repair})
 }
 
 // editRecordAndChecksum changes the last byte of one record as a deliberate editor would.
@@ -151,6 +153,79 @@ func TestScrubFindsNothingInAStoreUnderLoad(t *testing.T) {
 		require.NoError(t, peer.store.Sync())
 	}
 	require.NoError(t, scrubs.Wait())
+}
+
+// scrubWithRestarts runs one pass, in which applyBatch and a restart follow every third step.
+func scrubWithRestarts(t *testing.T, disk vfs.FS, applyBatch func(*state.Store)) (restartCount int, err error) {
+	errInterrupted := errors.New("interrupted")
+	for ; ; restartCount++ {
+		require.Less(t, restartCount, 500, "the pass does not advance")
+		store, stepCount := statetest.Open(t, disk), 0
+		err = store.Scrub(state.ScrubHooks{
+			Repair: func(damage *state.DamageError) error { return damage },
+			Throttle: func(saveCursor func() error) error {
+				if stepCount++; stepCount < 3 {
+					return nil
+				}
+				require.NoError(t, saveCursor())
+				return errInterrupted
+			},
+		})
+		if !errors.Is(err, errInterrupted) {
+			return restartCount, err
+		}
+		applyBatch(store)
+		require.NoError(t, store.Close())
+	}
+}
+
+func TestScrubResumesAfterRestarts(t *testing.T) {
+	peer := newIntactPeer(t)
+	disk := peer.copyDisk()
+	restartCount, err := scrubWithRestarts(t, disk, func(store *state.Store) { peer.model.ApplyBatches(store, 1) })
+	require.NoError(t, err)
+	require.Greater(t, restartCount, 10)
+	_, err = disk.Stat("state/scrub")
+	require.ErrorIs(t, err, fs.ErrNotExist, "the next pass must start at the beginning")
+
+	for _, path := range []string{statetest.GetLogPath(testTableID, "records"), "state/logs/results.records"} {
+		disk := peer.copyDisk()
+		statetest.EditFile(t, disk, path, editRecordAndChecksum)
+		restartCount, err := scrubWithRestarts(t, disk, func(*state.Store) {})
+		require.ErrorIs(t, err, state.ErrCorrupt, path)
+		require.Positive(t, restartCount, path)
+	}
+}
+
+func TestScrubResumesInsideAnIndexThatChanges(t *testing.T) {
+	const rowCount = 1000
+	schema, disk := statetest.NewSchema(t, testTableID), vfs.NewMem()
+	store := statetest.Open(t, disk)
+	var writes []state.Write
+	for key := range rowCount {
+		writes = append(writes, statetest.NewWrite(schema, 2*key, key, nil))
+	}
+	commitWrites(t, store, createTable(t, store), writes...)
+	require.NoError(t, store.Close())
+	nextKey := 1
+	_, err := scrubWithRestarts(t, disk, func(store *state.Store) {
+		commitWrites(t, store, schema, statetest.NewWrite(schema, nextKey, 0, nil), statetest.NewWrite(schema, nextKey-1, rowCount, nil))
+		nextKey += 2
+	})
+	require.NoError(t, err)
+}
+
+// FuzzScrubCursor checks that a damaged cursor file restarts the pass instead of failing it.
+func FuzzScrubCursor(f *testing.F) {
+	peer := newIntactPeer(f)
+	errSaved := errors.New("saved")
+	require.ErrorIs(f, peer.store.Scrub(state.ScrubHooks{Throttle: func(saveCursor func() error) error { return cmp.Or(saveCursor(), errSaved) }}), errSaved)
+	f.Add(uint(45), byte(1))
+	f.Fuzz(func(t *testing.T, offset uint, difference byte) {
+		disk := peer.copyDisk()
+		statetest.EditFile(t, disk, "state/scrub", func(content []byte) []byte { content[offset%uint(len(content))] ^= difference; return content })
+		require.NoError(t, scrubStore(statetest.Open(t, disk), nil))
+	})
 }
 
 // FuzzRepair changes one byte of a patch. The versions must be the original ones afterwards.

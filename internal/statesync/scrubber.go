@@ -15,11 +15,25 @@ const (
 	defaultPassInterval = time.Minute
 	// maxFirstPassDelay makes an edit of a stopped node's files show soon after its start.
 	maxFirstPassDelay = 2 * time.Second
-	// A pass works for workSlice and then sleeps sleepFactor times as long, which uses 2% of a core.
-	workSlice        = 10 * time.Millisecond
-	sleepFactor      = 49
-	repairRetryDelay = time.Second
+	// A pass alternates between working for workSlice and sleeping.
+	workSlice          = 10 * time.Millisecond
+	cursorSaveInterval = time.Minute
+	repairRetryDelay   = time.Second
 )
+
+// chooseSleep returns the pause after each workSlice with which a pass over the state takes about a
+// week, as long as it then works between 2% and a third of the time.
+func chooseSleep(versionCount, rowCount uint64) time.Duration {
+	const (
+		targetPassDuration = 7 * 24 * time.Hour
+		minShare, maxShare = 0.02, 1.0 / 3
+		// Versions are read sequentially, but the index entries of a row mostly wait for random reads.
+		workPerVersion, workPerRow = time.Microsecond, 100 * time.Microsecond
+	)
+	work := float64(versionCount)*float64(workPerVersion) + float64(rowCount)*float64(workPerRow)
+	share := min(max(work/float64(targetPassDuration), minShare), maxShare)
+	return time.Duration(float64(workSlice)/share) - workSlice
+}
 
 // Scrubber checks a store in the background, and repairs the damage that it or any read finds.
 type Scrubber struct {
@@ -47,14 +61,23 @@ func (scrubber Scrubber) Run(ctx context.Context) error {
 }
 
 func (scrubber Scrubber) runPass(ctx context.Context) error {
-	sliceStart := time.Now()
+	var versionCount, rowCount uint64
+	snapshot := scrubber.Store.Snapshot()
+	for _, id := range snapshot.ListTableIDs() {
+		versionCount, rowCount = versionCount+snapshot.VersionCount(id), rowCount+snapshot.RowCount(id)
+	}
+	sleep, sliceStart, cursorSavedAt := chooseSleep(versionCount, rowCount), time.Now(), time.Now()
 	return scrubber.Store.Scrub(state.ScrubHooks{
 		Repair: func(damage *state.DamageError) error { return scrubber.repairDamage(ctx, damage) },
-		Throttle: func() (err error) {
-			if time.Since(sliceStart) >= workSlice {
-				err = scrubber.repairReportedDamage(ctx, sleepFactor*workSlice)
-				sliceStart = time.Now()
+		Throttle: func(saveCursor func() error) (err error) {
+			if time.Since(sliceStart) < workSlice {
+				return nil
 			}
+			if time.Since(cursorSavedAt) >= cursorSaveInterval {
+				err, cursorSavedAt = saveCursor(), time.Now()
+			}
+			err = cmp.Or(err, scrubber.repairReportedDamage(ctx, sleep))
+			sliceStart = time.Now()
 			return err
 		},
 	})

@@ -12,23 +12,30 @@ import (
 // with which a scrub locates damage, and the unit of repair.
 const GroupLength = 1 << lowestStoredLevel
 
-// Scrubber re-encodes a log's records from the start and compares the result with its three files,
-// bypassing the cache.
+// Scrubber re-encodes a log's records and compares the result with its three files, bypassing the cache.
 type Scrubber struct {
 	log                    *Log
-	end                    Extent
+	checked, end           Extent
 	encoder                encoder
 	records, offsets, tree appendfile.Reader
 }
 
-// NewScrubber returns a scrubber of the records within end, which must be flushed.
-func (log *Log) NewScrubber(end Extent) *Scrubber {
-	scrubber := &Scrubber{log: log, end: end}
-	scrubber.restartAt(Extent{})
+// NewScrubber returns a scrubber of the records within end, which must be flushed. It skips checked, a
+// result of GetChecked, unless that exceeds end.
+func (log *Log) NewScrubber(checked, end Extent) *Scrubber {
+	if checked.RecordCount() > end.RecordCount() {
+		checked = Extent{}
+	}
+	scrubber := &Scrubber{log: log, checked: checked, end: end}
+	scrubber.restartGroup()
 	return scrubber
 }
 
-func (scrubber *Scrubber) restartAt(start Extent) {
+// GetChecked returns the whole groups that have been checked. The caller must not modify it.
+func (scrubber *Scrubber) GetChecked() Extent { return scrubber.checked }
+
+func (scrubber *Scrubber) restartGroup() {
+	start := scrubber.checked.clone()
 	scrubber.encoder.extent = start
 	scrubber.records = scrubber.log.records.NewUncachedReader(start.RecordBytes)
 	scrubber.offsets = scrubber.log.offsets.NewUncachedReader(computeOffsetBytes(start.RecordCount()))
@@ -46,12 +53,18 @@ func (scrubber *Scrubber) CheckNextGroup() (isDone bool, err error) {
 		}
 		return true, nil
 	}
-	start := Extent{RecordBytes: checked.RecordBytes, Frontier: checked.Frontier.Clone()}
+	firstIndex := checked.RecordCount()
 	if err = scrubber.compareGroup(); errors.Is(err, appendfile.ErrCorrupt) {
-		scrubber.restartAt(start)
-		scrubber.log.damagedGroupEnd.Store(start.RecordCount() + GroupLength)
+		scrubber.restartGroup()
+		scrubber.log.damagedGroupEnd.Store(firstIndex + GroupLength)
+	} else if err == nil && checked.RecordCount()%GroupLength == 0 {
+		scrubber.checked = checked.clone()
 	}
-	return false, scrubber.log.wrapError(start.RecordCount(), err)
+	return false, scrubber.log.wrapError(firstIndex, err)
+}
+
+func (extent *Extent) clone() Extent {
+	return Extent{RecordBytes: extent.RecordBytes, Frontier: extent.Frontier.Clone()}
 }
 
 func (scrubber *Scrubber) compareGroup() error {
