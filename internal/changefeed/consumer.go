@@ -1,8 +1,8 @@
 package changefeed
 
 import (
+	"bufio"
 	"context"
-	"encoding/json"
 	"errors"
 	"net/http"
 	"net/url"
@@ -26,8 +26,8 @@ type Consumer struct {
 	Cursor string
 	// IsFollowing makes Run wait for new changes instead of returning at the current height.
 	IsFollowing bool
-	// HandleEvent receives each change once, and progress events. Its error ends Run.
-	HandleEvent func(Event) error
+	// HandleEvent receives each change once, and progress events, as a line of JSON. Its error ends Run.
+	HandleEvent func(operation Operation, line []byte) error
 	// ReportFailure receives the reason for each move to another node.
 	ReportFailure func(error)
 }
@@ -58,13 +58,17 @@ func (consumer *Consumer) readStream(ctx context.Context, client *apiclient.Clie
 		return !isRefusal || refusal.StatusCode >= http.StatusInternalServerError, err
 	}
 	defer stream.Close()
-	for decoder := json.NewDecoder(stream); ; silence.Reset(silenceTimeout) {
+	for lines := bufio.NewReaderSize(stream, 64<<10); ; silence.Reset(silenceTimeout) {
 		var event Event
-		if err := decoder.Decode(&event); err != nil {
+		line, err := lines.ReadBytes('\n')
+		if err == nil {
+			event, err = decodeEventHeader(line)
+		}
+		if err != nil {
 			return true, err
 		}
 		silence.Stop()
-		if err := consumer.HandleEvent(event); err != nil {
+		if err := consumer.HandleEvent(event.Operation, line); err != nil {
 			return false, err
 		}
 		consumer.Cursor = event.Cursor

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"strconv"
 
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -48,7 +49,11 @@ func (feed *Feed) formatCursor(c cursor) (string, error) {
 		checksum := sha256.Sum256(fmt.Appendf(batchHash[:], "%q", feed.names))
 		feed.checksum, feed.checksumHeight = fmt.Sprintf("%x", checksum[:6]), height
 	}
-	return fmt.Sprintf("%d-%d-%d-%s", cursorVersion, c.completedHeight, c.eventCount, feed.checksum), nil
+	text := make([]byte, 0, 64)
+	for _, number := range [...]uint64{cursorVersion, uint64(c.completedHeight), c.eventCount} {
+		text = append(strconv.AppendUint(text, number, 10), '-')
+	}
+	return string(append(text, feed.checksum...)), nil
 }
 
 func (feed *Feed) parseCursor(text string) (parsed cursor, err error) {

@@ -4,7 +4,6 @@ package changefeed
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,50 +11,13 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/ledger"
+	"github.com/vinterhall/vinterdb/internal/rowjson"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 const maxTables = 256
-
-// Operation is the kind of an Event.
-type Operation string
-
-// The operations.
-const (
-	OperationInsert Operation = "insert"
-	OperationUpdate Operation = "update"
-	OperationDelete Operation = "delete"
-	// OperationTruncate removes all rows, because the name now denotes another table or none. The rows
-	// that the other table already has follow as inserts.
-	OperationTruncate Operation = "truncate"
-	// OperationProgress changes nothing. It says that all events up to Height have been delivered.
-	OperationProgress Operation = "progress"
-)
-
-// Event is one line of the feed.
-type Event struct {
-	// Cursor resumes the feed after this event.
-	Cursor    string       `json:"cursor"`
-	Operation Operation    `json:"operation"`
-	Table     string       `json:"table,omitempty"`
-	Height    proof.Height `json:"height"`
-	Time      string       `json:"time,omitempty"`
-	// These fields are absent where a schema change, and not a write of the row, caused the event.
-	Position        proof.Position `json:"position,omitempty"`
-	Party           string         `json:"party,omitempty"`
-	User            string         `json:"user,omitempty"`
-	TransactionHash proof.Hash     `json:"transaction_hash,omitzero"`
-
-	// Old and New are objects that map column names to their text form, or to null.
-	Old json.RawMessage `json:"old,omitempty"`
-	New json.RawMessage `json:"new,omitempty"`
-	// Stale, on a progress event, says that the node is cut off or behind.
-	Stale bool `json:"stale,omitempty"`
-	// More, on a progress event, says that the node has already applied later heights.
-	More bool `json:"more,omitempty"`
-}
 
 // Feed is one subscription. It is not safe for concurrent use.
 type Feed struct {
@@ -68,7 +30,11 @@ type Feed struct {
 	batch                *proof.Batch // of the newest delivered event
 	checksum             string
 	checksumHeight       proof.Height
-	emit                 func(Event) error
+	emit                 func(*Event) error
+	// event is the newest one. The next event reuses its buffers, and the fields that it has in common.
+	event       Event
+	eventSchema *table.Schema
+	rows        rowjson.Formatter
 }
 
 // Open subscribes to tables, each named DATABASE.TABLE, from a cursor.
@@ -96,8 +62,8 @@ func findSchema(snapshot *state.Snapshot, name string) *table.Schema {
 }
 
 // ReadAvailable passes undelivered events to emit, up to the applied height or for about progressInterval,
-// and returns the progress event that follows them.
-func (feed *Feed) ReadAvailable(emit func(Event) error) (progress Event, err error) {
+// and returns the progress event that follows them. emit must neither modify nor retain its argument.
+func (feed *Feed) ReadAvailable(emit func(*Event) error) (progress Event, err error) {
 	feed.emit = emit
 	newest := feed.state.Snapshot()
 	for start := time.Now(); feed.delivered.completedHeight < newest.Height() && time.Since(start) < progressInterval; {
@@ -230,26 +196,48 @@ func (feed *Feed) generateEvent(operation Operation, schema *table.Schema, heigh
 	if feed.generated.completedHeight == feed.delivered.completedHeight && feed.generated.eventCount <= feed.delivered.eventCount {
 		return nil
 	}
+	event := &feed.event
 	if feed.batch == nil || feed.batch.Header.Height != height {
 		if feed.batch, err = feed.ledger.ReadBatch(height); err != nil {
 			return err
 		}
+		event.Height, event.Time = height, feed.batch.Header.Timestamp.String()
 	}
-	event := Event{Operation: operation, Table: schema.QualifiedName(), Height: height, Time: feed.batch.Header.Timestamp.String()}
-	if submissionIndex, transactionIndex, found := feed.batch.LocateTransaction(change.Position); found {
-		submission := &feed.batch.Submissions[submissionIndex]
-		transaction := &submission.Transactions[transactionIndex]
-		party, _ := feed.ledger.Membership().At(height).FindParty(transaction.Party)
-		event.Position, event.Party, event.User = change.Position, party.Name, transaction.User
-		event.TransactionHash = submission.TransactionHashes[transactionIndex]
+	if feed.eventSchema != schema {
+		feed.eventSchema, event.Table = schema, schema.QualifiedName()
+	}
+	if event.Operation = operation; event.Position != change.Position {
+		feed.describeTransaction(change.Position)
 	}
 	var oldErr, newErr error
-	event.Old, oldErr = formatRow(schema, change.OldRow)
-	event.New, newErr = formatRow(schema, change.Row)
+	event.Old, oldErr = feed.formatRow(event.Old, schema, change.OldRow)
+	event.New, newErr = feed.formatRow(event.New, schema, change.Row)
 	event.Cursor, err = feed.formatCursor(feed.generated)
 	if err = cmp.Or(err, oldErr, newErr); err != nil {
 		return err
 	}
 	feed.delivered = feed.generated
 	return feed.emit(event)
+}
+
+// describeTransaction sets the transaction fields of feed.event, or clears them if position is not in feed.batch.
+func (feed *Feed) describeTransaction(position proof.Position) {
+	event := &feed.event
+	submissionIndex, transactionIndex, found := feed.batch.LocateTransaction(position)
+	if !found {
+		event.Position, event.Party, event.User, event.TransactionHash = 0, "", "", proof.Hash{}
+		return
+	}
+	submission := &feed.batch.Submissions[submissionIndex]
+	transaction := &submission.Transactions[transactionIndex]
+	party, _ := feed.ledger.Membership().At(event.Height).FindParty(transaction.Party)
+	event.Position, event.Party, event.User, event.TransactionHash = position, party.Name, transaction.User, submission.TransactionHashes[transactionIndex]
+}
+
+// formatRow overwrites buffer, and leaves it empty for a nil row.
+func (feed *Feed) formatRow(buffer []byte, schema *table.Schema, row []byte) ([]byte, error) {
+	if row == nil {
+		return buffer[:0], nil
+	}
+	return feed.rows.AppendObject(buffer[:0], schema, row)
 }

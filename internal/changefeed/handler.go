@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -69,16 +68,18 @@ func NewHandler(replica Replica) http.Handler {
 func streamEvents(ctx context.Context, response http.ResponseWriter, replica Replica, feed *Feed, isFollowing bool) error {
 	response.Header().Set("Content-Type", "application/x-ndjson")
 	controller, buffered := http.NewResponseController(response), bufio.NewWriterSize(response, 64<<10)
-	encoder := json.NewEncoder(buffered)
+	var line []byte
 	var deadlineUpdateTime time.Time
-	writeEvent := func(event Event) error {
+	writeEvent := func(event *Event) error {
 		if time.Since(deadlineUpdateTime) > time.Second {
 			deadlineUpdateTime = time.Now()
 			if err := controller.SetWriteDeadline(deadlineUpdateTime.Add(writeTimeout)); err != nil {
 				return err
 			}
 		}
-		return encoder.Encode(&event)
+		line = event.appendLine(line[:0])
+		_, err := buffered.Write(line)
+		return err
 	}
 	for {
 		isStale := replica.BeginRead(ctx)
@@ -87,7 +88,7 @@ func streamEvents(ctx context.Context, response http.ResponseWriter, replica Rep
 			return err
 		}
 		progress.Stale = isStale
-		if err := errors.Join(writeEvent(progress), buffered.Flush(), controller.Flush(), ctx.Err()); err != nil || !isFollowing && !progress.More {
+		if err := errors.Join(writeEvent(&progress), buffered.Flush(), controller.Flush(), ctx.Err()); err != nil || !isFollowing && !progress.More {
 			return err
 		}
 		time.Sleep(flushInterval)

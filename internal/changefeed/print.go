@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"io"
 	"os"
@@ -35,18 +34,18 @@ func PrintChanges(ctx context.Context, consumer Consumer, output io.Writer, curs
 		}
 		return durable.WriteFile(vfs.Default, cursorPath, []byte(consumer.Cursor+"\n"))
 	}
-	encoder := json.NewEncoder(buffered)
 	hasEvents := false
-	consumer.HandleEvent = func(event Event) error {
+	consumer.HandleEvent = func(operation Operation, line []byte) error {
 		if hasEvents = true; time.Since(saveTime) > cursorSaveInterval {
 			if err := saveCursor(); err != nil {
 				return err
 			}
 		}
-		if event.Operation == OperationProgress {
+		if operation == OperationProgress {
 			return buffered.Flush()
 		}
-		return encoder.Encode(&event)
+		_, err := buffered.Write(line)
+		return err
 	}
 	err := consumer.Run(ctx)
 	if !hasEvents {

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"github.com/vinterhall/vinterdb/internal/audit"
 	"github.com/vinterhall/vinterdb/internal/cli"
+	"github.com/vinterhall/vinterdb/internal/rowjson"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/claim"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -125,9 +125,9 @@ func (report *Report) sortChanges() {
 
 func formatRow(schema *table.Schema, row claim.Row) Values {
 	values := Values{}
-	for ordinal, value := range row.Values {
-		if column := &schema.Columns[ordinal]; !value.IsNull() {
-			values[column.Name] = new(string(audit.AppendValue(nil, &column.Type, value)))
+	for column, text := range new(rowjson.Formatter).FormatFields(schema, row.Values) {
+		if text != nil {
+			values[column.Name] = new(string(text))
 		} else if !row.IsTombstone {
 			values[column.Name] = nil
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/rowjson"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/relation"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltype"
@@ -191,21 +192,20 @@ func (reader *versionReader) convertValue(value table.Value, storedType *table.T
 	return converted
 }
 
-// formatJSON returns a row as a JSON object, or nil for no row. Values are strings, so
-// that no client rounds a BIGINT or a DECIMAL. Binary strings are 0x and hexadecimal digits.
+// formatJSON returns a row as a JSON object, without a hidden key, or nil for no row.
 func formatJSON(schema *table.Schema, data []byte) (any, error) {
 	if data == nil {
 		return nil, nil
 	}
 	values, fields := make([]table.Value, len(schema.Columns)), map[string]any{}
 	err := schema.DecodeRow(values, data)
-	for ordinal, value := range values {
-		switch column := &schema.Columns[ordinal]; {
+	for column, text := range new(rowjson.Formatter).FormatFields(schema, values) {
+		switch {
 		case column.Hidden:
-		case value.IsNull():
+		case text == nil:
 			fields[column.Name] = nil
 		default:
-			fields[column.Name] = string(column.Type.AppendPrintableText(nil, value))
+			fields[column.Name] = string(text)
 		}
 	}
 	return types.JSONDocument{Val: fields}, err
