@@ -22,10 +22,15 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-var maxVersions = flag.Int64("max-versions", 100_000, "largest version count of BenchmarkProofScaling")
+var (
+	maxVersions   = flag.Int64("max-versions", 100_000, "largest version count of BenchmarkProofScaling")
+	batchVersions = flag.Int64("batch-versions", 1000, "versions per batch of BenchmarkProofScaling; 10000 loads faster")
+)
 
-// growingTable is one table with even IDs. Each batch adds 1,000 versions: 700 inserts and 300
-// updates, of which 100 go to row 0 until it has a million versions. An interval has 10 batches.
+const batchesPerInterval = 10
+
+// growingTable is one table with even IDs. Each batch has 300 updates, of which 100 go to row 0 until it
+// has a million versions. Its other versions are inserts.
 type growingTable struct {
 	*fixture
 	random                                  *rand.Rand
@@ -33,7 +38,8 @@ type growingTable struct {
 }
 
 func (grown *growingTable) appendBatch() {
-	const insertCount, updateCount, hotUpdateCount, versionsPerInterval, offersPerAsk = 700, 300, 100, 10_000, 10
+	const updateCount, hotUpdateCount, offersPerAsk = 300, 100, 10
+	insertCount, versionsPerInterval := *batchVersions-updateCount, *batchVersions*batchesPerInterval
 	schema, random := grown.GetOffersSchema(), grown.random
 	var transactions []proof.Transaction
 	addTransaction := func(writes ...txbody.Write) {
@@ -90,12 +96,13 @@ func (grown *growingTable) measureProofs(b *testing.B, name string, expectedRowC
 }
 
 func BenchmarkProofScaling(b *testing.B) {
+	require.GreaterOrEqual(b, *batchVersions, int64(1000), "-batch-versions")
 	verifier := audittest.New(b, audittest.Options{Genesis: prooftest.NewGenesis(40, 1, 5), Directory: b.TempDir(), CacheBytes: 1 << 30})
 	audittest.CreateOffers(verifier.Ledger)
 	grown := &growingTable{fixture: connectFixture(b, verifier), random: rand.New(rand.NewPCG(1, 0))}
 	pickHeight := func() proof.Height { return 3 + proof.Height(grown.random.Uint64N(uint64(grown.Store.Height()-2))) }
 	pickID := func() int { return int(2 * grown.random.Int64N(grown.rowCount)) }
-	for size := int64(10_000); size <= *maxVersions; size *= 10 {
+	for size := *batchVersions * batchesPerInterval; size <= *maxVersions; size *= 10 {
 		for grown.versionCount < size {
 			grown.appendBatch()
 		}
