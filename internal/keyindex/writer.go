@@ -12,15 +12,19 @@ import (
 	"github.com/vinterhall/vinterdb/proof/merkle"
 )
 
+// syncStepBytes bounds the unsynced part of a large run. One sync of gigabytes at the end of a merge
+// would delay the fsyncs of the ledger and of the countersignatures on the same disk.
+const syncStepBytes = 32 << 20
+
 // runWriter builds a run from sections and keys in ascending order, in O(log n) memory. It keeps its
-// first error and reports it from finish. The file is not synced until a manifest names it, so most
-// small runs are merged and deleted without ever reaching the disk.
+// first error and reports it from finish. A small file is not synced until a manifest names it, so most
+// runs are merged and deleted without ever reaching the disk.
 type runWriter struct {
 	run *run
 	// unwritten follows the first writtenBytes of the run.
-	unwritten    []byte
-	writtenBytes uint64
-	err          error
+	unwritten                 []byte
+	writtenBytes, syncedBytes uint64
+	err                       error
 
 	block      keyrun.BlockWriter
 	blockCount uint64
@@ -88,6 +92,9 @@ func (writer *runWriter) flush() {
 	}
 	writer.writtenBytes += uint64(len(writer.unwritten))
 	writer.unwritten = writer.unwritten[:0]
+	if writer.err == nil && writer.writtenBytes-writer.syncedBytes >= syncStepBytes {
+		writer.err, writer.syncedBytes = run.file.SyncData(), writer.writtenBytes
+	}
 }
 
 // finishSection ends the section that holds the entries added since the previous call.
