@@ -47,3 +47,8 @@ func (ledger *Ledger) SignSubmission(node proof.Node, transactions ...proof.Tran
 	submission.Sign(ledger.History.Latest(), signer.key)
 	return submission
 }
+
+// SkipToPosition gives the next transaction that position. The next batch then does not link to the last one.
+func (ledger *Ledger) SkipToPosition(position proof.Position) {
+	ledger.lastHeader.FirstPosition += position - ledger.lastHeader.NextPosition()
+}
