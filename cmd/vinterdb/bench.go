@@ -45,7 +45,10 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&options.ReceiptSampleSize, "receipt-sample", options.ReceiptSampleSize, "most receipts whose proofs are verified")
 	flags.BoolVar(&options.VerifyAllReceipts, "verify-all-receipts", false, "verify every receipt on arrival, not only a sample after the run")
 	flags.BoolVar(&options.AllowDownNodes, "allow-down-nodes", false, "check only the nodes that are reachable after the run")
+	isCoordinator := flags.Bool("coordinator", false, "let one --worker process for each replica node send the load")
+	workerNode := flags.String("worker", "", "send this replica node's share of the load of a --coordinator")
 	command.MarkFlagsMutuallyExclusive("data-dir", "dsn")
+	command.MarkFlagsMutuallyExclusive("coordinator", "worker", "dsn")
 
 	command.RunE = func(*cobra.Command, []string) error {
 		if !flags.Changed("seed") {
@@ -67,7 +70,15 @@ func newBenchCommand() *cobra.Command {
 			return err
 		}
 		debug.SetGCPercent(400) // The live heap is small, and collections would appear as server latency.
-		report, err := benchmark.Run(command.Context())
+		var report *bench.Report
+		switch {
+		case *isCoordinator:
+			report, err = benchmark.RunCoordinator(command.Context())
+		case flags.Changed("worker"):
+			report, err = benchmark.RunWorker(command.Context(), *workerNode)
+		default:
+			report, err = benchmark.Run(command.Context())
+		}
 		if err != nil {
 			return err
 		}

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vinterhall/vinterdb/internal/cli"
+	"github.com/vinterhall/vinterdb/internal/notify"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -28,10 +29,14 @@ type Benchmark struct {
 	progress      *cli.Progress
 	distributions *distributions
 
-	groupCount, runNumber int64
-	pools                 [stageCount]recentPool
-	model                 *model
-	receipts              *receiptLog // nil without a manifest
+	// share is nil unless this process is a worker.
+	share *workerShare
+
+	// The groups from firstGroup to groupCount were loaded for this run.
+	firstGroup, groupCount, runNumber int64
+	pools                             [stageCount]recentPool
+	model                             *model
+	receipts                          *receiptLog // nil without a manifest
 
 	schedule *schedule
 	recorder *recorder
@@ -65,7 +70,7 @@ func (b *Benchmark) Run(ctx context.Context) (*Report, error) {
 		return nil, fmt.Errorf("load data: %w", err)
 	}
 	clients := b.createClients()
-	usageSamples, err := b.runClients(ctx, clients)
+	usageSamples, err := b.runClients(ctx, clients, time.Time{})
 	if err != nil {
 		return nil, err
 	}
@@ -109,14 +114,18 @@ func (b *Benchmark) connectClients(ctx context.Context, clients []*client) error
 	return dials.Wait()
 }
 
-// runClients runs the schedule and returns the resource counters at each step boundary.
-func (b *Benchmark) runClients(ctx context.Context, clients []*client) ([]usageSample, error) {
+// runClients runs the schedule from startTime, or as soon as the clients have connected if that is later.
+// It returns the resource counters at each step boundary.
+func (b *Benchmark) runClients(ctx context.Context, clients []*client, startTime time.Time) ([]usageSample, error) {
 	defer func() {
 		for _, client := range clients {
 			client.disconnect()
 		}
 	}()
 	if err := b.connectClients(ctx, clients); err != nil {
+		return nil, err
+	}
+	if err := notify.Sleep(ctx, time.Until(startTime)); err != nil {
 		return nil, err
 	}
 	verifiers := b.target.listNodes(proof.RoleVerifier)
@@ -142,7 +151,9 @@ func (b *Benchmark) runClients(ctx context.Context, clients []*client) ([]usageS
 	}
 	var monitors sync.WaitGroup
 	for index, verifier := range verifiers {
-		monitors.Go(func() { b.measureLag(runContext, index, verifier, clientContext) })
+		if b.share == nil || verifier.Party == b.target.parties[b.share.partyIndex].name {
+			monitors.Go(func() { b.measureLag(runContext, index, verifier, clientContext) })
+		}
 	}
 	usageSamples := make([]usageSample, b.schedule.stepCount+1)
 	for step := range usageSamples {
@@ -151,7 +162,9 @@ func (b *Benchmark) runClients(ctx context.Context, clients []*client) ([]usageS
 			usageSamples[step] = b.sampleUsage(ctx)
 		})
 	}
-	monitors.Go(func() { b.printProgress(runContext) })
+	if len(clients) > 0 {
+		monitors.Go(func() { b.printProgress(runContext) })
+	}
 	if err := threads.Wait(); err != nil {
 		abortRun(err)
 	}
@@ -165,9 +178,12 @@ func (b *Benchmark) createArrivalProcesses() []*arrivalProcess {
 	processes := make([]*arrivalProcess, len(b.target.parties))
 	for index := range processes {
 		if len(b.options.Rates) > 0 {
+			share, stream := b.target.getTrafficShare(index), index
+			if b.share != nil {
+				share, stream = share/float64(len(b.target.parties[index].dsns)), b.share.nodeIndex
+			}
 			processes[index] = &arrivalProcess{
-				schedule: b.schedule, rates: b.options.Rates, share: b.target.getTrafficShare(index),
-				random: b.distributions.newGenerator(^uint64(index), "").random,
+				schedule: b.schedule, rates: b.options.Rates, share: share, random: b.distributions.newGenerator(^uint64(stream), "").random,
 			}
 		}
 	}
@@ -186,15 +202,19 @@ func (b *Benchmark) printProgress(ctx context.Context) {
 	}
 }
 
-// RunChecks compares the target with what the clients were told. Run calls it; calling it again
-// after a fault shows whether anything acknowledged was lost.
-func (b *Benchmark) RunChecks(ctx context.Context) Checks {
-	var checks Checks
+func (b *Benchmark) checkAnswers(checks *Checks) {
 	clientErr := b.clientErr
 	if clientErr == nil && b.recorder.lastCommit == b.schedule.warmup {
 		clientErr = errors.New("no transaction committed after the warm-up")
 	}
 	checks.addResult("answers", clientErr, "no invalid row, affected-row count or error")
+}
+
+// RunChecks compares the target with what the clients were told. Run calls it; calling it again
+// after a fault shows whether anything acknowledged was lost.
+func (b *Benchmark) RunChecks(ctx context.Context) Checks {
+	var checks Checks
+	b.checkAnswers(&checks)
 	dsns, err := b.waitForFinalOutcomes(ctx)
 	checks.addResult("convergence", err, "%d of %d SQL nodes are current", len(dsns), len(b.target.listDSNs()))
 	if err != nil {

@@ -68,33 +68,47 @@ func (b *Benchmark) loadData(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	b.firstGroup = b.groupCount + 1
 	if _, err := b.synchronizeReplicas(ctx); err != nil || b.options.Workload == HotPrices {
 		return err
 	}
-	firstGroup, requestedCount := b.groupCount+1, b.options.RowCount/rowsPerGroup
+	requestedCount := b.options.RowCount / rowsPerGroup
 	b.groupCount = max(requestedCount, b.groupCount+min(requestedCount, minimumNewGroupCount))
-	if err := b.loadGroups(ctx, firstGroup); err != nil {
+	if err := b.loadGroups(ctx, b.firstGroup); err != nil {
 		return err
 	}
+	b.fillPools(0, 1)
+	_, err = b.synchronizeReplicas(ctx)
+	return err
+}
+
+// fillPools adds the trades of every stride-th of the newest loaded groups, starting at offset.
+func (b *Benchmark) fillPools(offset, stride int64) {
 	g := b.distributions.newGenerator(0, "")
-	for group := max(firstGroup, b.groupCount-poolCapacity+1); group <= b.groupCount; group++ {
+	for group := max(b.firstGroup, b.groupCount-poolCapacity+1) + offset; group <= b.groupCount; group += stride {
 		for s := range stageCount {
 			b.pools[s].addID(g, getLoadedID(group, s))
 		}
 	}
-	_, err = b.synchronizeReplicas(ctx)
-	return err
+}
+
+// recreateTable replaces the table whose name starts definition.
+func recreateTable(conn *sqlclient.Conn, definition string) error {
+	name, _, _ := strings.Cut(definition, " ")
+	for _, query := range []string{"DROP TABLE IF EXISTS " + name, "CREATE TABLE " + definition} {
+		if _, err := conn.Exec(query); err != nil {
+			return fmt.Errorf("recreate table %s: %w", name, err)
+		}
+	}
+	return nil
 }
 
 func (b *Benchmark) createTables(conn *sqlclient.Conn) error {
 	for _, statement := range sqlclient.SplitScript(trade.Schema) {
 		// The policies would keep a later run from dropping the tables.
 		definition, _, _ := strings.Cut(tablePrefix+strings.TrimPrefix(statement, "CREATE TABLE "), "/*!99999 POLICY")
-		name, _, _ := strings.Cut(definition, " ")
-		for _, query := range []string{"DROP TABLE IF EXISTS " + name, "CREATE TABLE " + definition} {
-			if _, err := conn.Exec(query); err != nil {
-				return fmt.Errorf("recreate table %s: %w", name, err)
-			}
+		if err := recreateTable(conn, definition); err != nil {
+			return err
 		}
 	}
 	b.runNumber = 1

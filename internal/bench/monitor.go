@@ -51,7 +51,7 @@ func (b *Benchmark) sampleUsage(ctx context.Context) usageSample {
 	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
 		sample.generatorCPU = time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 	}
-	if b.target.manifest == nil {
+	if b.target.manifest == nil || b.share != nil {
 		return sample
 	}
 	sample.metricsByNode = make([]map[string]float64, len(b.target.manifest.Nodes))

@@ -60,6 +60,15 @@ func newReceiptLog(trust *proof.Trust, options Options) *receiptLog {
 	}
 }
 
+func (l *receiptLog) getBucket(firstPosition proof.Position) *receiptBucket {
+	bucket := l.buckets[firstPosition]
+	if bucket == nil {
+		bucket = &receiptBucket{}
+		l.buckets[firstPosition] = bucket
+	}
+	return bucket
+}
+
 // findReceiptField returns the unquoted scalar after the first occurrence of key.
 func findReceiptField(receipt []byte, key string) []byte {
 	_, value, _ := bytes.Cut(receipt, []byte(key))
@@ -88,12 +97,7 @@ func (l *receiptLog) addReceipt(receipt []byte, now time.Duration, random *rand.
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	firstPosition := position - position%positionsPerBucket
-	bucket := l.buckets[firstPosition]
-	if bucket == nil {
-		bucket = &receiptBucket{}
-		l.buckets[firstPosition] = bucket
-	}
+	bucket := l.getBucket(position - position%positionsPerBucket)
 	if bucket.isAcknowledged(position) {
 		return 0, fmt.Errorf("two commits got a receipt for position=%d", position)
 	}

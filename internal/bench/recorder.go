@@ -12,11 +12,15 @@ const maximumLatency = time.Hour
 // latencyHistogram records durations with an error below 1%. The zero value is empty.
 type latencyHistogram struct{ histogram *hdrhistogram.Histogram }
 
-func (h *latencyHistogram) recordLatency(latency time.Duration) {
+func (h *latencyHistogram) getHistogram() *hdrhistogram.Histogram {
 	if h.histogram == nil {
 		h.histogram = hdrhistogram.New(1, maximumLatency.Microseconds(), 2)
 	}
-	_ = h.histogram.RecordValue(min(max(latency, 0), maximumLatency).Microseconds()) // Fails only out of range.
+	return h.histogram
+}
+
+func (h *latencyHistogram) recordLatency(latency time.Duration) {
+	_ = h.getHistogram().RecordValue(min(max(latency, 0), maximumLatency).Microseconds()) // Fails only out of range.
 }
 
 func (h *latencyHistogram) getPercentiles() Percentiles {
@@ -148,6 +152,11 @@ func (r *recorder) recordOperation(result *operationResult) {
 		r.longestCommitGap = max(r.longestCommitGap, result.end-r.lastCommit)
 		r.lastCommit = result.end
 	}
+}
+
+// getLongestCommitGap may be called once the clients have stopped.
+func (r *recorder) getLongestCommitGap() time.Duration {
+	return max(r.longestCommitGap, r.schedule.getEnd()-r.lastCommit)
 }
 
 // recordLag records how long after a client's receipt at receiptTime a verifier countersigned its height.

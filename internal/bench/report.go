@@ -132,7 +132,7 @@ func (c Checks) Err() error {
 }
 
 func (b *Benchmark) buildReport(connectionCount int, usageSamples []usageSample) *Report {
-	longestGap := max(b.recorder.longestCommitGap, b.schedule.getEnd()-b.recorder.lastCommit)
+	longestGap := b.recorder.getLongestCommitGap()
 	report := &Report{
 		Version: reportVersion, Workload: b.options.Workload, Seed: b.options.Seed, LoadedRowCount: b.groupCount * rowsPerGroup,
 		PartyCount: len(b.target.parties), ConnectionCount: connectionCount, LongestCommitGapMilliseconds: convertToMilliseconds(longestGap),
@@ -176,7 +176,7 @@ func (b *Benchmark) buildStepReport(step int, start, end usageSample) StepReport
 	}
 	if commitCount := report.Writes.Completed; commitCount > 0 {
 		report.GeneratorCPUMicroseconds = float64((end.generatorCPU - start.generatorCPU).Microseconds()) / float64(commitCount)
-		if b.target.manifest != nil {
+		if start.metricsByNode != nil {
 			report.Nodes = computeNodeUsage(b.target.manifest.Nodes, start, end, commitCount)
 			report.Roles = averageUsageByRole(report.Nodes)
 		}

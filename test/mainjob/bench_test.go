@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/vinterhall/vinterdb/internal/bench"
 	"github.com/vinterhall/vinterdb/internal/cluster"
 	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
 	"github.com/vinterhall/vinterdb/internal/sqlclient"
+	"github.com/vinterhall/vinterdb/proof"
 )
 
 func newBenchOptions() bench.Options {
@@ -29,6 +31,52 @@ func runBenchmark(t *testing.T, manifest *cluster.Manifest, options bench.Option
 	require.NoError(t, err)
 	require.NoError(t, report.Checks.Err())
 	return benchmark
+}
+
+func TestCoordinatorAddsUpTheWorkersResults(t *testing.T) {
+	t.Parallel()
+	network := clustertest.Start(t, cluster.Options{Topology: cluster.Topology{PartyCount: 2, ReplicaCount: 2, LogNodeCount: 1}})
+	options := newBenchOptions()
+	options.Rates = []int{300}
+	createBenchmark := func(options bench.Options) *bench.Benchmark {
+		benchmark, err := bench.New(bench.NewClusterTarget(&network.Manifest), options, io.Discard)
+		require.NoError(t, err)
+		return benchmark
+	}
+	_, err := createBenchmark(options).RunWorker(t.Context(), "log1")
+	require.ErrorContains(t, err, `worker="log1"`)
+
+	replicas := network.ListNodes(proof.RoleReplica)
+	workerReports := make([]*bench.Report, len(replicas))
+	processes, ctx := errgroup.WithContext(t.Context())
+	for index, replica := range replicas {
+		worker := createBenchmark(bench.NewOptions(bench.HotPrices))
+		processes.Go(func() (err error) {
+			workerReports[index], err = worker.RunWorker(ctx, replica.Name)
+			return err
+		})
+	}
+	var total *bench.Report
+	coordinator := createBenchmark(options)
+	processes.Go(func() (err error) {
+		total, err = coordinator.RunCoordinator(ctx)
+		return err
+	})
+	require.NoError(t, processes.Wait())
+	require.NoError(t, total.Checks.Err())
+	require.Len(t, total.Checks, 11)
+
+	var commitCount int64
+	var connectionCount int
+	var maximumLatency float64
+	for _, report := range workerReports {
+		writes := report.Steps[0].Writes
+		commitCount, connectionCount = commitCount+writes.Completed, connectionCount+report.ConnectionCount
+		maximumLatency = max(maximumLatency, writes.Latency.Maximum)
+	}
+	require.Equal(t, options.ConnectionCount, connectionCount)
+	require.Equal(t, commitCount, total.Steps[0].Writes.Completed)
+	require.Equal(t, maximumLatency, total.Steps[0].Writes.Latency.Maximum)
 }
 
 func TestBenchChecksFindPlantedViolations(t *testing.T) {
