@@ -3,6 +3,7 @@ package relay
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/vinterhall/vinterdb/internal/ledger"
 	"github.com/vinterhall/vinterdb/proof"
@@ -48,6 +49,10 @@ func (subscriber *Subscriber) ingestGroup(batches []*proof.Batch, commit []byte)
 		return err
 	}
 	subscriber.receivedHeight.Store(uint64(max(subscriber.ReceivedHeight(), checkpoint.Height)))
+	group := &arrival{height + 1, lastHeight, time.Now()}
+	for next := group.firstHeight; next <= lastHeight; next++ {
+		subscriber.getArrivalSlot(next).Store(group)
+	}
 
 	oldHistory := store.Membership()
 	err := store.AppendCommitted(batches, &checkpoint)

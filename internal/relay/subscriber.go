@@ -44,6 +44,14 @@ type Subscriber struct {
 
 	// ingestMutex serializes appends: the streams of two sources overlap during a switch.
 	ingestMutex sync.Mutex
+	// arrivals is indexed by height, modulo its length.
+	arrivals [1024]atomic.Pointer[arrival]
+}
+
+// arrival is the time at which the batches from firstHeight to lastHeight were received and verified.
+type arrival struct {
+	firstHeight, lastHeight proof.Height
+	time                    time.Time
 }
 
 // NewSubscriber returns a subscriber, which is stale until Run has received a heartbeat.
@@ -66,6 +74,19 @@ func (subscriber *Subscriber) Run(ctx context.Context) error {
 // above the ledger's height.
 func (subscriber *Subscriber) ReceivedHeight() proof.Height {
 	return max(proof.Height(subscriber.receivedHeight.Load()), subscriber.config.Store.Height())
+}
+
+// FindArrivalTime returns when the batch at height was received, if that was recently.
+func (subscriber *Subscriber) FindArrivalTime(height proof.Height) (time.Time, bool) {
+	group := subscriber.getArrivalSlot(height).Load()
+	if group == nil || height < group.firstHeight || height > group.lastHeight {
+		return time.Time{}, false
+	}
+	return group.time, true
+}
+
+func (subscriber *Subscriber) getArrivalSlot(height proof.Height) *atomic.Pointer[arrival] {
+	return &subscriber.arrivals[height%proof.Height(len(subscriber.arrivals))]
 }
 
 // SourceName returns the name of the node that streams batches to this one, or "".

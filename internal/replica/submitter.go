@@ -35,11 +35,14 @@ type submitter struct {
 	runtime *node.Runtime
 	log     *logclient.Client
 	wake    chan struct{}
+	stages  commitStages
 
 	mutex   sync.Mutex
 	tracker *submit.Tracker[commitWaiter]
 	// plannedSendTime is when run wakes by itself, or zero if it does not.
 	plannedSendTime time.Time
+	// queuedSince is when the oldest transaction of the next submission was queued, or zero if none is.
+	queuedSince time.Time
 	// activeNodes have submitted since periodStart; activeNodeCount is the count of the period before.
 	activeNodes     map[proof.NodeID]struct{}
 	activeNodeCount int
@@ -47,7 +50,7 @@ type submitter struct {
 }
 
 func newSubmitter(runtime *node.Runtime) *submitter {
-	s := &submitter{runtime: runtime, wake: make(chan struct{}, 1), activeNodes: map[proof.NodeID]struct{}{}}
+	s := &submitter{runtime: runtime, wake: make(chan struct{}, 1), stages: registerCommitStages(runtime), activeNodes: map[proof.NodeID]struct{}{}}
 	s.tracker = submit.NewTracker[commitWaiter](submit.Config{
 		Node: runtime.Self.ID, Incarnation: rand.Uint64() | 1,
 		MaxPendingTransactions: maxPendingTransactions, MaxPendingBytes: maxPendingBytes,
@@ -63,6 +66,11 @@ func (s *submitter) updateTracker(update func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	update()
+	if !s.tracker.HasQueuedTransactions() {
+		s.queuedSince = time.Time{}
+	} else if s.queuedSince.IsZero() {
+		s.queuedSince = time.Now()
+	}
 	if sendTime, isDue := s.tracker.GetSendTime(); isDue && (s.plannedSendTime.IsZero() || sendTime.Before(s.plannedSendTime)) {
 		select {
 		case s.wake <- struct{}{}:
@@ -130,6 +138,10 @@ func (s *submitter) sendIfDue() (time.Duration, bool) {
 			return sendTime.Sub(now), true
 		}
 		submission := s.tracker.TakeSubmission(now, membership.Limits)
+		if !s.queuedSince.IsZero() {
+			s.stages.queue.Observe(time.Since(s.queuedSince).Seconds())
+			s.queuedSince = time.Time{}
+		}
 		s.mutex.Unlock()
 
 		submission.SignedTime = proof.NewTimestamp(s.runtime.Now())

@@ -59,7 +59,10 @@ func (r *replica) observeBatch(batch *proof.Batch, result *replay.Result) error 
 	// A client that retries after an abort must already find the row marked as contended.
 	r.observeConflicts(result.Outcomes)
 	if len(ordered) > 0 {
+		appliedTime := r.view.Load().appliedTime
+		r.observeCommitStages(batch, appliedTime)
 		r.siblings.Hold(batch.Header.Height, func() {
+			r.submitter.stages.siblings.Observe(time.Since(appliedTime).Seconds())
 			for _, commit := range ordered {
 				close(commit.Waiter.done)
 			}

@@ -104,6 +104,11 @@ func (tracker *Tracker[Waiter]) IsRegistered() bool {
 // PendingCount returns the number of transactions that are queued or sent.
 func (tracker *Tracker[Waiter]) PendingCount() int { return tracker.pendingCount }
 
+// HasQueuedTransactions reports whether the next submission would carry transactions.
+func (tracker *Tracker[Waiter]) HasQueuedTransactions() bool {
+	return tracker.IsRegistered() && len(tracker.queue) > 0
+}
+
 // Enqueue adds entry, whose Transaction and Hash are set, or returns ErrQueueFull.
 func (tracker *Tracker[Waiter]) Enqueue(entry *Entry[Waiter]) error {
 	if tracker.pendingCount >= tracker.config.MaxPendingTransactions || tracker.pendingBytes >= tracker.config.MaxPendingBytes {
@@ -147,7 +152,7 @@ func (tracker *Tracker[Waiter]) SetBudgetInterval(interval time.Duration) {
 
 // GetSendTime returns the time from which TakeSubmission is due, or false if there is nothing to send.
 func (tracker *Tracker[Waiter]) GetSendTime() (time.Time, bool) {
-	hasTransactions := tracker.IsRegistered() && len(tracker.queue) > 0
+	hasTransactions := tracker.HasQueuedTransactions()
 	var interval time.Duration
 	switch {
 	case hasTransactions && len(tracker.sent) > 0:
