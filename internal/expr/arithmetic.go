@@ -9,8 +9,8 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// divisionScaleIncrement is MySQL's default div_precision_increment.
-const divisionScaleIncrement = 4
+// DivisionScaleIncrement is MySQL's default div_precision_increment.
+const DivisionScaleIncrement = 4
 
 var arithmeticSymbols = map[Operator]string{OpAdd: "+", OpSubtract: "-", OpMultiply: "*", OpDivide: "/", OpIntegerDivide: "DIV", OpModulo: "%"}
 
@@ -161,7 +161,7 @@ func divideDecimals(operator Operator, left, right table.Value) table.Value {
 		return table.NewBigDecimal(dividend.Rem(dividend, divisor), commonScale)
 	}
 	// One extra truncated digit is enough to round half away from zero.
-	scale := min(left.Scale()+divisionScaleIncrement, table.MaxDecimalScale)
+	scale := min(left.Scale()+DivisionScaleIncrement, table.MaxDecimalScale)
 	dividend.Mul(dividend, table.ComputePowerOfTen(int(scale)+1))
 	return table.NewBigDecimal(dividend.Quo(dividend, divisor), scale+1).Rescale(scale)
 }

@@ -48,7 +48,7 @@ func (source *generator) generateFrom() (aliases []string, clauses string) {
 func (source *generator) generateQuery() string {
 	aliases, from := source.generateFrom()
 	column, number, direction := source.chooseColumn(aliases...), source.generateNumber(aliases, 1), source.choose("", " DESC")
-	switch source.IntN(12) {
+	switch source.IntN(14) {
 	case 0:
 		return "SELECT DISTINCT " + number + ", x.s" + from
 	case 1:
@@ -65,9 +65,25 @@ func (source *generator) generateQuery() string {
 	case 8:
 		return fmt.Sprintf("SELECT %s, %s OVER (%sORDER BY %[1]s%[4]s)%s", column, source.choose("SUM(x.d)", "COUNT(*)", "MAX(x.a)", "RANK()", "DENSE_RANK()"),
 			source.choose("", "PARTITION BY x.s "), direction, from)
+	case 9, 10:
+		return source.generateSingleTableQuery()
 	default:
 		return "SELECT " + strings.Join(aliases, ".id, ") + ".id" + from
 	}
+}
+
+// generateSingleTableQuery produces the forms of grouping and sorting that the fast path compiles.
+func (source *generator) generateSingleTableQuery() string {
+	from := " FROM " + source.chooseTable() + " x" + source.choose("", " WHERE "+source.generatePredicate([]string{"x"}, 0))
+	aggregate := source.choose("MIN(", "MAX(", "SUM(", "AVG(", "COUNT(") + source.chooseColumn("x") + ")"
+	column, direction := source.choose(source.chooseColumn("x"), "x.day"), source.choose("", " DESC")
+	return source.choose(
+		fmt.Sprintf("SELECT COUNT(*), %s%s", aggregate, from),
+		fmt.Sprintf("SELECT %s, %s%s GROUP BY %[1]s ORDER BY %[1]s%[4]s", column, aggregate, from, direction),
+		fmt.Sprintf("SELECT COUNT(*), %s AS total%s GROUP BY x.s, %s ORDER BY total%s, MIN(x.id)", aggregate, from, column, direction),
+		fmt.Sprintf("SELECT DISTINCT %s%s ORDER BY %[1]s%[3]s", column, from, direction),
+		fmt.Sprintf("SELECT x.id%s ORDER BY x.s%s, %s, x.id", from, direction, column),
+	) + source.choose("", " LIMIT 2", " LIMIT 1, 3") + orderedSuffix
 }
 
 // generateAssignment produces at most one kind of invalid value, because the servers may

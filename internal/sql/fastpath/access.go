@@ -75,62 +75,77 @@ func (execution *execution) visitPrefixes(accessed *access, isReverse bool, visi
 	return nil
 }
 
-// computeBounds returns the range of index entries for one prefix.
-func (execution *execution) computeBounds(accessed *access, prefix []byte) (lower, upper []byte, isEmpty bool, err error) {
+// computeBounds returns the range of index entries for one prefix, and the less exact match of its bounds.
+func (execution *execution) computeBounds(accessed *access, prefix []byte) (lower, upper []byte, _ keyMatch, err error) {
 	prefix = slices.Clip(prefix)
-	lower, upper = prefix, table.AppendPrefixEnd(prefix)
-	var match keyMatch
-	if bound := accessed.upper; bound != nil {
-		if upper, match, err = execution.appendKeyValue(prefix, accessed, len(accessed.equalities), &bound.values[0]); match == keyNull {
-			return nil, nil, true, err
-		} else if match == keyRounded || bound.operator == expr.OpLessOrEqual {
-			upper = table.AppendPrefixEnd(upper)
-		}
-		lower = table.AppendNotNullStart(prefix)
+	var lowerMatch, upperMatch keyMatch
+	if bound := accessed.upper; bound == nil {
+		upper = table.AppendPrefixEnd(prefix)
+	} else if upper, upperMatch, err = execution.appendKeyValue(prefix, accessed, len(accessed.equalities), &bound.values[0]); upperMatch == keyNull {
+		return nil, nil, keyNull, err
+	} else if upperMatch == keyRounded || bound.operator == expr.OpLessOrEqual {
+		upper = table.AppendPrefixEnd(upper)
 	}
 	if bound := accessed.lower; bound != nil {
-		if lower, match, err = execution.appendKeyValue(prefix, accessed, len(accessed.equalities), &bound.values[0]); match == keyExact && bound.operator == expr.OpGreater {
+		lower, lowerMatch, err = execution.appendKeyValue(prefix, accessed, len(accessed.equalities), &bound.values[0])
+		if lowerMatch == keyExact && bound.operator == expr.OpGreater {
 			lower = table.AppendPrefixEnd(lower)
 		}
+	} else if lower = prefix; accessed.upper != nil {
+		lower = table.AppendNotNullStart(prefix)
 	}
-	return lower, upper, match == keyNull, err
+	return lower, upper, max(lowerMatch, upperMatch), err
 }
 
 // visitRows calls visit with the primary key of each row that satisfies the filters, after decoding the row into its slots.
 func (execution *execution) visitRows(accessed *access, isReverse bool, visit func(key []byte) error) error {
-	visitRow := func(key, row []byte) error {
-		if execution.scannedCount++; execution.scannedCount%cancellationInterval == 0 && execution.ctx.Err() != nil {
-			return execution.ctx.Err()
-		}
-		if err := accessed.Schema.DecodeColumns(execution.getSlots(accessed), row, accessed.columns); err != nil {
-			return err
-		}
-		if isMatch, err := execution.evaluateFilters(accessed.filters); !isMatch {
-			return err
-		}
-		return visit(key)
-	}
 	return execution.visitPrefixes(accessed, isReverse, func(prefix []byte) error {
-		if accessed.hasPrimaryKeyLookups() {
-			row, err := execution.writer.Transaction.Get(accessed.Schema, prefix, accessed.columns)
-			if row == nil {
-				return err
-			}
-			return visitRow(prefix, row)
+		if !accessed.hasPrimaryKeyLookups() {
+			return execution.scanPrefix(accessed, prefix, isReverse, visit)
 		}
-		lower, upper, isEmpty, err := execution.computeBounds(accessed, prefix)
-		if isEmpty {
+		row, err := execution.writer.Transaction.Get(accessed.Schema, prefix, accessed.columns)
+		if row == nil {
 			return err
 		}
-		iterator := execution.writer.Transaction.Scan(accessed.Schema, accessed.index.ID, lower, upper, isReverse, accessed.columns)
-		defer iterator.Close()
-		for iterator.Next() {
-			if err := visitRow(iterator.Key(), iterator.Row()); err != nil || accessed.hasUniqueLookups() {
-				return err
-			}
+		if isMatch, err := execution.loadRow(accessed, row, accessed.filters); !isMatch {
+			return err
 		}
-		return iterator.Err()
+		return visit(prefix)
 	})
+}
+
+func (execution *execution) scanPrefix(accessed *access, prefix []byte, isReverse bool, visit func(key []byte) error) error {
+	lower, upper, match, err := execution.computeBounds(accessed, prefix)
+	filters, isUnique := accessed.filters, accessed.hasUniqueLookups()
+	switch match {
+	case keyNull:
+		return err
+	case keyRounded:
+		filters = slices.Concat(accessed.boundFilters, filters)
+	}
+	iterator := execution.writer.Transaction.Scan(accessed.Schema, accessed.index.ID, lower, upper, isReverse, accessed.columns)
+	defer iterator.Close()
+	for iterator.Next() {
+		isMatch, err := execution.loadRow(accessed, iterator.Row(), filters)
+		if isMatch {
+			err = visit(iterator.Key())
+		}
+		if err != nil || isUnique {
+			return err
+		}
+	}
+	return iterator.Err()
+}
+
+// loadRow decodes row into its slots and evaluates filters.
+func (execution *execution) loadRow(accessed *access, row []byte, filters []expr.Node) (isMatch bool, _ error) {
+	if execution.scannedCount++; execution.scannedCount%cancellationInterval == 0 && execution.ctx.Err() != nil {
+		return false, execution.ctx.Err()
+	}
+	if err := accessed.Schema.DecodeColumns(execution.getSlots(accessed), row, accessed.columns); err != nil {
+		return false, err
+	}
+	return execution.evaluateFilters(filters)
 }
 
 func (execution *execution) getSlots(accessed *access) []table.Value {

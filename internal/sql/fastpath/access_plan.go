@@ -12,8 +12,9 @@ import (
 type access struct {
 	compile.Table
 	indexPath
-	// filters includes the conjuncts that the path uses, so its bounds need only be conservative.
 	filters []expr.Node
+	// boundFilters are the conjuncts behind lower and upper. They apply only if a bound had to be rounded.
+	boundFilters []expr.Node
 	// columns are decoded and recorded as read.
 	columns table.ColumnSet
 }
@@ -34,13 +35,6 @@ type restriction struct {
 	values   []expr.Node // one, except for OpIn
 	// filterIndex is the index of the conjunct in access.filters.
 	filterIndex int
-}
-
-// orderKey is one column of ORDER BY.
-type orderKey struct {
-	slot         int
-	collation    table.Collation
-	isDescending bool
 }
 
 var mirroredOperators = map[expr.Operator]expr.Operator{
@@ -164,9 +158,8 @@ func (path *indexPath) computeScore(order []orderKey) (score int) {
 // which understands more predicates, might find an index.
 func (planner *planner) choosePath(accessed *access, order []orderKey) error {
 	restrictions, bestScore := planner.listRestrictions(accessed), -1
-	var leadingColumns table.ColumnSet
+	leadingColumns := collectLeadingColumns(accessed.Schema)
 	for _, index := range accessed.Schema.ListIndexes() {
-		leadingColumns = leadingColumns.With(index.Columns[0])
 		path := newIndexPath(accessed.Schema, index, restrictions)
 		if score := path.computeScore(order); score > bestScore && index.PrefixLengths == nil {
 			accessed.indexPath, bestScore = path, score
@@ -176,4 +169,25 @@ func (planner *planner) choosePath(accessed *access, order []orderKey) error {
 		return errUnsupported
 	}
 	return nil
+}
+
+// collectLeadingColumns returns the first column of each index.
+func collectLeadingColumns(schema *table.Schema) (columns table.ColumnSet) {
+	for _, index := range schema.ListIndexes() {
+		columns = columns.With(index.Columns[0])
+	}
+	return columns
+}
+
+// dropEnforcedFilters removes the filters that the path enforces. It invalidates restriction.filterIndex.
+func (accessed *access) dropEnforcedFilters() {
+	var remaining []expr.Node
+	for index, filter := range accessed.filters {
+		if accessed.lower != nil && accessed.lower.filterIndex == index || accessed.upper != nil && accessed.upper.filterIndex == index {
+			accessed.boundFilters = append(accessed.boundFilters, filter)
+		} else if !accessed.usesFilter(index) {
+			remaining = append(remaining, filter)
+		}
+	}
+	accessed.filters = remaining
 }

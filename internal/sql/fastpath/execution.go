@@ -31,6 +31,9 @@ type execution struct {
 
 	values  []table.Value
 	scratch []byte
+	// groups and sorter are empty between statements.
+	groups rowBuffer
+	sorter sorter
 }
 
 type result struct {
@@ -69,10 +72,11 @@ func (plan *plan) isPermitted(session *engine.Session) bool {
 	return true
 }
 
-// needsGeneralPath is true for the errors that MySQL's less common rules may turn into a success or another error.
+// needsGeneralPath is true for the errors that MySQL's less common rules may turn into a success or another
+// error, and for a body that may fit its limit with computed values in place of expressions.
 func needsGeneralPath(err error) bool {
 	_, isColumnError := errors.AsType[*table.ColumnError](err)
-	return isColumnError || slices.ContainsFunc([]error{engine.ErrFallback, expr.ErrOverflow, expr.ErrWorkLimit, txn.ErrExpressionTooLong},
+	return isColumnError || slices.ContainsFunc([]error{engine.ErrFallback, expr.ErrOverflow, expr.ErrWorkLimit, txn.ErrExpressionTooLong, txn.ErrTransactionTooLarge},
 		func(target error) bool { return errors.Is(err, target) })
 }
 

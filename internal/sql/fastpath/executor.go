@@ -165,7 +165,7 @@ func (executor *Executor) releaseExecution(used *execution) {
 			rowShapes: used.template.rowShapes[:0], shapes: used.template.shapes[:0],
 		},
 		evaluator: expr.Evaluator{Row: clearValues(used.evaluator.Row), Parameters: clearValues(used.evaluator.Parameters)},
-		values:    clearValues(used.values), scratch: used.scratch,
+		values:    clearValues(used.values), scratch: used.scratch, groups: used.groups, sorter: used.sorter,
 	}
 	executor.executions.Put(used)
 }

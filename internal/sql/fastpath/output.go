@@ -12,27 +12,26 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-type outputKind uint8
-
-const (
-	outputValue outputKind = iota
-	outputSessionFunction
-	// The remaining kinds are aggregates of the node.
-	outputCount
-	outputSum
-	outputMinimum
-	outputMaximum
-)
-
-var aggregateKinds = map[string]outputKind{"count": outputCount, "sum": outputSum, "min": outputMinimum, "max": outputMaximum}
-
-// output is one column of a query's result.
+// output is one column of a query's result: the result of compute or, if that is nil, the value in slot.
 type output struct {
-	kind      outputKind
-	node      expr.Node
+	slot      int
+	compute   func(*execution) (table.Value, error)
 	valueType *table.Type
-	// compute is set for outputSessionFunction.
-	compute func(*execution) (table.Value, error)
+	// column is set if slot belongs to a table.
+	column *table.Column
+}
+
+func (selected *output) readsSlot(slot int) bool {
+	return selected.compute == nil && selected.slot == slot
+}
+
+var literalOne = output{valueType: &table.Type{Kind: table.TypeTinyInt}, compute: func(*execution) (table.Value, error) {
+	return table.NewInt(1), nil
+}}
+
+func isLiteralOne(source ast.Expr) bool {
+	literal, isLiteral := source.(*ast.SQLVal)
+	return isLiteral && literal.Type == ast.IntVal && string(literal.Val) == "1"
 }
 
 var (
@@ -69,12 +68,6 @@ func (planner *planner) addOutputs(query *selectPlan, selected ast.SelectExprs) 
 			return err
 		}
 	}
-	for _, added := range query.outputs {
-		if query.isAggregate && added.kind == outputValue && added.node.Operator == expr.OpColumn ||
-			added.valueType.Kind == table.TypeJSON && (query.isDistinct || added.kind != outputValue) {
-			return errUnsupported
-		}
-	}
 	return nil
 }
 
@@ -86,7 +79,7 @@ func (planner *planner) addAllColumns(query *selectPlan, qualifier ast.TableName
 			if node.Slot += source.FirstSlot; node.Column.Hidden || !source.MatchesQualifier(qualifier) {
 				continue
 			}
-			if err = planner.addOutput(query, output{node: node, valueType: &node.Column.Type}, node.Column.Name); err != nil {
+			if err = planner.addOutput(query, planner.readColumn(query, node), node.Column.Name); err != nil {
 				return err
 			}
 		}
@@ -94,76 +87,57 @@ func (planner *planner) addAllColumns(query *selectPlan, qualifier ast.TableName
 	return err
 }
 
-func (planner *planner) addSelectedExpression(query *selectPlan, selected *ast.AliasedExpr) (err error) {
-	var added output
-	name := selected.InputExpression
-	if call, isCall := selected.Expr.(*ast.FuncExpr); isCall {
-		added, err = planner.compileCall(call)
-	} else if added, err = planner.compileSimpleValue(selected.Expr); err == nil && added.node.Operator == expr.OpColumn {
-		name = selected.Expr.(*ast.ColName).Name.String()
-	}
+func (planner *planner) addSelectedExpression(query *selectPlan, selected *ast.AliasedExpr) error {
+	added, err := planner.compileOutput(query, selected.Expr)
 	if err != nil {
 		return err
 	}
-	query.isAggregate = query.isAggregate || added.kind >= outputCount
+	name := selected.InputExpression
+	if column, isColumn := selected.Expr.(*ast.ColName); isColumn {
+		name = column.Name.String()
+	}
 	return planner.addOutput(query, added, cmp.Or(selected.As.String(), name))
 }
 
-// compileSimpleValue accepts a column or the literal 1. The type that MySQL reports for other expressions is
-// left to the general path.
-func (planner *planner) compileSimpleValue(source ast.Expr) (output, error) {
+// compileOutput accepts a column, the literal 1, a session function or an aggregate. The type that MySQL
+// reports for other expressions is left to the general path.
+func (planner *planner) compileOutput(query *selectPlan, source ast.Expr) (output, error) {
+	if isLiteralOne(source) {
+		return literalOne, nil
+	}
 	switch source := source.(type) {
 	case *ast.ColName:
-		node, valueType, err := planner.CompileValue(source)
-		return output{node: node, valueType: valueType}, err
-	case *ast.SQLVal:
-		if source.Type == ast.IntVal && string(source.Val) == "1" {
-			return output{node: expr.NewConstant(table.NewInt(1)), valueType: &table.Type{Kind: table.TypeTinyInt}}, nil
+		if node, _, err := planner.CompileValue(source); err == nil && node.Operator == expr.OpColumn {
+			return planner.readColumn(query, node), nil
 		}
+	case *ast.FuncExpr:
+		arguments, isPlain := compile.ListArguments(source)
+		if function, exists := sessionFunctions[source.Name.Lowered()]; exists && isPlain && len(arguments) == 0 {
+			return function, nil
+		}
+		return planner.addAggregate(query, source)
 	}
 	return output{}, errUnsupported
 }
 
-func (planner *planner) compileCall(call *ast.FuncExpr) (output, error) {
-	arguments, isPlain := compile.ListArguments(call)
-	if function, exists := sessionFunctions[call.Name.Lowered()]; exists && isPlain && len(arguments) == 0 {
-		function.kind = outputSessionFunction
-		return function, nil
-	}
-	if isOneOf(ast.String(call), "count(*)") {
-		arguments, isPlain = []ast.Expr{ast.NewIntVal([]byte("1"))}, true
-	}
-	kind, isAggregate := aggregateKinds[call.Name.Lowered()]
-	if !isAggregate || !isPlain || len(arguments) != 1 {
-		return output{}, errUnsupported
-	}
-	aggregate, err := planner.compileSimpleValue(arguments[0])
-	switch aggregate.kind = kind; {
-	case err != nil:
-	case kind == outputCount:
-		aggregate.valueType = signedType
-	case kind == outputSum && (aggregate.valueType.IsInteger() || aggregate.valueType.Kind == table.TypeDecimal):
-		aggregate.valueType = &table.Type{Kind: table.TypeDecimal, Precision: table.MaxDecimalPrecision, Scale: aggregate.valueType.Scale}
-	case kind == outputSum || len(aggregate.valueType.Members) > 0:
-		err = errUnsupported
-	}
-	return aggregate, err
+func (planner *planner) readColumn(query *selectPlan, node expr.Node) output {
+	planner.addColumnReads(query.accesses, &node)
+	return output{slot: node.Slot, valueType: &node.Column.Type, column: node.Column}
 }
 
 func (planner *planner) addOutput(query *selectPlan, added output, name string) error {
 	libraryType, err := sqltype.ToLibraryType(added.valueType)
-	if err != nil {
-		return err
+	if err != nil || query.isDistinct && added.valueType.Kind == table.TypeJSON {
+		return errUnsupported
 	}
 	described := sql.Column{Name: name, Type: libraryType, Nullable: true}
-	if column := added.node.Column; column != nil && added.kind == outputValue {
-		tableIndex := planner.findTable(added.node.Slot)
+	if column := added.column; column != nil {
+		tableIndex := planner.findTable(added.slot)
 		source := planner.Tables[tableIndex]
 		described.DatabaseSource, described.Source = source.Schema.Database, cmp.Or(source.Alias, source.Schema.Name)
 		described.Nullable = column.Nullable || query.isOuter[tableIndex]
 		described.PrimaryKey, described.AutoIncrement = source.Schema.IsPrimaryKeyColumn(column.ID), column.AutoIncrement
 	}
-	planner.addColumnReads(query.accesses, &added.node)
 	query.outputs, query.columns = append(query.outputs, added), append(query.columns, sqltype.DescribeColumn(planner.getLibraryContext(), &described))
 	return nil
 }
@@ -175,40 +149,13 @@ func (planner *planner) getLibraryContext() *sql.Context {
 	return planner.libraryContext
 }
 
-// computeOutputs sets the values of the outputs that are not aggregates.
 func (query *selectPlan) computeOutputs(execution *execution, values []table.Value) (err error) {
 	for index := 0; index < len(query.outputs) && err == nil; index++ {
-		switch output := &query.outputs[index]; {
-		case output.kind == outputSessionFunction:
+		if output := &query.outputs[index]; output.compute != nil {
 			values[index], err = output.compute(execution)
-		case output.kind != outputValue:
-		case output.node.Operator == expr.OpConstant:
-			values[index] = output.node.Value
-		default:
-			values[index] = execution.evaluator.Row[output.node.Slot]
+		} else {
+			values[index] = execution.evaluator.Row[output.slot]
 		}
 	}
 	return err
-}
-
-// accumulateValue adds the current row to an aggregate's total. It leaves other outputs alone.
-func (output *output) accumulateValue(execution *execution, total table.Value) (table.Value, error) {
-	if output.kind < outputCount {
-		return total, nil
-	}
-	switch value, err := execution.evaluator.Evaluate(&output.node); {
-	case value.IsNull():
-		return total, err
-	case output.kind == outputCount:
-		return table.NewInt(total.Int() + 1), nil
-	case output.kind == outputSum:
-		return expr.ApplyArithmetic(expr.OpAdd, cmp.Or(total, table.NewDecimal(0, 0)), value)
-	case total.IsNull():
-		return value, nil
-	default:
-		if order := table.Compare(value, total, output.valueType.Collation); order != 0 && (order > 0) == (output.kind == outputMaximum) {
-			return value, nil
-		}
-		return total, nil
-	}
 }

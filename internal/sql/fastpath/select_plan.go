@@ -19,10 +19,10 @@ type selectPlan struct {
 	isOuter     []bool
 	postFilters [][]expr.Node
 
-	outputs     []output
-	columns     []wire.Column
-	isAggregate bool
-	isDistinct  bool
+	grouping
+	outputs    []output
+	columns    []wire.Column
+	isDistinct bool
 
 	// sortKeys is empty if the first table's index, scanned in the direction of isReverse, gives the order.
 	sortKeys  []orderKey
@@ -32,7 +32,7 @@ type selectPlan struct {
 }
 
 func (planner *planner) planSelect(tree *ast.Select, locksRows bool) error {
-	if tree.Into != nil || tree.With != nil || tree.Having != nil || len(tree.GroupBy) > 0 || len(tree.Window) > 0 ||
+	if tree.Into != nil || tree.With != nil || tree.Having != nil || len(tree.Window) > 0 ||
 		tree.QueryOpts.SQLCalcFoundRows || len(tree.QueryOpts.DistinctOn) > 0 || tree.Lock != nil && len(tree.Lock.Tables) > 0 {
 		return errUnsupported
 	}
@@ -50,6 +50,9 @@ func (planner *planner) planSelect(tree *ast.Select, locksRows bool) error {
 		return err
 	}
 	if err := planner.addOutputs(query, tree.SelectExprs); err != nil {
+		return err
+	}
+	if err := planner.addGroupColumns(query, tree.GroupBy); err != nil {
 		return err
 	}
 	order, err := planner.resolveOrder(query, tree.OrderBy)
@@ -101,40 +104,43 @@ func (planner *planner) addCondition(query *selectPlan, condition ast.Expr) erro
 	return err
 }
 
+// findNamedOutputs returns the elements of the select list that an unqualified name refers to.
+func (query *selectPlan) findNamedOutputs(source ast.Expr) (matches []output) {
+	name, isColumn := source.(*ast.ColName)
+	for index, column := range query.columns {
+		if isColumn && name.Qualifier.IsEmpty() && table.FoldName(column.Name) == table.FoldName(name.Name.String()) {
+			matches = append(matches, query.outputs[index])
+		}
+	}
+	return matches
+}
+
 func (planner *planner) resolveOrder(query *selectPlan, clauses ast.OrderBy) (order []orderKey, _ error) {
+	isGrouped := query.isGrouped()
 	for _, clause := range clauses {
-		name, isColumn := clause.Expr.(*ast.ColName)
-		if !isColumn || query.isAggregate {
-			return nil, errUnsupported
-		}
 		// A name of the select list takes precedence over a column.
-		var matches []expr.Node
-		for index, column := range query.columns {
-			if name.Qualifier.IsEmpty() && table.FoldName(column.Name) == table.FoldName(name.Name.String()) {
-				matches = append(matches, query.outputs[index].node)
-			}
-		}
+		matches := query.findNamedOutputs(clause.Expr)
 		if len(matches) == 0 {
-			node, _, err := planner.CompileValue(name)
-			if err != nil {
-				return nil, err
+			compiled, err := planner.compileOutput(query, clause.Expr)
+			if err != nil || query.isGrouped() != isGrouped {
+				return nil, errUnsupported
 			}
-			matches = append(matches, node)
+			matches = append(matches, compiled)
 		}
-		node := &matches[0]
-		isSelected := slices.ContainsFunc(query.outputs, func(selected output) bool {
-			return selected.node.Operator == expr.OpColumn && selected.node.Slot == node.Slot
-		})
-		if len(matches) > 1 || node.Operator != expr.OpColumn || node.Column.Type.Kind == table.TypeJSON || query.isDistinct && !isSelected {
+		key := matches[0]
+		isSelected := slices.ContainsFunc(query.outputs, func(selected output) bool { return selected.readsSlot(key.slot) })
+		if len(matches) > 1 || key.compute != nil || !query.hasSlot(key.slot) || key.valueType.Kind == table.TypeJSON || query.isDistinct && !isSelected {
 			return nil, errUnsupported
 		}
-		planner.addColumnReads(query.accesses, node)
-		order = append(order, orderKey{slot: node.Slot, collation: node.Column.Type.Collation, isDescending: clause.Direction == ast.DescScr})
+		order = append(order, orderKey{slot: key.slot, valueType: key.valueType, isDescending: clause.Direction == ast.DescScr})
 	}
 	return order, nil
 }
 
 func (planner *planner) choosePaths(query *selectPlan, order []orderKey) error {
+	if query.isGrouped() {
+		query.sortKeys, order = order, nil
+	}
 	for index, accessed := range query.accesses {
 		preferredOrder := order
 		if index > 0 {
@@ -150,6 +156,7 @@ func (planner *planner) choosePaths(query *selectPlan, order []orderKey) error {
 		for _, filter := range slices.Concat(accessed.filters, query.postFilters[index]) {
 			planner.addColumnReads(query.accesses, &filter)
 		}
+		accessed.dropEnforcedFilters()
 	}
 	if query.locksRows && (len(query.accesses) != 1 || !query.accesses[0].hasPrimaryKeyLookups()) {
 		return errUnsupported
@@ -158,7 +165,7 @@ func (planner *planner) choosePaths(query *selectPlan, order []orderKey) error {
 		return nil
 	}
 	first := query.accesses[0]
-	if first.isFullScan() && query.isAggregate || first.countFixedColumns() == 0 && len(query.accesses) > 1 {
+	if first.isFullScan() && query.mayNeedNoScan(first) || first.countFixedColumns() == 0 && len(query.accesses) > 1 {
 		return errUnsupported
 	}
 	isOrdered, isReverse := first.matchOrder(order)

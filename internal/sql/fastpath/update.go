@@ -71,6 +71,7 @@ func (planner *planner) planRowChanges(kind txbody.WriteKind, assignments []txn.
 	for index := range accessed.filters {
 		planner.addColumnReads([]*access{accessed}, &accessed.filters[index])
 	}
+	accessed.dropEnforcedFilters()
 	return nil
 }
 
@@ -113,9 +114,12 @@ func (update *updatePlan) run(execution *execution) error {
 		return err
 	}
 	var err error
-	if update.isBlind {
+	switch {
+	case update.isBlind:
 		err = execution.visitPrefixes(update.accessed, false, changeRow)
-	} else {
+	case len(update.accessed.list.values) == 0 && update.operation != nil:
+		err = execution.visitRows(update.accessed, false, changeRow)
+	default:
 		err = execution.visitCollectedKeys(update.accessed, changeRow)
 	}
 	if result.AffectedRows = result.changedCount; execution.session.Conn().CountsFoundRows() {

@@ -61,7 +61,7 @@ func newAggregate(ctx *sql.Context, name string, arguments []sql.Expression) (sq
 	case name == sumName:
 		created.resultType = newDecimalType(class.scale)
 	default:
-		created.resultType = newDecimalType(class.scale + divisionScaleIncrement)
+		created.resultType = newDecimalType(class.scale + expr.DivisionScaleIncrement)
 	}
 	return created, nil
 }

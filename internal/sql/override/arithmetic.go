@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// divisionScaleIncrement is MySQL's default div_precision_increment.
-	divisionScaleIncrement = 4
 	// decimalWordSize is the unit in which MySQL computes the digits of a quotient.
 	decimalWordSize = 9
 )
@@ -132,7 +130,7 @@ func deriveResultType(operator expr.Operator, left, right numberClass) sql.Type 
 	case left.kind == table.KindFloat64 || right.kind == table.KindFloat64:
 		return types.Float64
 	case operator == expr.OpDivide:
-		return newDecimalType(left.scale + divisionScaleIncrement)
+		return newDecimalType(left.scale + expr.DivisionScaleIncrement)
 	case operator == expr.OpMultiply:
 		return newDecimalType(left.scale + right.scale)
 	default:
@@ -222,8 +220,8 @@ func applyOperator(operator expr.Operator, left, right table.Value) (table.Value
 		return applyFloatOperator(operator, left.Float64(), right.Float64())
 	}
 	if operator == expr.OpDivide {
-		wordCount := (left.Scale() + right.Scale() + divisionScaleIncrement + decimalWordSize - 1) / decimalWordSize
-		left = left.Rescale(max(left.Scale(), min(wordCount*decimalWordSize, table.MaxDecimalScale)-divisionScaleIncrement))
+		wordCount := (left.Scale() + right.Scale() + expr.DivisionScaleIncrement + decimalWordSize - 1) / decimalWordSize
+		left = left.Rescale(max(left.Scale(), min(wordCount*decimalWordSize, table.MaxDecimalScale)-expr.DivisionScaleIncrement))
 	}
 	return expr.ApplyArithmetic(operator, left, right)
 }

@@ -1,0 +1,240 @@
+package fastpath
+
+import (
+	"slices"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/vinterhall/vinterdb/internal/expr"
+	"github.com/vinterhall/vinterdb/internal/sql/compile"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+type aggregateKind uint8
+
+const (
+	aggregateCount aggregateKind = iota
+	aggregateSum
+	// aggregateAverage accumulates the sum. The aggregate before it is the count of the same argument.
+	aggregateAverage
+	aggregateMinimum
+	aggregateMaximum
+)
+
+var aggregateKinds = map[string]aggregateKind{
+	"count": aggregateCount, "sum": aggregateSum, "avg": aggregateAverage, "min": aggregateMinimum, "max": aggregateMaximum,
+}
+
+// aggregate is one call of an aggregate function.
+type aggregate struct {
+	kind      aggregateKind
+	argument  expr.Node
+	collation table.Collation
+	// slot follows those of all tables, and receives the result for the current group.
+	slot int
+}
+
+// grouping describes GROUP BY and the aggregates. A group holds the values of groupColumns in its first
+// row, and then one total for each aggregate.
+type grouping struct {
+	groupColumns []expr.Node
+	aggregates   []aggregate
+}
+
+func (grouping *grouping) isGrouped() bool {
+	return len(grouping.groupColumns)+len(grouping.aggregates) > 0
+}
+
+// hasSlot reports whether a slot has a defined value after grouping.
+func (grouping *grouping) hasSlot(slot int) bool {
+	return !grouping.isGrouped() ||
+		slices.ContainsFunc(grouping.groupColumns, func(column expr.Node) bool { return column.Slot == slot }) ||
+		slices.ContainsFunc(grouping.aggregates, func(call aggregate) bool { return call.slot == slot })
+}
+
+// addAggregate returns the output that reads the result of call.
+func (planner *planner) addAggregate(query *selectPlan, call *ast.FuncExpr) (output, error) {
+	arguments, isPlain := compile.ListArguments(call)
+	if isOneOf(ast.String(call), "count(*)") {
+		arguments, isPlain = []ast.Expr{ast.NewIntVal([]byte("1"))}, true
+	}
+	kind, isAggregate := aggregateKinds[call.Name.Lowered()]
+	if !isAggregate || !isPlain || len(arguments) != 1 {
+		return output{}, errUnsupported
+	}
+	argument, valueType, err := planner.compileAggregateArgument(arguments[0])
+	if err != nil {
+		return output{}, err
+	}
+	planner.addColumnReads(query.accesses, &argument)
+	addTotal := func(kind aggregateKind, resultType *table.Type) output {
+		added := aggregate{kind: kind, argument: argument, collation: resultType.Collation, slot: planner.plan.slotCount}
+		query.aggregates, planner.plan.slotCount = append(query.aggregates, added), added.slot+1
+		return output{slot: added.slot, valueType: resultType}
+	}
+	switch {
+	case kind == aggregateCount:
+		return addTotal(kind, signedType), nil
+	case kind == aggregateSum && isExactNumber(valueType):
+		return addTotal(kind, newDecimalType(valueType.Scale)), nil
+	case kind == aggregateAverage && isExactNumber(valueType):
+		addTotal(aggregateCount, signedType)
+		return addTotal(kind, newDecimalType(valueType.Scale+expr.DivisionScaleIncrement)), nil
+	case kind >= aggregateMinimum && len(valueType.Members) == 0 && valueType.Kind != table.TypeJSON:
+		return addTotal(kind, valueType), nil
+	}
+	return output{}, errUnsupported
+}
+
+// compileAggregateArgument accepts a column or the literal 1.
+func (planner *planner) compileAggregateArgument(source ast.Expr) (expr.Node, *table.Type, error) {
+	if isLiteralOne(source) {
+		return expr.NewConstant(table.NewInt(1)), literalOne.valueType, nil
+	}
+	if _, isColumn := source.(*ast.ColName); !isColumn {
+		return expr.Node{}, nil, errUnsupported
+	}
+	return planner.CompileValue(source)
+}
+
+func isExactNumber(valueType *table.Type) bool {
+	return valueType.IsInteger() || valueType.Kind == table.TypeDecimal
+}
+
+func newDecimalType(scale uint8) *table.Type {
+	return &table.Type{Kind: table.TypeDecimal, Precision: table.MaxDecimalPrecision, Scale: min(scale, table.MaxDecimalScale)}
+}
+
+// addGroupColumns accepts columns that no other element of the select list has as its name.
+func (planner *planner) addGroupColumns(query *selectPlan, sources ast.GroupBy) error {
+	for _, source := range sources {
+		name, isColumn := source.(*ast.ColName)
+		if !isColumn {
+			return errUnsupported
+		}
+		node, valueType, err := planner.CompileValue(name)
+		if err != nil || node.Operator != expr.OpColumn || valueType.Kind == table.TypeJSON ||
+			slices.ContainsFunc(query.findNamedOutputs(name), func(named output) bool { return !named.readsSlot(node.Slot) }) {
+			return errUnsupported
+		}
+		planner.addColumnReads(query.accesses, &node)
+		query.groupColumns = append(query.groupColumns, node)
+	}
+	for _, selected := range query.outputs {
+		if selected.compute == nil && !query.hasSlot(selected.slot) {
+			return errUnsupported
+		}
+	}
+	return nil
+}
+
+// mayNeedNoScan reports whether the general path may answer the aggregates of a full scan from the
+// table's row count or from one end of an index.
+func (grouping *grouping) mayNeedNoScan(accessed *access) bool {
+	if len(grouping.groupColumns) > 0 || len(grouping.aggregates) != 1 {
+		return false
+	}
+	only := &grouping.aggregates[0]
+	return only.kind == aggregateCount && len(accessed.filters) == 0 ||
+		only.kind >= aggregateMinimum && only.argument.CollectColumns().Intersects(collectLeadingColumns(accessed.Schema))
+}
+
+// visitGroups calls visit for each group in the order of their first rows, after loading the group into its slots.
+func (query *selectPlan) visitGroups(execution *execution, visit func() error) error {
+	groups, columnCount := &execution.groups, len(query.groupColumns)
+	defer groups.reset()
+	if columnCount == 0 {
+		query.appendGroup(execution)
+	}
+	err := query.visitJoinedRows(execution, 0, func() (err error) {
+		offset := 0
+		if columnCount > 0 {
+			offset, err = query.findGroup(execution)
+		}
+		totals := groups.values[offset+columnCount:]
+		for index := 0; index < len(query.aggregates) && err == nil; index++ {
+			oldLength := len(totals[index].Text())
+			if err = query.aggregates[index].accumulateRow(&totals[index], execution.evaluator.Row); err == nil {
+				err = groups.chargeBytes(len(totals[index].Text()) - oldLength)
+			}
+		}
+		return err
+	})
+	for group := range slices.Chunk(groups.values, columnCount+len(query.aggregates)) {
+		if err != nil {
+			break
+		}
+		if err = query.loadGroup(execution.evaluator.Row, group); err == nil {
+			err = visit()
+		}
+	}
+	return err
+}
+
+// findGroup returns the offset of the current row's group, which it adds if necessary.
+func (grouping *grouping) findGroup(execution *execution) (offset int, _ error) {
+	groups, key := &execution.groups, execution.scratch[:0]
+	for index := range grouping.groupColumns {
+		column := &grouping.groupColumns[index]
+		key = column.Column.Type.AppendKeyValue(key, execution.evaluator.Row[column.Slot])
+	}
+	execution.scratch = key
+	offset, isNew := groups.addKey(key)
+	if !isNew {
+		return offset, nil
+	}
+	grouping.appendGroup(execution)
+	return offset, groups.chargeBytes(measureValues(groups.values[offset:]))
+}
+
+func (grouping *grouping) appendGroup(execution *execution) {
+	values := execution.groups.values
+	for index := range grouping.groupColumns {
+		values = append(values, execution.evaluator.Row[grouping.groupColumns[index].Slot])
+	}
+	for index := range grouping.aggregates {
+		var total table.Value
+		if grouping.aggregates[index].kind == aggregateCount {
+			total = table.NewInt(0)
+		}
+		values = append(values, total)
+	}
+	execution.groups.values = values
+}
+
+func (grouping *grouping) loadGroup(row, group []table.Value) (err error) {
+	for index := range grouping.groupColumns {
+		row[grouping.groupColumns[index].Slot] = group[index]
+	}
+	totals := group[len(grouping.groupColumns):]
+	for index := 0; index < len(totals) && err == nil; index++ {
+		call := &grouping.aggregates[index]
+		if row[call.slot] = totals[index]; call.kind == aggregateAverage && !totals[index].IsNull() {
+			row[call.slot], err = expr.ApplyArithmetic(expr.OpDivide, totals[index], totals[index-1])
+		}
+	}
+	return err
+}
+
+func (call *aggregate) accumulateRow(total *table.Value, row []table.Value) (err error) {
+	value := &call.argument.Value
+	if call.argument.Operator == expr.OpColumn {
+		value = &row[call.argument.Slot]
+	}
+	switch {
+	case value.IsNull():
+	case call.kind == aggregateCount:
+		*total = table.NewInt(total.Int() + 1)
+	case call.kind < aggregateMinimum && total.IsNull():
+		*total = value.ToDecimal()
+	case call.kind < aggregateMinimum:
+		*total, err = expr.ApplyArithmetic(expr.OpAdd, *total, *value)
+	case total.IsNull():
+		*total = *value
+	default:
+		if order := table.Compare(*value, *total, call.collation); order != 0 && (order > 0) == (call.kind == aggregateMaximum) {
+			*total = *value
+		}
+	}
+	return err
+}
