@@ -91,6 +91,10 @@ func (node *partyNode) closeStores() (err error) {
 	return err
 }
 
+func (node *partyNode) appendBatch(batch *proof.Batch) error {
+	return node.ledger.AppendCommitted([]*proof.Batch{batch}, nil)
+}
+
 // followLedger runs the node's loops until all tasks have returned and the node has reached lastHeight
 // or the end of the ledger, to which the tasks may append.
 func (node *partyNode) followLedger(ctx context.Context, lastHeight proof.Height, tasks ...func(context.Context) error) error {

@@ -132,7 +132,7 @@ func (run *benchmark) loadRows(ctx context.Context, rowCount uint64) error {
 			for err == nil && !run.generator.IsLoaded(stepRowCount) {
 				run.progress.Printf("loading: %d of %d rows", run.generator.RowCount, rowCount)
 				batch := run.generator.BuildLoadBatch()
-				err = errors.Join(run.ledger.Append(batch), ctx.Err(),
+				err = errors.Join(run.appendBatch(batch), ctx.Err(),
 					run.store.WaitForHeight(ctx, max(batch.Header.Height, maxUnappliedBatches)-maxUnappliedBatches))
 			}
 			return errors.Join(err, run.saveGenerator())
@@ -150,7 +150,7 @@ func (run *benchmark) loadRows(ctx context.Context, rowCount uint64) error {
 // appendTrades extends the ledger without replaying it, so that generating costs a measurement nothing.
 func (run *benchmark) appendTrades(ctx context.Context, transactionCount int) (err error) {
 	for ; transactionCount > 0 && err == nil; transactionCount -= run.options.shape.BatchSize {
-		err = errors.Join(run.ledger.Append(run.generator.BuildTradeBatch(run.options.shape)), ctx.Err())
+		err = errors.Join(run.appendBatch(run.generator.BuildTradeBatch(run.options.shape)), ctx.Err())
 	}
 	return errors.Join(err, run.saveGenerator())
 }
@@ -190,7 +190,7 @@ func (run *benchmark) appendTradesInRealTime(ctx context.Context, done <-chan st
 		}
 		batch := run.generator.BuildTradeBatch(run.options.shape)
 		delay := batch.Header.Timestamp.Time().Sub(firstTimestamp) - time.Since(start)
-		if err := errors.Join(notify.Sleep(ctx, delay), run.ledger.Append(batch)); err != nil {
+		if err := errors.Join(notify.Sleep(ctx, delay), run.appendBatch(batch)); err != nil {
 			return errors.Join(err, run.saveGenerator())
 		}
 	}
