@@ -137,9 +137,9 @@ func (accessed *tableState) absorbRange(read *rangeRead) {
 	accessed.fullyReadColumns |= read.Columns | accessed.schema.GetIndex(read.Index).ColumnSet()
 }
 
-func (accessed *tableState) listReads(includesHints bool) (reads []txbody.Read, ranges []txbody.Range) {
+func (accessed *tableState) appendReads(reads []txbody.Read, ranges []txbody.Range, includesHints bool) ([]txbody.Read, []txbody.Range) {
 	if accessed.isFullyRead {
-		return nil, []txbody.Range{{Index: table.PrimaryIndex, Columns: accessed.fullyReadColumns}}
+		return reads, append(ranges, txbody.Range{Index: table.PrimaryIndex, Columns: accessed.fullyReadColumns})
 	}
 	for _, row := range accessed.rows {
 		if row.isRead {

@@ -5,9 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
-	"github.com/vinterhall/vinterdb/internal/expr"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof"
@@ -54,10 +54,8 @@ type Transaction struct {
 	isPinned          bool
 	openIteratorCount int
 
-	evaluator expr.Evaluator
-	// scratchValues and scratchBytes are reused within one call.
-	scratchValues []table.Value
-	scratchBytes  []byte
+	// workspace is nil for a read-only transaction, and after Close.
+	*workspace
 }
 
 type lockKey struct {
@@ -99,7 +97,7 @@ func Begin(store *state.Store, options Options) *Transaction {
 	if options.Limits == nil {
 		options.Limits = &defaultLimits
 	}
-	return &Transaction{store: store, snapshot: store.Snapshot(), options: options}
+	return &Transaction{store: store, snapshot: store.Snapshot(), options: options, workspace: workspacePool.Get().(*workspace)}
 }
 
 // BeginReadOnly starts a transaction that stays on snapshot, records nothing and refuses writes.
@@ -177,11 +175,13 @@ func (transaction *Transaction) ListLocks() (locks []RowLock) {
 }
 
 // Close releases the row locks. Call it after the commit has returned, or to roll back. It is idempotent.
+// The transaction must not read, write or be encoded afterwards.
 func (transaction *Transaction) Close() {
 	for _, lock := range transaction.locks {
 		lock.Release()
 	}
 	transaction.locks = nil
+	transaction.releaseWorkspace()
 }
 
 // EncodeBody returns the encoded transaction body. All iterators must be closed.
@@ -212,16 +212,16 @@ func (transaction *Transaction) encodeAccesses() []byte {
 		SnapshotHeight:    transaction.Height(),
 		IdempotencyHeight: transaction.idempotencyHeight,
 		CountsMatchedRows: transaction.options.CountsMatchedRows,
-		Tables:            make([]txbody.TableAccess, len(transaction.tables)),
+		Tables:            transaction.getScratchTables(len(transaction.tables)),
 		Commands:          transaction.commands,
 	}
 	for position, accessed := range transaction.tables {
 		access := &body.Tables[position]
 		access.ID, access.SchemaVersion = accessed.schema.ID, accessed.schema.Version
-		access.Reads, access.Ranges = accessed.listReads(len(transaction.Catalog().ListReferences(access.ID)) > 0)
-		access.Writes = make([]txbody.Write, len(accessed.writes))
+		access.Reads, access.Ranges = accessed.appendReads(access.Reads[:0], access.Ranges[:0], len(transaction.Catalog().ListReferences(access.ID)) > 0)
+		access.Writes = slices.Grow(access.Writes[:0], len(accessed.writes))
 		for index, write := range accessed.writes {
-			access.Writes[index] = write.Write
+			access.Writes = append(access.Writes, write.Write)
 			access.Writes[index].Hint = write.row.getHint()
 		}
 	}
@@ -323,14 +323,4 @@ func (row *rowState) getHint() txbody.Hint {
 		return 0
 	}
 	return txbody.NewHint(row.baseIndex)
-}
-
-// getScratchRows returns three reusable rows of the schema's width.
-func (transaction *Transaction) getScratchRows(schema *table.Schema) (first, second, third []table.Value) {
-	width := len(schema.Columns)
-	if len(transaction.scratchValues) < 3*width {
-		transaction.scratchValues = make([]table.Value, 3*width)
-	}
-	values := transaction.scratchValues
-	return values[:width], values[width : 2*width], values[2*width : 3*width]
 }
