@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -14,6 +15,10 @@ type rangeRead struct {
 	txbody.Range
 	// baseRowCount is the number of committed rows in the range.
 	baseRowCount int
+}
+
+func (read *rangeRead) containsKey(key []byte) bool {
+	return bytes.Compare(key, read.Lower) >= 0 && (read.Upper == nil || bytes.Compare(key, read.Upper) < 0)
 }
 
 // Get returns the encoded row with the given primary key, or nil, including the transaction's own writes.

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/state"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // Refresh runs before every statement, so its work is bounded: a transaction that has accessed more stays
@@ -12,6 +14,8 @@ const (
 	maxRefreshCost    = 128
 	refreshRangeCost  = 24
 	refreshLookupCost = 4
+	// versionsPerRefreshCost is the number of consecutive versions that are read for one unit.
+	versionsPerRefreshCost = 4
 )
 
 // rowChange is the new state of a row whose committed version differs at the newer snapshot.
@@ -86,12 +90,21 @@ func (check *refresher) validateTable(accessed *tableState) (bool, error) {
 	return !accessed.isFullyRead, nil
 }
 
-// validateRange checks that the range has as many rows as before and that none of them is new.
+// validateRange checks that the range has as many rows as before and that none of them is new. If
+// the table has few new versions, it checks those instead.
 func (check *refresher) validateRange(accessed *tableState, read *rangeRead) (bool, error) {
-	if !check.chargeCost(refreshRangeCost + 2*read.baseRowCount) {
+	id, scanCost := accessed.schema.ID, refreshRangeCost+2*read.baseRowCount
+	begin, end := check.transaction.snapshot.VersionCount(id), check.snapshot.VersionCount(id)
+	if logCost := refreshLookupCost + (end-begin)/versionsPerRefreshCost; read.Index == table.PrimaryIndex && logCost < uint64(scanCost) {
+		if !check.chargeCost(int(logCost)) {
+			return false, nil
+		}
+		return check.validateNewVersions(id, read, proof.VersionIndex(begin), proof.VersionIndex(end))
+	}
+	if !check.chargeCost(scanCost) {
 		return false, nil
 	}
-	iterator := check.snapshot.Scan(accessed.schema.ID, state.Range{Index: read.Index, Lower: read.Lower, Upper: read.Upper})
+	iterator := check.snapshot.Scan(id, state.Range{Index: read.Index, Lower: read.Lower, Upper: read.Upper})
 	defer iterator.Close()
 	rowCount := 0
 	for ; iterator.Next(); rowCount++ {
@@ -100,6 +113,17 @@ func (check *refresher) validateRange(accessed *tableState, read *rangeRead) (bo
 		}
 	}
 	return rowCount == read.baseRowCount, iterator.Err()
+}
+
+// validateNewVersions checks that no version in [begin, end) conflicts with a range of the primary index.
+func (check *refresher) validateNewVersions(id table.ID, read *rangeRead, begin, end proof.VersionIndex) (bool, error) {
+	for version, err := range check.transaction.store.ReadVersions(id, begin, end) {
+		// An insert or a delete writes all columns, and also conflicts with a read of none.
+		if err != nil || (version.Columns == table.AllColumns || version.Columns.Intersects(read.Columns)) && read.containsKey(version.Key) {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 func (check *refresher) validateRow(accessed *tableState, row *rowState) (bool, error) {

@@ -174,7 +174,7 @@ func (iterator *Iterator) consumeWritten() bool {
 
 func (iterator *Iterator) seekWritten(pivot []byte, includesPivot bool) {
 	entry := iterator.written.findEntry(pivot, includesPivot, iterator.isReverse)
-	if bytes.Compare(entry.key, iterator.read.Lower) < 0 || iterator.read.Upper != nil && bytes.Compare(entry.key, iterator.read.Upper) >= 0 {
+	if !iterator.read.containsKey(entry.key) {
 		entry = writeEntry{}
 	}
 	iterator.nextWritten = entry
