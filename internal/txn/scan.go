@@ -46,7 +46,7 @@ func (transaction *Transaction) Scan(schema *table.Schema, indexID table.IndexID
 	}
 	iterator := transaction.openIterator(accessed, schema, indexID, lower, upper, isReverse)
 	if iterator.base != nil {
-		iterator.read.Columns, iterator.isRecorded = columns, true
+		iterator.read.Columns, iterator.isRecorded, accessed.lastScan = columns, true, iterator
 		transaction.openIteratorCount++
 		if iterator.written != nil {
 			transaction.resolveMembership(accessed, iterator.written)

@@ -66,10 +66,13 @@ type lockKey struct {
 // tableState holds the reads and writes of one table.
 type tableState struct {
 	schema *table.Schema
-	// rows is in order of first access. rowsByKey indexes it once it is too long to search.
-	rows      []*rowState
-	rowsByKey map[string]*rowState
-	ranges    []*rangeRead
+	// rows is in order of first access. rowsByKey indexes it once it is long and not in key order.
+	rows       []*rowState
+	rowsByKey  map[string]*rowState
+	isUnsorted bool
+	// lastScan is the newest iterator that records its read, or nil.
+	lastScan *Iterator
+	ranges   []*rangeRead
 	// uniqueChecks are the unique keys that buffered writes found free. See recordUniqueChecks.
 	uniqueChecks []*rangeRead
 	// isFullyRead replaces the individual reads by a scan of fullyReadColumns of all rows.
@@ -262,7 +265,7 @@ func (transaction *Transaction) loadRow(schema *table.Schema, key []byte) (*tabl
 	if row := accessed.findRow(key); row != nil {
 		return accessed, row, nil
 	}
-	base, err := readCommittedRow(transaction.snapshot, schema.ID, key)
+	base, err := transaction.readBaseRow(accessed, key)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -273,6 +276,16 @@ func (transaction *Transaction) loadRow(schema *table.Schema, key []byte) (*tabl
 	accessed.addRow(row)
 	transaction.rowBytes += len(row.key) + len(row.base)
 	return accessed, row, nil
+}
+
+// readBaseRow is readCommittedRow, without a lookup for the row at which a scan stands.
+func (transaction *Transaction) readBaseRow(accessed *tableState, key []byte) (state.Row, error) {
+	if scan := accessed.lastScan; scan != nil && scan.base != nil && scan.hasBase {
+		if row := scan.base.Row(); bytes.Equal(row.Key, key) {
+			return row, nil
+		}
+	}
+	return readCommittedRow(transaction.snapshot, accessed.schema.ID, key)
 }
 
 // readCommittedRow returns the zero Row for an absent key.
@@ -290,6 +303,15 @@ func (accessed *tableState) findRow(key []byte) *rowState {
 	if accessed.rowsByKey != nil {
 		return accessed.rowsByKey[string(key)]
 	}
+	if rows := accessed.rows; len(rows) > maxLinearSearchRows {
+		compareKey := func(row *rowState, key []byte) int { return bytes.Compare(row.key, key) }
+		if compareKey(rows[len(rows)-1], key) >= 0 {
+			if index, isFound := slices.BinarySearchFunc(rows, key, compareKey); isFound {
+				return rows[index]
+			}
+		}
+		return nil
+	}
 	for _, row := range accessed.rows {
 		if bytes.Equal(row.key, key) {
 			return row
@@ -299,7 +321,10 @@ func (accessed *tableState) findRow(key []byte) *rowState {
 }
 
 func (accessed *tableState) addRow(row *rowState) {
-	if accessed.rows = append(accessed.rows, row); len(accessed.rows) <= maxLinearSearchRows {
+	if count := len(accessed.rows); count > 0 && bytes.Compare(accessed.rows[count-1].key, row.key) > 0 {
+		accessed.isUnsorted = true
+	}
+	if accessed.rows = append(accessed.rows, row); len(accessed.rows) <= maxLinearSearchRows || !accessed.isUnsorted {
 		return
 	}
 	if accessed.rowsByKey == nil {

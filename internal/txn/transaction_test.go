@@ -74,6 +74,36 @@ func TestScanIgnoresWritesMadeAfterItOpened(t *testing.T) {
 	require.Equal(t, "[2,20 1,70 3,90 5,110]", session.runCommand("scan a 0 999 9 ka"))
 }
 
+func TestOwnWritesAreFoundInAnyKeyOrder(t *testing.T) {
+	session := newDatabase(t, narrowColumnIDs, nil).beginSession(Options{})
+	keys := []int{2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 7, 24, 1}
+	for count, key := range keys {
+		require.Equal(t, "ok", session.runCommand(fmt.Sprintf("insert %d 0 0 0 %[1]d", key)))
+		for _, inserted := range keys[:count+1] {
+			require.Equal(t, fmt.Sprint(inserted), session.runCommand(fmt.Sprintf("get %d u", inserted)))
+		}
+	}
+}
+
+func TestRefreshAfterLongRangeRead(t *testing.T) {
+	database := newDatabase(t, narrowColumnIDs, nil)
+	loader := database.beginSession(Options{})
+	for key := range 400 {
+		require.Equal(t, "ok", loader.runCommand(fmt.Sprintf("insert %d 0 0 0 %[1]d", 2*key)))
+	}
+	require.Equal(t, "committed", loader.runCommand("commit"))
+	for _, scenario := range []struct{ write, expected string }{
+		{"update 8 a 1", "true"}, {"update 502 a 1", "true"}, {"update 20 b 1", "true"}, {"delete 600", "true"},
+		{"update 10 a 1", "false"}, {"update 500 a 1", "false"}, {"insert 21 0 0 0 21", "false"}, {"delete 22", "false"},
+	} {
+		reader, writer := database.beginSession(Options{}), database.beginSession(Options{})
+		reader.runCommand("scan k 10 500 999 a")
+		require.Equal(t, "ok", writer.runCommand(scenario.write))
+		require.Equal(t, "committed", writer.runCommand("commit"))
+		require.Equal(t, scenario.expected, reader.runCommand("refresh"), scenario.write)
+	}
+}
+
 func TestLimitsRefuseOnlyTheExcessWrite(t *testing.T) {
 	session := newSeededDatabase(t).beginSession(Options{})
 	limits := &session.Genesis.Limits
