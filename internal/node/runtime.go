@@ -63,6 +63,9 @@ func Run(ctx context.Context, configPath string, logOutput io.Writer, role proof
 		return err
 	}
 	logger := slog.New(slog.NewJSONHandler(logOutput, &slog.HandlerOptions{Level: config.LogLevel}))
+	if err := adviseHugePages(max(2<<30, 3*config.Storage.CacheMiB<<20)); err != nil {
+		logger.Info("the heap uses no huge pages", "error", err)
+	}
 	return RunWithConfig(ctx, config, vfs.Default, logger, role, runRole)
 }
 

@@ -1,0 +1,28 @@
+//go:build !race
+
+package node
+
+import (
+	"runtime/debug"
+
+	"golang.org/x/sys/unix"
+)
+
+// adviseHugePages asks the kernel to back the next size bytes of heap growth with transparent huge
+// pages. Many distributions provide them only on request, and the Go runtime makes none for its heap.
+// journal/end-to-end-throughput.md has the gain.
+//
+// The allocation is never touched, so it only makes the runtime map the addresses. The advice stays
+// with that mapping, which the runtime reuses before it maps more.
+func adviseHugePages(size int) error {
+	// The runtime aborts the process if the kernel refuses a mapping, so try one of the same size first.
+	probe, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return err
+	}
+	if err := unix.Munmap(probe); err != nil {
+		return err
+	}
+	defer debug.FreeOSMemory()
+	return unix.Madvise(make([]byte, size), unix.MADV_HUGEPAGE)
+}

@@ -1,0 +1,46 @@
+//go:build !race
+
+package node
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"unsafe"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// readMappingFlags returns the kernel's flags of the mapping that contains address.
+func readMappingFlags(t *testing.T, address uintptr) []string {
+	mappings, err := os.ReadFile("/proc/self/smaps")
+	require.NoError(t, err)
+	var containsAddress bool
+	for line := range strings.Lines(string(mappings)) {
+		var start, end uintptr
+		if _, err := fmt.Sscanf(line, "%x-%x ", &start, &end); err == nil {
+			containsAddress = start <= address && address < end
+		} else if flags, isFound := strings.CutPrefix(line, "VmFlags:"); isFound && containsAddress {
+			return strings.Fields(flags)
+		}
+	}
+	return nil
+}
+
+// This fails if a Go release starts to remap freed heap addresses.
+func TestLaterAllocationsKeepTheHugePageAdvice(t *testing.T) {
+	err := adviseHugePages(512 << 20)
+	if errors.Is(err, unix.EINVAL) {
+		t.Skip("the kernel has no transparent huge pages")
+	}
+	require.NoError(t, err)
+	later := make([]byte, 256<<20)
+	require.Contains(t, readMappingFlags(t, uintptr(unsafe.Pointer(&later[len(later)/2]))), "hg")
+}
+
+func TestRefusedMappingIsAnError(t *testing.T) {
+	require.ErrorIs(t, adviseHugePages(1<<60), unix.ENOMEM)
+}

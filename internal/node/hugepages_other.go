@@ -1,0 +1,7 @@
+//go:build !linux || race
+
+package node
+
+// adviseHugePages does nothing without Linux, and with the race detector, which would write shadow
+// memory for the whole allocation.
+func adviseHugePages(int) error { return nil }
