@@ -5,7 +5,6 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"runtime"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -32,29 +31,19 @@ func startProcess(arguments []string, logFile string, cpus []int) (*process, err
 	p := &process{command: exec.Command(arguments[0], arguments[1:]...), exited: make(chan struct{})}
 	p.command.Stdout, p.command.Stderr = output, output
 	p.command.SysProcAttr = NewChildAttributes()
-	started := make(chan error)
+	if len(cpus) > 0 {
+		err = startPinned(p.command, cpus)
+	} else {
+		err = p.command.Start()
+	}
+	if err != nil {
+		return nil, err
+	}
 	go func() {
-		// A child inherits its CPU affinity from the thread that forks it, and gets the parent-death
-		// signal when that thread ends. Only a pinned thread stays locked and so ends with this goroutine:
-		// ending it also kills any other child that was forked from it earlier.
-		runtime.LockOSThread()
-		if len(cpus) == 0 {
-			defer runtime.UnlockOSThread()
-		}
 		defer close(p.exited)
-		var err error
-		if len(cpus) > 0 {
-			err = pinThread(cpus)
-		}
-		if err == nil {
-			err = p.command.Start()
-		}
-		started <- err
-		if err == nil {
-			_ = p.command.Wait() // ProcessState holds the result.
-		}
+		_ = p.command.Wait() // ProcessState holds the result.
 	}()
-	return p, <-started
+	return p, nil
 }
 
 func (p *process) isRunning() bool {

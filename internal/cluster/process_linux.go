@@ -1,6 +1,9 @@
 package cluster
 
 import (
+	"errors"
+	"os/exec"
+	"runtime"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -26,10 +29,21 @@ func listAvailableCPUs() ([]int, error) {
 	return cpus, nil
 }
 
-func pinThread(cpus []int) error {
-	var set unix.CPUSet
+// startPinned starts command on cpus. A child inherits the affinity of the thread that forks it. That
+// thread is restored instead of ended, because its end would send the parent-death signal to every
+// child that it has ever forked.
+func startPinned(command *exec.Cmd, cpus []int) error {
+	var original, pinned unix.CPUSet
 	for _, cpu := range cpus {
-		set.Set(cpu)
+		pinned.Set(cpu)
 	}
-	return unix.SchedSetaffinity(0, &set)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if err := unix.SchedGetaffinity(0, &original); err != nil {
+		return err
+	}
+	if err := unix.SchedSetaffinity(0, &pinned); err != nil {
+		return err
+	}
+	return errors.Join(command.Start(), unix.SchedSetaffinity(0, &original))
 }

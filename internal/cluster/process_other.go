@@ -4,6 +4,7 @@ package cluster
 
 import (
 	"errors"
+	"os/exec"
 	"syscall"
 )
 
@@ -17,4 +18,4 @@ func NewChildAttributes() *syscall.SysProcAttr {
 
 func listAvailableCPUs() ([]int, error) { return nil, errPinningUnsupported }
 
-func pinThread([]int) error { return errPinningUnsupported }
+func startPinned(*exec.Cmd, []int) error { return errPinningUnsupported }
