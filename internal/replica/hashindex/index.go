@@ -2,7 +2,7 @@
 //
 // Every transaction is added and almost none is looked up, so the index is the cheapest to write that
 // still avoids a scan of the ledger: entries collect in an append-only tail, and each full tail becomes
-// a sorted run that is never merged. A lookup is one binary search per run.
+// a sorted run that is never merged. A lookup is one interpolation search per run.
 package hashindex
 
 import (
@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io/fs"
+	"math/bits"
 	"slices"
 	"sort"
 
@@ -177,11 +178,31 @@ func (index *Index) FindCandidates(hash proof.Hash) ([]proof.Position, error) {
 			}
 			return entries[0]
 		}
-		offset := sort.Search(int(index.runLength), func(offset int) bool { return readEntry(offset).hashPrefix >= hashPrefix })
+		offset := searchRun(int(index.runLength), hashPrefix, readEntry)
 		for ; offset < int(index.runLength) && readEntry(offset).hashPrefix == hashPrefix; offset++ {
 			positions = append(positions, readEntry(offset).position)
 		}
 	}
 	slices.Sort(positions)
 	return slices.Compact(positions), err
+}
+
+// searchRun returns the offset of the first entry with at least hashPrefix. Hashes are uniform, so
+// interpolation reads about two pages of a run where bisection reads thirteen. Bisection bounds the rest.
+func searchRun(runLength int, hashPrefix uint64, readEntry func(offset int) entry) int {
+	const maxInterpolations = 10
+	estimateDistance := func(difference uint64) int {
+		distance, _ := bits.Mul64(difference, uint64(runLength))
+		return int(distance)
+	}
+	lower, upper, offset := 0, runLength, estimateDistance(hashPrefix)
+	for step := 0; step < maxInterpolations && lower < upper; step++ {
+		offset = min(max(offset, lower), upper-1)
+		if found := readEntry(offset).hashPrefix; found < hashPrefix {
+			lower, offset = offset+1, offset+1+estimateDistance(hashPrefix-found)
+		} else {
+			upper, offset = offset, offset-1-estimateDistance(found-hashPrefix)
+		}
+	}
+	return lower + sort.Search(upper-lower, func(distance int) bool { return readEntry(lower+distance).hashPrefix >= hashPrefix })
 }
