@@ -148,6 +148,9 @@ func newNodeConfig(plan nodePlan) node.Config {
 	return config
 }
 
+// sharedMachineCacheMiB replaces the default cache size, which assumes that a node has its machine to itself.
+const sharedMachineCacheMiB = 256
+
 // prepareNode keeps the user's edits of an existing configuration file, except for the settings that Options controls.
 func (c *Cluster) prepareNode(plan nodePlan, peerAddresses map[string]string) (Node, error) {
 	configFile := c.resolvePath(plan.Name + ".toml")
@@ -160,7 +163,7 @@ func (c *Cluster) prepareNode(plan nodePlan, peerAddresses map[string]string) (N
 		return Node{}, err
 	}
 	config.PeerAddresses = peerAddresses
-	config.Storage.CacheMiB = cmp.Or(c.options.CacheMiB, config.Storage.CacheMiB)
+	config.Storage.CacheMiB = cmp.Or(c.options.CacheMiB, config.Storage.CacheMiB, sharedMachineCacheMiB)
 	if c.options.EditConfig != nil {
 		c.options.EditConfig(plan.Name, &config)
 	}

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vinterhall/vinterdb/internal/durable"
+	"github.com/vinterhall/vinterdb/internal/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/transport"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -63,7 +64,11 @@ func Run(ctx context.Context, configPath string, logOutput io.Writer, role proof
 		return err
 	}
 	logger := slog.New(slog.NewJSONHandler(logOutput, &slog.HandlerOptions{Level: config.LogLevel}))
-	if err := adviseHugePages(max(2<<30, 3*config.Storage.CacheMiB<<20)); err != nil {
+	budget := memorybudget.Detect()
+	if role != proof.RoleLog && config.Storage.CacheMiB == 0 {
+		config.Storage.CacheMiB = budget.ChooseCacheMiB()
+	}
+	if err := budget.ConfigureHeap(config.Storage.CacheMiB); err != nil {
 		logger.Info("the heap uses no huge pages", "error", err)
 	}
 	return RunWithConfig(ctx, config, vfs.Default, logger, role, runRole)

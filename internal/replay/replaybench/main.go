@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vinterhall/vinterdb/internal/cli"
+	"github.com/vinterhall/vinterdb/internal/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/replay/tradeledger"
 )
 
@@ -45,7 +47,7 @@ func newCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&options.parentDirectory, "directory", "", "parent of the temporary state directory (default: the system's)")
 	flags.StringVar(&options.dataDirectory, "data-directory", "", "keep the generated ledger and its state in this directory, and continue from its content")
-	flags.Int64Var(&options.cacheMiB, "cache-mib", 1024, "size of the state's caches")
+	flags.Int64Var(&options.cacheMiB, "cache-mib", 1024, "size of the state's caches; 0 selects a node's default")
 	flags.BoolVar(&options.buildsKeyIndex, "key-index", false, "act as a verifier: also build the key index, and time proofs")
 	flags.StringVar(&options.cpuProfile, "cpu-profile", "", "write a CPU profile of the last measurement to this file")
 	flags.UintSliceVar(&options.rowCounts, "rows", []uint{1_000_000}, "ascending row counts at which to measure a generated ledger")
@@ -63,9 +65,14 @@ func newCommand() *cobra.Command {
 }
 
 func runBenchmark(ctx context.Context, options options, output io.Writer, progress *cli.Progress) (err error) {
+	budget := memorybudget.Detect()
+	options.cacheMiB = cmp.Or(options.cacheMiB, int64(budget.ChooseCacheMiB()))
 	if min(options.shape.BatchSize, options.shape.SubmissionSize, int(options.cacheMiB)) < 1 {
 		return fmt.Errorf("--batch-size=%d, --submission-size=%d and --cache-mib=%d must be positive",
 			options.shape.BatchSize, options.shape.SubmissionSize, options.cacheMiB)
+	}
+	if err := budget.ConfigureHeap(int(options.cacheMiB)); err != nil {
+		progress.Printf("the heap uses no huge pages: %v", err)
 	}
 	if options.killAfterCount > 0 && options.dataDirectory == "" {
 		return fmt.Errorf("--kill-after=%d requires --data-directory", options.killAfterCount)

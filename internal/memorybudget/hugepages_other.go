@@ -1,6 +1,6 @@
 //go:build !linux || race
 
-package node
+package memorybudget
 
 // adviseHugePages does nothing without Linux, and with the race detector, which would write shadow
 // memory for the whole allocation.

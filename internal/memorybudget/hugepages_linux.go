@@ -1,6 +1,6 @@
 //go:build !race
 
-package node
+package memorybudget
 
 import (
 	"runtime/debug"

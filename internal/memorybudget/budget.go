@@ -1,0 +1,47 @@
+// Package memorybudget derives a node's memory settings from its machine or container, so that the
+// defaults suit a state of any size.
+package memorybudget
+
+import (
+	"math"
+	"runtime/debug"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+)
+
+// Budget is the number of bytes of memory that the process can use, or 0 if that is unknown.
+type Budget uint64
+
+// Detect returns the smaller of the physical memory and the limit of the process's control group.
+func Detect() Budget {
+	physicalBytes, _ := memlimit.FromSystem() // 0 after an error.
+	if groupBytes, err := memlimit.FromCgroup(); err == nil && groupBytes < physicalBytes {
+		return Budget(groupBytes)
+	}
+	return Budget(physicalBytes)
+}
+
+// ChooseCacheMiB returns the default of storage.cache_mib: a quarter of the budget, up to the size that
+// 2 billion rows need. The caches grow to it only as the state does.
+func (budget Budget) ChooseCacheMiB() int {
+	const minMiB, maxMiB, unknownBudgetMiB = 32, 4096, 256
+	if budget == 0 {
+		return unknownBudgetMiB
+	}
+	return int(min(max(budget/4>>20, minMiB), maxMiB))
+}
+
+// ConfigureHeap prepares the heap for caches of cacheMiB. Call it once, at the start of the process. An
+// error means only that the heap uses no huge pages.
+func (budget Budget) ConfigureHeap(cacheMiB int) error {
+	defer budget.limitHeap()
+	return adviseHugePages(max(2<<30, 3*cacheMiB<<20))
+}
+
+// limitHeap makes the garbage collector keep the process within three quarters of the budget, unless
+// GOMEMLIMIT has set a limit. Otherwise the heap grows to twice its live size, caches included.
+func (budget Budget) limitHeap() {
+	if budget > 0 && debug.SetMemoryLimit(-1) == math.MaxInt64 {
+		debug.SetMemoryLimit(int64(budget / 4 * 3))
+	}
+}

@@ -1,0 +1,23 @@
+package memorybudget
+
+import (
+	"math"
+	"runtime/debug"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCacheIsAQuarterOfTheBudgetWithinBounds(t *testing.T) {
+	for budget, expected := range map[Budget]int{0: 256, 64 << 20: 32, 2 << 30: 512, 16 << 30: 4096, 1 << 40: 4096} {
+		require.Equal(t, expected, budget.ChooseCacheMiB(), "budget=%d", budget)
+	}
+}
+
+func TestLimitHeapKeepsAnExistingLimit(t *testing.T) {
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(math.MaxInt64))
+	for _, budget := range []Budget{0, 16 << 30, 32 << 30} {
+		budget.limitHeap()
+	}
+	require.EqualValues(t, 12<<30, debug.SetMemoryLimit(-1))
+}
