@@ -18,9 +18,7 @@ type executor struct {
 	budgets map[proof.PartyID]catalog.WorkBudget
 
 	// The current batch.
-	writer *state.Writer
-	// snapshot is the state before the batch.
-	snapshot   *state.Snapshot
+	writer     *state.Writer
 	header     *proof.Header
 	membership *proof.Membership
 	// committedCatalog excludes the staged changes.
@@ -45,10 +43,10 @@ type executor struct {
 	deltaBuffer                []byte
 }
 
-func (executor *executor) beginBatch(writer *state.Writer, snapshot *state.Snapshot, prepared *Prepared) {
-	executor.writer, executor.snapshot = writer, snapshot
+func (executor *executor) beginBatch(writer *state.Writer, prepared *Prepared) {
+	executor.writer = writer
 	executor.header, executor.membership = &prepared.Batch.Header, prepared.membership
-	executor.committedCatalog, executor.catalog, executor.hasTableChanges = snapshot.Catalog(), snapshot.Catalog(), false
+	executor.committedCatalog, executor.catalog, executor.hasTableChanges = writer.Catalog(), writer.Catalog(), false
 }
 
 // finishBatch stores the layout of the conflict window if a restart could not derive it from the stored one.

@@ -1,6 +1,8 @@
 package replay_test
 
 import (
+	"context"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -148,17 +150,42 @@ func requireReproducible(t testing.TB, ledger *replaytest.Ledger, seed uint64) {
 	}
 }
 
+// replayBatches applies the batches one by one if workerCount is 1, and otherwise in the pipeline.
 func replayBatches(t testing.TB, ledger *replaytest.Ledger, store *state.Store, workerCount, end int) {
 	t.Helper()
-	replayer, err := replay.New(store, ledger.Genesis, replay.Options{WorkerCount: workerCount})
+	replayer, err := replay.New(store, ledger.Genesis, replay.Options{WorkerCount: workerCount, MinOverlapBytes: 1})
 	require.NoError(t, err)
-	for _, original := range ledger.Batches[store.Height():end] {
-		batch, err := proof.DecodeBatch(original.Encoded)
+	readBatch := newBatchSource(ledger, proof.Height(end))
+	var results []*replay.Result
+	if workerCount > 1 {
+		require.NoError(t, replayer.Run(t.Context(), readBatch, func(batch *proof.Batch, result *replay.Result) error {
+			if results = append(results, result); store.Height() != batch.Header.Height {
+				return fmt.Errorf("expected store height=%d, actual %d", batch.Header.Height, store.Height())
+			}
+			return nil
+		}))
+		require.Equal(t, proof.Height(end), store.Height())
+	}
+	for store.Height() < proof.Height(end) {
+		batch, membership, err := readBatch(t.Context(), store.Height()+1)
 		require.NoError(t, err)
-		actual, err := replayer.Apply(replayer.Prepare(batch, ledger.History.At(batch.Header.Height)))
+		result, err := replayer.Apply(replayer.Prepare(batch, membership))
 		require.NoError(t, err)
-		expected, err := ledger.Store.ReadResultLeaf(batch.Header.Height)
+		results = append(results, result)
+	}
+	for _, actual := range results {
+		expected, err := ledger.Store.ReadResultLeaf(actual.Height)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual.ResultLeaf)
+	}
+}
+
+func newBatchSource(ledger *replaytest.Ledger, lastHeight proof.Height) replay.BatchSource {
+	return func(_ context.Context, height proof.Height) (*proof.Batch, *proof.Membership, error) {
+		if height > lastHeight {
+			return nil, nil, nil
+		}
+		batch, err := proof.DecodeBatch(ledger.Batches[height-1].Encoded)
+		return batch, ledger.History.At(height), err
 	}
 }

@@ -96,7 +96,7 @@ func (executor *executor) stageStep(job *catalog.Job) error {
 // readStepRows returns the next rows, and the key after them or nil at the end of the table. Deleted keys
 // count toward the step's size, because skipping them takes time too.
 func (executor *executor) readStepRows(job *catalog.Job) (rows []state.Row, nextKey []byte, err error) {
-	versions := executor.snapshot.ScanVersions(job.Table, state.Range{Lower: job.Cursor})
+	versions := executor.writer.ScanVersions(job.Table, state.Range{Lower: job.Cursor})
 	defer versions.Close()
 	for keyCount, byteCount := 0, 0; versions.Next(); keyCount++ {
 		row := versions.Row()

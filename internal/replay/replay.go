@@ -4,6 +4,7 @@
 package replay
 
 import (
+	"cmp"
 	"fmt"
 	"runtime"
 
@@ -13,10 +14,15 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
+const defaultMinOverlapBytes = 4 << 10
+
 // Options tune a Replayer. They affect no result.
 type Options struct {
 	// WorkerCount is the most goroutines that one call of Prepare uses. The default is GOMAXPROCS.
 	WorkerCount int
+	// MinOverlapBytes is the size from which Run executes a batch on another goroutine, during the commit of
+	// the one before. The default of 4 KiB is about 20 transactions, whose execution outweighs waking a thread.
+	MinOverlapBytes int
 }
 
 // Replayer applies batches to a store, of which it must be the only writer.
@@ -24,6 +30,7 @@ type Replayer struct {
 	store            *state.Store
 	genesisDatabases []string
 	workerCount      int
+	minOverlapBytes  int
 	executor         executor
 }
 
@@ -45,7 +52,8 @@ func New(store *state.Store, genesis *proof.Genesis, options Options) (*Replayer
 	}
 	return &Replayer{
 		store: store, genesisDatabases: genesis.Databases, workerCount: options.WorkerCount,
-		executor: executor{window: window, budgets: map[proof.PartyID]catalog.WorkBudget{}},
+		minOverlapBytes: cmp.Or(options.MinOverlapBytes, defaultMinOverlapBytes),
+		executor:        executor{window: window, budgets: map[proof.PartyID]catalog.WorkBudget{}},
 	}, nil
 }
 
@@ -54,43 +62,56 @@ func New(store *state.Store, genesis *proof.Genesis, options Options) (*Replayer
 // No content of a transaction or submission causes an error. An error means that the batch is out of
 // order, that its format version needs a newer release, or that the store has failed.
 func (replayer *Replayer) Apply(prepared *Prepared) (*Result, error) {
-	height := prepared.Batch.Header.Height
-	result, err := replayer.applyBatch(prepared)
-	if err != nil {
-		return nil, fmt.Errorf("replay the batch at height=%d: %w", height, err)
-	}
-	return result, nil
-}
-
-func (replayer *Replayer) applyBatch(prepared *Prepared) (*Result, error) {
-	header, snapshot := &prepared.Batch.Header, replayer.store.Snapshot()
-	if header.Height != snapshot.Height()+1 {
-		return nil, fmt.Errorf("expected height=%d", snapshot.Height()+1)
-	}
-	if err := proof.CheckVersion("the ledger", max(header.FormatVersion, prepared.membership.FormatVersion)); err != nil {
-		return nil, err
-	}
 	writer, err := replayer.store.Begin()
 	if err != nil {
+		return nil, wrapBatchError(prepared, err)
+	}
+	batch := &openBatch{prepared: prepared, writer: writer}
+	if err := replayer.executeBatch(batch); err != nil {
 		return nil, err
 	}
-	executor := &replayer.executor
-	executor.beginBatch(writer, snapshot, prepared)
-	result := &Result{}
-	outcomes, err := replayer.executeBatch(prepared, result)
-	if err != nil {
-		writer.Abort(err)
-		return nil, err
-	}
-	if executor.catalog != snapshot.Catalog() {
-		writer.SetCatalog(executor.catalog)
-	}
-	result.Result, err = writer.Commit(outcomes)
-	return result, err
+	return batch.commit()
 }
 
-func (replayer *Replayer) executeBatch(prepared *Prepared, result *Result) (outcomes []proof.Outcome, err error) {
+// openBatch is a batch between state.Store.Begin and its commit.
+type openBatch struct {
+	prepared *Prepared
+	writer   *state.Writer
+	result   *Result
+}
+
+func wrapBatchError(prepared *Prepared, err error) error {
+	return fmt.Errorf("replay the batch at height=%d: %w", prepared.Batch.Header.Height, err)
+}
+
+// executeBatch decides the outcomes of batch and queues its writes. After an error, the batch has ended.
+func (replayer *Replayer) executeBatch(batch *openBatch) (err error) {
+	replayer.executor.beginBatch(batch.writer, batch.prepared)
+	batch.result = new(Result)
+	if batch.result.Outcomes, err = replayer.computeOutcomes(batch.prepared, batch.result); err != nil {
+		batch.writer.Abort(err)
+		return wrapBatchError(batch.prepared, err)
+	}
+	batch.writer.SetCatalog(replayer.executor.catalog)
+	return nil
+}
+
+// commit applies and publishes an executed batch.
+func (batch *openBatch) commit() (_ *Result, err error) {
+	if batch.result.Result, err = batch.writer.Commit(batch.result.Outcomes); err != nil {
+		return nil, wrapBatchError(batch.prepared, err)
+	}
+	return batch.result, nil
+}
+
+func (replayer *Replayer) computeOutcomes(prepared *Prepared, result *Result) (outcomes []proof.Outcome, err error) {
 	executor := &replayer.executor
+	if executor.header.Height != executor.writer.Height() {
+		return nil, fmt.Errorf("expected height=%d", executor.writer.Height())
+	}
+	if err := proof.CheckVersion("the ledger", max(executor.header.FormatVersion, prepared.membership.FormatVersion)); err != nil {
+		return nil, err
+	}
 	if executor.header.Height == 1 {
 		if err := executor.createGenesisDatabases(replayer.genesisDatabases); err != nil {
 			return nil, err

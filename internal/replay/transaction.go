@@ -117,7 +117,7 @@ func (executor *executor) checkReads(access *txbody.TableAccess, snapshotHeight 
 		return err
 	}
 	var scratch [generationsPerWindow + 2]*tableWrites
-	generations, err := executor.window.appendWrites(scratch[:0], read, snapshotHeight)
+	generations, err := executor.window.appendWrites(scratch[:0], executor.writer, read, snapshotHeight)
 	if err != nil {
 		return err
 	}

@@ -195,11 +195,14 @@ func (window *window) countGenerations(snapshotHeight proof.Height) int {
 }
 
 // appendWrites appends a table's writes in each generation that covers heights above snapshotHeight, newest first.
-func (window *window) appendWrites(list []*tableWrites, read *catalog.Table, snapshotHeight proof.Height) ([]*tableWrites, error) {
+func (window *window) appendWrites(list []*tableWrites, writer *state.Writer, read *catalog.Table, snapshotHeight proof.Height) ([]*tableWrites, error) {
 	for age := range window.countGenerations(snapshotHeight) {
 		index := len(window.generations) - 1 - age
 		generation := window.generations[index]
 		if !generation.isComplete && generation.tables[read.Schema.ID] == nil {
+			if err := writer.WaitForPrevious(); err != nil {
+				return nil, err
+			}
 			if err := window.loadSealedTable(generation, read, window.generations[index+1].BaseHeight); err != nil {
 				return nil, err
 			}

@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 
+	"github.com/vinterhall/vinterdb/internal/state/appendfile"
 	"github.com/vinterhall/vinterdb/internal/state/lsm"
 	"github.com/vinterhall/vinterdb/internal/state/overlay"
 	"github.com/vinterhall/vinterdb/proof"
@@ -61,40 +61,38 @@ func decodeIndexValue(value []byte) (versionIndex uint64, err error) {
 type generation struct {
 	// baseHeight is the height after which the changes begin.
 	baseHeight proof.Height
-
-	mutex sync.RWMutex
-	trees map[lsm.Space]*overlay.Tree
+	trees      sync.Map // Maps an lsm.Space to its *overlay.Tree.
 }
 
-func newGeneration(baseHeight proof.Height) *generation {
-	return &generation{baseHeight: baseHeight, trees: map[lsm.Space]*overlay.Tree{}}
-}
+func newGeneration(baseHeight proof.Height) *generation { return &generation{baseHeight: baseHeight} }
 
 func (changes *generation) getTree(space lsm.Space) *overlay.Tree {
-	changes.mutex.RLock()
-	defer changes.mutex.RUnlock()
-	return changes.trees[space]
+	value, _ := changes.trees.Load(space)
+	tree, _ := value.(*overlay.Tree)
+	return tree
 }
 
 func (changes *generation) getOrCreateTree(space lsm.Space) *overlay.Tree {
 	tree := changes.getTree(space)
 	if tree == nil {
-		changes.mutex.Lock()
-		defer changes.mutex.Unlock()
 		tree = new(overlay.Tree) // Each space has one writer.
-		changes.trees[space] = tree
+		changes.trees.Store(space, tree)
 	}
 	return tree
 }
 
 // writeChanges writes a generation that no longer changes, in key order.
 func (changes *generation) writeChanges(writer *lsm.Writer) {
-	spaces := slices.SortedFunc(maps.Keys(changes.trees), func(left, right lsm.Space) int { return bytes.Compare(left[:], right[:]) })
+	var spaces []lsm.Space
+	for space := range changes.trees.Range {
+		spaces = append(spaces, space.(lsm.Space))
+	}
+	slices.SortFunc(spaces, func(left, right lsm.Space) int { return bytes.Compare(left[:], right[:]) })
 	var value []byte
 	var spacesWithDeadEntries []lsm.Space
 	for _, space := range spaces {
 		hasDeadEntries := false
-		items := changes.trees[space].NewIterator(nil, nil, false)
+		items := changes.getTree(space).NewIterator(nil, nil, false)
 		for item := items.Next(); item != nil; item = items.Next() {
 			hasDeadEntries = hasDeadEntries || item.IsDead
 			if !item.IsDead {
@@ -109,7 +107,7 @@ func (changes *generation) writeChanges(writer *lsm.Writer) {
 		}
 	}
 	for _, space := range spacesWithDeadEntries {
-		items := changes.trees[space].NewIterator(nil, nil, false)
+		items := changes.getTree(space).NewIterator(nil, nil, false)
 		for item := items.Next(); item != nil; item = items.Next() {
 			if item.IsDead {
 				value = canon.AppendUvarint(value[:0], item.Version)
@@ -136,19 +134,15 @@ func (view *indexView) wasAbsentBeforeActive(store *Store, space lsm.Space, key 
 		store.lsm.IsKnownAbsent(toDeadSpace(space), key) && store.view.Load() == view
 }
 
-// isKnownAbsent is true only if key has no version. It performs no I/O.
-func (target *tableStore) isKnownAbsent(key []byte) bool {
-	view, space := target.store.view.Load(), newSpace(spaceLive, target.id, table.PrimaryIndex)
-	if !view.wasAbsentBeforeActive(target.store, space, key) {
-		return false
-	}
-	_, found := view.active.getTree(space).Get(key)
-	return !found
-}
-
 // findNewestVersion returns the index of a version of key that is at least as new as its version at
 // height. It may miss a key that was deleted at or before height; pass height 0 to find those too.
 func (target *tableStore) findNewestVersion(key []byte, height proof.Height) (index uint64, found bool, err error) {
+	return target.searchPrimaryIndex(key, height, false)
+}
+
+// searchPrimaryIndex is findNewestVersion. With isCacheOnly, it returns appendfile.ErrNotCached instead
+// of seeking in the LSM.
+func (target *tableStore) searchPrimaryIndex(key []byte, height proof.Height, isCacheOnly bool) (index uint64, found bool, err error) {
 	store, space := target.store, newSpace(spaceLive, target.id, table.PrimaryIndex)
 	for {
 		view := store.view.Load()
@@ -160,6 +154,9 @@ func (target *tableStore) findNewestVersion(key []byte, height proof.Height) (in
 		}
 		if entry, found := view.previous.getTree(space).Get(key); found {
 			return entry.Version, true, nil
+		}
+		if isCacheOnly {
+			return 0, false, appendfile.ErrNotCached
 		}
 		var buffer [binary.MaxVarintLen64]byte
 		value, found, err := store.lsm.AppendValue(buffer[:0], space, key)
@@ -178,7 +175,7 @@ func (target *tableStore) findNewestVersion(key []byte, height proof.Height) (in
 
 // findVersion reads the newest version of key below versionCount. height is as for findNewestVersion.
 func (reader *versionReader) findVersion(key []byte, versionCount uint64, height proof.Height) (found bool, err error) {
-	index, found, err := reader.table.findNewestVersion(key, height)
+	index, found, err := reader.table.searchPrimaryIndex(key, height, reader.cursor.IsCacheOnly)
 	if !found {
 		return false, err
 	}

@@ -6,9 +6,13 @@ import (
 	"time"
 )
 
-// serialWorkLimit is how long runTasks works alone. Waking another thread costs about as much CPU as
-// ten cached lookups, so small batches run on the caller's goroutine unless they wait for the disk.
-const serialWorkLimit = 300 * time.Microsecond
+// runTasks works alone while it has taken at most serialWorkLimit, plus maxCachedTaskTime per task. Waking
+// another thread costs about as much CPU as ten cached lookups, so it pays only for tasks that wait for
+// the disk.
+const (
+	serialWorkLimit   = 60 * time.Microsecond
+	maxCachedTaskTime = 20 * time.Microsecond
+)
 
 // runTasks calls run for each index below taskCount, on up to workerCount goroutines, and returns
 // one of the errors. With isLarge, it does not try to finish alone first.
@@ -18,7 +22,7 @@ func runTasks(taskCount, workerCount int, isLarge bool, run func(index int) erro
 		if err := run(startedCount); err != nil {
 			return err
 		}
-		isLarge = startedCount%4 == 0 && time.Since(start) > serialWorkLimit
+		isLarge = time.Since(start) > serialWorkLimit+time.Duration(startedCount+1)*maxCachedTaskTime
 	}
 	if startedCount == taskCount {
 		return nil

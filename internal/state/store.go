@@ -2,10 +2,10 @@
 // trees over them, the indexes, and each height's outcomes and digest. docs/storage.md describes the
 // layout.
 //
-// One Writer at a time applies a batch in memory. Readers never block it and pin nothing: a Snapshot
-// is only a set of version counts, and a read steps back from the newest version until it is below
-// the count. Background sync points make the state durable; after a crash the store opens at the
-// last one and the caller replays the ledger from there.
+// One Writer at a time applies a batch in memory, while the next one may already queue its writes.
+// Readers never block it and pin nothing: a Snapshot is only a set of version counts, and a read steps
+// back from the newest version until it is below the count. Background sync points make the state
+// durable; after a crash the store opens at the last one and the caller replays the ledger from there.
 package state
 
 import (
@@ -85,11 +85,14 @@ type Store struct {
 	snapshot atomic.Pointer[Snapshot]
 	view     atomic.Pointer[indexView]
 
-	// writeMutex is held from Begin to Commit, and while a sync point captures the state. It guards
-	// the fields below and the writer's fields of each tableStore.
+	// batchMutex is held from Begin until the last of the Writers that follow it through BeginNext ends.
+	batchMutex sync.Mutex
+	tables     map[table.ID]*tableStore // Belongs to the newest Writer.
+	bufferPool sync.Pool                // Holds *batchBuffers.
+
+	// writeMutex is held by a Writer from its first change of a log or index to its end, and while a sync
+	// point captures the state. It guards the fields below.
 	writeMutex    sync.Mutex
-	writer        Writer
-	tables        map[table.ID]*tableStore
 	digestTree    digestTree
 	unsyncedBytes int64
 	captured      chan struct{} // Closed and replaced whenever a sync point captures the state.
@@ -122,7 +125,6 @@ func Open(options Options) (*Store, error) {
 		failed:       make(chan struct{}),
 		closing:      make(chan struct{}),
 	}
-	store.writer.store = store
 	if err := store.openFiles(); err != nil {
 		return nil, fmt.Errorf("open state %s: %w", options.Directory, err)
 	}
@@ -161,6 +163,9 @@ func (store *Store) Close() (err error) {
 	store.closeOnce.Do(func() {
 		close(store.closing)
 		store.background.Wait()
+		if writer, err := store.Begin(); err == nil { // Waits for the open Writers.
+			writer.Abort(ErrClosed)
+		}
 		err = store.Sync()
 		store.setFailure(ErrClosed)
 		store.syncMutex.Lock()

@@ -141,8 +141,6 @@ func (store *Store) captureSyncPoint() (*syncPoint, error) {
 			manifest := tableManifest{target.id, target.log.CopyExtent(), target.rowCount, target.summary.BitmapRoot}
 			point.tables = append(point.tables, tableSyncPoint{target, manifest, target.bitmap.CollectChanges()})
 			target.isUnsynced, target.unflushedBytes = false, 0
-		} else {
-			target.batch = tableBatch{} // Releases the buffers of an idle table.
 		}
 	}
 	point.bitmapEpoch = store.bitmapPool.EndEpoch()

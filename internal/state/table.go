@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"hash/maphash"
 
 	"github.com/vinterhall/vinterdb/internal/state/bitmap"
 	"github.com/vinterhall/vinterdb/internal/state/recordlog"
@@ -53,23 +54,28 @@ type tableStore struct {
 	id     table.ID
 	log    *recordlog.Log
 	bitmap *bitmap.Tree
+	seed   maphash.Seed
 
-	// The remaining fields belong to the writer.
+	// nextIndex is the number of versions, queued ones included. It belongs to the newest Writer.
+	nextIndex proof.VersionIndex
+
+	// The remaining fields are guarded by Store.writeMutex.
 	summary    proof.TableSummary // As of the last Commit.
 	rowCount   uint64
 	isUnsynced bool
 	// unflushedBytes counts record bytes since the log was last queued for a flush.
 	unflushedBytes int
-	batch          tableBatch
 }
 
 func (store *Store) addTable(manifest tableManifest) *tableStore {
 	id, versionCount := manifest.id, manifest.extent.RecordCount()
 	added := &tableStore{
-		store:    store,
-		id:       id,
-		log:      recordlog.Open(store.files, fmt.Sprintf("table-%d", id), manifest.extent, hashVersionPayload),
-		rowCount: manifest.rowCount,
+		store:     store,
+		id:        id,
+		log:       recordlog.Open(store.files, fmt.Sprintf("table-%d", id), manifest.extent, hashVersionPayload),
+		seed:      maphash.MakeSeed(),
+		nextIndex: proof.VersionIndex(versionCount),
+		rowCount:  manifest.rowCount,
 	}
 	added.bitmap = bitmap.Open(func(lower, upper []byte, visit func(key, value []byte)) error {
 		return store.lsm.VisitRange(newSpace(spaceBitmap, id, 0), lower, upper, visit)

@@ -25,6 +25,9 @@ const maxOpenHandles = 512
 // ErrCorrupt is wrapped by every error that reports damaged or missing stored data.
 var ErrCorrupt = fmt.Errorf("%w in the state store", durable.ErrCorrupt)
 
+// ErrNotCached is returned by a cache-only read that would need I/O.
+var ErrNotCached = errors.New("the data is not cached")
+
 // Directory is a set of files that share a block cache. It is safe for concurrent use.
 type Directory struct {
 	fileSystem vfs.FS

@@ -157,7 +157,10 @@ func (file *File) Overwrite(offset uint64, data []byte) error {
 }
 
 // readWindow returns the bytes from offset to the end of its block.
-func (file *File) readWindow(offset uint64) ([]byte, error) {
+func (file *File) readWindow(offset uint64, isCacheOnly bool) ([]byte, error) {
+	if isCacheOnly && file.tail.Load() == nil {
+		return nil, ErrNotCached
+	}
 	current, err := file.getTail()
 	if err != nil {
 		return nil, err
@@ -172,6 +175,9 @@ func (file *File) readWindow(offset uint64) ([]byte, error) {
 	key := blockKey{current.fileID, index}
 	data := file.directory.cache.getBlock(key)
 	if data == nil {
+		if isCacheOnly {
+			return nil, ErrNotCached
+		}
 		data = new(block)
 		if err := file.directory.readAt(file.name, data[:], index*BlockSize); err != nil {
 			return nil, err

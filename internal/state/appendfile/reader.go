@@ -3,10 +3,15 @@ package appendfile
 import (
 	"encoding/binary"
 	"fmt"
+
+	"github.com/vinterhall/vinterdb/internal/state/cpucache"
 )
 
 // Reader reads a File sequentially. The caller must stay within the appended bytes.
 type Reader struct {
+	// IsCacheOnly makes a read that needs I/O fail with ErrNotCached.
+	IsCacheOnly bool
+
 	file       *File
 	offset     uint64
 	window     []byte // Starts at offset.
@@ -36,8 +41,15 @@ func (reader *Reader) fillWindow() (err error) {
 	case reader.isUncached:
 		reader.window, err = reader.file.readUncachedWindow(reader.offset)
 	default:
-		reader.window, err = reader.file.readWindow(reader.offset)
+		reader.window, err = reader.file.readWindow(reader.offset, reader.IsCacheOnly)
 	}
+	return err
+}
+
+// PrefetchBytes starts loading the next length bytes into the CPU cache, as far as they lie in one block.
+func (reader *Reader) PrefetchBytes(length int) error {
+	err := reader.fillWindow()
+	cpucache.PrefetchBytes(reader.window[:min(length, len(reader.window))])
 	return err
 }
 

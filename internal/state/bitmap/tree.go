@@ -76,7 +76,7 @@ func (current *tile) copyLeaf(slot int) (leaf proof.BitmapLeaf) {
 	return leaf
 }
 
-// Tree is a bitmap with one writer. Only IsSet may be called concurrently with other methods.
+// Tree is a bitmap with one writer. Only IsSet and IsLoaded may be called concurrently with other methods.
 type Tree struct {
 	source Source
 	pool   *Pool
@@ -173,6 +173,15 @@ func (current *tile) decodeSlot(key, value []byte) {
 		}
 		current.nodes[slotCount+slot] = (*proof.BitmapLeaf)(value).Hash()
 	}
+}
+
+// IsLoaded reports whether IsSet(index) would find its tile in memory.
+func (tree *Tree) IsLoaded(index uint64) bool {
+	current := &tree.top
+	for tier := tierCount; tier > 0 && current != nil; tier-- {
+		current = current.children[index/proof.BitmapLeafBits>>(levelsPerTile*tier)%slotCount].Load()
+	}
+	return current != nil
 }
 
 // IsSet returns the bit at index.

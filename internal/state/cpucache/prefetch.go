@@ -4,6 +4,10 @@ package cpucache
 
 import "unsafe"
 
+// GroupLength is the number of lookups to prefetch together. Their data fits the L2 cache many times
+// over, and their misses exceed what a core can have outstanding.
+const GroupLength = 32
+
 // PrefetchValue starts loading *value into the CPU cache.
 func PrefetchValue[T any](value *T) { prefetchRange(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
 

@@ -5,14 +5,17 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/vinterhall/vinterdb/internal/state/cpucache"
 )
 
 const maxIdleIteratorsPerSpace = 8
 
 // readEpoch holds what readers share while the content is constant.
 type readEpoch struct {
-	mutex     sync.RWMutex
-	spaces    map[Space]*spaceCache
+	spaces sync.Map // Maps a Space to its *spaceCache.
+
+	mutex     sync.Mutex // Guards isRetired and additions to spaces.
 	isRetired bool
 }
 
@@ -28,21 +31,14 @@ type spaceCache struct {
 
 func (db *DB) getSpaceCache(space Space) *spaceCache {
 	epoch := db.epoch.Load()
-	epoch.mutex.RLock()
-	cache := epoch.spaces[space]
-	epoch.mutex.RUnlock()
-	if cache != nil {
-		return cache
+	cache, exists := epoch.spaces.Load(space)
+	if !exists {
+		epoch.mutex.Lock()
+		defer epoch.mutex.Unlock()
+		created := &spaceCache{space: space, filter: db.getFilterState(space), gaps: gapCache{credit: initialProbeCredit}, isRetired: epoch.isRetired}
+		cache, _ = epoch.spaces.LoadOrStore(space, created)
 	}
-	epoch.mutex.Lock()
-	defer epoch.mutex.Unlock()
-	if epoch.spaces == nil {
-		epoch.spaces = map[Space]*spaceCache{}
-	}
-	if epoch.spaces[space] == nil {
-		epoch.spaces[space] = &spaceCache{space: space, filter: db.getFilterState(space), gaps: gapCache{credit: initialProbeCredit}, isRetired: epoch.isRetired}
-	}
-	return epoch.spaces[space]
+	return cache.(*spaceCache)
 }
 
 // ReleaseIterators closes the idle iterators, which keep compacted files from being deleted.
@@ -51,7 +47,8 @@ func (db *DB) ReleaseIterators() {
 	epoch.mutex.Lock()
 	defer epoch.mutex.Unlock()
 	epoch.isRetired = true
-	for _, cache := range epoch.spaces {
+	for _, value := range epoch.spaces.Range {
+		cache := value.(*spaceCache)
 		cache.mutex.Lock()
 		for _, iterator := range cache.idle {
 			iterator.releaseFiles()
@@ -213,6 +210,14 @@ func (db *DB) ScanRange(space Space, lower, upper []byte, isReverse bool) (*Iter
 func (db *DB) IsKnownAbsent(space Space, key []byte) bool {
 	cache := db.getSpaceCache(space)
 	return cache.filter.excludesKey(key) || cache.gaps.containsKey(key)
+}
+
+// PrefetchFilter starts loading the part of a filter that IsKnownAbsent reads into the CPU cache.
+func (db *DB) PrefetchFilter(space Space, key []byte) {
+	if filter := db.getSpaceCache(space).filter.complete.Load(); filter != nil {
+		word, _ := filter.locateKey(key)
+		cpucache.PrefetchValue(word)
+	}
 }
 
 // AppendValue appends the value of key to buffer.

@@ -2,14 +2,10 @@ package overlay
 
 import "github.com/vinterhall/vinterdb/internal/state/cpucache"
 
-// PrefetchGroupLength is the capacity of a Prefetcher. The nodes of that many paths fit the L2 cache
-// many times over, and their misses exceed what a core can have outstanding.
-const PrefetchGroupLength = 32
-
-// Prefetcher loads the paths to several keys into the CPU cache. It descends all of them level by level,
-// so that their cache misses overlap. The zero value is empty.
+// Prefetcher loads the paths to up to cpucache.GroupLength keys into the CPU cache. It descends all of
+// them level by level, so that their cache misses overlap. The zero value is empty.
 type Prefetcher struct {
-	paths     [PrefetchGroupLength]path
+	paths     [cpucache.GroupLength]path
 	pathCount int
 }
 

@@ -1,10 +1,12 @@
 package overlay
 
 import (
+	"bytes"
 	"encoding/binary"
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,7 +14,7 @@ import (
 
 // generateKey favors zero bytes and long common prefixes, which the embedded prefix cannot tell apart.
 func generateKey(random *rand.Rand) []byte {
-	key := make([]byte, random.IntN(24))
+	key := make([]byte, random.IntN(32))
 	for index := range key {
 		if random.IntN(6) == 0 {
 			key[index] = byte(1 + random.IntN(2))
@@ -59,6 +61,55 @@ func requireRange(t *testing.T, tree *Tree, model map[string]Entry, lower, upper
 		actual = append(actual, *item)
 	}
 	require.Equal(t, expected, actual)
+}
+
+// The writer inserts key i with version i, so a reader knows which keys it must find.
+func TestReadersFindEveryEarlierKeyDuringSplits(t *testing.T) {
+	const keyCount, roundCount = 1500, 30
+	for round := range roundCount {
+		keys := make([][]byte, keyCount)
+		for index := range keys {
+			multiplier := []uint64{1, ^uint64(0), 0x9e3779b97f4a7c15}[round%3]
+			keys[index] = append(binary.BigEndian.AppendUint64(nil, uint64(index)*multiplier), make([]byte, index%30)...)
+		}
+		tree := new(Tree)
+		var insertedCount atomic.Uint64
+		go func() {
+			for index, key := range keys {
+				tree.Put(key, Entry{Version: uint64(index)})
+				insertedCount.Add(1)
+			}
+		}()
+		for expectedCount, isReverse := uint64(0), false; expectedCount < keyCount; isReverse = !isReverse {
+			expectedCount = insertedCount.Load()
+			var actualCount, misorderedCount, missingCount uint64
+			var previousKey []byte
+			items := tree.NewIterator(nil, nil, isReverse)
+			for item := items.Next(); item != nil; item = items.Next() {
+				if order := bytes.Compare(previousKey, item.Key); previousKey != nil && (order == 0 || order > 0 != isReverse) {
+					misorderedCount++
+				}
+				if previousKey = item.Key; item.Version >= expectedCount {
+					continue
+				}
+				actualCount++
+				if entry, found := tree.Get(keys[item.Version]); !found || entry != item.Entry {
+					missingCount++
+				}
+			}
+			require.Equal(t, []uint64{expectedCount, 0, 0}, []uint64{actualCount, misorderedCount, missingCount})
+		}
+	}
+}
+
+func TestKeysLongerThanAChunk(t *testing.T) {
+	tree, model := new(Tree), map[string]Entry{}
+	for version, length := range []int{30, 3 * maxChunkBytes, 31, maxChunkBytes, maxChunkBytes - 40, 32, 33} {
+		key, entry := bytes.Repeat([]byte{7}, length), Entry{Version: uint64(version)}
+		tree.Put(key, entry)
+		model[string(key)] = entry
+	}
+	requireRange(t, tree, model, nil, nil, false)
 }
 
 func TestMemoryPerKeyIsBoundedInEveryOrder(t *testing.T) {

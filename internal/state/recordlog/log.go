@@ -183,10 +183,17 @@ func (log *Log) ReadNode(level uint8, index uint64) (merkle.Hash, error) {
 	return merkle.ComputeRoot(leafHashes[:1<<level]), nil
 }
 
-// Cursor reads records in any order, and nearby ascending ones without reading an offset.
-type Cursor struct {
+// Limits makes a Cursor refuse expensive reads. The zero value refuses none.
+type Limits struct {
 	// MaxLength, unless 0, makes a longer record fail with ErrRecordTooLong before it is read.
 	MaxLength uint64
+	// IsCacheOnly makes a read that needs I/O fail with appendfile.ErrNotCached.
+	IsCacheOnly bool
+}
+
+// Cursor reads records in any order, and nearby ascending ones without reading an offset.
+type Cursor struct {
+	Limits
 
 	log       *Log
 	reader    appendfile.Reader
@@ -214,11 +221,18 @@ func (cursor *Cursor) seekAndRead(index uint64) ([]byte, error) {
 	}
 	indexWithOffset := index - index%recordsPerOffset
 	if cursor.nextIndex == 0 || cursor.nextIndex < indexWithOffset || cursor.nextIndex > index {
-		offset, err := readOffset(cursor.log.offsets.NewReader(computeOffsetBytes(indexWithOffset)))
+		offsetReader := cursor.log.offsets.NewReader(computeOffsetBytes(indexWithOffset))
+		offsetReader.IsCacheOnly = cursor.IsCacheOnly
+		offset, err := readOffset(offsetReader)
 		if err != nil {
 			return nil, err
 		}
 		cursor.reader, cursor.nextIndex = cursor.log.records.NewReader(offset), indexWithOffset
+		cursor.reader.IsCacheOnly = cursor.IsCacheOnly
+		// Otherwise each skipped record would be a cache miss that depends on the one before.
+		if err := cursor.reader.PrefetchBytes(estimateSeekBytes(index)); err != nil {
+			return nil, err
+		}
 	}
 	for range index - cursor.nextIndex {
 		length, err := cursor.reader.ReadUvarint()

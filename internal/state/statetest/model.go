@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/state"
@@ -76,17 +77,34 @@ func (model *Model) Height() proof.Height { return proof.Height(len(model.outcom
 
 // ApplyBatches applies random batches to the model and to store, which must be at the model's height.
 // They insert, update and delete hot and cold rows, create tables, and build and drop indexes.
+// Every second batch begins before the commit of its predecessor, which runs concurrently.
 func (model *Model) ApplyBatches(store *state.Store, batchCount int) {
-	for range batchCount {
-		var err error
-		model.writer, err = store.Begin()
-		require.NoError(model.t, err)
-		model.applyBatch()
+	var commits errgroup.Group
+	var next *state.Writer
+	defer func() {
+		if model.writer != nil {
+			model.writer.Abort(state.ErrClosed) // Lets the store close after a failed assertion.
+		}
+	}()
+	for number := range batchCount {
+		if model.writer, next = next, nil; model.writer == nil {
+			var err error
+			model.writer, err = store.Begin()
+			require.NoError(model.t, err)
+		}
+		writer, outcomes := model.writer, model.queueBatch()
+		if number%2 == 0 && number+1 < batchCount {
+			next = writer.BeginNext()
+		}
+		commits.Go(func() error {
+			_, err := writer.Commit(outcomes)
+			return err
+		})
 	}
+	require.NoError(model.t, commits.Wait())
 }
 
-func (model *Model) applyBatch() {
-	defer model.writer.Abort(state.ErrClosed) // Lets the store close after a failed assertion.
+func (model *Model) queueBatch() []proof.Outcome {
 	require.Equal(model.t, model.Height()+1, model.writer.Height())
 	for _, job := range model.catalog.ListJobs() {
 		model.advanceJob(*job)
@@ -97,9 +115,8 @@ func (model *Model) applyBatch() {
 		outcomes[index] = model.applyTransaction()
 	}
 	model.writer.SetCatalog(model.catalog)
-	_, err := model.writer.Commit(outcomes)
-	require.NoError(model.t, err)
 	model.catalogs, model.outcomes = append(model.catalogs, model.catalog), append(model.outcomes, outcomes)
+	return outcomes
 }
 
 const (

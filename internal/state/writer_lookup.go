@@ -1,0 +1,192 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"runtime"
+	"sync/atomic"
+
+	"github.com/vinterhall/vinterdb/internal/state/appendfile"
+	"github.com/vinterhall/vinterdb/internal/state/cpucache"
+	"github.com/vinterhall/vinterdb/internal/state/overlay"
+	"github.com/vinterhall/vinterdb/internal/state/recordlog"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+const (
+	// maxPrefetchBytes bounds the rows that one Prefetch holds. Get loads the others on demand.
+	maxPrefetchBytes = 256 << 20
+	// maxSpeculativeLength is the longest record that is read for a hint or a prefetch. Replay does not
+	// meter those reads, so a small transaction must not be able to make them expensive.
+	maxSpeculativeLength = 16 << 10
+	minConcurrentReads   = 16
+)
+
+// getSlot returns the slot of key, which is valid until the next call. A new one starts as a copy of the
+// previous batch's, so that a key which is still unloaded has the same version as in writer.base.
+func (writer *Writer) getSlot(target *tableStore, key []byte) *keySlot {
+	hash := target.hashKey(key)
+	if slot := writer.buffers.slots.findSlot(target, key, hash); slot != nil {
+		return slot
+	}
+	slot := writer.buffers.slots.addSlot(target, key, hash)
+	if writer.previousBuffers != nil {
+		if previous := writer.previousBuffers.slots.findSlot(target, key, hash); previous != nil {
+			slot.newestVersion = previous.newestVersion
+		}
+	}
+	return slot
+}
+
+func (writer *Writer) getLoadedSlot(target *tableStore, key []byte) (*keySlot, error) {
+	slot := writer.getSlot(target, key)
+	if slot.isLoaded {
+		return slot, nil
+	}
+	return slot, writer.loadSlot(slot, recordlog.Limits{})
+}
+
+// Request queues a lookup for Prefetch, of a key that the batch may read or write. It copies key.
+func (writer *Writer) Request(id table.ID, key []byte, hint Hint) {
+	if target := writer.store.tables[id]; target != nil {
+		if slot := writer.getSlot(target, key); hint.isSet && uint64(hint.index) < writer.base.VersionCount(id) {
+			slot.hint = Hint{max(slot.hint.index, hint.index), true}
+		}
+	}
+}
+
+// Prefetch resolves the queued lookups: first those that memory answers, then the others in parallel.
+func (writer *Writer) Prefetch() error {
+	var loadedBytes atomic.Int64
+	loadSlot := func(slot *keySlot, isCacheOnly bool) error {
+		if loadedBytes.Load() >= maxPrefetchBytes {
+			return nil
+		}
+		err := writer.loadSlot(slot, recordlog.Limits{MaxLength: maxSpeculativeLength, IsCacheOnly: isCacheOnly})
+		if slot.hasVersion {
+			loadedBytes.Add(int64(max(len(slot.row.Data), appendfile.BlockSize)))
+		}
+		if errors.Is(err, recordlog.ErrRecordTooLong) {
+			return nil
+		}
+		return err
+	}
+	var uncached []*keySlot
+	slots := writer.buffers.slots.slots
+	for index := range slots {
+		if index%cpucache.GroupLength == 0 {
+			prefetchMemory(slots[index:min(index+cpucache.GroupLength, len(slots))])
+		}
+		if slots[index].isLoaded {
+			continue
+		}
+		if err := loadSlot(&slots[index], true); errors.Is(err, appendfile.ErrNotCached) {
+			uncached = append(uncached, &slots[index])
+		} else if err != nil {
+			return err
+		}
+	}
+	return runTasks(len(uncached), max(minConcurrentReads, runtime.GOMAXPROCS(0)), len(uncached) >= minParallelCount, func(index int) error {
+		return loadSlot(uncached[index], false)
+	})
+}
+
+// prefetchMemory loads what the lookups of slots will read into the CPU cache, so that the misses overlap.
+func prefetchMemory(slots []keySlot) {
+	var paths overlay.Prefetcher
+	var records recordlog.Prefetcher
+	for index := range slots {
+		switch slot := &slots[index]; {
+		case slot.isLoaded:
+		case slot.hint.isSet:
+			records.AddRecord(slot.table.log, uint64(slot.hint.index))
+		default:
+			store, space := slot.table.store, newSpace(spaceLive, slot.table.id, table.PrimaryIndex)
+			paths.AddKey(store.view.Load().active.getTree(space), slot.key)
+			store.lsm.PrefetchFilter(space, slot.key)
+		}
+	}
+	records.LoadRecords()
+	paths.LoadPaths()
+}
+
+// loadSlot reads the newest version of a slot's key in writer.base. Different slots may load concurrently.
+func (writer *Writer) loadSlot(slot *keySlot, limits recordlog.Limits) (err error) {
+	reader, hasVersion := slot.table.newVersionReader(), false
+	if slot.hint.isSet {
+		reader.cursor.Limits = recordlog.Limits{MaxLength: maxSpeculativeLength, IsCacheOnly: limits.IsCacheOnly}
+		hasVersion, err = reader.followHint(slot.key, uint64(slot.hint.index))
+	}
+	if !hasVersion && err == nil {
+		reader.cursor.Limits = limits
+		hasVersion, err = reader.findVersion(slot.key, writer.base.VersionCount(slot.table.id), 0)
+	}
+	if err != nil {
+		return err
+	}
+	if slot.isLoaded, slot.hasVersion = true, hasVersion; hasVersion {
+		slot.row, slot.ordinal = reader.version.toRow(), reader.version.ordinal
+	}
+	return nil
+}
+
+// followHint reads the version at index if it is the newest of key.
+func (reader *versionReader) followHint(key []byte, index uint64) (found bool, err error) {
+	if reader.cursor.IsCacheOnly && !reader.table.bitmap.IsLoaded(index) {
+		return false, appendfile.ErrNotCached
+	}
+	if isLive, err := reader.table.bitmap.IsSet(index); !isLive {
+		return false, err
+	}
+	if err = reader.readVersion(index); errors.Is(err, recordlog.ErrRecordTooLong) {
+		return false, nil
+	}
+	return err == nil && bytes.Equal(reader.version.Key, key), err
+}
+
+// Get returns the row with the given primary key, with this batch's writes.
+func (writer *Writer) Get(id table.ID, key []byte) (row Row, found bool, err error) {
+	target := writer.store.tables[id]
+	if target == nil {
+		return Row{}, false, nil
+	}
+	slot, err := writer.getLoadedSlot(target, key)
+	if err != nil || slot.row.Data == nil {
+		return Row{}, false, err
+	}
+	return slot.row, true, nil
+}
+
+// GetData is Get for the encoded row alone, which is nil if it does not exist. It is a catalog.Getter.
+func (writer *Writer) GetData(id table.ID, key []byte) ([]byte, error) {
+	row, _, err := writer.Get(id, key)
+	return row.Data, err
+}
+
+// Scan visits rows with this batch's writes. schema is needed for a secondary index. The iterator
+// must be closed before the next Put to the same table. Scan waits for the commit of the previous batch.
+func (writer *Writer) Scan(id table.ID, schema *table.Schema, bounds Range) *Iterator {
+	return writer.openIterator(id, schema, bounds, false)
+}
+
+// ScanVersions is Scan of the primary index with tombstones. bounds.Index is ignored.
+func (writer *Writer) ScanVersions(id table.ID, bounds Range) *Iterator {
+	bounds.Index = table.PrimaryIndex
+	return writer.openIterator(id, nil, bounds, true)
+}
+
+func (writer *Writer) openIterator(id table.ID, schema *table.Schema, bounds Range, includesTombstones bool) *Iterator {
+	target := writer.store.tables[id]
+	if target == nil {
+		return &Iterator{}
+	}
+	err := writer.WaitForPrevious()
+	if err == nil {
+		err = writer.buffers.useTable(target).applyWrites()
+	}
+	if err != nil {
+		writer.store.setFailure(err)
+		return &Iterator{entries: entryIterator{err: err}}
+	}
+	return newIterator(target.getCounts(), writer.height, schema, bounds, includesTombstones)
+}
