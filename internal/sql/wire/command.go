@@ -5,6 +5,10 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
+
+	"github.com/vinterhall/vinterdb/internal/sql/dispatch"
+	"github.com/vinterhall/vinterdb/internal/x"
 )
 
 const (
@@ -44,6 +48,9 @@ type Session interface {
 // disconnects. It closes socket, and returns nil after an orderly disconnect.
 func Serve(socket net.Conn, options Options) error {
 	defer socket.Close()
+	if x.Pool {
+		socket = dispatch.Wrap(socket)
+	}
 	conn := &Conn{
 		Status:        StatusAutocommit,
 		socket:        socket,
@@ -62,13 +69,30 @@ func Serve(socket net.Conn, options Options) error {
 	conn.session, conn.openSession = session, options.OpenSession
 	defer conn.closeSession()
 	conn.maxPacketSize = options.MaxPacketSize
-	for conn.flush() == nil && conn.session != nil {
-		conn.releaseLargeBuffers()
-		conn.sequence, conn.WarningCount, conn.result = 0, 0, resultState{}
-		conn.Status &^= StatusMoreResults
-		if err := conn.runCommand(conn.session); err != nil {
-			conn.writeError(err)
+	pooled, _ := socket.(*dispatch.Socket)
+	serve := func() bool {
+		for conn.flush() == nil && conn.session != nil {
+			if pooled != nil {
+				pooled.IsProbing = true
+				_, err := conn.reader.Peek(1)
+				pooled.IsProbing = false
+				if err == os.ErrDeadlineExceeded {
+					return true
+				}
+			}
+			conn.releaseLargeBuffers()
+			conn.sequence, conn.WarningCount, conn.result = 0, 0, resultState{}
+			conn.Status &^= StatusMoreResults
+			if err := conn.runCommand(conn.session); err != nil {
+				conn.writeError(err)
+			}
 		}
+		return false
+	}
+	if pooled == nil {
+		serve()
+	} else if err := pooled.Serve(serve); err != nil {
+		return err
 	}
 	if errors.Is(conn.streamErr, io.EOF) {
 		return nil
@@ -98,7 +122,7 @@ func (conn *Conn) runCommand(session Session) error {
 	case commandInitDatabase:
 		return conn.acknowledge(session.UseDatabase(string(reader.remaining)))
 	case commandResetConnection:
-		conn.statements, conn.preparedSize, conn.longDataSize = nil, 0, 0
+		conn.closeStatements()
 		return conn.acknowledge(session.Reset())
 	case commandChangeUser:
 		return conn.acknowledge(conn.changeUser(&reader))
@@ -124,7 +148,8 @@ func (conn *Conn) closeSession() {
 	if conn.session != nil {
 		conn.session.Close()
 	}
-	conn.session, conn.statements, conn.preparedSize, conn.longDataSize = nil, nil, 0, 0
+	conn.session = nil
+	conn.closeStatements()
 }
 
 // acknowledge writes an OK packet unless err is set, and returns err.

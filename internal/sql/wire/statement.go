@@ -1,6 +1,9 @@
 package wire
 
-import "math"
+import (
+	"github.com/vinterhall/vinterdb/internal/x"
+	"math"
+)
 
 const (
 	// MaxPreparedStatements limits the open prepared statements of a connection.
@@ -80,11 +83,18 @@ func (conn *Conn) prepareStatement(session Session, text string) error {
 
 func (conn *Conn) findStatement(reader *payloadReader) (*preparedStatement, error) {
 	id := uint32(reader.readFixed(4))
-	statement := conn.statements[id]
-	if statement == nil {
+	recent := conn.getRecentSlot(id)
+	if !x.Micro || *recent == nil || (*recent).id != id {
+		*recent = conn.statements[id]
+	}
+	if *recent == nil {
 		return nil, NewError(CodeUnknownStatement, "Unknown prepared statement handler (%d)", id)
 	}
-	return statement, nil
+	return *recent, nil
+}
+
+func (conn *Conn) getRecentSlot(id uint32) **preparedStatement {
+	return &conn.recentStatements[id%uint32(len(conn.recentStatements))]
 }
 
 func (conn *Conn) executeStatement(reader *payloadReader) error {
@@ -148,5 +158,11 @@ func (conn *Conn) closeStatement(reader *payloadReader) {
 		conn.clearLongData(statement)
 		conn.preparedSize -= statement.textSize
 		delete(conn.statements, statement.id)
+		*conn.getRecentSlot(statement.id) = nil
 	}
+}
+
+func (conn *Conn) closeStatements() {
+	conn.statements, conn.preparedSize, conn.longDataSize = nil, 0, 0
+	clear(conn.recentStatements[:])
 }
