@@ -9,7 +9,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/replica/sibling"
-	"github.com/vinterhall/vinterdb/internal/x"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -62,18 +61,6 @@ func (r *replica) observeBatch(batch *proof.Batch, result *replay.Result) error 
 	if len(ordered) > 0 {
 		appliedTime := r.view.Load().appliedTime
 		r.observeCommitStages(batch, appliedTime)
-		if x.Receipt {
-			released := make(chan struct{})
-			go func() {
-				_, _ = r.AppendReceipt(make([]byte, 0, 4096), batch.Header.FirstPosition)
-				<-released
-				for _, commit := range ordered {
-					close(commit.Waiter.done)
-				}
-			}()
-			r.siblings.Hold(batch.Header.Height, func() { close(released) })
-			return nil
-		}
 		r.siblings.Hold(batch.Header.Height, func() {
 			r.submitter.stages.siblings.Observe(time.Since(appliedTime).Seconds())
 			for _, commit := range ordered {

@@ -5,10 +5,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"os"
-
-	"github.com/vinterhall/vinterdb/internal/sql/dispatch"
-	"github.com/vinterhall/vinterdb/internal/x"
 )
 
 const (
@@ -48,9 +44,6 @@ type Session interface {
 // disconnects. It closes socket, and returns nil after an orderly disconnect.
 func Serve(socket net.Conn, options Options) error {
 	defer socket.Close()
-	if x.Pool {
-		socket = dispatch.Wrap(socket)
-	}
 	conn := &Conn{
 		Status:        StatusAutocommit,
 		socket:        socket,
@@ -69,30 +62,13 @@ func Serve(socket net.Conn, options Options) error {
 	conn.session, conn.openSession = session, options.OpenSession
 	defer conn.closeSession()
 	conn.maxPacketSize = options.MaxPacketSize
-	pooled, _ := socket.(*dispatch.Socket)
-	serve := func() bool {
-		for conn.flush() == nil && conn.session != nil {
-			if pooled != nil {
-				pooled.IsProbing = true
-				_, err := conn.reader.Peek(1)
-				pooled.IsProbing = false
-				if err == os.ErrDeadlineExceeded {
-					return true
-				}
-			}
-			conn.releaseLargeBuffers()
-			conn.sequence, conn.WarningCount, conn.result = 0, 0, resultState{}
-			conn.Status &^= StatusMoreResults
-			if err := conn.runCommand(conn.session); err != nil {
-				conn.writeError(err)
-			}
+	for conn.flush() == nil && conn.session != nil {
+		conn.releaseLargeBuffers()
+		conn.sequence, conn.WarningCount, conn.result = 0, 0, resultState{}
+		conn.Status &^= StatusMoreResults
+		if err := conn.runCommand(conn.session); err != nil {
+			conn.writeError(err)
 		}
-		return false
-	}
-	if pooled == nil {
-		serve()
-	} else if err := pooled.Serve(serve); err != nil {
-		return err
 	}
 	if errors.Is(conn.streamErr, io.EOF) {
 		return nil
@@ -122,7 +98,7 @@ func (conn *Conn) runCommand(session Session) error {
 	case commandInitDatabase:
 		return conn.acknowledge(session.UseDatabase(string(reader.remaining)))
 	case commandResetConnection:
-		conn.closeStatements()
+		conn.statements, conn.preparedSize, conn.longDataSize = nil, 0, 0
 		return conn.acknowledge(session.Reset())
 	case commandChangeUser:
 		return conn.acknowledge(conn.changeUser(&reader))
@@ -148,8 +124,7 @@ func (conn *Conn) closeSession() {
 	if conn.session != nil {
 		conn.session.Close()
 	}
-	conn.session = nil
-	conn.closeStatements()
+	conn.session, conn.statements, conn.preparedSize, conn.longDataSize = nil, nil, 0, 0
 }
 
 // acknowledge writes an OK packet unless err is set, and returns err.

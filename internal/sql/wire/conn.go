@@ -55,14 +55,11 @@ type Conn struct {
 	packetStart int // offset in output of the packet being written
 	result      resultState
 
-	// recentStatements caches statements by ID modulo its length. With thousands of connections, the
-	// map's several pointers are not in the CPU's cache.
-	recentStatements [32]*preparedStatement
-	statements       map[uint32]*preparedStatement
-	lastStatementID  uint32
-	preparedSize     int // total length of the texts in statements
-	longDataSize     int // total length of the long data in statements
-	parameters       []Parameter
+	statements      map[uint32]*preparedStatement
+	lastStatementID uint32
+	preparedSize    int // total length of the texts in statements
+	longDataSize    int // total length of the long data in statements
+	parameters      []Parameter
 }
 
 // Close closes the socket, which ends Serve and fails any blocked read or write.

@@ -1,9 +1,6 @@
 package wire
 
-import (
-	"github.com/vinterhall/vinterdb/internal/x"
-	"math"
-)
+import "math"
 
 const (
 	// MaxPreparedStatements limits the open prepared statements of a connection.
@@ -83,18 +80,11 @@ func (conn *Conn) prepareStatement(session Session, text string) error {
 
 func (conn *Conn) findStatement(reader *payloadReader) (*preparedStatement, error) {
 	id := uint32(reader.readFixed(4))
-	recent := conn.getRecentSlot(id)
-	if !x.Micro || *recent == nil || (*recent).id != id {
-		*recent = conn.statements[id]
-	}
-	if *recent == nil {
+	statement := conn.statements[id]
+	if statement == nil {
 		return nil, NewError(CodeUnknownStatement, "Unknown prepared statement handler (%d)", id)
 	}
-	return *recent, nil
-}
-
-func (conn *Conn) getRecentSlot(id uint32) **preparedStatement {
-	return &conn.recentStatements[id%uint32(len(conn.recentStatements))]
+	return statement, nil
 }
 
 func (conn *Conn) executeStatement(reader *payloadReader) error {
@@ -158,11 +148,5 @@ func (conn *Conn) closeStatement(reader *payloadReader) {
 		conn.clearLongData(statement)
 		conn.preparedSize -= statement.textSize
 		delete(conn.statements, statement.id)
-		*conn.getRecentSlot(statement.id) = nil
 	}
-}
-
-func (conn *Conn) closeStatements() {
-	conn.statements, conn.preparedSize, conn.longDataSize = nil, 0, 0
-	clear(conn.recentStatements[:])
 }
