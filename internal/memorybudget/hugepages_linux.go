@@ -4,6 +4,8 @@ package memorybudget
 
 import (
 	"runtime/debug"
+	"strings"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,7 +14,7 @@ import (
 // pages. Many distributions provide them only on request, and the Go runtime makes none for its heap.
 // journal/end-to-end-throughput.md has the gain.
 //
-// The allocation is never touched, so it only makes the runtime map the addresses. The advice stays
+// The allocation stays unused, so it only makes the runtime map the addresses. The advice stays
 // with that mapping, which the runtime reuses before it maps more.
 func adviseHugePages(size int) error {
 	// The runtime aborts the process if the kernel refuses a mapping, so try one of the same size first.
@@ -24,5 +26,9 @@ func adviseHugePages(size int) error {
 		return err
 	}
 	defer debug.FreeOSMemory()
-	return unix.Madvise(make([]byte, size), unix.MADV_HUGEPAGE)
+	// Unlike make, a Builder never clears its allocation.
+	var allocation strings.Builder
+	allocation.Grow(size)
+	allocation.WriteByte(0)
+	return unix.Madvise(unsafe.Slice(unsafe.StringData(allocation.String()), size), unix.MADV_HUGEPAGE)
 }

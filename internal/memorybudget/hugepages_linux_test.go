@@ -41,6 +41,18 @@ func TestLaterAllocationsKeepTheHugePageAdvice(t *testing.T) {
 	require.Contains(t, readMappingFlags(t, uintptr(unsafe.Pointer(&later[len(later)/2]))), "hg")
 }
 
+// The second call reuses the addresses of the first, which is when make would clear them.
+func TestAdviceTouchesNoMemory(t *testing.T) {
+	const size = 1 << 30
+	var before, after unix.Rusage
+	require.NoError(t, unix.Getrusage(unix.RUSAGE_SELF, &before))
+	for range 2 {
+		_ = adviseHugePages(size) // The kernel may have no huge pages.
+	}
+	require.NoError(t, unix.Getrusage(unix.RUSAGE_SELF, &after))
+	require.Less(t, int(after.Maxrss-before.Maxrss)<<10, size/4)
+}
+
 func TestRefusedMappingIsAnError(t *testing.T) {
 	require.ErrorIs(t, adviseHugePages(1<<60), unix.ENOMEM)
 }
