@@ -76,6 +76,7 @@ func (source *generator) generateQuery() string {
 func (source *generator) generateSingleTableQuery() string {
 	from := " FROM " + source.chooseTable() + " x" + source.choose("", " WHERE "+source.generatePredicate([]string{"x"}, 0))
 	aggregate := source.choose("MIN(", "MAX(", "SUM(", "AVG(", "COUNT(") + source.chooseColumn("x") + ")"
+	aggregate = source.choose(aggregate, aggregate, source.choose("SUM(", "AVG(")+source.choose("x.a * x.d", "x.d * x.d - x.id", "x.a + x.id")+")")
 	column, direction := source.choose(source.chooseColumn("x"), "x.day"), source.choose("", " DESC")
 	return source.choose(
 		fmt.Sprintf("SELECT COUNT(*), %s%s", aggregate, from),

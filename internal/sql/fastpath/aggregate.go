@@ -62,7 +62,7 @@ func (planner *planner) addAggregate(query *selectPlan, call *ast.FuncExpr) (out
 	if !isAggregate || !isPlain || len(arguments) != 1 {
 		return output{}, errUnsupported
 	}
-	argument, valueType, err := planner.compileAggregateArgument(arguments[0])
+	argument, valueType, err := planner.compileAggregateArgument(arguments[0], kind == aggregateSum || kind == aggregateAverage)
 	if err != nil {
 		return output{}, err
 	}
@@ -86,15 +86,35 @@ func (planner *planner) addAggregate(query *selectPlan, call *ast.FuncExpr) (out
 	return output{}, errUnsupported
 }
 
-// compileAggregateArgument accepts a column or the literal 1.
-func (planner *planner) compileAggregateArgument(source ast.Expr) (expr.Node, *table.Type, error) {
+// compileAggregateArgument accepts a column, the literal 1 and, for a sum, arithmetic on columns.
+func (planner *planner) compileAggregateArgument(source ast.Expr, isSum bool) (expr.Node, *table.Type, error) {
 	if isLiteralOne(source) {
 		return expr.NewConstant(table.NewInt(1)), literalOne.valueType, nil
 	}
-	if _, isColumn := source.(*ast.ColName); !isColumn {
-		return expr.Node{}, nil, errUnsupported
+	node, valueType, err := planner.CompileValue(source)
+	if _, isColumn := source.(*ast.ColName); isColumn || err != nil {
+		return node, valueType, err
 	}
-	return planner.CompileValue(source)
+	if scale, isArithmetic := computeScale(&node); isArithmetic && isSum {
+		return node, newDecimalType(scale), nil
+	}
+	return expr.Node{}, nil, errUnsupported
+}
+
+// computeScale returns the scale of the results of node, if it only adds, subtracts and multiplies exact columns.
+func computeScale(node *expr.Node) (scale uint8, isArithmetic bool) {
+	switch node.Operator {
+	case expr.OpColumn:
+		return node.Column.Type.Scale, isExactNumber(&node.Column.Type)
+	case expr.OpAdd, expr.OpSubtract, expr.OpMultiply:
+		left, isLeftArithmetic := computeScale(&node.Operands[0])
+		right, isRightArithmetic := computeScale(&node.Operands[1])
+		if scale = max(left, right); node.Operator == expr.OpMultiply {
+			scale = min(left+right, table.MaxDecimalScale)
+		}
+		return scale, isLeftArithmetic && isRightArithmetic
+	}
+	return 0, false
 }
 
 func isExactNumber(valueType *table.Type) bool {
@@ -154,7 +174,7 @@ func (query *selectPlan) visitGroups(execution *execution, visit func() error) e
 		totals := groups.values[offset+columnCount:]
 		for index := 0; index < len(query.aggregates) && err == nil; index++ {
 			oldLength := len(totals[index].Text())
-			if err = query.aggregates[index].accumulateRow(&totals[index], execution.evaluator.Row); err == nil {
+			if err = query.aggregates[index].accumulateRow(&totals[index], &execution.evaluator); err == nil {
 				err = groups.chargeBytes(len(totals[index].Text()) - oldLength)
 			}
 		}
@@ -216,11 +236,8 @@ func (grouping *grouping) loadGroup(row, group []table.Value) (err error) {
 	return err
 }
 
-func (call *aggregate) accumulateRow(total *table.Value, row []table.Value) (err error) {
-	value := &call.argument.Value
-	if call.argument.Operator == expr.OpColumn {
-		value = &row[call.argument.Slot]
-	}
+func (call *aggregate) accumulateRow(total *table.Value, evaluator *expr.Evaluator) error {
+	value, err := evaluator.Evaluate(&call.argument)
 	switch {
 	case value.IsNull():
 	case call.kind == aggregateCount:
@@ -228,12 +245,12 @@ func (call *aggregate) accumulateRow(total *table.Value, row []table.Value) (err
 	case call.kind < aggregateMinimum && total.IsNull():
 		*total = value.ToDecimal()
 	case call.kind < aggregateMinimum:
-		*total, err = expr.ApplyArithmetic(expr.OpAdd, *total, *value)
+		*total, err = expr.ApplyArithmetic(expr.OpAdd, *total, value)
 	case total.IsNull():
-		*total = *value
+		*total = value
 	default:
-		if order := table.Compare(*value, *total, call.collation); order != 0 && (order > 0) == (call.kind == aggregateMaximum) {
-			*total = *value
+		if order := table.Compare(value, *total, call.collation); order != 0 && (order > 0) == (call.kind == aggregateMaximum) {
+			*total = value
 		}
 	}
 	return err

@@ -65,7 +65,10 @@ var grammar = map[string][]string{
 		"SELECT i.id, k.s, k.n AS amount FROM items i <join> stock k ON k.item = i.id<join_filter> WHERE i.id IN (<=id>, <=id>)<join_filter> ORDER BY i.id, k.s<limit>",
 		"SELECT stock.*, items.d, o.n FROM stock <join> items ON items.id = stock.n <join> orders o ON o.id = items.n WHERE stock.item = <=item> ORDER BY stock.s",
 	},
-	"aggregate":   {"COUNT(*)", "COUNT(<column>)", "SUM(d)", "SUM(n)", "SUM(u)", "AVG(d)", "AVG(n)", "MIN(d)", "MAX(b)", "MAX(f)", "MIN(tm)"},
+	"aggregate": {
+		"COUNT(*)", "COUNT(<column>)", "SUM(d)", "SUM(n)", "SUM(u)", "AVG(d)", "AVG(n)", "MIN(d)", "MAX(b)", "MAX(f)", "MIN(tm)",
+		"SUM(d * u)", "AVG(d*d - n)", "SUM( (n + u) * n )",
+	},
 	"where":       {"", "WHERE <key>", "WHERE <filter>"},
 	"group_order": {"", "x<direction>, ", "<aggregate><direction>, "},
 	"join":        {"JOIN", "LEFT JOIN"},

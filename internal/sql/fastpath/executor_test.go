@@ -117,6 +117,27 @@ func TestLedgerFunctionsAndRowLocks(t *testing.T) {
 	client.requireFastResult("error 1290", "DELETE FROM prices WHERE id = 1")
 }
 
+func TestGroupingAndSortingFallBackOnlyWhenLarge(t *testing.T) {
+	const rowCount = 20_000
+	rows := make([]string, rowCount)
+	for id := range rows {
+		rows[id] = fmt.Sprintf("(%d, %d, 0.25, '%s long shared prefix of all names %05d')", id, id%3, []string{"ä", "A"}[id%2], rowCount-id)
+	}
+	client := startServer(t, sqltest.NewNetwork(t, nil), true).connectClient("",
+		"CREATE TABLE sales (id INT PRIMARY KEY, region INT, price DECIMAL(5,2), name VARCHAR(50))", "INSERT INTO sales VALUES "+strings.Join(rows, ","))
+	client.requireFastResult("2,3333.00,0.250000 | 1,1666.75,0.250000",
+		"SELECT region, SUM(price * region) AS total, AVG(price) FROM sales GROUP BY region ORDER BY total DESC LIMIT 2")
+	client.requireFastResult("19998 | 19997", "SELECT id FROM sales ORDER BY name LIMIT 1, 2")
+	client.requireFastResult("2 | 5 | 8", "SELECT id FROM sales ORDER BY region DESC LIMIT 3")
+	client.requireFastResult("", "SELECT region, COUNT(*) FROM sales WHERE price > 1 GROUP BY region")
+	client.requireFastResult("0,NULL", "SELECT COUNT(*), AVG(price) FROM sales WHERE price > 1")
+	previousCount := client.generalStatements.Load()
+	require.Equal(t, "19999", client.runStatement("SELECT MAX(id) FROM sales GROUP BY name ORDER BY name LIMIT 1"))
+	require.Equal(t, previousCount+1, client.generalStatements.Load())
+	client.requireFastResult("affected 19990", "UPDATE sales SET region = region + 1 WHERE id > 9.5")
+	client.requireFastResult("0,4 | 1,6666 | 2,6667 | 3,6663", "SELECT region, COUNT(*) FROM sales GROUP BY region")
+}
+
 func TestSysbenchStatementsUseTheFastPath(t *testing.T) {
 	client := startServer(t, sqltest.NewNetwork(t, nil), true).connectClient("multiStatements=true",
 		"CREATE TABLE sbtest1 (id INTEGER NOT NULL AUTO_INCREMENT, k INTEGER DEFAULT '0' NOT NULL, c CHAR(120) DEFAULT '' NOT NULL, PRIMARY KEY (id), KEY (k))")
