@@ -85,7 +85,7 @@ def measure_sysbench(workload: str, servers: peers.Servers, arguments: argparse.
     table_size = arguments.rows // SYSBENCH_TABLE_COUNT
     command = ["sysbench", workload, "--mysql-host=127.0.0.1", f"--mysql-user={servers.user}", f"--mysql-password={servers.password}",
                f"--mysql-db={servers.database}", f"--tables={SYSBENCH_TABLE_COUNT}", f"--table-size={table_size}",
-               "--rand-type=pareto", "--rand-pareto-h=0.3", "--percentile=99", f"--time={arguments.seconds}"]
+               f"--rand-type={arguments.distribution}", "--rand-pareto-h=0.3", "--percentile=99", f"--time={arguments.seconds}"]
     capture_output([*command, f"--mysql-port={servers.ports[0]}", "prepare"])
     for connections in arguments.connections:
         failed_checks = check_sysbench_keys(servers, table_size)
@@ -141,6 +141,7 @@ def main() -> None:
     parser.add_argument("--connections", nargs="+", type=int, default=[24, 96, 384, 1536], help="default %(default)s")
     parser.add_argument("--seconds", type=int, default=15, help="duration of each run (default %(default)s)")
     parser.add_argument("--rows", type=int, default=400_000, help="rows loaded before a run (default %(default)s)")
+    parser.add_argument("--distribution", choices=["pareto", "uniform"], default="pareto", help="of sysbench's keys (default %(default)s)")
     parser.add_argument("--rounds", type=int, default=1, help="repetitions, alternating between the systems (default %(default)s)")
     peers.add_server_arguments(parser)
     arguments = parser.parse_args()
