@@ -18,13 +18,15 @@ const (
 
 // Report is the result of a run, and the output of `vinterdb bench --json`.
 type Report struct {
-	Version         int          `json:"version"`
-	Workload        Workload     `json:"workload"`
-	Seed            uint64       `json:"seed"`
-	LoadedRowCount  int64        `json:"loaded_rows"`
-	PartyCount      int          `json:"parties"`
-	ConnectionCount int          `json:"connections"`
-	Steps           []StepReport `json:"steps"`
+	Version         int      `json:"version"`
+	Workload        Workload `json:"workload"`
+	Seed            uint64   `json:"seed"`
+	LoadedRowCount  int64    `json:"loaded_rows"`
+	PartyCount      int      `json:"parties"`
+	ConnectionCount int      `json:"connections"`
+	// StartTime is the end of the warm-up.
+	StartTime time.Time    `json:"start_time"`
+	Steps     []StepReport `json:"steps"`
 	// LongestCommitGapMilliseconds is the longest time in which no client got a commit.
 	LongestCommitGapMilliseconds float64        `json:"longest_commit_gap_ms"`
 	Checks                       Checks         `json:"checks"`
@@ -136,6 +138,7 @@ func (b *Benchmark) buildReport(connectionCount int, usageSamples []usageSample)
 	report := &Report{
 		Version: reportVersion, Workload: b.options.Workload, Seed: b.options.Seed, LoadedRowCount: b.groupCount * rowsPerGroup,
 		PartyCount: len(b.target.parties), ConnectionCount: connectionCount, LongestCommitGapMilliseconds: convertToMilliseconds(longestGap),
+		StartTime: b.schedule.startTime.Add(b.schedule.warmup).UTC(),
 	}
 	for step := range b.schedule.stepCount {
 		report.Steps = append(report.Steps, b.buildStepReport(step, usageSamples[step], usageSamples[step+1]))
