@@ -267,12 +267,13 @@ func (endpoint *Endpoint) establish(
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
-	session := startTLS(countingSocket{socket, endpoint}, endpoint.tlsConfig)
+	records := &recordSocket{Conn: socket, endpoint: endpoint}
+	session := startTLS(records, endpoint.tlsConfig)
 	if err := session.Handshake(); err != nil {
 		socket.Close()
 		return nil, errors.Join(ctx.Err(), err)
 	}
-	conn := newConn(session)
+	conn := newConn(session, records)
 	err := endpoint.register(conn, session.ConnectionState())
 	if err == nil {
 		err = negotiateService(conn)
@@ -306,21 +307,4 @@ func (endpoint *Endpoint) register(conn *Conn, state tls.ConnectionState) (err e
 		delete(connections, conn)
 	}
 	return nil
-}
-
-type countingSocket struct {
-	net.Conn
-	endpoint *Endpoint
-}
-
-func (socket countingSocket) Read(buffer []byte) (int, error) {
-	byteCount, err := socket.Conn.Read(buffer)
-	socket.endpoint.receivedBytes.Add(uint64(byteCount))
-	return byteCount, err
-}
-
-func (socket countingSocket) Write(buffer []byte) (int, error) {
-	byteCount, err := socket.Conn.Write(buffer)
-	socket.endpoint.sentBytes.Add(uint64(byteCount))
-	return byteCount, err
 }
