@@ -120,7 +120,9 @@ func (c *client) runOperation(ctx context.Context, kind operationKind, intendedS
 			c.rollBack()
 		default:
 			result.errorCount++
-			if class != sqlclient.Overloaded {
+			// Reconnecting to a party's only node would not help, and the handshakes would slow its catch-up.
+			hasOtherNode := len(c.benchmark.target.parties[c.partyIndex].dsns) > 1
+			if class != sqlclient.Overloaded && (class != sqlclient.Unavailable || hasOtherNode) {
 				c.disconnect()
 			}
 			c.rollBack()

@@ -30,7 +30,7 @@ func (b *Benchmark) listReachableNodes(ctx context.Context, nodes []cluster.Node
 	return reachable, height, nil
 }
 
-// synchronizeReplicas waits until every replica node has applied all that was acknowledged so far,
+// synchronizeReplicas waits until every replica node is ready and has applied all that was acknowledged so far,
 // and returns their DSNs.
 func (b *Benchmark) synchronizeReplicas(ctx context.Context) ([]string, error) {
 	if b.target.manifest == nil {
@@ -47,7 +47,7 @@ func (b *Benchmark) synchronizeReplicas(ctx context.Context) ([]string, error) {
 	defer cancel()
 	var dsns []string
 	for _, replica := range replicas {
-		if err := replica.WaitForStatus(ctx, func(status node.Status) bool { return status.Height >= height }); err != nil {
+		if err := replica.WaitForStatus(ctx, func(status node.Status) bool { return status.Ready && status.Height >= height }); err != nil {
 			return nil, fmt.Errorf("wait for height=%d: %w", height, err)
 		}
 		dsns = append(dsns, replica.DSN)
