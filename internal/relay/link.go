@@ -19,7 +19,7 @@ import (
 // linkState is what the source selection knows about one possible source.
 type linkState struct {
 	isSelected bool
-	// failedAt is when the last connection ended while the link was selected.
+	// failedAt is when the link's last stream broke or lagged.
 	failedAt time.Time
 
 	// The remaining fields describe the current connection.
@@ -29,6 +29,9 @@ type linkState struct {
 	// after a gap.
 	heartbeatAt  time.Time
 	healthySince time.Time
+	// currentAt is the arrival of the last status whose checkpoint was as new as the ledger.
+	currentAt time.Time
+	stream    streamCheck
 }
 
 func (state linkState) isHealthy(now time.Time) bool {
@@ -57,7 +60,8 @@ func (link *link) updateState(update func(*linkState)) {
 	previous := link.state
 	update(&link.state)
 	// One more heartbeat from a healthy source cannot change the selection.
-	isSteady := link.state.heartbeatAt.After(previous.heartbeatAt) && link.state.healthySince.Equal(previous.healthySince) && link.state.term == previous.term
+	isSteady := link.state.heartbeatAt.After(previous.heartbeatAt) && link.state.healthySince.Equal(previous.healthySince) &&
+		link.state.term == previous.term && !link.state.stream.isLagging()
 	link.mutex.Unlock()
 	if isSteady {
 		return
@@ -94,6 +98,11 @@ func (link *link) runConnection(ctx context.Context, conn *transport.Conn) error
 
 func (link *link) sendSubscriptions(ctx context.Context, conn *transport.Conn) error {
 	store := link.subscriber.config.Store
+	if link.peer.Role == proof.RoleLog {
+		if err := conn.Send(frameUnsubscribe, []byte(acceptsCompression)); err != nil {
+			return err
+		}
+	}
 	for isSubscribed := false; ; {
 		changed := link.selectionChanges.Changed()
 		var err error
@@ -137,13 +146,14 @@ func (link *link) receiveFrames(conn *transport.Conn) error {
 			break
 		}
 		switch kind {
-		case frameBatch:
+		case frameBatch, frameCompressedBatch:
 			if len(batches) >= maxGroupBatches || byteCount >= maxGroupBytes {
 				return fmt.Errorf("no commit frame after %d batches and %d bytes", len(batches), byteCount)
 			}
 			var batch *proof.Batch
-			batch, err = proof.DecodeBatch(payload)
-			batches, byteCount = append(batches, batch), byteCount+len(payload)
+			if batch, err = decodeBatchFrame(kind, payload); err == nil {
+				batches, byteCount = append(batches, batch), byteCount+len(batch.Encoded)
+			}
 		case frameCommit:
 			err = link.subscriber.ingestGroup(batches, payload)
 			clear(batches)
@@ -181,12 +191,16 @@ func (link *link) handleStatus(payload []byte, pollSentAt time.Time) error {
 	}
 	link.updateState(func(state *linkState) {
 		state.checkpointHeight = reply.checkpoint.Height
+		if subscriber.isCurrent(reply.checkpoint.Height, now) {
+			state.currentAt = now
+		}
 		if reply.heartbeat == nil || now.Sub(confirmedAt) > maxHeartbeatAge {
 			return
 		}
 		if !state.isHealthy(now) {
 			state.healthySince = now
 		}
+		state.stream = subscriber.checkStream(state.stream, reply.checkpoint.Height, now)
 		state.term, state.heartbeatAt = reply.heartbeat.Term, now
 	})
 	return nil

@@ -33,8 +33,12 @@ type testNetwork struct {
 }
 
 func newTestNetwork(t *testing.T) *testNetwork {
+	return newTestNetworkWithGenesis(t, prooftest.NewGenesis(1, 3, 1))
+}
+
+func newTestNetworkWithGenesis(t *testing.T, genesis *proof.Genesis) *testNetwork {
 	t.Parallel()
-	network := &testNetwork{t, prooftest.NewGenesis(1, 3, 1), map[string]net.Listener{}, map[string]string{}}
+	network := &testNetwork{t, genesis, map[string]net.Listener{}, map[string]string{}}
 	for _, name := range []string{"log1", "log2", "party1-replica1", "party1-replica2", "party1-replica3", "party1-verifier"} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)

@@ -33,6 +33,13 @@ type Server struct {
 	logger           *slog.Logger
 	heartbeat        atomic.Pointer[Confirmation]
 	heartbeatChanges notify.Signal
+	compressor       batchCompressor
+}
+
+// streamRequest asks for the batches after a logPrefix.
+type streamRequest struct {
+	logPrefix
+	acceptsCompression bool
 }
 
 // NewServer returns a server that handles the relay service of config.Endpoint.
@@ -76,14 +83,15 @@ func (server *Server) ServeConnection(ctx context.Context, conn *transport.Conn)
 	group, ctx := errgroup.WithContext(ctx)
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	polls := make(chan logPrefix, 1)
-	subscriptions := make(chan *logPrefix, 1)
+	subscriptions := make(chan *streamRequest, 1)
 	group.Go(func() error { return server.answerPolls(ctx, conn, polls) })
 	group.Go(func() error { return server.streamBatches(ctx, conn, subscriptions) })
 	group.Go(func() error { return receiveRequests(ctx, conn, polls, subscriptions) })
 	return group.Wait()
 }
 
-func receiveRequests(ctx context.Context, conn *transport.Conn, polls chan<- logPrefix, subscriptions chan<- *logPrefix) error {
+func receiveRequests(ctx context.Context, conn *transport.Conn, polls chan<- logPrefix, subscriptions chan<- *streamRequest) error {
+	var mayCompress bool
 	for {
 		kind, payload, err := conn.Receive(receiveTimeout)
 		if err != nil {
@@ -92,9 +100,10 @@ func receiveRequests(ctx context.Context, conn *transport.Conn, polls chan<- log
 		prefix, err := decodeLogPrefix(payload)
 		switch {
 		case kind == frameUnsubscribe:
+			mayCompress = mayCompress || string(payload) == acceptsCompression
 			err = sendToChannel(ctx, subscriptions, nil)
 		case kind == frameSubscribe && err == nil:
-			err = sendToChannel(ctx, subscriptions, &prefix)
+			err = sendToChannel(ctx, subscriptions, &streamRequest{prefix, mayCompress})
 		case kind == framePoll && err == nil:
 			err = sendToChannel(ctx, polls, prefix)
 		case err == nil:
@@ -167,8 +176,8 @@ func (server *Server) sendBranchIfDifferent(conn *transport.Conn, prefix logPref
 	return conn.Send(frameBranch, canon.AppendUvarint(nil, prefix.height), encoded)
 }
 
-func (server *Server) streamBatches(ctx context.Context, conn *transport.Conn, subscriptions <-chan *logPrefix) error {
-	var subscription *logPrefix
+func (server *Server) streamBatches(ctx context.Context, conn *transport.Conn, subscriptions <-chan *streamRequest) error {
+	var subscription *streamRequest
 	var sentHeight proof.Height
 	var hasSentGroup bool
 	var checkpoint *proof.Checkpoint
@@ -194,7 +203,7 @@ func (server *Server) streamBatches(ctx context.Context, conn *transport.Conn, s
 					}
 				}
 				var err error
-				if sentHeight, err = server.sendGroup(conn, sentHeight, checkpoint); err != nil {
+				if sentHeight, err = server.sendGroup(conn, sentHeight, checkpoint, subscription.acceptsCompression); err != nil {
 					return err
 				}
 				hasSentGroup = true
@@ -214,14 +223,18 @@ func (server *Server) streamBatches(ctx context.Context, conn *transport.Conn, s
 }
 
 // sendGroup sends a group that starts after height, and returns the height of its last batch.
-func (server *Server) sendGroup(conn *transport.Conn, height proof.Height, checkpoint *proof.Checkpoint) (proof.Height, error) {
+func (server *Server) sendGroup(conn *transport.Conn, height proof.Height, checkpoint *proof.Checkpoint, mayCompress bool) (proof.Height, error) {
 	lastHeight := min(checkpoint.Height, height+maxGroupBatches)
 	for byteCount := 0; height < lastHeight && byteCount < maxGroupBytes; height++ {
 		encoded, err := server.store.ReadEncodedBatch(height + 1)
-		if err == nil {
-			err = conn.Buffer(frameBatch, encoded)
-		}
 		if err != nil {
+			return 0, err
+		}
+		kind, payload := frameBatch, encoded
+		if mayCompress {
+			kind, payload = server.compressor.encodeFrame(height+1, encoded)
+		}
+		if err := conn.Buffer(kind, payload); err != nil {
 			return 0, err
 		}
 		byteCount += len(encoded)

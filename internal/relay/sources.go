@@ -16,6 +16,8 @@ const (
 	// old. A sibling forwards a heartbeat only once it has the batches, so a healthy source has them.
 	heartbeatTimeout = 700 * time.Millisecond
 	maxHeartbeatAge  = time.Second
+	// After heartbeatDueTimeout, the node already connects to the other sources and prefers a punctual one.
+	heartbeatDueTimeout = 450 * time.Millisecond
 	// stableDuration is how long a sibling must be healthy to replace a source that works.
 	stableDuration = time.Second
 	// failurePenalty is how long a source that broke its stream ranks below the others.
@@ -56,8 +58,12 @@ func (candidate candidate) hasRecentFailure(now time.Time) bool {
 	return !candidate.failedAt.IsZero() && now.Sub(candidate.failedAt) < failurePenalty
 }
 
+func (candidate candidate) isPunctual(now time.Time) bool {
+	return candidate.isHealthy(now) && now.Sub(candidate.heartbeatAt) < heartbeatDueTimeout
+}
+
 func (candidate candidate) isStableSibling(now time.Time) bool {
-	return candidate.peer.Role != proof.RoleLog && candidate.isHealthy(now) && !candidate.hasRecentFailure(now) &&
+	return candidate.peer.Role != proof.RoleLog && candidate.isPunctual(now) && !candidate.hasRecentFailure(now) &&
 		now.Sub(candidate.healthySince) >= stableDuration
 }
 
@@ -73,6 +79,7 @@ func selectSource(candidates []candidate, ledgerHeight proof.Height, now time.Ti
 			compareBools(isUseful(next), isUseful(best)),
 			compareBools(!next.hasRecentFailure(now), !best.hasRecentFailure(now)),
 			compareBools(next.isHealthy(now), best.isHealthy(now)),
+			compareBools(next.isPunctual(now), best.isPunctual(now)),
 			compareBools(next.isStableSibling(now), best.isStableSibling(now)))
 		if order == 0 && !next.isStableSibling(now) {
 			order = cmp.Or(cmp.Compare(next.term, best.term), compareBools(next.isSelected, best.isSelected))
@@ -111,6 +118,16 @@ func (subscriber *Subscriber) maintainSources(ctx context.Context) error {
 			// Standby links would double the idle cost, and a new one takes only a few round trips.
 			peers = siblings[:slices.Index(siblings, source.peer)+1]
 		}
+		delay := heartbeatTimeout
+		if source.isPunctual(now) {
+			delay = heartbeatDueTimeout
+		}
+		if source.isHealthy(now) {
+			delay -= now.Sub(source.heartbeatAt)
+		}
+		if assigned, isAssigned := findAssignedLogNode(membership, config.Self.Party); isAssigned && links[assigned] != nil {
+			source = preferAssignedLogNode(source, links[assigned], now)
+		}
 		if source.peer.Name != subscriber.SourceName() {
 			subscriber.sourceName.Store(new(source.peer.Name))
 			config.Logger.Info("ledger source changed", "source", source.peer.Name, "height", config.Store.Height())
@@ -129,10 +146,6 @@ func (subscriber *Subscriber) maintainSources(ctx context.Context) error {
 				links[peer] = link
 				running.Go(func() { config.Endpoint.Maintain(linkContext, peer, ServiceName, link.runConnection) })
 			}
-		}
-		delay := heartbeatTimeout
-		if source.isHealthy(now) {
-			delay -= now.Sub(source.heartbeatAt)
 		}
 		timer.Reset(delay)
 		select {

@@ -1,0 +1,84 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// In a large network, one stream per party would saturate the leader's link, which Raft shares. So each party
+// takes its batches from an assigned log node, and only its heartbeats from the leader. Those show how much
+// later the follower delivers, and the party returns to the leader while that exceeds maxFollowerDelay.
+const (
+	// maxLeaderPartyCount is the largest network whose parties all take their batches from the leader.
+	maxLeaderPartyCount = 8
+	maxFollowerDelay    = 25 * time.Millisecond
+	// maxLateCheckCount consecutive late deliveries, or none within minCheckInterval, make a stream lagging.
+	maxLateCheckCount = 5
+	minCheckInterval  = 150 * time.Millisecond
+	// followerStatusTimeout exceeds maxPollDuration, the interval between a follower's statuses.
+	followerStatusTimeout = 1500 * time.Millisecond
+)
+
+// findAssignedLogNode returns the log node from which party should take its batches, if there is one.
+func findAssignedLogNode(membership *proof.Membership, party proof.PartyID) (proof.Node, bool) {
+	index := slices.IndexFunc(membership.Parties, func(member proof.Party) bool { return member.ID == party })
+	if index < 0 || len(membership.Parties) <= maxLeaderPartyCount {
+		return proof.Node{}, false
+	}
+	return membership.LogNodes[index%len(membership.LogNodes)], true
+}
+
+// preferAssignedLogNode returns assigned instead of best, if best is another log node and assigned keeps up.
+func preferAssignedLogNode(best candidate, assigned *link, now time.Time) candidate {
+	if best.peer.Role != proof.RoleLog || best.peer == assigned.peer {
+		return best
+	}
+	if best.isPunctual(now) && best.stream.isLagging() && assigned.getState().isSelected {
+		assigned.updateState(func(state *linkState) { state.failedAt = now })
+	}
+	follower := candidate{assigned.getState(), assigned.peer}
+	isBehindWithoutLeader := !best.isHealthy(now) && best.checkpointHeight > follower.checkpointHeight
+	if follower.hasRecentFailure(now) || now.Sub(follower.currentAt) > followerStatusTimeout || isBehindWithoutLeader {
+		return best
+	}
+	return follower
+}
+
+// streamCheck compares the node's stream, from whichever source, with the heartbeats on one link.
+type streamCheck struct {
+	// At startTime, a heartbeat announced expectedHeight and the ledger had ledgerHeight.
+	startTime                    time.Time
+	expectedHeight, ledgerHeight proof.Height
+	lateCount                    int
+}
+
+func (check streamCheck) isLagging() bool { return check.lateCount >= maxLateCheckCount }
+
+// checkStream completes previous, and starts the check for a heartbeat that announces height.
+func (subscriber *Subscriber) checkStream(previous streamCheck, height proof.Height, now time.Time) streamCheck {
+	if now.Sub(previous.startTime) < minCheckInterval {
+		return previous
+	}
+	next := streamCheck{startTime: now, expectedHeight: height, ledgerHeight: subscriber.config.Store.Height()}
+	arrivalTime, _ := subscriber.FindArrivalTime(previous.expectedHeight)
+	switch isMissing := next.ledgerHeight < previous.expectedHeight; {
+	case isMissing && next.ledgerHeight == previous.ledgerHeight:
+		next.lateCount = maxLateCheckCount
+	case next.ledgerHeight < subscriber.ReceivedHeight():
+		// The node is catching up, so the delay says nothing about the source.
+	case isMissing || arrivalTime.Sub(previous.startTime) > maxFollowerDelay:
+		next.lateCount = previous.lateCount + 1
+	}
+	return next
+}
+
+// isCurrent reports whether a source whose checkpoint is at height now trails the ledger by at most maxFollowerDelay.
+func (subscriber *Subscriber) isCurrent(height proof.Height, now time.Time) bool {
+	if height >= subscriber.config.Store.Height() {
+		return true
+	}
+	arrivalTime, found := subscriber.FindArrivalTime(height + 1)
+	return found && now.Sub(arrivalTime) <= maxFollowerDelay
+}

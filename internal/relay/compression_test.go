@@ -1,0 +1,63 @@
+package relay
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/ledger/ledgertest"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
+	"github.com/vinterhall/vinterdb/proof/prooftest"
+)
+
+func TestOnlyASubscriberThatAcceptsCompressionGetsIt(t *testing.T) {
+	network := newTestNetwork(t)
+	source, subscriber := network.startServer("log1"), network.startServer("party1-replica1")
+	var batches []*proof.Batch
+	for index := range 3 * compressedBatchCount {
+		batches = append(batches, ledgertest.CommitBatch(t, source.store, nil, bytes.Repeat([]byte{byte(index)}, minCompressedBatchBytes)))
+	}
+	emptyRoot, err := source.store.RootAt(0)
+	require.NoError(t, err)
+	// The second compressed stream starts below the cached batches.
+	for _, expectedKind := range []byte{frameCompressedBatch, frameBatch, frameCompressedBatch} {
+		conn, err := subscriber.endpoint.Dial(t.Context(), source.self, ServiceName)
+		require.NoError(t, err)
+		if expectedKind == frameCompressedBatch {
+			require.NoError(t, conn.Send(frameUnsubscribe, []byte(acceptsCompression)))
+		}
+		require.NoError(t, conn.Send(frameSubscribe, logPrefix{root: emptyRoot}.encode()))
+		for _, expected := range batches {
+			kind, payload, err := conn.Receive(time.Minute)
+			require.NoError(t, err)
+			require.Equal(t, expectedKind, kind)
+			actual, err := decodeBatchFrame(kind, payload)
+			require.NoError(t, err)
+			require.Equal(t, expected.Header, actual.Header)
+		}
+		require.NoError(t, conn.Close())
+	}
+}
+
+func TestOversizedCompressedBatchIsRefused(t *testing.T) {
+	store := ledgertest.OpenStore(t, prooftest.NewGenesis(1, 1, 1))
+	encoded := ledgertest.BuildBatch(store, nil, make([]byte, maxCompressedBatchBytes)).Encoded
+	_, err := decodeBatchFrame(compressBatch(getEncoder, encoded))
+	require.ErrorIs(t, err, canon.ErrMalformed)
+	_, err = decodeBatchFrame(new(batchCompressor).encodeFrame(1, encoded))
+	require.NoError(t, err)
+}
+
+func FuzzDecodeCompressedBatch(f *testing.F) {
+	store := ledgertest.OpenStore(f, prooftest.NewGenesis(1, 1, 1))
+	_, compressed := compressBatch(getEncoder, ledgertest.BuildBatch(store, nil, make([]byte, 1000)).Encoded)
+	f.Add(compressed)
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		if batch, err := decodeBatchFrame(frameCompressedBatch, payload); err == nil {
+			require.LessOrEqual(t, len(batch.Encoded), maxCompressedBatchBytes)
+		}
+	})
+}
