@@ -12,11 +12,14 @@ const (
 	// Every node of the network pays for each batch with wake-ups, a checkpoint verification and a state
 	// digest. A lightly loaded network can afford that, so its next batch waits only for the checkpoint of
 	// the previous one. The gap grows with the transaction rate up to pipelineGap at fullGapRate per second,
-	// and with the number of active submitters up to maxBatchGap. journal/ordering-batching.md has the measurements.
-	fullGapRate          = 30_000
-	batchGapPerSubmitter = 250 * time.Microsecond
-	maxBatchGap          = 10 * time.Millisecond
-	loadWindow           = 50 * time.Millisecond
+	// and with the number of active submitters up to maxBatchGap, or the time in which fullBatchTransactions
+	// arrive: a larger batch saves little, and all of it waits for its replay. journal/ordering-batching.md has
+	// the measurements.
+	fullBatchTransactions = 250
+	fullGapRate           = 30_000
+	batchGapPerSubmitter  = 250 * time.Microsecond
+	maxBatchGap           = 10 * time.Millisecond
+	loadWindow            = 50 * time.Millisecond
 	// pipelineGap is also the least gap while an earlier batch has no checkpoint.
 	pipelineGap = 3 * time.Millisecond
 	// minClosingDelay is how long traffic must have stopped before an empty batch closes the interval.
@@ -217,7 +220,7 @@ func (meter *loadMeter) computeGap() time.Duration {
 	rate := time.Duration(meter.transactionCount) * (time.Second / loadWindow)
 	return max(
 		min(pipelineGap, pipelineGap*rate/fullGapRate),
-		min(maxBatchGap, batchGapPerSubmitter*time.Duration(len(meter.submitters))),
+		min(maxBatchGap, batchGapPerSubmitter*time.Duration(len(meter.submitters)), fullBatchTransactions*time.Second/max(1, rate)),
 	).Truncate(time.Millisecond)
 }
 

@@ -130,15 +130,18 @@ func TestBatchGapFollowsTheTransactionRate(t *testing.T) {
 	var meter loadMeter
 	var now time.Duration
 	for _, step := range []struct {
-		transactionsPerMillisecond int
-		expected                   time.Duration
-	}{{5, 0}, {100, pipelineGap}, {15, time.Millisecond}, {1, 0}} {
-		batch := &proof.Batch{Submissions: make([]proof.Submission, 1), TransactionHashes: make([]proof.Hash, step.transactionsPerMillisecond)}
+		submitterCount, transactionsPerMillisecond int
+		expected                                   time.Duration
+	}{{1, 5, 0}, {1, 100, pipelineGap}, {1, 15, time.Millisecond}, {40, 10, maxBatchGap}, {40, 50, 5 * time.Millisecond}, {1, 1, 0}} {
+		batch := &proof.Batch{TransactionHashes: make([]proof.Hash, step.transactionsPerMillisecond)}
+		for id := range proof.NodeID(step.submitterCount) {
+			batch.Submissions = append(batch.Submissions, proof.Submission{Node: id})
+		}
 		var actual time.Duration
 		for end := now + 2*loadWindow; now < end; now += time.Millisecond {
 			actual = meter.addBatch(now, batch)
 		}
-		require.Equal(t, step.expected, actual, "transactionsPerMillisecond=%d", step.transactionsPerMillisecond)
+		require.Equal(t, step.expected, actual, "%+v", step)
 	}
 }
 
