@@ -8,7 +8,7 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-// ClockInterval is the time between two KindClock messages to one peer.
+// ClockInterval is the longest time between two KindClock messages to one peer.
 const ClockInterval = time.Second
 
 // networkClock tracks the wall clocks of the other voters. Batches get the median, so wrong clocks
@@ -25,7 +25,6 @@ func (node *Node) advanceClock() time.Duration {
 		for _, peer := range node.voters.peers {
 			node.sendClockSample(peer.ID)
 		}
-		node.handOverIfSlow()
 	}
 	return node.clock.nextSample
 }
@@ -41,6 +40,18 @@ func (node *Node) sendClockSample(peer proof.NodeID) {
 func (sample clockSample) deliver(node *Node, sender proof.NodeID) {
 	node.clock.offsets[sender] = sample.wallClock.Add(-node.now)
 	node.roundTrips.peers[sender] = peerRoundTrip{sample, node.now}
+	if sender == node.election.leader {
+		node.sampleClockEarly()
+	}
+}
+
+// sampleClockEarly sends the next samples now. A leader that seems slow does so at each tick, and its followers
+// with it, so that it can soon compare its links with current measurements of theirs.
+func (node *Node) sampleClockEarly() {
+	if lastSample := node.clock.nextSample - ClockInterval; node.now-lastSample >= tickInterval/2 {
+		node.clock.nextSample = node.now
+		node.advanceClock()
+	}
 }
 
 // estimateTime returns the median of the voters' clocks.

@@ -32,6 +32,7 @@ type leadership struct {
 	followers map[proof.NodeID]*follower
 	// unconfirmedTickCount is the number of rounds of heartbeats since the last confirmation.
 	unconfirmedTickCount int
+	slowness             slowness
 	// transferee is the node to which the leadership is being transferred, or 0.
 	transferee proof.NodeID
 	// uncheckpointed holds the batches of this term above the checkpoint, in order.
@@ -82,6 +83,7 @@ func (node *Node) advanceLeadership() time.Duration {
 	if node.leadership == nil {
 		return noDeadline
 	}
+	node.handOverIfSlow()
 	return min(node.advanceBatching(), node.leadership.nextTick)
 }
 
@@ -94,6 +96,9 @@ func (node *Node) tickLeader() {
 	if leadership.unconfirmedTickCount >= maxUnconfirmedTicks {
 		node.resign("no majority answers", leaderLease)
 		return
+	}
+	if leadership.unconfirmedTickCount > 0 || leadership.slowness.roundCount > 0 {
+		node.sampleClockEarly()
 	}
 	leadership.nextTick = node.now + tickInterval
 	node.raft.Tick()
@@ -122,10 +127,9 @@ func (node *Node) requestConfirmation() {
 func (node *Node) publishHeartbeat(confirmation raft.ReadState) {
 	if node.leadership != nil {
 		node.leadership.unconfirmedTickCount = 0
-		node.environment.PublishHeartbeat(Heartbeat{
-			Term: node.hardState.Term, Height: node.log.CheckpointHeight(),
-			ConfirmedAt: time.Duration(binary.BigEndian.Uint64(confirmation.RequestCtx)),
-		})
+		requestTime := time.Duration(binary.BigEndian.Uint64(confirmation.RequestCtx))
+		node.environment.PublishHeartbeat(Heartbeat{Term: node.hardState.Term, Height: node.log.CheckpointHeight(), ConfirmedAt: requestTime})
+		node.recordConfirmationRoundTrip(node.now - requestTime)
 	}
 }
 

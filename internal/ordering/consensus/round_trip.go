@@ -9,9 +9,12 @@ import (
 
 const (
 	// A leader is slow if its round trip to a majority exceeds twice a follower's by slowLeaderMargin,
-	// in slowLeaderSampleCount consecutive clock intervals.
-	slowLeaderMargin      = 100 * time.Millisecond
-	slowLeaderSampleCount = 3
+	// in consecutive rounds of heartbeats that add up to slowLeaderTotalRoundTrip. So the slower it is, the
+	// sooner it hands over: after 3 s at the margin, and after slowLeaderRoundCount rounds at the earliest, by
+	// when the followers have reported whether their links have become slow too.
+	slowLeaderMargin         = 100 * time.Millisecond
+	slowLeaderRoundCount     = 5
+	slowLeaderTotalRoundTrip = 1500 * time.Millisecond
 	// slowHandoverInterval limits a node's handovers when load makes every leader's links slow.
 	slowHandoverInterval = 30 * time.Second
 	// maxHandoverAttempts bounds the attempts in that interval, because each failed one pauses commits.
@@ -22,12 +25,18 @@ const (
 // roundTripState measures the links between log nodes with the clock samples. It affects only which
 // node leads, so a wrong measurement, such as an echo from before a restart, is harmless.
 type roundTripState struct {
-	peers           map[proof.NodeID]peerRoundTrip
-	slowSampleCount int
+	peers map[proof.NodeID]peerRoundTrip
 	// Until nextHandoverTime, a handover may only be repeated in handoverTerm, where it has failed.
 	attemptCount     int
 	handoverTerm     uint64
 	nextHandoverTime time.Duration
+}
+
+// slowness describes a leader's consecutive slow rounds of heartbeats.
+type slowness struct {
+	roundCount     int
+	totalRoundTrip time.Duration
+	fasterFollower proof.NodeID
 }
 
 type peerRoundTrip struct {
@@ -59,9 +68,9 @@ func (node *Node) getMajorityRoundTrip() time.Duration {
 	return roundTrips[requiredCount-1]
 }
 
-// findFasterFollower returns the best follower that reaches a majority much sooner than this leader, or 0.
-func (node *Node) findFasterFollower() (best proof.NodeID) {
-	limit := (node.getMajorityRoundTrip() - slowLeaderMargin) / 2
+// findFasterFollower returns the best follower that reaches a majority much sooner than in leaderRoundTrip, or 0.
+func (node *Node) findFasterFollower(leaderRoundTrip time.Duration) (best proof.NodeID) {
+	limit := (leaderRoundTrip - slowLeaderMargin) / 2
 	for _, voter := range node.voters.listAll() {
 		peer, found := node.findRecentSample(voter.ID)
 		if roundTrip := peer.sample.majorityRoundTrip; found && roundTrip > 0 && roundTrip < limit && node.isActive(voter.ID) {
@@ -71,28 +80,28 @@ func (node *Node) findFasterFollower() (best proof.NodeID) {
 	return best
 }
 
-// handOverIfSlow runs once per ClockInterval. A slow leader delays every commit, and its late
-// heartbeats make healthy replica nodes stale.
+// recordConfirmationRoundTrip takes the time in which a majority has answered a round of heartbeats.
+func (node *Node) recordConfirmationRoundTrip(roundTrip time.Duration) {
+	previous := node.leadership.slowness
+	node.leadership.slowness = slowness{}
+	if follower := node.findFasterFollower(roundTrip); follower != 0 && node.acceptsRequests() {
+		node.leadership.slowness = slowness{previous.roundCount + 1, previous.totalRoundTrip + roundTrip, follower}
+	}
+}
+
+// handOverIfSlow replaces a slow leader. It delays every commit, and its late heartbeats make healthy
+// replica nodes stale.
 func (node *Node) handOverIfSlow() {
-	state := &node.roundTrips
-	var transferee proof.NodeID
-	if node.acceptsRequests() {
-		transferee = node.findFasterFollower()
-	}
-	if transferee == 0 {
-		state.slowSampleCount = 0
+	state, slow := &node.roundTrips, node.leadership.slowness
+	if slow.roundCount < slowLeaderRoundCount || slow.totalRoundTrip < slowLeaderTotalRoundTrip || !node.acceptsRequests() {
 		return
 	}
-	state.slowSampleCount++
-	if state.slowSampleCount < slowLeaderSampleCount {
-		return
-	}
+	node.leadership.slowness = slowness{}
 	if node.now >= state.nextHandoverTime {
 		state.attemptCount, state.handoverTerm, state.nextHandoverTime = 0, node.hardState.Term, node.now+slowHandoverInterval
 	}
 	if state.handoverTerm == node.hardState.Term && state.attemptCount < maxHandoverAttempts {
-		state.slowSampleCount = 0
 		state.attemptCount++
-		node.transferLeadership(transferee)
+		node.transferLeadership(slow.fasterFollower)
 	}
 }

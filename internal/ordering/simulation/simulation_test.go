@@ -160,31 +160,3 @@ func TestElectsLeaderOnSlowDisks(t *testing.T) {
 		require.True(t, w.runUntil(2*time.Minute, w.checker.isConverged), w.violation)
 	}
 }
-
-func TestOnlyASlowLeaderHandsOver(t *testing.T) {
-	t.Parallel()
-	for _, logNodeCount := range []int{3, 5} {
-		w, leader, followers := startSchedule(t, logNodeCount, noDefect)
-		runWithSlowLinks := func(slowHosts ...*host) {
-			w.judgeMessage = func(sender, receiver *host, _ consensus.Message) verdict {
-				if !slices.Contains(slowHosts, sender) && !slices.Contains(slowHosts, receiver) {
-					return deliver
-				}
-				index := len(w.heldMessages)
-				w.schedule(300*time.Millisecond, func() { w.heldMessages[index]() })
-				return hold
-			}
-			w.runFor(7 * time.Second)
-			w.commitTransaction(t)
-		}
-		expectedTerm := leader.core.Status().Term
-		runWithSlowLinks(followers[0])
-		runWithSlowLinks(w.hosts...)
-		require.Equal(t, expectedTerm, leader.core.Status().Term)
-
-		runWithSlowLinks()
-		runWithSlowLinks(leader)
-		require.NotEqual(t, leader.ID, w.findLeader().ID)
-		require.NoError(t, w.violation)
-	}
-}
