@@ -10,7 +10,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
-	"github.com/vinterhall/vinterdb/proof/merkle"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -26,7 +25,7 @@ import (
 // ErrUnauthentic is wrapped by errors about a peer's data that does not match a trusted hash.
 var ErrUnauthentic = errors.New("data does not match the trusted hash")
 
-// ExportHeight appends the changes of one applied height, for ImportHeight.
+// ExportHeight appends the changes of one applied height, for an Importer.
 func (store *Store) ExportHeight(buffer []byte, height proof.Height) ([]byte, error) {
 	record, err := store.readResultRecord(height)
 	if err != nil {
@@ -93,24 +92,27 @@ func decodeImportedHeight(exported []byte, leafHash proof.Hash) (*importedHeight
 	return imported, reader.Err()
 }
 
-// ImportHeight applies the untrusted result of ExportHeight for Height()+1, without replaying its
-// batch. leafHash is the trusted hash of that height's result leaf. If the error wraps
-// ErrUnauthentic, the store is unchanged.
-func (store *Store) ImportHeight(exported []byte, leafHash proof.Hash) (err error) {
-	imported, err := decodeImportedHeight(exported, leafHash)
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrUnauthentic, err)
+func (imported *importedHeight) decodeVersions() (err error) {
+	for index := range imported.tables {
+		changed := &imported.tables[index]
+		reader := canon.NewReader(changed.encodedVersions)
+		changed.versions = make([]proof.Version, changed.versionCount)
+		for index := range changed.versions {
+			if changed.versions[index], err = proof.DecodeVersion(reader.ReadBytes()); err != nil {
+				return err
+			}
+		}
 	}
+	return nil
+}
+
+// applyImportedHeight requires an authenticated height with decoded versions.
+func (store *Store) applyImportedHeight(imported *importedHeight) error {
 	writer, err := store.Begin()
 	if err != nil {
 		return err
 	}
-	if err = writer.authenticateVersions(imported); err != nil {
-		err = fmt.Errorf("%w: %w", ErrUnauthentic, err)
-	} else {
-		err = writer.putImportedVersions(imported)
-	}
-	if err != nil {
+	if err := writer.putImportedVersions(imported); err != nil {
 		writer.Abort(err)
 		return err
 	}
@@ -118,50 +120,16 @@ func (store *Store) ImportHeight(exported []byte, leafHash proof.Hash) (err erro
 	return err
 }
 
-// authenticateVersions checks the summaries against the digest and the versions against the summaries.
-func (writer *Writer) authenticateVersions(imported *importedHeight) error {
-	if imported.leaf.Height != writer.height {
-		return fmt.Errorf("expected height=%d, actual %d", writer.height, imported.leaf.Height)
-	}
-	var summaries []proof.TableSummary
-	for index := range imported.tables {
-		changed := &imported.tables[index]
-		var frontier merkle.Frontier
-		if target := writer.store.tables[changed.summary.Table]; target != nil {
-			frontier = target.log.CopyExtent().Frontier
-		}
-		for reader := canon.NewReader(changed.encodedVersions); reader.Remaining() > 0; {
-			frontier.Append(proof.HashVersion(reader.ReadBytes()))
-		}
-		if frontier.Size() != changed.summary.VersionCount || frontier.Root() != changed.summary.VersionRoot {
-			return fmt.Errorf("the versions of table=%d do not have root %s", changed.summary.Table, changed.summary.VersionRoot)
-		}
-		summaries = append(summaries, changed.summary)
-	}
-	for _, counts := range writer.store.Snapshot().tables {
-		summaries = append(summaries, counts.table.summary)
-	}
-	slices.SortStableFunc(summaries, func(left, right proof.TableSummary) int { return cmp.Compare(left.Table, right.Table) })
-	summaries = slices.CompactFunc(summaries, func(left, right proof.TableSummary) bool { return left.Table == right.Table })
-	if actual := proof.ComputeStateDigest(summaries); actual != imported.leaf.StateDigest {
-		return fmt.Errorf("expected state digest %s, actual %s", imported.leaf.StateDigest, actual)
-	}
-	return nil
-}
-
-func (writer *Writer) putImportedVersions(imported *importedHeight) (err error) {
+func (writer *Writer) putImportedVersions(imported *importedHeight) error {
 	var catalogChanges []Change
-	for index := range imported.tables {
-		changed := &imported.tables[index]
-		id, reader := changed.summary.Table, canon.NewReader(changed.encodedVersions)
+	for _, changed := range imported.tables {
+		id := changed.summary.Table
 		isCatalogSource := slices.Contains(catalog.ListSourceTables(), id)
-		changed.versions = make([]proof.Version, changed.versionCount)
 		for index := range changed.versions {
 			version := &changed.versions[index]
-			if *version, err = proof.DecodeVersion(reader.ReadBytes()); err != nil {
-				return err
+			if version.HasPrevious {
+				writer.Request(id, version.Key, HintVersion(version.Previous))
 			}
-			writer.Request(id, version.Key, Hint{index: version.Previous, isSet: version.HasPrevious})
 			if isCatalogSource {
 				catalogChanges = append(catalogChanges, Change{Table: id, Version: Version{Version: *version}})
 			}
@@ -172,7 +140,11 @@ func (writer *Writer) putImportedVersions(imported *importedHeight) (err error) 
 		return err
 	}
 	for _, changed := range imported.tables {
-		for _, version := range changed.versions {
+		for index := range changed.versions {
+			version := &changed.versions[index]
+			if target := writer.store.tables[changed.summary.Table]; target != nil && !version.HasPrevious {
+				writer.getSlot(target, version.Key).isLoaded = true // The authentic version shows that its key is new.
+			}
 			schema := timeline.getCatalog(version.Position).GetIndexingSchema(changed.summary.Table, version.Key)
 			write := Write{Key: version.Key, Data: version.Row, Position: version.Position, Columns: version.Columns}
 			if _, err := writer.Put(changed.summary.Table, schema, write); err != nil {

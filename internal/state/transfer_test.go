@@ -39,3 +39,19 @@ func FuzzImportHeight(f *testing.F) {
 		}
 	})
 }
+
+func TestImporterKeepsTheHeightsBeforeAnEditedOne(t *testing.T) {
+	const editedHeight = 1500 // The earlier heights fill several groups.
+	source, destination, model := statetest.Open(t, vfs.NewMem()), statetest.Open(t, vfs.NewMem()), statetest.NewModel(t, 3)
+	model.ApplyBatches(source, editedHeight)
+	importer := destination.NewImporter()
+	for height := range source.Height() - 1 {
+		require.NoError(t, importer.AddHeight(exportHeight(t, source, height+1)))
+	}
+	require.Positive(t, destination.Height())
+	exported, leafHash := exportHeight(t, source, editedHeight)
+	require.ErrorIs(t, importer.AddHeight(exported[:len(exported)-1], leafHash), state.ErrUnauthentic)
+	require.NoError(t, importer.Finish())
+	require.EqualValues(t, editedHeight-1, destination.Height())
+	model.RequireStore(destination)
+}

@@ -8,6 +8,7 @@ package statesync
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -196,23 +197,22 @@ func readChunk(ctx context.Context, reader io.Reader, store *state.Store, chunk 
 	if err != nil {
 		return err
 	}
-	for height := chunk.FirstHeight; height <= min(chunk.LastHeight, target.Height); height++ {
-		exported, err := readRecord(reader, maxHeightBytes)
-		if err := errors.Join(err, ctx.Err()); err != nil {
-			return err
-		}
-		if err := applyHeight(store, height, exported, leafHashes[height-chunk.FirstHeight]); err != nil {
-			return err
+	importer, appliedHeight := store.NewImporter(), store.Height()
+	for height := chunk.FirstHeight; height <= min(chunk.LastHeight, target.Height) && err == nil; height++ {
+		var exported []byte
+		exported, err = readRecord(reader, maxHeightBytes)
+		switch err = errors.Join(err, ctx.Err()); {
+		case err != nil:
+		case height > appliedHeight:
+			err = importer.AddHeight(exported, leafHashes[height-chunk.FirstHeight])
+		default:
+			err = compareAppliedHeight(store, height, leafHashes[height-chunk.FirstHeight])
 		}
 	}
-	return nil
+	return cmp.Or(importer.Finish(), err)
 }
 
-// applyHeight imports a new height, and only compares one that store already has.
-func applyHeight(store *state.Store, height proof.Height, exported []byte, leafHash proof.Hash) error {
-	if height > store.Height() {
-		return store.ImportHeight(exported, leafHash)
-	}
+func compareAppliedHeight(store *state.Store, height proof.Height, leafHash proof.Hash) error {
 	leaf, err := store.ReadResultLeaf(height)
 	if err == nil && leaf.Hash() != leafHash {
 		return fmt.Errorf("%w: the local result of height=%d belongs to another history", state.ErrUnauthentic, height)
