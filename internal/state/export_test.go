@@ -13,20 +13,20 @@ func (store *Store) CountLogReads() uint64 { return store.files.ReadCount() }
 
 // SetStoredEntry edits an index entry, with valid checksums.
 func (store *Store) SetStoredEntry(id table.ID, index table.IndexID, key []byte, version proof.VersionIndex) error {
-	return store.lsm.Commit(func(writer *lsm.Writer) {
+	return store.lsm.Commit(uint64(store.SyncedHeight()), func(writer *lsm.Writer) {
 		writer.Set(newSpace(spaceLive, id, index), key, canon.AppendUvarint(nil, version))
 	})
 }
 
 // DeleteStoredEntry removes an index entry, with valid checksums.
 func (store *Store) DeleteStoredEntry(id table.ID, index table.IndexID, key []byte) error {
-	return store.lsm.Commit(func(writer *lsm.Writer) { writer.Delete(newSpace(spaceLive, id, index), key) })
+	return store.lsm.Commit(uint64(store.SyncedHeight()), func(writer *lsm.Writer) { writer.Delete(newSpace(spaceLive, id, index), key) })
 }
 
 // SetStoredManifests makes the next Open find the given format version, and extent in both the
 // result log and one table.
 func (store *Store) SetStoredManifests(version uint64, id table.ID, extent recordlog.Extent) error {
-	return store.lsm.Commit(func(writer *lsm.Writer) {
+	return store.lsm.Commit(uint64(store.SyncedHeight()), func(writer *lsm.Writer) {
 		space := newSpace(spaceManifest, 0, 0)
 		writer.Set(space, nil, recordlog.AppendExtent(canon.AppendUvarint(nil, version), &extent))
 		writer.Set(space, canon.AppendUint64(nil, id), (&tableManifest{extent: extent}).encode())

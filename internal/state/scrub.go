@@ -179,7 +179,7 @@ func (iterator *Iterator) scrubEntries() (checkedCount uint64, nextKey []byte, e
 		}
 		checkEntry := iterator.matchesSecondaryEntry
 		if iterator.index == nil {
-			checkEntry = iterator.matchesLiveBit
+			checkEntry = iterator.matchesPrimaryEntry
 		}
 		if isConsistent, err := checkEntry(); err != nil {
 			return 0, nil, err
@@ -190,9 +190,15 @@ func (iterator *Iterator) scrubEntries() (checkedCount uint64, nextKey []byte, e
 	return checkedCount, nil, iterator.Err()
 }
 
-// matchesLiveBit is false if the primary index ends at a version that the bitmap says is superseded.
-func (iterator *Iterator) matchesLiveBit() (bool, error) {
+// matchesPrimaryEntry is false if the primary index ends at a version that the bitmap says is superseded,
+// or if an edited key filter hides the row from lookups.
+func (iterator *Iterator) matchesPrimaryEntry() (bool, error) {
 	target, version := iterator.reader.table, &iterator.reader.version
+	if target.store.lsm.IsKnownAbsent(newSpace(spaceLive, target.id, table.PrimaryIndex), version.Key) {
+		if _, found, err := target.findNewestVersion(version.Key, 0); !found {
+			return false, err
+		}
+	}
 	if isLive, err := target.bitmap.IsSet(uint64(version.Index)); isLive || err != nil {
 		return isLive, err
 	}

@@ -75,6 +75,9 @@ func (store *Store) loadSyncPoint() error {
 		return err
 	}
 	snapshot := &Snapshot{height: proof.Height(manifests.resultExtent.RecordCount()), superseded: make(chan struct{})}
+	if err := store.lsm.LoadFilters(uint64(snapshot.height)); err != nil {
+		return err
+	}
 	for _, manifest := range manifests.tables {
 		target := store.addTable(manifest)
 		store.digestTree.setTable(&target.summary)
@@ -172,7 +175,7 @@ func (store *Store) writeSyncPoint(point *syncPoint) error {
 	if err := durable.SyncDirectory(store.options.FS, store.getLogDirectory()); err != nil {
 		return err
 	}
-	return store.lsm.Commit(point.writeChanges)
+	return store.lsm.Commit(uint64(point.height), point.writeChanges)
 }
 
 func (point *syncPoint) writeChanges(writer *lsm.Writer) {

@@ -23,6 +23,16 @@ const (
 // Space is the fixed-length prefix that separates independent sets of keys.
 type Space [16]byte
 
+// getSuccessor returns the first space after this one.
+func (space Space) getSuccessor() Space {
+	for index := len(space) - 1; index >= 0; index-- {
+		if space[index]++; space[index] != 0 {
+			break
+		}
+	}
+	return space
+}
+
 // Writer collects the writes of one commit, which must be in ascending order of (space, key). The
 // first error makes later writes no-ops and is returned by Commit.
 type Writer struct {
@@ -37,8 +47,8 @@ type Writer struct {
 	err       error
 }
 
-// Commit atomically and durably applies the writes that fill makes.
-func (db *DB) Commit(fill func(*Writer)) error {
+// Commit atomically and durably applies the writes that fill makes. height identifies the resulting content.
+func (db *DB) Commit(height uint64, fill func(*Writer)) error {
 	db.commitMutex.Lock()
 	defer db.commitMutex.Unlock()
 	fileSystem := db.options.FS
@@ -50,6 +60,9 @@ func (db *DB) Commit(fill func(*Writer)) error {
 	writer.finishFile()
 	if writer.err != nil {
 		return writer.err
+	}
+	if err := db.saveFilters(height); err != nil {
+		return err
 	}
 	defer db.ReleaseIterators()
 	return classifyError(db.callUnlessHalted(func() error {
@@ -70,9 +83,7 @@ func (writer *Writer) Set(space Space, key, value []byte) {
 	if writer.prepareKey(space, key) {
 		writer.fileBytes += len(value)
 		writer.err = writer.table.Set(writer.key, value)
-		if filter := writer.filter.filter; filter != nil {
-			filter.addKey(key)
-		}
+		writer.filter.addKey(key)
 	}
 }
 

@@ -51,6 +51,7 @@ type DB struct {
 	hasFailed     atomic.Bool
 
 	commitMutex     sync.Mutex
+	height          uint64   // Of the last commit. Guarded by commitMutex.
 	filterWordCount int64    // Guarded by commitMutex.
 	filters         sync.Map // Maps a Space to its *filterState.
 	filterBuilds    sync.WaitGroup
@@ -96,6 +97,8 @@ func (db *DB) buildPebbleOptions() *pebble.Options {
 		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// The last level is too large to cache its filter blocks, and each is 50 times as large as a data block.
+	options.Levels[len(options.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	for level := range options.TargetFileSizes {
 		// A file has one filter block, so small files keep a cache miss on a filter cheap.

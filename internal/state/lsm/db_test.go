@@ -34,13 +34,13 @@ func TestGapsAndFiltersNeverHideAKey(t *testing.T) {
 	random, db := rand.New(rand.NewPCG(1, 2)), openDB(t, vfs.NewMem(), "index", 1<<20)
 	space, nextSpace := Space{0: 1, 15: 0xff}, Space{0: 1, 14: 1}
 	exists := make([]bool, keyRange+20)
-	for range 20 {
+	for height := range uint64(20) {
 		changes := map[uint64]bool{}
 		for range 4000 {
 			changes[random.Uint64N(keyRange)] = random.IntN(5) > 0
 		}
 		changedNumbers := slices.Sorted(maps.Keys(changes))
-		require.NoError(t, db.Commit(func(writer *Writer) {
+		require.NoError(t, db.Commit(height+1, func(writer *Writer) {
 			for _, number := range changedNumbers {
 				if exists[number] = changes[number]; exists[number] {
 					writer.Set(space, encodeKey(number), encodeKey(number))
@@ -116,7 +116,7 @@ func BenchmarkSyncPoints(b *testing.B) {
 			slices.Sort(numbers[space])
 		}
 		start := readCPUTime()
-		require.NoError(b, db.Commit(func(writer *Writer) {
+		require.NoError(b, db.Commit(sequence, func(writer *Writer) {
 			var key [14]byte
 			for space := range numbers {
 				for _, number := range slices.Compact(numbers[space]) {

@@ -1,9 +1,14 @@
 package lsm
 
 import (
-	"hash/maphash"
+	"math"
 	"math/bits"
 	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/vinterhall/vinterdb/proof/canon"
 )
 
 const (
@@ -18,14 +23,17 @@ const (
 // keyFilter is a Bloom filter over all keys of one space. The bits of a key lie in one word, so a
 // lookup costs one cache miss however large the space is, where Pebble opens one file per level.
 type keyFilter struct {
-	seed  maphash.Seed
 	words []atomic.Uint64
 	// keyCount omits keys whose bits were all set already.
 	keyCount atomic.Int64
 }
 
 func (filter *keyFilter) locateKey(key []byte) (word *atomic.Uint64, mask uint64) {
-	hash := maphash.Bytes(filter.seed, key)
+	return filter.locateHash(xxhash.Sum64(key))
+}
+
+// locateHash is part of the format of a stored filter. A crafted collision costs one seek, as an existing key does.
+func (filter *keyFilter) locateHash(hash uint64) (word *atomic.Uint64, mask uint64) {
 	for probe := range filterProbeCount {
 		mask |= 1 << (hash >> (6 * probe) % 64)
 	}
@@ -33,20 +41,38 @@ func (filter *keyFilter) locateKey(key []byte) (word *atomic.Uint64, mask uint64
 	return &filter.words[index], mask
 }
 
-func (filter *keyFilter) addKey(key []byte) {
-	if word, mask := filter.locateKey(key); word.Load()&mask != mask {
+func (filter *keyFilter) addHash(hash uint64) {
+	if word, mask := filter.locateHash(hash); word.Load()&mask != mask {
 		word.Or(mask)
 		filter.keyCount.Add(1)
 	}
 }
 
-// filterState holds the filter of one space. Filters are not stored: a background scan builds one
-// when the gap cache has proved useless for the space, which is the case for random keys.
+// filterState holds the filter of one space. A background scan builds one when the gap cache
+// has proved useless for the space, which is the case for random keys.
 type filterState struct {
-	// filter receives the keys of every commit. It answers lookups only once it is complete.
-	filter    *keyFilter // Guarded by DB.commitMutex.
+	// Both filters receive the keys of every commit, and change only under DB.commitMutex. complete answers
+	// the lookups until building replaces it. All nodes outgrow a filter at once, so none can do without it.
+	building  *keyFilter
 	complete  atomic.Pointer[keyFilter]
 	missCount atomic.Int64
+
+	// fileBytes is the valid length of the file that holds complete, or 0. DB.commitMutex guards both fields.
+	fileBytes     int64
+	unsavedHashes []byte
+}
+
+func (state *filterState) addKey(key []byte) {
+	if state.building == nil && state.complete.Load() == nil {
+		return
+	}
+	hash := xxhash.Sum64(key)
+	state.unsavedHashes = canon.AppendUint64(state.unsavedHashes, hash)
+	for _, filter := range [...]*keyFilter{state.building, state.complete.Load()} {
+		if filter != nil {
+			filter.addHash(hash)
+		}
+	}
 }
 
 func (state *filterState) excludesKey(key []byte) bool {
@@ -85,52 +111,73 @@ func (db *DB) recordMiss(space Space, state *filterState) {
 // buildFilter replaces the filter of a space. If the memory budget allows no useful one, it leaves
 // missCount above its limit, so that there is no further attempt.
 func (db *DB) buildFilter(space Space, state *filterState) error {
-	var keyCount int64
-	if err := db.visitKeys(space, func([]byte) { keyCount++ }); err != nil {
+	keyCount, err := db.estimateKeyCount(space)
+	if err != nil {
 		return err
 	}
-	filter := db.replaceFilter(state, max(keyCount, missesBeforeFilter))
+	filter := db.startFilter(state, max(keyCount, missesBeforeFilter))
 	if filter == nil {
 		return nil
 	}
-	if err := db.visitKeys(space, filter.addKey); err != nil {
+	if _, err := db.visitKeys(space, math.MaxInt64, func(key []byte) { filter.addHash(xxhash.Sum64(key)) }); err != nil {
 		return err
 	}
+	db.commitMutex.Lock()
+	defer db.commitMutex.Unlock()
+	state.building, state.fileBytes = nil, 0
 	state.complete.Store(filter)
 	state.missCount.Store(0)
 	return nil
 }
 
-// replaceFilter installs an empty filter between two commits, so that each key is either visible to
+// estimateKeyCount counts the keys of a small space. For a larger one it saves that scan, and returns
+// the number of entries in the files that overlap the space, which is an upper bound.
+func (db *DB) estimateKeyCount(space Space) (int64, error) {
+	const maxCountedKeys = 1 << 20
+	if keyCount, err := db.visitKeys(space, maxCountedKeys, func([]byte) {}); keyCount < maxCountedKeys || err != nil {
+		return keyCount, err
+	}
+	end := space.getSuccessor()
+	levels, err := db.pebble.SSTables(pebble.WithProperties(), pebble.WithKeyRangeFilter(space[:], end[:]))
+	var entryCount int64
+	for _, files := range levels {
+		for _, file := range files {
+			entryCount += int64(file.Properties.NumEntries - file.Properties.NumDeletions)
+		}
+	}
+	return entryCount, classifyError(err)
+}
+
+// startFilter installs an empty filter between two commits, so that each key is either visible to
 // a later scan or added by its commit.
-func (db *DB) replaceFilter(state *filterState, keyCount int64) *keyFilter {
+func (db *DB) startFilter(state *filterState, keyCount int64) *keyFilter {
 	db.commitMutex.Lock()
 	defer db.commitMutex.Unlock()
 	var oldWordCount int64
-	if state.filter != nil {
-		oldWordCount = int64(len(state.filter.words))
+	if old := state.complete.Load(); old != nil {
+		oldWordCount = int64(len(old.words))
 	}
 	wordCount := min(keyCount*filterBitsPerKey/64, db.options.FilterBytes/8-db.filterWordCount+oldWordCount)
 	if wordCount <= oldWordCount || wordCount*64 < keyCount*filterProbeCount {
 		return nil
 	}
 	db.filterWordCount += wordCount - oldWordCount
-	state.complete.Store(nil)
-	state.filter = &keyFilter{seed: maphash.MakeSeed(), words: make([]atomic.Uint64, wordCount)}
-	return state.filter
+	state.building = &keyFilter{words: make([]atomic.Uint64, wordCount)}
+	return state.building
 }
 
-func (db *DB) visitKeys(space Space, visit func(key []byte)) error {
+// visitKeys visits the first maxCount keys of a space and returns their number.
+func (db *DB) visitKeys(space Space, maxCount int64, visit func(key []byte)) (count int64, err error) {
 	iterator, err := db.NewIterator(space)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer iterator.Close()
-	for iterator.Next() {
+	for ; count < maxCount && iterator.Next(); count++ {
 		if db.isClosed.Load() {
-			return ErrClosed
+			return count, ErrClosed
 		}
 		visit(iterator.Key())
 	}
-	return iterator.Err()
+	return count, iterator.Err()
 }

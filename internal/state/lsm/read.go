@@ -84,7 +84,7 @@ func (db *DB) acquireIterator(cache *spaceCache) (*Iterator, error) {
 	if db.isClosed.Load() {
 		return nil, ErrClosed
 	}
-	created, err := db.pebble.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	created, err := db.pebble.NewIter(nil)
 	if err != nil {
 		return nil, classifyError(err)
 	}
@@ -103,10 +103,8 @@ func (iterator *Iterator) SetRange(lower, upper []byte, isReverse bool) {
 	space := iterator.cache.space
 	iterator.buffer = appendFullKey(iterator.buffer[:0], space, lower)
 	lowerLength := len(iterator.buffer)
-	for index := len(space) - 1; upper == nil && index >= 0; index-- {
-		if space[index]++; space[index] != 0 {
-			break
-		}
+	if upper == nil {
+		space = space.getSuccessor()
 	}
 	iterator.buffer = appendFullKey(iterator.buffer, space, upper)
 	iterator.pebble.SetBounds(iterator.buffer[:lowerLength], iterator.buffer[lowerLength:])
