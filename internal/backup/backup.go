@@ -29,7 +29,20 @@ import (
 
 const manifestType proof.DocumentType = "backup"
 
-const manifestFileName = "backup.json"
+const (
+	manifestFileName = "backup.json"
+	// historyDirectoryName holds a state without secondary indexes, which a restore derives anyway. The name
+	// keeps a node from opening it.
+	historyDirectoryName = "history"
+)
+
+// findStateName returns the subdirectory with a backup's state. The first release stored a complete one.
+func findStateName(directory string) string {
+	if _, err := os.Stat(filepath.Join(directory, follower.StateDirectoryName)); err == nil {
+		return follower.StateDirectoryName
+	}
+	return historyDirectoryName
+}
 
 // Manifest authenticates a backup. The ledger reaches Checkpoint, and the state reaches Statement, which
 // is nil before the first quorum. A restored node replays the heights between them.
@@ -66,7 +79,7 @@ func (copier Copier) CreateBackup(ctx context.Context, client *apiclient.Client,
 		return Summary{}, err
 	}
 	defer lock.Close()
-	summary, err := copier.copyStores(ctx, manifest, openRemoteStreams(client), directory)
+	summary, err := copier.copyStores(ctx, manifest, openRemoteStreams(client), directory, findStateName(directory))
 	if err != nil {
 		return Summary{}, err
 	}
@@ -122,12 +135,12 @@ func (copier Copier) RestoreBackup(ctx context.Context, directory, dataDirectory
 	if err := os.RemoveAll(stagingDirectory); err != nil {
 		return Summary{}, err
 	}
-	source, err := copier.openStores(directory)
+	source, err := copier.openStores(directory, findStateName(directory))
 	if err != nil {
 		return Summary{}, err
 	}
 	defer func() { err = errors.Join(err, source.close(), os.RemoveAll(stagingDirectory)) }()
-	if summary, err = copier.copyStores(ctx, manifest, source.openStream, stagingDirectory); err != nil {
+	if summary, err = copier.copyStores(ctx, manifest, source.openStream, stagingDirectory, follower.StateDirectoryName); err != nil {
 		return Summary{}, err
 	}
 	for _, name := range storeNames {
@@ -138,14 +151,15 @@ func (copier Copier) RestoreBackup(ctx context.Context, directory, dataDirectory
 	return summary, durable.SyncDirectory(vfs.Default, dataDirectory)
 }
 
-func (copier Copier) openStores(directory string) (opened stores, err error) {
+func (copier Copier) openStores(directory, stateName string) (opened stores, err error) {
 	opened.ledger, err = ledger.Open(ledger.Options{FS: vfs.Default, Directory: filepath.Join(directory, follower.LedgerDirectoryName), Genesis: copier.Genesis})
 	if err != nil {
 		return stores{}, err
 	}
 	ledgerStore := opened.ledger
 	opened.state, err = state.Open(state.Options{
-		Directory: filepath.Join(directory, follower.StateDirectoryName), BeforeSync: func(proof.Height) error { return ledgerStore.Sync() },
+		Directory: filepath.Join(directory, stateName), ImportsWithoutSecondaryIndexes: stateName == historyDirectoryName,
+		BeforeSync: func(proof.Height) error { return ledgerStore.Sync() },
 	})
 	if err != nil {
 		return stores{}, errors.Join(err, ledgerStore.Close())
@@ -171,11 +185,11 @@ func (copier Copier) verifyManifest(manifest Manifest) error {
 	return err
 }
 
-func (copier Copier) copyStores(ctx context.Context, manifest Manifest, openStream openStreamFunc, directory string) (summary Summary, err error) {
+func (copier Copier) copyStores(ctx context.Context, manifest Manifest, openStream openStreamFunc, directory, stateName string) (summary Summary, err error) {
 	if err := copier.verifyManifest(manifest); err != nil {
 		return Summary{}, err
 	}
-	destination, err := copier.openStores(directory)
+	destination, err := copier.openStores(directory, stateName)
 	if err != nil {
 		return Summary{}, err
 	}

@@ -59,6 +59,8 @@ type Options struct {
 	// BeforeSync is called before height becomes durable. It must make the ledger durable up to that
 	// height, so that the state is never ahead of the ledger after a crash.
 	BeforeSync func(height proof.Height) error
+	// ImportsWithoutSecondaryIndexes is for a store that is only ever imported into and exported from.
+	ImportsWithoutSecondaryIndexes bool
 }
 
 func (options *Options) applyDefaults() {

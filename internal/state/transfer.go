@@ -145,7 +145,10 @@ func (writer *Writer) putImportedVersions(imported *importedHeight) error {
 			if target := writer.store.tables[changed.summary.Table]; target != nil && !version.HasPrevious {
 				writer.getSlot(target, version.Key).isLoaded = true // The authentic version shows that its key is new.
 			}
-			schema := timeline.getCatalog(version.Position).GetIndexingSchema(changed.summary.Table, version.Key)
+			var schema *table.Schema
+			if !writer.store.options.ImportsWithoutSecondaryIndexes {
+				schema = timeline.getCatalog(version.Position).GetIndexingSchema(changed.summary.Table, version.Key)
+			}
 			write := Write{Key: version.Key, Data: version.Row, Position: version.Position, Columns: version.Columns}
 			if _, err := writer.Put(changed.summary.Table, schema, write); err != nil {
 				return err
@@ -180,7 +183,7 @@ func (writer *Writer) applyCatalogChanges(changes []Change) (timeline catalogTim
 	for _, job := range before.ListJobs() {
 		after, current := timeline.getCatalog(job.Position), before.GetSchema(job.Table)
 		switch stepped := after.GetJob(job.Table); {
-		case job.IsRewrite() || stepped == job:
+		case job.IsRewrite() || stepped == job || writer.store.options.ImportsWithoutSecondaryIndexes:
 		case stepped != nil:
 			err = writer.backfillRange(job, current, stepped.Cursor)
 		case after.GetSchema(job.Table) != current: // Otherwise the job failed.

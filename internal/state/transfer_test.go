@@ -55,3 +55,16 @@ func TestImporterKeepsTheHeightsBeforeAnEditedOne(t *testing.T) {
 	require.EqualValues(t, editedHeight-1, destination.Height())
 	model.RequireStore(destination)
 }
+
+func TestStoreWithoutSecondaryIndexesExportsTheWholeState(t *testing.T) {
+	source, restored, model := statetest.Open(t, vfs.NewMem()), statetest.Open(t, vfs.NewMem()), statetest.NewModel(t, 4)
+	model.ApplyBatches(source, 300)
+	backup, err := state.Open(state.Options{Directory: statetest.Directory, FS: vfs.NewMem(), ImportsWithoutSecondaryIndexes: true})
+	require.NoError(t, err)
+	defer backup.Close()
+	for height := range source.Height() {
+		require.NoError(t, backup.ImportHeight(exportHeight(t, source, height+1)))
+		require.NoError(t, restored.ImportHeight(exportHeight(t, backup, height+1)))
+	}
+	model.RequireStore(restored)
+}

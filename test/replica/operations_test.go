@@ -40,7 +40,7 @@ func TestBackupRestoresANodeAndDetectsEdits(t *testing.T) {
 	}
 	require.NotContains(t, runSuccessfully(t, "backup", "verify", genesisFlag, directory), "height 0")
 
-	for _, store := range []string{"ledger", "state"} {
+	for _, store := range []string{"ledger", "history"} {
 		edited, editCount := t.TempDir(), 0
 		require.NoError(t, os.CopyFS(edited, os.DirFS(directory)))
 		require.NoError(t, filepath.WalkDir(filepath.Join(edited, store), func(path string, _ fs.DirEntry, err error) error {
@@ -54,6 +54,11 @@ func TestBackupRestoresANodeAndDetectsEdits(t *testing.T) {
 		result := clustertest.RunCommand(t, "vinterdb", "backup", "verify", genesisFlag, edited)
 		require.Equal(t, 1, result.ExitCode, "%s: %s", store, result.Stderr)
 	}
+
+	firstReleaseLayout := t.TempDir()
+	require.NoError(t, os.CopyFS(firstReleaseLayout, os.DirFS(directory)))
+	require.NoError(t, os.Rename(filepath.Join(firstReleaseLayout, "history"), filepath.Join(firstReleaseLayout, "state")))
+	runSuccessfully(t, "backup", "verify", genesisFlag, firstReleaseLayout)
 
 	restoreArguments := []string{"restore", "--config", restored.Command[len(restored.Command)-1], directory}
 	require.Contains(t, clustertest.RunCommand(t, "vinterdb", restoreArguments...).Stderr, "another process")
