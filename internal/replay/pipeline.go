@@ -18,7 +18,8 @@ const prepareWorkerCount = 4
 type BatchSource func(ctx context.Context, height proof.Height) (*proof.Batch, *proof.Membership, error)
 
 // Run applies the batches of source, from the store's height plus 1, until ctx or source ends. It calls
-// onApplied for each batch while that batch is the store's newest. Errors are as for Apply.
+// onApplied for each batch while that batch is the store's newest; onApplied must not wait for a sync point.
+// Errors are as for Apply.
 //
 // A batch passes three stages: it is prepared, executed and committed. Several batches are prepared at
 // once. If the next batch is waiting when one has been executed, it is executed during that one's commit.
@@ -70,12 +71,25 @@ func (stages *pipeline) prepareBatches(ctx context.Context, source BatchSource, 
 		}
 		successor <- height + 1
 		select {
-		case stages.outputs[worker] <- stages.replayer.Prepare(batch, membership):
+		case stages.outputs[worker] <- stages.prepareBatch(batch, membership):
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
 	return nil
+}
+
+// prepareBatch uses several goroutines only for a batch that is needed next. Behind a backlog, the other
+// prepare workers provide the parallelism, and there is time to wait for the disk.
+func (stages *pipeline) prepareBatch(batch *proof.Batch, membership *proof.Membership) *Prepared {
+	const openBatchCount = 2 // One is being committed and one executed.
+	replayer := stages.replayer
+	if batch.Header.Height <= replayer.store.Height()+openBatchCount {
+		return replayer.Prepare(batch, membership)
+	}
+	prepared := replayer.prepareBatch(batch, membership, 1)
+	replayer.store.PreloadVersions(prepared.visitWriteHints)
+	return prepared
 }
 
 // receiveBatch returns the next batch, or nil if there will be none.

@@ -6,6 +6,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/internal/txbody"
+	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -85,6 +86,22 @@ func (executor *executor) requestRow(id table.ID, key []byte, hint txbody.Hint) 
 		stateHint = state.HintVersion(index)
 	}
 	executor.writer.Request(id, key, stateHint)
+}
+
+// visitWriteHints yields the versions that the batch's writes claim to replace.
+func (prepared *Prepared) visitWriteHints(yield func(table.ID, proof.VersionIndex) bool) {
+	for i := range prepared.submissions {
+		bodies := prepared.submissions[i].bodies
+		for j := range bodies {
+			for _, access := range bodies[j].Tables {
+				for k := range access.Writes {
+					if index, hasHint := access.Writes[k].Hint.GetIndex(); hasHint && !yield(access.ID, index) {
+						return
+					}
+				}
+			}
+		}
+	}
 }
 
 func isValidKeyLength(key []byte) bool { return len(key) > 0 && len(key) <= table.MaxKeyLength }

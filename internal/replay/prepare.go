@@ -13,6 +13,8 @@ type Prepared struct {
 	Batch       *proof.Batch
 	membership  *proof.Membership
 	submissions []preparedSubmission
+	// decoders own the lists in the bodies.
+	decoders []*txbody.Decoder
 }
 
 type preparedSubmission struct {
@@ -36,21 +38,39 @@ const minSubmissionsPerWorker = 4
 // Prepare verifies the signatures of a batch and decodes its bodies. membership is the one in force at
 // the batch's height. Prepare reads no state: it may run for several batches at once, and during Apply.
 func (replayer *Replayer) Prepare(batch *proof.Batch, membership *proof.Membership) *Prepared {
+	return replayer.prepareBatch(batch, membership, replayer.workerCount)
+}
+
+func (replayer *Replayer) prepareBatch(batch *proof.Batch, membership *proof.Membership, workerCount int) *Prepared {
 	prepared := &Prepared{Batch: batch, membership: membership, submissions: make([]preparedSubmission, len(batch.Submissions))}
 	var claimedCount atomic.Int64
-	prepareSubmissions := func() {
-		var decoder txbody.Decoder
+	// This counts submissions, not workers: on a busy node a worker may not start before all are done.
+	var pendingSubmissions sync.WaitGroup
+	pendingSubmissions.Add(len(batch.Submissions))
+	prepareSubmissions := func(decoder *txbody.Decoder) {
 		for i := int(claimedCount.Add(1)) - 1; i < len(batch.Submissions); i = int(claimedCount.Add(1)) - 1 {
-			prepared.submissions[i] = prepareSubmission(&batch.Submissions[i], membership, &decoder)
+			prepared.submissions[i] = prepareSubmission(&batch.Submissions[i], membership, decoder)
+			pendingSubmissions.Done()
 		}
 	}
-	var workers sync.WaitGroup
-	for range min(replayer.workerCount, len(batch.Submissions)/minSubmissionsPerWorker) - 1 {
-		workers.Go(prepareSubmissions)
+	prepared.decoders = make([]*txbody.Decoder, max(1, min(workerCount, len(batch.Submissions)/minSubmissionsPerWorker)))
+	for i := range prepared.decoders {
+		if prepared.decoders[i] = replayer.decoderPool.Get().(*txbody.Decoder); i > 0 {
+			go prepareSubmissions(prepared.decoders[i])
+		}
 	}
-	prepareSubmissions()
-	workers.Wait()
+	prepareSubmissions(prepared.decoders[0])
+	pendingSubmissions.Wait()
 	return prepared
+}
+
+// releaseBodies recycles the memory of a batch that has been executed.
+func (replayer *Replayer) releaseBodies(prepared *Prepared) {
+	for _, decoder := range prepared.decoders {
+		decoder.Reset()
+		replayer.decoderPool.Put(decoder)
+	}
+	prepared.submissions, prepared.decoders = nil, nil
 }
 
 func prepareSubmission(submission *proof.Submission, membership *proof.Membership, decoder *txbody.Decoder) preparedSubmission {

@@ -7,9 +7,11 @@ import (
 	"cmp"
 	"fmt"
 	"runtime"
+	"sync"
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/state"
+	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -32,6 +34,7 @@ type Replayer struct {
 	workerCount      int
 	minOverlapBytes  int
 	executor         executor
+	decoderPool      sync.Pool
 }
 
 // Result describes an applied batch.
@@ -53,6 +56,7 @@ func New(store *state.Store, genesis *proof.Genesis, options Options) (*Replayer
 	return &Replayer{
 		store: store, genesisDatabases: genesis.Databases, workerCount: options.WorkerCount,
 		minOverlapBytes: cmp.Or(options.MinOverlapBytes, defaultMinOverlapBytes),
+		decoderPool:     sync.Pool{New: func() any { return new(txbody.Decoder) }},
 		executor:        executor{window: window, budgets: map[proof.PartyID]catalog.WorkBudget{}},
 	}, nil
 }
@@ -93,6 +97,7 @@ func (replayer *Replayer) executeBatch(batch *openBatch) (err error) {
 		return wrapBatchError(batch.prepared, err)
 	}
 	batch.writer.SetCatalog(replayer.executor.catalog)
+	replayer.releaseBodies(batch.prepared)
 	return nil
 }
 

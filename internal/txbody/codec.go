@@ -72,7 +72,7 @@ func (write *Write) appendEncoding(buffer []byte) []byte {
 func Decode(encoded []byte) (Body, error) { return new(Decoder).Decode(encoded) }
 
 // Decoder decodes many bodies with few allocations, by carving their lists out of shared arrays.
-// Earlier results stay valid. The zero value is ready to use. It is not safe for concurrent use.
+// Earlier results stay valid until Reset. The zero value is ready to use. It is not safe for concurrent use.
 type Decoder struct {
 	tables      slab[TableAccess]
 	reads       slab[Read]
@@ -81,25 +81,38 @@ type Decoder struct {
 	assignments slab[Assignment]
 }
 
-// slab allocates slices from arrays that double in length up to maxSlabLength.
-type slab[T any] struct {
-	free   []T
-	length int
+// Reset invalidates all earlier results, so that later ones can reuse their memory.
+func (decoder *Decoder) Reset() {
+	decoder.tables.reset()
+	decoder.reads.reset()
+	decoder.ranges.reset()
+	decoder.writes.reset()
+	decoder.assignments.reset()
 }
 
-const maxSlabLength = 128
+// slab allocates slices from arrays that double in length up to maxSlabLength.
+type slab[T any] struct {
+	// used is the allocated part of the newest array.
+	used []T
+}
+
+const maxSlabLength = 4096
 
 func (slab *slab[T]) allocate(count int) []T {
 	if count == 0 {
 		return nil
 	}
-	if count > len(slab.free) {
-		slab.length = max(count, min(2*slab.length, maxSlabLength))
-		slab.free = make([]T, slab.length)
+	if count > cap(slab.used)-len(slab.used) {
+		slab.used = make([]T, 0, max(count, min(2*cap(slab.used), maxSlabLength)))
 	}
-	elements := slab.free[:count:count]
-	slab.free = slab.free[count:]
-	return elements
+	start, end := len(slab.used), len(slab.used)+count
+	slab.used = slab.used[:end]
+	return slab.used[start:end:end]
+}
+
+func (slab *slab[T]) reset() {
+	clear(slab.used)
+	slab.used = slab.used[:0]
 }
 
 // Decode decodes an untrusted body. Its byte slices alias encoded. Rows, keys and expressions are not
