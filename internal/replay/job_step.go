@@ -28,18 +28,26 @@ const (
 	stepWorkPerMicrosecond = 256
 )
 
+func compareStepTimes(left, right *catalog.Job) int {
+	return cmp.Compare(left.StepTime, right.StepTime)
+}
+
+// ComputeStepTime returns the earliest timestamp of a batch that runs the next step. jobs must not be empty.
+func ComputeStepTime(jobs []*catalog.Job, isRequested bool) proof.Timestamp {
+	interval := MaxStepInterval
+	if isRequested {
+		interval = MinStepInterval
+	}
+	return slices.MaxFunc(jobs, compareStepTimes).StepTime.Add(interval)
+}
+
 // advanceJobs runs one step of the job that has waited longest, if one is due.
 func (executor *executor) advanceJobs(isRequested bool) error {
 	if !executor.catalog.HasJobs() {
 		return nil
 	}
-	interval := MaxStepInterval
-	if isRequested {
-		interval = MinStepInterval
-	}
 	jobs := executor.catalog.ListJobs()
-	compareStepTimes := func(left, right *catalog.Job) int { return cmp.Compare(left.StepTime, right.StepTime) }
-	if executor.header.Timestamp < slices.MaxFunc(jobs, compareStepTimes).StepTime.Add(interval) {
+	if executor.header.Timestamp < ComputeStepTime(jobs, isRequested) {
 		return nil
 	}
 	job := *slices.MinFunc(jobs, compareStepTimes)

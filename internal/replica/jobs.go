@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/replay"
 )
 
 const (
-	ownJobStepInterval = 2 * time.Millisecond
 	// jobTakeoverDelay is the least time without a batch after which a node advances another party's job.
 	jobTakeoverDelay = time.Second
 	jobPollInterval  = 20 * time.Millisecond
@@ -21,18 +21,25 @@ const (
 func (r *replica) driveSchemaJobs(ctx context.Context) error {
 	takeoverDelay := jobTakeoverDelay + rand.N(jobTakeoverDelay)
 	isOwnJob := func(job *catalog.Job) bool { return job.Party == r.Party() }
+	var requestTime time.Time
 	for isDriving := false; ctx.Err() == nil; {
 		viewChanged, pause := r.viewChanged.Changed(), jobPollInterval
 		var timeout <-chan time.Time
-		if jobs := r.Store().Snapshot().Catalog().ListJobs(); len(jobs) > 0 {
+		jobs := r.Store().Snapshot().Catalog().ListJobs()
+		if len(jobs) > 0 {
 			isDriving = isDriving || slices.ContainsFunc(jobs, isOwnJob) || time.Since(r.view.Load().appliedTime) >= takeoverDelay
 			timeout = time.After(takeoverDelay)
 		} else {
 			isDriving = false
 		}
-		if isDriving && !r.isStale(r.view.Load()) {
+		if current := r.view.Load(); isDriving && !r.isStale(current) {
+			// A request before the step is due has no effect. The ledger's clock has run at least since the
+			// newest batch was applied, which limits the delay if the local clock is behind.
+			dueTime := replay.ComputeStepTime(jobs, true).Time()
+			time.Sleep(min(dueTime.Sub(r.runtime.Now()), dueTime.Sub(current.timestamp.Time())-time.Since(current.appliedTime), jobTakeoverDelay))
+			time.Sleep(replay.MinStepInterval - time.Since(requestTime))
+			viewChanged, pause, requestTime = r.viewChanged.Changed(), 0, time.Now()
 			r.submitter.requestProbe()
-			pause = ownJobStepInterval
 		}
 		select {
 		case <-ctx.Done():
