@@ -23,6 +23,8 @@ type changeSet struct {
 	rows []rowChange
 	// ordinals indexes rows once there are more than maxLinearChanges.
 	ordinals map[changeKey]int
+	// expectedCount sizes ordinals, if the number of changes is known in advance.
+	expectedCount int
 }
 
 const maxLinearChanges = 16
@@ -34,7 +36,7 @@ type changeKey struct {
 
 func (changes *changeSet) reset() {
 	clear(changes.rows)
-	changes.rows, changes.ordinals = changes.rows[:0], nil
+	changes.rows, changes.ordinals, changes.expectedCount = changes.rows[:0], nil, 0
 }
 
 // find returns the change of a key, or nil. The pointer is valid until the next call of stage.
@@ -62,7 +64,7 @@ func (changes *changeSet) stage(schema *table.Schema, key, currentRow, newRow []
 	changes.rows = append(changes.rows, rowChange{schema: schema, key: key, oldRow: currentRow, newRow: newRow, columns: columns})
 	if len(changes.rows) > maxLinearChanges {
 		if changes.ordinals == nil {
-			changes.ordinals = make(map[changeKey]int, 4*maxLinearChanges)
+			changes.ordinals = make(map[changeKey]int, max(4*maxLinearChanges, changes.expectedCount))
 		}
 		for i := len(changes.ordinals); i < len(changes.rows); i++ {
 			changes.ordinals[changeKey{changes.rows[i].schema.ID, string(changes.rows[i].key)}] = i

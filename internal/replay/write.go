@@ -9,6 +9,7 @@ import (
 
 // stageWrites stages the writes of a body, and then checks the constraints that span rows.
 func (executor *executor) stageWrites(body *txbody.Body) (affectedRows uint64, err error) {
+	_, executor.changes.expectedCount = body.CountOperations()
 	for i := range body.Tables {
 		access := &body.Tables[i]
 		written := executor.catalog.GetTable(access.ID)

@@ -155,12 +155,13 @@ func (target *tableStore) searchPrimaryIndex(key []byte, height proof.Height, is
 		if entry, found := view.previous.getTree(space).Get(key); found {
 			return entry.Version, true, nil
 		}
-		if isCacheOnly {
+		needsDeadSpace := height < view.previous.baseHeight
+		if isCacheOnly && (!store.lsm.IsKnownAbsent(space, key) || needsDeadSpace && !store.lsm.IsKnownAbsent(toDeadSpace(space), key)) {
 			return 0, false, appendfile.ErrNotCached
 		}
 		var buffer [binary.MaxVarintLen64]byte
 		value, found, err := store.lsm.AppendValue(buffer[:0], space, key)
-		if err == nil && !found && height < view.previous.baseHeight {
+		if err == nil && !found && needsDeadSpace {
 			value, found, err = store.lsm.AppendValue(buffer[:0], toDeadSpace(space), key)
 		}
 		if found {

@@ -16,6 +16,13 @@ type tableCounts struct {
 	id                     table.ID
 	table                  *tableStore
 	versionCount, rowCount uint64
+	// largestKey is the largest primary key that has a version, or empty if it is unknown.
+	largestKey string
+}
+
+// excludesKey is true only if key has no version. It answers for ascending keys without an index search.
+func (counts *tableCounts) excludesKey(key []byte) bool {
+	return counts.versionCount == 0 || counts.largestKey != "" && string(key) > counts.largestKey
 }
 
 // Snapshot is the immutable state at one height. It holds no resources, may be kept indefinitely,
@@ -56,7 +63,7 @@ func (store *Store) readCounts(height proof.Height) (*Snapshot, error) {
 	}
 	newest, snapshot := store.Snapshot(), &Snapshot{height: height, tables: make([]tableCounts, len(results))}
 	for index, result := range results {
-		snapshot.tables[index] = tableCounts{result.Table, newest.getCounts(result.Table).table, result.VersionCount, result.rowCount}
+		snapshot.tables[index] = tableCounts{result.Table, newest.getCounts(result.Table).table, result.VersionCount, result.rowCount, ""}
 	}
 	return snapshot, nil
 }
@@ -125,7 +132,7 @@ func (snapshot *Snapshot) GetVersion(id table.ID, key []byte) (version Version, 
 
 func (snapshot *Snapshot) findVersion(id table.ID, key []byte, height proof.Height) (Version, bool, error) {
 	counts := snapshot.getCounts(id)
-	if counts.versionCount == 0 {
+	if counts.excludesKey(key) {
 		return Version{}, false, nil
 	}
 	reader := counts.table.newVersionReader()

@@ -88,9 +88,9 @@ type Store struct {
 	view     atomic.Pointer[indexView]
 
 	// batchMutex is held from Begin until the last of the Writers that follow it through BeginNext ends.
-	batchMutex sync.Mutex
-	tables     map[table.ID]*tableStore // Belongs to the newest Writer.
-	bufferPool sync.Pool                // Holds *batchBuffers.
+	batchMutex  sync.Mutex
+	tables      map[table.ID]*tableStore // Belongs to the newest Writer.
+	idleBuffers chan *batchBuffers
 
 	// writeMutex is held by a Writer from its first change of a log or index to its end, and while a sync
 	// point captures the state. It guards the fields below.
@@ -120,6 +120,7 @@ func Open(options Options) (*Store, error) {
 		options:      options,
 		bitmapPool:   bitmap.NewPool(options.CacheBytes / 8),
 		tables:       map[table.ID]*tableStore{},
+		idleBuffers:  make(chan *batchBuffers, 3),
 		damage:       make(chan *DamageError, 1),
 		captured:     make(chan struct{}),
 		syncRequests: make(chan struct{}, 1),

@@ -118,6 +118,7 @@ func (store *Store) Sync() error {
 	defer store.syncMutex.Unlock()
 	point, err := store.captureSyncPoint()
 	if point == nil {
+		store.dropIdleBuffers()
 		store.lsm.ReleaseIterators()
 		return err
 	}

@@ -63,6 +63,7 @@ type tableStore struct {
 	summary    proof.TableSummary // As of the last Commit.
 	rowCount   uint64
 	isUnsynced bool
+	largestKey string // As in tableCounts.
 	// unflushedBytes counts record bytes since the log was last queued for a flush.
 	unflushedBytes int
 }

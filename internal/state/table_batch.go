@@ -16,28 +16,46 @@ type batchBuffers struct {
 	usedTables []*tableBatch
 	record     resultRecord
 	payload    []byte
+	// oversizedCount is the number of consecutive batches that needed far smaller buffers.
+	oversizedCount int
 }
 
 func (store *Store) acquireBuffers() *batchBuffers {
-	if buffers, isPooled := store.bufferPool.Get().(*batchBuffers); isPooled {
+	select {
+	case buffers := <-store.idleBuffers:
 		return buffers
+	default:
+		return &batchBuffers{tables: map[*tableStore]*tableBatch{}}
 	}
-	return &batchBuffers{tables: map[*tableStore]*tableBatch{}}
 }
 
-// releaseBuffers drops buffers that are far larger than their last batch needed, and pools the others.
+// dropIdleBuffers frees the memory of the last batches, which may have been large.
+func (store *Store) dropIdleBuffers() {
+	for range len(store.idleBuffers) {
+		store.acquireBuffers()
+	}
+}
+
 func (store *Store) releaseBuffers(buffers *batchBuffers) {
-	const maxExcessFactor, maxIdleSlotCount, maxIdleTableCount = 16, 8192, 64
-	if slots := buffers.slots.slots; cap(slots) > maxIdleSlotCount+maxExcessFactor*len(slots) ||
-		len(buffers.tables) > maxIdleTableCount+2*len(buffers.usedTables) {
+	const maxExcessFactor, maxIdleSlotCount, maxIdleTableCount, maxOversizedCount = 16, 8192, 64, 256
+	if slots := buffers.slots.slots; cap(slots) <= maxIdleSlotCount+maxExcessFactor*len(slots) {
+		buffers.oversizedCount = 0
+	}
+	if buffers.oversizedCount++; buffers.oversizedCount > maxOversizedCount || len(buffers.tables) > maxIdleTableCount+2*len(buffers.usedTables) {
 		return
+	}
+	if store.Err() != nil {
+		return // buffers may still hold queued writes.
 	}
 	for _, batch := range buffers.usedTables {
 		batch.isUsed, batch.addedBytes = false, 0
 	}
 	buffers.usedTables = buffers.usedTables[:0]
 	buffers.slots.reset()
-	store.bufferPool.Put(buffers)
+	select {
+	case store.idleBuffers <- buffers:
+	default:
+	}
 }
 
 func (buffers *batchBuffers) useTable(target *tableStore) *tableBatch {
@@ -68,6 +86,13 @@ type queuedEntry struct {
 	entry overlay.Entry
 }
 
+// activeTree is a tree of the active generation.
+type activeTree struct {
+	kind  spaceKind
+	index table.IndexID
+	tree  *overlay.Tree
+}
+
 // tableBatch is the work of one batch on one table.
 type tableBatch struct {
 	table      *tableStore
@@ -75,6 +100,7 @@ type tableBatch struct {
 	writes     []queuedWrite
 	addedBytes int
 
+	trees                                  []activeTree
 	entries                                []queuedEntry
 	entryKeys, payload, oldEntry, newEntry []byte
 }
@@ -91,6 +117,9 @@ func (batch *tableBatch) addWrite() *queuedWrite {
 
 // applyWrites applies the queued writes, under Store.writeMutex. Different tables may do so concurrently.
 func (batch *tableBatch) applyWrites() error {
+	if err := batch.updateLargestKey(); err != nil {
+		return err
+	}
 	for index := range batch.writes {
 		if err := batch.applyWrite(&batch.writes[index]); err != nil {
 			return fmt.Errorf("write table=%d key=%x: %w", batch.table.id, batch.writes[index].version.Key, err)
@@ -98,7 +127,31 @@ func (batch *tableBatch) applyWrites() error {
 	}
 	batch.flushEntries()
 	clear(batch.writes)
-	batch.writes = batch.writes[:0]
+	clear(batch.trees)
+	batch.writes, batch.trees = batch.writes[:0], batch.trees[:0]
+	return nil
+}
+
+func (batch *tableBatch) updateLargestKey() error {
+	target := batch.table
+	if target.largestKey == "" && target.log.RecordCount() > 0 {
+		var entries entryIterator
+		entries.open(target.store, newSpace(spaceLive, target.id, table.PrimaryIndex), Range{IsReverse: true}, 0)
+		defer entries.close()
+		if !entries.next() {
+			return entries.err
+		}
+		target.largestKey = string(entries.item.Key)
+	}
+	var largest []byte
+	for index := range batch.writes {
+		if version := &batch.writes[index].version; !version.HasPrevious && bytes.Compare(version.Key, largest) > 0 {
+			largest = version.Key
+		}
+	}
+	if string(largest) > target.largestKey {
+		target.largestKey = string(largest)
+	}
 	return nil
 }
 
@@ -159,25 +212,34 @@ func (batch *tableBatch) updateSecondaryIndex(write *queuedWrite, index *table.I
 	return nil
 }
 
+func (batch *tableBatch) getTree(kind spaceKind, index table.IndexID) *overlay.Tree {
+	for _, known := range batch.trees {
+		if known.kind == kind && known.index == index {
+			return known.tree
+		}
+	}
+	tree := batch.table.store.view.Load().active.getOrCreateTree(newSpace(kind, batch.table.id, index))
+	batch.trees = append(batch.trees, activeTree{kind, index, tree})
+	return tree
+}
+
 // putEntry queues an index entry. It copies key.
 func (batch *tableBatch) putEntry(kind spaceKind, index table.IndexID, key []byte, entry overlay.Entry) {
-	tree := batch.table.store.view.Load().active.getOrCreateTree(newSpace(kind, batch.table.id, index))
 	batch.entryKeys = append(batch.entryKeys, key...)
-	batch.entries = append(batch.entries, queuedEntry{tree, batch.entryKeys[len(batch.entryKeys)-len(key):], entry})
+	batch.entries = append(batch.entries, queuedEntry{batch.getTree(kind, index), batch.entryKeys[len(batch.entryKeys)-len(key):], entry})
 	if len(batch.entries) == cpucache.GroupLength {
 		batch.flushEntries()
 	}
 }
 
 func (batch *tableBatch) flushEntries() {
-	var paths overlay.Prefetcher
-	for index := range batch.entries {
-		paths.AddKey(batch.entries[index].tree, batch.entries[index].key)
+	var group overlay.Group
+	for _, queued := range batch.entries {
+		group.AddKey(queued.tree, queued.key)
 	}
-	paths.LoadPaths()
-	for index := range batch.entries {
-		queued := &batch.entries[index]
-		batch.addedBytes += queued.tree.Put(queued.key, queued.entry)
+	group.FindLeaves()
+	for number := range batch.entries {
+		batch.addedBytes += group.Put(number, batch.entries[number].entry)
 	}
 	clear(batch.entries)
 	batch.entries, batch.entryKeys = batch.entries[:0], batch.entryKeys[:0]
@@ -185,5 +247,5 @@ func (batch *tableBatch) flushEntries() {
 
 // getCounts returns the table's size with the applied writes.
 func (target *tableStore) getCounts() tableCounts {
-	return tableCounts{target.id, target, target.log.RecordCount(), target.rowCount}
+	return tableCounts{target.id, target, target.log.RecordCount(), target.rowCount, target.largestKey}
 }

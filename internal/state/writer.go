@@ -57,6 +57,7 @@ func (store *Store) Begin() (*Writer, error) {
 func (writer *Writer) BeginNext() *Writer {
 	writer.lockState()
 	writer.hasWritten, writer.hasSuccessor = true, true
+	writer.releasePreviousBuffers()
 	store := writer.store
 	return &Writer{
 		store: store, height: writer.height + 1, catalog: writer.catalog, buffers: store.acquireBuffers(),
@@ -151,22 +152,23 @@ func (writer *Writer) Abort(cause error) {
 	writer.finishBatch()
 }
 
+// releasePreviousBuffers requires Store.writeMutex, which shows that the previous batch has ended.
+func (writer *Writer) releasePreviousBuffers() {
+	if writer.previousBuffers != nil {
+		writer.store.releaseBuffers(writer.previousBuffers)
+		writer.previousBuffers = nil
+	}
+}
+
 func (writer *Writer) finishBatch() {
 	store, buffers := writer.store, writer.buffers
 	writer.buffers = nil
+	writer.releasePreviousBuffers()
 	store.writeMutex.Unlock()
-	// After a failure, buffers may still hold queued writes.
-	isReusable := store.Err() == nil
-	if writer.previousBuffers != nil && isReusable {
-		store.releaseBuffers(writer.previousBuffers)
-	}
-	if writer.hasSuccessor {
-		return
-	}
-	if isReusable {
+	if !writer.hasSuccessor {
 		store.releaseBuffers(buffers)
+		store.batchMutex.Unlock()
 	}
-	store.batchMutex.Unlock()
 }
 
 // Commit computes the digest, records outcomes and publishes the snapshot. It does not wait for the
@@ -228,7 +230,7 @@ func (writer *Writer) buildSnapshot() (*Snapshot, error) {
 		if !found {
 			snapshot.tables = slices.Insert(snapshot.tables, index, tableCounts{})
 		}
-		if counts := target.getCounts(); counts != snapshot.tables[index] {
+		if counts := target.getCounts(); counts.versionCount != snapshot.tables[index].versionCount {
 			snapshot.tables[index], target.isUnsynced = counts, true
 			writer.buffers.record.tables = target.appendResult(writer.buffers.record.tables)
 			store.digestTree.setTable(&target.summary)

@@ -10,6 +10,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/state/cpucache"
 	"github.com/vinterhall/vinterdb/internal/state/overlay"
 	"github.com/vinterhall/vinterdb/internal/state/recordlog"
+	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -75,7 +76,7 @@ func (writer *Writer) Prefetch() error {
 	slots := writer.buffers.slots.slots
 	for index := range slots {
 		if index%cpucache.GroupLength == 0 {
-			prefetchMemory(slots[index:min(index+cpucache.GroupLength, len(slots))])
+			writer.searchGroup(slots[index:min(index+cpucache.GroupLength, len(slots))])
 		}
 		if slots[index].isLoaded {
 			continue
@@ -91,23 +92,42 @@ func (writer *Writer) Prefetch() error {
 	})
 }
 
-// prefetchMemory loads what the lookups of slots will read into the CPU cache, so that the misses overlap.
-func prefetchMemory(slots []keySlot) {
-	var paths overlay.Prefetcher
+// searchGroup searches the active generation for up to cpucache.GroupLength slots together, so that the
+// cache misses overlap. It loads the slots of keys that are known to be absent, gives the found keys a hint,
+// and prefetches the hinted records into the CPU cache.
+func (writer *Writer) searchGroup(slots []keySlot) {
+	var group overlay.Group
 	var records recordlog.Prefetcher
+	var counts tableCounts
+	searched, view := make([]*keySlot, 0, cpucache.GroupLength), writer.store.view.Load()
 	for index := range slots {
-		switch slot := &slots[index]; {
+		slot := &slots[index]
+		if slot.table != counts.table {
+			counts = writer.base.getCounts(slot.table.id)
+		}
+		switch {
 		case slot.isLoaded:
 		case slot.hint.isSet:
 			records.AddRecord(slot.table.log, uint64(slot.hint.index))
+		case counts.excludesKey(slot.key):
+			slot.isLoaded = true
 		default:
-			store, space := slot.table.store, newSpace(spaceLive, slot.table.id, table.PrimaryIndex)
-			paths.AddKey(store.view.Load().active.getTree(space), slot.key)
-			store.lsm.PrefetchFilter(space, slot.key)
+			space := newSpace(spaceLive, slot.table.id, table.PrimaryIndex)
+			searched = append(searched, slot)
+			group.AddKey(view.active.getTree(space), slot.key)
+			writer.store.lsm.PrefetchFilter(space, slot.key)
+		}
+	}
+	group.FindLeaves()
+	for number, slot := range searched {
+		if entry, found := group.Get(number); found {
+			slot.hint = HintVersion(proof.VersionIndex(entry.Version))
+			records.AddRecord(slot.table.log, entry.Version)
+		} else {
+			slot.isLoaded = view.wasAbsentBeforeActive(writer.store, newSpace(spaceLive, slot.table.id, table.PrimaryIndex), slot.key)
 		}
 	}
 	records.LoadRecords()
-	paths.LoadPaths()
 }
 
 // loadSlot reads the newest version of a slot's key in writer.base. Different slots may load concurrently.

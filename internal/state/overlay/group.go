@@ -2,42 +2,62 @@ package overlay
 
 import "github.com/vinterhall/vinterdb/internal/state/cpucache"
 
-// Prefetcher loads the paths to up to cpucache.GroupLength keys into the CPU cache. It descends all of
-// them level by level, so that their cache misses overlap. The zero value is empty.
-type Prefetcher struct {
+// Group accesses up to cpucache.GroupLength keys, of any trees. It descends to all of them level by level,
+// so that their cache misses overlap. Keys are numbered in the order of AddKey. The zero value is empty.
+type Group struct {
 	paths     [cpucache.GroupLength]path
 	pathCount int
 }
 
 type path struct {
-	arena  *keyArena
-	branch *branch
+	tree   *Tree
 	target searchKey
+	node   child // Zero if the tree was empty.
 }
 
-// AddKey adds the path to key in tree. key must stay unchanged until LoadPaths.
-func (prefetcher *Prefetcher) AddKey(tree *Tree, key []byte) {
-	if root := tree.loadRoot(); root != nil {
-		prefetcher.paths[prefetcher.pathCount] = path{&tree.arena, root, newSearchKey(key)}
-		prefetcher.pathCount++
-	}
+// AddKey adds a key, which must stay unchanged while the Group is in use.
+func (group *Group) AddKey(tree *Tree, key []byte) {
+	group.paths[group.pathCount] = path{tree, newSearchKey(key), child{branch: tree.loadRoot()}}
+	group.pathCount++
 }
 
-// LoadPaths prefetches the added paths and empties the Prefetcher.
-func (prefetcher *Prefetcher) LoadPaths() {
-	for paths := prefetcher.paths[:prefetcher.pathCount]; prefetcher.pathCount > 0; {
-		for index := range paths {
-			current := &paths[index]
-			if current.branch == nil {
+// FindLeaves must be called after the last AddKey, and before Get or Put.
+func (group *Group) FindLeaves() {
+	for isDescending := true; isDescending; {
+		isDescending = false
+		for number := range group.pathCount {
+			current := &group.paths[number]
+			if current.node.branch == nil {
 				continue
 			}
-			next, _, _ := current.branch.findChild(&current.target, false, current.arena)
-			if current.branch = next.branch; next.leaf == nil {
-				cpucache.PrefetchValue(next.branch)
+			if current.node, _, _ = current.node.branch.findChild(&current.target, false, &current.tree.arena); current.node.leaf != nil {
+				cpucache.PrefetchValue(current.node.leaf)
 			} else {
-				cpucache.PrefetchValue(next.leaf)
-				prefetcher.pathCount--
+				cpucache.PrefetchValue(current.node.branch)
+				isDescending = true
 			}
 		}
 	}
+}
+
+// Get is Tree.Get for one of the keys. The result is at least as recent as AddKey.
+func (group *Group) Get(number int) (entry Entry, found bool) {
+	current := &group.paths[number]
+	if current.node.leaf == nil {
+		return Entry{}, false
+	}
+	return current.node.leaf.findEntry(&current.target, &current.tree.arena)
+}
+
+// Put is Tree.Put for one of the keys.
+func (group *Group) Put(number int, entry Entry) (addedBytes int) {
+	current := &group.paths[number]
+	tree, found := current.tree, current.node.leaf
+	// A leaf that has been split stays full, so any other still covers the key.
+	if found == nil || found.loadOrder().countSlots() == nodeCapacity {
+		return tree.Put(current.target.key, entry)
+	}
+	oldByteCount := tree.byteCount
+	tree.insertIntoLeaf(found, &current.target, packEntry(entry), nil)
+	return tree.byteCount - oldByteCount
 }

@@ -155,12 +155,20 @@ type leaf struct {
 	values [nodeCapacity]uint64
 }
 
+func (current *leaf) findEntry(target *searchKey, arena *keyArena) (entry Entry, found bool) {
+	order := current.loadOrder()
+	if rank, found := current.findRank(order, target, arena); found {
+		return unpackEntry(atomic.LoadUint64(&current.values[order.getSlot(rank)])), true
+	}
+	return Entry{}, false
+}
+
 // copyRanks returns a new leaf with the entries of the ranks [begin, end).
-func (source *leaf) copyRanks(begin, end int) *leaf {
-	copied, order := new(leaf), source.loadOrder()
+func (current *leaf) copyRanks(begin, end int) *leaf {
+	copied, order := new(leaf), current.loadOrder()
 	for index := range end - begin {
 		slot := order.getSlot(begin + index)
-		copied.keys[index], copied.values[index] = source.keys[slot], source.values[slot]
+		copied.keys[index], copied.values[index] = current.keys[slot], current.values[slot]
 	}
 	copied.order.Store(uint64(newIdentityOrder(end - begin)))
 	return copied

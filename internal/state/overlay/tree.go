@@ -73,11 +73,7 @@ func (tree *Tree) Get(key []byte) (entry Entry, found bool) {
 	for current.leaf == nil {
 		current, _, _ = current.branch.findChild(&target, false, &tree.arena)
 	}
-	order := current.leaf.loadOrder()
-	if rank, found := current.leaf.findRank(order, &target, &tree.arena); found {
-		return unpackEntry(atomic.LoadUint64(&current.leaf.values[order.getSlot(rank)])), true
-	}
-	return Entry{}, false
+	return current.leaf.findEntry(&target, &tree.arena)
 }
 
 // Put sets the entry of key, which it copies, and returns the number of bytes by which the tree grew.
