@@ -101,8 +101,11 @@ type Store struct {
 
 	syncMutex    sync.Mutex // Serializes sync points.
 	syncedHeight atomic.Uint64
-	syncRequests chan struct{}
-	flushQueue   chan logExtent
+	// syncWaiterCount counts the calls of Sync. isSyncLate is set once the next sync point is half due.
+	syncWaiterCount atomic.Int32
+	isSyncLate      atomic.Bool
+	syncRequests    chan struct{}
+	flushQueue      chan logExtent
 
 	failOnce   sync.Once
 	failed     chan struct{}
@@ -149,6 +152,7 @@ func (store *Store) openFiles() (err error) {
 	store.lsm, err = lsm.Open(lsm.Options{
 		Directory: options.FS.PathJoin(options.Directory, "index"), FS: options.FS,
 		CacheBytes: options.CacheBytes * 3 / 8, FilterBytes: options.CacheBytes / 4, Logger: options.Logger, OnFailure: store.setFailure,
+		CanPause: store.canPauseDiskWork,
 	})
 	if err != nil {
 		return err

@@ -114,6 +114,22 @@ type tableSyncPoint struct {
 
 // Sync makes the newest applied height durable. It must not be called between Begin and Commit.
 func (store *Store) Sync() error {
+	store.syncWaiterCount.Add(1)
+	defer store.syncWaiterCount.Add(-1)
+	return store.runSyncPoint()
+}
+
+// canPauseDiskWork reports whether nothing waits, or soon will wait, for a sync point or a compaction.
+func (store *Store) canPauseDiskWork() bool {
+	select {
+	case <-store.closing:
+		return false
+	default:
+		return store.syncWaiterCount.Load() == 0 && !store.isSyncLate.Load()
+	}
+}
+
+func (store *Store) runSyncPoint() error {
 	store.syncMutex.Lock()
 	defer store.syncMutex.Unlock()
 	point, err := store.captureSyncPoint()
@@ -203,7 +219,7 @@ func (store *Store) runSyncLoop() {
 		case <-store.syncRequests:
 		case <-timer.C:
 		}
-		if store.Sync() != nil {
+		if store.runSyncPoint() != nil {
 			return
 		}
 		timer.Reset(store.options.SyncInterval)

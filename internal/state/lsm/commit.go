@@ -73,7 +73,10 @@ func (db *DB) Commit(height uint64, fill func(*Writer)) error {
 
 // waitForCompaction applies backpressure, which Pebble does not do for ingestion.
 func (db *DB) waitForCompaction() {
-	for db.pebble.Metrics().Levels[0].Sublevels >= maxSublevelCount && !db.hasFailed.Load() {
+	for !db.hasFailed.Load() {
+		if db.sublevelCount.Store(db.pebble.Metrics().Levels[0].Sublevels); db.sublevelCount.Load() < maxSublevelCount {
+			return
+		}
 		time.Sleep(10 * time.Millisecond)
 	}
 }

@@ -35,6 +35,8 @@ type Options struct {
 	Logger                  *slog.Logger
 	// OnFailure receives errors of background work. It must not block.
 	OnFailure func(error)
+	// CanPause, which is optional, reports whether commits and compactions may take several times as long.
+	CanPause func() bool
 }
 
 // DB is a sorted key-value store. It is safe for concurrent use.
@@ -49,6 +51,7 @@ type DB struct {
 	isClosed      atomic.Bool
 	openIterators sync.WaitGroup
 	hasFailed     atomic.Bool
+	sublevelCount atomic.Int32 // As of the last commit.
 
 	commitMutex     sync.Mutex
 	height          uint64   // Of the last commit. Guarded by commitMutex.
@@ -78,7 +81,7 @@ func Open(options Options) (*DB, error) {
 
 func (db *DB) buildPebbleOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:        db.options.FS,
+		FS:        pacedFS{db.options.FS, db},
 		CacheSize: db.options.CacheBytes,
 		// The last format with row-oriented blocks. Columnar blocks take half as much CPU again to compact.
 		FormatMajorVersion: pebble.FormatFlushableIngestExcises,
