@@ -167,23 +167,26 @@ func (file *File) readWindow(offset uint64, isCacheOnly bool) ([]byte, error) {
 	}
 	index := offset / BlockSize
 	if index >= current.firstIndex {
-		if index-current.firstIndex >= uint64(len(current.blocks)) {
-			return nil, file.newRangeError(offset)
+		if tailIndex := index - current.firstIndex; tailIndex < uint64(len(current.blocks)) {
+			// The compiler's own nil check would load the block's first byte, which is usually a CPU cache miss.
+			if data := current.blocks[tailIndex]; data != nil {
+				return data[offset%BlockSize:], nil
+			}
 		}
-		return current.blocks[index-current.firstIndex][offset%BlockSize:], nil
+		return nil, file.newRangeError(offset)
 	}
 	key := blockKey{current.fileID, index}
-	data := file.directory.cache.getBlock(key)
-	if data == nil {
-		if isCacheOnly {
-			return nil, ErrNotCached
-		}
-		data = new(block)
-		if err := file.directory.readAt(file.name, data[:], index*BlockSize); err != nil {
-			return nil, err
-		}
-		file.directory.cache.putBlock(key, data)
+	if data := file.directory.cache.getBlock(key); data != nil {
+		return data[offset%BlockSize:], nil
 	}
+	if isCacheOnly {
+		return nil, ErrNotCached
+	}
+	data := new(block)
+	if err := file.directory.readAt(file.name, data[:], index*BlockSize); err != nil {
+		return nil, err
+	}
+	file.directory.cache.putBlock(key, data)
 	return data[offset%BlockSize:], nil
 }
 
