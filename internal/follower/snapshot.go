@@ -17,6 +17,8 @@ const (
 	// as on an old or empty disk, or its state lacks snapshotStateGap, as after an interrupted copy.
 	snapshotLedgerGap = 1_000
 	snapshotStateGap  = 50_000
+	// minSnapshotAge exempts a recent state, because a busy network orders 1,000 batches in a second or two.
+	minSnapshotAge = 2 * time.Minute
 	// peerSilenceTimeout is how long a starting node waits for progress before it replays what it has.
 	peerSilenceTimeout = 2 * time.Second
 )
@@ -24,7 +26,11 @@ const (
 // fetchSnapshotIfFarBehind returns node.ErrRestart if it advanced the state, because the role has not
 // seen the skipped batches. Replay reaches the same state, so a failed copy is not an error.
 func (follower *Follower) fetchSnapshotIfFarBehind(ctx context.Context, initialLedgerHeight proof.Height) error {
-	initialHeight, networkHeight := follower.State.Height(), follower.waitForNetworkHeight(ctx)
+	initialHeight := follower.State.Height()
+	if header, err := follower.Ledger.ReadHeader(initialHeight); err == nil && follower.runtime.Now().Sub(header.Timestamp.Time()) < minSnapshotAge {
+		return nil
+	}
+	networkHeight := follower.waitForNetworkHeight(ctx)
 	if networkHeight < initialLedgerHeight+snapshotLedgerGap && networkHeight < initialHeight+snapshotStateGap {
 		return nil
 	}
