@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/vinterhall/vinterdb/internal/state/overlay"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -20,7 +21,10 @@ type Range struct {
 // Iterator visits rows in index order. It is not safe for concurrent use and must be closed.
 type Iterator struct {
 	entries entryIterator
-	reader  versionReader
+	// lookahead is nil once the scan is closed, and if it is known to be empty.
+	lookahead *lookahead
+	entry     *overlay.Item
+	reader    versionReader
 	// schema and index are set for a secondary index.
 	schema             *table.Schema
 	index              *table.Index
@@ -48,14 +52,17 @@ func newIterator(counts tableCounts, height proof.Height, schema *table.Schema, 
 	if includesTombstones {
 		height = 0
 	}
-	iterator.reader = counts.table.newVersionReader()
+	iterator.reader, iterator.lookahead = counts.table.newVersionReader(), acquireLookahead()
 	iterator.entries.open(counts.table.store, newSpace(spaceLive, counts.id, bounds.Index), bounds, height)
 	return iterator
 }
 
 // Next advances to the next row. After it returns false, check Err.
 func (iterator *Iterator) Next() (found bool) {
-	for !found && iterator.entries.next() {
+	for !found && iterator.lookahead != nil {
+		if iterator.entry = iterator.lookahead.readEntry(&iterator.entries, iterator.reader.table.log); iterator.entry == nil {
+			break
+		}
 		found, iterator.entries.err = iterator.resolveEntry()
 	}
 	return found
@@ -63,7 +70,7 @@ func (iterator *Iterator) Next() (found bool) {
 
 // resolveEntry reads the row of the current entry, if the entry existed at the iterator's height.
 func (iterator *Iterator) resolveEntry() (found bool, err error) {
-	entry, reader := iterator.entries.item, &iterator.reader
+	entry, reader := iterator.entry, &iterator.reader
 	isUnchanged := entry.Version < iterator.versionCount
 	if isUnchanged && entry.IsDead && !iterator.includesTombstones {
 		return false, nil
@@ -90,11 +97,11 @@ func (iterator *Iterator) resolveEntry() (found bool, err error) {
 func (iterator *Iterator) matchesSecondaryEntry() (matches bool, err error) {
 	version := &iterator.reader.version
 	iterator.scratch, err = iterator.schema.AppendIndexEntry(iterator.scratch[:0], iterator.index, version.Key, version.Row)
-	return err == nil && bytes.Equal(iterator.scratch, iterator.entries.item.Key), err
+	return err == nil && bytes.Equal(iterator.scratch, iterator.entry.Key), err
 }
 
 func (iterator *Iterator) resolveUnchangedSecondaryEntry() (found bool, err error) {
-	entry, reader := iterator.entries.item, &iterator.reader
+	entry, reader := iterator.entry, &iterator.reader
 	isLive, err := reader.table.bitmap.IsSet(entry.Version)
 	if err != nil {
 		return false, err
@@ -118,7 +125,7 @@ func (iterator *Iterator) Key() []byte {
 		return iterator.reader.version.Key
 	}
 	// The LSM reuses its key buffer. Copies share an allocation.
-	key := iterator.entries.item.Key
+	key := iterator.entry.Key
 	if cap(iterator.keyBuffer) < len(key) {
 		iterator.keyBuffer = make([]byte, 0, 16*len(key))
 	}
@@ -137,4 +144,10 @@ func (iterator *Iterator) Version() Version { return iterator.reader.version }
 func (iterator *Iterator) Err() error { return iterator.entries.err }
 
 // Close releases the iterator. It may be called more than once.
-func (iterator *Iterator) Close() { iterator.entries.close() }
+func (iterator *Iterator) Close() {
+	iterator.entries.close()
+	if iterator.lookahead != nil {
+		lookaheadPool.Put(iterator.lookahead)
+		iterator.lookahead, iterator.entry = nil, nil
+	}
+}
