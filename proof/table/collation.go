@@ -153,7 +153,15 @@ func (collation Collation) appendKey(buffer []byte, text string) []byte {
 		return append(append(buffer, text[start:]...), stringTerminator)
 	}
 	weights := collations[collation].loadWeights()
-	for _, character := range text {
+	// The leading ASCII characters, which are usually all, are translated in place.
+	start := len(buffer)
+	buffer = append(buffer, text...)
+	codes, asciiCount := buffer[start:], 0
+	for ; asciiCount < len(codes) && codes[asciiCount] < utf8.RuneSelf; asciiCount++ {
+		codes[asciiCount] = weights.asciiCodes[codes[asciiCount]]
+	}
+	buffer = buffer[:start+asciiCount]
+	for _, character := range text[asciiCount:] {
 		if character < utf8.RuneSelf {
 			buffer = append(buffer, weights.asciiCodes[character])
 		} else {
