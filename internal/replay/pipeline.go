@@ -3,15 +3,22 @@ package replay
 import (
 	"cmp"
 	"context"
-	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
+	"sync"
 
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-// prepareWorkerCount is the number of batches that are prepared concurrently.
-const prepareWorkerCount = 4
+const (
+	// pipelineWorkerCount allows one worker for each serial stage and three for preparing.
+	pipelineWorkerCount = 6
+	// maxPipelineLength and maxPipelineBytes bound the batches that have been read but not committed.
+	maxPipelineLength = 32
+	maxPipelineBytes  = 16 << 20
+	// maxUncommittedCount bounds the executed batches among them. A lookup may search each of those.
+	maxUncommittedCount = 4
+	// catchUpLength is the number of waiting batches from which throughput matters more than latency.
+	catchUpLength = 8
+)
 
 // BatchSource waits for the batch at height and returns it with the membership in force at that height.
 // A nil batch ends the ledger. Calls do not overlap, and their heights are consecutive.
@@ -21,70 +28,155 @@ type BatchSource func(ctx context.Context, height proof.Height) (*proof.Batch, *
 // onApplied for each batch while that batch is the store's newest; onApplied must not wait for a sync point.
 // Errors are as for Apply.
 //
-// A batch passes three stages: it is prepared, executed and committed. Several batches are prepared at
-// once. If the next batch is waiting when one has been executed, it is executed during that one's commit.
+// A batch is read, prepared, executed and committed. Several batches are prepared at once, and each other
+// stage handles one at a time.
 func (replayer *Replayer) Run(ctx context.Context, source BatchSource, onApplied func(*proof.Batch, *Result) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	stages := &pipeline{replayer: replayer, wakeups: make(chan struct{}, 1), executionErrors: make(chan error, 1)}
-	for worker := range prepareWorkerCount {
-		stages.nextHeights[worker], stages.outputs[worker] = make(chan proof.Height, 1), make(chan *Prepared, 1)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	next := replayer.store.Height() + 1
+	stages := &pipeline{replayer: replayer, source: source, onApplied: onApplied, cancel: cancel}
+	stages.taskAvailable.L = &stages.mutex
+	stages.reading.height, stages.executing.height, stages.committing.height = next, next, next
+	var workers sync.WaitGroup
+	for range pipelineWorkerCount {
+		workers.Go(func() { stages.runWorker(ctx) })
 	}
-	stages.nextHeights[0] <- replayer.store.Height() + 1
-	for worker := range prepareWorkerCount {
-		group.Go(func() error { return stages.prepareBatches(ctx, source, worker) })
-	}
-	group.Go(stages.executeOfferedBatches)
-	group.Go(func() error {
-		defer close(stages.wakeups)
-		return stages.applyBatches(ctx, onApplied)
-	})
-	return group.Wait()
+	workers.Wait()
+	return stages.err
 }
 
-// pipeline connects the goroutines of Run.
+// pipeline schedules the stages of Run. No stage has a goroutine of its own: a worker takes the latest stage
+// that can run. So a lone batch passes all stages without a handoff, and on a busy node no batch waits for a
+// goroutine that is still in a run queue.
 type pipeline struct {
-	replayer *Replayer
+	replayer  *Replayer
+	source    BatchSource
+	onApplied func(*proof.Batch, *Result) error
+	cancel    context.CancelFunc
 
-	// The prepare workers call the source in turn, so receiving from them in turn restores the order.
-	nextHeights [prepareWorkerCount]chan proof.Height
-	outputs     [prepareWorkerCount]chan *Prepared
-	nextWorker  int
-
-	// offered is a batch to execute. Whichever goroutine takes it first does so: on a busy node, the
-	// committing goroutine must not wait for a worker that is still in a run queue.
-	offered         atomic.Pointer[openBatch]
-	wakeups         chan struct{}
-	executionErrors chan error
+	// mutex guards the fields below. The methods require it, and release it while they work.
+	mutex                          sync.Mutex
+	taskAvailable                  sync.Cond
+	reading, executing, committing serialStage
+	// batches holds the prepared batches, by height modulo its length.
+	batches                       [maxPipelineLength]*openBatch
+	byteCount                     int
+	isSourceDone, hasCommitFailed bool
+	// err stops reading and executing. Executed batches are still committed, because aborting their
+	// writes would fail a store that is intact.
+	err error
 }
 
-func (stages *pipeline) prepareBatches(ctx context.Context, source BatchSource, worker int) error {
-	successor := stages.nextHeights[(worker+1)%prepareWorkerCount]
-	defer close(successor)
-	defer close(stages.outputs[worker])
-	for height := range stages.nextHeights[worker] {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		batch, membership, err := source(ctx, height)
-		if err != nil || batch == nil {
-			return err
-		}
-		successor <- height + 1
-		select {
-		case stages.outputs[worker] <- stages.prepareBatch(batch, membership):
-		case <-ctx.Done():
-			return ctx.Err()
+// serialStage is a stage that handles one batch at a time.
+type serialStage struct {
+	height    proof.Height // Of the running or else the next batch.
+	isRunning bool
+}
+
+func (stages *pipeline) getBatch(stage *serialStage) *openBatch {
+	return stages.batches[stage.height%maxPipelineLength]
+}
+
+func (stages *pipeline) canCommit() bool {
+	return !stages.committing.isRunning && stages.committing.height < stages.executing.height
+}
+
+func (stages *pipeline) canExecute() bool {
+	return !stages.executing.isRunning && stages.err == nil && stages.getBatch(&stages.executing) != nil &&
+		stages.executing.height-stages.committing.height < maxUncommittedCount
+}
+
+func (stages *pipeline) canExecuteLargeBatch() bool {
+	return stages.canExecute() && stages.getBatch(&stages.executing).countBytes() >= stages.replayer.minOverlapBytes
+}
+
+func (stages *pipeline) canRead() bool {
+	return !stages.reading.isRunning && stages.err == nil && !stages.isSourceDone &&
+		stages.reading.height-stages.committing.height < maxPipelineLength && stages.byteCount < maxPipelineBytes
+}
+
+func (stages *pipeline) isFinished() bool {
+	if stages.err != nil {
+		return true // The worker that runs a stage also commits what remains.
+	}
+	return stages.isSourceDone && stages.committing.height == stages.reading.height
+}
+
+func (stages *pipeline) runWorker(ctx context.Context) {
+	stages.mutex.Lock()
+	defer stages.mutex.Unlock()
+	for {
+		switch {
+		// Far behind, a worker keeps executing, which has its data in the CPU cache, and another one commits.
+		case stages.canCommit() && (stages.reading.height-stages.executing.height < catchUpLength || !stages.canExecuteLargeBatch()):
+			stages.commitBatch()
+		case stages.canExecute():
+			stages.executeBatch()
+		case stages.canRead():
+			stages.readBatch(ctx)
+		case stages.isFinished():
+			stages.taskAvailable.Broadcast()
+			return
+		default:
+			stages.taskAvailable.Wait()
 		}
 	}
-	return nil
 }
 
-// prepareBatch uses several goroutines only for a batch that is needed next. Behind a backlog, the other
-// prepare workers provide the parallelism, and there is time to wait for the disk.
-func (stages *pipeline) prepareBatch(batch *proof.Batch, membership *proof.Membership) *Prepared {
-	const openBatchCount = 2 // One is being committed and one executed.
-	replayer := stages.replayer
-	if batch.Header.Height <= replayer.store.Height()+openBatchCount {
+// runStage runs task without the mutex, and advances stage unless task fails.
+func (stages *pipeline) runStage(stage *serialStage, task func() error) {
+	stage.isRunning = true
+	stages.unlockAndShareWork()
+	err := task()
+	stages.mutex.Lock()
+	if stage.isRunning = false; err == nil {
+		stage.height++
+	}
+	stages.recordError(err)
+}
+
+func (stages *pipeline) recordError(err error) {
+	if stages.err = cmp.Or(stages.err, err); err != nil {
+		stages.cancel()
+	}
+}
+
+// unlockAndShareWork wakes a worker if there is a task that is worth it. A commit always is, because
+// execution may wait for it.
+func (stages *pipeline) unlockAndShareWork() {
+	hasTask := stages.canCommit() || stages.canExecuteLargeBatch() || stages.canRead()
+	stages.mutex.Unlock()
+	if hasTask {
+		stages.taskAvailable.Signal()
+	}
+}
+
+func (stages *pipeline) readBatch(ctx context.Context) {
+	var batch *proof.Batch
+	var membership *proof.Membership
+	height := stages.reading.height
+	stages.runStage(&stages.reading, func() (err error) {
+		if err = ctx.Err(); err == nil {
+			batch, membership, err = stages.source(ctx, height)
+		}
+		return err
+	})
+	if stages.err != nil || batch == nil {
+		stages.isSourceDone, stages.reading.height = true, height
+		return
+	}
+	stages.byteCount += len(batch.Encoded)
+	hasBacklog := height > stages.executing.height+1
+	stages.unlockAndShareWork()
+	prepared := stages.replayer.prepareInPipeline(batch, membership, hasBacklog)
+	stages.mutex.Lock()
+	stages.batches[height%maxPipelineLength] = &openBatch{prepared: prepared}
+}
+
+// prepareInPipeline uses several goroutines only for a batch that is needed next. Behind a backlog, the
+// other workers provide the parallelism, and there is time to wait for the disk.
+func (replayer *Replayer) prepareInPipeline(batch *proof.Batch, membership *proof.Membership, hasBacklog bool) *Prepared {
+	if !hasBacklog {
 		return replayer.Prepare(batch, membership)
 	}
 	prepared := replayer.prepareBatch(batch, membership, 1)
@@ -92,68 +184,21 @@ func (stages *pipeline) prepareBatch(batch *proof.Batch, membership *proof.Membe
 	return prepared
 }
 
-// receiveBatch returns the next batch, or nil if there will be none.
-func (stages *pipeline) receiveBatch() *Prepared {
-	prepared := <-stages.outputs[stages.nextWorker]
-	stages.nextWorker = (stages.nextWorker + 1) % prepareWorkerCount
-	return prepared
+func (stages *pipeline) executeBatch() {
+	batch := stages.getBatch(&stages.executing)
+	stages.runStage(&stages.executing, func() error { return stages.replayer.executeBatch(batch) })
 }
 
-func (stages *pipeline) executeOfferedBatches() error {
-	for range stages.wakeups {
-		if batch := stages.offered.Swap(nil); batch != nil {
-			stages.executionErrors <- stages.replayer.executeBatch(batch)
+func (stages *pipeline) commitBatch() {
+	batch, hasFailed := stages.getBatch(&stages.committing), stages.hasCommitFailed
+	stages.batches[stages.committing.height%maxPipelineLength] = nil
+	var err error
+	stages.runStage(&stages.committing, func() error {
+		if err = batch.commit(); err == nil && !hasFailed {
+			err = stages.onApplied(batch.prepared.Batch, batch.result)
 		}
-	}
-	return nil
-}
-
-func (stages *pipeline) applyBatches(ctx context.Context, onApplied func(*proof.Batch, *Result) error) error {
-	for ctx.Err() == nil {
-		prepared := stages.receiveBatch()
-		if prepared == nil {
-			return nil
-		}
-		writer, err := stages.replayer.store.Begin()
-		if err != nil {
-			return wrapBatchError(prepared, err)
-		}
-		batch := &openBatch{prepared: prepared, writer: writer}
-		for err = stages.replayer.executeBatch(batch); err == nil && batch != nil; {
-			batch, err = stages.commitAndExecuteNext(ctx, batch, onApplied)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return ctx.Err()
-}
-
-// commitAndExecuteNext commits an executed batch. If the next one is prepared, it returns that, executed.
-func (stages *pipeline) commitAndExecuteNext(ctx context.Context, batch *openBatch, onApplied func(*proof.Batch, *Result) error) (next *openBatch, err error) {
-	if len(stages.outputs[stages.nextWorker]) > 0 && ctx.Err() == nil {
-		next = &openBatch{prepared: stages.receiveBatch(), writer: batch.writer.BeginNext()}
-		stages.offered.Store(next)
-		if min(len(batch.prepared.Batch.Encoded), len(next.prepared.Batch.Encoded)) >= stages.replayer.minOverlapBytes && len(stages.wakeups) == 0 {
-			stages.wakeups <- struct{}{}
-		}
-	}
-	result, err := batch.commit()
-	if err == nil {
-		err = onApplied(batch.prepared.Batch, result)
-	}
-	if next == nil {
-		return nil, err
-	}
-	var executionErr error
-	if stages.offered.Swap(nil) != nil {
-		executionErr = stages.replayer.executeBatch(next)
-	} else {
-		executionErr = <-stages.executionErrors
-	}
-	if err != nil && executionErr == nil {
-		// Queued writes cannot be undone, and aborting them would fail a store that is intact.
-		_, executionErr = next.commit()
-	}
-	return next, cmp.Or(err, executionErr)
+		return nil // The batch has ended either way.
+	})
+	stages.byteCount, stages.hasCommitFailed = stages.byteCount-batch.countBytes(), hasFailed || err != nil
+	stages.recordError(err)
 }

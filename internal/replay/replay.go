@@ -66,23 +66,24 @@ func New(store *state.Store, genesis *proof.Genesis, options Options) (*Replayer
 // No content of a transaction or submission causes an error. An error means that the batch is out of
 // order, that its format version needs a newer release, or that the store has failed.
 func (replayer *Replayer) Apply(prepared *Prepared) (*Result, error) {
-	writer, err := replayer.store.Begin()
-	if err != nil {
-		return nil, wrapBatchError(prepared, err)
-	}
-	batch := &openBatch{prepared: prepared, writer: writer}
+	batch := &openBatch{prepared: prepared}
 	if err := replayer.executeBatch(batch); err != nil {
 		return nil, err
 	}
-	return batch.commit()
+	if err := batch.commit(); err != nil {
+		return nil, err
+	}
+	return batch.result, nil
 }
 
-// openBatch is a batch between state.Store.Begin and its commit.
+// openBatch is a batch between its preparation and its commit.
 type openBatch struct {
 	prepared *Prepared
 	writer   *state.Writer
 	result   *Result
 }
+
+func (batch *openBatch) countBytes() int { return len(batch.prepared.Batch.Encoded) }
 
 func wrapBatchError(prepared *Prepared, err error) error {
 	return fmt.Errorf("replay the batch at height=%d: %w", prepared.Batch.Header.Height, err)
@@ -90,6 +91,9 @@ func wrapBatchError(prepared *Prepared, err error) error {
 
 // executeBatch decides the outcomes of batch and queues its writes. After an error, the batch has ended.
 func (replayer *Replayer) executeBatch(batch *openBatch) (err error) {
+	if batch.writer, err = replayer.store.Begin(); err != nil {
+		return wrapBatchError(batch.prepared, err)
+	}
 	replayer.executor.beginBatch(batch.writer, batch.prepared)
 	batch.result = new(Result)
 	if batch.result.Outcomes, err = replayer.computeOutcomes(batch.prepared, batch.result); err != nil {
@@ -97,16 +101,17 @@ func (replayer *Replayer) executeBatch(batch *openBatch) (err error) {
 		return wrapBatchError(batch.prepared, err)
 	}
 	batch.writer.SetCatalog(replayer.executor.catalog)
+	batch.writer.Seal()
 	replayer.releaseBodies(batch.prepared)
 	return nil
 }
 
 // commit applies and publishes an executed batch.
-func (batch *openBatch) commit() (_ *Result, err error) {
+func (batch *openBatch) commit() (err error) {
 	if batch.result.Result, err = batch.writer.Commit(batch.result.Outcomes); err != nil {
-		return nil, wrapBatchError(batch.prepared, err)
+		return wrapBatchError(batch.prepared, err)
 	}
-	return batch.result, nil
+	return nil
 }
 
 func (replayer *Replayer) computeOutcomes(prepared *Prepared, result *Result) (outcomes []proof.Outcome, err error) {

@@ -2,7 +2,7 @@
 // trees over them, the indexes, and each height's outcomes and digest. docs/storage.md describes the
 // layout.
 //
-// One Writer at a time applies a batch in memory, while the next one may already queue its writes.
+// One Writer at a time applies a batch in memory, while later ones may already queue their writes.
 // Readers never block it and pin nothing: a Snapshot is only a set of version counts, and a read steps
 // back from the newest version until it is below the count. Background sync points make the state
 // durable; after a crash the store opens at the last one and the caller replays the ledger from there.
@@ -87,10 +87,10 @@ type Store struct {
 	snapshot atomic.Pointer[Snapshot]
 	view     atomic.Pointer[indexView]
 
-	// batchMutex is held from Begin until the last of the Writers that follow it through BeginNext ends.
-	batchMutex  sync.Mutex
-	tables      map[table.ID]*tableStore // Belongs to the newest Writer.
-	idleBuffers chan *batchBuffers
+	// batchMutex is held from Begin to Seal, Commit or Abort. It guards the next three fields.
+	batchMutex                 sync.Mutex
+	tables                     map[table.ID]*tableStore
+	sealedBuffers, idleBuffers []*batchBuffers
 
 	// writeMutex is held by a Writer from its first change of a log or index to its end, and while a sync
 	// point captures the state. It guards the fields below.
@@ -123,7 +123,6 @@ func Open(options Options) (*Store, error) {
 		options:      options,
 		bitmapPool:   bitmap.NewPool(options.CacheBytes / 8),
 		tables:       map[table.ID]*tableStore{},
-		idleBuffers:  make(chan *batchBuffers, 3),
 		damage:       make(chan *DamageError, 1),
 		captured:     make(chan struct{}),
 		syncRequests: make(chan struct{}, 1),
@@ -171,6 +170,7 @@ func (store *Store) Close() (err error) {
 		close(store.closing)
 		store.background.Wait()
 		if writer, err := store.Begin(); err == nil { // Waits for the open Writers.
+			_ = writer.WaitForPrevious() // Sync repeats the error.
 			writer.Abort(ErrClosed)
 		}
 		err = store.Sync()

@@ -56,7 +56,7 @@ type tableStore struct {
 	bitmap *bitmap.Tree
 	seed   maphash.Seed
 
-	// nextIndex is the number of versions, queued ones included. It belongs to the newest Writer.
+	// nextIndex is the number of versions, queued ones included. It is guarded by Store.batchMutex.
 	nextIndex proof.VersionIndex
 
 	// The remaining fields are guarded by Store.writeMutex.

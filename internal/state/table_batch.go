@@ -3,14 +3,21 @@ package state
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
+	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/state/cpucache"
 	"github.com/vinterhall/vinterdb/internal/state/overlay"
+	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // batchBuffers holds the work of one batch. Later batches reuse it.
 type batchBuffers struct {
+	// height and catalog are set by Seal.
+	height  proof.Height
+	catalog *catalog.Catalog
+
 	slots      slotTable
 	tables     map[*tableStore]*tableBatch
 	usedTables []*tableBatch
@@ -20,19 +27,30 @@ type batchBuffers struct {
 	oversizedCount int
 }
 
+// acquireBuffers requires Store.batchMutex, as do the functions that release buffers.
 func (store *Store) acquireBuffers() *batchBuffers {
-	select {
-	case buffers := <-store.idleBuffers:
-		return buffers
-	default:
+	last := len(store.idleBuffers) - 1
+	if last < 0 {
 		return &batchBuffers{tables: map[*tableStore]*tableBatch{}}
 	}
+	buffers := store.idleBuffers[last]
+	store.idleBuffers = slices.Delete(store.idleBuffers, last, last+1)
+	return buffers
 }
 
 // dropIdleBuffers frees the memory of the last batches, which may have been large.
 func (store *Store) dropIdleBuffers() {
-	for range len(store.idleBuffers) {
-		store.acquireBuffers()
+	if store.batchMutex.TryLock() {
+		defer store.batchMutex.Unlock()
+		store.releaseCommittedBuffers(store.Height())
+		store.idleBuffers = nil
+	}
+}
+
+func (store *Store) releaseCommittedBuffers(height proof.Height) {
+	for len(store.sealedBuffers) > 0 && store.sealedBuffers[0].height <= height {
+		store.releaseBuffers(store.sealedBuffers[0])
+		store.sealedBuffers = slices.Delete(store.sealedBuffers, 0, 1)
 	}
 }
 
@@ -44,18 +62,12 @@ func (store *Store) releaseBuffers(buffers *batchBuffers) {
 	if buffers.oversizedCount++; buffers.oversizedCount > maxOversizedCount || len(buffers.tables) > maxIdleTableCount+2*len(buffers.usedTables) {
 		return
 	}
-	if store.Err() != nil {
-		return // buffers may still hold queued writes.
-	}
 	for _, batch := range buffers.usedTables {
 		batch.isUsed, batch.addedBytes = false, 0
 	}
 	buffers.usedTables = buffers.usedTables[:0]
 	buffers.slots.reset()
-	select {
-	case store.idleBuffers <- buffers:
-	default:
-	}
+	store.idleBuffers = append(store.idleBuffers, buffers)
 }
 
 func (buffers *batchBuffers) useTable(target *tableStore) *tableBatch {

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"runtime"
 	"slices"
@@ -33,15 +34,14 @@ type Writer struct {
 	height  proof.Height
 	catalog *catalog.Catalog
 	buffers *batchBuffers // nil once the batch has ended.
-	// base is the snapshot of the previous height or, after BeginNext, of the one before. previousBuffers
-	// then has the keys of the height in between.
-	base            *Snapshot
-	previousBuffers *batchBuffers
+	// base is the newest snapshot at Begin, and previous has the batches above it, oldest first.
+	base     *Snapshot
+	previous []*batchBuffers
 
-	hasWritten, holdsWriteMutex, hasSuccessor bool
+	hasWritten, holdsWriteMutex, isSealed bool
 }
 
-// Begin starts the batch of height Height()+1, after all earlier Writers have ended.
+// Begin starts the next batch, once the previous one is sealed or has ended.
 func (store *Store) Begin() (*Writer, error) {
 	store.batchMutex.Lock()
 	if err := store.Err(); err != nil {
@@ -49,35 +49,37 @@ func (store *Store) Begin() (*Writer, error) {
 		return nil, err
 	}
 	base := store.Snapshot()
-	return &Writer{store: store, height: base.height + 1, catalog: base.catalog, buffers: store.acquireBuffers(), base: base}, nil
-}
-
-// BeginNext starts the batch of the next height, which sees the writes of this one. Only Commit may be
-// called on writer afterwards, and another goroutine may use the result meanwhile.
-func (writer *Writer) BeginNext() *Writer {
-	writer.lockState()
-	writer.hasWritten, writer.hasSuccessor = true, true
-	writer.releasePreviousBuffers()
-	store := writer.store
-	return &Writer{
-		store: store, height: writer.height + 1, catalog: writer.catalog, buffers: store.acquireBuffers(),
-		base: store.Snapshot(), previousBuffers: writer.buffers,
+	store.releaseCommittedBuffers(base.height)
+	writer := &Writer{store: store, height: base.height + 1, catalog: base.catalog, buffers: store.acquireBuffers(), base: base, previous: store.sealedBuffers}
+	if count := len(writer.previous); count > 0 {
+		writer.height, writer.catalog = writer.previous[count-1].height+1, writer.previous[count-1].catalog
 	}
+	return writer, nil
 }
 
-// WaitForPrevious returns nil once the previous height is the store's newest.
-func (writer *Writer) WaitForPrevious() error {
-	writer.lockState()
-	return writer.store.Err()
-}
-
-// lockState acquires Store.writeMutex for the rest of the batch. Besides the commit of the previous batch,
-// it waits only if the disk has fallen two sync points behind.
-func (writer *Writer) lockState() {
-	if writer.holdsWriteMutex {
+// Seal ends the batch's reads and writes, so that the next batch, which sees them, can begin before this
+// one's Commit. Commit may then be called on another goroutine.
+func (writer *Writer) Seal() {
+	if writer.isSealed {
 		return
 	}
+	store, buffers := writer.store, writer.buffers
+	writer.hasWritten, writer.isSealed = true, true
+	buffers.height, buffers.catalog = writer.height, writer.catalog
+	store.sealedBuffers = append(store.sealedBuffers, buffers)
+	store.batchMutex.Unlock()
+}
+
+// WaitForPrevious returns nil once the previous height is the store's newest, and takes Store.writeMutex for
+// the rest of the batch. It also waits if the disk has fallen two sync points behind.
+func (writer *Writer) WaitForPrevious() error {
 	store := writer.store
+	if writer.holdsWriteMutex {
+		return store.Err()
+	}
+	if err := store.WaitForHeight(context.Background(), writer.height-1); err != nil {
+		return err
+	}
 	store.writeMutex.Lock()
 	if captured := store.captured; store.unsyncedBytes >= 2*store.options.SyncBytes {
 		store.writeMutex.Unlock()
@@ -89,6 +91,7 @@ func (writer *Writer) lockState() {
 		store.writeMutex.Lock()
 	}
 	writer.holdsWriteMutex = true
+	return store.Err()
 }
 
 // Height returns the height of the batch.
@@ -100,9 +103,9 @@ func (writer *Writer) Catalog() *catalog.Catalog { return writer.catalog }
 // SetCatalog sets the catalog of the next snapshot. It must match the rows of the system tables.
 func (writer *Writer) SetCatalog(changed *catalog.Catalog) { writer.catalog = changed }
 
-// Put appends a version, which cannot be undone. The slices of write must stay unchanged until Commit
-// and, after BeginNext, until the next batch ends. The secondary indexes of schema, which may be nil, are
-// exactly those that have an entry for the row.
+// Put appends a version, which cannot be undone. The slices of write must stay unchanged until this batch,
+// and each one that begins before its Commit, has ended. The secondary indexes of schema, which may be nil,
+// are exactly those that have an entry for the row.
 func (writer *Writer) Put(id table.ID, schema *table.Schema, write Write) (proof.VersionIndex, error) {
 	target := writer.store.tables[id]
 	if target == nil {
@@ -146,33 +149,24 @@ func (writer *Writer) Abort(cause error) {
 	if writer.buffers == nil {
 		return
 	}
-	if writer.lockState(); writer.hasWritten {
+	if writer.hasWritten {
 		writer.store.setFailure(fmt.Errorf("apply batch: height=%d: %w", writer.height, cause))
 	}
 	writer.finishBatch()
 }
 
-// releasePreviousBuffers requires Store.writeMutex, which shows that the previous batch has ended.
-func (writer *Writer) releasePreviousBuffers() {
-	if writer.previousBuffers != nil {
-		writer.store.releaseBuffers(writer.previousBuffers)
-		writer.previousBuffers = nil
-	}
-}
-
 func (writer *Writer) finishBatch() {
-	store, buffers := writer.store, writer.buffers
 	writer.buffers = nil
-	writer.releasePreviousBuffers()
-	store.writeMutex.Unlock()
-	if !writer.hasSuccessor {
-		store.releaseBuffers(buffers)
-		store.batchMutex.Unlock()
+	if writer.holdsWriteMutex {
+		writer.store.writeMutex.Unlock()
+	}
+	if !writer.isSealed {
+		writer.store.batchMutex.Unlock()
 	}
 }
 
-// Commit computes the digest, records outcomes and publishes the snapshot. It does not wait for the
-// disk. After an error the store has failed.
+// Commit computes the digest, records outcomes and publishes the snapshot. It waits for the Commit of
+// the previous batch, but not for the disk. After an error the store has failed.
 func (writer *Writer) Commit(outcomes []proof.Outcome) (Result, error) {
 	return writer.commitBatch(outcomes, nil)
 }
@@ -180,7 +174,7 @@ func (writer *Writer) Commit(outcomes []proof.Outcome) (Result, error) {
 // commitBatch is Commit, which also fails if expectedLeaf is not nil and differs from the result.
 func (writer *Writer) commitBatch(outcomes []proof.Outcome, expectedLeaf *proof.ResultLeaf) (Result, error) {
 	store := writer.store
-	writer.hasWritten = true
+	writer.Seal()
 	snapshot, err := writer.buildSnapshot()
 	if err == nil {
 		err = writer.appendResult(snapshot, outcomes)
@@ -193,8 +187,8 @@ func (writer *Writer) commitBatch(outcomes []proof.Outcome, expectedLeaf *proof.
 		return Result{}, store.Err()
 	}
 	result := Result{ResultLeaf: writer.buffers.record.leaf, Outcomes: outcomes, ResultRoot: store.results.ComputeRoot()}
-	close(store.snapshot.Swap(snapshot).superseded)
 	writer.scheduleDiskWrites()
+	close(store.snapshot.Swap(snapshot).superseded) // From here on, Begin may reuse the buffers.
 	writer.finishBatch()
 	return result, nil
 }

@@ -23,16 +23,16 @@ const (
 	minConcurrentReads   = 16
 )
 
-// getSlot returns the slot of key, which is valid until the next call. A new one starts as a copy of the
-// previous batch's, so that a key which is still unloaded has the same version as in writer.base.
+// getSlot returns the slot of key, which is valid until the next call. A new one starts as a copy from
+// the uncommitted batches, so that a key which is still unloaded has the same version as in writer.base.
 func (writer *Writer) getSlot(target *tableStore, key []byte) *keySlot {
 	hash := target.hashKey(key)
 	if slot := writer.buffers.slots.findSlot(target, key, hash); slot != nil {
 		return slot
 	}
 	slot := writer.buffers.slots.addSlot(target, key, hash)
-	if writer.previousBuffers != nil {
-		if previous := writer.previousBuffers.slots.findSlot(target, key, hash); previous != nil {
+	for index := len(writer.previous) - 1; index >= 0 && !slot.isLoaded; index-- {
+		if previous := writer.previous[index].slots.findSlot(target, key, hash); previous != nil {
 			slot.newestVersion = previous.newestVersion
 		}
 	}

@@ -77,25 +77,21 @@ func (model *Model) Height() proof.Height { return proof.Height(len(model.outcom
 
 // ApplyBatches applies random batches to the model and to store, which must be at the model's height.
 // They insert, update and delete hot and cold rows, create tables, and build and drop indexes.
-// Every second batch begins before the commit of its predecessor, which runs concurrently.
+// Each batch begins while its predecessors are being committed.
 func (model *Model) ApplyBatches(store *state.Store, batchCount int) {
 	var commits errgroup.Group
-	var next *state.Writer
 	defer func() {
 		if model.writer != nil {
 			model.writer.Abort(state.ErrClosed) // Lets the store close after a failed assertion.
 		}
 	}()
-	for number := range batchCount {
-		if model.writer, next = next, nil; model.writer == nil {
-			var err error
-			model.writer, err = store.Begin()
-			require.NoError(model.t, err)
-		}
-		writer, outcomes := model.writer, model.queueBatch()
-		if number%2 == 0 && number+1 < batchCount {
-			next = writer.BeginNext()
-		}
+	for range batchCount {
+		writer, err := store.Begin()
+		require.NoError(model.t, err)
+		model.writer = writer
+		outcomes := model.queueBatch()
+		writer.Seal()
+		model.writer = nil
 		commits.Go(func() error {
 			_, err := writer.Commit(outcomes)
 			return err
