@@ -2,6 +2,9 @@ package replay
 
 import (
 	"bytes"
+	"cmp"
+	"slices"
+	"sort"
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -21,10 +24,10 @@ type rowChange struct {
 // changeSet holds staged changes, one per key.
 type changeSet struct {
 	rows []rowChange
-	// ordinals indexes rows once there are more than maxLinearChanges.
+	// sortedCount rows are in ascending order of table and key, as those of a bulk write mostly are.
+	sortedCount int
+	// ordinals indexes the rows after those once they are more than maxLinearChanges.
 	ordinals map[changeKey]int
-	// expectedCount sizes ordinals, if the number of changes is known in advance.
-	expectedCount int
 }
 
 const maxLinearChanges = 16
@@ -36,18 +39,30 @@ type changeKey struct {
 
 func (changes *changeSet) reset() {
 	clear(changes.rows)
-	changes.rows, changes.ordinals, changes.expectedCount = changes.rows[:0], nil, 0
+	changes.rows, changes.ordinals, changes.sortedCount = changes.rows[:0], nil, 0
+}
+
+func compareWithChange(id table.ID, key []byte, change *rowChange) int {
+	if id != change.schema.ID {
+		return cmp.Compare(id, change.schema.ID)
+	}
+	return bytes.Compare(key, change.key)
 }
 
 // find returns the change of a key, or nil. The pointer is valid until the next call of stage.
 func (changes *changeSet) find(id table.ID, key []byte) *rowChange {
+	if count := changes.sortedCount; count > 0 && compareWithChange(id, key, &changes.rows[count-1]) <= 0 {
+		if i, isFound := sort.Find(count, func(i int) int { return compareWithChange(id, key, &changes.rows[i]) }); isFound {
+			return &changes.rows[i]
+		}
+	}
 	if changes.ordinals != nil {
 		if ordinal, isFound := changes.ordinals[changeKey{id, string(key)}]; isFound {
 			return &changes.rows[ordinal]
 		}
 		return nil
 	}
-	for i := range changes.rows {
+	for i := changes.sortedCount; i < len(changes.rows); i++ {
 		if change := &changes.rows[i]; change.schema.ID == id && bytes.Equal(change.key, key) {
 			return change
 		}
@@ -61,12 +76,15 @@ func (changes *changeSet) stage(schema *table.Schema, key, currentRow, newRow []
 		change.newRow, change.columns = newRow, change.columns|columns
 		return change
 	}
+	if count := len(changes.rows); count == changes.sortedCount && (count == 0 || compareWithChange(schema.ID, key, &changes.rows[count-1]) > 0) {
+		changes.sortedCount++
+	}
 	changes.rows = append(changes.rows, rowChange{schema: schema, key: key, oldRow: currentRow, newRow: newRow, columns: columns})
-	if len(changes.rows) > maxLinearChanges {
+	if len(changes.rows)-changes.sortedCount > maxLinearChanges {
 		if changes.ordinals == nil {
-			changes.ordinals = make(map[changeKey]int, max(4*maxLinearChanges, changes.expectedCount))
+			changes.ordinals = make(map[changeKey]int, 4*maxLinearChanges)
 		}
-		for i := len(changes.ordinals); i < len(changes.rows); i++ {
+		for i := changes.sortedCount + len(changes.ordinals); i < len(changes.rows); i++ {
 			changes.ordinals[changeKey{changes.rows[i].schema.ID, string(changes.rows[i].key)}] = i
 		}
 	}
@@ -134,6 +152,10 @@ func (list *entryList) addEntry(change *rowChange, index *table.Index, row []byt
 	list.buffer = buffer
 	list.entries = append(list.entries, indexEntry{index: index.ID, start: start, end: len(buffer), isMoved: true})
 	return nil
+}
+
+func (list *entryList) hasMovedEntry(change *rowChange) bool {
+	return slices.ContainsFunc(list.entries[change.firstEntry:change.endEntry], func(entry indexEntry) bool { return entry.isMoved })
 }
 
 func (list *entryList) getKey(entry indexEntry) []byte { return list.buffer[entry.start:entry.end] }

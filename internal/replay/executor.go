@@ -138,6 +138,8 @@ func (executor *executor) commitChanges() error {
 			executor.window.addChange(change, &executor.entries, executor.header.Height, executor.position)
 			if executor.catalog.HasJobs() {
 				indexingSchema = executor.catalog.GetIndexingSchema(id, change.key)
+			} else if !executor.entries.hasMovedEntry(change) {
+				indexingSchema = nil
 			}
 		}
 		write := state.Write{Key: change.key, Data: change.newRow, Position: executor.position, Columns: change.columns}

@@ -106,6 +106,7 @@ func (executor *executor) stageStep(job *catalog.Job) error {
 func (executor *executor) readStepRows(job *catalog.Job) (rows []state.Row, nextKey []byte, err error) {
 	versions := executor.writer.ScanVersions(job.Table, state.Range{Lower: job.Cursor})
 	defer versions.Close()
+	rows = make([]state.Row, 0, min(executor.membership.Limits.SchemaStepRows, maxStepWork/workPerLookup))
 	for keyCount, byteCount := 0, 0; versions.Next(); keyCount++ {
 		row := versions.Row()
 		if keyCount >= executor.membership.Limits.SchemaStepRows || byteCount >= maxStepWork {

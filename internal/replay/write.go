@@ -1,6 +1,8 @@
 package replay
 
 import (
+	"slices"
+
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof"
@@ -9,7 +11,8 @@ import (
 
 // stageWrites stages the writes of a body, and then checks the constraints that span rows.
 func (executor *executor) stageWrites(body *txbody.Body) (affectedRows uint64, err error) {
-	_, executor.changes.expectedCount = body.CountOperations()
+	_, writeCount := body.CountOperations()
+	executor.changes.rows = slices.Grow(executor.changes.rows, writeCount)
 	for i := range body.Tables {
 		access := &body.Tables[i]
 		written := executor.catalog.GetTable(access.ID)

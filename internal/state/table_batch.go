@@ -2,12 +2,13 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/vinterhall/vinterdb/internal/catalog"
-	"github.com/vinterhall/vinterdb/internal/state/cpucache"
-	"github.com/vinterhall/vinterdb/internal/state/overlay"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -73,7 +74,7 @@ func (store *Store) releaseBuffers(buffers *batchBuffers) {
 func (buffers *batchBuffers) useTable(target *tableStore) *tableBatch {
 	batch := buffers.tables[target]
 	if batch == nil {
-		batch = &tableBatch{table: target}
+		batch = &tableBatch{table: target, primary: entryWriter{table: target}, secondary: entryWriter{table: target}}
 		buffers.tables[target] = batch
 	}
 	if !batch.isUsed {
@@ -88,22 +89,10 @@ type queuedWrite struct {
 	oldRow  []byte // nil if the row did not exist.
 	schema  *table.Schema
 	// backfilledIndex is set if version is an existing one, which only gets its entry in that index.
-	backfilledIndex *table.Index
+	backfilledIndex table.IndexID
 }
 
-// queuedEntry is an index entry that waits for its group to be complete.
-type queuedEntry struct {
-	tree  *overlay.Tree
-	key   []byte
-	entry overlay.Entry
-}
-
-// activeTree is a tree of the active generation.
-type activeTree struct {
-	kind  spaceKind
-	index table.IndexID
-	tree  *overlay.Tree
-}
+func (write *queuedWrite) isBackfill() bool { return write.backfilledIndex != table.PrimaryIndex }
 
 // tableBatch is the work of one batch on one table.
 type tableBatch struct {
@@ -112,9 +101,8 @@ type tableBatch struct {
 	writes     []queuedWrite
 	addedBytes int
 
-	trees                                  []activeTree
-	entries                                []queuedEntry
-	entryKeys, payload, oldEntry, newEntry []byte
+	payload            []byte
+	primary, secondary entryWriter
 }
 
 // addWrite returns a new, zeroed element of writes.
@@ -129,19 +117,47 @@ func (batch *tableBatch) addWrite() *queuedWrite {
 
 // applyWrites applies the queued writes, under Store.writeMutex. Different tables may do so concurrently.
 func (batch *tableBatch) applyWrites() error {
-	if err := batch.updateLargestKey(); err != nil {
-		return err
+	err := batch.updateLargestKey()
+	if err == nil {
+		err = batch.applySegments()
 	}
-	for index := range batch.writes {
-		if err := batch.applyWrite(&batch.writes[index]); err != nil {
-			return fmt.Errorf("write table=%d key=%x: %w", batch.table.id, batch.writes[index].version.Key, err)
-		}
+	if err != nil {
+		return fmt.Errorf("write table=%d: %w", batch.table.id, err)
 	}
-	batch.flushEntries()
+	batch.addedBytes += batch.primary.finishEntries() + batch.secondary.finishEntries()
 	clear(batch.writes)
-	clear(batch.trees)
-	batch.writes, batch.trees = batch.writes[:0], batch.trees[:0]
+	batch.writes = batch.writes[:0]
 	return nil
+}
+
+// applySegments appends each record before its index entries, because readers follow those as soon as they
+// exist. In a bulk write, another goroutine indexes each segment while the next one is appended.
+func (batch *tableBatch) applySegments() (err error) {
+	const segmentLength, minSegmentCount = 256, 8
+	if len(batch.writes) < segmentLength*minSegmentCount {
+		if err := batch.appendVersions(batch.writes); err != nil {
+			return err
+		}
+		return batch.secondary.putSecondaryEntries(batch.writes)
+	}
+	appended := make(chan []queuedWrite, 1+len(batch.writes)/segmentLength)
+	var indexing errgroup.Group
+	indexing.Go(func() error {
+		for segment := range appended {
+			if err := batch.secondary.putSecondaryEntries(segment); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	for segment := range slices.Chunk(batch.writes, segmentLength) {
+		if err = batch.appendVersions(segment); err != nil {
+			break
+		}
+		appended <- segment
+	}
+	close(appended)
+	return cmp.Or(err, indexing.Wait())
 }
 
 func (batch *tableBatch) updateLargestKey() error {
@@ -167,94 +183,32 @@ func (batch *tableBatch) updateLargestKey() error {
 	return nil
 }
 
-// applyWrite appends the record first, because readers follow the index entries as soon as they exist.
-func (batch *tableBatch) applyWrite(write *queuedWrite) error {
-	if write.backfilledIndex != nil {
-		return batch.updateSecondaryIndex(write, write.backfilledIndex)
-	}
-	target, version, index := batch.table, &write.version, uint64(write.version.Index)
-	batch.payload = version.appendPayload(batch.payload[:0])
-	batch.addedBytes += len(batch.payload)
-	target.unflushedBytes += len(batch.payload)
-	if err := target.log.Append(batch.payload); err != nil {
-		return err
-	}
-	if err := markNewest(target.bitmap, version); err != nil {
-		return err
-	}
-	if version.isAnchor() {
-		batch.newEntry = appendAnchorKey(batch.newEntry[:0], version.Key, index)
-		batch.putEntry(spaceAnchor, 0, batch.newEntry, overlay.Entry{Version: index})
-	}
-	batch.putEntry(spaceLive, table.PrimaryIndex, version.Key, overlay.Entry{Version: index, IsDead: version.IsTombstone, IsNew: write.oldRow == nil})
-	if write.oldRow != nil {
-		target.rowCount--
-	}
-	if !version.IsTombstone {
-		target.rowCount++
-	}
-	if write.schema != nil {
-		for position := range write.schema.Indexes {
-			if err := batch.updateSecondaryIndex(write, &write.schema.Indexes[position]); err != nil {
-				return err
-			}
+// appendVersions updates the log, the bitmap and the primary index.
+func (batch *tableBatch) appendVersions(writes []queuedWrite) error {
+	target := batch.table
+	for index := range writes {
+		write := &writes[index]
+		if write.isBackfill() {
+			continue
+		}
+		batch.payload = write.version.appendPayload(batch.payload[:0])
+		batch.addedBytes += len(batch.payload)
+		target.unflushedBytes += len(batch.payload)
+		if err := target.log.Append(batch.payload); err != nil {
+			return err
+		}
+		if err := markNewest(target.bitmap, &write.version); err != nil {
+			return err
+		}
+		batch.primary.putPrimaryEntry(write)
+		if write.oldRow != nil {
+			target.rowCount--
+		}
+		if !write.version.IsTombstone {
+			target.rowCount++
 		}
 	}
 	return nil
-}
-
-func (batch *tableBatch) updateSecondaryIndex(write *queuedWrite, index *table.Index) (err error) {
-	version := &write.version
-	batch.oldEntry, batch.newEntry = batch.oldEntry[:0], batch.newEntry[:0]
-	if write.oldRow != nil {
-		batch.oldEntry, err = write.schema.AppendIndexEntry(batch.oldEntry, index, version.Key, write.oldRow)
-	}
-	if !version.IsTombstone && err == nil {
-		batch.newEntry, err = write.schema.AppendIndexEntry(batch.newEntry, index, version.Key, version.Row)
-	}
-	if err != nil || bytes.Equal(batch.oldEntry, batch.newEntry) {
-		return err
-	}
-	if write.oldRow != nil {
-		batch.putEntry(spaceLive, index.ID, batch.oldEntry, overlay.Entry{Version: uint64(version.Index), IsDead: true})
-	}
-	if !version.IsTombstone {
-		batch.putEntry(spaceLive, index.ID, batch.newEntry, overlay.Entry{Version: uint64(version.Index), IsNew: write.backfilledIndex == nil})
-	}
-	return nil
-}
-
-func (batch *tableBatch) getTree(kind spaceKind, index table.IndexID) *overlay.Tree {
-	for _, known := range batch.trees {
-		if known.kind == kind && known.index == index {
-			return known.tree
-		}
-	}
-	tree := batch.table.store.view.Load().active.getOrCreateTree(newSpace(kind, batch.table.id, index))
-	batch.trees = append(batch.trees, activeTree{kind, index, tree})
-	return tree
-}
-
-// putEntry queues an index entry. It copies key.
-func (batch *tableBatch) putEntry(kind spaceKind, index table.IndexID, key []byte, entry overlay.Entry) {
-	batch.entryKeys = append(batch.entryKeys, key...)
-	batch.entries = append(batch.entries, queuedEntry{batch.getTree(kind, index), batch.entryKeys[len(batch.entryKeys)-len(key):], entry})
-	if len(batch.entries) == cpucache.GroupLength {
-		batch.flushEntries()
-	}
-}
-
-func (batch *tableBatch) flushEntries() {
-	var group overlay.Group
-	for _, queued := range batch.entries {
-		group.AddKey(queued.tree, queued.key)
-	}
-	group.FindLeaves()
-	for number := range batch.entries {
-		batch.addedBytes += group.Put(number, batch.entries[number].entry)
-	}
-	clear(batch.entries)
-	batch.entries, batch.entryKeys = batch.entries[:0], batch.entryKeys[:0]
 }
 
 // getCounts returns the table's size with the applied writes.

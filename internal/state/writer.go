@@ -105,7 +105,7 @@ func (writer *Writer) SetCatalog(changed *catalog.Catalog) { writer.catalog = ch
 
 // Put appends a version, which cannot be undone. The slices of write must stay unchanged until this batch,
 // and each one that begins before its Commit, has ended. The secondary indexes of schema, which may be nil,
-// are exactly those that have an entry for the row.
+// are exactly those that have an entry for the row. It may also be nil if no entry changes.
 func (writer *Writer) Put(id table.ID, schema *table.Schema, write Write) (proof.VersionIndex, error) {
 	target := writer.store.tables[id]
 	if target == nil {
@@ -138,7 +138,7 @@ func (writer *Writer) BackfillIndex(schema *table.Schema, indexID table.IndexID,
 	}
 	writer.hasWritten = true
 	queued := writer.buffers.useTable(target).addWrite()
-	queued.schema, queued.backfilledIndex = schema, index
+	queued.schema, queued.backfilledIndex = schema, indexID
 	queued.version.Index, queued.version.Key, queued.version.Row = row.Index, row.Key, row.Data
 	return nil
 }

@@ -27,13 +27,8 @@ func (group *Group) FindLeaves() {
 		isDescending = false
 		for number := range group.pathCount {
 			current := &group.paths[number]
-			if current.node.branch == nil {
-				continue
-			}
-			if current.node, _, _ = current.node.branch.findChild(&current.target, false, &current.tree.arena); current.node.leaf != nil {
-				cpucache.PrefetchValue(current.node.leaf)
-			} else {
-				cpucache.PrefetchValue(current.node.branch)
+			if current.node.branch != nil {
+				current.node, _, _ = current.node.branch.findChild(&current.target, false, &current.tree.arena)
 				isDescending = true
 			}
 		}

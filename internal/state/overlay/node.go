@@ -6,6 +6,8 @@ import (
 	"math/bits"
 	"sort"
 	"sync/atomic"
+
+	"github.com/vinterhall/vinterdb/internal/state/cpucache"
 )
 
 const (
@@ -191,6 +193,15 @@ type child struct {
 	branch *branch
 }
 
+// prefetch requests the whole node, whose order, keys and values would otherwise miss one after another.
+func (node child) prefetch() {
+	if node.leaf != nil {
+		cpucache.PrefetchValue(node.leaf)
+	} else {
+		cpucache.PrefetchValue(node.branch)
+	}
+}
+
 // getChildSlot returns the slot of the child that follows the given number of separators.
 func (order slotOrder) getChildSlot(rank int) int { return (order | firstChildSlot).getSlot(rank - 1) }
 
@@ -206,8 +217,8 @@ func (parent *branch) storeChild(slot int, stored child) {
 	}
 }
 
-// findChild returns the child that covers target, and its rank in order. With isExclusive, it returns
-// the child that covers the keys just above target. A nil target is above all keys.
+// findChild prefetches and returns the child that covers target, and its rank in order. With isExclusive,
+// it returns the child that covers the keys just above target. A nil target is above all keys.
 func (parent *branch) findChild(target *searchKey, isExclusive bool, arena *keyArena) (found child, order slotOrder, rank int) {
 	for {
 		order = parent.loadOrder()
@@ -220,6 +231,7 @@ func (parent *branch) findChild(target *searchKey, isExclusive bool, arena *keyA
 		}
 		// A split adds its separator before it replaces the child with the left half.
 		if found = parent.loadChild(order.getChildSlot(rank)); parent.loadOrder() == order {
+			found.prefetch()
 			return found, order, rank
 		}
 	}

@@ -1,0 +1,75 @@
+package state_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/state"
+	"github.com/vinterhall/vinterdb/internal/state/statetest"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+func listKeys(t *testing.T, rows *state.Iterator) (keys [][]byte) {
+	defer rows.Close()
+	for rows.Next() {
+		keys = append(keys, rows.Row().Key)
+	}
+	require.NoError(t, rows.Err())
+	return keys
+}
+
+func TestBulkWriteIndexesEveryRow(t *testing.T) {
+	const rowCount = 3000
+	store := statetest.Open(t, vfs.NewMem())
+	schema := createTable(t, store)
+	writes, expected := make([]state.Write, 2*rowCount), make([][]byte, rowCount)
+	for id := range rowCount {
+		category := id * 7 % rowCount
+		writes[id], writes[rowCount+id] = statetest.NewWrite(schema, id, id, nil), statetest.NewWrite(schema, id, category, nil)
+		expected[category] = writes[id].Key
+	}
+	commitWrites(t, store, schema, writes...)
+	require.Equal(t, expected, listKeys(t, store.Snapshot().Scan(schema.ID, state.Range{Index: schema.Indexes[0].ID})))
+}
+
+// Keys above the largest one skip the index, so a restart must find that key even if it was deleted.
+func TestDeletedLargestKeyKeepsItsHistoryAfterARestart(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	store := statetest.Open(t, fileSystem)
+	schema := createTable(t, store)
+	largest := statetest.NewWrite(schema, 9, 0, nil)
+	commitWrites(t, store, schema, largest, state.Write{Key: largest.Key})
+	require.NoError(t, store.Close())
+
+	store = statetest.Open(t, fileSystem)
+	commitWrites(t, store, schema, statetest.NewWrite(schema, 1, 0, nil))
+	commitWrites(t, store, schema, largest)
+	actual, _, err := store.Snapshot().GetVersion(schema.ID, largest.Key)
+	require.NoError(t, err)
+	require.Equal(t, []proof.VersionIndex{3, 1}, []proof.VersionIndex{actual.Index, actual.Previous})
+}
+
+func TestPreloadCachesOldVersionsAndIgnoresInvalidOnes(t *testing.T) {
+	options := state.Options{Directory: "state", FS: vfs.NewMem()}
+	store, err := state.Open(options)
+	require.NoError(t, err)
+	schema := createTable(t, store)
+	commitWrites(t, store, schema, statetest.NewWrite(schema, 0, 0, nil))
+	commitWrites(t, store, schema, slices.Repeat([]state.Write{statetest.NewWrite(schema, 1, 0, nil)}, 1<<17)...)
+	require.NoError(t, store.Close())
+
+	store, err = state.Open(options)
+	require.NoError(t, err)
+	store.PreloadVersions(func(yield func(table.ID, proof.VersionIndex) bool) {
+		_ = yield(schema.ID+1, 0) && yield(schema.ID, 1<<60) && yield(schema.ID, 0)
+	})
+	expectedReadCount := store.CountLogReads()
+	_, err = store.ReadVersion(schema.ID, 0)
+	require.NoError(t, err)
+	require.Equal(t, expectedReadCount, store.CountLogReads())
+	require.NoError(t, store.Close())
+}
