@@ -26,6 +26,8 @@ from that decision. The current ones are in [performance.md](../docs/performance
 | State | [state-layout](state-layout.md) | Versions, snapshots and bitmaps |
 | | [state-indexes](state-indexes.md) | Index writes, absent keys and compaction |
 | | [state-transfer](state-transfer.md) | Copying and repairing state from an untrusted peer |
+| | [large-state](large-state.md) | Measuring 200 million rows, and memory at 2 billion |
+| | [change-feed](change-feed.md) | The cost of a feed event |
 | Proofs | [receipts](receipts.md) | Authenticating outcomes, and key changes |
 | | [key-index](key-index.md) | Proofs of absence and their cost |
 | | [gossip](gossip.md) | Verifier gossip and detection times |

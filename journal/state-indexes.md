@@ -62,5 +62,25 @@ signatures and 3.7 to the replay rules. The starved process reached only 12,000 
 which raises the compaction share. At 201 million rows the machine was less loaded: 43,000 tx/s, with 8.4 µs for loading rows, 4.5 for
 compaction and 5.9 for applying writes.
 
-Next to try: size-tiered runs per index instead of leveled compaction, and descending the overlay for all keys of a batch together,
-so that their cache misses overlap.
+## Key filters at scale
+
+At 170 million rows, 64 million of them with random keys, under a memory limit of 2 GiB, the first 200,000 transactions after a start were the
+problem. The filter was rebuilt by two scans, one to count and one to fill, and until then every insert searched Pebble on disk. The same happened on
+a running node whenever the table had doubled, because the old filter was dropped first, and all nodes reach that point together.
+
+| Variant, load average 6 to 23 | tx/s after a start | CPU µs per transaction, scan included | Disk bytes read | Cold point read, µs |
+|---|--:|--:|--:|--:|
+| Before | 30,500 | 332 | 21,900 | 964 |
+| One scan, sized from file properties; no Bloom blocks in the last level | 17,800 | 286 | 13,100 | 646 |
+| Also store the filter (b593fe8), here after SIGKILL | 45,400 | 46 | 750 | 823 |
+
+We had expected the second row to be enough. It made the start slower: the last level's Bloom blocks are 150 to 270 KB each, but those of one
+table did fit the cache at this size. They would not at 2 billion rows, where the scan alone takes minutes, so the filter is now stored.
+
+The file holds the filter's words and a journal with the hashes that each sync point added. It is synced before the ingestion and names each
+height that it covers. A filter that lacks a key would let replay accept a duplicate, so a file is used only at a height that it names. That also
+covers a release without this file having run in between. The scrub checks that no filter hides a current row. The words are rewritten when the
+journal reaches an eighth of their size, which costs at most 72 written bytes per key. Keeping the filter in Pebble would have made it atomic for
+free, but compaction would rewrite it at every level.
+
+Next to try: size-tiered runs per index instead of leveled compaction.

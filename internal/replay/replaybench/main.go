@@ -26,6 +26,7 @@ type options struct {
 
 	rowCounts        []uint
 	transactionCount int
+	readCount        int
 	killAfterCount   int
 	shape            tradeledger.Shape
 	seed             uint64
@@ -53,6 +54,7 @@ func newCommand() *cobra.Command {
 	flags.UintSliceVar(&options.rowCounts, "rows", []uint{1_000_000}, "ascending row counts at which to measure a generated ledger")
 	flags.IntVar(&options.transactionCount, "transactions", 1_000_000, "generated transactions per measurement; 0 only loads the rows")
 	flags.IntVar(&options.killAfterCount, "kill-after", 0, "finally replay this many more transactions and end with SIGKILL; the next run reports the recovery")
+	flags.IntVar(&options.readCount, "reads", 500, "timed point reads, row proofs and absence proofs each")
 	flags.IntVar(&options.shape.BatchSize, "batch-size", 100, "generated transactions per batch")
 	flags.IntVar(&options.shape.SubmissionSize, "submission-size", 8, "generated transactions per signature")
 	flags.Uint64Var(&options.seed, "seed", 1, "seed of the generated ledger")

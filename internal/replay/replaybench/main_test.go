@@ -22,7 +22,7 @@ func runCommand(t *testing.T, arguments ...string) (reports []report) {
 	var output bytes.Buffer
 	command, directory := newCommand(), t.TempDir()
 	command.SetOut(&output)
-	require.Equal(t, cli.ExitSuccess, cli.Execute(t.Context(), command, append(arguments, "--directory", directory)))
+	require.Equal(t, cli.ExitSuccess, cli.Execute(t.Context(), command, append(arguments, "--directory", directory, "--reads", "20")))
 	for decoder := json.NewDecoder(&output); decoder.More(); {
 		reports = append(reports, report{})
 		require.NoError(t, decoder.Decode(&reports[len(reports)-1]))

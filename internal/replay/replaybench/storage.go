@@ -18,9 +18,6 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// sampleCount is the number of timed reads of each kind.
-const sampleCount = 500
-
 // storageReport describes the stored state. The times are for uniformly chosen rows.
 type storageReport struct {
 	Versions                uint64  `json:"versions"`
@@ -65,10 +62,11 @@ func (run *benchmark) measureStorage(ctx context.Context) (result storageReport,
 	}
 	result.LogBytesPerVersion, result.IndexBytesPerVersion = measureBytes(stateDirectoryName, "logs"), measureBytes(stateDirectoryName, "index")
 	result.KeyIndexBytesPerVersion = measureBytes(keyIndexDirectoryName)
-	if run.generator == nil {
+	if run.generator == nil || run.options.readCount < 1 {
 		return result, err
 	}
 
+	sampleCount := run.options.readCount
 	random := rand.New(rand.NewPCG(^run.options.seed, uint64(snapshot.Height())))
 	measureReads := func(read func(schema *table.Schema, key int64) error) latency {
 		durations := make([]int64, sampleCount)
