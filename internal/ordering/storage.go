@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -82,6 +83,9 @@ func (service *logNode) runSyncs(ctx context.Context) error {
 				}
 				storedState = state
 			}
+			// The goroutines that send the batch to the followers are queued behind this one, and would wait
+			// for another thread to wake while this one blocks in the kernel.
+			runtime.Gosched()
 			start := time.Now()
 			if err := service.store.Sync(); err != nil {
 				return err
