@@ -32,6 +32,9 @@ func TestOnlyASubscriberThatAcceptsCompressionGetsIt(t *testing.T) {
 		require.NoError(t, conn.Send(frameSubscribe, logPrefix{root: emptyRoot}.encode()))
 		for _, expected := range batches {
 			kind, payload, err := conn.Receive(time.Minute)
+			if kind == frameCommit {
+				kind, payload, err = conn.Receive(time.Minute)
+			}
 			require.NoError(t, err)
 			require.Equal(t, expectedKind, kind)
 			actual, err := decodeBatchFrame(kind, payload)

@@ -59,9 +59,9 @@ func (link *link) updateState(update func(*linkState)) {
 	link.mutex.Lock()
 	previous := link.state
 	update(&link.state)
-	// One more heartbeat from a healthy source cannot change the selection.
-	isSteady := link.state.heartbeatAt.After(previous.heartbeatAt) && link.state.healthySince.Equal(previous.healthySince) &&
-		link.state.term == previous.term && !link.state.stream.isLagging()
+	// One more heartbeat from a punctual source cannot change the selection.
+	interval := link.state.heartbeatAt.Sub(previous.heartbeatAt)
+	isSteady := interval > 0 && interval < heartbeatDueTimeout && link.state.term == previous.term && !link.state.stream.isLagging()
 	link.mutex.Unlock()
 	if isSteady {
 		return
@@ -201,7 +201,12 @@ func (link *link) handleStatus(payload []byte, pollSentAt time.Time) error {
 			state.healthySince = now
 		}
 		state.stream = subscriber.checkStream(state.stream, reply.checkpoint.Height, now)
-		state.term, state.heartbeatAt = reply.heartbeat.Term, now
+		var age time.Duration
+		if state.heartbeatAt.IsZero() {
+			// A new connection gets the source's last heartbeat at once, even if that source has had none since.
+			age = min(max(0, -reply.confirmationDelay), heartbeatDueTimeout)
+		}
+		state.term, state.heartbeatAt = reply.heartbeat.Term, now.Add(-age)
 	})
 	return nil
 }

@@ -51,6 +51,9 @@ const (
 	// A group ends with the batch that reaches one of these limits.
 	maxGroupBytes   = 2 << 20
 	maxGroupBatches = 1024
+	// sentGroupBytes is where this release's servers end a group. A subscriber can use none of it before its
+	// end, and a stream that starts after a failover has a small congestion window.
+	sentGroupBytes = 256 << 10
 )
 
 // logPrefix identifies the first height batches of a log.

@@ -214,7 +214,7 @@ func FuzzDecodeFrames(f *testing.F) {
 }
 
 func TestLaggingSubscriberReachesACheckpointWhileTheLogGrows(t *testing.T) {
-	const backlogHeight = 32 // two batches per group, and far more bytes than the sockets buffer
+	const backlogHeight = 32 // one batch per group, and far more bytes than the sockets buffer
 	network := newTestNetwork(t)
 	source, body := network.startServer("log1"), make([]byte, maxGroupBytes/2)
 	for range backlogHeight {

@@ -225,7 +225,7 @@ func (server *Server) streamBatches(ctx context.Context, conn *transport.Conn, s
 // sendGroup sends a group that starts after height, and returns the height of its last batch.
 func (server *Server) sendGroup(conn *transport.Conn, height proof.Height, checkpoint *proof.Checkpoint, mayCompress bool) (proof.Height, error) {
 	lastHeight := min(checkpoint.Height, height+maxGroupBatches)
-	for byteCount := 0; height < lastHeight && byteCount < maxGroupBytes; height++ {
+	for byteCount := 0; height < lastHeight && byteCount < sentGroupBytes; height++ {
 		encoded, err := server.store.ReadEncodedBatch(height + 1)
 		if err != nil {
 			return 0, err
