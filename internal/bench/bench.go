@@ -97,7 +97,7 @@ func (b *Benchmark) createClients() []*client {
 			clients = append(clients, &client{
 				generator: b.distributions.newGenerator(uint64(b.runNumber)<<runNumberShift|uint64(len(clients)), party.name),
 				benchmark: b, partyIndex: partyIndex, isLocking: index >= connectionCount,
-				dsnIndex: index, lastID: &lastIDs[index%len(lastIDs)],
+				dsnIndex: index, firstDSNIndex: index, lastID: &lastIDs[index%len(lastIDs)],
 			})
 		}
 	}

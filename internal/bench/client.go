@@ -12,7 +12,12 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-const maximumBackoff = 100 * time.Millisecond
+const (
+	maximumBackoff = 100 * time.Millisecond
+	// A client that has failed over tries its first node again after one to two failbackDelay, as a connection
+	// pool with a limited lifetime would. Otherwise a restarted node would never take load again.
+	failbackDelay = 3 * time.Second
+)
 
 // client is one connection and the task that uses it.
 type client struct {
@@ -22,7 +27,8 @@ type client struct {
 	partyIndex int
 	isLocking  bool
 	// dsnIndex selects one of the party's nodes, and advances when that node fails.
-	dsnIndex int
+	dsnIndex, firstDSNIndex int
+	failbackTime            time.Time
 	// lastID is shared by the clients that start on one node.
 	lastID *atomic.Int64
 
@@ -51,6 +57,15 @@ func (c *client) disconnect() {
 	}
 	c.conn, c.isInTransaction = nil, false
 	c.dsnIndex++
+	c.failbackTime = time.Now().Add(failbackDelay + time.Duration(c.random.Int64N(int64(failbackDelay))))
+}
+
+func (c *client) failBackIfDue() {
+	nodeCount := len(c.benchmark.target.parties[c.partyIndex].dsns)
+	if (c.dsnIndex-c.firstDSNIndex)%nodeCount != 0 && time.Now().After(c.failbackTime) {
+		c.disconnect()
+		c.dsnIndex = c.firstDSNIndex
+	}
 }
 
 // runOperations sends transactions until the schedule ends: at the times of arrivals, or back to back if it is nil.
@@ -64,6 +79,7 @@ func (c *client) runOperations(ctx context.Context, arrivals *arrivalProcess) er
 		if intendedStart >= schedule.getEnd() || !schedule.sleepUntil(ctx, intendedStart, c.task.sleep) {
 			return nil
 		}
+		c.failBackIfDue()
 		c.setTime(schedule.startTime.Add(intendedStart))
 		kind := lockAndAddStock
 		if !c.isLocking {
