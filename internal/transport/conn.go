@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -31,7 +32,7 @@ const (
 //
 // Send, Buffer, Flush and Close are safe for concurrent use. Receive needs a single caller.
 type Conn struct {
-	socket *recordSocket
+	socket net.Conn
 	peer   proof.Node
 	reader *bufio.Reader
 
@@ -42,9 +43,9 @@ type Conn struct {
 	onClose   func()
 }
 
-func newConn(session *tls.Conn, socket *recordSocket) *Conn {
+func newConn(session *tls.Conn) *Conn {
 	return &Conn{
-		socket: socket,
+		socket: session.NetConn(),
 		// crypto/tls buffers whole records, so the reader only has to hold a frame header.
 		reader: bufio.NewReaderSize(session, 64),
 		writer: bufio.NewWriterSize(session, bufferSize),
@@ -61,7 +62,7 @@ func (conn *Conn) Send(kind byte, parts ...[]byte) error {
 	if err := conn.writeFrame(kind, parts); err != nil {
 		return conn.closeOnError("send to", err)
 	}
-	return conn.closeOnError("send to", conn.flushBuffers())
+	return conn.closeOnError("send to", conn.writer.Flush())
 }
 
 // Buffer is Send without the flush. It still blocks when the buffer and the socket are full.
@@ -78,14 +79,7 @@ func (conn *Conn) Flush() error {
 	if err := conn.socket.SetWriteDeadline(time.Now().Add(sendTimeout)); err != nil {
 		return conn.closeOnError("send to", err)
 	}
-	return conn.closeOnError("send to", conn.flushBuffers())
-}
-
-func (conn *Conn) flushBuffers() error {
-	if err := conn.writer.Flush(); err != nil {
-		return err
-	}
-	return conn.socket.finishGathering()
+	return conn.closeOnError("send to", conn.writer.Flush())
 }
 
 func (conn *Conn) writeFrame(kind byte, parts [][]byte) error {
@@ -98,9 +92,6 @@ func (conn *Conn) writeFrame(kind byte, parts [][]byte) error {
 	}
 	if err := conn.socket.SetWriteDeadline(time.Now().Add(sendTimeout)); err != nil {
 		return err
-	}
-	if frameHeaderSize+payloadSize > conn.writer.Available() {
-		conn.socket.startGathering()
 	}
 	header := binary.BigEndian.AppendUint32(append(conn.writer.AvailableBuffer(), kind), uint32(payloadSize))
 	// bufio.Writer keeps its first error, so the result of the last Write covers all of them.

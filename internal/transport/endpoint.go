@@ -267,13 +267,12 @@ func (endpoint *Endpoint) establish(
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
-	records := &recordSocket{Conn: socket, endpoint: endpoint}
-	session := startTLS(records, endpoint.tlsConfig)
+	session := startTLS(countingSocket{socket, endpoint}, endpoint.tlsConfig)
 	if err := session.Handshake(); err != nil {
 		socket.Close()
 		return nil, errors.Join(ctx.Err(), err)
 	}
-	conn := newConn(session, records)
+	conn := newConn(session)
 	err := endpoint.register(conn, session.ConnectionState())
 	if err == nil {
 		err = negotiateService(conn)
@@ -307,4 +306,21 @@ func (endpoint *Endpoint) register(conn *Conn, state tls.ConnectionState) (err e
 		delete(connections, conn)
 	}
 	return nil
+}
+
+type countingSocket struct {
+	net.Conn
+	endpoint *Endpoint
+}
+
+func (socket countingSocket) Read(buffer []byte) (int, error) {
+	byteCount, err := socket.Conn.Read(buffer)
+	socket.endpoint.receivedBytes.Add(uint64(byteCount))
+	return byteCount, err
+}
+
+func (socket countingSocket) Write(buffer []byte) (int, error) {
+	byteCount, err := socket.Conn.Write(buffer)
+	socket.endpoint.sentBytes.Add(uint64(byteCount))
+	return byteCount, err
 }
