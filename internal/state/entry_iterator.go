@@ -40,7 +40,12 @@ func (entries *entryIterator) open(store *Store, space lsm.Space, bounds Range, 
 		view := store.view.Load()
 		entries.isUsed = [sourceCount]bool{true, true, true, true}
 		entries.overlays[sourceActive] = view.active.getTree(space).NewIterator(bounds.Lower, bounds.Upper, bounds.IsReverse)
-		entries.overlays[sourcePrevious] = view.previous.getTree(space).NewIterator(bounds.Lower, bounds.Upper, bounds.IsReverse)
+		// Once the LSM includes previous, only a scan below active.baseHeight needs it, for its dead entries.
+		var previous *overlay.Tree
+		if height < view.active.baseHeight || store.SyncedHeight() != view.active.baseHeight {
+			previous = view.previous.getTree(space)
+		}
+		entries.overlays[sourcePrevious] = previous.NewIterator(bounds.Lower, bounds.Upper, bounds.IsReverse)
 		entries.stored[sourceLive], entries.err = store.lsm.ScanRange(space, bounds.Lower, bounds.Upper, bounds.IsReverse)
 		if entries.err == nil && height < view.previous.baseHeight {
 			entries.stored[sourceDead], entries.err = store.lsm.ScanRange(toDeadSpace(space), bounds.Lower, bounds.Upper, bounds.IsReverse)
