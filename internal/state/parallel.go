@@ -22,7 +22,7 @@ func runTasks(taskCount, workerCount int, isLarge bool, run func(index int) erro
 		if err := run(startedCount); err != nil {
 			return err
 		}
-		isLarge = time.Since(start) > serialWorkLimit+time.Duration(startedCount+1)*maxCachedTaskTime
+		isLarge = workerCount > 1 && time.Since(start) > serialWorkLimit+time.Duration(startedCount+1)*maxCachedTaskTime
 	}
 	if startedCount == taskCount {
 		return nil

@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"hash/maphash"
+	"math/bits"
 
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -21,8 +22,6 @@ type keySlot struct {
 	key   []byte
 	hint  Hint
 	hash  uint32
-	// bucketIndex is the slot's index in slotTable.buckets.
-	bucketIndex uint32
 	newestVersion
 }
 
@@ -30,7 +29,7 @@ type keySlot struct {
 type slotBucket struct{ hash, slotNumber uint32 }
 
 // slotTable is an open-addressing hash table of the keys that one batch uses. Unlike a map, it does not
-// allocate per key, and emptying it costs time per key, not per bucket.
+// allocate per key, and one large batch does not slow the later ones down.
 type slotTable struct {
 	buckets []slotBucket
 	slots   []keySlot
@@ -56,13 +55,8 @@ func (slots *slotTable) findSlot(target *tableStore, key []byte, hash uint32) *k
 
 // addSlot copies key, which must have no slot. It invalidates all pointers to slots.
 func (slots *slotTable) addSlot(target *tableStore, key []byte, hash uint32) *keySlot {
-	const minBucketCount = 64
 	if 2*len(slots.slots) >= len(slots.buckets) {
-		slots.buckets = make([]slotBucket, max(minBucketCount, 2*len(slots.buckets)))
-		slots.slots = append(make([]keySlot, 0, len(slots.buckets)/2), slots.slots...)
-		for index := range slots.slots {
-			slots.fillBucket(index)
-		}
+		slots.reserveSlots(len(slots.slots) + 1)
 	}
 	slots.keys = append(slots.keys, key...)
 	slots.slots = slots.slots[:len(slots.slots)+1]
@@ -72,20 +66,37 @@ func (slots *slotTable) addSlot(target *tableStore, key []byte, hash uint32) *ke
 	return slot
 }
 
-func (slots *slotTable) fillBucket(slotIndex int) {
-	slot, mask := &slots.slots[slotIndex], uint32(len(slots.buckets)-1)
-	for slot.bucketIndex = slot.hash & mask; slots.buckets[slot.bucketIndex].slotNumber != 0; {
-		slot.bucketIndex = (slot.bucketIndex + 1) & mask
+// reserveSlots sizes the table for slotCount slots. It uses no more buckets than those need, even if an
+// earlier batch allocated more, so that they stay in the CPU cache.
+func (slots *slotTable) reserveSlots(slotCount int) {
+	const minSlotCount = 16
+	bucketCount := 2 << bits.Len(uint(max(slotCount, minSlotCount)-1))
+	if bucketCount > cap(slots.buckets) {
+		slots.buckets = make([]slotBucket, bucketCount)
+		slots.slots = append(make([]keySlot, 0, bucketCount/2), slots.slots...)
 	}
-	slots.buckets[slot.bucketIndex] = slotBucket{slot.hash, uint32(slotIndex + 1)}
+	slots.buckets = slots.buckets[:bucketCount]
+	clear(slots.buckets)
+	for index := range slots.slots {
+		slots.fillBucket(index)
+	}
 }
 
-func (slots *slotTable) reset() {
-	for index := range slots.slots {
-		slots.buckets[slots.slots[index].bucketIndex] = slotBucket{}
+func (slots *slotTable) fillBucket(slotIndex int) {
+	hash, mask := slots.slots[slotIndex].hash, uint32(len(slots.buckets)-1)
+	probe := hash
+	for slots.buckets[probe&mask].slotNumber != 0 {
+		probe++
 	}
+	slots.buckets[probe&mask] = slotBucket{hash, uint32(slotIndex + 1)}
+}
+
+// reset empties the table, and expects the next batch to be of similar size.
+func (slots *slotTable) reset() {
+	slotCount := len(slots.slots)
 	clear(slots.slots)
 	slots.slots, slots.keys = slots.slots[:0], slots.keys[:0]
+	slots.reserveSlots(slotCount)
 }
 
 // Hint is an untrusted guess of a key's newest version. The zero value is no guess.

@@ -125,7 +125,8 @@ func (writer *Writer) Put(id table.ID, schema *table.Schema, write Write) (proof
 		version.Previous, version.HasPrevious = slot.row.Index, true
 		version.ordinal = (slot.ordinal + 1) % anchorInterval
 	}
-	slot.row, slot.ordinal, slot.hasVersion = version.toRow(), version.ordinal, true
+	slot.row = Row{Key: write.Key, Data: write.Data, Index: target.nextIndex, Height: writer.height, Position: write.Position}
+	slot.ordinal, slot.hasVersion = version.ordinal, true
 	target.nextIndex++
 	return version.Index, nil
 }
@@ -204,7 +205,7 @@ func (writer *Writer) buildSnapshot() (*Snapshot, error) {
 		writeCount += len(batch.writes)
 	}
 	slices.SortFunc(used, func(left, right *tableBatch) int { return cmp.Compare(left.table.id, right.table.id) })
-	err := runTasks(len(used), min(runtime.GOMAXPROCS(0), 1+writeCount/minParallelCount), true, func(index int) error {
+	err := runTasks(len(used), min(runtime.GOMAXPROCS(0), 1+writeCount/minParallelCount), writeCount >= minParallelCount, func(index int) error {
 		target := used[index].table
 		err := used[index].applyWrites()
 		if err == nil && target.log.RecordCount() != target.summary.VersionCount {

@@ -87,6 +87,9 @@ func (writer *Writer) Prefetch() error {
 			return err
 		}
 	}
+	if len(uncached) == 0 {
+		return nil
+	}
 	return runTasks(len(uncached), max(minConcurrentReads, runtime.GOMAXPROCS(0)), len(uncached) >= minParallelCount, func(index int) error {
 		return loadSlot(uncached[index], false)
 	})

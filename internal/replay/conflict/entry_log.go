@@ -45,9 +45,18 @@ type sortedBlock struct {
 	masks []Mask
 }
 
+// reserveElements doubles a slice that lacks room for count more elements. The built-in growth factor of
+// 1.25 would allocate five times the final size.
+func reserveElements[T any](elements []T, count int) []T {
+	if count <= cap(elements)-len(elements) {
+		return elements
+	}
+	return append(make([]T, 0, 2*len(elements)+count), elements...)
+}
+
 func (log *entryLog) append(key []byte, write int, mask Mask) {
-	log.keys = append(log.keys, key...)
-	log.entries = append(log.entries, logEntry{keyEnd: len(log.keys), write: uint32(write), presence: mask.Presence, columns: mask.Columns})
+	log.keys = append(reserveElements(log.keys, len(key)), key...)
+	log.entries = append(reserveElements(log.entries, 1), logEntry{keyEnd: len(log.keys), write: uint32(write), presence: mask.Presence, columns: mask.Columns})
 }
 
 func (log *entryLog) getKey(ordinal uint32) []byte {
