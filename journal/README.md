@@ -18,6 +18,7 @@ from that decision. The current ones are in [performance.md](../docs/performance
 | | [freshness](freshness.md) | Detecting staleness without comparing clocks |
 | Transactions | [origin-transactions](origin-transactions.md) | Read sets, deferred operations and snapshot refresh |
 | | [hot-rows](hot-rows.md) | Leases or backoff for contended rows |
+| | [range-conflicts](range-conflicts.md) | Why `oltp_read_write` aborts, and what limits it |
 | | [read-your-writes](read-your-writes.md) | Reads across a party's replica nodes |
 | | [unknown-outcomes](unknown-outcomes.md) | Making "not committed" final |
 | Replay | [replay-cost](replay-cost.md) | CPU per transaction |
@@ -36,5 +37,6 @@ from that decision. The current ones are in [performance.md](../docs/performance
 | SQL | [sql-library](sql-library.md) | Defects and join planning of go-mysql-server |
 | | [mysql-protocol](mysql-protocol.md) | Why the protocol server is not the library's |
 | | [fast-path](fast-path.md) | Compiled plans |
+| | [scans](scans.md) | Aggregates, sorting, prefetching and large updates |
 | | [client](client.md) | The Go package, and what real drivers found |
 | | [import](import.md) | Resuming, reading files and speed |

@@ -23,12 +23,15 @@ loaded 8-core VM, so only the ratios and allocation counts are reliable.
 In the transaction's profile 61% is socket system calls, three quarters of that in `write`, which on loopback includes
 delivery to the client. Plan execution is 22% and allocation 7%, so transactions were not pooled.
 
+On a live node under `trade`, plan execution is 11% of the CPU, half of it reads of the store, and SQL makes about a fifth of the allocated bytes.
+Pooling only a transaction's scratch buffers (4c7bd0b) cut an UPDATE from 2,486 to 978 bytes and the transaction from 3,563 to 1,629.
+
 ## Decisions
 
 - **Fall back instead of reporting.** On a failed conversion or an overflow, the statement is undone and runs again on the
   general path. MySQL's rare conversions and its error texts then exist once.
 - **Repeated tuples collapse** in the template of an INSERT, so one plan serves every row count.
-- **Bounds are only conservative.** A query keeps the conjuncts that it uses for an index range as filters too.
+- **Bounds are exact unless rounded.** The conjuncts behind an index range are evaluated as filters only if a column cannot hold a bound, as in `id > 2.5`.
 - **No statistics.** A join is accepted only if each table is looked up by an earlier one, and a full scan only if no filter
   touches the first column of an index.
 
