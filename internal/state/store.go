@@ -101,7 +101,7 @@ type Store struct {
 
 	syncMutex    sync.Mutex // Serializes sync points.
 	syncedHeight atomic.Uint64
-	// syncWaiterCount counts the calls of Sync. isSyncLate is set once the next sync point is half due.
+	// syncWaiterCount counts the calls of SuspendPacing. isSyncLate is set once the next sync point is half due.
 	syncWaiterCount atomic.Int32
 	isSyncLate      atomic.Bool
 	syncRequests    chan struct{}

@@ -114,9 +114,14 @@ type tableSyncPoint struct {
 
 // Sync makes the newest applied height durable. It must not be called between Begin and Commit.
 func (store *Store) Sync() error {
-	store.syncWaiterCount.Add(1)
-	defer store.syncWaiterCount.Add(-1)
+	defer store.SuspendPacing()()
 	return store.runSyncPoint()
+}
+
+// SuspendPacing makes sync points and compactions run at full speed until resume is called.
+func (store *Store) SuspendPacing() (resume func()) {
+	store.syncWaiterCount.Add(1)
+	return func() { store.syncWaiterCount.Add(-1) }
 }
 
 // canPauseDiskWork reports whether nothing waits, or soon will wait, for a sync point or a compaction.

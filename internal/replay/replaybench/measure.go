@@ -105,6 +105,7 @@ func (run *benchmark) measureStart(ctx context.Context, genesis *proof.Genesis) 
 // waitUntilIdle syncs the state and waits for background compaction to end.
 func (run *benchmark) waitUntilIdle(ctx context.Context) error {
 	const pollInterval, maxIdleCPUTime = 200 * time.Millisecond, 4 * time.Millisecond
+	defer run.store.SuspendPacing()()
 	if err := run.store.Sync(); err != nil {
 		return err
 	}
