@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"syscall"
@@ -214,7 +215,7 @@ func (c *Cluster) StartNode(name string, command ...string) error {
 	if previous := c.processes[name]; previous != nil && previous.isRunning() {
 		return fmt.Errorf("%s is already running", name)
 	}
-	started, err := startProcess(command, member.LogFile, c.cpusByNode[name])
+	started, err := startProcess(command, member.LogFile, c.cpusByNode[name], c.Topology.shareThreads(runtime.GOMAXPROCS(0)))
 	if err != nil {
 		return fmt.Errorf("start %s: %w", name, err)
 	}

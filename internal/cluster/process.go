@@ -22,7 +22,8 @@ type process struct {
 }
 
 // startProcess runs arguments with its output appended to logFile. It pins the process to cpus, if any.
-func startProcess(arguments []string, logFile string, cpus []int) (*process, error) {
+// Otherwise threadCount is the default of its GOMAXPROCS.
+func startProcess(arguments []string, logFile string, cpus []int, threadCount int) (*process, error) {
 	output, err := os.OpenFile(logFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
@@ -34,6 +35,8 @@ func startProcess(arguments []string, logFile string, cpus []int) (*process, err
 	if len(cpus) > 0 {
 		err = startPinned(p.command, cpus)
 	} else {
+		// The last value of a variable counts.
+		p.command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", threadCount)}, os.Environ()...)
 		err = p.command.Start()
 	}
 	if err != nil {

@@ -22,7 +22,7 @@ func TestExitOfAPinnedProcessKillsNoOtherChild(t *testing.T) {
 		require.NoError(t, other.Start())
 		others = append(others, other)
 
-		pinned, err := startProcess([]string{"sleep", "600"}, logFile, cpus[:1])
+		pinned, err := startProcess([]string{"sleep", "600"}, logFile, cpus[:1], 1)
 		require.NoError(t, err)
 		for pid, expectedCount := range map[int]int{pinned.command.Process.Pid: 1, other.Process.Pid: len(cpus)} {
 			var affinity unix.CPUSet

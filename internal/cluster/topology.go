@@ -54,6 +54,13 @@ func (t Topology) countNodes() int { return t.LogNodeCount + t.PartyCount*(t.Rep
 // node, and then one per node each for HTTP, for its peers and for the proxy that adds a round trip.
 func (t Topology) CountPorts() int { return t.PartyCount*t.ReplicaCount + 3*t.countNodes() }
 
+// shareThreads returns each node's share of a machine's cores. With more, the nodes' idle scheduler
+// threads spin on cores that the others need (journal/end-to-end-throughput.md).
+func (t Topology) shareThreads(coreCount int) int {
+	const minThreadCount = 4
+	return min(coreCount, max(minThreadCount, coreCount/(t.countNodes()-t.LogNodeCount)))
+}
+
 func (t Topology) validate() error {
 	switch {
 	case t.PartyCount < 1 || t.PartyCount > proof.MaxParties:
