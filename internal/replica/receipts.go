@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/vinterhall/vinterdb/internal/audit"
 	"github.com/vinterhall/vinterdb/internal/ledger"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -69,18 +70,6 @@ func (r *replica) findHeader(position proof.Position) (*proof.Header, error) {
 }
 
 func (r *replica) newReceiptBuilder(height proof.Height, statement *proof.QuorumStatement) (*proof.ReceiptBuilder, error) {
-	batch, err := r.Ledger().ReadBatch(height)
-	if err != nil {
-		return nil, err
-	}
-	result, err := r.Store().ReadResult(height)
-	if err != nil {
-		return nil, err
-	}
-	checkpoint := r.Ledger().Checkpoint()
-	if checkpoint == nil || checkpoint.Height < height {
-		return nil, fmt.Errorf("this node is catching up and has no checkpoint for height=%d yet", height)
-	}
 	if statement != nil {
 		resultRoot, err := r.Store().ResultRootAt(statement.LastHeight)
 		if err != nil {
@@ -90,9 +79,10 @@ func (r *replica) newReceiptBuilder(height proof.Height, statement *proof.Quorum
 			return nil, fmt.Errorf("the result root at height=%d is %s, but a quorum signed %s", statement.LastHeight, resultRoot, statement.ResultRoot)
 		}
 	}
-	return proof.NewReceiptBuilder(proof.ReceiptSource{
-		History: r.Ledger().Membership(), Header: batch.Header, TransactionHashes: batch.TransactionHashes,
-		Outcomes: result.Outcomes, StateDigest: result.StateDigest, Checkpoint: *checkpoint, LogTree: r.Ledger().Tree(),
-		Statement: statement, ResultTree: r.Store().ResultTree(), Node: r.runtime.Self.ID, PrivateKey: r.runtime.PrivateKey,
-	})
+	source, err := audit.LoadReceiptSource(r.Ledger(), r.Store(), height, statement)
+	if err != nil {
+		return nil, err
+	}
+	source.Node, source.PrivateKey = r.runtime.Self.ID, r.runtime.PrivateKey
+	return proof.NewReceiptBuilder(source)
 }
