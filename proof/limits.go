@@ -77,7 +77,7 @@ func (limits *Limits) listFields() []limitField {
 		{"max_transaction_work_bytes", &limits.MaxTransactionWorkBytes, 1, 256 << 20, 1 << 30},
 		{"max_tables", &limits.MaxTables, 1, 4096, 1 << 20},
 		{"conflict_window_writes", &limits.ConflictWindowWrites, 1, 1 << 20, 1 << 28},
-		{"schema_step_rows", &limits.SchemaStepRows, 1, 2048, 1 << 20},
+		{"schema_step_rows", &limits.SchemaStepRows, 1, 8192, 1 << 20},
 		{"max_submission_bytes", &limits.MaxSubmissionBytes, 1, 9 << 20, 1 << 29},
 		{"max_submission_transactions", &limits.MaxSubmissionTransactions, 1, 4096, 1 << 20},
 		{"max_batch_bytes", &limits.MaxBatchBytes, 1, 10 << 20, 1 << 30},
