@@ -20,7 +20,9 @@ gives the garbage collector a soft limit of three quarters (9d769d6). Raising th
 
 ## What grows with the data
 
-We read every long-lived map and each conversion to 32 bits in the three roles. No memory grows per row, transaction or batch, apart from the upper
+We listed the map fields and the conversions to 32 bits, and read how those keyed by a row, transaction or height are bounded. Heap profiles of
+the three roles, 590,000 transactions and about 220,000 batches apart, differed in the conflict window, which was still filling, and by at most 7 MB
+at any other site. We found no memory that grows per row, transaction or batch, apart from the upper
 bitmap nodes and Pebble's file metadata, which the model counts. Two costs grew in time instead:
 
 - The lookup of a transaction hash searches one run per million transactions of the party. Bisection reads 13 pages of a run, which at 3,000 runs is

@@ -83,4 +83,14 @@ covers a release without this file having run in between. The scrub checks that 
 journal reaches an eighth of their size, which costs at most 72 written bytes per key. Keeping the filter in Pebble would have made it atomic for
 free, but compaction would rewrite it at every level.
 
+Compaction is what grows most with the row count: 6.3 of 34.7 µs at 200 million rows on a loaded machine. Other level shapes did not help enough to
+keep. `BenchmarkSyncPoints` with 100 million entries:
+
+| Base level, MiB | `L0CompactionThreshold` | Level multiplier | Rewrites per ingested byte | CPU µs per entry | Per lookup of a present key |
+|--:|--:|--:|--:|--:|--:|
+| **64** | **16** | **10** | 4.6 | 2.55 | 25 |
+| 256 | 16 | 10 | 5.0 | 2.72 | 21 |
+| 256 | 24 | 10 | 4.2 | 2.39 | 22 |
+| 128 | 16 | 5 | 4.1 | 2.33 | 34 |
+
 Next to try: size-tiered runs per index instead of leveled compaction.
