@@ -22,6 +22,7 @@ from that decision. The current ones are in [performance.md](../docs/performance
 | | [read-your-writes](read-your-writes.md) | Reads across a party's replica nodes |
 | | [unknown-outcomes](unknown-outcomes.md) | Making "not committed" final |
 | Replay | [replay-cost](replay-cost.md) | CPU per transaction |
+| | [replay-pipeline](replay-pipeline.md) | Overlapping the stages of replay, pacing compactions, and bulk writes |
 | | [conflict-window](conflict-window.md) | Finding conflicting writes |
 | | [replay-work-and-schema-jobs](replay-work-and-schema-jobs.md) | Work limits, and schema changes under load |
 | State | [state-layout](state-layout.md) | Versions, snapshots and bitmaps |

@@ -57,3 +57,4 @@ alternated with the old version:
 The target is missed. The small network uses under half of the cores, so there the limit is probably the serial path: the first
 pass, and then ordering and replaying one chunk at a time. The rise over the first three runs is unexplained; first-touch page
 faults, which are expensive on this VM, are the suspect.
+[replay-pipeline](replay-pipeline.md#bulk-writes) has the later work on this path.

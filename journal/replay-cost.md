@@ -62,3 +62,4 @@ Two earlier alternating pairs for the signature tables alone gave 38.1 against 3
 
 The serial stage still took about 16 µs of CPU in the loaded profile, of which the rules take 4. That allows only about 60,000 tx/s on this machine, and
 100,000 tx/s has not been shown here. Next: move the absent-key lookups into the parallel stage, batches ahead, and apply index entries behind the commit.
+[replay-pipeline](replay-pipeline.md) continues from here.
