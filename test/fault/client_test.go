@@ -71,18 +71,18 @@ func (c *client) closeConnections() {
 	}
 }
 
-func (c *client) runWorkload(ctx context.Context, replicas []cluster.Node) {
+func (c *client) runWorkload(ctx context.Context, replicas []cluster.Node, bodies []func(*attempt) error, thinkTime time.Duration) {
 	defer c.closeConnections()
 	for ctx.Err() == nil {
 		// A client that moves reads at once after its write, when another node is most likely to lag.
-		transaction, err := c.runTransaction(drawElement(c.random, replicas), drawElement(c.random, transactionBodies))
+		transaction, err := c.runTransaction(drawElement(c.random, replicas), drawElement(c.random, bodies))
 		if len(replicas) > 1 && transaction.Receipt != nil {
 			_, err = c.runTransaction(drawElement(c.random, replicas), (*attempt).readInAutocommit)
 		}
 		if err != nil && !errors.Is(err, errRolledBack) && sqlclient.ClassifyError(err) != sqlclient.Conflict {
 			time.Sleep(errorBackoff)
 		}
-		time.Sleep(time.Duration(c.random.ExpFloat64() * float64(meanThinkTime)))
+		time.Sleep(time.Duration(c.random.ExpFloat64() * float64(thinkTime)))
 	}
 }
 
@@ -95,6 +95,8 @@ type attempt struct {
 	lookupKey string
 	// repeatableWrite, if set, is the transaction's only statement. It may be sent again with the same idempotency key.
 	repeatableWrite string
+	// affectedRows is set by commit.
+	affectedRows int64
 }
 
 // runTransaction runs body and records it. It returns a copy of the record as it was at the last reply.
@@ -129,9 +131,9 @@ func (c *client) runTransaction(replica cluster.Node, body func(*attempt) error)
 
 // commit sends COMMIT or an autocommit write, and sets the outcome that the reply implies.
 func (a *attempt) commit(query string) error {
-	_, receipt, err := a.conn.Commit(query)
+	affectedRows, receipt, err := a.conn.Commit(query)
 	if err == nil {
-		a.record.Outcome = history.Committed
+		a.record.Outcome, a.affectedRows = history.Committed, affectedRows
 		if len(receipt) > 0 {
 			a.record.Receipt, err = a.verifyReceipt(receipt)
 		}

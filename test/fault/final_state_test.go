@@ -7,7 +7,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 
 	"github.com/stretchr/testify/require"
@@ -25,6 +24,7 @@ var finalQueries = []string{
 	"SELECT id, a, b FROM lists WHERE group_id >= 0 ORDER BY group_id, id",
 	"SELECT id, balance FROM accounts ORDER BY id",
 	"SELECT id FROM reservations ORDER BY id",
+	"SELECT id, quantity, price FROM items ORDER BY id",
 }
 
 // readFinalState completes the history. No client may be running.
@@ -49,6 +49,8 @@ func (s *session) readFinalState() {
 	}
 	for _, replica := range replicas {
 		_, err := c.runTransaction(replica, func(a *attempt) error { return a.readBalancesFrom(math.MinInt32) })
+		require.NoError(s.t, err)
+		_, err = c.runTransaction(replica, (*attempt).sumAllItems)
 		require.NoError(s.t, err)
 		s.history.Replicas = append(s.history.Replicas, s.readReplicaState(replica, last.Receipt.LedgerEntry))
 	}
@@ -91,30 +93,6 @@ func (s *session) exportLists(verifier cluster.Node, height uint64) history.Expo
 		export.Lists[history.Key(2*rowID)], export.Lists[history.Key(2*rowID+1)] = parseList(record[2]), parseList(record[3])
 	}
 	return export
-}
-
-// collectAlarms runs whenever all nodes are up, because a node that loses its disk loses its alarms.
-func (s *session) collectAlarms() {
-	for _, result := range cluster.GetStatuses(s.t.Context(), s.network.Nodes) {
-		for _, raised := range result.Alarms {
-			alarm := history.Alarm{
-				Node: result.Name, Kind: string(raised.Kind), Subject: raised.Subject, Message: raised.Message,
-				RaisedAt: raised.RaisedAt.Sub(s.startTime), SeenAt: s.getElapsed(),
-			}
-			if !slices.ContainsFunc(s.history.Alarms, func(known history.Alarm) bool {
-				known.SeenAt = alarm.SeenAt
-				return known == alarm
-			}) {
-				s.logEvent("alarm %+v", alarm)
-				s.history.Alarms = append(s.history.Alarms, alarm)
-			}
-		}
-	}
-	for index := range s.history.Damages {
-		if damage := &s.history.Damages[index]; damage.End == 0 {
-			damage.End = s.getElapsed()
-		}
-	}
 }
 
 func (s *session) readReplicaState(replica cluster.Node, last history.LedgerEntry) history.ReplicaState {

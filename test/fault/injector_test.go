@@ -27,8 +27,8 @@ const (
 type injector struct {
 	*session
 	scheduleRandom *rand.Rand
-	// remainingKinds is a shuffled copy of faultKinds, so all kinds are equally frequent in any run.
-	remainingKinds []faultKind
+	// remainingKinds is a shuffled copy of kinds, so all of those are equally frequent in any run.
+	kinds, remainingKinds []faultKind
 	// These sets are cleared only when all nodes are ready again.
 	isImpaired, hasLostDisk, hasSkewedClock, wasSuspended map[string]bool
 }
@@ -41,13 +41,11 @@ type round struct {
 	isSuspended   map[string]bool
 	cutOffStarts  map[string]time.Duration
 	recoverySteps []func()
-	// skewedVerifiers holds the verifiers whose clock is off by more than the genesis file permits.
-	skewedVerifiers map[string]bool
 }
 
-// newInjector restarts the network once, to take the first backup of every disk.
-func newInjector(s *session, random *rand.Rand) *injector {
-	i := &injector{session: s, scheduleRandom: random}
+// newInjector restarts the network once, to take the first backup of every disk. The first faults are extraKinds.
+func newInjector(s *session, random *rand.Rand, extraKinds []faultKind) *injector {
+	i := &injector{session: s, scheduleRandom: random, kinds: slices.Concat(faultKinds, extraKinds), remainingKinds: slices.Clone(extraKinds)}
 	s.network.KillNodes(cluster.ListNames(s.network.Nodes)...)
 	for _, member := range s.network.Nodes {
 		i.backUpDisk(member.Name)
@@ -63,8 +61,8 @@ func (i *injector) hasLogMajority(isIncluded func(name string) bool) bool {
 
 func (i *injector) takeNextKind() faultKind {
 	if len(i.remainingKinds) == 0 {
-		for _, index := range i.scheduleRandom.Perm(len(faultKinds)) {
-			i.remainingKinds = append(i.remainingKinds, faultKinds[index])
+		for _, index := range i.scheduleRandom.Perm(len(i.kinds)) {
+			i.remainingKinds = append(i.remainingKinds, i.kinds[index])
 		}
 	}
 	kind := i.remainingKinds[0]
@@ -81,7 +79,7 @@ func (i *injector) injectFaults(faultCount int) {
 		}
 		r := &round{
 			injector: i, random: rand.New(rand.NewPCG(i.scheduleRandom.Uint64(), 0)),
-			isSuspended: map[string]bool{}, cutOffStarts: map[string]time.Duration{}, skewedVerifiers: map[string]bool{},
+			isSuspended: map[string]bool{}, cutOffStarts: map[string]time.Duration{},
 		}
 		faultCount -= r.runRound(kinds)
 		if i.scheduleRandom.IntN(4) != 0 {

@@ -243,15 +243,20 @@ func (r *round) skewClock() any {
 		return nil
 	}
 	offset := drawElement(r.random, []time.Duration{time.Second, 2 * time.Second, 30 * time.Second, time.Hour})
-	if offset > r.network.Genesis.Limits.MaxClockSkew() && r.network.GetNode(name).Role == proof.RoleVerifier {
-		if r.skewedVerifiers[name] = true; 2*len(r.skewedVerifiers) > len(r.network.Genesis.Parties) {
-			r.history.HasExcessiveClockSkew = true
-		}
-	}
 	offset *= drawElement(r.random, []time.Duration{-1, 1})
-	path := r.network.GetNode(name).DataDirectory + ".clock-offset"
-	require.NoError(r.t, os.WriteFile(path, []byte(offset.String()), 0o600))
-	r.recoverySteps = append(r.recoverySteps, func() { require.NoError(r.t, os.RemoveAll(path)) })
-	r.isImpaired[name], r.hasSkewedClock[name] = true, true
+	r.setClockOffset(name, offset)
 	return fmt.Sprint(name, " by ", offset)
+}
+
+func (r *round) setClockOffset(name string, offset time.Duration) {
+	member, start := r.network.GetNode(name), r.getElapsed()
+	path := member.DataDirectory + ".clock-offset"
+	require.NoError(r.t, os.WriteFile(path, []byte(offset.String()), 0o600))
+	r.recoverySteps = append(r.recoverySteps, func() {
+		require.NoError(r.t, os.RemoveAll(path))
+		if offset.Abs() > r.network.Genesis.Limits.MaxClockSkew() && member.Role == proof.RoleVerifier {
+			r.history.ClockSkews = append(r.history.ClockSkews, history.ClockSkew{Verifier: name, Offset: offset, Start: start, End: r.getElapsed()})
+		}
+	})
+	r.isImpaired[name], r.hasSkewedClock[name] = true, true
 }

@@ -58,7 +58,7 @@ type session struct {
 func newSession(t *testing.T, options cluster.Options, totals *statistics) *session {
 	s := &session{
 		t: t, statistics: totals, replicas: map[string][]cluster.Node{}, startTime: time.Now(),
-		history:          history.History{SignatureSamples: map[string][]history.Countersignature{}},
+		history:          history.History{VerifierCount: options.PartyCount, SignatureSamples: map[string][]history.Countersignature{}},
 		lastCommitStarts: map[string]time.Duration{}, pendingLookups: map[*history.Transaction]error{},
 	}
 	options.OnUnexpectedExit = s.checkExit
@@ -115,7 +115,7 @@ func (s *session) checkExit(member cluster.Node, state *os.ProcessState) {
 }
 
 // startClients starts two clients that stay on each replica node, and two per party that move between its nodes.
-func (s *session) startClients(seed uint64) {
+func (s *session) startClients(seed uint64, itemClientCount int) {
 	var ctx context.Context
 	ctx, s.cancelClients = context.WithCancel(s.t.Context())
 	s.t.Cleanup(func() {
@@ -126,7 +126,7 @@ func (s *session) startClients(seed uint64) {
 		for _, timeout := range []time.Duration{shortClientTimeout, longClientTimeout} {
 			seed++
 			c := s.newClient(seed, timeout)
-			s.clients.Go(func() { c.runWorkload(ctx, nodes) })
+			s.clients.Go(func() { c.runWorkload(ctx, nodes, transactionBodies, meanThinkTime) })
 		}
 	}
 	for _, party := range s.network.Genesis.Parties {
@@ -137,6 +137,9 @@ func (s *session) startClients(seed uint64) {
 		s.clients.Go(func() { s.sampleCountersignatures(ctx, party.Name) })
 	}
 	s.clients.Go(func() { s.changeIndexes(ctx) })
+	if itemClientCount > 0 {
+		s.startItemClients(ctx, seed+1, itemClientCount)
+	}
 }
 
 // changeIndexes drops and rebuilds an index that the other clients use, so that faults also hit backfills.

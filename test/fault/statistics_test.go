@@ -47,10 +47,24 @@ func (s *statistics) addHistory(h *history.History) {
 			name += ", by look-up"
 		}
 		s.addCount(name, 1)
+		if statements := transaction.ItemStatements; len(statements) > 0 && statements[0].IsWrite() && statements[0].Last-statements[0].First+1 >= minBulkRowCount {
+			s.addCount("bulk writes: "+string(transaction.Outcome), 1)
+		}
 		if slices.ContainsFunc(transaction.Operations, func(operation history.Operation) bool { return operation.IsStale }) {
 			s.addCount("transactions with a stale label", 1)
 		}
 	}
+}
+
+func computePeakReceiptRate(h *history.History) (peakCount int) {
+	countsBySecond := map[time.Duration]int{}
+	for _, transaction := range h.Transactions {
+		if second := transaction.End.Truncate(time.Second); transaction.Receipt != nil && !transaction.WasLookedUp {
+			countsBySecond[second]++
+			peakCount = max(peakCount, countsBySecond[second])
+		}
+	}
+	return peakCount
 }
 
 func (s *statistics) String() string {

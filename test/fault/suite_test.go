@@ -20,28 +20,51 @@ import (
 var (
 	faultCount       = flag.Int("faults", len(faultKinds), "number of faults to inject")
 	faultsPerNetwork = flag.Int("faults-per-network", 50, "number of faults after which a network's history is checked")
+	loadFaultCount   = flag.Int("load-faults", len(loadFaultKinds), "number of faults to inject under heavy load")
+	loadClientCount  = flag.Int("load-clients", 24, "number of clients without think time in each network under heavy load")
 	seed             = flag.Uint64("seed", 1, "seed of the fault schedules")
 )
 
-var topologies = []cluster.Topology{
-	{PartyCount: 3, ReplicaCount: 2, LogNodeCount: 3},
-	{PartyCount: 3, ReplicaCount: 3, LogNodeCount: 5},
+// scenario describes the networks of one test, which use its topologies in turn.
+type scenario struct {
+	faultCount, itemClientCount int
+	extraKinds                  []faultKind
+	topologies                  []cluster.Topology
+	// conflictWindowWrites is small enough for the workload to fill the window.
+	conflictWindowWrites int
+	cacheMiB             int
 }
 
 func TestGuaranteesHoldUnderFaults(t *testing.T) {
+	runScenario(t, scenario{
+		faultCount: *faultCount, conflictWindowWrites: 1000,
+		topologies: []cluster.Topology{{PartyCount: 3, ReplicaCount: 2, LogNodeCount: 3}, {PartyCount: 3, ReplicaCount: 3, LogNodeCount: 5}},
+	})
+}
+
+// The small cache causes frequent sync points and reads from disk. With nine parties, followers of the log also stream batches.
+func TestGuaranteesHoldUnderHeavyLoad(t *testing.T) {
+	runScenario(t, scenario{
+		faultCount: *loadFaultCount, itemClientCount: *loadClientCount, extraKinds: loadFaultKinds, conflictWindowWrites: 30_000, cacheMiB: 16,
+		topologies: []cluster.Topology{{PartyCount: 3, ReplicaCount: 2, LogNodeCount: 3}, {PartyCount: 1, ReplicaCount: 3, LogNodeCount: 3}, {PartyCount: 9, ReplicaCount: 1, LogNodeCount: 5}},
+	})
+}
+
+func runScenario(t *testing.T, tested scenario) {
+	t.Parallel()
 	totals := newStatistics()
 	t.Cleanup(func() { t.Logf("seed=%d\n%v", *seed, totals) })
-	for index := 0; index**faultsPerNetwork < *faultCount; index++ {
+	for index := 0; index**faultsPerNetwork < tested.faultCount; index++ {
 		t.Run(fmt.Sprintf("network%02d", index), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(*seed, uint64(index)))
-			s := newSession(t, prepareNetwork(t, index), totals)
-			injector := newInjector(s, random)
-			s.startClients(random.Uint64())
-			injector.injectFaults(min(*faultsPerNetwork, *faultCount-index**faultsPerNetwork))
+			s := newSession(t, prepareNetwork(t, tested, index), totals)
+			injector := newInjector(s, random, tested.extraKinds)
+			s.startClients(random.Uint64(), tested.itemClientCount)
+			injector.injectFaults(min(*faultsPerNetwork, tested.faultCount-index**faultsPerNetwork))
 			s.stopClients()
 			s.readFinalState()
-			s.logEvent("checking %d transactions", len(s.history.Transactions))
+			s.logEvent("checking %d transactions, with at most %d receipts in one second", len(s.history.Transactions), computePeakReceiptRate(&s.history))
 			totals.addHistory(&s.history)
 			for _, violation := range history.Check(&s.history) {
 				t.Error(violation)
@@ -55,7 +78,7 @@ func TestGuaranteesHoldUnderFaults(t *testing.T) {
 	}
 }
 
-func prepareNetwork(t *testing.T, index int) cluster.Options {
+func prepareNetwork(t *testing.T, tested scenario, index int) cluster.Options {
 	binary := clustertest.BuildBinary(t, "cmd/vinterdb", "vinterdb_faults")
 	directory, err := os.MkdirTemp("", "vinterdb-fault-")
 	require.NoError(t, err)
@@ -67,10 +90,10 @@ func prepareNetwork(t *testing.T, index int) cluster.Options {
 		}
 	})
 	return cluster.Options{
-		Topology: topologies[index%len(topologies)], DataDirectory: directory, Binary: binary, UseProxies: true,
-		// With the default limits, so little data would never fill the conflict window or need a second backfill step.
+		Topology: tested.topologies[index%len(tested.topologies)], DataDirectory: directory, Binary: binary, UseProxies: true, CacheMiB: tested.cacheMiB,
+		// With the default limit, so little data would never need a second backfill step.
 		EditGenesis: func(genesis *proof.Genesis) {
-			genesis.Limits.ConflictWindowWrites, genesis.Limits.SchemaStepRows = 1000, 4
+			genesis.Limits.ConflictWindowWrites, genesis.Limits.SchemaStepRows = tested.conflictWindowWrites, 4
 		},
 	}
 }

@@ -37,6 +37,7 @@ func listSchemaStatements() []string {
 			"a VARCHAR(4000) NOT NULL DEFAULT '', b VARCHAR(4000) NOT NULL DEFAULT '', KEY by_group (group_id))",
 		"CREATE TABLE accounts (id BIGINT PRIMARY KEY, balance BIGINT NOT NULL, KEY (balance))",
 		"CREATE TABLE reservations (id BIGINT PRIMARY KEY)",
+		"CREATE TABLE items (id BIGINT PRIMARY KEY, quantity BIGINT NOT NULL, price BIGINT NOT NULL, KEY (quantity))",
 	}
 	for id := range history.AccountCount {
 		statements = append(statements, fmt.Sprintf("INSERT INTO accounts VALUES (%d, %d)", id, history.InitialBalance))

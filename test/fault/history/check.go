@@ -3,8 +3,6 @@ package history
 import (
 	"fmt"
 	"slices"
-	"strings"
-	"time"
 )
 
 // Guarantee names one checked statement of docs/guarantees.md.
@@ -62,28 +60,16 @@ func Check(history *History) []Violation {
 	c.checkReadHeights()
 	c.checkExports()
 	c.checkAccounts()
+	c.checkItems()
 	c.checkFreshness()
 	c.checkCutOffs()
 	c.checkCountersignatures()
-	for _, alarm := range c.Alarms {
-		if !c.isJustified(alarm) {
-			c.reportViolation(NoFalseAlarm, "%s raised %s: %s", alarm.Node, alarm.Kind, alarm.Message)
-		}
-	}
+	c.checkAlarms()
 	return c.violations
 }
 
-// isJustified reports whether alarm is a true report of a fault that the test injected.
-func (c *checker) isJustified(alarm Alarm) bool {
-	if alarm.Kind != "corrupt_state" && alarm.Kind != "corrupt_ledger" {
-		return alarm.Kind == "clock_skew" && c.HasExcessiveClockSkew
-	}
-	return slices.ContainsFunc(c.Damages, func(damage Damage) bool {
-		subjectNode, _, _ := strings.Cut(strings.TrimSuffix(alarm.Subject, ", reported by "+damage.Node), " table ")
-		containsTime := func(instant time.Duration) bool { return damage.Start <= instant && instant <= damage.End }
-		return subjectNode == damage.Node && (alarm.Node == damage.Node || slices.Contains(damage.RelayNodes, alarm.Node)) &&
-			(containsTime(alarm.RaisedAt) || containsTime(alarm.SeenAt))
-	})
+func (c *checker) reportUnsettled(transaction *Transaction) {
+	c.reportViolation(TruthfulOutcome, "%v has an idempotency key, but its outcome was never settled", transaction)
 }
 
 func (c *checker) reportViolation(guarantee Guarantee, format string, arguments ...any) {

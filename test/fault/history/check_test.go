@@ -67,6 +67,16 @@ func addDamageWithAlarm(history *History) *Alarm {
 	return &history.Alarms[0]
 }
 
+// addSkewWithAlarm returns a replica node's copy of a justified alarm.
+func addSkewWithAlarm(history *History) *Alarm {
+	history.VerifierCount = 3
+	for _, verifier := range []string{"a-verifier", "b-verifier"} {
+		history.ClockSkews = append(history.ClockSkews, ClockSkew{verifier, -time.Hour, 10 * time.Second, 20 * time.Second})
+	}
+	history.Alarms = []Alarm{{Node: "a1", Kind: "clock_skew", Subject: "log, reported by a-verifier", ClockReading: 15*time.Second - time.Hour}}
+	return &history.Alarms[0]
+}
+
 func requireViolation(t *testing.T, history *History, expected Guarantee, expectedDetail string) {
 	t.Helper()
 	actual := slices.DeleteFunc(Check(history), func(violation Violation) bool { return violation.Guarantee != expected })
@@ -77,7 +87,7 @@ func TestValidHistoriesPass(t *testing.T) {
 	for name, edit := range map[string]func(*History){
 		"unchanged":                     func(*History) {},
 		"unknown but applied":           func(h *History) { h.Transactions[0].Outcome, h.Transactions[0].Receipt = Unknown, nil },
-		"alarm for real skew":           func(h *History) { h.Alarms, h.HasExcessiveClockSkew = []Alarm{{Kind: "clock_skew"}}, true },
+		"alarm for real skew":           func(h *History) { addSkewWithAlarm(h) },
 		"alarm for real damage":         func(h *History) { addDamageWithAlarm(h) },
 		"relayed alarm without a table": func(h *History) { addDamageWithAlarm(h).Subject = "a-verifier, reported by a-verifier" },
 		"read before a look-up": func(h *History) {
@@ -153,7 +163,12 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 		}},
 		"unlabeled while cut off":    {CutOffIsStale, "stale label", func(h *History) { h.CutOffs = []CutOff{{"a1", 25 * time.Second, 35 * time.Second}} }},
 		"commit while cut off":       {CutOffIsStale, "got a receipt", func(h *History) { h.CutOffs = []CutOff{{"a1", 15 * time.Second, 25 * time.Second}} }},
-		"fork alarm":                 {NoFalseAlarm, "fork", func(h *History) { h.Alarms, h.HasExcessiveClockSkew = []Alarm{{Kind: "fork"}}, true }},
+		"fork alarm":                 {NoFalseAlarm, "fork", func(h *History) { addSkewWithAlarm(h).Kind = "fork" }},
+		"alarm before the skew":      {NoFalseAlarm, "clock_skew", func(h *History) { addSkewWithAlarm(h).ClockReading -= 6 * time.Second }},
+		"alarm after the skew":       {NoFalseAlarm, "clock_skew", func(h *History) { addSkewWithAlarm(h).ClockReading += 7 * time.Second }},
+		"alarm with a right clock":   {NoFalseAlarm, "clock_skew", func(h *History) { addSkewWithAlarm(h).Subject = "log, reported by c-verifier" }},
+		"skew of a minority":         {NoFalseAlarm, "clock_skew", func(h *History) { addSkewWithAlarm(h); h.VerifierCount = 4 }},
+		"skews that disagree":        {NoFalseAlarm, "clock_skew", func(h *History) { addSkewWithAlarm(h); h.ClockSkews[1].Offset = time.Hour }},
 		"alarm without skew":         {NoFalseAlarm, "clock_skew", func(h *History) { h.Alarms = []Alarm{{Kind: "clock_skew"}} }},
 		"alarm about an intact node": {NoFalseAlarm, "corrupt_state", func(h *History) { addDamageWithAlarm(h).Subject = "a1" }},
 		"alarm at another party":     {NoFalseAlarm, "corrupt_state", func(h *History) { addDamageWithAlarm(h).Node = "b1" }},

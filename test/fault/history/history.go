@@ -17,9 +17,9 @@ type History struct {
 	CutOffs      []CutOff
 	// SignatureSamples were read during the run, by party.
 	SignatureSamples map[string][]Countersignature
-	// HasExcessiveClockSkew says that most verifiers' clocks were off at once by more than the genesis file permits.
-	HasExcessiveClockSkew bool
-	Damages               []Damage
+	VerifierCount    int
+	ClockSkews       []ClockSkew
+	Damages          []Damage
 
 	// The remaining fields are read after the last fault has ended.
 	FinalLists map[Key][]int64
@@ -62,9 +62,10 @@ type Transaction struct {
 	Error     string        `json:",omitempty"`
 	Receipt   *Receipt      `json:",omitempty"`
 
-	Operations []Operation  `json:",omitempty"`
-	Transfer   *Transfer    `json:",omitempty"`
-	Balances   *BalanceRead `json:",omitempty"`
+	Operations     []Operation     `json:",omitempty"`
+	Transfer       *Transfer       `json:",omitempty"`
+	Balances       *BalanceRead    `json:",omitempty"`
+	ItemStatements []ItemStatement `json:",omitempty"`
 	// ReservationCount is the number of reservation rows that the transaction read.
 	ReservationCount   int  `json:",omitempty"`
 	ChangesReservation bool `json:",omitempty"`
@@ -164,6 +165,14 @@ type Alarm struct {
 	Node, Kind, Subject, Message string
 	// RaisedAt is by the node's clock, which may be skewed. SeenAt is when the test first read the alarm.
 	RaisedAt, SeenAt time.Duration
+	// ClockReading is the verifier's time that a clock alarm compares with a batch's timestamp.
+	ClockReading time.Duration
+}
+
+// ClockSkew is a period in which a verifier's clock was off by more than the genesis file permits.
+type ClockSkew struct {
+	Verifier           string
+	Offset, Start, End time.Duration
 }
 
 // Damage lasts from the test's damaging a node's file until the network has recovered and its alarms have been read.

@@ -66,7 +66,7 @@ func (c *checker) checkAccounts() {
 			readers = append(readers, transaction)
 		case transaction.Transfer == nil:
 		case transaction.Outcome == Unknown:
-			c.reportViolation(TruthfulOutcome, "%v has an idempotency key, but its outcome was never settled", transaction)
+			c.reportUnsettled(transaction)
 			return
 		case transaction.Outcome == Committed && transaction.Receipt != nil:
 			transfers = append(transfers, transaction)
@@ -102,6 +102,9 @@ func (c *checker) checkAccounts() {
 func getSnapshotLabel(transaction *Transaction) (label Label, found bool) {
 	if transaction.Balances != nil {
 		return transaction.Balances.Label, !transaction.Balances.IsHistorical
+	}
+	if statements := transaction.ItemStatements; len(statements) > 0 {
+		return statements[0].Label, !statements[0].IsWrite() && !statements[0].IsHistorical
 	}
 	for _, operation := range transaction.Operations {
 		if operation.Appended == 0 {

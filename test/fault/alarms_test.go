@@ -1,0 +1,63 @@
+package fault
+
+import (
+	"net/http"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/cluster"
+	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/test/fault/history"
+)
+
+var clockReadingPattern = regexp.MustCompile(`was received at (\S+) by the clocks`)
+
+// collectAlarms runs whenever all nodes are up, because a node that loses its disk loses its alarms.
+func (s *session) collectAlarms() {
+	for _, member := range s.network.Nodes {
+		for _, raised := range s.network.WaitForStatus(member.Name, func(node.Status) bool { return true }).Alarms {
+			alarm := history.Alarm{
+				Node: member.Name, Kind: string(raised.Kind), Subject: raised.Subject, Message: raised.Message,
+				RaisedAt: raised.RaisedAt.Sub(s.startTime), SeenAt: s.getElapsed(),
+			}
+			if match := clockReadingPattern.FindStringSubmatch(raised.Message); match != nil {
+				reading, err := time.Parse(time.RFC3339Nano, match[1])
+				require.NoError(s.t, err)
+				alarm.ClockReading = reading.Sub(s.startTime)
+			}
+			if !slices.ContainsFunc(s.history.Alarms, func(known history.Alarm) bool {
+				known.SeenAt = alarm.SeenAt
+				return known == alarm
+			}) {
+				s.logEvent("alarm %+v", alarm)
+				s.statistics.addCount("alarms: "+alarm.Kind, 1)
+				s.history.Alarms = append(s.history.Alarms, alarm)
+			}
+			s.acknowledgeAlarm(member, raised.ID)
+		}
+	}
+	for index := range s.history.Damages {
+		if damage := &s.history.Damages[index]; damage.End == 0 {
+			damage.End = s.getElapsed()
+		}
+	}
+}
+
+// acknowledgeAlarm is necessary because an active alarm suppresses later ones with the same kind and subject.
+func (s *session) acknowledgeAlarm(member cluster.Node, alarmID string) {
+	request, err := http.NewRequestWithContext(s.t.Context(), http.MethodPost, member.HTTPURL+"/v1/alarms/"+alarmID+"/acknowledge", nil)
+	require.NoError(s.t, err)
+	request.Header.Set("Authorization", "Bearer "+member.Token)
+	clustertest.WaitUntil(s.t, func() error {
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return err
+		}
+		require.Less(s.t, response.StatusCode, http.StatusMultipleChoices, "acknowledge alarm %s on %s", alarmID, member.Name)
+		return response.Body.Close()
+	})
+}
