@@ -137,9 +137,9 @@ func (store *Store) canPauseDiskWork() bool {
 func (store *Store) runSyncPoint() error {
 	store.syncMutex.Lock()
 	defer store.syncMutex.Unlock()
+	store.dropIdleBuffers()
 	point, err := store.captureSyncPoint()
 	if point == nil {
-		store.dropIdleBuffers()
 		store.lsm.ReleaseIterators()
 		return err
 	}
