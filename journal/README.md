@@ -13,6 +13,8 @@ from that decision. The current ones are in [performance.md](../docs/performance
 | | [load-generator](load-generator.md) | The benchmark's own CPU cost, and checks in bounded memory |
 | Ordering | [ordering-raft-log](ordering-raft-log.md) | The ledger as the Raft log, and elections |
 | | [ordering-batching](ordering-batching.md) | When the leader closes a batch |
+| | [commit-latency](commit-latency.md) | Where an isolated commit spends its time |
+| | [log-fan-out](log-fan-out.md) | Sending the ledger to forty parties |
 | | [ordering-restart-rule](ordering-restart-rule.md) | Restarting a log node whose disk may be old |
 | | [ledger-store](ledger-store.md) | Segments, syncs and repair |
 | | [freshness](freshness.md) | Detecting staleness without comparing clocks |

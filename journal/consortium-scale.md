@@ -32,6 +32,41 @@ loopback had not shown it, because their load was too light to fill a group. Now
 next, and a commit waits for a checkpoint that covers it (811870f). An independent review then found the same gap for repeated
 idempotency keys and `LEDGER_OUTCOME` (dea94cc). The second run, with the same faults and rate, passed every check.
 
+## The second question
+
+Whose is that p99: the test network's, the generators' or ours, and if ours, which stage's? One VM cannot say, because it cannot replay
+50,000 tx/s 160 times.
+
+The run that answers it has a load generator on each replica node's own VM, on other cores than the node's four, and all generators on the same tables
+(`bench --worker`, 5441f12). Beside each runs a TCP echo probe to the leader's VM. Replica nodes export their commit latency by stage (c305f86).
+
+### 88 VMs
+
+Five log nodes, 42 replica nodes and 40 verifiers, with a third of the parties each at 20, 30 and 40 ms from the log. Streams were compressed and all
+from the leader, with 10 ms between batches. Steps lasted 6 s.
+
+| Offered tx/s | Committed | p50 ms | p99 ms | Generators with a p99 within 100 ms |
+|--:|--:|--:|--:|--:|
+| 1,000 | 992 | 46 | 68 | 42 |
+| 10,000 | 9,856 | 54 | 78 | 41 |
+| 25,000 | 24,858 | 60 | 93 | 40 |
+| 50,000 | 47,746 | 72 | timeouts | 17 |
+
+So the first run's p99 at low rates came from its generators. The probe's median was within 1 ms of the set round trip, and its p99 4 to 14 ms above it.
+
+At 50,000 tx/s the tail was replay. The two worst VMs reported 1.3 to 2.5 cores of steal time, and fell behind for good. On the busiest party's slowest node, replay took 137 ms
+on average, and its two siblings waited for it.
+
+The faults showed four more defects, which ended the run before its checks:
+
+- The leader's link was too full for anyone to catch up ([log-fan-out](log-fan-out.md)).
+- A party stalled for about 2 s after its relay lost power (the same entry).
+- A node that had been down for 5 s replayed nothing for 13 s, while it tried to copy a snapshot (21a44dd).
+- The generator reconnected to a stale node after each refusal, which cost that node two cores of TLS handshakes.
+
+With one replica node per party, this topology has a third of the submitters, so each may submit every 7 ms instead of every 20. And only one party's
+commits wait for siblings. Both add directly to the p99, so the last run needs all 165 nodes.
+
 ## Flooding
 
 The log limited submissions per second but not their size, so one party could order transactions faster than anyone replays and make all

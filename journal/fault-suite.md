@@ -66,4 +66,9 @@ The rule compares nodes, because a fixed limit would move the leadership forever
 client went from 12-17 to 366-400 commits in 30 s; two of six nodes still refused some of its writes as stale. The same long run then
 passed, and a slow leader cost at most 4.5 s.
 
+Most of that was waiting for three samples, one second apart. The leader now uses its heartbeat rounds, five a second (7d925f8). Alone, that
+would compare its new round trip with the followers' old ones, and move the leadership whenever the whole network slows down. So a leader that
+seems slow samples at every tick, its followers do the same, and it decides after five rounds. At a 600 ms round trip the simulation has a
+new leader within 2 s, and the one such round in a run of 120 faults took 1.5 s.
+
 That run also failed twice on true alarms: the stricter rule did not expect the suffix that a replica node adds to a relayed subject.

@@ -34,7 +34,4 @@ which would have been negligible. Percent of one core per node, 3 parties, one r
 The log nodes gained a fifth without using these changes, so that much is noise or comes from other commits between the two builds. The changes were measured only together.
 Five heartbeats a second remain; read-your-writes among siblings needs that rate.
 
-## Not built
-
-Every party streams from the leader, for the lowest commit latency. At 40 parties and an assumed 15 MB/s of batches that is about 5 Gbit/s from one machine.
-Followers already serve the same protocol, so `selectSource` could spread parties over them, at the price of half a round trip between log sites.
+[log-fan-out](log-fan-out.md) continues with the choice of a source in a large network.
