@@ -21,8 +21,9 @@ import (
 	"github.com/vinterhall/vinterdb/proof/canon"
 )
 
-// DefaultRunLength makes a run of 20 MiB, and 2,000 runs for 2 billion transactions.
-const DefaultRunLength = 1 << 20
+// DefaultRunLength makes a run of 10 MiB, and 4,000 runs for 2 billion transactions. Sorting a longer run
+// delays a busy node's commits more.
+const DefaultRunLength = 1 << 19
 
 const entrySize = 16 + durable.ChecksumSize
 
@@ -132,9 +133,8 @@ func (index *Index) sortTailIntoRun() error {
 	if err != nil {
 		return err
 	}
-	slices.SortFunc(entries, func(left, right entry) int { return cmp.Compare(left.hashPrefix, right.hashPrefix) })
 	encoded := make([]byte, 0, len(entries)*entrySize)
-	for _, sorted := range entries {
+	for _, sorted := range sortEntries(entries) {
 		encoded = sorted.appendEncoding(encoded)
 	}
 	if err := index.runs.Append(encoded); err != nil {
@@ -144,6 +144,31 @@ func (index *Index) sortTailIntoRun() error {
 		return err
 	}
 	return index.Sync()
+}
+
+// sortEntries returns entries in hash order. Hashes are uniform, so distributing them by their first bits
+// leaves a few per bucket. Comparisons alone take a core for long enough to delay a busy node's commits.
+func sortEntries(entries []entry) []entry {
+	bucketBits := bits.Len(uint(len(entries) / 8))
+	getBucket := func(e entry) uint64 { return e.hashPrefix >> (64 - bucketBits) }
+	offsets := make([]int, 1<<bucketBits+1)
+	for _, counted := range entries {
+		offsets[getBucket(counted)+1]++
+	}
+	for bucket := 1; bucket < len(offsets); bucket++ {
+		offsets[bucket] += offsets[bucket-1]
+	}
+	sorted := make([]entry, len(entries))
+	for _, moved := range entries {
+		sorted[offsets[getBucket(moved)]] = moved
+		offsets[getBucket(moved)]++
+	}
+	start := 0
+	for _, end := range offsets {
+		slices.SortFunc(sorted[start:end], func(left, right entry) int { return cmp.Compare(left.hashPrefix, right.hashPrefix) })
+		start = end
+	}
+	return sorted
 }
 
 // Sync makes the index durable up to Height.
