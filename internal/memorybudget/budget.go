@@ -4,10 +4,15 @@ package memorybudget
 
 import (
 	"math"
+	"os"
 	"runtime/debug"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
+
+// heapGrowthPercent halves the number of garbage collections against Go's default. Each one leaves a
+// backlog on a busy node. The memory limit still bounds a large heap.
+const heapGrowthPercent = 200
 
 // Budget is the number of bytes of memory that the process can use, or 0 if that is unknown.
 type Budget uint64
@@ -35,11 +40,14 @@ func (budget Budget) ChooseCacheMiB() int {
 // error means only that the heap uses no huge pages.
 func (budget Budget) ConfigureHeap(cacheMiB int) error {
 	defer budget.limitHeap()
+	if budget > 0 && os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(heapGrowthPercent)
+	}
 	return adviseHugePages(max(2<<30, 3*cacheMiB<<20))
 }
 
 // limitHeap makes the garbage collector keep the process within three quarters of the budget, unless
-// GOMEMLIMIT has set a limit. Otherwise the heap grows to twice its live size, caches included.
+// GOMEMLIMIT has set a limit.
 func (budget Budget) limitHeap() {
 	if budget > 0 && debug.SetMemoryLimit(-1) == math.MaxInt64 {
 		debug.SetMemoryLimit(int64(budget / 4 * 3))
