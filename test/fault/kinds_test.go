@@ -50,7 +50,7 @@ var faultKinds = []faultKind{
 func (r *round) drawNodes(nodes []cluster.Node, count int) []string {
 	names := cluster.ListNames(nodes)
 	r.random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
-	return names[:count]
+	return names[:min(count, len(names))]
 }
 
 func (r *round) drawParty() []string {
