@@ -49,11 +49,8 @@ func (s *session) collectAlarms() {
 
 // acknowledgeAlarm is necessary because an active alarm suppresses later ones with the same kind and subject.
 func (s *session) acknowledgeAlarm(member cluster.Node, alarmID string) {
-	request, err := http.NewRequestWithContext(s.t.Context(), http.MethodPost, member.HTTPURL+"/v1/alarms/"+alarmID+"/acknowledge", nil)
-	require.NoError(s.t, err)
-	request.Header.Set("Authorization", "Bearer "+member.Token)
 	clustertest.WaitUntil(s.t, func() error {
-		response, err := http.DefaultClient.Do(request)
+		response, err := sendRequest(s.t.Context(), member, http.MethodPost, "/v1/alarms/"+alarmID+"/acknowledge")
 		if err != nil {
 			return err
 		}

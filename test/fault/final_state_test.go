@@ -57,6 +57,7 @@ func (s *session) readFinalState() {
 	s.history.FinalLists = map[history.Key][]int64{}
 	_, err := s.network.Dial(replicas[0].Name, sqlclient.Options{}).Query(finalQueries[0], collectLists(s.history.FinalLists))
 	require.NoError(s.t, err)
+	require.NoError(s.t, s.readFeed(s.t.Context(), replicas[0], false, math.MaxInt))
 	s.collectAlarms()
 	verifiers := s.network.ListNodes(proof.RoleVerifier)
 	for index, verifier := range verifiers {

@@ -44,6 +44,9 @@ type session struct {
 	cancelClients                              context.CancelFunc
 	clients, lookups                           sync.WaitGroup
 
+	// feedCursor and history.FeedChanges belong to followFeed while the clients run.
+	feedCursor string
+
 	// damagedNodes holds the names of the nodes that run on a damaged disk.
 	damagedNodes sync.Map
 
@@ -57,7 +60,7 @@ type session struct {
 
 func newSession(t *testing.T, options cluster.Options, totals *statistics) *session {
 	s := &session{
-		t: t, statistics: totals, replicas: map[string][]cluster.Node{}, startTime: time.Now(),
+		t: t, statistics: totals, replicas: map[string][]cluster.Node{}, startTime: time.Now(), feedCursor: "start",
 		history:          history.History{VerifierCount: options.PartyCount, SignatureSamples: map[string][]history.Countersignature{}},
 		lastCommitStarts: map[string]time.Duration{}, pendingLookups: map[*history.Transaction]error{},
 	}
@@ -137,6 +140,7 @@ func (s *session) startClients(seed uint64, itemClientCount int) {
 		s.clients.Go(func() { s.sampleCountersignatures(ctx, party.Name) })
 	}
 	s.clients.Go(func() { s.changeIndexes(ctx) })
+	s.clients.Go(func() { s.followFeed(ctx) })
 	if itemClientCount > 0 {
 		s.startItemClients(ctx, seed+1, itemClientCount)
 	}

@@ -39,6 +39,7 @@ func (s *statistics) addHistory(h *history.History) {
 	s.addCount("ledger positions", len(h.Replicas[0].Entries))
 	s.addCount("ledger heights", len(h.Replicas[0].Digests))
 	s.addCount("countersigned intervals", len(h.Replicas[0].Countersignatures))
+	s.addCount("feed events", len(h.FeedChanges)/len(listColumns))
 	for _, transaction := range h.Transactions {
 		name := "transactions: " + string(transaction.Outcome)
 		if transaction.Outcome == history.Committed && transaction.Receipt == nil {

@@ -23,6 +23,7 @@ const (
 	NeverSkipped     Guarantee = "never skipped"
 	Auditable        Guarantee = "auditable"
 	SignedOnce       Guarantee = "signed once"
+	CompleteFeed     Guarantee = "complete feed"
 )
 
 const maximumViolationsPerGuarantee = 5
@@ -59,6 +60,7 @@ func Check(history *History) []Violation {
 	c.checkReplicasAgree()
 	c.checkReadHeights()
 	c.checkExports()
+	c.checkFeed()
 	c.checkAccounts()
 	c.checkItems()
 	c.checkFreshness()

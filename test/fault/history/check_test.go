@@ -32,7 +32,9 @@ func buildHistory(operations ...[]Operation) *History {
 		})
 		for _, operation := range transactionOperations {
 			if operation.Appended != 0 {
-				history.FinalLists[operation.Key] = append(history.FinalLists[operation.Key], operation.Appended)
+				old := history.FinalLists[operation.Key]
+				history.FinalLists[operation.Key] = append(slices.Clone(old), operation.Appended)
+				history.FeedChanges = append(history.FeedChanges, FeedChange{uint64(index + 1), operation.Key, old, history.FinalLists[operation.Key]})
 			}
 		}
 	}
@@ -186,6 +188,11 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 		}},
 		"widened interval": {NeverSkipped, "another node's", func(h *History) { h.Replicas[0].Countersignatures = []Countersignature{{1, 6, "all"}} }},
 		"unsigned end":     {NeverSkipped, "heights 3 to 6", func(h *History) { h.Replicas[0].Countersignatures = h.Replicas[0].Countersignatures[:2] }},
+		"skipped event":    {CompleteFeed, "follows", func(h *History) { h.FeedChanges = h.FeedChanges[1:] }},
+		"repeated event":   {CompleteFeed, "follows", func(h *History) { h.FeedChanges = append(h.FeedChanges, h.FeedChanges[2]) }},
+		"reordered events": {CompleteFeed, "follows position=2", func(h *History) { slices.Reverse(h.FeedChanges[1:]) }},
+		"wrong position":   {CompleteFeed, "has the append", func(h *History) { h.FeedChanges[2].Position++ }},
+		"truncated feed":   {CompleteFeed, "final list", func(h *History) { h.FeedChanges = h.FeedChanges[:2] }},
 		"omitted row":      {Auditable, "visible=false", func(h *History) { delete(h.Exports[0].Lists, 2) }},
 		"invented row":     {Auditable, "no prefix", func(h *History) { h.Exports[0].Lists[3] = []int64{1} }},
 		"second statement": {SignedOnce, "now has", func(h *History) { h.Replicas[1].Countersignatures[1].Signature = "other" }},

@@ -20,6 +20,7 @@ type History struct {
 	VerifierCount    int
 	ClockSkews       []ClockSkew
 	Damages          []Damage
+	FeedChanges      []FeedChange
 
 	// The remaining fields are read after the last fault has ended.
 	FinalLists map[Key][]int64
@@ -158,6 +159,13 @@ type Export struct {
 	Verifier string
 	Height   uint64
 	Lists    map[Key][]int64
+}
+
+// FeedChange is one list in an event of the change feed.
+type FeedChange struct {
+	Position uint64
+	Key      Key
+	Old, New []int64
 }
 
 // Alarm is an integrity alarm of one node.

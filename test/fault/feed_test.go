@@ -1,0 +1,76 @@
+package fault
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/cluster"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/test/fault/history"
+)
+
+type feedRow struct {
+	ID   int64 `json:",string"`
+	A, B string
+}
+
+// followFeed moves its cursor to a random replica node, of any party, at least once a second.
+func (s *session) followFeed(ctx context.Context) {
+	random := s.newClient(0, 0).random
+	for ; ctx.Err() == nil; time.Sleep(errorBackoff) {
+		requestContext, cancel := context.WithTimeout(ctx, time.Second)
+		_ = s.readFeed(requestContext, drawElement(random, s.network.ListNodes(proof.RoleReplica)), true, 1+random.IntN(200)) // Faults break streams.
+		cancel()
+	}
+}
+
+// readFeed records up to maxChangeCount changes after s.feedCursor, so it may stop inside a transaction.
+func (s *session) readFeed(ctx context.Context, replica cluster.Node, isFollowing bool, maxChangeCount int) error {
+	response, err := sendRequest(ctx, replica, http.MethodGet, fmt.Sprintf("/v1/feed?table=trade.lists&follow=%t&cursor=%s", isFollowing, s.feedCursor))
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		body, _ := io.ReadAll(response.Body)
+		err := fmt.Errorf("%s answered the feed's cursor=%s with status=%d: %s", replica.Name, s.feedCursor, response.StatusCode, body)
+		if response.StatusCode == http.StatusBadRequest && s.errorCount.Add(1) <= maximumReportedErrors {
+			s.t.Error(err)
+		}
+		return err
+	}
+	for decoder := json.NewDecoder(response.Body); maxChangeCount > 0; {
+		var event struct {
+			Cursor, Operation string
+			Position          uint64
+			Old, New          feedRow
+		}
+		if err := decoder.Decode(&event); errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return err
+		}
+		if s.feedCursor = event.Cursor; event.Operation != "progress" {
+			key := history.Key(2 * event.New.ID)
+			s.history.FeedChanges = append(s.history.FeedChanges,
+				history.FeedChange{Position: event.Position, Key: key, Old: parseList(event.Old.A), New: parseList(event.New.A)},
+				history.FeedChange{Position: event.Position, Key: key + 1, Old: parseList(event.Old.B), New: parseList(event.New.B)})
+			maxChangeCount--
+		}
+	}
+	return nil
+}
+
+func sendRequest(ctx context.Context, member cluster.Node, method, path string) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, member.HTTPURL+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+member.Token)
+	return http.DefaultClient.Do(request)
+}

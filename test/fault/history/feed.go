@@ -1,0 +1,26 @@
+package history
+
+import "slices"
+
+// checkFeed requires the changes to build the final lists, each append at the position in its receipt.
+func (c *checker) checkFeed() {
+	lists := map[Key][]int64{}
+	var lastPosition uint64
+	for _, change := range c.FeedChanges {
+		if change.Position < lastPosition || !slices.Equal(change.Old, lists[change.Key]) || !hasPrefix(change.New, change.Old) {
+			c.reportViolation(CompleteFeed, "%+v follows position=%d and the list %v", change, lastPosition, lists[change.Key])
+			return
+		}
+		for _, value := range change.New[len(change.Old):] {
+			if writer := c.writers[element{change.Key, value}]; writer != nil && writer.Receipt != nil && writer.Receipt.Position != change.Position {
+				c.reportViolation(CompleteFeed, "%+v has the append of %v", change, writer)
+			}
+		}
+		lists[change.Key], lastPosition = change.New, change.Position
+	}
+	for key, expected := range c.FinalLists {
+		if !slices.Equal(expected, lists[key]) {
+			c.reportViolation(CompleteFeed, "key=%d: expected the final list %v, actual %v", key, expected, lists[key])
+		}
+	}
+}
