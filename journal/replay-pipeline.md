@@ -74,6 +74,7 @@ of sstables now pause for 2 ms after each 0.5 ms, unless that work is itself lat
 | 50,000 tx/s for 110 s, another instance and later code | 274 | 211 |
 
 Most of the remaining peaks lay near multiples of 2^20 transactions, where a replica node sorts a run of its transaction hash index.
+5ce6249 shortened that sort from 230 to 65 ms.
 
 ## Bulk writes
 
