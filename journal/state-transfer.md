@@ -34,7 +34,8 @@ has none, and the result root has authenticated that. It also spares a large tab
 changes were not timed apart. Heights move to the applying goroutine in groups of 256 KiB, because most heights take less time than a wake-up.
 
 A backup is only ever read by height, so it needs no secondary index. Its directory is called `history`, not `state`, so that a node cannot be
-started on it by mistake. Storing the raw stream would be faster still, but would be a second format with its own recovery.
+started on it by mistake. We overlooked that the first release would add an empty `state` to such a backup, which then hid `history`; a file of that
+name now makes it fail instead. Storing the raw stream would be faster still, but would be a second format with its own recovery.
 
 A node on an empty disk needs the indexes, and gained only the first step: 12.5 and 12.4 s became 8.8 and 10.0 s. What remains is mostly
 inserts into the in-memory indexes, on one goroutine per table.

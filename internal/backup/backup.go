@@ -38,7 +38,7 @@ const (
 
 // findStateName returns the subdirectory with a backup's state. The first release stored a complete one.
 func findStateName(directory string) string {
-	if _, err := os.Stat(filepath.Join(directory, follower.StateDirectoryName)); err == nil {
+	if info, err := os.Stat(filepath.Join(directory, follower.StateDirectoryName)); err == nil && info.IsDir() {
 		return follower.StateDirectoryName
 	}
 	return historyDirectoryName
@@ -79,7 +79,15 @@ func (copier Copier) CreateBackup(ctx context.Context, client *apiclient.Client,
 		return Summary{}, err
 	}
 	defer lock.Close()
-	summary, err := copier.copyStores(ctx, manifest, openRemoteStreams(client), directory, findStateName(directory))
+	stateName := findStateName(directory)
+	if stateName == historyDirectoryName {
+		// This file makes the first release fail, which would otherwise add an empty state to the backup.
+		notice := []byte("The state of this backup is in the directory history, which the first release cannot use.\n")
+		if err := durable.WriteFile(vfs.Default, filepath.Join(directory, follower.StateDirectoryName), notice); err != nil {
+			return Summary{}, err
+		}
+	}
+	summary, err := copier.copyStores(ctx, manifest, openRemoteStreams(client), directory, stateName)
 	if err != nil {
 		return Summary{}, err
 	}

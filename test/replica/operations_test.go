@@ -57,6 +57,8 @@ func TestBackupRestoresANodeAndDetectsEdits(t *testing.T) {
 
 	firstReleaseLayout := t.TempDir()
 	require.NoError(t, os.CopyFS(firstReleaseLayout, os.DirFS(directory)))
+	require.Error(t, os.MkdirAll(filepath.Join(directory, "state", "logs"), 0o700), "the first release must be unable to add a state")
+	require.NoError(t, os.Remove(filepath.Join(firstReleaseLayout, "state")))
 	require.NoError(t, os.Rename(filepath.Join(firstReleaseLayout, "history"), filepath.Join(firstReleaseLayout, "state")))
 	runSuccessfully(t, "backup", "verify", genesisFlag, firstReleaseLayout)
 
