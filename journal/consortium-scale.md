@@ -17,7 +17,7 @@ The smallest cluster that answers it has the real log and the real number of str
 
 ## The answer
 
-It ran on 91 VMs with 400 cores; `docs/performance.md` has the table. The fan-out held up to the 39,000 tx/s that the four
+It ran on 91 VMs with 400 cores; the generators had 2,500 connections each. The fan-out held up to the 39,000 tx/s that the four
 generators reached, where the leader sent about 2.8 Gbit/s, and countersignature lag stayed flat. **The p99 did not hold**: it was
 82-136 ms at 1,000 tx/s and 122-305 ms at 10,000. Part of that is the test network, whose tunnels made one SQL statement take
 4-10 ms instead of a fraction of one, and an interactive transaction has up to eight. The generator with the slowest reads also had the
@@ -66,6 +66,26 @@ The faults showed four more defects, which ended the run before its checks:
 
 With one replica node per party, this topology has a third of the submitters, so each may submit every 7 ms instead of every 20. And only one party's
 commits wait for siblings. Both add directly to the p99, so the last run needs all 165 nodes.
+
+### 165 nodes
+
+The full topology ran on 166 VMs (b23fcd2); `docs/performance.md` has the tables. Throughput, fan-out, lag and durability held, and the p99 did not:
+102 ms at 10,000 tx/s, and 171 ms in the best complete run at 50,000. The smaller topology had indeed hidden about 20 ms.
+
+The raw round trip explains only 7 or 8 ms of the tail. The rest is a sum with no single cause. For the parties at 40 ms and 50,000 tx/s, the means beyond the round trip are
+an estimated 9 ms of waiting for the submission budget, 31 in the log and the relay, 8 in replay and 8 for the siblings. We did not split the 31 ms further. They contain a batch gap of 7 ms, two or three
+tunnel hops inside the log, one inside the party, and syncs of 2.5 ms; with 42 replica nodes and no relay hop they were 16.
+
+Doubling the submission budget lowered the median by 5 ms at 25,000 tx/s, for 7 µs more CPU per transaction at each party node. That is one pair of runs and does not reach the target, so the default stays.
+
+A VM's steal time predicted its tail well. A CPU-bound screening test did not expose it; one that sleeps every millisecond mostly did, but missed the worst VM of this run.
+
+What to try next, in this order:
+
+1. **Leave a slow relay.** A relay that is 300 ms late still counts as healthy, so one bad VM put its whole party seconds behind, although its siblings were almost idle.
+2. **Share the submission budget by traffic.** The busiest party's nodes wait the same 20 ms as those with a thirteenth of their load.
+3. **Carry the rate over between load windows.** The leader closed 137 batches a second instead of 200, because it underestimates the rate early in each window.
+4. **Find out why opening the stores took 7 s** after a power loss with a few million rows written. A node killed on one VM was ready within 2 s.
 
 ## Flooding
 

@@ -49,5 +49,5 @@ One party on a 32-core VM, `trade`, three alternating runs of 3 s. The two rules
 So the nodes spend CPU that they have to spare, and no more at the peak.
 
 With 40 parties at 50,000 tx/s, 5 ms batches cost a verifier no more than 10 ms batches (30-31 against 32 µs per transaction), and
-the median commit took 65 instead of 72 ms, in runs that also differed in their [streams](log-fan-out.md). So the gap by activity ends once 250 transactions have
-arrived (950df55). At low rates it stays at 10 ms, where the latency budget has room and a batch's fixed cost dominates.
+the median commit took 65 instead of 72 ms, in runs that also differed in their [streams](log-fan-out.md). So the gap by activity shrinks toward the time in which 250 transactions
+arrive (950df55). At low rates it stays at 10 ms, where the latency budget has room and a batch's fixed cost dominates.
