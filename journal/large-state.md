@@ -12,6 +12,11 @@ needs about 1 GiB whatever its size, so no limit can be below the 0.25 GB of a m
 The first start on 100 million rows showed the largest problem, the [rebuilding of key filters](state-indexes.md#key-filters-at-scale). The same state
 showed that a [scrub pass](state-transfer.md#scrub) would take months.
 
+The final series ran the small sizes beside the large one, so that they would meet the same interference. That worked for 100 million rows. The small
+runs had nearly ended when 200 million began, which then came out cheaper than 100 million. The ratio also depends on the baseline: a run that is
+long enough to include compaction grows a million rows to seven. [capacity.md](../docs/capacity.md) therefore gives both baselines. Next time,
+alternate two sizes on an otherwise idle machine.
+
 ## Defaults
 
 The capacity model asked the operator for `cache_mib = 4096`. The default of 256 gave no filter above 130 million random keys. With 4,096, the heap
