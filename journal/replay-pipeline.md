@@ -87,6 +87,13 @@ A million rows with one secondary index, with seven nodes and the client on 8 co
 | 5d45290, another instance: sorted changes need no map, secondary indexes are written beside the log | 160,000; 218,000; 251,000 | 3.0-4.2 | 3.72-3.77 | 0.35-0.77 |
 | The same with 8,192 rows per job step instead of 2,048 (e072f55) | 257,000; 202,000; 226,000 | 3.0-3.7 | 2.86-2.88 | 0.39-0.78 |
 | b727110, a third instance, 2,048 rows per step | 189,000; 195,000 | 4.0 | 3.83; 3.77 | 0.48-0.84 |
+| Alternating on a fourth instance: a63245f | 138,000; 142,000; 136,000 | 5.6-5.9 | 4.30-4.39 | 0.49-0.80 |
+| b306206 | 147,000; 152,000; 155,000 | 4.6-5.0 | 2.87-2.97 | 0.45-0.81 |
+| Alternating on a fifth: a63245f | 89,000; 111,000; 122,000 | 6.8-9.2 | 4.44-4.77 | 0.85-1.63 |
+| b306206 | 185,000; 182,000; 181,000 | 4.1-4.2 | 2.89-2.97 | 0.61-1.08 |
+
+The lower import rates of b306206 were first blamed on `vinterdb dev`, which by then gave each node 4 threads and 256 MiB of cache. On the fifth instance,
+8 threads gave 182,000 to 188,000 rows/s and a 4 GiB cache 187,000 to 197,000, so neither explains them. 5d45290 was not run there.
 
 An import still orders and replays one chunk at a time. An index build is bound by the format, not by CPU time: a step lasts about 2 µs of ledger time per
 row, so that a dishonest node cannot outrun replay. Going below that needs a new format version.
