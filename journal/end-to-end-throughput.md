@@ -96,6 +96,9 @@ Closed loop with 3,000 connections, three rounds of 7 s. Every row but the first
 | Unpinned, `GOMAXPROCS=32` | 60,322; 66,073; 68,076 |
 | Unpinned, `GOMAXPROCS=8`, now what `dev` chooses (fa1f279) | 76,920; 81,452; 81,196 |
 
+A second try of profile-guided optimization, on an instance with 23% steal time, gave 41,970, 38,881 and 39,898 tx/s against 40,674, 40,186 and 37,864, and
+3% less CPU per transaction. It stays off.
+
 ## Long runs
 
 Short runs overstate the capacity: the state still fits the caches, and nothing compacts. All runs are pinned, at 50,000 tx/s.
@@ -108,6 +111,7 @@ Short runs overstate the capacity: the state still fits the caches, and nothing 
 | The same with `GOGC=100` | 80 | 4,096 | 0% | 76 and 90 ms |
 | 6b4a26e | 400 | 4,096 | 13% | 44,577 tx/s |
 | b23fcd2 | 520 | 4,096 | 0.1% | 49,992 tx/s, p99 240 ms |
+| 86affe5 | 150 | 4,096 | 6% | 45,670 tx/s |
 
 Steal time is relative to the CPU time used. Some of the worst seconds fell on multiples of 2^20 transactions, when all three nodes sorted a run of the
 transaction hash index at once. That sort is now 3.5 times as fast and half as long (5ce6249); its effect on the p99 was not measured alone.
