@@ -136,7 +136,11 @@ func (endpoint *Endpoint) Handle(service string, handler Handler) {
 
 // Serve accepts connections until ctx ends, closes listener, and waits for the handlers to return.
 func (endpoint *Endpoint) Serve(ctx context.Context, listener net.Listener) error {
-	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	// Accept fails, and a second Close returns, before the first Close has released the address. A restart
+	// binds that address at once, so the deferred call waits for the first.
+	closeListener := sync.OnceFunc(func() { listener.Close() })
+	defer closeListener()
+	defer context.AfterFunc(ctx, closeListener)()
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
 	pendingHandshakes := make(chan struct{}, maxPendingHandshakes)

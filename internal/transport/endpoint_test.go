@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -54,6 +55,31 @@ func startEchoServer(t *testing.T, membership *proof.Membership) (*transport.End
 	server := membership.LogNodes[0]
 	server.Address = listener.Addr().String()
 	return endpoint, server
+}
+
+// slowClosingListener acts as if the goroutine in Close were descheduled after Accept has begun to fail.
+type slowClosingListener struct {
+	net.Listener
+	isReleased atomic.Bool
+}
+
+func (listener *slowClosingListener) Close() error {
+	err := listener.Listener.Close()
+	if err == nil {
+		time.Sleep(100 * time.Millisecond)
+		listener.isReleased.Store(true)
+	}
+	return err
+}
+
+func TestServeReturnsOnlyAfterItsAddressIsReleased(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	slowListener := &slowClosingListener{Listener: listener}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.NoError(t, newEndpoint(t, newMembership(t, 1), "log1").Serve(ctx, slowListener))
+	require.True(t, slowListener.isReleased.Load())
 }
 
 func TestFramesOfAnySizeReachTheAuthenticatedPeer(t *testing.T) {
