@@ -48,7 +48,8 @@ target needs 15 cores for sysbench, which leaves 1.1 ms per attempt for all node
 | Point reads and writes | 7% |
 
 More connections make it worse: 384 give 1,550 tx/s with half of the cores idle. sysbench raises each abort as a Lua error, and `_Unwind_Find_FDE`
-then tops its profile. The abort rate falls from 3,100 to 1,300 per second, so the client appears to serialize them.
+then tops its profile. The abort rate falls from 3,100 to 1,300 per second, so the client may serialize them. That is not proven:
+`oltp_write_only` also halves from 384 to 768 connections, without aborts.
 
 ## Scheduling at the origin
 
@@ -78,3 +79,5 @@ single-node MariaDB at SERIALIZABLE, which has them and commits in under 1 ms, r
 
 One range of 100 rows used to end snapshot refresh, because rescanning it cost too much. Refresh now reads the few versions that the table has gained
 instead (052de7f), so later ranges start from a newer height.
+
+The result at 72e0ccb is 0.77 times Galera with 43% aborts, and 1.29 times with uniform keys.
