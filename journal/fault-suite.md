@@ -72,3 +72,62 @@ seems slow samples at every tick, its followers do the same, and it decides afte
 new leader within 2 s, and the one such round in a run of 120 faults took 1.5 s.
 
 That run also failed twice on true alarms: the stricter rule did not expect the suffix that a replica node adds to a relayed subject.
+
+## Heavy load
+
+The suite committed a few hundred transactions per second, and a missing receipt had appeared only at 25,000. Pipelined replay,
+the lock-free overlay, paced sync points and streams from followers then added paths that such a load hardly reaches.
+
+More list clients would mostly add aborts, and lists cannot express deletes or sums. So a second test keeps those clients and adds a table
+with a serial model. Every transaction on it has an idempotency key, so each outcome becomes known, and the checker can execute all
+statements in ledger order. This check trusts the receipts' positions; the lists beside it do not.
+
+Five more defects were planted, and each ran once against the default size of both tests.
+
+| Defect | Light, 15 faults | Heavy, 3 faults |
+|---|---|---|
+| A batch sees only the newest of its uncommitted predecessors | Found | Found |
+| A snapshot refresh ignores deletes in a range | Found | Found |
+| A bulk write's last segment gets no index entries | Missed | Found |
+| A scan skips the previous overlay while its sync point is incomplete | Missed | Found |
+| Delete, insert and delete of a stored key leave no tombstone | Missed | Found |
+
+The first version of the last defect was missed by the heavy test too, because it only wrote needless tombstones. In the first workload, 47 of 59 bulk writes
+aborted against single-row upserts, so the two now overlap in few keys and bulk upserts use autocommit.
+
+The clock rule had still been one flag for a whole run. It had a second gap: an active alarm suppresses later ones with the same subject, so
+the checker could not even have seen a false alarm after a true one. It now derives the real time from the alarm's clock reading, and
+acknowledges each alarm. The light run's 1,000 faults raised no clock alarm at all, so a new fault skews every verifier.
+
+### A restart that lost its port
+
+The long run failed in one of 20 networks: after installing a snapshot, a replica node exited with "address already in use". A separate goroutine closed the peer
+listener. `Accept` fails, and a second `Close` returns, before the first has closed the descriptor, so the restart could bind
+too early. The race predates the changes above; it needs that goroutine to be descheduled inside `Close`. Fixed in `8dfde85`, after which the same seed passed.
+
+Failover times depend on the VM. An hour earlier, with seed 3, an instance that ran the networks faster had at most 0.6 s after a killed leader, 1.3 s after a pause, 2.1 s
+after a partition and 3.0 s with slow links.
+
+### Race detector
+
+No run with race-detector builds of the nodes reported a data race. Those builds replay so slowly that not every run finished:
+
+| Run | Result |
+|---|---|
+| Light, 2 networks of 30 faults, 32-core VM | Passed |
+| Heavy, 3 networks of 18 faults, 32-core VM | The suite itself panicked after 35 faults, drawing two verifiers from one party. Fixed |
+| The same on a loaded 8-core VM | All three failed, after 41 faults in total: a restarted node was still catching up after 60 s. Ordinary builds passed that seed on 32 cores |
+| Light, 2 networks of 50 faults, loaded 8-core VM | One passed. The other reached the run's 400 s limit while reading its final state |
+| Heavy, 3 networks of 6 faults, another seed, loaded 8-core VM | Passed |
+
+The likely cause of the third is that replay is the bottleneck of those builds. Clients without think time then use all of it, and the log paces itself
+only to the faster half of the parties. The guarantees now state that limit.
+
+## Upgrade
+
+A network of commit `a63245f` ran `trade`, built an index, and lost all nodes to SIGKILL under load. Commit `b306206` opened its directories with
+the same digests at 4,805 heights and the same 61,355 rows at a past height, on all four replica nodes. The old backup could be verified and extended. Each
+release verified the old receipt and both releases' proofs, and replayed the whole ledger to the same digests. A network with nodes of both passed the benchmark's checks.
+
+Of 6,193 statements on boundary values of 25 column types, two differed. `MIN` and `MAX` by group now print a `TIME(1)` with its fraction and the year 0 as
+`0000`. A one-off script did all this, because a test would have to build the old commit.
