@@ -46,13 +46,13 @@ type batchPacer struct {
 	window          replayWindow
 }
 
-// loadMeter measures the traffic in the loadWindow that ends at windowEnd.
+// loadMeter measures the traffic in consecutive windows. The first batch after loadWindow ends one.
 type loadMeter struct {
-	windowEnd        time.Duration
+	windowStart      time.Duration
 	submitters       map[proof.NodeID]struct{}
 	transactionCount int
-	// previousGap is the result of the window before.
-	previousGap time.Duration
+	// previousRate, in transactions per second, and previousSubmitterCount describe the window before.
+	previousRate, previousSubmitterCount int
 }
 
 // Submit queues a decoded submission for ordering. client gets a reply only if the submission will
@@ -201,10 +201,10 @@ func (node *Node) buildBatch(submissions []proof.Submission, change *proof.Confi
 
 // addBatch records batch, and returns the gap that the recent traffic requires after it.
 func (meter *loadMeter) addBatch(now time.Duration, batch *proof.Batch) time.Duration {
-	if now >= meter.windowEnd {
-		next := loadMeter{windowEnd: now + loadWindow, submitters: map[proof.NodeID]struct{}{}}
-		if now < meter.windowEnd+loadWindow {
-			next.previousGap = meter.computeGap()
+	if elapsed := now - meter.windowStart; elapsed >= loadWindow || meter.submitters == nil {
+		next := loadMeter{windowStart: now, submitters: map[proof.NodeID]struct{}{}}
+		if elapsed < 2*loadWindow {
+			next.previousRate, next.previousSubmitterCount = meter.computeRate(max(elapsed, loadWindow)), len(meter.submitters)
 		}
 		*meter = next
 	}
@@ -212,15 +212,21 @@ func (meter *loadMeter) addBatch(now time.Duration, batch *proof.Batch) time.Dur
 		meter.submitters[batch.Submissions[index].Node] = struct{}{}
 	}
 	meter.transactionCount += len(batch.TransactionHashes)
-	return max(meter.computeGap(), meter.previousGap)
+	return meter.computeGap()
+}
+
+func (meter *loadMeter) computeRate(windowDuration time.Duration) int {
+	return int(time.Duration(meter.transactionCount) * time.Second / windowDuration)
 }
 
 // computeGap rounds down to milliseconds, because the timers of an idle Go process round up.
 func (meter *loadMeter) computeGap() time.Duration {
-	rate := time.Duration(meter.transactionCount) * (time.Second / loadWindow)
+	// The current window is incomplete, so it gives only lower bounds. They matter when the load rises.
+	rate := time.Duration(max(meter.previousRate, meter.computeRate(loadWindow)))
+	submitterCount := max(meter.previousSubmitterCount, len(meter.submitters))
 	return max(
 		min(pipelineGap, pipelineGap*rate/fullGapRate),
-		min(maxBatchGap, batchGapPerSubmitter*time.Duration(len(meter.submitters)), fullBatchTransactions*time.Second/max(1, rate)),
+		min(maxBatchGap, batchGapPerSubmitter*time.Duration(submitterCount), fullBatchTransactions*time.Second/max(1, rate)),
 	).Truncate(time.Millisecond)
 }
 

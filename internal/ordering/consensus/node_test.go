@@ -137,11 +137,11 @@ func TestBatchGapFollowsTheTransactionRate(t *testing.T) {
 		for id := range proof.NodeID(step.submitterCount) {
 			batch.Submissions = append(batch.Submissions, proof.Submission{Node: id})
 		}
-		var actual time.Duration
-		for end := now + 2*loadWindow; now < end; now += time.Millisecond {
-			actual = meter.addBatch(now, batch)
+		for start := now; now < start+3*loadWindow; now += time.Millisecond {
+			if actual := meter.addBatch(now, batch); now >= start+loadWindow {
+				require.Equal(t, step.expected, actual, "%+v after %v", step, now-start)
+			}
 		}
-		require.Equal(t, step.expected, actual, "%+v", step)
 	}
 }
 
