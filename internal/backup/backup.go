@@ -8,7 +8,6 @@ package backup
 import (
 	"bufio"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -26,31 +25,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/statesync"
 	"github.com/vinterhall/vinterdb/proof"
 )
-
-const manifestType proof.DocumentType = "backup"
-
-const (
-	manifestFileName = "backup.json"
-	// historyDirectoryName holds a state without secondary indexes, which a restore derives anyway. The name
-	// keeps a node from opening it.
-	historyDirectoryName = "history"
-)
-
-// findStateName returns the subdirectory with a backup's state. The first release stored a complete one.
-func findStateName(directory string) string {
-	if info, err := os.Stat(filepath.Join(directory, follower.StateDirectoryName)); err == nil && info.IsDir() {
-		return follower.StateDirectoryName
-	}
-	return historyDirectoryName
-}
-
-// Manifest authenticates a backup. The ledger reaches Checkpoint, and the state reaches Statement, which
-// is nil before the first quorum. A restored node replays the heights between them.
-type Manifest struct {
-	proof.Envelope
-	Checkpoint proof.CheckpointProof `json:"checkpoint"`
-	Statement  *proof.StatementProof `json:"statement,omitempty"`
-}
 
 // Summary describes a verified copy.
 type Summary struct {
@@ -79,23 +53,16 @@ func (copier Copier) CreateBackup(ctx context.Context, client *apiclient.Client,
 		return Summary{}, err
 	}
 	defer lock.Close()
-	stateName := findStateName(directory)
-	if stateName == historyDirectoryName {
-		// This file makes the first release fail, which would otherwise add an empty state to the backup.
-		notice := []byte("The state of this backup is in the directory history, which the first release cannot use.\n")
-		if err := durable.WriteFile(vfs.Default, filepath.Join(directory, follower.StateDirectoryName), notice); err != nil {
-			return Summary{}, err
-		}
+	previous, err := readManifest(directory)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return Summary{}, err
 	}
+	stateName := previous.findStateName(directory)
 	summary, err := copier.copyStores(ctx, manifest, openRemoteStreams(client), directory, stateName)
 	if err != nil {
 		return Summary{}, err
 	}
-	content, err := json.MarshalIndent(manifest, "", "  ")
-	if err != nil {
-		return Summary{}, err
-	}
-	return summary, durable.WriteFile(vfs.Default, filepath.Join(directory, manifestFileName), content)
+	return summary, writeManifest(directory, stateName, manifest)
 }
 
 // VerifyBackup restores the backup into a temporary directory, which it then deletes.
@@ -115,13 +82,9 @@ func (copier Copier) RestoreBackup(ctx context.Context, directory, dataDirectory
 	if role == proof.RoleLog {
 		return Summary{}, errors.New("a log node is not restored from a backup: with an empty data_dir it copies the ledger from the other log nodes")
 	}
-	content, err := os.ReadFile(filepath.Join(directory, manifestFileName))
+	manifest, err := readManifest(directory)
 	if err != nil {
 		return Summary{}, err
-	}
-	var manifest Manifest
-	if err := proof.UnmarshalStrict(content, &manifest); err != nil {
-		return Summary{}, fmt.Errorf("%s: %w", manifestFileName, err)
 	}
 	if role == proof.RoleVerifier {
 		manifest.Statement = nil
@@ -143,7 +106,7 @@ func (copier Copier) RestoreBackup(ctx context.Context, directory, dataDirectory
 	if err := os.RemoveAll(stagingDirectory); err != nil {
 		return Summary{}, err
 	}
-	source, err := copier.openStores(directory, findStateName(directory))
+	source, err := copier.openStores(directory, manifest.findStateName(directory))
 	if err != nil {
 		return Summary{}, err
 	}
@@ -179,22 +142,8 @@ func (source stores) close() error {
 	return errors.Join(source.state.Close(), source.ledger.Sync(), source.ledger.Close())
 }
 
-func (copier Copier) verifyManifest(manifest Manifest) error {
-	trust, err := proof.NewTrust(copier.Genesis)
-	if err == nil {
-		err = trust.VerifyEnvelope(manifest.Envelope, manifestType)
-	}
-	if err == nil {
-		_, err = trust.VerifyCheckpoint(&manifest.Checkpoint)
-	}
-	if err == nil && manifest.Statement != nil {
-		_, err = trust.VerifyStatement(manifest.Statement)
-	}
-	return err
-}
-
 func (copier Copier) copyStores(ctx context.Context, manifest Manifest, openStream openStreamFunc, directory, stateName string) (summary Summary, err error) {
-	if err := copier.verifyManifest(manifest); err != nil {
+	if err := verifyManifest(copier.Genesis, manifest); err != nil {
 		return Summary{}, err
 	}
 	destination, err := copier.openStores(directory, stateName)

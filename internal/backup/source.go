@@ -88,7 +88,10 @@ func Mount(runtime *node.Runtime, ledgerStore *ledger.Store, stateStore *state.S
 			return
 		}
 		checkpoint, history := ledgerStore.Checkpoint(), ledgerStore.Membership()
-		manifest := Manifest{Envelope: proof.NewEnvelope(manifestType, history.Latest().NetworkID), Checkpoint: history.ProveCheckpoint(*checkpoint)}
+		manifest := Manifest{
+			Envelope:   proof.Envelope{Type: manifestType, Version: initialVersion, NetworkID: history.Latest().NetworkID},
+			Checkpoint: history.ProveCheckpoint(*checkpoint),
+		}
 		if statement != nil && statement.LastHeight <= checkpoint.Height {
 			manifest.Statement = new(history.ProveStatement(*statement))
 		}

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -22,9 +21,7 @@ import (
 
 func runSuccessfully(t *testing.T, arguments ...string) string {
 	t.Helper()
-	result := clustertest.RunCommand(t, "vinterdb", arguments...)
-	require.Zero(t, result.ExitCode, result.Stderr)
-	return strings.TrimSpace(result.Stdout)
+	return clustertest.RunSuccessfully(t, "vinterdb", arguments...)
 }
 
 func TestBackupRestoresANodeAndDetectsEdits(t *testing.T) {
@@ -55,12 +52,16 @@ func TestBackupRestoresANodeAndDetectsEdits(t *testing.T) {
 		require.Equal(t, 1, result.ExitCode, "%s: %s", store, result.Stderr)
 	}
 
-	firstReleaseLayout := t.TempDir()
-	require.NoError(t, os.CopyFS(firstReleaseLayout, os.DirFS(directory)))
-	require.Error(t, os.MkdirAll(filepath.Join(directory, "state", "logs"), 0o700), "the first release must be unable to add a state")
-	require.NoError(t, os.Remove(filepath.Join(firstReleaseLayout, "state")))
-	require.NoError(t, os.Rename(filepath.Join(firstReleaseLayout, "history"), filepath.Join(firstReleaseLayout, "state")))
-	runSuccessfully(t, "backup", "verify", genesisFlag, firstReleaseLayout)
+	manifest, err := os.ReadFile(filepath.Join(directory, "backup.json"))
+	require.NoError(t, err)
+	require.NoFileExists(t, filepath.Join(directory, "state"))
+	newerBackup := t.TempDir()
+	manifest = bytes.Replace(manifest, []byte(`"version": 2`), []byte(`"version": 3, "new_member": 1`), 1)
+	require.NoError(t, os.WriteFile(filepath.Join(newerBackup, "backup.json"), manifest, 0o600))
+	for _, argument := range []string{"verify", "--data-dir=" + networkDirectory} {
+		require.Contains(t, clustertest.RunCommand(t, "vinterdb", "backup", argument, genesisFlag, newerBackup).Stderr, "the backup has version=3")
+		require.NoDirExists(t, filepath.Join(newerBackup, "ledger"))
+	}
 
 	restoreArguments := []string{"restore", "--config", restored.Command[len(restored.Command)-1], directory}
 	require.Contains(t, clustertest.RunCommand(t, "vinterdb", restoreArguments...).Stderr, "another process")

@@ -114,3 +114,11 @@ func RunCommand(t testing.TB, binaryName string, arguments ...string) CommandRes
 	}
 	return CommandResult{stdout.String(), stderr.String(), command.ProcessState.ExitCode()}
 }
+
+// RunSuccessfully is RunCommand for a command that must exit with 0. It returns the trimmed standard output.
+func RunSuccessfully(t testing.TB, binaryName string, arguments ...string) string {
+	t.Helper()
+	result := RunCommand(t, binaryName, arguments...)
+	require.Zero(t, result.ExitCode, result.Stderr)
+	return strings.TrimSpace(result.Stdout)
+}
