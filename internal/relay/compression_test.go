@@ -13,22 +13,22 @@ import (
 	"github.com/vinterhall/vinterdb/proof/prooftest"
 )
 
-func TestOnlyASubscriberThatAcceptsCompressionGetsIt(t *testing.T) {
+func TestOnlyTheLogCompressesBatches(t *testing.T) {
 	network := newTestNetwork(t)
-	source, subscriber := network.startServer("log1"), network.startServer("party1-replica1")
+	log, sibling, subscriber := network.startServer("log1"), network.startServer("party1-replica1"), network.startServer("party1-replica2")
 	var batches []*proof.Batch
 	for index := range 3 * compressedBatchCount {
-		batches = append(batches, ledgertest.CommitBatch(t, source.store, nil, bytes.Repeat([]byte{byte(index)}, minCompressedBatchBytes)))
+		batches = append(batches, ledgertest.CommitBatch(t, log.store, nil, bytes.Repeat([]byte{byte(index)}, minCompressedBatchBytes)))
 	}
-	emptyRoot, err := source.store.RootAt(0)
+	require.NoError(t, sibling.store.AppendCommitted(batches, log.store.Checkpoint()))
+	emptyRoot, err := log.store.RootAt(0)
 	require.NoError(t, err)
 	// The second compressed stream starts below the cached batches.
-	for _, expectedKind := range []byte{frameCompressedBatch, frameBatch, frameCompressedBatch} {
+	for _, source := range []*testNode{log, sibling, log} {
+		expectedKind := map[*testNode]byte{log: frameCompressedBatch, sibling: frameBatch}[source]
 		conn, err := subscriber.endpoint.Dial(t.Context(), source.self, ServiceName)
 		require.NoError(t, err)
-		if expectedKind == frameCompressedBatch {
-			require.NoError(t, conn.Send(frameUnsubscribe, []byte(acceptsCompression)))
-		}
+		require.NoError(t, conn.Send(frameUnsubscribe, []byte("zstd")), "the first frame of an earlier release")
 		require.NoError(t, conn.Send(frameSubscribe, logPrefix{root: emptyRoot}.encode()))
 		for _, expected := range batches {
 			kind, payload, err := conn.Receive(time.Minute)

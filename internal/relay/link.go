@@ -98,11 +98,6 @@ func (link *link) runConnection(ctx context.Context, conn *transport.Conn) error
 
 func (link *link) sendSubscriptions(ctx context.Context, conn *transport.Conn) error {
 	store := link.subscriber.config.Store
-	if link.peer.Role == proof.RoleLog {
-		if err := conn.Send(frameUnsubscribe, []byte(acceptsCompression)); err != nil {
-			return err
-		}
-	}
 	for isSubscribed := false; ; {
 		changed := link.selectionChanges.Changed()
 		var err error

@@ -21,12 +21,9 @@ const ServiceName = "relay/1"
 const (
 	framePoll      byte = 1 // the logPrefix at its checkpoint
 	frameSubscribe byte = 2 // the logPrefix after which the stream starts
-	// frameUnsubscribe ends the stream, if there is one. With the payload acceptsCompression, it also permits
-	// frameCompressedBatch in later streams. Servers of the first release ignore this frame's payload and no other.
+	// frameUnsubscribe ends the stream, if there is one. Its payload is ignored, because an earlier release sends one.
 	frameUnsubscribe byte = 3
 )
-
-const acceptsCompression = "zstd"
 
 // Frames from the server.
 const (
@@ -38,7 +35,8 @@ const (
 	// frameBranch holds the height of a polled prefix that the server's log does not have, and the
 	// server's proof.Branch at that height as JSON.
 	frameBranch byte = 7
-	// frameCompressedBatch holds the payload of a frameBatch as one Zstandard frame.
+	// frameCompressedBatch holds the payload of a frameBatch as one Zstandard frame. It requires
+	// transport.RevisionCompression.
 	frameCompressedBatch byte = 8
 )
 

@@ -24,6 +24,8 @@ type ServerConfig struct {
 	Endpoint *transport.Endpoint
 	Store    *ledger.Store
 	Logger   *slog.Logger
+	// CompressesBatches spends CPU to save bandwidth, which pays between the log and a party but not within a party.
+	CompressesBatches bool
 }
 
 // Server streams the checkpointed part of a ledger. Each subscriber reads from the store at its own
@@ -33,18 +35,15 @@ type Server struct {
 	logger           *slog.Logger
 	heartbeat        atomic.Pointer[Confirmation]
 	heartbeatChanges notify.Signal
-	compressor       batchCompressor
-}
-
-// streamRequest asks for the batches after a logPrefix.
-type streamRequest struct {
-	logPrefix
-	acceptsCompression bool
+	compressor       *batchCompressor // nil without ServerConfig.CompressesBatches
 }
 
 // NewServer returns a server that handles the relay service of config.Endpoint.
 func NewServer(config ServerConfig) *Server {
 	server := &Server{store: config.Store, logger: config.Logger}
+	if config.CompressesBatches {
+		server.compressor = new(batchCompressor)
+	}
 	if config.Endpoint != nil {
 		config.Endpoint.Handle(ServiceName, server.ServeConnection)
 		config.Endpoint.Handle(fetchServiceName, server.serveFetches)
@@ -83,15 +82,14 @@ func (server *Server) ServeConnection(ctx context.Context, conn *transport.Conn)
 	group, ctx := errgroup.WithContext(ctx)
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	polls := make(chan logPrefix, 1)
-	subscriptions := make(chan *streamRequest, 1)
+	subscriptions := make(chan *logPrefix, 1)
 	group.Go(func() error { return server.answerPolls(ctx, conn, polls) })
 	group.Go(func() error { return server.streamBatches(ctx, conn, subscriptions) })
 	group.Go(func() error { return receiveRequests(ctx, conn, polls, subscriptions) })
 	return group.Wait()
 }
 
-func receiveRequests(ctx context.Context, conn *transport.Conn, polls chan<- logPrefix, subscriptions chan<- *streamRequest) error {
-	var mayCompress bool
+func receiveRequests(ctx context.Context, conn *transport.Conn, polls chan<- logPrefix, subscriptions chan<- *logPrefix) error {
 	for {
 		kind, payload, err := conn.Receive(receiveTimeout)
 		if err != nil {
@@ -100,10 +98,9 @@ func receiveRequests(ctx context.Context, conn *transport.Conn, polls chan<- log
 		prefix, err := decodeLogPrefix(payload)
 		switch {
 		case kind == frameUnsubscribe:
-			mayCompress = mayCompress || string(payload) == acceptsCompression
 			err = sendToChannel(ctx, subscriptions, nil)
 		case kind == frameSubscribe && err == nil:
-			err = sendToChannel(ctx, subscriptions, &streamRequest{prefix, mayCompress})
+			err = sendToChannel(ctx, subscriptions, &prefix)
 		case kind == framePoll && err == nil:
 			err = sendToChannel(ctx, polls, prefix)
 		case err == nil:
@@ -176,8 +173,8 @@ func (server *Server) sendBranchIfDifferent(conn *transport.Conn, prefix logPref
 	return conn.Send(frameBranch, canon.AppendUvarint(nil, prefix.height), encoded)
 }
 
-func (server *Server) streamBatches(ctx context.Context, conn *transport.Conn, subscriptions <-chan *streamRequest) error {
-	var subscription *streamRequest
+func (server *Server) streamBatches(ctx context.Context, conn *transport.Conn, subscriptions <-chan *logPrefix) error {
+	var subscription *logPrefix
 	var sentHeight proof.Height
 	var hasSentGroup bool
 	var checkpoint *proof.Checkpoint
@@ -203,7 +200,7 @@ func (server *Server) streamBatches(ctx context.Context, conn *transport.Conn, s
 					}
 				}
 				var err error
-				if sentHeight, err = server.sendGroup(conn, sentHeight, checkpoint, subscription.acceptsCompression); err != nil {
+				if sentHeight, err = server.sendGroup(conn, sentHeight, checkpoint); err != nil {
 					return err
 				}
 				hasSentGroup = true
@@ -223,7 +220,7 @@ func (server *Server) streamBatches(ctx context.Context, conn *transport.Conn, s
 }
 
 // sendGroup sends a group that starts after height, and returns the height of its last batch.
-func (server *Server) sendGroup(conn *transport.Conn, height proof.Height, checkpoint *proof.Checkpoint, mayCompress bool) (proof.Height, error) {
+func (server *Server) sendGroup(conn *transport.Conn, height proof.Height, checkpoint *proof.Checkpoint) (proof.Height, error) {
 	lastHeight := min(checkpoint.Height, height+maxGroupBatches)
 	for byteCount := 0; height < lastHeight && byteCount < sentGroupBytes; height++ {
 		encoded, err := server.store.ReadEncodedBatch(height + 1)
@@ -231,7 +228,7 @@ func (server *Server) sendGroup(conn *transport.Conn, height proof.Height, check
 			return 0, err
 		}
 		kind, payload := frameBatch, encoded
-		if mayCompress {
+		if server.compressor != nil && conn.Revision() >= transport.RevisionCompression {
 			kind, payload = server.compressor.encodeFrame(height+1, encoded)
 		}
 		if err := conn.Buffer(kind, payload); err != nil {

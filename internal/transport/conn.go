@@ -32,9 +32,10 @@ const (
 //
 // Send, Buffer, Flush and Close are safe for concurrent use. Receive needs a single caller.
 type Conn struct {
-	socket net.Conn
-	peer   proof.Node
-	reader *bufio.Reader
+	socket   net.Conn
+	peer     proof.Node
+	revision Revision
+	reader   *bufio.Reader
 
 	writeMutex sync.Mutex
 	writer     *bufio.Writer // guarded by writeMutex
@@ -45,7 +46,8 @@ type Conn struct {
 
 func newConn(session *tls.Conn) *Conn {
 	return &Conn{
-		socket: session.NetConn(),
+		socket:   session.NetConn(),
+		revision: getNegotiatedRevision(session.ConnectionState()),
 		// crypto/tls buffers whole records, so the reader only has to hold a frame header.
 		reader: bufio.NewReaderSize(session, 64),
 		writer: bufio.NewWriterSize(session, bufferSize),
