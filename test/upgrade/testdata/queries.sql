@@ -1,0 +1,12 @@
+SELECT LEDGER_DIGEST(@height);
+SHOW TABLES;
+SELECT name, HEX(code), price, weight, listed_on, updated_at, description FROM products ORDER BY name;
+SELECT name FROM products WHERE code = UNHEX(MD5('rye'));
+SELECT * FROM offers ORDER BY id;
+SELECT id FROM offers WHERE product = 'oats' AND quantity > 3 ORDER BY id;
+SELECT id FROM offers WHERE quantity BETWEEN 60 AND 100 ORDER BY id;
+SELECT ledger_height, ledger_position, ledger_time, price FROM LEDGER_HISTORY('products', 'oats');
+SELECT ledger_height, ledger_position, id, quantity FROM LEDGER_CHANGES('offers', 1);
+SELECT MIN(ledger_height) INTO @past_height FROM LEDGER_HISTORY('offers', 13);
+SELECT * FROM offers AS OF @past_height ORDER BY id;
+SELECT * FROM drafts AS OF @past_height ORDER BY id;
