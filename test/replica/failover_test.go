@@ -19,7 +19,7 @@ import (
 
 func isReady(status node.Status) bool { return status.Ready }
 
-func queryText(t *testing.T, db *sql.DB, query string, arguments ...any) (text string) {
+func queryText(t testing.TB, db *sql.DB, query string, arguments ...any) (text string) {
 	t.Helper()
 	require.NoError(t, db.QueryRow(query, arguments...).Scan(&text))
 	return text
@@ -114,20 +114,21 @@ func TestSiblingResolvesOutcomesWhileTheOriginIsDown(t *testing.T) {
 	require.Equal(t, "1,3,4", queryText(t, origin, "SELECT GROUP_CONCAT(id ORDER BY id) FROM items"))
 }
 
-func TestReplicaWithEmptyDiskStartsFromASnapshot(t *testing.T) {
+func TestEmptyDiskStartsFromASnapshotAndARecentDiskReplays(t *testing.T) {
 	const batchCount = 1100
 	network := startOneParty(t)
 	db, emptied := network.OpenDB(replicaNames[0]), network.GetNode(replicaNames[1])
+	executeStatements(t, db, "CREATE TABLE items (id INT PRIMARY KEY AUTO_INCREMENT)")
 	network.StopNodes(replicaNames[1:]...)
 	require.NoError(t, os.RemoveAll(emptied.DataDirectory))
-	executeStatements(t, db, "CREATE TABLE items (id INT PRIMARY KEY AUTO_INCREMENT)")
 	for range batchCount {
 		executeStatements(t, db, "INSERT INTO items VALUES ()")
 	}
-	network.StartNodes(emptied.Name)
-	network.WaitForStatus(emptied.Name, isReady)
-	require.Equal(t, fmt.Sprint(batchCount, batchCount), queryText(t, network.OpenDB(emptied.Name), "SELECT CONCAT(COUNT(*), ' ', MAX(id)) FROM items"))
-	logText, err := os.ReadFile(emptied.DataDirectory + ".log")
-	require.NoError(t, err)
-	require.Contains(t, string(logText), "installed a verified snapshot")
+	network.StartNodes(replicaNames[1:]...)
+	for _, name := range replicaNames[1:] {
+		require.Equal(t, fmt.Sprint(batchCount, batchCount), queryText(t, network.OpenDB(name), "SELECT CONCAT(COUNT(*), ' ', MAX(id)) FROM items"))
+		logText, err := os.ReadFile(network.GetNode(name).LogFile)
+		require.NoError(t, err)
+		require.Equal(t, name == emptied.Name, strings.Contains(string(logText), "installed a verified snapshot"), "node=%s", name)
+	}
 }

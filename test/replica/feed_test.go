@@ -22,7 +22,7 @@ func startOneParty(t *testing.T) *clustertest.Cluster {
 	return clustertest.Start(t, cluster.Options{Topology: cluster.Topology{PartyCount: 1, ReplicaCount: 3, LogNodeCount: 1}, UseProxies: true})
 }
 
-func executeStatements(t *testing.T, db *sql.DB, statements ...string) {
+func executeStatements(t testing.TB, db *sql.DB, statements ...string) {
 	t.Helper()
 	for _, statement := range statements {
 		_, err := db.Exec(statement)

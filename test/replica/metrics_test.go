@@ -1,0 +1,45 @@
+package replica_test
+
+import (
+	"regexp"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/cluster"
+	"github.com/vinterhall/vinterdb/internal/replica/sibling"
+)
+
+// readStageDurations returns the total time that member has recorded for each stage of its commits.
+func readStageDurations(t *testing.T, member cluster.Node) map[string]time.Duration {
+	metrics, err := member.Get(t.Context(), "/metrics")
+	require.NoError(t, err)
+	durations := map[string]time.Duration{}
+	for _, match := range regexp.MustCompile(`vinterdb_commit_stage_seconds_sum\{.*stage="(\w+)".*\} (\S+)`).FindAllStringSubmatch(string(metrics), -1) {
+		seconds, err := strconv.ParseFloat(match[2], 64)
+		require.NoError(t, err)
+		durations[match[1]] = time.Duration(seconds * float64(time.Second))
+	}
+	require.Len(t, durations, 4)
+	return durations
+}
+
+func TestCommitStageMetricAttributesDelaysToTheirStages(t *testing.T) {
+	const roundTrip = 100 * time.Millisecond
+	network := startOneParty(t)
+	db, origin := network.OpenDB(replicaNames[0]), network.GetNode(replicaNames[0])
+	executeStatements(t, db, "CREATE TABLE items (id INT PRIMARY KEY)")
+	before := readStageDurations(t, origin)
+
+	network.Network.SetRoundTrip(replicaNames, []string{"log1"}, roundTrip)
+	require.NoError(t, network.SignalNodes(syscall.SIGSTOP, replicaNames[2]))
+	executeStatements(t, db, "INSERT INTO items VALUES (1)")
+
+	after := readStageDurations(t, origin)
+	for stage, expectedMinimum := range map[string]time.Duration{"queue": 0, "order": roundTrip / 2, "replay": 0, "siblings": sibling.Window / 2} {
+		require.Greater(t, after[stage]-before[stage], expectedMinimum, "stage=%s", stage)
+	}
+}
