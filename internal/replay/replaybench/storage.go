@@ -14,6 +14,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/audit"
 	"github.com/vinterhall/vinterdb/internal/audit/auditor"
+	"github.com/vinterhall/vinterdb/internal/notify"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -80,9 +81,10 @@ func (run *benchmark) measureStorage(ctx context.Context) (result storageReport,
 		return latency{durations[sampleCount/2], durations[sampleCount*99/100], durations[sampleCount-1]}
 	}
 	result.PointRead = measureReads(run.readRow)
-	if run.statement.Load() == nil {
+	if err != nil || run.keyIndex == nil {
 		return result, err
 	}
+	err = run.waitForStatement(ctx, snapshot.Height()) // An earlier statement may lack the last loaded rows.
 	prover := audit.NewProver(audit.Source{
 		Ledger: run.ledger, State: run.store, KeyIndex: run.keyIndex,
 		GetStatement: func() (proof.QuorumStatement, bool) { return *run.statement.Load(), true },
@@ -95,6 +97,13 @@ func (run *benchmark) measureStorage(ctx context.Context) (result storageReport,
 		return run.proveKey(ctx, prover, "trade.shipment_events", fmt.Sprintf("0x%016x%016x", random.Uint64(), random.Uint64()), 0)
 	})
 	return result, err
+}
+
+func (run *benchmark) waitForStatement(ctx context.Context, height proof.Height) (err error) {
+	for err == nil && (run.statement.Load() == nil || run.statement.Load().LastHeight < height) {
+		err = notify.Sleep(ctx, 10*time.Millisecond)
+	}
+	return err
 }
 
 func (run *benchmark) readRow(schema *table.Schema, key int64) error {
