@@ -33,6 +33,11 @@ type activeTree struct {
 	tree  *overlay.Tree
 }
 
+// prefetchHint starts loading the slot that putPrimaryEntry will change.
+func (writer *entryWriter) prefetchHint(write *queuedWrite) {
+	writer.getTree(spaceLive, table.PrimaryIndex).GetHints().Prefetch(write.keyHash)
+}
+
 // putPrimaryEntry makes a write's version the newest of its key.
 func (writer *entryWriter) putPrimaryEntry(write *queuedWrite) {
 	version, index := &write.version, uint64(write.version.Index)
@@ -41,6 +46,7 @@ func (writer *entryWriter) putPrimaryEntry(write *queuedWrite) {
 		writer.putEntry(spaceAnchor, 0, writer.newEntry, overlay.Entry{Version: index})
 	}
 	writer.putEntry(spaceLive, table.PrimaryIndex, version.Key, overlay.Entry{Version: index, IsDead: version.IsTombstone, IsNew: write.oldRow == nil})
+	writer.addedBytes += writer.getTree(spaceLive, table.PrimaryIndex).GetHints().Put(write.keyHash, index)
 }
 
 func (writer *entryWriter) putSecondaryEntries(writes []queuedWrite) error {
@@ -89,7 +95,7 @@ func (writer *entryWriter) getTree(kind spaceKind, index table.IndexID) *overlay
 			return known.tree
 		}
 	}
-	tree := writer.table.store.view.Load().active.getOrCreateTree(newSpace(kind, writer.table.id, index))
+	tree := writer.table.store.view.Load().active.trees.GetOrAdd(newSpace(kind, writer.table.id, index), nil)
 	writer.trees = append(writer.trees, activeTree{kind, index, tree})
 	return tree
 }

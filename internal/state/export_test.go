@@ -32,3 +32,8 @@ func (store *Store) SetStoredManifests(version uint64, id table.ID, extent recor
 		writer.Set(space, canon.AppendUint64(nil, id), (&tableManifest{extent: extent}).encode())
 	})
 }
+
+// HashKey returns the hash under which the generations hold a key of a table that has versions.
+func (store *Store) HashKey(id table.ID, key []byte) uint32 {
+	return store.Snapshot().getCounts(id).table.hashKey(key)
+}

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/vinterhall/vinterdb/internal/state/appendfile"
 	"github.com/vinterhall/vinterdb/internal/state/lsm"
@@ -61,31 +60,18 @@ func decodeIndexValue(value []byte) (versionIndex uint64, err error) {
 type generation struct {
 	// baseHeight is the height after which the changes begin.
 	baseHeight proof.Height
-	trees      sync.Map // Maps an lsm.Space to its *overlay.Tree.
+	trees      lsm.SpaceMap[overlay.Tree]
 }
 
 func newGeneration(baseHeight proof.Height) *generation { return &generation{baseHeight: baseHeight} }
 
-func (changes *generation) getTree(space lsm.Space) *overlay.Tree {
-	value, _ := changes.trees.Load(space)
-	tree, _ := value.(*overlay.Tree)
-	return tree
-}
-
-func (changes *generation) getOrCreateTree(space lsm.Space) *overlay.Tree {
-	tree := changes.getTree(space)
-	if tree == nil {
-		tree = new(overlay.Tree) // Each space has one writer.
-		changes.trees.Store(space, tree)
-	}
-	return tree
-}
+func (changes *generation) getTree(space lsm.Space) *overlay.Tree { return changes.trees.Get(space) }
 
 // writeChanges writes a generation that no longer changes, in key order.
 func (changes *generation) writeChanges(writer *lsm.Writer) {
 	var spaces []lsm.Space
 	for space := range changes.trees.Range {
-		spaces = append(spaces, space.(lsm.Space))
+		spaces = append(spaces, space)
 	}
 	slices.SortFunc(spaces, func(left, right lsm.Space) int { return bytes.Compare(left[:], right[:]) })
 	var value []byte
@@ -127,63 +113,95 @@ type indexView struct {
 	active, previous *generation
 }
 
-// wasAbsentBeforeActive is true only if key had no version at active.baseHeight. Once the LSM includes
-// previous, it rules out most inserted keys without searching either.
-func (view *indexView) wasAbsentBeforeActive(store *Store, space lsm.Space, key []byte) bool {
-	return store.SyncedHeight() == view.active.baseHeight && store.lsm.IsKnownAbsent(space, key) &&
-		store.lsm.IsKnownAbsent(toDeadSpace(space), key) && store.view.Load() == view
+// findHint returns the newest version that either generation has put with hash, in a primary index.
+func (view *indexView) findHint(space lsm.Space, hash uint32) (index uint64, found bool) {
+	if index, found = view.active.getTree(space).GetHints().Get(hash); found {
+		return index, true
+	}
+	return view.previous.getTree(space).GetHints().Get(hash)
 }
 
 // findNewestVersion returns the index of a version of key that is at least as new as its version at
 // height. It may miss a key that was deleted at or before height; pass height 0 to find those too.
 func (target *tableStore) findNewestVersion(key []byte, height proof.Height) (index uint64, found bool, err error) {
-	return target.searchPrimaryIndex(key, height, false)
+	reader := target.newVersionReader()
+	found, err = reader.readNewestVersion(key, height)
+	return uint64(reader.version.Index), found, err
 }
 
-// searchPrimaryIndex is findNewestVersion. With isCacheOnly, it returns appendfile.ErrNotCached instead
-// of seeking in the LSM.
-func (target *tableStore) searchPrimaryIndex(key []byte, height proof.Height, isCacheOnly bool) (index uint64, found bool, err error) {
-	store, space := target.store, newSpace(spaceLive, target.id, table.PrimaryIndex)
-	for {
-		view := store.view.Load()
-		if entry, found := view.active.getTree(space).Get(key); found {
-			return entry.Version, true, nil
+// readNewestVersion reads the version that findNewestVersion returns.
+func (reader *versionReader) readNewestVersion(key []byte, height proof.Height) (found bool, err error) {
+	target := reader.table
+	store, space, hash := target.store, newSpace(spaceLive, target.id, table.PrimaryIndex), target.hashKey(key)
+	var index uint64
+	for view := (*indexView)(nil); !found && view != store.view.Load(); {
+		view = store.view.Load()
+		if index, found = view.findHint(space, hash); found {
+			if reader.readVersion(index) == nil && bytes.Equal(reader.version.Key, key) {
+				return true, nil
+			}
+			index, found = view.searchTrees(space, key)
 		}
-		if view.wasAbsentBeforeActive(store, space, key) {
-			return 0, false, nil
-		}
-		if entry, found := view.previous.getTree(space).Get(key); found {
-			return entry.Version, true, nil
-		}
-		needsDeadSpace := height < view.previous.baseHeight
-		if isCacheOnly && (!store.lsm.IsKnownAbsent(space, key) || needsDeadSpace && !store.lsm.IsKnownAbsent(toDeadSpace(space), key)) {
-			return 0, false, appendfile.ErrNotCached
-		}
-		var buffer [binary.MaxVarintLen64]byte
-		value, found, err := store.lsm.AppendValue(buffer[:0], space, key)
-		if err == nil && !found && needsDeadSpace {
-			value, found, err = store.lsm.AppendValue(buffer[:0], toDeadSpace(space), key)
-		}
-		if found {
-			index, err = decodeIndexValue(value)
-			return index, err == nil, err
-		}
-		if err != nil || store.view.Load() == view {
-			return 0, false, err
+		if !found {
+			if index, found, err = store.searchLSM(space, key, height < view.previous.baseHeight, reader.cursor.IsCacheOnly); err != nil {
+				return false, err
+			}
 		}
 	}
+	if !found {
+		return false, nil
+	}
+	if err = reader.readVersion(index); err == nil {
+		err = reader.checkKey(key)
+	}
+	return err == nil, err
+}
+
+func (view *indexView) searchTrees(space lsm.Space, key []byte) (index uint64, found bool) {
+	entry, found := view.active.getTree(space).Get(key)
+	if !found {
+		entry, found = view.previous.getTree(space).Get(key)
+	}
+	return entry.Version, found
+}
+
+// searchLSM looks a key up in a primary index. With isCacheOnly, it returns appendfile.ErrNotCached instead
+// of seeking.
+func (store *Store) searchLSM(space lsm.Space, key []byte, needsDeadSpace, isCacheOnly bool) (index uint64, found bool, err error) {
+	if isCacheOnly {
+		if !store.lsm.IsKnownAbsent(space, key) || needsDeadSpace && !store.lsm.IsKnownAbsent(toDeadSpace(space), key) {
+			err = appendfile.ErrNotCached
+		}
+		return 0, false, err
+	}
+	var buffer [binary.MaxVarintLen64]byte
+	value, found, err := store.lsm.AppendValue(buffer[:0], space, key)
+	if err == nil && !found && needsDeadSpace {
+		value, found, err = store.lsm.AppendValue(buffer[:0], toDeadSpace(space), key)
+	}
+	if found {
+		index, err = decodeIndexValue(value)
+	}
+	return index, found && err == nil, err
 }
 
 // findVersion reads the newest version of key below versionCount. height is as for findNewestVersion.
 func (reader *versionReader) findVersion(key []byte, versionCount uint64, height proof.Height) (found bool, err error) {
-	index, found, err := reader.table.searchPrimaryIndex(key, height, reader.cursor.IsCacheOnly)
-	if !found {
-		return false, err
+	if found, err = reader.readNewestVersion(key, height); !found || uint64(reader.version.Index) < versionCount {
+		return found, err
 	}
-	if found, err = reader.rewindVersions(index, versionCount); err == nil && !bytes.Equal(reader.version.Key, key) {
-		return false, reader.newCorruptionError(fmt.Sprintf("expected key %x, actual %x", string(key), reader.version.Key))
+	if found, err = reader.rewindVersions(uint64(reader.version.Index), versionCount); err == nil {
+		err = reader.checkKey(key)
 	}
-	return found, err
+	return found && err == nil, err
+}
+
+// checkKey returns an error unless the version just read belongs to key.
+func (reader *versionReader) checkKey(key []byte) error {
+	if bytes.Equal(reader.version.Key, key) {
+		return nil
+	}
+	return reader.newCorruptionError(fmt.Sprintf("expected key %x, actual %x", string(key), reader.version.Key))
 }
 
 // rewindVersions reads the newest version below versionCount of the key of the version at index.

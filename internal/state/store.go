@@ -43,6 +43,8 @@ const (
 	defaultSyncInterval = 15 * time.Second
 	minDefaultSyncBytes = 8 << 20
 	maxDefaultSyncBytes = 128 << 20
+	// maxSyncBytes keeps a generation below the 2^32 versions that an overlay.HintTable can hold.
+	maxSyncBytes = 4 << 30
 )
 
 // Options configures a Store. Only Directory is required. No option affects a result or a digest.
@@ -68,6 +70,7 @@ func (options *Options) applyDefaults() {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.CacheBytes = cmp.Or(options.CacheBytes, defaultCacheBytes)
 	options.SyncBytes = cmp.Or(options.SyncBytes, min(max(options.CacheBytes/2, minDefaultSyncBytes), maxDefaultSyncBytes))
+	options.SyncBytes = min(options.SyncBytes, maxSyncBytes)
 	options.SyncInterval = cmp.Or(options.SyncInterval, defaultSyncInterval)
 }
 

@@ -88,6 +88,7 @@ type queuedWrite struct {
 	version Version
 	oldRow  []byte // nil if the row did not exist.
 	schema  *table.Schema
+	keyHash uint32
 	// backfilledIndex is set if version is an existing one, which only gets its entry in that index.
 	backfilledIndex table.IndexID
 }
@@ -191,6 +192,7 @@ func (batch *tableBatch) appendVersions(writes []queuedWrite) error {
 		if write.isBackfill() {
 			continue
 		}
+		batch.primary.prefetchHint(write)
 		batch.payload = write.version.appendPayload(batch.payload[:0])
 		batch.addedBytes += len(batch.payload)
 		target.unflushedBytes += len(batch.payload)

@@ -117,7 +117,7 @@ func (writer *Writer) Put(id table.ID, schema *table.Schema, write Write) (proof
 		return 0, err
 	}
 	queued := writer.buffers.useTable(target).addWrite()
-	queued.schema, queued.oldRow = schema, slot.row.Data
+	queued.schema, queued.oldRow, queued.keyHash = schema, slot.row.Data, slot.hash
 	version := &queued.version
 	version.Index, version.Height, version.Position = target.nextIndex, writer.height, write.Position
 	version.Key, version.Row, version.Columns, version.IsTombstone = write.Key, write.Data, write.Columns, write.Data == nil

@@ -8,9 +8,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/state/appendfile"
 	"github.com/vinterhall/vinterdb/internal/state/cpucache"
-	"github.com/vinterhall/vinterdb/internal/state/overlay"
 	"github.com/vinterhall/vinterdb/internal/state/recordlog"
-	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -95,14 +93,14 @@ func (writer *Writer) Prefetch() error {
 	})
 }
 
-// searchGroup searches the active generation for up to cpucache.GroupLength slots together, so that the
-// cache misses overlap. It loads the slots of keys that are known to be absent, gives the found keys a hint,
-// and prefetches the hinted records into the CPU cache.
+// searchGroup searches the generations for up to cpucache.GroupLength slots together, so that the
+// cache misses overlap. It loads the slots of keys that are known to be absent, and prefetches the hinted
+// records of the others into the CPU cache.
 func (writer *Writer) searchGroup(slots []keySlot) {
-	var group overlay.Group
 	var records recordlog.Prefetcher
 	var counts tableCounts
-	searched, view := make([]*keySlot, 0, cpucache.GroupLength), writer.store.view.Load()
+	store := writer.store
+	searched, view := make([]*keySlot, 0, cpucache.GroupLength), store.view.Load()
 	for index := range slots {
 		slot := &slots[index]
 		if slot.table != counts.table {
@@ -117,17 +115,18 @@ func (writer *Writer) searchGroup(slots []keySlot) {
 		default:
 			space := newSpace(spaceLive, slot.table.id, table.PrimaryIndex)
 			searched = append(searched, slot)
-			group.AddKey(view.active.getTree(space), slot.key)
-			writer.store.lsm.PrefetchFilter(space, slot.key)
+			view.active.getTree(space).GetHints().Prefetch(slot.hash)
+			view.previous.getTree(space).GetHints().Prefetch(slot.hash)
+			store.lsm.PrefetchFilter(space, slot.key)
 		}
 	}
-	group.FindLeaves()
-	for number, slot := range searched {
-		if entry, found := group.Get(number); found {
-			slot.hint = HintVersion(proof.VersionIndex(entry.Version))
-			records.AddRecord(slot.table.log, entry.Version)
+	for _, slot := range searched {
+		space := newSpace(spaceLive, slot.table.id, table.PrimaryIndex)
+		if index, found := view.findHint(space, slot.hash); found {
+			records.AddRecord(slot.table.log, index)
 		} else {
-			slot.isLoaded = view.wasAbsentBeforeActive(writer.store, newSpace(spaceLive, slot.table.id, table.PrimaryIndex), slot.key)
+			_, _, err := store.searchLSM(space, slot.key, true, true)
+			slot.isLoaded = err == nil && store.view.Load() == view
 		}
 	}
 	records.LoadRecords()

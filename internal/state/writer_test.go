@@ -73,3 +73,38 @@ func TestPreloadCachesOldVersionsAndIgnoresInvalidOnes(t *testing.T) {
 	require.Equal(t, expectedReadCount, store.CountLogReads())
 	require.NoError(t, store.Close())
 }
+
+func TestKeysWithEqualHashesStayDistinct(t *testing.T) {
+	store := statetest.Open(t, vfs.NewMem())
+	schema := createTable(t, store)
+	commitWrites(t, store, schema, statetest.NewWrite(schema, 1<<30, 0, nil))
+	var rowIDs [2]int
+	for rowID, earlierIDs := 1, map[uint32]int{}; rowIDs[0] == 0; rowID++ {
+		hash := store.HashKey(schema.ID, statetest.NewWrite(schema, rowID, 0, nil).Key)
+		rowIDs, earlierIDs[hash] = [2]int{earlierIDs[hash], rowID}, rowID
+	}
+	var expected [2]state.Write
+	for index, rowID := range rowIDs {
+		expected[index].Key = statetest.NewWrite(schema, rowID, 0, nil).Key
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	for step := range 200 {
+		index := random.IntN(2)
+		if expected[index] = statetest.NewWrite(schema, rowIDs[index], step, nil); step%7 == 6 {
+			commitWrites(t, store, schema, expected[index])
+			expected[index].Data = nil
+		}
+		commitWrites(t, store, schema, expected[index])
+		if random.IntN(3) == 0 {
+			require.NoError(t, store.Sync())
+		}
+		expectedRowCount := uint64(1)
+		for _, write := range expected {
+			actual, err := store.Snapshot().GetData(schema.ID, write.Key)
+			require.NoError(t, err)
+			require.Equal(t, write.Data, actual, "step=%d", step)
+			expectedRowCount += uint64(min(1, len(write.Data)))
+		}
+		require.Equal(t, expectedRowCount, store.Snapshot().RowCount(schema.ID))
+	}
+}

@@ -16,7 +16,7 @@ const (
 	// maxFirstPassDelay makes an edit of a stopped node's files show soon after its start.
 	maxFirstPassDelay = 2 * time.Second
 	// A pass alternates between working for workSlice and sleeping.
-	workSlice          = 10 * time.Millisecond
+	workSlice          = time.Millisecond
 	cursorSaveInterval = time.Minute
 	repairRetryDelay   = time.Second
 )

@@ -17,15 +17,20 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vinterhall/vinterdb/internal/durable"
+	"github.com/vinterhall/vinterdb/internal/pacing"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
 )
 
-// DefaultRunLength makes a run of 10 MiB, and 4,000 runs for 2 billion transactions. Sorting a longer run
-// delays a busy node's commits more.
+// DefaultRunLength makes a run of 10 MiB, and 4,000 runs for 2 billion transactions. A lookup waits for
+// the sort of a run.
 const DefaultRunLength = 1 << 19
 
-const entrySize = 16 + durable.ChecksumSize
+const (
+	entrySize = 16 + durable.ChecksumSize
+	// entriesPerStep is the work between two chances to pause a sort.
+	entriesPerStep = 4096
+)
 
 var (
 	entriesFormat  = durable.Format{Name: "transaction hash entries", Version: 1}
@@ -129,16 +134,26 @@ func (index *Index) AddBatch(batch *proof.Batch, party proof.PartyID) error {
 // sortTailIntoRun syncs before the tail is reused. A crash can then make the caller add the current
 // batch again, which only repeats entries.
 func (index *Index) sortTailIntoRun() error {
-	entries, err := readEntries(index.tail, 0, index.runLength)
-	if err != nil {
-		return err
+	var pacer pacing.Pacer
+	entries := make([]entry, 0, index.runLength)
+	for first := uint64(0); first < index.runLength; first += entriesPerStep {
+		step, err := readEntries(index.tail, first, min(entriesPerStep, index.runLength-first))
+		if err != nil {
+			return err
+		}
+		entries = append(entries, step...)
+		pacer.PauseIfDue()
 	}
-	encoded := make([]byte, 0, len(entries)*entrySize)
-	for _, sorted := range sortEntries(entries) {
-		encoded = sorted.appendEncoding(encoded)
-	}
-	if err := index.runs.Append(encoded); err != nil {
-		return err
+	var encoded []byte
+	for step := range slices.Chunk(sortEntries(entries, &pacer), entriesPerStep) {
+		encoded = encoded[:0]
+		for _, sorted := range step {
+			encoded = sorted.appendEncoding(encoded)
+		}
+		if err := index.runs.Append(encoded); err != nil {
+			return err
+		}
+		pacer.PauseIfDue()
 	}
 	if err := index.tail.Truncate(0); err != nil {
 		return err
@@ -147,8 +162,8 @@ func (index *Index) sortTailIntoRun() error {
 }
 
 // sortEntries returns entries in hash order. Hashes are uniform, so distributing them by their first bits
-// leaves a few per bucket. Comparisons alone take a core for long enough to delay a busy node's commits.
-func sortEntries(entries []entry) []entry {
+// leaves a few per bucket. Comparisons alone take 3.5 times as long.
+func sortEntries(entries []entry, pacer *pacing.Pacer) []entry {
 	bucketBits := bits.Len(uint(len(entries) / 8))
 	getBucket := func(e entry) uint64 { return e.hashPrefix >> (64 - bucketBits) }
 	offsets := make([]int, 1<<bucketBits+1)
@@ -159,13 +174,19 @@ func sortEntries(entries []entry) []entry {
 		offsets[bucket] += offsets[bucket-1]
 	}
 	sorted := make([]entry, len(entries))
-	for _, moved := range entries {
-		sorted[offsets[getBucket(moved)]] = moved
-		offsets[getBucket(moved)]++
+	for step := range slices.Chunk(entries, entriesPerStep) {
+		for _, moved := range step {
+			sorted[offsets[getBucket(moved)]] = moved
+			offsets[getBucket(moved)]++
+		}
+		pacer.PauseIfDue()
 	}
 	start := 0
 	for _, end := range offsets {
 		slices.SortFunc(sorted[start:end], func(left, right entry) int { return cmp.Compare(left.hashPrefix, right.hashPrefix) })
+		if start/entriesPerStep != end/entriesPerStep {
+			pacer.PauseIfDue()
+		}
 		start = end
 	}
 	return sorted

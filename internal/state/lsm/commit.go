@@ -20,19 +20,6 @@ const (
 	maxSublevelCount = 32
 )
 
-// Space is the fixed-length prefix that separates independent sets of keys.
-type Space [16]byte
-
-// getSuccessor returns the first space after this one.
-func (space Space) getSuccessor() Space {
-	for index := len(space) - 1; index >= 0; index-- {
-		if space[index]++; space[index] != 0 {
-			break
-		}
-	}
-	return space
-}
-
 // Writer collects the writes of one commit, which must be in ascending order of (space, key). The
 // first error makes later writes no-ops and is returned by Commit.
 type Writer struct {

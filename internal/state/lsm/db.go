@@ -35,7 +35,7 @@ type Options struct {
 	Logger                  *slog.Logger
 	// OnFailure receives errors of background work. It must not block.
 	OnFailure func(error)
-	// CanPause, which is optional, reports whether commits and compactions may take several times as long.
+	// CanPause, which is optional, reports whether commits, compactions and filter builds may take several times as long.
 	CanPause func() bool
 }
 
@@ -54,9 +54,9 @@ type DB struct {
 	sublevelCount atomic.Int32 // As of the last commit.
 
 	commitMutex     sync.Mutex
-	height          uint64   // Of the last commit. Guarded by commitMutex.
-	filterWordCount int64    // Guarded by commitMutex.
-	filters         sync.Map // Maps a Space to its *filterState.
+	height          uint64 // Of the last commit. Guarded by commitMutex.
+	filterWordCount int64  // Guarded by commitMutex.
+	filters         SpaceMap[filterState]
 	filterBuilds    sync.WaitGroup
 
 	haltOnce  sync.Once

@@ -8,6 +8,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/vinterhall/vinterdb/internal/pacing"
+	"github.com/vinterhall/vinterdb/internal/state/cpucache"
 	"github.com/vinterhall/vinterdb/proof/canon"
 )
 
@@ -48,6 +50,17 @@ func (filter *keyFilter) addHash(hash uint64) {
 	}
 }
 
+// addHashes overlaps the cache misses of a few hashes.
+func (filter *keyFilter) addHashes(hashes []uint64) {
+	for _, hash := range hashes {
+		word, _ := filter.locateHash(hash)
+		cpucache.PrefetchValue(word)
+	}
+	for _, hash := range hashes {
+		filter.addHash(hash)
+	}
+}
+
 // filterState holds the filter of one space. A background scan builds one when the gap cache
 // has proved useless for the space, which is the case for random keys.
 type filterState struct {
@@ -84,10 +97,7 @@ func (state *filterState) excludesKey(key []byte) bool {
 	return word.Load()&mask != mask
 }
 
-func (db *DB) getFilterState(space Space) *filterState {
-	state, _ := db.filters.LoadOrStore(space, new(filterState))
-	return state.(*filterState)
-}
+func (db *DB) getFilterState(space Space) *filterState { return db.filters.GetOrAdd(space, nil) }
 
 // recordMiss counts a seek for an absent key, and starts building a filter if one is needed.
 func (db *DB) recordMiss(space Space, state *filterState) {
@@ -111,7 +121,9 @@ func (db *DB) recordMiss(space Space, state *filterState) {
 // buildFilter replaces the filter of a space. If the memory budget allows no useful one, it leaves
 // missCount above its limit, so that there is no further attempt.
 func (db *DB) buildFilter(space Space, state *filterState) error {
-	keyCount, err := db.estimateKeyCount(space)
+	// Until the first filter is complete, every absent key costs a seek.
+	pacer := &pacing.Pacer{CanPause: func() bool { return state.complete.Load() != nil && db.canPause() }}
+	keyCount, err := db.estimateKeyCount(space, pacer)
 	if err != nil {
 		return err
 	}
@@ -119,9 +131,17 @@ func (db *DB) buildFilter(space Space, state *filterState) error {
 	if filter == nil {
 		return nil
 	}
-	if _, err := db.visitKeys(space, math.MaxInt64, func(key []byte) { filter.addHash(xxhash.Sum64(key)) }); err != nil {
+	hashes := make([]uint64, 0, cpucache.GroupLength)
+	_, err = db.visitKeys(space, math.MaxInt64, pacer, func(key []byte) {
+		if hashes = append(hashes, xxhash.Sum64(key)); len(hashes) == cap(hashes) {
+			filter.addHashes(hashes)
+			hashes = hashes[:0]
+		}
+	})
+	if err != nil {
 		return err
 	}
+	filter.addHashes(hashes)
 	db.commitMutex.Lock()
 	defer db.commitMutex.Unlock()
 	state.building, state.fileBytes = nil, 0
@@ -132,9 +152,9 @@ func (db *DB) buildFilter(space Space, state *filterState) error {
 
 // estimateKeyCount counts the keys of a small space. For a larger one it saves that scan, and returns
 // the number of entries in the files that overlap the space, which is an upper bound.
-func (db *DB) estimateKeyCount(space Space) (int64, error) {
+func (db *DB) estimateKeyCount(space Space, pacer *pacing.Pacer) (int64, error) {
 	const maxCountedKeys = 1 << 20
-	if keyCount, err := db.visitKeys(space, maxCountedKeys, func([]byte) {}); keyCount < maxCountedKeys || err != nil {
+	if keyCount, err := db.visitKeys(space, maxCountedKeys, pacer, func([]byte) {}); keyCount < maxCountedKeys || err != nil {
 		return keyCount, err
 	}
 	end := space.getSuccessor()
@@ -167,7 +187,8 @@ func (db *DB) startFilter(state *filterState, keyCount int64) *keyFilter {
 }
 
 // visitKeys visits the first maxCount keys of a space and returns their number.
-func (db *DB) visitKeys(space Space, maxCount int64, visit func(key []byte)) (count int64, err error) {
+func (db *DB) visitKeys(space Space, maxCount int64, pacer *pacing.Pacer, visit func(key []byte)) (count int64, err error) {
+	const keysPerStep = 256
 	iterator, err := db.NewIterator(space)
 	if err != nil {
 		return 0, err
@@ -176,6 +197,9 @@ func (db *DB) visitKeys(space Space, maxCount int64, visit func(key []byte)) (co
 	for ; count < maxCount && iterator.Next(); count++ {
 		if db.isClosed.Load() {
 			return count, ErrClosed
+		}
+		if count%keysPerStep == 0 {
+			pacer.PauseIfDue()
 		}
 		visit(iterator.Key())
 	}

@@ -40,8 +40,8 @@ func (db *DB) getFilterPath(name string) string {
 
 // saveFilters makes the filters' files valid for the commit of height, and keeps them valid for the previous one.
 func (db *DB) saveFilters(height uint64) error {
-	for space, value := range db.filters.Range {
-		if err := db.saveFilter(space.(Space), value.(*filterState), height); err != nil {
+	for space, state := range db.filters.Range {
+		if err := db.saveFilter(space, state, height); err != nil {
 			return fmt.Errorf("save the key filter of space=%x: %w", space, err)
 		}
 	}

@@ -80,7 +80,7 @@ func (cache *gapCache) addGap(key, nextKey []byte) {
 	}
 }
 
-// refundProbe returns the credit of a probe that was not needed, because the key exists.
+// refundProbe returns the credit of a probe that cost no additional seek, because a key exists.
 func (cache *gapCache) refundProbe() {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()

@@ -2,21 +2,20 @@ package lsm
 
 import (
 	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vinterhall/vinterdb/internal/pacing"
 )
 
-const (
-	// A goroutine that writes sstables pauses for pacingPause after each pacingQuantum of work.
-	pacingQuantum = 500 * time.Microsecond
-	pacingPause   = 2 * time.Millisecond
-	// urgentSublevelCount is the number of uncompacted commits from which nothing pauses.
-	urgentSublevelCount = 14
-)
+// urgentSublevelCount is the number of uncompacted commits from which nothing pauses.
+const urgentSublevelCount = 14
 
-// pacedFS spreads commits and compactions over time. At full speed they take up to three cores for seconds,
-// which leaves a busy node with a backlog of transactions.
+func (db *DB) canPause() bool {
+	return db.options.CanPause != nil && db.options.CanPause() && db.sublevelCount.Load() < urgentSublevelCount
+}
+
+// pacedFS paces the goroutines that write sstables, which are those of commits and compactions.
 type pacedFS struct {
 	vfs.FS
 	db *DB
@@ -29,21 +28,15 @@ func (fileSystem pacedFS) Create(name string, category vfs.DiskWriteCategory) (v
 	if err != nil || !strings.HasSuffix(name, ".sst") {
 		return file, err
 	}
-	return &pacedFile{File: file, db: fileSystem.db, quantumStart: time.Now()}, nil
+	return &pacedFile{File: file, pacer: pacing.Pacer{CanPause: fileSystem.db.canPause}}, nil
 }
 
 type pacedFile struct {
 	vfs.File
-	db           *DB
-	quantumStart time.Time
+	pacer pacing.Pacer
 }
 
 func (file *pacedFile) Write(data []byte) (int, error) {
-	if time.Since(file.quantumStart) >= pacingQuantum {
-		if db := file.db; db.options.CanPause != nil && db.options.CanPause() && db.sublevelCount.Load() < urgentSublevelCount {
-			time.Sleep(pacingPause)
-		}
-		file.quantumStart = time.Now()
-	}
+	file.pacer.PauseIfDue()
 	return file.File.Write(data)
 }

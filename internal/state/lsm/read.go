@@ -13,16 +13,16 @@ const maxIdleIteratorsPerSpace = 8
 
 // readEpoch holds what readers share while the content is constant.
 type readEpoch struct {
-	spaces sync.Map // Maps a Space to its *spaceCache.
+	spaces SpaceMap[spaceCache]
 
 	mutex     sync.Mutex // Guards isRetired and additions to spaces.
 	isRetired bool
 }
 
 type spaceCache struct {
-	space  Space
-	gaps   gapCache
 	filter *filterState
+	gaps   gapCache
+	space  Space
 
 	mutex     sync.Mutex
 	idle      []*Iterator
@@ -31,14 +31,14 @@ type spaceCache struct {
 
 func (db *DB) getSpaceCache(space Space) *spaceCache {
 	epoch := db.epoch.Load()
-	cache, exists := epoch.spaces.Load(space)
-	if !exists {
-		epoch.mutex.Lock()
-		defer epoch.mutex.Unlock()
-		created := &spaceCache{space: space, filter: db.getFilterState(space), gaps: gapCache{credit: initialProbeCredit}, isRetired: epoch.isRetired}
-		cache, _ = epoch.spaces.LoadOrStore(space, created)
+	if cache := epoch.spaces.Get(space); cache != nil {
+		return cache
 	}
-	return cache.(*spaceCache)
+	epoch.mutex.Lock()
+	defer epoch.mutex.Unlock()
+	return epoch.spaces.GetOrAdd(space, func(cache *spaceCache) {
+		cache.space, cache.filter, cache.gaps.credit, cache.isRetired = space, db.getFilterState(space), initialProbeCredit, epoch.isRetired
+	})
 }
 
 // ReleaseIterators closes the idle iterators, which keep compacted files from being deleted.
@@ -47,8 +47,7 @@ func (db *DB) ReleaseIterators() {
 	epoch.mutex.Lock()
 	defer epoch.mutex.Unlock()
 	epoch.isRetired = true
-	for _, value := range epoch.spaces.Range {
-		cache := value.(*spaceCache)
+	for _, cache := range epoch.spaces.Range {
 		cache.mutex.Lock()
 		for _, iterator := range cache.idle {
 			iterator.releaseFiles()
@@ -67,6 +66,10 @@ type Iterator struct {
 	isWholeSpace bool
 	isReverse    bool
 	isStarted    bool
+	// isProbed means that probeGap has positioned the iterator on the first key of its range. pebble then has
+	// the bounds of the whole space, because setting others would repeat the seek, and upper ends the range.
+	isProbed bool
+	upper    []byte
 }
 
 func (db *DB) acquireIterator(cache *spaceCache) (*Iterator, error) {
@@ -94,7 +97,7 @@ func (db *DB) acquireIterator(cache *spaceCache) (*Iterator, error) {
 
 // SetRange restarts the iterator on [lower, upper). A nil upper is the end of the space.
 func (iterator *Iterator) SetRange(lower, upper []byte, isReverse bool) {
-	iterator.isReverse, iterator.isStarted = isReverse, false
+	iterator.isReverse, iterator.isStarted, iterator.isProbed, iterator.upper = isReverse, false, false, nil
 	isWholeSpace := lower == nil && upper == nil
 	if isWholeSpace && iterator.isWholeSpace {
 		return
@@ -115,6 +118,9 @@ func (iterator *Iterator) Next() bool {
 	isStarted := iterator.isStarted
 	iterator.isStarted = true
 	switch {
+	case iterator.isProbed:
+		// The limit only stops a walk over tombstones. Pebble may return a key beyond it.
+		return !isStarted || iterator.pebble.NextWithLimit(iterator.upper) == pebble.IterValid && iterator.isBelowUpper()
 	case isStarted && iterator.isReverse:
 		return iterator.pebble.Prev()
 	case isStarted:
@@ -123,6 +129,10 @@ func (iterator *Iterator) Next() bool {
 		return iterator.pebble.Last()
 	}
 	return iterator.pebble.First()
+}
+
+func (iterator *Iterator) isBelowUpper() bool {
+	return iterator.upper == nil || bytes.Compare(iterator.pebble.Key(), iterator.upper) < 0
 }
 
 // Key returns the current key, without its space. It is valid until the iterator moves.
@@ -158,19 +168,24 @@ func (iterator *Iterator) releaseFiles() {
 	}
 }
 
-// probeGap seeks the first key at or after key and records the gap before it.
-func (iterator *Iterator) probeGap(key []byte) (found bool) {
+// probeGap seeks the first key at or after lower. If that key is below upper, it sets isProbed, and otherwise
+// it records the gap before it.
+func (iterator *Iterator) probeGap(lower, upper []byte) {
 	iterator.SetRange(nil, nil, false)
-	iterator.buffer = appendFullKey(iterator.buffer[:0], iterator.cache.space, key)
-	switch isValid := iterator.pebble.SeekGE(iterator.buffer); {
-	case isValid && bytes.Equal(iterator.Key(), key):
-		return true
-	case isValid:
-		iterator.cache.gaps.addGap(key, iterator.Key())
-	case iterator.Err() == nil:
-		iterator.cache.gaps.addGap(key, nil)
+	iterator.buffer = appendFullKey(iterator.buffer[:0], iterator.cache.space, lower)
+	lowerLength := len(iterator.buffer)
+	if upper != nil {
+		iterator.buffer = appendFullKey(iterator.buffer, iterator.cache.space, upper)
+		iterator.upper = iterator.buffer[lowerLength:]
 	}
-	return false
+	switch isValid := iterator.pebble.SeekGE(iterator.buffer[:lowerLength]); {
+	case isValid && iterator.isBelowUpper():
+		iterator.isProbed = true
+	case isValid:
+		iterator.cache.gaps.addGap(lower, iterator.Key())
+	case iterator.Err() == nil:
+		iterator.cache.gaps.addGap(lower, nil)
+	}
 }
 
 // NewIterator returns an iterator over the whole space.
@@ -196,11 +211,18 @@ func (db *DB) ScanRange(space Space, lower, upper []byte, isReverse bool) (*Iter
 	if err != nil {
 		return nil, err
 	}
-	if shouldProbe && !iterator.probeGap(lower) && iterator.Err() != nil {
-		defer iterator.Close()
-		return nil, iterator.Err()
+	if shouldProbe {
+		iterator.probeGap(lower, upper)
+		if !iterator.isProbed {
+			defer iterator.Close()
+			return nil, iterator.Err()
+		}
 	}
-	iterator.SetRange(lower, upper, isReverse)
+	if !shouldProbe || isReverse {
+		iterator.SetRange(lower, upper, isReverse)
+	} else {
+		cache.gaps.refundProbe()
+	}
 	return iterator, nil
 }
 
@@ -245,7 +267,7 @@ func (db *DB) AppendValue(buffer []byte, space Space, key []byte) (result []byte
 	if !shouldProbe {
 		db.recordMiss(space, cache.filter)
 	} else if iterator.Err() == nil {
-		iterator.probeGap(key)
+		iterator.probeGap(key, []byte{})
 	}
 	return buffer, false, iterator.Err()
 }

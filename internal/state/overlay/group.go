@@ -2,7 +2,7 @@ package overlay
 
 import "github.com/vinterhall/vinterdb/internal/state/cpucache"
 
-// Group accesses up to cpucache.GroupLength keys, of any trees. It descends to all of them level by level,
+// Group puts up to cpucache.GroupLength keys into any trees. It descends to all of them level by level,
 // so that their cache misses overlap. Keys are numbered in the order of AddKey. The zero value is empty.
 type Group struct {
 	paths     [cpucache.GroupLength]path
@@ -21,7 +21,7 @@ func (group *Group) AddKey(tree *Tree, key []byte) {
 	group.pathCount++
 }
 
-// FindLeaves must be called after the last AddKey, and before Get or Put.
+// FindLeaves must be called after the last AddKey, and before Put.
 func (group *Group) FindLeaves() {
 	for isDescending := true; isDescending; {
 		isDescending = false
@@ -33,15 +33,6 @@ func (group *Group) FindLeaves() {
 			}
 		}
 	}
-}
-
-// Get is Tree.Get for one of the keys. The result is at least as recent as AddKey.
-func (group *Group) Get(number int) (entry Entry, found bool) {
-	current := &group.paths[number]
-	if current.node.leaf == nil {
-		return Entry{}, false
-	}
-	return current.node.leaf.findEntry(&current.target, &current.tree.arena)
 }
 
 // Put is Tree.Put for one of the keys.

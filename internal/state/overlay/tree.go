@@ -50,6 +50,7 @@ func unpackEntry(value uint64) Entry {
 // Tree allows one goroutine to call Put while any number of others read. The zero value is empty, and a
 // nil *Tree reads as empty.
 type Tree struct {
+	hints HintTable
 	root  atomic.Pointer[branch]
 	arena keyArena
 	// byteCount is the size of the reachable nodes and keys. It belongs to the writer.
@@ -61,6 +62,14 @@ func (tree *Tree) loadRoot() *branch {
 		return nil
 	}
 	return tree.root.Load()
+}
+
+// GetHints returns the tree's HintTable, which only the caller fills.
+func (tree *Tree) GetHints() *HintTable {
+	if tree == nil {
+		return nil
+	}
+	return &tree.hints
 }
 
 // Get returns the entry of key.
