@@ -44,7 +44,8 @@ def run_system(system: str, arguments: argparse.Namespace) -> Iterator[tuple[pee
         return
     with tempfile.TemporaryDirectory(prefix="vinterdb-", dir=arguments.parent_directory) as directory:
         manifest = Path(directory, "cluster.json")
-        command = [arguments.binary, "dev", "--data-dir", directory, "--parties=1", f"--base-port={arguments.base_port}"]
+        command = [arguments.binary, "dev", "--data-dir", directory, "--parties=1", f"--base-port={arguments.base_port}",
+                   f"--cache-mib={arguments.buffer_pool_mib}"]
         with peers.run_server(command, Path(directory, "dev.log"), manifest.exists):
             nodes = json.loads(manifest.read_text())["nodes"]
             dsns = [re.fullmatch(r"(\w+):(\w+)@tcp\(.*:(\d+)\)/(\w+)", node["dsn"]) for node in nodes if node["role"] == "replica"]
@@ -82,8 +83,17 @@ def check_sysbench_keys(servers: peers.Servers, table_size: int) -> list[str]:
 
 
 def measure_sysbench(workload: str, servers: peers.Servers, arguments: argparse.Namespace) -> Iterator[Measurement]:
+    with tempfile.TemporaryDirectory() as directory:
+        script_file = Path(directory, "workload.lua")
+        # Each thread would compile its own traces, and LuaJIT unwinds under one process-wide mutex. With
+        # hundreds of threads, that stalls the client for longer than a run (journal/range-conflicts.md).
+        script_file.write_text(f'jit.off()\nrequire("{workload}")\n')
+        yield from measure_sysbench_script(script_file, servers, arguments)
+
+
+def measure_sysbench_script(script_file: Path, servers: peers.Servers, arguments: argparse.Namespace) -> Iterator[Measurement]:
     table_size = arguments.rows // SYSBENCH_TABLE_COUNT
-    command = ["sysbench", workload, "--mysql-host=127.0.0.1", f"--mysql-user={servers.user}", f"--mysql-password={servers.password}",
+    command = ["sysbench", str(script_file), "--mysql-host=127.0.0.1", f"--mysql-user={servers.user}", f"--mysql-password={servers.password}",
                f"--mysql-db={servers.database}", f"--tables={SYSBENCH_TABLE_COUNT}", f"--table-size={table_size}",
                f"--rand-type={arguments.distribution}", "--rand-pareto-h=0.3", "--percentile=99", f"--time={arguments.seconds}"]
     capture_output([*command, f"--mysql-port={servers.ports[0]}", "prepare"])

@@ -135,7 +135,7 @@ def run_peer(peer: str, base_port: int, buffer_pool_mib: int, parent_directory: 
 
 def add_server_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--base-port", type=int, default=13306, help="first port (default %(default)s)")
-    parser.add_argument("--buffer-pool-mib", type=int, default=2048, help="InnoDB buffer pool per node (default %(default)s)")
+    parser.add_argument("--buffer-pool-mib", type=int, default=2048, help="InnoDB buffer pool, or VinterDB cache, per node (default %(default)s)")
     parser.add_argument("--parent-directory", help="where the temporary data is stored; choose a real disk, not tmpfs")
 
 
