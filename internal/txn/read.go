@@ -69,7 +69,7 @@ func (transaction *Transaction) recordBaseRead(accessed *tableState, row *rowSta
 	if row.readColumns |= columns; !row.isRead {
 		row.isRead = true
 		transaction.countRead(len(row.key))
-		if transaction.rowBytes > MaxRowMemoryBytes/2 {
+		if transaction.rowBytes > MaxRowMemoryBytes/2 || !transaction.reserveMemory() {
 			transaction.coalesceReads(accessed)
 		}
 	}

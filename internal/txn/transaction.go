@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof"
@@ -20,6 +21,8 @@ type Options struct {
 	Limits *proof.Limits
 	// Locker may be nil.
 	Locker RowLocker
+	// MemoryPool limits the rows of all transactions that share it. It may be nil.
+	MemoryPool *memorybudget.Pool
 	// CountsMatchedRows is MySQL's CLIENT_FOUND_ROWS.
 	CountsMatchedRows bool
 	// IsAutocommit says that the transaction is one statement whose result is reported only after the
@@ -49,6 +52,7 @@ type Transaction struct {
 	readCount, readBytes, writeBytes int
 	// rowBytes is the length of the committed and the computed rows that the transaction holds.
 	rowBytes          int
+	memory            memorybudget.Reservation
 	idempotencyHeight proof.Height
 	// isPinned is set once the snapshot can no longer be refreshed.
 	isPinned          bool
@@ -184,6 +188,7 @@ func (transaction *Transaction) Close() {
 		lock.Release()
 	}
 	transaction.locks = nil
+	transaction.memory.Release()
 	transaction.releaseWorkspace()
 }
 
@@ -229,6 +234,13 @@ func (transaction *Transaction) encodeAccesses() []byte {
 		}
 	}
 	return body.AppendEncoding(make([]byte, 0, operationOverhead*(1+len(body.Tables))+transaction.readBytes+transaction.writeBytes))
+}
+
+// reserveMemory reports whether the pool covers the rows, reads and writes that the transaction holds.
+func (transaction *Transaction) reserveMemory() bool {
+	const readOverhead, writeOverhead = 128, 384
+	transaction.memory.Pool = transaction.options.MemoryPool
+	return transaction.memory.GrowTo(int64(transaction.rowBytes + readOverhead*transaction.readCount + writeOverhead*len(transaction.writes)))
 }
 
 // operationOverhead estimates the bytes that a read or write takes in a body besides its keys, row and expressions.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -143,6 +144,24 @@ func TestShortUpdatesOfLongRowsHitTheMemoryLimit(t *testing.T) {
 	require.ErrorIs(t, updateRevision(), ErrTransactionTooLarge)
 	transaction.RollbackTo(Savepoint{})
 	require.NoError(t, updateRevision())
+}
+
+func TestTransactionsShareAMemoryPool(t *testing.T) {
+	database, options := newSeededDatabase(t), Options{MemoryPool: &memorybudget.Pool{Limit: 1 << 20}}
+	insertUntilRefused := func(transaction *Transaction) int {
+		for rowCount := 0; ; rowCount++ {
+			if err := transaction.Insert(database.schema, command(strings.Fields(fmt.Sprintf("insert %d 0 0 0 %[1]d", 100+rowCount))).getRow()); err != nil {
+				require.ErrorIs(t, err, ErrOverloaded)
+				return rowCount
+			}
+		}
+	}
+	first, second := Begin(database.Store, options), Begin(database.Store, options)
+	firstCount, secondCount := insertUntilRefused(first), insertUntilRefused(second)
+	require.Greater(t, secondCount, 100, "a small transaction needs no share of the pool")
+	require.Less(t, secondCount, firstCount/10)
+	first.Close()
+	require.Equal(t, firstCount, insertUntilRefused(Begin(database.Store, options)))
 }
 
 func TestReadOnlyTransactionKeepsItsSnapshot(t *testing.T) {

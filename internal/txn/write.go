@@ -140,6 +140,9 @@ func (transaction *Transaction) startWrite(kind txbody.WriteKind, schema *table.
 	if transaction.rowBytes > MaxRowMemoryBytes {
 		return nil, fmt.Errorf("%w: the old and new versions of its rows exceed %d bytes", ErrTransactionTooLarge, MaxRowMemoryBytes)
 	}
+	if !transaction.reserveMemory() {
+		return nil, fmt.Errorf("%w: the open transactions hold more than %d bytes of rows", ErrOverloaded, transaction.memory.Pool.Limit)
+	}
 	accessed, row, err := transaction.loadRow(schema, key)
 	if err != nil {
 		return nil, err

@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 
+	"github.com/vinterhall/vinterdb/internal/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
 	"github.com/vinterhall/vinterdb/internal/sql/override"
@@ -31,6 +32,8 @@ const (
 	DefaultQueryMemoryLimit = 512 << 20
 	// memoryPoolFactor is how many statements can be at that limit together.
 	memoryPoolFactor = 4
+	// maxTransactionMemoryBytes limits the estimated memory of all open transactions together.
+	maxTransactionMemoryBytes = 8 * txn.MaxRowMemoryBytes
 )
 
 // ContendedKey is a row of ledger.contended_keys.
@@ -79,11 +82,12 @@ type Config struct {
 
 // Engine holds what the sessions of a node share. It is safe for concurrent use.
 type Engine struct {
-	node       Node
-	logger     *slog.Logger
-	analyzer   *analyzer.Analyzer
-	accounts   *accountStore
-	memoryPool override.MemoryPool
+	node     Node
+	logger   *slog.Logger
+	analyzer *analyzer.Analyzer
+	accounts *accountStore
+	// statementMemory bounds the buffers of all statements, and transactionMemory the rows of all transactions.
+	statementMemory, transactionMemory memorybudget.Pool
 	// exportHeight is Config.ExportHeight.
 	exportHeight proof.Height
 
@@ -103,7 +107,8 @@ func New(config Config, logger *slog.Logger) (*Engine, error) {
 		analyzer: analyzer.NewBuilder(provider{}).AddOverrides(sql.EngineOverrides{Builder: sql.BuilderOverrides{Parser: viewParser{sql.DefaultMySQLParser}}}).Build(),
 		sessions: map[uint32]*Session{}, definitions: map[*table.Schema]*relation.Definition{},
 	}
-	engine.memoryPool.Limit = memoryPoolFactor * cmp.Or(config.QueryMemoryLimit, DefaultQueryMemoryLimit)
+	engine.transactionMemory.Limit = maxTransactionMemoryBytes
+	engine.statementMemory.Limit = memoryPoolFactor * cmp.Or(config.QueryMemoryLimit, DefaultQueryMemoryLimit)
 	// Tables check privileges themselves, when they are read or written.
 	engine.analyzer.Catalog.AuthHandler = sql.NoopAuthorizationHandler{}
 	engine.analyzer.Catalog.InfoSchema = informationSchema{engine.analyzer.Catalog.InfoSchema}

@@ -16,6 +16,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/vinterhall/vinterdb/internal/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
@@ -56,7 +57,7 @@ func getSession(ctx *sql.Context) *librarySession { return ctx.Session.(*library
 
 func (session *Session) getLibrary() *librarySession {
 	if session.library == nil {
-		base, pool := &sql.BaseSession{}, &session.engine.memoryPool
+		base := &sql.BaseSession{}
 		base.SetConnectionId(session.id)
 		base.SetClient(sql.Client{User: session.userName, Address: "%"})
 		base.SetIndexRegistry(sql.NewIndexRegistry())
@@ -65,10 +66,16 @@ func (session *Session) getLibrary() *librarySession {
 		base.SetPrivilegeSet(mysql_db.NewPrivilegeSetWithAllPrivileges(), 1)
 		session.library = &librarySession{
 			BaseSession: base, Session: session, userVariables: map[string]sql.TypedValue{},
-			memory: override.MemoryBudget{Limit: pool.Limit / memoryPoolFactor, Pool: pool},
+			memory: session.NewMemoryBudget(),
 		}
 	}
 	return session.library
+}
+
+// NewMemoryBudget returns the budget of one statement. The caller must reset it when the statement ends.
+func (session *Session) NewMemoryBudget() override.MemoryBudget {
+	pool := &session.engine.statementMemory
+	return override.MemoryBudget{Limit: pool.Limit / memoryPoolFactor, Shared: memorybudget.Reservation{Pool: pool}}
 }
 
 // runInLibrary is RunStatement for code that uses the SQL library.

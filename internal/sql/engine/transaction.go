@@ -158,7 +158,7 @@ func (session *Session) beginTransaction(isWrite, isAutocommit bool) *txn.Transa
 		return txn.BeginReadOnly(node.Store().Snapshot())
 	}
 	return txn.Begin(node.Store(), txn.Options{
-		Limits: &session.engine.getMembership().Limits, Locker: node.RowLocker(),
+		Limits: &session.engine.getMembership().Limits, Locker: node.RowLocker(), MemoryPool: &session.engine.transactionMemory,
 		CountsMatchedRows: session.CountsFoundRows(), IsAutocommit: isAutocommit,
 	})
 }

@@ -1,31 +1,21 @@
 package override
 
 import (
-	"sync/atomic"
-
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/vinterhall/vinterdb/internal/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltype"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 )
-
-// MemoryPool limits the estimated memory of all running statements together.
-type MemoryPool struct {
-	Limit int64
-	used  atomic.Int64
-}
-
-// poolChunkSize is the unit in which a statement takes memory from the pool. The
-// first chunk is not counted, so small statements never touch the shared counter.
-const poolChunkSize = 1 << 20
 
 // MemoryBudget limits the estimated memory that one statement holds in sorts,
 // groups, hash tables and buffered rows.
 type MemoryBudget struct {
 	Limit int64
-	Pool  *MemoryPool
+	// Shared is the statement's part of the limit for all running statements.
+	Shared memorybudget.Reservation
 
-	used, takenFromPool int64
+	used int64
 }
 
 // BudgetedSession is the session in the context of every statement that uses this package.
@@ -36,21 +26,16 @@ func (budget *MemoryBudget) Reserve(size int) error {
 	if budget.used += int64(size); budget.used > budget.Limit {
 		return wire.NewError(wire.CodeQueryMemoryExceeded, "The statement needs more than its limit of %d bytes of memory; add an index, a filter or a LIMIT", budget.Limit)
 	}
-	if shortage := budget.used - budget.takenFromPool; shortage > poolChunkSize {
-		budget.takenFromPool += shortage
-		if budget.Pool.used.Add(shortage) > budget.Pool.Limit {
-			return wire.NewError(wire.CodeQueryMemoryExceeded, "The running statements need more than the node's limit of %d bytes of memory; retry later", budget.Pool.Limit)
-		}
+	if !budget.Shared.GrowTo(budget.used) {
+		return wire.NewError(wire.CodeQueryMemoryExceeded, "The running statements need more than the node's limit of %d bytes of memory; retry later", budget.Shared.Pool.Limit)
 	}
 	return nil
 }
 
 // Reset releases everything when a statement ends.
 func (budget *MemoryBudget) Reset() {
-	if budget.takenFromPool > 0 {
-		budget.Pool.used.Add(-budget.takenFromPool)
-	}
-	budget.used, budget.takenFromPool = 0, 0
+	budget.Shared.Release()
+	budget.used = 0
 }
 
 // reservation is the part of a budget that one operator holds.
