@@ -22,8 +22,3 @@ Timings are from a loaded 8-core VM, where runs vary by up to 60%, unless they n
 - **Joins that start with a full scan** stay on the general path. Without statistics, the fast path could scan a large table where another join order needs a few lookups.
 
 A large UPDATE remains slower than MariaDB's, because its steps run one after another: the origin executes it, the log syncs it, and each node replays it at about 4 µs per row.
-
-## A defect that the tests found
-
-The library rejects `SELECT MIN(id), MIN(id) AS total ... GROUP BY ... ORDER BY total, MIN(id)` with an error about the alias. The fast path answers it. On the
-general path it is still an error, and the generator of `test/differential` avoids it.

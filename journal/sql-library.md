@@ -17,10 +17,16 @@ with MariaDB (6102479) kept finding more.
 | Aggregates | `COUNT(NULL)`, the default window frame, and `GROUP_CONCAT` with several arguments were wrong |
 | Strings | `LPAD` and `LOCATE` counted bytes. Dates and `ENUM`s became the wrong text. JSON lost the digits of large numbers |
 | Plans | Join reordering dropped conditions or outer joins. A sort was removed for an index of a join's inner side. `EXISTS` as a join lost aggregates and `LIMIT`. `UNION` applied `OFFSET` before sorting |
+| Times | `TIME` had no fraction digits, and its functions and intervals wrapped at 24 hours. A cast to a number gave 0 for a time, the year for a date and Unix seconds for a `DATETIME` |
+| Names | `SELECT MIN(t.id), MIN(t.id) AS total` was refused as a use of the first column's name |
 | Grammar | `AND CHAIN`, `SET NAMES ... COLLATE` and `PARTITION` were parsed and discarded |
 
 `internal/sql/override` replaces operators in the syntax tree before binding, so the library needs no fork. At this rate of defects,
 functions that neither the generator nor the scripts cover probably have more.
+
+One defect was ours. `SET`, `VALUES` and `LOAD DATA` evaluated their expressions on a row of another width than that of `DUAL`, for which they were planned.
+A subquery then read the column next to the right one: usually an error, but `SET @a = (SELECT ...)` and `REPLACE ... VALUES ((SELECT ...))` could store NULL.
+The generator has subqueries only in queries and conditions, so it never found that.
 
 MariaDB is not a perfect reference. With an index it rounds a decimal to the integer column that it is compared with, and it gave wrong
 answers for row comparisons on the NULL-extended side of a join. The generator avoids those cases.

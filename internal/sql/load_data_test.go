@@ -30,6 +30,7 @@ func TestLoadData(t *testing.T) {
 		{clauses: intoCSV + "IGNORE 1 LINES (name)", content: "name\r\n\"a,\"\"b\"\r\nNULL\r\n\"NULL\"", expected: `3: 1 old -,2 a,"b -,3 - -,4 NULL -`},
 		{clauses: intoCSV + "(id, name)", content: "\ufeff2,björk\r\n\r\n", expected: "1: 1 old -,2 björk -"},
 		{clauses: intoCSV + "LINES TERMINATED BY ';' (id, @name, @day) SET name = NULLIF(@name, ''), day = STR_TO_DATE(NULLIF(@day, ''), '%d.%m.%Y')", content: "2,x,31.01.2027;3,,", expected: "2: 1 old -,2 x 2027-01-31,3 - -"},
+		{clauses: intoCSV + "(id, @code) SET name = (SELECT label FROM (SELECT 7 AS code, 'x' AS label UNION SELECT 8, 'y') codes WHERE code = @code)", content: "2,8\n3,7\n", expected: "2: 1 old -,2 y -,3 x -"},
 		{clauses: "REPLACE " + intoCSV + "(id, name)", content: "1,new\n2,b\n", expected: "3: 1 new -,2 b -"},
 		{clauses: "IGNORE " + intoCSV + "(id, name)", content: "1,new\n2,b\n", expected: "1: 1 old -,2 b -"},
 		{clauses: intoCSV, content: "", expected: "0: " + existing},

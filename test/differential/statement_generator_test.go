@@ -81,7 +81,7 @@ func (source *generator) generateSingleTableQuery() string {
 	return source.choose(
 		fmt.Sprintf("SELECT COUNT(*), %s%s", aggregate, from),
 		fmt.Sprintf("SELECT %s, %s%s GROUP BY %[1]s ORDER BY %[1]s%[4]s", column, aggregate, from, direction),
-		fmt.Sprintf("SELECT COUNT(*), %s AS total%s GROUP BY x.s, %s ORDER BY total%s, MIN(x.id)", aggregate, from, column, direction),
+		fmt.Sprintf("SELECT COUNT(*), MIN(x.id), %s AS total%s GROUP BY x.s, %s ORDER BY total%s, MIN(x.id)", aggregate, from, column, direction),
 		fmt.Sprintf("SELECT DISTINCT %s%s ORDER BY %[1]s%[3]s", column, from, direction),
 		fmt.Sprintf("SELECT x.id%s ORDER BY x.s%s, %s, x.id", from, direction, column),
 	) + source.choose("", " LIMIT 2", " LIMIT 1, 3") + orderedSuffix

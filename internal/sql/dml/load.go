@@ -16,6 +16,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/delimited"
+	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -40,6 +41,9 @@ type loader struct {
 	cells       []sql.Expression
 	record      sql.Row
 	recordCount int
+	// subquerySources are the expressions of SET if one has a subquery. They are bound again for each
+	// record, because a subquery's plan holds the values that user variables had when it was bound.
+	subquerySources []ast.Expr
 }
 
 // ExecuteLoad runs LOAD DATA LOCAL. It calls readFile only after the statement has passed its checks.
@@ -147,6 +151,14 @@ func (executor *executor) newLoader(tree *ast.Load) (_ *loader, err error) {
 	for len(insert.Columns) == 0 && len(loader.cells) < len(loader.listed) {
 		addField("")
 	}
+	if err := parse.Walk(&tree.SetExprs, parse.Visitor{Enter: func(node ast.SQLNode) error {
+		if _, isSubquery := node.(*ast.Subquery); isSubquery {
+			loader.subquerySources = sources
+		}
+		return nil
+	}}); err != nil {
+		return nil, err
+	}
 	assigned, err := BindExpressions(executor.ctx, ast.Select{}, sources)
 	loader.cells, loader.record = append(loader.cells, assigned...), make(sql.Row, len(loader.variables))
 	return loader, err
@@ -169,6 +181,11 @@ func (loader *loader) insertRecord(fields []delimited.Field) error {
 			}
 		}
 	}
+	assigned, err := BindExpressions(loader.ctx, ast.Select{}, loader.subquerySources)
+	if err != nil {
+		return err
+	}
+	copy(loader.cells[len(loader.cells)-len(assigned):], assigned)
 	loader.rows = loader.rows[:0]
 	loader.recordCount++
 	if err := loader.addRow(loader.cells, loader.record); err != nil {

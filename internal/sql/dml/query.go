@@ -114,7 +114,8 @@ func newSelectList(values []ast.Expr) ast.SelectExprs {
 }
 
 // BindExpressions binds values as the select list of query, which must have no
-// clauses besides WITH and a FROM with at most one table.
+// clauses besides WITH and a FROM with at most one table. Without a FROM, the
+// expressions ignore the row on which they are evaluated.
 func BindExpressions(ctx *sql.Context, query ast.Select, values []ast.Expr) ([]sql.Expression, error) {
 	if len(values) == 0 {
 		return nil, nil
@@ -128,10 +129,25 @@ func BindExpressions(ctx *sql.Context, query ast.Select, values []ast.Expr) ([]s
 	for projection, isProjection := root.(*plan.Project); isProjection; projection, isProjection = projection.Child.(*plan.Project) {
 		switch projection.Child.(type) {
 		case *plan.ResolvedTable, *plan.TableAlias:
-			return root.(*plan.Project).Projections[:len(values)], nil
+			bound := slices.Clone(root.(*plan.Project).Projections[:len(values)])
+			for index := 0; index < len(bound) && len(query.From) == 0; index++ {
+				bound[index] = tablelessExpression{bound[index], len(root.(*plan.Project).Child.Schema(ctx))}
+			}
+			return bound, nil
 		}
 	}
 	return nil, wire.NewError(wire.CodeInvalidAggregateUse, "Invalid use of group function")
+}
+
+// tablelessExpression is evaluated on a row of DUAL. The library numbers the columns of a subquery
+// after those of that row, so on a row of another width the subquery would read the wrong columns.
+type tablelessExpression struct {
+	sql.Expression
+	rowWidth int
+}
+
+func (tableless tablelessExpression) Eval(ctx *sql.Context, _ sql.Row) (any, error) {
+	return tableless.Expression.Eval(ctx, make(sql.Row, tableless.rowWidth))
 }
 
 // match is a row of a target that a query found, with the query's row.

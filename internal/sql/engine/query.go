@@ -14,6 +14,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
+	"github.com/vinterhall/vinterdb/internal/sql/override"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltype"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/txn"
@@ -53,7 +54,7 @@ func (session *Session) executeQuery(tree ast.Statement, locksRows bool) error {
 
 // describeColumns returns nil for SELECT ... INTO.
 func (library *librarySession) describeColumns(root sql.Node) (columns []wire.Column) {
-	if schema := root.Schema(library.ctx); !types.IsOkResultSchema(schema) {
+	if schema := override.GetResultSchema(library.ctx, root); !types.IsOkResultSchema(schema) {
 		for _, column := range schema {
 			columns = append(columns, sqltype.DescribeColumn(library.ctx, column))
 		}
@@ -71,7 +72,7 @@ func (library *librarySession) describeColumns(root sql.Node) (columns []wire.Co
 }
 
 func (library *librarySession) sendRows(tree ast.Statement, root sql.Node, columns []wire.Column) error {
-	schema, conn := root.Schema(library.ctx), library.conn
+	schema, conn := override.GetResultSchema(library.ctx, root), library.conn
 	library.BeginResultSet(columns)
 	var rowCount int64
 	err := library.RunPlan(root, func(row sql.Row) (err error) {

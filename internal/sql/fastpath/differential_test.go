@@ -20,7 +20,7 @@ var differentialSchema = []string{
 	`CREATE TABLE items (
 		id INT AUTO_INCREMENT PRIMARY KEY, n BIGINT, u TINYINT UNSIGNED NOT NULL DEFAULT 3, d DECIMAL(6,2) DEFAULT -1.5,
 		s VARCHAR(4) COLLATE utf8mb4_0900_ai_ci, c CHAR(3) COLLATE utf8mb4_bin DEFAULT 'x', b BINARY(2), t DATETIME(2), ts TIMESTAMP NULL,
-		dt DATE, tm TIME, e ENUM('z','a') NOT NULL DEFAULT 'a', f FLOAT, j JSON,
+		dt DATE, tm TIME(1), e ENUM('z','a') NOT NULL DEFAULT 'a', f FLOAT, j JSON,
 		KEY (n, d), KEY (s), KEY (t), KEY (d), UNIQUE KEY (b), CHECK (u <> 7))`,
 	`CREATE TABLE stock (item INT, s VARCHAR(4) COLLATE utf8mb4_0900_ai_ci, n BIGINT NOT NULL DEFAULT 0, d DECIMAL(6,2), PRIMARY KEY (item, s), KEY (n))`,
 	`CREATE TABLE orders (id INT PRIMARY KEY, n BIGINT)`,
@@ -34,7 +34,7 @@ var (
 		"d": {"1.50", "-1.5", "0.005", 2, 1.25, "1.499"}, "s": {"a", "A", "á", "b", "", "a ", "it's", `\`}, "c": {"x", "X", "x ", "y"},
 		"b": {[]byte{0, 1}, []byte{1}, []byte{1, 0}, []byte{0xff, '\''}, "ab"}, "e": {"a", "z", "Z"}, "f": {1.5, 0.1, 2},
 		"t": {"2027-01-01", "2027-01-01 00:00:00.005", "1969-12-31 23:59:59.5"}, "ts": {"2027-01-01 10:00:00", "2027-01-01 12:00:00"},
-		"dt": {"2027-01-01", "2027-01-02 10:00:00"}, "tm": {"10:00:00", "-01:00:00"}, "j": {`{"b":1,"a":[2.50]}`, "1"},
+		"dt": {"2027-01-01", "2027-01-02 10:00:00"}, "tm": {"10:00:00", "-01:00:00", "100:00:00.5", "10:00:00.04"}, "j": {`{"b":1,"a":[2.50]}`, "1"},
 	}
 	unusualValues = []any{nil, nil, 0, -1, 2.5, "2.5", "1x", "toolong", int64(math.MaxInt64), uint64(math.MaxUint64), "a     "}
 )

@@ -76,6 +76,9 @@ func classifyNumber(ctx *sql.Context, operand sql.Expression) numberClass {
 	case types.IsUnsigned(operandType) || types.IsBit(operandType):
 		return numberClass{kind: table.KindUint}
 	case !types.IsText(operandType):
+		if digitCount, _ := sqltype.GetFractionDigits(operandType); digitCount > 0 {
+			return numberClass{kind: table.KindDecimal, scale: digitCount}
+		}
 		return numberClass{kind: table.KindInt}
 	}
 	if literal, isLiteral := operand.(*expression.Literal); isLiteral {

@@ -67,12 +67,14 @@ func fitConstant(ctx *sql.Context, operator string, column, operand sql.Expressi
 	}
 	columnType, operandType := column.Type(ctx), GetPlainType(ctx, operand)
 	constant, err := Evaluate(ctx, operand, nil)
-	if err != nil || constant.IsNull() || getFamily(operandType) == familyOther {
+	if err != nil || constant.IsNull() {
 		return nil, 0, err
 	}
 	var boxed any
 	switch columnFamily := getFamily(columnType); {
-	case columnFamily == familyOther:
+	case sqltype.IsTimeType(columnType):
+		boxed, order = fitTime(ctx, countFractionDigits(ctx, column), operandType, constant)
+	case columnFamily == familyOther || getFamily(operandType) == familyOther:
 	case columnFamily == familyDatetime:
 		boxed, order = fitDatetime(ctx, columnType.(sql.DatetimeType), operandType, constant)
 	case !columnFamily.isString():
@@ -132,6 +134,15 @@ func fitDatetime(ctx *sql.Context, columnType sql.DatetimeType, constantType sql
 	return truncated, truncated.Compare(precise.Datetime())
 }
 
+func fitTime(ctx *sql.Context, scale uint8, constantType sql.Type, constant table.Value) (nearest any, order int) {
+	precise, err := sqltype.ConvertToType(ctx, &table.Type{Kind: table.TypeTime, Scale: sqltype.MaxFractionDigits}, constantType, sqltype.BoxValue(constant))
+	if err != nil || constant.Kind() == table.KindDatetime {
+		return nil, 0
+	}
+	excess := precise.Int() % int64(math.Pow10(sqltype.MaxFractionDigits-int(scale)))
+	return types.Timespan(precise.Int() - excess), cmp.Compare(0, excess)
+}
+
 // fitString returns a string for a binary column too: the planner compares constants with ==, which panics for []byte.
 func fitString(columnType sql.StringType, text string) (nearest any, order int) {
 	maxLength := int(columnType.MaxCharacterLength())
@@ -176,6 +187,8 @@ func coerceOperands(ctx *sql.Context, left, right sql.Expression) (sql.Expressio
 	hasFamily := func(family family) bool { return leftFamily == family || rightFamily == family }
 	var common sql.Type
 	switch {
+	case (sqltype.IsTimeType(leftType) || sqltype.IsTimeType(rightType)) && !leftType.Equals(rightType):
+		return convertToLibraryTime(ctx, left), convertToLibraryTime(ctx, right)
 	case hasFamily(familyOther) || leftType.Equals(rightType) && !leftFamily.isString():
 		return left, right
 	case leftFamily.isString() && rightFamily.isString():

@@ -103,6 +103,9 @@ var replacedFunctions = map[string]func(ctx *sql.Context, name string, arguments
 	"repeat": bindOnText, "space": bindOnText, "lpad": bindOnText, "rpad": bindOnText, "replace": bindOnText,
 	"locate": bindOnText, "insert": bindOnText, "str_to_date": bindOnText,
 	"coalesce": bindChoice, "ifnull": bindChoice, "if": bindChoice,
+	"time": bindTimeConversion, "time_to_sec": bindTimeConversion, "timediff": bindTimeDifference, "time_format": bindTimeFormat,
+	"hour": bindTimeConversion, "minute": bindTimeConversion, "second": bindTimeConversion, "microsecond": bindTimeConversion,
+	"date_add": bindIntervalArithmetic, "date_sub": bindIntervalArithmetic, "adddate": bindIntervalArithmetic, "subdate": bindIntervalArithmetic,
 }
 
 // LookUpFunction returns the replacement of the library's function name, which is

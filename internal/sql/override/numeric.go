@@ -1,6 +1,7 @@
 package override
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -21,8 +22,18 @@ func findBuiltIn(name string) sql.Function {
 func bindWithCopiedDecimal(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
 	if len(arguments) > 0 && types.IsDecimal(arguments[0].Type(ctx)) {
 		arguments = append([]sql.Expression{newCoercion(ctx, arguments[0], arguments[0].Type(ctx))}, arguments[1:]...)
+	} else if len(arguments) > 0 {
+		arguments[0] = convertTemporalToNumber(ctx, arguments[0])
 	}
 	return findBuiltIn(name).NewInstance(ctx, arguments)
+}
+
+// convertTemporalToNumber returns the digits of a date or time as a decimal, and any other operand unchanged.
+func convertTemporalToNumber(ctx *sql.Context, operand sql.Expression) sql.Expression {
+	if operandType := operand.Type(ctx); sqltype.IsTimeType(operandType) || types.IsTime(operandType) {
+		return newCoercion(ctx, operand, newDecimalType(classifyNumber(ctx, operand).scale))
+	}
+	return operand
 }
 
 // findExactType returns the type that holds all operands, or nil unless all are exact numbers.
@@ -43,7 +54,7 @@ func findExactType(ctx *sql.Context, operands []sql.Expression) sql.Type {
 
 // bindExtremum is GREATEST or LEAST, which the library computes as DOUBLE.
 func bindExtremum(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
-	resultType := findExactType(ctx, arguments)
+	resultType := cmp.Or(findExactType(ctx, arguments), findCommonTimeType(ctx, arguments))
 	if len(arguments) > 0 && !slices.ContainsFunc(arguments, func(argument sql.Expression) bool {
 		return !types.IsTime(argument.Type(ctx)) || !argument.Type(ctx).Equals(arguments[0].Type(ctx))
 	}) {

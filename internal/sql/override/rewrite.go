@@ -10,11 +10,13 @@ package override
 import (
 	"context"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -63,7 +65,9 @@ func rewriteNode(node ast.SQLNode) ast.SQLNode {
 		if symbol := strings.ToLower(node.Operator); compile.ArithmeticOperators[symbol] != 0 && !isLeftInterval && !isRightInterval {
 			return injectArithmetic(node, symbol, node.Left, node.Right)
 		} else if name := dateFunctions[symbol]; name != "" && isRightInterval {
-			return &ast.FuncExpr{Name: ast.NewColIdent(name), Exprs: ast.SelectExprs{&ast.AliasedExpr{Expr: node.Left}, &ast.AliasedExpr{Expr: node.Right}}}
+			return newCall(name, node.Left, node.Right)
+		} else if symbol == ast.PlusStr && isLeftInterval {
+			return newCall(name, node.Right, node.Left)
 		}
 	case *ast.UnaryExpr:
 		if _, isLiteral := node.Expr.(*ast.SQLVal); node.Operator == ast.MinusStr && !isLiteral {
@@ -81,14 +85,11 @@ func rewriteNode(node ast.SQLNode) ast.SQLNode {
 	case *ast.CaseExpr:
 		return Inject(node, bindCase, node)
 	case *ast.ConvertExpr:
-		if strings.EqualFold(node.Type.Type, "char") || strings.EqualFold(node.Type.Type, "binary") {
-			node.Expr = injectText(node.Expr)
-		} else if strings.EqualFold(node.Type.Type, "decimal") && (node.Type.Scale == nil || string(node.Type.Scale.Val) == "0") {
-			// The library keeps every fractional digit when the scale is 0.
-			return &ast.FuncExpr{Name: ast.NewColIdent("round"), Exprs: ast.SelectExprs{&ast.AliasedExpr{Expr: node}}}
-		}
+		return rewriteCast(node)
+	case *ast.ExtractFuncExpr:
+		return injectConversion(node, func(ctx *sql.Context, bound sql.Expression) sql.Expression { return bindExtract(ctx, node.Unit, bound) })
 	case *ast.ConvertUsingExpr:
-		node.Expr = injectText(node.Expr)
+		node.Expr = injectConversion(node.Expr, convertToText)
 	case *ast.GroupConcatExpr:
 		// The library would use only the first of several arguments.
 		node.Exprs = ast.SelectExprs{&ast.AliasedExpr{Expr: &ast.FuncExpr{Name: ast.NewColIdent("concat"), Exprs: node.Exprs}}}
@@ -100,8 +101,61 @@ func rewriteNode(node ast.SQLNode) ast.SQLNode {
 		for index, grouping := range node.GroupBy {
 			node.GroupBy[index] = RestoreLiteral(grouping)
 		}
+		hideRepeatedCalls(node.SelectExprs)
 	}
 	return node
+}
+
+func newCall(name string, arguments ...ast.Expr) *ast.FuncExpr {
+	call := &ast.FuncExpr{Name: ast.NewColIdent(name)}
+	for _, argument := range arguments {
+		call.Exprs = append(call.Exprs, &ast.AliasedExpr{Expr: argument})
+	}
+	return call
+}
+
+func rewriteCast(cast *ast.ConvertExpr) ast.Expr {
+	switch target := strings.ToLower(cast.Type.Type); target {
+	case "char", "binary":
+		cast.Expr = injectConversion(cast.Expr, convertToText)
+	case "time":
+		return injectTimeCast(cast)
+	case "signed", "unsigned", "decimal", "double", "float", "real":
+		cast.Expr = injectConversion(cast.Expr, convertTemporalToNumber)
+		if target == "decimal" && (cast.Type.Scale == nil || string(cast.Type.Scale.Val) == "0") {
+			return newCall("round", cast) // The library keeps every fractional digit when the scale is 0.
+		}
+	}
+	return cast
+}
+
+// injectConversion returns a node that prints as operand, and applies convert to it once it is bound.
+func injectConversion(operand ast.Expr, convert func(*sql.Context, sql.Expression) sql.Expression) ast.Expr {
+	return Inject(operand, func(ctx *sql.Context, operands []sql.Expression) (sql.Expression, error) {
+		return convert(ctx, operands[0]), nil
+	}, operand)
+}
+
+// hideRepeatedCalls wraps each call that follows an unnamed call of the same aggregate function. The library
+// refers to an aggregate by its text, and would take the repetition for a use of the first column's name.
+func hideRepeatedCalls(selected ast.SelectExprs) {
+	var unnamedFunctions []string
+	for _, element := range selected {
+		aliased, isExpression := element.(*ast.AliasedExpr)
+		if !isExpression {
+			continue
+		}
+		call, isCall := compile.RemoveParentheses(aliased.Expr).(*ast.FuncExpr)
+		if !isCall {
+			continue
+		}
+		name := call.Name.Lowered()
+		if slices.Contains(unnamedFunctions, name) {
+			aliased.Expr = injectConversion(call, func(_ *sql.Context, bound sql.Expression) sql.Expression { return &opaque{bound} })
+		} else if isAggregate, _ := planbuilder.IsMySQLAggregateFuncName(nil, name); isAggregate && aliased.As.IsEmpty() {
+			unnamedFunctions = append(unnamedFunctions, name)
+		}
+	}
 }
 
 // rewriteInteger makes a literal signed, as in MySQL. The library types 200 as

@@ -201,6 +201,10 @@ type opaque struct{ sql.Expression }
 
 func (hidden *opaque) Children() []sql.Expression { return []sql.Expression{hidden.Expression} }
 
+func (hidden *opaque) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
+	return sql.GetCoercibility(ctx, hidden.Expression)
+}
+
 func (*opaque) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
 	return &opaque{children[0]}, nil
 }

@@ -70,7 +70,8 @@ func ToExactNumber(sourceType sql.Type, value table.Value) (number table.Value, 
 		return value, true, nil
 	}
 	text := strings.TrimSpace(FormatValue(sourceType, value))
-	if value.Kind() == table.KindDatetime || value.Kind() == table.KindTime {
+	// Some of the library's date functions return their text.
+	if value.Kind() == table.KindDatetime || value.Kind() == table.KindTime || types.IsTime(sourceType) && text != "" {
 		text = text[:1] + temporalSeparators.Replace(text[1:])
 	}
 	if integer, err := strconv.ParseInt(text, 10, 64); err == nil {

@@ -66,7 +66,7 @@ func ToLibraryType(columnType *table.Type) (sql.Type, error) {
 	case table.TypeDate:
 		return types.Date, nil
 	case table.TypeTime:
-		return types.Time, nil
+		return TimeType{Scale: columnType.Scale}, nil
 	case table.TypeDatetime:
 		return types.CreateDatetimeType(sqltypes.Datetime, int(columnType.Scale))
 	case table.TypeTimestamp:
@@ -105,8 +105,8 @@ func DescribeColumn(ctx *sql.Context, column *sql.Column) wire.Column {
 		described.Type = wire.TypeVarString
 	case sql.DecimalType:
 		described.Scale = typed.Scale()
-	case sql.DatetimeType:
-		described.Scale = uint8(typed.Precision())
+	case sql.DatetimeType, TimeType:
+		described.Scale, _ = GetFractionDigits(typed)
 	case sql.StringType:
 		described.MaxLength = uint32(min(typed.MaxByteLength(), math.MaxUint32))
 	}

@@ -3,6 +3,7 @@ package sqltype
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/cockroachdb/apd/v3"
@@ -196,10 +197,9 @@ func AppendLibraryValue(ctx *sql.Context, conn *wire.Conn, scratch []byte, libra
 // ChooseFormat returns the type and the value whose text form is that of the
 // result of an expression of type libraryType.
 func ChooseFormat(libraryType sql.Type, value table.Value) (table.Type, table.Value) {
-	const microsecondDigits = 6
 	format := table.Type{Kind: table.TypeBigInt}
 	if (value.Kind() == table.KindTime || value.Kind() == table.KindDatetime) && value.Int()%1e6 != 0 {
-		format.Scale = microsecondDigits
+		format.Scale = MaxFractionDigits
 	}
 	switch typed := libraryType.(type) {
 	case types.NumberTypeImpl_, types.StringType:
@@ -208,6 +208,15 @@ func ChooseFormat(libraryType sql.Type, value table.Value) (table.Type, table.Va
 	case sql.DatetimeType:
 		if format.Scale = uint8(typed.Precision()); types.IsDateType(typed) {
 			format.Kind = table.TypeDate
+		}
+	case TimeType:
+		// A UNION inside a query has the type of its first operand, which may have too few digits.
+		if value.Int()%int64(math.Pow10(MaxFractionDigits-int(typed.Scale))) == 0 {
+			format.Scale = typed.Scale
+		}
+	case types.YearType_:
+		if value.Kind() == table.KindInt {
+			format, value = table.Type{Kind: table.TypeYear}, table.NewUint(value.Uint())
 		}
 	case sql.DecimalType:
 		// The library declares the maximum scale where it does not know the scale.
