@@ -14,9 +14,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/sql/dispatch"
 	"github.com/vinterhall/vinterdb/internal/sql/engine"
 	"github.com/vinterhall/vinterdb/internal/sql/fastpath"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/state/cpucache"
 )
 
 const (
@@ -69,6 +71,11 @@ func NewServer(config Config) (*Server, error) {
 
 // Serve accepts connections until ctx ends, and returns nil once all are closed.
 func (server *Server) Serve(ctx context.Context) error {
+	dispatcher, err := dispatch.NewDispatcher()
+	if err != nil {
+		return errors.Join(err, server.config.Listener.Close())
+	}
+	defer dispatcher.Close()
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -77,7 +84,7 @@ func (server *Server) Serve(ctx context.Context) error {
 	for id := uint32(1); ; id++ {
 		switch socket, err := server.config.Listener.Accept(); {
 		case err == nil:
-			goroutines.Go(func() { server.serveConnection(ctx, socket, id) })
+			goroutines.Go(func() { server.serveConnection(ctx, dispatcher, socket, id) })
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -102,9 +109,8 @@ func (server *Server) superviseSessions(ctx context.Context) {
 	}
 }
 
-func (server *Server) serveConnection(ctx context.Context, socket net.Conn, id uint32) {
+func (server *Server) serveConnection(ctx context.Context, dispatcher *dispatch.Dispatcher, socket net.Conn, id uint32) {
 	config := &server.config
-	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
 	defer server.connectionCount.Add(-1)
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -115,11 +121,14 @@ func (server *Server) serveConnection(ctx context.Context, socket net.Conn, id u
 	if server.connectionCount.Add(1) > int64(config.MaxConnections) {
 		err = wire.Refuse(socket, wire.NewError(wire.CodeTooManyConnections, "Too many connections: the limit is %d", config.MaxConnections))
 	} else {
-		err = wire.Serve(socket, wire.Options{
+		err = wire.Serve(ctx, socket, wire.Options{
 			ConnectionID: id, ServerVersion: engine.ServerVersion, TLS: config.TLS, RequireTLS: config.RequireTLS, MaxPacketSize: engine.MaxPacketSize,
+			Dispatcher: dispatcher,
 			OpenSession: func(conn *wire.Conn, login *wire.Login) (wire.Session, error) {
 				session, err := server.engine.OpenSession(conn, id, login)
-				return &handler{Session: session, server: server}, err
+				opened := &handler{Session: session, server: server}
+				conn.SessionMemory = [...]cpucache.Region{cpucache.NewRegion(opened), cpucache.NewRegion(session)}
+				return opened, err
 			},
 		})
 	}

@@ -1,10 +1,13 @@
 package wire
 
 import (
-	"bufio"
+	"context"
 	"errors"
 	"io"
 	"net"
+
+	"github.com/vinterhall/vinterdb/internal/sql/dispatch"
+	"github.com/vinterhall/vinterdb/internal/state/cpucache"
 )
 
 const (
@@ -41,16 +44,11 @@ type Session interface {
 }
 
 // Serve runs the handshake and then executes commands until the client
-// disconnects. It closes socket, and returns nil after an orderly disconnect.
-func Serve(socket net.Conn, options Options) error {
-	defer socket.Close()
-	conn := &Conn{
-		Status:        StatusAutocommit,
-		socket:        socket,
-		stream:        socket,
-		reader:        bufio.NewReaderSize(socket, readBufferSize),
-		maxPacketSize: maxHandshakePacketSize,
-	}
+// disconnects or ctx ends. It closes socket, and returns nil after an orderly disconnect.
+func Serve(ctx context.Context, socket net.Conn, options Options) error {
+	conn := newConn(socket)
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	session, err := conn.runHandshake(&options)
 	if errors.Is(err, io.EOF) {
 		return nil
@@ -62,18 +60,59 @@ func Serve(socket net.Conn, options Options) error {
 	conn.session, conn.openSession = session, options.OpenSession
 	defer conn.closeSession()
 	conn.maxPacketSize = options.MaxPacketSize
+	if err := conn.socket.Serve(options.Dispatcher, (*inputHandler)(conn)); err != nil {
+		return err
+	}
+	if errors.Is(conn.streamErr, io.EOF) {
+		return nil
+	}
+	return conn.streamErr
+}
+
+func newConn(socket net.Conn) *Conn {
+	conn := &Conn{Status: StatusAutocommit, socket: dispatch.Socket{Conn: socket}, maxPacketSize: maxHandshakePacketSize}
+	conn.stream = &conn.socket
+	conn.acquireRequestBuffers()
+	return conn
+}
+
+// inputHandler implements dispatch.Handler without adding to the methods that sessions see.
+type inputHandler Conn
+
+func (handler *inputHandler) HandleInput() (isOpen bool) {
+	conn := (*Conn)(handler)
+	cpucache.PrefetchValue(conn)
+	for _, region := range conn.SessionMemory {
+		region.Prefetch()
+	}
+	conn.acquireRequestBuffers()
 	for conn.flush() == nil && conn.session != nil {
-		conn.releaseLargeBuffers()
+		conn.discardLargeBuffers()
+		if conn.isIdle() {
+			conn.releaseBuffers()
+			return true
+		} else if conn.streamErr != nil {
+			break
+		}
 		conn.sequence, conn.WarningCount, conn.result = 0, 0, resultState{}
 		conn.Status &^= StatusMoreResults
 		if err := conn.runCommand(conn.session); err != nil {
 			conn.writeError(err)
 		}
 	}
-	if errors.Is(conn.streamErr, io.EOF) {
-		return nil
+	return false
+}
+
+// isIdle reports whether the next command has not begun to arrive. Any other read error sets streamErr.
+func (conn *Conn) isIdle() bool {
+	conn.socket.SetPolling(true)
+	_, err := conn.reader.Peek(1)
+	conn.socket.SetPolling(false)
+	if errors.Is(err, dispatch.ErrNoInput) {
+		return true
 	}
-	return conn.streamErr
+	conn.streamErr = err
+	return false
 }
 
 func (conn *Conn) runCommand(session Session) error {
@@ -98,7 +137,7 @@ func (conn *Conn) runCommand(session Session) error {
 	case commandInitDatabase:
 		return conn.acknowledge(session.UseDatabase(string(reader.remaining)))
 	case commandResetConnection:
-		conn.statements, conn.preparedSize, conn.longDataSize = nil, 0, 0
+		conn.statements, conn.preparedSize, conn.longDataSize = statementTable{}, 0, 0
 		return conn.acknowledge(session.Reset())
 	case commandChangeUser:
 		return conn.acknowledge(conn.changeUser(&reader))
@@ -124,7 +163,7 @@ func (conn *Conn) closeSession() {
 	if conn.session != nil {
 		conn.session.Close()
 	}
-	conn.session, conn.statements, conn.preparedSize, conn.longDataSize = nil, nil, 0, 0
+	conn.session, conn.statements, conn.preparedSize, conn.longDataSize = nil, statementTable{}, 0, 0
 }
 
 // acknowledge writes an OK packet unless err is set, and returns err.

@@ -7,11 +7,13 @@
 package wire
 
 import (
-	"bufio"
 	"fmt"
 	"io"
 	"net"
 	"slices"
+
+	"github.com/vinterhall/vinterdb/internal/sql/dispatch"
+	"github.com/vinterhall/vinterdb/internal/state/cpucache"
 )
 
 const (
@@ -19,13 +21,9 @@ const (
 	// maxFrameSize is the largest payload of one frame. A packet of this size or
 	// more continues in the next frame.
 	maxFrameSize = 1<<24 - 1
-	// readBufferSize is small because a node holds thousands of idle connections.
-	readBufferSize = 4 << 10
 	// flushThreshold is the buffered output size at which a result set is sent
 	// before it is complete.
 	flushThreshold = 64 << 10
-	// maxRetainedBufferSize is the largest buffer kept between commands.
-	maxRetainedBufferSize = 2 * flushThreshold
 )
 
 // Conn is one client connection. Only Close and IsDisconnected may run concurrently with
@@ -36,14 +34,15 @@ type Conn struct {
 	// WarningCount is sent together with Status.
 	WarningCount uint16
 
-	socket        net.Conn // as accepted, below TLS
-	stream        net.Conn // socket, or the TLS connection over it
-	reader        *bufio.Reader
+	socket        dispatch.Socket // below TLS
+	stream        net.Conn        // socket, or the TLS connection over it
 	capabilities  capability
 	maxPacketSize int
 	sequence      byte
-	input         []byte
-	output        []byte
+	// requestBuffers and pooledOutput are nil while the connection is idle.
+	*requestBuffers
+	output       []byte
+	pooledOutput *[]byte
 	// streamErr is the first error after which the stream is unusable.
 	streamErr error
 
@@ -51,19 +50,23 @@ type Conn struct {
 	session     Session
 	openSession func(*Conn, *Login) (Session, error)
 	login       *Login
+	// SessionMemory is what every command reads of the session. It is prefetched while the socket is read.
+	SessionMemory [2]cpucache.Region
 
 	packetStart int // offset in output of the packet being written
 	result      resultState
 
-	statements      map[uint32]*preparedStatement
-	lastStatementID uint32
-	preparedSize    int // total length of the texts in statements
-	longDataSize    int // total length of the long data in statements
-	parameters      []Parameter
+	statements   statementTable
+	preparedSize int // total length of the texts in statements
+	longDataSize int // total length of the long data in statements
 }
 
 // Close closes the socket, which ends Serve and fails any blocked read or write.
 func (conn *Conn) Close() error { return conn.socket.Close() }
+
+// IsDisconnected reports whether the client has closed its socket. It may be called
+// while a command runs, and consumes no input.
+func (conn *Conn) IsDisconnected() bool { return conn.socket.IsDisconnected() }
 
 // RemoteAddr returns the client's network address.
 func (conn *Conn) RemoteAddr() net.Addr { return conn.socket.RemoteAddr() }
@@ -121,6 +124,7 @@ func (conn *Conn) failStream(err error) error {
 }
 
 func (conn *Conn) beginPacket() {
+	conn.acquireOutput()
 	conn.packetStart = len(conn.output)
 	conn.output = append(conn.output, 0, 0, 0, 0)
 }
@@ -145,13 +149,4 @@ func (conn *Conn) flush() error {
 	}
 	conn.output = conn.output[:0]
 	return conn.streamErr
-}
-
-func (conn *Conn) releaseLargeBuffers() {
-	if cap(conn.input) > maxRetainedBufferSize {
-		conn.input, conn.parameters = nil, nil
-	}
-	if cap(conn.output) > maxRetainedBufferSize {
-		conn.output = nil
-	}
 }

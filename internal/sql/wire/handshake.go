@@ -8,6 +8,8 @@ import (
 	"errors"
 	"net"
 	"time"
+
+	"github.com/vinterhall/vinterdb/internal/sql/dispatch"
 )
 
 type capability uint32
@@ -56,6 +58,8 @@ type Options struct {
 	RequireTLS bool
 	// MaxPacketSize limits a command, and the long data of all prepared statements.
 	MaxPacketSize int
+	// Dispatcher runs the commands. If it is nil, the goroutine that calls Serve does.
+	Dispatcher *dispatch.Dispatcher
 	// OpenSession authenticates the client. If it returns an error, the client
 	// receives it and the connection is closed.
 	OpenSession func(*Conn, *Login) (Session, error)
@@ -77,7 +81,7 @@ type Login struct {
 
 // Refuse sends reason to a client instead of the greeting and closes the socket.
 func Refuse(socket net.Conn, reason *Error) error {
-	conn := &Conn{socket: socket, stream: socket}
+	conn := newConn(socket)
 	conn.writeError(reason)
 	return errors.Join(socket.SetDeadline(time.Now().Add(handshakeTimeout)), conn.flush(), socket.Close())
 }
@@ -96,7 +100,7 @@ func (conn *Conn) runHandshake(options *Options) (Session, error) {
 	}
 	usesTLS := len(payload) == tlsRequestSize && options.TLS != nil
 	if usesTLS {
-		conn.stream = tls.Server(&prefetchedConn{Conn: conn.socket, prefetched: conn.reader}, options.TLS)
+		conn.stream = tls.Server(&prefetchedConn{Conn: &conn.socket, prefetched: conn.reader}, options.TLS)
 		conn.reader = bufio.NewReaderSize(conn.stream, readBufferSize)
 		if payload, err = conn.readPacket(); err != nil {
 			return nil, err

@@ -33,7 +33,7 @@ type Parameter struct {
 }
 
 func (statement *preparedStatement) decodeParameters(reader *payloadReader, parameters []Parameter) ([]Parameter, error) {
-	count := statement.ParameterCount()
+	count := int(statement.parameterCount)
 	if count == 0 {
 		return parameters, nil
 	}

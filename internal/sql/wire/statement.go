@@ -22,8 +22,9 @@ type Statement interface {
 
 type preparedStatement struct {
 	Statement
-	id       uint32
-	textSize int
+	id             uint32
+	parameterCount uint16
+	textSize       int
 	// parameterTypes has two bytes per parameter. Clients send it only when it changes.
 	parameterTypes []byte
 	longData       map[int][]byte
@@ -41,7 +42,7 @@ func CheckPreparedLimits(count, size int) error {
 }
 
 func (conn *Conn) prepareStatement(session Session, text string) error {
-	if err := CheckPreparedLimits(len(conn.statements)+1, conn.preparedSize+len(text)); err != nil {
+	if err := CheckPreparedLimits(conn.statements.countStatements()+1, conn.preparedSize+len(text)); err != nil {
 		return err
 	}
 	statement, err := session.Prepare(text)
@@ -53,18 +54,11 @@ func (conn *Conn) prepareStatement(session Session, text string) error {
 		return NewError(CodeTooManyPlaceholders, "Prepared statement has %d placeholders and %d columns; the limit of each is %d",
 			parameterCount, len(columns), math.MaxUint16)
 	}
-	if conn.statements == nil {
-		conn.statements = map[uint32]*preparedStatement{}
-	}
-	conn.lastStatementID++
-	for conn.lastStatementID == 0 || conn.statements[conn.lastStatementID] != nil {
-		conn.lastStatementID++
-	}
-	conn.statements[conn.lastStatementID] = &preparedStatement{Statement: statement, id: conn.lastStatementID, textSize: len(text)}
+	id := conn.statements.addStatement(preparedStatement{Statement: statement, parameterCount: uint16(parameterCount), textSize: len(text)})
 	conn.preparedSize += len(text)
 
 	conn.beginPacket()
-	output := appendFixed(append(conn.output, markerOK), uint64(conn.lastStatementID), 4)
+	output := appendFixed(append(conn.output, markerOK), uint64(id), 4)
 	output = appendFixed(output, uint64(len(columns)), 2)
 	output = appendFixed(output, uint64(parameterCount), 2)
 	conn.output = append(output, 0, 0, 0) // filler and warning count
@@ -80,7 +74,7 @@ func (conn *Conn) prepareStatement(session Session, text string) error {
 
 func (conn *Conn) findStatement(reader *payloadReader) (*preparedStatement, error) {
 	id := uint32(reader.readFixed(4))
-	statement := conn.statements[id]
+	statement := conn.statements.findStatement(id)
 	if statement == nil {
 		return nil, NewError(CodeUnknownStatement, "Unknown prepared statement handler (%d)", id)
 	}
@@ -147,6 +141,6 @@ func (conn *Conn) closeStatement(reader *payloadReader) {
 	if statement, err := conn.findStatement(reader); err == nil {
 		conn.clearLongData(statement)
 		conn.preparedSize -= statement.textSize
-		delete(conn.statements, statement.id)
+		conn.statements.removeStatement(statement)
 	}
 }

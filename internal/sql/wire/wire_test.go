@@ -99,7 +99,7 @@ func openEchoServer(t *testing.T, options Options, credentials, parameters strin
 	}
 	go func() {
 		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
-			go func() { _ = Serve(socket, options) }()
+			go func() { _ = Serve(t.Context(), socket, options) }()
 		}
 	}()
 	db, err := sql.Open("mysql", fmt.Sprintf("%s@tcp(%s)/?%s", credentials, listener.Addr(), parameters))
@@ -137,7 +137,7 @@ func TestChangeUserAuthenticatesAgain(t *testing.T) {
 	defer clientSocket.Close()
 	users, result := make(chan string, 3), make(chan error, 1)
 	go func() {
-		result <- Serve(serverSocket, Options{MaxPacketSize: 1000, OpenSession: func(conn *Conn, login *Login) (Session, error) {
+		result <- Serve(t.Context(), serverSocket, Options{MaxPacketSize: 1000, OpenSession: func(conn *Conn, login *Login) (Session, error) {
 			if !login.MatchesPassword(NewPasswordVerifier("secret")) {
 				return nil, NewError(CodeAccessDenied, "denied")
 			}
@@ -145,7 +145,7 @@ func TestChangeUserAuthenticatesAgain(t *testing.T) {
 			return echoSession{conn: conn}, nil
 		}})
 	}()
-	client := &Conn{stream: clientSocket, reader: bufio.NewReader(clientSocket), maxPacketSize: 1000}
+	client := &Conn{stream: clientSocket, requestBuffers: &requestBuffers{reader: bufio.NewReader(clientSocket)}, maxPacketSize: 1000}
 	exchange := func(payload []byte) []byte {
 		client.beginPacket()
 		client.output = append(client.output, payload...)
@@ -252,9 +252,9 @@ func FuzzCommand(f *testing.F) {
 			return // These may exchange further packets with a client.
 		}
 		packet := append(appendFixed(nil, uint64(len(payload)), headerSize), payload...)
-		conn := &Conn{reader: bufio.NewReader(bytes.NewReader(packet)), maxPacketSize: 1000}
+		conn := &Conn{requestBuffers: &requestBuffers{reader: bufio.NewReader(bytes.NewReader(packet))}, maxPacketSize: 1000}
 		session := echoSession{conn: conn, parameterCount: 2}
-		conn.statements = map[uint32]*preparedStatement{1: {Statement: session, id: 1}}
+		conn.statements.addStatement(preparedStatement{Statement: session, parameterCount: uint16(session.ParameterCount())})
 		if err := conn.runCommand(session); err != nil {
 			conn.writeError(err)
 		}

@@ -1,0 +1,24 @@
+//go:build !linux
+
+package dispatch
+
+// Dispatcher needs epoll. On other systems every connection keeps its own goroutine.
+type Dispatcher struct{}
+
+// NewDispatcher returns a Dispatcher.
+func NewDispatcher() (*Dispatcher, error) { return &Dispatcher{}, nil }
+
+// Close does nothing.
+func (*Dispatcher) Close() {}
+
+type attachment struct{}
+
+// Serve calls handler until it reports the end of the connection.
+func (socket *Socket) Serve(_ *Dispatcher, handler Handler) error {
+	serveInline(handler)
+	return nil
+}
+
+func (socket *Socket) useDescriptor(use func(descriptor int)) error {
+	return useConnDescriptor(socket.Conn, use)
+}
