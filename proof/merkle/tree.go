@@ -18,6 +18,10 @@ type Tree struct {
 	// nodes is in post-order, so an append only adds to its end.
 	nodes []Hash
 	size  uint64
+	// edgeRoots[i] is the root over the last i+1 complete subtrees of the first edgeSize leaves. Without
+	// them, every audit path would hash the right edge again.
+	edgeRoots []Hash
+	edgeSize  uint64
 }
 
 // NewTree builds the tree over leafHashes, which it copies.
@@ -26,6 +30,14 @@ func NewTree(leafHashes []Hash) *Tree {
 	for _, leafHash := range leafHashes {
 		tree.Append(leafHash)
 	}
+	for end := tree.size; end > 0; end &= end - 1 {
+		root, _ := readSubtreeRoot(tree, end&(end-1), end) // ReadNode cannot fail within tree.size.
+		if end < tree.size {
+			root = HashChildren(root, tree.edgeRoots[len(tree.edgeRoots)-1])
+		}
+		tree.edgeRoots = append(tree.edgeRoots, root)
+	}
+	tree.edgeSize = tree.size
 	return tree
 }
 
@@ -72,6 +84,9 @@ func readSubtreeRoot(reader NodeReader, begin, end uint64) (Hash, error) {
 	if size&(size-1) == 0 {
 		level := uint8(bits.TrailingZeros64(size))
 		return reader.ReadNode(level, begin>>level)
+	}
+	if tree, isTree := reader.(*Tree); isTree && end == tree.edgeSize {
+		return tree.edgeRoots[bits.OnesCount64(size)-1], nil
 	}
 	middle := begin + computeSplit(size)
 	left, err := readSubtreeRoot(reader, begin, middle)
