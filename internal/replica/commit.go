@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/lease"
-	"github.com/vinterhall/vinterdb/internal/replica/sibling"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
@@ -21,9 +20,6 @@ const (
 	transactionLifetime = 10 * time.Second
 	// maxTimestampAge is the idle time after which a commit first advances ledger time.
 	maxTimestampAge = 4 * time.Second
-	// A commit waits for its outcome in steps of commitPollInterval. It gives up after the first step
-	// that ends on a stale node, and in any case after transactionLifetime.
-	commitPollInterval = 4 * time.Second
 )
 
 // Commit orders a transaction and returns its outcome once every node of the party that serves
@@ -63,7 +59,7 @@ func (r *replica) orderTransaction(ctx context.Context, request txn.CommitReques
 			Party: r.Party(), Nonce: rand.Uint64(), User: request.User, Expiry: current.timestamp.Add(transactionLifetime),
 			IdempotencyKey: []byte(request.IdempotencyKey), Body: request.Body,
 		},
-		Waiter: commitWaiter{done: make(chan struct{})},
+		Waiter: commitWaiter{needsReceipt: request.NeedsReceipt, wake: make(chan struct{}, 1)},
 	}
 	if err := commit.Transaction.Validate(); err != nil {
 		return txn.CommitResult{}, err
@@ -130,44 +126,6 @@ func (r *replica) getWritableView(ctx context.Context) (*view, error) {
 		return nil, fmt.Errorf("%w: %s", txn.ErrStale, r.getStatus().Detail)
 	}
 	return current, nil
-}
-
-func (r *replica) waitForOutcome(ctx context.Context, commit *pendingCommit) (txn.CommitResult, error) {
-	timer := time.NewTimer(commitPollInterval)
-	defer timer.Stop()
-	for waited := commitPollInterval; ; waited += commitPollInterval {
-		select {
-		case <-commit.Waiter.done:
-			return commit.Waiter.result, nil
-		case <-ctx.Done():
-		case <-timer.C:
-		}
-		if ctx.Err() != nil || waited > transactionLifetime || r.isStale(r.view.Load()) || !r.submitter.log.HasLeader() {
-			return r.cancelCommit(commit)
-		}
-		timer.Reset(commitPollInterval)
-	}
-}
-
-func (r *replica) cancelCommit(commit *pendingCommit) (txn.CommitResult, error) {
-	var isNeverExecuted, isOrdered bool
-	r.submitter.updateTracker(func() {
-		isNeverExecuted, isOrdered = r.submitter.tracker.Cancel(commit), commit.Waiter.result.Position != 0
-	})
-	switch {
-	case isOrdered:
-		select {
-		case <-commit.Waiter.done:
-		case <-time.After(sibling.Window):
-		}
-		return commit.Waiter.result, nil
-	case !isNeverExecuted:
-		return txn.CommitResult{}, &txn.UnknownOutcomeError{TransactionHash: commit.Hash}
-	case r.submitter.log.HasLeader():
-		return txn.CommitResult{}, fmt.Errorf("%w: the log did not admit the transaction in time", txn.ErrOverloaded)
-	default:
-		return txn.CommitResult{}, fmt.Errorf("%w: no connection to the log leader", txn.ErrStale)
-	}
 }
 
 // commitSystemBody commits a transaction of the node itself, which has no SQL user, and returns its

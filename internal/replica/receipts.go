@@ -28,6 +28,15 @@ func (r *replica) AppendReceipt(buffer []byte, position proof.Position) ([]byte,
 	if err != nil {
 		return buffer, err
 	}
+	builder, err := r.loadReceiptBuilder(header)
+	if err != nil {
+		return buffer, fmt.Errorf("build the receipt of position=%d: %w", position, err)
+	}
+	return builder.Append(buffer, position)
+}
+
+// loadReceiptBuilder returns the cached builder of an applied batch, or creates it.
+func (r *replica) loadReceiptBuilder(header *proof.Header) (*proof.ReceiptBuilder, error) {
 	statement := r.verifier.GetQuorumStatement()
 	if statement != nil && (statement.LastHeight < header.Height || statement.LastHeight > r.Store().Height()) {
 		statement = nil
@@ -45,9 +54,8 @@ func (r *replica) AppendReceipt(buffer []byte, position proof.Position) ([]byte,
 	builder, err := cached.getBuilder()
 	if err != nil {
 		slot.CompareAndSwap(cached, nil)
-		return buffer, fmt.Errorf("build the receipt of position=%d: %w", position, err)
 	}
-	return builder.Append(buffer, position)
+	return builder, err
 }
 
 // findHeader returns the header of the applied batch that contains position.

@@ -34,15 +34,16 @@ const drainTimeout = time.Second
 // replica implements engine.Node.
 type replica struct {
 	*autoincrement.Allocator
-	runtime    *node.Runtime
-	follower   *follower.Follower
-	verifier   *verifierclient.Client
-	submitter  *submitter
-	siblings   *sibling.Group
-	leases     *lease.Client
-	outcomes   *outcomeResolver
-	receipts   receiptCache
-	contention contention.Tracker
+	runtime     *node.Runtime
+	follower    *follower.Follower
+	verifier    *verifierclient.Client
+	submitter   *submitter
+	siblings    *sibling.Group
+	leases      *lease.Client
+	outcomes    *outcomeResolver
+	receipts    receiptCache
+	contention  contention.Tracker
+	slowCommits slowCommitTimer
 
 	view        atomic.Pointer[view]
 	viewChanged notify.Signal

@@ -22,12 +22,6 @@ const (
 	activityPeriod = 500 * time.Millisecond
 )
 
-// commitWaiter is the state of a Commit call. result is written under the submitter's mutex.
-type commitWaiter struct {
-	result txn.CommitResult
-	done   chan struct{}
-}
-
 type pendingCommit = submit.Entry[commitWaiter]
 
 // submitter runs a submit.Tracker against the log.

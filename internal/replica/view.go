@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
@@ -59,16 +60,34 @@ func (r *replica) observeBatch(batch *proof.Batch, result *replay.Result) error 
 	// A client that retries after an abort must already find the row marked as contended.
 	r.observeConflicts(result.Outcomes)
 	if len(ordered) > 0 {
-		appliedTime := r.view.Load().appliedTime
-		r.observeCommitStages(batch, appliedTime)
-		r.siblings.Hold(batch.Header.Height, func() {
-			r.submitter.stages.siblings.Observe(time.Since(appliedTime).Seconds())
-			for _, commit := range ordered {
-				close(commit.Waiter.done)
-			}
-		})
+		r.answerCommits(batch, ordered)
 	}
 	return nil
+}
+
+// answerCommits releases the commits of an applied batch once the siblings allow it. The receipts' shared
+// part is built meanwhile. Otherwise the commits would all wake only to wait for the one that builds it.
+func (r *replica) answerCommits(batch *proof.Batch, commits []*pendingCommit) {
+	appliedTime := r.view.Load().appliedTime
+	r.observeCommitStages(batch, appliedTime)
+	var remainingCount atomic.Int32
+	finishStep := func() {
+		if remainingCount.Add(-1) == 0 {
+			releaseCommits(commits)
+		}
+	}
+	remainingCount.Store(1)
+	if slices.ContainsFunc(commits, func(commit *pendingCommit) bool { return commit.Waiter.needsReceipt }) {
+		remainingCount.Add(1)
+		go func() {
+			_, _ = r.loadReceiptBuilder(&batch.Header) // AppendReceipt tries again and reports the error.
+			finishStep()
+		}()
+	}
+	r.siblings.Hold(batch.Header.Height, func() {
+		r.submitter.stages.siblings.Observe(time.Since(appliedTime).Seconds())
+		finishStep()
+	})
 }
 
 func (r *replica) publishView(next view, header *proof.Header, isRegistered bool) error {

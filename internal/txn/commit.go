@@ -23,6 +23,8 @@ type CommitRequest struct {
 	IdempotencyKey string
 	// Locks are the row locks that the transaction holds.
 	Locks []RowLock
+	// NeedsReceipt announces that the caller will request the receipt at once.
+	NeedsReceipt bool
 }
 
 // CommitResult describes an ordered transaction, whether it committed or aborted.
