@@ -58,7 +58,7 @@ type Transaction struct {
 	isPinned          bool
 	openIteratorCount int
 
-	// workspace is nil for a read-only transaction, and after Close.
+	// workspace is nil for a read-only transaction, and after ReleaseMemory.
 	*workspace
 }
 
@@ -85,6 +85,10 @@ type tableState struct {
 
 	writes  []*bufferedWrite
 	indexes []*writeIndex
+
+	// firstRows and firstWrites are the initial storage of rows and writes.
+	firstRows   [2]*rowState
+	firstWrites [2]*bufferedWrite
 }
 
 // rowState describes one primary key that the transaction has looked up or written.
@@ -104,7 +108,10 @@ func Begin(store *state.Store, options Options) *Transaction {
 	if options.Limits == nil {
 		options.Limits = &defaultLimits
 	}
-	return &Transaction{store: store, snapshot: store.Snapshot(), options: options, workspace: workspacePool.Get().(*workspace)}
+	memory := workspacePool.Get().(*workspace)
+	return &Transaction{
+		store: store, snapshot: store.Snapshot(), options: options, workspace: memory, tables: memory.firstTables[:0], writes: memory.firstWrites[:0],
+	}
 }
 
 // BeginReadOnly starts a transaction that stays on snapshot, records nothing and refuses writes.
@@ -189,7 +196,7 @@ func (transaction *Transaction) Close() {
 	}
 	transaction.locks = nil
 	transaction.memory.Release()
-	transaction.releaseWorkspace()
+	transaction.ReleaseMemory()
 }
 
 // EncodeBody returns the encoded transaction body. All iterators must be closed.
@@ -258,7 +265,8 @@ func (transaction *Transaction) getTable(schema *table.Schema) (*tableState, err
 	if !isCurrentSchema(transaction.snapshot, schema) {
 		return nil, fmt.Errorf("%w: table %s no longer has version %d", ErrSchemaChanged, schema.QualifiedName(), schema.Version)
 	}
-	accessed := &tableState{schema: schema}
+	accessed := transaction.tableStates.allocateValue(tableState{schema: schema})
+	accessed.rows, accessed.writes = accessed.firstRows[:0], accessed.firstWrites[:0]
 	transaction.tables = append(transaction.tables, accessed)
 	return accessed, nil
 }
@@ -281,7 +289,7 @@ func (transaction *Transaction) loadRow(schema *table.Schema, key []byte) (*tabl
 	if err != nil {
 		return nil, nil, err
 	}
-	row := &rowState{key: base.Key, base: base.Data, baseIndex: base.Index}
+	row := transaction.rowStates.allocateValue(rowState{key: base.Key, base: base.Data, baseIndex: base.Index})
 	if base.Data == nil {
 		row.key = bytes.Clone(key)
 	}

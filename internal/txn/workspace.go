@@ -11,12 +11,45 @@ import (
 // maxPooledBodyBytes limits the transactions whose workspace is reused, and so the size of pooled buffers.
 const maxPooledBodyBytes = 16 << 10
 
-// workspace holds the buffers whose content lasts for one call of a Transaction's method.
+// pooledRecordCount covers the tables, rows and writes of a typical transaction.
+const pooledRecordCount = 8
+
+// workspace is the memory that transactions pass on to each other.
 type workspace struct {
+	// The content of these buffers lasts for one call of a Transaction's method.
 	evaluator     expr.Evaluator
 	scratchValues []table.Value
 	scratchBytes  []byte
 	scratchTables []txbody.TableAccess
+
+	// These hold the first records of the transaction.
+	firstTables    [pooledRecordCount]*tableState
+	firstWrites    [pooledRecordCount]*bufferedWrite
+	tableStates    arena[tableState]
+	rowStates      arena[rowState]
+	bufferedWrites arena[bufferedWrite]
+}
+
+// arena stores its first values inline and later ones on the heap.
+type arena[T any] struct {
+	usedCount int
+	values    [pooledRecordCount]T
+}
+
+func (storage *arena[T]) allocateValue(value T) (stored *T) {
+	if storage.usedCount < len(storage.values) {
+		stored = &storage.values[storage.usedCount]
+		storage.usedCount++
+	} else {
+		stored = new(T)
+	}
+	*stored = value
+	return stored
+}
+
+func (storage *arena[T]) clearValues() {
+	clear(storage.values[:storage.usedCount])
+	storage.usedCount = 0
 }
 
 var workspacePool = sync.Pool{New: func() any { return new(workspace) }}
@@ -39,9 +72,19 @@ func (buffers *workspace) getScratchTables(count int) []txbody.TableAccess {
 	return buffers.scratchTables[:count]
 }
 
-func (transaction *Transaction) releaseWorkspace() {
-	if transaction.workspace != nil && transaction.readBytes+transaction.writeBytes+cap(transaction.scratchBytes) <= maxPooledBodyBytes {
-		workspacePool.Put(transaction.workspace)
+// ReleaseMemory is Close without releasing the row locks. Called after EncodeBody, it lets the next
+// transaction reuse the memory while that is still in the CPU's cache.
+func (transaction *Transaction) ReleaseMemory() {
+	memory := transaction.workspace
+	transaction.workspace, transaction.tables, transaction.writes = nil, nil, nil
+	// An open iterator still refers to its table.
+	if memory == nil || transaction.openIteratorCount > 0 || transaction.readBytes+transaction.writeBytes+cap(memory.scratchBytes) > maxPooledBodyBytes {
+		return
 	}
-	transaction.workspace = nil
+	clear(memory.firstTables[:])
+	clear(memory.firstWrites[:])
+	memory.tableStates.clearValues()
+	memory.rowStates.clearValues()
+	memory.bufferedWrites.clearValues()
+	workspacePool.Put(memory)
 }

@@ -147,7 +147,9 @@ func (transaction *Transaction) startWrite(kind txbody.WriteKind, schema *table.
 	if err != nil {
 		return nil, err
 	}
-	write := &bufferedWrite{Write: txbody.Write{Kind: kind, Key: row.key}, table: accessed, row: row, previous: row.lastWrite, data: row.getData()}
+	write := transaction.bufferedWrites.allocateValue(bufferedWrite{
+		Write: txbody.Write{Kind: kind, Key: row.key}, table: accessed, row: row, previous: row.lastWrite, data: row.getData(),
+	})
 	if write.previous != nil {
 		write.dependencies = write.previous.dependencies
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -22,17 +23,20 @@ import (
 type process struct {
 	mutex sync.Mutex
 	// ctx is shared by the statements until one is killed, so that a statement allocates none.
-	ctx       context.Context
-	cancel    context.CancelFunc
-	isRunning bool
-	isClosed  bool
-	text      string
-	database  string
-	startTime time.Time
+	ctx    context.Context
+	cancel context.CancelFunc
+	// isCanceled is set after cancel has run. Reading it instead of ctx saves each statement a cache miss.
+	isCanceled atomic.Bool
+	isRunning  bool
+	isClosed   bool
+	text       string
+	database   string
+	startTime  time.Time
 }
 
 func (process *process) renewContext() {
 	process.ctx, process.cancel = context.WithCancel(context.Background())
+	process.isCanceled.Store(false)
 }
 
 func (process *process) startStatement(text string) {
@@ -47,7 +51,7 @@ func (process *process) finishStatement() {
 	if process.isRunning, process.text = false, ""; process.startTime.IsZero() {
 		process.startTime = time.Now()
 	}
-	if process.ctx.Err() != nil && !process.isClosed {
+	if process.isCanceled.Load() && !process.isClosed {
 		process.renewContext()
 	}
 }
@@ -69,6 +73,7 @@ func (session *Session) interrupt(closesConnection bool) {
 	}
 	if process.isRunning || closesConnection {
 		process.cancel()
+		process.isCanceled.Store(true)
 	}
 }
 

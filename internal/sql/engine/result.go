@@ -3,6 +3,7 @@ package engine
 import (
 	"math"
 	"strconv"
+	"sync"
 
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
@@ -40,13 +41,13 @@ func (session *Session) BeginResultSet(columns []wire.Column) {
 		statement.isStale = session.engine.node.BeginRead(session.Context())
 		statement.height = session.engine.node.Store().Height()
 	}
-	session.labelSuffix = strconv.AppendUint(append(session.labelSuffix[:0], '@'), uint64(session.getHeight()), 10)
+	suffix := strconv.AppendUint(append(make([]byte, 0, 32), '@'), uint64(session.getHeight()), 10)
 	if session.statement.isStale {
-		session.labelSuffix = append(session.labelSuffix, ":stale"...)
+		suffix = append(suffix, ":stale"...)
 		session.addWarning("Warning", wire.NewError(wire.CodeStaleRead, "Stale read at ledger height %d: this node may lack newer transactions", session.getHeight()))
 	}
 	session.updateStatus()
-	session.conn.BeginResultSet(columns, wire.Label{Field: session.labelField, Suffix: session.labelSuffix})
+	session.conn.BeginResultSet(columns, wire.Label{Field: session.labelField, Suffix: suffix})
 }
 
 // EndResultSet completes a result set. foundRowCount becomes FOUND_ROWS().
@@ -67,6 +68,8 @@ func newCountColumn(name string) wire.Column {
 
 var receiptColumns = []wire.Column{newCountColumn("affected_rows"), newCountColumn("last_insert_id"), newTextColumn("receipt")}
 
+var receiptBufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
 // WriteResult reports a successful statement that is not a query. If the statement
 // committed and the session asked for receipts, the report is a row.
 func (session *Session) WriteResult(result dml.Result) error {
@@ -83,7 +86,9 @@ func (session *Session) WriteResult(result dml.Result) error {
 		session.conn.WriteOK(result.OK)
 		return nil
 	}
-	receipt, err := session.buildReceipt(commit.Position)
+	buffer := receiptBufferPool.Get().(*[]byte)
+	defer receiptBufferPool.Put(buffer)
+	receipt, err := session.buildReceipt(buffer, commit.Position)
 	if err != nil {
 		return err
 	}
@@ -105,15 +110,15 @@ func (session *Session) WriteResult(result dml.Result) error {
 }
 
 // buildReceipt returns nil only for position 0, which means that there was nothing to write.
-func (session *Session) buildReceipt(position proof.Position) ([]byte, error) {
+func (session *Session) buildReceipt(buffer *[]byte, position proof.Position) ([]byte, error) {
 	if position == 0 {
 		return nil, nil
 	}
-	receipt, err := session.engine.node.AppendReceipt(session.scratch[:0], position)
+	receipt, err := session.engine.node.AppendReceipt((*buffer)[:0], position)
 	if err != nil {
 		return nil, newMissingReceiptError(position, err)
 	}
-	session.scratch = receipt
+	*buffer = receipt
 	return receipt, nil
 }
 

@@ -38,8 +38,8 @@ type Session struct {
 	database  string
 	// initialSettings are those of the handshake, which Reset restores.
 	initialSettings map[string]any
-	// scratch and labelSuffix are reusable buffers.
-	scratch, labelSuffix []byte
+	// scratch is a reusable buffer.
+	scratch []byte
 }
 
 // sessionState is the part of a session that Reset clears.

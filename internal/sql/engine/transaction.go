@@ -119,7 +119,7 @@ func (session *Session) runAutocommit(isWrite bool, run func(*txn.Transaction) e
 func (session *Session) runAttempt(isWrite, isAutocommit bool, run func(*txn.Transaction) error) error {
 	isStale, err := session.beginRead()
 	switch {
-	case err != nil || session.Context().Err() != nil:
+	case err != nil || session.process.isCanceled.Load():
 		return cmp.Or(err, session.Context().Err())
 	case isWrite && session.isReadOnly():
 		return txn.ErrReadOnly
@@ -189,7 +189,11 @@ func (session *Session) commitTransaction() error {
 	if err != nil {
 		return err
 	}
-	request := txn.CommitRequest{Body: body, User: session.userName, IdempotencyKey: session.idempotencyKey, Locks: transaction.ListLocks()}
+	request := txn.CommitRequest{
+		Body: body, User: session.userName, IdempotencyKey: session.idempotencyKey,
+		Locks: transaction.ListLocks(), NeedsReceipt: session.returnsReceipts,
+	}
+	transaction.ReleaseMemory()
 	result, err := session.engine.node.Commit(session.Context(), request)
 	if err != nil {
 		return err

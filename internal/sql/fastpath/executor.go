@@ -111,6 +111,9 @@ func convertParameter(parameter *wire.Parameter) (argument table.Value, isValid 
 
 // controlTransaction runs the plain forms of BEGIN, COMMIT and ROLLBACK.
 func controlTransaction(session *engine.Session, text string) (err error) {
+	if len(text) > len("start transaction;") {
+		return engine.ErrFallback // The text of a prepared statement is not in the CPU's cache.
+	}
 	switch text = strings.TrimSuffix(text, ";"); {
 	case isOneOf(text, "begin", "start transaction"):
 		err = session.Begin()
