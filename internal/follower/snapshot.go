@@ -27,7 +27,9 @@ const (
 // seen the skipped batches. Replay reaches the same state, so a failed copy is not an error.
 func (follower *Follower) fetchSnapshotIfFarBehind(ctx context.Context, initialLedgerHeight proof.Height) error {
 	initialHeight := follower.State.Height()
-	if header, err := follower.Ledger.ReadHeader(initialHeight); err == nil && follower.runtime.Now().Sub(header.Timestamp.Time()) < minSnapshotAge {
+	// After a crash the ledger is ahead of the state, whose own last batch may precede a long idle period.
+	ageHeight := min(initialHeight+1, initialLedgerHeight)
+	if header, err := follower.Ledger.ReadHeader(ageHeight); err == nil && follower.runtime.Now().Sub(header.Timestamp.Time()) < minSnapshotAge {
 		return nil
 	}
 	networkHeight := follower.waitForNetworkHeight(ctx)
