@@ -3,6 +3,8 @@ package ledger_test
 import (
 	"bytes"
 	"fmt"
+	"io/fs"
+	"math/rand/v2"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -132,6 +134,32 @@ func TestOpenTellsDamageFromTornTail(t *testing.T) {
 		_, err = ledger.Open(newOptions(copied))
 		require.ErrorIs(t, err, durable.ErrCorrupt)
 		require.ErrorContains(t, err, "0000000001.segment offset=")
+	}
+}
+
+func TestZeroFilledTailSurvivesRestartsAndPowerLoss(t *testing.T) {
+	memory, random := crashfs.New(), rand.New(rand.NewPCG(1, 2))
+	var batches []*proof.Batch
+	for round := range 40 {
+		options := newOptions(memory)
+		options.SyncsEachBatch = true
+		store := openStore(t, options)
+		require.GreaterOrEqual(t, int(store.Height()), len(batches)-3, "round=%d", round)
+		batches = batches[:store.Height()]
+		requireBatches(t, store, batches)
+		batches = append(batches, commitBatches(t, store, 1+round%12)...)
+		require.NoError(t, store.Sync())
+		if round == 0 {
+			info, err := memory.Stat(firstSegmentPath)
+			require.NoError(t, err)
+			require.Equal(t, options.SegmentBytes, info.Size())
+			restarted := memory.CrashClone(vfs.CrashCloneCfg{})
+			requireBatches(t, openStore(t, newOptions(restarted)), batches)
+			_, err = restarted.Stat("/ledger/0000000002.segment")
+			require.ErrorIs(t, err, fs.ErrNotExist, "zeros are not a torn tail")
+		}
+		batches = append(batches, commitBatches(t, store, 3)...)
+		memory = memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
 	}
 }
 

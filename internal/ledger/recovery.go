@@ -66,7 +66,7 @@ func (store *Store) restoreSyncPoint(point syncPoint) (err error) {
 }
 
 // scanSegments applies records from end onward, advancing end, until one is missing or damaged. It
-// reports whether other bytes follow the last intact record in its segment.
+// reports whether nonzero bytes follow the last intact record in its segment.
 func (store *Store) scanSegments() (hasTornTail bool, err error) {
 	var unread []byte
 	if store.end != 0 {
@@ -93,7 +93,7 @@ func (store *Store) scanSegments() (hasTornTail bool, err error) {
 		}
 		records, found, err := store.advanceToNextSegment()
 		if err != nil || !found {
-			return len(unread) > 0, err
+			return len(bytes.TrimLeft(unread, "\x00")) > 0, err
 		}
 		unread = records
 	}

@@ -45,6 +45,9 @@ type Options struct {
 	SegmentBytes int64
 	// CacheBytes bounds the encoded size of the recent batches that stay decoded. Default: 8 MiB.
 	CacheBytes int64
+	// SyncsEachBatch says that Sync follows nearly every Append. Small batches then overwrite zeros that were
+	// written ahead, because a sync takes longer if the file has grown.
+	SyncsEachBatch bool
 }
 
 // head is the state at the end of the ledger.
@@ -69,9 +72,12 @@ type Store struct {
 	tree     *hashtree.Tree
 	syncMark vfs.File
 	cache    batchCache
+	// scrubEvictor follows VerifyBatch.
+	scrubEvictor pageEvictor
 
 	published     atomic.Pointer[head]
 	syncedHeight  atomic.Uint64
+	evictableEnd  atomic.Uint64 // a location
 	damagedHeight atomic.Uint64 // the height that last failed VerifyBatch, until it is repaired
 	damageReports chan proof.Height
 	changes       notify.Signal
@@ -80,6 +86,7 @@ type Store struct {
 	lifetime          context.Context
 	endLifetime       context.CancelCauseFunc
 	syncPointRequests chan struct{}
+	evictionRequests  chan struct{}
 	background        sync.WaitGroup
 
 	// Lock order: syncPointMutex, syncMutex, writeMutex.
@@ -93,6 +100,8 @@ type Store struct {
 	staged           head
 	buffer           []byte   // staged records, which follow end
 	end              location // of the written records
+	zeroFilledEnd    location // of the zeros that follow end, if it is greater
+	isLastBatchSmall bool
 	activeSegment    vfs.File
 	unsyncedSegments []vfs.File // ended since the last Sync
 	// syncableHeight is the height that the Sync in progress makes durable.
@@ -109,12 +118,14 @@ func Open(options Options) (*Store, error) {
 		cache:             batchCache{maxBytes: cmp.Or(options.CacheBytes, defaultCacheBytes)},
 		damageReports:     make(chan proof.Height, 1),
 		syncPointRequests: make(chan struct{}, 1),
+		evictionRequests:  make(chan struct{}, 1),
 	}
 	store.lifetime, store.endLifetime = context.WithCancelCause(context.Background())
 	if err := store.recoverFiles(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open ledger %s: %w", options.Directory, err), store.closeFiles())
 	}
 	store.background.Go(store.serveSyncPointRequests)
+	store.background.Go(store.serveEvictionRequests)
 	return store, nil
 }
 

@@ -10,8 +10,14 @@ import (
 	"github.com/vinterhall/vinterdb/proof/merkle"
 )
 
-// writeBufferBytes is the amount of staged records at which a long AppendCommitted writes them.
-const writeBufferBytes = 1 << 20
+const (
+	// writeBufferBytes is the amount of staged records at which a long AppendCommitted writes them.
+	writeBufferBytes = 1 << 20
+	// With Options.SyncsEachBatch, the file grows by zeroFillBytes at once while batches have at most
+	// maxSmallBatchBytes. For larger ones that would double the bytes written and gain little.
+	zeroFillBytes      = 128 << 10
+	maxSmallBatchBytes = 4 << 10
+)
 
 // Append adds the batch at Height+1, which the store retains, without syncing it. A batch that does
 // not follow the last header, or whose ConfigChange is invalid, is refused and changes nothing.
@@ -101,6 +107,7 @@ func (store *Store) stageBatch(batch *proof.Batch) error {
 	}
 	store.stageRecord(recordBatch, batch.Encoded)
 	store.cache.addBatch(batch)
+	store.isLastBatchSmall = len(batch.Encoded) <= maxSmallBatchBytes
 	return nil
 }
 
@@ -185,10 +192,15 @@ func (store *Store) flushBuffer() error {
 	if len(store.buffer) == 0 {
 		return nil
 	}
+	stagedEnd := store.getStagedEnd()
+	if store.options.SyncsEachBatch && store.isLastBatchSmall && stagedEnd > store.zeroFilledEnd {
+		store.buffer = append(store.buffer, make([]byte, max(0, min(zeroFillBytes, store.options.SegmentBytes-stagedEnd.offset())))...)
+		store.zeroFilledEnd = store.getStagedEnd()
+	}
 	if _, err := store.activeSegment.WriteAt(store.buffer, store.end.offset()); err != nil {
 		return store.recordFailure(fmt.Errorf("write at %s: %w", store.end, err))
 	}
-	store.end, store.buffer = store.getStagedEnd(), store.buffer[:0]
+	store.end, store.buffer = stagedEnd, store.buffer[:0]
 	if cap(store.buffer) > 4*writeBufferBytes {
 		store.buffer = nil
 	}
@@ -245,6 +257,7 @@ func (store *Store) Sync() error {
 	if store.recordFailure(err) != nil || store.Err() != nil {
 		return store.Err()
 	}
+	store.requestEviction(store.syncedEnd, end)
 	store.syncedEnd = end
 	store.writeMutex.Lock()
 	defer store.writeMutex.Unlock()
