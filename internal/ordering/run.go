@@ -67,7 +67,7 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	defer marks.close()
 	service := &logNode{
 		runtime: runtime, store: store, marks: marks, startTime: time.Now(),
-		relay: relay.NewServer(relay.ServerConfig{Endpoint: runtime.Endpoint, Store: store, Logger: runtime.Logger, CompressesBatches: true}),
+		relay: relay.NewServer(relay.ServerConfig{Endpoint: runtime.Endpoint, Store: store, Logger: runtime.Logger, IsLogNode: true}),
 		timer: time.NewTimer(0), syncRequests: make(chan syncRequest, 1), failures: make(chan error, 1),
 	}
 	if err = service.serve(ctx); errors.Is(err, consensus.ErrInconsistent) {

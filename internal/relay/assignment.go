@@ -35,12 +35,14 @@ func preferAssignedLogNode(best candidate, assigned *link, now time.Time) candid
 	if best.peer.Role != proof.RoleLog || best.peer == assigned.peer {
 		return best
 	}
-	if best.isPunctual(now) && best.stream.isLagging() && assigned.getState().isSelected {
-		assigned.updateState(func(state *linkState) { state.failedAt = now })
+	state := assigned.getState()
+	isStatusOverdue := now.Sub(state.currentAt) > followerStatusTimeout
+	if state.isSelected && !now.Before(state.penalty.end) && best.isPunctual(now) && (best.stream.isLagging() || isStatusOverdue) {
+		assigned.updateState(func(state *linkState) { state.penalty.recordLag(now) })
 	}
 	follower := candidate{assigned.getState(), assigned.peer}
 	isBehindWithoutLeader := !best.isHealthy(now) && best.checkpointHeight > follower.checkpointHeight
-	if follower.hasRecentFailure(now) || now.Sub(follower.currentAt) > followerStatusTimeout || isBehindWithoutLeader {
+	if follower.hasRecentFailure(now) || isStatusOverdue || isBehindWithoutLeader {
 		return best
 	}
 	return follower

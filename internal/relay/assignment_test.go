@@ -69,3 +69,24 @@ func TestStreamLagsIfItStallsOrStaysLate(t *testing.T) {
 	require.NoError(t, subscriber.ingestGroup(batches[:5], encodeCommit(t, subscriber, batches, 5)))
 	require.False(t, isLagging(streamCheck{lateStart, 7, 3, maxLateCheckCount - 1}), "catching up")
 }
+
+func TestRecurringLagChangesTheSourceLessAndLessOften(t *testing.T) {
+	leader := candidate{linkState{stream: streamCheck{lateCount: maxLateCheckCount}}, proof.Node{ID: 1, Role: proof.RoleLog}}
+	follower := &link{subscriber: &Subscriber{}, peer: proof.Node{ID: 2, Role: proof.RoleLog}}
+	now := time.Unix(1000, 0)
+	measurePenalty := func() time.Duration {
+		follower.state.isSelected = true
+		for start := now; ; now = now.Add(time.Second) {
+			leader.heartbeatAt, follower.state.currentAt = now, now
+			if preferAssignedLogNode(leader, follower, now).peer == follower.peer {
+				return now.Sub(start)
+			}
+			follower.state.isSelected = false
+		}
+	}
+	for _, expectedSeconds := range []float64{3, 6, 12, 24, 48, 96, 96} {
+		require.Equal(t, expectedSeconds, measurePenalty().Seconds())
+	}
+	now = now.Add(2 * maxPenaltyDuration)
+	require.Equal(t, minPenaltyDuration, measurePenalty())
+}

@@ -29,8 +29,8 @@ type Confirmation struct {
 // has its root, so a node that lags or follows another branch is not fresh.
 type freshnessTracker struct {
 	store *ledger.Store
-	// server, if not nil, forwards the confirmations that count.
-	server  *Server
+	// onMatch receives the confirmations that count.
+	onMatch func(Confirmation)
 	changes notify.Signal
 
 	// matched is immutable and ascends in both height and time.
@@ -77,12 +77,17 @@ func (tracker *freshnessTracker) publishMatch(confirmation Confirmation) {
 	}
 	tracker.matched.Store(new(append(slices.Clip(matched[max(0, len(matched)-maxConfirmations):]), confirmation)))
 	tracker.changes.Broadcast()
-	if tracker.server == nil {
+	tracker.onMatch(confirmation)
+}
+
+func (subscriber *Subscriber) forwardConfirmation(confirmation Confirmation) {
+	server, getAppliedHeight := subscriber.config.Server, subscriber.config.GetAppliedHeight
+	if server == nil || getAppliedHeight != nil && subscriber.IsReplayDelayed(getAppliedHeight(), maxRelayReplayDelay) {
 		return
 	}
 	// Each sibling delivers the same heartbeat with a slightly different time; forward it once.
-	if previous := tracker.server.heartbeat.Load(); previous == nil || confirmation.ConfirmedAt.Sub(previous.ConfirmedAt) > 20*time.Millisecond {
-		tracker.server.publishConfirmation(confirmation)
+	if previous := server.heartbeat.Load(); previous == nil || confirmation.ConfirmedAt.Sub(previous.ConfirmedAt) > 20*time.Millisecond {
+		server.publishConfirmation(confirmation)
 	}
 }
 

@@ -19,8 +19,7 @@ import (
 // linkState is what the source selection knows about one possible source.
 type linkState struct {
 	isSelected bool
-	// failedAt is when the link's last stream broke or lagged.
-	failedAt time.Time
+	penalty    penalty
 
 	// The remaining fields describe the current connection.
 	checkpointHeight proof.Height
@@ -81,8 +80,8 @@ func (link *link) setSelected(isSelected bool) {
 
 func (link *link) runConnection(ctx context.Context, conn *transport.Conn) error {
 	defer link.updateState(func(state *linkState) {
-		if *state = (linkState{isSelected: state.isSelected, failedAt: state.failedAt}); state.isSelected {
-			state.failedAt = time.Now()
+		if *state = (linkState{isSelected: state.isSelected, penalty: state.penalty}); state.isSelected {
+			state.penalty.recordBrokenStream(time.Now())
 		}
 	})
 	group, ctx := errgroup.WithContext(ctx)

@@ -71,7 +71,7 @@ func (network *testNetwork) startServer(name string) *testNode {
 	var err error
 	node.endpoint, err = transport.NewEndpoint(transport.Options{PrivateKey: prooftest.DeriveKey(name), Membership: membership, PeerAddresses: network.addresses})
 	require.NoError(network.t, err)
-	node.server = NewServer(ServerConfig{Endpoint: node.endpoint, Store: node.store, Logger: slog.New(slog.DiscardHandler), CompressesBatches: node.self.Role == proof.RoleLog})
+	node.server = NewServer(ServerConfig{Endpoint: node.endpoint, Store: node.store, Logger: slog.New(slog.DiscardHandler), IsLogNode: node.self.Role == proof.RoleLog})
 	node.ctx, node.cancel = context.WithCancel(network.t.Context())
 	node.running.Go(func() { _ = node.endpoint.Serve(node.ctx, node) })
 	network.t.Cleanup(node.stop)

@@ -44,6 +44,26 @@ func TestPartyTakesOneStreamAndSurvivesTheLossOfItsRelay(t *testing.T) {
 	requireRelay(1)
 }
 
+func TestSiblingLeavesARelayWhoseReplayLags(t *testing.T) {
+	network := newTestNetwork(t)
+	log, relay := network.startServer("log1"), network.startServer("party1-replica1")
+	ledgertest.CommitBatch(t, log.store, nil)
+	log.startHeartbeats()
+	var appliedHeight atomic.Uint64
+	appliedHeight.Store(1)
+	relay.config.GetAppliedHeight = func() proof.Height { return proof.Height(appliedHeight.Load()) }
+	relay.startSubscriber()
+	sibling := network.startServer("party1-replica2").startSubscriber()
+	requireSource := func(expected *testNode) {
+		waitUntil(t, "the source is "+expected.self.Name, func() bool { return sibling.SourceName() == expected.self.Name && sibling.isCurrentWith(log) })
+	}
+	requireSource(relay)
+	ledgertest.CommitBatch(t, log.store, nil)
+	requireSource(log)
+	appliedHeight.Store(2)
+	requireSource(relay)
+}
+
 func TestCatchUpAcrossLogKeyChangeWithoutLeader(t *testing.T) {
 	network := newTestNetwork(t)
 	sibling := network.startServer("party1-replica1")

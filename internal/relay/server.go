@@ -18,14 +18,18 @@ import (
 	"github.com/vinterhall/vinterdb/proof/merkle"
 )
 
+// verifierStreamDelay collects several batches into one group. No commit waits for a verifier, so its stream
+// should not compete with those of the replica nodes.
+const verifierStreamDelay = 10 * time.Millisecond
+
 // ServerConfig configures NewServer.
 type ServerConfig struct {
 	// Endpoint may be nil, in which case the caller passes connections to ServeConnection.
 	Endpoint *transport.Endpoint
 	Store    *ledger.Store
 	Logger   *slog.Logger
-	// CompressesBatches spends CPU to save bandwidth, which pays between the log and a party but not within a party.
-	CompressesBatches bool
+	// IsLogNode selects compression, which saves bandwidth between sites. A party node saves CPU time instead.
+	IsLogNode bool
 }
 
 // Server streams the checkpointed part of a ledger. Each subscriber reads from the store at its own
@@ -35,15 +39,13 @@ type Server struct {
 	logger           *slog.Logger
 	heartbeat        atomic.Pointer[Confirmation]
 	heartbeatChanges notify.Signal
-	compressor       *batchCompressor // nil without ServerConfig.CompressesBatches
+	compressor       batchCompressor
+	isLogNode        bool
 }
 
 // NewServer returns a server that handles the relay service of config.Endpoint.
 func NewServer(config ServerConfig) *Server {
-	server := &Server{store: config.Store, logger: config.Logger}
-	if config.CompressesBatches {
-		server.compressor = new(batchCompressor)
-	}
+	server := &Server{store: config.Store, logger: config.Logger, isLogNode: config.IsLogNode}
 	if config.Endpoint != nil {
 		config.Endpoint.Handle(ServiceName, server.ServeConnection)
 		config.Endpoint.Handle(fetchServiceName, server.serveFetches)
@@ -213,6 +215,11 @@ func (server *Server) streamBatches(ctx context.Context, conn *transport.Conn, s
 				sentHeight, hasSentGroup = subscription.height, false
 			}
 		case <-changed:
+			if !server.isLogNode && conn.Peer().Role == proof.RoleVerifier {
+				if err := notify.Sleep(ctx, verifierStreamDelay); err != nil {
+					return err
+				}
+			}
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -228,7 +235,7 @@ func (server *Server) sendGroup(conn *transport.Conn, height proof.Height, check
 			return 0, err
 		}
 		kind, payload := frameBatch, encoded
-		if server.compressor != nil && conn.Revision() >= transport.RevisionCompression {
+		if server.isLogNode && conn.Revision() >= transport.RevisionCompression {
 			kind, payload = server.compressor.encodeFrame(height+1, encoded)
 		}
 		if err := conn.Buffer(kind, payload); err != nil {

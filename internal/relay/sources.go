@@ -20,8 +20,6 @@ const (
 	heartbeatDueTimeout = 450 * time.Millisecond
 	// stableDuration is how long a sibling must be healthy to replace a source that works.
 	stableDuration = time.Second
-	// failurePenalty is how long a source that broke its stream ranks below the others.
-	failurePenalty = 3 * time.Second
 )
 
 // listUpstreamSiblings returns the nodes of self's party that precede it: replicas by ID, then
@@ -55,7 +53,7 @@ type candidate struct {
 }
 
 func (candidate candidate) hasRecentFailure(now time.Time) bool {
-	return !candidate.failedAt.IsZero() && now.Sub(candidate.failedAt) < failurePenalty
+	return now.Before(candidate.penalty.end)
 }
 
 func (candidate candidate) isPunctual(now time.Time) bool {

@@ -15,7 +15,10 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-const syncInterval = time.Second
+const (
+	syncInterval        = time.Second
+	maxRelayReplayDelay = time.Second
+)
 
 // SubscriberConfig configures NewSubscriber.
 type SubscriberConfig struct {
@@ -30,6 +33,11 @@ type SubscriberConfig struct {
 	// OnEvidence, if not nil, receives proof that a source's log conflicts with Store or with itself.
 	// It is called concurrently, and again for as long as the conflict lasts.
 	OnEvidence func(*proof.Evidence)
+	// GetAppliedHeight, if not nil, returns the height that the node has replayed. While that trails by more than
+	// maxRelayReplayDelay, Server forwards no heartbeats, so the siblings follow a node that has CPU time to spare.
+	GetAppliedHeight func() proof.Height
+	// OnVerified, if not nil, receives each batch that arrives alone, before it is appended. It must not block.
+	OnVerified func(*proof.Batch)
 }
 
 // Subscriber keeps a party node's ledger current. It appends only batches that it has verified to be
@@ -56,9 +64,9 @@ type arrival struct {
 
 // NewSubscriber returns a subscriber, which is stale until Run has received a heartbeat.
 func NewSubscriber(config SubscriberConfig) *Subscriber {
-	return &Subscriber{
-		config: config, freshness: freshnessTracker{store: config.Store, server: config.Server}, linkChanges: make(chan struct{}, 1),
-	}
+	subscriber := &Subscriber{config: config, linkChanges: make(chan struct{}, 1)}
+	subscriber.freshness = freshnessTracker{store: config.Store, onMatch: subscriber.forwardConfirmation}
+	return subscriber
 }
 
 // Run follows the log until ctx ends, the store fails, or the ledger activates an unsupported format.
@@ -83,6 +91,15 @@ func (subscriber *Subscriber) FindArrivalTime(height proof.Height) (time.Time, b
 		return time.Time{}, false
 	}
 	return group.time, true
+}
+
+// IsReplayDelayed reports whether a node at appliedHeight received its next batch more than maxDelay ago.
+func (subscriber *Subscriber) IsReplayDelayed(appliedHeight proof.Height, maxDelay time.Duration) bool {
+	if appliedHeight >= subscriber.config.Store.Height() {
+		return false
+	}
+	arrivalTime, found := subscriber.FindArrivalTime(appliedHeight + 1)
+	return !found || time.Since(arrivalTime) > maxDelay
 }
 
 func (subscriber *Subscriber) getArrivalSlot(height proof.Height) *atomic.Pointer[arrival] {

@@ -13,8 +13,12 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-// stalenessPollInterval is how often a waiting read checks whether the node has become stale.
-const stalenessPollInterval = 100 * time.Millisecond
+const (
+	// stalenessPollInterval is how often a waiting read checks whether the node has become stale.
+	stalenessPollInterval = 100 * time.Millisecond
+	// maxAttachReplayDelay keeps a node that is still catching up from making its siblings' commits wait.
+	maxAttachReplayDelay = 100 * time.Millisecond
+)
 
 // view is what the node knows at one applied height. It is immutable. The store may be one batch ahead.
 type view struct {
@@ -135,17 +139,19 @@ func (r *replica) hasConfirmation(current *view, mark sibling.Mark, readStart ti
 
 func (r *replica) isCaughtUp() bool {
 	current := r.view.Load()
-	return !r.isStale(current) && r.hasConfirmation(current, sibling.Attached, time.Now())
+	return !r.isStale(current) && r.hasConfirmation(current, sibling.Attached, time.Now()) &&
+		!r.follower.Subscriber.IsReplayDelayed(current.height, maxAttachReplayDelay)
 }
 
 // BeginRead returns false once a new snapshot contains every commit that a node of this party has
 // answered, or true if the node is stale. It waits only while the node lags; see package sibling.
 func (r *replica) BeginRead(ctx context.Context) (isStale bool) {
 	readStart := time.Now()
+	acknowledgedHeight := r.siblings.GetAcknowledgedHeight()
 	isDecided := func() bool {
 		current := r.view.Load()
 		isStale = r.isStale(current)
-		return isStale || r.hasConfirmation(current, current.mark, readStart)
+		return isStale || current.height >= acknowledgedHeight && r.hasConfirmation(current, current.mark, readStart)
 	}
 	return !isDecided() && r.waitUntil(ctx, isDecided) != nil || isStale
 }

@@ -52,6 +52,18 @@ func TestClientReadsItsWritesOnASiblingThatWasPaused(t *testing.T) {
 	require.Positive(t, unlabeledCount)
 }
 
+// Each update is a small batch, which a sibling acknowledges on arrival, but its replay rewrites a large row.
+func TestReadWaitsForTheReplayOfAnAcknowledgedBatch(t *testing.T) {
+	network := startOneParty(t)
+	executeStatements(t, network.OpenDB(replicaNames[0]),
+		"CREATE TABLE counter (id INT PRIMARY KEY, n INT, padding MEDIUMBLOB)", "INSERT INTO counter VALUES (1, 0, REPEAT('x', 2000000))")
+	writer, readers := network.OpenDB(replicaNames[0]), []*sql.DB{network.OpenDB(replicaNames[1]), network.OpenDB(replicaNames[2])}
+	for expected := 1; expected <= 40; expected++ {
+		executeStatements(t, writer, "UPDATE counter SET n = n + 1 WHERE id = 1")
+		require.Equal(t, fmt.Sprint(expected), queryText(t, readers[expected%2], "SELECT n FROM counter WHERE id = 1"))
+	}
+}
+
 func TestRepeatedCommitIsAnsweredOnlyWhenSiblingsCannotMissIt(t *testing.T) {
 	for _, repetition := range []string{"INSERT INTO items VALUES (1)", "SELECT LEDGER_OUTCOME('order')"} {
 		t.Run(strings.Fields(repetition)[0], func(t *testing.T) {
@@ -119,7 +131,7 @@ func TestEmptyDiskStartsFromASnapshotAndARecentDiskReplays(t *testing.T) {
 	network := startOneParty(t)
 	db, emptied := network.OpenDB(replicaNames[0]), network.GetNode(replicaNames[1])
 	executeStatements(t, db, "CREATE TABLE items (id INT PRIMARY KEY AUTO_INCREMENT)")
-	network.StopNodes(replicaNames[1:]...)
+	network.KillNodes(replicaNames[1:]...)
 	require.NoError(t, os.RemoveAll(emptied.DataDirectory))
 	for range batchCount {
 		executeStatements(t, db, "INSERT INTO items VALUES ()")

@@ -3,7 +3,7 @@
 //
 // A node answers a commit at height h once, for each sibling, one of these holds:
 //
-//  1. The sibling has acknowledged that it applied h.
+//  1. The sibling has acknowledged h. It has then applied h, or makes new reads wait until it has.
 //  2. Window has passed since this node applied h.
 //  3. The ledger marks the sibling as detached, and Window has passed since this node applied the mark.
 //  4. The sibling has marked itself as stopped.
@@ -26,6 +26,8 @@ const (
 	Window = 750 * time.Millisecond
 	// lateTimeout is the delay after which a sibling is marked as detached.
 	lateTimeout = 400 * time.Millisecond
+	// disconnectedLateTimeout applies instead once the sibling's connection has closed. It allows one redial.
+	disconnectedLateTimeout = 50 * time.Millisecond
 )
 
 // Mark is a node's state in its party's records. The values are stored in the ledger.
@@ -53,6 +55,8 @@ type progress struct {
 	mark               Mark
 	// exemptionTime is when commits stop waiting for a node that is not Attached.
 	exemptionTime time.Time
+	// hasLostConnection is false before the first connection.
+	hasLostConnection bool
 }
 
 type heldBatch struct {
@@ -109,13 +113,14 @@ func (g *gate) isDue(batch heldBatch, now time.Time) bool {
 	return true
 }
 
-// listLateSiblings returns the attached siblings that have delayed a commit for lateTimeout.
+// listLateSiblings returns the attached siblings that have delayed a commit for too long.
 func (g *gate) listLateSiblings(now time.Time) (late []proof.NodeID) {
-	if len(g.held) == 0 || now.Sub(g.held[0].appliedTime) < lateTimeout {
+	if len(g.held) == 0 || now.Sub(g.held[0].appliedTime) < disconnectedLateTimeout {
 		return nil
 	}
+	hasTimedOut := now.Sub(g.held[0].appliedTime) >= lateTimeout
 	for node, sibling := range g.siblings {
-		if sibling.mark == Attached && sibling.acknowledgedHeight < g.held[0].height {
+		if sibling.mark == Attached && sibling.acknowledgedHeight < g.held[0].height && (hasTimedOut || sibling.hasLostConnection) {
 			late = append(late, node)
 		}
 	}

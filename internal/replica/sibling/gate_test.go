@@ -106,3 +106,13 @@ func TestEarlierCommitIsReleasedByAnAcknowledgementOrAfterOneWindow(t *testing.T
 		require.Greater(t, measureWait(10), Window)
 	})
 }
+
+func TestSiblingWithAClosedConnectionIsLateSooner(t *testing.T) {
+	start := time.Unix(1000, 0)
+	writer := gate{
+		siblings: map[proof.NodeID]*progress{reader: {hasLostConnection: true}, reader + 1: {}},
+		held:     []heldBatch{{height: 1, appliedTime: start}},
+	}
+	require.Empty(t, writer.listLateSiblings(start))
+	require.Equal(t, []proof.NodeID{reader}, writer.listLateSiblings(start.Add(disconnectedLateTimeout)))
+}

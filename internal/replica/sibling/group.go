@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/notify"
@@ -20,6 +21,8 @@ const (
 	// next commit there will be slow and mark it again, so it waits for disconnectedAttachInterval.
 	attachInterval             = 2 * time.Second
 	disconnectedAttachInterval = 30 * time.Second
+	// maxEarlyAcknowledgedBytes bounds the batch, and so the replay, for which a read may have to wait.
+	maxEarlyAcknowledgedBytes = 2 << 10
 )
 
 // Config connects a Group to its replica node.
@@ -37,6 +40,8 @@ type Group struct {
 	config Config
 	// changed wakes the goroutines of Run when they may have work.
 	changed notify.Signal
+	// acknowledgedHeight is appliedHeight or the height after it. It is written under mutex.
+	acknowledgedHeight atomic.Uint64
 
 	mutex         sync.Mutex
 	gate          gate
@@ -94,7 +99,40 @@ func (group *Group) SetMembers(replicas []proof.Node, marks map[proof.NodeID]Mar
 func (group *Group) ObserveApplied(batch *proof.Batch) {
 	group.mutex.Lock()
 	defer group.mutex.Unlock()
-	group.appliedHeight = batch.Header.Height
+	if group.appliedHeight = batch.Header.Height; group.appliedHeight > group.GetAcknowledgedHeight() {
+		group.acknowledgeBatch(batch)
+	}
+}
+
+// ObserveVerified acknowledges a checkpointed batch before its replay, if it is small and the next to be applied.
+// The acknowledgement then travels while the origin replays.
+func (group *Group) ObserveVerified(batch *proof.Batch) {
+	if len(batch.Encoded) > maxEarlyAcknowledgedBytes {
+		return
+	}
+	group.mutex.Lock()
+	defer group.mutex.Unlock()
+	isAwaited := false
+	for index := range batch.Submissions {
+		submission := &batch.Submissions[index]
+		// A transaction without a user may be the step of a schema job, which is small but takes long.
+		if slices.ContainsFunc(submission.Transactions, func(transaction proof.Transaction) bool { return transaction.User == "" }) {
+			return
+		}
+		isAwaited = isAwaited || group.links[submission.Node] != nil
+	}
+	if isAwaited && batch.Header.Height == group.appliedHeight+1 {
+		group.acknowledgeBatch(batch)
+	}
+}
+
+// GetAcknowledgedHeight returns the height that an unlabeled read which begins now must see. It takes no lock.
+func (group *Group) GetAcknowledgedHeight() proof.Height {
+	return proof.Height(group.acknowledgedHeight.Load())
+}
+
+func (group *Group) acknowledgeBatch(batch *proof.Batch) {
+	group.acknowledgedHeight.Store(uint64(batch.Header.Height))
 	for index := range batch.Submissions {
 		submission := &batch.Submissions[index]
 		if origin := group.links[submission.Node]; origin != nil && len(submission.Transactions) > 0 {
@@ -209,7 +247,8 @@ func (group *Group) sendAcknowledgements(ctx context.Context, conn *transport.Co
 		group.mutex.Lock()
 		defer group.mutex.Unlock()
 		sibling.isConnected = isConnected
-		return group.appliedHeight
+		group.gate.siblings[sibling.peer.ID].hasLostConnection = !isConnected
+		return group.GetAcknowledgedHeight()
 	}
 	defer setConnected(false)
 	// The sibling sends nothing, so Receive returns when it closes the connection, for example to restart.
