@@ -23,7 +23,7 @@ const (
 	// Each submission costs every node a signature check. So while one is unanswered, the next waits for
 	// busyIntervalPerTransaction times the pending transactions, which measure the load, up to maxBusyInterval.
 	busyIntervalPerTransaction = 40 * time.Microsecond
-	maxBusyInterval            = 2 * time.Millisecond
+	maxBusyInterval            = 4 * time.Millisecond
 	// burstSubmissionCount is how many submissions a node that is below its share of the network's
 	// budget may send without a pause.
 	burstSubmissionCount = 4

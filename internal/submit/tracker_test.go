@@ -114,7 +114,7 @@ func TestBusyTrackerStaysWithinItsBudget(t *testing.T) {
 }
 
 func TestSubmissionIntervalGrowsWithPendingTransactions(t *testing.T) {
-	for pendingCount, expected := range map[int]time.Duration{2: 0, 25: time.Millisecond, 500: 2 * time.Millisecond} {
+	for pendingCount, expected := range map[int]time.Duration{2: 0, 25: time.Millisecond, 500: 4 * time.Millisecond} {
 		tracker := newRegisteredTracker(t, pendingCount)
 		require.NoError(t, tracker.Enqueue(newEntry(0)))
 		tracker.TakeSubmission(startTime, proof.DefaultLimits())

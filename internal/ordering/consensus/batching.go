@@ -11,12 +11,13 @@ import (
 const (
 	// Every node of the network pays for each batch with wake-ups, a checkpoint verification and a state
 	// digest. A lightly loaded network can afford that, so its next batch waits only for the checkpoint of
-	// the previous one. The gap grows with the transaction rate up to pipelineGap at fullGapRate per second,
+	// the previous one. The gap grows with the transaction rate up to maxRateGap at fullGapRate per second,
 	// and with the number of active submitters up to maxBatchGap, or the time in which fullBatchTransactions
 	// arrive: a larger batch saves little, and all of it waits for its replay. journal/ordering-batching.md has
 	// the measurements.
 	fullBatchTransactions = 250
-	fullGapRate           = 30_000
+	fullGapRate           = 40_000
+	maxRateGap            = 5 * time.Millisecond
 	batchGapPerSubmitter  = 250 * time.Microsecond
 	maxBatchGap           = 10 * time.Millisecond
 	loadWindow            = 50 * time.Millisecond
@@ -225,7 +226,7 @@ func (meter *loadMeter) computeGap() time.Duration {
 	rate := time.Duration(max(meter.previousRate, meter.computeRate(loadWindow)))
 	submitterCount := max(meter.previousSubmitterCount, len(meter.submitters))
 	return max(
-		min(pipelineGap, pipelineGap*rate/fullGapRate),
+		min(maxRateGap, maxRateGap*rate/fullGapRate),
 		min(maxBatchGap, batchGapPerSubmitter*time.Duration(submitterCount), fullBatchTransactions*time.Second/max(1, rate)),
 	).Truncate(time.Millisecond)
 }
