@@ -55,6 +55,24 @@ func (transaction *Transaction) Scan(schema *table.Schema, indexID table.IndexID
 	return iterator
 }
 
+// DelegateScan records a read of columns in all of bounds. It returns a read-only transaction on the same snapshot, on
+// which any number of goroutines may perform that read, or nil if the transaction has written to the table.
+func (transaction *Transaction) DelegateScan(schema *table.Schema, bounds state.Range, columns table.ColumnSet) (*Transaction, error) {
+	if !transaction.IsReadOnly() {
+		accessed, err := transaction.getTable(schema)
+		if err != nil || len(accessed.writes) > 0 {
+			return nil, err
+		}
+		// The row count is unknown. This one makes a rescan too expensive for Refresh.
+		read := &rangeRead{Range: txbody.Range{Index: bounds.Index, Lower: bytes.Clone(bounds.Lower), Columns: columns}, baseRowCount: maxRefreshCost}
+		if len(bounds.Upper) > 0 {
+			read.Upper = bytes.Clone(bounds.Upper)
+		}
+		transaction.recordRange(accessed, read)
+	}
+	return BeginReadOnly(transaction.snapshot), nil
+}
+
 // openIterator returns an iterator that records nothing.
 func (transaction *Transaction) openIterator(accessed *tableState, schema *table.Schema, indexID table.IndexID, lower, upper []byte, isReverse bool) *Iterator {
 	index := schema.GetIndex(indexID)

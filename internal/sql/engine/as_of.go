@@ -72,6 +72,15 @@ func (library *librarySession) resolveHeight(value table.Value) (proof.Height, e
 	return min(height, newest), err
 }
 
+// FindSnapshotAsOf returns the state that AS OF selects for a number or a string.
+func (session *Session) FindSnapshotAsOf(value table.Value) (*state.Snapshot, error) {
+	height, err := session.getLibrary().resolveHeight(value)
+	if err != nil {
+		return nil, err
+	}
+	return session.engine.node.Store().SnapshotAt(height)
+}
+
 // findPastSnapshot returns nil unless asOf is a result of bindAsOf.
 func (library *librarySession) findPastSnapshot(asOf any) (*state.Snapshot, error) {
 	digits, _ := asOf.(string)

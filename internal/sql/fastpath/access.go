@@ -3,9 +3,11 @@ package fastpath
 import (
 	"bytes"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/expr"
+	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -103,8 +105,8 @@ func (execution *execution) visitRows(accessed *access, isReverse bool, visit fu
 		if !accessed.hasPrimaryKeyLookups() {
 			return execution.scanPrefix(accessed, prefix, isReverse, visit)
 		}
-		row, err := execution.writer.Transaction.Get(accessed.Schema, prefix, accessed.columns)
-		if row == nil {
+		row, err := execution.lookUpRow(accessed, prefix)
+		if row == nil || err != nil {
 			return err
 		}
 		if isMatch, err := execution.loadRow(accessed, row, accessed.filters); !isMatch {
@@ -116,31 +118,62 @@ func (execution *execution) visitRows(accessed *access, isReverse bool, visit fu
 
 func (execution *execution) scanPrefix(accessed *access, prefix []byte, isReverse bool, visit func(key []byte) error) error {
 	lower, upper, match, err := execution.computeBounds(accessed, prefix)
-	filters, isUnique := accessed.filters, accessed.hasUniqueLookups()
+	filters := accessed.filters
 	switch match {
 	case keyNull:
 		return err
 	case keyRounded:
 		filters = slices.Concat(accessed.boundFilters, filters)
 	}
-	iterator := execution.writer.Transaction.Scan(accessed.Schema, accessed.index.ID, lower, upper, isReverse, accessed.columns)
+	bounds, maxRowCount := state.Range{Index: accessed.index.ID, Lower: lower, Upper: upper, IsReverse: isReverse}, math.MaxInt
+	switch {
+	case accessed.parallelQuery == nil:
+	case execution.partition != nil:
+		bounds.Lower, bounds.Upper = execution.partition.lower, execution.partition.upper
+	case accessed.isFullScan():
+		maxRowCount = fullScanSplitRowCount
+	default:
+		maxRowCount = rangeSplitRowCount
+	}
+	for ; ; maxRowCount *= splitRetryFactor {
+		if bounds.Lower, err = execution.scanRange(accessed, bounds, maxRowCount, filters, visit); bounds.Lower != nil && err == nil {
+			bounds.Lower, err = accessed.parallelQuery.scanInParallel(execution, bounds, maxRowCount)
+		}
+		if bounds.Lower == nil || err != nil {
+			return err
+		}
+	}
+}
+
+// scanRange reads at most maxRowCount rows. It returns the index entry of the next one, or nil if there is none.
+func (execution *execution) scanRange(accessed *access, bounds state.Range, maxRowCount int, filters []expr.Node, visit func(key []byte) error) ([]byte, error) {
+	iterator := execution.writer.Transaction.Scan(accessed.Schema, bounds.Index, bounds.Lower, bounds.Upper, bounds.IsReverse, accessed.columns)
 	defer iterator.Close()
-	for iterator.Next() {
+	for isUnique := accessed.hasUniqueLookups(); iterator.Next(); maxRowCount-- {
+		if maxRowCount == 0 && bounds.Index == table.PrimaryIndex {
+			return iterator.Key(), nil
+		} else if maxRowCount == 0 {
+			return accessed.Schema.AppendIndexEntry(nil, accessed.index, iterator.Key(), iterator.Row())
+		}
 		isMatch, err := execution.loadRow(accessed, iterator.Row(), filters)
 		if isMatch {
 			err = visit(iterator.Key())
 		}
 		if err != nil || isUnique {
-			return err
+			return nil, err
 		}
 	}
-	return iterator.Err()
+	return nil, iterator.Err()
 }
 
 // loadRow decodes row into its slots and evaluates filters.
 func (execution *execution) loadRow(accessed *access, row []byte, filters []expr.Node) (isMatch bool, _ error) {
-	if execution.scannedCount++; execution.scannedCount%cancellationInterval == 0 && execution.ctx.Err() != nil {
-		return false, execution.ctx.Err()
+	if execution.scannedCount++; execution.scannedCount%cancellationInterval == 0 {
+		if err := execution.ctx.Err(); err != nil {
+			return false, err
+		} else if execution.partition != nil && !execution.partition.isAwaited.Load() {
+			pauseIfBusy()
+		}
 	}
 	if err := accessed.Schema.DecodeColumns(execution.getSlots(accessed), row, accessed.columns); err != nil {
 		return false, err

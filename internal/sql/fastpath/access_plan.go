@@ -17,6 +17,8 @@ type access struct {
 	boundFilters []expr.Node
 	// columns are decoded and recorded as read.
 	columns table.ColumnSet
+	// parallelQuery is set for the first table of a query that may scan it in parallel.
+	parallelQuery *selectPlan
 }
 
 // indexPath restricts the leading columns of an index by equalities, and the next one by a list or a range.

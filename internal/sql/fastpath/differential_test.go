@@ -63,6 +63,8 @@ var grammar = map[string][]string{
 		"SELECT DISTINCT n, c FROM items WHERE <key> ORDER BY c<direction>, n<limit>",
 		"SELECT * FROM stock WHERE <stock_key> ORDER BY item<direction>, s<direction><limit>",
 		"SELECT i.id, k.s, k.n AS amount FROM items i <join> stock k ON k.item = i.id<join_filter> WHERE i.id IN (<=id>, <=id>)<join_filter> ORDER BY i.id, k.s<limit>",
+		"SELECT k.item, k.s, i.d FROM stock k <join> items i ON i.id = k.<join_column><join_filter> ORDER BY k.item, k.s<limit>",
+		"SELECT i.u, COUNT(*), SUM(k.d) FROM items i <join> stock k ON k.item = i.<join_parent><join_filter> GROUP BY i.u ORDER BY i.u",
 		"SELECT stock.*, items.d, o.n FROM stock <join> items ON items.id = stock.n <join> orders o ON o.id = items.n WHERE stock.item = <=item> ORDER BY stock.s",
 	},
 	"aggregate": {
@@ -72,6 +74,8 @@ var grammar = map[string][]string{
 	"where":       {"", "WHERE <key>", "WHERE <filter>"},
 	"group_order": {"", "x<direction>, ", "<aggregate><direction>, "},
 	"join":        {"JOIN", "LEFT JOIN"},
+	"join_column": {"item", "n", "d"},
+	"join_parent": {"id", "u"},
 	"join_filter": {"", "", " AND k.n > <=n>", " AND k.d IS NULL", " AND i.n <> k.n", " AND i.u = 3"},
 	"outputs":     {"*", "id", "items.<column> AS x, <column>", "1 AS one, ID"},
 	"order":       {"id<direction>", "<column><direction>, id<direction>", "n, d, id", "d DESC, id DESC"},

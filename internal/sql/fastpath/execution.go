@@ -11,6 +11,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/compile"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/engine"
+	"github.com/vinterhall/vinterdb/internal/sql/override"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -28,12 +29,21 @@ type execution struct {
 	scannedCount int
 	// offset and remainingCount are the rows of a query still to be skipped and sent.
 	offset, remainingCount uint64
+	// keptCount is their sum at the start of the query, which is the number of rows that a sort must keep.
+	keptCount uint64
 
 	values  []table.Value
 	scratch []byte
 	// groups and sorter are empty between statements.
 	groups rowBuffer
 	sorter sorter
+	// lookups holds the encoded rows that a join has looked up.
+	lookups rowBuffer
+	memory  override.MemoryBudget
+
+	workers *workerLimiter
+	// partition is set only for a worker of a parallel scan, which has no session.
+	partition *partition
 }
 
 type result struct {
@@ -46,17 +56,27 @@ type result struct {
 	matchedCount, changedCount uint64
 }
 
-// runPlan is one attempt at the statement. plan may be nil.
-func (execution *execution) runPlan(session *engine.Session, plan *plan) error {
+// runPlan is one attempt at the statement.
+func (execution *execution) runPlan(session *engine.Session, cached *statement) error {
+	execution.session, execution.ctx, execution.writer, execution.result = session, session.Context(), session.Writer(), result{}
+	plan := cached.getPlan(execution.writer.Transaction.Catalog())
+	if plan != nil && len(plan.asOfArguments) > 0 {
+		snapshot, err := execution.findPastSnapshot(plan.asOfArguments)
+		if err != nil {
+			return err
+		}
+		plan, execution.writer.Transaction = cached.getPlan(snapshot.Catalog()), txn.BeginReadOnly(snapshot)
+	}
 	if plan == nil || plan.requiresUTC && session.TimeZoneOffset() != 0 || !plan.isPermitted(session) {
 		return engine.ErrFallback
 	}
-	execution.session, execution.ctx, execution.writer, execution.result = session, session.Context(), session.Writer(), result{}
 	resizeValues(&execution.evaluator.Row, plan.slotCount)
 	if !execution.bindParameters(plan.bindings, 0) {
 		return engine.ErrFallback
 	}
+	execution.memory = session.NewMemoryBudget()
 	err := plan.run(execution)
+	execution.memory.Reset()
 	if err != nil && needsGeneralPath(err) && session.DiscardResult() {
 		return engine.ErrFallback
 	}

@@ -25,6 +25,7 @@ type Executor struct {
 	store      *state.Store
 	cache      statementCache
 	executions sync.Pool
+	workers    workerLimiter
 }
 
 // NewExecutor returns an executor with an empty cache.
@@ -136,9 +137,8 @@ func (executor *Executor) runStatement(session *engine.Session, execution *execu
 	if newest == nil || !session.AllowsFastPath(newest.isWrite) {
 		return engine.ErrFallback
 	}
-	commit, err := session.RunStatement(newest.isWrite, func(transaction *txn.Transaction) error {
-		return execution.runPlan(session, cached.getPlan(transaction.Catalog()))
-	})
+	execution.workers = &executor.workers
+	commit, err := session.RunStatement(newest.isWrite, func(*txn.Transaction) error { return execution.runPlan(session, cached) })
 	result := &execution.result
 	switch {
 	case err != nil:

@@ -117,7 +117,7 @@ func TestLedgerFunctionsAndRowLocks(t *testing.T) {
 	client.requireFastResult("error 1290", "DELETE FROM prices WHERE id = 1")
 }
 
-func TestGroupingAndSortingFallBackOnlyWhenLarge(t *testing.T) {
+func TestGroupingAndSortingOfManyRows(t *testing.T) {
 	const rowCount = 20_000
 	rows := make([]string, rowCount)
 	for id := range rows {
@@ -131,11 +131,26 @@ func TestGroupingAndSortingFallBackOnlyWhenLarge(t *testing.T) {
 	client.requireFastResult("2 | 5 | 8", "SELECT id FROM sales ORDER BY region DESC LIMIT 3")
 	client.requireFastResult("", "SELECT region, COUNT(*) FROM sales WHERE price > 1 GROUP BY region")
 	client.requireFastResult("0,NULL", "SELECT COUNT(*), AVG(price) FROM sales WHERE price > 1")
-	previousCount := client.generalStatements.Load()
-	require.Equal(t, "19999", client.runStatement("SELECT MAX(id) FROM sales GROUP BY name ORDER BY name LIMIT 1"))
-	require.Equal(t, previousCount+1, client.generalStatements.Load())
+	client.requireFastResult("19999", "SELECT MAX(id) FROM sales GROUP BY name ORDER BY name LIMIT 1")
 	client.requireFastResult("affected 19990", "UPDATE sales SET region = region + 1 WHERE id > 9.5")
 	client.requireFastResult("0,4 | 1,6666 | 2,6667 | 3,6663", "SELECT region, COUNT(*) FROM sales GROUP BY region")
+}
+
+func TestQueriesAsOfUseTheirOwnRowsAndSchema(t *testing.T) {
+	network, client := startPriceServer(t)
+	client.requireFastResult("affected 1", "INSERT INTO totals VALUES (1, 5)")
+	height := uint64(network.Replay.Store.Height())
+	client.runStatement("ALTER TABLE totals ADD COLUMN unit INT DEFAULT 7")
+	client.requireFastResult("affected 0", "BEGIN")
+	client.requireFastResult("affected 1", "UPDATE totals SET total = 6 WHERE id = 1")
+	client.requireFastResult(fmt.Sprint("1,5,", network.Replay.Store.Height()), fmt.Sprint("SELECT *, LEDGER_HEIGHT() FROM totals AS OF ", height))
+	const join = "SELECT sku, total FROM prices AS OF ? p JOIN totals AS OF ? t ON t.id = p.id"
+	client.requireFastResult("a,5", join, height, height)
+	require.Empty(t, client.runStatement(join, height, height-1))
+	require.Equal(t, "5,6", client.runStatement("SELECT a.total, b.total FROM totals AS OF ? a JOIN totals b ON b.id = a.id", height))
+	require.Equal(t, "6,5", client.runStatement("SELECT a.total, b.total FROM totals a JOIN totals AS OF ? b ON b.id = a.id", height))
+	require.Equal(t, "error 1210", client.runStatement("SELECT * FROM totals AS OF ?", height+100))
+	require.Equal(t, "error 1146", client.runStatement("SELECT * FROM totals AS OF '2001-01-01'"))
 }
 
 func TestSysbenchStatementsUseTheFastPath(t *testing.T) {

@@ -42,7 +42,7 @@ var (
 
 var sessionFunctions = map[string]output{
 	"ledger_height": {valueType: signedType, compute: func(execution *execution) (table.Value, error) {
-		return table.NewInt(int64(execution.writer.Transaction.Height())), nil
+		return table.NewInt(int64(execution.session.Transaction().Height())), nil
 	}},
 	"ledger_is_stale": {valueType: signedType, compute: func(execution *execution) (table.Value, error) {
 		return table.NewBool(execution.session.IsStale()), nil

@@ -29,6 +29,8 @@ type plan struct {
 	isWrite   bool
 	// requiresUTC is set if the plan uses a TIMESTAMP column, whose values depend on the session's time zone.
 	requiresUTC bool
+	// asOfArguments is empty, or has for each table the index of the argument of its AS OF.
+	asOfArguments []int
 }
 
 type tablePrivilege struct {
@@ -68,7 +70,7 @@ func buildPlan(parsed *parse.Statement, database string, current *catalog.Catalo
 // addTable makes a table's columns available to the expressions compiled afterwards.
 func (planner *planner) addTable(source ast.TableExpr, required account.Privileges) (compile.Table, error) {
 	reference, isTable := source.(*ast.AliasedTableExpr)
-	if !isTable || reference.AsOf != nil || reference.Hints != nil || reference.Lateral {
+	if !isTable || planner.addAsOf(reference.AsOf) != nil || reference.Hints != nil || reference.Lateral {
 		return compile.Table{}, errUnsupported
 	}
 	name, _ := reference.Expr.(ast.TableName)

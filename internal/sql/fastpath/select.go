@@ -2,16 +2,22 @@ package fastpath
 
 import (
 	"errors"
-	"math"
 
+	"github.com/vinterhall/vinterdb/internal/sql/engine"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltype"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
+
+// maxKeptCount exceeds the rows that fit in memory, and keeps arithmetic on LIMIT from overflowing.
+const maxKeptCount = 1 << 48
 
 func (query *selectPlan) run(execution *execution) error {
 	offset, rowCount, err := execution.evaluateLimit(query.limit)
 	if err != nil {
 		return err
+	}
+	if query.hasBetterJoinOrder(execution.writer.Transaction.Snapshot()) {
+		return engine.ErrFallback
 	}
 	if query.locksRows {
 		// Locking can advance the snapshot, so it precedes the result's header, which carries the height.
@@ -25,21 +31,29 @@ func (query *selectPlan) run(execution *execution) error {
 	if rowCount == 0 {
 		return nil
 	}
-	execution.offset, execution.remainingCount = offset, rowCount
-	if values := resizeValues(&execution.values, len(query.outputs)); query.isDistinct || len(query.sortKeys) > 0 {
-		err = query.writeBufferedRows(execution, min(offset, math.MaxInt32)+min(rowCount, math.MaxInt32))
+	execution.offset, execution.remainingCount, execution.keptCount = offset, rowCount, min(offset, maxKeptCount)+min(rowCount, maxKeptCount)
+	if resizeValues(&execution.values, len(query.outputs)); query.buffersRows() {
+		err = query.writeBufferedRows(execution)
 	} else {
-		err = query.visitSourceRows(execution, func() error {
-			if err := query.computeOutputs(execution, values); err != nil {
-				return err
-			}
-			return query.writeRow(execution, values)
-		})
+		err = query.visitSourceRows(execution, func() error { return query.consumeRow(execution) })
 	}
 	if errors.Is(err, errLimitReached) {
 		return nil
 	}
 	return err
+}
+
+func (query *selectPlan) buffersRows() bool { return query.isDistinct || len(query.sortKeys) > 0 }
+
+// consumeRow buffers or sends the row or group that the slots hold.
+func (query *selectPlan) consumeRow(execution *execution) error {
+	if query.buffersRows() {
+		return query.collectRow(execution)
+	}
+	if err := query.computeOutputs(execution, execution.values); err != nil {
+		return err
+	}
+	return query.writeRow(execution, execution.values)
 }
 
 // visitSourceRows calls visit for each row or group, before DISTINCT, ORDER BY and LIMIT.

@@ -29,6 +29,8 @@ type selectPlan struct {
 	isReverse bool
 	limit     limitClause
 	locksRows bool
+	// alternativeFirstTables could start the join in place of a scan of the first table.
+	alternativeFirstTables []table.ID
 }
 
 func (planner *planner) planSelect(tree *ast.Select, locksRows bool) error {
@@ -156,21 +158,32 @@ func (planner *planner) choosePaths(query *selectPlan, order []orderKey) error {
 		for _, filter := range slices.Concat(accessed.filters, query.postFilters[index]) {
 			planner.addColumnReads(query.accesses, &filter)
 		}
-		accessed.dropEnforcedFilters()
 	}
-	if query.locksRows && (len(query.accesses) != 1 || !query.accesses[0].hasPrimaryKeyLookups()) {
+	if query.locksRows && (len(planner.plan.asOfArguments) > 0 || len(query.accesses) != 1 || !query.accesses[0].hasPrimaryKeyLookups()) {
 		return errUnsupported
 	}
 	if len(query.accesses) == 0 {
 		return nil
 	}
 	first := query.accesses[0]
-	if first.isFullScan() && query.mayNeedNoScan(first) || first.countFixedColumns() == 0 && len(query.accesses) > 1 {
+	if first.isFullScan() && query.mayNeedNoScan(first) && len(query.accesses) == 1 {
 		return errUnsupported
 	}
 	isOrdered, isReverse := first.matchOrder(order)
 	if query.isReverse = isReverse; !isOrdered {
 		query.sortKeys = order
+	}
+	if first.countFixedColumns() == 0 {
+		// Another table's index may give the order, so that LIMIT ends the scan.
+		if err := planner.checkScannedJoin(query, !isOrdered && query.limit.rowCount != nil); err != nil {
+			return err
+		}
+	}
+	for _, accessed := range query.accesses {
+		accessed.dropEnforcedFilters()
+	}
+	if query.allowsParallelScan() {
+		first.parallelQuery = query
 	}
 	return nil
 }

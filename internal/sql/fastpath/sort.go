@@ -27,40 +27,54 @@ type sortEntry struct {
 type sorter struct {
 	rowBuffer
 	entries []sortEntry
+	// lastKept is set by truncateRows. A row that does not sort before it is not needed.
+	lastKept []table.Value
 }
 
-// writeBufferedRows sorts and deduplicates the rows, of which the first keptCount are needed.
-func (query *selectPlan) writeBufferedRows(execution *execution, keptCount uint64) error {
-	rows, outputs := &execution.sorter, execution.values
-	rows.entries = rows.entries[:0]
+func (rows *sorter) reset() {
+	if rows.entries, rows.lastKept = rows.entries[:0], nil; rows.peakSize > maxRetainedBytes {
+		rows.entries = nil
+	}
+	rows.rowBuffer.reset()
+}
+
+// writeBufferedRows sorts, deduplicates and sends the rows.
+func (query *selectPlan) writeBufferedRows(execution *execution) error {
+	rows := &execution.sorter
 	defer rows.reset()
-	// After truncateRows, a row that does not sort before the last kept one is not needed.
-	var lastKept []table.Value
-	err := query.visitSourceRows(execution, func() error {
-		if lastKept != nil && !query.isRowBefore(execution.evaluator.Row, lastKept) {
-			return nil
-		}
-		if err := query.computeOutputs(execution, outputs); err != nil || query.isDistinct && !query.addDistinctKey(execution, outputs) {
-			return err
-		}
-		switch err := query.bufferRow(execution, outputs); {
-		case err != nil:
-			return err
-		case len(query.sortKeys) == 0 && uint64(len(rows.entries)) == keptCount:
-			return errLimitReached
-		case uint64(len(rows.entries)) > 2*keptCount:
-			lastKept = query.truncateRows(rows, int(keptCount))
-		}
-		return nil
-	})
+	err := query.collectSortedRows(execution)
+	for index := 0; index < len(rows.entries) && err == nil; index++ {
+		err = query.writeRow(execution, rows.values[rows.entries[index].offset+len(query.sortKeys):])
+	}
+	return err
+}
+
+// collectSortedRows fills the sorter with at least the first keptCount rows.
+func (query *selectPlan) collectSortedRows(execution *execution) error {
+	err := query.visitSourceRows(execution, func() error { return query.collectRow(execution) })
 	if err != nil && !errors.Is(err, errLimitReached) {
 		return err
 	}
-	query.sortRows(rows)
-	for _, entry := range rows.entries {
-		if err := query.writeRow(execution, rows.values[entry.offset+len(query.sortKeys):]); err != nil {
-			return err
-		}
+	query.sortRows(&execution.sorter)
+	return nil
+}
+
+// collectRow adds the row that the slots hold to the sorter, unless it is a duplicate or beyond the limit.
+func (query *selectPlan) collectRow(execution *execution) error {
+	rows, outputs := &execution.sorter, execution.values
+	if rows.lastKept != nil && !query.isRowBefore(execution.evaluator.Row, rows.lastKept) {
+		return nil
+	}
+	if err := query.computeOutputs(execution, outputs); err != nil || query.isDistinct && !query.addDistinctKey(execution, outputs) {
+		return err
+	}
+	switch err := query.bufferRow(execution, outputs); {
+	case err != nil:
+		return err
+	case len(query.sortKeys) == 0 && uint64(len(rows.entries)) == execution.keptCount:
+		return errLimitReached
+	case uint64(len(rows.entries)) > 2*execution.keptCount:
+		rows.lastKept = query.truncateRows(rows, int(execution.keptCount))
 	}
 	return nil
 }
@@ -84,7 +98,7 @@ func (query *selectPlan) bufferRow(execution *execution, outputs []table.Value) 
 		entry.prefix = query.sortKeys[0].computePrefix(rows.values[entry.offset])
 	}
 	rows.values, rows.entries = append(rows.values, outputs...), append(rows.entries, entry)
-	return rows.chargeBytes(measureValues(rows.values[entry.offset:]))
+	return execution.retainValues(&rows.rowBuffer, rows.values[entry.offset:])
 }
 
 // computePrefix returns the first eight bytes of the key encoding of value. If the prefixes of two values

@@ -133,12 +133,9 @@ func (update *updatePlan) run(execution *execution) error {
 // opens one scan for each value, and an update can move a row into the range of a later one.
 func (execution *execution) visitCollectedKeys(accessed *access, visit func(key []byte) error) error {
 	var keys [][]byte
-	size := 0
 	err := execution.visitRows(accessed, false, func(key []byte) error {
-		if keys, size = append(keys, bytes.Clone(key)), size+valueSize+len(key); size > maxBufferedBytes {
-			return engine.ErrFallback
-		}
-		return nil
+		keys = append(keys, bytes.Clone(key))
+		return execution.reserveMemory(valueSize + len(key))
 	})
 	for index := 0; index < len(keys) && err == nil; index++ {
 		err = visit(keys[index])
