@@ -181,11 +181,13 @@ func (loader *loader) insertRecord(fields []delimited.Field) error {
 			}
 		}
 	}
-	assigned, err := BindExpressions(loader.ctx, ast.Select{}, loader.subquerySources)
-	if err != nil {
-		return err
+	if loader.subquerySources != nil {
+		assigned, err := BindExpressions(loader.ctx, ast.Select{}, loader.subquerySources)
+		if err != nil {
+			return err
+		}
+		copy(loader.cells[len(loader.cells)-len(assigned):], assigned)
 	}
-	copy(loader.cells[len(loader.cells)-len(assigned):], assigned)
 	loader.rows = loader.rows[:0]
 	loader.recordCount++
 	if err := loader.addRow(loader.cells, loader.record); err != nil {

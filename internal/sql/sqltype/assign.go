@@ -74,7 +74,11 @@ func ToExactNumber(sourceType sql.Type, value table.Value) (number table.Value, 
 	if value.Kind() == table.KindDatetime || value.Kind() == table.KindTime || types.IsTime(sourceType) && text != "" {
 		text = text[:1] + temporalSeparators.Replace(text[1:])
 	}
-	if integer, err := strconv.ParseInt(text, 10, 64); err == nil {
+	if len(text) <= table.MaxDecimalScale && strings.Contains(text, ".") {
+		if decimal, err := table.ParseDecimal(text); err == nil {
+			return decimal, true, nil
+		}
+	} else if integer, err := strconv.ParseInt(text, 10, 64); err == nil {
 		return table.NewInt(integer), true, nil
 	}
 	prefix, isTruncated := types.TruncateStringToDouble(text)
