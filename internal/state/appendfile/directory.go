@@ -1,6 +1,6 @@
 // Package appendfile implements append-only files with one writer and lock-free readers.
 //
-// Appended bytes stay in memory until Flush, and flushed bytes are read through a shared block
+// Appended bytes stay in memory until some time after Flush, and older ones are read through a shared block
 // cache, so neither an append nor a read of recently used data makes a system call. A file does not
 // know its own size: the caller records it after Flush and passes it to OpenFile, which discards
 // whatever a crash left beyond it.
@@ -33,6 +33,7 @@ type Directory struct {
 	fileSystem vfs.FS
 	path       string
 	cache      blockCache
+	retained   retention
 	lastFileID atomic.Uint64
 	readCount  atomic.Uint64
 
@@ -41,9 +42,13 @@ type Directory struct {
 	handles map[string]vfs.File // nil after Close.
 }
 
-// NewDirectory uses the existing directory at path. The cache grows on demand up to cacheBytes.
+// NewDirectory uses the existing directory at path. Flushed blocks in memory grow on demand up to cacheBytes.
 func NewDirectory(fileSystem vfs.FS, path string, cacheBytes int64) *Directory {
-	return &Directory{fileSystem: fileSystem, path: path, cache: newBlockCache(cacheBytes), handles: map[string]vfs.File{}}
+	retainedBytes := cacheBytes / 4
+	return &Directory{
+		fileSystem: fileSystem, path: path, handles: map[string]vfs.File{},
+		cache: newBlockCache(cacheBytes - retainedBytes), retained: retention{maxBlockCount: uint64(retainedBytes / BlockSize)},
+	}
 }
 
 // ReadCount returns the number of read system calls so far.

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 )
 
-// tail lists the blocks that are not yet completely on disk. A tail is immutable, except that the
-// writer fills its last block beyond the bytes that readers may access.
+// tail lists the last blocks of a file: all that are not yet completely on disk, and the retained ones before
+// them. A tail is immutable, except that the writer fills its last block beyond the bytes that readers may access.
 type tail struct {
 	fileID     uint64 // Identifies the file's earlier blocks in the cache.
 	firstIndex uint64
@@ -21,6 +21,9 @@ type File struct {
 	directory *Directory
 	name      string
 	size      uint64
+	// spareBlocks is the unused rest of the last allocation, and allocatedCount the number of blocks so far.
+	spareBlocks    []block
+	allocatedCount int
 
 	tailMutex sync.Mutex           // Serializes replacements of tail.
 	tail      atomic.Pointer[tail] // nil until the first use.
@@ -85,16 +88,27 @@ func (file *File) Append(data []byte) error {
 	return nil
 }
 
+// allocateBlock allocates several blocks at a time once the spare ones are a small share of the file.
+func (file *File) allocateBlock() *block {
+	const maxBlocksPerAllocation, blocksPerSpareBlock = 16, 16
+	if len(file.spareBlocks) == 0 {
+		file.spareBlocks = make([]block, min(1+file.allocatedCount/blocksPerSpareBlock, maxBlocksPerAllocation))
+	}
+	allocated := &file.spareBlocks[0]
+	file.spareBlocks, file.allocatedCount = file.spareBlocks[1:], file.allocatedCount+1
+	return allocated
+}
+
 func (file *File) extendTail() *tail {
 	file.tailMutex.Lock()
 	defer file.tailMutex.Unlock()
 	extended := *file.tail.Load()
-	extended.blocks = append(extended.blocks, new(block))
+	extended.blocks = append(extended.blocks, file.allocateBlock())
 	file.tail.Store(&extended)
 	return &extended
 }
 
-// Flush makes the first size bytes durable and moves their complete blocks to the cache.
+// Flush makes the first size bytes durable.
 func (file *File) Flush(size uint64) error {
 	file.flushMutex.Lock()
 	defer file.flushMutex.Unlock()
@@ -114,16 +128,20 @@ func (file *File) Flush(size uint64) error {
 		return err
 	}
 	file.flushedSize.Store(size)
-
-	completeCount := size/BlockSize - current.firstIndex
-	for index, data := range current.blocks[:completeCount] {
-		file.directory.cache.putBlock(blockKey{current.fileID, current.firstIndex + uint64(index)}, data)
+	if completedCount := size/BlockSize - start/BlockSize; completedCount > 0 {
+		file.directory.retained.addFlush(retainedFlush{file, size / BlockSize, completedCount})
 	}
+	return nil
+}
+
+// dropBlocksBelow removes flushed blocks from the tail.
+func (file *File) dropBlocksBelow(endIndex uint64) {
 	file.tailMutex.Lock()
 	defer file.tailMutex.Unlock()
-	remaining := slices.Clone(file.tail.Load().blocks[completeCount:])
-	file.tail.Store(&tail{fileID: current.fileID, firstIndex: size / BlockSize, blocks: remaining})
-	return nil
+	if current := file.tail.Load(); current != nil && endIndex > current.firstIndex {
+		remaining := slices.Clone(current.blocks[endIndex-current.firstIndex:])
+		file.tail.Store(&tail{fileID: current.fileID, firstIndex: endIndex, blocks: remaining})
+	}
 }
 
 // Overwrite durably replaces flushed bytes, to repair them. It ignores the rest of data.
@@ -139,6 +157,7 @@ func (file *File) Overwrite(offset uint64, data []byte) error {
 	if err := file.directory.writeAt(file.name, [][]byte{data}, offset); err != nil {
 		return err
 	}
+	file.dropBlocksBelow(file.FlushedSize() / BlockSize)
 	file.tailMutex.Lock()
 	defer file.tailMutex.Unlock()
 	current := file.tail.Load()
