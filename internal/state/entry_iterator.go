@@ -40,13 +40,11 @@ func (entries *entryIterator) open(store *Store, space lsm.Space, bounds Range, 
 		view := store.view.Load()
 		entries.isUsed = [sourceCount]bool{true, true, true, true}
 		entries.overlays[sourceActive] = view.active.getTree(space).NewIterator(bounds.Lower, bounds.Upper, bounds.IsReverse)
-		// Once the LSM includes previous, only a scan below active.baseHeight needs it, for its dead entries.
-		var previous *overlay.Tree
-		if height < view.active.baseHeight || store.SyncedHeight() != view.active.baseHeight {
-			previous = view.previous.getTree(space)
-		}
+		previous, needsLSM := view.chooseSources(store, space, bounds, height)
 		entries.overlays[sourcePrevious] = previous.NewIterator(bounds.Lower, bounds.Upper, bounds.IsReverse)
-		entries.stored[sourceLive], entries.err = store.lsm.ScanRange(space, bounds.Lower, bounds.Upper, bounds.IsReverse)
+		if needsLSM {
+			entries.stored[sourceLive], entries.err = store.lsm.ScanRange(space, bounds.Lower, bounds.Upper, bounds.IsReverse)
+		}
 		if entries.err == nil && height < view.previous.baseHeight {
 			entries.stored[sourceDead], entries.err = store.lsm.ScanRange(toDeadSpace(space), bounds.Lower, bounds.Upper, bounds.IsReverse)
 		}
@@ -55,6 +53,25 @@ func (entries *entryIterator) open(store *Store, space lsm.Space, bounds Range, 
 		}
 		entries.close()
 	}
+}
+
+// chooseSources returns the previous generation's tree unless a scan can do without it, and whether the scan
+// needs the LSM's live space. Once the LSM includes that generation, one of the two is often enough.
+func (view *indexView) chooseSources(store *Store, space lsm.Space, bounds Range, height proof.Height) (previous *overlay.Tree, needsLSM bool) {
+	if previous = view.previous.getTree(space); previous == nil || store.SyncedHeight() != view.active.baseHeight {
+		return previous, true
+	}
+	needsLSM = !store.lsm.IsKnownEmpty(space, bounds.Lower, bounds.Upper)
+	if needsLSM && store.lsm.WasKnownEmpty(space, bounds.Lower, bounds.Upper) {
+		// A range that is still empty goes to the LSM, which then learns its gap.
+		if items := previous.NewIterator(bounds.Lower, bounds.Upper, false); items.Next() != nil {
+			return previous, false
+		}
+	}
+	if height >= view.active.baseHeight { // Only an older scan needs the dead entries.
+		previous = nil
+	}
+	return previous, needsLSM
 }
 
 func (entries *entryIterator) next() bool {

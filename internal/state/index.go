@@ -133,28 +133,24 @@ func (target *tableStore) findNewestVersion(key []byte, height proof.Height) (in
 func (reader *versionReader) readNewestVersion(key []byte, height proof.Height) (found bool, err error) {
 	target := reader.table
 	store, space, hash := target.store, newSpace(spaceLive, target.id, table.PrimaryIndex), target.hashKey(key)
-	var index uint64
-	for view := (*indexView)(nil); !found && view != store.view.Load(); {
-		view = store.view.Load()
-		if index, found = view.findHint(space, hash); found {
+	for {
+		view := store.view.Load()
+		if index, found := view.findHint(space, hash); found {
 			if reader.readVersion(index) == nil && bytes.Equal(reader.version.Key, key) {
 				return true, nil
 			}
-			index, found = view.searchTrees(space, key)
-		}
-		if !found {
-			if index, found, err = store.searchLSM(space, key, height < view.previous.baseHeight, reader.cursor.IsCacheOnly); err != nil {
-				return false, err
+			if index, found = view.searchTrees(space, key); found {
+				return reader.readVersionOfKey(index, key)
 			}
 		}
+		found, err = reader.searchLSM(space, key, hash)
+		if err == nil && !found && height < view.previous.baseHeight {
+			found, err = reader.searchLSM(toDeadSpace(space), key, hash)
+		}
+		if found || err != nil || store.view.Load() == view {
+			return found, err
+		}
 	}
-	if !found {
-		return false, nil
-	}
-	if err = reader.readVersion(index); err == nil {
-		err = reader.checkKey(key)
-	}
-	return err == nil, err
 }
 
 func (view *indexView) searchTrees(space lsm.Space, key []byte) (index uint64, found bool) {
@@ -165,24 +161,38 @@ func (view *indexView) searchTrees(space lsm.Space, key []byte) (index uint64, f
 	return entry.Version, found
 }
 
-// searchLSM looks a key up in a primary index. With isCacheOnly, it returns appendfile.ErrNotCached instead
-// of seeking.
-func (store *Store) searchLSM(space lsm.Space, key []byte, needsDeadSpace, isCacheOnly bool) (index uint64, found bool, err error) {
-	if isCacheOnly {
-		if !store.lsm.IsKnownAbsent(space, key) || needsDeadSpace && !store.lsm.IsKnownAbsent(toDeadSpace(space), key) {
-			err = appendfile.ErrNotCached
+// searchLSM reads the version that a space of the primary index has for key, or a newer one.
+func (reader *versionReader) searchLSM(space lsm.Space, key []byte, hash uint32) (found bool, err error) {
+	store := reader.table.store
+	if store.lsm.IsKnownAbsent(space, key) {
+		return false, nil
+	}
+	if index, found := store.hints.getHint(hash); found && index < store.Snapshot().VersionCount(reader.table.id) {
+		if found, _ := reader.followHint(key, index); found { // The error may concern another key.
+			return true, nil
 		}
-		return 0, false, err
+	}
+	if reader.cursor.IsCacheOnly {
+		return false, appendfile.ErrNotCached
 	}
 	var buffer [binary.MaxVarintLen64]byte
 	value, found, err := store.lsm.AppendValue(buffer[:0], space, key)
-	if err == nil && !found && needsDeadSpace {
-		value, found, err = store.lsm.AppendValue(buffer[:0], toDeadSpace(space), key)
+	if !found {
+		return false, err
 	}
-	if found {
-		index, err = decodeIndexValue(value)
+	index, err := decodeIndexValue(value)
+	if err != nil {
+		return false, err
 	}
-	return index, found && err == nil, err
+	store.hints.putHint(hash, index)
+	return reader.readVersionOfKey(index, key)
+}
+
+func (reader *versionReader) readVersionOfKey(index uint64, key []byte) (found bool, err error) {
+	if err = reader.readVersion(index); err == nil {
+		err = reader.checkKey(key)
+	}
+	return err == nil, err
 }
 
 // findVersion reads the newest version of key below versionCount. height is as for findNewestVersion.

@@ -52,7 +52,7 @@ type Options struct {
 	Directory string
 	FS        vfs.FS
 	Logger    *slog.Logger
-	// CacheBytes bounds the caches of rows, index blocks, key filters and bitmaps together. They grow on demand.
+	// CacheBytes bounds the caches of rows, index blocks, hints, key filters and bitmaps together. They grow on demand.
 	CacheBytes int64
 	// A sync point starts when SyncBytes of versions and index entries have accumulated, and after
 	// every SyncInterval with a change. Together they bound the replay after a crash.
@@ -83,6 +83,7 @@ type Store struct {
 	files      *appendfile.Directory
 	lsm        *lsm.DB
 	bitmapPool *bitmap.Pool
+	hints      hintCache
 	results    *recordlog.Log
 	catalogs   catalogCache
 	damage     chan *DamageError
@@ -125,6 +126,7 @@ func Open(options Options) (*Store, error) {
 	store := &Store{
 		options:      options,
 		bitmapPool:   bitmap.NewPool(options.CacheBytes / 8),
+		hints:        newHintCache(options.CacheBytes / 128),
 		tables:       map[table.ID]*tableStore{},
 		damage:       make(chan *DamageError, 1),
 		captured:     make(chan struct{}),
@@ -153,7 +155,7 @@ func (store *Store) openFiles() (err error) {
 	store.files = appendfile.NewDirectory(options.FS, store.getLogDirectory(), options.CacheBytes/4)
 	store.lsm, err = lsm.Open(lsm.Options{
 		Directory: options.FS.PathJoin(options.Directory, "index"), FS: options.FS,
-		CacheBytes: options.CacheBytes * 3 / 8, FilterBytes: options.CacheBytes / 4, Logger: options.Logger, OnFailure: store.setFailure,
+		CacheBytes: options.CacheBytes * 47 / 128, FilterBytes: options.CacheBytes / 4, Logger: options.Logger, OnFailure: store.setFailure,
 		CanPause: store.canPauseDiskWork,
 	})
 	if err != nil {

@@ -125,8 +125,7 @@ func (writer *Writer) searchGroup(slots []keySlot) {
 		if index, found := view.findHint(space, slot.hash); found {
 			records.AddRecord(slot.table.log, index)
 		} else {
-			_, _, err := store.searchLSM(space, slot.key, true, true)
-			slot.isLoaded = err == nil && store.view.Load() == view
+			slot.isLoaded = store.lsm.IsKnownAbsent(space, slot.key) && store.lsm.IsKnownAbsent(toDeadSpace(space), slot.key) && store.view.Load() == view
 		}
 	}
 	records.LoadRecords()

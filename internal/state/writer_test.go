@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 

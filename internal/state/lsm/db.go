@@ -44,7 +44,8 @@ type DB struct {
 	options       Options
 	pebbleOptions *pebble.Options
 	pebble        *pebble.DB
-	epoch         atomic.Pointer[readEpoch]
+	// retiredEpoch is the one before epoch.
+	epoch, retiredEpoch atomic.Pointer[readEpoch]
 
 	// closeMutex is held shared while an iterator is created, which panics on a closed database.
 	closeMutex    sync.RWMutex
@@ -68,6 +69,7 @@ type DB struct {
 func Open(options Options) (*DB, error) {
 	db := &DB{options: options, halted: make(chan struct{})}
 	db.epoch.Store(new(readEpoch))
+	db.retiredEpoch.Store(new(readEpoch))
 	db.pebbleOptions = db.buildPebbleOptions()
 	err := db.callUnlessHalted(func() (err error) {
 		db.pebble, err = pebble.Open(options.Directory, db.pebbleOptions)

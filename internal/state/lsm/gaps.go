@@ -18,6 +18,10 @@ const (
 // gap is a range [lower, upper) without keys. A nil upper is the end of the space.
 type gap struct{ lower, upper []byte }
 
+func (known gap) extendsTo(upper []byte) bool {
+	return known.upper == nil || upper != nil && bytes.Compare(upper, known.upper) <= 0
+}
+
 // gapCache remembers empty ranges of one space. Applications mostly insert, and then look up, keys
 // at the ends of a few ascending ranges, so one seek per range answers all such lookups of an epoch.
 //
@@ -47,11 +51,10 @@ func (cache *gapCache) useGap(key []byte) (known gap, found bool) {
 	return cache.gaps[index], true
 }
 
-func (cache *gapCache) containsKey(key []byte) bool {
+func (cache *gapCache) getGap(key []byte) (known gap, found bool) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	_, found := cache.useGap(key)
-	return found
+	return cache.useGap(key)
 }
 
 // lookUpGap returns the gap that contains key. Without one, it says whether to probe for it.

@@ -44,6 +44,7 @@ func (db *DB) getSpaceCache(space Space) *spaceCache {
 // ReleaseIterators closes the idle iterators, which keep compacted files from being deleted.
 func (db *DB) ReleaseIterators() {
 	epoch := db.epoch.Swap(new(readEpoch))
+	db.retiredEpoch.Store(epoch)
 	epoch.mutex.Lock()
 	defer epoch.mutex.Unlock()
 	epoch.isRetired = true
@@ -204,7 +205,7 @@ func (db *DB) ScanRange(space Space, lower, upper []byte, isReverse bool) (*Iter
 	}
 	cache := db.getSpaceCache(space)
 	known, found, shouldProbe := cache.gaps.lookUpGap(lower)
-	if found && (known.upper == nil || upper != nil && bytes.Compare(upper, known.upper) <= 0) {
+	if found && known.extendsTo(upper) {
 		return nil, nil
 	}
 	iterator, err := db.acquireIterator(cache)
@@ -226,10 +227,34 @@ func (db *DB) ScanRange(space Space, lower, upper []byte, isReverse bool) (*Iter
 	return iterator, nil
 }
 
+// IsKnownEmpty reports whether a gap covers [lower, upper). It never seeks.
+func (db *DB) IsKnownEmpty(space Space, lower, upper []byte) bool {
+	return db.epoch.Load().hasGap(space, lower, upper)
+}
+
+// WasKnownEmpty is true only if [lower, upper) was empty just before the last completed commit, or at some
+// time since.
+func (db *DB) WasKnownEmpty(space Space, lower, upper []byte) bool {
+	return db.retiredEpoch.Load().hasGap(space, lower, upper)
+}
+
+func (epoch *readEpoch) hasGap(space Space, lower, upper []byte) bool {
+	cache := epoch.spaces.Get(space)
+	if cache == nil {
+		return false
+	}
+	known, found := cache.gaps.getGap(lower)
+	return found && known.extendsTo(upper)
+}
+
 // IsKnownAbsent reports whether a filter or a gap rules key out. It never seeks.
 func (db *DB) IsKnownAbsent(space Space, key []byte) bool {
 	cache := db.getSpaceCache(space)
-	return cache.filter.excludesKey(key) || cache.gaps.containsKey(key)
+	if cache.filter.excludesKey(key) {
+		return true
+	}
+	_, found := cache.gaps.getGap(key)
+	return found
 }
 
 // PrefetchFilter starts loading the part of a filter that IsKnownAbsent reads into the CPU cache.
