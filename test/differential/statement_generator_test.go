@@ -78,9 +78,10 @@ func (source *generator) generateSingleTableQuery() string {
 	aggregate := source.choose("MIN(", "MAX(", "SUM(", "AVG(", "COUNT(") + source.chooseColumn("x") + ")"
 	aggregate = source.choose(aggregate, aggregate, source.choose("SUM(", "AVG(")+source.choose("x.a * x.d", "x.d * x.d - x.id", "x.a + x.id")+")")
 	column, direction := source.choose(source.chooseColumn("x"), "x.day"), source.choose("", " DESC")
+	having := source.choose("", " HAVING "+source.choose("COUNT(*)", "SUM(x.d)", "MAX(x.a)")+source.chooseComparison()+source.chooseNumber())
 	return source.choose(
 		fmt.Sprintf("SELECT COUNT(*), %s%s", aggregate, from),
-		fmt.Sprintf("SELECT %s, %s%s GROUP BY %[1]s ORDER BY %[1]s%[4]s", column, aggregate, from, direction),
+		fmt.Sprintf("SELECT %s, %s%s GROUP BY %[1]s%[5]s ORDER BY %[1]s%[4]s", column, aggregate, from, direction, having),
 		fmt.Sprintf("SELECT COUNT(*), MIN(x.id), %s AS total%s GROUP BY x.s, %s ORDER BY total%s, MIN(x.id)", aggregate, from, column, direction),
 		fmt.Sprintf("SELECT DISTINCT %s%s ORDER BY %[1]s%[3]s", column, from, direction),
 		fmt.Sprintf("SELECT x.id%s ORDER BY x.s%s, %s, x.id", from, direction, column),

@@ -37,6 +37,9 @@ type Compiler struct {
 	AllowsProposed bool
 	// ProposedAlias, unless empty, is a qualifier that names the proposed row.
 	ProposedAlias string
+	// ResolveValue, unless nil, is offered each subexpression first. It returns the expr.OpColumn that
+	// holds the value, or nil to leave the subexpression to the compiler.
+	ResolveValue func(ast.Expr) (*expr.Node, error)
 	// Bindings has one element for each expr.OpParameter slot of the compiled expressions.
 	Bindings []Binding
 
@@ -166,6 +169,13 @@ func RemoveParentheses(source ast.Expr) ast.Expr {
 }
 
 func (compiler *Compiler) dispatchSyntax(source ast.Expr) (operand, error) {
+	if compiler.ResolveValue != nil {
+		if node, err := compiler.ResolveValue(source); err != nil {
+			return operand{}, err
+		} else if node != nil {
+			return operand{node: *node, valueType: &node.Column.Type}, nil
+		}
+	}
 	switch source := source.(type) {
 	case *ast.NullVal:
 		return operand{node: expr.NewConstant(table.Value{})}, nil

@@ -34,7 +34,7 @@ type selectPlan struct {
 }
 
 func (planner *planner) planSelect(tree *ast.Select, locksRows bool) error {
-	if tree.Into != nil || tree.With != nil || tree.Having != nil || len(tree.Window) > 0 ||
+	if tree.Into != nil || tree.With != nil || len(tree.Window) > 0 ||
 		tree.QueryOpts.SQLCalcFoundRows || len(tree.QueryOpts.DistinctOn) > 0 || tree.Lock != nil && len(tree.Lock.Tables) > 0 {
 		return errUnsupported
 	}
@@ -55,6 +55,9 @@ func (planner *planner) planSelect(tree *ast.Select, locksRows bool) error {
 		return err
 	}
 	if err := planner.addGroupColumns(query, tree.GroupBy); err != nil {
+		return err
+	}
+	if err := planner.addGroupFilters(query, getCondition(tree.Having)); err != nil {
 		return err
 	}
 	order, err := planner.resolveOrder(query, tree.OrderBy)
