@@ -8,6 +8,7 @@ Every run is printed as a JSON line, followed by a table of each system's best c
 
 import argparse
 import contextlib
+import copy
 import dataclasses
 import json
 import re
@@ -21,7 +22,14 @@ from pathlib import Path
 import peers
 
 SYSTEMS = ["vinterdb", "galera", "mariadb"]
-WORKLOADS = ["trade", "hot-prices", "oltp_write_only", "oltp_read_write"]
+# For each workload, the connection count at which each of SYSTEMS was fastest on 32 cores.
+BEST_CONNECTION_COUNTS = {
+    "trade": (3072, 24, 192),
+    "hot-prices": (3072, 6, 96),
+    "oltp_write_only": (768, 48, 96),
+    "oltp_read_write": (64, 48, 24),
+}
+WORKLOADS = list(BEST_CONNECTION_COUNTS)
 SYSBENCH_TABLE_COUNT = 4
 SYSBENCH_WRITES_PER_TRANSACTION = 4
 
@@ -112,6 +120,8 @@ def measure_sysbench_script(script_file: Path, servers: peers.Servers, arguments
 
 def measure_workload(system: str, workload: str, arguments: argparse.Namespace) -> list[Measurement]:
     measurements = []
+    arguments = copy.copy(arguments)
+    arguments.connections = arguments.connections or [BEST_CONNECTION_COUNTS[workload][SYSTEMS.index(system)]]
     with run_system(system, arguments) as (servers, target):
         is_sysbench = workload.startswith("oltp_")
         for measurement in measure_sysbench(workload, servers, arguments) if is_sysbench else measure_bench(workload, target, arguments):
@@ -148,7 +158,7 @@ def main() -> None:
     parser.add_argument("--binary", default=str(Path(__file__).resolve().parents[1] / "bin" / "vinterdb"))
     parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS)
     parser.add_argument("--workloads", nargs="+", choices=WORKLOADS, default=WORKLOADS)
-    parser.add_argument("--connections", nargs="+", type=int, default=[24, 96, 384, 1536], help="default %(default)s")
+    parser.add_argument("--connections", nargs="+", type=int, help="counts to try (default: each system's best on 32 cores)")
     parser.add_argument("--seconds", type=int, default=15, help="duration of each run (default %(default)s)")
     parser.add_argument("--rows", type=int, default=400_000, help="rows loaded before a run (default %(default)s)")
     parser.add_argument("--distribution", choices=["pareto", "uniform"], default="pareto", help="of sysbench's keys (default %(default)s)")
