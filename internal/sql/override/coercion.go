@@ -236,3 +236,10 @@ func newCoercion(ctx *sql.Context, operand sql.Expression, target sql.Type) sql.
 	}
 	return &Function{Name: "coerce", Arguments: []sql.Expression{operand}, ResultType: target, Compute: convert}
 }
+
+func coerceAll(ctx *sql.Context, operands []sql.Expression, target sql.Type) (coerced []sql.Expression) {
+	for _, operand := range operands {
+		coerced = append(coerced, newCoercion(ctx, operand, target))
+	}
+	return coerced
+}

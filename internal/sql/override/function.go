@@ -105,6 +105,8 @@ var replacedFunctions = map[string]func(ctx *sql.Context, name string, arguments
 	"coalesce": bindChoice, "ifnull": bindChoice, "if": bindChoice,
 	"time": bindTimeConversion, "time_to_sec": bindTimeConversion, "timediff": bindTimeDifference, "time_format": bindTimeFormat,
 	"hour": bindTimeConversion, "minute": bindTimeConversion, "second": bindTimeConversion, "microsecond": bindTimeConversion,
+	"from_unixtime": bindDatetimeConversion, "timestamp": bindDatetimeConversion, "week": bindWeek,
+	"sign": bindSign, "format": bindFormat, "instr": bindInstr, "min": bindMinimumOrMaximum, "max": bindMinimumOrMaximum,
 	"date_add": bindIntervalArithmetic, "date_sub": bindIntervalArithmetic, "adddate": bindIntervalArithmetic, "subdate": bindIntervalArithmetic,
 }
 

@@ -3,6 +3,7 @@ package override
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
@@ -28,9 +29,13 @@ func bindWithCopiedDecimal(ctx *sql.Context, name string, arguments []sql.Expres
 	return findBuiltIn(name).NewInstance(ctx, arguments)
 }
 
+func isTemporal(operandType sql.Type) bool {
+	return sqltype.IsTimeType(operandType) || types.IsTime(operandType)
+}
+
 // convertTemporalToNumber returns the digits of a date or time as a decimal, and any other operand unchanged.
 func convertTemporalToNumber(ctx *sql.Context, operand sql.Expression) sql.Expression {
-	if operandType := operand.Type(ctx); sqltype.IsTimeType(operandType) || types.IsTime(operandType) {
+	if isTemporal(operand.Type(ctx)) {
 		return newCoercion(ctx, operand, newDecimalType(classifyNumber(ctx, operand).scale))
 	}
 	return operand
@@ -55,10 +60,10 @@ func findExactType(ctx *sql.Context, operands []sql.Expression) sql.Type {
 // bindExtremum is GREATEST or LEAST, which the library computes as DOUBLE.
 func bindExtremum(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
 	resultType := cmp.Or(findExactType(ctx, arguments), findCommonTimeType(ctx, arguments))
-	if len(arguments) > 0 && !slices.ContainsFunc(arguments, func(argument sql.Expression) bool {
-		return !types.IsTime(argument.Type(ctx)) || !argument.Type(ctx).Equals(arguments[0].Type(ctx))
-	}) {
-		resultType = arguments[0].Type(ctx)
+	if dateType := findCommonDateType(ctx, arguments); dateType != nil {
+		resultType, arguments = dateType, coerceAll(ctx, arguments, dateType)
+	} else if containsText(ctx, arguments) && slices.ContainsFunc(arguments, func(argument sql.Expression) bool { return types.IsNumber(argument.Type(ctx)) }) {
+		resultType, arguments = types.Float64, coerceAll(ctx, arguments, types.Float64)
 	}
 	collation := table.CollationBinary
 	if len(arguments) > 1 && !slices.ContainsFunc(arguments, func(argument sql.Expression) bool { return !types.IsTextOnly(argument.Type(ctx)) }) {
@@ -111,6 +116,36 @@ func bindRound(ctx *sql.Context, name string, arguments []sql.Expression) (sql.E
 		Compute: func(ctx *sql.Context, values []table.Value) (table.Value, error) {
 			number, err := toExactNumber(ctx, types.LongText, values[0])
 			return number.Rescale(scale), err
+		},
+	}, nil
+}
+
+// bindSign does not round its argument, as the library does.
+func bindSign(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
+	if len(arguments) != 1 {
+		return nil, sql.ErrInvalidArgumentNumber.New(name, 1, len(arguments))
+	}
+	return &Function{Name: name, Arguments: coerceAll(ctx, arguments, types.Float64), ResultType: types.Int64,
+		Compute: func(_ *sql.Context, values []table.Value) (table.Value, error) {
+			return table.NewInt(int64(cmp.Compare(values[0].Float64(), 0))), nil
+		},
+	}, nil
+}
+
+// bindFormat keeps all digits of an exact number, unless a locale is given. The library converts it to DOUBLE.
+func bindFormat(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
+	if len(arguments) != 2 || findExactType(ctx, arguments[:1]) == nil {
+		return findBuiltIn(name).NewInstance(ctx, arguments)
+	}
+	return &Function{Name: name, Arguments: coerceAll(ctx, arguments, types.InternalDecimalType), ResultType: newTextType(ctx.GetCollation()),
+		Compute: func(_ *sql.Context, values []table.Value) (table.Value, error) {
+			scale := min(max(parseCount(sqltype.FormatValue(types.LongText, values[1])), 0), table.MaxDecimalScale)
+			text := sqltype.FormatValue(types.LongText, values[0].Rescale(uint8(scale)))
+			whole, _, _ := strings.Cut(text, ".")
+			for offset := len(whole) - 3; offset > 0 && text[offset-1] != '-'; offset -= 3 {
+				text = text[:offset] + "," + text[offset:]
+			}
+			return table.NewString(text), nil
 		},
 	}, nil
 }

@@ -68,6 +68,10 @@ func rewriteNode(node ast.SQLNode) ast.SQLNode {
 			return newCall(name, node.Left, node.Right)
 		} else if symbol == ast.PlusStr && isLeftInterval {
 			return newCall(name, node.Right, node.Left)
+		} else if bitOperators[symbol] != nil {
+			return injectConversion(node, func(ctx *sql.Context, bound sql.Expression) sql.Expression {
+				return correctBitOperation(ctx, symbol, bound)
+			})
 		}
 	case *ast.UnaryExpr:
 		if _, isLiteral := node.Expr.(*ast.SQLVal); node.Operator == ast.MinusStr && !isLiteral {
@@ -120,7 +124,11 @@ func rewriteCast(cast *ast.ConvertExpr) ast.Expr {
 		cast.Expr = injectConversion(cast.Expr, convertToText)
 	case "time":
 		return injectTimeCast(cast)
-	case "signed", "unsigned", "decimal", "double", "float", "real":
+	case "signed", "unsigned":
+		cast.Expr = injectConversion(cast.Expr, func(ctx *sql.Context, operand sql.Expression) sql.Expression {
+			return prepareIntegerCast(ctx, operand, target == "signed")
+		})
+	case "decimal", "double", "float", "real":
 		cast.Expr = injectConversion(cast.Expr, convertTemporalToNumber)
 		if target == "decimal" && (cast.Type.Scale == nil || string(cast.Type.Scale.Val) == "0") {
 			return newCall("round", cast) // The library keeps every fractional digit when the scale is 0.

@@ -7,19 +7,17 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
-
-	"github.com/vinterhall/vinterdb/internal/sql/sqltype"
 )
 
 // stringFunctions take strings. The library formats a temporal argument without its type, so
 // that a DATE gets a time of day, and gives every string result a binary collation.
 var stringFunctions = strings.Fields(`
 	concat concat_ws lower upper lcase ucase left right substring substr mid substring_index ltrim rtrim reverse
-	length char_length character_length instr strcmp quote md5 sha sha1 sha2 crc32 to_base64 json_object json_array`)
+	length char_length character_length find_in_set strcmp quote md5 sha sha1 sha2 crc32 to_base64 json_object json_array`)
 
 // convertToText converts a date, time, year, ENUM or SET, and returns any other operand unchanged.
 func convertToText(ctx *sql.Context, operand sql.Expression) sql.Expression {
-	if operandType := operand.Type(ctx); types.IsTime(operandType) || sqltype.IsTimeType(operandType) || types.IsYear(operandType) || getFamily(operandType) == familyMember {
+	if operandType := operand.Type(ctx); isTemporal(operandType) || types.IsYear(operandType) || getFamily(operandType) == familyMember {
 		return newCoercion(ctx, operand, getTextType(ctx, operand))
 	}
 	return operand
@@ -41,6 +39,22 @@ func bindStringFunction(ctx *sql.Context, name string, arguments []sql.Expressio
 		return newCoercion(ctx, call, newTextType(collation)), nil
 	}
 	return call, nil
+}
+
+// bindInstr applies the collation, which the library ignores.
+func bindInstr(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
+	if len(arguments) != 2 || types.IsBinaryType(arguments[0].Type(ctx)) || types.IsBinaryType(arguments[1].Type(ctx)) {
+		return findBuiltIn(name).NewInstance(ctx, arguments)
+	}
+	return bindOnText(ctx, "locate", []sql.Expression{arguments[1], arguments[0]})
+}
+
+// bindMinimumOrMaximum compares an ENUM or a SET by its text, unlike ORDER BY.
+func bindMinimumOrMaximum(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
+	if len(arguments) == 1 && getFamily(arguments[0].Type(ctx)) == familyMember {
+		arguments[0] = convertToText(ctx, arguments[0])
+	}
+	return findBuiltIn(name).NewInstance(ctx, arguments)
 }
 
 // bindChoice serves the functions that return one of their arguments, as a string if any is one.

@@ -70,8 +70,8 @@ func countFractionDigits(ctx *sql.Context, operand sql.Expression) uint8 {
 			return uint8(min(len(fraction), sqltype.MaxFractionDigits))
 		}
 	}
-	if types.IsInteger(operand.Type(ctx)) {
-		return 0
+	if types.IsInteger(operand.Type(ctx)) || types.IsDecimal(operand.Type(ctx)) {
+		return min(classifyNumber(ctx, operand).scale, sqltype.MaxFractionDigits)
 	}
 	return sqltype.MaxFractionDigits
 }
@@ -125,6 +125,11 @@ func bindTimeConversion(ctx *sql.Context, name string, arguments []sql.Expressio
 // bindExtract takes the bound EXTRACT, whose children are the unit and the operand.
 func bindExtract(ctx *sql.Context, unit string, extract sql.Expression) sql.Expression {
 	getPart, operands := timeParts[strings.ToLower(unit)], extract.Children()
+	if strings.EqualFold(unit, "week") {
+		if week, err := findBuiltIn("week").NewInstance(ctx, operands[1:]); err == nil {
+			return week
+		}
+	}
 	if getPart == nil || !sqltype.IsTimeType(operands[1].Type(ctx)) {
 		return extract
 	}
@@ -162,21 +167,10 @@ func bindTimeFormat(ctx *sql.Context, name string, arguments []sql.Expression) (
 		}), err
 }
 
-// bindIntervalArithmetic serves DATE_ADD, DATE_SUB and their synonyms.
-func bindIntervalArithmetic(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
-	var interval *expression.Interval
-	if len(arguments) == 2 && sqltype.IsTimeType(arguments[0].Type(ctx)) {
-		interval, _ = arguments[1].(*expression.Interval)
-	}
-	if interval == nil {
-		return findBuiltIn(name).NewInstance(ctx, arguments)
-	}
-	scale := countFractionDigits(ctx, arguments[0])
-	if strings.HasSuffix(interval.Unit, "MICROSECOND") {
-		scale = sqltype.MaxFractionDigits
-	}
+// newTimeArithmetic adds an interval to a TIME, or subtracts it. name is that of the function.
+func newTimeArithmetic(ctx *sql.Context, name string, operand sql.Expression, interval *expression.Interval, scale uint8) sql.Expression {
 	amount := expression.NewInterval(expression.NewGetField(0, interval.Child.Type(ctx), "", false), interval.Unit)
-	return newTimeFunction(name+"_"+interval.Unit, []sql.Expression{arguments[0], interval.Child}, sqltype.MaxFractionDigits, sqltype.TimeType{Scale: scale},
+	return newTimeFunction(name+"_"+interval.Unit, []sql.Expression{operand, interval.Child}, sqltype.MaxFractionDigits, sqltype.TimeType{Scale: scale},
 		func(ctx *sql.Context, duration time.Duration, values []table.Value) (table.Value, error) {
 			delta, err := amount.EvalDelta(ctx, sql.Row{sqltype.BoxValue(values[1])})
 			if delta == nil || err != nil {
@@ -191,7 +185,7 @@ func bindIntervalArithmetic(ctx *sql.Context, name string, arguments []sql.Expre
 				microseconds = -microseconds
 			}
 			return convertToTime(ctx, types.Time, table.NewTime(duration.Microseconds()+int64(min(max(microseconds, -outOfRange), outOfRange))), scale), nil
-		}), nil
+		})
 }
 
 // findCommonTimeType returns the TIME type that holds all operands, or nil unless each is a TIME or NULL.
@@ -208,14 +202,17 @@ func findCommonTimeType(ctx *sql.Context, operands []sql.Expression) (common sql
 	return common
 }
 
-// unifyTimes converts the alternatives of a choice in place, so that the library derives the right type from them.
+// unifyTimes converts the alternatives of a choice, none of them text, in place, so that the library derives the right type from them.
 func unifyTimes(ctx *sql.Context, alternatives []sql.Expression) {
 	common, hasOnlyTimes := findCommonTimeType(ctx, alternatives).(sqltype.TimeType)
+	commonDate := findCommonDateType(ctx, alternatives)
 	hasDate := slices.ContainsFunc(alternatives, func(alternative sql.Expression) bool { return types.IsTime(alternative.Type(ctx)) })
 	for index, alternative := range alternatives {
 		switch {
 		case hasOnlyTimes:
 			alternatives[index] = newTimeCast(alternative, common.Scale)
+		case commonDate != nil && alternative.Type(ctx) != commonDate:
+			alternatives[index] = newCoercion(ctx, alternative, commonDate)
 		case hasDate:
 			alternatives[index] = convertToLibraryTime(ctx, alternative)
 		case sqltype.IsTimeType(alternative.Type(ctx)):
