@@ -54,8 +54,7 @@ func (socket *Socket) Serve(dispatcher *Dispatcher, handler Handler) error {
 	socket.state.Store(stateNotified)
 	dispatcher.setSocket(socket.descriptor, socket)
 	defer dispatcher.setSocket(socket.descriptor, nil)
-	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(socket.descriptor)}
-	if err := unix.EpollCtl(dispatcher.epollDescriptor, unix.EPOLL_CTL_ADD, socket.descriptor, &event); err != nil {
+	if err := dispatcher.watchDescriptor(socket.descriptor, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP); err != nil {
 		return fmt.Errorf("add a socket to the epoll set: %w", err)
 	}
 	dispatcher.queueSocket(socket)
