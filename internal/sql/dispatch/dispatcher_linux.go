@@ -15,31 +15,26 @@ import (
 
 const maxEventsPerPoll = 256
 
-const yieldInterval = time.Millisecond
-
 // Dispatcher watches sockets with one epoll set and runs their handlers on a pool of workers. The pool
 // grows to the number of handlers that run or block at the same time.
 type Dispatcher struct {
 	// epollFile lets the Go runtime wait for events, so that an idle dispatcher occupies no thread.
 	epollFile       *os.File
 	epollDescriptor int
-	// resumeDescriptor is an eventfd in the epoll set, which ends a yield.
-	resumeDescriptor int
-	goroutines       sync.WaitGroup
+	// eventDescriptor is an eventfd in the epoll set, for requestPoll.
+	eventDescriptor int
+	goroutines      sync.WaitGroup
 
 	mutex sync.Mutex
 	// sockets is indexed by descriptor.
 	sockets []*Socket
-	ready   []*Socket
+	// Whenever ready is not empty, a woken worker or a requested poll will visit it. So a socket never
+	// waits for a handler that blocks.
+	ready []*Socket
 	// idleWorkers is a stack, so the worker with the warmest memory runs next.
-	idleWorkers []chan struct{}
-	// isWakingWorker says that a worker is on its way to the queue. It is set whenever ready is not
-	// empty, so a socket never waits for a handler that blocks.
-	isWakingWorker bool
-	// isYielding says that the worker has passed this duty on to the next poll.
-	isYielding bool
-	pollTime   time.Time
-	isClosed   bool
+	idleWorkers     []*worker
+	isPollRequested bool
+	isClosed        bool
 }
 
 // NewDispatcher starts a Dispatcher.
@@ -51,14 +46,14 @@ func NewDispatcher() (*Dispatcher, error) {
 	// os.NewFile adds only a nonblocking descriptor to the runtime's poller.
 	modeErr := unix.SetNonblock(descriptor, true)
 	dispatcher := &Dispatcher{epollFile: os.NewFile(uintptr(descriptor), "epoll"), epollDescriptor: descriptor}
-	var resumeErr error
-	if dispatcher.resumeDescriptor, resumeErr = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); resumeErr == nil {
-		dispatcher.setSocket(dispatcher.resumeDescriptor, nil)
-		resumeErr = dispatcher.watchDescriptor(dispatcher.resumeDescriptor, unix.EPOLLIN)
+	var eventErr error
+	if dispatcher.eventDescriptor, eventErr = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); eventErr == nil {
+		dispatcher.setSocket(dispatcher.eventDescriptor, nil)
+		eventErr = dispatcher.watchDescriptor(dispatcher.eventDescriptor, unix.EPOLLIN)
 	}
 	raw, rawErr := dispatcher.epollFile.SyscallConn()
 	// Setting a deadline fails unless the poller has accepted the file.
-	if err := errors.Join(modeErr, resumeErr, rawErr, dispatcher.epollFile.SetDeadline(time.Time{})); err != nil {
+	if err := errors.Join(modeErr, eventErr, rawErr, dispatcher.epollFile.SetDeadline(time.Time{})); err != nil {
 		dispatcher.Close()
 		return nil, fmt.Errorf("watch an epoll set: %w", err)
 	}
@@ -77,12 +72,12 @@ func (dispatcher *Dispatcher) Close() {
 	_ = dispatcher.epollFile.Close() // An epoll set has nothing to flush.
 	dispatcher.mutex.Lock()
 	dispatcher.isClosed = true
-	for _, wake := range dispatcher.idleWorkers {
-		close(wake)
+	for _, idle := range dispatcher.idleWorkers {
+		close(idle.wake)
 	}
 	dispatcher.mutex.Unlock()
 	dispatcher.goroutines.Wait()
-	_ = unix.Close(dispatcher.resumeDescriptor) // It is -1 if NewDispatcher could not create it.
+	_ = unix.Close(dispatcher.eventDescriptor) // It is -1 if NewDispatcher could not create it.
 }
 
 // watchDescriptor adds descriptor to the epoll set, edge-triggered.
@@ -101,9 +96,7 @@ func (dispatcher *Dispatcher) pollEvents(events []unix.EpollEvent) {
 		}
 		count = int(result)
 		dispatcher.mutex.Lock()
-		if dispatcher.pollTime = time.Now(); dispatcher.isYielding {
-			dispatcher.isYielding, dispatcher.isWakingWorker = false, false
-		}
+		dispatcher.isPollRequested = false
 		for _, event := range events[:count] {
 			if socket := dispatcher.sockets[event.Fd]; socket != nil {
 				cpucache.PrefetchValue(&socket.state)
@@ -115,7 +108,7 @@ func (dispatcher *Dispatcher) pollEvents(events []unix.EpollEvent) {
 				dispatcher.ready = append(dispatcher.ready, socket)
 			}
 		}
-		dispatcher.unlockAndWakeWorker()
+		dispatcher.unlockAndStartTurn()
 	}
 }
 
@@ -132,62 +125,15 @@ func (dispatcher *Dispatcher) setSocket(descriptor int, socket *Socket) {
 func (dispatcher *Dispatcher) queueSocket(socket *Socket) {
 	dispatcher.mutex.Lock()
 	dispatcher.ready = append(dispatcher.ready, socket)
-	dispatcher.unlockAndWakeWorker()
+	dispatcher.unlockAndStartTurn()
 }
 
-func (dispatcher *Dispatcher) unlockAndWakeWorker() {
-	if len(dispatcher.ready) == 0 || dispatcher.isWakingWorker {
-		dispatcher.mutex.Unlock()
-		return
+// requestPoll needs the mutex.
+func (dispatcher *Dispatcher) requestPoll() {
+	if !dispatcher.isPollRequested {
+		dispatcher.isPollRequested = true
+		// Each write is an event. The counter is never read, because it cannot reach its limit of 2^64.
+		increment := uint64(1)
+		_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(dispatcher.eventDescriptor), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
 	}
-	dispatcher.isWakingWorker = true
-	last := len(dispatcher.idleWorkers) - 1
-	if last < 0 {
-		dispatcher.mutex.Unlock()
-		dispatcher.goroutines.Go(dispatcher.runWorker)
-		return
-	}
-	wake := dispatcher.idleWorkers[last]
-	dispatcher.idleWorkers = dispatcher.idleWorkers[:last]
-	dispatcher.mutex.Unlock()
-	wake <- struct{}{}
-}
-
-func (dispatcher *Dispatcher) runWorker() {
-	for wake := make(chan struct{}, 1); ; <-wake {
-		dispatcher.mutex.Lock()
-		if len(dispatcher.ready) > 0 && time.Since(dispatcher.pollTime) > yieldInterval {
-			dispatcher.startYield()
-		} else {
-			dispatcher.isWakingWorker = false
-			dispatcher.runReadySockets()
-		}
-		if dispatcher.isClosed {
-			dispatcher.mutex.Unlock()
-			return
-		}
-		dispatcher.idleWorkers = append(dispatcher.idleWorkers, wake)
-		dispatcher.mutex.Unlock()
-	}
-}
-
-// runReadySockets needs the mutex, and releases it during each handler.
-func (dispatcher *Dispatcher) runReadySockets() {
-	for len(dispatcher.ready) > 0 && !dispatcher.isYielding {
-		socket := dispatcher.ready[0]
-		dispatcher.ready[0], dispatcher.ready = nil, dispatcher.ready[1:]
-		dispatcher.unlockAndWakeWorker()
-		socket.runHandler()
-		dispatcher.mutex.Lock()
-	}
-}
-
-// startYield pauses the queue until the next poll, and so gives the rest of the process priority. The Go
-// runtime polls the network only on a thread without runnable goroutines, or every 10 ms. Workers that keep
-// waking each other would therefore delay the messages that their own commits wait for.
-func (dispatcher *Dispatcher) startYield() {
-	dispatcher.isYielding = true
-	// Each write is an event. The counter is never read, because it cannot reach its limit of 2^64.
-	increment := uint64(1)
-	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(dispatcher.resumeDescriptor), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
 }

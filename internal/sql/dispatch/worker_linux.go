@@ -1,0 +1,84 @@
+package dispatch
+
+import "time"
+
+// maxTurnDuration limits a turn: the time for which a worker and its successors start handlers. The next
+// turn begins with a poll, which gives the rest of the process priority. The Go runtime polls the network
+// only on a thread without runnable goroutines, or every 10 ms, so workers that keep waking each other
+// would delay the messages that their own commits wait for.
+const maxTurnDuration = time.Millisecond
+
+// worker is a goroutine that runs handlers. Its fields are guarded by the dispatcher's mutex.
+//
+// Before a worker runs a handler, it wakes a successor if more sockets are ready. The Go scheduler keeps that
+// goroutine on the worker's thread and starts it as soon as the handler blocks. One successor for the whole
+// pool would be enough for progress, but another thread sleeps for about 50 µs before it may steal it.
+type worker struct {
+	wake chan struct{}
+	// predecessor is the worker that woke this one, until this one runs.
+	predecessor, successor *worker
+	// turnStart passes from each worker to its successor.
+	turnStart time.Time
+}
+
+// unlockAndStartTurn wakes a worker if a socket is ready.
+func (dispatcher *Dispatcher) unlockAndStartTurn() {
+	if len(dispatcher.ready) == 0 {
+		dispatcher.mutex.Unlock()
+		return
+	}
+	first := dispatcher.takeIdleWorker()
+	first.turnStart = time.Now()
+	dispatcher.mutex.Unlock()
+	first.wake <- struct{}{}
+}
+
+// unlockAndWakeSuccessor ensures that current has a successor that has not run yet, if a socket is ready.
+func (dispatcher *Dispatcher) unlockAndWakeSuccessor(current *worker) {
+	if len(dispatcher.ready) == 0 || current.successor != nil && current.successor.predecessor == current {
+		dispatcher.mutex.Unlock()
+		return
+	}
+	successor := dispatcher.takeIdleWorker()
+	current.successor, successor.predecessor, successor.turnStart = successor, current, current.turnStart
+	dispatcher.mutex.Unlock()
+	successor.wake <- struct{}{}
+}
+
+func (dispatcher *Dispatcher) takeIdleWorker() (idle *worker) {
+	if last := len(dispatcher.idleWorkers) - 1; last >= 0 {
+		idle, dispatcher.idleWorkers = dispatcher.idleWorkers[last], dispatcher.idleWorkers[:last]
+		return idle
+	}
+	created := &worker{wake: make(chan struct{}, 1)}
+	dispatcher.goroutines.Go(func() { dispatcher.runWorker(created) })
+	return created
+}
+
+func (dispatcher *Dispatcher) runWorker(current *worker) {
+	for isClosed := false; !isClosed; {
+		<-current.wake
+		dispatcher.mutex.Lock()
+		current.predecessor = nil
+		dispatcher.runReadySockets(current)
+		if isClosed = dispatcher.isClosed; !isClosed {
+			dispatcher.idleWorkers = append(dispatcher.idleWorkers, current)
+		}
+		dispatcher.mutex.Unlock()
+	}
+}
+
+// runReadySockets needs the mutex, and releases it during each handler.
+func (dispatcher *Dispatcher) runReadySockets(current *worker) {
+	for len(dispatcher.ready) > 0 {
+		if time.Since(current.turnStart) > maxTurnDuration {
+			dispatcher.requestPoll()
+			return
+		}
+		socket := dispatcher.ready[0]
+		dispatcher.ready[0], dispatcher.ready = nil, dispatcher.ready[1:]
+		dispatcher.unlockAndWakeSuccessor(current)
+		socket.runHandler()
+		dispatcher.mutex.Lock()
+	}
+}
