@@ -58,7 +58,7 @@ type Follower struct {
 func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Follower, error) {
 	store, err := ledger.Open(ledger.Options{
 		FS: runtime.FS, Directory: runtime.GetDataPath(LedgerDirectoryName),
-		ArchiveDirectory: runtime.Config.Storage.ArchiveDirectory, Genesis: runtime.Genesis,
+		ArchiveDirectory: runtime.Config.Storage.ArchiveDirectory, Genesis: runtime.Genesis, DefersSmallWrites: true,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the ledger: %w", err)

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -135,6 +136,22 @@ func TestOpenTellsDamageFromTornTail(t *testing.T) {
 		require.ErrorIs(t, err, durable.ErrCorrupt)
 		require.ErrorContains(t, err, "0000000001.segment offset=")
 	}
+}
+
+func TestDeferredRecordsAreWrittenWithoutASync(t *testing.T) {
+	options := newOptions(vfs.NewMem())
+	options.DefersSmallWrites = true
+	store := openStore(t, options)
+	for range 2 {
+		batch := commitBatches(t, store, 1)[0]
+		require.Eventually(t, func() bool {
+			content, _ := durable.ReadFile(options.FS, firstSegmentPath)
+			return bytes.Contains(content, batch.Encoded)
+		}, 30*time.Second, time.Millisecond)
+	}
+	commitBatches(t, store, 1)
+	_, err := store.VerifyBatch(store.Height(), store.Checkpoint())
+	require.NoError(t, err, "the scrub must not take a deferred record for damage")
 }
 
 func TestZeroFilledTailSurvivesRestartsAndPowerLoss(t *testing.T) {

@@ -58,6 +58,11 @@ func (store *Store) readRecordPrefix(height proof.Height, maxEncodedSize uint32)
 	if err != nil {
 		return nil, err
 	}
+	if deferredStart := location(store.deferredStart.Load()); deferredStart != 0 && entry.start >= deferredStart {
+		if err := store.writeRecords(store.flushBuffer); err != nil {
+			return nil, err
+		}
+	}
 	record := make([]byte, recordOverhead+min(entry.encodedSize, maxEncodedSize))
 	if err := store.segments.readAt(record, entry.start); err != nil {
 		return nil, store.describeReadError(height, fmt.Errorf("%s: %w", entry.start, err))

@@ -72,7 +72,7 @@ func (store *Store) RepairBatch(batch *proof.Batch, checkpoint *proof.Checkpoint
 	}
 	leafIndex := uint64(height - 1)
 	return store.writeRecords(func() error {
-		entry := encodeIndexEntry(&batch.Header, store.end, len(batch.Encoded))
+		entry := encodeIndexEntry(&batch.Header, store.getStagedEnd(), len(batch.Encoded))
 		store.stageRecord(recordRepair, batch.Encoded)
 		if err := store.flushBuffer(); err != nil {
 			return err

@@ -48,6 +48,9 @@ type Options struct {
 	// SyncsEachBatch says that Sync follows nearly every Append. Small batches then overwrite zeros that were
 	// written ahead, because a sync takes longer if the file has grown.
 	SyncsEachBatch bool
+	// DefersSmallWrites keeps small records in memory until Sync, for at most maxWriteDelay, so that readers get
+	// them without waiting for a system call. A process crash can then lose them, as a power loss always can.
+	DefersSmallWrites bool
 }
 
 // head is the state at the end of the ledger.
@@ -78,6 +81,7 @@ type Store struct {
 	published     atomic.Pointer[head]
 	syncedHeight  atomic.Uint64
 	evictableEnd  atomic.Uint64 // a location
+	deferredStart atomic.Uint64 // the location of the first published record that is not written, or 0
 	damagedHeight atomic.Uint64 // the height that last failed VerifyBatch, until it is repaired
 	damageReports chan proof.Height
 	changes       notify.Signal
@@ -102,6 +106,7 @@ type Store struct {
 	end              location // of the written records
 	zeroFilledEnd    location // of the zeros that follow end, if it is greater
 	isLastBatchSmall bool
+	isFlushScheduled bool
 	activeSegment    vfs.File
 	unsyncedSegments []vfs.File // ended since the last Sync
 	// syncableHeight is the height that the Sync in progress makes durable.

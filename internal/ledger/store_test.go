@@ -69,11 +69,16 @@ func requireBatches(t *testing.T, store *ledger.Store, expected []*proof.Batch) 
 
 // After a power loss the ledger must equal one of its states since the last Sync.
 func TestRandomOperationsSurvivePowerLoss(t *testing.T) {
-	for seed := range uint64(25) {
+	for seed := range uint64(60) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			fileSystem := crashfs.New()
-			store := openStore(t, newOptions(fileSystem))
+			reopenStore := func() *ledger.Store {
+				options := newOptions(fileSystem)
+				options.DefersSmallWrites, options.SyncsEachBatch = seed >= 25, seed >= 40
+				return openStore(t, options)
+			}
+			store := reopenStore()
 			var batches []*proof.Batch
 			var syncedCheckpointHeight proof.Height
 			allowedStates := [][]*proof.Batch{nil}
@@ -98,7 +103,7 @@ func TestRandomOperationsSurvivePowerLoss(t *testing.T) {
 					// The clone draws in map order, so it gets a generator of its own.
 					crash := vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(5) * 25, RNG: rand.New(rand.NewPCG(seed, uint64(step)))}
 					fileSystem = fileSystem.CrashClone(crash)
-					store = openStore(t, newOptions(fileSystem))
+					store = reopenStore()
 					index := slices.IndexFunc(allowedStates, func(state []*proof.Batch) bool {
 						return len(state) == int(store.Height()) && (len(state) == 0 || state[len(state)-1].Header == store.LastHeader())
 					})
@@ -116,6 +121,9 @@ func TestRandomOperationsSurvivePowerLoss(t *testing.T) {
 					body := bytes.Repeat([]byte{byte(step)}, 1+random.IntN(3000))
 					batches = append(batches, ledgertest.BuildBatch(store, change, slices.Repeat([][]byte{body}, random.IntN(3))...))
 					require.NoError(t, store.Append(batches[len(batches)-1]))
+					if step%50 == 0 {
+						requireBatches(t, store, batches)
+					}
 				}
 				allowedStates = append(allowedStates, batches)
 			}

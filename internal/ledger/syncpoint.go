@@ -96,6 +96,9 @@ func (store *Store) writeSyncPoint() error {
 func (store *Store) captureSyncPoint() (syncPoint, error) {
 	store.writeMutex.Lock()
 	defer store.writeMutex.Unlock()
+	if err := store.flushBuffer(); err != nil {
+		return syncPoint{}, err
+	}
 	point := syncPoint{store.staged.committedHeight, store.end, store.staged.history, store.staged.checkpoint}
 	if point.height == store.staged.header.Height {
 		return point, nil

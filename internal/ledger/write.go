@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/vinterhall/vinterdb/internal/durable"
 	"github.com/vinterhall/vinterdb/proof"
@@ -17,6 +18,9 @@ const (
 	// maxSmallBatchBytes. For larger ones that would double the bytes written and gain little.
 	zeroFillBytes      = 128 << 10
 	maxSmallBatchBytes = 4 << 10
+	// These bound the records that Options.DefersSmallWrites keeps in memory.
+	maxDeferredBytes = 32 << 10
+	maxWriteDelay    = 50 * time.Millisecond
 )
 
 // Append adds the batch at Height+1, which the store retains, without syncing it. A batch that does
@@ -85,7 +89,7 @@ func (store *Store) writeRecords(stageRecords func() error) error {
 		return err
 	}
 	stageErr := stageRecords()
-	if store.Err() != nil || store.flushBuffer() != nil {
+	if store.Err() != nil || store.flushOrDeferBuffer() != nil {
 		return store.Err()
 	}
 	if store.staged != *store.published.Load() {
@@ -93,6 +97,23 @@ func (store *Store) writeRecords(stageRecords func() error) error {
 		store.changes.Broadcast()
 	}
 	return stageErr
+}
+
+func (store *Store) flushOrDeferBuffer() error {
+	if !store.options.DefersSmallWrites || len(store.buffer) == 0 || len(store.buffer) > maxDeferredBytes {
+		return store.flushBuffer()
+	}
+	store.deferredStart.Store(uint64(store.end))
+	if !store.isFlushScheduled {
+		store.isFlushScheduled = true
+		time.AfterFunc(maxWriteDelay, func() {
+			_ = store.writeRecords(func() error { // An error fails the store.
+				store.isFlushScheduled = false
+				return store.flushBuffer()
+			})
+		})
+	}
+	return nil
 }
 
 func (store *Store) stageRecord(kind recordKind, content []byte) {
@@ -123,6 +144,10 @@ func (store *Store) stageCheckpoint(checkpoint *proof.Checkpoint) error {
 func (store *Store) stageTruncation(height proof.Height) error {
 	if height >= store.staged.header.Height {
 		return nil
+	}
+	// applyTruncation reads the new last header from its segment.
+	if err := store.flushBuffer(); err != nil {
+		return err
 	}
 	store.stageRecord(recordTruncation, canon.AppendUint64(nil, height))
 	store.syncableHeight = min(store.syncableHeight, height)
@@ -201,6 +226,7 @@ func (store *Store) flushBuffer() error {
 		return store.recordFailure(fmt.Errorf("write at %s: %w", store.end, err))
 	}
 	store.end, store.buffer = stagedEnd, store.buffer[:0]
+	store.deferredStart.Store(0)
 	if cap(store.buffer) > 4*writeBufferBytes {
 		store.buffer = nil
 	}
@@ -233,10 +259,11 @@ func (store *Store) startSegment() error {
 func (store *Store) Sync() error {
 	store.syncMutex.Lock()
 	defer store.syncMutex.Unlock()
-	if err := store.Err(); err != nil {
-		return err
-	}
 	store.writeMutex.Lock()
+	if store.Err() != nil || store.flushBuffer() != nil {
+		store.writeMutex.Unlock()
+		return store.Err()
+	}
 	end, activeSegment, endedSegments := store.end, store.activeSegment, store.unsyncedSegments
 	store.unsyncedSegments, store.syncableHeight = nil, store.staged.header.Height
 	store.writeMutex.Unlock()

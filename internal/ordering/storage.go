@@ -29,7 +29,7 @@ var hardStateFormat = durable.Format{Name: "vinterdb raft state", Version: 1}
 func openLedger(fileSystem vfs.FS, config node.Config, genesis *proof.Genesis) (*ledger.Store, error) {
 	return ledger.Open(ledger.Options{
 		FS: fileSystem, Directory: fileSystem.PathJoin(config.DataDirectory, ledgerDirectoryName),
-		ArchiveDirectory: config.Storage.ArchiveDirectory, Genesis: genesis, SyncsEachBatch: true,
+		ArchiveDirectory: config.Storage.ArchiveDirectory, Genesis: genesis, SyncsEachBatch: true, DefersSmallWrites: true,
 	})
 }
 
