@@ -35,8 +35,8 @@ type Options struct {
 	DiscardAbove func(height proof.Height) error
 	// FindMaxSnapshotHeight, if set, limits the heights that the node copies instead of replaying.
 	FindMaxSnapshotHeight func(ctx context.Context, runtime *node.Runtime, store *ledger.Store) (proof.Height, error)
-	// OnVerified is relay.SubscriberConfig.OnVerified.
-	OnVerified func(*proof.Batch)
+	// OnRelayed is relay.SubscriberConfig.OnRelayed.
+	OnRelayed func(*proof.Batch)
 }
 
 // Follower keeps a party node's ledger and state current. Its exported fields never change.
@@ -87,7 +87,7 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Followe
 	runtime.SetTokenAuthenticator(follower.Tokens.Authenticate)
 	follower.Subscriber = relay.NewSubscriber(relay.SubscriberConfig{
 		Endpoint: runtime.Endpoint, Store: store, Server: server, Self: runtime.Self, Logger: runtime.Logger,
-		OnEvidence: follower.Guard.ReportEvidence, GetAppliedHeight: follower.State.Height, OnVerified: options.OnVerified,
+		OnEvidence: follower.Guard.ReportEvidence, GetAppliedHeight: follower.State.Height, OnRelayed: options.OnRelayed,
 	})
 	governance.RegisterHTTP(runtime, store)
 	statesync.Serve(runtime.Endpoint, follower.State)

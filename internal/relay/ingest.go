@@ -54,9 +54,6 @@ func (subscriber *Subscriber) ingestGroup(batches []*proof.Batch, commit []byte)
 		subscriber.getArrivalSlot(next).Store(group)
 	}
 
-	if onVerified := subscriber.config.OnVerified; onVerified != nil && len(batches) == 1 {
-		onVerified(batches[0])
-	}
 	oldHistory := store.Membership()
 	err := store.AppendCommitted(batches, &checkpoint)
 	if newHistory := store.Membership(); newHistory != oldHistory {

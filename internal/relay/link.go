@@ -149,7 +149,9 @@ func (link *link) receiveFrames(conn *transport.Conn) error {
 				batches, byteCount = append(batches, batch), byteCount+len(batch.Encoded)
 			}
 		case frameCommit:
-			err = link.subscriber.ingestGroup(batches, payload)
+			if err = link.subscriber.ingestGroup(batches, payload); err == nil && link.peer.Role != proof.RoleLog {
+				link.subscriber.reportRelayedBatch()
+			}
 			clear(batches)
 			batches, byteCount = batches[:0], 0
 		case frameStatus:

@@ -36,8 +36,8 @@ type SubscriberConfig struct {
 	// GetAppliedHeight, if not nil, returns the height that the node has replayed. While that trails by more than
 	// maxRelayReplayDelay, Server forwards no heartbeats, so the siblings follow a node that has CPU time to spare.
 	GetAppliedHeight func() proof.Height
-	// OnVerified, if not nil, receives each batch that arrives alone, before it is appended. It must not block.
-	OnVerified func(*proof.Batch)
+	// OnRelayed, if not nil, receives the ledger's last batch after each group from a sibling. It must not block.
+	OnRelayed func(*proof.Batch)
 }
 
 // Subscriber keeps a party node's ledger current. It appends only batches that it has verified to be
@@ -127,6 +127,13 @@ func (subscriber *Subscriber) syncPeriodically(ctx context.Context) error {
 		if err := store.Sync(); err != nil {
 			return err
 		}
+	}
+}
+
+func (subscriber *Subscriber) reportRelayedBatch() {
+	config := &subscriber.config
+	if batch, err := config.Store.ReadBatch(config.Store.Height()); err == nil && config.OnRelayed != nil {
+		config.OnRelayed(batch)
 	}
 }
 

@@ -65,7 +65,7 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	r := &replica{runtime: runtime}
 	r.follower, err = follower.Open(ctx, runtime, follower.Options{
 		DiscardAbove: func(proof.Height) error { return runtime.RemoveDataPath(hashIndexDirectoryName) },
-		OnVerified:   func(batch *proof.Batch) { r.siblings.ObserveVerified(batch) },
+		OnRelayed:    func(batch *proof.Batch) { r.siblings.ObserveRelayed(batch) },
 	})
 	if err != nil {
 		return err

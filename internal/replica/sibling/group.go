@@ -104,9 +104,9 @@ func (group *Group) ObserveApplied(batch *proof.Batch) {
 	}
 }
 
-// ObserveVerified acknowledges a checkpointed batch before its replay, if it is small and the next to be applied.
+// ObserveRelayed acknowledges a checkpointed batch before its replay, if it is small and the next to be applied.
 // The acknowledgement then travels while the origin replays.
-func (group *Group) ObserveVerified(batch *proof.Batch) {
+func (group *Group) ObserveRelayed(batch *proof.Batch) {
 	if len(batch.Encoded) > maxEarlyAcknowledgedBytes {
 		return
 	}

@@ -29,7 +29,7 @@ func TestOnlyASmallNextBatchOfASiblingsUserIsAcknowledgedBeforeReplay(t *testing
 			if name == "early" {
 				expectedCount = 1
 			}
-			group.ObserveVerified(batch)
+			group.ObserveRelayed(batch)
 			require.Len(t, acknowledgements, expectedCount)
 			require.EqualValues(t, appliedHeight+expectedCount, group.GetAcknowledgedHeight())
 
