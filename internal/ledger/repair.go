@@ -33,7 +33,6 @@ func (store *Store) VerifyBatch(height proof.Height, checkpoint *proof.Checkpoin
 	if err != nil {
 		return 0, err
 	}
-	store.scrubEvictor.advanceTo(min(entry.start, location(store.evictableEnd.Load())), store.segments)
 	if entry.nextPosition != batch.Header.NextPosition() || entry.timestamp != batch.Header.Timestamp {
 		err = fmt.Errorf("index entry has next_position=%d and timestamp=%d, expected %d and %d",
 			entry.nextPosition, entry.timestamp, batch.Header.NextPosition(), batch.Header.Timestamp)

@@ -75,12 +75,9 @@ type Store struct {
 	tree     *hashtree.Tree
 	syncMark vfs.File
 	cache    batchCache
-	// scrubEvictor follows VerifyBatch.
-	scrubEvictor pageEvictor
 
 	published     atomic.Pointer[head]
 	syncedHeight  atomic.Uint64
-	evictableEnd  atomic.Uint64 // a location
 	deferredStart atomic.Uint64 // the location of the first published record that is not written, or 0
 	damagedHeight atomic.Uint64 // the height that last failed VerifyBatch, until it is repaired
 	damageReports chan proof.Height
@@ -90,7 +87,6 @@ type Store struct {
 	lifetime          context.Context
 	endLifetime       context.CancelCauseFunc
 	syncPointRequests chan struct{}
-	evictionRequests  chan struct{}
 	background        sync.WaitGroup
 
 	// Lock order: syncPointMutex, syncMutex, writeMutex.
@@ -123,14 +119,12 @@ func Open(options Options) (*Store, error) {
 		cache:             batchCache{maxBytes: cmp.Or(options.CacheBytes, defaultCacheBytes)},
 		damageReports:     make(chan proof.Height, 1),
 		syncPointRequests: make(chan struct{}, 1),
-		evictionRequests:  make(chan struct{}, 1),
 	}
 	store.lifetime, store.endLifetime = context.WithCancelCause(context.Background())
 	if err := store.recoverFiles(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open ledger %s: %w", options.Directory, err), store.closeFiles())
 	}
 	store.background.Go(store.serveSyncPointRequests)
-	store.background.Go(store.serveEvictionRequests)
 	return store, nil
 }
 

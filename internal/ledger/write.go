@@ -284,7 +284,6 @@ func (store *Store) Sync() error {
 	if store.recordFailure(err) != nil || store.Err() != nil {
 		return store.Err()
 	}
-	store.requestEviction(store.syncedEnd, end)
 	store.syncedEnd = end
 	store.writeMutex.Lock()
 	defer store.writeMutex.Unlock()
