@@ -50,8 +50,9 @@ func (subscriber *Subscriber) ingestGroup(batches []*proof.Batch, commit []byte)
 	}
 	subscriber.receivedHeight.Store(uint64(max(subscriber.ReceivedHeight(), checkpoint.Height)))
 	group := &arrival{height + 1, lastHeight, time.Now()}
-	for next := group.firstHeight; next <= lastHeight; next++ {
-		subscriber.getArrivalSlot(next).Store(group)
+	for index, batch := range batches {
+		subscriber.getArrivalSlot(group.firstHeight + proof.Height(index)).Store(group)
+		subscriber.unsyncedBytes.Add(int64(len(batch.Encoded)))
 	}
 
 	oldHistory := store.Membership()

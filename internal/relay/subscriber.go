@@ -16,7 +16,11 @@ import (
 )
 
 const (
-	syncInterval        = time.Second
+	// A busy ledger is synced at each step, because one large sync stalls the others on the same disk.
+	syncInterval     = time.Second
+	syncStepInterval = 100 * time.Millisecond
+	syncStepBytes    = 512 << 10
+
 	maxRelayReplayDelay = time.Second
 )
 
@@ -46,6 +50,7 @@ type Subscriber struct {
 	config         SubscriberConfig
 	freshness      freshnessTracker
 	receivedHeight atomic.Uint64
+	unsyncedBytes  atomic.Int64
 	sourceName     atomic.Pointer[string]
 	// linkChanges wakes the source selection.
 	linkChanges chan struct{}
@@ -121,9 +126,15 @@ func (subscriber *Subscriber) syncPeriodically(ctx context.Context) error {
 		if err := store.WaitForHeight(ctx, store.SyncedHeight()+1); err != nil {
 			return err
 		}
-		if err := notify.Sleep(ctx, syncInterval); err != nil {
-			return err
+		for start := time.Now(); time.Since(start) < syncInterval; {
+			if err := notify.Sleep(ctx, syncStepInterval); err != nil {
+				return err
+			}
+			if subscriber.unsyncedBytes.Load() >= syncStepBytes {
+				break
+			}
 		}
+		subscriber.unsyncedBytes.Store(0)
 		if err := store.Sync(); err != nil {
 			return err
 		}
