@@ -1,13 +1,7 @@
 package console_test
 
 import (
-	"crypto/sha256"
-	"crypto/x509"
-	"encoding/base64"
-	"encoding/pem"
-	"net/http/httptest"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -21,19 +15,6 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-// writeCertificate writes a self-signed certificate for 127.0.0.1 and its key. Chromium pins it by publicKeyHash.
-func writeCertificate(t *testing.T) (files node.TLSConfig, publicKeyHash string) {
-	source := httptest.NewTLSServer(nil)
-	source.Close()
-	key, err := x509.MarshalPKCS8PrivateKey(source.TLS.Certificates[0].PrivateKey)
-	require.NoError(t, err)
-	files = node.TLSConfig{CertificateFile: filepath.Join(t.TempDir(), "tls.crt"), KeyFile: filepath.Join(t.TempDir(), "tls.key")}
-	require.NoError(t, os.WriteFile(files.CertificateFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: source.Certificate().Raw}), 0o600))
-	require.NoError(t, os.WriteFile(files.KeyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
-	hash := sha256.Sum256(source.Certificate().RawSubjectPublicKeyInfo)
-	return files, base64.StdEncoding.EncodeToString(hash[:])
-}
-
 func loadPublicKey(t *testing.T, member cluster.Node) proof.PublicKey {
 	config, err := node.LoadConfig(member.ConfigFile)
 	require.NoError(t, err)
@@ -45,7 +26,7 @@ func loadPublicKey(t *testing.T, member cluster.Node) proof.PublicKey {
 func TestClientsAndCommandsUseTLS(t *testing.T) {
 	t.Parallel()
 	const loopbackName, wildcardName = "party1-replica1", "party2-replica1"
-	files, publicKeyHash := writeCertificate(t)
+	files, publicKeyHash := clustertest.WriteCertificate(t)
 	network := clustertest.Start(t, cluster.Options{Topology: clustertest.SmallTopology, EditConfig: func(name string, config *node.Config) {
 		config.TLS = files
 		if name == wildcardName {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/apiclient"
 	"github.com/vinterhall/vinterdb/internal/cluster"
 	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
 	"github.com/vinterhall/vinterdb/internal/node"
@@ -51,10 +52,10 @@ func (s *session) collectAlarms() {
 func (s *session) acknowledgeAlarm(member cluster.Node, alarmID string) {
 	clustertest.WaitUntil(s.t, func() error {
 		response, err := sendRequest(s.t.Context(), member, http.MethodPost, "/v1/alarms/"+alarmID+"/acknowledge")
+		require.NotErrorAs(s.t, err, new(*apiclient.StatusError), "acknowledge alarm %s on %s", alarmID, member.Name)
 		if err != nil {
 			return err
 		}
-		require.Less(s.t, response.StatusCode, http.StatusMultipleChoices, "acknowledge alarm %s on %s", alarmID, member.Name)
 		return response.Body.Close()
 	})
 }

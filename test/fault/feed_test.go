@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/apiclient"
 	"github.com/vinterhall/vinterdb/internal/cluster"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/test/fault/history"
@@ -32,18 +33,13 @@ func (s *session) followFeed(ctx context.Context) {
 // readFeed records up to maxChangeCount changes after s.feedCursor, so it may stop inside a transaction.
 func (s *session) readFeed(ctx context.Context, replica cluster.Node, isFollowing bool, maxChangeCount int) error {
 	response, err := sendRequest(ctx, replica, http.MethodGet, fmt.Sprintf("/v1/feed?table=trade.lists&follow=%t&cursor=%s", isFollowing, s.feedCursor))
+	if refusal, isRefusal := errors.AsType[*apiclient.StatusError](err); isRefusal && refusal.StatusCode == http.StatusBadRequest && s.errorCount.Add(1) <= maximumReportedErrors {
+		s.t.Errorf("%s refused the feed's cursor=%s: %v", replica.Name, s.feedCursor, err)
+	}
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		body, _ := io.ReadAll(response.Body)
-		err := fmt.Errorf("%s answered the feed's cursor=%s with status=%d: %s", replica.Name, s.feedCursor, response.StatusCode, body)
-		if response.StatusCode == http.StatusBadRequest && s.errorCount.Add(1) <= maximumReportedErrors {
-			s.t.Error(err)
-		}
-		return err
-	}
 	for decoder := json.NewDecoder(response.Body); maxChangeCount > 0; {
 		var event struct {
 			Cursor, Operation string
@@ -67,10 +63,9 @@ func (s *session) readFeed(ctx context.Context, replica cluster.Node, isFollowin
 }
 
 func sendRequest(ctx context.Context, member cluster.Node, method, path string) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, method, member.HTTPURL+path, nil)
+	api, err := apiclient.New(apiclient.Options{URL: member.HTTPURL, Token: member.Token, CAFile: member.CAFile})
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set("Authorization", "Bearer "+member.Token)
-	return http.DefaultClient.Do(request)
+	return api.SendRequest(ctx, method, path, nil)
 }

@@ -19,6 +19,9 @@ const (
 	// minBulkRowCount exceeds the size from which replay indexes a batch's rows on a second goroutine.
 	minBulkRowCount = 2100
 	bulkThinkTime   = 200 * time.Millisecond
+	// Padding rows make the table large enough for a parallel scan. They have negative IDs, and no statement matches them.
+	paddingRowCount = 16384
+	paddingValue    = 1 << 41
 )
 
 var itemColumns = [2]string{"quantity", "price"}
@@ -28,7 +31,8 @@ var itemBodies = []func(*attempt) error{
 	(*attempt).upsertItem, (*attempt).mixItemStatements, (*attempt).sumItems,
 }
 
-// startItemClients starts clientCount clients without think time, spread over the replica nodes, and one that writes in bulk.
+// startItemClients starts clientCount clients without think time, spread over the replica nodes, one that writes in bulk,
+// and one that scans the table.
 func (s *session) startItemClients(ctx context.Context, seed uint64, clientCount int) {
 	replicas := s.network.ListNodes(proof.RoleReplica)
 	for index := range clientCount {
@@ -42,6 +46,18 @@ func (s *session) startItemClients(ctx context.Context, seed uint64, clientCount
 	s.clients.Go(func() {
 		c.runWorkload(ctx, replicas, []func(*attempt) error{(*attempt).writeItemsInBulk, (*attempt).sumAllItems}, bulkThinkTime/2)
 	})
+	scanner := s.newClient(seed+uint64(clientCount)+1, 2*shortClientTimeout)
+	s.clients.Go(func() {
+		scanner.runWorkload(ctx, replicas, []func(*attempt) error{(*attempt).scanItems}, bulkThinkTime/2)
+	})
+}
+
+func formatPaddingInsert() string {
+	rows := make([]string, paddingRowCount)
+	for index := range rows {
+		rows[index] = fmt.Sprintf("(%d, %d, %[2]d)", -1-index, paddingValue)
+	}
+	return "INSERT INTO items VALUES " + strings.Join(rows, ", ")
 }
 
 // drawItemStatement returns a statement on rowCount IDs between firstID and lastID. Low IDs are far more frequent.
@@ -71,6 +87,8 @@ func formatItemStatement(statement history.ItemStatement) string {
 		return fmt.Sprintf("SELECT COUNT(*), SUM(id * %s) FROM %s WHERE id %s", column, source, condition)
 	case history.SumByIndex:
 		return fmt.Sprintf("SELECT COUNT(*), SUM(id * %s) FROM %s WHERE quantity %s", column, source, condition)
+	case history.SumByScan:
+		return fmt.Sprintf("SELECT COUNT(*), SUM(id * %s) FROM %s WHERE id + 0 %s", column, source, condition)
 	case history.UpdateItems:
 		return fmt.Sprintf("UPDATE items SET %[1]s = %[1]s + %d WHERE id %s", column, statement.Operand, condition)
 	case history.DeleteItems:
@@ -169,9 +187,21 @@ func (a *attempt) writeInAutocommit(statement history.ItemStatement) error {
 	return err
 }
 
-// sumItems reads the current rows, or those at any earlier height.
 func (a *attempt) sumItems() error {
-	statement := a.drawItemStatement(1, history.MaxItemID, 1+a.random.Int64N(50), history.SumByID, history.SumByIndex)
+	return a.readItems(a.drawItemStatement(1, history.MaxItemID, 1+a.random.Int64N(50), history.SumByID, history.SumByIndex))
+}
+
+// scanItems scans in autocommit, or before a write, whose commit must then conflict with any change that the scan missed.
+func (a *attempt) scanItems() error {
+	scan := a.drawItemStatement(1, history.MaxItemID, history.MaxItemID, history.SumByScan)
+	if a.random.IntN(3) == 0 {
+		return a.commitItemStatements(scan, a.drawItemStatement(1, lastContendedID, 1, history.UpsertItems))
+	}
+	return a.readItems(scan)
+}
+
+// readItems reads the current rows, or those at any earlier height.
+func (a *attempt) readItems(statement history.ItemStatement) error {
 	if a.random.IntN(8) == 0 {
 		height, err := a.conn.QueryInt("SELECT LEDGER_HEIGHT()")
 		if err != nil {

@@ -58,7 +58,7 @@ type session struct {
 	pendingLookups map[*history.Transaction]error
 }
 
-func newSession(t *testing.T, options cluster.Options, totals *statistics) *session {
+func newSession(t *testing.T, options cluster.Options, setupStatements []string, totals *statistics) *session {
 	s := &session{
 		t: t, statistics: totals, replicas: map[string][]cluster.Node{}, startTime: time.Now(), feedCursor: "start",
 		history:          history.History{VerifierCount: options.PartyCount, SignatureSamples: map[string][]history.Countersignature{}},
@@ -70,7 +70,7 @@ func newSession(t *testing.T, options cluster.Options, totals *statistics) *sess
 	require.NoError(t, err)
 	s.network, s.trust = network, trust
 	conn := network.Dial("party1-replica1", sqlclient.Options{})
-	for _, statement := range listSchemaStatements() {
+	for _, statement := range setupStatements {
 		_, err := conn.Exec(statement)
 		require.NoError(t, err)
 	}

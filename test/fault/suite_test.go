@@ -7,12 +7,14 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/cluster"
 	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/node"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/test/fault/history"
 )
@@ -58,7 +60,11 @@ func runScenario(t *testing.T, tested scenario) {
 		t.Run(fmt.Sprintf("network%02d", index), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(*seed, uint64(index)))
-			s := newSession(t, prepareNetwork(t, tested, index), totals)
+			setupStatements := listSchemaStatements()
+			if tested.itemClientCount > 0 {
+				setupStatements = append(setupStatements, formatPaddingInsert())
+			}
+			s := newSession(t, prepareNetwork(t, tested, index), setupStatements, totals)
 			injector := newInjector(s, random, tested.extraKinds)
 			s.startClients(random.Uint64(), tested.itemClientCount)
 			injector.injectFaults(min(*faultsPerNetwork, tested.faultCount-index**faultsPerNetwork))
@@ -89,11 +95,17 @@ func prepareNetwork(t *testing.T, tested scenario, index int) cluster.Options {
 			require.NoError(t, os.RemoveAll(directory))
 		}
 	})
+	certificate, _ := clustertest.WriteCertificate(t)
 	return cluster.Options{
 		Topology: tested.topologies[index%len(tested.topologies)], DataDirectory: directory, Binary: binary, UseProxies: true, CacheMiB: tested.cacheMiB,
 		// With the default limit, so little data would never need a second backfill step.
 		EditGenesis: func(genesis *proof.Genesis) {
 			genesis.Limits.ConflictWindowWrites, genesis.Limits.SchemaStepRows = tested.conflictWindowWrites, 4
+		},
+		EditConfig: func(nodeName string, config *node.Config) {
+			if strings.HasSuffix(nodeName, "-replica2") {
+				config.TLS = certificate
+			}
 		},
 	}
 }

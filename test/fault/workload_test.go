@@ -19,11 +19,12 @@ const (
 
 var listColumns = [2]string{"a", "b"}
 
-// groupQueries read one group by primary key, by secondary index, and through the general SQL engine.
+// groupQueries read one group by primary key, by secondary index, with aggregates, and through the general SQL engine.
 var groupQueries = []string{
 	"SELECT id, a, b FROM lists %[1]s WHERE id >= %[3]d AND id < %[4]d",
 	"SELECT id, a, b FROM lists %[1]s WHERE group_id = %[2]d",
 	"SELECT id, MAX(a), MAX(b) FROM lists %[1]s WHERE group_id = %[2]d GROUP BY id",
+	"SELECT id, a, b FROM (SELECT id, a, b FROM lists %[1]s WHERE group_id = %[2]d) AS derived",
 }
 
 var transactionBodies = []func(*attempt) error{

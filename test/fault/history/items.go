@@ -15,7 +15,9 @@ type ItemAction string
 const (
 	SumByID ItemAction = "sum by ID"
 	// SumByIndex applies its range to column 0, which has a secondary index, instead of the ID.
-	SumByIndex  ItemAction = "sum by index"
+	SumByIndex ItemAction = "sum by index"
+	// SumByScan has the result of SumByID, from a scan of the whole table.
+	SumByScan   ItemAction = "sum by scan"
 	UpdateItems ItemAction = "update"
 	DeleteItems ItemAction = "delete"
 	InsertItems ItemAction = "insert"
@@ -38,7 +40,9 @@ type ItemStatement struct {
 type ItemResult struct{ RowCount, Checksum int64 }
 
 // IsWrite reports whether the statement can change rows.
-func (s ItemStatement) IsWrite() bool { return s.Action != SumByID && s.Action != SumByIndex }
+func (s ItemStatement) IsWrite() bool {
+	return s.Action != SumByID && s.Action != SumByIndex && s.Action != SumByScan
+}
 
 // itemTable is the serial model, indexed by ID.
 type itemTable [MaxItemID + 1]struct {
