@@ -2,6 +2,7 @@ package fastpath
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -142,7 +143,14 @@ func (query *selectPlan) startWorkers(parent *execution, reader *txn.Transaction
 	}
 }
 
-func (query *selectPlan) reducePartition(worker *execution) error {
+// reducePartition returns a panic as an error. The serial scan then repeats it on the statement's
+// goroutine, where it ends one connection instead of the node.
+func (query *selectPlan) reducePartition(worker *execution) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("scan worker panicked: %v", cause)
+		}
+	}()
 	switch {
 	case worker.ctx.Err() != nil:
 		return worker.ctx.Err()
