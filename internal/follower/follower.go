@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -37,6 +38,8 @@ type Options struct {
 	FindMaxSnapshotHeight func(ctx context.Context, runtime *node.Runtime, store *ledger.Store) (proof.Height, error)
 	// OnRelayed is relay.SubscriberConfig.OnRelayed.
 	OnRelayed func(*proof.Batch)
+	// IsStarved, if set, reports that the process gets too little CPU time to relay the ledger.
+	IsStarved func() bool
 }
 
 // Follower keeps a party node's ledger and state current. Its exported fields never change.
@@ -87,7 +90,7 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Followe
 	runtime.SetTokenAuthenticator(follower.Tokens.Authenticate)
 	follower.Subscriber = relay.NewSubscriber(relay.SubscriberConfig{
 		Endpoint: runtime.Endpoint, Store: store, Server: server, Self: runtime.Self, Logger: runtime.Logger,
-		OnEvidence: follower.Guard.ReportEvidence, GetAppliedHeight: follower.State.Height, OnRelayed: options.OnRelayed,
+		OnEvidence: follower.Guard.ReportEvidence, IsOverloaded: follower.isOverloaded, OnRelayed: options.OnRelayed,
 	})
 	governance.RegisterHTTP(runtime, store)
 	statesync.Serve(runtime.Endpoint, follower.State)
@@ -97,6 +100,12 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Followe
 		return max(0, float64(follower.Subscriber.ReceivedHeight())-float64(follower.State.Height()))
 	})
 	return follower, nil
+}
+
+func (follower *Follower) isOverloaded() bool {
+	const maxReplayDelay = time.Second
+	isStarved := follower.options.IsStarved
+	return isStarved != nil && isStarved() || follower.Subscriber.IsReplayDelayed(follower.State.Height(), maxReplayDelay)
 }
 
 func (follower *Follower) getStateOptions() state.Options {

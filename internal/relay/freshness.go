@@ -81,8 +81,8 @@ func (tracker *freshnessTracker) publishMatch(confirmation Confirmation) {
 }
 
 func (subscriber *Subscriber) forwardConfirmation(confirmation Confirmation) {
-	server, getAppliedHeight := subscriber.config.Server, subscriber.config.GetAppliedHeight
-	if server == nil || getAppliedHeight != nil && subscriber.IsReplayDelayed(getAppliedHeight(), maxRelayReplayDelay) {
+	server, isOverloaded := subscriber.config.Server, subscriber.config.IsOverloaded
+	if server == nil || isOverloaded != nil && isOverloaded() {
 		return
 	}
 	// Each sibling delivers the same heartbeat with a slightly different time; forward it once.

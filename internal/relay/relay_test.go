@@ -51,7 +51,7 @@ func TestSiblingLeavesARelayWhoseReplayLags(t *testing.T) {
 	log.startHeartbeats()
 	var appliedHeight atomic.Uint64
 	appliedHeight.Store(1)
-	relay.config.GetAppliedHeight = func() proof.Height { return proof.Height(appliedHeight.Load()) }
+	relay.config.IsOverloaded = func() bool { return relay.IsReplayDelayed(proof.Height(appliedHeight.Load()), time.Second) }
 	relay.startSubscriber()
 	sibling := network.startServer("party1-replica2").startSubscriber()
 	requireSource := func(expected *testNode) {

@@ -20,8 +20,6 @@ const (
 	syncInterval     = time.Second
 	syncStepInterval = 100 * time.Millisecond
 	syncStepBytes    = 512 << 10
-
-	maxRelayReplayDelay = time.Second
 )
 
 // SubscriberConfig configures NewSubscriber.
@@ -37,9 +35,9 @@ type SubscriberConfig struct {
 	// OnEvidence, if not nil, receives proof that a source's log conflicts with Store or with itself.
 	// It is called concurrently, and again for as long as the conflict lasts.
 	OnEvidence func(*proof.Evidence)
-	// GetAppliedHeight, if not nil, returns the height that the node has replayed. While that trails by more than
-	// maxRelayReplayDelay, Server forwards no heartbeats, so the siblings follow a node that has CPU time to spare.
-	GetAppliedHeight func() proof.Height
+	// IsOverloaded may be nil. While it returns true, Server forwards no heartbeats, so the siblings select
+	// another source.
+	IsOverloaded func() bool
 	// OnRelayed, if not nil, receives the ledger's last batch after each group from a sibling. It must not block.
 	OnRelayed func(*proof.Batch)
 }
@@ -143,7 +141,10 @@ func (subscriber *Subscriber) syncPeriodically(ctx context.Context) error {
 
 func (subscriber *Subscriber) reportRelayedBatch() {
 	config := &subscriber.config
-	if batch, err := config.Store.ReadBatch(config.Store.Height()); err == nil && config.OnRelayed != nil {
+	if config.OnRelayed == nil {
+		return
+	}
+	if batch, err := config.Store.ReadBatch(config.Store.Height()); err == nil {
 		config.OnRelayed(batch)
 	}
 }

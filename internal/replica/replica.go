@@ -66,6 +66,7 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	r.follower, err = follower.Open(ctx, runtime, follower.Options{
 		DiscardAbove: func(proof.Height) error { return runtime.RemoveDataPath(hashIndexDirectoryName) },
 		OnRelayed:    func(batch *proof.Batch) { r.siblings.ObserveRelayed(batch) },
+		IsStarved:    func() bool { return r.siblings.IsStarved() },
 	})
 	if err != nil {
 		return err
@@ -80,7 +81,9 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	r.verifier = verifierclient.New(verifierclient.Config{Runtime: runtime, Ledger: r.Ledger(), Guard: r.follower.Guard})
 	r.submitter = newSubmitter(runtime)
 	r.leases = lease.NewClient(runtime.Endpoint, r.submitter.log.GetLeader)
-	r.siblings = sibling.NewGroup(sibling.Config{Self: runtime.Self, Endpoint: runtime.Endpoint, WriteMark: r.writeMark, IsCaughtUp: r.isCaughtUp})
+	r.siblings = sibling.NewGroup(sibling.Config{
+		Self: runtime.Self, Endpoint: runtime.Endpoint, WriteMark: r.writeMark, IsCaughtUp: r.isCaughtUp, Logger: runtime.Logger,
+	})
 	if err := r.loadView(); err != nil {
 		return err
 	}

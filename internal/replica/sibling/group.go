@@ -3,6 +3,7 @@ package sibling
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -33,13 +34,16 @@ type Config struct {
 	WriteMark func(ctx context.Context, node proof.NodeID, mark Mark) error
 	// IsCaughtUp reports whether this node could serve reads without waiting if it were attached.
 	IsCaughtUp func() bool
+	Logger     *slog.Logger
 }
 
 // Group is one replica node's link to its siblings. It is safe for concurrent use.
 type Group struct {
 	config Config
 	// changed wakes the goroutines of Run when they may have work.
-	changed notify.Signal
+	changed      notify.Signal
+	batchApplied notify.Signal
+	isStarved    atomic.Bool
 	// acknowledgedHeight is appliedHeight or the height after it. It is written under mutex.
 	acknowledgedHeight atomic.Uint64
 
@@ -99,6 +103,7 @@ func (group *Group) SetMembers(replicas []proof.Node, marks map[proof.NodeID]Mar
 func (group *Group) ObserveApplied(batch *proof.Batch) {
 	group.mutex.Lock()
 	defer group.mutex.Unlock()
+	group.batchApplied.Broadcast()
 	if group.appliedHeight = batch.Header.Height; group.appliedHeight > group.GetAcknowledgedHeight() {
 		group.acknowledgeBatch(batch)
 	}
@@ -184,6 +189,7 @@ func (group *Group) WaitForRelease(ctx context.Context, height proof.Height) err
 func (group *Group) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
+	workers.Go(func() { group.detectStarvation(ctx) })
 	lastWriteTimes := map[proof.NodeID]time.Time{}
 	writeMark := func(node proof.NodeID, mark Mark, minimumInterval time.Duration) {
 		if time.Since(lastWriteTimes[node]) >= minimumInterval {
@@ -201,11 +207,14 @@ func (group *Group) Run(ctx context.Context) error {
 			writeMark(node, Detached, Window)
 		}
 		group.gate.releaseDue(time.Now())
-		if group.ownMark != Attached && isCaughtUp {
+		needsDetachment := group.IsStarved() && len(group.links) > 0
+		if group.ownMark == Attached && needsDetachment {
+			writeMark(group.config.Self.ID, Detached, attachInterval)
+		} else if group.ownMark != Attached && isCaughtUp && !needsDetachment {
 			writeMark(group.config.Self.ID, Attached, group.getAttachInterval())
 		}
 		var tick <-chan time.Time
-		if len(group.gate.held) > 0 || group.ownMark != Attached {
+		if len(group.gate.held) > 0 || group.ownMark != Attached || needsDetachment {
 			tick, changed = time.After(pollInterval), nil
 		}
 		group.mutex.Unlock()

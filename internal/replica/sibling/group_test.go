@@ -2,6 +2,7 @@ package sibling
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -37,5 +38,22 @@ func TestOnlyASmallNextBatchOfASiblingsUserIsAcknowledgedBeforeReplay(t *testing
 			require.Len(t, acknowledgements, 1)
 			require.Equal(t, batch.Header.Height, group.GetAcknowledgedHeight())
 		})
+	}
+}
+
+func TestOnlyPersistentTimerDelayIsStarvation(t *testing.T) {
+	var detector starvationDetector
+	for range 100 {
+		detector.addSample(time.Minute)
+		require.False(t, detector.isStarved)
+		detector.addSample(maxTimerDelay)
+	}
+	for _, timerDelay := range []time.Duration{2 * maxTimerDelay, 0} {
+		expected := timerDelay > 0
+		for range starvationSampleCount {
+			require.NotEqual(t, expected, detector.isStarved)
+			detector.addSample(timerDelay)
+		}
+		require.Equal(t, expected, detector.isStarved)
 	}
 }

@@ -1,0 +1,50 @@
+package replica_test
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/cluster"
+	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
+)
+
+func checkLogMatches(member cluster.Node, pattern string) error {
+	if !regexp.MustCompile("(?s)" + pattern).MatchString(member.ReadLogTail(100)) {
+		return fmt.Errorf("the log of %s does not match %s", member.Name, pattern)
+	}
+	return nil
+}
+
+func TestStarvedRelayLeavesTheCommitPathUntilItRecovers(t *testing.T) {
+	t.Parallel()
+	network := startOneParty(t)
+	relay, sibling, db := network.GetNode(replicaNames[0]), network.GetNode(replicaNames[1]), network.OpenDB(replicaNames[1])
+	executeStatements(t, db, "CREATE TABLE counter (id INT PRIMARY KEY, n INT)", "INSERT INTO counter VALUES (1, 0)")
+	const followsRelay = `"source":"party1-replica1"`
+	clustertest.WaitUntil(t, func() error { return checkLogMatches(sibling, followsRelay) })
+	go func() {
+		for t.Context().Err() == nil {
+			_, _ = db.ExecContext(t.Context(), "UPDATE counter SET n = n + 1 WHERE id = 1")
+		}
+	}()
+
+	clustertest.WaitUntil(t, func() error {
+		for range 5 {
+			require.NoError(t, network.SignalNodes(syscall.SIGSTOP, relay.Name))
+			time.Sleep(120 * time.Millisecond)
+			require.NoError(t, network.SignalNodes(syscall.SIGCONT, relay.Name))
+			time.Sleep(10 * time.Millisecond)
+		}
+		return cmp.Or(checkLogMatches(relay, `"is_starved":true`), checkLogMatches(sibling, followsRelay+`.*"source":"log1"`))
+	})
+	// Only a node that was detached writes the mark 0.
+	clustertest.WaitUntil(t, func() error {
+		return cmp.Or(checkLogMatches(relay, `"is_starved":false.*"mark":0`), checkLogMatches(sibling, followsRelay+".*"+followsRelay))
+	})
+}
