@@ -23,6 +23,7 @@ type executor struct {
 	membership *proof.Membership
 	// committedCatalog excludes the staged changes.
 	committedCatalog *catalog.Catalog
+	assumedCatalog   *catalog.Catalog // As in Prepared.
 	hasTableChanges  bool
 
 	// The current changes.
@@ -45,7 +46,7 @@ type executor struct {
 
 func (executor *executor) beginBatch(writer *state.Writer, prepared *Prepared) {
 	executor.writer = writer
-	executor.header, executor.membership = &prepared.Batch.Header, prepared.membership
+	executor.header, executor.membership, executor.assumedCatalog = &prepared.Batch.Header, prepared.membership, prepared.assumedCatalog
 	executor.committedCatalog, executor.catalog, executor.hasTableChanges = writer.Catalog(), writer.Catalog(), false
 }
 

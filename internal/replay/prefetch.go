@@ -47,11 +47,14 @@ func (executor *executor) requestAccess(access *txbody.TableAccess) {
 			executor.requestRow(access.ID, write.Key, write.Hint)
 			continue
 		}
-		key, err := schema.AppendIndexEntry(executor.keyBuffer[:0], schema.GetIndex(table.PrimaryIndex), nil, write.Row)
-		if err != nil || len(key) > table.MaxKeyLength {
-			return
+		key := write.Key
+		if !executor.hasKey(write) {
+			var err error
+			if key, err = schema.AppendIndexEntry(executor.keyBuffer[:0], schema.GetIndex(table.PrimaryIndex), nil, write.Row); err != nil || len(key) > table.MaxKeyLength {
+				return
+			}
+			executor.keyBuffer = key
 		}
-		executor.keyBuffer = key
 		executor.requestRow(access.ID, key, write.Hint)
 		// Prefetching is not metered, so the length of the row limits its lookups.
 		const rowBytesPerParent = 4

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -13,8 +14,16 @@ type Prepared struct {
 	Batch       *proof.Batch
 	membership  *proof.Membership
 	submissions []preparedSubmission
+	// assumedCatalog is the one under which the inserts were resolved.
+	assumedCatalog *catalog.Catalog
 	// decoders own the lists in the bodies.
-	decoders []*txbody.Decoder
+	decoders []*bodyDecoder
+}
+
+// bodyDecoder holds the reusable memory of one goroutine that prepares submissions.
+type bodyDecoder struct {
+	txbody.Decoder
+	rowResolver
 }
 
 type preparedSubmission struct {
@@ -36,26 +45,31 @@ type preparedBody struct {
 const minSubmissionsPerWorker = 4
 
 // Prepare verifies the signatures of a batch and decodes its bodies. membership is the one in force at
-// the batch's height. Prepare reads no state: it may run for several batches at once, and during Apply.
+// the batch's height. No result depends on the state that Prepare reads: it may run
+// for several batches at once, and during Apply.
 func (replayer *Replayer) Prepare(batch *proof.Batch, membership *proof.Membership) *Prepared {
 	return replayer.prepareBatch(batch, membership, replayer.workerCount)
 }
 
 func (replayer *Replayer) prepareBatch(batch *proof.Batch, membership *proof.Membership, workerCount int) *Prepared {
 	prepared := &Prepared{Batch: batch, membership: membership, submissions: make([]preparedSubmission, len(batch.Submissions))}
+	prepared.assumedCatalog = replayer.store.Snapshot().Catalog()
 	var claimedCount atomic.Int64
 	// This counts submissions, not workers: on a busy node a worker may not start before all are done.
 	var pendingSubmissions sync.WaitGroup
 	pendingSubmissions.Add(len(batch.Submissions))
-	prepareSubmissions := func(decoder *txbody.Decoder) {
+	prepareSubmissions := func(decoder *bodyDecoder) {
 		for i := int(claimedCount.Add(1)) - 1; i < len(batch.Submissions); i = int(claimedCount.Add(1)) - 1 {
-			prepared.submissions[i] = prepareSubmission(&batch.Submissions[i], membership, decoder)
+			prepared.submissions[i] = prepareSubmission(&batch.Submissions[i], membership, &decoder.Decoder)
+			for j := range prepared.submissions[i].bodies {
+				decoder.resolveBody(&prepared.submissions[i].bodies[j].Body, prepared.assumedCatalog, workerCount)
+			}
 			pendingSubmissions.Done()
 		}
 	}
-	prepared.decoders = make([]*txbody.Decoder, max(1, min(workerCount, len(batch.Submissions)/minSubmissionsPerWorker)))
+	prepared.decoders = make([]*bodyDecoder, max(1, min(workerCount, len(batch.Submissions)/minSubmissionsPerWorker)))
 	for i := range prepared.decoders {
-		if prepared.decoders[i] = replayer.decoderPool.Get().(*txbody.Decoder); i > 0 {
+		if prepared.decoders[i] = replayer.decoderPool.Get().(*bodyDecoder); i > 0 {
 			go prepareSubmissions(prepared.decoders[i])
 		}
 	}

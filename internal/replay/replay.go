@@ -11,7 +11,6 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/state"
-	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -56,7 +55,7 @@ func New(store *state.Store, genesis *proof.Genesis, options Options) (*Replayer
 	return &Replayer{
 		store: store, genesisDatabases: genesis.Databases, workerCount: options.WorkerCount,
 		minOverlapBytes: cmp.Or(options.MinOverlapBytes, defaultMinOverlapBytes),
-		decoderPool:     sync.Pool{New: func() any { return new(txbody.Decoder) }},
+		decoderPool:     sync.Pool{New: func() any { return new(bodyDecoder) }},
 		executor:        executor{window: window, budgets: map[proof.PartyID]catalog.WorkBudget{}},
 	}, nil
 }

@@ -64,7 +64,7 @@ func (executor *executor) stageWrite(written *catalog.Table, write *txbody.Write
 	change := rowChange{schema: schema, key: key, oldRow: currentRow, columns: table.AllColumns}
 	effect := txbody.EffectChanged
 	switch {
-	case currentRow == nil && proposed != nil:
+	case currentRow == nil && !write.Kind.HasKey():
 		change.newRow, effect = write.Row, txbody.EffectInserted
 	case currentRow == nil && write.Kind.IsDeferred():
 		effect = txbody.EffectNotMatched
@@ -98,10 +98,11 @@ func (executor *executor) stageWrite(written *catalog.Table, write *txbody.Write
 	return effect, nil
 }
 
-// resolveKey returns the primary key of a write and, if it carries a whole row, that row validated and decoded.
+// resolveKey returns the primary key of a write, and validates its row if it carries a whole one. proposed is
+// that row decoded, and may be nil for an insert.
 func (executor *executor) resolveKey(schema *table.Schema, write *txbody.Write) (key []byte, proposed []table.Value, err error) {
 	key = write.Key
-	if !write.Kind.HasKey() {
+	if !executor.hasKey(write) {
 		proposed = resizeValues(&executor.proposed, schema)
 		if err := schema.ValidateRow(proposed, write.Row); err != nil {
 			return nil, nil, newValueAbort(err).withTable(schema.ID)

@@ -100,10 +100,16 @@ func (writer *entryWriter) getTree(kind spaceKind, index table.IndexID) *overlay
 	return tree
 }
 
-// putEntry queues an index entry. It copies key.
+// putEntry appends an index entry or queues it. It copies key. An entry never overtakes a queued one of the
+// same key, because a queued key is not above all others.
 func (writer *entryWriter) putEntry(kind spaceKind, index table.IndexID, key []byte, entry overlay.Entry) {
+	tree := writer.getTree(kind, index)
+	if addedBytes, isAppended := tree.Append(key, entry); isAppended {
+		writer.addedBytes += addedBytes
+		return
+	}
 	writer.entryKeys = append(writer.entryKeys, key...)
-	writer.entries = append(writer.entries, queuedEntry{writer.getTree(kind, index), writer.entryKeys[len(writer.entryKeys)-len(key):], entry})
+	writer.entries = append(writer.entries, queuedEntry{tree, writer.entryKeys[len(writer.entryKeys)-len(key):], entry})
 	if len(writer.entries) == cpucache.GroupLength {
 		writer.flushEntries()
 	}

@@ -21,7 +21,8 @@ type keySlot struct {
 	table *tableStore
 	key   []byte
 	hint  Hint
-	hash  uint32
+	// index is the slot's own, in its slotTable.
+	hash, index uint32
 	newestVersion
 }
 
@@ -34,10 +35,23 @@ type slotTable struct {
 	buckets []slotBucket
 	slots   []keySlot
 	keys    []byte
+	// recentIndex is the slot that was last used. Only the batch's own Writer accesses it.
+	recentIndex int
 }
 
 // hashKey uses a random seed, so a party cannot choose colliding keys.
 func (target *tableStore) hashKey(key []byte) uint32 { return uint32(maphash.Bytes(target.seed, key)) }
+
+// findNearbySlot returns the slot of key if it is the last one used or the next. A batch mostly uses its keys in
+// the order in which it requested them, and the hash table of a large one does not fit the CPU cache.
+func (slots *slotTable) findNearbySlot(target *tableStore, key []byte) *keySlot {
+	for index := min(slots.recentIndex+1, len(slots.slots)-1); index >= slots.recentIndex; index-- {
+		if slot := &slots.slots[index]; slot.table == target && bytes.Equal(slot.key, key) {
+			return slot
+		}
+	}
+	return nil
+}
 
 // findSlot returns the slot of key, or nil.
 func (slots *slotTable) findSlot(target *tableStore, key []byte, hash uint32) *keySlot {
@@ -62,6 +76,7 @@ func (slots *slotTable) addSlot(target *tableStore, key []byte, hash uint32) *ke
 	slots.slots = slots.slots[:len(slots.slots)+1]
 	slot := &slots.slots[len(slots.slots)-1]
 	slot.table, slot.key, slot.hash = target, slots.keys[len(slots.keys)-len(key):], hash
+	slot.index = uint32(len(slots.slots) - 1)
 	slots.fillBucket(len(slots.slots) - 1)
 	return slot
 }

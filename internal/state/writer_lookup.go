@@ -24,6 +24,15 @@ const (
 // getSlot returns the slot of key, which is valid until the next call. A new one starts as a copy from
 // the uncommitted batches, so that a key which is still unloaded has the same version as in writer.base.
 func (writer *Writer) getSlot(target *tableStore, key []byte) *keySlot {
+	slot := writer.buffers.slots.findNearbySlot(target, key)
+	if slot == nil {
+		slot = writer.findOrAddSlot(target, key)
+	}
+	writer.buffers.slots.recentIndex = int(slot.index)
+	return slot
+}
+
+func (writer *Writer) findOrAddSlot(target *tableStore, key []byte) *keySlot {
 	hash := target.hashKey(key)
 	if slot := writer.buffers.slots.findSlot(target, key, hash); slot != nil {
 		return slot

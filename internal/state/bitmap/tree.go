@@ -86,6 +86,14 @@ type Tree struct {
 	// loadMutex serializes loads. The writer must load a tile before it changes that tile's hash in
 	// the parent, so a load may read that hash.
 	loadMutex sync.Mutex
+	// cleared and set are the last tiles in which SetBit did so since ComputeRoot. They are pinned, and their
+	// paths are marked stale.
+	cleared, set staleTile
+}
+
+type staleTile struct {
+	bottom *tile
+	index  uint64
 }
 
 // Open returns the stored tree with the given size and root, which is ignored if size is 0. It
@@ -199,12 +207,17 @@ func (tree *Tree) IsSet(index uint64) (bool, error) {
 // SetBit changes the bit at index. If index equals Size, it appends the bit.
 func (tree *Tree) SetBit(index uint64, value bool) (err error) {
 	leafIndex := index / proof.BitmapLeafBits
-	var bottom *tile
-	for bottom == nil || !tree.pool.pinTile(bottom) {
-		if bottom, err = tree.findTile(0, leafIndex, true); err != nil {
+	last := &tree.cleared
+	if value {
+		last = &tree.set
+	}
+	for last.bottom == nil || last.index != leafIndex/slotCount || !tree.pool.pinTile(last.bottom) {
+		last.index = leafIndex / slotCount
+		if last.bottom, err = tree.findTile(0, leafIndex, true); err != nil {
 			return err
 		}
 	}
+	bottom := last.bottom
 	bottom.staleSlots |= 1 << (leafIndex % slotCount)
 	if word := &bottom.words[index/64%uint64(len(bottom.words))]; value {
 		word.Or(1 << (index % 64))
@@ -225,6 +238,7 @@ func (tree *Tree) RemoveLastBit() error {
 // ComputeRoot rehashes the paths of the changed bits and returns the root.
 func (tree *Tree) ComputeRoot() merkle.Hash {
 	tree.rehashTile(&tree.top, 0)
+	tree.cleared, tree.set = staleTile{}, staleTile{}
 	if tree.size == 0 {
 		return merkle.EmptyRoot()
 	}

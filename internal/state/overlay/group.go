@@ -38,12 +38,5 @@ func (group *Group) FindLeaves() {
 // Put is Tree.Put for one of the keys.
 func (group *Group) Put(number int, entry Entry) (addedBytes int) {
 	current := &group.paths[number]
-	tree, found := current.tree, current.node.leaf
-	// A leaf that has been split stays full, so any other still covers the key.
-	if found == nil || found.loadOrder().countSlots() == nodeCapacity {
-		return tree.Put(current.target.key, entry)
-	}
-	oldByteCount := tree.byteCount
-	tree.insertIntoLeaf(found, &current.target, packEntry(entry), nil)
-	return tree.byteCount - oldByteCount
+	return current.tree.putIntoLeaf(current.node.leaf, &current.target, entry)
 }

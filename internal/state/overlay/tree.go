@@ -7,7 +7,10 @@
 // and slots embed short keys and the prefixes of long ones, so most comparisons touch no other memory.
 package overlay
 
-import "sync/atomic"
+import (
+	"bytes"
+	"sync/atomic"
+)
 
 const (
 	deadFlag  = 1
@@ -53,8 +56,9 @@ type Tree struct {
 	hints HintTable
 	root  atomic.Pointer[branch]
 	arena keyArena
-	// byteCount is the size of the reachable nodes and keys. It belongs to the writer.
+	// byteCount is the size of the reachable nodes and keys. It belongs to the writer, as does lastLeaf.
 	byteCount int
+	lastLeaf  *leaf
 }
 
 func (tree *Tree) loadRoot() *branch {
@@ -89,8 +93,8 @@ func (tree *Tree) Get(key []byte) (entry Entry, found bool) {
 func (tree *Tree) Put(key []byte, entry Entry) (addedBytes int) {
 	target, root, oldByteCount := newSearchKey(key), tree.root.Load(), tree.byteCount
 	if root == nil {
-		root = new(branch)
-		root.storeChild(firstChildSlot, child{leaf: new(leaf)})
+		root, tree.lastLeaf = new(branch), new(leaf)
+		root.storeChild(firstChildSlot, child{leaf: tree.lastLeaf})
 		tree.byteCount += branchBytes + leafBytes
 		tree.root.Store(root)
 	}
@@ -101,6 +105,29 @@ func (tree *Tree) Put(key []byte, entry Entry) (addedBytes int) {
 		tree.byteCount += branchBytes
 		tree.root.Store(root)
 	}
+	return tree.byteCount - oldByteCount
+}
+
+// Append is Put for a key above all others, for which it seldom descends the tree. For any other key it does nothing.
+func (tree *Tree) Append(key []byte, entry Entry) (addedBytes int, isAppended bool) {
+	last := tree.lastLeaf
+	if last == nil {
+		return tree.Put(key, entry), true
+	}
+	if order := last.loadOrder(); bytes.Compare(key, tree.arena.getKey(&last.keys[order.getSlot(order.countSlots()-1)])) <= 0 {
+		return 0, false
+	}
+	return tree.putIntoLeaf(last, new(newSearchKey(key)), entry), true
+}
+
+// putIntoLeaf is Put, given a leaf that has covered the key.
+func (tree *Tree) putIntoLeaf(found *leaf, target *searchKey, entry Entry) (addedBytes int) {
+	// A leaf that has been split stays full, so any other still covers the key.
+	if found == nil || found.loadOrder().countSlots() == nodeCapacity {
+		return tree.Put(target.key, entry)
+	}
+	oldByteCount := tree.byteCount
+	tree.insertIntoLeaf(found, target, packEntry(entry), nil)
 	return tree.byteCount - oldByteCount
 }
 
@@ -153,6 +180,9 @@ func (tree *Tree) insertIntoLeaf(current *leaf, target *searchKey, value uint64,
 			left = current.copyRanks(0, splitRank)
 		}
 		right := current.copyRanks(splitRank, nodeCapacity)
+		if current == tree.lastLeaf {
+			tree.lastLeaf = right
+		}
 		*halves = split{child{leaf: left}, child{leaf: right}, current.keys[order.getSlot(splitRank-1)]}
 		if current = left; rank >= splitRank {
 			current, rank = right, rank-splitRank
