@@ -101,6 +101,7 @@ func (window *window) loadTable(target *generation, written *catalog.Table, end 
 		return 0, err
 	}
 	first := getVersionCount(summaries, id)
+	window.preloadPredecessors(id, proof.VersionIndex(first), proof.VersionIndex(end))
 	var entries entryList
 	for version, err := range window.store.ReadVersions(id, proof.VersionIndex(first), proof.VersionIndex(end)) {
 		if err != nil {
@@ -123,6 +124,29 @@ func (window *window) loadTable(target *generation, written *catalog.Table, end 
 		}
 	}
 	return weight, nil
+}
+
+// preloadPredecessors reads in parallel the older versions that those in [first, end) replaced. After a restart
+// they are thousands of random disk reads.
+func (window *window) preloadPredecessors(id table.ID, first, end proof.VersionIndex) {
+	var predecessors []proof.VersionIndex
+	for version, err := range window.store.ReadVersions(id, first, end) {
+		if err != nil {
+			break // loadTable repeats the error.
+		}
+		if version.HasPrevious && version.Previous < first {
+			predecessors = append(predecessors, version.Previous)
+		}
+	}
+	for indexes := range slices.Chunk(predecessors, state.MaxPreloadCount) {
+		window.store.PreloadVersions(func(yield func(table.ID, proof.VersionIndex) bool) {
+			for _, index := range indexes {
+				if !yield(id, index) {
+					return
+				}
+			}
+		})
+	}
 }
 
 func (window *window) getNewest() *generation { return window.generations[len(window.generations)-1] }

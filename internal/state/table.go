@@ -55,6 +55,8 @@ type tableStore struct {
 	log    *recordlog.Log
 	bitmap *bitmap.Tree
 	seed   maphash.Seed
+	// initialCount is the number of versions when the store was opened.
+	initialCount uint64
 
 	// nextIndex is the number of versions, queued ones included. It is guarded by Store.batchMutex.
 	nextIndex proof.VersionIndex
@@ -71,12 +73,13 @@ type tableStore struct {
 func (store *Store) addTable(manifest tableManifest) *tableStore {
 	id, versionCount := manifest.id, manifest.extent.RecordCount()
 	added := &tableStore{
-		store:     store,
-		id:        id,
-		log:       recordlog.Open(store.files, fmt.Sprintf("table-%d", id), manifest.extent, hashVersionPayload),
-		seed:      maphash.MakeSeed(),
-		nextIndex: proof.VersionIndex(versionCount),
-		rowCount:  manifest.rowCount,
+		store:        store,
+		id:           id,
+		log:          recordlog.Open(store.files, fmt.Sprintf("table-%d", id), manifest.extent, hashVersionPayload),
+		seed:         maphash.MakeSeed(),
+		initialCount: versionCount,
+		nextIndex:    proof.VersionIndex(versionCount),
+		rowCount:     manifest.rowCount,
 	}
 	added.bitmap = bitmap.Open(func(lower, upper []byte, visit func(key, value []byte)) error {
 		return store.lsm.VisitRange(newSpace(spaceBitmap, id, 0), lower, upper, visit)
