@@ -28,13 +28,18 @@ func TestTreeMatchesSortedMap(t *testing.T) {
 	tree, model := new(Tree), map[string]Entry{}
 	for step := range 20_000 {
 		key := generateKey(random)
+		if random.IntN(3) == 0 { // At or near the end.
+			key = append(binary.BigEndian.AppendUint16([]byte{3}, uint16(step/8)), key...)
+		}
 		expected, exists := model[string(key)]
 		actual, found := tree.Get(key)
 		require.Equal(t, exists, found)
 		require.Equal(t, expected, actual)
 
 		entry := Entry{Version: 1<<40 + uint64(step), IsDead: random.IntN(2) == 0, IsNew: random.IntN(2) == 0}
-		tree.Put(key, entry)
+		if _, isAppended := tree.Append(key, entry); !isAppended {
+			tree.Put(key, entry)
+		}
 		if exists {
 			entry.IsNew = expected.IsNew
 		}
