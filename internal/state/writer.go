@@ -16,8 +16,6 @@ import (
 const (
 	// minParallelCount is the number of lookups or writes from which they always run in parallel.
 	minParallelCount = 512
-	// minBacklogParallelCount replaces it for writes while commits are behind execution.
-	minBacklogParallelCount = 64
 	// logFlushBytes is the size of the steps in which a version log is written out.
 	logFlushBytes = 2 << 20
 )
@@ -207,11 +205,7 @@ func (writer *Writer) buildSnapshot() (*Snapshot, error) {
 		writeCount += len(batch.writes)
 	}
 	slices.SortFunc(used, func(left, right *tableBatch) int { return cmp.Compare(left.table.id, right.table.id) })
-	workerCount := 1 + writeCount/minParallelCount
-	if len(writer.previous) > 1 && writeCount >= minBacklogParallelCount {
-		workerCount = max(workerCount, 2)
-	}
-	err := runTasks(len(used), min(runtime.GOMAXPROCS(0), workerCount), workerCount > 1, func(index int) error {
+	err := runTasks(len(used), min(runtime.GOMAXPROCS(0), 1+writeCount/minParallelCount), writeCount >= minParallelCount, func(index int) error {
 		target := used[index].table
 		err := used[index].applyWrites()
 		if err == nil && target.log.RecordCount() != target.summary.VersionCount {
