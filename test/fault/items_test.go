@@ -88,7 +88,7 @@ func formatItemStatement(statement history.ItemStatement) string {
 	case history.SumByIndex:
 		return fmt.Sprintf("SELECT COUNT(*), SUM(id * %s) FROM %s WHERE quantity %s", column, source, condition)
 	case history.SumByScan:
-		return fmt.Sprintf("SELECT COUNT(*), SUM(id * %s) FROM %s WHERE id + 0 %s", column, source, condition)
+		return fmt.Sprintf("SELECT COUNT(*), SUM(id * %s) FROM %s WHERE price < %d", column, source, paddingValue)
 	case history.UpdateItems:
 		return fmt.Sprintf("UPDATE items SET %[1]s = %[1]s + %d WHERE id %s", column, statement.Operand, condition)
 	case history.DeleteItems:

@@ -16,7 +16,7 @@ const (
 	SumByID ItemAction = "sum by ID"
 	// SumByIndex applies its range to column 0, which has a secondary index, instead of the ID.
 	SumByIndex ItemAction = "sum by index"
-	// SumByScan has the result of SumByID, from a scan of the whole table.
+	// SumByScan is SumByID without an index. Its range must be all IDs.
 	SumByScan   ItemAction = "sum by scan"
 	UpdateItems ItemAction = "update"
 	DeleteItems ItemAction = "delete"
