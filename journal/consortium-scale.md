@@ -87,6 +87,8 @@ What to try next, in this order:
 3. **Carry the rate over between load windows.** The leader closed 137 batches a second instead of 200, because it underestimates the rate early in each window.
 4. **Find out why opening the stores took 7 s** after a power loss with a few million rows written. A node killed on one VM was ready within 2 s.
 
+The first three were followed up on one machine: [a slow relay](read-your-writes.md#a-sibling-that-is-slow), and [the budget and the load windows](ordering-batching.md#sharing-the-submission-budget).
+
 ## Flooding
 
 The log limited submissions per second but not their size, so one party could order transactions faster than anyone replays and make all

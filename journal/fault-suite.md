@@ -130,4 +130,4 @@ the same digests at 4,805 heights and the same 61,355 rows at a past height, on 
 release verified the old receipt and both releases' proofs, and replayed the whole ledger to the same digests. A network with nodes of both passed the benchmark's checks.
 
 Of 6,193 statements on boundary values of 25 column types, two differed. `MIN` and `MAX` by group now print a `TIME(1)` with its fraction and the year 0 as
-`0000`. A one-off script did all this, because a test would have to build the old commit.
+`0000`. A one-off script did all this, because a test would have to build the old commit. `test/upgrade` now opens recorded directories of each release instead.

@@ -45,3 +45,16 @@ per batch, about 0.5 µs per transaction.
 The archive counted as available whenever its directory existed. An unmounted mount point exists too, so the scrub would have raised an
 integrity alarm and fetched the whole archive again. Two nodes configured with one directory would also have overwritten each other's
 segments, which have equal names and different contents. A random ID in both directories fixes both.
+
+## Later changes
+
+**Zero filling, for small batches only** (22eefcf). It doubles the bytes written, which does not matter while a batch has at most 4 KiB. Together with keeping small
+records in memory until the sync, it shortens [a lone commit](commit-latency.md#a-second-pass). Recovery continues in a tail of zeros, since no record can hide there.
+
+**Smaller syncs on party nodes** (5ae9c36). At 50,000 tx/s with seven nodes on one disk, 0.1 to 0.8% of a log node's syncs took over 16 ms, and none over 64. The four
+party nodes each synced 10 MB once a second, at the same moment. Outside the product, on a loaded 8-core VM, three writers synced 50 KB every 5 ms beside four such nodes.
+In three alternating runs their p99.9 was 25, 30 and 23 ms, and 10, 16 and 16 ms when the four synced every 100 ms. The p99 did not change. The gain was not measured in the product.
+
+**Evicting old segments from the page cache did not pay** (22eefcf, removed in 77e1331). On a fresh VM, 1.2% of a replica node went to the first touch of new cache pages, and
+the idea was to reuse freed ones. With the VM's memory touched beforehand, appends fell from 1.4% to 1.1% and the scrub, which then read from the disk, rose from 0.6% to 0.9%.
+Outside the product, 50 KB took 60 µs instead of 53. Whether rows stay cached longer under memory pressure was not measured.

@@ -48,3 +48,33 @@ went at most 0.9 s without a commit and the lost node's 1.7 s. The three changes
 
 The shorter timeout may cost something on a saturated machine. With 165 processes on one VM at 1,000 tx/s, the p99 was 1,065, 774 and 408 ms with 8, 4 and 0 changes of source,
 against 586 ms three times and no change at 700 ms.
+
+## The cost at a replica node
+
+Shares of the relaying node's CPU at 45,000 tx/s on four cores, at bca7945:
+
+| Work | % |
+|---|--:|
+| Decoding and hashing batches | 1.8 |
+| Appending them to the ledger | 1.9 |
+| Sending them to three siblings | 1.7 |
+| Decompression | 0.8 |
+| Checkpoint signatures | 0.6 |
+| Receiving | 0.5 |
+| Building, signing and sending submissions | 1.9 |
+| Acknowledgements, with waking the commits | 0.9 |
+| Scrub | 0.6 |
+
+No item is large, and about half is per batch or submission, so [longer gaps](ordering-batching.md#longer-gaps-at-the-peak) gained most. Sending the verifier one group every 10 ms
+and raw system calls, measured together in one pair of profiles at 50,000 tx/s, lowered the sending from 1.9% to 1.4%.
+
+## Negotiating compression
+
+A subscriber first announced it in the payload of an unsubscribe frame, the only one that the first release ignores. A second service name would need a second dial, and a
+starting node refuses both names. TLS already negotiates an application protocol, and a Go peer that lists none accepts any offer (bf83ca8).
+Networks of a63245f and of bca7945 were upgraded one node at a time, in two orders each, with small and 100 KB commits on every replica node after each step.
+
+## Alternating between two log nodes
+
+An overloaded node reads its follower's stream late, blames the follower, and returns to it 3 s later. It cannot tell the two causes apart, because a goroutine
+that waits for a CPU looks like one that waits for data. So the penalty doubles while the lag recurs (64a6fa0). The cause was inferred from the code, and only a unit test covers the change.

@@ -51,3 +51,36 @@ So the nodes spend CPU that they have to spare, and no more at the peak.
 With 40 parties at 50,000 tx/s, 5 ms batches cost a verifier no more than 10 ms batches (30-31 against 32 µs per transaction), and
 the median commit took 65 instead of 72 ms, in runs that also differed in their [streams](log-fan-out.md). So the gap by activity shrinks toward the time in which 250 transactions
 arrive (950df55). At low rates it stays at 10 ms, where the latency budget has room and a batch's fixed cost dominates.
+
+The meter first divided a partial window's count by the whole window, which gave 7 ms instead of 5. It now uses the last complete window, and the partial one only
+as a lower bound (67b3422).
+
+## Longer gaps at the peak
+
+Signatures, receipt trees and socket writes cost the same for a batch or submission of any size. One party on a 32-core VM with four cores per node,
+45,000 tx/s for 4 s, two alternating runs. The very first run began with a backlog.
+
+| Batch gap, submission interval | Replica node's CPU µs per transaction | Verifier's | p50 ms | p99 ms |
+|---|---|---|---|---|
+| 3 ms, 2 ms | 70.7; 68.8 | 20.9; 18.1 | 257; 18 | 420; 80 |
+| 5 ms, 4 ms (0e7bfd3) | 65.9; 65.9 | 16.4; 16.2 | 21; 20 | 56; 52 |
+| 8 ms, 6 ms | 65.3; 64.6 | 15.6; 15.6 | 26; 25 | 64; 72 |
+
+The two limits were measured only together.
+
+## Sharing the submission budget
+
+With 120 replica nodes, each submits at most every 20 ms. The guess was that shares by traffic would lower the p99. `go test ./internal/submit -run '^$' -bench BudgetSharing`
+feeds Poisson arrivals to 120 trackers, three of which have a quarter of the traffic. Cells are the simulated p50 / p99 ms that a transaction waits for its submission.
+
+| tx/s | Budget | Equal shares | By the square root of traffic | By traffic |
+|--:|--:|---|---|---|
+| 10,000 | 6,000 | 4.8 / 19.6 | 3.3 / 20.7 | 3.9 / 25.5 |
+| | 12,000 | 0 / 9.6 | 0 / 7.1 | 0 / 11.2 |
+| 50,000 | 6,000 | 10.0 / 19.8 | 7.1 / 21.0 | 8.6 / 25.7 |
+| | 12,000 | 4.9 / 9.9 | 3.4 / 10.5 | 4.3 / 12.8 |
+| | 18,000 | 3.0 / 6.6 | 2.0 / 7.0 | 2.7 / 8.5 |
+
+The guess was wrong. The p99 is the interval of the small nodes, which carry three quarters of the traffic, and every share that the busy ones gain lengthens it.
+Shares stay equal, and new networks get a budget of 12,000 (cd94dcc). The 6,000 assumed 50 µs per signature check, and a check with tables takes a third of the standard
+one's time. On 165 VMs, 12,000 had cost a party node 2 µs more per transaction at 50,000 tx/s. The effect on the commit p99 of 40 parties was not measured again.
