@@ -47,9 +47,23 @@ target needs 15 cores for sysbench, which leaves 1.1 ms per attempt for all node
 | Decoding, sorting and sending those rows | 7% |
 | Point reads and writes | 7% |
 
-More connections make it worse: 384 give 1,550 tx/s with half of the cores idle. sysbench raises each abort as a Lua error, and `_Unwind_Find_FDE`
-then tops its profile. The abort rate falls from 3,100 to 1,300 per second, so the client may serialize them. That is not proven:
-`oltp_write_only` also halves from 384 to 768 connections, without aborts.
+## sysbench's JIT compiler
+
+With 384 connections the rate fell to 1,550 tx/s while half of the cores were idle, and `oltp_write_only` halved from 384 to 768 connections without any aborts.
+We suspected the lease queues, but neither workload takes a lease. The cause is in the client. Its profile is led by spin locks in the kernel and by libgcc's `_Unwind_Find_FDE`.
+Our reading is that each thread compiles its own traces, and that LuaJIT aborts a trace by unwinding, for which libgcc takes one process-wide mutex.
+`jit.off()` at the top of the script removes the collapse, and `scripts/compare.py` now uses it for every system.
+
+| `oltp_write_only`, one server on the 32-core VM | 384 connections | 768 | 1,536 |
+|---|---|---|---|
+| With the compiler: tx/s, p99 ms | 11,620, 303 | 7,487, 1,771 | |
+| Without it | 17,954, 38 | 21,595, 61 | 21,230, 117 |
+
+It does not raise the best rate of `oltp_read_write`. At 1089cb4, 64, 128 and 256 connections gave 3,515, 3,508 and 3,107 tx/s with 42%, 54% and 63% aborts, beside Galera's 4,532.
+So 26% more attempts per second gave no more commits, and cheaper attempts help only as far as they shorten W.
+
+The script also ran VinterDB with the 256 MiB cache of `vinterdb dev`, beside 2 GiB buffer pools. After half a million write transactions had scattered the rows, reading
+blocks from files took a fifth of the nodes' CPU. The sizes are now equal. On new tables that changes nothing: 3,296 and 3,243 tx/s in 6 s.
 
 ## Scheduling at the origin
 
