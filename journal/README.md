@@ -40,6 +40,6 @@ from that decision. The current ones are in [performance.md](../docs/performance
 | SQL | [sql-library](sql-library.md) | Defects and join planning of go-mysql-server |
 | | [mysql-protocol](mysql-protocol.md) | Why the protocol server is not the library's |
 | | [fast-path](fast-path.md) | Compiled plans |
-| | [scans](scans.md) | Aggregates, sorting, prefetching and large updates |
+| | [scans](scans.md) | Aggregates, sorting, prefetching, parallel scans and large updates |
 | | [client](client.md) | The Go package, and what real drivers found |
 | | [import](import.md) | Resuming, reading files and speed |

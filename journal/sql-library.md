@@ -18,7 +18,7 @@ with MariaDB (6102479) kept finding more.
 | Strings | `LPAD` and `LOCATE` counted bytes. Dates and `ENUM`s became the wrong text. JSON lost the digits of large numbers |
 | Plans | Join reordering dropped conditions or outer joins. A sort was removed for an index of a join's inner side. `EXISTS` as a join lost aggregates and `LIMIT`. `UNION` applied `OFFSET` before sorting |
 | Times | `TIME` had no fraction digits, and its functions and intervals wrapped at 24 hours. A cast to a number gave 0 for a time, the year for a date and Unix seconds for a `DATETIME` |
-| Other functions | Of 170 expressions tried once beside MariaDB, 12 more had a wrong value, such as `SIGN(0.45)`, `MAX` of an `ENUM`, `INSTR` under a collation and `WEEK` in mode 3. `testdata/functions.txt` has them |
+| Other functions | Of 163 expressions tried once beside MariaDB, 12 more had a wrong value, such as `SIGN(0.45)`, `MAX` of an `ENUM`, `INSTR` under a collation and `WEEK` in mode 3. `testdata/functions.txt` has them |
 | Names | `SELECT MIN(t.id), MIN(t.id) AS total` was refused as a use of the first column's name |
 | Grammar | `AND CHAIN`, `SET NAMES ... COLLATE` and `PARTITION` were parsed and discarded |
 
