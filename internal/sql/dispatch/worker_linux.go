@@ -2,11 +2,17 @@ package dispatch
 
 import "time"
 
-// maxTurnDuration limits a turn: the time for which a worker and its successors start handlers. The next
-// turn begins with a poll, which gives the rest of the process priority. The Go runtime polls the network
-// only on a thread without runnable goroutines, or every 10 ms, so workers that keep waking each other
-// would delay the messages that their own commits wait for.
-const maxTurnDuration = time.Millisecond
+// A turn is the time for which a worker and its successors start handlers. The next turn begins with a poll,
+// which gives the rest of the process priority. The Go runtime polls the network only on a thread without
+// runnable goroutines, or every 10 ms, so workers that keep waking each other would delay the messages that
+// their own commits wait for.
+//
+// A turn lasts as long as the pause before it, within these bounds. Otherwise long computations on all
+// threads would leave the queue only a short turn every 10 ms.
+const (
+	minTurnDuration = time.Millisecond
+	maxTurnDuration = 50 * time.Millisecond
+)
 
 // worker is a goroutine that runs handlers. Its fields are guarded by the dispatcher's mutex.
 //
@@ -17,8 +23,8 @@ type worker struct {
 	wake chan struct{}
 	// predecessor is the worker that woke this one, until this one runs.
 	predecessor, successor *worker
-	// turnStart passes from each worker to its successor.
-	turnStart time.Time
+	// turnEnd passes from each worker to its successor.
+	turnEnd time.Time
 }
 
 // unlockAndStartTurn wakes a worker if a socket is ready.
@@ -28,7 +34,8 @@ func (dispatcher *Dispatcher) unlockAndStartTurn() {
 		return
 	}
 	first := dispatcher.takeIdleWorker()
-	first.turnStart = time.Now()
+	now := time.Now()
+	first.turnEnd = now.Add(min(max(now.Sub(dispatcher.handlerStart), minTurnDuration), maxTurnDuration))
 	dispatcher.mutex.Unlock()
 	first.wake <- struct{}{}
 }
@@ -40,7 +47,7 @@ func (dispatcher *Dispatcher) unlockAndWakeSuccessor(current *worker) {
 		return
 	}
 	successor := dispatcher.takeIdleWorker()
-	current.successor, successor.predecessor, successor.turnStart = successor, current, current.turnStart
+	current.successor, successor.predecessor, successor.turnEnd = successor, current, current.turnEnd
 	dispatcher.mutex.Unlock()
 	successor.wake <- struct{}{}
 }
@@ -71,10 +78,12 @@ func (dispatcher *Dispatcher) runWorker(current *worker) {
 // runReadySockets needs the mutex, and releases it during each handler.
 func (dispatcher *Dispatcher) runReadySockets(current *worker) {
 	for len(dispatcher.ready) > 0 {
-		if time.Since(current.turnStart) > maxTurnDuration {
+		now := time.Now()
+		if now.After(current.turnEnd) {
 			dispatcher.requestPoll()
 			return
 		}
+		dispatcher.handlerStart = now
 		socket := dispatcher.ready[0]
 		dispatcher.ready[0], dispatcher.ready = nil, dispatcher.ready[1:]
 		dispatcher.unlockAndWakeSuccessor(current)
