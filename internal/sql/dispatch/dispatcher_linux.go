@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
 	"sync"
 	"time"
 	"unsafe"
@@ -35,10 +34,9 @@ type Dispatcher struct {
 	// idleWorkers is a stack, so the worker with the warmest memory runs next.
 	idleWorkers []*worker
 	// handlerStart is when a worker last took a socket from ready.
-	handlerStart time.Time
-	// endedTurnCount is the number of turns that the next poll restarts, at most maxTurnCount.
-	endedTurnCount, maxTurnCount int
-	isClosed                     bool
+	handlerStart    time.Time
+	isPollRequested bool
+	isClosed        bool
 }
 
 // NewDispatcher starts a Dispatcher.
@@ -49,7 +47,7 @@ func NewDispatcher() (*Dispatcher, error) {
 	}
 	// os.NewFile adds only a nonblocking descriptor to the runtime's poller.
 	modeErr := unix.SetNonblock(descriptor, true)
-	dispatcher := &Dispatcher{epollFile: os.NewFile(uintptr(descriptor), "epoll"), epollDescriptor: descriptor, maxTurnCount: runtime.GOMAXPROCS(0)}
+	dispatcher := &Dispatcher{epollFile: os.NewFile(uintptr(descriptor), "epoll"), epollDescriptor: descriptor}
 	var eventErr error
 	if dispatcher.eventDescriptor, eventErr = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); eventErr == nil {
 		dispatcher.setSocket(dispatcher.eventDescriptor, nil)
@@ -100,6 +98,7 @@ func (dispatcher *Dispatcher) pollEvents(events []unix.EpollEvent) {
 		}
 		count = int(result)
 		dispatcher.mutex.Lock()
+		dispatcher.isPollRequested = false
 		for _, event := range events[:count] {
 			if socket := dispatcher.sockets[event.Fd]; socket != nil {
 				cpucache.PrefetchValue(&socket.state)
@@ -111,11 +110,6 @@ func (dispatcher *Dispatcher) pollEvents(events []unix.EpollEvent) {
 				dispatcher.ready = append(dispatcher.ready, socket)
 			}
 		}
-		for ; dispatcher.endedTurnCount > 1; dispatcher.endedTurnCount-- {
-			dispatcher.unlockAndStartTurn()
-			dispatcher.mutex.Lock()
-		}
-		dispatcher.endedTurnCount = 0
 		dispatcher.unlockAndStartTurn()
 	}
 }
@@ -138,7 +132,8 @@ func (dispatcher *Dispatcher) queueSocket(socket *Socket) {
 
 // requestPoll needs the mutex.
 func (dispatcher *Dispatcher) requestPoll() {
-	if dispatcher.endedTurnCount = min(dispatcher.endedTurnCount+1, dispatcher.maxTurnCount); dispatcher.endedTurnCount == 1 {
+	if !dispatcher.isPollRequested {
+		dispatcher.isPollRequested = true
 		// Each write is an event. The counter is never read, because it cannot reach its limit of 2^64.
 		increment := uint64(1)
 		_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(dispatcher.eventDescriptor), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
