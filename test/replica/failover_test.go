@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"syscall"
@@ -131,6 +132,14 @@ func TestEmptyDiskStartsFromASnapshotAndARecentDiskReplays(t *testing.T) {
 	network := startOneParty(t)
 	db, emptied := network.OpenDB(replicaNames[0]), network.GetNode(replicaNames[1])
 	executeStatements(t, db, "CREATE TABLE items (id INT PRIMARY KEY AUTO_INCREMENT)")
+	// A node that is killed before its first ledger write has an empty disk too.
+	clustertest.WaitUntil(t, func() error {
+		path := filepath.Join(network.GetNode(replicaNames[2]).DataDirectory, "ledger", "0000000001.segment")
+		if content, _ := os.ReadFile(path); !strings.Contains(string(content), "items") {
+			return fmt.Errorf("%s does not contain the table definition", path)
+		}
+		return nil
+	})
 	network.KillNodes(replicaNames[1:]...)
 	require.NoError(t, os.RemoveAll(emptied.DataDirectory))
 	for range batchCount {
