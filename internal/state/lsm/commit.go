@@ -103,7 +103,7 @@ func (writer *Writer) startFile() {
 	db := writer.db
 	path := db.options.FS.PathJoin(writer.directory, fmt.Sprintf("%d.sst", len(writer.paths)))
 	var file vfs.File
-	if file, writer.err = db.options.FS.Create(path, vfs.WriteCategoryUnspecified); writer.err != nil {
+	if file, writer.err = db.pebbleOptions.FS.Create(path, vfs.WriteCategoryUnspecified); writer.err != nil {
 		return
 	}
 	writer.paths = append(writer.paths, path)

@@ -147,3 +147,14 @@ func BenchmarkSyncPoints(b *testing.B) {
 		measureLookups("cpu-ns/absent-key", Space{0}, random.Uint64)
 	}
 }
+
+func TestCommitAsksWhetherToPause(t *testing.T) {
+	db, callCount := openDB(t, vfs.NewMem(), "index", 0), 0
+	db.options.CanPause = func() bool { callCount++; return false }
+	require.NoError(t, db.Commit(1, func(writer *Writer) {
+		for number := uint64(0); callCount == 0 && number < 1<<20; number++ {
+			writer.Set(Space{1}, encodeKey(number), nil)
+		}
+	}))
+	require.Positive(t, callCount)
+}
