@@ -29,6 +29,7 @@ from that decision. The current ones are in [performance.md](../docs/performance
 | | [replay-work-and-schema-jobs](replay-work-and-schema-jobs.md) | Work limits, and schema changes under load |
 | State | [state-layout](state-layout.md) | Versions, snapshots and bitmaps |
 | | [state-indexes](state-indexes.md) | Index writes, absent keys and compaction |
+| | [background-work](background-work.md) | Heap growth, collections and other bursts behind the p99 |
 | | [state-transfer](state-transfer.md) | Copying and repairing state from an untrusted peer |
 | | [large-state](large-state.md) | Measuring 200 million rows, and memory at 2 billion |
 | | [change-feed](change-feed.md) | The cost of a feed event |

@@ -97,3 +97,40 @@ The lower import rates of b306206 were first blamed on `vinterdb dev`, which by 
 
 An import still orders and replays one chunk at a time. An index build is bound by the format, not by CPU time: a step lasts about 2 µs of ledger time per
 row, so that a dishonest node cannot outrun replay. Going below that needs a new format version.
+
+## Shorter serial stages
+
+A recorded ledger of 1.45 million transactions, 275 per batch. All variants and both roles ran at once on 4 pinned cores each, in three rounds with rotated cores. The VM's
+memory had been touched once beforehand.
+
+| Change, each on top of the last | Replica node, thousand tx/s | CPU µs | Busy cores | Verifier, thousand tx/s |
+|---|---|---|--:|---|
+| bca7945 | 190; 201; 214 | 13.2; 12.6; 11.5 | 2.5 | 189; 194; 213 |
+| [Hashed lookups](state-indexes.md#reads-beside-a-write-load) and [prefaulting](background-work.md) (90eb749) | 229; 238; 247 | 12.8; 12.4; 11.2 | 2.9 | 212; 223; 242 |
+| Inserted rows are validated in the parallel stage; ascending keys skip the descent; key slots and bitmap tiles are tried where the last one was (7a26593) | 245; 257; 276 | 12.3; 12.0; 10.5 | 3.0 | 237; 238; 254 |
+| A second goroutine for commits that are behind (dc740fa, removed) | 254; 270; 274 | 12.4; 11.6; 10.9 | 3.1 | 238; 240; 245 |
+
+Execution now takes 3.5 µs per transaction and the commit 3.2. Four busy cores need both below 3. What remains of execution is loading rows, 1.4 µs, and the rules, 2.0.
+
+| Commit, alternating on 8 cores | Import of a million rows, s | CPU seconds of all processes | UPDATE of 50,000 rows, s | CREATE INDEX, s |
+|---|---|---|---|--:|
+| bca7945 | 4.93; 4.60; 4.62 | 22.3; 21.3; 21.5 | 0.55; 0.65; 0.56 | 2.86 |
+| 90eb749 | 4.80; 4.71; 4.44 | 25.2; 24.8; 22.6 | 0.29; 0.35; 0.25 | 2.85 |
+| c195adb | 3.92; 3.86; 4.39 | 20.8; 20.5; 23.1 | 0.41; 0.30; 0.29 | 2.84 |
+
+These commits also differ in SQL and transport code. The second row probably pays for the hash table, which a bulk insert never reads, and for prefaulting.
+
+## Opening the stores after a crash
+
+Two starts had spent 7 s opening their stores. Timing the steps at 2 million rows with an empty page cache gave 40 ms for the ledger, 15 for the state and 420 to 580 for the
+conflict window. Rebuilding its newest generation reads the predecessor of each version: about 10,000 scattered reads, one at a time. Beside a process that saturated the disk it
+took 1.6 to 1.8 s. We did not reproduce 7 s, but it would take only 0.7 ms per read, the time of a cold point read in [capacity.md](../docs/capacity.md).
+
+The predecessors are now read 16 at a time, and catch-up no longer assumes that a table's newest versions are cached after a restart (c195adb).
+
+| Milliseconds to open, loaded 8-core VM | Before | After |
+|---|---|---|
+| No other reader | 757; 723; 688 | 342; 413; 326 |
+| Beside `dd` with 32 MiB reads | 2,325; 2,075; 2,102 | 1,908; 1,675; 1,356 |
+
+The first attempt gained nothing, because the preloader skipped superseded versions, and every predecessor is one.

@@ -94,3 +94,28 @@ keep. `BenchmarkSyncPoints` with 100 million entries:
 | 128 | 16 | 5 | 4.1 | 2.33 | 34 |
 
 Next to try: size-tiered runs per index instead of leveled compaction.
+
+## Reads beside a write load
+
+In a live replica node a cache miss costs about 250 ns, and descents of the overlay took 4.7% of the CPU time. Seeks in Pebble took as much, because each visits a file in
+up to 14 sublevels.
+
+| Change | Idea |
+|---|---|
+| A hash table per generation and primary index (48a5eac) | It maps a key's 32-bit hash to the last version put with that hash. No entry proves absence. The reader needs the record anyway, so comparing its key is free, and a mismatch falls back to the tree |
+| One seek per short scan (48a5eac) | The seek that probes for a gap also starts the scan. Only empty ranges record a gap: the others had filled the cache of 4,096 |
+| A cache of hints for keys in Pebble (90eb749) | Never invalidated, because the live bit and the key decide whether a hint is right |
+| The gaps of the previous epoch (90eb749) | A range that was empty before the last sync point has all its entries in the two overlays |
+
+`BenchmarkReadsAfterSyncPoints`, µs in three alternating runs at a load average of 10. The last column is inferred from the code path, not from separate builds.
+
+| Read | bca7945 | 90eb749 | Change |
+|---|---|---|---|
+| Row of the active generation | 3.0; 2.6; 2.6 | 1.4; 1.3; 1.6 | Hash table |
+| Row of the previous one | 2.8; 7.6; 9.5 | 1.8; 1.5; 1.7 | Hash table |
+| One of 100,000 old rows, read four times on average | 7.4; 9.5; 9.1 | 5.0; 4.9; 4.7 | Hint cache |
+| Short scan in the active generation | 17.3; 15.7; 13.2 | 4.3; 4.1; 4.6 | Gaps only for empty ranges |
+| Short scan in the previous one | 17.4; 12.7; 16.1 | 5.2; 5.9; 6.7 | Previous gaps |
+| Short scan of old rows | 16.6; 17.2; 18.0 | 14.2; 16.3; 17.6 | None |
+
+A scan of old rows still seeks in every sublevel. Bloom filters over index key prefixes would be the next step.
