@@ -40,6 +40,7 @@ from that decision. The current ones are in [performance.md](../docs/performance
 | | [console](console.md) | The console, dispute bundles and SQL on exports |
 | SQL | [sql-library](sql-library.md) | Defects and join planning of go-mysql-server |
 | | [mysql-protocol](mysql-protocol.md) | Why the protocol server is not the library's |
+| | [connection-dispatch](connection-dispatch.md) | A worker pool instead of a goroutine per connection |
 | | [fast-path](fast-path.md) | Compiled plans |
 | | [scans](scans.md) | Aggregates, sorting, prefetching, parallel scans and large updates |
 | | [client](client.md) | The Go package, and what real drivers found |

@@ -119,3 +119,5 @@ transaction hash index at once. That sort is now 3.5 times as fast and half as l
 What remains is headroom. The nodes use 83% of their cores, a commit waits for the slowest of three, and the saturated throughput moves between 48,000 and 56,000 from one second
 to the next. A collection of a 1.5 GiB live heap takes 270 ms of CPU within 130 ms, every 20 s on each node. With eight threads and no pinning the same
 520 s have a p99 of 47 ms, on 4.6 cores per replica node.
+
+[connection-dispatch](connection-dispatch.md) and [background-work](background-work.md) describe how that headroom was found.
