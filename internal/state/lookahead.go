@@ -3,7 +3,7 @@ package state
 import (
 	"sync"
 
-	"github.com/vinterhall/vinterdb/internal/state/cpucache"
+	"github.com/vinterhall/vinterdb/internal/cpucache"
 	"github.com/vinterhall/vinterdb/internal/state/overlay"
 	"github.com/vinterhall/vinterdb/internal/state/recordlog"
 )

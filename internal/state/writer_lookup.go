@@ -6,8 +6,8 @@ import (
 	"runtime"
 	"sync/atomic"
 
+	"github.com/vinterhall/vinterdb/internal/cpucache"
 	"github.com/vinterhall/vinterdb/internal/state/appendfile"
-	"github.com/vinterhall/vinterdb/internal/state/cpucache"
 	"github.com/vinterhall/vinterdb/internal/state/recordlog"
 	"github.com/vinterhall/vinterdb/proof/table"
 )

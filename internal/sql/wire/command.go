@@ -6,8 +6,8 @@ import (
 	"io"
 	"net"
 
+	"github.com/vinterhall/vinterdb/internal/cpucache"
 	"github.com/vinterhall/vinterdb/internal/sql/dispatch"
-	"github.com/vinterhall/vinterdb/internal/state/cpucache"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"net"
 	"slices"
 
+	"github.com/vinterhall/vinterdb/internal/cpucache"
 	"github.com/vinterhall/vinterdb/internal/sql/dispatch"
-	"github.com/vinterhall/vinterdb/internal/state/cpucache"
 )
 
 const (

@@ -1,6 +1,6 @@
 package appendfile
 
-import "github.com/vinterhall/vinterdb/internal/state/cpucache"
+import "github.com/vinterhall/vinterdb/internal/cpucache"
 
 // Span is a byte range of a file.
 type Span struct {

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/vinterhall/vinterdb/internal/state/cpucache"
+	"github.com/vinterhall/vinterdb/internal/cpucache"
 )
 
 // Reader reads a File sequentially. The caller must stay within the appended bytes.

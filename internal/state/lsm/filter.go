@@ -8,8 +8,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/vinterhall/vinterdb/internal/cpucache"
 	"github.com/vinterhall/vinterdb/internal/pacing"
-	"github.com/vinterhall/vinterdb/internal/state/cpucache"
 	"github.com/vinterhall/vinterdb/proof/canon"
 )
 

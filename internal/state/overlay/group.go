@@ -1,6 +1,6 @@
 package overlay
 
-import "github.com/vinterhall/vinterdb/internal/state/cpucache"
+import "github.com/vinterhall/vinterdb/internal/cpucache"
 
 // Group puts up to cpucache.GroupLength keys into any trees. It descends to all of them level by level,
 // so that their cache misses overlap. Keys are numbered in the order of AddKey. The zero value is empty.

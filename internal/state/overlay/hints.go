@@ -5,7 +5,7 @@ import (
 	"math"
 	"sync/atomic"
 
-	"github.com/vinterhall/vinterdb/internal/state/cpucache"
+	"github.com/vinterhall/vinterdb/internal/cpucache"
 )
 
 // HintTable maps the hash of a key to the last version that was put with that hash. A lookup costs one cache

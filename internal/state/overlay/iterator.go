@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"sync/atomic"
 
-	"github.com/vinterhall/vinterdb/internal/state/cpucache"
+	"github.com/vinterhall/vinterdb/internal/cpucache"
 )
 
 // Iterator visits a key range, one leaf at a time. It returns every key that was in the range at its

@@ -7,7 +7,7 @@ import (
 	"sort"
 	"sync/atomic"
 
-	"github.com/vinterhall/vinterdb/internal/state/cpucache"
+	"github.com/vinterhall/vinterdb/internal/cpucache"
 )
 
 const (

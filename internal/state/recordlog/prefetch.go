@@ -3,8 +3,8 @@ package recordlog
 import (
 	"encoding/binary"
 
+	"github.com/vinterhall/vinterdb/internal/cpucache"
 	"github.com/vinterhall/vinterdb/internal/state/appendfile"
-	"github.com/vinterhall/vinterdb/internal/state/cpucache"
 )
 
 // Prefetcher loads up to cpucache.GroupLength records into the CPU cache. Reading a record is a
