@@ -119,6 +119,7 @@ Execution now takes 3.5 µs per transaction and the commit 3.2. Four busy cores 
 | c195adb | 3.92; 3.86; 4.39 | 20.8; 20.5; 23.1 | 0.41; 0.30; 0.29 | 2.84 |
 
 These commits also differ in SQL and transport code. The second row probably pays for the hash table, which a bulk insert never reads, and for prefaulting.
+On a quieter instance the UPDATE took 0.26 s with both the first commit and 25e333b, so its gain above is probably in page faults alone.
 
 ## Opening the stores after a crash
 
