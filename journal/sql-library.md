@@ -22,8 +22,7 @@ with MariaDB (6102479) kept finding more.
 | Names | `SELECT MIN(t.id), MIN(t.id) AS total` was refused as a use of the first column's name |
 | Grammar | `AND CHAIN`, `SET NAMES ... COLLATE` and `PARTITION` were parsed and discarded |
 
-`internal/sql/override` replaces operators in the syntax tree before binding, so the library needs no fork. At this rate of defects,
-functions that neither the generator nor the scripts cover probably have more.
+`internal/sql/override` replaces operators in the syntax tree before binding, so the library needs no fork.
 
 One defect was ours. `SET`, `VALUES` and `LOAD DATA` evaluated their expressions on a row of another width than that of `DUAL`, for which they were planned.
 A subquery then read the column next to the right one: usually an error, but `SET @a = (SELECT ...)` and `REPLACE ... VALUES ((SELECT ...))` could store NULL.
@@ -36,6 +35,29 @@ A run of 32 seeds with 1,500 writes each had two upserts that affected 0 rows he
 reproduces on it alone: with `d INT DEFAULT 7` and a row whose `d` is NULL, `ON DUPLICATE KEY UPDATE d = d` reports 1, the count of an insert.
 It reports 0 without the default, or on MyISAM. We keep 0, because applications take 1 to mean that a row was inserted. The generator still
 produces these statements, and the test expects 0 when MariaDB reports 1 while its row count stays the same.
+
+## Sweep of all functions
+
+At that rate of defects, the untested functions had to have more. `TestFunctionsReturnMariaDBValuesOrFail` applies expression templates to 19 columns
+and about 45 literals. In its first run, 306 of 460 templates had a value that differed from MariaDB's. Some of those were MariaDB's own defects.
+
+| Cause | Examples |
+|---|---|
+| Arguments are converted by the Go type of their value | A `DATE` became Unix seconds, an `ENUM` its index, a `VARBINARY` a big-endian number, and the number 20240229 no date |
+| Expressions are identified by their text in lower case | `MAX(DATE_FORMAT(d, '%M'))` returned the value for `'%m'`. The text of `NTILE` omits its argument |
+| Result types | `COALESCE(-0.45, 1.5)` was -0.5. `REVERSE(1000)` was an integer, and `CURDATE() + 0` no date number. `IF` turned NULL into the JSON null |
+| Overflow | `ABS` of a `TINYINT`, `FLOOR(1e30)`, `POW`, `BIT_COUNT`, `INET_NTOA`, casts to `DECIMAL`, and `DATEDIFF` and intervals beyond 292 years |
+| Bytes for characters, or the reverse | `CAST` to `CHAR(n)`, `REGEXP_INSTR`, and `LEFT`, `RIGHT`, `SUBSTRING`, `REVERSE` and `ORD` of binary strings |
+| Dates | `STR_TO_DATE` ignored PM, `%y` had one digit in 2000, `FROM_UNIXTIME` rounded, and `EXTRACT` wrapped a `TIME` |
+| JSON | `JSON_SET(JSON_OBJECT('a', 1.5), ...)` stored `null` for 1.5. A missing index inside a path appended to the array. `JSON_UNQUOTE` removed backslashes |
+| Aggregates and windows | `GROUP_CONCAT` omitted empty strings. `JSON_ARRAYAGG` of no rows was `[]`. One NULL key made `RANGE` frames wrong |
+| `RAND` | With a seed it was constant. As the operand of `CASE` it was evaluated for each branch |
+
+Patching functions one at a time, as before, would have left most argument types wrong. `functionGroups` instead declares the parameter kinds of each
+function, and the arguments are converted before the library sees them. It is also an allowlist, so a function that a later library version adds is refused
+until a test compares it. Common functions that were still wrong were reimplemented, and rare ones are refused.
+
+The grammar discards the keyword of `DATE '2024-01-31'`, so the binder cannot tell it from a string. Such a literal is refused as a number.
 
 ## Join planning
 

@@ -2,6 +2,7 @@ package override
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -28,7 +29,7 @@ func bindDistinctArguments(_ *sql.Context, arguments []sql.Expression) (sql.Expr
 	return &Function{Name: distinctName, Arguments: arguments, ResultType: types.Null}, nil
 }
 
-// aggregate is SUM, AVG or COUNT(DISTINCT). The library sums integers as DOUBLE,
+// aggregate is SUM, AVG, COUNT(DISTINCT) or GROUP_CONCAT. The library sums integers as DOUBLE,
 // and identifies distinct values by a hash that ignores the collation.
 type aggregate struct {
 	name       string
@@ -37,17 +38,19 @@ type aggregate struct {
 	resultType sql.Type
 	id         sql.ColumnId
 	window     *sql.WindowDefinition
+	// concatenation is set for GROUP_CONCAT.
+	concatenation *concatenation
 }
 
 func newAggregate(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
-	if len(arguments) != 1 {
-		return nil, sql.ErrInvalidArgumentNumber.New(name, 1, len(arguments))
-	}
 	created := &aggregate{name: name, arguments: arguments}
 	// The library answers COUNT(NULL) like COUNT(1).
 	created.isDistinct = name == countName && arguments[0].Type(ctx) == types.Null
 	if mark, isFunction := arguments[0].(*Function); isFunction && mark.Name == distinctName {
 		created.arguments, created.isDistinct = mark.Arguments, true
+	}
+	if name != countName {
+		created.arguments[0] = refuseTemporalLiteral(created.arguments[0])
 	}
 	switch class := classifyNumber(ctx, created.arguments[0]); {
 	case name == countName && !created.isDistinct:
@@ -82,6 +85,9 @@ func (aggregate *aggregate) String() string {
 	text := formatCall(strings.ToUpper(aggregate.name), aggregate.arguments)
 	if aggregate.isDistinct {
 		text = strings.Replace(text, "(", "("+distinctName, 1)
+	}
+	if clauses := aggregate.concatenation; clauses != nil {
+		text += fmt.Sprintf(" %v %x", clauses.directions, clauses.separator)
 	}
 	if aggregate.window != nil {
 		text += " " + aggregate.window.String()
@@ -160,16 +166,15 @@ type aggregateBuffer struct {
 }
 
 func (aggregate *aggregate) NewBuffer(*sql.Context) (sql.AggregationBuffer, error) {
+	if clauses := aggregate.concatenation; clauses != nil {
+		return &concatenationBuffer{aggregate: aggregate, textCount: len(aggregate.arguments) - len(clauses.directions)}, nil
+	}
 	return &aggregateBuffer{aggregate: aggregate}, nil
 }
 
 func (buffer *aggregateBuffer) Update(ctx *sql.Context, row sql.Row) error {
 	if buffer.aggregate.isDistinct {
-		key, hasNull, err := appendExpressionKey(ctx, nil, buffer.aggregate.arguments, row)
-		if err != nil || hasNull {
-			return err
-		}
-		if isNew, err := buffer.seen.addKey(ctx, key); err != nil || !isNew {
+		if isNew, err := buffer.seen.addRow(ctx, buffer.aggregate.arguments, row); err != nil || !isNew {
 			return err
 		}
 	}

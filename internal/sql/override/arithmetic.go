@@ -40,10 +40,7 @@ func injectArithmetic(original ast.Expr, symbol string, left, right ast.Expr) as
 	}, left, right)
 }
 
-func bindModulo(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
-	if len(arguments) != 2 {
-		return nil, sql.ErrInvalidArgumentNumber.New(name, 2, len(arguments))
-	}
+func bindModulo(ctx *sql.Context, _ string, arguments []sql.Expression) (sql.Expression, error) {
 	return newArithmetic(ctx, ast.ModStr, arguments[0], arguments[1]), nil
 }
 
@@ -115,6 +112,7 @@ func keepGuardDigits(operand sql.Expression) sql.Expression {
 
 func newArithmetic(ctx *sql.Context, symbol string, left, right sql.Expression) sql.Expression {
 	operator := compile.ArithmeticOperators[symbol]
+	left, right = refuseTemporalLiteral(left), refuseTemporalLiteral(right)
 	return &arithmetic{
 		BinaryExpressionStub: expression.BinaryExpressionStub{LeftChild: keepGuardDigits(left), RightChild: keepGuardDigits(right)},
 		symbol:               symbol,

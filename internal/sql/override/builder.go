@@ -151,7 +151,7 @@ func listCollations(ctx *sql.Context, node sql.Node) (collations []sql.Collation
 func buffersGroupRows(node *plan.GroupBy) bool {
 	return slices.ContainsFunc(node.SelectDeps, func(selected sql.Expression) bool {
 		switch selected.(type) {
-		case *aggregation.GroupConcat, *aggregation.JsonArray, *aggregation.JSONObjectAgg:
+		case *aggregation.JsonArray, *aggregation.JSONObjectAgg:
 			return true
 		}
 		return false

@@ -2,6 +2,7 @@ package override
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math"
 	"slices"
 	"time"
@@ -55,6 +56,8 @@ func getFamily(operandType sql.Type) family {
 
 func (family family) isString() bool { return family == familyText || family == familyMember }
 
+func (family family) isNumber() bool { return family >= familySigned && family <= familyFloat }
+
 var preciseDatetime = table.Type{Kind: table.TypeDatetime, Scale: 6}
 
 // fitConstant applies if column is a column and operand is constant, and otherwise
@@ -74,6 +77,11 @@ func fitConstant(ctx *sql.Context, operator string, column, operand sql.Expressi
 	switch columnFamily := getFamily(columnType); {
 	case sqltype.IsTimeType(columnType):
 		boxed, order = fitTime(ctx, countFractionDigits(ctx, column), operandType, constant)
+	case types.IsYear(columnType):
+		// 24 stands for 2024.
+		if year, err := sqltype.ConvertToType(ctx, &table.Type{Kind: table.TypeYear}, operandType, sqltype.BoxValue(constant)); err == nil && countFractionDigits(ctx, operand) == 0 {
+			boxed = int16(year.Uint())
+		}
 	case columnFamily == familyOther || getFamily(operandType) == familyOther:
 	case columnFamily == familyDatetime:
 		boxed, order = fitDatetime(ctx, columnType.(sql.DatetimeType), operandType, constant)
@@ -217,6 +225,9 @@ func isWide(integerType sql.Type) bool {
 
 func newCoercion(ctx *sql.Context, operand sql.Expression, target sql.Type) sql.Expression {
 	sourceType, targetFamily := GetPlainType(ctx, operand), getFamily(target)
+	if targetFamily.isNumber() {
+		operand = refuseTemporalLiteral(operand)
+	}
 	convert := func(ctx *sql.Context, arguments []table.Value) (table.Value, error) {
 		switch value := arguments[0]; targetFamily {
 		case familyFloat:
@@ -231,6 +242,9 @@ func newCoercion(ctx *sql.Context, operand sql.Expression, target sql.Type) sql.
 			}
 			return datetime, nil
 		default:
+			if bitType, isBit := sourceType.(types.BitType); isBit && value.IsExactNumber() {
+				return table.NewBytes(binary.BigEndian.AppendUint64(nil, value.Uint())[8-(bitType.NumberOfBits()+7)/8:]), nil
+			}
 			return table.NewString(sqltype.FormatValue(sourceType, value)), nil
 		}
 	}

@@ -130,10 +130,21 @@ func newRowComparison(ctx *sql.Context, operator string, left, right expression.
 	return expression.NewOr(isDecided, expression.NewAnd(isTied, rest)), cmp.Or(strictErr, equalErr)
 }
 
+// checkRepeatable refuses an operand that would have a different value in each of several comparisons.
+func checkRepeatable(ctx *sql.Context, operand sql.Expression, comparisonCount int) error {
+	if comparisonCount > 1 && transform.InspectExpr(ctx, operand, func(_ *sql.Context, node sql.Expression) bool {
+		_, isRandom := node.(*function.Rand)
+		return isRandom
+	}) {
+		return wire.NewNotSupportedError("RAND() in the first operand of CASE, NULLIF, FIELD, BETWEEN or IN; use ELT or a single comparison")
+	}
+	return nil
+}
+
 func bindBetween(ctx *sql.Context, operands []sql.Expression) (sql.Expression, error) {
 	lower, lowerErr := newComparison(ctx, ast.GreaterEqualStr, operands[0], operands[1])
 	upper, upperErr := newComparison(ctx, ast.LessEqualStr, operands[0], operands[2])
-	return expression.NewAnd(lower, upper), cmp.Or(lowerErr, upperErr)
+	return expression.NewAnd(lower, upper), cmp.Or(lowerErr, upperErr, checkRepeatable(ctx, operands[0], 2))
 }
 
 func bindInList(ctx *sql.Context, operands []sql.Expression) (sql.Expression, error) {
@@ -155,7 +166,7 @@ func bindInList(ctx *sql.Context, operands []sql.Expression) (sql.Expression, er
 	if len(members) > 0 {
 		alternatives = append(alternatives, expression.NewInTuple(left, members))
 	}
-	return joinAlternatives(alternatives), nil
+	return joinAlternatives(alternatives), checkRepeatable(ctx, left, len(alternatives))
 }
 
 // joinAlternatives builds a balanced tree, so that a long list does not recurse deeply.
@@ -170,7 +181,7 @@ func joinAlternatives(conditions []sql.Expression) sql.Expression {
 // explicit escape character turns off the library's own rewriting of LIKE, which
 // ignores escapes and has no upper bound under a case-insensitive collation.
 func bindLike(ctx *sql.Context, operands []sql.Expression) (sql.Expression, error) {
-	text, pattern := convertToText(ctx, operands[0]), operands[1]
+	text, pattern := convertToString(ctx, operands[0]), convertToString(ctx, operands[1])
 	like := expression.NewLike(text, pattern, expression.NewLiteral(`\`, types.LongText))
 	_, isColumn := text.(*expression.GetField)
 	literal, isLiteral := pattern.(*expression.Literal)

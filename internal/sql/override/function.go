@@ -1,8 +1,10 @@
 package override
 
 import (
-	"slices"
+	"fmt"
+	"hash/crc32"
 	"strings"
+	"unicode"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -50,9 +52,27 @@ func (function *Function) String() string { return formatCall(function.Name, fun
 func formatCall(name string, arguments []sql.Expression) string {
 	texts := make([]string, len(arguments))
 	for index, argument := range arguments {
-		texts[index] = argument.String()
+		texts[index] = argument.String() + formatLetterCase(argument)
 	}
 	return name + "(" + strings.Join(texts, ", ") + ")"
+}
+
+// formatLetterCase returns a checksum of each string literal in operand that has upper-case letters. The library
+// identifies an expression by its text in lower case, and would confuse DATE_FORMAT(d, '%M') with DATE_FORMAT(d, '%m').
+func formatLetterCase(operand sql.Expression) string {
+	var checksums strings.Builder
+	switch operand := operand.(type) {
+	case *Function, nil: // The text of a Function has the checksums already.
+	case *expression.Literal:
+		if text, _ := operand.Value().(string); strings.ContainsFunc(text, unicode.IsUpper) {
+			return fmt.Sprintf("#%x", crc32.ChecksumIEEE([]byte(text)))
+		}
+	default:
+		for _, child := range operand.Children() {
+			checksums.WriteString(formatLetterCase(child))
+		}
+	}
+	return checksums.String()
 }
 
 // WithChildren implements sql.Expression.
@@ -64,7 +84,15 @@ func (function *Function) WithChildren(_ *sql.Context, children ...sql.Expressio
 
 // CollationCoercibility implements sql.CollationCoercible.
 func (function *Function) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
-	return function.ResultType.CollationCoercibility(ctx)
+	collation, coercibility := function.ResultType.CollationCoercibility(ctx)
+	if types.IsText(function.ResultType) {
+		for _, argument := range function.Arguments {
+			if inherited, level := sql.GetCoercibility(ctx, argument); inherited == collation {
+				coercibility = min(coercibility, level)
+			}
+		}
+	}
+	return collation, coercibility
 }
 
 // Eval implements sql.Expression.
@@ -78,12 +106,20 @@ func (function *Function) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	}
 	result, err := function.Compute(ctx, arguments)
 	if len(result.Text()) > MaxStringSize {
-		return nil, newResultSizeError(float64(len(result.Text())))
+		return nil, newResultSizeError(len(result.Text()))
 	}
-	if result.Kind() == table.KindString && types.IsBinaryType(function.ResultType) {
-		return []byte(result.Text()), err
+	return boxResult(function.ResultType, result), err
+}
+
+func boxResult(resultType sql.Type, result table.Value) any {
+	switch {
+	case result.Kind() != table.KindString:
+	case types.IsJSON(resultType):
+		return sqltype.StoredJSON(result.Text())
+	case types.IsBinaryType(resultType):
+		return []byte(result.Text())
 	}
-	return sqltype.BoxValue(result), err
+	return sqltype.BoxValue(result)
 }
 
 // Evaluate returns the result of operand as a stored value.
@@ -95,91 +131,18 @@ func Evaluate(ctx *sql.Context, operand sql.Expression, row sql.Row) (table.Valu
 	return sqltype.FromLibraryValue(ctx, operand.Type(ctx), boxed)
 }
 
-var replacedFunctions = map[string]func(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error){
-	countName: newAggregate, sumName: newAggregate, averageName: newAggregate,
-	"mod": bindModulo, "round": bindRound, "greatest": bindExtremum, "least": bindExtremum, "unix_timestamp": bindUnixTimestamp,
-	"abs": bindWithCopiedDecimal, "ceil": bindWithCopiedDecimal, "ceiling": bindWithCopiedDecimal,
-	"floor": bindWithCopiedDecimal, "truncate": bindWithCopiedDecimal,
-	"repeat": bindOnText, "space": bindOnText, "lpad": bindOnText, "rpad": bindOnText, "replace": bindOnText,
-	"locate": bindOnText, "insert": bindOnText, "str_to_date": bindOnText,
-	"coalesce": bindChoice, "ifnull": bindChoice, "if": bindChoice,
-	"time": bindTimeConversion, "time_to_sec": bindTimeConversion, "timediff": bindTimeDifference, "time_format": bindTimeFormat,
-	"hour": bindTimeConversion, "minute": bindTimeConversion, "second": bindTimeConversion, "microsecond": bindTimeConversion,
-	"from_unixtime": bindDatetimeConversion, "timestamp": bindDatetimeConversion, "week": bindWeek,
-	"sign": bindSign, "format": bindFormat, "instr": bindInstr, "min": bindMinimumOrMaximum, "max": bindMinimumOrMaximum,
-	"date_add": bindIntervalArithmetic, "date_sub": bindIntervalArithmetic, "adddate": bindIntervalArithmetic, "subdate": bindIntervalArithmetic,
-}
-
-// LookUpFunction returns the replacement of the library's function name, which is
-// in lower case.
-func LookUpFunction(name string) (sql.Function, bool) {
-	bind, isReplaced := replacedFunctions[name]
-	if slices.Contains(stringFunctions, name) {
-		bind = bindStringFunction
-	} else if !isReplaced {
-		return nil, false
-	}
-	return sql.FunctionN{Name: name, Fn: func(ctx *sql.Context, arguments ...sql.Expression) (sql.Expression, error) {
-		return bind(ctx, name, arguments)
-	}}, true
-}
-
-// bindOnText calls a function with the text of its arguments, none of them NULL, after checking
-// the size of the result. The library would allocate whatever size the arguments ask for.
-func bindOnText(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
-	fields := make([]sql.Expression, len(arguments))
-	for index, argument := range arguments {
-		fields[index] = expression.NewGetField(index, getTextType(ctx, argument), "", false)
-	}
-	call, err := findBuiltIn(name).NewInstance(ctx, fields)
-	if err != nil {
-		return nil, err
-	}
-	resultType, collation := call.Type(ctx), fields[0].Type(ctx).(sql.StringType).Collation()
-	if types.IsText(resultType) {
-		resultType = fields[0].Type(ctx)
-	} else if len(arguments) > 1 {
-		collation = resolveCollation(ctx, arguments[0], arguments[1])
-	}
-	compute := func(ctx *sql.Context, values []table.Value) (table.Value, error) {
-		texts, row := make([]string, len(values)), make(sql.Row, len(values))
-		for index, value := range values {
-			texts[index] = sqltype.FormatValue(arguments[index].Type(ctx), value)
-			row[index] = texts[index]
-		}
-		if size := estimateResultSize(name, texts); size > MaxStringSize {
-			return table.Value{}, newResultSizeError(size)
-		}
-		if replacement := characterFunctions[name]; replacement != nil && collation != sql.Collation_binary {
-			return replacement(texts, collation), nil
-		}
-		return Evaluate(ctx, call, row)
-	}
-	return &Function{Name: name, Arguments: arguments, ResultType: resultType, Compute: compute}, nil
-}
-
-func newResultSizeError(size float64) error {
-	return wire.NewError(wire.CodeResultTooLarge, "The result of a string function would have %.0f bytes; the limit is %d", size, MaxStringSize)
-}
-
-func estimateResultSize(name string, arguments []string) float64 {
-	count, _ := sqltype.ToFloat(types.LongText, table.NewString(arguments[min(1, len(arguments)-1)]))
-	switch name {
-	case "repeat":
-		return count * float64(len(arguments[0]))
-	case "replace":
-		return float64(len(arguments[0]) + strings.Count(arguments[0], arguments[1])*(len(arguments[2])-len(arguments[1])))
-	case "space", "lpad", "rpad":
-		return count
-	default:
-		return 0
-	}
+func newResultSizeError(size int) error {
+	return wire.NewError(wire.CodeResultTooLarge, "The result of a string function would have at least %d bytes; the limit is %d", size, MaxStringSize)
 }
 
 // getTextType returns the unbounded string type that can hold the text of operand.
 func getTextType(ctx *sql.Context, operand sql.Expression) sql.Type {
 	collated, isCollated := operand.Type(ctx).(sql.TypeWithCollation)
-	if !isCollated {
+	if types.IsBit(operand.Type(ctx)) {
+		return types.LongBlob
+	} else if types.IsJSON(operand.Type(ctx)) {
+		return jsonTextType
+	} else if !isCollated {
 		return newTextType(ctx.GetCollation())
 	}
 	return newTextType(collated.Collation())

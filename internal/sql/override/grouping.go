@@ -89,6 +89,15 @@ func (set *keySet) addKey(ctx *sql.Context, key []byte) (isNew bool, err error) 
 	return true, set.reserveMemory(ctx, entryOverhead+len(key))
 }
 
+// addRow adds the values of expressions, unless one is NULL.
+func (set *keySet) addRow(ctx *sql.Context, expressions []sql.Expression, row sql.Row) (isNew bool, err error) {
+	key, hasNull, err := appendExpressionKey(ctx, nil, expressions, row)
+	if err != nil || hasNull {
+		return false, err
+	}
+	return set.addKey(ctx, key)
+}
+
 type distinctIterator struct {
 	child      sql.RowIter
 	collations []sql.CollationID

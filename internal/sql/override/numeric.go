@@ -2,43 +2,51 @@ package override
 
 import (
 	"cmp"
-	"slices"
+	"fmt"
+	"math"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 
+	"github.com/vinterhall/vinterdb/internal/expr"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltype"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-func findBuiltIn(name string) sql.Function {
-	return function.BuiltIns[slices.IndexFunc(function.BuiltIns, func(builtIn sql.Function) bool { return builtIn.FunctionName() == name })]
-}
-
 // bindWithCopiedDecimal serves FLOOR and similar functions, which overwrite a decimal
 // argument in place and so change the column for the rest of the select list.
 func bindWithCopiedDecimal(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
-	if len(arguments) > 0 && types.IsDecimal(arguments[0].Type(ctx)) {
+	if round := roundingFunctions[name]; round != nil && types.IsFloat(arguments[0].Type(ctx)) {
+		return newFloatRounding(name, arguments, round), nil
+	} else if types.IsDecimal(arguments[0].Type(ctx)) {
 		arguments = append([]sql.Expression{newCoercion(ctx, arguments[0], arguments[0].Type(ctx))}, arguments[1:]...)
-	} else if len(arguments) > 0 {
-		arguments[0] = convertTemporalToNumber(ctx, arguments[0])
 	}
-	return findBuiltIn(name).NewInstance(ctx, arguments)
+	return bindBuiltIn(ctx, name, arguments)
+}
+
+var roundingFunctions = map[string]func(float64) float64{
+	"ceil": math.Ceil, "ceiling": math.Ceil, "floor": math.Floor, "round": math.Round, "truncate": math.Trunc,
+}
+
+// newFloatRounding returns a DOUBLE. The library clamps the result to the range of BIGINT.
+func newFloatRounding(name string, arguments []sql.Expression, round func(float64) float64) sql.Expression {
+	return &Function{Name: name, Arguments: arguments, ResultType: types.Float64, Compute: func(_ *sql.Context, values []table.Value) (table.Value, error) {
+		const maxExponent = 308
+		number, digitCount := values[0].Float64(), int(append(values, table.NewInt(0))[1].Int())
+		factor := math.Pow10(min(max(digitCount, -digitCount), maxExponent))
+		if digitCount < 0 {
+			return applyFloatOperator(expr.OpMultiply, round(number/factor), factor)
+		} else if !math.IsInf(number*factor, 0) {
+			number = round(number*factor) / factor
+		}
+		return table.NewFloat64(cmp.Or(number, 0)), nil // This removes the sign of a negative zero.
+	}}
 }
 
 func isTemporal(operandType sql.Type) bool {
 	return sqltype.IsTimeType(operandType) || types.IsTime(operandType)
-}
-
-// convertTemporalToNumber returns the digits of a date or time as a decimal, and any other operand unchanged.
-func convertTemporalToNumber(ctx *sql.Context, operand sql.Expression) sql.Expression {
-	if isTemporal(operand.Type(ctx)) {
-		return newCoercion(ctx, operand, newDecimalType(classifyNumber(ctx, operand).scale))
-	}
-	return operand
 }
 
 // findExactType returns the type that holds all operands, or nil unless all are exact numbers.
@@ -57,58 +65,29 @@ func findExactType(ctx *sql.Context, operands []sql.Expression) sql.Type {
 	return newDecimalType(scale)
 }
 
-// bindExtremum is GREATEST or LEAST, which the library computes as DOUBLE.
-func bindExtremum(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
-	resultType := cmp.Or(findExactType(ctx, arguments), findCommonTimeType(ctx, arguments))
-	if dateType := findCommonDateType(ctx, arguments); dateType != nil {
-		resultType, arguments = dateType, coerceAll(ctx, arguments, dateType)
-	} else if containsText(ctx, arguments) && slices.ContainsFunc(arguments, func(argument sql.Expression) bool { return types.IsNumber(argument.Type(ctx)) }) {
-		resultType, arguments = types.Float64, coerceAll(ctx, arguments, types.Float64)
-	}
-	collation := table.CollationBinary
-	if len(arguments) > 1 && !slices.ContainsFunc(arguments, func(argument sql.Expression) bool { return !types.IsTextOnly(argument.Type(ctx)) }) {
-		collation, _ = table.LookUpCollation(resolveCollation(ctx, arguments[0], arguments[1]).Name())
-		resultType = newTextType(sqltype.ToLibraryCollation(collation))
-	}
-	if resultType == nil || len(arguments) < 2 {
-		return findBuiltIn(name).NewInstance(ctx, arguments)
-	}
-	choose := slices.MinFunc[[]table.Value]
-	if name == "greatest" {
-		choose = slices.MaxFunc[[]table.Value]
-	}
-	return &Function{Name: name, Arguments: arguments, ResultType: resultType, Compute: func(_ *sql.Context, values []table.Value) (table.Value, error) {
-		chosen := choose(values, func(left, right table.Value) int { return table.Compare(left, right, collation) })
-		if resultType != types.Int64 {
-			chosen = chosen.ToDecimal()
-		}
-		return chosen, nil
-	}}, nil
-}
-
 // bindUnixTimestamp passes a TIMESTAMP as a DATETIME, because it is already in the session's time zone.
 func bindUnixTimestamp(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
 	if len(arguments) == 1 && types.IsTimestampType(arguments[0].Type(ctx)) {
 		localType := types.MustCreateDatetimeType(sqltypes.Datetime, arguments[0].Type(ctx).(sql.DatetimeType).Precision())
 		arguments = []sql.Expression{newCoercion(ctx, arguments[0], localType)}
 	}
-	return findBuiltIn(name).NewInstance(ctx, arguments)
+	return bindBuiltIn(ctx, name, arguments)
 }
 
 // bindRound gives ROUND of a decimal the scale that it rounds to.
 func bindRound(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
-	rounded, err := bindWithCopiedDecimal(ctx, name, arguments)
-	if err != nil || !types.IsDecimal(arguments[0].Type(ctx)) {
-		return rounded, err
-	}
 	digitCount := table.NewInt(0)
 	if len(arguments) == 2 {
-		if !isConstant(ctx, arguments[1]) {
-			return rounded, nil
+		if digitCount = (table.Value{}); isConstant(ctx, arguments[1]) {
+			digitCount, _ = Evaluate(ctx, arguments[1], nil) // An error recurs when the call is evaluated.
 		}
-		if digitCount, err = Evaluate(ctx, arguments[1], nil); digitCount.Kind() != table.KindInt || digitCount.Uint() >= table.MaxDecimalScale {
-			return rounded, err
-		}
+	}
+	hasFixedScale := digitCount.Kind() == table.KindInt && digitCount.Uint() < table.MaxDecimalScale
+	if !hasFixedScale && types.IsInteger(arguments[0].Type(ctx)) {
+		arguments[0] = newCoercion(ctx, arguments[0], newDecimalType(0)) // Rounding to tens can overflow the integer type.
+	}
+	if !hasFixedScale || !types.IsDecimal(arguments[0].Type(ctx)) {
+		return bindWithCopiedDecimal(ctx, name, arguments)
 	}
 	scale := uint8(digitCount.Int())
 	return &Function{
@@ -121,25 +100,47 @@ func bindRound(ctx *sql.Context, name string, arguments []sql.Expression) (sql.E
 }
 
 // bindSign does not round its argument, as the library does.
-func bindSign(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
-	if len(arguments) != 1 {
-		return nil, sql.ErrInvalidArgumentNumber.New(name, 1, len(arguments))
-	}
-	return &Function{Name: name, Arguments: coerceAll(ctx, arguments, types.Float64), ResultType: types.Int64,
-		Compute: func(_ *sql.Context, values []table.Value) (table.Value, error) {
-			return table.NewInt(int64(cmp.Compare(values[0].Float64(), 0))), nil
-		},
-	}, nil
+func bindSign(_ *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
+	return newUnaryFunction(name, arguments[0], types.Int64, func(value table.Value) (table.Value, error) {
+		return table.NewInt(int64(cmp.Compare(value.Float64(), 0))), nil
+	}), nil
 }
 
-// bindFormat keeps all digits of an exact number, unless a locale is given. The library converts it to DOUBLE.
-func bindFormat(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
-	if len(arguments) != 2 || findExactType(ctx, arguments[:1]) == nil {
-		return findBuiltIn(name).NewInstance(ctx, arguments)
+// bindAbsolute widens an integer, whose minimum the library returns unchanged.
+func bindAbsolute(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
+	if !types.IsSigned(arguments[0].Type(ctx)) {
+		return bindWithCopiedDecimal(ctx, name, arguments)
 	}
-	return &Function{Name: name, Arguments: coerceAll(ctx, arguments, types.InternalDecimalType), ResultType: newTextType(ctx.GetCollation()),
+	return newUnaryFunction(name, arguments[0], types.Int64, func(value table.Value) (table.Value, error) {
+		return expr.ApplyArithmetic(expr.OpMultiply, value, table.NewInt(int64(value.Sign())))
+	}), nil
+}
+
+// bindUnboundedFloat serves the functions that can overflow, for which the library returns NULL, +Inf or NaN.
+func bindUnboundedFloat(_ *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
+	return &Function{Name: name, Arguments: arguments, ResultType: types.Float64, Compute: func(_ *sql.Context, values []table.Value) (table.Value, error) {
+		result := values[0].Float64()
+		switch name {
+		case "exp":
+			result = math.Exp(result)
+		case "degrees":
+			result *= 180 / math.Pi
+		default:
+			result = math.Pow(result, values[1].Float64())
+		}
+		if math.IsInf(result, 0) || math.IsNaN(result) {
+			return table.Value{}, fmt.Errorf("%w: the DOUBLE result of %s%v is not finite", expr.ErrOverflow, name, values)
+		}
+		return table.NewFloat64(result), nil
+	}}, nil
+}
+
+// bindFormat keeps all digits of an exact number. The library converts it to DOUBLE.
+func bindFormat(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
+	arguments[0] = convertToDecimal(ctx, arguments[0])
+	return &Function{Name: name, Arguments: arguments, ResultType: newTextType(ctx.GetCollation()),
 		Compute: func(_ *sql.Context, values []table.Value) (table.Value, error) {
-			scale := min(max(parseCount(sqltype.FormatValue(types.LongText, values[1])), 0), table.MaxDecimalScale)
+			scale := min(max(values[1].Int(), 0), table.MaxDecimalScale)
 			text := sqltype.FormatValue(types.LongText, values[0].Rescale(uint8(scale)))
 			whole, _, _ := strings.Cut(text, ".")
 			for offset := len(whole) - 3; offset > 0 && text[offset-1] != '-'; offset -= 3 {

@@ -1,6 +1,6 @@
 // Package override replaces the parts of the SQL library that give wrong results
 // or use unbounded memory: arithmetic, comparisons between different types, SUM,
-// AVG, DISTINCT and GROUP BY. journal/sql-library.md lists the defects.
+// AVG, DISTINCT, GROUP BY, casts and many functions. journal/sql-library.md lists the defects.
 //
 // The replacements enter through the library's extension points, so the library
 // itself is not modified: RewriteTree before binding, LookUpFunction during
@@ -69,34 +69,31 @@ func rewriteNode(node ast.SQLNode) ast.SQLNode {
 		} else if symbol == ast.PlusStr && isLeftInterval {
 			return newCall(name, node.Right, node.Left)
 		} else if bitOperators[symbol] != nil {
-			return injectConversion(node, func(ctx *sql.Context, bound sql.Expression) sql.Expression {
-				return correctBitOperation(ctx, symbol, bound)
-			})
+			return injectBitOperation(node)
+		} else if symbol == ast.JSONExtractOp {
+			return newCall("json_extract", node.Left, node.Right)
+		} else if symbol == ast.JSONUnquoteExtractOp {
+			return newCall("json_unquote", newCall("json_extract", node.Left, node.Right))
 		}
+	case *ast.AndExpr:
+		node.Left, node.Right = injectCondition(node.Left), injectCondition(node.Right)
+	case *ast.OrExpr:
+		node.Left, node.Right = injectCondition(node.Left), injectCondition(node.Right)
 	case *ast.UnaryExpr:
 		if _, isLiteral := node.Expr.(*ast.SQLVal); node.Operator == ast.MinusStr && !isLiteral {
 			return Inject(node, bindNegation, node.Expr)
+		} else if strings.EqualFold(node.Operator, ast.BinaryStr) {
+			node.Expr = injectConversion(node.Expr, convertToString)
 		}
 	case *ast.ComparisonExpr:
 		return rewriteComparison(node)
 	case *ast.RangeCond:
 		between := &ast.RangeCond{Operator: ast.BetweenStr, Left: node.Left, From: node.From, To: node.To}
 		return negateIf(node.Operator == ast.NotBetweenStr, Inject(between, bindBetween, node.Left, node.From, node.To))
-	case *ast.FuncExpr:
-		rewriteDistinctAggregate(node)
 	case *ast.ExistsExpr:
 		return Inject(node, bindExists, node)
 	case *ast.CaseExpr:
 		return Inject(node, bindCase, node)
-	case *ast.ConvertExpr:
-		return rewriteCast(node)
-	case *ast.ExtractFuncExpr:
-		return injectConversion(node, func(ctx *sql.Context, bound sql.Expression) sql.Expression { return bindExtract(ctx, node.Unit, bound) })
-	case *ast.ConvertUsingExpr:
-		node.Expr = injectConversion(node.Expr, convertToText)
-	case *ast.GroupConcatExpr:
-		// The library would use only the first of several arguments.
-		node.Exprs = ast.SelectExprs{&ast.AliasedExpr{Expr: &ast.FuncExpr{Name: ast.NewColIdent("concat"), Exprs: node.Exprs}}}
 	case *ast.SQLVal:
 		return rewriteInteger(node)
 	case *ast.Order:
@@ -107,7 +104,70 @@ func rewriteNode(node ast.SQLNode) ast.SQLNode {
 		}
 		hideRepeatedCalls(node.SelectExprs)
 	}
+	return rewriteCall(node)
+}
+
+// rewriteCall also covers the functions with a syntax of their own, which the library binds without LookUpFunction.
+func rewriteCall(node ast.SQLNode) ast.SQLNode {
+	switch node := node.(type) {
+	case *ast.FuncExpr:
+		convertHexArguments(node)
+		rewriteDistinctAggregate(node)
+		if node.Name.EqualString("json_arrayagg") {
+			return injectConversion(node, convertEmptyArrayToNull)
+		}
+	case *ast.ConvertExpr:
+		return rewriteCast(node)
+	case *ast.ConvertUsingExpr:
+		node.Expr = injectEncoding(node.Expr, node.Type)
+	case *ast.IntervalExpr:
+		node.Expr = convertHexNumber(node.Expr)
+	case *ast.GroupConcatExpr:
+		return rewriteGroupConcat(node)
+	case *ast.ExtractFuncExpr:
+		return Inject(node, func(ctx *sql.Context, operands []sql.Expression) (sql.Expression, error) {
+			return bindExtract(ctx, strings.ToLower(node.Unit), operands[0])
+		}, node.Expr)
+	case *ast.TimestampFuncExpr:
+		if node.Name == "timestampadd" {
+			return newCall("date_add", node.Expr2, &ast.IntervalExpr{Expr: node.Expr1, Unit: node.Unit})
+		}
+		node.Expr1, node.Expr2 = injectConversion(node.Expr1, convertToDate), injectConversion(node.Expr2, convertToDate)
+	case *ast.TrimExpr:
+		node.Str, node.Pattern = injectConversion(node.Str, convertToString), injectConversion(node.Pattern, convertToString)
+	case *ast.SubstrExpr:
+		if node.Name == nil {
+			return newCall("substring", node.StrVal, node.From, node.To)
+		}
+		return newCall("substring", node.Name, node.From, node.To)
+	case *ast.CharExpr:
+		for _, argument := range node.Exprs {
+			if aliased, isExpression := argument.(*ast.AliasedExpr); isExpression {
+				aliased.Expr = injectBitOperation(&ast.BinaryExpr{Operator: ast.BitAndStr, Left: convertHexNumber(aliased.Expr), Right: ast.NewIntVal([]byte("4294967295"))})
+			}
+		}
+	}
 	return node
+}
+
+// convertHexArguments applies convertHexNumber to the numeric parameters of call.
+func convertHexArguments(call *ast.FuncExpr) {
+	name := call.Name.Lowered()
+	for index, argument := range call.Exprs {
+		isNumber := strings.IndexByte(numericParameterKinds, supportedFunctions[name].getParameterKind(index)) >= 0
+		if aliased, isExpression := argument.(*ast.AliasedExpr); isExpression && (isNumber || name == "bin" || name == "oct" || name == "mod") {
+			aliased.Expr = convertHexNumber(aliased.Expr)
+		}
+	}
+}
+
+// injectCondition converts an operand of AND or OR, which ignore the error for a type without a truth value.
+func injectCondition(operand ast.Expr) ast.Expr {
+	switch compile.RemoveParentheses(operand).(type) {
+	case *ast.AndExpr, *ast.OrExpr, *ast.NotExpr, *ast.IsExpr:
+		return operand
+	}
+	return injectConversion(operand, convertToCondition)
 }
 
 func newCall(name string, arguments ...ast.Expr) *ast.FuncExpr {
@@ -118,27 +178,8 @@ func newCall(name string, arguments ...ast.Expr) *ast.FuncExpr {
 	return call
 }
 
-func rewriteCast(cast *ast.ConvertExpr) ast.Expr {
-	switch target := strings.ToLower(cast.Type.Type); target {
-	case "char", "binary":
-		cast.Expr = injectConversion(cast.Expr, convertToText)
-	case "time":
-		return injectTimeCast(cast)
-	case "signed", "unsigned":
-		cast.Expr = injectConversion(cast.Expr, func(ctx *sql.Context, operand sql.Expression) sql.Expression {
-			return prepareIntegerCast(ctx, operand, target == "signed")
-		})
-	case "decimal", "double", "float", "real":
-		cast.Expr = injectConversion(cast.Expr, convertTemporalToNumber)
-		if target == "decimal" && (cast.Type.Scale == nil || string(cast.Type.Scale.Val) == "0") {
-			return newCall("round", cast) // The library keeps every fractional digit when the scale is 0.
-		}
-	}
-	return cast
-}
-
 // injectConversion returns a node that prints as operand, and applies convert to it once it is bound.
-func injectConversion(operand ast.Expr, convert func(*sql.Context, sql.Expression) sql.Expression) ast.Expr {
+func injectConversion(operand ast.Expr, convert conversion) ast.Expr {
 	return Inject(operand, func(ctx *sql.Context, operands []sql.Expression) (sql.Expression, error) {
 		return convert(ctx, operands[0]), nil
 	}, operand)
@@ -184,8 +225,8 @@ func rewriteInteger(literal *ast.SQLVal) ast.Expr {
 // convertHexNumber returns the number that a literal such as 0x10 is next to another number.
 // The library always reads it as a string.
 func convertHexNumber(node ast.Expr) ast.Expr {
-	if literal, isLiteral := node.(*ast.SQLVal); isLiteral && literal.Type == ast.HexNum {
-		if value, err := strconv.ParseUint(string(literal.Val), 0, 64); err == nil {
+	if literal, isLiteral := node.(*ast.SQLVal); isLiteral && (literal.Type == ast.HexNum || literal.Type == ast.HexVal) {
+		if value, err := strconv.ParseUint(strings.TrimPrefix(strings.ToLower(string(literal.Val)), "0x"), 16, 64); err == nil {
 			return rewriteInteger(ast.NewIntVal(strconv.AppendUint(nil, value, 10)))
 		}
 	}
@@ -225,6 +266,10 @@ func rewriteComparison(node *ast.ComparisonExpr) ast.Expr {
 		return negateIf(isNegated, Inject(positive, bind, node.Left, node.Right))
 	case operator == ast.LikeStr && node.Escape == nil:
 		return negateIf(isNegated, Inject(positive, bindLike, node.Left, node.Right))
+	case operator == ast.LikeStr:
+		node.Left, node.Right = injectConversion(node.Left, convertToString), injectConversion(node.Right, convertToString)
+	case operator == ast.RegexpStr:
+		return negateIf(isNegated, newCall("regexp_like", node.Left, node.Right))
 	case mirroredOperators[operator] != "":
 		bind := func(ctx *sql.Context, operands []sql.Expression) (sql.Expression, error) {
 			if types.IsNumber(operands[0].Type(ctx)) {

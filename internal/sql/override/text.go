@@ -1,109 +1,127 @@
 package override
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"golang.org/x/text/encoding/charmap"
+
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// stringFunctions take strings. The library formats a temporal argument without its type, so
-// that a DATE gets a time of day, and gives every string result a binary collation.
-var stringFunctions = strings.Fields(`
-	concat concat_ws lower upper lcase ucase left right substring substr mid substring_index ltrim rtrim reverse
-	length char_length character_length find_in_set strcmp quote md5 sha sha1 sha2 crc32 to_base64 json_object json_array`)
-
-// convertToText converts a date, time, year, ENUM or SET, and returns any other operand unchanged.
-func convertToText(ctx *sql.Context, operand sql.Expression) sql.Expression {
-	if operandType := operand.Type(ctx); isTemporal(operandType) || types.IsYear(operandType) || getFamily(operandType) == familyMember {
-		return newCoercion(ctx, operand, getTextType(ctx, operand))
+// applyCollation gives a string result the collation of the arguments, so that it keeps that collation
+// as a column of a derived table or under an alias. The library gives every such result a binary collation.
+func applyCollation(ctx *sql.Context, call sql.Expression) sql.Expression {
+	if collation, _ := sql.GetCoercibility(ctx, call); types.IsTextOnly(call.Type(ctx)) && collation != sql.Collation_binary {
+		return newCoercion(ctx, call, newTextType(collation))
 	}
-	return operand
+	return call
 }
 
-// bindStringFunction also gives the result the collation of the arguments, so that it keeps
-// that collation as a column of a derived table or under an alias.
 func bindStringFunction(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
-	for index, argument := range arguments {
-		if !types.IsYear(argument.Type(ctx)) || !strings.HasPrefix(name, "json_") {
-			arguments[index] = convertToText(ctx, argument)
+	call, err := bindBuiltIn(ctx, name, arguments)
+	if err != nil {
+		return nil, err
+	}
+	return applyCollation(ctx, call), nil
+}
+
+// findCommonCollation returns the collation of the strings among operands, or that of the connection.
+func findCommonCollation(ctx *sql.Context, operands []sql.Expression) sql.CollationID {
+	var dominant sql.Expression
+	common := ctx.GetCollation()
+	for _, operand := range operands {
+		if !types.IsText(operand.Type(ctx)) {
+			continue
+		}
+		if collation, _ := sql.GetCoercibility(ctx, operand); dominant == nil || resolveCollation(ctx, dominant, operand) != common {
+			dominant, common = operand, collation
 		}
 	}
-	call, err := findBuiltIn(name).NewInstance(ctx, arguments)
-	if err != nil || !types.IsTextOnly(call.Type(ctx)) {
-		return call, err
-	}
-	if collation, _ := sql.GetCoercibility(ctx, call); collation != sql.Collation_binary {
-		return newCoercion(ctx, call, newTextType(collation)), nil
-	}
-	return call, nil
+	return common
 }
 
-// bindInstr applies the collation, which the library ignores.
-func bindInstr(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
-	if len(arguments) != 2 || types.IsBinaryType(arguments[0].Type(ctx)) || types.IsBinaryType(arguments[1].Type(ctx)) {
-		return findBuiltIn(name).NewInstance(ctx, arguments)
+// bindOnText serves textFunctions. It passes each byte of a binary string as one character.
+func bindOnText(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
+	collation, compute := findCommonCollation(ctx, arguments), textFunctions[name]
+	resultType := newTextType(collation)
+	if compute == nil {
+		compute, resultType = textProperties[name], types.Int64
 	}
-	return bindOnText(ctx, "locate", []sql.Expression{arguments[1], arguments[0]})
+	return &Function{Name: name, Arguments: arguments, ResultType: resultType, Compute: func(_ *sql.Context, values []table.Value) (table.Value, error) {
+		if size := estimateResultSize(name, values); size > MaxStringSize {
+			return table.Value{}, newResultSizeError(size)
+		} else if collation != sql.Collation_binary {
+			return compute(values, collation), nil
+		}
+		for index, value := range values {
+			values[index] = transcodeValue(value, charmap.ISO8859_1.NewDecoder().String)
+		}
+		return transcodeValue(compute(values, collation), charmap.ISO8859_1.NewEncoder().String), nil
+	}}, nil
+}
+
+func transcodeValue(value table.Value, transcode func(string) (string, error)) table.Value {
+	if value.Kind() != table.KindString {
+		return value
+	}
+	text, _ := transcode(value.Text()) // ISO 8859-1 maps every byte, and the functions add no other characters.
+	return table.NewString(text)
+}
+
+// estimateResultSize covers the functions that would allocate whatever size their arguments specify.
+func estimateResultSize(name string, arguments []table.Value) int {
+	switch text := arguments[0].Text(); name {
+	case "repeat":
+		return int(arguments[1].Int()) * len(text)
+	case "replace":
+		return len(text) + strings.Count(text, arguments[1].Text())*(len(arguments[2].Text())-len(arguments[1].Text()))
+	case "space":
+		return int(arguments[0].Int())
+	case "lpad", "rpad":
+		return int(arguments[1].Int())
+	}
+	return 0
+}
+
+// bindQuote returns the word NULL for NULL.
+func bindQuote(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
+	call, err := bindStringFunction(ctx, name, arguments)
+	if err != nil {
+		return nil, err
+	}
+	return bindCoalesce(ctx, name, []sql.Expression{call, expression.NewLiteral("NULL", newTextType(ctx.GetCollation()))})
+}
+
+// bindCollationName serves CHARSET and COLLATION, which in the library depend on the value.
+func bindCollationName(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
+	collation, _ := sql.GetCoercibility(ctx, arguments[0])
+	return newUnaryFunction(name, expression.NewIsNull(arguments[0]), newTextType(ctx.GetCollation()), func(table.Value) (table.Value, error) {
+		if name == "charset" {
+			return table.NewString(collation.CharacterSet().Name()), nil
+		}
+		return table.NewString(collation.Name()), nil
+	}), nil
 }
 
 // bindMinimumOrMaximum compares an ENUM or a SET by its text, unlike ORDER BY.
 func bindMinimumOrMaximum(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
-	if len(arguments) == 1 && getFamily(arguments[0].Type(ctx)) == familyMember {
+	if getFamily(arguments[0].Type(ctx)) == familyMember {
 		arguments[0] = convertToText(ctx, arguments[0])
 	}
-	return findBuiltIn(name).NewInstance(ctx, arguments)
+	return bindBuiltIn(ctx, name, arguments)
 }
 
-// bindChoice serves the functions that return one of their arguments, as a string if any is one.
-func bindChoice(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
-	if containsText(ctx, arguments) {
-		return bindStringFunction(ctx, name, arguments)
-	}
-	if name == "if" && len(arguments) > 0 {
-		unifyTimes(ctx, arguments[1:])
-	} else {
-		unifyTimes(ctx, arguments)
-	}
-	return findBuiltIn(name).NewInstance(ctx, arguments)
-}
-
-// bindCase is bindChoice for a bound CASE.
-func bindCase(ctx *sql.Context, operands []sql.Expression) (sql.Expression, error) {
-	choice, isCase := operands[0].(*expression.Case)
-	if !isCase {
-		return operands[0], nil
-	}
-	var results []sql.Expression
-	for _, branch := range choice.Branches {
-		results = append(results, branch.Value)
-	}
-	if choice.Else != nil {
-		results = append(results, choice.Else)
-	}
-	storeResults := func() {
-		for index := range choice.Branches {
-			choice.Branches[index].Value = results[index]
+// bindRegexpReplace refuses references to groups, which the library copies as text.
+func bindRegexpReplace(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
+	arguments[2] = newUnaryFunction("replacement", arguments[2], arguments[2].Type(ctx), func(replacement table.Value) (table.Value, error) {
+		if strings.ContainsAny(replacement.Text(), `$\`) {
+			return table.Value{}, wire.NewNotSupportedError(`$ and \ in the replacement %v of REGEXP_REPLACE`, replacement)
 		}
-		if choice.Else != nil {
-			choice.Else = results[len(results)-1]
-		}
-	}
-	if !containsText(ctx, results) {
-		unifyTimes(ctx, results)
-		storeResults()
-	}
-	if types.IsTextOnly(choice.Type(ctx)) {
-		for index, result := range results {
-			results[index] = convertToText(ctx, result)
-		}
-		storeResults()
-	}
-	return choice, nil
-}
-
-func containsText(ctx *sql.Context, operands []sql.Expression) bool {
-	return slices.ContainsFunc(operands, func(operand sql.Expression) bool { return types.IsTextOnly(operand.Type(ctx)) })
+		return replacement, nil
+	})
+	return bindStringFunction(ctx, name, arguments)
 }

@@ -1,6 +1,7 @@
 package override
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -99,9 +100,6 @@ var timeParts = map[string]func(time.Duration) int64{
 
 // bindTimeConversion serves TIME, TIME_TO_SEC and the functions of timeParts.
 func bindTimeConversion(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
-	if len(arguments) != 1 {
-		return nil, sql.ErrInvalidArgumentNumber.New(name, 1, len(arguments))
-	}
 	scale, getPart := countFractionDigits(ctx, arguments[0]), timeParts[name]
 	if name == "time" {
 		return newTimeCast(arguments[0], scale), nil
@@ -122,25 +120,35 @@ func bindTimeConversion(ctx *sql.Context, name string, arguments []sql.Expressio
 	}), nil
 }
 
-// bindExtract takes the bound EXTRACT, whose children are the unit and the operand.
-func bindExtract(ctx *sql.Context, unit string, extract sql.Expression) sql.Expression {
-	getPart, operands := timeParts[strings.ToLower(unit)], extract.Children()
-	if strings.EqualFold(unit, "week") {
-		if week, err := findBuiltIn("week").NewInstance(ctx, operands[1:]); err == nil {
-			return week
-		}
+var timeUnits = []string{"hour", "minute", "second", "microsecond"}
+
+// bindExtract takes a unit in lower case.
+func bindExtract(ctx *sql.Context, unit string, operand sql.Expression) (sql.Expression, error) {
+	first, last, _ := strings.Cut(unit, "_")
+	start, end := slices.Index(timeUnits, first), slices.Index(timeUnits, cmp.Or(last, first))
+	switch {
+	case start < 0 && sqltype.IsTimeType(operand.Type(ctx)):
+		return nil, wire.NewNotSupportedError("EXTRACT of %s from a TIME", strings.ToUpper(unit))
+	case unit == "week":
+		return bindBuiltIn(ctx, unit, []sql.Expression{convertToDate(ctx, operand)})
+	case start < 0 || end < start:
+		return bindBuiltIn(ctx, "extract", []sql.Expression{expression.NewLiteral(strings.ToUpper(unit), types.LongText), convertToDate(ctx, operand)})
 	}
-	if getPart == nil || !sqltype.IsTimeType(operands[1].Type(ctx)) {
-		return extract
-	}
-	return newTimeFunction("extract_"+unit, operands[1:], sqltype.MaxFractionDigits, types.Int64,
+	return newTimeFunction("extract_"+unit, []sql.Expression{operand}, sqltype.MaxFractionDigits, types.Int64,
 		func(_ *sql.Context, duration time.Duration, _ []table.Value) (table.Value, error) {
-			return table.NewInt(getPart(duration)), nil
-		})
+			var digits int64
+			for _, part := range timeUnits[start : end+1] {
+				if part == "microsecond" {
+					digits *= 10_000
+				}
+				digits = digits*100 + timeParts[part](duration)
+			}
+			return table.NewInt(digits), nil
+		}), nil
 }
 
 func bindTimeDifference(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
-	difference, err := findBuiltIn(name).NewInstance(ctx, arguments)
+	difference, err := bindBuiltIn(ctx, name, arguments)
 	if err != nil {
 		return nil, err
 	}
@@ -149,16 +157,14 @@ func bindTimeDifference(ctx *sql.Context, name string, arguments []sql.Expressio
 
 // bindTimeFormat formats the sign and the hours itself, and leaves the other specifiers to the library.
 func bindTimeFormat(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
-	if len(arguments) != 2 {
-		return nil, sql.ErrInvalidArgumentNumber.New(name, 2, len(arguments))
-	}
-	call, err := findBuiltIn(name).NewInstance(ctx, []sql.Expression{
+	call, err := bindBuiltIn(ctx, name, []sql.Expression{
 		expression.NewGetField(0, types.Time, "", false), expression.NewGetField(1, types.LongText, "", false),
 	})
 	return newTimeFunction(name, arguments, sqltype.MaxFractionDigits, newTextType(ctx.GetCollation()),
 		func(ctx *sql.Context, duration time.Duration, values []table.Value) (table.Value, error) {
 			hours := int64(duration.Abs() / time.Hour)
-			format := strings.NewReplacer("%%", "%%", "%H", fmt.Sprintf("%02d", hours), "%k", fmt.Sprint(hours), "%T", fmt.Sprintf("%02d:%%i:%%s", hours)).
+			format := strings.NewReplacer("%%", "%%", "%H", fmt.Sprintf("%02d", hours), "%k", fmt.Sprint(hours), "%l", fmt.Sprint((hours+11)%12+1),
+				"%T", fmt.Sprintf("%02d:%%i:%%s", hours)).
 				Replace(sqltype.FormatValue(arguments[1].Type(ctx), values[1]))
 			if duration < 0 {
 				format = "-" + format

@@ -62,6 +62,19 @@ func FormatValue(libraryType sql.Type, value table.Value) string {
 
 var temporalSeparators = strings.NewReplacer("-", "", ":", "", " ", "")
 
+// unwrapJSONScalar returns the text from which a JSON string or boolean is read as a number.
+func unwrapJSONScalar(sourceType sql.Type, text string) string {
+	switch {
+	case !types.IsJSON(sourceType):
+		return text
+	case text == "true":
+		return "1"
+	case text == "false":
+		return "0"
+	}
+	return strings.Trim(text, `"`)
+}
+
 // ToExactNumber converts a value that is not NULL to an integer or a decimal. As
 // in MySQL, text counts as its numeric prefix; isComplete is false if that is
 // not all of it.
@@ -69,7 +82,7 @@ func ToExactNumber(sourceType sql.Type, value table.Value) (number table.Value, 
 	if value.IsExactNumber() {
 		return value, true, nil
 	}
-	text := strings.TrimSpace(FormatValue(sourceType, value))
+	text := unwrapJSONScalar(sourceType, strings.TrimSpace(FormatValue(sourceType, value)))
 	// Some of the library's date functions return their text.
 	if value.Kind() == table.KindDatetime || value.Kind() == table.KindTime || types.IsTime(sourceType) && text != "" {
 		text = text[:1] + temporalSeparators.Replace(text[1:])
@@ -111,7 +124,7 @@ func ToFloat(sourceType sql.Type, value table.Value) (number float64, isComplete
 	case table.KindDatetime, table.KindTime:
 		value, _, _ = ToExactNumber(sourceType, value) // The digits of a date or time always form a number.
 	}
-	text := strings.TrimSpace(FormatValue(types.LongText, value))
+	text := unwrapJSONScalar(sourceType, strings.TrimSpace(FormatValue(types.LongText, value)))
 	prefix, isTruncated := types.TruncateStringToDouble(text)
 	number, err := strconv.ParseFloat(prefix, 64)
 	return number, !isTruncated && text != "" && !errors.Is(err, strconv.ErrSyntax)
@@ -163,8 +176,9 @@ func convertToTemporal(ctx *sql.Context, target *table.Type, sourceType sql.Type
 
 // parseTime accepts hh:mm:ss, hh:mm and hhmmss, and otherwise returns fallback.
 func parseTime(text string, fallback table.Value) table.Value {
-	if number, err := strconv.ParseUint(text, 10, 32); err == nil {
-		text = fmt.Sprintf("%d:%02d:%02d", number/10000, number/100%100, number%100)
+	digits, _, _ := strings.Cut(strings.TrimPrefix(text, "-"), ".")
+	if number, err := strconv.ParseUint(digits, 10, 32); err == nil {
+		text = strings.Replace(text, digits, fmt.Sprintf("%d:%02d:%02d", number/10000, number/100%100, number%100), 1)
 	} else if strings.Count(text, ":") == 1 {
 		text += ":00"
 	}

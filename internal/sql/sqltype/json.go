@@ -17,28 +17,34 @@ type StoredJSON string
 // Clone implements sql.JSONWrapper.
 func (text StoredJSON) Clone(context.Context) sql.JSONWrapper { return text }
 
-// ToInterface implements sql.JSONWrapper.
-func (text StoredJSON) ToInterface(context.Context) (document any, err error) {
+// ToInterface implements sql.JSONWrapper. It keeps a number exact if a DOUBLE might round it.
+func (text StoredJSON) ToInterface(context.Context) (any, error) {
+	const maxExactFloatDigits = 15
+	return text.Decode(maxExactFloatDigits)
+}
+
+// Decode converts numbers of at most maxFloatLength characters, and those with an exponent, to DOUBLE. The others keep their digits.
+func (text StoredJSON) Decode(maxFloatLength int) (document any, err error) {
 	decoder := json.NewDecoder(strings.NewReader(string(text)))
 	decoder.UseNumber()
 	err = decoder.Decode(&document)
-	return convertJSONNumbers(document), err
+	return convertJSONNumbers(document, maxFloatLength), err
 }
 
-// convertJSONNumbers keeps a number as a decimal if a DOUBLE might round it.
-func convertJSONNumbers(document any) any {
-	const maxExactFloatDigits = 15
+func convertJSONNumbers(document any, maxFloatLength int) any {
 	switch document := document.(type) {
 	case map[string]any:
 		for name, member := range document {
-			document[name] = convertJSONNumbers(member)
+			document[name] = convertJSONNumbers(member, maxFloatLength)
 		}
 	case []any:
 		for index, element := range document {
-			document[index] = convertJSONNumbers(element)
+			document[index] = convertJSONNumbers(element, maxFloatLength)
 		}
 	case json.Number:
-		if exact, err := table.ParseDecimal(string(document)); err == nil && len(document) > maxExactFloatDigits {
+		if integer, err := document.Int64(); err == nil && len(document) > maxFloatLength {
+			return integer
+		} else if exact, err := table.ParseDecimal(string(document)); err == nil && len(document) > maxFloatLength {
 			return BoxValue(exact)
 		}
 		number, _ := document.Float64() // An exponent beyond DOUBLE gives an infinity.
