@@ -286,6 +286,8 @@ func (client *Client) applyStatus(source *session, status Status) {
 	switch {
 	case status.IsLeader && (client.leader == nil || status.Term > client.leaderTerm):
 		client.leader, client.leaderTerm, kind = source, status.Term, EventLeaderChanged
+		// Until a leader has a report, nothing limits how far it orders ahead of replay.
+		client.unreportedBytes = progressReportBytes
 		source.wakeWriter()
 	case !status.IsLeader && client.leader == source:
 		client.leader, kind = nil, EventLeaderLost

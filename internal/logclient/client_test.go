@@ -1,6 +1,7 @@
 package logclient
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"net"
@@ -81,6 +82,28 @@ func TestFollowsHighestTermAndKeepsOrder(t *testing.T) {
 			require.Equal(t, []byte{byte(id)}, content)
 			expectedID++
 		}
+	}
+}
+
+func TestEachNewLeaderGetsAProgressReportBeforeASubmission(t *testing.T) {
+	client, events, connections := startClient(t)
+	for index, conn := range connections {
+		require.NoError(t, conn.Send(KindStatus, Status{uint64(index + 1), true}.Encode()))
+		require.Equal(t, Event{Kind: EventLeaderChanged}, <-events)
+		if index == 0 {
+			client.ReportProgress(&proof.Batch{Header: proof.Header{Height: 7}})
+		}
+		require.NoError(t, client.Submit(1, nil))
+		var lastPayload []byte
+		for {
+			kind, payload, err := conn.Receive(time.Minute)
+			require.NoError(t, err)
+			if kind == KindSubmission {
+				break
+			}
+			lastPayload = bytes.Clone(payload)
+		}
+		require.Equal(t, canon.AppendUvarint(nil, proof.Height(7)), lastPayload, "leader=%d", index)
 	}
 }
 
