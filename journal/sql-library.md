@@ -57,6 +57,9 @@ Patching functions one at a time, as before, would have left most argument types
 function, and the arguments are converted before the library sees them. It is also an allowlist, so a function that a later library version adds is refused
 until a test compares it. Common functions that were still wrong were reimplemented, and rare ones are refused.
 
+`BETWEEN`, `IN`, `<=>`, `NULLIF`, `FIELD` and `CASE` with an operand copy that operand for each comparison. Nested 15 deep they took 0.3 to 0.8 s on a loaded
+8-core VM, and `<=>` exceeded a test timeout of 70 s. `checkRepeatable` limits the copies.
+
 The grammar discards the keyword of `DATE '2024-01-31'`, so the binder cannot tell it from a string. Such a literal is refused as a number.
 
 ## Join planning

@@ -43,6 +43,7 @@ var textFunctions = map[string]textFunction{
 		}
 		return table.NewString(strings.ReplaceAll(arguments[0].Text(), arguments[1].Text(), arguments[2].Text()))
 	},
+	"ltrim": newTrimFunction(strings.CutPrefix), "rtrim": newTrimFunction(strings.CutSuffix), "trim": newTrimFunction(strings.CutPrefix, strings.CutSuffix),
 	"substring": sliceText, "substr": sliceText, "mid": sliceText, "substring_index": sliceAtDelimiter, "insert": insertText,
 }
 
@@ -58,6 +59,19 @@ var textProperties = map[string]textFunction{
 		return computeCharacterCode(arguments, collation)
 	},
 	"locate": locateText, "ord": computeCharacterCode, "inet_aton": parseAddress,
+}
+
+// newTrimFunction returns a function that removes its second argument, by default a space.
+func newTrimFunction(cutFunctions ...func(text, affix string) (string, bool)) textFunction {
+	return func(arguments []table.Value, _ sql.CollationID) table.Value {
+		text, affix := arguments[0].Text(), append(arguments, table.NewString(" "))[1].Text()
+		for _, cut := range cutFunctions {
+			for isFound := affix != ""; isFound; {
+				text, isFound = cut(text, affix)
+			}
+		}
+		return table.NewString(text)
+	}
 }
 
 func sliceText(arguments []table.Value, _ sql.CollationID) table.Value {

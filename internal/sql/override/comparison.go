@@ -97,7 +97,7 @@ func newContradiction(column, value sql.Expression) sql.Expression {
 
 func newNullSafeEquals(ctx *sql.Context, left, right sql.Expression) (sql.Expression, error) {
 	isEqual, err := newComparison(ctx, ast.EqualStr, left, right)
-	if err != nil {
+	if err := cmp.Or(err, checkRepeatable(ctx, left, 3), checkRepeatable(ctx, right, 3)); err != nil {
 		return nil, err
 	}
 	isLeftNull, isRightNull := expression.NewIsNull(left), expression.NewIsNull(right)
@@ -130,13 +130,20 @@ func newRowComparison(ctx *sql.Context, operator string, left, right expression.
 	return expression.NewOr(isDecided, expression.NewAnd(isTied, rest)), cmp.Or(strictErr, equalErr)
 }
 
-// checkRepeatable refuses an operand that would have a different value in each of several comparisons.
-func checkRepeatable(ctx *sql.Context, operand sql.Expression, comparisonCount int) error {
-	if comparisonCount > 1 && transform.InspectExpr(ctx, operand, func(_ *sql.Context, node sql.Expression) bool {
+// checkRepeatable refuses an operand that would have a different value in each of its copies,
+// or whose copies would be too large. Nested copies grow exponentially.
+func checkRepeatable(ctx *sql.Context, operand sql.Expression, copyCount int) error {
+	const uncountedNodeCount, maxCopiedNodeCount = 100, 20_000
+	nodeCount := 0
+	if copyCount > 1 && transform.InspectExpr(ctx, operand, func(_ *sql.Context, node sql.Expression) bool {
 		_, isRandom := node.(*function.Rand)
+		nodeCount++
 		return isRandom
 	}) {
-		return wire.NewNotSupportedError("RAND() in the first operand of CASE, NULLIF, FIELD, BETWEEN or IN; use ELT or a single comparison")
+		return wire.NewNotSupportedError("RAND() in the first operand of CASE, NULLIF, FIELD, BETWEEN or IN, or beside <=>; use ELT or a single comparison")
+	}
+	if (nodeCount-uncountedNodeCount)*(copyCount-1) > maxCopiedNodeCount {
+		return wire.NewError(wire.CodeNestingTooDeep, "An operand of %d operators is evaluated %d times; the limit is %d operators", nodeCount, copyCount, maxCopiedNodeCount)
 	}
 	return nil
 }
@@ -182,6 +189,12 @@ func joinAlternatives(conditions []sql.Expression) sql.Expression {
 // ignores escapes and has no upper bound under a case-insensitive collation.
 func bindLike(ctx *sql.Context, operands []sql.Expression) (sql.Expression, error) {
 	text, pattern := convertToString(ctx, operands[0]), convertToString(ctx, operands[1])
+	if resolveCollation(ctx, text, pattern) == sql.Collation_binary {
+		text, pattern = convertBytesToCharacters(text), convertBytesToCharacters(pattern)
+	}
+	if len(operands) == 3 {
+		return expression.NewLike(text, pattern, operands[2]), nil
+	}
 	like := expression.NewLike(text, pattern, expression.NewLiteral(`\`, types.LongText))
 	_, isColumn := text.(*expression.GetField)
 	literal, isLiteral := pattern.(*expression.Literal)

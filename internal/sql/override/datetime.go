@@ -149,6 +149,17 @@ func bindFromUnixTime(ctx *sql.Context, name string, arguments []sql.Expression)
 	return bindDateFormat(ctx, "date_format", []sql.Expression{datetime, arguments[1]})
 }
 
+// bindFromDays returns NULL outside the years 1 to 9999.
+func bindFromDays(_ *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
+	return newUnaryFunction(name, arguments[0], types.Date, func(day table.Value) (table.Value, error) {
+		const firstDay, lastDay = 366, 3_652_424
+		if day.Int() < firstDay || day.Int() > lastDay {
+			return table.Value{}, nil
+		}
+		return table.NewDatetime(time.Time{}.AddDate(0, 0, int(day.Int())-firstDay).UnixMicro()), nil
+	}), nil
+}
+
 // bindDateDifference is DATEDIFF, which the library limits to 292 years.
 func bindDateDifference(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
 	return &Function{Name: name, Arguments: coerceAll(ctx, arguments, types.DatetimeMaxPrecision), ResultType: types.Int64,
@@ -184,6 +195,8 @@ func parseDate(ctx *sql.Context, sourceType sql.Type, value table.Value) (table.
 func convertToDate(ctx *sql.Context, operand sql.Expression) sql.Expression {
 	if types.IsTime(operand.Type(ctx)) {
 		return operand
+	} else if types.IsYear(operand.Type(ctx)) {
+		return newRefusal(operand, "a YEAR value as a date")
 	}
 	return &Function{Name: "datetime", Arguments: []sql.Expression{operand}, ResultType: newDatetimeType(countFractionDigits(ctx, operand)),
 		Compute: func(ctx *sql.Context, values []table.Value) (table.Value, error) {

@@ -78,17 +78,19 @@ func bindJSONUnquote(_ *sql.Context, name string, arguments []sql.Expression) (s
 	return newUnaryFunction(name, arguments[0], jsonTextType, unquoteJSON), nil
 }
 
-// bindJSONProperty serves the functions whose last argument is an optional path.
+// bindJSONProperty serves JSON_TYPE, and JSON_LENGTH and JSON_KEYS with their optional path.
 func bindJSONProperty(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
 	if len(arguments) == 2 {
 		arguments = []sql.Expression{newJSONExtraction(arguments...)}
 	}
-	call, err := bindBuiltIn(ctx, name, arguments)
-	if err != nil || name != "json_type" {
-		return call, err
+	if name != "json_type" {
+		return bindBuiltIn(ctx, name, arguments)
 	}
 	// The library returns the word NULL for NULL.
-	return newCase(ctx, nil, []expression.CaseBranch{{Cond: expression.NewNot(expression.NewIsNull(arguments[0])), Value: call}}, nil)
+	call, err := bindBuiltIn(ctx, name, []sql.Expression{expression.NewGetField(0, types.JSON, "", false)})
+	return &Function{Name: name, Arguments: arguments, ResultType: jsonTextType, Compute: func(ctx *sql.Context, values []table.Value) (table.Value, error) {
+		return Evaluate(ctx, call, sql.Row{sqltype.StoredJSON(values[0].Text())})
+	}}, err
 }
 
 // bindJSONMerge keeps long numbers, which the library replaces with null.

@@ -134,7 +134,10 @@ func rewriteCall(node ast.SQLNode) ast.SQLNode {
 		}
 		node.Expr1, node.Expr2 = injectConversion(node.Expr1, convertToDate), injectConversion(node.Expr2, convertToDate)
 	case *ast.TrimExpr:
-		node.Str, node.Pattern = injectConversion(node.Str, convertToString), injectConversion(node.Pattern, convertToString)
+		return Inject(node, func(ctx *sql.Context, operands []sql.Expression) (sql.Expression, error) {
+			convertAll(ctx, operands, convertToString)
+			return bindOnText(ctx, map[string]string{ast.Leading: "ltrim", ast.Trailing: "rtrim", ast.Both: "trim"}[node.Dir], operands)
+		}, node.Str, node.Pattern)
 	case *ast.SubstrExpr:
 		if node.Name == nil {
 			return newCall("substring", node.StrVal, node.From, node.To)
@@ -145,6 +148,11 @@ func rewriteCall(node ast.SQLNode) ast.SQLNode {
 			if aliased, isExpression := argument.(*ast.AliasedExpr); isExpression {
 				aliased.Expr = injectBitOperation(&ast.BinaryExpr{Operator: ast.BitAndStr, Left: convertHexNumber(aliased.Expr), Right: ast.NewIntVal([]byte("4294967295"))})
 			}
+		}
+		if node.Type == "" {
+			return injectConversion(node, func(ctx *sql.Context, call sql.Expression) sql.Expression {
+				return newCoercion(ctx, call, types.LongBlob)
+			})
 		}
 	}
 	return node
@@ -267,7 +275,8 @@ func rewriteComparison(node *ast.ComparisonExpr) ast.Expr {
 	case operator == ast.LikeStr && node.Escape == nil:
 		return negateIf(isNegated, Inject(positive, bindLike, node.Left, node.Right))
 	case operator == ast.LikeStr:
-		node.Left, node.Right = injectConversion(node.Left, convertToString), injectConversion(node.Right, convertToString)
+		positive.Escape = node.Escape
+		return negateIf(isNegated, Inject(positive, bindLike, node.Left, node.Right, node.Escape))
 	case operator == ast.RegexpStr:
 		return negateIf(isNegated, newCall("regexp_like", node.Left, node.Right))
 	case mirroredOperators[operator] != "":

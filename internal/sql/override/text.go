@@ -64,6 +64,13 @@ func bindOnText(ctx *sql.Context, name string, arguments []sql.Expression) (sql.
 	}}, nil
 }
 
+// convertBytesToCharacters makes each byte one character. The library's LIKE matches no invalid UTF-8.
+func convertBytesToCharacters(operand sql.Expression) sql.Expression {
+	return newUnaryFunction("bytes", operand, types.LongText, func(value table.Value) (table.Value, error) {
+		return transcodeValue(value, charmap.ISO8859_1.NewDecoder().String), nil
+	})
+}
+
 func transcodeValue(value table.Value, transcode func(string) (string, error)) table.Value {
 	if value.Kind() != table.KindString {
 		return value
