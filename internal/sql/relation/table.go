@@ -12,7 +12,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/vinterhall/vinterdb/internal/sql/account"
-	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltype"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/internal/txn"
@@ -97,17 +96,6 @@ func NewDefinition(schema *table.Schema) (*Definition, error) {
 		}
 	}
 	return definition, nil
-}
-
-// describeDefault serves SHOW COLUMNS and information_schema only.
-func describeDefault(text string) *sql.ColumnDefaultValue {
-	if text == "" {
-		return nil
-	}
-	if _, err := ddl.ParseDefault(text); err != nil {
-		return nil
-	}
-	return sql.NewUnresolvedColumnDefaultValue(text)
 }
 
 // KeyColumnName names the column that Table.WithKeyColumn adds.
