@@ -11,8 +11,8 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 )
 
-// describeDefault serves SHOW COLUMNS and information_schema only. The library formats literals and the
-// current time. Other expressions stay text, because one that it cannot bind would fail the whole listing.
+// describeDefault serves SHOW COLUMNS and information_schema only. The library formats literals. Expressions
+// stay text, because a bound one prints its internal form, and one that cannot be bound would fail the whole listing.
 func describeDefault(text string) *sql.ColumnDefaultValue {
 	if text == "" {
 		return nil
@@ -23,17 +23,18 @@ func describeDefault(text string) *sql.ColumnDefaultValue {
 	}
 	switch node := parsed.(type) {
 	case *ast.ParenExpr:
-		return describeExpression(node.Expr)
+		return describeExpression(ast.String(node.Expr))
 	case *ast.FuncExpr:
 		if !slices.Contains([]string{"now", "current_timestamp", "localtime", "localtimestamp"}, node.Name.Lowered()) {
-			return describeExpression(node)
+			return describeExpression(ast.String(node))
 		}
+		return describeExpression("NOW(" + ast.String(node.Exprs) + ")") // The library prints this text as CURRENT_TIMESTAMP.
 	}
 	return sql.NewUnresolvedColumnDefaultValue(text)
 }
 
-func describeExpression(node ast.Expr) *sql.ColumnDefaultValue {
-	return &sql.ColumnDefaultValue{Expr: expressionText{expression.NewLiteral(nil, types.Null), ast.String(node)}, OutType: types.LongText, Parenthesized: true}
+func describeExpression(text string) *sql.ColumnDefaultValue {
+	return &sql.ColumnDefaultValue{Expr: expressionText{expression.NewLiteral(nil, types.Null), text}, OutType: types.LongText, Parenthesized: true}
 }
 
 // expressionText is an expression that is only printed.
