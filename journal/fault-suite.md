@@ -123,6 +123,38 @@ No run with race-detector builds of the nodes reported a data race. Those builds
 The likely cause of the third is that replay is the bottleneck of those builds. Clients without think time then use all of it, and the log paces itself
 only to the faster half of the parties. The guarantees now state that limit.
 
+## Worker pool, early acknowledgements and parallel scans
+
+The suite reached none of three paths: TLS connections on the SQL worker pool, scans of 12,288 rows or more, and the general path, whose
+one query had moved to the fast path. It now has all three. Five more defects were planted, and each ran against the default heavy test.
+
+| Defect | Result |
+|---|---|
+| A read does not wait for a batch that its node acknowledged on arrival | Found: a read 3 ms after the reply missed the commit |
+| A parallel scan records no read | Found |
+| A parallel scan skips its last partition | Found |
+| A cached hint is used without its live bit | Missed. The tests of `internal/state` find it |
+| A range counts as empty before the last sync point if only its start was | The same |
+
+Both scan defects were missed at first. The filter `id + 0 BETWEEN`, meant to prevent an index range, had sent the query to the general path.
+
+A one-off test ran 32 connections, half with TLS, with fragmented writes, `LOAD DATA`, slow readers and `KILL`, and compared every echoed value.
+It then exhausted the node's descriptors, and stopped the node while clients were blocked. It found nothing, also with the race detector.
+
+### A flood before the first progress report
+
+With race-detector builds, all of `test/` reported no data race, but the flood test failed: the log was 40,000 transactions ahead of replay,
+with a limit of 22,945. A leader without any progress report does not limit ordering, and a node sent its first report with its next ping, up to 600 ms after
+an election, or after replaying 256 KiB. Ordinary builds reached that size soon enough to hide the gap. A node now reports to a new
+leader at once (`dcd6fc1`). All of `test/` then passed with those builds, and the long runs were repeated.
+
+### Failover times on two VMs
+
+The first light run (`510dcfc`) took 242 s, and two rounds with a killed leader took 12.0 and 7.4 s. They were in different networks and ended within 0.2 s of each
+other. Just before them, the suite itself had needed 4 and 7 s to start a round. All five rounds above 4 s fell into the same 25 s. That suggests a stall of
+the whole VM, but no host statistics were recorded, so the cause is unproven. The repetition, on another instance, took 181 s with at least
+40 GiB of free memory, and a killed leader cost at most 0.7 s. The guarantees give both results.
+
 ## Upgrade
 
 A network of commit `a63245f` ran `trade`, built an index, and lost all nodes to SIGKILL under load. Commit `b306206` opened its directories with
@@ -131,3 +163,10 @@ release verified the old receipt and both releases' proofs, and replayed the who
 
 Of 6,193 statements on boundary values of 25 column types, two differed. `MIN` and `MAX` by group now print a `TIME(1)` with its fraction and the year 0 as
 `0000`. A one-off script did all this, because a test would have to build the old commit. `test/upgrade` now opens recorded directories of each release instead.
+
+The same script passed from `bca7945` to `a05a6a1`, with equal digests at 5,942 heights. Of 6,415 statements, 110 of them on a table large enough for parallel
+scans, 26 differed. 25 were corrections of functions and types. The other was a new defect: `SHOW COLUMNS` printed the default `CURRENT_TIMESTAMP(3)` as
+`current_timestamp3(NOW(6))`. It is fixed.
+
+For a rolling upgrade under faults, `VINTERDB_TEST_BINARIES` named a wrapper that ran each node as `bca7945` until a fault restarted it, and as `dcd6fc1` afterwards.
+Eight light and three heavy networks of ten faults each had no violation.
