@@ -170,3 +170,7 @@ scans, 26 differed. 25 were corrections of functions and types. The other was a 
 
 For a rolling upgrade under faults, `VINTERDB_TEST_BINARIES` named a wrapper that ran each node as `bca7945` until a fault restarted it, and as `dcd6fc1` afterwards.
 Eight light and three heavy networks of ten faults each had no violation.
+
+## After the last SQL fixes
+
+The three long runs were repeated at `baa722f` with the same seed, and passed with 619,155, 833,705 and 1,672,043 transactions. A killed leader cost at most 0.7 s, and several faults at once 3.0 s.

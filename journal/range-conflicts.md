@@ -95,3 +95,6 @@ One range of 100 rows used to end snapshot refresh, because rescanning it cost t
 instead (052de7f), so later ranges start from a newer height.
 
 The result at 72e0ccb is 0.77 times Galera with 43% aborts, and 1.29 times with uniform keys.
+
+At a05a6a1 it is 0.71, on an instance that was faster for both. In a profile at 0ec2aa1, 6,500 attempts per second kept 61% of the VM busy. Socket calls took 25% of a replica node, range reads 21% and the scheduler 11%.
+Neither 4 threads per node nor pinning helped: 3,522 and 3,590 tx/s against 3,733. What could close the gap is an isolation level that does not validate reads, which would give up the promise of serializability.
