@@ -72,4 +72,4 @@ A new VM still starts slowly. A step from idle to 50,000 tx/s committed 20,000 a
 At saturation 41% of a node's CPU is in system calls, 22% in sending replies. Two thirds of that is the client's TCP receive path, which loopback runs on the sender's core.
 Without a core limit, the VM is about 80% busy at 78,000 to 88,000 tx/s, of which the load generator takes 8 cores. So the goal of 100,000 needs the generator on another machine, or the SQL spread over more parties.
 
-The first two sustained runs of the finished code failed on a host with 61% and 7% steal time. The next two, on another instance, had none and passed with the same code path. All four are published.
+The first two sustained runs of the finished code failed on a host with 61% and 7% steal time. The next two, on another instance, had 0.1% and passed. All four are published.
