@@ -25,12 +25,21 @@ func compileLiteral(literal *ast.SQLVal) (operand, error) {
 			return operand{node: expr.NewConstant(table.NewBytes(content)), isBinary: true}, nil
 		}
 	case ast.ValArg:
-		// The parser names the placeholders :v1, :v2 and so on.
-		if number, err := strconv.Atoi(strings.TrimPrefix(text, ":v")); err == nil && number > 0 {
-			return operand{node: expr.Node{Operator: expr.OpParameter, Slot: number - 1}}, nil
+		if index, isPlaceholder := FindArgumentIndex(literal); isPlaceholder {
+			return operand{node: expr.Node{Operator: expr.OpParameter, Slot: index}}, nil
 		}
 	}
 	return operand{}, newUnsupportedError(literal, "is not a supported literal")
+}
+
+// FindArgumentIndex returns the index of a placeholder's argument. The parser names the placeholders :v1, :v2 and so on.
+func FindArgumentIndex(source ast.Expr) (index int, isPlaceholder bool) {
+	literal, isLiteral := source.(*ast.SQLVal)
+	if !isLiteral || literal.Type != ast.ValArg {
+		return 0, false
+	}
+	number, err := strconv.Atoi(strings.TrimPrefix(string(literal.Val), ":v"))
+	return number - 1, err == nil && number > 0
 }
 
 // ParseNumber parses a numeric literal with MySQL's types: BIGINT if it fits, then BIGINT UNSIGNED, then

@@ -1,11 +1,9 @@
 package fastpath
 
 import (
-	"strconv"
-	"strings"
-
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/vinterhall/vinterdb/internal/sql/compile"
 	"github.com/vinterhall/vinterdb/internal/sql/engine"
 	"github.com/vinterhall/vinterdb/internal/state"
 )
@@ -18,15 +16,11 @@ func (planner *planner) addAsOf(clause *ast.AsOf) error {
 	if clause == nil || planner.plan.isWrite || len(planner.plan.asOfArguments) != len(planner.Tables) {
 		return errUnsupported
 	}
-	placeholder, isValue := clause.Time.(*ast.SQLVal)
-	if !isValue || placeholder.Type != ast.ValArg {
+	index, isPlaceholder := compile.FindArgumentIndex(clause.Time)
+	if !isPlaceholder {
 		return errUnsupported
 	}
-	number, err := strconv.Atoi(strings.TrimPrefix(string(placeholder.Val), ":v"))
-	if err != nil || number < 1 {
-		return errUnsupported
-	}
-	planner.plan.asOfArguments = append(planner.plan.asOfArguments, number-1)
+	planner.plan.asOfArguments = append(planner.plan.asOfArguments, index)
 	return nil
 }
 
