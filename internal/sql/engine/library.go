@@ -38,6 +38,8 @@ type librarySession struct {
 
 	userVariables    map[string]sql.TypedValue
 	userVariableSize int
+	// scratch is a reusable buffer for result values.
+	scratch []byte
 
 	// The remaining fields belong to the running statement.
 	ctx                *sql.Context

@@ -38,8 +38,6 @@ type Session struct {
 	database  string
 	// initialSettings are those of the handshake, which Reset restores.
 	initialSettings map[string]any
-	// scratch is a reusable buffer.
-	scratch []byte
 }
 
 // sessionState is the part of a session that Reset clears.
