@@ -108,9 +108,10 @@ func Begin(store *state.Store, options Options) *Transaction {
 	if options.Limits == nil {
 		options.Limits = &defaultLimits
 	}
-	memory := workspacePool.Get().(*workspace)
+	pooled := workspacePool.Get().(*workspace)
 	return &Transaction{
-		store: store, snapshot: store.Snapshot(), options: options, workspace: memory, tables: memory.firstTables[:0], writes: memory.firstWrites[:0],
+		store: store, snapshot: store.Snapshot(), options: options, memory: memorybudget.Reservation{Pool: options.MemoryPool},
+		workspace: pooled, tables: pooled.firstTables[:0], writes: pooled.firstWrites[:0],
 	}
 }
 
@@ -246,7 +247,6 @@ func (transaction *Transaction) encodeAccesses() []byte {
 // reserveMemory reports whether the pool covers the rows, reads and writes that the transaction holds.
 func (transaction *Transaction) reserveMemory() bool {
 	const readOverhead, writeOverhead = 128, 384
-	transaction.memory.Pool = transaction.options.MemoryPool
 	return transaction.memory.GrowTo(int64(transaction.rowBytes + readOverhead*transaction.readCount + writeOverhead*len(transaction.writes)))
 }
 

@@ -72,8 +72,8 @@ func (buffers *workspace) getScratchTables(count int) []txbody.TableAccess {
 	return buffers.scratchTables[:count]
 }
 
-// ReleaseMemory is Close without releasing the row locks. Called after EncodeBody, it lets the next
-// transaction reuse the memory while that is still in the CPU's cache.
+// ReleaseMemory discards the reads and writes. The row locks and the share of Options.MemoryPool stay until Close.
+// Called after EncodeBody, it lets the next transaction reuse the memory while that is still in the CPU's cache.
 func (transaction *Transaction) ReleaseMemory() {
 	memory := transaction.workspace
 	transaction.workspace, transaction.tables, transaction.writes = nil, nil, nil
