@@ -47,6 +47,11 @@ func startEchoServer(t *testing.T, membership *proof.Membership) (*transport.End
 			}
 		}
 	})
+	return endpoint, serveAsLogNode(t, membership, endpoint)
+}
+
+// serveAsLogNode serves endpoint until the test ends, and returns log1 with its address.
+func serveAsLogNode(t *testing.T, membership *proof.Membership, endpoint *transport.Endpoint) proof.Node {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	served := make(chan error)
@@ -54,7 +59,7 @@ func startEchoServer(t *testing.T, membership *proof.Membership) (*transport.End
 	t.Cleanup(func() { require.NoError(t, <-served) })
 	server := membership.LogNodes[0]
 	server.Address = listener.Addr().String()
-	return endpoint, server
+	return server
 }
 
 // slowClosingListener acts as if the goroutine in Close were descheduled after Accept has begun to fail.
