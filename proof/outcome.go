@@ -7,7 +7,6 @@ import (
 
 	"github.com/vinterhall/vinterdb/proof/canon"
 	"github.com/vinterhall/vinterdb/proof/merkle"
-	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // OutcomeCode says that a transaction committed, or why it aborted. The zero value is invalid.
@@ -167,14 +166,4 @@ func ComputeOutcomesRoot(outcomes []Outcome) Hash {
 		frontier.Append(outcomes[index].Hash())
 	}
 	return frontier.Root()
-}
-
-// FormatKey returns the text of Key, given the schema of Table. Key belongs to the unique index that
-// Detail names if Code is OutcomeDuplicateKey, and otherwise to the primary key.
-func (outcome *Outcome) FormatKey(schema *table.Schema) string {
-	index := table.PrimaryIndex
-	if unique := schema.FindIndex(outcome.Detail); unique != nil && outcome.Code == OutcomeDuplicateKey {
-		index = unique.ID
-	}
-	return schema.FormatKey(index, outcome.Key)
 }

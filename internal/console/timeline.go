@@ -5,11 +5,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"strings"
 
 	"github.com/vinterhall/vinterdb/internal/audit"
 	"github.com/vinterhall/vinterdb/internal/audit/auditor"
 	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/keytext"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -61,7 +61,7 @@ func (console *Console) readTimeline(ctx context.Context, request apiRequest) (*
 	}
 	newest, id := console.source.State.Snapshot(), selected.Schema.ID
 	result := &timeline{
-		KeyText: selected.Schema.FormatKey(table.PrimaryIndex, key), Stale: console.source.GetStatus().Stale, Height: newest.Height(),
+		KeyText: keytext.NewPrimaryKey(selected.Schema, key).String(), Stale: console.source.GetStatus().Stale, Height: newest.Height(),
 		Versions: []timelineEntry{}, IsTableRemoved: newest.Catalog().GetTable(id) == nil,
 	}
 	if selected.Predecessor != 0 {
@@ -139,7 +139,8 @@ func describeChange(schema *table.Schema, change state.Change) (rowChange, error
 		return rowChange{}, err
 	}
 	described := rowChange{
-		Table: schema.QualifiedName(), Key: bytes.Clone(change.Key), KeyText: formatChangedKey(schema, change), Operation: auditor.OperationUpdate,
+		Table: schema.QualifiedName(), Key: bytes.Clone(change.Key), Operation: auditor.OperationUpdate,
+		KeyText: keytext.NewPrimaryKey(schema, change.Key).WithRow(change.Row).WithRow(change.OldRow).String(),
 	}
 	if change.IsTombstone {
 		described.Operation = auditor.OperationDelete
@@ -153,22 +154,4 @@ func describeChange(schema *table.Schema, change state.Change) (rowChange, error
 	}
 	truncateCells(append(oldCells, newCells...))
 	return described, nil
-}
-
-// formatChangedKey takes the values from the row, because an encoded key has lost the case and accents
-// that its collation ignores.
-func formatChangedKey(schema *table.Schema, change state.Change) string {
-	encodedRow := change.Row
-	if change.IsTombstone {
-		encodedRow = change.OldRow
-	}
-	var texts []string
-	for _, ordinal := range schema.GetIndex(table.PrimaryIndex).Ordinals() {
-		value, err := schema.DecodeValue(encodedRow, ordinal)
-		if err != nil || encodedRow == nil {
-			return schema.FormatKey(table.PrimaryIndex, change.Key)
-		}
-		texts = append(texts, string(audit.AppendValue(nil, &schema.Columns[ordinal].Type, value)))
-	}
-	return "(" + strings.Join(texts, ", ") + ")"
 }

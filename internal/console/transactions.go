@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/vinterhall/vinterdb/internal/audit"
+	"github.com/vinterhall/vinterdb/internal/keytext"
 	"github.com/vinterhall/vinterdb/internal/ledger"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/proof"
@@ -79,9 +80,14 @@ func (console *Console) readAppliedBatch(position proof.Position) (*appliedBatch
 	return &appliedBatch{batch, result.Outcomes, source.Ledger.Membership().At(height)}, nil
 }
 
-func (batch *appliedBatch) summarizeTransaction(position proof.Position) transactionSummary {
+func (batch *appliedBatch) getTransaction(position proof.Position) *proof.Transaction {
 	submissionIndex, transactionIndex, _ := batch.LocateTransaction(position)
-	transaction, index := &batch.Submissions[submissionIndex].Transactions[transactionIndex], position-batch.Header.FirstPosition
+	return &batch.Submissions[submissionIndex].Transactions[transactionIndex]
+}
+
+func (batch *appliedBatch) summarizeTransaction(position proof.Position) transactionSummary {
+	submissionIndex, _, _ := batch.LocateTransaction(position)
+	transaction, index := batch.getTransaction(position), position-batch.Header.FirstPosition
 	summary := transactionSummary{
 		Position: position, Height: batch.Header.Height, Time: batch.Header.Timestamp, Hash: batch.TransactionHashes[index], Outcome: batch.outcomes[index].Code,
 	}
@@ -115,7 +121,8 @@ func (console *Console) describeTransaction(_ context.Context, request apiReques
 		isAllowed = len(description.Changes) > 0
 	} else {
 		schema := snapshot.Catalog().GetSchema(outcome.Table)
-		description.Abort, isAllowed = describeAbort(outcome, schema), request.allowsTable(schema)
+		key := console.newKeyFinder(snapshot).FindAbortKey(schema, outcome, batch.getTransaction(position).Body)
+		description.Abort, isAllowed = describeAbort(outcome, key), request.allowsTable(schema)
 	}
 	if err == nil && !isAllowed && !request.allowsAllTables() {
 		return nil, fmt.Errorf("%w: the transaction at position=%d concerns no table that token %q covers", audit.ErrForbidden, position, request.grant.Name)
@@ -147,14 +154,17 @@ func (console *Console) addChanges(description *transactionDescription, request 
 	return nil
 }
 
-// describeAbort takes the schema of outcome.Table, or nil.
-func describeAbort(outcome *proof.Outcome, schema *table.Schema) *abortDescription {
+func (console *Console) newKeyFinder(snapshot *state.Snapshot) keytext.Finder {
+	return keytext.Finder{Store: console.source.State, Snapshot: snapshot}
+}
+
+func describeAbort(outcome *proof.Outcome, key keytext.Key) *abortDescription {
 	description := &abortDescription{Detail: outcome.Detail, WinningPosition: outcome.WinningPosition}
-	if schema == nil {
-		return description
+	if key.Schema != nil {
+		description.Table = key.Schema.QualifiedName()
 	}
-	if description.Table = schema.QualifiedName(); len(outcome.Key) > 0 {
-		description.KeyText = outcome.FormatKey(schema)
+	if len(key.Encoded) > 0 {
+		description.KeyText = key.String()
 	}
 	return description
 }
@@ -173,7 +183,7 @@ func (console *Console) describeActivity(_ context.Context, request apiRequest) 
 	for _, key := range console.conflicts.ListKeys() {
 		if schema := snapshot.Catalog().GetSchema(key.Table); request.allowsTable(schema) && len(result.ContendedKeys) < activityListLength {
 			result.ContendedKeys = append(result.ContendedKeys,
-				contendedKey{schema.QualifiedName(), key.Key, schema.FormatKey(table.PrimaryIndex, key.Key), key.AbortCount, key.LastPosition})
+				contendedKey{schema.QualifiedName(), key.Key, console.newKeyFinder(snapshot).FindPrimaryKey(schema, key.Key).String(), key.AbortCount, key.LastPosition})
 		}
 	}
 	if request.allowsAllTables() && snapshot.Height() > 0 {

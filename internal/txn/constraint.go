@@ -86,10 +86,11 @@ func (transaction *Transaction) checkUniqueKey(write *bufferedWrite, index *tabl
 	defer iterator.Close()
 	for iterator.Next() {
 		if existingKey := iterator.Key(); !bytes.Equal(existingKey, write.Key) {
-			if _, err := transaction.Get(schema, existingKey, index.ColumnSet()); err != nil {
+			existingRow, err := transaction.Get(schema, existingKey, index.ColumnSet())
+			if err != nil {
 				return err
 			}
-			return &DuplicateKeyError{Schema: schema, Index: index, IndexKey: bytes.Clone(key), PrimaryKey: existingKey}
+			return &DuplicateKeyError{Schema: schema, Index: index, IndexKey: bytes.Clone(key), PrimaryKey: existingKey, ExistingRow: bytes.Clone(existingRow)}
 		}
 	}
 	write.uniqueChecks = append(write.uniqueChecks, new(iterator.read))

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/vinterhall/vinterdb/internal/keytext"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -28,10 +29,17 @@ type DuplicateKeyError struct {
 	Index  *table.Index
 	// IndexKey is the duplicated key. PrimaryKey identifies the existing row: pass it to Get.
 	IndexKey, PrimaryKey []byte
+	// ExistingRow is the encoded row that has the key.
+	ExistingRow []byte
+}
+
+// GetKey returns the duplicated key as the existing row spells it.
+func (err *DuplicateKeyError) GetKey() keytext.Key {
+	return keytext.Key{Schema: err.Schema, Index: err.Index, Encoded: err.IndexKey}.WithRow(err.ExistingRow)
 }
 
 func (err *DuplicateKeyError) Error() string {
-	return fmt.Sprintf("duplicate entry %s for key %s.%s", err.Schema.FormatKey(err.Index.ID, err.IndexKey), err.Schema.Name, err.Index.Name)
+	return fmt.Sprintf("duplicate entry %s for key %s.%s", err.GetKey(), err.Schema.Name, err.Index.Name)
 }
 
 // CheckError reports a write that would violate a CHECK constraint.

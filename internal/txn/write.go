@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/vinterhall/vinterdb/internal/keytext"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -60,7 +61,7 @@ func (transaction *Transaction) Insert(schema *table.Schema, values []table.Valu
 	}
 	if write.data != nil {
 		transaction.recordRead(write.table, write.row, write.previous, 0)
-		return &DuplicateKeyError{Schema: schema, Index: schema.GetIndex(table.PrimaryIndex), IndexKey: write.Key, PrimaryKey: write.Key}
+		return &DuplicateKeyError{Schema: schema, Index: schema.GetIndex(table.PrimaryIndex), IndexKey: write.Key, PrimaryKey: write.Key, ExistingRow: bytes.Clone(write.data)}
 	}
 	write.data, write.isReplaced = write.Row, true
 	return transaction.finishWrite(write, values, table.AllColumns)
@@ -160,7 +161,7 @@ func (transaction *Transaction) startExistingRowWrite(kind txbody.WriteKind, sch
 	write, err := transaction.startWrite(kind, schema, key)
 	if err == nil && write.data == nil {
 		transaction.recordRead(write.table, write.row, write.previous, 0)
-		return nil, fmt.Errorf("%w: table %s, key %s", ErrRowNotFound, schema.QualifiedName(), schema.FormatKey(table.PrimaryIndex, key))
+		return nil, fmt.Errorf("%w: table %s, key %s", ErrRowNotFound, schema.QualifiedName(), keytext.NewPrimaryKey(schema, key))
 	}
 	return write, err
 }

@@ -115,10 +115,12 @@ func (editor *tableEditor) applyDefinition(definition *ast.TableSpec) (err error
 	return nil
 }
 
-func (editor *tableEditor) setNextAutoIncrement(text string) (err error) {
-	if editor.NextAutoIncrement, err = strconv.ParseUint(text, 10, 64); err != nil || editor.NextAutoIncrement > catalog.MaxAutoIncrement {
+func (editor *tableEditor) setNextAutoIncrement(text string) error {
+	next, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || next > catalog.MaxAutoIncrement {
 		return wire.NewError(wire.CodeOutOfRange, "AUTO_INCREMENT is %s, expected an integer of at most %d", text, catalog.MaxAutoIncrement)
 	}
+	editor.NextAutoIncrement = max(next, 1)
 	return nil
 }
 

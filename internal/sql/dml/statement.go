@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/vinterhall/vinterdb/internal/keytext"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/override"
@@ -190,7 +191,9 @@ func (executor *executor) writeRow(write func() error) error {
 func DescribeViolation(err error) *wire.Error {
 	if duplicate, isDuplicate := errors.AsType[*txn.DuplicateKeyError](err); isDuplicate {
 		written, _ := errors.AsType[rowError](err)
-		return NewDuplicateEntryError(duplicate.Schema, duplicate.Index, duplicate.IndexKey, written.values)
+		key := duplicate.GetKey()
+		key.Rows = append([][]table.Value{written.values}, key.Rows...)
+		return NewDuplicateEntryError(key)
 	}
 	if violated, isCheck := errors.AsType[*txn.CheckError](err); isCheck {
 		return wire.NewError(wire.CodeCheckViolated, "Check constraint '%s' is violated.", violated.Check.Name)
@@ -201,20 +204,15 @@ func DescribeViolation(err error) *wire.Error {
 	return nil
 }
 
-// NewDuplicateEntryError uses MySQL's exact wording, which ORMs parse. A key has lost the
-// case of its strings, so values of the row take precedence. row may be nil or partial.
-func NewDuplicateEntryError(schema *table.Schema, index *table.Index, key []byte, row []table.Value) *wire.Error {
-	values, _, _ := schema.DecodeKey(index, key) // An undecodable key only leaves the entry empty.
+// NewDuplicateEntryError uses MySQL's exact wording, which ORMs parse.
+func NewDuplicateEntryError(key keytext.Key) *wire.Error {
+	values, _ := key.RestoreValues() // An undecodable key only leaves the entry empty.
 	texts := make([]string, len(values))
 	for position, value := range values {
-		ordinal := index.Ordinals()[position]
-		columnType := &schema.Columns[ordinal].Type
-		if row != nil && table.Compare(row[ordinal], value, columnType.Collation) == 0 {
-			value = row[ordinal]
-		}
+		columnType := &key.Schema.Columns[key.Index.Ordinals()[position]].Type
 		if texts[position] = columnType.FormatValue(value); columnType.IsBinaryString() {
 			texts[position] = fmt.Sprintf("0x%X", value.Bytes())
 		}
 	}
-	return wire.NewError(wire.CodeDuplicateEntry, "Duplicate entry '%s' for key '%s.%s'", strings.Join(texts, "-"), schema.Name, index.Name)
+	return wire.NewError(wire.CodeDuplicateEntry, "Duplicate entry '%s' for key '%s.%s'", strings.Join(texts, "-"), key.Schema.Name, key.Index.Name)
 }

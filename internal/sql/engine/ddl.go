@@ -14,6 +14,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
@@ -21,10 +22,10 @@ import (
 )
 
 // executeDDL commits an open transaction and then the schema statement, as MySQL does.
-// It returns once the change is in force, or with a message if votes are missing.
-func (session *Session) executeDDL(statement *parse.Statement) (message string, err error) {
+// It returns once the change is in force, or with wire.CodeVotePending if votes are missing.
+func (session *Session) executeDDL(statement *parse.Statement) error {
 	if err := session.commitImplicitly(); err != nil {
-		return "", err
+		return err
 	}
 	var planned *ddl.Plan
 	commit, err := session.runAutocommit(true, func(transaction *txn.Transaction) error {
@@ -36,26 +37,44 @@ func (session *Session) executeDDL(statement *parse.Statement) (message string, 
 			return err
 		})
 	})
+	if err == nil && commit.AffectedRows > 0 {
+		return wire.NewError(wire.CodeVotePending, "The change is not in force. This party's vote is recorded at position %d; the number of further parties that must run the same statement is %d",
+			commit.Position, commit.AffectedRows)
+	}
 	if err != nil || commit.IsRepeated {
-		return "", err
+		return err
 	}
 	for _, note := range planned.Notes {
 		session.addWarning("Note", note)
 	}
-	if commit.AffectedRows > 0 {
-		message = fmt.Sprintf("Vote recorded; the change takes effect when %d more parties run the same statement", commit.AffectedRows)
-		session.addWarning("Warning", wire.NewError(wire.CodeUnknown, "%s", message))
-		return message, nil
-	}
 	if err := session.waitForJob(commit.Position); err != nil {
-		return "", err
+		return err
 	}
 	session.deferForeignKeys(planned)
-	node := session.engine.node
-	if schema := node.Store().Snapshot().Catalog().FindSchema(planned.Table.Database, planned.Table.Table); schema != nil && planned.NextAutoIncrement > 1 && dml.FindAutoIncrement(schema) >= 0 {
-		err = node.ObserveAutoIncrement(session.Context(), schema.ID, planned.NextAutoIncrement-1)
+	return session.setNextAutoIncrement(planned)
+}
+
+// setNextAutoIncrement applies the table option AUTO_INCREMENT, and warns unless its value is the next one.
+func (session *Session) setNextAutoIncrement(planned *ddl.Plan) error {
+	node, requested := session.engine.node, planned.NextAutoIncrement
+	schema := node.Store().Snapshot().Catalog().FindSchema(planned.Table.Database, planned.Table.Table)
+	if schema == nil || requested == 0 {
+		return nil
 	}
-	return "", err
+	if dml.FindAutoIncrement(schema) < 0 {
+		session.addWarning("Warning", wire.NewError(wire.CodeUnknown, "AUTO_INCREMENT = %d was not applied: table '%s' has no AUTO_INCREMENT column", requested, schema.Name))
+		return nil
+	}
+	if requested > 1 {
+		if err := node.ObserveAutoIncrement(session.Context(), schema.ID, requested-1); err != nil {
+			return err
+		}
+	}
+	next, err := node.PeekAutoIncrement(schema.ID)
+	if err == nil && next > requested {
+		session.addWarning("Warning", wire.NewError(wire.CodeUnknown, "AUTO_INCREMENT = %d was not applied: the next value is %d, because lower ones are used or reserved", requested, next))
+	}
+	return err
 }
 
 func (library *librarySession) planDDL(statement *parse.Statement) (*ddl.Plan, error) {
@@ -91,7 +110,7 @@ func (library *librarySession) checkViewQuery(view txbody.PutView) error {
 // any. The job continues if the statement is killed or its client disconnects.
 func (session *Session) waitForJob(position proof.Position) error {
 	node := session.engine.node
-	var target *table.Schema
+	var source, target *table.Schema
 	for position != 0 {
 		snapshot := node.Store().Snapshot()
 		job := snapshot.Catalog().FindJob(position)
@@ -100,13 +119,24 @@ func (session *Session) waitForJob(position proof.Position) error {
 			if err != nil || !hadJob || result.Code == proof.OutcomeCommitted {
 				return err
 			}
-			return &abortError{outcome: proof.Outcome{Code: result.Code, Key: result.Key, Detail: result.Detail}, position: position, schema: target}
+			outcome := proof.Outcome{Code: result.Code, Key: result.Key, Detail: result.Detail}
+			// The key is the old table's if the row failed before it was converted.
+			if source != nil && result.Code != proof.OutcomeDuplicateKey && hasRow(snapshot, source.ID, result.Key) {
+				target = source
+			}
+			return session.engine.newAbortError(outcome, position, target, nil)
 		}
-		if target = job.Target; node.WaitForHeight(session.Context(), snapshot.Height()+1) != nil {
+		source, target = snapshot.Catalog().GetSchema(job.Table), job.Target
+		if node.WaitForHeight(session.Context(), snapshot.Height()+1) != nil {
 			return wire.NewError(wire.CodeInterrupted, "Query execution was interrupted; the schema change at position %d continues: see ledger.schema_changes", position)
 		}
 	}
 	return nil
+}
+
+func hasRow(snapshot *state.Snapshot, id table.ID, key []byte) bool {
+	row, err := snapshot.GetData(id, key)
+	return err == nil && row != nil
 }
 
 func (session *Session) deferForeignKeys(planned *ddl.Plan) {
@@ -134,7 +164,7 @@ func (session *Session) addDeferredForeignKeys() error {
 		text := fmt.Sprintf("ALTER TABLE %s ADD %s", key.Child, key.Definition)
 		statement, err := parse.Parse(text, parse.Options{})
 		if err == nil {
-			_, err = session.executeDDL(statement)
+			err = session.executeDDL(statement)
 		}
 		if cause, _ := errors.AsType[*wire.Error](translateError(err)); cause != nil {
 			failure = cmp.Or(failure, &wire.Error{Code: cause.Code, Message: "Deferred foreign keys were not added:"})

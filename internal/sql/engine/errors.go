@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/analyzer/analyzererrors"
 
 	"github.com/vinterhall/vinterdb/internal/expr"
+	"github.com/vinterhall/vinterdb/internal/keytext"
 	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
@@ -23,11 +24,17 @@ import (
 type abortError struct {
 	outcome  proof.Outcome
 	position proof.Position
-	schema   *table.Schema // of outcome.Table, or nil
+	key      keytext.Key
+}
+
+// newAbortError takes the schema of the table that outcome names and the transaction's body. Both may be nil.
+func (engine *Engine) newAbortError(outcome proof.Outcome, position proof.Position, schema *table.Schema, body []byte) *abortError {
+	store := engine.node.Store()
+	return &abortError{outcome, position, keytext.Finder{Store: store, Snapshot: store.Snapshot()}.FindAbortKey(schema, &outcome, body)}
 }
 
 func (abort *abortError) Error() string {
-	return fmt.Sprintf("The transaction at position %d was aborted: %s", abort.position, ledgerdb.DescribeAbort(abort.outcome, abort.schema))
+	return fmt.Sprintf("The transaction at position %d was aborted: %s", abort.position, ledgerdb.DescribeAbort(abort.outcome, abort.key))
 }
 
 var outcomeCodes = map[proof.OutcomeCode]wire.Code{
@@ -58,8 +65,8 @@ func (abort *abortError) translate() *wire.Error {
 		return wire.NewError(code, "%v; try restarting transaction", abort)
 	case code == wire.CodeTransactionTooLarge && outcome.Detail == replay.DetailWorkBudget:
 		return wire.NewError(wire.CodeOverloaded, "%v; back off and retry", abort)
-	case code == wire.CodeDuplicateEntry && abort.schema != nil && abort.schema.FindIndex(outcome.Detail) != nil:
-		return dml.NewDuplicateEntryError(abort.schema, abort.schema.FindIndex(outcome.Detail), outcome.Key, nil)
+	case code == wire.CodeDuplicateEntry && abort.key.Index != nil:
+		return dml.NewDuplicateEntryError(abort.key)
 	default:
 		return wire.NewError(code, "%v", abort)
 	}

@@ -116,7 +116,7 @@ func (session *Session) executeStatement(statement *parse.Statement, parameters 
 	case *ast.Load:
 		result, err = session.executeLoadData(tree)
 	case *ast.DDL, *ast.AlterTable, *ast.DBDDL:
-		result.Info, err = session.executeDDL(statement)
+		err = session.executeDDL(statement)
 	default:
 		err = session.executeControl(statement)
 	}

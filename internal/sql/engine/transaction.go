@@ -205,7 +205,7 @@ func (session *Session) commitTransaction() error {
 	case proof.OutcomeDuplicateRequest:
 		return session.reportRepeatedRequest(result.Outcome.WinningPosition)
 	default:
-		return &abortError{outcome: result.Outcome, position: result.Position, schema: transaction.Catalog().GetSchema(result.Outcome.Table)}
+		return session.engine.newAbortError(result.Outcome, result.Position, transaction.Catalog().GetSchema(result.Outcome.Table), body)
 	}
 }
 

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/vinterhall/vinterdb/internal/keytext"
 	"github.com/vinterhall/vinterdb/proof"
-	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // ReadOutcome returns the height and outcome of an applied transaction.
@@ -22,18 +22,17 @@ func ReadOutcome(node Node, position proof.Position) (proof.Height, proof.Outcom
 	return height, result.Outcomes[position-header.FirstPosition], nil
 }
 
-// DescribeAbort names the reason, table, key and winner of an abort. schema is that of
-// outcome.Table, or nil if it is unknown.
-func DescribeAbort(outcome proof.Outcome, schema *table.Schema) string {
+// DescribeAbort names the reason, table, key and winner of an abort. key is the result of keytext.Finder.FindAbortKey.
+func DescribeAbort(outcome proof.Outcome, key keytext.Key) string {
 	text := outcome.Code.String()
 	if outcome.Detail != "" {
 		text += " (" + outcome.Detail + ")"
 	}
-	if schema != nil {
-		text += " on table " + schema.QualifiedName()
+	if key.Schema != nil {
+		text += " on table " + key.Schema.QualifiedName()
 	}
-	if schema != nil && len(outcome.Key) > 0 {
-		text += ", key " + outcome.FormatKey(schema)
+	if len(key.Encoded) > 0 {
+		text += ", key " + key.String()
 	}
 	if outcome.WinningPosition != 0 {
 		text += fmt.Sprintf(", winning position %d", outcome.WinningPosition)

@@ -10,10 +10,10 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/vinterhall/vinterdb/internal/keytext"
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/proof"
-	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 var virtualTables = []*virtualTable{
@@ -129,7 +129,8 @@ func (source source) readTransactionsByHeight(value int64) (page, error) {
 				if err != nil {
 					return page{}, err
 				}
-				reason = DescribeAbort(outcome, past.Catalog().GetSchema(outcome.Table))
+				finder := keytext.Finder{Store: source.Store(), Snapshot: past}
+				reason = DescribeAbort(outcome, finder.FindAbortKey(past.Catalog().GetSchema(outcome.Table), &outcome, transaction.Body))
 			}
 			found.rows = append(found.rows, sql.Row{
 				int64(batch.Header.FirstPosition) + int64(index), value, source.getPartyName(transaction.Party, height),
@@ -185,7 +186,8 @@ func (source source) listAlarms() (rows []sql.Row) {
 func (source source) listContendedKeys() (rows []sql.Row) {
 	for _, contended := range source.ListContendedKeys() {
 		if schema := source.snapshot.Catalog().GetSchema(contended.Table); schema != nil {
-			rows = append(rows, sql.Row{schema.QualifiedName(), schema.FormatKey(table.PrimaryIndex, contended.Key), int64(contended.AbortCount), int64(contended.LastPosition)})
+			key := keytext.Finder{Store: source.Store(), Snapshot: source.snapshot}.FindPrimaryKey(schema, contended.Key)
+			rows = append(rows, sql.Row{schema.QualifiedName(), key.String(), int64(contended.AbortCount), int64(contended.LastPosition)})
 		}
 	}
 	return rows

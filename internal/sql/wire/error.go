@@ -92,6 +92,7 @@ const (
 	CodeTransactionInProgress     Code = 1568
 	CodeOverloaded                Code = 1637
 	CodeStaleRead                 Code = 1642
+	CodeVotePending               Code = 1644
 	CodeArithmeticOverflow        Code = 1690
 	CodeTruncateReferencedTable   Code = 1701
 	CodeReadOnlyTransaction       Code = 1792
@@ -168,6 +169,7 @@ var sqlStates = map[Code]string{
 	CodeTooManyPreparedStatements: "42000",
 	CodeTransactionInProgress:     "25001",
 	CodeStaleRead:                 "01000",
+	CodeVotePending:               "45000",
 	CodeArithmeticOverflow:        "22003",
 	CodeTruncateReferencedTable:   "42000",
 	CodeReadOnlyTransaction:       "25006",
