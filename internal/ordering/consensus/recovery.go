@@ -174,9 +174,15 @@ func (node *Node) storeFetchedBatches(batches []*proof.Batch) error {
 		return err
 	}
 	for _, batch := range batches {
-		if height := batch.Header.Height; height > node.getLastEntry().Height || readHeader(node.log, height) != batch.Header {
-			node.storeBatch(batch)
+		if local := node.getLastEntry(); batch.Header.Height <= local.Height {
+			if readHeader(node.log, batch.Header.Height) == batch.Header {
+				continue
+			}
+			// Only a later leader replaces batches. Leaving their term keeps a dishonest peer from obtaining
+			// this node's signature on a second chain in it.
+			node.raiseTerm(local.Term + 1)
 		}
+		node.storeBatch(batch)
 	}
 	node.raiseTerm(last.Term)
 	node.recovery.fetchedHeight = max(node.recovery.fetchedHeight, last.Height)

@@ -228,10 +228,35 @@ func (node *Node) validateAppend(message *RaftMessage) error {
 	if last.Term > message.Term {
 		return fmt.Errorf("batch at height=%d has term=%d, above the leader's term=%d", last.Height, last.Term, message.Term)
 	}
+	if err := node.validateReplacement(message); err != nil {
+		return err
+	}
 	if err := node.validateTimestamps(previous.Height, message.batches, proof.Height(message.Commit)); err != nil {
 		return err
 	}
 	return node.validateSuccessors(previous.Height, message.batches)
+}
+
+// validateReplacement refuses two appends that no honest leader sends and that Raft, which compares only
+// terms, would accept: another batch for a known term and height, and the removal of batches of the leader's
+// own term. This node may have signed those, and signatures on two chains in one term are evidence against it.
+func (node *Node) validateReplacement(message *RaftMessage) error {
+	last := node.getLastEntry()
+	for _, batch := range message.batches {
+		if batch.Header.Height > last.Height {
+			break
+		}
+		stored := readHeader(node.log, batch.Header.Height)
+		if stored == batch.Header {
+			continue
+		}
+		if stored.Term == batch.Header.Term || last.Term == message.Term {
+			return fmt.Errorf("the leader of term=%d replaces the batch at height=%d of term=%d, in a log that ends in term=%d",
+				message.Term, stored.Height, stored.Term, last.Term)
+		}
+		break
+	}
+	return nil
 }
 
 // validateSuccessors checks that batches form a valid continuation of the log up to height.
