@@ -26,6 +26,9 @@ type Array struct {
 	closeMutex sync.RWMutex
 	isClosed   bool
 
+	syncMutex sync.Mutex
+	syncErr   error
+
 	mutex        sync.RWMutex
 	count        uint64
 	flushedCount uint64
@@ -152,8 +155,11 @@ func (array *Array) Truncate(count uint64) error {
 	return nil
 }
 
-// Sync makes all earlier writes durable. It does not block other methods while the disk works.
+// Sync makes all earlier writes durable. It does not block other methods while the disk works. After a
+// failed sync every later one fails, because the kernel has discarded the writes.
 func (array *Array) Sync() error {
+	array.syncMutex.Lock()
+	defer array.syncMutex.Unlock()
 	array.mutex.Lock()
 	err := array.flushTail()
 	array.mutex.Unlock()
@@ -161,9 +167,15 @@ func (array *Array) Sync() error {
 		return err
 	}
 	if err := array.file.SyncData(); err != nil {
-		return fmt.Errorf("sync %s: %w", array.path, err)
+		array.syncErr = fmt.Errorf("sync %s: %w", array.path, err)
 	}
-	return nil
+	return array.syncErr
+}
+
+// RewriteFrom is RewriteRange for the entries from index onward. It is for an owner that keeps entries
+// beyond a stored count, and must precede the first Append.
+func (array *Array) RewriteFrom(index uint64) error {
+	return RewriteRange(array.file, array.getFileOffset(index), array.getFileOffset(array.Count()))
 }
 
 // Close releases the file without syncing it. It may overlap Read, but no write.

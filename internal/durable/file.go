@@ -116,6 +116,16 @@ func ReadAt(file io.ReaderAt, destination []byte, offset int64) error {
 	return err
 }
 
+// RewriteRange makes the bytes [start, end) of file durable as they now read. Recovery must do so for bytes that
+// it adopts without knowing that they were synced. Syncing again is not enough: after a failed sync, Linux keeps
+// the pages readable but marks them clean, so the next sync succeeds without writing them.
+func RewriteRange(file vfs.File, start, end int64) error {
+	if _, err := io.CopyN(io.NewOffsetWriter(file, start), io.NewSectionReader(file, start, end-start), end-start); err != nil {
+		return fmt.Errorf("rewrite the offsets %d to %d: %w", start, end, err)
+	}
+	return file.SyncData()
+}
+
 // RemoveDirectory durably removes directory, if it exists. A crash leaves all of it or none.
 func RemoveDirectory(fileSystem vfs.FS, directory string) error {
 	removedPath := directory + ".removed"

@@ -30,6 +30,8 @@ func (store *Store) recoverFiles() error {
 	if err != nil {
 		return err
 	}
+	// Until the Sync below, syncedEnd is the start of the bytes that may exist only in the page cache.
+	store.syncedEnd = max(syncMark, point.scanStart)
 	hasTornTail, err := store.scanSegments()
 	if err != nil {
 		return fmt.Errorf("%s: %w", store.end, err)
@@ -37,9 +39,13 @@ func (store *Store) recoverFiles() error {
 	if store.end < syncMark {
 		return fmt.Errorf("%w: the intact records end at %s, but were synced up to %s", durable.ErrCorrupt, store.end, syncMark)
 	}
+	if err := store.rewriteUnsyncedBytes(); err != nil {
+		return err
+	}
 	if err := store.activateSegment(hasTornTail); err != nil {
 		return err
 	}
+	store.syncedEnd = 0 // The first Sync includes the directory.
 	store.published.Store(new(store.staged))
 	if store.end == point.scanStart {
 		return store.Sync()
@@ -113,28 +119,25 @@ func (store *Store) advanceToNextSegment() (records []byte, found bool, err erro
 	if err != nil || !bytes.Equal(link, encodeSegmentLink(store.end, &store.staged.header)) {
 		return nil, false, err
 	}
-	if err := store.syncScannedSegment(); err != nil {
+	if err := store.rewriteUnsyncedBytes(); err != nil {
 		return nil, false, err
 	}
 	store.end = newLocation(number, len(content)-len(records))
 	return records, true, nil
 }
 
-// syncScannedSegment syncs the segment at end: after a process crash, its records may exist only in
-// the page cache.
-func (store *Store) syncScannedSegment() error {
-	if store.end == 0 {
+// rewriteUnsyncedBytes makes the scanned part of the segment at end durable. An archived segment already is.
+func (store *Store) rewriteUnsyncedBytes() error {
+	start := max(store.syncedEnd, newLocation(store.end.segment(), 0))
+	path := store.getPath(formatSegmentName(store.end.segment()))
+	if _, err := store.options.FS.Stat(path); start >= store.end || errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	path, err := store.segments.findPath(store.end.segment())
+	file, err := store.options.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	file, err := store.options.FS.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.SyncData(), file.Close())
+	return errors.Join(durable.RewriteRange(file, start.offset(), store.end.offset()), file.Close())
 }
 
 func (store *Store) applyRecord(payload []byte) (err error) {
@@ -184,9 +187,6 @@ func (store *Store) activateSegment(hasTornTail bool) (err error) {
 	// The scan of a restored, older directory can end in the archive.
 	path := store.getPath(formatSegmentName(store.end.segment()))
 	if _, err := store.options.FS.Stat(path); hasTornTail || errors.Is(err, fs.ErrNotExist) {
-		if err := store.syncScannedSegment(); err != nil {
-			return err
-		}
 		return store.startSegment()
 	}
 	if err := store.segments.removeLocalSegment(store.end.segment() + 1); err != nil && !errors.Is(err, fs.ErrNotExist) {

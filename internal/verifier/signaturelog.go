@@ -52,6 +52,9 @@ func openSignatureLog(fileSystem vfs.FS, path string) (*signatureLog, error) {
 		}
 	}
 	if err = errors.Join(err, entries.Truncate(intactCount)); err == nil {
+		err = entries.RewriteFrom(intactCount - min(intactCount, maxUnsyncedSignatures))
+	}
+	if err == nil {
 		err = log.syncEntries()
 	}
 	if err != nil {
