@@ -117,7 +117,7 @@ func (conn *Conn) writeColumns(columns []Column, label Label) {
 		conn.output = append(output, column.Scale, 0, 0)
 		conn.endPacket()
 	}
-	if len(columns) > 0 && !conn.hasCapability(clientDeprecateEOF) {
+	if len(columns) > 0 {
 		conn.writeEOF()
 	}
 }

@@ -29,11 +29,12 @@ const (
 	clientPluginAuth        capability = 1 << 19
 	clientConnectAttributes capability = 1 << 20
 	clientLongAuthResponse  capability = 1 << 21
-	clientDeprecateEOF      capability = 1 << 24
 
+	// serverCapabilities omits CLIENT_DEPRECATE_EOF. The EOF packet after the columns tells a client that no
+	// cursor was opened; without it, Connector/J releases with useCursorFetch read the first row as that packet.
 	serverCapabilities = clientLongPassword | clientFoundRows | clientLongFlag | clientConnectWithDB |
 		clientLocalFiles | clientProtocol41 | clientTransactions | clientSecureConnection | clientMultiStatements |
-		clientMultiResults | clientPluginAuth | clientConnectAttributes | clientLongAuthResponse | clientDeprecateEOF
+		clientMultiResults | clientPluginAuth | clientConnectAttributes | clientLongAuthResponse
 )
 
 const (
@@ -70,7 +71,7 @@ type Options struct {
 type Login struct {
 	User        string
 	Database    string
-	CollationID uint8
+	CollationID uint16
 	// ClientName is the name of the driver, if it sent one.
 	ClientName string
 
@@ -112,8 +113,11 @@ func (conn *Conn) runHandshake(options *Options) (Session, error) {
 	if options.RequireTLS && !usesTLS {
 		return nil, NewError(CodeTLSRequired, "This server requires TLS; enable it in the client")
 	}
+	if err := checkClientCollation(login.CollationID); err != nil {
+		return nil, err
+	}
 	if len(login.response) == 0 || (login.plugin != nativePasswordPlugin && login.plugin != cachingSHA2Plugin) {
-		if err := conn.switchToNativePassword(login); err != nil {
+		if err := conn.repeatChallenge(login); err != nil {
 			return nil, err
 		}
 	}
@@ -124,14 +128,33 @@ func (conn *Conn) runHandshake(options *Options) (Session, error) {
 	if err != nil {
 		return nil, err
 	}
+	conn.confirmAuthentication(login)
+	conn.WriteOK(OK{})
+	return session, nil
+}
+
+// confirmAuthentication writes what the plugin expects before the OK packet.
+func (conn *Conn) confirmAuthentication(login *Login) {
 	if login.plugin == cachingSHA2Plugin {
 		const fastAuthenticationSuccess = 3
 		conn.beginPacket()
 		conn.output = append(conn.output, markerAuthMoreData, fastAuthenticationSuccess)
 		conn.endPacket()
 	}
-	conn.WriteOK(OK{})
-	return session, nil
+}
+
+// unsafeCharacterSets maps collation IDs to the character sets in which a backslash can be the second byte
+// of a character. A client leaves that byte unescaped, and the parser, which reads UTF-8, would take it for an escape.
+var unsafeCharacterSets = map[uint16]string{
+	1: "big5", 84: "big5", 13: "sjis", 88: "sjis", 95: "cp932", 96: "cp932", 28: "gbk", 87: "gbk", 248: "gb18030", 249: "gb18030", 250: "gb18030",
+}
+
+func checkClientCollation(id uint16) error {
+	const noPadOffset = 1024 // MariaDB numbers a NO PAD collation this far above its PAD SPACE form.
+	if name, isUnsafe := unsafeCharacterSets[id&^noPadOffset]; isUnsafe {
+		return NewNotSupportedError("the client character set '%s'; connect with utf8mb4", name)
+	}
+	return nil
 }
 
 // newChallenge returns no NUL, because clients treat the challenge as a C string.
@@ -145,12 +168,19 @@ func (conn *Conn) changeUser(reader *payloadReader) error {
 	login.User, login.challenge = reader.readNullTerminated(), newChallenge()
 	reader.readBytes(reader.readFixed(1))
 	login.Database = reader.readNullTerminated()
-	if err := conn.switchToNativePassword(login); err != nil {
+	if len(reader.remaining) >= 2 {
+		login.CollationID = uint16(reader.readFixed(2))
+	}
+	if err := checkClientCollation(login.CollationID); err != nil {
+		return err
+	}
+	if err := conn.repeatChallenge(login); err != nil {
 		return err
 	}
 	session, err := conn.openSession(conn, login)
 	if err == nil {
 		conn.session = session
+		conn.confirmAuthentication(login)
 	}
 	return err
 }
@@ -188,7 +218,7 @@ func decodeLogin(payload []byte, login *Login) (capability, error) {
 	reader := payloadReader{remaining: payload}
 	capabilities := capability(reader.readFixed(4)) & serverCapabilities
 	reader.readBytes(4) // the client's packet size limit
-	login.CollationID = uint8(reader.readFixed(1))
+	login.CollationID = uint16(reader.readFixed(1))
 	reader.readBytes(23) // reserved
 	login.User = reader.readNullTerminated()
 	if capabilities&clientLongAuthResponse != 0 {
@@ -216,13 +246,17 @@ func decodeLogin(payload []byte, login *Login) (capability, error) {
 	return capabilities, nil
 }
 
-func (conn *Conn) switchToNativePassword(login *Login) error {
+// repeatChallenge keeps the client's plugin if it is supported, because MySQL 9 clients lack mysql_native_password.
+func (conn *Conn) repeatChallenge(login *Login) error {
+	if login.plugin != cachingSHA2Plugin {
+		login.plugin = nativePasswordPlugin
+	}
 	conn.beginPacket()
-	conn.output = appendNullTerminated(append(conn.output, markerAuthSwitch), nativePasswordPlugin)
+	conn.output = appendNullTerminated(append(conn.output, markerAuthSwitch), login.plugin)
 	conn.output = appendNullTerminated(conn.output, login.challenge)
 	conn.endPacket()
 	response, err := conn.exchangePackets()
-	login.plugin, login.response = nativePasswordPlugin, bytes.Clone(response)
+	login.response = bytes.Clone(response)
 	return err
 }
 

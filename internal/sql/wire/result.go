@@ -39,11 +39,9 @@ type resultState struct {
 }
 
 // WriteOK writes the result of a statement without a result set.
-func (conn *Conn) WriteOK(ok OK) { conn.writeOK(markerOK, ok) }
-
-func (conn *Conn) writeOK(marker byte, ok OK) {
+func (conn *Conn) WriteOK(ok OK) {
 	conn.beginPacket()
-	output := appendLength(append(conn.output, marker), ok.AffectedRows)
+	output := appendLength(append(conn.output, markerOK), ok.AffectedRows)
 	output = appendLength(output, ok.LastInsertID)
 	output = appendFixed(output, uint64(conn.Status), 2)
 	conn.output = appendFixed(output, uint64(conn.WarningCount), 2)
@@ -75,11 +73,7 @@ func (conn *Conn) BeginResultSet(columns []Column, label Label) {
 // EndResultSet completes the result set with the current Status and WarningCount.
 func (conn *Conn) EndResultSet() {
 	conn.result.columns = nil
-	if conn.hasCapability(clientDeprecateEOF) {
-		conn.writeOK(markerEOF, OK{})
-	} else {
-		conn.writeEOF()
-	}
+	conn.writeEOF()
 }
 
 // DiscardResultSet removes an incomplete result set, if there is one, so that

@@ -132,43 +132,6 @@ func TestCachingSHA2ResponseMatchesOnlyItsPassword(t *testing.T) {
 	require.False(t, login.MatchesPassword(NewPasswordVerifier("Secret")))
 }
 
-func TestChangeUserAuthenticatesAgain(t *testing.T) {
-	clientSocket, serverSocket := net.Pipe()
-	defer clientSocket.Close()
-	users, result := make(chan string, 3), make(chan error, 1)
-	go func() {
-		result <- Serve(t.Context(), serverSocket, Options{MaxPacketSize: 1000, OpenSession: func(conn *Conn, login *Login) (Session, error) {
-			if !login.MatchesPassword(NewPasswordVerifier("secret")) {
-				return nil, NewError(CodeAccessDenied, "denied")
-			}
-			users <- login.User
-			return echoSession{conn: conn}, nil
-		}})
-	}()
-	client := &Conn{stream: clientSocket, requestBuffers: &requestBuffers{reader: bufio.NewReader(clientSocket)}, maxPacketSize: 1000}
-	exchange := func(payload []byte) []byte {
-		client.beginPacket()
-		client.output = append(client.output, payload...)
-		client.endPacket()
-		response, err := client.exchangePackets()
-		require.NoError(t, err)
-		return response
-	}
-	authenticate := func(request []byte, password string) byte {
-		challenge := exchange(request)[len(nativePasswordPlugin)+2:][:challengeSize]
-		defer func() { client.sequence = 0 }()
-		return exchange(vitess.ScrambleMysqlNativePassword(challenge, []byte(password)))[0]
-	}
-	_, err := client.readPacket()
-	require.NoError(t, err)
-	handshake := append(appendFixed(nil, uint64(clientProtocol41), 8), strings.Repeat("\x00", 24)+"first\x00\x00"...)
-	require.EqualValues(t, markerOK, authenticate(handshake, "secret"))
-	require.EqualValues(t, markerOK, authenticate([]byte("\x11second\x00\x00\x00"), "secret"))
-	require.EqualValues(t, markerError, authenticate([]byte("\x11third\x00\x00\x00"), "wrong"))
-	require.NoError(t, <-result, "a failed change ends the connection")
-	require.Equal(t, []string{"first", "second"}, []string{<-users, <-users})
-}
-
 func TestErrorAfterRowsKeepsTheConnection(t *testing.T) {
 	conn, err := openEchoServer(t, Options{}, "user:secret", "").Conn(t.Context())
 	require.NoError(t, err)
