@@ -34,6 +34,7 @@ func newImportCommand() *cobra.Command {
 	flags.StringVar(&options.DecimalMark, "decimal-mark", "", `"." or "," (default from the values)`)
 	flags.StringVar(&options.DateOrder, "date-order", "", "dmy or mdy, for dates that end with the year (default from the values)")
 	flags.IntVar(&options.LastLine, "last-line", 0, "ignore the rows after this line, such as totals")
+	flags.BoolVar(&options.AllowsMultiline, "multiline", false, "accept a quoted value whose lines look like rows")
 	flags.BoolVar(&options.UpdatesExisting, "update", false, "update rows whose key exists, instead of failing")
 	flags.BoolVar(&options.Restarts, "restart", false, "import all rows, even if an earlier run imported them")
 	flags.BoolVar(&options.IsDryRun, "dry-run", false, "check the values and the table's constraints, and import nothing")

@@ -65,7 +65,7 @@ func (notation *Notation) parseDatetime(text string, timeZone *time.Location) (t
 		}
 		return table.Value{}, errInvalidDate
 	}
-	date, err := notation.parseDate(parts[1], parts[2], parts[3])
+	date, err := notation.parseDate(parts[1], parts[2], parts[3], text[len(parts[1])])
 	if err != nil || parts[4] == "" {
 		return table.NewDatetime(date.UnixMicro()), err
 	}
@@ -86,7 +86,7 @@ func (notation *Notation) parseDatetime(text string, timeZone *time.Location) (t
 	return table.NewDatetime(date.UnixMicro()), nil
 }
 
-func (notation *Notation) parseDate(first, second, third string) (date time.Time, err error) {
+func (notation *Notation) parseDate(first, second, third string, separator byte) (date time.Time, err error) {
 	var isValid, isAmbiguous bool
 	switch {
 	case len(first) == 4 && isDigits(first):
@@ -98,12 +98,19 @@ func (notation *Notation) parseDate(first, second, third string) (date time.Time
 	case !isDigits(second):
 		date, isValid = composeDate(third, second, first)
 	default:
+		if notation.DateOrder != "" && notation.dateSeparator != 0 && notation.dateSeparator != separator {
+			notation = &Notation{}
+		}
+		hadOrder := notation.DateOrder != ""
 		date, isValid, isAmbiguous = resolveReading(&notation.DateOrder, DayFirst, MonthFirst, func(order string) (time.Time, bool) {
 			if order == DayFirst {
 				return composeDate(third, second, first)
 			}
 			return composeDate(third, first, second)
 		})
+		if !hadOrder && notation.DateOrder != "" {
+			notation.dateSeparator = separator
+		}
 		if isAmbiguous {
 			return date, errAmbiguousDate
 		} else if !isValid && notation.DateOrder != "" {

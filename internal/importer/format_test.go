@@ -58,30 +58,51 @@ func TestSpellingsGiveTheSameRows(t *testing.T) {
 func TestInvalidFilesNameTheCause(t *testing.T) {
 	f := newFixture(t, pricesColumns)
 	for content, expected := range map[string]string{
-		"\n":                                                "the file is empty",
-		"PK\x03\x04\x00\x00\xff":                            "is not UTF-8 text",
-		pricesRows:                                          "no header",
-		"code,note\n":                                       `\["unit_price"\] are missing`,
-		"code,unit_price,Unit Price\n":                      `columns 2 and 3 both name "unit_price"`,
-		"code,unit_price,quantiy\n":                         `column 3: the table has no column "quantiy".*--map "quantiy=quantity"`,
-		"code,unit_price,\na,1,2\n":                         "line 2, column 3.*without a name",
-		"code;unit_price\na;1.200\n":                        `line 2, column 2 \("unit_price"\): "1.200".*--decimal-mark`,
-		"code,unit_price\na,\"1,200\"\n":                    "--decimal-mark",
-		pricesHeader + "a,1,,1/2/2027,\n":                   "line 2, column 4.*--date-order",
-		pricesFile + "a,\"1,5\",,,\n":                       `line 4, column 2.*decimal mark "\."`,
-		pricesFile + "a,1,5,1,,\n":                          "line 4: expected 5 fields, actual 6",
-		pricesFile + "a,1":                                  "line 4: expected 5 fields, actual 2",
-		pricesFile + "a,,x,,\nb,1,,,\"\n":                   "(?s)line 4, column 2.*NOT NULL.*line 4, column 3.*not a number.*line 5, column 5: the closing quote",
-		pricesFile + "bj\xf6rk,1,,,\n":                      "line 4, column 1.*not UTF-8",
-		pricesFile + "PINE,1,,,\n":                          `line 4 has the same \["code"\] as line 3`,
-		pricesFile + "Total,-1193.25,,,\n":                  "line 4 looks like a totals row.*--last-line 3",
-		pricesFile + pricesFile:                             "line 4 repeats the column names",
-		pricesHeader + "a,1,,13/2/2027,\nb,1,,2/13/2027,\n": "line 3, column 4.*order dmy",
-		pricesHeader + strings.Repeat("a,x,,,\n", 50):       "stopped checking after line 21",
+		"\n":                                                 "the file is empty",
+		"PK\x03\x04\x00\x00\xff":                             "is not UTF-8 text",
+		pricesRows:                                           "no header",
+		"code,note\n":                                        `\["unit_price"\] are missing`,
+		"code,unit_price,Unit Price\n":                       `columns 2 and 3 both name "unit_price"`,
+		"code,unit_price,quantiy\n":                          `column 3: the table has no column "quantiy".*--map "quantiy=quantity"`,
+		"code,unit_price,\na,1,2\n":                          "line 2, column 3.*without a name",
+		"code;unit_price\na;1.200\n":                         `line 2, column 2 \("unit_price"\): "1.200".*--decimal-mark`,
+		"code,unit_price\na,\"1,200\"\n":                     "--decimal-mark",
+		pricesHeader + "a,1,,1/2/2027,\n":                    "line 2, column 4.*--date-order",
+		pricesFile + "a,\"1,5\",,,\n":                        `line 4, column 2.*decimal mark "\."`,
+		pricesFile + "a,1,5,1,,\n":                           "line 4: expected 5 fields, actual 6",
+		pricesHeader + "a,1,1.000,,\nb,1,12.000,,\n":         `line 2, column 3.*--decimal-mark`,
+		pricesHeader + "a,1,,1/31/2027,\nb,1,,03.04.2027,\n": "line 3, column 4.*--date-order",
+		pricesHeader + "a,1,,03.04.2027,\nb,1,,1/31/2027,\n": "line 2, column 4.*--date-order",
+		pricesHeader + "a,1,,,\"big\nb,1,,,\nc,1,,,4\"\n":    "joins lines 2 to 4.*--multiline",
+		pricesFile + "a,1":                                   "line 4: expected 5 fields, actual 2",
+		pricesFile + "a,,x,,\nb,1,,,\"\n":                    "(?s)line 4, column 2.*NOT NULL.*line 4, column 3.*not a number.*line 5, column 5: the closing quote",
+		pricesFile + "bj\xf6rk,1,,,\n":                       "line 4, column 1.*not UTF-8",
+		pricesFile + "PINE,1,,,\n":                           `line 4 has the same \["code"\] as line 3`,
+		pricesFile + "Total,-1193.25,,,\n":                   "line 4 looks like a totals row.*--last-line 3",
+		pricesFile + pricesFile:                              "line 4 repeats the column names",
+		pricesHeader + "a,1,,13/2/2027,\nb,1,,2/13/2027,\n":  "line 3, column 4.*order dmy",
+		pricesHeader + strings.Repeat("a,x,,,\n", 50):        "stopped checking after line 21",
 	} {
 		_, err := f.importFile(content, Options{})
 		require.Regexp(t, expected, err)
 		require.Equal(t, "0", f.queryText("SELECT COUNT(*) FROM t"), expected)
+	}
+}
+
+func TestPlausibleReadingsAreImported(t *testing.T) {
+	f := newFixture(t, "rate DECIMAL(6,3), note TEXT")
+	for _, test := range []struct {
+		rows, expected string
+		options        Options
+	}{
+		{rows: "1.200,x", expected: "1.200 x"},
+		{rows: "1,\"two\nlines\"", expected: "1.000 two\nlines"},
+		{rows: "1,\"a\n2,b\"", expected: "1.000 a\n2,b", options: Options{AllowsMultiline: true}},
+	} {
+		f.execute("DELETE FROM t")
+		_, err := f.importFile("rate,note\n"+test.rows, test.options)
+		require.NoError(t, err, test.rows)
+		require.Equal(t, test.expected, f.queryText("SELECT * FROM t"))
 	}
 }
 

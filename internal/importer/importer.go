@@ -37,6 +37,8 @@ type Options struct {
 	Notation
 	// LastLine, unless 0, is the last line on which an imported row may start.
 	LastLine int
+	// AllowsMultiline accepts a quoted value whose lines look like rows.
+	AllowsMultiline bool
 	// UpdatesExisting overwrites the file's columns in a row that has the same key.
 	UpdatesExisting bool
 	// Restarts imports rows even if an earlier run committed them.
@@ -100,7 +102,8 @@ func Run(ctx context.Context, dsn string, file *io.SectionReader, options Option
 	if err != nil {
 		return nil, fmt.Errorf("%w\nNothing was imported", err)
 	}
-	if report.Notation = source.notation; report.DateOrder != options.DateOrder {
+	report.DecimalMark, report.DateOrder = source.notation.DecimalMark, source.notation.DateOrder
+	if report.DateOrder != options.DateOrder {
 		report.addNote("Dates were read with --date-order %s", report.DateOrder)
 	}
 	if err := loadRows(ctx, db, source, report); err != nil {

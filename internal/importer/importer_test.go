@@ -163,7 +163,7 @@ func TestServerAcceptsEveryType(t *testing.T) {
 
 func TestOptionsResolveAmbiguousValues(t *testing.T) {
 	f := newFixture(t, "day DATE, amount DECIMAL(9,3)")
-	for _, notation := range []Notation{{".", MonthFirst}, {",", DayFirst}} {
+	for _, notation := range []Notation{{DecimalMark: ".", DateOrder: MonthFirst}, {DecimalMark: ",", DateOrder: DayFirst}} {
 		f.requireImport("day;amount\n1/2/2027;1.500", Options{Notation: notation}, 1, 0)
 	}
 	f.requireImport("amount,day\n2.500,2027-03-01", Options{}, 1, 0)

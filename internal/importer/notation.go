@@ -20,12 +20,15 @@ type Notation struct {
 	DecimalMark string `json:"decimal_mark,omitempty"`
 	// DateOrder applies to dates that end with the year.
 	DateOrder string `json:"date_order,omitempty"`
+	// dateSeparator is that of the date that set DateOrder, or 0 if an option did. A date with another
+	// separator comes from another locale, so the order does not apply to it.
+	dateSeparator byte
 }
 
 // These are returned for a value with two readings while the Notation's field is empty.
 var (
 	errAmbiguousNumber = errors.New("may have a decimal mark or a thousands separator, and no other number in the file shows which; pass --decimal-mark . or --decimal-mark ,")
-	errAmbiguousDate   = errors.New("may start with the day or the month, and no other date in the file shows which; pass --date-order dmy or --date-order mdy")
+	errAmbiguousDate   = errors.New("may start with the day or the month, and no other date with its separator shows which; pass --date-order dmy or --date-order mdy")
 )
 
 func (options Options) validate() error {

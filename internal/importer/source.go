@@ -78,6 +78,31 @@ func (err *fieldError) Error() string {
 
 func (err *fieldError) Unwrap() error { return err.problem }
 
+// countJoinedRows returns the number of lines of a record if each of them, read without quotes, has as many
+// fields as the record. Otherwise it returns 1.
+func countJoinedRows(fields []delimited.Field, separator string) int {
+	lineCount, fieldCount := 1, 0
+	for _, field := range fields {
+		fieldCount++
+		if !field.IsQuoted || len(fields) == 1 || !strings.ContainsAny(field.Text, "\r\n") {
+			continue
+		}
+		// The quotes keep the first and the last part from being dropped as empty lines.
+		for index, part := range strings.FieldsFunc(`"`+field.Text+`"`, func(character rune) bool { return character == '\r' || character == '\n' }) {
+			if index > 0 && fieldCount != len(fields) {
+				return 1
+			} else if index > 0 {
+				lineCount, fieldCount = lineCount+1, 1
+			}
+			fieldCount += strings.Count(part, separator)
+		}
+	}
+	if fieldCount != len(fields) {
+		return 1
+	}
+	return lineCount
+}
+
 // convertRecord fills row, which is indexed by ordinal. It continues after a problem, because
 // each field can determine the notation.
 func (s *source) convertRecord(row []table.Value, line int, fields []delimited.Field) (problems []error) {
@@ -87,6 +112,9 @@ func (s *source) convertRecord(row []table.Value, line int, fields []delimited.F
 	}
 	if len(fields) > 1 && slices.EqualFunc(fields, names, func(field delimited.Field, name string) bool { return field.Text == name }) {
 		return []error{fmt.Errorf("line %d repeats the column names; remove it", line)}
+	}
+	if lineCount := countJoinedRows(fields, s.header.format.Separator); lineCount > 1 && !s.options.AllowsMultiline {
+		return []error{fmt.Errorf("a quote joins lines %d to %d into one row, but each has the fields of a row; remove or double the quote, or pass --multiline if it is one row", line, line+lineCount-1)}
 	}
 	// Where every field has quotes, they do not distinguish an empty text from an empty cell.
 	ignoresQuotes := s.header.isAllQuoted && isAllQuoted(fields)

@@ -15,6 +15,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/cli"
 	"github.com/vinterhall/vinterdb/internal/delimited"
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 const (
@@ -34,6 +35,8 @@ type validation struct {
 	problems []error
 	// ambiguousNumber and ambiguousDate are the first values that were skipped for lack of a notation.
 	ambiguousNumber, ambiguousDate *fieldError
+	// needsDecimalMark is set by an ambiguous number whose separator is not plausible as a decimal point.
+	needsDecimalMark bool
 	// keyLines maps the hash of a unique key to its line. Each pass has its own seed, so a
 	// collision, with a probability of 2^-44 per key, does not recur.
 	keyLines  map[uint64]int
@@ -51,7 +54,7 @@ func (s *source) validateRows(ctx context.Context) error {
 	}
 	if number := pass.ambiguousNumber; number != nil && s.notation.DecimalMark == "" {
 		// Locales with a decimal comma separate fields with semicolons.
-		if s.header.format.Separator == "," && strings.Contains(number.text, ".") {
+		if s.header.format.Separator == "," && !pass.needsDecimalMark {
 			s.notation.DecimalMark = "."
 		} else {
 			pass.problems = append(pass.problems, number)
@@ -132,6 +135,9 @@ func (pass *validation) mergeRecord(checked *record) {
 	for _, problem := range checked.problems {
 		switch field, _ := errors.AsType[*fieldError](problem); {
 		case errors.Is(problem, errAmbiguousNumber):
+			if !pass.needsDecimalMark && !pass.isDecimalPointPlausible(field) {
+				pass.ambiguousNumber, pass.needsDecimalMark = field, true
+			}
 			pass.ambiguousNumber = cmp.Or(pass.ambiguousNumber, field)
 		case errors.Is(problem, errAmbiguousDate):
 			pass.ambiguousDate = cmp.Or(pass.ambiguousDate, field)
@@ -147,4 +153,10 @@ func (pass *validation) mergeRecord(checked *record) {
 			pass.keyLines[key.hash] = checked.line
 		}
 	}
+}
+
+// isDecimalPointPlausible reports whether a number such as 1.200 is in a column that stores three decimals.
+func (pass *validation) isDecimalPointPlausible(field *fieldError) bool {
+	columnType := &pass.schema.Columns[pass.header.ordinals[field.index]].Type
+	return strings.Contains(field.text, ".") && (columnType.Scale >= 3 || columnType.Kind == table.TypeFloat || columnType.Kind == table.TypeDouble)
 }
