@@ -41,12 +41,23 @@ func (editor *tableEditor) addConstraint(constraint *ast.ConstraintDefinition) e
 	if err != nil {
 		return err
 	}
-	encoded, err := compile.Check(editor.schema, condition)
+	encoded, err := compileCheck(editor.schema, condition)
 	if err != nil {
 		return wire.NewNotSupportedError("the CHECK constraint '%s', which every party must evaluate identically: %v", name, err)
 	}
 	editor.schema.Checks = append(editor.schema.Checks, table.Check{Name: name, Expression: encoded, SQL: ast.String(condition)})
 	return nil
+}
+
+func compileCheck(schema *table.Schema, condition ast.Expr) ([]byte, error) {
+	encoded, err := compile.Check(schema, condition)
+	if err != nil {
+		return nil, err
+	}
+	if problem := findInexactForm(schema, encoded); problem != "" {
+		return nil, fmt.Errorf("%w: %s", compile.ErrUnsupported, problem)
+	}
+	return encoded, nil
 }
 
 func (editor *tableEditor) dropConstraint(constraint *ast.ConstraintDefinition) error {

@@ -44,6 +44,10 @@ var virtualTables = []*virtualTable{
 		{Name: "table_name", Type: NameType}, {Name: "position", Type: numberType}, {Name: "party", Type: NameType, Nullable: true},
 		{Name: "processed_rows", Type: numberType}, {Name: "total_rows", Type: numberType},
 	}}),
+	defineTable(virtualTable{name: "suspect_checks", listRows: source.listSuspectChecks, columns: sql.Schema{
+		{Name: "table_name", Type: NameType}, {Name: "constraint_name", Type: NameType}, {Name: "owner", Type: NameType, Nullable: true},
+		{Name: "check_clause", Type: TextType}, {Name: "problem", Type: TextType},
+	}}),
 	defineTable(virtualTable{name: "transactions", indexes: []pageReader{source.readTransactionsByPosition, source.readTransactionsByHeight}, columns: sql.Schema{
 		{Name: "position", Type: numberType}, {Name: "height", Type: numberType}, {Name: "party", Type: NameType, Nullable: true},
 		{Name: "transaction_hash", Type: NameType}, {Name: "outcome", Type: NameType}, {Name: "abort_reason", Type: TextType, Nullable: true},
@@ -199,6 +203,20 @@ func (source source) listPolicies() (rows []sql.Row) {
 		for _, stored := range objects.ListTables(database.Name) {
 			policy := ddl.FormatPolicy(stored.Schema, source.Ledger().Membership().At(height))
 			rows = append(rows, sql.Row{stored.Schema.QualifiedName(), source.getPartyName(stored.Schema.Owner, height), policy})
+		}
+	}
+	return rows
+}
+
+func (source source) listSuspectChecks() (rows []sql.Row) {
+	objects, height := source.snapshot.Catalog(), source.snapshot.Height()
+	for _, database := range objects.ListDatabases() {
+		for _, stored := range objects.ListTables(database.Name) {
+			for _, check := range stored.Schema.Checks {
+				if problem := ddl.DiagnoseStoredCheck(stored.Schema, &check); problem != "" {
+					rows = append(rows, sql.Row{stored.Schema.QualifiedName(), check.Name, source.getPartyName(stored.Schema.Owner, height), check.SQL, problem})
+				}
+			}
 		}
 	}
 	return rows

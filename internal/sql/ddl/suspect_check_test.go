@@ -1,0 +1,32 @@
+package ddl
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/expr"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// The expressions are built as the first release compiled them.
+func TestInexactStoredChecksAreDiagnosed(t *testing.T) {
+	schema, err := ParseColumnsAndKeys("CREATE TABLE t (a INT PRIMARY KEY, b INT, u BIGINT UNSIGNED, y YEAR) COLLATE utf8mb4_bin")
+	require.NoError(t, err)
+	a, b, u, y := expr.NewColumn(schema, 0), expr.NewColumn(schema, 1), expr.NewColumn(schema, 2), expr.NewColumn(schema, 3)
+	newInteger := func(number int64) expr.Node { return expr.NewConstant(table.NewInt(number)) }
+	for text, test := range map[string]struct {
+		left     expr.Node
+		right    int64
+		expected string
+	}{
+		"a / b < 1":              {expr.NewOperation(expr.OpDivide, a, b), 1, "quotient"},
+		"COALESCE(u, a) - 5 < 0": {expr.NewOperation(expr.OpSubtract, expr.NewOperation(expr.OpCoalesce, u, a), newInteger(5)), 0, "common type"},
+		"COALESCE(b, a) - 5 < 0": {expr.NewOperation(expr.OpSubtract, expr.NewOperation(expr.OpCoalesce, b, a), newInteger(5)), 0, "^$"},
+		"y < 24":                 {y, 24, "two-digit"},
+		"y < 2024":               {y, 2024, "^$"},
+	} {
+		stored := expr.NewOperation(expr.OpLess, test.left, newInteger(test.right))
+		require.Regexp(t, test.expected, DiagnoseStoredCheck(schema, &table.Check{SQL: text, Expression: stored.AppendEncoding(nil, nil)}), text)
+	}
+}
