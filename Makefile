@@ -4,9 +4,10 @@ GOLANGCI_LINT_VERSION := v2.15.0
 GO_FLAGS := -trimpath -tags $(BUILD_TAGS)
 export CGO_ENABLED ?= 0
 
+RACE_PACKAGES := follower lease ledger logclient ordering relay replay replica sql/dispatch sql/engine state submit transport txn verifier
 DIST_NAME = vinterdb-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: build dev demo dist test lint clean
+.PHONY: build dev demo dist test test-race lint clean
 
 build:
 	go build $(GO_FLAGS) -o bin/ ./cmd/vinterdb ./cmd/vinterdb-audit
@@ -27,6 +28,13 @@ dist:
 test:
 	go test $(GO_FLAGS) -timeout 30m $$(go list $(GO_FLAGS) ./... | grep -v /vinterdb/test/)
 	go test $(GO_FLAGS) -timeout 30m -p 1 -count 1 ./test/...
+
+# The race detector needs a C compiler. A node exits at its first race, which fails the test.
+test-race: export CGO_ENABLED = 1
+test-race: export GORACE = halt_on_error=1
+test-race:
+	go test $(GO_FLAGS) -race -timeout 30m $(RACE_PACKAGES:%=./internal/%/...)
+	go test $(GO_FLAGS) -race -timeout 30m -count 1 ./test/mainjob
 
 lint: bin/golangci-lint
 	go vet $(GO_FLAGS) ./...

@@ -9,6 +9,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -47,7 +49,11 @@ func BuildBinary(t testing.TB, packageDirectory string, buildTags ...string) str
 	}
 	root := FindModuleRoot(t)
 	tags := strings.Join(append([]string{"gms_pure_go"}, buildTags...), ",")
-	outputPath := filepath.Join(root, "bin", "test", tags, filepath.Base(packageDirectory))
+	outputDirectory := filepath.Join(root, "bin", "test", tags)
+	if usesRaceDetector() {
+		outputDirectory = filepath.Join(outputDirectory, "race")
+	}
+	outputPath := filepath.Join(outputDirectory, filepath.Base(packageDirectory))
 	build, _ := builds.LoadOrStore(outputPath, sync.OnceValue(func() error {
 		return errors.Join(registerSourcesWithTestCache(root), runGoBuild(root, packageDirectory, tags, outputPath))
 	}))
@@ -65,6 +71,12 @@ func registerSourcesWithTestCache(root string) error {
 	return errors.Join(problems...)
 }
 
+// usesRaceDetector reports whether the test was built with -race. Its nodes then are too.
+func usesRaceDetector() bool {
+	info, found := debug.ReadBuildInfo()
+	return found && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
 func runGoBuild(root, packageDirectory, tags, outputPath string) error {
 	if err := os.MkdirAll(filepath.Dir(outputPath), 0o755); err != nil {
 		return err
@@ -80,6 +92,9 @@ func runGoBuild(root, packageDirectory, tags, outputPath string) error {
 	}
 	command := exec.Command("go", "build", "-trimpath", "-buildvcs=false", "-tags", tags, "-o", outputPath, "./"+packageDirectory)
 	command.Dir, command.Env = root, append(os.Environ(), "CGO_ENABLED=0")
+	if usesRaceDetector() {
+		command.Args, command.Env = slices.Insert(command.Args, 2, "-race"), append(command.Env, "CGO_ENABLED=1")
+	}
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("%v: %w\n%s", command, err, output)
 	}
