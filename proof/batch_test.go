@@ -88,7 +88,7 @@ func TestNewerFormatsAreRefused(t *testing.T) {
 	require.ErrorIs(t, err, proof.ErrUnsupportedVersion)
 	_, err = proof.DecodeSubmission([]byte{proof.FormatVersion + 1})
 	require.ErrorIs(t, err, proof.ErrUnsupportedVersion)
-	_, err = proof.ParseGenesis([]byte(`{"version": 2, "added": true}`))
+	_, err = proof.ParseGenesis([]byte(`{"version":3, "added": true}`))
 	require.ErrorIs(t, err, proof.ErrUnsupportedVersion)
 }
 
@@ -146,7 +146,7 @@ func FuzzAcceptedEncodingsAreCanonical(f *testing.F) {
 	log := newLogWithKeyChanges(f)
 	for _, action := range []proof.ConfigAction{
 		log.newAdmission(), log.newRecovery(), {RemoveParty: new(proof.PartyID(1))}, {SetLimits: new(proof.DefaultLimits())},
-		{ActivateFormat: new(uint32(2))}, {SetAdminKey: &proof.PartyAdminKey{Party: 1, AdminKey: proof.PublicKey{1}}},
+		{ActivateFormat: new(uint32(proof.FormatVersion + 1))}, {SetAdminKey: &proof.PartyAdminKey{Party: 1, AdminKey: proof.PublicKey{1}}},
 	} {
 		f.Add(log.approveAction(action).Append(nil))
 	}

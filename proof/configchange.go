@@ -82,6 +82,7 @@ const (
 	tagSetLimits
 	tagActivateFormat
 	tagRecoverFork
+	tagSetVersionedLimits
 )
 
 func (action *ConfigAction) countFields() (count int) {
@@ -94,6 +95,14 @@ func (action *ConfigAction) countFields() (count int) {
 		}
 	}
 	return count
+}
+
+// GetFormatVersion returns the lowest format version that can express the action.
+func (action *ConfigAction) GetFormatVersion() uint32 {
+	if action.SetLimits != nil {
+		return action.SetLimits.getFormatVersion()
+	}
+	return 1
 }
 
 func (action *ConfigAction) append(buffer []byte) []byte {
@@ -112,7 +121,10 @@ func (action *ConfigAction) append(buffer []byte) []byte {
 		buffer = canon.AppendUvarint(append(buffer, tagReplaceLogNode), action.ReplaceLogNode.Removed)
 		return action.ReplaceLogNode.Added.append(buffer)
 	case action.SetLimits != nil:
-		return action.SetLimits.append(append(buffer, tagSetLimits))
+		if version := action.GetFormatVersion(); version > 1 {
+			return action.SetLimits.append(append(buffer, tagSetVersionedLimits, byte(version)), version)
+		}
+		return action.SetLimits.append(append(buffer, tagSetLimits), 1)
 	case action.ActivateFormat != nil:
 		return canon.AppendUvarint(append(buffer, tagActivateFormat), *action.ActivateFormat)
 	case action.RecoverFork != nil:
@@ -136,7 +148,9 @@ func readConfigAction(reader *canon.Reader) (action ConfigAction) {
 	case tagReplaceLogNode:
 		action.ReplaceLogNode = &LogNodeReplacement{NodeID(reader.ReadUvarint32()), readNode(reader)}
 	case tagSetLimits:
-		action.SetLimits = new(readLimits(reader))
+		action.SetLimits = new(readLimits(reader, 1))
+	case tagSetVersionedLimits:
+		action.SetLimits = new(readVersionedLimits(reader))
 	case tagActivateFormat:
 		action.ActivateFormat = new(reader.ReadUvarint32())
 	case tagRecoverFork:

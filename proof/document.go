@@ -25,9 +25,10 @@ type Envelope struct {
 	NetworkID Hash         `json:"network_id"`
 }
 
-// NewEnvelope returns the envelope of a new document.
+// NewEnvelope returns the envelope of a new document of version 1. A builder raises Version if it uses
+// members or rules of a later one, so that older verifiers keep reading all other documents.
 func NewEnvelope(documentType DocumentType, networkID Hash) Envelope {
-	return Envelope{documentType, FormatVersion, networkID}
+	return Envelope{documentType, 1, networkID}
 }
 
 // ParseDocumentType returns the type of a JSON document, and rejects an unsupported version.

@@ -81,7 +81,7 @@ func (genesis *Genesis) NetworkID() Hash {
 	buffer = canon.AppendString(buffer, genesis.Name)
 	buffer = appendList(buffer, genesis.Parties, (*Party).append)
 	buffer = AppendNodes(buffer, genesis.LogNodes)
-	buffer = genesis.Limits.append(buffer)
+	buffer = genesis.Limits.append(buffer, genesis.Version)
 	buffer = appendList(buffer, genesis.Databases, func(name *string, buffer []byte) []byte {
 		return canon.AppendString(buffer, *name)
 	})

@@ -176,6 +176,7 @@ func (membership *Membership) applyAction(action *ConfigAction) error {
 			return NewInvalidError("format version=%d must exceed the current %d", *action.ActivateFormat, membership.FormatVersion)
 		}
 		membership.FormatVersion = *action.ActivateFormat
+		membership.Limits = membership.Limits.ConvertToVersion(membership.FormatVersion)
 	case action.RecoverFork != nil:
 		membership.Epoch++
 		membership.LogNodes = slices.Clone(action.RecoverFork.LogNodes)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/vinterhall/vinterdb/proof/canon"
+	"github.com/vinterhall/vinterdb/proof/format"
 	"github.com/vinterhall/vinterdb/proof/merkle"
 )
 
@@ -29,6 +30,9 @@ type Header struct {
 	// ConfigChangeHash is zero if the batch carries no ConfigChange.
 	ConfigChangeHash Hash `json:"config_change_hash,omitzero"`
 }
+
+// Rules returns the rules under which the batch is replayed.
+func (header *Header) Rules() format.Rules { return format.NewRules(header.FormatVersion) }
 
 // NextPosition returns the FirstPosition of the next batch. For the zero Header it returns 1.
 func (header *Header) NextPosition() Position {

@@ -1,12 +1,16 @@
 package proof
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/vinterhall/vinterdb/proof/canon"
+	"github.com/vinterhall/vinterdb/proof/format"
 )
 
-// Limits are the parameters on which all nodes must agree. Only a quorum changes them.
+// Limits are the parameters on which all nodes must agree. Only a quorum changes them. A field is 0 until the
+// format version that introduces it is active.
 type Limits struct {
 	// A quorum is QuorumNumerator/QuorumDenominator of the parties, rounded up.
 	QuorumNumerator   int `json:"quorum_numerator"`
@@ -51,12 +55,30 @@ type Limits struct {
 const BatchOverheadBytes = 1 << 10
 
 // DefaultLimits returns the limits of a new network.
-func DefaultLimits() Limits {
-	var limits Limits
-	for _, field := range limits.listFields() {
-		*field.value = field.defaultValue
+func DefaultLimits() Limits { return Limits{}.ConvertToVersion(FormatVersion) }
+
+// ConvertToVersion returns the limits with each field of a format version after version set to 0, and with the
+// default in each other field that is 0.
+func (limits Limits) ConvertToVersion(version uint32) Limits {
+	fieldCount := len(limits.listFields(version))
+	for index, field := range limits.listFields(FormatVersion) {
+		if index < fieldCount {
+			*field.value = cmp.Or(*field.value, field.defaultValue)
+		} else {
+			*field.value = 0
+		}
 	}
 	return limits
+}
+
+// getFormatVersion returns the lowest format version that has every nonzero field.
+func (limits Limits) getFormatVersion() uint32 {
+	isSet := func(field limitField) bool { return *field.value != 0 }
+	version := uint32(1)
+	for slices.ContainsFunc(limits.listFields(FormatVersion)[len(limits.listFields(version)):], isSet) {
+		version++
+	}
+	return version
 }
 
 type limitField struct {
@@ -65,9 +87,9 @@ type limitField struct {
 	minimum, defaultValue, maximum int
 }
 
-// listFields returns the fields in encoding order.
-func (limits *Limits) listFields() []limitField {
-	return []limitField{
+// listFields returns the fields of a format version in encoding order.
+func (limits *Limits) listFields(version uint32) []limitField {
+	addedFields := [FormatVersion + 1][]limitField{1: {
 		{"quorum_numerator", &limits.QuorumNumerator, 1, 2, 1000},
 		{"quorum_denominator", &limits.QuorumDenominator, 1, 3, 1000},
 		{"max_transaction_bytes", &limits.MaxTransactionBytes, 1, 8 << 20, 1 << 28},
@@ -89,12 +111,16 @@ func (limits *Limits) listFields() []limitField {
 		{"interval_batches", &limits.IntervalBatches, 1, 1024, 1 << 20},
 		{"interval_transactions", &limits.IntervalTransactions, 1, 1 << 16, 1 << 24},
 		{"max_party_node_changes", &limits.MaxPartyNodeChanges, 1, 1000, 1 << 20},
-	}
+	}}
+	return slices.Concat(addedFields[:min(version, FormatVersion)+1]...)
 }
 
-// Validate checks the range of each field and the relations between fields.
-func (limits Limits) Validate() error {
-	for _, field := range limits.listFields() {
+// Validate checks the range of each field and the relations between fields, under a format version.
+func (limits Limits) Validate(version uint32) error {
+	if required := limits.getFormatVersion(); required > version {
+		return NewInvalidError("the limits have a field of format version=%d, and the active version is %d", required, version)
+	}
+	for _, field := range limits.listFields(version) {
 		if *field.value < field.minimum || *field.value > field.maximum {
 			return NewInvalidError("limit %s=%d is outside [%d, %d]", field.name, *field.value, field.minimum, field.maximum)
 		}
@@ -125,16 +151,27 @@ func (limits Limits) IntervalDuration() time.Duration {
 	return time.Duration(limits.IntervalMilliseconds) * time.Millisecond
 }
 
-func (limits Limits) append(buffer []byte) []byte {
-	for _, field := range limits.listFields() {
+func (limits Limits) append(buffer []byte, version uint32) []byte {
+	for _, field := range limits.listFields(version) {
 		buffer = canon.AppendCount(buffer, *field.value)
 	}
 	return buffer
 }
 
-func readLimits(reader *canon.Reader) (limits Limits) {
-	for _, field := range limits.listFields() {
+func readLimits(reader *canon.Reader, version uint32) (limits Limits) {
+	for _, field := range limits.listFields(version) {
 		*field.value = int(reader.ReadUvarint32())
 	}
+	return limits
+}
+
+// readVersionedLimits reads a format version above 1 and then the fields of that version.
+func readVersionedLimits(reader *canon.Reader) Limits {
+	version := format.Rules{}.ReadVersion(reader)
+	if version == 1 {
+		reader.Failf("limits of format version 1 have their own tag")
+	}
+	limits := readLimits(reader, version)
+	format.CheckLowestVersion(reader, version, limits.getFormatVersion())
 	return limits
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+
+	"github.com/vinterhall/vinterdb/proof/format"
 )
 
 // Membership is the configuration in force for a range of heights. It is immutable and safe for
@@ -81,7 +83,7 @@ func (membership *Membership) buildIndex() error {
 			return err
 		}
 	}
-	return cmp.Or(membership.indexNodes(0, membership.LogNodes), membership.Limits.Validate())
+	return cmp.Or(membership.indexNodes(0, membership.LogNodes), membership.Limits.Validate(membership.FormatVersion))
 }
 
 func (membership *Membership) indexNodes(partyID PartyID, nodes []Node) error {
@@ -130,6 +132,9 @@ func (membership *Membership) checkUniqueness() error {
 	}
 	return nil
 }
+
+// Rules returns the rules of the active format version.
+func (membership *Membership) Rules() format.Rules { return format.NewRules(membership.FormatVersion) }
 
 // Quorum returns the number of parties that countersign a statement or approve a change.
 func (membership *Membership) Quorum() int {

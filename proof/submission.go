@@ -13,6 +13,8 @@ const (
 	SubmissionOverheadBytes = 160
 
 	minimumSubmissionBytes = 78
+	// submissionVersion is the first byte of an encoded submission.
+	submissionVersion = 1
 )
 
 // Submission is a node's signed list of transactions, possibly empty. Fill the fields up to
@@ -131,7 +133,7 @@ func (submission *Submission) hashTransactions(hashes []Hash) {
 // Append appends the canonical encoding, computed from the fields and not from Encoded.
 func (submission *Submission) Append(buffer []byte) []byte {
 	summary := submission.Summarize()
-	buffer = summary.appendPrefix(append(buffer, FormatVersion))
+	buffer = summary.appendPrefix(append(buffer, submissionVersion))
 	for index := range submission.Transactions {
 		buffer = submission.Transactions[index].Append(buffer)
 	}
@@ -174,8 +176,8 @@ type submissionDecoder struct {
 func (decoder *submissionDecoder) read(submission *Submission) {
 	reader := &decoder.reader
 	start := reader.Offset()
-	if version := reader.ReadUint8(); version != FormatVersion {
-		reader.Failf("submission version=%d, expected %d", version, FormatVersion)
+	if version := reader.ReadUint8(); version != submissionVersion {
+		reader.Failf("submission version=%d, expected %d", version, submissionVersion)
 	}
 	submission.Node = NodeID(reader.ReadUvarint32())
 	submission.Incarnation = reader.ReadUint64()

@@ -43,13 +43,18 @@ func (trust *Trust) Pin(document *StatementDocument) (*Trust, error) {
 
 // VerifyEnvelope checks the type, version and network of a document.
 func (trust *Trust) VerifyEnvelope(envelope Envelope, expectedType DocumentType) error {
+	return trust.VerifyVersionedEnvelope(envelope, expectedType, 1)
+}
+
+// VerifyVersionedEnvelope is VerifyEnvelope for a document type that has the versions up to latestVersion.
+func (trust *Trust) VerifyVersionedEnvelope(envelope Envelope, expectedType DocumentType, latestVersion uint32) error {
 	if envelope.Type != expectedType {
 		return NewInvalidError("expected type=%q, actual %q", expectedType, envelope.Type)
 	}
 	if envelope.NetworkID != trust.NetworkID() {
 		return NewInvalidError("the document belongs to network %s, the genesis file defines network %s", envelope.NetworkID, trust.NetworkID())
 	}
-	return CheckVersion("the document", envelope.Version)
+	return checkVersionUpTo("the document", envelope.Version, latestVersion)
 }
 
 // ResolveKeys verifies changes and returns the membership that they lead to. That membership lacks

@@ -13,12 +13,13 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/vinterhall/vinterdb/proof/format"
 	"github.com/vinterhall/vinterdb/proof/merkle"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // FormatVersion is the newest version of the ledger formats and replay rules that this code supports.
-const FormatVersion = 1
+const FormatVersion = format.LatestVersion
 
 var (
 	// ErrInvalid is wrapped by every error that reports well-formed input failing a check.
@@ -107,15 +108,19 @@ func (value *Bytes) UnmarshalText(text []byte) error {
 }
 
 // NewInvalidError returns a formatted error that wraps ErrInvalid.
-func NewInvalidError(format string, arguments ...any) error {
-	return fmt.Errorf("%w: %s", ErrInvalid, fmt.Sprintf(format, arguments...))
+func NewInvalidError(template string, arguments ...any) error {
+	return fmt.Errorf("%w: %s", ErrInvalid, fmt.Sprintf(template, arguments...))
 }
 
 // CheckVersion returns an error that wraps ErrUnsupportedVersion unless this code supports version.
 func CheckVersion(formatName string, version uint32) error {
-	if version < 1 || version > FormatVersion {
+	return checkVersionUpTo(formatName, version, FormatVersion)
+}
+
+func checkVersionUpTo(formatName string, version, latestVersion uint32) error {
+	if version < 1 || version > latestVersion {
 		return fmt.Errorf("%w: %s has version=%d, this release supports up to %d; upgrade VinterDB",
-			ErrUnsupportedVersion, formatName, version, FormatVersion)
+			ErrUnsupportedVersion, formatName, version, latestVersion)
 	}
 	return nil
 }

@@ -4,14 +4,14 @@ import (
 	"fmt"
 
 	"github.com/vinterhall/vinterdb/proof/canon"
+	"github.com/vinterhall/vinterdb/proof/format"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// An encoded expression is FormatVersion and then its nodes in prefix order. A node is the operator
+// An encoded expression is its format version and then its nodes in prefix order. A node is the operator
 // byte; a value for OpConstant, a column ID for OpColumn and OpProposed, or a collation byte for
 // OpEqual to OpLike; the operand count if the operator is variadic; and the operands.
 const (
-	FormatVersion = 1
 	// MaxEncodedLength and MaxDepth limit what Decode accepts.
 	MaxEncodedLength = 1 << 16
 	MaxDepth         = 64
@@ -19,7 +19,7 @@ const (
 
 // AppendEncoding appends the expression with each OpParameter replaced by its value.
 func (node *Node) AppendEncoding(buffer []byte, parameters []table.Value) []byte {
-	return node.appendNode(append(buffer, FormatVersion), parameters)
+	return node.appendNode(append(buffer, byte(node.GetFormatVersion())), parameters)
 }
 
 func (node *Node) appendNode(buffer []byte, parameters []table.Value) []byte {
@@ -51,7 +51,11 @@ func Decode(encoded []byte, schema *table.Schema) (*Node, error) {
 }
 
 // Decoder decodes expressions without allocating in the steady state. The zero value is ready to use.
-type Decoder struct{ nodes []Node }
+type Decoder struct {
+	// Rules limits the accepted format versions.
+	Rules format.Rules
+	nodes []Node
+}
 
 // Decode is like the function Decode, but its result is valid only until the next call.
 func (decoder *Decoder) Decode(encoded []byte, schema *table.Schema) (*Node, error) {
@@ -59,12 +63,13 @@ func (decoder *Decoder) Decode(encoded []byte, schema *table.Schema) (*Node, err
 	if len(encoded) > MaxEncodedLength {
 		reader.Failf("length %d exceeds %d bytes", len(encoded), MaxEncodedLength)
 	}
-	if version := reader.ReadUint8(); version != FormatVersion {
-		reader.Failf("format version %d, this program supports version %d", version, FormatVersion)
-	}
+	version := decoder.Rules.ReadVersion(&reader)
 	decoder.nodes = decoder.nodes[:0]
 	root := &decoder.allocateNodes(1)[0]
 	decoder.readNode(&reader, schema, root, 1)
+	if reader.Err() == nil {
+		format.CheckLowestVersion(&reader, version, root.GetFormatVersion())
+	}
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("decode expression: %w", err)
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/vinterhall/vinterdb/proof/format"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -31,6 +32,8 @@ const (
 // safe for concurrent use. Results may alias the inputs and the encoded expression.
 type Evaluator struct {
 	Row, Proposed, Parameters []table.Value
+	// Rules selects the accepted format versions and the work constants.
+	Rules format.Rules
 	// Work accumulates the cost of all evaluations. It is deterministic, so replay can charge it to a transaction.
 	Work uint64
 
@@ -52,6 +55,7 @@ func (evaluator *Evaluator) Evaluate(node *Node) (table.Value, error) {
 // EvaluateEncoded decodes an untrusted expression and evaluates it. Row and Proposed are indexed by the
 // ordinals of schema; Proposed may be nil.
 func (evaluator *Evaluator) EvaluateEncoded(encoded []byte, schema *table.Schema) (table.Value, error) {
+	evaluator.decoder.Rules = evaluator.Rules
 	node, err := evaluator.decoder.Decode(encoded, schema)
 	if err != nil {
 		return table.Value{}, err

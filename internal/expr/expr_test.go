@@ -163,7 +163,7 @@ func TestEvaluateEncoded(t *testing.T) {
 }
 
 func TestLimitsAreEnforced(t *testing.T) {
-	_, err := Decode(append([]byte{FormatVersion}, bytes.Repeat([]byte{byte(OpNot)}, 1000)...), newPricesSchema(t))
+	_, err := Decode(append([]byte{1}, bytes.Repeat([]byte{byte(OpNot)}, 1000)...), newPricesSchema(t))
 	require.ErrorContains(t, err, "nesting exceeds")
 	quadratic := NewOperation(OpLike, newString(strings.Repeat("a", 1<<20)), newString("%"+strings.Repeat("a", 1<<15)+"b"))
 	_, err = new(Evaluator).Evaluate(&quadratic)

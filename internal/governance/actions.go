@@ -49,7 +49,7 @@ func BuildLogNodeReplacement(view *LedgerView, arguments []string) (proof.Config
 
 // BuildLimitChange takes settings of the form NAME=VALUE.
 func BuildLimitChange(view *LedgerView, arguments []string) (proof.ConfigAction, error) {
-	limits, err := editLimits(view.Membership.Limits, arguments)
+	limits, err := editLimits(view.Membership.Limits, view.Membership.FormatVersion, arguments)
 	return proof.ConfigAction{SetLimits: &limits}, err
 }
 

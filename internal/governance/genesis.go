@@ -16,7 +16,7 @@ import (
 // BuildGenesis assembles a genesis file. The result does not depend on the order of descriptors or
 // databases, so each organization can assemble its own copy. Each of limitSettings is NAME=VALUE.
 func BuildGenesis(name string, descriptors []Descriptor, databases, limitSettings []string) (*proof.Genesis, error) {
-	limits, err := editLimits(proof.DefaultLimits(), limitSettings)
+	limits, err := editLimits(proof.DefaultLimits(), proof.FormatVersion, limitSettings)
 	if err != nil {
 		return nil, err
 	}
@@ -56,7 +56,7 @@ func convertLimitsToMap(limits proof.Limits) (values map[string]int) {
 }
 
 // editLimits applies settings of the form NAME=VALUE.
-func editLimits(limits proof.Limits, settings []string) (proof.Limits, error) {
+func editLimits(limits proof.Limits, formatVersion uint32, settings []string) (proof.Limits, error) {
 	values := convertLimitsToMap(limits)
 	for _, setting := range settings {
 		name, valueText, _ := strings.Cut(setting, "=")
@@ -73,5 +73,5 @@ func editLimits(limits proof.Limits, settings []string) (proof.Limits, error) {
 	if err == nil {
 		err = json.Unmarshal(encoded, &limits)
 	}
-	return limits, cmp.Or(err, limits.Validate(), logclient.CheckBatchLimit(limits))
+	return limits, cmp.Or(err, limits.Validate(formatVersion), logclient.CheckBatchLimit(limits))
 }

@@ -46,7 +46,7 @@ func InitLogNode(directory, name, address string) error {
 
 // initOrganization fills the keys of descriptor. It writes nothing unless the input is valid.
 func initOrganization(directory string, descriptor Descriptor) (err error) {
-	descriptor.DocumentHeader = DocumentHeader{descriptorType, proof.FormatVersion}
+	descriptor.DocumentHeader = DocumentHeader{descriptorType, 1}
 	configs, err := planNodeConfigs(&descriptor)
 	if err != nil {
 		return err

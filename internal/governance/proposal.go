@@ -38,7 +38,7 @@ func NewProposal(view *LedgerView, action proof.ConfigAction) (*Proposal, error)
 	if err != nil {
 		return nil, err
 	}
-	return &Proposal{DocumentHeader{proposalType, proof.FormatVersion}, view.Membership.NetworkID, *change, view.Changes, view.Membership}, nil
+	return &Proposal{DocumentHeader{proposalType, change.Action.GetFormatVersion()}, view.Membership.NetworkID, *change, view.Changes, view.Membership}, nil
 }
 
 // LoadProposal reads one or more copies of a proposal, verifies them, and merges their approvals.

@@ -25,7 +25,11 @@ type MembershipFile struct {
 
 // NewMembershipFile returns the file that holds changes.
 func NewMembershipFile(changes []*proof.ConfigChange) MembershipFile {
-	return MembershipFile{Type: membershipFileType, Version: proof.FormatVersion, Changes: changes}
+	file := MembershipFile{Type: membershipFileType, Version: 1, Changes: changes}
+	for _, change := range changes {
+		file.Version = max(file.Version, change.Action.GetFormatVersion())
+	}
+	return file
 }
 
 // LoadMembership returns the membership after the changes in the MembershipFile at path, or the one

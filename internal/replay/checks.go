@@ -5,6 +5,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/expr"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/format"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -15,9 +16,9 @@ type decodedCheck struct {
 }
 
 // decodeChecks decodes all CHECK constraints and returns those that are enforced.
-func decodeChecks(schema *table.Schema) (checks []decodedCheck, err error) {
+func decodeChecks(schema *table.Schema, rules format.Rules) (checks []decodedCheck, err error) {
 	for _, check := range schema.Checks {
-		expression, err := expr.Decode(check.Expression, schema)
+		expression, err := (&expr.Decoder{Rules: rules}).Decode(check.Expression, schema)
 		if err != nil {
 			return nil, fmt.Errorf("CHECK constraint %q of table %s: %w", check.Name, schema.QualifiedName(), err)
 		}
@@ -41,11 +42,11 @@ const (
 	cachedSchemaBytes = 1 << 10
 )
 
-func (cache *checkCache) getChecks(schema *table.Schema) ([]decodedCheck, error) {
+func (cache *checkCache) getChecks(schema *table.Schema, rules format.Rules) ([]decodedCheck, error) {
 	if cached, isCached := cache.checks[schema]; isCached {
 		return cached, nil
 	}
-	checks, err := decodeChecks(schema)
+	checks, err := decodeChecks(schema, rules)
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +77,7 @@ func (executor *executor) checkRow(change *rowChange) error {
 	if change.newRow == nil || len(schema.Checks) == 0 {
 		return nil
 	}
-	checks, err := executor.checks.getChecks(schema)
+	checks, err := executor.checks.getChecks(schema, executor.rules)
 	if err != nil {
 		return err
 	}

@@ -53,7 +53,7 @@ func TestInvalidTransactionAbortsAlone(t *testing.T) {
 	}{
 		{proof.OutcomeMalformed, "body encoding", nil},
 		{proof.OutcomeMalformed, "body encoding", append(withWrites(), 0)},
-		{proof.OutcomeMalformed, "body encoding", append([]byte{txbody.FormatVersion + 1}, withWrites()[1:]...)},
+		{proof.OutcomeMalformed, "body encoding", append([]byte{proof.FormatVersion + 1}, withWrites()[1:]...)},
 		{proof.OutcomeMalformed, "snapshot height", editBody(func(body *txbody.Body, _ *txbody.TableAccess) { body.SnapshotHeight++ })},
 		{proof.OutcomeMalformed, "commands together with row writes",
 			editBody(func(body *txbody.Body, _ *txbody.TableAccess) {

@@ -5,6 +5,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/expr"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/format"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -21,6 +22,7 @@ type executor struct {
 	writer     *state.Writer
 	header     *proof.Header
 	membership *proof.Membership
+	rules      format.Rules
 	// committedCatalog excludes the staged changes.
 	committedCatalog *catalog.Catalog
 	assumedCatalog   *catalog.Catalog // As in Prepared.
@@ -45,7 +47,8 @@ type executor struct {
 }
 
 func (executor *executor) beginBatch(writer *state.Writer, prepared *Prepared) {
-	executor.writer = writer
+	executor.writer, executor.rules = writer, prepared.Batch.Header.Rules()
+	executor.evaluator.Rules = executor.rules
 	executor.header, executor.membership, executor.assumedCatalog = &prepared.Batch.Header, prepared.membership, prepared.assumedCatalog
 	executor.committedCatalog, executor.catalog, executor.hasTableChanges = writer.Catalog(), writer.Catalog(), false
 }

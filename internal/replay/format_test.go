@@ -12,7 +12,7 @@ import (
 func TestFormatVersion1IsFrozen(t *testing.T) {
 	t.Parallel()
 	computeModelRoot := func(usesView bool) string {
-		run := newModelRun(t, 1, map[string]int{})
+		run := newModelRun(t, 1, 1, map[string]int{})
 		run.usesView = usesView
 		for range 100 {
 			run.appendBatch()
@@ -24,6 +24,6 @@ func TestFormatVersion1IsFrozen(t *testing.T) {
 		"db88545dc6aaec2a2fb0809829439656fee5dabafa7d0b7b8579e984a228c5db",
 		"5b8e59c3d356365e4ebf77811b48e6afcbc4e38e28e7414484d68c0ac231dd5c",
 	}
-	actual := []string{computeModelRoot(false), buildArbitraryLedger(t, 1, 200).AppendBatch().ResultRoot.String(), computeModelRoot(true)}
+	actual := []string{computeModelRoot(false), buildArbitraryLedger(t, 1, 1, 200).AppendBatch().ResultRoot.String(), computeModelRoot(true)}
 	require.Equal(t, expected, actual)
 }

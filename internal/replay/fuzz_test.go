@@ -23,7 +23,7 @@ func TestArbitraryBodiesKeepStateConsistent(t *testing.T) {
 	jobCounts := map[proof.OutcomeCode]int{}
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			ledger := buildArbitraryLedger(t, seed, 200)
+			ledger := buildArbitraryLedger(t, proof.FormatVersion, seed, 200)
 			for _, result := range scanRows(t, ledger.Store.Snapshot(), catalog.JobResults, table.PrimaryIndex) {
 				jobCounts[proof.OutcomeCode(result[1].Uint())]++
 			}
@@ -36,8 +36,8 @@ func TestArbitraryBodiesKeepStateConsistent(t *testing.T) {
 }
 
 // buildArbitraryLedger applies generated bodies, some with a corrupted byte, and checks the state after each batch.
-func buildArbitraryLedger(t *testing.T, seed uint64, batchCount int) *replaytest.Ledger {
-	ledger, random := newJobLedger(t, 10), rand.New(rand.NewPCG(seed, 2))
+func buildArbitraryLedger(t *testing.T, formatVersion uint32, seed uint64, batchCount int) *replaytest.Ledger {
+	ledger, random := newVersionedJobLedger(t, formatVersion, 10), rand.New(rand.NewPCG(seed, 2))
 	for range batchCount {
 		generator := bodyGenerator{random, ledger.Store.Snapshot()}
 		transactions := make([]proof.Transaction, random.IntN(40))

@@ -24,7 +24,11 @@ const stepRows = 4
 
 // newJobLedger returns a ledger whose tables "items" and "parents" have the rows (n, n, "n") below rowCount.
 func newJobLedger(t testing.TB, rowCount int64) *replaytest.Ledger {
-	ledger := replaytest.New(t, replaytest.Options{EditLimits: func(limits *proof.Limits) {
+	return newVersionedJobLedger(t, proof.FormatVersion, rowCount)
+}
+
+func newVersionedJobLedger(t testing.TB, formatVersion uint32, rowCount int64) *replaytest.Ledger {
+	ledger := replaytest.New(t, replaytest.Options{FormatVersion: formatVersion, EditLimits: func(limits *proof.Limits) {
 		limits.SchemaStepRows, limits.ConflictWindowWrites = stepRows, 600
 	}})
 	for _, name := range []string{"items", "parents"} {

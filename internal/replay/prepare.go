@@ -69,7 +69,9 @@ func (replayer *Replayer) prepareBatch(batch *proof.Batch, membership *proof.Mem
 	}
 	prepared.decoders = make([]*bodyDecoder, max(1, min(workerCount, len(batch.Submissions)/minSubmissionsPerWorker)))
 	for i := range prepared.decoders {
-		if prepared.decoders[i] = replayer.decoderPool.Get().(*bodyDecoder); i > 0 {
+		prepared.decoders[i] = replayer.decoderPool.Get().(*bodyDecoder)
+		prepared.decoders[i].Rules = batch.Header.Rules()
+		if i > 0 {
 			go prepareSubmissions(prepared.decoders[i])
 		}
 	}

@@ -25,7 +25,7 @@ func TestReplayEqualsSerialModel(t *testing.T) {
 	codeCounts := map[string]int{}
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			run := newModelRun(t, seed, codeCounts)
+			run := newModelRun(t, proof.FormatVersion, seed, codeCounts)
 			run.usesView = true
 			for range 250 {
 				run.appendBatch()
@@ -61,9 +61,9 @@ type modelRun struct {
 	usesView bool
 }
 
-func newModelRun(t *testing.T, seed uint64, codeCounts map[string]int) *modelRun {
+func newModelRun(t *testing.T, formatVersion uint32, seed uint64, codeCounts map[string]int) *modelRun {
 	windowWrites := []int{32, 300, 4000}[seed%3]
-	ledger := replaytest.New(t, replaytest.Options{EditLimits: func(limits *proof.Limits) { limits.ConflictWindowWrites = windowWrites }})
+	ledger := replaytest.New(t, replaytest.Options{FormatVersion: formatVersion, EditLimits: func(limits *proof.Limits) { limits.ConflictWindowWrites = windowWrites }})
 	for _, name := range modelTableNames {
 		schema := newSchema(name, table.Column{Name: "first", Type: bigIntType, Nullable: true},
 			table.Column{Name: "second", Type: bigIntType, Nullable: true}, table.Column{Name: "quantity", Type: bigIntType})

@@ -67,7 +67,7 @@ func (run *commandRun) validateDefinition(current, target *table.Schema) error {
 	if target.Finalize() != nil {
 		return newSchemaAbort("invalid schema")
 	}
-	if _, err := decodeChecks(target); err != nil {
+	if _, err := decodeChecks(target, run.rules); err != nil {
 		return newSchemaAbort("a CHECK constraint is malformed or refers to an unknown column")
 	}
 	// A child row keeps its parent from being deleted, so not every party may add one.

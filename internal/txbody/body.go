@@ -8,9 +8,6 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// FormatVersion is the first byte of an encoded body.
-const FormatVersion = 1
-
 // Body is a decoded transaction body. A body with commands may read, but not write, rows.
 type Body struct {
 	// SnapshotHeight is the height at which all reads hold and all schemas were resolved.

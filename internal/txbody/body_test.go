@@ -9,6 +9,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/expr"
 	"github.com/vinterhall/vinterdb/proof/canon"
+	"github.com/vinterhall/vinterdb/proof/format"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -72,8 +73,12 @@ func TestEncodingVector(t *testing.T) {
 }
 
 func TestNewerFormatIsRefusedByName(t *testing.T) {
-	_, err := Decode([]byte{FormatVersion + 1, 0, 0, 0, 0, 0})
-	require.ErrorContains(t, err, "format version 2, this program supports version 1")
+	_, err := Decode([]byte{format.LatestVersion + 1, 0, 0, 0, 0, 0})
+	require.ErrorContains(t, err, "format version=3, expected 1 to 2")
+	_, err = (&Decoder{Rules: format.NewRules(1)}).Decode([]byte{2, 0, 0, 0, 0, 0})
+	require.ErrorContains(t, err, "format version=2, expected 1 to 1")
+	_, err = Decode([]byte{2, 0, 0, 0, 0, 0})
+	require.ErrorContains(t, err, "expected 1 for this content")
 }
 
 func TestShortSchemasCannotDecodeToLargeOnes(t *testing.T) {

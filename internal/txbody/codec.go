@@ -5,6 +5,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
+	"github.com/vinterhall/vinterdb/proof/format"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -13,7 +14,7 @@ const MaxCommands = 4096
 
 // AppendEncoding appends the canonical encoding of the body.
 func (body *Body) AppendEncoding(buffer []byte) []byte {
-	buffer = canon.AppendUvarint(append(buffer, FormatVersion), body.SnapshotHeight)
+	buffer = canon.AppendUvarint(append(buffer, byte(body.getEncodingVersion())), body.SnapshotHeight)
 	buffer = canon.AppendBool(canon.AppendUvarint(buffer, body.IdempotencyHeight), body.CountsMatchedRows)
 	buffer = canon.AppendCount(buffer, len(body.Tables))
 	for i := range body.Tables {
@@ -68,12 +69,15 @@ func (write *Write) appendEncoding(buffer []byte) []byte {
 	return buffer
 }
 
-// Decode decodes one untrusted body. Its byte slices alias encoded.
+// Decode decodes one untrusted body of any supported format version. Its byte slices alias encoded.
 func Decode(encoded []byte) (Body, error) { return new(Decoder).Decode(encoded) }
 
 // Decoder decodes many bodies with few allocations, by carving their lists out of shared arrays.
 // Earlier results stay valid until Reset. The zero value is ready to use. It is not safe for concurrent use.
 type Decoder struct {
+	// Rules limits the accepted format versions.
+	Rules format.Rules
+
 	tables      slab[TableAccess]
 	reads       slab[Read]
 	ranges      slab[Range]
@@ -119,9 +123,7 @@ func (slab *slab[T]) reset() {
 // validated, because that needs the schema.
 func (decoder *Decoder) Decode(encoded []byte) (Body, error) {
 	reader := canon.NewReader(encoded)
-	if version := reader.ReadUint8(); version != FormatVersion {
-		reader.Failf("format version %d, this program supports version %d", version, FormatVersion)
-	}
+	version := decoder.Rules.ReadVersion(&reader)
 	body := Body{
 		SnapshotHeight: proof.Height(reader.ReadUvarint()), IdempotencyHeight: proof.Height(reader.ReadUvarint()),
 		CountsMatchedRows: reader.ReadBool(),
@@ -131,6 +133,9 @@ func (decoder *Decoder) Decode(encoded []byte) (Body, error) {
 		decoder.readTableAccess(&reader, &body.Tables[i])
 	}
 	body.Commands = readCommands(&reader)
+	if reader.Err() == nil {
+		format.CheckLowestVersion(&reader, version, body.getEncodingVersion())
+	}
 	if err := reader.Finish(); err != nil {
 		return Body{}, fmt.Errorf("decode transaction body: %w", err)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/format"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -19,6 +20,8 @@ import (
 type Options struct {
 	// Limits are the network's current limits. Nil selects proof.DefaultLimits.
 	Limits *proof.Limits
+	// Rules are those of the network's active format version.
+	Rules format.Rules
 	// Locker may be nil.
 	Locker RowLocker
 	// MemoryPool limits the rows of all transactions that share it. It may be nil.
@@ -109,6 +112,7 @@ func Begin(store *state.Store, options Options) *Transaction {
 		options.Limits = &defaultLimits
 	}
 	pooled := workspacePool.Get().(*workspace)
+	pooled.evaluator.Rules = options.Rules
 	return &Transaction{
 		store: store, snapshot: store.Snapshot(), options: options, memory: memorybudget.Reservation{Pool: options.MemoryPool},
 		workspace: pooled, tables: pooled.firstTables[:0], writes: pooled.firstWrites[:0],
@@ -128,6 +132,9 @@ func (transaction *Transaction) Height() proof.Height { return transaction.snaps
 
 // Catalog returns the catalog of the snapshot.
 func (transaction *Transaction) Catalog() *catalog.Catalog { return transaction.snapshot.Catalog() }
+
+// Rules returns the rules of the format version that was active when a read-write transaction began.
+func (transaction *Transaction) Rules() format.Rules { return transaction.options.Rules }
 
 // IsReadOnly reports whether the transaction came from BeginReadOnly.
 func (transaction *Transaction) IsReadOnly() bool { return transaction.store == nil }
@@ -211,19 +218,25 @@ func (transaction *Transaction) EncodeBody() ([]byte, error) {
 		return nil, errors.New("encode transaction: schema commands cannot be combined with row writes")
 	}
 	limit := transaction.options.Limits.MaxTransactionBytes
-	encoded := transaction.encodeAccesses()
+	body := transaction.buildBody()
+	if err := transaction.Rules().RequireVersion(body.GetFormatVersion(), "the transaction"); err != nil {
+		return nil, err
+	}
+	encoded := body.AppendEncoding(make([]byte, 0, operationOverhead*(1+len(body.Tables))+transaction.readBytes+transaction.writeBytes))
 	if len(encoded) > limit {
 		for _, accessed := range transaction.tables {
 			transaction.coalesceReads(accessed)
 		}
-		if encoded = transaction.encodeAccesses(); len(encoded) > limit {
+		body = transaction.buildBody()
+		encoded = body.AppendEncoding(encoded[:0])
+		if len(encoded) > limit {
 			return nil, fmt.Errorf("%w: %d bytes exceed the limit of %d", ErrTransactionTooLarge, len(encoded), limit)
 		}
 	}
 	return encoded, nil
 }
 
-func (transaction *Transaction) encodeAccesses() []byte {
+func (transaction *Transaction) buildBody() txbody.Body {
 	body := txbody.Body{
 		SnapshotHeight:    transaction.Height(),
 		IdempotencyHeight: transaction.idempotencyHeight,
@@ -241,7 +254,7 @@ func (transaction *Transaction) encodeAccesses() []byte {
 			access.Writes[index].Hint = write.row.getHint()
 		}
 	}
-	return body.AppendEncoding(make([]byte, 0, operationOverhead*(1+len(body.Tables))+transaction.readBytes+transaction.writeBytes))
+	return body
 }
 
 // reserveMemory reports whether the pool covers the rows, reads and writes that the transaction holds.

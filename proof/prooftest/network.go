@@ -46,6 +46,11 @@ func NewGenesis(partyCount, replicaCount, logNodeCount int) *proof.Genesis {
 	return genesis
 }
 
+// SetFormatVersion makes the network of genesis start at version.
+func SetFormatVersion(genesis *proof.Genesis, version uint32) {
+	genesis.Version, genesis.Limits = version, genesis.Limits.ConvertToVersion(version)
+}
+
 // SignCheckpoint signs head with the first majority of the log nodes.
 func SignCheckpoint(membership *proof.Membership, head proof.LogHead) proof.Checkpoint {
 	var signatures []proof.NodeSignature

@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/vinterhall/vinterdb/proof/canon"
+	"github.com/vinterhall/vinterdb/proof/format"
 )
 
 // The expected bytes are the example in docs/row-format.md.
@@ -154,7 +155,10 @@ func TestSchemaRoundTripsAndRefusesNewerVersion(t *testing.T) {
 	require.Equal(t, expected, actual)
 	encoded[0]++
 	_, err = DecodeSchema(encoded)
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, "not in canonical form", "a schema declares the lowest version that can express it")
+	encoded[0] = format.LatestVersion + 1
+	_, err = DecodeSchema(encoded)
+	require.ErrorContains(t, err, "format version=3")
 }
 
 func TestFinalizeRejectsInvalidSchemas(t *testing.T) {

@@ -92,6 +92,14 @@ func (collation Collation) String() string {
 	return collations[collation].name
 }
 
+// GetFormatVersion returns the format version that introduced the collation.
+func (collation Collation) GetFormatVersion() uint32 {
+	if collation > CollationASCIIGeneralCI {
+		return 2
+	}
+	return 1
+}
+
 func (collation Collation) isKnown() bool { return int(collation) < len(collations) }
 
 // ReadCollation reads a collation's number and fails reader if it is unknown.

@@ -6,14 +6,22 @@ import (
 	"math"
 
 	"github.com/vinterhall/vinterdb/proof/canon"
+	"github.com/vinterhall/vinterdb/proof/format"
 )
 
-// FormatVersion is the first byte of an encoded schema. It also versions the table's row and key encodings.
-const FormatVersion = 1
+// GetFormatVersion returns the lowest format version that can express the schema, which is the first byte of
+// its encoding. Encoded expressions are opaque here and have their own version.
+func (schema *Schema) GetFormatVersion() uint32 {
+	version := schema.Collation.GetFormatVersion()
+	for ordinal := range schema.Columns {
+		version = max(version, schema.Columns[ordinal].Type.Collation.GetFormatVersion())
+	}
+	return version
+}
 
 // AppendEncoding appends the canonical encoding of a finalized schema.
 func (schema *Schema) AppendEncoding(buffer []byte) []byte {
-	buffer = canon.AppendUvarint(append(buffer, FormatVersion), schema.ID)
+	buffer = canon.AppendUvarint(append(buffer, byte(schema.GetFormatVersion())), schema.ID)
 	buffer = canon.AppendString(canon.AppendString(buffer, schema.Database), schema.Name)
 	buffer = canon.AppendUvarint(canon.AppendUvarint(buffer, schema.Version), schema.Owner)
 	buffer = canon.AppendString(append(buffer, byte(schema.Collation)), schema.Comment)
@@ -30,13 +38,11 @@ func (schema *Schema) AppendEncoding(buffer []byte) []byte {
 	return canon.AppendBool(canon.AppendBool(buffer, schema.Policy.AppendOnly), schema.Policy.QuorumControlled)
 }
 
-// DecodeSchema decodes and finalizes an untrusted schema. The result does not alias encoded.
+// DecodeSchema decodes and finalizes an untrusted schema of any supported format version. The result does not alias encoded.
 func DecodeSchema(encoded []byte) (*Schema, error) {
 	input := canon.NewReader(encoded)
 	reader := &input
-	if version := reader.ReadUint8(); version != FormatVersion {
-		reader.Failf("schema has format version %d, this program supports version %d", version, FormatVersion)
-	}
+	format.Rules{}.ReadVersion(reader)
 	schema := &Schema{
 		ID:           ID(reader.ReadUvarint()),
 		Database:     reader.ReadString(),

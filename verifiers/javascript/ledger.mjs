@@ -27,7 +27,7 @@ export function verifyStatement(genesis, statement) {
 
 /** Verifies that `header` is in `logTree`, and returns the header hash. */
 export function verifyHeader(logTree, header, path) {
-  checkEqual('header format_version', 1n, header.format_version);
+  check([1n, 2n].includes(header.format_version), `header format_version=${header.format_version}, expected 1 or 2`);
   const headerHash = hashLeaf(Header.encode(header));
   checkEqual('log root', logTree.root, computeInclusionRoot(headerHash, header.height - 1n, logTree.size, path));
   return headerHash;

@@ -1,5 +1,5 @@
 import { inspect } from 'node:util';
-import { checkEqual, UnsupportedError } from './errors.mjs';
+import { check, checkEqual, UnsupportedError } from './errors.mjs';
 import { parseStrictJson } from './json.mjs';
 import { Membership } from './membership.mjs';
 import { verifyReceipt } from './receipt.mjs';
@@ -16,7 +16,7 @@ export class Verifier {
 
   constructor(genesisBytes) {
     this.#genesis = parseStrictJson(genesisBytes);
-    checkEqual('genesis version', 1n, this.#genesis.version);
+    check([1n, 2n].includes(this.#genesis.version), `genesis version=${this.#genesis.version}, expected 1 or 2`);
     Genesis.validate(this.#genesis, 'genesis');
     this.networkId = new Membership(this.#genesis).networkId;
   }

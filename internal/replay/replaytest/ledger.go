@@ -22,6 +22,8 @@ import (
 type Options struct {
 	// Genesis defaults to prooftest.NewGenesis(3, 1, 3). All keys must come from prooftest.DeriveKey.
 	Genesis *proof.Genesis
+	// FormatVersion, unless 0, replaces the version of Genesis. See also Ledger.ActivateFormat.
+	FormatVersion uint32
 	// EditLimits changes the limits of Genesis.
 	EditLimits func(*proof.Limits)
 	// State defaults to a store in memory.
@@ -60,6 +62,9 @@ func New(t testing.TB, options Options) *Ledger {
 	t.Helper()
 	if options.Genesis == nil {
 		options.Genesis = prooftest.NewGenesis(3, 1, 3)
+	}
+	if options.FormatVersion != 0 {
+		prooftest.SetFormatVersion(options.Genesis, options.FormatVersion)
 	}
 	if options.EditLimits != nil {
 		options.EditLimits(&options.Genesis.Limits)
@@ -106,6 +111,11 @@ func (ledger *Ledger) ApplyAction(action proof.ConfigAction) {
 	change, err := prooftest.ApproveAction(ledger.History.Latest(), action)
 	require.NoError(ledger.t, err)
 	ledger.appendBatch(nil, change)
+}
+
+// ActivateFormat appends a batch that activates a format version for all later batches.
+func (ledger *Ledger) ActivateFormat(version uint32) {
+	ledger.ApplyAction(proof.ConfigAction{ActivateFormat: &version})
 }
 
 func (ledger *Ledger) appendBatch(submissions []proof.Submission, change *proof.ConfigChange) *replay.Result {

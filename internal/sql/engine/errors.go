@@ -17,6 +17,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/format"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -93,6 +94,7 @@ var sentinelCodes = []struct {
 	code     wire.Code
 }{
 	{txn.ErrStale, wire.CodeWriteRefused},
+	{format.ErrInactive, wire.CodeNotSupported},
 	{txn.ErrOverloaded, wire.CodeOverloaded},
 	{txn.ErrReadOnly, wire.CodeReadOnlyTransaction},
 	{txn.ErrSchemaChanged, wire.CodeConflict},

@@ -157,8 +157,9 @@ func (session *Session) beginTransaction(isWrite, isAutocommit bool) *txn.Transa
 	if session.isReadOnly() || isAutocommit && !isWrite {
 		return txn.BeginReadOnly(node.Store().Snapshot())
 	}
+	membership := session.engine.getMembership()
 	return txn.Begin(node.Store(), txn.Options{
-		Limits: &session.engine.getMembership().Limits, Locker: node.RowLocker(), MemoryPool: &session.engine.transactionMemory,
+		Limits: &membership.Limits, Rules: membership.Rules(), Locker: node.RowLocker(), MemoryPool: &session.engine.transactionMemory,
 		CountsMatchedRows: session.CountsFoundRows(), IsAutocommit: isAutocommit,
 	})
 }

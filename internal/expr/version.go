@@ -1,0 +1,27 @@
+package expr
+
+// lastVersion1Operator is the highest operator that format version 1 accepts.
+const lastVersion1Operator = OpIsValidJSON
+
+// GetFormatVersion returns the lowest format version that has all operators and collations of the expression.
+func (node *Node) GetFormatVersion() uint32 {
+	version := uint32(1)
+	switch {
+	case node.Operator > lastVersion1Operator && node.Operator != OpParameter:
+		return 2
+	case node.Operator.hasCollation():
+		version = node.Collation.GetFormatVersion()
+	}
+	for index := range node.Operands {
+		version = max(version, node.Operands[index].GetFormatVersion())
+	}
+	return version
+}
+
+// GetEncodedVersion returns the format version that an encoded expression declares, or 1 if it is empty.
+func GetEncodedVersion(encoded []byte) uint32 {
+	if len(encoded) == 0 {
+		return 1
+	}
+	return uint32(encoded[0])
+}

@@ -1,0 +1,61 @@
+package replay
+
+import (
+	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/txbody"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+func (run *commandRun) createDatabase(command txbody.CreateDatabase) error {
+	switch {
+	case table.ValidateName("database", command.Name) != nil:
+		return newSchemaAbort("invalid name")
+	case catalog.IsReservedDatabase(command.Name), run.catalog.FindDatabase(command.Name) != nil:
+		return newAbort(proof.OutcomeObjectExists, command.Name)
+	}
+	if err := run.checkObjectQuota(); err != nil {
+		return err
+	}
+	database := catalog.Database{Name: command.Name, Owner: run.party.ID, Collation: command.Collation}
+	return run.stageSystemRow(database.EncodeRow())
+}
+
+func (run *commandRun) authorizeDatabase(name string) (*catalog.Database, error) {
+	database := run.catalog.FindDatabase(name)
+	if database == nil {
+		return nil, newAbort(proof.OutcomeObjectNotFound, name)
+	}
+	return database, run.authorizeOwner(database.Owner, catalog.Databases)
+}
+
+func (run *commandRun) alterDatabase(command txbody.AlterDatabase) error {
+	database, err := run.authorizeDatabase(command.Name)
+	if err != nil {
+		return err
+	}
+	altered := *database
+	altered.Collation = command.Collation
+	return run.stageSystemRow(altered.EncodeRow())
+}
+
+func (run *commandRun) dropDatabase(name string) error {
+	database, err := run.authorizeDatabase(name)
+	if err != nil {
+		return err
+	}
+	if err := run.stageSystemRow(database.EncodeDeletion()); err != nil {
+		return err
+	}
+	for _, dropped := range run.catalog.ListTables(name) {
+		if err := run.dropTable(dropped.Schema.ID); err != nil {
+			return err
+		}
+	}
+	for _, view := range run.catalog.ListViews(name) {
+		if err := run.dropView(txbody.DropView{Database: name, Name: view.Name}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
