@@ -37,13 +37,29 @@ func (transaction *Transaction) checkConstraints(write *bufferedWrite, values []
 		if err := checkKeyLength(schema, index, transaction.scratchBytes); err != nil {
 			return err
 		}
-		if index.Unique && !index.HasNull(values) {
+		if index.Unique && index.HasNull(values) {
+			transaction.recordNullKey(write, index, values)
+		} else if index.Unique {
 			if err := transaction.checkUniqueKey(write, index, transaction.scratchBytes); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// recordNullKey records that a NULL exempts the write from a unique check. Otherwise a concurrent transaction
+// could replace the NULL, and so give the row a key that nobody has checked at this point of the transaction.
+func (transaction *Transaction) recordNullKey(write *bufferedWrite, index *table.Index, values []table.Value) {
+	var nullColumns table.ColumnSet
+	for position, ordinal := range index.Ordinals() {
+		if values[ordinal].IsNull() {
+			nullColumns = nullColumns.With(index.Columns[position])
+		}
+	}
+	if write.resolveColumns(nullColumns) != 0 {
+		transaction.recordRead(write.table, write.row, write, nullColumns)
+	}
 }
 
 func isIndexed(schema *table.Schema, columns table.ColumnSet) bool {
