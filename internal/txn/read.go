@@ -44,12 +44,6 @@ func (transaction *Transaction) Get(schema *table.Schema, key []byte, columns ta
 	return row.Data, err
 }
 
-// ReadView records a read of the definition of a view in the transaction's catalog.
-func (transaction *Transaction) ReadView(view *catalog.View) error {
-	_, err := transaction.Get(catalog.Views, view.EncodeDeletion().Key, table.AllColumns)
-	return err
-}
-
 // recordRead records that the caller observed columns of the row as write left it, or as committed if
 // write is nil. What it records are the committed columns that those values depend on. This is how a
 // deferred operation becomes an ordinary read and write: once its inputs are reads, its result is fixed.

@@ -149,18 +149,6 @@ func (transaction *Transaction) HasWrites() bool {
 	return len(transaction.commands) > 0
 }
 
-// AddCommand buffers a schema command. A transaction cannot have both commands and row writes.
-func (transaction *Transaction) AddCommand(command txbody.Command) error {
-	if transaction.IsReadOnly() {
-		return ErrReadOnly
-	}
-	if len(transaction.commands) == txbody.MaxCommands {
-		return fmt.Errorf("%w: more than %d schema commands", ErrTransactionTooLarge, txbody.MaxCommands)
-	}
-	transaction.commands = append(transaction.commands, command)
-	return nil
-}
-
 // SetIdempotencyHeight sets txbody.Body.IdempotencyHeight.
 func (transaction *Transaction) SetIdempotencyHeight(height proof.Height) {
 	transaction.idempotencyHeight = height

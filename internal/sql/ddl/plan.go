@@ -36,7 +36,9 @@ type Environment struct {
 type Plan struct {
 	// Commands is empty if the statement changes nothing.
 	Commands []txbody.Command
-	Notes    []*wire.Error
+	// CopiedSchema is the source of CREATE TABLE ... LIKE, or nil. The transaction must record its read.
+	CopiedSchema *table.Schema
+	Notes        []*wire.Error
 	// Table is the table that the statement creates or alters.
 	Table Name
 	// NextAutoIncrement, unless 0, is the lowest value that Table may generate afterwards.

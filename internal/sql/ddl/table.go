@@ -72,7 +72,7 @@ func (editor *tableEditor) copyDefinition(sourceName ast.TableName) error {
 	if err != nil {
 		return err
 	}
-	editor.schema = source.Clone()
+	editor.schema, editor.CopiedSchema = source.Clone(), source
 	editor.schema.ID, editor.schema.Version, editor.schema.ForeignKeys, editor.schema.Policy = 0, 0, nil, table.Policy{}
 	return nil
 }

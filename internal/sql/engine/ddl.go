@@ -86,6 +86,9 @@ func (library *librarySession) planDDL(statement *parse.Statement) (*ddl.Plan, e
 			return library.EvaluateDefault(column, column.Default)
 		},
 	}, statement)
+	if planned.CopiedSchema != nil {
+		err = cmp.Or(err, library.transaction.ReadSchema(planned.CopiedSchema))
+	}
 	for _, command := range planned.Commands {
 		if view, isView := command.(txbody.PutView); isView && err == nil {
 			err = library.checkViewQuery(view)

@@ -106,6 +106,9 @@ func (database database) GetTableInsensitiveAsOf(ctx *sql.Context, name string, 
 		return nil, false, nil
 	}
 	definition, err := session.GetDefinition(schema)
+	if err == nil && pastSnapshot == nil {
+		err = session.transaction.ReadSchema(schema)
+	}
 	if err != nil {
 		return nil, false, err
 	}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 
@@ -70,6 +71,9 @@ func (library *librarySession) describeDefinition(tree *ast.Show) (columnNames, 
 	objects := snapshot.Catalog()
 	if view := objects.FindView(name.Database, name.Table); view != nil {
 		_, err = ddl.ValidateView(objects, view)
+		if snapshot == library.transaction.Snapshot() {
+			err = cmp.Or(err, library.transaction.ReadView(view))
+		}
 		return []string{"View", "Create View", "character_set_client", "collation_connection"},
 			[]string{view.Name, view.Definition, "utf8mb4", sqltype.DefaultCollation.String()}, err
 	}
@@ -80,8 +84,11 @@ func (library *librarySession) describeDefinition(tree *ast.Show) (columnNames, 
 		return nil, nil, wire.NewError(wire.CodeWrongObjectType, "'%s' is not a view", schema.QualifiedName())
 	}
 	var nextAutoIncrement uint64
-	if dml.FindAutoIncrement(schema) >= 0 && snapshot == library.transaction.Snapshot() {
-		nextAutoIncrement, err = library.engine.node.PeekAutoIncrement(schema.ID)
+	if dml.FindAutoIncrement(schema) >= 0 {
+		nextAutoIncrement, err = catalog.ReadCounter(snapshot.GetData, schema.ID)
+	}
+	if snapshot == library.transaction.Snapshot() {
+		err = cmp.Or(err, library.transaction.ReadSchema(schema))
 	}
 	text := ddl.FormatCreateTable(schema, objects, library.engine.getMembership(), nextAutoIncrement)
 	return []string{"Table", "Create Table"}, []string{schema.Name, text}, err
