@@ -190,6 +190,7 @@ func (r *replica) LookUpOutcome(ctx context.Context, keyOrHash string) (string, 
 }
 
 // formatOutcome returns the receipt of an applied transaction, or "pending" if it may not be reported yet.
+// A schema statement that started a job takes effect only if the job succeeds.
 func (r *replica) formatOutcome(ctx context.Context, position proof.Position) (string, error) {
 	height, err := r.Ledger().FindHeightByPosition(position)
 	if err != nil {
@@ -197,6 +198,13 @@ func (r *replica) formatOutcome(ctx context.Context, position proof.Position) (s
 	}
 	if r.ConfirmCommit(ctx, height) != nil {
 		return outcomePending, ctx.Err()
+	}
+	snapshot := r.Store().Snapshot()
+	if snapshot.Catalog().FindJob(position) != nil {
+		return outcomePending, nil
+	}
+	if result, hadJob, err := catalog.ReadJobResult(snapshot.GetData, position); err != nil || hadJob && result.Code != proof.OutcomeCommitted {
+		return outcomeNotCommitted, err
 	}
 	receipt, err := r.AppendReceipt(nil, position)
 	return string(receipt), err

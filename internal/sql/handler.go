@@ -70,7 +70,7 @@ func (handler *handler) executeOnGeneralPath(statement *engine.Statement, parame
 }
 
 func (handler *handler) Prepare(text string) (wire.Statement, error) {
-	handler.StartStatement("")
+	handler.StartStatement(text)
 	prepared := &preparedStatement{handler: handler, fast: fastpath.Prepared{Text: text}, options: handler.ParserOptions()}
 	return prepared, handler.FinishStatement(prepared.describeResult())
 }

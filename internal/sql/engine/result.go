@@ -77,6 +77,9 @@ func (session *Session) WriteResult(result dml.Result) error {
 	if commit.IsRepeated {
 		result = dml.Result{OK: wire.OK{AffectedRows: commit.AffectedRows}}
 	}
+	if session.statement.hasRestoredID {
+		result.GeneratedID, result.LastInsertID = session.statement.restoredID, session.statement.restoredID
+	}
 	if result.GeneratedID != 0 {
 		session.queryInfo.LastInsertId.Store(int64(result.GeneratedID))
 	}

@@ -38,13 +38,16 @@ type Session struct {
 	database  string
 	// initialSettings are those of the handshake, which Reset restores.
 	initialSettings map[string]any
+	// repliedHeight is the node's height at the last reply that the client had to wait for.
+	repliedHeight proof.Height
 }
 
 // sessionState is the part of a session that Reset clears.
 type sessionState struct {
 	settings
 	transactionState
-	statement statementState
+	statement   statementState
+	idempotency idempotencyState
 	// library is created by the first statement that needs the SQL library.
 	library *librarySession
 
@@ -66,6 +69,9 @@ type statementState struct {
 	// commit is set if the statement ended a transaction that may have written.
 	commit    Commit
 	hasCommit bool
+	// hasGeneratedID is set only under an idempotency key. With hasRestoredID, restoredID replaces the generated value.
+	hasGeneratedID, hasRestoredID bool
+	restoredID                    uint64
 }
 
 // OpenSession authenticates a client.
@@ -76,6 +82,7 @@ func (engine *Engine) OpenSession(conn *wire.Conn, id uint32, login *wire.Login)
 	}
 	party, _ := engine.getMembership().FindParty(engine.node.Party())
 	session := &Session{engine: engine, conn: conn, id: id, userName: user.Name, user: user, partyName: party.Name, initialSettings: chooseInitialSettings(login)}
+	session.repliedHeight = engine.node.Store().Height()
 	session.process.renewContext()
 	if err = session.resetSettings(); err == nil && login.Database != "" {
 		err = session.UseDatabase(login.Database)
@@ -118,12 +125,10 @@ func (session *Session) StartStatement(text string) {
 
 // FinishStatement ends a statement whose result is err, and returns the error for the client.
 func (session *Session) FinishStatement(err error) error {
+	session.updateIdempotencyKey(session.process.text, err)
 	session.process.finishStatement()
 	if err == nil {
 		return nil
-	}
-	if !session.IsInTransaction() {
-		session.idempotencyKey = ""
 	}
 	clientError := buildClientError(err)
 	session.addWarning("Error", clientError)
@@ -179,12 +184,14 @@ func (session *Session) Writer() dml.Writer {
 // AssignAutoIncrement generates a value for each NULL in the AUTO_INCREMENT column of
 // rows and, unless sql_mode has NO_AUTO_VALUE_ON_ZERO, for each 0.
 func (session *Session) AssignAutoIncrement(schema *table.Schema, rows [][]table.Value) (firstGenerated uint64, err error) {
-	if ordinal := dml.FindAutoIncrement(schema); ordinal >= 0 && !session.keepsZeroAutoIncrement {
+	ordinal := dml.FindAutoIncrement(schema)
+	if ordinal >= 0 && !session.keepsZeroAutoIncrement {
 		for _, values := range rows {
 			if values[ordinal].Int() == 0 {
 				values[ordinal] = table.Value{}
 			}
 		}
 	}
+	session.recordInsertedRows(schema, ordinal, rows)
 	return dml.AssignAutoIncrement(session.Context(), session.engine.node, schema, rows)
 }

@@ -9,9 +9,6 @@ import (
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/vinterhall/vinterdb/internal/catalog"
-	"github.com/vinterhall/vinterdb/internal/sql/dml"
-	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
@@ -34,11 +31,9 @@ type transactionState struct {
 	// hasStaleSnapshot says that the node was stale when the snapshot was last the newest.
 	hasStaleSnapshot bool
 	savepoints       []savepoint
-
-	idempotencyKey string
-	// idempotencyHeight is the height at which the key was set. A later LEDGER_OUTCOME
-	// that answered not_committed prevents the commit.
-	idempotencyHeight proof.Height
+	// hasWriteStatement says that a write statement has run, whatever its result.
+	hasWriteStatement bool
+	repetition        repetitionState
 }
 
 // Commit describes a committed transaction. It is zero if there was nothing to order.
@@ -117,6 +112,7 @@ func (session *Session) runAutocommit(isWrite bool, run func(*txn.Transaction) e
 }
 
 func (session *Session) runAttempt(isWrite, isAutocommit bool, run func(*txn.Transaction) error) error {
+	session.hasWriteStatement = session.hasWriteStatement || isWrite
 	isStale, err := session.beginRead()
 	switch {
 	case err != nil || session.process.isCanceled.Load():
@@ -136,14 +132,18 @@ func (session *Session) runAttempt(isWrite, isAutocommit bool, run func(*txn.Tra
 	session.hasStaleSnapshot = isStale || session.hasStaleSnapshot && transaction.Height() < newestHeight
 	session.statement = statementState{hasSnapshot: true, height: transaction.Height(), isStale: session.hasStaleSnapshot}
 	mark := transaction.Savepoint()
-	if err = run(transaction); err == nil {
+	err = run(transaction)
+	if err == nil && session.statement.hasGeneratedID && !isAutocommit {
+		err = session.restoreGeneratedID()
+	}
+	if err == nil {
 		return nil
 	}
 	transaction.RollbackTo(mark)
-	if isWrite && dml.DescribeViolation(err) != nil {
-		// A repeated request collides with its own earlier writes. Its commit reports the first one.
+	if isWrite && !errors.Is(err, ErrFallback) && !session.process.isCanceled.Load() {
+		// A repeated request can fail in any way on its own earlier writes. Its commit reports the first one.
 		if position, lookUpErr := session.findRepeatedRequest(); position != 0 || lookUpErr != nil {
-			return lookUpErr
+			return cmp.Or(lookUpErr, session.restoreGeneratedID())
 		}
 	}
 	if !isAutocommit && isRetryable(err) {
@@ -164,16 +164,6 @@ func (session *Session) beginTransaction(isWrite, isAutocommit bool) *txn.Transa
 	})
 }
 
-// findRepeatedRequest returns the position at which the idempotency key committed, or 0.
-func (session *Session) findRepeatedRequest() (proof.Position, error) {
-	if session.idempotencyKey == "" {
-		return 0, nil
-	}
-	node := session.engine.node
-	position, _, err := catalog.LookUpIdempotencyKey(node.Store().Snapshot().GetData, node.Party(), []byte(session.idempotencyKey))
-	return position, err
-}
-
 // commitTransaction orders the transaction if it has writes. The caller ends it afterwards.
 func (session *Session) commitTransaction() error {
 	session.statement.hasCommit = true
@@ -185,13 +175,13 @@ func (session *Session) commitTransaction() error {
 		return nil
 	}
 	session.lastPosition = 0
-	transaction.SetIdempotencyHeight(session.idempotencyHeight)
+	transaction.SetIdempotencyHeight(session.idempotency.height)
 	body, err := transaction.EncodeBody()
 	if err != nil {
 		return err
 	}
 	request := txn.CommitRequest{
-		Body: body, User: session.userName, IdempotencyKey: session.idempotencyKey,
+		Body: body, User: session.userName, IdempotencyKey: session.idempotency.key,
 		Locks: transaction.ListLocks(), NeedsReceipt: session.returnsReceipts,
 	}
 	transaction.ReleaseMemory()
@@ -210,20 +200,6 @@ func (session *Session) commitTransaction() error {
 	}
 }
 
-func (session *Session) reportRepeatedRequest(position proof.Position) error {
-	height, outcome, err := ledgerdb.ReadOutcome(session.engine.node, position)
-	if err != nil {
-		return err
-	}
-	session.lastPosition = position
-	if err := session.engine.node.ConfirmCommit(session.Context(), height); err != nil {
-		return newMissingReceiptError(position, err)
-	}
-	session.statement.commit = Commit{Position: position, Height: height, AffectedRows: outcome.AffectedRows, IsRepeated: true}
-	session.addWarning("Note", wire.NewError(wire.CodeUnknown, "The idempotency key already committed at position %d; nothing was written again", position))
-	return nil
-}
-
 // Begin commits an open transaction and starts an explicit one.
 func (session *Session) Begin() error {
 	err := session.commitImplicitly()
@@ -236,6 +212,10 @@ func (session *Session) commitImplicitly() error {
 	if !session.IsInTransaction() {
 		return nil
 	}
+	if !session.hasWriteStatement {
+		session.Rollback()
+		return nil
+	}
 	err := session.Commit()
 	session.statement = statementState{}
 	return err
@@ -244,12 +224,21 @@ func (session *Session) commitImplicitly() error {
 // Commit ends the transaction, whether or not it commits.
 func (session *Session) Commit() error {
 	defer session.Rollback()
+	if session.hasWriteStatement {
+		// The account may have been dropped since the last statement.
+		if _, err := session.beginRead(); err != nil {
+			return err
+		}
+	}
 	return session.commitTransaction()
 }
 
 // Rollback ends the transaction without committing it.
 func (session *Session) Rollback() {
 	session.closeTransaction()
+	if session.hasWriteStatement {
+		session.idempotency = idempotencyState{}
+	}
 	session.transactionState = transactionState{}
 }
 
@@ -257,7 +246,7 @@ func (session *Session) closeTransaction() {
 	if session.transaction != nil {
 		session.transaction.Close()
 	}
-	session.transaction, session.hasStaleSnapshot = nil, false
+	session.transaction, session.hasStaleSnapshot, session.repetition = nil, false, repetitionState{}
 }
 
 // lockTables serves dump tools. READ locks become a read-only transaction, which gives

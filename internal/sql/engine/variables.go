@@ -17,7 +17,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltype"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
-	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -108,7 +107,7 @@ func (session *Session) HasSelectLimit() bool { return session.hasSelectLimit }
 func (session *Session) getVariable(name string) (any, error) {
 	name = strings.ToLower(name)
 	if name == idempotencyKeyVariable {
-		return session.idempotencyKey, nil
+		return session.idempotency.key, nil
 	} else if value, isSet := session.values[name]; isSet {
 		return value, nil
 	} else if _, value, exists := sql.SystemVariables.GetGlobal(name); exists {
@@ -201,16 +200,6 @@ func (session *Session) applyVariable(name string, value any) (_ any, err error)
 		}
 	}
 	return value, err
-}
-
-// SetIdempotencyKey sets the key of the next transaction that writes. An empty key removes it.
-func (session *Session) SetIdempotencyKey(key string) error {
-	if len(key) > proof.MaxIdempotencyKeyBytes {
-		return wire.NewError(wire.CodeWrongValueForVariable, "The idempotency key has %d bytes; the limit is %d", len(key), proof.MaxIdempotencyKeyBytes)
-	}
-	_, err := session.beginRead()
-	session.idempotencyKey, session.idempotencyHeight = key, session.engine.node.Store().Height()
-	return err
 }
 
 func (session *Session) applyCollation(characterSet, name string) error {

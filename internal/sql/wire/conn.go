@@ -68,6 +68,11 @@ func (conn *Conn) Close() error { return conn.socket.Close() }
 // while a command runs, and consumes no input.
 func (conn *Conn) IsDisconnected() bool { return conn.socket.IsDisconnected() }
 
+// HasBufferedInput reports whether the client has sent more without waiting for the reply to the running command.
+func (conn *Conn) HasBufferedInput() bool {
+	return conn.requestBuffers != nil && conn.reader.Buffered() > 0
+}
+
 // RemoteAddr returns the client's network address.
 func (conn *Conn) RemoteAddr() net.Addr { return conn.socket.RemoteAddr() }
 
