@@ -49,7 +49,7 @@ func (c *client) getConnection(replica cluster.Node) (*sqlclient.Conn, error) {
 		return conn, nil
 	}
 	// The table name is the only in-band place for the label that the driver exposes.
-	conn, err := sqlclient.Dial(c.t.Context(), replica.DSN+"?tls=preferred&columnsWithAlias=true&ledger_label='table'", sqlclient.Options{
+	conn, err := sqlclient.Dial(c.t.Context(), replica.DSN+"?tls=preferred&multiStatements=true&columnsWithAlias=true&ledger_label='table'", sqlclient.Options{
 		Timeout: c.timeout, UseTextProtocol: c.random.IntN(2) == 0, RequestReceipts: true, CloseWithContext: true,
 	})
 	if err == nil {
@@ -115,7 +115,7 @@ func (c *client) runTransaction(replica cluster.Node, body func(*attempt) error)
 	} else {
 		record.Error = err.Error()
 		c.reportClientError(replica.Name, record, err)
-		if _, err := conn.Exec("ROLLBACK"); err != nil {
+		if _, err := conn.Exec("ROLLBACK; SET idempotency_key = ''"); err != nil {
 			c.closeConnection(replica.Name)
 		}
 	}

@@ -43,6 +43,9 @@ func listSchemaStatements() []string {
 	for id := range history.AccountCount {
 		statements = append(statements, fmt.Sprintf("INSERT INTO accounts VALUES (%d, %d)", id, history.InitialBalance))
 	}
+	for index := range history.StableTableCount {
+		statements = append(statements, fmt.Sprintf("CREATE TABLE racing%d (id BIGINT PRIMARY KEY)", index))
+	}
 	return statements
 }
 
@@ -77,8 +80,10 @@ func (a *attempt) drawKey() history.Key {
 	return history.Key(2*rowsPerGroup*a.drawGroup() + a.random.Int64N(2*rowsPerGroup))
 }
 
+func (a *attempt) formatIdempotencyKey() string { return fmt.Sprintf("request-%d", a.record.ID) }
+
 func (a *attempt) useIdempotencyKey() error {
-	a.lookupKey = fmt.Sprintf("request-%d", a.record.ID)
+	a.lookupKey = a.formatIdempotencyKey()
 	return setIdempotencyKey(a.conn, a.lookupKey)
 }
 

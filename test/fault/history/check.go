@@ -63,6 +63,7 @@ func Check(history *History) []Violation {
 	c.checkFeed()
 	c.checkAccounts()
 	c.checkItems()
+	c.checkTables()
 	c.checkFreshness()
 	c.checkCutOffs()
 	c.checkCountersignatures()

@@ -67,6 +67,7 @@ type Transaction struct {
 	Transfer       *Transfer       `json:",omitempty"`
 	Balances       *BalanceRead    `json:",omitempty"`
 	ItemStatements []ItemStatement `json:",omitempty"`
+	TableStatement *TableStatement `json:",omitempty"`
 	// ReservationCount is the number of reservation rows that the transaction read.
 	ReservationCount   int  `json:",omitempty"`
 	ChangesReservation bool `json:",omitempty"`

@@ -78,12 +78,19 @@ func (table *itemTable) executeStatement(statement ItemStatement) (result ItemRe
 	return result
 }
 
-// itemStep is a point in the serial order at which statements must have their recorded results.
+// serialPoint is a point in the serial order. A read has the highest position, because it follows its height's commits.
+type serialPoint struct{ height, position uint64 }
+
+func (point serialPoint) compareWith(other serialPoint) int {
+	return cmp.Or(cmp.Compare(point.height, other.height), cmp.Compare(point.position, other.position))
+}
+
+// itemStep holds statements that must have their recorded results at one point.
 type itemStep struct {
-	height, position uint64
-	guarantee        Guarantee
-	transaction      *Transaction
-	statements       []ItemStatement
+	serialPoint
+	guarantee   Guarantee
+	transaction *Transaction
+	statements  []ItemStatement
 }
 
 // checkItems executes the committed transactions serially in ledger order, where each statement must have
@@ -103,8 +110,8 @@ func (c *checker) checkItems() {
 				break
 			}
 			read := transaction.ItemStatements[index : index+1]
-			if steps = append(steps, itemStep{statement.Height, math.MaxUint64, ExactHeight, transaction, read}); lastHeight > statement.Height {
-				steps = append(steps, itemStep{lastHeight, math.MaxUint64, Serializable, transaction, read})
+			if steps = append(steps, itemStep{serialPoint{statement.Height, math.MaxUint64}, ExactHeight, transaction, read}); lastHeight > statement.Height {
+				steps = append(steps, itemStep{serialPoint{lastHeight, math.MaxUint64}, Serializable, transaction, read})
 			}
 		}
 		switch receipt := transaction.Receipt; {
@@ -115,12 +122,10 @@ func (c *checker) checkItems() {
 		case transaction.Outcome == Committed && receipt == nil:
 			c.reportViolation(Saved, "%v has no receipt", transaction)
 		case transaction.Outcome == Committed:
-			steps = append(steps, itemStep{receipt.Height, receipt.Position, LedgerOrder, transaction, transaction.ItemStatements})
+			steps = append(steps, itemStep{serialPoint{receipt.Height, receipt.Position}, LedgerOrder, transaction, transaction.ItemStatements})
 		}
 	}
-	slices.SortFunc(steps, func(a, b itemStep) int {
-		return cmp.Or(cmp.Compare(a.height, b.height), cmp.Compare(a.position, b.position))
-	})
+	slices.SortFunc(steps, func(a, b itemStep) int { return a.compareWith(b.serialPoint) })
 	table := new(itemTable)
 	for _, step := range steps {
 		for _, statement := range step.statements {
