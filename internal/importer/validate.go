@@ -48,6 +48,7 @@ type validation struct {
 // validateRows sets notation and rowCount, and returns the first problems in the file.
 func (s *source) validateRows(ctx context.Context) error {
 	s.rowCount = 0
+	hadDateOrder := s.notation.DateOrder != ""
 	pass := &validation{source: s, keyLines: map[uint64]int{}, seed: maphash.MakeSeed()}
 	if err := pass.scanBatches(ctx); err != nil {
 		return errors.Join(append(pass.problems, err)...)
@@ -60,7 +61,7 @@ func (s *source) validateRows(ctx context.Context) error {
 			pass.problems = append(pass.problems, number)
 		}
 	}
-	if pass.ambiguousDate != nil && s.notation.DateOrder == "" {
+	if pass.ambiguousDate != nil && (hadDateOrder || s.notation.DateOrder == "") {
 		pass.problems = append(pass.problems, pass.ambiguousDate)
 	}
 	if s.options.LastLine == 0 && s.rowCount > 1 && totalsPattern.MatchString(pass.lastLabel) {
