@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
 	sqlserver "github.com/vinterhall/vinterdb/internal/sql"
@@ -19,7 +20,7 @@ import (
 
 var (
 	updatesScripts = flag.Bool("update", false, "replace the expected results in testdata with the actual ones")
-	referenceDSN   = flag.String("reference", "", "run the scripts on the MySQL-compatible server with this DSN, whose database trade is replaced")
+	referenceDSN   = flag.String("reference", "", "run the scripts on the MySQL-compatible server with this DSN, whose database is replaced")
 )
 
 // TestScripts runs each file of testdata with the text protocol and with prepared statements,
@@ -82,7 +83,10 @@ var scriptInput = regexp.MustCompile(`(?m)^(?:(\w*)> (.*(?:\n  .*)*)|@((?:connec
 func runScript(t *testing.T, script string, mode scriptMode) string {
 	runner := scriptRunner{t: t, network: sqltest.NewNetwork(t, nil), connections: map[string]*sql.Conn{}, mode: mode}
 	if runner.firstNode = runner.network.StartNode(1, runner.mode.configureServer); *referenceDSN != "" {
-		runner.runStatement("setup", "CREATE OR REPLACE DATABASE trade CHARACTER SET utf8mb4")
+		config, err := mysql.ParseDSN(*referenceDSN)
+		require.NoError(t, err)
+		runner.runStatement("setup", "DROP DATABASE "+config.DBName)
+		runner.runStatement("setup", "CREATE DATABASE "+config.DBName+" CHARACTER SET utf8mb4")
 	}
 	var output strings.Builder
 	for _, match := range scriptInput.FindAllStringSubmatch(script, -1) {

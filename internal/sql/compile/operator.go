@@ -86,6 +86,10 @@ func (compiler *Compiler) compileComparison(comparison *ast.ComparisonExpr) (ope
 }
 
 func (compiler *Compiler) compileBetween(between *ast.RangeCond) (operand, error) {
+	// All three operands must have one family, even if each pair could be compared alone.
+	if _, _, err := compiler.compileUnified(between.Left, between.From, between.To); err != nil {
+		return operand{}, err
+	}
 	compiled, err := compiler.compileConnective(expr.OpAnd, []ast.Expr{
 		&ast.ComparisonExpr{Operator: ast.GreaterEqualStr, Left: between.Left, Right: between.From},
 		&ast.ComparisonExpr{Operator: ast.LessEqualStr, Left: between.Left, Right: between.To},

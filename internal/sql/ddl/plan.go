@@ -28,6 +28,8 @@ type Environment struct {
 	SQLMode  string
 	// DefersForeignKeys is set while foreign_key_checks is 0.
 	DefersForeignKeys bool
+	// ListColumnNames binds a query and returns the names of its result columns.
+	ListColumnNames func(ast.SelectStatement) ([]string, error)
 	// EvaluateDefault returns the column's default, converted to its type.
 	EvaluateDefault func(column *table.Column) (table.Value, error)
 }

@@ -2,9 +2,9 @@ package ddl
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
-	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
@@ -48,6 +48,9 @@ func (planner *planner) createView(tree *ast.DDL) error {
 	if _, isParenthesized := tree.ViewSpec.ViewExpr.(*ast.ParenSelect); isParenthesized {
 		query = ast.String(tree.ViewSpec.ViewExpr)
 	}
+	if query, err = planner.resolveViewQuery(query, name.Database); err != nil {
+		return err
+	}
 	view := catalog.View{Database: name.Database, Name: name.Table, Definition: definition + " AS " + strings.TrimSpace(query), SQLMode: planner.SQLMode}
 	row := view.EncodeRow()
 	withView, err := planner.Catalog.WithRow(row.Table, row.Key, row.Data)
@@ -73,7 +76,7 @@ func validateView(objects *catalog.Catalog, view *catalog.View, depth int, expan
 		return "", wire.NewError(wire.CodeRecursiveView, "View '%s.%s' is recursive, is nested more than %d deep or expands to more than %d views",
 			view.Database, view.Name, MaxViewDepth, maxViewExpansionCount)
 	}
-	statement, err := parse.Parse(view.Definition, sql.NewSqlModeFromString(view.SQLMode).ParserOptions())
+	statement, err := parse.Parse(view.Definition, parseSQLMode(view.SQLMode))
 	if err != nil {
 		return "", err
 	}
@@ -110,4 +113,11 @@ func (planner *planner) dropViews(tree *ast.DDL) error {
 		}
 	}
 	return nil
+}
+
+// parseSQLMode returns the grammar that a value of sql_mode selects.
+func parseSQLMode(mode string) parse.Options {
+	names := strings.Split(strings.ToUpper(mode), ",")
+	isANSI := slices.Contains(names, "ANSI")
+	return parse.Options{AnsiQuotes: isANSI || slices.Contains(names, "ANSI_QUOTES"), PipesAsConcat: isANSI || slices.Contains(names, "PIPES_AS_CONCAT")}
 }

@@ -82,6 +82,7 @@ func (library *librarySession) planDDL(statement *parse.Statement) (*ddl.Plan, e
 		Catalog: library.transaction.Catalog(), Membership: library.engine.getMembership(), Party: library.engine.node.Party(),
 		User: library.user, Database: library.database, SQLMode: sql.LoadSqlMode(library.ctx).String(),
 		DefersForeignKeys: !library.getFlag(foreignKeyChecksVariable),
+		ListColumnNames:   library.listColumnNames,
 		EvaluateDefault: func(column *table.Column) (table.Value, error) {
 			return library.EvaluateDefault(column, column.Default)
 		},

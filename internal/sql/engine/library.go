@@ -8,6 +8,7 @@ import (
 	"maps"
 	"runtime/debug"
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -101,6 +102,9 @@ func (library *librarySession) runWithContext(ctx context.Context, run func(*lib
 			library.engine.logger.Error("statement panicked", "cause", cause, "stack", string(debug.Stack()))
 			err = wire.NewError(wire.CodeInternal, "Internal error in the SQL engine: %v", cause)
 		}
+		if err != nil && strings.HasPrefix(err.Error(), "unable to find field with index") {
+			err = wire.NewNotSupportedError("this combination of grouping, window functions and subqueries")
+		}
 		err = cmp.Or(err, library.cursors.CloseAll(library.ctx))
 		library.memory.Reset()
 		library.appliesSelectLimit = false
@@ -125,9 +129,28 @@ func (library *librarySession) PlanQuery(tree ast.Statement) (sql.Node, error) {
 	return library.optimizePlan(bound, flags)
 }
 
+func (library *librarySession) listColumnNames(query ast.SelectStatement) (names []string, _ error) {
+	tree, _, _, err := viewParser{}.ParseWithOptions(library.ctx, ast.String(query), ';', false, library.parserOptions)
+	if err != nil {
+		return nil, err
+	}
+	bound, _, err := library.bindStatement(tree)
+	if err != nil {
+		return nil, err
+	}
+	for _, column := range bound.Schema(library.ctx) {
+		names = append(names, column.Name)
+	}
+	return names, nil
+}
+
 // optimizePlan takes nil flags for a plan that may contain anything.
 func (library *librarySession) optimizePlan(bound sql.Node, flags *sql.QueryFlags) (sql.Node, error) {
 	planner := library.engine.analyzer
+	bound, err := override.CorrectPlan(library.ctx, bound, sql.ColSet{})
+	if err != nil {
+		return nil, err
+	}
 	root, err := planner.Analyze(library.ctx, bound, nil, flags)
 	if err == nil {
 		root, err = relation.UseIndexOrder(library.ctx, root)

@@ -155,7 +155,7 @@ func (aggregate *aggregate) computeResult(total total) (any, error) {
 	case total.sum.IsFloat():
 		return total.sum.Float64() / float64(total.count), nil
 	}
-	average, err := expr.ApplyArithmetic(expr.OpDivide, total.sum, table.NewInt(total.count))
+	average, err := applyOperator(expr.OpDivide, total.sum, table.NewInt(total.count))
 	return sqltype.BoxValue(average), err
 }
 

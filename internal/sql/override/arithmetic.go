@@ -29,9 +29,6 @@ type arithmetic struct {
 	symbol     string
 	operator   expr.Operator
 	resultType sql.Type
-	// keepsGuardDigits is set on an operand of further arithmetic. MySQL rounds
-	// only the final result to its scale, so 1 / 3 * 100 is 33.3333.
-	keepsGuardDigits bool
 }
 
 func injectArithmetic(original ast.Expr, symbol string, left, right ast.Expr) ast.Expr {
@@ -101,20 +98,11 @@ func newDecimalType(scale uint8) sql.Type {
 	return types.MustCreateDecimalType(table.MaxDecimalPrecision, min(scale, table.MaxDecimalScale))
 }
 
-func keepGuardDigits(operand sql.Expression) sql.Expression {
-	if inner, isArithmetic := operand.(*arithmetic); isArithmetic {
-		changed := *inner
-		changed.keepsGuardDigits = true
-		return &changed
-	}
-	return operand
-}
-
 func newArithmetic(ctx *sql.Context, symbol string, left, right sql.Expression) sql.Expression {
 	operator := compile.ArithmeticOperators[symbol]
 	left, right = refuseTemporalLiteral(left), refuseTemporalLiteral(right)
 	return &arithmetic{
-		BinaryExpressionStub: expression.BinaryExpressionStub{LeftChild: keepGuardDigits(left), RightChild: keepGuardDigits(right)},
+		BinaryExpressionStub: expression.BinaryExpressionStub{LeftChild: left, RightChild: right},
 		symbol:               symbol,
 		operator:             operator,
 		resultType:           deriveResultType(operator, classifyNumber(ctx, left), classifyNumber(ctx, right)),
@@ -173,10 +161,8 @@ func (operation *arithmetic) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	}
 	if result.IsNull() {
 		ctx.Warn(int(wire.CodeDivisionByZero), "Division by 0")
-	} else if decimalType, isDecimal := operation.resultType.(sql.DecimalType); isDecimal {
-		if result = result.ToDecimal(); !operation.keepsGuardDigits && result.Scale() > decimalType.Scale() {
-			result = result.Rescale(decimalType.Scale())
-		}
+	} else if types.IsDecimal(operation.resultType) {
+		result = result.ToDecimal() // As in MySQL, a quotient keeps its guard digits until it is formatted or stored.
 	}
 	return sqltype.BoxValue(result), nil
 }

@@ -67,7 +67,7 @@ func newDecimalCast(ctx *sql.Context, operand sql.Expression, target *ast.Conver
 		return nil, wire.NewError(wire.CodeWrongArguments, "DECIMAL(%d,%d) is not a valid type", precision, scale)
 	}
 	resultType := types.MustCreateDecimalType(uint8(precision), uint8(scale))
-	return newUnaryFunction(resultType.String(), convertToDecimal(ctx, keepGuardDigits(operand)), resultType, func(number table.Value) (table.Value, error) {
+	return newUnaryFunction(resultType.String(), convertToDecimal(ctx, operand), resultType, func(number table.Value) (table.Value, error) {
 		if rounded := number.Rescale(uint8(scale)); rounded.FitsPrecision(precision) {
 			return rounded, nil
 		}

@@ -27,6 +27,10 @@ func unifyAlternatives(ctx *sql.Context, alternatives []sql.Expression) (textTyp
 		convertAll(ctx, typed, convertToNumber)
 		common := cmp.Or[sql.Type](findExactType(ctx, typed), types.Float64)
 		isCoerced := containsType(ctx, typed, func(operandType sql.Type) bool { return types.IsDecimal(operandType) || operandType == types.Float64 })
+		if isCoerced && types.IsDecimal(common) {
+			convertAll(ctx, alternatives, convertToDecimal) // The library would round a quotient to the common scale.
+			return common
+		}
 		convertAll(ctx, alternatives, func(ctx *sql.Context, operand sql.Expression) sql.Expression {
 			if isCoerced {
 				return newCoercion(ctx, operand, common)

@@ -149,6 +149,9 @@ func checkRepeatable(ctx *sql.Context, operand sql.Expression, copyCount int) er
 }
 
 func bindBetween(ctx *sql.Context, operands []sql.Expression) (sql.Expression, error) {
+	if types.IsText(GetPlainType(ctx, operands[0])) && containsType(ctx, operands, types.IsNumber) {
+		operands[0] = convertToDecimal(ctx, operands[0]) // All three operands are compared in one type.
+	}
 	lower, lowerErr := newComparison(ctx, ast.GreaterEqualStr, operands[0], operands[1])
 	upper, upperErr := newComparison(ctx, ast.LessEqualStr, operands[0], operands[2])
 	return expression.NewAnd(lower, upper), cmp.Or(lowerErr, upperErr, checkRepeatable(ctx, operands[0], 2))

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
@@ -211,4 +212,31 @@ func changeDocument(name string, document any, steps []pathStep, value any) any 
 		return changeDocument(name, document, steps[1:], value)
 	}
 	return document
+}
+
+// bindJSONSearch returns the paths in document order. The library visits an object's members in random order.
+func bindJSONSearch(ctx *sql.Context, name string, arguments []sql.Expression) (sql.Expression, error) {
+	mode := arguments[1]
+	arguments[1] = expression.NewLiteral("all", types.LongText)
+	search, err := bindBuiltIn(ctx, name, arguments)
+	return &Function{Name: name, Arguments: []sql.Expression{search, mode}, ResultType: types.JSON, Compute: func(ctx *sql.Context, values []table.Value) (table.Value, error) {
+		returnsAll := strings.EqualFold(values[1].Text(), "all")
+		found, err := decodeJSON(values[0])
+		if err != nil || !returnsAll && !strings.EqualFold(values[1].Text(), "one") {
+			return table.Value{}, cmp.Or[error](err, wire.NewError(wire.CodeWrongArguments, "Argument 2 of JSON_SEARCH must be 'one' or 'all', not %v", values[1]))
+		}
+		paths := wrapInArray(found)
+		slices.SortFunc(paths, func(left, right any) int {
+			leftSteps, _, _ := parseJSONPath(left.(string))
+			rightSteps, _, _ := parseJSONPath(right.(string))
+			return cmp.Or(slices.CompareFunc(leftSteps, rightSteps, func(left, right pathStep) int {
+				leftName, rightName := left.key+left.subscript, right.key+right.subscript
+				return cmp.Or(len(leftName)-len(rightName), cmp.Compare(leftName, rightName))
+			}), cmp.Compare(left.(string), right.(string)))
+		})
+		if returnsAll && len(paths) > 1 {
+			return encodeJSON(ctx, paths)
+		}
+		return encodeJSON(ctx, paths[0])
+	}}, err
 }

@@ -91,7 +91,7 @@ func bindRound(ctx *sql.Context, name string, arguments []sql.Expression) (sql.E
 	}
 	scale := uint8(digitCount.Int())
 	return &Function{
-		Name: name, Arguments: append([]sql.Expression{keepGuardDigits(arguments[0])}, arguments[1:]...), ResultType: newDecimalType(scale),
+		Name: name, Arguments: arguments, ResultType: newDecimalType(scale),
 		Compute: func(ctx *sql.Context, values []table.Value) (table.Value, error) {
 			number, err := toExactNumber(ctx, types.LongText, values[0])
 			return number.Rescale(scale), err

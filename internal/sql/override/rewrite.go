@@ -50,7 +50,7 @@ func (injection *injection) WithResolvedChildren(ctx context.Context, children [
 // RewriteTree replaces operators in the tree at *root. It must run before binding,
 // because the binder derives the types of enclosing expressions from theirs.
 func RewriteTree[T ast.SQLNode](root *T) error {
-	return parse.Walk(root, parse.Visitor{Leave: rewriteNode})
+	return parse.Walk(root, parse.Visitor{Enter: refuseDefectiveSyntax, Leave: rewriteNode})
 }
 
 // dateFunctions replace the operators with an INTERVAL, which turn a DATE into a DATETIME.
@@ -102,6 +102,7 @@ func rewriteNode(node ast.SQLNode) ast.SQLNode {
 		for index, grouping := range node.GroupBy {
 			node.GroupBy[index] = RestoreLiteral(grouping)
 		}
+		resolveHavingAliases(node)
 		hideRepeatedCalls(node.SelectExprs)
 	}
 	return rewriteCall(node)

@@ -28,29 +28,18 @@ func bindInSubquery(ctx *sql.Context, left, subquery sql.Expression, isNegated b
 		in.probes, in.members = append(in.probes, probe), append(in.members, member)
 	}
 	_, isCoerced := in.members[0].(*Function)
-	if isNegated || isCoerced || isRow || getFamily(left.Type(ctx)) != getFamily(subquery.Type(ctx)) {
+	if isNegated || !in.subquery.Correlated().Empty() || isCoerced || isRow || getFamily(left.Type(ctx)) != getFamily(subquery.Type(ctx)) {
 		return in, nil
 	}
 	// The second condition keeps the planner from turning an enclosing NOT into an anti join, which mishandles NULL.
 	return expression.NewAnd(plan.NewInSubquery(ctx, left, subquery), &alwaysTrue{expression.NewIsNull(left)}), nil
 }
 
-// bindExists keeps the planner from turning EXISTS into a join where that is wrong. It discards
-// an aggregate or LIMIT, and misnumbers the columns after joining an uncorrelated subquery.
+// bindExists keeps the planner from turning EXISTS into a join, which loses conditions, aggregates and LIMIT.
 func bindExists(_ *sql.Context, operands []sql.Expression) (sql.Expression, error) {
 	exists, isExists := operands[0].(*plan.ExistsSubquery)
 	if !isExists {
 		return operands[0], nil
-	}
-	canJoin := !exists.Query.Correlated().Empty()
-	for node := exists.Query.Query; canJoin && len(node.Children()) == 1; node = node.Children()[0] {
-		switch node.(type) {
-		case *plan.GroupBy, *plan.Limit, *plan.Offset:
-			canJoin = false
-		}
-	}
-	if canJoin {
-		return exists, nil
 	}
 	return &existsFilter{ExistsSubquery: exists}, nil
 }

@@ -59,7 +59,7 @@ func (coster Coster) EstimateCost(ctx *sql.Context, candidate memo.RelExpr, _ sq
 		// on the same indexes is never much worse.
 		cost += (seekCost + rowsPerKey) * (countTableRows(ctx, candidate.InnerScan) + countTableRows(ctx, candidate.OuterScan))
 	case *memo.RangeHeapJoin:
-		cost += leftCount*rightCount/rowsPerKey + seekCost*(leftCount+rightCost)
+		return forbiddenCost, nil // It drops the conditions that another index serves.
 	default:
 		cost += leftCount * (seekCost + rowsPerKey + rightCost)
 	}

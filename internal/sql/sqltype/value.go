@@ -220,7 +220,7 @@ func ChooseFormat(libraryType sql.Type, value table.Value) (table.Type, table.Va
 		}
 	case sql.DecimalType:
 		// The library declares the maximum scale where it does not know the scale.
-		if value.IsExactNumber() && value.Scale() < typed.Scale() && typed.Scale() < table.MaxDecimalScale {
+		if value.IsExactNumber() && value.Scale() != typed.Scale() && typed.Scale() < table.MaxDecimalScale {
 			value = value.Rescale(typed.Scale())
 		}
 	}
