@@ -146,6 +146,15 @@ func (prover *Prover) waitForAnchor(ctx context.Context, query *Query) (proof.He
 	return 0, anchor{}, fmt.Errorf("%w: height=%d is not countersigned; a quorum has reached height=%d", ErrUnavailable, requiredHeight, quorumHeight)
 }
 
+// CheckTime refuses a time that is further in the future than a request waits.
+func (prover *Prover) CheckTime(timestamp proof.Timestamp) error {
+	now := max(proof.NewTimestamp(time.Now()), prover.source.Ledger.LastHeader().Timestamp)
+	if timestamp > now.Add(prover.source.WaitTimeout) {
+		return fmt.Errorf("%w: time=%s is in the future; it is now %s", ErrInvalidQuery, timestamp, now)
+	}
+	return nil
+}
+
 func (prover *Prover) resolveHeight(ctx context.Context, query *Query) (proof.Height, error) {
 	store := prover.source.Ledger
 	switch {
@@ -154,11 +163,16 @@ func (prover *Prover) resolveHeight(ctx context.Context, query *Query) (proof.He
 	case query.Height != 0:
 		return 0, fmt.Errorf("%w: height excludes time", ErrInvalidQuery)
 	}
+	if err := prover.CheckTime(*query.Time); err != nil {
+		return 0, err
+	}
 	hasLaterBatch := prover.waitUntil(ctx, func() bool {
 		if store.LastHeader().Timestamp > *query.Time {
 			return true
 		}
-		prover.requestBatch()
+		if !query.Time.Time().After(time.Now()) {
+			prover.requestBatch()
+		}
 		return false
 	})
 	if last := store.LastHeader(); !hasLaterBatch {

@@ -13,7 +13,6 @@ import (
 	"net/http"
 
 	"github.com/vinterhall/vinterdb/internal/audit"
-	"github.com/vinterhall/vinterdb/internal/audit/auditor"
 	"github.com/vinterhall/vinterdb/internal/contention"
 	"github.com/vinterhall/vinterdb/internal/follower"
 	"github.com/vinterhall/vinterdb/internal/node"
@@ -117,12 +116,4 @@ func (console *Console) serveSession(response http.ResponseWriter, request *http
 		return
 	}
 	node.WriteJSON(response, http.StatusOK, session{grant, runtime.Self.Name, runtime.Genesis.Name, runtime.Endpoint.Membership().NetworkID})
-}
-
-func (console *Console) buildBundle(ctx context.Context, request apiRequest) ([]byte, error) {
-	query, err := request.parseTableQuery()
-	if err != nil {
-		return nil, err
-	}
-	return auditor.BuildBundle(ctx, console.prover, console.source.Ledger.Membership().NewTrust(), query, request.Has("changes"))
 }

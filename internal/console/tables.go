@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/vinterhall/vinterdb/internal/audit"
 	"github.com/vinterhall/vinterdb/internal/catalog"
@@ -15,10 +14,7 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-const (
-	pageSize     = 50
-	maxCellBytes = 2048
-)
+const pageSize = 50
 
 type tableList struct {
 	Height proof.Height       `json:"height"`
@@ -37,6 +33,8 @@ type indexDescription struct {
 	// Name is empty for the primary key.
 	Name    string   `json:"name"`
 	Columns []string `json:"columns"`
+	// PrefixLengths is that of table.Index.
+	PrefixLengths []uint16 `json:"prefix_lengths,omitempty"`
 }
 
 type rowPage struct {
@@ -57,7 +55,10 @@ func (console *Console) openSnapshot(query audit.Query) (*state.Snapshot, error)
 	appliedHeight := console.source.State.Height()
 	height := cmp.Or(query.Height, appliedHeight, 1)
 	if query.Time != nil {
-		var err error
+		err := console.prover.CheckTime(*query.Time)
+		if err != nil {
+			return nil, err
+		}
 		if height, err = console.source.Ledger.FindHeightByTime(*query.Time); err != nil {
 			return nil, err
 		} else if height == 0 {
@@ -128,21 +129,25 @@ func describeIndex(schema *table.Schema, index *table.Index) (description indexD
 	if index.ID != table.PrimaryIndex {
 		description.Name = index.Name
 	}
+	description.PrefixLengths = index.PrefixLengths
 	for _, id := range index.Columns {
 		description.Columns = append(description.Columns, schema.GetColumn(id).Name)
 	}
 	return description
 }
 
-func (console *Console) listRows(_ context.Context, request apiRequest) (*rowPage, error) {
+func (console *Console) listRows(ctx context.Context, request apiRequest) (*rowPage, error) {
 	selected, err := console.selectTable(request)
 	if err != nil {
 		return nil, err
 	}
-	keyRange, rangeErr := selected.query.EncodeRange(selected.Schema)
-	bounds, _, boundsErr := keyRange.Resolve(selected.Schema, selected.snapshot.Height())
+	searched, err := newSearch(selected.Schema, selected.query)
+	if err != nil {
+		return nil, err
+	}
+	bounds, _, boundsErr := searched.keyRange.Resolve(selected.Schema, selected.snapshot.Height())
 	start, startErr := request.parseHex("start")
-	if err := cmp.Or(rangeErr, boundsErr, startErr); err != nil {
+	if err := cmp.Or(boundsErr, startErr); err != nil {
 		return nil, err
 	}
 	if bytes.Compare(start, bounds.Lower) > 0 {
@@ -152,9 +157,16 @@ func (console *Console) listRows(_ context.Context, request apiRequest) (*rowPag
 	if bytes.Compare(bounds.Lower, bounds.Upper) >= 0 {
 		return page, nil
 	}
-	iterator := selected.snapshot.Scan(selected.Schema.ID, state.Range{Index: keyRange.Index, Lower: bounds.Lower, Upper: bounds.Upper})
+	iterator := selected.snapshot.Scan(selected.Schema.ID, state.Range{Index: searched.index.ID, Lower: bounds.Lower, Upper: bounds.Upper})
 	defer iterator.Close()
 	for iterator.Next() {
+		isMatch, err := searched.matchesRow(iterator.Row().Data)
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		if !isMatch {
+			continue
+		}
 		if len(page.Rows) == pageSize {
 			page.Next = slices.Clone(iterator.Key())
 			break
@@ -163,46 +175,10 @@ func (console *Console) listRows(_ context.Context, request apiRequest) (*rowPag
 		if err != nil {
 			return nil, err
 		}
-		page.Rows = append(page.Rows, row{slices.Clone(iterator.Row().Key), truncateCells(cells)})
+		for index, cell := range cells {
+			cells[index] = excerptCell(cell, 0)
+		}
+		page.Rows = append(page.Rows, row{slices.Clone(iterator.Row().Key), cells})
 	}
 	return page, iterator.Err()
-}
-
-func listColumns(schema *table.Schema) (names []string) {
-	for _, column := range schema.Columns {
-		if !column.Hidden {
-			names = append(names, column.Name)
-		}
-	}
-	return names
-}
-
-// formatCells returns one cell per element of listColumns. All are nil if encodedRow is nil.
-func formatCells(schema *table.Schema, encodedRow []byte) (cells []*string, err error) {
-	values := make([]table.Value, len(schema.Columns))
-	if encodedRow != nil {
-		if err := schema.DecodeRow(values, encodedRow); err != nil {
-			return nil, err
-		}
-	}
-	for ordinal, value := range values {
-		switch column := &schema.Columns[ordinal]; {
-		case column.Hidden:
-		case value.IsNull():
-			cells = append(cells, nil)
-		default:
-			cells = append(cells, new(string(audit.AppendValue(nil, &column.Type, value))))
-		}
-	}
-	return cells, nil
-}
-
-// truncateCells shortens each cell to about maxCellBytes, in place, and returns cells.
-func truncateCells(cells []*string) []*string {
-	for _, cell := range cells {
-		if cell != nil && len(*cell) > maxCellBytes {
-			*cell = fmt.Sprintf("%s… (%d bytes in total)", strings.ToValidUTF8((*cell)[:maxCellBytes], ""), len(*cell))
-		}
-	}
-	return cells
 }

@@ -148,10 +148,7 @@ func describeChange(schema *table.Schema, change state.Change) (rowChange, error
 		described.Operation = auditor.OperationInsert
 	}
 	for index, column := range listColumns(schema) {
-		oldCell, newCell := oldCells[index], newCells[index]
-		isEqual := oldCell == newCell || oldCell != nil && newCell != nil && *oldCell == *newCell
-		described.Cells = append(described.Cells, cellChange{column, oldCell, newCell, !isEqual})
+		described.Cells = append(described.Cells, compareCells(column, oldCells[index], newCells[index]))
 	}
-	truncateCells(append(oldCells, newCells...))
 	return described, nil
 }

@@ -47,7 +47,7 @@ func TestAPIEnforcesScopesTableLimitsAndExpiry(t *testing.T) {
 	network := startNetwork(t)
 	mixed := network.executeSQL("party1", "CREATE TABLE offers (id BIGINT PRIMARY KEY, price INT)", "CREATE TABLE salaries (id BIGINT PRIMARY KEY, price INT)",
 		"BEGIN", "INSERT INTO offers VALUES (1, 10)", "INSERT INTO salaries VALUES (1, 20)", "COMMIT")
-	winner, loser := network.causeConflict("salaries")
+	winner, loser := network.causeConflict("salaries", "1")
 	expiring := network.issueToken("expiring", 5*time.Second, node.ScopeAudit)
 	limited, statusOnly := network.issueToken("limited", time.Hour, node.ScopeAudit, "trade.offers"), network.issueToken("monitor", time.Hour, node.ScopeStatus)
 

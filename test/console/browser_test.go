@@ -53,6 +53,7 @@ func openPage(t *testing.T, url string, extraOptions ...chromedp.ExecAllocatorOp
 		for (const type of ["error", "unhandledrejection", "securitypolicyviolation"]) {
 			addEventListener(type, (event) => failures.push(type + ": " + (event.message ?? event.reason ?? event.violatedDirective)));
 		}
+		addEventListener("hashchange", () => window.loadedRoute = location.hash);
 		true`)
 	return opened
 }
@@ -83,6 +84,23 @@ func (page *page) waitForText(expected ...string) {
 		}
 		return nil
 	})
+}
+
+// waitUntilLoaded waits until the page has rendered the route in its address.
+func (page *page) waitUntilLoaded() {
+	page.t.Helper()
+	clustertest.WaitUntil(page.t, func() error {
+		if !evaluateScript[bool](page, `window.loadedRoute === location.hash && document.querySelector("main").ariaBusy === "false"`) {
+			return fmt.Errorf("the page is still loading:\n%s", page.getText())
+		}
+		return nil
+	})
+}
+
+func (page *page) openRoute(route string) {
+	page.t.Helper()
+	evaluateScript[string](page, fmt.Sprintf("location.hash = %q", route))
+	page.waitUntilLoaded()
 }
 
 // clickLabel clicks the first link or button with exactly this text.

@@ -63,14 +63,14 @@ func (network *network) waitForLastReceipt(conn *sqlclient.Conn) *proof.Receipt 
 	return receipt
 }
 
-// causeConflict makes party1 lose a conflict on the price of row 1 in table.
-func (network *network) causeConflict(table string) (winner, loser *proof.Receipt) {
+// causeConflict makes party1 lose a conflict on the price of a row in table. id is an SQL literal.
+func (network *network) causeConflict(table, id string) (winner, loser *proof.Receipt) {
 	conn := network.Dial("party1-replica1", sqlclient.Options{})
-	for _, statement := range []string{"BEGIN", "SELECT price FROM " + table + " WHERE id = 1", "UPDATE " + table + " SET price = 1 WHERE id = 1"} {
+	for _, statement := range []string{"BEGIN", "SELECT price FROM " + table + " WHERE id = " + id, "UPDATE " + table + " SET price = 1 WHERE id = " + id} {
 		_, err := conn.Exec(statement)
 		require.NoError(network.t, err)
 	}
-	winner = network.executeSQL("party2", "UPDATE "+table+" SET price = 48 WHERE id = 1")
+	winner = network.executeSQL("party2", "UPDATE "+table+" SET price = 48 WHERE id = "+id)
 	_, err := conn.Exec("COMMIT")
 	require.EqualValues(network.t, 1213, sqlclient.GetErrorNumber(err))
 	return winner, network.waitForLastReceipt(conn)

@@ -32,10 +32,9 @@ func TestUserTracesRowAndDownloadsBundle(t *testing.T) {
 	inserted := network.executeSQL("party1",
 		"CREATE TABLE offers (id BIGINT PRIMARY KEY, ask BIGINT NOT NULL, price DECIMAL(12,2) NOT NULL, `"+markupColumn+"` TEXT, KEY by_ask (ask, price))",
 		"INSERT INTO offers VALUES "+strings.Join(rows, ", "))
-	// The time control has a resolution of one millisecond.
-	disputedTime := inserted.Header.Timestamp.Time().Add(time.Millisecond).Truncate(time.Millisecond)
+	disputedTime := inserted.Header.Timestamp.Time()
 	page := network.openConsole()
-	winner, loser := network.causeConflict("offers")
+	winner, loser := network.causeConflict("offers", "1")
 	network.executeSQL("party2", "DELETE FROM offers WHERE id = 2")
 
 	page.clickLabel("Tables")
@@ -98,7 +97,7 @@ func TestUserTracesRowAndDownloadsBundle(t *testing.T) {
 	page.waitForText(`key value "ten"`)
 	page.setControl("from", "4000")
 	page.setControl("state", "time")
-	page.setControl("time", disputedTime.In(zone).Format("2006-01-02T15:04:05.000"))
+	page.setControl("time", disputedTime.In(zone).Format("2006-01-02T15:04:05.000000"))
 	bundlePath := page.downloadFile("Download bundle", "dispute-*.html")
 	page.saveScreenshot("disputes")
 	page.requireNoMarkup()

@@ -1,5 +1,5 @@
 import { populateElement } from "./dom.js";
-import { formatTimestamp } from "./format.js";
+import { formatTimestamp } from "./time.js";
 
 const width = 570, height = 170, left = 56, right = width - 4, top = 10, bottom = height - 24;
 const microsecondsPerDay = 86400e6;

@@ -2,6 +2,7 @@ import { downloadFile } from "./api.js";
 import {
   createCard, createElement, createField, createForm, createGroup, createHint, createNotice, createStaleNotice, createSubmitButton, createTitle,
 } from "./dom.js";
+import { countersignatureNote } from "./format.js";
 import { createSelector, fetchTables } from "./selector.js";
 
 export async function renderDisputes(parameters) {
@@ -13,7 +14,9 @@ export async function renderDisputes(parameters) {
     // The name appears in a shell command below, so it has no special characters.
     const fileName = `dispute-${selector.tableSelect.value.replace(/\W+/g, "-")}.html`;
     await downloadFile(fileName, "api/bundle", [...selector.listParameters(), ...(changesCheckbox.checked ? [["changes", "1"]] : [])]);
-    return createNotice("success", `Downloaded ${fileName}. Open it to read the report. An arbitrator checks it with `,
+    const warnings = selector.listTruncatedColumns().map(({ name, length }) =>
+      `The index holds only the first ${length} characters of ${name}, so the bundle has every row that matches in those. `);
+    return createNotice(warnings.length > 0 ? "warning" : "success", warnings, `Downloaded ${fileName}. Open it to read the report. An arbitrator checks it with `,
       createElement("code", {}, `vinterdb-audit --genesis genesis.json verify ${fileName}`));
   }
 
@@ -29,6 +32,6 @@ export async function renderDisputes(parameters) {
       createCard("3. Download the bundle",
         createElement("label", { class: "checkbox" }, changesCheckbox, "Also prove who changed these rows afterwards (up to 100 rows)"),
         createGroup("toolbar", createSubmitButton("Download bundle")),
-        createHint("The bundle is a readable report with its proofs embedded. Any edit to the file makes its verification fail."))),
+        createHint("The bundle is a readable report with its proofs embedded. Any edit to the file makes its verification fail. ", countersignatureNote))),
   ];
 }

@@ -1,5 +1,14 @@
 // Element builders. A string child always becomes a text node, never markup.
 
+/** Matches control, zero-width and bidirectional formatting characters, which could hide or reorder text. */
+const invisiblePattern = /([\0-\x08\x0b\x0c\x0e-\x1f\x7f-\x9f\u061c\u200b\u200e\u200f\u2028-\u202e\u2060-\u2069\ufeff])/;
+
+/** Returns the parts of text, with an element that shows the code point of each invisible character. */
+function revealInvisibleCharacters(text) {
+  const createMarker = (character) => createElement("i", { class: "muted" }, `[U+${character.charCodeAt(0).toString(16).toUpperCase().padStart(4, "0")}]`);
+  return text.split(invisiblePattern).map((part, index) => index % 2 === 0 ? part : createMarker(part));
+}
+
 /** Sets attributes and appends children. A function value adds an event listener; false and undefined are skipped. */
 export function populateElement(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
@@ -9,7 +18,8 @@ export function populateElement(element, attributes, children) {
       element.setAttribute(name, value);
     }
   }
-  element.append(...children.flat(Infinity).filter((child) => child !== false && child !== undefined));
+  const shownChildren = children.flat(Infinity).filter((child) => child !== false && child !== undefined);
+  element.append(...shownChildren.flatMap((child) => typeof child === "string" ? revealInvisibleCharacters(child) : child));
   return element;
 }
 

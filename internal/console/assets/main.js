@@ -2,7 +2,7 @@
 import { fetchJSON, getToken, setToken, signOut } from "./api.js";
 import { renderDisputes } from "./disputes.js";
 import { createElement, createField, createForm, createGroup, createHint, createNotice, createSubmitButton, createTitle, setChildren } from "./dom.js";
-import { timeZone } from "./format.js";
+import { timeZone } from "./time.js";
 import { renderNetwork } from "./network.js";
 import { renderTables, renderTimeline } from "./tables.js";
 import { renderActivity, renderTransaction } from "./transactions.js";

@@ -4,9 +4,12 @@ import {
   createBadge, createCard, createElement, createForm, createGroup, createHint, createNotice, createSelect, createStaleNotice,
   createSubmitButton, createTable, createTitle, openPage, setChildren,
 } from "./dom.js";
-import { formatCount, formatDuration, formatNumber, formatTimestamp } from "./format.js";
+import { countersignatureNote, formatCount, formatDuration, formatNumber } from "./format.js";
+import { formatTimestamp } from "./time.js";
 
 const refreshMilliseconds = 2000;
+/** A refresh that takes longer than this marks the page as out of date, before the request itself times out. */
+const slowResponseMilliseconds = 1500;
 const lagWarningSeconds = 5;
 const windows = [["60", "Last minute"], ["600", "Last 10 minutes"], ["3600", "Last hour"], ["86400", "Last 24 hours"], ["2592000", "Last 30 days"]];
 const alarmTitles = new Map([
@@ -35,10 +38,13 @@ export async function renderNetwork(parameters, signal) {
       setChildren(alarms, health, network.alarms.toReversed().map(createAlarm));
     }
   }
+  const showOutOfDate = (reason) => setChildren(health, createNotice("error", "The figures below are out of date. ", reason));
   function scheduleRefresh() {
     setTimeout(async () => {
       if (!signal.aborted) {
-        await refreshContent().catch((error) => setChildren(health, createNotice("error", "The figures below are out of date. ", error.message)));
+        const timer = setTimeout(showOutOfDate, slowResponseMilliseconds, "The verifier is not responding.");
+        await refreshContent().catch((error) => showOutOfDate(error.message));
+        clearTimeout(timer);
         scheduleRefresh();
       }
     }, refreshMilliseconds);
@@ -118,7 +124,8 @@ function createParties({ parties, nodes }) {
     ? createElement("span", { class: "nowrap" }, formatDuration(seconds))
     : createBadge("warning", createElement("span", { class: "nowrap" }, `${formatDuration(seconds)} behind`));
   return createCard("Parties and nodes",
-    createHint("Every party re-executes the ledger and countersigns the result. Its lag is the age of the oldest batch that it has not signed."),
+    createHint("Every party re-executes the ledger and countersigns the result. ", countersignatureNote,
+      " A party's lag is the age of the oldest batch that it has not signed."),
     createTable(["Party", "Countersigned", "Lag", "Nodes and their heights"], [
       ...parties.map((party) => [
         createElement("b", {}, party.party), formatNumber(party.countersigned_height),

@@ -2,7 +2,7 @@
 // the API: table, height or time, index, and one from and to per leading index column.
 import { fetchJSON } from "./api.js";
 import { createElement, createField, createGroup, createSelect, setChildren } from "./dom.js";
-import { formatLocalISO, timeZone } from "./format.js";
+import { formatRFC3339, formatTimestamp, parseTimestamp, timeZone } from "./time.js";
 
 /** Returns the tables at the state that parameters select. If that fails, it returns the newest ones with the error. */
 export async function fetchTables(parameters) {
@@ -14,8 +14,9 @@ export async function fetchTables(parameters) {
 }
 
 function createStateControls(parameters) {
-  const time = new Date(Date.parse(parameters.get("time")) || Math.floor(Date.now() / 1000) * 1000);
-  const timeInput = createElement("input", { name: "time", type: "datetime-local", step: "0.001", required: true, value: formatLocalISO(time) });
+  // The default has no UTC offset, which would be wrong after the date is edited to another season.
+  const time = parameters.get("time")?.replace("T", " ") ?? formatTimestamp(Date.now() * 1000).split(".")[0];
+  const timeInput = createElement("input", { name: "time", size: 32, required: true, placeholder: "YYYY-MM-DD HH:MM:SS", value: time });
   const heightInput = createElement("input", { name: "height", type: "number", min: 1, required: true, value: parameters.get("height") ?? "" });
   const modeSelect = createSelect("state", [["now", "Now"], ["time", "A date and time"], ["height", "A ledger height"]],
     ["time", "height"].find((name) => parameters.has(name)), updateFields);
@@ -27,7 +28,7 @@ function createStateControls(parameters) {
   }
   function listParameters() {
     if (modeSelect.value === "time") {
-      return [["time", new Date(timeInput.value).toISOString()]];
+      return [["time", formatRFC3339(parseTimestamp(timeInput.value))]];
     }
     return modeSelect.value === "height" ? [["height", heightInput.value]] : [];
   }
@@ -43,7 +44,7 @@ function createRangeControls(indexes, parameters) {
   let [initialFrom, initialTo] = [parameters.getAll("from"), parameters.getAll("to")];
   const isMatch = JSON.stringify(initialFrom) === JSON.stringify(initialTo);
   const initialMode = !isMatch ? "range" : initialFrom.length > 0 ? "match" : "all";
-  const prefixes = indexes.flatMap(({ name, columns }) => columns.map((_, index) => ({ name, columns: columns.slice(0, index + 1) })));
+  const prefixes = indexes.flatMap((description) => description.columns.map((_, index, columns) => ({ ...description, columns: columns.slice(0, index + 1) })));
   const modeSelect = createSelect("rows", [["all", "All rows"], ["match", "Matching a value"], ["range", "In a range"]], initialMode, updateFields);
   const prefixSelect = createSelect("index", prefixes.map(({ name, columns }) => [`${name}:${columns.length}`, columns.join(" and ")]),
     `${parameters.get("index") ?? ""}:${Math.max(initialFrom.length, initialTo.length)}`, updateFields);
@@ -64,8 +65,12 @@ function createRangeControls(indexes, parameters) {
     const bounds = inputs.flatMap(({ name, value }) => name === "equal" ? [["from", value], ["to", value]] : [[name, value]]);
     return bounds.length > 0 ? [["index", getPrefix().name], ...bounds] : [];
   }
+  function listTruncatedColumns() {
+    const { columns, prefix_lengths: lengths = [] } = getPrefix();
+    return listParameters().length === 0 ? [] : columns.map((name, index) => ({ name, length: lengths[index] })).filter(({ length }) => length > 0);
+  }
   updateFields();
-  return { elements: [createField("Rows", modeSelect), fields], listParameters };
+  return { elements: [createField("Rows", modeSelect), fields], listParameters, listTruncatedColumns };
 }
 
 /** Returns the controls, set from parameters, and a function that lists their current parameters. */
@@ -83,6 +88,7 @@ export function createSelector(tables, parameters) {
   resetRange(parameters);
   return {
     tableSelect, rangeControls, stateControls: state.elements,
+    listTruncatedColumns: () => range.listTruncatedColumns(),
     listParameters: () => [["table", tableSelect.value], ...state.listParameters(), ...range.listParameters()],
   };
 }

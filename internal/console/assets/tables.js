@@ -4,8 +4,9 @@ import {
   createCard, createElement, createField, createForm, createGroup, createHint, createLink, createNotice, createStaleNotice,
   createSubmitButton, createTable, createTitle, createValue, openPage,
 } from "./dom.js";
-import { formatCount, formatNumber, formatTimestamp } from "./format.js";
+import { formatCount, formatNumber } from "./format.js";
 import { createSelector, fetchTables } from "./selector.js";
+import { formatTimestamp } from "./time.js";
 
 export async function renderTables(parameters) {
   const list = await fetchTables(parameters);
@@ -28,7 +29,7 @@ async function renderRows(list, table, parameters) {
   if (!table) {
     return createNotice("info", "At this height there is no table that your token covers.");
   }
-  // A fixed height keeps the label, the rows and the following pages consistent.
+  // A fixed height or time keeps the label, the rows and the following pages consistent.
   const range = [...parameters].filter(([name]) => ["index", "from", "to"].includes(name));
   const selection = [["table", table], ["height", list.height], ...range];
   const page = await fetchJSON("rows", [...selection, ["start", parameters.get("start") ?? ""]]);
@@ -42,7 +43,7 @@ async function renderRows(list, table, parameters) {
     createTable(["", ...page.columns], page.rows.map(({ key, cells }) =>
       [createLink("Timeline", "row", { table, height: list.height, key }), ...cells.map(createValue)])),
     page.rows.length === 0 && createHint("No rows match."),
-    page.next && createGroup("toolbar", createLink("Next page", "tables", [...selection, ["start", page.next]], "button")));
+    page.next && createGroup("toolbar", createLink("Next page", "tables", [...disputed, ["start", page.next]], "button")));
 }
 
 export async function renderTimeline(parameters) {

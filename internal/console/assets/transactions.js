@@ -4,7 +4,8 @@ import {
   createBadge, createCard, createElement, createField, createForm, createGroup, createHint, createLink, createNotice,
   createStaleNotice, createSubmitButton, createTable, createTitle, openPage,
 } from "./dom.js";
-import { formatNumber, formatTimestamp } from "./format.js";
+import { formatNumber } from "./format.js";
+import { formatTimestamp } from "./time.js";
 
 const abortExplanations = {
   conflict: "Another transaction changed data that this one had read, and was ordered first.",
@@ -19,6 +20,16 @@ const abortExplanations = {
   check_violation: "A value violated one of the table's CHECK constraints.",
   foreign_key_parent_missing: "It referred to a row that does not exist.",
   foreign_key_child_exists: "Other rows still refer to a row that it changed.",
+  malformed: "Its body was not validly encoded.",
+  null_violation: "It wrote NULL to a NOT NULL column.",
+  invalid_value: "A value was not valid for its column's type.",
+  out_of_range: "A number was outside its column's range.",
+  data_too_long: "A value was too long for its column.",
+  division_by_zero: "It divided by zero.",
+  limit_exceeded: "It exceeded one of the network's limits.",
+  invalid_schema_change: "The schema change is not possible.",
+  object_exists: "A database, table or view with that name already existed.",
+  object_not_found: "A database or view that it named did not exist.",
 };
 
 const createTransactionLink = (position) => createLink(String(position), "transaction", { position });

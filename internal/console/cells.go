@@ -1,0 +1,76 @@
+package console
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/vinterhall/vinterdb/internal/audit"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+const (
+	maxCellBytes = 2048
+	// differenceContextBytes is how much unchanged text precedes the first difference in an excerpt.
+	differenceContextBytes = 40
+)
+
+func listColumns(schema *table.Schema) (names []string) {
+	for _, column := range schema.Columns {
+		if !column.Hidden {
+			names = append(names, column.Name)
+		}
+	}
+	return names
+}
+
+// formatCells returns one cell per element of listColumns. All are nil if encodedRow is nil.
+func formatCells(schema *table.Schema, encodedRow []byte) (cells []*string, err error) {
+	values := make([]table.Value, len(schema.Columns))
+	if encodedRow != nil {
+		if err := schema.DecodeRow(values, encodedRow); err != nil {
+			return nil, err
+		}
+	}
+	for ordinal, value := range values {
+		switch column := &schema.Columns[ordinal]; {
+		case column.Hidden:
+		case value.IsNull():
+			cells = append(cells, nil)
+		default:
+			cells = append(cells, new(string(audit.AppendValue(nil, &column.Type, value))))
+		}
+	}
+	return cells, nil
+}
+
+// excerptCell returns at most maxCellBytes of cell from offset on, and says what it omits.
+func excerptCell(cell *string, offset int) *string {
+	if cell == nil || offset == 0 && len(*cell) <= maxCellBytes {
+		return cell
+	}
+	end := min(len(*cell), offset+maxCellBytes)
+	excerpt := strings.ToValidUTF8((*cell)[offset:end], "")
+	if offset > 0 {
+		excerpt = fmt.Sprintf("(%d unchanged bytes) …%s", offset, excerpt)
+	}
+	if end < len(*cell) {
+		excerpt = fmt.Sprintf("%s… (%d bytes in total)", excerpt, len(*cell))
+	}
+	return &excerpt
+}
+
+// compareCells returns the change of one column. The excerpts of long values start near their first difference.
+func compareCells(column string, oldCell, newCell *string) cellChange {
+	isChanged, offset := oldCell != newCell, 0
+	if oldCell != nil && newCell != nil {
+		oldText, newText := *oldCell, *newCell
+		isChanged = oldText != newText
+		if isChanged && max(len(oldText), len(newText)) > maxCellBytes {
+			for offset < min(len(oldText), len(newText)) && oldText[offset] == newText[offset] {
+				offset++
+			}
+			offset = max(0, offset-differenceContextBytes)
+		}
+	}
+	return cellChange{column, excerptCell(oldCell, offset), excerptCell(newCell, offset), isChanged}
+}

@@ -1,0 +1,64 @@
+package console_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/sqlclient"
+)
+
+// listRowIDs returns the first cells of the rows that the API selects, separated by commas.
+func (network *network) listRowIDs(query string) string {
+	var page struct{ Rows []struct{ Cells []string } }
+	require.NoError(network.t, json.Unmarshal([]byte(network.requireStatus(http.StatusOK, network.GetNode(verifierName).Token, "rows?"+query)), &page))
+	var ids []string
+	for _, row := range page.Rows {
+		ids = append(ids, row.Cells[0])
+	}
+	return strings.Join(ids, ",")
+}
+
+func TestSearchSelectsTheSameRowsAsSQL(t *testing.T) {
+	network := startNetwork(t)
+	network.executeSQL("party1", `CREATE TABLE parts (id INT PRIMARY KEY, name VARCHAR(20), kind INT, n INT, created_at DATETIME(3),
+		KEY (name(5)), KEY (n), KEY (created_at), KEY (kind, n))`,
+		`INSERT INTO parts VALUES (1, 'birch log', 1, NULL, '2027-01-05 23:59:59.999'), (2, 'birch plywood', 1, -2147483648, '2027-01-06'),
+		(3, 'Birch veneer', 1, 6, '2027-01-06 23:59:59.999'), (4, NULL, 1, 7, '2027-01-07'), (5, 'oak', 2, 8, NULL)`)
+	conn := network.Dial("party1-replica1", sqlclient.Options{})
+	for query, condition := range map[string]string{
+		"index=name&from=birch+veneer&to=birch+veneer":   "name = 'birch veneer'",
+		"index=name&from=birch+m":                        "name >= 'birch m'",
+		"index=name&to=birch+q":                          "name <= 'birch q'",
+		"index=n&to=6":                                   "n <= 6",
+		"index=n&from=%5CN&to=%5CN":                      "n IS NULL",
+		"index=kind&from=1&to=1&to=6":                    "kind = 1 AND n <= 6",
+		"index=created_at&from=2027-01-06&to=2027-01-06": "DATE(created_at) = '2027-01-06'",
+		"index=created_at&to=2027-01-06+00:00:00":        "created_at <= '2027-01-06'",
+	} {
+		expected, err := conn.QueryText("SELECT GROUP_CONCAT(id ORDER BY id) FROM parts WHERE " + condition)
+		require.NoError(t, err)
+		require.Equal(t, expected, network.listRowIDs("table=trade.parts&"+query), condition)
+	}
+	for columnType, lowest := range map[string]string{
+		"BIGINT": "-9223372036854775808", "INT UNSIGNED": "0", "DECIMAL(22,2)": "-99999999999999999999.99", "DECIMAL(4,2) UNSIGNED": "0", "FLOAT": "-3.4e38",
+		"DOUBLE": "-1.7e308", "DATE": "1000-01-01", "TIMESTAMP": "1970-01-01 00:00:01", "TIME": "-838:59:59", "YEAR": "1901", "ENUM('a', 'b')": "a",
+		"SET('a', 'b')": "a", "BINARY(2)": "a",
+	} {
+		network.executeSQL("party1", "DROP TABLE IF EXISTS typed", fmt.Sprintf("CREATE TABLE typed (id INT PRIMARY KEY, v %s NULL, KEY (v))", columnType),
+			fmt.Sprintf("INSERT INTO typed VALUES (1, NULL), (2, '%s')", lowest))
+		require.Equal(t, "2", network.listRowIDs("table=trade.typed&index=v&to="+url.QueryEscape(lowest)), columnType)
+	}
+
+	page := network.openConsole()
+	page.openRoute("disputes?table=trade.parts&index=n&to=6")
+	network.requireVerified(page.downloadFile("Download bundle", "dispute-*.html"), "exactly 2 rows")
+	page.openRoute("disputes?table=trade.parts&index=name&from=birch+veneer&to=birch+veneer")
+	page.clickLabel("Download bundle")
+	page.waitForText("only the first 5 characters of name", "confirms the ledger, not consent to a row")
+}
