@@ -11,6 +11,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/cli"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sqlclient"
+	"github.com/vinterhall/vinterdb/proof/display"
 )
 
 func init() { registerCommand(newUserCommand) }
@@ -48,7 +49,7 @@ func newUserCommand() *cobra.Command {
 				return cli.WriteJSON(subcommand.OutOrStdout(), append([]string{}, lines...))
 			}
 			for _, line := range lines {
-				fmt.Fprintln(subcommand.OutOrStdout(), cli.EscapeText(line))
+				fmt.Fprintln(subcommand.OutOrStdout(), display.EscapeText(line))
 			}
 			return nil
 		}

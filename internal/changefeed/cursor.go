@@ -1,6 +1,7 @@
 package changefeed
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -14,8 +15,6 @@ const (
 	CursorStart = "start"
 	CursorNow   = "now"
 )
-
-const cursorVersion = 1
 
 // ErrInvalidRequest is wrapped by errors that no retry and no other replica node will cure.
 var ErrInvalidRequest = errors.New("invalid change feed request")
@@ -34,6 +33,15 @@ func (c cursor) getNewestHeight() proof.Height {
 	return c.completedHeight + proof.Height(min(c.eventCount, 1))
 }
 
+// selectCursorVersion returns 2 within a height that has an operation on a table, where version 1 counted
+// other events. Any other cursor means the same to every release.
+func (feed *Feed) selectCursorVersion(c cursor) uint64 {
+	if c.eventCount > 0 && feed.timeline.HasTableOperation(c.getNewestHeight()) {
+		return 2
+	}
+	return 1
+}
+
 // formatCursor adds a checksum over the subscribed tables and the newest batch, so that a cursor is
 // refused for other tables, on another network, and after a fork recovery abandoned its events.
 func (feed *Feed) formatCursor(c cursor) (string, error) {
@@ -50,7 +58,7 @@ func (feed *Feed) formatCursor(c cursor) (string, error) {
 		feed.checksum, feed.checksumHeight = fmt.Sprintf("%x", checksum[:6]), height
 	}
 	text := make([]byte, 0, 64)
-	for _, number := range [...]uint64{cursorVersion, uint64(c.completedHeight), c.eventCount} {
+	for _, number := range [...]uint64{feed.selectCursorVersion(c), uint64(c.completedHeight), c.eventCount} {
 		text = append(strconv.AppendUint(text, number, 10), '-')
 	}
 	return string(append(text, feed.checksum...)), nil
@@ -61,18 +69,23 @@ func (feed *Feed) parseCursor(text string) (parsed cursor, err error) {
 	case CursorStart:
 		return cursor{}, nil
 	case CursorNow:
-		return cursor{completedHeight: feed.state.Height()}, nil
+		return cursor{completedHeight: feed.timeline.LastHeight}, nil
 	}
-	var version int
-	if _, err := fmt.Sscanf(text, "%d-%d-%d-", &version, &parsed.completedHeight, &parsed.eventCount); err != nil || version != cursorVersion {
+	var version uint64
+	if _, err := fmt.Sscanf(text, "%d-%d-%d-", &version, &parsed.completedHeight, &parsed.eventCount); err != nil || version < 1 || version > 2 {
 		return parsed, fmt.Errorf("%w: cursor=%q, expected %q, %q or an event's cursor", ErrInvalidRequest, text, CursorStart, CursorNow)
 	}
-	if height := max(parsed.completedHeight, parsed.getNewestHeight()); height > feed.state.Height() {
+	if height := max(parsed.completedHeight, parsed.getNewestHeight()); height > feed.timeline.LastHeight {
 		return parsed, fmt.Errorf("%w: it needs height=%d", ErrBehind, height)
 	}
 	expected, err := feed.formatCursor(parsed)
-	if err == nil && expected != text {
-		err = fmt.Errorf("%w: cursor=%q belongs to other tables, another network or an abandoned branch", ErrInvalidRequest, text)
+	if err != nil || expected == text {
+		return parsed, err
 	}
-	return parsed, err
+	if version != 1 || expected[1:] != text[1:] {
+		return parsed, fmt.Errorf("%w: cursor=%q belongs to other tables, another network or an abandoned branch", ErrInvalidRequest, text)
+	}
+	replacement, err := feed.formatCursor(cursor{completedHeight: parsed.completedHeight})
+	return parsed, cmp.Or(err, fmt.Errorf("%w: cursor=%q is from an earlier release, which had other events for the schema change at height=%d; use cursor=%q to receive that height again",
+		ErrInvalidRequest, text, parsed.getNewestHeight(), replacement))
 }

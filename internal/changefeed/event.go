@@ -8,12 +8,13 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/rowjson"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/history"
 )
 
 // Operation is the kind of an Event.
 type Operation string
 
-// The operations.
+// The operations. An operation of package history that affects no row keeps its name.
 const (
 	OperationInsert Operation = "insert"
 	OperationUpdate Operation = "update"
@@ -28,12 +29,14 @@ const (
 // Event is one line of the feed.
 type Event struct {
 	// Cursor resumes the feed after this event.
-	Cursor    string       `json:"cursor"`
-	Operation Operation    `json:"operation"`
-	Table     string       `json:"table,omitempty"`
-	Height    proof.Height `json:"height"`
-	Time      string       `json:"time,omitempty"`
-	// These fields are absent where a schema change, and not a write of the row, caused the event.
+	Cursor    string    `json:"cursor"`
+	Operation Operation `json:"operation"`
+	// Cause is the operation in the change list, if it differs from Operation.
+	Cause  history.Operation `json:"cause,omitempty"`
+	Table  string            `json:"table,omitempty"`
+	Height proof.Height      `json:"height"`
+	Time   string            `json:"time,omitempty"`
+	// These fields are absent for a copied row.
 	Position        proof.Position `json:"position,omitempty"`
 	Party           string         `json:"party,omitempty"`
 	User            string         `json:"user,omitempty"`
@@ -42,6 +45,8 @@ type Event struct {
 	// Old and New are objects that map column names to their text form, or to null.
 	Old json.RawMessage `json:"old,omitempty"`
 	New json.RawMessage `json:"new,omitempty"`
+	// TableChange is set for an operation on a table.
+	*history.TableChange
 	// Stale, on a progress event, says that the node is cut off or behind.
 	Stale bool `json:"stale,omitempty"`
 	// More, on a progress event, says that the node has already applied later heights.
@@ -55,6 +60,10 @@ const (
 
 // appendLine appends what a json.Encoder would write, without its reflection and its validation of Old and New.
 func (event *Event) appendLine(line []byte) []byte {
+	if event.TableChange != nil {
+		encoded, _ := json.Marshal(event) // It has only strings and numbers.
+		return append(append(line, encoded...), '\n')
+	}
 	appendText := func(prefix, text string) {
 		if text != "" {
 			line = rowjson.AppendString(append(line, prefix...), text)
@@ -67,6 +76,7 @@ func (event *Event) appendLine(line []byte) []byte {
 	}
 	line = append(append(line, cursorPrefix...), event.Cursor...)
 	line = append(append(append(line, operationPrefix...), event.Operation...), '"')
+	appendText(`,"cause":`, string(event.Cause))
 	appendText(`,"table":`, event.Table)
 	line = strconv.AppendUint(append(line, `,"height":`...), uint64(event.Height), 10)
 	appendText(`,"time":`, event.Time)

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/history"
 )
 
 func FuzzEventLine(f *testing.F) {
@@ -17,7 +18,7 @@ func FuzzEventLine(f *testing.F) {
 		require.NoError(t, err)
 		progress := Event{Cursor: "1-2-0-ab", Operation: OperationProgress, Height: proof.Height(number), Stale: number%2 == 0, More: number > 0}
 		change := Event{
-			Cursor: "1-2-3-ab", Operation: OperationUpdate, Table: text, Height: proof.Height(number), Time: text,
+			Cursor: "1-2-3-ab", Operation: OperationUpdate, Cause: history.Operation(text), Table: text, Height: proof.Height(number), Time: text,
 			Position: proof.Position(number), Party: text, User: text, TransactionHash: proof.Hash{byte(number)}, Old: row, New: row,
 		}
 		for _, test := range []struct{ event, expectedHeader Event }{{progress, progress}, {change, Event{Cursor: change.Cursor, Operation: change.Operation}}} {

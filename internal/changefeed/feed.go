@@ -9,11 +9,12 @@ import (
 	"strings"
 	"time"
 
-	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/changelist"
 	"github.com/vinterhall/vinterdb/internal/ledger"
 	"github.com/vinterhall/vinterdb/internal/rowjson"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/history"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -24,17 +25,18 @@ type Feed struct {
 	ledger *ledger.Store
 	state  *state.Store
 	names  []string // folded DATABASE.TABLE, sorted
-	// delivered is the consumer's position, and generated that of the events generated so far. After a
-	// resumption within a height, generated starts at the beginning of that height.
-	delivered, generated cursor
-	batch                *proof.Batch // of the newest delivered event
-	checksum             string
-	checksumHeight       proof.Height
-	emit                 func(*Event) error
-	// event is the newest one. The next event reuses its buffers, and the fields that it has in common.
-	event       Event
-	eventSchema *table.Schema
-	rows        rowjson.Formatter
+	// delivered is the consumer's position.
+	delivered      cursor
+	checksum       string
+	checksumHeight proof.Height
+
+	scanner *changelist.Scanner
+	// timeline covers the heights after delivered.
+	timeline *history.Timeline
+	origins  changelist.OriginReader
+	// event is the newest one. The next event reuses its buffers, and its Time at the same height.
+	event Event
+	rows  rowjson.Formatter
 }
 
 // Open subscribes to tables, each named DATABASE.TABLE, from a cursor.
@@ -42,196 +44,127 @@ func Open(ledgerStore *ledger.Store, stateStore *state.Store, tables []string, c
 	if len(tables) == 0 || len(tables) > maxTables {
 		return nil, fmt.Errorf("%w: %d tables, expected 1 to %d", ErrInvalidRequest, len(tables), maxTables)
 	}
-	feed = &Feed{ledger: ledgerStore, state: stateStore}
+	feed = &Feed{ledger: ledgerStore, state: stateStore, origins: changelist.OriginReader{Ledger: ledgerStore}}
+	var names []history.Name
 	for _, name := range tables {
-		// A cursor proves that the name once existed, and the table may have been dropped since.
-		if (cursorText == CursorStart || cursorText == CursorNow) && findSchema(stateStore.Snapshot(), name) == nil {
-			return nil, fmt.Errorf("%w: table=%q is not an existing DATABASE.TABLE", ErrInvalidRequest, name)
-		}
-		feed.names = append(feed.names, table.FoldName(name))
+		names, feed.names = append(names, parseName(name)), append(feed.names, table.FoldName(name))
 	}
 	slices.Sort(feed.names)
-	feed.names = slices.Compact(feed.names)
+	feed.names, feed.scanner = slices.Compact(feed.names), changelist.NewScanner(ledgerStore, stateStore, names...)
+	if err := feed.updateTimeline(); err != nil {
+		return nil, err
+	}
+	// Any other cursor proves that the names exist, even if this node is behind.
+	if cursorText == CursorStart || cursorText == CursorNow {
+		if index := slices.IndexFunc(names, func(name history.Name) bool { return !feed.scanner.HasFound(name) }); index >= 0 {
+			return nil, fmt.Errorf("%w: table=%q is not an existing or past DATABASE.TABLE", ErrInvalidRequest, tables[index])
+		}
+	}
 	feed.delivered, err = feed.parseCursor(cursorText)
 	return feed, err
 }
 
-func findSchema(snapshot *state.Snapshot, name string) *table.Schema {
-	database, tableName, _ := strings.Cut(name, ".")
-	return snapshot.Catalog().FindSchema(database, tableName)
+func parseName(text string) history.Name {
+	database, tableName, _ := strings.Cut(text, ".")
+	return history.Name{Database: database, Table: tableName}
+}
+
+// updateTimeline extends the timeline to the applied height. A stream cannot go back for the earlier changes
+// of a renamed table, so such a table brings its rows instead.
+func (feed *Feed) updateTimeline() (err error) {
+	if err := feed.scanner.AdvanceTo(feed.state.Snapshot()); err != nil {
+		return err
+	}
+	timelines := make([]*history.Timeline, len(feed.names))
+	for index, name := range feed.names {
+		timelines[index], err = feed.scanner.BuildTimeline(parseName(name), feed.delivered.completedHeight+1, false)
+		if err != nil {
+			return err
+		}
+	}
+	feed.timeline = history.MergeTimelines(timelines)
+	return nil
 }
 
 // ReadAvailable passes undelivered events to emit, up to the applied height or for about progressInterval,
 // and returns the progress event that follows them. emit must neither modify nor retain its argument.
 func (feed *Feed) ReadAvailable(emit func(*Event) error) (progress Event, err error) {
-	feed.emit = emit
-	newest := feed.state.Snapshot()
-	for start := time.Now(); feed.delivered.completedHeight < newest.Height() && time.Since(start) < progressInterval; {
-		feed.generated = cursor{completedHeight: feed.delivered.completedHeight}
-		lastHeight, err := feed.readSpan(feed.delivered.completedHeight+1, newest)
-		if err != nil {
-			return progress, err
-		}
-		feed.delivered = cursor{completedHeight: lastHeight}
+	if err := feed.updateTimeline(); err != nil {
+		return progress, err
 	}
-	progress = Event{Operation: OperationProgress, Height: feed.delivered.completedHeight, More: feed.delivered.completedHeight < newest.Height()}
+	completedHeight, err := feed.generateEvents(emit, time.Now().Add(progressInterval))
+	if err != nil {
+		return progress, err
+	}
+	feed.delivered = cursor{completedHeight: completedHeight}
+	progress = Event{Operation: OperationProgress, Height: completedHeight, More: completedHeight < feed.timeline.LastHeight}
 	progress.Cursor, err = feed.formatCursor(feed.delivered)
 	return progress, err
 }
 
-// readSpan generates the events of either one height that redefines a subscribed table, or of the heights
-// up to the next such one.
-func (feed *Feed) readSpan(firstHeight proof.Height, newest *state.Snapshot) (lastHeight proof.Height, err error) {
-	before, err := feed.state.SnapshotAt(firstHeight - 1)
-	if err != nil {
-		return 0, err
-	}
-	definitionHeight, err := feed.findNextDefinition(before, newest)
-	if err != nil {
-		return 0, err
-	}
-	lastHeight = max(firstHeight, definitionHeight-1)
-	after, err := feed.state.SnapshotAt(lastHeight)
-	if err != nil {
-		return 0, err
-	}
-	// First come the changes of the tables that had the names, then those of the tables that replace them.
-	var current, removed, added []*table.Schema
-	for _, name := range feed.names {
-		oldSchema, newSchema := findSchema(before, name), findSchema(after, name)
-		if oldSchema != nil && newSchema != nil && oldSchema.ID == newSchema.ID {
-			current = append(current, newSchema)
+// generateEvents stops at the end of the first height that it completes after deadline.
+func (feed *Feed) generateEvents(emit func(*Event) error, deadline time.Time) (completedHeight proof.Height, err error) {
+	// After a resumption within a height, generated starts at the beginning of that height.
+	generated := cursor{completedHeight: feed.delivered.completedHeight}
+	for change, err := range feed.timeline.ReadChanges(changelist.NewTableSource(feed.state), feed.timeline.FirstHeight, feed.timeline.LastHeight) {
+		if err != nil {
+			return 0, err
+		}
+		if generated.completedHeight != change.Height-1 {
+			if time.Now().After(deadline) {
+				return change.Height - 1, nil
+			}
+			generated = cursor{completedHeight: change.Height - 1}
+		}
+		generated.eventCount++
+		if generated.completedHeight == feed.delivered.completedHeight && generated.eventCount <= feed.delivered.eventCount {
 			continue
 		}
-		if oldSchema != nil {
-			current, removed = append(current, oldSchema), append(removed, oldSchema)
+		if err := feed.buildEvent(&change, generated); err != nil {
+			return 0, err
 		}
-		if newSchema != nil {
-			added = append(added, newSchema)
-		}
-	}
-	if err := feed.generateChanges(current, firstHeight, lastHeight); err != nil {
-		return 0, err
-	}
-	for _, schema := range removed {
-		if err := feed.generateEvent(OperationTruncate, schema, lastHeight, state.Change{}); err != nil {
+		feed.delivered = generated
+		if err := emit(&feed.event); err != nil {
 			return 0, err
 		}
 	}
-	for _, schema := range added {
-		if err := feed.generateExistingRows(schema, before); err != nil {
-			return 0, err
-		}
-	}
-	return lastHeight, feed.generateChanges(added, firstHeight, lastHeight)
+	return feed.timeline.LastHeight, nil
 }
 
-// findNextDefinition returns the first height above before that changes what a subscribed name denotes, or
-// the height after newest. Other tables' definitions are skipped, because a past catalog is expensive to load.
-func (feed *Feed) findNextDefinition(before, newest *state.Snapshot) (proof.Height, error) {
-	subscribedKeys := map[string]bool{}
-	for _, name := range feed.names {
-		if schema := findSchema(before, name); schema != nil {
-			subscribedKeys[string(catalog.EncodeTableKey(schema.ID))] = true
-		}
-	}
-	first, end := proof.VersionIndex(before.VersionCount(catalog.TablesID)), proof.VersionIndex(newest.VersionCount(catalog.TablesID))
-	for version, err := range feed.state.ReadVersions(catalog.TablesID, first, end) {
-		if err != nil || subscribedKeys[string(version.Key)] {
-			return version.Height, err
-		}
-		if version.IsTombstone {
-			continue
-		}
-		defined, err := catalog.DecodeTable(version.Row)
-		if err != nil || slices.Contains(feed.names, table.FoldName(defined.Schema.QualifiedName())) {
-			return version.Height, err
-		}
-	}
-	return newest.Height() + 1, nil
-}
-
-func (feed *Feed) generateChanges(schemas []*table.Schema, firstHeight, lastHeight proof.Height) error {
-	ids := make([]table.ID, len(schemas))
-	for index, schema := range schemas {
-		ids[index] = schema.ID
-	}
-	for change, err := range feed.state.ReadChanges(ids, firstHeight, lastHeight) {
-		operation := OperationUpdate
-		switch {
-		case err != nil:
-			return err
-		case change.IsTombstone && change.OldRow == nil:
-			continue // inserted and deleted by one transaction
-		case change.IsTombstone:
-			operation = OperationDelete
-		case change.OldRow == nil:
-			operation = OperationInsert
-		}
-		if err := feed.generateEvent(operation, schemas[slices.Index(ids, change.Table)], change.Height, change); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (feed *Feed) generateExistingRows(schema *table.Schema, before *state.Snapshot) error {
-	rows := before.Scan(schema.ID, state.Range{})
-	defer rows.Close()
-	for rows.Next() {
-		var change state.Change
-		change.Row = rows.Row().Data
-		if err := feed.generateEvent(OperationInsert, schema, before.Height()+1, change); err != nil {
-			return err
-		}
-	}
-	return rows.Err()
-}
-
-func (feed *Feed) generateEvent(operation Operation, schema *table.Schema, height proof.Height, change state.Change) (err error) {
-	if feed.generated.completedHeight != height-1 {
-		feed.generated = cursor{completedHeight: height - 1}
-	}
-	feed.generated.eventCount++
-	if feed.generated.completedHeight == feed.delivered.completedHeight && feed.generated.eventCount <= feed.delivered.eventCount {
-		return nil
-	}
-	event := &feed.event
-	if feed.batch == nil || feed.batch.Header.Height != height {
-		if feed.batch, err = feed.ledger.ReadBatch(height); err != nil {
-			return err
-		}
-		event.Height, event.Time = height, feed.batch.Header.Timestamp.String()
-	}
-	if feed.eventSchema != schema {
-		feed.eventSchema, event.Table = schema, schema.QualifiedName()
-	}
-	if event.Operation = operation; event.Position != change.Position {
-		feed.describeTransaction(change.Position)
-	}
-	var oldErr, newErr error
-	event.Old, oldErr = feed.formatRow(event.Old, schema, change.OldRow)
-	event.New, newErr = feed.formatRow(event.New, schema, change.Row)
-	event.Cursor, err = feed.formatCursor(feed.generated)
-	if err = cmp.Or(err, oldErr, newErr); err != nil {
+func (feed *Feed) buildEvent(change *history.Change, eventCursor cursor) error {
+	origin, err := feed.origins.ReadOrigin(change)
+	if err != nil {
 		return err
 	}
-	feed.delivered = feed.generated
-	return feed.emit(event)
+	event := &feed.event
+	if event.Height != change.Height {
+		event.Height, event.Time = change.Height, origin.Timestamp.String()
+	}
+	event.Operation, event.Cause = convertOperation(change)
+	event.Table, event.Position, event.Party, event.User, event.TransactionHash = change.Table, 0, origin.Party, origin.User, origin.TransactionHash
+	if change.HasAuthor() {
+		event.Position = change.Position
+	}
+	event.TableChange = nil
+	if !change.IsRowChange() {
+		event.TableChange = change.DescribeTableChange(feed.ledger.Membership().ListPartyNames())
+	}
+	var oldErr, newErr error
+	event.Old, oldErr = feed.formatRow(event.Old, change.Schema, change.OldRow)
+	event.New, newErr = feed.formatRow(event.New, change.Schema, change.Row)
+	event.Cursor, err = feed.formatCursor(eventCursor)
+	return cmp.Or(err, oldErr, newErr)
 }
 
-// describeTransaction sets the transaction fields of feed.event, or clears them if position is not in feed.batch.
-func (feed *Feed) describeTransaction(position proof.Position) {
-	event := &feed.event
-	submissionIndex, transactionIndex, found := feed.batch.LocateTransaction(position)
-	if !found {
-		event.Position, event.Party, event.User, event.TransactionHash = 0, "", "", proof.Hash{}
-		return
+// convertOperation reduces a change to what a consumer must do to its copy of the rows.
+func convertOperation(change *history.Change) (operation Operation, cause history.Operation) {
+	switch {
+	case change.DiscardsRows:
+		return OperationTruncate, change.Operation
+	case change.Operation == history.OperationCopy:
+		return OperationInsert, change.Operation
 	}
-	submission := &feed.batch.Submissions[submissionIndex]
-	transaction := &submission.Transactions[transactionIndex]
-	party, _ := feed.ledger.Membership().At(event.Height).FindParty(transaction.Party)
-	event.Position, event.Party, event.User, event.TransactionHash = position, party.Name, transaction.User, submission.TransactionHashes[transactionIndex]
+	return Operation(change.Operation), ""
 }
 
 // formatRow overwrites buffer, and leaves it empty for a nil row.

@@ -10,11 +10,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"strconv"
-	"strings"
 	"syscall"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 )
@@ -78,22 +74,4 @@ func WriteJSON(output io.Writer, value any) error {
 	encoder.SetIndent("", "  ")
 	encoder.SetEscapeHTML(false)
 	return encoder.Encode(value)
-}
-
-// EscapeText replaces control characters, bidirectional overrides and invalid UTF-8 with Go
-// escape sequences, so that text written by another party cannot control the terminal.
-func EscapeText(text string) string {
-	var escaped strings.Builder
-	for len(text) > 0 {
-		character, size := utf8.DecodeRuneInString(text)
-		isInvalid := character == utf8.RuneError && size == 1
-		if isInvalid || unicode.IsControl(character) || unicode.Is(unicode.Bidi_Control, character) {
-			quoted := strconv.QuoteToASCII(text[:size])
-			escaped.WriteString(quoted[1 : len(quoted)-1])
-		} else {
-			escaped.WriteString(text[:size])
-		}
-		text = text[size:]
-	}
-	return escaped.String()
 }

@@ -31,7 +31,3 @@ func TestExecuteMapsErrorsToExitCodes(t *testing.T) {
 		})
 	}
 }
-
-func TestEscapeText(t *testing.T) {
-	require.Equal(t, `Åke \x1b[2J\n\xff\u202e"`, EscapeText("Åke \x1b[2J\n\xff\u202e\""))
-}

@@ -9,9 +9,9 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/vinterhall/vinterdb/internal/cli"
 	"github.com/vinterhall/vinterdb/internal/node"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/display"
 )
 
 const pollInterval = 20 * time.Millisecond
@@ -90,13 +90,13 @@ func WriteStatusTable(output io.Writer, results []StatusResult) error {
 			figures = fmt.Sprintf("%d\t%d\t%d\t%.1f s\t%d",
 				result.Height, result.CountersignedHeight, result.QuorumHeight, result.CountersignatureLagSeconds, len(result.Alarms))
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\n", cli.EscapeText(result.Name), figures, cli.EscapeText(result.describeState()))
+		fmt.Fprintf(table, "%s\t%s\t%s\n", display.EscapeText(result.Name), figures, display.EscapeText(result.describeState()))
 		for _, alarm := range result.Alarms {
 			line := fmt.Sprintf("ALARM %s on %s at height %d: %s", alarm.Kind, result.Name, alarm.Height, alarm.Message)
 			if alarm.EvidenceFile != "" {
 				line += "; evidence: " + alarm.EvidenceFile
 			}
-			fmt.Fprintf(&alarms, "\n%s\n", cli.EscapeText(line))
+			fmt.Fprintf(&alarms, "\n%s\n", display.EscapeText(line))
 		}
 	}
 	fmt.Fprint(table, alarms.String())

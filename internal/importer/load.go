@@ -11,9 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vinterhall/vinterdb/client"
-	"github.com/vinterhall/vinterdb/internal/cli"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sqlclient"
+	"github.com/vinterhall/vinterdb/proof/display"
 )
 
 // maxOpenChunks lets one chunk commit while the following ones execute.
@@ -180,7 +180,7 @@ func (l *loader) findRejectedRow(ctx context.Context, rows *chunk) error {
 			case !isRejection(err):
 				return err
 			case count == 1:
-				return newContentError("line %d: %s", rows.lines[start], cli.EscapeText(err.Error()))
+				return newContentError("line %d: %s", rows.lines[start], display.EscapeText(err.Error()))
 			default:
 				count = (count + 1) / 2
 			}

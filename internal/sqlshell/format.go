@@ -10,7 +10,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/vinterhall/vinterdb/internal/cli"
+	"github.com/vinterhall/vinterdb/proof/display"
 )
 
 // Format selects how result sets are written. All formats write binary values as 0x and hexadecimal digits.
@@ -111,14 +111,14 @@ func writeJSONArray(output io.Writer, rows driver.Rows) (int64, error) {
 func writeTables(output io.Writer, rows driver.Rows) (int64, error) {
 	lines := [][]string{nil}
 	for _, column := range rows.Columns() {
-		lines[0] = append(lines[0], cli.EscapeText(column))
+		lines[0] = append(lines[0], display.EscapeText(column))
 	}
 	rowCount, err := visitRows(rows, func(values []driver.Value) {
 		if len(lines) > rowsPerTable {
 			writeTable(output, lines)
 			lines = lines[:1]
 		}
-		lines = append(lines, formatCells(values, cli.EscapeText))
+		lines = append(lines, formatCells(values, display.EscapeText))
 	})
 	writeTable(output, lines)
 	return rowCount, err

@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/term"
 
-	"github.com/vinterhall/vinterdb/internal/cli"
 	"github.com/vinterhall/vinterdb/internal/sqlclient"
+	"github.com/vinterhall/vinterdb/proof/display"
 )
 
 var (
@@ -66,7 +66,7 @@ func (s *Shell) RunScript(ctx context.Context, input io.Reader) error {
 			statements = append(statements, splitter.Flush()...)
 		}
 		if err := s.runStatements(statements); err != nil {
-			return fmt.Errorf("line %d: %s", lineNumber, cli.EscapeText(err.Error()))
+			return fmt.Errorf("line %d: %s", lineNumber, display.EscapeText(err.Error()))
 		}
 		if isLastLine {
 			return nil
@@ -99,7 +99,7 @@ func (s *Shell) RunInteractive(ctx context.Context, input *os.File) error {
 			if sqlclient.ClassifyError(err) == sqlclient.ConnectionLost {
 				return err
 			}
-			fmt.Fprintln(s.messages, cli.EscapeText(err.Error()))
+			fmt.Fprintln(s.messages, display.EscapeText(err.Error()))
 		}
 	}
 	return ctx.Err()
@@ -165,7 +165,7 @@ func (s *Shell) runStatement(statement string) error {
 	// The driver hides the warning count, and a stale read is reported as a warning.
 	_, err = s.conn.Query("SHOW WARNINGS", func(row *sqlclient.Row) {
 		if row.Text(0) != "Error" {
-			fmt.Fprintln(s.messages, cli.EscapeText(fmt.Sprintf("%s %s: %s", row.Text(0), row.Text(1), row.Text(2))))
+			fmt.Fprintln(s.messages, display.EscapeText(fmt.Sprintf("%s %s: %s", row.Text(0), row.Text(1), row.Text(2))))
 		}
 	})
 	return err

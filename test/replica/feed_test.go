@@ -64,19 +64,22 @@ func TestFeedAndTokens(t *testing.T) {
 		for index, event := range events {
 			rows, err := json.Marshal([]json.RawMessage{event.Old, event.New})
 			require.NoError(t, err)
-			actual = append(actual, fmt.Sprint(event.Operation, " ", event.Party, " ", string(rows)))
+			actual = append(actual, fmt.Sprint(event.Operation, " ", event.Cause, " ", event.Party, " ", string(rows)))
 			require.Equal(t, events[index+1:], readFeed(t, second, "trade.items", "--cursor", event.Cursor))
 		}
 		require.Equal(t, []string{
-			`insert party1 [null,{"id":"1","price":"1.50"}]`,
-			`insert party1 [null,{"id":"2","price":null}]`,
-			`update party1 [{"id":"1","price":"1.50"},{"id":"1","price":"2.50"}]`,
-			`delete party1 [{"id":"2","price":null},null]`,
-			`truncate  [null,null]`,
-			`insert  [null,{"id":"1","price":"2.50"}]`,
-			`truncate  [null,null]`,
-			`insert party1 [null,{"id":"3","price":"x","note":"\"é"}]`,
+			`insert  party1 [null,{"id":"1","price":"1.50"}]`,
+			`insert  party1 [null,{"id":"2","price":null}]`,
+			`update  party1 [{"id":"1","price":"1.50"},{"id":"1","price":"2.50"}]`,
+			`delete  party1 [{"id":"2","price":null},null]`,
+			`truncate replace_table party1 [null,null]`,
+			`insert copy  [null,{"id":"1","price":"2.50"}]`,
+			`truncate replace_table party1 [null,null]`,
+			`alter_table  party1 [null,null]`,
+			`insert  party1 [null,{"id":"3","price":"x","note":"\"é"}]`,
 		}, actual)
+		require.Equal(t, []string{"added column note text COLLATE utf8mb4_0900_ai_ci"}, events[7].Details)
+		require.Contains(t, runOnNode(t, first, "feed", "trade.items", "--cursor", "1"+events[4].Cursor[1:]).Stderr, "is from an earlier release")
 		require.Contains(t, runOnNode(t, first, "feed", "trade.other", "--cursor", events[0].Cursor).Stderr, "belongs to other tables")
 		require.Contains(t, runOnNode(t, first, "feed", "trade.missing").Stderr, "is not an existing")
 	})

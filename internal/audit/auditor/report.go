@@ -9,10 +9,10 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"github.com/vinterhall/vinterdb/internal/cli"
 	"github.com/vinterhall/vinterdb/internal/rowjson"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/claim"
+	"github.com/vinterhall/vinterdb/proof/display"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -139,13 +139,13 @@ func formatRow(schema *table.Schema, row claim.Row) Values {
 func (report *Report) WriteText(output io.Writer) error {
 	buffered := bufio.NewWriter(output)
 	for _, sentence := range report.Summary {
-		fmt.Fprintln(buffered, cli.EscapeText(sentence))
+		fmt.Fprintln(buffered, display.EscapeText(sentence))
 	}
 	aligned := tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0)
 	writeLine := func(cells ...[]string) {
 		line := slices.Concat(cells...)
 		for index := range line {
-			line[index] = cli.EscapeText(line[index])
+			line[index] = display.EscapeText(line[index])
 		}
 		fmt.Fprintln(aligned, strings.Join(line, "\t"))
 	}

@@ -157,34 +157,10 @@ func (definition foreignKeyDefinition) format(defaultDatabase string) string {
 // FormatPolicy returns the rules of a table's POLICY clause, or "" for the default
 // policy. It omits parties that have left the network.
 func FormatPolicy(schema *table.Schema, membership *proof.Membership) string {
-	policy := schema.Policy
-	var rules []string
-	for index, permission := range []table.Permission{policy.Insert, policy.Update, policy.Delete} {
-		if permission.Restricted && (index == 0 || !policy.AppendOnly) {
-			rules = append(rules, []string{"INSERT", "UPDATE", "DELETE"}[index]+" BY "+formatParties(permission.Parties, membership))
-		}
-	}
-	if policy.AppendOnly {
-		rules = append(rules, "APPEND ONLY")
-	}
-	if policy.OwnerColumn != 0 {
-		rules = append(rules, "OWNER COLUMN "+parse.QuoteIdentifier(schema.GetColumn(policy.OwnerColumn).Name))
-	}
-	if policy.QuorumControlled {
-		rules = append(rules, "ALTER BY QUORUM")
-	}
-	return strings.Join(rules, ", ")
-}
-
-func formatParties(ids []proof.PartyID, membership *proof.Membership) string {
-	var names []string
-	for _, id := range ids {
+	return schema.FormatPolicy(parse.QuoteIdentifier, func(id proof.PartyID) string {
 		if party, exists := membership.FindParty(id); exists {
-			names = append(names, parse.QuoteString(party.Name))
+			return parse.QuoteString(party.Name)
 		}
-	}
-	if len(names) == 0 {
-		return "NONE"
-	}
-	return "(" + strings.Join(names, ", ") + ")"
+		return ""
+	})
 }

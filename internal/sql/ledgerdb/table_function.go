@@ -3,19 +3,18 @@ package ledgerdb
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 
-	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/changelist"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/override"
 	"github.com/vinterhall/vinterdb/internal/sql/relation"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
-	"github.com/vinterhall/vinterdb/internal/state"
+	"github.com/vinterhall/vinterdb/proof/history"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -33,9 +32,8 @@ type versionFunction struct {
 	name      string
 	database  sql.Database
 	arguments []sql.Expression
-	// lineage has the last schema of each table that has had the name, oldest first.
-	lineage []*table.Schema
-	// output is the definition of the newest.
+	timeline  *history.Timeline
+	// output is the last definition that had the name.
 	output  *relation.Definition
 	columns sql.Schema
 }
@@ -68,46 +66,18 @@ func (call *versionFunction) NewInstance(ctx *sql.Context, database sql.Database
 	if err := source.session.CheckTablePrivilege(account.Select, name.Database, name.Table); err != nil {
 		return nil, err
 	}
-	if instance.lineage, err = source.findLineage(name); err != nil {
+	if instance.timeline, err = changelist.LoadTimeline(source.Ledger(), source.Store(), source.snapshot, name.Database, name.Table); err != nil {
 		return nil, err
 	}
-	if instance.output, err = relation.NewDefinition(instance.lineage[len(instance.lineage)-1]); err != nil {
+	last := instance.timeline.GetLastDefinition()
+	if last == nil {
+		return nil, wire.NewError(wire.CodeUnknownTable, "Table '%s.%s' doesn't exist", name.Database, name.Table)
+	}
+	if instance.output, err = relation.NewDefinition(last.Schema); err != nil {
 		return nil, err
 	}
 	instance.columns = describeVersionColumns(instance.output)
 	return instance, nil
-}
-
-// findLineage returns the tables whose last name is name, dropped or not, and those that
-// they replaced through TRUNCATE or a rewrite.
-func (source source) findLineage(name ddl.Name) (lineage []*table.Schema, err error) {
-	isSuccessorIncluded := map[table.ID]bool{}
-	versions := source.snapshot.ScanVersions(catalog.TablesID, state.Range{IsReverse: true})
-	defer versions.Close()
-	for versions.Next() {
-		version := versions.Version()
-		if version.IsTombstone {
-			if version, err = source.Store().ReadVersion(catalog.TablesID, version.Previous); err != nil {
-				return nil, err
-			}
-		}
-		stored, err := catalog.DecodeTable(version.Row)
-		if err != nil {
-			return nil, err
-		}
-		schema := stored.Schema
-		isIncluded, isReplaced := isSuccessorIncluded[schema.ID]
-		if !isReplaced {
-			isIncluded = table.FoldName(schema.Database) == table.FoldName(name.Database) && table.FoldName(schema.Name) == table.FoldName(name.Table)
-		}
-		if isSuccessorIncluded[stored.Predecessor] = isIncluded; isIncluded {
-			lineage = append(lineage, schema)
-		}
-	}
-	if slices.Reverse(lineage); len(lineage) == 0 && versions.Err() == nil {
-		return nil, wire.NewError(wire.CodeUnknownTable, "Table '%s.%s' doesn't exist", name.Database, name.Table)
-	}
-	return lineage, versions.Err()
 }
 
 func (call *versionFunction) RowIter(ctx *sql.Context, row sql.Row) (sql.RowIter, error) {
@@ -118,7 +88,8 @@ func (call *versionFunction) RowIter(ctx *sql.Context, row sql.Row) (sql.RowIter
 			return nil, err
 		}
 	}
-	reader := &versionReader{source: newSource(ctx), lineage: call.lineage, output: call.output}
+	reader := &versionReader{source: newSource(ctx), timeline: call.timeline, output: call.output}
+	reader.origins.Ledger = reader.Ledger()
 	return reader.newIterator(func(emit func(sql.Row) error) error {
 		if reader.emit = emit; call.name == historyName {
 			return reader.readHistory(arguments)

@@ -2,19 +2,19 @@ package ledgerdb
 
 import (
 	"cmp"
-	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/changelist"
 	"github.com/vinterhall/vinterdb/internal/rowjson"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/relation"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltype"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
-	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/history"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -28,43 +28,32 @@ func describeVersionColumns(output *relation.Definition) sql.Schema {
 	for _, ordinal := range output.VisibleOrdinals {
 		columns = append(columns, &sql.Column{Name: output.Columns[ordinal].Name, Type: output.Columns[ordinal].Type, Nullable: true})
 	}
-	return append(columns, &sql.Column{Name: "ledger_old_row", Type: types.JSON, Nullable: true}, &sql.Column{Name: "ledger_new_row", Type: types.JSON, Nullable: true})
+	return append(columns,
+		&sql.Column{Name: "ledger_old_row", Type: types.JSON, Nullable: true}, &sql.Column{Name: "ledger_new_row", Type: types.JSON, Nullable: true},
+		&sql.Column{Name: "ledger_table", Type: types.Text}, &sql.Column{Name: "ledger_details", Type: types.LongText, Nullable: true})
 }
 
-// versionReader turns row versions into the rows of a table function.
+// versionReader turns a change list into the rows of a table function.
 type versionReader struct {
 	source
-	lineage []*table.Schema
-	output  *relation.Definition
-	emit    func(sql.Row) error
-
-	// batch and objects are those of the height of the last version.
-	batch   *proof.Batch
-	objects *catalog.Catalog
+	timeline *history.Timeline
+	output   *relation.Definition
+	origins  changelist.OriginReader
+	emit     func(sql.Row) error
 }
 
-// readHistory emits the versions of one key, newest first, so that a LIMIT reads only what it returns.
+// readHistory emits the changes of one key, newest first, so that a LIMIT reads only what it returns.
 func (reader *versionReader) readHistory(keyValues []table.Value) error {
-	if expectedCount := len(reader.output.Schema.PrimaryKey); len(keyValues) != expectedCount {
-		return wire.NewError(wire.CodeWrongArguments, "The primary key of table '%s' has %d columns, not %d", reader.output.Schema.Name, expectedCount, len(keyValues))
+	keys, err := reader.timeline.EncodeKeysWith(func(schema *table.Schema) ([]byte, error) { return reader.encodeKey(schema, keyValues) })
+	if err != nil {
+		return err
 	}
-	for _, schema := range slices.Backward(reader.lineage) {
-		key, err := reader.encodeKey(schema, keyValues)
-		if err != nil && schema == reader.output.Schema {
-			return err
-		} else if err != nil {
-			continue // The earlier table had another primary key.
-		}
-		if err := reader.readVersionChain(schema, key); err != nil {
-			return err
-		}
-	}
-	return nil
+	return reader.emitChanges(changelist.NewRowSource(reader.Store(), keys), 1, reader.snapshot.Height())
 }
 
 func (reader *versionReader) encodeKey(schema *table.Schema, values []table.Value) (key []byte, err error) {
 	if len(values) != len(schema.PrimaryKey) {
-		return nil, table.ErrInvalidValue
+		return nil, wire.NewError(wire.CodeWrongArguments, "The primary key of table '%s' has %d columns, not %d", schema.Name, len(schema.PrimaryKey), len(values))
 	}
 	for position, id := range schema.PrimaryKey {
 		value, err := dml.ConvertValue(reader.ctx, schema.GetColumn(id), types.LongText, sqltype.BoxValue(values[position]))
@@ -76,22 +65,7 @@ func (reader *versionReader) encodeKey(schema *table.Schema, values []table.Valu
 	return key, nil
 }
 
-func (reader *versionReader) readVersionChain(schema *table.Schema, key []byte) error {
-	version, exists, err := reader.snapshot.GetVersion(schema.ID, key)
-	for exists && err == nil {
-		change := state.Change{Table: schema.ID, Version: version}
-		if exists = version.HasPrevious; exists {
-			if version, err = reader.Store().ReadVersion(schema.ID, version.Previous); err != nil {
-				return err
-			}
-			change.OldRow = version.Row
-		}
-		err = reader.emitChange(change, schema)
-	}
-	return err
-}
-
-// readChanges emits the versions in a range of heights, oldest first.
+// readChanges emits the changes in a range of heights, oldest first.
 func (reader *versionReader) readChanges(arguments []table.Value) (err error) {
 	heights := [2]proof.Height{1: reader.snapshot.Height()}
 	for index, argument := range arguments {
@@ -99,85 +73,78 @@ func (reader *versionReader) readChanges(arguments []table.Value) (err error) {
 			return err
 		}
 	}
-	first, last := max(heights[0], 1), min(heights[1], reader.snapshot.Height())
-	if first > last {
-		return nil
-	}
-	ids := make([]table.ID, len(reader.lineage))
-	for index, schema := range reader.lineage {
-		ids[index] = schema.ID
-	}
-	for change, err := range reader.Store().ReadChanges(ids, first, last) {
-		if err != nil {
-			return err
+	return reader.emitChanges(changelist.NewTableSource(reader.Store()), heights[0], heights[1])
+}
+
+func (reader *versionReader) emitChanges(versions history.Source, firstHeight, lastHeight proof.Height) error {
+	for change, err := range reader.timeline.ReadChanges(versions, firstHeight, lastHeight) {
+		if err == nil {
+			err = reader.emitChange(&change)
 		}
-		if err := reader.emitChange(change, reader.lineage[slices.Index(ids, change.Table)]); err != nil {
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (reader *versionReader) moveToHeight(height proof.Height) error {
-	if reader.batch != nil && reader.batch.Header.Height == height {
-		return nil
-	}
-	snapshot, err := reader.Store().SnapshotAt(height)
+func (reader *versionReader) emitChange(change *history.Change) error {
+	origin, err := reader.origins.ReadOrigin(change)
 	if err != nil {
 		return err
 	}
-	reader.objects = snapshot.Catalog()
-	reader.batch, err = reader.Ledger().ReadBatch(height)
-	return err
-}
-
-// emitChange decodes a change with the schema of its height, or with lastSchema if the
-// table was dropped at that height.
-func (reader *versionReader) emitChange(change state.Change, lastSchema *table.Schema) error {
-	if err := reader.moveToHeight(change.Height); err != nil {
-		return err
+	var party, user, details any
+	if change.HasAuthor() {
+		party, user = origin.Party, origin.User
 	}
-	// A version whose transaction is not in its batch was copied by a table rewrite.
-	var party, user any
-	operation, shown := "copy", change.Row
-	if submissionIndex, transactionIndex, isInBatch := reader.batch.LocateTransaction(change.Position); isInBatch {
-		transaction := &reader.batch.Submissions[submissionIndex].Transactions[transactionIndex]
-		party, user, operation = reader.getPartyName(transaction.Party, change.Height), transaction.User, "update"
-		if change.IsTombstone {
-			operation, shown = "delete", change.OldRow
-		} else if change.OldRow == nil {
-			operation = "insert"
-		}
+	if !change.IsRowChange() {
+		details = strings.Join(change.ListDetails(reader.Ledger().Membership().ListPartyNames()), "; ")
 	}
-	schema := cmp.Or(reader.objects.GetSchema(change.Table), lastSchema)
-	row := sql.Row{int64(change.Height), int64(change.Position), reader.convertTime(reader.batch.Header.Timestamp), party, user, operation}
-	row, err := reader.appendColumns(row, schema, shown)
-	oldRow, oldErr := formatJSON(schema, change.OldRow)
-	newRow, newErr := formatJSON(schema, change.Row)
+	shown := change.Row
+	if change.Operation == history.OperationDelete {
+		shown = change.OldRow
+	}
+	row := sql.Row{int64(change.Height), int64(change.Position), reader.convertTime(origin.Timestamp), party, user, string(change.Operation)}
+	row, err = reader.appendColumns(row, change.Schema, shown)
+	oldRow, oldErr := formatJSON(change.Schema, change.OldRow)
+	newRow, newErr := formatJSON(change.Schema, change.Row)
 	if err = cmp.Or(err, oldErr, newErr); err != nil {
 		return err
 	}
-	return reader.emit(append(row, oldRow, newRow))
+	return reader.emit(append(row, oldRow, newRow, change.Table, details))
 }
 
-// appendColumns appends a stored row under the output's columns. A value is NULL if its
-// column did not exist yet, or if the column's present type cannot hold it.
+// appendColumns appends a stored row, or NULLs for a nil one, under the output's columns. A value is also NULL
+// if its column did not exist yet, or if the column's present type cannot hold it.
 func (reader *versionReader) appendColumns(row sql.Row, schema *table.Schema, data []byte) (sql.Row, error) {
+	if data == nil {
+		return append(row, make(sql.Row, len(reader.output.VisibleOrdinals))...), nil
+	}
 	values := make([]table.Value, len(schema.Columns))
 	err := schema.DecodeRow(values, data)
 	for _, ordinal := range reader.output.VisibleOrdinals {
 		column := &reader.output.Schema.Columns[ordinal]
-		storedOrdinal := schema.FindOrdinal(column.Name)
-		if schema.ID == reader.output.Schema.ID {
-			storedOrdinal = schema.GetOrdinal(column.ID)
-		}
 		var value table.Value
-		if storedOrdinal >= 0 {
+		if storedOrdinal := findStoredOrdinal(schema, reader.output.Schema, column); storedOrdinal >= 0 {
 			value = reader.convertValue(values[storedOrdinal], &schema.Columns[storedOrdinal].Type, column)
 		}
 		row = append(row, reader.output.BoxValue(ordinal, value, reader.session.TimeZoneOffset()))
 	}
 	return row, err
+}
+
+// findStoredOrdinal returns the ordinal in stored of the value that column of output shows, or -1. A value
+// appears under the name that it was written with. Only if output lacks that name does it follow a rename.
+func findStoredOrdinal(stored, output *table.Schema, column *table.Column) int {
+	sameID := stored.GetColumn(column.ID)
+	if sameID != nil && sameID.Name == column.Name {
+		return stored.GetOrdinal(column.ID)
+	}
+	ordinal := stored.FindOrdinal(column.Name)
+	if ordinal < 0 && stored.ID == output.ID && sameID != nil && output.FindOrdinal(sameID.Name) < 0 {
+		return stored.GetOrdinal(column.ID)
+	}
+	return ordinal
 }
 
 func (reader *versionReader) convertValue(value table.Value, storedType *table.Type, column *table.Column) table.Value {
