@@ -126,6 +126,14 @@ func RewriteRange(file vfs.File, start, end int64) error {
 	return file.SyncData()
 }
 
+// RenameDirectory durably renames a directory within its parent.
+func RenameDirectory(fileSystem vfs.FS, oldPath, newPath string) error {
+	if err := fileSystem.Rename(oldPath, newPath); err != nil {
+		return err
+	}
+	return SyncDirectory(fileSystem, fileSystem.PathDir(newPath))
+}
+
 // RemoveDirectory durably removes directory, if it exists. A crash leaves all of it or none.
 func RemoveDirectory(fileSystem vfs.FS, directory string) error {
 	removedPath := directory + ".removed"

@@ -20,6 +20,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/internal/statesync"
 	"github.com/vinterhall/vinterdb/internal/token"
+	"github.com/vinterhall/vinterdb/internal/verifierclient"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -49,7 +50,12 @@ type Follower struct {
 	Subscriber *relay.Subscriber
 	Guard      *integrity.Guard
 	Tokens     *token.Directory
+	// Verifier connects a replica node to its party's verifier. It is nil on a verifier.
+	Verifier *verifierclient.Client
 
+	roots *rootChecker // nil on a verifier
+	// isRebuilding is set while a damaged state awaits its replacement.
+	isRebuilding   atomic.Bool
 	runtime        *node.Runtime
 	options        Options
 	corruption     atomic.Pointer[error]
@@ -68,6 +74,8 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Followe
 	}
 	runtime.Endpoint.SetMembership(store.Membership().Latest())
 	follower := &Follower{Ledger: store, runtime: runtime, options: options}
+	_, err = runtime.FS.Stat(runtime.GetDataPath(damagedStateDirectoryName))
+	follower.isRebuilding.Store(err == nil)
 	server := relay.NewServer(relay.ServerConfig{Endpoint: runtime.Endpoint, Store: store, Logger: runtime.Logger})
 	discardAbove := func(height proof.Height) error {
 		if err := statesync.RollBackState(ctx, follower.getStateOptions(), height); err != nil {
@@ -85,7 +93,14 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Followe
 		return nil, errors.Join(err, store.Close())
 	}
 	if follower.Tokens, err = token.NewDirectory(runtime, follower.State); err != nil {
-		return nil, errors.Join(err, follower.Close())
+		return nil, errors.Join(err, follower.Close(ctx))
+	}
+	if runtime.Self.Role == proof.RoleReplica {
+		follower.Verifier = verifierclient.New(verifierclient.Config{Runtime: runtime, Ledger: store, Guard: follower.Guard})
+		follower.roots = &rootChecker{follower: follower}
+		if err := follower.roots.loadMismatch(); err != nil {
+			return nil, errors.Join(err, follower.Close(ctx))
+		}
 	}
 	runtime.SetTokenAuthenticator(follower.Tokens.Authenticate)
 	follower.Subscriber = relay.NewSubscriber(relay.SubscriberConfig{
@@ -136,6 +151,11 @@ func (follower *Follower) Run(ctx context.Context, onApplied func(*proof.Batch, 
 	group.Go(func() error { return follower.Subscriber.Run(ctx) })
 	group.Go(func() error { return follower.Guard.Run(ctx) })
 	group.Go(func() error { return integrity.MaintainLedger(ctx, follower.runtime, follower.Ledger) })
+	if follower.Verifier != nil {
+		group.Go(func() error { return follower.Verifier.Run(ctx) })
+		group.Go(func() error { return follower.recordStateError(follower.roots.run(ctx)) })
+	}
+	group.Go(func() error { return follower.removeDamagedState(ctx, initialLedgerHeight) })
 	group.Go(func() error {
 		err := follower.fetchSnapshotIfFarBehind(ctx, initialLedgerHeight)
 		if err == nil {
@@ -166,22 +186,42 @@ func (follower *Follower) recordStateError(err error) error {
 }
 
 // Close makes the applied height durable and closes the stores. Run must have returned. If corrupt state
-// ended Run, Close repairs or deletes it and returns node.ErrRestart.
-func (follower *Follower) Close() error {
+// ended Run, Close repairs it or starts its replacement, and returns node.ErrRestart. The repair may wait
+// for a peer until ctx ends.
+func (follower *Follower) Close(ctx context.Context) error {
 	err := follower.State.Close()
 	if cause := follower.corruption.Load(); cause != nil {
-		err = follower.recoverState(context.Background(), *cause)
+		err = follower.recoverState(ctx, *cause)
 	}
 	return errors.Join(err, follower.Ledger.Close())
+}
+
+// CheckRoots returns an error while the node's roots differ from countersigned ones.
+func (follower *Follower) CheckRoots() error {
+	if follower.roots != nil {
+		if mismatch := follower.roots.mismatch.Load(); mismatch != nil {
+			return mismatch
+		}
+	}
+	return nil
+}
+
+// IsDisputed reports whether the node must refuse writes and label reads, however current it is.
+func (follower *Follower) IsDisputed() bool {
+	return follower.Guard.IsForked() || follower.CheckRoots() != nil
 }
 
 // GetStatus returns the status fields that do not depend on the role.
 func (follower *Follower) GetStatus() node.Status {
 	height := follower.State.Height()
 	status := node.Status{Height: height, Epoch: follower.Ledger.Membership().Latest().Epoch}
-	switch receivedHeight := follower.Subscriber.ReceivedHeight(); {
+	switch receivedHeight, rootErr := follower.Subscriber.ReceivedHeight(), follower.CheckRoots(); {
 	case follower.Guard.IsForked():
 		status.Detail = "the log is forked"
+	case follower.corruption.Load() != nil:
+		status.Detail = "waiting for a peer to repair the damaged state"
+	case rootErr != nil:
+		status.Detail = rootErr.Error()
 	case follower.Subscriber.IsFresh(height):
 		status.Ready = true
 	case receivedHeight > height:

@@ -91,7 +91,10 @@ func (follower *Follower) fetchSnapshot(ctx context.Context, networkHeight proof
 }
 
 func (follower *Follower) getStateClient() statesync.Client {
-	return statesync.Client{Endpoint: follower.runtime.Endpoint, ListPeers: follower.listStatePeers}
+	return statesync.Client{
+		Endpoint: follower.runtime.Endpoint, ListPeers: follower.listStatePeers,
+		Party: follower.runtime.Self.Party, Logger: follower.runtime.Logger,
+	}
 }
 
 // listStatePeers returns the party's other nodes, and then the other parties' nodes in random order.

@@ -78,6 +78,9 @@ func (r *replica) findHeader(position proof.Position) (*proof.Header, error) {
 }
 
 func (r *replica) newReceiptBuilder(height proof.Height, statement *proof.QuorumStatement) (*proof.ReceiptBuilder, error) {
+	if err := r.follower.CheckRoots(); statement == nil && err != nil {
+		return nil, err // An attested outcome would be evidence against this node.
+	}
 	if statement != nil {
 		resultRoot, err := r.Store().ResultRootAt(statement.LastHeight)
 		if err != nil {

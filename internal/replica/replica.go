@@ -71,14 +71,14 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, r.follower.Close()) }()
+	defer func() { err = errors.Join(err, r.follower.Close(ctx)) }()
 	if r.outcomes, err = openOutcomeResolver(r); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.outcomes.close()) }()
 
 	r.Allocator = autoincrement.NewAllocator(ledgerCounters{r})
-	r.verifier = verifierclient.New(verifierclient.Config{Runtime: runtime, Ledger: r.Ledger(), Guard: r.follower.Guard})
+	r.verifier = r.follower.Verifier
 	r.submitter = newSubmitter(runtime)
 	r.leases = lease.NewClient(runtime.Endpoint, r.submitter.log.GetLeader)
 	r.siblings = sibling.NewGroup(sibling.Config{
@@ -104,7 +104,7 @@ func (r *replica) run(ctx context.Context) error {
 	group, workerContext := errgroup.WithContext(workerContext)
 	group.Go(func() error { return r.follower.Run(workerContext, r.observeBatch) })
 	for _, worker := range []func(context.Context) error{
-		r.submitter.log.Run, r.submitter.run, r.verifier.Run, r.siblings.Run, r.leases.Run, r.outcomes.run, r.driveSchemaJobs,
+		r.submitter.log.Run, r.submitter.run, r.siblings.Run, r.leases.Run, r.outcomes.run, r.driveSchemaJobs,
 	} {
 		group.Go(func() error { return worker(workerContext) })
 	}

@@ -129,7 +129,7 @@ func (r *replica) writeMark(ctx context.Context, id proof.NodeID, mark sibling.M
 }
 
 func (r *replica) isStale(current *view) bool {
-	return !current.isRegistered || r.follower.Guard.IsForked() || !r.follower.Subscriber.IsFresh(current.height)
+	return !current.isRegistered || r.follower.IsDisputed() || !r.follower.Subscriber.IsFresh(current.height)
 }
 
 // hasConfirmation reports whether a node with the given view and mark may serve a read that began at readStart.

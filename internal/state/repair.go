@@ -12,7 +12,7 @@ import (
 )
 
 // DamageError reports damage at or near one stored version, which Repair can undo. It wraps
-// ErrCorrupt. After any other ErrCorrupt, the state must be deleted and rebuilt.
+// ErrCorrupt. After any other ErrCorrupt, the state must be rebuilt.
 type DamageError struct {
 	Table table.ID
 	Index proof.VersionIndex

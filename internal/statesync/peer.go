@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/notify"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/internal/transport"
 	"github.com/vinterhall/vinterdb/proof"
@@ -28,7 +30,8 @@ const (
 )
 
 const (
-	receiveTimeout = 5 * time.Second
+	receiveTimeout   = 5 * time.Second
+	repairRetryDelay = time.Second
 	// maxRequestsPerPeer bounds the memory and CPU that one node can occupy at another.
 	maxRequestsPerPeer = 2
 )
@@ -139,6 +142,9 @@ type Client struct {
 	Endpoint *transport.Endpoint
 	// ListPeers returns the other replicas and verifiers, in order of preference.
 	ListPeers func() []proof.Node
+	// Party is the node's own.
+	Party  proof.PartyID
+	Logger *slog.Logger
 }
 
 func (client Client) callPeer(ctx context.Context, peer proof.Node, kind byte, request []byte, readResponse func(io.Reader) error) error {
@@ -180,14 +186,43 @@ func (client Client) FetchSnapshot(ctx context.Context, store *state.Store, targ
 // RepairDamage restores damaged versions. It tries each peer once. If the error wraps
 // state.ErrCorrupt, no peer can help and the state must be rebuilt.
 func (client Client) RepairDamage(ctx context.Context, store *state.Store, damage *state.DamageError) error {
-	return client.tryPeers(ctx, store, func(peer proof.Node) error {
-		return store.Repair(damage, func(request state.PatchRequest) (patch []byte, err error) {
-			encoded := canon.AppendUvarint(canon.AppendUvarint(canon.AppendUvarint(nil, request.Table), request.FirstIndex), request.VersionCount)
-			err = client.callPeer(ctx, peer, framePatchRequest, encoded, func(response io.Reader) (err error) {
-				patch, err = io.ReadAll(io.LimitReader(response, maxHeightBytes))
-				return err
-			})
-			return patch, err
-		})
+	isContradicted := false
+	err := client.tryPeers(ctx, store, func(peer proof.Node) error {
+		err := store.Repair(damage, func(request state.PatchRequest) ([]byte, error) { return client.fetchPatch(ctx, peer, request) })
+		isContradicted = isContradicted || peer.Party == client.Party && errors.Is(err, state.ErrUnauthentic)
+		return err
 	})
+	// A node that has replayed an edited row has a wrong version root, which no honest patch matches. Only the
+	// node's own party counts, so that another cannot cause a rebuild.
+	if err != nil && ctx.Err() == nil && isContradicted {
+		return fmt.Errorf("%w: the version root of table=%d differs from that of another node of the party: %w", state.ErrCorrupt, damage.Table, err)
+	}
+	return err
+}
+
+func (client Client) fetchPatch(ctx context.Context, peer proof.Node, request state.PatchRequest) (patch []byte, err error) {
+	encoded := canon.AppendUvarint(canon.AppendUvarint(canon.AppendUvarint(nil, request.Table), request.FirstIndex), request.VersionCount)
+	err = client.callPeer(ctx, peer, framePatchRequest, encoded, func(response io.Reader) (err error) {
+		patch, err = io.ReadAll(io.LimitReader(response, maxHeightBytes))
+		return err
+	})
+	return patch, err
+}
+
+// RepairWhenPossible repeats RepairDamage until a peer is reachable and has caught up, or none can help.
+func (client Client) RepairWhenPossible(ctx context.Context, store *state.Store, damage *state.DamageError) error {
+	for {
+		err := client.RepairDamage(ctx, store, damage)
+		if err == nil {
+			client.Logger.Info("repaired damaged versions", "table", damage.Table, "version", damage.Index)
+			return nil
+		}
+		if errors.Is(err, state.ErrCorrupt) || store.Err() != nil {
+			return err
+		}
+		client.Logger.Warn("repair failed, retrying", "table", damage.Table, "version", damage.Index, "error", err)
+		if err := notify.Sleep(ctx, repairRetryDelay); err != nil {
+			return err
+		}
+	}
 }

@@ -40,7 +40,7 @@ func connectPeers(t *testing.T, stores ...*state.Store) Client {
 		servers.Go(func() error { return endpoint.Serve(t.Context(), listener) })
 	}
 	t.Cleanup(func() { require.NoError(t, servers.Wait()) })
-	return Client{Endpoint: newEndpoint(genesis.Parties[1].Nodes[0]), ListPeers: func() []proof.Node { return peers }}
+	return Client{Logger: slog.New(slog.DiscardHandler), Endpoint: newEndpoint(genesis.Parties[1].Nodes[0]), ListPeers: func() []proof.Node { return peers }}
 }
 
 func TestFetchSnapshotSkipsDishonestAndLaggingPeers(t *testing.T) {
@@ -68,7 +68,7 @@ func TestScrubberRepairsAnEditedRowFromAnHonestPeer(t *testing.T) {
 
 	reports := make(chan *state.DamageError, 10)
 	scrubber := Scrubber{
-		Store: store, Client: connectPeers(t, dishonest, honest), Logger: slog.New(slog.DiscardHandler), PassInterval: time.Millisecond,
+		Store: store, Client: connectPeers(t, dishonest, honest), PassInterval: time.Millisecond,
 		OnDamage: func(damage *state.DamageError) { reports <- damage },
 	}
 	var running errgroup.Group

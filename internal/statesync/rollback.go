@@ -13,13 +13,6 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-func renameDirectory(fileSystem vfs.FS, oldPath, newPath string) error {
-	if err := fileSystem.Rename(oldPath, newPath); err != nil {
-		return err
-	}
-	return durable.SyncDirectory(fileSystem, fileSystem.PathDir(newPath))
-}
-
 // RollBackState removes the heights above height from a closed store, for recovery from a fork. It
 // copies the earlier heights to a new directory, so it needs as much free space as the state takes.
 // After a crash it resumes; at worst the store is then empty.
@@ -44,7 +37,7 @@ func RollBackState(ctx context.Context, options state.Options, height proof.Heig
 	if err := durable.RemoveDirectory(options.FS, options.Directory); err != nil {
 		return err
 	}
-	return renameDirectory(options.FS, copyOptions.Directory, options.Directory)
+	return durable.RenameDirectory(options.FS, copyOptions.Directory, options.Directory)
 }
 
 func copyHeights(ctx context.Context, source, destination *state.Store, lastHeight proof.Height) error {

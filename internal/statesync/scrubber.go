@@ -3,11 +3,8 @@ package statesync
 import (
 	"cmp"
 	"context"
-	"errors"
-	"log/slog"
 	"time"
 
-	"github.com/vinterhall/vinterdb/internal/notify"
 	"github.com/vinterhall/vinterdb/internal/state"
 )
 
@@ -18,7 +15,6 @@ const (
 	// A pass alternates between working for workSlice and sleeping.
 	workSlice          = time.Millisecond
 	cursorSaveInterval = time.Minute
-	repairRetryDelay   = time.Second
 )
 
 // chooseSleep returns the pause after each workSlice with which a pass over the state takes about a
@@ -39,7 +35,6 @@ func chooseSleep(versionCount, rowCount uint64) time.Duration {
 type Scrubber struct {
 	Store  *state.Store
 	Client Client
-	Logger *slog.Logger
 	// OnDamage is called before each repair.
 	OnDamage func(*state.DamageError)
 	// PassInterval is the pause between two passes. The default is one minute.
@@ -47,7 +42,7 @@ type Scrubber struct {
 }
 
 // Run scrubs until ctx ends. If the error wraps state.ErrCorrupt, the damage cannot be repaired in
-// place: the caller closes and deletes the store, and fetches or replays the state again.
+// place: the caller closes the store, and fetches or replays the state again.
 func (scrubber Scrubber) Run(ctx context.Context) error {
 	interval := cmp.Or(scrubber.PassInterval, defaultPassInterval)
 	for delay := min(interval, maxFirstPassDelay); ; delay = interval {
@@ -102,21 +97,7 @@ func (scrubber Scrubber) repairReportedDamage(ctx context.Context, duration time
 	}
 }
 
-// repairDamage retries until a peer is reachable and has caught up.
 func (scrubber Scrubber) repairDamage(ctx context.Context, damage *state.DamageError) error {
 	scrubber.OnDamage(damage)
-	for {
-		err := scrubber.Client.RepairDamage(ctx, scrubber.Store, damage)
-		if err == nil {
-			scrubber.Logger.Info("repaired damaged versions", "table", damage.Table, "version", damage.Index)
-			return nil
-		}
-		if errors.Is(err, state.ErrCorrupt) || scrubber.Store.Err() != nil {
-			return err
-		}
-		scrubber.Logger.Warn("repair failed, retrying", "table", damage.Table, "version", damage.Index, "error", err)
-		if err := notify.Sleep(ctx, repairRetryDelay); err != nil {
-			return err
-		}
-	}
+	return scrubber.Client.RepairWhenPossible(ctx, scrubber.Store, damage)
 }

@@ -65,7 +65,7 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, source.Close()) }()
+	defer func(ctx context.Context) { err = errors.Join(err, source.Close(ctx)) }(ctx)
 	group, ctx := errgroup.WithContext(ctx)
 	conflicts := new(contention.Tracker)
 	group.Go(func() error {

@@ -15,6 +15,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/contention"
 	"github.com/vinterhall/vinterdb/internal/durable/crashfs"
 	"github.com/vinterhall/vinterdb/internal/follower"
+	"github.com/vinterhall/vinterdb/internal/follower/followertest"
 	"github.com/vinterhall/vinterdb/internal/integrity"
 	"github.com/vinterhall/vinterdb/internal/ledger/ledgertest"
 	"github.com/vinterhall/vinterdb/internal/node"
@@ -29,12 +30,12 @@ func TestSignaturesSurvivePowerLossAndAreEqualAfterDiskLoss(t *testing.T) {
 	disk := crashfs.New()
 	var oldDisk *crashfs.FS
 	for round := range 8 {
-		previousHeight := network.log.Height()
-		network.commitBatches(100)
+		previousHeight := network.Log.Height()
+		network.CommitBatches(100)
 		verifier := network.startVerifier(1, disk)
-		status := network.waitForStatus(verifier, func(status node.Status) bool { return status.CountersignedHeight > previousHeight })
+		status := network.WaitForStatus(verifier, func(status node.Status) bool { return status.CountersignedHeight > previousHeight })
 		disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: round % 2 * 50, RNG: random})
-		verifier.stop()
+		verifier.Stop()
 		log, err := openSignatureLog(disk, "/data/"+signatureFileName)
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, log.getNewest().LastHeight, status.CountersignedHeight, "a published signature was not durable")
@@ -47,7 +48,7 @@ func TestSignaturesSurvivePowerLossAndAreEqualAfterDiskLoss(t *testing.T) {
 	for _, fileSystem := range []vfs.FS{disk, oldDisk, vfs.NewMem()} {
 		verifier := network.startVerifier(1, fileSystem)
 		actual := network.requireContiguousSignatures(verifier)
-		verifier.stop()
+		verifier.Stop()
 		if expected == nil {
 			expected = actual
 		}
@@ -61,67 +62,67 @@ func TestSignaturesSurvivePowerLossAndAreEqualAfterDiskLoss(t *testing.T) {
 
 func TestQuorumFormsOnlyWithEnoughPartiesAndSurvivesRestart(t *testing.T) {
 	network, disk := newTestNetwork(t, 4), vfs.NewMem()
-	height := network.commitBatches(30)
+	height := network.CommitBatches(30)
 	first, second := network.startVerifier(1, disk), network.startVerifier(2, vfs.NewMem())
-	status := network.waitForStatus(first, func(status node.Status) bool {
+	status := network.WaitForStatus(first, func(status node.Status) bool {
 		return status.CountersignedHeight == height && status.Parties[1].CountersignedHeight == height
 	})
 	require.Zero(t, status.QuorumHeight)
 
 	hasQuorum := func(status node.Status) bool { return status.QuorumHeight == height }
 	third := network.startVerifier(3, vfs.NewMem())
-	network.waitForStatus(first, hasQuorum)
-	statement, err := verifierclient.FetchQuorumStatement(t.Context(), second.Runtime, network.log)
+	network.WaitForStatus(first, hasQuorum)
+	statement, err := verifierclient.FetchQuorumStatement(t.Context(), second.Runtime, network.Log)
 	require.NoError(t, err)
 	require.Equal(t, height, statement.LastHeight)
 
-	third.stop()
-	network.commitBatches(30)
+	third.Stop()
+	network.CommitBatches(30)
 	for name, expected := range map[string]proof.Height{"party3-verifier": height, "party4-verifier": 0} {
-		idle := network.startNode(name, proof.RoleVerifier, vfs.NewMem(), waitForCancellation)
-		actual, err := findMaxSnapshotHeight(t.Context(), idle.Runtime, network.log)
+		idle := network.StartNode(name, proof.RoleVerifier, vfs.NewMem(), followertest.WaitForCancellation)
+		actual, err := findMaxSnapshotHeight(t.Context(), idle.Runtime, network.Log)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual, "%s may copy only what it has signed", name)
 	}
-	second.stop()
-	first.stop()
-	network.waitForStatus(network.startVerifier(1, disk), hasQuorum)
+	second.Stop()
+	first.Stop()
+	network.WaitForStatus(network.startVerifier(1, disk), hasQuorum)
 }
 
 func TestEmptyDiskCopiesSignedHeightsAndReplaysTheRest(t *testing.T) {
 	network := newTestNetwork(t, 3)
-	signedHeight := network.commitBatches(1200)
+	signedHeight := network.CommitBatches(1200)
 	first, second, _ := network.startVerifier(1, vfs.NewMem()), network.startVerifier(2, vfs.NewMem()), network.startVerifier(3, vfs.NewMem())
-	network.waitForStatus(second, func(status node.Status) bool {
+	network.WaitForStatus(second, func(status node.Status) bool {
 		return status.QuorumHeight == signedHeight && status.Parties[0].CountersignedHeight == signedHeight
 	})
 	expected := network.requireContiguousSignatures(first)
-	first.stop()
-	height := network.commitBatches(50)
-	network.waitForStatus(second, func(status node.Status) bool { return status.QuorumHeight == height })
+	first.Stop()
+	height := network.CommitBatches(50)
+	network.WaitForStatus(second, func(status node.Status) bool { return status.QuorumHeight == height })
 
 	first = network.startVerifier(1, vfs.NewMem())
 	require.Equal(t, expected, network.requireContiguousSignatures(first)[:len(expected)])
-	require.NotSame(t, first.Runtime, first.current.Load(), "installing a snapshot restarts the role")
+	require.NotSame(t, first.Runtime, first.Current.Load(), "installing a snapshot restarts the role")
 }
 
 func TestKeyRotationDuringAnOutageSkipsNoInterval(t *testing.T) {
 	network := newTestNetwork(t, 1)
-	network.commitBatches(12)
-	membership := network.log.Membership().Latest()
+	network.CommitBatches(12)
+	membership := network.Log.Membership().Latest()
 	nodes := slices.Clone(membership.Parties[0].Nodes)
 	nodes[1].PublicKey = proof.GetPublicKey(prooftest.DeriveKey("rotated"))
 	change, err := prooftest.ApproveAction(membership, proof.ConfigAction{SetPartyNodes: &proof.PartyNodes{Party: 1, Nodes: nodes}})
 	require.NoError(t, err)
-	ledgertest.CommitBatch(t, network.log, change)
-	network.commitBatches(12)
-	network.writeJSON("membership", node.NewMembershipFile([]*proof.ConfigChange{change}))
-	network.writeKey("party1-verifier", "rotated")
-	network.writeKey("party1-verifier"+previousKeySuffix, "party1-verifier")
+	ledgertest.CommitBatch(t, network.Log, change)
+	network.CommitBatches(12)
+	network.WriteJSON("membership", node.NewMembershipFile([]*proof.ConfigChange{change}))
+	network.WriteKey("party1-verifier", "rotated")
+	network.WriteKey("party1-verifier"+previousKeySuffix, "party1-verifier")
 	network.requireContiguousSignatures(network.startVerifier(1, vfs.NewMem()))
 }
 
-func sendGossip(t *testing.T, sender, receiver testNode, message gossipMessage) {
+func sendGossip(t *testing.T, sender, receiver followertest.Node, message gossipMessage) {
 	clustertest.WaitUntil(t, func() error {
 		return sender.Endpoint.Call(t.Context(), receiver.Self, gossipService, func(_ context.Context, conn *transport.Conn) error {
 			err := conn.Send(gossipFrame, message.encode())
@@ -135,10 +136,10 @@ func sendGossip(t *testing.T, sender, receiver testNode, message gossipMessage) 
 
 func TestDissentWithoutQuorumRaisesAnAlarmThatAccusesNeitherSide(t *testing.T) {
 	network := newTestNetwork(t, 2)
-	network.commitBatches(12)
+	network.CommitBatches(12)
 	honest := network.startVerifier(1, vfs.NewMem())
 	signatures := network.requireContiguousSignatures(honest)
-	dishonest := network.startNode("party2-verifier", proof.RoleVerifier, vfs.NewMem(), waitForCancellation)
+	dishonest := network.StartNode("party2-verifier", proof.RoleVerifier, vfs.NewMem(), followertest.WaitForCancellation)
 	signAsLiar := func(statement proof.Statement) proof.Countersignature {
 		return statement.Sign(dishonest.InitialMembership.NetworkID, dishonest.Self.ID, dishonest.PrivateKey)
 	}
@@ -148,7 +149,7 @@ func TestDissentWithoutQuorumRaisesAnAlarmThatAccusesNeitherSide(t *testing.T) {
 	sendGossip(t, dishonest, honest, gossipMessage{offer: signatureOffer{signatures: []proof.Countersignature{
 		signAsLiar(signatures[0].Statement), signAsLiar(signatures[1].Statement), signatures[2], badlySigned,
 	}}})
-	status := network.waitForStatus(honest, func(status node.Status) bool { return len(status.Alarms) > 0 })
+	status := network.WaitForStatus(honest, func(status node.Status) bool { return len(status.Alarms) > 0 })
 	require.EqualValues(t, 5, status.QuorumHeight)
 	require.EqualValues(t, 5, status.Parties[1].CountersignedHeight)
 	require.Empty(t, status.Alarms[0].EvidenceFile)
@@ -157,26 +158,26 @@ func TestDissentWithoutQuorumRaisesAnAlarmThatAccusesNeitherSide(t *testing.T) {
 
 func TestWitnessNeedsNoReplay(t *testing.T) {
 	network := newTestNetwork(t, 2)
-	witness := network.startNode("party1-verifier", proof.RoleVerifier, vfs.NewMem(), func(ctx context.Context, runtime *node.Runtime) error {
+	witness := network.StartNode("party1-verifier", proof.RoleVerifier, vfs.NewMem(), func(ctx context.Context, runtime *node.Runtime) error {
 		source, err := follower.Open(ctx, runtime, follower.Options{})
 		if err != nil {
 			return err
 		}
-		defer source.Close()
+		defer source.Close(ctx)
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(func() error { return source.Subscriber.Run(ctx) })
 		group.Go(func() error { return verifySource(ctx, runtime, source, new(contention.Tracker)) })
 		return group.Wait()
 	})
-	peer := network.startNode("party2-verifier", proof.RoleVerifier, vfs.NewMem(), waitForCancellation)
+	peer := network.StartNode("party2-verifier", proof.RoleVerifier, vfs.NewMem(), followertest.WaitForCancellation)
 	otherBranch := ledgertest.OpenStore(t, peer.Genesis)
 	for range 3 {
 		ledgertest.CommitBatch(t, otherBranch, nil, []byte("other"))
 	}
 	// The checkpoint arrives once, before the ledger has reached it.
 	sendGossip(t, peer, witness, gossipMessage{report: integrity.Report{Checkpoint: otherBranch.Checkpoint()}})
-	network.commitBatches(5)
-	status := network.waitForStatus(witness, func(status node.Status) bool { return len(status.Alarms) > 0 })
+	network.CommitBatches(5)
+	status := network.WaitForStatus(witness, func(status node.Status) bool { return len(status.Alarms) > 0 })
 	require.Zero(t, status.Height)
 	require.Equal(t, node.AlarmFork, status.Alarms[0].Kind)
 	require.EqualValues(t, 3, status.Alarms[0].Height)

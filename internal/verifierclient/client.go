@@ -38,7 +38,8 @@ type Config struct {
 // Client is safe for concurrent use. While the verifier is unreachable its getters return the last
 // values received.
 type Client struct {
-	config Config
+	config     Config
+	statements chan *proof.QuorumStatement
 
 	mutex   sync.Mutex
 	heights map[proof.PartyID]proof.Height
@@ -49,7 +50,13 @@ type Client struct {
 }
 
 // New returns a Client, which connects during Run.
-func New(config Config) *Client { return &Client{config: config} }
+func New(config Config) *Client {
+	return &Client{config: config, statements: make(chan *proof.QuorumStatement, 1)}
+}
+
+// Statements receives the quorum statements that the verifier reports, unverified. One that has not been
+// received is replaced by the next, which covers its heights too.
+func (client *Client) Statements() <-chan *proof.QuorumStatement { return client.statements }
 
 func listOwnVerifiers(runtime *node.Runtime) []proof.Node {
 	party, _ := runtime.Endpoint.Membership().FindParty(runtime.Self.Party)
@@ -134,6 +141,11 @@ func (client *Client) acceptSummary(verifier proof.Node, payload []byte) error {
 	client.heights = summary.CountersignedHeights
 	if summary.Statement != nil {
 		client.unchecked = append(client.unchecked[:min(len(client.unchecked), 1)], summary.Statement)
+		select {
+		case <-client.statements:
+		default:
+		}
+		client.statements <- summary.Statement // Every sender holds the mutex, so this does not block.
 	}
 	return nil
 }

@@ -25,6 +25,17 @@ const statementGracePeriod = 200 * time.Millisecond
 // FetchQuorumStatement asks every other verifier once, and returns the newest verified statement about
 // store. It waits up to ReceiveTimeout for the replies and for store to reach them.
 func FetchQuorumStatement(ctx context.Context, runtime *node.Runtime, store *ledger.Store) (*proof.QuorumStatement, error) {
+	return fetchNewestStatement(ctx, runtime, store, verifyStatement)
+}
+
+// FetchStatementOfAnyLog is FetchQuorumStatement, except that the statement's log root may differ from that of store.
+func FetchStatementOfAnyLog(ctx context.Context, runtime *node.Runtime, store *ledger.Store) (*proof.QuorumStatement, error) {
+	return fetchNewestStatement(ctx, runtime, store, verifySignatures)
+}
+
+func fetchNewestStatement(
+	ctx context.Context, runtime *node.Runtime, store *ledger.Store, verify func(*ledger.Store, *proof.QuorumStatement) error,
+) (*proof.QuorumStatement, error) {
 	ctx, cancel := context.WithTimeout(ctx, ReceiveTimeout)
 	defer cancel()
 	var mutex sync.Mutex
@@ -38,7 +49,7 @@ func FetchQuorumStatement(ctx context.Context, runtime *node.Runtime, store *led
 				_, payload, err := conn.Receive(ReceiveTimeout)
 				reader := canon.NewReader(payload)
 				statement = proof.ReadQuorumStatement(&reader)
-				return cmp.Or(err, reader.Finish(), store.WaitForHeight(ctx, statement.LastHeight), verifyStatement(store, &statement))
+				return cmp.Or(err, reader.Finish(), store.WaitForHeight(ctx, statement.LastHeight), verify(store, &statement))
 			})
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -69,5 +80,9 @@ func verifyStatement(store *ledger.Store, statement *proof.QuorumStatement) erro
 	if root != statement.LogRoot {
 		return proof.NewInvalidError("statement at height=%d: expected log root %s, actual %s", statement.LastHeight, root, statement.LogRoot)
 	}
+	return verifySignatures(store, statement)
+}
+
+func verifySignatures(store *ledger.Store, statement *proof.QuorumStatement) error {
 	return statement.Verify(store.Membership().At(statement.LastHeight))
 }

@@ -1,7 +1,10 @@
 package statetest
 
 import (
+	"bytes"
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,4 +30,19 @@ func EditFile(t testing.TB, fileSystem vfs.FS, path string, edit func(content []
 func FlipMiddleBit(content []byte) []byte {
 	content[len(content)/2] ^= 1
 	return content
+}
+
+// ReplaceInRecords returns an argument for EditFile that edits a "records" file and corrects its checksums.
+// original and replacement must have the same length.
+func ReplaceInRecords(original, replacement string) func(content []byte) []byte {
+	return func(content []byte) []byte {
+		content = bytes.ReplaceAll(content, []byte(original), []byte(replacement))
+		for index, unread := uint32(0), content; len(unread) > 0; index++ {
+			length, lengthSize := binary.Uvarint(unread)
+			checksum, payload := unread[lengthSize:], unread[lengthSize+crc32.Size:][:length]
+			binary.LittleEndian.PutUint32(checksum, crc32.Update(^index, crc32.MakeTable(crc32.Castagnoli), payload))
+			unread = checksum[crc32.Size+length:]
+		}
+		return content
+	}
 }
