@@ -88,8 +88,10 @@ func TestFeedAndTokens(t *testing.T) {
 		executeStatements(t, db, "CREATE TABLE draft (id INT PRIMARY KEY)", "INSERT INTO draft VALUES (1)", "CREATE TABLE unrelated (id INT)",
 			"RENAME TABLE draft TO published", "DROP TABLE unrelated", "INSERT INTO published VALUES (2)")
 		events := readFeed(t, first, "trade.published")
-		require.Len(t, events, 2)
-		require.JSONEq(t, `{"id":"1"}`, string(events[0].New))
+		require.Len(t, events, 3)
+		require.Equal(t, []string{"changed name from trade.draft to trade.published"}, events[0].Details)
+		require.JSONEq(t, `{"id":"1"}`, string(events[1].New))
+		require.Equal(t, changefeed.OperationTruncate, readFeed(t, first, "trade.draft")[1].Operation)
 	})
 
 	t.Run("cursor file", func(t *testing.T) {
