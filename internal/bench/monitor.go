@@ -73,8 +73,9 @@ func computeNodeUsage(nodes []cluster.Node, start, end usageSample, commitCount 
 		if before == nil || after == nil || after[startTime]-before[startTime] > 1 || after[cpuSeconds] < before[cpuSeconds] {
 			continue
 		}
+		increases := addStageIncreases(map[string]float64{}, before, after)
 		usages = append(usages, Usage{
-			Node: node.Name, Role: node.Role, NodeCount: 1,
+			Node: node.Name, Role: node.Role, NodeCount: 1, Stages: buildStageReports(increases), stageIncreases: increases,
 			CPUMicroseconds:      divideIncrease(cpuSeconds) * 1e6,
 			DiskWrittenBytes:     divideIncrease("vinterdb_disk_written_bytes_total"),
 			DiskReadBytes:        divideIncrease("vinterdb_disk_read_bytes_total"),
@@ -89,12 +90,13 @@ func computeNodeUsage(nodes []cluster.Node, start, end usageSample, commitCount 
 func averageUsageByRole(usages []Usage) []Usage {
 	var averages []Usage
 	for _, role := range []proof.Role{proof.RoleLog, proof.RoleReplica, proof.RoleVerifier} {
-		average := Usage{Role: role}
+		average := Usage{Role: role, stageIncreases: map[string]float64{}}
 		for _, usage := range usages {
 			if usage.Role != role {
 				continue
 			}
 			average.NodeCount++
+			addStageIncreases(average.stageIncreases, nil, usage.stageIncreases)
 			updateMean := func(mean *float64, value float64) { *mean += (value - *mean) / float64(average.NodeCount) }
 			updateMean(&average.CPUMicroseconds, usage.CPUMicroseconds)
 			updateMean(&average.DiskWrittenBytes, usage.DiskWrittenBytes)
@@ -104,6 +106,7 @@ func averageUsageByRole(usages []Usage) []Usage {
 			average.PeakMemoryBytes = max(average.PeakMemoryBytes, usage.PeakMemoryBytes)
 		}
 		if average.NodeCount > 0 {
+			average.Stages = buildStageReports(average.stageIncreases)
 			averages = append(averages, average)
 		}
 	}

@@ -73,6 +73,7 @@ func (a *accumulator) getStatistics(name string, duration time.Duration) Statist
 type stepAccumulators struct {
 	writes, reads  accumulator
 	kinds          [operationKindCount]accumulator
+	writesByParty  []accumulator
 	lockingByParty []accumulator
 	lagByVerifier  []latencyHistogram
 }
@@ -85,6 +86,7 @@ func (s *stepAccumulators) visitAccumulators(result *operationResult, visit func
 		return
 	}
 	visit(&s.writes)
+	visit(&s.writesByParty[result.partyIndex])
 	if result.kind == lockAndAddStock {
 		visit(&s.lockingByParty[result.partyIndex])
 	}
@@ -109,6 +111,7 @@ type recorder struct {
 func newRecorder(schedule *schedule, timeout time.Duration, partyCount, verifierCount int) *recorder {
 	r := &recorder{schedule: schedule, timeout: timeout, steps: make([]stepAccumulators, schedule.stepCount), lastCommit: schedule.warmup}
 	for step := range r.steps {
+		r.steps[step].writesByParty = make([]accumulator, partyCount)
 		r.steps[step].lockingByParty = make([]accumulator, partyCount)
 		r.steps[step].lagByVerifier = make([]latencyHistogram, verifierCount)
 	}

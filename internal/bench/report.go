@@ -45,6 +45,7 @@ type StepReport struct {
 	// IsWithinLimits is true for an open-loop step whose p99 latency and lag are within the limits.
 	IsWithinLimits           bool         `json:"within_limits"`
 	Operations               []Statistics `json:"operations"`
+	WritesByParty            []Statistics `json:"writes_by_party"`
 	LockingByParty           []Statistics `json:"for_update_by_party,omitempty"`
 	Roles                    []Usage      `json:"roles,omitempty"`
 	Nodes                    []Usage      `json:"nodes,omitempty"`
@@ -94,6 +95,9 @@ type Usage struct {
 	NetworkSentBytes     float64    `json:"network_sent_bytes_per_tx"`
 	NetworkReceivedBytes float64    `json:"network_received_bytes_per_tx"`
 	PeakMemoryBytes      float64    `json:"peak_memory_bytes"`
+
+	Stages         []StageReport `json:"commit_stages,omitempty"`
+	stageIncreases map[string]float64
 }
 
 // SecondReport describes the write transactions that ended in one second after the warm-up.
@@ -160,6 +164,9 @@ func (b *Benchmark) buildStepReport(step int, start, end usageSample) StepReport
 		if accumulator.counts != (Counts{}) {
 			report.Operations = append(report.Operations, accumulator.getStatistics(operationNames[kind], duration))
 		}
+	}
+	for index, accumulator := range accumulators.writesByParty {
+		report.WritesByParty = append(report.WritesByParty, accumulator.getStatistics(b.target.parties[index].name, duration))
 	}
 	if b.options.LockingClientsPerParty > 0 {
 		for index, accumulator := range accumulators.lockingByParty {

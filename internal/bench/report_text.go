@@ -48,6 +48,10 @@ func (s *StepReport) writeText(table io.Writer) {
 				statistics.RetriedErrors, statistics.TimedOut, statistics.UnknownOutcomes)
 		}
 	}
+	if len(s.WritesByParty) > 1 {
+		slowest := slices.MaxFunc(s.WritesByParty, func(a, b Statistics) int { return cmp.Compare(a.Latency.P99, b.Latency.P99) })
+		fmt.Fprintf(table, "  Highest p99 of a party: %.1f ms (%s)\n", slowest.Latency.P99, slowest.Name)
+	}
 	if len(s.LockingByParty) > 0 {
 		compareCommits := func(a, b Statistics) int { return cmp.Compare(a.Completed, b.Completed) }
 		fewest, most := slices.MinFunc(s.LockingByParty, compareCommits), slices.MaxFunc(s.LockingByParty, compareCommits)
@@ -64,4 +68,5 @@ func (s *StepReport) writeText(table io.Writer) {
 			usage.DiskWrittenBytes, usage.DiskReadBytes, usage.NetworkSentBytes, usage.NetworkReceivedBytes, usage.PeakMemoryBytes/(1<<20))
 	}
 	fmt.Fprintf(table, "  Load generator: %.1f µs of CPU per transaction\n", s.GeneratorCPUMicroseconds)
+	writeStageTable(table, s.Roles)
 }

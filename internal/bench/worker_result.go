@@ -69,6 +69,7 @@ func (r *recorder) listMeasurements() (counts []*Counts, histograms []*latencyHi
 			addAccumulator(&step.kinds[kind])
 		}
 		for index := range step.lockingByParty {
+			addAccumulator(&step.writesByParty[index])
 			addAccumulator(&step.lockingByParty[index])
 		}
 		for index := range step.lagByVerifier {

@@ -142,7 +142,7 @@ func (n Node) GetStatus(ctx context.Context) (node.Status, error) {
 	return status, err
 }
 
-// GetMetrics reads the node's /metrics and sums each metric over its labels.
+// GetMetrics reads the node's /metrics. It returns each series, and under a metric's name the sum over its labels.
 func (n Node) GetMetrics(ctx context.Context) (map[string]float64, error) {
 	body, err := n.Get(ctx, "/metrics")
 	if err != nil {
@@ -161,6 +161,7 @@ func (n Node) GetMetrics(ctx context.Context) (map[string]float64, error) {
 			return nil, fmt.Errorf("metrics of %s: line %q: %w", n.Name, line, err)
 		}
 		metrics[line[:nameEnd]] += value
+		metrics[line[:strings.LastIndexByte(line, ' ')]] = value
 	}
 	return metrics, lines.Err()
 }

@@ -104,7 +104,7 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Followe
 	}
 	runtime.SetTokenAuthenticator(follower.Tokens.Authenticate)
 	follower.Subscriber = relay.NewSubscriber(relay.SubscriberConfig{
-		Endpoint: runtime.Endpoint, Store: store, Server: server, Self: runtime.Self, Logger: runtime.Logger,
+		Endpoint: runtime.Endpoint, Store: store, Server: server, Self: runtime.Self, Logger: runtime.Logger, Trace: runtime.CommitTrace,
 		OnEvidence: follower.Guard.ReportEvidence, IsOverloaded: follower.isOverloaded, OnRelayed: options.OnRelayed,
 	})
 	governance.RegisterHTTP(runtime, store)

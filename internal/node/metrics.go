@@ -6,6 +6,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"github.com/vinterhall/vinterdb/internal/committrace"
 )
 
 const (
@@ -35,6 +37,7 @@ func (runtime *Runtime) RegisterLatencyHistogram(name, help string) prometheus.H
 }
 
 func (runtime *Runtime) registerCommonMetrics() {
+	runtime.CommitTrace = committrace.New(runtime.Metrics)
 	runtime.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	runtime.RegisterCounter("network_sent_bytes_total", "Bytes sent to other nodes.", func() uint64 {
 		sent, _ := runtime.Endpoint.ByteCounts()

@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vinterhall/vinterdb/internal/committrace"
 	"github.com/vinterhall/vinterdb/internal/durable"
 	"github.com/vinterhall/vinterdb/internal/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/transport"
@@ -41,12 +42,13 @@ type Runtime struct {
 	// PartySecret is 32 bytes that all nodes of the party share, or nil if none is configured.
 	PartySecret []byte
 	// ClientTLS is the server configuration for SQL and HTTP clients, or nil if none is configured.
-	ClientTLS *tls.Config
-	Endpoint  *transport.Endpoint
-	Logger    *slog.Logger
-	Metrics   *prometheus.Registry
-	Alarms    *AlarmStore
-	FS        vfs.FS
+	ClientTLS   *tls.Config
+	Endpoint    *transport.Endpoint
+	Logger      *slog.Logger
+	Metrics     *prometheus.Registry
+	CommitTrace *committrace.Trace
+	Alarms      *AlarmStore
+	FS          vfs.FS
 	// Now is the wall clock, which can jump. Measure durations with the time package instead.
 	Now func() time.Time
 

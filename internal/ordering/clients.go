@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
@@ -165,7 +166,13 @@ func (service *logNode) WatchStatus() (logclient.Status, <-chan struct{}) {
 func (service *logNode) GetLimits() *proof.Limits { return &service.store.Membership().Latest().Limits }
 
 func (service *logNode) Submit(client consensus.Client, requestID uint64, submission proof.Submission) {
-	service.update(func(core *consensus.Node) { core.Submit(client, requestID, submission) })
+	arrivalTime := time.Now()
+	service.update(func(core *consensus.Node) {
+		if core.Status().AcceptsRequests {
+			service.stages.observeSubmission(arrivalTime)
+		}
+		core.Submit(client, requestID, submission)
+	})
 }
 
 func (service *logNode) ObserveProgress(party proof.PartyID, height proof.Height) {

@@ -36,9 +36,10 @@ type logNode struct {
 	startTime time.Time
 
 	mutex sync.Mutex
-	// The next three fields are guarded by mutex.
-	core  *consensus.Node
-	links *peerLinks
+	// The next four fields are guarded by mutex.
+	stages stageTimer
+	core   *consensus.Node
+	links  *peerLinks
 	// timerDeadline is the monotonic time at which timer fires.
 	timerDeadline time.Duration
 
@@ -66,8 +67,8 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	marks := openMarkStore(memoryBackedRoot, runtime.InitialMembership.NetworkID, runtime.Self.ID, runtime.Logger)
 	defer marks.close()
 	service := &logNode{
-		runtime: runtime, store: store, marks: marks, startTime: time.Now(),
-		relay: relay.NewServer(relay.ServerConfig{Endpoint: runtime.Endpoint, Store: store, Logger: runtime.Logger, IsLogNode: true}),
+		runtime: runtime, store: store, marks: marks, startTime: time.Now(), stages: stageTimer{trace: runtime.CommitTrace},
+		relay: relay.NewServer(relay.ServerConfig{Endpoint: runtime.Endpoint, Store: store, Logger: runtime.Logger, Trace: runtime.CommitTrace, IsLogNode: true}),
 		timer: time.NewTimer(0), syncRequests: make(chan syncRequest, 1), failures: make(chan error, 1),
 	}
 	if err = service.serve(ctx); errors.Is(err, consensus.ErrInconsistent) {
@@ -162,6 +163,7 @@ func (service *logNode) update(input func(*consensus.Node)) {
 		service.timerDeadline = deadline
 		service.timer.Reset(deadline - now)
 	}
+	service.stages.observeHeights(service.store.Height(), service.store.CheckpointHeight())
 	if status, published := service.core.Status(), service.status.Load(); published == nil || status != *published {
 		service.status.Store(new(status))
 		service.statusChanges.Broadcast()

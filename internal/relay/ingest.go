@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/committrace"
 	"github.com/vinterhall/vinterdb/internal/ledger"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
@@ -13,7 +14,7 @@ import (
 
 // ingestGroup verifies a group against its commit frame and appends the batches that are new.
 func (subscriber *Subscriber) ingestGroup(batches []*proof.Batch, commit []byte) error {
-	reader := canon.NewReader(commit)
+	start, reader := time.Now(), canon.NewReader(commit)
 	lastHeight, checkpoint, coverHashes := proof.Height(reader.ReadUvarint()), proof.ReadCheckpoint(&reader), proof.ReadHashes(&reader)
 	if err := reader.Err(); err != nil {
 		return err
@@ -63,6 +64,7 @@ func (subscriber *Subscriber) ingestGroup(batches []*proof.Batch, commit []byte)
 	if refused := batches[store.Height()-height:]; errors.Is(err, proof.ErrInvalid) && len(refused) > 0 {
 		subscriber.reportEvidence(proveBrokenChain(store, refused, coverHashes, history.ProveCheckpoint(checkpoint)))
 	}
+	subscriber.config.Trace.Observe(committrace.Receive, time.Since(start))
 	subscriber.freshness.matchPending()
 	return err
 }

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vinterhall/vinterdb/internal/committrace"
 	"github.com/vinterhall/vinterdb/internal/ledger"
 	"github.com/vinterhall/vinterdb/internal/notify"
 	"github.com/vinterhall/vinterdb/internal/transport"
@@ -28,6 +29,7 @@ type ServerConfig struct {
 	Endpoint *transport.Endpoint
 	Store    *ledger.Store
 	Logger   *slog.Logger
+	Trace    *committrace.Trace
 	// IsLogNode selects compression, which saves bandwidth between sites. A party node saves CPU time instead.
 	IsLogNode bool
 }
@@ -37,6 +39,7 @@ type ServerConfig struct {
 type Server struct {
 	store            *ledger.Store
 	logger           *slog.Logger
+	trace            *committrace.Trace
 	heartbeat        atomic.Pointer[Confirmation]
 	heartbeatChanges notify.Signal
 	compressor       batchCompressor
@@ -45,7 +48,7 @@ type Server struct {
 
 // NewServer returns a server that handles the relay service of config.Endpoint.
 func NewServer(config ServerConfig) *Server {
-	server := &Server{store: config.Store, logger: config.Logger, isLogNode: config.IsLogNode}
+	server := &Server{store: config.Store, logger: config.Logger, trace: config.Trace, isLogNode: config.IsLogNode}
 	if config.Endpoint != nil {
 		config.Endpoint.Handle(ServiceName, server.ServeConnection)
 		config.Endpoint.Handle(fetchServiceName, server.serveFetches)
@@ -202,10 +205,12 @@ func (server *Server) streamBatches(ctx context.Context, conn *transport.Conn, s
 					}
 				}
 				var err error
+				start := time.Now()
 				if sentHeight, err = server.sendGroup(conn, sentHeight, checkpoint); err != nil {
 					return err
 				}
 				hasSentGroup = true
+				server.trace.Observe(committrace.Send, time.Since(start))
 				continue
 			}
 		}

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vinterhall/vinterdb/internal/committrace"
 	"github.com/vinterhall/vinterdb/internal/ledger"
 	"github.com/vinterhall/vinterdb/internal/notify"
 	"github.com/vinterhall/vinterdb/internal/transport"
@@ -32,6 +33,7 @@ type SubscriberConfig struct {
 	Server *Server
 	Self   proof.Node
 	Logger *slog.Logger
+	Trace  *committrace.Trace
 	// OnEvidence, if not nil, receives proof that a source's log conflicts with Store or with itself.
 	// It is called concurrently, and again for as long as the conflict lasts.
 	OnEvidence func(*proof.Evidence)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/committrace"
 	"github.com/vinterhall/vinterdb/internal/logclient"
 	"github.com/vinterhall/vinterdb/internal/node"
 	"github.com/vinterhall/vinterdb/internal/replay"
@@ -29,7 +30,6 @@ type submitter struct {
 	runtime *node.Runtime
 	log     *logclient.Client
 	wake    chan struct{}
-	stages  commitStages
 
 	mutex   sync.Mutex
 	tracker *submit.Tracker[commitWaiter]
@@ -44,7 +44,7 @@ type submitter struct {
 }
 
 func newSubmitter(runtime *node.Runtime) *submitter {
-	s := &submitter{runtime: runtime, wake: make(chan struct{}, 1), stages: registerCommitStages(runtime), activeNodes: map[proof.NodeID]struct{}{}}
+	s := &submitter{runtime: runtime, wake: make(chan struct{}, 1), activeNodes: map[proof.NodeID]struct{}{}}
 	s.tracker = submit.NewTracker[commitWaiter](submit.Config{
 		Node: runtime.Self.ID, Incarnation: rand.Uint64() | 1,
 		MaxPendingTransactions: maxPendingTransactions, MaxPendingBytes: maxPendingBytes,
@@ -133,7 +133,7 @@ func (s *submitter) sendIfDue() (time.Duration, bool) {
 		}
 		submission := s.tracker.TakeSubmission(now, membership.Limits)
 		if !s.queuedSince.IsZero() {
-			s.stages.queue.Observe(time.Since(s.queuedSince).Seconds())
+			s.runtime.CommitTrace.Observe(committrace.Queue, time.Since(s.queuedSince))
 			s.queuedSince = time.Time{}
 		}
 		s.mutex.Unlock()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/committrace"
 	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/replica/sibling"
 	"github.com/vinterhall/vinterdb/proof"
@@ -89,7 +90,7 @@ func (r *replica) answerCommits(batch *proof.Batch, commits []*pendingCommit) {
 		}()
 	}
 	r.siblings.Hold(batch.Header.Height, func() {
-		r.submitter.stages.siblings.Observe(time.Since(appliedTime).Seconds())
+		r.runtime.CommitTrace.Observe(committrace.Siblings, time.Since(appliedTime))
 		finishStep()
 	})
 }
