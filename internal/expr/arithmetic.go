@@ -40,7 +40,7 @@ func (evaluator *Evaluator) evaluateArithmetic(node *Node) table.Value {
 	switch node.Operator {
 	case OpNegate, OpAbsolute:
 		if node.Operator == OpNegate || result.Sign() < 0 {
-			result, err = negateNumber(result)
+			result, err = Negate(result)
 		}
 	case OpRound:
 		if result.Kind() == table.KindDecimal {
@@ -60,7 +60,8 @@ func (evaluator *Evaluator) evaluateArithmetic(node *Node) table.Value {
 	return result
 }
 
-func negateNumber(number table.Value) (table.Value, error) {
+// Negate returns the negation of an integer or a decimal. That of an integer is signed.
+func Negate(number table.Value) (table.Value, error) {
 	negated := addDecimals(table.NewDecimal(0, 0), number.ToDecimal(), true)
 	if number.Kind() == table.KindDecimal {
 		return negated, nil
@@ -152,16 +153,33 @@ func multiplyDecimals(left, right table.Value) table.Value {
 func countSignificantBits(number int64) int { return bits.Len64(uint64(number ^ number>>63)) }
 
 func divideDecimals(operator Operator, left, right table.Value) table.Value {
-	commonScale := max(left.Scale(), right.Scale())
-	dividend, divisor := left.Rescale(commonScale).BigCoefficient(), right.Rescale(commonScale).BigCoefficient()
 	switch operator {
 	case OpIntegerDivide:
-		return table.NewBigDecimal(dividend.Quo(dividend, divisor), 0)
+		return DivideTruncated(left, right, 0)
 	case OpModulo:
-		return table.NewBigDecimal(dividend.Rem(dividend, divisor), commonScale)
+		scale := max(left.Scale(), right.Scale())
+		_, remainder := divideCoefficients(left.Rescale(scale), right.Rescale(scale), scale)
+		return remainder
 	}
 	// One extra truncated digit is enough to round half away from zero.
 	scale := min(left.Scale()+DivisionScaleIncrement, table.MaxDecimalScale)
-	dividend.Mul(dividend, table.ComputePowerOfTen(int(scale)+1))
-	return table.NewBigDecimal(dividend.Quo(dividend, divisor), scale+1).Rescale(scale)
+	return DivideTruncated(left, right, scale+1).Rescale(scale)
+}
+
+// DivideTruncated returns the quotient of two integers or decimals, truncated to scale fraction digits.
+// divisor must not be zero.
+func DivideTruncated(dividend, divisor table.Value, scale uint8) table.Value {
+	dividendScale := max(dividend.Scale(), divisor.Scale()+scale)
+	quotient, _ := divideCoefficients(dividend.Rescale(dividendScale), divisor.Rescale(dividendScale-scale), scale)
+	return quotient
+}
+
+// divideCoefficients ignores the scales of its operands, and gives both results the scale resultScale.
+func divideCoefficients(dividend, divisor table.Value, resultScale uint8) (quotient, remainder table.Value) {
+	smallDividend, dividendFits := dividend.Coefficient()
+	if smallDivisor, divisorFits := divisor.Coefficient(); dividendFits && divisorFits && smallDividend != math.MinInt64 {
+		return table.NewDecimal(smallDividend/smallDivisor, resultScale), table.NewDecimal(smallDividend%smallDivisor, resultScale)
+	}
+	bigQuotient, bigRemainder := new(big.Int).QuoRem(dividend.BigCoefficient(), divisor.BigCoefficient(), new(big.Int))
+	return table.NewBigDecimal(bigQuotient, resultScale), table.NewBigDecimal(bigRemainder, resultScale)
 }

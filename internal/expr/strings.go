@@ -44,7 +44,8 @@ func (evaluator *Evaluator) evaluateStringOperation(node *Node) table.Value {
 		if pattern.IsNull() {
 			return pattern
 		}
-		return table.NewBool(evaluator.matchPattern(first.Text(), pattern.Text(), node.Collation))
+		chargeStep := func() bool { return evaluator.chargeWork(workPerCollatedByte) }
+		return table.NewBool(MatchPattern(first.Text(), pattern.Text(), node.Collation, chargeStep))
 	case OpConcat:
 		text := []byte(first.Text())
 		for index := 1; index < len(node.Operands); index++ {
@@ -59,11 +60,12 @@ func (evaluator *Evaluator) evaluateStringOperation(node *Node) table.Value {
 	return evaluator.recordTypeError(node, first)
 }
 
-// matchPattern implements LIKE. After a mismatch it backtracks only to the most recent percent sign.
-func (evaluator *Evaluator) matchPattern(text, pattern string, collation table.Collation) bool {
+// MatchPattern implements LIKE. After a mismatch it backtracks only to the most recent percent sign.
+// It calls takeStep before each character, and stops with a meaningless result if that returns false.
+func MatchPattern(text, pattern string, collation table.Collation, takeStep func() bool) bool {
 	var retryText, retryPattern string
 	canRetry := false
-	for text != "" && evaluator.chargeWork(workPerCollatedByte) {
+	for text != "" && takeStep() {
 		expected, patternSuffix := cutCharacter(pattern, collation)
 		if expected == "%" {
 			canRetry, retryText, retryPattern, pattern = true, text, patternSuffix, patternSuffix
