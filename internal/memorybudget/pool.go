@@ -35,9 +35,12 @@ func (reservation *Reservation) takeBytes(byteCount int64) bool {
 }
 
 // Release returns everything to the pool. The reservation can grow again afterwards.
-func (reservation *Reservation) Release() {
-	if reservation.takenBytes > 0 {
-		reservation.Pool.usedBytes.Add(-reservation.takenBytes)
-		reservation.takenBytes = 0
+func (reservation *Reservation) Release() { reservation.ShrinkTo(0) }
+
+// ShrinkTo returns to the pool what the reservation has taken beyond size bytes.
+func (reservation *Reservation) ShrinkTo(size int64) {
+	if excess := reservation.takenBytes - size; excess > 0 {
+		reservation.Pool.usedBytes.Add(-excess)
+		reservation.takenBytes = size
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/cpucache"
+	"github.com/vinterhall/vinterdb/internal/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/sql/dispatch"
 	"github.com/vinterhall/vinterdb/internal/sql/engine"
 	"github.com/vinterhall/vinterdb/internal/sql/fastpath"
@@ -24,6 +25,8 @@ import (
 const (
 	// DefaultMaxConnections is the default of Config.MaxConnections.
 	DefaultMaxConnections = 10_000
+	// maxInputBytes limits the packets, files and prepared statements of all connections together.
+	maxInputBytes = 512 << 20
 	// disconnectCheckInterval is how often long statements are checked for a client that is gone.
 	disconnectCheckInterval = 2 * time.Second
 	acceptRetryDelay        = 100 * time.Millisecond
@@ -53,6 +56,7 @@ type Server struct {
 	config          Config
 	engine          *engine.Engine
 	fastPath        *fastpath.Executor
+	inputMemory     memorybudget.Pool
 	connectionCount atomic.Int64
 }
 
@@ -66,7 +70,7 @@ func NewServer(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Server{config: config, engine: statementEngine, fastPath: fastpath.NewExecutor(config.Engine.Node.Store())}, nil
+	return &Server{config: config, inputMemory: memorybudget.Pool{Limit: maxInputBytes}, engine: statementEngine, fastPath: fastpath.NewExecutor(config.Engine.Node.Store())}, nil
 }
 
 // Serve accepts connections until ctx ends, and returns nil once all are closed.
@@ -123,7 +127,7 @@ func (server *Server) serveConnection(ctx context.Context, dispatcher *dispatch.
 	} else {
 		err = wire.Serve(ctx, socket, wire.Options{
 			ConnectionID: id, ServerVersion: engine.ServerVersion, TLS: config.TLS, RequireTLS: config.RequireTLS, MaxPacketSize: engine.MaxPacketSize,
-			Dispatcher: dispatcher,
+			Dispatcher: dispatcher, InputMemory: &server.inputMemory,
 			OpenSession: func(conn *wire.Conn, login *wire.Login) (wire.Session, error) {
 				session, err := server.engine.OpenSession(conn, id, login)
 				opened := &handler{Session: session, server: server}

@@ -22,3 +22,5 @@ func (socket *Socket) Serve(_ *Dispatcher, handler Handler) error {
 func (socket *Socket) useDescriptor(use func(descriptor int)) error {
 	return useConnDescriptor(socket.Conn, use)
 }
+
+func (*Socket) hasHungUp() bool { return false }

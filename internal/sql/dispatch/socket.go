@@ -55,7 +55,7 @@ func (socket *Socket) IsDisconnected() (isDisconnected bool) {
 		size, _, err := syscall.Recvfrom(descriptor, make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
 		isDisconnected = size == 0 && err == nil || errors.Is(err, syscall.ECONNRESET)
 	})
-	return isDisconnected || err != nil && !errors.Is(err, errors.ErrUnsupported)
+	return isDisconnected || socket.hasHungUp() || err != nil && !errors.Is(err, errors.ErrUnsupported)
 }
 
 // useConnDescriptor calls use with the descriptor of conn, or returns errors.ErrUnsupported if it has none.

@@ -212,3 +212,6 @@ func (socket *Socket) Write(buffer []byte) (writtenSize int, _ error) {
 	}
 	return writtenSize, nil
 }
+
+// hasHungUp also detects a disconnect that follows unread input.
+func (socket *Socket) hasHungUp() bool { return socket.isHungUp.Load() }

@@ -1,8 +1,10 @@
 package wire
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 
@@ -15,6 +17,7 @@ const (
 	commandInitDatabase    = 0x02
 	commandQuery           = 0x03
 	commandFieldList       = 0x04
+	commandKill            = 0x0c
 	commandPing            = 0x0e
 	commandChangeUser      = 0x11
 	commandPrepare         = 0x16
@@ -60,6 +63,8 @@ func Serve(ctx context.Context, socket net.Conn, options Options) error {
 	conn.session, conn.openSession = session, options.OpenSession
 	defer conn.closeSession()
 	conn.maxPacketSize = options.MaxPacketSize
+	conn.commandMemory.Pool, conn.statementMemory.Pool = options.InputMemory, options.InputMemory
+	defer conn.releaseInput()
 	if err := conn.socket.Serve(options.Dispatcher, (*inputHandler)(conn)); err != nil {
 		return err
 	}
@@ -88,6 +93,8 @@ func (handler *inputHandler) HandleInput() (isOpen bool) {
 	conn.acquireRequestBuffers()
 	for conn.flush() == nil && conn.session != nil {
 		conn.discardLargeBuffers()
+		conn.releaseInput()
+		conn.stalls.beginWait(WaitForCommand)
 		if conn.isIdle() {
 			conn.releaseBuffers()
 			return true
@@ -117,9 +124,13 @@ func (conn *Conn) isIdle() bool {
 
 func (conn *Conn) runCommand(session Session) error {
 	payload, err := conn.readPacket()
-	if err != nil {
+	if err != nil && len(payload) > 0 && payload[0] == commandSendLongData {
+		// The command has no response, and the statement must not run with a part of its parameter.
+		return conn.failStream(err)
+	} else if err != nil {
 		return err
 	}
+	conn.stalls.beginWait(waitNone)
 	reader := payloadReader{remaining: payload}
 	switch command := reader.readFixed(1); command {
 	case commandQuery:
@@ -137,10 +148,12 @@ func (conn *Conn) runCommand(session Session) error {
 	case commandInitDatabase:
 		return conn.acknowledge(session.UseDatabase(string(reader.remaining)))
 	case commandResetConnection:
-		conn.statements, conn.preparedSize, conn.longDataSize = statementTable{}, 0, 0
+		conn.clearStatements()
 		return conn.acknowledge(session.Reset())
 	case commandChangeUser:
 		return conn.acknowledge(conn.changeUser(&reader))
+	case commandKill:
+		return session.Query(fmt.Sprintf("KILL %d", reader.readFixed(4)))
 	case commandPing:
 		conn.WriteOK(OK{})
 	case commandSetOption:
@@ -163,7 +176,8 @@ func (conn *Conn) closeSession() {
 	if conn.session != nil {
 		conn.session.Close()
 	}
-	conn.session, conn.statements, conn.preparedSize, conn.longDataSize = nil, statementTable{}, 0, 0
+	conn.session = nil
+	conn.clearStatements()
 }
 
 // acknowledge writes an OK packet unless err is set, and returns err.
@@ -194,12 +208,18 @@ type localFileReader struct {
 	conn    *Conn
 	pending []byte
 	err     error
+	// refusal is set once a packet was skipped.
+	refusal error
 }
 
 func (reader *localFileReader) Read(buffer []byte) (int, error) {
 	if len(reader.pending) == 0 && reader.err == nil {
+		reader.conn.stalls.beginWait(WaitForInput)
 		reader.pending, reader.err = reader.conn.readPacket()
+		reader.conn.stalls.beginWait(waitNone)
 		switch {
+		case HasCode(reader.err, CodeOverloaded):
+			reader.pending, reader.err, reader.refusal = nil, nil, reader.err
 		case errors.Is(reader.err, io.EOF):
 			// A disconnect must not look like the end of the file, or a part of
 			// the file would be committed.
@@ -212,11 +232,17 @@ func (reader *localFileReader) Read(buffer []byte) (int, error) {
 	}
 	size := copy(buffer, reader.pending)
 	reader.pending = reader.pending[size:]
-	return size, reader.err
+	return size, cmp.Or(reader.refusal, reader.err)
 }
 
 // Close skips the rest of the file, which the client sends in any case.
 func (reader *localFileReader) Close() error {
-	_, err := io.Copy(io.Discard, reader)
-	return err
+	for reader.err == nil {
+		reader.pending = nil
+		_, _ = reader.Read(nil) // The reader keeps its errors.
+	}
+	if errors.Is(reader.err, io.EOF) {
+		return reader.refusal
+	}
+	return reader.err
 }

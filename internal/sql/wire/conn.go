@@ -8,11 +8,11 @@ package wire
 
 import (
 	"fmt"
-	"io"
 	"net"
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/cpucache"
+	"github.com/vinterhall/vinterdb/internal/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/sql/dispatch"
 )
 
@@ -26,7 +26,7 @@ const (
 	flushThreshold = 64 << 10
 )
 
-// Conn is one client connection. Only Close and IsDisconnected may run concurrently with
+// Conn is one client connection. Only Close, IsDisconnected and IsStalled may run concurrently with
 // other methods.
 type Conn struct {
 	// Status is sent with every OK packet and at the end of every result set.
@@ -59,6 +59,10 @@ type Conn struct {
 	statements   statementTable
 	preparedSize int // total length of the texts in statements
 	longDataSize int // total length of the long data in statements
+
+	commandSize                    int // bytes received for the running command
+	commandMemory, statementMemory memorybudget.Reservation
+	stalls                         stallDetector
 }
 
 // Close closes the socket, which ends Serve and fails any blocked read or write.
@@ -86,10 +90,10 @@ func (conn *Conn) CountsFoundRows() bool { return conn.hasCapability(clientFound
 func (conn *Conn) hasCapability(flag capability) bool { return conn.capabilities&flag != 0 }
 
 // readPacket returns the next payload, which is valid until the next call. A
-// packet above maxPacketSize is skipped without being stored, and yields *Error.
+// packet that exceeds maxPacketSize or the input memory is skipped, and yields its first byte and *Error.
 func (conn *Conn) readPacket() ([]byte, error) {
 	conn.input = conn.input[:0]
-	packetSize := 0
+	packetSize, isSkipped := 0, false
 	for frameSize := maxFrameSize; frameSize == maxFrameSize; {
 		header, err := conn.reader.Peek(headerSize)
 		if err != nil {
@@ -101,18 +105,24 @@ func (conn *Conn) readPacket() ([]byte, error) {
 		conn.sequence++
 		frameSize = int(header[0]) | int(header[1])<<8 | int(header[2])<<16
 		packetSize += frameSize
-		if packetSize > conn.maxPacketSize {
-			_, err = conn.reader.Discard(headerSize + frameSize)
-		} else if _, err = conn.reader.Discard(headerSize); err == nil {
-			conn.input = slices.Grow(conn.input, frameSize)[:packetSize]
-			_, err = io.ReadFull(conn.reader, conn.input[packetSize-frameSize:])
+		isSkipped = isSkipped || packetSize > conn.maxPacketSize || frameSize > 0 && !conn.reserveInput(frameSize)
+		start, storedSize := len(conn.input), frameSize
+		if isSkipped {
+			storedSize = min(frameSize, 1)
+		}
+		_, _ = conn.reader.Discard(headerSize) // Peek has buffered it.
+		conn.input = slices.Grow(conn.input, storedSize)[:start+storedSize]
+		if err = conn.readFrame(conn.input[start:]); err == nil {
+			_, err = conn.reader.Discard(frameSize - storedSize)
 		}
 		if err != nil {
 			return nil, conn.failStream(err)
 		}
 	}
 	if packetSize > conn.maxPacketSize {
-		return nil, conn.newPacketSizeError(packetSize)
+		return conn.input[:1], conn.newPacketSizeError(packetSize)
+	} else if isSkipped {
+		return conn.input[:1], conn.newInputMemoryError()
 	}
 	return conn.input, nil
 }
@@ -150,7 +160,9 @@ func (conn *Conn) endPacket() {
 
 func (conn *Conn) flush() error {
 	if conn.streamErr == nil && len(conn.output) > 0 {
+		conn.stalls.beginWait(WaitForOutput)
 		_, conn.streamErr = conn.stream.Write(conn.output)
+		conn.stalls.beginWait(waitNone)
 	}
 	conn.output = conn.output[:0]
 	return conn.streamErr

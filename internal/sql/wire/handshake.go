@@ -9,6 +9,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/sql/dispatch"
 )
 
@@ -59,6 +60,8 @@ type Options struct {
 	RequireTLS bool
 	// MaxPacketSize limits a command, and the long data of all prepared statements.
 	MaxPacketSize int
+	// InputMemory, unless nil, limits the packets, files and prepared statements of all connections together.
+	InputMemory *memorybudget.Pool
 	// Dispatcher runs the commands. If it is nil, the goroutine that calls Serve does.
 	Dispatcher *dispatch.Dispatcher
 	// OpenSession authenticates the client. If it returns an error, the client

@@ -54,6 +54,9 @@ func (conn *Conn) prepareStatement(session Session, text string) error {
 		return NewError(CodeTooManyPlaceholders, "Prepared statement has %d placeholders and %d columns; the limit of each is %d",
 			parameterCount, len(columns), math.MaxUint16)
 	}
+	if !conn.resizeStatementMemory(len(text)) {
+		return conn.newInputMemoryError()
+	}
 	id := conn.statements.addStatement(preparedStatement{Statement: statement, parameterCount: uint16(parameterCount), textSize: len(text)})
 	conn.preparedSize += len(text)
 
@@ -112,6 +115,8 @@ func (conn *Conn) storeLongData(reader *payloadReader) {
 		statement.longDataErr = NewError(CodeWrongArguments, "Long data names parameter %d of %d", index+1, statement.ParameterCount())
 	case size > conn.maxPacketSize:
 		statement.longDataErr = conn.newPacketSizeError(size)
+	case !conn.resizeStatementMemory(len(reader.remaining)):
+		statement.longDataErr = conn.newInputMemoryError()
 	default:
 		if statement.longData == nil {
 			statement.longData = map[int][]byte{}
@@ -124,6 +129,7 @@ func (conn *Conn) storeLongData(reader *payloadReader) {
 func (conn *Conn) clearLongData(statement *preparedStatement) {
 	for _, data := range statement.longData {
 		conn.longDataSize -= len(data)
+		conn.resizeStatementMemory(0)
 	}
 	statement.longData, statement.longDataErr = nil, nil
 }
@@ -141,6 +147,7 @@ func (conn *Conn) closeStatement(reader *payloadReader) {
 	if statement, err := conn.findStatement(reader); err == nil {
 		conn.clearLongData(statement)
 		conn.preparedSize -= statement.textSize
+		conn.resizeStatementMemory(0)
 		conn.statements.removeStatement(statement)
 	}
 }

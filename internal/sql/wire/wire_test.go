@@ -48,8 +48,10 @@ func (session echoSession) Query(text string) error {
 			return err
 		}
 		size, err := io.Copy(io.Discard, file)
-		conn.WriteOK(OK{AffectedRows: uint64(size)})
-		return errors.Join(err, file.Close())
+		if err = cmp.Or(err, file.Close()); err == nil {
+			conn.WriteOK(OK{AffectedRows: uint64(size)})
+		}
+		return err
 	}
 	rowCount, _ := strconv.ParseUint(text, 10, 16)
 	conn.BeginResultSet([]Column{{Name: "n", Type: TypeInt}}, Label{})

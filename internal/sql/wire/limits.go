@@ -1,0 +1,91 @@
+package wire
+
+import (
+	"io"
+	"sync/atomic"
+	"time"
+)
+
+// Wait is what a connection expects of its client.
+type Wait uint8
+
+// The waits, which MySQL limits by wait_timeout, net_read_timeout and net_write_timeout.
+const (
+	waitNone Wait = iota
+	WaitForCommand
+	WaitForInput
+	WaitForOutput
+	waitCount
+)
+
+// stallDetector times the waits of a connection by sampling them, so that a command reads no clock.
+type stallDetector struct {
+	// progress is the current Wait plus waitCount times the number of earlier ones.
+	progress atomic.Uint64
+	timeouts [waitCount]atomic.Int64
+	// Only IsStalled uses sample and sampleTime.
+	sample     uint64
+	sampleTime time.Time
+}
+
+func (detector *stallDetector) beginWait(wait Wait) {
+	detector.progress.Store((detector.progress.Load()/uint64(waitCount)+1)*uint64(waitCount) + uint64(wait))
+}
+
+// SetTimeout sets the time after which IsStalled reports a wait. 0 means no limit.
+func (conn *Conn) SetTimeout(wait Wait, timeout time.Duration) {
+	conn.stalls.timeouts[wait].Store(int64(timeout))
+}
+
+// IsStalled reports whether the current wait has exceeded its timeout. One goroutine may call it periodically
+// while commands run.
+func (conn *Conn) IsStalled(now time.Time) bool {
+	detector := &conn.stalls
+	if progress := detector.progress.Load(); progress != detector.sample {
+		detector.sample, detector.sampleTime = progress, now
+	}
+	timeout := time.Duration(detector.timeouts[detector.sample%uint64(waitCount)].Load())
+	return timeout > 0 && now.Sub(detector.sampleTime) >= timeout
+}
+
+// readFrame fills frame in steps, each of which starts a new wait.
+func (conn *Conn) readFrame(frame []byte) error {
+	for len(frame) > 0 {
+		if len(frame) > conn.reader.Buffered() {
+			conn.stalls.beginWait(WaitForInput)
+		}
+		size, err := io.ReadFull(conn.reader, frame[:min(len(frame), flushThreshold)])
+		if err != nil {
+			return err
+		}
+		frame = frame[size:]
+	}
+	return nil
+}
+
+// reserveInput charges size more bytes of the running command. It counts them twice, because the session copies them.
+func (conn *Conn) reserveInput(size int) bool {
+	conn.commandSize += size
+	return conn.commandMemory.GrowTo(2 * int64(min(conn.commandSize, conn.maxPacketSize)))
+}
+
+func (conn *Conn) releaseInput() {
+	conn.commandSize = 0
+	conn.commandMemory.Release()
+}
+
+// resizeStatementMemory charges the prepared statements, their long data and addedSize more bytes.
+func (conn *Conn) resizeStatementMemory(addedSize int) (isReserved bool) {
+	size := int64(conn.preparedSize + conn.longDataSize + addedSize)
+	conn.statementMemory.ShrinkTo(size)
+	return conn.statementMemory.GrowTo(size)
+}
+
+func (conn *Conn) clearStatements() {
+	conn.statements, conn.preparedSize, conn.longDataSize = statementTable{}, 0, 0
+	conn.statementMemory.Release()
+}
+
+func (conn *Conn) newInputMemoryError() *Error {
+	return NewError(CodeOverloaded, "The packets, files and prepared statements of all connections exceed %d bytes; back off and retry", conn.commandMemory.Pool.Limit)
+}
