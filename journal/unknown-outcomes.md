@@ -16,3 +16,17 @@ key still works. Marking the key as used would have been simpler, but then the r
 **Hash to position.** Keeping only recent hashes would answer "not committed" for an old committed transaction, which is a
 wrong answer. An LSM entry per transaction was estimated at 5-6 µs. Lookups are rare, so the index is sorted runs of 2^20
 entries that are never merged, for the node's own party only: 20 bytes per transaction and one binary search per run.
+
+## When a key starts and ends
+
+Clearing the key at the end of any transaction lost it to the implicit commit of `BEGIN`, and a retry then applied twice. It now ends with the
+first transaction that runs a write statement. The price is that an unused key stays on a pooled connection.
+
+The fence compared its height with the one at which the node executed `SET`. A paused node executes a multi-statement request after the fence,
+which then looks like a legitimate retry. We considered three remedies:
+
+| Remedy | Result |
+|---|---|
+| `not_committed` bans the key forever | Rejected: an application's own key, such as an order number, could never be retried |
+| Refuse `SET` and the write in one request | Rejected: it costs those clients a round trip |
+| Date the request to the connection's previous reply | Chosen. It is conservative: one spurious 1213 on a connection that was idle during the fence |

@@ -117,7 +117,10 @@ func (executor *executor) stageSystemRow(row catalog.Row) error {
 		work = 8*work + workPerCatalogObject*next.CountObjects()
 	}
 	executor.catalog = next
-	return executor.chargeWork(work)
+	if err := executor.chargeWork(work); err != nil {
+		return err
+	}
+	return executor.recordDefinitionChange(row.Table)
 }
 
 // stageSystemRows calls stageSystemRow for each row.

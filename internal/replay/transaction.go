@@ -41,6 +41,9 @@ func (executor *executor) stageTransaction(transaction *proof.Transaction, body 
 		if err := executor.checkReads(&body.Tables[i], body.SnapshotHeight); err != nil {
 			return 0, err
 		}
+		if err := executor.checkReferringTables(&body.Tables[i], body.SnapshotHeight); err != nil {
+			return 0, err
+		}
 	}
 	if len(body.Commands) > 0 {
 		affectedRows, err = executor.stageCommands(body.Commands)
@@ -77,32 +80,12 @@ func (executor *executor) checkEnvelope(transaction *proof.Transaction, body *pr
 	return nil
 }
 
-// checkViewReads aborts if one of the views was replaced or dropped after snapshotHeight.
-func (executor *executor) checkViewReads(reads []txbody.Read, snapshotHeight proof.Height) error {
-	for _, lookup := range reads {
-		if !isValidKeyLength(lookup.Key) {
-			return newAbort(proof.OutcomeMalformed, "key of a view").withTable(catalog.ViewsID)
-		}
-		row, isFound, err := executor.writer.Get(catalog.ViewsID, lookup.Key)
-		if err != nil {
-			return err
-		}
-		if !isFound || row.Height > snapshotHeight {
-			return newAbort(proof.OutcomeSchemaChanged, "").withTable(catalog.ViewsID)
-		}
-		if err := executor.chargeWork(workPerLookup + len(row.Data)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // checkReads aborts if the table's schema, or anything that access read, changed after snapshotHeight.
 func (executor *executor) checkReads(access *txbody.TableAccess, snapshotHeight proof.Height) error {
 	read := executor.catalog.GetTable(access.ID)
 	switch {
-	case access.ID == catalog.ViewsID && len(access.Ranges) == 0 && len(access.Writes) == 0:
-		return executor.checkViewReads(access.Reads, snapshotHeight)
+	case executor.isCatalogRead(access):
+		return executor.checkCatalogRead(access, snapshotHeight)
 	case read == nil && access.ID < catalog.FirstUserTableID:
 		return newAbort(proof.OutcomePermissionDenied, "system table").withTable(access.ID)
 	case read == nil, read.Schema.Version != access.SchemaVersion, read.SchemaHeight > snapshotHeight:

@@ -17,6 +17,8 @@ var racingSchemaStatements = []string{
 	"RENAME TABLE a TO e, b TO a",
 	"RENAME TABLE a TO t, b TO a, t TO b",
 	"DROP TABLE a",
+	"DROP TABLE IF EXISTS a, c",
+	"ALTER DATABASE race COLLATE utf8mb4_bin",
 	"TRUNCATE a",
 	"ALTER TABLE a ADD extra INT",
 	"ALTER TABLE a RENAME TO c",

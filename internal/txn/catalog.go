@@ -1,9 +1,13 @@
 package txn
 
 import (
+	"cmp"
 	"fmt"
+	"reflect"
+	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -23,6 +27,42 @@ func (transaction *Transaction) ReadView(view *catalog.View) error {
 	return err
 }
 
+// ReadCatalog records a read of the definitions of all databases, tables and views, and of the absence of all others.
+func (transaction *Transaction) ReadCatalog() {
+	_ = transaction.ReadSchema(catalog.Tables) // The schema of a system table is always current.
+}
+
+// requireCatalogReads refuses a feature that is serializable only if replay validates reads of the catalog.
+func (transaction *Transaction) requireCatalogReads(feature string) error {
+	if transaction.Rules().ChecksCatalogReads() {
+		return nil
+	}
+	return transaction.Rules().RequireVersion(2, feature)
+}
+
+// checkCatalogRead refuses a transaction whose ReadCatalog replay would not validate.
+func (transaction *Transaction) checkCatalogRead() error {
+	if !slices.ContainsFunc(transaction.tables, func(accessed *tableState) bool { return accessed.schema == catalog.Tables }) {
+		return nil
+	}
+	return transaction.requireCatalogReads("a write in a transaction that has listed the catalog or found a table absent")
+}
+
+// hasSameDefinitions reports whether what the transaction knows of the catalog through accessed also holds in next.
+func (transaction *Transaction) hasSameDefinitions(accessed *tableState, next *state.Snapshot) bool {
+	current, id := transaction.snapshot, accessed.schema.ID
+	switch {
+	case current.Catalog() == next.Catalog():
+		return true
+	case id == catalog.TablesID:
+		return !slices.ContainsFunc(catalog.DefinitionTableIDs, func(id table.ID) bool { return current.VersionCount(id) != next.VersionCount(id) })
+	}
+	isNew := func(reference catalog.Reference) bool {
+		return next.Catalog().GetTable(reference.Child.ID).SchemaHeight > current.Height()
+	}
+	return isCurrentSchema(next, accessed.schema) && (len(accessed.writes) == 0 || !slices.ContainsFunc(next.Catalog().ListReferences(id), isNew))
+}
+
 // AddCommand buffers a schema command. A transaction cannot have both commands and row writes.
 //
 // A command identifies tables by ID, but its statement named them. So it records a read of each, and replay
@@ -34,39 +74,59 @@ func (transaction *Transaction) AddCommand(command txbody.Command) error {
 	if len(transaction.commands) == txbody.MaxCommands {
 		return fmt.Errorf("%w: more than %d schema commands", ErrTransactionTooLarge, txbody.MaxCommands)
 	}
-	for _, id := range listCommandTables(command) {
-		// A new table refers to itself with ID 0.
-		if schema := transaction.Catalog().GetSchema(id); schema != nil {
-			if err := transaction.ReadSchema(schema); err != nil {
-				return err
-			}
-		}
+	if err := transaction.readCommandObjects(command); err != nil {
+		return err
 	}
 	transaction.commands = append(transaction.commands, command)
 	return nil
 }
 
-func listCommandTables(command txbody.Command) []table.ID {
+func (transaction *Transaction) readCommandObjects(command txbody.Command) error {
 	switch command := command.(type) {
+	case txbody.AlterDatabase:
+		return transaction.requireCatalogReads("ALTER DATABASE")
 	case txbody.CreateTable:
-		return listParentTables(command.Schema)
+		return cmp.Or(transaction.readDatabase(command.Schema.Database), transaction.readParentTables(command.Schema))
 	case txbody.AlterTable:
-		return append(listParentTables(command.Schema), command.Schema.ID)
+		return cmp.Or(transaction.readTable(command.Schema.ID), transaction.readParentTables(command.Schema))
 	case txbody.RenameTable:
-		return []table.ID{command.Table}
+		return transaction.readTable(command.Table)
 	case txbody.TruncateTable:
-		return []table.ID{command.Table}
+		return transaction.readTable(command.Table)
 	case txbody.DropTable:
-		return []table.ID{command.Table}
+		return transaction.readTable(command.Table)
 	case txbody.CancelJob:
-		return []table.ID{command.Table}
+		return transaction.readTable(command.Table)
 	}
 	return nil
 }
 
-func listParentTables(schema *table.Schema) (ids []table.ID) {
-	for index := range schema.ForeignKeys {
-		ids = append(ids, schema.ForeignKeys[index].ParentTable)
+// readTable ignores an unknown id, such as the 0 with which a new table refers to itself.
+func (transaction *Transaction) readTable(id table.ID) error {
+	if schema := transaction.Catalog().GetSchema(id); schema != nil {
+		return transaction.ReadSchema(schema)
 	}
-	return ids
+	return nil
+}
+
+// readDatabase records a read of the defaults that a database gives its new tables.
+func (transaction *Transaction) readDatabase(name string) (err error) {
+	if database := transaction.Catalog().FindDatabase(name); database != nil && transaction.Rules().ChecksCatalogReads() {
+		_, err = transaction.Get(catalog.Databases, database.EncodeDeletion().Key, table.AllColumns)
+	}
+	return err
+}
+
+// readParentTables records a read of the parents of the foreign keys that target adds.
+func (transaction *Transaction) readParentTables(target *table.Schema) error {
+	current := transaction.Catalog().GetSchema(target.ID)
+	for _, key := range target.ForeignKeys {
+		if current != nil && slices.ContainsFunc(current.ForeignKeys, func(existing table.ForeignKey) bool { return reflect.DeepEqual(existing, key) }) {
+			continue
+		}
+		if err := cmp.Or(transaction.requireCatalogReads("adding a foreign key"), transaction.readTable(key.ParentTable)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

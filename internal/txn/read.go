@@ -90,9 +90,9 @@ func (transaction *Transaction) countRead(keyBytes int) {
 	}
 }
 
-// countReads returns the number of reads that coalesceReads would replace. Replay accepts no range on views.
+// countReads returns the number of reads that coalesceReads would replace. Replay accepts no range on definitions.
 func (accessed *tableState) countReads() int {
-	if accessed.schema.ID == catalog.ViewsID {
+	if slices.Contains(catalog.DefinitionTableIDs, accessed.schema.ID) {
 		return 0
 	}
 	count := len(accessed.ranges)

@@ -71,7 +71,7 @@ func (check *refresher) chargeCost(cost int) bool {
 
 func (check *refresher) validateTable(accessed *tableState) (bool, error) {
 	id := accessed.schema.ID
-	if !isCurrentSchema(check.snapshot, accessed.schema) || !check.chargeCost(max(len(accessed.rows), len(accessed.writes))) {
+	if !check.transaction.hasSameDefinitions(accessed, check.snapshot) || !check.chargeCost(max(len(accessed.rows), len(accessed.writes))) {
 		return false, nil
 	}
 	if check.snapshot.VersionCount(id) == check.transaction.snapshot.VersionCount(id) {

@@ -205,6 +205,9 @@ func (transaction *Transaction) EncodeBody() ([]byte, error) {
 	case len(transaction.commands) > 0 && len(transaction.writes) > 0:
 		return nil, errors.New("encode transaction: schema commands cannot be combined with row writes")
 	}
+	if err := transaction.checkCatalogRead(); err != nil {
+		return nil, err
+	}
 	limit := transaction.options.Limits.MaxTransactionBytes
 	body := transaction.buildBody()
 	if err := transaction.Rules().RequireVersion(body.GetFormatVersion(), "the transaction"); err != nil {

@@ -87,9 +87,7 @@ func (library *librarySession) planDDL(statement *parse.Statement) (*ddl.Plan, e
 			return library.EvaluateDefault(column, column.Default)
 		},
 	}, statement)
-	if planned.CopiedSchema != nil {
-		err = cmp.Or(err, library.transaction.ReadSchema(planned.CopiedSchema))
-	}
+	err = cmp.Or(err, planned.RecordReads(library.transaction))
 	for _, command := range planned.Commands {
 		if view, isView := command.(txbody.PutView); isView && err == nil {
 			err = library.checkViewQuery(view)

@@ -16,6 +16,7 @@ func (database informationSchema) GetTableInsensitive(ctx *sql.Context, name str
 	if !found || err != nil {
 		return nil, false, err
 	}
+	getSession(ctx).transaction.ReadCatalog()
 	if exported, isExported := shared.(*information_schema.InformationSchemaTable); isExported {
 		copied := *exported
 		return &copied, true, nil

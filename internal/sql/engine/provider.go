@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
@@ -47,6 +48,10 @@ func (provider provider) HasDatabase(ctx *sql.Context, name string) bool {
 }
 
 func (provider provider) AllDatabases(ctx *sql.Context) (visible []sql.Database) {
+	// The library also lists the databases while it plans an ordinary query.
+	if _, isShow := getSession(ctx).current.Tree.(*ast.Show); isShow {
+		getSession(ctx).transaction.ReadCatalog()
+	}
 	for _, stored := range append([]*catalog.Database{{Name: catalog.SystemDatabase}}, getSession(ctx).transaction.Catalog().ListDatabases()...) {
 		if found, err := provider.Database(ctx, stored.Name); err == nil {
 			visible = append(visible, found)
@@ -125,6 +130,9 @@ func (database database) GetTableNames(ctx *sql.Context) ([]string, error) {
 func (database database) GetTableNamesAsOf(ctx *sql.Context, asOf any) (names []string, err error) {
 	session := getSession(ctx)
 	pastSnapshot, err := session.findPastSnapshot(asOf)
+	if pastSnapshot == nil {
+		session.transaction.ReadCatalog()
+	}
 	for _, stored := range cmp.Or(pastSnapshot, session.transaction.Snapshot()).Catalog().ListTables(database.name) {
 		if session.user.CanSee(account.NewScope(database.name, stored.Schema.Name)) {
 			names = append(names, stored.Schema.Name)

@@ -131,6 +131,9 @@ func (session *Session) FinishStatement(err error) error {
 		return nil
 	}
 	clientError := buildClientError(err)
+	if code := clientError.Code; session.transaction != nil && (code == wire.CodeUnknownTable || code == wire.CodeUnknownDatabase) {
+		session.transaction.ReadCatalog()
+	}
 	session.addWarning("Error", clientError)
 	session.queryInfo.RowCount.Store(-1)
 	session.updateStatus()

@@ -157,7 +157,7 @@ func (session *Session) beginTransaction(isWrite, isAutocommit bool) *txn.Transa
 	if session.isReadOnly() || isAutocommit && !isWrite {
 		return txn.BeginReadOnly(node.Store().Snapshot())
 	}
-	membership := session.engine.getMembership()
+	membership := node.Ledger().Membership().At(node.Store().Height() + 1)
 	return txn.Begin(node.Store(), txn.Options{
 		Limits: &membership.Limits, Rules: membership.Rules(), Locker: node.RowLocker(), MemoryPool: &session.engine.transactionMemory,
 		CountsMatchedRows: session.CountsFoundRows(), IsAutocommit: isAutocommit,
