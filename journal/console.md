@@ -36,8 +36,11 @@ needs no samples: headers have timestamps and positions, so any period takes 61 
   only the last column can have a range.
 - Node heights came from the last poll and countersigned heights from the request, so parties seemed to have signed
   about 90 batches that they did not have. Both now come from one sample.
-- Keys formatted from their encoding appeared in upper case under a case-insensitive collation. Timelines and changed
-  rows now use the row's values; aborts and contended keys have only the encoding.
+- Keys formatted from their encoding appeared in upper case under a case-insensitive collation. Decoding a weight to its
+  lowest code point also turned 株式会社 into ㊑式会㊓. All keys now take their text from a stored, deleted or submitted row.
+- The timeline had its own walk over a row's versions, which missed schema changes. It now reads the shared change list.
+- The browser's date control has milliseconds and no UTC offset, so a copied time selected the state before its change,
+  and the repeated autumn hour was ambiguous. A text field replaced it, at the cost of the calendar.
 - The timeline link was the last column, outside the window for the contracts table.
 
 ## SQL on an export

@@ -59,6 +59,13 @@ func excerptCell(cell *string, offset int) *string {
 	return &excerpt
 }
 
+type cellChange struct {
+	Column    string  `json:"column"`
+	Old       *string `json:"old"`
+	New       *string `json:"new"`
+	IsChanged bool    `json:"is_changed"`
+}
+
 // compareCells returns the change of one column. The excerpts of long values start near their first difference.
 func compareCells(column string, oldCell, newCell *string) cellChange {
 	isChanged, offset := oldCell != newCell, 0

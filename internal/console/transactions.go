@@ -8,11 +8,11 @@ import (
 	"strings"
 
 	"github.com/vinterhall/vinterdb/internal/audit"
+	"github.com/vinterhall/vinterdb/internal/changelist"
 	"github.com/vinterhall/vinterdb/internal/keytext"
 	"github.com/vinterhall/vinterdb/internal/ledger"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/proof"
-	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // activityListLength is the length of the lists of recent transactions and of contended keys.
@@ -32,8 +32,8 @@ type transactionDescription struct {
 	transactionSummary
 	Abort *abortDescription `json:"abort,omitempty"`
 	// Changes lists the first pageSize changes to tables that the grant covers.
-	Changes        []rowChange `json:"changes"`
-	HasMoreChanges bool        `json:"has_more_changes"`
+	Changes        []changeDescription `json:"changes"`
+	HasMoreChanges bool                `json:"has_more_changes"`
 }
 
 type abortDescription struct {
@@ -115,7 +115,7 @@ func (console *Console) describeTransaction(_ context.Context, request apiReques
 	if err != nil {
 		return nil, err
 	}
-	description, isAllowed := &transactionDescription{transactionSummary: batch.summarizeTransaction(position), Changes: []rowChange{}}, false
+	description, isAllowed := &transactionDescription{transactionSummary: batch.summarizeTransaction(position), Changes: []changeDescription{}}, false
 	if outcome := &batch.outcomes[position-batch.Header.FirstPosition]; outcome.IsCommitted() {
 		err = console.addChanges(description, request, snapshot)
 		isAllowed = len(description.Changes) > 0
@@ -131,21 +131,21 @@ func (console *Console) describeTransaction(_ context.Context, request apiReques
 }
 
 func (console *Console) addChanges(description *transactionDescription, request apiRequest, snapshot *state.Snapshot) error {
-	var ids []table.ID
-	for _, schema := range listAllowedSchemas(snapshot, request) {
-		ids = append(ids, schema.ID)
+	changeList, err := console.loadBatchTimeline(request, snapshot)
+	if err != nil {
+		return err
 	}
-	for change, err := range console.source.State.ReadChanges(ids, description.Height, description.Height) {
+	for change, err := range changeList.ReadChanges(changelist.NewTableSource(console.source.State), description.Height, description.Height) {
 		switch {
 		case err != nil || change.Position > description.Position:
 			return err
-		case change.Position < description.Position:
+		case change.Position < description.Position, !change.HasAuthor():
 			continue
 		case len(description.Changes) == pageSize:
 			description.HasMoreChanges = true
 			return nil
 		}
-		described, err := describeChange(snapshot.Catalog().GetSchema(change.Table), change)
+		described, err := console.describeChange(&change)
 		if err != nil {
 			return err
 		}

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -38,7 +36,7 @@ func (network *network) requireStatus(expected int, bearerToken, path string) (b
 
 // findMember returns the value of the first string or number member called name.
 func findMember(t *testing.T, body, name string) string {
-	match := regexp.MustCompile(`"` + name + `":"?(\w+)`).FindStringSubmatch(body)
+	match := regexp.MustCompile(`"` + name + `":"?([\w-]+)`).FindStringSubmatch(body)
 	require.NotNil(t, match, "no member %q in %s", name, body)
 	return match[1]
 }
@@ -71,7 +69,7 @@ func TestAPIEnforcesScopesTableLimitsAndExpiry(t *testing.T) {
 	}
 	for _, path := range []string{
 		"tables?height=0", "tables?time=yesterday", "rows?table=offers", "rows?table=trade.offers&start=x",
-		"rows?table=trade.offers&from=x", "timeline?table=trade.offers&key=00&version=99", "transaction?position=-1",
+		"rows?table=trade.offers&from=x", "timeline?table=trade.offers&key=00&start=x", "transaction?position=-1",
 	} {
 		network.requireStatus(http.StatusBadRequest, limited, path)
 	}
@@ -92,22 +90,6 @@ func TestAPIEnforcesScopesTableLimitsAndExpiry(t *testing.T) {
 		}
 		return nil
 	})
-}
-
-func TestTimelinePagesReachVersionsBeforeTruncate(t *testing.T) {
-	network := startNetwork(t)
-	network.executeSQL("party1", "CREATE TABLE offers (id BIGINT PRIMARY KEY, price INT)", "INSERT INTO offers VALUES (1, 777)",
-		"TRUNCATE TABLE offers", "INSERT INTO offers VALUES (1, 0)")
-	network.executeSQL("party2", slices.Repeat([]string{"UPDATE offers SET price = price + 1 WHERE id = 1"}, 54)...)
-	fetchBody := func(path string) string {
-		return network.requireStatus(http.StatusOK, network.GetNode(verifierName).Token, path)
-	}
-	path := "timeline?table=trade.offers&key=" + findMember(t, fetchBody("rows?table=trade.offers"), "key")
-	firstPage := fetchBody(path)
-	require.Equal(t, 50, strings.Count(firstPage, `"operation"`))
-	lastPage := fetchBody(path + "&version=" + findMember(t, firstPage, "next"))
-	require.Equal(t, 5, strings.Count(lastPage, `"operation"`))
-	require.Contains(t, fetchBody(path+"&height="+findMember(t, lastPage, "predecessor_height")), `"new":"777"`)
 }
 
 func TestLoginFollowsTokenUntilRevocation(t *testing.T) {

@@ -1,13 +1,18 @@
-// Shows row changes, for the timeline and the transaction page.
+// Shows changes of rows and tables, for the timeline and the transaction page.
 import { createBadge, createElement, createTable, createValue } from "./dom.js";
 
 const operationBadges = {
-  insert: ["success", "Inserted"], update: ["info", "Updated"], delete: ["error", "Deleted"], copy: ["info", "Copied in a schema change"],
+  insert: ["success", "Inserted"], update: ["info", "Updated"], delete: ["error", "Deleted"], copy: ["info", "Copied"],
+  create_table: ["warning", "Table created"], alter_table: ["warning", "Table altered"], rename_table: ["warning", "Table renamed"],
+  replace_table: ["warning", "Table emptied or rewritten"], drop_table: ["error", "Table dropped"],
 };
 
 export const createOperationBadge = (change) => createBadge(...operationBadges[change.operation]);
 
-export function createChangeTable({ operation, cells }) {
+export function createChangeContent({ operation, cells, details }) {
+  if (details) {
+    return createElement("ul", {}, details.map((detail) => createElement("li", {}, detail)));
+  }
   function createCell(cell) {
     if (operation === "delete") {
       return createElement("del", {}, createValue(cell.old));

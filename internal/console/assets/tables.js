@@ -1,5 +1,5 @@
 import { fetchJSON } from "./api.js";
-import { createChangeTable, createOperationBadge } from "./changes.js";
+import { createChangeContent, createOperationBadge } from "./changes.js";
 import {
   createCard, createElement, createField, createForm, createGroup, createHint, createLink, createNotice, createStaleNotice,
   createSubmitButton, createTable, createTitle, createValue, openPage,
@@ -48,25 +48,19 @@ async function renderRows(list, table, parameters) {
 
 export async function renderTimeline(parameters) {
   const timeline = await fetchJSON("timeline", parameters);
-  const current = Object.fromEntries(parameters);
-  const { table, key } = current;
   return [
-    createTitle(`${table} ${timeline.key_text}`, `Who changed this row, newest first, up to height ${formatNumber(timeline.height)}.`),
+    createTitle(`${parameters.get("table")} ${timeline.key_text}`, `Who changed this row or its table, newest first, up to height ${formatNumber(timeline.height)}.`),
     createStaleNotice(timeline.stale),
-    timeline.is_table_removed && createNotice("warning", "This table was later dropped, emptied or rewritten, which ends this timeline. ",
-      createLink("Look for the row in the current table", "row", { table, key })),
-    timeline.versions.length === 0 ? createNotice("info", "This row has no versions here.") : createGroup("stack timeline", timeline.versions.map(createVersion)),
-    createGroup("toolbar", timeline.next
-      ? createLink("Earlier changes", "row", { ...current, version: timeline.next }, "button")
-      : timeline.predecessor_height && createLink("Changes before the table was emptied or rewritten", "row", { table, key, height: timeline.predecessor_height }, "button")),
+    timeline.versions.length === 0 ? createNotice("info", "There are no changes to show.") : createGroup("stack timeline", timeline.versions.map(createVersion)),
+    timeline.next && createGroup("toolbar", createLink("Earlier changes", "row", { ...Object.fromEntries(parameters), start: timeline.next }, "button")),
   ];
 }
 
 function createVersion(version) {
-  const { party, user, time, height, position } = version.transaction;
+  const { party, user, time, height, position } = version;
   return createCard("",
     createGroup("title",
-      createElement("p", {}, createOperationBadge(version), "by ", createElement("b", {}, party), ", user ", createElement("bdi", {}, user)),
+      createElement("p", {}, createOperationBadge(version), party && ["by ", createElement("b", {}, party), ", user ", createElement("bdi", {}, user)]),
       createHint(`${formatTimestamp(time)} · height ${formatNumber(height)} · `, createLink(`transaction ${position}`, "transaction", { position }))),
-    createChangeTable(version));
+    createChangeContent(version));
 }

@@ -1,5 +1,5 @@
 import { downloadFile, fetchJSON } from "./api.js";
-import { createChangeTable, createOperationBadge } from "./changes.js";
+import { createChangeContent, createOperationBadge } from "./changes.js";
 import {
   createBadge, createCard, createElement, createField, createForm, createGroup, createHint, createLink, createNotice,
   createStaleNotice, createSubmitButton, createTable, createTitle, openPage,
@@ -81,8 +81,8 @@ export async function renderTransaction(parameters) {
         ["Winning transaction", abort.winning_position && createTransactionLink(abort.winning_position)],
       ])),
     changes.map((change) => createCard(
-      [createOperationBadge(change), createLink(`${change.table} ${change.key_text}`, "row", { table: change.table, key: change.key, height })],
-      createChangeTable(change))),
+      [createOperationBadge(change), change.details ? change.table : createLink(`${change.table} ${change.key_text}`, "row", { table: change.table, key: change.key, height })],
+      createChangeContent(change))),
     transaction.has_more_changes && createNotice("info", `Only the first ${changes.length} changed rows are shown.`),
     !abort && changes.length === 0 && createNotice("info", "No changed rows to show. Transactions also define tables, users and tokens."),
   ];
