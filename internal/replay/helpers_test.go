@@ -22,7 +22,7 @@ import (
 
 var (
 	bigIntType = table.Type{Kind: table.TypeBigInt}
-	textType   = table.Type{Kind: table.TypeVarChar, Length: 8000, Collation: table.Collation0900AICI}
+	textType   = table.Type{Kind: table.TypeVarChar, Length: 8000, Collation: table.Collation0900AICIV1}
 	blobType   = table.Type{Kind: table.TypeBlob, Length: table.LongBlobLength}
 )
 

@@ -218,7 +218,7 @@ func (executor *executor) convertRow(plan *jobPlan, key, row []byte) (targetKey,
 		case sourceOrdinal >= 0:
 			// Finding a member of an ENUM or SET compares the text with each.
 			executor.meter.used += uint64(len(column.Type.Members) * (workPerColumn + len(values[sourceOrdinal].Text())))
-			converted[ordinal], err = convertValue(values[sourceOrdinal], &plan.current.Columns[sourceOrdinal].Type, &column.Type)
+			converted[ordinal], err = catalog.ConvertValue(executor.rules, values[sourceOrdinal], &plan.current.Columns[sourceOrdinal].Type, &column.Type)
 		case column.Hidden:
 			hash := sha256.Sum256(key)
 			converted[ordinal] = table.NewBytes(hash[:table.HiddenKeyLength])
@@ -237,17 +237,4 @@ func (executor *executor) convertRow(plan *jobPlan, key, row []byte) (targetKey,
 	}
 	executor.rowBuffer = plan.Target.AppendRow(executor.rowBuffer[:0], converted)
 	return targetKey, executor.retained.copyBytes(executor.rowBuffer), nil
-}
-
-// convertValue converts a value as an assignment would. Between families of types, and for the members of
-// an ENUM or SET, it goes through the value's text.
-func convertValue(value table.Value, from, to *table.Type) (table.Value, error) {
-	isExactTarget := to.IsInteger() || to.Kind == table.TypeDecimal
-	switch {
-	case value.IsNull(), from.CanWidenTo(to):
-		return value, nil
-	case value.IsExactNumber() && isExactTarget, value.Kind() == to.ValueKind() && len(to.Members) == 0:
-		return to.Convert(value)
-	}
-	return to.Parse(string(from.AppendText(nil, value)))
 }

@@ -150,7 +150,7 @@ const genesisCollation = table.Collation0900AICI
 func (executor *executor) createGenesisDatabases(names []string) error {
 	executor.beginChanges(0)
 	for _, name := range names {
-		database := catalog.Database{Name: name, Collation: genesisCollation}
+		database := catalog.Database{Name: name, Collation: genesisCollation.ConvertToVersion(executor.rules.Version())}
 		if err := executor.stageSystemRow(database.EncodeRow()); err != nil {
 			return err
 		}

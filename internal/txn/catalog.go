@@ -74,6 +74,12 @@ func (transaction *Transaction) AddCommand(command txbody.Command) error {
 	if len(transaction.commands) == txbody.MaxCommands {
 		return fmt.Errorf("%w: more than %d schema commands", ErrTransactionTooLarge, txbody.MaxCommands)
 	}
+	if alter, isAlter := command.(txbody.AlterTable); isAlter {
+		current := cmp.Or(transaction.Catalog().GetSchema(alter.Schema.ID), alter.Schema)
+		if err := catalog.CheckConversions(transaction.Rules(), current, alter.Schema); err != nil {
+			return err
+		}
+	}
 	if err := transaction.readCommandObjects(command); err != nil {
 		return err
 	}

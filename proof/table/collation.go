@@ -2,81 +2,76 @@ package table
 
 import (
 	"cmp"
-	_ "embed" // for the weight files
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"unicode/utf8"
 
 	"github.com/vinterhall/vinterdb/proof/canon"
+	"github.com/vinterhall/vinterdb/proof/format"
 )
 
 // Collation is a character set with an order. Character data is always stored as UTF-8; the character set
-// only limits which code points are allowed. No collation pads with spaces or expands a character.
+// only limits which code points are allowed. No collation pads with spaces.
 type Collation uint8
 
-// The numbers are part of the schema encoding.
+// The numbers are part of the schema encoding. A collation that ends in V1 gives each character one weight, so
+// that ß differs from ss. Format version 2 adds a successor of the same MySQL name, which compares as MySQL does.
 const (
-	CollationBinary           Collation = iota // binary: any bytes, in byte order
-	Collation0900Bin                           // utf8mb4_0900_bin
-	CollationBin                               // utf8mb4_bin
-	Collation0900AICI                          // utf8mb4_0900_ai_ci
-	CollationGeneralCI                         // utf8mb4_general_ci
-	CollationUnicodeCI                         // utf8mb4_unicode_ci
-	CollationUTF8MB3Bin                        // utf8mb3_bin
-	CollationUTF8MB3GeneralCI                  // utf8mb3_general_ci
-	CollationUTF8MB3UnicodeCI                  // utf8mb3_unicode_ci
-	CollationASCIIBin                          // ascii_bin
-	CollationASCIIGeneralCI                    // ascii_general_ci
+	CollationBinary             Collation = iota // binary: any bytes, in byte order
+	Collation0900Bin                             // utf8mb4_0900_bin
+	CollationBin                                 // utf8mb4_bin
+	Collation0900AICIV1                          // utf8mb4_0900_ai_ci
+	CollationGeneralCI                           // utf8mb4_general_ci
+	CollationUnicodeCIV1                         // utf8mb4_unicode_ci
+	CollationUTF8MB3Bin                          // utf8mb3_bin
+	CollationUTF8MB3GeneralCI                    // utf8mb3_general_ci
+	CollationUTF8MB3UnicodeCIV1                  // utf8mb3_unicode_ci
+	CollationASCIIBin                            // ascii_bin
+	CollationASCIIGeneralCI                      // ascii_general_ci
+	Collation0900AICI                            // utf8mb4_0900_ai_ci
+	CollationUnicodeCI                           // utf8mb4_unicode_ci
+	CollationUTF8MB3UnicodeCI                    // utf8mb3_unicode_ci
 )
 
-// The weight files are frozen: editing one would change stored keys and state digests.
-var (
-	//go:embed weights/0900_ai_ci.bin
-	encoded0900Weights []byte
-	//go:embed weights/general_ci.bin
-	encodedGeneralWeights []byte
-	//go:embed weights/unicode_ci.bin
-	encodedUnicodeWeights []byte
-
-	load0900Weights    = sync.OnceValue(func() *weightTable { return decodeWeights(encoded0900Weights) })
-	loadGeneralWeights = sync.OnceValue(func() *weightTable { return decodeWeights(encodedGeneralWeights) })
-	loadUnicodeWeights = sync.OnceValue(func() *weightTable { return decodeWeights(encodedUnicodeWeights) })
+const (
+	lastVersion1Collation = CollationASCIIGeneralCI
+	maxThreeByteRune      = 0xffff
 )
-
-const maxThreeByteRune = 0xffff
 
 var collations = [...]struct {
 	name        string
 	maxRune     rune
 	loadWeights func() *weightTable // nil for byte order
 }{
-	CollationBinary:           {"binary", 0, nil},
-	Collation0900Bin:          {"utf8mb4_0900_bin", utf8.MaxRune, nil},
-	CollationBin:              {"utf8mb4_bin", utf8.MaxRune, nil},
-	Collation0900AICI:         {"utf8mb4_0900_ai_ci", utf8.MaxRune, load0900Weights},
-	CollationGeneralCI:        {"utf8mb4_general_ci", utf8.MaxRune, loadGeneralWeights},
-	CollationUnicodeCI:        {"utf8mb4_unicode_ci", utf8.MaxRune, loadUnicodeWeights},
-	CollationUTF8MB3Bin:       {"utf8mb3_bin", maxThreeByteRune, nil},
-	CollationUTF8MB3GeneralCI: {"utf8mb3_general_ci", maxThreeByteRune, loadGeneralWeights},
-	CollationUTF8MB3UnicodeCI: {"utf8mb3_unicode_ci", maxThreeByteRune, loadUnicodeWeights},
-	CollationASCIIBin:         {"ascii_bin", utf8.RuneSelf - 1, nil},
-	CollationASCIIGeneralCI:   {"ascii_general_ci", utf8.RuneSelf - 1, loadGeneralWeights},
+	CollationBinary:             {"binary", 0, nil},
+	Collation0900Bin:            {"utf8mb4_0900_bin", utf8.MaxRune, nil},
+	CollationBin:                {"utf8mb4_bin", utf8.MaxRune, nil},
+	Collation0900AICIV1:         {"utf8mb4_0900_ai_ci", utf8.MaxRune, load0900Weights},
+	CollationGeneralCI:          {"utf8mb4_general_ci", utf8.MaxRune, loadGeneralWeights},
+	CollationUnicodeCIV1:        {"utf8mb4_unicode_ci", utf8.MaxRune, loadUnicodeWeights},
+	CollationUTF8MB3Bin:         {"utf8mb3_bin", maxThreeByteRune, nil},
+	CollationUTF8MB3GeneralCI:   {"utf8mb3_general_ci", maxThreeByteRune, loadGeneralWeights},
+	CollationUTF8MB3UnicodeCIV1: {"utf8mb3_unicode_ci", maxThreeByteRune, loadUnicodeWeights},
+	CollationASCIIBin:           {"ascii_bin", utf8.RuneSelf - 1, nil},
+	CollationASCIIGeneralCI:     {"ascii_general_ci", utf8.RuneSelf - 1, loadGeneralWeights},
+	Collation0900AICI:           {"utf8mb4_0900_ai_ci", utf8.MaxRune, load0900V2Weights},
+	CollationUnicodeCI:          {"utf8mb4_unicode_ci", utf8.MaxRune, loadUnicodeV2Weights},
+	CollationUTF8MB3UnicodeCI:   {"utf8mb3_unicode_ci", maxThreeByteRune, loadUnicodeV2Weights},
 }
 
-// ListCollations returns every supported collation.
+// ListCollations returns the newest collation of each supported name.
 func ListCollations() []Collation {
-	list := make([]Collation, len(collations))
+	list := make([]Collation, lastVersion1Collation+1)
 	for index := range list {
-		list[index] = Collation(index)
+		list[index] = Collation(index).ConvertToVersion(format.LatestVersion)
 	}
 	return list
 }
 
-// LookUpCollation finds a collation by its MySQL name.
+// LookUpCollation finds the newest collation with a MySQL name.
 func LookUpCollation(name string) (collation Collation, isSupported bool) {
-	for index := range collations {
+	for index := range slices.Backward(collations[:]) {
 		if strings.EqualFold(collations[index].name, name) {
 			return Collation(index), true
 		}
@@ -94,11 +89,25 @@ func (collation Collation) String() string {
 
 // GetFormatVersion returns the format version that introduced the collation.
 func (collation Collation) GetFormatVersion() uint32 {
-	if collation > CollationASCIIGeneralCI {
+	if collation > lastVersion1Collation {
 		return 2
 	}
 	return 1
 }
+
+// ConvertToVersion returns the newest collation of the same name that a format version has.
+func (collation Collation) ConvertToVersion(version uint32) Collation {
+	for index := range slices.Backward(collations[:]) {
+		if candidate := Collation(index); candidate.String() == collation.String() && candidate.GetFormatVersion() <= version {
+			return candidate
+		}
+	}
+	return collation
+}
+
+// HasExpansions reports whether a character can equal several characters or none, so that strings of
+// different lengths can be equal.
+func (collation Collation) HasExpansions() bool { return collation > lastVersion1Collation }
 
 func (collation Collation) isKnown() bool { return int(collation) < len(collations) }
 
@@ -130,6 +139,9 @@ func (collation Collation) Compare(left, right string) int {
 		return strings.Compare(left, right)
 	}
 	weights := collations[collation].loadWeights()
+	if collation.HasExpansions() {
+		return weights.compareExpanded(left, right)
+	}
 	for left != "" && right != "" {
 		leftRune, leftLength := utf8.DecodeRuneInString(left)
 		rightRune, rightLength := utf8.DecodeRuneInString(right)
@@ -165,15 +177,15 @@ func (collation Collation) appendKey(buffer []byte, text string) []byte {
 	start := len(buffer)
 	buffer = append(buffer, text...)
 	codes, asciiCount := buffer[start:], 0
-	for ; asciiCount < len(codes) && codes[asciiCount] < utf8.RuneSelf; asciiCount++ {
+	for ; asciiCount < len(codes) && codes[asciiCount] < utf8.RuneSelf && weights.asciiCodes[codes[asciiCount]] != 0; asciiCount++ {
 		codes[asciiCount] = weights.asciiCodes[codes[asciiCount]]
 	}
 	buffer = buffer[:start+asciiCount]
-	for _, character := range text[asciiCount:] {
-		if character < utf8.RuneSelf {
-			buffer = append(buffer, weights.asciiCodes[character])
+	for cursor := (weightCursor{weights: weights, text: text[asciiCount:]}); cursor.advance(); {
+		if cursor.character < utf8.RuneSelf {
+			buffer = append(buffer, weights.asciiCodes[cursor.character])
 		} else {
-			buffer = weights.appendCode(buffer, weights.getWeight(character))
+			buffer = weights.appendCode(buffer, cursor.weight)
 		}
 	}
 	return append(buffer, stringTerminator)
@@ -197,96 +209,15 @@ func (collation Collation) decodeKey(encoded []byte) (text []byte, isValid bool)
 	return text, true
 }
 
-// weightRun gives the code points from firstRune up to the next run the weights firstWeight + step*offset.
-type weightRun struct {
-	firstRune         rune
-	firstWeight, step int32
-}
-
-type weightTable struct {
-	runs []weightRun // ends with a sentinel past utf8.MaxRune
-	// lowWeights caches the weights of the code points that take one or two bytes in UTF-8.
-	lowWeights [0x800]int32
-	// asciiWeights holds the distinct weights of ASCII characters in ascending order.
-	asciiWeights []int32
-	asciiCodes   [utf8.RuneSelf]byte
-}
-
-// decodeWeights parses a weight file: per run, uvarint(2*length + step) and varint(first weight minus the previous run's).
-func decodeWeights(encoded []byte) *weightTable {
-	weights := new(weightTable)
-	var run weightRun
-	for reader := canon.NewReader(encoded); reader.Remaining() > 0; {
-		header := int32(reader.ReadUvarint32())
-		run.step = header & 1
-		run.firstWeight += int32(reader.ReadVarint())
-		weights.runs = append(weights.runs, run)
-		run.firstRune += header >> 1
+// truncateText returns the part of text that an index with a prefix of length characters holds. It counts
+// characters after expansion, so that equal strings have equal prefixes.
+func (collation Collation) truncateText(text string, length int) string {
+	if !collation.HasExpansions() {
+		return truncateString(text, length, collation == CollationBinary)
 	}
-	weights.runs = append(weights.runs, run)
-	for character := range weights.lowWeights {
-		weights.lowWeights[character] = weights.searchWeight(rune(character))
+	var prefix []byte
+	for cursor := (weightCursor{weights: collations[collation].loadWeights(), text: text}); length > 0 && cursor.advance(); length-- {
+		prefix = utf8.AppendRune(prefix, cursor.character)
 	}
-	weights.asciiWeights = slices.Compact(slices.Sorted(slices.Values(weights.lowWeights[:utf8.RuneSelf])))
-	for character := range weights.asciiCodes {
-		weights.asciiCodes[character] = weights.appendCode(nil, weights.lowWeights[character])[0]
-	}
-	return weights
-}
-
-func (weights *weightTable) getWeight(character rune) int32 {
-	if int(character) < len(weights.lowWeights) {
-		return weights.lowWeights[character]
-	}
-	return weights.searchWeight(character)
-}
-
-func (weights *weightTable) searchWeight(character rune) int32 {
-	index, isFirst := slices.BinarySearchFunc(weights.runs, character, func(run weightRun, target rune) int { return cmp.Compare(run.firstRune, target) })
-	if !isFirst {
-		index--
-	}
-	run := weights.runs[index]
-	return run.firstWeight + run.step*(character-run.firstRune)
-}
-
-// appendCode appends the key code of a weight. The weight of an ASCII character takes one even byte, so
-// typical keys are as short as their text. Any other weight takes the odd byte between its two ASCII
-// neighbors and three bytes of seven bits each.
-func (weights *weightTable) appendCode(buffer []byte, weight int32) []byte {
-	rank, isASCII := slices.BinarySearch(weights.asciiWeights, weight)
-	if isASCII {
-		return append(buffer, byte(2*rank+2))
-	}
-	return append(buffer, byte(2*rank+1), byte(weight>>14)|0x80, byte(weight>>7)|0x80, byte(weight)|0x80)
-}
-
-// decodeCodes maps each code to the lowest code point of its weight.
-func (weights *weightTable) decodeCodes(encoded []byte) (text []byte, isValid bool) {
-	for len(encoded) > 0 {
-		var weight int32
-		switch rank := int(encoded[0]-1) / 2; {
-		case encoded[0]%2 == 0 && rank < len(weights.asciiWeights):
-			weight, encoded = weights.asciiWeights[rank], encoded[1:]
-		case encoded[0]%2 == 1 && len(encoded) >= 4:
-			weight, encoded = int32(encoded[1]&0x7f)<<14|int32(encoded[2]&0x7f)<<7|int32(encoded[3]&0x7f), encoded[4:]
-		default:
-			return nil, false
-		}
-		character, isFound := weights.findRune(weight)
-		if !isFound {
-			return nil, false
-		}
-		text = utf8.AppendRune(text, character)
-	}
-	return text, true
-}
-
-func (weights *weightTable) findRune(weight int32) (character rune, isFound bool) {
-	for index, run := range weights.runs[:len(weights.runs)-1] {
-		if offset := weight - run.firstWeight; offset >= 0 && offset <= run.step*(weights.runs[index+1].firstRune-run.firstRune-1) {
-			return run.firstRune + offset, true
-		}
-	}
-	return 0, false
+	return string(prefix)
 }

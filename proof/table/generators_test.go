@@ -14,6 +14,7 @@ var sampleTypes = []Type{
 	{Kind: TypeDecimal, Precision: 5, Scale: 2}, {Kind: TypeDecimal, Precision: 20}, {Kind: TypeDecimal, Precision: 65, Scale: 30},
 	{Kind: TypeFloat}, {Kind: TypeDouble},
 	{Kind: TypeChar, Length: 6, Collation: CollationGeneralCI}, {Kind: TypeVarChar, Length: 6, Collation: Collation0900AICI},
+	{Kind: TypeVarChar, Length: 6, Collation: Collation0900AICIV1}, {Kind: TypeVarChar, Length: 6, Collation: CollationUnicodeCIV1},
 	{Kind: TypeVarChar, Length: 6, Collation: Collation0900Bin}, {Kind: TypeText, Length: BlobLength, Collation: CollationUnicodeCI},
 	{Kind: TypeBinary, Length: 6}, {Kind: TypeVarBinary, Length: 6},
 	{Kind: TypeDate}, {Kind: TypeTime, Scale: 3}, {Kind: TypeDatetime, Scale: 6}, {Kind: TypeTimestamp}, {Kind: TypeYear},
@@ -82,9 +83,9 @@ func drawSchema(t *rapid.T) *Schema {
 
 // newOffersSchema returns a schema that uses every field of the encoding.
 func newOffersSchema(t require.TestingT) *Schema {
-	schema := &Schema{ID: 64, Database: "trade", Name: "offers", Version: 3, Owner: 2, Collation: Collation0900AICI, Comment: "open offers"}
+	schema := &Schema{ID: 64, Database: "trade", Name: "offers", Version: 3, Owner: 2, Collation: Collation0900AICIV1, Comment: "open offers"}
 	id := schema.AddColumn(Column{Name: "id", Type: Type{Kind: TypeBigInt}, AutoIncrement: true})
-	party := schema.AddColumn(Column{Name: "party", Type: Type{Kind: TypeVarChar, Length: 8, Collation: Collation0900AICI}, Comment: "supplier"})
+	party := schema.AddColumn(Column{Name: "party", Type: Type{Kind: TypeVarChar, Length: 8, Collation: Collation0900AICIV1}, Comment: "supplier"})
 	price := schema.AddColumn(Column{Name: "price", Type: Type{Kind: TypeDecimal, Precision: 30, Scale: 2}, Default: "1.50", Fill: NewDecimal(150, 2)})
 	schema.AddColumn(Column{Name: "status", Type: Type{Kind: TypeEnum, Members: []string{"open", "closed"}, Collation: CollationBin}, Nullable: true})
 	schema.PrimaryKey = []ColumnID{id}

@@ -109,7 +109,7 @@ func (schema *Schema) AppendIndexEntry(buffer []byte, index *Index, primaryKey, 
 func (schema *Schema) AppendIndexKeyValue(buffer []byte, index *Index, position int, value Value) []byte {
 	columnType := &schema.Columns[index.ordinals[position]].Type
 	if index.PrefixLengths != nil && index.PrefixLengths[position] > 0 {
-		value.text = truncateString(value.text, int(index.PrefixLengths[position]), columnType.IsBinaryString())
+		value.text = columnType.Collation.truncateText(value.text, int(index.PrefixLengths[position]))
 	}
 	return columnType.AppendKeyValue(buffer, value)
 }

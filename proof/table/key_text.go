@@ -37,7 +37,7 @@ func (schema *Schema) RestoreKey(index *Index, key []byte, rows ...[]Value) (val
 			values[position] = NewString(strings.Map(collations[collation].loadWeights().findReadableRune, value.text))
 			isExact = isExact && value.text == ""
 		case index.PrefixLengths != nil && index.PrefixLengths[position] > 0:
-			values[position] = NewString(truncateString(rows[rowIndex][ordinal].text, int(index.PrefixLengths[position]), false))
+			values[position] = NewString(collation.truncateText(rows[rowIndex][ordinal].text, int(index.PrefixLengths[position])))
 		default:
 			values[position] = rows[rowIndex][ordinal]
 		}

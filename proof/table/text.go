@@ -80,7 +80,12 @@ func (value Value) appendText(buffer []byte, fractionDigits uint8) []byte {
 	return append(buffer, "NULL"...)
 }
 
+// appendFloat appends the closest of the shortest decimals that parse to number.
 func appendFloat(buffer []byte, number float64, bitSize int) []byte {
+	if bitSize == 32 && math.Abs(number) == 0x1p-12 {
+		// Two decimals are equally close, and Go releases differ in their choice. Hashed rows and exports hold this one.
+		number, bitSize = math.Copysign(0.00024414063, number), 64
+	}
 	if magnitude := math.Abs(number); magnitude == 0 || magnitude >= 1e-15 && magnitude < 1e15 {
 		return strconv.AppendFloat(buffer, number, 'f', -1, bitSize)
 	}

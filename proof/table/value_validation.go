@@ -1,7 +1,6 @@
 package table
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -56,8 +55,21 @@ func (columnType *Type) ValidateValue(value Value) error {
 }
 
 func (columnType *Type) newValueError(cause error, value Value) error {
-	return fmt.Errorf("%w: %s for type %s", cause, value.String(), columnType.String())
+	return &valueError{cause, value.String(), *columnType}
 }
+
+// valueError formats its type only on demand: the members can take a megabyte, and replay needs only the cause.
+type valueError struct {
+	cause      error
+	valueText  string
+	columnType Type
+}
+
+func (err *valueError) Error() string {
+	return fmt.Sprintf("%v: %s for type %s", err.cause, err.valueText, err.columnType)
+}
+
+func (err *valueError) Unwrap() error { return err.cause }
 
 func (columnType *Type) findViolation(value Value) error {
 	if value.kind != columnType.ValueKind() {
@@ -98,7 +110,7 @@ func (columnType *Type) findViolation(value Value) error {
 			return ErrTooLong
 		}
 	case TypeJSON:
-		isValid = utf8.ValidString(value.text) && json.Valid(value.Bytes()) && computeJSONDepth(value.text) <= MaxJSONDepth
+		isValid = isValidJSON(value.text)
 	default:
 		if columnType.isTooLong(value.text) {
 			return ErrTooLong
@@ -130,25 +142,6 @@ func (columnType *Type) getTimeResolution() int64 {
 		return microsecondsPerDay
 	}
 	return powersOfTen[maxFractionDigits-columnType.Scale]
-}
-
-func computeJSONDepth(validText string) (maxDepth int) {
-	depth, isInString := 0, false
-	for index := 0; index < len(validText); index++ {
-		switch character := validText[index]; {
-		case character == '\\':
-			index++
-		case character == '"':
-			isInString = !isInString
-		case isInString:
-		case character == '[' || character == '{':
-			depth++
-			maxDepth = max(maxDepth, depth)
-		case character == ']' || character == '}':
-			depth--
-		}
-	}
-	return maxDepth
 }
 
 // Convert applies the conversions of an assignment in MySQL's strict mode that stay within one family

@@ -1,6 +1,6 @@
 // Rows and schemas, as in docs/row-format.md.
 import { Reader } from './encoding.mjs';
-import { check, checkEqual } from './errors.mjs';
+import { check } from './errors.mjs';
 import { formatValue } from './values.mjs';
 
 // In the order of their type bytes, from 1.
@@ -53,7 +53,8 @@ function readColumn(reader) {
 export function decodeSchema(encoded) {
   check(Buffer.isBuffer(encoded), 'the catalog row has no schema');
   const reader = new Reader(encoded);
-  checkEqual('schema format version', 1, reader.readByte());
+  const formatVersion = reader.readByte();
+  check([1, 2].includes(formatVersion), `schema format version=${formatVersion}, expected 1 or 2`);
   return {
     tableId: reader.readUvarint(),
     database: reader.readString(),

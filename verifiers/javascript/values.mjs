@@ -50,7 +50,7 @@ function formatFloat(bits) {
   for (let digitCount = 1; digitCount <= 9; digitCount++) {
     const lower = Number(digits.slice(0, digitCount));
     const remainder = Number(`0.${digits.slice(digitCount)}`);
-    const isUpperNearer = remainder > 0.5 || (remainder === 0.5 && lower % 2 === 1);
+    const isUpperNearer = remainder > 0.5 || (remainder === 0.5 && (lower % 2 === 1 || magnitude === 2 ** -12));
     const rounded = (isUpperNearer ? [lower + 1, lower] : [lower, lower + 1])
       .map((coefficient) => Number(`${coefficient}e${exponent - digitCount + 1}`))
       .find((candidate) => Math.fround(candidate) === magnitude);

@@ -21,7 +21,7 @@ func CreateOffers(ledger *replaytest.Ledger) *table.Schema {
 	id := schema.AddColumn(table.Column{Name: "id", Type: table.Type{Kind: table.TypeBigInt}})
 	ask := schema.AddColumn(table.Column{Name: "ask", Type: table.Type{Kind: table.TypeBigInt}})
 	price := schema.AddColumn(table.Column{Name: "price", Type: table.Type{Kind: table.TypeDecimal, Precision: 12, Scale: 2}})
-	schema.AddColumn(table.Column{Name: "note", Nullable: true, Type: table.Type{Kind: table.TypeVarChar, Length: 100, Collation: table.Collation0900AICI}})
+	schema.AddColumn(table.Column{Name: "note", Nullable: true, Type: table.Type{Kind: table.TypeVarChar, Length: 100, Collation: table.Collation0900AICIV1}})
 	schema.PrimaryKey = []table.ColumnID{id}
 	schema.AddIndex(table.Index{Name: "by_ask", Columns: []table.ColumnID{ask, price}})
 	return ledger.CreateTable(1, schema)

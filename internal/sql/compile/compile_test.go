@@ -25,7 +25,7 @@ func newSampleRow(t *testing.T) (*table.Schema, []table.Value) {
 		{"id", "7", table.Type{Kind: table.TypeInt}},
 		{"price", "12.50", table.Type{Kind: table.TypeDecimal, Precision: 10, Scale: 2}},
 		{"weight", "0.1", table.Type{Kind: table.TypeFloat}},
-		{"name", "Åsa ", table.Type{Kind: table.TypeVarChar, Length: 9, Collation: table.Collation0900AICI}},
+		{"name", "Åsa ", table.Type{Kind: table.TypeVarChar, Length: 9, Collation: table.Collation0900AICIV1}},
 		{"code", "å", table.Type{Kind: table.TypeVarBinary, Length: 9}},
 		{"state", "open", table.Type{Kind: table.TypeEnum, Members: []string{"open", "closed"}, Collation: table.CollationGeneralCI}},
 		{"due", "2027-03-03", table.Type{Kind: table.TypeDate}},
@@ -89,6 +89,7 @@ func TestCheckRefusesInexactExpressions(t *testing.T) {
 // The library filters and sorts rows that our indexes return, so both must order every code point alike.
 func TestCollationsAgreeWithTheLibrary(t *testing.T) {
 	for _, collation := range table.ListCollations()[1:] {
+		collation = collation.ConvertToVersion(1)
 		libraryCollation := sqltype.ToLibraryCollation(collation)
 		getWeight := libraryCollation.Sorter()
 		var weighted []int64 // the weight above the code point

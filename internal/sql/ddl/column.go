@@ -28,7 +28,7 @@ func ResolveCollation(characterSet, name string, inherited table.Collation) (tab
 		return inherited, nil
 	}
 	id, err := sql.ParseCollation(characterSet, name, false)
-	collation, isSupported := table.LookUpCollation(id.Name())
+	collation, isSupported := sqltype.LookUpCollation(id.Name())
 	if err != nil || !isSupported {
 		return 0, wire.NewNotSupportedError("the character set or collation '%s'; the collations are %v",
 			strings.TrimSpace(characterSet+" "+name), table.ListCollations())

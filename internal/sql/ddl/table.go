@@ -51,7 +51,7 @@ func (planner *planner) createTable(tree *ast.DDL) error {
 	case tree.OptLike != nil:
 		err = editor.copyDefinition(tree.OptLike.LikeTables[0])
 	default:
-		editor.schema = &table.Schema{Collation: planner.Catalog.FindDatabase(name.Database).Collation}
+		editor.schema = &table.Schema{Collation: planner.Catalog.FindDatabase(name.Database).Collation.ConvertToVersion(1)}
 		err = editor.applyDefinition(tree.TableSpec)
 	}
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer/analyzererrors"
 
+	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/expr"
 	"github.com/vinterhall/vinterdb/internal/keytext"
 	"github.com/vinterhall/vinterdb/internal/replay"
@@ -94,6 +95,7 @@ var sentinelCodes = []struct {
 	code     wire.Code
 }{
 	{txn.ErrStale, wire.CodeWriteRefused},
+	{catalog.ErrAmbiguousConversion, wire.CodeNotSupported},
 	{format.ErrInactive, wire.CodeNotSupported},
 	{txn.ErrOverloaded, wire.CodeOverloaded},
 	{txn.ErrReadOnly, wire.CodeReadOnlyTransaction},

@@ -73,7 +73,7 @@ var registerSystemVariables = sync.OnceValue(func() error {
 
 func chooseInitialSettings(login *wire.Login) map[string]any {
 	initial := map[string]any{}
-	if collation, isSupported := table.LookUpCollation(sql.CollationID(login.CollationID).Name()); isSupported && collation != table.CollationBinary {
+	if collation, isSupported := sqltype.LookUpCollation(sql.CollationID(login.CollationID).Name()); isSupported && collation != table.CollationBinary {
 		initial["collation_connection"] = collation.String()
 	}
 	// These drivers build UPDATE statements from a column's database, and ignore its catalog.

@@ -148,7 +148,7 @@ func bindExtremum(ctx *sql.Context, name string, arguments []sql.Expression) (sq
 	case containsType(ctx, arguments, isTemporal):
 		return nil, wire.NewNotSupportedError("%s of a date or time and another type; use CAST", strings.ToUpper(name))
 	case hasOnlyType(ctx, arguments, types.IsText):
-		collation, _ = table.LookUpCollation(findCommonCollation(ctx, arguments).Name())
+		collation, _ = sqltype.LookUpCollation(findCommonCollation(ctx, arguments).Name())
 		resultType = newTextType(sqltype.ToLibraryCollation(collation))
 	default:
 		resultType, arguments = types.Float64, coerceAll(ctx, arguments, types.Float64)

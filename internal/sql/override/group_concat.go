@@ -10,6 +10,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/sql/compile"
+	"github.com/vinterhall/vinterdb/internal/sql/sqltype"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -98,7 +99,7 @@ func (buffer *concatenationBuffer) Eval(ctx *sql.Context) (any, error) {
 	for keyIndex, direction := range slices.Backward(buffer.aggregate.concatenation.directions) {
 		index := buffer.textCount + keyIndex
 		libraryCollation, _ := sql.GetCoercibility(ctx, buffer.aggregate.arguments[index])
-		collation, _ := table.LookUpCollation(libraryCollation.Name())
+		collation, _ := sqltype.LookUpCollation(libraryCollation.Name())
 		slices.SortStableFunc(buffer.rows, func(left, right []table.Value) int {
 			return direction * table.Compare(left[index], right[index], collation)
 		})

@@ -15,7 +15,13 @@ import (
 )
 
 // DefaultCollation is the collation of connections and new databases, as in MySQL 8.
-const DefaultCollation = table.Collation0900AICI
+const DefaultCollation = table.Collation0900AICIV1
+
+// LookUpCollation finds the collation that compares as the library's of the same name, which expands no character.
+func LookUpCollation(name string) (table.Collation, bool) {
+	collation, isSupported := table.LookUpCollation(name)
+	return collation.ConvertToVersion(1), isSupported
+}
 
 // ToLibraryCollation returns the library's collation of the same name.
 func ToLibraryCollation(collation table.Collation) sql.CollationID {
