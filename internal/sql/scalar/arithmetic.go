@@ -67,7 +67,7 @@ func getQuotientScale(dividendScale, divisorScale uint8) uint8 {
 func (op Op) GetExactOperator() expr.Operator { return expr.OpAdd + expr.Operator(op-OpAdd) }
 
 func evaluateExactArithmetic(ctx *Context, node *Expr) table.Value {
-	left, right := node.Args[0].evaluateOperand(ctx), node.Args[1].evaluateOperand(ctx)
+	left, right := node.Args[0].EvaluateOperand(ctx), node.Args[1].EvaluateOperand(ctx)
 	switch {
 	case left.IsNull() || right.IsNull():
 		return null
@@ -98,7 +98,7 @@ func (ctx *Context) divideExactly(node *Expr, dividend, divisor table.Value) tab
 }
 
 func evaluateFloatArithmetic(ctx *Context, node *Expr) table.Value {
-	leftValue, rightValue := node.Args[0].evaluateOperand(ctx), node.Args[1].evaluateOperand(ctx)
+	leftValue, rightValue := node.Args[0].EvaluateOperand(ctx), node.Args[1].EvaluateOperand(ctx)
 	switch left, right := leftValue.Float64(), rightValue.Float64(); {
 	case leftValue.IsNull() || rightValue.IsNull():
 		return null
@@ -148,7 +148,7 @@ func countNegationOverflows(integer table.Value) int {
 }
 
 func evaluateNegation(ctx *Context, node *Expr) table.Value {
-	return ctx.negateNumber(node, node.Args[0].evaluateOperand(ctx))
+	return ctx.negateNumber(node, node.Args[0].EvaluateOperand(ctx))
 }
 
 func (ctx *Context) negateNumber(node *Expr, number table.Value) table.Value {

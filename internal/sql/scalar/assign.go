@@ -25,6 +25,15 @@ func Assign(ctx *Context, column *table.Column, value table.Value, source *Type)
 	return column.Convert(value)
 }
 
+// EvaluateAssignment is Assign for the value of node, whose guard digits count if the column can hold them.
+func EvaluateAssignment(ctx *Context, column *table.Column, node *Expr) (table.Value, error) {
+	value := node.EvaluateOperand(ctx)
+	if ctx.err != nil {
+		return null, ctx.err
+	}
+	return Assign(ctx, column, value, &node.Type)
+}
+
 // convertForAssignment returns a value that table.Type.Convert accepts or rejects, or one of that package's value errors.
 func (ctx *Context) convertForAssignment(target *table.Type, value table.Value, source *Type) (table.Value, error) {
 	switch target.Kind {

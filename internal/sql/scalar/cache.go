@@ -80,13 +80,13 @@ func evaluateLet(ctx *Context, node *Expr) table.Value {
 	start, last := len(ctx.stack), len(node.Args)-1
 	defer ctx.popOperands(start)
 	for _, operand := range node.Args[:last] {
-		if !ctx.pushOperand(operand.evaluateOperand(ctx)) {
+		if !ctx.pushOperand(operand.EvaluateOperand(ctx)) {
 			return null
 		}
 	}
 	outer := ctx.shared
 	ctx.shared = ctx.stack[start:]
-	result := node.Args[last].evaluateOperand(ctx)
+	result := node.Args[last].EvaluateOperand(ctx)
 	ctx.shared = outer
 	return result
 }

@@ -38,7 +38,7 @@ func NewCoalesce(operands ...*Expr) (*Expr, error) {
 
 func evaluateCoalesce(ctx *Context, node *Expr) table.Value {
 	for _, operand := range node.Args {
-		if value := operand.evaluateOperand(ctx); !value.IsNull() {
+		if value := operand.EvaluateOperand(ctx); !value.IsNull() {
 			return value
 		}
 	}
@@ -63,10 +63,10 @@ func evaluateCase(ctx *Context, node *Expr) table.Value {
 	operands := node.Args
 	for ; len(operands) > 1; operands = operands[2:] {
 		if operands[0].IsTrue(ctx) {
-			return operands[1].evaluateOperand(ctx)
+			return operands[1].EvaluateOperand(ctx)
 		}
 	}
-	return operands[0].evaluateOperand(ctx)
+	return operands[0].EvaluateOperand(ctx)
 }
 
 func bindNullIf(call *boundCall) (*Expr, error) {
@@ -148,7 +148,7 @@ func bindField(call *boundCall) (*Expr, error) {
 }
 
 func evaluateField(ctx *Context, node *Expr) table.Value {
-	value := node.Args[0].evaluateOperand(ctx)
+	value := node.Args[0].EvaluateOperand(ctx)
 	return table.NewInt(1 + int64(slices.IndexFunc(node.Args[1:], func(candidate *Expr) bool {
 		return !value.IsNull() && node.comparator.Compare(value, ctx.evaluateHolding(value, candidate)) == 0
 	})))

@@ -79,7 +79,7 @@ func newComparisonNode(node Expr, domain family) (*Expr, error) {
 		case isConstant && subject.Kind == table.TypeYear && domain&familyNumber != 0:
 			return toComparedYear(operand)
 		case domain == familyDatetime:
-			return toComparedDatetime(operand, subject)
+			return toComparedDatetime(operand, subject, isConstant && node.Op <= OpNullSafeEqual)
 		}
 		return toComparand(operand, node.comparator.domain)
 	})
@@ -131,6 +131,9 @@ func toComparand(operand *Expr, domain family) *Expr {
 
 // toUnscaledNumber converts to an integer or a decimal without rounding to a fixed scale.
 func toUnscaledNumber(operand *Expr) *Expr {
+	if operand.Type.hasMembers() {
+		return toUnscaledNumber(toDouble(operand)) // The number of a member is not unsigned.
+	}
 	return newUnaryCall("exact_number", unscaledDecimalType, operand, func(ctx *Context, node *Expr, value table.Value) table.Value {
 		return ctx.convertToExact(value, &node.Args[0].Type)
 	})
@@ -139,9 +142,12 @@ func toUnscaledNumber(operand *Expr) *Expr {
 // NameUnrounded is the name of the OpCall that passes a quotient to a comparison with its guard digits.
 const NameUnrounded = "unrounded"
 
+// NameMemberNumber is the name of the OpCall that converts text for a comparison with an ENUM.
+const NameMemberNumber = "member_number"
+
 // toMemberNumber converts text to the number of the equal member of an ENUM, or to 0.
 func toMemberNumber(operand *Expr, enumType *Type) *Expr {
-	return newUnaryCall("member_number", enumType.WithNullable(false), toString(operand), func(_ *Context, node *Expr, value table.Value) table.Value {
+	return newUnaryCall(NameMemberNumber, enumType.WithNullable(false), toString(operand), func(_ *Context, node *Expr, value table.Value) table.Value {
 		isEqual := func(member string) bool { return node.Type.Collation.Compare(member, value.Text()) == 0 }
 		return table.NewUint(uint64(slices.IndexFunc(node.Type.Members, isEqual) + 1))
 	})
@@ -160,7 +166,8 @@ func toComparedYear(operand *Expr) *Expr {
 // zeroDatetime stands for 0000-00-00 in a comparison. It precedes every date in every zone.
 const zeroDatetime = temporal.MinDatetime - 2*temporal.Day
 
-func toComparedDatetime(operand *Expr, subject *Type) *Expr {
+// toComparedDatetime makes invalid text an error if rejectsInvalid is set, and otherwise a warning.
+func toComparedDatetime(operand *Expr, subject *Type, rejectsInvalid bool) *Expr {
 	target := preciseDatetimeType
 	if subject.Kind == table.TypeTimestamp {
 		target.Kind = table.TypeTimestamp
@@ -171,7 +178,7 @@ func toComparedDatetime(operand *Expr, subject *Type) *Expr {
 	case operand.Type.isIn(familyTemporal):
 		return newConversion(operand, target)
 	}
-	isConstant, digitsType := operand.IsRowIndependent(), newTemporalType(subject.Kind, 0)
+	digitsType := newTemporalType(subject.Kind, 0)
 	return newUnaryCall("compared_datetime", target, operand, func(ctx *Context, node *Expr, value table.Value) table.Value {
 		source := &node.Args[0].Type
 		converted, isComplete := ctx.tryConvertToTemporal(value, source, &node.Type.Type)
@@ -181,7 +188,7 @@ func toComparedDatetime(operand *Expr, subject *Type) *Expr {
 			return ctx.findDatetimeByDigits(getFloat(value), &digitsType)
 		}
 		text := source.FormatText(ctx, value)
-		if converted.IsNull() && isConstant {
+		if converted.IsNull() && rejectsInvalid {
 			return ctx.Fail(wire.NewError(codeIncorrectConstant, "Incorrect DATETIME value: '%.128s'", text))
 		}
 		ctx.warnTruncated("datetime", text)

@@ -16,7 +16,7 @@ func NewComparison(op Op, left, right *Expr) (*Expr, error) {
 }
 
 func evaluateComparison(ctx *Context, node *Expr) table.Value {
-	left := node.Args[0].evaluateOperand(ctx)
+	left := node.Args[0].EvaluateOperand(ctx)
 	if left.IsNull() && node.Op != OpNullSafeEqual {
 		return null
 	}
@@ -159,7 +159,7 @@ func compareWithEach(value *Expr, candidates []*Expr, combine func(comparisons [
 }
 
 func evaluateIn(ctx *Context, node *Expr) table.Value {
-	value := node.Args[0].evaluateOperand(ctx)
+	value := node.Args[0].EvaluateOperand(ctx)
 	if value.IsNull() {
 		return null
 	}
@@ -190,7 +190,7 @@ func evaluateSortedIn(ctx *Context, node *Expr) table.Value {
 		slices.SortFunc(candidates, node.comparator.Compare)
 		entry.compiled = candidates
 	}
-	value, candidates := node.Args[0].evaluateOperand(ctx), entry.compiled.([]table.Value)
+	value, candidates := node.Args[0].EvaluateOperand(ctx), entry.compiled.([]table.Value)
 	_, isFound := slices.BinarySearchFunc(candidates, value, node.comparator.Compare)
 	if value.IsNull() || !isFound && candidates[0].IsNull() {
 		return null
@@ -212,7 +212,7 @@ func newBetween(operands []*Expr) (*Expr, error) {
 }
 
 func evaluateBetween(ctx *Context, node *Expr) table.Value {
-	value := node.Args[0].evaluateOperand(ctx)
+	value := node.Args[0].EvaluateOperand(ctx)
 	if value.IsNull() {
 		return null
 	}

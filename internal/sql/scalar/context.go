@@ -160,11 +160,11 @@ func (ctx *Context) popOperands(length int) {
 // evaluateHolding evaluates an operand while the caller holds the value of an earlier one.
 func (ctx *Context) evaluateHolding(held table.Value, operand *Expr) table.Value {
 	if len(held.Text()) <= largeValueSize {
-		return operand.evaluateOperand(ctx)
+		return operand.EvaluateOperand(ctx)
 	}
 	value, length := null, len(ctx.stack)
 	if ctx.pushOperand(held) {
-		value = operand.evaluateOperand(ctx)
+		value = operand.EvaluateOperand(ctx)
 	}
 	ctx.popOperands(length)
 	return value

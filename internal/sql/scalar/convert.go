@@ -47,12 +47,17 @@ func newConversion(operand *Expr, target Type) *Expr {
 }
 
 func evaluateConversion(ctx *Context, node *Expr) table.Value {
-	value, source, target := node.Args[0].evaluateOperand(ctx), &node.Args[0].Type, &node.Type
+	value, source, target := node.Args[0].EvaluateOperand(ctx), &node.Args[0].Type, &node.Type
 	if value.IsNull() {
 		return null
 	}
 	switch target.getFamily() {
 	case familyInteger:
+		if value.Kind() == table.KindDecimal && target.Unsigned {
+			if integer, fits := narrowDecimal(value.Rescale(0)); fits {
+				value = integer
+			}
+		}
 		return newInteger(ctx.convertToInteger(value, source).Uint(), target.isUnsignedInteger())
 	case familyDecimal:
 		return ctx.convertToExact(value, source).Rescale(target.Scale)

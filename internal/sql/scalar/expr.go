@@ -100,8 +100,8 @@ func (node *Expr) Evaluate(ctx *Context) table.Value {
 	return value
 }
 
-// evaluateOperand is Evaluate without the removal of guard digits.
-func (node *Expr) evaluateOperand(ctx *Context) table.Value { return node.evaluate(ctx, node) }
+// EvaluateOperand is Evaluate without the removal of guard digits.
+func (node *Expr) EvaluateOperand(ctx *Context) table.Value { return node.evaluate(ctx, node) }
 
 // GetOperandScale returns the number of fraction digits that an exact number has as an operand.
 func (node *Expr) GetOperandScale() uint8 { return max(node.guardScale, node.Type.Scale) }
@@ -139,7 +139,7 @@ func newStrictNode(node Expr) *Expr {
 // newUnaryCall returns an OpCall that applies apply to an operand that is not NULL.
 func newUnaryCall(name string, resultType Type, operand *Expr, apply func(*Context, *Expr, table.Value) table.Value) *Expr {
 	return newStrictNode(Expr{Op: OpCall, Name: name, Type: resultType, Args: []*Expr{operand}, compute: func(ctx *Context, node *Expr) table.Value {
-		value := node.Args[0].evaluateOperand(ctx)
+		value := node.Args[0].EvaluateOperand(ctx)
 		if value.IsNull() {
 			return null
 		}

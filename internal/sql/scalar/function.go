@@ -190,7 +190,7 @@ func evaluateFunction(ctx *Context, node *Expr) table.Value {
 	definition, start := node.Data.(*function), len(ctx.stack)
 	defer ctx.popOperands(start)
 	for _, argument := range node.Args {
-		value := argument.evaluateOperand(ctx)
+		value := argument.EvaluateOperand(ctx)
 		if value.IsNull() && !definition.acceptsNull || !ctx.pushOperand(value) {
 			return null
 		}

@@ -6,6 +6,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/sql/scalar/temporal"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -53,7 +54,8 @@ var dateFunctions = map[string]*function{
 	"from_days": {signature: "integer", deriveType: returns(dateType), compute: func(_ *Context, _ *Expr, args []table.Value) table.Value {
 		return addDays(-epochDayNumber*temporal.Day, getSaturatedInt(args[0]))
 	}},
-	"makedate": {signature: "integer integer", deriveType: returns(dateType), compute: computeMakeDate},
+	"makedate":               {signature: "integer integer", deriveType: returns(dateType), compute: computeMakeDate},
+	"period_add period_diff": {signature: "integer integer", isTotal: true, deriveType: returns(IntegerType), compute: computePeriod},
 }
 
 var dateFieldType = newIntegerType(12, false)
@@ -132,4 +134,22 @@ func (binder *Binder) bindExtract(source *ast.ExtractFuncExpr) (*Expr, error) {
 	})
 	node.Data = unit
 	return node, nil
+}
+
+// computePeriod computes with months in the form YYMM or YYYYMM.
+func computePeriod(ctx *Context, node *Expr, args []table.Value) table.Value {
+	countMonths := func(period table.Value) int64 {
+		year, month := period.Int()/100, period.Int()%100
+		if month < 1 || month > 12 {
+			ctx.Fail(wire.NewError(wire.CodeWrongArguments, "The argument %v of %s is not a period", period, node.Name))
+		} else if year < 100 {
+			year = temporal.ExpandYear(year)
+		}
+		return 12*year + month - 1
+	}
+	if node.Name == "period_diff" {
+		return table.NewInt(countMonths(args[0]) - countMonths(args[1]))
+	}
+	monthCount := countMonths(args[0]) + args[1].Int()
+	return table.NewInt(monthCount/12*100 + monthCount%12 + 1)
 }

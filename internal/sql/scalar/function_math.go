@@ -3,6 +3,7 @@ package scalar
 import (
 	"cmp"
 	"math"
+	"math/big"
 	"math/bits"
 	"strconv"
 	"strings"
@@ -24,7 +25,7 @@ var mathFunctions = map[string]*function{
 	"log2": newLogarithm("double", math.Log2), "log10": newLogarithm("double", computeLog10),
 	"pi": {bind: func(*boundCall) (*Expr, error) { return NewLiteral(table.NewFloat64(math.Pi)), nil }},
 	"pow power": {signature: "double double", deriveType: returns(DoubleType), compute: func(ctx *Context, node *Expr, args []table.Value) table.Value {
-		return ctx.checkFinite(node, math.Pow(args[0].Float64(), args[1].Float64()))
+		return ctx.checkFinite(node, computePower(args[0].Float64(), args[1].Float64()))
 	}},
 	"atan atan2": {signature: "double [double]", deriveType: returns(DoubleType), compute: func(_ *Context, _ *Expr, args []table.Value) table.Value {
 		return table.NewFloat64(math.Atan2(args[0].Float64(), getOptional(args, 1, table.NewFloat64(1)).Float64()))
@@ -82,6 +83,28 @@ func newLogarithm(signature string, logarithm func(float64) float64) *function {
 		}
 		return table.NewFloat64(logarithm(number))
 	}}
+}
+
+// computePower rounds an integer power only once. math.Pow rounds each product, so it is off by several
+// units in the last place for compound interest such as POW(1.05, 10).
+func computePower(base, exponent float64) float64 {
+	const precision, maxExponent = 128, 1 << 16
+	estimate, magnitude := math.Pow(base, exponent), math.Abs(exponent)
+	if exponent != math.Trunc(exponent) || exponent >= -1 && exponent <= 2 || magnitude > maxExponent || estimate == 0 || math.IsInf(estimate, 0) {
+		return estimate
+	}
+	power, square := big.NewFloat(1).SetPrec(precision), big.NewFloat(base).SetPrec(precision)
+	if exponent < 0 {
+		square.Quo(power, square)
+	}
+	for remaining := int(magnitude); remaining > 0; remaining /= 2 {
+		if remaining%2 == 1 {
+			power.Mul(power, square)
+		}
+		square.Mul(square, square)
+	}
+	result, _ := power.Float64()
+	return result
 }
 
 // computeLog10 is exact for powers of ten, unlike math.Log10, which gives 2.9999999999999996 for 1000.

@@ -68,7 +68,7 @@ func newCompiledRegexp(pattern, flags string, ignoresCase bool) (*compiledRegexp
 	if index := strings.LastIndexAny(flags, "ci"); index >= 0 {
 		ignoresCase = flags[index] == 'i'
 	}
-	source := pattern
+	source := expandClasses(pattern)
 	for prefix, isSet := range map[string]bool{"(?i)": ignoresCase, "(?m)": strings.Contains(flags, "m"), "(?s)": strings.Contains(flags, "n")} {
 		if isSet {
 			source = prefix + source
@@ -84,6 +84,28 @@ func newCompiledRegexp(pattern, flags string, ignoresCase bool) (*compiledRegexp
 	}
 	compiled, err := regexp.Compile(source)
 	return &compiledRegexp{compiled, pattern, flags, len(program.Inst)}, err
+}
+
+const wordCharacters = `\pL\pM\p{Nd}\p{Pc}`
+
+// unicodeClasses replaces the classes that are limited to ASCII in Go but not in MySQL, within brackets.
+var unicodeClasses = strings.NewReplacer(`\\`, `\\`, `\w`, wordCharacters, "[:alpha:]", `\pL`, "[:alnum:]", `\pL\p{Nd}`, "[:upper:]", `\p{Lu}`, "[:lower:]", `\p{Ll}`)
+
+// escapeOrBrackets matches quoted text, an escaped character or a bracket expression.
+var escapeOrBrackets = regexp.MustCompile(`\\Q.*?(?:\\E|$)|\\.|\[\^?\]?(?:\[:\w+:\]|\\.|[^\]\\])*\]`)
+
+func expandClasses(pattern string) string {
+	return escapeOrBrackets.ReplaceAllStringFunc(pattern, func(token string) string {
+		switch {
+		case token == `\w`:
+			return "[" + wordCharacters + "]"
+		case token == `\W`:
+			return "[^" + wordCharacters + "]"
+		case token[0] == '[':
+			return unicodeClasses.Replace(token)
+		}
+		return token
+	})
 }
 
 // findRegexpMatches returns the offsets of the groups of the first count matches, or of all if count is 0, from the

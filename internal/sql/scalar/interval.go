@@ -73,7 +73,7 @@ func makeInterval(unit temporal.Unit, amount table.Value) (interval temporal.Int
 }
 
 func evaluateDateArithmetic(ctx *Context, node *Expr) table.Value {
-	unit, source, date := node.Data.(temporal.Unit), &node.Args[0].Type, node.Args[0].evaluateOperand(ctx)
+	unit, source, date := node.Data.(temporal.Unit), &node.Args[0].Type, node.Args[0].EvaluateOperand(ctx)
 	if date.IsNull() {
 		return null
 	}
@@ -81,7 +81,7 @@ func evaluateDateArithmetic(ctx *Context, node *Expr) table.Value {
 	if !isValid || start.IsTruncated {
 		ctx.warnTruncated("datetime", source.FormatText(ctx, date))
 	}
-	amount := node.Args[1].evaluateOperand(ctx)
+	amount := node.Args[1].EvaluateOperand(ctx)
 	if !isValid || amount.IsNull() {
 		return null
 	}
@@ -143,7 +143,7 @@ func (binder *Binder) bindTimestampDifference(source *ast.TimestampFuncExpr) (*E
 	return newNode(Expr{
 		Op: OpCall, Name: source.Name, Type: IntegerType.WithNullable(true), Args: mapOperands(operands, toDatetime), Data: unit,
 		compute: func(ctx *Context, node *Expr) table.Value {
-			start, end := node.Args[0].evaluateOperand(ctx), node.Args[1].evaluateOperand(ctx)
+			start, end := node.Args[0].EvaluateOperand(ctx), node.Args[1].EvaluateOperand(ctx)
 			if start.IsNull() || end.IsNull() {
 				return null
 			}

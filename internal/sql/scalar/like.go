@@ -14,7 +14,7 @@ func newLike(text, pattern *Expr) (*Expr, error) {
 }
 
 func evaluateLike(ctx *Context, node *Expr) table.Value {
-	text := node.Args[0].evaluateOperand(ctx)
+	text := node.Args[0].EvaluateOperand(ctx)
 	if text.IsNull() {
 		return null
 	}

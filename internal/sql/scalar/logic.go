@@ -3,11 +3,13 @@ package scalar
 import "github.com/vinterhall/vinterdb/proof/table"
 
 // IsTrue reports whether the expression is neither zero nor NULL.
-func (node *Expr) IsTrue(ctx *Context) bool { return node.isTrueValue(ctx, node.evaluateOperand(ctx)) }
+func (node *Expr) IsTrue(ctx *Context) bool { return node.isTrueValue(ctx, node.EvaluateOperand(ctx)) }
 
 func (node *Expr) isTrueValue(ctx *Context, value table.Value) bool {
 	if value.Kind() <= table.KindDecimal {
 		return value.Int() != 0
+	} else if node.Type.Kind == table.TypeJSON {
+		return node.Type.Compare(value, table.NewString("0")) != 0
 	}
 	return ctx.convertToFloat(value, &node.Type) != 0
 }
@@ -40,7 +42,7 @@ func evaluateConnective(ctx *Context, node *Expr) table.Value {
 	decidingTruth := node.Op == OpOr
 	result := table.NewBool(!decidingTruth)
 	for _, operand := range node.Args {
-		if value := operand.evaluateOperand(ctx); value.IsNull() {
+		if value := operand.EvaluateOperand(ctx); value.IsNull() {
 			result = null
 		} else if operand.isTrueValue(ctx, value) == decidingTruth {
 			return table.NewBool(decidingTruth)
@@ -52,7 +54,7 @@ func evaluateConnective(ctx *Context, node *Expr) table.Value {
 // NewNot negates a condition.
 func NewNot(condition *Expr) *Expr {
 	return newStrictNode(Expr{Op: OpNot, Type: BooleanType, Args: []*Expr{condition}, compute: func(ctx *Context, node *Expr) table.Value {
-		value := node.Args[0].evaluateOperand(ctx)
+		value := node.Args[0].EvaluateOperand(ctx)
 		if value.IsNull() {
 			return null
 		}
@@ -63,6 +65,6 @@ func NewNot(condition *Expr) *Expr {
 // NewIsNull tests whether a value is NULL.
 func NewIsNull(operand *Expr) *Expr {
 	return newNode(Expr{Op: OpIsNull, Type: BooleanType, Args: []*Expr{operand}, compute: func(ctx *Context, node *Expr) table.Value {
-		return table.NewBool(node.Args[0].evaluateOperand(ctx).IsNull())
+		return table.NewBool(node.Args[0].EvaluateOperand(ctx).IsNull())
 	}})
 }

@@ -93,7 +93,7 @@ func (document Document) hasElementContaining(candidate Document, isCanceled fun
 	for _, element := range document.Elements() {
 		if isCanceled() {
 			return false
-		} else if element.Kind() == candidate.Kind() && element.Contains(candidate, isCanceled) {
+		} else if element.Contains(candidate, isCanceled) {
 			return true
 		}
 	}

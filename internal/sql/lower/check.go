@@ -1,0 +1,61 @@
+package lower
+
+import (
+	"errors"
+	"fmt"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/vinterhall/vinterdb/internal/expr"
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// ErrUnknownColumn is wrapped by the error for a name in a constraint that is no column of its table.
+var ErrUnknownColumn = errors.New("unknown column")
+
+// Check encodes the condition of a constraint on the rows of a table. schema need not be finalized.
+func Check(schema *table.Schema, source ast.Expr) ([]byte, error) {
+	binder := scalar.Binder{Resolver: scalar.ResolverFunc(func(source ast.Expr) (*scalar.Expr, error) { return resolveColumn(schema, source) })}
+	condition, err := binder.Bind(source)
+	if errors.Is(err, ErrUnknownColumn) {
+		return nil, err
+	} else if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnsupported, err)
+	}
+	lowering := Lowering{isCheck: true, ResolveColumn: func(ordinal int) (expr.Node, bool) { return expr.NewColumn(schema, ordinal), true }}
+	node, err := lowering.LowerCondition(condition)
+	if err != nil {
+		return nil, err
+	}
+	for _, input := range lowering.Inputs {
+		if !input.Source.IsImmutable() {
+			return nil, fmt.Errorf("%w: it depends on more than the row", ErrUnsupported)
+		}
+	}
+	constants, err := lowering.Inputs.AppendValues(&scalar.Context{Statement: &scalar.Statement{IsStrict: true}}, nil)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnsupported, err)
+	}
+	encoded := node.AppendEncoding(nil, constants)
+	if len(encoded) > expr.MaxEncodedLength {
+		return nil, fmt.Errorf("%w: %d bytes exceed the limit of %d", ErrUnsupported, len(encoded), expr.MaxEncodedLength)
+	}
+	return encoded, nil
+}
+
+// resolveColumn numbers the columns by their ordinals.
+func resolveColumn(schema *table.Schema, source ast.Expr) (*scalar.Expr, error) {
+	name, isName := source.(*ast.ColName)
+	if !isName {
+		return nil, nil
+	}
+	isAbsentOr := func(qualifier ast.TableIdent, expected string) bool {
+		return qualifier.IsEmpty() || table.FoldName(qualifier.String()) == table.FoldName(expected)
+	}
+	ordinal := schema.FindOrdinal(name.Name.String())
+	if ordinal < 0 || schema.Columns[ordinal].Hidden || !isAbsentOr(name.Qualifier.Name, schema.Name) || !isAbsentOr(name.Qualifier.DbQualifier, schema.Database) {
+		return nil, fmt.Errorf("%w: %s", ErrUnknownColumn, ast.String(name))
+	}
+	return scalar.NewColumn(ordinal, scalar.NewColumnType(&schema.Columns[ordinal])), nil
+}

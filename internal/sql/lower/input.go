@@ -1,0 +1,79 @@
+package lower
+
+import (
+	"fmt"
+	"strconv"
+
+	"github.com/vinterhall/vinterdb/internal/expr"
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// Input is a value that the origin computes for each execution.
+type Input struct {
+	Source *scalar.Expr
+	// column is set if the value is assigned to it as it is.
+	column *table.Column
+	// adapt, unless nil, converts a value that is not NULL, and reports whether the translation holds for it.
+	adapt func(table.Value) (table.Value, bool)
+}
+
+// Inputs are the values of the expr.OpParameter slots.
+type Inputs []Input
+
+// AppendValues appends the values for expr.Evaluator.Parameters. After an error, reset ctx and evaluate the
+// original expressions: they may not need the value that failed.
+func (inputs Inputs) AppendValues(ctx *scalar.Context, values []table.Value) ([]table.Value, error) {
+	for index := range inputs {
+		value, err := inputs[index].evaluate(ctx)
+		if err != nil {
+			return nil, err
+		}
+		values = append(values, value)
+	}
+	return values, nil
+}
+
+func (input *Input) evaluate(ctx *scalar.Context) (table.Value, error) {
+	if input.column != nil {
+		return scalar.EvaluateAssignment(ctx, input.column, input.Source)
+	}
+	value, isValid := input.Source.EvaluateOperand(ctx), true
+	if input.adapt != nil && !value.IsNull() {
+		value, isValid = input.adapt(value)
+	}
+	if !isValid || value.Kind() == table.KindDecimal && !expr.IsWithinDecimalLimits(value) {
+		return value, fmt.Errorf("%w: it has the operand %v", ErrUnsupported, value)
+	}
+	return value, ctx.Err()
+}
+
+func (lowering *Lowering) addInput(input Input) expr.Node {
+	lowering.Inputs = append(lowering.Inputs, input)
+	return expr.Node{Operator: expr.OpParameter, Slot: len(lowering.Inputs) - 1}
+}
+
+// maxFloatDigits is the number of decimal digits that every DOUBLE keeps.
+const maxFloatDigits = 15
+
+// lowerAsExact translates sums of exact numbers and of DOUBLE inputs that have at most scale fraction digits.
+// JavaScript drivers send every number as a DOUBLE, and PHP's as a string. Up to maxFloatDigits digits, the
+// result equals the floating-point one rounded to scale. Beyond that it is more accurate.
+func (lowering *Lowering) lowerAsExact(node *scalar.Expr, scale uint8) expr.Node {
+	switch {
+	case node.IsRowIndependent():
+		return lowering.addInput(Input{Source: scalar.Convert(node, scalar.DoubleType), adapt: func(number table.Value) (table.Value, bool) {
+			decimal, err := table.ParseDecimal(strconv.FormatFloat(number.Float64(), 'f', -1, 64))
+			return decimal, err == nil && decimal.Scale() <= scale && decimal.FitsPrecision(maxFloatDigits)
+		}})
+	case isExactOrCode(&node.Type.Type) && node.GetOperandScale() <= scale:
+		return lowering.lowerValue(node)
+	case node.Op == scalar.OpConvert && node.Type.Kind == table.TypeDouble:
+		return lowering.lowerAsExact(node.Args[0], scale)
+	case node.Op == scalar.OpAdd || node.Op == scalar.OpSubtract:
+		return expr.NewOperation(node.Op.GetExactOperator(), lowering.lowerAsExact(node.Args[0], scale), lowering.lowerAsExact(node.Args[1], scale))
+	case node.Op == scalar.OpMultiply:
+		return expr.NewOperation(expr.OpMultiply, lowering.lowerAsExact(node.Args[0], scale), lowering.lowerAsExact(node.Args[1], 0))
+	}
+	return lowering.refuse("floating-point arithmetic")
+}

@@ -1,0 +1,170 @@
+package lower
+
+import (
+	"slices"
+
+	"github.com/vinterhall/vinterdb/internal/expr"
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+var comparisonOperators = map[scalar.Op]expr.Operator{
+	scalar.OpEqual: expr.OpEqual, scalar.OpNotEqual: expr.OpNotEqual, scalar.OpLess: expr.OpLess, scalar.OpLessOrEqual: expr.OpLessOrEqual,
+	scalar.OpGreater: expr.OpGreater, scalar.OpGreaterOrEqual: expr.OpGreaterOrEqual, scalar.OpNullSafeEqual: expr.OpNullSafeEqual,
+	scalar.OpIn: expr.OpIn, scalar.OpLike: expr.OpLike,
+}
+
+func (lowering *Lowering) lowerComparison(node *scalar.Expr) expr.Node {
+	collation, lowerOperand := node.Comparator().Collation, lowering.lowerValue
+	if node.Comparator().IsApproximate() {
+		lowerOperand = lowering.chooseApproximateLowering(node.Args)
+	} else if index := slices.IndexFunc(node.Args, isMemberNumber); index >= 0 {
+		// Names stay valid if ALTER TABLE renumbers the members.
+		collation, lowerOperand = node.Args[index].Type.Collation, lowering.lowerMemberName
+	}
+	lowered := lowerEach(comparisonOperators[node.Op], node.Args, lowerOperand)
+	lowered.Collation = collation
+	if node.Op != scalar.OpBetween {
+		return lowered
+	}
+	value, low, high := lowered.Operands[0], lowered.Operands[1], lowered.Operands[2]
+	return expr.NewOperation(expr.OpAnd,
+		expr.Node{Operator: expr.OpGreaterOrEqual, Collation: collation, Operands: []expr.Node{value, low}},
+		expr.Node{Operator: expr.OpLessOrEqual, Collation: collation, Operands: []expr.Node{value, high}})
+}
+
+func isMemberNumber(operand *scalar.Expr) bool { return operand.Name == scalar.NameMemberNumber }
+
+func (lowering *Lowering) lowerMemberName(operand *scalar.Expr) expr.Node {
+	if isMemberNumber(operand) {
+		return lowering.lowerValue(operand.Args[0])
+	}
+	return lowering.lowerValue(scalar.Convert(operand, scalar.TextType))
+}
+
+// chooseApproximateLowering makes the operands of a comparison all floats or all exact, as replay requires.
+func (lowering *Lowering) chooseApproximateLowering(operands []*scalar.Expr) func(*scalar.Expr) expr.Node {
+	readsFloat := false
+	for _, operand := range operands {
+		operand.Walk(func(node *scalar.Expr) bool {
+			readsFloat = readsFloat || (node.Op == scalar.OpColumn || node.Op == scalar.OpShared) && isFloat(&node.Type.Type)
+			return isFloat(&node.Type.Type)
+		})
+	}
+	return func(operand *scalar.Expr) expr.Node {
+		switch {
+		case readsFloat && isFloat(&operand.Type.Type):
+			return lowering.lowerValue(operand)
+		case readsFloat:
+			return lowering.lowerValue(scalar.Convert(operand, scalar.DoubleType))
+		case isFloat(&operand.Type.Type) && !operand.IsRowIndependent():
+			return lowering.lowerAsExact(operand, 0) // Only integers add up without an error.
+		}
+		return lowering.lowerAsExact(operand, maxFloatDigits)
+	}
+}
+
+func (lowering *Lowering) lowerArithmetic(node *scalar.Expr) expr.Node {
+	switch {
+	case !isExact(&node.Type.Type):
+		return lowering.refuse("floating-point arithmetic")
+	case node.Op == scalar.OpNegate:
+		return lowerEach(expr.OpNegate, node.Args, lowering.lowerValue)
+	case node.Op < scalar.OpDivide:
+		return lowerEach(node.Op.GetExactOperator(), node.Args, lowering.lowerValue)
+	}
+	dividend, divisor := lowering.lowerValue(node.Args[0]), lowering.lowerDivisor(node.Args[1])
+	if node.Op != scalar.OpDivide {
+		return expr.NewOperation(node.Op.GetExactOperator(), dividend, divisor)
+	}
+	scale := node.GetOperandScale()
+	if scale+node.Args[1].GetOperandScale() >= table.MaxDecimalScale {
+		return lowering.refuse("a division with over %d fraction digits", table.MaxDecimalScale)
+	}
+	// MySQL truncates a quotient, and expr.OpDivide rounds it. Without the remainder of the truncation, it is exact.
+	step := expr.NewOperation(expr.OpMultiply, divisor, expr.NewConstant(table.NewDecimal(1, scale)))
+	multiple := expr.NewOperation(expr.OpSubtract, dividend, expr.NewOperation(expr.OpModulo, dividend, step))
+	return newDecimalCast(expr.NewOperation(expr.OpDivide, multiple, divisor), table.MaxDecimalPrecision, scale)
+}
+
+// lowerDivisor excludes zero in a write, where it is an error. In replay the result is NULL.
+func (lowering *Lowering) lowerDivisor(divisor *scalar.Expr) expr.Node {
+	switch {
+	case lowering.isCheck:
+		return lowering.lowerValue(divisor)
+	case divisor.IsRowIndependent():
+		return lowering.addInput(Input{Source: divisor, adapt: func(number table.Value) (table.Value, bool) { return number, number.Sign() != 0 }})
+	}
+	return lowering.refuse("a divisor that can be zero")
+}
+
+func newDecimalCast(operand expr.Node, precision, scale uint8) expr.Node {
+	return expr.NewOperation(expr.OpCastDecimal, operand, expr.NewConstant(table.NewInt(int64(precision))), expr.NewConstant(table.NewInt(int64(scale))))
+}
+
+func (lowering *Lowering) lowerConversion(operand *scalar.Expr, target *table.Type) expr.Node {
+	const maxSignedLength = len("999999999999999999")
+	lowered, source := lowering.lowerValue(operand), &operand.Type.Type
+	switch isInteger := isExactOrCode(source) && source.Kind != table.TypeDecimal; {
+	case isExactOrCode(source) && target.Kind == table.TypeDecimal:
+		return newDecimalCast(lowered, table.MaxDecimalPrecision, target.Scale)
+	case isInteger && target.IsInteger() && source.ValueKind() == target.ValueKind(),
+		isString(source) && isString(target),
+		lowering.isSameTemporal(source, target) && source.Scale <= target.Scale && target.Kind != table.TypeDate,
+		isFloat(source) && target.Kind == table.TypeDouble && lowering.isCheck: // There a float is only compared.
+		return lowered
+	case isInteger && target.ValueKind() == table.KindInt && operand.Type.CountCharacters() <= maxSignedLength:
+		return expr.NewOperation(expr.OpNegate, expr.NewOperation(expr.OpNegate, lowered)) // A negation is signed.
+	case len(source.Members) > 0 && isString(target) && lowered.Column != nil:
+		return expr.NewOperation(expr.OpMemberName, lowered)
+	}
+	return lowering.refuse("a conversion from %s to %s", source, target)
+}
+
+var stringOperators = map[string]expr.Operator{
+	"concat": expr.OpConcat, "length": expr.OpByteLength, "octet_length": expr.OpByteLength,
+	"char_length": expr.OpCharacterLength, "character_length": expr.OpCharacterLength,
+}
+
+var extremumOperators = map[string]expr.Operator{"greatest": expr.OpGreatest, "least": expr.OpLeast}
+
+func (lowering *Lowering) lowerCall(node *scalar.Expr) expr.Node {
+	if len(node.Args) == 0 {
+		return lowering.refuse("%s", node.Name)
+	}
+	switch name, first := node.Name, &node.Args[0].Type.Type; {
+	case name == scalar.NameUnrounded, name == scalar.NameCollate:
+		return lowering.lowerValue(node.Args[0])
+	case stringOperators[name] == expr.OpCharacterLength && first.IsBinaryString():
+		return lowerEach(expr.OpByteLength, node.Args, lowering.lowerValue)
+	case stringOperators[name] != 0:
+		return lowerEach(stringOperators[name], node.Args, lowering.lowerValue)
+	case extremumOperators[name] != 0:
+		lowered := lowerEach(extremumOperators[name], node.Args, lowering.lowerValue)
+		lowered.Collation = node.Comparator().Collation
+		return lowered
+	case name == "trim" && node.Args[1].Value == table.NewString(" "):
+		return lowerEach(expr.OpTrim, node.Args[:1], lowering.lowerValue)
+	case name == "json_valid" && (first.IsCharacterString() || first.Kind == table.TypeJSON):
+		return lowerEach(expr.OpIsValidJSON, node.Args, lowering.lowerValue)
+	case name == "abs" && isExact(first):
+		return lowerEach(expr.OpAbsolute, node.Args, lowering.lowerValue)
+	case name == scalar.NameDecimalCast && isExactOrCode(first):
+		return newDecimalCast(lowering.lowerValue(node.Args[0]), node.Type.Precision, node.Type.Scale)
+	case name == "round" && isExact(first):
+		return lowering.lowerRounding(node)
+	}
+	return lowering.refuse("%s of a %s", node.Name, node.Args[0].Type.Type)
+}
+
+func (lowering *Lowering) lowerRounding(node *scalar.Expr) expr.Node {
+	digits := expr.NewConstant(table.NewInt(0))
+	if len(node.Args) == 2 && !node.Args[1].IsRowIndependent() {
+		return lowering.refuse("a variable number of digits in ROUND")
+	} else if len(node.Args) == 2 {
+		digits = lowering.addInput(Input{Source: node.Args[1], adapt: func(count table.Value) (table.Value, bool) {
+			return table.NewInt(min(count.Int(), int64(node.Type.Scale))), count.Int() >= 0
+		}})
+	}
+	return expr.NewOperation(expr.OpRound, lowering.lowerValue(node.Args[0]), digits)
+}
