@@ -18,7 +18,7 @@ func newBenchCommand() *cobra.Command {
 		Use:   "bench",
 		Short: "Run a self-checking workload",
 		Long: "Run a workload, report throughput, latency and cost, and check every answer.\n" +
-			"The run drops and recreates its own seven tables, whose names start with bench_.",
+			"The run drops and recreates its own tables, whose names start with bench_.",
 		Example: "  vinterdb bench\n" +
 			"  vinterdb bench --rate 1000,5000,20000 --duration 30s --connections 1000\n" +
 			"  vinterdb bench --workload hot-prices --dsn 'bench@tcp(127.0.0.1:3306)/bench'",
@@ -37,6 +37,8 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&options.ConnectionCount, "connections", options.ConnectionCount, "connections over all parties")
 	flags.IntVar(&options.ThreadCount, "threads", options.ThreadCount, "threads of the load generator")
 	flags.IntVar(&options.LockingClientsPerParty, "locking-clients", 0, "closed-loop SELECT ... FOR UPDATE clients per party (default 2 for hot-prices)")
+	flags.StringToIntVar(&options.ExtraRates, "extra", nil, "further operations as name=rate, with 0 for a closed loop (hot-prices has defaults)")
+	flags.IntVar(&options.ExtraConnectionsPerParty, "extra-connections", options.ExtraConnectionsPerParty, "connections per party for each --extra operation")
 	flags.IntSliceVar(&options.Rates, "rate", nil, "open loop: write transactions per second, one value per step (default closed loop)")
 	flags.DurationVar(&options.StepDuration, "duration", options.StepDuration, "duration of each step")
 	flags.DurationVar(&options.Warmup, "warmup", options.Warmup, "unmeasured time before the first step, at its rate")
@@ -56,6 +58,9 @@ func newBenchCommand() *cobra.Command {
 		}
 		if !flags.Changed("locking-clients") {
 			options.LockingClientsPerParty = bench.NewOptions(options.Workload).LockingClientsPerParty
+		}
+		if !flags.Changed("extra") {
+			options.ExtraRates = bench.NewOptions(options.Workload).ExtraRates
 		}
 		target := bench.NewDSNTarget(*dsns)
 		if len(*dsns) == 0 {

@@ -93,12 +93,17 @@ func (b *Benchmark) createClients() []*client {
 		cumulativeShare += b.target.getTrafficShare(partyIndex)
 		connectionCount := max(1, int(math.Round(cumulativeShare*float64(b.options.ConnectionCount)))-assignedCount)
 		assignedCount += connectionCount
-		for index := range connectionCount + b.options.LockingClientsPerParty {
-			clients = append(clients, &client{
-				generator: b.distributions.newGenerator(uint64(b.runNumber)<<runNumberShift|uint64(len(clients)), party.name),
-				benchmark: b, partyIndex: partyIndex, isLocking: index >= connectionCount,
-				dsnIndex: index, firstDSNIndex: index, lastID: &lastIDs[index%len(lastIDs)],
-			})
+		for streamIndex, source := range b.options.listStreams() {
+			if source.kind != workloadMix {
+				connectionCount = source.connectionsPerParty
+			}
+			for index := range connectionCount {
+				clients = append(clients, &client{
+					generator: b.distributions.newGenerator(uint64(b.runNumber)<<runNumberShift|uint64(len(clients)), party.name),
+					benchmark: b, partyIndex: partyIndex, streamIndex: streamIndex, kind: source.kind,
+					dsnIndex: index, firstDSNIndex: index, lastID: &lastIDs[index%len(lastIDs)],
+				})
+			}
 		}
 	}
 	return clients
@@ -134,11 +139,14 @@ func (b *Benchmark) runClients(ctx context.Context, clients []*client, startTime
 
 	runContext, abortRun := context.WithCancelCause(ctx)
 	defer abortRun(nil)
-	arrivals := b.createArrivalProcesses()
+	var arrivals [][]*arrivalProcess
+	for _, source := range b.options.listStreams() {
+		arrivals = append(arrivals, b.createArrivalProcesses(source))
+	}
 	tasksByThread := make([][]*task, b.options.ThreadCount)
 	for index, client := range clients {
 		client.task.body = func() {
-			if err := client.runOperations(runContext, arrivals[client.partyIndex]); err != nil {
+			if err := client.runOperations(runContext, arrivals[client.streamIndex][client.partyIndex]); err != nil {
 				abortRun(err)
 			}
 		}
@@ -174,18 +182,18 @@ func (b *Benchmark) runClients(ctx context.Context, clients []*client, startTime
 }
 
 // createArrivalProcesses returns one process per party, all nil in a closed loop.
-func (b *Benchmark) createArrivalProcesses() []*arrivalProcess {
+func (b *Benchmark) createArrivalProcesses(source stream) []*arrivalProcess {
 	processes := make([]*arrivalProcess, len(b.target.parties))
-	for index := range processes {
-		if len(b.options.Rates) > 0 {
-			share, stream := b.target.getTrafficShare(index), index
-			if b.share != nil {
-				share, stream = share/float64(len(b.target.parties[index].dsns)), b.share.nodeIndex
-			}
-			processes[index] = &arrivalProcess{
-				schedule: b.schedule, rates: b.options.Rates, share: share, random: b.distributions.newGenerator(^uint64(stream), "").random,
-			}
+	for index := 0; index < len(processes) && len(source.rates) > 0; index++ {
+		share, senderIndex := 1/float64(len(processes)), index
+		if source.kind == workloadMix {
+			share = b.target.getTrafficShare(index)
 		}
+		if b.share != nil {
+			share, senderIndex = share/float64(len(b.target.parties[index].dsns)), b.share.nodeIndex
+		}
+		random := b.distributions.newGenerator(^(uint64(source.kind-workloadMix)<<32 | uint64(senderIndex)), "").random
+		processes[index] = &arrivalProcess{schedule: b.schedule, rates: source.rates, share: share, random: random}
 	}
 	return processes
 }

@@ -71,6 +71,12 @@ func (b *Benchmark) readContent(ctx context.Context, dsns []string) (content, er
 			return conn.Query("SELECT id, unit_price, quantity FROM bench_prices",
 				func(row *sqlclient.Row) { actual.prices[row.Int(0)] = priceRow{row.Cents(1), row.Int(2)} })
 		},
+		func(conn *sqlclient.Conn) (int, error) {
+			return conn.Query("SELECT id, product_id, unit_price FROM bench_orders",
+				func(row *sqlclient.Row) {
+					actual.orders[row.Int(0)] = order{ID: row.Int(0), PriceID: row.Int(1), Cents: row.Cents(2)}
+				})
+		},
 	}
 	for table := range tableCount {
 		for _, condition := range b.listKeyRanges(table) {
@@ -120,6 +126,7 @@ func (m *model) checkContent(actual content, hasPositions bool) Checks {
 	checks.addResult("money", m.checkBalances(actual), "%d balances equal the acknowledged payments", len(actual.balances))
 	checks.addResult("goods", checkGoods(actual.goods), "quantities agree between asks, contracts and shipments")
 	checks.addResult("prices", m.checkPrices(actual, hasPositions), "%d rows without a lost update or negative stock", len(actual.prices))
+	checks.addResult("orders", m.checkOrders(actual.orders), "%d orders have the price of their ledger position", len(actual.orders))
 	return checks
 }
 

@@ -72,3 +72,18 @@ func TestUnknownPriceWritesWidenOnlyTheirOwnRange(t *testing.T) {
 		require.Equal(t, expected, err == nil, "row=%+v: %v", row, err)
 	}
 }
+
+func TestOrderCheckFindsPlantedViolations(t *testing.T) {
+	m := newModel()
+	m.expected.prices[1] = priceRow{cents: 100}
+	m.recordInitialPrices()
+	m.applyEffect(&effect{order: order{ID: 8, PriceID: 1}}, 12)
+	m.applyEffect(&effect{priceID: 1, newPriceCents: 200}, 11)
+	m.applyEffect(&effect{order: order{ID: 7, PriceID: 1, Cents: 100}}, 10)
+	first := order{ID: 7, PriceID: 1, Cents: 100}
+	require.NoError(t, m.checkOrders(map[int64]order{7: first, 8: {ID: 8, PriceID: 1, Cents: 200}}))
+	require.ErrorContains(t, m.checkOrders(map[int64]order{7: first}), "expected 2 orders")
+	require.ErrorContains(t, m.checkOrders(map[int64]order{7: first, 9: {ID: 9, PriceID: 1, Cents: 200}}), "expected the order")
+	require.ErrorContains(t, m.checkOrders(map[int64]order{7: first, 8: {ID: 8, PriceID: 1, Cents: 100}}), "expected unit_price 2.00 from position=11")
+	require.ErrorContains(t, m.checkOrders(map[int64]order{7: first, 8: {ID: 8, PriceID: 1, Cents: 150}}), "never had")
+}

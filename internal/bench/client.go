@@ -25,7 +25,9 @@ type client struct {
 	task       task
 	benchmark  *Benchmark
 	partyIndex int
-	isLocking  bool
+	// streamIndex is an index of Options.listStreams, and kind is that stream's.
+	streamIndex int
+	kind        operationKind
 	// dsnIndex selects one of the party's nodes, and advances when that node fails.
 	dsnIndex, firstDSNIndex int
 	failbackTime            time.Time
@@ -73,7 +75,7 @@ func (c *client) runOperations(ctx context.Context, arrivals *arrivalProcess) er
 	schedule, workload := c.benchmark.schedule, c.benchmark.options.Workload
 	for {
 		intendedStart := schedule.getElapsed()
-		if arrivals != nil && !c.isLocking {
+		if arrivals != nil {
 			intendedStart = arrivals.takeNextArrival()
 		}
 		if intendedStart >= schedule.getEnd() || !schedule.sleepUntil(ctx, intendedStart, c.task.sleep) {
@@ -81,12 +83,12 @@ func (c *client) runOperations(ctx context.Context, arrivals *arrivalProcess) er
 		}
 		c.failBackIfDue()
 		c.setTime(schedule.startTime.Add(intendedStart))
-		kind := lockAndAddStock
-		if !c.isLocking {
+		kind := c.kind
+		if kind == workloadMix {
 			kind = c.drawWriteKind(workload)
 		}
 		isCommitted, err := c.runOperation(ctx, kind, intendedStart)
-		if isCommitted && workload == Trade && !c.isLocking {
+		if isCommitted && workload == Trade && c.kind == workloadMix {
 			_, err = c.runOperation(ctx, c.drawReadKind(), schedule.getElapsed())
 		}
 		if err != nil {

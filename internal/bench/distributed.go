@@ -22,7 +22,7 @@ import (
 // through a table, so they need no listener or credentials of their own.
 const (
 	messageTable   = tablePrefix + "messages"
-	messageVersion = 1
+	messageVersion = 2
 	// planMessageName is not a valid node name. A worker's result has the name of its node.
 	planMessageName     = "(plan)"
 	messageChunkBytes   = 256 << 10

@@ -60,6 +60,9 @@ func (b *Benchmark) loadData(ctx context.Context) error {
 		return err
 	}
 	defer conn.Close()
+	if err := recreateTable(conn, orderTableDefinition); err != nil {
+		return err
+	}
 	if b.options.ReuseData {
 		err = b.reuseTables(ctx, conn)
 	} else {
@@ -68,6 +71,7 @@ func (b *Benchmark) loadData(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	b.model.recordInitialPrices()
 	b.firstGroup = b.groupCount + 1
 	if _, err := b.synchronizeReplicas(ctx); err != nil || b.options.Workload == HotPrices {
 		return err

@@ -16,8 +16,9 @@ type content struct {
 	tables   [tableCount]rowSummary
 	balances map[int64]int64
 	prices   map[int64]priceRow
-	// goods is filled only when the content is read from the database.
-	goods map[goodsKey]goodsTotal
+	// goods and orders are filled only when the content is read from the database.
+	orders map[int64]order
+	goods  map[goodsKey]goodsTotal
 }
 
 type goodsKey struct {
@@ -32,10 +33,10 @@ func (t goodsTotal) add(other goodsTotal) goodsTotal {
 }
 
 func newContent() content {
-	return content{balances: map[int64]int64{}, prices: map[int64]priceRow{}, goods: map[goodsKey]goodsTotal{}}
+	return content{balances: map[int64]int64{}, prices: map[int64]priceRow{}, goods: map[goodsKey]goodsTotal{}, orders: map[int64]order{}}
 }
 
-// effect is what one transaction changes if it commits. Exactly one of its three groups is set.
+// effect is what one transaction changes if it commits. Exactly one of its four groups is set.
 type effect struct {
 	insertedKey driver.Value
 	table       tableID
@@ -44,6 +45,8 @@ type effect struct {
 	paymentID, contractID, buyerID, sellerID, amountCents int64
 
 	priceID, newPriceCents, quantityDelta int64
+
+	order order
 }
 
 // priceUncertainty bounds the effect of the writes to one price whose outcome is unknown. Unlike
@@ -60,6 +63,8 @@ type model struct {
 	// pricePositions holds the ledger position of the newest absolute write to each price.
 	pricePositions map[int64]proof.Position
 	unknownEffects []effect
+	orders         []order
+	priceChanges   []priceChange
 	uncertainties  map[int64]priceUncertainty
 }
 
@@ -90,7 +95,13 @@ func (m *model) applyEffect(e *effect, position proof.Position) {
 	case e.paymentID != 0:
 		m.expected.balances[e.buyerID] -= e.amountCents
 		m.expected.balances[e.sellerID] += e.amountCents
+	case e.order.ID != 0:
+		e.order.Position = position
+		m.orders = append(m.orders, e.order)
 	default:
+		if e.newPriceCents != 0 {
+			m.priceChanges = append(m.priceChanges, priceChange{e.priceID, e.newPriceCents, position})
+		}
 		price := m.expected.prices[e.priceID]
 		price.quantity += e.quantityDelta
 		if e.newPriceCents != 0 && position >= m.pricePositions[e.priceID] {
@@ -117,6 +128,8 @@ func (m *model) resolveUnknownEffects(conn *sqlclient.Conn) error {
 			rowCount, err = conn.QueryInt("SELECT COUNT(*) FROM "+tableDefinitions[e.table].name+" WHERE id = ?", e.insertedKey)
 		case e.paymentID != 0:
 			rowCount, err = conn.QueryInt("SELECT COUNT(*) FROM bench_contracts WHERE id = ? AND payment_id = ?", e.contractID, e.paymentID)
+		case e.order.ID != 0:
+			rowCount, err = conn.QueryInt("SELECT COUNT(*) FROM bench_orders WHERE id = ?", e.order.ID)
 		default:
 			uncertainty := m.uncertainties[e.priceID]
 			uncertainty.quantityDecrease += max(0, -e.quantityDelta)

@@ -35,6 +35,10 @@ type Options struct {
 	ThreadCount int
 	// LockingClientsPerParty closed-loop clients run SELECT ... FOR UPDATE and then UPDATE on prices.
 	LockingClientsPerParty int
+	// ExtraRates names the price and order operations that run beside the workload, with their arrivals per second over
+	// all parties, or 0 for a closed loop. Each has ExtraConnectionsPerParty connections at every party.
+	ExtraRates               map[string]int
+	ExtraConnectionsPerParty int
 	// Rates holds the write transactions per second of each open-loop step. Without any, the run is
 	// one closed-loop step.
 	Rates        []int
@@ -58,10 +62,13 @@ func NewOptions(workload Workload) Options {
 	options := Options{
 		Workload: workload, RowCount: 100_000, PriceCount: 2000, AccountCount: 10_000, ConnectionCount: 64,
 		StepDuration: 10 * time.Second, Warmup: 2 * time.Second, Timeout: 10 * time.Second, ReceiptSampleSize: 20_000,
-		ThreadCount: min((runtime.GOMAXPROCS(0)+1)/2, 12),
+		ExtraConnectionsPerParty: 6, ThreadCount: min((runtime.GOMAXPROCS(0)+1)/2, 12),
 	}
 	if workload == HotPrices {
 		options.LockingClientsPerParty = 2
+		options.ExtraRates = map[string]int{
+			operationNames[orderAtReadPrice]: 100, operationNames[orderInOneStatement]: 100, operationNames[orderWithoutPrice]: 100, operationNames[readAndAddStock]: 15,
+		}
 	}
 	return options
 }
@@ -83,6 +90,13 @@ func (o *Options) validate() error {
 	requireRange("threads", int64(o.ThreadCount), 1, 1000)
 	requireRange("locking-clients", int64(o.LockingClientsPerParty), 0, 1000)
 	requireRange("receipt-sample", int64(o.ReceiptSampleSize), 1, 1e7)
+	requireRange("extra-connections", int64(o.ExtraConnectionsPerParty), 1, 1000)
+	for name, rate := range o.ExtraRates {
+		if names := operationNames[setPrice:pointRead]; !slices.Contains(names, name) {
+			problems = append(problems, fmt.Errorf("extra operation=%q, expected one of %v", name, names))
+		}
+		requireRange(name, int64(rate), 0, 1e7)
+	}
 	for _, rate := range o.Rates {
 		requireRange("rate", int64(rate), 0, 1e7)
 	}

@@ -87,7 +87,7 @@ func (s *stepAccumulators) visitAccumulators(result *operationResult, visit func
 	}
 	visit(&s.writes)
 	visit(&s.writesByParty[result.partyIndex])
-	if result.kind == lockAndAddStock {
+	if result.kind == lockAndAddStock || result.kind == readAndAddStock {
 		visit(&s.lockingByParty[result.partyIndex])
 	}
 }

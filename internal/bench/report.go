@@ -168,7 +168,7 @@ func (b *Benchmark) buildStepReport(step int, start, end usageSample) StepReport
 	for index, accumulator := range accumulators.writesByParty {
 		report.WritesByParty = append(report.WritesByParty, accumulator.getStatistics(b.target.parties[index].name, duration))
 	}
-	if b.options.LockingClientsPerParty > 0 {
+	if accumulators.kinds[lockAndAddStock].counts != (Counts{}) || accumulators.kinds[readAndAddStock].counts != (Counts{}) {
 		for index, accumulator := range accumulators.lockingByParty {
 			report.LockingByParty = append(report.LockingByParty, accumulator.getStatistics(b.target.parties[index].name, duration))
 		}

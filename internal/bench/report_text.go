@@ -55,7 +55,7 @@ func (s *StepReport) writeText(table io.Writer) {
 	if len(s.LockingByParty) > 0 {
 		compareCommits := func(a, b Statistics) int { return cmp.Compare(a.Completed, b.Completed) }
 		fewest, most := slices.MinFunc(s.LockingByParty, compareCommits), slices.MaxFunc(s.LockingByParty, compareCommits)
-		fmt.Fprintf(table, "  FOR UPDATE commits per party: from %d (%s) to %d (%s)\n", fewest.Completed, fewest.Name, most.Completed, most.Name)
+		fmt.Fprintf(table, "  Read-modify-write commits per party: from %d (%s) to %d (%s)\n", fewest.Completed, fewest.Name, most.Completed, most.Name)
 	}
 	if s.Lag != nil {
 		fmt.Fprintf(table, "  Countersignature lag of the slowest verifier: p50 %.0f ms, p99 %.0f ms, max %.0f ms\n", s.Lag.P50, s.Lag.P99, s.Lag.Maximum)

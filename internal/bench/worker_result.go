@@ -24,9 +24,11 @@ type workerResult struct {
 	LongestCommitGap time.Duration
 	LastCommit       time.Duration
 
-	Tables   [tableCount]exportedSummary
-	Balances map[int64]int64
-	Prices   map[int64]exportedPrice
+	Tables       [tableCount]exportedSummary
+	Balances     map[int64]int64
+	Prices       map[int64]exportedPrice
+	Orders       []order
+	PriceChanges []priceChange
 
 	Buckets                 map[proof.Position]exportedBucket
 	ReceiptSample           [][]byte
@@ -87,6 +89,7 @@ func (b *Benchmark) buildWorkerResult(startTime time.Time, usageSamples []usageS
 	result := &workerResult{
 		StartTime: startTime, LongestCommitGap: b.recorder.getLongestCommitGap(), LastCommit: b.recorder.lastCommit,
 		Balances: b.model.expected.balances, Prices: map[int64]exportedPrice{}, Buckets: map[proof.Position]exportedBucket{},
+		Orders: b.model.orders, PriceChanges: b.model.priceChanges,
 		ReceiptSample: b.receipts.sample, LastHeight: b.receipts.lastHeight, LastPosition: b.receipts.lastPosition,
 	}
 	if b.clientErr != nil {
@@ -166,6 +169,7 @@ func (r *recorder) addWorkerResult(result *workerResult) error {
 }
 
 func (m *model) addWorkerResult(result *workerResult) {
+	m.orders, m.priceChanges = append(m.orders, result.Orders...), append(m.priceChanges, result.PriceChanges...)
 	for table, summary := range result.Tables {
 		m.expected.tables[table].addExported(summary)
 	}

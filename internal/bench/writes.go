@@ -22,6 +22,10 @@ const (
 	addStock
 	takeStock
 	lockAndAddStock
+	readAndAddStock
+	orderAtReadPrice
+	orderInOneStatement
+	orderWithoutPrice
 	pointRead
 	rangeRead
 	joinRead
@@ -30,7 +34,8 @@ const (
 
 var operationNames = [operationKindCount]string{
 	"post_ask", "make_offer", "accept_offer", "ship_contract", "settle_contract", "add_shipment_event",
-	"price_absolute", "price_relative", "price_guarded", "price_for_update", "point_read", "range_read", "join_read",
+	"price_absolute", "price_relative", "price_guarded", "price_for_update", "price_read_update",
+	"order_read_insert", "order_insert_select", "order_uncontended", "point_read", "range_read", "join_read",
 }
 
 // writeShares holds the share of each kind among the writes of the trade workload. Each stage
@@ -118,6 +123,10 @@ func (c *client) attemptWrite(w write) error {
 	case addShipmentEvent:
 		c.values = c.appendShipmentEvent(c.values[:0], w.rowID)
 		return c.commit(c.describeInsert(shipmentEvents), tableDefinitions[shipmentEvents].insertOne, c.values...)
+	case orderInOneStatement:
+		return c.orderInOneStatement(w.rowID)
+	case orderWithoutPrice:
+		return c.orderWithoutPrice()
 	case setPrice:
 		cents := c.drawPriceCents()
 		return c.commit(effect{priceID: w.rowID, newPriceCents: cents},
@@ -146,8 +155,12 @@ func (c *client) attemptWrite(w write) error {
 		return c.shipContract(w.rowID)
 	case settleContract:
 		return c.settleContract(w.rowID)
+	case orderAtReadPrice:
+		return c.orderAtReadPrice(w.rowID)
+	case readAndAddStock:
+		return c.readAndAddStock(w.rowID, "")
 	}
-	return c.lockAndAddStock(w.rowID)
+	return c.readAndAddStock(w.rowID, " FOR UPDATE")
 }
 
 func (c *client) describeInsert(table tableID) effect {
@@ -290,17 +303,4 @@ func (c *client) settleContract(contractID int64) error {
 		}
 	}
 	return c.commit(payment, "COMMIT")
-}
-
-func (c *client) lockAndAddStock(priceID int64) error {
-	var quantity int64
-	err := c.readRow("SELECT quantity FROM bench_prices WHERE id = ? FOR UPDATE", priceID, "",
-		func(row *sqlclient.Row) { quantity = row.Int(0) })
-	if err != nil {
-		return err
-	}
-	if err := c.writeRow("UPDATE bench_prices SET quantity = ? WHERE id = ?", quantity+1, priceID); err != nil {
-		return err
-	}
-	return c.commit(effect{priceID: priceID, quantityDelta: 1}, "COMMIT")
 }
