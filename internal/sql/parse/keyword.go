@@ -31,8 +31,8 @@ const (
 	maxRepairedSize = 64 << 10
 )
 
-// parseTree sets Tree. If the parser stops at or just after one of nonReservedWords, it quotes
-// that word in Text and tries again.
+// parseTree sets Tree. After a syntax error it edits Text and tries again: it removes redundant parentheses around
+// queries, or quotes the one of nonReservedWords at or just after which the parser has stopped.
 func (statement *Statement) parseTree(options Options) error {
 	var firstErr error
 	for range maxQuotedWords {
@@ -41,7 +41,7 @@ func (statement *Statement) parseTree(options Options) error {
 			return nil
 		}
 		syntaxError, _ := vterrors.AsSyntaxError(err)
-		if firstErr = cmp.Or(firstErr, err); len(statement.Text) > maxRepairedSize || !statement.quoteWordBefore(syntaxError.Position-1, options) {
+		if firstErr = cmp.Or(firstErr, err); len(statement.Text) > maxRepairedSize || !statement.removeQueryParentheses(options) && !statement.quoteWordBefore(syntaxError.Position-1, options) {
 			break
 		}
 	}

@@ -52,6 +52,8 @@ type Statement struct {
 	ConvertsColumns bool
 	// IsChained is set by AND CHAIN after COMMIT or ROLLBACK.
 	IsChained bool
+	// DiscardsResult marks DO, whose Tree is a SELECT.
+	DiscardsResult bool
 	// LocksRows is set if a SELECT has FOR UPDATE.
 	LocksRows bool
 	// ReadsHistory is set if a table has AS OF.
@@ -126,6 +128,7 @@ func (statement *Statement) scanText(text string, options Options) (remainder st
 	for current := first; current.kind != tokenEnd && current.text != ";"; beforePrevious, previous, current = previous, current, lexer.readToken() {
 		top := &path[len(path)-1]
 		top.own++
+		edits = appendQueryEdits(edits, beforePrevious, previous, current)
 		isAdjacent := previous.getEnd() == current.offset
 		switch {
 		case top.getTotal() > maxPathTokenCount:
@@ -155,6 +158,8 @@ func (statement *Statement) scanText(text string, options Options) (remainder st
 			edits = append(edits, edit{current.offset, current.getEnd(), ", collation_connection ="})
 		case previous.matches("for") && current.matches("share"):
 			edits = append(edits, edit{previous.offset, previous.getEnd(), "LOCK IN"}, edit{current.getEnd(), current.getEnd(), " MODE"})
+		case current == first && first.matches("do"):
+			statement.DiscardsResult, edits = true, append(edits, edit{current.offset, current.getEnd(), "SELECT"})
 		}
 	}
 	for _, marker := range lexer.markers {
