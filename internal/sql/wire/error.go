@@ -25,6 +25,7 @@ const (
 	CodeAmbiguousColumn           Code = 1052
 	CodeUnknownColumn             Code = 1054
 	CodeNotInGroupBy              Code = 1055
+	CodeWrongGroupKey             Code = 1056
 	CodeDuplicateColumn           Code = 1060
 	CodeDuplicateIndexName        Code = 1061
 	CodeDuplicateEntry            Code = 1062
@@ -41,6 +42,7 @@ const (
 	CodeDropUnknownColumnOrKey    Code = 1091
 	CodeUnknownConnection         Code = 1094
 	CodeKillDenied                Code = 1095
+	CodeNoTablesUsed              Code = 1096
 	CodeUnknown                   Code = 1105
 	CodeUnknownDeleteTarget       Code = 1109
 	CodeColumnSpecifiedTwice      Code = 1110
@@ -49,6 +51,7 @@ const (
 	CodeTooManyColumns            Code = 1117
 	CodeRowTooLarge               Code = 1118
 	CodeValueCountMismatch        Code = 1136
+	CodeAggregateWithoutGroupBy   Code = 1140
 	CodeUnknownGrant              Code = 1141
 	CodeTableAccessDenied         Code = 1142
 	CodeUnknownTable              Code = 1146
@@ -60,10 +63,12 @@ const (
 	CodeTransactionTooLarge       Code = 1197
 	CodeWrongArguments            Code = 1210
 	CodeConflict                  Code = 1213
+	CodeSetOperandColumns         Code = 1222
 	CodePrivilegeRequired         Code = 1227
 	CodeWrongValueForVariable     Code = 1231
 	CodeNotSupported              Code = 1235
 	CodeReadOnlyVariable          Code = 1238
+	CodeOperandColumns            Code = 1241
 	CodeSubqueryReturnsManyRows   Code = 1242
 	CodeUnknownStatement          Code = 1243
 	CodeOutOfRange                Code = 1264
@@ -76,6 +81,7 @@ const (
 	CodeDoesNotExist              Code = 1305
 	CodeInterrupted               Code = 1317
 	CodeWrongObjectType           Code = 1347
+	CodeColumnListMismatch        Code = 1353
 	CodeNoDefault                 Code = 1364
 	CodeDivisionByZero            Code = 1365
 	CodeIncorrectValue            Code = 1366
@@ -104,12 +110,38 @@ const (
 	CodeMalformedPacket           Code = 1835
 	CodeCascadeTooDeep            Code = 3008
 	CodeStatementTimeout          Code = 3024
+	CodeAggregateInOrder          Code = 3029
+	CodeOrderNotSelected          Code = 3065
 	CodeInvalidJSON               Code = 3140
+	CodeInvalidJSONArgument       Code = 3141
 	CodeTLSRequired               Code = 3159
 	CodeQueryMemoryExceeded       Code = 3170
+	CodeRecursionWithoutUnion     Code = 3573
+	CodeRecursionWithoutAnchor    Code = 3574
+	CodeRecursionWithAggregate    Code = 3575
+	CodeRecursionInOuterJoin      Code = 3576
+	CodeRecursionInSubquery       Code = 3577
+	CodeUnknownWindow             Code = 3579
+	CodeCircularWindow            Code = 3580
+	CodeInheritedWindowPartition  Code = 3581
+	CodeInheritedWindowFrame      Code = 3582
+	CodeInheritedWindowOrder      Code = 3583
+	CodeRangeFrameOrder           Code = 3587
+	CodeRangeFrameTemporal        Code = 3588
+	CodeRangeFrameNumeric         Code = 3589
+	CodeDuplicateWindow           Code = 3591
+	CodeWindowPosition            Code = 3592
+	CodeInvalidWindowUse          Code = 3593
+	CodeInvalidWindowAliasUse     Code = 3594
+	CodeRowsFrameInterval         Code = 3596
+	CodeGroupingArgumentNotKey    Code = 3602
+	CodeRecursionTooDeep          Code = 3636
+	CodeMissingJSONTableValue     Code = 3665
+	CodeWrongJSONTableValue       Code = 3666
 	CodeIncompatibleForeignKey    Code = 3780
 	CodeCheckViolated             Code = 3819
 	CodeLocalFileDisabled         Code = 3948
+	CodeTooManyWindows            Code = 4082
 )
 
 var sqlStates = map[Code]string{
@@ -155,6 +187,12 @@ var sqlStates = map[Code]string{
 	CodePrivilegeRequired:         "42000",
 	CodeWrongValueForVariable:     "42000",
 	CodeNotSupported:              "42000",
+	CodeWrongGroupKey:             "42000",
+	CodeAggregateWithoutGroupBy:   "42000",
+	CodeSetOperandColumns:         "21000",
+	CodeOperandColumns:            "21000",
+	CodeMissingJSONTableValue:     "22035",
+	CodeWrongJSONTableValue:       "2203F",
 	CodeSubqueryReturnsManyRows:   "21000",
 	CodeOutOfRange:                "22003",
 	CodeDataTruncated:             "01000",

@@ -1,0 +1,230 @@
+// Package bind resolves the names in a query by MySQL's rules, and builds its unoptimized plan.
+// After binding, columns and expressions are identified by slot, never by name or text.
+package bind
+
+import (
+	"context"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/sql/plan"
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/state"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+const (
+	// MaxQueryDepth limits the nesting of queries after views and common table expressions are expanded.
+	MaxQueryDepth = 256
+	// MaxSlotCount limits the columns of all tables and queries in a statement.
+	MaxSlotCount = 1 << 17
+)
+
+// Catalog finds the tables of a statement. It is used only while binding.
+type Catalog interface {
+	// FindRelation returns a table or view. asOf is nil, or the operand of AS OF, which reads no slots.
+	FindRelation(database, name string, asOf *scalar.Expr) (Relation, error)
+	// FindTableFunction returns the table of a call. database is the default database, and may be empty.
+	FindTableFunction(database, name string, arguments []*scalar.Expr) (*plan.VirtualTable, error)
+}
+
+// Relation has exactly one of Schema, View and Virtual.
+type Relation struct {
+	Schema *table.Schema
+	// Snapshot is the state whose catalog has Schema.
+	Snapshot *state.Snapshot
+	View     *catalog.View
+	Virtual  *plan.VirtualTable
+}
+
+// Options are the settings that a plan depends on.
+type Options struct {
+	Catalog Catalog
+	// Database is the default database, or empty.
+	Database string
+	// Scalar binds expressions. New replaces its Resolver, and passes the previous one the nodes that do not belong to a query.
+	Scalar *scalar.Binder
+	// RequiresFullGroupBy is the SQL mode ONLY_FULL_GROUP_BY.
+	RequiresFullGroupBy bool
+	// ConvertColumnType returns the type of a column of JSON_TABLE.
+	ConvertColumnType func(*ast.ColumnType) (table.Type, error)
+	// DefaultLimit is nil, or the row count for a query of BindQuery that has no LIMIT.
+	DefaultLimit *scalar.Expr
+}
+
+// Binder binds one statement. It is unusable after an error.
+type Binder struct {
+	ctx             context.Context
+	options         Options
+	scalar          *scalar.Binder
+	sessionResolver scalar.Resolver
+	query           plan.Query
+	// current is the block whose expression is being bound, or nil.
+	current *Block
+	// slotOwners has for each slot the block that can aggregate it, or nil.
+	slotOwners         []*Block
+	queryDepth         int
+	viewExpansionCount int
+	keepsGuardDigits bool
+}
+
+// scope is what a query inherits from the text around it.
+type scope struct {
+	// outer is the innermost enclosing block, or nil.
+	outer *Block
+	// commonTables is the most recently defined visible common table expression, or nil.
+	commonTables *commonTable
+	database     string
+	// asOf is the operand of AS OF on the enclosing view, or nil.
+	asOf      *scalar.Expr
+	viewDepth int
+	// isLocked says that FOR UPDATE applies to the enclosing view or derived table.
+	isLocked bool
+}
+
+// result is a bound query. Each column refers to a slot that node writes.
+type result struct {
+	node    plan.Node
+	columns []plan.Column
+}
+
+func (bound result) listValues() []*scalar.Expr {
+	values := make([]*scalar.Expr, len(bound.columns))
+	for index, column := range bound.columns {
+		values[index] = column.Value
+	}
+	return values
+}
+
+// New returns a binder that stops with the error of ctx once that is done.
+func New(ctx context.Context, options Options) *Binder {
+	binder := &Binder{ctx: ctx, options: options, scalar: options.Scalar, sessionResolver: options.Scalar.Resolver}
+	binder.scalar.Resolver = scalar.ResolverFunc(binder.resolveExpression)
+	return binder
+}
+
+// BindQuery binds a SELECT or a set operation. It ignores INTO.
+func (binder *Binder) BindQuery(tree ast.SelectStatement) (*plan.Query, error) {
+	return binder.bindStatement(nil, tree)
+}
+
+// BindInsertedQuery binds the query of INSERT ... SELECT. with is the statement's own WITH clause, or nil.
+// A quotient in the select list keeps all of its digits, which its target column may hold.
+func (binder *Binder) BindInsertedQuery(with *ast.With, tree ast.SelectStatement) (*plan.Query, error) {
+	binder.keepsGuardDigits, binder.options.DefaultLimit = true, nil
+	return binder.bindStatement(with, tree)
+}
+
+func (binder *Binder) bindStatement(with *ast.With, tree ast.SelectStatement) (*plan.Query, error) {
+	outermost, err := scope{database: binder.options.Database}.addCommonTables(with)
+	if err != nil {
+		return nil, err
+	}
+	bound, err := binder.bindQuery(outermost, tree)
+	if err != nil {
+		return nil, err
+	}
+	return binder.finishQuery(bound), nil
+}
+
+func (binder *Binder) finishQuery(bound result) *plan.Query {
+	query := binder.query
+	query.Root, query.Columns, query.SlotCount = bound.node, bound.columns, len(binder.slotOwners)
+	return &query
+}
+
+// bindQuery takes an ast.SelectStatement or an *ast.ValuesStatement.
+func (binder *Binder) bindQuery(enclosing scope, tree ast.SQLNode) (result, error) {
+	if parenthesized, isParenthesized := tree.(*ast.ParenSelect); isParenthesized {
+		return binder.bindQuery(enclosing, parenthesized.Select)
+	}
+	binder.queryDepth++
+	defer func() { binder.queryDepth-- }()
+	switch {
+	case binder.ctx.Err() != nil:
+		return result{}, binder.ctx.Err()
+	case binder.queryDepth > MaxQueryDepth:
+		return result{}, wire.NewError(wire.CodeNestingTooDeep, "Queries, views and common table expressions are nested more than %d deep", MaxQueryDepth)
+	case len(binder.slotOwners) > MaxSlotCount:
+		return result{}, wire.NewError(wire.CodeTooManyColumns, "The statement's tables and queries have more than %d columns in total", MaxSlotCount)
+	}
+	switch tree := tree.(type) {
+	case *ast.Select:
+		return binder.bindSelect(enclosing, tree)
+	case *ast.SetOp:
+		return binder.bindSetOperation(enclosing, tree, nil)
+	case *ast.ValuesStatement:
+		return binder.bindValues(enclosing, tree)
+	default:
+		return result{}, wire.NewNotSupportedError("the query %s", ast.String(tree))
+	}
+}
+
+// allocateSlots returns the first of count consecutive new slots. owner may be nil.
+func (binder *Binder) allocateSlots(owner *Block, count int) int {
+	for range count {
+		binder.slotOwners = append(binder.slotOwners, owner)
+	}
+	return len(binder.slotOwners) - count
+}
+
+// allocateColumn returns a reference to a new slot.
+func (binder *Binder) allocateColumn(owner *Block, columnType scalar.Type) *scalar.Expr {
+	return scalar.NewColumn(binder.allocateSlots(owner, 1), columnType)
+}
+
+// enterBlock makes names resolve in block, until the returned function is called. With a nil block no column is visible.
+func (binder *Binder) enterBlock(block *Block) (leaveBlock func()) {
+	previous := binder.current
+	binder.current = block
+	return func() { binder.current = previous }
+}
+
+// bindConstant binds an expression that may contain neither columns nor subqueries. It returns nil for a nil source.
+func (binder *Binder) bindConstant(source ast.Expr) (*scalar.Expr, error) {
+	if source == nil {
+		return nil, nil
+	}
+	defer binder.enterBlock(nil)()
+	return binder.scalar.Bind(source)
+}
+
+// bindLimit returns nil, or a Limit without an input. clause may be nil.
+func (binder *Binder) bindLimit(clause *ast.Limit, countsAllRows bool) (_ *plan.Limit, err error) {
+	isOutermost := binder.queryDepth == 1
+	limit := &plan.Limit{IsOutermost: isOutermost, CountsAllRows: countsAllRows && isOutermost}
+	if clause == nil {
+		if !isOutermost || binder.options.DefaultLimit == nil {
+			return nil, nil
+		}
+		limit.Count = binder.options.DefaultLimit
+		return limit, nil
+	}
+	limit.Offset, err = binder.bindConstant(clause.Offset)
+	if err == nil {
+		limit.Count, err = binder.bindConstant(clause.Rowcount)
+	}
+	return limit, err
+}
+
+// addOrderAndLimit completes limit, which may be nil.
+func addOrderAndLimit(node plan.Node, order []plan.SortKey, limit *plan.Limit) plan.Node {
+	if len(order) > 0 {
+		node = &plan.Sort{Input: node, Keys: order}
+	}
+	if limit == nil {
+		return node
+	}
+	limit.Input = node
+	return limit
+}
+
+// makeNullable returns a reference to the same slot as column whose type allows NULL.
+func makeNullable(column *scalar.Expr) *scalar.Expr {
+	if column.Type.Nullable {
+		return column
+	}
+	return scalar.NewColumn(column.Index, column.Type.WithNullable(true))
+}

@@ -1,0 +1,169 @@
+package bind
+
+import (
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/vinterhall/vinterdb/internal/sql/plan"
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+)
+
+// clause names a part of a block as MySQL's error messages do.
+type clause string
+
+const (
+	clauseFrom   clause = "from clause"
+	clauseOn     clause = "on clause"
+	clauseWhere  clause = "where clause"
+	clauseSelect clause = "field list"
+	clauseGroup  clause = "group statement"
+	clauseHaving clause = "having clause"
+	clauseOrder  clause = "order clause"
+)
+
+func (current clause) followsGrouping() bool {
+	return current == clauseSelect || current == clauseHaving || current == clauseOrder
+}
+
+// Block is one SELECT, or the rows that an UPDATE or DELETE selects.
+type Block struct {
+	// Tables are the stored tables that the FROM clause names directly.
+	Tables []*plan.Table
+	// Conditions are the conjuncts of WHERE and of the conditions of inner joins.
+	Conditions []*scalar.Expr
+	// IsInnerJoin says that the rows before ORDER BY and LIMIT are those of the product of Tables that satisfy Conditions.
+	IsInnerJoin bool
+
+	binder *Binder
+	scope  scope
+	// node produces the rows of FROM and WHERE.
+	node  plan.Node
+	order []plan.SortKey
+	limit *plan.Limit
+
+	// visible and clause describe the position that is being bound.
+	visible namespace
+	clause  clause
+	// items is the part of the select list that has been bound.
+	items []selectItem
+
+	grouping
+	windowing
+}
+
+func (binder *Binder) newBlock(enclosing scope) *Block {
+	return &Block{IsInnerJoin: true, binder: binder, scope: enclosing, node: plan.SingleRow{}, clause: clauseSelect}
+}
+
+// getInnerScope returns the scope of the block's subqueries and derived tables.
+func (block *Block) getInnerScope() scope {
+	inner := block.scope
+	inner.outer, inner.isLocked = block, false
+	return inner
+}
+
+// BindRows binds the clauses that select the rows of an UPDATE or DELETE. Each may be nil.
+// Without tables the block has one row, for expressions that can contain subqueries.
+func (binder *Binder) BindRows(with *ast.With, from ast.TableExprs, where *ast.Where, order ast.OrderBy, limit *ast.Limit) (*Block, error) {
+	// The block is the outermost query for as long as its expressions are bound.
+	binder.queryDepth, binder.options.DefaultLimit = 1, nil
+	block := binder.newBlock(scope{database: binder.options.Database})
+	if err := block.bindSource(with, from, where, nil); err != nil {
+		return nil, err
+	}
+	err := block.bindOrderAndLimit(order, limit, false)
+	block.clause = clauseSelect
+	return block, err
+}
+
+// bindSource binds WITH, FROM and WHERE.
+func (block *Block) bindSource(with *ast.With, from ast.TableExprs, where *ast.Where, lock *ast.Lock) (err error) {
+	block.scope, err = block.scope.addCommonTables(with)
+	if err != nil {
+		return err
+	}
+	if len(from) > 0 {
+		joined, err := (&fromBinder{Block: block, lock: lock}).bindList(namespace{}, from)
+		if err != nil {
+			return err
+		}
+		block.node, block.visible = joined.node, joined.namespace
+	}
+	if where == nil {
+		return nil
+	}
+	conditions, err := block.bindConditions(clauseWhere, where.Expr)
+	block.node, block.Conditions = plan.AddFilter(block.node, conditions), append(block.Conditions, conditions...)
+	return err
+}
+
+func (block *Block) bindConditions(current clause, source ast.Expr) ([]*scalar.Expr, error) {
+	defer block.binder.enterBlock(block)()
+	block.clause = current
+	condition, err := block.binder.scalar.BindCondition(source)
+	if err != nil {
+		return nil, err
+	}
+	return scalar.SplitConjunction(condition), nil
+}
+
+// BindExpression binds an expression on the block's rows.
+func (block *Block) BindExpression(source ast.Expr) (*scalar.Expr, error) {
+	defer block.binder.enterBlock(block)()
+	return block.binder.scalar.Bind(source)
+}
+
+// FindColumn resolves the target of an assignment to a column of one of Tables.
+func (block *Block) FindColumn(name *ast.ColName) (_ *plan.Table, ordinal int, _ error) {
+	column, err := block.visible.findColumn(name, clauseSelect)
+	if err != nil {
+		return nil, 0, err
+	} else if column == nil {
+		return nil, 0, newUnknownColumnError(name, clauseSelect)
+	}
+	for _, candidate := range block.Tables {
+		if candidate.HasColumnSlot(column.Value.Index) {
+			return candidate, column.Value.Index - candidate.FirstSlot, nil
+		}
+	}
+	return nil, 0, wire.NewError(wire.CodeNotUpdatable, "The target table %s of the UPDATE is not updatable", column.Table)
+}
+
+// Finish returns the query that evaluates outputs for each of the block's rows.
+func (block *Block) Finish(outputs []*scalar.Expr) *plan.Query {
+	return block.finishOutputs(addOrderAndLimit(block.node, block.order, block.limit), outputs)
+}
+
+// FinishExpressions returns a query that holds expressions without a source of rows, for execute.Program.Evaluate.
+func (block *Block) FinishExpressions(expressions []*scalar.Expr) *plan.Query {
+	return block.finishOutputs(plan.SingleRow{}, expressions)
+}
+
+func (block *Block) finishOutputs(input plan.Node, outputs []*scalar.Expr) *plan.Query {
+	bound := result{node: input}
+	for _, output := range outputs {
+		bound.columns = append(bound.columns, plan.Column{Value: output})
+	}
+	bound.node = block.projectColumns(bound.node, bound.columns, func(*scalar.Expr) bool { return true })
+	return block.binder.finishQuery(bound)
+}
+
+// isOwnColumn reports whether value refers to a slot that the block's operators write, and has no guard digits to remove.
+func (block *Block) isOwnColumn(value *scalar.Expr) bool {
+	return value.Op == scalar.OpColumn && value.GetOperandScale() == value.Type.Scale && block.binder.slotOwners[value.Index] == block
+}
+
+// projectColumns computes the selected elements of columns into new slots, and replaces their values by references.
+func (block *Block) projectColumns(input plan.Node, columns []plan.Column, isSelected func(*scalar.Expr) bool) plan.Node {
+	project := &plan.Project{Input: input}
+	for index := range columns {
+		if value := columns[index].Value; !block.isOwnColumn(value) && isSelected(value) {
+			columns[index].Value = block.binder.allocateColumn(block, value.Type)
+			project.Slots, project.Values = append(project.Slots, columns[index].Value.Index), append(project.Values, value)
+		}
+	}
+	if len(project.Slots) == 0 {
+		return input
+	}
+	return project
+}

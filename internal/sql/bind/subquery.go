@@ -1,0 +1,123 @@
+package bind
+
+import (
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/vinterhall/vinterdb/internal/sql/parse"
+	"github.com/vinterhall/vinterdb/internal/sql/plan"
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+)
+
+// quantifiedOperators has for each comparison its operator and the negation of that.
+var quantifiedOperators = map[string]struct{ operator, negation scalar.Op }{
+	ast.EqualStr:        {scalar.OpEqual, scalar.OpNotEqual},
+	ast.NotEqualStr:     {scalar.OpNotEqual, scalar.OpEqual},
+	ast.LessThanStr:     {scalar.OpLess, scalar.OpGreaterOrEqual},
+	ast.LessEqualStr:    {scalar.OpLessOrEqual, scalar.OpGreater},
+	ast.GreaterThanStr:  {scalar.OpGreater, scalar.OpLessOrEqual},
+	ast.GreaterEqualStr: {scalar.OpGreaterOrEqual, scalar.OpLess},
+}
+
+// splitQuantifiedComparison writes source as `left operator ANY (query)` or `left operator ALL (query)`.
+// query is nil if source is another comparison.
+func splitQuantifiedComparison(source *ast.ComparisonExpr) (operator string, isAll bool, query *ast.Subquery) {
+	if source.Operator != ast.InStr && source.Operator != ast.NotInStr {
+		query, isAll = parse.SplitQuantifier(source.Right)
+		return source.Operator, isAll, query
+	}
+	candidates := source.Right
+	if tuple, isTuple := candidates.(ast.ValTuple); isTuple && len(tuple) == 1 {
+		candidates = stripParentheses(tuple[0]) // IN ((query)) is IN (query).
+	}
+	if query, _ = candidates.(*ast.Subquery); source.Operator == ast.InStr {
+		return ast.EqualStr, false, query
+	}
+	return ast.NotEqualStr, true, query
+}
+
+func isSubqueryExpression(source ast.Expr) bool {
+	switch source := source.(type) {
+	case *ast.Subquery, *ast.ExistsExpr:
+		return true
+	case *ast.ComparisonExpr:
+		_, _, query := splitQuantifiedComparison(source)
+		return query != nil
+	default:
+		return false
+	}
+}
+
+func (block *Block) bindSubqueryExpression(source ast.Expr) (*scalar.Expr, error) {
+	switch source := source.(type) {
+	case *ast.ExistsExpr:
+		bound, err := block.binder.bindQuery(block.getInnerScope(), source.Subquery.Select)
+		if err != nil {
+			return nil, err
+		}
+		return (&plan.Subquery{Kind: plan.SubqueryExists, Input: bound.node}).NewExpressions(nil, scalar.BooleanType)[0], nil
+	case *ast.ComparisonExpr:
+		return block.bindQuantifiedComparison(source)
+	default:
+		return block.bindScalarSubquery(source.(*ast.Subquery))
+	}
+}
+
+func (block *Block) bindScalarSubquery(source *ast.Subquery) (*scalar.Expr, error) {
+	bound, err := block.binder.bindQuery(block.getInnerScope(), source.Select)
+	if err != nil {
+		return nil, err
+	}
+	subquery := &plan.Subquery{Kind: plan.SubqueryScalar, Input: bound.node, Columns: bound.listValues()}
+	resultTypes := make([]scalar.Type, len(subquery.Columns))
+	for index, column := range subquery.Columns {
+		resultTypes[index] = makeNullable(column).Type
+	}
+	return scalar.NewRow(subquery.NewExpressions(nil, resultTypes...)...), nil
+}
+
+func (block *Block) bindQuantifiedComparison(source *ast.ComparisonExpr) (*scalar.Expr, error) {
+	operatorText, isAll, query := splitQuantifiedComparison(source)
+	operators, isQuantifiable := quantifiedOperators[operatorText]
+	if !isQuantifiable {
+		return nil, wire.NewError(wire.CodeSyntax, "Syntax error: the operator %s cannot precede ANY or ALL", operatorText)
+	}
+	operator := operators.operator
+	if isAll {
+		operator = operators.negation
+	}
+	left, err := block.binder.scalar.BindRow(source.Left)
+	if err != nil {
+		return nil, err
+	}
+	bound, err := block.binder.bindQuery(block.getInnerScope(), query.Select)
+	if err != nil {
+		return nil, err
+	}
+	comparison, err := block.binder.compareWithAny(left, operator, bound)
+	if err == nil && isAll {
+		comparison = scalar.NewNot(comparison)
+	}
+	return comparison, err
+}
+
+func (binder *Binder) compareWithAny(left *scalar.Expr, operator scalar.Op, bound result) (*scalar.Expr, error) {
+	operands := []*scalar.Expr{left}
+	if left.Op == scalar.OpRow && operator == scalar.OpEqual {
+		operands = left.Args
+	}
+	operandColumns := make([]*scalar.Expr, len(operands))
+	for index, operand := range operands {
+		if operand.Op == scalar.OpRow || len(operands) != len(bound.columns) {
+			return nil, wire.NewError(wire.CodeOperandColumns, "Operand should contain %d column(s)", len(operands))
+		}
+		operandColumns[index] = binder.allocateColumn(nil, operand.Type)
+	}
+	columns := bound.listValues()
+	test, err := scalar.NewComparison(operator, scalar.NewRow(operandColumns...), scalar.NewRow(columns...))
+	if err != nil {
+		return nil, err
+	}
+	subquery := &plan.Subquery{Kind: plan.SubqueryAny, Input: bound.node, Columns: columns, OperandSlots: plan.ListSlots(operandColumns), Test: test}
+	return subquery.NewExpressions(operands, test.Type)[0], nil
+}

@@ -1,0 +1,190 @@
+package bind
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/vinterhall/vinterdb/internal/sql/plan"
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+func (from *fromBinder) bindAliasedTable(source *ast.AliasedTableExpr) (relation, error) {
+	if !source.Lateral {
+		from.visible = namespace{}
+	}
+	switch operand := source.Expr.(type) {
+	case *ast.Subquery:
+		return from.bindDerivedTable(operand.Select, source.As.String(), operand.Columns)
+	case *ast.ValuesStatement:
+		return from.bindDerivedTable(operand, source.As.String(), operand.Columns)
+	default:
+		return from.bindNamedTable(source, operand.(ast.TableName))
+	}
+}
+
+func (from *fromBinder) bindDerivedTable(query ast.SQLNode, alias string, columnNames ast.Columns) (relation, error) {
+	inner := from.getInnerScope()
+	inner.isLocked = from.isLocked(alias)
+	bound, err := from.binder.bindQuery(inner, query)
+	if err == nil {
+		err = renameColumns(bound.columns, columnNames)
+	}
+	if err != nil {
+		return relation{}, err
+	}
+	return from.addComputedTable(bound, "", alias), nil
+}
+
+// renameColumns applies a column list, which may be empty, and requires distinct names.
+func renameColumns(columns []plan.Column, names ast.Columns) error {
+	if len(names) > 0 && len(names) != len(columns) {
+		return wire.NewError(wire.CodeColumnListMismatch, "A view, derived table or common table expression has %d columns, but its column list has %d names", len(columns), len(names))
+	}
+	for index, name := range names {
+		columns[index].Name = name.String()
+	}
+	isUsed := make(map[string]bool, len(columns))
+	for _, column := range columns {
+		folded := table.FoldName(column.Name)
+		if isUsed[folded] {
+			return wire.NewError(wire.CodeDuplicateColumn, "Duplicate column name '%s'", column.Name)
+		}
+		isUsed[folded] = true
+	}
+	return nil
+}
+
+// addComputedTable is addTable for all but stored tables.
+func (from *fromBinder) addComputedTable(bound result, database, alias string) relation {
+	from.IsInnerJoin = false
+	if plan.IsVolatile(bound.node) {
+		// A join can run the table many times, and must get the same rows each time.
+		bound.node = &plan.Materialize{Input: bound.node}
+	}
+	return from.addTable(bound, database, alias)
+}
+
+// addTable makes the columns of bound belong to the block.
+func (block *Block) addTable(bound result, database, alias string) relation {
+	for index, column := range bound.columns {
+		bound.columns[index].Table, block.binder.slotOwners[column.Value.Index] = alias, block
+	}
+	return relation{bound.node, namespace{tables: []namedTable{{database: database, alias: alias, columns: bound.columns}}, columns: bound.columns}}
+}
+
+func (from *fromBinder) isLocked(alias string) bool {
+	lock := from.lock
+	return from.scope.isLocked || lock != nil && strings.HasPrefix(lock.Type, ast.ForUpdateStr) &&
+		(len(lock.Tables) == 0 || slices.ContainsFunc(lock.Tables, func(name ast.TableName) bool { return isSameName(name.Name.String(), alias) }))
+}
+
+func (from *fromBinder) bindNamedTable(source *ast.AliasedTableExpr, name ast.TableName) (_ relation, err error) {
+	alias := cmp.Or(source.As.String(), name.Name.String())
+	if common := from.scope.findCommonTable(name); common != nil {
+		if source.AsOf != nil {
+			return relation{}, wire.NewNotSupportedError("AS OF on the common table expression '%s'; apply it to the tables inside", common.name)
+		}
+		return from.bindCommonTable(common, alias)
+	}
+	database, asOf := cmp.Or(name.DbQualifier.String(), from.scope.database), from.scope.asOf
+	if database == "" {
+		return relation{}, wire.NewError(wire.CodeNoDatabaseSelected, "No database selected")
+	}
+	if source.AsOf != nil {
+		if asOf, err = from.binder.bindConstant(source.AsOf.Time); err != nil {
+			return relation{}, err
+		}
+	}
+	found, err := from.binder.options.Catalog.FindRelation(database, name.Name.String(), asOf)
+	switch {
+	case err != nil:
+		return relation{}, err
+	case found.Virtual != nil:
+		return from.addVirtualTable(found.Virtual, nil, alias), nil
+	case found.View != nil:
+		return from.bindView(found.View, asOf, alias)
+	}
+	stored := &plan.Table{
+		Schema: found.Schema, Alias: alias, AsOf: asOf, IsLocked: asOf == nil && from.isLocked(alias),
+		SizeClass: plan.ClassifySize(found.Snapshot.RowCount(found.Schema.ID)),
+	}
+	stored.IgnoredIndexes, err = listIgnoredIndexes(found.Schema, source.Hints)
+	return from.addStoredTable(stored), err
+}
+
+func (from *fromBinder) addStoredTable(stored *plan.Table) relation {
+	schema := stored.Schema
+	stored.FirstSlot = from.binder.allocateSlots(from.Block, len(schema.Columns)+1)
+	stored.KeySlot = stored.FirstSlot + len(schema.Columns)
+	from.Tables, from.binder.query.Tables = append(from.Tables, stored), append(from.binder.query.Tables, stored)
+	bound := result{node: plan.NewFullScan(stored), columns: make([]plan.Column, 0, len(schema.Columns))}
+	for ordinal := range schema.Columns {
+		if column := &schema.Columns[ordinal]; !column.Hidden {
+			bound.columns = append(bound.columns, plan.Column{Name: column.Name, Value: stored.NewColumnReference(ordinal), Schema: schema, Stored: column})
+		}
+	}
+	return from.addTable(bound, schema.Database, stored.Alias)
+}
+
+// listIgnoredIndexes returns the indexes that hints exclude. hints may be nil.
+func listIgnoredIndexes(schema *table.Schema, hints *ast.IndexHints) (ignored []table.IndexID, _ error) {
+	if hints == nil {
+		return nil, nil
+	}
+	var named []table.IndexID
+	for _, name := range hints.Indexes {
+		index := schema.FindIndex(name.String())
+		if index == nil {
+			return nil, wire.NewError(wire.CodeUnknownIndex, "Key '%s' doesn't exist in table '%s'", name.String(), schema.Name)
+		}
+		named = append(named, index.ID)
+	}
+	for _, index := range schema.ListIndexes() {
+		if slices.Contains(named, index.ID) == (hints.Type == ast.IgnoreStr) {
+			ignored = append(ignored, index.ID)
+		}
+	}
+	return ignored, nil
+}
+
+func (from *fromBinder) bindTableFunction(source *ast.TableFuncExpr) (relation, error) {
+	arguments, err := from.bindArguments(source.Exprs)
+	if err != nil {
+		return relation{}, err
+	}
+	virtual, err := from.binder.options.Catalog.FindTableFunction(from.scope.database, source.Name, arguments)
+	if err != nil {
+		return relation{}, err
+	}
+	return from.addVirtualTable(virtual, arguments, cmp.Or(source.Alias.String(), source.Name)), nil
+}
+
+func (block *Block) bindArguments(sources ast.SelectExprs) (arguments []*scalar.Expr, _ error) {
+	for _, source := range sources {
+		aliased, isExpression := source.(*ast.AliasedExpr)
+		if !isExpression {
+			return nil, wire.NewError(wire.CodeSyntax, "Syntax error: expected an expression as an argument, actual %s", ast.String(source))
+		}
+		argument, err := block.BindExpression(aliased.Expr)
+		if err != nil {
+			return nil, err
+		}
+		arguments = append(arguments, argument)
+	}
+	return arguments, nil
+}
+
+func (from *fromBinder) addVirtualTable(virtual *plan.VirtualTable, arguments []*scalar.Expr, alias string) relation {
+	scan := &plan.VirtualScan{Table: virtual, Arguments: arguments, FirstSlot: from.binder.allocateSlots(from.Block, len(virtual.Columns))}
+	bound := result{node: scan}
+	for ordinal := range virtual.Columns {
+		column := &virtual.Columns[ordinal]
+		bound.columns = append(bound.columns, plan.Column{Name: column.Name, Value: scalar.NewColumn(scan.FirstSlot+ordinal, scalar.NewColumnType(column))})
+	}
+	return from.addComputedTable(bound, virtual.Database, alias)
+}

@@ -1,0 +1,61 @@
+package bind
+
+import (
+	"slices"
+	"strings"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/sql/parse"
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+)
+
+const (
+	// MaxViewDepth limits views that are defined on other views.
+	MaxViewDepth = 16
+	// MaxViewExpansionCount limits the views that a statement expands, repetitions included.
+	MaxViewExpansionCount = 256
+)
+
+func (from *fromBinder) bindView(view *catalog.View, asOf *scalar.Expr, alias string) (relation, error) {
+	binder := from.binder
+	inner := scope{database: view.Database, asOf: asOf, viewDepth: from.scope.viewDepth + 1, isLocked: from.isLocked(alias)}
+	binder.viewExpansionCount++
+	if inner.viewDepth > MaxViewDepth || binder.viewExpansionCount > MaxViewExpansionCount {
+		return relation{}, wire.NewError(wire.CodeRecursiveView, "View '%s.%s' is recursive, is nested more than %d deep or expands to more than %d views",
+			view.Database, view.Name, MaxViewDepth, MaxViewExpansionCount)
+	}
+	specification, err := ParseView(view)
+	if err != nil {
+		return relation{}, err
+	}
+	if !slices.Contains(binder.query.Views, view) {
+		binder.query.Views = append(binder.query.Views, view)
+	}
+	bound, err := binder.bindQuery(inner, specification.ViewExpr)
+	if err == nil {
+		err = renameColumns(bound.columns, specification.Columns)
+	}
+	if err != nil {
+		return relation{}, err
+	}
+	return from.addComputedTable(bound, view.Database, alias), nil
+}
+
+// ParseView returns the query and column names of a view. Any party can store any text as a view's definition.
+func ParseView(view *catalog.View) (*ast.ViewSpec, error) {
+	modes := strings.Split(strings.ToUpper(view.SQLMode), ",")
+	hasMode := func(name string) bool { return slices.Contains(modes, name) || slices.Contains(modes, "ANSI") }
+	statement, err := parse.Parse(view.Definition, parse.Options{AnsiQuotes: hasMode("ANSI_QUOTES"), PipesAsConcat: hasMode("PIPES_AS_CONCAT")})
+	if err != nil {
+		return nil, err
+	}
+	tree, isDDL := statement.Tree.(*ast.DDL)
+	if !isDDL || tree.ViewSpec == nil || statement.ParameterCount > 0 || tree.ViewSpec.ViewExpr.GetInto() != nil ||
+		!isSameName(tree.ViewSpec.ViewName.Name.String(), view.Name) {
+		return nil, wire.NewError(wire.CodeWrongObjectType, "View '%s.%s' must be a query without placeholders and INTO", view.Database, view.Name)
+	}
+	return tree.ViewSpec, nil
+}

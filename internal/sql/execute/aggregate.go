@@ -1,0 +1,187 @@
+package execute
+
+import (
+	"slices"
+
+	"github.com/vinterhall/vinterdb/internal/sql/plan"
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// groupTable has for each group its key, the live slots of its first row, and an accumulator for each call.
+type groupTable struct {
+	*executor
+	node         *plan.Aggregate
+	account      *memoryAccount
+	keys         keySet
+	rows         rowBuffer
+	accumulators []scalar.Accumulator
+	key          []byte
+}
+
+func (executor *executor) newGroupTable(node *plan.Aggregate, account *memoryAccount) *groupTable {
+	slots := slices.DeleteFunc(slices.Clone(executor.program.liveSlots[node]), func(slot int) bool { return slices.Contains(node.CallSlots, slot) })
+	if node.IsRollup {
+		slots = append(slots, node.LevelSlot)
+	}
+	return &groupTable{executor: executor, node: node, account: account, keys: keySet{account: account}, rows: rowBuffer{slots: slots, account: account}}
+}
+
+func (executor *executor) buildAggregate(node *plan.Aggregate, emit func() error) func() error {
+	groups := executor.newGroupTable(node, executor.newAccount())
+	var runInput func() error
+	if slices.ContainsFunc(node.Calls, func(call *scalar.Aggregate) bool { return !call.CanMerge() }) {
+		runInput = executor.buildPipeline(node.Input, groups.consumeRow)
+	} else {
+		runInput = executor.buildReducedPipeline(node, groups.consumeRow, groups.newBatch)
+	}
+	return func() error {
+		defer groups.reset()
+		if err := runInput(); err != nil {
+			return err
+		}
+		return groups.emitGroups(emit)
+	}
+}
+
+// consumeRow adds the current row to its group.
+func (groups *groupTable) consumeRow() error {
+	if groups.node.IsRollup {
+		return groups.addToAllLevels()
+	}
+	groups.key = groups.key[:0]
+	for index := range groups.node.Keys {
+		groups.evaluateKey(index)
+	}
+	return groups.addToGroup(groups.key)
+}
+
+func (groups *groupTable) evaluateKey(index int) {
+	key := groups.node.Keys[index]
+	value := key.Evaluate(&groups.ctx)
+	groups.ctx.Row[groups.node.KeySlots[index]], groups.key = value, key.Type.AppendKey(groups.key, value)
+}
+
+// addToAllLevels uses keys by which a rolled-up group sorts after the groups that it covers.
+func (groups *groupTable) addToAllLevels() error {
+	const valueTag, endTag = 0, 1
+	groups.key = groups.key[:0]
+	for level := 0; ; level++ {
+		groups.ctx.Row[groups.node.LevelSlot] = table.NewInt(int64(level))
+		if err := groups.addToGroup(append(groups.key, endTag)); err != nil || level == len(groups.node.Keys) {
+			return err
+		}
+		groups.key = append(groups.key, valueTag)
+		groups.evaluateKey(level)
+	}
+}
+
+func (groups *groupTable) addToGroup(key []byte) error {
+	accumulators, err := groups.findAccumulators(key)
+	if err != nil {
+		return err
+	}
+	previous := groups.swapExpressionAccount(groups.account)
+	for index, call := range groups.node.Calls {
+		call.Add(&groups.ctx, &accumulators[index])
+	}
+	groups.swapExpressionAccount(previous)
+	return groups.ctx.Err()
+}
+
+// findAccumulators adds a group with the current row if key is new.
+func (groups *groupTable) findAccumulators(key []byte) ([]scalar.Accumulator, error) {
+	if len(key) == 0 && groups.rows.count > 0 {
+		return groups.accumulators, nil
+	}
+	index, isNew, err := groups.keys.addKey(key)
+	if isNew && err == nil {
+		groups.accumulators = append(groups.accumulators, make([]scalar.Accumulator, len(groups.node.Calls))...)
+		groups.account.size += 2 * scalar.AccumulatorSize * len(groups.node.Calls)
+		err = groups.rows.appendRow(groups.ctx.Row)
+	}
+	return groups.getAccumulators(index), err
+}
+
+func (groups *groupTable) getAccumulators(index int) []scalar.Accumulator {
+	return groups.accumulators[index*len(groups.node.Calls):]
+}
+
+func (groups *groupTable) emitGroups(emit func() error) (err error) {
+	if len(groups.node.Keys) == 0 && groups.rows.count == 0 {
+		for _, slot := range groups.rows.slots {
+			groups.ctx.Row[slot] = table.Value{}
+		}
+		_, err = groups.findAccumulators(nil)
+	}
+	var order []sortEntry
+	if groups.node.IsRollup {
+		order = groups.sortKeys(nil, &groups.keys.keyList)
+	}
+	for position := 0; position < groups.rows.count && err == nil; position++ {
+		if order != nil {
+			groups.loadGroup(order[position].index)
+			groups.clearRolledUpKeys()
+		} else {
+			groups.loadGroup(position)
+		}
+		if err = groups.countRow(); err == nil {
+			err = emit()
+		}
+	}
+	return err
+}
+
+func (groups *groupTable) loadGroup(groupIndex int) {
+	groups.loadSlots(groups.rows.slots, groups.rows.getRow(groupIndex))
+	accumulators := groups.getAccumulators(groupIndex)
+	for index, call := range groups.node.Calls {
+		groups.ctx.Row[groups.node.CallSlots[index]] = call.GetResult(&groups.ctx, &accumulators[index])
+	}
+}
+
+func (groups *groupTable) clearRolledUpKeys() {
+	row, slots := groups.ctx.Row, groups.node.KeySlots
+	level := row[groups.node.LevelSlot].Int()
+	for _, slot := range slots[level:] {
+		if !slices.Contains(slots[:level], slot) {
+			row[slot] = table.Value{}
+		}
+	}
+}
+
+func (groups *groupTable) reset() {
+	groups.keys.reset()
+	groups.rows.reset()
+	clear(groups.accumulators)
+	groups.accumulators, groups.key = truncateSlice(groups.accumulators, scalar.AccumulatorSize), truncateSlice(groups.key, 1)
+	groups.account.release()
+}
+
+// groupBatch has the groups of a worker's rows.
+type groupBatch struct {
+	*groupTable
+	target *groupTable
+}
+
+func (groups *groupTable) newBatch(worker *worker) batch {
+	return &groupBatch{groupTable: worker.newGroupTable(groups.node, new(memoryAccount)), target: groups}
+}
+
+func (batch *groupBatch) getSize() int { return batch.account.size }
+
+func (batch *groupBatch) merge() error {
+	target := batch.target
+	defer target.swapExpressionAccount(target.swapExpressionAccount(target.account))
+	for groupIndex := range batch.rows.count {
+		target.loadSlots(batch.rows.slots, batch.rows.getRow(groupIndex))
+		accumulators, err := target.findAccumulators(batch.keys.getKey(groupIndex))
+		if err != nil {
+			return err
+		}
+		for index, call := range target.node.Calls {
+			call.Merge(&target.ctx, &accumulators[index], &batch.getAccumulators(groupIndex)[index])
+		}
+	}
+	return target.ctx.Err()
+}

@@ -1,0 +1,95 @@
+package execute
+
+import (
+	"slices"
+
+	"github.com/vinterhall/vinterdb/internal/sql/plan"
+)
+
+type materializeOperator struct {
+	*executor
+	node      *plan.Materialize
+	cache     *rowCache
+	runInput  func() error
+	runDirect func() error
+	emit      func() error
+	key       []byte
+}
+
+func (executor *executor) buildMaterialize(node *plan.Materialize, emit func() error) func() error {
+	operator := &materializeOperator{
+		executor: executor, node: node, emit: emit,
+		cache: executor.getCache(node, executor.program.outerSlots[node], executor.program.liveSlots[node]),
+	}
+	operator.runInput = executor.buildPipeline(node.Input, operator.storeRow)
+	if node.Direct != nil {
+		operator.runDirect = executor.build(node.Direct, emit)
+	}
+	return operator.run
+}
+
+func (operator *materializeOperator) storeRow() error {
+	if len(operator.node.Keys) == 0 {
+		return operator.cache.rows.appendRow(operator.ctx.Row)
+	}
+	key, hasNull := operator.appendHashKey(operator.key[:0], operator.node.Keys, false)
+	operator.key = truncateSlice(key, 1)
+	if err := operator.ctx.Err(); err != nil || hasNull {
+		return err
+	}
+	return operator.cache.addKeyedRow(key, operator.ctx.Row)
+}
+
+func (operator *materializeOperator) run() error {
+	cache := operator.cache
+	if operator.runDirect != nil && !cache.isValid(operator.ctx.Row) && cache.directRunCount.Add(1) <= int64(operator.node.DirectRunCount) {
+		return operator.runDirect()
+	} else if err := cache.ensureFilled(operator.ctx.Row, operator.runInput); err != nil || cache.rows.count == 0 {
+		return err
+	} else if len(operator.node.Keys) == 0 {
+		return operator.emitAll(&cache.rows, operator.emit)
+	}
+	key, hasNull := operator.appendHashKey(operator.key[:0], operator.node.Keys, true)
+	operator.key = truncateSlice(key, 1)
+	if err := operator.ctx.Err(); err != nil || hasNull {
+		return err
+	}
+	keyIndex := cache.keys.findKey(key)
+	if keyIndex < 0 {
+		return nil
+	}
+	for rowIndex := cache.chains[keyIndex].first; ; rowIndex = cache.nextRows[rowIndex] {
+		if err := operator.emitBuffered(&cache.rows, int(rowIndex), operator.emit); err != nil || cache.nextRows[rowIndex] == 0 {
+			return err
+		}
+	}
+}
+
+func (executor *executor) buildCommonTableScan(node *plan.CommonTableScan, emit func() error) func() error {
+	common := node.Table
+	cache := executor.getCache(common, plan.ListSlots(common.OuterColumns), executor.program.liveSlots[common.Input])
+	var slots, valueIndexes []int
+	for index, column := range node.Columns {
+		if slices.Contains(executor.program.liveSlots[node], column.Index) {
+			slots, valueIndexes = append(slots, column.Index), append(valueIndexes, slices.Index(cache.rows.slots, common.Slots[index]))
+		}
+	}
+	// All references share one set of operators, because a chain of tables can have exponentially many.
+	if executor.commonTables[common] == nil {
+		executor.commonTables[common] = executor.buildPipeline(common.Input, func() error { return cache.rows.appendRow(executor.ctx.Row) })
+	}
+	runInput := executor.commonTables[common]
+	return func() error {
+		err := cache.ensureFilled(executor.ctx.Row, runInput)
+		for rowIndex := 0; err == nil && rowIndex < cache.rows.count; rowIndex++ {
+			values := cache.rows.getRow(rowIndex)
+			for index, slot := range slots {
+				executor.ctx.Row[slot] = values[valueIndexes[index]]
+			}
+			if err = executor.countRow(); err == nil {
+				err = emit()
+			}
+		}
+		return err
+	}
+}

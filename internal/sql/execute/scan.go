@@ -1,0 +1,198 @@
+package execute
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"github.com/vinterhall/vinterdb/internal/sql/plan"
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/state"
+	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// rowFilter has the conditions that a scan evaluates, and the columns that it decodes and records as read.
+type rowFilter struct {
+	conditions []*scalar.Expr
+	columns    table.ColumnSet
+}
+
+type scanOperator struct {
+	*executor
+	node   *plan.Scan
+	schema *table.Schema
+	emit   func() error
+	// exactFilter omits the conditions that the spans enforce, and inexactFilter has them.
+	exactFilter, inexactFilter rowFilter
+	isKeyLive, hasOneIndex     bool
+	sources                    map[*plan.ValueList]func() error
+	// pipeline is set if the scan may continue in parallel.
+	pipeline *parallelPipeline
+
+	// The remaining fields belong to one run.
+	reader         *txn.Transaction
+	filter         rowFilter
+	index          *table.Index
+	builder        spanBuilder
+	account        *memoryAccount
+	processedCount int
+	// producedKeys removes the duplicates of paths on different indexes.
+	producedKeys keySet
+}
+
+func (executor *executor) newScan(node *plan.Scan, emit func() error) *scanOperator {
+	scan := &scanOperator{
+		executor: executor, node: node, schema: node.Table.Schema, emit: emit, account: executor.newAccount(),
+		exactFilter:   executor.program.newRowFilter(node, node.Conditions),
+		inexactFilter: executor.program.newRowFilter(node, slices.Concat(node.Rechecks, node.Conditions)),
+		isKeyLive:     slices.Contains(executor.program.liveSlots[node], node.Table.KeySlot), hasOneIndex: node.HasOneIndex(),
+		pipeline: executor.drivingScans[node], builder: spanBuilder{ctx: &executor.ctx, schema: node.Table.Schema},
+	}
+	scan.producedKeys.account = scan.account
+	delete(executor.drivingScans, node)
+	for _, path := range node.Paths {
+		for index := range path.Prefix {
+			scan.buildSource(&path.Prefix[index])
+		}
+	}
+	return scan
+}
+
+func (program *Program) newRowFilter(node *plan.Scan, conditions []*scalar.Expr) rowFilter {
+	filter, read := rowFilter{conditions: conditions}, plan.CollectReadSlots(conditions...)
+	read.Add(program.liveSlots[node]...)
+	for ordinal := range node.Table.Schema.Columns {
+		if read.Contains(node.Table.FirstSlot + ordinal) {
+			filter.columns = filter.columns.With(node.Table.Schema.Columns[ordinal].ID)
+		}
+	}
+	return filter
+}
+
+func (scan *scanOperator) buildSource(list *plan.ValueList) {
+	if list.Source == nil {
+		return
+	} else if scan.sources == nil {
+		scan.sources = map[*plan.ValueList]func() error{}
+	}
+	scan.sources[list] = scan.buildPipeline(list.Source, func() error {
+		scan.builder.evaluateList(list)
+		// The value becomes a span and its key.
+		return scan.account.charge(2 * (valueSize + spanSize + len(scan.builder.values[len(scan.builder.values)-1].Text())))
+	})
+}
+
+func (scan *scanOperator) runSource(list *plan.ValueList) error { return scan.sources[list]() }
+
+func (scan *scanOperator) run() (err error) {
+	if scan.worker != nil && scan.pipeline != nil {
+		return scan.worker.scanPartition(scan)
+	}
+	scan.reader = scan.transaction
+	if scan.node.Table.AsOf != nil {
+		scan.reader = scan.shared.pastReaders[scan.node.Table]
+	}
+	paths := scan.node.Paths
+	if scan.hasOneIndex {
+		err = scan.readPaths(paths)
+	} else {
+		for index := 0; index < len(paths) && err == nil; index++ {
+			err = scan.readPaths(paths[index : index+1])
+		}
+		scan.producedKeys.reset()
+	}
+	scan.reader = nil
+	scan.account.release()
+	return err
+}
+
+// readPaths takes paths of one index.
+func (scan *scanOperator) readPaths(paths []plan.IndexPath) (err error) {
+	builder := &scan.builder
+	defer builder.reset()
+	for index := range paths {
+		if err := builder.addPath(&paths[index], scan.runSource); err != nil {
+			return err
+		}
+	}
+	builder.mergeSpans()
+	if scan.node.IsReverse {
+		slices.Reverse(builder.spans)
+	}
+	scan.index, scan.filter = paths[0].Index, scan.exactFilter
+	if builder.isInexact {
+		scan.filter = scan.inexactFilter
+	}
+	for index := 0; index < len(builder.spans) && err == nil; index++ {
+		err = scan.readSpan(&builder.spans[index])
+	}
+	return err
+}
+
+func (scan *scanOperator) readSpan(read *span) error {
+	if err := scan.countRow(); err != nil {
+		return err
+	}
+	if read.isUnique && scan.index.ID == table.PrimaryIndex {
+		row, err := scan.reader.Get(scan.schema, read.lower, scan.filter.columns)
+		if row == nil || err != nil {
+			return err
+		} else if scan.isKeyLive {
+			return scan.processRow(bytes.Clone(read.lower), row)
+		}
+		return scan.processRow(read.lower, row)
+	}
+	bounds := state.Range{Index: scan.index.ID, Lower: read.lower, Upper: read.upper, IsReverse: scan.node.IsReverse}
+	if scan.pipeline != nil && !read.isUnique && scan.shared.visitLockedRow == nil {
+		return scan.pipeline.scanRange(scan, bounds)
+	}
+	_, err := scan.scanRange(bounds, math.MaxInt, read.isUnique)
+	return err
+}
+
+// scanRange stops once it and its consumers have read maxRowCount rows. It returns the index entry of the next row,
+// or nil if there is none.
+func (scan *scanOperator) scanRange(bounds state.Range, maxRowCount int, isUnique bool) ([]byte, error) {
+	iterator := scan.reader.Scan(scan.schema, bounds.Index, bounds.Lower, bounds.Upper, bounds.IsReverse, scan.filter.columns)
+	defer iterator.Close()
+	for initialRowCount := scan.rowCount; iterator.Next(); {
+		if scan.rowCount-initialRowCount < uint(maxRowCount) {
+			if err := scan.processRow(iterator.Key(), iterator.Row()); err != nil || isUnique {
+				return nil, err
+			}
+		} else if bounds.Index == table.PrimaryIndex {
+			return iterator.Key(), nil
+		} else {
+			return scan.schema.AppendIndexEntry(nil, scan.index, iterator.Key(), iterator.Row())
+		}
+	}
+	return nil, iterator.Err()
+}
+
+// processRow decodes row into its slots, and emits it if it satisfies the conditions.
+func (scan *scanOperator) processRow(key, row []byte) error {
+	source := scan.node.Table
+	scan.processedCount++
+	if err := scan.countRow(); err != nil {
+		return err
+	} else if err := scan.schema.DecodeColumns(scan.ctx.Row[source.FirstSlot:source.KeySlot], row, scan.filter.columns); err != nil {
+		return err
+	} else if !scan.areTrue(scan.filter.conditions) {
+		return scan.ctx.Err()
+	}
+	if !scan.hasOneIndex {
+		if _, isNew, err := scan.producedKeys.addKey(key); !isNew || err != nil {
+			return err
+		}
+	}
+	if source.IsLocked && scan.shared.visitLockedRow != nil {
+		if err := scan.shared.visitLockedRow(scan.schema, key, scan.filter.columns); err != nil {
+			return err
+		}
+	}
+	if scan.isKeyLive {
+		scan.ctx.Row[source.KeySlot] = table.NewBytes(key)
+	}
+	return scan.emit()
+}

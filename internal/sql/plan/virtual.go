@@ -1,0 +1,50 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// VirtualTable is a table or table function whose rows are computed.
+type VirtualTable struct {
+	Database, Name string
+	Columns        []table.Column
+	// IndexedColumnCount is the number of leading columns that each have an ordered index. Column 0 is then unique.
+	IndexedColumnCount int
+	// Scan calls emit with each row, which emit does not retain. It may produce more rows than request selects.
+	Scan func(ctx *scalar.Context, request VirtualRequest, emit func(row []table.Value) error) error
+}
+
+// VirtualRequest selects rows of a VirtualTable.
+type VirtualRequest struct {
+	// Arguments are those of a table function.
+	Arguments []table.Value
+	// Ordinal is the indexed column by which the rows must be ordered. Lower and Upper are its inclusive
+	// bounds, or NULL for none.
+	Ordinal      int
+	Lower, Upper table.Value
+	IsReverse    bool
+	// Equalities has for each column the value that it must equal, or NULL if it may have any.
+	Equalities []table.Value
+}
+
+// VirtualScan produces the rows of a VirtualTable. Its expressions give the fields of a VirtualRequest, and are nil for NULL.
+type VirtualScan struct {
+	Table        *VirtualTable
+	FirstSlot    int
+	Arguments    []*scalar.Expr
+	Ordinal      int
+	Lower, Upper *scalar.Expr
+	IsReverse    bool
+	Equalities   []*scalar.Expr
+}
+
+// GetParts implements Node.
+func (scan *VirtualScan) GetParts() Parts {
+	return Parts{
+		Expressions: appendNonNil(appendNonNil(slices.Clone(scan.Arguments), scan.Lower, scan.Upper), scan.Equalities...),
+		Slots:       listSlotRange(scan.FirstSlot, len(scan.Table.Columns)),
+	}
+}
