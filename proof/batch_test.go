@@ -146,7 +146,7 @@ func FuzzAcceptedEncodingsAreCanonical(f *testing.F) {
 	log := newLogWithKeyChanges(f)
 	for _, action := range []proof.ConfigAction{
 		log.newAdmission(), log.newRecovery(), {RemoveParty: new(proof.PartyID(1))}, {SetLimits: new(proof.DefaultLimits())},
-		{ActivateFormat: new(uint32(proof.FormatVersion + 1))}, {SetAdminKey: &proof.PartyAdminKey{Party: 1, AdminKey: proof.PublicKey{1}}},
+		{ActivateFormat: new(uint32(proof.FormatVersion + 1))}, {SetAdminKey: &proof.PartyAdminKey{Party: 1, AdminKey: proof.PublicKey{2}}},
 	} {
 		f.Add(log.approveAction(action).Append(nil))
 	}

@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -43,7 +44,7 @@ func (membership *Membership) Apply(change *ConfigChange) (*Membership, error) {
 func (membership *Membership) Preview(change *ConfigChange) (*Membership, error) {
 	next, err := membership.deriveNext(change, false)
 	if err == nil {
-		err = next.checkUniqueness()
+		err = cmp.Or(next.checkUniqueness(), next.checkAddedKeys(membership.listSmallOrderKeys()))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("configuration change sequence=%d: %w", change.Sequence, err)

@@ -53,7 +53,7 @@ func NewMembership(genesis *Genesis) (*Membership, error) {
 			return nil, fmt.Errorf("genesis: %w", err)
 		}
 	}
-	if err := cmp.Or(genesis.validateNames(), membership.buildIndex(), membership.checkUniqueness()); err != nil {
+	if err := cmp.Or(genesis.validateNames(), membership.buildIndex(), membership.checkUniqueness(), membership.checkAddedKeys(nil)); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
 	return membership, nil

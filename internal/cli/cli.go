@@ -13,6 +13,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/vinterhall/vinterdb/internal/release"
 )
 
 // Exit codes of every command.
@@ -45,6 +47,7 @@ func Main(root *cobra.Command) {
 
 // Execute runs root with arguments, prints any error to its error stream, and returns the exit code.
 func Execute(ctx context.Context, root *cobra.Command, arguments []string) int {
+	root.Version = release.Describe()
 	root.SilenceErrors = true
 	root.SilenceUsage = true
 	// A nil slice would make cobra read os.Args.

@@ -31,3 +31,11 @@ func TestExecuteMapsErrorsToExitCodes(t *testing.T) {
 		})
 	}
 }
+
+func TestVersionFlagNamesFormatVersions(t *testing.T) {
+	var output bytes.Buffer
+	root := &cobra.Command{Use: "tool"}
+	root.SetOut(&output)
+	require.Equal(t, ExitSuccess, Execute(t.Context(), root, []string{"--version"}))
+	require.Regexp(t, `^tool version \S+, commit \w+, format versions 1 to 2\n$`, output.String())
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"text/tabwriter"
@@ -100,6 +101,9 @@ func WriteStatusTable(output io.Writer, results []StatusResult) error {
 		}
 	}
 	fmt.Fprint(table, alarms.String())
+	if index := slices.IndexFunc(results, func(result StatusResult) bool { return result.Warning != "" }); index >= 0 {
+		fmt.Fprintf(table, "\nWARNING: %s\n", display.EscapeText(results[index].Warning))
+	}
 	return table.Flush()
 }
 

@@ -57,7 +57,7 @@ func describeAction(membership *proof.Membership, action *proof.ConfigAction) []
 	case action.ActivateFormat != nil:
 		return []string{
 			fmt.Sprintf("Activate format version %d", *action.ActivateFormat),
-			fmt.Sprintf("every node whose release does not support it stops; this release supports up to version %d", proof.FormatVersion),
+			fmt.Sprintf("it cannot be undone, and every node whose release does not support it stops; this release supports up to version %d", proof.FormatVersion),
 		}
 	default:
 		recovery := action.RecoverFork

@@ -95,7 +95,7 @@ func (descriptor *Descriptor) validateBeforeKeys() error {
 	if err := descriptor.validate(); err != nil {
 		return err
 	}
-	trial := Descriptor{Name: descriptor.Name, AdminKey: proof.PublicKey{1}, Nodes: slices.Clone(descriptor.Nodes)}
+	trial := Descriptor{Name: descriptor.Name, AdminKey: proof.PublicKey{1, 1, 1}, Nodes: slices.Clone(descriptor.Nodes)}
 	for index := range trial.Nodes {
 		trial.Nodes[index].PublicKey = proof.PublicKey{2, byte(index)}
 	}

@@ -130,6 +130,12 @@ func (proposal *Proposal) sendToLog(ctx context.Context, config node.Config, nod
 	}
 	ctx, cancel := context.WithTimeout(ctx, submitTimeout)
 	defer cancel()
+	if version := proposal.Change.Action.ActivateFormat; version != nil {
+		// The log leader checks this too, unless it runs an earlier release.
+		if err := node.CheckFormatSupport(ctx, endpoints[0], *version); err != nil {
+			return 0, err
+		}
+	}
 	height, err := logclient.ProposeConfigChange(ctx, &proposal.Change, endpoints...)
 	if err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("%w; the change may have been ordered, and repeating the command is safe", err)

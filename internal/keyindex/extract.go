@@ -5,18 +5,23 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/format"
 	"github.com/vinterhall/vinterdb/proof/keyrun"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// backfillVersionsPerInterval bounds the old versions that one interval reads for new indexes, so
-// that CREATE INDEX on a large table does not stall countersigning. Changing it changes the roots.
-const backfillVersionsPerInterval = 1 << 16
+// These bound the old versions that one interval reads for new indexes, so that CREATE INDEX on a large
+// table does not stall countersigning. Changing them changes the roots.
+const (
+	backfillVersionsPerInterval = 1 << 16
+	backfillBytesPerInterval    = 32 << 20
+)
 
 // backfill is a secondary index that still lacks the entries of the versions [next, end).
 type backfill struct {
@@ -32,20 +37,26 @@ type definition struct {
 	index  *table.Index
 	// dropHeight is the height that dropped the index, or 0.
 	dropHeight proof.Height
+	// createHeight is the height in the interval that created the index, or 0. The versions up to it are left
+	// to the backfill, and backfillEnd follows the last of them.
+	createHeight proof.Height
+	backfillEnd  proof.VersionIndex
 }
 
 // extractor derives the entries of one interval from the version logs.
 type extractor struct {
 	*sorter
 	store         *state.Store
+	rules         format.Rules
 	before, after *state.Snapshot
 	// definitions holds every secondary index that exists at any height of the interval.
 	definitions map[table.ID]map[table.IndexID]*definition
 	backfills   []backfill
+	entryBuffer []byte
 }
 
 // buildRun returns the run of the heights after previous up to lastHeight, and the remaining backfills.
-func (storage *storage) buildRun(ctx context.Context, previous *layout, lastHeight proof.Height) (*run, []backfill, error) {
+func (storage *storage) buildRun(ctx context.Context, previous *layout, lastHeight proof.Height, rules format.Rules) (*run, []backfill, error) {
 	before, beforeErr := storage.Store.SnapshotAt(previous.height)
 	after, afterErr := storage.Store.SnapshotAt(lastHeight)
 	if err := cmp.Or(beforeErr, afterErr); err != nil {
@@ -53,7 +64,7 @@ func (storage *storage) buildRun(ctx context.Context, previous *layout, lastHeig
 	}
 	extractor := extractor{
 		sorter: &sorter{storage: storage, firstHeight: previous.height + 1, lastHeight: lastHeight, sections: map[keyrun.SectionID]*unsortedSection{}},
-		store:  storage.Store, before: before, after: after,
+		store:  storage.Store, rules: rules, before: before, after: after,
 		definitions: map[table.ID]map[table.IndexID]*definition{}, backfills: slices.Clone(previous.backfills),
 	}
 	defer extractor.close()
@@ -71,15 +82,21 @@ func (extractor *extractor) getDefinitions(id table.ID) map[table.IndexID]*defin
 	if extractor.definitions[id] == nil {
 		extractor.definitions[id] = map[table.IndexID]*definition{}
 		if schema := extractor.before.Catalog().GetSchema(id); schema != nil {
-			extractor.defineIndexes(schema)
+			extractor.defineIndexes(schema, 0)
 		}
 	}
 	return extractor.definitions[id]
 }
 
-func (extractor *extractor) defineIndexes(schema *table.Schema) {
+func (extractor *extractor) defineIndexes(schema *table.Schema, height proof.Height) {
 	for _, index := range schema.ListIndexes()[1:] {
-		extractor.definitions[schema.ID][index.ID] = &definition{id: keyrun.SectionID{Table: schema.ID, Index: index.ID}, schema: schema, index: index}
+		defined := &definition{id: keyrun.SectionID{Table: schema.ID, Index: index.ID}, schema: schema, index: index}
+		if previous := extractor.definitions[schema.ID][index.ID]; previous != nil {
+			defined.createHeight = previous.createHeight
+		} else if extractor.rules.BoundsKeyIndexWork() {
+			defined.createHeight = height
+		}
+		extractor.definitions[schema.ID][index.ID] = defined
 	}
 }
 
@@ -121,7 +138,7 @@ func (extractor *extractor) applySchemaChange(schema *table.Schema, height proof
 			extractor.backfills = append(extractor.backfills, backfill{keyrun.SectionID{Table: schema.ID, Index: index.ID}, 0, oldVersionCount})
 		}
 	}
-	extractor.defineIndexes(schema)
+	extractor.defineIndexes(schema, height)
 }
 
 func (extractor *extractor) getVersionRange(id table.ID) (begin, end proof.VersionIndex) {
@@ -132,7 +149,7 @@ func (extractor *extractor) addNewVersions() error {
 	for _, id := range extractor.after.ListTableIDs() {
 		if begin, end := extractor.getVersionRange(id); id >= catalog.FirstUserTableID && begin < end {
 			definitions := slices.AppendSeq([]*definition{{id: keyrun.SectionID{Table: id}}}, maps.Values(extractor.getDefinitions(id)))
-			if err := extractor.addVersions(id, begin, end, definitions); err != nil {
+			if _, _, err := extractor.addVersions(id, begin, end, definitions, math.MaxInt); err != nil {
 				return err
 			}
 		}
@@ -143,20 +160,28 @@ func (extractor *extractor) addNewVersions() error {
 // advanceBackfills spends the interval's budget, on the shortest backfill first. A backfill that is
 // unfinished when its index is dropped is abandoned, and that index never becomes provable.
 func (extractor *extractor) advanceBackfills() error {
+	for i, job := range extractor.backfills {
+		source := extractor.getDefinitions(job.Table)[job.Index]
+		if source == nil {
+			return fmt.Errorf("%w: the key index backfills index=%d of table=%d, which the state lacks", ErrCorrupt, job.Index, job.Table)
+		}
+		extractor.backfills[i].end, source.createHeight = max(job.end, source.backfillEnd), 0
+	}
 	slices.SortFunc(extractor.backfills, func(left, right backfill) int {
 		return cmp.Or(cmp.Compare(left.end-left.next, right.end-right.next), left.Compare(right.SectionID))
 	})
 	var remaining []backfill
-	budget := proof.VersionIndex(backfillVersionsPerInterval)
+	versionBudget, byteBudget := proof.VersionIndex(backfillVersionsPerInterval), math.MaxInt
+	if extractor.rules.BoundsKeyIndexWork() {
+		byteBudget = backfillBytesPerInterval
+	}
 	for _, job := range extractor.backfills {
-		source, count := extractor.getDefinitions(job.Table)[job.Index], min(budget, job.end-job.next)
-		if source == nil {
-			return fmt.Errorf("%w: the key index backfills index=%d of table=%d, which the state lacks", ErrCorrupt, job.Index, job.Table)
-		}
-		if err := extractor.addVersions(job.Table, job.next, job.next+count, []*definition{source}); err != nil {
+		source := extractor.getDefinitions(job.Table)[job.Index]
+		next, byteCount, err := extractor.addVersions(job.Table, job.next, min(job.next+versionBudget, job.end), []*definition{source}, byteBudget)
+		if err != nil {
 			return err
 		}
-		budget, job.next = budget-count, job.next+count
+		versionBudget, byteBudget, job.next = versionBudget-(next-job.next), byteBudget-byteCount, next
 		if job.next == job.end {
 			extractor.getSection(job.SectionID).completesIndex = true
 		} else if source.dropHeight == 0 {
@@ -176,31 +201,56 @@ func (source *definition) mayAddEntry(version *proof.Version) bool {
 		(!version.HasPrevious || version.Columns.Intersects(source.index.ColumnSet()))
 }
 
-func (extractor *extractor) addVersions(id table.ID, begin, end proof.VersionIndex, definitions []*definition) error {
+// addVersions adds the entries of the versions [begin, end), until it has processed maxBytes. next is the first
+// version that it has not added.
+func (extractor *extractor) addVersions(
+	id table.ID, begin, end proof.VersionIndex, definitions []*definition, maxBytes int,
+) (next proof.VersionIndex, byteCount int, _ error) {
 	sections := make([]*unsortedSection, len(definitions))
 	for index, source := range definitions {
 		sections[index] = extractor.getSection(source.id)
 	}
-	var buffer []byte
 	for version, err := range extractor.store.ReadVersions(id, begin, end) {
 		if err != nil {
-			return err
+			return 0, 0, err
 		}
+		if byteCount >= maxBytes {
+			return version.Index, byteCount, nil
+		}
+		byteCount += len(version.Row)
 		for index, source := range definitions {
-			if !source.mayAddEntry(&version.Version) {
+			if version.Height <= source.createHeight {
+				source.backfillEnd = version.Index + 1
 				continue
 			}
-			key := version.Key
-			if source.index != nil {
-				if buffer, err = source.schema.AppendIndexEntry(buffer[:0], source.index, version.Key, version.Row); err != nil {
-					return fmt.Errorf("derive index=%d of table=%d from version=%d: %w", source.id.Index, id, version.Index, err)
-				}
-				key = buffer
+			entryBytes, err := extractor.addVersion(sections[index], source, &version.Version)
+			if err != nil {
+				return 0, 0, fmt.Errorf("derive index=%d of table=%d from version=%d: %w", source.id.Index, id, version.Index, err)
 			}
-			if err := extractor.addEntry(sections[index], key, version.Height); err != nil {
-				return err
-			}
+			byteCount += entryBytes
 		}
 	}
-	return nil
+	return end, byteCount, nil
+}
+
+// addVersion returns the length of the derived entry plus that of the fill values of the index's columns.
+func (extractor *extractor) addVersion(section *unsortedSection, source *definition, version *proof.Version) (byteCount int, err error) {
+	switch {
+	case !source.mayAddEntry(version):
+		return 0, nil
+	case source.index == nil:
+		return len(version.Key), extractor.addEntry(section, version.Key, version.Height)
+	}
+	entry, err := source.schema.AppendIndexEntry(extractor.entryBuffer[:0], source.index, version.Key, version.Row)
+	if err != nil {
+		return 0, err
+	}
+	extractor.entryBuffer, byteCount = entry, len(entry)
+	for _, ordinal := range source.index.Ordinals() {
+		byteCount += len(source.schema.Columns[ordinal].Fill.Text())
+	}
+	if len(entry)-len(version.Key) > table.MaxKeyLength && extractor.rules.BoundsKeyIndexWork() {
+		return byteCount, nil // Replay refuses such an entry, so the version was never live under the index.
+	}
+	return byteCount, extractor.addEntry(section, entry, version.Height)
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/durable"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/format"
 	"github.com/vinterhall/vinterdb/proof/keyrun"
 )
 
@@ -111,8 +112,8 @@ func (index *Index) Height() proof.Height {
 
 // Advance adds the interval from Height()+1 to lastHeight, which the store must have applied, and
 // returns its KeyIndexRoot. It blocks only if a merge that takes effect now is unfinished. After an
-// error, only Reset and Close are useful.
-func (index *Index) Advance(ctx context.Context, lastHeight proof.Height) (proof.Hash, error) {
+// error, only Reset and Close are useful. rules are those of the interval's batches.
+func (index *Index) Advance(ctx context.Context, lastHeight proof.Height, rules format.Rules) (proof.Hash, error) {
 	current, err := index.getCurrent()
 	if lastHeight <= current.height {
 		return proof.Hash{}, fmt.Errorf("advance key index: lastHeight=%d does not exceed height=%d", lastHeight, current.height)
@@ -122,7 +123,7 @@ func (index *Index) Advance(ctx context.Context, lastHeight proof.Height) (proof
 		err = index.persistPeriodically()
 	}
 	if err == nil {
-		next, err = index.buildLayout(ctx, current, lastHeight)
+		next, err = index.buildLayout(ctx, current, lastHeight, rules)
 	}
 	if err != nil {
 		index.recordFailure(err)
@@ -143,8 +144,8 @@ func (index *Index) recordFailure(err error) {
 }
 
 // buildLayout returns the retained successor of current.
-func (index *Index) buildLayout(ctx context.Context, current *layout, lastHeight proof.Height) (*layout, error) {
-	added, backfills, err := index.storage.buildRun(ctx, current, lastHeight)
+func (index *Index) buildLayout(ctx context.Context, current *layout, lastHeight proof.Height, rules format.Rules) (*layout, error) {
+	added, backfills, err := index.storage.buildRun(ctx, current, lastHeight, rules)
 	if err != nil {
 		return nil, err
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/format"
 	"github.com/vinterhall/vinterdb/proof/keyrun"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -43,7 +44,7 @@ func newFixture(t *testing.T) *fixture {
 	index, err := Open(Options{FS: vfs.NewMem(), Directory: "index", Store: ledger.Store})
 	require.NoError(t, err)
 	for height := proof.Height(1); height <= lastTestHeight; height++ {
-		created.roots[height], err = index.Advance(t.Context(), height)
+		created.roots[height], err = index.Advance(t.Context(), height, format.Rules{})
 		require.NoError(t, err)
 	}
 	require.NoError(t, index.Close())
@@ -64,7 +65,7 @@ func (fixture *fixture) reachQuorum(index *Index, height proof.Height) {
 // advanceIndex compares every root, and signs each interval with a quorum up to quorumHeight.
 func (fixture *fixture) advanceIndex(index *Index, lastHeight, quorumHeight proof.Height) error {
 	for height := index.Height() + 1; height <= lastHeight; height++ {
-		actual, err := index.Advance(fixture.t.Context(), height)
+		actual, err := index.Advance(fixture.t.Context(), height, format.Rules{})
 		if err != nil {
 			return err
 		}
@@ -159,7 +160,7 @@ func TestRestartKeepsUnsignedIntervalsAndQuorumProvable(t *testing.T) {
 	index.SetSignedHeight(100)
 	fixture.reachQuorum(index, 150)
 	for height := proof.Height(91); height <= 150; height++ {
-		_, err := index.Advance(t.Context(), height)
+		_, err := index.Advance(t.Context(), height, format.Rules{})
 		require.NoError(t, err)
 	}
 	fixture.requireAnchor(index, 150)

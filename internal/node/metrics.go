@@ -68,6 +68,7 @@ func (runtime *Runtime) registerCommonMetrics() {
 		runtime.RegisterGauge(name, help, func() float64 { return getValue(runtime.GetStatus()) })
 	}
 	registerStatusGauge("height", "Ledger height of this node.", func(status Status) float64 { return float64(status.Height) })
+	registerStatusGauge("format_version", "Active format version.", func(status Status) float64 { return float64(status.FormatVersion) })
 	registerStatusGauge("stale", "1 while this node is stale.", func(status Status) float64 { return convertBool(status.Stale) })
 	registerStatusGauge("alarms", "Unacknowledged integrity alarms.", func(status Status) float64 { return float64(len(status.Alarms)) })
 	if runtime.PartyName == "" {

@@ -23,7 +23,7 @@ const (
 	commitLatencyName  = metricNamespace + "_commit_duration_seconds"
 )
 
-// PeerStatus is what a node tells other members about itself. It is an unsigned claim, for display only.
+// PeerStatus is what a node tells other members about itself. It is an unsigned claim.
 type PeerStatus struct {
 	Height     proof.Height `json:"height"`
 	Stale      bool         `json:"stale"`
@@ -31,6 +31,8 @@ type PeerStatus struct {
 	Leader     bool         `json:"leader"`
 	Detail     string       `json:"detail,omitempty"`
 	AlarmKinds []AlarmKind  `json:"alarm_kinds,omitempty"`
+	// SupportedFormatVersion is 0 from a release that supports only version 1.
+	SupportedFormatVersion uint32 `json:"supported_format_version"`
 	// CommitLatency counts a replica node's commits since it started, in ascending order of duration.
 	CommitLatency []LatencyBucket `json:"commit_latency,omitempty"`
 }
@@ -68,7 +70,7 @@ func (runtime *Runtime) buildPeerStatus() PeerStatus {
 	status := runtime.GetStatus()
 	result := PeerStatus{
 		Height: status.Height, Stale: status.Stale, Ready: status.Ready, Leader: status.Leader != nil && *status.Leader,
-		Detail: fmt.Sprintf("%.256s", status.Detail),
+		Detail: fmt.Sprintf("%.256s", status.Detail), SupportedFormatVersion: status.SupportedFormatVersion,
 	}
 	for _, alarm := range status.Alarms {
 		if !slices.Contains(result.AlarmKinds, alarm.Kind) {
@@ -104,10 +106,14 @@ func (runtime *Runtime) FetchPeerStatus(ctx context.Context, peer proof.Node) (P
 	if peer.ID == runtime.Self.ID {
 		return runtime.buildPeerStatus(), nil
 	}
+	return fetchPeerStatus(ctx, runtime.Endpoint, peer)
+}
+
+func fetchPeerStatus(ctx context.Context, endpoint *transport.Endpoint, peer proof.Node) (PeerStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, peerStatusTimeout)
 	defer cancel()
 	var status PeerStatus
-	err := runtime.Endpoint.Call(ctx, peer, peerStatusService, func(_ context.Context, conn *transport.Conn) error {
+	err := endpoint.Call(ctx, peer, peerStatusService, func(_ context.Context, conn *transport.Conn) error {
 		version, payload, err := conn.Receive(peerStatusTimeout)
 		if err != nil {
 			return err

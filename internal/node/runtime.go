@@ -222,6 +222,10 @@ func (runtime *Runtime) serve(ctx context.Context, runRole RoleFunc) error {
 		return nil
 	})
 	group.Go(func() error {
+		runtime.logFormatWarnings(serverContext)
+		return nil
+	})
+	group.Go(func() error {
 		defer stopServers()
 		return runRole(roleContext, runtime)
 	})

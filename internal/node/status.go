@@ -9,6 +9,11 @@ type Status struct {
 	Role      proof.Role `json:"role"`
 	Party     string     `json:"party,omitempty"`
 	NetworkID proof.Hash `json:"network_id"`
+	// FormatVersion is the active version, and SupportedFormatVersion the newest that this release supports.
+	FormatVersion          uint32 `json:"format_version"`
+	SupportedFormatVersion uint32 `json:"supported_format_version"`
+	// Warning describes a weakness of the active format version.
+	Warning string `json:"warning,omitempty"`
 	// Alarms are the integrity alarms that no operator has acknowledged. An outage is never an alarm.
 	Alarms []Alarm `json:"alarms"`
 
@@ -52,7 +57,9 @@ func (runtime *Runtime) GetStatus() Status {
 		status.Leader = new(false)
 	}
 	status.Name, status.Role, status.Party = runtime.Self.Name, runtime.Self.Role, runtime.PartyName
-	status.NetworkID = runtime.Endpoint.Membership().NetworkID
+	membership := runtime.Endpoint.Membership()
+	status.NetworkID, status.Warning = membership.NetworkID, getFormatWarning(membership)
+	status.FormatVersion, status.SupportedFormatVersion = membership.FormatVersion, proof.FormatVersion
 	status.Alarms = runtime.Alarms.ListActive()
 	return status
 }

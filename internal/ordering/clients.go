@@ -180,5 +180,9 @@ func (service *logNode) ObserveProgress(party proof.PartyID, height proof.Height
 }
 
 func (service *logNode) Propose(client consensus.Client, requestID uint64, change *proof.ConfigChange) {
+	if err := service.checkActivation(change); err != nil {
+		client.SendReply(logclient.Reply{RequestID: requestID, Code: logclient.CodeInvalid, Detail: err.Error()})
+		return
+	}
 	service.update(func(core *consensus.Node) { core.Propose(client, requestID, change) })
 }

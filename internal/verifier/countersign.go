@@ -160,7 +160,7 @@ func (signer *countersigner) processInterval(ctx context.Context, firstHeight, l
 	if err != nil {
 		return err
 	}
-	statement.KeyIndexRoot, err = signer.keyIndex.Advance(ctx, lastHeight)
+	statement.KeyIndexRoot, err = signer.keyIndex.Advance(ctx, lastHeight, signer.ledger.Membership().At(lastHeight).Rules())
 	switch {
 	case errors.Is(err, keyindex.ErrCorrupt) && !errors.Is(err, state.ErrCorrupt):
 		return errors.Join(err, signer.keyIndex.Reset())

@@ -80,7 +80,7 @@ func (tally *tally) acceptSignatures(peer proof.Node, signatures []proof.Counter
 		if record.signatures[height] == verified {
 			continue
 		}
-		if signer, err := signature.Verify(verified.membership); err != nil || signer.Party != peer.Party {
+		if signer, err := signature.Verify(verified.membership); err != nil || signer.Party != peer.Party || !signature.IsPortable(verified.membership) {
 			continue
 		}
 		record.signatures[height], newHeights = verified, append(newHeights, height)

@@ -18,7 +18,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vinterhall/vinterdb/internal/apiclient"
-	"github.com/vinterhall/vinterdb/internal/cli"
 	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
 	"github.com/vinterhall/vinterdb/internal/governance"
 	"github.com/vinterhall/vinterdb/internal/node"
@@ -221,19 +220,9 @@ func TestChangeLimitsAndActivateFormat(t *testing.T) {
 	require.ErrorContains(t, err, "4096")
 	c.requireRefusal("expected sequence=2", "proposal", "submit", superseded[0], "--config", c.getConfigPath(firstReplica))
 
-	height := c.submitProposal(firstReplica, c.collectApprovals(firstReplica, approvers, "activate-format", strconv.Itoa(proof.FormatVersion+1)))
-	for name, running := range c.processes {
-		clustertest.WaitUntil(t, func() error {
-			select {
-			case <-running.exited:
-				return nil
-			default:
-				return fmt.Errorf("%s is still running", name)
-			}
-		})
-		require.Equal(t, cli.ExitError, running.command.ProcessState.ExitCode(), name)
-		require.Regexp(t, fmt.Sprintf(`height=(%d|%d)\b.*upgrade VinterDB`, height, height+1), c.readFile(c.getPath(name, name+".log")))
-	}
+	unsupported := c.collectApprovals(firstReplica, approvers, "activate-format", strconv.Itoa(proof.FormatVersion+1))
+	c.requireRefusal("upgrade VinterDB", "proposal", "submit", unsupported[0], "--config", c.getConfigPath(firstReplica))
+	c.execute(firstReplica, "INSERT INTO events (id) VALUES (2)")
 }
 
 func TestRebuildLogFromPartyLedger(t *testing.T) {

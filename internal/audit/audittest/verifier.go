@@ -97,7 +97,7 @@ func (verifier *Verifier) Countersign() proof.QuorumStatement {
 	var err error
 	statement.ResultRoot, err = verifier.Store.ResultRootAt(statement.LastHeight)
 	require.NoError(verifier.t, err)
-	statement.KeyIndexRoot, err = index.Advance(verifier.t.Context(), statement.LastHeight)
+	statement.KeyIndexRoot, err = index.Advance(verifier.t.Context(), statement.LastHeight, verifier.History.At(statement.LastHeight).Rules())
 	require.NoError(verifier.t, err)
 	signed := prooftest.SignStatement(membership, statement)
 	index.SetSignedHeight(statement.LastHeight)

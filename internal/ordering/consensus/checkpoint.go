@@ -116,7 +116,7 @@ func (node *Node) assembleCheckpoint(batch *uncheckpointedBatch) *proof.Checkpoi
 			return new(proof.NewCheckpoint(head, batch.signatures[:majority]))
 		}
 		signature := batch.signatures[validCount]
-		if signature.Node == node.config.Self || head.VerifySignature(membership, signature) == nil {
+		if signature.Node == node.config.Self || signature.IsPortable(membership) && head.VerifySignature(membership, signature) == nil {
 			validCount++
 			continue
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/format"
 	"github.com/vinterhall/vinterdb/proof/prooftest"
 )
 
@@ -152,7 +153,7 @@ func (node *partyNode) countersignInterval(ctx context.Context, lastHeight proof
 	var logErr, resultErr, keyIndexErr error
 	statement.LogRoot, logErr = node.ledger.RootAt(lastHeight)
 	statement.ResultRoot, resultErr = node.store.ResultRootAt(lastHeight)
-	statement.KeyIndexRoot, keyIndexErr = node.keyIndex.Advance(ctx, lastHeight)
+	statement.KeyIndexRoot, keyIndexErr = node.keyIndex.Advance(ctx, lastHeight, format.Rules{})
 	if err := errors.Join(logErr, resultErr, keyIndexErr); err != nil {
 		return err
 	}
