@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/vinterhall/vinterdb/internal/policy"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -59,6 +60,8 @@ type Catalog struct {
 	views      map[objectName]*View
 	jobs       map[table.ID]*Job
 	references map[table.ID][]Reference
+
+	databasePolicies map[string]policy.Database
 }
 
 var partyRecordsTable = &Table{Schema: PartyRecords}
@@ -68,6 +71,7 @@ func NewEmpty() *Catalog {
 	return &Catalog{
 		databases: map[string]*Database{}, tables: map[table.ID]*Table{}, tableIDs: map[objectName]table.ID{},
 		views: map[objectName]*View{}, jobs: map[table.ID]*Job{}, references: map[table.ID][]Reference{},
+		databasePolicies: map[string]policy.Database{},
 	}
 }
 
@@ -184,18 +188,17 @@ func (catalog *Catalog) CountObjects() int {
 	return len(catalog.databases) + len(catalog.tables) + len(catalog.views)
 }
 
-// CountOwnedObjects returns the number of databases, user tables and views that party owns.
-func (catalog *Catalog) CountOwnedObjects(party proof.PartyID) int {
-	return countValues(catalog.databases, func(database *Database) bool { return database.Owner == party }) +
-		countValues(catalog.tables, func(owned *Table) bool { return owned.Schema.Owner == party }) +
-		countValues(catalog.views, func(view *View) bool { return view.Owner == party })
-}
-
-func countValues[K comparable, V any](entries map[K]V, matches func(V) bool) (count int) {
-	for _, value := range entries {
-		if matches(value) {
-			count++
-		}
+// CountObjectsByOwner returns the number of databases, user tables and views that each party owns.
+func (catalog *Catalog) CountObjectsByOwner() map[proof.PartyID]int {
+	counts := map[proof.PartyID]int{}
+	for _, database := range catalog.databases {
+		counts[database.Owner]++
 	}
-	return count
+	for _, owned := range catalog.tables {
+		counts[owned.Schema.Owner]++
+	}
+	for _, view := range catalog.views {
+		counts[view.Owner]++
+	}
+	return counts
 }

@@ -81,7 +81,7 @@ func TestLookups(t *testing.T) {
 	require.Equal(t, []Reference{{offers.Schema, &offers.Schema.ForeignKeys[0]}, {asks.Schema, &asks.Schema.ForeignKeys[0]}}, current.ListReferences(64))
 	require.Nil(t, current.FindSchema("trade", "report"))
 	require.Nil(t, current.GetTable(SequencesID))
-	require.Equal(t, 2, current.CountOwnedObjects(1))
+	require.Equal(t, 2, current.CountObjectsByOwner()[1])
 
 	require.Len(t, current.GetIndexingSchema(64, []byte{4}).Indexes, 1)
 	require.Empty(t, current.GetIndexingSchema(64, []byte{5}).Indexes)

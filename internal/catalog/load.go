@@ -59,7 +59,9 @@ func DecodeTable(data []byte) (*Table, error) {
 func EncodeTableKey(id table.ID) []byte { return encodeKey(Tables, newNumber(id)) }
 
 // ListSourceTables returns the system tables that a Catalog is derived from.
-func ListSourceTables() []table.ID { return []table.ID{TablesID, DatabasesID, ViewsID, JobsID} }
+func ListSourceTables() []table.ID {
+	return []table.ID{TablesID, DatabasesID, ViewsID, JobsID, DatabasePoliciesID}
+}
 
 // Load builds a catalog. scan must call visit for every existing row of the given table.
 func Load(scan func(id table.ID, visit func(key, data []byte) error) error) (*Catalog, error) {
@@ -84,6 +86,8 @@ func (catalog *Catalog) WithRow(id table.ID, key, data []byte) (*Catalog, error)
 		next.databases = maps.Clone(catalog.databases)
 	case ViewsID:
 		next.views = maps.Clone(catalog.views)
+	case DatabasePoliciesID:
+		next.databasePolicies = maps.Clone(catalog.databasePolicies)
 	case JobsID:
 		next.jobs = maps.Clone(catalog.jobs)
 	default:
@@ -130,6 +134,8 @@ func (catalog *Catalog) removeObject(source table.ID, key []table.Value) {
 		delete(catalog.databases, key[0].Text())
 	case ViewsID:
 		delete(catalog.views, objectName{key[0].Text(), key[1].Text()})
+	case DatabasePoliciesID:
+		delete(catalog.databasePolicies, key[0].Text())
 	case JobsID:
 		delete(catalog.jobs, table.ID(key[0].Uint()))
 	}
@@ -159,6 +165,8 @@ func (catalog *Catalog) addObject(source table.ID, data []byte) error {
 			Database: values[2].Text(), Name: values[3].Text(), Owner: proof.PartyID(values[4].Uint()),
 			Definition: values[5].Text(), SQLMode: values[6].Text(),
 		}
+	case DatabasePoliciesID:
+		return catalog.addDatabasePolicy(values)
 	case JobsID:
 		return catalog.addJob(values)
 	}

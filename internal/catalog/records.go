@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"github.com/vinterhall/vinterdb/internal/policy"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -65,8 +66,8 @@ func ReadPartyRecord(get Getter, party proof.PartyID, name string) ([]byte, erro
 	return append([]byte{}, values[2].Text()...), nil
 }
 
-// MaxAutoIncrement is the largest AUTO_INCREMENT value. It is exact as a double, as JavaScript clients need.
-const MaxAutoIncrement = 1<<53 - 1
+// MaxAutoIncrement is the largest AUTO_INCREMENT value.
+const MaxAutoIncrement = policy.MaxAutoIncrement
 
 // EncodeCounterRow returns a row of Counters.
 func EncodeCounterRow(id table.ID, next uint64) Row {

@@ -20,6 +20,8 @@ const (
 	VotesID
 	WindowID
 	WorkBudgetsID
+	DatabasePoliciesID
+	AutoIncrementUsageID
 
 	// FirstUserTableID is the ID of the first table that a party creates.
 	FirstUserTableID table.ID = 64
@@ -66,10 +68,15 @@ var (
 	Window = defineTable(WindowID, "conflict_window", 1, defineNumber("id"), defineNumber("height"), defineBytes("generations"))
 	// WorkBudgets has a row for each party that has run an expensive transaction. See WorkBudget.
 	WorkBudgets = defineTable(WorkBudgetsID, "work_budgets", 1, defineNumber("party"), defineNumber("used"), defineNumber("time"))
+	// DatabasePolicies has a row for each database that restricts a party. See policy.Database.
+	DatabasePolicies = defineTable(DatabasePoliciesID, "database_policies", 1, defineBytes("folded_name"), defineBytes("policy"))
+	// AutoIncrementUsage counts the values that a party has taken from its share. See policy.AutoIncrementRange.
+	AutoIncrementUsage = defineTable(AutoIncrementUsageID, "auto_increment_usage", 2, defineNumber("table_id"), defineNumber("party"), defineNumber("value_count"))
 )
 
 var systemTables = [...]*table.Schema{
 	nil, Tables, Databases, Views, Jobs, JobResults, Sequences, IdempotencyKeys, PartyRecords, Counters, Votes, Window, WorkBudgets,
+	DatabasePolicies, AutoIncrementUsage,
 }
 
 func defineNumber(name string) table.Column {

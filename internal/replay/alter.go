@@ -15,13 +15,16 @@ const maxJobsPerParty = 16
 // alterTable installs target, which it takes over, at once if the existing rows need no attention, and
 // otherwise starts a job.
 func (run *commandRun) alterTable(target *table.Schema) error {
-	altered, err := run.authorizeIdleTable(target.ID)
+	altered, err := run.authorizeIdleTable(target.ID, run.classifyAlteration(target.ID, target))
 	if err != nil {
 		return err
 	}
 	current := altered.Schema
 	if !isDerivedFrom(target, current) {
 		return newAbort(proof.OutcomeSchemaChanged, "").withTable(current.ID)
+	}
+	if err := run.authorizeMove(current, target.Database); err != nil {
+		return err
 	}
 	target.Owner = current.Owner
 	for i := range target.Columns {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/vinterhall/vinterdb/internal/expr"
+	"github.com/vinterhall/vinterdb/internal/policy"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/format"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -15,15 +16,28 @@ type decodedCheck struct {
 	columns    table.ColumnSet
 }
 
-// decodeChecks decodes all CHECK constraints and returns those that are enforced.
-func decodeChecks(schema *table.Schema, rules format.Rules) (checks []decodedCheck, err error) {
+// tableChecks are the enforced CHECK constraints and the policy checks of one schema.
+type tableChecks struct {
+	constraints []decodedCheck
+	policy      [table.WriteKindCount]*policy.Check
+}
+
+// decodeChecks also validates the constraints that are not enforced.
+func decodeChecks(schema *table.Schema, rules format.Rules) (_ *tableChecks, err error) {
+	checks := new(tableChecks)
+	for kind := range table.WriteKindCount {
+		checks.policy[kind], err = policy.DecodeCheck(schema, kind, rules)
+		if err != nil {
+			return nil, err
+		}
+	}
 	for _, check := range schema.Checks {
 		expression, err := (&expr.Decoder{Rules: rules}).Decode(check.Expression, schema)
 		if err != nil {
 			return nil, fmt.Errorf("CHECK constraint %q of table %s: %w", check.Name, schema.QualifiedName(), err)
 		}
 		if !check.NotEnforced {
-			checks = append(checks, decodedCheck{name: check.Name, expression: expression, columns: expression.CollectColumns()})
+			checks.constraints = append(checks.constraints, decodedCheck{name: check.Name, expression: expression, columns: expression.CollectColumns()})
 		}
 	}
 	return checks, nil
@@ -32,7 +46,7 @@ func decodeChecks(schema *table.Schema, rules format.Rules) (checks []decodedChe
 // checkCache holds decoded CHECK constraints. They take about a hundred times their encoded size, so it
 // starts afresh when it reaches maxCachedCheckBytes.
 type checkCache struct {
-	checks       map[*table.Schema][]decodedCheck
+	checks       map[*table.Schema]*tableChecks
 	encodedBytes int
 }
 
@@ -42,7 +56,7 @@ const (
 	cachedSchemaBytes = 1 << 10
 )
 
-func (cache *checkCache) getChecks(schema *table.Schema, rules format.Rules) ([]decodedCheck, error) {
+func (cache *checkCache) getChecks(schema *table.Schema, rules format.Rules) (*tableChecks, error) {
 	if cached, isCached := cache.checks[schema]; isCached {
 		return cached, nil
 	}
@@ -51,7 +65,7 @@ func (cache *checkCache) getChecks(schema *table.Schema, rules format.Rules) ([]
 		return nil, err
 	}
 	if cache.checks == nil || cache.encodedBytes >= maxCachedCheckBytes {
-		*cache = checkCache{checks: map[*table.Schema][]decodedCheck{}}
+		*cache = checkCache{checks: map[*table.Schema]*tableChecks{}}
 	}
 	cache.checks[schema] = checks
 	cache.encodedBytes += cachedSchemaBytes + countCheckBytes(schema)
@@ -61,6 +75,9 @@ func (cache *checkCache) getChecks(schema *table.Schema, rules format.Rules) ([]
 func countCheckBytes(schema *table.Schema) (byteCount int) {
 	for i := range schema.Checks {
 		byteCount += len(schema.Checks[i].Expression)
+	}
+	for i := range schema.Policy.Checks {
+		byteCount += len(schema.Policy.Checks[i].Expression)
 	}
 	return byteCount
 }
@@ -83,7 +100,7 @@ func (executor *executor) checkRow(change *rowChange) error {
 	}
 	values := resizeValues(&executor.updated, schema)
 	executor.evaluator.Row, executor.evaluator.Proposed = values, nil
-	for _, check := range checks {
+	for _, check := range checks.constraints {
 		if change.oldRow != nil && !check.columns.Intersects(change.columns) {
 			continue
 		}

@@ -31,7 +31,7 @@ func (executor *executor) stageCommands(commands []txbody.Command) (affectedRows
 			return 0, err
 		}
 	}
-	if run.proposal.subject != 0 {
+	if run.proposal.needsQuorum {
 		return executor.castVote(run.proposal, commands)
 	}
 	return run.affectedRows, nil
@@ -43,6 +43,8 @@ func (run *commandRun) stageCommand(command txbody.Command) error {
 		return run.createDatabase(command)
 	case txbody.AlterDatabase:
 		return run.alterDatabase(command)
+	case txbody.SetDatabasePolicy:
+		return run.setDatabasePolicy(command)
 	case txbody.DropDatabase:
 		return run.dropDatabase(command.Name)
 	case txbody.CreateTable:
@@ -60,7 +62,7 @@ func (run *commandRun) stageCommand(command txbody.Command) error {
 	case txbody.PutView:
 		return run.putView(command)
 	case txbody.DropView:
-		return run.dropView(command)
+		return run.dropView(command, impactDrop)
 	case txbody.ReserveAutoIncrement:
 		return run.reserveAutoIncrement(command)
 	case txbody.FenceIdempotencyKey:
@@ -71,19 +73,6 @@ func (run *commandRun) stageCommand(command txbody.Command) error {
 
 func newSchemaAbort(reason string) *abortError {
 	return newAbort(proof.OutcomeInvalidSchemaChange, reason)
-}
-
-// checkObjectQuota aborts if the party may not create another object. One party may use half of the
-// network's limit, so that it cannot keep the others from creating tables.
-func (run *commandRun) checkObjectQuota() error {
-	limit := run.membership.Limits.MaxTables
-	if err := run.chargeWork(workPerColumn * run.catalog.CountObjects()); err != nil {
-		return err
-	}
-	if run.catalog.CountObjects() >= limit || 2*run.catalog.CountOwnedObjects(run.party.ID) >= limit {
-		return newLimitAbort("max_tables")
-	}
-	return nil
 }
 
 // checkFreeName aborts unless a table or view may take a name that only table owner may already have.

@@ -1,7 +1,6 @@
 package replay_test
 
 import (
-	"fmt"
 	"math"
 	"testing"
 
@@ -34,7 +33,7 @@ func TestDatabasesAndViews(t *testing.T) {
 	foreign := newItemSchema("items")
 	foreign.Database = "sales"
 	foreign = ledger.CreateTable(2, foreign)
-	requireAbort(t, proof.OutcomePermissionDenied, "owner", ledger.RunCommands(1, txbody.DropDatabase{Name: "sales"}))
+	requireMissingVotes(t, ledger, 1, 1, txbody.DropDatabase{Name: "sales"})
 	ledger.RequireCommitted(ledger.RunCommands(2, txbody.RenameTable{Table: foreign.ID, Database: "trade", Name: "items"}))
 	ledger.RequireCommitted(ledger.RunCommands(1, txbody.DropDatabase{Name: "sales"}))
 	require.Equal(t, 2, ledger.Store.Snapshot().Catalog().CountObjects(), "only trade and trade.items remain")
@@ -127,7 +126,7 @@ func TestForeignKeyDefinitionsStayValid(t *testing.T) {
 func TestAutoIncrementBlocksNeverOverlap(t *testing.T) {
 	ledger := newJobLedger(t, 0)
 	reserve := func(count, minimum uint64) proof.Outcome {
-		return ledger.RunCommands(2, txbody.ReserveAutoIncrement{Table: parentsID, Count: count, Minimum: minimum})
+		return ledger.RunCommands(1, txbody.ReserveAutoIncrement{Table: parentsID, Count: count, Minimum: minimum})
 	}
 	require.EqualValues(t, 1, reserve(10, 0).AffectedRows)
 	require.EqualValues(t, 11, reserve(10, 5).AffectedRows)
@@ -137,14 +136,4 @@ func TestAutoIncrementBlocksNeverOverlap(t *testing.T) {
 	require.EqualValues(t, 500, reserve(1, 0).AffectedRows)
 	require.EqualValues(t, catalog.MaxAutoIncrement, reserve(1, catalog.MaxAutoIncrement).AffectedRows)
 	requireAbort(t, proof.OutcomeOutOfRange, "AUTO_INCREMENT", reserve(1, 0))
-}
-
-func TestOnePartyCannotUseAllTables(t *testing.T) {
-	ledger := replaytest.New(t, replaytest.Options{EditLimits: func(limits *proof.Limits) { limits.MaxTables = 6 }})
-	for number := range 3 {
-		ledger.CreateTable(1, newItemSchema(fmt.Sprint("table", number)))
-	}
-	requireAbort(t, proof.OutcomeLimitExceeded, "max_tables", ledger.RunCommands(1, txbody.CreateDatabase{Name: "first"}))
-	ledger.RequireCommitted(ledger.RunCommands(2, txbody.CreateDatabase{Name: "first"}, txbody.CreateDatabase{Name: "second"}))
-	requireAbort(t, proof.OutcomeLimitExceeded, "max_tables", ledger.RunCommands(3, txbody.CreateDatabase{Name: "third"}))
 }

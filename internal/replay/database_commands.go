@@ -2,6 +2,7 @@ package replay
 
 import (
 	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/policy"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -21,16 +22,16 @@ func (run *commandRun) createDatabase(command txbody.CreateDatabase) error {
 	return run.stageSystemRow(database.EncodeRow())
 }
 
-func (run *commandRun) authorizeDatabase(name string) (*catalog.Database, error) {
+func (run *commandRun) authorizeDatabase(name string, commandImpact impact) (*catalog.Database, error) {
 	database := run.catalog.FindDatabase(name)
 	if database == nil {
 		return nil, newAbort(proof.OutcomeObjectNotFound, name)
 	}
-	return database, run.authorizeOwner(database.Owner, catalog.Databases)
+	return database, run.authorizeDefinition(database.Owner, database.EncodeDeletion(), commandImpact)
 }
 
 func (run *commandRun) alterDatabase(command txbody.AlterDatabase) error {
-	database, err := run.authorizeDatabase(command.Name)
+	database, err := run.authorizeDatabase(command.Name, impactPreserving)
 	if err != nil {
 		return err
 	}
@@ -39,13 +40,27 @@ func (run *commandRun) alterDatabase(command txbody.AlterDatabase) error {
 	return run.stageSystemRow(altered.EncodeRow())
 }
 
+func (run *commandRun) setDatabasePolicy(command txbody.SetDatabasePolicy) error {
+	database, err := run.authorizeDatabase(command.Name, impactPreserving)
+	if err != nil {
+		return err
+	}
+	// A new version of the database's row voids votes, and aborts the statements that read the old defaults.
+	return run.stageSystemRows(database.EncodeRow(), catalog.EncodeDatabasePolicyRow(command.Name, command.Policy))
+}
+
 func (run *commandRun) dropDatabase(name string) error {
-	database, err := run.authorizeDatabase(name)
+	database, err := run.authorizeDatabase(name, impactDrop)
 	if err != nil {
 		return err
 	}
 	if err := run.stageSystemRow(database.EncodeDeletion()); err != nil {
 		return err
+	}
+	if !run.catalog.GetDatabasePolicy(name).IsUnrestricted() {
+		if err := run.stageSystemRow(catalog.EncodeDatabasePolicyRow(name, policy.Database{})); err != nil {
+			return err
+		}
 	}
 	for _, dropped := range run.catalog.ListTables(name) {
 		if err := run.dropTable(dropped.Schema.ID); err != nil {
@@ -53,7 +68,7 @@ func (run *commandRun) dropDatabase(name string) error {
 		}
 	}
 	for _, view := range run.catalog.ListViews(name) {
-		if err := run.dropView(txbody.DropView{Database: name, Name: view.Name}); err != nil {
+		if err := run.dropView(txbody.DropView{Database: name, Name: view.Name}, impactDrop); err != nil {
 			return err
 		}
 	}

@@ -221,7 +221,11 @@ func TestJobEndsWhenCommandInvalidatesIt(t *testing.T) {
 		ledger.RunJobStep()
 		requireAbort(t, proof.OutcomeInvalidSchemaChange, "another schema change of the table is running",
 			ledger.RunCommands(1, txbody.TruncateTable{Table: catalog.FirstUserTableID}))
-		requireAbort(t, proof.OutcomePermissionDenied, "owner", ledger.RunCommands(2, command))
+		if _, isDrop := command.(txbody.DropTable); isDrop {
+			requireMissingVotes(t, ledger, 1, 2, command)
+		} else {
+			requireAbort(t, proof.OutcomePermissionDenied, "owner", ledger.RunCommands(2, command))
+		}
 		ledger.RequireCommitted(ledger.RunCommands(1, command))
 		require.Equal(t, expectedDetail, finishAlter(t, ledger, position).Detail)
 	}
@@ -241,7 +245,7 @@ func TestRewriteEndsIfConvertedColumnGainsAChild(t *testing.T) {
 	position := startAlter(t, ledger, "parents", func(schema *table.Schema) { schema.Columns[0].Type = textType })
 	ledger.RunJobStep()
 	addParentKey(child)
-	ledger.CreateTable(2, child)
+	ledger.CreateTable(1, child)
 	require.Equal(t, "foreign key parent refers to a column that would be dropped or converted", finishAlter(t, ledger, position).Detail)
 }
 

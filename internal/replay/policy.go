@@ -9,17 +9,22 @@ import (
 // checkPolicy aborts unless the table's policy lets the current party make change.
 func (executor *executor) checkPolicy(change *rowChange) error {
 	policy := &change.schema.Policy
-	permission, rule := &policy.Update, "update"
+	kind, rule := table.WriteUpdate, "update"
 	switch {
 	case change.oldRow == nil:
-		permission, rule = &policy.Insert, "insert"
+		kind, rule = table.WriteInsert, "insert"
 	case policy.AppendOnly:
 		return newPolicyAbort(change, "append only")
 	case change.newRow == nil:
-		permission, rule = &policy.Delete, "delete"
+		kind, rule = table.WriteDelete, "delete"
 	}
-	if !permission.Allows(executor.party.ID) {
+	if !policy.GetPermission(kind).Allows(executor.party.ID) {
 		return newPolicyAbort(change, rule)
+	}
+	if policy.Checks[kind].Expression != "" {
+		if err := executor.evaluatePolicyCheck(change, kind); err != nil {
+			return err
+		}
 	}
 	switch {
 	case change.schema.ID == catalog.PartyRecordsID:

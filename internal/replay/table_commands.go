@@ -37,24 +37,9 @@ func (executor *executor) installSchema(schema *table.Schema, predecessor table.
 	return executor.stageSystemRow(installed.EncodeRow())
 }
 
-// authorizeTable returns a table that the party may change, alone or by voting.
-func (run *commandRun) authorizeTable(id table.ID) (*catalog.Table, error) {
-	current, err := run.getUserTable(id)
-	if err != nil {
-		return nil, err
-	}
-	run.changedTables = append(run.changedTables, id)
-	if err := run.authorizeOwner(current.Schema.Owner, current.Schema); err != nil {
-		return nil, err
-	}
-	// A command may copy the schema and then abort. Reading its row charges work in proportion.
-	_, err = run.getData(catalog.TablesID, catalog.EncodeTableKey(id))
-	return current, err
-}
-
 // authorizeIdleTable is authorizeTable for a table without a running job.
-func (run *commandRun) authorizeIdleTable(id table.ID) (*catalog.Table, error) {
-	current, err := run.authorizeTable(id)
+func (run *commandRun) authorizeIdleTable(id table.ID, commandImpact impact) (*catalog.Table, error) {
+	current, err := run.authorizeTable(id, commandImpact)
 	if err == nil && run.catalog.GetJob(id) != nil {
 		return nil, newSchemaAbort("another schema change of the table is running").withTable(id)
 	}
@@ -77,7 +62,7 @@ func (run *commandRun) validateDefinition(current, target *table.Schema) error {
 		if parent == nil || parent == target || current != nil && hasForeignKey(current, key) {
 			continue
 		}
-		if parent.Owner != target.Owner && !parent.Policy.Insert.Allows(target.Owner) {
+		if !run.allowsReference(parent, target.Owner) {
 			return newAbort(proof.OutcomePermissionDenied, "references").withTable(parent.ID)
 		}
 	}
@@ -85,6 +70,9 @@ func (run *commandRun) validateDefinition(current, target *table.Schema) error {
 }
 
 func (run *commandRun) createTable(schema *table.Schema) (err error) {
+	if err := run.authorizeCreation(schema.Database, run.party.ID); err != nil {
+		return err
+	}
 	if err := run.checkObjectQuota(); err != nil {
 		return err
 	}
@@ -101,8 +89,11 @@ func (run *commandRun) createTable(schema *table.Schema) (err error) {
 }
 
 func (run *commandRun) renameTable(command txbody.RenameTable) error {
-	current, err := run.authorizeIdleTable(command.Table)
+	current, err := run.authorizeIdleTable(command.Table, impactDestructive)
 	if err != nil {
+		return err
+	}
+	if err := run.authorizeMove(current.Schema, command.Database); err != nil {
 		return err
 	}
 	schema := current.Schema.Clone()
@@ -111,7 +102,7 @@ func (run *commandRun) renameTable(command txbody.RenameTable) error {
 }
 
 func (run *commandRun) truncateTable(id table.ID) error {
-	current, err := run.authorizeIdleTable(id)
+	current, err := run.authorizeIdleTable(id, impactDestructive)
 	if err != nil {
 		return err
 	}
@@ -131,7 +122,7 @@ func (run *commandRun) truncateTable(id table.ID) error {
 }
 
 func (run *commandRun) dropTable(id table.ID) error {
-	current, err := run.authorizeTable(id)
+	current, err := run.authorizeTable(id, impactDrop)
 	if err != nil {
 		return err
 	}
@@ -144,10 +135,13 @@ func (run *commandRun) dropTable(id table.ID) error {
 }
 
 func (run *commandRun) cancelJob(id table.ID) error {
-	if _, err := run.authorizeTable(id); err != nil {
+	job, jobImpact := run.catalog.GetJob(id), impactPreserving
+	if job != nil {
+		jobImpact = run.classifyAlteration(id, job.Target)
+	}
+	if _, err := run.authorizeTable(id, jobImpact); err != nil {
 		return err
 	}
-	job := run.catalog.GetJob(id)
 	if job == nil {
 		return newSchemaAbort("no schema change of the table is running").withTable(id)
 	}

@@ -10,8 +10,11 @@ func (run *commandRun) putView(command txbody.PutView) error {
 	if len(command.Definition)+len(command.SQLMode) > txbody.MaxDefinitionBytes {
 		return newLimitAbort("view length")
 	}
+	if err := run.authorizeCreation(command.Database, run.party.ID); err != nil {
+		return err
+	}
 	if command.AllowsReplace && run.catalog.FindView(command.Database, command.Name) != nil {
-		if err := run.dropView(txbody.DropView{Database: command.Database, Name: command.Name}); err != nil {
+		if err := run.dropView(txbody.DropView{Database: command.Database, Name: command.Name}, impactDestructive); err != nil {
 			return err
 		}
 	}
@@ -26,12 +29,12 @@ func (run *commandRun) putView(command txbody.PutView) error {
 	return run.stageSystemRow(view.EncodeRow())
 }
 
-func (run *commandRun) dropView(command txbody.DropView) error {
+func (run *commandRun) dropView(command txbody.DropView, commandImpact impact) error {
 	view := run.catalog.FindView(command.Database, command.Name)
 	if view == nil {
 		return newAbort(proof.OutcomeObjectNotFound, command.Database+"."+command.Name)
 	}
-	if err := run.authorizeOwner(view.Owner, catalog.Views); err != nil {
+	if err := run.authorizeDefinition(view.Owner, view.EncodeDeletion(), commandImpact); err != nil {
 		return err
 	}
 	return run.stageSystemRow(view.EncodeDeletion())

@@ -6,33 +6,16 @@ import (
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof"
-	"github.com/vinterhall/vinterdb/proof/canon"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// proposal collects the objects of a transaction's commands that only a quorum may change.
+// proposal collects the objects of a transaction's commands that the parties vote on.
 type proposal struct {
-	// subject is the first such table, under which votes are stored. It is 0 if no quorum is needed.
+	needsQuorum bool
+	// subject is that of the first object. Votes are stored under it.
 	subject table.ID
-	// versions encodes the ID and schema version of each, so that a change of the table voids the votes.
+	// versions encodes the subject and version of each object, so that a change of one voids the votes.
 	versions []byte
-}
-
-// authorizeOwner aborts unless the party may change an object of owner, alone or by voting. schema is the
-// table itself, or the system table that describes a database or view. An object whose owner is not a
-// party, because it left or the object is in the genesis file, needs a quorum.
-func (run *commandRun) authorizeOwner(owner proof.PartyID, schema *table.Schema) error {
-	if _, isParty := run.membership.FindParty(owner); isParty && !schema.Policy.QuorumControlled {
-		if owner != run.party.ID {
-			return newAbort(proof.OutcomePermissionDenied, "owner").withTable(schema.ID)
-		}
-		return nil
-	}
-	if run.proposal.subject == 0 {
-		run.proposal.subject = schema.ID
-	}
-	run.proposal.versions = canon.AppendUvarint(canon.AppendUvarint(run.proposal.versions, schema.ID), schema.Version)
-	return nil
 }
 
 // castVote counts the party's vote for commands, which are staged. Short of a quorum it replaces their

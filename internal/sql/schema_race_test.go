@@ -52,7 +52,7 @@ func TestConcurrentSchemaStatementsAreSerializable(t *testing.T) {
 	network := sqltest.NewNetwork(t, nil)
 	origin := network.StartNode(1, nil)
 	firstSession, secondSession := network.StartNode(1, nil).OpenDB(""), origin.OpenDB("")
-	sqltest.ExecuteAll(t, firstSession, "CREATE DATABASE race")
+	sqltest.ExecuteAll(t, firstSession, "SET default_database_policy = 'SELECT BY ALL, CREATE BY ALL, INSERT BY ALL, UPDATE BY ALL, DELETE BY ALL'", "CREATE DATABASE race")
 	for _, session := range []*sql.DB{firstSession, secondSession} {
 		session.SetMaxOpenConns(1)
 		sqltest.ExecuteAll(t, session, "USE race")

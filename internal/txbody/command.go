@@ -10,7 +10,7 @@ type Command interface {
 	appendEncoding(buffer []byte) []byte
 }
 
-// CreateDatabase adds a database that the transaction's party owns. Every party may create tables in it.
+// CreateDatabase adds a database that the transaction's party owns. It is unrestricted until SetDatabasePolicy.
 type CreateDatabase struct {
 	Name      string
 	Collation table.Collation

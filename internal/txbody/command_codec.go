@@ -20,6 +20,7 @@ const (
 	tagDropView
 	tagReserveAutoIncrement
 	tagFenceIdempotencyKey
+	tagSetDatabasePolicy
 )
 
 // AppendCommands appends a list of commands as it appears at the end of a body.
@@ -135,6 +136,8 @@ func readCommand(reader *canon.Reader, remainingColumnIDs *int) Command {
 		return DropView{Database: reader.ReadString(), Name: reader.ReadString()}
 	case tagReserveAutoIncrement:
 		return ReserveAutoIncrement{Table: table.ID(reader.ReadUvarint()), Count: reader.ReadUvarint(), Minimum: reader.ReadUvarint()}
+	case tagSetDatabasePolicy:
+		return readSetDatabasePolicy(reader)
 	case tagFenceIdempotencyKey:
 		return FenceIdempotencyKey{Key: reader.ReadBytes()}
 	}

@@ -66,6 +66,9 @@ func (write *Write) getExpressionVersion() uint32 {
 
 func getSchemaExpressionVersion(schema *table.Schema) uint32 {
 	version := uint32(1)
+	for _, check := range schema.Policy.Checks {
+		version = max(version, expr.GetEncodedVersion([]byte(check.Expression)))
+	}
 	for i := range schema.Checks {
 		version = max(version, expr.GetEncodedVersion(schema.Checks[i].Expression))
 	}

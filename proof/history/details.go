@@ -41,7 +41,11 @@ func (change *Change) ListDetails(parties proof.PartyNames) (details []string) {
 
 // DescribePolicy returns the policy in the syntax of the POLICY clause.
 func DescribePolicy(schema *table.Schema, parties proof.PartyNames) string {
-	policy := schema.FormatPolicy(display.QuoteName, func(id table.PartyID) string { return "'" + parties.GetName(id) + "'" })
+	formatter := table.PolicyFormatter{
+		QuoteIdentifier: display.QuoteName, FormatCondition: display.Quote,
+		QuoteParty: func(id table.PartyID) string { return "'" + parties.GetName(id) + "'" },
+	}
+	policy := formatter.FormatRules(schema, table.Policy{})
 	if policy == "" {
 		return "INSERT BY ALL, UPDATE BY ALL, DELETE BY ALL"
 	}

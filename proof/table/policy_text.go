@@ -2,32 +2,54 @@ package table
 
 import "strings"
 
-// FormatPolicy returns the content of the table's POLICY clause, which is empty for the default policy.
-// quoteParty returns the literal of a party's name, or "" to omit the party.
-func (schema *Schema) FormatPolicy(quoteIdentifier func(string) string, quoteParty func(PartyID) string) string {
-	policy := schema.Policy
+// PolicyFormatter prints policies in the syntax of the POLICY clause.
+type PolicyFormatter struct {
+	QuoteIdentifier func(string) string
+	// QuoteParty returns the literal of a party's name, or "" to omit the party.
+	QuoteParty func(PartyID) string
+	// FormatCondition makes the untrusted text of a check safe to print.
+	FormatCondition func(string) string
+}
+
+// FormatRules returns the rules of the table's policy, except the permissions that equal those of defaults.
+func (formatter PolicyFormatter) FormatRules(schema *Schema, defaults Policy) string {
+	policy := &schema.Policy
 	var rules []string
-	for index, permission := range []Permission{policy.Insert, policy.Update, policy.Delete} {
-		if permission.Restricted && (index == 0 || !policy.AppendOnly) {
-			rules = append(rules, []string{"INSERT", "UPDATE", "DELETE"}[index]+" BY "+formatParties(permission.Parties, quoteParty))
+	for kind := range WriteKindCount {
+		if writers := policy.GetWriters(kind); !writers.Equal(defaults.GetWriters(kind)) && (kind == WriteInsert || !policy.AppendOnly) {
+			rules = append(rules, kind.String()+" BY "+formatter.FormatPermission(writers))
 		}
 	}
 	if policy.AppendOnly {
 		rules = append(rules, "APPEND ONLY")
 	}
 	if policy.OwnerColumn != 0 {
-		rules = append(rules, "OWNER COLUMN "+quoteIdentifier(schema.GetColumn(policy.OwnerColumn).Name))
+		rules = append(rules, "OWNER COLUMN "+formatter.QuoteIdentifier(schema.GetColumn(policy.OwnerColumn).Name))
+	}
+	for kind, check := range policy.Checks {
+		if check.Expression != "" {
+			rules = append(rules, WriteKind(kind).String()+" CHECK ("+formatter.FormatCondition(check.SQL)+")")
+		}
+	}
+	if policy.References != nil {
+		rules = append(rules, "REFERENCES BY "+formatter.FormatPermission(*policy.References))
 	}
 	if policy.QuorumControlled {
 		rules = append(rules, "ALTER BY QUORUM")
+	} else if !policy.BindsOwner && schema.ProtectsOtherParties() {
+		rules = append(rules, "ALTER BY OWNER")
 	}
 	return strings.Join(rules, ", ")
 }
 
-func formatParties(ids []PartyID, quoteParty func(PartyID) string) string {
+// FormatPermission returns ALL, NONE or a list of parties.
+func (formatter PolicyFormatter) FormatPermission(permission Permission) string {
+	if !permission.Restricted {
+		return "ALL"
+	}
 	var names []string
-	for _, id := range ids {
-		if name := quoteParty(id); name != "" {
+	for _, id := range permission.Parties {
+		if name := formatter.QuoteParty(id); name != "" {
 			names = append(names, name)
 		}
 	}

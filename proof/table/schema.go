@@ -111,30 +111,6 @@ type ForeignKey struct {
 	OnDelete, OnUpdate ReferentialAction
 }
 
-// Permission names the parties that may perform one kind of write. The zero value allows all.
-type Permission struct {
-	Restricted bool
-	// Parties is in ascending order, and empty unless Restricted.
-	Parties []PartyID
-}
-
-// Allows reports whether party has the permission.
-func (permission Permission) Allows(party PartyID) bool {
-	return !permission.Restricted || slices.Contains(permission.Parties, party)
-}
-
-// Policy restricts writes to a table. Replay enforces it. The zero value lets every party write every row.
-type Policy struct {
-	Insert, Update, Delete Permission
-	// OwnerColumn, unless 0, is a NOT NULL CHAR or VARCHAR column that holds a party's name. A party may
-	// write only rows that hold its own name, both before and after the write.
-	OwnerColumn ColumnID
-	// AppendOnly forbids updates and deletes.
-	AppendOnly bool
-	// QuorumControlled requires a quorum of parties, instead of Schema.Owner, to alter or drop the table.
-	QuorumControlled bool
-}
-
 // Schema is one version of a table's definition. Fill in the fields, then call Finalize; after that the
 // schema is immutable and safe for concurrent use. To derive the next version, Clone it.
 type Schema struct {
@@ -163,6 +139,7 @@ type Schema struct {
 	ordinalByID []int16
 	// ordinalsInIDOrder lists the ordinals in the order of the row encoding.
 	ordinalsInIDOrder []int
+	policyInputs      *Schema
 }
 
 // HiddenKeyLength is the length in bytes of a hidden primary key.
@@ -320,12 +297,6 @@ func (schema *Schema) Clone() *Schema {
 		key := &clone.ForeignKeys[position]
 		key.Columns, key.ParentColumns = slices.Clone(key.Columns), slices.Clone(key.ParentColumns)
 	}
-	for _, permission := range clone.Policy.listPermissions() {
-		permission.Parties = slices.Clone(permission.Parties)
-	}
+	clone.Policy = schema.Policy.clone()
 	return &clone
-}
-
-func (policy *Policy) listPermissions() [3]*Permission {
-	return [3]*Permission{&policy.Insert, &policy.Update, &policy.Delete}
 }

@@ -12,7 +12,7 @@ import (
 // GetFormatVersion returns the lowest format version that can express the schema, which is the first byte of
 // its encoding. Encoded expressions are opaque here and have their own version.
 func (schema *Schema) GetFormatVersion() uint32 {
-	version := schema.Collation.GetFormatVersion()
+	version := max(schema.Collation.GetFormatVersion(), schema.Policy.getFormatVersion())
 	for ordinal := range schema.Columns {
 		version = max(version, schema.Columns[ordinal].Type.Collation.GetFormatVersion())
 	}
@@ -31,11 +31,7 @@ func (schema *Schema) AppendEncoding(buffer []byte) []byte {
 	buffer = appendList(buffer, schema.Indexes, appendIndex)
 	buffer = appendList(buffer, schema.Checks, appendCheck)
 	buffer = appendList(buffer, schema.ForeignKeys, appendForeignKey)
-	for _, permission := range schema.Policy.listPermissions() {
-		buffer = appendList(canon.AppendBool(buffer, permission.Restricted), permission.Parties, canon.AppendUvarint)
-	}
-	buffer = canon.AppendUvarint(buffer, schema.Policy.OwnerColumn)
-	return canon.AppendBool(canon.AppendBool(buffer, schema.Policy.AppendOnly), schema.Policy.QuorumControlled)
+	return schema.Policy.appendEncoding(buffer)
 }
 
 // DecodeSchema decodes and finalizes an untrusted schema of any supported format version. The result does not alias encoded.
@@ -58,12 +54,8 @@ func DecodeSchema(encoded []byte) (*Schema, error) {
 		Indexes:      readList(reader, MaxIndexes, readIndex),
 		Checks:       readList(reader, MaxConstraints, readCheck),
 		ForeignKeys:  readList(reader, MaxConstraints, readForeignKey),
+		Policy:       readPolicy(reader),
 	}
-	for _, permission := range schema.Policy.listPermissions() {
-		*permission = Permission{Restricted: reader.ReadBool(), Parties: readList(reader, math.MaxUint16, readPartyID)}
-	}
-	schema.Policy.OwnerColumn = ReadColumnID(reader)
-	schema.Policy.AppendOnly, schema.Policy.QuorumControlled = reader.ReadBool(), reader.ReadBool()
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("decode schema: %w", err)
 	}

@@ -26,7 +26,7 @@ const (
 // or the expression decoder: the parent side of foreign keys and the expressions of CHECK constraints.
 func (schema *Schema) Finalize() error {
 	schema.raiseLastIDs()
-	for _, step := range []func() error{schema.validateHeader, schema.finalizeColumns, schema.finalizeIndexes, schema.validateConstraints, schema.validatePolicy} {
+	for _, step := range []func() error{schema.validateHeader, schema.finalizeColumns, schema.finalizeIndexes, schema.validateConstraints, schema.finalizePolicy} {
 		if err := step(); err != nil {
 			return fmt.Errorf("table %v: %w", NewString(schema.Name), err)
 		}
@@ -182,28 +182,6 @@ func (schema *Schema) validateConstraints() error {
 		}
 		if key.OnDelete > ActionSetNull || key.OnUpdate > ActionSetNull {
 			return newSchemaError("foreign key %q has an unknown action: on delete %d, on update %d", key.Name, key.OnDelete, key.OnUpdate)
-		}
-	}
-	return nil
-}
-
-func (schema *Schema) validatePolicy() error {
-	for _, permission := range schema.Policy.listPermissions() {
-		var previous PartyID
-		for _, party := range permission.Parties {
-			if party <= previous || !permission.Restricted {
-				return newSchemaError("policy lists party %d out of ascending order or in an unrestricted permission", party)
-			}
-			previous = party
-		}
-	}
-	if id := schema.Policy.OwnerColumn; id != 0 {
-		column := schema.GetColumn(id)
-		if column == nil {
-			return newSchemaError("the policy's owner column (ID %d) does not exist", id)
-		}
-		if column.Nullable || column.Type.Kind != TypeChar && column.Type.Kind != TypeVarChar {
-			return newSchemaError("owner column %q must be CHAR or VARCHAR and NOT NULL", column.Name)
 		}
 	}
 	return nil

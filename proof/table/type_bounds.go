@@ -33,6 +33,15 @@ func (columnType *Type) GetMinimum() Value {
 	return zero
 }
 
+// GetIntegerMaximum returns the largest value of an integer type.
+func (columnType *Type) GetIntegerMaximum() uint64 {
+	maximum := uint64(math.MaxUint64) >> (64 - integerBits[columnType.Kind])
+	if columnType.Unsigned {
+		return maximum
+	}
+	return maximum >> 1
+}
+
 // GetEndOfDay returns the last value of a DATE, DATETIME or TIMESTAMP type on the day that starts at midnight.
 func (columnType *Type) GetEndOfDay(midnight Value) Value {
 	return NewDatetime(midnight.number + microsecondsPerDay - columnType.getTimeResolution())

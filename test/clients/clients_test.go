@@ -53,7 +53,7 @@ type database struct {
 
 func createDatabase(t *testing.T, network *clustertest.Cluster, name string) *database {
 	network = network.WithTest(t)
-	_, err := network.OpenDB(nodeName).Exec("CREATE DATABASE " + name)
+	_, err := network.OpenDB(nodeName).Exec("CREATE DATABASE " + name + " POLICY (SELECT BY ALL)")
 	require.NoError(t, err)
 	config, err := mysql.ParseDSN(network.GetNode(nodeName).DSN)
 	require.NoError(t, err)

@@ -146,6 +146,7 @@ func (editor *tableEditor) renameColumn(from ast.ColIdent, to string) error {
 			}
 		}))
 	}
+	err = cmp.Or(err, visitPolicyColumns(editor.schema, column.Name, func(_ table.WriteKind, reference *ast.ColName) { reference.Name = ast.NewColIdent(to) }))
 	column.Name = to
 	return err
 }

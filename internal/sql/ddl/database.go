@@ -34,11 +34,21 @@ func (planner *planner) changeDatabase(tree *ast.DBDDL) error {
 	case strings.EqualFold(options["encryption"], "y"):
 		return wire.NewNotSupportedError("database encryption")
 	case tree.Action == ast.AlterStr:
-		planner.addCommand(txbody.AlterDatabase{Name: existing.Name, Collation: collation})
+		if cmp.Or(options["character set"], options["charset"], options["collate"]) != "" {
+			planner.addCommand(txbody.AlterDatabase{Name: existing.Name, Collation: collation})
+		}
+		if planner.statement.Policy != nil {
+			return planner.setDatabasePolicy(existing.Name, planner.statement.Policy)
+		}
 	case tree.Action == ast.CreateStr && existing != nil:
 		return planner.tolerateIf(tree.IfNotExists, wire.NewError(wire.CodeDatabaseExists, "Can't create database '%s'; database exists", name))
 	case tree.Action == ast.CreateStr:
+		definition, err := planner.getNewDatabasePolicy()
+		if err != nil {
+			return err
+		}
 		planner.addCommand(txbody.CreateDatabase{Name: name, Collation: collation})
+		return planner.setDatabasePolicy(name, definition)
 	case existing == nil:
 		return planner.tolerateIf(tree.IfExists, wire.NewError(wire.CodeDropUnknownDatabase, "Can't drop database '%s'; database doesn't exist", name))
 	default:

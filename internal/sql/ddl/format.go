@@ -41,12 +41,7 @@ func FormatCreateTable(schema *table.Schema, objects *catalog.Catalog, membershi
 	if schema.Comment != "" {
 		text += " COMMENT=" + parse.QuoteString(schema.Comment)
 	}
-	if rules := FormatPolicy(schema, membership); strings.Contains(rules, "*/") {
-		text += " POLICY (" + rules + ")"
-	} else if rules != "" {
-		text += fmt.Sprintf(" /*!%d POLICY (%s) */", parse.ExtensionVersion, rules)
-	}
-	return text
+	return text + formatPolicyClause(formatDeclaredPolicy(schema, objects, membership))
 }
 
 // FormatExpression prints a stored expression from its syntax tree. The text comes
@@ -152,15 +147,4 @@ func (definition foreignKeyDefinition) format(defaultDatabase string) string {
 		text += " ON UPDATE " + FormatAction(definition.onUpdate)
 	}
 	return text
-}
-
-// FormatPolicy returns the rules of a table's POLICY clause, or "" for the default
-// policy. It omits parties that have left the network.
-func FormatPolicy(schema *table.Schema, membership *proof.Membership) string {
-	return schema.FormatPolicy(parse.QuoteIdentifier, func(id proof.PartyID) string {
-		if party, exists := membership.FindParty(id); exists {
-			return parse.QuoteString(party.Name)
-		}
-		return ""
-	})
 }

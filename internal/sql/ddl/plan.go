@@ -26,6 +26,8 @@ type Environment struct {
 	// Database is the session's default database, or empty.
 	Database string
 	SQLMode  string
+	// DefaultDatabasePolicy holds the rules for a CREATE DATABASE without a POLICY clause.
+	DefaultDatabasePolicy string
 	// DefersForeignKeys is set while foreign_key_checks is 0.
 	DefersForeignKeys bool
 	// ListColumnNames binds a query and returns the names of its result columns.

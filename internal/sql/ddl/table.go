@@ -13,7 +13,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/txbody"
-	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -219,7 +218,7 @@ func (editor *tableEditor) finishSchema() error {
 		column := &schema.Columns[ordinal]
 		column.Nullable = column.Nullable && !slices.Contains(schema.PrimaryKey, column.ID)
 	}
-	if err := cmp.Or(editor.applyPolicy(editor.statement.Policy), schema.Finalize()); err != nil {
+	if err := editor.finishPolicy(); err != nil {
 		return err
 	}
 	for _, constraint := range editor.constraints {
@@ -230,41 +229,13 @@ func (editor *tableEditor) finishSchema() error {
 	return editor.checkRequiredIndexes()
 }
 
-func (editor *tableEditor) applyPolicy(definition *parse.Policy) error {
-	if definition == nil {
-		return nil
+// finishPolicy finalizes the schema.
+func (editor *tableEditor) finishPolicy() error {
+	if definition := editor.statement.Policy; definition != nil || editor.schema.ID == 0 {
+		return editor.applyPolicy(cmp.Or(definition, &parse.Policy{}))
 	}
-	policy := table.Policy{QuorumControlled: definition.RequiresQuorum}
-	var insertErr, updateErr, deleteErr error
-	policy.Insert, insertErr = editor.resolveParties(definition.Insert)
-	policy.Update, updateErr = editor.resolveParties(definition.Update)
-	policy.Delete, deleteErr = editor.resolveParties(definition.Delete)
-	if policy.Update.Restricted && policy.Delete.Restricted && len(policy.Update.Parties)+len(policy.Delete.Parties) == 0 {
-		policy.AppendOnly, policy.Update, policy.Delete = true, table.Permission{}, table.Permission{}
+	if err := editor.schema.Finalize(); err != nil {
+		return err
 	}
-	if definition.OwnerColumn != "" {
-		column, err := editor.findColumn(ast.NewColIdent(definition.OwnerColumn))
-		if err != nil {
-			return err
-		}
-		policy.OwnerColumn = column.ID
-	}
-	editor.schema.Policy = policy
-	return cmp.Or(insertErr, updateErr, deleteErr)
-}
-
-func (editor *tableEditor) resolveParties(rule parse.PartyRule) (table.Permission, error) {
-	var parties []proof.PartyID
-	if rule.IncludesOwner {
-		parties = append(parties, editor.schema.Owner)
-	}
-	for _, name := range rule.Parties {
-		party, exists := editor.Membership.FindPartyByName(name)
-		if !exists {
-			return table.Permission{}, wire.NewError(wire.CodeWrongArguments, "The policy names the unknown party '%s'; see ledger.parties", name)
-		}
-		parties = append(parties, party.ID)
-	}
-	slices.Sort(parties)
-	return table.Permission{Restricted: rule.IsRestricted, Parties: slices.Compact(parties)}, nil
+	return editor.updatePolicyChecks()
 }

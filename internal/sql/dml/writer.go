@@ -74,6 +74,9 @@ func (writer Writer) Insert(schema *table.Schema, values []table.Value) error {
 	if err := cmp.Or(writer.CheckPermission(schema, txbody.Insert), writer.CheckOwner(schema, values)); err != nil {
 		return err
 	}
+	if err := writer.checkCondition(schema, table.WriteInsert, nil, values, table.AllColumns); err != nil {
+		return err
+	}
 	if err := writer.Transaction.Insert(schema, values); err != nil {
 		return rowError{cause: err, values: slices.Clone(values)}
 	}
@@ -87,6 +90,9 @@ func (writer Writer) Update(schema *table.Schema, key []byte, values []table.Val
 	}
 	before, err := writer.readConstrainedColumns(schema, key, assigned)
 	if err != nil {
+		return err
+	}
+	if err := writer.checkCondition(schema, table.WriteUpdate, key, values, assigned); err != nil {
 		return err
 	}
 	if err := writer.Transaction.Update(schema, key, values, assigned); err != nil {
@@ -110,6 +116,9 @@ func (writer Writer) Delete(schema *table.Schema, key []byte) error {
 	}
 	before, err := writer.readConstrainedColumns(schema, key, table.AllColumns)
 	if err != nil {
+		return err
+	}
+	if err := writer.checkCondition(schema, table.WriteDelete, key, nil, 0); err != nil {
 		return err
 	}
 	if err := writer.Transaction.Delete(schema, key); err != nil || before == nil {

@@ -78,8 +78,10 @@ func (session *Session) setNextAutoIncrement(planned *ddl.Plan) error {
 }
 
 func (library *librarySession) planDDL(statement *parse.Statement) (*ddl.Plan, error) {
+	databasePolicy, _ := library.values[databasePolicyVariable].(string)
 	planned, err := ddl.PlanStatement(ddl.Environment{
-		Catalog: library.transaction.Catalog(), Membership: library.engine.getMembership(), Party: library.engine.node.Party(),
+		DefaultDatabasePolicy: databasePolicy,
+		Catalog:               library.transaction.Catalog(), Membership: library.engine.getMembership(), Party: library.engine.node.Party(),
 		User: library.user, Database: library.database, SQLMode: sql.LoadSqlMode(library.ctx).String(),
 		DefersForeignKeys: !library.getFlag(foreignKeyChecksVariable),
 		ListColumnNames:   library.listColumnNames,

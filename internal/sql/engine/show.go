@@ -20,7 +20,7 @@ func (session *Session) executeShow(tree *ast.Show) error {
 	switch kind := strings.ToLower(tree.Type); kind {
 	case "warnings", "errors":
 		return session.showWarnings(tree, kind == "errors")
-	case ast.CreateTableStr, ast.CreateViewStr:
+	case ast.CreateTableStr, ast.CreateViewStr, "create database", "create schema":
 		var names, row []string
 		if _, err := session.runInLibrary(false, func(library *librarySession) (err error) {
 			names, row, err = library.describeDefinition(tree)
@@ -58,6 +58,15 @@ func (session *Session) showWarnings(tree *ast.Show, showsOnlyErrors bool) error
 
 // describeDefinition returns no row for a table of the server, which the library describes.
 func (library *librarySession) describeDefinition(tree *ast.Show) (columnNames, row []string, err error) {
+	if tree.Table.IsEmpty() {
+		objects := library.transaction.Catalog()
+		database := objects.FindDatabase(tree.Database)
+		if database == nil || !library.user.CanSee(account.NewScope(database.Name, "")) {
+			return nil, nil, nil
+		}
+		library.transaction.ReadCatalog()
+		return []string{"Database", "Create Database"}, []string{database.Name, ddl.FormatCreateDatabase(database, objects, library.engine.getMembership(), tree.IfNotExists)}, nil
+	}
 	name, err := ddl.QualifyName(tree.Table, library.database)
 	if err != nil || catalog.IsReservedDatabase(name.Database) {
 		return nil, nil, err

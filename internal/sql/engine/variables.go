@@ -22,6 +22,7 @@ import (
 
 const (
 	commitResultVariable     = "ledger_commit_result"
+	databasePolicyVariable   = "default_database_policy"
 	labelVariable            = "ledger_label"
 	idempotencyKeyVariable   = "idempotency_key"
 	foreignKeyChecksVariable = "foreign_key_checks"
@@ -58,6 +59,7 @@ var registerSystemVariables = sync.OnceValue(func() error {
 	sql.SystemVariables.AddSystemVariables([]sql.SystemVariable{
 		define(commitResultVariable, types.NewSystemEnumType(commitResultVariable, "ok", "receipt"), "ok"),
 		define(labelVariable, types.NewSystemEnumType(labelVariable, labelForms...), labelForms[wire.LabelDatabase]),
+		define(databasePolicyVariable, types.NewSystemStringType(databasePolicyVariable), ""),
 		define(idempotencyKeyVariable, types.NewSystemStringType(idempotencyKeyVariable), ""),
 	})
 	return sql.SystemVariables.AssignValues(map[string]any{
@@ -174,6 +176,8 @@ func (session *Session) applyVariable(name string, value any) (_ any, err error)
 		session.hasSelectLimit = value != defaultLimit
 	case commitResultVariable:
 		session.returnsReceipts = text == "receipt"
+	case databasePolicyVariable:
+		_, err = parse.ParseDatabasePolicy(text)
 	case labelVariable:
 		session.labelField = wire.LabelField(slices.Index(labelForms, text))
 	case idempotencyKeyVariable:

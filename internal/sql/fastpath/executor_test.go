@@ -88,7 +88,7 @@ func TestCachedPlansFollowSchemaDatabaseAndPrivileges(t *testing.T) {
 	client.requireFastResult("1,5", query, 1)
 	client.runStatement("ALTER TABLE totals ADD COLUMN unit INT DEFAULT 7 FIRST")
 	client.requireFastResult("7,1,5", query, 1)
-	other := client.connectClient("", "CREATE DATABASE other", "USE other", "CREATE TABLE totals (id INT PRIMARY KEY)", "INSERT INTO totals VALUES (1)",
+	other := client.connectClient("", "CREATE DATABASE other POLICY (SELECT BY ALL)", "USE other", "CREATE TABLE totals (id INT PRIMARY KEY)", "INSERT INTO totals VALUES (1)",
 		"CREATE USER clerk IDENTIFIED BY 'clerk password'", "GRANT SELECT ON trade.totals TO clerk")
 	other.requireFastResult("1", query, 1)
 

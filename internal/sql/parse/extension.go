@@ -42,6 +42,9 @@ func (statement *Statement) parseExtensions(cursor *cursor) error {
 			if verb != "DROP" && cursor.accept("TABLE") {
 				return statement.parseTableClauses(cursor, verb == "ALTER")
 			}
+			if verb != "DROP" && (cursor.accept("DATABASE") || cursor.accept("SCHEMA")) {
+				return statement.parseDatabaseClauses(cursor, verb == "ALTER")
+			}
 			if cursor.accept("TABLE") || cursor.accept("VIEW") || cursor.accept("INDEX") || cursor.accept("DATABASE") || cursor.accept("SCHEMA") {
 				break
 			}
@@ -79,87 +82,16 @@ func (statement *Statement) parseTableClauses(cursor *cursor, isAlter bool) erro
 			return wire.NewNotSupportedError("table encryption")
 		case isAlter && cursor.accept("SET POLICY ("):
 			// FORCE changes nothing, and keeps the list of clauses well-formed.
-			statement.Text, statement.Policy = statement.Text[:start]+"FORCE", parsePolicy(cursor)
+			statement.Text, statement.Policy = statement.Text[:start]+"FORCE", parsePolicy(cursor, tableRules)
 			return cursor.finish()
 		case !isAlter && hasColumns && cursor.accept("POLICY ("):
-			statement.Text, statement.Policy = statement.Text[:start], parsePolicy(cursor)
+			statement.Text, statement.Policy = statement.Text[:start], parsePolicy(cursor, tableRules)
 			return cursor.finish()
 		default:
 			cursor.advance()
 		}
 	}
 	return cursor.err
-}
-
-// Policy is a table's write policy as written in SQL. The zero value is the
-// default: every party writes rows, and the owner changes the schema.
-type Policy struct {
-	Insert, Update, Delete PartyRule
-	// OwnerColumn names the column that holds the party that may write the row.
-	OwnerColumn string
-	// RequiresQuorum makes changes to the schema and the policy need a quorum of parties.
-	RequiresQuorum bool
-}
-
-// PartyRule says which parties may perform one kind of write.
-type PartyRule struct {
-	// IsRestricted is false if every party may.
-	IsRestricted bool
-	// IncludesOwner admits the party that owns the table.
-	IncludesOwner bool
-	Parties       []string
-}
-
-// parsePolicy parses the rules and the closing parenthesis of a POLICY clause.
-func parsePolicy(cursor *cursor) *Policy {
-	policy, isSet := &Policy{}, map[string]bool{}
-	markSet := func(rule string) {
-		if isSet[rule] {
-			cursor.fail(wire.NewError(wire.CodeSyntax, "POLICY sets %s twice", rule))
-		}
-		isSet[rule] = true
-	}
-	for hasRule := !cursor.current.matches(")"); hasRule; hasRule = cursor.accept(",") {
-		markSet(strings.ToUpper(cursor.current.text))
-		switch {
-		case cursor.accept("INSERT BY"):
-			policy.Insert = parsePartyRule(cursor)
-		case cursor.accept("UPDATE BY"):
-			policy.Update = parsePartyRule(cursor)
-		case cursor.accept("DELETE BY"):
-			policy.Delete = parsePartyRule(cursor)
-		case cursor.accept("APPEND ONLY"):
-			markSet("UPDATE")
-			markSet("DELETE")
-			policy.Update.IsRestricted, policy.Delete.IsRestricted = true, true
-		case cursor.accept("OWNER COLUMN"):
-			policy.OwnerColumn = cursor.readName()
-		case cursor.accept("ALTER BY QUORUM"):
-			policy.RequiresQuorum = true
-		case cursor.accept("ALTER BY OWNER"):
-		default:
-			cursor.failSyntax("INSERT BY, UPDATE BY, DELETE BY, APPEND ONLY, OWNER COLUMN, ALTER BY OWNER or ALTER BY QUORUM")
-		}
-	}
-	cursor.expect(")")
-	return policy
-}
-
-func parsePartyRule(cursor *cursor) PartyRule {
-	rule := PartyRule{IsRestricted: true}
-	switch {
-	case cursor.accept("ALL"):
-		rule.IsRestricted = false
-	case cursor.accept("NONE"):
-	case cursor.accept("OWNER"):
-		rule.IncludesOwner = true
-	case cursor.accept("("):
-		rule.Parties = parseList(cursor, cursor.readName)
-		cursor.expect(")")
-	default:
-		cursor.failSyntax("ALL, NONE, OWNER or a parenthesized list of parties")
-	}
-	return rule
 }
 
 // parseList parses one or more comma-separated elements.

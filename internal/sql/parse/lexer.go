@@ -125,13 +125,14 @@ func (lexer *lexer) skipComment(rest string) {
 // cursor is a position in a statement's tokens, for recursive-descent parsing.
 // After the first syntax error it matches nothing, so callers check err once.
 type cursor struct {
+	options Options
 	lexer   lexer
 	current token
 	err     error
 }
 
 func newCursor(text string, options Options) *cursor {
-	cursor := &cursor{lexer: lexer{text: text, ansiQuotes: options.AnsiQuotes}}
+	cursor := &cursor{options: options, lexer: lexer{text: text, ansiQuotes: options.AnsiQuotes}}
 	cursor.advance()
 	return cursor
 }

@@ -94,7 +94,11 @@ func ParseFirst(text string, options Options) (statement *Statement, remainder s
 
 // ParseExpression parses a stored expression, such as a column's default.
 func ParseExpression(text string) (ast.Expr, error) {
-	statement, err := Parse("SELECT "+text, Options{})
+	return parseExpressionWithOptions(text, Options{})
+}
+
+func parseExpressionWithOptions(text string, options Options) (ast.Expr, error) {
+	statement, err := Parse("SELECT "+text, options)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,68 @@
+package ddl
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/policy"
+	"github.com/vinterhall/vinterdb/internal/sql/parse"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// newPolicyFormatter omits parties that have left the network.
+func newPolicyFormatter(membership *proof.Membership) table.PolicyFormatter {
+	return table.PolicyFormatter{QuoteIdentifier: parse.QuoteIdentifier, FormatCondition: FormatExpression, QuoteParty: func(id proof.PartyID) string {
+		if party, exists := membership.FindParty(id); exists {
+			return parse.QuoteString(party.Name)
+		}
+		return ""
+	}}
+}
+
+// FormatPolicy returns all restrictions of a table, whatever the defaults of its database are.
+func FormatPolicy(schema *table.Schema, membership *proof.Membership) string {
+	return newPolicyFormatter(membership).FormatRules(schema, table.Policy{})
+}
+
+// formatDeclaredPolicy returns the rules that give a table its policy under the defaults of its database.
+func formatDeclaredPolicy(schema *table.Schema, objects *catalog.Catalog, membership *proof.Membership) string {
+	return newPolicyFormatter(membership).FormatRules(schema, objects.GetDatabasePolicy(schema.Database).GetTableDefaults(schema.Owner))
+}
+
+func formatDatabasePolicy(rules policy.Database, membership *proof.Membership) string {
+	formatRule := func(rule policy.Rule) string {
+		if rule.IsOwnerOnly {
+			return "OWNER"
+		}
+		return newPolicyFormatter(membership).FormatPermission(rule.Permission)
+	}
+	text := "SELECT BY ALL, CREATE BY " + formatRule(rules.Create)
+	for kind := range table.WriteKindCount {
+		text += fmt.Sprintf(", %v BY %s", kind, formatRule(rules.Writes[kind]))
+	}
+	return text
+}
+
+// formatPolicyClause returns the clause with a leading space, in a comment that other servers skip, or "" without rules.
+func formatPolicyClause(rules string) string {
+	switch {
+	case rules == "":
+		return ""
+	case strings.Contains(rules, "*/"):
+		return " POLICY (" + rules + ")"
+	}
+	return fmt.Sprintf(" /*!%d POLICY (%s) */", parse.ExtensionVersion, rules)
+}
+
+// FormatCreateDatabase returns the statement that SHOW CREATE DATABASE shows.
+func FormatCreateDatabase(database *catalog.Database, objects *catalog.Catalog, membership *proof.Membership, isConditional bool) string {
+	condition := ""
+	if isConditional {
+		condition = "/*!32312 IF NOT EXISTS*/ "
+	}
+	characterSet, _, _ := strings.Cut(database.Collation.String(), "_")
+	return fmt.Sprintf("CREATE DATABASE %s%s /*!40100 DEFAULT CHARACTER SET %s COLLATE %s */%s", condition, parse.QuoteIdentifier(database.Name),
+		characterSet, database.Collation, formatPolicyClause(formatDatabasePolicy(objects.GetDatabasePolicy(database.Name), membership)))
+}

@@ -1,0 +1,164 @@
+package parse
+
+import (
+	"slices"
+	"strings"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// Policy is the POLICY clause of a table or a database, as written. A rule that it omits is zero.
+type Policy struct {
+	Writes [table.WriteKindCount]*PartyRule
+
+	// IsPublic (SELECT BY ALL) and Create apply to a database.
+	IsPublic bool
+	Create   *PartyRule
+
+	// The remaining fields apply to a table.
+	References *PartyRule
+	// Checks holds the conditions in the form that ParseExpression takes.
+	Checks [table.WriteKindCount]string
+	// OwnerColumn names the column that holds the party that may write the row.
+	OwnerColumn                         string
+	IsAlteredByOwner, IsAlteredByQuorum bool
+}
+
+// PartyRule says which parties may perform one kind of operation.
+type PartyRule struct {
+	// IsRestricted is false if every party may.
+	IsRestricted bool
+	// IsOwnerOnly excludes Parties.
+	IsOwnerOnly bool
+	Parties     []string
+}
+
+// The first words of the rules.
+var (
+	writeRules    = []string{"INSERT BY", "UPDATE BY", "DELETE BY"}
+	checkRules    = []string{"INSERT CHECK", "UPDATE CHECK", "DELETE CHECK"}
+	tableRules    = slices.Concat(writeRules, checkRules, []string{"APPEND ONLY", "OWNER COLUMN", "REFERENCES BY", "ALTER BY"})
+	databaseRules = slices.Concat([]string{"SELECT BY", "CREATE BY"}, writeRules)
+)
+
+// ParseDatabasePolicy parses the rules of a database's POLICY clause, without its parentheses.
+func ParseDatabasePolicy(text string) (*Policy, error) {
+	cursor := newCursor(text+"\n)", Options{})
+	policy := parsePolicy(cursor, databaseRules)
+	return policy, cursor.finish()
+}
+
+// parseDatabaseClauses removes the POLICY clause of CREATE DATABASE or ALTER DATABASE.
+func (statement *Statement) parseDatabaseClauses(cursor *cursor, isAlter bool) error {
+	for ; !cursor.isAtEnd(); cursor.advance() {
+		if start := cursor.current.offset; isAlter && cursor.accept("SET POLICY (") || !isAlter && cursor.accept("POLICY (") {
+			statement.Text, statement.Policy = statement.Text[:start], parsePolicy(cursor, databaseRules)
+			if isAlter {
+				statement.Text += " DEFAULT ENCRYPTION = 'N'" // This changes nothing, and the grammar needs one option.
+			}
+			return cursor.finish()
+		}
+	}
+	return cursor.err
+}
+
+// parsePolicy parses the rules and the closing parenthesis of a POLICY clause.
+func parsePolicy(cursor *cursor, allowedRules []string) *Policy {
+	policy, isSet := &Policy{}, map[string]bool{}
+	for hasRule := !cursor.current.matches(")"); hasRule; hasRule = cursor.accept(",") {
+		index := slices.IndexFunc(allowedRules, cursor.accept)
+		if index < 0 {
+			cursor.failSyntax("one of " + strings.Join(allowedRules, ", "))
+			break
+		}
+		setRules := []string{allowedRules[index]}
+		if setRules[0] == "APPEND ONLY" {
+			setRules = writeRules[table.WriteUpdate:]
+		}
+		for _, rule := range setRules {
+			if isSet[rule] {
+				cursor.fail(wire.NewError(wire.CodeSyntax, "POLICY sets %s twice", strings.TrimSuffix(rule, " BY")))
+			}
+			isSet[rule] = true
+		}
+		policy.parseRule(cursor, allowedRules[index])
+	}
+	cursor.expect(")")
+	return policy
+}
+
+// parseRule parses what follows the first words of a rule.
+func (policy *Policy) parseRule(cursor *cursor, rule string) {
+	switch rule {
+	case "INSERT BY", "UPDATE BY", "DELETE BY":
+		policy.Writes[slices.Index(writeRules, rule)] = parsePartyRule(cursor)
+	case "INSERT CHECK", "UPDATE CHECK", "DELETE CHECK":
+		policy.Checks[slices.Index(checkRules, rule)] = parseCondition(cursor)
+	case "APPEND ONLY":
+		policy.Writes[table.WriteUpdate], policy.Writes[table.WriteDelete] = &PartyRule{IsRestricted: true}, &PartyRule{IsRestricted: true}
+	case "OWNER COLUMN":
+		policy.OwnerColumn = cursor.readName()
+	case "REFERENCES BY":
+		policy.References = parsePartyRule(cursor)
+	case "CREATE BY":
+		policy.Create = parsePartyRule(cursor)
+	case "SELECT BY":
+		policy.IsPublic = !parsePartyRule(cursor).IsRestricted
+		if !policy.IsPublic {
+			cursor.fail(wire.NewNotSupportedError("private databases: all parties and the log's operator can read every database"))
+		}
+	case "ALTER BY":
+		policy.IsAlteredByQuorum = cursor.accept("QUORUM")
+		policy.IsAlteredByOwner = !policy.IsAlteredByQuorum && cursor.accept("OWNER")
+		if !policy.IsAlteredByQuorum && !policy.IsAlteredByOwner {
+			cursor.failSyntax("OWNER or QUORUM")
+		}
+	}
+}
+
+func parsePartyRule(cursor *cursor) *PartyRule {
+	rule := &PartyRule{IsRestricted: true}
+	switch {
+	case cursor.accept("ALL"):
+		rule.IsRestricted = false
+	case cursor.accept("NONE"):
+	case cursor.accept("OWNER"):
+		rule.IsOwnerOnly = true
+	case cursor.accept("("):
+		rule.Parties = parseList(cursor, cursor.readName)
+		cursor.expect(")")
+	default:
+		cursor.failSyntax("ALL, NONE, OWNER or a parenthesized list of parties")
+	}
+	return rule
+}
+
+// parseCondition parses a parenthesized expression, and returns a text that does not depend on sql_mode.
+func parseCondition(cursor *cursor) string {
+	cursor.expect("(")
+	start := cursor.current.offset
+	for depth := 0; !cursor.isAtEnd() && (depth > 0 || !cursor.current.matches(")")); cursor.advance() {
+		if cursor.current.matches("(") {
+			depth++
+		} else if cursor.current.matches(")") {
+			depth--
+		}
+	}
+	end := cursor.current.offset
+	cursor.expect(")")
+	if cursor.err != nil {
+		return ""
+	}
+	condition, err := parseExpressionWithOptions("("+cursor.lexer.text[start:end]+")", cursor.options)
+	if err != nil {
+		cursor.fail(err)
+		return ""
+	}
+	if parenthesized, isParenthesized := condition.(*ast.ParenExpr); isParenthesized {
+		condition = parenthesized.Expr
+	}
+	return ast.String(condition)
+}

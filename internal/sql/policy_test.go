@@ -1,0 +1,91 @@
+package sql_test
+
+import (
+	"database/sql"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sqlclient"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+const (
+	succeeds wire.Code = 0
+	isDenied           = wire.CodeTableAccessDenied
+)
+
+// partyStatement expects only an error number, because either the origin or replay can refuse a write.
+type partyStatement struct {
+	party    proof.PartyID
+	text     string
+	expected wire.Code
+}
+
+// partyConnections has a connection pool for each of three parties.
+type partyConnections map[proof.PartyID]*sql.DB
+
+func connectParties(t *testing.T) partyConnections {
+	network, connections := sqltest.NewNetwork(t, nil), partyConnections{}
+	for party := proof.PartyID(1); party <= 3; party++ {
+		connections[party] = network.StartNode(party, nil).OpenDB("")
+	}
+	return connections
+}
+
+func (connections partyConnections) runStatements(t *testing.T, statements []partyStatement) {
+	t.Helper()
+	for _, statement := range statements {
+		_, err := connections[statement.party].Exec(statement.text)
+		if statement.expected == succeeds {
+			require.NoError(t, err, statement.text)
+		}
+		require.EqualValues(t, statement.expected, sqlclient.GetErrorNumber(err), "%s: %v", statement.text, err)
+	}
+}
+
+func TestPolicyChecksRestrictEveryKindOfWrite(t *testing.T) {
+	connections := connectParties(t)
+	connections.runStatements(t, []partyStatement{
+		{1, `CREATE TABLE deals (id INT PRIMARY KEY, buyer VARCHAR(20), seller VARCHAR(20), amount DECIMAL(8,2), state ENUM('open', 'signed'), note TEXT) POLICY (
+			INSERT CHECK (CURRENT_PARTY() IN (buyer, NEW.seller) AND state = 'open'),
+			UPDATE CHECK (CURRENT_PARTY() IN (OLD.buyer, OLD.seller) AND NEW.buyer = OLD.buyer AND NEW.amount = OLD.amount),
+			DELETE CHECK (OLD.state = 'open'), ALTER BY OWNER)`, succeeds},
+		{2, "INSERT INTO deals VALUES (1, 'party2', 'party3', 400, 'open', ''), (2, 'party2', 'party3', 5, 'open', '')", succeeds},
+		{1, "INSERT INTO deals VALUES (3, 'party2', 'party3', 400, 'open', '')", isDenied},
+		{1, "INSERT INTO deals VALUES (1, 'party1', '', 1, 'open', '') ON DUPLICATE KEY UPDATE note = 'x'", isDenied},
+		{1, "UPDATE deals SET note = 'x' WHERE id = 1", isDenied},
+		{1, "UPDATE deals SET note = MD5(note)", isDenied},
+		{3, "UPDATE deals SET amount = amount + 1 WHERE id = 1", isDenied},
+		{3, "UPDATE deals SET state = 'signed', note = MD5(note) WHERE id = 1", succeeds},
+		{2, "DELETE FROM deals", isDenied},
+		{2, "DELETE FROM deals WHERE id = 2", succeeds},
+
+		// NULL is a violation, and text compares exactly.
+		{1, "INSERT INTO deals VALUES (3, NULL, NULL, 1, 'open', '')", isDenied},
+		{1, "INSERT IGNORE INTO deals VALUES (3, 'PARTY1', 'party2', 1, 'open', '')", isDenied},
+		{3, "UPDATE deals SET buyer = 'Party2'", isDenied},
+
+		// These delete the row and insert another.
+		{2, "UPDATE deals SET id = 9", isDenied},
+		{2, "REPLACE INTO deals VALUES (1, 'party2', 'party3', 1, 'open', '')", isDenied},
+
+		// Checks follow the table's columns.
+		{1, "ALTER TABLE deals DROP COLUMN amount", wire.CodeColumnInUse},
+		{1, "ALTER TABLE deals DROP COLUMN note, RENAME COLUMN amount TO total, ADD COLUMN reference INT FIRST", succeeds},
+		{1, "ALTER TABLE deals MODIFY state VARCHAR(10)", succeeds},
+		{3, "UPDATE deals SET total = 1", isDenied},
+		{3, "DELETE FROM deals", isDenied},
+		{3, "UPDATE deals SET state = 'open', reference = 7", succeeds},
+		{3, "DELETE FROM deals", succeeds},
+
+		{1, "ALTER TABLE deals SET POLICY (UPDATE CHECK (total > 0))", wire.CodeUnknownColumn},
+		{1, "ALTER TABLE deals SET POLICY (INSERT CHECK (OLD.total > 0))", wire.CodeUnknownColumn},
+		{1, "ALTER TABLE deals SET POLICY (INSERT CHECK (RAND() < 0.5))", wire.CodeNotSupported},
+		{1, "ALTER TABLE deals SET POLICY (INSERT CHECK (TRUE), INSERT CHECK (FALSE))", wire.CodeSyntax},
+		{1, "ALTER TABLE deals SET POLICY (INSERT CHECK (total > 0", wire.CodeSyntax},
+	})
+	require.Contains(t, sqltest.QueryText(t, connections[2], "SELECT policy FROM ledger.policies"), "NEW.total = OLD.total")
+}
