@@ -96,7 +96,9 @@ func (f *fixture) runSQL(dsn, script string) string {
 }
 
 func (f *fixture) requireRecordedResults(replicaName string) {
-	require.Equal(f.t, f.readFile("expected.tsv"), f.runSQL(f.GetNode(replicaName).DSN, f.readFile("queries.sql")), "node=%s", replicaName)
+	// The recorded releases listed only rows, and no schema changes.
+	queries := strings.Replace(f.readFile("queries.sql"), "LEDGER_CHANGES('offers', 1);", "LEDGER_CHANGES('offers', 1) WHERE id IS NOT NULL;", 1)
+	require.Equal(f.t, f.readFile("expected.tsv"), f.runSQL(f.GetNode(replicaName).DSN, queries), "node=%s", replicaName)
 }
 
 func (f *fixture) verifyBackup() (summary backup.Summary) {
@@ -133,9 +135,17 @@ func runOnEachRelease(t *testing.T, test func(*testing.T, *fixture)) {
 func TestReceiptsAndProofsVerifyOffline(t *testing.T) {
 	runOnEachRelease(t, func(t *testing.T, f *fixture) {
 		paths := f.listPaths("documents/*")
-		require.Len(t, paths, 8)
+		require.GreaterOrEqual(t, len(paths), 8)
 		for _, path := range paths {
 			f.runCommand("vinterdb-audit", "verify", path)
+		}
+		// The demonstration has its own network, whose log forks. The oldest archives lack it.
+		demoPaths, err := filepath.Glob(f.getPath("demo/*.json"))
+		require.NoError(t, err)
+		for _, path := range demoPaths {
+			if genesisPath := f.getPath("demo/genesis.json"); path != genesisPath {
+				clustertest.RunSuccessfully(t, "vinterdb-audit", "verify", path, "--genesis", genesisPath)
+			}
 		}
 	})
 }

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Records a small network, its backup, receipts, proofs and query results as written by one release.
+# Records a small network, its backup, receipts, proofs, evidence and query results as written by one release.
 # Add an archive for each release, and never regenerate one. The keys in it belong to no real network.
 #
 #   git worktree add /tmp/release COMMIT && make -C /tmp/release build
@@ -24,6 +24,8 @@ until [ -f network/cluster.json ]; do kill -0 $dev_pid; sleep 0.1; done
 
 mkdir documents
 vinterdb sql --data-dir network <"$source_directory/writes.sql" >documents/receipt.json
+vinterdb sql --data-dir network <"$source_directory/operators.sql"
+if vinterdb sql --data-dir network --node party2 -e "DROP TABLE operands" 2>/dev/null; then exit 1; fi
 vinterdb user create clerk --data-dir network >clerk.password
 vinterdb user grant clerk select 'trade.*' --data-dir network
 vinterdb token create auditor --data-dir network >auditor.token
@@ -35,6 +37,10 @@ save_document changes.json changes --table trade.products --from-height 1
 save_document export export --table trade.offers
 save_document statement.json statement
 vinterdb sql --data-dir network -e "SELECT LEDGER_RECEIPT(5)" >documents/countersigned-receipt.json
+vinterdb sql --data-dir network -e "SELECT LEDGER_RECEIPT(MAX(position)) FROM ledger.transactions WHERE outcome = 'aborted'" >documents/aborted-receipt.json
+save_document operands export --table trade.operands
+curl --silent --fail --header "Authorization: Bearer $(get_node_field party1-verifier token)" --output documents/bundle.html \
+	"$(get_node_field party1-verifier http_url)/console/api/bundle?table=trade.products"
 vinterdb backup --genesis network/genesis.json --data-dir network backup
 
 height=$(vinterdb sql --data-dir network -e "SELECT LEDGER_HEIGHT()")
@@ -45,5 +51,6 @@ vinterdb sql --data-dir network <queries.sql >expected.tsv
 for name in party2-replica1 party2-verifier log3; do kill -KILL "$(get_node_field $name pid)"; done
 kill $dev_pid
 wait $dev_pid || true
+vinterdb demo --output demo --base-port "${3:-7300}" >/dev/null
 rm -f network/*.log network/cluster.json
 python3 -m zipfile -c "$archive" ./*

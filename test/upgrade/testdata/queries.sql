@@ -10,3 +10,4 @@ SELECT ledger_height, ledger_position, id, quantity FROM LEDGER_CHANGES('offers'
 SELECT MIN(ledger_height) INTO @past_height FROM LEDGER_HISTORY('offers', 13);
 SELECT * FROM offers AS OF @past_height ORDER BY id;
 SELECT * FROM drafts AS OF @past_height ORDER BY id;
+SELECT name, amount, count, grade FROM operands WHERE name = 'Grosshandel';
