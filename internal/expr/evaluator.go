@@ -145,6 +145,8 @@ func (evaluator *Evaluator) compareValues(node *Node, left, right table.Value) i
 		evaluator.recordTypeError(node, right)
 	case node.Collation.IsByteOrder():
 		evaluator.chargeWork(workPerByteOrderByte * min(len(left.Text()), len(right.Text())))
+	case node.Collation.HasExpansions(): // Ignorable characters make it read on after the shorter string has ended.
+		evaluator.chargeWork(workPerCollatedByte * (len(left.Text()) + len(right.Text())))
 	default:
 		evaluator.chargeWork(workPerCollatedByte * min(len(left.Text()), len(right.Text())))
 	}

@@ -32,7 +32,7 @@ const (
 )
 
 // parseTree sets Tree. After a syntax error it edits Text and tries again: it removes redundant parentheses around
-// queries, or quotes the one of nonReservedWords at or just after which the parser has stopped.
+// queries, rewrites SUBSTRING, or quotes the one of nonReservedWords at or just after which the parser has stopped.
 func (statement *Statement) parseTree(options Options) error {
 	var firstErr error
 	for range maxQuotedWords {
@@ -41,7 +41,10 @@ func (statement *Statement) parseTree(options Options) error {
 			return nil
 		}
 		syntaxError, _ := vterrors.AsSyntaxError(err)
-		if firstErr = cmp.Or(firstErr, err); len(statement.Text) > maxRepairedSize || !statement.removeQueryParentheses(options) && !statement.quoteWordBefore(syntaxError.Position-1, options) {
+		firstErr = cmp.Or(firstErr, err)
+		isEdited := len(statement.Text) <= maxRepairedSize && (statement.removeQueryParentheses(options) ||
+			statement.replaceSubstringKeywords(options) || statement.quoteWordBefore(syntaxError.Position-1, options))
+		if !isEdited {
 			break
 		}
 	}

@@ -38,7 +38,7 @@ func appendQueryEdits(edits []edit, beforePrevious, previous, current token) []e
 	case previous.matches("primary") && current.matchesAny(",", ")") && beforePrevious.matchesAny(",", "("):
 		return append(edits, edit{previous.offset, previous.getEnd(), QuoteIdentifier(previous.text)})
 	}
-	return edits
+	return appendFunctionEdits(edits, previous, current)
 }
 
 func isMarker(source ast.Expr, marker string) bool {

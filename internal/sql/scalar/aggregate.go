@@ -134,9 +134,16 @@ func (aggregate *Aggregate) Add(ctx *Context, state *Accumulator) {
 		state.rowCount++
 	} else if !aggregate.IsFixedSize() {
 		aggregate.addArguments(ctx, state)
-	} else if value := aggregate.Args[0].Evaluate(ctx); !value.IsNull() {
+	} else if value := aggregate.evaluateArgument(ctx); !value.IsNull() {
 		aggregate.combine(ctx, state, Accumulator{value: value, rowCount: 1})
 	}
+}
+
+func (aggregate *Aggregate) evaluateArgument(ctx *Context) table.Value {
+	if aggregate.guardScale != 0 {
+		return aggregate.Args[0].EvaluateOperand(ctx)
+	}
+	return aggregate.Args[0].Evaluate(ctx)
 }
 
 func (aggregate *Aggregate) combine(ctx *Context, into *Accumulator, from Accumulator) {
@@ -221,7 +228,7 @@ func (aggregate *Aggregate) GetResult(ctx *Context, state *Accumulator) table.Va
 }
 
 // NewResultColumn returns a node that reads a result of GetResult from Context.Row[index]. Unlike NewColumn, it
-// allows for the guard digits of an average.
+// allows for the guard digits of an average or of a sum of quotients.
 func (aggregate *Aggregate) NewResultColumn(index int) *Expr {
 	column := NewColumn(index, aggregate.Type)
 	column.guardScale = aggregate.guardScale

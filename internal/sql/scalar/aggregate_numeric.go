@@ -30,6 +30,7 @@ var aggregateFunctions = map[string]*aggregateFunction{
 func deriveSumType(aggregate *Aggregate) Type {
 	const rowCountDigits = 22
 	if argument := &aggregate.Args[0].Type; argument.isIn(familyExact) {
+		aggregate.guardScale = aggregate.Args[0].guardScale
 		return newDecimalType(argument.countIntegerDigits()+rowCountDigits, int(argument.Scale)).WithNullable(true)
 	}
 	return DoubleType.WithNullable(true)
@@ -61,7 +62,7 @@ func deriveAverageType(aggregate *Aggregate) Type {
 		return DoubleType.WithNullable(true)
 	}
 	average := newDecimalType(argument.countIntegerDigits(), int(argument.Scale)+expr.DivisionScaleIncrement)
-	aggregate.guardScale = getGuardScale(&average, getQuotientScale(argument.Scale, 0))
+	aggregate.guardScale = getGuardScale(&average, getQuotientScale(aggregate.Args[0].GetOperandScale(), 0))
 	return average.WithNullable(true)
 }
 

@@ -15,7 +15,6 @@ var choiceFunctions = map[string]*function{
 	"greatest": {signature: "any any...", bind: bindExtremum},
 	"least":    {signature: "any any...", bind: bindExtremum},
 	"field":    {signature: "any any...", bind: bindField},
-	"interval": {signature: "double double...", acceptsNull: true, isNeverNull: true, deriveType: returns(IntegerType), compute: computeIntervalIndex},
 }
 
 // newChoiceNode returns a node whose value is that of one of results.
@@ -152,16 +151,4 @@ func evaluateField(ctx *Context, node *Expr) table.Value {
 	return table.NewInt(1 + int64(slices.IndexFunc(node.Args[1:], func(candidate *Expr) bool {
 		return !value.IsNull() && node.comparator.Compare(value, ctx.evaluateHolding(value, candidate)) == 0
 	})))
-}
-
-func computeIntervalIndex(_ *Context, _ *Expr, args []table.Value) table.Value {
-	if args[0].IsNull() {
-		return table.NewInt(-1)
-	}
-	for index, bound := range args[1:] {
-		if !bound.IsNull() && bound.Float64() > args[0].Float64() {
-			return table.NewInt(int64(index))
-		}
-	}
-	return table.NewInt(int64(len(args) - 1))
 }

@@ -7,7 +7,6 @@ import (
 
 // MySQL's numbers of the errors and warnings that only expressions cause.
 const (
-	codeOperandColumnCount    wire.Code = 1241
 	codeGroupConcatTruncated  wire.Code = 1260
 	codeCollationMismatch     wire.Code = 1267
 	codeWrongCollation        wire.Code = 1253
@@ -17,7 +16,6 @@ const (
 	codeIncorrectConstant     wire.Code = 1525
 	codeWrongArgumentCount    wire.Code = 1582
 	codeInvalidLogarithm      wire.Code = 3020
-	codeInvalidJSONArgument   wire.Code = 3141
 	codeInvalidJSONPath       wire.Code = 3143
 	codeBinaryJSONText        wire.Code = 3144
 	codeWrongJSONArgumentType wire.Code = 3146
@@ -33,7 +31,7 @@ const (
 )
 
 func newOperandCountError(expectedCount int) error {
-	return wire.NewError(codeOperandColumnCount, "Operand should contain %d column(s)", expectedCount)
+	return wire.NewError(wire.CodeOperandColumns, "Operand should contain %d column(s)", expectedCount)
 }
 
 func (ctx *Context) warnTruncated(typeName, text string) {

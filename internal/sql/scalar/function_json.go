@@ -71,7 +71,7 @@ func toDocument(operand *Expr) *Expr {
 func (ctx *Context) parseDocument(text string) table.Value {
 	document, isValid := jsondoc.Parse(text)
 	if !isValid {
-		return ctx.Fail(wire.NewError(codeInvalidJSONArgument, "Invalid JSON text in an argument: '%.64s'", text))
+		return ctx.Fail(wire.NewError(wire.CodeInvalidJSONArgument, "Invalid JSON text in an argument: '%.64s'", text))
 	}
 	return newJSON(document)
 }

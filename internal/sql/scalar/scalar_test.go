@@ -15,6 +15,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 func parseExpression(text string) (ast.Expr, error) {
@@ -114,4 +115,74 @@ func TestLargeResultsAreRefused(t *testing.T) {
 	} {
 		require.Equal(t, "error 1301", evaluateText(newTestContext(), text), "%.100s", text)
 	}
+}
+
+func TestSignatureAcceptsOnlyParametersThatBindAlike(t *testing.T) {
+	newParameters := func(number, digits table.Value) []Parameter { return []Parameter{{Value: number}, {Value: digits}} }
+	signature := NewSignature(newParameters(table.NewDecimal(1255, 3), table.NewInt(2)))
+	node, err := bindText(&Binder{Signature: signature}, "ROUND(?, ?)")
+	require.NoError(t, err)
+	signature.Seal()
+
+	ctx := newTestContext()
+	ctx.Parameters = newParameters(table.NewDecimal(98765, 3), table.NewInt(2))
+	require.True(t, signature.Accepts(ctx.Parameters))
+	require.Equal(t, "98.77", describeResult(ctx, node, nil))
+	require.False(t, signature.Accepts(newParameters(table.NewDecimal(1255, 3), table.NewInt(1))))
+	require.False(t, signature.Accepts(newParameters(table.NewDecimal(1255, 1), table.NewInt(2))))
+	require.False(t, signature.Accepts(newParameters(table.NewString("1.255"), table.NewInt(2))))
+}
+
+func TestNamedTimeZones(t *testing.T) {
+	zone, err := LoadTimeZone("Europe/Stockholm")
+	require.NoError(t, err)
+	for text, expected := range map[string]string{
+		"NOW()": "2027-01-08 13:00:00", "CONCAT(created)": "2024-07-01 14:00:00", "created = '2024-07-01 14:00'": "1", "HOUR(created)": "14",
+		"created = '2024-07-01 08:00:00-04:00'": "1", "UNIX_TIMESTAMP(created)": "1719835200", "FROM_UNIXTIME(1719835200)": "2024-07-01 14:00:00",
+		"CONVERT_TZ('2024-03-31 02:30:00', 'Europe/Stockholm', 'UTC')": "2024-03-31 01:00:00",
+		"CONVERT_TZ('2024-10-27 02:30:00', 'Europe/Stockholm', 'UTC')": "2024-10-27 00:30:00",
+		"CONVERT_TZ('2024-10-27 03:00:00', 'Europe/Stockholm', 'UTC')": "2024-10-27 02:00:00",
+		"CONVERT_TZ('2024-10-27', 'Local', 'UTC')":                     "NULL",
+	} {
+		ctx := newTestContext()
+		ctx.Zone, ctx.Row = zone, []table.Value{table.NewDatetime(1719835200e6)}
+		node, err := bindText(newColumnBinder(newTemporalType(table.TypeTimestamp, 0)), text)
+		require.Equal(t, expected, describeResult(ctx, node, err), text)
+	}
+}
+
+func TestCommonOperatorsDoNotAllocate(t *testing.T) {
+	node, err := bindText(newColumnBinder(newDecimalType(8, 2)),
+		"CASE WHEN d BETWEEN 1 AND 9 AND d IN (1, 2.5) AND 'ab' LIKE 'a%' THEN ROUND(d * (1 - d) / 3, 2) + LENGTH(LEFT('ab', d)) END")
+	require.NoError(t, err)
+	ctx := newTestContext()
+	ctx.Row = []table.Value{table.NewDecimal(250, 2)}
+	require.Equal(t, "0.75", describeResult(ctx, node, nil))
+	require.Zero(t, testing.AllocsPerRun(10, func() { node.Evaluate(ctx) }))
+}
+
+// FuzzTextArguments passes arbitrary text to the parsers of numbers, dates, formats, paths and documents.
+func FuzzTextArguments(f *testing.F) {
+	f.Add("2024-03-05 10:20:30.5+01:00", "%Y-%m-%d %r %x %v %W")
+	f.Add(`{"a": [1e5, "\u00e9", {"b": -0.50}]}`, `$**."a"[last-1 to 9].*`)
+	f.Add("-1 10:20", "1.5e-70")
+	var nodes []*Expr
+	for text := range strings.SplitSeq(`CAST(# AS DATETIME(6)); CAST(# AS TIME); CAST(# AS DECIMAL(65,30)); # DIV ~; STR_TO_DATE(#, ~);
+		DATE_FORMAT(#, ~); TIME_FORMAT(#, ~); # + INTERVAL ~ DAY_MICROSECOND; ADDTIME(#, ~); JSON_EXTRACT(#, ~); JSON_SET(#, ~, 1);
+		JSON_REMOVE(#, ~); JSON_ARRAY_INSERT(#, ~, 1); JSON_MERGE_PATCH(#, ~); JSON_CONTAINS(#, ~); JSON_SEARCH(#, 'all', '%', NULL, ~);
+		CAST(# AS JSON) < CAST(~ AS JSON); JSON_DEPTH(#); JSON_UNQUOTE(#); REGEXP_REPLACE(#, ~, #); CONV(#, ~, 2); LOCATE(~, #)`, ";") {
+		binder := Binder{Signature: NewSignature([]Parameter{{Value: table.NewString("")}, {Value: table.NewString("")}})}
+		node, err := bindText(&binder, strings.NewReplacer("#", ":v1", "~", ":v2").Replace(text))
+		require.NoError(f, err, text)
+		nodes = append(nodes, node)
+	}
+	f.Fuzz(func(t *testing.T, first, second string) {
+		for _, node := range nodes {
+			ctx := newTestContext()
+			ctx.Parameters = []Parameter{{Value: table.NewString(first)}, {Value: table.NewString(second)}}
+			if value := node.Evaluate(ctx); ctx.Err() == nil && !node.Type.isIn(familyString) {
+				require.NoError(t, node.Type.ValidateValue(value), node.Name)
+			}
+		}
+	})
 }
