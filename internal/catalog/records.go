@@ -94,6 +94,13 @@ func EncodeVoteDeletion(id table.ID, party proof.PartyID) Row {
 	return encodeDeletion(Votes, newNumber(id), newNumber(party))
 }
 
+// DecodeVote decodes a row of Votes.
+func DecodeVote(data []byte) (party proof.PartyID, proposal proof.Hash, err error) {
+	values, err := decodeRow(Votes, data)
+	copy(proposal[:], values[2].Text())
+	return proof.PartyID(values[1].Uint()), proposal, err
+}
+
 // ReadVote returns the proposal on a table that party approved last, or the zero hash.
 func ReadVote(get Getter, id table.ID, party proof.PartyID) (proposal proof.Hash, err error) {
 	values, _, err := readRow(get, Votes, newNumber(id), newNumber(party))

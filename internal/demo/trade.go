@@ -27,10 +27,11 @@ func (scenario *scenario) recordTrade(ctx context.Context) error {
 		action{buyer, "asks for 100 units (ask 4711)", "INSERT INTO asks VALUES (4711, CURRENT_PARTY(), 1, 7, 100, 45.00, 'open', NOW(), '')"},
 		action{supplier, "offers 41.50", "INSERT INTO offers VALUES (1, CURRENT_PARTY(), 4711, 2, 41.50, NOW(), '')"},
 		action{competitor, "offers 43.00", "INSERT INTO offers VALUES (2, CURRENT_PARTY(), 4711, 3, 43.00, NOW(), '')"},
-		action{buyer, "signs a contract with " + supplier, `BEGIN;
-			INSERT INTO contracts VALUES (1, 4711, 1, 1, 2, 100, 4150.00, 'signed', NULL, NOW(), '');
+		action{buyer, "proposes a contract to " + supplier, `BEGIN;
+			INSERT INTO contracts VALUES (1, 4711, 1, 1, 2, 100, 4150.00, 'proposed', NULL, NOW(), '', CURRENT_PARTY(), '` + supplier + `');
 			UPDATE asks SET status = 'contracted' WHERE id = 4711;
-			COMMIT`})
+			COMMIT`},
+		action{supplier, "signs the contract", "UPDATE contracts SET status = 'signed' WHERE id = 1"})
 	if err != nil {
 		return err
 	}

@@ -172,6 +172,11 @@ func (l *loader) testChunk(ctx context.Context, rows *chunk, previous chunkProgr
 // the server rejects. It returns the error of the first rejected row, or nil.
 func (l *loader) findRejectedRow(ctx context.Context, rows *chunk) error {
 	_, err := l.db.RunTransaction(ctx, func(transaction *client.Transaction) error {
+		if l.options.IsDryRun {
+			if _, err := transaction.Exec(ctx, "SET ledger_reserve_auto_increment = 0"); err != nil {
+				return err
+			}
+		}
 		for start, count := 0, len(rows.lines); start < len(rows.lines); {
 			count = min(count, len(rows.lines)-start)
 			switch _, err := transaction.Exec(ctx, l.formatInsert(rows, start, start+count)); {

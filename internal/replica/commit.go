@@ -134,9 +134,19 @@ func (r *replica) commitSystemBody(ctx context.Context, body *txbody.Body) (uint
 	body.SnapshotHeight = r.Store().Height()
 	result, err := r.orderTransaction(ctx, txn.CommitRequest{Body: body.AppendEncoding(nil)}, nil)
 	if err == nil && !result.Outcome.IsCommitted() {
-		err = fmt.Errorf("the transaction at position=%d aborted: %s %s", result.Position, result.Outcome.Code, result.Outcome.Detail)
+		err = systemAbortError{result.Position, result.Outcome}
 	}
 	return result.Outcome.AffectedRows, err
+}
+
+// systemAbortError reports the abort of a transaction that the node itself submitted.
+type systemAbortError struct {
+	position proof.Position
+	outcome  proof.Outcome
+}
+
+func (err systemAbortError) Error() string {
+	return fmt.Sprintf("the transaction at position=%d aborted: %s %s", err.position, err.outcome.Code, err.outcome.Detail)
 }
 
 func (r *replica) commitCommand(ctx context.Context, command txbody.Command) (uint64, error) {

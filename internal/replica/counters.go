@@ -2,8 +2,12 @@ package replica
 
 import (
 	"context"
+	"errors"
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/policy"
+	"github.com/vinterhall/vinterdb/internal/replay"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -16,12 +20,24 @@ func (counters ledgerCounters) ReadCounter(tableID table.ID) (uint64, error) {
 	return catalog.ReadCounter(counters.replica.Store().Snapshot().GetData, tableID)
 }
 
+func (counters ledgerCounters) GetRange(tableID table.ID) policy.AutoIncrementRange {
+	schema := counters.replica.Store().Snapshot().Catalog().GetSchema(tableID)
+	if schema == nil {
+		return policy.AutoIncrementRange{}
+	}
+	return policy.GetAutoIncrementRange(schema)
+}
+
 func (counters ledgerCounters) CountVersions(tableID table.ID) uint64 {
 	return counters.replica.Store().Snapshot().VersionCount(tableID)
 }
 
 func (counters ledgerCounters) ReserveValues(ctx context.Context, tableID table.ID, count, minimum uint64) (uint64, error) {
-	return counters.replica.commitCommand(ctx, txbody.ReserveAutoIncrement{Table: tableID, Count: count, Minimum: minimum})
+	first, err := counters.replica.commitCommand(ctx, txbody.ReserveAutoIncrement{Table: tableID, Count: count, Minimum: minimum})
+	if abort, isAbort := errors.AsType[systemAbortError](err); isAbort && abort.outcome.Detail == replay.DetailAutoIncrement {
+		err = wire.NewError(wire.CodeOutOfRange, "Out of range value: this party's share of the table's AUTO_INCREMENT values is too small; widen the column")
+	}
+	return first, err
 }
 
 func (counters ledgerCounters) FindLargestValue(tableID table.ID, first, end uint64) (uint64, error) {

@@ -26,7 +26,7 @@ BEGIN;
 INSERT INTO asks VALUES (4711, 'party1', 1, 7, 40, 45.00, 'open', '2027-03-03 14:00:00', 'birch, kiln dried');
 INSERT INTO offers VALUES (1, 'party1', 4711, 2, 41.50, '2027-03-03 14:02:00', '');
 UPDATE asks SET status = 'contracted' WHERE id = 4711;
-INSERT INTO contracts VALUES (1, 4711, 1, 1, 2, 40, 1660.00, 'signed', NULL, '2027-03-03 14:05:00', '');
+INSERT INTO contracts VALUES (1, 4711, 1, 1, 2, 40, 1660.00, 'proposed', NULL, '2027-03-03 14:05:00', '', 'party1', 'party3');
 COMMIT;
 SELECT LAST_RECEIPT();`
 
@@ -91,7 +91,7 @@ func TestTradeIsSharedCountersignedDurableAndProvable(t *testing.T) {
 	dev = startDev(t, dev.dataDirectory)
 	require.NoError(t, benchmark.RunChecks(t.Context()).Err())
 	require.Equal(t, expectedRows, dev.runScript(t, "party3-replica2", readScript))
-	dev.runScript(t, "party3-replica2", "UPDATE contracts SET status = 'shipped' WHERE id = 1")
+	dev.runScript(t, "party3-replica2", "UPDATE contracts SET status = 'signed' WHERE id = 1")
 	require.NoError(t, dev.command.Process.Signal(syscall.SIGINT))
 	require.NoError(t, dev.command.Wait())
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/policy"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -17,12 +18,16 @@ const (
 	minimumBlockSize    = 1 << 7
 	maximumBlockSize    = 1 << 20
 	targetBlockLifetime = 10 * time.Second
+	// minimumBlockCount keeps the blocks of a narrow column small enough for all nodes.
+	minimumBlockCount = 1 << 11
 )
 
 // Counters are the tables' counters in the ledger.
 type Counters interface {
 	// ReadCounter returns the lowest value that no node has reserved, as of the applied height.
 	ReadCounter(tableID table.ID) (uint64, error)
+	// GetRange returns the values that the table can generate.
+	GetRange(tableID table.ID) policy.AutoIncrementRange
 	// CountVersions returns the table's version count, which changes with every write.
 	CountVersions(tableID table.ID) uint64
 	// FindLargestValue returns the largest value in [first, end) that a row has, or 0.
@@ -74,16 +79,18 @@ func (allocator *Allocator) lockBlock(tableID table.ID) *block {
 func (allocator *Allocator) AllocateAutoIncrement(ctx context.Context, tableID table.ID, count uint64) (uint64, error) {
 	current := allocator.lockBlock(tableID)
 	defer current.mutex.Unlock()
-	if err := allocator.skipUsedValues(tableID, current); err != nil {
-		return 0, err
-	}
-	if current.end-current.next < count {
+	for {
+		if err := allocator.skipUsedValues(tableID, current, count); err != nil {
+			return 0, err
+		}
+		if current.end-current.next >= count {
+			current.next += count
+			return current.next - count, nil
+		}
 		if err := allocator.reserveBlock(ctx, tableID, current, count, 0); err != nil {
 			return 0, err
 		}
 	}
-	current.next += count
-	return current.next - count, nil
 }
 
 // ObserveAutoIncrement makes this node's later values, and every later block, exceed an explicit value.
@@ -116,16 +123,22 @@ func (allocator *Allocator) PeekAutoIncrement(tableID table.ID) (uint64, error) 
 	return allocator.counters.ReadCounter(tableID)
 }
 
-// skipUsedValues moves past explicit values that other nodes have inserted into this node's block. It
-// costs one index seek per batch that changed the table.
-func (allocator *Allocator) skipUsedValues(tableID table.ID, current *block) error {
+// skipUsedValues moves past explicit values in this node's block, so that the next count values are unused.
+// Up to the common limit, that costs one index seek per batch that changed the table.
+func (allocator *Allocator) skipUsedValues(tableID table.ID, current *block, count uint64) error {
 	versionCount := allocator.counters.CountVersions(tableID)
 	if versionCount == current.checkedVersionCount || current.next == current.end {
 		return nil
 	}
 	largest, err := allocator.counters.FindLargestValue(tableID, current.next, current.end)
-	if err == nil {
+	if err == nil && (largest == 0 || largest <= allocator.counters.GetRange(tableID).CommonLimit) {
 		current.next, current.checkedVersionCount = max(current.next, largest+1), versionCount
+		return nil
+	}
+	// The block comes from the party's share, which a few rows of another party must not use up.
+	for err == nil && largest != 0 && current.next < current.end {
+		largest, err = allocator.counters.FindLargestValue(tableID, current.next, min(current.next+count, current.end))
+		current.next = max(current.next, largest+1)
 	}
 	return err
 }
@@ -136,7 +149,7 @@ func (allocator *Allocator) reserveBlock(ctx context.Context, tableID table.ID, 
 	} else {
 		current.size = max(current.size/2, minimumBlockSize)
 	}
-	count = max(count, current.size)
+	count = max(count, min(current.size, allocator.counters.GetRange(tableID).Maximum/minimumBlockCount), 1)
 	first, err := allocator.counters.ReserveValues(ctx, tableID, count, minimum)
 	if err != nil {
 		return err
@@ -145,6 +158,6 @@ func (allocator *Allocator) reserveBlock(ctx context.Context, tableID table.ID, 
 	if first != current.end {
 		current.next = first
 	}
-	current.end, current.reservationTime = first+count, time.Now()
+	current.end, current.reservationTime, current.checkedVersionCount = first+count, time.Now(), 0
 	return nil
 }

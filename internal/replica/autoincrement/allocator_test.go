@@ -7,20 +7,27 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/policy"
 	"github.com/vinterhall/vinterdb/internal/replica/autoincrement"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // fakeTable is one table's counter and the values of its rows.
 type fakeTable struct {
-	counter          uint64
+	counter, maximum uint64
 	values           map[uint64]bool
 	reservationCount int
 }
 
-func newFakeTable() *fakeTable { return &fakeTable{counter: 1, values: map[uint64]bool{}} }
+func newFakeTable() *fakeTable {
+	return &fakeTable{counter: 1, maximum: policy.MaxAutoIncrement, values: map[uint64]bool{}}
+}
 
 func (fake *fakeTable) ReadCounter(table.ID) (uint64, error) { return fake.counter, nil }
+
+func (fake *fakeTable) GetRange(table.ID) policy.AutoIncrementRange {
+	return policy.AutoIncrementRange{CommonLimit: fake.maximum / 2, Maximum: fake.maximum}
+}
 
 func (fake *fakeTable) CountVersions(table.ID) uint64 { return uint64(len(fake.values)) }
 
@@ -76,4 +83,17 @@ func TestNodesNeverAllocateAnExistingValue(t *testing.T) {
 		require.NoError(t, err)
 		fake.values[lastValue] = true
 	}
+}
+
+func TestExplicitValuesDoNotUseUpAShare(t *testing.T) {
+	const first = policy.MaxAutoIncrement/2 + 1
+	fake := newFakeTable()
+	fake.counter, fake.values = first, map[uint64]bool{first: true, first + 2: true, first + 127: true}
+	allocator := autoincrement.NewAllocator(fake)
+	for _, expected := range []uint64{first + 3, first + 5} {
+		actual, err := allocator.AllocateAutoIncrement(t.Context(), 1, 2)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+	require.Equal(t, 1, fake.reservationCount)
 }

@@ -67,7 +67,7 @@ type Binder struct {
 	slotOwners         []*Block
 	queryDepth         int
 	viewExpansionCount int
-	keepsGuardDigits bool
+	keepsGuardDigits   bool
 }
 
 // scope is what a query inherits from the text around it.

@@ -31,7 +31,7 @@ func FormatCreateTable(schema *table.Schema, objects *catalog.Catalog, membershi
 		lines = append(lines, describeForeignKey(schema, &key, objects.GetSchema(key.ParentTable)).format(schema.Database))
 	}
 	for _, check := range schema.Checks {
-		lines = append(lines, fmt.Sprintf("CONSTRAINT %s CHECK (%s)", parse.QuoteIdentifier(check.Name), FormatExpression(check.SQL)))
+		lines = append(lines, formatCheck(check))
 	}
 	text := fmt.Sprintf("CREATE TABLE %s (\n  %s\n) ENGINE=InnoDB", parse.QuoteIdentifier(schema.Name), strings.Join(lines, ",\n  "))
 	if nextAutoIncrement > 1 {
@@ -76,6 +76,10 @@ func formatColumn(column table.Column, tableCollation table.Collation) string {
 		text += " AUTO_INCREMENT"
 	}
 	return text + formatComment(column.Comment)
+}
+
+func formatCheck(check table.Check) string {
+	return fmt.Sprintf("CONSTRAINT %s CHECK (%s)", parse.QuoteIdentifier(check.Name), FormatExpression(check.SQL))
 }
 
 func formatComment(comment string) string {

@@ -3,8 +3,8 @@ package dml
 import (
 	"cmp"
 	"context"
-	"slices"
 
+	"github.com/vinterhall/vinterdb/internal/policy"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -28,7 +28,7 @@ func FindAutoIncrement(schema *table.Schema) int {
 
 // AssignAutoIncrement replaces each NULL in the AUTO_INCREMENT column of rows, and
 // returns the first value that it generated, or 0.
-func AssignAutoIncrement(ctx context.Context, allocator AutoIncrementAllocator, schema *table.Schema, rows [][]table.Value) (firstGenerated uint64, err error) {
+func AssignAutoIncrement(ctx context.Context, allocator AutoIncrementAllocator, schema *table.Schema, rows [][]table.Value, reservesExplicitValues bool) (firstGenerated uint64, err error) {
 	ordinal := FindAutoIncrement(schema)
 	for ordinal >= 0 && len(rows) > 0 && err == nil {
 		isGenerated, runLength := rows[0][ordinal].IsNull(), 1
@@ -38,14 +38,26 @@ func AssignAutoIncrement(ctx context.Context, allocator AutoIncrementAllocator, 
 		if isGenerated {
 			err = generateValues(ctx, allocator, schema, ordinal, rows[:runLength])
 			firstGenerated = cmp.Or(firstGenerated, rows[0][ordinal].Uint())
-		} else if highest := slices.MaxFunc(rows[:runLength], func(left, right []table.Value) int {
-			return table.Compare(left[ordinal], right[ordinal], table.CollationBinary)
-		})[ordinal]; highest.Sign() > 0 {
-			err = allocator.ObserveAutoIncrement(ctx, schema.ID, highest.Uint())
+		} else if reservesExplicitValues {
+			err = observeValues(ctx, allocator, schema, ordinal, rows[:runLength])
 		}
 		rows = rows[runLength:]
 	}
 	return firstGenerated, err
+}
+
+// observeValues ignores a value above the common limit, because skipping to it would use up other parties' values.
+func observeValues(ctx context.Context, allocator AutoIncrementAllocator, schema *table.Schema, ordinal int, rows [][]table.Value) error {
+	highest, limit := uint64(0), policy.GetAutoIncrementRange(schema).CommonLimit
+	for _, row := range rows {
+		if value := row[ordinal]; value.Sign() > 0 && value.Uint() <= limit {
+			highest = max(highest, value.Uint())
+		}
+	}
+	if highest == 0 {
+		return nil
+	}
+	return allocator.ObserveAutoIncrement(ctx, schema.ID, highest)
 }
 
 func generateValues(ctx context.Context, allocator AutoIncrementAllocator, schema *table.Schema, ordinal int, rows [][]table.Value) error {

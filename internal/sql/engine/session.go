@@ -196,5 +196,5 @@ func (session *Session) AssignAutoIncrement(schema *table.Schema, rows [][]table
 		}
 	}
 	session.recordInsertedRows(schema, ordinal, rows)
-	return dml.AssignAutoIncrement(session.Context(), session.engine.node, schema, rows)
+	return dml.AssignAutoIncrement(session.Context(), session.engine.node, schema, rows, session.getFlag(reserveAutoIncrementVariable))
 }

@@ -21,14 +21,15 @@ import (
 )
 
 const (
-	commitResultVariable     = "ledger_commit_result"
-	databasePolicyVariable   = "default_database_policy"
-	labelVariable            = "ledger_label"
-	idempotencyKeyVariable   = "idempotency_key"
-	foreignKeyChecksVariable = "foreign_key_checks"
-	uniqueChecksVariable     = "unique_checks"
-	selectLimitVariable      = "sql_select_limit"
-	isolationLevel           = "SERIALIZABLE"
+	commitResultVariable         = "ledger_commit_result"
+	databasePolicyVariable       = "default_database_policy"
+	reserveAutoIncrementVariable = "ledger_reserve_auto_increment"
+	labelVariable                = "ledger_label"
+	idempotencyKeyVariable       = "idempotency_key"
+	foreignKeyChecksVariable     = "foreign_key_checks"
+	uniqueChecksVariable         = "unique_checks"
+	selectLimitVariable          = "sql_select_limit"
+	isolationLevel               = "SERIALIZABLE"
 )
 
 // settings holds the session's system variables. values has only those that were
@@ -52,7 +53,7 @@ var labelForms = []string{"none", "catalog", "database", "table"}
 
 // registerSystemVariables changes the library's registry, which is process-wide.
 var registerSystemVariables = sync.OnceValue(func() error {
-	define := func(name string, variableType sql.Type, defaultValue string) sql.SystemVariable {
+	define := func(name string, variableType sql.Type, defaultValue any) sql.SystemVariable {
 		return &sql.MysqlSystemVariable{Name: name, Type: variableType, Default: defaultValue, Dynamic: true, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Session)}
 	}
 	variables.InitStatusVariables()
@@ -60,6 +61,7 @@ var registerSystemVariables = sync.OnceValue(func() error {
 		define(commitResultVariable, types.NewSystemEnumType(commitResultVariable, "ok", "receipt"), "ok"),
 		define(labelVariable, types.NewSystemEnumType(labelVariable, labelForms...), labelForms[wire.LabelDatabase]),
 		define(databasePolicyVariable, types.NewSystemStringType(databasePolicyVariable), ""),
+		define(reserveAutoIncrementVariable, types.NewSystemBoolType(reserveAutoIncrementVariable), int8(1)),
 		define(idempotencyKeyVariable, types.NewSystemStringType(idempotencyKeyVariable), ""),
 	})
 	return sql.SystemVariables.AssignValues(map[string]any{
@@ -149,7 +151,7 @@ func (session *Session) setVariable(name string, value any) error {
 // storedVariables need no action when they are set: the library or a later statement
 // reads them, or they tune something in MySQL that affects no result.
 var storedVariables = []string{
-	foreignKeyChecksVariable, uniqueChecksVariable, "group_concat_max_len", "sql_notes", "sql_warnings",
+	reserveAutoIncrementVariable, foreignKeyChecksVariable, uniqueChecksVariable, "group_concat_max_len", "sql_notes", "sql_warnings",
 	"sql_quote_show_create", "sql_big_selects", "sql_log_bin", "wait_timeout", "interactive_timeout", "net_read_timeout",
 	"net_write_timeout", "lock_wait_timeout", "innodb_lock_wait_timeout", "innodb_strict_mode", "default_storage_engine",
 	"sort_buffer_size", "join_buffer_size", "tmp_table_size", "max_heap_table_size", "optimizer_switch",

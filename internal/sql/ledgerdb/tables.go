@@ -56,6 +56,9 @@ var virtualTables = []*virtualTable{
 	defineTable(virtualTable{name: "users", listRows: source.listUsers, columns: sql.Schema{
 		{Name: "user", Type: NameType}, {Name: "is_locked", Type: types.Boolean},
 	}}),
+	defineTable(virtualTable{name: "votes", readRows: source.readVotes, columns: sql.Schema{
+		{Name: "statement", Type: TextType}, {Name: "party", Type: NameType}, {Name: "position", Type: numberType}, {Name: "missing_votes", Type: numberType},
+	}}),
 }
 
 // getFuturePage returns the empty page of all values above newest.
@@ -230,6 +233,14 @@ func (source source) listSchemaChanges() (rows []sql.Row) {
 		})
 	}
 	return rows
+}
+
+func (source source) readVotes() (rows []sql.Row, err error) {
+	votes, err := ddl.ListPendingVotes(source.Ledger(), source.Store(), source.snapshot)
+	for _, vote := range votes {
+		rows = append(rows, sql.Row{vote.Statement, vote.Party, int64(vote.Position), int64(vote.MissingCount)})
+	}
+	return rows, err
 }
 
 func (source source) listUsers() (rows []sql.Row) {

@@ -32,6 +32,8 @@ type virtualTable struct {
 	columns sql.Schema
 	// listRows returns all rows of a small table.
 	listRows func(source source) []sql.Row
+	// readRows replaces listRows if it can fail.
+	readRows func(source source) ([]sql.Row, error)
 	// indexes has a reader for each indexed column, by ordinal. The first column is unique.
 	indexes []pageReader
 }
@@ -91,6 +93,10 @@ func (virtual *virtualTable) PartitionRows(ctx *sql.Context, partition sql.Parti
 	}
 	if virtual.listRows != nil {
 		return sql.RowsToRowIter(virtual.listRows(source)...), nil
+	}
+	if virtual.readRows != nil {
+		rows, err := virtual.readRows(source)
+		return sql.RowsToRowIter(rows...), err
 	}
 	ordinal, intervals := 0, []interval{{first: 1, last: math.MaxInt64}}
 	if !lookup.IsEmpty() {

@@ -66,7 +66,9 @@ func (generator *Generator) generatePredicate(names scope) string {
 	kind, negation := generator.chooseKind(), choose(generator, "", "", "NOT ")
 	column := generator.chooseOperand(names.local, kind)
 	generateOther := func() string { return generator.generateComparand(names, kind) }
-	generatePair := func() string { return "(" + generateOther() + ", " + generator.generateComparand(names, kindInteger) + ")" }
+	generatePair := func() string {
+		return "(" + generateOther() + ", " + generator.generateComparand(names, kindInteger) + ")"
+	}
 	switch roll := generator.random.IntN(100); {
 	case roll < 12:
 		return column + " IS " + negation + "NULL"

@@ -70,7 +70,9 @@ func (generator *Generator) GenerateSchema(hasIndexes bool) (statements []string
 		generator.budget = 2
 		query := generator.generateQuery(nil, generator.chooseKinds())
 		statements = append(statements, fmt.Sprintf("CREATE VIEW v%d AS %s", index, query.text))
-		defer func() { generator.relations = append(generator.relations, relation{fmt.Sprint("v", index), query.columns}) }()
+		defer func() {
+			generator.relations = append(generator.relations, relation{fmt.Sprint("v", index), query.columns})
+		}()
 	}
 	return statements
 }

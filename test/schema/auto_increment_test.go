@@ -1,0 +1,51 @@
+package schema_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/cluster"
+	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/sqlclient"
+)
+
+func TestNoPartyUsesUpAnothersAutoIncrementValues(t *testing.T) {
+	t.Parallel()
+	network := clustertest.Start(t, cluster.Options{Topology: clustertest.SmallTopology})
+	owner, rival := network.Dial("party1-replica1", sqlclient.Options{}), network.Dial("party2-replica1", sqlclient.Options{})
+	// executeAll returns LAST_INSERT_ID() once both parties have applied the statements.
+	executeAll := func(conn *sqlclient.Conn, statements ...string) string {
+		t.Helper()
+		for _, statement := range statements {
+			_, err := conn.Exec(statement)
+			require.NoError(t, err, statement)
+		}
+		height, err := conn.QueryText("SELECT LEDGER_HEIGHT()")
+		require.NoError(t, err)
+		for _, waiter := range []*sqlclient.Conn{owner, rival} {
+			_, err := waiter.QueryText("SELECT WAIT_FOR_HEIGHT(" + height + ", 60)")
+			require.NoError(t, err)
+		}
+		id, err := conn.QueryText("SELECT LAST_INSERT_ID()")
+		require.NoError(t, err)
+		return id
+	}
+	executeAll(owner, "CREATE TABLE events (id INT AUTO_INCREMENT PRIMARY KEY, amount INT) POLICY (ALTER BY QUORUM)",
+		"CREATE TABLE narrow (id TINYINT AUTO_INCREMENT PRIMARY KEY)")
+
+	path := filepath.Join(t.TempDir(), "events.csv")
+	require.NoError(t, os.WriteFile(path, []byte("id,amount\n5000,1\n2147483647,2\n"), 0o600))
+	clustertest.RunSuccessfully(t, "vinterdb", "import", path, "--dsn", network.GetNode("party2-replica1").DSN, "--table=events", "--dry-run")
+	executeAll(rival, "BEGIN", "INSERT INTO events VALUES (2147483647, 0)", "ROLLBACK", "INSERT INTO events VALUES (2147483647, 0)")
+	_, err := rival.Exec("ALTER TABLE events AUTO_INCREMENT = 2147483647")
+	require.EqualValues(t, 1264, sqlclient.GetErrorNumber(err), err)
+	require.Equal(t, "1", executeAll(owner, "INSERT INTO events VALUES (NULL, 0)"))
+
+	// The rival can skip the common half of the values, and no more.
+	executeAll(rival, "INSERT INTO narrow VALUES (63)", "INSERT INTO narrow VALUES (65), (127)")
+	require.Equal(t, "66", executeAll(owner, "INSERT INTO narrow VALUES (NULL)"))
+	require.Equal(t, "64", executeAll(rival, "INSERT INTO narrow VALUES (NULL)"))
+}
