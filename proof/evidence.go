@@ -30,9 +30,11 @@ type Finding struct {
 	Height Height `json:"height"`
 	// Description explains the misbehavior in complete sentences.
 	Description string `json:"description"`
-	// Accused lists the nodes whose own signatures are contradictory or false. If it is empty, the
-	// ordering service as a whole is at fault.
+	// Accused lists the nodes whose own signatures are contradictory or false. If it and AccusedParty are
+	// empty, the ordering service as a whole is at fault.
 	Accused []Node `json:"accused,omitempty"`
+	// AccusedParty is the name of a party that approved a false signer outside the ledger.
+	AccusedParty string `json:"accused_party,omitempty"`
 	// Checkpoints are those that the evidence contains. Evidence stays authentic after their log keys
 	// are retired; verify them against the current membership to tell that case apart.
 	Checkpoints []Checkpoint `json:"-"`

@@ -3,6 +3,7 @@ package proof
 import (
 	"cmp"
 	"fmt"
+	"slices"
 )
 
 // Evidence against a party's node carries a statement from MembershipHistory.ProveMembership.
@@ -62,12 +63,36 @@ func (evidence *WrongOutcomeEvidence) verify(trust *Trust) (*Finding, error) {
 	}
 	statement := &evidence.Statement.Statement
 	header := HeaderProof{receipt.Header, evidence.LogPath}
-	message := buildAttestationMessage(trust.NetworkID(), &receipt.Header, receipt.Result)
-	node, err := membership.verifyNodeSignature(RoleReplica, message, evidence.Receipt.Attestation.NodeSignature)
-	if err := cmp.Or(err, header.Verify(statement.LastHeight, statement.LogRoot), evidence.Result.Verify(statement)); err != nil {
+	if err := cmp.Or(header.Verify(statement.LastHeight, statement.LogRoot), evidence.Result.Verify(statement)); err != nil {
 		return nil, err
 	}
-	return accuseNode(EvidenceWrongOutcome, membership, node, "a receipt with wrong outcomes or a wrong state digest", receipt.Height), nil
+	message := buildAttestationMessage(trust.NetworkID(), &receipt.Header, receipt.Result)
+	node, err := membership.verifyNodeSignature(RoleReplica, message, evidence.Receipt.Attestation.NodeSignature)
+	switch {
+	case err == nil:
+		return accuseNode(EvidenceWrongOutcome, membership, node, wrongOutcomeSubject, receipt.Height), nil
+	case !evidence.hasKeyChangeOutsideLedger(membership, receipt.Attester.Party):
+		return nil, err
+	}
+	// The node's name and ID are the party's own choice, and can be those of another party's node.
+	return &Finding{Kind: EvidenceWrongOutcome, Height: receipt.Height, AccusedParty: receipt.AttesterParty, Description: fmt.Sprintf(
+		"Party %s approved a replica key that the ledger lacks at height %d, and that key signed %s at height %d: a quorum of %d parties countersigned otherwise for the same log.",
+		receipt.AttesterParty, statement.LastHeight, wrongOutcomeSubject, receipt.Height, membership.Quorum())}, nil
+}
+
+const wrongOutcomeSubject = "a receipt with wrong outcomes or a wrong state digest"
+
+// hasKeyChangeOutsideLedger reports whether the attestation's last change of the nodes of party is not among
+// the ledger's, although the administration key in membership approved it.
+func (evidence *WrongOutcomeEvidence) hasKeyChangeOutsideLedger(membership *Membership, party PartyID) bool {
+	for _, change := range slices.Backward(evidence.Receipt.Attestation.KeyChanges) {
+		if own := change.Action.SetPartyNodes; own != nil && own.Party == party {
+			hash := change.ProposalHash()
+			isInLedger := slices.ContainsFunc(evidence.Statement.KeyChanges, func(applied ConfigChange) bool { return applied.ProposalHash() == hash })
+			return !isInLedger && membership.VerifyApprovals(&change) == nil
+		}
+	}
+	return false
 }
 
 func accuseNode(kind EvidenceKind, membership *Membership, node Node, subject string, height Height) *Finding {

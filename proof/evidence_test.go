@@ -229,4 +229,19 @@ func TestFalseAttestationNamesReplica(t *testing.T) {
 	forked.appendBatch(nil, forked.newSubmission("forked", 2))
 	_, err = log.verifyEvidence(accuse(forked.newReceiptSource(2, false)))
 	require.ErrorContains(t, err, "header at height=2")
+
+	// The party approves another key for its replica, and never submits that change.
+	ledgerHistory, rotation := log.history, log.approveAction(log.newRotation(0))
+	log.history, err = ledgerHistory.Apply(log.getHeight()+1, rotation)
+	require.NoError(t, err)
+	source = log.newReceiptSource(2, false)
+	source.Outcomes[1], log.history = source.Outcomes[0], ledgerHistory
+	require.Equal(t, "party1", requireFinding(t, log, accuse(source), proof.EvidenceWrongOutcome).AccusedParty)
+
+	// Once the ledger has added and retired that key, it may be a thief's.
+	log.appendBatch(rotation)
+	log.applyAction(log.newRotation(0))
+	log.appendBatch(nil)
+	_, err = log.verifyEvidence(accuse(source))
+	require.ErrorContains(t, err, "signature")
 }

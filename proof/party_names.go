@@ -1,6 +1,10 @@
 package proof
 
-import "fmt"
+import (
+	"fmt"
+	"maps"
+	"slices"
+)
 
 // PartyNames holds the names of present and past parties. An ID is never reused, and a name never changes.
 type PartyNames map[PartyID]string
@@ -11,6 +15,11 @@ func (names PartyNames) GetName(id PartyID) string {
 		return name
 	}
 	return fmt.Sprintf("party ID %d", id)
+}
+
+// HasName reports whether a party has or had name.
+func (names PartyNames) HasName(name string) bool {
+	return slices.Contains(slices.Collect(maps.Values(names)), name)
 }
 
 func listPartyNames(genesis *Membership) PartyNames {

@@ -7,16 +7,19 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/audit"
 	"github.com/vinterhall/vinterdb/internal/audit/auditor"
+	"github.com/vinterhall/vinterdb/proof/offline"
 )
 
-// setFetchAction is setOnlineAction for a command that saves one verified document.
+// setFetchAction is setOnlineAction for a command that can save one verified document.
 func (session *session) setFetchAction(command *cobra.Command, fetch func(*auditor.Client) (*auditor.Answer, error)) {
 	outputPath := command.Flags().String("output", "", "`file` for the proof")
-	requireFlags(command, "output")
-	session.setOnlineAction(command, func(client *auditor.Client) (*auditor.Report, error) {
+	session.setOnlineAction(command, func(client *auditor.Client) (*offline.Report, error) {
 		answer, err := fetch(client)
 		if err != nil {
 			return nil, err
+		}
+		if !command.Flags().Changed("output") {
+			return answer.Report, nil
 		}
 		return answer.Report, os.WriteFile(*outputPath, answer.Document, 0o666)
 	})
@@ -44,17 +47,40 @@ func (session *session) newProveCommand() *cobra.Command {
 	session.setFetchAction(command, func(client *auditor.Client) (*auditor.Answer, error) {
 		return client.FetchRows(command.Context(), query)
 	})
+	requireFlags(command, "output")
 	return command
 }
 
 func (session *session) newChangesCommand() *cobra.Command {
-	command := &cobra.Command{Use: "changes", Short: "Prove every change to a table or row, with party, time and transaction"}
+	command := &cobra.Command{Use: "changes", Short: "Prove every change to the rows and definition of a table, with party, time and transaction"}
 	var query audit.Query
 	addTableFlag(command, &query)
-	addHeightRangeFlags(command, &query)
+	addRangeFlags(command, &query)
 	command.Flags().StringArrayVar(&query.Key, "key", nil, "`value` of the next primary key column (default all rows)")
 	session.setFetchAction(command, func(client *auditor.Client) (*auditor.Answer, error) {
 		return client.FetchChanges(command.Context(), query)
+	})
+	requireFlags(command, "output")
+	return command
+}
+
+func (session *session) newTablesCommand() *cobra.Command {
+	command := &cobra.Command{Use: "tables", Short: "List existing and past tables, with their owners and policies"}
+	var query audit.Query
+	addStateFlags(command, &query)
+	session.setFetchAction(command, func(client *auditor.Client) (*auditor.Answer, error) {
+		return client.FetchTables(command.Context(), query)
+	})
+	return command
+}
+
+func (session *session) newTransactionsCommand() *cobra.Command {
+	command := &cobra.Command{Use: "transactions", Short: "Prove all transactions in a range of heights, with their outcomes"}
+	var query audit.Query
+	addRangeFlags(command, &query)
+	command.Flags().StringVar(&query.Party, "party", "", "`name` of the party (default all)")
+	session.setFetchAction(command, func(client *auditor.Client) (*auditor.Answer, error) {
+		return client.FetchTransactions(command.Context(), query)
 	})
 	return command
 }
@@ -64,6 +90,7 @@ func (session *session) newStatementCommand() *cobra.Command {
 	session.setFetchAction(command, func(client *auditor.Client) (*auditor.Answer, error) {
 		return client.FetchStatement(command.Context())
 	})
+	requireFlags(command, "output")
 	return command
 }
 
@@ -76,7 +103,7 @@ func (session *session) newExportCommand() *cobra.Command {
 	command.Flags().StringVar(&options.OutputDirectory, "output", "", "missing or empty `directory` for the export")
 	command.Flags().BoolVar(&options.IsRaw, "raw", false, "do not put an apostrophe before text that a spreadsheet would evaluate")
 	requireFlags(command, "output")
-	session.setOnlineAction(command, func(client *auditor.Client) (*auditor.Report, error) {
+	session.setOnlineAction(command, func(client *auditor.Client) (*offline.Report, error) {
 		options.Progress = session.progress
 		return client.DownloadExport(command.Context(), query, options)
 	})

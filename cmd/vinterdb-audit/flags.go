@@ -19,7 +19,7 @@ func requireFlags(command *cobra.Command, names ...string) {
 }
 
 func addTableFlag(command *cobra.Command, query *audit.Query) {
-	command.Flags().StringVar(&query.Table, "table", "", "`DATABASE.TABLE`, as named at the selected height")
+	command.Flags().StringVar(&query.Table, "table", "", "`DATABASE.TABLE`, as named at the selected heights")
 	requireFlags(command, "table")
 }
 
@@ -34,17 +34,21 @@ func addHeightFlag(command *cobra.Command, height *proof.Height, name, usage str
 	})
 }
 
-// addStateFlags adds the flags that select one height.
-func addStateFlags(command *cobra.Command, query *audit.Query) {
-	addHeightFlag(command, &query.Height, "height", "ledger `height` (default the newest)")
-	command.Flags().Func("time", "ledger `time` in RFC 3339, with its offset", func(text string) error {
+func addTimeFlag(command *cobra.Command, timestamp **proof.Timestamp, name, usage string) {
+	command.Flags().Func(name, usage+" in RFC 3339, with its offset", func(text string) error {
 		instant, err := time.Parse(time.RFC3339Nano, text)
 		if err != nil {
 			return errors.New("expected RFC 3339 with an offset, such as 2027-03-03T14:05:00+01:00")
 		}
-		query.Time = new(proof.NewTimestamp(instant))
+		*timestamp = new(proof.NewTimestamp(instant))
 		return nil
 	})
+}
+
+// addStateFlags adds the flags that select one height.
+func addStateFlags(command *cobra.Command, query *audit.Query) {
+	addHeightFlag(command, &query.Height, "height", "ledger `height` (default the newest)")
+	addTimeFlag(command, &query.Time, "time", "ledger `time`")
 	command.MarkFlagsMutuallyExclusive("height", "time")
 }
 
@@ -52,5 +56,14 @@ func addStateFlags(command *cobra.Command, query *audit.Query) {
 func addHeightRangeFlags(command *cobra.Command, query *audit.Query) {
 	addHeightFlag(command, &query.FromHeight, "from-height", "first `height`")
 	addHeightFlag(command, &query.Height, "to-height", "last `height` (default the newest)")
-	requireFlags(command, "from-height")
+}
+
+// addRangeFlags is addHeightRangeFlags with a time as the alternative to either height.
+func addRangeFlags(command *cobra.Command, query *audit.Query) {
+	addHeightRangeFlags(command, query)
+	addTimeFlag(command, &query.FromTime, "from-time", "first ledger `time`")
+	addTimeFlag(command, &query.Time, "to-time", "last ledger `time`")
+	command.MarkFlagsOneRequired("from-height", "from-time")
+	command.MarkFlagsMutuallyExclusive("from-height", "from-time")
+	command.MarkFlagsMutuallyExclusive("to-height", "to-time")
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/audit/auditor"
 	"github.com/vinterhall/vinterdb/internal/cli"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/offline"
 )
 
 func main() { cli.Main(newRootCommand()) }
@@ -26,7 +27,7 @@ type session struct {
 
 	genesis  *proof.Genesis
 	trust    *proof.Trust
-	progress auditor.ProgressFunc
+	progress offline.ProgressFunc
 }
 
 func newRootCommand() *cobra.Command {
@@ -41,18 +42,18 @@ func newRootCommand() *cobra.Command {
 	flags.StringVar(&session.genesisPath, "genesis", "", "genesis `file` of the network (required)")
 	flags.StringVar(&session.trustedStatementPath, "trusted-statement", "", "statement `file`; rejects signatures by keys that it shows as retired")
 	flags.BoolVar(&session.isJSON, "json", false, "print the result as JSON")
-	root.AddCommand(session.newVerifyCommand(), session.newProveCommand(), session.newChangesCommand(),
+	root.AddCommand(session.newVerifyCommand(), session.newProveCommand(), session.newChangesCommand(), session.newTablesCommand(), session.newTransactionsCommand(),
 		session.newExportCommand(), session.newStatementCommand(), session.newReplayCommand())
 	return root
 }
 
 // setAction makes command load the trust anchors, call action and print its report.
-func (session *session) setAction(command *cobra.Command, action func(arguments []string) (*auditor.Report, error)) {
+func (session *session) setAction(command *cobra.Command, action func(arguments []string) (*offline.Report, error)) {
 	command.RunE = func(_ *cobra.Command, arguments []string) (err error) {
 		if session.genesisPath == "" {
 			return errors.New("flag --genesis is required")
 		}
-		if session.genesis, session.trust, err = auditor.LoadTrust(session.genesisPath, session.trustedStatementPath); err != nil {
+		if session.genesis, session.trust, err = offline.LoadTrust(session.genesisPath, session.trustedStatementPath); err != nil {
 			return err
 		}
 		session.progress = cli.NewProgress(command.ErrOrStderr()).Printf
@@ -70,7 +71,7 @@ func (session *session) setAction(command *cobra.Command, action func(arguments 
 }
 
 // setOnlineAction is setAction for a command that contacts a verifier. It adds the flags for that.
-func (session *session) setOnlineAction(command *cobra.Command, action func(*auditor.Client) (*auditor.Report, error)) {
+func (session *session) setOnlineAction(command *cobra.Command, action func(*auditor.Client) (*offline.Report, error)) {
 	options := &session.clientOptions
 	command.Args = cobra.NoArgs
 	command.Flags().StringVar(&options.URL, "url", "", "HTTP address of any verifier")
@@ -78,7 +79,7 @@ func (session *session) setOnlineAction(command *cobra.Command, action func(*aud
 	command.Flags().StringVar(&options.CAFile, "ca-file", "", "PEM `file` with the authority of the verifier's TLS certificate")
 	stallTimeout := command.Flags().Duration("timeout", auditor.DefaultStallTimeout, "fail if the verifier sends no data for this long")
 	requireFlags(command, "url")
-	session.setAction(command, func([]string) (*auditor.Report, error) {
+	session.setAction(command, func([]string) (*offline.Report, error) {
 		if options.Token = cmp.Or(options.Token, os.Getenv("VINTERDB_TOKEN")); options.Token == "" {
 			return nil, errors.New("a token is required: set --token or VINTERDB_TOKEN")
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/audit"
 	"github.com/vinterhall/vinterdb/internal/audit/auditor"
+	"github.com/vinterhall/vinterdb/proof/offline"
 )
 
 func (session *session) newReplayCommand() *cobra.Command {
@@ -15,7 +16,8 @@ func (session *session) newReplayCommand() *cobra.Command {
 	}
 	var query audit.Query
 	addHeightRangeFlags(command, &query)
-	session.setOnlineAction(command, func(client *auditor.Client) (*auditor.Report, error) {
+	requireFlags(command, "from-height")
+	session.setOnlineAction(command, func(client *auditor.Client) (*offline.Report, error) {
 		return client.ReplayBatches(command.Context(), session.genesis, query, session.progress)
 	})
 	return command

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vinterhall/vinterdb/internal/audit/auditor"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/offline"
 )
 
 func (session *session) newVerifyCommand() *cobra.Command {
@@ -24,8 +24,8 @@ func (session *session) newVerifyCommand() *cobra.Command {
 		return nil
 	})
 	requiresQuorum := command.Flags().Bool("require-countersigned", false, "fail unless a quorum of parties countersigned the claim")
-	session.setAction(command, func(arguments []string) (*auditor.Report, error) {
-		report, err := auditor.VerifyPath(command.Context(), session.trust, arguments[0], session.progress)
+	session.setAction(command, func(arguments []string) (*offline.Report, error) {
+		report, err := offline.VerifyPath(command.Context(), session.trust, arguments[0], session.progress)
 		switch {
 		case err != nil:
 			return nil, err

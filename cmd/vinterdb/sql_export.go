@@ -8,6 +8,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/audit/auditor"
 	"github.com/vinterhall/vinterdb/internal/cli"
 	"github.com/vinterhall/vinterdb/internal/sql/exportdb"
+	"github.com/vinterhall/vinterdb/proof/offline"
 )
 
 // addExportFlags wraps the RunE of a command that has the flags of addDSNFlags, so that with --export it
@@ -28,11 +29,11 @@ func addExportFlags(command *cobra.Command) {
 		} else if !flags.Changed("export") {
 			return errors.New("--trusted-statement requires --export")
 		}
-		if options.Genesis, options.Trust, err = auditor.LoadTrust(*genesisPath, *statementPath); err != nil {
+		if options.Genesis, options.Trust, err = offline.LoadTrust(*genesisPath, *statementPath); err != nil {
 			return err
 		}
 		options.Progress = cli.NewProgress(command.ErrOrStderr()).Printf
-		err = exportdb.Serve(command.Context(), options, func(dsn string, exports []*auditor.Export) error {
+		err = exportdb.Serve(command.Context(), options, func(dsn string, exports []*offline.Export) error {
 			for _, export := range exports {
 				command.PrintErrf("Verified table %q at height %d (%s).\n", export.Schema.QualifiedName(), export.Header.Height, export.Header.Timestamp)
 			}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/keyindex"
@@ -12,6 +13,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/claim"
+	"github.com/vinterhall/vinterdb/proof/history"
 	"github.com/vinterhall/vinterdb/proof/merkle"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -22,10 +24,9 @@ type builder struct {
 	ctx context.Context
 	*Source
 	anchor
-	// snapshot is at the query's height, where table has the queried name.
+	query *Query
+	// snapshot is at the query's height.
 	snapshot *state.Snapshot
-	table    *catalog.Table
-	subject  claim.Subject
 	// newest is the state at the statement's last height.
 	newest provenState
 
@@ -35,7 +36,7 @@ type builder struct {
 	err            error
 }
 
-// buildDocument proves the subject of query and passes a builder for the remainder to build.
+// buildDocument passes a builder at the height that query selects to build.
 // It retries while the key index is catching up.
 func buildDocument[T any](ctx context.Context, prover *Prover, query *Query, build func(*builder) *T) (document *T, err error) {
 	prover.waitUntil(ctx, func() bool {
@@ -50,26 +51,20 @@ func buildDocument[T any](ctx context.Context, prover *Prover, query *Query, bui
 }
 
 func buildDocumentOnce[T any](ctx context.Context, prover *Prover, query *Query, build func(*builder) *T) (*T, error) {
-	database, name, err := query.SplitTableName()
-	if err != nil {
-		return nil, err
-	}
 	height, acquired, err := prover.waitForAnchor(ctx, query)
 	if err != nil {
 		return nil, err
 	}
 	builder := &builder{
-		ctx: ctx, Source: &prover.source, anchor: acquired, remainingBytes: prover.source.MaxDocumentBytes,
+		ctx: ctx, Source: &prover.source, anchor: acquired, query: query, remainingBytes: prover.source.MaxDocumentBytes,
 		bitmapPool: prover.bitmapPool, bitmaps: map[table.ID]*pooledBitmap{},
 	}
 	defer builder.close()
 	if builder.snapshot, err = builder.State.SnapshotAt(height); err != nil {
 		return nil, err
 	}
-	if builder.table = builder.snapshot.Catalog().FindTable(database, name); builder.table == nil {
-		return nil, fmt.Errorf("%w: table %q does not exist at height=%d", ErrNotFound, query.Table, height)
-	}
-	if builder.proveSubject(query.Time); builder.err != nil {
+	builder.newest = builder.proveState(builder.statement.LastHeight)
+	if builder.err != nil {
 		return nil, builder.err
 	}
 	document := build(builder)
@@ -101,24 +96,49 @@ func (builder *builder) chargeBytes(contentBytes, hashCount int) {
 	}
 }
 
-func (builder *builder) proveSubject(time *proof.Timestamp) {
-	history, height := builder.Ledger.Membership(), builder.snapshot.Height()
-	builder.newest = builder.proveState(builder.statement.LastHeight)
-	builder.subject = claim.Subject{
-		Envelope: proof.NewEnvelope("", history.Latest().NetworkID), Height: height,
-		Statement: history.ProveStatement(builder.statement), Batch: builder.proveHeader(height),
+// proveAnchor includes all key changes if the signers' own do not name every party that schemas refer to.
+func (builder *builder) proveAnchor(documentType proof.DocumentType, version uint32, schemas ...*table.Schema) claim.Anchor {
+	memberships, height := builder.Ledger.Membership(), builder.snapshot.Height()
+	proven := claim.Anchor{
+		Envelope: proof.Envelope{Type: documentType, Version: version, NetworkID: memberships.Latest().NetworkID}, Height: height,
+		Statement: memberships.ProveStatement(builder.statement), Batch: builder.proveHeader(height),
 		State: builder.newest.StateProof, Catalog: builder.proveTable(builder.newest, catalog.TablesID),
-		Schema: builder.proveRow(catalog.TablesID, builder.getVersion(catalog.TablesID, catalog.EncodeTableKey(builder.table.Schema.ID))),
 	}
-	if time != nil {
-		builder.subject.Time = &claim.TimeProof{Timestamp: *time, NextBatch: builder.proveHeader(height + 1)}
+	if time := builder.query.Time; time != nil {
+		proven.Time = &claim.TimeProof{Timestamp: *time, NextBatch: builder.proveHeader(height + 1)}
 	}
+	provenNames, allNames := memberships.NewTrust().ListPartyNames(proven.Statement.KeyChanges), memberships.ListPartyNames()
+	if len(provenNames) < len(allNames) && slices.ContainsFunc(schemas, func(schema *table.Schema) bool {
+		return provenNames[schema.Owner] == "" || history.DescribePolicy(schema, provenNames) != history.DescribePolicy(schema, allNames)
+	}) {
+		proven.Statement = memberships.ProveMembership(builder.statement)
+	}
+	return proven
 }
 
-func (builder *builder) getSubject(documentType proof.DocumentType) claim.Subject {
-	subject := builder.subject
-	subject.Type = documentType
-	return subject
+// proveSubject returns a nil schema after an error.
+func (builder *builder) proveSubject(documentType proof.DocumentType) (claim.Subject, *table.Schema) {
+	name, err := builder.query.ParseTableName()
+	if builder.recordError(err) {
+		return claim.Subject{}, nil
+	}
+	schema := builder.snapshot.Catalog().FindSchema(name.Database, name.Table)
+	if schema == nil {
+		builder.recordError(newUnknownTableError(name, "does not exist at", builder.snapshot.Height()))
+		return claim.Subject{}, nil
+	}
+	return claim.Subject{
+		Anchor: builder.proveAnchor(documentType, 1, schema),
+		Schema: builder.proveRow(catalog.TablesID, builder.getVersion(catalog.TablesID, catalog.EncodeTableKey(schema.ID))),
+	}, schema
+}
+
+func newUnknownTableError(name history.Name, predicate string, height proof.Height) error {
+	advice := `the command "tables" lists the names`
+	if name.Fold().Database == catalog.SystemDatabase {
+		advice = `the commands "tables" and "transactions" prove the policies and transactions`
+	}
+	return fmt.Errorf("%w: table %q %s height=%d; %s", ErrNotFound, name, predicate, height, advice)
 }
 
 func (builder *builder) proveHeader(height proof.Height) proof.HeaderProof {

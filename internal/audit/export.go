@@ -25,10 +25,14 @@ const (
 func (prover *Prover) WriteExport(ctx context.Context, query Query, output io.Writer) error {
 	exporter := exporter{ctx: ctx, store: prover.source.State}
 	document, err := buildDocument(ctx, prover, &query, func(builder *builder) *claim.ExportDocument {
-		exporter.snapshot, exporter.id = builder.snapshot, builder.table.Schema.ID
+		subject, schema := builder.proveSubject(claim.TypeExport)
+		if schema == nil {
+			return nil
+		}
+		exporter.snapshot, exporter.id = builder.snapshot, schema.ID
 		exported := builder.proveState(builder.snapshot.Height())
 		return &claim.ExportDocument{
-			Subject: builder.getSubject(claim.TypeExport), ExportedState: exported.StateProof, Table: builder.proveTable(exported, exporter.id),
+			Subject: subject, ExportedState: exported.StateProof, Table: builder.proveTable(exported, exporter.id),
 		}
 	})
 	if err == nil {

@@ -20,6 +20,8 @@ const (
 	PathRows           = "/v1/audit/rows"
 	PathChanges        = "/v1/audit/changes"
 	PathExport         = "/v1/audit/export"
+	PathTables         = "/v1/audit/tables"
+	PathTransactions   = "/v1/audit/transactions"
 	PathReplayPlan     = "/v1/audit/replay/plan"
 	PathReplaySnapshot = "/v1/audit/replay/snapshot"
 	PathReplayBatches  = "/v1/audit/replay/batches"
@@ -57,10 +59,12 @@ type endpoint struct {
 func (prover *Prover) Mount(router Router) {
 	const jsonType, streamType = "application/json", "application/octet-stream"
 	for path, target := range map[string]endpoint{
-		PathStatement:      {prover.documentSlots, jsonType, func(node.Grant, *Query) error { return nil }, encodeResult(prover.ProveStatement)},
+		PathStatement:      {prover.documentSlots, jsonType, authorizeAnyToken, encodeResult(prover.ProveStatement)},
 		PathRows:           {prover.documentSlots, jsonType, AuthorizeTable, encodeResult(prover.ProveRows)},
 		PathChanges:        {prover.documentSlots, jsonType, AuthorizeTable, encodeResult(prover.ProveChanges)},
 		PathExport:         {prover.streamSlots, streamType, AuthorizeTable, prover.WriteExport},
+		PathTables:         {prover.documentSlots, jsonType, authorizeAnyToken, encodeResult(prover.ProveTables)},
+		PathTransactions:   {prover.documentSlots, jsonType, authorizeAllTables, encodeResult(prover.ProveTransactions)},
 		PathReplayPlan:     {prover.documentSlots, jsonType, authorizeAllTables, encodeResult(prover.planReplay)},
 		PathReplaySnapshot: {prover.streamSlots, streamType, authorizeAllTables, prover.writeSnapshot},
 		PathReplayBatches:  {prover.streamSlots, streamType, authorizeAllTables, prover.writeBatches},
@@ -86,16 +90,18 @@ func encodeResult[T any](prove func(context.Context, Query) (T, error)) func(con
 
 // AuthorizeTable checks that grant covers the queried table. The Prove methods do not check it.
 func AuthorizeTable(grant node.Grant, query *Query) error {
-	database, name, err := query.SplitTableName()
-	if err == nil && !grant.AllowsTable(database, name) {
+	name, err := query.ParseTableName()
+	if err == nil && !grant.AllowsTable(name.Database, name.Table) {
 		return fmt.Errorf("%w: token %q does not cover table %q", ErrForbidden, grant.Name, query.Table)
 	}
 	return err
 }
 
+func authorizeAnyToken(node.Grant, *Query) error { return nil }
+
 func authorizeAllTables(grant node.Grant, _ *Query) error {
 	if len(grant.Tables) > 0 {
-		return fmt.Errorf("%w: a replay reads every table, but token %q covers only %q", ErrForbidden, grant.Name, grant.Tables)
+		return fmt.Errorf("%w: this request concerns every table, but token %q covers only %q", ErrForbidden, grant.Name, grant.Tables)
 	}
 	return nil
 }
@@ -107,7 +113,8 @@ func (prover *Prover) serveRequest(target endpoint, stream *responseStream, requ
 	if err := decoder.Decode(&query); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidQuery, err)
 	}
-	if err := target.authorize(node.GetGrant(request.Context()), &query); err != nil {
+	query.Grant = node.GetGrant(request.Context())
+	if err := target.authorize(query.Grant, &query); err != nil {
 		return err
 	}
 

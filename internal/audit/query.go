@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/vinterhall/vinterdb/internal/node"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/claim"
+	"github.com/vinterhall/vinterdb/proof/history"
+	"github.com/vinterhall/vinterdb/proof/offline"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -20,9 +23,9 @@ var (
 	ErrUnavailable = errors.New("proof is not available now")
 )
 
-// Query is an auditor's question. Key values are in the text form that ParseValue accepts.
+// Query is an auditor's question. Key values are in printable text form, or offline.NullText.
 type Query struct {
-	// Table is "DATABASE.TABLE", split at the first dot: the table's name at the selected height.
+	// Table is "DATABASE.TABLE", split at the first dot.
 	Table string `json:"table,omitempty"`
 	// Index names a secondary index. Empty means the primary key.
 	Index string `json:"index,omitempty"`
@@ -34,20 +37,27 @@ type Query struct {
 	// Height or Time selects the state. Without either, it is the newest one.
 	Height proof.Height     `json:"height,omitempty"`
 	Time   *proof.Timestamp `json:"time,omitempty"`
-	// FromHeight is the first height of a query for changes or a replay, which ends at the selected state.
+	// FromHeight is the first height of a query for changes, transactions or a replay, which ends at the selected state.
 	FromHeight proof.Height `json:"from_height,omitempty"`
+	// FromTime instead selects the first height with at least that timestamp. A replay does not take it.
+	FromTime *proof.Timestamp `json:"from_time,omitempty"`
+	// Party restricts a query for transactions to those of one party.
+	Party string `json:"party,omitempty"`
 	// StatementHeight and CheckpointHeight tie the streams of a replay to the roots in its ReplayPlan.
 	StatementHeight  proof.Height `json:"statement_height,omitempty"`
 	CheckpointHeight proof.Height `json:"checkpoint_height,omitempty"`
+
+	// Grant limits which other tables' definitions the proof may reveal. The zero value allows all.
+	Grant node.Grant `json:"-"`
 }
 
-// SplitTableName returns the two parts of Table.
-func (query *Query) SplitTableName() (database, name string, err error) {
-	database, name, _ = strings.Cut(query.Table, ".")
-	if database == "" || name == "" {
-		return "", "", fmt.Errorf("%w: table=%q must have the form DATABASE.TABLE", ErrInvalidQuery, query.Table)
+// ParseTableName returns the two parts of Table.
+func (query *Query) ParseTableName() (name history.Name, err error) {
+	name.Database, name.Table, _ = strings.Cut(query.Table, ".")
+	if name.Database == "" || name.Table == "" {
+		return name, fmt.Errorf("%w: table=%q must have the form DATABASE.TABLE", ErrInvalidQuery, query.Table)
 	}
-	return database, name, nil
+	return name, nil
 }
 
 // EncodeRange returns the key range that the query selects in schema.
@@ -77,25 +87,26 @@ func (query *Query) EncodeRange(schema *table.Schema) (keyRange claim.KeyRange, 
 	return keyRange, err
 }
 
-// EncodeChangedKey returns the primary key of a query for changes. It is empty for the whole table.
-func (query *Query) EncodeChangedKey(schema *table.Schema) ([]byte, error) {
-	if query.Index != "" || len(query.From)+len(query.To) > 0 || len(query.Key) != 0 && len(query.Key) != len(schema.PrimaryKey) {
-		return nil, fmt.Errorf("%w: changes take no key, or all %d values of the primary key", ErrInvalidQuery, len(schema.PrimaryKey))
-	}
-	return encodeBound(schema, schema.GetIndex(table.PrimaryIndex), query.Key)
-}
-
 func encodeBound(schema *table.Schema, index *table.Index, texts []string) (bound []byte, err error) {
 	if len(texts) > len(index.Columns) {
 		return nil, fmt.Errorf("%w: %d key values for the %d columns of index %q", ErrInvalidQuery, len(texts), len(index.Columns), index.Name)
 	}
 	for position, text := range texts {
 		column := schema.GetColumn(index.Columns[position])
-		value, err := ParseValue(&column.Type, text)
+		value, err := ParseKeyValue(column, text)
 		if err != nil {
 			return nil, fmt.Errorf("%w: key value %q for column %q of type %s: %w", ErrInvalidQuery, text, column.Name, column.Type, err)
 		}
 		bound = schema.AppendIndexKeyValue(bound, index, position, value)
 	}
 	return bound, nil
+}
+
+// ParseKeyValue parses one key value of a Query. It takes offline.NullText literally
+// for a text column that cannot be NULL.
+func ParseKeyValue(column *table.Column, text string) (table.Value, error) {
+	if text == offline.NullText && (column.Nullable || !column.Type.HoldsText()) {
+		return table.Value{}, nil
+	}
+	return column.Type.ParsePrintableText(text)
 }

@@ -15,11 +15,15 @@ var errNoKeyIndexAnchor = fmt.Errorf("%w: this verifier's key index has no count
 
 // ProveRows proves a row, its absence, or all rows of a key range.
 func (prover *Prover) ProveRows(ctx context.Context, query Query) (*claim.RowsDocument, error) {
-	return buildDocument(ctx, prover, &query, func(builder *builder) *claim.RowsDocument { return builder.proveRows(&query) })
+	return buildDocument(ctx, prover, &query, (*builder).proveRows)
 }
 
-func (builder *builder) proveRows(query *Query) *claim.RowsDocument {
-	schema := builder.table.Schema
+func (builder *builder) proveRows() *claim.RowsDocument {
+	subject, schema := builder.proveSubject(claim.TypeRows)
+	if schema == nil {
+		return nil
+	}
+	query := builder.query
 	keyRange, err := query.EncodeRange(schema)
 	if builder.recordError(err) {
 		return nil
@@ -31,7 +35,7 @@ func (builder *builder) proveRows(query *Query) *claim.RowsDocument {
 	if builder.recordError(err) {
 		return nil
 	}
-	document := &claim.RowsDocument{Subject: builder.getSubject(claim.TypeRows), Range: keyRange, Table: builder.proveTable(builder.newest, schema.ID)}
+	document := &claim.RowsDocument{Subject: subject, Range: keyRange, Table: builder.proveTable(builder.newest, schema.ID)}
 	if isSingleKey {
 		if version, found := builder.findVersion(schema.ID, keyRange.From); found {
 			document.Rows = []claim.RowProof{builder.proveRow(schema.ID, version)}

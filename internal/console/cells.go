@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/vinterhall/vinterdb/internal/audit"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -37,7 +36,7 @@ func formatCells(schema *table.Schema, encodedRow []byte) (cells []*string, err 
 		case value.IsNull():
 			cells = append(cells, nil)
 		default:
-			cells = append(cells, new(string(audit.AppendValue(nil, &column.Type, value))))
+			cells = append(cells, new(string(column.Type.AppendPrintableText(nil, value))))
 		}
 	}
 	return cells, nil

@@ -64,5 +64,6 @@ func (request apiRequest) parseStateQuery() (audit.Query, error) {
 func (request apiRequest) parseTableQuery() (audit.Query, error) {
 	query, err := request.parseStateQuery()
 	query.Table, query.Index, query.From, query.To = request.Get("table"), request.Get("index"), request.Values["from"], request.Values["to"]
+	query.Grant = request.grant
 	return query, cmp.Or(err, audit.AuthorizeTable(request.grant, &query))
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/audit"
 	"github.com/vinterhall/vinterdb/proof/claim"
+	"github.com/vinterhall/vinterdb/proof/offline"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -23,11 +24,11 @@ type search struct {
 func newSearch(schema *table.Schema, query audit.Query) (search, error) {
 	keyRange, err := query.EncodeRange(schema)
 	index, position := schema.GetIndex(keyRange.Index), len(query.To)-1
-	if err != nil || position < 0 || len(query.From) > len(query.To) || query.To[position] == audit.NullText {
+	if err != nil || position < 0 || len(query.From) > len(query.To) || query.To[position] == offline.NullText {
 		return search{query, keyRange, schema, index}, err
 	}
 	column := schema.GetColumn(index.Columns[position])
-	formatValue := func(value table.Value) string { return string(audit.AppendValue(nil, &column.Type, value)) }
+	formatValue := func(value table.Value) string { return string(column.Type.AppendPrintableText(nil, value)) }
 	if column.Nullable && slices.Equal(query.From, query.To[:position]) {
 		query.From = append(slices.Clip(query.From), formatValue(column.Type.GetMinimum()))
 	}
@@ -53,13 +54,13 @@ func (search *search) matchesRow(encodedRow []byte) (bool, error) {
 func (search *search) compareWithBound(encodedRow []byte, bound []string) (int, error) {
 	for position, text := range bound {
 		ordinal := search.index.Ordinals()[position]
-		columnType := &search.schema.Columns[ordinal].Type
-		limit, err := audit.ParseValue(columnType, text)
+		column := &search.schema.Columns[ordinal]
+		limit, err := audit.ParseKeyValue(column, text)
 		if err != nil {
 			return 0, err
 		}
 		value, err := search.schema.DecodeValue(encodedRow, ordinal)
-		if order := table.Compare(value, limit, columnType.Collation); err != nil || order != 0 {
+		if order := table.Compare(value, limit, column.Type.Collation); err != nil || order != 0 {
 			return order, err
 		}
 	}

@@ -85,8 +85,8 @@ func (console *Console) selectTable(request apiRequest) (selected selection, err
 	if selected.snapshot, err = console.openSnapshot(selected.query); err != nil {
 		return selected, err
 	}
-	database, name, err := selected.query.SplitTableName()
-	if selected.Table = selected.snapshot.Catalog().FindTable(database, name); selected.Table == nil || catalog.IsReservedDatabase(database) {
+	name, err := selected.query.ParseTableName()
+	if selected.Table = selected.snapshot.Catalog().FindTable(name.Database, name.Table); selected.Table == nil || catalog.IsReservedDatabase(name.Database) {
 		err = fmt.Errorf("%w: table %q does not exist at height=%d", audit.ErrNotFound, selected.query.Table, selected.snapshot.Height())
 	}
 	return selected, err

@@ -15,9 +15,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/vinterhall/vinterdb/internal/audit/auditor"
 	"github.com/vinterhall/vinterdb/internal/cluster"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/offline"
 )
 
 const (
@@ -138,12 +138,12 @@ func (scenario *scenario) saveFile(fileName string, content []byte) error {
 }
 
 // verifyFile does what `vinterdb-audit verify` does. It reads only fileName and the genesis file.
-func (scenario *scenario) verifyFile(ctx context.Context, fileName string) (*auditor.Report, error) {
-	_, trust, err := auditor.LoadTrust(scenario.getPath(genesisFileName), "")
+func (scenario *scenario) verifyFile(ctx context.Context, fileName string) (*offline.Report, error) {
+	_, trust, err := offline.LoadTrust(scenario.getPath(genesisFileName), "")
 	if err != nil {
 		return nil, err
 	}
-	return auditor.VerifyPath(ctx, trust, scenario.getPath(fileName), nil)
+	return offline.VerifyPath(ctx, trust, scenario.getPath(fileName), nil)
 }
 
 func (scenario *scenario) printHeading(heading string) {

@@ -10,6 +10,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/audit/auditor"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/claim"
+	"github.com/vinterhall/vinterdb/proof/offline"
 )
 
 const (
@@ -62,7 +63,7 @@ func (scenario *scenario) verifyProofsOffline(ctx context.Context) error {
 		return err
 	}
 	scenario.printText("Every node is now stopped. The arbitrator has only the proofs and the genesis file, which lists the members' public keys.")
-	reports := map[string]*auditor.Report{}
+	reports := map[string]*offline.Report{}
 	for _, fileName := range []string{priceFileName, priceChangesFileName, offersFileName, offerChangesFileName} {
 		report, err := scenario.verifyFile(ctx, fileName)
 		if err != nil {
@@ -91,8 +92,8 @@ func (scenario *scenario) verifyProofsOffline(ctx context.Context) error {
 
 // verifyEditedProof returns an error unless verification rejects a range proof that lacks a row.
 func (scenario *scenario) verifyEditedProof() error {
-	_, trust, trustErr := auditor.LoadTrust(scenario.getPath(genesisFileName), "")
-	content, readErr := auditor.ReadDocumentFile(scenario.getPath(offersFileName))
+	_, trust, trustErr := offline.LoadTrust(scenario.getPath(genesisFileName), "")
+	content, readErr := offline.ReadDocumentFile(scenario.getPath(offersFileName))
 	document, parseErr := proof.ParseDocument[claim.RowsDocument](content)
 	if err := cmp.Or(trustErr, readErr, parseErr); err != nil {
 		return err

@@ -15,11 +15,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/audit"
-	"github.com/vinterhall/vinterdb/internal/audit/auditor"
 	"github.com/vinterhall/vinterdb/internal/audit/audittest"
 	"github.com/vinterhall/vinterdb/internal/ledger"
 	"github.com/vinterhall/vinterdb/internal/node"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/offline"
 )
 
 const (
@@ -142,7 +142,7 @@ func TestArchiveMovesOldSegmentsAndKeepsProofsValid(t *testing.T) {
 	actualDocuments := fixture.buildDocuments()
 	require.Equal(t, expectedDocuments, actualDocuments)
 	for _, document := range actualDocuments {
-		_, err := auditor.VerifyDocument(fixture.Trust, document)
+		_, err := offline.VerifyDocument(fixture.Trust, document)
 		require.NoError(t, err)
 	}
 }

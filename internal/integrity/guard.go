@@ -179,6 +179,8 @@ func (guard *Guard) AcceptEvidence(evidence *proof.Evidence) (*proof.Finding, er
 func buildAlarm(finding *proof.Finding, membership *proof.Membership) node.Alarm {
 	alarm := node.Alarm{Kind: node.AlarmFork, Message: finding.Description, Height: finding.Height}
 	switch {
+	case finding.AccusedParty != "":
+		alarm.Kind, alarm.Subject = node.AlarmWrongState, "party "+finding.AccusedParty
 	case len(finding.Checkpoints) == 0:
 		alarm.Kind, alarm.Subject = node.AlarmWrongState, finding.Accused[0].Name
 	case !isSignedByLog(finding, membership):

@@ -1,28 +1,10 @@
 package claim
 
 import (
-	"bufio"
-	"encoding/binary"
-	"errors"
-	"fmt"
 	"io"
-	"slices"
 
 	"github.com/vinterhall/vinterdb/proof"
-	"github.com/vinterhall/vinterdb/proof/canon"
-	"github.com/vinterhall/vinterdb/proof/merkle"
 	"github.com/vinterhall/vinterdb/proof/table"
-)
-
-// The version stream of an export holds every version that is live at its height, tombstones too, in
-// index order and interleaved with their multiproof. Each record is a uint32 length and then:
-//
-//	uvarint  the number of superseded versions since the previous record
-//	hashes   the cover of those versions
-//	rest     the encoded version; empty in the last record, whose gap reaches the version count
-const (
-	recordLengthBytes = 4
-	maxRecordBytes    = 1 << 27
 )
 
 // ExportDocument proves a whole table at one height, together with a version stream.
@@ -60,141 +42,15 @@ func (document *ExportDocument) Verify(trust *proof.Trust) (*VerifiedExport, err
 // of the rows' last changes. values is valid only during the call. The rows are authentic and complete
 // only if the result is nil, so visit must not publish them earlier.
 func (export *VerifiedExport) VerifyStream(stream io.Reader, visit func(values []table.Value) error) error {
-	checker := streamChecker{input: bufio.NewReaderSize(stream, 1<<16), versionCount: export.Summary.VersionCount}
 	values := make([]table.Value, len(export.Schema.Columns))
-	for {
-		encoded, err := checker.readVersion()
-		if err != nil {
-			return fmt.Errorf("version stream at index=%d: %w", checker.versions.Size(), err)
-		}
-		if len(encoded) == 0 {
-			return checker.finish(export.Summary)
-		}
+	return verifyStream(stream, export.Summary, true, func(_ proof.VersionIndex, encoded []byte) error {
 		version, err := proof.DecodeVersion(encoded)
-		if err == nil && !version.IsTombstone {
-			if err = export.Schema.DecodeRow(values, version.Row); err == nil {
-				err = visit(values)
-			}
-		}
-		if err != nil {
+		if err != nil || version.IsTombstone {
 			return err
 		}
-	}
-}
-
-// streamChecker recomputes both roots of a table from a version stream.
-type streamChecker struct {
-	input        *bufio.Reader
-	record       []byte
-	versionCount uint64
-	versions     merkle.Frontier
-	// leaf follows the leaves in bitmap.
-	bitmap merkle.Frontier
-	leaf   proof.BitmapLeaf
-}
-
-// readVersion returns an empty slice for the last record.
-func (checker *streamChecker) readVersion() ([]byte, error) {
-	if err := checker.fillRecord(recordLengthBytes); err != nil {
-		return nil, err
-	}
-	if err := checker.fillRecord(binary.BigEndian.Uint32(checker.record)); err != nil {
-		return nil, err
-	}
-	reader := canon.NewReader(checker.record)
-	gap, cover := reader.ReadUvarint(), proof.ReadHashes(&reader)
-	encoded := reader.ReadRaw(reader.Remaining())
-	if err := reader.Finish(); err != nil {
-		return nil, err
-	}
-	if remaining := checker.versionCount - checker.versions.Size(); gap > remaining || (gap == remaining) != (len(encoded) == 0) {
-		return nil, proof.NewInvalidError("gap=%d does not match the %d remaining versions", gap, remaining)
-	}
-	index := checker.versions.Size() + gap
-	if unused, err := checker.versions.ExtendTo(index, cover); err != nil || len(unused) > 0 {
-		return nil, proof.NewInvalidError("%d hashes are not the cover of gap=%d", len(cover), gap)
-	}
-	if len(encoded) > 0 {
-		checker.versions.Append(proof.HashVersion(encoded))
-		checker.extendBitmap(index / proof.BitmapLeafBits)
-		checker.leaf.Set(proof.VersionIndex(index))
-	}
-	return encoded, nil
-}
-
-func (checker *streamChecker) fillRecord(length uint32) error {
-	if length > maxRecordBytes {
-		return proof.NewInvalidError("record length=%d exceeds %d", length, maxRecordBytes)
-	}
-	checker.record = slices.Grow(checker.record[:0], int(length))[:length]
-	_, err := io.ReadFull(checker.input, checker.record)
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return proof.NewInvalidError("the stream is truncated")
-	}
-	return err
-}
-
-// zeroSubtreeRoots[level] is the root over 2^level bitmap leaves without a set bit.
-var zeroSubtreeRoots = func() (roots [64]proof.Hash) {
-	roots[0] = new(proof.BitmapLeaf).Hash()
-	for level := 1; level < len(roots); level++ {
-		roots[level] = merkle.HashChildren(roots[level-1], roots[level-1])
-	}
-	return roots
-}()
-
-// extendBitmap completes the first leafCount leaves. A long gap costs O(log n) hashes.
-func (checker *streamChecker) extendBitmap(leafCount uint64) {
-	if checker.bitmap.Size() == leafCount {
-		return
-	}
-	checker.bitmap.Append(checker.leaf.Hash())
-	checker.leaf = proof.BitmapLeaf{}
-	for level := range merkle.CoverRange(checker.bitmap.Size(), leafCount) {
-		checker.bitmap.AppendSubtree(level, zeroSubtreeRoots[level], nil)
-	}
-}
-
-func (checker *streamChecker) finish(summary proof.TableSummary) error {
-	if _, err := checker.input.ReadByte(); err == nil {
-		return proof.NewInvalidError("the version stream has bytes after its last record")
-	} else if !errors.Is(err, io.EOF) {
-		return err
-	}
-	if actual := checker.versions.Root(); actual != summary.VersionRoot {
-		return proof.NewInvalidError("a row is altered: expected version root %s, actual %s", summary.VersionRoot, actual)
-	}
-	checker.extendBitmap(proof.CountBitmapLeaves(summary.VersionCount))
-	if actual := checker.bitmap.Root(); actual != summary.BitmapRoot {
-		return proof.NewInvalidError("a row is missing or superseded: expected bitmap root %s, actual %s", summary.BitmapRoot, actual)
-	}
-	return nil
-}
-
-// StreamWriter writes a version stream.
-type StreamWriter struct {
-	Output      io.Writer
-	VersionTree merkle.NodeReader
-
-	nextIndex uint64
-	record    []byte
-	cover     []proof.Hash
-}
-
-// WriteVersion writes a live version. Indexes must be strictly ascending.
-func (writer *StreamWriter) WriteVersion(index proof.VersionIndex, encoded []byte) (err error) {
-	if writer.cover, err = merkle.AppendCover(writer.cover[:0], writer.VersionTree, writer.nextIndex, uint64(index)); err != nil {
-		return err
-	}
-	record := canon.AppendUvarint(append(writer.record[:0], make([]byte, recordLengthBytes)...), uint64(index)-writer.nextIndex)
-	record = append(proof.AppendHashes(record, writer.cover), encoded...)
-	binary.BigEndian.PutUint32(record, uint32(len(record)-recordLengthBytes))
-	writer.record, writer.nextIndex = record, uint64(index)+1
-	_, err = writer.Output.Write(record)
-	return err
-}
-
-// Finish writes the last record.
-func (writer *StreamWriter) Finish(versionCount uint64) error {
-	return writer.WriteVersion(proof.VersionIndex(versionCount), nil)
+		if err := export.Schema.DecodeRow(values, version.Row); err != nil {
+			return err
+		}
+		return visit(values)
+	})
 }

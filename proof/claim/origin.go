@@ -6,13 +6,14 @@ import (
 	"slices"
 
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/history"
 	"github.com/vinterhall/vinterdb/proof/merkle"
 )
 
-// BatchProof proves some transactions of one batch under a statement's log root.
+// BatchProof proves the header of one batch, and some of its transactions, under a statement's log root.
 type BatchProof struct {
 	proof.HeaderProof
-	Submissions []SubmissionProof `json:"submissions"`
+	Submissions []SubmissionProof `json:"submissions,omitempty"`
 }
 
 // SubmissionProof proves a signed submission in a batch, and some of its transactions.
@@ -34,45 +35,98 @@ type TransactionProof struct {
 	SubmissionPath []proof.Hash `json:"submission_path,omitempty"`
 }
 
-// Origin identifies the transaction behind a change. Party's node signed it; User is that party's claim.
-type Origin struct {
-	TransactionHash   proof.Hash
-	Timestamp         proof.Timestamp
-	Party, Node, User string
+// VerifiedTransaction is a transaction that a BatchProof proves, with the height and time of its batch.
+type VerifiedTransaction struct {
+	history.Origin
+	Height proof.Height
 }
 
-// assignOrigins verifies batches and sets the Origin of each change.
-func assignOrigins(trust *proof.Trust, statement *proof.Statement, batches []BatchProof, changes []Change) error {
-	origins := map[proof.Position]*Origin{}
+// provenBatches is the content of authentic BatchProofs.
+type provenBatches struct {
+	timestamps   map[proof.Height]proof.Timestamp
+	transactions map[proof.Position]VerifiedTransaction
+}
+
+func verifyBatches(trust *proof.Trust, statement *proof.Statement, batches []BatchProof) (*provenBatches, error) {
+	proven := &provenBatches{map[proof.Height]proof.Timestamp{}, map[proof.Position]VerifiedTransaction{}}
 	var positions []proof.Position
-	for _, batch := range batches {
+	for index, batch := range batches {
 		if err := batch.Verify(statement.LastHeight, statement.LogRoot); err != nil {
-			return err
+			return nil, err
 		}
+		if index > 0 && batch.Header.Height <= batches[index-1].Header.Height {
+			return nil, proof.NewInvalidError("the batch at height=%d is repeated or out of order", batch.Header.Height)
+		}
+		proven.timestamps[batch.Header.Height] = batch.Header.Timestamp
 		for _, submission := range batch.Submissions {
-			if err := submission.verify(trust, &batch.Header, origins); err != nil {
-				return fmt.Errorf("submission of node=%d at height=%d: %w", submission.Node, batch.Header.Height, err)
+			if err := submission.verify(trust, &batch.Header, proven.transactions); err != nil {
+				return nil, fmt.Errorf("submission of node=%d at height=%d: %w", submission.Node, batch.Header.Height, err)
 			}
 			for _, transaction := range submission.Transactions {
 				positions = append(positions, transaction.Position)
 			}
 		}
 	}
-	isUsed := map[proof.Position]bool{}
-	for index := range changes {
-		change := &changes[index]
-		if change.Origin = origins[change.Position]; change.Origin == nil {
-			return proof.NewInvalidError("the transaction at position=%d is missing", change.Position)
-		}
-		isUsed[change.Position] = true
+	if len(proven.transactions) != len(positions) || !slices.IsSorted(positions) {
+		return nil, proof.NewInvalidError("expected %d transactions in position order, actual %d", len(proven.transactions), len(positions))
 	}
-	if len(isUsed) != len(positions) || !slices.IsSorted(positions) {
-		return proof.NewInvalidError("expected %d transactions in position order, actual %d", len(isUsed), len(positions))
+	return proven, nil
+}
+
+func (proven *provenBatches) findTransaction(position proof.Position) (VerifiedTransaction, error) {
+	transaction, isProven := proven.transactions[position]
+	if !isProven {
+		return transaction, proof.NewInvalidError("the transaction at position=%d is missing", position)
+	}
+	return transaction, nil
+}
+
+func appendMoments(moments []history.Moment, versions []proof.Version) []history.Moment {
+	for index := range versions {
+		moments = append(moments, history.GetMoment(&versions[index]))
+	}
+	return moments
+}
+
+// checkTransactions requires exactly the transactions at the positions of moments.
+func (proven *provenBatches) checkTransactions(moments []history.Moment) error {
+	isUsed := map[proof.Position]bool{}
+	for _, moment := range moments {
+		if _, err := proven.findTransaction(moment.Position); err != nil {
+			return err
+		}
+		isUsed[moment.Position] = true
+	}
+	if len(isUsed) != len(proven.transactions) {
+		return proof.NewInvalidError("expected %d transactions, actual %d", len(isUsed), len(proven.transactions))
 	}
 	return nil
 }
 
-func (submission *SubmissionProof) verify(trust *proof.Trust, header *proof.Header, origins map[proof.Position]*Origin) error {
+// checkHeaders requires exactly the headers at the heights of moments and of their transactions.
+func (proven *provenBatches) checkHeaders(moments []history.Moment) error {
+	isUsed := map[proof.Height]bool{}
+	for _, moment := range moments {
+		if _, isProven := proven.timestamps[moment.Height]; !isProven {
+			return proof.NewInvalidError("the header at height=%d is missing", moment.Height)
+		}
+		isUsed[moment.Height], isUsed[proven.transactions[moment.Position].Height] = true, true
+	}
+	if len(isUsed) != len(proven.timestamps) {
+		return proof.NewInvalidError("expected %d batches, actual %d", len(isUsed), len(proven.timestamps))
+	}
+	return nil
+}
+
+func (proven *provenBatches) getOrigin(change *history.Change) (origin history.Origin) {
+	if change.HasAuthor() {
+		origin = proven.transactions[change.Position].Origin
+	}
+	origin.Timestamp = proven.timestamps[change.Height]
+	return origin
+}
+
+func (submission *SubmissionProof) verify(trust *proof.Trust, header *proof.Header, transactions map[proof.Position]VerifiedTransaction) error {
 	if err := header.VerifySubmission(submission.Index, &submission.SubmissionSummary, submission.Path); err != nil {
 		return err
 	}
@@ -91,7 +145,8 @@ func (submission *SubmissionProof) verify(trust *proof.Trust, header *proof.Head
 		if err != nil {
 			return err
 		}
-		origins[transaction.Position] = &Origin{hash, header.Timestamp, party.Name, node.Name, transaction.User}
+		origin := history.Origin{Timestamp: header.Timestamp, TransactionHash: hash, Party: party.Name, Node: node.Name, User: transaction.User}
+		transactions[transaction.Position] = VerifiedTransaction{origin, header.Height}
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package claim
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"github.com/vinterhall/vinterdb/proof"
@@ -31,12 +32,26 @@ func (keyRange KeyRange) Resolve(schema *table.Schema, height proof.Height) (sel
 		if err != nil || len(suffix) > 0 {
 			return selection, false, proof.NewInvalidError("bound=%x is not a key prefix of index=%d", bound, index.ID)
 		}
+		if err := validateBound(schema, index, values); err != nil {
+			return selection, false, proof.NewInvalidError("bound=%x: %v", bound, err)
+		}
 		isSingleKey = isSingleKey && len(values) == len(index.Columns)
 	}
 	return keyrun.Range{
 		SectionID: keyrun.SectionID{Table: schema.ID, Index: index.ID},
 		Lower:     keyRange.From, Upper: table.AppendPrefixEnd(slices.Clip(keyRange.To)), Height: height,
 	}, isSingleKey, nil
+}
+
+// validateBound rejects a value that its column cannot hold, such as a DATE with a time of day, because its
+// text form can equal that of a stored value. Distinct strings always have distinct text.
+func validateBound(schema *table.Schema, index *table.Index, values []table.Value) error {
+	for position, value := range values {
+		if column := schema.GetColumn(index.Columns[position]); value.Kind() != table.KindString && column.Type.ValidateValue(value) != nil {
+			return fmt.Errorf("column %q cannot hold its value", column.Name)
+		}
+	}
+	return nil
 }
 
 // VerifyCandidateKeys checks rangeProof and returns, in ascending order, the primary key of every row
@@ -68,6 +83,13 @@ type RowsDocument struct {
 	KeyIndex *keyrun.RangeProof `json:"key_index,omitempty"`
 	// Rows has one element per candidate key, also for a row that is deleted or has left the range.
 	Rows []RowProof `json:"rows,omitempty"`
+}
+
+// Row is a verified version of a row.
+type Row struct {
+	proof.Version
+	// Values has one element per column of the schema.
+	Values []table.Value
 }
 
 // VerifiedRows is what an authentic RowsDocument establishes.
@@ -135,8 +157,8 @@ func selectRows(schema *table.Schema, selection keyrun.Range, versions []proof.V
 		if version.IsTombstone {
 			continue
 		}
-		row, err := decodeRow(schema, version)
-		if err != nil {
+		row := Row{version, make([]table.Value, len(schema.Columns))}
+		if err := schema.DecodeRow(row.Values, version.Row); err != nil {
 			return nil, err
 		}
 		if entry := schema.AppendIndexKey(nil, schema.GetIndex(selection.Index), row.Values); selection.ContainsKey(entry) {

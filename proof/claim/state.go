@@ -14,9 +14,11 @@ import (
 
 // The document types that this package verifies.
 const (
-	TypeRows    proof.DocumentType = "rows"
-	TypeChanges proof.DocumentType = "changes"
-	TypeExport  proof.DocumentType = "export"
+	TypeRows         proof.DocumentType = "rows"
+	TypeChanges      proof.DocumentType = "changes"
+	TypeExport       proof.DocumentType = "export"
+	TypeTables       proof.DocumentType = "tables"
+	TypeTransactions proof.DocumentType = "transactions"
 )
 
 // StateProof proves the size and root of the table tree at one height.
@@ -100,7 +102,16 @@ type RowProof struct {
 
 // verifyAt returns the version. summary must be from height or later.
 func (row *RowProof) verifyAt(summary proof.TableSummary, height proof.Height) (proof.Version, error) {
-	version, err := row.verify(summary)
+	version, successor, err := row.verifyLifetime(summary, height)
+	if err == nil && successor != nil && successor.Height <= height {
+		err = proof.NewInvalidError("version index=%d was superseded at height=%d, not after height=%d", row.Index, successor.Height, height)
+	}
+	return version, err
+}
+
+// verifyLifetime returns a version that was written up to height, and its successor unless it is live in summary.
+func (row *RowProof) verifyLifetime(summary proof.TableSummary, height proof.Height) (version proof.Version, successor *proof.Version, err error) {
+	version, err = row.verify(summary)
 	switch {
 	case err != nil:
 	case version.Height > height:
@@ -110,20 +121,15 @@ func (row *RowProof) verifyAt(summary proof.TableSummary, height proof.Height) (
 	case row.Live != nil:
 		err = row.Live.verify(summary, row.Index)
 	default:
-		err = row.verifySuccessor(summary, height)
+		successor, err = row.verifySuccessor(summary)
 	}
-	return version, err
+	return version, successor, err
 }
 
-func (row *RowProof) verifySuccessor(summary proof.TableSummary, height proof.Height) error {
+func (row *RowProof) verifySuccessor(summary proof.TableSummary) (*proof.Version, error) {
 	successor, err := row.Successor.verify(summary)
-	switch {
-	case err != nil:
-		return err
-	case !successor.HasPrevious || successor.Previous != row.Index:
-		return proof.NewInvalidError("version index=%d is not the successor of index=%d", row.Successor.Index, row.Index)
-	case successor.Height <= height:
-		return proof.NewInvalidError("version index=%d was superseded at height=%d, not after height=%d", row.Index, successor.Height, height)
+	if err == nil && (!successor.HasPrevious || successor.Previous != row.Index) {
+		err = proof.NewInvalidError("version index=%d is not the successor of index=%d", row.Successor.Index, row.Index)
 	}
-	return nil
+	return &successor, err
 }

@@ -21,7 +21,7 @@ func (change *Change) ListDetails(parties proof.PartyNames) (details []string) {
 	case change.IsRowChange():
 		return nil
 	case change.Schema == nil && change.IsRewrite:
-		return []string{"rewrote all rows into a table with another name"}
+		return []string{"rewrote all rows into another table"}
 	case change.Schema == nil:
 		return []string{"removed the table with all rows"}
 	case change.IsRewrite:
@@ -74,9 +74,12 @@ func compareParts(oldParts, newParts []part) (details []string) {
 		}
 	}
 	for _, current := range newParts {
-		if old, existed := oldByID[[2]string{current.kind, current.id}]; !existed {
+		switch old, existed := oldByID[[2]string{current.kind, current.id}]; {
+		case oldParts == nil:
+			details = append(details, fmt.Sprintf("with %s %s", current.kind, current.text))
+		case !existed:
 			details = append(details, fmt.Sprintf("added %s %s", current.kind, current.text))
-		} else if old != current {
+		case old != current:
 			details = append(details, fmt.Sprintf("changed %s from %s to %s", current.kind, old.text, current.text))
 		}
 	}
@@ -108,7 +111,8 @@ func listParts(schema *table.Schema, parties proof.PartyNames) []part {
 	if schema.Comment != "" {
 		parts = append(parts, part{kind: "comment", text: display.Quote(schema.Comment)})
 	}
-	return append(parts, part{kind: "default collation", text: schema.Collation.String()}, part{kind: "policy", text: "(" + DescribePolicy(schema, parties) + ")"})
+	policy := part{kind: "policy", text: "(" + DescribePolicy(schema, parties) + ")", content: fmt.Sprintf("%d %q", schema.Policy.OwnerColumn, schema.Policy.Checks)}
+	return append(parts, part{kind: "default collation", text: schema.Collation.String()}, policy)
 }
 
 // describeColumn quotes SQL text, which is a party's own and could imitate a further phrase.

@@ -75,8 +75,16 @@ func MergeTimelines(timelines []*Timeline) *Timeline {
 }
 
 func (timeline *Timeline) sortEntries() {
-	slices.SortFunc(timeline.Definitions, func(left, right *Definition) int { return cmp.Compare(left.Index, right.Index) })
+	slices.SortFunc(timeline.Definitions, CompareIndexes)
 	slices.SortStableFunc(timeline.events, func(left, right Change) int { return left.Compare(right.Moment) })
+}
+
+// GetFirstDefinition returns the oldest definition with the name within the scope, or nil.
+func (timeline *Timeline) GetFirstDefinition() *Definition {
+	if len(timeline.named) == 0 {
+		return nil
+	}
+	return timeline.named[0]
 }
 
 // GetLastDefinition returns the newest definition with the name up to LastHeight, or nil.
@@ -86,6 +94,18 @@ func (timeline *Timeline) GetLastDefinition() *Definition {
 	}
 	return timeline.named[len(timeline.named)-1]
 }
+
+// ListRequiredDefinitions returns Definitions and Earlier, in ascending order of index. NewTimeline
+// reproduces the timeline from them.
+func (timeline *Timeline) ListRequiredDefinitions() []*Definition {
+	if timeline.Earlier == nil {
+		return timeline.Definitions
+	}
+	return slices.SortedFunc(slices.Values(append([]*Definition{timeline.Earlier}, timeline.Definitions...)), CompareIndexes)
+}
+
+// CompareIndexes orders definitions as the catalog log does.
+func CompareIndexes(left, right *Definition) int { return cmp.Compare(left.Index, right.Index) }
 
 // FindCreation returns the definition with which the first table of the name was created within the scope, or nil.
 func (timeline *Timeline) FindCreation() *Definition {

@@ -6,18 +6,20 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/audit/auditor"
 	"github.com/vinterhall/vinterdb/internal/cli"
 	"github.com/vinterhall/vinterdb/internal/cluster"
 	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
 	"github.com/vinterhall/vinterdb/internal/node"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/history"
+	"github.com/vinterhall/vinterdb/proof/offline"
 )
 
 const verifierName = "party2-verifier"
@@ -26,11 +28,11 @@ type network struct {
 	*clustertest.Cluster
 	t *testing.T
 	// savedReports holds, by output path, the report of each proof at the time it was requested.
-	savedReports map[string]auditor.Report
+	savedReports map[string]offline.Report
 }
 
 func startNetwork(t *testing.T) *network {
-	started := &network{clustertest.Start(t, cluster.Options{Topology: clustertest.SmallTopology}), t, map[string]auditor.Report{}}
+	started := &network{clustertest.Start(t, cluster.Options{Topology: clustertest.SmallTopology}), t, map[string]offline.Report{}}
 	started.executeSQL("party1", "CREATE TABLE prices (product VARCHAR(20), grade INT, price DECIMAL(12,2) NOT NULL, PRIMARY KEY (product, grade))")
 	started.executeSQL("party1", "CREATE TABLE offers (id BIGINT PRIMARY KEY, ask BIGINT NOT NULL, price DECIMAL(12,2) NOT NULL, KEY by_ask (ask, price))")
 	started.executeSQL("party1", "INSERT INTO prices VALUES ('oats, rolled', 1, 20.00), ('rye', 1, 31.00)")
@@ -63,21 +65,21 @@ func (network *network) runOnline(command string, arguments ...string) clusterte
 	return network.runOffline(append([]string{command, "--url", verifier.HTTPURL, "--token", verifier.Token}, arguments...)...)
 }
 
-func (network *network) parseReport(result clustertest.CommandResult) (report auditor.Report) {
+func (network *network) parseReport(result clustertest.CommandResult) (report offline.Report) {
 	network.t.Helper()
 	require.Equal(network.t, cli.ExitSuccess, result.ExitCode, result.Stderr)
 	require.NoError(network.t, json.Unmarshal([]byte(result.Stdout), &report))
 	return report
 }
 
-func (network *network) saveProof(command string, arguments ...string) auditor.Report {
+func (network *network) saveProof(command string, arguments ...string) offline.Report {
 	network.t.Helper()
 	path := filepath.Join(network.t.TempDir(), command)
 	network.savedReports[path] = network.parseReport(network.runOnline(command, append(arguments, "--output", path)...))
 	return network.savedReports[path]
 }
 
-func listPrices(report auditor.Report) (prices []string) {
+func listPrices(report offline.Report) (prices []string) {
 	for _, row := range report.Rows {
 		prices = append(prices, *row["price"])
 	}
@@ -107,7 +109,9 @@ func TestDisputeVerifiesAfterNetworkIsGone(t *testing.T) {
 	require.Equal(t, lastBefore.Height, price.Height)
 
 	changes := network.saveProof("changes", "--table", "trade.prices", "--from-height", fmt.Sprint(price.Height+1)).Changes
-	require.Len(t, changes, 1)
+	require.Len(t, changes, 3)
+	require.NotContains(t, changes[0].Values, "currency")
+	require.Equal(t, []string{"added index by_price (currency, price)"}, changes[2].Details)
 	require.Equal(t, "party2", changes[0].Party)
 	require.True(t, strings.HasPrefix(network.GetNode("party2-replica1").DSN, changes[0].User+":"))
 	require.Equal(t, increase.TransactionHash, changes[0].TransactionHash)
@@ -122,6 +126,12 @@ func TestDisputeVerifiesAfterNetworkIsGone(t *testing.T) {
 		"--from", "EUR", "--from", "21", "--to", "EUR", "--time", time.Now().Format(time.RFC3339Nano))
 	require.Equal(t, []string{"24.00", "31.00"}, listPrices(current))
 	require.EqualValues(t, 2, *network.saveProof("export", "--table", "trade.offers", "--time", disputedTime).RowCount)
+	dropped := network.saveProof("changes", "--table", "trade.offers", "--from-time", increase.Header.Timestamp.String()).Changes
+	require.Equal(t, []any{2, "party1", history.OperationDropTable}, []any{len(dropped), dropped[1].Party, dropped[1].Operation})
+	tables := network.saveProof("tables").Tables
+	require.Equal(t, []any{"trade.offers", dropped[1].Height, "trade.prices"}, []any{tables[0].Table, tables[0].EndHeight, tables[1].Table})
+	transactions := network.saveProof("transactions", "--party", "party2", "--from-height", fmt.Sprint(increase.Height), "--to-height", fmt.Sprint(increase.Height)).Transactions
+	require.True(t, slices.ContainsFunc(transactions, func(listed offline.Transaction) bool { return listed.TransactionHash == increase.TransactionHash }))
 	replayed := network.parseReport(network.runOnline("replay", "--from-height", fmt.Sprint(price.Height), "--to-height", fmt.Sprint(increase.Height)))
 	require.Equal(t, increase.StateDigest, replayed.StateDigest)
 

@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/audit/auditor"
 	"github.com/vinterhall/vinterdb/internal/cli"
 	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/offline"
 )
 
 func TestSQLQueriesVerifiedExportsOffline(t *testing.T) {
@@ -56,7 +56,7 @@ func TestSQLQueriesVerifiedExportsOffline(t *testing.T) {
 	requireFailure(t, runSQL("SELECT 1", prices, laterOffers), cli.ExitError, "different ledger states")
 	requireFailure(t, runSQL("SELECT 1", prices, prices), cli.ExitError, "both hold table")
 
-	versionsPath := filepath.Join(prices, auditor.VersionsFileName)
+	versionsPath := filepath.Join(prices, offline.VersionsFileName)
 	content, err := os.ReadFile(versionsPath)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(versionsPath, bytes.ReplaceAll(content, []byte("rye"), []byte("soy")), 0o600))

@@ -12,6 +12,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/node"
 	"github.com/vinterhall/vinterdb/internal/verifier"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/prooftest"
 )
 
 // issuePrivateReceipt returns a receipt from a branch, ten transactions long, that no running node has seen.
@@ -81,18 +82,34 @@ func TestReplicaThatAttestsAWrongOutcomeIsNamedAndForgeriesAreRefused(t *testing
 	replica, _ := store.Membership().Latest().FindNodeByName("party1-replica1")
 	privateKey, err := node.LoadKeyFile(n.GetKeyFile(replica.Name))
 	require.NoError(t, err)
-	builder, err := proof.NewReceiptBuilder(proof.ReceiptSource{
+	source := proof.ReceiptSource{
 		History: store.Membership(), Header: batch.Header, TransactionHashes: batch.TransactionHashes, StateDigest: honest.StateDigest,
 		Outcomes:   slices.Repeat([]proof.Outcome{{Code: proof.OutcomeConflict}}, len(batch.TransactionHashes)),
 		Checkpoint: *store.Checkpoint(), LogTree: store.Tree(), Node: replica.ID, PrivateKey: privateKey,
-	})
-	require.NoError(t, err)
-	content, err := builder.Append(nil, honest.Position)
-	require.NoError(t, err)
-	falseReceipt, err := proof.ParseDocument[proof.Receipt](content)
-	require.NoError(t, err)
-	require.Equal(t, verifier.VerdictMisbehavior, n.checkReceipt("party2-verifier", falseReceipt).Verdict)
+	}
+	checkFalseReceipt := func() verifier.ReceiptCheck {
+		builder, err := proof.NewReceiptBuilder(source)
+		require.NoError(t, err)
+		content, err := builder.Append(nil, honest.Position)
+		require.NoError(t, err)
+		falseReceipt, err := proof.ParseDocument[proof.Receipt](content)
+		require.NoError(t, err)
+		return n.checkReceipt("party2-verifier", falseReceipt)
+	}
+	require.Equal(t, verifier.VerdictMisbehavior, checkFalseReceipt().Verdict)
 	alarm := n.waitForAlarms(n.listPartyNodes(), node.AlarmWrongState)[0]
 	require.Equal(t, []string{replica.Name}, listAccusedNames(n.auditFile(alarm.EvidenceFile)))
+
+	// Party 3 approves a replica, and never submits that change.
+	unlisted := prooftest.NewNode(999, "unlisted", proof.RoleReplica, 3)
+	change, err := store.Membership().Latest().Propose(proof.ConfigAction{SetPartyNodes: &proof.PartyNodes{Party: 3, Nodes: []proof.Node{unlisted}}})
+	require.NoError(t, err)
+	adminKey, err := node.LoadKeyFile(n.GetKeyFile("party3"))
+	require.NoError(t, err)
+	change.Approve(honest.NetworkID, 3, adminKey)
+	source.History, err = store.Membership().Apply(store.Height()+1, change)
+	require.NoError(t, err)
+	source.Node, source.PrivateKey = unlisted.ID, prooftest.DeriveKey(unlisted.Name)
+	require.Equal(t, "party3", n.auditFile(n.writeDocument(checkFalseReceipt().Evidence)).AccusedParty)
 	n.insertPrice("party2-replica1", 2)
 }

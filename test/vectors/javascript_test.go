@@ -49,6 +49,7 @@ func parseReport(t *testing.T, result clustertest.CommandResult) (parsed report)
 func requireEqualReports(t *testing.T, expected, actual report) {
 	t.Helper()
 	delete(expected, "summary")
+	delete(expected, "schema")
 	delete(actual, "encoded_key")
 	delete(actual, "requested_time")
 	require.Equal(t, expected, actual)

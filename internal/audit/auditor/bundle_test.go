@@ -1,105 +1,87 @@
-package auditor
+package auditor_test
 
 import (
-	"bytes"
-	"os"
-	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/audit"
-	"github.com/vinterhall/vinterdb/internal/audit/audittest"
-	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/internal/audit/auditor"
+	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
 	"github.com/vinterhall/vinterdb/proof/claim"
+	"github.com/vinterhall/vinterdb/proof/offline"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-var disputedOffers = audit.Query{Table: audittest.OffersTable, Index: "by_ask", Key: []string{"4711"}, Height: 5}
+var disputedOffers = audit.Query{Table: offers, Index: "by_ask", Key: []string{"4711"}, Height: 5}
 
-func startDisputeProver(t testing.TB) (*audittest.Verifier, *audit.Prover) {
-	verifier := audittest.New(t, audittest.Options{})
-	verifier.RecordDispute()
-	prover := audit.NewProver(verifier.Source)
-	t.Cleanup(prover.Close)
-	return verifier, prover
-}
-
-// readStoredBundle returns a bundle of format version 1. It must stay valid; never regenerate it.
-func readStoredBundle(t testing.TB) (*proof.Trust, []byte) {
-	_, trust, err := LoadTrust("testdata/genesis.json", "")
-	require.NoError(t, err)
-	content, err := os.ReadFile("testdata/bundle.html")
-	require.NoError(t, err)
-	return trust, content
+func (fixture *fixture) buildBundle(query audit.Query, includesChanges bool) (content string, report *offline.Report) {
+	encoded, err := auditor.BuildBundle(fixture.t.Context(), fixture.prover, fixture.Trust, query, includesChanges)
+	require.NoError(fixture.t, err)
+	report, err = offline.VerifyDocument(fixture.Trust, encoded)
+	require.NoError(fixture.t, err)
+	return string(encoded), report
 }
 
 func TestBundleListsRowsAndTheirLaterChanges(t *testing.T) {
-	verifier, prover := startDisputeProver(t)
-	for includesChanges, expected := range map[bool][]string{false: nil, true: {"party2 update", "party3 delete"}} {
-		content, err := BuildBundle(t.Context(), prover, verifier.Trust, disputedOffers, includesChanges)
-		require.NoError(t, err)
-		report, err := VerifyDocument(verifier.Trust, content)
-		require.NoError(t, err)
-		require.Len(t, report.Rows, 3)
-		var actual []string
-		for _, change := range report.Changes {
-			actual = append(actual, change.Party+" "+string(change.Operation))
-		}
-		require.Equal(t, expected, actual)
-	}
+	dispute := newDispute(t)
+	dispute.recordSchemaChanges()
+	_, report := dispute.buildBundle(disputedOffers, false)
+	require.Len(t, report.Rows, 3)
+	require.Empty(t, report.Changes)
+
+	content, report := dispute.buildBundle(disputedOffers, true)
+	require.Equal(t, []string{
+		"6 party2 update 2 30.00", "7 party3 delete 3", "10 party1 alter_table", "11 party1 alter_table",
+		"13 party1 replace_table", "13  copy 2 0.01", "13  copy 1 0.01",
+		"16 party1 drop_table", "17 party1 rename_table", "17  copy 2 99.00",
+	}, listChanges(report))
+	require.Contains(t, content, "<li>added column price decimal(12,2) NOT NULL (with 0.01 in earlier rows)</li>")
+	require.Contains(t, content, "<tr class=\"changed\">\n<td>price</td>\n<td>18.50</td>\n<td>30.00</td>")
+	require.Contains(t, content, "A countersignature confirms the ledger, not consent to a row")
 }
 
-func TestStoredBundleVerifiesUnlessEdited(t *testing.T) {
-	trust, content := readStoredBundle(t)
-	_, err := VerifyDocument(trust, content)
-	require.NoError(t, err)
-	offset := 0
-	for line := range bytes.Lines(content) {
-		before, after, flipped := content[:offset], content[offset+len(line):], bytes.Clone(line)
-		flipped[len(line)/2] ^= 1
-		for _, replacement := range [][]byte{nil, flipped, slices.Concat(line, line)} {
-			_, err := VerifyDocument(trust, slices.Concat(before, replacement, after))
-			require.True(t, IsVerificationFailure(err), "edit at offset=%d: %v", offset, err)
-		}
-		offset += len(line)
+func TestBundleShowsStoredText(t *testing.T) {
+	dispute := newFixture(t)
+	text := table.Type{Kind: table.TypeVarChar, Length: 100, Collation: table.Collation0900AICI}
+	schema := dispute.createTable("notes", text, table.Type{Kind: table.TypeText, Length: table.MediumBlobLength, Collation: table.CollationBin})
+	prefix := strings.Repeat("x", 3000)
+	for key, expectedClaim := range map[string]string{`\N`: `"\\N"`, "Müller": `"Müller"`, "\u20c1": "\"\u20c1\"", "\u202e0091": `"\u202e0091"`} {
+		dispute.CommitWrites(2, schema, replaytest.NewInsert(schema, table.NewString(key), table.NewString(prefix+"old")))
+		query := audit.Query{Table: "trade.notes", Key: []string{key}, Height: dispute.Store.Height()}
+		dispute.CommitWrites(2, schema, replaytest.NewUpdate(schema, table.NewString(key), table.NewString(prefix+"new")))
+		dispute.CommitWrites(2, schema, replaytest.NewDelete(schema, table.NewString(key)))
+		dispute.Countersign()
+		content, report := dispute.buildBundle(query, true)
+		require.Contains(t, report.Summary[0], "exactly 1 row with (c1) = ("+expectedClaim+").")
+		require.Equal(t, offline.Values{"c1": &key}, report.Changes[1].Values)
+		require.Contains(t, content, prefix+"old</td>\n<td>"+prefix+"new")
+		require.NotContains(t, content[:strings.Index(content, "<script")], "\u202e")
 	}
 }
 
 func TestBundleRejectsAuthenticChangesOfAnotherQuestion(t *testing.T) {
-	verifier, prover := startDisputeProver(t)
-	other := verifier.GetOffersSchema().Clone()
+	dispute := newDispute(t)
+	other := dispute.GetOffersSchema().Clone()
 	other.ID, other.Name = 0, "other"
-	verifier.CreateTable(1, other)
-	verifier.Countersign()
-	rows, err := prover.ProveRows(t.Context(), disputedOffers)
-	require.NoError(t, err)
-	document := bundleDocument{Envelope: proof.NewEnvelope(TypeBundle, verifier.Trust.NetworkID()), Rows: *rows}
-	require.NoError(t, document.addChanges(t.Context(), prover, verifier.Trust, audittest.OffersTable))
+	dispute.CreateTable(1, other)
+	dispute.Countersign()
+	rows := dispute.proveRows(disputedOffers)
+	var remaining []claim.ChangesDocument
+	for _, key := range []string{"1", "3"} {
+		remaining = append(remaining, *dispute.proveChanges(audit.Query{Table: offers, Key: []string{key}, FromHeight: 6}))
+	}
 
 	// Each forgery would hide that offer 2, the first row, changed at height 6.
-	remaining := document.Changes[1:]
 	for name, query := range map[string]audit.Query{
-		"later start":   {Table: audittest.OffersTable, Key: []string{"2"}, FromHeight: 7},
-		"another key":   {Table: audittest.OffersTable, Key: []string{"100"}, FromHeight: 6},
+		"later start":   {Table: offers, Key: []string{"2"}, FromHeight: 7},
+		"another key":   {Table: offers, Key: []string{"100"}, FromHeight: 6},
 		"another table": {Table: "trade.other", Key: []string{"2"}, FromHeight: 6},
 	} {
-		substitute, err := prover.ProveChanges(t.Context(), query)
-		require.NoError(t, err, name)
-		document.Changes = append([]claim.ChangesDocument{*substitute}, remaining...)
-		_, err = describeBundle(verifier.Trust, &document)
-		require.ErrorContains(t, err, "changes[0] does not cover", name)
+		_, err := offline.RenderBundle(dispute.Trust, rows, append([]claim.ChangesDocument{*dispute.proveChanges(query)}, remaining...))
+		requireRejected(t, err, "changes[0] does not cover", name)
 	}
-	document.Changes = remaining
-	_, err = describeBundle(verifier.Trust, &document)
-	require.ErrorContains(t, err, "expected the changes of 3 rows, actual 2")
-}
-
-func FuzzVerifyBundle(f *testing.F) {
-	trust, expected := readStoredBundle(f)
-	f.Add(expected)
-	f.Fuzz(func(t *testing.T, content []byte) {
-		if _, err := verifyBundle(trust, content); err == nil {
-			require.Equal(t, expected, content)
-		}
-	})
+	_, err := offline.RenderBundle(dispute.Trust, rows, remaining)
+	requireRejected(t, err, "expected the changes of 3 rows, actual 2")
 }

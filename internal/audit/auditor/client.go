@@ -1,7 +1,8 @@
+// Package auditor is the auditor's side of package audit: it requests proofs, verifies them with package
+// offline, and checks that they answer the question asked.
 package auditor
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,9 +14,10 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/apiclient"
 	"github.com/vinterhall/vinterdb/internal/audit"
+	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/claim"
-	"github.com/vinterhall/vinterdb/proof/table"
+	"github.com/vinterhall/vinterdb/proof/offline"
 )
 
 // DefaultStallTimeout is the initial value of Client.StallTimeout.
@@ -23,6 +25,11 @@ const DefaultStallTimeout = 2 * time.Minute
 
 // ErrStalled is wrapped by the error of a request that exceeded Client.StallTimeout.
 var ErrStalled = errors.New("the verifier is stalled")
+
+// IsVerificationFailure is offline.IsVerificationFailure, and also covers the snapshot of a replay.
+func IsVerificationFailure(err error) bool {
+	return offline.IsVerificationFailure(err) || errors.Is(err, state.ErrUnauthentic)
+}
 
 // Client requests proofs from a verifier that it does not trust. Each method verifies the response and
 // checks that it answers the query.
@@ -89,7 +96,7 @@ func (client *Client) sendQuery(ctx context.Context, path string, query audit.Qu
 
 func (client *Client) fetchJSON(ctx context.Context, path string, query audit.Query) (content []byte, err error) {
 	err = client.sendQuery(ctx, path, query, func(body io.Reader) error {
-		content, err = readDocument(body)
+		content, err = offline.ReadDocument(body)
 		return err
 	})
 	return content, err
@@ -98,7 +105,7 @@ func (client *Client) fetchJSON(ctx context.Context, path string, query audit.Qu
 // Answer is a verified document and its description.
 type Answer struct {
 	Document []byte
-	Report   *Report
+	Report   *offline.Report
 }
 
 func (client *Client) fetchAnswer(ctx context.Context, path string, query audit.Query, expectedType proof.DocumentType) (*Answer, error) {
@@ -106,56 +113,18 @@ func (client *Client) fetchAnswer(ctx context.Context, path string, query audit.
 	if err != nil {
 		return nil, err
 	}
-	report, err := VerifyDocument(client.trust, content)
+	report, err := offline.VerifyDocument(client.trust, content)
 	switch {
 	case err != nil:
 	case report.Type != expectedType:
 		err = newMismatchError("type", expectedType, report.Type)
-	case report.FromHeight != query.FromHeight:
-		err = newMismatchError("from_height", query.FromHeight, report.FromHeight)
-	case report.subject == nil:
-		err = client.checkHeight(&query, report.Height)
 	default:
-		err = client.checkQuestion(&query, report.subject, report.keyRange)
+		err = client.checkAnswer(&query, report)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return &Answer{content, report}, nil
-}
-
-func newMismatchError(field string, expected, actual any) error {
-	return proof.NewInvalidError("the verifier answered another question: expected %s %v, actual %v", field, expected, actual)
-}
-
-// checkQuestion rejects an authentic proof about another table, height, time or key range.
-func (client *Client) checkQuestion(query *audit.Query, subject *claim.VerifiedSubject, actualRange claim.KeyRange) error {
-	database, name, err := query.SplitTableName()
-	if err != nil {
-		return err
-	}
-	if schema := subject.Schema; table.FoldName(database) != table.FoldName(schema.Database) || table.FoldName(name) != table.FoldName(schema.Name) {
-		return newMismatchError("table", query.Table, quoteName(schema.QualifiedName()))
-	}
-	if query.Time != nil && (subject.Time == nil || *subject.Time != *query.Time) {
-		return newMismatchError("time", query.Time, subject.Time)
-	}
-	expectedRange, err := query.EncodeRange(subject.Schema)
-	if err != nil || expectedRange.Index != actualRange.Index || !bytes.Equal(expectedRange.From, actualRange.From) || !bytes.Equal(expectedRange.To, actualRange.To) {
-		return newMismatchError("key range", expectedRange, actualRange)
-	}
-	return client.checkHeight(query, subject.Header.Height)
-}
-
-// checkHeight cannot tell whether a height is the newest one, except that a pin gives a lower bound.
-func (client *Client) checkHeight(query *audit.Query, actual proof.Height) error {
-	if query.Height != 0 && actual != query.Height {
-		return newMismatchError("height", query.Height, actual)
-	}
-	if pinned := client.trust.PinnedHeight(); query.Height == 0 && query.Time == nil && actual < pinned {
-		return newMismatchError("a height of at least", pinned, actual)
-	}
-	return nil
 }
 
 // FetchStatement returns the verifier's newest quorum statement.
@@ -171,4 +140,14 @@ func (client *Client) FetchRows(ctx context.Context, query audit.Query) (*Answer
 // FetchChanges returns the proof of every change to a table or row in a range of heights.
 func (client *Client) FetchChanges(ctx context.Context, query audit.Query) (*Answer, error) {
 	return client.fetchAnswer(ctx, audit.PathChanges, query, claim.TypeChanges)
+}
+
+// FetchTables returns the last definition of each table name that the token covers.
+func (client *Client) FetchTables(ctx context.Context, query audit.Query) (*Answer, error) {
+	return client.fetchAnswer(ctx, audit.PathTables, query, claim.TypeTables)
+}
+
+// FetchTransactions returns the proof of every transaction in a range of heights.
+func (client *Client) FetchTransactions(ctx context.Context, query audit.Query) (*Answer, error) {
+	return client.fetchAnswer(ctx, audit.PathTransactions, query, claim.TypeTransactions)
 }

@@ -16,7 +16,8 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/audit"
 	"github.com/vinterhall/vinterdb/internal/durable"
-	"github.com/vinterhall/vinterdb/proof/claim"
+	"github.com/vinterhall/vinterdb/proof/history"
+	"github.com/vinterhall/vinterdb/proof/offline"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -26,32 +27,34 @@ type ExportOptions struct {
 	OutputDirectory string
 	// IsRaw selects RawCSVFileName.
 	IsRaw    bool
-	Progress ProgressFunc
+	Progress offline.ProgressFunc
 }
 
 // DownloadExport streams, verifies and stores an export in one pass. Files get their names only after
 // verification has succeeded, the proof file last.
-func (client *Client) DownloadExport(ctx context.Context, query audit.Query, options ExportOptions) (report *Report, err error) {
+func (client *Client) DownloadExport(ctx context.Context, query audit.Query, options ExportOptions) (report *offline.Report, err error) {
 	entries, err := os.ReadDir(options.OutputDirectory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	} else if len(entries) > 0 {
 		return nil, fmt.Errorf("output directory %s is not empty", options.OutputDirectory)
 	}
-	export := &Export{trust: client.trust, directory: options.OutputDirectory, csvFileName: CSVFileName}
-	if options.IsRaw {
-		export.csvFileName = RawCSVFileName
-	}
 	err = client.sendQuery(ctx, audit.PathExport, query, func(body io.Reader) error {
 		document, stream, err := splitStream(body)
 		if err != nil {
 			return err
 		}
-		if export.VerifiedExport, err = verifyExportDocument(client.trust, document); err != nil {
+		verified, err := offline.VerifyExportDocument(client.trust, document)
+		if err != nil {
 			return err
 		}
-		if err := client.checkQuestion(&query, export.VerifiedSubject, claim.KeyRange{}); err != nil {
+		question := offline.Question{Name: history.GetName(verified.Schema), Time: verified.Time, Schema: verified.Schema}
+		if err := client.checkAnswer(&query, &offline.Report{Height: verified.Header.Height, Question: question}); err != nil {
 			return err
+		}
+		export := exportWriter{verified, options.OutputDirectory}
+		if options.IsRaw {
+			export.CSVFileName = offline.RawCSVFileName
 		}
 		report, err = export.writeFiles(ctx, document, stream, options.Progress)
 		return err
@@ -61,7 +64,7 @@ func (client *Client) DownloadExport(ctx context.Context, query audit.Query, opt
 
 // splitStream returns the line of JSON that starts a response, and the remainder.
 func splitStream(body io.Reader) (document []byte, remainder io.Reader, err error) {
-	limited := &io.LimitedReader{R: body, N: MaxDocumentBytes}
+	limited := &io.LimitedReader{R: body, N: offline.MaxDocumentBytes}
 	buffered := bufio.NewReaderSize(limited, 1<<16)
 	if document, err = buffered.ReadBytes('\n'); err != nil {
 		return nil, nil, fmt.Errorf("read the first line of the response: %w", err)
@@ -70,21 +73,27 @@ func splitStream(body io.Reader) (document []byte, remainder io.Reader, err erro
 	return document, buffered, nil
 }
 
-func (export *Export) writeFiles(ctx context.Context, document []byte, stream io.Reader, progress ProgressFunc) (report *Report, err error) {
+// exportWriter stores a verified export in directory.
+type exportWriter struct {
+	*offline.Export
+	directory string
+}
+
+func (export exportWriter) writeFiles(ctx context.Context, document []byte, stream io.Reader, progress offline.ProgressFunc) (report *offline.Report, err error) {
 	if err := os.MkdirAll(export.directory, 0o777); err != nil {
 		return nil, err
 	}
-	err = export.writeFile(VersionsFileName, func(versionsFile io.Writer) error {
+	err = export.writeFile(offline.VersionsFileName, func(versionsFile io.Writer) error {
 		scan := func(visit func([]table.Value) error) error {
 			return export.VerifyStream(io.TeeReader(stream, versionsFile), visit)
 		}
-		return export.writeFile(export.csvFileName, func(csvFile io.Writer) error {
-			report, err = export.renderRows(ctx, scan, csvFile, progress)
+		return export.writeFile(export.CSVFileName, func(csvFile io.Writer) error {
+			report, err = export.RenderRows(ctx, scan, csvFile, progress)
 			return err
 		})
 	})
 	if err == nil {
-		err = durable.WriteFile(vfs.Default, filepath.Join(export.directory, ProofFileName), document)
+		err = durable.WriteFile(vfs.Default, filepath.Join(export.directory, offline.ProofFileName), document)
 	}
 	if err != nil {
 		return nil, err
@@ -93,7 +102,7 @@ func (export *Export) writeFiles(ctx context.Context, document []byte, stream io
 }
 
 // writeFile returns an error of writeContent as it is, because that usually concerns the proof and not the file.
-func (export *Export) writeFile(name string, writeContent func(io.Writer) error) error {
+func (export exportWriter) writeFile(name string, writeContent func(io.Writer) error) error {
 	var contentErr error
 	err := durable.StreamFile(vfs.Default, filepath.Join(export.directory, name), func(file io.Writer) error {
 		buffered := bufio.NewWriterSize(file, 1<<18)

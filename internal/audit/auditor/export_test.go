@@ -17,6 +17,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/claim"
+	"github.com/vinterhall/vinterdb/proof/offline"
 	"github.com/vinterhall/vinterdb/proof/prooftest"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -27,7 +28,7 @@ func (fixture *fixture) exportOffers(height proof.Height, isRaw bool) string {
 	options := auditor.ExportOptions{OutputDirectory: filepath.Join(t.TempDir(), "export"), IsRaw: isRaw}
 	expected, err := fixture.client.DownloadExport(t.Context(), audit.Query{Table: offers, Height: height}, options)
 	require.NoError(t, err)
-	actual, err := auditor.VerifyPath(t.Context(), fixture.Trust, options.OutputDirectory, nil)
+	actual, err := offline.VerifyPath(t.Context(), fixture.Trust, options.OutputDirectory, nil)
 	require.NoError(t, err)
 	require.Equal(t, expected.Summary, actual.Summary)
 	return options.OutputDirectory
@@ -62,12 +63,12 @@ func TestCSVKeepsTextAsText(t *testing.T) {
 5,1,-0.50,^ @x,0xff
 6,1,-0.50,"a;=1",0xff
 `
-	for name, escape := range map[string]string{auditor.CSVFileName: "'", auditor.RawCSVFileName: ""} {
+	for name, escape := range map[string]string{offline.CSVFileName: "'", offline.RawCSVFileName: ""} {
 		actual, err := os.ReadFile(filepath.Join(fixture.exportOffers(0, escape == ""), name))
 		require.NoError(t, err)
 		require.Equal(t, strings.ReplaceAll(expected, "^", escape), string(actual))
 	}
-	actual, err := os.ReadFile(filepath.Join(fixture.exportOffers(2, false), auditor.CSVFileName))
+	actual, err := os.ReadFile(filepath.Join(fixture.exportOffers(2, false), offline.CSVFileName))
 	require.NoError(t, err)
 	require.Equal(t, "id,ask,price,note\n", string(actual))
 }
@@ -99,19 +100,19 @@ func TestEditedExportDirectoryFails(t *testing.T) {
 		fileName, expectedError string
 		edit                    func(string) string
 	}{
-		{auditor.CSVFileName, "record 2 of rows.csv", replace("20.00", "19.00")},
-		{auditor.CSVFileName, "record 1 of rows.csv", replace("ask,price", "price,ask")},
-		{auditor.CSVFileName, "record 104 of rows.csv", replace("4,4711,10.00,\\N\n", "")},
-		{auditor.CSVFileName, "continues after", func(content string) string { return content + "9,4711,1.00,\\N\n" }},
-		{auditor.VersionsFileName, "after its last record", func(content string) string { return content + "x" }},
-		{auditor.VersionsFileName, "truncated", func(content string) string { return content[:len(content)-1] }},
-		{auditor.ProofFileName, "height=8", replace(`"height":9`, `"height":8`)},
+		{offline.CSVFileName, "record 2 of rows.csv", replace("20.00", "19.00")},
+		{offline.CSVFileName, "record 1 of rows.csv", replace("ask,price", "price,ask")},
+		{offline.CSVFileName, "record 104 of rows.csv", replace("4,4711,10.00,\\N\n", "")},
+		{offline.CSVFileName, "continues after", func(content string) string { return content + "9,4711,1.00,\\N\n" }},
+		{offline.VersionsFileName, "after its last record", func(content string) string { return content + "x" }},
+		{offline.VersionsFileName, "truncated", func(content string) string { return content[:len(content)-1] }},
+		{offline.ProofFileName, "height=8", replace(`"height":9`, `"height":8`)},
 		{"offers.csv", "expected one CSV file", func(string) string { return "id\n" }},
 	} {
 		directory := dispute.exportOffers(0, false)
 		content, _ := os.ReadFile(filepath.Join(directory, test.fileName))
 		require.NoError(t, os.WriteFile(filepath.Join(directory, test.fileName), []byte(test.edit(string(content))), 0o600))
-		_, err := auditor.VerifyPath(t.Context(), dispute.Trust, directory, nil)
+		_, err := offline.VerifyPath(t.Context(), dispute.Trust, directory, nil)
 		requireRejected(t, err, test.expectedError)
 
 		_, err = dispute.client.DownloadExport(t.Context(), audit.Query{Table: offers}, auditor.ExportOptions{OutputDirectory: directory})
@@ -166,7 +167,7 @@ func TestLyingExportFailsAndLeavesNoFile(t *testing.T) {
 
 func FuzzOnlyOneVersionStreamVerifies(f *testing.F) {
 	dispute := newDispute(f)
-	export, err := auditor.OpenExport(dispute.Trust, dispute.exportOffers(0, false))
+	export, err := offline.OpenExport(dispute.Trust, dispute.exportOffers(0, false))
 	require.NoError(f, err)
 	_, expected := dispute.readExport(0)
 	f.Add(expected)

@@ -18,6 +18,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/node"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/claim"
+	"github.com/vinterhall/vinterdb/proof/offline"
 )
 
 const offers = audittest.OffersTable
@@ -77,8 +78,8 @@ func (fixture *fixture) proveChanges(query audit.Query) *claim.ChangesDocument {
 	return document
 }
 
-func (fixture *fixture) verifyDocument(document any) *auditor.Report {
-	report, err := auditor.VerifyDocument(fixture.Trust, encodeJSON(fixture.t, document))
+func (fixture *fixture) verifyDocument(document any) *offline.Report {
+	report, err := offline.VerifyDocument(fixture.Trust, encodeJSON(fixture.t, document))
 	require.NoError(fixture.t, err)
 	return report
 }
@@ -94,7 +95,7 @@ func encodeJSON(t testing.TB, value any) []byte {
 }
 
 // formatOffer returns "ID PRICE", without the parts that values lacks.
-func formatOffer(values auditor.Values) string {
+func formatOffer(values offline.Values) string {
 	var parts []string
 	for _, name := range []string{"id", "price"} {
 		if values[name] != nil {
@@ -104,14 +105,14 @@ func formatOffer(values auditor.Values) string {
 	return strings.Join(parts, " ")
 }
 
-func listOffers(report *auditor.Report) (lines []string) {
+func listOffers(report *offline.Report) (lines []string) {
 	for _, values := range report.Rows {
 		lines = append(lines, formatOffer(values))
 	}
 	return lines
 }
 
-func listChanges(report *auditor.Report) (lines []string) {
+func listChanges(report *offline.Report) (lines []string) {
 	for _, change := range report.Changes {
 		lines = append(lines, strings.TrimSpace(fmt.Sprintf("%d %s %s %s", change.Height, change.Party, change.Operation, formatOffer(change.Values))))
 	}

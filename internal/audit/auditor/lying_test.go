@@ -12,6 +12,7 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/claim"
 	"github.com/vinterhall/vinterdb/proof/merkle"
+	"github.com/vinterhall/vinterdb/proof/offline"
 	"github.com/vinterhall/vinterdb/proof/prooftest"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -88,7 +89,7 @@ func (fixture *fixture) listForgeries() map[string]forgery {
 		document.Time.Timestamp = fixture.GetTimestamp(6)
 	})
 	forgeRows("row-old-state", queries["row-live"], "expected the state at height=9", func(document *claim.RowsDocument) {
-		document.State = *fixture.proveChanges(queries["changes-table"]).StartState
+		document.State = *fixture.proveChanges(queries["changes-table"]).Tables[0].StartState
 	})
 	forgeRows("range-omitted-row", queries["range-index"], "expected 3 row proofs", func(document *claim.RowsDocument) { document.Rows = document.Rows[1:] })
 	forgeRows("range-without-key-index", queries["range-index"], "requires the member", func(document *claim.RowsDocument) {
@@ -110,13 +111,13 @@ func (fixture *fixture) listForgeries() map[string]forgery {
 	forgeChanges("changes-omitted-version", queries["changes-table"], "expected 2 versions", func(document *claim.ChangesDocument) {
 		path, err := merkle.ProveRange(fixture.Store.VersionTree(fixture.GetOffersSchema().ID), 103, 104, 105)
 		require.NoError(fixture.t, err)
-		document.Changes.Range.Versions, document.Changes.Range.Path, document.Batches = document.Changes.Range.Versions[:1], path, document.Batches[:1]
+		document.Tables[0].Range.Versions, document.Tables[0].Range.Path, document.Batches = document.Tables[0].Range.Versions[:1], path, document.Batches[:1]
 	})
 	forgeChanges("changes-omitted-first-version", queries["changes-row"], "missing from the history", func(document *claim.ChangesDocument) {
-		document.FromHeight, document.Changes.History.Earlier = 1, nil
+		document.FromHeight, document.Tables[0].History.Earlier = 3, nil
 	})
 	forgeChanges("changes-false-absence", queries["changes-row"], "has versions", func(document *claim.ChangesDocument) {
-		document.Changes, document.Batches = claim.LogProof{Absence: fixture.proveRows(queries["range-absent"]).KeyIndex}, nil
+		document.Tables[0].LogProof, document.Batches = claim.LogProof{Absence: fixture.proveRows(queries["range-absent"]).KeyIndex}, nil
 	})
 	forgeChanges("changes-other-transaction", queries["changes-row"], "outside the batch", func(document *claim.ChangesDocument) {
 		position := document.Batches[0].Submissions[0].Transactions[0].Position
@@ -129,7 +130,7 @@ func (fixture *fixture) listForgeries() map[string]forgery {
 func TestForgeriesFromAuthenticPartsFail(t *testing.T) {
 	dispute := newDispute(t)
 	for name, forged := range dispute.listForgeries() {
-		_, err := auditor.VerifyDocument(dispute.Trust, encodeJSON(t, forged.document))
+		_, err := offline.VerifyDocument(dispute.Trust, encodeJSON(t, forged.document))
 		requireRejected(t, err, forged.expectedError, name)
 	}
 }
@@ -180,7 +181,7 @@ func FuzzVerifiedProofsContainOnlyTrueRows(f *testing.F) {
 		f.Add(dispute.encodeProof(query))
 	}
 	f.Fuzz(func(t *testing.T, content []byte) {
-		if report, err := auditor.VerifyDocument(dispute.Trust, content); err == nil {
+		if report, err := offline.VerifyDocument(dispute.Trust, content); err == nil {
 			require.Subset(t, []string{"1 20.00", "2 18.50", "2 30.00", "6 party2 update 2 30.00", "7 party3 delete 3"},
 				slices.Concat(listOffers(report), listChanges(report)))
 		}

@@ -14,11 +14,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/audit"
-	"github.com/vinterhall/vinterdb/internal/audit/auditor"
 	"github.com/vinterhall/vinterdb/internal/audit/audittest"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/offline"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -121,7 +121,7 @@ func requireExport(fixture *fixture, height proof.Height, model modelState) {
 	for _, row := range model.rows {
 		expected = append(expected, fmt.Sprintf(`%d,%d,%d.00,\N`, row.id, row.ask, row.price))
 	}
-	content, err := os.ReadFile(filepath.Join(fixture.exportOffers(height, false), auditor.CSVFileName))
+	content, err := os.ReadFile(filepath.Join(fixture.exportOffers(height, false), offline.CSVFileName))
 	require.NoError(fixture.t, err)
 	require.ElementsMatch(fixture.t, expected, strings.Fields(string(content)), "height=%d", height)
 }

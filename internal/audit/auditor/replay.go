@@ -16,6 +16,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/statesync"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/merkle"
+	"github.com/vinterhall/vinterdb/proof/offline"
 )
 
 // replayRecordOverheadBytes exceeds the size of an audit.ReplayRecord without its batch.
@@ -24,7 +25,7 @@ const replayRecordOverheadBytes = 8 << 10
 // ReplayBatches executes the batches from query.FromHeight to the selected height on a verified
 // snapshot, in a temporary directory, and compares the outcomes and state digest of each.
 // genesis must be that of the client's Trust.
-func (client *Client) ReplayBatches(ctx context.Context, genesis *proof.Genesis, query audit.Query, progress ProgressFunc) (report *Report, err error) {
+func (client *Client) ReplayBatches(ctx context.Context, genesis *proof.Genesis, query audit.Query, progress offline.ProgressFunc) (report *offline.Report, err error) {
 	content, err := client.fetchJSON(ctx, audit.PathReplayPlan, query)
 	if err != nil {
 		return nil, err
@@ -58,7 +59,7 @@ func (client *Client) ReplayBatches(ctx context.Context, genesis *proof.Genesis,
 type replayRun struct {
 	client   *Client
 	query    audit.Query
-	progress ProgressFunc
+	progress offline.ProgressFunc
 
 	// statement and checkpoint are verified, or zero.
 	statement      proof.Statement
@@ -155,7 +156,7 @@ func (run *replayRun) loadSnapshot(ctx context.Context) error {
 		return nil
 	}
 	return run.client.sendQuery(ctx, audit.PathReplaySnapshot, run.query, func(body io.Reader) error {
-		reportProgress := func() { run.progress.report("snapshot: height %d of %d", run.store.Height(), target.Height) }
+		reportProgress := func() { run.progress.Printf("snapshot: height %d of %d", run.store.Height(), target.Height) }
 		return statesync.ReadSnapshot(ctx, observedReader{body, reportProgress}, run.store, target)
 	})
 }
@@ -163,7 +164,7 @@ func (run *replayRun) loadSnapshot(ctx context.Context) error {
 func (run *replayRun) replayStream(body io.Reader) error {
 	stream := bufio.NewReaderSize(body, 1<<16)
 	for height := run.query.FromHeight; height <= run.query.Height; height++ {
-		run.progress.report("replay: height %d of %d", height, run.query.Height)
+		run.progress.Printf("replay: height %d of %d", height, run.query.Height)
 		encoded, err := durable.ReadRecord(stream, run.history.Latest().Limits.MaxBatchBytes+replayRecordOverheadBytes)
 		if err == nil {
 			err = run.replayRecord(height, encoded)
@@ -216,17 +217,17 @@ func (run *replayRun) replayRecord(height proof.Height, encoded []byte) error {
 	return err
 }
 
-func (run *replayRun) buildReport() *Report {
-	report := newReport(run.client.trust, audit.TypeReplay, run.query.Height)
+func (run *replayRun) buildReport() *offline.Report {
+	report := offline.NewReport(run.client.trust, audit.TypeReplay, run.query.Height)
 	report.FromHeight, report.Time = run.query.FromHeight, run.lastHeader.Timestamp.String()
 	report.StateDigest, report.ResultRoot = run.lastResult.StateDigest, run.lastResult.ResultRoot
-	report.addSentence("Replayed the heights %d to %d: every outcome and state digest matches.", report.FromHeight, report.Height)
-	report.addSentence("At height %d, the state digest is %s and the result root is %s.", report.Height, report.StateDigest, report.ResultRoot)
+	report.AddSentence("Replayed the heights %d to %d: every outcome and state digest matches.", report.FromHeight, report.Height)
+	report.AddSentence("At height %d, the state digest is %s and the result root is %s.", report.Height, report.StateDigest, report.ResultRoot)
 	if run.statement.LastHeight > 0 {
-		report.addSigners(run.statement.LastHeight, run.signingParties)
+		report.AddSigners(run.statement.LastHeight, run.signingParties)
 	}
 	if run.statement.LastHeight < report.Height {
-		report.addSentence("The heights from %d on have no quorum, and were compared with this verifier's own results.", run.statement.LastHeight+1)
+		report.AddSentence("The heights from %d on have no quorum, and were compared with this verifier's own results.", run.statement.LastHeight+1)
 	}
 	return report
 }

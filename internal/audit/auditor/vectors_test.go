@@ -3,34 +3,43 @@ package auditor_test
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"flag"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/audit/auditor"
+	"github.com/vinterhall/vinterdb/internal/audit"
 	"github.com/vinterhall/vinterdb/internal/audit/audittest"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/offline"
 	"github.com/vinterhall/vinterdb/proof/prooftest"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 var updatesVectors = flag.Bool("update-vectors", false, "rewrite the test vectors in proof/testdata")
 
-const vectorDirectory = "../../../proof/testdata"
+// The documents in releasedVectorDirectory have format version 1, and are never regenerated.
+const (
+	releasedVectorDirectory = "../../../proof/testdata"
+	vectorDirectory         = releasedVectorDirectory + "/v2"
+)
 
 // vectorWriter generates the vectors.
 type vectorWriter struct {
-	*fixture `json:"-"`
+	*fixture  `json:"-"`
+	directory string
 	// Valid and Invalid are the content of expected.json.
-	Valid   map[string]*auditor.Report `json:"valid"`
+	Valid   map[string]*offline.Report `json:"valid"`
 	Invalid map[string]string          `json:"invalid"`
 }
 
 func (writer *vectorWriter) writeFile(name string, content []byte) {
-	path := filepath.Join(vectorDirectory, name)
+	path := filepath.Join(writer.directory, name)
 	require.NoError(writer.t, os.MkdirAll(filepath.Dir(path), 0o777))
 	require.NoError(writer.t, os.WriteFile(path, append(bytes.Clone(content), '\n'), 0o666))
 }
@@ -42,14 +51,14 @@ func (writer *vectorWriter) writeIndented(name string, value any) {
 }
 
 func (writer *vectorWriter) addValid(name string, document []byte) {
-	report, err := auditor.VerifyDocument(writer.Trust, document)
+	report, err := offline.VerifyDocument(writer.Trust, document)
 	require.NoError(writer.t, err, name)
 	writer.Valid[name] = report
 	writer.writeFile("valid/"+name+".json", document)
 }
 
 func (writer *vectorWriter) addInvalid(name string, document []byte) {
-	_, err := auditor.VerifyDocument(writer.Trust, document)
+	_, err := offline.VerifyDocument(writer.Trust, document)
 	requireRejected(writer.t, err, "", name)
 	writer.Invalid[name] = err.Error()
 	writer.writeFile("invalid/"+name+".json", document)
@@ -142,11 +151,31 @@ func (writer *vectorWriter) addKeyChanges(receiptHeight proof.Height) {
 	})
 }
 
+// addSchemaChanges continues another copy of the dispute's ledger.
+func (writer *vectorWriter) addSchemaChanges() {
+	writer.fixture = newDispute(writer.t)
+	writer.recordSchemaChanges()
+	changes := writer.encodeProof(audit.Query{Table: offers, Key: []string{"2"}, FromHeight: 1})
+	writer.addValid("changes-schema", changes)
+	writer.addValid("changes-moved-name", encodeJSON(writer.t, writer.proveChanges(audit.Query{Table: offers, FromTime: new(writer.GetTimestamp(16))})))
+	writer.addEdits(changes, map[string]string{
+		"changes-omitted-definition": ".definitions[1] removed", "changes-omitted-table": ".tables[0] removed", "changes-version": ".version decremented",
+	})
+	tables, tablesErr := writer.prover.ProveTables(writer.t.Context(), audit.Query{})
+	transactions, transactionsErr := writer.prover.ProveTransactions(writer.t.Context(), audit.Query{FromHeight: 8, Height: 9})
+	require.NoError(writer.t, errors.Join(tablesErr, transactionsErr))
+	writer.addValid("tables", encodeJSON(writer.t, tables))
+	writer.addValid("transactions", encodeJSON(writer.t, transactions))
+	bundle, _ := writer.buildBundle(newKeyQuery(2, 5), true)
+	writer.writeFile("bundle.html", []byte(strings.TrimSuffix(bundle, "\n")))
+	writer.addInvalid("range-bound-outside-type", encodeJSON(writer.t, writer.forgeAbsence(table.Type{Kind: table.TypeDate}, table.NewDatetime(0), table.NewDatetime(1))))
+}
+
 func TestGenerateVectors(t *testing.T) {
 	if !*updatesVectors {
 		t.Skip("set -update-vectors to rewrite proof/testdata")
 	}
-	writer := &vectorWriter{newDispute(t), map[string]*auditor.Report{}, map[string]string{}}
+	writer := &vectorWriter{newDispute(t), vectorDirectory, map[string]*offline.Report{}, map[string]string{}}
 	for name, query := range writer.listQueries() {
 		writer.addValid(name, writer.encodeProof(query))
 	}
@@ -159,26 +188,47 @@ func TestGenerateVectors(t *testing.T) {
 	})
 	writer.addKeyChanges(writer.addReceipts())
 	writer.writeIndented("genesis.json", writer.Genesis)
+	writer.addSchemaChanges()
 	writer.writeIndented("expected.json", writer)
+
+	released, trust := loadVectors(t, releasedVectorDirectory)
+	released.fixture = writer.fixture
+	for name := range released.Valid {
+		report, err := offline.VerifyPath(t.Context(), trust, filepath.Join(released.directory, "valid", name+".json"), nil)
+		require.NoError(t, err, name)
+		released.Valid[name] = report
+	}
+	released.writeIndented("expected.json", released)
+}
+
+func loadVectors(t *testing.T, directory string) (*vectorWriter, *proof.Trust) {
+	_, trust, trustErr := offline.LoadTrust(filepath.Join(directory, "genesis.json"), "")
+	content, readErr := os.ReadFile(filepath.Join(directory, "expected.json"))
+	vectors := &vectorWriter{directory: directory}
+	require.NoError(t, errors.Join(trustErr, readErr, json.Unmarshal(content, vectors)))
+	return vectors, trust
 }
 
 // The stored documents must verify forever, so a failure here means that a format has changed.
 func TestStoredVectors(t *testing.T) {
-	_, trust, err := auditor.LoadTrust(filepath.Join(vectorDirectory, "genesis.json"), "")
+	requireVectors(t, releasedVectorDirectory)
+	requireVectors(t, vectorDirectory)
+	_, trust := loadVectors(t, vectorDirectory)
+	_, err := offline.VerifyPath(t.Context(), trust, filepath.Join(vectorDirectory, "bundle.html"), nil)
 	require.NoError(t, err)
-	content, err := os.ReadFile(filepath.Join(vectorDirectory, "expected.json"))
-	require.NoError(t, err)
-	var vectors vectorWriter
-	require.NoError(t, json.Unmarshal(content, &vectors))
+}
+
+func requireVectors(t *testing.T, directory string) {
+	vectors, trust := loadVectors(t, directory)
 	require.NotEmpty(t, vectors.Valid)
 	require.NotEmpty(t, vectors.Invalid)
 	for name, expected := range vectors.Valid {
-		actual, err := auditor.VerifyPath(t.Context(), trust, filepath.Join(vectorDirectory, "valid", name+".json"), nil)
+		actual, err := offline.VerifyPath(t.Context(), trust, filepath.Join(directory, "valid", name+".json"), nil)
 		require.NoError(t, err, name)
 		require.JSONEq(t, string(encodeJSON(t, expected)), string(encodeJSON(t, actual)), name)
 	}
 	for name, expectedError := range vectors.Invalid {
-		_, err := auditor.VerifyPath(t.Context(), trust, filepath.Join(vectorDirectory, "invalid", name+".json"), nil)
+		_, err := offline.VerifyPath(t.Context(), trust, filepath.Join(directory, "invalid", name+".json"), nil)
 		requireRejected(t, err, expectedError, name)
 	}
 }

@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/audit"
-	"github.com/vinterhall/vinterdb/internal/audit/auditor"
 	"github.com/vinterhall/vinterdb/internal/notify"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/offline"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -123,7 +123,7 @@ func (run *benchmark) proveKey(ctx context.Context, prover *audit.Prover, tableN
 	if err != nil {
 		return err
 	}
-	verified, err := auditor.VerifyDocument(run.ledger.Membership().NewTrust(), content)
+	verified, err := offline.VerifyDocument(run.ledger.Membership().NewTrust(), content)
 	if err == nil && len(verified.Rows) != expectedRowCount {
 		return fmt.Errorf("proof of table=%s key=%s: expected %d rows, actual %d", tableName, key, expectedRowCount, len(verified.Rows))
 	}

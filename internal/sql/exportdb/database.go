@@ -16,12 +16,12 @@ import (
 	"github.com/go-sql-driver/mysql"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vinterhall/vinterdb/internal/audit/auditor"
 	"github.com/vinterhall/vinterdb/internal/ledger"
 	"github.com/vinterhall/vinterdb/internal/sql"
 	"github.com/vinterhall/vinterdb/internal/sql/engine"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/offline"
 )
 
 const (
@@ -36,12 +36,12 @@ type Options struct {
 	// Directories are exports of different tables at one height.
 	Directories []string
 	// Progress must not be nil.
-	Progress auditor.ProgressFunc
+	Progress offline.ProgressFunc
 }
 
 // Serve verifies and loads the exports, and then calls runClient with the DSN of a private server on
 // loopback. When runClient returns, Serve stops the server and deletes the loaded copy.
-func Serve(ctx context.Context, options Options, runClient func(dsn string, exports []*auditor.Export) error) (err error) {
+func Serve(ctx context.Context, options Options, runClient func(dsn string, exports []*offline.Export) error) (err error) {
 	exports, err := openExports(options)
 	if err != nil {
 		return err
@@ -69,12 +69,12 @@ func Serve(ctx context.Context, options Options, runClient func(dsn string, expo
 	return serveSQL(ctx, node, exports[0], func(dsn string) error { return runClient(dsn, exports) })
 }
 
-func openExports(options Options) (exports []*auditor.Export, err error) {
+func openExports(options Options) (exports []*offline.Export, err error) {
 	if len(options.Directories) == 0 {
 		return nil, errors.New("expected at least one export directory")
 	}
 	for _, directory := range options.Directories {
-		export, err := auditor.OpenExport(options.Trust, directory)
+		export, err := offline.OpenExport(options.Trust, directory)
 		if err != nil {
 			return nil, fmt.Errorf("export %s: %w", directory, err)
 		}
@@ -93,7 +93,7 @@ func openExports(options Options) (exports []*auditor.Export, err error) {
 }
 
 // serveSQL takes the height and the default database from export.
-func serveSQL(ctx context.Context, node readOnlyNode, export *auditor.Export, runClient func(dsn string) error) error {
+func serveSQL(ctx context.Context, node readOnlyNode, export *offline.Export, runClient func(dsn string) error) error {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return err

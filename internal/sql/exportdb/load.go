@@ -3,9 +3,9 @@ package exportdb
 import (
 	"context"
 
-	"github.com/vinterhall/vinterdb/internal/audit/auditor"
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/state"
+	"github.com/vinterhall/vinterdb/proof/offline"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -15,7 +15,7 @@ const (
 )
 
 // loadExport adds the table of export to store. After an error, store may hold unverified rows.
-func loadExport(ctx context.Context, store *state.Store, export *auditor.Export, progress auditor.ProgressFunc) error {
+func loadExport(ctx context.Context, store *state.Store, export *offline.Export, progress offline.ProgressFunc) error {
 	schema := export.Schema.Clone()
 	schema.ForeignKeys = nil // Their parent tables may be absent.
 	if err := schema.Finalize(); err != nil {

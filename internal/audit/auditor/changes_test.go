@@ -1,0 +1,185 @@
+package auditor_test
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/audit"
+	"github.com/vinterhall/vinterdb/internal/audit/audittest"
+	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
+	"github.com/vinterhall/vinterdb/internal/txbody"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/claim"
+	"github.com/vinterhall/vinterdb/proof/keyrun"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// createTable creates a table of party 1 with the columns c1, c2 and so on. The first is the primary key.
+func (fixture *fixture) createTable(name string, types ...table.Type) *table.Schema {
+	schema := &table.Schema{Database: "trade", Name: name, PrimaryKey: []table.ColumnID{1}}
+	for index, columnType := range types {
+		schema.AddColumn(table.Column{Name: fmt.Sprint("c", index+1), Type: columnType})
+	}
+	return fixture.CreateTable(1, schema)
+}
+
+// recordSchemaChanges continues RecordDispute. Party 1 makes all changes but the insertion.
+//
+//	height 10  price is dropped, and added again with the fill value 0.01
+//	height 11  only party1 may update
+//	height 13  a rewrite, started at height 12, makes the primary key a VARCHAR
+//	height 14  the table staging is created, and party3 inserts offer 2 (99.00) at height 15
+//	height 16  offers is dropped
+//	height 17  staging becomes offers
+func (fixture *fixture) recordSchemaChanges() {
+	staging := fixture.GetOffersSchema().Clone()
+	fixture.AlterOffers(func(schema *table.Schema) {
+		price := schema.Columns[2]
+		schema.Indexes, schema.Columns, price.Fill = nil, slices.Delete(schema.Columns, 2, 3), table.NewDecimal(1, 2)
+		schema.AddColumn(price)
+	})
+	fixture.AlterOffers(func(schema *table.Schema) {
+		schema.Policy.Update = table.Permission{Restricted: true, Parties: []table.PartyID{1}}
+	})
+	rewritten := fixture.AlterOffers(func(schema *table.Schema) {
+		schema.Columns[0].Type = table.Type{Kind: table.TypeVarChar, Length: 8, Collation: table.CollationBin}
+	})
+	staging.ID, staging.Name = 0, "staging"
+	staging = fixture.CreateTable(1, staging)
+	fixture.CommitWrites(3, staging, replaytest.NewInsert(staging, audittest.NewOffer(2, 1, 9900)...))
+	fixture.RequireCommitted(fixture.RunCommands(1, txbody.DropTable{Table: rewritten.ID}))
+	fixture.RequireCommitted(fixture.RunCommands(1, txbody.RenameTable{Table: staging.ID, Database: "trade", Name: "offers"}))
+	fixture.Countersign()
+}
+
+func TestChangesShowWrittenValuesAndEverySchemaChange(t *testing.T) {
+	dispute := newDispute(t)
+	dispute.recordSchemaChanges()
+	answer, err := dispute.client.FetchChanges(t.Context(), audit.Query{Table: offers, Key: []string{"2"}, FromHeight: 1})
+	require.NoError(t, err)
+	var text strings.Builder
+	require.NoError(t, answer.Report.WriteText(&text))
+	t.Log(text.String())
+	require.Equal(t, []string{
+		"4 party2 insert 2 18.50", "6 party2 update 2 30.00", "10 party1 alter_table", "11 party1 alter_table", "13 party1 replace_table", "13  copy 2 0.01",
+		"15 party3 insert 2 99.00", "16 party1 drop_table", "17 party1 rename_table", "17  copy 2 99.00",
+	}, listChanges(answer.Report))
+	for _, expected := range []string{
+		"had received exactly 9 changes to its definition or to the row with primary key (2) from height 1 on.",
+		"The primary key changed at height 13", "The list also has 1 change made to a table before it took that name.", "created by party1 at height 2",
+		"insert         trade.staging", "party1  alter_table    dropped column price decimal(12,2) NOT NULL", "to (UPDATE BY ('party1')",
+	} {
+		require.Contains(t, text.String(), expected)
+	}
+}
+
+func TestEarlierStartCannotHideTheTableThatHadTheName(t *testing.T) {
+	dispute := newDispute(t)
+	dispute.recordSchemaChanges()
+	document := dispute.proveChanges(audit.Query{Table: offers, Key: []string{"1"}, FromHeight: 17})
+	document.FromHeight = 16
+	_, err := document.Verify(dispute.Trust)
+	requireRejected(t, err, "is missing")
+
+	document.Definitions = document.Definitions[1:]
+	_, err = document.Verify(dispute.Trust)
+	requireRejected(t, err, "encloses no period")
+
+	document.Vacancies = nil
+	report := dispute.verifyDocument(document)
+	require.True(t, report.IsIncomplete)
+	require.Contains(t, report.Summary[0], "at least 1 change")
+	require.Contains(t, report.Summary[1], "whether another table had that name in the heights 16 to 17")
+}
+
+func TestScopedTokenGetsNoDefinitionOfAnotherTable(t *testing.T) {
+	dispute := newDispute(t)
+	dispute.RequireCommitted(dispute.RunCommands(1, txbody.DropTable{Table: dispute.GetOffersSchema().ID}))
+	dispute.createTable("confidential", table.Type{Kind: table.TypeInt})
+	dispute.Countersign()
+	query := audit.Query{Table: offers, FromHeight: 10}
+	require.Equal(t, []string{"10 party1 drop_table"}, listChanges(dispute.verifyDocument(dispute.proveChanges(query))))
+
+	client := newClient(t, dispute.Trust, audittest.StartServer(t, dispute.prover, node.Grant{Tables: []string{offers}}))
+	changes, changesErr := client.FetchChanges(t.Context(), query)
+	tables, tablesErr := client.FetchTables(t.Context(), audit.Query{})
+	require.NoError(t, errors.Join(changesErr, tablesErr))
+	require.NotContains(t, string(changes.Document)+string(tables.Document), hex.EncodeToString([]byte("confidential")))
+	require.Equal(t, []string{"10 party1 remove_table"}, listChanges(changes.Report))
+	require.True(t, changes.Report.IsIncomplete)
+	_, err := client.FetchTransactions(t.Context(), audit.Query{FromHeight: 1})
+	requireStatus(t, err, http.StatusForbidden, "every table")
+}
+
+func TestRewriteOfLargeTableIsProvenWithoutItsCopies(t *testing.T) {
+	dispute := newDispute(t)
+	schema := dispute.GetOffersSchema()
+	var writes []txbody.Write
+	for id := range int64(dispute.Genesis.Limits.SchemaStepRows) {
+		writes = append(writes, replaytest.NewInsert(schema, audittest.NewOffer(1000+id, 1, 100)...))
+	}
+	dispute.CommitWrites(1, schema, writes...)
+	dispute.AlterOffers(func(schema *table.Schema) { schema.Columns[2].Type.Scale = 3 })
+	query := audit.Query{Table: offers, FromHeight: dispute.Countersign().LastHeight}
+	require.Len(t, dispute.verifyDocument(dispute.proveChanges(query)).Changes, 1+103+len(writes))
+
+	dispute.Source.MaxDocumentBytes = 100_000
+	report := dispute.verifyDocument(connectFixture(t, dispute.Verifier).proveChanges(query))
+	require.Len(t, report.Changes, 1)
+	require.True(t, report.IsIncomplete)
+	require.Contains(t, report.Summary[1], "are not listed. Export that height.")
+}
+
+func TestChangesFromTime(t *testing.T) {
+	dispute := newDispute(t)
+	for timestamp, expectedHeight := range map[proof.Timestamp]proof.Height{1: 1, dispute.GetTimestamp(6): 6, dispute.GetTimestamp(6) + 1: 7} {
+		query := audit.Query{Table: offers, Key: []string{"2"}, FromTime: &timestamp}
+		answer, err := dispute.client.FetchChanges(t.Context(), query)
+		require.NoError(t, err)
+		require.Equal(t, expectedHeight, answer.Report.FromHeight)
+	}
+	document := dispute.proveChanges(audit.Query{Table: offers, FromTime: new(dispute.GetTimestamp(7))})
+	document.FromTime.Timestamp = dispute.GetTimestamp(6)
+	_, err := document.Verify(dispute.Trust)
+	requireRejected(t, err, "is not the first height")
+}
+
+// forgeAbsence inserts stored into a new table, and proves that no row has the key bound.
+func (fixture *fixture) forgeAbsence(columnType table.Type, stored, bound table.Value) *claim.RowsDocument {
+	schema := fixture.createTable(fmt.Sprint("t", fixture.Store.Height()), columnType)
+	fixture.CommitWrites(1, schema, replaytest.NewInsert(schema, stored))
+	height, key := fixture.Countersign().LastHeight, columnType.AppendKeyValue(nil, bound)
+	document := fixture.proveRows(audit.Query{Table: schema.QualifiedName(), Key: []string{columnType.FormatValue(bound)}})
+	require.Len(fixture.t, document.Rows, 1, "the text of the bound must select the stored row")
+
+	anchor, _ := fixture.Source.KeyIndex.AcquireAnchor()
+	defer anchor.Release()
+	absence, err := anchor.ProveRange(keyrun.Range{SectionID: keyrun.SectionID{Table: schema.ID}, Lower: key, Upper: table.AppendPrefixEnd(slices.Clone(key)), Height: height}, 1<<20)
+	require.NoError(fixture.t, err)
+	document.Range, document.KeyIndex, document.Rows = claim.KeyRange{From: key, To: key}, absence, nil
+	return document
+}
+
+func TestBoundOutsideColumnTypeProvesNoAbsence(t *testing.T) {
+	const noon = 12 * 3600 * 1_000_000
+	dispute := newFixture(t)
+	for _, document := range []*claim.RowsDocument{
+		dispute.forgeAbsence(table.Type{Kind: table.TypeDate}, table.NewDatetime(0), table.NewDatetime(1)),
+		dispute.forgeAbsence(table.Type{Kind: table.TypeDatetime, Scale: 3}, table.NewDatetime(noon), table.NewDatetime(noon+1)),
+		dispute.forgeAbsence(table.Type{Kind: table.TypeTimestamp}, table.NewDatetime(noon), table.NewDatetime(noon+1)),
+		dispute.forgeAbsence(table.Type{Kind: table.TypeTime}, table.NewTime(noon), table.NewTime(noon+1)),
+		dispute.forgeAbsence(table.Type{Kind: table.TypeSet, Members: []string{"a"}, Collation: table.CollationBin}, table.NewUint(1), table.NewUint(3)),
+		dispute.forgeAbsence(table.Type{Kind: table.TypeEnum, Members: []string{"2"}, Collation: table.CollationBin}, table.NewUint(1), table.NewUint(2)),
+	} {
+		_, err := document.Verify(dispute.Trust)
+		requireRejected(t, err, `column "c1" cannot hold its value`)
+	}
+}

@@ -1,0 +1,71 @@
+package audit
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/claim"
+	"github.com/vinterhall/vinterdb/proof/history"
+	"github.com/vinterhall/vinterdb/proof/merkle"
+)
+
+// proveOrigins proves the header at the height of each moment, and the transaction at its position.
+func (builder *builder) proveOrigins(moments map[history.Moment]bool) (batches []claim.BatchProof) {
+	positionsByHeight := map[proof.Height][]proof.Position{}
+	for moment := range moments {
+		positionsByHeight[moment.Height] = nil
+	}
+	for moment := range moments {
+		height, err := builder.Ledger.FindHeightByPosition(moment.Position)
+		if builder.recordError(err) {
+			return nil
+		}
+		positionsByHeight[height] = append(positionsByHeight[height], moment.Position)
+	}
+	for _, height := range slices.Sorted(maps.Keys(positionsByHeight)) {
+		batch, err := builder.Ledger.ReadBatch(height)
+		if builder.recordError(err) {
+			return nil
+		}
+		slices.Sort(positionsByHeight[height])
+		batches = append(batches, builder.proveBatch(batch, slices.Compact(positionsByHeight[height])))
+	}
+	return batches
+}
+
+func (builder *builder) proveBatch(batch *proof.Batch, positions []proof.Position) claim.BatchProof {
+	// The approximate size of the fixed members of a header, submission or transaction, before hexadecimal encoding.
+	const fixedBytes = 200
+	batchProof := claim.BatchProof{HeaderProof: builder.proveHeader(batch.Header.Height)}
+	builder.chargeBytes(fixedBytes, len(batchProof.LogPath))
+	batchTree, submissionsTree := merkle.NewTree(batch.TransactionHashes), merkle.NewTree(batch.HashSubmissions())
+	var current *claim.SubmissionProof
+	var currentTree *merkle.Tree
+	for _, position := range positions {
+		submissionIndex, transactionIndex, _ := batch.LocateTransaction(position)
+		submission := &batch.Submissions[submissionIndex]
+		if current == nil || current.Index != uint32(submissionIndex) {
+			batchProof.Submissions = append(batchProof.Submissions, claim.SubmissionProof{
+				Index: uint32(submissionIndex), SubmissionSummary: submission.Summarize(),
+				Path:       submissionsTree.AppendPath(nil, uint64(submissionIndex)),
+				KeyChanges: builder.Ledger.Membership().ProveNodeKey(batch.Header.Height, submission.Node),
+			})
+			current, currentTree = &batchProof.Submissions[len(batchProof.Submissions)-1], merkle.NewTree(submission.TransactionHashes)
+			builder.chargeBytes(fixedBytes, len(current.Path))
+			for _, change := range current.KeyChanges {
+				builder.chargeBytes(len(change.Append(nil)), 0)
+			}
+		}
+		transaction := claim.TransactionProof{
+			Position: position, Index: uint32(transactionIndex), TransactionSummary: submission.Transactions[transactionIndex].Summarize(),
+			BatchPath:      batchTree.AppendPath(nil, uint64(position-batch.Header.FirstPosition)),
+			SubmissionPath: currentTree.AppendPath(nil, uint64(transactionIndex)),
+		}
+		// An alias would keep the whole batch in memory.
+		transaction.IdempotencyKey = slices.Clone(transaction.IdempotencyKey)
+		builder.chargeBytes(fixedBytes, len(transaction.BatchPath)+len(transaction.SubmissionPath))
+		current.Transactions = append(current.Transactions, transaction)
+	}
+	return batchProof
+}

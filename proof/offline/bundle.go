@@ -1,0 +1,170 @@
+package offline
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/claim"
+	"github.com/vinterhall/vinterdb/proof/history"
+)
+
+// TypeBundle is the type of the JSON document inside a dispute bundle.
+const TypeBundle proof.DocumentType = "bundle"
+
+const (
+	bundleDocumentPrefix = `<script type="application/json" id="vinterdb-bundle">`
+	bundleDocumentSuffix = `</script>`
+)
+
+const noLaterChangesNote = "This bundle makes no claim about later changes."
+
+// bundleDocument holds the proofs of a dispute bundle. The bundle is an HTML file whose every other
+// byte is a function of this document, so verification renders it again and compares.
+type bundleDocument struct {
+	proof.Envelope
+	Rows claim.RowsDocument `json:"rows"`
+	// Changes is empty, or has for each proven row, in order, the changes of its key from the next height
+	// up to one common height.
+	Changes []claim.ChangesDocument `json:"changes,omitempty"`
+}
+
+// RenderBundle verifies rows and their later changes, which may be empty, and returns their dispute bundle.
+func RenderBundle(trust *proof.Trust, rows *claim.RowsDocument, changes []claim.ChangesDocument) ([]byte, error) {
+	document := bundleDocument{proof.Envelope{Type: TypeBundle, Version: 2, NetworkID: trust.NetworkID()}, *rows, changes}
+	_, rendered, renderErr := document.verifyAndRender(trust)
+	encoded, encodeErr := json.Marshal(document) // It escapes "<".
+	if err := cmp.Or(renderErr, encodeErr); err != nil {
+		return nil, err
+	}
+	return appendDocument(rendered, encoded), nil
+}
+
+func appendDocument(rendered, encoded []byte) []byte {
+	return fmt.Appendf(rendered, "%s%s%s\n", bundleDocumentPrefix, encoded, bundleDocumentSuffix)
+}
+
+func (document *bundleDocument) verifyAndRender(trust *proof.Trust) (*Report, []byte, error) {
+	if err := trust.VerifyVersionedEnvelope(document.Envelope, TypeBundle, 2); err != nil {
+		return nil, nil, err
+	}
+	rows, err := document.Rows.Verify(trust)
+	if err == nil {
+		err = checkHistoryCount(rows, len(document.Changes))
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	report := describeVerifiedRows(trust, TypeBundle, rows)
+	if len(document.Changes) == 0 {
+		report.AddSentence(noLaterChangesNote)
+	} else if err := document.addLaterChanges(trust, report, rows); err != nil {
+		return nil, nil, err
+	}
+	rendered := renderReport(report)
+	report.AddSentence("The readable report in this file matches its proofs.")
+	return report, rendered, nil
+}
+
+func checkHistoryCount(rows *claim.VerifiedRows, historyCount int) error {
+	if historyCount != 0 && historyCount != len(rows.Rows) {
+		return proof.NewInvalidError("expected the changes of %d rows, actual %d", len(rows.Rows), historyCount)
+	}
+	return nil
+}
+
+func newHistoryMismatchError(index int, firstHeight, lastHeight proof.Height) error {
+	return proof.NewInvalidError("changes[%d] does not cover that row's table and key from height=%d to height=%d", index, firstHeight, lastHeight)
+}
+
+func (document *bundleDocument) addLaterChanges(trust *proof.Trust, report *Report, rows *claim.VerifiedRows) error {
+	var changes []claim.Change
+	var gaps, notes []string
+	last, parties := &document.Changes[0].Batch.Header, proof.PartyNames{}
+	report.FromHeight = report.Height + 1
+	for index := range document.Changes {
+		current := &document.Changes[index]
+		verified, err := current.Verify(trust)
+		if err != nil {
+			return err
+		}
+		first := verified.Timeline.GetFirstDefinition()
+		if current.FromHeight != report.FromHeight || current.Height != last.Height || first == nil || first.Index != document.Rows.Schema.Index ||
+			!slices.Equal(current.Key, history.FormatKeyValues(rows.Schema, rows.Rows[index].Values)) {
+			return newHistoryMismatchError(index, report.FromHeight, last.Height)
+		}
+		changes = append(changes, selectChangesOfName(verified.Changes, current.Name)...)
+		gaps, notes = appendDistinct(gaps, listGaps(verified)), appendDistinct(notes, listNotes(verified, current))
+		maps.Copy(parties, verified.PartyNames)
+	}
+	if err := report.setChanges(changes, parties); err != nil {
+		return err
+	}
+	report.IsIncomplete = len(gaps) > 0
+	report.mergeHistories(last)
+	report.Summary = slices.Concat(report.Summary, gaps, notes)
+	return nil
+}
+
+// mergeHistories puts the concatenated histories of several rows in ledger order, and states their claim. Each
+// history has every operation on the table; the result has it once.
+func (report *Report) mergeHistories(last *proof.Header) {
+	type tableOperation struct {
+		Origin
+		details string
+	}
+	isListed := map[tableOperation]bool{}
+	report.Changes = slices.DeleteFunc(report.Changes, func(change Change) (isRepeated bool) {
+		if change.Values == nil {
+			operation := tableOperation{change.Origin, fmt.Sprint(change.listDetails())}
+			isRepeated, isListed[operation] = isListed[operation], true
+		}
+		return isRepeated
+	})
+	slices.SortStableFunc(report.Changes, func(left, right Change) int {
+		return cmp.Or(cmp.Compare(left.Height, right.Height), cmp.Compare(left.Position, right.Position))
+	})
+	report.AddSentence("After height %d and up to height %d (%s), those rows and the table's definition received %s. Rows that entered the selection later are not covered.",
+		report.Height, last.Height, last.Timestamp, report.formatChangeCount(len(report.Changes)))
+}
+
+func isBundle(content []byte) bool { return bytes.HasPrefix(content, []byte("<")) }
+
+// verifyBundle checks the proofs in an HTML bundle, and that the remainder is exactly their rendering.
+func verifyBundle(trust *proof.Trust, content []byte) (*Report, error) {
+	// A browser also converts these line ends, and the rendering has no carriage return.
+	content = bytes.ReplaceAll(content, []byte("\r\n"), []byte("\n"))
+	_, remainder, _ := bytes.Cut(content, []byte(bundleDocumentPrefix))
+	// The document is not encoded again, because its escapes can depend on the toolchain. Without "<", it cannot end its element.
+	encoded, _, isFound := bytes.Cut(remainder, []byte("<"))
+	if !isFound {
+		return nil, proof.NewInvalidError("the HTML file contains no bundle document")
+	}
+	report, rendered, err := renderEmbeddedDocument(trust, encoded, content)
+	if err != nil {
+		return nil, err
+	}
+	if expected := appendDocument(rendered, encoded); !bytes.Equal(expected, content) {
+		offset := 0
+		for offset < min(len(expected), len(content)) && expected[offset] == content[offset] {
+			offset++
+		}
+		return nil, proof.NewInvalidError("the report was edited: line %d differs from what the proofs establish", 1+bytes.Count(content[:offset], []byte("\n")))
+	}
+	return report, nil
+}
+
+func renderEmbeddedDocument(trust *proof.Trust, encoded, content []byte) (*Report, []byte, error) {
+	if isVersion1(encoded) {
+		return verifyAndRenderV1(trust, encoded, content)
+	}
+	document, err := proof.ParseDocument[bundleDocument](encoded)
+	if err != nil {
+		return nil, nil, err
+	}
+	return document.verifyAndRender(trust)
+}

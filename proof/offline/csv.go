@@ -1,0 +1,75 @@
+package offline
+
+import (
+	"bytes"
+	"io"
+	"strings"
+
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// NullText stands for NULL in exported CSV and in the key values of a query.
+const NullText = `\N`
+
+// csvWriter renders rows as RFC 4180 CSV with LF line ends. Verification compares a file with this
+// rendering byte for byte, so it must never change; encoding/csv makes no such promise.
+type csvWriter struct {
+	output io.Writer
+	schema *table.Schema
+	// escapesFormulas puts an apostrophe before text that a spreadsheet would evaluate. It also does so
+	// before text that starts with an apostrophe, which keeps the rendering reversible.
+	escapesFormulas bool
+	line, field     []byte
+}
+
+func (writer *csvWriter) writeHeader() error {
+	for _, column := range writer.schema.Columns {
+		if !column.Hidden {
+			writer.appendText([]byte(column.Name))
+		}
+	}
+	return writer.finishLine()
+}
+
+func (writer *csvWriter) writeRow(values []table.Value) error {
+	for ordinal, value := range values {
+		switch column := &writer.schema.Columns[ordinal]; {
+		case column.Hidden:
+		case value.IsNull():
+			writer.line = append(writer.line, NullText+","...)
+		case !column.Type.HoldsText():
+			writer.line = append(column.Type.AppendPrintableText(writer.line, value), ',')
+		default:
+			writer.field = column.Type.AppendText(writer.field[:0], value)
+			writer.appendText(writer.field)
+		}
+	}
+	return writer.finishLine()
+}
+
+// appendText appends one field and a comma.
+func (writer *csvWriter) appendText(text []byte) {
+	// Spreadsheets in some locales split at semicolons and tabs, so those are quoted too.
+	isQuoted := len(text) == 0 || string(text) == NullText || bytes.ContainsAny(text, "\",;\t\r\n")
+	if isQuoted {
+		writer.line = append(writer.line, '"')
+	}
+	if trimmed := bytes.TrimLeft(text, " "); writer.escapesFormulas && len(trimmed) > 0 && strings.IndexByte("=+-@'\t\r\n", trimmed[0]) >= 0 {
+		writer.line = append(writer.line, '\'')
+	}
+	for _, character := range text {
+		if writer.line = append(writer.line, character); character == '"' {
+			writer.line = append(writer.line, '"')
+		}
+	}
+	if isQuoted {
+		writer.line = append(writer.line, '"')
+	}
+	writer.line = append(writer.line, ',')
+}
+
+func (writer *csvWriter) finishLine() error {
+	_, err := writer.output.Write(append(bytes.TrimSuffix(writer.line, []byte(",")), '\n'))
+	writer.line = writer.line[:0]
+	return err
+}

@@ -1,0 +1,182 @@
+package offline
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/claim"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// The files of an export directory. It has exactly one of the two CSV files.
+const (
+	ProofFileName    = "proof.json"
+	VersionsFileName = "versions.bin"
+	CSVFileName      = "rows.csv"
+	// RawCSVFileName holds text without protection against spreadsheet formulas.
+	RawCSVFileName = "rows.raw.csv"
+)
+
+// ProgressFunc receives frequent progress messages, as cli.Progress.Printf does.
+type ProgressFunc func(format string, arguments ...any)
+
+// Printf does nothing if progress is nil.
+func (progress ProgressFunc) Printf(format string, arguments ...any) {
+	if progress != nil {
+		progress(format, arguments...)
+	}
+}
+
+// Export is an export directory whose proof file is verified.
+type Export struct {
+	*claim.VerifiedExport
+	trust     *proof.Trust
+	directory string
+	// CSVFileName selects the rendering of the rows.
+	CSVFileName string
+}
+
+// VerifyExportDocument verifies the content of ProofFileName. The result has no directory, so only RenderRows applies.
+func VerifyExportDocument(trust *proof.Trust, content []byte) (*Export, error) {
+	document, err := proof.ParseDocument[claim.ExportDocument](content)
+	if err != nil {
+		return nil, err
+	}
+	verified, err := document.Verify(trust)
+	if err != nil {
+		return nil, err
+	}
+	return &Export{VerifiedExport: verified, trust: trust, CSVFileName: CSVFileName}, nil
+}
+
+// OpenExport verifies the table's name, schema and height. VerifyRows and ScanRows verify its rows.
+func OpenExport(trust *proof.Trust, directory string) (*Export, error) {
+	content, err := ReadDocumentFile(filepath.Join(directory, ProofFileName))
+	if err != nil {
+		return nil, err
+	}
+	export, err := VerifyExportDocument(trust, content)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return nil, err
+	}
+	var names []string
+	for _, entry := range entries {
+		if strings.EqualFold(filepath.Ext(entry.Name()), ".csv") {
+			names = append(names, entry.Name())
+		}
+	}
+	// A reader could mistake a second, unverified CSV file for the verified one.
+	if len(names) != 1 || names[0] != CSVFileName && names[0] != RawCSVFileName {
+		return nil, proof.NewInvalidError("expected one CSV file, %s or %s, actual %q", CSVFileName, RawCSVFileName, names)
+	}
+	export.directory, export.CSVFileName = directory, names[0]
+	return export, nil
+}
+
+// ScanRows reads the version stream with the contract of claim.VerifiedExport.VerifyStream.
+func (export *Export) ScanRows(visit func(values []table.Value) error) error {
+	stream, err := os.Open(filepath.Join(export.directory, VersionsFileName))
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	return export.VerifyStream(stream, visit)
+}
+
+// VerifyRows checks the version stream, and that the CSV file is exactly its rendering.
+func (export *Export) VerifyRows(ctx context.Context, progress ProgressFunc) (*Report, error) {
+	file, err := os.Open(filepath.Join(export.directory, export.CSVFileName))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	comparer := &recordComparer{actual: bufio.NewReaderSize(file, 1<<16), fileName: export.CSVFileName}
+	if err := skipByteOrderMark(comparer.actual); err != nil {
+		return nil, fmt.Errorf("read %s: %w", export.CSVFileName, err)
+	}
+	report, err := export.RenderRows(ctx, export.ScanRows, comparer, progress)
+	if err == nil {
+		err = comparer.checkEnd()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return report, nil
+}
+
+// RenderRows writes the rows of scan to output, with one Write per CSV record.
+func (export *Export) RenderRows(ctx context.Context, scan func(func([]table.Value) error) error, output io.Writer, progress ProgressFunc) (*Report, error) {
+	const rowsPerProgress = 4096
+	writer := csvWriter{output: output, schema: export.Schema, escapesFormulas: export.CSVFileName == CSVFileName}
+	if err := writer.writeHeader(); err != nil {
+		return nil, err
+	}
+	var rowCount uint64
+	err := scan(func(values []table.Value) error {
+		if rowCount++; rowCount%rowsPerProgress == 0 {
+			progress.Printf("%d rows", rowCount)
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		return writer.writeRow(values)
+	})
+	if err != nil {
+		return nil, err
+	}
+	report := describeSubject(export.trust, claim.TypeExport, export.VerifiedSubject,
+		fmt.Sprintf("had %s, as listed in %s", formatExactCount(rowCount, "row"), export.CSVFileName))
+	report.RowCount = &rowCount
+	return report, nil
+}
+
+// recordComparer is an io.Writer that fails unless actual holds the same bytes. Each Write is one record.
+type recordComparer struct {
+	actual      *bufio.Reader
+	fileName    string
+	recordCount uint64
+}
+
+func (comparer *recordComparer) Write(record []byte) (int, error) {
+	comparer.recordCount++
+	expected := record
+	if comparer.recordCount == 1 {
+		expected = bytes.TrimPrefix(expected, []byte(utf8ByteOrderMark)) // A column name can start with U+FEFF.
+	}
+	for len(expected) > 0 {
+		actual, err := comparer.actual.Peek(min(len(expected), comparer.actual.Size()))
+		if errors.Is(err, io.EOF) || !bytes.HasPrefix(expected, actual) {
+			return 0, proof.NewInvalidError("record %d of %s differs from %s", comparer.recordCount, comparer.fileName, VersionsFileName)
+		}
+		if err == nil {
+			_, err = comparer.actual.Discard(len(actual))
+		}
+		if err != nil {
+			return 0, err
+		}
+		expected = expected[len(actual):]
+	}
+	return len(record), nil
+}
+
+func (comparer *recordComparer) checkEnd() error {
+	_, err := comparer.actual.ReadByte()
+	if err == nil {
+		return proof.NewInvalidError("%s continues after its %d proven records", comparer.fileName, comparer.recordCount)
+	} else if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,68 @@
+package offline
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// htmlWriter writes the parts that all versions of a bundle share, so its output must never change.
+// html/template is not used, because its escaping can change between Go releases.
+type htmlWriter struct {
+	bytes.Buffer
+	// isEscaped selects the characters that are shown as code points.
+	isEscaped func(rune) bool
+}
+
+// writeElements writes one element per text, with markup escaped.
+func (writer *htmlWriter) writeElements(tag string, texts ...string) {
+	for _, text := range texts {
+		writer.WriteString("<" + tag + ">")
+		writer.writeText(text)
+		writer.WriteString("</" + tag + ">\n")
+	}
+}
+
+func (writer *htmlWriter) writeText(text string) {
+	for _, character := range text {
+		switch {
+		case character == '<' || character == '>' || character == '&':
+			fmt.Fprintf(writer, "&#%d;", character)
+		case writer.isEscaped(character):
+			fmt.Fprintf(writer, "<i>[%U]</i>", character)
+		default:
+			writer.WriteRune(character)
+		}
+	}
+}
+
+// writeValues writes one cell per column. It is empty if values lacks the column.
+func (writer *htmlWriter) writeValues(values Values, columns ...string) {
+	for _, name := range columns {
+		switch text, exists := values[name]; {
+		case text != nil:
+			writer.writeElements("td", *text)
+		case exists:
+			writer.WriteString("<td><i>NULL</i></td>\n")
+		default:
+			writer.writeElements("td", "")
+		}
+	}
+}
+
+func (writer *htmlWriter) writeRowTable(columns []string, rows []Values) {
+	writer.WriteString("<table>\n<tr>\n")
+	writer.writeElements("th", columns...)
+	for _, values := range rows {
+		writer.WriteString("<tr>\n")
+		writer.writeValues(values, columns...)
+	}
+	writer.WriteString("</table>\n")
+}
+
+// finishReport appends footer, and returns the file up to its embedded document.
+func (writer *htmlWriter) finishReport(footer string, networkID proof.Hash) []byte {
+	fmt.Fprintf(writer, "%s<p>Network: <code>%s</code></p>\n", footer, networkID)
+	return writer.Bytes()
+}
