@@ -48,7 +48,12 @@ func parseReport(t *testing.T, result clustertest.CommandResult) (parsed report)
 // requireEqualReports compares all members except those that only one verifier prints.
 func requireEqualReports(t *testing.T, expected, actual report) {
 	t.Helper()
+	if expected["countersigned_height"] != nil {
+		require.Len(t, actual["summary"], 1)
+		require.Subset(t, expected["summary"], actual["summary"])
+	}
 	delete(expected, "summary")
+	delete(actual, "summary")
 	delete(expected, "schema")
 	delete(actual, "encoded_key")
 	delete(actual, "requested_time")
@@ -56,7 +61,12 @@ func requireEqualReports(t *testing.T, expected, actual report) {
 }
 
 func TestVectors(t *testing.T) {
-	encoded, err := os.ReadFile(getVectorPath(t, "expected"))
+	requireVectors(t, "")
+	requireVectors(t, "v2/")
+}
+
+func requireVectors(t *testing.T, prefix string) {
+	encoded, err := os.ReadFile(getVectorPath(t, prefix+"expected"))
 	require.NoError(t, err)
 	var expected struct {
 		Valid   map[string]report
@@ -65,20 +75,20 @@ func TestVectors(t *testing.T) {
 	require.NoError(t, json.Unmarshal(encoded, &expected))
 	require.Contains(t, expected.Valid, "receipt-committed")
 	require.Contains(t, expected.Invalid, "row-altered")
-	genesisPath := getVectorPath(t, "genesis")
+	genesisPath := getVectorPath(t, prefix+"genesis")
 
 	for name, expectedReport := range expected.Valid {
 		if isSupportedVector(name) {
-			t.Run("valid/"+name, func(t *testing.T) {
-				result := runJavaScriptVerifier(t, genesisPath, getVectorPath(t, "valid/"+name))
+			t.Run(prefix+"valid/"+name, func(t *testing.T) {
+				result := runJavaScriptVerifier(t, genesisPath, getVectorPath(t, prefix+"valid/"+name))
 				requireEqualReports(t, expectedReport, parseReport(t, result))
 			})
 		}
 	}
 	for name := range expected.Invalid {
 		if isSupportedVector(name) {
-			t.Run("invalid/"+name, func(t *testing.T) {
-				result := runJavaScriptVerifier(t, genesisPath, getVectorPath(t, "invalid/"+name))
+			t.Run(prefix+"invalid/"+name, func(t *testing.T) {
+				result := runJavaScriptVerifier(t, genesisPath, getVectorPath(t, prefix+"invalid/"+name))
 				require.Equal(t, cli.ExitCheckFailed, result.ExitCode, result.Stderr)
 				// Node.js also exits with 1 on an uncaught exception, which does not name the document.
 				require.Contains(t, result.Stderr, name+".json: ")
@@ -95,11 +105,26 @@ func TestUsageErrorsAreNotFailedChecks(t *testing.T) {
 		"no such file":                 {genesisPath, getVectorPath(t, "absent")},
 		"genesis: unknown member":      {receiptPath, genesisPath},
 		"key_index":                    {genesisPath, getVectorPath(t, "valid/range-absent")},
+		"'changes' is not supported":   {getVectorPath(t, "v2/genesis"), getVectorPath(t, "v2/valid/changes-schema")},
 		"'statement' is not supported": {genesisPath, getVectorPath(t, "valid/statement")},
 	} {
 		result := runJavaScriptVerifier(t, paths...)
 		require.Equal(t, cli.ExitError, result.ExitCode, result.Stderr)
 		require.Contains(t, result.Stderr, expectedMessage)
+	}
+}
+
+func TestReencodedReceiptIsNoForgery(t *testing.T) {
+	content, err := os.ReadFile(getVectorPath(t, "valid/receipt-committed"))
+	require.NoError(t, err)
+	littleEndian := strings.Join(strings.Split(string(content), ""), "\x00") + "\x00"
+	genesisPath, documentPath := getVectorPath(t, "genesis"), filepath.Join(t.TempDir(), "receipt.json")
+	for encoded, expectedExitCode := range map[string]int{
+		"\ufeff" + string(content): cli.ExitSuccess, "\xff\xfe" + littleEndian: cli.ExitSuccess, littleEndian: cli.ExitError,
+	} {
+		require.NoError(t, os.WriteFile(documentPath, []byte(encoded), 0o600))
+		require.Equal(t, expectedExitCode, runJavaScriptVerifier(t, genesisPath, documentPath).ExitCode)
+		require.Equal(t, expectedExitCode, clustertest.RunCommand(t, "vinterdb-audit", "--genesis", genesisPath, "verify", documentPath).ExitCode)
 	}
 }
 

@@ -1,16 +1,25 @@
-import { check, VerificationError } from './errors.mjs';
+import { check, UnsupportedError, VerificationError } from './errors.mjs';
 
 const TOKEN = /"[^"\\]*(?:\\.[^"\\]*)*"|[{}[\]]|[^\s"{}[\],:]+/g;
 const MAX_DEPTH = 32;
 
+/** Returns the encoding that the byte order mark of `bytes` names, or UTF-8. */
+function detectEncoding([first, second, third]) {
+  if (first === 0xff && second === 0xfe && third !== 0) return 'utf-16le';
+  if (first === 0xfe && second === 0xff) return 'utf-16be';
+  if ([first, second, third].includes(0)) throw new UnsupportedError('the file seems to be in UTF-16 or UTF-32; save it as UTF-8');
+  return 'utf-8';
+}
+
 /**
- * Parses UTF-8 JSON and returns every number as a BigInt. Unlike JSON.parse, it rejects duplicate members, null and
+ * Parses JSON and returns every number as a BigInt. Unlike JSON.parse, it rejects duplicate members, null and
  * numbers that are not plain integers. Objects have no prototype.
  */
 export function parseStrictJson(bytes) {
+  const decoder = new TextDecoder(detectEncoding(bytes), { fatal: true });
   let text;
   try {
-    text = new TextDecoder('utf-8', { fatal: true, ignoreBOM: true }).decode(bytes);
+    text = decoder.decode(bytes);
     JSON.parse(text); // Validates the grammar, so the tokenizer can skip commas and colons.
   } catch (error) {
     throw new VerificationError(`invalid JSON: ${error.message}`);

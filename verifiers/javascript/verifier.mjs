@@ -8,6 +8,7 @@ import { Genesis } from './structures.mjs';
 
 export { UnsupportedError, VerificationError } from './errors.mjs';
 
+const COUNTERSIGNATURE_NOTE = 'A countersignature confirms the ledger, not consent to a row or transaction.';
 const VERIFY_BY_TYPE = new Map([['receipt', verifyReceipt], ['rows', verifyRowProof]]);
 
 /** Verifies the documents of one network, and trusts only its genesis file. */
@@ -24,10 +25,11 @@ export class Verifier {
   /** Returns what the JSON document in `documentBytes` proves, or throws a VerificationError or an UnsupportedError. */
   verifyDocument(documentBytes) {
     const document = parseStrictJson(documentBytes);
-    checkEqual('document version', 1n, document.version);
     checkEqual('network_id', this.networkId, document.network_id);
     const verify = VERIFY_BY_TYPE.get(document.type);
     if (!verify) throw new UnsupportedError(`document type ${inspect(document.type)} is not supported`);
-    return { type: document.type, network_id: this.networkId, ...verify(this.#genesis, document) };
+    checkEqual('document version', 1n, document.version);
+    const report = { type: document.type, network_id: this.networkId, ...verify(this.#genesis, document) };
+    return report.countersigned_height ? { ...report, summary: [COUNTERSIGNATURE_NOTE] } : report;
   }
 }
