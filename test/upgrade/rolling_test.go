@@ -1,0 +1,210 @@
+package upgrade_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vinterhall/vinterdb/client"
+	"github.com/vinterhall/vinterdb/internal/cluster"
+	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// version1Commit is the release of format version 1.
+const version1Commit = "f674e1a"
+
+// buildVersion1 builds that release from the repository's history, and returns the directory of its executables.
+func buildVersion1(t *testing.T) string {
+	root := clustertest.FindModuleRoot(t)
+	sourceDirectory, outputDirectory := t.TempDir(), filepath.Join(root, "bin", "test", version1Commit)
+	archivePath := filepath.Join(sourceDirectory, "source.tar")
+	err := exec.Command("git", "-C", root, "archive", "--output", archivePath, version1Commit).Run()
+	clustertest.RequireDependency(t, "the Git history up to "+version1Commit, err)
+	runProgram(t, "tar", "-C", sourceDirectory, "-xf", archivePath)
+	runProgram(t, "go", "build", "-C", sourceDirectory, "-trimpath", "-tags", "gms_pure_go", "-o", outputDirectory+"/", "./cmd/...")
+	return outputDirectory
+}
+
+func runProgram(t *testing.T, name string, arguments ...string) {
+	t.Helper()
+	output, err := exec.CommandContext(t.Context(), name, arguments...).CombinedOutput()
+	require.NoError(t, err, "%s %v: %s", name, arguments, output)
+}
+
+// startVersion1Network lets that release create the genesis and configuration files, and starts its nodes.
+func startVersion1Network(t *testing.T, binary string) *clustertest.Cluster {
+	topology, directory := cluster.Topology{PartyCount: 2, ReplicaCount: 2, LogNodeCount: 3}, t.TempDir()
+	topology.BasePort = clustertest.ReservePorts(t, topology.CountPorts())
+	dev := exec.CommandContext(t.Context(), binary, "dev", "--data-dir", directory, "--parties=2", "--replicas=2", fmt.Sprint("--base-port=", topology.BasePort))
+	require.NoError(t, dev.Start())
+	clustertest.WaitUntil(t, func() error {
+		_, err := cluster.LoadManifest(directory)
+		return err
+	})
+	require.NoError(t, dev.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, dev.Wait())
+	network := clustertest.Start(t, cluster.Options{DataDirectory: directory, Topology: topology, Binary: binary})
+	t.Cleanup(func() { clustertest.PrintLogsAfterFailure(t, network.Nodes) })
+	return network
+}
+
+// paymentLoad commits at every party until it is stopped. Each payment adds a row and increments one shared total.
+type paymentLoad struct {
+	clients    *errgroup.Group
+	ctx        context.Context
+	isStopping atomic.Bool
+	parties    []*partyPayments
+}
+
+type partyPayments struct {
+	count       atomic.Int64
+	lastReceipt atomic.Pointer[client.Receipt]
+}
+
+func startPaymentLoad(t *testing.T, network *clustertest.Cluster) *paymentLoad {
+	load := &paymentLoad{}
+	load.clients, load.ctx = errgroup.WithContext(t.Context())
+	for _, party := range network.Genesis.Parties {
+		db, err := client.Open(t.Context(), client.Config{DSNs: []string{network.GetNode(party.Name + "-replica1").DSN, network.GetNode(party.Name + "-replica2").DSN}})
+		require.NoError(t, err)
+		t.Cleanup(func() { db.Close() })
+		clustertest.WaitUntil(t, func() error { return db.QueryRow(t.Context(), "SELECT amount FROM totals").Scan(new(int)) })
+		payments := &partyPayments{}
+		load.parties = append(load.parties, payments)
+		load.clients.Go(func() error {
+			for ; !load.isStopping.Load(); time.Sleep(2 * time.Millisecond) {
+				result, err := db.RunTransaction(load.ctx, func(transaction *client.Transaction) error {
+					if _, err := transaction.Exec(load.ctx, "INSERT INTO payments (party) VALUES (?)", party.Name); err != nil {
+						return err
+					}
+					_, err := transaction.Exec(load.ctx, "UPDATE totals SET amount = amount + 1 WHERE id = 1")
+					return err
+				})
+				if err != nil {
+					return fmt.Errorf("payment at %s: %w", party.Name, err)
+				}
+				payments.lastReceipt.Store(result.Receipt)
+				payments.count.Add(1)
+			}
+			return nil
+		})
+	}
+	return load
+}
+
+// waitForReceipts returns the files of a new receipt from each party.
+func (load *paymentLoad) waitForReceipts(t *testing.T) (paths []string) {
+	for _, payments := range load.parties {
+		expectedCount := payments.count.Load() + 20
+		clustertest.WaitUntil(t, func() error {
+			if actualCount := payments.count.Load(); actualCount < expectedCount && load.ctx.Err() == nil {
+				return fmt.Errorf("expected %d payments, actual %d", expectedCount, actualCount)
+			}
+			return nil
+		})
+		require.NoError(t, context.Cause(load.ctx))
+		path := filepath.Join(t.TempDir(), "receipt.json")
+		require.NoError(t, os.WriteFile(path, payments.lastReceipt.Load().JSON, 0o600))
+		paths = append(paths, path)
+	}
+	return paths
+}
+
+func submitActivation(t *testing.T, network *clustertest.Cluster) clustertest.CommandResult {
+	path, configFlag := filepath.Join(t.TempDir(), "proposal.json"), "--config="+network.GetNode("party1-replica1").ConfigFile
+	clustertest.RunSuccessfully(t, "vinterdb", "proposal", "create", "activate-format", "2", configFlag, "--output", path)
+	for _, party := range network.Genesis.Parties {
+		clustertest.RunSuccessfully(t, "vinterdb", "proposal", "approve", path, "--genesis", network.GenesisFile, "--admin-key", network.GetKeyFile(party.Name))
+	}
+	return clustertest.RunCommand(t, "vinterdb", "proposal", "submit", path, configFlag)
+}
+
+func TestRollingUpgradeActivatesVersion2UnderLoad(t *testing.T) {
+	t.Parallel()
+	oldDirectory, newBinary := buildVersion1(t), clustertest.BuildBinary(t, "cmd/vinterdb")
+	oldAudit, newAudit := filepath.Join(oldDirectory, "vinterdb-audit"), clustertest.BuildBinary(t, "cmd/vinterdb-audit")
+	network := startVersion1Network(t, filepath.Join(oldDirectory, "vinterdb"))
+	genesisFlag, verifier := "--genesis="+network.GenesisFile, network.GetNode("party2-verifier")
+	verifierFlags := []string{genesisFlag, "--url=" + verifier.HTTPURL, "--token=" + verifier.Token}
+	clustertest.RunSuccessfully(t, "vinterdb", "sql", "--dsn", network.GetNode("party1-replica1").DSN, "-e",
+		`CREATE TABLE payments (id BIGINT AUTO_INCREMENT PRIMARY KEY, party VARCHAR(9), KEY (party));
+		CREATE TABLE totals (id INT PRIMARY KEY, amount INT CHECK (amount >= 0)); INSERT INTO totals VALUES (1, 0)`)
+	load := startPaymentLoad(t, network)
+
+	documents := load.waitForReceipts(t)
+	addProofs := func(audit string) {
+		for _, arguments := range [][]string{{"prove"}, {"changes", "--from-height=1"}} {
+			path := filepath.Join(t.TempDir(), "proof.json")
+			runProgram(t, audit, append(append(arguments, verifierFlags...), "--table=trade.totals", "--key=1", "--output="+path)...)
+			documents = append(documents, path)
+		}
+	}
+	network.WaitForStatus(verifier.Name, func(status node.Status) bool { return status.QuorumHeight > 20 })
+	addProofs(oldAudit)
+
+	for _, member := range network.Nodes {
+		if member.Name == "party2-replica1" {
+			refusal := submitActivation(t, network)
+			require.NotZero(t, refusal.ExitCode, "party2 cannot run version 2 yet")
+			require.Contains(t, refusal.Stderr, "party2")
+		}
+		network.StopNodes(member.Name)
+		require.NoError(t, network.StartNode(member.Name, append([]string{newBinary}, member.Command[1:]...)...))
+		network.WaitForStatus(member.Name, func(status node.Status) bool { return status.Ready })
+		documents = append(documents, load.waitForReceipts(t)...)
+	}
+	for _, path := range documents {
+		runProgram(t, oldAudit, genesisFlag, "verify", path)
+	}
+
+	clustertest.WaitUntil(t, func() error {
+		if result := submitActivation(t, network); result.ExitCode != 0 {
+			return fmt.Errorf("activate version 2: %s", result.Stderr)
+		}
+		return nil
+	})
+	documents = append(documents, load.waitForReceipts(t)...)
+	output, err := exec.Command(oldAudit, genesisFlag, "verify", documents[len(documents)-1]).CombinedOutput()
+	require.Error(t, err, "a receipt of a version 2 batch needs the new release: %s", output)
+	load.isStopping.Store(true)
+	require.NoError(t, load.clients.Wait())
+
+	var paymentCount int64
+	var height proof.Height
+	for _, payments := range load.parties {
+		paymentCount, height = paymentCount+payments.count.Load(), max(height, payments.lastReceipt.Load().Height)
+	}
+	for _, member := range network.Nodes {
+		status := network.WaitForStatus(member.Name, func(status node.Status) bool {
+			return member.Role == proof.RoleLog || min(status.Height, status.QuorumHeight) >= height
+		})
+		require.Empty(t, status.Alarms, "node=%s", member.Name)
+	}
+	digests := map[string]bool{}
+	for _, replica := range network.ListNodes(proof.RoleReplica) {
+		var rowCount, total int64
+		var digest string
+		row := network.OpenDB(replica.Name).QueryRow("SELECT (SELECT COUNT(*) FROM payments), amount, LEDGER_DIGEST(?) FROM totals", height)
+		require.NoError(t, row.Scan(&rowCount, &total, &digest))
+		require.Equal(t, []int64{paymentCount, paymentCount}, []int64{rowCount, total}, "node=%s", replica.Name)
+		digests[digest] = true
+	}
+	require.Len(t, digests, 1)
+
+	addProofs(newAudit)
+	for _, path := range documents {
+		runProgram(t, newAudit, genesisFlag, "verify", path)
+	}
+	runProgram(t, newAudit, append([]string{"replay", "--from-height=1", fmt.Sprint("--to-height=", height)}, verifierFlags...)...)
+}
