@@ -119,6 +119,13 @@ func (b *Benchmark) waitForCountersignatures(ctx context.Context, height proof.H
 	if err != nil {
 		return err
 	}
+	genesis, err := proof.LoadGenesis(b.target.manifest.GenesisFile)
+	if err != nil {
+		return err
+	}
+	if listedCount := len(b.target.parties); 2*listedCount <= len(genesis.Parties) && b.options.AllowDownNodes {
+		return fmt.Errorf("cluster.json lists %d of %d parties, which are no quorum", listedCount, len(genesis.Parties))
+	}
 	ctx, cancel := context.WithTimeout(ctx, convergenceTimeout)
 	defer cancel()
 	for _, member := range nodes {

@@ -69,6 +69,11 @@ func createNetwork(directory string, topology cluster.Topology, realPartyCount i
 	}
 	manifest := network.Manifest
 	manifest.Nodes = manifest.Nodes[:topology.LogNodeCount+realPartyCount*(replicasPerParty+1)]
+	for index, member := range manifest.Nodes {
+		if member.DSN != "" && member.CAFile != "" {
+			manifest.Nodes[index].DSN += "?tls=true"
+		}
+	}
 	content, err := json.MarshalIndent(manifest, "", " ")
 	return errors.Join(err, network.Close(), os.WriteFile(filepath.Join(directory, cluster.ManifestFileName), content, 0o600))
 }
