@@ -69,6 +69,7 @@ func evaluateText(ctx *Context, text string) string {
 func TestExpressionsReturnMySQLValues(t *testing.T) {
 	content, err := os.ReadFile("testdata/expressions.txt")
 	require.NoError(t, err)
+	require.Contains(t, string(content), " => ")
 	for line := range strings.Lines(string(content)) {
 		if text, expected, isCase := strings.Cut(strings.TrimSuffix(line, "\n"), " => "); isCase && line[0] != '#' {
 			if actual := evaluateText(newTestContext(), text); actual != expected {
