@@ -34,7 +34,7 @@ func (binder *Binder) bindGroupConcat(source *ast.GroupConcatExpr) (*Aggregate, 
 	if err != nil {
 		return nil, err
 	}
-	aggregate.Type, aggregate.Args = collation.newStringType(table.BlobLength).WithNullable(true), slices.Clone(values)
+	aggregate.Type, aggregate.Args = collation.newStringType(MaxResultSize).WithNullable(true), slices.Clone(values)
 	for _, order := range source.OrderBy {
 		key, err := binder.bindGroupConcatKey(order.Expr, values)
 		if err != nil {

@@ -2,11 +2,13 @@ package scalar
 
 import (
 	"fmt"
+	"math"
 	"math/big"
 	"strconv"
 	"strings"
 	"unicode/utf8"
 
+	"github.com/vinterhall/vinterdb/internal/expr"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar/jsondoc"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar/temporal"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -106,8 +108,13 @@ func (ctx *Context) readCompleteFloat(target *table.Type, value table.Value, sou
 
 // convertToCode converts to the types that are stored as an unsigned number.
 func (ctx *Context) convertToCode(target *table.Type, value table.Value, source *Type) (table.Value, error) {
-	isText := !source.isIn(familyNumber)
+	hasMembers := len(target.Members) > 0
+	isText := !source.isIn(familyNumber) && (hasMembers || !source.hasMembers())
 	switch {
+	case value.IsFloat() && target.Kind != table.TypeYear:
+		value = table.NewFloat64(math.Trunc(value.Float64()))
+	case value.Kind() == table.KindDecimal && hasMembers:
+		value = expr.DivideTruncated(value, table.NewInt(1), 0)
 	case target.Kind == table.TypeYear && source.isIn(familyDatetime):
 		return table.NewUint(uint64(temporal.ToTime(ctx.getLocalDatetime(value, source)).Year())), nil
 	case isText && target.Kind == table.TypeBit:

@@ -52,6 +52,9 @@ func NewCase(conditions, results []*Expr) (*Expr, error) {
 	}
 	var operands []*Expr
 	for index, condition := range conditions {
+		if condition.Type.Kind == table.TypeJSON {
+			condition = toDouble(condition) // Here false is false. In WHERE, MySQL takes every JSON value but 0 as true.
+		}
 		operands = append(operands, condition, results[index])
 	}
 	operands = append(operands, results[len(conditions)])

@@ -178,14 +178,13 @@ func toComparedDatetime(operand *Expr, subject *Type, rejectsInvalid bool) *Expr
 	case operand.Type.isIn(familyTemporal):
 		return newConversion(operand, target)
 	}
-	digitsType := newTemporalType(subject.Kind, 0)
 	return newUnaryCall("compared_datetime", target, operand, func(ctx *Context, node *Expr, value table.Value) table.Value {
 		source := &node.Args[0].Type
 		converted, isComplete := ctx.tryConvertToTemporal(value, source, &node.Type.Type)
 		if isComplete {
 			return converted
 		} else if source.isIn(familyNumber) {
-			return ctx.findDatetimeByDigits(getFloat(value), &digitsType)
+			return ctx.findDatetimeByDigits(getFloat(value))
 		}
 		text := source.FormatText(ctx, value)
 		if converted.IsNull() && rejectsInvalid {
@@ -199,12 +198,16 @@ func toComparedDatetime(operand *Expr, subject *Type, rejectsInvalid bool) *Expr
 	})
 }
 
-// findDatetimeByDigits returns a datetime that compares with the values of digitsType as a number that is no
-// valid date compares with their digits.
-func (ctx *Context) findDatetimeByDigits(number float64, digitsType *Type) table.Value {
+// findDatetimeByDigits returns a datetime that compares with others as a number that is no valid date compares
+// with their digits.
+func (ctx *Context) findDatetimeByDigits(number float64) table.Value {
+	digitsType := newTemporalType(table.TypeDatetime, 0)
+	if number <= 9999_99_99 {
+		digitsType = dateType
+	}
 	getDatetime := func(second int) int64 { return temporal.MinDatetime + int64(second)*temporal.Second }
 	firstGreater := sort.Search(int((temporal.MaxDatetime-temporal.MinDatetime)/temporal.Second)+1, func(second int) bool {
-		return getFloat(ctx.convertTemporalToNumber(table.NewDatetime(getDatetime(second)), digitsType)) > number
+		return getFloat(ctx.convertTemporalToNumber(table.NewDatetime(getDatetime(second)), &digitsType)) > number
 	})
 	return table.NewDatetime(getDatetime(firstGreater) - 1)
 }
