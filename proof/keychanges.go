@@ -119,10 +119,11 @@ func (history *MembershipHistory) findEarliestCount(count int, condition func(*M
 	return count
 }
 
-// getTrimmedChange returns a change without its surplus approvals.
+// getTrimmedChange returns a change without its surplus approvals. It keeps the one that shows that a key was not imposed.
 func (history *MembershipHistory) getTrimmedChange(index int) ConfigChange {
 	change := *history.changes[index].Change
-	change.Approvals = slices.Clip(change.Approvals[:history.getMembership(index).CountRequiredApprovals(&change)])
+	lastIndex := history.getMembership(index).CountRequiredApprovals(&change) - 1
+	change.Approvals = slices.Concat(change.Approvals[:lastIndex], []Approval{change.Approvals[max(lastIndex, change.findOwnApproval())]})
 	return change
 }
 

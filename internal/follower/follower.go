@@ -150,6 +150,7 @@ func (follower *Follower) Run(ctx context.Context, onApplied func(*proof.Batch, 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return follower.Subscriber.Run(ctx) })
 	group.Go(func() error { return follower.Guard.Run(ctx) })
+	group.Go(func() error { return follower.watchAdminKey(ctx) })
 	group.Go(func() error { return integrity.MaintainLedger(ctx, follower.runtime, follower.Ledger) })
 	if follower.Verifier != nil {
 		group.Go(func() error { return follower.Verifier.Run(ctx) })

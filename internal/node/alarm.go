@@ -39,6 +39,7 @@ const (
 	AlarmWithheld       AlarmKind = "withheld"
 	AlarmWrongState     AlarmKind = "wrong_state"
 	AlarmClockSkew      AlarmKind = "clock_skew"
+	AlarmImposedKey     AlarmKind = "imposed_admin_key"
 	AlarmCorruptState   AlarmKind = "corrupt_state"
 	AlarmCorruptLedger  AlarmKind = "corrupt_ledger"
 )

@@ -134,6 +134,7 @@ func (submission *SubmissionProof) verify(trust *proof.Trust, header *proof.Head
 	if err != nil {
 		return err
 	}
+	hasImposedKey := slices.Contains(trust.ListPartiesWithImposedKeys(submission.KeyChanges), party.Name)
 	for _, transaction := range submission.Transactions {
 		if transaction.Party != party.ID {
 			return proof.NewInvalidError("transaction at position=%d: expected party=%d, actual %d", transaction.Position, party.ID, transaction.Party)
@@ -145,7 +146,7 @@ func (submission *SubmissionProof) verify(trust *proof.Trust, header *proof.Head
 		if err != nil {
 			return err
 		}
-		origin := history.Origin{Timestamp: header.Timestamp, TransactionHash: hash, Party: party.Name, Node: node.Name, User: transaction.User}
+		origin := history.Origin{Timestamp: header.Timestamp, TransactionHash: hash, Party: party.Name, Node: node.Name, User: transaction.User, HasImposedKey: hasImposedKey}
 		transactions[transaction.Position] = VerifiedTransaction{origin, header.Height}
 	}
 	return nil

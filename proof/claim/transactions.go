@@ -3,6 +3,7 @@ package claim
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
@@ -66,6 +67,11 @@ func (document *TransactionsDocument) Verify(trust *proof.Trust) (*VerifiedTrans
 		if err := verified.addBatch(&document.Batches[index], height, document.Party); err != nil {
 			return nil, fmt.Errorf("batch at height=%d: %w", height, err)
 		}
+	}
+	// The document proves neither the signing nodes nor the heights of key changes, so all of a party's transactions are marked.
+	imposedNames := trust.ListPartiesWithImposedKeys(document.Statement.KeyChanges)
+	for index := range verified.Transactions {
+		verified.Transactions[index].HasImposedKey = slices.Contains(imposedNames, verified.Transactions[index].Party)
 	}
 	return verified, nil
 }

@@ -59,6 +59,8 @@ type Origin struct {
 	Timestamp         proof.Timestamp
 	TransactionHash   proof.Hash
 	Party, Node, User string
+	// HasImposedKey is set by a proof in which Node's key may stem from a proof.ImposedKey of Party.
+	HasImposedKey bool
 }
 
 // IsRowChange reports whether the change concerns one row, and not the table.

@@ -107,6 +107,7 @@ func (document *bundleDocument) addLaterChanges(trust *proof.Trust, report *Repo
 	report.IsIncomplete = len(gaps) > 0
 	report.mergeHistories(last)
 	report.Summary = slices.Concat(report.Summary, gaps, notes)
+	report.addImposedKeyWarnings()
 	return nil
 }
 

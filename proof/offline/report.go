@@ -75,10 +75,11 @@ type Origin struct {
 	Node            string         `json:"node,omitempty"`
 	User            string         `json:"user"`
 	TransactionHash proof.Hash     `json:"transaction_hash,omitzero"`
+	HasImposedKey   bool           `json:"imposed_admin_key,omitempty"`
 }
 
 func newOrigin(moment history.Moment, origin history.Origin) Origin {
-	return Origin{moment.Height, moment.Position, origin.Timestamp.String(), origin.Party, origin.Node, origin.User, origin.TransactionHash}
+	return Origin{moment.Height, moment.Position, origin.Timestamp.String(), origin.Party, origin.Node, origin.User, origin.TransactionHash, origin.HasImposedKey}
 }
 
 // NewReport returns a report without sentences.
@@ -123,6 +124,7 @@ func describeAnchor(trust *proof.Trust, documentType proof.DocumentType, anchor 
 }
 
 func (report *Report) addAnchorSigners(anchor *claim.VerifiedAnchor) {
+	report.addImposedKeyWarnings()
 	report.AddSigners(anchor.Statement.LastHeight, anchor.SigningParties)
 }
 

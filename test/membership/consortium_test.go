@@ -115,10 +115,11 @@ func (c *consortium) requireRefusal(expected string, arguments ...string) {
 	require.Contains(c.t, result.Stderr, expected)
 }
 
-func (c *consortium) runAudit(arguments ...string) {
+func (c *consortium) runAudit(arguments ...string) (output string) {
 	c.t.Helper()
 	result := clustertest.RunCommand(c.t, "vinterdb-audit", append([]string{"--genesis", c.getGenesisPath()}, arguments...)...)
 	require.Zero(c.t, result.ExitCode, result.Stderr)
+	return result.Stdout
 }
 
 func (c *consortium) allocateAddress() string {

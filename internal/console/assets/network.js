@@ -19,6 +19,7 @@ const alarmTitles = new Map([
   ["withheld", "The ordering service is withholding saved transactions"],
   ["wrong_state", "A node signed a wrong result"],
   ["clock_skew", "Ledger time differs from the parties' clocks"],
+  ["imposed_admin_key", "A quorum replaced this party's administration key"],
   ["corrupt_state", "Stored rows were damaged or edited"],
   ["corrupt_ledger", "The stored ledger was damaged or edited"],
 ]);
