@@ -9,7 +9,13 @@ import (
 // scope has the operands of the current query and those of the enclosing ones.
 type scope struct{ local, outer []operand }
 
-func (names scope) listAll() []operand { return slices.Concat(names.local, names.outer) }
+// listOuterOperands returns the operands that a subquery within names can refer to.
+func (generator *Generator) listOuterOperands(names scope) []operand {
+	return slices.DeleteFunc(slices.Concat(names.local, names.outer), func(visible operand) bool {
+		// An aggregate without a column would belong to the subquery.
+		return strings.Contains(visible.text, "(") && (generator.AvoidsMySQLDefects || !strings.Contains(visible.text, "x"))
+	})
+}
 
 func (generator *Generator) generateValue(names scope, kind valueKind) string {
 	switch roll := generator.random.IntN(100); {
@@ -28,7 +34,7 @@ func (generator *Generator) generateValue(names scope, kind valueKind) string {
 	case roll < 94 && kind == kindInteger:
 		return "(" + generator.generateCondition(names) + ")"
 	case generator.budget > 0:
-		return "(" + generator.generateScalarQuery(names.listAll(), kind) + ")"
+		return "(" + generator.generateScalarQuery(generator.listOuterOperands(names), kind) + ")"
 	default:
 		return generator.chooseOperand(names.local, kind)
 	}
@@ -78,6 +84,8 @@ func (generator *Generator) generatePredicate(names scope) string {
 		return fmt.Sprintf("%s %sBETWEEN %s AND %s", column, negation, generateOther(), generateOther())
 	case roll < 35:
 		return fmt.Sprintf("%s %sLIKE %s", generator.chooseOperand(names.local, kindText), negation, choose(generator, "'a%'", "'%a'", "'A_'", "'b'", "'%'"))
+	case roll < 44 && generator.AvoidsMySQLDefects:
+		return fmt.Sprintf("(%s, COALESCE(%s, 0)) %s %s", column, generator.chooseOperand(names.local, kindInteger), choose(generator, "=", "<", ">="), generatePair())
 	case roll < 40:
 		return fmt.Sprintf("(%s, %s) %s %s", column, generator.chooseOperand(names.local, kindInteger), generator.chooseComparison(), generatePair())
 	case roll < 44:
@@ -96,14 +104,20 @@ func (generator *Generator) generateSubqueryCondition(names scope) string {
 	left, operator := generator.generateValue(names, kinds[0]), negation+"IN"
 	switch roll := generator.random.IntN(100); {
 	case roll < 40:
-		return negation + "EXISTS (" + generator.generateQuery(names.listAll(), kinds).text + ")"
+		return negation + "EXISTS (" + generator.generateQuery(generator.listOuterOperands(names), kinds).text + ")"
 	case roll < 55:
 		operator = generator.chooseComparison() + choose(generator, " ANY", " ALL")
 	case roll < 67:
 		kinds, left = append(kinds, kindInteger), "("+left+", "+generator.generateValue(names, kindInteger)+")"
 	}
-	// MySQL allows no LIMIT here.
-	return fmt.Sprintf("%s %s (%s)", left, operator, generator.generateBody(names.listAll(), kinds).text)
+	text := generator.generateQuery(generator.listOuterOperands(names), kinds).text
+	if strings.Contains(text, " LIMIT ") || strings.Contains(text, " OVER ") {
+		if generator.AvoidsMySQLDefects {
+			text = generator.generateQuery(nil, kinds).text
+		}
+		text = "SELECT * FROM (" + text + ") " + generator.generateAlias("x") // MySQL allows neither directly.
+	}
+	return fmt.Sprintf("%s %s (%s)", left, operator, text)
 }
 
 // generateAggregate returns a call whose argument reads one of columns, so that it belongs to their query.
@@ -163,6 +177,9 @@ func (generator *Generator) generateWindowCall(operands []operand, kind valueKin
 func (generator *Generator) generateFrame(offsetFormat string) string {
 	near, far := fmt.Sprintf(offsetFormat, 1), fmt.Sprintf(offsetFormat, 3)
 	bounds := []string{"UNBOUNDED PRECEDING", far + " PRECEDING", near + " PRECEDING", "CURRENT ROW", near + " FOLLOWING", far + " FOLLOWING", "UNBOUNDED FOLLOWING"}
+	if middle := len(bounds) / 2; generator.AvoidsMySQLDefects {
+		return "BETWEEN " + choose(generator, bounds[:middle+1]...) + " AND " + choose(generator, bounds[middle:]...)
+	}
 	start := generator.random.IntN(len(bounds) - 1)
 	return "BETWEEN " + bounds[start] + " AND " + choose(generator, bounds[max(start, 1):]...)
 }

@@ -98,22 +98,23 @@ var columnNames = [kindCount][]string{{"a", "id", "b", "n"}, {"amount", "d1", "d
 
 func (generator *Generator) generateSelect(outer []operand, kinds []valueKind) (generated query) {
 	source, names := generator.generateSource(outer)
+	grouping, distinct := "", choose(generator, "", "", "", "", "DISTINCT ")
 	if generator.hasChance(30) {
-		var grouping string
 		grouping, names.local = generator.generateGrouping(names)
-		source += grouping
 	}
 	hasWindows, usedCounts := generator.hasChance(15), [kindCount]int{}
 	var items []string
 	for _, kind := range kinds {
 		value, name := generator.generateValue(names, kind), columnNames[kind][usedCounts[kind]]
-		if hasWindows && generator.hasChance(60) {
+		if generator.AvoidsMySQLDefects && strings.HasSuffix(grouping, "ROLLUP") {
+			value, distinct = generator.chooseOperand(names.local, kind), ""
+		} else if hasWindows && generator.hasChance(60) {
 			value = generator.generateWindowCall(names.local, kind)
 		}
 		usedCounts[kind]++
 		items, generated.columns = append(items, value+" AS "+name), append(generated.columns, operand{name, kind})
 	}
-	generated.text = "SELECT " + choose(generator, "", "", "", "", "DISTINCT ") + strings.Join(items, ", ") + source
+	generated.text = "SELECT " + distinct + strings.Join(items, ", ") + source + grouping
 	return generated
 }
 
@@ -127,10 +128,7 @@ func (generator *Generator) generateGrouping(names scope) (text string, grouped 
 	}
 	for range 3 {
 		kind := generator.chooseKind()
-		// An aggregate without a column would belong to the subquery that it appears in.
-		if call := generator.generateAggregate(names.local, kind, true); strings.Contains(call, "x") {
-			grouped = append(grouped, operand{call, kind})
-		}
+		grouped = append(grouped, operand{generator.generateAggregate(names.local, kind, true), kind})
 	}
 	count := operand{"COUNT(" + names.local[0].text + ")", kindInteger}
 	grouped = append(grouped, count)
@@ -138,5 +136,9 @@ func (generator *Generator) generateGrouping(names scope) (text string, grouped 
 	if len(keys) == 0 {
 		return " HAVING " + count.text + " >= 0" + choose(generator, "", "", " AND "+condition), grouped
 	}
-	return " GROUP BY " + strings.Join(keys, ", ") + choose(generator, "", "", "", "", " WITH ROLLUP") + choose(generator, "", "", " HAVING "+condition), grouped
+	rollup, having := choose(generator, "", "", "", "", " WITH ROLLUP"), choose(generator, "", "", " HAVING "+condition)
+	if rollup != "" && generator.AvoidsMySQLDefects {
+		having = ""
+	}
+	return " GROUP BY " + strings.Join(keys, ", ") + rollup + having, grouped
 }

@@ -11,6 +11,14 @@ import (
 
 // Generator is a seeded source of statements.
 type Generator struct {
+	// AvoidsMySQLDefects omits the forms for which MySQL 8.4 often contradicts the standard and its own manual:
+	//   - a subquery, DISTINCT, a window or a computed column together with ROLLUP; the first can crash the server
+	//   - a frame without the current row, if the optimizer knows that there is only one row
+	//   - a comparison of rows, which it takes to reject the NULLs of an outer join, or whose types it mixes up
+	//   - a derived table that refers to an enclosing query, which it does not always recompute
+	//   - an enclosing query's aggregate inside a subquery
+	AvoidsMySQLDefects bool
+
 	random *rand.Rand
 	// relations are the tables, views and visible common table expressions.
 	relations  []relation

@@ -7,7 +7,7 @@ import (
 
 // generateSource returns FROM and WHERE.
 func (generator *Generator) generateSource(outer []operand) (string, scope) {
-	text, columns := generator.generateJoin(outer)
+	text, columns := generator.generateJoin(outer, false)
 	names := scope{columns, outer}
 	return " FROM " + text + generator.generateWhere(names), names
 }
@@ -36,20 +36,24 @@ func (generator *Generator) generateJoinCondition(left, right []operand, names s
 	}
 }
 
-func (generator *Generator) generateJoin(outer []operand) (string, []operand) {
-	text, columns := generator.generateTable(outer, "")
-	for generator.budget > 0 && generator.hasChance(45) {
+func (generator *Generator) generateJoin(outer []operand, needsJoin bool) (string, []operand) {
+	visible := outer
+	if generator.AvoidsMySQLDefects {
+		visible = nil
+	}
+	text, columns := generator.generateTable(visible, "")
+	for ; needsJoin || generator.budget > 0 && generator.hasChance(45); needsJoin = false {
 		operator := choose(generator, "JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN")
 		var right string
 		var rightColumns []operand
 		switch roll := generator.random.IntN(100); {
 		case roll < 12 && operator != "RIGHT JOIN":
-			right, rightColumns = generator.generateTable(slices.Concat(columns, outer), "LATERAL ")
-		case roll < 30:
-			right, rightColumns = generator.generateJoin(outer)
+			right, rightColumns = generator.generateTable(slices.Concat(columns, visible), "LATERAL ")
+		case roll < 30 && generator.budget > 1:
+			right, rightColumns = generator.generateJoin(outer, true)
 			right = "(" + right + ")"
 		default:
-			right, rightColumns = generator.generateTable(outer, "")
+			right, rightColumns = generator.generateTable(visible, "")
 		}
 		joined := slices.Concat(columns, rightColumns)
 		text, columns = fmt.Sprintf("%s %s %s ON %s", text, operator, right, generator.generateJoinCondition(columns, rightColumns, scope{joined, outer})), joined
