@@ -67,7 +67,6 @@ type Binder struct {
 	slotOwners         []*Block
 	queryDepth         int
 	viewExpansionCount int
-	keepsGuardDigits   bool
 }
 
 // scope is what a query inherits from the text around it.
@@ -88,6 +87,8 @@ type scope struct {
 type result struct {
 	node    plan.Node
 	columns []plan.Column
+	// isMergeable says that MySQL would not store the rows of the query as a table, which rounds away guard digits.
+	isMergeable bool
 }
 
 func (bound result) listValues() []*scalar.Expr {
@@ -107,17 +108,17 @@ func New(ctx context.Context, options Options) *Binder {
 
 // BindQuery binds a SELECT or a set operation. It ignores INTO.
 func (binder *Binder) BindQuery(tree ast.SelectStatement) (*plan.Query, error) {
-	return binder.bindStatement(nil, tree)
+	bound, err := binder.bindQuery(scope{database: binder.options.Database}, tree)
+	if err != nil {
+		return nil, err
+	}
+	return binder.finishQuery(bound), nil
 }
 
 // BindInsertedQuery binds the query of INSERT ... SELECT. with is the statement's own WITH clause, or nil.
 // A quotient in the select list keeps all of its digits, which its target column may hold.
 func (binder *Binder) BindInsertedQuery(with *ast.With, tree ast.SelectStatement) (*plan.Query, error) {
-	binder.keepsGuardDigits, binder.options.DefaultLimit = true, nil
-	return binder.bindStatement(with, tree)
-}
-
-func (binder *Binder) bindStatement(with *ast.With, tree ast.SelectStatement) (*plan.Query, error) {
+	binder.options.DefaultLimit = nil
 	outermost, err := scope{database: binder.options.Database}.addCommonTables(with)
 	if err != nil {
 		return nil, err
@@ -126,7 +127,31 @@ func (binder *Binder) bindStatement(with *ast.With, tree ast.SelectStatement) (*
 	if err != nil {
 		return nil, err
 	}
-	return binder.finishQuery(bound), nil
+	return binder.finishQuery(binder.replaceGuardedColumns(bound, (*scalar.Expr).ExposeGuardDigits)), nil
+}
+
+// replaceGuardedColumns replaces each column that has guard digits by a plain one with the value of convert(column).
+func (binder *Binder) replaceGuardedColumns(bound result, convert func(*scalar.Expr) *scalar.Expr) result {
+	project := &plan.Project{Input: bound.node}
+	for index, column := range bound.columns {
+		if column.Value.HasGuardDigits() {
+			value := convert(column.Value)
+			bound.node, bound.columns[index].Value = project, binder.allocateColumn(nil, value.Type)
+			project.Slots, project.Values = append(project.Slots, bound.columns[index].Value.Index), append(project.Values, value)
+		}
+	}
+	return bound
+}
+
+// bindTableQuery binds the query of a derived table, view or common table, and applies its column list.
+func (binder *Binder) bindTableQuery(enclosing scope, tree ast.SQLNode, columnNames ast.Columns) (result, error) {
+	bound, err := binder.bindQuery(enclosing, tree)
+	if err != nil {
+		return result{}, err
+	} else if !bound.isMergeable {
+		bound = binder.replaceGuardedColumns(bound, func(column *scalar.Expr) *scalar.Expr { return column })
+	}
+	return bound, renameColumns(bound.columns, columnNames)
 }
 
 func (binder *Binder) finishQuery(bound result) *plan.Query {
@@ -173,6 +198,11 @@ func (binder *Binder) allocateSlots(owner *Block, count int) int {
 // allocateColumn returns a reference to a new slot.
 func (binder *Binder) allocateColumn(owner *Block, columnType scalar.Type) *scalar.Expr {
 	return scalar.NewColumn(binder.allocateSlots(owner, 1), columnType)
+}
+
+// allocateReference returns a reference to a new slot for value.ExposeGuardDigits().
+func (binder *Binder) allocateReference(owner *Block, value *scalar.Expr) *scalar.Expr {
+	return value.NewReference(binder.allocateSlots(owner, 1), value.Type.Nullable)
 }
 
 // enterBlock makes names resolve in block, until the returned function is called. With a nil block no column is visible.
@@ -223,8 +253,5 @@ func addOrderAndLimit(node plan.Node, order []plan.SortKey, limit *plan.Limit) p
 
 // makeNullable returns a reference to the same slot as column whose type allows NULL.
 func makeNullable(column *scalar.Expr) *scalar.Expr {
-	if column.Type.Nullable {
-		return column
-	}
-	return scalar.NewColumn(column.Index, column.Type.WithNullable(true))
+	return column.NewReference(column.Index, true)
 }

@@ -150,16 +150,21 @@ func (block *Block) finishOutputs(input plan.Node, outputs []*scalar.Expr) *plan
 
 // isOwnColumn reports whether value refers to a slot that the block's operators write, and has no guard digits to remove.
 func (block *Block) isOwnColumn(value *scalar.Expr) bool {
-	return value.Op == scalar.OpColumn && value.GetOperandScale() == value.Type.Scale && block.binder.slotOwners[value.Index] == block
+	return value.Op == scalar.OpColumn && !value.HasGuardDigits() && block.binder.slotOwners[value.Index] == block
 }
 
 // projectColumns computes the selected elements of columns into new slots, and replaces their values by references.
+// A column of the block keeps its slot, but only once, because ROLLUP can make one copy NULL.
 func (block *Block) projectColumns(input plan.Node, columns []plan.Column, isSelected func(*scalar.Expr) bool) plan.Node {
 	project := &plan.Project{Input: input}
+	var keptSlots plan.SlotSet
 	for index := range columns {
-		if value := columns[index].Value; !block.isOwnColumn(value) && isSelected(value) {
-			columns[index].Value = block.binder.allocateColumn(block, value.Type)
-			project.Slots, project.Values = append(project.Slots, columns[index].Value.Index), append(project.Values, value)
+		value := columns[index].Value
+		if value.Op == scalar.OpColumn && block.binder.slotOwners[value.Index] == block && !keptSlots.Contains(value.Index) {
+			keptSlots.Add(value.Index)
+		} else if isSelected(value) {
+			columns[index].Value = block.binder.allocateReference(block, value)
+			project.Slots, project.Values = append(project.Slots, columns[index].Value.Index), append(project.Values, value.ExposeGuardDigits())
 		}
 	}
 	if len(project.Slots) == 0 {

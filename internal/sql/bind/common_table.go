@@ -74,7 +74,7 @@ func (from *fromBinder) bindCommonTable(common *commonTable, alias string) (rela
 func (block *Block) copyColumns(columns []plan.Column) []plan.Column {
 	columns = slices.Clone(columns)
 	for index := range columns {
-		columns[index].Value = block.binder.allocateColumn(block, columns[index].Value.Type)
+		columns[index].Value = block.binder.allocateReference(block, columns[index].Value)
 	}
 	return columns
 }
@@ -91,7 +91,7 @@ func (common *commonTable) bindDefinition(binder *Binder) (err error) {
 		bound, err = binder.bindSetOperation(inner, operation, common)
 		binder.queryDepth--
 	} else {
-		bound, err = binder.bindQuery(inner, common.source)
+		bound, err = binder.bindTableQuery(inner, common.source, common.columnNames)
 	}
 	if err != nil {
 		return err

@@ -165,7 +165,7 @@ func (block *Block) findName(name *ast.ColName, isOuterReference bool) (*scalar.
 	} else if column != nil {
 		return column.Value, nil
 	}
-	if block.clause == clauseGroup || block.clause.followsGrouping() && (block.clause != clauseSelect || isOuterReference || block.isInWindowSpecification) {
+	if block.clause == clauseGroup || block.clause.followsGrouping() && (block.clause != clauseSelect || isOuterReference) {
 		return block.findItem(name)
 	}
 	return nil, nil

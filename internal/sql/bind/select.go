@@ -11,7 +11,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
-	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // MaxListLength limits the elements of a select list, GROUP BY or ORDER BY, and the aggregates or window calls of a block.
@@ -49,17 +48,14 @@ func (binder *Binder) bindSelect(enclosing scope, tree *ast.Select) (result, err
 	if err != nil {
 		return result{}, err
 	}
-	return block.addOutput(block.addWindows(grouped), tree.QueryOpts.Distinct), nil
+	bound := block.addOutput(block.addWindows(grouped), tree.QueryOpts.Distinct)
+	bound.isMergeable = grouped == block.node && len(block.windows) == 0 && !tree.QueryOpts.Distinct && tree.Limit == nil && len(tree.From) > 0
+	return bound, nil
 }
 
 // addOutput adds the select list, DISTINCT, ORDER BY and LIMIT. An element that neither DISTINCT nor ORDER BY needs
 // is computed only for the rows within the limit.
 func (block *Block) addOutput(input plan.Node, isDistinct bool) result {
-	if block.binder.keepsGuardDigits && block.binder.queryDepth == 1 && !isDistinct {
-		for index, item := range block.items {
-			block.items[index].Value = exposeGuardDigits(item.Value)
-		}
-	}
 	bound, sortValues := result{columns: slices.Clone(block.items)}, plan.ListSortValues(block.order)
 	bound.node = block.projectColumns(input, bound.columns, func(value *scalar.Expr) bool { return isDistinct || slices.Contains(sortValues, value) })
 	for index, key := range block.order {
@@ -77,13 +73,6 @@ func (block *Block) addOutput(input plan.Node, isDistinct bool) result {
 		}
 	}
 	return bound
-}
-
-func exposeGuardDigits(value *scalar.Expr) *scalar.Expr {
-	widened := value.Type
-	widened.Scale = value.GetOperandScale()
-	widened.Precision = min(widened.Precision+widened.Scale-value.Type.Scale, table.MaxDecimalPrecision)
-	return scalar.Convert(value, widened)
 }
 
 func checkListLength(length int) error {

@@ -1,6 +1,8 @@
 package bind
 
 import (
+	"slices"
+
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
@@ -55,7 +57,7 @@ func (block *Block) bindSubqueryExpression(source ast.Expr) (*scalar.Expr, error
 		if err != nil {
 			return nil, err
 		}
-		return (&plan.Subquery{Kind: plan.SubqueryExists, Input: bound.node}).NewExpressions(nil, scalar.BooleanType)[0], nil
+		return (&plan.Subquery{Kind: plan.SubqueryExists, Input: bound.node}).NewExpressions()[0], nil
 	case *ast.ComparisonExpr:
 		return block.bindQuantifiedComparison(source)
 	default:
@@ -69,11 +71,7 @@ func (block *Block) bindScalarSubquery(source *ast.Subquery) (*scalar.Expr, erro
 		return nil, err
 	}
 	subquery := &plan.Subquery{Kind: plan.SubqueryScalar, Input: bound.node, Columns: bound.listValues()}
-	resultTypes := make([]scalar.Type, len(subquery.Columns))
-	for index, column := range subquery.Columns {
-		resultTypes[index] = makeNullable(column).Type
-	}
-	return scalar.NewRow(subquery.NewExpressions(nil, resultTypes...)...), nil
+	return scalar.NewRow(subquery.NewExpressions()...), nil
 }
 
 func (block *Block) bindQuantifiedComparison(source *ast.ComparisonExpr) (*scalar.Expr, error) {
@@ -104,14 +102,14 @@ func (block *Block) bindQuantifiedComparison(source *ast.ComparisonExpr) (*scala
 func (binder *Binder) compareWithAny(left *scalar.Expr, operator scalar.Op, bound result) (*scalar.Expr, error) {
 	operands := []*scalar.Expr{left}
 	if left.Op == scalar.OpRow && operator == scalar.OpEqual {
-		operands = left.Args
+		operands = slices.Clone(left.Args)
 	}
 	operandColumns := make([]*scalar.Expr, len(operands))
 	for index, operand := range operands {
 		if operand.Op == scalar.OpRow || len(operands) != len(bound.columns) {
 			return nil, wire.NewError(wire.CodeOperandColumns, "Operand should contain %d column(s)", len(operands))
 		}
-		operandColumns[index] = binder.allocateColumn(nil, operand.Type)
+		operands[index], operandColumns[index] = operand.ExposeGuardDigits(), binder.allocateReference(nil, operand)
 	}
 	columns := bound.listValues()
 	test, err := scalar.NewComparison(operator, scalar.NewRow(operandColumns...), scalar.NewRow(columns...))
@@ -119,5 +117,5 @@ func (binder *Binder) compareWithAny(left *scalar.Expr, operator scalar.Op, boun
 		return nil, err
 	}
 	subquery := &plan.Subquery{Kind: plan.SubqueryAny, Input: bound.node, Columns: columns, OperandSlots: plan.ListSlots(operandColumns), Test: test}
-	return subquery.NewExpressions(operands, test.Type)[0], nil
+	return subquery.NewExpressions(operands...)[0], nil
 }

@@ -30,10 +30,7 @@ func (from *fromBinder) bindAliasedTable(source *ast.AliasedTableExpr) (relation
 func (from *fromBinder) bindDerivedTable(query ast.SQLNode, alias string, columnNames ast.Columns) (relation, error) {
 	inner := from.getInnerScope()
 	inner.isLocked = from.isLocked(alias)
-	bound, err := from.binder.bindQuery(inner, query)
-	if err == nil {
-		err = renameColumns(bound.columns, columnNames)
-	}
+	bound, err := from.binder.bindTableQuery(inner, query, columnNames)
 	if err != nil {
 		return relation{}, err
 	}

@@ -34,10 +34,7 @@ func (from *fromBinder) bindView(view *catalog.View, asOf *scalar.Expr, alias st
 	if !slices.Contains(binder.query.Views, view) {
 		binder.query.Views = append(binder.query.Views, view)
 	}
-	bound, err := binder.bindQuery(inner, specification.ViewExpr)
-	if err == nil {
-		err = renameColumns(bound.columns, specification.Columns)
-	}
+	bound, err := binder.bindTableQuery(inner, specification.ViewExpr, specification.Columns)
 	if err != nil {
 		return relation{}, err
 	}

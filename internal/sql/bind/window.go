@@ -21,7 +21,7 @@ type windowing struct {
 	windows     []*plan.Window
 	windowSlots plan.SlotSet
 
-	isInWindowCall, isInWindowSpecification bool
+	isInWindowCall bool
 }
 
 // windowFunctions has the functions that are not also aggregate functions.
@@ -160,8 +160,6 @@ func (block *Block) resolveWindow(definition ast.WindowDef, depth int) (ast.Wind
 }
 
 func (block *Block) findOrAddWindow(definition ast.WindowDef) (*plan.Window, error) {
-	block.isInWindowSpecification = true
-	defer func() { block.isInWindowSpecification = false }()
 	var elements ast.OrderBy
 	for _, source := range definition.PartitionBy {
 		elements = append(elements, &ast.Order{Expr: source})

@@ -17,9 +17,10 @@ type liveness struct {
 // livenessAnalyzer visits every reader of a slot before its writer.
 type livenessAnalyzer struct {
 	liveness
-	read         plan.SlotSet
-	isVisited    map[*plan.Subquery]bool
-	isReferenced map[*plan.CommonTable]bool
+	read      plan.SlotSet
+	isVisited map[*plan.Subquery]bool
+	// commonColumns has the indexes of the columns that any reference to a common table reads.
+	commonColumns map[*plan.CommonTable]plan.SlotSet
 	// pendingTables have more live columns than when they were last visited.
 	pendingTables []*plan.CommonTable
 }
@@ -27,7 +28,7 @@ type livenessAnalyzer struct {
 func analyzeLiveness(query *plan.Query) liveness {
 	analyzer := &livenessAnalyzer{
 		liveness:  liveness{liveSlots: map[plan.Node][]int{}, outerSlots: map[*plan.Materialize][]int{}},
-		isVisited: map[*plan.Subquery]bool{}, isReferenced: map[*plan.CommonTable]bool{},
+		isVisited: map[*plan.Subquery]bool{}, commonColumns: map[*plan.CommonTable]plan.SlotSet{},
 	}
 	for _, column := range query.Columns {
 		analyzer.markExpressions(column.Value)
@@ -73,15 +74,15 @@ func (analyzer *livenessAnalyzer) markExpressions(expressions ...*scalar.Expr) {
 }
 
 func (analyzer *livenessAnalyzer) markCommonColumns(scan *plan.CommonTableScan) {
-	isPending := !analyzer.isReferenced[scan.Table]
+	liveColumns, isCurrent := analyzer.commonColumns[scan.Table]
 	for index, column := range scan.Columns {
-		if slot := scan.Table.Slots[index]; analyzer.read.Contains(column.Index) && !analyzer.read.Contains(slot) {
-			analyzer.read.Add(slot)
-			isPending = true
+		if analyzer.read.Contains(column.Index) && !liveColumns.Contains(index) {
+			liveColumns.Add(index)
+			analyzer.read.Add(scan.Table.Slots[index])
+			isCurrent = false
 		}
 	}
-	analyzer.isReferenced[scan.Table] = true
-	if isPending {
-		analyzer.pendingTables = append(analyzer.pendingTables, scan.Table)
+	if !isCurrent {
+		analyzer.commonColumns[scan.Table], analyzer.pendingTables = liveColumns, append(analyzer.pendingTables, scan.Table)
 	}
 }

@@ -83,7 +83,7 @@ func (program *Program) releaseInstance(pooled *instance) {
 
 func (pooled *instance) emitRow() error {
 	for index := range pooled.output {
-		pooled.output[index] = pooled.ctx.Row[pooled.program.query.Columns[index].Value.Index]
+		pooled.output[index] = pooled.program.query.Columns[index].Value.Evaluate(&pooled.ctx)
 	}
 	pooled.emittedCount++
 	return pooled.emit(pooled.output)

@@ -48,7 +48,7 @@ func orderByCost(conditions []*scalar.Expr) []*scalar.Expr {
 
 // isKeyValue reports whether a comparison sees the value that evaluating operand gives. It sees more digits of a quotient.
 func isKeyValue(operand *scalar.Expr) bool {
-	return operand.GetOperandScale() == operand.Type.Scale && !operand.IsVolatile()
+	return !operand.HasGuardDigits() && !operand.IsVolatile()
 }
 
 // extractHashKeys returns the equalities that have one side within slots and the other outside, and the other conditions.

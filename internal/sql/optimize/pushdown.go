@@ -91,9 +91,9 @@ func substituteValues(project *plan.Project, expression *scalar.Expr) *scalar.Ex
 		}
 		value := project.Values[index]
 		if value.Op == scalar.OpColumn && isKeyValue(value) {
-			return scalar.NewColumn(value.Index, node.Type)
+			return node.NewReference(value.Index, node.Type.Nullable)
 		}
-		isValid, hasGrown = isValid && !value.IsVolatile() && !hasSubquery(value), true
+		isValid, hasGrown = isValid && !node.HasGuardDigits() && !value.IsVolatile() && !hasSubquery(value), true
 		return value
 	})
 	if !isValid || hasGrown && !hasAtMostNodes(substituted, maxSubstitutedNodeCount) {

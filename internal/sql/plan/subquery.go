@@ -46,16 +46,22 @@ type SubqueryEvaluator interface {
 	EvaluateSubquery(reference SubqueryReference, arguments []*scalar.Expr) table.Value
 }
 
-// NewExpressions returns an expression for each of resultTypes: one for each column of a SubqueryScalar, otherwise one.
-func (subquery *Subquery) NewExpressions(operands []*scalar.Expr, resultTypes ...scalar.Type) []*scalar.Expr {
+// NewExpressions returns an expression for each column of a SubqueryScalar, and otherwise one.
+func (subquery *Subquery) NewExpressions(operands ...*scalar.Expr) (expressions []*scalar.Expr) {
 	call := scalar.Call{Name: "subquery", Args: slices.Concat(operands, ListOuterColumns(subquery.Input)), Stability: scalar.PerRow, Evaluate: evaluateSubquery}
 	if IsVolatile(subquery.Input) {
 		call.Stability = scalar.Volatile
 	}
-	expressions := make([]*scalar.Expr, len(resultTypes))
-	for index, resultType := range resultTypes {
-		call.Type, call.Data = resultType, SubqueryReference{subquery, index}
-		expressions[index] = scalar.NewCall(call)
+	if subquery.Kind != SubqueryScalar {
+		call.Type, call.Data = scalar.BooleanType.WithNullable(subquery.Test != nil && subquery.Test.Type.Nullable), SubqueryReference{Subquery: subquery}
+		return []*scalar.Expr{scalar.NewCall(call)}
+	}
+	for index, column := range subquery.Columns {
+		call.Type, call.GuardScale, call.Data = column.Type.WithNullable(true), 0, SubqueryReference{subquery, index}
+		if column.HasGuardDigits() {
+			call.GuardScale = column.GetOperandScale()
+		}
+		expressions = append(expressions, scalar.NewCall(call))
 	}
 	return expressions
 }

@@ -172,6 +172,24 @@ func NewColumn(index int, valueType Type) *Expr {
 	return newNode(Expr{Op: OpColumn, Type: valueType, Index: index, ownStability: PerRow, compute: evaluateColumn})
 }
 
+// HasGuardDigits reports whether the node has more fraction digits as an operand than its type.
+func (node *Expr) HasGuardDigits() bool { return node.guardScale > node.Type.Scale }
+
+// ExposeGuardDigits returns the node with a type that includes its guard digits.
+func (node *Expr) ExposeGuardDigits() *Expr {
+	widened := node.Type
+	widened.Scale = node.GetOperandScale()
+	widened.Precision = min(widened.Precision+widened.Scale-node.Type.Scale, table.MaxDecimalPrecision)
+	return Convert(node, widened)
+}
+
+// NewReference returns a column that behaves like the node if Context.Row[index] holds the value of ExposeGuardDigits.
+func (node *Expr) NewReference(index int, isNullable bool) *Expr {
+	column := NewColumn(index, node.Type.WithNullable(isNullable))
+	column.guardScale = node.guardScale
+	return column
+}
+
 func evaluateColumn(ctx *Context, node *Expr) table.Value { return ctx.Row[node.Index] }
 
 // NewRow returns a row of values, or the only element.
@@ -191,6 +209,8 @@ type Call struct {
 	Args []*Expr
 	// Data must be comparable. Calls with equal names, operands and data are Equal.
 	Data any
+	// GuardScale, unless 0, is the scale of a DECIMAL result that has guard digits.
+	GuardScale uint8
 	// Stability below PerRow makes a call with row-independent operands run once per execution.
 	Stability Stability
 	// Evaluate must read the operands from its node, because Rewrite replaces them.
@@ -200,7 +220,7 @@ type Call struct {
 // NewCall returns the node that call describes.
 func NewCall(call Call) *Expr {
 	return newNode(Expr{
-		Op: OpCall, Name: call.Name, Type: call.Type, Args: slices.Clone(call.Args), Data: call.Data,
+		Op: OpCall, Name: call.Name, Type: call.Type, Args: slices.Clone(call.Args), Data: call.Data, guardScale: call.GuardScale,
 		ownStability: max(call.Stability, PerStatement), isExternal: true, compute: call.Evaluate,
 	})
 }
