@@ -6,8 +6,8 @@ import (
 	"github.com/vinterhall/vinterdb/proof/canon"
 )
 
-// Prefixes of hashes that are not Merkle tree nodes. The trees use 0x00 and 0x01, and package
-// keyrun uses 0x09.
+// Prefixes of hashes that are not Merkle tree nodes. The trees use 0x00 and 0x01, package
+// keyrun uses 0x09, and schema votes use 0x0a.
 const (
 	prefixGenesis      = 0x02
 	prefixBody         = 0x03

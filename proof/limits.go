@@ -48,6 +48,9 @@ type Limits struct {
 	// MaxPartyNodeChanges bounds how often one party may set its nodes, and with that the memory
 	// that it can make every other node spend on the membership history.
 	MaxPartyNodeChanges int `json:"max_party_node_changes"`
+
+	// MaxPartyMiBPerHour bounds the rate at which one party adds stored bytes, and also its burst.
+	MaxPartyMiBPerHour int `json:"max_party_mib_per_hour,omitzero"`
 }
 
 // BatchOverheadBytes exceeds the size of a batch's header and framing, without a ConfigChange.
@@ -111,6 +114,8 @@ func (limits *Limits) listFields(version uint32) []limitField {
 		{"interval_batches", &limits.IntervalBatches, 1, 1024, 1 << 20},
 		{"interval_transactions", &limits.IntervalTransactions, 1, 1 << 16, 1 << 24},
 		{"max_party_node_changes", &limits.MaxPartyNodeChanges, 1, 1000, 1 << 20},
+	}, 2: {
+		{"max_party_mib_per_hour", &limits.MaxPartyMiBPerHour, 1, 128 << 10, 1 << 30},
 	}}
 	return slices.Concat(addedFields[:min(version, FormatVersion)+1]...)
 }
@@ -145,6 +150,9 @@ func (limits Limits) Validate(version uint32) error {
 func (limits Limits) MaxClockSkew() time.Duration {
 	return time.Duration(limits.MaxClockSkewMilliseconds) * time.Millisecond
 }
+
+// GetPartyBytesPerHour returns MaxPartyMiBPerHour in bytes.
+func (limits *Limits) GetPartyBytesPerHour() uint64 { return uint64(limits.MaxPartyMiBPerHour) << 20 }
 
 // IntervalDuration returns IntervalMilliseconds as a duration.
 func (limits Limits) IntervalDuration() time.Duration {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
-	"slices"
 
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -66,6 +65,7 @@ func ListSourceTables() []table.ID {
 // Load builds a catalog. scan must call visit for every existing row of the given table.
 func Load(scan func(id table.ID, visit func(key, data []byte) error) error) (*Catalog, error) {
 	catalog := NewEmpty()
+	catalog.references = nil
 	for _, id := range ListSourceTables() {
 		if err := scan(id, func(key, data []byte) error { return catalog.applyRow(id, key, data) }); err != nil {
 			return nil, fmt.Errorf("load system table %s: %w", systemTables[id].Name, err)
@@ -96,9 +96,6 @@ func (catalog *Catalog) WithRow(id table.ID, key, data []byte) (*Catalog, error)
 	if err := next.applyRow(id, key, data); err != nil {
 		return nil, fmt.Errorf("apply row %x of system table %s: %w", key, systemTables[id].Name, err)
 	}
-	if id == TablesID {
-		next.indexReferences()
-	}
 	return new(next), nil
 }
 
@@ -125,6 +122,7 @@ func (catalog *Catalog) removeObject(source table.ID, key []table.Value) {
 		id := table.ID(key[0].Uint())
 		if removed := catalog.tables[id]; removed != nil {
 			delete(catalog.tables, id)
+			catalog.replaceReferences(removed.Schema, nil)
 			// When two tables swap names, the other one may already have taken this one's.
 			if name := newObjectName(removed.Schema.Database, removed.Schema.Name); catalog.tableIDs[name] == id {
 				delete(catalog.tableIDs, name)
@@ -148,6 +146,7 @@ func (catalog *Catalog) addObject(source table.ID, data []byte) error {
 			return err
 		}
 		catalog.tables[added.Schema.ID] = added
+		catalog.replaceReferences(added.Schema, added.Schema.ForeignKeys)
 		catalog.tableIDs[newObjectName(added.Schema.Database, added.Schema.Name)] = added.Schema.ID
 		return nil
 	}
@@ -192,15 +191,4 @@ func (catalog *Catalog) addJob(values rowValues) (err error) {
 	}
 	catalog.jobs[job.Table] = job
 	return nil
-}
-
-func (catalog *Catalog) indexReferences() {
-	catalog.references = map[table.ID][]Reference{}
-	for _, id := range slices.Sorted(maps.Keys(catalog.tables)) {
-		child := catalog.tables[id].Schema
-		for i := range child.ForeignKeys {
-			key := &child.ForeignKeys[i]
-			catalog.references[key.ParentTable] = append(catalog.references[key.ParentTable], Reference{Child: child, ForeignKey: key})
-		}
-	}
 }

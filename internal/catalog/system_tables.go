@@ -22,6 +22,7 @@ const (
 	WorkBudgetsID
 	DatabasePoliciesID
 	AutoIncrementUsageID
+	UsageID
 
 	// FirstUserTableID is the ID of the first table that a party creates.
 	FirstUserTableID table.ID = 64
@@ -76,7 +77,7 @@ var (
 
 var systemTables = [...]*table.Schema{
 	nil, Tables, Databases, Views, Jobs, JobResults, Sequences, IdempotencyKeys, PartyRecords, Counters, Votes, Window, WorkBudgets,
-	DatabasePolicies, AutoIncrementUsage,
+	DatabasePolicies, AutoIncrementUsage, Usage,
 }
 
 func defineNumber(name string) table.Column {

@@ -24,6 +24,7 @@ const (
 	workPerNode          = 16
 	workPerBigNumber     = 2048
 	workPerCollatedByte  = 16
+	workPerPatternStep   = 64
 	workPerScannedByte   = 4
 	workPerByteOrderByte = 1
 )

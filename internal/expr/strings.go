@@ -44,7 +44,7 @@ func (evaluator *Evaluator) evaluateStringOperation(node *Node) table.Value {
 		if pattern.IsNull() {
 			return pattern
 		}
-		chargeStep := func() bool { return evaluator.chargeWork(workPerCollatedByte) }
+		chargeStep := func() bool { return evaluator.chargeWork(evaluator.getPatternStepWork()) }
 		return table.NewBool(MatchPattern(first.Text(), pattern.Text(), node.Collation, chargeStep))
 	case OpConcat:
 		text := []byte(first.Text())
@@ -94,4 +94,11 @@ func cutCharacter(text string, collation table.Collation) (character, suffix str
 		_, length = utf8.DecodeRuneInString(text)
 	}
 	return text[:length], text[length:]
+}
+
+func (evaluator *Evaluator) getPatternStepWork() int {
+	if evaluator.Rules.MetersIndirectCosts() {
+		return workPerPatternStep
+	}
+	return workPerCollatedByte
 }

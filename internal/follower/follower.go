@@ -109,6 +109,7 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Followe
 	})
 	governance.RegisterHTTP(runtime, store)
 	statesync.Serve(runtime.Endpoint, follower.State)
+	runtime.Metrics.MustRegister(usageCollector{store, follower.State})
 	runtime.RegisterCounter("committed_transactions_total", "Replayed transactions of all parties that committed.", follower.committedCount.Load)
 	runtime.RegisterCounter("aborted_transactions_total", "Replayed transactions of all parties that aborted.", follower.abortedCount.Load)
 	runtime.RegisterGauge("replay_backlog_batches", "Checkpointed batches that this node has not replayed.", func() float64 {

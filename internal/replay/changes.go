@@ -158,6 +158,16 @@ func (list *entryList) hasMovedEntry(change *rowChange) bool {
 	return slices.ContainsFunc(list.entries[change.firstEntry:change.endEntry], func(entry indexEntry) bool { return entry.isMoved })
 }
 
+// countMovedBytes returns the length of the entries that were added or removed.
+func (list *entryList) countMovedBytes() (byteCount uint64) {
+	for _, entry := range list.entries {
+		if entry.isMoved {
+			byteCount += uint64(entry.end - entry.start)
+		}
+	}
+	return byteCount
+}
+
 func (list *entryList) getKey(entry indexEntry) []byte { return list.buffer[entry.start:entry.end] }
 
 func newKeyLengthAbort() *abortError { return newLimitAbort("key length") }

@@ -12,9 +12,12 @@ import (
 // executor is the serial stage of replay. It stages the changes of one transaction, job step or
 // bookkeeping update, validates them, and only then hands them to the state writer, which cannot roll back.
 type executor struct {
-	window *window
-	checks checkCache
-	jobs   jobIndex
+	window        *window
+	evictedWrites evictedWrites
+	usage         usageMeter
+	gaps          indexGaps
+	checks        checkCache
+	jobs          jobIndex
 	// budgets mirrors the rows of catalog.WorkBudgets that have been read.
 	budgets map[proof.PartyID]catalog.WorkBudget
 
@@ -35,6 +38,8 @@ type executor struct {
 	catalog *catalog.Catalog
 	changes changeSet
 	meter   workMeter
+	// storedBytes estimates the storage that the changes take.
+	storedBytes uint64
 
 	// retained holds derived keys and rows, which the state writer aliases.
 	retained                   arena
@@ -43,7 +48,7 @@ type executor struct {
 	evaluator                  expr.Evaluator
 	current, proposed, updated []table.Value
 	keyBuffer, rowBuffer       []byte
-	deltaBuffer                []byte
+	deltaBuffer, boundBuffer   []byte
 }
 
 func (executor *executor) beginBatch(writer *state.Writer, prepared *Prepared) {
@@ -73,7 +78,7 @@ func (executor *executor) beginChanges(position proof.Position) {
 }
 
 func (executor *executor) discardChanges() {
-	executor.catalog = executor.committedCatalog
+	executor.catalog, executor.storedBytes = executor.committedCatalog, 0
 	executor.changes.reset()
 	executor.entries.reset()
 	executor.prefixes.reset()
@@ -142,6 +147,7 @@ func (executor *executor) commitChanges() error {
 		}
 		id, indexingSchema := change.schema.ID, change.schema
 		if change.table != nil {
+			executor.gaps.excludeEntries(change, &executor.entries)
 			executor.window.addChange(change, &executor.entries, executor.header.Height, executor.position)
 			if executor.catalog.HasJobs() {
 				indexingSchema = executor.catalog.GetIndexingSchema(id, change.key)
@@ -149,6 +155,7 @@ func (executor *executor) commitChanges() error {
 				indexingSchema = nil
 			}
 		}
+		executor.storedBytes += uint64(storedBytesPerVersion + len(change.key) + len(change.newRow))
 		write := state.Write{Key: change.key, Data: change.newRow, Position: executor.position, Columns: change.columns}
 		if _, err := executor.writer.Put(id, indexingSchema, write); err != nil {
 			return err
@@ -157,6 +164,7 @@ func (executor *executor) commitChanges() error {
 			executor.hasTableChanges = true
 		}
 	}
+	executor.storedBytes += executor.entries.countMovedBytes()
 	executor.committedCatalog = executor.catalog
 	return nil
 }

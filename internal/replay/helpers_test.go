@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -153,7 +154,7 @@ func requireReproducible(t testing.TB, ledger *replaytest.Ledger, seed uint64) {
 // replayBatches applies the batches one by one if workerCount is 1, and otherwise in the pipeline.
 func replayBatches(t testing.TB, ledger *replaytest.Ledger, store *state.Store, workerCount, end int) {
 	t.Helper()
-	replayer, err := replay.New(store, ledger.Genesis, replay.Options{WorkerCount: workerCount, MinOverlapBytes: 1})
+	replayer, err := replay.New(store, ledger.Genesis, replay.Options{WorkerCount: workerCount, MinOverlapBytes: 1, MinGapScanTime: time.Nanosecond})
 	require.NoError(t, err)
 	readBatch := newBatchSource(ledger, proof.Height(end))
 	var results []*replay.Result

@@ -216,8 +216,7 @@ func (executor *executor) convertRow(plan *jobPlan, key, row []byte) (targetKey,
 		column := &plan.Target.Columns[ordinal]
 		switch sourceOrdinal := plan.current.GetOrdinal(column.ID); {
 		case sourceOrdinal >= 0:
-			// Finding a member of an ENUM or SET compares the text with each.
-			executor.meter.used += uint64(len(column.Type.Members) * (workPerColumn + len(values[sourceOrdinal].Text())))
+			executor.meter.used += measureMemberSearch(&column.Type, values[sourceOrdinal])
 			converted[ordinal], err = catalog.ConvertValue(executor.rules, values[sourceOrdinal], &plan.current.Columns[sourceOrdinal].Type, &column.Type)
 		case column.Hidden:
 			hash := sha256.Sum256(key)
@@ -237,4 +236,15 @@ func (executor *executor) convertRow(plan *jobPlan, key, row []byte) (targetKey,
 	}
 	executor.rowBuffer = plan.Target.AppendRow(executor.rowBuffer[:0], converted)
 	return targetKey, executor.retained.copyBytes(executor.rowBuffer), nil
+}
+
+// measureMemberSearch returns the work of comparing value with each member of an ENUM or SET.
+func measureMemberSearch(columnType *table.Type, value table.Value) uint64 {
+	work := len(columnType.Members) * (workPerColumn + len(value.Text()))
+	if columnType.Collation.HasExpansions() {
+		for _, member := range columnType.Members {
+			work += workPerCollatedByte * len(member)
+		}
+	}
+	return uint64(work)
 }

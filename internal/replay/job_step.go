@@ -64,11 +64,18 @@ func (executor *executor) advanceJobs(isRequested bool) error {
 	if err != nil {
 		return err
 	}
-	return executor.commitChanges()
+	if err := executor.commitChanges(); err != nil {
+		return err
+	}
+	executor.recordUsage(job.Party, executor.meter.used, executor.storedBytes)
+	return nil
 }
 
 // stageStep processes the next rows and updates job, which is a copy.
 func (executor *executor) stageStep(job *catalog.Job) error {
+	if err := executor.checkStorageQuota(job.Party); err != nil {
+		return err
+	}
 	plan := newJobPlan(executor.catalog.GetSchema(job.Table), job)
 	rows, nextKey, err := executor.readStepRows(job)
 	if err != nil {

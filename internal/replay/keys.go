@@ -37,6 +37,9 @@ func (executor *executor) encodePrefix(prefix indexPrefix, row []byte) ([]byte, 
 		if err != nil || value.IsNull() {
 			return nil, err
 		}
+		if prefix.schema.Columns[ordinal].Type.Collation.HasExpansions() {
+			executor.meter.used += uint64(workPerCollatedByte * len(value.Text()))
+		}
 		buffer = prefix.schema.AppendIndexKeyValue(buffer, prefix.index, i, value)
 	}
 	executor.prefixes.buffer = buffer
@@ -114,29 +117,13 @@ func (executor *executor) hasRows(prefix indexPrefix, value []byte, minCount int
 			return true, nil
 		}
 	}
-	if err := executor.chargeWork(workPerScan); err != nil {
-		return false, err
-	}
-	executor.keyBuffer = table.AppendPrefixEnd(append(executor.keyBuffer[:0], value...))
-	bounds := state.Range{Index: prefix.index.ID, Lower: value, Upper: executor.keyBuffer}
-	var rows *state.Iterator
-	if prefix.index.ID == table.PrimaryIndex {
-		// The primary index keeps deleted keys forever, so skipping them must count as work.
-		rows = executor.writer.ScanVersions(id, bounds)
-	} else {
-		rows = executor.writer.Scan(id, prefix.schema, bounds)
-	}
-	defer rows.Close()
-	for minCount > 0 && rows.Next() {
-		row := rows.Row()
-		if err := executor.chargeWork(workPerLookup + len(row.Data)); err != nil {
-			return false, err
-		}
-		if row.Data != nil && executor.changes.find(id, row.Key) == nil {
+	err = executor.visitPrefixRows(prefix, value, func(row state.Row) bool {
+		if executor.changes.find(id, row.Key) == nil {
 			minCount--
 		}
-	}
-	return minCount == 0, rows.Err()
+		return minCount > 0
+	})
+	return minCount == 0, err
 }
 
 // checkKeys checks the unique and foreign keys that change affects.

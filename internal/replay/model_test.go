@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/format"
 )
 
 // The model restates the rules of docs/replay.md as simply as possible. It shares no code with replay: it
@@ -76,16 +77,17 @@ type model struct {
 	schemaHeights   [2]int
 	idempotencyKeys map[proof.PartyID]map[string]proof.Position
 	windowWrites    int
+	rules           format.Rules
 	// generationBases lists the base heights of the window's generations.
 	generationBases []int
 	// viewHeight is the height of the view's definition, or 0 while the view does not exist.
 	viewHeight int
 }
 
-func newModel(height, windowWrites int) *model {
+func newModel(rules format.Rules, height, windowWrites int) *model {
 	empty := modelDatabase{{}, {}}
 	return &model{
-		database: empty, snapshots: slices.Repeat([]modelDatabase{empty}, height+1), windowWrites: windowWrites, generationBases: []int{0},
+		rules: rules, database: empty, snapshots: slices.Repeat([]modelDatabase{empty}, height+1), windowWrites: windowWrites, generationBases: []int{0},
 		idempotencyKeys: map[proof.PartyID]map[string]proof.Position{1: {}, 2: {}, 3: {}},
 	}
 }
@@ -176,7 +178,7 @@ func (model *model) checkReads(transaction *modelTransaction) modelOutcome {
 			if read.table != table {
 				continue
 			}
-			if transaction.snapshot < model.generationBases[0] {
+			if transaction.snapshot < model.generationBases[0] && !model.isOldSnapshotValid(transaction, table) {
 				return modelOutcome{Code: "snapshot_too_old"}
 			}
 			for _, version := range slices.Backward(model.listVersionsAfter(transaction.snapshot)) {
@@ -187,6 +189,17 @@ func (model *model) checkReads(transaction *modelTransaction) modelOutcome {
 		}
 	}
 	return modelOutcome{}
+}
+
+// isOldSnapshotValid reports whether the window has all of the table's later writes, or else every read is of an unchanged row.
+func (model *model) isOldSnapshotValid(transaction *modelTransaction, table int) bool {
+	versions := slices.DeleteFunc(slices.Clone(model.listVersionsAfter(transaction.snapshot)), func(version modelVersion) bool { return version.table != table })
+	isUncertain := func(read modelRead) bool {
+		read.columns = modelColumns{true, true, true, true}
+		return read.table == table && (!read.isPoint || model.database.findRow(table, read.lower) == nil || slices.ContainsFunc(versions, read.conflictsWith))
+	}
+	return model.rules.AcceptsOldUnchangedReads() &&
+		(len(versions) == 0 || versions[0].height > model.generationBases[0] || !slices.ContainsFunc(transaction.reads, isUncertain))
 }
 
 func (read modelRead) containsRow(row *modelRow) bool {

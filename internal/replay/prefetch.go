@@ -43,24 +43,26 @@ func (executor *executor) requestAccess(access *txbody.TableAccess) {
 	}
 	for i := range access.Writes {
 		write := &access.Writes[i]
-		if write.Kind.HasKey() {
-			executor.requestRow(access.ID, write.Key, write.Hint)
+		if !executor.hasKey(write) {
 			continue
 		}
-		key := write.Key
-		if !executor.hasKey(write) {
-			var err error
-			if key, err = schema.AppendIndexEntry(executor.keyBuffer[:0], schema.GetIndex(table.PrimaryIndex), nil, write.Row); err != nil || len(key) > table.MaxKeyLength {
-				return
-			}
-			executor.keyBuffer = key
+		executor.requestRow(access.ID, write.Key, write.Hint)
+		if !write.Kind.HasKey() {
+			executor.requestParents(schema, write.Row)
 		}
-		executor.requestRow(access.ID, key, write.Hint)
-		// Prefetching is not metered, so the length of the row limits its lookups.
-		const rowBytesPerParent = 4
-		for j := range min(len(schema.ForeignKeys), len(write.Row)/rowBytesPerParent) {
-			executor.requestParent(schema, &schema.ForeignKeys[j], write.Row)
+	}
+}
+
+// requestParents is not metered, so it limits its passes over the row, and its lookups by the row's length.
+func (executor *executor) requestParents(child *table.Schema, validRow []byte) {
+	const maxColumnCount, rowBytesPerColumn = 16, 4
+	remainingCount := min(maxColumnCount, len(validRow)/rowBytesPerColumn)
+	for i := range child.ForeignKeys {
+		remainingCount -= len(child.ForeignKeys[i].Columns)
+		if remainingCount < 0 {
+			return
 		}
+		executor.requestParent(child, &child.ForeignKeys[i], validRow)
 	}
 }
 

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 
@@ -114,15 +115,16 @@ func prepareBody(encoded []byte, limits *proof.Limits, decoder *txbody.Decoder) 
 	if len(encoded) > limits.MaxTransactionBytes {
 		return preparedBody{rejection: newLimitAbort("max_transaction_bytes")}
 	}
+	decoder.MaxReads, decoder.MaxWrites = limits.MaxTransactionReads, limits.MaxTransactionWrites
 	body, err := decoder.Decode(encoded)
-	readCount, writeCount := body.CountOperations()
+	_, writeCount := body.CountOperations()
 	switch {
+	case errors.Is(err, txbody.ErrTooManyReads):
+		return preparedBody{rejection: newLimitAbort("max_transaction_reads")}
+	case errors.Is(err, txbody.ErrTooManyWrites):
+		return preparedBody{rejection: newLimitAbort("max_transaction_writes")}
 	case err != nil:
 		return preparedBody{rejection: newAbort(proof.OutcomeMalformed, "body encoding")}
-	case readCount > limits.MaxTransactionReads:
-		return preparedBody{rejection: newLimitAbort("max_transaction_reads")}
-	case writeCount > limits.MaxTransactionWrites:
-		return preparedBody{rejection: newLimitAbort("max_transaction_writes")}
 	case len(body.Commands) > 0 && writeCount > len(body.Commands):
 		return preparedBody{rejection: newAbort(proof.OutcomeMalformed, "commands together with row writes")}
 	}

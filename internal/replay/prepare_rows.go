@@ -20,7 +20,8 @@ type rowResolver struct {
 	keyBuffer []byte
 }
 
-// resolveBody sets the Key of valid inserts, which have none in their encoding.
+// resolveBody sets the Key of valid rows, which have none in their encoding. This is not metered, so it
+// stops at the first invalid row, at which the transaction aborts.
 func (resolver *rowResolver) resolveBody(body *txbody.Body, assumed *catalog.Catalog, workerCount int) {
 	for i := range body.Tables {
 		access := &body.Tables[i]
@@ -28,7 +29,9 @@ func (resolver *rowResolver) resolveBody(body *txbody.Body, assumed *catalog.Cat
 		switch {
 		case written == nil || written.Schema.Version != access.SchemaVersion:
 		case workerCount == 1 || len(access.Writes) < 2*minRowsPerWorker:
-			resolver.resolveWrites(written.Schema, access.Writes)
+			if !resolver.resolveWrites(written.Schema, access.Writes) {
+				return
+			}
 		default:
 			var workers sync.WaitGroup
 			for writes := range slices.Chunk(access.Writes, max(minRowsPerWorker, 1+len(access.Writes)/workerCount)) {
@@ -39,19 +42,24 @@ func (resolver *rowResolver) resolveBody(body *txbody.Body, assumed *catalog.Cat
 	}
 }
 
-func (resolver *rowResolver) resolveWrites(schema *table.Schema, writes []txbody.Write) {
+func (resolver *rowResolver) resolveWrites(schema *table.Schema, writes []txbody.Write) (isValid bool) {
 	// A collation can expand text. The limit keeps the memory of waiting batches proportional to their size.
 	const maxKeyBytesPerRowByte = 4
 	values := resizeValues(&resolver.values, schema)
 	for i := range writes {
 		write := &writes[i]
-		if write.Kind != txbody.Insert || schema.ValidateRow(values, write.Row) != nil {
+		if write.Kind.HasKey() {
 			continue
 		}
-		if resolver.keyBuffer = schema.AppendPrimaryKey(resolver.keyBuffer[:0], values); len(resolver.keyBuffer) <= maxKeyBytesPerRowByte*len(write.Row) {
+		if schema.ValidateRow(values, write.Row) != nil {
+			return false
+		}
+		resolver.keyBuffer = schema.AppendPrimaryKey(resolver.keyBuffer[:0], values)
+		if len(resolver.keyBuffer) <= maxKeyBytesPerRowByte*len(write.Row) {
 			write.Key = resolver.keys.copyBytes(resolver.keyBuffer)
 		}
 	}
+	return true
 }
 
 // hasKey reports whether write.Key is the write's primary key, and its row, if it has a whole one, is valid.

@@ -15,6 +15,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/format"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -79,7 +80,7 @@ func newModelRun(t *testing.T, formatVersion uint32, seed uint64, codeCounts map
 	}
 	return &modelRun{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), keyCount: []int64{12, 80}[seed%2], ledger: ledger,
-		model: newModel(int(ledger.Store.Height()), windowWrites), codeCounts: codeCounts,
+		model: newModel(format.NewRules(formatVersion), int(ledger.Store.Height()), windowWrites), codeCounts: codeCounts,
 	}
 }
 

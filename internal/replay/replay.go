@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/state"
@@ -24,6 +25,8 @@ type Options struct {
 	// MinOverlapBytes is the size from which Run executes a batch on another goroutine, during the commit of
 	// the one before. The default of 4 KiB is about 20 transactions, whose execution outweighs waking a thread.
 	MinOverlapBytes int
+	// MinGapScanTime is the duration from which an empty range of an index is cached. The default is 100 µs.
+	MinGapScanTime time.Duration
 }
 
 // Replayer applies batches to a store, of which it must be the only writer.
@@ -56,7 +59,10 @@ func New(store *state.Store, genesis *proof.Genesis, options Options) (*Replayer
 		store: store, genesisDatabases: genesis.Databases, workerCount: options.WorkerCount,
 		minOverlapBytes: cmp.Or(options.MinOverlapBytes, defaultMinOverlapBytes),
 		decoderPool:     sync.Pool{New: func() any { return new(bodyDecoder) }},
-		executor:        executor{window: window, budgets: map[proof.PartyID]catalog.WorkBudget{}},
+		executor: executor{
+			window: window, budgets: map[proof.PartyID]catalog.WorkBudget{},
+			gaps: indexGaps{minScanTime: cmp.Or(options.MinGapScanTime, defaultMinGapScanTime)},
+		},
 	}, nil
 }
 
@@ -126,6 +132,9 @@ func (replayer *Replayer) computeOutcomes(prepared *Prepared, result *Result) (o
 			return nil, err
 		}
 	}
+	if err := executor.loadUsage(); err != nil {
+		return nil, err
+	}
 	if result.Submissions, err = executor.admitSubmissions(prepared); err != nil {
 		return nil, err
 	}
@@ -140,6 +149,9 @@ func (replayer *Replayer) computeOutcomes(prepared *Prepared, result *Result) (o
 		if outcomes, err = executor.executeSubmission(outcomes, &prepared.submissions[i], result.Submissions[i]); err != nil {
 			return nil, err
 		}
+	}
+	if err := executor.storeUsage(); err != nil {
+		return nil, err
 	}
 	return outcomes, executor.finishBatch()
 }

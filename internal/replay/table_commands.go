@@ -16,6 +16,10 @@ func (executor *executor) getUserTable(id table.ID) (*catalog.Table, error) {
 }
 
 func (executor *executor) allocateTableID() (table.ID, error) {
+	if executor.rules.MetersIndirectCosts() {
+		executor.meter.used += uint64(executor.membership.Limits.MaxTransactionWorkBytes / tableIDsPerBudget)
+		executor.storedBytes += storedBytesPerTableID
+	}
 	next, err := catalog.ReadCounter(executor.getData, catalog.TablesID)
 	if err != nil {
 		return 0, err
@@ -51,6 +55,9 @@ func (run *commandRun) authorizeIdleTable(id table.ID, commandImpact impact) (*c
 func (run *commandRun) validateDefinition(current, target *table.Schema) error {
 	if target.Finalize() != nil {
 		return newSchemaAbort("invalid schema")
+	}
+	if run.rules.MetersIndirectCosts() && len(target.AppendEncoding(nil)) > txbody.MaxDefinitionBytes {
+		return newLimitAbort("schema length")
 	}
 	if _, err := decodeChecks(target, run.rules); err != nil {
 		return newSchemaAbort("a CHECK constraint is malformed or refers to an unknown column")

@@ -19,10 +19,15 @@ func (executor *executor) executeTransaction(position proof.Position, transactio
 		outcome = abort.outcome
 		executor.discardChanges()
 	}
+	work := executor.meter.used
 	if err := executor.stopMeter(); err != nil {
 		return proof.Outcome{}, err
 	}
-	return outcome, executor.commitChanges()
+	if err := executor.commitChanges(); err != nil {
+		return proof.Outcome{}, err
+	}
+	executor.recordUsage(executor.party.ID, work, executor.storedBytes+uint64(transaction.EncodedSize()))
+	return outcome, nil
 }
 
 // stageTransaction validates a transaction and stages its changes. The order of the checks decides the
@@ -33,6 +38,9 @@ func (executor *executor) stageTransaction(transaction *proof.Transaction, body 
 	}
 	if body.SnapshotHeight >= executor.header.Height {
 		return 0, newAbort(proof.OutcomeMalformed, "snapshot height")
+	}
+	if err := executor.checkStorageQuota(executor.party.ID); err != nil {
+		return 0, err
 	}
 	if err := executor.startMeter(len(transaction.Body)); err != nil {
 		return 0, err
@@ -93,7 +101,9 @@ func (executor *executor) checkReads(access *txbody.TableAccess, snapshotHeight 
 	case len(access.Reads) == 0 && len(access.Ranges) == 0:
 		return nil
 	case snapshotHeight < executor.window.getOldestSnapshot():
-		return newAbort(proof.OutcomeSnapshotTooOld, "").withTable(access.ID)
+		if err := executor.checkOldReads(access, snapshotHeight); err != nil {
+			return err
+		}
 	}
 	work := workPerRead*len(access.Reads) + workPerRange*len(access.Ranges)
 	if err := executor.chargeWork(work * executor.window.countGenerations(snapshotHeight)); err != nil {

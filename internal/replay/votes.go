@@ -9,6 +9,8 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
+const voteHashPrefix = 0x0a
+
 // proposal collects the objects of a transaction's commands that the parties vote on.
 type proposal struct {
 	needsQuorum bool
@@ -21,7 +23,11 @@ type proposal struct {
 // castVote counts the party's vote for commands, which are staged. Short of a quorum it replaces their
 // changes with the vote. It returns the number of votes still missing.
 func (executor *executor) castVote(proposal proposal, commands []txbody.Command) (uint64, error) {
-	hash := proof.Hash(sha256.Sum256(append(txbody.AppendCommands(nil, commands), proposal.versions...)))
+	var prefix []byte
+	if executor.rules.SeparatesVoteHashes() {
+		prefix = []byte{voteHashPrefix}
+	}
+	hash := proof.Hash(sha256.Sum256(append(txbody.AppendCommands(prefix, commands), proposal.versions...)))
 	var spentVotes []catalog.Row
 	voteCount := 1
 	for _, party := range executor.membership.Parties {

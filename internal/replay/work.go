@@ -7,6 +7,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // A few bytes of a body can make replay copy a row of megabytes, so size limits alone do not bound the
@@ -20,7 +21,9 @@ import (
 const (
 	allowancePerTransaction = 8192
 	allowancePerBodyByte    = 32
-	budgetRefillTime        = 4 * time.Second
+	// tableIDsPerBudget is the number of new table IDs that use up a full budget.
+	tableIDsPerBudget = 1024
+	budgetRefillTime  = 4 * time.Second
 
 	workPerRead          = 16
 	workPerRange         = 512
@@ -29,6 +32,7 @@ const (
 	workPerColumn        = 4
 	workPerIndexEntry    = 128
 	workPerCatalogObject = 64
+	workPerCollatedByte  = 2
 	workPerCheckByte     = 4
 	expressionWorkShift  = 2
 )
@@ -118,8 +122,35 @@ func (executor *executor) chargeExpressions() error {
 // stopMeter ends metering, and stages the party's budget if the transaction exceeded its allowance.
 func (executor *executor) stopMeter() error {
 	meter := executor.meter
-	if executor.meter = newUnlimitedMeter(); meter.used <= meter.allowance {
+	executor.meter = newUnlimitedMeter()
+	if meter.used <= meter.allowance {
 		return nil
 	}
 	return executor.chargeBudget(executor.party.ID, meter.used-meter.allowance)
+}
+
+// chargeCollatedText charges for the text of row that the secondary indexes scan. A collation with
+// expansions ignores some characters, so the length of the entries does not bound it.
+func (executor *executor) chargeCollatedText(schema *table.Schema, row []byte) error {
+	if row == nil || !executor.rules.MetersIndirectCosts() {
+		return nil
+	}
+	var values []table.Value
+	byteCount := 0
+	for i := range schema.Indexes {
+		for _, ordinal := range schema.Indexes[i].Ordinals() {
+			// workPerIndexEntry covers a short row.
+			if column := &schema.Columns[ordinal]; !column.Type.Collation.HasExpansions() || len(row)+len(column.Fill.Text()) <= workPerIndexEntry {
+				continue
+			}
+			if values == nil {
+				values = resizeValues(&executor.current, schema)
+				if err := schema.DecodeRow(values, row); err != nil {
+					return err
+				}
+			}
+			byteCount += len(values[ordinal].Text())
+		}
+	}
+	return executor.chargeWork(workPerCollatedByte * byteCount)
 }

@@ -42,6 +42,11 @@ func (executor *executor) deriveEntries(change *rowChange) error {
 	if len(change.schema.Indexes) == 0 {
 		return nil
 	}
+	for _, row := range [...][]byte{change.oldRow, change.newRow} {
+		if err := executor.chargeCollatedText(change.schema, row); err != nil {
+			return err
+		}
+	}
 	byteCount, err := executor.entries.addChange(change)
 	if err != nil {
 		return err
@@ -102,7 +107,7 @@ func (executor *executor) stageWrite(written *catalog.Table, write *txbody.Write
 // that row decoded, and may be nil for an insert.
 func (executor *executor) resolveKey(schema *table.Schema, write *txbody.Write) (key []byte, proposed []table.Value, err error) {
 	key = write.Key
-	if !executor.hasKey(write) {
+	if !executor.hasKey(write) || write.Kind == txbody.Upsert {
 		proposed = resizeValues(&executor.proposed, schema)
 		if err := schema.ValidateRow(proposed, write.Row); err != nil {
 			return nil, nil, newValueAbort(err).withTable(schema.ID)

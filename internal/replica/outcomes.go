@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/replica/hashindex"
 	"github.com/vinterhall/vinterdb/internal/txbody"
@@ -30,8 +32,11 @@ const (
 // outcomeResolver finds the party's transactions by hash.
 type outcomeResolver struct {
 	replica *replica
-	mutex   sync.Mutex
-	index   *hashindex.Index
+	// indexLock guards index. Its holder may wait for a ledger repair, so acquiring it is cancelable.
+	indexLock *semaphore.Weighted
+	index     *hashindex.Index
+
+	mutex sync.Mutex
 	// expiryBounds holds, for each hash that was asked for and not found, a ledger time at or after the
 	// transaction's expiry.
 	expiryBounds map[proof.Hash]proof.Timestamp
@@ -39,7 +44,7 @@ type outcomeResolver struct {
 
 func openOutcomeResolver(r *replica) (*outcomeResolver, error) {
 	index, err := hashindex.Open(r.runtime.FS, r.runtime.GetDataPath(hashIndexDirectoryName), hashindex.DefaultRunLength)
-	return &outcomeResolver{replica: r, index: index, expiryBounds: map[proof.Hash]proof.Timestamp{}}, err
+	return &outcomeResolver{replica: r, indexLock: semaphore.NewWeighted(1), index: index, expiryBounds: map[proof.Hash]proof.Timestamp{}}, err
 }
 
 func (resolver *outcomeResolver) close() error {
@@ -49,13 +54,15 @@ func (resolver *outcomeResolver) close() error {
 func (resolver *outcomeResolver) run(ctx context.Context) error {
 	r := resolver.replica
 	for syncTime := time.Now(); ; {
-		resolver.mutex.Lock()
+		if err := resolver.indexLock.Acquire(ctx, 1); err != nil {
+			return err
+		}
 		isCurrent, err := resolver.updateIndex(ctx, r.Store().Height())
 		if err == nil && time.Since(syncTime) > hashIndexSyncInterval {
 			syncTime, err = time.Now(), resolver.index.Sync()
 		}
 		indexedHeight := resolver.index.Height()
-		resolver.mutex.Unlock()
+		resolver.indexLock.Release(1)
 		if err != nil {
 			return err
 		}
@@ -85,8 +92,10 @@ func (resolver *outcomeResolver) updateIndex(ctx context.Context, height proof.H
 // findTransaction returns the position at which the transaction was executed. If there is none, it
 // returns 0 and whether that is final.
 func (resolver *outcomeResolver) findTransaction(ctx context.Context, hash proof.Hash) (position proof.Position, isFinal bool, err error) {
-	resolver.mutex.Lock()
-	defer resolver.mutex.Unlock()
+	if err := resolver.indexLock.Acquire(ctx, 1); err != nil {
+		return 0, false, err
+	}
+	defer resolver.indexLock.Release(1)
 	current := resolver.replica.view.Load()
 	isCurrent, err := resolver.updateIndex(ctx, current.height)
 	if err != nil {

@@ -1,6 +1,7 @@
 package txbody
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/vinterhall/vinterdb/proof"
@@ -11,6 +12,12 @@ import (
 
 // MaxCommands is the largest number of commands in one body. It is part of the format.
 const MaxCommands = 4096
+
+// Errors for a well-formed body that exceeds a limit of its Decoder.
+var (
+	ErrTooManyReads  = errors.New("the transaction body has too many reads")
+	ErrTooManyWrites = errors.New("the transaction body has too many writes")
+)
 
 // AppendEncoding appends the canonical encoding of the body.
 func (body *Body) AppendEncoding(buffer []byte) []byte {
@@ -77,12 +84,16 @@ func Decode(encoded []byte) (Body, error) { return new(Decoder).Decode(encoded) 
 type Decoder struct {
 	// Rules limits the accepted format versions.
 	Rules format.Rules
+	// MaxReads and MaxWrites, unless 0, limit the results of Body.CountOperations.
+	MaxReads, MaxWrites int
 
-	tables      slab[TableAccess]
-	reads       slab[Read]
-	ranges      slab[Range]
-	writes      slab[Write]
-	assignments slab[Assignment]
+	// readCount and writeCount are those of the current body.
+	readCount, writeCount int
+	tables                slab[TableAccess]
+	reads                 slab[Read]
+	ranges                slab[Range]
+	writes                slab[Write]
+	assignments           slab[Assignment]
 }
 
 // Reset invalidates all earlier results, so that later ones can reuse their memory.
@@ -124,6 +135,7 @@ func (slab *slab[T]) reset() {
 func (decoder *Decoder) Decode(encoded []byte) (Body, error) {
 	reader := canon.NewReader(encoded)
 	version := decoder.Rules.ReadVersion(&reader)
+	decoder.readCount, decoder.writeCount = 0, 0
 	body := Body{
 		SnapshotHeight: proof.Height(reader.ReadUvarint()), IdempotencyHeight: proof.Height(reader.ReadUvarint()),
 		CountsMatchedRows: reader.ReadBool(),
@@ -139,25 +151,53 @@ func (decoder *Decoder) Decode(encoded []byte) (Body, error) {
 	if err := reader.Finish(); err != nil {
 		return Body{}, fmt.Errorf("decode transaction body: %w", err)
 	}
+	decoder.writeCount += len(body.Commands)
+	if err := decoder.checkCounts(); err != nil {
+		return Body{}, err
+	}
 	return body, nil
+}
+
+func (decoder *Decoder) checkCounts() error {
+	switch {
+	case decoder.MaxReads > 0 && decoder.readCount > decoder.MaxReads:
+		return ErrTooManyReads
+	case decoder.MaxWrites > 0 && decoder.writeCount > decoder.MaxWrites:
+		return ErrTooManyWrites
+	}
+	return nil
+}
+
+// readListLength reads the length of a list and adds it to *totalCount. Past a limit, the elements are only
+// checked, because a malformed body has another outcome, and they all share one stored element.
+func (decoder *Decoder) readListLength(reader *canon.Reader, minimumElementSize int, totalCount *int) (length, storedLength int) {
+	length = reader.ReadCount(minimumElementSize)
+	*totalCount += length
+	if decoder.checkCounts() != nil {
+		return length, min(length, 1)
+	}
+	return length, length
 }
 
 func (decoder *Decoder) readTableAccess(reader *canon.Reader, access *TableAccess) {
 	access.ID, access.SchemaVersion = table.ID(reader.ReadUvarint()), reader.ReadUvarint32()
-	access.Reads = decoder.reads.allocate(reader.ReadCount(3))
-	for i := range access.Reads {
-		access.Reads[i] = Read{Key: reader.ReadBytes(), Columns: table.ColumnSet(reader.ReadUvarint()), Hint: Hint(reader.ReadUvarint())}
+	length, storedLength := decoder.readListLength(reader, 3, &decoder.readCount)
+	access.Reads = decoder.reads.allocate(storedLength)
+	for i := range length {
+		access.Reads[min(i, storedLength-1)] = Read{Key: reader.ReadBytes(), Columns: table.ColumnSet(reader.ReadUvarint()), Hint: Hint(reader.ReadUvarint())}
 	}
-	access.Ranges = decoder.ranges.allocate(reader.ReadCount(4))
-	for i := range access.Ranges {
-		access.Ranges[i] = Range{
+	length, storedLength = decoder.readListLength(reader, 4, &decoder.readCount)
+	access.Ranges = decoder.ranges.allocate(storedLength)
+	for i := range length {
+		access.Ranges[min(i, storedLength-1)] = Range{
 			Index: table.IndexID(reader.ReadUvarint32()), Lower: reader.ReadBytes(), Upper: reader.ReadBytes(),
 			Columns: table.ColumnSet(reader.ReadUvarint()),
 		}
 	}
-	access.Writes = decoder.writes.allocate(reader.ReadCount(2))
-	for i := range access.Writes {
-		decoder.readWrite(reader, &access.Writes[i])
+	length, storedLength = decoder.readListLength(reader, 2, &decoder.writeCount)
+	access.Writes = decoder.writes.allocate(storedLength)
+	for i := 0; i < length && reader.Err() == nil; i++ {
+		decoder.readWrite(reader, &access.Writes[min(i, storedLength-1)])
 	}
 }
 

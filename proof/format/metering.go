@@ -6,3 +6,14 @@ func (rules Rules) ContainsDishonestParty() bool { return rules.Version() >= 2 }
 // BoundsKeyIndexWork reports whether the key index omits oversized entries, and limits in bytes the versions
 // that one interval reads for new indexes.
 func (rules Rules) BoundsKeyIndexWork() bool { return rules.Version() >= 2 }
+
+// MetersIndirectCosts reports whether replay charges fully for new table IDs, the steps of LIKE and the text
+// that a collation ignores, and limits the size of a schema after restoring its fill values.
+func (rules Rules) MetersIndirectCosts() bool { return rules.Version() >= 2 }
+
+// CountsUsage reports whether replay records each party's work and stored bytes, and enforces the storage quota.
+func (rules Rules) CountsUsage() bool { return rules.Version() >= 2 }
+
+// AcceptsOldUnchangedReads reports whether a snapshot below the conflict window is still valid for the tables
+// and rows that have not changed since.
+func (rules Rules) AcceptsOldUnchangedReads() bool { return rules.Version() >= 2 }

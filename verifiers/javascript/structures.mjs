@@ -20,7 +20,13 @@ const LIMIT_NAMES = [
   'max_batch_transactions', 'submissions_per_second', 'max_clock_skew_milliseconds', 'interval_milliseconds',
   'interval_batches', 'interval_transactions', 'max_party_node_changes',
 ];
-const Limits = defineStructure(Object.fromEntries(LIMIT_NAMES.map((name) => [name, uvarint])));
+const version2Limit = {
+  validate: defineOptional(uvarint).validate,
+  encode: (value) => (value === undefined ? Buffer.alloc(0) : uvarint.encode(value)),
+};
+const Limits = defineStructure({
+  ...Object.fromEntries(LIMIT_NAMES.map((name) => [name, uvarint])), max_party_mib_per_hour: version2Limit,
+});
 const Node = defineStructure({
   id: uvarint, name: string, role: string, party: uvarint, public_key: key, address: string,
 });
@@ -30,7 +36,7 @@ export const Genesis = defineStructure({
   databases: defineOptionalList(string),
 });
 
-const Action = defineUnion({
+const Version1Action = defineUnion({
   admit_party: Party,
   remove_party: uvarint,
   set_admin_key: defineStructure({ party: uvarint, admin_key: key }),
@@ -40,6 +46,13 @@ const Action = defineUnion({
   activate_format: uvarint,
   recover_fork: defineStructure({ surviving_height: uvarint, surviving_root: hash, log_nodes: defineList(Node) }),
 });
+const VERSIONED_LIMITS_TAG = 9;
+const Action = {
+  validate: Version1Action.validate,
+  encode: (value) => (value.set_limits?.max_party_mib_per_hour === undefined
+    ? Version1Action.encode(value)
+    : concatenate(Buffer.of(VERSIONED_LIMITS_TAG, 2), Limits.encode(value.set_limits))),
+};
 export const Proposal = defineStructure({ epoch: uvarint, sequence: uvarint, previous_hash: hash, action: Action });
 const Approval = defineStructure({ party: uvarint, signature });
 const keyChanges = defineOptionalList(defineStructure({ ...Proposal.fields, approvals: defineList(Approval) }));

@@ -65,7 +65,7 @@ func (abort *abortError) translate() *wire.Error {
 	switch code := cmp.Or(outcomeCodes[outcome.Code], wire.CodeUnknown); {
 	case code == wire.CodeConflict:
 		return wire.NewError(code, "%v; try restarting transaction", abort)
-	case code == wire.CodeTransactionTooLarge && outcome.Detail == replay.DetailWorkBudget:
+	case code == wire.CodeTransactionTooLarge && (outcome.Detail == replay.DetailWorkBudget || outcome.Detail == replay.DetailStorageQuota):
 		return wire.NewError(wire.CodeOverloaded, "%v; back off and retry", abort)
 	case code == wire.CodeDuplicateEntry && abort.key.Index != nil:
 		return dml.NewDuplicateEntryError(abort.key)

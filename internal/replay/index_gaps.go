@@ -1,0 +1,91 @@
+package replay
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+const (
+	defaultMinGapScanTime = 100 * time.Microsecond
+	maxGapBytes           = 16 << 20
+	bytesPerGap           = 64
+)
+
+// indexGaps caches ranges of secondary indexes that have no entries but were slow to scan. The store skips
+// removed entries until it compacts them, which differs between nodes and so cannot be metered. With the cache,
+// a party pays for that time once, by removing the entries. It affects no result.
+type indexGaps struct {
+	minScanTime time.Duration
+	// tree holds disjoint gaps, and is nil while there are none.
+	tree *btree.BTreeG[indexGap]
+	// addedBytes bounds the size of tree.
+	addedBytes int
+}
+
+// indexGap is the range [lower, upper) of an index.
+type indexGap struct {
+	table        table.ID
+	index        table.IndexID
+	lower, upper []byte
+}
+
+func isGapLess(left, right indexGap) bool {
+	return cmp.Or(cmp.Compare(left.table, right.table), cmp.Compare(left.index, right.index), bytes.Compare(left.upper, right.upper)) < 0
+}
+
+// findGap returns the first gap of an index that ends after key.
+func (gaps *indexGaps) findGap(id table.ID, index table.IndexID, key []byte) (found indexGap, isFound bool) {
+	if gaps.tree != nil {
+		gaps.tree.Ascend(indexGap{table: id, index: index, upper: key}, func(gap indexGap) bool {
+			isSameIndex := gap.table == id && gap.index == index
+			found, isFound = gap, isSameIndex && !bytes.Equal(gap.upper, key)
+			return isSameIndex && !isFound
+		})
+	}
+	return found, isFound
+}
+
+// addGap copies the bounds of added, and merges it with the gaps that it overlaps.
+func (gaps *indexGaps) addGap(added indexGap) {
+	if bytes.Compare(added.lower, added.upper) >= 0 {
+		return
+	}
+	if gaps.tree == nil || gaps.addedBytes > maxGapBytes {
+		gaps.tree, gaps.addedBytes = btree.NewBTreeGOptions(isGapLess, btree.Options{NoLocks: true}), 0
+	}
+	for {
+		gap, isFound := gaps.findGap(added.table, added.index, added.lower)
+		if !isFound || bytes.Compare(gap.lower, added.upper) >= 0 {
+			break
+		}
+		gaps.tree.Delete(gap)
+		added.lower = slices.MinFunc([][]byte{added.lower, gap.lower}, bytes.Compare)
+		added.upper = slices.MaxFunc([][]byte{added.upper, gap.upper}, bytes.Compare)
+	}
+	added.lower, added.upper = bytes.Clone(added.lower), bytes.Clone(added.upper)
+	gaps.addedBytes += bytesPerGap + len(added.lower) + len(added.upper)
+	gaps.tree.Set(added)
+}
+
+// excludeEntries splits the gaps at the entries that change adds.
+func (gaps *indexGaps) excludeEntries(change *rowChange, list *entryList) {
+	for _, entry := range list.entries[change.firstEntry:change.endEntry] {
+		if !entry.isMoved || gaps.tree == nil {
+			continue
+		}
+		key := list.getKey(entry)
+		if gap, isFound := gaps.findGap(change.schema.ID, entry.index, key); isFound && bytes.Compare(gap.lower, key) <= 0 {
+			gaps.tree.Delete(gap)
+			gaps.addGap(indexGap{gap.table, gap.index, gap.lower, key})
+			gaps.addGap(indexGap{gap.table, gap.index, computeSuccessor(key), gap.upper})
+		}
+	}
+}
+
+func computeSuccessor(key []byte) []byte { return slices.Concat(key, []byte{0}) }

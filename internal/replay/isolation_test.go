@@ -1,0 +1,86 @@
+package replay_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/replay"
+	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
+	"github.com/vinterhall/vinterdb/internal/txbody"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+func readUsage(t testing.TB, ledger *replaytest.Ledger, party proof.PartyID) catalog.PartyUsage {
+	usage, err := catalog.ReadUsage(ledger.Store.Snapshot().GetData)
+	require.NoError(t, err)
+	return *usage.GetOrAddParty(party)
+}
+
+func TestBulkWritesAbortNoTransactionOnAnotherTable(t *testing.T) {
+	ledger := replaytest.New(t, replaytest.Options{FormatVersion: 1, EditLimits: func(limits *proof.Limits) { limits.ConflictWindowWrites = 16 }})
+	bulk, idle, active := ledger.CreateTable(1, newItemSchema("bulk")), ledger.CreateTable(2, newItemSchema("idle")), ledger.CreateTable(2, newItemSchema("active"))
+	ledger.CommitWrites(2, idle, insertItem(idle, 1, 1, ""))
+	ledger.CommitWrites(2, active, insertItem(active, 1, 1, ""), insertItem(active, 2, 1, ""))
+	scan, unchangedRead, changedRead := ledger.NewBody(idle), ledger.NewBody(active), ledger.NewBody(active)
+	scan.Tables[0].Ranges = []txbody.Range{{Columns: table.AllColumns}}
+	unchangedRead.Tables[0].Reads = []txbody.Read{{Key: encodeID(1), Columns: table.AllColumns}}
+	changedRead.Tables[0].Reads = []txbody.Read{{Key: encodeID(2), Columns: table.AllColumns}}
+	ledger.CommitWrites(2, active, updateItem(active, 2, 2, ""))
+	for id := range int64(40) {
+		ledger.CommitWrites(1, bulk, insertItem(bulk, id, 0, ""))
+	}
+	requireAbort(t, proof.OutcomeSnapshotTooOld, "", ledger.Commit(2, scan))
+
+	ledger.ActivateFormat(2)
+	ledger.RequireCommitted(ledger.Commit(2, scan))
+	ledger.RequireCommitted(ledger.Commit(2, unchangedRead))
+	requireAbort(t, proof.OutcomeSnapshotTooOld, "", ledger.Commit(2, changedRead))
+	ledger.CommitWrites(2, idle, deleteItem(idle, 1))
+	requireAbort(t, proof.OutcomeConflict, "PRIMARY", ledger.Commit(2, scan))
+	requireReproducible(t, ledger, 1)
+}
+
+func TestStorageQuotaThrottlesOnlyItsParty(t *testing.T) {
+	ledger := replaytest.New(t, replaytest.Options{EditLimits: func(limits *proof.Limits) { limits.MaxPartyMiBPerHour = 1 }})
+	schema := ledger.CreateTable(3, newSchema("documents", table.Column{Name: "content", Type: blobType}))
+	insertDocument := func(party proof.PartyID, id int64) proof.Outcome {
+		return ledger.Commit(party, ledger.NewBody(schema, replaytest.NewInsert(schema, table.NewInt(id), table.NewBytes(make([]byte, 300_000)))))
+	}
+	ledger.RequireCommitted(insertDocument(1, 1))
+	require.InEpsilon(t, 600_000, readUsage(t, ledger, 1).StoredBytes, 0.01, "the ledger and the state each hold the row")
+	require.InEpsilon(t, 300_000, readUsage(t, ledger, 1).Work, 0.01)
+	ledger.RequireCommitted(insertDocument(1, 2))
+	for range 3 {
+		requireAbort(t, proof.OutcomeLimitExceeded, replay.DetailStorageQuota, insertDocument(1, 3))
+		ledger.Now = ledger.Now.Add(3 * time.Minute)
+	}
+	ledger.RequireCommitted(insertDocument(1, 3))
+	ledger.RequireCommitted(insertDocument(2, 4))
+	requireAbort(t, proof.OutcomeLimitExceeded, replay.DetailStorageQuota, insertDocument(1, 5))
+	ledger.ApplyAction(proof.ConfigAction{SetLimits: new(proof.DefaultLimits())})
+	ledger.RequireCommitted(insertDocument(1, 5))
+	requireReproducible(t, ledger, 1)
+}
+
+func addLargeFillValue(schema *table.Schema) {
+	for ordinal := range schema.Columns {
+		schema.Columns[ordinal].Fill = table.Value{} // Replay restores it.
+	}
+	schema.AddColumn(table.Column{Name: fmt.Sprint("filled", schema.LastColumnID), Type: blobType, Fill: table.NewBytes(make([]byte, 120_000))})
+}
+
+func TestFillValuesAreBounded(t *testing.T) {
+	ledger := newJobLedger(t, 200)
+	limits := ledger.Genesis.Limits
+	limits.MaxPartyMiBPerHour = 4
+	ledger.ApplyAction(proof.ConfigAction{SetLimits: &limits})
+	startAlter(t, ledger, "items", addLargeFillValue)
+	requireAbort(t, proof.OutcomeLimitExceeded, "schema length", ledger.RunCommands(1, newAlter(t, findSchema(ledger, "items"), addLargeFillValue)))
+	rewrite := startAlter(t, ledger, "items", func(schema *table.Schema) { schema.Columns[0].Type.Kind = table.TypeInt })
+	require.Equal(t, replay.DetailStorageQuota, finishAlter(t, ledger, rewrite).Detail)
+}

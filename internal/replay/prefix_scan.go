@@ -1,0 +1,97 @@
+package replay
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/state"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// visitPrefixRows calls visit for the committed rows that have value as their prefix, until it returns false.
+func (executor *executor) visitPrefixRows(prefix indexPrefix, value []byte, visit func(state.Row) bool) error {
+	if err := executor.chargeWork(workPerScan); err != nil {
+		return err
+	}
+	// The scan would wait as well, and that time must not count as a gap's.
+	if err := executor.writer.WaitForPrevious(); err != nil {
+		return err
+	}
+	executor.boundBuffer = table.AppendPrefixEnd(append(executor.boundBuffer[:0], value...))
+	cursor := prefixCursor{writer: executor.writer, schema: prefix.schema, unread: state.Range{Index: prefix.index.ID, Lower: value, Upper: executor.boundBuffer}}
+	// A job adds entries to its target without staging them.
+	if prefix.index.ID != table.PrimaryIndex && prefix.schema == executor.committedCatalog.GetSchema(prefix.schema.ID) {
+		cursor.gaps = &executor.gaps
+	}
+	defer cursor.closeIterator()
+	for {
+		row, isFound, err := cursor.readRow()
+		if err != nil || !isFound {
+			return err
+		}
+		if err := executor.chargeWork(workPerLookup + len(row.Data)); err != nil || row.Data != nil && !visit(row) {
+			return err
+		}
+	}
+}
+
+// prefixCursor scans an index range and skips its known gaps. gaps is nil if the index has none.
+type prefixCursor struct {
+	writer *state.Writer
+	schema *table.Schema
+	gaps   *indexGaps
+	// iterator, unless nil, covers the entries before unread. lastKey is its current entry.
+	iterator *state.Iterator
+	unread   state.Range
+	lastKey  []byte
+}
+
+func (cursor *prefixCursor) readRow() (row state.Row, isFound bool, err error) {
+	startTime, skippedCount := time.Now(), 0
+	passed := indexGap{cursor.schema.ID, cursor.unread.Index, cursor.unread.Lower, cursor.unread.Upper}
+	if cursor.lastKey != nil {
+		passed.lower = computeSuccessor(cursor.lastKey)
+	}
+	for !isFound && err == nil && (cursor.iterator != nil || bytes.Compare(cursor.unread.Lower, cursor.unread.Upper) < 0) {
+		switch {
+		case cursor.iterator == nil:
+			skippedCount += cursor.openIterator()
+		case cursor.iterator.Next():
+			row, isFound, cursor.lastKey = cursor.iterator.Row(), true, cursor.iterator.Key()
+			passed.upper = cursor.lastKey
+		default:
+			err = cursor.iterator.Err()
+			cursor.closeIterator()
+		}
+	}
+	if err == nil && cursor.gaps != nil && (skippedCount > 1 || time.Since(startTime) >= cursor.gaps.minScanTime) {
+		cursor.gaps.addGap(passed)
+	}
+	return row, isFound, err
+}
+
+// openIterator covers the unread entries up to the next gap, and returns the number of gaps that it skips.
+func (cursor *prefixCursor) openIterator() (skippedCount int) {
+	id, bounds := cursor.schema.ID, cursor.unread
+	cursor.unread.Lower = bounds.Upper
+	if cursor.gaps != nil {
+		if gap, isFound := cursor.gaps.findGap(id, bounds.Index, bounds.Lower); isFound && bytes.Compare(gap.lower, bounds.Upper) < 0 {
+			bounds.Upper, cursor.unread.Lower, skippedCount = gap.lower, gap.upper, 1
+		}
+	}
+	switch {
+	case bounds.Index == table.PrimaryIndex:
+		// The primary index keeps deleted keys forever, so skipping them must count as work.
+		cursor.iterator = cursor.writer.ScanVersions(id, bounds)
+	case bytes.Compare(bounds.Lower, bounds.Upper) < 0:
+		cursor.iterator = cursor.writer.Scan(id, cursor.schema, bounds)
+	}
+	return skippedCount
+}
+
+func (cursor *prefixCursor) closeIterator() {
+	if cursor.iterator != nil {
+		cursor.iterator.Close()
+		cursor.iterator = nil
+	}
+}
