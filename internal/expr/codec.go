@@ -9,12 +9,14 @@ import (
 )
 
 // An encoded expression is its format version and then its nodes in prefix order. A node is the operator
-// byte; a value for OpConstant, a column ID for OpColumn and OpProposed, or a collation byte for
-// OpEqual to OpLike; the operand count if the operator is variadic; and the operands.
+// byte; a value for OpConstant, a column ID for OpColumn and OpProposed, a slot byte for OpLookup, or a
+// collation byte for OpEqual to OpLike; the operand count if the operator is variadic; and the operands.
 const (
 	// MaxEncodedLength and MaxDepth limit what Decode accepts.
 	MaxEncodedLength = 1 << 16
 	MaxDepth         = 64
+	// MaxLookupValues is the number of slots of OpLookup.
+	MaxLookupValues = 256
 )
 
 // AppendEncoding appends the expression with each OpParameter replaced by its value.
@@ -28,6 +30,8 @@ func (node *Node) appendNode(buffer []byte, parameters []table.Value) []byte {
 		return parameters[node.Slot].AppendEncoding(append(buffer, byte(OpConstant)))
 	case OpConstant:
 		return node.Value.AppendEncoding(append(buffer, byte(OpConstant)))
+	case OpLookup:
+		return append(buffer, byte(OpLookup), byte(node.Slot))
 	case OpColumn, OpProposed:
 		return canon.AppendUvarint(append(buffer, byte(node.Operator)), node.Column.ID)
 	}
@@ -103,6 +107,8 @@ func (decoder *Decoder) readNode(reader *canon.Reader, schema *table.Schema, nod
 		if node.Slot, node.Column = schema.GetOrdinal(id), schema.GetColumn(id); node.Column == nil {
 			reader.Failf("table %s has no column with ID %d", schema.QualifiedName(), id)
 		}
+	case node.Operator == OpLookup:
+		node.Slot = int(reader.ReadUint8())
 	case node.Operator.hasCollation():
 		node.Collation = table.ReadCollation(reader)
 	}

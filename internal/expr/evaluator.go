@@ -32,7 +32,7 @@ const (
 // Evaluator evaluates expressions over its exported inputs. The zero value is ready to use. It is not
 // safe for concurrent use. Results may alias the inputs and the encoded expression.
 type Evaluator struct {
-	Row, Proposed, Parameters []table.Value
+	Row, Proposed, LookupValues, Parameters []table.Value
 	// Rules selects the accepted format versions and the work constants.
 	Rules format.Rules
 	// Work accumulates the cost of all evaluations. It is deterministic, so replay can charge it to a transaction.
@@ -101,6 +101,11 @@ func (evaluator *Evaluator) evaluateNode(node *Node) table.Value {
 		return evaluator.Row[node.Slot]
 	case OpParameter:
 		return evaluator.Parameters[node.Slot]
+	case OpLookup:
+		if node.Slot >= len(evaluator.LookupValues) {
+			return evaluator.recordError(fmt.Errorf("%w: lookup slot=%d, and the write has %d values", ErrType, node.Slot, len(evaluator.LookupValues)))
+		}
+		return evaluator.LookupValues[node.Slot]
 	case OpProposed:
 		if node.Slot >= len(evaluator.Proposed) {
 			return evaluator.recordError(fmt.Errorf("%w: VALUES(%s) outside an upsert", ErrType, node.Column.Name))

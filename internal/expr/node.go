@@ -48,6 +48,8 @@ const (
 	OpTrim // removes leading and trailing spaces
 	OpConcat
 	OpIsValidJSON
+	// OpLookup reads Evaluator.LookupValues, which hold columns of other rows.
+	OpLookup
 
 	// OpParameter reads Evaluator.Parameters. It exists only in memory: encoding substitutes its value.
 	OpParameter
@@ -58,7 +60,7 @@ const unboundedOperands = MaxEncodedLength
 // getOperandRange returns the fewest and most operands that the operator takes.
 func (operator Operator) getOperandRange() (minCount, maxCount int) {
 	switch operator {
-	case OpConstant, OpColumn, OpProposed, OpParameter:
+	case OpConstant, OpColumn, OpProposed, OpLookup, OpParameter:
 		return 0, 0
 	case OpMemberName, OpNegate, OpAbsolute, OpNot, OpIsNull, OpByteLength, OpCharacterLength, OpTrim, OpIsValidJSON:
 		return 1, 1
@@ -81,8 +83,8 @@ type Node struct {
 	Operator Operator
 	// Collation orders the string operands of OpEqual to OpLike.
 	Collation table.Collation
-	// Slot indexes Evaluator.Row for OpColumn, Evaluator.Proposed for OpProposed and
-	// Evaluator.Parameters for OpParameter.
+	// Slot indexes Evaluator.Row for OpColumn, Evaluator.Proposed for OpProposed, Evaluator.LookupValues
+	// for OpLookup and Evaluator.Parameters for OpParameter.
 	Slot int
 	// Column describes the column of OpColumn and OpProposed.
 	Column   *table.Column
@@ -102,6 +104,9 @@ func NewColumn(schema *table.Schema, ordinal int) Node {
 func NewProposed(schema *table.Schema, ordinal int) Node {
 	return Node{Operator: OpProposed, Slot: ordinal, Column: &schema.Columns[ordinal]}
 }
+
+// NewLookupValue returns a node that reads a value of a deferred write's lookups.
+func NewLookupValue(slot int) Node { return Node{Operator: OpLookup, Slot: slot} }
 
 // NewOperation returns a node that applies operator to operands. Strings compare in byte order unless Collation is set.
 func NewOperation(operator Operator, operands ...Node) Node {

@@ -44,6 +44,7 @@ type executor struct {
 	// retained holds derived keys and rows, which the state writer aliases.
 	retained                   arena
 	entries                    entryList
+	uniqueKeys                 stagedUniqueKeys
 	prefixes                   prefixCache
 	evaluator                  expr.Evaluator
 	current, proposed, updated []table.Value
@@ -82,6 +83,7 @@ func (executor *executor) discardChanges() {
 	executor.changes.reset()
 	executor.entries.reset()
 	executor.prefixes.reset()
+	executor.uniqueKeys = nil
 }
 
 // getRow returns a row as the staged changes leave it, or nil, with the position that wrote it.

@@ -43,6 +43,9 @@ func buildArbitraryLedger(t *testing.T, formatVersion uint32, seed uint64, batch
 		transactions := make([]proof.Transaction, random.IntN(40))
 		for i := range transactions {
 			body := generator.generateBody()
+			if formatVersion > 1 && random.IntN(3) == 0 {
+				body = generator.addArbitrarySources(body)
+			}
 			if random.IntN(8) == 0 {
 				body[random.IntN(len(body))] += chooseOne(generator, 1, 255, byte(random.Uint32()))
 			}
@@ -61,6 +64,7 @@ func FuzzReplay(f *testing.F) {
 	for range 20 {
 		altered := generator.generateSchema(chooseOne(generator, generator.listTables()...).Schema, 2)
 		f.Add((&txbody.Body{Commands: []txbody.Command{txbody.AlterTable{Schema: altered}}}).AppendEncoding(nil), generator.generateBody())
+		f.Add(generator.generateBody(), generator.addArbitrarySources(generator.generateBody()))
 	}
 	f.Fuzz(func(t *testing.T, firstBody, secondBody []byte) {
 		var resultRoots [2]proof.Hash

@@ -48,7 +48,7 @@ func (resolver *rowResolver) resolveWrites(schema *table.Schema, writes []txbody
 	values := resizeValues(&resolver.values, schema)
 	for i := range writes {
 		write := &writes[i]
-		if write.Kind.HasKey() {
+		if write.Kind.HasKey() || write.Source != nil {
 			continue
 		}
 		if schema.ValidateRow(values, write.Row) != nil {

@@ -17,12 +17,12 @@ func (executor *executor) stageWrites(body *txbody.Body) (affectedRows uint64, e
 		access := &body.Tables[i]
 		written := executor.catalog.GetTable(access.ID)
 		for j := range access.Writes {
-			write := &access.Writes[j]
-			effect, err := executor.stageWrite(written, write, body.SnapshotHeight)
+			count, err := executor.stageOperation(written, &access.Writes[j], body)
+			executor.evaluator.LookupValues = executor.evaluator.LookupValues[:0]
 			if err != nil {
 				return 0, err
 			}
-			affectedRows += write.Kind.CountAffectedRows(effect, body.CountsMatchedRows)
+			affectedRows += count
 		}
 	}
 	for i := range executor.changes.rows {
@@ -55,11 +55,36 @@ func (executor *executor) deriveEntries(change *rowChange) error {
 	return executor.chargeWork(byteCount + (change.endEntry-change.firstEntry)*(workPerIndexEntry+workPerColumn*len(change.schema.Columns)))
 }
 
+// stageOperation stages one write of body and returns its affected-row count.
+func (executor *executor) stageOperation(written *catalog.Table, write *txbody.Write, body *txbody.Body) (affectedRows uint64, err error) {
+	if write.Source != nil {
+		if write, err = executor.evaluateSource(written.Schema, write, body.SnapshotHeight); write == nil {
+			return 0, err
+		}
+	}
+	if write.Kind == txbody.Replace {
+		if affectedRows, err = executor.deleteDuplicates(written, write, body.SnapshotHeight); err != nil {
+			return 0, err
+		}
+	}
+	effect, err := executor.stageWrite(written, write, body.SnapshotHeight)
+	return affectedRows + write.Kind.CountAffectedRows(effect, body.CountsMatchedRows), err
+}
+
 func (executor *executor) stageWrite(written *catalog.Table, write *txbody.Write, snapshotHeight proof.Height) (txbody.Effect, error) {
 	schema := written.Schema
 	key, proposed, err := executor.resolveKey(schema, write)
 	if err != nil {
 		return 0, err
+	}
+	if write.Kind == txbody.Merge {
+		existingKey, err := executor.findDuplicate(schema, key, write.Row)
+		if err != nil {
+			return 0, err
+		}
+		if existingKey != nil {
+			key = existingKey
+		}
 	}
 	currentRow, lastWriter, err := executor.getRow(schema.ID, key)
 	if err != nil {
@@ -75,7 +100,7 @@ func (executor *executor) stageWrite(written *catalog.Table, write *txbody.Write
 		effect = txbody.EffectNotMatched
 	case currentRow == nil:
 		return 0, executor.explainMissingRow(proof.OutcomeConflict, schema, key, snapshotHeight)
-	case write.Kind == txbody.Insert:
+	case !write.Kind.HasKey() && !write.Kind.IsUpsert():
 		return 0, newDuplicateAbort(schema, schema.GetIndex(table.PrimaryIndex), key).withWinner(lastWriter)
 	case write.Kind == txbody.Update:
 		err = executor.applyDelta(&change, write.Row)
@@ -100,14 +125,14 @@ func (executor *executor) stageWrite(written *catalog.Table, write *txbody.Write
 		return 0, err
 	}
 	executor.changes.stage(schema, key, currentRow, change.newRow, change.columns).table = written
-	return effect, nil
+	return effect, executor.indexUniqueKeys(&change)
 }
 
 // resolveKey returns the primary key of a write, and validates its row if it carries a whole one. proposed is
 // that row decoded, and may be nil for an insert.
 func (executor *executor) resolveKey(schema *table.Schema, write *txbody.Write) (key []byte, proposed []table.Value, err error) {
 	key = write.Key
-	if !executor.hasKey(write) || write.Kind == txbody.Upsert {
+	if !executor.hasKey(write) || write.Kind.IsUpsert() {
 		proposed = resizeValues(&executor.proposed, schema)
 		if err := schema.ValidateRow(proposed, write.Row); err != nil {
 			return nil, nil, newValueAbort(err).withTable(schema.ID)

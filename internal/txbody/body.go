@@ -78,17 +78,26 @@ const (
 	// Upsert adds Row or, if its primary key exists, runs Assignments on the existing row. Without
 	// assignments it leaves the existing row alone, with EffectNotMatched.
 	Upsert
+	// DeferredInsert is Insert, unless its Source does not match.
+	DeferredInsert
+	// Merge is Upsert on the first existing row that shares the primary key or a unique key with Row.
+	Merge
+	// Replace deletes every row that shares the primary key or a unique key with Row, and adds Row.
+	Replace
 )
 
 // HasKey reports whether Write.Key is encoded. Otherwise replay derives the key from Write.Row.
-func (kind WriteKind) HasKey() bool { return kind != Insert && kind != Upsert }
+func (kind WriteKind) HasKey() bool { return kind != Insert && kind < Upsert }
+
+// IsUpsert reports whether the write adds Row or else runs Assignments on an existing row.
+func (kind WriteKind) IsUpsert() bool { return kind == Upsert || kind == Merge }
 
 // IsDeferred reports whether the effect of the write depends on the row at its ledger position.
 func (kind WriteKind) IsDeferred() bool { return kind >= DeferredUpdate }
 
-func (kind WriteKind) hasRow() bool         { return kind == Insert || kind == Update || kind == Upsert }
+func (kind WriteKind) hasRow() bool         { return kind == Update || !kind.HasKey() }
 func (kind WriteKind) hasCondition() bool   { return kind == DeferredUpdate || kind == DeferredDelete }
-func (kind WriteKind) hasAssignments() bool { return kind == DeferredUpdate || kind == Upsert }
+func (kind WriteKind) hasAssignments() bool { return kind == DeferredUpdate || kind.IsUpsert() }
 
 // Write is one operation on one row. Fields that Kind does not use are not encoded.
 type Write struct {
@@ -102,6 +111,8 @@ type Write struct {
 	// Condition is an encoded expression. An empty one is true.
 	Condition   []byte
 	Assignments []Assignment
+	// Source is nil unless a deferred write uses other rows.
+	Source *Source
 }
 
 // Assignment sets a column outside the primary key. As in MySQL, it sees the assignments before it.
@@ -133,7 +144,7 @@ func (kind WriteKind) CountAffectedRows(effect Effect, countsMatchedRows bool) u
 	switch {
 	case effect == EffectNotMatched, effect == EffectUnchanged && !countsMatchedRows:
 		return 0
-	case effect == EffectChanged && kind == Upsert:
+	case effect == EffectChanged && kind.IsUpsert():
 		return 2
 	}
 	return 1

@@ -35,6 +35,8 @@ func newCompleteBody(t testing.TB) Body {
 				{Kind: DeferredUpdate, Key: key, Hint: 3, Condition: row, Assignments: assignments, Allowed: EffectChanged},
 				{Kind: DeferredDelete, Key: key, Hint: 4, Condition: row, Allowed: EffectNotMatched},
 				{Kind: Upsert, Hint: 5, Row: row, Assignments: assignments, Allowed: allEffects},
+				{Kind: Merge, Row: row, Assignments: assignments}, {Kind: Replace, Row: row},
+				{Kind: DeferredInsert, Row: row, Source: &Source{[]Lookup{{65, 2, [][]byte{key}, []table.ColumnID{3, 4}, true}}, row, assignments}},
 			},
 		}},
 		Commands: []Command{

@@ -50,7 +50,11 @@ func (access *TableAccess) appendEncoding(buffer []byte) []byte {
 }
 
 func (write *Write) appendEncoding(buffer []byte) []byte {
-	buffer = append(buffer, byte(write.Kind))
+	if write.Source == nil {
+		buffer = append(buffer, byte(write.Kind))
+	} else {
+		buffer = write.Source.appendEncoding(append(buffer, byte(write.Kind)|sourceFlag))
+	}
 	if write.Kind.HasKey() {
 		buffer = canon.AppendBytes(buffer, write.Key)
 	}
@@ -64,11 +68,7 @@ func (write *Write) appendEncoding(buffer []byte) []byte {
 		buffer = canon.AppendBytes(buffer, write.Condition)
 	}
 	if write.Kind.hasAssignments() {
-		buffer = canon.AppendCount(buffer, len(write.Assignments))
-		for _, assignment := range write.Assignments {
-			buffer = canon.AppendBool(canon.AppendUvarint(buffer, assignment.Column), assignment.IsOnlyIfChanged)
-			buffer = canon.AppendBytes(buffer, assignment.Expression)
-		}
+		buffer = appendAssignments(buffer, write.Assignments)
 	}
 	if write.Kind.IsDeferred() {
 		buffer = append(buffer, byte(write.Allowed))
@@ -202,12 +202,19 @@ func (decoder *Decoder) readTableAccess(reader *canon.Reader, access *TableAcces
 }
 
 func (decoder *Decoder) readWrite(reader *canon.Reader, write *Write) {
-	kind := WriteKind(reader.ReadUint8())
-	if kind < Insert || kind > Upsert {
-		reader.Failf("unknown write kind %d", kind)
+	tag := reader.ReadUint8()
+	kind, hasSource := WriteKind(tag&^sourceFlag), tag&sourceFlag != 0
+	if kind < Insert || kind > Replace || hasSource && !kind.IsDeferred() {
+		reader.Failf("unknown write kind %d", tag)
 		return
 	}
 	write.Kind = kind
+	if hasSource {
+		write.Source = decoder.readSource(reader)
+	}
+	if write.getEncodingVersion() > decoder.Rules.Version() {
+		reader.Failf("write kind %d is newer than format version %d", tag, decoder.Rules.Version())
+	}
 	if kind.HasKey() {
 		write.Key = reader.ReadBytes()
 	}
@@ -221,14 +228,28 @@ func (decoder *Decoder) readWrite(reader *canon.Reader, write *Write) {
 		write.Condition = reader.ReadBytes()
 	}
 	if kind.hasAssignments() {
-		write.Assignments = decoder.assignments.allocate(reader.ReadCount(3))
-		for i := range write.Assignments {
-			write.Assignments[i] = Assignment{Column: table.ReadColumnID(reader), IsOnlyIfChanged: reader.ReadBool(), Expression: reader.ReadBytes()}
-		}
+		write.Assignments = decoder.readAssignments(reader)
 	}
 	if kind.IsDeferred() {
 		if write.Allowed = Effect(reader.ReadUint8()); write.Allowed > allEffects {
 			reader.Failf("unknown effects %#x", write.Allowed)
 		}
 	}
+}
+
+func appendAssignments(buffer []byte, assignments []Assignment) []byte {
+	buffer = canon.AppendCount(buffer, len(assignments))
+	for _, assignment := range assignments {
+		buffer = canon.AppendBool(canon.AppendUvarint(buffer, assignment.Column), assignment.IsOnlyIfChanged)
+		buffer = canon.AppendBytes(buffer, assignment.Expression)
+	}
+	return buffer
+}
+
+func (decoder *Decoder) readAssignments(reader *canon.Reader) []Assignment {
+	assignments := decoder.assignments.allocate(reader.ReadCount(3))
+	for i := range assignments {
+		assignments[i] = Assignment{Column: table.ReadColumnID(reader), IsOnlyIfChanged: reader.ReadBool(), Expression: reader.ReadBytes()}
+	}
+	return assignments
 }

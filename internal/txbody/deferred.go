@@ -29,7 +29,7 @@ func (write *Write) EvaluateDeferred(
 	if write.Kind == DeferredDelete {
 		return EffectChanged, 0, nil
 	}
-	if write.Kind == Upsert && len(write.Assignments) == 0 {
+	if write.Kind.IsUpsert() && len(write.Assignments) == 0 {
 		return EffectNotMatched, 0, nil
 	}
 
@@ -37,13 +37,8 @@ func (write *Write) EvaluateDeferred(
 	evaluator.Row = updated
 	var columns table.ColumnSet
 	for _, assignment := range write.Assignments {
-		ordinal := schema.GetOrdinal(assignment.Column)
-		if ordinal < 0 || schema.IsPrimaryKeyColumn(assignment.Column) {
-			return 0, 0, fmt.Errorf("%w: assigned column ID %d is unknown or part of the primary key of %s",
-				canon.ErrMalformed, assignment.Column, schema.QualifiedName())
-		}
-		if evaluator.Work > workLimit {
-			return 0, 0, expr.ErrWorkLimit
+		if err := assignment.checkPreconditions(evaluator, schema, workLimit); err != nil {
+			return 0, 0, err
 		}
 		if assignment.IsOnlyIfChanged {
 			evaluator.Work += measureRow(updated)
@@ -51,12 +46,7 @@ func (write *Write) EvaluateDeferred(
 				continue
 			}
 		}
-		value, err := evaluator.EvaluateEncoded(assignment.Expression, schema)
-		if err != nil {
-			return 0, 0, err
-		}
-		evaluator.Work += uint64(len(value.Text()))
-		if updated[ordinal], err = schema.Columns[ordinal].Convert(value); err != nil {
+		if err := assignment.assignColumn(evaluator, schema); err != nil {
 			return 0, 0, err
 		}
 		columns = columns.With(assignment.Column)
@@ -65,6 +55,29 @@ func (write *Write) EvaluateDeferred(
 		return EffectUnchanged, columns, nil
 	}
 	return EffectChanged, columns, nil
+}
+
+func (assignment *Assignment) checkPreconditions(evaluator *expr.Evaluator, schema *table.Schema, workLimit uint64) error {
+	if schema.GetOrdinal(assignment.Column) < 0 || schema.IsPrimaryKeyColumn(assignment.Column) {
+		return fmt.Errorf("%w: assigned column ID %d is unknown or part of the primary key of %s",
+			canon.ErrMalformed, assignment.Column, schema.QualifiedName())
+	}
+	if evaluator.Work > workLimit {
+		return expr.ErrWorkLimit
+	}
+	return nil
+}
+
+// assignColumn updates evaluator.Row.
+func (assignment *Assignment) assignColumn(evaluator *expr.Evaluator, schema *table.Schema) error {
+	value, err := evaluator.EvaluateEncoded(assignment.Expression, schema)
+	if err != nil {
+		return err
+	}
+	evaluator.Work += uint64(len(value.Text()))
+	ordinal := schema.GetOrdinal(assignment.Column)
+	evaluator.Row[ordinal], err = schema.Columns[ordinal].Convert(value)
+	return err
 }
 
 // measureRow returns the work of comparing a row with another.

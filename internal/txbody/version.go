@@ -9,10 +9,22 @@ import (
 // body, apart from its expressions, which are decoded only when they are used.
 func (body *Body) getEncodingVersion() uint32 {
 	version := uint32(1)
+	for i := range body.Tables {
+		for j := range body.Tables[i].Writes {
+			version = max(version, body.Tables[i].Writes[j].getEncodingVersion())
+		}
+	}
 	for _, command := range body.Commands {
 		version = max(version, getCommandVersion(command))
 	}
 	return version
+}
+
+func (write *Write) getEncodingVersion() uint32 {
+	if write.Kind > Upsert || write.Source != nil {
+		return 2
+	}
+	return 1
 }
 
 func getCommandVersion(command Command) uint32 {

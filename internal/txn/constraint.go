@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/expr"
+	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -39,7 +40,7 @@ func (transaction *Transaction) checkConstraints(write *bufferedWrite, values []
 		}
 		if index.Unique && index.HasNull(values) {
 			transaction.recordNullKey(write, index, values)
-		} else if index.Unique {
+		} else if index.Unique && write.Kind != txbody.Replace {
 			if err := transaction.checkUniqueKey(write, index, transaction.scratchBytes); err != nil {
 				return err
 			}

@@ -26,6 +26,9 @@ type Operation struct {
 	condition                     *expr.Node
 	assignments                   []Assignment
 	inputColumns, assignedColumns table.ColumnSet
+	lookups                       []Lookup
+	initializers                  []Assignment
+	initializedColumns            table.ColumnSet
 }
 
 // NewOperation returns an immutable operation. condition may be nil. The expressions read one table.
@@ -56,7 +59,16 @@ func (transaction *Transaction) DeferDelete(schema *table.Schema, key []byte, op
 // DeferUpsert inserts values or, if their primary key exists, runs the operation's assignments on that row.
 // A duplicate in a secondary unique index is an error.
 func (transaction *Transaction) DeferUpsert(schema *table.Schema, values []table.Value, operation *Operation, parameters []table.Value) (txbody.Effect, error) {
-	write, err := transaction.startRowWrite(txbody.Upsert, schema, values)
+	return transaction.deferRow(txbody.Upsert, schema, values, operation, parameters)
+}
+
+// DeferInsert is Insert for an operation with lookups. It inserts nothing unless they match and the condition holds.
+func (transaction *Transaction) DeferInsert(schema *table.Schema, values []table.Value, operation *Operation, parameters []table.Value) (txbody.Effect, error) {
+	return transaction.deferRow(txbody.DeferredInsert, schema, values, operation, parameters)
+}
+
+func (transaction *Transaction) deferRow(kind txbody.WriteKind, schema *table.Schema, values []table.Value, operation *Operation, parameters []table.Value) (txbody.Effect, error) {
+	write, err := transaction.startRowWrite(kind, schema, values)
 	if err != nil {
 		return 0, err
 	}
@@ -78,7 +90,19 @@ func (transaction *Transaction) deferWrite(write *bufferedWrite, operation *Oper
 	if err := operation.encodeInto(&write.Write, parameters); err != nil {
 		return 0, err
 	}
-	data, effect, err := transaction.applyWrite(write, write.data)
+	if err := transaction.checkLookups(&write.Write, operation); err != nil {
+		return 0, err
+	}
+	effect, err := transaction.bufferDeferredWrite(write, operation)
+	transaction.evaluator.LookupValues = nil
+	if err != nil {
+		transaction.recordLookups(write.lookups)
+	}
+	return effect, err
+}
+
+func (transaction *Transaction) bufferDeferredWrite(write *bufferedWrite, operation *Operation) (txbody.Effect, error) {
+	data, effect, err := transaction.predictWrite(write)
 	if err != nil {
 		transaction.recordRead(write.table, write.row, write.previous, operation.inputColumns)
 		return 0, err
@@ -95,6 +119,7 @@ func (transaction *Transaction) deferWrite(write *bufferedWrite, operation *Oper
 	case effect == txbody.EffectNotMatched:
 	case effect == txbody.EffectInserted || write.Kind == txbody.DeferredDelete:
 		write.isReplaced, assigned = true, table.AllColumns
+		write.deferredColumns |= operation.initializedColumns
 	default:
 		assigned = operation.assignedColumns
 		write.deferredInputs |= write.resolveColumns(operation.inputColumns)
@@ -115,12 +140,9 @@ func (operation *Operation) encodeInto(write *txbody.Write, parameters []table.V
 	if operation.condition != nil {
 		write.Condition = encodeExpression(operation.condition)
 	}
-	write.Assignments = make([]txbody.Assignment, len(operation.assignments))
-	for index := range operation.assignments {
-		assignment := &operation.assignments[index]
-		write.Assignments[index] = txbody.Assignment{
-			Column: assignment.Column.ID, IsOnlyIfChanged: assignment.IsOnlyIfChanged, Expression: encodeExpression(&assignment.Expression),
-		}
+	write.Assignments = encodeAssignments(operation.assignments, encodeExpression)
+	if len(operation.lookups)+len(operation.initializers) > 0 || operation.condition != nil && !write.Kind.HasKey() {
+		operation.encodeSource(write, encodeExpression)
 	}
 	if longestLength > expr.MaxEncodedLength {
 		return fmt.Errorf("%w: %d bytes exceed the limit of %d", ErrExpressionTooLong, longestLength, expr.MaxEncodedLength)
@@ -128,10 +150,41 @@ func (operation *Operation) encodeInto(write *txbody.Write, parameters []table.V
 	return nil
 }
 
+func encodeAssignments(assignments []Assignment, encodeExpression func(*expr.Node) []byte) []txbody.Assignment {
+	encoded := make([]txbody.Assignment, len(assignments))
+	for index := range assignments {
+		assignment := &assignments[index]
+		encoded[index] = txbody.Assignment{
+			Column: assignment.Column.ID, IsOnlyIfChanged: assignment.IsOnlyIfChanged, Expression: encodeExpression(&assignment.Expression),
+		}
+	}
+	return encoded
+}
+
+// predictWrite returns the row and the effect that a new deferred write has on the snapshot.
+func (transaction *Transaction) predictWrite(write *bufferedWrite) ([]byte, txbody.Effect, error) {
+	resolved := write.Write
+	if write.Source != nil {
+		if isMatched, err := transaction.evaluateSource(write, &resolved); err != nil || !isMatched {
+			return write.data, txbody.EffectNotMatched, err
+		}
+	}
+	switch {
+	case write.Kind == txbody.Replace:
+		return resolved.Row, txbody.EffectInserted, nil
+	case write.Kind == txbody.DeferredInsert && write.data != nil:
+		return nil, 0, write.newDuplicateKeyError()
+	case write.Kind == txbody.Merge && write.data == nil:
+		if err := transaction.redirectToDuplicate(write, resolved.Row); err != nil {
+			return nil, 0, err
+		}
+	}
+	return transaction.applyWrite(write.table.schema, &resolved, write.data)
+}
+
 // applyWrite computes what replay does with write if the row is current, which is nil for an absent row.
 // The effect is 0 if replay would abort.
-func (transaction *Transaction) applyWrite(write *bufferedWrite, current []byte) ([]byte, txbody.Effect, error) {
-	schema := write.table.schema
+func (transaction *Transaction) applyWrite(schema *table.Schema, write *txbody.Write, current []byte) ([]byte, txbody.Effect, error) {
 	switch {
 	case current == nil && !write.Kind.HasKey():
 		return write.Row, txbody.EffectInserted, nil
@@ -149,7 +202,7 @@ func (transaction *Transaction) applyWrite(write *bufferedWrite, current []byte)
 	if err := schema.DecodeRow(values, current); err != nil {
 		return nil, 0, err
 	}
-	if write.Kind != txbody.Upsert {
+	if !write.Kind.IsUpsert() {
 		proposed = nil
 	} else if err := schema.DecodeRow(proposed, write.Row); err != nil {
 		return nil, 0, err

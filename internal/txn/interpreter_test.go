@@ -29,6 +29,9 @@ import (
 //	copy KEY TARGET SOURCE       deferred
 //	delete-if-zero KEY COLUMN    deferred
 //	upsert K A B C U             deferred, on a duplicate a = a + VALUES(a)
+//	join KEY COLUMN k|u SOURCE   deferred, COLUMN = SOURCE of the row whose k or u is this row's b, if there is one
+//	select K k|u KEY COLUMN U    deferred, inserts (K, 0, 0, 0, U) with COLUMN = a of the row whose k or u is KEY, if there is one
+//	merge|ignore|replace K A B C U    deferred on both unique keys, under autocommit
 //	savepoint, rollback, refresh, commit
 const columnLetters = "kabcu"
 
@@ -119,6 +122,8 @@ func (session *session) runCommand(text string) string {
 		return "duplicate"
 	} else if _, isViolation := errors.AsType[*CheckError](err); isViolation {
 		return "check-failed"
+	} else if errors.Is(err, ErrNotDeferrable) {
+		return notDeferrable
 	} else if errors.Is(err, ErrRowNotFound) {
 		return "absent"
 	}
@@ -170,6 +175,9 @@ func (session *session) dispatchCommand(command command) (string, error) {
 		}
 		body, err := transaction.EncodeBody()
 		return session.CommitTransaction(proof.Transaction{Party: 1, User: "test", Body: body}).Outcome.Code.String(), err
+	case "join", "select", "merge", "ignore", "replace":
+		effect, err := session.deferLookupCommand(command)
+		return effectNames[effect], err
 	default:
 		effect, err := session.deferCommand(command)
 		return effectNames[effect], err

@@ -168,7 +168,7 @@ func (check *refresher) reapplyWrites(change rowChange) bool {
 	slices.Reverse(change.writes)
 	current := change.base.Data
 	for _, write := range change.writes {
-		result, effect, err := check.transaction.applyWrite(write, current)
+		result, effect, err := check.transaction.applyWrite(change.table.schema, &write.Write, current)
 		// On another base row, a write could produce a unique key that was never checked.
 		if err != nil || len(write.uniqueChecks) > 0 || effect == 0 || write.Allowed != 0 && effect&write.Allowed == 0 {
 			return false

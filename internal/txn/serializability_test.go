@@ -80,6 +80,8 @@ func (model *model) runCommand(command command) string {
 		return "ok"
 	case "scan", "reverse":
 		return model.scanRows(command)
+	case "join", "select":
+		return model.runLookupCommand(command)
 	}
 	key := command.getNumber(1)
 	switch name, row := command[0], model.rows[key]; {
@@ -123,6 +125,8 @@ func generateCommand(random *rand.Rand) string {
 		fmt.Sprintf("upsert %d %d %d 1 %d", key, random.IntN(2), small, unique),
 		fmt.Sprintf("update %d %c %d", key, chooseLetter("kaaabbcu"), small),
 		fmt.Sprintf("add %d %c %d", key, chooseLetter("aabbcu"), small-2),
+		fmt.Sprintf("join %d %c %c %c", key, chooseLetter("aabcu"), chooseLetter("ku"), chooseLetter("abc")),
+		fmt.Sprintf("select %d %c %d %c %d", key, chooseLetter("ku"), random.IntN(6), chooseLetter("aabcu"), unique),
 		fmt.Sprintf("copy %d %c %c", key, chooseLetter("abc"), chooseLetter("abc")),
 	}
 	rareChoices := []string{fmt.Sprintf("delete %d", key), fmt.Sprintf("delete-if-zero %d %c", key, chooseLetter("abc")), "savepoint", "rollback"}
@@ -139,7 +143,11 @@ type recordedSession struct {
 func (recorded *recordedSession) verifyResults(rows map[int64][]table.Value) map[int64][]table.Value {
 	serial := model{rows: maps.Clone(rows), savedRows: rows}
 	var expected []string
-	for _, text := range recorded.commands {
+	for index, text := range recorded.commands {
+		if recorded.results[index] == notDeferrable {
+			expected = append(expected, notDeferrable)
+			continue
+		}
 		expected = append(expected, serial.runCommand(strings.Fields(text)))
 	}
 	require.Equal(recorded.t, expected, recorded.results, "commands %q on rows %v", recorded.commands, rows)

@@ -36,6 +36,8 @@ type dependencies struct {
 	overwrittenColumns table.ColumnSet
 	// deferredColumns were assigned by deferred operations, from deferredInputs of the committed row.
 	deferredColumns, deferredInputs table.ColumnSet
+	// lookups are the other rows from which deferredColumns may derive.
+	lookups *lookupRead
 }
 
 // resolveColumns returns the columns of the committed row that determine columns of the written row.
@@ -52,19 +54,21 @@ func (derived dependencies) resolveColumns(columns table.ColumnSet) table.Column
 // An insert records no read. If a concurrent transaction takes the key first, replay aborts this one with
 // proof.OutcomeDuplicateKey.
 func (transaction *Transaction) Insert(schema *table.Schema, values []table.Value) error {
-	if ordinal := schema.GetIndex(table.PrimaryIndex).Ordinals()[0]; schema.Columns[ordinal].Hidden && values[ordinal].IsNull() {
-		values[ordinal] = transaction.generateHiddenKey()
-	}
 	write, err := transaction.startRowWrite(txbody.Insert, schema, values)
 	if err != nil {
 		return err
 	}
 	if write.data != nil {
 		transaction.recordRead(write.table, write.row, write.previous, 0)
-		return &DuplicateKeyError{Schema: schema, Index: schema.GetIndex(table.PrimaryIndex), IndexKey: write.Key, PrimaryKey: write.Key, ExistingRow: bytes.Clone(write.data)}
+		return write.newDuplicateKeyError()
 	}
 	write.data, write.isReplaced = write.Row, true
 	return transaction.finishWrite(write, values, table.AllColumns)
+}
+
+func (write *bufferedWrite) newDuplicateKeyError() error {
+	schema := write.table.schema
+	return &DuplicateKeyError{Schema: schema, Index: schema.GetIndex(table.PrimaryIndex), IndexKey: write.Key, PrimaryKey: write.Key, ExistingRow: bytes.Clone(write.data)}
 }
 
 // generateHiddenKey returns a key that sorts in insertion order within a node: five bytes of height, three
@@ -100,7 +104,7 @@ func (transaction *Transaction) Update(schema *table.Schema, key []byte, values 
 		transaction.recordRead(write.table, write.row, write.previous, 0)
 		return nil
 	}
-	if write.data, _, err = transaction.applyWrite(write, write.data); err != nil {
+	if write.data, _, err = transaction.applyWrite(schema, &write.Write, write.data); err != nil {
 		return err
 	}
 	write.overwrittenColumns |= columns
@@ -168,6 +172,9 @@ func (transaction *Transaction) startExistingRowWrite(kind txbody.WriteKind, sch
 
 // startRowWrite starts a write that carries a whole row.
 func (transaction *Transaction) startRowWrite(kind txbody.WriteKind, schema *table.Schema, values []table.Value) (*bufferedWrite, error) {
+	if ordinal := schema.GetIndex(table.PrimaryIndex).Ordinals()[0]; schema.Columns[ordinal].Hidden && values[ordinal].IsNull() {
+		values[ordinal] = transaction.generateHiddenKey()
+	}
 	transaction.scratchBytes = schema.AppendPrimaryKey(slices.Grow(transaction.scratchBytes[:0], initialScratchBytes), values)
 	if err := checkKeyLength(schema, schema.GetIndex(table.PrimaryIndex), transaction.scratchBytes); err != nil {
 		return nil, err
@@ -223,6 +230,9 @@ func (transaction *Transaction) finishWrite(write *bufferedWrite, values []table
 
 func (write *bufferedWrite) estimateSize() int {
 	size := operationOverhead + len(write.Row) + len(write.Condition)
+	if write.Source != nil {
+		size += write.Source.ComputeEncodedSize()
+	}
 	if write.Kind.HasKey() {
 		size += len(write.Key)
 	}
@@ -260,6 +270,7 @@ func (transaction *Transaction) RollbackTo(savepoint Savepoint) {
 			write.inputColumns = table.AllColumns
 		}
 		transaction.recordRead(accessed, write.row, write.previous, write.inputColumns)
+		transaction.recordLookups(write.lookups)
 		for _, index := range accessed.indexes {
 			index.truncateWrites(len(accessed.writes))
 		}
