@@ -1,7 +1,10 @@
 package replay_test
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -53,5 +56,51 @@ func BenchmarkJob(b *testing.B) {
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*bulkRowCount), "ns/row")
 		})
+	}
+}
+
+// BenchmarkLargestTransaction reports how long a transaction of max_transaction_writes rows occupies replay.
+func BenchmarkLargestTransaction(b *testing.B) {
+	for _, indexCount := range []int{0, 5} {
+		b.Run(fmt.Sprint("indexes=", indexCount), func(b *testing.B) {
+			for b.Loop() {
+				measureLargestTransactions(b, indexCount)
+			}
+		})
+	}
+}
+
+func measureLargestTransactions(b *testing.B, indexCount int) {
+	ledger := replaytest.New(b, replaytest.Options{State: state.Options{Directory: b.TempDir()}, DiscardsBatches: true})
+	schema, random := newSchema("items"), rand.New(rand.NewPCG(1, 5))
+	for index := range 5 {
+		name := fmt.Sprint("value", index)
+		if id := schema.AddColumn(table.Column{Name: name, Type: bigIntType}); index < indexCount {
+			schema.AddIndex(table.Index{Name: name, Columns: []table.ColumnID{id}})
+		}
+	}
+	schema = ledger.CreateTable(1, schema)
+	newDelete := func(schema *table.Schema, values ...table.Value) txbody.Write {
+		return replaytest.NewDelete(schema, values[0])
+	}
+	for operation, newWrite := range []func(*table.Schema, ...table.Value) txbody.Write{replaytest.NewInsert, replaytest.NewUpdate, newDelete} {
+		writes := make([]txbody.Write, ledger.Genesis.Limits.MaxTransactionWrites)
+		for id := range writes {
+			values := []table.Value{table.NewInt(int64(id))}
+			for range 5 {
+				values = append(values, table.NewInt(random.Int64N(1e9)))
+			}
+			writes[id] = newWrite(schema, values...)
+			if operation > 0 {
+				writes[id].Hint = txbody.NewHint(proof.VersionIndex((operation-1)*len(writes) + id))
+			}
+		}
+		submission := ledger.SignSubmission(ledger.GetReplica(1), replaytest.NewTransaction(1, ledger.NewBody(schema, writes...)))
+		initialWork, startTime := readUsage(b, ledger, 1).Work, time.Now()
+		ledger.Now = ledger.Now.Add(10 * time.Second)
+		ledger.RequireCommitted(ledger.AppendBatch(submission).Outcomes[0])
+		name := []string{"insert", "update", "delete"}[operation]
+		b.ReportMetric(float64(time.Since(startTime).Milliseconds()), name+"-ms")
+		b.ReportMetric(float64((readUsage(b, ledger, 1).Work-initialWork)>>20), name+"-work-MiB")
 	}
 }
