@@ -119,9 +119,6 @@ func (builder *changesBuilder) proveVacancy(vacancy history.Vacancy) (catalogRan
 }
 
 func (builder *changesBuilder) mayReveal(version *state.Version) bool {
-	if version.IsTombstone || len(builder.query.Grant.Tables) == 0 {
-		return true
-	}
-	definition, err := history.DecodeDefinition(version.Index, &version.Version)
-	return !builder.recordError(err) && builder.query.Grant.AllowsTable(definition.Schema.Database, definition.Schema.Name)
+	name, err := history.DecodeName(&version.Version)
+	return !builder.recordError(err) && (version.IsTombstone || builder.query.Grant.AllowsTable(name.Database, name.Table))
 }

@@ -100,20 +100,42 @@ func (definitions partialCatalog) FindLastDefinition(id table.ID) (last *history
 
 func (partialCatalog) IsJobStep(history.Moment) (bool, error) { return false, nil }
 
-// omitDefinitions proves a timeline that lacks a run of definitions, and drops some proofs of vacancies.
-func (model *model) omitDefinitions(query audit.Query) *claim.ChangesDocument {
-	document, err := model.prover.ProveEditedTimeline(model.t.Context(), query, func(honest *history.Timeline) *history.Timeline {
-		kept := slices.Clone(honest.ListRequiredDefinitions())
-		begin := model.random.IntN(len(kept))
-		kept = slices.Delete(kept, begin, begin+model.random.IntN(len(kept)-begin+1))
-		named := slices.DeleteFunc(slices.Clone(kept), func(definition *history.Definition) bool { return definition.Schema.QualifiedName() != query.Table })
-		if edited, err := history.NewTimeline(partialCatalog(kept), named, honest.Scope); err == nil && len(named) > 0 {
-			return edited
-		}
-		return honest
+// omitDefinitions returns a timeline that lacks a run of definitions, if one can be built.
+func (model *model) omitDefinitions(honest *history.Timeline, name string) *history.Timeline {
+	kept := slices.Clone(honest.ListRequiredDefinitions())
+	begin := model.random.IntN(len(kept))
+	kept = slices.Delete(kept, begin, begin+model.random.IntN(len(kept)-begin+1))
+	named := slices.DeleteFunc(slices.Clone(kept), func(definition *history.Definition) bool { return definition.Schema.QualifiedName() != name })
+	if edited, err := history.NewTimeline(partialCatalog(kept), named, honest.Scope); err == nil && len(named) > 0 {
+		return edited
+	}
+	return honest
+}
+
+// shortenVacancies omits some vacancies, and reduces some to their start or end.
+func (model *model) shortenVacancies(vacancies []history.Vacancy) (shortened []history.Vacancy) {
+	for _, vacancy := range vacancies {
+		shortened = append(shortened, chooseElement(model, [][]history.Vacancy{
+			{vacancy}, {vacancy}, nil, {{Start: vacancy.Start, End: vacancy.Start}}, {{Start: vacancy.End, End: vacancy.End}},
+		})...)
+	}
+	return shortened
+}
+
+func (model *model) forgeChanges(query audit.Query) *claim.ChangesDocument {
+	document, err := model.prover.ProveEditedTimeline(model.t.Context(), query, func(honest *history.Timeline) (*history.Timeline, []history.Vacancy) {
+		edited := model.omitDefinitions(honest, query.Table)
+		return edited, model.shortenVacancies(edited.ListVacancies())
 	})
 	require.NoError(model.t, err)
-	document.Vacancies = slices.DeleteFunc(document.Vacancies, func(claim.CatalogRange) bool { return model.random.IntN(3) == 0 })
+	for index := range document.Tables {
+		switch changes := &document.Tables[index]; model.random.IntN(12) {
+		case 0:
+			changes.PreviousVersions, changes.LiveVersions = nil, nil
+		case 1:
+			changes.PreviousVersions, changes.LiveVersions = changes.LiveVersions, changes.PreviousVersions
+		}
+	}
 	return document
 }
 
@@ -132,7 +154,7 @@ func TestWhateverVerifiesIsTrueOfModel(t *testing.T) {
 		}
 		for range 300 {
 			query := model.chooseQuery()
-			check("changes", spliceParts(model, pool, model.omitDefinitions(query)), model.requireTrueChanges)
+			check("changes", spliceParts(model, pool, model.forgeChanges(query)), model.requireTrueChanges)
 			if document, err := model.prover.ProveChangesV1(t.Context(), query); err == nil {
 				check("version 1", spliceParts(model, pool, document), model.requireTrueChangesV1)
 			}

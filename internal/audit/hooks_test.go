@@ -10,12 +10,19 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// ProveEditedTimeline is ProveChanges for a dishonest prover, which replaces the timeline and then builds
-// consistent members from authentic parts.
-func (prover *Prover) ProveEditedTimeline(ctx context.Context, query Query, edit func(*history.Timeline) *history.Timeline) (*claim.ChangesDocument, error) {
+// ProveEditedTimeline is ProveChanges for a dishonest prover, which chooses the timeline and the vacancies,
+// and then builds consistent members from authentic parts.
+func (prover *Prover) ProveEditedTimeline(ctx context.Context, query Query, edit func(*history.Timeline) (*history.Timeline, []history.Vacancy)) (*claim.ChangesDocument, error) {
 	return buildWithTimeline(ctx, prover, query, func(builder *changesBuilder) *claim.ChangesDocument {
-		builder.timeline = edit(builder.timeline)
-		return builder.proveChanges(claim.RangeStart{FromHeight: query.FromHeight})
+		var vacancies []history.Vacancy
+		builder.timeline, vacancies = edit(builder.timeline)
+		document := builder.proveChanges(claim.RangeStart{FromHeight: query.FromHeight})
+		document.Vacancies = nil
+		for _, vacancy := range vacancies {
+			catalogRange, _ := builder.proveVacancy(vacancy)
+			document.Vacancies = append(document.Vacancies, catalogRange)
+		}
+		return document
 	})
 }
 

@@ -69,18 +69,16 @@ func (scanner *Scanner) addVersion(version *state.Version) error {
 			return err
 		}
 	}
-	if version.IsTombstone {
-		return nil
-	}
-	definition, err := history.DecodeDefinition(version.Index, &version.Version)
-	if err != nil {
+	name, err := history.DecodeName(&version.Version)
+	definitions, isSelected := scanner.named[name.Fold()]
+	if err != nil || !isSelected || version.IsTombstone {
 		return err
 	}
-	name := history.GetName(definition.Schema).Fold()
-	if definitions, isSelected := scanner.named[name]; isSelected {
-		scanner.named[name], scanner.current[version.Index] = append(definitions, definition), definition
+	definition, err := history.DecodeDefinition(version.Index, &version.Version)
+	if err == nil {
+		scanner.named[name.Fold()], scanner.current[version.Index] = append(definitions, definition), definition
 	}
-	return nil
+	return err
 }
 
 // HasFound reports whether a table has had one of the scanner's names up to the scanned height.

@@ -84,12 +84,12 @@ func checkVacancy(name history.Name, vacancy history.Vacancy, versions []proof.V
 		if moment := history.GetMoment(&version); version.IsTombstone || moment.Compare(vacancy.Start) < 0 || moment.Compare(vacancy.End) >= 0 {
 			continue
 		}
-		definition, err := history.DecodeDefinition(0, &version)
+		actual, err := history.DecodeName(&version)
 		if err != nil {
 			return err
 		}
-		if history.GetName(definition.Schema).Fold() == name.Fold() {
-			return proof.NewInvalidError("table=%d had the name at height=%d, but its definition is missing", definition.Schema.ID, version.Height)
+		if actual.Fold() == name.Fold() {
+			return proof.NewInvalidError("a table had the name at height=%d, but its definition is missing", version.Height)
 		}
 	}
 	return nil

@@ -95,6 +95,18 @@ func DecodeDefinition(index proof.VersionIndex, version *proof.Version) (*Defini
 	}, nil
 }
 
+// DecodeName returns the table's name in a version of the catalog, or the zero Name for a tombstone.
+func DecodeName(version *proof.Version) (name Name, err error) {
+	if version.IsTombstone {
+		return name, nil
+	}
+	encoded, err := catalogSchema.DecodeValue(version.Row, 1)
+	if err == nil {
+		name.Database, name.Table, err = table.DecodeSchemaName(encoded.Bytes())
+	}
+	return name, err
+}
+
 // SetSuccessor ends the definition with the next version of its catalog row.
 func (definition *Definition) SetSuccessor(successor *proof.Version) error {
 	definition.End = GetMoment(successor)

@@ -67,7 +67,6 @@ func TestChangesShowWrittenValuesAndEverySchemaChange(t *testing.T) {
 	require.NoError(t, err)
 	var text strings.Builder
 	require.NoError(t, answer.Report.WriteText(&text))
-	t.Log(text.String())
 	require.Equal(t, []string{
 		"4 party2 insert 2 18.50", "6 party2 update 2 30.00", "10 party1 alter_table", "11 party1 alter_table", "13 party1 replace_table", "13  copy 2 0.01",
 		"15 party3 insert 2 99.00", "16 party1 drop_table", "17 party1 rename_table", "17  copy 2 99.00",
