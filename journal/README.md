@@ -33,6 +33,7 @@ from that decision. The current ones are in [performance.md](../docs/performance
 | | [state-transfer](state-transfer.md) | Copying and repairing state from an untrusted peer |
 | | [large-state](large-state.md) | Measuring 200 million rows, and memory at 2 billion |
 | | [change-feed](change-feed.md) | The cost of a feed event |
+| | [change-lists](change-lists.md) | Proving changes across schema changes, renames and drops |
 | Proofs | [receipts](receipts.md) | Authenticating outcomes, and key changes |
 | | [key-index](key-index.md) | Proofs of absence and their cost |
 | | [gossip](gossip.md) | Verifier gossip and detection times |

@@ -24,6 +24,7 @@ func (session *session) newVerifyCommand() *cobra.Command {
 		return nil
 	})
 	requiresQuorum := command.Flags().Bool("require-countersigned", false, "fail unless a quorum of parties countersigned the claim")
+	requiresComplete := command.Flags().Bool("require-complete", false, "fail if the report marks a change list as incomplete")
 	session.setAction(command, func(arguments []string) (*offline.Report, error) {
 		report, err := offline.VerifyPath(command.Context(), session.trust, arguments[0], session.progress)
 		switch {
@@ -35,6 +36,8 @@ func (session *session) newVerifyCommand() *cobra.Command {
 			return nil, proof.NewInvalidError("the receipt is authentic, but expected outcome %s, actual %s", expectedOutcome, report.Outcome)
 		case *requiresQuorum && report.CountersignedHeight == 0:
 			return nil, proof.NewInvalidError("the %s is authentic, but not countersigned", report.Type)
+		case *requiresComplete && report.IsIncomplete:
+			return nil, proof.NewInvalidError("the document is authentic, but its change list is incomplete")
 		}
 		return report, nil
 	})

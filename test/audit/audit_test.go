@@ -201,3 +201,13 @@ func TestRequireCountersignedRejectsAttestedReceipt(t *testing.T) {
 	require.Contains(t, verifyVector("receipt-countersigned.json").Stdout, "A quorum of parties countersigned that outcome")
 	requireFailure(t, verifyVector("receipt-committed.json"), cli.ExitCheckFailed, "not countersigned")
 }
+
+func TestRequireCompleteRejectsVersion1ProofAcrossSchemaChange(t *testing.T) {
+	directory := filepath.Join(clustertest.FindModuleRoot(t), "proof")
+	verifyFile := func(path string) clustertest.CommandResult {
+		return clustertest.RunCommand(t, "vinterdb-audit", "--genesis", filepath.Join(directory, "testdata/genesis.json"),
+			"verify", filepath.Join(directory, path), "--require-complete")
+	}
+	require.Contains(t, verifyFile("testdata/valid/changes-row.json").Stdout, "exactly 1 change")
+	requireFailure(t, verifyFile("offline/testdata/v1-changes-moved-name.json"), cli.ExitCheckFailed, "is incomplete")
+}

@@ -120,6 +120,23 @@ func TestEditedExportDirectoryFails(t *testing.T) {
 	}
 }
 
+func TestByteOrderMarksInExportAreNoForgery(t *testing.T) {
+	dispute := newDispute(t)
+	directory := dispute.exportOffers(0, false)
+	verifyWithPrefix := func(fileName, prefix string) error {
+		content, err := os.ReadFile(filepath.Join(directory, fileName))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(directory, fileName), append([]byte(prefix), content...), 0o600))
+		_, err = offline.VerifyPath(t.Context(), dispute.Trust, directory, nil)
+		return err
+	}
+	require.NoError(t, verifyWithPrefix(offline.ProofFileName, "\ufeff"))
+	require.NoError(t, verifyWithPrefix(offline.CSVFileName, "\ufeff"))
+	err := verifyWithPrefix(offline.CSVFileName, "\xff\xfe")
+	require.ErrorContains(t, err, "UTF-16")
+	require.False(t, offline.IsVerificationFailure(err))
+}
+
 func TestLyingExportFailsAndLeavesNoFile(t *testing.T) {
 	t.Parallel()
 	dispute := newDispute(t)
