@@ -101,7 +101,7 @@ type StartTimeProof struct {
 	PreviousBatch *proof.HeaderProof `json:"previous_batch,omitempty"`
 }
 
-func (start RangeStart) verify(anchor *VerifiedAnchor) error {
+func (start RangeStart) verifyStart(anchor *VerifiedAnchor) error {
 	if start.FromHeight < 1 || start.FromHeight > anchor.Header.Height {
 		return proof.NewInvalidError("from_height=%d is outside [1, %d]", start.FromHeight, anchor.Header.Height)
 	}

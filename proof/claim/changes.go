@@ -64,7 +64,7 @@ type VerifiedChanges struct {
 func (document *ChangesDocument) Verify(trust *proof.Trust) (*VerifiedChanges, error) {
 	anchor, err := document.verifyAnchor(trust, TypeChanges, 2)
 	if err == nil {
-		err = document.RangeStart.verify(anchor)
+		err = document.verifyStart(anchor)
 	}
 	if err != nil {
 		return nil, err

@@ -61,7 +61,7 @@ func (document *ChangesDocumentV1) Verify(trust *proof.Trust) (*VerifiedChangesV
 		return nil, err
 	}
 	scope := logScope{&document.Anchor, document.StateRange, document.FromHeight, document.Height, document.Key}
-	if err := cmp.Or(RangeStart{FromHeight: document.FromHeight}.verify(subject.VerifiedAnchor), scope.verifyStates()); err != nil {
+	if err := cmp.Or(RangeStart{FromHeight: document.FromHeight}.verifyStart(subject.VerifiedAnchor), scope.verifyStates()); err != nil {
 		return nil, err
 	}
 	newest, err := scope.verifyLog(document.Changes, subject.Schema)

@@ -53,7 +53,7 @@ func (document *TransactionsDocument) Verify(trust *proof.Trust) (*VerifiedTrans
 	// Omitted key changes could hide that a name passed to a party with another ID.
 	complete := proof.StatementDocument{Envelope: proof.NewEnvelope(proof.TypeStatement, document.NetworkID), Statement: document.Statement}
 	_, err = complete.Verify(trust)
-	switch err = cmp.Or(err, document.RangeStart.verify(anchor)); {
+	switch err = cmp.Or(err, document.verifyStart(anchor)); {
 	case err != nil:
 		return nil, err
 	case document.Party != "" && !anchor.PartyNames.HasName(document.Party):

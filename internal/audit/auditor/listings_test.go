@@ -43,7 +43,7 @@ func TestTablesListsPastNamesOwnersAndPolicies(t *testing.T) {
 
 func TestTransactionsListsOutcomesByParty(t *testing.T) {
 	dispute := newDispute(t)
-	dispute.RunCommands(2, txbody.DropTable{Table: dispute.GetOffersSchema().ID})
+	dispute.RunCommands(2, txbody.TruncateTable{Table: dispute.GetOffersSchema().ID})
 	dispute.Countersign()
 	for party, expected := range map[string][]string{
 		"":       {"6 party2 committed ", "7 party3 committed ", "8 party1 committed ", "10 party2 aborted permission_denied"},
