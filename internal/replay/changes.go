@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/replay/conflict"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -114,6 +115,9 @@ func (list *entryList) reset() {
 func (list *entryList) addChange(change *rowChange) (int, error) {
 	change.firstEntry = len(list.entries)
 	initialLength := len(list.buffer)
+	const typicalEntryBytes = 64
+	entryCount := 2 * len(change.schema.Indexes)
+	list.entries, list.buffer = conflict.ReserveElements(list.entries, entryCount), conflict.ReserveElements(list.buffer, typicalEntryBytes*entryCount)
 	for i := range change.schema.Indexes {
 		index := &change.schema.Indexes[i]
 		first := len(list.entries)

@@ -169,6 +169,9 @@ func (executor *executor) migrateRow(plan *jobPlan, change *rowChange) (err erro
 		return newDuplicateAbort(target, target.GetIndex(table.PrimaryIndex), change.key)
 	}
 	executor.changes.stage(target, change.key, nil, change.newRow, table.AllColumns)
+	if executor.rules.MetersIndirectCosts() {
+		return executor.chargeWork(workPerCopiedRow)
+	}
 	return nil
 }
 

@@ -33,6 +33,7 @@ const (
 	workPerIndexEntry    = 128
 	workPerCatalogObject = 64
 	workPerCollatedByte  = 2
+	workPerCopiedRow     = 1024
 	workPerCheckByte     = 4
 	expressionWorkShift  = 2
 )

@@ -49,7 +49,8 @@ func (writer *entryWriter) putPrimaryEntry(write *queuedWrite) {
 	writer.addedBytes += writer.getTree(spaceLive, table.PrimaryIndex).GetHints().Put(write.keyHash, index)
 }
 
-func (writer *entryWriter) putSecondaryEntries(writes []queuedWrite) error {
+// putSecondaryEntries updates the indexes whose ID modulo shardCount is shard, so that each has one writer.
+func (writer *entryWriter) putSecondaryEntries(writes []queuedWrite, shard, shardCount int) error {
 	for number := range writes {
 		write := &writes[number]
 		if write.schema == nil {
@@ -57,7 +58,7 @@ func (writer *entryWriter) putSecondaryEntries(writes []queuedWrite) error {
 		}
 		for position := range write.schema.Indexes {
 			index := &write.schema.Indexes[position]
-			if write.isBackfill() && index.ID != write.backfilledIndex {
+			if shardCount > 1 && int(index.ID)%shardCount != shard || write.isBackfill() && index.ID != write.backfilledIndex {
 				continue
 			}
 			if err := writer.updateSecondaryIndex(write, index); err != nil {

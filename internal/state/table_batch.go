@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"runtime"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -132,33 +134,49 @@ func (batch *tableBatch) applyWrites() error {
 }
 
 // applySegments appends each record before its index entries, because readers follow those as soon as they
-// exist. In a bulk write, another goroutine indexes each segment while the next one is appended.
+// exist. In a bulk write, other goroutines index each segment while the next one is appended.
 func (batch *tableBatch) applySegments() (err error) {
 	const segmentLength, minSegmentCount = 256, 8
 	if len(batch.writes) < segmentLength*minSegmentCount {
 		if err := batch.appendVersions(batch.writes); err != nil {
 			return err
 		}
-		return batch.secondary.putSecondaryEntries(batch.writes)
+		return batch.secondary.putSecondaryEntries(batch.writes, 0, 1)
 	}
-	appended := make(chan []queuedWrite, 1+len(batch.writes)/segmentLength)
+	shardCount := 1
+	if schema := batch.writes[len(batch.writes)/2].schema; schema != nil {
+		shardCount = max(1, min(len(schema.Indexes), runtime.GOMAXPROCS(0)))
+	}
+	queues := make([]chan []queuedWrite, shardCount)
 	var indexing errgroup.Group
-	indexing.Go(func() error {
-		for segment := range appended {
-			if err := batch.secondary.putSecondaryEntries(segment); err != nil {
-				return err
+	var addedBytes atomic.Int64
+	for shard := range queues {
+		queues[shard] = make(chan []queuedWrite, 1+len(batch.writes)/segmentLength)
+		indexing.Go(func() error {
+			writer := entryWriter{table: batch.table}
+			for segment := range queues[shard] {
+				if err := writer.putSecondaryEntries(segment, shard, shardCount); err != nil {
+					return err
+				}
 			}
-		}
-		return nil
-	})
+			addedBytes.Add(int64(writer.finishEntries()))
+			return nil
+		})
+	}
 	for segment := range slices.Chunk(batch.writes, segmentLength) {
 		if err = batch.appendVersions(segment); err != nil {
 			break
 		}
-		appended <- segment
+		for _, queue := range queues {
+			queue <- segment
+		}
 	}
-	close(appended)
-	return cmp.Or(err, indexing.Wait())
+	for _, queue := range queues {
+		close(queue)
+	}
+	indexingErr := indexing.Wait()
+	batch.addedBytes += int(addedBytes.Load())
+	return cmp.Or(err, indexingErr)
 }
 
 func (batch *tableBatch) updateLargestKey() error {

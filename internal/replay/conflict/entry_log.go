@@ -45,9 +45,9 @@ type sortedBlock struct {
 	masks []Mask
 }
 
-// reserveElements doubles a slice that lacks room for count more elements. The built-in growth factor of
+// ReserveElements doubles a slice that lacks room for count more elements. The built-in growth factor of
 // 1.25 would allocate five times the final size.
-func reserveElements[T any](elements []T, count int) []T {
+func ReserveElements[T any](elements []T, count int) []T {
 	if count <= cap(elements)-len(elements) {
 		return elements
 	}
@@ -55,8 +55,8 @@ func reserveElements[T any](elements []T, count int) []T {
 }
 
 func (log *entryLog) append(key []byte, write int, mask Mask) {
-	log.keys = append(reserveElements(log.keys, len(key)), key...)
-	log.entries = append(reserveElements(log.entries, 1), logEntry{keyEnd: len(log.keys), write: uint32(write), presence: mask.Presence, columns: mask.Columns})
+	log.keys = append(ReserveElements(log.keys, len(key)), key...)
+	log.entries = append(ReserveElements(log.entries, 1), logEntry{keyEnd: len(log.keys), write: uint32(write), presence: mask.Presence, columns: mask.Columns})
 }
 
 func (log *entryLog) getKey(ordinal uint32) []byte {

@@ -82,7 +82,7 @@ func allocateLike[T any](previous []T) []T { return make([]T, 0, len(previous)+l
 // AddRow records a write. Heights must not decrease. The key is copied.
 func (writes *TableWrites) AddRow(key []byte, mask Mask, height proof.Height, position proof.Position) {
 	writes.primary.append(key, len(writes.writes), mask)
-	writes.writes = append(reserveElements(writes.writes, 1), rowWrite{height: height, position: position})
+	writes.writes = append(ReserveElements(writes.writes, 1), rowWrite{height: height, position: position})
 }
 
 // hashWrite makes a write the newest of its key in the hash table.
