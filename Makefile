@@ -1,7 +1,5 @@
-# gms_pure_go selects go-mysql-server's regular expression engine that needs neither cgo nor ICU.
-BUILD_TAGS := gms_pure_go
 GOLANGCI_LINT_VERSION := v2.15.0
-GO_FLAGS := -trimpath -tags $(BUILD_TAGS)
+GO_FLAGS := -trimpath
 export CGO_ENABLED ?= 0
 
 RACE_PACKAGES := follower lease ledger logclient ordering relay replay replica sql/dispatch sql/engine state submit transport txn verifier

@@ -42,7 +42,8 @@ from that decision. The current ones are in [performance.md](../docs/performance
 | SQL | [sql-library](sql-library.md) | Defects and join planning of go-mysql-server |
 | | [mysql-protocol](mysql-protocol.md) | Why the protocol server is not the library's |
 | | [connection-dispatch](connection-dispatch.md) | A worker pool instead of a goroutine per connection |
-| | [fast-path](fast-path.md) | Compiled plans |
+| | [fast-path](fast-path.md) | Compiled plans beside the library |
+| | [sql-sessions](sql-sessions.md) | Removing the library; the plan cache; deferred writes and their thresholds |
 | | [scans](scans.md) | Aggregates, sorting, prefetching, parallel scans and large updates |
 | | [client](client.md) | The Go package, and what real drivers found |
 | | [import](import.md) | Resuming, reading files and speed |

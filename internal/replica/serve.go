@@ -59,15 +59,16 @@ func (r *replica) serveSQL(ctx context.Context) error {
 	defer listener.Close()
 	r.isListening.Store(true)
 	host, _, _ := net.SplitHostPort(listener.Addr().String())
-	generalStatements := prometheus.NewCounter(prometheus.CounterOpts{
-		Name: "vinterdb_general_path_statements_total", Help: "Statements that the general SQL engine ran instead of a compiled plan.",
+	plannedStatements := prometheus.NewCounter(prometheus.CounterOpts{
+		Name: "vinterdb_planned_statements_total", Help: "Statements that found no cached plan.",
 	})
-	r.runtime.Metrics.MustRegister(generalStatements)
+	r.runtime.Metrics.MustRegister(plannedStatements)
 	server, err := sql.NewServer(sql.Config{
 		Listener: listener, TLS: r.runtime.ClientTLS, RequireTLS: !node.IsLoopbackHost(host),
-		MaxConnections: config.MaxConnections, Logger: r.runtime.Logger, GeneralStatements: generalStatements,
+		MaxConnections: config.MaxConnections, Logger: r.runtime.Logger,
 		Engine: engine.Config{
-			Node: r, AdminUser: config.AdminUser, AdminPassword: password, PartySecret: r.runtime.PartySecret,
+			PlannedStatements: plannedStatements,
+			Node:              r, AdminUser: config.AdminUser, AdminPassword: password, PartySecret: r.runtime.PartySecret,
 			QueryMemoryLimit: int64(config.QueryMemoryMiB) << 20,
 		},
 	})

@@ -34,15 +34,10 @@ var benchmarkQueries = []struct{ name, text string }{
 	{"not_exists", "SELECT id FROM asks WHERE id <= 100 AND NOT EXISTS (SELECT 1 FROM offers WHERE ask_id = asks.id)"},
 }
 
-// BenchmarkQueries times queries on 10,000 asks with 10 offers each, with the fast path enabled
-// and disabled. With -reference it times that server instead.
+// BenchmarkQueries times queries on 10,000 asks with 10 offers each.
+// With -reference it times that server instead.
 func BenchmarkQueries(b *testing.B) {
-	b.Run("fast", func(b *testing.B) { runBenchmarkQueries(b, scriptMode{usesFastPath: true}) })
-	b.Run("general", func(b *testing.B) { runBenchmarkQueries(b, scriptMode{}) })
-}
-
-func runBenchmarkQueries(b *testing.B, mode scriptMode) {
-	dsn := sqltest.NewNetwork(b, nil).StartNode(1, mode.configureServer).FormatDSN(sqltest.AdminUser, sqltest.AdminPassword)
+	dsn := sqltest.NewNetwork(b, nil).StartNode(1, nil).FormatDSN(sqltest.AdminUser, sqltest.AdminPassword)
 	db, err := sql.Open("mysql", cmp.Or(*referenceDSN, dsn))
 	require.NoError(b, err)
 	defer db.Close()

@@ -24,7 +24,7 @@ var (
 )
 
 // TestScripts runs each file of testdata with the text protocol and with prepared statements,
-// each with and without the fast path.
+// and without the optimizer.
 //
 // A line "> SQL" runs a statement, and the lines below it are its expected result. Lines
 // that start with two spaces continue the statement. "NAME> SQL" uses another connection,
@@ -39,25 +39,28 @@ func TestScripts(t *testing.T) {
 		t.Run(strings.TrimSuffix(filepath.Base(path), ".txt"), func(t *testing.T) {
 			expected, err := os.ReadFile(path)
 			require.NoError(t, err)
-			actual := runScript(t, string(expected), scriptMode{})
+			actual := runScript(t, string(expected), scriptMode{usesOptimizer: true})
 			if *updatesScripts {
 				expected = []byte(actual)
 				require.NoError(t, os.WriteFile(path, expected, 0o644))
 			}
-			requireSameLines(t, string(expected), actual, scriptMode{})
-			for _, mode := range []scriptMode{{prepares: true}, {usesFastPath: true}, {prepares: true, usesFastPath: true}} {
+			requireSameLines(t, string(expected), actual, scriptMode{usesOptimizer: true})
+			modes := []scriptMode{{prepares: true, usesOptimizer: true}}
+			// Unoptimized plans read whole tables, so they have other conflicts.
+			if !strings.Contains(actual, "Error 1213") {
+				modes = append(modes, scriptMode{})
+			}
+			for _, mode := range modes {
 				requireSameLines(t, string(expected), runScript(t, string(expected), mode), mode)
 			}
 		})
 	}
 }
 
-type scriptMode struct{ prepares, usesFastPath bool }
+type scriptMode struct{ prepares, usesOptimizer bool }
 
 // requireSameLines reports the first difference with the lines before it.
 func requireSameLines(t *testing.T, expected, actual string, mode scriptMode) {
-	// The fast path defers some writes, whose lost races have their own reason.
-	actual = strings.ReplaceAll(actual, "aborted: assertion_failed", "aborted: conflict")
 	expectedLines, actualLines := strings.Split(expected, "\n"), strings.Split(actual, "\n")
 	for index := range min(len(expectedLines), len(actualLines)) {
 		require.Equal(t, expectedLines[index], actualLines[index], "%+v, line %d, after:\n%s", mode, index+1, strings.Join(actualLines[max(index-3, 0):index], "\n"))
@@ -66,7 +69,7 @@ func requireSameLines(t *testing.T, expected, actual string, mode scriptMode) {
 }
 
 func (mode scriptMode) configureServer(config *sqlserver.Config) {
-	config.DisablesFastPath = !mode.usesFastPath
+	config.Engine.DisablesOptimizer = !mode.usesOptimizer
 }
 
 type scriptRunner struct {

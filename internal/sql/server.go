@@ -18,7 +18,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/sql/dispatch"
 	"github.com/vinterhall/vinterdb/internal/sql/engine"
-	"github.com/vinterhall/vinterdb/internal/sql/fastpath"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 )
 
@@ -27,8 +26,8 @@ const (
 	DefaultMaxConnections = 10_000
 	// maxInputBytes limits the packets, files and prepared statements of all connections together.
 	maxInputBytes = 512 << 20
-	// disconnectCheckInterval is how often long statements are checked for a client that is gone.
-	disconnectCheckInterval = 2 * time.Second
+	// disconnectCheckInterval is how often connections are checked for a client that is gone or has exceeded a timeout.
+	disconnectCheckInterval = 400 * time.Millisecond
 	acceptRetryDelay        = 100 * time.Millisecond
 )
 
@@ -43,19 +42,12 @@ type Config struct {
 	MaxConnections int
 	Logger         *slog.Logger
 	Engine         engine.Config
-	// DisablesFastPath runs every statement on the general path, which is several times
-	// slower and has no deferred operations. Set it only to compare the results of the
-	// two paths. See journal/fast-path.md.
-	DisablesFastPath bool
-	// GeneralStatements, unless nil, counts the statements that the fast path did not handle.
-	GeneralStatements interface{ Inc() }
 }
 
 // Server serves the MySQL protocol on one listener.
 type Server struct {
 	config          Config
 	engine          *engine.Engine
-	fastPath        *fastpath.Executor
 	inputMemory     memorybudget.Pool
 	connectionCount atomic.Int64
 }
@@ -70,7 +62,7 @@ func NewServer(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Server{config: config, inputMemory: memorybudget.Pool{Limit: maxInputBytes}, engine: statementEngine, fastPath: fastpath.NewExecutor(config.Engine.Node.Store())}, nil
+	return &Server{config: config, inputMemory: memorybudget.Pool{Limit: maxInputBytes}, engine: statementEngine}, nil
 }
 
 // Serve accepts connections until ctx ends, and returns nil once all are closed.
@@ -130,9 +122,8 @@ func (server *Server) serveConnection(ctx context.Context, dispatcher *dispatch.
 			Dispatcher: dispatcher, InputMemory: &server.inputMemory,
 			OpenSession: func(conn *wire.Conn, login *wire.Login) (wire.Session, error) {
 				session, err := server.engine.OpenSession(conn, id, login)
-				opened := &handler{Session: session, server: server}
-				conn.SessionMemory = [...]cpucache.Region{cpucache.NewRegion(opened), cpucache.NewRegion(session)}
-				return opened, err
+				conn.SessionMemory = cpucache.NewRegion(session)
+				return session, err
 			},
 		})
 	}

@@ -14,11 +14,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/stretchr/testify/require"
 
-	sqlserver "github.com/vinterhall/vinterdb/internal/sql"
-	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/sqlclient"
 )
@@ -132,24 +129,6 @@ func TestFunctionsReturnMariaDBValuesOrFail(t *testing.T) {
 			t.Errorf("%s:\n%s", template, strings.Join(sweep.differences, "\n"))
 		} else if sweep.equalCount <= sweep.errorCount {
 			t.Errorf("%s: %d equal values and %d errors, such as %v", template, sweep.equalCount, sweep.errorCount, sweep.lastErr)
-		}
-	}
-}
-
-func TestEveryRegisteredFunctionIsComparedOrRefused(t *testing.T) {
-	isCompared := map[string]bool{"VALUES": true} // compareWrites covers it.
-	call := regexp.MustCompile(`(\w+)\(`)
-	for _, template := range readTemplates(t) {
-		tested, _, _ := strings.Cut(template, referenceSeparator)
-		for _, match := range call.FindAllStringSubmatch(tested, -1) {
-			isCompared[match[1]] = true
-		}
-	}
-	db := sqltest.NewNetwork(t, nil).StartNode(1, func(*sqlserver.Config) {}).OpenDB("")
-	for _, builtIn := range function.BuiltIns {
-		if name := strings.ToUpper(builtIn.FunctionName()); !isCompared[name] {
-			_, err := db.Exec("SELECT `" + name + "`(1)")
-			require.Equal(t, uint16(wire.CodeNotSupported), sqlclient.GetErrorNumber(err), "%s is not in testdata/functions.txt, and its call gave the error %v", name, err)
 		}
 	}
 }

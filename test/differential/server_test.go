@@ -61,7 +61,7 @@ type comparison struct {
 // newComparison starts with an empty database on both servers. The seed selects the
 // protocol and whether VinterDB may use its fast path.
 func newComparison(t *testing.T, reference *sql.DB, seed uint64) *comparison {
-	tested := sqltest.NewNetwork(t, nil).StartNode(1, func(config *sqlserver.Config) { config.DisablesFastPath = seed&1 == 0 }).OpenDB("")
+	tested := sqltest.NewNetwork(t, nil).StartNode(1, func(config *sqlserver.Config) { config.Engine.DisablesOptimizer = seed&1 == 0 }).OpenDB("")
 	tested.SetMaxOpenConns(1)
 	servers := &comparison{t: t, reference: reference, tested: tested, prepares: seed&2 != 0}
 	servers.executeOnBoth("DROP DATABASE IF EXISTS compared", "CREATE DATABASE compared COLLATE utf8mb4_general_ci /*!99999 POLICY (SELECT BY ALL) */", "USE compared")

@@ -4,7 +4,7 @@
 // By default it injects each kind of fault once. A long run divides its faults among networks that
 // run in parallel:
 //
-//	go test -tags gms_pure_go ./test/fault -v -timeout 0 -parallel 4 -faults 1000 -seed 1
+//	go test ./test/fault -v -timeout 0 -parallel 4 -faults 1000 -seed 1
 //
 // The seed fixes the kinds, targets and durations of the faults, but not the processes' interleaving.
 // A failed network keeps its directory, with the node logs and history.json.

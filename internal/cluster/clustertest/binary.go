@@ -48,7 +48,7 @@ func BuildBinary(t testing.TB, packageDirectory string, buildTags ...string) str
 		return filepath.Join(directory, filepath.Base(packageDirectory))
 	}
 	root := FindModuleRoot(t)
-	tags := strings.Join(append([]string{"gms_pure_go"}, buildTags...), ",")
+	tags := strings.Join(buildTags, ",")
 	outputDirectory := filepath.Join(root, "bin", "test", tags)
 	if usesRaceDetector() {
 		outputDirectory = filepath.Join(outputDirectory, "race")

@@ -2,7 +2,6 @@ package bind
 
 import (
 	"slices"
-	"strings"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -43,9 +42,7 @@ func (from *fromBinder) bindView(view *catalog.View, asOf *scalar.Expr, alias st
 
 // ParseView returns the query and column names of a view. Any party can store any text as a view's definition.
 func ParseView(view *catalog.View) (*ast.ViewSpec, error) {
-	modes := strings.Split(strings.ToUpper(view.SQLMode), ",")
-	hasMode := func(name string) bool { return slices.Contains(modes, name) || slices.Contains(modes, "ANSI") }
-	statement, err := parse.Parse(view.Definition, parse.Options{AnsiQuotes: hasMode("ANSI_QUOTES"), PipesAsConcat: hasMode("PIPES_AS_CONCAT")})
+	statement, err := parse.Parse(view.Definition, parse.NewOptions(view.SQLMode))
 	if err != nil {
 		return nil, err
 	}

@@ -210,7 +210,9 @@ func (editor *tableEditor) dropColumn(name ast.ColIdent) error {
 
 func (editor *tableEditor) changeCollation(clause *ast.AlterCollationSpec) (err error) {
 	schema := editor.schema
-	if schema.Collation, err = ResolveCollation(clause.CharacterSet, clause.Collation, schema.Collation); err != nil || !editor.statement.ConvertsColumns {
+	named, err := ResolveCollation(clause.CharacterSet, clause.Collation, schema.Collation)
+	schema.Collation = editor.chooseRevision(named, table.CollationBinary)
+	if err != nil || !editor.statement.ConvertsColumns {
 		return err
 	}
 	for ordinal := range schema.Columns {

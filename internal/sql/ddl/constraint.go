@@ -8,7 +8,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/sql/account"
-	"github.com/vinterhall/vinterdb/internal/sql/compile"
+	"github.com/vinterhall/vinterdb/internal/sql/lower"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -41,23 +41,12 @@ func (editor *tableEditor) addConstraint(constraint *ast.ConstraintDefinition) e
 	if err != nil {
 		return err
 	}
-	encoded, err := compileCheck(editor.schema, condition)
+	encoded, err := lower.Check(editor.schema, condition)
 	if err != nil {
 		return wire.NewNotSupportedError("the CHECK constraint '%s', which every party must evaluate identically: %v", name, err)
 	}
 	editor.schema.Checks = append(editor.schema.Checks, table.Check{Name: name, Expression: encoded, SQL: ast.String(condition)})
 	return nil
-}
-
-func compileCheck(schema *table.Schema, condition ast.Expr) ([]byte, error) {
-	encoded, err := compile.Check(schema, condition)
-	if err != nil {
-		return nil, err
-	}
-	if problem := findInexactForm(schema, encoded); problem != "" {
-		return nil, fmt.Errorf("%w: %s", compile.ErrUnsupported, problem)
-	}
-	return encoded, nil
 }
 
 func (editor *tableEditor) dropConstraint(constraint *ast.ConstraintDefinition) error {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
-	"github.com/vinterhall/vinterdb/internal/sql/sqltype"
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -24,7 +24,8 @@ func (planner *planner) changeDatabase(tree *ast.DBDDL) error {
 	for _, option := range tree.CharsetCollate {
 		options[strings.ToLower(option.Type)] = option.Value
 	}
-	collation, err := ResolveCollation(cmp.Or(options["character set"], options["charset"]), options["collate"], sqltype.DefaultCollation)
+	collation, err := ResolveCollation(cmp.Or(options["character set"], options["charset"]), options["collate"], scalar.DefaultCollation)
+	collation = planner.chooseRevision(collation, table.CollationBinary)
 	if err != nil {
 		return err
 	}

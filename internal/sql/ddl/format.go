@@ -8,7 +8,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
-	"github.com/vinterhall/vinterdb/internal/sql/sqltype"
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -37,7 +37,7 @@ func FormatCreateTable(schema *table.Schema, objects *catalog.Catalog, membershi
 	if nextAutoIncrement > 1 {
 		text += fmt.Sprintf(" AUTO_INCREMENT=%d", nextAutoIncrement)
 	}
-	text += fmt.Sprintf(" DEFAULT CHARSET=%s COLLATE=%s", sqltype.ToLibraryCollation(schema.Collation).CharacterSet(), schema.Collation)
+	text += fmt.Sprintf(" DEFAULT CHARSET=%s COLLATE=%s", scalar.GetCharacterSet(schema.Collation), schema.Collation)
 	if schema.Comment != "" {
 		text += " COMMENT=" + parse.QuoteString(schema.Comment)
 	}
@@ -57,7 +57,7 @@ func FormatExpression(text string) string {
 func formatColumn(column table.Column, tableCollation table.Collation) string {
 	text := parse.QuoteIdentifier(column.Name) + " " + column.Type.String()
 	if collation := column.Type.Collation; collation != tableCollation && (column.Type.IsCharacterString() || column.Type.Members != nil) {
-		text += fmt.Sprintf(" CHARACTER SET %s COLLATE %s", sqltype.ToLibraryCollation(collation).CharacterSet(), collation)
+		text += fmt.Sprintf(" CHARACTER SET %s COLLATE %s", scalar.GetCharacterSet(collation), collation)
 	}
 	if !column.Nullable {
 		text += " NOT NULL"
@@ -65,12 +65,12 @@ func formatColumn(column table.Column, tableCollation table.Collation) string {
 		text += " NULL"
 	}
 	if column.Default != "" {
-		text += " DEFAULT " + FormatExpression(column.Default)
+		text += " DEFAULT " + FormatDefault(column.Default)
 	} else if column.Nullable {
 		text += " DEFAULT NULL"
 	}
 	if column.OnUpdate != "" {
-		text += " ON UPDATE " + FormatExpression(column.OnUpdate)
+		text += " ON UPDATE " + FormatDefault(column.OnUpdate)
 	}
 	if column.AutoIncrement {
 		text += " AUTO_INCREMENT"

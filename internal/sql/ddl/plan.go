@@ -32,6 +32,8 @@ type Environment struct {
 	DefersForeignKeys bool
 	// ListColumnNames binds a query and returns the names of its result columns.
 	ListColumnNames func(ast.SelectStatement) ([]string, error)
+	// CheckView binds a view as a later use of it will.
+	CheckView func(*catalog.View) error
 	// EvaluateDefault returns the column's default, converted to its type.
 	EvaluateDefault func(column *table.Column) (table.Value, error)
 }

@@ -6,6 +6,7 @@ import (
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/vinterhall/vinterdb/internal/sql/lower"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -39,7 +40,7 @@ func compilePolicyCheck(schema *table.Schema, kind table.WriteKind) error {
 	if err != nil {
 		return err
 	}
-	encoded, err := compileCheck(schema.GetPolicyInputs(), condition)
+	encoded, err := lower.Check(schema.GetPolicyInputs(), condition)
 	if err != nil {
 		return wire.NewNotSupportedError("this %v CHECK, which every party must evaluate identically: %v", kind, err)
 	}

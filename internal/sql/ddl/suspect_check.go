@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/expr"
+	"github.com/vinterhall/vinterdb/internal/sql/lower"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -17,7 +18,7 @@ func DiagnoseStoredCheck(schema *table.Schema, check *table.Check) string {
 		return ""
 	}
 	if condition, err := parse.ParseExpression(check.SQL); err == nil {
-		if encoded, err := compileCheck(schema, condition); err == nil && bytes.Equal(encoded, check.Expression) {
+		if encoded, err := lower.Check(schema, condition); err == nil && bytes.Equal(encoded, check.Expression) {
 			return ""
 		}
 	}

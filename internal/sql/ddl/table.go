@@ -50,7 +50,7 @@ func (planner *planner) createTable(tree *ast.DDL) error {
 	case tree.OptLike != nil:
 		err = editor.copyDefinition(tree.OptLike.LikeTables[0])
 	default:
-		editor.schema = &table.Schema{Collation: planner.Catalog.FindDatabase(name.Database).Collation.ConvertToVersion(1)}
+		editor.schema = &table.Schema{Collation: planner.Catalog.FindDatabase(name.Database).Collation}
 		err = editor.applyDefinition(tree.TableSpec)
 	}
 	if err != nil {
@@ -94,7 +94,9 @@ func (editor *tableEditor) applyDefinition(definition *ast.TableSpec) (err error
 			editor.Notes = append(editor.Notes, wire.NewNotSupportedError("the storage option %s=%s; it has no effect", name, option.Value))
 		}
 	}
-	if editor.schema.Collation, err = ResolveCollation(characterSet, collation, editor.schema.Collation); err != nil {
+	named, err := ResolveCollation(characterSet, collation, editor.schema.Collation)
+	editor.schema.Collation = editor.chooseRevision(named, editor.schema.Collation)
+	if err != nil {
 		return err
 	}
 	for _, column := range definition.Columns {

@@ -26,7 +26,7 @@ type viewResolver struct {
 // resolveViewQuery returns the query to store, which is text if nothing has to change.
 func (planner *planner) resolveViewQuery(text, viewDatabase string) (string, error) {
 	// The statement's own tree must stay unchanged, because a conflict plans it again.
-	copied, err := parse.Parse("CREATE VIEW copied AS "+text, parseSQLMode(planner.SQLMode))
+	copied, err := parse.Parse("CREATE VIEW copied AS "+text, parse.NewOptions(planner.SQLMode))
 	if err != nil {
 		return "", err
 	}

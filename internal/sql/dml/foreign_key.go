@@ -39,6 +39,11 @@ func (writer Writer) findRows(schema *table.Schema, index *table.Index, values [
 		}
 		return [][]byte{prefix}, nil
 	}
+	return writer.scanKeys(schema, index, prefix, limit)
+}
+
+// scanKeys returns the primary keys of at most limit rows whose entries in index start with prefix.
+func (writer Writer) scanKeys(schema *table.Schema, index *table.Index, prefix []byte, limit int) ([][]byte, error) {
 	scan := writer.Transaction.Scan(schema, index.ID, prefix, table.AppendPrefixEnd(slices.Clip(prefix)), false, 0)
 	defer scan.Close()
 	var keys [][]byte

@@ -4,250 +4,154 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 
-	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/types"
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
-	"github.com/vinterhall/vinterdb/internal/sql/account"
-	"github.com/vinterhall/vinterdb/internal/sql/override"
-	"github.com/vinterhall/vinterdb/internal/sql/sqltype"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// inserter collects the rows of a statement, and then writes them. Collecting them
-// first gives them consecutive AUTO_INCREMENT values, and keeps INSERT ... SELECT
-// from reading its own rows.
-type inserter struct {
-	*executor
-	target
-	// listed holds the ordinals of the statement's column list, and omitted the others.
-	listed, omitted []int
-	replaces        bool
-	onDuplicate     *updater // nil without ON DUPLICATE KEY UPDATE
-	rows            [][]table.Value
-	insertedCount   int
-}
-
-func (executor *executor) executeInsert(tree *ast.Insert) error {
-	inserter, err := executor.newInserter(tree)
-	if err != nil {
+func (insert *insertPlan) Run(execution *Execution) error {
+	if err := execution.Writer.CheckPermission(insert.schema, txbody.Insert); err != nil {
 		return err
 	}
-	switch source := tree.Rows.(type) {
-	case *ast.AliasedValues:
-		err = inserter.addValues(source.Values, tree.With)
-	case ast.Values:
-		err = inserter.addValues(source, tree.With)
-	case ast.SelectStatement:
-		err = inserter.addQuery(source, tree.With)
-	default:
-		err = wire.NewNotSupportedError("INSERT from %s", ast.String(source))
-	}
-	if err != nil {
+	if err := execution.enterScope(insert.scope, func(ctx *scalar.Context) error { return insert.computeRows(execution, ctx) }); err != nil {
 		return err
 	}
-	return inserter.writeRows()
-}
-
-func (executor *executor) newInserter(tree *ast.Insert) (_ *inserter, err error) {
-	inserter, required := &inserter{executor: executor, replaces: tree.Action == ast.ReplaceStr}, account.Insert
-	if inserter.replaces {
-		required |= account.Delete
-	} else if len(tree.OnDup) > 0 {
-		required |= account.Update | account.Select
-	}
-	if inserter.target, err = executor.resolveTarget(&ast.AliasedTableExpr{Expr: tree.Table}, required); err != nil {
-		return nil, err
-	}
-	if err := executor.writer.CheckPermission(inserter.Schema, txbody.Insert); err != nil {
-		return nil, err
-	}
-	for _, name := range tree.Columns {
-		ordinal, err := inserter.findOrdinal(name)
-		if err != nil {
-			return nil, err
-		} else if slices.Contains(inserter.listed, ordinal) {
-			return nil, wire.NewError(wire.CodeColumnSpecifiedTwice, "Column '%s' specified twice", name.String())
-		}
-		inserter.listed = append(inserter.listed, ordinal)
-	}
-	if len(inserter.listed) == 0 {
-		inserter.listed = inserter.VisibleOrdinals
-	}
-	inserter.omitted = slices.DeleteFunc(slices.Clone(inserter.VisibleOrdinals), func(ordinal int) bool { return slices.Contains(inserter.listed, ordinal) })
-	if len(tree.OnDup) == 0 {
-		return inserter, nil
-	}
-	inserter.onDuplicate = &updater{executor: executor, target: inserter.target}
-	for _, clause := range tree.OnDup {
-		if err := inserter.onDuplicate.addAssignment(clause); err != nil {
-			return nil, err
-		}
-	}
-	return inserter, inserter.onDuplicate.bindOnRow(tree.With)
-}
-
-// bindLiteral returns nil unless value is one of the usual literals, which need no planning.
-func bindLiteral(value ast.Expr) sql.Expression {
-	switch literal := override.RestoreLiteral(value).(type) {
-	case *ast.NullVal:
-		return expression.NewLiteral(nil, types.Null)
-	case *ast.SQLVal:
-		if literal.Type == ast.StrVal {
-			return expression.NewLiteral(string(literal.Val), types.LongText)
-		}
-		if literal.Type == ast.IntVal || literal.Type == ast.FloatVal {
-			if number, err := table.ParseDecimal(string(literal.Val)); err == nil {
-				return expression.NewLiteral(sqltype.BoxValue(number), types.InternalDecimalType)
-			}
-		}
-	}
-	return nil
-}
-
-func (inserter *inserter) addValues(tuples ast.Values, with *ast.With) error {
-	width := len(inserter.listed)
-	var cells []sql.Expression // nil for DEFAULT
-	var unbound []ast.Expr
-	var unboundIndexes []int
-	for rowIndex, tuple := range tuples {
-		if len(tuple) != width && (len(tuple) > 0 || len(inserter.omitted) > 0) {
-			return newValueCountError(rowIndex + 1)
-		}
-		if err := inserter.reserveRow(make([]table.Value, width)); err != nil {
-			return err
-		}
-		cells = append(cells, make([]sql.Expression, width)...)
-		for position, value := range tuple {
-			index := rowIndex*width + position
-			if cells[index] = bindLiteral(value); cells[index] == nil && !isDefaultKeyword(value) {
-				unbound, unboundIndexes = append(unbound, value), append(unboundIndexes, index)
-			}
-		}
-	}
-	bound, err := BindExpressions(inserter.ctx, ast.Select{With: with}, unbound)
-	for position, value := range bound {
-		cells[unboundIndexes[position]] = value
-	}
-	for ; len(cells) > 0 && err == nil; cells = cells[width:] {
-		err = inserter.addRow(cells[:width], nil)
+	err := insert.writeRows(execution)
+	if count := len(execution.rows); count != 1 {
+		execution.Result.Info = fmt.Sprintf("Records: %d  Duplicates: %d  Warnings: %d", count, count-execution.insertedCount, execution.Session.CountWarnings())
 	}
 	return err
 }
 
-func newValueCountError(rowNumber int) error {
-	return wire.NewError(wire.CodeValueCountMismatch, "Column count doesn't match value count at row %d", rowNumber)
+func (insert *insertPlan) computeRows(execution *Execution, ctx *scalar.Context) (err error) {
+	if insert.source != nil {
+		_, err = insert.source.Run(execution.Environment, func(row []table.Value) error {
+			copy(ctx.Row, row)
+			return insert.computeRow(execution, ctx, insert.rows[0], nil)
+		})
+		return cmp.Or(err, execution.Transaction.ReadSchema(insert.schema))
+	}
+	for index := 0; index < len(insert.rows) && err == nil; index++ {
+		err = insert.computeRow(execution, ctx, insert.rows[index], execution.Parameters)
+	}
+	for index := 0; index < execution.RepeatedRowCount && err == nil; index++ {
+		offset := index * (len(execution.RepeatedParameters) / execution.RepeatedRowCount)
+		err = insert.computeRow(execution, ctx, insert.rows[0], execution.RepeatedParameters[offset:])
+	}
+	return err
 }
 
-func (inserter *inserter) addQuery(query ast.SelectStatement, with *ast.With) error {
-	if with != nil {
-		query.SetWith(with)
-	}
-	root, err := inserter.PlanQuery(query)
-	if err != nil {
-		return err
-	}
-	fields := newFields(root.Schema(inserter.ctx))
-	if len(fields) != len(inserter.listed) {
-		return newValueCountError(1)
-	}
-	return inserter.RunPlan(root, func(row sql.Row) error { return inserter.addRow(fields, row) })
-}
-
-// addRow evaluates cells, one for each listed column, on scope.
-func (inserter *inserter) addRow(cells []sql.Expression, scope sql.Row) (err error) {
-	columns := inserter.Schema.Columns
-	values := make([]table.Value, len(columns))
-	for position, ordinal := range inserter.listed {
-		if values[ordinal], err = inserter.computeValue(&columns[ordinal], cells[position], scope); err != nil {
-			return err
-		}
-	}
-	for _, ordinal := range inserter.omitted {
-		if values[ordinal], err = inserter.computeDefault(&columns[ordinal]); err != nil {
-			return err
-		}
-	}
-	for _, ordinal := range inserter.VisibleOrdinals {
-		if column := &columns[ordinal]; values[ordinal].IsNull() && !column.Nullable && !column.AutoIncrement {
-			return column.ValidateValue(values[ordinal])
-		}
-	}
-	inserter.rows = append(inserter.rows, values)
-	return cmp.Or(inserter.ctx.Err(), inserter.reserveRow(values))
-}
-
-func (inserter *inserter) writeRows() error {
-	ordinal := FindAutoIncrement(inserter.Schema)
-	given := make([]table.Value, len(inserter.rows))
-	for index := 0; index < len(given) && ordinal >= 0; index++ {
-		given[index] = inserter.rows[index][ordinal]
-	}
-	if _, err := inserter.AssignAutoIncrement(inserter.Schema, inserter.rows); err != nil {
-		return err
-	}
-	result := &inserter.result
-	for index, values := range inserter.rows {
-		previousCount := inserter.insertedCount
-		if err := inserter.writeRow(func() error { return inserter.insertRow(values) }); err != nil {
-			return err
-		}
-		if ordinal >= 0 && inserter.insertedCount > previousCount && result.GeneratedID == 0 {
-			// MySQL reports the first generated value that was inserted, or else the last explicit one.
-			if result.LastInsertID = values[ordinal].Uint(); values[ordinal] != given[index] {
-				result.GeneratedID = result.LastInsertID
-			}
-		}
-	}
-	if count := len(inserter.rows); count != 1 {
-		result.Info = fmt.Sprintf("Records: %d  Duplicates: %d  Warnings: %d", count, count-inserter.insertedCount, inserter.ctx.WarningCount())
-	}
-	return nil
-}
-
-func (inserter *inserter) insertRow(values []table.Value) error {
-	for {
-		err := inserter.writer.Insert(inserter.Schema, values)
-		switch duplicate, isDuplicate := errors.AsType[*txn.DuplicateKeyError](err); {
-		case err == nil:
-			inserter.insertedCount++
-			inserter.result.AffectedRows++
-			return nil
-		case isDuplicate && inserter.onDuplicate != nil:
-			return inserter.updateDuplicate(duplicate.PrimaryKey, values)
-		case isDuplicate && inserter.replaces:
-			if err := inserter.writer.Delete(inserter.Schema, duplicate.PrimaryKey); err != nil {
+// computeRow appends a row to execution.rows. Its AUTO_INCREMENT column may be NULL.
+func (insert *insertPlan) computeRow(execution *Execution, ctx *scalar.Context, cells []columnValue, placeholders []scalar.Parameter) error {
+	values := execution.addRow(len(insert.schema.Columns))
+	for _, group := range [...][]columnValue{cells, insert.omitted} {
+		for index := range group {
+			cell := &group[index]
+			value, err := cell.evaluate(ctx, placeholders)
+			if err != nil && (cell.ordinal != insert.autoIncrementOrdinal || !errors.Is(err, table.ErrNull)) {
 				return err
 			}
-			inserter.result.AffectedRows++
-		default:
+			values[cell.ordinal] = value
+		}
+	}
+	return execution.reserveRow(values)
+}
+
+// writeRows writes execution.rows.
+func (insert *insertPlan) writeRows(execution *Execution) error {
+	givenIDs := make([]table.Value, 0, 1)
+	for index := 0; index < len(execution.rows) && insert.autoIncrementOrdinal >= 0; index++ {
+		givenIDs = append(givenIDs, execution.rows[index][insert.autoIncrementOrdinal])
+	}
+	if _, err := execution.Session.AssignAutoIncrement(insert.schema, execution.rows); err != nil {
+		return err
+	}
+	update, updateScope := insert.onDuplicate, scope{}
+	if update != nil {
+		updateScope = update.scope
+	}
+	if update != nil && update.deferral != nil {
+		if isFinished, err := execution.tryDeferral(func() error { return insert.deferRows(execution, givenIDs) }); isFinished {
 			return err
+		}
+	}
+	return execution.enterScope(updateScope, func(ctx *scalar.Context) error {
+		return insert.visitRows(execution, givenIDs, func(values []table.Value) (txbody.Effect, error) { return insert.insertRow(execution, ctx, values) })
+	})
+}
+
+// visitRows calls write for each row, and derives the statement's result from the effects.
+func (insert *insertPlan) visitRows(execution *Execution, givenIDs []table.Value, write func(values []table.Value) (txbody.Effect, error)) error {
+	result, ordinal := &execution.Result, insert.autoIncrementOrdinal
+	for index, values := range execution.rows {
+		if err := execution.writeRow(insert.ignoresViolations, func() error {
+			effect, err := write(values)
+			if err != nil {
+				return err
+			}
+			result.AffectedRows += txbody.Upsert.CountAffectedRows(effect, execution.Session.CountsFoundRows())
+			if effect == txbody.EffectInserted {
+				execution.insertedCount++
+			}
+			// MySQL reports the first generated value that was inserted, or else that of the last row written.
+			if ordinal >= 0 && result.GeneratedID == 0 && (effect == txbody.EffectInserted || effect == txbody.EffectChanged) {
+				result.LastInsertID = values[ordinal].Uint()
+				if effect == txbody.EffectInserted && values[ordinal] != givenIDs[index] {
+					result.GeneratedID = result.LastInsertID
+				}
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (insert *insertPlan) insertRow(execution *Execution, ctx *scalar.Context, values []table.Value) (txbody.Effect, error) {
+	for {
+		err := execution.Writer.Insert(insert.schema, values)
+		switch duplicate, isDuplicate := errors.AsType[*txn.DuplicateKeyError](err); {
+		case isDuplicate && insert.onDuplicate != nil:
+			return insert.updateDuplicate(execution, ctx, duplicate.PrimaryKey, values)
+		case isDuplicate && insert.replaces:
+			if err := execution.Writer.Delete(insert.schema, duplicate.PrimaryKey); err != nil {
+				return 0, err
+			}
+			execution.Result.AffectedRows++
+		default:
+			return txbody.EffectInserted, err
 		}
 	}
 }
 
-func (inserter *inserter) updateDuplicate(key []byte, proposed []table.Value) error {
-	ordinal := FindAutoIncrement(inserter.Schema)
-	if ordinal >= 0 {
-		inserter.onDuplicate.columns = inserter.onDuplicate.columns.With(inserter.Schema.Columns[ordinal].ID)
+// updateDuplicate gives proposed the AUTO_INCREMENT value of the updated row.
+func (insert *insertPlan) updateDuplicate(execution *Execution, ctx *scalar.Context, key []byte, proposed []table.Value) (txbody.Effect, error) {
+	copy(getSlots(ctx, insert.onDuplicate.proposed), proposed)
+	update, err := insert.onDuplicate.computeUpdate(ctx, execution.Writer, key)
+	if err != nil || update.changed == 0 {
+		return txbody.EffectUnchanged, err
 	}
-	update, err := inserter.onDuplicate.computeOnRow(key, proposed)
-	effect := txbody.EffectUnchanged
-	if err == nil && update.changed != 0 {
-		effect, err = txbody.EffectChanged, inserter.writer.Update(inserter.Schema, key, update.values, update.changed)
+	if ordinal := insert.autoIncrementOrdinal; ordinal >= 0 {
+		proposed[ordinal] = update.values[ordinal]
 	}
-	if err != nil {
-		return err
+	return txbody.EffectChanged, execution.Writer.Update(insert.schema, key, update.values, update.changed)
+}
+
+func (insert *insertPlan) deferRows(execution *Execution, givenIDs []table.Value) error {
+	schema, writer, deferral := insert.schema, execution.Writer, insert.onDuplicate.deferral
+	// Replay may take either branch, so both must be allowed. The origin can know which one applies only by reading.
+	if deferral.computeInputs(execution) != nil || writer.CheckPermission(schema, txbody.Update) != nil {
+		return errNotDeferrable
 	}
-	if ordinal >= 0 && effect == txbody.EffectChanged && inserter.result.GeneratedID == 0 {
-		inserter.result.LastInsertID = update.values[ordinal].Uint()
-	}
-	inserter.result.AffectedRows += txbody.Upsert.CountAffectedRows(effect, inserter.CountsFoundRows())
-	return nil
+	return insert.visitRows(execution, givenIDs, func(values []table.Value) (txbody.Effect, error) {
+		execution.scratch = schema.AppendPrimaryKey(execution.scratch[:0], values)
+		operation, err := deferral.selectOperation(execution, execution.scratch)
+		if cmp.Or(err, writer.CheckOwner(schema, values), writer.CheckParents(schema, values, table.AllColumns), writer.checkExistingOwner(schema, execution.scratch)) != nil {
+			return 0, errNotDeferrable
+		}
+		return writer.Transaction.DeferUpsert(schema, values, operation, execution.inputs)
+	})
 }

@@ -10,14 +10,13 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/delimited"
-	"github.com/vinterhall/vinterdb/internal/sql/parse"
+	"github.com/vinterhall/vinterdb/internal/sql/bind"
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -31,58 +30,58 @@ func (err *LineError) Error() string { return fmt.Sprintf("%v at line %d", err.E
 
 func (err *LineError) Unwrap() error { return err.Err }
 
-// loader inserts one row for each record of a file.
-type loader struct {
-	*inserter
+// FieldType is the type that LOAD DATA gives the user variables in its column list.
+var FieldType = scalar.TextType.WithNullable(true)
+
+// Loader is a LOAD DATA LOCAL statement, which inserts one row for each record of a file.
+type Loader struct {
+	*insertPlan
+	tree   *ast.Load
 	format delimited.Format
 	// variables has an element for each field: the user variable that receives it, or "".
 	variables []string
-	// cells computes the listed columns from record, the fields of the current record.
-	cells       []sql.Expression
-	record      sql.Row
-	recordCount int
-	// subquerySources are the expressions of SET if one has a subquery. They are bound again for each
-	// record, because a subquery's plan holds the values that user variables had when it was bound.
-	subquerySources []ast.Expr
+	// cells computes the listed columns. Its placeholders are the fields of a record.
+	cells []columnValue
 }
 
-// ExecuteLoad runs LOAD DATA LOCAL. It calls readFile only after the statement has passed its checks.
-// getStrictError returns the warning, if any, that strict mode has turned into an error.
-func ExecuteLoad(ctx *sql.Context, tree *ast.Load, readFile func() ([]byte, error), getStrictError func() error) (Result, error) {
-	loader, err := newExecutor(ctx).newLoader(tree)
-	if err != nil {
-		return Result{}, err
+// LoadFile calls readFile only after the statement has passed its checks. After an error the caller must roll the statement back.
+func (loader *Loader) LoadFile(execution *Execution, readFile func() ([]byte, error)) error {
+	tree := loader.tree
+	if err := execution.Writer.CheckPermission(loader.schema, txbody.Insert); err != nil {
+		return err
 	}
 	ignoredCount, err := strconv.Atoi(getClauseText(tree.IgnoreNum, "0"))
 	if err != nil {
-		return Result{}, wire.NewError(wire.CodeWrongArguments, "Incorrect count in IGNORE ... LINES: %v", err)
+		return wire.NewError(wire.CodeWrongArguments, "Incorrect count in IGNORE ... LINES: %v", err)
 	}
 	content, err := readFile()
 	if err != nil {
-		return Result{}, err
+		return err
 	}
 	var input io.Reader = bytes.NewReader(content)
 	if isCSV(loader.format) && !strings.EqualFold(tree.Charset, "binary") {
 		input = delimited.DecodeText(input)
 	}
+	recordCount, record := 0, make([]scalar.Parameter, len(loader.variables))
 	for reader := delimited.NewReader(input, loader.format); ; ignoredCount-- {
 		fields, err := reader.ReadRecord()
 		if errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
-			return Result{}, wire.NewError(wire.CodeIncorrectValue, "Malformed file at %v", err)
-		} else if ignoredCount > 0 {
+			return wire.NewError(wire.CodeIncorrectValue, "Malformed file at %v", err)
+		} else if ignoredCount > 0 || len(record) > 1 && len(fields) == 1 && fields[0].Text == "" {
 			continue
 		}
-		if err := cmp.Or(loader.insertRecord(fields), getStrictError()); err != nil {
-			return Result{}, &LineError{Line: reader.Line(), Err: err}
+		recordCount++
+		if err := loader.insertRecord(execution, fields, record); err != nil {
+			return &LineError{Line: reader.Line(), Err: err}
 		}
 	}
-	result := loader.result
+	result := &execution.Result
 	result.LastInsertID = result.GeneratedID
 	result.Info = fmt.Sprintf("Records: %d  Deleted: %d  Skipped: %d  Warnings: %d",
-		loader.recordCount, int(result.AffectedRows)-loader.insertedCount, loader.recordCount-loader.insertedCount, ctx.WarningCount())
-	return result, nil
+		recordCount, int(result.AffectedRows)-execution.insertedCount, recordCount-execution.insertedCount, execution.Session.CountWarnings())
+	return nil
 }
 
 func getClauseText(clause *ast.SQLVal, defaultText string) string {
@@ -116,92 +115,80 @@ func resolveFileFormat(tree *ast.Load) (format delimited.Format, _ error) {
 	return format, nil
 }
 
-func (executor *executor) newLoader(tree *ast.Load) (_ *loader, err error) {
-	loader, insert := &loader{}, &ast.Insert{Action: ast.InsertStr, Table: tree.Table}
-	if loader.format, err = resolveFileFormat(tree); err != nil {
+// PlanLoad requires that the user variables of the column list have FieldType.
+func (planner *Planner) PlanLoad(tree *ast.Load) (*Loader, error) {
+	format, err := resolveFileFormat(tree)
+	if err != nil {
 		return nil, err
 	}
-	if executor.ignoresViolations = tree.IgnoreOrReplace == ast.IgnoreStr; tree.IgnoreOrReplace == ast.ReplaceStr {
-		insert.Action = ast.ReplaceStr
+	loader, target := &Loader{tree: tree, format: format}, &ast.Insert{Action: ast.InsertStr, Table: tree.Table}
+	if tree.IgnoreOrReplace == ast.ReplaceStr {
+		target.Action = ast.ReplaceStr
+	} else {
+		target.Ignore = tree.IgnoreOrReplace
 	}
-	addField := func(variable string) {
-		if variable == "" {
-			loader.cells = append(loader.cells, expression.NewGetField(len(loader.variables), types.LongText, "", true))
+	for _, name := range tree.Columns {
+		variable, isVariable := strings.CutPrefix(name.String(), "@")
+		if !isVariable || variable == "" {
+			variable, target.Columns = "", append(target.Columns, name)
 		}
 		loader.variables = append(loader.variables, variable)
 	}
-	for _, name := range tree.Columns {
-		if variable, isVariable := strings.CutPrefix(name.String(), "@"); isVariable && variable != "" {
-			addField(variable)
-		} else {
-			addField("")
-			insert.Columns = append(insert.Columns, name)
-		}
-	}
-	if len(insert.Columns) == 0 && (len(tree.Columns) > 0) != (len(tree.SetExprs) > 0) {
+	if len(target.Columns) == 0 && (len(tree.Columns) > 0) != (len(tree.SetExprs) > 0) {
 		return nil, wire.NewNotSupportedError("LOAD DATA with SET but no column list, or with a list of variables but no SET")
 	}
-	var sources []ast.Expr
 	for _, clause := range tree.SetExprs {
-		insert.Columns, sources = append(insert.Columns, clause.Name.Name), append(sources, clause.Expr)
+		target.Columns = append(target.Columns, clause.Name.Name)
 	}
-	if loader.inserter, err = executor.newInserter(insert); err != nil {
+	insert, block, err := planner.planInsertTarget(target)
+	if err != nil {
 		return nil, err
 	}
-	for len(insert.Columns) == 0 && len(loader.cells) < len(loader.listed) {
-		addField("")
+	loader.insertPlan = insert
+	if len(target.Columns) == 0 {
+		loader.variables = make([]string, len(insert.listed))
 	}
-	if err := parse.Walk(&tree.SetExprs, parse.Visitor{Enter: func(node ast.SQLNode) error {
-		if _, isSubquery := node.(*ast.Subquery); isSubquery {
-			loader.subquerySources = sources
-		}
-		return nil
-	}}); err != nil {
-		return nil, err
-	}
-	assigned, err := BindExpressions(executor.ctx, ast.Select{}, sources)
-	loader.cells, loader.record = append(loader.cells, assigned...), make(sql.Row, len(loader.variables))
-	return loader, err
+	return loader, planner.planFields(loader, block)
 }
 
-func (loader *loader) insertRecord(fields []delimited.Field) error {
-	if len(fields) != len(loader.record) {
-		if len(fields) == 1 && fields[0].Text == "" {
-			return nil
+func (planner *Planner) planFields(loader *Loader, block *bind.Block) (err error) {
+	for index, variable := range loader.variables {
+		if variable == "" {
+			ordinal := loader.listed[len(loader.cells)]
+			loader.cells = append(loader.cells, columnValue{column: &loader.schema.Columns[ordinal], ordinal: ordinal, placeholder: index + 1})
 		}
-		return wire.NewError(wire.CodeValueCountMismatch, "Expected %d fields, actual %d", len(loader.record), len(fields))
+	}
+	for _, clause := range loader.tree.SetExprs {
+		cell, err := bindValue(block, loader.schema, loader.listed[len(loader.cells)], clause.Expr)
+		if err != nil {
+			return err
+		}
+		loader.cells = append(loader.cells, cell)
+	}
+	loader.scope, err = planner.newScope(block, loader.cells)
+	return err
+}
+
+// insertRecord uses record as a buffer.
+func (loader *Loader) insertRecord(execution *Execution, fields []delimited.Field, record []scalar.Parameter) error {
+	if len(fields) != len(record) {
+		return wire.NewError(wire.CodeValueCountMismatch, "Expected %d fields, actual %d", len(record), len(fields))
 	}
 	for index, field := range fields {
-		if loader.record[index] = field.Text; field.IsNull || loader.format.Quote != 0 && !field.IsQuoted && field.Text == "NULL" {
-			loader.record[index] = nil
+		record[index].Value = table.NewString(field.Text)
+		if field.IsNull || loader.format.Quote != 0 && !field.IsQuoted && field.Text == "NULL" {
+			record[index].Value = table.Value{}
 		}
 		if variable := loader.variables[index]; variable != "" {
-			if err := loader.ctx.SetUserVariable(loader.ctx, variable, loader.record[index], types.LongText); err != nil {
+			if err := execution.Session.SetUserVariable(variable, record[index].Value, &FieldType); err != nil {
 				return err
 			}
 		}
 	}
-	if loader.subquerySources != nil {
-		assigned, err := BindExpressions(loader.ctx, ast.Select{}, loader.subquerySources)
-		if err != nil {
-			return err
-		}
-		copy(loader.cells[len(loader.cells)-len(assigned):], assigned)
-	}
-	loader.rows = loader.rows[:0]
-	loader.recordCount++
-	if err := loader.addRow(loader.cells, loader.record); err != nil {
+	execution.clearRows()
+	// Each record enters the scope again, because expressions keep the values of variables until they leave it.
+	if err := execution.enterScope(loader.scope, func(ctx *scalar.Context) error { return loader.computeRow(execution, ctx, loader.cells, record) }); err != nil {
 		return err
 	}
-	generatedID, err := loader.AssignAutoIncrement(loader.Schema, loader.rows)
-	if err != nil {
-		return err
-	}
-	return loader.writeRow(func() error {
-		err := loader.insertRow(loader.rows[0])
-		if err == nil {
-			loader.result.GeneratedID = cmp.Or(loader.result.GeneratedID, generatedID)
-		}
-		return err
-	})
+	return loader.writeRows(execution)
 }

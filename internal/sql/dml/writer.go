@@ -1,7 +1,3 @@
-// Package dml executes INSERT, REPLACE, UPDATE and DELETE. The SQL library finds
-// the rows and evaluates the expressions; this package converts the values and
-// writes them. journal/sql-library.md explains why the library's own writes are
-// not used.
 package dml
 
 import (

@@ -91,15 +91,16 @@ func (store *accountStore) readDirectory() (account.Directory, error) {
 }
 
 // ListAccounts returns only the user's own account unless the user may manage accounts.
-func (library *librarySession) ListAccounts() []*account.Account {
-	if library.user.CheckPrivileges(account.CreateUser, account.Scope{}) != nil {
-		return []*account.Account{library.user}
+func (execution *execution) ListAccounts() []*account.Account {
+	session := execution.session
+	if session.user.CheckPrivileges(account.CreateUser, account.Scope{}) != nil {
+		return []*account.Account{session.user}
 	}
-	directory, err := library.engine.accounts.readDirectory()
+	directory, err := session.engine.accounts.readDirectory()
 	if err != nil {
-		library.addWarning("Warning", wire.NewError(wire.CodeUnknown, "The party's accounts cannot be read: %v", err))
+		session.addWarning("Warning", wire.NewError(wire.CodeUnknown, "The party's accounts cannot be read: %v", err))
 	}
-	accounts := append(slices.Collect(maps.Values(directory)), library.engine.accounts.administrator)
+	accounts := append(slices.Collect(maps.Values(directory)), session.engine.accounts.administrator)
 	slices.SortFunc(accounts, func(left, right *account.Account) int { return strings.Compare(left.Name, right.Name) })
 	return accounts
 }

@@ -6,16 +6,17 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
+	"github.com/vinterhall/vinterdb/internal/sql/execute"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/variable"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/state"
-	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -28,14 +29,15 @@ func (session *Session) executeDDL(statement *parse.Statement) error {
 		return err
 	}
 	var planned *ddl.Plan
-	commit, err := session.runAutocommit(true, func(transaction *txn.Transaction) error {
-		return session.library.runWithContext(session.Context(), func(library *librarySession) (err error) {
-			planned, err = library.planDDL(statement)
-			for _, command := range planned.Commands {
-				err = cmp.Or(err, transaction.AddCommand(command))
-			}
-			return err
-		})
+	execution := session.acquireExecution()
+	defer execution.release()
+	commit, err := session.runAutocommit(true, func(transaction *txn.Transaction) (err error) {
+		execution.beginAttempt(session.Context(), transaction, true)
+		planned, err = execution.planDDL(statement)
+		for _, command := range planned.Commands {
+			err = cmp.Or(err, transaction.AddCommand(command))
+		}
+		return err
 	})
 	if err == nil && commit.AffectedRows > 0 {
 		return wire.NewError(wire.CodeVotePending, "The change is not in force. This party's vote is recorded at position %d; the number of further parties that must run the same statement is %d",
@@ -77,37 +79,51 @@ func (session *Session) setNextAutoIncrement(planned *ddl.Plan) error {
 	return err
 }
 
-func (library *librarySession) planDDL(statement *parse.Statement) (*ddl.Plan, error) {
-	databasePolicy, _ := library.values[databasePolicyVariable].(string)
+func (execution *execution) planDDL(statement *parse.Statement) (*ddl.Plan, error) {
+	session := execution.session
 	planned, err := ddl.PlanStatement(ddl.Environment{
-		DefaultDatabasePolicy: databasePolicy,
-		Catalog:               library.transaction.Catalog(), Membership: library.engine.getMembership(), Party: library.engine.node.Party(),
-		User: library.user, Database: library.database, SQLMode: sql.LoadSqlMode(library.ctx).String(),
-		DefersForeignKeys: !library.getFlag(foreignKeyChecksVariable),
-		ListColumnNames:   library.listColumnNames,
-		EvaluateDefault: func(column *table.Column) (table.Value, error) {
-			return library.EvaluateDefault(column, column.Default)
-		},
+		Catalog: session.transaction.Catalog(), Membership: session.engine.getMembership(), Party: session.engine.node.Party(),
+		User: session.user, Database: session.database, SQLMode: session.readVariable(variable.SQLMode).Text(),
+		DefersForeignKeys: !session.getFlag(variable.ForeignKeyChecks), DefaultDatabasePolicy: session.readVariable(variable.DefaultDatabasePolicy).Text(),
+		ListColumnNames: execution.listColumnNames, CheckView: execution.checkView, EvaluateDefault: execution.evaluateDefault,
 	}, statement)
-	err = cmp.Or(err, planned.RecordReads(library.transaction))
-	for _, command := range planned.Commands {
-		if view, isView := command.(txbody.PutView); isView && err == nil {
-			err = library.checkViewQuery(view)
-		}
-	}
+	err = cmp.Or(err, planned.RecordReads(session.transaction))
 	return planned, err
 }
 
-// checkViewQuery binds the query of a new view as a later use of the view will.
-func (library *librarySession) checkViewQuery(view txbody.PutView) error {
-	tree, _, _, err := viewParser{}.ParseWithOptions(library.ctx, view.Definition, ';', false, library.parserOptions)
+func (execution *execution) listColumnNames(tree ast.SelectStatement) (names []string, _ error) {
+	query, err := execution.newPlanner(execution.session.database).newBinder(nil).BindQuery(tree)
+	if err != nil {
+		return nil, err
+	}
+	for _, column := range query.Columns {
+		names = append(names, column.Name)
+	}
+	return names, nil
+}
+
+func (execution *execution) checkView(view *catalog.View) error {
+	planner := execution.newPlanner(view.Database)
+	planner.createdView = view
+	query, err := planner.bindAllColumns(view.Name)
 	if err != nil {
 		return err
 	}
-	defer func(previous string) { library.database = previous }(library.database)
-	library.database = view.Database
-	_, _, err = library.bindStatement(tree.(*ast.DDL).ViewSpec.ViewExpr)
-	return err
+	query.Views = slices.DeleteFunc(query.Views, func(used *catalog.View) bool { return used == view })
+	// Entering the program records the reads of the definitions that the view uses.
+	return execute.NewProgram(query).Evaluate(execution.environment, func(*scalar.Context) error { return nil })
+}
+
+func (execution *execution) evaluateDefault(column *table.Column) (table.Value, error) {
+	source, err := ddl.ParseDefault(cmp.Or(column.Default, "NULL"))
+	if err != nil {
+		return table.Value{}, err
+	}
+	expression, err := execution.newPlanner("").newBindOptions(nil).Scalar.Bind(source)
+	if err != nil {
+		return table.Value{}, err
+	}
+	return scalar.EvaluateAssignment(&scalar.Context{Statement: &execution.scalar}, column, expression)
 }
 
 // waitForJob waits for the background job that the transaction at position started, if
@@ -162,7 +178,7 @@ func (session *Session) addDeferredForeignKeys() error {
 	if err := session.commitImplicitly(); err != nil {
 		return err
 	}
-	session.deferredForeignKeys, session.values[foreignKeyChecksVariable] = nil, int8(1)
+	session.deferredForeignKeys, session.values[variable.ForeignKeyChecks] = nil, table.NewBool(true)
 	var failure *wire.Error
 	for _, key := range keys {
 		text := fmt.Sprintf("ALTER TABLE %s ADD %s", key.Child, key.Definition)

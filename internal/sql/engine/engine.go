@@ -1,6 +1,5 @@
 // Package engine executes SQL statements for the sessions of one replica node. It
-// owns a session's transaction, settings and privileges, and sends each statement
-// to the SQL library (queries), package dml or package ddl.
+// owns a session's transaction, settings and privileges, and the cache of parsed statements and their plans.
 package engine
 
 import (
@@ -8,26 +7,25 @@ import (
 	"context"
 	"log/slog"
 	"sync"
-
-	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"time"
 
 	"github.com/vinterhall/vinterdb/internal/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
-	"github.com/vinterhall/vinterdb/internal/sql/override"
-	"github.com/vinterhall/vinterdb/internal/sql/relation"
+	"github.com/vinterhall/vinterdb/internal/sql/variable"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // ServerVersion is the version that clients see. Drivers choose their dialect by it.
-const ServerVersion = "8.0.33-VinterDB"
+const ServerVersion = variable.ServerVersion
 
 const (
 	// MaxPacketSize limits a statement with its parameters, in bytes.
-	MaxPacketSize = 16 << 20
+	MaxPacketSize = variable.MaxPacketSize
+	// maxResultRowSize limits the output buffer of a connection.
+	maxResultRowSize = 2 * MaxPacketSize
 	// DefaultQueryMemoryLimit is the default of Config.QueryMemoryLimit.
 	DefaultQueryMemoryLimit = 512 << 20
 	// memoryPoolFactor is how many statements can be at that limit together.
@@ -44,8 +42,6 @@ type Node interface {
 	ledgerdb.Node
 	dml.AutoIncrementAllocator
 
-	// Party returns the node's party.
-	Party() proof.PartyID
 	// BeginRead is called before a statement takes a snapshot. Unless it reports
 	// the node as stale, the snapshot has every write that the party acknowledged.
 	BeginRead(ctx context.Context) (isStale bool)
@@ -78,66 +74,46 @@ type Config struct {
 	// ExportHeight, unless 0, means that the store holds exported tables of that ledger height.
 	// The store's own heights then have no meaning, so writes and history are refused.
 	ExportHeight proof.Height
+	// DisablesOptimizer runs each plan as it is bound, with full scans and without deferred operations.
+	// Set it only to compare results with those of the optimized plans. See journal/sql-sessions.md.
+	DisablesOptimizer bool
+	// PlannedStatements, unless nil, counts the executions that found no cached plan.
+	PlannedStatements interface{ Inc() }
 }
 
 // Engine holds what the sessions of a node share. It is safe for concurrent use.
 type Engine struct {
-	node     Node
-	logger   *slog.Logger
-	analyzer *analyzer.Analyzer
-	accounts *accountStore
+	node       Node
+	logger     *slog.Logger
+	statements statementCache
+	startTime  time.Time
+	accounts   *accountStore
 	// statementMemory bounds the buffers of all statements, and transactionMemory the rows of all transactions.
 	statementMemory, transactionMemory memorybudget.Pool
-	// exportHeight is Config.ExportHeight.
-	exportHeight proof.Height
+	// These are the fields of Config with the same names.
+	exportHeight      proof.Height
+	disablesOptimizer bool
+	plannedStatements interface{ Inc() }
 
-	mutex       sync.RWMutex // protects the maps
-	sessions    map[uint32]*Session
-	definitions map[*table.Schema]*relation.Definition
+	mutex    sync.RWMutex // protects sessions
+	sessions map[uint32]*Session
 }
 
 // New returns an engine without sessions.
 func New(config Config, logger *slog.Logger) (*Engine, error) {
 	accounts, err := newAccountStore(config)
-	if err = cmp.Or(err, registerSystemVariables()); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	engine := &Engine{
 		node: config.Node, exportHeight: config.ExportHeight, logger: logger, accounts: accounts,
-		analyzer: analyzer.NewBuilder(provider{}).AddOverrides(sql.EngineOverrides{Builder: sql.BuilderOverrides{Parser: viewParser{sql.DefaultMySQLParser}}}).Build(),
-		sessions: map[uint32]*Session{}, definitions: map[*table.Schema]*relation.Definition{},
+		disablesOptimizer: config.DisablesOptimizer, plannedStatements: config.PlannedStatements, sessions: map[uint32]*Session{}, startTime: time.Now(),
 	}
 	engine.transactionMemory.Limit = maxTransactionMemoryBytes
 	engine.statementMemory.Limit = memoryPoolFactor * cmp.Or(config.QueryMemoryLimit, DefaultQueryMemoryLimit)
-	// Tables check privileges themselves, when they are read or written.
-	engine.analyzer.Catalog.AuthHandler = sql.NoopAuthorizationHandler{}
-	engine.analyzer.Catalog.InfoSchema = informationSchema{engine.analyzer.Catalog.InfoSchema}
-	engine.analyzer.Coster = relation.Coster{}
-	override.InstallBuilder(engine.analyzer.ExecBuilder)
-	return engine, relation.RestrictSortRemoval(engine.analyzer)
+	return engine, nil
 }
 
 func (engine *Engine) getMembership() *proof.Membership {
 	return engine.node.Ledger().Membership().Latest()
-}
-
-func (engine *Engine) getDefinition(schema *table.Schema) (*relation.Definition, error) {
-	const maxCachedDefinitions = 1024
-	engine.mutex.RLock()
-	definition := engine.definitions[schema]
-	engine.mutex.RUnlock()
-	if definition != nil {
-		return definition, nil
-	}
-	definition, err := relation.NewDefinition(schema)
-	if err != nil {
-		return nil, err
-	}
-	engine.mutex.Lock()
-	defer engine.mutex.Unlock()
-	if len(engine.definitions) >= maxCachedDefinitions {
-		clear(engine.definitions)
-	}
-	engine.definitions[schema] = definition
-	return definition, nil
 }

@@ -36,7 +36,7 @@ const waitTimeout = 30 * time.Second
 func startNode(t *testing.T, editConfig func(*sqlserver.Config)) (*sqltest.Network, *sqltest.Node, *sql.DB) {
 	network := sqltest.NewNetwork(t, func(limits *proof.Limits) { limits.MaxTransactionWrites, limits.MaxRowBytes = 1000, 200_000 })
 	started := network.StartNode(1, func(config *sqlserver.Config) {
-		if config.DisablesFastPath = true; editConfig != nil {
+		if editConfig != nil {
 			editConfig(config)
 		}
 	})
@@ -81,13 +81,14 @@ func TestAutocommitRetriesLostConflictsUpToTheLimit(t *testing.T) {
 		return err
 	}))
 
+	// Replay has no shift operator, so the statement reads its row.
 	rivalWrites.Store(3)
-	sqltest.ExecuteAll(t, db, "UPDATE stock SET quantity = quantity * 2 WHERE id = 1")
+	sqltest.ExecuteAll(t, db, "UPDATE stock SET quantity = quantity << 1 WHERE id = 1")
 	require.Equal(t, 26, queryValue[int](t, db, "SELECT quantity FROM stock WHERE id = 1"))
 	require.Len(t, origin.TakeLockedKeys(), 3, "each retry waits for the row")
 
 	rivalWrites.Store(100)
-	requireCode(t, db, wire.CodeConflict, "UPDATE stock SET quantity = quantity * 2 WHERE id = 1")
+	requireCode(t, db, wire.CodeConflict, "UPDATE stock SET quantity = quantity << 1 WHERE id = 1")
 	require.Equal(t, 26+engine.MaxAttempts, queryValue[int](t, db, "SELECT quantity FROM stock WHERE id = 1"))
 	require.Equal(t, 3+engine.MaxAttempts, queryValue[int](t, rival, "SELECT COUNT(abort_reason) FROM ledger.transactions WHERE outcome = 'aborted'"))
 }
@@ -100,7 +101,7 @@ func TestViewReplacedDuringCommitAbortsItsReader(t *testing.T) {
 		"UPDATE stock SET quantity = (SELECT amount FROM SETTING) WHERE id = 2",
 		"UPDATE stock JOIN nested ON id = 2 SET quantity = amount",
 	} {
-		network, origin, db := startNode(t, func(config *sqlserver.Config) { config.DisablesFastPath = false })
+		network, origin, db := startNode(t, nil)
 		owner := openSession(network.StartNode(2, nil), "")
 		sqltest.ExecuteAll(t, owner, "CREATE VIEW setting AS SELECT 100 AS amount", "CREATE VIEW nested AS SELECT * FROM setting")
 		replaceViewBeforeCommit := func(amount int) {
@@ -217,9 +218,9 @@ func TestLimitsRefuseAStatementAndKeepTheSession(t *testing.T) {
 		numbers + "SELECT a.n " + pairs + " ORDER BY b.n":                                            wire.CodeQueryMemoryExceeded,
 		numbers + "SELECT DISTINCT a.n, b.n " + pairs:                                                wire.CodeQueryMemoryExceeded,
 		numbers + "SELECT COUNT(*) " + pairs + " GROUP BY a.n, b.n":                                  wire.CodeQueryMemoryExceeded,
-		numbers + "SELECT GROUP_CONCAT(a.n) " + pairs:                                                wire.CodeQueryMemoryExceeded,
+		numbers + "SELECT JSON_ARRAYAGG(a.n) " + pairs:                                                wire.CodeQueryMemoryExceeded,
 		numbers + "SELECT ROW_NUMBER() OVER () " + pairs:                                             wire.CodeQueryMemoryExceeded,
-		numbers + "SELECT id IN (SELECT a.n " + pairs + ") FROM stock":                               wire.CodeQueryMemoryExceeded,
+		numbers + "SELECT id IN (SELECT 1000 * a.n + b.n " + pairs + ") FROM stock":                               wire.CodeQueryMemoryExceeded,
 		"WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n FROM r, stock) SELECT COUNT(*) FROM r": wire.CodeQueryMemoryExceeded,
 	} {
 		requireCode(t, db, expected, text)
@@ -326,7 +327,7 @@ func TestSelectiveQueriesScanNoWholeTable(t *testing.T) {
 	_, _, db := startNode(t, nil)
 	sqltest.ExecuteAll(t, db, "CREATE TABLE moves (id INT PRIMARY KEY, stock_id INT, amount INT, KEY (stock_id, amount))",
 		"INSERT INTO moves "+numbers+"SELECT n, n DIV 4, n FROM numbers", "INSERT INTO stock (id) "+numbers+"SELECT n + 2 FROM numbers")
-	wholeTable := regexp.MustCompile(`(?m)\bTable$|ProcessTable|\[\{\[NULL, ∞\)|TopN`)
+	wholeTable := regexp.MustCompile(`(?m)Full scan \w+( \w+)?$|Full scan (moves|ledger)|Sort`)
 	for _, text := range []string{
 		"SELECT * FROM stock s JOIN moves m ON m.stock_id = s.id WHERE s.id = 7",
 		"SELECT * FROM stock s JOIN moves m ON m.stock_id = s.id WHERE m.id BETWEEN 7 AND 9",
@@ -345,7 +346,7 @@ func TestSelectiveQueriesScanNoWholeTable(t *testing.T) {
 			explanation += line + "\n"
 		}
 		require.NoError(t, rows.Err())
-		require.Contains(t, explanation, "IndexedTableAccess")
+		require.Regexp(t, `Lookup|Range scan|position [<=]`, explanation)
 		require.NotRegexp(t, wholeTable, explanation, text)
 	}
 }

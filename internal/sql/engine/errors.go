@@ -6,9 +6,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/analyzer/analyzererrors"
-
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/expr"
 	"github.com/vinterhall/vinterdb/internal/keytext"
@@ -27,12 +24,14 @@ type abortError struct {
 	outcome  proof.Outcome
 	position proof.Position
 	key      keytext.Key
+	// hasWithheldThreshold is that of the transaction.
+	hasWithheldThreshold bool
 }
 
 // newAbortError takes the schema of the table that outcome names and the transaction's body. Both may be nil.
 func (engine *Engine) newAbortError(outcome proof.Outcome, position proof.Position, schema *table.Schema, body []byte) *abortError {
 	store := engine.node.Store()
-	return &abortError{outcome, position, keytext.Finder{Store: store, Snapshot: store.Snapshot()}.FindAbortKey(schema, &outcome, body)}
+	return &abortError{outcome: outcome, position: position, key: keytext.Finder{Store: store, Snapshot: store.Snapshot()}.FindAbortKey(schema, &outcome, body)}
 }
 
 func (abort *abortError) Error() string {
@@ -63,6 +62,9 @@ var outcomeCodes = map[proof.OutcomeCode]wire.Code{
 func (abort *abortError) translate() *wire.Error {
 	outcome := abort.outcome
 	switch code := cmp.Or(outcomeCodes[outcome.Code], wire.CodeUnknown); {
+	case outcome.Code == proof.OutcomeConflict && abort.hasWithheldThreshold:
+		return wire.NewError(code, "%v; a write read its row to keep a literal limit out of the ledger: put the limit in a column or a CHECK constraint, "+
+			"or SET ledger_publish_conditions = 1; try restarting transaction", abort)
 	case code == wire.CodeConflict:
 		return wire.NewError(code, "%v; try restarting transaction", abort)
 	case code == wire.CodeTransactionTooLarge && (outcome.Detail == replay.DetailWorkBudget || outcome.Detail == replay.DetailStorageQuota):
@@ -105,28 +107,6 @@ var sentinelCodes = []struct {
 	{txn.ErrKeyTooLong, wire.CodeKeyTooLong},
 	{expr.ErrOverflow, wire.CodeArithmeticOverflow},
 	{table.ErrOutOfRange, wire.CodeArithmeticOverflow},
-	{context.DeadlineExceeded, wire.CodeStatementTimeout},
-}
-
-// libraryCodes lists the errors to which the library does not give MySQL's number.
-var libraryCodes = []struct {
-	matches func(error) bool
-	code    wire.Code
-}{
-	{sql.ErrColumnNotFound.Is, wire.CodeUnknownColumn},
-	{sql.ErrTableColumnNotFound.Is, wire.CodeUnknownColumn},
-	{sql.ErrAmbiguousColumnName.Is, wire.CodeAmbiguousColumn},
-	{sql.ErrAmbiguousColumnOrAliasName.Is, wire.CodeAmbiguousColumn},
-	{sql.ErrDuplicateAliasOrTable.Is, wire.CodeDuplicateAlias},
-	{sql.ErrNoDatabaseSelected.Is, wire.CodeNoDatabaseSelected},
-	{sql.ErrFunctionNotFound.Is, wire.CodeDoesNotExist},
-	{sql.ErrUnknownSystemVariable.Is, wire.CodeUnknownSystemVariable},
-	{sql.ErrInvalidSystemVariableValue.Is, wire.CodeWrongValueForVariable},
-	{sql.ErrSyntaxError.Is, wire.CodeSyntax},
-	{sql.ErrUnsupportedFeature.Is, wire.CodeNotSupported},
-	{sql.ErrUnsupportedSyntax.Is, wire.CodeNotSupported},
-	{sql.ErrValueOutOfRange.Is, wire.CodeArithmeticOverflow},
-	{analyzererrors.ErrValidationGroupBy.Is, wire.CodeNotInGroupBy},
 }
 
 // translateError returns nil or a *wire.Error.
@@ -162,13 +142,10 @@ func buildClientError(err error) *wire.Error {
 	if errors.Is(err, context.Canceled) {
 		return wire.NewError(wire.CodeInterrupted, "Query execution was interrupted")
 	}
-	for _, entry := range libraryCodes {
-		if entry.matches(err) {
-			return wire.NewError(entry.code, "%v", err)
-		}
+	if errors.Is(err, context.DeadlineExceeded) {
+		return wire.NewError(wire.CodeStatementTimeout, "Query execution was interrupted: it exceeded max_execution_time")
 	}
-	libraryError := sql.CastSQLError(err)
-	return &wire.Error{Code: wire.Code(libraryError.Num), Message: libraryError.Message}
+	return wire.NewError(wire.CodeUnknown, "%v", err)
 }
 
 func translateColumnError(err *table.ColumnError) *wire.Error {

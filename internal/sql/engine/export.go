@@ -6,8 +6,3 @@ import "github.com/vinterhall/vinterdb/internal/sql/wire"
 var ErrNoLedger = wire.NewError(wire.CodeWrongArguments, "An export has the rows of one height, and no ledger or history")
 
 func (session *Session) isExport() bool { return session.engine.exportHeight != 0 }
-
-// isDefinedOnExport reports whether the ledgerFunction called name has a result without a ledger.
-func isDefinedOnExport(name string) bool {
-	return name == "version" || name == "ledger_height" || name == "ledger_is_stale"
-}

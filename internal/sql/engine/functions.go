@@ -2,150 +2,151 @@ package engine
 
 import (
 	"context"
-	"encoding/json"
 	"math"
+	"strings"
 	"time"
 
-	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/types"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/vinterhall/vinterdb/internal/sql/account"
 	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
-	"github.com/vinterhall/vinterdb/internal/sql/override"
-	"github.com/vinterhall/vinterdb/internal/sql/sqltype"
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
-	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// ledgerFunction is a scalar function that VinterDB adds. A NULL argument gives NULL.
-type ledgerFunction struct {
-	resultType    sql.Type
+// sessionFunction is a scalar function that depends on the session or the node. A NULL argument gives NULL.
+type sessionFunction struct {
+	resultType scalar.Type
+	// stability is scalar.Volatile for a function that waits or changes the session. Scan workers may call the others concurrently.
+	stability scalar.Stability
+	// needsLedger is set for a function that has no result on an export.
+	needsLedger bool
+	compute     func(execution *execution, arguments []table.Value) (table.Value, error)
+}
+
+type functionKey struct {
+	name          string
 	argumentCount int
-	compute       func(library *librarySession, arguments []table.Value) (table.Value, error)
 }
 
-var ledgerFunctions = map[string]ledgerFunction{
-	"version": {ledgerdb.NameType, 0, func(*librarySession, []table.Value) (table.Value, error) {
-		return table.NewString(ServerVersion), nil
+var (
+	nameType        = scalar.Type{Type: ledgerdb.NameType, Coercibility: scalar.CoercibilitySystem}
+	optionalName    = nameType.WithNullable(true)
+	documentType    = scalar.Type{Type: ledgerdb.TextType, Nullable: true}
+	currentUser     = newProperty(nameType, func(session *Session) table.Value { return table.NewString(session.userName + "@%") })
+	currentDatabase = newProperty(optionalName, func(session *Session) table.Value {
+		if session.database == "" {
+			return table.Value{}
+		}
+		return table.NewString(session.database)
+	})
+)
+
+var sessionFunctions = map[functionKey]sessionFunction{
+	{"current_user", 0}: currentUser, {"session_user", 0}: currentUser, {"system_user", 0}: currentUser, {"user", 0}: currentUser,
+	{"database", 0}: currentDatabase, {"schema", 0}: currentDatabase,
+
+	{"version", 0}:        newProperty(nameType, func(*Session) table.Value { return table.NewString(ServerVersion) }),
+	{"connection_id", 0}:  newProperty(scalar.UnsignedType, func(session *Session) table.Value { return table.NewUint(uint64(session.id)) }),
+	{"found_rows", 0}:     newProperty(scalar.IntegerType, func(session *Session) table.Value { return table.NewInt(int64(session.foundRowCount)) }),
+	{"row_count", 0}:      newProperty(scalar.IntegerType, func(session *Session) table.Value { return table.NewInt(session.affectedRowCount) }),
+	{"last_insert_id", 0}: newProperty(scalar.UnsignedType, func(session *Session) table.Value { return table.NewUint(session.lastInsertID) }),
+	{"last_insert_id", 1}: {resultType: scalar.UnsignedType, stability: scalar.Volatile, compute: assignLastInsertID},
+	{"sleep", 1}:          {resultType: scalar.IntegerType, stability: scalar.Volatile, compute: sleepSeconds},
+
+	{"ledger_height", 0}:   newProperty(scalar.IntegerType, func(session *Session) table.Value { return table.NewInt(int64(session.getHeight())) }),
+	{"ledger_is_stale", 0}: newProperty(scalar.IntegerType, func(session *Session) table.Value { return table.NewBool(session.statement.isStale) }),
+	{"current_party_id", 0}: {resultType: scalar.IntegerType, needsLedger: true, compute: func(execution *execution, _ []table.Value) (table.Value, error) {
+		return table.NewInt(int64(execution.session.engine.node.Party())), nil
 	}},
-	"current_party": {ledgerdb.NameType, 0, func(library *librarySession, _ []table.Value) (table.Value, error) {
-		return table.NewString(library.partyName), nil
+	{"last_receipt", 0}: {resultType: documentType, needsLedger: true, compute: func(execution *execution, _ []table.Value) (table.Value, error) {
+		return execution.session.readReceipt(execution.session.lastPosition)
 	}},
-	"current_party_id": {types.Int64, 0, func(library *librarySession, _ []table.Value) (table.Value, error) {
-		return table.NewInt(int64(library.engine.node.Party())), nil
-	}},
-	"ledger_height": {types.Int64, 0, func(library *librarySession, _ []table.Value) (table.Value, error) {
-		return table.NewInt(int64(library.getHeight())), nil
-	}},
-	"ledger_is_stale": {types.Int64, 0, func(library *librarySession, _ []table.Value) (table.Value, error) {
-		return table.NewBool(library.statement.isStale), nil
-	}},
-	"last_receipt": {ledgerdb.TextType, 0, func(library *librarySession, _ []table.Value) (table.Value, error) {
-		return library.readReceipt(library.lastPosition)
-	}},
-	"ledger_receipt":  {ledgerdb.TextType, 1, computeReceipt},
-	"ledger_digest":   {ledgerdb.NameType, 1, computeDigest},
-	"ledger_outcome":  {ledgerdb.TextType, 1, computeOutcome},
-	"wait_for_height": {types.Int64, 2, waitForHeight},
+	{"ledger_receipt", 1}:  {resultType: documentType, needsLedger: true, compute: computeReceipt},
+	{"ledger_digest", 1}:   {resultType: optionalName, needsLedger: true, compute: computeDigest},
+	{"ledger_outcome", 1}:  {resultType: documentType, stability: scalar.Volatile, needsLedger: true, compute: computeOutcome},
+	{"wait_for_height", 2}: {resultType: scalar.IntegerType, stability: scalar.Volatile, needsLedger: true, compute: waitForHeight},
 }
 
-func (definition ledgerFunction) describe(name string) sql.Function {
-	return sql.FunctionN{Name: name, Fn: func(_ *sql.Context, arguments ...sql.Expression) (sql.Expression, error) {
-		if len(arguments) != definition.argumentCount {
-			return nil, sql.ErrInvalidArgumentNumber.New(name, definition.argumentCount, len(arguments))
-		}
-		if len(arguments) == 0 {
-			// Under ONLY_FULL_GROUP_BY the library takes an expression without operands for a column.
-			arguments = []sql.Expression{expression.NewTrue()}
-		}
-		compute := func(ctx *sql.Context, values []table.Value) (table.Value, error) {
-			if getSession(ctx).isExport() && !isDefinedOnExport(name) {
-				return table.Value{}, ErrNoLedger
-			}
-			return definition.compute(getSession(ctx), values)
-		}
-		return &override.Function{Name: name, Arguments: arguments, ResultType: definition.resultType, Compute: compute}, nil
+func newProperty(resultType scalar.Type, getValue func(*Session) table.Value) sessionFunction {
+	return sessionFunction{resultType: resultType, compute: func(execution *execution, _ []table.Value) (table.Value, error) {
+		return getValue(execution.session), nil
 	}}
 }
 
-func (session *Session) readReceipt(position proof.Position) (table.Value, error) {
-	if position == 0 {
-		return table.Value{}, nil
+// bindSessionFunction returns nil unless call names one of sessionFunctions.
+func (planner *planner) bindSessionFunction(binder *scalar.Binder, call *ast.FuncExpr) (*scalar.Expr, error) {
+	sources, isPlain := scalar.ListArguments(call.Exprs)
+	isPlain = isPlain && call.Qualifier.IsEmpty() && !call.Distinct && call.Over == nil
+	name := strings.ToLower(call.Name.String())
+	function, exists := sessionFunctions[functionKey{name, len(sources)}]
+	if planner.session.isExport() && (function.needsLedger || name == "current_party") {
+		return nil, ErrNoLedger
+	} else if !exists || !isPlain {
+		return nil, refuseSessionFunction(name)
 	}
-	receipt, err := session.engine.node.AppendReceipt(nil, position)
-	return table.NewBytes(receipt), err
+	bound := scalar.Call{Name: name, Type: function.resultType, Stability: function.stability, Evaluate: function.evaluateCall}
+	for _, source := range sources {
+		argument, err := binder.Bind(source)
+		if err != nil {
+			return nil, err
+		}
+		bound.Args, bound.Type.Nullable = append(bound.Args, scalar.Convert(argument, scalar.TextType)), true
+	}
+	return scalar.NewCall(bound), nil
 }
 
-// computeReceipt returns NULL for a position that the node has not applied.
-func computeReceipt(library *librarySession, arguments []table.Value) (table.Value, error) {
-	position, err := ledgerdb.ConvertNumber[proof.Position]("position", arguments[0])
+// refuseSessionFunction returns an error if name is that of a session function with other arguments.
+func refuseSessionFunction(name string) error {
+	for key := range sessionFunctions {
+		if key.name == name {
+			return wire.NewError(wire.CodeWrongArgumentCount, "Incorrect parameter count in the call to native function '%s'", name)
+		}
+	}
+	return nil
+}
+
+// evaluateCall passes the arguments as text.
+func (function sessionFunction) evaluateCall(ctx *scalar.Context, node *scalar.Expr) table.Value {
+	arguments := make([]table.Value, len(node.Args))
+	for index, operand := range node.Args {
+		arguments[index] = operand.Evaluate(ctx)
+		if arguments[index].IsNull() || ctx.Err() != nil {
+			return table.Value{}
+		}
+	}
+	result, err := function.compute(getExecution(ctx), arguments)
+	if err != nil {
+		return ctx.Fail(err)
+	}
+	return result
+}
+
+func assignLastInsertID(execution *execution, arguments []table.Value) (table.Value, error) {
+	id, err := scalar.UnsignedType.Parse(arguments[0].Text())
+	if err != nil {
+		return id, wire.NewError(wire.CodeWrongArguments, "The argument of LAST_INSERT_ID must be an integer that is not negative, not %v", arguments[0])
+	}
+	execution.session.lastInsertID, execution.assignedID = id.Uint(), id.Uint()
+	return id, nil
+}
+
+// startTimeout returns a context that ends with the statement or after a number of seconds.
+func (execution *execution) startTimeout(text table.Value) (context.Context, context.CancelFunc, error) {
+	seconds, err := scalar.DoubleType.Parse(text.Text())
+	if err != nil || seconds.Float64() < 0 {
+		return nil, nil, wire.NewError(wire.CodeWrongArguments, "The timeout must be a number of seconds, not %v", text)
+	}
+	ctx, cancel := context.WithTimeout(execution.scalar.Cancel, time.Duration(min(seconds.Float64(), math.MaxUint32)*float64(time.Second)))
+	return ctx, cancel, nil
+}
+
+func sleepSeconds(execution *execution, arguments []table.Value) (table.Value, error) {
+	ctx, cancel, err := execution.startTimeout(arguments[0])
 	if err != nil {
 		return table.Value{}, err
 	}
-	node := library.engine.node
-	header, err := node.Ledger().ReadHeader(node.Store().Height())
-	if err != nil || position >= header.NextPosition() {
-		return table.Value{}, err
-	}
-	if err := library.checkReceiptAccess(position); err != nil {
-		return table.Value{}, err
-	}
-	return library.readReceipt(position)
-}
-
-// checkReceiptAccess keeps the row key in an aborted transaction's receipt from a user who
-// can read neither its table nor ledger.transactions.
-func (session *Session) checkReceiptAccess(position proof.Position) error {
-	if position == session.lastPosition || session.CheckTablePrivilege(account.Select, ledgerdb.Database{}.Name(), "transactions") == nil {
-		return nil
-	}
-	node := session.engine.node
-	_, outcome, err := ledgerdb.ReadOutcome(node, position)
-	if err != nil || len(outcome.Key) == 0 {
-		return err
-	}
-	if schema := node.Store().Snapshot().Catalog().GetSchema(outcome.Table); schema != nil && session.CheckTablePrivilege(account.Select, schema.Database, schema.Name) == nil {
-		return nil
-	}
-	return wire.NewError(wire.CodeTableAccessDenied,
-		"The transaction at position %d was aborted; its receipt holds a row key, and needs SELECT on that table or on ledger.transactions", position)
-}
-
-// computeDigest returns NULL for a height that the node has not applied.
-func computeDigest(library *librarySession, arguments []table.Value) (table.Value, error) {
-	store := library.engine.node.Store()
-	height, err := ledgerdb.ConvertNumber[proof.Height]("height", arguments[0])
-	if err != nil || height > store.Height() {
-		return table.Value{}, err
-	}
-	digest, err := store.ReadDigest(height)
-	return table.NewString(digest.String()), err
-}
-
-func computeOutcome(library *librarySession, arguments []table.Value) (table.Value, error) {
-	outcome, err := library.engine.node.LookUpOutcome(library.ctx, sqltype.FormatValue(types.LongText, arguments[0]))
-	var receipt struct{ Position proof.Position }
-	if err == nil && json.Unmarshal([]byte(outcome), &receipt) == nil {
-		err = library.checkReceiptAccess(receipt.Position)
-	}
-	return table.NewString(outcome), err
-}
-
-func waitForHeight(library *librarySession, arguments []table.Value) (table.Value, error) {
-	height, err := ledgerdb.ConvertNumber[proof.Height]("height", arguments[0])
-	seconds, isNumber := sqltype.ToFloat(types.LongText, arguments[1])
-	if err == nil && (!isNumber || seconds < 0) {
-		err = wire.NewError(wire.CodeWrongArguments, "The timeout must be a number of seconds, not %v", arguments[1])
-	}
-	if err != nil {
-		return table.Value{}, err
-	}
-	ctx, cancel := context.WithTimeout(library.ctx, time.Duration(min(seconds, math.MaxUint32)*float64(time.Second)))
 	defer cancel()
-	if err := library.engine.node.WaitForHeight(ctx, height); err != nil && ctx.Err() == nil {
-		return table.Value{}, err
-	}
-	return table.NewBool(library.engine.node.Store().Height() >= height), library.ctx.Err()
+	<-ctx.Done()
+	return table.NewInt(0), execution.scalar.Cancel.Err()
 }

@@ -4,24 +4,38 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"strings"
 	"sync"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 const largeFileAdvice = "; LOAD DATA is one transaction, so use `vinterdb import` for a file of this size"
 
 // executeLoadData keeps the file in memory, because the client sends it only once and the
 // statement runs again after a conflict.
-func (session *Session) executeLoadData(tree *ast.Load) (result dml.Result, err error) {
+func (execution *execution) executeLoadData(tree *ast.Load) (result dml.Result, err error) {
+	session := execution.session
+	for _, column := range tree.Columns {
+		if name, isVariable := strings.CutPrefix(column.String(), "@"); isVariable {
+			if err := session.SetUserVariable(name, table.Value{}, &dml.FieldType); err != nil {
+				return result, err
+			}
+		}
+	}
 	readFile := sync.OnceValues(func() ([]byte, error) { return session.readLocalFile(tree.Infile) })
-	_, err = session.runInLibrary(true, func(library *librarySession) (err error) {
-		result, err = dml.ExecuteLoad(library.ctx, tree, readFile, func() error { return library.strictErr })
-		return err
+	_, err = execution.runInTransaction(true, func() error {
+		loader, err := execution.newPlanner(session.database).newWritePlanner().PlanLoad(tree)
+		if err != nil {
+			return err
+		}
+		return loader.LoadFile(execution.beginWrite(), readFile)
 	})
+	result = execution.write.Result
 	if failure, hasLine := errors.AsType[*dml.LineError](err); hasLine {
 		cause, advice := buildClientError(failure.Err), ""
 		if cause.Code == wire.CodeTransactionTooLarge {

@@ -3,7 +3,6 @@ package engine
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -11,10 +10,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/sql/account"
+	"github.com/vinterhall/vinterdb/internal/sql/introspect"
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 )
 
@@ -91,63 +91,62 @@ func (engine *Engine) CloseSessions() {
 }
 
 // CloseAbandonedSessions ends the statements that have run for minimumAge and whose
-// client has disconnected.
+// client has disconnected, and the connections whose client has exceeded a timeout.
 func (engine *Engine) CloseAbandonedSessions(minimumAge time.Duration) {
+	now := time.Now()
 	for _, session := range engine.listSessions() {
 		described := session.describeProcess()
-		if described.Command == sql.ProcessCommandQuery && time.Since(described.StartedAt) >= minimumAge && session.conn.IsDisconnected() {
+		if session.conn.IsStalled(now) || described.Statement != "" && now.Sub(described.StartTime) >= minimumAge && session.conn.IsDisconnected() {
 			session.interrupt(true)
 		}
 	}
 }
 
-func (session *Session) describeProcess() sql.Process {
+func (session *Session) describeProcess() introspect.Process {
 	process := &session.process
 	process.mutex.Lock()
 	defer process.mutex.Unlock()
-	described := sql.Process{
-		Connection: session.id, User: session.userName, Database: process.database,
-		Command: sql.ProcessCommandSleep, Query: process.text, StartedAt: process.startTime,
-	}
-	if process.isRunning {
-		described.Command = sql.ProcessCommandQuery
-	}
-	return described
+	return introspect.Process{ID: session.id, User: session.userName, Database: process.database, Statement: process.text, StartTime: process.startTime}
 }
 
-func (session *Session) killSession(tree *ast.Kill) error {
-	value, err := session.evaluateExpression(tree.ConnID)
-	if err != nil {
-		return err
+func (execution *execution) killSession(tree *ast.Kill) error {
+	session, id := execution.session, ast.String(tree.ConnID)
+	if index, isPlaceholder := scalar.FindParameterIndex(tree.ConnID); isPlaceholder && index < len(execution.template.Parameters) {
+		id = execution.template.Parameters[index].Value.String()
 	}
 	sessions := session.engine.listSessions()
-	index := slices.IndexFunc(sessions, func(other *Session) bool { return strconv.Itoa(int(other.id)) == fmt.Sprint(value.Value()) })
+	index := slices.IndexFunc(sessions, func(other *Session) bool { return strconv.Itoa(int(other.id)) == id })
 	if index < 0 {
-		return wire.NewError(wire.CodeUnknownConnection, "Unknown thread id: %v", value)
+		return wire.NewError(wire.CodeUnknownConnection, "Unknown thread id: %s", id)
+	} else if _, err := session.beginRead(); err != nil {
+		return err
 	}
 	if sessions[index].userName != session.userName && session.user.CheckPrivileges(account.Super, account.Scope{}) != nil {
-		return wire.NewError(wire.CodeKillDenied, "You are not owner of thread %v", value)
+		return wire.NewError(wire.CodeKillDenied, "You are not owner of thread %s", id)
 	}
 	sessions[index].interrupt(tree.Connection)
 	return nil
 }
 
-// processList shows a session the connections that its user may see.
-type processList struct {
-	sql.EmptyProcessList
-	viewer *Session
-}
-
-func (list processList) Processes() []sql.Process {
-	seesAll := list.viewer.user.CheckPrivileges(account.Process, account.Scope{}) == nil
-	var processes []sql.Process
-	for _, session := range list.viewer.engine.listSessions() {
-		if seesAll || session.userName == list.viewer.userName {
+// ListProcesses implements introspect.Session.
+func (execution *execution) ListProcesses() (processes []introspect.Process) {
+	viewer := execution.session
+	seesAll := viewer.user.CheckPrivileges(account.Process, account.Scope{}) == nil
+	for _, session := range viewer.engine.listSessions() {
+		if seesAll || session.userName == viewer.userName {
 			described := session.describeProcess()
 			described.Host = session.conn.RemoteAddr().String()
 			processes = append(processes, described)
 		}
 	}
-	slices.SortFunc(processes, func(left, right sql.Process) int { return cmp.Compare(left.Connection, right.Connection) })
+	slices.SortFunc(processes, func(left, right introspect.Process) int { return cmp.Compare(left.ID, right.ID) })
 	return processes
+}
+
+// ListStatus implements introspect.Session.
+func (execution *execution) ListStatus() map[string]string {
+	engine := execution.session.engine
+	return map[string]string{
+		"Threads_connected": strconv.Itoa(len(engine.listSessions())), "Uptime": strconv.Itoa(int(time.Since(engine.startTime).Seconds())),
+	}
 }

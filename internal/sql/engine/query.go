@@ -1,164 +1,158 @@
 package engine
 
 import (
-	"bytes"
 	"cmp"
-	"errors"
 	"slices"
+	"strings"
 
-	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/plan"
-	"github.com/dolthub/go-mysql-server/sql/transform"
-	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
-	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
-	"github.com/vinterhall/vinterdb/internal/sql/override"
-	"github.com/vinterhall/vinterdb/internal/sql/sqltype"
+	"github.com/vinterhall/vinterdb/internal/sql/execute"
+	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
-	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// MaxLockedRows is the most rows that SELECT ... FOR UPDATE locks. A query that reads
-// more locks none, and relies on validation at commit like any other read.
-const MaxLockedRows = 64
-
-func (session *Session) executeQuery(tree ast.Statement, locksRows bool) error {
-	var columns []wire.Column
-	_, err := session.runInLibrary(false, func(library *librarySession) error {
-		library.appliesSelectLimit = true
-		if locksRows && !session.transaction.IsReadOnly() {
-			if err := library.lockRows(tree); err != nil {
-				return err
+func describeColumns(columns []plan.Column) []wire.Column {
+	described := make([]wire.Column, len(columns))
+	for index, column := range columns {
+		result := column.Value.Type.DescribeColumn()
+		result.Name, result.Table = column.Name, column.Table
+		if stored := column.Stored; stored != nil {
+			result.Database, result.OriginalTable, result.OriginalName = column.Schema.Database, column.Schema.Name, stored.Name
+			if column.Schema.IsPrimaryKeyColumn(stored.ID) {
+				result.Flags |= wire.FlagPrimaryKey
+			}
+			if stored.AutoIncrement {
+				result.Flags |= wire.FlagAutoIncrement
 			}
 		}
-		root, err := library.PlanQuery(tree)
-		if err != nil {
+		described[index] = result
+	}
+	return described
+}
+
+// runPlanned calls run with the plan of tree, once for each attempt at the statement.
+func (execution *execution) runPlanned(cached *statement, tree ast.Statement, isWrite bool, run func(*statementPlan) error) (Commit, error) {
+	return execution.runInTransaction(isWrite, func() error {
+		planned, err := execution.getPlan(cached, tree)
+		if err == nil {
+			return run(planned)
+		} else if scanned := &execution.template; !execution.isPlanned && len(scanned.Text) > 0 && len(scanned.Parameters) > 0 && execution.scalar.Cancel.Err() == nil {
+			return errInvalidTemplate
+		}
+		return err
+	})
+}
+
+func (execution *execution) executeQuery(cached *statement, tree ast.SelectStatement) error {
+	if into := tree.GetInto(); into != nil || cached.parsed.DiscardsResult {
+		return execution.executeSelectInto(cached, cmp.Or(into, &ast.Into{}).Variables)
+	}
+	_, err := execution.runPlanned(cached, tree, false, func(planned *statementPlan) error {
+		// Locking can advance the snapshot, so it precedes the result's header, which carries the height.
+		if err := execution.lockSelectedRows(cached, planned); err != nil {
 			return err
 		}
-		if columns = library.describeColumns(root); columns == nil {
-			return library.RunPlan(root, func(sql.Row) error { return nil })
-		}
-		return library.sendRows(tree, root, columns)
+		return execution.sendRows(planned)
 	})
-	if err != nil {
-		return err
-	} else if columns == nil {
-		return session.WriteResult(dml.Result{})
-	}
-	session.EndResultSet(session.queryInfo.FoundRows.Load())
-	return nil
-}
-
-// describeColumns returns nil for SELECT ... INTO.
-func (library *librarySession) describeColumns(root sql.Node) (columns []wire.Column) {
-	if schema := override.GetResultSchema(library.ctx, root); !types.IsOkResultSchema(schema) {
-		for _, column := range schema {
-			columns = append(columns, sqltype.DescribeColumn(library.ctx, column))
-		}
-	}
-	// The library does not track which columns an outer join can make NULL.
-	transform.InspectWithOpaque(library.ctx, root, func(_ *sql.Context, node sql.Node) bool {
-		if join, isJoin := node.(*plan.JoinNode); isJoin && (join.Op.IsLeftOuter() || join.Op.IsRightOuter() || join.Op.IsFullOuter()) {
-			for index := range columns {
-				columns[index].Flags &^= wire.FlagNotNull
-			}
-		}
-		return true
-	})
-	return columns
-}
-
-func (library *librarySession) sendRows(tree ast.Statement, root sql.Node, columns []wire.Column) error {
-	schema, conn := override.GetResultSchema(library.ctx, root), library.conn
-	library.BeginResultSet(columns)
-	var rowCount int64
-	err := library.RunPlan(root, func(row sql.Row) (err error) {
-		rowCount++
-		conn.BeginRow()
-		for index, column := range schema {
-			if library.scratch, err = sqltype.AppendLibraryValue(library.ctx, conn, library.scratch, column.Type, row[index]); err != nil {
-				return err
-			}
-		}
-		return conn.EndRow()
-	})
-	if query, isSelect := tree.(*ast.Select); !isSelect || !query.QueryOpts.SQLCalcFoundRows || query.Limit == nil {
-		library.queryInfo.FoundRows.Store(rowCount)
+	if err == nil {
+		execution.session.EndResultSet(execution.foundRowCount)
 	}
 	return err
 }
 
-var errTooManyLockedRows = errors.New("the query reads too many rows to lock them")
-
-type lockedRow struct {
-	schema *table.Schema
-	key    []byte
-}
-
-// lockRows locks the rows of SELECT ... FOR UPDATE before the query reads them, so
-// that the transaction can move to the snapshot that the previous holder left. The
-// order of the locks is fixed, so that two such queries do not wait for each other.
-func (library *librarySession) lockRows(tree ast.Statement) error {
-	rows, err := library.findRowsToLock(tree)
-	if err != nil {
-		return library.ctx.Err() // Locks are advisory, and the query itself reports any other error.
-	}
-	slices.SortFunc(rows, func(left, right lockedRow) int {
-		return cmp.Or(cmp.Compare(left.schema.ID, right.schema.ID), bytes.Compare(left.key, right.key))
-	})
-	for _, row := range rows {
-		if err := library.transaction.LockRow(library.ctx, row.schema, row.key); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// findRowsToLock runs the query on the snapshot without recording its reads.
-func (library *librarySession) findRowsToLock(tree ast.Statement) (rows []lockedRow, err error) {
-	transaction := library.transaction
-	defer func() {
-		err = cmp.Or(err, library.cursors.CloseAll(library.ctx))
-		library.transaction, library.cursors.OnRow, library.warnings = transaction, nil, nil
-	}()
-	library.transaction = txn.BeginReadOnly(transaction.Snapshot())
-	library.cursors.OnRow = func(schema *table.Schema, key []byte) error {
-		if rows = append(rows, lockedRow{schema: schema, key: key}); len(rows) > MaxLockedRows {
-			return errTooManyLockedRows
-		}
+func (execution *execution) lockSelectedRows(cached *statement, planned *statementPlan) error {
+	if !cached.parsed.LocksRows {
 		return nil
 	}
-	root, err := library.PlanQuery(tree)
-	if err == nil {
-		err = library.RunPlan(root, func(sql.Row) error { return nil })
-	}
-	return rows, err
+	return execution.session.LockRows(planned.query, execution.environment)
 }
 
-// Describe returns the result columns of a statement that is being prepared, or nil
-// if they are not known before it runs. It starts no transaction.
-func (session *Session) Describe(statement *Statement) (columns []wire.Column, err error) {
-	if _, isQuery := statement.parsed.Tree.(ast.SelectStatement); !isQuery {
-		return nil, nil
+// LockRows implements dml.Session.
+func (session *Session) LockRows(query *execute.Program, environment execute.Environment) error {
+	if session.transaction.IsReadOnly() {
+		return nil
 	}
-	if _, err := session.beginRead(); err != nil {
-		return nil, err
+	return query.VisitLockedRows(environment, func(schema *table.Schema, key []byte, _ table.ColumnSet) error {
+		return session.transaction.LockRow(environment.Statement.Cancel, schema, key)
+	})
+}
+
+// sendRows writes a result set without its end.
+func (execution *execution) sendRows(planned *statementPlan) (err error) {
+	execution.session.BeginResultSet(planned.columns)
+	execution.ctx.Reset(&execution.scalar, nil)
+	execution.resultColumns = planned.query.Query().Columns
+	execution.foundRowCount, err = planned.query.Run(execution.environment, execution.sendRow)
+	return err
+}
+
+func (execution *execution) writeRow(row []table.Value) error {
+	conn, size := execution.session.conn, 0
+	for _, value := range row {
+		size += len(value.Text())
 	}
-	library, transaction := session.getLibrary(), session.transaction
-	defer func() { session.transaction, library.current = transaction, nil }()
-	session.transaction, library.current = txn.BeginReadOnly(session.engine.node.Store().Snapshot()), statement.parsed
-	err = library.runWithContext(session.Context(), func(*librarySession) error {
-		bound, _, err := library.bindStatement(statement.parsed.Tree)
-		if err == nil {
-			columns = library.describeColumns(bound)
+	if size > maxResultRowSize {
+		return wire.NewError(wire.CodeResultTooLarge, "A result row has %d bytes; the limit is %d", size, maxResultRowSize)
+	}
+	conn.BeginRow()
+	for index, value := range row {
+		switch kind, valueType := value.Kind(), &execution.resultColumns[index].Value.Type; {
+		case kind == table.KindNull:
+			conn.AppendNull()
+		case kind == table.KindString && valueType.Kind != table.TypeJSON:
+			conn.AppendText(value.Bytes())
+		case kind == table.KindInt:
+			conn.AppendInt(value.Int())
+		case kind == table.KindUint && valueType.IsInteger():
+			conn.AppendUint(value.Uint())
+		default:
+			execution.scratch = valueType.AppendText(&execution.ctx, execution.scratch[:0], value)
+			conn.AppendText(execution.scratch)
 		}
+	}
+	return conn.EndRow()
+}
+
+// readSingleRow returns nil if the query has no row.
+func (execution *execution) readSingleRow(planned *statementPlan) (values []table.Value, err error) {
+	execution.resultColumns = planned.query.Query().Columns
+	_, err = planned.query.Run(execution.environment, func(row []table.Value) error {
+		if values != nil {
+			return wire.NewError(wire.CodeTooManyRows, "Result consisted of more than one row")
+		}
+		values = slices.Clone(row)
+		return nil
+	})
+	return values, err
+}
+
+// executeSelectInto also runs DO, which has no variables.
+func (execution *execution) executeSelectInto(cached *statement, variables ast.Variables) error {
+	var values []table.Value
+	_, err := execution.runPlanned(cached, cached.parsed.Tree, false, func(planned *statementPlan) (err error) {
+		if len(variables) > 0 && len(variables) != len(planned.columns) {
+			return wire.NewError(wire.CodeSetOperandColumns, "The used SELECT statements have a different number of columns")
+		} else if err := execution.lockSelectedRows(cached, planned); err != nil {
+			return err
+		}
+		values, err = execution.readSingleRow(planned)
 		return err
 	})
-	if errors.Is(err, ledgerdb.ErrUnboundArgument) {
-		return nil, nil
+	session, result := execution.session, dml.Result{}
+	for index := 0; index < len(variables) && values != nil && err == nil; index++ {
+		name, isUserVariable := strings.CutPrefix(variables[index].String(), "@")
+		if !isUserVariable {
+			return wire.NewError(wire.CodeUndeclaredVariable, "Undeclared variable: %s", name)
+		}
+		result.AffectedRows, err = 1, session.SetUserVariable(name, values[index], &execution.resultColumns[index].Value.Type)
 	}
-	return columns, err
+	if err != nil {
+		return err
+	} else if values == nil {
+		session.addWarning("Warning", wire.NewError(wire.CodeNoData, "No data - zero rows fetched, selected, or processed"))
+	}
+	return session.WriteResult(result)
 }

@@ -51,9 +51,8 @@ func (session *Session) BeginResultSet(columns []wire.Column) {
 }
 
 // EndResultSet completes a result set. foundRowCount becomes FOUND_ROWS().
-func (session *Session) EndResultSet(foundRowCount int64) {
-	session.queryInfo.RowCount.Store(-1)
-	session.queryInfo.FoundRows.Store(foundRowCount)
+func (session *Session) EndResultSet(foundRowCount uint64) {
+	session.affectedRowCount, session.foundRowCount = -1, foundRowCount
 	session.updateStatus()
 	session.conn.EndResultSet()
 }
@@ -81,9 +80,9 @@ func (session *Session) WriteResult(result dml.Result) error {
 		result.GeneratedID, result.LastInsertID = session.statement.restoredID, session.statement.restoredID
 	}
 	if result.GeneratedID != 0 {
-		session.queryInfo.LastInsertId.Store(int64(result.GeneratedID))
+		session.lastInsertID = result.GeneratedID
 	}
-	session.queryInfo.RowCount.Store(int64(result.AffectedRows))
+	session.affectedRowCount = int64(result.AffectedRows)
 	if !session.statement.hasCommit || !session.returnsReceipts {
 		session.updateStatus()
 		session.conn.WriteOK(result.OK)
@@ -150,6 +149,6 @@ func (session *Session) writeRows(columns []wire.Column, rows [][]string) error 
 			return err
 		}
 	}
-	session.EndResultSet(int64(len(rows)))
+	session.EndResultSet(uint64(len(rows)))
 	return nil
 }

@@ -5,13 +5,11 @@ import (
 	"context"
 	"strings"
 
-	"github.com/dolthub/go-mysql-server/sql"
-
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
-	"github.com/vinterhall/vinterdb/internal/sql/parse"
+	"github.com/vinterhall/vinterdb/internal/sql/introspect"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -22,9 +20,7 @@ const maxStoredWarnings = 1024
 
 // Session is the state of one connection. Only its connection's goroutine uses it.
 //
-// Every statement runs between StartStatement and FinishStatement. In between, the
-// caller either calls Execute, or runs its own plan with RunStatement and reports
-// the result with WriteResult or BeginResultSet.
+// It implements wire.Session. Every statement runs between StartStatement and FinishStatement.
 type Session struct {
 	sessionState
 	process process
@@ -37,7 +33,7 @@ type Session struct {
 	partyName string
 	database  string
 	// initialSettings are those of the handshake, which Reset restores.
-	initialSettings map[string]any
+	initialSettings map[string]string
 	// repliedHeight is the node's height at the last reply that the client had to wait for.
 	repliedHeight proof.Height
 }
@@ -48,15 +44,18 @@ type sessionState struct {
 	transactionState
 	statement   statementState
 	idempotency idempotencyState
-	// library is created by the first statement that needs the SQL library.
-	library *librarySession
+
+	userVariables    map[string]userVariable
+	userVariableSize int
 
 	// previousWarnings are those of the previous statement, for SHOW WARNINGS.
-	warnings, previousWarnings []*sql.Warning
-	queryInfo                  sql.LastQueryInfo
+	warnings, previousWarnings []warning
+	// These are the values of LAST_INSERT_ID(), FOUND_ROWS() and ROW_COUNT().
+	lastInsertID, foundRowCount uint64
+	affectedRowCount            int64
 	// lastPosition is that of the transaction that LAST_RECEIPT() describes, or 0.
 	lastPosition        proof.Position
-	namedStatements     map[string]*parse.Statement
+	namedStatements     map[string]*preparedStatement
 	deferredForeignKeys []ddl.DeferredForeignKey
 }
 
@@ -135,16 +134,29 @@ func (session *Session) FinishStatement(err error) error {
 		session.transaction.ReadCatalog()
 	}
 	session.addWarning("Error", clientError)
-	session.queryInfo.RowCount.Store(-1)
+	session.affectedRowCount = -1
 	session.updateStatus()
 	return clientError
 }
 
-func (session *Session) addWarning(level string, warning *wire.Error) {
+// warning is a row of SHOW WARNINGS.
+type warning struct {
+	level string
+	cause *wire.Error
+}
+
+func (session *Session) addWarning(level string, cause *wire.Error) {
+	const maxMessageLength = 512
+	if len(cause.Message) > maxMessageLength {
+		cause = wire.NewError(cause.Code, "%.*s", maxMessageLength, cause.Message)
+	}
 	if len(session.warnings) < maxStoredWarnings {
-		session.warnings = append(session.warnings, &sql.Warning{Level: level, Code: int(warning.Code), Message: warning.Message})
+		session.warnings = append(session.warnings, warning{level, cause})
 	}
 }
+
+// CountWarnings implements dml.Session.
+func (session *Session) CountWarnings() int { return len(session.warnings) }
 
 // UseDatabase selects the default database.
 func (session *Session) UseDatabase(name string) error {
@@ -152,7 +164,7 @@ func (session *Session) UseDatabase(name string) error {
 		return err
 	}
 	switch database := session.engine.node.Store().Snapshot().Catalog().FindDatabase(name); {
-	case strings.EqualFold(name, sql.InformationSchemaDatabaseName):
+	case strings.EqualFold(name, introspect.Database):
 	case !session.user.CanSee(account.NewScope(name, "")):
 		return session.user.CheckPrivileges(account.Select, account.NewScope(name, ""))
 	case database != nil:
@@ -164,9 +176,6 @@ func (session *Session) UseDatabase(name string) error {
 	session.process.setDatabase(name)
 	return nil
 }
-
-// Database returns the default database, or "".
-func (session *Session) Database() string { return session.database }
 
 // Context returns the context of the running statement, which KILL cancels.
 func (session *Session) Context() context.Context { return session.process.ctx }
@@ -196,5 +205,5 @@ func (session *Session) AssignAutoIncrement(schema *table.Schema, rows [][]table
 		}
 	}
 	session.recordInsertedRows(schema, ordinal, rows)
-	return dml.AssignAutoIncrement(session.Context(), session.engine.node, schema, rows, session.getFlag(reserveAutoIncrementVariable))
+	return dml.AssignAutoIncrement(session.Context(), session.engine.node, schema, rows, session.reservesAutoIncrement)
 }

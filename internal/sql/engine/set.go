@@ -2,130 +2,106 @@ package engine
 
 import (
 	"cmp"
-	"strconv"
+	"slices"
 	"strings"
 
-	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/vinterhall/vinterdb/internal/sql/dml"
-	"github.com/vinterhall/vinterdb/internal/sql/override"
+	"github.com/vinterhall/vinterdb/internal/sql/plan"
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/variable"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-func (session *Session) executeSet(tree *ast.Set) error {
-	for _, assignment := range tree.Exprs {
-		var err error
-		switch name := assignment.Name.Name.Lowered(); assignment.Scope {
-		case ast.SetScope_User:
-			err = session.setUserVariable(name, assignment.Expr)
-		case ast.SetScope_None, ast.SetScope_Session:
-			err = session.assignSystemVariable(name, assignment)
-		default:
-			err = wire.NewNotSupportedError("SET %s: a node's settings come from its configuration", strings.ToUpper(string(assignment.Scope)))
-		}
-		if err != nil {
+// executeSet evaluates all values before it assigns the first, as MySQL does.
+func (execution *execution) executeSet(cached *statement, tree *ast.Set) (err error) {
+	var computed []table.Value
+	if slices.ContainsFunc(tree.Exprs, needsEvaluation) {
+		_, err = execution.runPlanned(cached, tree, false, func(planned *statementPlan) (err error) {
+			computed, err = execution.readSingleRow(planned)
 			return err
-		}
+		})
 	}
-	return nil
+	for index, position := 0, 0; index < len(tree.Exprs) && err == nil; index++ {
+		switch assignment := tree.Exprs[index]; {
+		case !needsEvaluation(assignment):
+			err = execution.assignPlainValue(assignment)
+			continue
+		case assignment.Scope == ast.SetScope_User:
+			err = execution.session.SetUserVariable(assignment.Name.Name.String(), computed[position], &execution.resultColumns[position].Value.Type)
+		default:
+			err = execution.session.assignSystemVariable(assignment, computed[position])
+		}
+		position++
+	}
+	return err
 }
 
-func (session *Session) assignSystemVariable(name string, assignment *ast.SetVarExpr) error {
-	value, err := session.evaluateSetting(name, assignment.Expr)
+// needsEvaluation is false for the usual values of system variables, which need no snapshot.
+func needsEvaluation(assignment *ast.SetVarExpr) bool {
+	switch source := assignment.Expr.(type) {
+	case *ast.Default, *ast.SQLVal, *ast.NullVal:
+		return assignment.Scope == ast.SetScope_User
+	case *ast.ColName:
+		return assignment.Scope == ast.SetScope_User || strings.HasPrefix(source.String(), "@")
+	}
+	return true
+}
+
+func (planner *planner) bindSet(tree *ast.Set) (*plan.Query, error) {
+	query := &ast.Select{}
+	for _, assignment := range tree.Exprs {
+		if needsEvaluation(assignment) {
+			query.SelectExprs = append(query.SelectExprs, &ast.AliasedExpr{Expr: assignment.Expr})
+		}
+	}
+	return planner.newBinder(nil).BindInsertedQuery(nil, query)
+}
+
+func (execution *execution) assignPlainValue(assignment *ast.SetVarExpr) (err error) {
+	var literal scalar.Parameter
+	switch source := assignment.Expr.(type) {
+	case *ast.Default:
+		// SET NAMES has no definition, and takes NULL for its default.
+		if definition, err := variable.LookUp(assignment.Name.Name.String()); err == nil {
+			literal.Value = definition.Default
+		}
+	case *ast.ColName:
+		literal.Value = table.NewString(source.String())
+	case *ast.SQLVal:
+		if index, isPlaceholder := scalar.FindParameterIndex(source); isPlaceholder && index < len(execution.template.Parameters) {
+			literal = execution.template.Parameters[index]
+		} else {
+			literal, err = scalar.ParseLiteral(source)
+		}
+	}
 	if err != nil {
 		return err
 	}
-	switch name {
+	return execution.session.assignSystemVariable(assignment, literal.Value)
+}
+
+func (session *Session) assignSystemVariable(assignment *ast.SetVarExpr, value table.Value) error {
+	if assignment.Scope != ast.SetScope_None && assignment.Scope != ast.SetScope_Session {
+		return wire.NewNotSupportedError("SET %s: a node's settings come from its configuration", strings.ToUpper(string(assignment.Scope)))
+	}
+	switch name, text := strings.ToLower(assignment.Name.Name.String()), value.Text(); name {
 	case "names", "charset":
-		value = cmp.Or[any](value, "utf8mb4")
-		return cmp.Or(session.setVariable("character_set_connection", value), session.setVariable("character_set_client", value),
-			session.setVariable("character_set_results", value))
+		value = table.NewString(cmp.Or(text, "utf8mb4"))
+		return cmp.Or(session.setVariable(variable.CharacterSetConnection, value), session.setVariable(variable.CharacterSetClient, value),
+			session.setVariable(variable.CharacterSetResults, value))
 	case ast.TransactionStr:
-		if value != ast.TxReadOnly && value != ast.TxReadWrite {
+		if text != ast.TxReadOnly && text != ast.TxReadWrite {
 			return nil // Every isolation level runs as SERIALIZABLE.
 		} else if assignment.Scope == ast.SetScope_Session {
-			return session.setVariable("transaction_read_only", value == ast.TxReadOnly)
+			return session.setVariable(variable.TransactionReadOnly, table.NewBool(text == ast.TxReadOnly))
 		} else if session.IsInTransaction() {
 			return wire.NewError(wire.CodeTransactionInProgress, "Transaction characteristics can't be changed while a transaction is in progress")
 		}
-		session.accessMode = value.(string)
+		session.accessMode = strings.Clone(text)
 		return nil
 	default:
 		return session.setVariable(name, value)
 	}
-}
-
-// evaluateSetting handles the usual values without the SQL library.
-func (session *Session) evaluateSetting(name string, source ast.Expr) (any, error) {
-	switch source := override.RestoreLiteral(source).(type) {
-	case *ast.Default:
-		_, value, _ := sql.SystemVariables.GetGlobal(name)
-		return value, nil
-	case *ast.ColName:
-		if word := source.String(); !strings.HasPrefix(word, "@") {
-			return word, nil
-		}
-	case *ast.SQLVal:
-		if source.Type == ast.StrVal {
-			return string(source.Val), nil
-		} else if number, err := strconv.ParseInt(string(source.Val), 10, 64); err == nil && source.Type == ast.IntVal {
-			return number, nil
-		}
-	}
-	literal, err := session.evaluateExpression(source)
-	if err != nil {
-		return nil, err
-	} else if content, isBytes := literal.Value().([]byte); isBytes {
-		return string(content), nil
-	}
-	return literal.Value(), nil
-}
-
-// evaluateExpression evaluates an expression of a statement that is not a query.
-func (session *Session) evaluateExpression(source ast.Expr) (result *expression.Literal, err error) {
-	_, err = session.runInLibrary(false, func(library *librarySession) error {
-		bound, err := dml.BindExpressions(library.ctx, ast.Select{}, []ast.Expr{source})
-		if err != nil {
-			return err
-		}
-		value, err := bound[0].Eval(library.ctx, nil)
-		result = expression.NewLiteral(value, override.GetPlainType(library.ctx, bound[0]))
-		return err
-	})
-	return result, err
-}
-
-func (session *Session) setUserVariable(name string, source ast.Expr) error {
-	literal, err := session.evaluateExpression(source)
-	if err != nil {
-		return err
-	}
-	return session.library.SetUserVariable(nil, name, literal.Value(), literal.Type(nil))
-}
-
-// maxUserVariableSize limits the user variables of a session together, in bytes.
-const maxUserVariableSize = 2 * MaxPacketSize
-
-func (library *librarySession) SetUserVariable(_ *sql.Context, name string, value any, valueType sql.Type) error {
-	name = strings.ToLower(name)
-	size := library.userVariableSize + override.EstimateRowSize(sql.Row{name, value})
-	if previous, exists := library.userVariables[name]; exists {
-		size -= override.EstimateRowSize(sql.Row{name, previous.Value})
-	}
-	if size > maxUserVariableSize {
-		return wire.NewError(wire.CodeQueryMemoryExceeded, "The user variables of a session can hold at most %d bytes", maxUserVariableSize)
-	}
-	if _, isText := value.(string); isText && !types.IsText(valueType) {
-		valueType = types.CreateLongText(library.GetCollation())
-	}
-	library.userVariables[name], library.userVariableSize = sql.TypedValue{Typ: valueType, Value: value}, size
-	return nil
-}
-
-func (library *librarySession) GetUserVariable(_ *sql.Context, name string) (sql.Type, any, error) {
-	variable := library.userVariables[strings.ToLower(name)]
-	return variable.Typ, variable.Value, nil
 }

@@ -9,29 +9,50 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
+	"github.com/vinterhall/vinterdb/internal/sql/bind"
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
-	"github.com/vinterhall/vinterdb/internal/sql/sqltype"
+	"github.com/vinterhall/vinterdb/internal/sql/introspect"
+	"github.com/vinterhall/vinterdb/internal/sql/parse"
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
-	"github.com/vinterhall/vinterdb/internal/state"
 )
 
-func (session *Session) executeShow(tree *ast.Show) error {
-	switch kind := strings.ToLower(tree.Type); kind {
-	case "warnings", "errors":
+func (execution *execution) executeShow(tree *ast.Show) error {
+	session, kind := execution.session, strings.ToLower(tree.Type)
+	if kind == "warnings" || kind == "errors" {
 		return session.showWarnings(tree, kind == "errors")
-	case ast.CreateTableStr, ast.CreateViewStr, "create database", "create schema":
-		var names, row []string
-		if _, err := session.runInLibrary(false, func(library *librarySession) (err error) {
-			names, row, err = library.describeDefinition(tree)
-			return err
-		}); err != nil {
-			return err
-		} else if row != nil {
-			return session.writeTextRows(names, row)
-		}
 	}
-	return session.executeQuery(tree, false)
+	var names, row []string
+	if _, err := execution.runInTransaction(false, func() (err error) {
+		if err := execution.selectShownSnapshot(tree); err != nil {
+			return err
+		}
+		switch kind {
+		case "create database", "create schema":
+			names, row, err = execution.describeDatabase(tree)
+			return err
+		case ast.CreateTableStr, ast.CreateViewStr:
+			names, row, err = execution.describeDefinition(tree)
+			return err
+		}
+		query, err := introspect.TranslateShow(execution, tree, session.database)
+		if err != nil {
+			return err
+		}
+		planner := execution.newPlanner(session.database)
+		planner.settings.hasSelectLimit = false
+		if err := planner.planStatement(query); err != nil {
+			return err
+		}
+		return execution.sendRows(planner.statementPlan)
+	}); err != nil {
+		return err
+	} else if row != nil {
+		return session.writeTextRows(names, row)
+	}
+	session.EndResultSet(execution.foundRowCount)
+	return nil
 }
 
 // showWarnings keeps the warnings for the next SHOW WARNINGS.
@@ -39,8 +60,8 @@ func (session *Session) showWarnings(tree *ast.Show, showsOnlyErrors bool) error
 	defer func() { session.warnings = session.previousWarnings }()
 	var rows [][]string
 	for _, warning := range session.previousWarnings {
-		if !showsOnlyErrors || warning.Level == "Error" {
-			rows = append(rows, []string{warning.Level, strconv.Itoa(warning.Code), warning.Message})
+		if !showsOnlyErrors || warning.level == "Error" {
+			rows = append(rows, []string{warning.level, strconv.Itoa(int(warning.cause.Code)), warning.cause.Message})
 		}
 	}
 	if tree.CountStar {
@@ -56,35 +77,25 @@ func (session *Session) showWarnings(tree *ast.Show, showsOnlyErrors bool) error
 	return session.writeRows([]wire.Column{newTextColumn("Level"), newCountColumn("Code"), newTextColumn("Message")}, rows)
 }
 
-// describeDefinition returns no row for a table of the server, which the library describes.
-func (library *librarySession) describeDefinition(tree *ast.Show) (columnNames, row []string, err error) {
-	if tree.Table.IsEmpty() {
-		objects := library.transaction.Catalog()
-		database := objects.FindDatabase(tree.Database)
-		if database == nil || !library.user.CanSee(account.NewScope(database.Name, "")) {
-			return nil, nil, nil
-		}
-		library.transaction.ReadCatalog()
-		return []string{"Database", "Create Database"}, []string{database.Name, ddl.FormatCreateDatabase(database, objects, library.engine.getMembership(), tree.IfNotExists)}, nil
-	}
-	name, err := ddl.QualifyName(tree.Table, library.database)
-	if err != nil || catalog.IsReservedDatabase(name.Database) {
-		return nil, nil, err
-	} else if !library.user.CanSee(account.NewScope(name.Database, name.Table)) {
-		return nil, nil, library.CheckTablePrivilege(account.Select, name.Database, name.Table)
-	}
-	snapshot, err := library.findShownSnapshot(tree)
+func (execution *execution) describeDefinition(tree *ast.Show) (columnNames, row []string, err error) {
+	session := execution.session
+	name, err := ddl.QualifyName(tree.Table, session.database)
 	if err != nil {
 		return nil, nil, err
+	} else if catalog.IsReservedDatabase(name.Database) {
+		return execution.describeVirtualTable(name)
+	} else if !session.user.CanSee(account.NewScope(name.Database, name.Table)) {
+		return nil, nil, session.CheckTablePrivilege(account.Select, name.Database, name.Table)
 	}
+	snapshot := cmp.Or(execution.shownSnapshot, execution.Snapshot())
 	objects := snapshot.Catalog()
 	if view := objects.FindView(name.Database, name.Table); view != nil {
-		_, err = ddl.ValidateView(objects, view)
-		if snapshot == library.transaction.Snapshot() {
-			err = cmp.Or(err, library.transaction.ReadView(view))
+		_, err = bind.ParseView(view)
+		if snapshot == session.transaction.Snapshot() {
+			err = cmp.Or(err, session.transaction.ReadView(view))
 		}
 		return []string{"View", "Create View", "character_set_client", "collation_connection"},
-			[]string{view.Name, view.Definition, "utf8mb4", sqltype.DefaultCollation.String()}, err
+			[]string{view.Name, parse.RestoreQuerySyntax(view.Definition), "utf8mb4", scalar.DefaultCollation.String()}, err
 	}
 	schema, err := ddl.FindSchema(objects, name)
 	if err != nil {
@@ -96,24 +107,45 @@ func (library *librarySession) describeDefinition(tree *ast.Show) (columnNames, 
 	if dml.FindAutoIncrement(schema) >= 0 {
 		nextAutoIncrement, err = catalog.ReadCounter(snapshot.GetData, schema.ID)
 	}
-	if snapshot == library.transaction.Snapshot() {
-		err = cmp.Or(err, library.transaction.ReadSchema(schema))
+	if snapshot == session.transaction.Snapshot() {
+		err = cmp.Or(err, session.transaction.ReadSchema(schema))
 	}
-	text := ddl.FormatCreateTable(schema, objects, library.engine.getMembership(), nextAutoIncrement)
+	text := ddl.FormatCreateTable(schema, objects, session.engine.getMembership(), nextAutoIncrement)
 	return []string{"Table", "Create Table"}, []string{schema.Name, text}, err
 }
 
-func (library *librarySession) findShownSnapshot(tree *ast.Show) (*state.Snapshot, error) {
+func (execution *execution) describeDatabase(tree *ast.Show) (columnNames, row []string, _ error) {
+	session := execution.session
+	if !session.user.CanSee(account.NewScope(tree.Database, "")) {
+		return nil, nil, session.CheckTablePrivilege(account.Select, tree.Database, "")
+	}
+	session.transaction.ReadCatalog()
+	objects, columnNames := session.transaction.Catalog(), []string{"Database", "Create Database"}
+	if database := objects.FindDatabase(tree.Database); database != nil {
+		return columnNames, []string{database.Name, ddl.FormatCreateDatabase(database, objects, session.engine.getMembership(), tree.IfNotExists)}, nil
+	} else if catalog.IsReservedDatabase(tree.Database) {
+		return columnNames, []string{tree.Database, "CREATE DATABASE " + parse.QuoteIdentifier(tree.Database)}, nil
+	}
+	return nil, nil, newUnknownDatabaseError(tree.Database)
+}
+
+func (execution *execution) describeVirtualTable(name ddl.Name) (columnNames, row []string, _ error) {
+	columns, err := execution.DescribeView(name.Database, name.Table)
+	lines := make([]string, len(columns))
+	for index, column := range columns {
+		lines[index] = "  " + parse.QuoteIdentifier(column.Name) + " " + column.Type.String()
+	}
+	text := "CREATE TABLE " + parse.QuoteIdentifier(name.Table) + " (\n" + strings.Join(lines, ",\n") + "\n)"
+	return []string{"Table", "Create Table"}, []string{name.Table, text}, err
+}
+
+func (execution *execution) selectShownSnapshot(tree *ast.Show) error {
 	if tree.ShowTablesOpt == nil || tree.ShowTablesOpt.AsOf == nil {
-		return library.transaction.Snapshot(), nil
+		return nil
 	}
-	bound, err := dml.BindExpressions(library.ctx, ast.Select{}, []ast.Expr{tree.ShowTablesOpt.AsOf})
-	if err != nil {
-		return nil, err
+	asOf, err := execution.newPlanner("").newBindOptions(nil).Scalar.Bind(tree.ShowTablesOpt.AsOf)
+	if err == nil {
+		execution.shownSnapshot, err = execution.evaluateAsOf(asOf)
 	}
-	asOf, err := bound[0].Eval(library.ctx, nil)
-	if err != nil {
-		return nil, err
-	}
-	return library.findPastSnapshot(asOf)
+	return err
 }

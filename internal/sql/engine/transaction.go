@@ -9,6 +9,7 @@ import (
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/vinterhall/vinterdb/internal/sql/variable"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
@@ -33,7 +34,9 @@ type transactionState struct {
 	savepoints       []savepoint
 	// hasWriteStatement says that a write statement has run, whatever its result.
 	hasWriteStatement bool
-	repetition        repetitionState
+	// hasWithheldThreshold says that a write read a row only to keep a threshold out of the ledger.
+	hasWithheldThreshold bool
+	repetition           repetitionState
 }
 
 // Commit describes a committed transaction. It is zero if there was nothing to order.
@@ -89,7 +92,7 @@ func (session *Session) runAutocommit(isWrite bool, run func(*txn.Transaction) e
 		return Commit{}, session.runAttempt(false, true, run)
 	}
 	defer func() {
-		if session.closeTransaction(); !errors.Is(err, ErrFallback) {
+		if session.closeTransaction(); !errors.Is(err, errInvalidTemplate) {
 			session.Rollback()
 		}
 	}()
@@ -140,7 +143,7 @@ func (session *Session) runAttempt(isWrite, isAutocommit bool, run func(*txn.Tra
 		return nil
 	}
 	transaction.RollbackTo(mark)
-	if isWrite && !errors.Is(err, ErrFallback) && !session.process.isCanceled.Load() {
+	if isWrite && !errors.Is(err, errInvalidTemplate) && !session.process.isCanceled.Load() {
 		// A repeated request can fail in any way on its own earlier writes. Its commit reports the first one.
 		if position, lookUpErr := session.findRepeatedRequest(); position != 0 || lookUpErr != nil {
 			return cmp.Or(lookUpErr, session.restoreGeneratedID())
@@ -196,7 +199,9 @@ func (session *Session) commitTransaction() error {
 	case proof.OutcomeDuplicateRequest:
 		return session.reportRepeatedRequest(result.Outcome.WinningPosition)
 	default:
-		return session.engine.newAbortError(result.Outcome, result.Position, transaction.Catalog().GetSchema(result.Outcome.Table), body)
+		abort := session.engine.newAbortError(result.Outcome, result.Position, transaction.Catalog().GetSchema(result.Outcome.Table), body)
+		abort.hasWithheldThreshold = session.hasWithheldThreshold
+		return abort
 	}
 }
 
@@ -262,7 +267,7 @@ func (session *Session) lockTables(tree *ast.LockTables) error {
 		session.accessMode, session.holdsReadLocks = ast.TxReadOnly, true
 		return nil
 	}
-	if session.getFlag(uniqueChecksVariable) {
+	if session.getFlag(variable.UniqueChecks) {
 		return wire.NewNotSupportedError("LOCK TABLES ... WRITE; use a transaction")
 	}
 	session.addWarning("Warning", wire.NewNotSupportedError("LOCK TABLES ... WRITE; other sessions can still write"))

@@ -3,244 +3,211 @@ package engine
 import (
 	"cmp"
 	"math"
-	"os"
 	"slices"
 	"strings"
-	"sync"
 	"time"
-
-	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
-	"github.com/dolthub/go-mysql-server/sql/variables"
 
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
-	"github.com/vinterhall/vinterdb/internal/sql/sqltype"
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/variable"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/proof/table"
-)
-
-const (
-	commitResultVariable         = "ledger_commit_result"
-	databasePolicyVariable       = "default_database_policy"
-	reserveAutoIncrementVariable = "ledger_reserve_auto_increment"
-	labelVariable                = "ledger_label"
-	idempotencyKeyVariable       = "idempotency_key"
-	foreignKeyChecksVariable     = "foreign_key_checks"
-	uniqueChecksVariable         = "unique_checks"
-	selectLimitVariable          = "sql_select_limit"
-	isolationLevel               = "SERIALIZABLE"
 )
 
 // settings holds the session's system variables. values has only those that were
 // set; the other fields cache the ones that every statement needs.
 type settings struct {
-	values map[string]any
+	values map[string]table.Value
 
 	isAutocommit, isReadOnlyByDefault bool
 	returnsReceipts                   bool
-	hasSelectLimit                    bool
 	keepsZeroAutoIncrement            bool
-	labelField                        wire.LabelField
-	timeZoneOffset                    time.Duration
-	queryTimeout                      time.Duration
-	collation                         table.Collation
-	parserOptions                     parse.Options
+	reservesAutoIncrement             bool
+	publishesConditions               bool
+	planSettings
+	parserOptions                           parse.Options
+	labelField                              wire.LabelField
+	timeZone                                *time.Location
+	queryTimeout                            time.Duration
+	groupConcatMaxLength, maxRecursionDepth int
 }
 
-// labelForms is indexed by wire.LabelField.
-var labelForms = []string{"none", "catalog", "database", "table"}
-
-// registerSystemVariables changes the library's registry, which is process-wide.
-var registerSystemVariables = sync.OnceValue(func() error {
-	define := func(name string, variableType sql.Type, defaultValue any) sql.SystemVariable {
-		return &sql.MysqlSystemVariable{Name: name, Type: variableType, Default: defaultValue, Dynamic: true, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Session)}
-	}
-	variables.InitStatusVariables()
-	sql.SystemVariables.AddSystemVariables([]sql.SystemVariable{
-		define(commitResultVariable, types.NewSystemEnumType(commitResultVariable, "ok", "receipt"), "ok"),
-		define(labelVariable, types.NewSystemEnumType(labelVariable, labelForms...), labelForms[wire.LabelDatabase]),
-		define(databasePolicyVariable, types.NewSystemStringType(databasePolicyVariable), ""),
-		define(reserveAutoIncrementVariable, types.NewSystemBoolType(reserveAutoIncrementVariable), int8(1)),
-		define(idempotencyKeyVariable, types.NewSystemStringType(idempotencyKeyVariable), ""),
-	})
-	return sql.SystemVariables.AssignValues(map[string]any{
-		"version": ServerVersion, "version_comment": "VinterDB", "max_allowed_packet": MaxPacketSize,
-		"transaction_isolation": isolationLevel, "tx_isolation": isolationLevel,
-		"sql_mode":  "STRICT_TRANS_TABLES,NO_ZERO_IN_DATE,NO_ZERO_DATE,ERROR_FOR_DIVISION_BY_ZERO,NO_ENGINE_SUBSTITUTION",
-		"time_zone": "+00:00", "lower_case_table_names": 2, "local_infile": 1,
-		"collation_connection": sqltype.DefaultCollation.String(), "collation_server": sqltype.DefaultCollation.String(),
-		// Package parse refuses file access. No path is below a device file, so the library does too.
-		"secure_file_priv": os.DevNull + "/",
-	})
-})
-
-func chooseInitialSettings(login *wire.Login) map[string]any {
-	initial := map[string]any{}
-	if collation, isSupported := sqltype.LookUpCollation(sql.CollationID(login.CollationID).Name()); isSupported && collation != table.CollationBinary {
-		initial["collation_connection"] = collation.String()
+func chooseInitialSettings(login *wire.Login) map[string]string {
+	initial := map[string]string{}
+	if name, isSupported := clientCollations[login.CollationID]; isSupported {
+		initial[variable.CollationConnection] = name
 	}
 	// These drivers build UPDATE statements from a column's database, and ignore its catalog.
 	if strings.Contains(login.ClientName, "Connector/J") {
-		initial[labelVariable] = labelForms[wire.LabelCatalog]
+		initial[variable.Label] = variable.LabelForms[wire.LabelCatalog]
 	}
 	return initial
 }
 
-func (session *Session) resetSettings() (err error) {
-	session.settings = settings{values: map[string]any{}, isAutocommit: true, labelField: wire.LabelDatabase, collation: sqltype.DefaultCollation}
-	for name, value := range session.initialSettings {
-		err = cmp.Or(err, session.setVariable(name, value))
+// clientCollations maps the protocol's numbers to the supported collations other than the default and binary.
+var clientCollations = map[uint16]string{
+	11: "ascii_general_ci", 33: "utf8mb3_general_ci", 45: "utf8mb4_general_ci", 46: "utf8mb4_bin", 65: "ascii_bin",
+	83: "utf8mb3_bin", 192: "utf8mb3_unicode_ci", 224: "utf8mb4_unicode_ci", 309: "utf8mb4_0900_bin",
+}
+
+// initializedVariables are those whose defaults differ from the zero value of settings.
+var initializedVariables = []string{
+	variable.Autocommit, variable.Label, variable.TimeZone, variable.GroupConcatMaxLength, variable.MaxRecursionDepth,
+	variable.WaitTimeout, variable.NetReadTimeout, variable.NetWriteTimeout, variable.ReserveAutoIncrement,
+}
+
+func (session *Session) resetSettings() error {
+	session.settings = settings{values: map[string]table.Value{}, planSettings: planSettings{collation: scalar.DefaultCollation}}
+	for _, name := range initializedVariables {
+		if _, err := session.applyVariable(name, session.readVariable(name)); err != nil {
+			return err
+		}
 	}
 	session.updateStatus()
-	return err
+	for name, value := range session.initialSettings {
+		if err := session.setVariable(name, table.NewString(value)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// TimeZoneOffset is added to a stored TIMESTAMP to get the session's time.
-func (session *Session) TimeZoneOffset() time.Duration { return session.timeZoneOffset }
-
-// ParserOptions returns the grammar that sql_mode selects.
-func (session *Session) ParserOptions() parse.Options { return session.parserOptions }
-
-// Collation returns the collation of string literals.
-func (session *Session) Collation() table.Collation { return session.collation }
-
-// HasSelectLimit reports whether sql_select_limit differs from its default.
-func (session *Session) HasSelectLimit() bool { return session.hasSelectLimit }
-
-func (session *Session) getVariable(name string) (any, error) {
-	name = strings.ToLower(name)
-	if name == idempotencyKeyVariable {
-		return session.idempotency.key, nil
-	} else if value, isSet := session.values[name]; isSet {
-		return value, nil
-	} else if _, value, exists := sql.SystemVariables.GetGlobal(name); exists {
-		return value, nil
+func (session *Session) getVariable(definition *variable.Definition, isGlobal bool) table.Value {
+	switch name := definition.Name; {
+	case isGlobal:
+	case name == variable.IdempotencyKey:
+		return table.NewString(session.idempotency.key)
+	case name == variable.LastInsertID || name == variable.Identity:
+		return table.NewUint(session.lastInsertID)
+	case name == variable.WarningCount:
+		return table.NewUint(uint64(len(session.previousWarnings)))
+	default:
+		if value, isSet := session.values[name]; isSet {
+			return value
+		}
 	}
-	return nil, sql.ErrUnknownSystemVariable.New(name)
+	return definition.Default
 }
 
-// getFlag returns a boolean variable whose default is ON.
-func (session *Session) getFlag(name string) bool { return session.values[name] != int8(0) }
+// readVariable takes one of the names that package variable declares.
+func (session *Session) readVariable(name string) table.Value {
+	definition, _ := variable.LookUp(name)
+	return session.getVariable(definition, false)
+}
 
-// setVariable takes name in lower case.
-func (session *Session) setVariable(name string, value any) error {
-	variable, _, exists := sql.SystemVariables.GetGlobal(name)
-	if !exists {
-		return sql.ErrUnknownSystemVariable.New(name)
-	} else if variable.IsReadOnly() || variable.IsGlobalOnly() {
-		return wire.NewError(wire.CodeReadOnlyVariable, "Variable '%s' is a read only variable", name)
+func (session *Session) getFlag(name string) bool { return session.readVariable(name).Int() == 1 }
+
+// ListVariables implements introspect.Session.
+func (execution *execution) ListVariables(isGlobal bool) map[string]string {
+	values := map[string]string{}
+	for _, definition := range variable.ListDefinitions() {
+		values[definition.Name] = definition.FormatValue(execution.session.getVariable(definition, isGlobal))
 	}
-	converted, _, err := variable.GetType().Convert(session.Context(), value)
-	if setType, isSet := variable.GetType().(sql.SetType); isSet && err == nil && converted != nil {
-		converted, err = setType.BitsToString(converted.(uint64))
-	}
-	if err != nil || converted == nil {
-		return wire.NewError(wire.CodeWrongValueForVariable, "Variable '%s' can't be set to the value of '%v'", name, value)
-	}
-	if converted, err = session.applyVariable(name, converted); err != nil || name == idempotencyKeyVariable {
+	return values
+}
+
+func (session *Session) setVariable(name string, value table.Value) error {
+	definition, err := variable.LookUp(name)
+	if err != nil {
 		return err
 	}
-	session.values[name] = converted
-	if name == foreignKeyChecksVariable && session.getFlag(name) {
+	value, err = definition.ConvertValue(value)
+	if definition.Name == variable.IdempotencyKey {
+		if err != nil {
+			value = table.Value{} // A failed SET must not leave the previous key in force.
+		}
+		return cmp.Or(err, session.SetIdempotencyKey(value.Text()))
+	}
+	if err == nil {
+		value, err = session.applyVariable(definition.Name, value)
+	}
+	if err != nil {
+		return err
+	}
+	session.values[definition.Name] = value
+	if definition.Name == variable.ForeignKeyChecks && value.Int() == 1 {
 		return session.addDeferredForeignKeys()
 	}
 	return nil
 }
 
-// storedVariables need no action when they are set: the library or a later statement
-// reads them, or they tune something in MySQL that affects no result.
-var storedVariables = []string{
-	reserveAutoIncrementVariable, foreignKeyChecksVariable, uniqueChecksVariable, "group_concat_max_len", "sql_notes", "sql_warnings",
-	"sql_quote_show_create", "sql_big_selects", "sql_log_bin", "wait_timeout", "interactive_timeout", "net_read_timeout",
-	"net_write_timeout", "lock_wait_timeout", "innodb_lock_wait_timeout", "innodb_strict_mode", "default_storage_engine",
-	"sort_buffer_size", "join_buffer_size", "tmp_table_size", "max_heap_table_size", "optimizer_switch",
-	"information_schema_stats_expiry", "session_track_schema", "session_track_system_variables",
+var timeoutVariables = map[string]wire.Wait{
+	variable.WaitTimeout: wire.WaitForCommand, variable.NetReadTimeout: wire.WaitForInput, variable.NetWriteTimeout: wire.WaitForOutput,
 }
 
 // applyVariable acts on a value that has the variable's type, and returns the value to store.
-func (session *Session) applyVariable(name string, value any) (_ any, err error) {
-	text, _ := value.(string)
-	switch isOn := value == int8(1); name {
-	case "autocommit":
-		if isOn && !session.isAutocommit {
-			err = session.commitImplicitly()
-		}
-		if err == nil {
-			session.isAutocommit = isOn
-		}
-	case "transaction_read_only", "tx_read_only":
+func (session *Session) applyVariable(name string, value table.Value) (_ table.Value, err error) {
+	text, count := value.Text(), int(min(value.Uint(), math.MaxInt32))
+	switch isOn := count == 1; name {
+	case variable.Autocommit:
+		err = session.setAutocommit(isOn)
+	case variable.TransactionReadOnly:
 		session.isReadOnlyByDefault = isOn
-	case "transaction_isolation", "tx_isolation":
-		return isolationLevel, nil
-	case selectLimitVariable:
-		_, defaultLimit, _ := sql.SystemVariables.GetGlobal(name)
-		session.hasSelectLimit = value != defaultLimit
-	case commitResultVariable:
+	case variable.TransactionIsolation:
+		value = session.readVariable(name)
+	case variable.SelectLimit:
+		session.hasSelectLimit = value.Uint() != math.MaxUint64
+	case variable.CommitResult:
 		session.returnsReceipts = text == "receipt"
-	case databasePolicyVariable:
+	case variable.Label:
+		session.labelField = wire.LabelField(slices.Index(variable.LabelForms, text))
+	case variable.PublishConditions:
+		session.publishesConditions = isOn
+	case variable.ReserveAutoIncrement:
+		session.reservesAutoIncrement = isOn
+	case variable.MaxExecutionTime:
+		session.queryTimeout = time.Duration(count) * time.Millisecond
+	case variable.WaitTimeout, variable.NetReadTimeout, variable.NetWriteTimeout:
+		session.conn.SetTimeout(timeoutVariables[name], time.Duration(count)*time.Second)
+	case variable.GroupConcatMaxLength:
+		session.groupConcatMaxLength = max(count, 4) // MySQL's minimum
+	case variable.MaxRecursionDepth:
+		session.maxRecursionDepth = max(count, 1)
+	case variable.DefaultDatabasePolicy:
 		_, err = parse.ParseDatabasePolicy(text)
-	case labelVariable:
-		session.labelField = wire.LabelField(slices.Index(labelForms, text))
-	case idempotencyKeyVariable:
-		err = session.SetIdempotencyKey(text)
-	case "max_execution_time":
-		session.queryTimeout = time.Duration(min(value.(int64), math.MaxUint32)) * time.Millisecond
-	case "sql_mode":
-		err = session.applySQLMode(sql.NewSqlModeFromString(text))
-	case "time_zone":
-		return session.applyTimeZone(text)
-	case "collation_connection":
+	case variable.SQLMode:
+		return session.applySQLMode(text)
+	case variable.TimeZone:
+		zone, err := scalar.LoadTimeZone(text)
+		session.timeZone = cmp.Or(zone, session.timeZone)
+		return value, err
+	case variable.CollationConnection:
 		err = session.applyCollation("", text)
-	case "character_set_connection":
+	case variable.CharacterSetConnection:
 		err = session.applyCollation(text, "")
-	case "character_set_client", "character_set_results":
+	case variable.CharacterSetClient, variable.CharacterSetResults:
 		_, err = ddl.ResolveCollation(text, "", 0)
-	case "sql_auto_is_null", "sql_safe_updates":
-		if isOn {
-			err = wire.NewNotSupportedError("%s = ON", name)
-		}
-	default:
-		if !slices.Contains(storedVariables, name) {
-			err = wire.NewNotSupportedError("setting the variable %s", name)
-		}
 	}
 	return value, err
 }
 
+func (session *Session) setAutocommit(isOn bool) error {
+	if isOn && !session.isAutocommit {
+		if err := session.commitImplicitly(); err != nil {
+			return err
+		}
+	}
+	session.isAutocommit = isOn
+	return nil
+}
+
 func (session *Session) applyCollation(characterSet, name string) error {
-	collation, err := ddl.ResolveCollation(characterSet, name, sqltype.DefaultCollation)
+	collation, err := ddl.ResolveCollation(characterSet, name, scalar.DefaultCollation)
 	if err == nil {
-		session.collation, session.values["collation_connection"] = collation, collation.String()
-		session.values["character_set_connection"] = sqltype.ToLibraryCollation(collation).CharacterSet().Name()
+		session.collation, session.values[variable.CollationConnection] = collation, table.NewString(collation.String())
+		session.values[variable.CharacterSetConnection] = table.NewString(scalar.GetCharacterSet(collation))
 	}
 	return err
 }
 
-// applySQLMode accepts modes without strictness, because dumps set them, but stays strict.
-func (session *Session) applySQLMode(mode *sql.SqlMode) error {
-	for _, unsupported := range []string{"NO_BACKSLASH_ESCAPES", "NO_UNSIGNED_SUBTRACTION", "PAD_CHAR_TO_FULL_LENGTH", "HIGH_NOT_PRECEDENCE", "TIME_TRUNCATE_FRACTIONAL"} {
-		if mode.ModeEnabled(unsupported) {
-			return wire.NewNotSupportedError("the SQL mode %s", unsupported)
-		}
+func (session *Session) applySQLMode(text string) (canonical table.Value, _ error) {
+	modes, err := variable.ParseSQLMode(text)
+	if err != nil {
+		return table.Value{}, err
 	}
-	session.parserOptions, session.keepsZeroAutoIncrement = mode.ParserOptions(), mode.ModeEnabled(sql.NoAutoValueOnZero)
-	return nil
-}
-
-// applyTimeZone accepts fixed offsets only. Named zones would make results depend on
-// each node's time zone database.
-func (session *Session) applyTimeZone(name string) (canonical string, err error) {
-	if slices.Contains([]string{"SYSTEM", "UTC", "GMT"}, strings.ToUpper(name)) {
-		name = "+00:00"
-	} else if len(name) == len("+1:00") {
-		name = name[:1] + "0" + name[1:]
-	}
-	parsed, err := time.Parse("-07:00", name)
-	_, seconds := parsed.Zone()
-	if offset := time.Duration(seconds) * time.Second; err == nil && offset.Abs() <= 14*time.Hour {
-		session.timeZoneOffset = offset
-		return name, nil
-	}
-	return "", wire.NewError(wire.CodeUnknownTimeZone, "Unknown or incorrect time zone: '%s'; use UTC or an offset such as '+01:00'", name)
+	text = strings.Join(modes, ",")
+	session.parserOptions, session.keepsZeroAutoIncrement = parse.NewOptions(text), slices.Contains(modes, "NO_AUTO_VALUE_ON_ZERO")
+	session.requiresFullGroupBy = slices.Contains(modes, "ONLY_FULL_GROUP_BY") || slices.Contains(modes, "ANSI")
+	return table.NewString(text), nil
 }

@@ -103,9 +103,7 @@ func serveSQL(ctx context.Context, node readOnlyNode, export *offline.Export, ru
 	client.User, client.Passwd, client.Net, client.Addr, client.DBName = "auditor", rand.Text(), "tcp", listener.Addr().String(), export.Schema.Database
 	server, err := sql.NewServer(sql.Config{
 		Listener: listener,
-		// The fast path would report the temporary store's height instead of ExportHeight.
-		DisablesFastPath: true,
-		Engine:           engine.Config{Node: node, AdminUser: client.User, AdminPassword: client.Passwd, PartySecret: secret[:], ExportHeight: export.Header.Height},
+		Engine:   engine.Config{Node: node, AdminUser: client.User, AdminPassword: client.Passwd, PartySecret: secret[:], ExportHeight: export.Header.Height},
 	})
 	if err != nil {
 		return err

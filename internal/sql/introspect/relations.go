@@ -123,9 +123,8 @@ func addView(scan *listing, described *relation) {
 	if described.view == nil {
 		return
 	}
-	query, _ := ddl.ValidateView(scan.snapshot.Catalog(), described.view) // One party's invalid view must not fail the listing.
 	scan.add(described.getNames().with(record{
-		"VIEW_DEFINITION": newText(query), "CHECK_OPTION": newText("NONE"), "IS_UPDATABLE": newText("NO"), "DEFINER": newText("@"),
+		"VIEW_DEFINITION": newText(ddl.GetViewQuery(described.view)), "CHECK_OPTION": newText("NONE"), "IS_UPDATABLE": newText("NO"), "DEFINER": newText("@"),
 		"SECURITY_TYPE": newText("INVOKER"), "CHARACTER_SET_CLIENT": newText("utf8mb4"), "COLLATION_CONNECTION": newText(scalar.DefaultCollation.String()),
 	}))
 }

@@ -4,25 +4,16 @@
 package ledgerdb
 
 import (
+	"cmp"
 	"context"
-	"errors"
-	"io"
-	"iter"
 	"strconv"
 	"strings"
-	"time"
 
-	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
-	"github.com/dolthub/vitess/go/sqltypes"
-
-	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/ledger"
 	"github.com/vinterhall/vinterdb/internal/node"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
-	"github.com/vinterhall/vinterdb/internal/sql/dml"
-	"github.com/vinterhall/vinterdb/internal/sql/relation"
-	"github.com/vinterhall/vinterdb/internal/sql/sqltype"
+	"github.com/vinterhall/vinterdb/internal/sql/plan"
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/proof"
@@ -39,6 +30,8 @@ type ContendedKey struct {
 
 // Node is the source of the tables.
 type Node interface {
+	// Party returns the node's party.
+	Party() proof.PartyID
 	Store() *state.Store
 	Ledger() *ledger.Store
 	// ReadCountersignatures returns this party's countersignatures in ascending
@@ -51,9 +44,10 @@ type Node interface {
 	ListContendedKeys() []ContendedKey
 }
 
-// Session is what this package needs from the session in a statement's context.
+// Session is what this package needs from scalar.Statement.Session.
 type Session interface {
-	dml.Session
+	// Snapshot returns the state that the statement reads.
+	Snapshot() *state.Snapshot
 	Node() Node
 	// ListAccounts returns the accounts of the party that the user may see, in order of name.
 	ListAccounts() []*account.Account
@@ -61,52 +55,66 @@ type Session interface {
 
 // The string types of the ledger's tables and functions.
 var (
-	NameType sql.Type = types.MustCreateString(sqltypes.VarChar, 255, sqltype.ToLibraryCollation(sqltype.DefaultCollation))
-	TextType sql.Type = types.CreateLongText(sqltype.ToLibraryCollation(sqltype.DefaultCollation))
+	NameType = table.Type{Kind: table.TypeVarChar, Length: 255, Collation: scalar.DefaultCollation}
+	TextType = table.Type{Kind: table.TypeText, Length: table.LongBlobLength, Collation: scalar.DefaultCollation}
 )
 
-// Heights and positions are signed in SQL, so that subtracting from one cannot overflow.
-var numberType, timeType sql.Type = types.Int64, types.DatetimeMaxPrecision
+var (
+	// Heights and positions are signed in SQL, so that subtracting from one cannot overflow.
+	numberType = table.Type{Kind: table.TypeBigInt}
+	timeType   = table.Type{Kind: table.TypeTimestamp, Scale: 6}
+	flagType   = table.Type{Kind: table.TypeTinyInt, Length: 1}
+	jsonType   = table.Type{Kind: table.TypeJSON}
+)
 
-// Database is the database "ledger".
-type Database struct{}
-
-// Name implements sql.Database.
-func (Database) Name() string { return catalog.SystemDatabase }
-
-// GetTableInsensitive implements sql.Database.
-func (Database) GetTableInsensitive(_ *sql.Context, name string) (sql.Table, bool, error) {
+// FindTable returns nil if the database has no such table.
+func FindTable(name string) *plan.VirtualTable {
 	for _, candidate := range virtualTables {
-		if strings.EqualFold(candidate.name, name) {
-			return candidate, true, nil
+		if strings.EqualFold(candidate.Name, name) {
+			return candidate
 		}
 	}
-	return nil, false, nil
+	return nil
 }
 
-// GetTableNames implements sql.Database.
-func (Database) GetTableNames(*sql.Context) (names []string, err error) {
-	for _, listed := range virtualTables {
-		names = append(names, listed.name)
-	}
-	return names, nil
-}
+// ListTables returns the tables in the order of their names. The caller must not modify them.
+func ListTables() []*plan.VirtualTable { return virtualTables }
 
-// source gives one statement access to the ledger up to its snapshot.
+// source gives one scan access to the ledger up to its statement's snapshot.
 type source struct {
 	Node
-	ctx      *sql.Context
-	session  Session
-	snapshot *state.Snapshot
+	ctx        *scalar.Context
+	session    Session
+	snapshot   *state.Snapshot
+	emitValues func([]table.Value) error
 }
 
-func newSource(ctx *sql.Context) source {
+func newSource(ctx *scalar.Context, emit func([]table.Value) error) source {
 	session := ctx.Session.(Session)
-	return source{Node: session.Node(), ctx: ctx, session: session, snapshot: session.Transaction().Snapshot()}
+	return source{Node: session.Node(), ctx: ctx, session: session, snapshot: session.Snapshot(), emitValues: emit}
 }
 
-func (source source) convertTime(timestamp proof.Timestamp) time.Time {
-	return time.UnixMicro(int64(timestamp)).UTC().Add(source.session.TimeZoneOffset())
+// record is a row whose cells are nil, a bool, an int64, a string, a proof.Timestamp or a table.Value.
+type record []any
+
+func (source source) emitRecord(cells record) error {
+	values := make([]table.Value, len(cells))
+	for index, cell := range cells {
+		switch cell := cell.(type) {
+		case nil:
+		case bool:
+			values[index] = table.NewBool(cell)
+		case int64:
+			values[index] = table.NewInt(cell)
+		case string:
+			values[index] = table.NewString(cell)
+		case proof.Timestamp:
+			values[index] = table.NewDatetime(int64(cell))
+		default:
+			values[index] = cell.(table.Value)
+		}
+	}
+	return cmp.Or(source.emitValues(values), source.ctx.Cancel.Err())
 }
 
 // getPartyName returns nil for an ID that was no party at height.
@@ -117,51 +125,9 @@ func (source source) getPartyName(id proof.PartyID, height proof.Height) any {
 	return nil
 }
 
-// errStopped ends a rowGenerator whose consumer needs no more rows.
-var errStopped = errors.New("the iterator was closed")
-
-// rowGenerator calls emit for each row, and returns the first error of emit.
-type rowGenerator func(emit func(sql.Row) error) error
-
-type generatorIterator struct {
-	next    func() (sql.Row, error, bool)
-	stop    func()
-	cursors *relation.Cursors
-}
-
-func (source source) newIterator(generate rowGenerator) sql.RowIter {
-	iterator := &generatorIterator{cursors: source.session.Cursors()}
-	iterator.next, iterator.stop = iter.Pull2(func(yield func(sql.Row, error) bool) {
-		err := generate(func(row sql.Row) error {
-			if !yield(row, nil) {
-				return errStopped
-			}
-			return source.ctx.Err()
-		})
-		if err != nil && !errors.Is(err, errStopped) {
-			yield(nil, err)
-		}
-	})
-	iterator.cursors.Add(iterator)
-	return iterator
-}
-
-func (iterator *generatorIterator) Next(*sql.Context) (sql.Row, error) {
-	if row, err, hasNext := iterator.next(); hasNext {
-		return row, err
-	}
-	return nil, io.EOF
-}
-
-func (iterator *generatorIterator) Close(*sql.Context) error {
-	iterator.stop()
-	iterator.cursors.Remove(iterator)
-	return nil
-}
-
 // ConvertNumber converts the argument of a function to a height or a position.
 func ConvertNumber[T proof.Height | proof.Position](name string, value table.Value) (T, error) {
-	number, err := strconv.ParseUint(sqltype.FormatValue(types.LongText, value), 10, 64)
+	number, err := strconv.ParseUint(cmp.Or(value.Text(), value.String()), 10, 64)
 	if err != nil {
 		return 0, wire.NewError(wire.CodeWrongArguments, "A %s must be an integer that is not negative, not %v", name, value)
 	}

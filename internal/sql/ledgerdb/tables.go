@@ -7,56 +7,55 @@ import (
 	"os"
 	"slices"
 
-	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
-
 	"github.com/vinterhall/vinterdb/internal/keytext"
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
+	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-var virtualTables = []*virtualTable{
-	defineTable(virtualTable{name: "alarms", listRows: source.listAlarms, columns: sql.Schema{
+var virtualTables = []*plan.VirtualTable{
+	defineTable(virtualTable{name: "alarms", listRows: source.listAlarms, columns: []table.Column{
 		{Name: "id", Type: NameType}, {Name: "kind", Type: NameType}, {Name: "subject", Type: TextType}, {Name: "message", Type: TextType},
-		{Name: "height", Type: numberType}, {Name: "raised_at", Type: timeType}, {Name: "acknowledged", Type: types.Boolean},
+		{Name: "height", Type: numberType}, {Name: "raised_at", Type: timeType}, {Name: "acknowledged", Type: flagType},
 		{Name: "evidence_file", Type: TextType, Nullable: true}, {Name: "evidence", Type: TextType, Nullable: true},
 	}}),
-	defineTable(virtualTable{name: "batches", indexes: []pageReader{source.readBatchByHeight, source.readBatchesByTime}, columns: sql.Schema{
+	defineTable(virtualTable{name: "batches", indexes: []pageReader{source.readBatchByHeight, source.readBatchesByTime}, columns: []table.Column{
 		{Name: "height", Type: numberType}, {Name: "timestamp", Type: timeType}, {Name: "transaction_count", Type: numberType},
 		{Name: "state_digest", Type: NameType}, {Name: "first_position", Type: numberType},
 	}}),
-	defineTable(virtualTable{name: "contended_keys", listRows: source.listContendedKeys, columns: sql.Schema{
+	defineTable(virtualTable{name: "contended_keys", listRows: source.listContendedKeys, columns: []table.Column{
 		{Name: "table_name", Type: NameType}, {Name: "row_key", Type: TextType}, {Name: "abort_count", Type: numberType},
 		{Name: "last_position", Type: numberType},
 	}}),
-	defineTable(virtualTable{name: "countersignatures", indexes: []pageReader{source.readCountersignatures, source.readCountersignatures}, columns: sql.Schema{
+	defineTable(virtualTable{name: "countersignatures", indexes: []pageReader{source.readCountersignatures, source.readCountersignatures}, columns: []table.Column{
 		{Name: "first_height", Type: numberType}, {Name: "last_height", Type: numberType}, {Name: "signature", Type: NameType},
 		{Name: "log_root", Type: NameType}, {Name: "result_root", Type: NameType},
 	}}),
-	defineTable(virtualTable{name: "parties", listRows: source.listParties, columns: sql.Schema{
+	defineTable(virtualTable{name: "parties", listRows: source.listParties, columns: []table.Column{
 		{Name: "party", Type: NameType}, {Name: "countersigned_height", Type: numberType}, {Name: "party_id", Type: numberType},
 	}}),
-	defineTable(virtualTable{name: "policies", listRows: source.listPolicies, columns: sql.Schema{
+	defineTable(virtualTable{name: "policies", listRows: source.listPolicies, columns: []table.Column{
 		{Name: "table_name", Type: NameType}, {Name: "owner", Type: NameType, Nullable: true}, {Name: "policy", Type: TextType},
 	}}),
-	defineTable(virtualTable{name: "schema_changes", listRows: source.listSchemaChanges, columns: sql.Schema{
+	defineTable(virtualTable{name: "schema_changes", listRows: source.listSchemaChanges, columns: []table.Column{
 		{Name: "table_name", Type: NameType}, {Name: "position", Type: numberType}, {Name: "party", Type: NameType, Nullable: true},
 		{Name: "processed_rows", Type: numberType}, {Name: "total_rows", Type: numberType},
 	}}),
-	defineTable(virtualTable{name: "suspect_checks", listRows: source.listSuspectChecks, columns: sql.Schema{
+	defineTable(virtualTable{name: "suspect_checks", listRows: source.listSuspectChecks, columns: []table.Column{
 		{Name: "table_name", Type: NameType}, {Name: "constraint_name", Type: NameType}, {Name: "owner", Type: NameType, Nullable: true},
 		{Name: "check_clause", Type: TextType}, {Name: "problem", Type: TextType},
 	}}),
-	defineTable(virtualTable{name: "transactions", indexes: []pageReader{source.readTransactionsByPosition, source.readTransactionsByHeight}, columns: sql.Schema{
+	defineTable(virtualTable{name: "transactions", indexes: []pageReader{source.readTransactionsByPosition, source.readTransactionsByHeight}, columns: []table.Column{
 		{Name: "position", Type: numberType}, {Name: "height", Type: numberType}, {Name: "party", Type: NameType, Nullable: true},
 		{Name: "transaction_hash", Type: NameType}, {Name: "outcome", Type: NameType}, {Name: "abort_reason", Type: TextType, Nullable: true},
 		{Name: "user", Type: NameType},
 	}}),
-	defineTable(virtualTable{name: "users", listRows: source.listUsers, columns: sql.Schema{
-		{Name: "user", Type: NameType}, {Name: "is_locked", Type: types.Boolean},
+	defineTable(virtualTable{name: "users", listRows: source.listUsers, columns: []table.Column{
+		{Name: "user", Type: NameType}, {Name: "is_locked", Type: flagType},
 	}}),
-	defineTable(virtualTable{name: "votes", readRows: source.readVotes, columns: sql.Schema{
+	defineTable(virtualTable{name: "votes", readRows: source.readVotes, columns: []table.Column{
 		{Name: "statement", Type: TextType}, {Name: "party", Type: NameType}, {Name: "position", Type: numberType}, {Name: "missing_votes", Type: numberType},
 	}}),
 }
@@ -72,8 +71,8 @@ func (source source) readBatchByHeight(height int64) (page, error) {
 	}
 	header, headerErr := source.Ledger().ReadHeader(proof.Height(height))
 	digest, digestErr := source.Store().ReadDigest(proof.Height(height))
-	row := sql.Row{height, source.convertTime(header.Timestamp), int64(header.TransactionCount), digest.String(), int64(header.FirstPosition)}
-	return page{rows: []sql.Row{row}, first: height, last: height}, cmp.Or(headerErr, digestErr)
+	row := record{height, header.Timestamp, int64(header.TransactionCount), digest.String(), int64(header.FirstPosition)}
+	return page{rows: []record{row}, first: height, last: height}, cmp.Or(headerErr, digestErr)
 }
 
 // readBatchesByTime returns the batches with the newest timestamp at or before timestamp.
@@ -89,7 +88,7 @@ func (source source) readBatchesByTime(timestamp int64) (page, error) {
 	for ; height > 0 && err == nil; height-- {
 		var batch page
 		batch, err = source.readBatchByHeight(int64(height))
-		batchTime := source.getIndexValue(batch.rows[0][1])
+		batchTime := getIndexValue(batch.rows[0][1])
 		if found.rows != nil && batchTime != found.first {
 			break
 		}
@@ -139,7 +138,7 @@ func (source source) readTransactionsByHeight(value int64) (page, error) {
 				finder := keytext.Finder{Store: source.Store(), Snapshot: past}
 				reason = DescribeAbort(outcome, finder.FindAbortKey(past.Catalog().GetSchema(outcome.Table), &outcome, transaction.Body))
 			}
-			found.rows = append(found.rows, sql.Row{
+			found.rows = append(found.rows, record{
 				int64(batch.Header.FirstPosition) + int64(index), value, source.getPartyName(transaction.Party, height),
 				batch.TransactionHashes[index].String(), string(outcome.Status()), reason, transaction.User,
 			})
@@ -151,27 +150,27 @@ func (source source) readTransactionsByHeight(value int64) (page, error) {
 // readCountersignatures serves both height columns, because intervals are contiguous.
 func (source source) readCountersignatures(height int64) (page, error) {
 	const pageSize = 256
-	signatures, err := source.ReadCountersignatures(source.ctx, proof.Height(height), pageSize)
+	signatures, err := source.ReadCountersignatures(source.ctx.Cancel, proof.Height(height), pageSize)
 	if err != nil || len(signatures) == 0 {
-		return getFuturePage(min(int64(source.GetCountersignedHeight(source.session.Writer().PartyID)), height-1)), err
+		return getFuturePage(min(int64(source.GetCountersignedHeight(source.Party())), height-1)), err
 	}
 	found := page{first: min(int64(signatures[0].FirstHeight), height), last: max(int64(signatures[len(signatures)-1].LastHeight), height)}
 	for _, signed := range signatures {
-		found.rows = append(found.rows, sql.Row{
+		found.rows = append(found.rows, record{
 			int64(signed.FirstHeight), int64(signed.LastHeight), hex.EncodeToString(signed.Signature[:]), signed.LogRoot.String(), signed.ResultRoot.String(),
 		})
 	}
 	return found, nil
 }
 
-func (source source) listParties() (rows []sql.Row) {
+func (source source) listParties() (rows []record) {
 	for _, party := range source.Ledger().Membership().At(source.snapshot.Height() + 1).Parties {
-		rows = append(rows, sql.Row{party.Name, int64(source.GetCountersignedHeight(party.ID)), int64(party.ID)})
+		rows = append(rows, record{party.Name, int64(source.GetCountersignedHeight(party.ID)), int64(party.ID)})
 	}
 	return rows
 }
 
-func (source source) listAlarms() (rows []sql.Row) {
+func (source source) listAlarms() (rows []record) {
 	for _, alarm := range source.ListAlarms() {
 		var path, evidence any
 		if alarm.EvidenceFile != "" {
@@ -179,45 +178,45 @@ func (source source) listAlarms() (rows []sql.Row) {
 			if path = alarm.EvidenceFile; err == nil {
 				evidence = string(content)
 			} else {
-				source.ctx.Warn(int(wire.CodeUnknown), "The evidence of alarm %s cannot be read: %v", alarm.ID, err)
+				source.ctx.Warn(wire.CodeUnknown, "The evidence of alarm %s cannot be read: %v", alarm.ID, err)
 			}
 		}
-		rows = append(rows, sql.Row{
+		rows = append(rows, record{
 			alarm.ID, string(alarm.Kind), alarm.Subject, alarm.Message, int64(alarm.Height),
-			source.convertTime(proof.Timestamp(alarm.RaisedAt.UnixMicro())), alarm.Acknowledged, path, evidence,
+			proof.Timestamp(alarm.RaisedAt.UnixMicro()), alarm.Acknowledged, path, evidence,
 		})
 	}
 	return rows
 }
 
-func (source source) listContendedKeys() (rows []sql.Row) {
+func (source source) listContendedKeys() (rows []record) {
 	for _, contended := range source.ListContendedKeys() {
 		if schema := source.snapshot.Catalog().GetSchema(contended.Table); schema != nil {
 			key := keytext.Finder{Store: source.Store(), Snapshot: source.snapshot}.FindPrimaryKey(schema, contended.Key)
-			rows = append(rows, sql.Row{schema.QualifiedName(), key.String(), int64(contended.AbortCount), int64(contended.LastPosition)})
+			rows = append(rows, record{schema.QualifiedName(), key.String(), int64(contended.AbortCount), int64(contended.LastPosition)})
 		}
 	}
 	return rows
 }
 
-func (source source) listPolicies() (rows []sql.Row) {
+func (source source) listPolicies() (rows []record) {
 	objects, height := source.snapshot.Catalog(), source.snapshot.Height()
 	for _, database := range objects.ListDatabases() {
 		for _, stored := range objects.ListTables(database.Name) {
 			policy := ddl.FormatPolicy(stored.Schema, source.Ledger().Membership().At(height))
-			rows = append(rows, sql.Row{stored.Schema.QualifiedName(), source.getPartyName(stored.Schema.Owner, height), policy})
+			rows = append(rows, record{stored.Schema.QualifiedName(), source.getPartyName(stored.Schema.Owner, height), policy})
 		}
 	}
 	return rows
 }
 
-func (source source) listSuspectChecks() (rows []sql.Row) {
+func (source source) listSuspectChecks() (rows []record) {
 	objects, height := source.snapshot.Catalog(), source.snapshot.Height()
 	for _, database := range objects.ListDatabases() {
 		for _, stored := range objects.ListTables(database.Name) {
 			for _, check := range stored.Schema.Checks {
 				if problem := ddl.DiagnoseStoredCheck(stored.Schema, &check); problem != "" {
-					rows = append(rows, sql.Row{stored.Schema.QualifiedName(), check.Name, source.getPartyName(stored.Schema.Owner, height), check.SQL, problem})
+					rows = append(rows, record{stored.Schema.QualifiedName(), check.Name, source.getPartyName(stored.Schema.Owner, height), check.SQL, problem})
 				}
 			}
 		}
@@ -225,9 +224,9 @@ func (source source) listSuspectChecks() (rows []sql.Row) {
 	return rows
 }
 
-func (source source) listSchemaChanges() (rows []sql.Row) {
+func (source source) listSchemaChanges() (rows []record) {
 	for _, job := range source.snapshot.Catalog().ListJobs() {
-		rows = append(rows, sql.Row{
+		rows = append(rows, record{
 			job.Target.QualifiedName(), int64(job.Position), source.getPartyName(job.Party, source.snapshot.Height()),
 			int64(job.RowCount), int64(source.snapshot.RowCount(job.Table)),
 		})
@@ -235,17 +234,17 @@ func (source source) listSchemaChanges() (rows []sql.Row) {
 	return rows
 }
 
-func (source source) readVotes() (rows []sql.Row, err error) {
+func (source source) readVotes() (rows []record, err error) {
 	votes, err := ddl.ListPendingVotes(source.Ledger(), source.Store(), source.snapshot)
 	for _, vote := range votes {
-		rows = append(rows, sql.Row{vote.Statement, vote.Party, int64(vote.Position), int64(vote.MissingCount)})
+		rows = append(rows, record{vote.Statement, vote.Party, int64(vote.Position), int64(vote.MissingCount)})
 	}
 	return rows, err
 }
 
-func (source source) listUsers() (rows []sql.Row) {
+func (source source) listUsers() (rows []record) {
 	for _, user := range source.session.ListAccounts() {
-		rows = append(rows, sql.Row{user.Name, user.IsLocked})
+		rows = append(rows, record{user.Name, user.IsLocked})
 	}
 	return rows
 }

@@ -2,16 +2,13 @@ package ledgerdb
 
 import (
 	"cmp"
+	"encoding/json"
 	"strings"
-
-	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/vinterhall/vinterdb/internal/changelist"
 	"github.com/vinterhall/vinterdb/internal/rowjson"
-	"github.com/vinterhall/vinterdb/internal/sql/dml"
-	"github.com/vinterhall/vinterdb/internal/sql/relation"
-	"github.com/vinterhall/vinterdb/internal/sql/sqltype"
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/scalar/jsondoc"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/history"
@@ -19,27 +16,35 @@ import (
 )
 
 // describeVersionColumns returns the columns of the rows that emitChange builds.
-func describeVersionColumns(output *relation.Definition) sql.Schema {
-	columns := sql.Schema{
+func describeVersionColumns(output *table.Schema) []table.Column {
+	columns := []table.Column{
 		{Name: "ledger_height", Type: numberType}, {Name: "ledger_position", Type: numberType}, {Name: "ledger_time", Type: timeType},
 		{Name: "ledger_party", Type: NameType, Nullable: true}, {Name: "ledger_user", Type: NameType, Nullable: true},
 		{Name: "ledger_operation", Type: NameType},
 	}
-	for _, ordinal := range output.VisibleOrdinals {
-		columns = append(columns, &sql.Column{Name: output.Columns[ordinal].Name, Type: output.Columns[ordinal].Type, Nullable: true})
+	for _, column := range listVisibleColumns(output) {
+		columns = append(columns, table.Column{Name: column.Name, Type: column.Type, Nullable: true})
 	}
 	return append(columns,
-		&sql.Column{Name: "ledger_old_row", Type: types.JSON, Nullable: true}, &sql.Column{Name: "ledger_new_row", Type: types.JSON, Nullable: true},
-		&sql.Column{Name: "ledger_table", Type: types.Text}, &sql.Column{Name: "ledger_details", Type: types.LongText, Nullable: true})
+		table.Column{Name: "ledger_old_row", Type: jsonType, Nullable: true}, table.Column{Name: "ledger_new_row", Type: jsonType, Nullable: true},
+		table.Column{Name: "ledger_table", Type: TextType}, table.Column{Name: "ledger_details", Type: TextType, Nullable: true})
+}
+
+func listVisibleColumns(schema *table.Schema) (columns []*table.Column) {
+	for ordinal := range schema.Columns {
+		if !schema.Columns[ordinal].Hidden {
+			columns = append(columns, &schema.Columns[ordinal])
+		}
+	}
+	return columns
 }
 
 // versionReader turns a change list into the rows of a table function.
 type versionReader struct {
 	source
 	timeline *history.Timeline
-	output   *relation.Definition
+	output   *table.Schema
 	origins  changelist.OriginReader
-	emit     func(sql.Row) error
 }
 
 // readHistory emits the changes of one key, newest first, so that a LIMIT reads only what it returns.
@@ -56,7 +61,7 @@ func (reader *versionReader) encodeKey(schema *table.Schema, values []table.Valu
 		return nil, wire.NewError(wire.CodeWrongArguments, "The primary key of table '%s' has %d columns, not %d", schema.Name, len(schema.PrimaryKey), len(values))
 	}
 	for position, id := range schema.PrimaryKey {
-		value, err := dml.ConvertValue(reader.ctx, schema.GetColumn(id), types.LongText, sqltype.BoxValue(values[position]))
+		value, err := scalar.Assign(reader.ctx, schema.GetColumn(id), values[position], new(scalar.Parameter{Value: values[position]}.GetType()))
 		if err != nil {
 			return nil, err
 		}
@@ -104,31 +109,30 @@ func (reader *versionReader) emitChange(change *history.Change) error {
 	if change.Operation == history.OperationDelete {
 		shown = change.OldRow
 	}
-	row := sql.Row{int64(change.Height), int64(change.Position), reader.convertTime(origin.Timestamp), party, user, string(change.Operation)}
+	row := record{int64(change.Height), int64(change.Position), origin.Timestamp, party, user, string(change.Operation)}
 	row, err = reader.appendColumns(row, change.Schema, shown)
 	oldRow, oldErr := formatJSON(change.Schema, change.OldRow)
 	newRow, newErr := formatJSON(change.Schema, change.Row)
 	if err = cmp.Or(err, oldErr, newErr); err != nil {
 		return err
 	}
-	return reader.emit(append(row, oldRow, newRow, change.Table, details))
+	return reader.emitRecord(append(row, oldRow, newRow, change.Table, details))
 }
 
 // appendColumns appends a stored row, or NULLs for a nil one, under the output's columns. A value is also NULL
 // if its column did not exist yet, or if the column's present type cannot hold it.
-func (reader *versionReader) appendColumns(row sql.Row, schema *table.Schema, data []byte) (sql.Row, error) {
+func (reader *versionReader) appendColumns(row record, schema *table.Schema, data []byte) (record, error) {
 	if data == nil {
-		return append(row, make(sql.Row, len(reader.output.VisibleOrdinals))...), nil
+		return append(row, make(record, len(listVisibleColumns(reader.output)))...), nil
 	}
 	values := make([]table.Value, len(schema.Columns))
 	err := schema.DecodeRow(values, data)
-	for _, ordinal := range reader.output.VisibleOrdinals {
-		column := &reader.output.Schema.Columns[ordinal]
+	for _, column := range listVisibleColumns(reader.output) {
 		var value table.Value
-		if storedOrdinal := findStoredOrdinal(schema, reader.output.Schema, column); storedOrdinal >= 0 {
+		if storedOrdinal := findStoredOrdinal(schema, reader.output, column); storedOrdinal >= 0 {
 			value = reader.convertValue(values[storedOrdinal], &schema.Columns[storedOrdinal].Type, column)
 		}
-		row = append(row, reader.output.BoxValue(ordinal, value, reader.session.TimeZoneOffset()))
+		row = append(row, value)
 	}
 	return row, err
 }
@@ -153,7 +157,7 @@ func (reader *versionReader) convertValue(value table.Value, storedType *table.T
 	}
 	converted, err := column.Type.Parse(storedType.FormatValue(value))
 	if err != nil {
-		reader.ctx.Warn(int(wire.CodeDataTruncated), "A past value of column '%s' does not fit its present type; see ledger_new_row", column.Name)
+		reader.ctx.Warn(wire.CodeDataTruncated, "A past value of column '%s' does not fit its present type; see ledger_new_row", column.Name)
 		return table.Value{}
 	}
 	return converted
@@ -175,5 +179,7 @@ func formatJSON(schema *table.Schema, data []byte) (any, error) {
 			fields[column.Name] = string(text)
 		}
 	}
-	return types.JSONDocument{Val: fields}, err
+	text, encodingErr := json.Marshal(fields)
+	document, _ := jsondoc.Parse(string(text))
+	return string(document), cmp.Or(err, encodingErr)
 }

@@ -87,9 +87,7 @@ type inputHandler Conn
 func (handler *inputHandler) HandleInput() (isOpen bool) {
 	conn := (*Conn)(handler)
 	cpucache.PrefetchValue(conn)
-	for _, region := range conn.SessionMemory {
-		region.Prefetch()
-	}
+	conn.SessionMemory.Prefetch()
 	conn.acquireRequestBuffers()
 	for conn.flush() == nil && conn.session != nil {
 		conn.discardLargeBuffers()

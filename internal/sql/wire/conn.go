@@ -3,7 +3,7 @@
 //
 // A command costs one read and one write system call, and rows are encoded
 // directly into the output buffer. journal/mysql-protocol.md explains why the
-// protocol layer of the SQL library is not used.
+// protocol layer of Vitess is not used.
 package wire
 
 import (
@@ -51,7 +51,7 @@ type Conn struct {
 	openSession func(*Conn, *Login) (Session, error)
 	login       *Login
 	// SessionMemory is what every command reads of the session. It is prefetched while the socket is read.
-	SessionMemory [2]cpucache.Region
+	SessionMemory cpucache.Region
 
 	packetStart int // offset in output of the packet being written
 	result      resultState

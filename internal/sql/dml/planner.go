@@ -1,0 +1,135 @@
+// Package dml plans and executes INSERT, REPLACE, UPDATE, DELETE and LOAD DATA.
+//
+// Every plan can run as ordinary reads and writes. Where replay can evaluate a statement, its plan first tries
+// a deferred form, which records fewer reads, and falls back if the values of an execution do not allow that.
+package dml
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/sql/account"
+	"github.com/vinterhall/vinterdb/internal/sql/bind"
+	"github.com/vinterhall/vinterdb/internal/sql/ddl"
+	"github.com/vinterhall/vinterdb/internal/sql/execute"
+	"github.com/vinterhall/vinterdb/internal/sql/parse"
+	"github.com/vinterhall/vinterdb/internal/sql/plan"
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// Planner holds what planning a statement depends on.
+type Planner struct {
+	Catalog *catalog.Catalog
+	// Database is the session's default database, or empty.
+	Database string
+	// NewBinder returns a binder that offers resolver, unless it is nil, the syntax that does not belong to a query.
+	NewBinder func(resolver scalar.ResolverFunc) *bind.Binder
+	// BuildProgram optimizes a query.
+	BuildProgram func(*plan.Query) (*execute.Program, error)
+	// RequirePrivileges checks privileges now and before each execution.
+	RequirePrivileges func(required account.Privileges, database, name string) error
+	AllowsDeferral    bool
+}
+
+// Plan is a statement that is ready to run. It is safe for concurrent use.
+type Plan interface {
+	// Run sets execution.Result. After an error the caller must roll the statement back.
+	Run(execution *Execution) error
+	// Explain describes what Run would read, defer and publish.
+	Explain(execution *Execution) []string
+}
+
+// PlanStatement plans an *ast.Insert, *ast.Update or *ast.Delete that has passed through PrepareTree.
+func (planner *Planner) PlanStatement(tree ast.Statement) (Plan, error) {
+	switch tree := tree.(type) {
+	case *ast.Insert:
+		return planner.planInsert(tree)
+	case *ast.Update:
+		return planner.planUpdate(tree)
+	case *ast.Delete:
+		return planner.planDelete(tree)
+	}
+	return nil, wire.NewNotSupportedError("the statement %.40q", ast.String(tree))
+}
+
+// PrepareTree refuses unsupported clauses, and replaces the alias of an upsert's proposed row by VALUES().
+// It ignores statements of other kinds.
+func PrepareTree(tree ast.Statement) (err error) {
+	var returning ast.SelectExprs
+	switch tree := tree.(type) {
+	case *ast.Explain:
+		return PrepareTree(tree.Statement)
+	case *ast.Insert:
+		returning, err = tree.Returning, replaceProposedAlias(tree)
+	case *ast.Update:
+		returning = tree.Returning
+	case *ast.Delete:
+		returning = tree.Returning
+	}
+	if len(returning) > 0 {
+		return wire.NewNotSupportedError("RETURNING")
+	}
+	return err
+}
+
+func replaceProposedAlias(tree *ast.Insert) error {
+	rows, isValues := tree.Rows.(*ast.AliasedValues)
+	if !isValues || rows.As.IsEmpty() {
+		return nil
+	} else if len(rows.Columns) > 0 {
+		return wire.NewNotSupportedError("column aliases after VALUES (...) AS")
+	}
+	return parse.Walk(&tree.OnDup, parse.Visitor{Leave: func(node ast.SQLNode) ast.SQLNode {
+		if column, isColumn := node.(*ast.ColName); isColumn && strings.EqualFold(column.Qualifier.Name.String(), rows.As.String()) {
+			return &ast.ValuesFuncExpr{Name: &ast.ColName{Name: column.Name}}
+		}
+		return node
+	}})
+}
+
+// resolveTarget returns the schema of a table that the statement writes.
+func (planner *Planner) resolveTarget(tableName ast.TableName, required account.Privileges) (*table.Schema, error) {
+	name, err := ddl.QualifyName(tableName, planner.Database)
+	if err = cmp.Or(err, planner.RequirePrivileges(required, name.Database, name.Table)); err != nil {
+		return nil, err
+	}
+	schema, err := ddl.FindSchema(planner.Catalog, name)
+	if wire.HasCode(err, wire.CodeWrongObjectType) {
+		return nil, wire.NewNotSupportedError("writing through the view '%s'", name.Table)
+	}
+	return schema, err
+}
+
+func findOrdinal(schema *table.Schema, name string) (int, error) {
+	if ordinal := schema.FindOrdinal(name); ordinal >= 0 && !schema.Columns[ordinal].Hidden {
+		return ordinal, nil
+	}
+	return 0, newUnknownColumnError(name)
+}
+
+func newUnknownColumnError(name string) error {
+	return wire.NewError(wire.CodeUnknownColumn, "Unknown column '%s' in 'field list'", name)
+}
+
+// scope is where a statement evaluates expressions on rows that it supplies itself.
+type scope struct {
+	// subqueries is nil unless an expression has one.
+	subqueries *execute.Program
+	slotCount  int
+}
+
+func (planner *Planner) newScope(block *bind.Block, values []columnValue) (created scope, err error) {
+	expressions := slices.DeleteFunc(listExpressions(values), func(expression *scalar.Expr) bool { return len(plan.ListSubqueries(expression)) == 0 })
+	query := block.FinishExpressions(expressions)
+	created.slotCount = query.SlotCount
+	if len(expressions) > 0 {
+		created.subqueries, err = planner.BuildProgram(query)
+	}
+	return created, err
+}

@@ -1,0 +1,130 @@
+package engine
+
+import (
+	"context"
+	"sync"
+
+	"github.com/vinterhall/vinterdb/internal/memorybudget"
+	"github.com/vinterhall/vinterdb/internal/sql/dml"
+	"github.com/vinterhall/vinterdb/internal/sql/execute"
+	"github.com/vinterhall/vinterdb/internal/sql/plan"
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/template"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/state"
+	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// execution is the state of one running statement. It is pooled, so an idle connection holds none of it.
+type execution struct {
+	session *Session
+	// For a statement without a template, template holds only the parameters.
+	template template.Template
+	scalar   scalar.Statement
+	// environment belongs to the current attempt.
+	environment execute.Environment
+	write       dml.Execution
+
+	usedBytes int64
+	memory    memorybudget.Reservation
+	// isPlanned is false until planning has succeeded, so an error before that has had no effect.
+	isPlanned    bool
+	attemptCount int
+	// isDescribing is set while a statement is planned without its parameters.
+	isDescribing bool
+	// shownSnapshot is the state that SHOW ... AS OF selects, or nil.
+	shownSnapshot *state.Snapshot
+	// assignedID is the argument of LAST_INSERT_ID(expression), or 0.
+	assignedID uint64
+
+	// ctx and scratch format the values of a result set.
+	ctx     scalar.Context
+	scratch []byte
+	// resultColumns are those of the query that runs. Its rows go to sendRow, which is execution.writeRow.
+	resultColumns []plan.Column
+	sendRow       func([]table.Value) error
+	foundRowCount uint64
+}
+
+var executionPool sync.Pool
+
+// acquireExecution returns an execution that the caller must release.
+func (session *Session) acquireExecution() *execution {
+	acquired, isPooled := executionPool.Get().(*execution)
+	if !isPooled {
+		acquired = new(execution)
+		acquired.scalar = scalar.Statement{AddWarning: acquired.addWarning, Reserve: acquired.reserveMemory, Session: acquired}
+		acquired.environment = execute.Environment{Statement: &acquired.scalar, FindSnapshot: acquired.findSnapshot}
+		acquired.sendRow = acquired.writeRow
+	}
+	acquired.session = session
+	return acquired
+}
+
+func getExecution(ctx *scalar.Context) *execution { return ctx.Session.(*execution) }
+
+// release keeps the buffers of an execution, unless they are large, and drops its references.
+func (execution *execution) release() {
+	const maxRetainedParameters, maxRetainedBytes = 1 << 16, 64 << 10
+	execution.memory.Release()
+	if cap(execution.template.Parameters)+cap(execution.template.RepeatedParameters) > maxRetainedParameters || cap(execution.scratch) > maxRetainedBytes {
+		return
+	}
+	execution.template.Reset()
+	if execution.write.Session != nil {
+		execution.write.Reset()
+	}
+	execution.session, execution.environment.Transaction, execution.shownSnapshot, execution.resultColumns = nil, nil, nil, nil
+	execution.isPlanned, execution.isDescribing, execution.attemptCount = false, false, 0
+	executionPool.Put(execution)
+}
+
+// beginAttempt makes the statement's expressions and queries run in transaction, until ctx ends.
+func (execution *execution) beginAttempt(ctx context.Context, transaction *txn.Transaction, isWrite bool) {
+	session, statement, environment := execution.session, &execution.scalar, &execution.environment
+	statement.Cancel, statement.Now, statement.Zone, statement.IsStrict = ctx, session.process.startTime, session.timeZone, isWrite
+	statement.Party, statement.GroupConcatMaxLength = session.partyName, session.groupConcatMaxLength
+	environment.Parameters, environment.Transaction, environment.MaxRecursionDepth = execution.template.Parameters, transaction, session.maxRecursionDepth
+	execution.usedBytes, execution.memory.Pool, execution.assignedID = 0, &session.engine.statementMemory, 0
+	execution.attemptCount++
+}
+
+func (execution *execution) addWarning(code wire.Code, message string) {
+	execution.session.addWarning("Warning", &wire.Error{Code: code, Message: message})
+}
+
+// reserveMemory charges size bytes until the statement ends. It changes nothing if that exceeds a limit.
+func (execution *execution) reserveMemory(size int) error {
+	usedBytes, nodeLimit := execution.usedBytes+int64(size), execution.memory.Pool.Limit
+	if usedBytes > nodeLimit/memoryPoolFactor {
+		return wire.NewError(wire.CodeQueryMemoryExceeded, "The statement needs more than its limit of %d bytes of memory; add an index, a filter or a LIMIT", nodeLimit/memoryPoolFactor)
+	}
+	if !execution.memory.GrowTo(usedBytes) {
+		return wire.NewError(wire.CodeQueryMemoryExceeded, "The running statements need more than the node's limit of %d bytes of memory; retry later", nodeLimit)
+	}
+	execution.usedBytes = usedBytes
+	return nil
+}
+
+// evaluateConstant evaluates an expression that reads no row.
+func (execution *execution) evaluateConstant(expression *scalar.Expr) (table.Value, error) {
+	ctx := scalar.Context{Statement: &execution.scalar, Parameters: execution.template.Parameters}
+	value := expression.Evaluate(&ctx)
+	return value, ctx.Err()
+}
+
+// runInTransaction is Session.RunStatement for code that uses the execution.
+func (execution *execution) runInTransaction(isWrite bool, run func() error) (Commit, error) {
+	session := execution.session
+	return session.RunStatement(isWrite, func(transaction *txn.Transaction) error {
+		ctx := session.Context()
+		if !isWrite && session.queryTimeout > 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, session.queryTimeout)
+			defer cancel()
+		}
+		execution.beginAttempt(ctx, transaction, isWrite)
+		return run()
+	})
+}

@@ -1,0 +1,91 @@
+package engine
+
+import (
+	"encoding/json"
+
+	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/sql/account"
+	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+func (session *Session) readReceipt(position proof.Position) (table.Value, error) {
+	if position == 0 {
+		return table.Value{}, nil
+	}
+	receipt, err := session.engine.node.AppendReceipt(nil, position)
+	return table.NewBytes(receipt), err
+}
+
+// computeReceipt returns NULL for a position that the node has not applied.
+func computeReceipt(execution *execution, arguments []table.Value) (table.Value, error) {
+	position, err := ledgerdb.ConvertNumber[proof.Position]("position", arguments[0])
+	if err != nil {
+		return table.Value{}, err
+	}
+	node := execution.session.engine.node
+	header, err := node.Ledger().ReadHeader(node.Store().Height())
+	if err != nil || position >= header.NextPosition() {
+		return table.Value{}, err
+	}
+	if err := execution.session.checkReceiptAccess(position); err != nil {
+		return table.Value{}, err
+	}
+	return execution.session.readReceipt(position)
+}
+
+// checkReceiptAccess keeps the row key in an aborted transaction's receipt from a user who
+// can read neither its table nor ledger.transactions.
+func (session *Session) checkReceiptAccess(position proof.Position) error {
+	if position == session.lastPosition || session.CheckTablePrivilege(account.Select, catalog.SystemDatabase, "transactions") == nil {
+		return nil
+	}
+	node := session.engine.node
+	_, outcome, err := ledgerdb.ReadOutcome(node, position)
+	if err != nil || len(outcome.Key) == 0 {
+		return err
+	}
+	if schema := node.Store().Snapshot().Catalog().GetSchema(outcome.Table); schema != nil && session.CheckTablePrivilege(account.Select, schema.Database, schema.Name) == nil {
+		return nil
+	}
+	return wire.NewError(wire.CodeTableAccessDenied,
+		"The transaction at position %d was aborted; its receipt holds a row key, and needs SELECT on that table or on ledger.transactions", position)
+}
+
+// computeDigest returns NULL for a height that the node has not applied.
+func computeDigest(execution *execution, arguments []table.Value) (table.Value, error) {
+	store := execution.session.engine.node.Store()
+	height, err := ledgerdb.ConvertNumber[proof.Height]("height", arguments[0])
+	if err != nil || height > store.Height() {
+		return table.Value{}, err
+	}
+	digest, err := store.ReadDigest(height)
+	return table.NewString(digest.String()), err
+}
+
+func computeOutcome(execution *execution, arguments []table.Value) (table.Value, error) {
+	outcome, err := execution.session.engine.node.LookUpOutcome(execution.scalar.Cancel, arguments[0].Text())
+	var receipt struct{ Position proof.Position }
+	if err == nil && json.Unmarshal([]byte(outcome), &receipt) == nil {
+		err = execution.session.checkReceiptAccess(receipt.Position)
+	}
+	return table.NewString(outcome), err
+}
+
+func waitForHeight(execution *execution, arguments []table.Value) (table.Value, error) {
+	height, err := ledgerdb.ConvertNumber[proof.Height]("height", arguments[0])
+	if err != nil {
+		return table.Value{}, err
+	}
+	ctx, cancel, err := execution.startTimeout(arguments[1])
+	if err != nil {
+		return table.Value{}, err
+	}
+	defer cancel()
+	if err := execution.session.engine.node.WaitForHeight(ctx, height); err != nil && ctx.Err() == nil {
+		return table.Value{}, err
+	}
+	return table.NewBool(execution.session.engine.node.Store().Height() >= height), execution.scalar.Cancel.Err()
+}

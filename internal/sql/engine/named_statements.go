@@ -1,0 +1,59 @@
+package engine
+
+import (
+	"strings"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+)
+
+func (session *Session) findNamedStatement(name string) (*preparedStatement, error) {
+	if prepared := session.namedStatements[strings.ToLower(name)]; prepared != nil {
+		return prepared, nil
+	}
+	return nil, wire.NewError(wire.CodeUnknownStatement, "Unknown prepared statement handler (%s)", name)
+}
+
+func (session *Session) prepareNamedStatement(tree *ast.Prepare) error {
+	text := tree.Expr
+	if name, isVariable := strings.CutPrefix(text, "@"); isVariable {
+		text = session.userVariables[foldVariableName(name)].value.Text()
+	}
+	size := len(text)
+	for _, other := range session.namedStatements {
+		size += len(other.key.text)
+	}
+	if err := wire.CheckPreparedLimits(len(session.namedStatements)+1, size); err != nil {
+		return err
+	}
+	prepared, err := session.prepareStatement(text)
+	if err != nil {
+		return err
+	} else if _, isRecursive := prepared.loadStatement().parsed.Tree.(*ast.Execute); isRecursive {
+		return wire.NewNotSupportedError("EXECUTE in a prepared statement")
+	}
+	if session.namedStatements == nil {
+		session.namedStatements = map[string]*preparedStatement{}
+	}
+	session.namedStatements[strings.ToLower(tree.Name)] = prepared
+	return nil
+}
+
+func (execution *execution) executeNamedStatement(tree *ast.Execute) error {
+	session := execution.session
+	prepared, err := session.findNamedStatement(tree.Name)
+	if err != nil {
+		return err
+	}
+	for _, name := range tree.VarList {
+		stored := session.userVariables[foldVariableName(strings.TrimPrefix(name, "@"))]
+		parameter := scalar.Parameter{Value: stored.value}
+		if stored.valueType.IsBinaryString() {
+			parameter.Form = scalar.FormBinary
+		}
+		execution.template.Parameters = append(execution.template.Parameters, parameter)
+	}
+	return execution.executeStatement(prepared.loadStatement())
+}

@@ -1,0 +1,212 @@
+package engine
+
+import (
+	"slices"
+	"weak"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/sql/account"
+	"github.com/vinterhall/vinterdb/internal/sql/bind"
+	"github.com/vinterhall/vinterdb/internal/sql/ddl"
+	"github.com/vinterhall/vinterdb/internal/sql/dml"
+	"github.com/vinterhall/vinterdb/internal/sql/execute"
+	"github.com/vinterhall/vinterdb/internal/sql/optimize"
+	"github.com/vinterhall/vinterdb/internal/sql/plan"
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/variable"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// statementPlan is immutable and shared by all connections.
+type statementPlan struct {
+	// Either query or write is set.
+	query   *execute.Program
+	columns []wire.Column
+	write   dml.Plan
+	// privileges are checked before each execution.
+	privileges []tablePrivilege
+
+	// The remaining fields are what planning assumed. catalog is weak, so that unused plans do not keep old catalogs in memory.
+	catalog       weak.Pointer[catalog.Catalog]
+	settings      planSettings
+	signature     *scalar.Signature
+	variableTypes []variableType
+	programs      []*execute.Program
+}
+
+// planSettings are the session's variables that a plan depends on.
+type planSettings struct {
+	collation                           table.Collation
+	requiresFullGroupBy, hasSelectLimit bool
+}
+
+type tablePrivilege struct {
+	required account.Privileges
+	scope    account.Scope
+}
+
+// checkUser names only the database in its error if the user can see nothing in it.
+func (privilege tablePrivilege) checkUser(user *account.Account) error {
+	err := user.CheckPrivileges(privilege.required, privilege.scope)
+	if database := (account.Scope{Database: privilege.scope.Database}); err != nil && !user.CanSee(database) {
+		return user.CheckPrivileges(privilege.required, database)
+	}
+	return err
+}
+
+// variableType is the type of a user variable.
+type variableType struct {
+	name      string
+	valueType table.Type
+}
+
+func (planned *statementPlan) isValidFor(execution *execution) bool {
+	session, environment := execution.session, &execution.environment
+	if planned.catalog.Value() != environment.Transaction.Catalog() || planned.settings != session.planSettings || !planned.signature.Accepts(environment.Parameters) {
+		return false
+	}
+	for _, assumed := range planned.variableTypes {
+		if actual := session.userVariables[assumed.name].valueType; !assumed.valueType.Equal(&actual.Type) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(planned.programs, func(program *execute.Program) bool { return !program.IsCurrent(*environment) })
+}
+
+// getPlan returns a cached plan of tree, which is the planned part of cached, or builds one. It checks the user's privileges.
+func (execution *execution) getPlan(cached *statement, tree ast.Statement) (*statementPlan, error) {
+	for _, planned := range cached.listPlans() {
+		if !planned.isValidFor(execution) {
+			continue
+		}
+		execution.isPlanned = true
+		for _, privilege := range planned.privileges {
+			if err := privilege.checkUser(execution.session.user); err != nil {
+				return nil, err
+			}
+		}
+		return planned, nil
+	}
+	planner := execution.newPlanner(cached.database)
+	if err := planner.planStatement(tree); err != nil {
+		return nil, err
+	}
+	if !planner.dependsOnData {
+		cached.addPlan(planner.statementPlan)
+	}
+	execution.isPlanned = true
+	return planner.statementPlan, nil
+}
+
+// planner builds one plan for the current attempt of an execution.
+type planner struct {
+	*statementPlan
+	execution *execution
+	session   *Session
+	database  string
+	// createdView is the view that a schema statement is about to store, or nil.
+	createdView *catalog.View
+	// dependsOnData is set if the plan is valid only for this execution.
+	dependsOnData bool
+}
+
+func (execution *execution) newPlanner(database string) *planner {
+	return &planner{execution: execution, session: execution.session, database: database, statementPlan: &statementPlan{
+		catalog: weak.Make(execution.environment.Transaction.Catalog()), settings: execution.session.planSettings,
+		signature: scalar.NewSignature(execution.template.Parameters),
+	}}
+}
+
+func (planner *planner) planStatement(tree ast.Statement) (err error) {
+	defer planner.signature.Seal()
+	if counter := planner.session.engine.plannedStatements; counter != nil {
+		counter.Inc()
+	}
+	var query *plan.Query
+	switch tree := tree.(type) {
+	case ast.SelectStatement:
+		query, err = planner.bindSelect(tree)
+	case *ast.Set:
+		query, err = planner.bindSet(tree)
+	default:
+		planner.write, err = planner.newWritePlanner().PlanStatement(tree)
+		return err
+	}
+	if err != nil {
+		return err
+	}
+	planner.columns = describeColumns(query.Columns)
+	planner.query, err = planner.buildProgram(query)
+	return err
+}
+
+func (planner *planner) bindSelect(tree ast.SelectStatement) (_ *plan.Query, err error) {
+	options := planner.newBindOptions(nil)
+	if planner.settings.hasSelectLimit && tree.GetInto() == nil {
+		options.DefaultLimit, err = bindSystemVariable(variable.SelectLimit)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return bind.New(planner.execution.scalar.Cancel, options).BindQuery(tree)
+}
+
+// newBindOptions offers syntax to resolver, which may be nil, before the session.
+func (planner *planner) newBindOptions(resolver scalar.ResolverFunc) bind.Options {
+	binder := &scalar.Binder{Signature: planner.signature, Collation: planner.settings.collation}
+	binder.Resolver = scalar.ResolverFunc(func(source ast.Expr) (*scalar.Expr, error) {
+		if resolver != nil {
+			if node, err := resolver(source); node != nil || err != nil {
+				return node, err
+			}
+		}
+		switch source := source.(type) {
+		case *ast.ColName:
+			return planner.bindVariable(source)
+		case *ast.FuncExpr:
+			return planner.bindSessionFunction(binder, source)
+		}
+		return nil, nil
+	})
+	return bind.Options{
+		Catalog: planner, Database: planner.database, Scalar: binder, RequiresFullGroupBy: planner.settings.requiresFullGroupBy,
+		ConvertColumnType: func(definition *ast.ColumnType) (table.Type, error) {
+			return ddl.ConvertType(definition, planner.settings.collation)
+		},
+	}
+}
+
+func (planner *planner) newBinder(resolver scalar.ResolverFunc) *bind.Binder {
+	return bind.New(planner.execution.scalar.Cancel, planner.newBindOptions(resolver))
+}
+
+func (planner *planner) newWritePlanner() *dml.Planner {
+	return &dml.Planner{
+		Catalog: planner.execution.environment.Transaction.Catalog(), Database: planner.database, AllowsDeferral: !planner.session.engine.disablesOptimizer,
+		NewBinder: planner.newBinder, BuildProgram: planner.buildProgram, RequirePrivileges: planner.requirePrivileges,
+	}
+}
+
+func (planner *planner) buildProgram(query *plan.Query) (*execute.Program, error) {
+	if !planner.session.engine.disablesOptimizer {
+		if err := optimize.Optimize(planner.execution.scalar.Cancel, query); err != nil {
+			return nil, err
+		}
+	}
+	program := execute.NewProgram(query)
+	planner.programs = append(planner.programs, program)
+	return program, nil
+}
+
+func (planner *planner) requirePrivileges(required account.Privileges, database, name string) error {
+	scope := account.NewScope(database, name)
+	if index := slices.IndexFunc(planner.privileges, func(existing tablePrivilege) bool { return existing.scope == scope }); index >= 0 {
+		planner.privileges[index].required |= required
+	} else {
+		planner.privileges = append(planner.privileges, tablePrivilege{required, scope})
+	}
+	return tablePrivilege{required, scope}.checkUser(planner.session.user)
+}

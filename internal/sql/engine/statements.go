@@ -1,0 +1,195 @@
+package engine
+
+import (
+	"errors"
+	"math"
+	"time"
+	"weak"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/vinterhall/vinterdb/internal/sql/parse"
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// errInvalidTemplate ends an attempt at a template that cannot be planned. The statement then runs as written, which
+// either succeeds or gives an error in the client's own terms. The session keeps its idempotency key and access mode.
+var errInvalidTemplate = errors.New("the template has no plan")
+
+// Query implements wire.Session.
+func (session *Session) Query(text string) error {
+	for {
+		session.StartStatement(text)
+		remainder, err := session.executeFirstStatement(text)
+		if err = session.FinishStatement(err); err != nil || remainder == "" {
+			return err
+		}
+		text = remainder
+	}
+}
+
+func (session *Session) executeFirstStatement(text string) (remainder string, err error) {
+	execution, cache := session.acquireExecution(), &session.engine.statements
+	defer execution.release()
+	if scanned := &execution.template; scanned.Scan(text, session.parserOptions) && (scanned.Remainder == "" || session.conn.AllowsMultiStatements()) {
+		cached := cache.loadStatement(session.newStatementKey(table.NewBytes(scanned.Text).Text()))
+		if cached.err == nil && cached.parsed.ParameterCount == len(scanned.Parameters) {
+			session.announceRemainder(scanned.Remainder)
+			if err := execution.executeStatement(cached); !errors.Is(err, errInvalidTemplate) {
+				return scanned.Remainder, err
+			}
+		}
+	}
+	execution.template.Reset()
+	execution.attemptCount = 0
+	cached := cache.findStatement(session.newStatementKey(text))
+	if cached == nil {
+		cached, remainder = session.parseFirstStatement(text)
+	}
+	session.announceRemainder(remainder)
+	return remainder, execution.executeStatement(cached)
+}
+
+func (session *Session) newStatementKey(text string) statementKey {
+	return statementKey{database: session.database, text: text, options: session.parserOptions}
+}
+
+func (session *Session) parseFirstStatement(text string) (created *statement, remainder string) {
+	if session.conn.AllowsMultiStatements() {
+		parsed, suffix, err := parse.ParseFirst(text, session.parserOptions)
+		created, remainder = newStatement(session.database, parsed, err), suffix
+	} else {
+		parsed, err := parse.Parse(text, session.parserOptions)
+		created = newStatement(session.database, parsed, err)
+	}
+	if remainder == "" && created.err == nil {
+		session.engine.statements.storeStatement(session.newStatementKey(text), created)
+	}
+	return created, remainder
+}
+
+func (session *Session) announceRemainder(remainder string) {
+	if remainder == "" {
+		session.conn.Status &^= wire.StatusMoreResults
+	} else {
+		session.conn.Status |= wire.StatusMoreResults
+	}
+}
+
+// preparedStatement keeps the default database and the grammar of the time at which it was prepared.
+type preparedStatement struct {
+	session *Session
+	key     statementKey
+	// cached is weak, so that prepared statements cannot keep more plans in memory than the cache allows.
+	cached         weak.Pointer[statement]
+	parameterCount int
+	columns        []wire.Column
+}
+
+// Prepare implements wire.Session.
+func (session *Session) Prepare(text string) (wire.Statement, error) {
+	session.StartStatement(text)
+	prepared, err := session.prepareStatement(text)
+	return prepared, session.FinishStatement(err)
+}
+
+func (session *Session) prepareStatement(text string) (prepared *preparedStatement, err error) {
+	prepared = &preparedStatement{session: session, key: session.newStatementKey(text)}
+	cached := prepared.loadStatement()
+	if cached.err != nil {
+		return nil, cached.err
+	}
+	prepared.parameterCount = cached.parsed.ParameterCount
+	if query, isQuery := cached.parsed.Tree.(ast.SelectStatement); isQuery && query.GetInto() == nil && !cached.parsed.DiscardsResult {
+		prepared.columns, err = session.describeQuery(cached)
+	}
+	return prepared, err
+}
+
+// describeQuery returns the result columns, or nil if they are not known before the query runs. It starts no transaction.
+func (session *Session) describeQuery(cached *statement) ([]wire.Column, error) {
+	if _, err := session.beginRead(); err != nil {
+		return nil, err
+	}
+	execution := session.acquireExecution()
+	defer execution.release()
+	execution.isDescribing = true
+	execution.template.Parameters = append(execution.template.Parameters, make([]scalar.Parameter, cached.parsed.ParameterCount)...)
+	execution.beginAttempt(session.Context(), txn.BeginReadOnly(session.engine.node.Store().Snapshot()), false)
+	planned, err := execution.getPlan(cached, cached.parsed.Tree)
+	if errors.Is(err, errNeedsParameters) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return planned.columns, nil
+}
+
+func (prepared *preparedStatement) loadStatement() *statement {
+	cached := prepared.cached.Value()
+	if cached == nil {
+		cached = prepared.session.engine.statements.loadStatement(prepared.key)
+		prepared.cached = weak.Make(cached)
+	}
+	return cached
+}
+
+func (prepared *preparedStatement) ParameterCount() int { return prepared.parameterCount }
+
+func (prepared *preparedStatement) Columns() []wire.Column { return prepared.columns }
+
+func (prepared *preparedStatement) Execute(parameters []wire.Parameter) error {
+	session := prepared.session
+	session.StartStatement(prepared.key.text)
+	execution := session.acquireExecution()
+	defer execution.release()
+	for index := range parameters {
+		converted, isValid := convertParameter(&parameters[index])
+		if !isValid {
+			return session.FinishStatement(wire.NewError(wire.CodeWrongArguments, "Parameter %d is not a valid DECIMAL: %.100q", index+1, parameters[index].Bytes))
+		}
+		execution.template.Parameters = append(execution.template.Parameters, converted)
+	}
+	return session.FinishStatement(execution.executeStatement(prepared.loadStatement()))
+}
+
+func convertParameter(parameter *wire.Parameter) (converted scalar.Parameter, isValid bool) {
+	converted.Value = table.NewBytes(parameter.Bytes)
+	switch text := converted.Value.Text(); parameter.Kind {
+	case wire.ParameterNull:
+		converted.Value = table.Value{}
+	case wire.ParameterInt:
+		converted.Value = table.NewInt(parameter.Int)
+	case wire.ParameterUint:
+		converted.Value = table.NewUint(uint64(parameter.Int))
+	case wire.ParameterFloat:
+		converted.Value = table.NewFloat64(parameter.Float)
+		// JavaScript drivers send every number as a DOUBLE, also for LIMIT and integer columns.
+		if integer := int64(parameter.Float); math.Abs(parameter.Float) < 1<<53 && float64(integer) == parameter.Float {
+			converted.Value = table.NewInt(integer)
+		}
+	case wire.ParameterDecimal:
+		number, isValid := scalar.ParseNumber(text)
+		return scalar.Parameter{Value: number.ToDecimal()}, isValid
+	case wire.ParameterBinary:
+		converted.Form = scalar.FormBinary
+	case wire.ParameterTemporal:
+		converted = convertTemporalParameter(text)
+	}
+	return converted, true
+}
+
+// convertTemporalParameter leaves an invalid date or time as text, so that its use reports the error.
+func convertTemporalParameter(text string) scalar.Parameter {
+	if datetime, isDatetime := table.ParseDatetime(text); isDatetime && len(text) == len(time.DateOnly) {
+		return scalar.Parameter{Value: datetime, Form: scalar.FormDate}
+	} else if isDatetime {
+		return scalar.Parameter{Value: datetime}
+	} else if duration, isTime := table.ParseTime(text); isTime {
+		return scalar.Parameter{Value: duration}
+	}
+	return scalar.Parameter{Value: table.NewString(text)}
+}

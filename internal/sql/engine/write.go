@@ -1,0 +1,34 @@
+package engine
+
+import "github.com/vinterhall/vinterdb/internal/sql/dml"
+
+// beginWrite returns the state for an attempt at a write statement.
+func (execution *execution) beginWrite() *dml.Execution {
+	session, write := execution.session, &execution.write
+	if write.Session != nil {
+		write.Reset()
+	}
+	write.Environment, write.Session, write.Writer = execution.environment, session, session.Writer()
+	write.RepeatedRowCount, write.RepeatedParameters = execution.template.RepeatedRowCount, execution.template.RepeatedParameters
+	write.IsRetry, write.PublishesConditions = execution.attemptCount > 1, session.publishesConditions
+	return write
+}
+
+func (execution *execution) executeWrite(cached *statement) (dml.Result, error) {
+	commit, err := execution.runPlanned(cached, cached.parsed.Tree, true, func(planned *statementPlan) error {
+		err := planned.write.Run(execution.beginWrite())
+		if execution.write.HasWithheldThreshold {
+			execution.session.hasWithheldThreshold = true
+		}
+		return err
+	})
+	result := &execution.write.Result
+	if commit.Position != 0 {
+		result.ApplyCommittedCount(commit.AffectedRows)
+	}
+	// LAST_INSERT_ID(expression) also sets the ID that the client receives.
+	if execution.assignedID != 0 && result.GeneratedID == 0 {
+		result.LastInsertID = execution.assignedID
+	}
+	return *result, err
+}

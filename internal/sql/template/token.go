@@ -1,0 +1,177 @@
+package template
+
+import (
+	"encoding/hex"
+	"strings"
+
+	"github.com/vinterhall/vinterdb/internal/sql/parse"
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+const whitespace = " \t\r\n"
+
+func isDigit(character byte) bool { return character >= '0' && character <= '9' }
+
+func isOneOf(word string, keywords ...string) bool {
+	for _, keyword := range keywords {
+		if len(word) == len(keyword) && strings.EqualFold(word, keyword) {
+			return true
+		}
+	}
+	return false
+}
+
+func (template *Template) scanToken() bool {
+	switch first := template.input[0]; {
+	case first == ' ' || first == '\t' || first == '\r' || first == '\n':
+		template.skipInput(1)
+	case parse.IsWordCharacter(first) && !isDigit(first):
+		return template.scanWord()
+	case strings.HasPrefix(template.input, "/*"):
+		comment, suffix, isTerminated := strings.Cut(template.input[len("/*"):], "*/")
+		template.skipInput(len(template.input) - len(suffix))
+		return isTerminated && !strings.HasPrefix(comment, "!")
+	case first == '#' || strings.HasPrefix(template.input, "-- "):
+		line, _, _ := strings.Cut(template.input, "\n")
+		template.skipInput(len(line))
+	case len(template.Text) == 0:
+		return false
+	case isDigit(first), first == '-' && len(template.input) > 1 && isDigit(template.input[1]) && template.isAtCellStart():
+		return template.scanNumber()
+	case first == '\'' || first == '"' || first == '`':
+		return template.scanQuoted()
+	default:
+		return template.scanSymbol(first)
+	}
+	return true
+}
+
+func (template *Template) scanSymbol(symbol byte) bool {
+	switch symbol {
+	case '(':
+		return template.openParenthesis()
+	case ')':
+		return template.closeParenthesis()
+	case ',':
+		template.copyComma()
+		return true
+	case '@':
+		template.copyInput(template.measureWord(1))
+		return true
+	case ';':
+		template.finishSelectElement()
+		template.Remainder, template.input, template.clause = strings.TrimLeft(template.input[1:], whitespace), "", clauseOther
+		return template.Remainder == "" || parse.IsWordCharacter(template.Remainder[0])
+	}
+	isKnown := strings.IndexByte(".=<>!+-*/%&|^~", symbol) >= 0 && !strings.HasPrefix(template.input, "--")
+	template.copyInput(1)
+	return isKnown
+}
+
+func (template *Template) copyInput(length int) {
+	template.Text, template.input, template.previousWord = append(template.Text, template.input[:min(length, MaxLength+1)]...), template.input[length:], ""
+}
+
+// skipInput separates two tokens by a space, unless the first one ends unambiguously.
+func (template *Template) skipInput(length int) {
+	template.input = template.input[length:]
+	if last := template.getLastByte(); last != ' ' && last != ',' && last != '(' {
+		template.Text = append(template.Text, ' ')
+	}
+}
+
+func (template *Template) getLastByte() byte {
+	if len(template.Text) == 0 {
+		return ' '
+	}
+	return template.Text[len(template.Text)-1]
+}
+
+func (template *Template) measureWord(start int) int {
+	for start < len(template.input) && parse.IsWordCharacter(template.input[start]) {
+		start++
+	}
+	return start
+}
+
+// addLiteral consumes a literal of length bytes.
+func (template *Template) addLiteral(literal scalar.Parameter, length int) {
+	if template.keepsLiterals || template.clause == clauseKeys {
+		template.copyInput(length)
+		return
+	}
+	suffix := template.input[length:]
+	if !template.isAtCellStart() || suffix == "" || suffix[0] != ',' && suffix[0] != ')' {
+		template.hasNestedParameter = true
+	}
+	template.Text, template.input, template.previousWord = append(template.Text, '?'), suffix, ""
+	template.Parameters = append(template.Parameters, literal)
+}
+
+func (template *Template) scanWord() bool {
+	word := template.input[:template.measureWord(0)]
+	switch suffix := template.input[len(word):]; {
+	case len(template.Text) == 0:
+		return template.scanVerb(word)
+	case isOneOf(word, "x") && strings.HasPrefix(suffix, "'"):
+		digits, _, isTerminated := strings.Cut(suffix[1:], "'")
+		return isTerminated && template.addHexadecimal(digits, len("x''")+len(digits))
+	case isOneOf(word, "_binary") && strings.HasPrefix(strings.TrimPrefix(suffix, " "), "'"):
+		suffix = strings.TrimPrefix(suffix, " ")
+		content, length := parse.ReadQuoted(suffix)
+		template.addLiteral(scalar.Parameter{Value: table.NewString(content), Form: scalar.FormBinary}, len(template.input)-len(suffix)+length)
+		return length > 0
+	case isOneOf(word, "null") && template.isAtCellStart():
+		template.addLiteral(scalar.Parameter{}, len(word))
+	default:
+		template.copyKeyword(word)
+	}
+	return true
+}
+
+func (template *Template) scanVerb(verb string) bool {
+	template.copyKeyword(verb)
+	if isOneOf(verb, "insert", "replace") {
+		template.clause, template.isInsert = clauseInsertTarget, true
+	}
+	return template.isInsert || isOneOf(verb, "select", "update", "delete", "begin", "commit", "rollback", "start", "set", "with")
+}
+
+func (template *Template) scanQuoted() bool {
+	quote := template.input[0]
+	value, length := parse.ReadQuoted(template.input)
+	isIdentifier := quote == '`' || quote == '"' && template.ansiQuotes
+	if isIdentifier && quote == '"' && strings.Contains(template.input[:length], `\`) {
+		return false // ReadQuoted takes it for an escape character.
+	}
+	isJSONPath := strings.HasSuffix(strings.TrimRight(table.NewBytes(template.Text).Text(), "> "), "-")
+	if isIdentifier || isJSONPath || isOneOf(template.previousWord, "as", "b", "collate", "date", "escape", "names", "separator", "time", "timestamp") {
+		template.copyInput(length)
+	} else {
+		template.addLiteral(scalar.Parameter{Value: table.NewString(value)}, length)
+	}
+	return length > 0
+}
+
+func (template *Template) scanNumber() bool {
+	length := template.measureWord(1)
+	if digits, isHexadecimal := strings.CutPrefix(template.input[:length], "0x"); isHexadecimal {
+		return digits != "" && template.addHexadecimal(digits, length)
+	}
+	if strings.HasPrefix(template.input[length:], ".") {
+		length = template.measureWord(length + 1)
+	}
+	if suffix := template.input[length:]; template.input[length-1]|0x20 == 'e' && suffix != "" && (suffix[0] == '+' || suffix[0] == '-') {
+		length = template.measureWord(length + 1)
+	}
+	number, isValid := scalar.ParseNumber(template.input[:length])
+	template.addLiteral(scalar.Parameter{Value: number}, length)
+	return isValid
+}
+
+func (template *Template) addHexadecimal(digits string, length int) bool {
+	content, err := hex.DecodeString(digits)
+	template.addLiteral(scalar.Parameter{Value: table.NewBytes(content), Form: scalar.FormHexadecimal}, length)
+	return err == nil
+}

@@ -1,0 +1,46 @@
+# Sessions and writes on one engine
+
+go-mysql-server caused 14 of 18 known kinds of wrong answer despite 4,700 lines of overrides, and cost 1,189 µs per transaction against
+110 µs on our own fast path. Which path a statement took was visible: `price * 0.5` was deferred and `price / 2` was not. Guarding the
+library further was tried first (a494cee). It could only refuse 8 of those kinds, and it made every `EXISTS` a loop. So the library, the overrides and
+the fast path were all replaced. This entry covers the sessions and the writes.
+
+## The plan cache
+
+A text statement becomes a template with placeholders. Binding types each placeholder by its first value, and the plan records what it
+assumed: parameter types, the types of user variables, three settings and the catalog. A statement keeps up to 8 plans.
+
+| Option | Why not |
+|---|---|
+| Type a placeholder by its context, as the fast path did | `price > 1.005` and `code = 5` need the literal's own type. The fast path fell back to the library for those |
+| Type every placeholder of an `INSERT` | Each pattern of NULLs and scales would be a plan. A whole cell is converted when it runs, so a multi-row `INSERT` has one plan for any row count |
+| Replace all literals | A literal can be a column's name or position, or has to equal its repetition in `GROUP BY`. Those stay in the text |
+| Prove that the scanner agrees with the grammar | Instead, a template that fails to parse or bind runs again as written. Errors then quote the client's text |
+
+A prepared statement holds its cache entry weakly, so 10,000 connections cannot keep more plans than the cache allows.
+
+Server CPU in µs and allocations per operation, from `BenchmarkOrigin` with prepared statements. These are single runs on a loaded
+8-core VM, so differences of 10% are noise.
+
+| Operation | Fast path | One engine |
+|---|--:|--:|
+| Point SELECT | 17.8, 2 | 15.4, 1 |
+| Guarded UPDATE | 17.4, 6 | 19.3, 5 |
+| INSERT | 14.3, 5 | 16.2, 4 |
+| Range of 10 rows | 27.5, 7 | 26.6, 4 |
+| BEGIN, SELECT, UPDATE, INSERT, COMMIT | 81.8, 14 | 87.2, 11 |
+
+## Deferral is an optimization
+
+Every write plan can run as ordinary reads and writes. The deferred form is tried first, and an execution that it cannot serve rolls back to the start of
+the statement and runs the ordinary form. `engine.Config.DisablesOptimizer` turns off deferral and all rewrites, which gives tests an oracle.
+Falling back for single rows was rejected: in autocommit, replay's count replaces the origin's, and it does not count the unchanged rows of ordinary writes.
+
+## Thresholds
+
+The first release published every literal of a deferred condition, a buyer's price limit included. Whether a literal is harmless depends on the
+values, so planning lists the candidates and each execution judges them: zero, equal to the row's value under `=` or `IN`, or a term of
+an assignment to a column that the same condition reads. Equality under `<=` does not count, because it would reveal that the price is the limit.
+A withheld conjunct becomes a read of its own columns; the other conjuncts and the assignments stay deferred.
+
+The row's value is peeked without recording a read. That is safe because it only selects between two plans with the same effect.
