@@ -163,3 +163,32 @@ func (ctx *Context) negateNumber(node *Expr, number table.Value) table.Value {
 	}
 	return negated
 }
+
+// convertDecimalStrings makes each string literal or parameter that is a plain number a DECIMAL, if another operand
+// is exact. Drivers send decimals as strings, and MySQL's conversion to DOUBLE would lose digits.
+func (binder *Binder) convertDecimalStrings(operands []*Expr) []*Expr {
+	if collectFamilies(operands)&familyExact == 0 {
+		return operands
+	}
+	return mapOperands(operands, func(operand *Expr) *Expr {
+		const notDecimal = -1
+		if !operand.Type.IsCharacterString() {
+			return operand
+		}
+		scale := binder.measureConstant(operand, notDecimal, func(text table.Value) int {
+			if decimal, err := table.ParseDecimal(text.Text()); err == nil && expr.IsWithinDecimalLimits(decimal) {
+				return int(decimal.Scale())
+			}
+			return notDecimal
+		})
+		if scale == notDecimal {
+			return operand
+		}
+		return newConversion(operand, newDecimalType(table.MaxDecimalPrecision, scale))
+	})
+}
+
+func (binder *Binder) newArithmetic(op Op, operands []*Expr) (*Expr, error) {
+	operands = binder.convertDecimalStrings(operands)
+	return NewArithmetic(op, operands[0], operands[1])
+}

@@ -205,7 +205,7 @@ func (binder *Binder) bindBinary(source *ast.BinaryExpr) (*Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	return NewArithmetic(Op(slices.Index(arithmeticSymbols[:], source.Operator)), operands[0], operands[1])
+	return binder.newArithmetic(Op(slices.Index(arithmeticSymbols[:], source.Operator)), operands)
 }
 
 func (binder *Binder) bindUnary(source *ast.UnaryExpr) (*Expr, error) {

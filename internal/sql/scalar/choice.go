@@ -82,7 +82,8 @@ func bindNullIf(call *boundCall) (*Expr, error) {
 }
 
 func bindExtremum(call *boundCall) (*Expr, error) {
-	operands, families := call.args, collectFamilies(call.args)
+	operands := call.binder.convertDecimalStrings(call.args)
+	families := collectFamilies(operands)
 	if families&familyDatetime != 0 && !families.isWithin(familyTemporal) {
 		return bindMixedDateExtremum(call)
 	} else if families&familyJSON != 0 {

@@ -11,11 +11,9 @@ import (
 
 // chooseDomain returns the family in which two operands compare.
 func chooseDomain(left, right *Expr) family {
-	if left.IsRowIndependent() {
+	if left.IsRowIndependent() && (!right.IsRowIndependent() || left.Type.isIn(familyString)) {
 		left, right = right, left
 	}
-	// MySQL converts a constant to the type of the column that it is compared with.
-	isColumnAndConstant := left.Op == OpColumn && right.IsRowIndependent()
 	isExact := func(operand *Expr) bool { return operand.Type.isIn(familyExact) || operand.Type.isHexadecimal }
 	switch families := left.Type.getFamily() | right.Type.getFamily(); {
 	case families&familyJSON != 0:
@@ -28,9 +26,9 @@ func chooseDomain(left, right *Expr) family {
 		return familyTime
 	case families.isWithin(familyTemporal | familyString):
 		return familyDatetime
-	case isColumnAndConstant && left.Type.isIn(familyDatetime):
+	case left.Op == OpColumn && left.Type.isIn(familyDatetime) && right.IsRowIndependent():
 		return familyDatetime
-	case isColumnAndConstant && left.Type.isIn(familyExact) && right.Type.isIn(familyString):
+	case left.Type.isIn(familyExact) && right.Type.isIn(familyString) && right.IsRowIndependent():
 		return familyExact
 	}
 	return familyFloat

@@ -14,7 +14,7 @@ import (
 
 var mathFunctions = map[string]*function{
 	"abs":  {signature: "number", bind: bindAbsolute},
-	"mod":  {signature: "any any", bind: func(call *boundCall) (*Expr, error) { return NewArithmetic(OpModulo, call.args[0], call.args[1]) }},
+	"mod":  {signature: "any any", bind: func(call *boundCall) (*Expr, error) { return call.binder.newArithmetic(OpModulo, call.args) }},
 	"sqrt": newRealFunction(math.Sqrt), "exp": newRealFunction(math.Exp),
 	"sin": newRealFunction(math.Sin), "cos": newRealFunction(math.Cos), "tan": newRealFunction(math.Tan),
 	"asin": newRealFunction(math.Asin), "acos": newRealFunction(math.Acos),
