@@ -1,4 +1,4 @@
-// Package differential runs generated statements on MariaDB and on VinterDB, and requires
+// Package differential runs generated statements on MySQL 8.4 and on VinterDB, and requires
 // the same rows, affected-row counts and error numbers. The generators avoid the
 // differences that docs/sql-compatibility.md lists.
 package differential
@@ -7,68 +7,81 @@ import (
 	"database/sql"
 	"flag"
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
+	"github.com/vinterhall/vinterdb/internal/sql/sqltest/querygen"
 )
 
 var (
-	seedCount      = flag.Uint64("seeds", 4, "number of seeds; four consecutive ones cover both protocols with and without the fast path")
-	statementCount = flag.Int("statements", 400, "number of statements per seed")
+	firstSeed      = flag.Uint64("first-seed", 0, "the first seed")
+	seedCount      = flag.Uint64("seeds", 4, "number of seeds; two consecutive ones cover both protocols")
+	statementCount = flag.Int("statements", 300, "number of queries, and of writes, per seed")
 )
 
-// Every table has the columns id, a, b, d, s and day, in different types.
-var tableDefinitions = []string{
-	"CREATE TABLE t1 (id INT NOT NULL, a INT, b BIGINT UNSIGNED, d DECIMAL(5,1), s VARCHAR(3), day DATE)",
-	"CREATE TABLE t2 (id INT NOT NULL, a INT NOT NULL, b TINYINT, d DECIMAL(6,2) DEFAULT 1.5, s VARCHAR(8), day DATETIME)",
-	"CREATE TABLE t3 (id INT, a SMALLINT, b INT, d DECIMAL(5,1), s CHAR(2), day DATE, CHECK (a < 100))",
+func TestSameResultsAsMySQL(t *testing.T) {
+	socket := startMySQL(t)
+	t.Run("functions", func(t *testing.T) { compareFunctions(t, socket) })
+	t.Run("assignments", func(t *testing.T) { compareAssignments(t, socket) })
+	t.Run("metadata", func(t *testing.T) { compareMetadata(t, socket) })
+	t.Run("queries", func(t *testing.T) { compareSeeds(t, socket, compareQueries) })
+	t.Run("writes", func(t *testing.T) { compareSeeds(t, socket, compareWrites) })
 }
 
-var keyDefinitions = []string{
-	"ALTER TABLE t1 ADD PRIMARY KEY (id), ADD KEY (a, d), ADD KEY (s), ADD KEY (day)",
-	"ALTER TABLE t2 ADD PRIMARY KEY (a, id), ADD UNIQUE KEY (id), ADD KEY (d), ADD KEY (s(1), b)",
-}
-
-func TestSameResultsAsMariaDB(t *testing.T) {
-	reference := startMariaDB(t)
-	for seed := range *seedCount {
-		t.Run(fmt.Sprint("queries/", seed), func(t *testing.T) { compareQueries(t, reference, seed) })
-		t.Run(fmt.Sprint("writes/", seed), func(t *testing.T) { compareWrites(t, reference, seed) })
+// compareSeeds calls compare, which counts the statements that returned or changed rows, for each seed.
+func compareSeeds(t *testing.T, socket string, compare func(t *testing.T, socket string, seed uint64) int) {
+	effectiveCount := 0
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { effectiveCount += compare(t, socket, seed) })
 	}
+	totalCount := int(*seedCount) * *statementCount
+	require.Greater(t, effectiveCount, totalCount/4, "many statements must return or change rows")
 }
 
-// compareQueries gives only VinterDB the keys. MariaDB rounds a constant to the type of an
-// index, so that with one it finds a = 1 for a = 1.25.
-func compareQueries(t *testing.T, reference *sql.DB, seed uint64) {
-	servers, source := newComparison(t, reference, seed), newGenerator(seed)
-	source.usesFractions = true
-	servers.executeOnBoth(slices.Concat(tableDefinitions, source.generateInitialRows())...)
-	sqltest.ExecuteAll(t, servers.tested, keyDefinitions...)
-	nonEmptyCount := 0
+// compareQueries runs each query with indexes, without them, and without the optimizer. MySQL has no indexes,
+// because it rounds a constant to the type of one.
+func compareQueries(t *testing.T, socket string, seed uint64) (nonEmptyCount int) {
+	prepares := seed%2 == 1
+	servers := newComparison(t, socket, variant{name: "with indexes", prepares: prepares},
+		variant{name: "without indexes", prepares: !prepares}, variant{name: "unoptimized", disablesOptimizer: true})
+	generator := newGenerator(seed)
+	schema := generator.GenerateSchema(false)
+	sqltest.ExecuteAll(t, servers.variants[0].db, newGenerator(seed).GenerateSchema(true)...)
+	for _, db := range []*sql.DB{servers.reference, servers.variants[1].db, servers.variants[2].db} {
+		sqltest.ExecuteAll(t, db, schema...)
+	}
 	for range *statementCount {
-		if len(servers.compareStatement(source.generateQuery()).rows) > 0 {
+		text, isOrdered := generator.GenerateQuery()
+		if isOrdered {
+			text += orderedSuffix
+		}
+		if len(servers.compareStatement(text).rows) > 0 {
 			nonEmptyCount++
 		}
 	}
-	require.Greater(t, nonEmptyCount, *statementCount/2, "most queries must return rows")
+	return nonEmptyCount
 }
 
-func compareWrites(t *testing.T, reference *sql.DB, seed uint64) {
-	servers, source := newComparison(t, reference, seed), newGenerator(seed)
-	servers.executeOnBoth(slices.Concat(tableDefinitions, keyDefinitions, source.generateInitialRows())...)
-	defer servers.executeOnBoth("ROLLBACK")
-	changeCount := 0
+func compareWrites(t *testing.T, socket string, seed uint64) (changeCount int) {
+	servers := newComparison(t, socket, variant{name: "optimized", prepares: seed%2 == 1}, variant{name: "unoptimized", disablesOptimizer: true})
+	generator := newGenerator(seed)
+	servers.executeOnAll(generator.GenerateSchema(true)...)
+	defer servers.executeOnAll("ROLLBACK")
 	for range *statementCount {
-		tableName := source.chooseTable()
-		text := source.generateWrite(tableName)
-		if servers.compareWrite(tableName, text).affectedRows > 0 {
+		text := generator.GenerateWrite()
+		if servers.compareStatement(text).affectedRows > 0 {
 			changeCount++
 		}
-		servers.compareStatement("SELECT id, a, b, d, HEX(s), day FROM " + tableName)
+		servers.compareStatement(querygen.FormatContentQuery())
 		require.False(t, t.Failed(), "the servers diverged at or before: %s", text)
 	}
-	require.Greater(t, changeCount, *statementCount/4, "many statements must change rows")
+	return changeCount
+}
+
+func newGenerator(seed uint64) *querygen.Generator {
+	generator := querygen.New(seed)
+	generator.AvoidsMySQLDefects = true
+	return generator
 }

@@ -3,19 +3,19 @@ package differential
 import (
 	"cmp"
 	"database/sql"
-	"encoding/json"
 	"fmt"
 	"math"
 	"os"
-	"reflect"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/sqlclient"
 )
@@ -107,10 +107,9 @@ func expandTemplate(template string) (onColumns, onLiterals []string) {
 	return onColumns, onLiterals
 }
 
-// TestFunctionsReturnMariaDBValuesOrFail accepts an error for an unusual argument, but no different value and no panic.
-func TestFunctionsReturnMariaDBValuesOrFail(t *testing.T) {
-	const seedWithFastPath = 1
-	servers := newComparison(t, startMariaDB(t), seedWithFastPath)
+// newSampleComparison creates the table samples.
+func newSampleComparison(t *testing.T, socket string) *comparison {
+	servers := newComparison(t, socket, variant{name: "VinterDB"})
 	definitions, rows := []string{"id INT PRIMARY KEY"}, make([]string, sampleRowCount)
 	for _, column := range sampleColumns {
 		definitions = append(definitions, column.name+" "+column.definition)
@@ -118,13 +117,18 @@ func TestFunctionsReturnMariaDBValuesOrFail(t *testing.T) {
 			rows[index] = cmp.Or(rows[index], strconv.Itoa(index)) + ", " + value
 		}
 	}
-	servers.executeOnBoth("SET time_zone = '+00:00'", "SET NAMES utf8mb4 COLLATE utf8mb4_general_ci",
-		"CREATE TABLE samples ("+strings.Join(definitions, ", ")+")", "INSERT INTO samples VALUES ("+strings.Join(rows, "), (")+")")
+	servers.executeOnAll("CREATE TABLE samples ("+strings.Join(definitions, ", ")+")", "INSERT INTO samples VALUES ("+strings.Join(rows, "), (")+")")
+	return servers
+}
+
+// compareFunctions accepts an error for an unusual argument, but no different value and no panic.
+func compareFunctions(t *testing.T, socket string) {
+	servers := newSampleComparison(t, socket)
 	for _, template := range readTemplates(t) {
 		sweep := functionSweep{comparison: servers}
 		onColumns, onLiterals := expandTemplate(template)
 		sweep.compareExpressions(onColumns, 0, sampleRowCount-1)
-		sweep.compareExpressions(onLiterals, 0, 0)
+		sweep.compareExpressions(onLiterals, 0, 1) // MySQL ignores the frame of a window over a single row.
 		if len(sweep.differences) > 0 {
 			t.Errorf("%s:\n%s", template, strings.Join(sweep.differences, "\n"))
 		} else if sweep.equalCount <= sweep.errorCount {
@@ -133,11 +137,25 @@ func TestFunctionsReturnMariaDBValuesOrFail(t *testing.T) {
 	}
 }
 
+func TestEveryFunctionIsCompared(t *testing.T) {
+	isCompared := map[string]bool{"CURRENT_PARTY": true} // MySQL lacks it.
+	call := regexp.MustCompile(`(\w+)\(`)
+	for _, template := range readTemplates(t) {
+		tested, _, _ := strings.Cut(template, referenceSeparator)
+		for _, match := range call.FindAllStringSubmatch(tested, -1) {
+			isCompared[match[1]] = true
+		}
+	}
+	for _, name := range scalar.ListFunctions() {
+		assert.True(t, isCompared[strings.ToUpper(name)], "%s is not in testdata/functions.txt", name)
+	}
+}
+
 // functionSweep collects the results of one template.
 type functionSweep struct {
 	*comparison
 	differences []string
-	// The counts cover the cases in which MariaDB returns a value other than NULL.
+	// The counts cover the cases in which MySQL returns a value other than NULL.
 	equalCount, errorCount int
 	lastErr                error
 }
@@ -154,12 +172,12 @@ func (sweep *functionSweep) compareExpressions(expressions []string, firstID, la
 	}
 	const query = "SELECT %s FROM samples WHERE id BETWEEN %d AND %d ORDER BY id"
 	expected, expectedErr := readCells(sweep.reference, fmt.Sprintf(query, strings.Join(referenceList, ", "), firstID, lastID))
-	actual, actualErr := readCells(sweep.tested, fmt.Sprintf(query, strings.Join(testedList, ", "), firstID, lastID))
+	actual, actualErr := readCells(sweep.variants[0].db, fmt.Sprintf(query, strings.Join(testedList, ", "), firstID, lastID))
 	switch {
 	case expectedErr == nil && actualErr == nil:
 		require.Len(sweep.t, actual, len(expected), "%q", expressions)
 		for index := range expected {
-			if expression := expressions[index%len(expressions)]; !isEquivalent(expected[index], actual[index], strings.Contains(expression, "JSON_")) {
+			if expression := expressions[index%len(expressions)]; !isEquivalent(expected[index], actual[index]) {
 				sweep.differences = append(sweep.differences,
 					fmt.Sprintf("%s in row %d: expected %v, actual %v", expression, firstID+index/len(expressions), expected[index], actual[index]))
 			} else if expected[index].text.Valid {
@@ -214,28 +232,12 @@ func readCells(db *sql.DB, query string) (cells []cell, _ error) {
 	return cells, cmp.Or(err, rows.Err())
 }
 
-var trailingFractionZeros = regexp.MustCompile(`^([-\d :]+)(?:(\.\d*[1-9])0*|\.0+)$`)
-
-// isEquivalent ignores trailing zeros of a fraction, the last digits of a DOUBLE, and the spacing and key order of JSON.
-func isEquivalent(expected, actual cell, isJSON bool) bool {
-	if expected.text == actual.text || expected.text.Valid != actual.text.Valid {
+// isEquivalent ignores the last digits of a DOUBLE.
+func isEquivalent(expected, actual cell) bool {
+	if expected.text == actual.text || expected.typeName != "DOUBLE" && expected.typeName != "FLOAT" {
 		return expected.text == actual.text
 	}
-	expectedText, actualText := expected.text.String, actual.text.String
-	if expected.typeName == "DOUBLE" {
-		expectedNumber, _ := strconv.ParseFloat(expectedText, 64)
-		actualNumber, err := strconv.ParseFloat(actualText, 64)
-		return err == nil && math.Abs(expectedNumber-actualNumber) <= 1e-11*math.Abs(expectedNumber)
-	}
-	if isJSON && json.Valid([]byte(expectedText)) && json.Valid([]byte(actualText)) {
-		return reflect.DeepEqual(decodeJSON(expectedText), decodeJSON(actualText))
-	}
-	return trailingFractionZeros.ReplaceAllString(expectedText, "$1$2") == trailingFractionZeros.ReplaceAllString(actualText, "$1$2")
-}
-
-func decodeJSON(validText string) (document any) {
-	decoder := json.NewDecoder(strings.NewReader(validText))
-	decoder.UseNumber()
-	_ = decoder.Decode(&document) // The caller has validated the text.
-	return document
+	expectedNumber, expectedErr := strconv.ParseFloat(expected.text.String, 64)
+	actualNumber, actualErr := strconv.ParseFloat(actual.text.String, 64)
+	return expectedErr == nil && actualErr == nil && math.Abs(expectedNumber-actualNumber) <= 1e-13*math.Abs(expectedNumber)
 }

@@ -85,7 +85,7 @@ func (generator *Generator) generatePredicate(names scope) string {
 	case roll < 35:
 		return fmt.Sprintf("%s %sLIKE %s", generator.chooseOperand(names.local, kindText), negation, choose(generator, "'a%'", "'%a'", "'A_'", "'b'", "'%'"))
 	case roll < 44 && generator.AvoidsMySQLDefects:
-		return fmt.Sprintf("(%s, COALESCE(%s, 0)) %s %s", column, generator.chooseOperand(names.local, kindInteger), choose(generator, "=", "<", ">="), generatePair())
+		return fmt.Sprintf("(%s, COALESCE(%s, 0)) = %s", column, generator.chooseOperand(names.local, kindInteger), generatePair())
 	case roll < 40:
 		return fmt.Sprintf("(%s, %s) %s %s", column, generator.chooseOperand(names.local, kindInteger), generator.chooseComparison(), generatePair())
 	case roll < 44:

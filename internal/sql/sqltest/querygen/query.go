@@ -102,6 +102,9 @@ func (generator *Generator) generateSelect(outer []operand, kinds []valueKind) (
 	if generator.hasChance(30) {
 		grouping, names.local = generator.generateGrouping(names)
 	}
+	if generator.AvoidsMySQLDefects && strings.Contains(grouping, " HAVING ") {
+		distinct = ""
+	}
 	hasWindows, usedCounts := generator.hasChance(15), [kindCount]int{}
 	var items []string
 	for _, kind := range kinds {

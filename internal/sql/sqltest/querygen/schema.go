@@ -17,6 +17,7 @@ type Generator struct {
 	//   - a comparison of rows, which it takes to reject the NULLs of an outer join, or whose types it mixes up
 	//   - a derived table that refers to an enclosing query, which it does not always recompute
 	//   - an enclosing query's aggregate inside a subquery
+	//   - DISTINCT together with HAVING, which can lose all rows
 	AvoidsMySQLDefects bool
 
 	random *rand.Rand

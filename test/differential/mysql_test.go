@@ -1,0 +1,70 @@
+package differential
+
+import (
+	"database/sql"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/user"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
+)
+
+var referenceSettings = []string{
+	"--character-set-server=utf8mb4", "--collation-server=utf8mb4_0900_ai_ci", "--default-time-zone=+00:00",
+	"--sql-mode=STRICT_TRANS_TABLES,NO_ZERO_IN_DATE,NO_ZERO_DATE,ERROR_FOR_DIVISION_BY_ZERO",
+	"--skip-log-bin", "--performance-schema=OFF", "--innodb-flush-log-at-trx-commit=0", "--innodb-redo-log-capacity=8M",
+	"--innodb-file-per-table=OFF", "--innodb-doublewrite=OFF",
+}
+
+// startMySQL runs a private server on a Unix socket until the test ends. It restarts the server, because some
+// generated queries crash it.
+func startMySQL(t *testing.T) (socket string) {
+	if cache, err := os.UserCacheDir(); err == nil { // where scripts/install-test-dependencies.sh installs it
+		t.Setenv("PATH", filepath.Join(cache, "vinterdb/mysql/bin")+":"+os.Getenv("PATH"))
+	}
+	version, err := exec.Command("mysqld", "--version").Output()
+	if err == nil && !strings.Contains(string(version), " 8.4.") {
+		err = fmt.Errorf("the server is %s", version)
+	}
+	clustertest.RequireDependency(t, "MySQL 8.4", err)
+	directory := t.TempDir()
+	current, err := user.Current()
+	require.NoError(t, err)
+	// A starting server deletes the temporary tables that it finds in its tmpdir.
+	options := append([]string{"--no-defaults", "--datadir=" + directory, "--user=" + current.Username, "--tmpdir=" + t.TempDir()}, referenceSettings...)
+	output, err := exec.Command("mysqld", append(options, "--initialize-insecure")...).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+
+	socket = filepath.Join(directory, "socket")
+	var supervisor sync.WaitGroup
+	supervisor.Go(func() {
+		for t.Context().Err() == nil {
+			// waitUntilConnected reports a server that cannot start.
+			_ = exec.CommandContext(t.Context(), "mysqld", append(options, "--skip-networking", "--mysqlx=OFF", "--socket="+socket)...).Run()
+		}
+	})
+	t.Cleanup(supervisor.Wait)
+	return socket
+}
+
+// connectToMySQL returns a pool of one connection.
+func connectToMySQL(t *testing.T, socket, database string) *sql.DB {
+	db, err := sql.Open("mysql", "root@unix("+socket+")/"+database+"?collation=utf8mb4_0900_ai_ci")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = db.Close() })
+	db.SetMaxOpenConns(1)
+	waitUntilConnected(t, db)
+	return db
+}
+
+func waitUntilConnected(t *testing.T, db *sql.DB) {
+	require.Eventually(t, func() bool { return db.Ping() == nil }, time.Minute, 20*time.Millisecond)
+}
