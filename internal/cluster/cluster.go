@@ -35,6 +35,8 @@ type Options struct {
 	CoresPerPartyNode int
 	// CacheMiB sets storage.cache_mib of every node, if it is not 0.
 	CacheMiB int
+	// HistoryRetention sets storage.history_retention of every replica node, if it is not 0.
+	HistoryRetention node.Retention
 
 	// EditGenesis and EditConfig, if set, change a new genesis file and each node's configuration.
 	EditGenesis func(*proof.Genesis)

@@ -1,9 +1,7 @@
 package durable
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,13 +16,13 @@ const arrayFlushBytes = 32 << 10
 // The file does not record the entry count. The owner stores the count after Sync and passes it to
 // Truncate after OpenArray, which discards whatever a crash left beyond it.
 type Array struct {
-	file      vfs.File
+	// ChunkBytes, unless 0, divides the file into chunks of that size, so that DiscardBefore can delete the old
+	// ones. It must be set before the first Append.
+	ChunkBytes uint64
+
+	file      *chunkedFile
 	path      string
 	entrySize uint64
-
-	// closeMutex is read-locked during a read of the file, which must not block appends.
-	closeMutex sync.RWMutex
-	isClosed   bool
 
 	syncMutex sync.Mutex
 	syncErr   error
@@ -39,15 +37,11 @@ type Array struct {
 // OpenArray opens or creates the file at path. The initial count is the number of entries that fit
 // in the file.
 func OpenArray(fileSystem vfs.FS, path string, format Format, entrySize int) (*Array, error) {
-	file, err := format.OpenFile(fileSystem, path)
+	file, size, err := openChunkedFile(fileSystem, path, format)
 	if err != nil {
 		return nil, err
 	}
-	info, err := file.Stat()
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	count := uint64(info.Size()-FileHeaderSize) / uint64(entrySize)
+	count := (size - FileHeaderSize) / uint64(entrySize)
 	return &Array{file: file, path: path, entrySize: uint64(entrySize), count: count, flushedCount: count, tailStart: count}, nil
 }
 
@@ -82,6 +76,9 @@ func (array *Array) flushTail() error {
 	if array.flushedCount == array.count {
 		return nil
 	}
+	if offset := uint64(array.getFileOffset(array.flushedCount)); array.ChunkBytes > 0 && offset-array.file.chunks.FindChunk(offset).Start >= array.ChunkBytes {
+		array.file.chunks.AddChunk(offset)
+	}
 	if _, err := array.file.WriteAt(array.getTailFrom(array.flushedCount), array.getFileOffset(array.flushedCount)); err != nil {
 		return fmt.Errorf("write %s: %w", array.path, err)
 	}
@@ -108,11 +105,6 @@ func (array *Array) Read(index uint64, destination []byte) error {
 	array.mutex.RUnlock()
 	if len(destination) == 0 {
 		return nil
-	}
-	array.closeMutex.RLock()
-	defer array.closeMutex.RUnlock()
-	if array.isClosed {
-		return fmt.Errorf("read %s: %w", array.path, fs.ErrClosed)
 	}
 	// A separate buffer keeps destination from escaping to the heap on the path above.
 	buffer := make([]byte, len(destination))
@@ -155,6 +147,26 @@ func (array *Array) Truncate(count uint64) error {
 	return nil
 }
 
+// SkipTo raises the count to at least count. The added entries are discarded ones.
+func (array *Array) SkipTo(count uint64) {
+	array.mutex.Lock()
+	defer array.mutex.Unlock()
+	if count > array.count {
+		array.count, array.flushedCount, array.tailStart, array.tail = count, count, count, nil
+	}
+}
+
+// DiscardBefore frees most of the disk space of the entries before index. Reading them then fails. It requires
+// ChunkBytes, and must not overlap Truncate.
+func (array *Array) DiscardBefore(index uint64) error {
+	array.syncMutex.Lock()
+	defer array.syncMutex.Unlock()
+	array.mutex.RLock()
+	flushedCount := array.flushedCount
+	array.mutex.RUnlock()
+	return array.file.discardBefore(uint64(array.getFileOffset(min(index, flushedCount))), uint64(array.getFileOffset(flushedCount)), 2*array.ChunkBytes)
+}
+
 // Sync makes all earlier writes durable. It does not block other methods while the disk works. After a
 // failed sync every later one fails, because the kernel has discarded the writes.
 func (array *Array) Sync() error {
@@ -179,9 +191,4 @@ func (array *Array) RewriteFrom(index uint64) error {
 }
 
 // Close releases the file without syncing it. It may overlap Read, but no write.
-func (array *Array) Close() error {
-	array.closeMutex.Lock()
-	defer array.closeMutex.Unlock()
-	array.isClosed = true
-	return array.file.Close()
-}
+func (array *Array) Close() error { return array.file.Close() }

@@ -61,7 +61,7 @@ func TestDecodeRecordRejectsEveryBitFlipAndTruncation(t *testing.T) {
 }
 
 func TestArrayReadsSpanFileAndMemory(t *testing.T) {
-	array, err := OpenArray(vfs.NewMem(), "array", testFormat, 8)
+	array, err := OpenArray(vfs.NewMem(), "/array", testFormat, 8)
 	require.NoError(t, err)
 	var expected []byte
 	for index := range uint64(20_000) {

@@ -116,10 +116,16 @@ func ReadAt(file io.ReaderAt, destination []byte, offset int64) error {
 	return err
 }
 
+type rewritableFile interface {
+	io.ReaderAt
+	io.WriterAt
+	SyncData() error
+}
+
 // RewriteRange makes the bytes [start, end) of file durable as they now read. Recovery must do so for bytes that
 // it adopts without knowing that they were synced. Syncing again is not enough: after a failed sync, Linux keeps
 // the pages readable but marks them clean, so the next sync succeeds without writing them.
-func RewriteRange(file vfs.File, start, end int64) error {
+func RewriteRange(file rewritableFile, start, end int64) error {
 	if _, err := io.CopyN(io.NewOffsetWriter(file, start), io.NewSectionReader(file, start, end-start), end-start); err != nil {
 		return fmt.Errorf("rewrite the offsets %d to %d: %w", start, end, err)
 	}
@@ -132,6 +138,14 @@ func RenameDirectory(fileSystem vfs.FS, oldPath, newPath string) error {
 		return err
 	}
 	return SyncDirectory(fileSystem, fileSystem.PathDir(newPath))
+}
+
+// ReplaceDirectory removes directory and gives replacement its name. A crash can leave only replacement.
+func ReplaceDirectory(fileSystem vfs.FS, directory, replacement string) error {
+	if err := RemoveDirectory(fileSystem, directory); err != nil {
+		return err
+	}
+	return RenameDirectory(fileSystem, replacement, directory)
 }
 
 // RemoveDirectory durably removes directory, if it exists. A crash leaves all of it or none.

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vinterhall/vinterdb/internal/governance"
+	"github.com/vinterhall/vinterdb/internal/hashindex"
 	"github.com/vinterhall/vinterdb/internal/integrity"
 	"github.com/vinterhall/vinterdb/internal/ledger"
 	"github.com/vinterhall/vinterdb/internal/node"
@@ -32,7 +33,7 @@ const (
 
 // Options holds a role's hooks.
 type Options struct {
-	// DiscardAbove durably discards what the role has derived from the batches above height, which a
+	// DiscardAbove, if set, durably discards what the role has derived from the batches above height, which a
 	// fork recovery is about to remove. It may be called again after a crash.
 	DiscardAbove func(height proof.Height) error
 	// FindMaxSnapshotHeight, if set, limits the heights that the node copies instead of replaying.
@@ -52,8 +53,12 @@ type Follower struct {
 	Tokens     *token.Directory
 	// Verifier connects a replica node to its party's verifier. It is nil on a verifier.
 	Verifier *verifierclient.Client
+	// Hashes finds the party's transactions by hash.
+	Hashes *hashindex.Indexer
 
-	roots *rootChecker // nil on a verifier
+	retention node.Retention
+	history   *verifierclient.HistoryClient
+	roots     *rootChecker // nil on a verifier
 	// isRebuilding is set while a damaged state awaits its replacement.
 	isRebuilding   atomic.Bool
 	runtime        *node.Runtime
@@ -65,42 +70,21 @@ type Follower struct {
 
 // Open opens the stores in the node's data directory. Nothing advances until Run.
 func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Follower, error) {
-	store, err := ledger.Open(ledger.Options{
-		FS: runtime.FS, Directory: runtime.GetDataPath(LedgerDirectoryName),
-		ArchiveDirectory: runtime.Config.Storage.ArchiveDirectory, Genesis: runtime.Genesis, DefersSmallWrites: true,
-	})
+	follower := &Follower{runtime: runtime, options: options, history: verifierclient.NewHistoryClient(runtime)}
+	server, err := follower.openStores(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("open the ledger: %w", err)
+		follower.history.Close()
+		return nil, err
 	}
-	runtime.Endpoint.SetMembership(store.Membership().Latest())
-	follower := &Follower{Ledger: store, runtime: runtime, options: options}
-	_, err = runtime.FS.Stat(runtime.GetDataPath(damagedStateDirectoryName))
-	follower.isRebuilding.Store(err == nil)
-	server := relay.NewServer(relay.ServerConfig{Endpoint: runtime.Endpoint, Store: store, Logger: runtime.Logger})
-	discardAbove := func(height proof.Height) error {
-		if err := statesync.RollBackState(ctx, follower.getStateOptions(), height); err != nil {
-			return err
-		}
-		return options.DiscardAbove(height)
-	}
-	if follower.Guard, err = integrity.OpenGuard(ctx, runtime, store, discardAbove); err == nil {
-		err = follower.openState()
-	}
-	if errors.Is(err, state.ErrCorrupt) && follower.Guard != nil {
-		err = follower.recoverState(ctx, err)
-	}
-	if err != nil {
-		return nil, errors.Join(err, store.Close())
-	}
-	if follower.Tokens, err = token.NewDirectory(runtime, follower.State); err != nil {
-		return nil, errors.Join(err, follower.Close(ctx))
-	}
-	if runtime.Self.Role == proof.RoleReplica {
+	store := follower.Ledger
+	follower.Tokens, err = token.NewDirectory(runtime, follower.State)
+	if err == nil && runtime.Self.Role == proof.RoleReplica {
 		follower.Verifier = verifierclient.New(verifierclient.Config{Runtime: runtime, Ledger: store, Guard: follower.Guard})
 		follower.roots = &rootChecker{follower: follower}
-		if err := follower.roots.loadMismatch(); err != nil {
-			return nil, errors.Join(err, follower.Close(ctx))
-		}
+		err = follower.roots.loadMismatch()
+	}
+	if err != nil {
+		return nil, errors.Join(err, follower.Close(ctx))
 	}
 	runtime.SetTokenAuthenticator(follower.Tokens.Authenticate)
 	follower.Subscriber = relay.NewSubscriber(relay.SubscriberConfig{
@@ -112,6 +96,7 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Followe
 	runtime.Metrics.MustRegister(usageCollector{store, follower.State})
 	runtime.RegisterCounter("committed_transactions_total", "Replayed transactions of all parties that committed.", follower.committedCount.Load)
 	runtime.RegisterCounter("aborted_transactions_total", "Replayed transactions of all parties that aborted.", follower.abortedCount.Load)
+	runtime.RegisterGauge("pruned_height", "Height below which this node may read history from its verifier.", func() float64 { return float64(follower.GetStatus().PrunedHeight) })
 	runtime.RegisterGauge("replay_backlog_batches", "Checkpointed batches that this node has not replayed.", func() float64 {
 		return max(0, float64(follower.Subscriber.ReceivedHeight())-float64(follower.State.Height()))
 	})
@@ -124,26 +109,6 @@ func (follower *Follower) isOverloaded() bool {
 	return isStarved != nil && isStarved() || follower.Subscriber.IsReplayDelayed(follower.State.Height(), maxReplayDelay)
 }
 
-func (follower *Follower) getStateOptions() state.Options {
-	runtime := follower.runtime
-	return state.Options{
-		Directory: runtime.GetDataPath(StateDirectoryName), FS: runtime.FS, Logger: runtime.Logger,
-		CacheBytes: int64(runtime.Config.Storage.CacheMiB) << 20,
-		BeforeSync: func(proof.Height) error { return follower.Ledger.Sync() },
-	}
-}
-
-func (follower *Follower) openState() (err error) {
-	if follower.State, err = state.Open(follower.getStateOptions()); err != nil {
-		return fmt.Errorf("open the state: %w", err)
-	}
-	if stateHeight, ledgerHeight := follower.State.Height(), follower.Ledger.Height(); stateHeight > ledgerHeight {
-		return errors.Join(follower.State.Close(), fmt.Errorf(
-			"%w: the state is at height=%d but the ledger ends at height=%d", state.ErrCorrupt, stateHeight, ledgerHeight))
-	}
-	return nil
-}
-
 // Run follows the ledger until ctx ends or a store fails. After each batch is visible in State it calls
 // onApplied, which may be nil and delays replay for as long as it runs.
 func (follower *Follower) Run(ctx context.Context, onApplied func(*proof.Batch, *replay.Result) error) error {
@@ -153,6 +118,10 @@ func (follower *Follower) Run(ctx context.Context, onApplied func(*proof.Batch, 
 	group.Go(func() error { return follower.Guard.Run(ctx) })
 	group.Go(func() error { return follower.watchAdminKey(ctx) })
 	group.Go(func() error { return integrity.MaintainLedger(ctx, follower.runtime, follower.Ledger) })
+	group.Go(func() error { return follower.Hashes.Run(ctx) })
+	if follower.prunesHistory() {
+		group.Go(func() error { return follower.prunePeriodically(ctx) })
+	}
 	if follower.Verifier != nil {
 		group.Go(func() error { return follower.Verifier.Run(ctx) })
 		group.Go(func() error { return follower.recordStateError(follower.roots.run(ctx)) })
@@ -191,11 +160,12 @@ func (follower *Follower) recordStateError(err error) error {
 // ended Run, Close repairs it or starts its replacement, and returns node.ErrRestart. The repair may wait
 // for a peer until ctx ends.
 func (follower *Follower) Close(ctx context.Context) error {
+	follower.history.Close()
 	err := follower.State.Close()
 	if cause := follower.corruption.Load(); cause != nil {
 		err = follower.recoverState(ctx, *cause)
 	}
-	return errors.Join(err, follower.Ledger.Close())
+	return errors.Join(err, follower.Hashes.Close(), follower.Ledger.Close())
 }
 
 // CheckRoots returns an error while the node's roots differ from countersigned ones.
@@ -217,6 +187,7 @@ func (follower *Follower) IsDisputed() bool {
 func (follower *Follower) GetStatus() node.Status {
 	height := follower.State.Height()
 	status := node.Status{Height: height, Epoch: follower.Ledger.Membership().Latest().Epoch}
+	status.PrunedHeight = max(follower.Ledger.PrunedHeight(), follower.State.BaseHeight())
 	switch receivedHeight, rootErr := follower.Subscriber.ReceivedHeight(), follower.CheckRoots(); {
 	case follower.Guard.IsForked():
 		status.Detail = "the log is forked"
@@ -237,7 +208,7 @@ func (follower *Follower) GetStatus() node.Status {
 
 // GetCountersignatureLag returns the age in seconds of the oldest batch above countersignedHeight, or 0.
 func (follower *Follower) GetCountersignatureLag(countersignedHeight proof.Height) float64 {
-	header, err := follower.Ledger.ReadHeader(countersignedHeight + 1)
+	header, err := follower.Ledger.ReadHeader(max(countersignedHeight, follower.Ledger.PrunedHeight()) + 1)
 	if err != nil {
 		return 0
 	}

@@ -76,6 +76,7 @@ func (follower *Follower) startRebuild(cause error) error {
 			runtime.RemoveDataPath(StateDirectoryName))
 	}
 	runtime.Logger.Error("rebuilding the state", "damaged_state_directory", damagedPath, "error", cause)
+	follower.isRebuilding.Store(true)
 	return durable.RenameDirectory(runtime.FS, runtime.GetDataPath(StateDirectoryName), damagedPath)
 }
 

@@ -2,6 +2,7 @@ package follower
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -27,6 +28,9 @@ const (
 // seen the skipped batches. Replay reaches the same state, so a failed copy is not an error.
 func (follower *Follower) fetchSnapshotIfFarBehind(ctx context.Context, initialLedgerHeight proof.Height) error {
 	initialHeight := follower.State.Height()
+	if initialHeight < follower.Ledger.PrunedHeight() {
+		return follower.joinStateWhenPossible(ctx)
+	}
 	// After a crash the ledger is ahead of the state, whose own last batch may precede a long idle period.
 	ageHeight := min(initialHeight+1, initialLedgerHeight)
 	if header, err := follower.Ledger.ReadHeader(ageHeight); err == nil && follower.runtime.Now().Sub(header.Timestamp.Time()) < minSnapshotAge {
@@ -36,13 +40,18 @@ func (follower *Follower) fetchSnapshotIfFarBehind(ctx context.Context, initialL
 	if networkHeight < initialLedgerHeight+snapshotLedgerGap && networkHeight < initialHeight+snapshotStateGap {
 		return nil
 	}
-	if err := follower.fetchSnapshot(ctx, networkHeight); err != nil && ctx.Err() == nil {
+	if err := follower.fetchSnapshot(ctx, networkHeight); errors.Is(err, node.ErrRestart) {
+		return err
+	} else if err != nil && ctx.Err() == nil {
 		follower.runtime.Logger.Warn("no complete snapshot is available; replaying instead", "error", err)
 	}
 	if height := follower.State.Height(); height > initialHeight {
 		return fmt.Errorf("%w: installed a verified snapshot of heights %d to %d", node.ErrRestart, initialHeight+1, height)
 	}
-	return ctx.Err()
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return follower.runtime.RemoveDataPath(joiningStateDirectoryName)
 }
 
 // waitForNetworkHeight returns the newest checkpoint height that a peer reports, or the local one.
@@ -71,6 +80,9 @@ func (follower *Follower) fetchSnapshot(ctx context.Context, networkHeight proof
 		if err != nil {
 			return fmt.Errorf("copy the ledger above height=%d: %w", height, err)
 		}
+	}
+	if follower.prunesHistory() && follower.State.Height() == 0 {
+		return follower.joinState(ctx)
 	}
 	statement, err := verifierclient.FetchQuorumStatement(ctx, follower.runtime, follower.Ledger)
 	if err != nil {

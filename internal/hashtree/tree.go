@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math/bits"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -28,6 +29,12 @@ type Options struct {
 	// ReadLeaves returns the hashes of the leaves [begin, end), from which nodes below BaseLevel
 	// are computed. It is required if BaseLevel > 0. Open, Truncate and concurrent readers call it.
 	ReadLeaves func(begin, end uint64) ([]merkle.Hash, error)
+	// ChunkBytes is durable.Array.ChunkBytes.
+	ChunkBytes uint64
+	// Pruned is the last argument of Prune, which the owner stores.
+	Pruned merkle.Frontier
+	// ReadPrunedNode returns a node that lies below the frontier of the pruned leaves.
+	ReadPrunedNode func(level uint8, index uint64) (merkle.Hash, error)
 }
 
 // Tree is a disk-backed Merkle tree. Append and Truncate must not overlap each other; every other
@@ -35,6 +42,7 @@ type Options struct {
 type Tree struct {
 	options Options
 	nodes   *durable.Array
+	pruned  atomic.Pointer[merkle.Frontier]
 
 	// Only the writer uses these, so hashing does not block readers.
 	workingFrontier merkle.Frontier
@@ -53,6 +61,9 @@ func Open(options Options) (*Tree, error) {
 		return nil, err
 	}
 	tree := &Tree{options: options, nodes: nodes, size: options.Size}
+	tree.pruned.Store(&options.Pruned)
+	nodes.ChunkBytes = options.ChunkBytes
+	nodes.SkipTo(countNodes(options.Pruned.Size() >> options.BaseLevel))
 	if err := tree.Truncate(options.Size); err != nil {
 		return nil, errors.Join(err, nodes.Close())
 	}
@@ -157,17 +168,38 @@ type storedNodeReader struct{ tree *Tree }
 func (reader storedNodeReader) ReadNode(level uint8, index uint64) (hash merkle.Hash, err error) {
 	tree := reader.tree
 	if level >= tree.options.BaseLevel {
-		err = tree.nodes.Read(tree.getEntryIndex(level, index), hash[:])
-		return hash, err
+		return tree.readStoredNode(level, index)
 	}
 	leafHashes, err := tree.options.ReadLeaves(index<<level, (index+1)<<level)
 	return merkle.ComputeRoot(leafHashes), err
 }
 
+func (tree *Tree) isPruned(level uint8, index uint64) bool {
+	return index < tree.pruned.Load().Size()>>level
+}
+
+func (tree *Tree) readStoredNode(level uint8, index uint64) (hash merkle.Hash, err error) {
+	if !tree.isPruned(level, index) {
+		if err := tree.nodes.Read(tree.getEntryIndex(level, index), hash[:]); !tree.isPruned(level, index) {
+			return hash, err
+		}
+	}
+	if root, found := tree.pruned.Load().FindSubtreeRoot(level, index); found {
+		return root, nil
+	}
+	return tree.options.ReadPrunedNode(level, index)
+}
+
+// Prune deletes the nodes below frontier, which the owner must have stored durably. It requires BaseLevel 0.
+func (tree *Tree) Prune(frontier merkle.Frontier) error {
+	tree.pruned.Store(&frontier)
+	return tree.nodes.DiscardBefore(countNodes(frontier.Size()))
+}
+
 // RepairNode overwrites a damaged node with a hash that the caller has verified. It does nothing
 // for a level below BaseLevel. The node is durable after the next Sync.
 func (tree *Tree) RepairNode(level uint8, index uint64, hash merkle.Hash) error {
-	if level < tree.options.BaseLevel {
+	if level < tree.options.BaseLevel || tree.isPruned(level, index) {
 		return nil
 	}
 	return tree.nodes.Overwrite(tree.getEntryIndex(level, index), hash[:])

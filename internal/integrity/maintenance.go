@@ -99,6 +99,7 @@ func (scrubber *scrubber) run(ctx context.Context) error {
 			continue
 		case <-timer.C:
 		}
+		height = max(height, scrubber.store.PrunedHeight())
 		for byteCount := 0; byteCount < bytesPerStep && height < scrubber.store.CheckpointHeight(); height++ {
 			encodedSize, err := scrubber.scrubBatch(ctx, height+1)
 			if err != nil {

@@ -1,6 +1,7 @@
 package integrity
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -18,6 +19,9 @@ const (
 	recoveryFileName = "fork-recovery"
 	restartDelay     = 200 * time.Millisecond
 )
+
+// ErrForkPruned means that the ledger leaves the surviving branch within its pruned batches. The node must start with a new ledger.
+var ErrForkPruned = errors.New("the fork is older than the retained batches")
 
 var recoveryFormat = durable.Format{Name: "vinterdb fork recovery", Version: 1}
 
@@ -116,8 +120,11 @@ func (guard *Guard) resumeRecovery(ctx context.Context, discardAbove func(proof.
 		return err
 	}
 	guard.runtime.Logger.Warn("abandoning a branch", "first_height", commonHeight+1, "last_height", guard.store.Height())
-	if err := guard.saveBranch(commonHeight + 1); err != nil {
+	if err := guard.saveBranch(max(commonHeight, guard.store.PrunedHeight()) + 1); err != nil {
 		return err
+	}
+	if commonHeight < guard.store.PrunedHeight() {
+		return cmp.Or(discardAbove(0), ErrForkPruned)
 	}
 	if err := discardAbove(commonHeight); err != nil {
 		return err
@@ -125,12 +132,13 @@ func (guard *Guard) resumeRecovery(ctx context.Context, discardAbove func(proof.
 	return guard.store.Rewind(commonHeight)
 }
 
-// findCommonHeight returns the length of the common prefix of the ledger and the surviving branch.
+// findCommonHeight returns the length of the common prefix of the ledger and the surviving branch. A result
+// below the pruned height is only an upper bound.
 func (guard *Guard) findCommonHeight(ctx context.Context, recovery *proof.ForkRecovery) (proof.Height, error) {
 	if root, err := guard.store.RootAt(recovery.SurvivingHeight); err == nil && root == recovery.SurvivingRoot {
 		return recovery.SurvivingHeight, nil
 	}
-	lower, upper := proof.Height(0), min(guard.store.Height(), recovery.SurvivingHeight)
+	lower, upper := max(guard.store.PrunedHeight(), 1)-1, min(guard.store.Height(), recovery.SurvivingHeight)
 	bisectHeights := func(fetcher relay.Fetcher) error {
 		for lower < upper {
 			height := upper - (upper-lower)/2

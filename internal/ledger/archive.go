@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/vinterhall/vinterdb/internal/durable"
@@ -89,21 +88,17 @@ func (store *Store) ArchiveBefore(ctx context.Context, cutoff proof.Timestamp) (
 	if err != nil {
 		return 0, err
 	}
-	names, err := fileSystem.List(store.options.Directory)
+	numbers, err := listSegmentsBefore(fileSystem, store.options.Directory, firstRetained)
 	if err != nil {
 		return 0, err
 	}
-	slices.Sort(names)
-	for _, name := range names {
-		number, err := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 10, 32)
-		if err != nil || name != formatSegmentName(uint32(number)) || uint32(number) >= firstRetained {
-			continue
-		}
+	for _, number := range numbers {
+		name := formatSegmentName(number)
 		if err = ctx.Err(); err == nil {
 			err = durable.CopyFile(fileSystem, store.getPath(name), fileSystem.PathJoin(archiveDirectory, name))
 		}
 		if err == nil {
-			err = store.segments.removeLocalSegment(uint32(number))
+			err = store.segments.removeLocalSegment(number)
 		}
 		if err != nil {
 			return movedCount, fmt.Errorf("archive %s: %w", name, err)
@@ -116,16 +111,21 @@ func (store *Store) ArchiveBefore(ctx context.Context, cutoff proof.Timestamp) (
 // findFirstRetainedSegment returns the segment of the last batch before cutoff, or an earlier one
 // that Open needs.
 func (store *Store) findFirstRetainedSegment(cutoff proof.Timestamp) (uint32, error) {
-	point, err := store.readSyncPoint()
-	if err != nil {
-		return 0, err
-	}
 	height, err := store.FindHeightByTime(cutoff - 1)
 	if err != nil {
 		return 0, err
 	}
+	return store.findSegmentOf(height)
+}
+
+// findSegmentOf returns the segment of the batch at height, or an earlier one that Open needs.
+func (store *Store) findSegmentOf(height proof.Height) (uint32, error) {
+	point, err := store.readSyncPoint()
+	if err != nil {
+		return 0, err
+	}
 	// A repaired batch lies in a later segment than its neighbors, so it cannot serve as the bound.
-	for height = min(height, point.height); height > 0; height-- {
+	for height = min(height, point.height); height > store.PrunedHeight(); height-- {
 		record, err := store.readRecordPrefix(height, 0)
 		if err != nil {
 			return 0, err

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/vinterhall/vinterdb/internal/durable"
 	"github.com/vinterhall/vinterdb/proof"
@@ -49,20 +50,37 @@ func (store *Store) FindHeightByPosition(position proof.Position) (proof.Height,
 	if position == 0 || position >= last.NextPosition() {
 		return 0, fmt.Errorf("position=%d is %w, which has %d transactions", position, ErrNotFound, last.NextPosition()-1)
 	}
-	height, err := store.findLastHeight(last.Height, func(entry indexEntry) bool { return entry.nextPosition <= position })
+	height, err := store.findLastHeight(last.Height, indexEntry{nextPosition: position, timestamp: math.MaxInt64})
 	return height + 1, err
 }
 
 // FindHeightByTime returns the highest height whose timestamp is at most timestamp, or 0.
 func (store *Store) FindHeightByTime(timestamp proof.Timestamp) (proof.Height, error) {
-	return store.findLastHeight(store.Height(), func(entry indexEntry) bool { return entry.timestamp <= timestamp })
+	return store.findLastHeight(store.Height(), indexEntry{nextPosition: math.MaxUint64, timestamp: timestamp})
 }
 
-// findLastHeight returns the highest height up to upper whose entry satisfies isInPrefix, or 0.
-// It steps back from upper in doubling strides before it bisects, so a search for a recent batch
-// stays within the entries that are in memory.
-func (store *Store) findLastHeight(upper proof.Height, isInPrefix func(indexEntry) bool) (proof.Height, error) {
-	var lower, stride proof.Height
+func (entry indexEntry) isWithin(limit indexEntry) bool {
+	return entry.nextPosition <= limit.nextPosition && entry.timestamp <= limit.timestamp
+}
+
+// findLastHeight returns the highest height up to upper whose position and timestamp are within limit, or 0.
+func (store *Store) findLastHeight(upper proof.Height, limit indexEntry) (proof.Height, error) {
+	for {
+		pruned := store.base.Load()
+		last := &pruned.header
+		if last.Height > 0 && !(indexEntry{nextPosition: last.NextPosition(), timestamp: last.Timestamp}).isWithin(limit) {
+			return store.fetchLastHeight(limit)
+		}
+		if height, err := store.searchIndex(last.Height, upper, limit); store.base.Load() == pruned {
+			return height, err
+		}
+	}
+}
+
+// searchIndex is findLastHeight for a result of at least lower. It steps back from upper in doubling strides
+// before it bisects, so a search for a recent batch stays within the entries that are in memory.
+func (store *Store) searchIndex(lower, upper proof.Height, limit indexEntry) (proof.Height, error) {
+	var stride proof.Height
 	for lower < upper {
 		stride = min(stride, (upper-lower)/2)
 		height := upper - stride
@@ -70,7 +88,7 @@ func (store *Store) findLastHeight(upper proof.Height, isInPrefix func(indexEntr
 		if err != nil {
 			return 0, err
 		}
-		if isInPrefix(entry) {
+		if entry.isWithin(limit) {
 			lower = height
 		} else {
 			upper = height - 1

@@ -35,7 +35,7 @@ func (store *Store) ReadEncodedBatch(height proof.Height) ([]byte, error) {
 	if entry, _ := store.cache.findEntry(height); entry.batch != nil {
 		return entry.batch.Encoded, nil
 	}
-	if store.damagedHeight.Load() == uint64(height) {
+	if store.damagedHeight.Load() == uint64(height) && height > store.PrunedHeight() {
 		return nil, store.describeReadError(height, fmt.Errorf("%w: the batch awaits repair", durable.ErrCorrupt))
 	}
 	return store.readStoredEncoding(height)
@@ -71,6 +71,10 @@ func (store *Store) readRecordPrefix(height proof.Height, maxEncodedSize uint32)
 }
 
 func (store *Store) readStoredEncoding(height proof.Height) ([]byte, error) {
+	return readOrFetch(store, height, store.readLocalEncoding, store.fetchEncodedBatch)
+}
+
+func (store *Store) readLocalEncoding(height proof.Height) ([]byte, error) {
 	record, err := store.readRecordPrefix(height, maxSegmentBytes)
 	if err != nil {
 		return nil, err
@@ -82,7 +86,11 @@ func (store *Store) readStoredEncoding(height proof.Height) ([]byte, error) {
 }
 
 func (store *Store) readStoredBatch(height proof.Height) (*proof.Batch, error) {
-	encoded, err := store.readStoredEncoding(height)
+	return readOrFetch(store, height, store.readLocalBatch, store.fetchBatch)
+}
+
+func (store *Store) readLocalBatch(height proof.Height) (*proof.Batch, error) {
+	encoded, err := store.readLocalEncoding(height)
 	if err != nil {
 		return nil, err
 	}
@@ -97,6 +105,10 @@ func (store *Store) readStoredBatch(height proof.Height) (*proof.Batch, error) {
 }
 
 func (store *Store) readStoredHeader(height proof.Height) (proof.Header, error) {
+	return readOrFetch(store, height, store.readLocalHeader, store.fetchHeader)
+}
+
+func (store *Store) readLocalHeader(height proof.Height) (proof.Header, error) {
 	record, err := store.readRecordPrefix(height, proof.MaxHeaderBytes)
 	if err != nil {
 		return proof.Header{}, err
@@ -129,7 +141,7 @@ func (store *Store) describeReadError(height proof.Height, err error) error {
 	if err == nil {
 		return nil
 	}
-	if errors.Is(err, durable.ErrCorrupt) {
+	if errors.Is(err, durable.ErrCorrupt) && height > store.PrunedHeight() {
 		select {
 		case store.damageReports <- height:
 		default:

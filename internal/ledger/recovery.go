@@ -47,7 +47,7 @@ func (store *Store) recoverFiles() error {
 	}
 	store.syncedEnd = 0 // The first Sync includes the directory.
 	store.published.Store(new(store.staged))
-	if store.end == point.scanStart {
+	if store.end == point.scanStart && (store.wasPrunable.Load() || !store.options.IsPrunable) {
 		return store.Sync()
 	}
 	return store.writeSyncPoint()
@@ -61,7 +61,17 @@ func (store *Store) restoreSyncPoint(point syncPoint) (err error) {
 	if store.index, err = durable.OpenArray(fileSystem, store.getPath(indexFileName), indexFormat, indexEntrySize); err != nil {
 		return err
 	}
-	if store.tree, err = hashtree.Open(hashtree.Options{FS: fileSystem, Path: store.getPath(treeFileName), Size: uint64(point.height)}); err != nil {
+	pruned, err := store.loadBase()
+	if err != nil {
+		return err
+	}
+	store.index.ChunkBytes = store.getChunkBytes()
+	store.index.SkipTo(pruned.frontier.Size())
+	store.tree, err = hashtree.Open(hashtree.Options{
+		FS: fileSystem, Path: store.getPath(treeFileName), Size: uint64(point.height),
+		ChunkBytes: store.getChunkBytes(), Pruned: pruned.frontier, ReadPrunedNode: store.fetchNode,
+	})
+	if err != nil {
 		return err
 	}
 	store.end, store.staged = point.scanStart, head{history: point.history, committedHeight: point.height}

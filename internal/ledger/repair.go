@@ -14,18 +14,23 @@ func (store *Store) DamageReports() <-chan proof.Height { return store.damageRep
 
 // VerifyBatch rehashes the stored batch at height, bypassing the cache, and checks it, its index
 // entry and its path in the tree against checkpoint. It returns the batch's encoded size. Damage is
-// reported as durable.ErrCorrupt, and the stored batch is then withheld until RepairBatch.
+// reported as durable.ErrCorrupt, and the stored batch is then withheld until RepairBatch. A pruned batch has size 0.
 func (store *Store) VerifyBatch(height proof.Height, checkpoint *proof.Checkpoint) (encodedSize int, err error) {
-	defer func() {
-		if errors.Is(err, durable.ErrCorrupt) {
-			store.damagedHeight.Store(uint64(height))
-		}
-	}()
+	encodedSize, err = readOrFetch(store, height,
+		func(height proof.Height) (int, error) { return store.verifyLocalBatch(height, checkpoint) },
+		func(proof.Height) (int, error) { return 0, nil })
+	if errors.Is(err, durable.ErrCorrupt) {
+		store.damagedHeight.Store(uint64(height))
+	}
+	return encodedSize, err
+}
+
+func (store *Store) verifyLocalBatch(height proof.Height, checkpoint *proof.Checkpoint) (encodedSize int, err error) {
 	hashes, err := store.ProveBatch(height, checkpoint.Height)
 	if err != nil {
 		return 0, err
 	}
-	batch, err := store.readStoredBatch(height)
+	batch, err := store.readLocalBatch(height)
 	if err != nil {
 		return 0, err
 	}
@@ -71,6 +76,9 @@ func (store *Store) RepairBatch(batch *proof.Batch, checkpoint *proof.Checkpoint
 	}
 	leafIndex := uint64(height - 1)
 	return store.writeRecords(func() error {
+		if height <= store.PrunedHeight() {
+			return nil
+		}
 		entry := encodeIndexEntry(&batch.Header, store.getStagedEnd(), len(batch.Encoded))
 		store.stageRecord(recordRepair, batch.Encoded)
 		if err := store.flushBuffer(); err != nil {

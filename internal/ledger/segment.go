@@ -162,9 +162,13 @@ func (reader *segmentReader) closeSegment(number uint32) error {
 
 // removeLocalSegment removes a segment from the ledger directory.
 func (reader *segmentReader) removeLocalSegment(number uint32) error {
+	return reader.removeSegment(reader.options.Directory, number)
+}
+
+func (reader *segmentReader) removeSegment(directory string, number uint32) error {
 	reader.mutex.Lock()
 	defer reader.mutex.Unlock()
-	path := reader.options.FS.PathJoin(reader.options.Directory, formatSegmentName(number))
+	path := reader.options.FS.PathJoin(directory, formatSegmentName(number))
 	return errors.Join(reader.closeSegment(number), reader.options.FS.Remove(path))
 }
 

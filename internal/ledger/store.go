@@ -18,6 +18,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/durable"
 	"github.com/vinterhall/vinterdb/internal/hashtree"
 	"github.com/vinterhall/vinterdb/internal/notify"
+	"github.com/vinterhall/vinterdb/internal/readthrough"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -51,6 +52,10 @@ type Options struct {
 	// DefersSmallWrites keeps small records in memory until Sync, for at most maxWriteDelay, so that readers get
 	// them without waiting for a system call. A process crash can then lose them, as a power loss always can.
 	DefersSmallWrites bool
+	// IsPrunable allows Prune. The index and the tree are then divided into several files.
+	IsPrunable bool
+	// History reaches Store.ServeHistory of a store that is not pruned.
+	History readthrough.Source
 }
 
 // head is the state at the end of the ledger.
@@ -75,6 +80,10 @@ type Store struct {
 	tree     *hashtree.Tree
 	syncMark vfs.File
 	cache    batchCache
+
+	base          atomic.Pointer[base]
+	wasPrunable   atomic.Bool
+	remoteRecords readthrough.RecordCache
 
 	published     atomic.Pointer[head]
 	syncedHeight  atomic.Uint64

@@ -19,7 +19,9 @@ const (
 
 var (
 	syncPointFormat = durable.Format{Name: "vinterdb ledger sync point", Version: 1}
-	syncMarkFormat  = durable.Format{Name: "vinterdb ledger sync mark", Version: 1}
+	// prunableSyncPointFormat has the same content. It keeps a release that knows only single files from opening the ledger.
+	prunableSyncPointFormat = durable.Format{Name: syncPointFormat.Name, Version: 2}
+	syncMarkFormat          = durable.Format{Name: "vinterdb ledger sync mark", Version: 1}
 )
 
 // syncPoint says that the index and the tree are durable up to height, and that the records from
@@ -57,6 +59,10 @@ func (store *Store) readSyncPoint() (syncPoint, error) {
 		return syncPoint{}, err
 	}
 	encoded, err := syncPointFormat.ReadFile(store.options.FS, store.getPath(syncPointFileName))
+	if errors.Is(err, durable.ErrUnsupportedVersion) {
+		store.wasPrunable.Store(true)
+		encoded, err = prunableSyncPointFormat.ReadFile(store.options.FS, store.getPath(syncPointFileName))
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return syncPoint{history: history}, nil
 	}
@@ -87,8 +93,12 @@ func (store *Store) writeSyncPoint() error {
 	if err == nil {
 		err = errors.Join(store.Sync(), store.index.Sync(), store.tree.Sync())
 	}
+	format := syncPointFormat
+	if store.options.IsPrunable || store.wasPrunable.Load() {
+		format = prunableSyncPointFormat
+	}
 	if err == nil {
-		err = syncPointFormat.WriteFile(store.options.FS, store.getPath(syncPointFileName), point.encode())
+		err = format.WriteFile(store.options.FS, store.getPath(syncPointFileName), point.encode())
 	}
 	return store.recordFailure(err)
 }

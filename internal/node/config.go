@@ -72,6 +72,8 @@ type StorageConfig struct {
 	CacheMiB int `toml:"cache_mib,omitzero"`
 	// ScrubMiBPerSecond limits the rate at which stored data is rehashed.
 	ScrubMiBPerSecond int `toml:"scrub_mib_per_second,omitzero"`
+	// HistoryRetention applies to replica nodes. The other roles keep everything.
+	HistoryRetention Retention `toml:"history_retention,omitzero"`
 	// ArchiveDirectory receives the ledger segments that are older than ArchiveAfterDays.
 	ArchiveDirectory string `toml:"archive_dir,omitempty"`
 	ArchiveAfterDays int    `toml:"archive_after_days,omitzero"`

@@ -25,6 +25,8 @@ type Status struct {
 	Ready bool `json:"ready"`
 	// Detail says why the node is stale or not ready.
 	Detail string `json:"detail,omitempty"`
+	// PrunedHeight is the height below which a replica node may read history from its verifier.
+	PrunedHeight proof.Height `json:"pruned_height,omitzero"`
 	// Leader is set on log nodes only.
 	Leader *bool `json:"leader,omitempty"`
 

@@ -136,6 +136,10 @@ func (server *Server) answerPolls(ctx context.Context, conn *transport.Conn, pol
 			return ctx.Err()
 		}
 		pollReceivedAt := time.Now()
+		// The subscriber may be the verifier that holds the pruned batches. Without heartbeats it turns to the log.
+		if prunedHeight := server.store.PrunedHeight(); prefix.height < prunedHeight {
+			return fmt.Errorf("the subscriber is at height=%d, and the heights up to %d are pruned", prefix.height, prunedHeight)
+		}
 		if err := server.sendBranchIfDifferent(conn, prefix); err != nil {
 			return err
 		}

@@ -2,28 +2,18 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"strings"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/vinterhall/vinterdb/internal/catalog"
-	"github.com/vinterhall/vinterdb/internal/replica/hashindex"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
 const (
-	hashIndexDirectoryName = "transaction-hashes"
-	// The index follows the ledger closely enough to find the batches in the ledger's cache.
-	hashIndexUpdateInterval = 50 * time.Millisecond
-	hashIndexSyncInterval   = 10 * time.Second
-	// hashIndexStepBatches bounds the batches that are added under one hold of the mutex.
-	hashIndexStepBatches = 1024
-	maxInquiries         = 1 << 16
+	maxInquiries = 1 << 16
 
 	outcomePending      = "pending"
 	outcomeNotCommitted = "not_committed"
@@ -32,86 +22,51 @@ const (
 // outcomeResolver finds the party's transactions by hash.
 type outcomeResolver struct {
 	replica *replica
-	// indexLock guards index. Its holder may wait for a ledger repair, so acquiring it is cancelable.
-	indexLock *semaphore.Weighted
-	index     *hashindex.Index
-
-	mutex sync.Mutex
+	mutex   sync.Mutex
 	// expiryBounds holds, for each hash that was asked for and not found, a ledger time at or after the
 	// transaction's expiry.
 	expiryBounds map[proof.Hash]proof.Timestamp
 }
 
-func openOutcomeResolver(r *replica) (*outcomeResolver, error) {
-	index, err := hashindex.Open(r.runtime.FS, r.runtime.GetDataPath(hashIndexDirectoryName), hashindex.DefaultRunLength)
-	return &outcomeResolver{replica: r, indexLock: semaphore.NewWeighted(1), index: index, expiryBounds: map[proof.Hash]proof.Timestamp{}}, err
-}
-
-func (resolver *outcomeResolver) close() error {
-	return errors.Join(resolver.index.Sync(), resolver.index.Close())
-}
-
-func (resolver *outcomeResolver) run(ctx context.Context) error {
-	r := resolver.replica
-	for syncTime := time.Now(); ; {
-		if err := resolver.indexLock.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		isCurrent, err := resolver.updateIndex(ctx, r.Store().Height())
-		if err == nil && time.Since(syncTime) > hashIndexSyncInterval {
-			syncTime, err = time.Now(), resolver.index.Sync()
-		}
-		indexedHeight := resolver.index.Height()
-		resolver.indexLock.Release(1)
-		if err != nil {
-			return err
-		}
-		if isCurrent {
-			time.Sleep(hashIndexUpdateInterval)
-		}
-		if err := errors.Join(ctx.Err(), r.WaitForHeight(ctx, indexedHeight+1)); err != nil {
-			return err
-		}
-	}
-}
-
-// updateIndex adds a bounded number of batches and reports whether the index has reached height.
-func (resolver *outcomeResolver) updateIndex(ctx context.Context, height proof.Height) (isCurrent bool, err error) {
-	for step := 0; step < hashIndexStepBatches && resolver.index.Height() < height; step++ {
-		batch, err := resolver.replica.follower.WaitForBatch(ctx, resolver.index.Height()+1)
-		if err != nil {
-			return false, err
-		}
-		if err := resolver.index.AddBatch(batch, resolver.replica.Party()); err != nil {
-			return false, err
-		}
-	}
-	return resolver.index.Height() >= height, nil
-}
-
 // findTransaction returns the position at which the transaction was executed. If there is none, it
 // returns 0 and whether that is final.
-func (resolver *outcomeResolver) findTransaction(ctx context.Context, hash proof.Hash) (position proof.Position, isFinal bool, err error) {
-	if err := resolver.indexLock.Acquire(ctx, 1); err != nil {
-		return 0, false, err
+func (resolver *outcomeResolver) findTransaction(hash proof.Hash) (position proof.Position, isFinal bool, err error) {
+	r := resolver.replica
+	current := r.view.Load()
+	candidates, isCurrent, err := r.follower.Hashes.FindCandidates(hash, current.height)
+	if err == nil {
+		position, err = r.selectExecuted(hash, candidates, current.height)
 	}
-	defer resolver.indexLock.Release(1)
-	current := resolver.replica.view.Load()
-	isCurrent, err := resolver.updateIndex(ctx, current.height)
-	if err != nil {
-		return 0, false, err
+	if err != nil || position != 0 {
+		return position, true, err
 	}
-	candidates, err := resolver.index.FindCandidates(hash)
-	if err != nil {
-		return 0, false, err
+	expiryBound, hasBound := resolver.getExpiryBound(hash)
+	isFinal = isCurrent && hasBound && current.timestamp > expiryBound
+	candidates, err = r.follower.Hashes.FetchPrunedCandidates(hash)
+	if err != nil && !isFinal {
+		return 0, false, nil // The transaction can still appear here.
 	}
+	if err == nil {
+		position, err = r.selectExecuted(hash, candidates, current.height)
+	}
+	return position, isFinal || position != 0, err
+}
+
+// selectExecuted returns the one of candidates at which the transaction was executed, or 0.
+func (r *replica) selectExecuted(hash proof.Hash, candidates []proof.Position, appliedHeight proof.Height) (proof.Position, error) {
 	for _, candidate := range candidates {
-		if isExecuted, err := resolver.replica.isExecutedAt(hash, candidate, current.height); err != nil || isExecuted {
-			return candidate, true, err
+		if isExecuted, err := r.isExecutedAt(hash, candidate, appliedHeight); err != nil || isExecuted {
+			return candidate, err
 		}
 	}
-	expiryBound, hasBound := resolver.expiryBounds[hash]
-	return 0, isCurrent && hasBound && current.timestamp > expiryBound, nil
+	return 0, nil
+}
+
+func (resolver *outcomeResolver) getExpiryBound(hash proof.Hash) (expiryBound proof.Timestamp, hasBound bool) {
+	resolver.mutex.Lock()
+	defer resolver.mutex.Unlock()
+	expiryBound, hasBound = resolver.expiryBounds[hash]
+	return expiryBound, hasBound
 }
 
 // boundExpiry records that the transaction's origin had applied no batch later than timestamp.
@@ -127,9 +82,7 @@ func (resolver *outcomeResolver) boundExpiry(hash proof.Hash, timestamp proof.Ti
 }
 
 func (resolver *outcomeResolver) hasExpiryBound(hash proof.Hash) bool {
-	resolver.mutex.Lock()
-	defer resolver.mutex.Unlock()
-	_, hasBound := resolver.expiryBounds[hash]
+	_, hasBound := resolver.getExpiryBound(hash)
 	return hasBound
 }
 
@@ -171,7 +124,7 @@ func (r *replica) LookUpOutcome(ctx context.Context, keyOrHash string) (string, 
 	var hash proof.Hash
 	isHash := hash.UnmarshalText([]byte(strings.ToLower(keyOrHash))) == nil
 	if err == nil && !isFinal && isHash {
-		position, isFinal, err = r.outcomes.findTransaction(ctx, hash)
+		position, isFinal, err = r.outcomes.findTransaction(hash)
 	}
 	switch {
 	case err != nil:

@@ -64,18 +64,14 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	}
 	r := &replica{runtime: runtime}
 	r.follower, err = follower.Open(ctx, runtime, follower.Options{
-		DiscardAbove: func(proof.Height) error { return runtime.RemoveDataPath(hashIndexDirectoryName) },
-		OnRelayed:    func(batch *proof.Batch) { r.siblings.ObserveRelayed(batch) },
-		IsStarved:    func() bool { return r.siblings.IsStarved() },
+		OnRelayed: func(batch *proof.Batch) { r.siblings.ObserveRelayed(batch) },
+		IsStarved: func() bool { return r.siblings.IsStarved() },
 	})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.follower.Close(ctx)) }()
-	if r.outcomes, err = openOutcomeResolver(r); err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, r.outcomes.close()) }()
+	r.outcomes = &outcomeResolver{replica: r, expiryBounds: map[proof.Hash]proof.Timestamp{}}
 
 	r.Allocator = autoincrement.NewAllocator(ledgerCounters{r})
 	r.verifier = r.follower.Verifier
@@ -104,7 +100,7 @@ func (r *replica) run(ctx context.Context) error {
 	group, workerContext := errgroup.WithContext(workerContext)
 	group.Go(func() error { return r.follower.Run(workerContext, r.observeBatch) })
 	for _, worker := range []func(context.Context) error{
-		r.submitter.log.Run, r.submitter.run, r.siblings.Run, r.leases.Run, r.outcomes.run, r.driveSchemaJobs,
+		r.submitter.log.Run, r.submitter.run, r.siblings.Run, r.leases.Run, r.driveSchemaJobs,
 	} {
 		group.Go(func() error { return worker(workerContext) })
 	}

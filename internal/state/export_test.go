@@ -37,3 +37,13 @@ func (store *Store) SetStoredManifests(version uint64, id table.ID, extent recor
 func (store *Store) HashKey(id table.ID, key []byte) uint32 {
 	return store.Snapshot().getCounts(id).table.hashKey(key)
 }
+
+// CountPastEntries returns the number of stored anchors of a table, and of removed entries of one of its indexes.
+func (store *Store) CountPastEntries(id table.ID, index table.IndexID) (count int) {
+	for _, space := range []lsm.Space{newSpace(spaceAnchor, id, 0), newSpace(spaceDead, id, index)} {
+		if err := store.lsm.VisitRange(space, nil, nil, func(_, _ []byte) { count++ }); err != nil {
+			panic(err)
+		}
+	}
+	return count
+}

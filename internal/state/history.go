@@ -81,11 +81,7 @@ func (store *Store) FindSuccessor(id table.ID, version Version) (successor Versi
 
 // VersionTree returns a table's version tree over the heights applied so far.
 func (store *Store) VersionTree(id table.ID) merkle.NodeReader {
-	counts := store.Snapshot().getCounts(id)
-	if counts.versionCount == 0 {
-		return treeReader{}
-	}
-	return treeReader{counts.table.log, counts.versionCount}
+	return store.getTree(logID(id) + 1)
 }
 
 // Change is a version with the row that it replaced.

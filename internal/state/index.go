@@ -30,7 +30,15 @@ const (
 	// spaceDead maps each entry that was ever removed to the version that last removed it. Reads of
 	// the current state skip this space, so history does not slow them down. spaceLive overrides it.
 	spaceDead
+	// spacePruning says what the logs and indexes have lost to pruning.
+	spacePruning
+	// spaceBaseBitmap is like spaceBitmap, for the versions that the prefix of a pruned log keeps.
+	spaceBaseBitmap
 )
+
+func getIndexID(space lsm.Space) table.IndexID {
+	return table.IndexID(binary.BigEndian.Uint32(space[12:]))
+}
 
 func newSpace(kind spaceKind, id table.ID, index table.IndexID) (space lsm.Space) {
 	space[0] = byte(kind)

@@ -23,8 +23,10 @@ type Iterator struct {
 	entries entryIterator
 	// lookahead is nil once the scan is closed, and if it is known to be empty.
 	lookahead *lookahead
-	entry     *overlay.Item
-	reader    versionReader
+	// remote replaces entries and lookahead at a pruned height.
+	remote *remoteScan
+	entry  *overlay.Item
+	reader versionReader
 	// schema and index are set for a secondary index.
 	schema             *table.Schema
 	index              *table.Index
@@ -54,11 +56,20 @@ func newIterator(counts tableCounts, height proof.Height, schema *table.Schema, 
 	}
 	iterator.reader, iterator.lookahead = counts.table.newVersionReader(), acquireLookahead()
 	iterator.entries.open(counts.table.store, newSpace(spaceLive, counts.id, bounds.Index), bounds, height)
+	// Pruning publishes its limit before it deletes entries, so sources that were opened before this check are complete.
+	if counts.isPruned() || counts.isIndexPruned(bounds.Index, iterator.height) {
+		iterator.Close()
+		iterator.remote = counts.table.newRemoteScan(iterator.height, bounds, includesTombstones)
+	}
 	return iterator
 }
 
 // Next advances to the next row. After it returns false, check Err.
 func (iterator *Iterator) Next() (found bool) {
+	if iterator.remote != nil && iterator.entries.err == nil {
+		iterator.entry, iterator.entries.err = iterator.remote.readRow(&iterator.reader)
+		return iterator.entry != nil && iterator.entries.err == nil
+	}
 	for !found && iterator.lookahead != nil {
 		if iterator.entry = iterator.lookahead.readEntry(&iterator.entries, iterator.reader.table.log); iterator.entry == nil {
 			break
@@ -146,6 +157,7 @@ func (iterator *Iterator) Err() error { return iterator.entries.err }
 // Close releases the iterator. It may be called more than once.
 func (iterator *Iterator) Close() {
 	iterator.entries.close()
+	iterator.remote = nil
 	if iterator.lookahead != nil {
 		lookaheadPool.Put(iterator.lookahead)
 		iterator.lookahead, iterator.entry = nil, nil

@@ -3,6 +3,7 @@ package state
 import (
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/vinterhall/vinterdb/internal/state/recordlog"
 	"github.com/vinterhall/vinterdb/proof"
@@ -106,13 +107,27 @@ func decodePatch(patch []byte, request PatchRequest, root proof.Hash) (before me
 	return before, payloads, errors.Join(reader.Err(), err)
 }
 
-// Repair restores damaged versions from an untrusted peer, while the store stays in use. fetchPatch
-// returns the result of the peer's ExportPatch. If the error wraps ErrCorrupt, no peer can help.
-func (store *Store) Repair(damage *DamageError, fetchPatch func(PatchRequest) ([]byte, error)) error {
+// Peer fetches the results of another store's export methods, which the receiver does not trust.
+type Peer interface {
+	FetchPatch(PatchRequest) ([]byte, error)
+	// FetchSegment passes request to Store.ExportSegment, and its output to readEntries.
+	FetchSegment(request []byte, readEntries func(io.Reader) error) error
+	// FetchJoinPlan passes the output of Store.ExportJoinPlan to readPlan.
+	FetchJoinPlan(rootHeight proof.Height, readPlan func(io.Reader) error) error
+}
+
+// Repair restores damaged versions from peer, while the store stays in use. If the error wraps ErrCorrupt,
+// no peer can help.
+func (store *Store) Repair(damage *DamageError, peer Peer) error {
 	const maxGroupCount = 4096
 	counts, err := store.findTableWithVersion(damage.Table, damage.Index)
 	if err != nil {
 		return err
+	}
+	store.pruneMutex.Lock()
+	defer store.pruneMutex.Unlock()
+	if uint64(damage.Index) < counts.table.log.GetPrefix().End() {
+		return counts.table.repairSegment(uint64(damage.Index), peer)
 	}
 	// The offset of a group comes from the intact record before it, so the repair starts with the first damaged group.
 	log, lastGroup := counts.table.log, uint64(damage.Index)/recordlog.GroupLength
@@ -123,7 +138,7 @@ func (store *Store) Repair(damage *DamageError, fetchPatch func(PatchRequest) ([
 		}
 	}
 	for ; group <= lastGroup; group++ {
-		if err := counts.table.repairGroup(group*recordlog.GroupLength, fetchPatch); err != nil {
+		if err := counts.table.repairGroup(group*recordlog.GroupLength, peer.FetchPatch); err != nil {
 			return fmt.Errorf("repair table=%d from version=%d: %w", damage.Table, group*recordlog.GroupLength, err)
 		}
 	}

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
 	"github.com/vinterhall/vinterdb/proof/merkle"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // Record h-1 of the result log describes height h:
@@ -18,6 +20,8 @@ import (
 //	bytes   per table, in ascending order of ID: proof.TableSummary, uvarint row count,
 //	        uvarint number of versions added at this height
 //	list    proof.Outcome
+//
+// A store that joined at a height has partial records up to it, which end before the outcomes.
 
 // maxOutcomeCount is the largest valid proof.Limits.MaxBatchTransactions.
 const maxOutcomeCount = 1 << 20
@@ -34,6 +38,10 @@ type Result struct {
 type tableResult struct {
 	proof.TableSummary
 	rowCount, addedCount uint64
+}
+
+func (result tableResult) append(buffer []byte) []byte {
+	return canon.AppendUvarint(canon.AppendUvarint(result.Append(buffer), result.rowCount), result.addedCount)
 }
 
 func readTableResult(reader *canon.Reader) tableResult {
@@ -98,7 +106,30 @@ func wrapResultError(height proof.Height, err error) error {
 	return nil
 }
 
-func (store *Store) readResultRecord(height proof.Height) (resultRecord, error) {
+func (store *Store) getResultLogOptions() recordlog.Options {
+	return recordlog.Options{Directory: store.files, Name: "results", HashPayload: hashResultPayload, ChunkBytes: store.options.ChunkBytes}
+}
+
+// resultDetail is how much of a record a reader needs.
+type resultDetail int
+
+const (
+	detailLeaf   resultDetail = iota
+	detailTables              // The summaries and row counts.
+	detailAll
+)
+
+func (record *resultRecord) getDetail() resultDetail {
+	switch {
+	case len(record.outcomes) > 0:
+		return detailAll
+	case record.isComplete:
+		return detailTables
+	}
+	return detailLeaf
+}
+
+func (store *Store) readResultRecord(height proof.Height, detail resultDetail) (resultRecord, error) {
 	if height == 0 {
 		return resultRecord{}, fmt.Errorf("height=%d has no result: heights start at 1", height)
 	}
@@ -107,6 +138,15 @@ func (store *Store) readResultRecord(height proof.Height) (resultRecord, error) 
 	}
 	cursor := store.results.NewCursor()
 	payload, err := cursor.ReadRecord(uint64(height) - 1)
+	if err == nil {
+		record, err := decodeResultRecord(payload)
+		if err != nil || record.getDetail() >= detail {
+			return record, wrapResultError(height, err)
+		}
+	}
+	if err == nil || errors.Is(err, recordlog.ErrPruned) {
+		payload, err = store.fetchRecord(resultLogID, uint64(height)-1)
+	}
 	if err != nil {
 		return resultRecord{}, err
 	}
@@ -116,7 +156,7 @@ func (store *Store) readResultRecord(height proof.Height) (resultRecord, error) 
 
 // ReadResult returns the outcomes and digest of an applied height.
 func (store *Store) ReadResult(height proof.Height) (Result, error) {
-	record, err := store.readResultRecord(height)
+	record, err := store.readResultRecord(height, detailAll)
 	if err != nil {
 		return Result{}, err
 	}
@@ -126,7 +166,7 @@ func (store *Store) ReadResult(height proof.Height) (Result, error) {
 
 // ReadResultLeaf is ReadResult without the cost of decoding the outcomes.
 func (store *Store) ReadResultLeaf(height proof.Height) (proof.ResultLeaf, error) {
-	record, err := store.readResultRecord(height)
+	record, err := store.readResultRecord(height, detailLeaf)
 	return record.leaf, err
 }
 
@@ -147,7 +187,7 @@ func (store *Store) readTableResults(height proof.Height) ([]tableResult, error)
 	}
 	results := make([]tableResult, len(newest.tables))
 	for isComplete := false; !isComplete && height > 0; height-- {
-		record, err := store.readResultRecord(height)
+		record, err := store.readResultRecord(height, detailTables)
 		if err != nil {
 			return nil, err
 		}
@@ -181,7 +221,7 @@ func (store *Store) ReadTables(height proof.Height) ([]proof.TableSummary, error
 
 // ResultTree returns the result tree over the heights applied so far. Height h is leaf h-1.
 func (store *Store) ResultTree() merkle.NodeReader {
-	return treeReader{store.results, uint64(store.Height())}
+	return store.getTree(resultLogID)
 }
 
 // ResultRootAt returns the root of the result tree at an applied height.
@@ -194,13 +234,25 @@ func (store *Store) ResultRootAt(height proof.Height) (proof.Hash, error) {
 
 // treeReader restricts a log's Merkle tree to its first size leaves.
 type treeReader struct {
-	log  *recordlog.Log
-	size uint64
+	store *Store
+	id    logID
+	log   *recordlog.Log
+	size  uint64
+}
+
+func (store *Store) getTree(id logID) treeReader {
+	if id == resultLogID {
+		return treeReader{store, id, store.results, uint64(store.Height())}
+	}
+	if counts := store.Snapshot().getCounts(table.ID(id - 1)); counts.versionCount > 0 {
+		return treeReader{store, id, counts.table.log, counts.versionCount}
+	}
+	return treeReader{}
 }
 
 func (tree treeReader) ReadNode(level uint8, index uint64) (proof.Hash, error) {
 	if index >= tree.size>>level {
 		return proof.Hash{}, fmt.Errorf("node level=%d index=%d is incomplete in a tree of size=%d", level, index, tree.size)
 	}
-	return tree.log.ReadNode(level, index)
+	return tree.store.readNode(tree.id, tree.log, level, index)
 }

@@ -15,7 +15,7 @@ func (snapshot *Snapshot) SampleEntries(schema *table.Schema, bounds Range, samp
 	// Multiples of the golden ratio cover the version log evenly, however early the loop ends.
 	const goldenRatio, maxProbesPerRow = 0x9e3779b97f4a7c15, 16
 	counts := snapshot.getCounts(schema.ID)
-	if counts.rowCount == 0 {
+	if counts.rowCount == 0 || counts.isPruned() {
 		return nil, 0, nil
 	}
 	reader, drawnCount := counts.table.newVersionReader(), 0

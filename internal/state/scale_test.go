@@ -138,7 +138,7 @@ func TestCountersPass32Bits(t *testing.T) {
 func TestNewerFormatIsRefused(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	store := statetest.Open(t, fileSystem)
-	require.NoError(t, store.SetStoredManifests(2, testTableID, recordlog.Extent{}))
+	require.NoError(t, store.SetStoredManifests(3, testTableID, recordlog.Extent{}))
 	require.NoError(t, store.Close())
 	_, err := state.Open(state.Options{Directory: statetest.Directory, FS: fileSystem})
 	require.ErrorIs(t, err, durable.ErrUnsupportedVersion)

@@ -3,7 +3,6 @@ package state
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/state/recordlog"
 	"github.com/vinterhall/vinterdb/proof"
@@ -42,9 +41,7 @@ func (store *Store) Scrub(hooks ScrubHooks) error {
 		if err := pass.runStep(scrubPhaseVersions, manifest.id, func() error { return pass.scrubVersions(manifest.extent) }); err != nil {
 			return err
 		}
-		summaries = append(summaries, proof.TableSummary{
-			Table: manifest.id, VersionCount: manifest.extent.RecordCount(), VersionRoot: manifest.extent.Frontier.Root(), BitmapRoot: manifest.bitmapRoot,
-		})
+		summaries = append(summaries, manifest.getSummary())
 	}
 	scrubResults := func() error { return pass.scrubResults(manifests.resultExtent, proof.ComputeStateDigest(summaries)) }
 	if err := pass.runStep(scrubPhaseResults, 0, scrubResults); err != nil {
@@ -77,6 +74,9 @@ func (pass *scrubPass) throttleLog(scrubber *recordlog.Scrubber) error {
 
 func (pass *scrubPass) scrubVersions(extent recordlog.Extent) error {
 	target := pass.store.Snapshot().getCounts(pass.cursor.table).table
+	if err := pass.scrubSegments(target); err != nil {
+		return err
+	}
 	for scrubber := target.log.NewScrubber(pass.cursor.checked, extent); ; {
 		isDone, err := scrubber.CheckNextGroup()
 		if damage := target.convertDamage(err); damage != nil {
@@ -91,33 +91,81 @@ func (pass *scrubPass) scrubVersions(extent recordlog.Extent) error {
 	}
 }
 
+// scrubSegments checks the pruned part of a log. The cursor's entryCount is the first index that it has not checked.
+func (pass *scrubPass) scrubSegments(target *tableStore) error {
+	for prefix := target.log.GetPrefix(); pass.cursor.entryCount < prefix.End(); prefix = target.log.GetPrefix() {
+		segment := &prefix.Segments[prefix.FindSegment(pass.cursor.entryCount)]
+		err := target.log.ScrubSegment(segment, func() error { return pass.hooks.Throttle(pass.saveCursor) })
+		if damage := target.convertDamage(err); damage != nil {
+			err = pass.hooks.Repair(damage)
+		} else {
+			pass.cursor.entryCount = segment.End()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // scrubResults checks the result leaves against the result root, and each record against its leaf.
 func (pass *scrubPass) scrubResults(extent recordlog.Extent, finalDigest proof.Hash) error {
 	store, lastHeight := pass.store, proof.Height(extent.RecordCount())
 	scrubber := store.results.NewScrubber(pass.cursor.checked, extent)
 	checked := scrubber.GetChecked()
 	height := proof.Height(checked.RecordCount())
-	summaries, err := store.ReadTables(height)
-	var tables digestTree
-	for index := range summaries {
-		tables.setTable(&summaries[index])
-	}
-	for isDone := false; !isDone && err == nil; {
-		isDone, err = scrubber.CheckNextGroup()
-		for groupEnd := min(height+recordlog.GroupLength, lastHeight); height < groupEnd && err == nil; height++ {
-			var record resultRecord
-			if record, err = store.readResultRecord(height + 1); err == nil {
-				err = wrapResultError(height+1, record.compareWithLeaf(&tables))
+	var comparer resultComparer
+	for isDone := false; !isDone; {
+		var err error
+		if isDone, err = scrubber.CheckNextGroup(); err != nil {
+			return err
+		}
+		checked = scrubber.GetChecked()
+		groupEnd := min(proof.Height(checked.RecordCount()), lastHeight)
+		if isDone {
+			groupEnd = lastHeight
+		}
+		for height = max(height, store.BaseHeight()); height < groupEnd; height++ {
+			if err := comparer.compareHeight(store, height+1); err != nil && height >= store.BaseHeight() {
+				return err
 			}
 		}
-		if err == nil {
-			err = pass.throttleLog(scrubber)
+		if err := pass.throttleLog(scrubber); err != nil {
+			return err
 		}
 	}
-	if expected := tables.computeDigest(); err == nil && expected != finalDigest {
+	expected, err := store.ReadDigest(lastHeight)
+	if lastHeight < store.BaseHeight() { // Pruning has overtaken the pass.
+		return nil
+	}
+	if err == nil && expected != finalDigest {
 		return wrapResultError(lastHeight, fmt.Errorf("expected state digest %s, the stored tables have %s", expected, finalDigest))
 	}
 	return err
+}
+
+// resultComparer holds the table summaries of one height.
+type resultComparer struct {
+	height proof.Height
+	tables digestTree
+}
+
+func (comparer *resultComparer) compareHeight(store *Store, height proof.Height) error {
+	if comparer.height != height-1 {
+		summaries, err := store.ReadTables(height - 1)
+		if err != nil {
+			return err
+		}
+		for index := range summaries {
+			comparer.tables.setTable(&summaries[index])
+		}
+	}
+	record, err := store.readResultRecord(height, detailAll)
+	if err != nil {
+		return err
+	}
+	comparer.height = height
+	return wrapResultError(height, record.compareWithLeaf(&comparer.tables))
 }
 
 // compareWithLeaf advances tables, the summaries of the previous height, to the record's height.
@@ -132,82 +180,4 @@ func (record *resultRecord) compareWithLeaf(tables *digestTree) error {
 		return fmt.Errorf("expected %+v, actual %+v", record.leaf, actual)
 	}
 	return err
-}
-
-// scrubIndexes checks that each index has one entry per row. It holds no iterator while it is throttled.
-func (pass *scrubPass) scrubIndexes() (err error) {
-	cursor, snapshot := &pass.cursor, pass.store.Snapshot()
-	if cursor.height == 0 || cursor.height > snapshot.Height() { // A crash can lose the cursor's height.
-		*cursor = scrubCursor{phase: cursor.phase, table: cursor.table, height: snapshot.Height()}
-	} else if snapshot, err = pass.store.SnapshotAt(cursor.height); err != nil {
-		return err
-	}
-	indexIDs := []table.IndexID{table.PrimaryIndex}
-	if schema := snapshot.catalog.GetSchema(cursor.table); schema != nil {
-		for _, index := range schema.Indexes {
-			indexIDs = append(indexIDs, index.ID)
-		}
-	}
-	slices.Sort(indexIDs)
-	firstOrdinal, _ := slices.BinarySearch(indexIDs, cursor.index)
-	for _, cursor.index = range indexIDs[firstOrdinal:] {
-		for isDone := false; !isDone; isDone = cursor.nextKey == nil {
-			if err := pass.hooks.Throttle(pass.saveCursor); err != nil {
-				return err
-			}
-			checkedCount, nextKey, err := snapshot.Scan(cursor.table, Range{Index: cursor.index, Lower: cursor.nextKey}).scrubEntries()
-			if err != nil {
-				return err
-			}
-			cursor.entryCount, cursor.nextKey = cursor.entryCount+checkedCount, nextKey
-		}
-		if expected := snapshot.RowCount(cursor.table); expected != cursor.entryCount {
-			return fmt.Errorf("%w: table=%d index=%d: expected %d entries, actual %d", ErrCorrupt, cursor.table, cursor.index, expected, cursor.entryCount)
-		}
-		cursor.entryCount = 0
-	}
-	return nil
-}
-
-// scrubEntries checks the first entries and closes the iterator. nextKey is nil at the end of the index.
-func (iterator *Iterator) scrubEntries() (checkedCount uint64, nextKey []byte, err error) {
-	const entriesPerStep = 256
-	defer iterator.Close()
-	for ; iterator.Next(); checkedCount++ {
-		if checkedCount == entriesPerStep {
-			return checkedCount, iterator.Key(), nil
-		}
-		checkEntry := iterator.matchesSecondaryEntry
-		if iterator.index == nil {
-			checkEntry = iterator.matchesPrimaryEntry
-		}
-		if isConsistent, err := checkEntry(); err != nil {
-			return 0, nil, err
-		} else if !isConsistent {
-			return 0, nil, iterator.reader.newCorruptionError(fmt.Sprintf("index entry %x does not belong to this version", iterator.Key()))
-		}
-	}
-	return checkedCount, nil, iterator.Err()
-}
-
-// matchesPrimaryEntry is false if the primary index ends at a version that the bitmap says is superseded,
-// or if an edited key filter hides the row from lookups.
-func (iterator *Iterator) matchesPrimaryEntry() (bool, error) {
-	target, version := iterator.reader.table, &iterator.reader.version
-	if target.store.lsm.IsKnownAbsent(newSpace(spaceLive, target.id, table.PrimaryIndex), version.Key) {
-		if _, found, err := target.findNewestVersion(version.Key, 0); !found {
-			return false, err
-		}
-	}
-	if isLive, err := target.bitmap.IsSet(uint64(version.Index)); isLive || err != nil {
-		return isLive, err
-	}
-	// The writer clears the bit just before it updates the index.
-	target.store.writeMutex.Lock()
-	defer target.store.writeMutex.Unlock()
-	if err := target.store.Err(); err != nil {
-		return false, err
-	}
-	newest, _, err := target.findNewestVersion(version.Key, 0)
-	return newest > uint64(version.Index), err
 }

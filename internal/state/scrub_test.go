@@ -76,7 +76,7 @@ func TestScrubRepairsVersionLogs(t *testing.T) {
 		require.NoError(t, scrubStore(store, func(damage *state.DamageError) error {
 			_, err := store.ReadVersion(testTableID, damage.Index)
 			require.ErrorIs(t, err, state.ErrCorrupt, test.name)
-			return store.Repair(damage, peer.store.ExportPatch)
+			return store.Repair(damage, statetest.Peer{Store: peer.store})
 		}), test.name)
 
 		expected, err := durable.ReadFile(peer.disk, path)
@@ -101,7 +101,7 @@ func TestDamagedVersionsAreReportedAndNeverServed(t *testing.T) {
 		require.NoError(t, err)
 		actual, err := store.ReadVersion(testTableID, index-1)
 		if errors.Is(err, state.ErrCorrupt) {
-			require.NoError(t, store.Repair(<-store.Damage(), peer.store.ExportPatch))
+			require.NoError(t, store.Repair(<-store.Damage(), statetest.Peer{Store: peer.store}))
 			actual, err = store.ReadVersion(testTableID, index-1)
 			repairCount++
 		}
@@ -132,7 +132,7 @@ func TestScrubDetectsDamageThatNeedsARebuild(t *testing.T) {
 		statetest.EditFile(t, disk, path, edit)
 		store, err := state.Open(state.Options{Directory: statetest.Directory, FS: disk})
 		if err == nil {
-			err = scrubStore(store, func(damage *state.DamageError) error { return store.Repair(damage, peer.store.ExportPatch) })
+			err = scrubStore(store, func(damage *state.DamageError) error { return store.Repair(damage, statetest.Peer{Store: peer.store}) })
 			_ = store.Close()
 		}
 		require.ErrorIs(t, err, state.ErrCorrupt, path)
@@ -236,11 +236,10 @@ func FuzzRepair(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, offset uint, difference byte) {
 		store := statetest.Open(t, peer.copyDisk())
-		err := store.Repair(&state.DamageError{Table: testTableID, Index: 70}, func(request state.PatchRequest) ([]byte, error) {
-			patch, err := peer.store.ExportPatch(request)
+		err := store.Repair(&state.DamageError{Table: testTableID, Index: 70}, statetest.Peer{Store: peer.store, Edit: func(patch []byte) []byte {
 			patch[offset%uint(len(patch))] ^= difference
-			return patch, err
-		})
+			return patch
+		}})
 		if err != nil {
 			require.ErrorIs(t, err, state.ErrUnauthentic)
 		}

@@ -25,6 +25,21 @@ func (counts *tableCounts) excludesKey(key []byte) bool {
 	return counts.versionCount == 0 || counts.largestKey != "" && string(key) > counts.largestKey
 }
 
+// isPruned reports whether the table must be read remotely at these counts.
+func (counts *tableCounts) isPruned() bool {
+	return counts.versionCount < counts.table.minLocalCount.Load()
+}
+
+// isIndexPruned reports whether an index that existed at height may have been deleted after it was dropped.
+func (counts *tableCounts) isIndexPruned(id table.IndexID, height proof.Height) bool {
+	store := counts.table.store
+	if id == table.PrimaryIndex || height >= store.BaseHeight() {
+		return false
+	}
+	schema := store.Snapshot().catalog.GetSchema(counts.id)
+	return schema == nil || schema.GetIndex(id) == nil
+}
+
 // Snapshot is the immutable state at one height. It holds no resources, may be kept indefinitely,
 // and is safe for concurrent use.
 type Snapshot struct {
@@ -136,10 +151,24 @@ func (snapshot *Snapshot) findVersion(id table.ID, key []byte, height proof.Heig
 		return Version{}, false, nil
 	}
 	reader := counts.table.newVersionReader()
-	if found, err := reader.findVersion(key, counts.versionCount, height); !found {
+	var found bool
+	var err error
+	if !counts.isPruned() {
+		found, err = reader.findVersion(key, counts.versionCount, height)
+	}
+	if counts.isPruned() { // Pruning may have overlapped the search.
+		return snapshot.fetchVersion(counts.table, key)
+	}
+	if !found {
 		return Version{}, false, err
 	}
 	return reader.version, true, nil
+}
+
+func (snapshot *Snapshot) fetchVersion(target *tableStore, key []byte) (Version, bool, error) {
+	reader, upper := target.newVersionReader(), slices.Concat(key, []byte{0})
+	entry, err := target.newRemoteScan(snapshot.height, Range{Lower: upper[:len(key)], Upper: upper}, true).readRow(&reader)
+	return reader.version, entry != nil && err == nil, err
 }
 
 // Scan visits the rows in a range of one of the table's indexes.

@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vinterhall/vinterdb/internal/durable"
+	"github.com/vinterhall/vinterdb/internal/readthrough"
 	"github.com/vinterhall/vinterdb/internal/state/appendfile"
 	"github.com/vinterhall/vinterdb/internal/state/bitmap"
 	"github.com/vinterhall/vinterdb/internal/state/lsm"
@@ -63,6 +64,10 @@ type Options struct {
 	BeforeSync func(height proof.Height) error
 	// ImportsWithoutSecondaryIndexes is for a store that is only ever imported into and exported from.
 	ImportsWithoutSecondaryIndexes bool
+	// ChunkBytes, unless 0, allows Prune. It is the size of the files into which the logs are divided.
+	ChunkBytes uint64
+	// History reaches Store.ServeHistory of a store that is not pruned.
+	History readthrough.Source
 }
 
 func (options *Options) applyDefaults() {
@@ -90,6 +95,12 @@ type Store struct {
 
 	snapshot atomic.Pointer[Snapshot]
 	view     atomic.Pointer[indexView]
+	base     atomic.Pointer[basePoint]
+	// formatVersion is constant once the store is open.
+	formatVersion uint64
+
+	pruneMutex    sync.Mutex // Serializes pruning and repairs. It is taken before syncMutex.
+	remoteRecords readthrough.RecordCache
 
 	// batchMutex is held from Begin to Seal, Commit or Abort. It guards the next three fields.
 	batchMutex                 sync.Mutex
@@ -153,6 +164,9 @@ func (store *Store) openFiles() (err error) {
 		return err
 	}
 	store.files = appendfile.NewDirectory(options.FS, store.getLogDirectory(), options.CacheBytes/4)
+	if err := store.files.LoadChunks(); err != nil {
+		return err
+	}
 	store.lsm, err = lsm.Open(lsm.Options{
 		Directory: options.FS.PathJoin(options.Directory, "index"), FS: options.FS,
 		CacheBytes: options.CacheBytes * 47 / 128, FilterBytes: options.CacheBytes / 4, Logger: options.Logger, OnFailure: store.setFailure,

@@ -20,11 +20,15 @@ import (
 // bitmap changes with the manifests that say how much of each log is valid. Nothing is updated in
 // place, so a crash at any moment leaves the previous sync point intact.
 //
-// In spaceManifest, the empty key holds formatVersion and the extent of the result log. Each other
+// In spaceManifest, the empty key holds the format version and the extent of the result log. Each other
 // key is a big-endian table ID and holds a tableManifest.
 
-// formatVersion is the version of the layout of the whole state directory.
-const formatVersion uint64 = 1
+// The versions of the layout of the whole state directory.
+const (
+	initialFormatVersion uint64 = 1
+	// prunedFormatVersion allows logs of several files and the spaces of pruning.
+	prunedFormatVersion uint64 = 2
+)
 
 type tableManifest struct {
 	id         table.ID
@@ -37,10 +41,20 @@ func (manifest *tableManifest) encode() []byte {
 	return append(canon.AppendUvarint(recordlog.AppendExtent(nil, &manifest.extent), manifest.rowCount), manifest.bitmapRoot[:]...)
 }
 
+func readTableManifest(reader *canon.Reader, id table.ID) tableManifest {
+	return tableManifest{id, recordlog.ReadExtent(reader), reader.ReadUvarint(), proof.ReadHash(reader)}
+}
+
+func (manifest *tableManifest) getSummary() proof.TableSummary {
+	extent := &manifest.extent
+	return proof.TableSummary{Table: manifest.id, VersionCount: extent.RecordCount(), VersionRoot: extent.Frontier.Root(), BitmapRoot: manifest.bitmapRoot}
+}
+
 // manifestSet describes one sync point.
 type manifestSet struct {
-	resultExtent recordlog.Extent
-	tables       []tableManifest // In ascending order of ID.
+	formatVersion uint64
+	resultExtent  recordlog.Extent
+	tables        []tableManifest // In ascending order of ID.
 }
 
 func (store *Store) readManifests() (manifests manifestSet, err error) {
@@ -56,12 +70,11 @@ func (store *Store) readManifests() (manifests manifestSet, err error) {
 func (manifests *manifestSet) decodeEntry(key, value []byte) error {
 	keyReader, reader := canon.NewReader(key), canon.NewReader(value)
 	if len(key) > 0 {
-		id := table.ID(keyReader.ReadUint64())
-		manifests.tables = append(manifests.tables, tableManifest{id, recordlog.ReadExtent(&reader), reader.ReadUvarint(), proof.ReadHash(&reader)})
-	} else if version := reader.ReadUvarint(); version == formatVersion {
-		manifests.resultExtent = recordlog.ReadExtent(&reader)
+		manifests.tables = append(manifests.tables, readTableManifest(&reader, table.ID(keyReader.ReadUint64())))
+	} else if version := reader.ReadUvarint(); version == initialFormatVersion || version == prunedFormatVersion {
+		manifests.formatVersion, manifests.resultExtent = version, recordlog.ReadExtent(&reader)
 	} else {
-		return fmt.Errorf("%w: the state has version=%d, this binary reads version=%d", durable.ErrUnsupportedVersion, version, formatVersion)
+		return fmt.Errorf("%w: the state has version=%d, this binary reads up to version=%d", durable.ErrUnsupportedVersion, version, prunedFormatVersion)
 	}
 	if err := errors.Join(keyReader.Finish(), reader.Finish()); err != nil {
 		return fmt.Errorf("%w: manifest key=%x: %w", ErrCorrupt, key, err)
@@ -74,21 +87,53 @@ func (store *Store) loadSyncPoint() error {
 	if err != nil {
 		return err
 	}
+	pruning, err := store.readPruning()
+	if err != nil {
+		return err
+	}
 	snapshot := &Snapshot{height: proof.Height(manifests.resultExtent.RecordCount()), superseded: make(chan struct{})}
 	if err := store.lsm.LoadFilters(uint64(snapshot.height)); err != nil {
 		return err
 	}
 	for _, manifest := range manifests.tables {
-		target := store.addTable(manifest)
+		target := store.addTable(manifest, pruning.tables[manifest.id])
 		store.digestTree.setTable(&target.summary)
 		snapshot.tables = append(snapshot.tables, target.getCounts())
 	}
-	store.results = recordlog.Open(store.files, "results", manifests.resultExtent, hashResultPayload)
+	store.results = recordlog.Open(store.getResultLogOptions(), pruning.resultPrefix, manifests.resultExtent)
 	store.syncedHeight.Store(uint64(snapshot.height))
 	store.view.Store(&indexView{active: newGeneration(snapshot.height), previous: newGeneration(snapshot.height)})
 	store.snapshot.Store(snapshot)
+	base, err := store.readBasePoint(pruning.baseHeight)
+	if err != nil {
+		return err
+	}
+	store.base.Store(base)
 	snapshot.catalog, err = snapshot.loadCatalog()
-	return err
+	if err != nil {
+		return err
+	}
+	return store.selectFormatVersion(&manifests)
+}
+
+// selectFormatVersion raises the stored version before a log gets its second file. Nothing else needs a migration.
+func (store *Store) selectFormatVersion(manifests *manifestSet) error {
+	store.formatVersion = max(manifests.formatVersion, initialFormatVersion)
+	if store.options.ChunkBytes == 0 || store.formatVersion == prunedFormatVersion {
+		return nil
+	}
+	store.formatVersion = prunedFormatVersion
+	return store.commitBetweenSyncPoints(func(writer *lsm.Writer) { writeResultManifest(writer, store.formatVersion, &manifests.resultExtent) })
+}
+
+func writeResultManifest(writer *lsm.Writer, formatVersion uint64, extent *recordlog.Extent) {
+	writer.Set(newSpace(spaceManifest, 0, 0), nil, recordlog.AppendExtent(canon.AppendUvarint(nil, formatVersion), extent))
+}
+
+func writeBitmapChanges(writer *lsm.Writer, space lsm.Space, changes []bitmap.Change) {
+	for _, change := range changes {
+		writer.Set(space, change.Key, change.Value)
+	}
 }
 
 // logExtent is a prefix of a log.
@@ -197,19 +242,17 @@ func (store *Store) writeSyncPoint(point *syncPoint) error {
 	if err := durable.SyncDirectory(store.options.FS, store.getLogDirectory()); err != nil {
 		return err
 	}
-	return store.lsm.Commit(uint64(point.height), point.writeChanges)
+	return store.lsm.Commit(uint64(point.height), func(writer *lsm.Writer) { point.writeChanges(writer, store.formatVersion) })
 }
 
-func (point *syncPoint) writeChanges(writer *lsm.Writer) {
+func (point *syncPoint) writeChanges(writer *lsm.Writer, formatVersion uint64) {
 	manifestSpace := newSpace(spaceManifest, 0, 0)
-	writer.Set(manifestSpace, nil, recordlog.AppendExtent(canon.AppendUvarint(nil, formatVersion), &point.resultExtent))
+	writeResultManifest(writer, formatVersion, &point.resultExtent)
 	for _, changed := range point.tables {
 		writer.Set(manifestSpace, canon.AppendUint64(nil, changed.table.id), changed.manifest.encode())
 	}
 	for _, changed := range point.tables {
-		for _, change := range changed.bitmapChanges {
-			writer.Set(newSpace(spaceBitmap, changed.table.id, 0), change.Key, change.Value)
-		}
+		writeBitmapChanges(writer, newSpace(spaceBitmap, changed.table.id, 0), changed.bitmapChanges)
 	}
 	point.indexes.writeChanges(writer)
 }

@@ -1,9 +1,12 @@
 package state
 
 import (
+	"errors"
 	"fmt"
 	"hash/maphash"
+	"sync/atomic"
 
+	"github.com/vinterhall/vinterdb/internal/state/appendfile"
 	"github.com/vinterhall/vinterdb/internal/state/bitmap"
 	"github.com/vinterhall/vinterdb/internal/state/recordlog"
 	"github.com/vinterhall/vinterdb/proof"
@@ -58,6 +61,11 @@ type tableStore struct {
 	// initialCount is the number of versions when the store was opened.
 	initialCount uint64
 
+	// These are as in tablePruning. Store.pruneMutex guards their changes.
+	minLocalCount atomic.Uint64
+	sweptCount    uint64
+	sweep         *indexSweep
+
 	// nextIndex is the number of versions, queued ones included. It is guarded by Store.batchMutex.
 	nextIndex proof.VersionIndex
 
@@ -70,20 +78,32 @@ type tableStore struct {
 	unflushedBytes int
 }
 
-func (store *Store) addTable(manifest tableManifest) *tableStore {
+func formatLogName(id table.ID) string { return fmt.Sprintf("table-%d", id) }
+
+func (store *Store) getVersionLogOptions(id table.ID) recordlog.Options {
+	return recordlog.Options{Directory: store.files, Name: formatLogName(id), HashPayload: hashVersionPayload, ChunkBytes: store.options.ChunkBytes}
+}
+
+func (store *Store) newBitmapSource(kind spaceKind, id table.ID) bitmap.Source {
+	return func(lower, upper []byte, visit func(key, value []byte)) error {
+		return store.lsm.VisitRange(newSpace(kind, id, 0), lower, upper, visit)
+	}
+}
+
+func (store *Store) addTable(manifest tableManifest, pruning tablePruning) *tableStore {
 	id, versionCount := manifest.id, manifest.extent.RecordCount()
 	added := &tableStore{
 		store:        store,
 		id:           id,
-		log:          recordlog.Open(store.files, fmt.Sprintf("table-%d", id), manifest.extent, hashVersionPayload),
+		log:          recordlog.Open(store.getVersionLogOptions(id), pruning.prefix, manifest.extent),
+		sweptCount:   pruning.sweptCount,
 		seed:         maphash.MakeSeed(),
 		initialCount: versionCount,
 		nextIndex:    proof.VersionIndex(versionCount),
 		rowCount:     manifest.rowCount,
 	}
-	added.bitmap = bitmap.Open(func(lower, upper []byte, visit func(key, value []byte)) error {
-		return store.lsm.VisitRange(newSpace(spaceBitmap, id, 0), lower, upper, visit)
-	}, store.bitmapPool, versionCount, manifest.bitmapRoot)
+	added.minLocalCount.Store(pruning.minLocalCount)
+	added.bitmap = bitmap.Open(store.newBitmapSource(spaceBitmap, id), store.bitmapPool, versionCount, manifest.bitmapRoot)
 	added.updateSummary()
 	store.tables[id] = added
 	return added
@@ -111,8 +131,24 @@ func (target *tableStore) newVersionReader() versionReader {
 func (reader *versionReader) readVersion(index uint64) error {
 	payload, err := reader.cursor.ReadRecord(index)
 	if err != nil {
-		return reader.table.reportReadError(err)
+		if payload, err = reader.recoverFromReadError(index, err); err != nil {
+			return err
+		}
 	}
+	return reader.decodeVersion(index, payload)
+}
+
+func (reader *versionReader) recoverFromReadError(index uint64, err error) (payload []byte, _ error) {
+	switch {
+	case !errors.Is(err, recordlog.ErrPruned):
+		return nil, reader.table.reportReadError(err)
+	case reader.cursor.IsCacheOnly:
+		return nil, appendfile.ErrNotCached
+	}
+	return reader.table.store.fetchRecord(reader.table.getLogID(), index)
+}
+
+func (reader *versionReader) decodeVersion(index uint64, payload []byte) (err error) {
 	version := &reader.version
 	version.Index, version.Encoded = proof.VersionIndex(index), payload[min(1, len(payload)):]
 	if version.Version, err = proof.DecodeVersion(version.Encoded); err != nil {

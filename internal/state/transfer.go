@@ -27,7 +27,7 @@ var ErrUnauthentic = errors.New("data does not match the trusted hash")
 
 // ExportHeight appends the changes of one applied height, for an Importer.
 func (store *Store) ExportHeight(buffer []byte, height proof.Height) ([]byte, error) {
-	record, err := store.readResultRecord(height)
+	record, err := store.readResultRecord(height, detailAll)
 	if err != nil {
 		return nil, err
 	}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/proof"
-	"github.com/vinterhall/vinterdb/proof/canon"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -109,7 +108,7 @@ func (writer *Writer) SetCatalog(changed *catalog.Catalog) { writer.catalog = ch
 func (writer *Writer) Put(id table.ID, schema *table.Schema, write Write) (proof.VersionIndex, error) {
 	target := writer.store.tables[id]
 	if target == nil {
-		target = writer.store.addTable(tableManifest{id: id})
+		target = writer.store.addTable(tableManifest{id: id}, tablePruning{})
 	}
 	writer.hasWritten = true
 	slot, err := writer.getLoadedSlot(target, write.Key)
@@ -237,7 +236,7 @@ func (writer *Writer) buildSnapshot() (*Snapshot, error) {
 // appendResult appends the table's tableResult for the batch that is being committed.
 func (target *tableStore) appendResult(buffer []byte) []byte {
 	addedCount := target.summary.VersionCount - target.store.Snapshot().VersionCount(target.id)
-	return canon.AppendUvarint(canon.AppendUvarint(target.summary.Append(buffer), target.rowCount), addedCount)
+	return tableResult{target.summary, target.rowCount, addedCount}.append(buffer)
 }
 
 func (writer *Writer) appendResult(snapshot *Snapshot, outcomes []proof.Outcome) error {

@@ -56,7 +56,7 @@ func (writer *Writer) getLoadedSlot(target *tableStore, key []byte) (*keySlot, e
 
 // Request queues a lookup for Prefetch, of a key that the batch may read or write. It copies key.
 func (writer *Writer) Request(id table.ID, key []byte, hint Hint) {
-	if target := writer.store.tables[id]; target != nil {
+	if target := writer.store.tables[id]; target != nil && !target.isDiscarded() {
 		if slot := writer.getSlot(target, key); hint.isSet && uint64(hint.index) < writer.base.VersionCount(id) {
 			slot.hint = Hint{max(slot.hint.index, hint.index), true}
 		}

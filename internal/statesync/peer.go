@@ -27,18 +27,22 @@ const (
 	framePatchRequest
 	frameData
 	frameEnd
+	frameSegmentRequest
+	framePlanRequest
 )
 
 const (
 	receiveTimeout   = 5 * time.Second
 	repairRetryDelay = time.Second
 	// maxRequestsPerPeer bounds the memory and CPU that one node can occupy at another.
-	maxRequestsPerPeer = 2
+	// A request counts until its connection has closed, which is after the next may have begun.
+	maxRequestsPerPeer = state.MaxJoinRequests + 4
 )
 
 // server answers other nodes' requests for snapshots and patches.
 type server struct {
-	store *state.Store
+	store     *state.Store
+	planMutex sync.Mutex
 
 	mutex         sync.Mutex
 	requestCounts map[proof.NodeID]int
@@ -78,7 +82,20 @@ func (server *server) writeResponse(ctx context.Context, writer io.Writer, kind 
 		if err != nil {
 			return err
 		}
+		if baseHeight := server.store.BaseHeight(); span.FirstHeight <= baseHeight {
+			return fmt.Errorf("the heights up to %d are pruned", baseHeight)
+		}
 		return WriteSnapshot(ctx, writer, server.store, span)
+	case frameSegmentRequest:
+		return server.store.ExportSegment(writer, request)
+	case framePlanRequest:
+		// A plan can take as much memory as a table's bitmap.
+		if !server.planMutex.TryLock() {
+			return errors.New("another node is fetching a join plan")
+		}
+		defer server.planMutex.Unlock()
+		reader := canon.NewReader(request)
+		return server.store.ExportJoinPlan(writer, proof.Height(reader.ReadUvarint()))
 	case framePatchRequest:
 		reader := canon.NewReader(request)
 		patch, err := server.store.ExportPatch(state.PatchRequest{
@@ -104,10 +121,11 @@ func (writer frameWriter) Write(data []byte) (length int, err error) {
 	return length, nil
 }
 
-// frameReader reads a response. The peer must deliver streamBufferBytes per receiveTimeout of
+// frameReader reads a response. The peer must deliver streamBufferBytes per timeout of
 // waiting, so it cannot stall a transfer with tiny frames.
 type frameReader struct {
 	conn          *transport.Conn
+	timeout       time.Duration
 	unread        []byte
 	receivedBytes int
 	waitDuration  time.Duration
@@ -117,11 +135,11 @@ func (reader *frameReader) Read(destination []byte) (int, error) {
 	for len(reader.unread) == 0 {
 		if reader.receivedBytes >= streamBufferBytes {
 			reader.receivedBytes, reader.waitDuration = 0, 0
-		} else if reader.waitDuration >= receiveTimeout {
+		} else if reader.waitDuration >= reader.timeout {
 			return 0, fmt.Errorf("peer sent only %d bytes in %s", reader.receivedBytes, reader.waitDuration)
 		}
 		start := time.Now()
-		kind, payload, err := reader.conn.Receive(receiveTimeout)
+		kind, payload, err := reader.conn.Receive(reader.timeout)
 		switch {
 		case err != nil:
 			return 0, fmt.Errorf("receive response: %w", err)
@@ -140,7 +158,7 @@ func (reader *frameReader) Read(destination []byte) (int, error) {
 // Client fetches state from other nodes, none of which it trusts.
 type Client struct {
 	Endpoint *transport.Endpoint
-	// ListPeers returns the other replicas and verifiers, in order of preference.
+	// ListPeers returns the other replicas and verifiers, those of Party first.
 	ListPeers func() []proof.Node
 	// Party is the node's own.
 	Party  proof.PartyID
@@ -152,7 +170,11 @@ func (client Client) callPeer(ctx context.Context, peer proof.Node, kind byte, r
 		if err := conn.Send(kind, request); err != nil {
 			return err
 		}
-		return readResponse(&frameReader{conn: conn})
+		response := &frameReader{conn: conn, timeout: receiveTimeout}
+		if kind == framePlanRequest {
+			response.timeout = planTimeout
+		}
+		return readResponse(response)
 	})
 }
 
@@ -188,7 +210,7 @@ func (client Client) FetchSnapshot(ctx context.Context, store *state.Store, targ
 func (client Client) RepairDamage(ctx context.Context, store *state.Store, damage *state.DamageError) error {
 	isContradicted := false
 	err := client.tryPeers(ctx, store, func(peer proof.Node) error {
-		err := store.Repair(damage, func(request state.PatchRequest) ([]byte, error) { return client.fetchPatch(ctx, peer, request) })
+		err := store.Repair(damage, remotePeer{ctx, client, peer})
 		isContradicted = isContradicted || peer.Party == client.Party && errors.Is(err, state.ErrUnauthentic)
 		return err
 	})
@@ -198,15 +220,6 @@ func (client Client) RepairDamage(ctx context.Context, store *state.Store, damag
 		return fmt.Errorf("%w: the version root of table=%d differs from that of another node of the party: %w", state.ErrCorrupt, damage.Table, err)
 	}
 	return err
-}
-
-func (client Client) fetchPatch(ctx context.Context, peer proof.Node, request state.PatchRequest) (patch []byte, err error) {
-	encoded := canon.AppendUvarint(canon.AppendUvarint(canon.AppendUvarint(nil, request.Table), request.FirstIndex), request.VersionCount)
-	err = client.callPeer(ctx, peer, framePatchRequest, encoded, func(response io.Reader) (err error) {
-		patch, err = io.ReadAll(io.LimitReader(response, maxHeightBytes))
-		return err
-	})
-	return patch, err
 }
 
 // RepairWhenPossible repeats RepairDamage until a peer is reachable and has caught up, or none can help.

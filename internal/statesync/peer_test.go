@@ -20,7 +20,7 @@ import (
 )
 
 // connectPeers serves each store from a node on loopback, and returns another party's client of them.
-func connectPeers(t *testing.T, stores ...*state.Store) Client {
+func connectPeers(t testing.TB, stores ...*state.Store) Client {
 	genesis := prooftest.NewGenesis(2, 3, 1)
 	membership, err := proof.NewMembership(genesis)
 	require.NoError(t, err)

@@ -22,7 +22,7 @@ import (
 // each step.
 func buildLedgerWithJobs(t *testing.T) *replaytest.Ledger {
 	const rowCount = 40
-	ledger := replaytest.New(t, replaytest.Options{EditLimits: func(limits *proof.Limits) { limits.SchemaStepRows = 8 }})
+	ledger := replaytest.New(t, replaytest.Options{EditLimits: func(limits *proof.Limits) { limits.SchemaStepRows, limits.ConflictWindowWrites = 8, 40 }})
 	initial := statetest.NewSchema(t, 0)
 	initial.Database, initial.Name = "trade", "items"
 	ledger.CreateTable(1, initial)
@@ -103,4 +103,26 @@ func listIndexEntries(t *testing.T, store *state.Store, height proof.Height) (en
 		}
 	}
 	return entries
+}
+
+// The joined stores have no source of history, so replay may read only what they keep.
+func TestReplayContinuesFromAJoinAtEveryHeight(t *testing.T) {
+	ledger := buildLedgerWithJobs(t)
+	client, finalTarget := connectPeers(t, ledger.Store), getTarget(t, ledger.Store)
+	for height := finalTarget.Height; height > 0; height-- {
+		root, err := ledger.Store.ResultRootAt(height)
+		require.NoError(t, err)
+		options := statetest.NewPrunedOptions(vfs.NewMem(), nil)
+		require.NoError(t, client.Join(t.Context(), options, NewTarget(proof.Statement{LastHeight: height, ResultRoot: root})))
+		store := statetest.OpenWithOptions(t, options)
+		require.Greater(t, store.BaseHeight()+10, height)
+		replayer, err := replay.New(store, ledger.Genesis, replay.Options{})
+		require.NoError(t, err)
+		for _, batch := range ledger.Batches[height:] {
+			_, err := replayer.Apply(replayer.Prepare(batch, ledger.History.Latest()))
+			require.NoError(t, err)
+		}
+		require.Equal(t, finalTarget, getTarget(t, store))
+		require.Equal(t, listIndexEntries(t, ledger.Store, finalTarget.Height), listIndexEntries(t, store, finalTarget.Height), "joined at height=%d", height)
+	}
 }

@@ -136,3 +136,29 @@ func TestRollBackState(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, remainingNames)
 }
+
+func TestPrunedStateIsRolledBackWithoutItsHistory(t *testing.T) {
+	generate := func(store *state.Store, height int) *statetest.Model {
+		model := statetest.NewModel(t, 1)
+		model.WindowLength = 20
+		model.ApplyBatches(store, height)
+		require.NoError(t, store.Sync())
+		return model
+	}
+	complete := statetest.Open(t, vfs.NewMem())
+	surviving := generate(complete, 1700)
+	options := statetest.NewPrunedOptions(vfs.NewMem(), complete.ServeHistory)
+	store := statetest.OpenWithOptions(t, options)
+	generate(store, 1750)
+	_, err := store.Prune(t.Context(), 1650)
+	require.NoError(t, err)
+	require.NoError(t, store.Close())
+
+	options.History = nil
+	require.ErrorIs(t, RollBackState(t.Context(), options, 1660), ErrRollbackPruned, "the conflict window starts before the base")
+	require.NoError(t, RollBackState(t.Context(), options, 1700))
+	store = statetest.OpenWithOptions(t, options)
+	require.Equal(t, getTarget(t, complete), getTarget(t, store))
+	surviving.ApplyBatches(store, 10)
+	surviving.RequireSnapshot(store.Snapshot())
+}

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vinterhall/vinterdb/internal/follower"
 	"github.com/vinterhall/vinterdb/internal/integrity"
 	"github.com/vinterhall/vinterdb/internal/notify"
 	"github.com/vinterhall/vinterdb/internal/transport"
@@ -25,7 +26,8 @@ type partyServer struct {
 	witness *witness
 }
 
-func (server *partyServer) registerServices() {
+func (server *partyServer) registerServices(source *follower.Follower) {
+	server.runtime.Endpoint.Handle(verifierclient.JoinPointService, server.serveJoinPoint)
 	server.runtime.Endpoint.Handle(verifierclient.StatementService, func(_ context.Context, conn *transport.Conn) error {
 		if statement := server.tally.getStatement(); statement != nil {
 			return conn.Send(verifierclient.FrameKind, statement.Append(nil))
@@ -34,6 +36,7 @@ func (server *partyServer) registerServices() {
 	})
 	for service, handler := range map[string]transport.Handler{
 		verifierclient.SummaryService: server.serveSummaries, verifierclient.SignatureService: server.serveSignatures,
+		verifierclient.HistoryService: source.NewHistoryHandler(),
 	} {
 		server.runtime.Endpoint.Handle(service, func(ctx context.Context, conn *transport.Conn) error {
 			if peer := conn.Peer(); peer.Party != server.runtime.Self.Party {
@@ -42,6 +45,18 @@ func (server *partyServer) registerServices() {
 			return handler(ctx, conn)
 		})
 	}
+}
+
+func (server *partyServer) serveJoinPoint(_ context.Context, conn *transport.Conn) error {
+	statement := server.tally.getStatement()
+	if statement == nil {
+		return nil
+	}
+	encoded, err := server.ledger.EncodeJoinPoint(statement)
+	if err != nil {
+		return err
+	}
+	return conn.Send(verifierclient.FrameKind, encoded)
 }
 
 func (server *partyServer) serveSummaries(ctx context.Context, conn *transport.Conn) error {

@@ -116,7 +116,7 @@ func verifySource(ctx context.Context, runtime *node.Runtime, source *follower.F
 	})
 	defer prover.Close()
 	prover.Mount(runtime)
-	(&partyServer{shared, tally, witness}).registerServices()
+	(&partyServer{shared, tally, witness}).registerServices(source)
 	runtime.Endpoint.Handle(recallService, tally.serveRecall)
 	runtime.HandleHTTP("POST /v1/receipts", node.ScopeAudit, integrity.NewDocumentHandler(receipts.checkDocument))
 	webConsole := console.Mount(runtime, source, prover, conflicts)

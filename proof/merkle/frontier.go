@@ -2,6 +2,7 @@ package merkle
 
 import (
 	"fmt"
+	"math/bits"
 	"slices"
 )
 
@@ -33,6 +34,14 @@ func (frontier *Frontier) Size() uint64 { return frontier.size }
 
 // SubtreeRoots returns the roots of CoverRange(0, Size()). The slice is valid until the next append.
 func (frontier *Frontier) SubtreeRoots() []Hash { return frontier.roots }
+
+// FindSubtreeRoot returns a node of the tree if it is one of SubtreeRoots.
+func (frontier *Frontier) FindSubtreeRoot(level uint8, index uint64) (root Hash, found bool) {
+	if index%2 != 0 || index+1 != frontier.size>>level {
+		return Hash{}, false
+	}
+	return frontier.roots[bits.OnesCount64(index)], true
+}
 
 // Clone returns an independent copy.
 func (frontier *Frontier) Clone() Frontier {

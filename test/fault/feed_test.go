@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/apiclient"
@@ -51,7 +52,8 @@ func (s *session) readFeed(ctx context.Context, replica cluster.Node, isFollowin
 		} else if err != nil {
 			return err
 		}
-		if s.feedCursor = event.Cursor; event.Operation != "progress" {
+		s.feedCursor = event.Cursor
+		if !slices.Contains([]string{"progress", "create_table", "alter_table"}, event.Operation) {
 			key := history.Key(2 * event.New.ID)
 			s.history.FeedChanges = append(s.history.FeedChanges,
 				history.FeedChange{Position: event.Position, Key: key, Old: parseList(event.Old.A), New: parseList(event.New.A)},

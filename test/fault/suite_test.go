@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,11 +21,12 @@ import (
 )
 
 var (
-	faultCount       = flag.Int("faults", len(faultKinds), "number of faults to inject")
-	faultsPerNetwork = flag.Int("faults-per-network", 50, "number of faults after which a network's history is checked")
-	loadFaultCount   = flag.Int("load-faults", len(loadFaultKinds), "number of faults to inject under heavy load")
-	loadClientCount  = flag.Int("load-clients", 24, "number of clients without think time in each network under heavy load")
-	seed             = flag.Uint64("seed", 1, "seed of the fault schedules")
+	faultCount        = flag.Int("faults", len(faultKinds), "number of faults to inject")
+	faultsPerNetwork  = flag.Int("faults-per-network", 50, "number of faults after which a network's history is checked")
+	loadFaultCount    = flag.Int("load-faults", len(loadFaultKinds), "number of faults to inject under heavy load")
+	loadClientCount   = flag.Int("load-clients", 24, "number of clients without think time in each network under heavy load")
+	pruningFaultCount = flag.Int("pruning-faults", len(pruningFaultKinds)+2, "number of faults to inject with a short history retention")
+	seed              = flag.Uint64("seed", 1, "seed of the fault schedules")
 )
 
 // scenario describes the networks of one test, which use its topologies in turn.
@@ -35,6 +37,8 @@ type scenario struct {
 	// conflictWindowWrites is small enough for the workload to fill the window.
 	conflictWindowWrites int
 	cacheMiB             int
+	// historyRetention applies to every replica node but one.
+	historyRetention node.Retention
 }
 
 func TestGuaranteesHoldUnderFaults(t *testing.T) {
@@ -49,6 +53,13 @@ func TestGuaranteesHoldUnderHeavyLoad(t *testing.T) {
 	runScenario(t, scenario{
 		faultCount: *loadFaultCount, itemClientCount: *loadClientCount, extraKinds: loadFaultKinds, conflictWindowWrites: 30_000, cacheMiB: 16,
 		topologies: []cluster.Topology{{PartyCount: 3, ReplicaCount: 2, LogNodeCount: 3}, {PartyCount: 1, ReplicaCount: 3, LogNodeCount: 3}, {PartyCount: 9, ReplicaCount: 1, LogNodeCount: 5}},
+	})
+}
+
+func TestGuaranteesHoldWithAShortRetention(t *testing.T) {
+	runScenario(t, scenario{
+		faultCount: *pruningFaultCount, itemClientCount: 6, extraKinds: pruningFaultKinds, conflictWindowWrites: 10_000, cacheMiB: 16,
+		historyRetention: node.Retention(time.Second), topologies: []cluster.Topology{{PartyCount: 3, ReplicaCount: 2, LogNodeCount: 3}},
 	})
 }
 
@@ -98,11 +109,15 @@ func prepareNetwork(t *testing.T, tested scenario, index int) cluster.Options {
 	certificate, _ := clustertest.WriteCertificate(t)
 	return cluster.Options{
 		Topology: tested.topologies[index%len(tested.topologies)], DataDirectory: directory, Binary: binary, UseProxies: true, CacheMiB: tested.cacheMiB,
+		HistoryRetention: tested.historyRetention,
 		// With the default limit, so little data would never need a second backfill step.
 		EditGenesis: func(genesis *proof.Genesis) {
 			genesis.Limits.ConflictWindowWrites, genesis.Limits.SchemaStepRows = tested.conflictWindowWrites, 4
 		},
 		EditConfig: func(nodeName string, config *node.Config) {
+			if nodeName == "party3-replica1" && tested.historyRetention != 0 {
+				config.Storage.HistoryRetention = node.RetainAll
+			}
 			if strings.HasSuffix(nodeName, "-replica2") {
 				config.TLS = certificate
 			}

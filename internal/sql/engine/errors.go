@@ -9,6 +9,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/expr"
 	"github.com/vinterhall/vinterdb/internal/keytext"
+	"github.com/vinterhall/vinterdb/internal/readthrough"
 	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
@@ -97,6 +98,7 @@ var sentinelCodes = []struct {
 	code     wire.Code
 }{
 	{txn.ErrStale, wire.CodeWriteRefused},
+	{readthrough.ErrUnavailable, wire.CodeWriteRefused}, // The client should likewise wait or use another node.
 	{catalog.ErrAmbiguousConversion, wire.CodeNotSupported},
 	{format.ErrInactive, wire.CodeNotSupported},
 	{txn.ErrOverloaded, wire.CodeOverloaded},

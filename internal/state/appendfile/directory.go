@@ -36,6 +36,8 @@ type Directory struct {
 	retained   retention
 	lastFileID atomic.Uint64
 	readCount  atomic.Uint64
+	// chunkStarts describes the files as LoadChunks found them.
+	chunkStarts map[string][]uint64
 
 	// mutex guards handles. Readers hold it shared while they use a handle.
 	mutex   sync.RWMutex
@@ -49,6 +51,31 @@ func NewDirectory(fileSystem vfs.FS, path string, cacheBytes int64) *Directory {
 		fileSystem: fileSystem, path: path, handles: map[string]vfs.File{},
 		cache: newBlockCache(cacheBytes - retainedBytes), retained: retention{maxBlockCount: uint64(retainedBytes / BlockSize)},
 	}
+}
+
+// LoadChunks finds the chunks of the existing files. It must precede OpenFile.
+func (directory *Directory) LoadChunks() error {
+	names, err := directory.fileSystem.List(directory.path)
+	directory.chunkStarts = durable.GroupChunks(names)
+	return err
+}
+
+// WriteFile atomically and durably replaces a file that is never appended to.
+func (directory *Directory) WriteFile(name string, writeContent func(io.Writer) error) error {
+	defer directory.ReopenFiles()
+	return durable.StreamFile(directory.fileSystem, directory.fileSystem.PathJoin(directory.path, name), writeContent)
+}
+
+// RemoveFiles deletes the files whose names satisfy isObsolete.
+func (directory *Directory) RemoveFiles(isObsolete func(name string) bool) error {
+	defer directory.ReopenFiles()
+	names, err := directory.fileSystem.List(directory.path)
+	for _, name := range names {
+		if isObsolete(name) {
+			err = errors.Join(err, directory.fileSystem.Remove(directory.fileSystem.PathJoin(directory.path, name)))
+		}
+	}
+	return err
 }
 
 // ReadCount returns the number of read system calls so far.
@@ -127,12 +154,12 @@ func (directory *Directory) openHandle(name string) error {
 	return err
 }
 
-// writeAt durably writes the concatenation of chunks to the named file. It writes and syncs through
+// writeAt durably writes the concatenation of parts to the named file. It writes and syncs through
 // one descriptor, because Linux may not report a writeback error to a descriptor opened later.
-func (directory *Directory) writeAt(name string, chunks [][]byte, offset uint64) error {
+func (directory *Directory) writeAt(name string, parts [][]byte, offset uint64) error {
 	handle, err := directory.fileSystem.OpenReadWrite(directory.fileSystem.PathJoin(directory.path, name), vfs.WriteCategoryUnspecified)
 	if err == nil {
-		err = errors.Join(writeChunks(handle, chunks, int64(offset)), handle.Close())
+		err = errors.Join(writeParts(handle, parts, int64(offset)), handle.Close())
 	}
 	if err != nil {
 		return fmt.Errorf("write %s: offset=%d: %w", name, offset, err)
@@ -140,12 +167,12 @@ func (directory *Directory) writeAt(name string, chunks [][]byte, offset uint64)
 	return nil
 }
 
-func writeChunks(handle vfs.File, chunks [][]byte, offset int64) error {
-	const chunksPerWrite = 64
-	buffer := make([]byte, 0, min(len(chunks), chunksPerWrite)*BlockSize)
-	for index, chunk := range chunks {
-		buffer = append(buffer, chunk...)
-		if (index+1)%chunksPerWrite == 0 || index+1 == len(chunks) {
+func writeParts(handle vfs.File, parts [][]byte, offset int64) error {
+	const partsPerWrite = 64
+	buffer := make([]byte, 0, min(len(parts), partsPerWrite)*BlockSize)
+	for index, part := range parts {
+		buffer = append(buffer, part...)
+		if (index+1)%partsPerWrite == 0 || index+1 == len(parts) {
 			if _, err := handle.WriteAt(buffer, offset); err != nil {
 				return err
 			}

@@ -2,9 +2,12 @@ package appendfile
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/vinterhall/vinterdb/internal/durable"
 )
 
 // tail lists the last blocks of a file: all that are not yet completely on disk, and the retained ones before
@@ -18,7 +21,12 @@ type tail struct {
 // File is one append-only file. One goroutine at a time may call Append, Size and Overwrite. Any
 // goroutine may read or flush bytes whose Append happened before.
 type File struct {
+	// ChunkBytes, unless 0, is the size from which a flush starts a new chunk, so that DiscardBefore can delete
+	// the old ones. It must be set before the first use.
+	ChunkBytes uint64
+
 	directory *Directory
+	chunks    *durable.ChunkList
 	name      string
 	size      uint64
 	// spareBlocks is the unused rest of the last allocation, and allocatedCount the number of blocks so far.
@@ -36,7 +44,15 @@ type File struct {
 // Flush creates a missing file; the caller then syncs the directory.
 func (directory *Directory) OpenFile(name string, size uint64) *File {
 	file := &File{directory: directory, name: name, size: size}
+	file.chunks = durable.NewChunkList(directory.fileSystem, directory.path, name, directory.chunkStarts[name])
 	file.flushedSize.Store(size)
+	return file
+}
+
+// CreateFileAt returns a new file of the given size whose bytes are all discarded.
+func (directory *Directory) CreateFileAt(name string, size uint64) *File {
+	file := directory.OpenFile(name, size-size%BlockSize)
+	_ = file.Append(make([]byte, size%BlockSize)) // An append at the start of a block reads nothing, so it cannot fail.
 	return file
 }
 
@@ -45,6 +61,23 @@ func (file *File) Size() uint64 { return file.size }
 
 // FlushedSize returns the number of durable bytes.
 func (file *File) FlushedSize() uint64 { return file.flushedSize.Load() }
+
+func (file *File) readAt(destination []byte, offset uint64) error {
+	return file.chunks.VisitChunks(destination, offset, file.directory.readAt)
+}
+
+// DiscardBefore frees most of the disk space before offset, which must be flushed. Reads of those bytes then fail.
+func (file *File) DiscardBefore(offset uint64) error {
+	if offset == 0 {
+		return nil
+	}
+	maxWastedBytes := uint64(math.MaxUint64)
+	if file.ChunkBytes > 0 {
+		maxWastedBytes = 2 * file.ChunkBytes
+	}
+	// Reads take whole blocks, and the last chunk must not become empty.
+	return file.chunks.DiscardBefore((offset-1)/BlockSize*BlockSize, file.FlushedSize(), maxWastedBytes)
+}
 
 func (file *File) getTail() (*tail, error) {
 	if current := file.tail.Load(); current != nil {
@@ -63,7 +96,7 @@ func (file *File) loadTail() (*tail, error) {
 	loaded := &tail{fileID: file.directory.lastFileID.Add(1), firstIndex: size / BlockSize}
 	if length := size % BlockSize; length > 0 {
 		loaded.blocks = []*block{new(block)}
-		if err := file.directory.readAt(file.name, loaded.blocks[0][:length], size-length); err != nil {
+		if err := file.readAt(loaded.blocks[0][:length], size-length); err != nil {
 			return nil, err
 		}
 	}
@@ -117,14 +150,21 @@ func (file *File) Flush(size uint64) error {
 		return nil
 	}
 	current := file.tail.Load()
-	var chunks [][]byte
+	var parts [][]byte
 	for offset := start; offset < size; {
-		chunk := current.blocks[offset/BlockSize-current.firstIndex][offset%BlockSize:]
-		chunk = chunk[:min(uint64(len(chunk)), size-offset)]
-		chunks = append(chunks, chunk)
-		offset += uint64(len(chunk))
+		part := current.blocks[offset/BlockSize-current.firstIndex][offset%BlockSize:]
+		part = part[:min(uint64(len(part)), size-offset)]
+		parts = append(parts, part)
+		offset += uint64(len(part))
 	}
-	if err := file.directory.writeAt(file.name, chunks, start); err != nil {
+	if err := file.chunks.DiscardFrom(start); err != nil {
+		return err
+	}
+	if file.ChunkBytes > 0 && start-file.chunks.FindChunk(start).Start >= file.ChunkBytes {
+		file.chunks.AddChunk(start)
+	}
+	chunk := file.chunks.FindChunk(start)
+	if err := file.directory.writeAt(chunk.Name, parts, start-chunk.Start); err != nil {
 		return err
 	}
 	file.flushedSize.Store(size)
@@ -154,7 +194,10 @@ func (file *File) Overwrite(offset uint64, data []byte) error {
 	}
 	data = data[:end-offset]
 	file.directory.ReopenFiles()
-	if err := file.directory.writeAt(file.name, [][]byte{data}, offset); err != nil {
+	err := file.chunks.VisitChunks(data, offset, func(name string, part []byte, chunkOffset uint64) error {
+		return file.directory.writeAt(name, [][]byte{part}, chunkOffset)
+	})
+	if err != nil {
 		return err
 	}
 	file.dropBlocksBelow(file.FlushedSize() / BlockSize)
@@ -202,7 +245,7 @@ func (file *File) readWindow(offset uint64, isCacheOnly bool) ([]byte, error) {
 		return nil, ErrNotCached
 	}
 	data := new(block)
-	if err := file.directory.readAt(file.name, data[:], index*BlockSize); err != nil {
+	if err := file.readAt(data[:], index*BlockSize); err != nil {
 		return nil, err
 	}
 	file.directory.cache.putBlock(key, data)
@@ -211,13 +254,12 @@ func (file *File) readWindow(offset uint64, isCacheOnly bool) ([]byte, error) {
 
 // readUncachedWindow returns flushed bytes from offset on, as the file system holds them.
 func (file *File) readUncachedWindow(offset uint64) ([]byte, error) {
-	const windowSize = 16 * BlockSize
 	size := file.FlushedSize()
 	if offset >= size {
 		return nil, file.newRangeError(offset)
 	}
-	window := make([]byte, min(windowSize, size-offset))
-	return window, file.directory.readAt(file.name, window, offset)
+	window := make([]byte, min(uncachedWindowSize, size-offset))
+	return window, file.readAt(window, offset)
 }
 
 func (file *File) newRangeError(offset uint64) error {

@@ -3,9 +3,12 @@ package appendfile
 import (
 	"encoding/binary"
 	"fmt"
+	"io"
 
 	"github.com/vinterhall/vinterdb/internal/cpucache"
 )
+
+const uncachedWindowSize = 16 * BlockSize
 
 // Reader reads a File sequentially. The caller must stay within the appended bytes.
 type Reader struct {
@@ -16,6 +19,7 @@ type Reader struct {
 	offset     uint64
 	window     []byte // Starts at offset.
 	isUncached bool
+	stream     io.Reader // Replaces file.
 }
 
 // NewReader returns a reader at offset.
@@ -25,6 +29,9 @@ func (file *File) NewReader(offset uint64) Reader { return Reader{file: file, of
 func (file *File) NewUncachedReader(offset uint64) Reader {
 	return Reader{file: file, offset: offset, isUncached: true}
 }
+
+// NewStreamReader returns a reader of bytes that are not in a file yet.
+func NewStreamReader(stream io.Reader) Reader { return Reader{stream: stream} }
 
 // Offset returns the offset of the next byte.
 func (reader *Reader) Offset() uint64 { return reader.offset }
@@ -38,12 +45,20 @@ func (reader *Reader) Skip(length uint64) {
 func (reader *Reader) fillWindow() (err error) {
 	switch {
 	case len(reader.window) > 0:
+	case reader.stream != nil:
+		reader.window, err = readStreamWindow(reader.stream)
 	case reader.isUncached:
 		reader.window, err = reader.file.readUncachedWindow(reader.offset)
 	default:
 		reader.window, err = reader.file.readWindow(reader.offset, reader.IsCacheOnly)
 	}
 	return err
+}
+
+func readStreamWindow(stream io.Reader) ([]byte, error) {
+	window := make([]byte, uncachedWindowSize)
+	length, err := io.ReadAtLeast(stream, window, 1)
+	return window[:length], err
 }
 
 // PrefetchBytes starts loading the next length bytes into the CPU cache, as far as they lie in one block.
@@ -96,5 +111,5 @@ func (reader *Reader) ReadUvarint() (uint64, error) {
 			return value, nil
 		}
 	}
-	return 0, fmt.Errorf("%w: uvarint before offset=%d of %s overflows", ErrCorrupt, reader.offset, reader.file.name)
+	return 0, fmt.Errorf("%w: uvarint before offset=%d overflows", ErrCorrupt, reader.offset)
 }

@@ -38,17 +38,31 @@ type Writer struct {
 func (db *DB) Commit(height uint64, fill func(*Writer)) error {
 	db.commitMutex.Lock()
 	defer db.commitMutex.Unlock()
+	return db.ingestFiles("ingest", func(writer *Writer) error {
+		fill(writer)
+		return db.saveFilters(height)
+	})
+}
+
+// LoadSpace is Commit for the entries of one space, in a database that has no height and no filters yet. Calls for
+// different spaces may overlap. If fill fails, nothing is applied.
+func (db *DB) LoadSpace(space Space, fill func(*Writer) error) error {
+	name := fmt.Sprintf("ingest-%x", space)
+	if err := db.ingestFiles(name, fill); err != nil {
+		return err
+	}
+	return db.options.FS.RemoveAll(db.options.FS.PathJoin(db.options.Directory, name))
+}
+
+func (db *DB) ingestFiles(directoryName string, fill func(*Writer) error) error {
 	fileSystem := db.options.FS
-	writer := &Writer{db: db, directory: fileSystem.PathJoin(db.options.Directory, "ingest")}
+	writer := &Writer{db: db, directory: fileSystem.PathJoin(db.options.Directory, directoryName)}
 	if err := errors.Join(fileSystem.RemoveAll(writer.directory), fileSystem.MkdirAll(writer.directory, 0o700)); err != nil {
 		return err
 	}
-	fill(writer)
+	err := fill(writer)
 	writer.finishFile()
-	if writer.err != nil {
-		return writer.err
-	}
-	if err := db.saveFilters(height); err != nil {
+	if err := errors.Join(err, writer.err); err != nil {
 		return err
 	}
 	defer db.ReleaseIterators()

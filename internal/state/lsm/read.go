@@ -318,3 +318,17 @@ func (db *DB) VisitRange(space Space, lower, upper []byte, visit func(key, value
 	defer iterator.Close()
 	return iterator.VisitRange(lower, upper, visit)
 }
+
+// ListSpaces returns the spaces in [first, end) that have a key.
+func (db *DB) ListSpaces(first, end Space) (spaces []Space, _ error) {
+	iterator, err := db.acquireIterator(&spaceCache{isRetired: true})
+	if err != nil {
+		return nil, err
+	}
+	defer iterator.Close()
+	iterator.pebble.SetBounds(first[:], end[:])
+	for next := first; iterator.pebble.SeekGE(next[:]); next = spaces[len(spaces)-1].getSuccessor() {
+		spaces = append(spaces, Space(iterator.pebble.Key()))
+	}
+	return spaces, iterator.Err()
+}

@@ -6,8 +6,8 @@
 //	NAME.tree     the complete tree nodes of level 5 and above, in post-order
 //
 // The checksum is seeded with the record's index, so it also detects a damaged offset. Tree nodes
-// below level 5 are recomputed from their records. The content of all three files depends only on
-// the payloads, so equal logs on different nodes are equal byte for byte.
+// below level 5 are recomputed from their records. Pruning replaces the beginning of the three
+// files with a Prefix, which keeps only some of its records.
 package recordlog
 
 import (
@@ -32,6 +32,8 @@ const (
 
 // ErrRecordTooLong means that a record exceeds Cursor.MaxLength.
 var ErrRecordTooLong = errors.New("record exceeds the cursor's MaxLength")
+
+var errAwaitsRepair = fmt.Errorf("%w: the record failed a scrub and awaits repair", appendfile.ErrCorrupt)
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
@@ -82,6 +84,11 @@ func computeChecksum(index uint64, payload []byte) uint32 {
 	return crc32.Update(^uint32(index), castagnoliTable, payload)
 }
 
+func appendRecord(buffer []byte, index uint64, payload []byte) []byte {
+	buffer = binary.LittleEndian.AppendUint32(canon.AppendCount(buffer, len(payload)), computeChecksum(index, payload))
+	return append(buffer, payload...)
+}
+
 // encoder turns records into the bytes to append to each of the three files.
 type encoder struct {
 	extent                 Extent
@@ -97,9 +104,7 @@ func (encoder *encoder) addRecord(payload []byte, leafHash merkle.Hash) {
 	if index%recordsPerOffset == 0 {
 		encoder.offsets = canon.AppendUint64(encoder.offsets, encoder.extent.RecordBytes)
 	}
-	encoder.records = canon.AppendCount(encoder.records, len(payload))
-	encoder.records = binary.LittleEndian.AppendUint32(encoder.records, computeChecksum(index, payload))
-	encoder.records = append(encoder.records, payload...)
+	encoder.records = appendRecord(encoder.records, index, payload)
 	encoder.extent.RecordBytes += uint64(len(encoder.records) - start)
 	encoder.extent.Frontier.AppendSubtree(0, leafHash, func(level uint8, _ uint64, hash merkle.Hash) {
 		if level >= lowestStoredLevel {
@@ -111,7 +116,9 @@ func (encoder *encoder) addRecord(payload []byte, leafHash merkle.Hash) {
 // Log is one record log. One goroutine at a time may call Append, RecordCount, ComputeRoot and
 // CopyExtent. Any goroutine may read or flush records whose Append happened before.
 type Log struct {
+	directory              *appendfile.Directory
 	name                   string
+	prefix                 atomic.Pointer[Prefix]
 	hashPayload            func(payload []byte) merkle.Hash
 	records, offsets, tree *appendfile.File
 	encoder                encoder
@@ -119,18 +126,41 @@ type Log struct {
 	damagedGroupEnd atomic.Uint64
 }
 
-// Open returns the named log without performing I/O. hashPayload computes a record's leaf hash and
-// must accept any input.
-func Open(directory *appendfile.Directory, name string, extent Extent, hashPayload func(payload []byte) merkle.Hash) *Log {
-	extent.Frontier = extent.Frontier.Clone()
-	return &Log{
-		name:        name,
-		hashPayload: hashPayload,
-		records:     directory.OpenFile(name+".records", extent.RecordBytes),
-		offsets:     directory.OpenFile(name+".offsets", computeOffsetBytes(extent.RecordCount())),
-		tree:        directory.OpenFile(name+".tree", computeTreeBytes(extent.RecordCount())),
-		encoder:     encoder{extent: extent},
+// Options names a log.
+type Options struct {
+	Directory *appendfile.Directory
+	Name      string
+	// HashPayload computes a record's leaf hash and must accept any input.
+	HashPayload func(payload []byte) merkle.Hash
+	// ChunkBytes is appendfile.File.ChunkBytes for the records.
+	ChunkBytes uint64
+}
+
+// Open returns a log without performing I/O. prefix is zero unless the log has been pruned.
+func Open(options Options, prefix Prefix, extent Extent) *Log {
+	return newLog(options, prefix, extent, options.Directory.OpenFile)
+}
+
+// Create returns a new log that consists of prefix.
+func Create(options Options, prefix Prefix) *Log {
+	return newLog(options, prefix, prefix.computeExtent(), options.Directory.CreateFileAt)
+}
+
+func newLog(options Options, prefix Prefix, extent Extent, openFile func(name string, size uint64) *appendfile.File) *Log {
+	const recordBytesPerOtherByte = 16
+	log := &Log{
+		directory:   options.Directory,
+		name:        options.Name,
+		hashPayload: options.HashPayload,
+		records:     openFile(options.Name+".records", extent.RecordBytes),
+		offsets:     openFile(options.Name+".offsets", computeOffsetBytes(extent.RecordCount())),
+		tree:        openFile(options.Name+".tree", computeTreeBytes(extent.RecordCount())),
+		encoder:     encoder{extent: extent.clone()},
 	}
+	log.records.ChunkBytes = options.ChunkBytes
+	log.offsets.ChunkBytes, log.tree.ChunkBytes = options.ChunkBytes/recordBytesPerOtherByte, options.ChunkBytes/recordBytesPerOtherByte
+	log.SetPrefix(prefix)
+	return log
 }
 
 // Append copies one record to the end of the log, in memory. After an error the log is unusable.
@@ -160,8 +190,21 @@ func (log *Log) Flush(extent *Extent) error {
 		log.tree.Flush(computeTreeBytes(extent.RecordCount())))
 }
 
-// ReadNode implements merkle.NodeReader. The caller must check that the node is complete.
+// ReadNode implements merkle.NodeReader. The caller must check that the node is complete. Of the nodes within
+// the prefix it has only those that the later records need, and returns ErrPruned for the others.
 func (log *Log) ReadNode(level uint8, index uint64) (merkle.Hash, error) {
+	for {
+		prefix := log.prefix.Load()
+		if (index+1)<<level <= prefix.End() {
+			return prefix.getFrontierNode(level, index)
+		}
+		if hash, err := log.readDenseNode(level, index); err == nil || log.prefix.Load() == prefix {
+			return hash, err
+		}
+	}
+}
+
+func (log *Log) readDenseNode(level uint8, index uint64) (merkle.Hash, error) {
 	if level >= lowestStoredLevel {
 		lastRecord := (index+1)<<level - 1
 		reader := log.tree.NewReader(computeTreeBytes(lastRecord) + uint64(level-lowestStoredLevel)*merkle.HashSize)
@@ -198,36 +241,47 @@ type Cursor struct {
 	log       *Log
 	reader    appendfile.Reader
 	nextIndex uint64 // The record at which reader stands; 0 if reader is not positioned.
+	// segment is the file of reader, or nil for the records file.
+	segment *segmentFile
 }
 
 // NewCursor returns a cursor, which is not safe for concurrent use.
 func (log *Log) NewCursor() Cursor { return Cursor{log: log} }
 
 // ReadRecord returns the payload of an existing record, after checking its checksum. The payload is
-// immutable and stays valid. Damage is reported as a *CorruptionError.
-func (cursor *Cursor) ReadRecord(index uint64) ([]byte, error) {
-	payload, err := cursor.seekAndRead(index)
-	if err != nil {
-		cursor.nextIndex = 0
-		return nil, cursor.log.wrapError(index, err)
+// immutable and stays valid. Damage is reported as a *CorruptionError, and a pruned record as ErrPruned.
+func (cursor *Cursor) ReadRecord(index uint64) (payload []byte, err error) {
+	for {
+		prefix := cursor.log.prefix.Load()
+		if index < prefix.extent.RecordCount() {
+			payload, err = cursor.readFromSegment(&prefix.Segments[prefix.FindSegment(index)], index)
+		} else {
+			payload, err = cursor.seekAndRead(index)
+		}
+		if err == nil {
+			cursor.nextIndex = index + 1
+			return payload, nil
+		}
+		cursor.nextIndex, cursor.segment = 0, nil
+		if cursor.log.prefix.Load() == prefix { // Otherwise pruning may have just deleted the file.
+			return nil, cursor.log.wrapError(index, err)
+		}
 	}
-	cursor.nextIndex = index + 1
-	return payload, nil
 }
 
 func (cursor *Cursor) seekAndRead(index uint64) ([]byte, error) {
 	if index-index%GroupLength+GroupLength == cursor.log.damagedGroupEnd.Load() {
-		return nil, fmt.Errorf("%w: the record failed a scrub and awaits repair", appendfile.ErrCorrupt)
+		return nil, errAwaitsRepair
 	}
 	indexWithOffset := index - index%recordsPerOffset
-	if cursor.nextIndex == 0 || cursor.nextIndex < indexWithOffset || cursor.nextIndex > index {
+	if cursor.segment != nil || cursor.nextIndex == 0 || cursor.nextIndex < indexWithOffset || cursor.nextIndex > index {
 		offsetReader := cursor.log.offsets.NewReader(computeOffsetBytes(indexWithOffset))
 		offsetReader.IsCacheOnly = cursor.IsCacheOnly
 		offset, err := readOffset(offsetReader)
 		if err != nil {
 			return nil, err
 		}
-		cursor.reader, cursor.nextIndex = cursor.log.records.NewReader(offset), indexWithOffset
+		cursor.reader, cursor.nextIndex, cursor.segment = cursor.log.records.NewReader(offset), indexWithOffset, nil
 		cursor.reader.IsCacheOnly = cursor.IsCacheOnly
 		// Otherwise each skipped record would be a cache miss that depends on the one before.
 		if err := cursor.reader.PrefetchBytes(estimateSeekBytes(index)); err != nil {

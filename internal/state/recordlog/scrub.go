@@ -34,6 +34,20 @@ func (log *Log) NewScrubber(checked, end Extent) *Scrubber {
 // GetChecked returns the whole groups that have been checked. The caller must not modify it.
 func (scrubber *Scrubber) GetChecked() Extent { return scrubber.checked }
 
+// skipPrefix moves past the records that pruning has replaced, and reports whether there were any.
+func (scrubber *Scrubber) skipPrefix() bool {
+	prefix := scrubber.log.prefix.Load()
+	if scrubber.checked.RecordCount() >= prefix.End() {
+		return false
+	}
+	scrubber.checked = prefix.extent
+	if scrubber.end.RecordCount() < prefix.End() {
+		scrubber.end = prefix.extent
+	}
+	scrubber.restartGroup()
+	return true
+}
+
 func (scrubber *Scrubber) restartGroup() {
 	start := scrubber.checked.clone()
 	scrubber.encoder.extent = start
@@ -46,6 +60,7 @@ func (scrubber *Scrubber) restartGroup() {
 // RewriteGroup, and the next call checks it again. An edit that also replaced the tree nodes cannot
 // be located; it is reported at the end as a plain appendfile.ErrCorrupt.
 func (scrubber *Scrubber) CheckNextGroup() (isDone bool, err error) {
+	scrubber.skipPrefix()
 	checked := &scrubber.encoder.extent
 	if checked.RecordCount() == scrubber.end.RecordCount() {
 		if expected, actual := scrubber.end.Frontier.Root(), checked.Frontier.Root(); expected != actual {
@@ -54,7 +69,11 @@ func (scrubber *Scrubber) CheckNextGroup() (isDone bool, err error) {
 		return true, nil
 	}
 	firstIndex := checked.RecordCount()
-	if err = scrubber.compareGroup(); errors.Is(err, appendfile.ErrCorrupt) {
+	err = scrubber.compareGroup()
+	if err != nil && scrubber.skipPrefix() {
+		return false, nil
+	}
+	if errors.Is(err, appendfile.ErrCorrupt) {
 		scrubber.restartGroup()
 		scrubber.log.damagedGroupEnd.Store(firstIndex + GroupLength)
 	} else if err == nil && checked.RecordCount()%GroupLength == 0 {
@@ -88,8 +107,11 @@ func compareBytes(reader *appendfile.Reader, expected []byte, description string
 	return err
 }
 
-// FindRecordEnd returns the offset after an intact record.
+// FindRecordEnd returns the offset after an intact record, or the first offset if the record is in the prefix.
 func (log *Log) FindRecordEnd(index uint64) (uint64, error) {
+	if prefix := log.prefix.Load(); index < prefix.End() {
+		return prefix.RecordBytes, nil
+	}
 	cursor := log.NewCursor()
 	_, err := cursor.ReadRecord(index)
 	return cursor.reader.Offset(), err

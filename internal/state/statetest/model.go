@@ -24,10 +24,7 @@ const Directory = "state"
 
 // Open opens a store with small caches, and closes it when the test ends.
 func Open(t testing.TB, fileSystem vfs.FS) *state.Store {
-	store, err := state.Open(state.Options{Directory: Directory, FS: fileSystem, CacheBytes: 64 << 10})
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = store.Close() }) // Some tests make the store fail.
-	return store
+	return OpenWithOptions(t, state.Options{Directory: Directory, FS: fileSystem, CacheBytes: 64 << 10})
 }
 
 // NewSchema returns a table (id, category, payload) with a secondary index on category.
@@ -47,8 +44,22 @@ func NewWrite(schema *table.Schema, id, category int, payload []byte) state.Writ
 	return state.Write{Key: schema.AppendPrimaryKey(nil, values), Data: schema.AppendRow(nil, values), Columns: table.AllColumns}
 }
 
+// PutSystemRows writes rows and applies them to the writer's catalog.
+func PutSystemRows(t testing.TB, writer *state.Writer, rows ...catalog.Row) {
+	for _, row := range rows {
+		changed, err := writer.Catalog().WithRow(row.Table, row.Key, row.Data)
+		require.NoError(t, err)
+		_, err = writer.Put(row.Table, nil, state.Write{Key: row.Key, Data: row.Data})
+		require.NoError(t, err)
+		writer.SetCatalog(changed)
+	}
+}
+
 // Model is the expected content of a store.
 type Model struct {
+	// WindowLength, unless 0, makes each batch store a conflict window of that many heights.
+	WindowLength proof.Height
+
 	t        testing.TB
 	random   *rand.Rand
 	versions map[table.ID][]proof.Version
@@ -109,6 +120,9 @@ func (model *Model) queueBatch() []proof.Outcome {
 	for index := range outcomes {
 		model.position++
 		outcomes[index] = model.applyTransaction()
+	}
+	if height := model.writer.Height(); model.WindowLength > 0 && height > model.WindowLength {
+		model.putSystemRow(catalog.WindowLayout{Generations: []catalog.WindowGeneration{{BaseHeight: height - model.WindowLength}}}.EncodeRow(), 0)
 	}
 	model.writer.SetCatalog(model.catalog)
 	model.catalogs, model.outcomes = append(model.catalogs, model.catalog), append(model.outcomes, outcomes)

@@ -68,6 +68,8 @@ type Index struct {
 	runLength    uint64
 	runs, tail   *durable.Array
 	height       proof.Height
+	// discardedCount is the number of entries in deleted runs.
+	discardedCount uint64
 }
 
 // Open opens or creates the index in directory. runLength applies to a new index only.
@@ -82,6 +84,9 @@ func Open(fileSystem vfs.FS, directory string, runLength uint64) (*Index, error)
 		reader := canon.NewReader(manifest)
 		index.height, index.runLength = proof.Height(reader.ReadUvarint()), reader.ReadUvarint()
 		runEntryCount, tailEntryCount = reader.ReadUvarint(), reader.ReadUvarint()
+		if reader.Remaining() > 0 {
+			index.discardedCount = reader.ReadUvarint()
+		}
 		err = reader.Finish()
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -104,6 +109,34 @@ func (index *Index) Close() error { return errors.Join(index.runs.Close(), index
 
 // Height returns the newest height whose batch has been added.
 func (index *Index) Height() proof.Height { return index.height }
+
+// SkipTo raises Height to at least height, without the entries of those batches.
+func (index *Index) SkipTo(height proof.Height) { index.height = max(index.height, height) }
+
+// AllowDiscards gives each later run its own file. It must precede AddBatch.
+func (index *Index) AllowDiscards() { index.runs.ChunkBytes = index.runLength * entrySize }
+
+// DiscardBefore deletes runs whose positions are all below position, at which a batch starts. It requires AllowDiscards.
+func (index *Index) DiscardBefore(position proof.Position) error {
+	initialCount := index.discardedCount
+	// Runs are in the order of their batches, so any entry of the next run bounds those of a run.
+	for ; index.discardedCount+index.runLength < index.runs.Count(); index.discardedCount += index.runLength {
+		entries, err := readEntries(index.runs, index.discardedCount+index.runLength, 1)
+		if err != nil {
+			return err
+		}
+		if entries[0].position >= position {
+			break
+		}
+	}
+	if index.discardedCount == initialCount {
+		return nil
+	}
+	if err := index.Sync(); err != nil {
+		return err
+	}
+	return index.runs.DiscardBefore(index.discardedCount)
+}
 
 // AddBatch adds the transactions of party in batch, which is at Height+1.
 func (index *Index) AddBatch(batch *proof.Batch, party proof.PartyID) error {
@@ -201,6 +234,9 @@ func (index *Index) Sync() error {
 	for _, field := range []uint64{uint64(index.height), index.runLength, index.runs.Count(), index.tail.Count()} {
 		manifest = canon.AppendUvarint(manifest, field)
 	}
+	if index.discardedCount > 0 {
+		manifest = canon.AppendUvarint(manifest, index.discardedCount)
+	}
 	return manifestFormat.WriteFile(index.fileSystem, index.manifestPath, manifest)
 }
 
@@ -215,7 +251,7 @@ func (index *Index) FindCandidates(hash proof.Hash) ([]proof.Position, error) {
 			positions = append(positions, candidate.position)
 		}
 	}
-	for runStart := uint64(0); err == nil && runStart < index.runs.Count(); runStart += index.runLength {
+	for runStart := index.discardedCount; err == nil && runStart < index.runs.Count(); runStart += index.runLength {
 		readEntry := func(offset int) entry {
 			entries, readErr := readEntries(index.runs, runStart+uint64(offset), 1)
 			if readErr != nil {

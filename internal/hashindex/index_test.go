@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/replica/hashindex"
+	"github.com/vinterhall/vinterdb/internal/hashindex"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
 )
@@ -57,6 +57,29 @@ func TestIndexFindsOwnTransactionsAfterPowerLossAtAnyHeight(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, expected, actual, "crashHeight=%d", crashHeight)
 		}
+		require.NoError(t, index.Close())
+	}
+}
+
+func TestDiscardKeepsEveryLaterPosition(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	for height := proof.Height(1); height <= batchCount; height++ {
+		index, err := hashindex.Open(fileSystem, "index", 16)
+		require.NoError(t, err)
+		index.AllowDiscards()
+		require.NoError(t, index.AddBatch(newBatch(height), 1))
+		firstKept := newBatch(height/2 + 1).Header.FirstPosition
+		require.NoError(t, index.DiscardBefore(firstKept))
+		for position := proof.Position(2); position <= proof.Position(height)*batchSize; position += 2 {
+			actual, err := index.FindCandidates(hashPosition(position))
+			require.NoError(t, err)
+			if position >= firstKept {
+				require.Equal(t, []proof.Position{position}, actual)
+			} else if position+4*16 < firstKept {
+				require.Empty(t, actual)
+			}
+		}
+		require.NoError(t, index.Sync())
 		require.NoError(t, index.Close())
 	}
 }

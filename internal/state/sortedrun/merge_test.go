@@ -1,0 +1,36 @@
+package sortedrun
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+func TestMergeSortsMoreRunsThanItOpens(t *testing.T) {
+	fileSystem, random := vfs.NewMem(), rand.New(rand.NewPCG(1, 1))
+	var paths, expected, actual []string
+	var buffer Buffer
+	for run := range 2*maxOpenRuns + 3 {
+		buffer.Reset()
+		// The keys differ before, at and after the end of the prefix, and some only by trailing zeros.
+		for range random.IntN(4) + 5000*max(0, 1-run) {
+			key := strings.Repeat("\x00", random.IntN(20)) + strings.Repeat(fmt.Sprint(random.IntN(100)), random.IntN(2))
+			buffer.Add([]byte(key), uint64(len(key)))
+			expected = append(expected, key)
+		}
+		paths = append(paths, fmt.Sprint("/", run))
+		require.NoError(t, buffer.WriteRun(fileSystem, paths[run]))
+	}
+	require.NoError(t, Merge(fileSystem, paths, func(key []byte, version uint64) error {
+		require.Len(t, key, int(version))
+		actual = append(actual, string(key))
+		return nil
+	}))
+	slices.Sort(expected)
+	require.Equal(t, expected, actual)
+}

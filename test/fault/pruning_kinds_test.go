@@ -1,0 +1,63 @@
+package fault
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/cluster"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// pruningFaultKinds are injected, besides faultKinds, in networks with a short retention.
+var pruningFaultKinds = []faultKind{
+	{"kill during pruning", 0.2, (*round).killDuringPruning},
+	{"kill during a join", 0, (*round).killDuringJoin},
+}
+
+func (r *round) listRunningReplicas() []cluster.Node {
+	return slices.DeleteFunc(r.listRunningPartyNodes(), func(n cluster.Node) bool { return n.Role != proof.RoleReplica })
+}
+
+// waitForFile returns the first of candidates whose data directory has a file that matches pattern.
+func waitForFile(candidates []cluster.Node, pattern string, timeout time.Duration) (name string, found bool) {
+	for deadline := time.Now().Add(timeout); len(candidates) > 0 && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		for _, candidate := range candidates {
+			if paths, _ := filepath.Glob(filepath.Join(candidate.DataDirectory, pattern)); len(paths) > 0 {
+				return candidate.Name, true
+			}
+		}
+	}
+	return "", false
+}
+
+// killDuringPruning waits for two sync points, each of which lets the nodes prune further.
+func (r *round) killDuringPruning() any {
+	name, found := waitForFile(r.listRunningReplicas(), "state/logs/*.pruned.tmp", 32*time.Second)
+	if !found {
+		return nil
+	}
+	r.sleepUpTo(10 * time.Millisecond)
+	return r.terminateNodes(syscall.SIGKILL, []string{name})
+}
+
+func (r *round) killDuringJoin() any {
+	candidates := r.listRunningReplicas()
+	if len(candidates) == 0 {
+		return nil
+	}
+	joining := drawElement(r.random, candidates)
+	r.isImpaired[joining.Name] = true
+	r.network.KillNodes(joining.Name)
+	require.NoError(r.t, os.RemoveAll(joining.DataDirectory))
+	require.NoError(r.t, r.network.StartNode(joining.Name))
+	if _, found := waitForFile([]cluster.Node{joining}, "state.joining/join/plan", 10*time.Second); found {
+		r.statistics.addCount("nodes killed after the plan of a join", 1)
+		r.sleepUpTo(100 * time.Millisecond)
+	}
+	return r.terminateNodes(syscall.SIGKILL, []string{joining.Name})
+}
