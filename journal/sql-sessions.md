@@ -44,3 +44,17 @@ an assignment to a column that the same condition reads. Equality under `<=` doe
 A withheld conjunct becomes a read of its own columns; the other conjuncts and the assignments stay deferred.
 
 The row's value is peeked without recording a read. That is safe because it only selects between two plans with the same effect.
+
+A range's bounds are widened when the body is encoded, not when the range is scanned. Read-only transactions then pay nothing, and one place covers all operators.
+The widening stays inside the columns that the range fixes; otherwise a scan of one district's orders would conflict with inserts at the end of the previous district.
+
+## Lookups
+
+Joins and subqueries become lookups by flattening the unoptimized plan, so views, derived tables and all join syntaxes need no cases of their own. A write with lookups
+that matches nothing on the snapshot falls back to ordinary reads. It then takes no place in the ledger, and every published equality is one that held.
+The price is a gap in `AUTO_INCREMENT` values, because the row's key is allocated before the prediction.
+
+An upsert on a unique key beside a generated ID is the usual form of ORMs. Replay could merge it, but the client would then get the ID of a row that was never inserted.
+So the origin reads which row is the duplicate and defers only the assignments: the first insert can conflict once, and later increments cannot.
+
+A wrong guess: a deferred write runs no query, so it did not record the views that it had expanded. An existing test of view isolation found that.

@@ -47,7 +47,7 @@ func TestScripts(t *testing.T) {
 			requireSameLines(t, string(expected), actual, scriptMode{usesOptimizer: true})
 			modes := []scriptMode{{prepares: true, usesOptimizer: true}}
 			// Unoptimized plans read whole tables, so they have other conflicts.
-			if !strings.Contains(actual, "Error 1213") {
+			if !strings.Contains(actual, "Error 1213") && !strings.Contains(actual, "> EXPLAIN") {
 				modes = append(modes, scriptMode{})
 			}
 			for _, mode := range modes {

@@ -15,6 +15,8 @@ type rangeRead struct {
 	txbody.Range
 	// baseRowCount is the number of committed rows in the range.
 	baseRowCount int
+	// endsAtEntry says that the scan stopped at a row, whose entry gives Upper.
+	endsAtEntry bool
 }
 
 func (read *rangeRead) containsKey(key []byte) bool {

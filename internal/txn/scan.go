@@ -222,7 +222,7 @@ func (iterator *Iterator) Close() {
 	case iterator.isReverse:
 		read.Lower = iterator.entryKey
 	default:
-		read.Upper = table.AppendPrefixEnd(iterator.entryKey)
+		read.Upper, read.endsAtEntry = table.AppendPrefixEnd(iterator.entryKey), true
 	}
 	iterator.transaction.recordRange(iterator.table, &read)
 }

@@ -89,7 +89,7 @@ func (planner *Planner) planUpdate(tree *ast.Update) (Plan, error) {
 			return nil, err
 		}
 	}
-	return change, planner.finishChange(change, block, tree.OrderBy, tree.Limit)
+	return change, planner.finishChange(change, block)
 }
 
 func (planner *Planner) planDelete(tree *ast.Delete) (Plan, error) {
@@ -121,11 +121,11 @@ func (planner *Planner) planDelete(tree *ast.Delete) (Plan, error) {
 		}
 		deleted.isOnlyTable = isSingle
 	}
-	return change, planner.finishChange(change, block, tree.OrderBy, tree.Limit)
+	return change, planner.finishChange(change, block)
 }
 
-func (planner *Planner) finishChange(change *changePlan, block *bind.Block, order ast.OrderBy, limit *ast.Limit) (err error) {
-	change.deferral = planner.planDeferredChange(change, block, order, limit)
+func (planner *Planner) finishChange(change *changePlan, block *bind.Block) (err error) {
+	change.deferral = planner.planDeferredChange(change, block.Finish(nil).Root)
 	var outputs []*scalar.Expr
 	var assignments []columnValue
 	for _, changed := range change.targets {

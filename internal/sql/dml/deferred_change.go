@@ -3,14 +3,11 @@ package dml
 import (
 	"cmp"
 
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
-	"github.com/vinterhall/vinterdb/internal/sql/bind"
 	"github.com/vinterhall/vinterdb/internal/sql/execute"
 	"github.com/vinterhall/vinterdb/internal/sql/optimize"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
-	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/txbody"
+	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -20,30 +17,36 @@ type deferredChange struct {
 	// path is set if the statement names its rows by a unique key. The other conditions then belong to the
 	// operation. Without a key the finder applies them, or each row that failed them would become a write.
 	path *plan.IndexPath
-	// limit is nil, or the LIMIT of a path that selects one row.
-	limit *scalar.Expr
 }
 
-func (planner *Planner) planDeferredChange(change *changePlan, block *bind.Block, order ast.OrderBy, limit *ast.Limit) *deferredChange {
-	changed, deferral := change.targets[0], &deferredChange{}
+// planDeferredChange takes the unoptimized plan that selects the statement's rows.
+func (planner *Planner) planDeferredChange(change *changePlan, root plan.Node) *deferredChange {
+	changed := change.targets[0]
 	hasActions := change.kind == txbody.Delete && len(planner.Catalog.ListReferences(changed.Schema.ID)) > 0
-	if !planner.AllowsDeferral || !changed.isOnlyTable || change.ignoresViolations || hasActions {
+	if !planner.AllowsDeferral || len(change.targets) > 1 || change.ignoresViolations || hasActions {
 		return nil
 	}
-	var conditions []*scalar.Expr
-	switch lookup := optimize.FindKeyLookup(changed.Table, block.Conditions, func(int) bool { return false }); {
-	case lookup == nil || len(plan.ListSubqueries(block.Conditions...)) > 0:
-	case limit == nil && (len(order) == 0 || lookup.Path.IsSingleRow()):
-		deferral.path, conditions = &lookup.Path, lookup.Residual
-	case lookup.Path.IsSingleRow() && limit.Offset == nil:
-		deferral.path, conditions = &lookup.Path, lookup.Residual
-		deferral.limit, _ = block.BindExpression(limit.Rowcount) // The block has bound it before.
+	newOperation := func() *operationPlanner {
+		return &operationPlanner{lookupPlanner: newLookupPlanner(changed.Table), catalog: planner.Catalog, schema: changed.Schema, target: changed}
 	}
-	deferral.deferredOperation = planner.planOperation(changed, nil, conditions)
-	if deferral.deferredOperation == nil {
+	if keyed := newOperation().planKeyedChange(root); keyed != nil || !changed.isOnlyTable {
+		return keyed
+	} else if operation := newOperation().planOperation(); operation != nil {
+		return &deferredChange{deferredOperation: operation}
+	}
+	return nil
+}
+
+func (planner *operationPlanner) planKeyedChange(root plan.Node) *deferredChange {
+	found := optimize.FindKeyLookup(planner.written, planner.addJoin(root), func(int) bool { return false })
+	if found == nil || planner.dependsOnOrder && !found.Path.IsSingleRow() {
 		return nil
 	}
-	return deferral
+	planner.conditions = found.Residual
+	if operation := planner.planOperation(); operation != nil {
+		return &deferredChange{deferredOperation: operation, path: &found.Path}
+	}
+	return nil
 }
 
 func (change *changePlan) runDeferred(execution *Execution) error {
@@ -62,12 +65,7 @@ func (change *changePlan) runDeferred(execution *Execution) error {
 
 // visitNamedRows calls visit with the primary keys that path selects. It reads nothing if that is the primary index.
 func (deferral *deferredChange) visitNamedRows(execution *Execution, visit func(key []byte) error) error {
-	if deferral.limit != nil {
-		if count := deferral.limit.Evaluate(&execution.ctx); count.Kind() != table.KindInt || count.Int() < 1 {
-			return errNotDeferrable
-		}
-	}
-	schema, index := deferral.target.Schema, deferral.path.Index
+	schema, index := deferral.source.Schema, deferral.path.Index
 	if index.ID == table.PrimaryIndex {
 		return execute.VisitKeys(&execution.ctx, schema, deferral.path, visit)
 	}
@@ -96,6 +94,9 @@ func (change *changePlan) deferRow(execution *Execution, key []byte) error {
 		effect, err = execution.Transaction.DeferDelete(schema, key, operation, execution.inputs)
 	} else {
 		effect, err = execution.Transaction.DeferUpdate(schema, key, operation, execution.inputs)
+	}
+	if effect == txbody.EffectNotMatched && len(change.deferral.lookups) > 0 {
+		return txn.ErrNotDeferrable
 	}
 	execution.countEffect(effect)
 	return err

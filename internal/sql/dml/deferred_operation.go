@@ -14,10 +14,14 @@ import (
 
 // deferredOperation is the part of a statement that replay evaluates on each of its rows.
 type deferredOperation struct {
-	target      *target
-	inputs      lower.Inputs
-	assignments []txn.Assignment
-	// thresholds are those of the assignments.
+	// source has the slots of the existing row, if the statement reads one.
+	source *plan.Table
+	inputs lower.Inputs
+	// limits are counts that must not be 0.
+	limits                    []*scalar.Expr
+	lookups                   []txn.Lookup
+	assignments, initializers []txn.Assignment
+	// thresholds are those of the assignments and initializers.
 	thresholds []threshold
 	conditions []deferredCondition
 	// complete has all conditions that replay can evaluate.
@@ -28,78 +32,33 @@ type deferredOperation struct {
 type deferredCondition struct {
 	source *scalar.Expr
 	// lowered is nil if replay cannot evaluate source.
-	lowered    *expr.Node
-	columns    table.ColumnSet
-	thresholds []threshold
+	lowered *expr.Node
+	// columns are those that it reads of the existing row.
+	columns     table.ColumnSet
+	readsLookup bool
+	thresholds  []threshold
 }
 
-// planOperation returns nil unless replay can evaluate the target's assignments.
-func (planner *Planner) planOperation(changed *target, proposed *plan.Table, conditions []*scalar.Expr) *deferredOperation {
-	schema, operation := changed.Schema, &deferredOperation{target: changed}
-	lowering := lower.Lowering{ResolveColumn: func(slot int) (expr.Node, bool) {
-		if changed.HasColumnSlot(slot) {
-			return expr.NewColumn(schema, slot-changed.FirstSlot), true
-		} else if proposed != nil && proposed.HasColumnSlot(slot) {
-			return expr.NewProposed(schema, slot-proposed.FirstSlot), true
-		}
-		return expr.Node{}, false
-	}}
-	for index, value := range slices.Concat(changed.assignments, changed.automaticAssignments) {
-		if value.expression == nil || !planner.canDeferAssignment(schema, value.column.ID) {
-			return nil
-		}
-		node, err := lowering.LowerAssignment(value.column, value.expression)
-		if err != nil {
-			return nil
-		}
-		operation.assignments = append(operation.assignments, txn.Assignment{Column: value.column, Expression: node, IsOnlyIfChanged: index >= len(changed.assignments)})
+func (operation *deferredOperation) buildOperation(conditions []expr.Node) *txn.Operation {
+	var condition *expr.Node
+	if len(conditions) == 1 {
+		condition = &conditions[0]
+	} else if len(conditions) > 1 {
+		condition = &expr.Node{Operator: expr.OpAnd, Operands: conditions}
 	}
-	for index := range operation.assignments {
-		operation.thresholds = append(operation.thresholds, listThresholds(&operation.assignments[index].Expression, operation.assignments)...)
-	}
-	var lowered []expr.Node
-	for _, source := range conditions {
-		condition := deferredCondition{source: source, columns: collectColumns(changed.Table, source)}
-		if node, err := lowering.LowerCondition(source); err == nil && !source.IsRowIndependent() {
-			condition.lowered, condition.thresholds, lowered = &node, listThresholds(&node, operation.assignments), append(lowered, node)
-		}
-		operation.conditions = append(operation.conditions, condition)
-	}
-	operation.inputs, operation.complete = lowering.Inputs, txn.NewOperation(joinConditions(lowered), operation.assignments)
-	return operation
-}
-
-func joinConditions(conditions []expr.Node) *expr.Node {
-	switch len(conditions) {
-	case 0:
-		return nil
-	case 1:
-		return &conditions[0]
-	}
-	return &expr.Node{Operator: expr.OpAnd, Operands: conditions}
-}
-
-// canDeferAssignment is false for a column whose new value the origin must know: one of the primary key,
-// of either side of a foreign key, or the owner column.
-func (planner *Planner) canDeferAssignment(schema *table.Schema, id table.ColumnID) bool {
-	for _, key := range schema.ForeignKeys {
-		if slices.Contains(key.Columns, id) {
-			return false
-		}
-	}
-	for _, reference := range planner.Catalog.ListReferences(schema.ID) {
-		if slices.Contains(reference.ForeignKey.ParentColumns, id) {
-			return false
-		}
-	}
-	return !schema.IsPrimaryKeyColumn(id) && id != schema.Policy.OwnerColumn
+	return txn.NewOperation(condition, operation.assignments).WithLookups(operation.lookups, operation.initializers)
 }
 
 // computeInputs sets execution.inputs, and prepares execution.ctx for the target's rows.
 func (operation *deferredOperation) computeInputs(execution *Execution) (err error) {
-	execution.inputs, err = operation.inputs.AppendValues(execution.resetContext(operation.target.KeySlot), execution.inputs[:0])
+	execution.inputs, err = operation.inputs.AppendValues(execution.resetContext(operation.source.KeySlot), execution.inputs[:0])
 	if err != nil {
-		return errNotDeferrable
+		return txn.ErrNotDeferrable
+	}
+	for _, limit := range operation.limits {
+		if count := limit.Evaluate(&execution.ctx); count.Kind() != table.KindInt || count.Int() < 1 {
+			return txn.ErrNotDeferrable
+		}
 	}
 	return nil
 }
@@ -107,9 +66,9 @@ func (operation *deferredOperation) computeInputs(execution *Execution) (err err
 // selectOperation returns the operation for the row at key, after applying the conditions that must stay at the
 // origin. It returns nil if the row fails one of those.
 func (operation *deferredOperation) selectOperation(execution *Execution, key []byte) (*txn.Operation, error) {
-	check := thresholdCheck{execution: execution, source: operation.target.Table, key: key}
+	check := thresholdCheck{execution: execution, source: operation.source, key: key}
 	if check.revealsThreshold(operation.thresholds) {
-		return nil, errNotDeferrable
+		return nil, txn.ErrNotDeferrable
 	}
 	var withheld []*deferredCondition
 	for index := range operation.conditions {
@@ -128,19 +87,22 @@ func (operation *deferredOperation) selectOperation(execution *Execution, key []
 			return nil, err
 		}
 	}
-	return txn.NewOperation(joinConditions(published), operation.assignments), nil
+	return operation.buildOperation(published), nil
 }
 
 func (operation *deferredOperation) testAtOrigin(execution *Execution, condition *deferredCondition, key []byte) (isMatch bool, _ error) {
-	values, err := execution.Writer.readRow(operation.target.Schema, key, condition.columns)
+	if condition.readsLookup {
+		return false, txn.ErrNotDeferrable
+	}
+	values, err := execution.Writer.readRow(operation.source.Schema, key, condition.columns)
 	if errors.Is(err, txn.ErrRowNotFound) {
 		return false, nil
 	} else if err != nil {
 		return false, err
 	}
-	copy(getSlots(&execution.ctx, operation.target.Table), values)
+	copy(getSlots(&execution.ctx, operation.source), values)
 	if isMatch = condition.source.IsTrue(&execution.ctx); execution.ctx.Err() != nil {
-		return false, errNotDeferrable // An earlier condition may exclude the row.
+		return false, txn.ErrNotDeferrable // An earlier condition may exclude the row.
 	}
 	return isMatch, nil
 }
@@ -158,7 +120,7 @@ func (writer Writer) checkExistingOwner(schema *table.Schema, key []byte) error 
 	}
 	owner, err := schema.DecodeValue(row, schema.GetOrdinal(id))
 	if err == nil && owner.Text() != writer.PartyName {
-		return errNotDeferrable
+		return txn.ErrNotDeferrable
 	}
 	return err
 }

@@ -42,6 +42,9 @@ func (result *Result) ApplyCommittedCount(affectedCount uint64) {
 		return
 	}
 	result.AffectedRows = affectedCount
+	if affectedCount == 0 {
+		result.LastInsertID, result.GeneratedID = 0, 0
+	}
 	if result.isUpdate {
 		result.Info = formatUpdateInfo(affectedCount, affectedCount, 0)
 	}
@@ -78,6 +81,10 @@ type Execution struct {
 	// rows are those of an INSERT, and values is their storage.
 	rows   [][]table.Value
 	values []table.Value
+	// ids has an element for each row once the AUTO_INCREMENT column is assigned.
+	ids []rowID
+	// lastRow is the row that an INSERT last added, or the duplicate that it updated instead.
+	lastRow []table.Value
 	// inputs are the parameters of a deferred operation.
 	inputs  []table.Value
 	scratch []byte
@@ -93,6 +100,7 @@ func (execution *Execution) Reset() {
 	execution.HasWithheldThreshold = false
 	execution.ctx.Row, execution.inputs = clearSlice(execution.ctx.Row), clearSlice(execution.inputs)
 	execution.Environment, execution.Session, execution.Writer, execution.RepeatedParameters = execute.Environment{}, nil, Writer{}, nil
+	execution.ids, execution.lastRow = execution.ids[:0], nil
 	execution.clearRows()
 	execution.clearResult()
 }
@@ -164,12 +172,10 @@ func (execution *Execution) writeRow(ignoresViolations bool, write func() error)
 	return execution.checkCanceled()
 }
 
-var errNotDeferrable = errors.New("the execution cannot be deferred")
-
 // fallbackErrors are those that ordinary reads and writes may avoid, or describe better. Computed values may fit
 // the limit on a body where expressions do not.
 var fallbackErrors = []error{
-	errNotDeferrable, execute.ErrInexactKey, expr.ErrOverflow, expr.ErrWorkLimit, txn.ErrExpressionTooLong, txn.ErrTransactionTooLarge,
+	txn.ErrNotDeferrable, execute.ErrInexactKey, expr.ErrOverflow, expr.ErrWorkLimit, txn.ErrExpressionTooLong, txn.ErrTransactionTooLarge,
 }
 
 // tryDeferral undoes the writes of run and returns false if the statement must run without deferral.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/vinterhall/vinterdb/internal/expr"
@@ -52,23 +53,29 @@ func formatPublished(node *expr.Node, inputs []table.Value) string {
 
 const withheldAdvice = "withholds a threshold, unless ledger_publish_conditions = 1"
 
-// explainRow describes the operation on the row at key, which may be nil. isDeferred is false if the origin must evaluate the assignments.
-func (operation *deferredOperation) explainRow(execution *Execution, key []byte) (lines []string, isDeferred bool) {
-	check := thresholdCheck{execution: execution, source: operation.target.Table, key: key}
+// explainRow describes the operation on the row of check. isDeferred is false if the origin must evaluate all of it.
+func (operation *deferredOperation) explainRow(check thresholdCheck) (lines []string, isDeferred bool) {
+	execution := check.execution
 	if check.revealsThreshold(operation.thresholds) {
 		return []string{"Assignments at the origin: " + withheldAdvice}, false
 	}
+	for _, lookup := range operation.lookups {
+		lines = append(lines, fmt.Sprintf("Deferred lookup of %s %s by the key %s, which is published",
+			lookup.Schema.QualifiedName(), formatColumns(lookup.Schema, table.NewColumnSet(lookup.Columns...)), lookup.Schema.GetIndex(lookup.Index).Name))
+	}
 	for _, condition := range operation.conditions {
-		switch columns := formatColumns(operation.target.Schema, condition.columns); {
+		switch columns := formatColumns(operation.source.Schema, condition.columns); {
 		case condition.lowered == nil:
 			lines = append(lines, "Condition at the origin: reads "+columns)
+		case condition.readsLookup && check.revealsThreshold(condition.thresholds):
+			return []string{"Condition at the origin: " + withheldAdvice}, false
 		case check.revealsThreshold(condition.thresholds):
 			lines = append(lines, "Condition at the origin: reads "+columns+" and "+withheldAdvice)
 		default:
-			lines = append(lines, "Deferred condition on "+columns+": "+formatPublished(condition.lowered, execution.inputs))
+			lines = append(lines, "Deferred condition: "+formatPublished(condition.lowered, execution.inputs))
 		}
 	}
-	for _, assignment := range operation.assignments {
+	for _, assignment := range slices.Concat(operation.initializers, operation.assignments) {
 		lines = append(lines, "Deferred assignment to "+assignment.Column.Name+": "+formatPublished(&assignment.Expression, execution.inputs))
 	}
 	return lines, true
@@ -87,7 +94,7 @@ func (change *changePlan) Explain(execution *Execution) (headings []string) {
 	if deferral != nil && deferral.computeInputs(execution) == nil {
 		var lastKey []byte
 		if deferral.path == nil || deferral.visitNamedRows(execution, func(key []byte) error { lastKey = bytes.Clone(key); return nil }) == nil {
-			details, isDeferred = deferral.explainRow(execution, lastKey)
+			details, isDeferred = deferral.explainRow(thresholdCheck{execution: execution, source: deferral.source, key: lastKey})
 		}
 		if isDeferred && deferral.path != nil {
 			details, finder = append(details, "Rows named by the key "+deferral.path.Index.Name+", which is published"), nil
@@ -107,14 +114,33 @@ func (change *changePlan) Explain(execution *Execution) (headings []string) {
 	return append(headings, indentLines(append(details, explainPrograms(execution, finder, change.scope.subqueries)...))...)
 }
 
+// explainFirstRow takes the cells that the origin computes.
+func (insert *insertPlan) explainFirstRow(execution *Execution, cells []columnValue, operation *deferredOperation) (lines []string, isDeferred bool) {
+	if insert.computeRow(execution, execution.resetContext(0), cells, execution.Parameters) != nil || operation.computeInputs(execution) != nil {
+		return nil, false
+	}
+	return operation.explainRow(thresholdCheck{execution: execution, source: operation.source, insertedRow: execution.rows[0]})
+}
+
 func (insert *insertPlan) Explain(execution *Execution) []string {
 	details, isDeferred := []string(nil), false
-	if update := insert.onDuplicate; update != nil {
-		if update.deferral != nil && update.deferral.computeInputs(execution) == nil {
-			details, isDeferred = update.deferral.explainRow(execution, nil)
-		}
-		details = append(details, explainPrograms(execution, update.scope.subqueries)...)
+	if insert.deferredRows != nil {
+		details, isDeferred = insert.explainFirstRow(execution, insert.deferredRows[0].cells, insert.deferredRows[0].operation)
 	}
-	details = append(details, explainPrograms(execution, insert.source, insert.scope.subqueries)...)
-	return append([]string{formatHeading("Insert into", insert.schema, isDeferred)}, indentLines(details)...)
+	if !isDeferred {
+		details = append(details, explainPrograms(execution, insert.source, insert.scope.subqueries)...)
+	}
+	if !isDeferred && insert.operation != nil {
+		cells, lines := insert.rows[0], []string(nil)
+		if insert.source != nil || insert.scope.subqueries != nil {
+			cells = nil
+		}
+		lines, isDeferred = insert.explainFirstRow(execution, cells, insert.operation)
+		details = append(details, lines...)
+	}
+	heading := formatHeading("Insert into", insert.schema, isDeferred)
+	if isDeferred && (insert.replaces || insert.ignoresViolations) {
+		heading += " in autocommit"
+	}
+	return append([]string{heading}, indentLines(details)...)
 }

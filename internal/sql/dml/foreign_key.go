@@ -58,7 +58,7 @@ func (writer Writer) scanKeys(schema *table.Schema, index *table.Index, prefix [
 func (writer Writer) CheckParents(schema *table.Schema, values []table.Value, assigned table.ColumnSet) error {
 	for _, key := range schema.ForeignKeys {
 		referenced := selectValues(schema, values, key.Columns)
-		if !assigned.Intersects(table.NewColumnSet(key.Columns...)) || slices.ContainsFunc(referenced, table.Value.IsNull) {
+		if writer.PostponesForeignKeys || !assigned.Intersects(table.NewColumnSet(key.Columns...)) || slices.ContainsFunc(referenced, table.Value.IsNull) {
 			continue
 		}
 		parent := writer.Transaction.Catalog().GetSchema(key.ParentTable)
@@ -98,7 +98,9 @@ func (writer Writer) applyAction(reference catalog.Reference, action table.Refer
 	const pageSize = 256
 	child, key := reference.Child, reference.ForeignKey
 	isRestricted := action != table.ActionCascade && action != table.ActionSetNull
-	if action == table.ActionSetNull {
+	if isRestricted && writer.PostponesForeignKeys {
+		return nil
+	} else if action == table.ActionSetNull {
 		newValues = make([]table.Value, len(key.Columns))
 	}
 	writer.cascadeDepth++

@@ -15,14 +15,24 @@ func (insert *insertPlan) Run(execution *Execution) error {
 	if err := execution.Writer.CheckPermission(insert.schema, txbody.Insert); err != nil {
 		return err
 	}
-	if err := execution.enterScope(insert.scope, func(ctx *scalar.Context) error { return insert.computeRows(execution, ctx) }); err != nil {
-		return err
-	}
-	err := insert.writeRows(execution)
+	err := insert.insertRows(execution)
 	if count := len(execution.rows); count != 1 {
 		execution.Result.Info = fmt.Sprintf("Records: %d  Duplicates: %d  Warnings: %d", count, count-execution.insertedCount, execution.Session.CountWarnings())
 	}
 	return err
+}
+
+func (insert *insertPlan) insertRows(execution *Execution) error {
+	if insert.deferredRows != nil {
+		if isFinished, err := execution.tryDeferral(func() error { return insert.runWithLookups(execution) }); isFinished {
+			return err
+		}
+		execution.clearRows()
+	}
+	if err := execution.enterScope(insert.scope, func(ctx *scalar.Context) error { return insert.computeRows(execution, ctx) }); err != nil {
+		return err
+	}
+	return insert.writeRows(execution)
 }
 
 func (insert *insertPlan) computeRows(execution *Execution, ctx *scalar.Context) (err error) {
@@ -59,35 +69,61 @@ func (insert *insertPlan) computeRow(execution *Execution, ctx *scalar.Context, 
 	return execution.reserveRow(values)
 }
 
+// rowID is the value of a row's AUTO_INCREMENT column.
+type rowID struct {
+	value       table.Value
+	isGenerated bool
+}
+
+// assignIDs completes the AUTO_INCREMENT column of execution.rows. Rows that are computed again keep their values.
+func (insert *insertPlan) assignIDs(execution *Execution) error {
+	ordinal := insert.autoIncrementOrdinal
+	if ordinal < 0 {
+		return nil
+	} else if len(execution.ids) > 0 {
+		for index, values := range execution.rows {
+			values[ordinal] = execution.ids[index].value
+		}
+		return nil
+	}
+	for _, values := range execution.rows {
+		execution.ids = append(execution.ids, rowID{value: values[ordinal]})
+	}
+	_, err := execution.Session.AssignAutoIncrement(insert.schema, execution.rows)
+	for index, values := range execution.rows {
+		execution.ids[index] = rowID{values[ordinal], values[ordinal] != execution.ids[index].value}
+	}
+	return err
+}
+
 // writeRows writes execution.rows.
 func (insert *insertPlan) writeRows(execution *Execution) error {
-	givenIDs := make([]table.Value, 0, 1)
-	for index := 0; index < len(execution.rows) && insert.autoIncrementOrdinal >= 0; index++ {
-		givenIDs = append(givenIDs, execution.rows[index][insert.autoIncrementOrdinal])
-	}
-	if _, err := execution.Session.AssignAutoIncrement(insert.schema, execution.rows); err != nil {
+	if err := insert.assignIDs(execution); err != nil {
 		return err
 	}
-	update, updateScope := insert.onDuplicate, scope{}
-	if update != nil {
-		updateScope = update.scope
-	}
-	if update != nil && update.deferral != nil {
-		if isFinished, err := execution.tryDeferral(func() error { return insert.deferRows(execution, givenIDs) }); isFinished {
+	for index := 0; index < len(insert.deferMethods) && insert.operation != nil; index++ {
+		if isFinished, err := execution.tryDeferral(func() error { return insert.deferRows(execution, insert.deferMethods[index], nil) }); isFinished {
 			return err
 		}
 	}
+	var updateScope scope
+	if insert.onDuplicate != nil {
+		updateScope = insert.onDuplicate.scope
+	}
 	return execution.enterScope(updateScope, func(ctx *scalar.Context) error {
-		return insert.visitRows(execution, givenIDs, func(values []table.Value) (txbody.Effect, error) { return insert.insertRow(execution, ctx, values) })
+		return insert.visitRows(execution, func(_ int, values []table.Value) (txbody.Effect, error) {
+			return insert.insertRow(execution, ctx, values)
+		})
 	})
 }
 
 // visitRows calls write for each row, and derives the statement's result from the effects.
-func (insert *insertPlan) visitRows(execution *Execution, givenIDs []table.Value, write func(values []table.Value) (txbody.Effect, error)) error {
+func (insert *insertPlan) visitRows(execution *Execution, write func(index int, values []table.Value) (txbody.Effect, error)) error {
 	result, ordinal := &execution.Result, insert.autoIncrementOrdinal
 	for index, values := range execution.rows {
 		if err := execution.writeRow(insert.ignoresViolations, func() error {
-			effect, err := write(values)
+			execution.lastRow = values
+			effect, err := write(index, values)
 			if err != nil {
 				return err
 			}
@@ -97,8 +133,8 @@ func (insert *insertPlan) visitRows(execution *Execution, givenIDs []table.Value
 			}
 			// MySQL reports the first generated value that was inserted, or else that of the last row written.
 			if ordinal >= 0 && result.GeneratedID == 0 && (effect == txbody.EffectInserted || effect == txbody.EffectChanged) {
-				result.LastInsertID = values[ordinal].Uint()
-				if effect == txbody.EffectInserted && values[ordinal] != givenIDs[index] {
+				result.LastInsertID = execution.lastRow[ordinal].Uint()
+				if effect == txbody.EffectInserted && execution.ids[index].isGenerated {
 					result.GeneratedID = result.LastInsertID
 				}
 			}
@@ -111,47 +147,48 @@ func (insert *insertPlan) visitRows(execution *Execution, givenIDs []table.Value
 }
 
 func (insert *insertPlan) insertRow(execution *Execution, ctx *scalar.Context, values []table.Value) (txbody.Effect, error) {
+	if insert.onDuplicate == nil && !insert.replaces {
+		return txbody.EffectInserted, execution.Writer.Insert(insert.schema, values)
+	}
 	for {
-		err := execution.Writer.Insert(insert.schema, values)
-		switch duplicate, isDuplicate := errors.AsType[*txn.DuplicateKeyError](err); {
-		case isDuplicate && insert.onDuplicate != nil:
-			return insert.updateDuplicate(execution, ctx, duplicate.PrimaryKey, values)
-		case isDuplicate && insert.replaces:
-			if err := execution.Writer.Delete(insert.schema, duplicate.PrimaryKey); err != nil {
-				return 0, err
-			}
-			execution.Result.AffectedRows++
-		default:
+		key, err := execution.Writer.insertOrFindDuplicate(insert.schema, values)
+		if key == nil {
 			return txbody.EffectInserted, err
+		} else if insert.onDuplicate != nil {
+			return insert.updateDuplicate(execution, ctx, key, values)
+		} else if err := execution.Writer.Delete(insert.schema, key); err != nil {
+			return 0, err
 		}
+		execution.Result.AffectedRows++
 	}
 }
 
-// updateDuplicate gives proposed the AUTO_INCREMENT value of the updated row.
 func (insert *insertPlan) updateDuplicate(execution *Execution, ctx *scalar.Context, key []byte, proposed []table.Value) (txbody.Effect, error) {
 	copy(getSlots(ctx, insert.onDuplicate.proposed), proposed)
 	update, err := insert.onDuplicate.computeUpdate(ctx, execution.Writer, key)
 	if err != nil || update.changed == 0 {
 		return txbody.EffectUnchanged, err
 	}
-	if ordinal := insert.autoIncrementOrdinal; ordinal >= 0 {
-		proposed[ordinal] = update.values[ordinal]
-	}
+	execution.lastRow = update.values
 	return txbody.EffectChanged, execution.Writer.Update(insert.schema, key, update.values, update.changed)
 }
 
-func (insert *insertPlan) deferRows(execution *Execution, givenIDs []table.Value) error {
-	schema, writer, deferral := insert.schema, execution.Writer, insert.onDuplicate.deferral
-	// Replay may take either branch, so both must be allowed. The origin can know which one applies only by reading.
-	if deferral.computeInputs(execution) != nil || writer.CheckPermission(schema, txbody.Update) != nil {
-		return errNotDeferrable
+// insertOrFindDuplicate returns nil, or the primary key of the first row that has a unique key of values.
+func (writer Writer) insertOrFindDuplicate(schema *table.Schema, values []table.Value) ([]byte, error) {
+	err := writer.Insert(schema, values)
+	duplicate, isDuplicate := errors.AsType[*txn.DuplicateKeyError](err)
+	if !isDuplicate {
+		return nil, err
 	}
-	return insert.visitRows(execution, givenIDs, func(values []table.Value) (txbody.Effect, error) {
-		execution.scratch = schema.AppendPrimaryKey(execution.scratch[:0], values)
-		operation, err := deferral.selectOperation(execution, execution.scratch)
-		if cmp.Or(err, writer.CheckOwner(schema, values), writer.CheckParents(schema, values, table.AllColumns), writer.checkExistingOwner(schema, execution.scratch)) != nil {
-			return 0, errNotDeferrable
+	// A concurrent insert of an earlier key would become the first duplicate, so their absence is a read.
+	for _, index := range schema.ListIndexes() {
+		if index.ID == duplicate.Index.ID {
+			break
+		} else if !index.Unique {
+			continue
+		} else if _, err := writer.findRows(schema, index, selectValues(schema, values, index.Columns), 1); err != nil {
+			return nil, err
 		}
-		return writer.Transaction.DeferUpsert(schema, values, operation, execution.inputs)
-	})
+	}
+	return duplicate.PrimaryKey, nil
 }

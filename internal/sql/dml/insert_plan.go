@@ -31,39 +31,72 @@ type insertPlan struct {
 	scope  scope
 	// onDuplicate is nil without ON DUPLICATE KEY UPDATE.
 	onDuplicate *duplicateUpdate
+
+	// deferredRows, unless nil, replaces rows and source, and lookupMethod writes each of them.
+	deferredRows []deferredRow
+	lookupMethod deferFunc
+	// deferMethods are tried in turn with operation, unless that is nil, on rows that the origin has computed.
+	operation    *deferredOperation
+	deferMethods []deferFunc
 }
 
 type duplicateUpdate struct {
 	target
 	proposed *plan.Table
 	scope    scope
-	// deferral is nil if replay cannot evaluate the statement.
-	deferral *deferredOperation
+	// proposedColumns are those of VALUES().
+	proposedColumns table.ColumnSet
+}
+
+// insertBinder binds all parts of an INSERT with one binder, so that their slots are distinct.
+type insertBinder struct {
+	*bind.Binder
+	columnResolver
+	// valuesBlock has no tables.
+	valuesBlock *bind.Block
 }
 
 func (planner *Planner) planInsert(tree *ast.Insert) (Plan, error) {
-	insert, block, err := planner.planInsertTarget(tree)
+	insert, binder, err := planner.planInsertTarget(tree)
 	if err != nil {
 		return nil, err
 	}
-	switch source := tree.Rows.(type) {
+	var source *plan.Query
+	switch rows := tree.Rows.(type) {
 	case *ast.AliasedValues:
-		err = planner.planValues(insert, block, source.Values)
+		err = insert.bindValues(binder.valuesBlock, rows.Values)
 	case ast.Values:
-		err = planner.planValues(insert, block, source)
+		err = insert.bindValues(binder.valuesBlock, rows)
 	case ast.SelectStatement:
-		err = planner.planSource(insert, tree.With, source)
+		source, err = insert.bindSource(binder, tree.With, rows)
 	default:
-		err = wire.NewNotSupportedError("INSERT from %s", ast.String(source))
+		err = wire.NewNotSupportedError("INSERT from %s", ast.String(rows))
 	}
 	if err == nil && len(tree.OnDup) > 0 {
-		insert.onDuplicate, err = planner.planDuplicateUpdate(insert, tree)
+		insert.onDuplicate, err = insert.bindDuplicateUpdate(binder, tree)
 	}
-	return insert, err
+	if err != nil {
+		return nil, err
+	}
+	planner.planDeferredInsert(insert, source)
+	return insert, planner.buildInsertPrograms(insert, binder, source)
 }
 
-// planInsertTarget returns a plan without rows, and the block in which to bind their values.
-func (planner *Planner) planInsertTarget(tree *ast.Insert) (*insertPlan, *bind.Block, error) {
+func (planner *Planner) buildInsertPrograms(insert *insertPlan, binder *insertBinder, source *plan.Query) (err error) {
+	if source == nil {
+		insert.scope, err = planner.newScope(binder.valuesBlock, insert.rows...)
+	} else {
+		insert.scope = scope{slotCount: len(insert.listed)}
+		insert.source, err = planner.BuildProgram(source)
+	}
+	if update := insert.onDuplicate; update != nil && err == nil {
+		update.scope, err = planner.newScope(binder.block, update.assignments)
+	}
+	return err
+}
+
+// planInsertTarget returns a plan without rows.
+func (planner *Planner) planInsertTarget(tree *ast.Insert) (*insertPlan, *insertBinder, error) {
 	required := account.Insert
 	if tree.Action == ast.ReplaceStr {
 		required |= account.Delete
@@ -84,8 +117,10 @@ func (planner *Planner) planInsertTarget(tree *ast.Insert) (*insertPlan, *bind.B
 		}
 		insert.listed = append(insert.listed, ordinal)
 	}
-	resolver := &columnResolver{schema: schema}
-	resolver.block, err = planner.NewBinder(resolver.resolveExpression).BindRows(tree.With, nil, nil, nil, nil)
+	binder := &insertBinder{columnResolver: columnResolver{schema: schema}}
+	binder.Binder = planner.NewBinder(binder.resolveExpression)
+	binder.valuesBlock, err = binder.BindRows(tree.With, nil, nil, nil, nil)
+	binder.block = binder.valuesBlock
 	for ordinal := 0; ordinal < len(schema.Columns) && err == nil; ordinal++ {
 		switch {
 		case schema.Columns[ordinal].Hidden:
@@ -93,18 +128,18 @@ func (planner *Planner) planInsertTarget(tree *ast.Insert) (*insertPlan, *bind.B
 			insert.listed = append(insert.listed, ordinal)
 		case !slices.Contains(insert.listed, ordinal):
 			var value columnValue
-			value, err = bindValue(resolver.block, schema, ordinal, &ast.Default{})
+			value, err = bindValue(binder.valuesBlock, schema, ordinal, &ast.Default{})
 			insert.omitted = append(insert.omitted, value)
 		}
 	}
-	return insert, resolver.block, err
+	return insert, binder, err
 }
 
 func newValueCountError(rowNumber int) error {
 	return wire.NewError(wire.CodeValueCountMismatch, "Column count doesn't match value count at row %d", rowNumber)
 }
 
-func (planner *Planner) planValues(insert *insertPlan, block *bind.Block, rows ast.Values) (err error) {
+func (insert *insertPlan) bindValues(block *bind.Block, rows ast.Values) (err error) {
 	// The default of a column is bound once, however many rows use it.
 	defaults := make([]columnValue, len(insert.listed))
 	bindDefault := func(position int) (_ columnValue, err error) {
@@ -113,7 +148,6 @@ func (planner *Planner) planValues(insert *insertPlan, block *bind.Block, rows a
 		}
 		return defaults[position], err
 	}
-	var computed []columnValue
 	for rowIndex, sources := range rows {
 		cells := defaults
 		if len(sources) == len(insert.listed) {
@@ -129,35 +163,31 @@ func (planner *Planner) planValues(insert *insertPlan, block *bind.Block, rows a
 			}
 			if err != nil {
 				return err
-			} else if len(sources) > 0 && cells[position].expression != nil {
-				computed = append(computed, cells[position])
 			}
 		}
 		insert.rows = append(insert.rows, cells)
 	}
-	insert.scope, err = planner.newScope(block, computed)
-	return err
+	return nil
 }
 
-func (planner *Planner) planSource(insert *insertPlan, with *ast.With, source ast.SelectStatement) error {
-	query, err := planner.NewBinder(nil).BindInsertedQuery(with, source)
+func (insert *insertPlan) bindSource(binder *insertBinder, with *ast.With, source ast.SelectStatement) (*plan.Query, error) {
+	binder.schema = nil // DEFAULT(column) would name a column of the query's tables.
+	query, err := binder.BindInsertedQuery(with, source)
 	if err != nil {
-		return err
+		return nil, err
 	} else if len(query.Columns) != len(insert.listed) {
-		return newValueCountError(1)
+		return nil, newValueCountError(1)
 	}
 	cells := make([]columnValue, len(insert.listed))
 	for position, ordinal := range insert.listed {
 		cells[position] = columnValue{column: &insert.schema.Columns[ordinal], ordinal: ordinal, expression: scalar.NewColumn(position, query.Columns[position].Value.Type)}
 	}
-	insert.rows, insert.scope = [][]columnValue{cells}, scope{slotCount: len(cells)}
-	insert.source, err = planner.BuildProgram(query)
-	return err
+	insert.rows = [][]columnValue{cells}
+	return query, nil
 }
 
-func (planner *Planner) planDuplicateUpdate(insert *insertPlan, tree *ast.Insert) (*duplicateUpdate, error) {
-	schema, resolver, from := insert.schema, &columnResolver{}, ast.TableExprs{&ast.AliasedTableExpr{Expr: tree.Table}}
-	binder := planner.NewBinder(resolver.resolveExpression)
+func (insert *insertPlan) bindDuplicateUpdate(binder *insertBinder, tree *ast.Insert) (*duplicateUpdate, error) {
+	schema, resolver, from := insert.schema, &binder.columnResolver, ast.TableExprs{&ast.AliasedTableExpr{Expr: tree.Table}}
 	proposed, err := binder.BindRows(nil, from, nil, nil, nil)
 	if err != nil {
 		return nil, err
@@ -180,16 +210,6 @@ func (planner *Planner) planDuplicateUpdate(insert *insertPlan, tree *ast.Insert
 	if insert.autoIncrementOrdinal >= 0 {
 		update.readColumns = update.readColumns.With(schema.Columns[insert.autoIncrementOrdinal].ID)
 	}
-	if planner.AllowsDeferral && !insert.ignoresViolations && insert.hasOnlyPrimaryKey() {
-		update.deferral = planner.planOperation(&update.target, update.proposed, nil)
-	}
-	update.scope, err = planner.newScope(block, update.assignments)
-	return update, err
-}
-
-// hasOnlyPrimaryKey reports whether the primary key decides both which row is a duplicate and which ID the client gets.
-func (insert *insertPlan) hasOnlyPrimaryKey() bool {
-	schema := insert.schema
-	return !schema.HasHiddenPrimaryKey() && !slices.ContainsFunc(schema.Indexes, func(index table.Index) bool { return index.Unique }) &&
-		(insert.autoIncrementOrdinal < 0 || schema.IsPrimaryKeyColumn(schema.Columns[insert.autoIncrementOrdinal].ID))
+	update.proposedColumns = collectColumns(update.proposed, listExpressions(update.assignments)...)
+	return update, nil
 }

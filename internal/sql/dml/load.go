@@ -140,7 +140,7 @@ func (planner *Planner) PlanLoad(tree *ast.Load) (*Loader, error) {
 	for _, clause := range tree.SetExprs {
 		target.Columns = append(target.Columns, clause.Name.Name)
 	}
-	insert, block, err := planner.planInsertTarget(target)
+	insert, binder, err := planner.planInsertTarget(target)
 	if err != nil {
 		return nil, err
 	}
@@ -148,7 +148,7 @@ func (planner *Planner) PlanLoad(tree *ast.Load) (*Loader, error) {
 	if len(target.Columns) == 0 {
 		loader.variables = make([]string, len(insert.listed))
 	}
-	return loader, planner.planFields(loader, block)
+	return loader, planner.planFields(loader, binder.valuesBlock)
 }
 
 func (planner *Planner) planFields(loader *Loader, block *bind.Block) (err error) {
@@ -186,6 +186,7 @@ func (loader *Loader) insertRecord(execution *Execution, fields []delimited.Fiel
 		}
 	}
 	execution.clearRows()
+	execution.ids = execution.ids[:0]
 	// Each record enters the scope again, because expressions keep the values of variables until they leave it.
 	if err := execution.enterScope(loader.scope, func(ctx *scalar.Context) error { return loader.computeRow(execution, ctx, loader.cells, record) }); err != nil {
 		return err

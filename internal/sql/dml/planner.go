@@ -124,8 +124,11 @@ type scope struct {
 	slotCount  int
 }
 
-func (planner *Planner) newScope(block *bind.Block, values []columnValue) (created scope, err error) {
-	expressions := slices.DeleteFunc(listExpressions(values), func(expression *scalar.Expr) bool { return len(plan.ListSubqueries(expression)) == 0 })
+func (planner *Planner) newScope(block *bind.Block, rows ...[]columnValue) (created scope, err error) {
+	var expressions []*scalar.Expr
+	for _, values := range rows {
+		expressions = append(expressions, slices.DeleteFunc(listExpressions(values), func(value *scalar.Expr) bool { return len(plan.ListSubqueries(value)) == 0 })...)
+	}
 	query := block.FinishExpressions(expressions)
 	created.slotCount = query.SlotCount
 	if len(expressions) > 0 {

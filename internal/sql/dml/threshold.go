@@ -15,9 +15,9 @@ import (
 type threshold struct {
 	// input is the literal's index in Execution.inputs.
 	input int
-	// writtenInputs follow from the writes to the columns that the literal's expression reads.
+	// writtenInputs follow from the writes to the columns that the literal's expression reads or, if it reads another row, from any write.
 	writtenInputs []int
-	// comparedValue is nil, or what the literal is tested for equality with.
+	// comparedValue is nil, or the column that the literal is tested for equality with.
 	comparedValue *expr.Node
 }
 
@@ -40,8 +40,10 @@ func listWrittenInputs(node *expr.Node) (inputs []int) {
 // listThresholds returns the thresholds of a condition or an assigned value.
 func listThresholds(root *expr.Node, assignments []txn.Assignment) (thresholds []threshold) {
 	var writtenInputs []int
+	readsLookup := false
+	root.Walk(func(node *expr.Node) { readsLookup = readsLookup || node.Operator == expr.OpLookup })
 	for index, columns := 0, root.CollectColumns(); index < len(assignments); index++ {
-		if assignment := &assignments[index]; root == &assignment.Expression || columns.MayContain(assignment.Column.ID) {
+		if assignment := &assignments[index]; root == &assignment.Expression || readsLookup || columns.MayContain(assignment.Column.ID) {
 			writtenInputs = append(writtenInputs, listWrittenInputs(&assignment.Expression)...)
 		}
 	}
@@ -52,7 +54,7 @@ func listThresholds(root *expr.Node, assignments []txn.Assignment) (thresholds [
 				continue
 			}
 			found := threshold{input: operand.Slot, writtenInputs: writtenInputs}
-			if other := max(1-position, 0); isEquality && parent.Operands[other].Operator != expr.OpParameter {
+			if other := max(1-position, 0); isEquality && (parent.Operands[other].Operator == expr.OpColumn || parent.Operands[other].Operator == expr.OpMemberName) {
 				found.comparedValue = &parent.Operands[other]
 			}
 			thresholds = append(thresholds, found)
@@ -65,7 +67,9 @@ func listThresholds(root *expr.Node, assignments []txn.Assignment) (thresholds [
 type thresholdCheck struct {
 	execution *Execution
 	source    *plan.Table
-	key       []byte
+	// key is that of the existing row, or nil. insertedRow has the values that the origin computed for an INSERT.
+	key         []byte
+	insertedRow []table.Value
 }
 
 // revealsThreshold reports whether one of thresholds must stay at the origin.
@@ -79,6 +83,11 @@ func (check thresholdCheck) revealsThreshold(thresholds []threshold) bool {
 	return false
 }
 
+func (check thresholdCheck) revealsAnyThreshold(operation *deferredOperation) bool {
+	return check.revealsThreshold(operation.thresholds) ||
+		slices.ContainsFunc(operation.conditions, func(condition deferredCondition) bool { return check.revealsThreshold(condition.thresholds) })
+}
+
 func (check thresholdCheck) isPublic(candidate *threshold) bool {
 	inputs := check.execution.inputs
 	literal := inputs[candidate.input]
@@ -90,7 +99,12 @@ func (check thresholdCheck) isPublic(candidate *threshold) bool {
 			return true
 		}
 	}
-	return candidate.comparedValue != nil && check.equalsRowValue(literal, candidate.comparedValue)
+	for ordinal, value := range check.insertedRow {
+		if schema := check.source.Schema; isSameValue(literal, value) && !schema.IsPrimaryKeyColumn(schema.Columns[ordinal].ID) {
+			return true
+		}
+	}
+	return candidate.comparedValue != nil && check.key != nil && check.equalsRowValue(literal, candidate.comparedValue)
 }
 
 func isSameValue(left, right table.Value) bool {

@@ -23,6 +23,8 @@ type Writer struct {
 	Transaction *txn.Transaction
 	PartyID     proof.PartyID
 	PartyName   string
+	// PostponesForeignKeys leaves violations of foreign keys to replay, which checks the end of the transaction.
+	PostponesForeignKeys bool
 
 	cascadeDepth int
 }

@@ -84,7 +84,7 @@ func (execution *execution) planDDL(statement *parse.Statement) (*ddl.Plan, erro
 	planned, err := ddl.PlanStatement(ddl.Environment{
 		Catalog: session.transaction.Catalog(), Membership: session.engine.getMembership(), Party: session.engine.node.Party(),
 		User: session.user, Database: session.database, SQLMode: session.readVariable(variable.SQLMode).Text(),
-		DefersForeignKeys: !session.getFlag(variable.ForeignKeyChecks), DefaultDatabasePolicy: session.readVariable(variable.DefaultDatabasePolicy).Text(),
+		DefersForeignKeys: session.postponesForeignKeys, DefaultDatabasePolicy: session.readVariable(variable.DefaultDatabasePolicy).Text(),
 		ListColumnNames: execution.listColumnNames, CheckView: execution.checkView, EvaluateDefault: execution.evaluateDefault,
 	}, statement)
 	err = cmp.Or(err, planned.RecordReads(session.transaction))
@@ -178,7 +178,7 @@ func (session *Session) addDeferredForeignKeys() error {
 	if err := session.commitImplicitly(); err != nil {
 		return err
 	}
-	session.deferredForeignKeys, session.values[variable.ForeignKeyChecks] = nil, table.NewBool(true)
+	session.deferredForeignKeys, session.postponesForeignKeys = nil, false
 	var failure *wire.Error
 	for _, key := range keys {
 		text := fmt.Sprintf("ALTER TABLE %s ADD %s", key.Child, key.Definition)

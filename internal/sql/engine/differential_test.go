@@ -24,6 +24,7 @@ var differentialSchema = []string{
 		KEY (n, d), KEY (s), KEY (t), KEY (d), UNIQUE KEY (b), CHECK (u <> 7))`,
 	`CREATE TABLE stock (item INT, s VARCHAR(4) COLLATE utf8mb4_0900_ai_ci, n BIGINT NOT NULL DEFAULT 0, d DECIMAL(6,2), PRIMARY KEY (item, s), KEY (n))`,
 	`CREATE TABLE orders (id INT PRIMARY KEY, n BIGINT)`,
+	`CREATE TABLE labels (id INT PRIMARY KEY, s VARCHAR(4) UNIQUE, n BIGINT UNIQUE, d DECIMAL(6,2))`,
 	`CREATE TABLE notes (parent INT, n BIGINT, FOREIGN KEY (parent) REFERENCES orders (id) ON DELETE CASCADE)`,
 }
 
@@ -42,7 +43,29 @@ var (
 // grammar expands <name> to one of its alternatives. <@> is the column that the last <column> chose, and
 // <=name> is an argument for a column.
 var grammar = map[string][]string{
-	"statement": {"<query>", "<query>", "<query>", "<query>", "<insert>", "<insert>", "<update>", "<update>", "<other>"},
+	"statement": {"<query>", "<query>", "<query>", "<query>", "<insert>", "<insert>", "<update>", "<update>", "<other>", "<lookup>", "<lookup>", "<merge>"},
+	"lookup": {
+		"INSERT INTO stock SELECT <=item>, <=s>, <looked_up>, <looked_up> FROM items i WHERE <unique_key>",
+		"INSERT INTO labels (id, n, d) SELECT id, i.n, <looked_up> FROM items i WHERE <unique_key> AND <filter><limit>",
+		"INSERT INTO labels (id, n, d) VALUES (<=id>, <subquery>, <subquery>), (<=id>, <=n>, <subquery>)",
+		"INSERT IGNORE INTO labels SELECT <=id>, i.s, o.n, <looked_up> FROM orders o <join> items i ON i.id = o.n WHERE o.id = <=item>",
+		"INSERT INTO orders SELECT <=item>, <looked_up> FROM items i WHERE <unique_key> ON DUPLICATE KEY UPDATE n = orders.n - VALUES(n)",
+		"UPDATE stock SET n = n + 1, d = <subquery> WHERE <stock_key>",
+		"UPDATE stock k SET n = n + 1, d = (SELECT <looked_up> FROM items i WHERE i.id = k.<join_column>) WHERE <stock_key>",
+		"UPDATE stock k <join> items i ON i.id = k.<join_column><join_filter> SET k.d = <looked_up> WHERE k.item = <=item> AND k.s = <=s><join_filter>",
+		"UPDATE stock k JOIN items i ON i.id = k.item SET k.n = i.u, k.d = k.n WHERE k.item = <=item> AND k.s = <=s>",
+		"DELETE FROM labels WHERE id = <=id> AND NOT EXISTS (SELECT 1 FROM items i WHERE <unique_key> AND <filter>)",
+	},
+	"looked_up":  {"i.u", "i.n", "i.d * <=n>", "i.d / <=n>", "COALESCE(i.n, 0) + i.u", "<=n>"},
+	"unique_key": {"id = <=id>", "id = <=id>", "b = <=b>"},
+	"subquery":   {"(SELECT <looked_up> FROM items i WHERE <unique_key>)", "(SELECT <looked_up> FROM items i WHERE <unique_key> AND <filter><limit>)"},
+	"merge": {
+		"REPLACE INTO labels VALUES <labels>", "INSERT IGNORE INTO labels VALUES <labels>", "SET ledger_publish_conditions = <flag>",
+		"INSERT INTO labels VALUES <labels> ON DUPLICATE KEY UPDATE <arithmetic>", "INSERT IGNORE INTO items (b) VALUES (<=b>)",
+		"INSERT INTO items (b, n) VALUES (<=b>, <=n>), (<=b>, <=n>) ON DUPLICATE KEY UPDATE n = n + VALUES(n)", "REPLACE INTO items (id, b) VALUES (<=id>, <=b>)",
+	},
+	"flag":   {"0", "1"},
+	"labels": {"(<=id>, <=s>, <=n>, <=d>)", "(<=id>, <=s>, <=n>, <=d>), <labels>"},
 	"other": {
 		"BEGIN", "begin", "COMMIT", "commit;", "ROLLBACK", "SELECT LAST_INSERT_ID()", "SELECT ROW_COUNT()", "SELECT LEDGER_IS_STALE()",
 		"DELETE FROM items WHERE <key>", "DELETE FROM items WHERE id > 8", "DELETE FROM stock WHERE <stock_key>", "DELETE FROM orders WHERE id = <=item>",
@@ -138,7 +161,15 @@ func (generator *generator) expandSymbol(symbol string) string {
 	return symbolPattern.ReplaceAllStringFunc(alternative, generator.expandSymbol)
 }
 
-func isEvaluationError(result string) bool { return result == "error 1292" || result == "error 1525" || result == "error 1690" }
+func isEvaluationError(result string) bool {
+	return result == "error 1292" || result == "error 1525" || result == "error 1690"
+}
+
+func resetRowCounts(clients ...*client) {
+	for _, client := range clients {
+		client.runStatement("SELECT 1")
+	}
+}
 
 func TestOptimizedPlansMatchUnoptimizedOnes(t *testing.T) {
 	const statementCount = 1000
@@ -155,15 +186,17 @@ func TestOptimizedPlansMatchUnoptimizedOnes(t *testing.T) {
 				// Whether a condition fails on a row depends on the order in which a plan evaluates conditions.
 				expected := unoptimized.runStatement(text, generator.arguments...)
 				if (expected == "error 1292" || expected == "error 1525") && strings.Contains(text, "WHERE") {
+					resetRowCounts(optimized, unoptimized)
 					continue
 				}
 				actual := optimized.runStatement(text, generator.arguments...)
 				if isEvaluationError(expected) != isEvaluationError(actual) && (strings.HasPrefix(text, "SELECT") || expected == "affected 0" || actual == "affected 0") {
+					resetRowCounts(optimized, unoptimized)
 					continue
 				}
 				require.Equal(t, expected, actual, description)
 				require.Equal(t, unoptimized.columns, optimized.columns, description)
-				for _, name := range []string{"items", "stock", "orders", "notes"} {
+				for _, name := range []string{"items", "stock", "orders", "labels", "notes"} {
 					if query := "SELECT * FROM " + name + " ORDER BY 1, 2"; index%20 == 0 {
 						require.Equal(t, unoptimized.runStatement(query), optimized.runStatement(query), "after %s", description)
 					}

@@ -213,14 +213,14 @@ func TestLimitsRefuseAStatementAndKeepTheSession(t *testing.T) {
 	for text, expected := range map[string]wire.Code{
 		"SELECT 1" + strings.Repeat("+1", 2_000_000):                                                 wire.CodeNestingTooDeep,
 		"UPDATE stock SET note = REPEAT('x', 300000)":                                                wire.CodeRowTooLarge,
-		"REPLACE INTO stock (id) " + numbers + "SELECT n FROM numbers":                               wire.CodeTransactionTooLarge,
+		"REPLACE INTO stock (id) " + numbers + "SELECT n FROM numbers, stock":                        wire.CodeTransactionTooLarge,
 		"INSERT INTO stock (id) " + numbers + "SELECT a.n " + pairs:                                  wire.CodeQueryMemoryExceeded,
 		numbers + "SELECT a.n " + pairs + " ORDER BY b.n":                                            wire.CodeQueryMemoryExceeded,
 		numbers + "SELECT DISTINCT a.n, b.n " + pairs:                                                wire.CodeQueryMemoryExceeded,
 		numbers + "SELECT COUNT(*) " + pairs + " GROUP BY a.n, b.n":                                  wire.CodeQueryMemoryExceeded,
-		numbers + "SELECT JSON_ARRAYAGG(a.n) " + pairs:                                                wire.CodeQueryMemoryExceeded,
+		numbers + "SELECT JSON_ARRAYAGG(a.n) " + pairs:                                               wire.CodeQueryMemoryExceeded,
 		numbers + "SELECT ROW_NUMBER() OVER () " + pairs:                                             wire.CodeQueryMemoryExceeded,
-		numbers + "SELECT id IN (SELECT 1000 * a.n + b.n " + pairs + ") FROM stock":                               wire.CodeQueryMemoryExceeded,
+		numbers + "SELECT id IN (SELECT 1000 * a.n + b.n " + pairs + ") FROM stock":                  wire.CodeQueryMemoryExceeded,
 		"WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n FROM r, stock) SELECT COUNT(*) FROM r": wire.CodeQueryMemoryExceeded,
 	} {
 		requireCode(t, db, expected, text)

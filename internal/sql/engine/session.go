@@ -190,7 +190,10 @@ func (session *Session) CountsFoundRows() bool { return session.conn.CountsFound
 
 // Writer returns a writer on the transaction of the running statement.
 func (session *Session) Writer() dml.Writer {
-	return dml.Writer{Transaction: session.transaction, PartyID: session.engine.node.Party(), PartyName: session.partyName}
+	return dml.Writer{
+		Transaction: session.transaction, PartyID: session.engine.node.Party(), PartyName: session.partyName,
+		PostponesForeignKeys: session.postponesForeignKeys && session.IsInTransaction(),
+	}
 }
 
 // AssignAutoIncrement generates a value for each NULL in the AUTO_INCREMENT column of

@@ -179,6 +179,11 @@ func (session *Session) commitTransaction() error {
 	}
 	session.lastPosition = 0
 	transaction.SetIdempotencyHeight(session.idempotency.height)
+	if !session.publishesConditions {
+		if err := transaction.WidenRanges(); err != nil {
+			return err
+		}
+	}
 	body, err := transaction.EncodeBody()
 	if err != nil {
 		return err

@@ -24,6 +24,7 @@ type settings struct {
 	returnsReceipts                   bool
 	keepsZeroAutoIncrement            bool
 	reservesAutoIncrement             bool
+	postponesForeignKeys              bool
 	publishesConditions               bool
 	planSettings
 	parserOptions                           parse.Options
@@ -156,6 +157,8 @@ func (session *Session) applyVariable(name string, value table.Value) (_ table.V
 		session.publishesConditions = isOn
 	case variable.ReserveAutoIncrement:
 		session.reservesAutoIncrement = isOn
+	case variable.ForeignKeyChecks:
+		session.postponesForeignKeys = !isOn
 	case variable.MaxExecutionTime:
 		session.queryTimeout = time.Duration(count) * time.Millisecond
 	case variable.WaitTimeout, variable.NetReadTimeout, variable.NetWriteTimeout:

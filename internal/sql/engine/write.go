@@ -1,6 +1,9 @@
 package engine
 
-import "github.com/vinterhall/vinterdb/internal/sql/dml"
+import (
+	"github.com/vinterhall/vinterdb/internal/sql/dml"
+	"github.com/vinterhall/vinterdb/internal/txn"
+)
 
 // beginWrite returns the state for an attempt at a write statement.
 func (execution *execution) beginWrite() *dml.Execution {
@@ -16,6 +19,9 @@ func (execution *execution) beginWrite() *dml.Execution {
 
 func (execution *execution) executeWrite(cached *statement) (dml.Result, error) {
 	commit, err := execution.runPlanned(cached, cached.parsed.Tree, true, func(planned *statementPlan) error {
+		if err := planned.readViews(execution.environment.Transaction); err != nil {
+			return err
+		}
 		err := planned.write.Run(execution.beginWrite())
 		if execution.write.HasWithheldThreshold {
 			execution.session.hasWithheldThreshold = true
@@ -31,4 +37,16 @@ func (execution *execution) executeWrite(cached *statement) (dml.Result, error) 
 		result.LastInsertID = execution.assignedID
 	}
 	return *result, err
+}
+
+// readViews records the views that the plan expands. A deferred write uses them without running their queries.
+func (planned *statementPlan) readViews(transaction *txn.Transaction) error {
+	for _, program := range planned.programs {
+		for _, view := range program.Query().Views {
+			if err := transaction.ReadView(view); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
