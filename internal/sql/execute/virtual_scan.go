@@ -44,7 +44,7 @@ func (executor *executor) evaluateRequest(node *plan.VirtualScan) (request plan.
 	}
 	request = plan.VirtualRequest{
 		Ordinal: node.Ordinal, Lower: evaluateBound(node.Ordinal, node.Lower), Upper: evaluateBound(node.Ordinal, node.Upper),
-		IsReverse: node.IsReverse, Equalities: make([]table.Value, len(node.Table.Columns)),
+		IsOrdered: node.IsOrdered, IsReverse: node.IsReverse, Equalities: make([]table.Value, len(node.Table.Columns)),
 	}
 	for ordinal, equality := range node.Equalities {
 		request.Equalities[ordinal] = evaluateBound(ordinal, equality)

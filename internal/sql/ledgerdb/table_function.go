@@ -42,9 +42,12 @@ func NewTableFunction(session Session, function string, name ddl.Name) (*plan.Vi
 		reader := &versionReader{source: newSource(ctx, emit), timeline: timeline, output: last.Schema}
 		reader.origins.Ledger = reader.Ledger()
 		if strings.EqualFold(function, historyName) {
-			return reader.readHistory(request.Arguments[1:])
+			return reader.readHistory(&request)
 		}
-		return reader.readChanges(request.Arguments[1:])
+		return reader.readChanges(&request)
 	}
-	return &plan.VirtualTable{Name: function, Columns: describeVersionColumns(last.Schema), Scan: scan}, nil
+	return &plan.VirtualTable{
+		Name: function, Columns: describeVersionColumns(last.Schema), Scan: scan,
+		IndexedColumnCount: changeIndexCount, IsAscendingOnly: strings.EqualFold(function, changesName),
+	}, nil
 }

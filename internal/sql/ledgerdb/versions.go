@@ -7,6 +7,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/changelist"
 	"github.com/vinterhall/vinterdb/internal/rowjson"
+	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar/jsondoc"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
@@ -47,13 +48,14 @@ type versionReader struct {
 	origins  changelist.OriginReader
 }
 
-// readHistory emits the changes of one key, newest first, so that a LIMIT reads only what it returns.
-func (reader *versionReader) readHistory(keyValues []table.Value) error {
+// readHistory emits the changes of one key, by default newest first.
+func (reader *versionReader) readHistory(request *plan.VirtualRequest) error {
+	keyValues := request.Arguments[1:]
 	keys, err := reader.timeline.EncodeKeysWith(func(schema *table.Schema) ([]byte, error) { return reader.encodeKey(schema, keyValues) })
 	if err != nil {
 		return err
 	}
-	return reader.emitChanges(changelist.NewRowSource(reader.Store(), keys), 1, reader.snapshot.Height())
+	return reader.emitChanges(changelist.NewRowSource(reader.Store(), keys), 1, reader.snapshot.Height(), request)
 }
 
 func (reader *versionReader) encodeKey(schema *table.Schema, values []table.Value) (key []byte, err error) {
@@ -71,26 +73,14 @@ func (reader *versionReader) encodeKey(schema *table.Schema, values []table.Valu
 }
 
 // readChanges emits the changes in a range of heights, oldest first.
-func (reader *versionReader) readChanges(arguments []table.Value) (err error) {
+func (reader *versionReader) readChanges(request *plan.VirtualRequest) (err error) {
 	heights := [2]proof.Height{1: reader.snapshot.Height()}
-	for index, argument := range arguments {
+	for index, argument := range request.Arguments[1:] {
 		if heights[index], err = ConvertNumber[proof.Height]("height", argument); err != nil {
 			return err
 		}
 	}
-	return reader.emitChanges(changelist.NewTableSource(reader.Store()), heights[0], heights[1])
-}
-
-func (reader *versionReader) emitChanges(versions history.Source, firstHeight, lastHeight proof.Height) error {
-	for change, err := range reader.timeline.ReadChanges(versions, firstHeight, lastHeight) {
-		if err == nil {
-			err = reader.emitChange(&change)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return reader.emitChanges(changelist.NewTableSource(reader.Store()), heights[0], heights[1], request)
 }
 
 func (reader *versionReader) emitChange(change *history.Change) error {

@@ -43,14 +43,18 @@ func defineTable(defined virtualTable) *plan.VirtualTable {
 // interval is an inclusive range of the values of an indexed column.
 type interval struct{ first, last int64 }
 
+func selectInterval(request *plan.VirtualRequest) interval {
+	selected := interval{first: max(request.Lower.Int(), 1), last: math.MaxInt64}
+	if !request.Upper.IsNull() {
+		selected.last = request.Upper.Int()
+	}
+	return selected
+}
+
 func (virtual *virtualTable) scanRows(ctx *scalar.Context, request plan.VirtualRequest, emit func([]table.Value) error) error {
 	source := newSource(ctx, emit)
 	if virtual.indexes != nil {
-		selected := interval{first: max(request.Lower.Int(), 1), last: math.MaxInt64}
-		if !request.Upper.IsNull() {
-			selected.last = request.Upper.Int()
-		}
-		return virtual.scanInterval(source, request.Ordinal, selected, request.IsReverse)
+		return virtual.scanInterval(source, request.Ordinal, selectInterval(&request), request.IsReverse)
 	}
 	if virtual.listRows != nil {
 		return source.emitRecords(virtual.listRows(source), nil)

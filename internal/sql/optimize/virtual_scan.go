@@ -31,8 +31,9 @@ func restrictVirtualScan(scan plan.VirtualScan, needed request) candidate {
 			scan.Equalities[ordinal] = restricted.list.Values[0]
 		}
 	}
-	orderedOrdinal := -1
-	if order := needed.order; len(order) > 0 && found.isColumn(order[0].Value) && (len(order) == 1 || order[0].Value.Index == scan.FirstSlot) {
+	orderedOrdinal, isFunction := -1, len(scan.Arguments) > 0
+	if order := needed.order; len(order) > 0 && found.isColumn(order[0].Value) && (!order[0].IsDescending || !scan.Table.IsAscendingOnly) &&
+		(len(order) == 1 || order[0].Value.Index == scan.FirstSlot && !isFunction) {
 		orderedOrdinal = order[0].Value.Index - scan.FirstSlot
 	}
 	best := candidate{node: &scan, estimate: estimate{rowCount: smallVirtualRowCount}}
@@ -42,7 +43,10 @@ func restrictVirtualScan(scan plan.VirtualScan, needed request) candidate {
 			scan.Ordinal, scan.Lower, scan.Upper, best.rowCount, best.isOrdered = ordinal, lower, upper, rowCount, ordinal == orderedOrdinal
 		}
 	}
-	scan.IsReverse, best.cost = best.isOrdered && needed.order[0].IsDescending, seekCost+best.rowCount
+	if isFunction { // Its arguments select few rows.
+		best.rowCount = min(best.rowCount, smallVirtualRowCount)
+	}
+	scan.IsOrdered, scan.IsReverse, best.cost = best.isOrdered, best.isOrdered && needed.order[0].IsDescending, seekCost+best.rowCount
 	return best
 }
 

@@ -11,8 +11,10 @@ import (
 type VirtualTable struct {
 	Database, Name string
 	Columns        []table.Column
-	// IndexedColumnCount is the number of leading columns that each have an ordered index. Column 0 is then unique.
+	// IndexedColumnCount is the number of leading columns that each have an ordered index. Column 0 is then unique,
+	// except in a table function.
 	IndexedColumnCount int
+	IsAscendingOnly    bool
 	// Scan calls emit with each row, which emit does not retain. It may produce more rows than request selects.
 	Scan func(ctx *scalar.Context, request VirtualRequest, emit func(row []table.Value) error) error
 }
@@ -21,24 +23,24 @@ type VirtualTable struct {
 type VirtualRequest struct {
 	// Arguments are those of a table function.
 	Arguments []table.Value
-	// Ordinal is the indexed column by which the rows must be ordered. Lower and Upper are its inclusive
-	// bounds, or NULL for none.
-	Ordinal      int
-	Lower, Upper table.Value
-	IsReverse    bool
+	// Ordinal is the indexed column by which the rows must be ordered if IsOrdered. Lower and Upper are its
+	// inclusive bounds, or NULL for none.
+	Ordinal              int
+	Lower, Upper         table.Value
+	IsOrdered, IsReverse bool
 	// Equalities has for each column the value that it must equal, or NULL if it may have any.
 	Equalities []table.Value
 }
 
 // VirtualScan produces the rows of a VirtualTable. Its expressions give the fields of a VirtualRequest, and are nil for NULL.
 type VirtualScan struct {
-	Table        *VirtualTable
-	FirstSlot    int
-	Arguments    []*scalar.Expr
-	Ordinal      int
-	Lower, Upper *scalar.Expr
-	IsReverse    bool
-	Equalities   []*scalar.Expr
+	Table                *VirtualTable
+	FirstSlot            int
+	Arguments            []*scalar.Expr
+	Ordinal              int
+	Lower, Upper         *scalar.Expr
+	IsOrdered, IsReverse bool
+	Equalities           []*scalar.Expr
 }
 
 // GetParts implements Node.
