@@ -21,7 +21,7 @@ func newColumnBinder(columnType Type) *Binder {
 	})}
 }
 
-func bindAggregateText(t *testing.T, columnType Type, text string) *Aggregate {
+func bindAggregateText(t testing.TB, columnType Type, text string) *Aggregate {
 	source, err := parseExpression(text)
 	require.NoError(t, err)
 	aggregate, err := newColumnBinder(columnType).BindAggregate(source)
