@@ -62,7 +62,7 @@ func (evaluator *Evaluator) evaluateArithmetic(node *Node) table.Value {
 
 // Negate returns the negation of an integer or a decimal. That of an integer is signed.
 func Negate(number table.Value) (table.Value, error) {
-	negated := addDecimals(table.NewDecimal(0, 0), number.ToDecimal(), true)
+	negated := addDecimals(OpSubtract, table.NewDecimal(0, 0), number.ToDecimal())
 	if number.Kind() == table.KindDecimal {
 		return negated, nil
 	}
@@ -86,10 +86,13 @@ func castDecimal(number, precision, scale table.Value) (table.Value, error) {
 // ApplyArithmetic applies one of OpAdd to OpModulo to two integers or decimals. As in MySQL, an integer
 // result is unsigned if either operand is, except that a remainder follows the dividend.
 func ApplyArithmetic(operator Operator, left, right table.Value) (table.Value, error) {
+	if result, isSmall := applySmallArithmetic(operator, left, right); isSmall {
+		return result, nil
+	}
 	var result table.Value
 	switch operator {
 	case OpAdd, OpSubtract:
-		result = addDecimals(left.ToDecimal(), right.ToDecimal(), operator == OpSubtract)
+		result = addDecimals(operator, left.ToDecimal(), right.ToDecimal())
 	case OpMultiply:
 		result = multiplyDecimals(left.ToDecimal(), right.ToDecimal())
 	default:
@@ -110,6 +113,37 @@ func ApplyArithmetic(operator Operator, left, right table.Value) (table.Value, e
 	return result, nil
 }
 
+// applySmallArithmetic covers the sums and products of signed numbers in which no coefficient exceeds 62 bits.
+func applySmallArithmetic(operator Operator, left, right table.Value) (result table.Value, isSmall bool) {
+	if operator > OpMultiply || left.Kind() == table.KindUint || right.Kind() == table.KindUint {
+		return table.Value{}, false
+	}
+	isInteger, scale := left.Kind() == table.KindInt && right.Kind() == table.KindInt, max(left.Scale(), right.Scale())
+	switch {
+	case operator == OpMultiply:
+		scale = left.Scale() + right.Scale()
+	case left.Scale() < scale:
+		left = left.Rescale(scale)
+	case right.Scale() < scale:
+		right = right.Rescale(scale)
+	}
+	leftCoefficient, leftFits := left.Coefficient()
+	rightCoefficient, rightFits := right.Coefficient()
+	leftBitCount, rightBitCount := countSignificantBits(leftCoefficient), countSignificantBits(rightCoefficient)
+	coefficient, bitCount := leftCoefficient+rightCoefficient, max(leftBitCount, rightBitCount)+1
+	switch operator {
+	case OpSubtract:
+		coefficient = leftCoefficient - rightCoefficient
+	case OpMultiply:
+		coefficient, bitCount = leftCoefficient*rightCoefficient, leftBitCount+rightBitCount
+	}
+	isSmall = leftFits && rightFits && bitCount <= 62 && scale <= table.MaxDecimalScale
+	if isInteger {
+		return table.NewInt(coefficient), isSmall
+	}
+	return table.NewDecimal(coefficient, scale), isSmall
+}
+
 func narrowToInteger(decimal table.Value, isUnsigned bool) (integer table.Value, fits bool) {
 	if coefficient, isSmall := decimal.Coefficient(); isSmall && !isUnsigned {
 		return table.NewInt(coefficient), true
@@ -119,34 +153,25 @@ func narrowToInteger(decimal table.Value, isUnsigned bool) (integer table.Value,
 	return integer, err == nil
 }
 
-func addDecimals(left, right table.Value, isSubtraction bool) table.Value {
+func addDecimals(operator Operator, left, right table.Value) table.Value {
+	if sum, isSmall := applySmallArithmetic(operator, left, right); isSmall {
+		return sum
+	}
 	scale := max(left.Scale(), right.Scale())
 	left, right = left.Rescale(scale), right.Rescale(scale)
-	leftCoefficient, leftFits := left.Coefficient()
-	if rightCoefficient, rightFits := right.Coefficient(); leftFits && rightFits && rightCoefficient != math.MinInt64 {
-		if isSubtraction {
-			rightCoefficient = -rightCoefficient
-		}
-		if sum := leftCoefficient + rightCoefficient; (sum > leftCoefficient) == (rightCoefficient > 0) {
-			return table.NewDecimal(sum, scale)
-		}
-	}
 	result := left.BigCoefficient()
-	if isSubtraction {
+	if operator == OpSubtract {
 		return table.NewBigDecimal(result.Sub(result, right.BigCoefficient()), scale)
 	}
 	return table.NewBigDecimal(result.Add(result, right.BigCoefficient()), scale)
 }
 
 func multiplyDecimals(left, right table.Value) table.Value {
-	scale := left.Scale() + right.Scale()
-	leftCoefficient, leftFits := left.Coefficient()
-	rightCoefficient, rightFits := right.Coefficient()
-	product := table.NewDecimal(leftCoefficient*rightCoefficient, scale)
-	if !leftFits || !rightFits || countSignificantBits(leftCoefficient)+countSignificantBits(rightCoefficient) > 62 {
-		product = table.NewBigDecimal(new(big.Int).Mul(left.BigCoefficient(), right.BigCoefficient()), scale)
+	if product, isSmall := applySmallArithmetic(OpMultiply, left, right); isSmall {
+		return product
 	}
-	return product.Rescale(min(scale, table.MaxDecimalScale))
+	scale := left.Scale() + right.Scale()
+	return table.NewBigDecimal(new(big.Int).Mul(left.BigCoefficient(), right.BigCoefficient()), scale).Rescale(min(scale, table.MaxDecimalScale))
 }
 
 // countSignificantBits returns the smallest n for which -2^n <= number < 2^n.

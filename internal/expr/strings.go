@@ -66,6 +66,10 @@ func MatchPattern(text, pattern string, collation table.Collation, takeStep func
 	var retryText, retryPattern string
 	canRetry := false
 	for text != "" && takeStep() {
+		if canRetry && len(pattern) == len(retryPattern) && pattern != "" && areDifferentLetters(pattern[0], text[0]) {
+			text, retryText = text[1:], text[1:] // The common step, in a search for the first character after a percent sign.
+			continue
+		}
 		expected, patternSuffix := cutCharacter(pattern, collation)
 		if expected == "%" {
 			canRetry, retryText, retryPattern, pattern = true, text, patternSuffix, patternSuffix
@@ -101,4 +105,11 @@ func (evaluator *Evaluator) getPatternStepWork() int {
 		return workPerPatternStep
 	}
 	return workPerCollatedByte
+}
+
+// areDifferentLetters reports whether expected is an ASCII letter or digit that no collation equates with actual.
+func areDifferentLetters(expected, actual byte) bool {
+	const caseBit = 'a' - 'A'
+	isAlphanumeric := expected|caseBit-'a' < 26 || expected-'0' < 10
+	return isAlphanumeric && actual < utf8.RuneSelf && expected|caseBit != actual|caseBit
 }

@@ -26,7 +26,10 @@ func (comparator Comparator) IsApproximate() bool { return comparator.domain == 
 
 // Compare orders two values, with NULL first.
 func (comparator Comparator) Compare(left, right table.Value) int {
-	switch {
+	switch kind := left.Kind(); {
+	case kind == right.Kind() && left.Scale() == right.Scale() && len(left.Text())|len(right.Text()) == 0 && comparator.domain != familyFloat &&
+		(kind == table.KindInt || kind == table.KindDecimal || kind == table.KindDatetime):
+		return cmp.Compare(left.Int(), right.Int())
 	case comparator.domain&(familyFloat|familyJSON) == 0 || left.IsNull() || right.IsNull():
 		return table.Compare(left, right, comparator.Collation)
 	case comparator.domain == familyFloat:

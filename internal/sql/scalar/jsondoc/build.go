@@ -21,8 +21,49 @@ func Parse(text string) (document Document, isValid bool) {
 
 // Normalize converts valid JSON text.
 func Normalize(validText string) Document {
+	if isNormalized(validText) {
+		return Document(validText)
+	}
 	document, _ := normalizeValue(strings.TrimLeft(validText, separators))
 	return document
+}
+
+// isNormalized recognizes most normalized documents, as assignments store them, without allocating.
+func isNormalized(validText string) bool {
+	// previousNames has the last name, with quotes, of each open object.
+	previousNames, lastString := make([]string, 0, 8), ""
+	for index := 0; index < len(validText); index++ {
+		switch validText[index] {
+		case '"':
+			lastString = validText[index : index+strings.IndexByte(validText[index+1:], '"')+2]
+			index += len(lastString) - 1
+			if strings.IndexByte(lastString, '\\') >= 0 {
+				return false
+			}
+		case '{':
+			previousNames = append(previousNames, "")
+		case '}':
+			previousNames = previousNames[:len(previousNames)-1]
+		case ':':
+			if compareNames(previousNames[len(previousNames)-1], lastString) >= 0 {
+				return false
+			}
+			previousNames[len(previousNames)-1] = lastString
+			fallthrough
+		case ',':
+			index++
+			if validText[index] != ' ' {
+				return false
+			}
+		case ' ', '\t', '\r', '\n', 'E':
+			return false
+		case 'e':
+			if validText[index-1] <= '9' {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // normalizeValue converts the value at the start of text. suffix starts at the next value or closing bracket.
