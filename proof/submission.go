@@ -17,6 +17,9 @@ const (
 	submissionVersion = 1
 )
 
+// FirstSlotSequence starts a node's second sequence, whose submissions the log may hold back without delaying the first.
+const FirstSlotSequence = 1 << 62
+
 // Submission is a node's signed list of transactions, possibly empty. Fill the fields up to
 // Transactions and call Sign. A signed or decoded submission must not be modified.
 type Submission struct {

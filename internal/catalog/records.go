@@ -22,6 +22,20 @@ func ReadSequence(get Getter, node proof.NodeID) (Sequence, error) {
 	return Sequence{Incarnation: values[1].Uint(), Number: values[2].Uint()}, err
 }
 
+// EncodeSlotRow returns the row of Sequences for the node's submissions from proof.FirstSlotSequence on.
+func (sequence Sequence) EncodeSlotRow(node proof.NodeID) Row {
+	return encodeRow(Sequences, newNumber(proof.FirstSlotSequence+uint64(node)), newNumber(sequence.Incarnation), newNumber(sequence.Number))
+}
+
+// ReadSlotSequence returns the last accepted of those submissions that belongs to incarnation. Its Number is 0 if there is none.
+func ReadSlotSequence(get Getter, node proof.NodeID, incarnation uint64) (Sequence, error) {
+	values, _, err := readRow(get, Sequences, newNumber(proof.FirstSlotSequence+uint64(node)))
+	if values[1].Uint() != incarnation {
+		return Sequence{Incarnation: incarnation}, err
+	}
+	return Sequence{Incarnation: incarnation, Number: values[2].Uint()}, err
+}
+
 // EncodeIdempotencyKey returns the primary key of a row of IdempotencyKeys.
 func EncodeIdempotencyKey(party proof.PartyID, key []byte) []byte {
 	return encodeKey(IdempotencyKeys, newNumber(party), table.NewBytes(key))

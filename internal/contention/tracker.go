@@ -1,4 +1,3 @@
-// Package contention counts conflict aborts by row.
 package contention
 
 import (
@@ -22,7 +21,7 @@ type Key struct {
 	LastPosition proof.Position
 }
 
-type rowID struct {
+type trackedRow struct {
 	table table.ID
 	key   string
 }
@@ -31,7 +30,7 @@ type rowID struct {
 // aborts. The zero value is ready, and safe for concurrent use.
 type Tracker struct {
 	mutex sync.Mutex
-	keys  map[rowID]*Key
+	keys  map[trackedRow]*Key
 }
 
 // CountConflicts records the conflicts among the outcomes of a batch.
@@ -46,17 +45,17 @@ func (tracker *Tracker) CountConflicts(outcomes []proof.Outcome) {
 func (tracker *Tracker) countConflict(outcome *proof.Outcome) {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
-	entry := tracker.keys[rowID{outcome.Table, string(outcome.Key)}]
+	entry := tracker.keys[trackedRow{outcome.Table, string(outcome.Key)}]
 	if entry == nil {
 		if len(tracker.keys) == maxKeyCount {
 			for _, evicted := range tracker.sortKeys()[maxKeyCount/2:] {
-				delete(tracker.keys, rowID{evicted.Table, string(evicted.Key)})
+				delete(tracker.keys, trackedRow{evicted.Table, string(evicted.Key)})
 			}
 		} else if tracker.keys == nil {
-			tracker.keys = map[rowID]*Key{}
+			tracker.keys = map[trackedRow]*Key{}
 		}
 		entry = &Key{Table: outcome.Table, Key: slices.Clone(outcome.Key)}
-		tracker.keys[rowID{outcome.Table, string(outcome.Key)}] = entry
+		tracker.keys[trackedRow{outcome.Table, string(outcome.Key)}] = entry
 	}
 	entry.AbortCount++
 	entry.LastPosition = outcome.WinningPosition

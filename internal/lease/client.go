@@ -2,7 +2,7 @@ package lease
 
 import (
 	"context"
-	"maps"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,37 +11,38 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-const (
-	// After these waits a writer proceeds without a lease. The exclusive one allows a full round of
-	// several waiters per party at wide-area round trips.
-	exclusiveWaitTimeout = 30 * time.Second
-	sharedWaitTimeout    = 2 * holdTimeout
-	leaderPollInterval   = 250 * time.Millisecond
-)
+const leaderPollInterval = 250 * time.Millisecond
+
+// ErrDisconnected means that the client has no connection to the leader. The caller proceeds without a lease.
+var ErrDisconnected = errors.New("no connection to the lease server")
 
 // Client acquires leases for one replica node. It is safe for concurrent use.
 type Client struct {
 	endpoint  *transport.Endpoint
 	getLeader func() (proof.Node, bool)
-	// hasAnnouncedRows lets the commit path skip the mutex in the usual case.
-	hasAnnouncedRows atomic.Bool
+	lastSlot  atomic.Pointer[Slot]
 
 	mutex         sync.Mutex
 	link          *link // nil while disconnected
 	lastRequestID uint64
-	// waiters receive the height of their grant, and are closed when the connection ends.
-	waiters map[uint64]chan proof.Height
-	// conflictTimes and announcementTimes hold the newest such event of each row.
-	conflictTimes     map[RowID]time.Time
-	announcementTimes map[RowID]time.Time
+	// waiters receive their grant, and are closed when the connection ends.
+	waiters map[uint64]chan *message
+}
+
+// Slot is a write slot that has ended.
+type Slot struct {
+	// Height includes the slot's writes.
+	Height proof.Height
+	// EndTime is when this node learned of the slot. It learns of the next one no earlier than Period later.
+	EndTime time.Time
+	Period  time.Duration
+	// Superseded is closed when the next slot has ended.
+	Superseded chan struct{}
 }
 
 // NewClient returns a Client that uses the log node which getLeader names.
 func NewClient(endpoint *transport.Endpoint, getLeader func() (proof.Node, bool)) *Client {
-	return &Client{
-		endpoint: endpoint, getLeader: getLeader, waiters: map[uint64]chan proof.Height{},
-		conflictTimes: map[RowID]time.Time{}, announcementTimes: map[RowID]time.Time{},
-	}
+	return &Client{endpoint: endpoint, getLeader: getLeader, waiters: map[uint64]chan *message{}}
 }
 
 // Run keeps the client connected to the current leader until ctx ends.
@@ -67,8 +68,7 @@ func (client *Client) runUntilLeaderChanges(ctx context.Context, ticks <-chan ti
 		select {
 		case <-ctx.Done():
 			return
-		case now := <-ticks:
-			client.forgetExpiredRows(now)
+		case <-ticks:
 		}
 		if current, found := client.getLeader(); found != hasLeader || current.ID != leader.ID {
 			return
@@ -76,28 +76,21 @@ func (client *Client) runUntilLeaderChanges(ctx context.Context, ticks <-chan ti
 	}
 }
 
-func (client *Client) forgetExpiredRows(now time.Time) {
-	isExpired := func(_ RowID, eventTime time.Time) bool { return now.Sub(eventTime) > contentionLifetime }
-	client.mutex.Lock()
-	defer client.mutex.Unlock()
-	maps.DeleteFunc(client.conflictTimes, isExpired)
-	maps.DeleteFunc(client.announcementTimes, isExpired)
-	client.hasAnnouncedRows.Store(len(client.announcementTimes) > 0)
-}
-
 func (client *Client) serveConnection(ctx context.Context, conn *transport.Conn) error {
 	serverLink := newLink(conn)
 	client.setLink(serverLink)
 	defer client.setLink(nil)
-	return serverLink.run(ctx, func(m message) {
+	return serverLink.run(ctx, func(m *message) {
 		client.mutex.Lock()
 		defer client.mutex.Unlock()
 		if waiter := client.waiters[m.requestID]; waiter != nil && m.kind == kindGrant {
 			delete(client.waiters, m.requestID)
-			waiter <- m.height
-		} else if m.kind == kindAnnounce {
-			recordEvent(client.announcementTimes, m.row)
-			client.hasAnnouncedRows.Store(true)
+			waiter <- m
+		} else if m.kind == kindSlot {
+			previous := client.lastSlot.Swap(&Slot{Height: m.height, EndTime: time.Now(), Period: min(m.duration, MaxSlotPeriod), Superseded: make(chan struct{})})
+			if previous != nil {
+				close(previous.Superseded)
+			}
 		}
 	})
 }
@@ -112,78 +105,70 @@ func (client *Client) setLink(serverLink *link) {
 	clear(client.waiters)
 }
 
-func recordEvent(eventTimes map[RowID]time.Time, row RowID) {
-	if _, exists := eventTimes[row]; exists || len(eventTimes) < maxContendedRows {
-		eventTimes[row] = time.Now()
-	}
-}
+// GetLastSlot returns nil before the first slot. Slots occur only while there are writes for them.
+func (client *Client) GetLastSlot() *Slot { return client.lastSlot.Load() }
 
-// ObserveConflict reports that a write of row has just aborted a transaction of any party.
-func (client *Client) ObserveConflict(row RowID) {
+// ReportExposure tells the server how long this node's readers of contended columns need until their commit.
+func (client *Client) ReportExposure(exposure time.Duration) {
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
-	recordEvent(client.conflictTimes, row)
-}
-
-// HasAnnouncedRows is false if AcquireShared would return nil for every row.
-func (client *Client) HasAnnouncedRows() bool { return client.hasAnnouncedRows.Load() }
-
-// AcquireExclusive waits for the lease that a read-modify-write of row needs. It returns nil if the
-// row is not contended, the leader is unreachable, the wait times out or ctx ends.
-func (client *Client) AcquireExclusive(ctx context.Context, row RowID) *Lease {
-	return client.acquire(ctx, row, kindAcquireExclusive, exclusiveWaitTimeout)
-}
-
-// AcquireShared is AcquireExclusive for a write that does not depend on a read of row.
-func (client *Client) AcquireShared(ctx context.Context, row RowID) *Lease {
-	return client.acquire(ctx, row, kindAcquireShared, sharedWaitTimeout)
-}
-
-func (client *Client) acquire(ctx context.Context, row RowID, kind messageKind, timeout time.Duration) *Lease {
-	lease, granted := client.sendRequest(row, kind)
-	if lease == nil {
-		return nil
+	if client.link != nil {
+		client.link.send(&message{kind: kindExposure, duration: exposure})
 	}
-	timer := time.NewTimer(timeout)
-	defer timer.Stop()
+}
+
+// Acquire waits for all of ids. The error is ErrDisconnected or that of ctx.
+func (client *Client) Acquire(ctx context.Context, ids []ID) (*Lease, error) {
+	return client.waitForGrant(ctx, &message{kind: kindAcquire, ids: ids})
+}
+
+// TryAcquire takes the first count of ids that are free and whose holders have written nothing above height.
+func (client *Client) TryAcquire(ctx context.Context, ids []ID, count int, height proof.Height) (*Lease, error) {
+	return client.waitForGrant(ctx, &message{kind: kindTryAcquire, ids: ids, count: uint64(count), height: height})
+}
+
+func (client *Client) waitForGrant(ctx context.Context, request *message) (*Lease, error) {
+	request.ids = request.ids[:min(len(request.ids), MaxRequestSize)]
+	lease, granted := client.sendRequest(request)
+	if lease == nil {
+		return nil, ErrDisconnected
+	}
 	select {
-	case height, isGranted := <-granted:
-		if isGranted {
-			lease.WriteHeight = height
-			return lease
+	case grant := <-granted:
+		if grant == nil {
+			return nil, ErrDisconnected
 		}
+		lease.IDs, lease.WriteHeight, lease.HasWaited = grant.ids, grant.height, grant.count != 0
+		return lease, nil
 	case <-ctx.Done():
-	case <-timer.C:
 	}
 	client.mutex.Lock()
 	delete(client.waiters, lease.requestID)
 	client.mutex.Unlock()
-	lease.Release()
-	return nil
+	lease.Release(0)
+	return nil, ctx.Err()
 }
 
-func (client *Client) sendRequest(row RowID, kind messageKind) (*Lease, <-chan proof.Height) {
+func (client *Client) sendRequest(request *message) (*Lease, <-chan *message) {
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
-	_, isContended := client.announcementTimes[row]
-	if _, hasConflict := client.conflictTimes[row]; hasConflict && kind == kindAcquireExclusive {
-		kind, isContended = kindAcquireAfterConflict, true
-	}
-	if !isContended || client.link == nil {
+	if client.link == nil {
 		return nil, nil
 	}
 	client.lastRequestID++
-	granted := make(chan proof.Height, 1)
-	client.waiters[client.lastRequestID] = granted
-	client.link.send(message{kind: kind, requestID: client.lastRequestID, row: row})
-	return &Lease{Row: row, link: client.link, requestID: client.lastRequestID}, granted
+	request.requestID = client.lastRequestID
+	granted := make(chan *message, 1)
+	client.waiters[request.requestID] = granted
+	client.link.send(request)
+	return &Lease{link: client.link, requestID: request.requestID}, granted
 }
 
-// Lease is a granted lease. Only its holder may call its methods.
+// Lease is a granted request. Only its holder may call its methods.
 type Lease struct {
-	Row RowID
+	IDs []ID
 	// WriteHeight is the height that the holder must apply to see the earlier holders' writes.
 	WriteHeight proof.Height
+	HasWaited   bool
 
 	link      *link // nil once released
 	requestID uint64
@@ -193,17 +178,14 @@ type Lease struct {
 // it before submitting the transaction, and still release the lease afterwards.
 func (lease *Lease) ReleaseWhenOrdered(transactionHash proof.Hash) {
 	if lease.link != nil {
-		lease.link.send(message{kind: kindReleaseWhenOrdered, requestID: lease.requestID, transactionHash: &transactionHash})
+		lease.link.send(&message{kind: kindReleaseWhenOrdered, requestID: lease.requestID, transactionHash: &transactionHash})
 	}
 }
 
-// ReleaseAfterWrite ends the lease of a holder whose transaction is at height. Further calls do nothing.
-func (lease *Lease) ReleaseAfterWrite(height proof.Height) {
+// Release ends the lease. writeHeight is that of the holder's transaction, or 0. Further calls do nothing.
+func (lease *Lease) Release(writeHeight proof.Height) {
 	if lease.link != nil {
-		lease.link.send(message{kind: kindRelease, requestID: lease.requestID, height: height})
+		lease.link.send(&message{kind: kindRelease, requestID: lease.requestID, height: writeHeight})
 		lease.link = nil
 	}
 }
-
-// Release ends the lease of a holder that wrote nothing. Further calls do nothing.
-func (lease *Lease) Release() { lease.ReleaseAfterWrite(0) }

@@ -1,10 +1,10 @@
-// Package lease makes writers of a contended row wait in a queue that is fair among parties, instead
-// of aborting each other.
+// Package lease schedules the transactions of all nodes around contended rows, so that they wait instead of
+// aborting each other. The log leader runs the server, in memory.
 //
-// Leases are advisory: replay never sees them, so a lost, expired or ignored lease costs an abort at
-// most. The log leader keeps the queues in memory. A read-modify-write takes an exclusive lease.
-// Blind and deferred writes never conflict with each other, so they share one, and only on rows for
-// which the server has announced exclusive use.
+// A read-modify-write takes an exclusive lease, from a queue that is fair among parties. Blind and deferred writes
+// never conflict with each other, so the leader orders them together in periodic write slots, and readers commit in between.
+//
+// Both are advisory: replay never sees them, so a lost, expired or ignored lease or slot costs an abort at most.
 package lease
 
 import (
@@ -12,72 +12,83 @@ import (
 	"errors"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/vinterhall/vinterdb/internal/transport"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
-	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 const (
-	serviceName = "lease/1"
-	// holdTimeout ends a lease whose holder is slow, dead or deadlocked.
-	holdTimeout = 500 * time.Millisecond
-	// contentionLifetime is how long a conflict or an announcement marks a row as contended.
-	contentionLifetime   = 30 * time.Second
-	announcementInterval = 2 * time.Second
-	// maxRequestsPerNode bounds the leases that one node holds or waits for.
-	maxRequestsPerNode = 4096
-	// maxContendedRows bounds the rows that the server or a client tracks.
-	maxContendedRows = 1 << 16
+	serviceName = "lease/2"
+	// HoldTimeout is how long a holder that is slow, dead or deadlocked can keep a waiter from a lease.
+	HoldTimeout = 500 * time.Millisecond
+	// ClaimTimeout is how long one party can keep a lease from the requests that do not wait.
+	ClaimTimeout = 30 * time.Second
+	// MaxRequestSize is the most IDs in one request.
+	MaxRequestSize = 256
+	// maxLeasesPerNode bounds the leases that one node holds or waits for.
+	maxLeasesPerNode = 4096
 )
 
-// RowID is a hash of a table and a primary key. A collision only makes two rows share a queue.
-type RowID uint64
-
-// NewRowID returns the ID of the row with the encoded primary key.
-func NewRowID(tableID table.ID, key []byte) RowID {
-	const oddMultiplier = 0x9e3779b97f4a7c15
-	return RowID(xxhash.Sum64(key) + uint64(tableID)*oddMultiplier)
-}
+// ID is a hash of a row, or of one of its columns. A collision only makes two of them share a queue.
+type ID uint64
 
 type messageKind byte
 
 const (
-	kindAcquireShared messageKind = iota + 1
-	kindAcquireExclusive
-	// kindAcquireAfterConflict is kindAcquireExclusive for a row that recently caused an abort.
-	kindAcquireAfterConflict
-	// kindReleaseWhenOrdered releases a lease as soon as the server's ledger has the transaction, which
+	// kindAcquire waits for all of ids, which are ascending.
+	kindAcquire messageKind = iota + 1
+	// kindTryAcquire takes the first count of ids that are free and were not written above height.
+	kindTryAcquire
+	// kindReleaseWhenOrdered releases a request as soon as the server's ledger has the transaction, which
 	// is one round trip before its origin could send kindRelease.
 	kindReleaseWhenOrdered
-	// kindRelease ends a lease or a wait. Its height is that of the holder's write, or 0.
+	// kindRelease ends a request. Its height is that of the holder's write, or 0.
 	kindRelease
-	// kindGrant starts a lease. Its height is that of the earlier holders' newest write.
+	// kindGrant answers a request with the ids that it holds. Its height is that of the earlier holders' newest
+	// write, and count is 1 if the request had to wait.
 	kindGrant
-	kindAnnounce
+	// kindSlot says that a write slot ended at height, and that the next follows after duration.
+	kindSlot
+	// kindExposure reports the duration from a read of a contended column to the commit, at the sender.
+	kindExposure
 )
 
 type message struct {
 	kind            messageKind
 	requestID       uint64
-	row             RowID
+	ids             []ID
+	count           uint64
 	height          proof.Height
+	duration        time.Duration
 	transactionHash *proof.Hash // for kindReleaseWhenOrdered
 }
 
-func (m message) appendPayload(buffer []byte) []byte {
-	buffer = canon.AppendUvarint(canon.AppendUvarint(canon.AppendUvarint(buffer, m.requestID), m.row), m.height)
+func (m *message) appendPayload(buffer []byte) []byte {
+	for _, number := range [...]uint64{m.requestID, m.count, uint64(m.height), uint64(m.duration), uint64(len(m.ids))} {
+		buffer = canon.AppendUvarint(buffer, number)
+	}
+	for _, id := range m.ids {
+		buffer = canon.AppendUvarint(buffer, id)
+	}
 	if m.kind == kindReleaseWhenOrdered {
 		buffer = append(buffer, m.transactionHash[:]...)
 	}
 	return buffer
 }
 
-func decodeMessage(kind byte, payload []byte) (message, error) {
+func decodeMessage(kind byte, payload []byte) (*message, error) {
 	reader := canon.NewReader(payload)
-	m := message{kind: messageKind(kind), requestID: reader.ReadUvarint(), row: RowID(reader.ReadUvarint()), height: proof.Height(reader.ReadUvarint())}
+	m := &message{
+		kind: messageKind(kind), requestID: reader.ReadUvarint(), count: reader.ReadUvarint(),
+		height: proof.Height(reader.ReadUvarint()), duration: time.Duration(reader.ReadUvarint()),
+	}
+	idCount := reader.ReadUvarint()
+	if idCount > MaxRequestSize {
+		reader.Failf("%d lease IDs exceed the limit of %d", idCount, MaxRequestSize)
+	}
+	for ; idCount > 0 && reader.Err() == nil; idCount-- {
+		m.ids = append(m.ids, ID(reader.ReadUvarint()))
+	}
 	if m.kind == kindReleaseWhenOrdered {
 		m.transactionHash = new(proof.ReadHash(&reader))
 	}
@@ -87,15 +98,15 @@ func decodeMessage(kind byte, payload []byte) (message, error) {
 // link exchanges messages over a connection without blocking the sender.
 type link struct {
 	conn   *transport.Conn
-	outbox chan message
+	outbox chan *message
 }
 
 func newLink(conn *transport.Conn) *link {
-	return &link{conn: conn, outbox: make(chan message, 2*maxRequestsPerNode)}
+	return &link{conn: conn, outbox: make(chan *message, 2*maxLeasesPerNode)}
 }
 
 // send queues m. If the peer has stopped reading, it closes the connection, which ends its leases.
-func (l *link) send(m message) {
+func (l *link) send(m *message) {
 	select {
 	case l.outbox <- m:
 	default:
@@ -104,7 +115,7 @@ func (l *link) send(m message) {
 }
 
 // run passes each received message to handle until the connection fails.
-func (l *link) run(ctx context.Context, handle func(message)) error {
+func (l *link) run(ctx context.Context, handle func(*message)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	writeErr := make(chan error, 1)
 	go func() { writeErr <- l.writeMessages(ctx) }()
@@ -114,7 +125,7 @@ func (l *link) run(ctx context.Context, handle func(message)) error {
 	return errors.Join(readErr, <-writeErr)
 }
 
-func (l *link) readMessages(handle func(message)) error {
+func (l *link) readMessages(handle func(*message)) error {
 	for {
 		kind, payload, err := l.conn.Receive(0)
 		if err != nil {

@@ -7,49 +7,70 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
+const (
+	// A party whose lease has expired while another waited holds leases for only penaltyHoldTimeout during penaltyDuration.
+	penaltyHoldTimeout = 200 * time.Millisecond
+	penaltyDuration    = 5 * time.Second
+	// A free queue keeps the height of its last write for idleQueueLifetime, unless there are more than maxQueueCount.
+	idleQueueLifetime = 2 * time.Second
+	maxQueueCount     = 1 << 16
+)
+
 // session is one connected replica node.
 type session struct {
 	party    proof.PartyID
-	send     func(message)
+	send     func(*message)
 	requests map[uint64]*request
+	// leaseCount is the total length of the requests' ids.
+	leaseCount int
+	// exposure is the last one reported, at exposureTime.
+	exposure     time.Duration
+	exposureTime time.Time
 }
 
+// request takes its leases one after another. All requests do so in ascending order, so they form no cycle.
 type request struct {
-	id          uint64
-	session     *session
-	row         *rowQueue
-	isExclusive bool
-	// expiry is zero while the request waits.
-	expiry          time.Time
+	id      uint64
+	session *session
+	ids     []ID
+	// grantedCount leases have been granted. The request waits for the next one.
+	grantedCount    int
+	hasWaited       bool
+	writeHeight     proof.Height
 	transactionHash *proof.Hash
 }
 
-// rowQueue alternates between one exclusive holder and all waiting shared requests, so neither kind
-// starves. Exclusive leases go round-robin over the parties, and in arrival order within a party.
-type rowQueue struct {
-	holderCount      int
-	isHeldExclusive  bool // also while unheld: the kind of the last holder
-	sharedWaiters    []*request
-	exclusiveWaiters map[proof.PartyID][]*request
-	partyOrder       []proof.PartyID // the keys of exclusiveWaiters
-	writeHeight      proof.Height
-	announcementTime time.Time
-	lastUseTime      time.Time
+// leaseQueue grants one lease round-robin over the parties, and in arrival order within a party.
+type leaseQueue struct {
+	holder      *request
+	waiters     map[proof.PartyID][]*request
+	partyOrder  []proof.PartyID // the keys of waiters
+	writeHeight proof.Height
+	// changeTime is that of the last grant or release.
+	changeTime time.Time
+	// lastParty has got every grant since lastPartyStart.
+	lastParty      proof.PartyID
+	lastPartyStart time.Time
 }
 
 // queues is the server's state. It does no I/O and is not safe for concurrent use.
 type queues struct {
 	sessions map[*session]struct{}
-	rows     map[RowID]*rowQueue
-	// awaitingOrder holds the leases that end when their transaction is in a batch.
+	leases   map[ID]*leaseQueue
+	// awaitingOrder holds the requests that end when their transaction is in a batch.
 	awaitingOrder map[proof.Hash][]*request
+	// penaltyEnds holds the end of each party's last penalty.
+	penaltyEnds map[proof.PartyID]time.Time
 }
 
 func newQueues() *queues {
-	return &queues{sessions: map[*session]struct{}{}, rows: map[RowID]*rowQueue{}, awaitingOrder: map[proof.Hash][]*request{}}
+	return &queues{
+		sessions: map[*session]struct{}{}, leases: map[ID]*leaseQueue{},
+		awaitingOrder: map[proof.Hash][]*request{}, penaltyEnds: map[proof.PartyID]time.Time{},
+	}
 }
 
-func (q *queues) openSession(party proof.PartyID, send func(message)) *session {
+func (q *queues) openSession(party proof.PartyID, send func(*message)) *session {
 	opened := &session{party: party, send: send, requests: map[uint64]*request{}}
 	q.sessions[opened] = struct{}{}
 	return opened
@@ -58,145 +79,173 @@ func (q *queues) openSession(party proof.PartyID, send func(message)) *session {
 func (q *queues) closeSession(closed *session, now time.Time) {
 	delete(q.sessions, closed)
 	for _, ended := range closed.requests {
-		q.release(ended, 0, now)
+		q.releaseRequest(ended, 0, now)
 	}
 }
 
-func (q *queues) handleMessage(sender *session, m message, now time.Time) {
+func (q *queues) handleMessage(sender *session, m *message, now time.Time) {
 	existing := sender.requests[m.requestID]
 	switch {
-	case existing == nil && m.kind >= kindAcquireShared && m.kind <= kindAcquireAfterConflict:
-		q.acquire(sender, m, now)
+	case m.kind == kindExposure:
+		sender.exposure, sender.exposureTime = min(max(m.duration, 0), MaxSlotPeriod), now
+	case existing == nil && (m.kind == kindAcquire || m.kind == kindTryAcquire):
+		q.addRequest(sender, m, now)
 	case existing != nil && m.kind == kindRelease:
-		q.release(existing, m.height, now)
+		q.releaseRequest(existing, m.height, now)
 	case existing != nil && m.kind == kindReleaseWhenOrdered && existing.transactionHash == nil:
 		existing.transactionHash = m.transactionHash
 		q.awaitingOrder[*m.transactionHash] = append(q.awaitingOrder[*m.transactionHash], existing)
 	}
 }
 
-func (q *queues) acquire(sender *session, m message, now time.Time) {
-	row := q.rows[m.row]
-	if len(sender.requests) >= maxRequestsPerNode || (row == nil && len(q.rows) >= maxContendedRows) {
-		// Past a limit, the sender proceeds as if there were no leases.
-		sender.send(message{kind: kindGrant, requestID: m.requestID})
+// addRequest grants nothing to a node that is past its limit, which then proceeds as if there were no leases.
+func (q *queues) addRequest(sender *session, m *message, now time.Time) {
+	added := &request{id: m.requestID, session: sender}
+	for _, id := range m.ids {
+		if m.kind == kindAcquire || uint64(len(added.ids)) < m.count && q.makeAvailable(id, sender.party, m.height, now) {
+			added.ids = append(added.ids, id)
+		}
+	}
+	slices.Sort(added.ids)
+	added.ids = slices.Compact(added.ids)
+	if len(added.ids) == 0 || sender.leaseCount+len(added.ids) > maxLeasesPerNode {
+		sender.send(&message{kind: kindGrant, requestID: added.id})
 		return
 	}
-	if row == nil {
-		row = &rowQueue{exclusiveWaiters: map[proof.PartyID][]*request{}}
-		q.rows[m.row] = row
-	}
-	added := &request{id: m.requestID, session: sender, row: row, isExclusive: m.kind != kindAcquireShared}
 	sender.requests[added.id] = added
-	row.addWaiter(added)
-	row.grantWaiters(now)
+	sender.leaseCount += len(added.ids)
+	q.advanceRequest(added, now)
+}
 
-	isContended := m.kind == kindAcquireAfterConflict || added.expiry.IsZero()
-	if isContended && now.Sub(row.announcementTime) >= announcementInterval {
-		row.announcementTime = now
-		for listener := range q.sessions {
-			listener.send(message{kind: kindAnnounce, row: m.row})
+// makeAvailable reports whether party can have a lease at once, for a row as it was at height. It enforces ClaimTimeout.
+func (q *queues) makeAvailable(id ID, party proof.PartyID, height proof.Height, now time.Time) bool {
+	queue := q.leases[id]
+	if queue == nil {
+		return true
+	}
+	if queue.holder != nil && queue.lastParty != party && now.Sub(queue.lastPartyStart) > ClaimTimeout {
+		q.passLease(queue, now)
+	}
+	return queue.holder == nil && queue.writeHeight <= height
+}
+
+// advanceRequest grants free leases until the request has to wait or is complete.
+func (q *queues) advanceRequest(pending *request, now time.Time) {
+	for pending.grantedCount < len(pending.ids) {
+		id := pending.ids[pending.grantedCount]
+		if q.leases[id] == nil {
+			q.leases[id] = &leaseQueue{}
+		}
+		if queue := q.leases[id]; queue.holder != nil {
+			pending.hasWaited = true
+			queue.addWaiter(pending)
+			return
+		}
+		q.leases[id].grantLease(pending, now)
+	}
+	grant := &message{kind: kindGrant, requestID: pending.id, ids: pending.ids, height: pending.writeHeight}
+	if pending.hasWaited {
+		grant.count = 1
+	}
+	pending.session.send(grant)
+}
+
+func (q *queues) releaseRequest(ended *request, writeHeight proof.Height, now time.Time) {
+	delete(ended.session.requests, ended.id)
+	ended.session.leaseCount -= len(ended.ids)
+	if ended.transactionHash != nil {
+		removeFromGroup(q.awaitingOrder, *ended.transactionHash, ended)
+	}
+	if ended.grantedCount < len(ended.ids) {
+		q.leases[ended.ids[ended.grantedCount]].removeWaiter(ended)
+	}
+	for _, id := range ended.ids[:ended.grantedCount] {
+		if queue := q.leases[id]; queue != nil && queue.holder == ended {
+			queue.writeHeight = max(queue.writeHeight, writeHeight)
+			q.passLease(queue, now)
+			if queue.holder == nil && len(q.leases) > maxQueueCount {
+				delete(q.leases, id)
+			}
 		}
 	}
 }
 
-func (q *queues) release(ended *request, writeHeight proof.Height, now time.Time) {
-	delete(ended.session.requests, ended.id)
-	if ended.transactionHash != nil {
-		removeFromGroup(q.awaitingOrder, *ended.transactionHash, ended)
+// passLease takes a lease from its holder and gives it to the next waiter.
+func (q *queues) passLease(queue *leaseQueue, now time.Time) {
+	queue.holder, queue.changeTime = nil, now
+	if len(queue.partyOrder) == 0 {
+		return
 	}
-	row := ended.row
-	if ended.expiry.IsZero() {
-		row.removeWaiter(ended)
-	} else {
-		row.holderCount--
-		row.writeHeight = max(row.writeHeight, writeHeight)
-	}
-	row.grantWaiters(now)
+	party := queue.partyOrder[0]
+	waiter := queue.waiters[party][0]
+	queue.partyOrder = append(queue.partyOrder[1:], party)
+	queue.removeWaiter(waiter)
+	queue.grantLease(waiter, now)
+	q.advanceRequest(waiter, now)
 }
 
 // observeBatch releases the leases whose transactions the batch at height contains.
 func (q *queues) observeBatch(height proof.Height, transactionHashes []proof.Hash, now time.Time) {
 	for _, hash := range transactionHashes {
 		for _, ended := range slices.Clone(q.awaitingOrder[hash]) {
-			q.release(ended, height, now)
+			q.releaseRequest(ended, height, now)
 		}
 	}
 }
 
-// removeExpired ends overdue leases and forgets unused rows.
+// removeExpired ends the overdue leases that others wait for, and forgets unused queues.
 func (q *queues) removeExpired(now time.Time) {
-	for holder := range q.sessions {
-		for _, held := range holder.requests {
-			if !held.expiry.IsZero() && now.After(held.expiry) {
-				q.release(held, 0, now)
-			}
-		}
-	}
-	for id, row := range q.rows {
-		if row.holderCount == 0 && now.Sub(row.lastUseTime) > announcementInterval {
-			delete(q.rows, id)
+	for id, queue := range q.leases {
+		age := now.Sub(queue.changeTime)
+		switch {
+		case queue.holder == nil && age > idleQueueLifetime:
+			delete(q.leases, id)
+		case len(queue.partyOrder) == 0:
+		case age > HoldTimeout:
+			q.penaltyEnds[queue.lastParty] = now.Add(penaltyDuration)
+			q.passLease(queue, now)
+		case age > penaltyHoldTimeout && now.Before(q.penaltyEnds[queue.lastParty]):
+			q.passLease(queue, now)
 		}
 	}
 }
 
-func (row *rowQueue) addWaiter(waiter *request) {
-	if !waiter.isExclusive {
-		row.sharedWaiters = append(row.sharedWaiters, waiter)
-		return
-	}
+func (queue *leaseQueue) addWaiter(waiter *request) {
 	party := waiter.session.party
-	if len(row.exclusiveWaiters[party]) == 0 {
-		row.partyOrder = append(row.partyOrder, party)
+	if queue.waiters == nil {
+		queue.waiters = map[proof.PartyID][]*request{}
 	}
-	row.exclusiveWaiters[party] = append(row.exclusiveWaiters[party], waiter)
+	if len(queue.waiters[party]) == 0 {
+		queue.partyOrder = append(queue.partyOrder, party)
+	}
+	queue.waiters[party] = append(queue.waiters[party], waiter)
 }
 
-func (row *rowQueue) removeWaiter(waiter *request) {
-	if !waiter.isExclusive {
-		row.sharedWaiters = removeElement(row.sharedWaiters, waiter)
-	} else if party := waiter.session.party; removeFromGroup(row.exclusiveWaiters, party, waiter) == 0 {
-		row.partyOrder = removeElement(row.partyOrder, party)
-	}
-}
-
-func (row *rowQueue) grantWaiters(now time.Time) {
-	row.lastUseTime = now
-	isFree, hasExclusiveWaiter := row.holderCount == 0, len(row.partyOrder) > 0
-	canShare := !hasExclusiveWaiter
-	if row.isHeldExclusive {
-		canShare = isFree
-	}
-	switch {
-	case canShare && len(row.sharedWaiters) > 0:
-		for _, waiter := range row.sharedWaiters {
-			row.grant(waiter, now)
-		}
-		row.sharedWaiters = nil
-	case isFree && hasExclusiveWaiter:
-		party := row.partyOrder[0]
-		waiter := row.exclusiveWaiters[party][0]
-		row.partyOrder = append(row.partyOrder[1:], party)
-		row.removeWaiter(waiter)
-		row.grant(waiter, now)
+func (queue *leaseQueue) removeWaiter(waiter *request) {
+	party := waiter.session.party
+	removeFromGroup(queue.waiters, party, waiter)
+	if len(queue.waiters[party]) == 0 {
+		queue.partyOrder = removeElement(queue.partyOrder, party)
 	}
 }
 
-func (row *rowQueue) grant(waiter *request, now time.Time) {
-	row.holderCount++
-	row.isHeldExclusive = waiter.isExclusive
-	waiter.expiry = now.Add(holdTimeout)
-	waiter.session.send(message{kind: kindGrant, requestID: waiter.id, height: row.writeHeight})
+func (queue *leaseQueue) grantLease(waiter *request, now time.Time) {
+	queue.holder, queue.changeTime = waiter, now
+	if queue.lastParty != waiter.session.party {
+		queue.lastParty, queue.lastPartyStart = waiter.session.party, now
+	}
+	waiter.grantedCount++
+	waiter.writeHeight = max(waiter.writeHeight, queue.writeHeight)
 }
 
 func removeElement[T comparable](elements []T, removed T) []T {
 	return slices.DeleteFunc(elements, func(element T) bool { return element == removed })
 }
 
-// removeFromGroup removes one request from groups[key], deletes an empty group, and returns its size.
-func removeFromGroup[K comparable](groups map[K][]*request, key K, removed *request) int {
-	if groups[key] = removeElement(groups[key], removed); len(groups[key]) == 0 {
+// removeFromGroup removes one request from groups[key], and deletes an empty group.
+func removeFromGroup[K comparable](groups map[K][]*request, key K, removed *request) {
+	groups[key] = removeElement(groups[key], removed)
+	if len(groups[key]) == 0 {
 		delete(groups, key)
 	}
-	return len(groups[key])
 }

@@ -9,106 +9,151 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-const testRow RowID = 7
-
 type queueFixture struct {
 	*queues
-	now               time.Time
-	grants            []message
-	announcementCount int
+	now    time.Time
+	grants []*message
+	// nodes holds one session for each of the parties 1 to 3. The first digit of a request ID is its party.
+	nodes [4]*session
 }
 
 func newQueueFixture() *queueFixture {
-	return &queueFixture{queues: newQueues(), now: time.Unix(1000, 0)}
+	fixture := &queueFixture{queues: newQueues(), now: time.Unix(1000, 0)}
+	for party := proof.PartyID(1); int(party) < len(fixture.nodes); party++ {
+		fixture.nodes[party] = fixture.openSession(party, func(m *message) { fixture.grants = append(fixture.grants, m) })
+	}
+	return fixture
 }
 
-func (fixture *queueFixture) connectParty(party proof.PartyID) *session {
-	return fixture.openSession(party, func(m message) {
-		if m.kind == kindGrant {
-			fixture.grants = append(fixture.grants, m)
-		} else {
-			fixture.announcementCount++
-		}
-	})
+func (fixture *queueFixture) sendMessage(m message) {
+	fixture.handleMessage(fixture.nodes[m.requestID/10], &m, fixture.now)
 }
 
-func (fixture *queueFixture) sendMessage(sender *session, kind messageKind, requestID uint64) {
-	fixture.handleMessage(sender, message{kind: kind, requestID: requestID, row: testRow}, fixture.now)
+func (fixture *queueFixture) acquireLeases(requestID uint64, ids ...ID) {
+	fixture.sendMessage(message{kind: kindAcquire, requestID: requestID, ids: ids})
 }
 
-func (fixture *queueFixture) takeGrantedIDs() (ids []uint64) {
+func (fixture *queueFixture) releaseLeases(requestID uint64) {
+	fixture.sendMessage(message{kind: kindRelease, requestID: requestID})
+}
+
+func (fixture *queueFixture) advanceTime(duration time.Duration) {
+	fixture.now = fixture.now.Add(duration)
+	fixture.removeExpired(fixture.now)
+}
+
+func (fixture *queueFixture) takeGrantedRequests() (requestIDs []uint64) {
 	for _, grant := range fixture.grants {
-		ids = append(ids, grant.requestID)
+		requestIDs = append(requestIDs, grant.requestID)
 	}
 	fixture.grants = nil
-	return ids
+	return requestIDs
 }
 
-func TestExclusiveLeasesGoRoundRobinOverParties(t *testing.T) {
+func TestLeasesGoRoundRobinOverParties(t *testing.T) {
 	fixture := newQueueFixture()
-	sessions := map[uint64]*session{1: fixture.connectParty(1), 2: fixture.connectParty(2), 3: fixture.connectParty(3)}
-	// The first digit of a request ID is its party.
-	for _, id := range []uint64{10, 11, 12, 13, 20, 21, 30} {
-		fixture.sendMessage(sessions[id/10], kindAcquireExclusive, id)
+	for _, requestID := range []uint64{10, 11, 12, 13, 20, 21, 30} {
+		fixture.acquireLeases(requestID, 7)
 	}
 	for _, expected := range []uint64{10, 11, 20, 30, 12, 21, 13} {
-		require.Equal(t, []uint64{expected}, fixture.takeGrantedIDs())
-		fixture.sendMessage(sessions[expected/10], kindRelease, expected)
+		require.Equal(t, []uint64{expected}, fixture.takeGrantedRequests())
+		fixture.releaseLeases(expected)
 	}
-	require.Equal(t, len(sessions), fixture.announcementCount)
 }
 
-func TestSharedAndExclusiveLeasesAlternate(t *testing.T) {
+func TestRequestsForSeveralLeasesFormNoCycle(t *testing.T) {
 	fixture := newQueueFixture()
-	client := fixture.connectParty(1)
-	for _, step := range []struct {
-		kind     messageKind
-		id       uint64
-		expected []uint64
-	}{
-		{kindAcquireShared, 1, []uint64{1}},
-		{kindAcquireShared, 2, []uint64{2}},
-		{kindAcquireExclusive, 3, nil},
-		{kindAcquireExclusive, 4, nil},
-		{kindAcquireShared, 5, nil},
-		{kindAcquireShared, 6, nil},
-		{kindRelease, 1, nil},
-		{kindRelease, 2, []uint64{3}},
-		{kindRelease, 3, []uint64{5, 6}},
-		{kindAcquireShared, 7, nil},
-		{kindRelease, 4, []uint64{7}}, // the exclusive waiter cancels
-	} {
-		fixture.sendMessage(client, step.kind, step.id)
-		require.Equal(t, step.expected, fixture.takeGrantedIDs(), "kind=%d id=%d", step.kind, step.id)
+	fixture.acquireLeases(10, 8)
+	fixture.acquireLeases(20, 7, 8, 7)
+	fixture.acquireLeases(30, 8, 7)
+	fixture.acquireLeases(31, 6, 7)
+	fixture.releaseLeases(31)
+	fixture.acquireLeases(11, 6)
+	require.Equal(t, []uint64{10, 11}, fixture.takeGrantedRequests())
+	for _, requestID := range []uint64{10, 20} {
+		fixture.releaseLeases(requestID)
+		require.Equal(t, []uint64{requestID + 10}, fixture.takeGrantedRequests())
 	}
 }
 
 func TestLeaseEndsOnOrderingExpiryOrDisconnection(t *testing.T) {
 	fixture := newQueueFixture()
-	first, second := fixture.connectParty(1), fixture.connectParty(1)
-	for id, sender := range []*session{first, first, first, second} {
-		fixture.sendMessage(sender, kindAcquireExclusive, uint64(id))
+	for _, requestID := range []uint64{10, 20, 30, 11} {
+		fixture.acquireLeases(requestID, 7)
 	}
-	require.Equal(t, []uint64{0}, fixture.takeGrantedIDs())
+	require.Equal(t, []uint64{10}, fixture.takeGrantedRequests())
 
-	fixture.handleMessage(first, message{kind: kindReleaseWhenOrdered, transactionHash: &proof.Hash{1}}, fixture.now)
+	fixture.sendMessage(message{kind: kindReleaseWhenOrdered, requestID: 10, transactionHash: &proof.Hash{1}})
 	fixture.observeBatch(8, []proof.Hash{{2}}, fixture.now)
 	require.Empty(t, fixture.grants)
 	fixture.observeBatch(9, []proof.Hash{{1}}, fixture.now)
-	require.Equal(t, []message{{kind: kindGrant, requestID: 1, height: 9}}, fixture.grants)
+	require.Equal(t, []*message{{kind: kindGrant, requestID: 20, ids: []ID{7}, count: 1, height: 9}}, fixture.grants)
 
-	fixture.removeExpired(fixture.now.Add(holdTimeout + 1))
-	fixture.closeSession(first, fixture.now)
-	require.Equal(t, []uint64{1, 2, 3}, fixture.takeGrantedIDs())
+	fixture.advanceTime(HoldTimeout + 1)
+	fixture.closeSession(fixture.nodes[3], fixture.now)
+	require.Equal(t, []uint64{20, 30, 11}, fixture.takeGrantedRequests())
 
-	fixture.closeSession(second, fixture.now)
-	fixture.removeExpired(fixture.now.Add(time.Minute))
-	require.Empty(t, fixture.rows)
+	fixture.releaseLeases(20)
+	require.NotNil(t, fixture.leases[7].holder, "the release of an expired lease must not affect its successor")
+	fixture.releaseLeases(11)
+	fixture.advanceTime(time.Minute)
+	require.Empty(t, fixture.leases)
 	require.Empty(t, fixture.awaitingOrder)
 }
 
+func TestHoardingPartyDelaysOthersByABound(t *testing.T) {
+	fixture := newQueueFixture()
+	for _, requestID := range []uint64{10, 20, 11, 21, 12} {
+		fixture.acquireLeases(requestID, 7)
+	}
+	fixture.advanceTime(HoldTimeout + 1)
+	fixture.releaseLeases(20)
+	require.Equal(t, []uint64{10, 20, 11}, fixture.takeGrantedRequests())
+	fixture.advanceTime(penaltyHoldTimeout + 1)
+	require.Equal(t, []uint64{21}, fixture.takeGrantedRequests())
+
+	for id := range ID(2 * maxLeasesPerNode) {
+		fixture.handleMessage(fixture.nodes[1], &message{kind: kindAcquire, requestID: 100 + uint64(id), ids: []ID{100 + id}}, fixture.now)
+	}
+	require.Equal(t, maxLeasesPerNode, fixture.nodes[1].leaseCount)
+}
+
+func TestTryAcquireSkipsHeldAndRewrittenRows(t *testing.T) {
+	fixture := newQueueFixture()
+	tryAcquire := func(requestID uint64, height proof.Height) []ID {
+		fixture.sendMessage(message{kind: kindTryAcquire, requestID: requestID, ids: []ID{9, 8, 7}, count: 1, height: height})
+		return fixture.grants[len(fixture.grants)-1].ids
+	}
+	require.Equal(t, []ID{9}, tryAcquire(10, 4))
+	require.Equal(t, []ID{8}, tryAcquire(20, 4))
+	fixture.sendMessage(message{kind: kindRelease, requestID: 20, height: 5})
+	require.Equal(t, []ID{7}, tryAcquire(30, 4))
+	require.Empty(t, tryAcquire(31, 4))
+	require.Equal(t, []ID{8}, tryAcquire(32, 5))
+	fixture.advanceTime(ClaimTimeout)
+	require.Empty(t, tryAcquire(21, 5))
+	fixture.advanceTime(1)
+	require.Equal(t, []ID{9}, tryAcquire(22, 5))
+}
+
+func TestSlotPeriodFollowsExposuresWithinBounds(t *testing.T) {
+	fixture := newQueueFixture()
+	require.Equal(t, defaultSlotPeriod, fixture.computeSlotPeriod(fixture.now))
+	for _, step := range []struct {
+		requestID          uint64
+		exposure, expected time.Duration
+	}{
+		{10, time.Hour, MaxSlotPeriod},
+		{20, 30 * time.Millisecond, 84 * time.Millisecond},
+		{10, 45 * time.Millisecond, 64 * time.Millisecond},
+	} {
+		fixture.sendMessage(message{kind: kindExposure, requestID: step.requestID, duration: step.exposure})
+		require.Equal(t, step.expected, fixture.computeSlotPeriod(fixture.now))
+	}
+}
+
 func FuzzDecodeMessage(f *testing.F) {
-	f.Add(byte(kindGrant), message{kind: kindGrant, requestID: 300, height: 9}.appendPayload(nil))
+	f.Add(byte(kindGrant), (&message{kind: kindGrant, requestID: 300, ids: []ID{5}, height: 9}).appendPayload(nil))
 	f.Fuzz(func(t *testing.T, kind byte, payload []byte) {
 		if m, err := decodeMessage(kind, payload); err == nil {
 			require.Equal(t, payload, m.appendPayload(nil))

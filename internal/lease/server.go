@@ -18,19 +18,30 @@ type Ledger interface {
 	Changed() <-chan struct{}
 }
 
-type server struct {
+// Server grants leases and times the write slots. Every log node runs one; clients connect to the leader's.
+type Server struct {
 	ledger Ledger
-	// activity wakes run when the first row is added, so that an unused server has no timer.
-	activity notify.Signal
-	mutex    sync.Mutex
-	queues   *queues
+	// activity wakes Run when the first queue is added, so that an unused server has no timer. slotRequests does that for runSlots.
+	activity     notify.Signal
+	slotRequests chan struct{}
+
+	mutex  sync.Mutex
+	queues *queues
+	held   heldSubmissions
 }
 
-// Serve grants leases to the replica nodes that connect to endpoint, until ctx ends. Every log node
-// runs it; clients connect to the leader.
-func Serve(ctx context.Context, endpoint *transport.Endpoint, ledger Ledger) {
-	s := &server{ledger: ledger, queues: newQueues()}
+// NewServer returns a server for the replica nodes that connect to endpoint.
+func NewServer(endpoint *transport.Endpoint, ledger Ledger) *Server {
+	s := &Server{ledger: ledger, slotRequests: make(chan struct{}, 1), queues: newQueues()}
 	endpoint.Handle(serviceName, s.serveConnection)
+	return s
+}
+
+// Run returns when ctx ends.
+func (s *Server) Run(ctx context.Context) {
+	var slots sync.WaitGroup
+	defer slots.Wait()
+	slots.Go(func() { s.runSlots(ctx) })
 	for ctx.Err() == nil {
 		activity := s.activity.Changed()
 		s.runWhileActive(ctx)
@@ -41,13 +52,13 @@ func Serve(ctx context.Context, endpoint *transport.Endpoint, ledger Ledger) {
 	}
 }
 
-func (s *server) updateQueues(update func(now time.Time)) {
+func (s *Server) updateQueues(update func(now time.Time)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	update(time.Now())
 }
 
-func (s *server) serveConnection(ctx context.Context, conn *transport.Conn) error {
+func (s *Server) serveConnection(ctx context.Context, conn *transport.Conn) error {
 	peer := conn.Peer()
 	if peer.Role != proof.RoleReplica {
 		return fmt.Errorf("node %s has role %s, expected %s", peer.Name, peer.Role, proof.RoleReplica)
@@ -56,7 +67,7 @@ func (s *server) serveConnection(ctx context.Context, conn *transport.Conn) erro
 	var peerSession *session
 	s.updateQueues(func(time.Time) { peerSession = s.queues.openSession(peer.Party, peerLink.send) })
 	defer s.updateQueues(func(now time.Time) { s.queues.closeSession(peerSession, now) })
-	return peerLink.run(ctx, func(m message) {
+	return peerLink.run(ctx, func(m *message) {
 		// A false height must not make the next holder wait for a batch that does not exist.
 		m.height = min(m.height, s.ledger.Height())
 		s.updateQueues(func(now time.Time) { s.queues.handleMessage(peerSession, m, now) })
@@ -64,9 +75,9 @@ func (s *server) serveConnection(ctx context.Context, conn *transport.Conn) erro
 	})
 }
 
-// runWhileActive follows the ledger and expires leases until no row is tracked.
-func (s *server) runWhileActive(ctx context.Context) {
-	ticker := time.NewTicker(holdTimeout / 5)
+// runWhileActive follows the ledger and expires leases until no queue is left.
+func (s *Server) runWhileActive(ctx context.Context) {
+	ticker := time.NewTicker(penaltyHoldTimeout / 4)
 	defer ticker.Stop()
 	observedHeight := s.ledger.Height()
 	for isActive := true; isActive; {
@@ -88,7 +99,7 @@ func (s *server) runWhileActive(ctx context.Context) {
 		case <-ticker.C:
 			s.updateQueues(func(now time.Time) {
 				s.queues.removeExpired(now)
-				isActive = len(s.queues.rows) > 0
+				isActive = len(s.queues.leases) > 0
 			})
 		}
 	}

@@ -94,13 +94,14 @@ func (service *logNode) serve(ctx context.Context) error {
 	}
 	service.registerOperatorInterface()
 	service.runtime.Endpoint.Handle(peerService, service.servePeer)
-	service.runtime.Endpoint.Handle(logclient.Service, NewClientServer(service).Serve)
+	leases := lease.NewServer(service.runtime.Endpoint, service.store)
+	service.runtime.Endpoint.Handle(logclient.Service, NewClientServer(slotSequencer{service, leases}).Serve)
 
 	group.Go(func() error { return service.runTimer(workContext) })
 	group.Go(func() error { return service.runSyncs(workContext) })
 	group.Go(func() error { return integrity.MaintainLedger(workContext, service.runtime, service.store) })
 	group.Go(func() error {
-		lease.Serve(workContext, service.runtime.Endpoint, service.store)
+		leases.Run(workContext)
 		return nil
 	})
 	select {

@@ -42,6 +42,11 @@ func (executor *executor) admitSubmissions(prepared *Prepared) ([]SubmissionStat
 			continue
 		}
 		last, err := catalog.ReadSequence(executor.getData, submission.Node)
+		encodeRow := catalog.Sequence.EncodeRow
+		if err == nil && submission.Sequence >= proof.FirstSlotSequence && executor.rules.HasSlotSequence() {
+			encodeRow = catalog.Sequence.EncodeSlotRow
+			last, err = catalog.ReadSlotSequence(executor.getData, submission.Node, last.Incarnation)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -49,7 +54,7 @@ func (executor *executor) admitSubmissions(prepared *Prepared) ([]SubmissionStat
 			continue
 		}
 		accepted := catalog.Sequence{Incarnation: submission.Incarnation, Number: submission.Sequence}
-		if err := executor.stageSystemRow(accepted.EncodeRow(submission.Node)); err != nil {
+		if err := executor.stageSystemRow(encodeRow(accepted, submission.Node)); err != nil {
 			return nil, err
 		}
 	}

@@ -23,12 +23,16 @@ func TestSubmissionsApplyAtMostOnce(t *testing.T) {
 		{0, 1, 0, replay.RejectedIncarnation},
 		{7, 0, 0, replay.Accepted},
 		{7, 0, 0, replay.RejectedIncarnation},
+		{7, proof.FirstSlotSequence + 2, 0, replay.Accepted},
 		{7, 5, 0, replay.Accepted},
+		{7, proof.FirstSlotSequence + 2, 0, replay.RejectedSequence},
 		{7, 5, 0, replay.RejectedSequence},
 		{7, 4, 0, replay.RejectedSequence},
 		{7, 0, 7, replay.RejectedIncarnation},
 		{8, 0, 6, replay.RejectedIncarnation},
 		{8, 0, 7, replay.Accepted},
+		{7, proof.FirstSlotSequence + 3, 0, replay.RejectedIncarnation},
+		{8, proof.FirstSlotSequence + 1, 0, replay.Accepted},
 		{7, 6, 0, replay.RejectedIncarnation},
 		{7, 0, 0, replay.RejectedIncarnation},
 		{8, 1 << 40, 0, replay.Accepted},
@@ -52,7 +56,7 @@ func TestSubmissionsApplyAtMostOnce(t *testing.T) {
 			}
 		}
 		require.Equal(t, expected, actual)
-		require.Equal(t, [][]table.Value{newItem(1, 5+4, "party1")}, readTable(t, ledger, "items"))
+		require.Equal(t, [][]table.Value{newItem(1, 5+6, "party1")}, readTable(t, ledger, "items"))
 	}
 }
 

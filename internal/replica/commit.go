@@ -1,13 +1,14 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
 
-	"github.com/vinterhall/vinterdb/internal/lease"
+	"github.com/vinterhall/vinterdb/internal/contention"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
@@ -31,11 +32,9 @@ func (r *replica) Commit(ctx context.Context, request txn.CommitRequest) (txn.Co
 		return txn.CommitResult{}, fmt.Errorf("%w: the node is stopping", txn.ErrStale)
 	}
 	start := time.Now()
-	leases := r.acquireWriteLeases(ctx, request)
-	result, err := r.orderTransaction(ctx, request, leases)
-	for _, held := range leases {
-		held.ReleaseAfterWrite(result.Height)
-	}
+	scheduled := r.scheduler.BeginCommit(&request, r.view.Load().membership.Rules().HasSlotSequence())
+	result, err := r.orderTransaction(ctx, request, &scheduled)
+	scheduled.Finish(result.Height)
 	if err == nil {
 		r.commitLatency.Observe(time.Since(start).Seconds())
 	} else if _, isUnknown := errors.AsType[*txn.UnknownOutcomeError](err); isUnknown {
@@ -46,7 +45,7 @@ func (r *replica) Commit(ctx context.Context, request txn.CommitRequest) (txn.Co
 	return result, err
 }
 
-func (r *replica) orderTransaction(ctx context.Context, request txn.CommitRequest, leases []*lease.Lease) (txn.CommitResult, error) {
+func (r *replica) orderTransaction(ctx context.Context, request txn.CommitRequest, scheduled *contention.Commit) (txn.CommitResult, error) {
 	current, err := r.getWritableView(ctx)
 	if err != nil {
 		return txn.CommitResult{}, err
@@ -54,21 +53,23 @@ func (r *replica) orderTransaction(ctx context.Context, request txn.CommitReques
 	if limit := current.membership.Limits.MaxTransactionBytes; len(request.Body) > limit {
 		return txn.CommitResult{}, fmt.Errorf("%w: %d bytes, the limit is %d", txn.ErrTransactionTooLarge, len(request.Body), limit)
 	}
+	sender := r.submitter
+	if scheduled.UsesSlot {
+		sender = sender.slotted
+	}
 	commit := &pendingCommit{
 		Transaction: proof.Transaction{
-			Party: r.Party(), Nonce: rand.Uint64(), User: request.User, Expiry: current.timestamp.Add(transactionLifetime),
+			Party: r.Party(), Nonce: rand.Uint64(), User: request.User, Expiry: cmp.Or(request.Expiry, current.timestamp.Add(transactionLifetime)),
 			IdempotencyKey: []byte(request.IdempotencyKey), Body: request.Body,
 		},
-		Waiter: commitWaiter{needsReceipt: request.NeedsReceipt, wake: make(chan struct{}, 1)},
+		Waiter: commitWaiter{sender: sender, needsReceipt: request.NeedsReceipt, wake: make(chan struct{}, 1)},
 	}
 	if err := commit.Transaction.Validate(); err != nil {
 		return txn.CommitResult{}, err
 	}
 	commit.Hash = commit.Transaction.Hash()
-	for _, held := range leases {
-		held.ReleaseWhenOrdered(commit.Hash)
-	}
-	r.submitter.updateTracker(func() { err = r.submitter.tracker.Enqueue(commit) })
+	scheduled.AnnounceHash(commit.Hash)
+	sender.updateTracker(func() { err = sender.tracker.Enqueue(commit) })
 	if err != nil {
 		return txn.CommitResult{}, fmt.Errorf("%w: %w", txn.ErrOverloaded, err)
 	}
@@ -132,7 +133,7 @@ func (r *replica) getWritableView(ctx context.Context) (*view, error) {
 // affected-row count. An abort is an error.
 func (r *replica) commitSystemBody(ctx context.Context, body *txbody.Body) (uint64, error) {
 	body.SnapshotHeight = r.Store().Height()
-	result, err := r.orderTransaction(ctx, txn.CommitRequest{Body: body.AppendEncoding(nil)}, nil)
+	result, err := r.orderTransaction(ctx, txn.CommitRequest{Body: body.AppendEncoding(nil)}, &contention.Commit{})
 	if err == nil && !result.Outcome.IsCommitted() {
 		err = systemAbortError{result.Position, result.Outcome}
 	}

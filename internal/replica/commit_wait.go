@@ -22,6 +22,7 @@ const (
 
 // commitWaiter is the state of a Commit call. result is written under the submitter's mutex.
 type commitWaiter struct {
+	sender       *submitter
 	result       txn.CommitResult
 	needsReceipt bool
 	// isReleased says that result may be reported.
@@ -90,9 +91,9 @@ func (r *replica) waitForOutcome(ctx context.Context, commit *pendingCommit) (tx
 
 func (r *replica) cancelCommit(commit *pendingCommit) (txn.CommitResult, error) {
 	var isNeverExecuted, isOrdered bool
-	r.submitter.updateTracker(func() {
-		isNeverExecuted, isOrdered = r.submitter.tracker.Cancel(commit), commit.Waiter.result.Position != 0
-	})
+	sender := commit.Waiter.sender
+	sender.updateTracker(func() { isNeverExecuted = sender.tracker.Cancel(commit) })
+	r.submitter.updateTracker(func() { isOrdered = commit.Waiter.result.Position != 0 })
 	switch {
 	case isOrdered:
 		// The timer's signal has been consumed, so the next one is the release.

@@ -43,6 +43,7 @@ type replica struct {
 	outcomes    *outcomeResolver
 	receipts    receiptCache
 	contention  contention.Tracker
+	scheduler   *contention.Scheduler
 	slowCommits slowCommitTimer
 
 	view        atomic.Pointer[view]
@@ -77,6 +78,7 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	r.verifier = r.follower.Verifier
 	r.submitter = newSubmitter(runtime)
 	r.leases = lease.NewClient(runtime.Endpoint, r.submitter.log.GetLeader)
+	r.scheduler = contention.NewScheduler(contention.Config{Self: runtime.Self.ID, Leader: r.leases, WaitForHeight: r.WaitForHeight})
 	r.siblings = sibling.NewGroup(sibling.Config{
 		Self: runtime.Self, Endpoint: runtime.Endpoint, WriteMark: r.writeMark, IsCaughtUp: r.isCaughtUp, Logger: runtime.Logger,
 	})
@@ -86,6 +88,7 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	r.commitLatency = runtime.RegisterLatencyHistogram("commit_duration_seconds", "Time from COMMIT to its outcome at this node.")
 	runtime.RegisterCounter("refused_commits_total", "Commits refused because this node was stale or overloaded.", r.refusedCount.Load)
 	runtime.RegisterCounter("unknown_outcomes_total", "Commits that ended without a known outcome.", r.unknownOutcomeCount.Load)
+	r.registerContentionCounters()
 	runtime.SetStatusSource(r.getStatus)
 	runtime.HandleHTTP("GET "+changefeed.Path, node.ScopeFeed, changefeed.NewHandler(r))
 	r.follower.Tokens.Mount(r)
@@ -100,7 +103,7 @@ func (r *replica) run(ctx context.Context) error {
 	group, workerContext := errgroup.WithContext(workerContext)
 	group.Go(func() error { return r.follower.Run(workerContext, r.observeBatch) })
 	for _, worker := range []func(context.Context) error{
-		r.submitter.log.Run, r.submitter.run, r.siblings.Run, r.leases.Run, r.driveSchemaJobs,
+		r.submitter.log.Run, r.submitter.run, r.submitter.slotted.run, r.siblings.Run, r.leases.Run, r.driveSchemaJobs,
 	} {
 		group.Go(func() error { return worker(workerContext) })
 	}

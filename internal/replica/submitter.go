@@ -21,6 +21,8 @@ const (
 	maxPendingBytes        = 64 << 20
 	// activityPeriod is the period over which the nodes that share the submission budget are counted.
 	activityPeriod = 500 * time.Millisecond
+	// slotSubmissionInterval is the least mean time between submissions that wait for a write slot anyway.
+	slotSubmissionInterval = 10 * time.Millisecond
 )
 
 type pendingCommit = submit.Entry[commitWaiter]
@@ -30,6 +32,8 @@ type submitter struct {
 	runtime *node.Runtime
 	log     *logclient.Client
 	wake    chan struct{}
+	// slotted runs the sequence that the leader orders in write slots. Its own field is nil.
+	slotted *submitter
 
 	mutex   sync.Mutex
 	tracker *submit.Tracker[commitWaiter]
@@ -45,14 +49,34 @@ type submitter struct {
 
 func newSubmitter(runtime *node.Runtime) *submitter {
 	s := &submitter{runtime: runtime, wake: make(chan struct{}, 1), activeNodes: map[proof.NodeID]struct{}{}}
-	s.tracker = submit.NewTracker[commitWaiter](submit.Config{
+	config := submit.Config{
 		Node: runtime.Self.ID, Incarnation: rand.Uint64() | 1,
 		MaxPendingTransactions: maxPendingTransactions, MaxPendingBytes: maxPendingBytes,
-	})
+	}
+	s.tracker = submit.NewTracker[commitWaiter](config)
 	s.log = logclient.New(logclient.Config{
 		Endpoint: runtime.Endpoint, Membership: runtime.Endpoint.Membership, Logger: runtime.Logger, OnEvent: s.handleLogEvent,
 	})
+	s.slotted = &submitter{runtime: runtime, log: s.log, wake: make(chan struct{}, 1), tracker: submit.NewSlotTracker[commitWaiter](config)}
+	s.slotted.tracker.SetBudgetInterval(slotSubmissionInterval)
 	return s
+}
+
+// findSender returns the submitter that a sequence number belongs to.
+func (s *submitter) findSender(sequence uint64) *submitter {
+	if sequence >= proof.FirstSlotSequence {
+		return s.slotted
+	}
+	return s
+}
+
+// observeAccepted requires the mutex.
+func (s *submitter) observeAccepted(sequence uint64) (accepted []*pendingCommit) {
+	if s.findSender(sequence) == s {
+		return s.tracker.ObserveAccepted(sequence)
+	}
+	s.slotted.updateTracker(func() { accepted = s.slotted.tracker.ObserveAccepted(sequence) })
+	return accepted
 }
 
 // updateTracker calls update under the mutex, and wakes run if a submission is now due earlier.
@@ -88,11 +112,16 @@ func (s *submitter) handleLogEvent(event logclient.Event) {
 	switch event.Kind {
 	case logclient.EventLeaderChanged:
 		s.requestProbe()
+		s.slotted.updateTracker(func() {
+			if s.slotted.tracker.PendingCount() > 0 {
+				s.slotted.tracker.RequestProbe()
+			}
+		})
 	case logclient.EventRejected:
 		if errors.Is(event.Err, logclient.ErrInvalid) {
 			s.runtime.Logger.Warn("the log refused a submission", "sequence", event.ID, "error", event.Err)
 		}
-		s.observeLoss()
+		s.findSender(event.ID).observeLoss()
 	}
 }
 
@@ -163,10 +192,10 @@ func (s *submitter) observeBatch(batch *proof.Batch, result *replay.Result) (ord
 					return
 				}
 				// Before the registration nothing is sent, so an earlier incarnation's sequence matches nothing.
-				for offset, commit := range s.tracker.ObserveAccepted(submission.Sequence) {
+				for offset, commit := range s.observeAccepted(submission.Sequence) {
 					commit.Waiter.result = txn.CommitResult{
 						TransactionHash: commit.Hash, Position: batch.Header.FirstPosition + proof.Position(firstOffset+offset),
-						Height: batch.Header.Height, Outcome: result.Outcomes[firstOffset+offset],
+						Height: batch.Header.Height, Outcome: result.Outcomes[firstOffset+offset], Expiry: commit.Transaction.Expiry,
 					}
 					ordered = append(ordered, commit)
 				}

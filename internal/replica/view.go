@@ -62,8 +62,7 @@ func (r *replica) observeBatch(batch *proof.Batch, result *replay.Result) error 
 		return err
 	}
 	r.siblings.ObserveApplied(batch)
-	// A client that retries after an abort must already find the row marked as contended.
-	r.observeConflicts(result.Outcomes)
+	r.observeConflicts(batch, result.Outcomes)
 	if len(ordered) > 0 {
 		r.answerCommits(batch, ordered)
 	}

@@ -45,7 +45,7 @@ func TestScripts(t *testing.T) {
 				require.NoError(t, os.WriteFile(path, expected, 0o644))
 			}
 			requireSameLines(t, string(expected), actual, scriptMode{usesOptimizer: true})
-			modes := []scriptMode{{prepares: true, usesOptimizer: true}}
+			modes := []scriptMode{{prepares: true, usesOptimizer: true}, {restartsStatements: true, usesOptimizer: true}}
 			// Unoptimized plans read whole tables, so they have other conflicts.
 			if !strings.Contains(actual, "Error 1213") && !strings.Contains(actual, "> EXPLAIN") {
 				modes = append(modes, scriptMode{})
@@ -57,7 +57,7 @@ func TestScripts(t *testing.T) {
 	}
 }
 
-type scriptMode struct{ prepares, usesOptimizer bool }
+type scriptMode struct{ prepares, usesOptimizer, restartsStatements bool }
 
 // requireSameLines reports the first difference with the lines before it.
 func requireSameLines(t *testing.T, expected, actual string, mode scriptMode) {
@@ -70,6 +70,7 @@ func requireSameLines(t *testing.T, expected, actual string, mode scriptMode) {
 
 func (mode scriptMode) configureServer(config *sqlserver.Config) {
 	config.Engine.DisablesOptimizer = !mode.usesOptimizer
+	config.Engine.Node.(*sqltest.Node).RestartsStatements = mode.restartsStatements
 }
 
 type scriptRunner struct {

@@ -96,6 +96,11 @@ func NewTracker[Waiter any](config Config) *Tracker[Waiter] {
 	return &Tracker[Waiter]{config: config, needsProbe: true}
 }
 
+// NewSlotTracker returns the Tracker of the incarnation's second sequence. It may be used once the first Tracker is registered.
+func NewSlotTracker[Waiter any](config Config) *Tracker[Waiter] {
+	return &Tracker[Waiter]{config: config, ledgerIncarnation: config.Incarnation, lastSequence: proof.FirstSlotSequence}
+}
+
 // IsRegistered reports whether replay has accepted the registration. Transactions wait until then.
 func (tracker *Tracker[Waiter]) IsRegistered() bool {
 	return tracker.ledgerIncarnation == tracker.config.Incarnation

@@ -8,12 +8,10 @@
 package txn
 
 import (
-	"context"
 	"errors"
 	"fmt"
 
 	"github.com/vinterhall/vinterdb/proof"
-	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // CommitRequest asks the replica node to order a transaction. The node takes ownership of Body.
@@ -21,8 +19,12 @@ type CommitRequest struct {
 	Body           []byte
 	User           string
 	IdempotencyKey string
-	// Locks are the row locks that the transaction holds.
-	Locks []RowLock
+	// Ticket may be nil. Writes are the updates and deletes, and are valid until the transaction's Close.
+	Ticket Ticket
+	Writes []RowWrite
+	// IsRetry says that the server runs the transaction again. Expiry, unless 0, is that of its first attempt.
+	IsRetry bool
+	Expiry  proof.Timestamp
 	// NeedsReceipt announces that the caller will request the receipt at once.
 	NeedsReceipt bool
 }
@@ -33,6 +35,7 @@ type CommitResult struct {
 	Position        proof.Position
 	Height          proof.Height
 	Outcome         proof.Outcome
+	Expiry          proof.Timestamp
 }
 
 // Errors of a commit that submitted nothing.
@@ -47,14 +50,3 @@ type UnknownOutcomeError struct{ TransactionHash proof.Hash }
 func (err *UnknownOutcomeError) Error() string {
 	return fmt.Sprintf("the outcome of transaction %x is unknown", err.TransactionHash[:])
 }
-
-// RowLocker makes transactions that contend for a row wait for each other. Locks are advisory: they
-// reduce aborts and never affect an outcome.
-type RowLocker interface {
-	// LockRow waits until the caller holds the row and this node has applied the previous holder's
-	// commit. It returns a nil lock if none is needed or granted. It must not retain key.
-	LockRow(ctx context.Context, tableID table.ID, key []byte) (RowLock, error)
-}
-
-// RowLock is a held lock. Release is idempotent.
-type RowLock interface{ Release() }

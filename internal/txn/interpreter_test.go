@@ -67,6 +67,8 @@ type database struct {
 	*replaytest.Ledger
 	t      testing.TB
 	schema *table.Schema
+	// earlyAbortCount counts the conflicts that FindAppliedConflict predicted.
+	earlyAbortCount int
 }
 
 var (
@@ -173,8 +175,14 @@ func (session *session) dispatchCommand(command command) (string, error) {
 		if !transaction.HasWrites() {
 			return "read-only", nil
 		}
+		_, isLost := transaction.FindAppliedConflict()
 		body, err := transaction.EncodeBody()
-		return session.CommitTransaction(proof.Transaction{Party: 1, User: "test", Body: body}).Outcome.Code.String(), err
+		outcome := session.CommitTransaction(proof.Transaction{Party: 1, User: "test", Body: body}).Outcome
+		if isLost {
+			session.earlyAbortCount++
+			require.Equal(session.t, proof.OutcomeConflict, outcome.Code, "an early abort must be final")
+		}
+		return outcome.Code.String(), err
 	case "join", "select", "merge", "ignore", "replace":
 		effect, err := session.deferLookupCommand(command)
 		return effectNames[effect], err

@@ -23,6 +23,15 @@ func (read *rangeRead) containsKey(key []byte) bool {
 	return bytes.Compare(key, read.Lower) >= 0 && (read.Upper == nil || bytes.Compare(key, read.Upper) < 0)
 }
 
+func (read *rangeRead) isUnbounded() bool {
+	return len(read.Lower) == 0 && (read.Upper == nil || bytes.Equal(read.Upper, table.AppendPrefixEnd(nil)))
+}
+
+// getCoveredColumns includes the columns that decide which rows are in the range.
+func (read *rangeRead) getCoveredColumns(schema *table.Schema) table.ColumnSet {
+	return read.Columns | schema.GetIndex(read.Index).ColumnSet()
+}
+
 // Get returns the encoded row with the given primary key, or nil, including the transaction's own writes.
 // It records a read of the row's existence and of columns. The caller must not use other columns, except
 // those of the primary key.
@@ -65,7 +74,12 @@ func (transaction *Transaction) recordBaseRead(accessed *tableState, row *rowSta
 		accessed.fullyReadColumns |= columns
 		return
 	}
-	if row.readColumns |= columns; !row.isRead {
+	if added := columns &^ row.readColumns; added != 0 || !row.isRead {
+		transaction.log.addStatementRow(accessed.schema, row.key, added)
+		transaction.logRead(loggedRead{RowAccess: RowAccess{Schema: accessed.schema, Key: row.key, Columns: added}, row: row, wasRead: row.isRead})
+	}
+	row.readColumns |= columns
+	if !row.isRead {
 		row.isRead = true
 		transaction.countRead(len(row.key))
 		if transaction.rowBytes > MaxRowMemoryBytes/2 || !transaction.reserveMemory() {
@@ -80,6 +94,7 @@ func (transaction *Transaction) recordRange(accessed *tableState, read *rangeRea
 		return
 	}
 	accessed.ranges = append(accessed.ranges, read)
+	transaction.logRead(loggedRead{RowAccess: RowAccess{Schema: accessed.schema, Columns: read.getCoveredColumns(accessed.schema)}, scan: read, isFullScan: read.isUnbounded()})
 	transaction.countRead(len(read.Lower) + len(read.Upper))
 }
 
@@ -117,6 +132,7 @@ func (transaction *Transaction) coalesceReads(accessed *tableState) {
 		return
 	}
 	transaction.readCount -= count
+	transaction.statement.isUndoable = false
 	for _, read := range accessed.ranges {
 		transaction.readBytes -= len(read.Lower) + len(read.Upper) + operationOverhead
 		accessed.absorbRange(read)
@@ -138,7 +154,7 @@ func (transaction *Transaction) coalesceReads(accessed *tableState) {
 }
 
 func (accessed *tableState) absorbRange(read *rangeRead) {
-	accessed.fullyReadColumns |= read.Columns | accessed.schema.GetIndex(read.Index).ColumnSet()
+	accessed.fullyReadColumns |= read.getCoveredColumns(accessed.schema)
 }
 
 func (accessed *tableState) appendReads(reads []txbody.Read, ranges []txbody.Range, includesHints bool) ([]txbody.Read, []txbody.Range) {

@@ -55,6 +55,15 @@ func (transaction *Transaction) Scan(schema *table.Schema, indexID table.IndexID
 	return iterator
 }
 
+// ScanUnrecorded is Scan without the record of a read. The caller must Get each row that it uses, and may not rely on the absence of others.
+func (transaction *Transaction) ScanUnrecorded(schema *table.Schema, bounds state.Range) *Iterator {
+	accessed, err := transaction.getTable(schema)
+	if err != nil && !transaction.IsReadOnly() {
+		return &Iterator{err: err}
+	}
+	return transaction.openIterator(accessed, schema, bounds.Index, bounds.Lower, bounds.Upper, bounds.IsReverse)
+}
+
 // DelegateScan records a read of columns in all of bounds. It returns a read-only transaction on the same snapshot, on
 // which any number of goroutines may perform that read, or nil if the transaction has written to the table.
 func (transaction *Transaction) DelegateScan(schema *table.Schema, bounds state.Range, columns table.ColumnSet) (*Transaction, error) {
@@ -165,6 +174,10 @@ func (iterator *Iterator) consumeBase() bool {
 	row := iterator.base.Row()
 	if iterator.written != nil && iterator.findVisibleWrite(iterator.table.findRow(row.Key)) != nil {
 		return false
+	}
+	if iterator.isRecorded && iterator.read.baseRowCount <= maxStatementRows {
+		schema := iterator.table.schema
+		iterator.transaction.log.addStatementRow(schema, row.Key, iterator.read.getCoveredColumns(schema))
 	}
 	iterator.setCurrent(iterator.base.Key(), row.Key, row.Data)
 	return true

@@ -154,6 +154,22 @@ func (recorded *recordedSession) verifyResults(rows map[int64][]table.Value) map
 	return serial.rows
 }
 
+// runAndUndoCommand is the first run of a restarted statement, which must leave the transaction as it was.
+func (recorded *recordedSession) runAndUndoCommand(text string) bool {
+	if text == "savepoint" || text == "rollback" {
+		return false
+	}
+	expected, err := recorded.transaction.EncodeBody()
+	require.NoError(recorded.t, err)
+	recorded.transaction.BeginStatement()
+	recorded.runCommand(text)
+	recorded.transaction.undoStatement()
+	actual, err := recorded.transaction.EncodeBody()
+	require.NoError(recorded.t, err)
+	require.Equal(recorded.t, expected, actual, "%s after %q", text, recorded.commands)
+	return true
+}
+
 // Every result that a committed transaction saw must equal that of running it alone at its ledger
 // position, and every result of a transaction without writes that of running it alone on its snapshot.
 func TestRandomHistoriesAreSerializable(t *testing.T) {
@@ -162,29 +178,35 @@ func TestRandomHistoriesAreSerializable(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runRandomHistory(t, seed, outcomeCounts) })
 	}
 	t.Log(outcomeCounts)
-	for _, outcome := range []string{"committed", "read-only", "conflict", "assertion_failed", "duplicate_key"} {
+	for _, outcome := range []string{"committed", "read-only", "conflict", "assertion_failed", "duplicate_key", "early abort", "undone statement"} {
 		require.Positive(t, outcomeCounts[outcome], outcome)
 	}
 }
 
 func runRandomHistory(t *testing.T, seed uint64, outcomeCounts map[string]int) {
 	random := rand.New(rand.NewPCG(seed, 0))
+	undoRandom := rand.New(rand.NewPCG(seed, 1))
 	database := newDatabase(t, [][]table.ColumnID{narrowColumnIDs, narrowColumnIDs, wideColumnIDs}[seed%3], nil)
 	if seed%4 == 3 {
 		database.Genesis.Limits.MaxTransactionReads = 4 // coalesces the reads of most transactions
 	}
+	defer func() { outcomeCounts["early abort"] += database.earlyAbortCount }()
 	rowsByHeight := map[proof.Height]map[int64][]table.Value{database.Store.Height(): {}}
 	var sessions [3]*recordedSession
 	for range 20_000 {
 		index := random.IntN(len(sessions))
 		if sessions[index] == nil {
 			sessions[index] = &recordedSession{session: database.beginSession(Options{})}
+			require.NoError(t, sessions[index].transaction.ReadSchema(database.schema))
 		}
 		switch current, choice := sessions[index], random.IntN(10); {
 		case choice == 0:
 			current.runCommand("refresh")
 		case choice < 8 || len(current.commands) == 0:
 			text := generateCommand(random)
+			if seed%2 == 0 && current.runAndUndoCommand(generateCommand(undoRandom)) {
+				outcomeCounts["undone statement"]++
+			}
 			current.commands, current.results = append(current.commands, text), append(current.results, current.runCommand(text))
 		default:
 			rows := rowsByHeight[database.Store.Height()]

@@ -2,7 +2,6 @@ package txn
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,8 +21,8 @@ type Options struct {
 	Limits *proof.Limits
 	// Rules are those of the network's active format version.
 	Rules format.Rules
-	// Locker may be nil.
-	Locker RowLocker
+	// Scheduler may be nil.
+	Scheduler Scheduler
 	// MemoryPool limits the rows of all transactions that share it. It may be nil.
 	MemoryPool *memorybudget.Pool
 	// CountsMatchedRows is MySQL's CLIENT_FOUND_ROWS.
@@ -50,7 +49,11 @@ type Transaction struct {
 	tables   []*tableState
 	writes   []*bufferedWrite
 	commands []txbody.Command
-	locks    map[lockKey]RowLock
+	// ticket is created by the first read that the Scheduler sees.
+	ticket Ticket
+	// log is nil for a read-only transaction, and after Close.
+	log       *readLog
+	statement statementMark
 
 	readCount, readBytes, writeBytes int
 	// rowBytes is the length of the committed and the computed rows that the transaction holds.
@@ -63,11 +66,6 @@ type Transaction struct {
 
 	// workspace is nil for a read-only transaction, and after ReleaseMemory.
 	*workspace
-}
-
-type lockKey struct {
-	table table.ID
-	key   string
 }
 
 // tableState holds the reads and writes of one table.
@@ -115,7 +113,7 @@ func Begin(store *state.Store, options Options) *Transaction {
 	pooled.evaluator.Rules = options.Rules
 	return &Transaction{
 		store: store, snapshot: store.Snapshot(), options: options, memory: memorybudget.Reservation{Pool: options.MemoryPool},
-		workspace: pooled, tables: pooled.firstTables[:0], writes: pooled.firstWrites[:0],
+		log: readLogPool.Get().(*readLog), workspace: pooled, tables: pooled.firstTables[:0], writes: pooled.firstWrites[:0],
 	}
 }
 
@@ -154,43 +152,14 @@ func (transaction *Transaction) SetIdempotencyHeight(height proof.Height) {
 	transaction.idempotencyHeight = height
 }
 
-// LockRow takes the advisory lock of a row until Close, and then calls Refresh so that a following Get
-// sees the previous holder's write. Call it before anything depends on Height, with no iterator open.
-func (transaction *Transaction) LockRow(ctx context.Context, schema *table.Schema, key []byte) error {
-	if transaction.options.Locker == nil || transaction.locks[lockKey{schema.ID, string(key)}] != nil {
-		return nil
-	}
-	if _, err := transaction.getTable(schema); err != nil {
-		return err
-	}
-	lock, err := transaction.options.Locker.LockRow(ctx, schema.ID, key)
-	if err != nil {
-		return err
-	}
-	if lock != nil {
-		if transaction.locks == nil {
-			transaction.locks = map[lockKey]RowLock{}
-		}
-		transaction.locks[lockKey{schema.ID, string(key)}] = lock
-	}
-	return transaction.Refresh()
-}
-
-// ListLocks returns the held row locks, for CommitRequest.Locks.
-func (transaction *Transaction) ListLocks() (locks []RowLock) {
-	for _, lock := range transaction.locks {
-		locks = append(locks, lock)
-	}
-	return locks
-}
-
 // Close releases the row locks. Call it after the commit has returned, or to roll back. It is idempotent.
 // The transaction must not read, write or be encoded afterwards.
 func (transaction *Transaction) Close() {
-	for _, lock := range transaction.locks {
-		lock.Release()
+	if transaction.ticket != nil {
+		transaction.ticket.Release()
+		transaction.ticket = nil
 	}
-	transaction.locks = nil
+	transaction.releaseLog()
 	transaction.memory.Release()
 	transaction.ReleaseMemory()
 }

@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"strings"
@@ -185,35 +184,6 @@ func TestSchemaChangeAbortsEarlierTransactions(t *testing.T) {
 }
 
 // fakeLocker runs waitForHolder as the wait for the lock.
-type fakeLocker struct {
-	waitForHolder           func()
-	lockCount, releaseCount int
-}
-
-func (locker *fakeLocker) LockRow(context.Context, table.ID, []byte) (RowLock, error) {
-	locker.waitForHolder()
-	locker.lockCount++
-	return locker, nil
-}
-
-func (locker *fakeLocker) Release() { locker.releaseCount++ }
-
-func TestLockRowSeesThePreviousHoldersWrite(t *testing.T) {
-	database := newSeededDatabase(t)
-	holder := database.beginSession(Options{})
-	require.Equal(t, "ok", holder.runCommand("update 1 a 11"))
-	locker := &fakeLocker{waitForHolder: func() { require.Equal(t, "committed", holder.runCommand("commit")) }}
-	session := database.beginSession(Options{Locker: locker})
-	for range 2 {
-		require.NoError(t, session.transaction.LockRow(t.Context(), database.schema, database.encodeKey(1)))
-	}
-	require.Equal(t, "11", session.runCommand("get 1 a"))
-	require.Len(t, session.transaction.ListLocks(), 1)
-	session.transaction.Close()
-	session.transaction.Close()
-	require.Equal(t, []int{1, 1}, []int{locker.lockCount, locker.releaseCount})
-}
-
 func TestHiddenKeysKeepInsertionOrder(t *testing.T) {
 	ledger := replaytest.New(t, replaytest.Options{})
 	schema := &table.Schema{Database: "trade", Name: "log"}

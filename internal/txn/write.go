@@ -261,20 +261,26 @@ func (transaction *Transaction) RollbackTo(savepoint Savepoint) {
 		transaction.recordUniqueChecks(write.table)
 	}
 	for len(transaction.writes) > savepoint.writeCount {
-		write := transaction.writes[len(transaction.writes)-1]
-		accessed := write.table
-		transaction.writes, accessed.writes = removeLast(transaction.writes), removeLast(accessed.writes)
-		transaction.writeBytes -= write.estimateSize()
-		transaction.rowBytes -= len(write.data)
-		if write.row.lastWrite = write.previous; len(accessed.schema.Checks) > 0 {
+		write := transaction.removeLastWrite()
+		if len(write.table.schema.Checks) > 0 {
 			write.inputColumns = table.AllColumns
 		}
-		transaction.recordRead(accessed, write.row, write.previous, write.inputColumns)
+		transaction.recordRead(write.table, write.row, write.previous, write.inputColumns)
 		transaction.recordLookups(write.lookups)
-		for _, index := range accessed.indexes {
-			index.truncateWrites(len(accessed.writes))
-		}
 	}
+}
+
+func (transaction *Transaction) removeLastWrite() *bufferedWrite {
+	write := transaction.writes[len(transaction.writes)-1]
+	accessed := write.table
+	transaction.writes, accessed.writes = removeLast(transaction.writes), removeLast(accessed.writes)
+	transaction.writeBytes -= write.estimateSize()
+	transaction.rowBytes -= len(write.data)
+	write.row.lastWrite = write.previous
+	for _, index := range accessed.indexes {
+		index.truncateWrites(len(accessed.writes))
+	}
+	return write
 }
 
 func removeLast(writes []*bufferedWrite) []*bufferedWrite {

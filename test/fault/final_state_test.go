@@ -57,6 +57,10 @@ func (s *session) readFinalState() {
 	s.history.FinalLists = map[history.Key][]int64{}
 	_, err := s.network.Dial(replicas[0].Name, sqlclient.Options{}).Query(finalQueries[0], collectLists(s.history.FinalLists))
 	require.NoError(s.t, err)
+	s.history.FinalOrders = map[int64]int64{}
+	_, err = s.network.Dial(replicas[0].Name, sqlclient.Options{}).Query("SELECT id, price FROM orders",
+		func(row *sqlclient.Row) { s.history.FinalOrders[row.Int(0)] = row.Int(1) })
+	require.NoError(s.t, err)
 	require.NoError(s.t, s.readFeed(s.t.Context(), replicas[0], false, math.MaxInt))
 	s.collectAlarms()
 	verifiers := s.network.ListNodes(proof.RoleVerifier)
@@ -117,6 +121,11 @@ func (s *session) readReplicaState(replica cluster.Node, last history.LedgerEntr
 	for _, query := range finalQueries {
 		_, err := conn.Query(query, func(row *sqlclient.Row) { state.Rows = append(state.Rows, fmt.Sprint(row)) })
 		require.NoError(s.t, err, replica.Name)
+	}
+	metrics, err := replica.GetMetrics(s.t.Context())
+	require.NoError(s.t, err, replica.Name)
+	for _, name := range []string{"slot_commits", "lease_requests", "early_aborts", "server_retries"} {
+		s.statistics.addCount("since the nodes' last start: "+name, int(metrics["vinterdb_"+name+"_total"]))
 	}
 	state.Countersignatures, err = readCountersignatures(conn, 1)
 	require.NoError(s.t, err, replica.Name)

@@ -141,6 +141,7 @@ func (s *session) startClients(seed uint64, itemClientCount int) {
 	}
 	s.clients.Go(func() { s.changeIndexes(ctx) })
 	s.startTableClients(ctx, ^seed)
+	s.startPriceClients(ctx, seed<<8)
 	s.clients.Go(func() { s.followFeed(ctx) })
 	if itemClientCount > 0 {
 		s.startItemClients(ctx, seed+1, itemClientCount)

@@ -37,6 +37,8 @@ func listSchemaStatements() []string {
 		"CREATE TABLE lists (id BIGINT PRIMARY KEY, group_id BIGINT NOT NULL, " +
 			"a VARCHAR(4000) NOT NULL DEFAULT '', b VARCHAR(4000) NOT NULL DEFAULT '', KEY by_group (group_id))",
 		"CREATE TABLE accounts (id BIGINT PRIMARY KEY, balance BIGINT NOT NULL, KEY (balance))",
+		"CREATE TABLE prices (id BIGINT PRIMARY KEY, price BIGINT NOT NULL)", "INSERT INTO prices VALUES (1, 0)",
+		"CREATE TABLE orders (id BIGINT PRIMARY KEY, price BIGINT NOT NULL)",
 		"CREATE TABLE reservations (id BIGINT PRIMARY KEY)",
 		"CREATE TABLE items (id BIGINT PRIMARY KEY, quantity BIGINT NOT NULL, price BIGINT NOT NULL, KEY (quantity))",
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -30,6 +31,7 @@ func (from *fromBinder) bindAliasedTable(source *ast.AliasedTableExpr) (relation
 func (from *fromBinder) bindDerivedTable(query ast.SQLNode, alias string, columnNames ast.Columns) (relation, error) {
 	inner := from.getInnerScope()
 	inner.isLocked = from.isLocked(alias)
+	from.recordLockMode()
 	bound, err := from.binder.bindTableQuery(inner, query, columnNames)
 	if err != nil {
 		return relation{}, err
@@ -80,6 +82,16 @@ func (from *fromBinder) isLocked(alias string) bool {
 		(len(lock.Tables) == 0 || slices.ContainsFunc(lock.Tables, func(name ast.TableName) bool { return isSameName(name.Name.String(), alias) }))
 }
 
+func (from *fromBinder) recordLockMode() {
+	switch {
+	case from.lock == nil:
+	case strings.HasSuffix(from.lock.Type, " skip locked"):
+		from.binder.query.LockMode = txn.LockOrSkip
+	case strings.HasSuffix(from.lock.Type, " nowait"):
+		from.binder.query.LockMode = txn.LockOrFail
+	}
+}
+
 func (from *fromBinder) bindNamedTable(source *ast.AliasedTableExpr, name ast.TableName) (_ relation, err error) {
 	alias := cmp.Or(source.As.String(), name.Name.String())
 	if common := from.scope.findCommonTable(name); common != nil {
@@ -109,6 +121,9 @@ func (from *fromBinder) bindNamedTable(source *ast.AliasedTableExpr, name ast.Ta
 	stored := &plan.Table{
 		Schema: found.Schema, Alias: alias, AsOf: asOf, IsLocked: asOf == nil && from.isLocked(alias),
 		SizeClass: plan.ClassifySize(found.Snapshot.RowCount(found.Schema.ID)),
+	}
+	if stored.IsLocked {
+		from.recordLockMode()
 	}
 	stored.IgnoredIndexes, err = listIgnoredIndexes(found.Schema, source.Hints)
 	return from.addStoredTable(stored), err

@@ -72,12 +72,6 @@ func (change *changePlan) findMatches(execution *Execution) ([][]match, error) {
 }
 
 func (change *changePlan) runAtOrigin(execution *Execution) error {
-	// A statement that lost a conflict waits for its rows like SELECT ... FOR UPDATE.
-	if execution.IsRetry {
-		if err := execution.Session.LockRows(change.finder, execution.Environment); err != nil {
-			return err
-		}
-	}
 	matches, err := change.findMatches(execution)
 	if err != nil {
 		return err

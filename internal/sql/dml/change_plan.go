@@ -46,7 +46,7 @@ func (planner *Planner) addTarget(change *changePlan, source *plan.Table, requir
 		return nil, wire.NewError(wire.CodeNotUpdatable, "The target table '%s' is not updatable", source.Alias)
 	}
 	added := &target{Table: source}
-	source.IsLocked, change.targets = true, append(change.targets, added)
+	change.targets = append(change.targets, added)
 	return added, planner.RequirePrivileges(required, source.Schema.Database, source.Schema.Name)
 }
 

@@ -21,8 +21,6 @@ type Session interface {
 	// CountsFoundRows reports whether unchanged rows count as affected.
 	CountsFoundRows() bool
 	CountWarnings() int
-	// LockRows waits for the rows that the FOR UPDATE of a query selects.
-	LockRows(query *execute.Program, environment execute.Environment) error
 	SetUserVariable(name string, value table.Value, valueType *scalar.Type) error
 }
 
@@ -65,8 +63,6 @@ type Execution struct {
 	// RepeatedRowCount and RepeatedParameters are those of the statement's template.Template.
 	RepeatedRowCount   int
 	RepeatedParameters []scalar.Parameter
-	// IsRetry says that an earlier attempt lost a conflict.
-	IsRetry bool
 	// PublishesConditions is the variable ledger_publish_conditions.
 	PublishesConditions bool
 	// HasWithheldThreshold is set if the statement read a row only to keep a threshold out of the ledger.

@@ -47,6 +47,8 @@ type Node interface {
 	BeginRead(ctx context.Context) (isStale bool)
 	// Commit orders a transaction and returns once this node has applied it.
 	Commit(ctx context.Context, request txn.CommitRequest) (txn.CommitResult, error)
+	// SubmitAborted orders a transaction that has lost conflict, without waiting. The channel receives its position, or 0 if it gets none.
+	SubmitAborted(request txn.CommitRequest, conflict proof.Outcome) <-chan proof.Position
 	// ConfirmCommit waits until a commit found in the state at height has what Commit
 	// ensures: a receipt, and visibility on all nodes of the party.
 	ConfirmCommit(ctx context.Context, height proof.Height) error
@@ -58,8 +60,8 @@ type Node interface {
 	WaitForHeight(ctx context.Context, height proof.Height) error
 	// PeekAutoIncrement returns the value that the node would probably allocate next.
 	PeekAutoIncrement(id table.ID) (uint64, error)
-	// RowLocker may return nil.
-	RowLocker() txn.RowLocker
+	// Scheduler may return nil.
+	Scheduler() txn.Scheduler
 }
 
 // Config configures an Engine.

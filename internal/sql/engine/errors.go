@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/expr"
@@ -20,13 +21,16 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// abortError reports a transaction that was ordered and aborted.
+// abortError reports a transaction that was aborted. Its position is 0 if that was known before it was ordered.
 type abortError struct {
 	outcome  proof.Outcome
 	position proof.Position
 	key      keytext.Key
 	// hasWithheldThreshold is that of the transaction.
 	hasWithheldThreshold bool
+	// lostStatement is the text of the statement of lostRead.
+	lostRead      txn.LostRead
+	lostStatement string
 }
 
 // newAbortError takes the schema of the table that outcome names and the transaction's body. Both may be nil.
@@ -36,7 +40,18 @@ func (engine *Engine) newAbortError(outcome proof.Outcome, position proof.Positi
 }
 
 func (abort *abortError) Error() string {
-	return fmt.Sprintf("The transaction at position %d was aborted: %s", abort.position, ledgerdb.DescribeAbort(abort.outcome, abort.key))
+	text := "The transaction"
+	if abort.position != 0 {
+		text += fmt.Sprintf(" at position %d", abort.position)
+	}
+	text += " was aborted: " + ledgerdb.DescribeAbort(abort.outcome, abort.key)
+	if number := abort.lostRead.StatementNumber; number != 0 {
+		text += fmt.Sprintf("; statement %d (%.*s) read the row", number, maxQuotedLength, strings.Join(strings.Fields(abort.lostStatement), " "))
+	}
+	if abort.lostRead.IsFullScan {
+		text += " in a scan of the whole table, which an index on its condition would avoid"
+	}
+	return text
 }
 
 var outcomeCodes = map[proof.OutcomeCode]wire.Code{
@@ -102,6 +117,7 @@ var sentinelCodes = []struct {
 	{catalog.ErrAmbiguousConversion, wire.CodeNotSupported},
 	{format.ErrInactive, wire.CodeNotSupported},
 	{txn.ErrOverloaded, wire.CodeOverloaded},
+	{txn.ErrLocked, wire.CodeLockNoWait},
 	{txn.ErrReadOnly, wire.CodeReadOnlyTransaction},
 	{txn.ErrSchemaChanged, wire.CodeConflict},
 	{txn.ErrTransactionTooLarge, wire.CodeTransactionTooLarge},

@@ -19,6 +19,11 @@ func (execution *execution) executeStatement(cached *statement) error {
 	} else if count := len(execution.template.Parameters); count != statement.ParameterCount {
 		return wire.NewError(wire.CodeWrongArguments, "The statement has %d placeholders and %d parameters", statement.ParameterCount, count)
 	}
+	if !isRetriedWithTransaction(statement) {
+		// The statement may commit the open transaction, or start a new one.
+		session.forbidRetry()
+		defer session.forbidRetry()
+	}
 	var result dml.Result
 	var err error
 	switch tree := statement.Tree.(type) {

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"maps"
 	"sync"
 
 	"github.com/vinterhall/vinterdb/internal/memorybudget"
@@ -29,8 +30,11 @@ type execution struct {
 	usedBytes int64
 	memory    memorybudget.Reservation
 	// isPlanned is false until planning has succeeded, so an error before that has had no effect.
-	isPlanned    bool
-	attemptCount int
+	isPlanned bool
+	// checksum covers the current attempt's result, while the transaction can be retried.
+	checksum uint64
+	// hasSideEffects is set by a function that must not be evaluated again, such as SLEEP.
+	hasSideEffects bool
 	// isDescribing is set while a statement is planned without its parameters.
 	isDescribing bool
 	// shownSnapshot is the state that SHOW ... AS OF selects, or nil.
@@ -76,7 +80,7 @@ func (execution *execution) release() {
 		execution.write.Reset()
 	}
 	execution.session, execution.environment.Transaction, execution.shownSnapshot, execution.resultColumns = nil, nil, nil, nil
-	execution.isPlanned, execution.isDescribing, execution.attemptCount = false, false, 0
+	execution.isPlanned, execution.isDescribing = false, false
 	executionPool.Put(execution)
 }
 
@@ -87,7 +91,8 @@ func (execution *execution) beginAttempt(ctx context.Context, transaction *txn.T
 	statement.Party, statement.GroupConcatMaxLength = session.partyName, session.groupConcatMaxLength
 	environment.Parameters, environment.Transaction, environment.MaxRecursionDepth = execution.template.Parameters, transaction, session.maxRecursionDepth
 	execution.usedBytes, execution.memory.Pool, execution.assignedID = 0, &session.engine.statementMemory, 0
-	execution.attemptCount++
+	execution.checksum, execution.hasSideEffects, environment.ClaimedKeys = 0, false, nil
+	session.recording.rewindInputs(statement)
 }
 
 func (execution *execution) addWarning(code wire.Code, message string) {
@@ -124,7 +129,35 @@ func (execution *execution) runInTransaction(isWrite bool, run func() error) (Co
 			ctx, cancel = context.WithTimeout(ctx, session.queryTimeout)
 			defer cancel()
 		}
-		execution.beginAttempt(ctx, transaction, isWrite)
-		return run()
+		return execution.runWithRestarts(ctx, transaction, isWrite, run)
 	})
+}
+
+// recordSideEffect keeps the server from restarting the statement, and from retrying its transaction.
+func (execution *execution) recordSideEffect() {
+	execution.hasSideEffects = true
+	execution.session.forbidRetry()
+}
+
+// maxRestarts bounds the waits of a statement that finds other contended rows each time.
+const maxRestarts = 8
+
+// runWithRestarts learns which rows a statement reads by running it. If it has to wait for some, it is undone and runs again afterwards.
+func (execution *execution) runWithRestarts(ctx context.Context, transaction *txn.Transaction, isWrite bool, run func() error) error {
+	session := execution.session
+	for restartCount := 0; ; restartCount++ {
+		results, repetition := session.statementResults, session.repetition
+		repetition.insertedRowCounts = maps.Clone(repetition.insertedRowCounts)
+		execution.beginAttempt(ctx, transaction, isWrite)
+		if err := run(); err != nil || execution.hasSideEffects || restartCount == maxRestarts || !transaction.NeedsRestart() {
+			return err
+		}
+		if isDiscarded := session.conn.DiscardResultSet(); !isDiscarded {
+			return nil
+		}
+		session.statementResults, session.repetition, session.warnings, session.statement.hasGeneratedID = results, repetition, nil, false
+		if err := transaction.RestartStatement(ctx); err != nil {
+			return err
+		}
+	}
 }

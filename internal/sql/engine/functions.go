@@ -60,7 +60,11 @@ var sessionFunctions = map[functionKey]sessionFunction{
 		return table.NewInt(int64(execution.session.engine.node.Party())), nil
 	}},
 	{"last_receipt", 0}: {resultType: documentType, needsLedger: true, compute: func(execution *execution, _ []table.Value) (table.Value, error) {
-		return execution.session.readReceipt(execution.session.lastPosition)
+		position, err := execution.session.waitForLastPosition()
+		if err != nil {
+			return table.Value{}, err
+		}
+		return execution.session.readReceipt(position)
 	}},
 	{"ledger_receipt", 1}:  {resultType: documentType, needsLedger: true, compute: computeReceipt},
 	{"ledger_digest", 1}:   {resultType: optionalName, needsLedger: true, compute: computeDigest},
@@ -142,6 +146,7 @@ func (execution *execution) startTimeout(text table.Value) (context.Context, con
 }
 
 func sleepSeconds(execution *execution, arguments []table.Value) (table.Value, error) {
+	execution.recordSideEffect()
 	ctx, cancel, err := execution.startTimeout(arguments[0])
 	if err != nil {
 		return table.Value{}, err

@@ -82,7 +82,7 @@ func (session *Session) reportRepeatedRequest(position proof.Position) error {
 	if err != nil {
 		return err
 	}
-	session.lastPosition, session.repetition.position = position, position
+	session.last, session.repetition.position = lastTransaction{position: position}, position
 	if err := session.engine.node.ConfirmCommit(session.Context(), height); err != nil {
 		return newMissingReceiptError(position, err)
 	}

@@ -39,7 +39,7 @@ func computeReceipt(execution *execution, arguments []table.Value) (table.Value,
 // checkReceiptAccess keeps the row key in an aborted transaction's receipt from a user who
 // can read neither its table nor ledger.transactions.
 func (session *Session) checkReceiptAccess(position proof.Position) error {
-	if position == session.lastPosition || session.CheckTablePrivilege(account.Select, catalog.SystemDatabase, "transactions") == nil {
+	if position == session.last.position || session.CheckTablePrivilege(account.Select, catalog.SystemDatabase, "transactions") == nil {
 		return nil
 	}
 	node := session.engine.node

@@ -109,6 +109,7 @@ func TestParallelScans(t *testing.T) {
 		const query = "SELECT COUNT(*), MAX(batch) FROM sales WHERE batch >= 19999"
 		for write, expected := range map[string]string{"batch = batch - 1": "error 1213", "seller = seller + 1": "affected 0"} {
 			client.runStatement("BEGIN")
+			client.runStatement("SAVEPOINT prevents_retry")
 			setProcessorCount(t, parallelProcessorCount)
 			client.requireResult("1,19999", query)
 			require.Equal(t, "affected 1", unoptimized.runStatement("UPDATE sales SET "+write+" WHERE id = 45000"))

@@ -8,7 +8,6 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
-	"github.com/vinterhall/vinterdb/internal/sql/execute"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -57,6 +56,7 @@ func (execution *execution) executeQuery(cached *statement, tree ast.SelectState
 		}
 		return execution.sendRows(planned)
 	})
+	execution.completeRecord(cached, err)
 	if err == nil {
 		execution.session.EndResultSet(execution.foundRowCount)
 	}
@@ -64,20 +64,10 @@ func (execution *execution) executeQuery(cached *statement, tree ast.SelectState
 }
 
 func (execution *execution) lockSelectedRows(cached *statement, planned *statementPlan) error {
-	if !cached.parsed.LocksRows {
+	if !cached.parsed.LocksRows || execution.environment.Transaction.IsReadOnly() {
 		return nil
 	}
-	return execution.session.LockRows(planned.query, execution.environment)
-}
-
-// LockRows implements dml.Session.
-func (session *Session) LockRows(query *execute.Program, environment execute.Environment) error {
-	if session.transaction.IsReadOnly() {
-		return nil
-	}
-	return query.VisitLockedRows(environment, func(schema *table.Schema, key []byte, _ table.ColumnSet) error {
-		return session.transaction.LockRow(environment.Statement.Cancel, schema, key)
-	})
+	return planned.query.LockRows(&execution.environment)
 }
 
 // sendRows writes a result set without its end.
@@ -86,6 +76,7 @@ func (execution *execution) sendRows(planned *statementPlan) (err error) {
 	execution.ctx.Reset(&execution.scalar, nil)
 	execution.resultColumns = planned.query.Query().Columns
 	execution.foundRowCount, err = planned.query.Run(execution.environment, execution.sendRow)
+	execution.addToChecksum(table.NewUint(execution.foundRowCount))
 	return err
 }
 
@@ -97,6 +88,7 @@ func (execution *execution) writeRow(row []table.Value) error {
 	if size > maxResultRowSize {
 		return wire.NewError(wire.CodeResultTooLarge, "A result row has %d bytes; the limit is %d", size, maxResultRowSize)
 	}
+	execution.addToChecksum(row...)
 	conn.BeginRow()
 	for index, value := range row {
 		switch kind, valueType := value.Kind(), &execution.resultColumns[index].Value.Type; {

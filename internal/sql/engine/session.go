@@ -50,13 +50,16 @@ type sessionState struct {
 
 	// previousWarnings are those of the previous statement, for SHOW WARNINGS.
 	warnings, previousWarnings []warning
-	// These are the values of LAST_INSERT_ID(), FOUND_ROWS() and ROW_COUNT().
-	lastInsertID, foundRowCount uint64
-	affectedRowCount            int64
-	// lastPosition is that of the transaction that LAST_RECEIPT() describes, or 0.
-	lastPosition        proof.Position
+	statementResults
+	last                lastTransaction
 	namedStatements     map[string]*preparedStatement
 	deferredForeignKeys []ddl.DeferredForeignKey
+}
+
+// statementResults are the values of LAST_INSERT_ID(), FOUND_ROWS() and ROW_COUNT().
+type statementResults struct {
+	lastInsertID, foundRowCount uint64
+	affectedRowCount            int64
 }
 
 // statementState lasts for one statement.
@@ -132,6 +135,7 @@ func (session *Session) FinishStatement(err error) error {
 	clientError := buildClientError(err)
 	if code := clientError.Code; session.transaction != nil && (code == wire.CodeUnknownTable || code == wire.CodeUnknownDatabase) {
 		session.transaction.ReadCatalog()
+		session.forbidRetry()
 	}
 	session.addWarning("Error", clientError)
 	session.affectedRowCount = -1
@@ -208,5 +212,5 @@ func (session *Session) AssignAutoIncrement(schema *table.Schema, rows [][]table
 		}
 	}
 	session.recordInsertedRows(schema, ordinal, rows)
-	return dml.AssignAutoIncrement(session.Context(), session.engine.node, schema, rows, session.reservesAutoIncrement)
+	return dml.AssignAutoIncrement(session.Context(), session.recording, schema, rows, session.reservesAutoIncrement)
 }

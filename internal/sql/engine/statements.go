@@ -44,7 +44,6 @@ func (session *Session) executeFirstStatement(text string) (remainder string, er
 		}
 	}
 	execution.template.Reset()
-	execution.attemptCount = 0
 	cached := cache.findStatement(session.newStatementKey(text))
 	if cached == nil {
 		cached, remainder = session.parseFirstStatement(text)

@@ -37,16 +37,10 @@ type transactionState struct {
 	// hasWithheldThreshold says that a write read a row only to keep a threshold out of the ledger.
 	hasWithheldThreshold bool
 	repetition           repetitionState
-}
-
-// Commit describes a committed transaction. It is zero if there was nothing to order.
-type Commit struct {
-	Position     proof.Position
-	Height       proof.Height
-	AffectedRows uint64
-	// IsRepeated says that the fields describe an earlier transaction with the same
-	// idempotency key, and that nothing was written now.
-	IsRepeated bool
+	// recording is nil until a statement runs in a read-write transaction.
+	recording *recording
+	// expiry is that of the first ordered attempt, or 0.
+	expiry proof.Timestamp
 }
 
 // Transaction returns the transaction of the running statement.
@@ -92,21 +86,25 @@ func (session *Session) runAutocommit(isWrite bool, run func(*txn.Transaction) e
 		return Commit{}, session.runAttempt(false, true, run)
 	}
 	defer func() {
-		if session.closeTransaction(); !errors.Is(err, errInvalidTemplate) {
-			session.Rollback()
+		accessMode, isFinal := session.accessMode, !errors.Is(err, errInvalidTemplate)
+		session.hasWriteStatement = isFinal
+		session.Rollback()
+		if !isFinal {
+			session.accessMode = accessMode
 		}
 	}()
-	session.lastPosition = 0
+	session.last = lastTransaction{}
+	results := session.statementResults
 	for attempt := 1; ; attempt++ {
 		err := session.runAttempt(true, true, run)
 		if err == nil {
 			err = session.commitTransaction()
 		}
-		if err == nil || attempt == MaxAttempts || !isRetryable(err) {
+		if err == nil || attempt == MaxAttempts || !session.shouldRetry(err) {
 			return session.statement.commit, err
 		}
 		session.closeTransaction()
-		session.warnings = nil
+		session.warnings, session.statementResults, session.recording.isRetrying = nil, results, true
 		// The first retry is immediate. Later ones spread out, so that contenders take turns.
 		if attempt > 1 {
 			time.Sleep(rand.N(time.Millisecond << min(attempt-2, 5)))
@@ -134,6 +132,10 @@ func (session *Session) runAttempt(isWrite, isAutocommit bool, run func(*txn.Tra
 	transaction := session.transaction
 	session.hasStaleSnapshot = isStale || session.hasStaleSnapshot && transaction.Height() < newestHeight
 	session.statement = statementState{hasSnapshot: true, height: transaction.Height(), isStale: session.hasStaleSnapshot}
+	if !transaction.IsReadOnly() {
+		transaction.BeginStatement()
+		session.beginRecord(isAutocommit)
+	}
 	mark := transaction.Savepoint()
 	err = run(transaction)
 	if err == nil && session.statement.hasGeneratedID && !isAutocommit {
@@ -143,6 +145,7 @@ func (session *Session) runAttempt(isWrite, isAutocommit bool, run func(*txn.Tra
 		return nil
 	}
 	transaction.RollbackTo(mark)
+	session.forbidRetry()
 	if isWrite && !errors.Is(err, errInvalidTemplate) && !session.process.isCanceled.Load() {
 		// A repeated request can fail in any way on its own earlier writes. Its commit reports the first one.
 		if position, lookUpErr := session.findRepeatedRequest(); position != 0 || lookUpErr != nil {
@@ -162,52 +165,9 @@ func (session *Session) beginTransaction(isWrite, isAutocommit bool) *txn.Transa
 	}
 	membership := node.Ledger().Membership().At(node.Store().Height() + 1)
 	return txn.Begin(node.Store(), txn.Options{
-		Limits: &membership.Limits, Rules: membership.Rules(), Locker: node.RowLocker(), MemoryPool: &session.engine.transactionMemory,
+		Limits: &membership.Limits, Rules: membership.Rules(), Scheduler: node.Scheduler(), MemoryPool: &session.engine.transactionMemory,
 		CountsMatchedRows: session.CountsFoundRows(), IsAutocommit: isAutocommit,
 	})
-}
-
-// commitTransaction orders the transaction if it has writes. The caller ends it afterwards.
-func (session *Session) commitTransaction() error {
-	session.statement.hasCommit = true
-	if position, err := session.findRepeatedRequest(); position != 0 || err != nil {
-		return cmp.Or(err, session.reportRepeatedRequest(position))
-	}
-	transaction := session.transaction
-	if transaction == nil || !transaction.HasWrites() {
-		return nil
-	}
-	session.lastPosition = 0
-	transaction.SetIdempotencyHeight(session.idempotency.height)
-	if !session.publishesConditions {
-		if err := transaction.WidenRanges(); err != nil {
-			return err
-		}
-	}
-	body, err := transaction.EncodeBody()
-	if err != nil {
-		return err
-	}
-	request := txn.CommitRequest{
-		Body: body, User: session.userName, IdempotencyKey: session.idempotency.key,
-		Locks: transaction.ListLocks(), NeedsReceipt: session.returnsReceipts,
-	}
-	transaction.ReleaseMemory()
-	result, err := session.engine.node.Commit(session.Context(), request)
-	if err != nil {
-		return err
-	}
-	switch session.lastPosition = result.Position; result.Outcome.Code {
-	case proof.OutcomeCommitted:
-		session.statement.commit = Commit{Position: result.Position, Height: result.Height, AffectedRows: result.Outcome.AffectedRows}
-		return nil
-	case proof.OutcomeDuplicateRequest:
-		return session.reportRepeatedRequest(result.Outcome.WinningPosition)
-	default:
-		abort := session.engine.newAbortError(result.Outcome, result.Position, transaction.Catalog().GetSchema(result.Outcome.Table), body)
-		abort.hasWithheldThreshold = session.hasWithheldThreshold
-		return abort
-	}
 }
 
 // Begin commits an open transaction and starts an explicit one.
@@ -240,12 +200,13 @@ func (session *Session) Commit() error {
 			return err
 		}
 	}
-	return session.commitTransaction()
+	return session.commitWithRetries()
 }
 
 // Rollback ends the transaction without committing it.
 func (session *Session) Rollback() {
 	session.closeTransaction()
+	session.releaseRecording()
 	if session.hasWriteStatement {
 		session.idempotency = idempotencyState{}
 	}

@@ -3,6 +3,7 @@ package engine
 import (
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // beginWrite returns the state for an attempt at a write statement.
@@ -13,21 +14,27 @@ func (execution *execution) beginWrite() *dml.Execution {
 	}
 	write.Environment, write.Session, write.Writer = execution.environment, session, session.Writer()
 	write.RepeatedRowCount, write.RepeatedParameters = execution.template.RepeatedRowCount, execution.template.RepeatedParameters
-	write.IsRetry, write.PublishesConditions = execution.attemptCount > 1, session.publishesConditions
+	write.PublishesConditions = session.publishesConditions
 	return write
 }
 
-func (execution *execution) executeWrite(cached *statement) (dml.Result, error) {
-	commit, err := execution.runPlanned(cached, cached.parsed.Tree, true, func(planned *statementPlan) error {
-		if err := planned.readViews(execution.environment.Transaction); err != nil {
-			return err
-		}
-		err := planned.write.Run(execution.beginWrite())
-		if execution.write.HasWithheldThreshold {
-			execution.session.hasWithheldThreshold = true
-		}
+func (execution *execution) runWrite(planned *statementPlan) error {
+	if err := planned.readViews(execution.environment.Transaction); err != nil {
 		return err
-	})
+	}
+	write := execution.beginWrite()
+	err := planned.write.Run(write)
+	if write.HasWithheldThreshold {
+		execution.session.hasWithheldThreshold = true
+	}
+	result := &write.Result
+	execution.addToChecksum(table.NewUint(result.AffectedRows), table.NewUint(result.LastInsertID), table.NewUint(execution.assignedID), table.NewString(result.Info))
+	return err
+}
+
+func (execution *execution) executeWrite(cached *statement) (dml.Result, error) {
+	commit, err := execution.runPlanned(cached, cached.parsed.Tree, true, execution.runWrite)
+	execution.completeRecord(cached, err)
 	result := &execution.write.Result
 	if commit.Position != 0 {
 		result.ApplyCommittedCount(commit.AffectedRows)

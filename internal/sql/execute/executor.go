@@ -33,6 +33,8 @@ type sharedState struct {
 	skippedRowCount uint64
 	// visitLockedRow is nil, or receives each row that a scan of a locked table produces.
 	visitLockedRow LockVisitor
+	// extraRowCount is added to every LIMIT.
+	extraRowCount int
 }
 
 func (shared *sharedState) reset() {
@@ -40,7 +42,7 @@ func (shared *sharedState) reset() {
 		cache.reset()
 	}
 	shared.Environment, shared.pastReaders, shared.skippedRowCount, shared.visitLockedRow = Environment{}, nil, 0, nil
-	shared.memory = memoryPool{}
+	shared.memory, shared.extraRowCount = memoryPool{}, 0
 }
 
 // executor builds and runs the operators of one goroutine.

@@ -33,6 +33,9 @@ func analyzeLiveness(query *plan.Query) liveness {
 	for _, column := range query.Columns {
 		analyzer.markExpressions(column.Value)
 	}
+	if source := findSkippingTable(query); source != nil {
+		analyzer.read.Add(source.KeySlot)
+	}
 	analyzer.visitNode(query.Root)
 	for index := 0; index < len(analyzer.pendingTables); index++ {
 		analyzer.visitNode(analyzer.pendingTables[index].Input)

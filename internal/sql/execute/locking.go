@@ -2,17 +2,17 @@ package execute
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// MaxLockedRows is the most rows that a query locks, unless it names them by primary key. A query that selects
+// MaxLockedRows is the most rows that a query locks. A query that selects
 // more locks none, and relies on validation at commit like any other read.
 const MaxLockedRows = 64
 
@@ -39,50 +39,46 @@ func findLockedLookup(query *plan.Query) (lookup *plan.Scan) {
 	return lookup
 }
 
-// VisitLockedRows calls visit for the rows that FOR UPDATE applies to, without recording any read. Locking them before
-// Run lets the transaction move to the snapshot that the previous holder left. Their order is fixed, so that two queries
-// do not wait for each other. Locks are advisory, so an error of the query itself is left for Run to report.
-func (program *Program) VisitLockedRows(environment Environment, visit LockVisitor) (visitErr error) {
+// LockRows locks the rows that FOR UPDATE applies to, for a following Run in environment. Locking them first
+// lets the transaction move to the snapshot that the previous holder left.
+func (program *Program) LockRows(environment *Environment) (err error) {
+	if program.skippingTable != nil {
+		environment.ClaimedKeys, err = program.claimRows(*environment)
+		return err
+	}
+	// Locks are advisory, so an error of the query itself is left for Run to report.
+	rows, err := program.findLockedRows(*environment)
+	if errors.Is(err, errTooManyLockedRows) && program.query.LockMode == txn.LockOrFail {
+		return wire.NewNotSupportedError("NOWAIT on more than %d rows", MaxLockedRows)
+	}
+	request := txn.LockRequest{Rows: rows, Mode: program.query.LockMode}
+	_, err = environment.Transaction.LockRows(environment.Statement.Cancel, request)
+	return err
+}
+
+// findLockedRows records no read.
+func (program *Program) findLockedRows(environment Environment) (rows []txn.RowAccess, _ error) {
 	environment.Transaction = txn.BeginReadOnly(environment.Transaction.Snapshot())
 	pooled := program.acquireInstance(environment)
 	pooled.statement.AddWarning = nil
-	if scan := program.lockedLookup; scan != nil {
-		schema := scan.Table.Schema
-		_ = VisitKeys(&pooled.ctx, schema, &scan.Paths[0], func(key []byte) error {
-			visitErr = visit(schema, key, program.lockedColumns)
-			return visitErr
-		})
-	} else {
-		rows := pooled.findLockedRows()
-		for index := 0; index < len(rows) && visitErr == nil; index++ {
-			visitErr = visit(rows[index].schema, rows[index].key, rows[index].columns)
-		}
-	}
-	program.releaseInstance(pooled)
-	return visitErr
-}
-
-type lockedRow struct {
-	schema  *table.Schema
-	key     []byte
-	columns table.ColumnSet
-}
-
-// findLockedRows runs the query. It returns no rows if that fails.
-func (pooled *instance) findLockedRows() (rows []lockedRow) {
 	pooled.emit = func([]table.Value) error { return nil }
 	pooled.shared.visitLockedRow = func(schema *table.Schema, key []byte, columns table.ColumnSet) error {
 		if len(rows) == MaxLockedRows {
 			return errTooManyLockedRows
 		}
-		rows = append(rows, lockedRow{schema, bytes.Clone(key), columns})
+		rows = append(rows, txn.RowAccess{Schema: schema, Key: bytes.Clone(key), Columns: columns})
 		return nil
 	}
-	if pooled.openTables() != nil || pooled.runRoot() != nil {
-		return nil
+	err := pooled.openTables()
+	if scan := program.lockedLookup; scan != nil {
+		schema := scan.Table.Schema
+		err = VisitKeys(&pooled.ctx, schema, &scan.Paths[0], func(key []byte) error { return pooled.shared.visitLockedRow(schema, key, program.lockedColumns) })
+	} else if err == nil {
+		err = pooled.runRoot()
 	}
-	slices.SortFunc(rows, func(left, right lockedRow) int {
-		return cmp.Or(cmp.Compare(left.schema.ID, right.schema.ID), bytes.Compare(left.key, right.key))
-	})
-	return rows
+	program.releaseInstance(pooled)
+	if err != nil {
+		return nil, err
+	}
+	return rows, nil
 }

@@ -28,6 +28,8 @@ type Environment struct {
 	FindSnapshot func(table.Value) (*state.Snapshot, error)
 	// MaxRecursionDepth limits the iterations of a recursive common table expression. 0 selects the default.
 	MaxRecursionDepth int
+	// ClaimedKeys is set by Program.LockRows to the primary keys of the rows that SKIP LOCKED returns.
+	ClaimedKeys map[string]bool
 }
 
 // Program is a query that is ready to run. It is safe for concurrent use.
@@ -37,12 +39,14 @@ type Program struct {
 	// lockedLookup is set if the only locked table is read by primary keys that are known before the query runs.
 	lockedLookup  *plan.Scan
 	lockedColumns table.ColumnSet
+	// skippingTable is the table of SKIP LOCKED, or nil.
+	skippingTable *plan.Table
 	instances     sync.Pool
 }
 
 // NewProgram takes ownership of query.
 func NewProgram(query *plan.Query) *Program {
-	program := &Program{query: query, liveness: analyzeLiveness(query), lockedLookup: findLockedLookup(query)}
+	program := &Program{query: query, liveness: analyzeLiveness(query), lockedLookup: findLockedLookup(query), skippingTable: findSkippingTable(query)}
 	if scan := program.lockedLookup; scan != nil {
 		program.lockedColumns = program.newRowFilter(scan, scan.Conditions).columns
 	}

@@ -24,9 +24,9 @@ type scanOperator struct {
 	schema *table.Schema
 	emit   func() error
 	// exactFilter omits the conditions that the spans enforce, and inexactFilter has them.
-	exactFilter, inexactFilter rowFilter
-	isKeyLive, hasOneIndex     bool
-	sources                    map[*plan.ValueList]func() error
+	exactFilter, inexactFilter              rowFilter
+	isKeyLive, hasOneIndex, skipsLockedRows bool
+	sources                                 map[*plan.ValueList]func() error
 	// pipeline is set if the scan may continue in parallel.
 	pipeline *parallelPipeline
 
@@ -49,7 +49,7 @@ func (executor *executor) newScan(node *plan.Scan, emit func() error) *scanOpera
 		isKeyLive:     slices.Contains(executor.program.liveSlots[node], node.Table.KeySlot), hasOneIndex: node.HasOneIndex(),
 		pipeline: executor.drivingScans[node], builder: spanBuilder{ctx: &executor.ctx, schema: node.Table.Schema},
 	}
-	scan.producedKeys.account = scan.account
+	scan.producedKeys.account, scan.skipsLockedRows = scan.account, node.Table == executor.program.skippingTable
 	delete(executor.drivingScans, node)
 	for _, path := range node.Paths {
 		for index := range path.Prefix {
@@ -134,7 +134,7 @@ func (scan *scanOperator) readSpan(read *span) error {
 	if err := scan.countRow(); err != nil {
 		return err
 	}
-	if read.isUnique && scan.index.ID == table.PrimaryIndex {
+	if read.isUnique && scan.index.ID == table.PrimaryIndex && !scan.skipsLockedRows {
 		row, err := scan.reader.Get(scan.schema, read.lower, scan.filter.columns)
 		if row == nil || err != nil {
 			return err
@@ -144,7 +144,7 @@ func (scan *scanOperator) readSpan(read *span) error {
 		return scan.processRow(read.lower, row)
 	}
 	bounds := state.Range{Index: scan.index.ID, Lower: read.lower, Upper: read.upper, IsReverse: scan.node.IsReverse}
-	if scan.pipeline != nil && !read.isUnique && scan.shared.visitLockedRow == nil {
+	if scan.pipeline != nil && !read.isUnique && scan.shared.visitLockedRow == nil && !scan.skipsLockedRows {
 		return scan.pipeline.scanRange(scan, bounds)
 	}
 	_, err := scan.scanRange(bounds, math.MaxInt, read.isUnique)
@@ -154,7 +154,12 @@ func (scan *scanOperator) readSpan(read *span) error {
 // scanRange stops once it and its consumers have read maxRowCount rows. It returns the index entry of the next row,
 // or nil if there is none.
 func (scan *scanOperator) scanRange(bounds state.Range, maxRowCount int, isUnique bool) ([]byte, error) {
-	iterator := scan.reader.Scan(scan.schema, bounds.Index, bounds.Lower, bounds.Upper, bounds.IsReverse, scan.filter.columns)
+	var iterator *txn.Iterator
+	if scan.skipsLockedRows {
+		iterator = scan.reader.ScanUnrecorded(scan.schema, bounds)
+	} else {
+		iterator = scan.reader.Scan(scan.schema, bounds.Index, bounds.Lower, bounds.Upper, bounds.IsReverse, scan.filter.columns)
+	}
 	defer iterator.Close()
 	for initialRowCount := scan.rowCount; iterator.Next(); {
 		if scan.rowCount-initialRowCount < uint(maxRowCount) {
@@ -183,6 +188,11 @@ func (scan *scanOperator) processRow(key, row []byte) error {
 	}
 	if !scan.hasOneIndex {
 		if _, isNew, err := scan.producedKeys.addKey(key); !isNew || err != nil {
+			return err
+		}
+	}
+	if scan.skipsLockedRows {
+		if isClaimed, err := scan.admitClaimedRow(key); !isClaimed {
 			return err
 		}
 	}

@@ -96,7 +96,7 @@ func (executor *executor) evaluateRowRange(rows plan.RowRange) (start, end int) 
 	if rows.Count == nil {
 		return start, noRowLimit
 	}
-	return start, start + executor.evaluateCount(rows.Count, 0, "LIMIT")
+	return start, start + executor.evaluateCount(rows.Count, 0, "LIMIT") + executor.shared.extraRowCount
 }
 
 // evaluateCount returns an integer from minimum to noRowLimit, which a parameter may give as a string.

@@ -24,7 +24,7 @@ func (source readOnlyNode) Ledger() *ledger.Store { return source.ledger }
 
 func (readOnlyNode) Party() proof.PartyID                              { return 0 }
 func (readOnlyNode) BeginRead(context.Context) (isStale bool)          { return false }
-func (readOnlyNode) RowLocker() txn.RowLocker                          { return nil }
+func (readOnlyNode) Scheduler() txn.Scheduler                          { return nil }
 func (readOnlyNode) ListAlarms() []node.Alarm                          { return nil }
 func (readOnlyNode) ListContendedKeys() []engine.ContendedKey          { return nil }
 func (readOnlyNode) GetCountersignedHeight(proof.PartyID) proof.Height { return 0 }
@@ -58,3 +58,6 @@ func (readOnlyNode) WaitForHeight(context.Context, proof.Height) error { return 
 func (readOnlyNode) ReadCountersignatures(context.Context, proof.Height, int) ([]proof.Countersignature, error) {
 	return nil, engine.ErrNoLedger
 }
+
+// SubmitAborted is never called, because an export refuses writes.
+func (readOnlyNode) SubmitAborted(txn.CommitRequest, proof.Outcome) <-chan proof.Position { return nil }

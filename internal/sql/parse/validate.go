@@ -92,12 +92,10 @@ func refusePartitions(partitions ast.Partitions) error {
 func (statement *Statement) validateLock(lock *ast.Lock) error {
 	switch {
 	case lock == nil:
-	case strings.HasSuffix(lock.Type, " skip locked"):
-		return wire.NewNotSupportedError("SKIP LOCKED")
-	case strings.HasSuffix(lock.Type, " nowait"):
-		return wire.NewNotSupportedError("NOWAIT")
 	case strings.HasPrefix(lock.Type, ast.ForUpdateStr):
 		statement.LocksRows = true
+	case strings.HasSuffix(lock.Type, " skip locked"), strings.HasSuffix(lock.Type, " nowait"):
+		return wire.NewNotSupportedError("SKIP LOCKED or NOWAIT with a shared lock")
 	}
 	return nil
 }

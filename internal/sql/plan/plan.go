@@ -9,6 +9,7 @@ package plan
 import (
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -23,6 +24,8 @@ type Query struct {
 	Views  []*catalog.View
 	// UsesRowCounts says that the choice of operators depends on Table.SizeClass.
 	UsesRowCounts bool
+	// LockMode applies to the tables with IsLocked.
+	LockMode txn.LockMode
 }
 
 // Column is a column of a result, or of a table in a FROM clause.

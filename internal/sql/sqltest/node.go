@@ -1,11 +1,12 @@
 package sqltest
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
 	"sync/atomic"
+
+	"github.com/stretchr/testify/assert"
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/ledger"
@@ -31,6 +32,9 @@ type Node struct {
 	Countersignatures []proof.Countersignature
 	Alarms            []node.Alarm
 	ContendedKeys     []engine.ContendedKey
+
+	// RestartsStatements treats every read in a read-write transaction as contended. Set it before the first connection.
+	RestartsStatements bool
 
 	network *Network
 	party   proof.PartyID
@@ -126,18 +130,50 @@ func (simulated *Node) PeekAutoIncrement(id table.ID) (uint64, error) {
 	return simulated.network.advanceCounter(id, 0, 1), nil
 }
 
-// RowLocker implements engine.Node.
-func (simulated *Node) RowLocker() txn.RowLocker { return simulated }
-
-// LockRow implements txn.RowLocker. It records the request and grants no lock.
-func (simulated *Node) LockRow(_ context.Context, _ table.ID, key []byte) (txn.RowLock, error) {
-	simulated.network.mutex.Lock()
-	defer simulated.network.mutex.Unlock()
-	simulated.lockedKeys = append(simulated.lockedKeys, bytes.Clone(key))
-	return nil, nil
+// SubmitAborted implements engine.Node. It waits, so that positions are deterministic.
+func (simulated *Node) SubmitAborted(request txn.CommitRequest, _ proof.Outcome) <-chan proof.Position {
+	result, _ := simulated.Commit(context.Background(), request) // A failure leaves the position 0.
+	assert.False(simulated.network.t, result.Position != 0 && result.Outcome.IsCommitted(), "a transaction committed after its early abort")
+	position := make(chan proof.Position, 1)
+	position <- result.Position
+	return position
 }
 
-// TakeLockedKeys returns the keys that were passed to LockRow since the last call.
+// Scheduler implements engine.Node.
+func (simulated *Node) Scheduler() txn.Scheduler { return simulated }
+
+// NewTicket implements txn.Scheduler.
+func (simulated *Node) NewTicket() txn.Ticket { return &ticket{node: simulated} }
+
+// ticket records lock requests, and grants all of them at once.
+type ticket struct {
+	node                     *Node
+	restartedStatementNumber int
+}
+
+func (issued *ticket) LockRows(_ context.Context, _ txn.Progress, request txn.LockRequest) ([]txn.RowAccess, error) {
+	issued.node.network.mutex.Lock()
+	defer issued.node.network.mutex.Unlock()
+	if request.Mode == txn.LockOrSkip {
+		request.Rows = request.Rows[:min(request.Count, len(request.Rows))]
+	}
+	for _, row := range request.Rows {
+		issued.node.lockedKeys = append(issued.node.lockedKeys, row.Key)
+	}
+	return request.Rows, nil
+}
+
+func (issued *ticket) PlanReads(progress txn.Progress, _ []txn.RowAccess) bool {
+	needsRestart := issued.node.RestartsStatements && issued.restartedStatementNumber != progress.StatementNumber
+	issued.restartedStatementNumber = progress.StatementNumber
+	return needsRestart
+}
+
+func (*ticket) WaitForReads(context.Context) error { return nil }
+
+func (*ticket) Release() {}
+
+// TakeLockedKeys returns the keys that were passed to LockRows since the last call.
 func (simulated *Node) TakeLockedKeys() (keys [][]byte) {
 	simulated.network.mutex.Lock()
 	defer simulated.network.mutex.Unlock()

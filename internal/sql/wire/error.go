@@ -121,6 +121,7 @@ const (
 	CodeInvalidJSONArgument        Code = 3141
 	CodeTLSRequired                Code = 3159
 	CodeQueryMemoryExceeded        Code = 3170
+	CodeLockNoWait                 Code = 3572
 	CodeRecursionWithoutUnion      Code = 3573
 	CodeRecursionWithoutAnchor     Code = 3574
 	CodeRecursionWithAggregate     Code = 3575

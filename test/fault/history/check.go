@@ -64,6 +64,7 @@ func Check(history *History) []Violation {
 	c.checkAccounts()
 	c.checkItems()
 	c.checkTables()
+	c.checkPrices()
 	c.checkFreshness()
 	c.checkCutOffs()
 	c.checkCountersignatures()

@@ -253,3 +253,21 @@ func TestSerializabilityCheckEqualsExhaustiveSearch(t *testing.T) {
 	}
 	require.Greater(t, min(resultCounts[true], resultCounts[false]), 300)
 }
+
+type plantedViolation struct {
+	expected       Guarantee
+	expectedDetail string
+	plant          func(transactions []*Transaction)
+}
+
+// requirePlantedViolations plants each violation in a history of its own, which must be valid without it.
+func requirePlantedViolations(t *testing.T, buildValidHistory func() *History, violations map[string]plantedViolation) {
+	require.Empty(t, Check(buildValidHistory()))
+	for name, violation := range violations {
+		t.Run(name, func(t *testing.T) {
+			history := buildValidHistory()
+			violation.plant(history.Transactions)
+			requireViolation(t, history, violation.expected, violation.expectedDetail)
+		})
+	}
+}

@@ -24,9 +24,11 @@ type History struct {
 
 	// The remaining fields are read after the last fault has ended.
 	FinalLists map[Key][]int64
-	Replicas   []ReplicaState
-	Alarms     []Alarm
-	Exports    []Export
+	// FinalOrders holds the price of each order by its ID.
+	FinalOrders map[int64]int64
+	Replicas    []ReplicaState
+	Alarms      []Alarm
+	Exports     []Export
 }
 
 // Key identifies a list: one column of one row. An absent row reads as empty lists.
@@ -68,6 +70,7 @@ type Transaction struct {
 	Balances       *BalanceRead    `json:",omitempty"`
 	ItemStatements []ItemStatement `json:",omitempty"`
 	TableStatement *TableStatement `json:",omitempty"`
+	Price          *PriceAccess    `json:",omitempty"`
 	// ReservationCount is the number of reservation rows that the transaction read.
 	ReservationCount   int  `json:",omitempty"`
 	ChangesReservation bool `json:",omitempty"`

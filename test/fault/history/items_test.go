@@ -1,10 +1,6 @@
 package history
 
-import (
-	"testing"
-
-	"github.com/stretchr/testify/require"
-)
+import "testing"
 
 func newSum(action ItemAction, first, last int64, height uint64, result ItemResult) ItemStatement {
 	return ItemStatement{Action: action, First: first, Last: last, Column: 1, Result: &result, Label: Label{Height: height}}
@@ -31,12 +27,7 @@ func buildItemHistory() *History {
 }
 
 func TestPlantedItemViolationsAreFound(t *testing.T) {
-	require.Empty(t, Check(buildItemHistory()))
-	for name, test := range map[string]struct {
-		expected       Guarantee
-		expectedDetail string
-		plant          func(transactions []*Transaction)
-	}{
+	requirePlantedViolations(t, buildItemHistory, map[string]plantedViolation{
 		"missing index entry": {ExactHeight, "sum by index", func(all []*Transaction) { *all[3].ItemStatements[0].Result = ItemResult{1, 16} }},
 		"applied abort":       {ExactHeight, "Checksum:23", func(all []*Transaction) { all[1].Outcome = Aborted }},
 		"own write missing":   {LedgerOrder, "Checksum:72", func(all []*Transaction) { *all[2].ItemStatements[3].Result = ItemResult{2, 40} }},
@@ -47,11 +38,5 @@ func TestPlantedItemViolationsAreFound(t *testing.T) {
 		"own commit unread":   {ReadYourWrites, "height=3", func(all []*Transaction) { all[3].ItemStatements[0].Height = 3 }},
 		"missing receipt":     {Saved, "no receipt", func(all []*Transaction) { all[1].Receipt = nil }},
 		"unsettled outcome":   {TruthfulOutcome, "never settled", func(all []*Transaction) { all[0].Outcome = Unknown }},
-	} {
-		t.Run(name, func(t *testing.T) {
-			history := buildItemHistory()
-			test.plant(history.Transactions)
-			requireViolation(t, history, test.expected, test.expectedDetail)
-		})
-	}
+	})
 }

@@ -1,10 +1,6 @@
 package history
 
-import (
-	"testing"
-
-	"github.com/stretchr/testify/require"
-)
+import "testing"
 
 // buildTableHistory moves one row from table 0 to table 1, and then empties table 0.
 func buildTableHistory() *History {
@@ -22,12 +18,7 @@ func buildTableHistory() *History {
 }
 
 func TestPlantedSchemaViolationsAreFound(t *testing.T) {
-	require.Empty(t, Check(buildTableHistory()))
-	for name, test := range map[string]struct {
-		expected       Guarantee
-		expectedDetail string
-		plant          func(transactions []*Transaction)
-	}{
+	requirePlantedViolations(t, buildTableHistory, map[string]plantedViolation{
 		"wrong table truncated":      {LedgerOrder, "Action:read", func(all []*Transaction) { all[3].TableStatement.Result = ItemResult{} }},
 		"two receipts for one swap":  {LedgerOrder, "Action:read", func(all []*Transaction) { all[2].TableStatement = all[1].TableStatement }},
 		"commit after not_committed": {LedgerOrder, "Action:read", func(all []*Transaction) { all[0].Outcome, all[0].Receipt = NotCommitted, nil }},
@@ -39,11 +30,5 @@ func TestPlantedSchemaViolationsAreFound(t *testing.T) {
 		"copy of a dropped table": {LedgerOrder, "Action:create like", func(all []*Transaction) {
 			all[1].TableStatement, all[2].TableStatement = &TableStatement{Action: DropTable}, &TableStatement{Action: CopyDefinition, Other: 2}
 		}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			history := buildTableHistory()
-			test.plant(history.Transactions)
-			requireViolation(t, history, test.expected, test.expectedDetail)
-		})
-	}
+	})
 }

@@ -1,0 +1,97 @@
+package engine
+
+import (
+	"cmp"
+
+	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// Commit describes a committed transaction. It is zero if there was nothing to order.
+type Commit struct {
+	Position     proof.Position
+	Height       proof.Height
+	AffectedRows uint64
+	// IsRepeated says that the fields describe an earlier transaction with the same
+	// idempotency key, and that nothing was written now.
+	IsRepeated bool
+}
+
+// lastTransaction is the one that LAST_RECEIPT() describes. The zero value is none.
+type lastTransaction struct {
+	position proof.Position
+	// pendingPosition replaces position for an abort that was reported before it was ordered.
+	pendingPosition <-chan proof.Position
+}
+
+func (session *Session) waitForLastPosition() (proof.Position, error) {
+	if pending := session.last.pendingPosition; pending != nil {
+		select {
+		case position := <-pending:
+			session.last = lastTransaction{position: position}
+		case <-session.Context().Done():
+			return 0, session.Context().Err()
+		}
+	}
+	return session.last.position, nil
+}
+
+// commitTransaction orders the transaction if it has writes. The caller ends it afterwards.
+func (session *Session) commitTransaction() error {
+	session.statement.hasCommit = true
+	if position, err := session.findRepeatedRequest(); position != 0 || err != nil {
+		return cmp.Or(err, session.reportRepeatedRequest(position))
+	}
+	transaction := session.transaction
+	if transaction == nil || !transaction.HasWrites() {
+		return nil
+	}
+	session.last = lastTransaction{}
+	transaction.SetIdempotencyHeight(session.idempotency.height)
+	if !session.publishesConditions {
+		if err := transaction.WidenRanges(); err != nil {
+			return err
+		}
+	}
+	request, err := transaction.NewCommitRequest()
+	if err != nil {
+		return err
+	}
+	request.User, request.IdempotencyKey, request.NeedsReceipt = session.userName, session.idempotency.key, session.returnsReceipts
+	request.IsRetry, request.Expiry = session.recording.isRetrying, session.expiry
+	// Another attempt under the key may be pending at any node of the party, and would turn the abort into a repetition.
+	if request.IdempotencyKey == "" {
+		if conflict, isLost := transaction.FindAppliedConflict(); isLost {
+			session.last.pendingPosition = session.engine.node.SubmitAborted(request, conflict)
+			return session.explainAbort(txn.CommitResult{Outcome: conflict}, request.Body)
+		}
+	}
+	transaction.ReleaseMemory()
+	result, err := session.engine.node.Commit(session.Context(), request)
+	if err != nil {
+		return err
+	}
+	session.last.position, session.expiry = result.Position, result.Expiry
+	switch result.Outcome.Code {
+	case proof.OutcomeCommitted:
+		session.statement.commit = Commit{Position: result.Position, Height: result.Height, AffectedRows: result.Outcome.AffectedRows}
+		return nil
+	case proof.OutcomeDuplicateRequest:
+		return session.reportRepeatedRequest(result.Outcome.WinningPosition)
+	default:
+		return session.explainAbort(result, request.Body)
+	}
+}
+
+func (session *Session) explainAbort(result txn.CommitResult, body []byte) *abortError {
+	transaction := session.transaction
+	abort := session.engine.newAbortError(result.Outcome, result.Position, transaction.Catalog().GetSchema(result.Outcome.Table), body)
+	abort.hasWithheldThreshold = session.hasWithheldThreshold
+	if result.Outcome.Code != proof.OutcomeConflict {
+		return abort
+	}
+	if lost := transaction.FindLostRead(result.Outcome); lost.StatementNumber > 0 && lost.StatementNumber <= maxRecordedStatements {
+		abort.lostRead, abort.lostStatement = lost, session.recording.statements[lost.StatementNumber-1].text
+	}
+	return abort
+}

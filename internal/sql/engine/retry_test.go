@@ -1,0 +1,37 @@
+package engine_test
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/sql/engine"
+	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+)
+
+func TestRetriedTransactionKeepsItsInputs(t *testing.T) {
+	network, origin, db := startNode(t, nil)
+	rival := openSession(network.StartNode(2, nil), "")
+	var rivalWrites atomic.Int64
+	origin.BeforeCommit.Store(new(func() (err error) {
+		if rivalWrites.Add(-1) >= 0 {
+			_, err = rival.Exec("UPDATE stock SET quantity = quantity + 1 WHERE id = 2")
+		}
+		return err
+	}))
+	const insert = "INSERT INTO copies (quantity, note) SELECT MAX(quantity), CONCAT(NOW(6), UUID(), RAND()) FROM stock"
+	const query = "SELECT CONCAT(id, note) FROM copies"
+	sqltest.ExecuteAll(t, db, "CREATE TABLE copies (id INT AUTO_INCREMENT PRIMARY KEY, quantity INT, note TEXT)", "BEGIN", insert)
+	expected := queryValue[string](t, db, query)
+	rivalWrites.Store(engine.MaxTransactionRetries)
+	sqltest.ExecuteAll(t, db, "COMMIT")
+	require.Equal(t, expected, queryValue[string](t, db, query))
+	require.Equal(t, 20+engine.MaxTransactionRetries, queryValue[int](t, db, "SELECT quantity FROM copies"))
+
+	sqltest.ExecuteAll(t, db, "BEGIN", insert)
+	rivalWrites.Store(engine.MaxTransactionRetries + 1)
+	require.Contains(t, requireCode(t, db, wire.CodeConflict, "COMMIT").Message, "statement 1 (INSERT INTO copies")
+	require.Equal(t, 1, queryValue[int](t, db, "SELECT COUNT(*) FROM copies"))
+}

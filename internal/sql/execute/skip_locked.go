@@ -1,0 +1,104 @@
+package execute
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/vinterhall/vinterdb/internal/sql/plan"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// SKIP LOCKED offers the scheduler this many rows beyond its LIMIT, and 16 times as many again if too few are free.
+const (
+	minExtraCandidates = 64
+	maxExtraCandidates = 16384
+)
+
+// findSkippingTable returns the table that SKIP LOCKED applies to, or nil.
+func findSkippingTable(query *plan.Query) *plan.Table {
+	if index := slices.IndexFunc(query.Tables, func(source *plan.Table) bool { return source.IsLocked }); index >= 0 && query.LockMode == txn.LockOrSkip {
+		return query.Tables[index]
+	}
+	return nil
+}
+
+// supportsSkipping reports whether each row of the result is one row of the only locked table.
+func (program *Program) supportsSkipping() bool {
+	isSupported := !slices.ContainsFunc(program.query.Tables, func(source *plan.Table) bool { return source.IsLocked && source != program.skippingTable })
+	limitCount := 0
+	plan.Walk(program.query.Root, func(node plan.Node, _ plan.Parts) {
+		switch node := node.(type) {
+		case *plan.Filter, *plan.Project, *plan.Sort:
+		case *plan.Limit:
+			limitCount++
+		case *plan.Scan:
+			isSupported = isSupported && node.Table == program.skippingTable
+		default:
+			isSupported = false
+		}
+	})
+	return isSupported && limitCount <= 1
+}
+
+// claimRows locks the first free rows of the result, and returns their primary keys.
+func (program *Program) claimRows(environment Environment) (map[string]bool, error) {
+	if !program.supportsSkipping() {
+		return nil, wire.NewNotSupportedError("SKIP LOCKED in a subquery, or with a join, grouping, DISTINCT or a window function")
+	}
+	for extraCount := minExtraCandidates; ; extraCount *= 16 {
+		request, err := program.listCandidates(environment, extraCount)
+		if err != nil {
+			return nil, err
+		}
+		locked, err := environment.Transaction.LockRows(environment.Statement.Cancel, request)
+		if err != nil {
+			return nil, err
+		}
+		if len(locked) >= request.Count || len(request.Rows)-extraCount < request.Count || extraCount == maxExtraCandidates {
+			keys := make(map[string]bool, len(locked))
+			for _, row := range locked {
+				keys[string(row.Key)] = true
+			}
+			return keys, nil
+		}
+	}
+}
+
+// listCandidates runs the query with extraCount added to its LIMIT.
+func (program *Program) listCandidates(environment Environment, extraCount int) (txn.LockRequest, error) {
+	const candidateSize = 64
+	request, source := txn.LockRequest{Mode: txn.LockOrSkip, Count: noRowLimit}, program.skippingTable
+	pooled := program.acquireInstance(environment)
+	plan.Walk(program.query.Root, func(node plan.Node, _ plan.Parts) {
+		if limit, isLimit := node.(*plan.Limit); isLimit {
+			_, request.Count = pooled.evaluateRowRange(limit.RowRange)
+		}
+	})
+	pooled.shared.extraRowCount = extraCount
+	pooled.emit = func([]table.Value) error {
+		key := bytes.Clone(pooled.ctx.Row[source.KeySlot].Bytes())
+		request.Rows = append(request.Rows, txn.RowAccess{Schema: source.Schema, Key: key, Columns: table.AllColumns})
+		return pooled.statementAccount.charge(candidateSize + len(key))
+	}
+	err := pooled.openTables()
+	if err == nil {
+		err = pooled.runRoot()
+	}
+	program.releaseInstance(pooled)
+	return request, err
+}
+
+// admitClaimedRow filters the rows of the skipping table. Its scans record nothing, because the rows that they
+// pass over are being changed by their holders. So this records the read of each row that remains.
+func (scan *scanOperator) admitClaimedRow(key []byte) (bool, error) {
+	if isListingCandidates := scan.shared.extraRowCount > 0; isListingCandidates {
+		return true, nil
+	}
+	if claimedKeys := scan.shared.ClaimedKeys; claimedKeys != nil && !claimedKeys[string(key)] {
+		return false, nil
+	}
+	_, err := scan.reader.Get(scan.schema, key, scan.filter.columns|scan.index.ColumnSet())
+	return err == nil, err
+}
