@@ -46,7 +46,10 @@ type Benchmark struct {
 
 // New validates options. Progress is reported on progressOutput.
 func New(target Target, options Options, progressOutput io.Writer) (*Benchmark, error) {
-	if err := options.validate(); err != nil {
+	if len(target.parties) == 0 {
+		return nil, errors.New("the target has no replica node")
+	}
+	if err := errors.Join(options.validate(), options.assignWarehouses(int64(len(target.parties)))); err != nil {
 		return nil, err
 	}
 	b := &Benchmark{
@@ -79,6 +82,13 @@ func (b *Benchmark) Run(ctx context.Context) (*Report, error) {
 	return report, ctx.Err()
 }
 
+func (b *Benchmark) getTrafficShare(partyIndex int) float64 {
+	if b.options.Workload == TPCC {
+		return 1 / float64(len(b.target.parties))
+	}
+	return b.target.getTrafficShare(partyIndex)
+}
+
 func (b *Benchmark) createClients() []*client {
 	var clients []*client
 	var nodeIndex int64
@@ -90,7 +100,7 @@ func (b *Benchmark) createClients() []*client {
 			lastIDs[index].Store(b.runNumber<<runNumberShift | nodeIndex<<nodeIndexShift)
 			nodeIndex++
 		}
-		cumulativeShare += b.target.getTrafficShare(partyIndex)
+		cumulativeShare += b.getTrafficShare(partyIndex)
 		connectionCount := max(1, int(math.Round(cumulativeShare*float64(b.options.ConnectionCount)))-assignedCount)
 		assignedCount += connectionCount
 		for streamIndex, source := range b.options.listStreams() {
@@ -103,6 +113,9 @@ func (b *Benchmark) createClients() []*client {
 					benchmark: b, partyIndex: partyIndex, streamIndex: streamIndex, kind: source.kind,
 					dsnIndex: index, firstDSNIndex: index, lastID: &lastIDs[index%len(lastIDs)],
 				})
+				if b.options.Workload == TPCC {
+					clients[len(clients)-1].attachTerminal(connectionCount)
+				}
 			}
 		}
 	}
@@ -176,7 +189,7 @@ func (b *Benchmark) runClients(ctx context.Context, clients []*client, startTime
 	if err := threads.Wait(); err != nil {
 		abortRun(err)
 	}
-	b.clientErr = context.Cause(runContext)
+	b.clientErr, b.model.keyedCommits = context.Cause(runContext), sampleKeyedCommits(clients)
 	monitors.Wait()
 	return usageSamples, ctx.Err()
 }
@@ -187,7 +200,7 @@ func (b *Benchmark) createArrivalProcesses(source stream) []*arrivalProcess {
 	for index := 0; index < len(processes) && len(source.rates) > 0; index++ {
 		share, senderIndex := 1/float64(len(processes)), index
 		if source.kind == workloadMix {
-			share = b.target.getTrafficShare(index)
+			share = b.getTrafficShare(index)
 		}
 		if b.share != nil {
 			share, senderIndex = share/float64(len(b.target.parties[index].dsns)), b.share.nodeIndex
@@ -228,10 +241,13 @@ func (b *Benchmark) RunChecks(ctx context.Context) Checks {
 	if err != nil {
 		return checks
 	}
-	if actual, err := b.readContent(ctx, dsns); err != nil {
-		checks.addResult("rows", err, "")
+	if b.options.Workload == TPCC {
+		checks = append(checks, b.checkTPCCTables(ctx, dsns)...)
 	} else {
-		checks = append(checks, b.model.checkContent(actual, b.receipts != nil)...)
+		checks = append(checks, b.checkTradeTables(ctx, dsns)...)
+	}
+	if b.options.UseConstraints {
+		checks = append(checks, b.checkConstraints(ctx, dsns)...)
 	}
 	if b.receipts != nil && b.receipts.receiptCount > 0 {
 		checks = append(checks, b.checkLedger(ctx, dsns)...)

@@ -81,7 +81,7 @@ func (b *Benchmark) readContent(ctx context.Context, dsns []string) (content, er
 	for table := range tableCount {
 		for _, condition := range b.listKeyRanges(table) {
 			tasks = append(tasks, func(conn *sqlclient.Conn) (int, error) {
-				summary, goods, err := summarizeRows(conn, table, condition)
+				summary, goods, err := b.summarizeRows(conn, table, condition)
 				mutex.Lock()
 				defer mutex.Unlock()
 				actual.tables[table].add(summary)
@@ -99,8 +99,8 @@ func (b *Benchmark) readContent(ctx context.Context, dsns []string) (content, er
 	return actual, err
 }
 
-func summarizeRows(conn *sqlclient.Conn, table tableID, condition string) (summary rowSummary, goods map[goodsKey]goodsTotal, err error) {
-	definition := &tableDefinitions[table]
+func (b *Benchmark) summarizeRows(conn *sqlclient.Conn, table tableID, condition string) (summary rowSummary, goods map[goodsKey]goodsTotal, err error) {
+	definition := &b.distributions.tables[table]
 	goods = map[goodsKey]goodsTotal{}
 	_, err = conn.Query(fmt.Sprintf("SELECT %s FROM %s WHERE %s", definition.columns, definition.name, condition), func(row *sqlclient.Row) {
 		summary.add(rowSummary{1, definition.hashRow(row.Values())})
@@ -113,6 +113,15 @@ func summarizeRows(conn *sqlclient.Conn, table tableID, condition string) (summa
 		}
 	})
 	return summary, goods, err
+}
+
+func (b *Benchmark) checkTradeTables(ctx context.Context, dsns []string) (checks Checks) {
+	actual, err := b.readContent(ctx, dsns)
+	if err != nil {
+		checks.addResult("rows", err, "")
+		return checks
+	}
+	return b.model.checkContent(actual, b.receipts != nil)
 }
 
 // checkContent compares actual with the model. hasPositions says whether the order of commits is known.
@@ -146,7 +155,7 @@ func (m *model) checkBalances(actual content) error {
 	}
 	for _, id := range slices.Sorted(maps.Keys(m.expected.balances)) {
 		if expected := m.expected.balances[id]; actual.balances[id] != expected {
-			return fmt.Errorf("account id=%d: expected balance %s, actual %s", id, formatCents(expected), formatCents(actual.balances[id]))
+			return fmt.Errorf("account id=%d: expected balance %s, actual %s", id, sqlclient.FormatCents(expected), sqlclient.FormatCents(actual.balances[id]))
 		}
 	}
 	return nil
@@ -176,7 +185,7 @@ func (m *model) checkPrices(actual content, hasPositions bool) error {
 		}
 		if hasPositions && actual.cents != expected.cents && !slices.Contains(uncertainty.possibleCents, actual.cents) {
 			return fmt.Errorf("price id=%d: expected unit_price %s from position=%d, actual %s",
-				id, formatCents(expected.cents), m.pricePositions[id], formatCents(actual.cents))
+				id, sqlclient.FormatCents(expected.cents), m.pricePositions[id], sqlclient.FormatCents(actual.cents))
 		}
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/vinterhall/vinterdb/internal/sqlclient"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -47,10 +48,10 @@ func (m *model) checkOrders(actual map[int64]order) error {
 		switch {
 		case placed.PriceID == 0 || slices.Contains(m.uncertainties[placed.PriceID].possibleCents, stored.Cents):
 		case !pastPrices[priceChange{PriceID: placed.PriceID, Cents: stored.Cents}]:
-			return fmt.Errorf("order id=%d has unit_price %s, which price id=%d never had", placed.ID, formatCents(stored.Cents), placed.PriceID)
+			return fmt.Errorf("order id=%d has unit_price %s, which price id=%d never had", placed.ID, sqlclient.FormatCents(stored.Cents), placed.PriceID)
 		case index > 0 && changes[index-1].Cents != stored.Cents:
 			return fmt.Errorf("order id=%d at position=%d: expected unit_price %s from position=%d, actual %s",
-				placed.ID, placed.Position, formatCents(changes[index-1].Cents), changes[index-1].Position, formatCents(stored.Cents))
+				placed.ID, placed.Position, sqlclient.FormatCents(changes[index-1].Cents), changes[index-1].Position, sqlclient.FormatCents(stored.Cents))
 		}
 	}
 	return nil

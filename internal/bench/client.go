@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/bench/tpcc"
 	"github.com/vinterhall/vinterdb/internal/sqlclient"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -33,11 +34,17 @@ type client struct {
 	failbackTime            time.Time
 	// lastID is shared by the clients that start on one node.
 	lastID *atomic.Int64
+	// terminal and warehouse are set in the tpcc workload.
+	terminal  *tpcc.Terminal
+	warehouse int64
 
 	conn             *sqlclient.Conn
 	isInTransaction  bool
 	isOutcomeUnknown bool
 	values           []driver.Value
+	// idempotencyKey is that of the current transaction, or empty.
+	idempotencyKey string
+	lastCommit     keyedCommit
 }
 
 func (c *client) connect(ctx context.Context) (err error) {
@@ -115,7 +122,7 @@ func (c *client) runOperation(ctx context.Context, kind operationKind, intendedS
 		default:
 			if needsDraw {
 				w, needsDraw = c.drawWrite(kind), false
-				result.kind = w.kind
+				result.kind, c.idempotencyKey = w.kind, c.benchmark.generateIdempotencyKey()
 			}
 			err = c.attemptWrite(w)
 		}
@@ -127,8 +134,11 @@ func (c *client) runOperation(ctx context.Context, kind operationKind, intendedS
 		case errors.Is(err, errNothingToDo):
 			result.emptyCount++
 			needsDraw = true
-			if kind == takeStock { // A sold-out row stays so until a client restocks it.
+			switch kind { // A sold-out row or an empty queue stays so until a client refills it.
+			case takeStock:
 				kind = addStock
+			case tpccDelivery:
+				kind = tpccNewOrder
 			}
 			c.rollBack()
 		case class == sqlclient.Permanent:
@@ -151,6 +161,12 @@ func (c *client) runOperation(ctx context.Context, kind operationKind, intendedS
 	result.isOutcomeUnknown, result.end = c.isOutcomeUnknown, schedule.getElapsed()
 	c.benchmark.recorder.recordOperation(&result)
 	return result.isSuccessful, nil
+}
+
+func (c *client) beginTransaction() error {
+	_, err := c.conn.Exec("BEGIN")
+	c.isInTransaction = err == nil
+	return err
 }
 
 func (c *client) rollBack() {
@@ -185,5 +201,6 @@ func (c *client) commit(e effect, query string, arguments ...driver.Value) error
 		}
 	}
 	c.benchmark.model.applyEffect(&e, position)
+	c.lastCommit = keyedCommit{c.partyIndex, c.idempotencyKey, position}
 	return nil
 }

@@ -51,7 +51,7 @@ func (t Target) findWorkerShare(nodeName string) (*workerShare, error) {
 		return nil, fmt.Errorf("worker=%q, expected one of the replica nodes %v", nodeName, cluster.ListNames(replicas))
 	}
 	dsn := replicas[index].DSN
-	partyIndex := slices.IndexFunc(t.parties, func(p party) bool { return p.name == replicas[index].Party })
+	partyIndex := t.findPartyIndex(dsn)
 	return &workerShare{slices.Index(t.listDSNs(), dsn), partyIndex, slices.Index(t.parties[partyIndex].dsns, dsn)}, nil
 }
 
@@ -96,7 +96,7 @@ func (b *Benchmark) publishPlan(ctx context.Context) (startTime time.Time, _ err
 		return startTime, err
 	}
 	defer conn.Close()
-	if err := recreateTable(conn, messageTable+" (name VARCHAR(200), remaining_bytes BIGINT, chunk MEDIUMBLOB, PRIMARY KEY (name, remaining_bytes))"); err != nil {
+	if err := recreateTables(conn, messageTable+" (name VARCHAR(200), remaining_bytes BIGINT, chunk MEDIUMBLOB, PRIMARY KEY (name, remaining_bytes))"); err != nil {
 		return startTime, err
 	}
 	startTime = time.Now().Add(workerStartDelay)

@@ -3,12 +3,14 @@ package bench
 import (
 	"database/sql/driver"
 	"encoding/binary"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
+
+	"github.com/vinterhall/vinterdb/internal/sqlclient"
 )
 
 const (
@@ -40,6 +42,8 @@ type distributions struct {
 	seed             uint64
 	prices, accounts zipfDistribution
 	textCorpus       string
+	hasReferences    bool
+	tables           [tableCount]tableDefinition
 }
 
 func newDistributions(options Options) *distributions {
@@ -55,7 +59,10 @@ func newDistributions(options Options) *distributions {
 	for corpus.Len() < textCorpusSize {
 		corpus.Write(words[random.IntN(len(words))])
 	}
-	return &distributions{options.Seed, newZipfDistribution(options.PriceCount), newZipfDistribution(options.AccountCount), corpus.String()}
+	return &distributions{
+		options.Seed, newZipfDistribution(options.PriceCount), newZipfDistribution(options.AccountCount), corpus.String(),
+		options.UseConstraints, listTables(options.UseConstraints),
+	}
 }
 
 // generator produces the keys and rows of one goroutine.
@@ -66,10 +73,12 @@ type generator struct {
 	// unixTime selects the hot set. timestamp is its text form.
 	unixTime  int64
 	timestamp driver.Value
+	// No two generators that insert rows share a stream, so it and referenceCount identify a row.
+	stream, referenceCount uint64
 }
 
 func (d *distributions) newGenerator(stream uint64, party string) *generator {
-	return &generator{distributions: d, random: rand.New(rand.NewPCG(mixHash(d.seed, stream), stream)), party: party}
+	return &generator{distributions: d, random: rand.New(rand.NewPCG(mixHash(d.seed, stream), stream)), party: party, stream: stream}
 }
 
 func (g *generator) setTime(now time.Time) {
@@ -102,6 +111,16 @@ func (g *generator) drawDetails() string {
 	return g.textCorpus[start : start+length]
 }
 
+// appendDescription appends created_at, the reference if the tables have one, and details.
+func (g *generator) appendDescription(values []driver.Value) []driver.Value {
+	values = append(values, g.timestamp)
+	if g.hasReferences {
+		g.referenceCount++
+		values = append(values, fmt.Sprintf("%013X-%08d", g.stream, g.referenceCount))
+	}
+	return append(values, g.drawDetails())
+}
+
 func (g *generator) drawPriceCents() int64 { return 100 + g.random.Int64N(1_000_000) }
 
 // contractTerms are the values that an ask and an offer contribute to a contract.
@@ -112,38 +131,28 @@ type contractTerms struct {
 // appendAsk appends the column values of a new ask with the ID terms.askID, and fills in its terms.
 func (g *generator) appendAsk(values []driver.Value, terms *contractTerms, status string) []driver.Value {
 	terms.buyerID, terms.quantity = g.drawSkewedID(g.accounts), 1+g.random.Int64N(200)
-	return append(values, terms.askID, terms.quantity, g.party, terms.buyerID, g.drawSkewedID(g.prices),
-		formatCents(g.drawPriceCents()), g.timestamp, g.drawDetails(), status)
+	values = append(values, terms.askID, terms.quantity, g.party, terms.buyerID, g.drawSkewedID(g.prices), sqlclient.FormatCents(g.drawPriceCents()))
+	return append(g.appendDescription(values), status)
 }
 
 // appendOffer appends the column values of a new offer with the ID terms.offerID, and fills in its terms.
 func (g *generator) appendOffer(values []driver.Value, terms *contractTerms) []driver.Value {
 	terms.sellerID, terms.priceCents = g.drawSkewedID(g.accounts), g.drawPriceCents()
-	return append(values, terms.offerID, g.party, terms.askID, terms.sellerID, formatCents(terms.priceCents), g.timestamp, g.drawDetails())
+	return g.appendDescription(append(values, terms.offerID, g.party, terms.askID, terms.sellerID, sqlclient.FormatCents(terms.priceCents)))
 }
 
 func (g *generator) appendContract(values []driver.Value, id int64, terms contractTerms, status string) []driver.Value {
-	return append(values, id, terms.quantity, terms.askID, terms.offerID, terms.buyerID, terms.sellerID,
-		formatCents(terms.quantity*terms.priceCents), g.timestamp, g.drawDetails(), status)
+	values = append(values, id, terms.quantity, terms.askID, terms.offerID, terms.buyerID, terms.sellerID, sqlclient.FormatCents(terms.quantity*terms.priceCents))
+	return append(g.appendDescription(values), status)
 }
 
 func (g *generator) appendShipment(values []driver.Value, id, contractID, quantity int64) []driver.Value {
-	return append(values, id, quantity, contractID, g.timestamp, g.drawDetails())
+	return g.appendDescription(append(values, id, quantity, contractID))
 }
 
 func (g *generator) appendShipmentEvent(values []driver.Value, shipmentID int64) []driver.Value {
 	key := make([]byte, 16)
 	binary.BigEndian.PutUint64(key, g.random.Uint64())
 	binary.BigEndian.PutUint64(key[8:], g.random.Uint64())
-	return append(values, key, shipmentID, eventKinds[g.random.IntN(len(eventKinds))], g.timestamp, g.drawDetails())
-}
-
-// formatCents returns cents / 100 as decimal text of scale 2.
-func formatCents(cents int64) string {
-	text := make([]byte, 0, 24)
-	if cents < 0 {
-		text, cents = append(text, '-'), -cents
-	}
-	text = strconv.AppendInt(text, cents/100, 10)
-	return string(append(text, '.', byte('0'+cents/10%10), byte('0'+cents%10)))
+	return g.appendDescription(append(values, key, shipmentID, eventKinds[g.random.IntN(len(eventKinds))]))
 }

@@ -4,14 +4,8 @@ import (
 	"context"
 	"database/sql/driver"
 	"fmt"
-	"slices"
-	"strings"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/vinterhall/vinterdb/examples/trade"
 	"github.com/vinterhall/vinterdb/internal/sqlclient"
 )
 
@@ -29,8 +23,6 @@ const (
 	nodeIndexShift = 36
 	runNumberShift = 48
 
-	loadConnectionCount  = 24
-	maintenanceTimeout   = 5 * time.Minute
 	initialBalanceCents  = 100_000_000_00
 	initialStockQuantity = 500
 )
@@ -44,15 +36,6 @@ func getLoadedID(group int64, s stage) int64 {
 	return id
 }
 
-func dialForMaintenance(ctx context.Context, dsn string) (*sqlclient.Conn, error) {
-	conn, err := sqlclient.Dial(ctx, dsn, sqlclient.Options{Timeout: maintenanceTimeout, UseTextProtocol: true, CloseWithContext: true})
-	if err == nil {
-		// Galera then waits for earlier commits of other nodes. Other servers reject the variable.
-		_, _ = conn.Exec("SET SESSION wsrep_sync_wait = 7")
-	}
-	return conn, err
-}
-
 // loadData creates or reuses the tables, loads the initial rows, and fills the model and the pools.
 func (b *Benchmark) loadData(ctx context.Context) error {
 	conn, err := dialForMaintenance(ctx, b.target.listDSNs()[0])
@@ -60,7 +43,13 @@ func (b *Benchmark) loadData(ctx context.Context) error {
 		return err
 	}
 	defer conn.Close()
-	if err := recreateTable(conn, orderTableDefinition); err != nil {
+	if err := b.target.identifyParties(ctx); err != nil {
+		return err
+	}
+	if b.options.Workload == TPCC {
+		return b.loadTPCC(ctx, conn)
+	}
+	if err := recreateTables(conn, orderTableDefinition); err != nil {
 		return err
 	}
 	if b.options.ReuseData {
@@ -78,7 +67,7 @@ func (b *Benchmark) loadData(ctx context.Context) error {
 	}
 	requestedCount := b.options.RowCount / rowsPerGroup
 	b.groupCount = max(requestedCount, b.groupCount+min(requestedCount, minimumNewGroupCount))
-	if err := b.loadGroups(ctx, b.firstGroup); err != nil {
+	if err := b.loadGroups(ctx); err != nil {
 		return err
 	}
 	b.fillPools(0, 1)
@@ -96,42 +85,27 @@ func (b *Benchmark) fillPools(offset, stride int64) {
 	}
 }
 
-// recreateTable replaces the table whose name starts definition.
-func recreateTable(conn *sqlclient.Conn, definition string) error {
-	name, _, _ := strings.Cut(definition, " ")
-	for _, query := range []string{"DROP TABLE IF EXISTS " + name, "CREATE TABLE " + definition} {
-		if _, err := conn.Exec(query); err != nil {
-			return fmt.Errorf("recreate table %s: %w", name, err)
-		}
-	}
-	return nil
-}
-
 func (b *Benchmark) createTables(conn *sqlclient.Conn) error {
-	for _, statement := range sqlclient.SplitScript(trade.Schema) {
-		// The policies would keep a later run from dropping the tables.
-		definition, _, _ := strings.Cut(tablePrefix+strings.TrimPrefix(statement, "CREATE TABLE "), "/*!99999 POLICY")
-		if err := recreateTable(conn, definition); err != nil {
-			return err
-		}
+	if err := recreateTables(conn, listTradeDefinitions(b.options.UseConstraints)...); err != nil {
+		return err
 	}
 	b.runNumber = 1
 	g := b.distributions.newGenerator(0, "")
 	var accounts, prices []driver.Value
 	for id := int64(1); id <= int64(b.options.AccountCount); id++ {
 		party := b.target.parties[int(id)%len(b.target.parties)].name
-		accounts = append(accounts, id, party, fmt.Sprintf("account %d", id), formatCents(initialBalanceCents))
+		accounts = append(accounts, id, party, fmt.Sprintf("account %d", id), sqlclient.FormatCents(initialBalanceCents))
 		b.model.expected.balances[id] = initialBalanceCents
 	}
 	for id := int64(1); id <= int64(b.options.PriceCount); id++ {
 		price := priceRow{g.drawPriceCents(), initialStockQuantity}
-		prices = append(prices, id, fmt.Sprintf("product %d", id), formatCents(price.cents), price.quantity)
+		prices = append(prices, id, fmt.Sprintf("product %d", id), sqlclient.FormatCents(price.cents), price.quantity)
 		b.model.expected.prices[id] = price
 	}
-	if err := insertRows(conn, defineTable("accounts", "id, party, name, balance"), accounts); err != nil {
+	if err := insertRows(conn, defineTable("accounts", "id, party, name, balance").describeRows(accounts)); err != nil {
 		return err
 	}
-	return insertRows(conn, defineTable("prices", "id, product, unit_price, quantity"), prices)
+	return insertRows(conn, defineTable("prices", "id, product, unit_price, quantity").describeRows(prices))
 }
 
 // reuseTables takes the current content as the expected one, and finds unused IDs.
@@ -169,49 +143,20 @@ func (b *Benchmark) reuseTables(ctx context.Context, conn *sqlclient.Conn) error
 	return nil
 }
 
-func insertRows(conn *sqlclient.Conn, definition tableDefinition, values []driver.Value) error {
-	const rowsPerStatement = 500
-	columnCount := definition.countColumns()
-	for chunk := range slices.Chunk(values, rowsPerStatement*columnCount) {
-		if _, err := conn.Exec(definition.formatInsert(len(chunk)/columnCount), chunk...); err != nil {
-			return fmt.Errorf("insert into %s: %w", definition.name, err)
+// loadGroups inserts the groups from b.firstGroup to b.groupCount.
+func (b *Benchmark) loadGroups(ctx context.Context) error {
+	return b.loadInParallel(ctx, (b.groupCount-b.firstGroup)/groupsPerTransaction+1, func(index int64, party string) (tables []tableRows) {
+		first := b.firstGroup + index*groupsPerTransaction
+		for table, values := range b.generateGroups(first, min(first+groupsPerTransaction-1, b.groupCount), party) {
+			tables = append(tables, b.distributions.tables[table].describeRows(values))
+			b.model.addLoadedRows(tableID(table), tables[table])
 		}
-	}
-	return nil
+		return tables
+	})
 }
 
-// loadGroups inserts the groups from firstGroup to b.groupCount over parallel connections.
-func (b *Benchmark) loadGroups(ctx context.Context, firstGroup int64) error {
-	var nextGroup atomic.Int64
-	nextGroup.Store(firstGroup)
-	dsns := b.target.listDSNs()
-	workers, ctx := errgroup.WithContext(ctx)
-	for index := range loadConnectionCount {
-		workers.Go(func() error {
-			conn, err := dialForMaintenance(ctx, dsns[index%len(dsns)])
-			if err != nil {
-				return err
-			}
-			defer conn.Close()
-			for ctx.Err() == nil {
-				first := nextGroup.Add(groupsPerTransaction) - groupsPerTransaction
-				if first > b.groupCount {
-					return nil
-				}
-				rows := b.generateGroups(first, min(first+groupsPerTransaction-1, b.groupCount))
-				if err := b.commitLoadedRows(ctx, conn, rows); err != nil {
-					return err
-				}
-				b.progress.Printf("loading: %d of %d rows", first*rowsPerGroup, b.groupCount*rowsPerGroup)
-			}
-			return ctx.Err()
-		})
-	}
-	return workers.Wait()
-}
-
-func (b *Benchmark) generateGroups(first, last int64) (rows [tableCount][]driver.Value) {
-	g := b.distributions.newGenerator(uint64(first), b.target.parties[int(first/groupsPerTransaction)%len(b.target.parties)].name)
+func (b *Benchmark) generateGroups(first, last int64, party string) (rows [tableCount][]driver.Value) {
+	g := b.distributions.newGenerator(uint64(first), party)
 	g.setTime(time.Date(2022, time.January, 1, 0, 0, int(first), 0, time.UTC))
 	for id := first * tradesPerGroup; id < (last+1)*tradesPerGroup; id++ {
 		s := min(stage(id%tradesPerGroup), inTransit)
@@ -236,31 +181,4 @@ func (b *Benchmark) generateGroups(first, last int64) (rows [tableCount][]driver
 		}
 	}
 	return rows
-}
-
-// commitLoadedRows inserts rows in one transaction, which it repeats while nothing was committed.
-func (b *Benchmark) commitLoadedRows(ctx context.Context, conn *sqlclient.Conn, rows [tableCount][]driver.Value) error {
-	for deadline := time.Now().Add(maintenanceTimeout); ; {
-		_, err := conn.Exec("BEGIN")
-		for table := range tableCount {
-			if err == nil {
-				err = insertRows(conn, tableDefinitions[table], rows[table])
-			}
-		}
-		if err == nil {
-			if _, err = conn.Exec("COMMIT"); err == nil {
-				b.model.addLoadedRows(rows)
-				return nil
-			}
-		}
-		class := sqlclient.ClassifyError(err)
-		isRetryable := class == sqlclient.Conflict || class == sqlclient.Unavailable || class == sqlclient.Overloaded
-		if !isRetryable || time.Now().After(deadline) || ctx.Err() != nil {
-			return err
-		}
-		if _, err := conn.Exec("ROLLBACK"); err != nil {
-			return err
-		}
-		time.Sleep(maximumBackoff)
-	}
 }

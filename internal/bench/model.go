@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/vinterhall/vinterdb/internal/bench/tpcc"
 	"github.com/vinterhall/vinterdb/internal/sqlclient"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -36,7 +37,7 @@ func newContent() content {
 	return content{balances: map[int64]int64{}, prices: map[int64]priceRow{}, goods: map[goodsKey]goodsTotal{}, orders: map[int64]order{}}
 }
 
-// effect is what one transaction changes if it commits. Exactly one of its four groups is set.
+// effect is what one transaction changes if it commits. Exactly one of its five groups is set.
 type effect struct {
 	insertedKey driver.Value
 	table       tableID
@@ -47,6 +48,9 @@ type effect struct {
 	priceID, newPriceCents, quantityDelta int64
 
 	order order
+
+	warehouse int64
+	totals    tpcc.Totals
 }
 
 // priceUncertainty bounds the effect of the writes to one price whose outcome is unknown. Unlike
@@ -65,24 +69,27 @@ type model struct {
 	unknownEffects []effect
 	orders         []order
 	priceChanges   []priceChange
+	keyedCommits   []keyedCommit
 	uncertainties  map[int64]priceUncertainty
+	// uncertainTotals sums the transactions whose outcome is unknown. Both maps are by warehouse ID.
+	warehouseTotals, uncertainTotals map[int64]tpcc.Totals
 }
 
 func newModel() *model {
-	return &model{expected: newContent(), pricePositions: map[int64]proof.Position{}, uncertainties: map[int64]priceUncertainty{}}
+	return &model{
+		expected: newContent(), pricePositions: map[int64]proof.Position{}, uncertainties: map[int64]priceUncertainty{},
+		warehouseTotals: map[int64]tpcc.Totals{}, uncertainTotals: map[int64]tpcc.Totals{},
+	}
 }
 
-func (m *model) addLoadedRows(rows [tableCount][]driver.Value) {
-	for table, values := range rows {
-		definition := &tableDefinitions[table]
-		var summary rowSummary
-		for row := range slices.Chunk(values, definition.countColumns()) {
-			summary.add(rowSummary{1, definition.hashRow(row)})
-		}
-		m.mutex.Lock()
-		m.expected.tables[table].add(summary)
-		m.mutex.Unlock()
+func (m *model) addLoadedRows(table tableID, rows tableRows) {
+	var summary rowSummary
+	for row := range slices.Chunk(rows.values, rows.columnCount) {
+		summary.add(rowSummary{1, tableDefinitions[table].hashRow(row)})
 	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.expected.tables[table].add(summary)
 }
 
 // applyEffect records a committed transaction. position is 0 on a target without a ledger.
@@ -98,6 +105,8 @@ func (m *model) applyEffect(e *effect, position proof.Position) {
 	case e.order.ID != 0:
 		e.order.Position = position
 		m.orders = append(m.orders, e.order)
+	case e.warehouse != 0:
+		m.warehouseTotals[e.warehouse] = m.warehouseTotals[e.warehouse].Add(e.totals)
 	default:
 		if e.newPriceCents != 0 {
 			m.priceChanges = append(m.priceChanges, priceChange{e.priceID, e.newPriceCents, position})
@@ -130,6 +139,8 @@ func (m *model) resolveUnknownEffects(conn *sqlclient.Conn) error {
 			rowCount, err = conn.QueryInt("SELECT COUNT(*) FROM bench_contracts WHERE id = ? AND payment_id = ?", e.contractID, e.paymentID)
 		case e.order.ID != 0:
 			rowCount, err = conn.QueryInt("SELECT COUNT(*) FROM bench_orders WHERE id = ?", e.order.ID)
+		case e.warehouse != 0:
+			m.uncertainTotals[e.warehouse] = m.uncertainTotals[e.warehouse].Add(e.totals)
 		default:
 			uncertainty := m.uncertainties[e.priceID]
 			uncertainty.quantityDecrease += max(0, -e.quantityDelta)

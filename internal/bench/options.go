@@ -7,8 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vinterhall/vinterdb/internal/cluster"
-	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/internal/bench/tpcc"
 )
 
 // Workload names a mix of transactions. docs/benchmark.md defines each.
@@ -17,6 +16,7 @@ type Workload string
 const (
 	Trade     Workload = "trade"
 	HotPrices Workload = "hot-prices"
+	TPCC      Workload = "tpcc"
 )
 
 // Options configures a run.
@@ -27,8 +27,12 @@ type Options struct {
 	RowCount     int64
 	PriceCount   int
 	AccountCount int
+	// TPCCScale has one warehouse per party if its WarehouseCount is 0.
+	TPCCScale tpcc.Scale
 	// ReuseData keeps the tables of an earlier run and loads only the rows that are missing.
 	ReuseData bool
+	// UseConstraints adds policies, foreign keys and unique keys to the trade tables, and an idempotency key to every write.
+	UseConstraints bool
 
 	ConnectionCount int
 	// ThreadCount event loops share the connections.
@@ -62,7 +66,7 @@ func NewOptions(workload Workload) Options {
 	options := Options{
 		Workload: workload, RowCount: 100_000, PriceCount: 2000, AccountCount: 10_000, ConnectionCount: 64,
 		StepDuration: 10 * time.Second, Warmup: 2 * time.Second, Timeout: 10 * time.Second, ReceiptSampleSize: 20_000,
-		ExtraConnectionsPerParty: 6, ThreadCount: min((runtime.GOMAXPROCS(0)+1)/2, 12),
+		ExtraConnectionsPerParty: 6, ThreadCount: min((runtime.GOMAXPROCS(0)+1)/2, 12), TPCCScale: tpcc.NewScale(0),
 	}
 	if workload == HotPrices {
 		options.LockingClientsPerParty = 2
@@ -80,9 +84,15 @@ func (o *Options) validate() error {
 			problems = append(problems, fmt.Errorf("%s=%d, expected %d to %d", name, value, minimum, maximum))
 		}
 	}
-	if o.Workload != Trade && o.Workload != HotPrices {
-		problems = append(problems, fmt.Errorf("workload=%q, expected %s or %s", o.Workload, Trade, HotPrices))
+	if o.Workload != Trade && o.Workload != HotPrices && o.Workload != TPCC {
+		problems = append(problems, fmt.Errorf("workload=%q, expected %s, %s or %s", o.Workload, Trade, HotPrices, TPCC))
 	}
+	if o.Workload == TPCC && (o.UseConstraints || o.LockingClientsPerParty > 0 || len(o.ExtraRates) > 0) {
+		problems = append(problems, errors.New("workload=tpcc cannot be combined with constraints, locking-clients or extra, which use the trade tables"))
+	}
+	requireRange("warehouses", o.TPCCScale.WarehouseCount, 0, 1000)
+	requireRange("items", o.TPCCScale.ItemCount, 1, 100_000)
+	requireRange("customers", o.TPCCScale.CustomersPerDistrict, 1, 3000)
 	requireRange("rows", o.RowCount, 1000, 1e11)
 	requireRange("prices", int64(o.PriceCount), 1, 1e6)
 	requireRange("accounts", int64(o.AccountCount), 2, 1e6)
@@ -92,7 +102,7 @@ func (o *Options) validate() error {
 	requireRange("receipt-sample", int64(o.ReceiptSampleSize), 1, 1e7)
 	requireRange("extra-connections", int64(o.ExtraConnectionsPerParty), 1, 1000)
 	for name, rate := range o.ExtraRates {
-		if names := operationNames[setPrice:pointRead]; !slices.Contains(names, name) {
+		if names := operationNames[setPrice : orderWithoutPrice+1]; !slices.Contains(names, name) {
 			problems = append(problems, fmt.Errorf("extra operation=%q, expected one of %v", name, names))
 		}
 		requireRange(name, int64(rate), 0, 1e7)
@@ -105,68 +115,4 @@ func (o *Options) validate() error {
 			o.StepDuration, o.Timeout, o.Warmup))
 	}
 	return errors.Join(problems...)
-}
-
-// Target is the system under load.
-type Target struct {
-	parties []party
-	// manifest is nil if the target is driven as a plain MySQL-compatible server.
-	manifest *cluster.Manifest
-}
-
-type party struct {
-	name string
-	dsns []string
-}
-
-// NewClusterTarget returns a VinterDB network as a target, with receipts, ledger checks and metrics.
-func NewClusterTarget(manifest *cluster.Manifest) Target {
-	target := Target{manifest: manifest}
-	for _, replica := range manifest.ListNodes(proof.RoleReplica) {
-		index := slices.IndexFunc(target.parties, func(p party) bool { return p.name == replica.Party })
-		if index < 0 {
-			index = len(target.parties)
-			target.parties = append(target.parties, party{name: replica.Party})
-		}
-		target.parties[index].dsns = append(target.parties[index].dsns, replica.DSN)
-	}
-	return target
-}
-
-// NewDSNTarget returns the nodes of any MySQL-compatible system as a target. Each counts as one party.
-func NewDSNTarget(dsns []string) Target {
-	var target Target
-	for index, dsn := range dsns {
-		target.parties = append(target.parties, party{fmt.Sprintf("party%d", index+1), []string{dsn}})
-	}
-	return target
-}
-
-func (t Target) listDSNs() []string {
-	var dsns []string
-	for _, party := range t.parties {
-		dsns = append(dsns, party.dsns...)
-	}
-	return dsns
-}
-
-// getTrafficShare gives the first party 25% of the traffic and the others equal shares of the rest.
-// With fewer than four parties that would not make it the busiest, so all shares are equal.
-func (t Target) getTrafficShare(partyIndex int) float64 {
-	const busiestShare = 0.25
-	partyCount := float64(len(t.parties))
-	switch {
-	case 1/partyCount >= busiestShare:
-		return 1 / partyCount
-	case partyIndex == 0:
-		return busiestShare
-	}
-	return (1 - busiestShare) / (partyCount - 1)
-}
-
-func (t Target) listNodes(role proof.Role) []cluster.Node {
-	if t.manifest == nil {
-		return nil
-	}
-	return t.manifest.ListNodes(role)
 }

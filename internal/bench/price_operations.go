@@ -17,7 +17,7 @@ const workloadMix operationKind = -1
 // listStreams returns the workload's mix first.
 func (o *Options) listStreams() []stream {
 	streams := []stream{{kind: workloadMix, rates: o.Rates}, {kind: lockAndAddStock, connectionsPerParty: o.LockingClientsPerParty}}
-	for kind := setPrice; kind < pointRead; kind++ {
+	for kind := setPrice; kind <= orderWithoutPrice; kind++ {
 		if rate, isSelected := o.ExtraRates[operationNames[kind]]; isSelected {
 			extra := stream{kind: kind, connectionsPerParty: o.ExtraConnectionsPerParty}
 			for rate > 0 && len(extra.rates) < max(1, len(o.Rates)) {
@@ -48,7 +48,7 @@ func (c *client) orderAtReadPrice(priceID int64) error {
 	if err != nil {
 		return err
 	}
-	if err := c.writeRow("INSERT INTO bench_orders (id, product_id, unit_price) VALUES (?, ?, ?)", placed.ID, priceID, formatCents(placed.Cents)); err != nil {
+	if err := c.writeRow("INSERT INTO bench_orders (id, product_id, unit_price) VALUES (?, ?, ?)", placed.ID, priceID, sqlclient.FormatCents(placed.Cents)); err != nil {
 		return err
 	}
 	return c.commit(effect{order: placed}, "COMMIT")
@@ -63,5 +63,5 @@ func (c *client) orderInOneStatement(priceID int64) error {
 // orderWithoutPrice has no conflicts, so its latency is the reference for the other operations.
 func (c *client) orderWithoutPrice() error {
 	placed := order{ID: c.lastID.Add(1), Cents: c.drawPriceCents()}
-	return c.commit(effect{order: placed}, "INSERT INTO bench_orders (id, product_id, unit_price) VALUES (?, 0, ?)", placed.ID, formatCents(placed.Cents))
+	return c.commit(effect{order: placed}, "INSERT INTO bench_orders (id, product_id, unit_price) VALUES (?, 0, ?)", placed.ID, sqlclient.FormatCents(placed.Cents))
 }

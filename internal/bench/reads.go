@@ -21,6 +21,8 @@ func (g *generator) drawReadKind() operationKind {
 func (c *client) attemptRead(kind operationKind) error {
 	isFirstVariant := c.drawBool(0.5)
 	switch {
+	case kind >= tpccOrderStatus:
+		return c.attemptTPCCRead(kind)
 	case kind == pointRead && isFirstVariant:
 		return c.readAndCheck("SELECT id, unit_price, quantity FROM bench_prices WHERE id = ?",
 			c.drawSkewedID(c.prices), 1, func(row *sqlclient.Row) bool { return row.Int(2) >= 0 })

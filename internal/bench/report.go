@@ -20,8 +20,10 @@ const (
 type Report struct {
 	Version         int      `json:"version"`
 	Workload        Workload `json:"workload"`
+	UsesConstraints bool     `json:"constraints"`
 	Seed            uint64   `json:"seed"`
 	LoadedRowCount  int64    `json:"loaded_rows"`
+	WarehouseCount  int64    `json:"warehouses,omitzero"`
 	PartyCount      int      `json:"parties"`
 	ConnectionCount int      `json:"connections"`
 	// StartTime is the end of the warm-up.
@@ -142,7 +144,10 @@ func (b *Benchmark) buildReport(connectionCount int, usageSamples []usageSample)
 	report := &Report{
 		Version: reportVersion, Workload: b.options.Workload, Seed: b.options.Seed, LoadedRowCount: b.groupCount * rowsPerGroup,
 		PartyCount: len(b.target.parties), ConnectionCount: connectionCount, LongestCommitGapMilliseconds: convertToMilliseconds(longestGap),
-		StartTime: b.schedule.startTime.Add(b.schedule.warmup).UTC(),
+		StartTime: b.schedule.startTime.Add(b.schedule.warmup).UTC(), UsesConstraints: b.options.UseConstraints,
+	}
+	if b.options.Workload == TPCC {
+		report.WarehouseCount = b.options.TPCCScale.WarehouseCount
 	}
 	for step := range b.schedule.stepCount {
 		report.Steps = append(report.Steps, b.buildStepReport(step, usageSamples[step], usageSamples[step+1]))

@@ -11,8 +11,16 @@ import (
 // WriteText writes the report as tables. includeSeries adds one line per second.
 func (r *Report) WriteText(output io.Writer, includeSeries bool) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "Workload %s, seed %d, %d loaded rows, %d parties, %d connections\n",
-		r.Workload, r.Seed, r.LoadedRowCount, r.PartyCount, r.ConnectionCount)
+	workload := string(r.Workload)
+	if r.UsesConstraints {
+		workload += " with constraints"
+	}
+	size := fmt.Sprintf("%d loaded rows", r.LoadedRowCount)
+	if r.WarehouseCount > 0 {
+		size = fmt.Sprintf("%d warehouses", r.WarehouseCount)
+	}
+	fmt.Fprintf(table, "Workload %s, seed %d, %s, %d parties, %d connections\n",
+		workload, r.Seed, size, r.PartyCount, r.ConnectionCount)
 	for _, step := range r.Steps {
 		step.writeText(table)
 	}

@@ -58,7 +58,10 @@ func (b *Benchmark) synchronizeReplicas(ctx context.Context) ([]string, error) {
 // synchronizePeers uses SQL alone. Galera waits in any read of a maintenance connection; VinterDB
 // is recognized by LEDGER_HEIGHT.
 func (b *Benchmark) synchronizePeers(ctx context.Context) ([]string, error) {
-	dsns := b.target.listDSNs()
+	dsns, smallTable := b.target.listDSNs(), "bench_prices"
+	if b.options.Workload == TPCC {
+		smallTable = "bench_tpcc_warehouse"
+	}
 	var height int64
 	for _, dsn := range append(dsns, dsns...) { // The first pass finds the highest height.
 		conn, err := dialForMaintenance(ctx, dsn)
@@ -69,7 +72,7 @@ func (b *Benchmark) synchronizePeers(ctx context.Context) ([]string, error) {
 			height = max(height, nodeHeight)
 			_, err = conn.QueryInt("SELECT WAIT_FOR_HEIGHT(?, ?)", height, int64(convergenceTimeout/time.Second))
 		} else {
-			_, err = conn.QueryInt("SELECT COUNT(*) FROM bench_prices")
+			_, err = conn.QueryInt("SELECT COUNT(*) FROM " + smallTable)
 		}
 		conn.Close()
 		if err != nil {

@@ -48,24 +48,31 @@ var tableDefinitions = [tableCount]tableDefinition{
 	shipmentEvents: defineTable("shipment_events", "id, shipment_id, kind, created_at, details"),
 }
 
+// listTables returns tableDefinitions, with the column reference if hasReference is set.
+func listTables(hasReference bool) [tableCount]tableDefinition {
+	tables := tableDefinitions
+	for table := 0; table < len(tables) && hasReference; table++ {
+		columns := strings.Replace(tables[table].columns, "details", "reference, details", 1)
+		tables[table] = defineTable(strings.TrimPrefix(tables[table].name, tablePrefix), columns)
+	}
+	return tables
+}
+
 func defineTable(name, columns string) tableDefinition {
 	definition := tableDefinition{
 		name: tablePrefix + name, columns: columns,
 		hasQuantity: strings.HasPrefix(columns, "id, quantity,"), hasStatus: strings.HasSuffix(columns, ", status"),
 	}
-	definition.insertOne = definition.formatInsert(1)
+	definition.insertOne = definition.describeRows(nil).formatInsert(1)
 	return definition
 }
 
-func (d *tableDefinition) countColumns() int { return strings.Count(d.columns, ",") + 1 }
-
-func (d *tableDefinition) formatInsert(rowCount int) string {
-	placeholders := "(?" + strings.Repeat(", ?", d.countColumns()-1) + ")"
-	return fmt.Sprintf("INSERT INTO %s (%s) VALUES %s%s", d.name, d.columns, placeholders, strings.Repeat(", "+placeholders, rowCount-1))
+func (d tableDefinition) describeRows(values []driver.Value) tableRows {
+	return tableRows{d.name + " (" + d.columns + ")", strings.Count(d.columns, ",") + 1, values}
 }
 
 // hashRow hashes a row's immutable columns, equally for the arguments of an insert and for a query result.
-func (d *tableDefinition) hashRow(values []driver.Value) uint64 {
+func (d tableDefinition) hashRow(values []driver.Value) uint64 {
 	if d.hasStatus {
 		values = values[:len(values)-1]
 	}

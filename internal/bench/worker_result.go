@@ -7,6 +7,7 @@ import (
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 
+	"github.com/vinterhall/vinterdb/internal/bench/tpcc"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -29,6 +30,9 @@ type workerResult struct {
 	Prices       map[int64]exportedPrice
 	Orders       []order
 	PriceChanges []priceChange
+	KeyedCommits []keyedCommit
+
+	WarehouseTotals, UncertainTotals map[int64]tpcc.Totals
 
 	Buckets                 map[proof.Position]exportedBucket
 	ReceiptSample           [][]byte
@@ -89,7 +93,8 @@ func (b *Benchmark) buildWorkerResult(startTime time.Time, usageSamples []usageS
 	result := &workerResult{
 		StartTime: startTime, LongestCommitGap: b.recorder.getLongestCommitGap(), LastCommit: b.recorder.lastCommit,
 		Balances: b.model.expected.balances, Prices: map[int64]exportedPrice{}, Buckets: map[proof.Position]exportedBucket{},
-		Orders: b.model.orders, PriceChanges: b.model.priceChanges,
+		Orders: b.model.orders, PriceChanges: b.model.priceChanges, KeyedCommits: b.model.keyedCommits,
+		WarehouseTotals: b.model.warehouseTotals, UncertainTotals: b.model.uncertainTotals,
 		ReceiptSample: b.receipts.sample, LastHeight: b.receipts.lastHeight, LastPosition: b.receipts.lastPosition,
 	}
 	if b.clientErr != nil {
@@ -170,6 +175,13 @@ func (r *recorder) addWorkerResult(result *workerResult) error {
 
 func (m *model) addWorkerResult(result *workerResult) {
 	m.orders, m.priceChanges = append(m.orders, result.Orders...), append(m.priceChanges, result.PriceChanges...)
+	m.keyedCommits = append(m.keyedCommits, result.KeyedCommits...)
+	for id, totals := range result.WarehouseTotals {
+		m.applyEffect(&effect{warehouse: id, totals: totals}, 0)
+	}
+	for id, totals := range result.UncertainTotals {
+		m.uncertainTotals[id] = m.uncertainTotals[id].Add(totals)
+	}
 	for table, summary := range result.Tables {
 		m.expected.tables[table].addExported(summary)
 	}

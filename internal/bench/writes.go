@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/vinterhall/vinterdb/internal/bench/tpcc"
 	"github.com/vinterhall/vinterdb/internal/sqlclient"
 )
 
@@ -26,16 +27,22 @@ const (
 	orderAtReadPrice
 	orderInOneStatement
 	orderWithoutPrice
+	tpccNewOrder
+	tpccPayment
+	tpccDelivery
 	pointRead
 	rangeRead
 	joinRead
+	tpccOrderStatus
+	tpccStockLevel
 	operationKindCount
 )
 
 var operationNames = [operationKindCount]string{
 	"post_ask", "make_offer", "accept_offer", "ship_contract", "settle_contract", "add_shipment_event",
 	"price_absolute", "price_relative", "price_guarded", "price_for_update", "price_read_update",
-	"order_read_insert", "order_insert_select", "order_uncontended", "point_read", "range_read", "join_read",
+	"order_read_insert", "order_insert_select", "order_uncontended", "new_order", "payment", "delivery",
+	"point_read", "range_read", "join_read", "order_status", "stock_level",
 }
 
 // writeShares holds the share of each kind among the writes of the trade workload. Each stage
@@ -59,10 +66,14 @@ type write struct {
 	kind  operationKind
 	rowID int64
 	// advancesStage adds the transaction's result to the pool of the next stage.
-	advancesStage bool
+	advancesStage   bool
+	tpccTransaction tpcc.Transaction
 }
 
 func (g *generator) drawWriteKind(workload Workload) operationKind {
+	if workload == TPCC {
+		return tpccOperations[tpcc.DrawKind(g.random)]
+	}
 	if workload == HotPrices {
 		return setPrice + operationKind(g.random.IntN(3))
 	}
@@ -110,6 +121,8 @@ func (c *client) drawWrite(kind operationKind) write {
 		}
 	case addShipmentEvent:
 		w.rowID = c.drawRowID(inTransit, awaitingSettlement)
+	case tpccNewOrder, tpccPayment, tpccDelivery:
+		w.tpccTransaction = c.drawTPCCTransaction(kind)
 	default:
 		w.rowID = c.drawSkewedID(c.prices)
 	}
@@ -119,10 +132,13 @@ func (c *client) drawWrite(kind operationKind) write {
 // attemptWrite runs w once. Each attempt inserts under new keys, so the rows of an aborted attempt
 // cannot be mistaken for those of its retry.
 func (c *client) attemptWrite(w write) error {
+	if err := c.sendIdempotencyKey(); err != nil {
+		return err
+	}
 	switch w.kind {
 	case addShipmentEvent:
 		c.values = c.appendShipmentEvent(c.values[:0], w.rowID)
-		return c.commit(c.describeInsert(shipmentEvents), tableDefinitions[shipmentEvents].insertOne, c.values...)
+		return c.commit(c.describeInsert(shipmentEvents), c.tables[shipmentEvents].insertOne, c.values...)
 	case orderInOneStatement:
 		return c.orderInOneStatement(w.rowID)
 	case orderWithoutPrice:
@@ -130,7 +146,7 @@ func (c *client) attemptWrite(w write) error {
 	case setPrice:
 		cents := c.drawPriceCents()
 		return c.commit(effect{priceID: w.rowID, newPriceCents: cents},
-			"UPDATE bench_prices SET unit_price = ? WHERE id = ?", formatCents(cents), w.rowID)
+			"UPDATE bench_prices SET unit_price = ? WHERE id = ?", sqlclient.FormatCents(cents), w.rowID)
 	case addStock:
 		quantity := 1 + c.random.Int64N(20)
 		return c.commit(effect{priceID: w.rowID, quantityDelta: quantity},
@@ -140,11 +156,12 @@ func (c *client) attemptWrite(w write) error {
 		return c.commit(effect{priceID: w.rowID, quantityDelta: -quantity},
 			"UPDATE bench_prices SET quantity = quantity - ? WHERE id = ? AND quantity >= ?", quantity, w.rowID, quantity)
 	}
-	if _, err := c.conn.Exec("BEGIN"); err != nil {
+	if err := c.beginTransaction(); err != nil {
 		return err
 	}
-	c.isInTransaction = true
 	switch w.kind {
+	case tpccNewOrder, tpccPayment, tpccDelivery:
+		return c.attemptTPCCWrite(w.tpccTransaction)
 	case postAsk:
 		return c.postAsk()
 	case makeOffer:
@@ -164,7 +181,7 @@ func (c *client) attemptWrite(w write) error {
 }
 
 func (c *client) describeInsert(table tableID) effect {
-	return effect{insertedKey: c.values[0], table: table, rowHash: tableDefinitions[table].hashRow(c.values)}
+	return effect{insertedKey: c.values[0], table: table, rowHash: c.tables[table].hashRow(c.values)}
 }
 
 // pooledID is a row that enters a stage when its transaction commits.
@@ -175,7 +192,7 @@ type pooledID struct {
 
 // insertAndCommit ends a transaction with the insert of c.values.
 func (c *client) insertAndCommit(table tableID, results ...pooledID) error {
-	if err := c.writeRow(tableDefinitions[table].insertOne, c.values...); err != nil {
+	if err := c.writeRow(c.tables[table].insertOne, c.values...); err != nil {
 		return err
 	}
 	if err := c.commit(c.describeInsert(table), "COMMIT"); err != nil {
@@ -298,7 +315,7 @@ func (c *client) settleContract(contractID int64) error {
 	for _, change := range changes {
 		// Without the cast, MySQL adds a text argument as a floating-point number.
 		const query = "UPDATE bench_accounts SET balance = balance + CAST(? AS DECIMAL(18,2)) WHERE id = ?"
-		if err := c.writeRow(query, formatCents(change.cents), change.accountID); err != nil {
+		if err := c.writeRow(query, sqlclient.FormatCents(change.cents), change.accountID); err != nil {
 			return err
 		}
 	}

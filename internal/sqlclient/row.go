@@ -89,3 +89,13 @@ func (r *Row) String() string {
 func (r *Row) Values() []driver.Value {
 	return r.values
 }
+
+// FormatCents returns cents / 100 as decimal text of scale 2.
+func FormatCents(cents int64) string {
+	text := make([]byte, 0, 24)
+	if cents < 0 {
+		text, cents = append(text, '-'), -cents
+	}
+	text = strconv.AppendInt(text, cents/100, 10)
+	return string(append(text, '.', byte('0'+cents/10%10), byte('0'+cents%10)))
+}

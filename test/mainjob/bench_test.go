@@ -33,21 +33,17 @@ func runBenchmark(t *testing.T, manifest *cluster.Manifest, options bench.Option
 	return benchmark
 }
 
-func TestCoordinatorAddsUpTheWorkersResults(t *testing.T) {
-	t.Parallel()
-	network := clustertest.Start(t, cluster.Options{Topology: cluster.Topology{PartyCount: 2, ReplicaCount: 2, LogNodeCount: 1}})
-	options := newBenchOptions()
-	options.Rates = []int{300}
+func runDistributedBenchmark(t *testing.T, manifest *cluster.Manifest, options bench.Options) (coordinator *bench.Benchmark, total *bench.Report, workerReports []*bench.Report) {
 	createBenchmark := func(options bench.Options) *bench.Benchmark {
-		benchmark, err := bench.New(bench.NewClusterTarget(&network.Manifest), options, io.Discard)
+		benchmark, err := bench.New(bench.NewClusterTarget(manifest), options, io.Discard)
 		require.NoError(t, err)
 		return benchmark
 	}
 	_, err := createBenchmark(options).RunWorker(t.Context(), "log1")
 	require.ErrorContains(t, err, `worker="log1"`)
 
-	replicas := network.ListNodes(proof.RoleReplica)
-	workerReports := make([]*bench.Report, len(replicas))
+	replicas := manifest.ListNodes(proof.RoleReplica)
+	workerReports = make([]*bench.Report, len(replicas))
 	processes, ctx := errgroup.WithContext(t.Context())
 	for index, replica := range replicas {
 		worker := createBenchmark(bench.NewOptions(bench.HotPrices))
@@ -56,15 +52,23 @@ func TestCoordinatorAddsUpTheWorkersResults(t *testing.T) {
 			return err
 		})
 	}
-	var total *bench.Report
-	coordinator := createBenchmark(options)
+	coordinator = createBenchmark(options)
 	processes.Go(func() (err error) {
 		total, err = coordinator.RunCoordinator(ctx)
 		return err
 	})
 	require.NoError(t, processes.Wait())
 	require.NoError(t, total.Checks.Err())
-	require.Len(t, total.Checks, 11)
+	return coordinator, total, workerReports
+}
+
+func TestCoordinatorAddsUpTheWorkersResults(t *testing.T) {
+	t.Parallel()
+	network := clustertest.Start(t, cluster.Options{Topology: cluster.Topology{PartyCount: 2, ReplicaCount: 2, LogNodeCount: 1}})
+	options := newBenchOptions()
+	options.Rates, options.UseConstraints = []int{300}, true
+	_, total, workerReports := runDistributedBenchmark(t, &network.Manifest, options)
+	require.Len(t, total.Checks, 13)
 
 	var commitCount int64
 	var connectionCount int
@@ -105,15 +109,39 @@ func TestBenchChecksFindPlantedViolations(t *testing.T) {
 		{"rows", "DELETE FROM bench_shipment_events LIMIT 1", ""},
 	} {
 		changeOneRow(violation.plant)
-		var actual []string
-		for _, check := range benchmark.RunChecks(t.Context()) {
-			if !check.HasPassed {
-				actual = append(actual, check.Name)
-			}
-		}
-		require.Equal(t, []string{violation.expectedCheck}, actual, violation.plant)
+		require.Equal(t, []string{violation.expectedCheck}, listFailedChecks(t, benchmark), violation.plant)
 		if violation.undo != "" {
 			changeOneRow(violation.undo)
 		}
 	}
+}
+
+func listFailedChecks(t *testing.T, benchmark *bench.Benchmark) (names []string) {
+	for _, check := range benchmark.RunChecks(t.Context()) {
+		if !check.HasPassed {
+			names = append(names, check.Name)
+		}
+	}
+	return names
+}
+
+func TestConstraintCheckFindsRemovedConstraints(t *testing.T) {
+	t.Parallel()
+	network := clustertest.Start(t, cluster.Options{Topology: cluster.Topology{PartyCount: 1, ReplicaCount: 1, LogNodeCount: 1}})
+	options := newBenchOptions()
+	options.Rates, options.UseConstraints = []int{300}, true
+	benchmark := runBenchmark(t, &network.Manifest, options)
+	conn := network.Dial("party1-replica1", sqlclient.Options{})
+	for _, removal := range []struct{ expected, remove, restore string }{
+		{"number 1062", "DROP INDEX by_reference", "ADD UNIQUE KEY (reference)"},
+		{"number 1452", "DROP FOREIGN KEY bench_asks_ibfk_1", "ADD FOREIGN KEY (buyer_id) REFERENCES bench_accounts (id)"},
+		{"number 1142", "SET POLICY (ALTER BY OWNER)", "SET POLICY (OWNER COLUMN party, ALTER BY OWNER)"},
+	} {
+		_, err := conn.Exec("ALTER TABLE bench_asks " + removal.remove)
+		require.NoError(t, err)
+		require.ErrorContains(t, benchmark.RunChecks(t.Context()).Err(), removal.expected)
+		_, err = conn.Exec("ALTER TABLE bench_asks " + removal.restore)
+		require.NoError(t, err)
+	}
+	runBenchmark(t, &network.Manifest, options) // The constraints must not prevent dropping the tables.
 }
