@@ -22,21 +22,23 @@ SCENARIOS = {
     "update": f"{ONE_PRICE},price_read_update=15",
     "overload": f"{ONE_PRICE},price_read_update=0 --extra-connections 12",
     "zipf": "--workload hot-prices --accounts 2 --rate 3000 --connections 512 --threads 2",
+    "tpcc": "--workload tpcc --connections 320 --threads 4 --customers 300",
     "trade": TRADE,
     "mixed": f"{TRADE},order_read_insert=100,order_insert_select=100,price_read_update=15",
 }
 SHORT_NAMES = {
     "order_uncontended": "L", "price_absolute": "blind", "order_read_insert": "read", "order_insert_select": "lookup",
-    "price_read_update": "update", "price_for_update": "locking", "make_offer": "offer",
+    "price_read_update": "update", "price_for_update": "locking", "make_offer": "offer", "writes": "writes",
 }
 PORTS_PER_NETWORK = 1000
 
 
 def format_step(step: dict) -> str:
+    operations = [operation for operation in step["operations"] if operation["name"] in SHORT_NAMES]
     parts = [
         f"{SHORT_NAMES[operation['name']]} {operation['per_second']:.0f} "
         f"{operation['latency_ms']['p50']:.0f}/{operation['latency_ms']['p99']:.0f} {operation['abort_rate']:.1%}".removesuffix(" 0.0%")
-        for operation in step["operations"] if operation["name"] in SHORT_NAMES
+        for operation in operations or [step["writes"]]
     ]
     if commit_counts := [party["completed"] for party in step.get("for_update_by_party", [])]:
         parts.append(f"per party {min(commit_counts)}-{max(commit_counts)}")
