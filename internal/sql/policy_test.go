@@ -9,7 +9,10 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/sqlclient"
+	"github.com/vinterhall/vinterdb/internal/txbody"
+	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 const (
@@ -88,4 +91,21 @@ func TestPolicyChecksRestrictEveryKindOfWrite(t *testing.T) {
 		{1, "ALTER TABLE deals SET POLICY (INSERT CHECK (total > 0", wire.CodeSyntax},
 	})
 	require.Contains(t, sqltest.QueryText(t, connections[2], "SELECT policy FROM ledger.policies"), "NEW.total = OLD.total")
+}
+
+func TestPolicyCheckWithMisleadingTextIsListed(t *testing.T) {
+	network := sqltest.NewNetwork(t, nil)
+	node := network.StartNode(1, nil)
+	db := node.OpenDB("")
+	const query = "SELECT constraint_name, check_clause FROM ledger.suspect_checks"
+	sqltest.ExecuteAll(t, db, "CREATE TABLE deals (id INT PRIMARY KEY, amount INT) POLICY (UPDATE CHECK (NEW.amount > 0), ALTER BY OWNER)")
+	require.Empty(t, sqltest.QueryText(t, db, query))
+
+	snapshot := node.Store().Snapshot()
+	schema := snapshot.Catalog().FindSchema("trade", "deals").Clone()
+	schema.Policy.Checks[table.WriteUpdate].SQL = "NEW.amount = OLD.amount"
+	body := txbody.Body{SnapshotHeight: snapshot.Height(), Commands: []txbody.Command{txbody.AlterTable{Schema: schema}}}
+	_, err := node.Commit(t.Context(), txn.CommitRequest{Body: body.AppendEncoding(nil)})
+	require.NoError(t, err)
+	require.Equal(t, "UPDATE CHECK NEW.amount = OLD.amount", sqltest.QueryText(t, db, query))
 }

@@ -122,3 +122,18 @@ func (editor *tableEditor) updatePolicyChecks() error {
 	}
 	return nil
 }
+
+// DiagnosePolicyCheck returns why the text of a policy's check may not say what replay enforces, or "".
+// Replay has no SQL compiler, so it cannot keep a dishonest owner from storing the two inconsistently.
+func DiagnosePolicyCheck(schema *table.Schema, kind table.WriteKind) string {
+	stored := schema.Policy.Checks[kind]
+	if stored.Expression == "" {
+		return ""
+	}
+	recompiled := *schema
+	recompiled.Policy.Checks[kind].Expression = ""
+	if err := compilePolicyCheck(&recompiled, kind); err != nil || recompiled.Policy.Checks[kind] != stored {
+		return "the enforced condition is not what this release compiles from the text"
+	}
+	return ""
+}

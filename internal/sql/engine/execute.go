@@ -38,7 +38,7 @@ func (execution *execution) executeStatement(cached *statement) error {
 	case *ast.Execute:
 		return execution.executeNamedStatement(tree)
 	case *ast.Insert, *ast.Update, *ast.Delete:
-		result, err = execution.executeWrite(cached)
+		result, err = execution.dispatchWrite(cached)
 	case *ast.Load:
 		result, err = execution.executeLoadData(tree)
 	case *ast.DDL, *ast.AlterTable, *ast.DBDDL:

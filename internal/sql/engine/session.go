@@ -133,6 +133,9 @@ func (session *Session) FinishStatement(err error) error {
 		return nil
 	}
 	clientError := buildClientError(err)
+	if explanation := session.engine.explainLimit(err); explanation != "" {
+		clientError = wire.NewError(clientError.Code, "%s%s", clientError.Message, explanation)
+	}
 	if code := clientError.Code; session.transaction != nil && (code == wire.CodeUnknownTable || code == wire.CodeUnknownDatabase) {
 		session.transaction.ReadCatalog()
 		session.forbidRetry()

@@ -101,7 +101,7 @@ func (session *Session) runAutocommit(isWrite bool, run func(*txn.Transaction) e
 			err = session.commitTransaction()
 		}
 		if err == nil || attempt == MaxAttempts || !session.shouldRetry(err) {
-			return session.statement.commit, err
+			return session.statement.commit, explainRepeatedConflict(err, attempt)
 		}
 		session.closeTransaction()
 		session.warnings, session.statementResults, session.recording.isRetrying = nil, results, true

@@ -6,6 +6,17 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
+// dispatchWrite runs a client's write statement in one transaction or in several.
+func (execution *execution) dispatchWrite(cached *statement) (dml.Result, error) {
+	switch {
+	case cached.parsed.Batch != nil:
+		return execution.executeBatch(cached)
+	case execution.isOversizedDumpInsert():
+		return execution.executeDumpInsert(cached)
+	}
+	return execution.executeWrite(cached)
+}
+
 // beginWrite returns the state for an attempt at a write statement.
 func (execution *execution) beginWrite() *dml.Execution {
 	session, write := execution.session, &execution.write

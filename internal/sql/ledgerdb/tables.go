@@ -214,6 +214,13 @@ func (source source) listSuspectChecks() (rows []record) {
 	objects, height := source.snapshot.Catalog(), source.snapshot.Height()
 	for _, database := range objects.ListDatabases() {
 		for _, stored := range objects.ListTables(database.Name) {
+			for kind := range table.WriteKindCount {
+				if problem := ddl.DiagnosePolicyCheck(stored.Schema, kind); problem != "" {
+					rows = append(rows, record{
+						stored.Schema.QualifiedName(), kind.String() + " CHECK", source.getPartyName(stored.Schema.Owner, height), stored.Schema.Policy.Checks[kind].SQL, problem,
+					})
+				}
+			}
 			for _, check := range stored.Schema.Checks {
 				if problem := ddl.DiagnoseStoredCheck(stored.Schema, &check); problem != "" {
 					rows = append(rows, record{stored.Schema.QualifiedName(), check.Name, source.getPartyName(stored.Schema.Owner, height), check.SQL, problem})

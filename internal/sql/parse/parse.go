@@ -45,6 +45,8 @@ type Statement struct {
 	Command        Command
 	ParameterCount int
 
+	// Batch is set if Tree follows BATCH LIMIT, which Text omits.
+	Batch *Batch
 	// Policy is the POLICY clause of CREATE TABLE or ALTER TABLE.
 	Policy *Policy
 	// ConvertsColumns distinguishes ALTER TABLE ... CONVERT TO CHARACTER SET from
@@ -74,6 +76,9 @@ func Parse(text string, options Options) (*Statement, error) {
 func ParseFirst(text string, options Options) (statement *Statement, remainder string, err error) {
 	if strings.TrimSpace(text) == "" {
 		return nil, "", wire.NewError(wire.CodeEmptyQuery, "Query was empty")
+	}
+	if cursor := newCursor(text, options); cursor.accept("BATCH LIMIT") {
+		return parseBatch(cursor)
 	}
 	statement = &Statement{}
 	if remainder, err = statement.scanText(text, options); err != nil {

@@ -1,0 +1,112 @@
+package sql_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// newNetworkWithSmallTransactions limits a transaction to 10 writes.
+func newNetworkWithSmallTransactions(t *testing.T) *sqltest.Network {
+	return sqltest.NewNetwork(t, func(limits *proof.Limits) { limits.MaxTransactionWrites = 10 })
+}
+
+// formatTuples formats each number from 1 to count.
+func formatTuples(format string, count int) string {
+	tuples := make([]string, count)
+	for index := range tuples {
+		tuples[index] = fmt.Sprintf(format, index+1)
+	}
+	return strings.Join(tuples, ",")
+}
+
+func TestBatchedStatementsEqualAtomicOnes(t *testing.T) {
+	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("time_zone=%27%2B02%3A00%27&sql_select_limit=1")
+	for keyType, keyFormat := range map[string]string{
+		"INT": "-%d", "DECIMAL(5,2)": "%d.10", "FLOAT": "%d.1", "VARCHAR(9)": "'Å%d'", "BINARY(4)": "0xff%02d", "TIMESTAMP": "'2027-01-%02d'",
+		"DATE": "'2027-01-%02d'", "TIME": "'%d:00:00'", "YEAR": "%d", "BIT(8)": "%d", "ENUM(" + formatTuples("'%d0'", 11) + ")": "'%d0'",
+	} {
+		for _, primaryKey := range []string{"id", "kind, id"} {
+			results := map[string][]string{}
+			for _, prefix := range []string{"", "BATCH LIMIT 3 "} {
+				sqltest.ExecuteAll(t, db, "DROP TABLE IF EXISTS items, copies", fmt.Sprintf("CREATE TABLE items (id %s, kind INT, amount INT, PRIMARY KEY (%s), KEY (amount))", keyType, primaryKey),
+					"CREATE TABLE copies LIKE items", "INSERT INTO items VALUES "+formatTuples("("+keyFormat+", %[1]d %% 2, %[1]d)", 11))
+				for _, statement := range []string{
+					"INSERT INTO copies SELECT * FROM items WHERE amount BETWEEN ? AND ?",
+					"UPDATE items AS i SET amount = amount + ? WHERE i.amount < ? OR kind = 1 -- where",
+					"INSERT INTO copies SELECT id, kind, amount * ? FROM trade.items ON DUPLICATE KEY UPDATE amount = ?",
+					"DELETE FROM items WHERE amount > ? AND kind IN (SELECT kind FROM copies WHERE amount = ?) AND amount % 3 > 0;",
+				} {
+					result, err := db.Exec(prefix+statement, 2, 7)
+					require.NoError(t, err, "%s: %s", keyType, prefix+statement)
+					results[prefix] = append(results[prefix], fmt.Sprint(result.RowsAffected()),
+						sqltest.QueryText(t, db, "SELECT * FROM items UNION ALL SELECT * FROM copies ORDER BY 3, 2, 1 LIMIT 99"))
+				}
+			}
+			require.Equal(t, results[""], results["BATCH LIMIT 3 "], "%s, PRIMARY KEY (%s)", keyType, primaryKey)
+		}
+	}
+}
+
+func TestBatchCompletesDespiteConcurrentWritesAndOverload(t *testing.T) {
+	network := newNetworkWithSmallTransactions(t)
+	node, other := network.StartNode(1, nil), network.StartNode(2, nil).OpenDB("unique_checks=0")
+	sqltest.ExecuteAll(t, other, "CREATE TABLE items (id INT PRIMARY KEY, amount INT, KEY (amount))", "INSERT INTO items VALUES "+formatTuples("(%d0, 1)", 25))
+	commitCount := 0
+	node.BeforeCommit.Store(new(func() error {
+		commitCount++
+		if commitCount == 2 {
+			return txn.ErrOverloaded
+		}
+		statement := fmt.Sprintf("REPLACE INTO items VALUES (%d1, 1)", commitCount)
+		if commitCount == 1 {
+			statement += ", (250, 5)"
+		}
+		_, err := other.Exec(statement)
+		return err
+	}))
+	sqltest.ExecuteAll(t, node.OpenDB(""), "BATCH LIMIT 10 DELETE FROM items WHERE amount = 1")
+	require.Equal(t, "11 1,31 1,41 1,250 5", sqltest.QueryText(t, other, "SELECT * FROM items ORDER BY id"))
+
+	_, err := node.OpenDB("").Exec("INSERT INTO items SELECT 0, SUM(amount) FROM items")
+	require.Regexp(t, "1213.*BATCH LIMIT.*AS OF.*try restarting transaction$", err)
+}
+
+func TestLargeStatementsReportTheirLimitRemedyAndProgress(t *testing.T) {
+	node := newNetworkWithSmallTransactions(t).StartNode(1, nil)
+	db, dump := node.OpenDB(""), node.OpenDB("unique_checks=0")
+	insert := "INSERT INTO items VALUES " + formatTuples("(%d, %[1]d)", 25)
+	sqltest.ExecuteAll(t, db, "CREATE TABLE items (id INT PRIMARY KEY, amount INT CHECK (amount < 30))", "CREATE TABLE keyless (amount INT)")
+	_, err := db.Exec(insert)
+	require.Regexp(t, "1197.*10.*BATCH LIMIT", err)
+	sqltest.ExecuteAll(t, dump, insert)
+
+	_, err = db.Exec("BATCH LIMIT 10 UPDATE items SET amount = amount + 7")
+	require.Regexp(t, `3819.* 2 committed transactions with 20 affected rows, up to and including primary key \(20\): `, err)
+	require.Equal(t, "25 20", sqltest.QueryText(t, db, "SELECT COUNT(*), SUM(amount = id + 7) FROM items"))
+	_, err = dump.Exec("INSERT INTO items VALUES " + formatTuples("(-%d, %[1]d)", 35))
+	require.Regexp(t, "3819.*up to and including row 20: ", err)
+
+	partyConnections{1: db, 2: node.OpenDB("autocommit=0"), 3: node.OpenDB("time_zone=%27Europe%2FStockholm%27")}.runStatements(t, []partyStatement{
+		{1, "BATCH LIMIT 0 DELETE FROM items", wire.CodeSyntax},
+		{1, "BATCH LIMIT 11 DELETE FROM items", wire.CodeTransactionTooLarge},
+		{1, "BATCH LIMIT 5 UPDATE items SET missing = 1 WHERE FALSE", wire.CodeUnknownColumn},
+		{1, "BATCH LIMIT 5 DELETE FROM items LIMIT 7", wire.CodeNotSupported},
+		{1, "BATCH LIMIT 5 DELETE FROM items /*!50000 WHERE id = 1 */", wire.CodeNotSupported},
+		{1, "BATCH LIMIT 5 DELETE FROM keyless", wire.CodeNotSupported},
+		{1, "BATCH LIMIT 5 INSERT INTO keyless SELECT SUM(amount) FROM items", wire.CodeNotSupported},
+		{1, "BATCH LIMIT 5 INSERT INTO keyless SELECT DISTINCT amount FROM items", wire.CodeNotSupported},
+		{1, "BATCH LIMIT 5 INSERT INTO keyless SELECT ROW_NUMBER() OVER () FROM items", wire.CodeNotSupported},
+		{1, "BATCH LIMIT 5 SELECT * FROM items", wire.CodeNotSupported},
+		{3, "CREATE TABLE timed (id TIMESTAMP PRIMARY KEY)", succeeds},
+		{3, "BATCH LIMIT 5 DELETE FROM timed", wire.CodeNotSupported},
+		{2, "BATCH LIMIT 5 DELETE FROM items", wire.CodeTransactionInProgress},
+	})
+}

@@ -1,0 +1,207 @@
+package engine
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/vinterhall/vinterdb/internal/sql/account"
+	"github.com/vinterhall/vinterdb/internal/sql/ddl"
+	"github.com/vinterhall/vinterdb/internal/sql/dml"
+	"github.com/vinterhall/vinterdb/internal/sql/parse"
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/template"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/state"
+	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof/display"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// batchRun runs a BATCH LIMIT statement. One query streams the primary keys of the matching rows from a
+// fixed snapshot, and the statement runs once for each group of keys. Its transactions therefore read only
+// their own rows, and concurrent writes to other rows cannot abort them.
+type batchRun struct {
+	transactionSeries
+	batch      *parse.Batch
+	database   string
+	parameters []scalar.Parameter
+	keyColumns []*table.Column
+	// keys has the values of the keys that await their transaction, and lastKey those of the last committed one.
+	keys, lastKey []scalar.Parameter
+	// restricted is the statement for restrictedKeyCount keys.
+	restricted         *statement
+	restrictedKeyCount int
+}
+
+func (execution *execution) executeBatch(cached *statement) (dml.Result, error) {
+	session := execution.session
+	run := &batchRun{
+		transactionSeries: transactionSeries{session: session},
+		batch:             cached.parsed.Batch, database: cached.database, parameters: execution.template.Parameters,
+	}
+	isStale, err := session.beginRead()
+	if isStale {
+		err = cmp.Or(err, txn.ErrStale)
+	}
+	snapshot := session.engine.node.Store().Snapshot()
+	if err := cmp.Or(err, run.validate(), run.findKeyColumns(snapshot)); err != nil {
+		return dml.Result{}, err
+	}
+	// Planning the statement as written reports its errors even if no row matches.
+	execution.beginAttempt(session.Context(), txn.BeginReadOnly(snapshot), true)
+	if _, err := execution.getPlan(cached, cached.parsed.Tree); err != nil {
+		return dml.Result{}, err
+	}
+	err = run.visitKeys(snapshot)
+	if err == nil && len(run.keys) > 0 {
+		err = run.commitKeys()
+	}
+	return run.finish(err, run.describeProgress())
+}
+
+func (run *batchRun) validate() error {
+	session := run.session
+	switch limit := session.engine.getMembership().Limits.MaxTransactionWrites; {
+	case session.isReadOnly():
+		return txn.ErrReadOnly
+	case session.isExplicit || !session.isAutocommit:
+		return wire.NewError(wire.CodeTransactionInProgress, "BATCH LIMIT commits its own transactions, so it needs autocommit and no open transaction")
+	case session.idempotency.key != "":
+		return wire.NewNotSupportedError("BATCH LIMIT with an idempotency key, which covers only one transaction")
+	case run.batch.RowCount > limit:
+		return wire.NewError(wire.CodeTransactionTooLarge, "BATCH LIMIT %d exceeds max_transaction_writes=%d", run.batch.RowCount, limit)
+	}
+	selectList := run.batch.SelectList
+	return parse.Walk(&selectList, parse.Visitor{Enter: func(node ast.SQLNode) error {
+		expression, isExpression := node.(ast.Expr)
+		if call, isCall := node.(*ast.FuncExpr); isCall && call.Over != nil || isExpression && scalar.IsAggregate(expression) {
+			return wire.NewNotSupportedError("BATCH LIMIT with an aggregate or window function; read the table AS OF a height instead")
+		}
+		return nil
+	}})
+}
+
+func (run *batchRun) findKeyColumns(snapshot *state.Snapshot) error {
+	name, err := ddl.QualifyName(run.batch.Table, run.database)
+	if err != nil {
+		return err
+	}
+	if err := run.session.user.CheckPrivileges(account.Select, account.NewScope(name.Database, name.Table)); err != nil {
+		return err
+	}
+	schema, err := ddl.FindSchema(snapshot.Catalog(), name)
+	if err != nil {
+		return err
+	}
+	if schema.HasHiddenPrimaryKey() {
+		return wire.NewNotSupportedError("BATCH LIMIT on table '%s', which has no primary key", schema.Name)
+	}
+	for _, id := range schema.PrimaryKey {
+		column := schema.GetColumn(id)
+		if column.Type.Kind == table.TypeTimestamp && hasTransitions(run.session.timeZone) {
+			return wire.NewNotSupportedError("BATCH LIMIT on a TIMESTAMP key in a time zone whose offset changes; SET time_zone = '+00:00'")
+		}
+		run.keyColumns = append(run.keyColumns, column)
+	}
+	return nil
+}
+
+// hasTransitions reports whether a local time of zone, which may be nil, can be ambiguous.
+func hasTransitions(zone *time.Location) bool {
+	start, end := time.Now().In(cmp.Or(zone, time.UTC)).ZoneBounds()
+	return !start.IsZero() || !end.IsZero()
+}
+
+func (run *batchRun) formatKeyColumns() string {
+	names := make([]string, len(run.keyColumns))
+	for position, column := range run.keyColumns {
+		names[position] = parse.QuoteIdentifier(column.Name)
+	}
+	return strings.Join(names, ", ")
+}
+
+func (run *batchRun) getParameters(fragment parse.Fragment) []scalar.Parameter {
+	return run.parameters[fragment.FirstParameter:fragment.EndParameter]
+}
+
+// parseStatement bypasses the statement cache, because a list of keys makes a large plan.
+func (run *batchRun) parseStatement(format string, arguments ...any) (*statement, error) {
+	parsed, err := parse.Parse(fmt.Sprintf(format, arguments...), run.batch.Options)
+	return newStatement(run.database, parsed, err), err
+}
+
+// visitKeys commits each full group of keys, and leaves the others in run.keys.
+func (run *batchRun) visitKeys(snapshot *state.Snapshot) error {
+	// The LIMIT overrides sql_select_limit.
+	query, err := run.parseStatement("SELECT %s FROM %s WHERE %s ORDER BY %[1]s LIMIT %[4]d", run.formatKeyColumns(), run.batch.Source.Text, run.batch.Condition.Text, math.MaxInt64)
+	if err != nil {
+		return err
+	}
+	execution := run.session.acquireExecution()
+	defer execution.release()
+	execution.template.Parameters = slices.Concat(run.getParameters(run.batch.Source), run.getParameters(run.batch.Condition))
+	execution.beginAttempt(run.session.Context(), txn.BeginReadOnly(snapshot), true)
+	planned, err := execution.getPlan(query, query.parsed.Tree)
+	if err != nil {
+		return err
+	}
+	execution.ctx.Reset(&execution.scalar, nil)
+	columns := planned.query.Query().Columns
+	_, err = planned.query.Run(execution.environment, func(values []table.Value) error {
+		for position, value := range values {
+			run.keys = append(run.keys, newKeyParameter(&execution.ctx, &columns[position].Value.Type, value))
+		}
+		if len(run.keys) < run.batch.RowCount*len(run.keyColumns) {
+			return nil
+		}
+		return run.commitKeys()
+	})
+	return err
+}
+
+// newKeyParameter returns an argument that equals a value of a key column.
+func newKeyParameter(ctx *scalar.Context, valueType *scalar.Type, value table.Value) scalar.Parameter {
+	switch {
+	case valueType.IsBinaryString():
+		return scalar.Parameter{Value: value.Clone(), Form: scalar.FormBinary}
+	case value.IsFloat():
+		return scalar.Parameter{Value: table.NewFloat64(value.Float64())}
+	case valueType.Kind == table.TypeTimestamp:
+		return scalar.Parameter{Value: table.NewBytes(valueType.AppendText(ctx, nil, value))} // An argument is in the session's time zone.
+	}
+	return scalar.Parameter{Value: value.Clone()}
+}
+
+func (run *batchRun) commitKeys() (err error) {
+	batch := run.batch
+	if keyCount := len(run.keys) / len(run.keyColumns); keyCount != run.restrictedKeyCount {
+		tuple := "(?" + strings.Repeat(",?", len(run.keyColumns)-1) + ")"
+		run.restrictedKeyCount = keyCount
+		run.restricted, err = run.parseStatement("%s WHERE (%s) AND (%s) IN (%s%s) %s",
+			batch.Head.Text, batch.Condition.Text, run.formatKeyColumns(), tuple, strings.Repeat(","+tuple, keyCount-1), batch.Tail.Text)
+	}
+	if err == nil {
+		err = run.commitStatement(run.restricted, template.Template{
+			Parameters: slices.Concat(run.getParameters(batch.Head), run.getParameters(batch.Condition), run.keys, run.getParameters(batch.Tail)),
+		})
+	}
+	if err == nil {
+		run.lastKey = slices.Clone(run.keys[len(run.keys)-len(run.keyColumns):])
+		run.keys = run.keys[:0]
+	}
+	return err
+}
+
+func (run *batchRun) describeProgress() string {
+	texts := make([]string, len(run.lastKey))
+	for position, parameter := range run.lastKey {
+		texts[position] = display.QuoteValue(&run.keyColumns[position].Type, parameter.Value)
+	}
+	return "up to and including primary key (" + strings.Join(texts, ", ") + ")"
+}

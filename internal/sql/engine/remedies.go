@@ -1,0 +1,45 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/txbody"
+	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+const batchRemedy = "use smaller transactions: BATCH LIMIT 5000 before UPDATE, DELETE or INSERT ... SELECT does that for one statement"
+
+// explainLimit returns what to append to the message of err if that reports a limit, and otherwise "".
+func (engine *Engine) explainLimit(err error) string {
+	if errors.Is(err, txn.ErrTransactionTooLarge) {
+		return "; " + batchRemedy
+	}
+	abort, isAbort := errors.AsType[*abortError](err)
+	if !isAbort || abort.outcome.Code != proof.OutcomeLimitExceeded {
+		return ""
+	}
+	switch limits := &engine.getMembership().Limits; abort.outcome.Detail {
+	case "max_tables":
+		return fmt.Sprintf("; this party owns %d databases, tables and views, and may use neither more than half of max_tables=%d nor the shares of the other parties: drop some, or propose set-limits",
+			engine.node.Store().Snapshot().Catalog().CountObjectsByOwner()[engine.node.Party()], limits.MaxTables)
+	case "view length":
+		return fmt.Sprintf("; a view has at most %d bytes", txbody.MaxDefinitionBytes)
+	case "max_row_bytes":
+		return fmt.Sprintf("; a row has at most %d bytes", limits.MaxRowBytes)
+	case "max_transaction_work_bytes":
+		return fmt.Sprintf("; the limit is %d: %s", limits.MaxTransactionWorkBytes, batchRemedy)
+	}
+	return ""
+}
+
+// explainRepeatedConflict adds the remedies to the conflict that ended the last of several attempts at a statement.
+func explainRepeatedConflict(err error, attemptCount int) error {
+	if err == nil || attemptCount < 2 || buildClientError(err).Code != wire.CodeConflict {
+		return err
+	}
+	return wire.NewError(wire.CodeConflict, "%d attempts lost a conflict. If the statement reads many changing rows, use BATCH LIMIT, read them AS OF a height, "+
+		"or close the key range. %s", attemptCount, buildClientError(err).Message)
+}
