@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/go-sql-driver/mysql"
@@ -46,6 +47,7 @@ func (config Config) getMaxConnections() int {
 type Client struct {
 	monitor             *monitor
 	readPool, writePool *sql.DB
+	clockSample         atomic.Pointer[clockSample]
 	retryTimeout        time.Duration
 }
 

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -43,6 +42,9 @@ type Result struct {
 
 // ErrNotCommitted is the final answer of ResolveOutcome for a transaction that is not in the ledger.
 var ErrNotCommitted = errors.New("the transaction did not commit")
+
+// ErrKeyExpired is the answer of ResolveOutcome for a generated key that is over a day old. The transaction may have committed.
+var ErrKeyExpired = errors.New("the idempotency key has expired")
 
 // UnknownOutcomeError reports a write that may have committed, and about which no node gave a final
 // answer in time. Pass Key to ResolveOutcome later, or repeat the write with it.
@@ -98,6 +100,8 @@ func (c *Client) ResolveOutcome(ctx context.Context, keyOrHash string) (receipt 
 			return retryableError{fmt.Errorf("%s reports the transaction as pending", conn.node.config.Addr)}
 		case string(answer) == "not_committed":
 			return ErrNotCommitted
+		case string(answer) == "expired":
+			return ErrKeyExpired
 		}
 		receipt, err = parseReceipt(answer)
 		return err
@@ -120,7 +124,9 @@ func (c *Client) runWithKey(ctx context.Context, key string, attempt func(sessio
 // commit, but the application's code could see the first one's writes and report a failure.
 func (c *Client) commitOnce(ctx context.Context, key string, attempt func(session) (Result, error)) (result Result, err error) {
 	if key == "" {
-		key = rand.Text()
+		if key, err = c.generateKey(ctx); err != nil {
+			return Result{}, err
+		}
 	} else if receipt, err := c.FindReceipt(ctx, key); receipt != nil || err != nil {
 		return Result{Receipt: receipt, WasCommittedEarlier: receipt != nil}, err
 	}

@@ -62,7 +62,7 @@ func ReadIdempotencyRecord(get Getter, party proof.PartyID, key []byte) (Idempot
 
 // LookUpIdempotencyKey returns the position of the transaction of party that committed with key.
 func LookUpIdempotencyKey(get Getter, party proof.PartyID, key []byte) (proof.Position, bool, error) {
-	record, err := ReadIdempotencyRecord(get, party, key)
+	record, err := readUnexpiredRecord(get, party, key)
 	return record.Position, record.Position != 0, err
 }
 

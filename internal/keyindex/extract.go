@@ -147,7 +147,7 @@ func (extractor *extractor) getVersionRange(id table.ID) (begin, end proof.Versi
 
 func (extractor *extractor) addNewVersions() error {
 	for _, id := range extractor.after.ListTableIDs() {
-		if begin, end := extractor.getVersionRange(id); id >= catalog.FirstUserTableID && begin < end {
+		if begin, end := extractor.getVersionRange(id); id >= catalog.FirstUserTableID && id < catalog.FirstKeyBucketID && begin < end {
 			definitions := slices.AppendSeq([]*definition{{id: keyrun.SectionID{Table: id}}}, maps.Values(extractor.getDefinitions(id)))
 			if _, _, err := extractor.addVersions(id, begin, end, definitions, math.MaxInt); err != nil {
 				return err

@@ -18,6 +18,8 @@ type executor struct {
 	gaps          indexGaps
 	checks        checkCache
 	jobs          jobIndex
+	// keyBucket is the schema of the bucket of expiring idempotency keys that was written last.
+	keyBucket *table.Schema
 	// budgets mirrors the rows of catalog.WorkBudgets that have been read.
 	budgets map[proof.PartyID]catalog.WorkBudget
 

@@ -3,7 +3,6 @@ package replay
 import (
 	"slices"
 
-	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof"
@@ -20,7 +19,7 @@ func (executor *executor) prefetchRows(prepared *Prepared, statuses []Submission
 		submission := &prepared.submissions[i]
 		for j := range submission.bodies {
 			if key := submission.Transactions[j].IdempotencyKey; len(key) > 0 {
-				executor.requestRow(catalog.IdempotencyKeysID, catalog.EncodeIdempotencyKey(submission.party.ID, key), 0)
+				executor.requestIdempotencyRecord(submission.party.ID, key)
 			}
 			for k := range submission.bodies[j].Tables {
 				executor.requestAccess(&submission.bodies[j].Tables[k])

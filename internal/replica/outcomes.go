@@ -2,12 +2,14 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -16,6 +18,7 @@ const (
 	maxInquiries = 1 << 16
 
 	outcomePending      = "pending"
+	outcomeExpired      = "expired"
 	outcomeNotCommitted = "not_committed"
 )
 
@@ -138,7 +141,9 @@ func (r *replica) LookUpOutcome(ctx context.Context, keyOrHash string) (string, 
 		return outcomePending, nil
 	}
 	committedPosition, err := r.commitCommand(ctx, txbody.FenceIdempotencyKey{Key: key})
-	switch {
+	switch abort, _ := errors.AsType[systemAbortError](err); {
+	case abort.outcome.Detail == replay.DetailExpiredKey:
+		return outcomeExpired, nil
 	case err != nil:
 		return outcomePending, ctx.Err()
 	case committedPosition != 0:

@@ -17,3 +17,6 @@ func (rules Rules) CountsUsage() bool { return rules.Version() >= 2 }
 // AcceptsOldUnchangedReads reports whether a snapshot below the conflict window is still valid for the tables
 // and rows that have not changed since.
 func (rules Rules) AcceptsOldUnchangedReads() bool { return rules.Version() >= 2 }
+
+// ExpiresIdempotencyKeys reports whether keys that embed a day are valid and stored only around that day.
+func (rules Rules) ExpiresIdempotencyKeys() bool { return rules.Version() >= 2 }

@@ -78,6 +78,8 @@ var outcomeCodes = map[proof.OutcomeCode]wire.Code{
 func (abort *abortError) translate() *wire.Error {
 	outcome := abort.outcome
 	switch code := cmp.Or(outcomeCodes[outcome.Code], wire.CodeUnknown); {
+	case outcome.Code == proof.OutcomeExpired && outcome.Detail == replay.DetailExpiredKey:
+		return wire.NewError(wire.CodeWrongValueForVariable, "%v; an earlier attempt with the key may have committed", abort)
 	case outcome.Code == proof.OutcomeConflict && abort.hasWithheldThreshold:
 		return wire.NewError(code, "%v; a write read its row to keep a literal limit out of the ledger: put the limit in a column or a CHECK constraint, "+
 			"or SET ledger_publish_conditions = 1; try restarting transaction", abort)

@@ -1,0 +1,41 @@
+package proof
+
+import (
+	"bytes"
+	"strconv"
+	"time"
+)
+
+// An expiring idempotency key is expiringKeyPrefix, its Day in decimal, a colon and any suffix. From format
+// version 2, replay accepts it from the day before to the day after that one, and then forgets it.
+const expiringKeyPrefix = "vinterdb-day:"
+
+// Day counts UTC days from 1970-01-01.
+type Day uint32
+
+// Day returns the day of the timestamp.
+func (timestamp Timestamp) Day() Day {
+	return Day(timestamp / Timestamp(24*time.Hour/time.Microsecond))
+}
+
+// FormatExpiringKey returns an idempotency key that is valid for at least 24 hours from now.
+func FormatExpiringKey(now Timestamp, uniqueSuffix string) string {
+	return expiringKeyPrefix + strconv.FormatUint(uint64(now.Day()), 10) + ":" + uniqueSuffix
+}
+
+// ParseExpiringKey returns the day of an expiring idempotency key.
+func ParseExpiringKey(key []byte) (day Day, isExpiring bool) {
+	suffix, hasPrefix := bytes.CutPrefix(key, []byte(expiringKeyPrefix))
+	digits, _, hasSeparator := bytes.Cut(suffix, []byte(":"))
+	if !hasPrefix || !hasSeparator {
+		return 0, false
+	}
+	number, err := strconv.ParseUint(string(digits), 10, 31)
+	return Day(number), err == nil
+}
+
+// HasExpiredAt reports whether the keys of day have expired at a ledger time.
+func (day Day) HasExpiredAt(now Timestamp) bool { return now.Day() > day+1 }
+
+// IsValidAt reports whether the keys of day may commit at a ledger time.
+func (day Day) IsValidAt(now Timestamp) bool { return !day.HasExpiredAt(now) && day <= now.Day()+1 }
