@@ -58,6 +58,10 @@ var virtualTables = []*plan.VirtualTable{
 	defineTable(virtualTable{name: "votes", readRows: source.readVotes, columns: []table.Column{
 		{Name: "statement", Type: TextType}, {Name: "party", Type: NameType}, {Name: "position", Type: numberType}, {Name: "missing_votes", Type: numberType},
 	}}),
+	defineTable(virtualTable{name: "usage", readRows: source.readUsage, columns: []table.Column{
+		{Name: "party", Type: NameType}, {Name: "work", Type: numberType}, {Name: "stored_bytes", Type: numberType},
+		{Name: "quota_used_bytes", Type: numberType}, {Name: "quota_bytes", Type: numberType},
+	}}),
 }
 
 // getFuturePage returns the empty page of all values above newest.

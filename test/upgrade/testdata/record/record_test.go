@@ -312,13 +312,19 @@ func (r *recorder) recordLimits() {
 		r.RunCommands(1, slices.Repeat([]txbody.Command{txbody.DropTable{}}, txbody.MaxCommands+excess)...)
 	}
 	r.submitWrites(1, schema, newAssignment(0, expr.NewOperation(expr.OpLike, expr.NewColumn(schema, 1), expr.NewConstant(table.NewString("%"+newText(100).Text()+"y")))))
+	var inserts []txbody.Write
+	for length := 150; length < 260; length++ {
+		inserts = append(inserts, replaytest.NewInsert(schema, table.NewInt(int64(length)), table.Value{}, newText(length)))
+	}
+	r.submitBodies(1, r.NewBody(schema, inserts...))
 	concatenation := expr.NewOperation(expr.OpConcat, slices.Repeat([]expr.Node{expr.NewColumn(schema, 1)}, 1000)...)
-	for id := int64(2); id < 7; id++ {
+	for id := int64(2); id < 10; id++ {
 		r.submitWrites(1, schema, replaytest.NewInsert(schema, table.NewInt(id), newText(4000), table.Value{}), newAssignment(id, concatenation))
 	}
 	r.submitCommands(1, r.newAlter("documents", func(schema *table.Schema) {
 		schema.AddIndex(table.Index{Name: "by_id", Columns: schema.PrimaryKey, Unique: true})
 	}))
+	require.True(r.t, r.Store.Snapshot().Catalog().HasJobs())
 	for isRequested := false; r.Store.Snapshot().Catalog().HasJobs(); isRequested = !isRequested {
 		r.Now = max(r.Now, replay.ComputeStepTime(r.Store.Snapshot().Catalog().ListJobs(), isRequested).Add(-time.Millisecond))
 		for range 2 {
