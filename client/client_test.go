@@ -13,6 +13,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 	"github.com/vinterhall/vinterdb/internal/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof"
 )
 
 const increment = "UPDATE counters SET n = n + 1 WHERE id = 1"
@@ -33,6 +34,7 @@ type fixture struct {
 
 func newFixture(t *testing.T, nodeCount int) *fixture {
 	network := sqltest.NewNetwork(t, nil)
+	network.Replay.Now = proof.NewTimestamp(time.Now())
 	f := &fixture{t: t, config: Config{MaxConnections: 1}, other: network.StartNode(2, nil)}
 	f.otherDB = f.other.OpenDB("")
 	for range nodeCount {

@@ -19,13 +19,10 @@ func NewKeyBucketSchema(id table.ID) *table.Schema {
 	return &schema
 }
 
-// IsExpiredKeyBucket reports whether id is a key bucket that replay will never access again.
-func IsExpiredKeyBucket(get Getter, id table.ID) (bool, error) {
-	if id < FirstKeyBucketID {
-		return false, nil
-	}
-	values, _, err := readRow(get, Usage, table.NewUint(0))
-	return proof.Day(id - FirstKeyBucketID).HasExpiredAt(proof.Timestamp(values[1].Uint())), err
+// IsExpiredKeyBucket reports whether id is a key bucket that replay will never access again, given the highest table
+// ID of a state. A bucket is written from the day before its own to the day after.
+func IsExpiredKeyBucket(id, highestID table.ID) bool {
+	return id >= FirstKeyBucketID && highestID > id+2
 }
 
 // ReadExpiringRecord is ReadIdempotencyRecord for an expiring key, whose bucket must not have expired.
@@ -43,10 +40,11 @@ func ReadExpiringRecord(get Getter, party proof.PartyID, key []byte, day proof.D
 // readUnexpiredRecord reads a key of either kind. The record of an expired one is zero.
 func readUnexpiredRecord(get Getter, party proof.PartyID, key []byte) (IdempotencyRecord, error) {
 	if day, isExpiring := proof.ParseExpiringKey(key); isExpiring {
-		switch hasExpired, err := IsExpiredKeyBucket(get, GetKeyBucketID(day)); {
+		// Every batch with a transaction stores its time in Usage.
+		switch usage, _, err := readRow(get, Usage, table.NewUint(0)); {
 		case err != nil:
 			return IdempotencyRecord{}, err
-		case !hasExpired:
+		case !day.HasExpiredAt(proof.Timestamp(usage[1].Uint())):
 			return ReadExpiringRecord(get, party, key, day)
 		}
 	}

@@ -59,6 +59,7 @@ type planImporter struct {
 	plan   joinPlan
 	// isTombstone has the keys of the live tombstones among the table definitions, which precede every user table.
 	isTombstone map[string]bool
+	highestID   table.ID
 }
 
 func (store *Store) importJoinPlan(stream io.Reader, trusted basePoint) (*joinPlan, error) {
@@ -114,6 +115,7 @@ func (importer *planImporter) importHeader(header *canon.Reader, trusted basePoi
 	summaries := make([]proof.TableSummary, header.ReadCount(2*merkle.HashSize))
 	for index := range summaries {
 		summaries[index] = proof.ReadTableSummary(header)
+		importer.highestID = summaries[index].Table
 	}
 	if rootErr != nil || uint64(leaf.Height) != height || proof.ComputeStateDigest(summaries) != leaf.StateDigest {
 		return nil, fmt.Errorf("%w: the tables at height=%d do not lead to result root %s", ErrUnauthentic, height, trusted.resultRoot)
@@ -128,7 +130,7 @@ func (importer *planImporter) importTable(summary *proof.TableSummary) error {
 	liveBits := newBitmapBuilder(importer.store, summary.Table)
 	err := importer.readRecord(func(record *canon.Reader) error {
 		joined.isDropped = record.ReadBool()
-		if joined.isDropped && !importer.isTombstone[string(catalog.EncodeTableKey(joined.id))] {
+		if joined.isDropped && !importer.isTombstone[string(catalog.EncodeTableKey(joined.id))] && !catalog.IsExpiredKeyBucket(joined.id, importer.highestID) {
 			return fmt.Errorf("%w: the table is not dropped", ErrUnauthentic)
 		}
 		return nil

@@ -93,8 +93,11 @@ func (store *Store) advanceBase(maxHeight proof.Height) error {
 	return err
 }
 
-// isDropped reports whether the catalog has a tombstone for a table. Its ID is never used again.
+// isDropped reports whether the catalog has a tombstone for a table, or it is an expired key bucket. Its ID is never used again.
 func (snapshot *Snapshot) isDropped(id table.ID) (bool, error) {
+	if count := len(snapshot.tables); count > 0 && catalog.IsExpiredKeyBucket(id, snapshot.tables[count-1].id) {
+		return true, nil
+	}
 	if snapshot.catalog.GetIndexingSchema(id, nil) != nil {
 		return false, nil
 	}

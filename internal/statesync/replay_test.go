@@ -3,7 +3,9 @@ package statesync
 import (
 	"bytes"
 	"math/rand/v2"
+	"strconv"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -12,6 +14,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
 	"github.com/vinterhall/vinterdb/internal/state"
+	"github.com/vinterhall/vinterdb/internal/state/recordlog"
 	"github.com/vinterhall/vinterdb/internal/state/statetest"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof"
@@ -125,4 +128,30 @@ func TestReplayContinuesFromAJoinAtEveryHeight(t *testing.T) {
 		require.Equal(t, finalTarget, getTarget(t, store))
 		require.Equal(t, listIndexEntries(t, ledger.Store, finalTarget.Height), listIndexEntries(t, store, finalTarget.Height), "joined at height=%d", height)
 	}
+}
+
+func TestJoinOmitsExpiredIdempotencyKeys(t *testing.T) {
+	ledger := replaytest.New(t, replaytest.Options{EditLimits: func(limits *proof.Limits) { limits.ConflictWindowWrites = 1 }})
+	var firstKeys []string
+	for range 7 {
+		ledger.Now = ledger.Now.Add(24 * time.Hour)
+		transactions := make([]proof.Transaction, 2*recordlog.PrefixAlignment)
+		for index := range transactions {
+			transactions[index] = replaytest.NewTransaction(1, txbody.NewPartyRecordBody(1, "record", []byte("value")))
+			transactions[index].IdempotencyKey = []byte(proof.FormatExpiringKey(ledger.Now, strconv.Itoa(index)))
+		}
+		firstKeys = append(firstKeys, string(transactions[0].IdempotencyKey))
+		ledger.AppendBatch(ledger.SignSubmission(ledger.GetReplica(1), transactions...))
+	}
+	options := statetest.NewPrunedOptions(vfs.NewMem(), nil)
+	require.NoError(t, connectPeers(t, ledger.Store).Join(t.Context(), options, getTarget(t, ledger.Store)))
+	snapshot := statetest.OpenWithOptions(t, options).Snapshot()
+	for index, key := range firstKeys {
+		_, isFound, err := catalog.LookUpIdempotencyKey(snapshot.GetData, 1, []byte(key))
+		require.NoError(t, err)
+		require.Equal(t, index >= len(firstKeys)-2, isFound, key)
+	}
+	firstDay, _ := proof.ParseExpiringKey([]byte(firstKeys[0]))
+	row, _ := snapshot.GetData(catalog.GetKeyBucketID(firstDay), catalog.EncodeIdempotencyKey(1, []byte(firstKeys[0])))
+	require.Nil(t, row)
 }
