@@ -177,13 +177,17 @@ func (importer *planImporter) importLastVersions(joined *joinedTable, summary *p
 			unflushedBytes += len(payload)
 			return errors.Join(err, log.Append(payload))
 		})
-		if err == nil && (unflushedBytes >= logFlushBytes || log.RecordCount() == summary.VersionCount) {
+		if err == nil && unflushedBytes >= logFlushBytes {
 			joined.extent, unflushedBytes = log.CopyExtent(), 0
 			err = log.Flush(&joined.extent)
 		}
 		if err != nil {
 			return err
 		}
+	}
+	joined.extent = log.CopyExtent()
+	if err := log.Flush(&joined.extent); err != nil {
+		return err
 	}
 	if actual := log.ComputeRoot(); actual != summary.VersionRoot {
 		return fmt.Errorf("%w: expected version root %s, actual %s", ErrUnauthentic, summary.VersionRoot, actual)
