@@ -32,6 +32,12 @@ func (r *replica) Commit(ctx context.Context, request txn.CommitRequest) (txn.Co
 		return txn.CommitResult{}, fmt.Errorf("%w: the node is stopping", txn.ErrStale)
 	}
 	start := time.Now()
+	release, err := r.pacer.admitBody(ctx, request.Body, r.Store().Snapshot().Catalog())
+	if err != nil {
+		r.refusedCount.Add(1)
+		return txn.CommitResult{}, err
+	}
+	defer release()
 	scheduled := r.scheduler.BeginCommit(&request, r.view.Load().membership.Rules().HasSlotSequence())
 	result, err := r.orderTransaction(ctx, request, &scheduled)
 	scheduled.Finish(result.Height)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,17 +35,20 @@ const drainTimeout = time.Second
 // replica implements engine.Node.
 type replica struct {
 	*autoincrement.Allocator
-	runtime     *node.Runtime
-	follower    *follower.Follower
-	verifier    *verifierclient.Client
-	submitter   *submitter
-	siblings    *sibling.Group
-	leases      *lease.Client
-	outcomes    *outcomeResolver
-	receipts    receiptCache
-	contention  contention.Tracker
-	scheduler   *contention.Scheduler
-	slowCommits slowCommitTimer
+	runtime   *node.Runtime
+	follower  *follower.Follower
+	verifier  *verifierclient.Client
+	submitter *submitter
+	siblings  *sibling.Group
+	leases    *lease.Client
+	pacer     replayPacer
+	// receiptBuilds counts the goroutines of answerCommits, which read the stores.
+	receiptBuilds sync.WaitGroup
+	outcomes      *outcomeResolver
+	receipts      receiptCache
+	contention    contention.Tracker
+	scheduler     *contention.Scheduler
+	slowCommits   slowCommitTimer
 
 	view        atomic.Pointer[view]
 	viewChanged notify.Signal
@@ -63,7 +67,7 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	if runtime.Config.SQL.Listen == "" {
 		return errors.New("a replica node needs the [sql] section in its configuration")
 	}
-	r := &replica{runtime: runtime}
+	r := &replica{runtime: runtime, pacer: newReplayPacer()}
 	r.follower, err = follower.Open(ctx, runtime, follower.Options{
 		OnRelayed: func(batch *proof.Batch) { r.siblings.ObserveRelayed(batch) },
 		IsStarved: func() bool { return r.siblings.IsStarved() },
@@ -126,6 +130,7 @@ func (r *replica) run(ctx context.Context) error {
 		}
 		return nil
 	})
+	defer r.receiptBuilds.Wait()
 	if err := group.Wait(); !errors.Is(err, context.Canceled) {
 		return err
 	}

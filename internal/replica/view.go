@@ -83,10 +83,10 @@ func (r *replica) answerCommits(batch *proof.Batch, commits []*pendingCommit) {
 	remainingCount.Store(1)
 	if slices.ContainsFunc(commits, func(commit *pendingCommit) bool { return commit.Waiter.needsReceipt }) {
 		remainingCount.Add(1)
-		go func() {
+		r.receiptBuilds.Go(func() {
 			_, _ = r.loadReceiptBuilder(&batch.Header) // AppendReceipt tries again and reports the error.
 			finishStep()
-		}()
+		})
 	}
 	r.siblings.Hold(batch.Header.Height, func() {
 		r.runtime.CommitTrace.Observe(committrace.Siblings, time.Since(appliedTime))

@@ -1,0 +1,42 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/txbody"
+	"github.com/vinterhall/vinterdb/internal/txn"
+)
+
+func TestLargeTransactionsAreSubmittedOneAtATime(t *testing.T) {
+	encodeDeletes := func(count int) []byte {
+		writes := slices.Repeat([]txbody.Write{{Kind: txbody.Delete, Key: []byte("key")}}, count)
+		return (&txbody.Body{Tables: []txbody.TableAccess{{ID: catalog.FirstUserTableID, Writes: writes}}}).AppendEncoding(nil)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		pacer, large := newReplayPacer(), encodeDeletes(100_000)
+		admitBody := func(body []byte) (func(), error) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			return pacer.admitBody(ctx, body, catalog.NewEmpty())
+		}
+		release, err := admitBody(large)
+		require.NoError(t, err)
+		_, err = admitBody(encodeDeletes(10))
+		require.NoError(t, err)
+		_, err = admitBody(large)
+		require.ErrorIs(t, err, txn.ErrOverloaded)
+
+		release()
+		releaseTime := time.Now()
+		_, err = admitBody(large)
+		require.NoError(t, err)
+		require.Greater(t, time.Since(releaseTime), 50*time.Millisecond)
+	})
+}
