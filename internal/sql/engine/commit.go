@@ -47,6 +47,9 @@ func (session *Session) commitTransaction() error {
 		return nil
 	}
 	session.last = lastTransaction{}
+	if err := session.verifyNamedLocks(transaction); err != nil {
+		return err
+	}
 	transaction.SetIdempotencyHeight(session.idempotency.height)
 	if !session.publishesConditions {
 		if err := transaction.WidenRanges(); err != nil {

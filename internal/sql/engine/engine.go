@@ -12,6 +12,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
+	"github.com/vinterhall/vinterdb/internal/sql/namedlock"
 	"github.com/vinterhall/vinterdb/internal/sql/variable"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
@@ -90,6 +91,7 @@ type Engine struct {
 	statements statementCache
 	startTime  time.Time
 	accounts   *accountStore
+	locks      *namedlock.Store
 	// statementMemory bounds the buffers of all statements, and transactionMemory the rows of all transactions.
 	statementMemory, transactionMemory memorybudget.Pool
 	// These are the fields of Config with the same names.
@@ -111,6 +113,7 @@ func New(config Config, logger *slog.Logger) (*Engine, error) {
 		node: config.Node, exportHeight: config.ExportHeight, logger: logger, accounts: accounts,
 		disablesOptimizer: config.DisablesOptimizer, plannedStatements: config.PlannedStatements, sessions: map[uint32]*Session{}, startTime: time.Now(),
 	}
+	engine.locks = engine.newLockStore(config.PartySecret)
 	engine.transactionMemory.Limit = maxTransactionMemoryBytes
 	engine.statementMemory.Limit = memoryPoolFactor * cmp.Or(config.QueryMemoryLimit, DefaultQueryMemoryLimit)
 	return engine, nil

@@ -70,6 +70,10 @@ var sessionFunctions = map[functionKey]sessionFunction{
 	{"ledger_digest", 1}:   {resultType: optionalName, needsLedger: true, compute: computeDigest},
 	{"ledger_outcome", 1}:  {resultType: documentType, stability: scalar.Volatile, needsLedger: true, compute: computeOutcome},
 	{"wait_for_height", 2}: {resultType: scalar.IntegerType, stability: scalar.Volatile, needsLedger: true, compute: waitForHeight},
+
+	{"get_lock", 2}: newLockFunction(acquireLock), {"release_lock", 1}: newLockFunction(releaseLock),
+	{"is_used_lock", 1}: newLockFunction(findLockHolder), {"is_free_lock", 1}: newLockFunction(isLockFree),
+	{"release_all_locks", 0}: newLockFunction(releaseAllLocks),
 }
 
 func newProperty(resultType scalar.Type, getValue func(*Session) table.Value) sessionFunction {

@@ -44,6 +44,7 @@ type sessionState struct {
 	transactionState
 	statement   statementState
 	idempotency idempotencyState
+	locks       lockState
 
 	userVariables    map[string]userVariable
 	userVariableSize int
@@ -103,6 +104,7 @@ func (engine *Engine) OpenSession(conn *wire.Conn, id uint32, login *wire.Login)
 func (session *Session) Reset() error {
 	session.Rollback()
 	err := session.addDeferredForeignKeys()
+	session.releaseNamedLocks()
 	session.sessionState = sessionState{}
 	return cmp.Or(session.resetSettings(), translateError(err))
 }
@@ -113,6 +115,7 @@ func (session *Session) Close() {
 	if err := session.addDeferredForeignKeys(); err != nil {
 		session.engine.logger.Warn("foreign keys deferred by foreign_key_checks=0 were not added", "user", session.userName, "error", err)
 	}
+	session.releaseNamedLocks()
 	session.engine.mutex.Lock()
 	defer session.engine.mutex.Unlock()
 	delete(session.engine.sessions, session.id)

@@ -23,6 +23,8 @@ func (statement *Statement) validateTree() error {
 				if tableCounts = append(tableCounts, 0); len(tableCounts) > MaxSelectDepth+1 {
 					return wire.NewError(wire.CodeNestingTooDeep, "SELECT is nested more than %d deep", MaxSelectDepth)
 				}
+			case *ast.CommonTableExpr: // It contains an AliasedTableExpr that is not joined.
+				tableCounts[len(tableCounts)-1]--
 			case *ast.AliasedTableExpr:
 				if tableCounts[len(tableCounts)-1]++; tableCounts[len(tableCounts)-1] > MaxJoinTableCount {
 					return wire.NewError(wire.CodeTooManyTables, "A join has more than %d tables", MaxJoinTableCount)
@@ -59,8 +61,6 @@ func (statement *Statement) validateNode(node ast.SQLNode) error {
 		switch name := strings.ToUpper(node.Name.String()); name {
 		case "LOAD_FILE":
 			return wire.NewNotSupportedError("LOAD_FILE: statements cannot access the server's files")
-		case "GET_LOCK", "RELEASE_LOCK", "RELEASE_ALL_LOCKS", "IS_FREE_LOCK", "IS_USED_LOCK":
-			return wire.NewNotSupportedError("%s: a named lock would not exclude the clients of other nodes", name)
 		}
 	case *ast.MatchExpr:
 		return wire.NewNotSupportedError("MATCH ... AGAINST")

@@ -1,0 +1,141 @@
+package engine
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/sql/namedlock"
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// lockState holds the named locks of a session.
+type lockState struct {
+	// holder is nil until the session uses a lock function.
+	holder *namedlock.Holder
+	// height is at least that of the last acquisition.
+	height proof.Height
+}
+
+func (engine *Engine) newLockStore(partySecret []byte) *namedlock.Store {
+	return &namedlock.Store{
+		Party: engine.node.Party(), Secret: partySecret, LeaseDuration: namedlock.DefaultLeaseDuration, Now: time.Now,
+		RunTransaction: func(ctx context.Context, user string, run func(*txn.Transaction) error) error {
+			for {
+				// A conflict means that another connection has made progress.
+				if err := engine.runLockTransaction(ctx, user, run); !isRetryable(err) || ctx.Err() != nil {
+					return err
+				}
+			}
+		},
+	}
+}
+
+// runLockTransaction commits apart from the transaction of any session.
+func (engine *Engine) runLockTransaction(ctx context.Context, user string, run func(*txn.Transaction) error) error {
+	if isStale := engine.node.BeginRead(ctx); isStale {
+		return txn.ErrStale
+	}
+	transaction := txn.Begin(engine.node.Store(), txn.Options{Rules: engine.getMembership().Rules()})
+	defer transaction.Close()
+	if err := run(transaction); err != nil || !transaction.HasWrites() {
+		return err
+	}
+	body, err := transaction.EncodeBody()
+	if err != nil {
+		return err
+	}
+	result, err := engine.node.Commit(ctx, txn.CommitRequest{Body: body, User: user})
+	if err != nil || result.Outcome.Code == proof.OutcomeCommitted {
+		return err
+	}
+	return engine.newAbortError(result.Outcome, result.Position, catalog.PartyRecords, body)
+}
+
+// verifyNamedLocks makes a transaction commit only while the session holds its locks.
+func (session *Session) verifyNamedLocks(transaction *txn.Transaction) error {
+	if session.locks.holder == nil {
+		return nil
+	}
+	if transaction.Height() < session.locks.height {
+		if err := transaction.Refresh(); err != nil {
+			return err
+		} else if transaction.Height() < session.locks.height {
+			return wire.NewError(wire.CodeConflict, "Rows that the transaction read before GET_LOCK have changed; try restarting transaction")
+		}
+	}
+	return session.locks.holder.Verify(transaction)
+}
+
+func (session *Session) releaseNamedLocks() {
+	if session.locks.holder != nil {
+		session.locks.holder.Close()
+	}
+	session.locks = lockState{}
+}
+
+func newLockFunction(compute func(ctx context.Context, session *Session, arguments []table.Value) (table.Value, error)) sessionFunction {
+	return sessionFunction{
+		resultType: scalar.IntegerType, stability: scalar.Volatile, needsLedger: true,
+		compute: func(execution *execution, arguments []table.Value) (table.Value, error) {
+			session := execution.session
+			if execution.scalar.IsStrict {
+				return table.Value{}, wire.NewNotSupportedError("named locks in a statement that writes, which the server may repeat")
+			} else if session.locks.holder == nil {
+				session.locks.holder = session.engine.locks.NewHolder(session.id, session.userName)
+			}
+			execution.recordSideEffect()
+			return compute(execution.scalar.Cancel, session, arguments)
+		},
+	}
+}
+
+func acquireLock(ctx context.Context, session *Session, arguments []table.Value) (table.Value, error) {
+	timeout, err := scalar.DoubleType.Parse(arguments[1].Text())
+	if err != nil {
+		return table.Value{}, wire.NewError(wire.CodeWrongArguments, "The timeout must be a number of seconds, not %v", arguments[1])
+	}
+	seconds := timeout.Float64()
+	if seconds < 0 || seconds > math.MaxUint32 {
+		seconds = math.MaxUint32
+	}
+	isAcquired, err := session.locks.holder.Acquire(ctx, arguments[0].Text(), time.Duration(seconds*float64(time.Second)))
+	if isAcquired {
+		session.locks.height = session.engine.node.Store().Height()
+	}
+	return table.NewBool(isAcquired), err
+}
+
+// releaseLock returns NULL if nobody holds the lock.
+func releaseLock(ctx context.Context, session *Session, arguments []table.Value) (table.Value, error) {
+	if isReleased, err := session.locks.holder.Release(ctx, arguments[0].Text()); isReleased || err != nil {
+		return table.NewBool(true), err
+	}
+	if connectionID, err := findLockHolder(ctx, session, arguments); connectionID.IsNull() {
+		return connectionID, err
+	}
+	return table.NewBool(false), nil
+}
+
+func releaseAllLocks(ctx context.Context, session *Session, _ []table.Value) (table.Value, error) {
+	count, err := session.locks.holder.ReleaseAll(ctx)
+	return table.NewInt(int64(count)), err
+}
+
+func findLockHolder(ctx context.Context, session *Session, arguments []table.Value) (table.Value, error) {
+	connectionID, isHeld, err := session.engine.locks.FindConnection(ctx, arguments[0].Text())
+	if !isHeld || err != nil {
+		return table.Value{}, err
+	}
+	return table.NewInt(int64(connectionID)), nil
+}
+
+func isLockFree(ctx context.Context, session *Session, arguments []table.Value) (table.Value, error) {
+	connectionID, err := findLockHolder(ctx, session, arguments)
+	return table.NewBool(connectionID.IsNull()), err
+}
