@@ -4,7 +4,8 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 missing_packages=()
-for package in mariadb-client mariadb-server sysbench python3-pymysql libmariadb-java; do
+for package in mariadb-client mariadb-server sysbench python3-pymysql libmariadb-java \
+  python3-django python3-mysqldb python3-alembic ruby-activerecord ruby-mysql2; do
   if [[ $(dpkg-query --show --showformat '${db:Status-Status}' "$package" 2>/dev/null) != installed ]]; then
     missing_packages+=("$package")
   fi
@@ -22,6 +23,14 @@ if ((${#missing_packages[@]} > 0)); then
   run_as_root apt-get update --quiet
   run_as_root env DEBIAN_FRONTEND=noninteractive apt-get install --quiet --yes --no-install-recommends "${missing_packages[@]}"
 fi
+
+# Debian has no MySQL. Without micromamba, the differential tests use a mysqld 8.4 on the PATH.
+mysql_directory=${XDG_CACHE_HOME:-$HOME/.cache}/vinterdb/mysql
+if [[ ! -x $mysql_directory/bin/mysqld ]] && command -v micromamba >/dev/null; then
+  micromamba create --quiet --yes --prefix "$mysql_directory" --channel conda-forge 'mysql-server=8.4'
+fi
+
+go -C test/clients/testdata/migrate mod download
 
 cd test/clients/testdata/node
 installed_lock=node_modules/.installed-lock.json

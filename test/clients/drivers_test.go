@@ -35,9 +35,15 @@ func testSequelize(t *testing.T, db *database) {
 	require.Equal(t, "SequelizeMeta", db.queryText("SELECT GROUP_CONCAT(table_name) FROM information_schema.tables WHERE table_schema = DATABASE()"))
 }
 
+// These interpreters see Debian's packages.
+const python, ruby = "/usr/bin/python3", "/usr/bin/ruby"
+
+func requirePythonModules(t *testing.T, modules string) {
+	clustertest.RequireDependency(t, modules, exec.Command(python, "-c", "import "+modules).Run())
+}
+
 func testPyMySQL(t *testing.T, db *database) {
-	const python = "/usr/bin/python3" // the interpreter that sees Debian's packages
-	clustertest.RequireDependency(t, "PyMySQL", exec.Command(python, "-c", "import pymysql").Run())
+	requirePythonModules(t, "pymysql")
 	db.requireCommittedReceipt(db.runProgram("", python, "pymysql_client.py"))
 }
 

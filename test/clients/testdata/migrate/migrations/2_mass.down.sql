@@ -1,0 +1,1 @@
+ALTER TABLE parts DROP INDEX by_mass, DROP COLUMN mass;

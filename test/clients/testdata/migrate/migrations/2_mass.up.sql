@@ -1,0 +1,1 @@
+ALTER TABLE parts ADD mass INT NOT NULL DEFAULT 5, ADD INDEX by_mass (mass);
