@@ -12,6 +12,9 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
+// These limits bound the analysis of thresholds, which is quadratic. A larger statement is not deferred.
+const maxDeferredExpressions, maxDeferredInputs = 256, 4096
+
 // operationPlanner lowers the expressions of one deferred operation.
 type operationPlanner struct {
 	*lookupPlanner
@@ -35,7 +38,7 @@ func (planner *operationPlanner) planOperation() *deferredOperation {
 	if planner.target != nil {
 		operation.source = planner.target.Table
 	}
-	if planner.isUnsupported {
+	if planner.isUnsupported || len(assignments)+len(planner.initializers)+len(planner.conditions) > maxDeferredExpressions {
 		return nil
 	}
 	planner.lowering.ResolveColumn = planner.resolveColumn
@@ -43,6 +46,9 @@ func (planner *operationPlanner) planOperation() *deferredOperation {
 	operation.assignments, operation.initializers = planner.lowerAssignments(assignments), planner.lowerAssignments(planner.initializers)
 	for index := range operation.assignments {
 		operation.assignments[index].IsOnlyIfChanged = index >= len(planner.target.assignments)
+	}
+	if len(planner.lowering.Inputs) > maxDeferredInputs {
+		return nil
 	}
 	written := slices.Concat(operation.assignments, operation.initializers)
 	for index := range written {

@@ -207,7 +207,9 @@ func TestLimitsRefuseAStatementAndKeepTheSession(t *testing.T) {
 	connectionID := queryValue[int](t, db, "SELECT CONNECTION_ID()")
 	const pairs = "FROM numbers a, numbers b"
 	for text, expected := range map[string]wire.Code{
-		"SELECT 1" + strings.Repeat("+1", 2_000_000):                                                 wire.CodeNestingTooDeep,
+		"SELECT 1" + strings.Repeat("+1", 20_000):                                                    wire.CodeNestingTooDeep,
+		"UPDATE stock SET note = ''" + strings.Repeat(", note = ''", 5000):                           wire.CodeTooManyColumns,
+		"SELECT 1 IN (0" + strings.Repeat(",1", 100_000) + ")":                                       wire.CodeQueryMemoryExceeded,
 		"UPDATE stock SET note = REPEAT('x', 300000)":                                                wire.CodeRowTooLarge,
 		"REPLACE INTO stock (id) " + numbers + "SELECT n FROM numbers, stock":                        wire.CodeTransactionTooLarge,
 		"INSERT INTO stock (id) " + numbers + "SELECT a.n " + pairs:                                  wire.CodeQueryMemoryExceeded,

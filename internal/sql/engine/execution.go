@@ -27,8 +27,9 @@ type execution struct {
 	environment execute.Environment
 	write       dml.Execution
 
-	usedBytes int64
-	memory    memorybudget.Reservation
+	// usedBytes includes planBytes, the estimate for a large statement's syntax tree and plan.
+	usedBytes, planBytes int64
+	memory               memorybudget.Reservation
 	// isPlanned is false until planning has succeeded, so an error before that has had no effect.
 	isPlanned bool
 	// checksum covers the current attempt's result, while the transaction can be retried.
@@ -62,7 +63,7 @@ func (session *Session) acquireExecution() *execution {
 		acquired.environment = execute.Environment{Statement: &acquired.scalar, FindSnapshot: acquired.findSnapshot}
 		acquired.sendRow = acquired.writeRow
 	}
-	acquired.session = session
+	acquired.session, acquired.memory.Pool, acquired.usedBytes, acquired.planBytes = session, &session.engine.statementMemory, 0, 0
 	return acquired
 }
 
@@ -90,7 +91,7 @@ func (execution *execution) beginAttempt(ctx context.Context, transaction *txn.T
 	statement.Cancel, statement.Now, statement.Zone, statement.IsStrict = ctx, session.process.startTime, session.timeZone, isWrite
 	statement.Party, statement.GroupConcatMaxLength = session.partyName, session.groupConcatMaxLength
 	environment.Parameters, environment.Transaction, environment.MaxRecursionDepth = execution.template.Parameters, transaction, session.maxRecursionDepth
-	execution.usedBytes, execution.memory.Pool, execution.assignedID = 0, &session.engine.statementMemory, 0
+	execution.usedBytes, execution.assignedID = execution.planBytes, 0
 	execution.checksum, execution.hasSideEffects, environment.ClaimedKeys = 0, false, nil
 	session.recording.rewindInputs(statement)
 }
@@ -110,6 +111,12 @@ func (execution *execution) reserveMemory(size int) error {
 	}
 	execution.usedBytes = usedBytes
 	return nil
+}
+
+// reservePlan charges memory that all attempts at the statement share.
+func (execution *execution) reservePlan(size int) error {
+	execution.planBytes = int64(size)
+	return execution.reserveMemory(size)
 }
 
 // evaluateConstant evaluates an expression that reads no row.

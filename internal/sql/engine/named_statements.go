@@ -31,8 +31,6 @@ func (session *Session) prepareNamedStatement(tree *ast.Prepare) error {
 	prepared, err := session.prepareStatement(text)
 	if err != nil {
 		return err
-	} else if _, isRecursive := prepared.loadStatement().parsed.Tree.(*ast.Execute); isRecursive {
-		return wire.NewNotSupportedError("EXECUTE in a prepared statement")
 	}
 	if session.namedStatements == nil {
 		session.namedStatements = map[string]*preparedStatement{}
@@ -55,5 +53,5 @@ func (execution *execution) executeNamedStatement(tree *ast.Execute) error {
 		}
 		execution.template.Parameters = append(execution.template.Parameters, parameter)
 	}
-	return execution.executeStatement(prepared.loadStatement())
+	return execution.executeStatement(prepared.loadStatement(execution))
 }

@@ -27,6 +27,15 @@ type statementKey struct {
 	options        parse.Options
 }
 
+// estimatePlanSize returns the bytes of the syntax tree and the plan, or 0 for a statement that the cache accounts for.
+func (key statementKey) estimatePlanSize() int {
+	const bytesPerToken = 256
+	if len(key.text) <= template.MaxLength {
+		return 0
+	}
+	return bytesPerToken * parse.CountTokens(key.text, key.options)
+}
+
 // statement is a parsed statement with its plans. It is safe for concurrent use.
 type statement struct {
 	// database is the default database.
@@ -89,6 +98,9 @@ type statementCache struct {
 
 // findStatement returns nil if the statement is not cached. It does not retain key.
 func (cache *statementCache) findStatement(key statementKey) *statement {
+	if len(key.text) > template.MaxLength {
+		return nil // Hashing the rest of a long script for each of its statements would be quadratic.
+	}
 	cache.mutex.RLock()
 	defer cache.mutex.RUnlock()
 	return cache.statements[key]

@@ -37,6 +37,9 @@ func (session *Session) executeFirstStatement(text string) (remainder string, er
 	if scanned := &execution.template; scanned.Scan(text, session.parserOptions) && (scanned.Remainder == "" || session.conn.AllowsMultiStatements()) {
 		cached := cache.loadStatement(session.newStatementKey(table.NewBytes(scanned.Text).Text()))
 		if cached.err == nil && cached.parsed.ParameterCount == len(scanned.Parameters) {
+			if err := execution.reservePlan(scanned.MeasureRepeatedRows()); err != nil {
+				return "", err
+			}
 			session.announceRemainder(scanned.Remainder)
 			if err := execution.executeStatement(cached); !errors.Is(err, errInvalidTemplate) {
 				return scanned.Remainder, err
@@ -44,7 +47,11 @@ func (session *Session) executeFirstStatement(text string) (remainder string, er
 		}
 	}
 	execution.template.Reset()
-	cached := cache.findStatement(session.newStatementKey(text))
+	key := session.newStatementKey(text)
+	if err := execution.reservePlan(key.estimatePlanSize()); err != nil {
+		return "", err
+	}
+	cached := cache.findStatement(key)
 	if cached == nil {
 		cached, remainder = session.parseFirstStatement(text)
 	}
@@ -84,6 +91,7 @@ type preparedStatement struct {
 	key     statementKey
 	// cached is weak, so that prepared statements cannot keep more plans in memory than the cache allows.
 	cached         weak.Pointer[statement]
+	planSize       int
 	parameterCount int
 	columns        []wire.Column
 }
@@ -97,24 +105,29 @@ func (session *Session) Prepare(text string) (wire.Statement, error) {
 
 func (session *Session) prepareStatement(text string) (prepared *preparedStatement, err error) {
 	prepared = &preparedStatement{session: session, key: session.newStatementKey(text)}
-	cached := prepared.loadStatement()
+	prepared.planSize = prepared.key.estimatePlanSize()
+	execution := session.acquireExecution()
+	defer execution.release()
+	cached := prepared.loadStatement(execution)
 	if cached.err != nil {
 		return nil, cached.err
 	}
+	if _, isRecursive := cached.parsed.Tree.(*ast.Execute); isRecursive {
+		return nil, wire.NewNotSupportedError("EXECUTE in a prepared statement")
+	}
 	prepared.parameterCount = cached.parsed.ParameterCount
 	if query, isQuery := cached.parsed.Tree.(ast.SelectStatement); isQuery && query.GetInto() == nil && !cached.parsed.DiscardsResult {
-		prepared.columns, err = session.describeQuery(cached)
+		prepared.columns, err = execution.describeQuery(cached)
 	}
 	return prepared, err
 }
 
 // describeQuery returns the result columns, or nil if they are not known before the query runs. It starts no transaction.
-func (session *Session) describeQuery(cached *statement) ([]wire.Column, error) {
+func (execution *execution) describeQuery(cached *statement) ([]wire.Column, error) {
+	session := execution.session
 	if _, err := session.beginRead(); err != nil {
 		return nil, err
 	}
-	execution := session.acquireExecution()
-	defer execution.release()
 	execution.isDescribing = true
 	execution.template.Parameters = append(execution.template.Parameters, make([]scalar.Parameter, cached.parsed.ParameterCount)...)
 	execution.beginAttempt(session.Context(), txn.BeginReadOnly(session.engine.node.Store().Snapshot()), false)
@@ -127,7 +140,10 @@ func (session *Session) describeQuery(cached *statement) ([]wire.Column, error) 
 	return planned.columns, nil
 }
 
-func (prepared *preparedStatement) loadStatement() *statement {
+func (prepared *preparedStatement) loadStatement(execution *execution) *statement {
+	if err := execution.reservePlan(prepared.planSize); err != nil {
+		return &statement{err: err}
+	}
 	cached := prepared.cached.Value()
 	if cached == nil {
 		cached = prepared.session.engine.statements.loadStatement(prepared.key)
@@ -152,7 +168,7 @@ func (prepared *preparedStatement) Execute(parameters []wire.Parameter) error {
 		}
 		execution.template.Parameters = append(execution.template.Parameters, converted)
 	}
-	return session.FinishStatement(execution.executeStatement(prepared.loadStatement()))
+	return session.FinishStatement(execution.executeStatement(prepared.loadStatement(execution)))
 }
 
 func convertParameter(parameter *wire.Parameter) (converted scalar.Parameter, isValid bool) {

@@ -18,3 +18,11 @@ func ReadQuoted(text string) (value string, length int) {
 	}
 	return "", 0
 }
+
+// CountTokens returns the number of tokens in the first statement of text.
+func CountTokens(text string, options Options) (count int) {
+	for cursor := newCursor(text, options); !cursor.isAtEnd() && cursor.current.text != ";"; cursor.advance() {
+		count++
+	}
+	return count
+}

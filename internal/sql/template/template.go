@@ -7,6 +7,7 @@ package template
 
 import (
 	"bytes"
+	"unsafe"
 
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
@@ -14,6 +15,9 @@ import (
 
 // MaxLength limits the text of a template.
 const MaxLength = 64 << 10
+
+// maxRepeatedParameters bounds the memory that Scan allocates.
+const maxRepeatedParameters = 2 << 20
 
 // Template is the result of Scan. The zero value is ready to use, and Scan reuses its memory.
 type Template struct {
@@ -77,6 +81,11 @@ func (template *Template) Scan(text string, options parse.Options) bool {
 		template.needsConservativePass && template.scanPass(scanner{input: text, ansiQuotes: options.AnsiQuotes, isConservative: true})
 }
 
+// MeasureRepeatedRows returns the bytes that RepeatedParameters occupies.
+func (template *Template) MeasureRepeatedRows() int {
+	return len(template.RepeatedParameters) * int(unsafe.Sizeof(scalar.Parameter{}))
+}
+
 // Reset empties the template and drops its references to the statement's text.
 func (template *Template) Reset() {
 	clear(template.Parameters)
@@ -96,7 +105,7 @@ func (template *Template) scanPass(initial scanner) bool {
 	template.Reset()
 	template.scanner = initial
 	for template.input != "" {
-		if !template.scanToken() || template.needsConservativePass || len(template.Text) > MaxLength {
+		if !template.scanToken() || template.needsConservativePass || len(template.Text) > MaxLength || len(template.RepeatedParameters) > maxRepeatedParameters {
 			return false
 		}
 	}
