@@ -35,7 +35,11 @@ func newConnective(op Op, conditions []*Expr) *Expr {
 			operands = append(operands, condition)
 		}
 	}
-	return newStrictNode(Expr{Op: op, Type: BooleanType, Args: operands, compute: evaluateConnective})
+	node := Expr{Op: op, Type: BooleanType, Args: operands, compute: evaluateConnective}
+	if op == OpOr && len(operands) > maxScannedDisjunctCount {
+		node.compute = evaluateLongDisjunction
+	}
+	return newStrictNode(node)
 }
 
 func evaluateConnective(ctx *Context, node *Expr) table.Value {
