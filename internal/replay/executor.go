@@ -17,6 +17,7 @@ type executor struct {
 	usage         usageMeter
 	gaps          indexGaps
 	checks        checkCache
+	workerCount   int
 	jobs          jobIndex
 	// keyBucket is the schema of the bucket of expiring idempotency keys that was written last.
 	keyBucket *table.Schema

@@ -2,6 +2,7 @@ package replay_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -83,4 +84,26 @@ func TestFillValuesAreBounded(t *testing.T) {
 	requireAbort(t, proof.OutcomeLimitExceeded, "schema length", ledger.RunCommands(1, newAlter(t, findSchema(ledger, "items"), addLargeFillValue)))
 	rewrite := startAlter(t, ledger, "items", func(schema *table.Schema) { schema.Columns[0].Type.Kind = table.TypeInt })
 	require.Equal(t, replay.DetailStorageQuota, finishAlter(t, ledger, rewrite).Detail)
+}
+
+func TestBulkWriteHasTheSameResultOnOneAndManyCores(t *testing.T) {
+	ledger := replaytest.New(t, replaytest.Options{Replay: replay.Options{WorkerCount: 3}})
+	schema := newItemSchema("items")
+	schema.AddIndex(table.Index{Name: "by_quantity", Columns: []table.ColumnID{quantityColumn}})
+	schema.AddIndex(table.Index{Name: "by_label", Columns: []table.ColumnID{labelColumn}})
+	schema = ledger.CreateTable(1, schema)
+	var inserts, changes []txbody.Write
+	for id := range int64(4000) {
+		inserts = append(inserts, insertItem(schema, id, id*7919%4001, fmt.Sprint(id)))
+		changes = append(changes, []txbody.Write{deleteItem(schema, id), updateItem(schema, id, -id, fmt.Sprint(id))}[id%2])
+	}
+	ledger.CommitWrites(1, schema, inserts...)
+	reader := ledger.NewBody(schema)
+	reader.Tables[0].Ranges = []txbody.Range{{Index: 1, Lower: encodeID(-3999), Upper: encodeID(-3998)}}
+	oversized := insertItem(schema, -1, 0, strings.Repeat("x", table.MaxKeyLength))
+	requireAbort(t, proof.OutcomeLimitExceeded, "key length", ledger.Commit(1, ledger.NewBody(schema, append(changes, oversized)...)))
+	ledger.CommitWrites(1, schema, changes...)
+	require.Equal(t, encodeID(3999), ledger.Commit(2, reader).Key)
+	requireConsistent(t, ledger.Store.Snapshot())
+	requireReproducible(t, ledger, 1)
 }

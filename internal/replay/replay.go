@@ -60,7 +60,7 @@ func New(store *state.Store, genesis *proof.Genesis, options Options) (*Replayer
 		minOverlapBytes: cmp.Or(options.MinOverlapBytes, defaultMinOverlapBytes),
 		decoderPool:     sync.Pool{New: func() any { return new(bodyDecoder) }},
 		executor: executor{
-			window: window, budgets: map[proof.PartyID]catalog.WorkBudget{},
+			window: window, workerCount: options.WorkerCount, budgets: map[proof.PartyID]catalog.WorkBudget{},
 			gaps: indexGaps{minScanTime: cmp.Or(options.MinGapScanTime, defaultMinGapScanTime)},
 		},
 	}, nil

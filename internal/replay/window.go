@@ -116,7 +116,7 @@ func (window *window) loadTable(target *generation, written *catalog.Table, end 
 			change.oldRow = previous.Row
 		}
 		entries.reset()
-		if _, err := entries.addChange(&change); err != nil {
+		if err := entries.addChange(&change); err != nil {
 			return 0, fmt.Errorf("%w: version %d of table ID %d has no valid index entries: %s", state.ErrCorrupt, version.Index, id, err.Error())
 		}
 		if changeWeight := writes.addChange(&change, &entries, version.Height, version.Position); version.Height > weighedHeight {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/proof"
-	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // A few bytes of a body can make replay copy a row of megabytes, so size limits alone do not bound the
@@ -128,30 +127,4 @@ func (executor *executor) stopMeter() error {
 		return nil
 	}
 	return executor.chargeBudget(executor.party.ID, meter.used-meter.allowance)
-}
-
-// chargeCollatedText charges for the text of row that the secondary indexes scan. A collation with
-// expansions ignores some characters, so the length of the entries does not bound it.
-func (executor *executor) chargeCollatedText(schema *table.Schema, row []byte) error {
-	if row == nil || !executor.rules.MetersIndirectCosts() {
-		return nil
-	}
-	var values []table.Value
-	byteCount := 0
-	for i := range schema.Indexes {
-		for _, ordinal := range schema.Indexes[i].Ordinals() {
-			// workPerIndexEntry covers a short row.
-			if column := &schema.Columns[ordinal]; !column.Type.Collation.HasExpansions() || len(row)+len(column.Fill.Text()) <= workPerIndexEntry {
-				continue
-			}
-			if values == nil {
-				values = resizeValues(&executor.current, schema)
-				if err := schema.DecodeRow(values, row); err != nil {
-					return err
-				}
-			}
-			byteCount += len(values[ordinal].Text())
-		}
-	}
-	return executor.chargeWork(workPerCollatedByte * byteCount)
 }

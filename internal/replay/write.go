@@ -25,10 +25,8 @@ func (executor *executor) stageWrites(body *txbody.Body) (affectedRows uint64, e
 			affectedRows += count
 		}
 	}
-	for i := range executor.changes.rows {
-		if err := executor.deriveEntries(&executor.changes.rows[i]); err != nil {
-			return 0, err
-		}
+	if err := executor.deriveAllEntries(); err != nil {
+		return 0, err
 	}
 	for i := range executor.changes.rows {
 		if err := executor.checkKeys(&executor.changes.rows[i]); err != nil {
@@ -36,23 +34,6 @@ func (executor *executor) stageWrites(body *txbody.Body) (affectedRows uint64, e
 		}
 	}
 	return affectedRows, executor.maintainJobs()
-}
-
-func (executor *executor) deriveEntries(change *rowChange) error {
-	if len(change.schema.Indexes) == 0 {
-		return nil
-	}
-	for _, row := range [...][]byte{change.oldRow, change.newRow} {
-		if err := executor.chargeCollatedText(change.schema, row); err != nil {
-			return err
-		}
-	}
-	byteCount, err := executor.entries.addChange(change)
-	if err != nil {
-		return err
-	}
-	// Finding an indexed column takes a pass over the row's fields.
-	return executor.chargeWork(byteCount + (change.endEntry-change.firstEntry)*(workPerIndexEntry+workPerColumn*len(change.schema.Columns)))
 }
 
 // stageOperation stages one write of body and returns its affected-row count.

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/notify"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/internal/txn"
 )
@@ -21,14 +22,19 @@ const (
 
 	minPacedBodyBytes     = 32 << 10
 	maxReplayTimeInFlight = 60 * time.Millisecond
+	diskPollInterval      = 5 * time.Millisecond
 )
 
 // replayPacer bounds the replay time of the large transactions that this node has in flight. Every node replays
 // in one order, and the log admits by bytes, so several at once would hold up the commits of all parties.
-type replayPacer struct{ inFlight *semaphore.Weighted }
+type replayPacer struct {
+	inFlight *semaphore.Weighted
+	// isDiskBehind describes this node, and so probably the others, which write the same data.
+	isDiskBehind func() bool
+}
 
-func newReplayPacer() replayPacer {
-	return replayPacer{semaphore.NewWeighted(int64(maxReplayTimeInFlight))}
+func newReplayPacer(isDiskBehind func() bool) replayPacer {
+	return replayPacer{semaphore.NewWeighted(int64(maxReplayTimeInFlight)), isDiskBehind}
 }
 
 // admitBody waits until body may be submitted, in order of arrival. The caller calls release once it has the outcome.
@@ -41,11 +47,24 @@ func (pacer replayPacer) admitBody(ctx context.Context, body []byte, objects *ca
 		return nil, err
 	}
 	weight := int64(min(replayTime, maxReplayTimeInFlight))
-	if err := pacer.inFlight.Acquire(ctx, weight); err != nil {
+	if err := pacer.acquireWeight(ctx, weight); err != nil {
 		return nil, fmt.Errorf("%w: earlier large transactions are in flight: %w", txn.ErrOverloaded, err)
 	}
 	// The delay lets slower nodes finish, and the transactions that queued behind this one commit.
 	return func() { time.AfterFunc(replayTime/2, func() { pacer.inFlight.Release(weight) }) }, nil
+}
+
+func (pacer replayPacer) acquireWeight(ctx context.Context, weight int64) error {
+	if err := pacer.inFlight.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	for pacer.isDiskBehind() {
+		if err := notify.Sleep(ctx, diskPollInterval); err != nil {
+			pacer.inFlight.Release(weight)
+			return err
+		}
+	}
+	return nil
 }
 
 func estimateReplayTime(encoded []byte, objects *catalog.Catalog) (time.Duration, error) {

@@ -20,12 +20,16 @@ func TestLargeTransactionsAreSubmittedOneAtATime(t *testing.T) {
 		return (&txbody.Body{Tables: []txbody.TableAccess{{ID: catalog.FirstUserTableID, Writes: writes}}}).AppendEncoding(nil)
 	}
 	synctest.Test(t, func(t *testing.T) {
-		pacer, large := newReplayPacer(), encodeDeletes(100_000)
+		isDiskBehind := true
+		pacer, large := newReplayPacer(func() bool { return isDiskBehind }), encodeDeletes(100_000)
 		admitBody := func(body []byte) (func(), error) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			return pacer.admitBody(ctx, body, catalog.NewEmpty())
 		}
+		_, err := admitBody(large)
+		require.ErrorIs(t, err, txn.ErrOverloaded)
+		isDiskBehind = false
 		release, err := admitBody(large)
 		require.NoError(t, err)
 		_, err = admitBody(encodeDeletes(10))

@@ -67,7 +67,8 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	if runtime.Config.SQL.Listen == "" {
 		return errors.New("a replica node needs the [sql] section in its configuration")
 	}
-	r := &replica{runtime: runtime, pacer: newReplayPacer()}
+	r := &replica{runtime: runtime}
+	r.pacer = newReplayPacer(func() bool { return r.Store().IsSyncLate() })
 	r.follower, err = follower.Open(ctx, runtime, follower.Options{
 		OnRelayed: func(batch *proof.Batch) { r.siblings.ObserveRelayed(batch) },
 		IsStarved: func() bool { return r.siblings.IsStarved() },

@@ -197,6 +197,11 @@ func (store *Store) runSyncPoint() error {
 	return nil
 }
 
+// IsSyncLate reports whether the next sync point is half due while one is still running, so that more writes may have to wait.
+func (store *Store) IsSyncLate() bool {
+	return store.isSyncLate.Load() && store.SyncedHeight() < store.view.Load().active.baseHeight
+}
+
 // captureSyncPoint returns nil if nothing changed.
 func (store *Store) captureSyncPoint() (*syncPoint, error) {
 	store.writeMutex.Lock()

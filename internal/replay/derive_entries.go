@@ -1,0 +1,140 @@
+package replay
+
+import (
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// deriveAllEntries derives and charges the secondary entries of every staged change.
+func (executor *executor) deriveAllEntries() error {
+	changes := executor.changes.rows
+	isDerived := len(changes) >= 2*minRowsPerWorker && executor.canDeriveUnmetered(changes) && executor.entries.addChangesInParallel(changes, executor.workerCount)
+	for i := range changes {
+		if err := executor.deriveEntries(&changes[i], isDerived); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// canDeriveUnmetered reports whether the entries cost no more than a multiple of the work that is already charged.
+func (executor *executor) canDeriveUnmetered(changes []rowChange) bool {
+	const maxBytesPerChargedUnit = 4
+	var schema *table.Schema
+	var columnCount, fillBytes, totalBytes int
+	for i := range changes {
+		change := &changes[i]
+		if change.schema != schema {
+			schema, columnCount, fillBytes = change.schema, 0, 0
+			for _, index := range schema.Indexes {
+				for _, ordinal := range index.Ordinals() {
+					columnCount, fillBytes = columnCount+1, fillBytes+len(schema.Columns[ordinal].Fill.Text())
+				}
+			}
+		}
+		totalBytes += columnCount*(len(change.key)+len(change.oldRow)+len(change.newRow)) + 2*fillBytes
+		if uint64(totalBytes) > maxBytesPerChargedUnit*executor.meter.used {
+			return false
+		}
+	}
+	return totalBytes > 0
+}
+
+// addChangesInParallel is addChange for each change, on an empty list. If one fails, it adds none and returns false.
+func (list *entryList) addChangesInParallel(changes []rowChange, workerCount int) bool {
+	chunks := slices.Collect(slices.Chunk(changes, max(minRowsPerWorker, 1+len(changes)/workerCount)))
+	if len(chunks) == 1 {
+		return false
+	}
+	parts := make([]entryList, len(chunks))
+	var derivations errgroup.Group
+	for i, chunk := range chunks {
+		derivations.Go(func() (err error) {
+			var part entryList
+			for j := 0; j < len(chunk) && err == nil; j++ {
+				err = part.addChange(&chunk[j])
+			}
+			parts[i] = part
+			return err
+		})
+	}
+	if derivations.Wait() != nil {
+		return false
+	}
+	entryOffsets, byteOffsets := make([]int, len(parts)+1), make([]int, len(parts)+1)
+	for i, part := range parts {
+		entryOffsets[i+1], byteOffsets[i+1] = entryOffsets[i]+len(part.entries), byteOffsets[i]+len(part.buffer)
+	}
+	entryCount, byteCount := entryOffsets[len(parts)], byteOffsets[len(parts)]
+	list.entries, list.buffer = slices.Grow(list.entries, entryCount)[:entryCount], slices.Grow(list.buffer, byteCount)[:byteCount]
+	var copies sync.WaitGroup
+	for i := range parts {
+		copies.Go(func() { list.copyPart(&parts[i], chunks[i], entryOffsets[i], byteOffsets[i]) })
+	}
+	copies.Wait()
+	return true
+}
+
+func (list *entryList) copyPart(part *entryList, changes []rowChange, entryOffset, byteOffset int) {
+	copy(list.buffer[byteOffset:], part.buffer)
+	for i, entry := range part.entries {
+		entry.start, entry.end = entry.start+byteOffset, entry.end+byteOffset
+		list.entries[entryOffset+i] = entry
+	}
+	for i := range changes {
+		changes[i].firstEntry, changes[i].endEntry = changes[i].firstEntry+entryOffset, changes[i].endEntry+entryOffset
+	}
+}
+
+// deriveEntries charges the secondary entries of change, and adds them to the list unless isDerived.
+func (executor *executor) deriveEntries(change *rowChange, isDerived bool) error {
+	if len(change.schema.Indexes) == 0 {
+		return nil
+	}
+	for _, row := range [...][]byte{change.oldRow, change.newRow} {
+		if err := executor.chargeCollatedText(change.schema, row); err != nil {
+			return err
+		}
+	}
+	if !isDerived {
+		if err := executor.entries.addChange(change); err != nil {
+			return err
+		}
+	}
+	byteCount := 0
+	if entries := executor.entries.entries[change.firstEntry:change.endEntry]; len(entries) > 0 {
+		byteCount = entries[len(entries)-1].end - entries[0].start
+	}
+	// Finding an indexed column takes a pass over the row's fields.
+	return executor.chargeWork(byteCount + (change.endEntry-change.firstEntry)*(workPerIndexEntry+workPerColumn*len(change.schema.Columns)))
+}
+
+// chargeCollatedText charges for the text of row that the secondary indexes scan. A collation with
+// expansions ignores some characters, so the length of the entries does not bound it.
+func (executor *executor) chargeCollatedText(schema *table.Schema, row []byte) error {
+	if row == nil || !executor.rules.MetersIndirectCosts() {
+		return nil
+	}
+	var values []table.Value
+	byteCount := 0
+	for i := range schema.Indexes {
+		for _, ordinal := range schema.Indexes[i].Ordinals() {
+			// workPerIndexEntry covers a short row.
+			if column := &schema.Columns[ordinal]; !column.Type.Collation.HasExpansions() || len(row)+len(column.Fill.Text()) <= workPerIndexEntry {
+				continue
+			}
+			if values == nil {
+				values = resizeValues(&executor.current, schema)
+				if err := schema.DecodeRow(values, row); err != nil {
+					return err
+				}
+			}
+			byteCount += len(values[ordinal].Text())
+		}
+	}
+	return executor.chargeWork(workPerCollatedByte * byteCount)
+}
