@@ -90,8 +90,8 @@ func (summary *SubmissionSummary) Hash() Hash {
 // Verify checks that a replica or verifier of membership signed the submission in membership's
 // epoch, and returns that node.
 func (summary *SubmissionSummary) Verify(membership *Membership) (Node, error) {
-	node, found := membership.FindNode(summary.Node)
-	if !found || node.Role == RoleLog {
+	node, found := membership.findSubmitter(summary.Node)
+	if !found {
 		return Node{}, NewInvalidError("submitting node=%d is not a current party node", summary.Node)
 	}
 	return node, membership.verifyMessage(node.Name, node.PublicKey, summary.buildMessage(membership), summary.Signature)

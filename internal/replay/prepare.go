@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/signature"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -25,6 +26,7 @@ type Prepared struct {
 type bodyDecoder struct {
 	txbody.Decoder
 	rowResolver
+	signatureChecks []proof.SignatureCheck
 }
 
 type preparedSubmission struct {
@@ -41,9 +43,9 @@ type preparedBody struct {
 	rejection error
 }
 
-// minSubmissionsPerWorker keeps small batches on the calling goroutine. Waking a thread costs about a
-// fifth of a signature check.
-const minSubmissionsPerWorker = 4
+// minSubmissionsPerWorker keeps small batches on the calling goroutine. Waking a thread costs about as much as
+// two signature checks.
+const minSubmissionsPerWorker = 2 * signature.GroupLength
 
 // Prepare verifies the signatures of a batch and decodes its bodies. membership is the one in force at
 // the batch's height. No result depends on the state that Prepare reads: it may run
@@ -60,12 +62,14 @@ func (replayer *Replayer) prepareBatch(batch *proof.Batch, membership *proof.Mem
 	var pendingSubmissions sync.WaitGroup
 	pendingSubmissions.Add(len(batch.Submissions))
 	prepareSubmissions := func(decoder *bodyDecoder) {
-		for i := int(claimedCount.Add(1)) - 1; i < len(batch.Submissions); i = int(claimedCount.Add(1)) - 1 {
-			prepared.submissions[i] = prepareSubmission(&batch.Submissions[i], membership, &decoder.Decoder)
-			for j := range prepared.submissions[i].bodies {
-				decoder.resolveBody(&prepared.submissions[i].bodies[j].Body, prepared.assumedCatalog, workerCount)
+		for {
+			start := int(claimedCount.Add(signature.GroupLength)) - signature.GroupLength
+			end := min(start+signature.GroupLength, len(batch.Submissions))
+			if start >= end {
+				return
 			}
-			pendingSubmissions.Done()
+			prepared.prepareGroup(start, end, decoder, workerCount)
+			pendingSubmissions.Add(start - end)
 		}
 	}
 	prepared.decoders = make([]*bodyDecoder, max(1, min(workerCount, len(batch.Submissions)/minSubmissionsPerWorker)))
@@ -90,11 +94,23 @@ func (replayer *Replayer) releaseBodies(prepared *Prepared) {
 	prepared.submissions, prepared.decoders = nil, nil
 }
 
-func prepareSubmission(submission *proof.Submission, membership *proof.Membership, decoder *txbody.Decoder) preparedSubmission {
+// prepareGroup prepares the submissions [start, end).
+func (prepared *Prepared) prepareGroup(start, end int, decoder *bodyDecoder, workerCount int) {
+	decoder.signatureChecks = proof.VerifySubmissions(decoder.signatureChecks, prepared.membership, prepared.Batch.Submissions[start:end])
+	for i := start; i < end; i++ {
+		submission := &prepared.submissions[i]
+		*submission = prepareSubmission(&prepared.Batch.Submissions[i], decoder.signatureChecks[i-start].IsValid, prepared.membership, &decoder.Decoder)
+		for j := range submission.bodies {
+			decoder.resolveBody(&submission.bodies[j].Body, prepared.assumedCatalog, workerCount)
+		}
+	}
+}
+
+func prepareSubmission(submission *proof.Submission, hasValidSignature bool, membership *proof.Membership, decoder *txbody.Decoder) preparedSubmission {
 	prepared := preparedSubmission{Submission: submission}
-	node, err := submission.Verify(membership)
+	node, _ := membership.FindNode(submission.Node)
 	switch {
-	case err != nil:
+	case !hasValidSignature:
 		prepared.status = RejectedSignature
 	case node.Role != proof.RoleReplica && len(submission.Transactions) > 0:
 		prepared.status = RejectedRole

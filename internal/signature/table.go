@@ -11,17 +11,18 @@ import (
 const scalarBits = 254
 
 // affinePoint is the point (x, y) in the form that makes adding it cheapest.
-type affinePoint struct{ yPlusX, yMinusX, xy2d field.Element }
+type affinePoint struct {
+	// yPlusMinusX holds y+x and y-x, which are swapped in the negated point.
+	yPlusMinusX [2][32]byte
+	xy2d        [32]byte
+}
+
+var identityPoint = affinePoint{yPlusMinusX: [2][32]byte{{1}, {1}}}
 
 // pointTable holds [m * 2^(w * windowBits)]P for each window w and each m from 1 to 2^(windowBits-1).
 type pointTable struct {
 	windowBits int
 	points     []affinePoint
-}
-
-type term struct {
-	point      affinePoint
-	isNegative bool
 }
 
 func newPointTable(point *edwards25519.Point, windowBits int) *pointTable {
@@ -38,36 +39,29 @@ func newPointTable(point *edwards25519.Point, windowBits int) *pointTable {
 	return &pointTable{windowBits: windowBits, points: convertToAffine(multiples)}
 }
 
-// convertToAffine shares one field inversion among all points (Montgomery's method).
 func convertToAffine(points []edwards25519.Point) []affinePoint {
 	// The curve constant is d = -121665/121666.
 	var one, twoD field.Element
 	twoD.Mult32(twoD.Invert(twoD.Mult32(one.One(), 121666)), 2*121665).Negate(&twoD)
 
-	// products[i] is the product of the Z coordinates of points[:i].
-	products := make([]field.Element, len(points)+1)
-	products[0].One()
+	coordinates := make([]projectivePoint, len(points))
 	for i := range points {
-		_, _, z, _ := points[i].ExtendedCoordinates()
-		products[i+1].Multiply(&products[i], z)
-	}
-	converted := make([]affinePoint, len(points))
-	var inverseProduct, inverseZ field.Element
-	inverseProduct.Invert(&products[len(points)])
-	for i := len(points) - 1; i >= 0; i-- {
 		x, y, z, _ := points[i].ExtendedCoordinates()
-		inverseZ.Multiply(&inverseProduct, &products[i])
-		inverseProduct.Multiply(&inverseProduct, z)
-		x.Multiply(x, &inverseZ)
-		y.Multiply(y, &inverseZ)
-		converted[i].yPlusX.Add(y, x)
-		converted[i].yMinusX.Subtract(y, x)
-		converted[i].xy2d.Multiply(x.Multiply(x, y), &twoD)
+		coordinates[i] = projectivePoint{*x, *y, *z}
+	}
+	divideByZ(coordinates)
+	converted := make([]affinePoint, len(points))
+	for i := range coordinates {
+		var result field.Element
+		x, y := &coordinates[i].x, &coordinates[i].y
+		converted[i].yPlusMinusX[0] = [32]byte(result.Add(y, x).Bytes())
+		converted[i].yPlusMinusX[1] = [32]byte(result.Subtract(y, x).Bytes())
+		converted[i].xy2d = [32]byte(result.Multiply(result.Multiply(x, y), &twoD).Bytes())
 	}
 	return converted
 }
 
-// appendTerms appends points whose sum is [scalar]P. scalar is reduced and little-endian.
+// appendTerms appends a point for each window. Their sum is [scalar]P. scalar is reduced and little-endian.
 func (table *pointTable) appendTerms(terms []term, scalar [32]byte) []term {
 	var padded [33]byte
 	copy(padded[:], scalar[:])
@@ -75,43 +69,15 @@ func (table *pointTable) appendTerms(terms []term, scalar [32]byte) []term {
 	for bit, start := 0, 0; start < len(table.points); bit, start = bit+table.windowBits, start+windowLength {
 		digit := int(binary.LittleEndian.Uint16(padded[bit/8:])>>(bit%8))&(2*windowLength-1) + carry
 		// A digit above windowLength becomes a negative one and a carry.
-		if carry = 0; digit > windowLength {
-			digit, carry = 2*windowLength-digit, 1
+		carry = 0
+		if digit > windowLength {
+			carry = 1
 		}
-		if digit != 0 {
-			terms = append(terms, term{table.points[start+digit-1], carry == 1})
+		magnitude, point := min(digit, 2*windowLength-digit), &identityPoint
+		if magnitude != 0 {
+			point = &table.points[start+magnitude-1]
 		}
+		terms = append(terms, term{point, carry})
 	}
 	return terms
-}
-
-// encodeSum returns the canonical encoding of the sum of terms. It uses the complete addition formula and
-// the variable names of RFC 8032, section 5.1.4, with Z2 = 1.
-func encodeSum(terms []term) [32]byte {
-	var x, y, z, t, a, b, c, d, e, f, g, h field.Element
-	y.One()
-	z.One()
-	for i := range terms {
-		point := &terms[i].point
-		yMinusX, yPlusX, difference, sum := &point.yMinusX, &point.yPlusX, &f, &g
-		if terms[i].isNegative {
-			yMinusX, yPlusX, difference, sum = yPlusX, yMinusX, sum, difference
-		}
-		a.Multiply(a.Subtract(&y, &x), yMinusX)
-		b.Multiply(b.Add(&y, &x), yPlusX)
-		c.Multiply(&t, &point.xy2d)
-		d.Add(&z, &z)
-		e.Subtract(&b, &a)
-		difference.Subtract(&d, &c)
-		sum.Add(&d, &c)
-		h.Add(&b, &a)
-		x.Multiply(&e, &f)
-		y.Multiply(&g, &h)
-		t.Multiply(&e, &h)
-		z.Multiply(&f, &g)
-	}
-	z.Invert(&z)
-	encoded := [32]byte(y.Multiply(&y, &z).Bytes())
-	encoded[31] |= byte(x.Multiply(&x, &z).IsNegative() << 7)
-	return encoded
 }

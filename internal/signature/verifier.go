@@ -5,12 +5,14 @@
 // With tables for the key and the base point, verification needs no point doubling. It evaluates the same
 // cofactorless equation as crypto/ed25519 and accepts exactly the same signatures, even for keys of small
 // or mixed order, so a node's result never depends on which tables it has. Batch verification lacks that
-// property. Nothing here is constant-time, because nothing is secret.
+// property; a group of signatures here shares only an inversion and, with AVX-512 IFMA, vector instructions.
+// Nothing here is constant-time, because nothing is secret.
 package signature
 
 import (
 	"crypto/ed25519"
 	"crypto/sha512"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -20,7 +22,9 @@ import (
 )
 
 const (
-	// The table of a key takes 161 KiB, and that of the base point 480 KiB.
+	// GroupLength signatures fill the lanes of a vector.
+	GroupLength = 8
+	// The table of a key takes 129 KiB, and that of the base point 384 KiB.
 	keyWindowBits  = 6
 	baseWindowBits = 8
 	// tableThreshold is the number of valid signatures after which a key gets a table. They cost about as
@@ -46,15 +50,29 @@ var getBaseTable = sync.OnceValue(func() *pointTable { return newPointTable(edwa
 
 // VerifySignature returns what ed25519.Verify returns.
 func (verifier *Verifier) VerifySignature(key proof.PublicKey, message []byte, signature proof.Signature) bool {
-	state := verifier.getKeyState(key)
-	if negatedKey := state.negatedKey.Load(); negatedKey != nil {
-		return verifyWithTable(negatedKey, &key, message, &signature)
+	checks := []proof.SignatureCheck{{Key: key, Message: message, Signature: signature}}
+	verifier.VerifySignatures(checks)
+	return checks[0].IsValid
+}
+
+// VerifySignatures implements proof.GroupVerifier.
+func (verifier *Verifier) VerifySignatures(checks []proof.SignatureCheck) {
+	for chunk := range slices.Chunk(checks, GroupLength) {
+		group := groupPool.Get().(*checkGroup)
+		for index := range chunk {
+			check, state := &chunk[index], verifier.getKeyState(chunk[index].Key)
+			if negatedKey := state.negatedKey.Load(); negatedKey != nil {
+				group.addCheck(check, negatedKey)
+				continue
+			}
+			check.IsValid = ed25519.Verify(check.Key[:], check.Message, check.Signature[:])
+			if check.IsValid && state.validCount.Add(1) == tableThreshold {
+				state.negatedKey.Store(newKeyTable(check.Key))
+			}
+		}
+		group.finishChecks()
+		groupPool.Put(group)
 	}
-	isValid := ed25519.Verify(key[:], message, signature[:])
-	if isValid && state.validCount.Add(1) == tableThreshold {
-		state.negatedKey.Store(newKeyTable(key))
-	}
-	return isValid
 }
 
 func (verifier *Verifier) getKeyState(key proof.PublicKey) *keyState {
@@ -80,20 +98,50 @@ func newKeyTable(key proof.PublicKey) *pointTable {
 	return newPointTable(point.Negate(point), keyWindowBits)
 }
 
-// verifyWithTable checks that R is the encoding of [S]B - [k]A, as in RFC 8032, section 5.1.7.
-func verifyWithTable(negatedKey *pointTable, key *proof.PublicKey, message []byte, signature *proof.Signature) bool {
+// checkGroup checks for up to GroupLength signatures that R is the encoding of [S]B - [k]A, as in RFC 8032, section 5.1.7.
+type checkGroup struct {
+	checks     [GroupLength]*proof.SignatureCheck
+	terms      [GroupLength]termList
+	checkCount int
+}
+
+// groupPool keeps the groups off the stacks of short-lived goroutines, which would have to grow.
+var groupPool = sync.Pool{New: func() any { return new(checkGroup) }}
+
+func (group *checkGroup) addCheck(check *proof.SignatureCheck, negatedKey *pointTable) {
+	check.IsValid = false
 	var response, challenge edwards25519.Scalar
-	if _, err := response.SetCanonicalBytes(signature[32:]); err != nil {
-		return false
+	if _, err := response.SetCanonicalBytes(check.Signature[32:]); err != nil {
+		return
 	}
 	var scratch [320]byte
-	digest := sha512.Sum512(append(append(append(scratch[:0], signature[:32]...), key[:]...), message...))
+	digest := sha512.Sum512(append(append(append(scratch[:0], check.Signature[:32]...), check.Key[:]...), check.Message...))
 	if _, err := challenge.SetUniformBytes(digest[:]); err != nil {
-		return false
+		return
 	}
-	// Copying the terms before adding them lets the processor overlap their cache misses.
-	var terms [scalarBits/baseWindowBits + scalarBits/keyWindowBits + 2]term
-	selected := getBaseTable().appendTerms(terms[:0], [32]byte(signature[32:]))
-	selected = negatedKey.appendTerms(selected, [32]byte(challenge.Bytes()))
-	return encodeSum(selected) == [32]byte(signature[:32])
+	terms := getBaseTable().appendTerms(group.terms[group.checkCount][:0], [32]byte(check.Signature[32:]))
+	negatedKey.appendTerms(terms, [32]byte(challenge.Bytes()))
+	group.checks[group.checkCount] = check
+	group.checkCount++
+}
+
+// finishChecks sets the verdicts and empties the group.
+func (group *checkGroup) finishChecks() {
+	var buffer [GroupLength]projectivePoint
+	lists, sums := group.terms[:group.checkCount], buffer[:group.checkCount]
+	switch {
+	case len(lists) == 0:
+		return
+	case len(lists) > 1 && hasVectorInstructions:
+		computeVectorSums(lists, sums)
+	default:
+		for index := range lists {
+			sums[index] = lists[index].computeSum()
+		}
+	}
+	divideByZ(sums)
+	for index, check := range group.checks[:group.checkCount] {
+		check.IsValid = encodePoint(&sums[index]) == [32]byte(check.Signature[:32])
+	}
+	group.checkCount = 0
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/sha512"
 	"fmt"
 	"math/big"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -35,7 +36,15 @@ func newMinusOne() *edwards25519.Scalar {
 // requireSameVerdict compares the table with crypto/ed25519, and returns their verdict.
 func requireSameVerdict(t testing.TB, table *pointTable, key proof.PublicKey, message []byte, signature proof.Signature) bool {
 	expected := ed25519.Verify(key[:], message, signature[:])
-	require.Equal(t, expected, table != nil && verifyWithTable(table, &key, message, &signature), "key=%s signature=%s", key, signature)
+	for _, checkCount := range []int{1, 2} { // Only a group of several uses vector instructions.
+		var group checkGroup
+		checks := slices.Repeat([]proof.SignatureCheck{{Key: key, Message: message, Signature: signature}}, checkCount)
+		for index := 0; index < checkCount && table != nil; index++ {
+			group.addCheck(&checks[index], table)
+		}
+		group.finishChecks()
+		require.Equal(t, expected, checks[checkCount-1].IsValid, "key=%s signature=%s checkCount=%d", key, signature, checkCount)
+	}
 	return expected
 }
 
@@ -51,7 +60,17 @@ func TestTermsSumToScalarMultiple(t *testing.T) {
 		table := newPointTable(point, windowBits)
 		for _, scalar := range scalars {
 			expected := [32]byte(new(edwards25519.Point).ScalarMult(scalar, point).Bytes())
-			require.Equal(t, expected, encodeSum(table.appendTerms(nil, [32]byte(scalar.Bytes()))))
+			lists := []termList{termList(slices.Repeat([]term{{point: &identityPoint}}, termCount))}
+			table.appendTerms(lists[0][:0], [32]byte(scalar.Bytes()))
+			sums := []projectivePoint{lists[0].computeSum()}
+			if hasVectorInstructions {
+				sums = append(sums, projectivePoint{})
+				computeVectorSums(lists, sums[1:])
+			}
+			divideByZ(sums)
+			for _, actual := range sums {
+				require.Equal(t, expected, encodePoint(&actual))
+			}
 		}
 	}
 }
@@ -66,6 +85,47 @@ func TestVerifierRejectsEveryFlippedBit(t *testing.T) {
 		require.False(t, verifier.VerifySignature(key, append(message, 1), signature))
 		signature[bit/8] ^= 1 << (bit % 8)
 		require.False(t, verifier.VerifySignature(key, message, signature))
+	}
+}
+
+func TestVerdictsInAGroupAreIndependent(t *testing.T) {
+	var verifier Verifier
+	random := rand.New(rand.NewPCG(1, 1))
+	for round := range 100 {
+		checks := make([]proof.SignatureCheck, round%20)
+		for index := range checks {
+			check := &checks[index]
+			check.Message, check.IsValid = fmt.Append(nil, round, index), random.IntN(2) == 0
+			check.Key, check.Signature = signMessage(fmt.Sprint(random.IntN(1+round/10)), check.Message)
+			if random.IntN(3) == 0 {
+				check.Signature[random.IntN(ed25519.SignatureSize)] ^= 0x80
+			}
+		}
+		verifier.VerifySignatures(checks)
+		for index, check := range checks {
+			require.Equal(t, ed25519.Verify(check.Key[:], check.Message, check.Signature[:]), check.IsValid, "round=%d index=%d", round, index)
+		}
+	}
+}
+
+// The zero key has small order, so anyone can sign for it. It must not stand in for the key of an unknown node.
+func TestSubmissionsOfUnknownNodesAreRejected(t *testing.T) {
+	for _, verifier := range []proof.SignatureVerifier{nil, new(Verifier)} {
+		genesis := prooftest.NewGenesis(1, 1, 1)
+		genesis.SignatureVerifier = verifier
+		membership, err := proof.NewMembership(genesis)
+		require.NoError(t, err)
+		var submissions []proof.Submission
+		for _, node := range slices.Concat(membership.ListNodes(proof.RoleReplica), membership.ListNodes(proof.RoleLog)) {
+			submissions = append(submissions, proof.Submission{Node: node.ID})
+			submissions[len(submissions)-1].Sign(membership, prooftest.DeriveKey(node.Name))
+		}
+		for sequence := range uint64(40) {
+			submissions = append(submissions, proof.Submission{Node: 999, Sequence: sequence, Signature: proof.Signature{1}})
+		}
+		for index, check := range proof.VerifySubmissions(nil, membership, submissions) {
+			require.Equal(t, index == 0, check.IsValid, "index=%d", index)
+		}
 	}
 }
 
@@ -157,6 +217,15 @@ func BenchmarkVerify(b *testing.B) {
 	b.Run("tables", func(b *testing.B) {
 		for i := 0; b.Loop(); i = (i + 1) % sampleCount {
 			verifier.VerifySignature(keys[i], messages[i], signatures[i])
+		}
+	})
+	b.Run("group of 8", func(b *testing.B) {
+		checks := make([]proof.SignatureCheck, sampleCount)
+		for i := range checks {
+			checks[i] = proof.SignatureCheck{Key: keys[i], Message: messages[i], Signature: signatures[i]}
+		}
+		for i := 0; b.Loop(); i = (i + GroupLength) % sampleCount {
+			verifier.VerifySignatures(checks[i : i+GroupLength])
 		}
 	})
 	b.Run("build table", func(b *testing.B) {

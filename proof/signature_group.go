@@ -1,0 +1,44 @@
+package proof
+
+// SignatureCheck is one signature to verify, and the verdict.
+type SignatureCheck struct {
+	Key       PublicKey
+	Message   []byte
+	Signature Signature
+	IsValid   bool
+}
+
+// GroupVerifier is a SignatureVerifier that is faster for several signatures at once.
+type GroupVerifier interface {
+	// VerifySignatures sets each IsValid to what VerifySignature returns for that check alone.
+	VerifySignatures(checks []SignatureCheck)
+}
+
+// VerifySubmissions returns a check for each submission, whose IsValid says whether Submission.Verify accepts it.
+// It reuses the memory of buffer.
+func VerifySubmissions(buffer []SignatureCheck, membership *Membership, submissions []Submission) []SignatureCheck {
+	checks := buffer[:0]
+	for index := range submissions {
+		summary := submissions[index].Summarize()
+		node, _ := membership.findSubmitter(summary.Node)
+		checks = append(checks, SignatureCheck{Key: node.PublicKey, Message: summary.buildMessage(membership), Signature: summary.Signature})
+	}
+	groupVerifier, hasGroups := membership.signatureVerifier.(GroupVerifier)
+	if hasGroups {
+		groupVerifier.VerifySignatures(checks)
+	}
+	for index := range checks {
+		check := &checks[index]
+		if _, isFound := membership.findSubmitter(submissions[index].Node); !isFound {
+			check.IsValid = false
+		} else if !hasGroups {
+			check.IsValid = membership.signatureVerifier.VerifySignature(check.Key, check.Message, check.Signature)
+		}
+	}
+	return checks
+}
+
+func (membership *Membership) findSubmitter(id NodeID) (node Node, isFound bool) {
+	node, isFound = membership.FindNode(id)
+	return node, isFound && node.Role != RoleLog
+}
