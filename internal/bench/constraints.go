@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/vinterhall/vinterdb/examples/trade"
 	"github.com/vinterhall/vinterdb/internal/sqlclient"
@@ -70,7 +71,7 @@ func (b *Benchmark) generateIdempotencyKey() string {
 	if !b.options.UseConstraints || !b.target.isVinterDB {
 		return ""
 	}
-	return rand.Text()
+	return proof.FormatExpiringKey(proof.NewTimestamp(time.Now()), rand.Text())
 }
 
 // sendIdempotencyKey precedes every attempt with a text statement of its own, as the Go client does.

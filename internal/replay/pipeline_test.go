@@ -26,7 +26,7 @@ func openReplayer(t *testing.T, genesis *proof.Genesis) (*state.Store, *replay.R
 // Trades write hot rows in consecutive batches, with hints that uncommitted batches have made stale.
 func TestPipelineEqualsSerialReplayAndResumesAfterEachKindOfStop(t *testing.T) {
 	t.Parallel()
-	generator, err := tradeledger.New(1)
+	generator, err := tradeledger.New(1, false)
 	require.NoError(t, err)
 	var batches []*proof.Batch
 	for !generator.IsLoaded(1000) {

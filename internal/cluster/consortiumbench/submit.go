@@ -65,7 +65,7 @@ func (load *tradeLoad) followHeight(ctx context.Context, source cluster.Node) er
 }
 
 func (load *tradeLoad) submitTrades(ctx context.Context, rate float64) error {
-	generator, err := tradeledger.New(rand.Uint64())
+	generator, err := tradeledger.New(rand.Uint64(), false)
 	for err == nil && !generator.IsLoaded(loadedRowCount) {
 		err = load.submitBatch(generator.BuildLoadBatch(), func() *origin { return load.origins[0] })
 		time.Sleep(3 * heightPollInterval) // The next snapshot must include this batch.

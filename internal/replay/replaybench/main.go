@@ -30,6 +30,7 @@ type options struct {
 	killAfterCount   int
 	shape            tradeledger.Shape
 	seed             uint64
+	hasConstraints   bool
 
 	ledgerDirectory, genesisFile string
 	firstHeight                  uint64
@@ -57,6 +58,7 @@ func newCommand() *cobra.Command {
 	flags.IntVar(&options.readCount, "reads", 500, "timed point reads, row proofs and absence proofs each")
 	flags.IntVar(&options.shape.BatchSize, "batch-size", 100, "generated transactions per batch")
 	flags.IntVar(&options.shape.SubmissionSize, "submission-size", 8, "generated transactions per signature")
+	flags.BoolVar(&options.hasConstraints, "constraints", false, "generate the ledger of vinterdb bench --constraints")
 	flags.Uint64Var(&options.seed, "seed", 1, "seed of the generated ledger")
 	flags.StringVar(&options.ledgerDirectory, "ledger", "", "replay this ledger directory of a stopped node instead")
 	flags.StringVar(&options.genesisFile, "genesis", "", "genesis file of --ledger")

@@ -45,6 +45,11 @@ func TestGeneratedLedger(t *testing.T) {
 	require.Positive(t, reports[1].Storage.AbsenceProof.Median)
 }
 
+func TestGeneratedLedgerWithConstraints(t *testing.T) {
+	actual := runCommand(t, "--constraints", "--rows", "20000", "--transactions", "5000")[0]
+	require.Greater(t, actual.Storage.Versions, actual.Rows+3*actual.Transactions/2, "each transaction also stores its idempotency key")
+}
+
 func TestDataDirectoryIsContinuedInEitherRole(t *testing.T) {
 	arguments := []string{"--data-directory", t.TempDir(), "--rows", "60000", "--transactions"}
 	loaded := runCommand(t, append(arguments, "0", "--key-index")...)[0]

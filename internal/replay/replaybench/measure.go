@@ -172,7 +172,7 @@ func (run *benchmark) measureReplay(ctx context.Context, lastHeight proof.Height
 func (run *benchmark) countRows() (count uint64) {
 	snapshot := run.store.Snapshot()
 	for _, id := range snapshot.ListTableIDs() {
-		if id >= catalog.FirstUserTableID {
+		if id >= catalog.FirstUserTableID && id < catalog.FirstKeyBucketID {
 			count += snapshot.RowCount(id)
 		}
 	}

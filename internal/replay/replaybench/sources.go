@@ -52,7 +52,7 @@ func (run *benchmark) measureRecorded(ctx context.Context) error {
 }
 
 func (run *benchmark) measureGenerated(ctx context.Context) (err error) {
-	if run.generator, err = tradeledger.New(run.options.seed); err != nil {
+	if run.generator, err = tradeledger.New(run.options.seed, run.options.hasConstraints); err != nil {
 		return err
 	}
 	var result report
@@ -91,6 +91,9 @@ func (run *benchmark) measureGenerated(ctx context.Context) (err error) {
 func (run *benchmark) restoreGenerator() error {
 	if run.ledger.Height() == 0 {
 		return nil
+	}
+	if schema := run.store.Snapshot().Catalog().GetSchema(tradeledger.Asks); schema != nil && (len(schema.ForeignKeys) > 0) != run.options.hasConstraints {
+		return fmt.Errorf("--data-directory=%s was generated with --constraints=%t", run.options.dataDirectory, !run.options.hasConstraints)
 	}
 	saved, err := generatorFormat.ReadFile(vfs.Default, run.getPath(generatorFileName))
 	if err == nil {

@@ -40,6 +40,8 @@ type Generator struct {
 	// RowCount and AbortCount are what replaying all batches so far must give.
 	RowCount, AbortCount uint64
 
+	hasConstraints bool
+
 	source     *rand.PCG
 	random     *rand.Rand
 	values     valueSource
@@ -82,14 +84,15 @@ type load struct {
 }
 
 // New returns a generator for a network of 40 parties with three replicas each.
-func New(seed uint64) (*Generator, error) {
-	schemas, err := buildSchemas()
+// hasConstraints adds policies, foreign keys, unique keys and idempotency keys.
+func New(seed uint64, hasConstraints bool) (*Generator, error) {
+	schemas, err := buildSchemas(hasConstraints)
 	if err != nil {
 		return nil, err
 	}
 	source := rand.NewPCG(seed, 0)
 	generator := &Generator{
-		Genesis: prooftest.NewGenesis(partyCount, replicasPerParty, 5), source: source, random: rand.New(source),
+		Genesis: prooftest.NewGenesis(partyCount, replicasPerParty, 5), source: source, random: rand.New(source), hasConstraints: hasConstraints,
 		now: proof.NewTimestamp(time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)), recentWrites: map[rowID]proof.Height{},
 	}
 	generator.Genesis.SignatureVerifier = new(signature.Verifier)
@@ -209,7 +212,7 @@ func (generator *Generator) buildSubmission(transactionCount int, buildBody func
 		generator.origin, generator.body = origin, txbody.Body{SnapshotHeight: generator.snapshotHeight}
 		buildBody()
 		submission.Transactions = append(submission.Transactions, proof.Transaction{
-			Party: origin.node.Party, Nonce: generator.random.Uint64(), User: origin.partyName,
+			Party: origin.node.Party, Nonce: generator.random.Uint64(), User: origin.partyName, IdempotencyKey: generator.drawIdempotencyKey(),
 			Expiry: generator.now.Add(time.Minute), Body: generator.body.AppendEncoding(nil),
 		})
 	}

@@ -40,7 +40,7 @@ func getColumnType(tableName, columnName string) table.Type {
 }
 
 // buildSchemas returns tables with the indexes of examples/trade/schema.sql, and the columns that the benchmark writes.
-func buildSchemas() (schemas [tableCount]*table.Schema, err error) {
+func buildSchemas(hasConstraints bool) (schemas [tableCount]*table.Schema, err error) {
 	for number, definition := range [tableCount]struct {
 		name    string
 		columns []string
@@ -62,7 +62,11 @@ func buildSchemas() (schemas [tableCount]*table.Schema, err error) {
 		for _, columns := range definition.indexes {
 			schema.AddIndex(table.Index{Name: "by_" + definition.columns[columns[0]-1], Columns: columns})
 		}
-		if err := schema.Finalize(); err != nil {
+		err := schema.Finalize()
+		if err == nil && hasConstraints {
+			schema, err = addConstraints(schema)
+		}
+		if err != nil {
 			return schemas, err
 		}
 		schemas[number] = schema

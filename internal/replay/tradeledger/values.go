@@ -86,6 +86,10 @@ func (generator *Generator) drawValue(row rowID, columnName string, parentKey in
 			return source.drawText(1000 + random.IntN(950))
 		}
 		return source.drawText(16 + random.IntN(48))
+	case "offer_id":
+		return table.NewInt(2 * random.Int64N(min(generator.tradeCount, poolCapacity)))
+	case "reference":
+		return generator.drawReference()
 	case "payment_id":
 		return table.Value{}
 	}
