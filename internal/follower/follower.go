@@ -38,8 +38,8 @@ type Options struct {
 	DiscardAbove func(height proof.Height) error
 	// FindMaxSnapshotHeight, if set, limits the heights that the node copies instead of replaying.
 	FindMaxSnapshotHeight func(ctx context.Context, runtime *node.Runtime, store *ledger.Store) (proof.Height, error)
-	// OnRelayed is relay.SubscriberConfig.OnRelayed.
-	OnRelayed func(*proof.Batch)
+	// OnAppended is relay.SubscriberConfig.OnAppended.
+	OnAppended func(*proof.Batch)
 	// IsStarved, if set, reports that the process gets too little CPU time to relay the ledger.
 	IsStarved func() bool
 }
@@ -64,6 +64,7 @@ type Follower struct {
 	runtime        *node.Runtime
 	options        Options
 	corruption     atomic.Pointer[error]
+	replayer       atomic.Pointer[replay.Replayer]
 	committedCount atomic.Uint64
 	abortedCount   atomic.Uint64
 }
@@ -89,7 +90,7 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Followe
 	runtime.SetTokenAuthenticator(follower.Tokens.Authenticate)
 	follower.Subscriber = relay.NewSubscriber(relay.SubscriberConfig{
 		Endpoint: runtime.Endpoint, Store: store, Server: server, Self: runtime.Self, Logger: runtime.Logger, Trace: runtime.CommitTrace,
-		OnEvidence: follower.Guard.ReportEvidence, IsOverloaded: follower.isOverloaded, OnRelayed: options.OnRelayed,
+		OnEvidence: follower.Guard.ReportEvidence, IsOverloaded: follower.isOverloaded, OnEarlyBatch: follower.prepareEarly, OnAppended: options.OnAppended,
 	})
 	governance.RegisterHTTP(runtime, store)
 	statesync.Serve(runtime.Endpoint, follower.State)

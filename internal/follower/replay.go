@@ -18,6 +18,8 @@ func (follower *Follower) replayLedger(ctx context.Context, onApplied func(*proo
 	if err != nil {
 		return err
 	}
+	follower.replayer.Store(replayer)
+	defer follower.replayer.Store(nil)
 	readBatch := func(ctx context.Context, height proof.Height) (*proof.Batch, *proof.Membership, error) {
 		batch, err := follower.WaitForBatch(ctx, height)
 		return batch, follower.Ledger.Membership().At(height), err
@@ -29,6 +31,13 @@ func (follower *Follower) replayLedger(ctx context.Context, onApplied func(*proo
 		}
 		return onApplied(batch, result)
 	})
+}
+
+// prepareEarly shortens the replay that commits wait for. None waits for a verifier.
+func (follower *Follower) prepareEarly(batch *proof.Batch) {
+	if replayer := follower.replayer.Load(); replayer != nil && follower.runtime.Self.Role == proof.RoleReplica {
+		replayer.PrepareEarly(batch, follower.Ledger.Membership().Latest())
+	}
 }
 
 // WaitForBatch returns the batch at height once the ledger has it. If the stored copy is damaged, it

@@ -8,6 +8,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/vinterhall/vinterdb/internal/experiment"
 )
 
 // heapRegion is the address range into which the heap grows.
@@ -19,7 +21,7 @@ type heapRegion struct {
 // prepareHeapGrowth makes the next size bytes of heap growth use huge pages, which a goroutine prefaults.
 func prepareHeapGrowth(size int) error {
 	region, err := adviseHugePages(size)
-	if err == nil {
+	if err == nil && experiment.PrefaultsHeap {
 		go region.prefaultHeap()
 	}
 	return err

@@ -36,7 +36,7 @@ func preferAssignedLogNode(best candidate, assigned *link, now time.Time) candid
 		return best
 	}
 	state := assigned.getState()
-	isStatusOverdue := now.Sub(state.currentAt) > followerStatusTimeout
+	isStatusOverdue := !state.isCurrent(now)
 	if state.isSelected && !now.Before(state.penalty.end) && best.isPunctual(now) && (best.stream.isLagging() || isStatusOverdue) {
 		assigned.updateState(func(state *linkState) { state.penalty.recordLag(now) })
 	}

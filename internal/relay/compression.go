@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"bytes"
 	"fmt"
 	"sync"
 
@@ -42,18 +43,19 @@ type batchCompressor struct {
 
 type compressedBatch struct {
 	height   proof.Height
+	encoded  []byte
 	getFrame func() (kind byte, payload []byte)
 }
 
-// encodeFrame returns the frame for encoded, the checkpointed batch at height.
+// encodeFrame returns the frame for encoded, the batch at height. An early batch can be replaced.
 func (compressor *batchCompressor) encodeFrame(height proof.Height, encoded []byte) (kind byte, payload []byte) {
 	if len(encoded) < minCompressedBatchBytes || len(encoded) > maxCompressedBatchBytes {
 		return frameBatch, encoded
 	}
 	compressor.mutex.Lock()
 	slot := &compressor.recent[height%compressedBatchCount]
-	if slot.height < height {
-		*slot = compressedBatch{height, sync.OnceValues(func() (byte, []byte) { return compressBatch(getEncoder, encoded) })}
+	if slot.height < height || slot.height == height && !bytes.Equal(slot.encoded, encoded) {
+		*slot = compressedBatch{height, encoded, sync.OnceValues(func() (byte, []byte) { return compressBatch(getEncoder, encoded) })}
 	}
 	cached := *slot
 	compressor.mutex.Unlock()
@@ -71,8 +73,8 @@ func compressBatch(getEncoder func() (*zstd.Encoder, error), encoded []byte) (ki
 	return frameCompressedBatch, encoder.EncodeAll(encoded, nil)
 }
 
-// decodeBatchFrame is the inverse of encodeFrame.
-func decodeBatchFrame(kind byte, payload []byte) (*proof.Batch, error) {
+// decompressFrame is the inverse of encodeFrame.
+func decompressFrame(kind byte, payload []byte) ([]byte, error) {
 	if kind == frameCompressedBatch {
 		decoder, err := getDecoder()
 		if err != nil {
@@ -82,5 +84,5 @@ func decodeBatchFrame(kind byte, payload []byte) (*proof.Batch, error) {
 			return nil, fmt.Errorf("%w: compressed batch: %w", canon.ErrMalformed, err)
 		}
 	}
-	return proof.DecodeBatch(payload)
+	return payload, nil
 }

@@ -37,9 +37,9 @@ func TestOnlyTheLogCompressesBatches(t *testing.T) {
 			}
 			require.NoError(t, err)
 			require.Equal(t, expectedKind, kind)
-			actual, err := decodeBatchFrame(kind, payload)
+			actual, err := decompressFrame(kind, payload)
 			require.NoError(t, err)
-			require.Equal(t, expected.Header, actual.Header)
+			require.Equal(t, expected.Encoded, actual)
 		}
 		require.NoError(t, conn.Close())
 	}
@@ -48,9 +48,9 @@ func TestOnlyTheLogCompressesBatches(t *testing.T) {
 func TestOversizedCompressedBatchIsRefused(t *testing.T) {
 	store := ledgertest.OpenStore(t, prooftest.NewGenesis(1, 1, 1))
 	encoded := ledgertest.BuildBatch(store, nil, make([]byte, maxCompressedBatchBytes)).Encoded
-	_, err := decodeBatchFrame(compressBatch(getEncoder, encoded))
+	_, err := decompressFrame(compressBatch(getEncoder, encoded))
 	require.ErrorIs(t, err, canon.ErrMalformed)
-	_, err = decodeBatchFrame(new(batchCompressor).encodeFrame(1, encoded))
+	_, err = decompressFrame(new(batchCompressor).encodeFrame(1, encoded))
 	require.NoError(t, err)
 }
 
@@ -59,8 +59,8 @@ func FuzzDecodeCompressedBatch(f *testing.F) {
 	_, compressed := compressBatch(getEncoder, ledgertest.BuildBatch(store, nil, make([]byte, 1000)).Encoded)
 	f.Add(compressed)
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		if batch, err := decodeBatchFrame(frameCompressedBatch, payload); err == nil {
-			require.LessOrEqual(t, len(batch.Encoded), maxCompressedBatchBytes)
+		if encoded, err := decompressFrame(frameCompressedBatch, payload); err == nil {
+			require.LessOrEqual(t, len(encoded), maxCompressedBatchBytes)
 		}
 	})
 }

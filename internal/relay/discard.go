@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 
+	"github.com/vinterhall/vinterdb/internal/experiment"
 	"github.com/vinterhall/vinterdb/internal/transport"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/merkle"
@@ -12,7 +13,10 @@ import (
 // anything. Benchmarks use it in place of a party. It starts at height 1 and runs until ctx ends.
 func DiscardStreams(ctx context.Context, endpoint *transport.Endpoint, self proof.Node) error {
 	source, isAssigned := findAssignedLogNode(endpoint.Membership(), self.Party)
-	if !isAssigned || len(listUpstreamSiblings(endpoint.Membership(), self)) > 0 {
+	switch rank := len(listUpstreamSiblings(endpoint.Membership(), self)); {
+	case rank == 1 && experiment.UsesTwoSources:
+		source = listSecondLogNodes(endpoint.Membership(), self.Party)[0]
+	case rank > 0 || !isAssigned:
 		return nil
 	}
 	return endpoint.Call(ctx, source, ServiceName, func(_ context.Context, conn *transport.Conn) error {

@@ -3,6 +3,7 @@ package relay
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/committrace"
@@ -11,6 +12,38 @@ import (
 	"github.com/vinterhall/vinterdb/proof/canon"
 	"github.com/vinterhall/vinterdb/proof/merkle"
 )
+
+// pendingBatches holds the consecutive batches of one stream that no commit frame has covered yet.
+type pendingBatches struct {
+	batches   []*proof.Batch
+	byteCount int
+}
+
+// addBatch first drops the batches that batch does not follow: it replaces early ones, or starts a new subscription.
+func (pending *pendingBatches) addBatch(batch *proof.Batch) error {
+	for last := len(pending.batches) - 1; last >= 0 && pending.batches[last].Header.Height+1 != batch.Header.Height; last-- {
+		pending.byteCount -= len(pending.batches[last].Encoded)
+		pending.batches = pending.batches[:last]
+	}
+	if len(pending.batches) >= maxGroupBatches || pending.byteCount >= maxGroupBytes {
+		return fmt.Errorf("no commit frame after %d batches and %d bytes", len(pending.batches), pending.byteCount)
+	}
+	pending.batches, pending.byteCount = append(pending.batches, batch), pending.byteCount+len(batch.Encoded)
+	return nil
+}
+
+// takeGroup removes the batches that a commit frame covers.
+func (pending *pendingBatches) takeGroup(commit []byte) (group []*proof.Batch) {
+	reader := canon.NewReader(commit)
+	lastHeight := proof.Height(reader.ReadUvarint())
+	for _, batch := range pending.batches {
+		if batch.Header.Height <= lastHeight {
+			group, pending.byteCount = append(group, batch), pending.byteCount-len(batch.Encoded)
+		}
+	}
+	pending.batches = slices.Delete(pending.batches, 0, len(group))
+	return group
+}
 
 // ingestGroup verifies a group against its commit frame and appends the batches that are new.
 func (subscriber *Subscriber) ingestGroup(batches []*proof.Batch, commit []byte) error {
@@ -26,7 +59,7 @@ func (subscriber *Subscriber) ingestGroup(batches []*proof.Batch, commit []byte)
 		return fmt.Errorf("checkpoint has epoch=%d, expected at least %d", checkpoint.Epoch, epoch)
 	}
 	height, history := store.Height(), store.Membership()
-	if lastHeight < height {
+	if lastHeight < height || lastHeight == height && checkpoint.Height <= store.CheckpointHeight() {
 		return nil
 	}
 	if lastHeight-height > proof.Height(len(batches)) {
@@ -63,6 +96,11 @@ func (subscriber *Subscriber) ingestGroup(batches []*proof.Batch, commit []byte)
 	}
 	if refused := batches[store.Height()-height:]; errors.Is(err, proof.ErrInvalid) && len(refused) > 0 {
 		subscriber.reportEvidence(proveBrokenChain(store, refused, coverHashes, history.ProveCheckpoint(checkpoint)))
+	}
+	if onAppended := subscriber.config.OnAppended; onAppended != nil && err == nil {
+		for _, batch := range batches {
+			onAppended(batch)
+		}
 	}
 	subscriber.config.Trace.Observe(committrace.Receive, time.Since(start))
 	subscriber.freshness.matchPending()

@@ -18,8 +18,8 @@ import (
 
 // linkState is what the source selection knows about one possible source.
 type linkState struct {
-	isSelected bool
-	penalty    penalty
+	isSelected, isSecondSource bool
+	penalty                    penalty
 
 	// The remaining fields describe the current connection.
 	checkpointHeight proof.Height
@@ -71,16 +71,19 @@ func (link *link) updateState(update func(*linkState)) {
 	}
 }
 
-func (link *link) setSelected(isSelected bool) {
-	if link.getState().isSelected != isSelected {
-		link.updateState(func(state *linkState) { state.isSelected = isSelected })
+func (state linkState) isSubscribed() bool { return state.isSelected || state.isSecondSource }
+
+func (link *link) setSelected(isSelected, isSecondSource bool) {
+	if state := link.getState(); state.isSelected != isSelected || state.isSecondSource != isSecondSource {
+		link.updateState(func(state *linkState) { state.isSelected, state.isSecondSource = isSelected, isSecondSource })
 		link.selectionChanges.Broadcast()
 	}
 }
 
 func (link *link) runConnection(ctx context.Context, conn *transport.Conn) error {
 	defer link.updateState(func(state *linkState) {
-		if *state = (linkState{isSelected: state.isSelected, penalty: state.penalty}); state.isSelected {
+		*state = linkState{isSelected: state.isSelected, penalty: state.penalty}
+		if state.isSelected {
 			state.penalty.recordBrokenStream(time.Now())
 		}
 	})
@@ -100,7 +103,7 @@ func (link *link) sendSubscriptions(ctx context.Context, conn *transport.Conn) e
 	for isSubscribed := false; ; {
 		changed := link.selectionChanges.Changed()
 		var err error
-		if isSelected := link.getState().isSelected; isSelected && !isSubscribed {
+		if isSelected := link.getState().isSubscribed(); isSelected && !isSubscribed {
 			prefix := logPrefix{height: store.Height()}
 			if prefix.root, err = store.RootAt(prefix.height); err == nil {
 				isSubscribed, err = true, conn.Send(frameSubscribe, prefix.encode())
@@ -130,8 +133,7 @@ func (link *link) sendPoll(conn *transport.Conn) (time.Time, error) {
 }
 
 func (link *link) receiveFrames(conn *transport.Conn) error {
-	var batches []*proof.Batch
-	var byteCount int
+	var pending pendingBatches
 	pollSentAt, err := link.sendPoll(conn)
 	for err == nil {
 		var kind byte
@@ -141,19 +143,9 @@ func (link *link) receiveFrames(conn *transport.Conn) error {
 		}
 		switch kind {
 		case frameBatch, frameCompressedBatch:
-			if len(batches) >= maxGroupBatches || byteCount >= maxGroupBytes {
-				return fmt.Errorf("no commit frame after %d batches and %d bytes", len(batches), byteCount)
-			}
-			var batch *proof.Batch
-			if batch, err = decodeBatchFrame(kind, payload); err == nil {
-				batches, byteCount = append(batches, batch), byteCount+len(batch.Encoded)
-			}
+			err = link.receiveBatch(&pending, kind, payload)
 		case frameCommit:
-			if err = link.subscriber.ingestGroup(batches, payload); err == nil && link.peer.Role != proof.RoleLog {
-				link.subscriber.reportRelayedBatch()
-			}
-			clear(batches)
-			batches, byteCount = batches[:0], 0
+			err = link.subscriber.ingestGroup(pending.takeGroup(payload), payload)
 		case frameStatus:
 			if err = link.handleStatus(payload, pollSentAt); err == nil {
 				pollSentAt, err = link.sendPoll(conn)
@@ -165,6 +157,18 @@ func (link *link) receiveFrames(conn *transport.Conn) error {
 		}
 	}
 	return err
+}
+
+func (link *link) receiveBatch(pending *pendingBatches, kind byte, payload []byte) error {
+	encoded, err := decompressFrame(kind, payload)
+	if err != nil {
+		return err
+	}
+	batch, err := link.subscriber.decodeReceivedBatch(encoded)
+	if err != nil {
+		return err
+	}
+	return pending.addBatch(batch)
 }
 
 func (link *link) handleStatus(payload []byte, pollSentAt time.Time) error {

@@ -1,9 +1,10 @@
 // Package relay copies the ledger from the log to party nodes, and tells them how fresh their copy is.
 //
 // A connection carries two independent exchanges. The subscriber always has one poll outstanding,
-// which the server answers with its status at the next heartbeat. On at most one of its connections
+// which the server answers with its status at the next heartbeat. On at most two of its connections
 // the subscriber also subscribes, and the server then streams groups of batches, each followed by a
-// commit frame that proves the group to be under a checkpoint.
+// commit frame that proves the group to be under a checkpoint. A current stream runs ahead of its commit
+// frames; see early.go.
 package relay
 
 import (

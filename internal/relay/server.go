@@ -16,12 +16,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/transport"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
-	"github.com/vinterhall/vinterdb/proof/merkle"
 )
-
-// verifierStreamDelay collects several batches into one group. No commit waits for a verifier, so its stream
-// should not compete with those of the replica nodes.
-const verifierStreamDelay = 10 * time.Millisecond
 
 // ServerConfig configures NewServer.
 type ServerConfig struct {
@@ -34,7 +29,7 @@ type ServerConfig struct {
 	IsLogNode bool
 }
 
-// Server streams the checkpointed part of a ledger. Each subscriber reads from the store at its own
+// Server streams a ledger. Each subscriber reads from the store at its own
 // rate, so a slow one delays nobody and no queue grows for it.
 type Server struct {
 	store            *ledger.Store
@@ -42,6 +37,7 @@ type Server struct {
 	trace            *committrace.Trace
 	heartbeat        atomic.Pointer[Confirmation]
 	heartbeatChanges notify.Signal
+	early            earlyBatches
 	compressor       batchCompressor
 	isLogNode        bool
 }
@@ -180,82 +176,4 @@ func (server *Server) sendBranchIfDifferent(conn *transport.Conn, prefix logPref
 		return err
 	}
 	return conn.Send(frameBranch, canon.AppendUvarint(nil, prefix.height), encoded)
-}
-
-func (server *Server) streamBatches(ctx context.Context, conn *transport.Conn, subscriptions <-chan *logPrefix) error {
-	var subscription *logPrefix
-	var sentHeight proof.Height
-	var hasSentGroup bool
-	var checkpoint *proof.Checkpoint
-	for {
-		var changed <-chan struct{}
-		if subscription != nil && len(subscriptions) == 0 {
-			changed = server.store.Changed()
-			// A subscriber can use a checkpoint, for receipts and for its siblings, only once it has all the
-			// batches. So the stream finishes one before it takes the next, or a lagging one would get none.
-			if !hasSentGroup || sentHeight >= checkpoint.Height {
-				checkpoint = server.store.Checkpoint()
-			}
-			// The first group may be empty: the subscriber can have the batches without their checkpoint.
-			if checkpoint != nil && (checkpoint.Height > sentHeight || checkpoint.Height == sentHeight && !hasSentGroup) {
-				if !hasSentGroup {
-					root, err := server.store.RootAt(sentHeight)
-					if err != nil {
-						return err
-					}
-					if root != subscription.root {
-						subscription = nil // The polls expose the fork.
-						continue
-					}
-				}
-				var err error
-				start := time.Now()
-				if sentHeight, err = server.sendGroup(conn, sentHeight, checkpoint); err != nil {
-					return err
-				}
-				hasSentGroup = true
-				server.trace.Observe(committrace.Send, time.Since(start))
-				continue
-			}
-		}
-		select {
-		case subscription = <-subscriptions:
-			if subscription != nil {
-				sentHeight, hasSentGroup = subscription.height, false
-			}
-		case <-changed:
-			if !server.isLogNode && conn.Peer().Role == proof.RoleVerifier {
-				if err := notify.Sleep(ctx, verifierStreamDelay); err != nil {
-					return err
-				}
-			}
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-}
-
-// sendGroup sends a group that starts after height, and returns the height of its last batch.
-func (server *Server) sendGroup(conn *transport.Conn, height proof.Height, checkpoint *proof.Checkpoint) (proof.Height, error) {
-	lastHeight := min(checkpoint.Height, height+maxGroupBatches)
-	for byteCount := 0; height < lastHeight && byteCount < sentGroupBytes; height++ {
-		encoded, err := server.store.ReadEncodedBatch(height + 1)
-		if err != nil {
-			return 0, err
-		}
-		kind, payload := frameBatch, encoded
-		if server.isLogNode && conn.Revision() >= transport.RevisionCompression {
-			kind, payload = server.compressor.encodeFrame(height+1, encoded)
-		}
-		if err := conn.Buffer(kind, payload); err != nil {
-			return 0, err
-		}
-		byteCount += len(encoded)
-	}
-	hashes, err := merkle.AppendCover(nil, server.store.Tree(), uint64(height), uint64(checkpoint.Height))
-	if err != nil {
-		return 0, err
-	}
-	commit := proof.AppendHashes(checkpoint.Append(canon.AppendUvarint(make([]byte, 0, 512), height)), hashes)
-	return height, conn.Send(frameCommit, ledger.AppendChanges(commit, server.store.Membership(), height, checkpoint.Height))
 }

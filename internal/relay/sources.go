@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/experiment"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -130,8 +131,19 @@ func (subscriber *Subscriber) maintainSources(ctx context.Context) error {
 			subscriber.sourceName.Store(new(source.peer.Name))
 			config.Logger.Info("ledger source changed", "source", source.peer.Name, "height", config.Store.Height())
 		}
+		var second proof.Node
+		// A second stream would only slow a catch-up.
+		if found && config.Self.Role == proof.RoleReplica && subscriber.IsFresh(config.Store.Height()) && experiment.UsesTwoSources {
+			linked := map[proof.Node]candidate{}
+			for peer, link := range links {
+				linked[peer] = candidate{link.getState(), peer}
+			}
+			var secondPeers []proof.Node
+			second, secondPeers = selectSecondSource(membership, config.Self, source.peer, linked, now)
+			peers = slices.Concat(peers, secondPeers)
+		}
 		for peer, link := range links {
-			link.setSelected(peer == source.peer)
+			link.setSelected(peer == source.peer, peer == second)
 			if !slices.Contains(peers, peer) {
 				link.stop()
 				delete(links, peer)

@@ -40,8 +40,9 @@ type SubscriberConfig struct {
 	// IsOverloaded may be nil. While it returns true, Server forwards no heartbeats, so the siblings select
 	// another source.
 	IsOverloaded func() bool
-	// OnRelayed, if not nil, receives the ledger's last batch after each group from a sibling. It must not block.
-	OnRelayed func(*proof.Batch)
+	// OnEarlyBatch, if not nil, receives batches that no checkpoint may ever cover, and OnAppended those that
+	// have entered the ledger. Neither may block. OnEarlyBatch is called concurrently.
+	OnEarlyBatch, OnAppended func(*proof.Batch)
 }
 
 // Subscriber keeps a party node's ledger current. It appends only batches that it has verified to be
@@ -55,7 +56,7 @@ type Subscriber struct {
 	// linkChanges wakes the source selection.
 	linkChanges chan struct{}
 
-	// ingestMutex serializes appends: the streams of two sources overlap during a switch.
+	// ingestMutex serializes the appends of all streams.
 	ingestMutex sync.Mutex
 	// arrivals is indexed by height, modulo its length.
 	arrivals [1024]atomic.Pointer[arrival]
@@ -138,16 +139,6 @@ func (subscriber *Subscriber) syncPeriodically(ctx context.Context) error {
 		if err := store.Sync(); err != nil {
 			return err
 		}
-	}
-}
-
-func (subscriber *Subscriber) reportRelayedBatch() {
-	config := &subscriber.config
-	if config.OnRelayed == nil {
-		return
-	}
-	if batch, err := config.Store.ReadBatch(config.Store.Height()); err == nil {
-		config.OnRelayed(batch)
 	}
 }
 

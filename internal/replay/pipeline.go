@@ -176,6 +176,9 @@ func (stages *pipeline) readBatch(ctx context.Context) {
 // prepareInPipeline uses several goroutines only for a batch that is needed next. Behind a backlog, the
 // other workers provide the parallelism, and there is time to wait for the disk.
 func (replayer *Replayer) prepareInPipeline(batch *proof.Batch, membership *proof.Membership, hasBacklog bool) *Prepared {
+	if prepared := replayer.early.takePrepared(batch, membership); prepared != nil {
+		return prepared
+	}
 	if !hasBacklog {
 		return replayer.Prepare(batch, membership)
 	}

@@ -37,6 +37,7 @@ type Replayer struct {
 	minOverlapBytes  int
 	executor         executor
 	decoderPool      sync.Pool
+	early            earlyPreparations
 }
 
 // Result describes an applied batch.

@@ -70,8 +70,8 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	r := &replica{runtime: runtime}
 	r.pacer = newReplayPacer(func() bool { return r.Store().IsSyncLate() })
 	r.follower, err = follower.Open(ctx, runtime, follower.Options{
-		OnRelayed: func(batch *proof.Batch) { r.siblings.ObserveRelayed(batch) },
-		IsStarved: func() bool { return r.siblings.IsStarved() },
+		OnAppended: func(batch *proof.Batch) { r.siblings.ObserveAppended(batch) },
+		IsStarved:  func() bool { return r.siblings.IsStarved() },
 	})
 	if err != nil {
 		return err

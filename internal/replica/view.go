@@ -9,6 +9,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/committrace"
+	"github.com/vinterhall/vinterdb/internal/experiment"
 	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/replica/sibling"
 	"github.com/vinterhall/vinterdb/proof"
@@ -31,6 +32,7 @@ type view struct {
 	// replicas are the party's replica nodes, this one included.
 	replicas     []proof.Node
 	mark         sibling.Mark
+	needsReports bool
 	isRegistered bool
 	// partyRecordVersionCount detects a batch that may have changed a mark.
 	partyRecordVersionCount uint64
@@ -103,6 +105,7 @@ func (r *replica) publishView(next view, header *proof.Header, isRegistered bool
 		party, _ := membership.FindParty(r.Party())
 		next.replicas = slices.DeleteFunc(slices.Clone(party.Nodes), func(member proof.Node) bool { return member.Role != proof.RoleReplica })
 		marks := map[proof.NodeID]sibling.Mark{}
+		var siblingMarks []sibling.Mark
 		for _, member := range next.replicas {
 			record, err := catalog.ReadPartyRecord(snapshot.GetData, r.Party(), formatMarkName(member.ID))
 			if err != nil {
@@ -111,9 +114,13 @@ func (r *replica) publishView(next view, header *proof.Header, isRegistered bool
 			if len(record) > 0 {
 				marks[member.ID] = sibling.Mark(record[0])
 			}
+			if member.ID != r.runtime.Self.ID {
+				siblingMarks = append(siblingMarks, marks[member.ID])
+			}
 		}
 		next.mark = marks[r.runtime.Self.ID]
-		r.siblings.SetMembers(next.replicas, marks)
+		next.needsReports = membership.Rules().SiblingsRequestReports() && sibling.NeedsReports(siblingMarks) && experiment.SkipsOneSibling
+		r.siblings.SetMembers(next.replicas, marks, membership.Rules())
 	}
 	r.view.Store(&next)
 	r.viewChanged.Broadcast()
@@ -137,6 +144,11 @@ func (r *replica) hasConfirmation(current *view, mark sibling.Mark, readStart ti
 	return !r.follower.Subscriber.GetConfirmedTime(current.height).Before(sibling.GetRequiredConfirmation(mark, readStart))
 }
 
+// hasReport also accepts what a detached node needs, in case no sibling answers.
+func (r *replica) hasReport(current *view, readStart time.Time) bool {
+	return !current.needsReports || r.siblings.HasReport(current.height, readStart) || r.hasConfirmation(current, sibling.Detached, readStart)
+}
+
 func (r *replica) isCaughtUp() bool {
 	current := r.view.Load()
 	return !r.isStale(current) && r.hasConfirmation(current, sibling.Attached, time.Now()) &&
@@ -151,7 +163,7 @@ func (r *replica) BeginRead(ctx context.Context) (isStale bool) {
 	isDecided := func() bool {
 		current := r.view.Load()
 		isStale = r.isStale(current)
-		return isStale || current.height >= acknowledgedHeight && r.hasConfirmation(current, current.mark, readStart)
+		return isStale || current.height >= acknowledgedHeight && r.hasConfirmation(current, current.mark, readStart) && r.hasReport(current, readStart)
 	}
 	return !isDecided() && r.waitUntil(ctx, isDecided) != nil || isStale
 }
@@ -161,7 +173,7 @@ func (r *replica) waitUntil(ctx context.Context, isSatisfied func() bool) error 
 	ticker := time.NewTicker(stalenessPollInterval)
 	defer ticker.Stop()
 	for {
-		viewChanged, freshnessChanged := r.viewChanged.Changed(), r.follower.Subscriber.Changed()
+		viewChanged, freshnessChanged, reportAdded := r.viewChanged.Changed(), r.follower.Subscriber.Changed(), r.siblings.ReportAdded()
 		if isSatisfied() {
 			return nil
 		}
@@ -170,6 +182,7 @@ func (r *replica) waitUntil(ctx context.Context, isSatisfied func() bool) error 
 			return ctx.Err()
 		case <-viewChanged:
 		case <-freshnessChanged:
+		case <-reportAdded:
 		case <-ticker.C:
 		}
 	}

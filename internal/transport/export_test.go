@@ -1,4 +1,6 @@
 package transport
 
-// DisableNegotiation makes the endpoint act as a release that has only RevisionInitial.
-func (endpoint *Endpoint) DisableNegotiation() { endpoint.tlsConfig.NextProtos = nil }
+// LimitRevision makes the endpoint negotiate as an earlier release does.
+func (endpoint *Endpoint) LimitRevision(revision Revision) {
+	endpoint.tlsConfig.NextProtos = protocolNames[len(protocolNames)-int(revision-RevisionInitial):]
+}

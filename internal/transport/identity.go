@@ -29,7 +29,7 @@ func (endpoint *Endpoint) newTLSConfig(privateKey ed25519.PrivateKey) (*tls.Conf
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: privateKey}},
 		ClientAuth:                  tls.RequireAnyClientCert,
 		InsecureSkipVerify:          true,
-		NextProtos:                  []string{revision2Protocol},
+		NextProtos:                  protocolNames,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 		VerifyConnection: func(state tls.ConnectionState) error {

@@ -1,6 +1,9 @@
 package transport
 
-import "crypto/tls"
+import (
+	"crypto/tls"
+	"slices"
+)
 
 // Revision numbers the additions to existing services. The two sides of a connection agree on the highest one
 // that both support, through TLS application-layer protocol negotiation, so releases can be mixed.
@@ -11,13 +14,16 @@ const (
 	RevisionInitial Revision = iota + 1
 	// RevisionCompression adds compressed batches to the relay service.
 	RevisionCompression
+	// RevisionEarlyBatches adds batches ahead of their checkpoint to the relay service, and reports to the sibling service.
+	RevisionEarlyBatches
 )
 
-const revision2Protocol = "vinterdb/2"
+// protocolNames starts with the name of the highest revision. RevisionInitial has none.
+var protocolNames = []string{"vinterdb/3", "vinterdb/2"}
 
 func getNegotiatedRevision(state tls.ConnectionState) Revision {
-	if state.NegotiatedProtocol == revision2Protocol {
-		return RevisionCompression
+	if index := slices.Index(protocolNames, state.NegotiatedProtocol); index >= 0 {
+		return RevisionInitial + Revision(len(protocolNames)-index)
 	}
 	return RevisionInitial
 }

@@ -14,12 +14,10 @@ func TestBothSidesUseTheLowerRevision(t *testing.T) {
 	membership := newMembership(t, 1)
 	newEndpointAt := func(name string, revision transport.Revision) *transport.Endpoint {
 		endpoint := newEndpoint(t, membership, name)
-		if revision == transport.RevisionInitial {
-			endpoint.DisableNegotiation()
-		}
+		endpoint.LimitRevision(revision)
 		return endpoint
 	}
-	revisions := []transport.Revision{transport.RevisionInitial, transport.RevisionCompression}
+	revisions := []transport.Revision{transport.RevisionInitial, transport.RevisionCompression, transport.RevisionEarlyBatches}
 	for _, listenerRevision := range revisions {
 		endpoint := newEndpointAt("log1", listenerRevision)
 		endpoint.Handle("revision", func(_ context.Context, conn *transport.Conn) error { return conn.Send(byte(conn.Revision())) })

@@ -8,6 +8,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/vinterhall/vinterdb/internal/experiment"
 )
 
 // rawSocket reads and writes a nonblocking socket without telling the Go scheduler. An ordinary system call wakes
@@ -21,7 +23,14 @@ type rawSocket struct {
 func wrapRawSocket(socket net.Conn) net.Conn {
 	if tcpSocket, isTCP := socket.(*net.TCPConn); isTCP {
 		if raw, err := tcpSocket.SyscallConn(); err == nil {
-			return rawSocket{socket, raw}
+			if experiment.UsesCubic {
+				_ = raw.Control(func(descriptor uintptr) {
+					_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic")
+				})
+			}
+			if experiment.UsesRawSockets {
+				return rawSocket{socket, raw}
+			}
 		}
 	}
 	return socket

@@ -1,5 +1,5 @@
-// Package sibling gives a client read-your-writes across the replica nodes of its party, at no cost
-// to reads and without making any node depend on another for progress.
+// Package sibling gives a client read-your-writes across the replica nodes of its party, without making any
+// node depend on another for progress.
 //
 // A node answers a commit at height h once, for each sibling, one of these holds:
 //
@@ -7,12 +7,18 @@
 //  2. Window has passed since this node applied h.
 //  3. The ledger marks the sibling as detached, and Window has passed since this node applied the mark.
 //  4. The sibling has marked itself as stopped.
+//  5. All the party's other nodes, at least two, acknowledged h more than ReportLifetime ago, and have
+//     been attached for more than Window.
 //
 // In return, a node serves an unlabeled read only if it has applied everything that was checkpointed
 // Window before the read began. That covers case 2, and in case 3 it means that the node has seen its
 // mark. While marked, it must have applied everything checkpointed before the read began, which costs
 // a heartbeat interval. It removes the mark through the ledger, so every sibling waits for it again
 // from exactly the height at which it resumes fast reads.
+//
+// For case 5, a node whose siblings are all attached must also have applied the height that any one of
+// them reported within ReportLifetime before the read. So one paused node delays neither reads nor,
+// by more than ReportLifetime, commits.
 package sibling
 
 import (
@@ -22,8 +28,12 @@ import (
 )
 
 const (
-	// Window is the longest that a sibling can delay a commit. All nodes of a party must use one value.
-	Window = 750 * time.Millisecond
+	// Window is the longest that siblings can delay a commit. All nodes of a party must use one value,
+	// as they must for ReportLifetime.
+	Window         = 750 * time.Millisecond
+	ReportLifetime = 12 * time.Millisecond
+	// skipDelay exceeds ReportLifetime by the difference of two clocks' rates.
+	skipDelay = ReportLifetime + ReportLifetime/100
 	// lateTimeout is the delay after which a sibling is marked as detached.
 	lateTimeout = 400 * time.Millisecond
 	// disconnectedLateTimeout applies instead once the sibling's connection has closed. It allows one redial.
@@ -52,40 +62,62 @@ func GetRequiredConfirmation(mark Mark, readStart time.Time) time.Time {
 
 type progress struct {
 	acknowledgedHeight proof.Height
-	mark               Mark
+	// awaitedHeight, applied at awaitedSince, is the batch by which lateness is measured until it is acknowledged.
+	awaitedHeight proof.Height
+	awaitedSince  time.Time
+	mark          Mark
 	// exemptionTime is when commits stop waiting for a node that is not Attached.
 	exemptionTime time.Time
+	// attachedSince is zero for a node that is not Attached.
+	attachedSince time.Time
 	// hasLostConnection is false before the first connection.
 	hasLostConnection bool
+}
+
+func (node *progress) setMark(mark Mark, now time.Time) {
+	if mark == Stopped {
+		node.exemptionTime = time.Time{}
+	} else if node.mark == Attached {
+		node.exemptionTime = now.Add(Window)
+	}
+	if mark != Attached {
+		node.attachedSince = time.Time{}
+	} else if node.attachedSince.IsZero() {
+		node.attachedSince, node.awaitedSince = now, now
+	}
+	node.mark = mark
+}
+
+// isKnownAsAttached reports whether every node that serves unlabeled reads sees the node as attached.
+func (node *progress) isKnownAsAttached(now time.Time) bool {
+	return !node.attachedSince.IsZero() && now.Sub(node.attachedSince) > Window
 }
 
 type heldBatch struct {
 	height      proof.Height
 	appliedTime time.Time
 	release     func()
+	// skipTime is when case 5 is met, or zero before enough siblings have acknowledged.
+	skipTime time.Time
 }
 
 // gate holds commit replies back. It does no I/O and is not safe for concurrent use.
 type gate struct {
+	self     progress
 	siblings map[proof.NodeID]*progress
-	held     []heldBatch // ascending heights
+	// reportingSince is when this node learned that the current siblings ask for reports, or zero if they do not.
+	reportingSince time.Time
+	held           []heldBatch // ascending heights
 	// expiredHeight was applied more than Window ago.
 	expiredHeight proof.Height
 }
 
 // setMark records a sibling's mark at the newest applied height, and adds an unknown sibling.
 func (g *gate) setMark(node proof.NodeID, mark Mark, now time.Time) {
-	sibling := g.siblings[node]
-	if sibling == nil {
-		sibling = &progress{}
-		g.siblings[node] = sibling
+	if g.siblings[node] == nil {
+		g.siblings[node] = &progress{}
 	}
-	if mark == Stopped {
-		sibling.exemptionTime = time.Time{}
-	} else if sibling.mark == Attached {
-		sibling.exemptionTime = now.Add(Window)
-	}
-	sibling.mark = mark
+	g.siblings[node].setMark(mark, now)
 }
 
 func (g *gate) acknowledge(node proof.NodeID, height proof.Height) {
@@ -94,33 +126,69 @@ func (g *gate) acknowledge(node proof.NodeID, height proof.Height) {
 	}
 }
 
-// releaseDue releases every batch that may be answered at now.
-func (g *gate) releaseDue(now time.Time) {
-	for len(g.held) > 0 && g.isDue(g.held[0], now) {
+func (g *gate) holdBatch(height proof.Height, now time.Time, release func()) {
+	g.held = append(g.held, heldBatch{height: height, appliedTime: now, release: release})
+	for _, sibling := range g.siblings {
+		if sibling.acknowledgedHeight >= sibling.awaitedHeight {
+			sibling.awaitedHeight, sibling.awaitedSince = height, now
+		}
+	}
+}
+
+// releaseDue releases every batch that may be answered at now. It returns the skipTime of the next one.
+func (g *gate) releaseDue(now time.Time) (skipTime time.Time) {
+	for index := range g.held {
+		if batch := &g.held[index]; batch.skipTime.IsZero() {
+			if !g.canSkipSibling(batch.height, now) {
+				break
+			}
+			batch.skipTime = now.Add(skipDelay)
+		}
+	}
+	for len(g.held) > 0 {
+		if !g.isDue(g.held[0], now) {
+			return g.held[0].skipTime
+		}
 		g.held[0].release()
 		g.held[0] = heldBatch{}
 		g.held = g.held[1:]
 	}
+	return time.Time{}
+}
+
+// canSkipSibling reports whether all nodes but one know height, and that one would ask them.
+func (g *gate) canSkipSibling(height proof.Height, now time.Time) bool {
+	if g.reportingSince.IsZero() || now.Sub(g.reportingSince) <= Window || !g.self.isKnownAsAttached(now) {
+		return false
+	}
+	missingCount := 0
+	for _, sibling := range g.siblings {
+		if sibling.acknowledgedHeight < height || !sibling.isKnownAsAttached(now) {
+			missingCount++
+		}
+	}
+	return missingCount <= 1
 }
 
 func (g *gate) isDue(batch heldBatch, now time.Time) bool {
 	for _, sibling := range g.siblings {
-		isExempt := sibling.mark != Attached && now.After(sibling.exemptionTime)
-		if sibling.acknowledgedHeight < batch.height && !isExempt {
-			return batch.height <= g.expiredHeight || now.Sub(batch.appliedTime) > Window
+		if sibling.acknowledgedHeight < batch.height && !sibling.isExempt(now) {
+			return batch.height <= g.expiredHeight || now.Sub(batch.appliedTime) > Window || !batch.skipTime.IsZero() && !now.Before(batch.skipTime)
 		}
 	}
 	return true
 }
 
-// listLateSiblings returns the attached siblings that have delayed a commit for too long.
+func (node *progress) isExempt(now time.Time) bool {
+	return node.mark != Attached && now.After(node.exemptionTime)
+}
+
+// listLateSiblings returns the attached siblings that have owed an acknowledgement for too long.
 func (g *gate) listLateSiblings(now time.Time) (late []proof.NodeID) {
-	if len(g.held) == 0 || now.Sub(g.held[0].appliedTime) < disconnectedLateTimeout {
-		return nil
-	}
-	hasTimedOut := now.Sub(g.held[0].appliedTime) >= lateTimeout
 	for node, sibling := range g.siblings {
-		if sibling.mark == Attached && sibling.acknowledgedHeight < g.held[0].height && (hasTimedOut || sibling.hasLostConnection) {
+		delay := now.Sub(sibling.awaitedSince)
+		hasTimedOut := delay >= lateTimeout || sibling.hasLostConnection && delay >= disconnectedLateTimeout
+		if sibling.mark == Attached && sibling.acknowledgedHeight < sibling.awaitedHeight && hasTimedOut {
 			late = append(late, node)
 		}
 	}

@@ -2,28 +2,29 @@ package sibling
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/experiment"
 	"github.com/vinterhall/vinterdb/internal/notify"
 	"github.com/vinterhall/vinterdb/internal/transport"
 	"github.com/vinterhall/vinterdb/proof"
-	"github.com/vinterhall/vinterdb/proof/canon"
+	"github.com/vinterhall/vinterdb/proof/format"
 )
 
 const (
-	serviceName  = "sibling/1"
 	pollInterval = 25 * time.Millisecond
 	// A marked node attaches itself at most once per attachInterval. If it cannot reach a sibling, the
 	// next commit there will be slow and mark it again, so it waits for disconnectedAttachInterval.
 	attachInterval             = 2 * time.Second
 	disconnectedAttachInterval = 30 * time.Second
-	// maxEarlyAcknowledgedBytes bounds the batch, and so the replay, for which a read may have to wait.
-	maxEarlyAcknowledgedBytes = 2 << 10
+	// maxUnappliedAcknowledgements bounds the batches for whose replay a read may have to wait. A node that
+	// is further behind acknowledges late, and so gets detached.
+	maxUnappliedAcknowledgements = 4
 )
 
 // Config connects a Group to its replica node.
@@ -44,45 +45,50 @@ type Group struct {
 	changed      notify.Signal
 	batchApplied notify.Signal
 	isStarved    atomic.Bool
-	// acknowledgedHeight is appliedHeight or the height after it. It is written under mutex.
+	// acknowledgedHeight is at least appliedHeight. Like reports, it is written under mutex.
 	acknowledgedHeight atomic.Uint64
+	reports            atomic.Pointer[reportList]
+	reportAdded        notify.Signal
+	// reportRequestOffset is the time from startTime to the read that last requested reports.
+	reportRequestOffset atomic.Int64
+	startTime           time.Time
 
-	mutex         sync.Mutex
-	gate          gate
-	ownMark       Mark
+	mutex sync.Mutex
+	gate  gate
+	// skipTimer fires at the skipTime of the first held batch.
+	skipTimer     *time.Timer
 	appliedHeight proof.Height
 	links         map[proof.NodeID]*link
 }
 
-// link sends acknowledgements to one sibling.
-type link struct {
-	peer proof.Node
-	// acknowledgementDue has a capacity of 1.
-	acknowledgementDue chan struct{}
-	isConnected        bool
-	stop               context.CancelFunc // nil until Run starts the link
-}
-
 // NewGroup returns a Group without siblings. Call SetMembers before the first Hold.
 func NewGroup(config Config) *Group {
+	group := newUnconnectedGroup(config)
+	config.Endpoint.Handle(serviceName, group.serveSibling)
+	return group
+}
+
+func newUnconnectedGroup(config Config) *Group {
 	group := &Group{config: config, gate: gate{siblings: map[proof.NodeID]*progress{}}, links: map[proof.NodeID]*link{}}
-	config.Endpoint.Handle(serviceName, group.receiveAcknowledgements)
+	group.startTime, group.skipTimer = time.Now(), time.NewTimer(0)
+	group.reports.Store(new(reportList))
 	return group
 }
 
 // SetMembers reports the party's replica nodes and their marks at the newest applied height. The
 // caller reports every change, before it calls Hold for that height.
-func (group *Group) SetMembers(replicas []proof.Node, marks map[proof.NodeID]Mark) {
+func (group *Group) SetMembers(replicas []proof.Node, marks map[proof.NodeID]Mark, rules format.Rules) {
 	group.mutex.Lock()
 	defer group.mutex.Unlock()
 	defer group.changed.Broadcast()
 	now := time.Now()
-	group.ownMark = marks[group.config.Self.ID]
+	group.gate.self.setMark(marks[group.config.Self.ID], now)
 	for id, existing := range group.links {
 		if !slices.Contains(replicas, existing.peer) {
 			// A removed node gets no more heartbeats, so it serves no unlabeled read after Window.
 			group.gate.setMark(id, Detached, now)
 			delete(group.links, id)
+			group.gate.reportingSince = time.Time{}
 			if existing.stop != nil {
 				existing.stop()
 			}
@@ -94,8 +100,11 @@ func (group *Group) SetMembers(replicas []proof.Node, marks map[proof.NodeID]Mar
 		}
 		group.gate.setMark(replica.ID, marks[replica.ID], now)
 		if group.links[replica.ID] == nil {
-			group.links[replica.ID] = &link{peer: replica, acknowledgementDue: make(chan struct{}, 1)}
+			group.links[replica.ID], group.gate.reportingSince = newLink(replica), time.Time{}
 		}
+	}
+	if group.gate.reportingSince.IsZero() && len(group.links) >= 2 && rules.SiblingsRequestReports() && experiment.SkipsOneSibling {
+		group.gate.reportingSince = now
 	}
 }
 
@@ -104,29 +113,19 @@ func (group *Group) ObserveApplied(batch *proof.Batch) {
 	group.mutex.Lock()
 	defer group.mutex.Unlock()
 	group.batchApplied.Broadcast()
-	if group.appliedHeight = batch.Header.Height; group.appliedHeight > group.GetAcknowledgedHeight() {
+	group.appliedHeight = batch.Header.Height
+	if group.appliedHeight > group.GetAcknowledgedHeight() {
 		group.acknowledgeBatch(batch)
 	}
 }
 
-// ObserveRelayed acknowledges a checkpointed batch before its replay, if it is small and the next to be applied.
-// The acknowledgement then travels while the origin replays.
-func (group *Group) ObserveRelayed(batch *proof.Batch) {
-	if len(batch.Encoded) > maxEarlyAcknowledgedBytes {
-		return
-	}
+// ObserveAppended acknowledges a checkpointed batch before its replay, so the acknowledgement travels while
+// the origin replays.
+func (group *Group) ObserveAppended(batch *proof.Batch) {
 	group.mutex.Lock()
 	defer group.mutex.Unlock()
-	isAwaited := false
-	for index := range batch.Submissions {
-		submission := &batch.Submissions[index]
-		// A transaction without a user may be the step of a schema job, which is small but takes long.
-		if slices.ContainsFunc(submission.Transactions, func(transaction proof.Transaction) bool { return transaction.User == "" }) {
-			return
-		}
-		isAwaited = isAwaited || group.links[submission.Node] != nil
-	}
-	if isAwaited && batch.Header.Height == group.appliedHeight+1 {
+	height := batch.Header.Height
+	if height == group.GetAcknowledgedHeight()+1 && height <= group.appliedHeight+maxUnappliedAcknowledgements && experiment.AcknowledgesOnArrival {
 		group.acknowledgeBatch(batch)
 	}
 }
@@ -141,10 +140,7 @@ func (group *Group) acknowledgeBatch(batch *proof.Batch) {
 	for index := range batch.Submissions {
 		submission := &batch.Submissions[index]
 		if origin := group.links[submission.Node]; origin != nil && len(submission.Transactions) > 0 {
-			select {
-			case origin.acknowledgementDue <- struct{}{}:
-			default:
-			}
+			sendSignal(origin.acknowledgementDue)
 		}
 	}
 }
@@ -153,10 +149,19 @@ func (group *Group) acknowledgeBatch(batch *proof.Batch) {
 func (group *Group) Hold(height proof.Height, release func()) {
 	group.mutex.Lock()
 	defer group.mutex.Unlock()
-	now := time.Now()
-	group.gate.held = append(group.gate.held, heldBatch{height, now, release})
-	if group.gate.releaseDue(now); len(group.gate.held) > 0 {
+	group.gate.holdBatch(height, time.Now(), release)
+	group.releaseDue()
+	if len(group.gate.held) > 0 {
 		group.changed.Broadcast()
+	}
+}
+
+// releaseDue requires the mutex.
+func (group *Group) releaseDue() {
+	if skipTime := group.gate.releaseDue(time.Now()); skipTime.IsZero() {
+		group.skipTimer.Stop()
+	} else {
+		group.skipTimer.Reset(time.Until(skipTime))
 	}
 }
 
@@ -206,15 +211,18 @@ func (group *Group) Run(ctx context.Context) error {
 		for _, node := range group.gate.listLateSiblings(time.Now()) {
 			writeMark(node, Detached, Window)
 		}
-		group.gate.releaseDue(time.Now())
+		maps.DeleteFunc(group.gate.siblings, func(id proof.NodeID, sibling *progress) bool {
+			return group.links[id] == nil && sibling.isExempt(time.Now())
+		})
+		group.releaseDue()
 		needsDetachment := group.IsStarved() && len(group.links) > 0
-		if group.ownMark == Attached && needsDetachment {
+		if group.gate.self.mark == Attached && needsDetachment {
 			writeMark(group.config.Self.ID, Detached, attachInterval)
-		} else if group.ownMark != Attached && isCaughtUp && !needsDetachment {
+		} else if group.gate.self.mark != Attached && isCaughtUp && !needsDetachment {
 			writeMark(group.config.Self.ID, Attached, group.getAttachInterval())
 		}
 		var tick <-chan time.Time
-		if len(group.gate.held) > 0 || group.ownMark != Attached || needsDetachment {
+		if len(group.gate.held) > 0 || group.gate.self.mark != Attached || needsDetachment {
 			tick, changed = time.After(pollInterval), nil
 		}
 		group.mutex.Unlock()
@@ -223,6 +231,7 @@ func (group *Group) Run(ctx context.Context) error {
 			return nil
 		case <-changed:
 		case <-tick:
+		case <-group.skipTimer.C:
 		}
 	}
 }
@@ -245,58 +254,8 @@ func (group *Group) startLinks(ctx context.Context, workers *sync.WaitGroup) {
 		sibling.stop = stop
 		workers.Go(func() {
 			group.config.Endpoint.Maintain(linkContext, sibling.peer, serviceName, func(ctx context.Context, conn *transport.Conn) error {
-				return group.sendAcknowledgements(ctx, conn, sibling)
+				return group.runLink(ctx, conn, sibling)
 			})
 		})
-	}
-}
-
-func (group *Group) sendAcknowledgements(ctx context.Context, conn *transport.Conn, sibling *link) error {
-	setConnected := func(isConnected bool) proof.Height {
-		group.mutex.Lock()
-		defer group.mutex.Unlock()
-		sibling.isConnected = isConnected
-		group.gate.siblings[sibling.peer.ID].hasLostConnection = !isConnected
-		return group.GetAcknowledgedHeight()
-	}
-	defer setConnected(false)
-	// The sibling sends nothing, so Receive returns when it closes the connection, for example to restart.
-	closed := make(chan error, 1)
-	go func() {
-		_, _, err := conn.Receive(0)
-		closed <- err
-	}()
-	for {
-		if err := conn.Send(0, canon.AppendUvarint(nil, setConnected(true))); err != nil {
-			return err
-		}
-		select {
-		case <-ctx.Done():
-			return nil
-		case err := <-closed:
-			return err
-		case <-sibling.acknowledgementDue:
-		}
-	}
-}
-
-func (group *Group) receiveAcknowledgements(_ context.Context, conn *transport.Conn) error {
-	if conn.Peer().Party != group.config.Self.Party {
-		return fmt.Errorf("node %s belongs to another party", conn.Peer().Name)
-	}
-	for {
-		_, payload, err := conn.Receive(0)
-		if err != nil {
-			return err
-		}
-		reader := canon.NewReader(payload)
-		height := proof.Height(reader.ReadUvarint())
-		if err := reader.Finish(); err != nil {
-			return err
-		}
-		group.mutex.Lock()
-		group.gate.acknowledge(conn.Peer().ID, height)
-		group.gate.releaseDue(time.Now())
-		group.mutex.Unlock()
 	}
 }

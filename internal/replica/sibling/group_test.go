@@ -9,36 +9,25 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-func TestOnlyASmallNextBatchOfASiblingsUserIsAcknowledgedBeforeReplay(t *testing.T) {
+func TestArrivalIsAcknowledgedOnlyWhileReplayKeepsUp(t *testing.T) {
 	const origin, appliedHeight = 1, 4
-	for name, edit := range map[string]func(*proof.Batch){
-		"early":            func(*proof.Batch) {},
-		"behind a backlog": func(batch *proof.Batch) { batch.Header.Height++ },
-		"large":            func(batch *proof.Batch) { batch.Encoded = make([]byte, maxEarlyAcknowledgedBytes+1) },
-		"without a user":   func(batch *proof.Batch) { batch.Submissions[0].Transactions[0].User = "" },
-	} {
-		t.Run(name, func(t *testing.T) {
-			acknowledgements := make(chan struct{}, 2)
-			group := &Group{links: map[proof.NodeID]*link{origin: {acknowledgementDue: acknowledgements}}}
-			group.ObserveApplied(&proof.Batch{Header: proof.Header{Height: appliedHeight}})
-			batch := &proof.Batch{
-				Header:      proof.Header{Height: appliedHeight + 1},
-				Submissions: []proof.Submission{{Node: origin, Transactions: []proof.Transaction{{User: "clerk"}}}},
-			}
-			edit(batch)
-			expectedCount := 0
-			if name == "early" {
-				expectedCount = 1
-			}
-			group.ObserveRelayed(batch)
-			require.Len(t, acknowledgements, expectedCount)
-			require.EqualValues(t, appliedHeight+expectedCount, group.GetAcknowledgedHeight())
-
-			group.ObserveApplied(batch)
-			require.Len(t, acknowledgements, 1)
-			require.Equal(t, batch.Header.Height, group.GetAcknowledgedHeight())
-		})
+	acknowledgements := make(chan struct{}, 100)
+	group := newUnconnectedGroup(Config{})
+	group.links[origin] = &link{acknowledgementDue: acknowledgements}
+	newBatch := func(height proof.Height) *proof.Batch {
+		return &proof.Batch{Header: proof.Header{Height: height}, Submissions: []proof.Submission{{Node: origin, Transactions: make([]proof.Transaction, 1)}}}
 	}
+	group.ObserveApplied(&proof.Batch{Header: proof.Header{Height: appliedHeight}})
+	for offset := range proof.Height(2 * maxUnappliedAcknowledgements) {
+		group.ObserveAppended(newBatch(appliedHeight + 1 + offset))
+	}
+	require.Len(t, acknowledgements, maxUnappliedAcknowledgements)
+	require.EqualValues(t, appliedHeight+maxUnappliedAcknowledgements, group.GetAcknowledgedHeight())
+
+	for offset := range proof.Height(2 * maxUnappliedAcknowledgements) {
+		group.ObserveApplied(newBatch(appliedHeight + 1 + offset))
+	}
+	require.Len(t, acknowledgements, 2*maxUnappliedAcknowledgements)
 }
 
 func TestOnlyPersistentTimerDelayIsStarvation(t *testing.T) {

@@ -1,0 +1,37 @@
+package relay
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/prooftest"
+)
+
+func TestEachReplicaHasTwoIndependentSources(t *testing.T) {
+	membership, err := proof.NewMembership(prooftest.NewGenesis(1, 3, 3))
+	require.NoError(t, err)
+	const first, second, third = "party1-replica1", "party1-replica2", "party1-replica3"
+	now := time.Now()
+	for _, test := range []struct{ self, firstSource, failed, expected string }{
+		{first, "log1", "", second}, {second, first, "", "log2"}, {third, first, "", second},
+		{first, "log1", second, third}, {third, first, second, "log2"},
+		{second, "log1", first, third}, {third, second, first, "log2"},
+		{second, first, "log2", "log3"},
+	} {
+		candidates := map[proof.Node]candidate{}
+		for _, peer := range slices.Concat(membership.LogNodes, membership.Parties[0].Nodes) {
+			if peer.Name != test.failed {
+				candidates[peer] = candidate{linkState{heartbeatAt: now, currentAt: now}, peer}
+			}
+		}
+		self, _ := membership.FindNodeByName(test.self)
+		firstSource, _ := membership.FindNodeByName(test.firstSource)
+		actual, peers := selectSecondSource(membership, self, firstSource, candidates, now)
+		require.Equal(t, test.expected, actual.Name, "%+v", test)
+		require.Contains(t, peers, actual)
+	}
+}

@@ -1,0 +1,63 @@
+package sibling
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// reportRequestInterval leaves time for a report to arrive and be applied before the previous one expires.
+const reportRequestInterval = ReportLifetime / 3
+
+// report says that a sibling had acknowledged no batch above height at requestTime, by this node's clock.
+type report struct {
+	height      proof.Height
+	requestTime time.Time
+}
+
+// reportList is immutable.
+type reportList []report
+
+// withReport drops the reports that no read needs. A read that has waited for longer uses a later one.
+func (reports reportList) withReport(added report, appliedHeight proof.Height) reportList {
+	return append(slices.DeleteFunc(slices.Clone(reports), func(older report) bool {
+		isSuperseded := added.height <= max(older.height, appliedHeight) && added.requestTime.After(older.requestTime)
+		return isSuperseded || added.requestTime.Sub(older.requestTime) > 4*ReportLifetime
+	}), added)
+}
+
+func (reports reportList) allowsRead(appliedHeight proof.Height, readStart time.Time) bool {
+	return slices.ContainsFunc(reports, func(candidate report) bool {
+		return candidate.height <= appliedHeight && readStart.Sub(candidate.requestTime) <= ReportLifetime
+	})
+}
+
+// NeedsReports reports whether a node's reads depend on HasReport, given the marks of its siblings.
+func NeedsReports(siblingMarks []Mark) bool {
+	return len(siblingMarks) >= 2 && slices.Max(siblingMarks) == Attached
+}
+
+// HasReport reports whether a sibling's report allows a read at appliedHeight that began at readStart. Reads are
+// what requests reports, so a busy node has them in advance and an idle one sends nothing. It usually takes no lock.
+func (group *Group) HasReport(appliedHeight proof.Height, readStart time.Time) bool {
+	offset, requestOffset := int64(readStart.Sub(group.startTime)), group.reportRequestOffset.Load()
+	if offset-requestOffset > int64(reportRequestInterval) && group.reportRequestOffset.CompareAndSwap(requestOffset, offset) {
+		group.mutex.Lock()
+		for _, sibling := range group.links {
+			sendSignal(sibling.requestDue)
+		}
+		group.mutex.Unlock()
+	}
+	return group.reports.Load().allowsRead(appliedHeight, readStart)
+}
+
+// ReportAdded returns a channel that is closed when a result of HasReport may have changed.
+func (group *Group) ReportAdded() <-chan struct{} { return group.reportAdded.Changed() }
+
+func (group *Group) addReport(added report) {
+	group.mutex.Lock()
+	group.reports.Store(new(group.reports.Load().withReport(added, group.appliedHeight)))
+	group.mutex.Unlock()
+	group.reportAdded.Broadcast()
+}

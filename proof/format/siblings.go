@@ -1,0 +1,5 @@
+package format
+
+// SiblingsRequestReports reports whether every replica node that can follow the ledger asks its siblings for
+// their height before a read. It changes no outcome.
+func (rules Rules) SiblingsRequestReports() bool { return rules.Version() >= 2 }
