@@ -8,24 +8,7 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/vinterhall/vinterdb/internal/experiment"
 )
-
-// heapRegion is the address range into which the heap grows.
-type heapRegion struct {
-	address uintptr
-	size    int
-}
-
-// prepareHeapGrowth makes the next size bytes of heap growth use huge pages, which a goroutine prefaults.
-func prepareHeapGrowth(size int) error {
-	region, err := adviseHugePages(size)
-	if err == nil && experiment.PrefaultsHeap {
-		go region.prefaultHeap()
-	}
-	return err
-}
 
 // adviseHugePages asks the kernel to back the next size bytes of heap growth with transparent huge
 // pages. Many distributions provide them only on request, and the Go runtime makes none for its heap.
@@ -33,14 +16,14 @@ func prepareHeapGrowth(size int) error {
 //
 // The allocation stays unused, so it only makes the runtime map the addresses. The advice stays
 // with that mapping, which the runtime reuses before it maps more.
-func adviseHugePages(size int) (heapRegion, error) {
+func adviseHugePages(size int) error {
 	// The runtime aborts the process if the kernel refuses a mapping, so try one of the same size first.
 	probe, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
-		return heapRegion{}, err
+		return err
 	}
 	if err := unix.Munmap(probe); err != nil {
-		return heapRegion{}, err
+		return err
 	}
 	defer debug.FreeOSMemory()
 	// Unlike make, a Builder never clears its allocation.
@@ -48,5 +31,5 @@ func adviseHugePages(size int) (heapRegion, error) {
 	allocation.Grow(size)
 	allocation.WriteByte(0)
 	start := unsafe.StringData(allocation.String())
-	return heapRegion{uintptr(unsafe.Pointer(start)), size}, unix.Madvise(unsafe.Slice(start, size), unix.MADV_HUGEPAGE)
+	return unix.Madvise(unsafe.Slice(start, size), unix.MADV_HUGEPAGE)
 }

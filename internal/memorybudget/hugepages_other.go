@@ -2,6 +2,6 @@
 
 package memorybudget
 
-// prepareHeapGrowth does nothing without Linux, and with the race detector, which would write shadow
+// adviseHugePages does nothing without Linux, and with the race detector, which would write shadow
 // memory for the whole allocation.
-func prepareHeapGrowth(int) error { return nil }
+func adviseHugePages(int) error { return nil }

@@ -3,7 +3,6 @@ package relay
 import (
 	"context"
 
-	"github.com/vinterhall/vinterdb/internal/experiment"
 	"github.com/vinterhall/vinterdb/internal/transport"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/merkle"
@@ -14,7 +13,7 @@ import (
 func DiscardStreams(ctx context.Context, endpoint *transport.Endpoint, self proof.Node) error {
 	source, isAssigned := findAssignedLogNode(endpoint.Membership(), self.Party)
 	switch rank := len(listUpstreamSiblings(endpoint.Membership(), self)); {
-	case rank == 1 && experiment.UsesTwoSources:
+	case rank == 1:
 		source = listSecondLogNodes(endpoint.Membership(), self.Party)[0]
 	case rank > 0 || !isAssigned:
 		return nil

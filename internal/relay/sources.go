@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vinterhall/vinterdb/internal/experiment"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -133,7 +132,7 @@ func (subscriber *Subscriber) maintainSources(ctx context.Context) error {
 		}
 		var second proof.Node
 		// A second stream would only slow a catch-up.
-		if found && config.Self.Role == proof.RoleReplica && subscriber.IsFresh(config.Store.Height()) && experiment.UsesTwoSources {
+		if found && config.Self.Role == proof.RoleReplica && subscriber.IsFresh(config.Store.Height()) {
 			linked := map[proof.Node]candidate{}
 			for peer, link := range links {
 				linked[peer] = candidate{link.getState(), peer}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/committrace"
-	"github.com/vinterhall/vinterdb/internal/experiment"
 	"github.com/vinterhall/vinterdb/internal/ledger"
 	"github.com/vinterhall/vinterdb/internal/notify"
 	"github.com/vinterhall/vinterdb/internal/transport"
@@ -38,7 +37,7 @@ type sentBatch struct {
 func (server *Server) streamBatches(ctx context.Context, conn *transport.Conn, subscriptions <-chan *logPrefix) error {
 	var current *stream
 	isVerifier := conn.Peer().Role == proof.RoleVerifier
-	sendsEarly := conn.Revision() >= transport.RevisionEarlyBatches && !isVerifier && experiment.StreamsEarly
+	sendsEarly := conn.Revision() >= transport.RevisionEarlyBatches && !isVerifier
 	for {
 		var ledgerChanged, earlyBatchAdded <-chan struct{}
 		if current != nil && len(subscriptions) == 0 {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/durable"
 	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/internal/replica/sibling"
 	"github.com/vinterhall/vinterdb/internal/sql"
 	"github.com/vinterhall/vinterdb/internal/sql/engine"
 )
@@ -31,11 +32,17 @@ func (r *replica) waitUntilServable(ctx context.Context) error {
 		return err
 	}
 	wasCaughtUp := err == nil
+	lastStaleTime := start
 	err = r.waitUntil(ctx, func() bool {
 		current := r.view.Load()
+		if !r.isStale(current) {
+			// Clients would slow the rest of the catch-up, and a detached node's reads wait for a heartbeat.
+			return r.isCaughtUp() && current.mark == sibling.Attached || time.Since(lastStaleTime) > isolationTimeout
+		}
+		lastStaleTime = time.Now()
 		hasAppliedKnownBatches := current.height >= max(r.Ledger().Height(), r.follower.Subscriber.ReceivedHeight())
 		isStalled := current.height == r.Ledger().Height() && time.Since(current.appliedTime) > isolationTimeout
-		return !r.isStale(current) || wasCaughtUp && time.Since(start) > isolationTimeout && (hasAppliedKnownBatches || isStalled)
+		return wasCaughtUp && time.Since(start) > isolationTimeout && (hasAppliedKnownBatches || isStalled)
 	})
 	if err != nil || wasCaughtUp {
 		return err
@@ -66,6 +73,7 @@ func (r *replica) serveSQL(ctx context.Context) error {
 	server, err := sql.NewServer(sql.Config{
 		Listener: listener, TLS: r.runtime.ClientTLS, RequireTLS: !node.IsLoopbackHost(host),
 		MaxConnections: config.MaxConnections, Logger: r.runtime.Logger,
+		IsOverloaded: func() bool { return r.siblings.IsStarved() && r.siblings.HasAttachedSibling() && !r.isCaughtUp() },
 		Engine: engine.Config{
 			PlannedStatements: plannedStatements,
 			Node:              r, AdminUser: config.AdminUser, AdminPassword: password, PartySecret: r.runtime.PartySecret,

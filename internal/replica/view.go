@@ -9,7 +9,6 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/committrace"
-	"github.com/vinterhall/vinterdb/internal/experiment"
 	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/replica/sibling"
 	"github.com/vinterhall/vinterdb/proof"
@@ -119,7 +118,7 @@ func (r *replica) publishView(next view, header *proof.Header, isRegistered bool
 			}
 		}
 		next.mark = marks[r.runtime.Self.ID]
-		next.needsReports = membership.Rules().SiblingsRequestReports() && sibling.NeedsReports(siblingMarks) && experiment.SkipsOneSibling
+		next.needsReports = membership.Rules().SiblingsRequestReports() && sibling.NeedsReports(siblingMarks)
 		r.siblings.SetMembers(next.replicas, marks, membership.Rules())
 	}
 	r.view.Store(&next)

@@ -40,8 +40,10 @@ type Config struct {
 	RequireTLS bool
 	// MaxConnections counts connections from the moment they are accepted. 0 selects the default.
 	MaxConnections int
-	Logger         *slog.Logger
-	Engine         engine.Config
+	// IsOverloaded may be nil. While it returns true, new connections are refused before their handshake.
+	IsOverloaded func() bool
+	Logger       *slog.Logger
+	Engine       engine.Config
 }
 
 // Server serves the MySQL protocol on one listener.
@@ -116,6 +118,8 @@ func (server *Server) serveConnection(ctx context.Context, dispatcher *dispatch.
 	var err error
 	if server.connectionCount.Add(1) > int64(config.MaxConnections) {
 		err = wire.Refuse(socket, wire.NewError(wire.CodeTooManyConnections, "Too many connections: the limit is %d", config.MaxConnections))
+	} else if config.IsOverloaded != nil && config.IsOverloaded() {
+		err = wire.Refuse(socket, wire.NewError(wire.CodeWriteRefused, "This node lacks the CPU time to keep up with the ledger; connect to another node of the party"))
 	} else {
 		err = wire.Serve(ctx, socket, wire.Options{
 			ConnectionID: id, ServerVersion: engine.ServerVersion, TLS: config.TLS, RequireTLS: config.RequireTLS, MaxPacketSize: engine.MaxPacketSize,

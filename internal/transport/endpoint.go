@@ -271,7 +271,7 @@ func (endpoint *Endpoint) establish(
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
-	session := startTLS(countingSocket{wrapRawSocket(socket), endpoint}, endpoint.tlsConfig)
+	session := startTLS(countingSocket{socket, endpoint}, endpoint.tlsConfig)
 	if err := session.Handshake(); err != nil {
 		socket.Close()
 		return nil, errors.Join(ctx.Err(), err)

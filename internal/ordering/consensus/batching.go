@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/vinterhall/vinterdb/internal/experiment"
 	"github.com/vinterhall/vinterdb/internal/logclient"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -16,10 +15,12 @@ const (
 	// and with the number of active submitters up to maxBatchGap, or the time in which fullBatchTransactions
 	// arrive: a larger batch saves little, and all of it waits for its replay. journal/ordering-batching.md has
 	// the measurements.
-	fullGapRate          = 40_000
-	batchGapPerSubmitter = 250 * time.Microsecond
-	maxBatchGap          = 10 * time.Millisecond
-	loadWindow           = 50 * time.Millisecond
+	fullBatchTransactions = 175
+	fullGapRate           = 70_000
+	maxRateGap            = 5 * time.Millisecond
+	batchGapPerSubmitter  = 250 * time.Microsecond
+	maxBatchGap           = 10 * time.Millisecond
+	loadWindow            = 50 * time.Millisecond
 	// pipelineGap is also the least gap while an earlier batch has no checkpoint.
 	pipelineGap = 3 * time.Millisecond
 	// minClosingDelay is how long traffic must have stopped before an empty batch closes the interval.
@@ -32,11 +33,6 @@ const (
 	// submissionBurst. Honest nodes pace themselves to the limit, so only a flooding party waits.
 	submissionBudgetFactor = 2
 	submissionBurst        = 250 * time.Millisecond
-)
-
-var (
-	maxRateGap            = time.Duration(experiment.GetSetting("GAP", 5)) * time.Millisecond
-	fullBatchTransactions = 50 * maxRateGap / time.Millisecond
 )
 
 // batchPacer holds the monotonic times that decide when the next batch is due.

@@ -12,9 +12,9 @@ import (
 const (
 	// A follower that has heard nothing from its leader for leaderLease grants pre-votes to others,
 	// and campaigns after a further random delay of at most maxCampaignDelay.
-	leaderLease      = 700 * time.Millisecond
+	leaderLease      = 500 * time.Millisecond
 	minCampaignDelay = 10 * time.Millisecond
-	maxCampaignDelay = 150 * time.Millisecond
+	maxCampaignDelay = 100 * time.Millisecond
 	// campaignTimeout doubles with each term that produces no leader, at most maxCampaignBackoff times,
 	// so that elections also complete on slow disks.
 	campaignTimeout    = 150 * time.Millisecond

@@ -10,11 +10,11 @@ import (
 const (
 	// A leader is slow if its round trip to a majority exceeds twice a follower's by slowLeaderMargin,
 	// in consecutive rounds of heartbeats that add up to slowLeaderTotalRoundTrip. So the slower it is, the
-	// sooner it hands over: after 3 s at the margin, and after slowLeaderRoundCount rounds at the earliest, by
+	// sooner it hands over: after 2 s at the margin, and after slowLeaderRoundCount rounds at the earliest, by
 	// when the followers have reported whether their links have become slow too.
-	slowLeaderMargin         = 100 * time.Millisecond
+	slowLeaderMargin         = 40 * time.Millisecond
 	slowLeaderRoundCount     = 5
-	slowLeaderTotalRoundTrip = 1500 * time.Millisecond
+	slowLeaderTotalRoundTrip = 400 * time.Millisecond
 	// slowHandoverInterval limits a node's handovers when load makes every leader's links slow.
 	slowHandoverInterval = 30 * time.Second
 	// maxHandoverAttempts bounds the attempts in that interval, because each failed one pauses commits.

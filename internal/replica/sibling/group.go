@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/vinterhall/vinterdb/internal/experiment"
 	"github.com/vinterhall/vinterdb/internal/notify"
 	"github.com/vinterhall/vinterdb/internal/transport"
 	"github.com/vinterhall/vinterdb/proof"
@@ -103,7 +102,7 @@ func (group *Group) SetMembers(replicas []proof.Node, marks map[proof.NodeID]Mar
 			group.links[replica.ID], group.gate.reportingSince = newLink(replica), time.Time{}
 		}
 	}
-	if group.gate.reportingSince.IsZero() && len(group.links) >= 2 && rules.SiblingsRequestReports() && experiment.SkipsOneSibling {
+	if group.gate.reportingSince.IsZero() && len(group.links) >= 2 && rules.SiblingsRequestReports() {
 		group.gate.reportingSince = now
 	}
 }
@@ -125,7 +124,7 @@ func (group *Group) ObserveAppended(batch *proof.Batch) {
 	group.mutex.Lock()
 	defer group.mutex.Unlock()
 	height := batch.Header.Height
-	if height == group.GetAcknowledgedHeight()+1 && height <= group.appliedHeight+maxUnappliedAcknowledgements && experiment.AcknowledgesOnArrival {
+	if height == group.GetAcknowledgedHeight()+1 && height <= group.appliedHeight+maxUnappliedAcknowledgements {
 		group.acknowledgeBatch(batch)
 	}
 }
@@ -234,6 +233,18 @@ func (group *Group) Run(ctx context.Context) error {
 		case <-group.skipTimer.C:
 		}
 	}
+}
+
+// HasAttachedSibling reports whether clients have another node to go to.
+func (group *Group) HasAttachedSibling() bool {
+	group.mutex.Lock()
+	defer group.mutex.Unlock()
+	for id, sibling := range group.links {
+		if sibling.isConnected && group.gate.siblings[id].mark == Attached {
+			return true
+		}
+	}
+	return false
 }
 
 func (group *Group) getAttachInterval() time.Duration {

@@ -10,8 +10,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/vinterhall/vinterdb/internal/experiment"
 )
 
 // maxTransferSize bounds the time for which one system call keeps the scheduler from using its thread.
@@ -47,7 +45,7 @@ type attachment struct {
 // returns when handler reports the end of the connection, and panics if handler does. If dispatcher is nil
 // or the connection has no descriptor, handler runs on the calling goroutine and every Read waits.
 func (socket *Socket) Serve(dispatcher *Dispatcher, handler Handler) error {
-	if dispatcher == nil || !experiment.UsesWorkerPool || socket.takeDescriptor() != nil {
+	if dispatcher == nil || socket.takeDescriptor() != nil {
 		serveInline(handler)
 		return nil
 	}
