@@ -23,7 +23,7 @@ func readStageDurations(t *testing.T, member cluster.Node) map[string]time.Durat
 		require.NoError(t, err)
 		durations[match[1]] = time.Duration(seconds * float64(time.Second))
 	}
-	require.Len(t, durations, 4)
+	require.Len(t, durations, 5)
 	return durations
 }
 
@@ -35,7 +35,7 @@ func TestCommitStageMetricAttributesDelaysToTheirStages(t *testing.T) {
 	before := readStageDurations(t, origin)
 
 	network.Network.SetRoundTrip(replicaNames, []string{"log1"}, roundTrip)
-	require.NoError(t, network.SignalNodes(syscall.SIGSTOP, replicaNames[2]))
+	require.NoError(t, network.SignalNodes(syscall.SIGSTOP, replicaNames[1:]...))
 	executeStatements(t, db, "INSERT INTO items VALUES (1)")
 
 	after := readStageDurations(t, origin)
