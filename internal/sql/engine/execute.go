@@ -48,7 +48,7 @@ func (execution *execution) executeStatement(cached *statement) error {
 	case *ast.Kill:
 		err = execution.killSession(tree)
 	default:
-		err = session.executeControl(statement)
+		err = execution.executeControl(statement)
 	}
 	if err != nil {
 		return err
@@ -57,7 +57,8 @@ func (execution *execution) executeStatement(cached *statement) error {
 }
 
 // executeControl runs the statements that act on the session itself.
-func (session *Session) executeControl(statement *parse.Statement) (err error) {
+func (execution *execution) executeControl(statement *parse.Statement) (err error) {
+	session, savepointName := execution.session, execution.template.SavepointName
 	switch tree := statement.Tree.(type) {
 	case *ast.Begin:
 		if err = session.Begin(); err == nil {
@@ -70,11 +71,11 @@ func (session *Session) executeControl(statement *parse.Statement) (err error) {
 		session.Rollback()
 		session.isExplicit = statement.IsChained
 	case *ast.Savepoint:
-		return session.addSavepoint(tree.Identifier)
+		return session.addSavepoint(cmp.Or(savepointName, tree.Identifier))
 	case *ast.RollbackSavepoint:
-		return session.endSavepoint(tree.Identifier, true)
+		return session.endSavepoint(cmp.Or(savepointName, tree.Identifier), true)
 	case *ast.ReleaseSavepoint:
-		return session.endSavepoint(tree.Identifier, false)
+		return session.endSavepoint(cmp.Or(savepointName, tree.Identifier), false)
 	case *ast.LockTables:
 		return session.lockTables(tree)
 	case *ast.UnlockTables:

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 	"sync"
+	"unicode/utf8"
 
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
@@ -105,7 +107,11 @@ func (builder *spanBuilder) addRange(prefix []byte) {
 		}
 	} else if pattern := path.Like.Args[1].Evaluate(builder.ctx); !pattern.IsNull() {
 		// Without its terminator, the key of the pattern's prefix starts the key of every match.
-		key := builder.appendValue(prefix, position, table.NewString(scalar.FindLikePrefix(pattern.Text())))
+		text := scalar.FindLikePrefix(pattern.Text())
+		if end := strings.IndexRune(text, utf8.RuneError); end >= 0 && builder.getType(position).IsCharacterString() {
+			text = text[:end] // A binary pattern can end inside a character.
+		}
+		key := builder.appendValue(prefix, position, table.NewString(text))
 		lower := builder.storeKey(key[:len(key)-1])
 		builder.addSpan(span{lower: lower, upper: builder.storeKey(incrementKey(key[:len(key)-1]))}, false)
 	}

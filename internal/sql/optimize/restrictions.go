@@ -86,6 +86,10 @@ func (found restrictions) isColumn(operand *scalar.Expr) bool {
 }
 
 func (found restrictions) canUseIndex(comparison, column *scalar.Expr) bool {
+	// Strings that start with the same bytes start with the same key under every collation. Django sends LIKE BINARY.
+	if comparison.Op == scalar.OpLike && comparison.Comparator().Collation.IsByteOrder() && column.Type.IsCharacterString() {
+		return found.isColumn(column)
+	}
 	return found.isColumn(column) && comparison.Comparator().CanUseIndex(&found.columns[column.Index-found.firstSlot].Type)
 }
 

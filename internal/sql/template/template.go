@@ -27,6 +27,8 @@ type Template struct {
 	// of its only row. RepeatedParameters holds their values. Each placeholder of that row is a whole cell.
 	RepeatedRowCount   int
 	RepeatedParameters []scalar.Parameter
+	// SavepointName, unless empty, replaces the name after SAVEPOINT in Text. ORMs generate a new one for each use.
+	SavepointName string
 	// Remainder holds the statements after the first one.
 	Remainder string
 
@@ -38,10 +40,11 @@ type Template struct {
 // scanner is the state of one pass over a statement.
 type scanner struct {
 	level
-	input        string // the unread part
-	previousWord string
-	ansiQuotes   bool
-	isInsert     bool
+	input          string // the unread part
+	previousWord   string
+	ansiQuotes     bool
+	namesSavepoint bool
+	isInsert       bool
 	// isConservative keeps the literals of all select lists and the text of all rows. needsConservativePass asks for that.
 	isConservative, needsConservativePass bool
 	hasSelectedParameter                  bool

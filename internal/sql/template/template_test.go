@@ -21,6 +21,7 @@ var examples = []struct{ text, expectedText, expectedValues string }{
 	{"INSERT INTO t VALUES (1), (2), (DEFAULT)", "INSERT INTO t VALUES (?),(?),(DEFAULT)", "1 2"},
 	{"INSERT INTO t SELECT 1, b * 2 FROM u WHERE id = 3", "INSERT INTO t SELECT ?,b * ? FROM u WHERE id = ?", "1 2 3"},
 	{"SET idempotency_key = 'k', @1 = 2; BEGIN", "SET idempotency_key = ?,@1 = ?", `"k" 2`},
+	{"RELEASE SAVEPOINT point_7", "RELEASE SAVEPOINT s", ""},
 	{text: "SELECT ?"}, {text: "SELECT /*! 1 */"}, {text: "SELECT 'open"}, {text: "SELECT (1"}, {text: "CREATE TABLE t (a INT DEFAULT 1)"},
 }
 

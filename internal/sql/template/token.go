@@ -122,6 +122,8 @@ func (template *Template) scanWord() bool {
 		content, length := parse.ReadQuoted(suffix)
 		template.addLiteral(scalar.Parameter{Value: table.NewString(content), Form: scalar.FormBinary}, len(template.input)-len(suffix)+length)
 		return length > 0
+	case template.isAtSavepointName():
+		template.takeSavepointName(word, len(word))
 	case isOneOf(word, "null") && template.isAtCellStart():
 		template.addLiteral(scalar.Parameter{}, len(word))
 	default:
@@ -135,7 +137,8 @@ func (template *Template) scanVerb(verb string) bool {
 	if isOneOf(verb, "insert", "replace") {
 		template.clause, template.isInsert = clauseInsertTarget, true
 	}
-	return template.isInsert || isOneOf(verb, "select", "update", "delete", "begin", "commit", "rollback", "start", "set", "with")
+	template.namesSavepoint = isOneOf(verb, "savepoint", "release", "rollback")
+	return template.isInsert || template.namesSavepoint || isOneOf(verb, "select", "update", "delete", "begin", "commit", "start", "set", "with")
 }
 
 func (template *Template) scanQuoted() bool {
@@ -144,6 +147,10 @@ func (template *Template) scanQuoted() bool {
 	isIdentifier := quote == '`' || quote == '"' && template.ansiQuotes
 	if isIdentifier && quote == '"' && strings.Contains(template.input[:length], `\`) {
 		return false // ReadQuoted takes it for an escape character.
+	}
+	if isIdentifier && template.isAtSavepointName() {
+		template.takeSavepointName(value, length)
+		return value != ""
 	}
 	isJSONPath := strings.HasSuffix(strings.TrimRight(table.NewBytes(template.Text).Text(), "> "), "-")
 	if isIdentifier || isJSONPath || isOneOf(template.previousWord, "as", "b", "collate", "date", "escape", "names", "separator", "time", "timestamp") {
@@ -174,4 +181,12 @@ func (template *Template) addHexadecimal(digits string, length int) bool {
 	content, err := hex.DecodeString(digits)
 	template.addLiteral(scalar.Parameter{Value: table.NewBytes(content), Form: scalar.FormHexadecimal}, length)
 	return err == nil
+}
+
+func (template *Template) isAtSavepointName() bool {
+	return template.namesSavepoint && isOneOf(template.previousWord, "savepoint")
+}
+
+func (template *Template) takeSavepointName(name string, length int) {
+	template.Text, template.input, template.previousWord, template.SavepointName = append(template.Text, 's'), template.input[length:], "", strings.Clone(name)
 }
