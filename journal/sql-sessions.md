@@ -30,6 +30,15 @@ Server CPU in µs and allocations per operation, from `BenchmarkOrigin` with pre
 | Range of 10 rows | 27.5, 7 | 26.6, 4 |
 | BEGIN, SELECT, UPDATE, INSERT, COMMIT | 81.8, 14 | 87.2, 11 |
 
+## Statements of ORMs
+
+5,105 statements of Django 3.2 and ActiveRecord, connection set-up included, were captured from MariaDB's general log and replayed over one connection.
+61 of them needed planning. On the loaded VM, queries and writes inside a transaction took 0.6 to 1.25 times MariaDB's round trip (first quartiles), and a join with
+`ORDER BY ... LIMIT` 0.04 times. A commit, which passes through a log node, took 2.4 ms against 0.9. Two gaps were in the engine:
+
+- Django names every savepoint anew. Each was parsed (188 µs against 60) and evicted a useful cache entry. The template now takes the name out.
+- Its prefix search is `LIKE BINARY`, which scanned the whole table. It now reads the index range of the prefix.
+
 ## Deferral is an optimization
 
 Every write plan can run as ordinary reads and writes. The deferred form is tried first, and an execution that it cannot serve rolls back to the start of

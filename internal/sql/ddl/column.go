@@ -32,7 +32,7 @@ func ParseDefault(text string) (ast.Expr, error) {
 				return wire.NewNotSupportedError("placeholders in the default %s", text)
 			}
 		case *ast.FuncExpr:
-			if name := node.Name.Lowered(); slices.Contains([]string{"sleep", "wait_for_height", "last_insert_id", "ledger_outcome"}, name) {
+			if name := node.Name.Lowered(); slices.Contains([]string{"sleep", "wait_for_height", "last_insert_id", "ledger_outcome"}, name) || strings.Contains(name, "_lock") {
 				return wire.NewNotSupportedError("%s() in a default", strings.ToUpper(name))
 			}
 		}

@@ -74,8 +74,16 @@ func (planner *operationPlanner) planOperation() *deferredOperation {
 	return operation
 }
 
+// isColumnEquality reports whether node is an equality that has literals only as whole operands.
 func isColumnEquality(node *expr.Node) bool {
-	return node.Operator == expr.OpEqual && len(node.Operands[0].Operands)+len(node.Operands[1].Operands) == 0
+	hasNestedLiteral := false
+	for index := range node.Operands {
+		operand := &node.Operands[index]
+		operand.Walk(func(part *expr.Node) {
+			hasNestedLiteral = hasNestedLiteral || part != operand && part.Operator == expr.OpParameter
+		})
+	}
+	return node.Operator == expr.OpEqual && !hasNestedLiteral
 }
 
 // inlineAssignments refuses what would see other values in replay. There lookups see the

@@ -14,11 +14,11 @@ import (
 
 var orderSchema = []string{
 	`CREATE TABLE prices (id INT PRIMARY KEY, sku VARCHAR(9) UNIQUE, unit_price DECIMAL(9,2), quantity INT, currency CHAR(3), KEY (unit_price))`,
-	"CREATE TABLE rates (currency CHAR(3) PRIMARY KEY, rate DECIMAL(9,4))",
+	"CREATE TABLE rates (currency CHAR(3) PRIMARY KEY, rate DECIMAL(9,4), status ENUM('draft', 'final'))",
 	`CREATE TABLE orders (id INT AUTO_INCREMENT PRIMARY KEY, product INT, total DECIMAL(12,4) NOT NULL, price_limit DECIMAL(9,2),
 		FOREIGN KEY (product) REFERENCES prices (id))`,
 	"CREATE TABLE counters (id INT AUTO_INCREMENT PRIMARY KEY, name VARCHAR(9) UNIQUE, total INT)",
-	"INSERT INTO prices VALUES (1, 'oak', 10, 50, 'EUR'), (2, 'ash', 90, 50, 'SEK')", "INSERT INTO rates VALUES ('EUR', 2)",
+	"INSERT INTO prices VALUES (1, 'oak', 10, 50, 'EUR'), (2, 'ash', 90, 50, 'SEK')", "INSERT INTO rates VALUES ('EUR', 2, 'final')",
 	"INSERT INTO orders VALUES (1, 1, 0, 40)", "INSERT INTO counters VALUES (7, 'visits', 1)",
 }
 
@@ -50,9 +50,10 @@ func TestDeferredWritesUseTheRowsAtTheirLedgerPosition(t *testing.T) {
 		{reprice, "UPDATE orders o LEFT JOIN prices p ON p.id = o.product SET total = COALESCE(unit_price, 0) WHERE o.id = 1", "affected 1", totals, "30.0000"},
 		{reprice, "DELETE FROM orders WHERE id = 1 AND EXISTS (SELECT 1 FROM prices p WHERE p.id = product AND unit_price + unit_price < price_limit)", "affected 0", "SELECT id FROM orders", "1"},
 		{reprice, "UPDATE prices SET unit_price = unit_price / 4 WHERE id = 1", "affected 1", "SELECT MIN(unit_price) FROM prices", "7.50"},
+		{"UPDATE rates SET rate = 3", "INSERT INTO orders (total) SELECT 10 / rate FROM rates WHERE currency = 'EUR' AND status = 'final'", "affected 1, id 2", totals, "3.3333"},
 		{addElm, "INSERT IGNORE INTO prices VALUES (4, 'elm', 1, 2, 'EUR')", "affected 0", elm, "3,5"},
 		{addElm, "INSERT INTO prices VALUES (4, 'elm', 1, 2, 'EUR') ON DUPLICATE KEY UPDATE quantity = quantity + VALUES(quantity)", "affected 2", elm, "3,7"},
-		{"UPDATE rates SET rate = 3", "REPLACE INTO rates VALUES ('EUR', 4)", "affected 2", "SELECT rate FROM rates", "4.0000"},
+		{"UPDATE rates SET rate = 3", "REPLACE INTO rates VALUES ('EUR', 4, NULL)", "affected 2", "SELECT rate FROM rates", "4.0000"},
 		{"UPDATE counters SET total = 5", "INSERT INTO counters (name, total) VALUES ('visits', 1) ON DUPLICATE KEY UPDATE total = total + 1", "affected 2, id 7", "SELECT total FROM counters", "6"},
 	} {
 		client := startOrderServer(t, example.rival)
@@ -60,6 +61,14 @@ func TestDeferredWritesUseTheRowsAtTheirLedgerPosition(t *testing.T) {
 		require.Equal(t, example.expectedRows, client.runStatement(example.query), example.statement)
 		require.Equal(t, "0", client.runStatement(countAborts), example.statement)
 	}
+}
+
+func TestDivisorThatBecomesZeroFailsTheWrite(t *testing.T) {
+	const statement = "UPDATE prices SET unit_price = unit_price / quantity WHERE id = 1"
+	client := startOrderServer(t, "UPDATE prices SET quantity = 0")
+	client.requireResult("error 1264", statement)
+	client.requireResult("error 1365", statement)
+	client.requireResult("10.00", "SELECT unit_price FROM prices WHERE id = 1")
 }
 
 func TestLookupBecomesAReadOnceTheClientSeesItsValue(t *testing.T) {

@@ -56,7 +56,7 @@ var grammar = map[string][]string{
 		"UPDATE stock k JOIN items i ON i.id = k.item SET k.n = i.u, k.d = k.n WHERE k.item = <=item> AND k.s = <=s>",
 		"DELETE FROM labels WHERE id = <=id> AND NOT EXISTS (SELECT 1 FROM items i WHERE <unique_key> AND <filter>)",
 	},
-	"looked_up":  {"i.u", "i.n", "i.d * <=n>", "i.d / <=n>", "COALESCE(i.n, 0) + i.u", "<=n>"},
+	"looked_up":  {"i.u", "i.n", "i.d * <=n>", "i.d / <=n>", "i.u / i.n", "i.n % i.u", "COALESCE(i.n, 0) + i.u", "<=n>"},
 	"unique_key": {"id = <=id>", "id = <=id>", "b = <=b>"},
 	"subquery":   {"(SELECT <looked_up> FROM items i WHERE <unique_key>)", "(SELECT <looked_up> FROM items i WHERE <unique_key> AND <filter><limit>)"},
 	"merge": {

@@ -53,5 +53,11 @@ func (execution *execution) executeNamedStatement(tree *ast.Execute) error {
 		}
 		execution.template.Parameters = append(execution.template.Parameters, parameter)
 	}
-	return execution.executeStatement(prepared.loadStatement(execution))
+	cached := prepared.loadStatement(execution)
+	if cached.err != nil {
+		return cached.err
+	} else if _, isRecursive := cached.parsed.Tree.(*ast.Execute); isRecursive {
+		return wire.NewNotSupportedError("EXECUTE in a prepared statement")
+	}
+	return execution.executeStatement(cached)
 }

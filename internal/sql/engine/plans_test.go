@@ -176,3 +176,12 @@ func TestRepeatedStatementsArePlannedOnce(t *testing.T) {
 		require.Equal(t, []int64{0, 0}, plannedCounts[1:], driverParameters)
 	}
 }
+
+func TestPreparingNeedsNoParameterValues(t *testing.T) {
+	_, client := startPriceServer(t)
+	client.requireResult("1,NULL,100 | 1,1,101", `SELECT NTILE(?) OVER w, LAG(id, ?) OVER w, SUM(quantity) OVER (ORDER BY id ROWS 1 PRECEDING)
+		FROM prices WINDOW w AS (ORDER BY id) ORDER BY id`, 1, 1)
+	client.requireResult("5.00,7,2027-01-03", "SELECT ROUND(price, ?), JSON_EXTRACT(?, ?), DATE(?) + INTERVAL ? DAY FROM prices WHERE sku LIKE ? ESCAPE ? AND (id, sku) = (?, ?) LIMIT ?",
+		2, "[7]", "$[0]", "2027-01-01", 2, "b%", "!", 2, "b", 1)
+	client.requireResult("1", "SELECT id FROM prices WHERE sku = ? COLLATE utf8mb4_bin", "a")
+}

@@ -112,9 +112,6 @@ func (session *Session) prepareStatement(text string) (prepared *preparedStateme
 	if cached.err != nil {
 		return nil, cached.err
 	}
-	if _, isRecursive := cached.parsed.Tree.(*ast.Execute); isRecursive {
-		return nil, wire.NewNotSupportedError("EXECUTE in a prepared statement")
-	}
 	prepared.parameterCount = cached.parsed.ParameterCount
 	if query, isQuery := cached.parsed.Tree.(ast.SelectStatement); isQuery && query.GetInto() == nil && !cached.parsed.DiscardsResult {
 		prepared.columns, err = execution.describeQuery(cached)

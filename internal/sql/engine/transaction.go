@@ -43,8 +43,6 @@ type transactionState struct {
 	expiry proof.Timestamp
 }
 
-// Transaction returns the transaction of the running statement.
-func (session *Session) Transaction() *txn.Transaction { return session.transaction }
 
 // IsInTransaction reports whether a transaction stays open between statements.
 func (session *Session) IsInTransaction() bool {

@@ -95,7 +95,9 @@ func (lowering *Lowering) lowerDivisor(divisor *scalar.Expr) expr.Node {
 	case divisor.IsRowIndependent():
 		return lowering.addInput(Input{Source: divisor, adapt: func(number table.Value) (table.Value, bool) { return number, number.Sign() != 0 }})
 	}
-	return lowering.refuse("a divisor that can be zero")
+	// A cast that always overflows makes the write fail.
+	lowered, overflow := lowering.lowerValue(divisor), newDecimalCast(expr.NewConstant(table.NewInt(10)), 1, 0)
+	return expr.NewOperation(expr.OpCase, expr.NewOperation(expr.OpNot, lowered), overflow, lowered)
 }
 
 func newDecimalCast(operand expr.Node, precision, scale uint8) expr.Node {
@@ -117,8 +119,20 @@ func (lowering *Lowering) lowerConversion(operand *scalar.Expr, target *table.Ty
 		return expr.NewOperation(expr.OpNegate, expr.NewOperation(expr.OpNegate, lowered)) // A negation is signed.
 	case len(source.Members) > 0 && isString(target) && lowered.Column != nil:
 		return expr.NewOperation(expr.OpMemberName, lowered)
+	case source.Kind == table.TypeEnum && isString(target) && lowered.Operator == expr.OpLookup:
+		return newMemberChoice(lowered, source.Members)
 	}
 	return lowering.refuse("a conversion from %s to %s", source, target)
+}
+
+// newMemberChoice is expr.OpMemberName for the value of a lookup, whose type replay does not know.
+func newMemberChoice(number expr.Node, members []string) expr.Node {
+	var operands []expr.Node
+	for index, member := range members {
+		isMember := expr.NewOperation(expr.OpEqual, number, expr.NewConstant(table.NewInt(int64(index+1))))
+		operands = append(operands, isMember, expr.NewConstant(table.NewString(member)))
+	}
+	return expr.NewOperation(expr.OpCase, append(operands, expr.NewConstant(table.Value{}))...)
 }
 
 var stringOperators = map[string]expr.Operator{
