@@ -5,3 +5,81 @@
 On 165 VMs, the log and the relay took 31 ms beyond the round trip ([consortium-scale](consortium-scale.md)). If one 32-core VM with
 the same fan-in and fan-out does not show them, which stage has them? The smallest cluster that can say has five log nodes in three sites,
 one real party, and four VMs that emulate the other 39.
+
+`consortiumbench` emulates them: 117 origins that pace and sign 37,500 `trade` transactions per second, and their streams. The real party is the busiest one,
+with 12,500 tx/s over 2,500 connections. On one 32-core VM without delay, `order` took 20 ms, but the five log nodes shared a disk and the generators' cores.
+So the figures below are from 13 VMs with 82 cores, with every party at 40 ms. Times are milliseconds.
+
+## Where the time went
+
+At 7094c76, with the roofline for this test network. Its tunnels make the shortest round trip 2 to 3 ms.
+
+| Stage | Roofline | Mean | Cause |
+|---|--:|--:|---|
+| Wait for the node's submission | 0 | About 5 | 120 nodes share 12,000 signatures per second. The oldest transaction waits 9.4 |
+| Round trip | 40 | 40 | |
+| Wait for the batch | 0 | About 2.6 | A gap of 5 |
+| Replication | 3.5 | 5.8 | One round trip between sites, a sync, and the second-fastest follower |
+| Checkpoint to the party's follower | 0 | About 1.5 | One more hop |
+| Compress and send | 0 | 1.2 | They began after the checkpoint |
+| Transfer, decoding, relay to the siblings | 1 | About 8 | The remainder of `order`, 59.5. Each hop stores and forwards 50 KB |
+| Replay | 1 | 7.3 | Half is signature checks, which began after the checkpoint, on a node at 65% CPU |
+| Siblings | 0 | 7.5 | The slowest of three replays, and a hop |
+| Median commit | 45.5 | 82 | |
+
+So the 31 ms were no single wait. They were the five rows after the round trip, each longer on busier hosts.
+
+## Changes
+
+Commit 3c8e596 has a switch for each. Runs of 10 s at 50,000 tx/s, in this order. The verifier does the same work in each run with one budget, so its
+CPU time shows how fast the hosts were. Steal is that of the worst replica VM, in cores.
+
+| Variant | Budget, gap | p50 | p99 | order | replay | siblings | Replica µs | Verifier µs | Steal |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| None of the new mechanisms | 12,000, 5 | 77.8 | 136 | 61.3 | 4.8 | 5.1 | 44.7 | 34.4 | 0.06 |
+| All | 12,000, 5 | 68.1 | 108 | 55.0 | 2.0 | 1.8 | 41.4 | 26.5 | 0.28 |
+| All | 24,000, 5 | 87.0 | 1,966 | 60.0 | 8.3 | 8.3 | 56.9 | 46.0 | 0.16 |
+| All | 24,000, 3 | 66.6 | 147 | 54.6 | 2.4 | 2.4 | 49.4 | 35.5 | 0.16 |
+| Without heap prefaulting, as are the rows below | 24,000, 5 | 65.5 | 113 | 56.6 | 2.1 | 1.8 | 41.1 | 34.0 | 0.16 |
+| Under a profiler | 18,000, 3 | 71.2 | 232 | 54.4 | 4.4 | 3.4 | 48.0 | 38.2 | 0.07 |
+| Without early batches | 18,000, 3 | 70.1 | 156 | 55.2 | 3.5 | 3.0 | 43.6 | 30.1 | 0.32 |
+| Without the second source | 18,000, 3 | 67.1 | 228 | 52.6 | 3.8 | 3.2 | 46.9 | 39.6 | 0.09 |
+| With the host's BBR instead of CUBIC | 18,000, 3 | 64.5 | 121 | 54.4 | 2.0 | 1.6 | 41.6 | 32.6 | 0.07 |
+| Siblings acknowledge replay, not arrival | 18,000, 3 | 73.2 | 135 | 62.0 | 2.3 | 3.3 | 40.5 | 33.5 | 0.03 |
+| Without raw socket calls | 18,000, 3 | 66.6 | 118 | 57.2 | 1.8 | 1.6 | 40.4 | 30.9 | 0.01 |
+| Without the SQL worker pool | 18,000, 3 | 68.6 | 202 | 55.5 | 2.8 | 3.2 | 44.3 | 32.4 | 0.06 |
+| With heap prefaulting | 18,000, 3 | 97.8 | 322 | 64.0 | 6.6 | 7.0 | 49.4 | 41.4 | 0.65 |
+| Replies wait for every sibling | 18,000, 3 | 105.5 | 397 | 74.6 | 5.5 | 14.4 | 42.6 | 33.3 | 1.59 |
+| No change | 18,000, 3 | 91.7 | 582 | 56.4 | 8.2 | 9.3 | 49.1 | 40.9 | 0.72 |
+
+The hosts' noise exceeds most single effects, so only the stage that a change addresses says much.
+
+- **Early batches** save about 1.5 in replay, 1 in sending and 1.4 at the siblings. Kept.
+- **Acknowledging on arrival** saves 1.7 per commit, and raises the p99 of reads from 10 to 16. Kept, up to four unapplied batches, in place of the rule for small batches.
+- **The second source** doubles the log's traffic, to 0.9 Gbit/s per node, and shows no gain in the median. It is kept for pauses and failures of a source.
+- **CUBIC.** The guess was that BBR paces each batch over the whole gap: before early batches, one pair of runs had medians of 95 and 83. Early batches hide the transfer. Removed.
+- **Raw socket calls** between nodes gained nothing. Removed.
+- **Heap prefaulting** took a quarter of a core while the heap grew, and no run with it was clearly better. Removed.
+- **The worker pool** saved about 4% of a replica node's CPU time relative to the verifier's, and halved the p99 of reads, in one run. Kept.
+- **The budget.** The design suggested 24,000 to 36,000. A check costs 15 µs on a fast VM and 35 on a slow one, where 18,000 are already a fifth of the busiest node's CPU time.
+  In one run, the clients of a fast VM had a p99 of 81, and those of a sibling with half its speed 143. So CPU headroom decides the p99, and the default is 18,000.
+
+## One slow sibling
+
+A reply waited for all siblings, so every pause of three machines reached every commit. Shorter timeouts do not help, because detaching takes a ledger
+commit and a window of 750. [Read-your-writes](read-your-writes.md) had rejected a majority rule for its round trip per read. A time bound removes that cost: a reader may use a
+sibling's report for 12 ms, and a writer that lacks one acknowledgement waits those 12 ms. Reads request the reports, so an idle node sends nothing.
+
+Two cases needed care. A restarted node may have acknowledged more than it now has, so it gives no report for one window. And marking the silent node must not suspend the rule,
+or commits would stall for a window just after the mark; so the rule depends only on the marks of the other nodes.
+
+## A node at a tenth of its speed
+
+The node ran for 10 ms of every 100. A slow leader handed over after 3.3 s, because one fast round of heartbeats reset its count. The margin is now 40 instead of 100.
+A slow relaying node left its siblings' commits flowing, but its own clients kept returning to it and waited up to 10 s. It now refuses them before the TLS handshake.
+
+## Not built
+
+- Leaving submission signatures to the verifiers would save a fifth of the CPU time, but a dishonest log could then make replica nodes execute a forged transaction.
+- Checkpoints from the leader to every replica node would save a hop, for 36,000 more writes per second on the busiest log node.
+- Submitting in phase with the batches would remove at most 1.5 at a gap of 3.
