@@ -1,10 +1,12 @@
 package execute
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -17,18 +19,25 @@ type groupTable struct {
 	rows         rowBuffer
 	accumulators []scalar.Accumulator
 	key          []byte
+	// emit is nil in a worker.
+	emit func() error
+	// clusterValue is the value of node.ClusterKey in the last group.
+	clusterValue table.Value
 }
 
 func (executor *executor) newGroupTable(node *plan.Aggregate, account *memoryAccount) *groupTable {
 	slots := slices.DeleteFunc(slices.Clone(executor.program.liveSlots[node]), func(slot int) bool { return slices.Contains(node.CallSlots, slot) })
 	if node.IsRollup {
 		slots = append(slots, node.LevelSlot)
+	} else if node.ClusterKey != nil && !slices.Contains(slots, node.ClusterKey.Index) {
+		slots = append(slots, node.ClusterKey.Index)
 	}
 	return &groupTable{executor: executor, node: node, account: account, keys: keySet{account: account}, rows: rowBuffer{slots: slots, account: account}}
 }
 
 func (executor *executor) buildAggregate(node *plan.Aggregate, emit func() error) func() error {
 	groups := executor.newGroupTable(node, executor.newAccount())
+	groups.emit = emit
 	var runInput func() error
 	if slices.ContainsFunc(node.Calls, func(call *scalar.Aggregate) bool { return !call.CanMerge() }) {
 		runInput = executor.buildPipeline(node.Input, groups.consumeRow)
@@ -37,11 +46,46 @@ func (executor *executor) buildAggregate(node *plan.Aggregate, emit func() error
 	}
 	return func() error {
 		defer groups.reset()
-		if err := runInput(); err != nil {
+		if isCounted, err := groups.emitRowCount(); isCounted || err != nil {
+			return err
+		} else if err := runInput(); err != nil {
 			return err
 		}
-		return groups.emitGroups(emit)
+		return groups.emitGroups()
 	}
+}
+
+// emitRowCount takes COUNT(*) from the snapshot, unless the transaction has written to the table.
+func (groups *groupTable) emitRowCount() (isCounted bool, _ error) {
+	source := groups.node.CountedTable
+	if source == nil || len(groups.rows.slots) > 0 {
+		return false, nil
+	}
+	reader, err := groups.getReader(source).DelegateScan(source.Schema, state.Range{}, 0)
+	if reader == nil {
+		return false, err
+	}
+	for _, slot := range groups.node.CallSlots {
+		groups.ctx.Row[slot] = table.NewInt(int64(reader.Snapshot().RowCount(source.Schema.ID)))
+	}
+	return true, groups.emit()
+}
+
+// emitCompleteGroups empties the table if it is large and the current row starts a new cluster.
+func (groups *groupTable) emitCompleteGroups() error {
+	const minEmittedSize = 16 << 10
+	key := groups.node.ClusterKey
+	previous := groups.clusterValue
+	groups.clusterValue = groups.ctx.Row[key.Index]
+	if groups.account.size < minEmittedSize || key.Type.Compare(previous, groups.clusterValue) == 0 {
+		return nil
+	}
+	defer groups.swapExpressionAccount(groups.swapExpressionAccount(&groups.statementAccount))
+	current := rowBuffer{slots: groups.rows.slots, account: new(memoryAccount)}
+	err := cmp.Or(current.appendRow(groups.ctx.Row), groups.emitGroups())
+	groups.removeGroups()
+	groups.loadSlots(current.slots, current.getRow(0))
+	return err
 }
 
 // consumeRow adds the current row to its group.
@@ -94,6 +138,11 @@ func (groups *groupTable) findAccumulators(key []byte) ([]scalar.Accumulator, er
 	if len(key) == 0 && groups.rows.count > 0 {
 		return groups.accumulators, nil
 	}
+	if groups.node.ClusterKey != nil && groups.emit != nil {
+		if err := groups.emitCompleteGroups(); err != nil {
+			return nil, err
+		}
+	}
 	index, isNew, err := groups.keys.addKey(key)
 	if isNew && err == nil {
 		groups.accumulators = append(groups.accumulators, make([]scalar.Accumulator, len(groups.node.Calls))...)
@@ -107,7 +156,7 @@ func (groups *groupTable) getAccumulators(index int) []scalar.Accumulator {
 	return groups.accumulators[index*len(groups.node.Calls):]
 }
 
-func (groups *groupTable) emitGroups(emit func() error) (err error) {
+func (groups *groupTable) emitGroups() (err error) {
 	if len(groups.node.Keys) == 0 && groups.rows.count == 0 {
 		for _, slot := range groups.rows.slots {
 			groups.ctx.Row[slot] = table.Value{}
@@ -126,7 +175,7 @@ func (groups *groupTable) emitGroups(emit func() error) (err error) {
 			groups.loadGroup(position)
 		}
 		if err = groups.countRow(); err == nil {
-			err = emit()
+			err = groups.emit()
 		}
 	}
 	return err
@@ -151,10 +200,15 @@ func (groups *groupTable) clearRolledUpKeys() {
 }
 
 func (groups *groupTable) reset() {
+	groups.removeGroups()
+	groups.key, groups.clusterValue = truncateSlice(groups.key, 1), table.Value{}
+}
+
+func (groups *groupTable) removeGroups() {
 	groups.keys.reset()
 	groups.rows.reset()
 	clear(groups.accumulators)
-	groups.accumulators, groups.key = truncateSlice(groups.accumulators, scalar.AccumulatorSize), truncateSlice(groups.key, 1)
+	groups.accumulators = truncateSlice(groups.accumulators, scalar.AccumulatorSize)
 	groups.account.release()
 }
 

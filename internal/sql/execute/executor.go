@@ -84,7 +84,7 @@ func newExecutor(shared *sharedState) *executor {
 
 func (executor *executor) begin(statement scalar.Statement, transaction *txn.Transaction) {
 	executor.statement, executor.transaction, executor.expressionAccount = statement, transaction, &executor.statementAccount
-	executor.statement.Reserve = executor.reserve
+	executor.statement.Reserve, executor.rowCount = executor.reserve, 0
 	executor.ctx.Reset(&executor.statement, executor.shared.Parameters)
 }
 

@@ -54,12 +54,17 @@ func (operator *materializeOperator) run() error {
 	if err := operator.ctx.Err(); err != nil || hasNull {
 		return err
 	}
+	return operator.emitMatches(cache, key, operator.emit)
+}
+
+// emitMatches calls emitBuffered for each row of cache that has key.
+func (executor *executor) emitMatches(cache *rowCache, key []byte, emit func() error) error {
 	keyIndex := cache.keys.findKey(key)
 	if keyIndex < 0 {
 		return nil
 	}
 	for rowIndex := cache.chains[keyIndex].first; ; rowIndex = cache.nextRows[rowIndex] {
-		if err := operator.emitBuffered(&cache.rows, int(rowIndex), operator.emit); err != nil || cache.nextRows[rowIndex] == 0 {
+		if err := executor.emitBuffered(&cache.rows, int(rowIndex), emit); err != nil || cache.nextRows[rowIndex] == 0 {
 			return err
 		}
 	}

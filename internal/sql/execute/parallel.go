@@ -81,22 +81,10 @@ func (executor *executor) buildReducedPipeline(consumer plan.Node, emit func() e
 }
 
 func (executor *executor) buildWithWorkers(pipeline parallelPipeline, emit func() error) func() error {
-	if scan := findDrivingScan(pipeline.root); scan != nil && !scan.IsReverse && scan.HasOneIndex() && executor.worker == nil {
+	if scan := plan.FindDrivingScan(pipeline.root); scan != nil && !scan.IsReverse && scan.HasOneIndex() && executor.worker == nil {
 		executor.drivingScans[scan] = &pipeline
 	}
 	return executor.build(pipeline.root, emit)
-}
-
-// findDrivingScan returns the scan at the start of the pipeline that ends with node, or nil.
-func findDrivingScan(node plan.Node) *plan.Scan {
-	switch node := node.(type) {
-	case *plan.Scan:
-		return node
-	case *plan.Filter, *plan.Project, *plan.Join:
-		return findDrivingScan(node.GetParts().Inputs[0])
-	default:
-		return nil
-	}
 }
 
 // isSafeFor reports whether workers may run the pipeline of scan. They cannot use the session, and cannot record reads.

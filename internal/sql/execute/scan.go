@@ -28,7 +28,10 @@ type scanOperator struct {
 	isKeyLive, hasOneIndex, skipsLockedRows bool
 	sources                                 map[*plan.ValueList]func() error
 	// pipeline is set if the scan may continue in parallel.
-	pipeline *parallelPipeline
+	pipeline    *parallelPipeline
+	allowsCache bool
+	lookupCount uint
+	lookups     *rowCache
 
 	// The remaining fields belong to one run.
 	reader         *txn.Transaction
@@ -50,6 +53,7 @@ func (executor *executor) newScan(node *plan.Scan, emit func() error) *scanOpera
 		pipeline: executor.drivingScans[node], builder: spanBuilder{ctx: &executor.ctx, schema: node.Table.Schema},
 	}
 	scan.producedKeys.account, scan.skipsLockedRows = scan.account, node.Table == executor.program.skippingTable
+	scan.allowsCache = allowsLookupCache(node) && !scan.isKeyLive
 	delete(executor.drivingScans, node)
 	for _, path := range node.Paths {
 		for index := range path.Prefix {
@@ -85,14 +89,18 @@ func (scan *scanOperator) buildSource(list *plan.ValueList) {
 
 func (scan *scanOperator) runSource(list *plan.ValueList) error { return scan.sources[list]() }
 
+func (executor *executor) getReader(source *plan.Table) *txn.Transaction {
+	if source.AsOf != nil {
+		return executor.shared.pastReaders[source]
+	}
+	return executor.transaction
+}
+
 func (scan *scanOperator) run() (err error) {
 	if scan.worker != nil && scan.pipeline != nil {
 		return scan.worker.scanPartition(scan)
 	}
-	scan.reader = scan.transaction
-	if scan.node.Table.AsOf != nil {
-		scan.reader = scan.shared.pastReaders[scan.node.Table]
-	}
+	scan.reader = scan.getReader(scan.node.Table)
 	paths := scan.node.Paths
 	if scan.hasOneIndex {
 		err = scan.readPaths(paths)
@@ -133,6 +141,11 @@ func (scan *scanOperator) readPaths(paths []plan.IndexPath) (err error) {
 func (scan *scanOperator) readSpan(read *span) error {
 	if err := scan.countRow(); err != nil {
 		return err
+	}
+	if scan.allowsCache && !scan.builder.isInexact {
+		if cache := scan.countLookup(); cache != nil {
+			return scan.emitMatches(cache, read.lower, scan.emitCachedRow)
+		}
 	}
 	if read.isUnique && scan.index.ID == table.PrimaryIndex && !scan.skipsLockedRows {
 		row, err := scan.reader.Get(scan.schema, read.lower, scan.filter.columns)

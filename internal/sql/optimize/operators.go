@@ -88,9 +88,36 @@ func (optimizer *optimizer) planAggregate(aggregate plan.Aggregate, needed reque
 		input = optimizer.planNode(aggregate.Input, needed)
 	}
 	aggregate.Input = input.node
+	aggregate.ClusterKey, aggregate.CountedTable = findClusterKey(&aggregate), findCountedTable(&aggregate)
 	planned := input.addBuffer(&aggregate)
 	planned.rowCount = optimizer.estimateGroups(input.rowCount, aggregate.Keys)
 	return planned
+}
+
+// findClusterKey returns the key by which the index of the first table orders the input, or nil.
+func findClusterKey(aggregate *plan.Aggregate) *scalar.Expr {
+	scan := plan.FindDrivingScan(aggregate.Input)
+	if scan == nil || len(scan.Paths) > 1 || aggregate.IsRollup {
+		return nil
+	}
+	path, position := &scan.Paths[0], 0
+	for position < min(len(path.Prefix), len(path.Ordinals)-1) && path.Prefix[position].IsSingleValue() {
+		position++
+	}
+	for _, key := range aggregate.Keys {
+		if scalar.Equal(key, scan.Table.NewColumnReference(path.Ordinals[position])) && !path.IsTruncated(position) {
+			return key
+		}
+	}
+	return nil
+}
+
+func findCountedTable(aggregate *plan.Aggregate) *plan.Table {
+	scan, isScan := aggregate.Input.(*plan.Scan)
+	if !isScan || !scan.Paths[0].IsFullScan() || len(scan.Conditions) > 0 || scan.Table.IsLocked || len(aggregate.GetParts().Expressions) > 0 {
+		return nil
+	}
+	return scan.Table
 }
 
 // planExtremes returns an input with only the first row of an index for each call, if all are MIN or MAX of an indexed column.

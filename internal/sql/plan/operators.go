@@ -96,6 +96,10 @@ type Aggregate struct {
 	// IsRollup adds the groups of each prefix of Keys, and orders the groups by key. LevelSlot receives the prefix's length.
 	IsRollup  bool
 	LevelSlot int
+	// ClusterKey is nil, or a key for which Input has equal values only in adjacent rows. The groups so far are complete when it changes.
+	ClusterKey *scalar.Expr
+	// CountedTable is set if the calls are COUNT(*) of all rows of that table.
+	CountedTable *Table
 }
 
 // GetParts implements Node.

@@ -65,6 +65,18 @@ func NewFullScan(source *Table) *Scan {
 	return &Scan{Table: source, Paths: []IndexPath{NewIndexPath(source.Schema, source.Schema.GetIndex(table.PrimaryIndex))}}
 }
 
+// FindDrivingScan returns the scan whose rows reach node in their order, through filters, projections and joins, or nil.
+func FindDrivingScan(node Node) *Scan {
+	switch node := node.(type) {
+	case *Scan:
+		return node
+	case *Filter, *Project, *Join:
+		return FindDrivingScan(node.GetParts().Inputs[0])
+	default:
+		return nil
+	}
+}
+
 // HasOneIndex reports whether all paths use the same index.
 func (scan *Scan) HasOneIndex() bool {
 	return !slices.ContainsFunc(scan.Paths, func(path IndexPath) bool { return path.Index != scan.Paths[0].Index })
