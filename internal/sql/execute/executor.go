@@ -52,7 +52,8 @@ type executor struct {
 	ctx         scalar.Context
 	statement   scalar.Statement
 	transaction *txn.Transaction
-	rowCount    uint
+	// rowCount counts the rows that operators have read, and splitCount the scans that have continued in parallel.
+	rowCount, splitCount uint
 
 	// expressionAccount pays for what expressions reserve. It is statementAccount, except inside an aggregate function.
 	expressionAccount *memoryAccount

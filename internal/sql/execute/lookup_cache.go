@@ -15,9 +15,9 @@ const (
 	lookupsPerCheck = 64
 	// cachedRowsPerLookup is the number of rows that can be cached in the time of one lookup.
 	cachedRowsPerLookup = 4
-	maxLookupCacheSize  = 32 << 20
-	// minCachedRowSize is less than a row takes in the cache.
-	minCachedRowSize = 64
+	maxLookupCacheSize  = 96 << 20
+	// minCachedRowSize is the size of a narrow row in the cache.
+	minCachedRowSize = 128
 )
 
 // allowsLookupCache reports whether scan reads the rows of whole key values, in primary key order.

@@ -12,6 +12,8 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
+const maxUnchargedSpanCount = 64
+
 // rowFilter has the conditions that a scan evaluates, and the columns that it decodes and records as read.
 type rowFilter struct {
 	conditions []*scalar.Expr
@@ -82,8 +84,7 @@ func (scan *scanOperator) buildSource(list *plan.ValueList) {
 	}
 	scan.sources[list] = scan.buildPipeline(list.Source, func() error {
 		scan.builder.evaluateList(list)
-		// The value becomes a span and its key.
-		return scan.account.charge(2 * (valueSize + spanSize + len(scan.builder.values[len(scan.builder.values)-1].Text())))
+		return scan.account.charge(2 * (valueSize + len(scan.builder.values[len(scan.builder.values)-1].Text())))
 	})
 }
 
@@ -121,6 +122,11 @@ func (scan *scanOperator) readPaths(paths []plan.IndexPath) (err error) {
 	defer builder.reset()
 	for index := range paths {
 		if err := builder.addPath(&paths[index], scan.runSource); err != nil {
+			return err
+		}
+	}
+	if len(builder.spans) > maxUnchargedSpanCount {
+		if err := scan.account.charge(spanSize*cap(builder.spans) + 2*len(builder.content)); err != nil {
 			return err
 		}
 	}

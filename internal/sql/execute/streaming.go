@@ -50,7 +50,9 @@ func (executor *executor) buildProject(node *plan.Project, emit func() error) fu
 }
 
 func (executor *executor) buildJoin(node *plan.Join, emit func() error) func() error {
-	if !node.IsOuter {
+	if executor.worker != nil && node.Right == executor.worker.origin.node {
+		return executor.build(node.Right, emit) // The worker has a copy of the left row.
+	} else if !node.IsOuter {
 		return executor.build(node.Left, executor.build(node.Right, emit))
 	}
 	hasMatch, rightSlots := false, executor.program.liveSlots[node.Right]

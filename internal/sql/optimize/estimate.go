@@ -11,8 +11,8 @@ import (
 
 // Costs are in units of one row of a primary key scan.
 const (
-	seekCost         = 4
-	secondaryRowCost = 3
+	seekCost         = 6
+	secondaryRowCost = 5
 	bufferCost       = 2
 	storedRowCost    = 0.3
 	// fullScanCost is added for a scan of a whole table, however small, because it conflicts with every insert.

@@ -1,6 +1,7 @@
 package optimize
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
@@ -45,6 +46,8 @@ type joinCondition struct {
 	relations relationSet
 	// isPostponed marks an expensive condition that no index can use. It is evaluated where the join has the fewest rows.
 	isPostponed bool
+	// class is nil, or has an equality for each pair of its members. One of those suffices to join a relation.
+	class *equalityClass
 }
 
 func (optimizer *optimizer) newJoinGraph(node plan.Node, needed request) *joinGraph {
@@ -61,6 +64,13 @@ func (optimizer *optimizer) newJoinGraph(node plan.Node, needed request) *joinGr
 		condition := &graph.conditions[index]
 		condition.relations = graph.findRelations(condition.Expr)
 		condition.isPostponed = len(graph.relations) > 1 && condition.relations != 0 && condition.Op != scalar.OpEqual && hasCorrelatedSubquery(condition.Expr)
+	}
+	graph.addImpliedConditions()
+	// The conditions on one relation must be the same in every join order.
+	slices.SortStableFunc(graph.conditions, func(left, right joinCondition) int {
+		return bits.OnesCount64(uint64(left.relations)) - bits.OnesCount64(uint64(right.relations))
+	})
+	for _, condition := range graph.conditions {
 		for relationIndex, relation := range graph.relations {
 			if condition.relations&(1<<relationIndex) != 0 && !condition.isPostponed {
 				relation.neighbors |= condition.relations
@@ -138,10 +148,14 @@ func (graph *joinGraph) findRelations(expressions ...*scalar.Expr) (found relati
 
 // listConditions returns the conditions that can be evaluated once added is joined to joined, but not before.
 func (graph *joinGraph) listConditions(joined, added relationSet) (conditions []*scalar.Expr) {
+	var usedClasses []*equalityClass
 	for _, condition := range graph.conditions {
-		if !condition.isPostponed && condition.relations&^joined == added {
-			conditions = append(conditions, condition.Expr)
+		if condition.isPostponed || condition.relations&^joined != added || slices.Contains(usedClasses, condition.class) {
+			continue
+		} else if condition.class != nil {
+			usedClasses = append(usedClasses, condition.class)
 		}
+		conditions = append(conditions, condition.Expr)
 	}
 	return conditions
 }

@@ -114,7 +114,7 @@ func (chooser *accessChooser) isBetter(alternative, best *access) bool {
 	}
 	computeCost := func(rated *access) float64 {
 		if !rated.isOrdered {
-			return rated.cost + (bufferCost+storedRowCost)*rated.rowCount
+			return rated.cost + secondaryRowCost*rated.rowCount // Unlike a sort, an index needs no memory.
 		} else if chooser.needed.isLimited {
 			return boundSelectivity * rated.cost
 		}
@@ -132,14 +132,16 @@ func (chooser *accessChooser) newAccess(found restrictions, index *table.Index, 
 		rowsPerKey *= chooser.estimateEquality(restricted.listCondition)
 		hasKnownDomain = hasKnownDomain || chooser.estimateEqualityDomain(restricted.listCondition) > 0
 	}
+	// Any key that is not unique is assumed to have a few duplicates.
+	const duplicateCount = 5
 	switch {
 	case path.HasUniqueLookups():
 		rowsPerKey = 1
 	case len(path.Prefix) > 0 && !hasKnownDomain:
 		// A column is indexed because it is selective.
-		rowsPerKey = math.Sqrt(rowsPerKey) + secondaryRowCost
+		rowsPerKey = math.Sqrt(rowsPerKey) + duplicateCount
 	default:
-		rowsPerKey += secondaryRowCost
+		rowsPerKey += duplicateCount
 	}
 	used := enforced
 	if path.Like != nil {
