@@ -69,7 +69,7 @@ func TestReportsMatchReference(t *testing.T) {
 			require.Equal(t, expected, actual)
 			ratio := testedTime.Seconds() / referenceTime.Seconds()
 			logarithmSum, queryCount = logarithmSum+math.Log(ratio), queryCount+1
-			fmt.Fprintf(t.Output(), "%-28s %9.2f ms, reference %9.2f ms, ratio %.2f\n", name, 1000*testedTime.Seconds(), 1000*referenceTime.Seconds(), ratio)
+			fmt.Fprintf(t.Output(), "%s: %.2f ms, reference %.2f ms, ratio %.2f\n", name, 1000*testedTime.Seconds(), 1000*referenceTime.Seconds(), ratio)
 		})
 	}
 	fmt.Fprintf(t.Output(), "geometric mean of the ratios: %.2f\n", math.Exp(logarithmSum/queryCount))

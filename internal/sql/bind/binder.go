@@ -20,6 +20,8 @@ const (
 	MaxQueryDepth = 256
 	// MaxSlotCount limits the columns of all tables and queries in a statement.
 	MaxSlotCount = 1 << 17
+	// MaxCopiedNodeCount limits the total size of the expressions that references to aliases stand for.
+	MaxCopiedNodeCount = 1 << 20
 )
 
 // Catalog finds the tables of a statement. It is used only while binding.
@@ -67,6 +69,7 @@ type Binder struct {
 	slotOwners         []*Block
 	queryDepth         int
 	viewExpansionCount int
+	copiedNodeCount    int
 }
 
 // scope is what a query inherits from the text around it.

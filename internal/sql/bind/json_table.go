@@ -180,10 +180,10 @@ func (column *jsonColumn) applyFallback(ctx *scalar.Context, fallback jsonFallba
 
 func (column *jsonColumn) convertDocument(ctx *scalar.Context, document jsondoc.Document) (table.Value, error) {
 	switch {
-	case column.Type.Kind == table.TypeJSON:
-		return table.NewString(string(document)), nil
 	case document == "null":
 		return table.Value{}, nil
+	case column.Type.Kind == table.TypeJSON:
+		return table.NewString(string(document)), nil
 	case document[0] == '[' || document[0] == '{':
 		return table.Value{}, wire.NewError(wire.CodeWrongJSONTableValue, "Can't store an array or an object in the scalar column '%s' of JSON_TABLE", column.Name)
 	case (document == "true" || document == "false") && column.Type.ValueKind() != table.KindString:

@@ -235,9 +235,15 @@ func (block *Block) findUniqueItem(name *ast.ColName, isMatch func(selectItem) b
 
 // referToItem returns the value of item, unless that is not yet computed in the current clause.
 func (block *Block) referToItem(item *selectItem) (*scalar.Expr, error) {
+	item.Value.Walk(func(*scalar.Expr) bool {
+		block.binder.copiedNodeCount++
+		return true
+	})
 	slots := plan.CollectReadSlots(item.Value)
 	hasAggregate, hasWindowCall := slots.Intersects(block.aggregateSlots), slots.Intersects(block.windowSlots)
 	switch {
+	case block.binder.copiedNodeCount > MaxCopiedNodeCount:
+		return nil, wire.NewError(wire.CodeNestingTooDeep, "The references to aliases expand to more than %d operators", MaxCopiedNodeCount)
 	case block.clause == clauseGroup && (hasAggregate || hasWindowCall):
 		return nil, wire.NewError(wire.CodeWrongGroupKey, "Can't group on '%s'", item.Name)
 	case hasWindowCall && (block.clause == clauseHaving || block.aggregateDepth > 0 || block.isInWindowCall):

@@ -42,7 +42,7 @@ func (operator *materializeOperator) storeRow() error {
 
 func (operator *materializeOperator) run() error {
 	cache := operator.cache
-	if operator.runDirect != nil && !cache.isValid(operator.ctx.Row) && cache.directRunCount.Add(1) <= int64(operator.node.DirectRunCount) {
+	if operator.runDirect != nil && !cache.isValid(operator.ctx.Row) && cache.directRunCount.Add(1) == 1 {
 		return operator.runDirect()
 	} else if err := cache.ensureFilled(operator.ctx.Row, operator.runInput); err != nil || cache.rows.count == 0 {
 		return err

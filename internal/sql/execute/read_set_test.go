@@ -33,6 +33,7 @@ var readSetCases = []struct{ operator, query, conflicting, independent string }{
 	{"lateral join", "SELECT d.id FROM a, LATERAL (SELECT id FROM b WHERE b.k = a.k ORDER BY id LIMIT 1) d WHERE a.id = 2", "INSERT INTO b VALUES (1, 1, 0, 0)", "INSERT INTO b VALUES (3, 1, 0, 0)"},
 	{"scalar subquery", "SELECT (SELECT SUM(v) FROM b WHERE b.k = a.k) FROM a WHERE id = 2", "INSERT INTO b VALUES (3, 1, 1, 0)", "DELETE FROM b WHERE id = 8"},
 	{"exists", "SELECT id FROM a WHERE id = 2 AND EXISTS (SELECT * FROM b WHERE b.k = a.k)", "DELETE FROM b WHERE id = 2", "UPDATE b SET v = 0"},
+	{"exists as keys", "SELECT v FROM a WHERE EXISTS (SELECT * FROM b WHERE b.k = a.k AND b.id = 2)", "UPDATE b SET k = 2 WHERE id = 2", "DELETE FROM a WHERE id = 8"},
 	{"not exists", "SELECT id FROM a WHERE NOT EXISTS (SELECT * FROM b WHERE b.id = a.k)", "INSERT INTO b VALUES (1, 0, 0, 0)", "INSERT INTO b VALUES (5, 0, 0, 0)"},
 	{"subquery as keys", "SELECT v FROM a WHERE id IN (SELECT id FROM b WHERE k = 1)", "UPDATE b SET k = 1 WHERE id = 8", "DELETE FROM a WHERE id = 8"},
 	{"hashed subquery", "SELECT id FROM a WHERE k NOT IN (SELECT v FROM b)", "UPDATE b SET v = NULL WHERE id = 8", "UPDATE b SET note = 1"},

@@ -17,7 +17,7 @@ type rowCache struct {
 	// fillMutex is held while the cache is filled. The other fields are immutable while isFilled is set.
 	fillMutex sync.Mutex
 	isFilled  atomic.Bool
-	// directRunCount counts the runs of plan.Materialize.Direct.
+	// directRunCount counts the runs that have read the table instead of the cache.
 	directRunCount atomic.Int64
 
 	rows rowBuffer

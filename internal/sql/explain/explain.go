@@ -49,9 +49,7 @@ func (printer *printer) printNode(node plan.Node, depth int) {
 	case *plan.Scan:
 		parts.Expressions = (&plan.Scan{Table: node.Table, Paths: node.Paths, Conditions: node.Conditions}).GetParts().Expressions
 	case *plan.Materialize:
-		if node.DirectRunCount <= 1 {
-			parts.Inputs = parts.Inputs[:1]
-		}
+		parts.Inputs = parts.Inputs[:1]
 	case *plan.CommonTableScan:
 		printer.printOnce("Definition", &node.Table.Input, depth+1)
 	}
@@ -127,8 +125,7 @@ func (printer *printer) describeBuffer(node plan.Node) string {
 	switch node := node.(type) {
 	case *plan.Materialize:
 		keys := formatList(node.Keys, " AND ", func(key plan.HashKey) string { return printer.formatExpression(key.Equality) })
-		return chooseText(keys == "", "Materialize", "Hash lookup "+keys) +
-			chooseText(node.DirectRunCount > 1, fmt.Sprintf(", after %d runs of the second input", node.DirectRunCount), "")
+		return chooseText(keys == "", "Materialize", "Hash lookup "+keys)
 	case *plan.Aggregate:
 		return "Aggregate" + formatClause(" ", printer.formatSlots(node.CallSlots)) + formatClause(" = ", formatList(node.Calls, ", ", printer.formatAggregate)) +
 			formatClause(" by ", formatList(node.Keys, ", ", printer.formatExpression)) + chooseText(node.IsRollup, " with rollup", "")

@@ -23,8 +23,8 @@ type optimizer struct {
 	slotTables []*plan.Table
 	// domainSizes has, for a slot that is equated with a unique column, that column's number of rows.
 	domainSizes map[int]float64
-	// valueSources has the planned subqueries that give the values of an index path.
-	valueSources map[*plan.Subquery]candidate
+	// valueSources has the result of planValueSource for each subquery so far.
+	valueSources map[*plan.Subquery]*valueSource
 	plannedCount int
 }
 
@@ -72,7 +72,7 @@ func Optimize(ctx context.Context, query *plan.Query) error {
 func newOptimizer(ctx context.Context, query *plan.Query) *optimizer {
 	created := &optimizer{
 		ctx: ctx, query: query, slotTables: make([]*plan.Table, query.SlotCount),
-		domainSizes: map[int]float64{}, valueSources: map[*plan.Subquery]candidate{},
+		domainSizes: map[int]float64{}, valueSources: map[*plan.Subquery]*valueSource{},
 	}
 	for _, source := range query.Tables {
 		for slot := source.FirstSlot; slot < source.KeySlot; slot++ {
@@ -134,7 +134,7 @@ func (optimizer *optimizer) materialize(input candidate, conditions []*scalar.Ex
 	}
 	if _, isScan := input.node.(*plan.Scan); isScan {
 		// A single run needs no memory.
-		stored.Direct, stored.DirectRunCount = plan.AddFilter(input.node, equalities), 1
+		stored.Direct = plan.AddFilter(input.node, equalities)
 	}
 	matchCount := optimizer.estimateMatches(input.rowCount, equalities)
 	return optimizer.addFilter(candidate{node: stored, isOrdered: input.isOrdered, estimate: estimate{

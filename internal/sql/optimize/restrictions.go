@@ -34,8 +34,8 @@ type restrictions struct {
 	columns   []table.Column
 	// isKnownSlot is true for the slots that the values may read.
 	isKnownSlot func(slot int) bool
-	// planSource is nil if subqueries cannot give values.
-	planSource func(*plan.Subquery) candidate
+	// findSource is nil if subqueries cannot give values.
+	findSource func(condition *scalar.Expr) *valueSource
 	byOrdinal  map[int]columnRestriction
 }
 
@@ -62,7 +62,7 @@ var mirroredOperators = map[scalar.Op]scalar.Op{
 func (found restrictions) addCondition(condition *scalar.Expr) {
 	arguments := condition.Args
 	mirrored, isComparison := mirroredOperators[condition.Op]
-	switch subquery := plan.GetSubquery(condition); {
+	switch {
 	case isComparison:
 		found.addComparison(condition, condition.Op, arguments[0], arguments[1:])
 		found.addComparison(condition, mirrored, arguments[1], arguments[:1])
@@ -71,14 +71,19 @@ func (found restrictions) addCondition(condition *scalar.Expr) {
 	case condition.Op == scalar.OpIsNull && found.isColumn(arguments[0]):
 		list := plan.ValueList{Values: []*scalar.Expr{scalar.NewLiteral(table.Value{})}, MatchesNull: true}
 		found.addList(arguments[0], columnRestriction{list: list, listCondition: condition})
-	case subquery != nil && found.planSource != nil && len(arguments) == 1 && len(subquery.OperandSlots) == 1:
-		test := subquery.Test
-		if test.Op == scalar.OpEqual && test.Args[0].Op == scalar.OpColumn && found.canUseIndex(test, arguments[0]) {
-			source := found.planSource(subquery)
-			list := plan.ValueList{Values: test.Args[1:], Source: source.node, IsApproximate: isApproximate(test, arguments[0])}
-			found.addList(arguments[0], columnRestriction{list: list, listCondition: condition, source: source.estimate})
-		}
+	case plan.GetSubquery(condition) != nil && found.findSource != nil:
+		found.addSource(condition, found.findSource(condition))
 	}
+}
+
+func (found restrictions) addSource(condition *scalar.Expr, source *valueSource) {
+	if source == nil || !found.canUseIndex(source.Equality, source.Probe) {
+		return
+	} else if !source.isExact {
+		condition = source.Equality
+	}
+	list := plan.ValueList{Values: []*scalar.Expr{source.Build}, Source: source.node, IsApproximate: isApproximate(source.Equality, source.Probe)}
+	found.addList(source.Probe, columnRestriction{list: list, listCondition: condition, source: source.estimate})
 }
 
 func (found restrictions) isColumn(operand *scalar.Expr) bool {

@@ -41,12 +41,14 @@ func (optimizer *optimizer) planScan(source *plan.Table, needed request) candida
 		return direct
 	}
 	slots := plan.CollectWrittenSlots(direct.node)
-	if _, correlated := splitLocal(slots, used); len(correlated) > 0 {
+	local, correlated := splitLocal(slots, needed.conditions)
+	unusedKeys, _ := extractHashKeys(slots, removeConditions(correlated, used))
+	// A lookup wins, unless it selects a large part of the table, as `b.id > a.id` does.
+	if _, lookups := splitLocal(slots, used); len(lookups) > 0 && (len(unusedKeys) == 0 || optimizer.estimateSelectivity(used) < boundSelectivity) {
 		return direct
 	}
-	local, correlated := splitLocal(slots, needed.conditions)
 	input, _ := optimizer.planDirectScan(source, request{conditions: local, order: needed.order})
-	if keys, _ := extractHashKeys(slots, correlated); input.cost <= seekCost+secondaryRowCost || len(keys) == 0 && input.rowCount > maxUnkeyedRowCount {
+	if input.cost <= seekCost+secondaryRowCost || len(unusedKeys) == 0 && input.rowCount > maxUnkeyedRowCount {
 		return direct
 	}
 	return optimizer.materialize(input, correlated)
@@ -62,10 +64,8 @@ func (optimizer *optimizer) planDirectScan(source *plan.Table, needed request) (
 		best.rowCount, best.cost = shrunkCount, best.cost-(best.rowCount-shrunkCount)*getRowCost(best.paths)
 	}
 	best.rowCount *= optimizer.estimateSelectivity(removeConditions(needed.conditions, best.used))
-	scan := &plan.Scan{
-		Table: source, Paths: best.paths, IsReverse: best.isReverse,
-		Conditions: orderByCost(removeConditions(needed.conditions, best.enforced)), Rechecks: best.enforced,
-	}
+	enforced, remaining := partitionConditions(needed.conditions, func(condition *scalar.Expr) bool { return slices.Contains(best.enforced, condition) })
+	scan := &plan.Scan{Table: source, Paths: best.paths, IsReverse: best.isReverse, Conditions: orderByCost(remaining), Rechecks: enforced}
 	return candidate{node: scan, estimate: best.estimate, isOrdered: best.isOrdered}, best.used
 }
 
@@ -88,7 +88,7 @@ func (chooser *accessChooser) chooseAccess() access {
 	found := newRestrictions(chooser.source.FirstSlot, schema.Columns)
 	best := chooser.matchOrder(chooser.newAccess(found, schema.GetIndex(table.PrimaryIndex), 1), found)
 	if !chooser.needed.isRepeated {
-		found.planSource = chooser.planValueSource
+		found.findSource = chooser.chooseValueSource
 	}
 	found = found.collect(chooser.needed.conditions)
 	var alternatives []access
@@ -166,7 +166,7 @@ func (chooser *accessChooser) listUnions(disjunction *scalar.Expr) []access {
 	})
 	inherited = inherited[:min(len(inherited), maxInheritedCount)]
 	indexes, empty := chooser.listIndexes(), newRestrictions(chooser.source.FirstSlot, chooser.source.Schema.Columns)
-	unions := slices.Repeat([]access{{used: []*scalar.Expr{disjunction}}}, len(indexes)+1)
+	unions := slices.Repeat([]access{{used: []*scalar.Expr{disjunction}, enforced: []*scalar.Expr{disjunction}}}, len(indexes)+1)
 	for _, alternative := range disjunction.Args {
 		conjuncts := scalar.SplitConjunction(alternative)
 		found, cheapest := empty.collect(slices.Concat(conjuncts, inherited)), access{}
@@ -177,17 +177,21 @@ func (chooser *accessChooser) listUnions(disjunction *scalar.Expr) []access {
 			} else if cheapest.paths == nil || single.cost < cheapest.cost {
 				cheapest = single
 			}
-			unions[position].addPaths(&single, inherited)
+			unions[position].addPaths(&single, conjuncts, inherited)
 		}
 		if cheapest.paths == nil || chooser.ctx.Err() != nil {
 			return nil
 		}
-		unions[len(indexes)].addPaths(&cheapest, inherited)
+		unions[len(indexes)].addPaths(&cheapest, conjuncts, inherited)
 	}
 	return slices.DeleteFunc(unions, func(union access) bool { return len(union.paths) < len(disjunction.Args) })
 }
 
-func (union *access) addPaths(added *access, inherited []*scalar.Expr) {
+// addPaths adds the access for the alternative that consists of conjuncts.
+func (union *access) addPaths(added *access, conjuncts, inherited []*scalar.Expr) {
+	if len(removeConditions(conjuncts, added.enforced)) > 0 {
+		union.enforced = nil
+	}
 	union.paths, union.rowCount, union.cost = append(union.paths, added.paths...), union.rowCount+added.rowCount, union.cost+added.cost
 	for _, condition := range added.used {
 		if slices.Contains(inherited, condition) && !slices.Contains(union.used, condition) {

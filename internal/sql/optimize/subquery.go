@@ -1,7 +1,6 @@
 package optimize
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
@@ -74,14 +73,4 @@ func isSelectProjectJoin(node plan.Node) bool {
 	default:
 		return false
 	}
-}
-
-// planValueSource plans the subquery of `column IN (subquery)` as the values of an index path.
-func (optimizer *optimizer) planValueSource(subquery *plan.Subquery) candidate {
-	planned, isPlanned := optimizer.valueSources[subquery]
-	if !isPlanned {
-		planned = optimizer.planNode(cmp.Or(subquery.BoundInput, subquery.Input), request{})
-		optimizer.valueSources[subquery] = planned
-	}
-	return planned
 }

@@ -61,9 +61,8 @@ func (join *Join) GetParts() Parts { return Parts{Inputs: []Node{join.Left, join
 type Materialize struct {
 	Input Node
 	Keys  []HashKey
-	// Direct is nil, or produces the same rows in the same order without storing any. It serves the first DirectRunCount runs.
-	Direct         Node
-	DirectRunCount int
+	// Direct is nil, or produces the same rows in the same order without storing any. It serves the first run.
+	Direct Node
 }
 
 // HashKey is an equality between a value of a stored row and a value that is known at the start of a run.

@@ -220,6 +220,7 @@ var sqlStates = map[Code]string{
 	CodeArithmeticOverflow:        "22003",
 	CodeTruncateReferencedTable:   "42000",
 	CodeReadOnlyTransaction:       "25006",
+	CodeInvalidJSONArgument:       "22032",
 	CodeInvalidJSON:               "22032",
 	CodeLocalFileDisabled:         "42000",
 }
