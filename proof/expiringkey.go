@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// An expiring idempotency key is expiringKeyPrefix, its Day in decimal, a colon and any suffix. From format
+// An expiring idempotency key is expiringKeyPrefix, its Day in decimal without a leading zero, a colon and any suffix. From format
 // version 2, replay accepts it from the day before to the day after that one, and then forgets it.
 const expiringKeyPrefix = "vinterdb-day:"
 
@@ -27,7 +27,7 @@ func FormatExpiringKey(now Timestamp, uniqueSuffix string) string {
 func ParseExpiringKey(key []byte) (day Day, isExpiring bool) {
 	suffix, hasPrefix := bytes.CutPrefix(key, []byte(expiringKeyPrefix))
 	digits, _, hasSeparator := bytes.Cut(suffix, []byte(":"))
-	if !hasPrefix || !hasSeparator {
+	if !hasPrefix || !hasSeparator || bytes.HasPrefix(digits, []byte("0")) {
 		return 0, false
 	}
 	number, err := strconv.ParseUint(string(digits), 10, 31)
@@ -39,3 +39,9 @@ func (day Day) HasExpiredAt(now Timestamp) bool { return now.Day() > day+1 }
 
 // IsValidAt reports whether the keys of day may commit at a ledger time.
 func (day Day) IsValidAt(now Timestamp) bool { return !day.HasExpiredAt(now) && day <= now.Day()+1 }
+
+// GetExpiringKeySuffix returns the part of an expiring key that distinguishes it from the others of its day.
+func GetExpiringKeySuffix(key []byte) []byte {
+	_, suffix, _ := bytes.Cut(key[len(expiringKeyPrefix):], []byte(":"))
+	return suffix
+}

@@ -6,7 +6,7 @@ import (
 )
 
 // FirstKeyBucketID plus a proof.Day is the ID of the table with that day's expiring idempotency keys. It has the
-// columns of IdempotencyKeys. Nothing reads it once they have expired, so a node can discard it whole.
+// columns of IdempotencyKeys, and stores only their suffixes. Nothing reads it once they have expired, so a node can discard it whole.
 const FirstKeyBucketID table.ID = 1 << 40
 
 // GetKeyBucketID returns the ID of the table with the expiring idempotency keys of day.
@@ -32,7 +32,8 @@ func ReadExpiringRecord(get Getter, party proof.PartyID, key []byte, day proof.D
 	if err != nil || permanent.Position != 0 {
 		return permanent, err
 	}
-	record, err := ReadIdempotencyRecord(func(_ table.ID, key []byte) ([]byte, error) { return get(GetKeyBucketID(day), key) }, party, key)
+	record, err := ReadIdempotencyRecord(func(_ table.ID, key []byte) ([]byte, error) { return get(GetKeyBucketID(day), key) },
+		party, proof.GetExpiringKeySuffix(key))
 	record.FenceHeight = max(record.FenceHeight, permanent.FenceHeight)
 	return record, err
 }

@@ -40,11 +40,11 @@ func (executor *executor) readIdempotencyRecord(key []byte) (catalog.Idempotency
 }
 
 func (executor *executor) stageIdempotencyRecord(key []byte, record catalog.IdempotencyRecord) error {
-	row := record.EncodeRow(executor.party.ID, key)
 	day, isExpiring := executor.parseExpiringKey(key)
 	if !isExpiring {
-		return executor.stageSystemRow(row)
+		return executor.stageSystemRow(record.EncodeRow(executor.party.ID, key))
 	}
+	row := record.EncodeRow(executor.party.ID, proof.GetExpiringKeySuffix(key))
 	if id := catalog.GetKeyBucketID(day); executor.keyBucket == nil || executor.keyBucket.ID != id {
 		executor.keyBucket = catalog.NewKeyBucketSchema(id)
 	}
@@ -56,6 +56,6 @@ func (executor *executor) requestIdempotencyRecord(party proof.PartyID, key []by
 	rowKey := catalog.EncodeIdempotencyKey(party, key)
 	executor.requestRow(catalog.IdempotencyKeysID, rowKey, 0)
 	if day, isExpiring := executor.parseExpiringKey(key); isExpiring && day.IsValidAt(executor.header.Timestamp) {
-		executor.requestRow(catalog.GetKeyBucketID(day), rowKey, 0)
+		executor.requestRow(catalog.GetKeyBucketID(day), catalog.EncodeIdempotencyKey(party, proof.GetExpiringKeySuffix(key)), 0)
 	}
 }

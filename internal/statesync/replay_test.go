@@ -152,6 +152,6 @@ func TestJoinOmitsExpiredIdempotencyKeys(t *testing.T) {
 		require.Equal(t, index >= len(firstKeys)-2, isFound, key)
 	}
 	firstDay, _ := proof.ParseExpiringKey([]byte(firstKeys[0]))
-	row, _ := snapshot.GetData(catalog.GetKeyBucketID(firstDay), catalog.EncodeIdempotencyKey(1, []byte(firstKeys[0])))
+	row, _ := snapshot.GetData(catalog.GetKeyBucketID(firstDay), catalog.EncodeIdempotencyKey(1, proof.GetExpiringKeySuffix([]byte(firstKeys[0]))))
 	require.Nil(t, row)
 }
