@@ -13,15 +13,18 @@ func (executor *executor) visitPrefixRows(prefix indexPrefix, value []byte, visi
 	if err := executor.chargeWork(workPerScan); err != nil {
 		return err
 	}
-	// The scan would wait as well, and that time must not count as a gap's.
-	if err := executor.writer.WaitForPrevious(); err != nil {
-		return err
-	}
 	executor.boundBuffer = table.AppendPrefixEnd(append(executor.boundBuffer[:0], value...))
 	cursor := prefixCursor{writer: executor.writer, schema: prefix.schema, unread: state.Range{Index: prefix.index.ID, Lower: value, Upper: executor.boundBuffer}}
 	// A job adds entries to its target without staging them.
 	if prefix.index.ID != table.PrimaryIndex && prefix.schema == executor.committedCatalog.GetSchema(prefix.schema.ID) {
 		cursor.gaps = &executor.gaps
+	}
+	if isAbsent, err := cursor.excludesUniqueKey(prefix); isAbsent || err != nil {
+		return err
+	}
+	// The scan would wait as well, and that time must not count as a gap's.
+	if err := executor.writer.WaitForPrevious(); err != nil {
+		return err
 	}
 	defer cursor.closeIterator()
 	for {
@@ -44,6 +47,26 @@ type prefixCursor struct {
 	iterator *state.Iterator
 	unread   state.Range
 	lastKey  []byte
+}
+
+// excludesUniqueKey is true if the cursor's range is one key of a unique index, and is empty without a scan.
+func (cursor *prefixCursor) excludesUniqueKey(prefix indexPrefix) (bool, error) {
+	if cursor.gaps == nil || !prefix.index.Unique || prefix.columnCount != len(prefix.index.Columns) {
+		return false, nil
+	}
+	sought := indexGap{cursor.schema.ID, prefix.index.ID, cursor.unread.Lower, cursor.unread.Upper}
+	if location := cursor.writer.LocateUniqueKey(cursor.schema, prefix.index, sought.lower); location != state.PossiblyOnDisk {
+		return location == state.Absent, nil
+	}
+	if gap, isFound := cursor.gaps.findGap(sought.table, sought.index, sought.lower); isFound && bytes.Compare(gap.lower, sought.upper) < 0 {
+		return false, nil // Only a scan skips the removed entries.
+	}
+	startTime := time.Now()
+	isFound, err := cursor.writer.SeekUniqueKey(sought.table, prefix.index, sought.lower)
+	if !isFound && err == nil && time.Since(startTime) >= cursor.gaps.minScanTime {
+		cursor.gaps.addGap(sought)
+	}
+	return !isFound, err
 }
 
 func (cursor *prefixCursor) readRow() (row state.Row, isFound bool, err error) {

@@ -82,12 +82,22 @@ func (writer *entryWriter) updateSecondaryIndex(write *queuedWrite, index *table
 		return err
 	}
 	if write.oldRow != nil {
-		writer.putEntry(spaceLive, index.ID, writer.oldEntry, overlay.Entry{Version: uint64(version.Index), IsDead: true})
+		writer.putSecondaryEntry(index, writer.oldEntry, len(version.Key), overlay.Entry{Version: uint64(version.Index), IsDead: true})
 	}
 	if !version.IsTombstone {
-		writer.putEntry(spaceLive, index.ID, writer.newEntry, overlay.Entry{Version: uint64(version.Index), IsNew: !write.isBackfill()})
+		writer.putSecondaryEntry(index, writer.newEntry, len(version.Key), overlay.Entry{Version: uint64(version.Index), IsNew: !write.isBackfill()})
 	}
 	return nil
+}
+
+func (writer *entryWriter) putSecondaryEntry(index *table.Index, key []byte, primaryKeyLength int, entry overlay.Entry) {
+	hints := writer.getTree(spaceLive, index.ID).GetHints()
+	if index.Unique {
+		writer.addedBytes += hints.Put(writer.table.hashUniqueKey(index, key[:len(key)-primaryKeyLength]), 0)
+	} else {
+		hints.MarkIncomplete() // During a schema job, the table's other schema may have this index as a unique one.
+	}
+	writer.putEntry(spaceLive, index.ID, key, entry)
 }
 
 func (writer *entryWriter) getTree(kind spaceKind, index table.IndexID) *overlay.Tree {

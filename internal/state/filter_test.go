@@ -13,16 +13,31 @@ import (
 	"github.com/vinterhall/vinterdb/proof/canon"
 )
 
-func TestStoredFilterHidesNoRowUnlessEditedWhichTheScrubDetects(t *testing.T) {
+func openStoreWithDefaultCache(t *testing.T, disk vfs.FS) *state.Store {
+	store, err := state.Open(state.Options{Directory: statetest.Directory, FS: disk})
+	require.NoError(t, err)
+	return store
+}
+
+// fillStoredFilter returns the path of a filter whose journal has keys. insertKeys must end with a sync point.
+func fillStoredFilter(t *testing.T, disk vfs.FS, insertKeys func(keyCount int)) string {
 	const filterDirectory = "state/index/filters/"
-	disk, random := vfs.NewMem(), rand.New(rand.NewPCG(1, 2))
-	openStore := func() *state.Store {
-		store, err := state.Open(state.Options{Directory: statetest.Directory, FS: disk})
-		require.NoError(t, err)
-		return store
+	insertKeys(270_000)
+	var names []string
+	for round := 0; len(names) == 0; round++ {
+		require.Less(t, round, 1000, "no filter was stored")
+		insertKeys(3000)
+		names, _ = disk.List(filterDirectory)
 	}
+	insertKeys(1000)
+	return filterDirectory + names[0]
+}
+
+func TestStoredFilterHidesNoRowUnlessEditedWhichTheScrubDetects(t *testing.T) {
+	disk, random := vfs.NewMem(), rand.New(rand.NewPCG(1, 2))
+	store := openStoreWithDefaultCache(t, disk)
 	var sampledKeys [][]byte
-	insertKeys := func(store *state.Store, keyCount int) {
+	insertKeys := func(keyCount int) {
 		writer, err := store.Begin()
 		for index := 0; index < keyCount && err == nil; index++ {
 			key := canon.AppendUint64(nil, random.Uint64())
@@ -35,25 +50,21 @@ func TestStoredFilterHidesNoRowUnlessEditedWhichTheScrubDetects(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, store.Sync())
 	}
-	store := openStore()
-	insertKeys(store, 270_000)
-	var names []string
-	for ; len(names) == 0; names, _ = disk.List(filterDirectory) {
-		require.Less(t, int(store.Height()), 1000, "no filter was stored")
-		insertKeys(store, 3000)
-	}
-	insertKeys(store, 1000)
+	path := fillStoredFilter(t, disk, insertKeys)
 	require.NoError(t, store.Close())
 
-	store = openStore()
+	store = openStoreWithDefaultCache(t, disk)
 	for _, key := range sampledKeys {
 		_, found, err := store.Snapshot().GetVersion(testTableID, key)
 		require.NoError(t, err)
 		require.True(t, found)
 	}
 	require.NoError(t, store.Close())
+	requireScrubDetectsClearedFilter(t, disk, path)
+}
 
-	statetest.EditFile(t, disk, filterDirectory+names[0], func(content []byte) []byte {
+func requireScrubDetectsClearedFilter(t *testing.T, disk vfs.FS, path string) {
+	statetest.EditFile(t, disk, path, func(content []byte) []byte {
 		_, afterHeader, _ := durable.DecodeRecord(content)
 		words, _, err := durable.DecodeRecord(afterHeader)
 		require.NoError(t, err)
@@ -61,7 +72,7 @@ func TestStoredFilterHidesNoRowUnlessEditedWhichTheScrubDetects(t *testing.T) {
 		durable.SealRecord(afterHeader[:durable.RecordHeaderSize+len(words)])
 		return content
 	})
-	store = openStore()
+	store := openStoreWithDefaultCache(t, disk)
 	require.ErrorContains(t, scrubStore(store, nil), "index entry")
 	require.NoError(t, store.Close())
 }

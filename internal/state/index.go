@@ -129,6 +129,13 @@ func (view *indexView) findHint(space lsm.Space, hash uint32) (index uint64, fou
 	return view.previous.getTree(space).GetHints().Get(hash)
 }
 
+// prefetchKey starts loading the hints and the filter of key into the CPU cache.
+func (view *indexView) prefetchKey(store *Store, space lsm.Space, key []byte, hash uint32) {
+	view.active.getTree(space).GetHints().Prefetch(hash)
+	view.previous.getTree(space).GetHints().Prefetch(hash)
+	store.lsm.PrefetchFilter(space, key)
+}
+
 // findNewestVersion returns the index of a version of key that is at least as new as its version at
 // height. It may miss a key that was deleted at or before height; pass height 0 to find those too.
 func (target *tableStore) findNewestVersion(key []byte, height proof.Height) (index uint64, found bool, err error) {

@@ -60,7 +60,7 @@ func (pass *scrubPass) scrubIndexesAt(snapshot *Snapshot) error {
 			if snapshot.Height() < pass.store.BaseHeight() {
 				return recordlog.ErrPruned
 			}
-			checkedCount, nextKey, err := snapshot.Scan(cursor.table, Range{Index: cursor.index, Lower: cursor.nextKey}).scrubEntries()
+			checkedCount, nextKey, err := snapshot.Scan(cursor.table, Range{Index: cursor.index, Lower: cursor.nextKey}).scrubEntries(snapshot)
 			if snapshot.Height() < pass.store.BaseHeight() {
 				return recordlog.ErrPruned
 			}
@@ -81,7 +81,7 @@ func (pass *scrubPass) scrubIndexesAt(snapshot *Snapshot) error {
 }
 
 // scrubEntries checks the first entries and closes the iterator. nextKey is nil at the end of the index.
-func (iterator *Iterator) scrubEntries() (checkedCount uint64, nextKey []byte, err error) {
+func (iterator *Iterator) scrubEntries(snapshot *Snapshot) (checkedCount uint64, nextKey []byte, err error) {
 	const entriesPerStep = 256
 	defer iterator.Close()
 	for ; iterator.Next(); checkedCount++ {
@@ -94,11 +94,17 @@ func (iterator *Iterator) scrubEntries() (checkedCount uint64, nextKey []byte, e
 		}
 		if isConsistent, err := checkEntry(); err != nil {
 			return 0, nil, err
-		} else if !isConsistent {
+		} else if !isConsistent || iterator.isUniqueKeyHidden(snapshot) {
 			return 0, nil, iterator.reader.newCorruptionError(fmt.Sprintf("index entry %x does not belong to this version", iterator.Key()))
 		}
 	}
 	return checkedCount, nil, iterator.Err()
+}
+
+// isUniqueKeyHidden reports whether an edited key filter would let a second row take the current entry's unique key.
+func (iterator *Iterator) isUniqueKeyHidden(snapshot *Snapshot) bool {
+	index, entry := iterator.index, iterator.entry.Key
+	return index != nil && index.Unique && snapshot.ExcludesUniqueKey(iterator.schema.ID, index, entry[:len(entry)-len(iterator.reader.version.Key)])
 }
 
 // matchesPrimaryEntry is false if the primary index ends at a version that the bitmap says is superseded,

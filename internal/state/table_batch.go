@@ -67,6 +67,7 @@ func (store *Store) releaseBuffers(buffers *batchBuffers) {
 	}
 	for _, batch := range buffers.usedTables {
 		batch.isUsed, batch.addedBytes = false, 0
+		batch.uniqueKeys.reset()
 	}
 	buffers.usedTables = buffers.usedTables[:0]
 	buffers.slots.reset()
@@ -103,6 +104,8 @@ type tableBatch struct {
 	isUsed     bool
 	writes     []queuedWrite
 	addedBytes int
+	// uniqueKeys is constant from Seal on, and later batches read it.
+	uniqueKeys pendingKeys
 
 	payload            []byte
 	primary, secondary entryWriter

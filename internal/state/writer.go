@@ -115,7 +115,11 @@ func (writer *Writer) Put(id table.ID, schema *table.Schema, write Write) (proof
 	if err != nil {
 		return 0, err
 	}
-	queued := writer.buffers.useTable(target).addWrite()
+	batch := writer.buffers.useTable(target)
+	if schema != nil && write.Data != nil {
+		batch.uniqueKeys.addRow(target, schema, write.Data)
+	}
+	queued := batch.addWrite()
 	queued.schema, queued.oldRow, queued.keyHash = schema, slot.row.Data, slot.hash
 	version := &queued.version
 	version.Index, version.Height, version.Position = target.nextIndex, writer.height, write.Position
@@ -137,7 +141,9 @@ func (writer *Writer) BackfillIndex(schema *table.Schema, indexID table.IndexID,
 		return fmt.Errorf("backfill table=%d: no rows, or no secondary index=%d", schema.ID, indexID)
 	}
 	writer.hasWritten = true
-	queued := writer.buffers.useTable(target).addWrite()
+	batch := writer.buffers.useTable(target)
+	batch.uniqueKeys.isIncomplete = true
+	queued := batch.addWrite()
 	queued.schema, queued.backfilledIndex = schema, indexID
 	queued.version.Index, queued.version.Key, queued.version.Row = row.Index, row.Key, row.Data
 	return nil

@@ -124,9 +124,7 @@ func (writer *Writer) searchGroup(slots []keySlot) {
 		default:
 			space := newSpace(spaceLive, slot.table.id, table.PrimaryIndex)
 			searched = append(searched, slot)
-			view.active.getTree(space).GetHints().Prefetch(slot.hash)
-			view.previous.getTree(space).GetHints().Prefetch(slot.hash)
-			store.lsm.PrefetchFilter(space, slot.key)
+			view.prefetchKey(store, space, slot.key, slot.hash)
 		}
 	}
 	for _, slot := range searched {

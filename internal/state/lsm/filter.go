@@ -26,8 +26,14 @@ const (
 // lookup costs one cache miss however large the space is, where Pebble opens one file per level.
 type keyFilter struct {
 	words []atomic.Uint64
+	// valueCount is the argument of cutPrefix for each key.
+	valueCount int
 	// keyCount omits keys whose bits were all set already.
 	keyCount atomic.Int64
+}
+
+func (filter *keyFilter) hashKey(key []byte) uint64 {
+	return xxhash.Sum64(cutPrefix(key, filter.valueCount))
 }
 
 func (filter *keyFilter) locateKey(key []byte) (word *atomic.Uint64, mask uint64) {
@@ -76,21 +82,20 @@ type filterState struct {
 }
 
 func (state *filterState) addKey(key []byte) {
-	if state.building == nil && state.complete.Load() == nil {
-		return
+	if state.building != nil {
+		state.building.addHash(state.building.hashKey(key))
 	}
-	hash := xxhash.Sum64(key)
-	state.unsavedHashes = canon.AppendUint64(state.unsavedHashes, hash)
-	for _, filter := range [...]*keyFilter{state.building, state.complete.Load()} {
-		if filter != nil {
-			filter.addHash(hash)
-		}
+	if filter := state.complete.Load(); filter != nil {
+		hash := filter.hashKey(key)
+		state.unsavedHashes = canon.AppendUint64(state.unsavedHashes, hash)
+		filter.addHash(hash)
 	}
 }
 
-func (state *filterState) excludesKey(key []byte) bool {
+// excludesKey takes a result of cutPrefix.
+func (state *filterState) excludesKey(key []byte, valueCount int) bool {
 	filter := state.complete.Load()
-	if filter == nil {
+	if filter == nil || filter.valueCount != valueCount {
 		return false
 	}
 	word, mask := filter.locateKey(key)
@@ -100,7 +105,7 @@ func (state *filterState) excludesKey(key []byte) bool {
 func (db *DB) getFilterState(space Space) *filterState { return db.filters.GetOrAdd(space, nil) }
 
 // recordMiss counts a seek for an absent key, and starts building a filter if one is needed.
-func (db *DB) recordMiss(space Space, state *filterState) {
+func (db *DB) recordMiss(space Space, state *filterState, valueCount int) {
 	if filter := state.complete.Load(); filter != nil && filter.keyCount.Load()*minFilterBitsPerKey <= 64*int64(len(filter.words)) {
 		return
 	}
@@ -111,7 +116,7 @@ func (db *DB) recordMiss(space Space, state *filterState) {
 	defer db.closeMutex.RUnlock()
 	if !db.isClosed.Load() {
 		db.filterBuilds.Go(func() {
-			if err := db.buildFilter(space, state); err != nil && !db.isClosed.Load() {
+			if err := db.buildFilter(space, state, valueCount); err != nil && !db.isClosed.Load() {
 				db.reportFailure(err)
 			}
 		})
@@ -120,20 +125,20 @@ func (db *DB) recordMiss(space Space, state *filterState) {
 
 // buildFilter replaces the filter of a space. If the memory budget allows no useful one, it leaves
 // missCount above its limit, so that there is no further attempt.
-func (db *DB) buildFilter(space Space, state *filterState) error {
+func (db *DB) buildFilter(space Space, state *filterState, valueCount int) error {
 	// Until the first filter is complete, every absent key costs a seek.
 	pacer := &pacing.Pacer{CanPause: func() bool { return state.complete.Load() != nil && db.canPause() }}
 	keyCount, err := db.estimateKeyCount(space, pacer)
 	if err != nil {
 		return err
 	}
-	filter := db.startFilter(state, max(keyCount, missesBeforeFilter))
+	filter := db.startFilter(state, max(keyCount, missesBeforeFilter), valueCount)
 	if filter == nil {
 		return nil
 	}
 	hashes := make([]uint64, 0, cpucache.GroupLength)
 	_, err = db.visitKeys(space, math.MaxInt64, pacer, func(key []byte) {
-		if hashes = append(hashes, xxhash.Sum64(key)); len(hashes) == cap(hashes) {
+		if hashes = append(hashes, filter.hashKey(key)); len(hashes) == cap(hashes) {
 			filter.addHashes(hashes)
 			hashes = hashes[:0]
 		}
@@ -170,7 +175,7 @@ func (db *DB) estimateKeyCount(space Space, pacer *pacing.Pacer) (int64, error) 
 
 // startFilter installs an empty filter between two commits, so that each key is either visible to
 // a later scan or added by its commit.
-func (db *DB) startFilter(state *filterState, keyCount int64) *keyFilter {
+func (db *DB) startFilter(state *filterState, keyCount int64, valueCount int) *keyFilter {
 	db.commitMutex.Lock()
 	defer db.commitMutex.Unlock()
 	var oldWordCount int64
@@ -182,7 +187,7 @@ func (db *DB) startFilter(state *filterState, keyCount int64) *keyFilter {
 		return nil
 	}
 	db.filterWordCount += wordCount - oldWordCount
-	state.building = &keyFilter{words: make([]atomic.Uint64, wordCount)}
+	state.building = &keyFilter{words: make([]atomic.Uint64, wordCount), valueCount: valueCount}
 	return state.building
 }
 

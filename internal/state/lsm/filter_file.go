@@ -20,7 +20,7 @@ import (
 // A large filter is stored, because the scan that builds it takes minutes, during which every insert
 // reads the disk. Its file is named after the space and consists of durable records:
 //
-//	header   filterFormat with the space, the word count and the key count
+//	header   filterFormat with the space, the word count, the key count and, unless it is 0, the value count
 //	words    wordsPerRecord each
 //	journal  one per commit: its height, and the hashes of the keys that it set
 //
@@ -84,7 +84,11 @@ func (db *DB) writeFilterFile(path string, space Space, filter *keyFilter) (size
 			_, err = file.Write(record)
 		}
 	}
-	record := filterFormat.AppendRecord(nil, canon.AppendUvarint(canon.AppendCount(space[:], len(filter.words)), uint64(filter.keyCount.Load())))
+	header := canon.AppendUvarint(canon.AppendCount(space[:], len(filter.words)), uint64(filter.keyCount.Load()))
+	if filter.valueCount > 0 {
+		header = canon.AppendCount(header, filter.valueCount) // A release that does not know the field deletes the file.
+	}
+	record := filterFormat.AppendRecord(nil, header)
 	writeRecord(record)
 	for words := range slices.Chunk(filter.words, wordsPerRecord) {
 		record = record[:durable.RecordHeaderSize]
@@ -168,13 +172,17 @@ func (db *DB) readFilterWords(readRecord func() ([]byte, error)) (space Space, f
 	reader := canon.NewReader(header)
 	reader.ReadInto(space[:])
 	wordCount, keyCount := reader.ReadUvarint(), reader.ReadUvarint()
+	valueCount := 0
+	if reader.Remaining() > 0 {
+		valueCount = int(reader.ReadUvarint32())
+	}
 	if err = cmp.Or(err, reader.Finish()); err != nil {
 		return space, nil, err
 	}
 	if freeCount := uint64(db.options.FilterBytes/8 - db.filterWordCount); wordCount < minStoredWordCount || wordCount > freeCount {
 		return space, nil, fmt.Errorf("wordCount=%d, expected %d up to the %d that the cache size allows", wordCount, minStoredWordCount, freeCount)
 	}
-	filter = &keyFilter{words: make([]atomic.Uint64, wordCount)}
+	filter = &keyFilter{words: make([]atomic.Uint64, wordCount), valueCount: valueCount}
 	filter.keyCount.Store(int64(keyCount))
 	for words := range slices.Chunk(filter.words, wordsPerRecord) {
 		payload, err := readRecord()

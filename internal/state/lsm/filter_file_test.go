@@ -36,7 +36,7 @@ func storeFilter(t testing.TB) (*DB, *crashfs.FS) {
 	require.NoError(t, durable.MakeDirectory(disk, "index"))
 	db := openDB(t, disk, "index", testFilterBytes)
 	commitKeys(t, db, 1, initialKeyCount)
-	require.NoError(t, db.buildFilter(filteredSpace, db.getFilterState(filteredSpace)))
+	require.NoError(t, db.buildFilter(filteredSpace, db.getFilterState(filteredSpace), 0))
 	commitKeys(t, db, 2, keysPerCommit)
 	return db, disk
 }
@@ -47,11 +47,11 @@ func reopenAt(t testing.TB, disk vfs.FS, height uint64, filterBytes int64) (db *
 	require.NoError(t, db.LoadFilters(height))
 	state := db.getFilterState(filteredSpace)
 	for index := range height * keysPerCommit {
-		if number := index/height*keyStride + index%height + 1; state.excludesKey(encodeKey(number)) {
+		if number := index/height*keyStride + index%height + 1; state.excludesKey(encodeKey(number), 0) {
 			t.Fatalf("the filter at height=%d hides key=%d", height, number)
 		}
 	}
-	return db, state.excludesKey(encodeKey(0))
+	return db, state.excludesKey(encodeKey(0), 0)
 }
 
 func TestStoredFilterSurvivesPowerLossAndRewrites(t *testing.T) {
@@ -91,10 +91,10 @@ func TestOutdatedOrOversizedFilterIsDeleted(t *testing.T) {
 func TestOldFilterAnswersWhileItsReplacementIsBuilt(t *testing.T) {
 	db, _ := storeFilter(t)
 	state := db.getFilterState(filteredSpace)
-	require.NotNil(t, db.startFilter(state, 2*initialKeyCount))
+	require.NotNil(t, db.startFilter(state, 2*initialKeyCount, 0))
 	commitKeys(t, db, 3, keysPerCommit)
-	require.True(t, state.excludesKey(encodeKey(0)))
-	require.False(t, state.excludesKey(encodeKey(3)))
+	require.True(t, state.excludesKey(encodeKey(0), 0))
+	require.False(t, state.excludesKey(encodeKey(3), 0))
 	require.EqualValues(t, keysPerCommit, state.building.keyCount.Load())
 }
 

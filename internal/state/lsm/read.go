@@ -250,7 +250,7 @@ func (epoch *readEpoch) hasGap(space Space, lower, upper []byte) bool {
 // IsKnownAbsent reports whether a filter or a gap rules key out. It never seeks.
 func (db *DB) IsKnownAbsent(space Space, key []byte) bool {
 	cache := db.getSpaceCache(space)
-	if cache.filter.excludesKey(key) {
+	if cache.filter.excludesKey(key, 0) {
 		return true
 	}
 	_, found := cache.gaps.getGap(key)
@@ -268,7 +268,7 @@ func (db *DB) PrefetchFilter(space Space, key []byte) {
 // AppendValue appends the value of key to buffer.
 func (db *DB) AppendValue(buffer []byte, space Space, key []byte) (result []byte, found bool, err error) {
 	cache := db.getSpaceCache(space)
-	if cache.filter.excludesKey(key) {
+	if cache.filter.excludesKey(key, 0) {
 		return buffer, false, nil
 	}
 	_, isAbsent, shouldProbe := cache.gaps.lookUpGap(key)
@@ -290,7 +290,7 @@ func (db *DB) AppendValue(buffer []byte, space Space, key []byte) (result []byte
 		return append(buffer, value...), err == nil, err
 	}
 	if !shouldProbe {
-		db.recordMiss(space, cache.filter)
+		db.recordMiss(space, cache.filter, 0)
 	} else if iterator.Err() == nil {
 		iterator.probeGap(key, []byte{})
 	}

@@ -15,7 +15,8 @@ import (
 // One goroutine may call Put while any number of others read. The zero value is empty, and a nil *HintTable
 // reads as empty.
 type HintTable struct {
-	current atomic.Pointer[hintSlots]
+	current      atomic.Pointer[hintSlots]
+	isIncomplete atomic.Bool
 	// usedCount belongs to the writer.
 	usedCount int
 }
@@ -63,6 +64,19 @@ func (hints *HintTable) Get(hash uint32) (version uint64, found bool) {
 	}
 	_, content := table.findSlot(hash)
 	return table.firstVersion + uint64(uint32(content)) - 1, content != 0
+}
+
+// MarkIncomplete records that the tree has a key whose hash was not put.
+func (hints *HintTable) MarkIncomplete() {
+	if !hints.isIncomplete.Load() {
+		hints.isIncomplete.Store(true)
+	}
+}
+
+// MayHave is false only if no key of the tree has hash.
+func (hints *HintTable) MayHave(hash uint32) bool {
+	_, found := hints.Get(hash)
+	return found || hints != nil && hints.isIncomplete.Load()
 }
 
 // Put returns the number of bytes by which the table grew. Versions must ascend, by less than 2^32 in total.
