@@ -153,7 +153,9 @@ func (run *batchRun) visitKeys(snapshot *state.Snapshot) error {
 	}
 	execution.ctx.Reset(&execution.scalar, nil)
 	columns := planned.query.Query().Columns
-	_, err = planned.query.Run(execution.environment, func(values []table.Value) error {
+	environment := execution.environment
+	environment.IsSerial = true
+	_, err = planned.query.Run(environment, func(values []table.Value) error {
 		for position, value := range values {
 			run.keys = append(run.keys, newKeyParameter(&execution.ctx, &columns[position].Value.Type, value))
 		}

@@ -28,6 +28,8 @@ type Environment struct {
 	FindSnapshot func(table.Value) (*state.Snapshot, error)
 	// MaxRecursionDepth limits the iterations of a recursive common table expression. 0 selects the default.
 	MaxRecursionDepth int
+	// IsSerial keeps a query whose rows are consumed slowly from holding the shared scan workers.
+	IsSerial bool
 	// ClaimedKeys is set by Program.LockRows to the primary keys of the rows that SKIP LOCKED returns.
 	ClaimedKeys map[string]bool
 }

@@ -61,7 +61,7 @@ type rangeSplit struct {
 // scanInParallel reads all of the range, or nothing.
 func (split rangeSplit) scanInParallel() (isStarted bool, _ error) {
 	scan := split.scan
-	if split.countPartitions(scan.reader.Snapshot().RowCount(scan.schema.ID)) < 3 || !scan.pipeline.isSafeFor(scan) {
+	if scan.shared.IsSerial || split.countPartitions(scan.reader.Snapshot().RowCount(scan.schema.ID)) < 3 || !scan.pipeline.isSafeFor(scan) {
 		return false, nil
 	}
 	workerCount := scanWorkers.acquireWorkers()
