@@ -18,7 +18,7 @@ Differences in replay are named methods of `format.Rules`.
 
 ## Pinning version 1
 
-The generated ledgers of `TestFormatVersion1IsFrozen` missed constants, because work below a transaction's allowance leaves no trace.
+The generated ledgers of `TestFormatVersionsAreFrozen` missed constants, because work below a transaction's allowance leaves no trace.
 The recorded ledger in `test/upgrade` makes each transaction read a 128 KiB view first, which puts its exact work into the state digest.
 It has every operator and all 576 pairs of column types in 169 KB. Of 23 constants doubled one at a time, its first form caught 20, including the two
 that had been missed. With index entries of many lengths and a longer job it catches all.

@@ -66,6 +66,7 @@ func BenchmarkHeavyJobs(b *testing.B) {
 		for _, statement := range setupStatements {
 			require.NoError(b, executeWithBackoff(heavy, statement))
 		}
+		clustertest.WaitUntil(b, func() error { return light.QueryRow("SELECT id FROM probes").Scan(new(int)) })
 		for _, job := range heavyJobs {
 			startTime := time.Now()
 			b.ReportMetric(float64(measureMaxLatency(b, light, heavy, job).Milliseconds()), job.name+"-max-ms")
