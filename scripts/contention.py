@@ -30,7 +30,7 @@ SHORT_NAMES = {
     "order_uncontended": "L", "price_absolute": "blind", "order_read_insert": "read", "order_insert_select": "lookup",
     "price_read_update": "update", "price_for_update": "locking", "make_offer": "offer", "writes": "writes",
 }
-PORTS_PER_NETWORK = 1000
+PORTS_PER_NETWORK = 400
 
 
 def format_step(step: dict) -> str:
@@ -75,7 +75,7 @@ def main() -> int:
     parser.add_argument("--round-trip", default="30ms")
     parser.add_argument("--duration", default="10s")
     parser.add_argument("--jobs", type=int, default=1, help="networks that run at once; give each at least 5 cores")
-    parser.add_argument("--base-port", type=int, default=2000)
+    parser.add_argument("--base-port", type=int, default=20000)
     options = parser.parse_args()
     runs = list(product(options.servers, options.scenarios))
     with ThreadPoolExecutor(options.jobs) as executor:
