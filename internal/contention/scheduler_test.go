@@ -90,7 +90,7 @@ func (f *fixture) readRows(rows []txn.RowAccess) (txn.Ticket, time.Duration) {
 
 func (f *fixture) lockRows(request txn.LockRequest) (txn.Ticket, []txn.RowAccess, error) {
 	ticket := f.NewTicket()
-	locked, err := ticket.LockRows(f.t.Context(), txn.Progress{}, request)
+	locked, err := ticket.LockRows(f.t.Context(), txn.Progress{StatementNumber: 1}, request)
 	return ticket, locked, err
 }
 
@@ -202,13 +202,26 @@ func TestDeadlockEndsAfterTheHoldTimeout(t *testing.T) {
 			ticket, _, err := f.lockRows(txn.LockRequest{Rows: f.listRows(stockColumn, id)})
 			require.NoError(t, err)
 			time.AfterFunc(time.Millisecond, func() {
-				_, err := ticket.LockRows(t.Context(), txn.Progress{}, txn.LockRequest{Rows: f.listRows(stockColumn, 3-id)})
+				_, err := ticket.LockRows(t.Context(), txn.Progress{StatementNumber: 2}, txn.LockRequest{Rows: f.listRows(stockColumn, 3-id)})
 				results <- err
 			})
 		}
 		require.NoError(t, <-results)
 		require.NoError(t, <-results)
 		require.Equal(t, lease.HoldTimeout, time.Since(start))
+	})
+}
+
+func TestSecondRequestOfAStatementReplacesItsLocks(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		rows := f.listRows(stockColumn, 1, 2)
+		ticket, _, err := f.lockRows(txn.LockRequest{Rows: rows[:1]})
+		require.NoError(t, err)
+		_, err = ticket.LockRows(t.Context(), txn.Progress{StatementNumber: 1}, txn.LockRequest{Rows: rows[1:]})
+		require.NoError(t, err)
+		_, actual, err := f.lockRows(txn.LockRequest{Rows: rows, Mode: txn.LockOrSkip, Count: 2})
+		require.NoError(t, err)
+		require.Equal(t, rows[:1], actual)
 	})
 }
 

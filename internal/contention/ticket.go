@@ -31,10 +31,16 @@ type Ticket struct {
 	plannedIndex int
 	locks        []*rowLock
 	leases       []*lease.Lease
+	lockingStart statementStart
 	// windowTime is when the transaction first read a column that is written in slots, or zero.
 	windowTime time.Time
 	// hasFailed says that the scheduler itself ended a statement, so the transaction is no example for statementHistory.
 	hasCommit, hasFailed bool
+}
+
+// statementStart is the state of a ticket before its last FOR UPDATE.
+type statementStart struct {
+	statementNumber, readCount, lockCount, leaseCount int
 }
 
 type trackedRead struct {
@@ -107,6 +113,12 @@ func (ticket *Ticket) LockRows(ctx context.Context, progress txn.Progress, reque
 	if request.Mode != txn.LockOrWait {
 		return ticket.claimRows(ctx, progress, request)
 	}
+	// A further request of one statement replaces the previous one.
+	if start := ticket.lockingStart; start.statementNumber == progress.StatementNumber {
+		ticket.releaseFrom(start.lockCount, start.leaseCount)
+		ticket.reads = ticket.reads[:start.readCount]
+	}
+	ticket.lockingStart = statementStart{progress.StatementNumber, len(ticket.reads), len(ticket.locks), len(ticket.leases)}
 	ticket.planReads(progress, request.Rows, true)
 	return request.Rows, ticket.WaitForReads(ctx)
 }

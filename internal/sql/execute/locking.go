@@ -16,6 +16,9 @@ import (
 // more locks none, and relies on validation at commit like any other read.
 const MaxLockedRows = 64
 
+// maxLockAttempts bounds the waits of one query.
+const maxLockAttempts = 64
+
 // LockVisitor receives the primary key of a row to lock, which it must not retain, and the columns that the query reads.
 type LockVisitor func(schema *table.Schema, key []byte, columns table.ColumnSet) error
 
@@ -46,14 +49,24 @@ func (program *Program) LockRows(environment *Environment) (err error) {
 		environment.ClaimedKeys, err = program.claimRows(*environment)
 		return err
 	}
-	// Locks are advisory, so an error of the query itself is left for Run to report.
-	rows, err := program.findLockedRows(*environment)
-	if errors.Is(err, errTooManyLockedRows) && program.query.LockMode == txn.LockOrFail {
-		return wire.NewNotSupportedError("NOWAIT on more than %d rows", MaxLockedRows)
+	transaction, request := environment.Transaction, txn.LockRequest{Mode: program.query.LockMode}
+	// After a wait the query may select other rows, such as the next one of a queue.
+	for range maxLockAttempts {
+		// Locks are advisory, so an error of the query itself is left for Run to report.
+		rows, err := program.findLockedRows(*environment)
+		if errors.Is(err, errTooManyLockedRows) && request.Mode == txn.LockOrFail {
+			return wire.NewNotSupportedError("NOWAIT on more than %d rows", MaxLockedRows)
+		}
+		if slices.EqualFunc(rows, request.Rows, func(left, right txn.RowAccess) bool { return bytes.Equal(left.Key, right.Key) }) {
+			break
+		}
+		height := transaction.Height()
+		request.Rows = rows
+		if _, err := transaction.LockRows(environment.Statement.Cancel, request); err != nil || transaction.Height() == height {
+			return err
+		}
 	}
-	request := txn.LockRequest{Rows: rows, Mode: program.query.LockMode}
-	_, err = environment.Transaction.LockRows(environment.Statement.Cancel, request)
-	return err
+	return nil
 }
 
 // findLockedRows records no read.
