@@ -1,8 +1,10 @@
 package contention
 
 import (
+	"slices"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -25,7 +27,7 @@ func (scheduler *Scheduler) BeginCommit(request *txn.CommitRequest, allowsSlot b
 	commit := Commit{scheduler: scheduler, writes: request.Writes}
 	commit.ticket, _ = request.Ticket.(*Ticket)
 	if commit.ticket != nil {
-		commit.ticket.hasCommit = true
+		commit.ticket.recordWrites(request.Writes)
 		// The transaction's own read must not wait for the slot.
 		allowsSlot = allowsSlot && commit.ticket.windowTime.IsZero()
 	}
@@ -33,7 +35,7 @@ func (scheduler *Scheduler) BeginCommit(request *txn.CommitRequest, allowsSlot b
 		id := newRowID(write.Schema.ID, write.Key)
 		hot := scheduler.hot.getRow(id)
 		// Read-modify-writes exclude each other by locks, so only other readers make them wait.
-		if commit.ticket.markModified(id) || write.IsRead {
+		if write.IsRead || commit.ticket.hasLocked(id) {
 			hot.lostColumns = hot.observedColumns
 		}
 		commit.UsesSlot = commit.UsesSlot || allowsSlot && hot.lostColumns.Intersects(write.Columns)
@@ -52,14 +54,21 @@ func (scheduler *Scheduler) BeginCommit(request *txn.CommitRequest, allowsSlot b
 	return commit
 }
 
-// markModified reports whether the transaction has a tracked read of a row that it writes. ticket may be nil.
-func (ticket *Ticket) markModified(id rowID) (isModified bool) {
-	for index := 0; ticket != nil && index < len(ticket.reads); index++ {
-		if read := &ticket.reads[index]; read.id == id {
-			read.isModified, isModified = true, true
+func (ticket *Ticket) recordWrites(writes []txn.RowWrite) {
+	ticket.hasCommit = true
+	for _, write := range writes {
+		id := newRowID(write.Schema.ID, write.Key)
+		for index := range ticket.reads {
+			if ticket.reads[index].id == id {
+				ticket.reads[index].isModified = true
+			}
 		}
 	}
-	return isModified
+}
+
+// hasLocked accepts a nil ticket.
+func (ticket *Ticket) hasLocked(id rowID) bool {
+	return ticket != nil && slices.ContainsFunc(ticket.locks, func(lock *rowLock) bool { return lock.row == id })
 }
 
 // AnnounceHash lets the leader pass the transaction's leases on as soon as it is in a batch. Call it before the submission.
@@ -71,8 +80,32 @@ func (commit *Commit) AnnounceHash(transactionHash proof.Hash) {
 	}
 }
 
-// Finish takes the height of the transaction, or 0 if it has none.
-func (commit *Commit) Finish(height proof.Height) {
+// ObserveEarlyAbort is called for a transaction of party that has lost conflict before it is ordered. It marks the
+// row at once, because the client's retry will not wait for the ledger.
+func (scheduler *Scheduler) ObserveEarlyAbort(party proof.PartyID, request *txn.CommitRequest, conflict *proof.Outcome, objects *catalog.Catalog) {
+	scheduler.Counters.EarlyAborts.Add(1)
+	scheduler.observeConflict(&proof.Transaction{Party: party, Body: request.Body}, conflict, objects, true)
+	if ticket, hasTicket := request.Ticket.(*Ticket); hasTicket {
+		ticket.recordWrites(request.Writes)
+		ticket.observeOutcome(conflict)
+	}
+}
+
+// observeOutcome notes a lock that did not protect its row from another node.
+func (ticket *Ticket) observeOutcome(outcome *proof.Outcome) {
+	if outcome.Code != proof.OutcomeConflict {
+		return
+	}
+	id, winner := newRowID(outcome.Table, outcome.Key), ticket.scheduler.findSubmission(outcome.WinningPosition)
+	for _, read := range ticket.reads {
+		if read.id == id && read.needsLock && !winner.isOwn && !winner.isInSlot {
+			read.history.addLeaseCredit(leaseCreditPerEvent)
+		}
+	}
+}
+
+// Finish takes the result of the transaction, which is zero if it was not ordered.
+func (commit *Commit) Finish(result *txn.CommitResult) {
 	if commit.done != nil {
 		for _, write := range commit.writes {
 			commit.scheduler.pending.removeWrites(newRowID(write.Schema.ID, write.Key), commit.done)
@@ -83,9 +116,10 @@ func (commit *Commit) Finish(height proof.Height) {
 		return
 	}
 	for _, held := range commit.ticket.leases {
-		held.Release(height)
+		held.Release(result.Height)
 	}
-	if height != 0 && !commit.ticket.windowTime.IsZero() {
+	commit.ticket.observeOutcome(&result.Outcome)
+	if result.Height != 0 && !commit.ticket.windowTime.IsZero() {
 		commit.scheduler.window.recordExposure(time.Since(commit.ticket.windowTime))
 	}
 }

@@ -54,7 +54,7 @@ func (scheduler *Scheduler) ObserveBatch(batch *proof.Batch, outcomes []proof.Ou
 				continue
 			}
 			remainingBytes -= len(loser.Body)
-			scheduler.ObserveConflict(loser, outcome, objects, origin.isOwn)
+			scheduler.observeConflict(loser, outcome, objects, origin.isOwn)
 		}
 	}
 	if now.Sub(scheduler.expiryTime) > expiryInterval {
@@ -63,8 +63,8 @@ func (scheduler *Scheduler) ObserveBatch(batch *proof.Batch, outcomes []proof.Ou
 	}
 }
 
-// ObserveConflict marks the row on which loser conflicted. isOwn says that this node is its origin.
-func (scheduler *Scheduler) ObserveConflict(loser *proof.Transaction, outcome *proof.Outcome, objects *catalog.Catalog, isOwn bool) {
+// observeConflict marks the row on which loser conflicted. isOwn says that this node is its origin.
+func (scheduler *Scheduler) observeConflict(loser *proof.Transaction, outcome *proof.Outcome, objects *catalog.Catalog, isOwn bool) {
 	schema := objects.GetSchema(outcome.Table)
 	body, err := txbody.Decode(loser.Body)
 	if schema == nil || err != nil {

@@ -18,12 +18,14 @@ const (
 	maxScore    = 8
 )
 
-// historyEntry holds scores from -maxScore to maxScore. They are 0 while nothing is known.
+// The scores of a historyEntry range from -maxScore to maxScore. They are 0 while nothing is known.
 type historyEntry struct {
 	// modificationScore is positive if the transaction usually writes what it read.
 	modificationScore atomic.Int32
 	// commitScore is negative if the transaction usually writes nothing.
 	commitScore atomic.Int32
+	// leaseCredit is hotRow.leaseCredit for a FOR UPDATE whose conflicts are on ever new rows, as at the head of a queue.
+	leaseCredit atomic.Int32
 }
 
 func (history *statementHistory) getEntry(tableID table.ID, columns table.ColumnSet, statementNumber int, isLocking bool) *historyEntry {
@@ -48,6 +50,10 @@ func (entry *historyEntry) recordTransaction(hasCommit, hasModified bool) {
 	} else {
 		addScore(&entry.commitScore, -1)
 	}
+}
+
+func (entry *historyEntry) addLeaseCredit(change int) {
+	entry.leaseCredit.Store(int32(addLeaseCredit(int(entry.leaseCredit.Load()), change)))
 }
 
 func addScore(score *atomic.Int32, change int32) {

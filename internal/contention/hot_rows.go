@@ -53,8 +53,10 @@ type hotRow struct {
 	expiry, lockExpiry time.Time
 }
 
-func (row *hotRow) addLeaseCredit(credit int) {
-	row.leaseCredit = min(max(row.leaseCredit+credit, 0), maxLeaseCredit)
+func addLeaseCredit(credit, change int) int { return min(max(credit+change, 0), maxLeaseCredit) }
+
+func (row hotRow) hasLeases(columns table.ColumnSet) bool {
+	return row.leaseCredit > 0 && row.modifiedColumns.Intersects(columns)
 }
 
 // hotRows is safe for concurrent use.
@@ -94,7 +96,7 @@ func (hot *hotRows) recordConflict(lost *conflict, now time.Time) {
 	row.modifiedColumns |= lost.modifiedColumns
 	row.hasSlotWriters = row.hasSlotWriters || lost.isWinnerInSlot
 	if !lost.isLocal && !lost.isWinnerInSlot {
-		row.addLeaseCredit(leaseCreditPerEvent)
+		row.leaseCredit = addLeaseCredit(row.leaseCredit, leaseCreditPerEvent)
 	}
 }
 
@@ -103,7 +105,7 @@ func (hot *hotRows) recordGrant(id rowID, hasWaited bool, leaseCredit int) {
 	hot.mutex.Lock()
 	defer hot.mutex.Unlock()
 	if row := hot.rows[id]; row != nil {
-		row.addLeaseCredit(leaseCredit)
+		row.leaseCredit = addLeaseCredit(row.leaseCredit, leaseCredit)
 		if hasWaited {
 			row.lockExpiry = time.Now().Add(hotRowLifetime)
 		}

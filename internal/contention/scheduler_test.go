@@ -102,7 +102,7 @@ func (f *fixture) startCommit(ticket txn.Ticket, writes []txn.RowAccess) bool {
 	}
 	commit := f.BeginCommit(&request, true)
 	time.AfterFunc(commitLatency, func() {
-		commit.Finish(1)
+		commit.Finish(&txn.CommitResult{Height: 1})
 		ticket.Release()
 	})
 	return commit.UsesSlot
@@ -222,6 +222,22 @@ func TestSecondRequestOfAStatementReplacesItsLocks(t *testing.T) {
 		_, actual, err := f.lockRows(txn.LockRequest{Rows: rows, Mode: txn.LockOrSkip, Count: 2})
 		require.NoError(t, err)
 		require.Equal(t, rows[:1], actual)
+	})
+}
+
+func TestStatementWhoseLocksKeepFailingLeasesNewRows(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for id := range int64(100) {
+			rows := f.listRows(stockColumn, id)
+			ticket, _, err := f.lockRows(txn.LockRequest{Rows: rows})
+			require.NoError(t, err)
+			if id < 3 {
+				require.Empty(t, f.leader.requests)
+				ticket.(*Ticket).observeOutcome(&proof.Outcome{Code: proof.OutcomeConflict, Table: f.schema.ID, Key: rows[0].Key})
+			}
+			ticket.Release()
+		}
+		require.Len(t, f.leader.requests, leaseCreditPerEvent-2, "leases end when no grant has to wait")
 	})
 }
 

@@ -173,8 +173,8 @@ func (ticket *Ticket) acquireLocks(ctx context.Context, reads []trackedRead) (pr
 			scheduler.hot.recordGrant(read.id, true, 0)
 		}
 		// The row may have become contended during the wait.
-		if hot := scheduler.hot.getRow(read.id); hot.leaseCredit >= read.requiredLeaseCredit && hot.modifiedColumns.Intersects(read.Columns) {
-			leaseIDs, leasedReads = read.id.appendColumnLeases(leaseIDs, hot.modifiedColumns&read.Columns), append(leasedReads, read)
+		if columns := scheduler.selectLeasedColumns(&read); columns != 0 {
+			leaseIDs, leasedReads = read.id.appendColumnLeases(leaseIDs, columns), append(leasedReads, read)
 		}
 	}
 	if len(leaseIDs) == 0 {
@@ -194,8 +194,22 @@ func (ticket *Ticket) acquireLocks(ctx context.Context, reads []trackedRead) (pr
 	}
 	for _, read := range leasedReads {
 		scheduler.hot.recordGrant(read.id, granted.HasWaited, credit)
+		if !scheduler.hot.getRow(read.id).hasLeases(read.Columns) {
+			read.history.addLeaseCredit(credit)
+		}
 	}
 	return granted.WriteHeight, nil
+}
+
+func (scheduler *Scheduler) selectLeasedColumns(read *trackedRead) table.ColumnSet {
+	if hot := scheduler.hot.getRow(read.id); hot.hasLeases(read.Columns) && hot.leaseCredit >= read.requiredLeaseCredit {
+		return hot.modifiedColumns & read.Columns
+	}
+	if int(read.history.leaseCredit.Load()) > 2*leaseCreditPerEvent {
+		return read.Columns
+	}
+	read.history.addLeaseCredit(-1)
+	return 0
 }
 
 func (scheduler *Scheduler) refuseLock(row txn.RowAccess) error {
@@ -217,7 +231,7 @@ func (ticket *Ticket) releaseFrom(lockCount, leaseCount int) {
 func (ticket *Ticket) Release() {
 	ticket.releaseFrom(0, 0)
 	for _, read := range ticket.reads {
-		if read.history != nil && !ticket.hasFailed {
+		if !ticket.hasFailed {
 			read.history.recordTransaction(ticket.hasCommit, read.isModified)
 		}
 	}

@@ -40,7 +40,7 @@ func (r *replica) Commit(ctx context.Context, request txn.CommitRequest) (txn.Co
 	defer release()
 	scheduled := r.scheduler.BeginCommit(&request, r.view.Load().membership.Rules().HasSlotSequence())
 	result, err := r.orderTransaction(ctx, request, &scheduled)
-	scheduled.Finish(result.Height)
+	scheduled.Finish(&result)
 	if err == nil {
 		r.commitLatency.Observe(time.Since(start).Seconds())
 	} else if _, isUnknown := errors.AsType[*txn.UnknownOutcomeError](err); isUnknown {

@@ -28,10 +28,9 @@ func (r *replica) observeConflicts(batch *proof.Batch, outcomes []proof.Outcome)
 
 func (r *replica) Scheduler() txn.Scheduler { return r.scheduler }
 
-// SubmitAborted implements engine.Node. It marks the row at once, because the client's retry will not wait for the ledger.
+// SubmitAborted implements engine.Node.
 func (r *replica) SubmitAborted(request txn.CommitRequest, conflict proof.Outcome) <-chan proof.Position {
-	r.scheduler.Counters.EarlyAborts.Add(1)
-	r.scheduler.ObserveConflict(&proof.Transaction{Party: r.Party(), Body: request.Body}, &conflict, r.Store().Snapshot().Catalog(), true)
+	r.scheduler.ObserveEarlyAbort(r.Party(), &request, &conflict, r.Store().Snapshot().Catalog())
 	position := make(chan proof.Position, 1)
 	go func() {
 		// The client has its answer, so a failure only leaves it without a receipt.
