@@ -19,6 +19,7 @@ SCENARIOS = {
     "blind": f"{ONE_PRICE},price_absolute=100",
     "read": f"{ONE_PRICE},price_absolute=100,order_read_insert=100",
     "lookup": f"{ONE_PRICE},price_absolute=100,order_insert_select=100",
+    "aggregate": f"{ONE_PRICE},price_absolute=10,order_aggregate=100",
     "update": f"{ONE_PRICE},price_read_update=15",
     "overload": f"{ONE_PRICE},price_read_update=0 --extra-connections 12",
     "zipf": "--workload hot-prices --accounts 2 --rate 3000 --connections 512 --threads 2",
@@ -28,7 +29,7 @@ SCENARIOS = {
 }
 SHORT_NAMES = {
     "order_uncontended": "L", "price_absolute": "blind", "order_read_insert": "read", "order_insert_select": "lookup",
-    "price_read_update": "update", "price_for_update": "locking", "make_offer": "offer", "writes": "writes",
+    "price_read_update": "update", "price_for_update": "locking", "order_aggregate": "aggregate", "make_offer": "offer", "writes": "writes",
 }
 PORTS_PER_NETWORK = 400
 

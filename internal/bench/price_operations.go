@@ -60,6 +60,16 @@ func (c *client) orderInOneStatement(priceID int64) error {
 		"INSERT INTO bench_orders (id, product_id, unit_price) SELECT ?, id, unit_price FROM bench_prices WHERE id = ?", placed.ID, priceID)
 }
 
+// orderAtAggregatedPrice makes the origin read a price that the client never sees.
+func (c *client) orderAtAggregatedPrice(priceID int64) error {
+	const query = "INSERT INTO bench_orders (id, product_id, unit_price) SELECT ?, MIN(id), MIN(unit_price) FROM bench_prices WHERE id = ?"
+	placed := order{ID: c.lastID.Add(1), PriceID: priceID}
+	if err := c.writeRow(query, placed.ID, priceID); err != nil {
+		return err
+	}
+	return c.commit(effect{order: placed}, "COMMIT")
+}
+
 // orderWithoutPrice has no conflicts, so its latency is the reference for the other operations.
 func (c *client) orderWithoutPrice() error {
 	placed := order{ID: c.lastID.Add(1), Cents: c.drawPriceCents()}

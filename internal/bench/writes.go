@@ -26,6 +26,7 @@ const (
 	readAndAddStock
 	orderAtReadPrice
 	orderInOneStatement
+	orderAtAggregatedPrice
 	orderWithoutPrice
 	tpccNewOrder
 	tpccPayment
@@ -41,7 +42,7 @@ const (
 var operationNames = [operationKindCount]string{
 	"post_ask", "make_offer", "accept_offer", "ship_contract", "settle_contract", "add_shipment_event",
 	"price_absolute", "price_relative", "price_guarded", "price_for_update", "price_read_update",
-	"order_read_insert", "order_insert_select", "order_uncontended", "new_order", "payment", "delivery",
+	"order_read_insert", "order_insert_select", "order_aggregate", "order_uncontended", "new_order", "payment", "delivery",
 	"point_read", "range_read", "join_read", "order_status", "stock_level",
 }
 
@@ -172,6 +173,8 @@ func (c *client) attemptWrite(w write) error {
 		return c.shipContract(w.rowID)
 	case settleContract:
 		return c.settleContract(w.rowID)
+	case orderAtAggregatedPrice:
+		return c.orderAtAggregatedPrice(w.rowID)
 	case orderAtReadPrice:
 		return c.orderAtReadPrice(w.rowID)
 	case readAndAddStock:
