@@ -104,7 +104,11 @@ func (generator *Generator) generateSubqueryCondition(names scope) string {
 	left, operator := generator.generateValue(names, kinds[0]), negation+"IN"
 	switch roll := generator.random.IntN(100); {
 	case roll < 40:
-		return negation + "EXISTS (" + generator.generateQuery(generator.listOuterOperands(names), kinds).text + ")"
+		text := generator.generateQuery(generator.listOuterOperands(names), kinds).text
+		if generator.AvoidsMySQLDefects {
+			text = strings.TrimSuffix(text, " OFFSET 1")
+		}
+		return negation + "EXISTS (" + text + ")"
 	case roll < 55:
 		operator = generator.chooseComparison() + choose(generator, " ANY", " ALL")
 	case roll < 67:
@@ -113,7 +117,7 @@ func (generator *Generator) generateSubqueryCondition(names scope) string {
 	text := generator.generateQuery(generator.listOuterOperands(names), kinds).text
 	if strings.Contains(text, " LIMIT ") || strings.Contains(text, " OVER ") {
 		if generator.AvoidsMySQLDefects {
-			text = generator.generateQuery(nil, kinds).text
+			return generator.generatePredicate(names)
 		}
 		text = "SELECT * FROM (" + text + ") " + generator.generateAlias("x") // MySQL allows neither directly.
 	}

@@ -102,6 +102,9 @@ func (generator *Generator) generateSelect(outer []operand, kinds []valueKind) (
 	if generator.hasChance(30) {
 		grouping, names.local = generator.generateGrouping(names)
 	}
+	if generator.AvoidsMySQLDefects && !strings.HasPrefix(source, " FROM t") {
+		grouping = strings.TrimSuffix(grouping, " WITH ROLLUP")
+	}
 	if generator.AvoidsMySQLDefects && strings.Contains(grouping, " HAVING ") {
 		distinct = ""
 	}

@@ -18,6 +18,9 @@ type Generator struct {
 	//   - a derived table that refers to an enclosing query, which it does not always recompute
 	//   - an enclosing query's aggregate inside a subquery
 	//   - DISTINCT together with HAVING, which can lose all rows
+	//   - ROLLUP of a derived table, whose totals it omits if that has one row
+	//   - OFFSET in EXISTS, where it ignores DISTINCT
+	//   - IN on all columns of a derived table, whose NULLs it mishandles
 	AvoidsMySQLDefects bool
 
 	random *rand.Rand
