@@ -169,27 +169,37 @@ func (aggregate *Aggregate) addArguments(ctx *Context, state *Accumulator) {
 	aggregate.collectRow(ctx, state, ctx.stack[start:])
 }
 
+// addKey reports whether the key of a row is new.
+func (state *Accumulator) addKey(ctx *Context, key []byte) bool {
+	const mapSize, mapEntrySize = 256, 48
+	extended, size := state.getExtended(ctx), mapEntrySize+len(key)
+	if extended.isAdded[string(key)] {
+		return false
+	} else if extended.isAdded == nil {
+		extended.isAdded, size = map[string]bool{}, size+mapSize
+	}
+	extended.isAdded[string(key)] = true
+	return ctx.reserveMemory(size)
+}
+
 func (aggregate *Aggregate) collectRow(ctx *Context, state *Accumulator, row []table.Value) {
-	extended, size := state.getExtended(ctx), 0
 	if aggregate.IsDistinct {
 		ctx.keyBuffer = ctx.keyBuffer[:0]
 		for index, value := range row[:aggregate.countValues()] {
 			ctx.keyBuffer = aggregate.Args[index].Type.AppendKey(ctx.keyBuffer, value)
 		}
-		const mapSize, mapEntrySize = 256, 48
-		if extended.isAdded[string(ctx.keyBuffer)] {
+		if !state.addKey(ctx, ctx.keyBuffer) {
 			return
-		} else if extended.isAdded == nil {
-			extended.isAdded, size = map[string]bool{}, mapSize
 		}
-		extended.isAdded[string(ctx.keyBuffer)] = true
-		size += mapEntrySize + len(ctx.keyBuffer)
 	}
-	for _, value := range row {
-		extended.rows = append(extended.rows, value.Clone())
-		size += 2*valueSize + len(value.Text()) // A growing slice needs twice its length.
+	if aggregate.Name != "count" { // Its keys are enough for Merge.
+		extended, size := state.getExtended(ctx), 0
+		for _, value := range row {
+			extended.rows = append(extended.rows, value.Clone())
+			size += 2*valueSize + len(value.Text()) // A growing slice needs twice its length.
+		}
+		ctx.reserveMemory(size)
 	}
-	ctx.reserveMemory(size)
 	aggregate.combine(ctx, state, Accumulator{value: row[0], rowCount: 1})
 }
 
@@ -207,6 +217,12 @@ func (aggregate *Aggregate) IsFixedSize() bool {
 func (aggregate *Aggregate) Merge(ctx *Context, into, from *Accumulator) {
 	switch {
 	case from.rowCount == 0:
+	case aggregate.IsDistinct && aggregate.Name == "count":
+		for key := range from.extended.isAdded {
+			if ctx.err == nil && ctx.countStep() && into.addKey(ctx, []byte(key)) {
+				into.rowCount++
+			}
+		}
 	case !aggregate.IsFixedSize():
 		for row := range slices.Chunk(from.extended.rows, len(aggregate.Args)) {
 			if ctx.err != nil || !ctx.countStep() {

@@ -25,9 +25,10 @@ func (cache *nodeCache) clear() {
 // getEntry adds an entry if the node has none.
 func (cache *nodeCache) getEntry(node *Expr) *cacheEntry {
 	for index, owner := range cache.nodes {
-		if owner == node {
+		switch owner {
+		case node:
 			return &cache.entries[index]
-		} else if owner == nil {
+		case nil:
 			cache.nodes[index] = node
 			return &cache.entries[index]
 		}

@@ -73,14 +73,20 @@ func (ctx *Context) parseDocument(text string) table.Value {
 	if !isValid {
 		return ctx.Fail(wire.NewError(wire.CodeInvalidJSONArgument, "Invalid JSON text in an argument: '%.64s'", text))
 	}
-	return newJSON(document)
+	return ctx.checkDocument("cast", document)
 }
 
-// checkDocument returns a document that a function has built, if it is within the limits.
+// maxNestedSize limits a document's length times its depth. An operation cannot be canceled, and reads each
+// byte once for each level that contains it.
+const maxNestedSize = 8 * MaxResultSize
+
+// checkDocument returns the document if it is within the limits.
 func (ctx *Context) checkDocument(name string, document jsondoc.Document) table.Value {
-	// Below the length, a document has too few brackets to be too deep.
-	if len(document) > 2*table.MaxJSONDepth && document.ComputeDepth() > table.MaxJSONDepth+1 {
-		ctx.Fail(wire.NewError(codeJSONTooDeep, "The JSON document exceeds the maximum depth of %d", table.MaxJSONDepth))
+	// A shorter document has too few brackets to be too deep.
+	if len(document) > 2*table.MaxJSONDepth {
+		if maxDepth := min(table.MaxJSONDepth, maxNestedSize/len(document)); document.ComputeDepth() > maxDepth+1 {
+			ctx.Fail(wire.NewError(codeJSONTooDeep, "A JSON document of %d bytes exceeds the maximum depth of %d", len(document), maxDepth))
+		}
 	}
 	if !ctx.checkResultSize(name, len(document)) || len(document) > largeValueSize && ctx.CheckCanceled() {
 		return null

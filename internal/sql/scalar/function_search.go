@@ -39,11 +39,13 @@ func computeLocate(ctx *Context, node *Expr, args []table.Value) table.Value {
 	return table.NewInt(0)
 }
 
-func computeFindInSet(_ *Context, node *Expr, args []table.Value) table.Value {
+func computeFindInSet(ctx *Context, node *Expr, args []table.Value) table.Value {
 	position := 0
 	for member := range strings.SplitSeq(args[1].Text(), ",") {
 		position++
-		if args[1].Text() == "" || node.comparator.Collation.Compare(member, args[0].Text()) != 0 {
+		if len(args[0].Text()) > largeValueSize && ctx.CheckCanceled() {
+			break
+		} else if args[1].Text() == "" || node.comparator.Collation.Compare(member, args[0].Text()) != 0 {
 			continue
 		}
 		// For a constant and a SET column, MySQL returns the position in the column's definition.

@@ -187,3 +187,13 @@ func FuzzTextArguments(f *testing.F) {
 		}
 	})
 }
+
+func TestCostlyOperationsThatCannotBeCanceledAreRefused(t *testing.T) {
+	for text, expected := range map[string]string{
+		"JSON_DEPTH(CONCAT(REPEAT('[', 99), JSON_QUOTE(SPACE(2000000)), REPEAT(']', 99)))": "error 3157",
+		"JSON_EXTRACT('[]', '$**.a**.a**.a**.a')":                                          "error 3143",
+		"SPACE(1000000) REGEXP ' {999}x'":                                                  "error 3699",
+	} {
+		require.Equal(t, expected, evaluateText(newTestContext(), text), text)
+	}
+}

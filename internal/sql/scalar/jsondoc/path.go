@@ -41,9 +41,13 @@ var (
 	identifier = regexp.MustCompile(`^` + identifierSyntax + `$`)
 )
 
+// maxDescendantSteps limits the ** of a path. Each one can read every value once for each level that contains it.
+const maxDescendantSteps = 3
+
 // ParsePath parses MySQL's path syntax.
 func ParsePath(text string) (path Path, isValid bool) {
 	text, isValid = strings.CutPrefix(strings.TrimSpace(text), "$")
+	descendantStepCount := 0
 	for isValid && text != "" {
 		match := stepSyntax.FindStringSubmatch(text)
 		if match == nil || len(path) > 2*table.MaxJSONDepth {
@@ -52,9 +56,12 @@ func ParsePath(text string) (path Path, isValid bool) {
 		var next step
 		next, isValid = parseStep(match[1], match[2] != "", match[3], match[4])
 		path, text = append(path, next), text[len(match[0]):]
-		isValid = isValid && (next.kind != stepDescendants || text != "" && text[0] != '*')
+		if next.kind == stepDescendants {
+			descendantStepCount++
+			isValid = text != "" && text[0] != '*'
+		}
 	}
-	return path, isValid
+	return path, isValid && descendantStepCount <= maxDescendantSteps
 }
 
 func parseStep(name string, isAllElements bool, first, last string) (parsed step, isValid bool) {
