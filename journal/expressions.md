@@ -32,6 +32,9 @@ MySQL is not a perfect oracle. Generated queries crash it, and each of its subqu
 and reports a query only if VinterDB's result differs from MySQL's under five optimizer settings. Turning its optimizations off for good was worse:
 without `derived_merge`, `IN` on a view often lost the subquery's condition.
 
+About one generated statement in 2,000 still differed at first. Where a reduced case or an equivalent statement could be run, MySQL contradicted itself: an `UPDATE`
+changed other rows than a `SELECT` with the same `WHERE` returned, and `MAX` over a frame that held 0 and `NULL` was `NULL`. The generator now omits most such forms.
+
 ## Speed
 
 `BenchmarkEvaluation` on a 32-core VM, in ns per row, as the median of three alternating runs. None of these allocates, except JSON before the change.

@@ -175,7 +175,7 @@ func (ctx *Context) convertToJSON(value table.Value, source *Type) table.Value {
 	}
 	text := source.FormatText(ctx, value)
 	if !utf8.ValidString(text) {
-		return ctx.Fail(wire.NewError(codeInvalidCharacters, "Invalid utf8mb4 character string: '%.32X'", text))
+		return ctx.failInvalidCharacters(text)
 	}
 	return newJSON(jsondoc.NewString(text))
 }

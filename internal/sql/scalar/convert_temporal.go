@@ -31,6 +31,8 @@ func (ctx *Context) readTemporal(value table.Value, source *Type, expectsTime bo
 		text = jsondoc.Normalize(value.Text()).Unquote()
 	case familyString:
 		text = source.FormatText(ctx, value)
+	case familyDecimal:
+		return readTemporalNumber(value.Rescale(source.Scale), expectsTime)
 	default:
 		return readTemporalNumber(ctx.convertToExact(value, source), expectsTime)
 	}

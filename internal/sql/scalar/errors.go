@@ -54,3 +54,7 @@ func (ctx *Context) failOverflow(node *Expr) table.Value {
 	}
 	return ctx.Fail(wire.NewError(wire.CodeArithmeticOverflow, "%s value is out of range in '%s'", typeName, node.Name))
 }
+
+func (ctx *Context) failInvalidCharacters(text string) table.Value {
+	return ctx.Fail(wire.NewError(codeInvalidCharacters, "Invalid utf8mb4 character string: '%.32X'", text))
+}

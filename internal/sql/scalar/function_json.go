@@ -3,6 +3,7 @@ package scalar
 import (
 	"slices"
 	"strconv"
+	"unicode/utf8"
 
 	"github.com/vinterhall/vinterdb/internal/sql/scalar/jsondoc"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
@@ -111,6 +112,8 @@ func computeJSONObject(ctx *Context, node *Expr, args []table.Value) table.Value
 	for member := range slices.Chunk(args, 2) {
 		if member[0].IsNull() {
 			return ctx.Fail(newNullNameError())
+		} else if !utf8.ValidString(member[0].Text()) {
+			return ctx.failInvalidCharacters(member[0].Text())
 		}
 		object.Add(member[0].Text(), getDocument(member[1]))
 	}

@@ -42,6 +42,7 @@ func (binder *Binder) BindInterval(date *Expr, interval *ast.IntervalExpr, isSub
 	case unit.IsCompound():
 		amount = toString(amount)
 	case unit.IsSecond():
+		amount = Convert(amount, amount.Type) // without guard digits
 		scale, amount = max(scale, countSecondDigits(amount)), toUnscaledNumber(amount)
 	default:
 		amount = toInteger(amount)
