@@ -51,7 +51,7 @@ func newWorker(ctx context.Context, origin *scanOperator, reader *txn.Transactio
 	created := &worker{executor: newExecutor(origin.shared), origin: origin, reader: reader}
 	statement := origin.statement
 	statement.Cancel, statement.AddWarning = ctx, created.addWarning
-	created.executor.worker = created
+	created.worker = created
 	created.begin(statement, origin.transaction)
 	copy(created.ctx.Row, origin.ctx.Row)
 	return created

@@ -47,7 +47,11 @@ func (optimizer *optimizer) planValueSource(subquery *plan.Subquery) *valueSourc
 	if len(keys) == 0 || keys[0].Probe.Op != scalar.OpColumn || keys[0].Equality.Op != scalar.OpEqual || !isInvariant(input) {
 		return nil
 	}
-	return &valueSource{candidate: optimizer.planNode(input, request{}), HashKey: keys[0], isExact: subquery.Kind == plan.SubqueryAny}
+	source := &valueSource{candidate: optimizer.planNode(input, request{}), HashKey: keys[0], isExact: subquery.Kind == plan.SubqueryAny}
+	if source.isExact && !isSelectProjectJoin(input) {
+		source.cost, source.setupCost = 0, 0 // Any other plan runs the whole subquery too.
+	}
+	return source
 }
 
 // removeOutputOperators returns an input of node that has a row whenever node has one.
@@ -68,8 +72,7 @@ func (chooser *accessChooser) chooseValueSource(condition *scalar.Expr) *valueSo
 	} else if chooser.needed.isLimited && source.rowCount > limitedRowCount {
 		testedCount *= limitedRowCount / source.rowCount
 	}
-	cost := source.computeTotalCost(1) + seekCost*source.rowCount
-	if isSelectProjectJoin(source.node) && cost > fullScanCost+seekCost*testedCount {
+	if source.computeTotalCost(1)+seekCost*source.rowCount > fullScanCost+seekCost*testedCount {
 		return nil
 	}
 	return source
