@@ -32,6 +32,18 @@ fi
 
 go -C test/clients/testdata/migrate mod download
 
+# rclone is the S3 server. Debian's is too old for that.
+if ! rclone serve s3 --help 2>/dev/null | grep auth-key >/dev/null; then
+  rclone_prefix=$(mktemp --directory)/rclone
+  if command -v micromamba >/dev/null; then
+    micromamba create --quiet --yes --prefix "$rclone_prefix" --channel conda-forge rclone
+  else
+    GOBIN=$rclone_prefix/bin go install github.com/rclone/rclone@v1.73.3
+  fi
+  run_as_root install "$rclone_prefix/bin/rclone" /usr/local/bin/rclone
+  rm -r "$(dirname "$rclone_prefix")"
+fi
+
 cd test/clients/testdata/node
 installed_lock=node_modules/.installed-lock.json
 if ! cmp --silent package-lock.json "$installed_lock"; then

@@ -46,7 +46,7 @@ func newDevCommand() *cobra.Command {
 	flags.DurationVar(&options.RoundTrip, "round-trip", 0, "round-trip time to add between each party and the log, and between parties")
 	flags.IntVar(&options.CoresPerPartyNode, "cores-per-node", 0, "pin each replica node and verifier to this many cores of its own, the highest-numbered ones")
 	flags.IntVar(&options.CacheMiB, "cache-mib", 0, "set storage.cache_mib of every node")
-	flags.Var(&options.HistoryRetention, "history-retention", "set storage.history_retention of every replica node: a duration, or all")
+	flags.Var(&options.HistoryRetention, "history-retention", "set storage.history_retention of every node: a duration, or all")
 
 	command.RunE = func(*cobra.Command, []string) (err error) {
 		for name, value := range topologyFlags {

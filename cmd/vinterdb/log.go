@@ -1,6 +1,9 @@
 package main
 
 import (
+	"path/filepath"
+	"strings"
+
 	"github.com/spf13/cobra"
 
 	"github.com/vinterhall/vinterdb/internal/cli"
@@ -41,13 +44,21 @@ func newLogRebuildCommand() *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 	}
 	dataDirectory := addRequiredFlag(command, "from", "data directory of a stopped node that holds the surviving branch")
-	archiveDirectory := command.Flags().String("from-archive", "", "that node's storage.archive_dir, if it has one")
+	archiveLocation := command.Flags().String("from-archive", "", "that node's storage.archive_url or storage.archive_dir, if it has one")
 	return setConfiguredAction(command, "configuration file of the new log node", func(config node.Config, paths []string) error {
 		proposal, err := governance.LoadProposal(config.GenesisFile, paths...)
 		if err != nil {
 			return err
 		}
-		source := node.Config{DataDirectory: *dataDirectory, Storage: node.StorageConfig{ArchiveDirectory: *archiveDirectory}}
+		source := node.Config{DataDirectory: *dataDirectory}
+		if strings.Contains(*archiveLocation, "://") {
+			source.Storage.ArchiveURL = *archiveLocation
+		} else if *archiveLocation != "" {
+			source.Storage.ArchiveDirectory, err = filepath.Abs(*archiveLocation)
+		}
+		if err != nil {
+			return err
+		}
 		progress := cli.NewProgress(command.ErrOrStderr())
 		return ordering.RebuildDataDirectory(command.Context(), config, source, proposal, func(height proof.Height) {
 			progress.Printf("copied %d batches", height)

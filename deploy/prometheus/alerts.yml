@@ -42,6 +42,11 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} replays more than 5% aborts"}
+      - alert: VinterDBArchiveFailing
+        expr: vinterdb_archive_failing == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot use its archive"}
       - alert: VinterDBDiskAlmostFull
         expr: vinterdb_disk_free_ratio < 0.15
         for: 5m

@@ -114,10 +114,8 @@ func (copier Copier) RestoreBackup(ctx context.Context, directory, dataDirectory
 	if summary, err = copier.copyStores(ctx, manifest, source.openStream, stagingDirectory, follower.StateDirectoryName); err != nil {
 		return Summary{}, err
 	}
-	if role == proof.RoleReplica {
-		if err := follower.MarkNewDirectory(vfs.Default, dataDirectory); err != nil {
-			return Summary{}, err
-		}
+	if err := node.MarkNewDirectory(vfs.Default, dataDirectory); err != nil {
+		return Summary{}, err
 	}
 	for _, name := range storeNames {
 		if err := os.Rename(filepath.Join(stagingDirectory, name), filepath.Join(dataDirectory, name)); err != nil {

@@ -35,7 +35,7 @@ type Options struct {
 	CoresPerPartyNode int
 	// CacheMiB sets storage.cache_mib of every node, if it is not 0.
 	CacheMiB int
-	// HistoryRetention sets storage.history_retention of every replica node, if it is not 0.
+	// HistoryRetention sets storage.history_retention of every node, if it is not 0.
 	HistoryRetention node.Retention
 
 	// EditGenesis and EditConfig, if set, change a new genesis file and each node's configuration.

@@ -164,9 +164,7 @@ func (c *Cluster) prepareNode(plan nodePlan, peerAddresses map[string]string) (N
 	}
 	config.PeerAddresses = peerAddresses
 	config.Storage.CacheMiB = cmp.Or(c.options.CacheMiB, config.Storage.CacheMiB, sharedMachineCacheMiB)
-	if plan.Role == proof.RoleReplica {
-		config.Storage.HistoryRetention = cmp.Or(c.options.HistoryRetention, config.Storage.HistoryRetention)
-	}
+	config.Storage.HistoryRetention = cmp.Or(c.options.HistoryRetention, config.Storage.HistoryRetention)
 	if c.options.EditConfig != nil {
 		c.options.EditConfig(plan.Name, &config)
 	}

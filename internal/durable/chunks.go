@@ -25,10 +25,14 @@ type ChunkList struct {
 	starts          atomic.Pointer[[]uint64] // Ascending. The first is 0, even if that chunk is deleted.
 }
 
+// SealedSuffix ends the name of the stub that replaces a file or chunk which has moved to an archive.
+const SealedSuffix = ".sealed"
+
 // GroupChunks returns the offsets of the later chunks among the names of a directory, by the name of their file.
 func GroupChunks(names []string) map[string][]uint64 {
 	starts := map[string][]uint64{}
 	for _, name := range names {
+		name = strings.TrimSuffix(name, SealedSuffix)
 		separator := strings.LastIndexByte(name, '.')
 		if start, err := strconv.ParseUint(name[separator+1:], 10, 64); err == nil && separator > 0 && start > 0 {
 			starts[name[:separator]] = append(starts[name[:separator]], start)
@@ -42,7 +46,7 @@ func NewChunkList(fileSystem vfs.FS, directory, name string, laterStarts []uint6
 	list := &ChunkList{fileSystem: fileSystem, directory: directory, name: name}
 	starts := append([]uint64{0}, laterStarts...)
 	slices.Sort(starts)
-	list.starts.Store(&starts)
+	list.starts.Store(new(slices.Compact(starts)))
 	return list
 }
 
@@ -59,7 +63,7 @@ func (list *ChunkList) FindChunk(offset uint64) Chunk {
 	if isStart {
 		next++
 	}
-	chunk := Chunk{Name: list.formatName(starts[next-1]), Start: starts[next-1], End: math.MaxUint64}
+	chunk := Chunk{Name: list.FormatName(starts[next-1]), Start: starts[next-1], End: math.MaxUint64}
 	if next < len(starts) {
 		chunk.End = starts[next]
 	}
@@ -83,7 +87,8 @@ func (list *ChunkList) VisitChunks(data []byte, offset uint64, visit func(name s
 	return nil
 }
 
-func (list *ChunkList) formatName(start uint64) string {
+// FormatName returns the name of a chunk that starts at offset start.
+func (list *ChunkList) FormatName(start uint64) string {
 	if start == 0 {
 		return list.name
 	}
@@ -91,7 +96,7 @@ func (list *ChunkList) formatName(start uint64) string {
 }
 
 func (list *ChunkList) getPath(start uint64) string {
-	return list.fileSystem.PathJoin(list.directory, list.formatName(start))
+	return list.fileSystem.PathJoin(list.directory, list.FormatName(start))
 }
 
 // AddChunk starts a chunk at offset start. The caller creates its file.

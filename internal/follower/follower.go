@@ -27,7 +27,7 @@ import (
 
 // Subdirectories of the data directory.
 const (
-	LedgerDirectoryName = "ledger"
+	LedgerDirectoryName = node.LedgerDirectoryName
 	StateDirectoryName  = "state"
 )
 
@@ -56,9 +56,8 @@ type Follower struct {
 	// Hashes finds the party's transactions by hash.
 	Hashes *hashindex.Indexer
 
-	retention node.Retention
-	history   *verifierclient.HistoryClient
-	roots     *rootChecker // nil on a verifier
+	history *verifierclient.HistoryClient
+	roots   *rootChecker // nil on a verifier
 	// isRebuilding is set while a damaged state awaits its replacement.
 	isRebuilding   atomic.Bool
 	runtime        *node.Runtime
@@ -67,6 +66,8 @@ type Follower struct {
 	replayer       atomic.Pointer[replay.Replayer]
 	committedCount atomic.Uint64
 	abortedCount   atomic.Uint64
+
+	maxSealedHeight atomic.Uint64
 }
 
 // Open opens the stores in the node's data directory. Nothing advances until Run.
@@ -118,9 +119,9 @@ func (follower *Follower) Run(ctx context.Context, onApplied func(*proof.Batch, 
 	group.Go(func() error { return follower.Subscriber.Run(ctx) })
 	group.Go(func() error { return follower.Guard.Run(ctx) })
 	group.Go(func() error { return follower.watchAdminKey(ctx) })
-	group.Go(func() error { return integrity.MaintainLedger(ctx, follower.runtime, follower.Ledger) })
+	group.Go(func() error { return integrity.MaintainLedger(ctx, follower.runtime, follower.Ledger, follower.getRestartHeight) })
 	group.Go(func() error { return follower.Hashes.Run(ctx) })
-	if follower.prunesHistory() {
+	if follower.runtime.Retention != node.RetainAll {
 		group.Go(func() error { return follower.prunePeriodically(ctx) })
 	}
 	if follower.Verifier != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/archive"
 	"github.com/vinterhall/vinterdb/internal/durable"
 	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/proof"
@@ -41,14 +42,14 @@ func (follower *Follower) prepareEarly(batch *proof.Batch) {
 }
 
 // WaitForBatch returns the batch at height once the ledger has it. If the stored copy is damaged, it
-// waits for the repair that the failed read has triggered.
+// waits for the repair that the failed read has triggered. It also waits for the archive.
 func (follower *Follower) WaitForBatch(ctx context.Context, height proof.Height) (*proof.Batch, error) {
 	if err := follower.Ledger.WaitForHeight(ctx, height); err != nil {
 		return nil, err
 	}
 	for {
 		batch, err := follower.Ledger.ReadBatch(height)
-		if !errors.Is(err, durable.ErrCorrupt) {
+		if !errors.Is(err, durable.ErrCorrupt) && !errors.Is(err, archive.ErrUnavailable) {
 			return batch, err
 		}
 		select {

@@ -25,10 +25,7 @@ func (follower *Follower) openStores(ctx context.Context) (_ *relay.Server, err 
 	runtime := follower.runtime
 	_, err = runtime.FS.Stat(runtime.GetDataPath(damagedStateDirectoryName))
 	follower.isRebuilding.Store(err == nil)
-	follower.retention, err = selectRetention(runtime)
-	if err == nil {
-		follower.Ledger, err = follower.openLedger(ctx)
-	}
+	follower.Ledger, err = follower.openLedger(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("open the ledger: %w", err)
 	}
@@ -76,7 +73,7 @@ func (follower *Follower) getLedgerOptions() ledger.Options {
 	return ledger.Options{
 		FS: runtime.FS, Directory: runtime.GetDataPath(LedgerDirectoryName),
 		ArchiveDirectory: runtime.Config.Storage.ArchiveDirectory, Genesis: runtime.Genesis, DefersSmallWrites: true,
-		IsPrunable: follower.prunesHistory(), SegmentBytes: int64(2 * follower.chooseChunkBytes()),
+		IsPrunable: follower.prunesHistory(), SegmentBytes: runtime.Retention.ChooseLedgerSegmentBytes(), Archive: runtime.Archive,
 		History: follower.history.GetSource(verifierclient.HistoryLedger),
 	}
 }
@@ -87,7 +84,7 @@ func (follower *Follower) getStateOptions() state.Options {
 		Directory: runtime.GetDataPath(StateDirectoryName), FS: runtime.FS, Logger: runtime.Logger,
 		CacheBytes: int64(runtime.Config.Storage.CacheMiB) << 20,
 		BeforeSync: func(proof.Height) error { return follower.Ledger.Sync() },
-		ChunkBytes: follower.chooseChunkBytes(), History: follower.history.GetSource(verifierclient.HistoryState),
+		ChunkBytes: runtime.Retention.ChooseChunkBytes(), Archive: runtime.Archive, History: follower.history.GetSource(verifierclient.HistoryState),
 	}
 }
 

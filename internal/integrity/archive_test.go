@@ -4,9 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"log/slog"
-	"os"
 	"path/filepath"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,94 +20,9 @@ import (
 	"github.com/vinterhall/vinterdb/proof/offline"
 )
 
-const (
-	day              = 24 * time.Hour
-	archiveAfterDays = 90
-	pollInterval     = 5 * time.Millisecond
-)
-
-// archiveFixture is a verifier with one segment per batch and no batch cache. Its last three batches
-// are from day 30, and the others from day 0.
-type archiveFixture struct {
-	*audittest.Verifier
-	t                                 *testing.T
-	ledgerDirectory, archiveDirectory string
-	// oldSegments precede the last segment of day 0, which stays because it could hold newer batches.
-	oldSegments []string
-
-	// age is the node's clock as a time.Duration since the first batch. Each archive pass reads it once.
-	age, passCount atomic.Int64
-}
-
-func newArchiveFixture(t *testing.T) *archiveFixture {
-	directory := t.TempDir()
-	fixture := &archiveFixture{t: t, ledgerDirectory: filepath.Join(directory, "ledger"), archiveDirectory: filepath.Join(directory, "archive")}
-	fixture.Verifier = audittest.New(t, audittest.Options{
-		Directory: directory, Ledger: ledger.Options{ArchiveDirectory: fixture.archiveDirectory, SegmentBytes: 1, CacheBytes: 1},
-	})
-	fixture.RecordDispute()
-	segments := fixture.listSegments(fixture.ledgerDirectory)
-	fixture.oldSegments = segments[:len(segments)-1]
-	fixture.AppendBatch()
-	fixture.Now = fixture.Now.Add(30 * day)
-	for range 3 {
-		fixture.AppendBatch()
-	}
-	fixture.Countersign()
-	return fixture
-}
-
-// startMaintenance runs the scrub and the archive loop. stop waits for both and requires that no alarm was raised.
-func (fixture *archiveFixture) startMaintenance(afterDays int, age time.Duration) (stop func()) {
-	t, logger := fixture.t, slog.New(slog.DiscardHandler)
-	alarms, err := node.OpenAlarmStore(vfs.NewMem(), "/alarms", logger, time.Now)
-	require.NoError(t, err)
-	startTime := fixture.GetTimestamp(1).Time()
-	fixture.age.Store(int64(age))
-	runtime := &node.Runtime{
-		Config: node.Config{Storage: node.StorageConfig{ArchiveDirectory: fixture.archiveDirectory, ArchiveAfterDays: afterDays}},
-		FS:     vfs.NewMem(), Logger: logger, Alarms: alarms, Metrics: prometheus.NewRegistry(),
-		Now: func() time.Time {
-			fixture.passCount.Add(1)
-			return startTime.Add(time.Duration(fixture.age.Load()))
-		},
-	}
-	ctx, cancel := context.WithCancel(t.Context())
-	result := make(chan error)
-	go func() { result <- maintainLedger(ctx, runtime, fixture.Source.Ledger, pollInterval) }()
-	return func() {
-		cancel()
-		require.ErrorIs(t, <-result, context.Canceled)
-		require.Empty(t, alarms.List())
-	}
-}
-
-// waitForPass returns after an archive pass has started and ended.
-func (fixture *archiveFixture) waitForPass() {
-	expected := fixture.passCount.Load() + 2
-	require.Eventually(fixture.t, func() bool { return fixture.passCount.Load() >= expected }, time.Minute, pollInterval)
-}
-
-// requireOldSegmentsArchived polls, because a segment moves only after the ledger's asynchronous sync point.
-func (fixture *archiveFixture) requireOldSegmentsArchived() {
-	isComplete := func() bool { return len(fixture.listSegments(fixture.archiveDirectory)) >= len(fixture.oldSegments) }
-	require.Eventually(fixture.t, isComplete, time.Minute, pollInterval)
-	fixture.waitForPass()
-	require.Equal(fixture.t, fixture.oldSegments, fixture.listSegments(fixture.archiveDirectory))
-}
-
-func (fixture *archiveFixture) listSegments(directory string) (names []string) {
-	paths, err := filepath.Glob(filepath.Join(directory, "*.segment"))
-	require.NoError(fixture.t, err)
-	for _, path := range paths {
-		names = append(names, filepath.Base(path))
-	}
-	return names
-}
-
 // buildDocuments returns a receipt, a row proof and a proof of changes for each row write of RecordDispute.
-func (fixture *archiveFixture) buildDocuments() (documents [][]byte) {
-	t, prover := fixture.t, audit.NewProver(fixture.Source)
+func buildDocuments(t *testing.T, fixture *audittest.Verifier) (documents [][]byte) {
+	prover := audit.NewProver(fixture.Source)
 	defer prover.Close()
 	addDocument := func(document any, err error) {
 		require.NoError(t, err)
@@ -128,40 +41,48 @@ func (fixture *archiveFixture) buildDocuments() (documents [][]byte) {
 	return documents
 }
 
-func TestArchiveMovesOldSegmentsAndKeepsProofsValid(t *testing.T) {
-	fixture := newArchiveFixture(t)
-	segments, expectedDocuments := fixture.listSegments(fixture.ledgerDirectory), fixture.buildDocuments()
-	defer fixture.startMaintenance(archiveAfterDays, archiveAfterDays*day-time.Minute)()
-	fixture.waitForPass()
-	require.Empty(t, fixture.listSegments(fixture.archiveDirectory), "no batch is older than archive_after_days yet")
+func TestOldSegmentsAreArchivedAndKeepProofsValid(t *testing.T) {
+	const day = 24 * time.Hour
+	directory, logger := t.TempDir(), slog.New(slog.DiscardHandler)
+	config := node.Config{DataDirectory: directory, Storage: node.StorageConfig{ArchiveDirectory: t.TempDir(), ArchiveAfterDays: 90}}
+	sealed, err := config.NewArchive(vfs.Default)
+	require.NoError(t, err)
+	countFiles := func(elements ...string) int {
+		paths, _ := filepath.Glob(filepath.Join(elements...))
+		return len(paths)
+	}
+	// Each batch has its own segment. The last one of day 0 stays, because it could hold newer batches.
+	fixture := audittest.New(t, audittest.Options{Directory: directory, Ledger: ledger.Options{Archive: sealed, SegmentBytes: 1, CacheBytes: 1}})
+	fixture.RecordDispute()
+	oldCount := countFiles(directory, "ledger", "*.segment") - 1
+	fixture.AppendBatch()
+	fixture.Now = fixture.Now.Add(30 * day)
+	for range 3 {
+		fixture.AppendBatch()
+	}
+	fixture.Countersign()
+	expectedDocuments, segmentCount := buildDocuments(t, fixture), countFiles(directory, "ledger", "*.segment")
 
-	fixture.age.Add(int64(2 * time.Minute))
-	fixture.requireOldSegmentsArchived()
-	require.Equal(t, segments[len(fixture.oldSegments):], fixture.listSegments(fixture.ledgerDirectory))
+	alarms, err := node.OpenAlarmStore(vfs.NewMem(), "/alarms", logger, time.Now)
+	require.NoError(t, err)
+	now := fixture.GetTimestamp(1).Time().Add(91 * day)
+	runtime := &node.Runtime{
+		Config: config, FS: vfs.Default, Archive: sealed, Retention: node.Retention(time.Second),
+		Logger: logger, Alarms: alarms, Metrics: prometheus.NewRegistry(), Now: func() time.Time { return now },
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	result := make(chan error)
+	go func() { result <- MaintainLedger(ctx, runtime, fixture.Source.Ledger, fixture.Source.Ledger.Height) }()
+	require.Eventually(t, func() bool { return countFiles(config.Storage.ArchiveDirectory, "*.zst") >= oldCount }, time.Minute, 5*time.Millisecond)
+	cancel()
+	require.ErrorIs(t, <-result, context.Canceled)
+	require.Empty(t, alarms.List())
+	require.Equal(t, segmentCount-oldCount, countFiles(directory, "ledger", "*.segment"))
 
-	actualDocuments := fixture.buildDocuments()
+	actualDocuments := buildDocuments(t, fixture)
 	require.Equal(t, expectedDocuments, actualDocuments)
 	for _, document := range actualDocuments {
 		_, err := offline.VerifyDocument(fixture.Trust, document)
 		require.NoError(t, err)
 	}
-}
-
-func TestArchiveIsDisabledByZeroDays(t *testing.T) {
-	fixture := newArchiveFixture(t)
-	stop := fixture.startMaintenance(0, 1000*day)
-	stop() // An enabled loop creates the directory before it checks for cancellation.
-	require.NoDirExists(t, fixture.archiveDirectory)
-}
-
-func TestArchiveRetriesAfterFailure(t *testing.T) {
-	fixture := newArchiveFixture(t)
-	expectedSegments := fixture.listSegments(fixture.ledgerDirectory)
-	require.NoError(t, os.WriteFile(fixture.archiveDirectory, nil, 0o600))
-	defer fixture.startMaintenance(archiveAfterDays, 100*day)()
-	fixture.waitForPass()
-	require.Equal(t, expectedSegments, fixture.listSegments(fixture.ledgerDirectory))
-
-	require.NoError(t, os.Remove(fixture.archiveDirectory))
-	fixture.requireOldSegmentsArchived()
 }

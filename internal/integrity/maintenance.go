@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vinterhall/vinterdb/internal/archive"
 	"github.com/vinterhall/vinterdb/internal/durable"
 	"github.com/vinterhall/vinterdb/internal/ledger"
 	"github.com/vinterhall/vinterdb/internal/node"
@@ -33,41 +35,45 @@ const (
 	scrubCursorFileName     = "ledger-scrub"
 	scrubCursorSaveInterval = time.Minute
 	repairRetryDelay        = time.Second
-	defaultArchiveInterval  = 10 * time.Minute
 )
 
 var scrubCursorFormat = durable.Format{Name: "vinterdb ledger scrub cursor", Version: 1}
 
 // MaintainLedger runs until ctx ends or the store fails. It rehashes the stored ledger over and over
-// at the configured rate, raises an alarm on damage and repairs it from a peer, and moves old
-// segments to the archive directory if one is configured.
-func MaintainLedger(ctx context.Context, runtime *node.Runtime, store *ledger.Store) error {
-	return maintainLedger(ctx, runtime, store, defaultArchiveInterval)
-}
-
-func maintainLedger(ctx context.Context, runtime *node.Runtime, store *ledger.Store, archiveInterval time.Duration) error {
+// at the configured rate, raises an alarm on damage and repairs it from a peer, and seals and
+// archives old segments up to getMaxSealedHeight.
+func MaintainLedger(ctx context.Context, runtime *node.Runtime, store *ledger.Store, getMaxSealedHeight func() proof.Height) error {
 	scrubber := &scrubber{runtime: runtime, store: store}
 	runtime.RegisterCounter("ledger_scrubbed_batches_total", "Stored batches that the scrub has rehashed.", scrubber.scrubbedCount.Load)
 	runtime.RegisterCounter("ledger_repaired_batches_total", "Damaged batches that were fetched again from a peer.", scrubber.repairedCount.Load)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return scrubber.run(ctx) })
-	if storage := runtime.Config.Storage; storage.ArchiveDirectory != "" && storage.ArchiveAfterDays > 0 {
-		group.Go(func() error { return archivePeriodically(ctx, runtime, store, archiveInterval) })
+	group.Go(func() error { return runtime.MaintainArchive(ctx) })
+	if age, isEnabled := chooseSealingAge(runtime); isEnabled {
+		group.Go(func() error { return sealPeriodically(ctx, runtime, store, age, getMaxSealedHeight) })
 	}
 	return group.Wait()
 }
 
-// archivePeriodically only logs a failure: the segments stay where they are, and the node keeps working.
-func archivePeriodically(ctx context.Context, runtime *node.Runtime, store *ledger.Store, interval time.Duration) error {
+func chooseSealingAge(runtime *node.Runtime) (age time.Duration, isEnabled bool) {
+	hasRetention, dayCount := runtime.Retention != node.RetainAll, runtime.Config.Storage.ArchiveAfterDays
+	switch {
+	case hasRetention && runtime.Self.Role == proof.RoleReplica: // It deletes old segments instead.
+		return 0, false
+	case dayCount > 0:
+		return time.Duration(min(dayCount, math.MaxUint16)) * 24 * time.Hour, true
+	}
+	return time.Duration(runtime.Retention), hasRetention
+}
+
+// sealPeriodically only logs a failure: the segments stay as they are, and the node keeps working.
+func sealPeriodically(ctx context.Context, runtime *node.Runtime, store *ledger.Store, age time.Duration, getMaxHeight func() proof.Height) error {
 	for {
-		cutoff := runtime.Now().AddDate(0, 0, -runtime.Config.Storage.ArchiveAfterDays)
-		if movedCount, err := store.ArchiveBefore(ctx, proof.NewTimestamp(cutoff)); err != nil && ctx.Err() == nil {
-			runtime.Logger.Error("archive ledger segments", "moved_count", movedCount, "error", err)
-		} else if movedCount > 0 {
-			runtime.Logger.Info("archived ledger segments", "moved_count", movedCount)
-		}
-		if err := notify.Sleep(ctx, interval); err != nil {
+		if err := notify.Sleep(ctx, runtime.Retention.ChoosePassInterval()); err != nil {
 			return err
+		}
+		if err := store.SealBefore(ctx, proof.NewTimestamp(runtime.Now().Add(-age)), getMaxHeight()); err != nil && ctx.Err() == nil {
+			runtime.Logger.Error("seal ledger segments", "error", err)
 		}
 	}
 }
@@ -127,7 +133,7 @@ func (scrubber *scrubber) scrubBatch(ctx context.Context, height proof.Height) (
 		return 0, nil
 	}
 	encodedSize, err = scrubber.store.VerifyBatch(height, checkpoint)
-	if errors.Is(err, ledger.ErrArchiveUnavailable) {
+	if errors.Is(err, archive.ErrUnavailable) {
 		return 0, nil
 	}
 	scrubber.scrubbedCount.Add(1)

@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/vinterhall/vinterdb/internal/archive"
 	"github.com/vinterhall/vinterdb/internal/durable"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/proof"
@@ -44,6 +45,8 @@ type Options struct {
 	InlineRunBytes int
 	// SortBytes bounds the memory for sorting the entries of one interval.
 	SortBytes int
+	// OnPersisted, if set, receives each height from which Open would continue.
+	OnPersisted func(proof.Height)
 }
 
 // Index is the key index of one verifier. One goroutine calls Advance, Reset and Close; the other
@@ -95,6 +98,7 @@ func Open(options Options) (*Index, error) {
 		index.merges[level] = newFinishedMerge(output)
 	}
 	index.startMerges(loaded.layout)
+	index.reportPersistedHeight()
 	return index, nil
 }
 
@@ -112,7 +116,7 @@ func (index *Index) Height() proof.Height {
 
 // Advance adds the interval from Height()+1 to lastHeight, which the store must have applied, and
 // returns its KeyIndexRoot. It blocks only if a merge that takes effect now is unfinished. After an
-// error, only Reset and Close are useful. rules are those of the interval's batches.
+// error other than archive.ErrUnavailable, only Reset and Close are useful. rules are those of the interval's batches.
 func (index *Index) Advance(ctx context.Context, lastHeight proof.Height, rules format.Rules) (proof.Hash, error) {
 	current, err := index.getCurrent()
 	if lastHeight <= current.height {
@@ -126,7 +130,9 @@ func (index *Index) Advance(ctx context.Context, lastHeight proof.Height, rules 
 		next, err = index.buildLayout(ctx, current, lastHeight, rules)
 	}
 	if err != nil {
-		index.recordFailure(err)
+		if !errors.Is(err, archive.ErrUnavailable) {
+			index.recordFailure(err)
+		}
 		return proof.Hash{}, fmt.Errorf("advance key index to height=%d: %w", lastHeight, err)
 	}
 	index.startMerges(next)
@@ -265,7 +271,16 @@ func (index *Index) waitForManifest() error {
 	err := <-index.manifestResult
 	releaseRuns(index.persisted.listAllRuns()...)
 	index.persisted, index.manifestResult = index.pending, nil
+	if err == nil {
+		index.reportPersistedHeight()
+	}
 	return err
+}
+
+func (index *Index) reportPersistedHeight() {
+	if onPersisted := index.storage.OnPersisted; onPersisted != nil {
+		onPersisted(index.persisted.height)
+	}
 }
 
 // Reset durably empties the index.

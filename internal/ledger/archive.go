@@ -3,23 +3,17 @@ package ledger
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
-	"strings"
 
+	"github.com/vinterhall/vinterdb/internal/archive"
 	"github.com/vinterhall/vinterdb/internal/durable"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-// ErrArchiveUnavailable means that a read needs the archive directory, which is not accessible.
-var ErrArchiveUnavailable = errors.New("the archive directory is unavailable")
-
-// The ledger directory and its archive each hold a file with the same random ID. Segments differ
-// between nodes, so the ID keeps one node from overwriting another's, and it tells an empty mount point
-// from an archive that has lost its segments.
+// A ledger directory and its Options.ArchiveDirectory each hold a file with the same random ID. It tells an empty mount
+// point from a directory that has lost its segments.
 const archiveIDFileName = "archive-id"
 
 var archiveIDFormat = durable.Format{Name: "vinterdb ledger archive ID", Version: 1}
@@ -32,7 +26,7 @@ func readArchiveID(options Options, directory string) ([]byte, error) {
 }
 
 // checkArchive returns the ledger's archive ID, which is nil if it has never claimed an archive, and
-// ErrArchiveUnavailable if the configured directory does not have that ID.
+// archive.ErrUnavailable if the configured directory does not have that ID.
 func checkArchive(options Options) ([]byte, error) {
 	expected, err := readArchiveID(options, options.Directory)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -43,79 +37,57 @@ func checkArchive(options Options) ([]byte, error) {
 		err = fmt.Errorf("%s belongs to another ledger", options.ArchiveDirectory)
 	}
 	if err != nil {
-		return expected, fmt.Errorf("%w: %w", ErrArchiveUnavailable, err)
+		return expected, fmt.Errorf("%w: %s", archive.ErrUnavailable, err.Error())
 	}
 	return expected, nil
 }
 
-// claimArchive makes an empty directory this ledger's archive, unless segments have gone to another.
-func (store *Store) claimArchive() error {
-	fileSystem, directory := store.options.FS, store.options.ArchiveDirectory
-	if id, err := checkArchive(store.options); id != nil || err != nil {
-		if _, firstSegmentErr := fileSystem.Stat(store.getPath(formatSegmentName(1))); err == nil || firstSegmentErr != nil {
-			return err
-		}
-	}
-	if err := durable.MakeDirectory(fileSystem, directory); err != nil {
-		return err
-	}
-	names, err := fileSystem.List(directory)
-	if err != nil {
-		return err
-	}
-	if slices.ContainsFunc(names, func(name string) bool { return name == archiveIDFileName || strings.HasSuffix(name, segmentSuffix) }) {
-		return fmt.Errorf("archive directory %s holds files of another ledger; give each node an empty one", directory)
-	}
-	id := []byte(rand.Text())
-	if err := archiveIDFormat.WriteFile(fileSystem, store.getPath(archiveIDFileName), id); err != nil {
-		return err
-	}
-	return archiveIDFormat.WriteFile(fileSystem, fileSystem.PathJoin(directory, archiveIDFileName), id)
-}
-
-// ArchiveBefore moves the segments whose batches are all older than cutoff to the archive directory,
-// and returns how many it moved. Their batches stay readable and provable. Each segment is durable in
-// the archive before it is removed, so an error or a crash loses nothing. Calls must not overlap.
-func (store *Store) ArchiveBefore(ctx context.Context, cutoff proof.Timestamp) (movedCount int, err error) {
-	fileSystem, archiveDirectory := store.options.FS, store.options.ArchiveDirectory
-	if archiveDirectory == "" {
-		return 0, errors.New("no archive directory is configured")
-	}
-	if err := store.claimArchive(); err != nil {
-		return 0, err
-	}
-	firstRetained, err := store.findFirstRetainedSegment(cutoff)
-	if err != nil {
-		return 0, err
-	}
-	numbers, err := listSegmentsBefore(fileSystem, store.options.Directory, firstRetained)
-	if err != nil {
-		return 0, err
-	}
-	for _, number := range numbers {
-		name := formatSegmentName(number)
-		if err = ctx.Err(); err == nil {
-			err = durable.CopyFile(fileSystem, store.getPath(name), fileSystem.PathJoin(archiveDirectory, name))
-		}
-		if err == nil {
-			err = store.segments.removeLocalSegment(number)
-		}
-		if err != nil {
-			return movedCount, fmt.Errorf("archive %s: %w", name, err)
-		}
-		movedCount++
-	}
-	return movedCount, nil
-}
-
-// findFirstRetainedSegment returns the segment of the last batch before cutoff, or an earlier one
-// that Open needs.
-func (store *Store) findFirstRetainedSegment(cutoff proof.Timestamp) (uint32, error) {
+// SealBefore moves the segments whose batches are all older than cutoff and below maxHeight to Options.Archive. Their
+// batches stay readable and provable. An error or a crash loses nothing. Calls must not overlap.
+func (store *Store) SealBefore(ctx context.Context, cutoff proof.Timestamp, maxHeight proof.Height) error {
 	height, err := store.FindHeightByTime(cutoff - 1)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	return store.findSegmentOf(height)
+	firstRetained, err := store.findSegmentOf(min(height, maxHeight))
+	if err != nil {
+		return err
+	}
+	numbers, err := listSegmentsBefore(store.options.FS, store.options.Directory, segmentSuffix, firstRetained)
+	if len(numbers) > 0 && !store.needsNewReader.Swap(true) {
+		err = store.writeSyncPoint()
+	}
+	for ; len(numbers) > 0 && err == nil; numbers = numbers[1:] {
+		err = store.sealSegment(ctx, numbers[0])
+	}
+	return err
+}
+
+func (store *Store) sealSegment(ctx context.Context, number uint32) error {
+	path := store.getPath(formatSegmentName(number))
+	content, err := durable.ReadFile(store.options.FS, path)
+	if err == nil {
+		eraseCheckpoints(content)
+		err = store.options.Archive.Seal(ctx, path, content)
+	}
+	if err != nil {
+		return fmt.Errorf("seal %s: %w", path, err)
+	}
+	return store.segments.removeLocalSegment(number)
+}
+
+// eraseCheckpoints zeroes the checkpoint records of a segment, whose signatures do not compress. Only recovery reads
+// them, which starts in a later segment, and the newest checkpoint covers every batch.
+func eraseCheckpoints(segment []byte) {
+	_, unread, err := segmentFormat.DecodeRecord(segment)
+	for err == nil {
+		record := unread
+		var payload []byte
+		payload, unread, err = durable.DecodeRecord(record)
+		if len(payload) > 0 && recordKind(payload[0]) == recordCheckpoint {
+			clear(record[:len(record)-len(unread)])
+		}
+	}
 }
 
 // findSegmentOf returns the segment of the batch at height, or an earlier one that Open needs.

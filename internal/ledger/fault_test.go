@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/archive"
 	"github.com/vinterhall/vinterdb/internal/durable"
 	"github.com/vinterhall/vinterdb/internal/durable/crashfs"
 	"github.com/vinterhall/vinterdb/internal/ledger"
@@ -278,42 +279,52 @@ func TestVerifyFindsDamageAndRepairRemovesIt(t *testing.T) {
 	}
 }
 
-func TestArchivedBatchesStayProvable(t *testing.T) {
+func TestSealedBatchesStayProvable(t *testing.T) {
 	memory := crashfs.New()
-	options := newOptions(memory)
-	options.ArchiveDirectory = "/archive"
-	batches := createClosedLedger(t, options, 400)
-	store := openStore(t, options)
+	openWithArchive := func(disk vfs.FS) (*ledger.Store, *archive.Archive) {
+		options := newOptions(disk)
+		var err error
+		options.Archive, err = archive.New(archive.Options{FS: disk, Directory: "/archive", URL: "file:///remote"})
+		require.NoError(t, err)
+		return openStore(t, options), options.Archive
+	}
+	batches := createClosedLedger(t, newOptions(memory), 400)
+	store, sealed := openWithArchive(memory)
 	requireBatches(t, store, batches)
-	movedCount, err := store.ArchiveBefore(t.Context(), batches[350].Header.Timestamp)
-	require.NoError(t, err)
-	archivedNames, err := memory.List("/archive")
-	require.NoError(t, err)
-	require.Len(t, archivedNames, movedCount+1, "the segments and the archive ID")
+	require.NoError(t, store.SealBefore(t.Context(), batches[350].Header.Timestamp, store.Height()))
+	require.NoError(t, sealed.Upload(t.Context()))
 	requireBatches(t, store, batches)
 
-	options.FS = memory.CrashClone(vfs.CrashCloneCfg{})
-	recovered := openStore(t, options)
+	recovered, _ := openWithArchive(memory.CrashClone(vfs.CrashCloneCfg{}))
 	for _, batch := range batches {
 		_, err := recovered.VerifyBatch(batch.Header.Height, recovered.Checkpoint())
 		require.NoError(t, err)
 	}
 
 	require.NoError(t, store.Close())
-	options.FS, options.ArchiveDirectory = memory, "/unmounted"
-	require.NoError(t, durable.MakeDirectory(memory, options.ArchiveDirectory))
-	store = openStore(t, options)
-	_, err = store.ReadBatch(330)
-	require.ErrorIs(t, err, ledger.ErrArchiveUnavailable)
+	require.NoError(t, memory.Rename("/remote", "/unmounted"))
+	store, _ = openWithArchive(memory)
+	_, err := store.ReadBatch(330)
+	require.ErrorIs(t, err, archive.ErrUnavailable)
 	_, err = store.ReadBatch(351)
 	require.NoError(t, err)
-	_, err = store.ArchiveBefore(t.Context(), batches[399].Header.Timestamp)
-	require.ErrorIs(t, err, ledger.ErrArchiveUnavailable)
+}
 
-	options.Directory, options.ArchiveDirectory = "/other-ledger", "/archive"
-	createClosedLedger(t, options, 30)
-	_, err = openStore(t, options).ArchiveBefore(t.Context(), batches[399].Header.Timestamp)
-	require.ErrorContains(t, err, "holds files of another ledger")
+func TestSegmentsThatAnEarlierReleaseArchivedAreRead(t *testing.T) {
+	options := newOptions(vfs.NewMem())
+	batches := createClosedLedger(t, options, 100)
+	require.NoError(t, options.FS.MkdirAll("/archive", 0o700))
+	require.NoError(t, options.FS.Rename(firstSegmentPath, "/archive/0000000001.segment"))
+	for _, directory := range []string{"/ledger", "/archive"} {
+		require.NoError(t, durable.Format{Name: "vinterdb ledger archive ID", Version: 1}.WriteFile(options.FS, directory+"/archive-id", []byte("id")))
+	}
+	options.ArchiveDirectory = "/archive"
+	store := openStore(t, options)
+	requireBatches(t, store, batches)
+	require.NoError(t, store.Close())
+	options.ArchiveDirectory = "/unmounted"
+	_, err := openStore(t, options).ReadBatch(1)
+	require.ErrorIs(t, err, archive.ErrUnavailable)
 }
 
 // Whatever record follows the intact ones, Open either keeps those or reports corruption.

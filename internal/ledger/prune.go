@@ -70,30 +70,37 @@ func (store *Store) Prune(maxHeight proof.Height) error {
 	if err != nil {
 		return err
 	}
-	numbers, err := listSegmentsBefore(store.options.FS, store.options.Directory, firstRetained)
-	archivedNumbers := store.listArchivedSegmentsBefore(firstRetained)
-	if len(numbers)+len(archivedNumbers) == 0 || err != nil {
+	paths, err := store.listSegmentFiles(firstRetained)
+	if len(paths) == 0 || err != nil {
 		return err
 	}
 	if err := store.moveBase(maxHeight - 1); err != nil {
 		return err
 	}
-	for _, number := range numbers {
-		err = errors.Join(err, store.segments.removeSegment(store.options.Directory, number))
-	}
-	for _, number := range archivedNumbers {
-		err = errors.Join(err, store.segments.removeSegment(store.options.ArchiveDirectory, number))
+	for path, number := range paths {
+		err = errors.Join(err, store.segments.removeFile(number, path))
 	}
 	return err
 }
 
-// listArchivedSegmentsBefore returns nothing while the archive is unavailable, or may belong to another ledger.
-func (store *Store) listArchivedSegmentsBefore(end uint32) []uint32 {
-	if id, err := checkArchive(store.options); id == nil || err != nil {
-		return nil
+// listSegmentFiles returns the numbers of the segments below end, by the paths of their files and stubs.
+func (store *Store) listSegmentFiles(end uint32) (numbersByPath map[string]uint32, _ error) {
+	options := &store.options
+	locations := []struct{ directory, suffix string }{{options.Directory, ""}, {options.Directory, durable.SealedSuffix}}
+	if id, err := checkArchive(store.options); id != nil && err == nil {
+		locations = append(locations, struct{ directory, suffix string }{options.ArchiveDirectory, ""})
 	}
-	numbers, _ := listSegmentsBefore(store.options.FS, store.options.ArchiveDirectory, end)
-	return numbers
+	numbersByPath = map[string]uint32{}
+	for _, location := range locations {
+		numbers, err := listSegmentsBefore(options.FS, location.directory, segmentSuffix+location.suffix, end)
+		if err != nil {
+			return nil, err
+		}
+		for _, number := range numbers {
+			numbersByPath[options.FS.PathJoin(location.directory, formatSegmentName(number)+location.suffix)] = number
+		}
+	}
+	return numbersByPath, nil
 }
 
 func (store *Store) moveBase(height proof.Height) error {
@@ -124,11 +131,11 @@ func (store *Store) moveBase(height proof.Height) error {
 }
 
 // listSegmentsBefore returns the numbers of the segments in directory that are below end, in ascending order.
-func listSegmentsBefore(fileSystem vfs.FS, directory string, end uint32) (numbers []uint32, _ error) {
+func listSegmentsBefore(fileSystem vfs.FS, directory, suffix string, end uint32) (numbers []uint32, _ error) {
 	names, err := fileSystem.List(directory)
 	for _, name := range names {
-		number, err := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 10, 32)
-		if err == nil && name == formatSegmentName(uint32(number)) && uint32(number) < end {
+		number, err := strconv.ParseUint(strings.TrimSuffix(name, suffix), 10, 32)
+		if err == nil && strings.HasPrefix(name, formatSegmentName(uint32(number))) && uint32(number) < end {
 			numbers = append(numbers, uint32(number))
 		}
 	}

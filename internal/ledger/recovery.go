@@ -47,7 +47,7 @@ func (store *Store) recoverFiles() error {
 	}
 	store.syncedEnd = 0 // The first Sync includes the directory.
 	store.published.Store(new(store.staged))
-	if store.end == point.scanStart && (store.wasPrunable.Load() || !store.options.IsPrunable) {
+	if store.end == point.scanStart && (store.needsNewReader.Load() || !store.options.IsPrunable) {
 		return store.Sync()
 	}
 	return store.writeSyncPoint()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/vinterhall/vinterdb/internal/archive"
 	"github.com/vinterhall/vinterdb/internal/durable"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
@@ -71,11 +72,11 @@ type segmentReader struct {
 	options Options
 	// mutex is read-locked during a read, so no file is closed while in use.
 	mutex sync.RWMutex
-	files map[uint32]vfs.File // nil once closed
+	files map[uint32]archive.Reader // nil once closed
 }
 
 func newSegmentReader(options Options) *segmentReader {
-	return &segmentReader{options: options, files: map[uint32]vfs.File{}}
+	return &segmentReader{options: options, files: map[uint32]archive.Reader{}}
 }
 
 // findPath returns the path of a segment, or an error that wraps fs.ErrNotExist.
@@ -102,7 +103,11 @@ func (reader *segmentReader) readAt(destination []byte, start location) error {
 	for {
 		reader.mutex.RLock()
 		if file := reader.files[start.segment()]; file != nil {
-			defer reader.mutex.RUnlock()
+			if _, isSealed := file.(*archive.File); isSealed {
+				reader.mutex.RUnlock()
+			} else {
+				defer reader.mutex.RUnlock()
+			}
 			return durable.ReadAt(file, destination, start.offset())
 		}
 		reader.mutex.RUnlock()
@@ -121,14 +126,14 @@ func (reader *segmentReader) openSegment(number uint32) error {
 	if reader.files[number] != nil {
 		return nil
 	}
-	path, err := reader.findPath(number)
+	options := &reader.options
+	file, err := options.Archive.OpenEither(options.FS, options.FS.PathJoin(options.Directory, formatSegmentName(number)))
+	if errors.Is(err, fs.ErrNotExist) && options.ArchiveDirectory != "" {
+		file, err = options.FS.Open(options.FS.PathJoin(options.ArchiveDirectory, formatSegmentName(number)))
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return reader.describeMissingSegment(number)
 	}
-	if err != nil {
-		return err
-	}
-	file, err := reader.options.FS.Open(path)
 	if err != nil {
 		return err
 	}
@@ -162,13 +167,12 @@ func (reader *segmentReader) closeSegment(number uint32) error {
 
 // removeLocalSegment removes a segment from the ledger directory.
 func (reader *segmentReader) removeLocalSegment(number uint32) error {
-	return reader.removeSegment(reader.options.Directory, number)
+	return reader.removeFile(number, reader.options.FS.PathJoin(reader.options.Directory, formatSegmentName(number)))
 }
 
-func (reader *segmentReader) removeSegment(directory string, number uint32) error {
+func (reader *segmentReader) removeFile(number uint32, path string) error {
 	reader.mutex.Lock()
 	defer reader.mutex.Unlock()
-	path := reader.options.FS.PathJoin(directory, formatSegmentName(number))
 	return errors.Join(reader.closeSegment(number), reader.options.FS.Remove(path))
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/vinterhall/vinterdb/internal/archive"
 	"github.com/vinterhall/vinterdb/internal/durable"
 	"github.com/vinterhall/vinterdb/internal/hashtree"
 	"github.com/vinterhall/vinterdb/internal/notify"
@@ -39,7 +40,9 @@ var (
 type Options struct {
 	FS        vfs.FS
 	Directory string
-	// ArchiveDirectory, if set, holds the segments that ArchiveBefore has moved.
+	// Archive holds the segments that SealBefore has sealed.
+	Archive *archive.Archive
+	// ArchiveDirectory, if set, holds the segments that an earlier release has moved there, uncompressed.
 	ArchiveDirectory string
 	Genesis          *proof.Genesis
 	// SegmentBytes is the size at which a segment ends. It bounds the scan in Open. Default: 64 MiB.
@@ -81,9 +84,10 @@ type Store struct {
 	syncMark vfs.File
 	cache    batchCache
 
-	base          atomic.Pointer[base]
-	wasPrunable   atomic.Bool
-	remoteRecords readthrough.RecordCache
+	base atomic.Pointer[base]
+	// needsNewReader selects prunableSyncPointFormat.
+	needsNewReader atomic.Bool
+	remoteRecords  readthrough.RecordCache
 
 	published     atomic.Pointer[head]
 	syncedHeight  atomic.Uint64

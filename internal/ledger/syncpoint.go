@@ -19,7 +19,7 @@ const (
 
 var (
 	syncPointFormat = durable.Format{Name: "vinterdb ledger sync point", Version: 1}
-	// prunableSyncPointFormat has the same content. It keeps a release that knows only single files from opening the ledger.
+	// prunableSyncPointFormat has the same content. It keeps a release without pruning and sealing from opening the ledger.
 	prunableSyncPointFormat = durable.Format{Name: syncPointFormat.Name, Version: 2}
 	syncMarkFormat          = durable.Format{Name: "vinterdb ledger sync mark", Version: 1}
 )
@@ -60,7 +60,7 @@ func (store *Store) readSyncPoint() (syncPoint, error) {
 	}
 	encoded, err := syncPointFormat.ReadFile(store.options.FS, store.getPath(syncPointFileName))
 	if errors.Is(err, durable.ErrUnsupportedVersion) {
-		store.wasPrunable.Store(true)
+		store.needsNewReader.Store(true)
 		encoded, err = prunableSyncPointFormat.ReadFile(store.options.FS, store.getPath(syncPointFileName))
 	}
 	if errors.Is(err, fs.ErrNotExist) {
@@ -94,7 +94,7 @@ func (store *Store) writeSyncPoint() error {
 		err = errors.Join(store.Sync(), store.index.Sync(), store.tree.Sync())
 	}
 	format := syncPointFormat
-	if store.options.IsPrunable || store.wasPrunable.Load() {
+	if store.options.IsPrunable || store.needsNewReader.Load() {
 		format = prunableSyncPointFormat
 	}
 	if err == nil {

@@ -12,6 +12,8 @@ import (
 	"strings"
 
 	"github.com/BurntSushi/toml"
+
+	"github.com/vinterhall/vinterdb/internal/archive"
 )
 
 // ConfigVersion is the configuration file format that this binary reads and writes.
@@ -71,10 +73,12 @@ type TLSConfig struct {
 type StorageConfig struct {
 	CacheMiB int `toml:"cache_mib,omitzero"`
 	// ScrubMiBPerSecond limits the rate at which stored data is rehashed.
-	ScrubMiBPerSecond int `toml:"scrub_mib_per_second,omitzero"`
-	// HistoryRetention applies to replica nodes. The other roles keep everything.
-	HistoryRetention Retention `toml:"history_retention,omitzero"`
-	// ArchiveDirectory receives the ledger segments that are older than ArchiveAfterDays.
+	ScrubMiBPerSecond int       `toml:"scrub_mib_per_second,omitzero"`
+	HistoryRetention  Retention `toml:"history_retention,omitzero"`
+	// ArchiveURL receives sealed history. Without it, that stays in the data directory.
+	ArchiveURL string `toml:"archive_url,omitempty"`
+	// ArchiveDirectory is the default of ArchiveURL, and holds the segments that an earlier release moved there.
+	// ArchiveAfterDays, if set, is the age at which ledger segments are sealed.
 	ArchiveDirectory string `toml:"archive_dir,omitempty"`
 	ArchiveAfterDays int    `toml:"archive_after_days,omitzero"`
 }
@@ -141,6 +145,9 @@ func (config *Config) validate() error {
 	if smallest := min(config.SQL.MaxConnections, config.SQL.QueryMemoryMiB, config.Storage.CacheMiB,
 		config.Storage.ScrubMiBPerSecond, config.Storage.ArchiveAfterDays); smallest < 0 {
 		problems = append(problems, fmt.Errorf("a setting under [sql] or [storage] is %d, expected 0 or more", smallest))
+	}
+	if config.Storage.ArchiveURL != "" {
+		problems = append(problems, archive.CheckURL(config.Storage.ArchiveURL))
 	}
 	return errors.Join(problems...)
 }

@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vinterhall/vinterdb/internal/archive"
 	"github.com/vinterhall/vinterdb/internal/committrace"
 	"github.com/vinterhall/vinterdb/internal/durable"
 	"github.com/vinterhall/vinterdb/internal/memorybudget"
@@ -49,6 +51,9 @@ type Runtime struct {
 	CommitTrace *committrace.Trace
 	Alarms      *AlarmStore
 	FS          vfs.FS
+	Archive     *archive.Archive
+	// Retention is the effective storage.history_retention.
+	Retention Retention
 	// Now is the wall clock, which can jump. Measure durations with the time package instead.
 	Now func() time.Time
 
@@ -132,6 +137,17 @@ func newRuntime(config Config, fs vfs.FS, logger *slog.Logger) (*Runtime, error)
 	if runtime.Alarms, err = OpenAlarmStore(fs, runtime.GetDataPath("alarms"), runtime.Logger, runtime.Now); err != nil {
 		return nil, err
 	}
+	runtime.Retention, err = runtime.selectRetention()
+	if err == nil {
+		runtime.Archive, err = config.NewArchive(fs)
+	}
+	if err != nil {
+		return nil, err
+	}
+	// Consensus reads old batches for a peer that is far behind, and must not wait for a network service.
+	if identity.Self.Role == proof.RoleLog && strings.HasPrefix(config.Storage.ArchiveURL, "s3:") {
+		return nil, errors.New("storage.archive_url of a log node must be a file:// URL")
+	}
 	runtime.registerCommonMetrics()
 	runtime.registerCommonEndpoints()
 	runtime.registerPeerStatus()
@@ -214,6 +230,7 @@ func (runtime *Runtime) serve(ctx context.Context, runRole RoleFunc) error {
 		requestRestart(ErrRestart)
 	}))
 	group, roleContext := errgroup.WithContext(ctx)
+	context.AfterFunc(roleContext, runtime.Archive.Close)
 	group.Go(func() error { return runtime.Endpoint.Serve(serverContext, peerListener) })
 	group.Go(func() error {
 		if err := httpServer.Serve(httpListener); !errors.Is(err, http.ErrServerClosed) {

@@ -26,11 +26,15 @@ func OpenOfflineLedger(config node.Config, genesis *proof.Genesis) (*OfflineLedg
 	if err := durable.MakeDirectory(vfs.Default, config.DataDirectory); err != nil {
 		return nil, err
 	}
+	sealed, err := config.NewArchive(vfs.Default)
+	if err != nil {
+		return nil, err
+	}
 	lock, err := vfs.Default.Lock(vfs.Default.PathJoin(config.DataDirectory, "LOCK"))
 	if err != nil {
 		return nil, fmt.Errorf("the node that uses %s must be stopped: %w", config.DataDirectory, err)
 	}
-	store, err := openLedger(vfs.Default, config, genesis)
+	store, err := ledger.Open(newLedgerOptions(vfs.Default, config, genesis, sealed))
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
@@ -57,6 +61,9 @@ func RebuildDataDirectory(ctx context.Context, config, source node.Config, propo
 		return err
 	}
 	defer sourceLedger.Close()
+	if height := sourceLedger.PrunedHeight(); height > 0 {
+		return fmt.Errorf("%s has pruned the heights up to %d; use a verifier's data directory", source.DataDirectory, height)
+	}
 	destination, err := OpenOfflineLedger(config, genesis)
 	if err != nil {
 		return err

@@ -55,7 +55,7 @@ type logNode struct {
 
 // Run runs a log node until ctx ends or its disk fails. A leader hands over before it returns.
 func Run(ctx context.Context, runtime *node.Runtime) (err error) {
-	store, err := openLedger(runtime.FS, runtime.Config, runtime.Genesis)
+	store, err := openLedger(runtime)
 	if err != nil {
 		return err
 	}
@@ -99,7 +99,7 @@ func (service *logNode) serve(ctx context.Context) error {
 
 	group.Go(func() error { return service.runTimer(workContext) })
 	group.Go(func() error { return service.runSyncs(workContext) })
-	group.Go(func() error { return integrity.MaintainLedger(workContext, service.runtime, service.store) })
+	group.Go(func() error { return integrity.MaintainLedger(workContext, service.runtime, service.store, service.store.Height) })
 	group.Go(func() error {
 		leases.Run(workContext)
 		return nil

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/vinterhall/vinterdb/internal/archive"
 	"github.com/vinterhall/vinterdb/internal/durable"
 	"github.com/vinterhall/vinterdb/internal/ledger"
 	"github.com/vinterhall/vinterdb/internal/node"
@@ -20,17 +21,27 @@ import (
 
 // Names inside the data directory.
 const (
-	ledgerDirectoryName = "ledger"
+	ledgerDirectoryName = node.LedgerDirectoryName
 	hardStateFileName   = "raft-state"
 )
 
 var hardStateFormat = durable.Format{Name: "vinterdb raft state", Version: 1}
 
-func openLedger(fileSystem vfs.FS, config node.Config, genesis *proof.Genesis) (*ledger.Store, error) {
-	return ledger.Open(ledger.Options{
-		FS: fileSystem, Directory: fileSystem.PathJoin(config.DataDirectory, ledgerDirectoryName),
+func newLedgerOptions(fileSystem vfs.FS, config node.Config, genesis *proof.Genesis, sealed *archive.Archive) ledger.Options {
+	return ledger.Options{
+		FS: fileSystem, Directory: fileSystem.PathJoin(config.DataDirectory, ledgerDirectoryName), Archive: sealed,
 		ArchiveDirectory: config.Storage.ArchiveDirectory, Genesis: genesis, SyncsEachBatch: true, DefersSmallWrites: true,
-	})
+	}
+}
+
+func openLedger(runtime *node.Runtime) (*ledger.Store, error) {
+	// The commit that starts a segment waits for two more syncs.
+	const minSegmentBytes = 4 << 20
+	options := newLedgerOptions(runtime.FS, runtime.Config, runtime.Genesis, runtime.Archive)
+	if runtime.Retention != node.RetainAll {
+		options.SegmentBytes = max(runtime.Retention.ChooseLedgerSegmentBytes(), minSegmentBytes)
+	}
+	return ledger.Open(options)
 }
 
 func appendHardState(buffer []byte, state consensus.HardState) []byte {

@@ -145,6 +145,9 @@ func (exporter planExporter) writeSubtrees(log *recordlog.Log, end uint64, liveB
 			return err
 		}
 	}
+	if prefix.End() > end {
+		return fmt.Errorf("version count=%d: %w", end, recordlog.ErrPruned)
+	}
 	var subtrees []recordlog.Subtree
 	for _, segment := range prefix.Segments {
 		subtrees = append(subtrees, segment.Subtree)

@@ -31,7 +31,9 @@ func (store *Store) PreloadVersions(versions iter.Seq2[table.ID, proof.VersionIn
 	}
 	_ = runTasks(len(locations), minConcurrentReads, false, func(number int) error {
 		target, index := locations[number].table, locations[number].index
-		_, _ = target.bitmap.IsSet(index)
+		if isLive, _ := target.bitmap.IsSet(index); !isLive {
+			return nil
+		}
 		cursor := target.log.NewCursor()
 		cursor.MaxLength = maxSpeculativeLength
 		_, _ = cursor.ReadRecord(index)

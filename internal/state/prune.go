@@ -60,7 +60,7 @@ func (store *Store) Prune(ctx context.Context, maxHeight proof.Height) (isDone b
 	isDone = true
 	for _, counts := range base.tables {
 		// A damaged table does not hold up the others.
-		isTableDone, tableErr := counts.table.pruneVersions(ctx, base)
+		isTableDone, tableErr := counts.table.pruneVersions(ctx, base, false)
 		if tableErr == nil {
 			tableErr = errors.Join(counts.table.log.DiscardPrefix(), counts.table.sweepIndexes(base))
 		}

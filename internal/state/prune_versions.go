@@ -33,7 +33,7 @@ type versionPruner struct {
 	hasMoreWork bool
 }
 
-func (target *tableStore) pruneVersions(ctx context.Context, base *Snapshot) (isDone bool, err error) {
+func (target *tableStore) pruneVersions(ctx context.Context, base *Snapshot, isSealed bool) (isDone bool, err error) {
 	end := alignToPrefix(base.VersionCount(target.id))
 	if end == 0 || keepsAllVersions(target.id) || target.isDiscarded() {
 		return true, nil
@@ -43,19 +43,32 @@ func (target *tableStore) pruneVersions(ctx context.Context, base *Snapshot) (is
 		return false, err
 	}
 	if isDropped {
-		prefix, err := buildEmptyPrefix(target.log, end)
-		if err != nil {
-			return false, err
-		}
-		return true, target.commitPruning(tablePruning{prefix: prefix, minLocalCount: discardedTable}, nil)
+		return true, target.pruneDroppedTable(end, isSealed)
 	}
 	pruner := &versionPruner{ctx: ctx, target: target}
 	pruner.pacer.CanPause = func() bool { return !pruner.hasMoreWork && target.store.syncWaiterCount.Load() == 0 }
-	if err := pruner.extendPrefix(end); err != nil {
+	if err := pruner.extendPrefix(end, isSealed); err != nil {
 		return false, err
 	}
 	err = pruner.compactSegments()
 	return !pruner.hasMoreWork, err
+}
+
+func (target *tableStore) pruneDroppedTable(end uint64, isSealed bool) error {
+	current := target.log.GetPrefix()
+	if isSealed && current.End() == end && !slices.ContainsFunc(current.Segments, func(segment recordlog.Segment) bool { return segment.RecordCount > 0 }) {
+		return nil
+	}
+	prefix, err := buildEmptyPrefix(target.log, end)
+	if err != nil {
+		return err
+	}
+	prefix.IsSealed = isSealed
+	pruning := tablePruning{prefix: prefix}
+	if !isSealed {
+		pruning.minLocalCount = discardedTable
+	}
+	return target.commitPruning(pruning, nil)
 }
 
 func (pruner *versionPruner) throttle(uint64, []byte) error {
@@ -73,7 +86,7 @@ func (target *tableStore) loadBaseBitmap() (*bitmap.Tree, error) {
 }
 
 // extendPrefix moves versions below maxEnd into the prefix, if they fill a chunk.
-func (pruner *versionPruner) extendPrefix(maxEnd uint64) error {
+func (pruner *versionPruner) extendPrefix(maxEnd uint64, isSealed bool) error {
 	target := pruner.target
 	pruning := target.getPruning()
 	prefix, first := &pruning.prefix, pruning.prefix.End()
@@ -102,7 +115,10 @@ func (pruner *versionPruner) extendPrefix(maxEnd uint64) error {
 	if prefix.RecordBytes, err = target.log.FindRecordEnd(end - 1); err != nil {
 		return err
 	}
-	pruning.minLocalCount = max(pruning.minLocalCount, end)
+	prefix.IsSealed = isSealed
+	if !isSealed {
+		pruning.minLocalCount = max(pruning.minLocalCount, end)
+	}
 	return target.commitPruning(pruning, pruner.baseBitmap.CollectChanges())
 }
 

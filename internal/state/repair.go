@@ -18,6 +18,8 @@ type DamageError struct {
 	Table table.ID
 	Index proof.VersionIndex
 	Cause error
+
+	isInSegment bool
 }
 
 func (damage *DamageError) Error() string {
@@ -29,7 +31,7 @@ func (damage *DamageError) Unwrap() error { return damage.Cause }
 // convertDamage returns nil unless err reports a damaged record.
 func (target *tableStore) convertDamage(err error) *DamageError {
 	if corruption, isCorruption := errors.AsType[*recordlog.CorruptionError](err); isCorruption {
-		return &DamageError{Table: target.id, Index: proof.VersionIndex(corruption.Index), Cause: corruption.Cause}
+		return &DamageError{Table: target.id, Index: proof.VersionIndex(corruption.Index), Cause: corruption.Cause, isInSegment: corruption.IsInSegment}
 	}
 	return nil
 }
@@ -126,7 +128,7 @@ func (store *Store) Repair(damage *DamageError, peer Peer) error {
 	}
 	store.pruneMutex.Lock()
 	defer store.pruneMutex.Unlock()
-	if uint64(damage.Index) < counts.table.log.GetPrefix().End() {
+	if prefix := counts.table.log.GetPrefix(); uint64(damage.Index) < prefix.End() && (damage.isInSegment || !prefix.IsSealed) {
 		return counts.table.repairSegment(uint64(damage.Index), peer)
 	}
 	// The offset of a group comes from the intact record before it, so the repair starts with the first damaged group.
@@ -166,6 +168,9 @@ func (target *tableStore) repairGroup(firstIndex uint64, fetchPatch func(PatchRe
 	var payloads [][]byte
 	if start.Frontier, payloads, err = decodePatch(patch, request, summary.VersionRoot); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnauthentic, err)
+	}
+	if err := target.log.UnsealRecords(start.RecordBytes, uint64(len(patch))); err != nil {
+		return err
 	}
 	store.writeMutex.Lock()
 	defer store.writeMutex.Unlock()

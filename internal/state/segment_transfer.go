@@ -56,10 +56,14 @@ func (store *Store) ExportSegment(output io.Writer, encodedRequest []byte) error
 	if err == nil && synced.VersionCount(id) < subtree.End() {
 		err = store.Sync()
 	}
+	selection := recordlog.Selection{Subtree: subtree, Indexes: indexes}
+	if err == nil {
+		selection.NeedsSealedRecords, err = counts.table.needsSealedRecords(indexes)
+	}
 	if err != nil {
 		return err
 	}
-	return counts.table.reportReadError(counts.table.log.ExportSegment(output, recordlog.Selection{Subtree: subtree, Indexes: indexes}))
+	return counts.table.reportReadError(counts.table.log.ExportSegment(output, selection))
 }
 
 // fetchSegment writes the segment file for selection.

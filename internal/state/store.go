@@ -20,6 +20,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/vinterhall/vinterdb/internal/archive"
 	"github.com/vinterhall/vinterdb/internal/durable"
 	"github.com/vinterhall/vinterdb/internal/readthrough"
 	"github.com/vinterhall/vinterdb/internal/state/appendfile"
@@ -64,8 +65,10 @@ type Options struct {
 	BeforeSync func(height proof.Height) error
 	// ImportsWithoutSecondaryIndexes is for a store that is only ever imported into and exported from.
 	ImportsWithoutSecondaryIndexes bool
-	// ChunkBytes, unless 0, allows Prune. It is the size of the files into which the logs are divided.
+	// ChunkBytes, unless 0, allows Prune or Seal. It is the size of the files into which the logs are divided.
 	ChunkBytes uint64
+	// Archive holds the versions that Seal has moved.
+	Archive *archive.Archive
 	// History reaches Store.ServeHistory of a store that is not pruned.
 	History readthrough.Source
 }
@@ -164,6 +167,7 @@ func (store *Store) openFiles() (err error) {
 		return err
 	}
 	store.files = appendfile.NewDirectory(options.FS, store.getLogDirectory(), options.CacheBytes/4)
+	store.files.Archive = options.Archive
 	if err := store.files.LoadChunks(); err != nil {
 		return err
 	}

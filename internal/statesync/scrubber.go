@@ -3,8 +3,10 @@ package statesync
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/archive"
 	"github.com/vinterhall/vinterdb/internal/state"
 )
 
@@ -49,7 +51,8 @@ func (scrubber Scrubber) Run(ctx context.Context) error {
 		if err := scrubber.repairReportedDamage(ctx, delay); err != nil {
 			return err
 		}
-		if err := scrubber.runPass(ctx); err != nil {
+		// An outage of the archive has its own metric. The next pass continues at the saved cursor.
+		if err := scrubber.runPass(ctx); err != nil && !errors.Is(err, archive.ErrUnavailable) {
 			return err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/archive"
 	"github.com/vinterhall/vinterdb/internal/durable"
 	"github.com/vinterhall/vinterdb/internal/keyindex"
 	"github.com/vinterhall/vinterdb/internal/node"
@@ -54,8 +55,8 @@ func (signer *countersigner) run(ctx context.Context) error {
 			}
 			<-ctx.Done()
 			return ctx.Err()
-		case errors.Is(err, durable.ErrCorrupt):
-			signer.runtime.Logger.Error("countersigning waits for a repair", "error", err)
+		case errors.Is(err, durable.ErrCorrupt) || errors.Is(err, archive.ErrUnavailable):
+			signer.runtime.Logger.Error("countersigning waits for a repair or for the archive", "error", err)
 			if err := notify.Sleep(ctx, corruptRetryDelay); err != nil {
 				return err
 			}

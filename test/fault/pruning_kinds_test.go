@@ -16,6 +16,7 @@ import (
 // pruningFaultKinds are injected, besides faultKinds, in networks with a short retention.
 var pruningFaultKinds = []faultKind{
 	{"kill during pruning", 0.2, (*round).killDuringPruning},
+	{"kill during sealing", 0.1, (*round).killDuringSealing},
 	{"kill during a join", 0, (*round).killDuringJoin},
 }
 
@@ -35,9 +36,17 @@ func waitForFile(candidates []cluster.Node, pattern string, timeout time.Duratio
 	return "", false
 }
 
-// killDuringPruning waits for two sync points, each of which lets the nodes prune further.
 func (r *round) killDuringPruning() any {
-	name, found := waitForFile(r.listRunningReplicas(), "state/logs/*.pruned.tmp", 32*time.Second)
+	return r.killWriterOf(r.listRunningReplicas(), "state/logs/*.pruned.tmp")
+}
+
+func (r *round) killDuringSealing() any {
+	return r.killWriterOf(r.listRunningPartyNodes(), "archive/*.tmp")
+}
+
+// killWriterOf waits for two sync points, each of which lets the nodes prune and seal further.
+func (r *round) killWriterOf(candidates []cluster.Node, pattern string) any {
+	name, found := waitForFile(candidates, pattern, 32*time.Second)
 	if !found {
 		return nil
 	}

@@ -35,13 +35,15 @@ type network struct {
 	early *proof.Receipt
 }
 
-func startPrunedNetwork(t *testing.T) *network {
-	t.Parallel()
+func startPrunedNetwork(t *testing.T, archiveURL string) *network {
 	n := &network{t: t, Cluster: clustertest.Start(t, cluster.Options{
 		Topology:         cluster.Topology{PartyCount: 2, ReplicaCount: 2, LogNodeCount: 1},
 		HistoryRetention: node.Retention(time.Second),
 		EditGenesis:      func(genesis *proof.Genesis) { genesis.Limits.ConflictWindowWrites = 2000 },
 		EditConfig: func(name string, config *node.Config) {
+			if name == ownVerifier {
+				config.Storage.ArchiveURL = archiveURL
+			}
 			if name == completeNode {
 				config.Storage.HistoryRetention = node.RetainAll
 			}
@@ -144,7 +146,8 @@ func (n *network) replaceDisk(name string) {
 }
 
 func TestPrunedHistoryIsReadThroughTheVerifier(t *testing.T) {
-	n := startPrunedNetwork(t)
+	t.Parallel()
+	n := startPrunedNetwork(t, "")
 	n.requireWholeHistory(prunedNode)
 
 	n.replaceDisk(ownVerifier)
@@ -163,7 +166,8 @@ func TestPrunedHistoryIsReadThroughTheVerifier(t *testing.T) {
 }
 
 func TestPrunedNodeIsReplacedAndRestored(t *testing.T) {
-	n := startPrunedNetwork(t)
+	t.Parallel()
+	n := startPrunedNetwork(t, "")
 	n.replaceDisk(prunedSibling)
 	n.StartNodes(prunedSibling)
 	log, err := os.ReadFile(n.GetNode(prunedSibling).LogFile)

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -110,4 +111,59 @@ func TestQuorumRecoversFromAFork(t *testing.T) {
 	require.NoError(t, json.Unmarshal(body, &listed))
 	require.Equal(t, abandoned.TransactionHash, listed.TransactionHash)
 	require.Equal(t, "party3", listed.Party)
+}
+
+// updateUntilPruned returns once the named replica node has pruned height.
+func (n *network) updateUntilPruned(name string, height proof.Height) {
+	db := n.OpenDB(name)
+	clustertest.WaitUntil(n.t, func() error {
+		for range 10 {
+			_, err := db.Exec("UPDATE prices SET note = UUID() WHERE id >= 100")
+			require.NoError(n.t, err)
+		}
+		if status := n.WaitForStatus(name, func(node.Status) bool { return true }); status.PrunedHeight <= height {
+			return fmt.Errorf("pruned_height=%d, expected more than %d", status.PrunedHeight, height)
+		}
+		return nil
+	})
+}
+
+// The surviving height is above the pruned height of party2's replica node, and below that of party1's.
+func TestPrunedAndSealedNodesRecoverFromAFork(t *testing.T) {
+	n := startNetwork(t, cluster.Options{
+		HistoryRetention: node.Retention(time.Second),
+		EditGenesis:      func(genesis *proof.Genesis) { genesis.Limits.ConflictWindowWrites = 2000 },
+	})
+	const query = "SELECT GROUP_CONCAT(id, note ORDER BY id) FROM prices"
+	for id := range 20 {
+		n.insertPrice("party1-replica1", 100+id)
+	}
+	early := n.insertPrice("party1-replica1", 1)
+	earlyRows := n.queryString("party1-replica1", query)
+	n.updateUntilPruned("party2-replica1", 300)
+	common := n.insertPrice("party3-replica1", 2)
+	n.waitForQuorum(common.Height)
+	commonRows := n.queryString("party3-replica1", query)
+	n.StopNodes("party3-verifier", "party3-replica1")
+	n.waitForQuorum(n.insertPrice("party2-replica1", 3).Height)
+	n.StopNodes("party2-replica1")
+	n.updateUntilPruned("party1-replica1", common.Height+10)
+
+	require.NoError(t, n.log.Close())
+	statusCode, body := n.postDocument("party1-verifier", "/v1/fork-recovery", n.startRecoveredLog("party3-verifier"))
+	require.Equal(t, http.StatusOK, statusCode, string(body))
+	for _, name := range []string{"party3-verifier", "party3-replica1", "party2-replica1"} {
+		require.NoError(t, n.StartNode(name))
+	}
+	for _, name := range n.listPartyNodes() {
+		n.WaitForStatus(name, func(status node.Status) bool { return status.Epoch == 2 && status.Ready })
+	}
+	resumed := n.insertPrice("party1-replica1", 4)
+	n.waitForQuorum(resumed.Height)
+	for _, name := range n.replicas {
+		require.Equal(t, commonRows, n.queryString(name, query+" WHERE id <> 4"), name)
+		require.Equal(t, earlyRows, n.queryString(name, fmt.Sprint(query, " AS OF ", early.Height)), name)
+		require.Equal(t, resumed.StateDigest.String(), n.queryString(name, fmt.Sprintf("SELECT LEDGER_DIGEST(%d)", resumed.Height)))
+	}
+	n.requireOnlyAlarms(node.AlarmFork, node.AlarmRollback, node.AlarmRetiredKeyFork)
 }

@@ -78,6 +78,13 @@ func (storage raftStorage) Entries(begin, end, maxBytes uint64) (entries []*raft
 }
 
 func (storage raftStorage) Term(index uint64) (uint64, error) {
+	if height := proof.Height(index); height > 0 && height < storage.log.CheckpointHeight() {
+		header, err := storage.log.ReadHeader(height)
+		if err != nil { // As in Entries. The batch can also be in an archive that is not mounted.
+			return 0, raft.ErrCompacted
+		}
+		return header.Term, nil
+	}
 	return readHeader(storage.log, proof.Height(index)).Term, nil
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/vinterhall/vinterdb/internal/archive"
 	"github.com/vinterhall/vinterdb/internal/durable"
 )
 
@@ -30,6 +31,9 @@ var ErrNotCached = errors.New("the data is not cached")
 
 // Directory is a set of files that share a block cache. It is safe for concurrent use.
 type Directory struct {
+	// Archive holds the chunks that File.SealBefore has sealed. It must be set before the first use.
+	Archive *archive.Archive
+
 	fileSystem vfs.FS
 	path       string
 	cache      blockCache
@@ -41,14 +45,14 @@ type Directory struct {
 
 	// mutex guards handles. Readers hold it shared while they use a handle.
 	mutex   sync.RWMutex
-	handles map[string]vfs.File // nil after Close.
+	handles map[string]archive.Reader // nil after Close.
 }
 
 // NewDirectory uses the existing directory at path. Flushed blocks in memory grow on demand up to cacheBytes.
 func NewDirectory(fileSystem vfs.FS, path string, cacheBytes int64) *Directory {
 	retainedBytes := cacheBytes / 4
 	return &Directory{
-		fileSystem: fileSystem, path: path, handles: map[string]vfs.File{},
+		fileSystem: fileSystem, path: path, handles: map[string]archive.Reader{},
 		cache: newBlockCache(cacheBytes - retainedBytes), retained: retention{maxBlockCount: uint64(retainedBytes / BlockSize)},
 	}
 }
@@ -117,6 +121,8 @@ func (directory *Directory) readAt(name string, destination []byte, offset uint6
 	}
 	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w: the file is truncated or missing", ErrCorrupt)
+	} else if errors.Is(err, durable.ErrCorrupt) {
+		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	if err != nil {
 		return fmt.Errorf("read %s: offset=%d length=%d: %w", name, offset, len(destination), err)
@@ -126,8 +132,12 @@ func (directory *Directory) readAt(name string, destination []byte, offset uint6
 
 func (directory *Directory) readIfOpen(name string, destination []byte, offset uint64) (isOpen bool, err error) {
 	directory.mutex.RLock()
-	defer directory.mutex.RUnlock()
 	handle, isOpen := directory.handles[name]
+	if _, isSealed := handle.(*archive.File); isSealed {
+		directory.mutex.RUnlock()
+	} else {
+		defer directory.mutex.RUnlock()
+	}
 	if !isOpen {
 		return false, nil
 	}
@@ -147,7 +157,7 @@ func (directory *Directory) openHandle(name string) error {
 		return nil
 	}
 	directory.closeHandles(maxOpenHandles - 1)
-	handle, err := directory.fileSystem.Open(directory.fileSystem.PathJoin(directory.path, name))
+	handle, err := directory.Archive.OpenEither(directory.fileSystem, directory.fileSystem.PathJoin(directory.path, name))
 	if err == nil {
 		directory.handles[name] = handle
 	}

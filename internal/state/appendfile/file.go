@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/vinterhall/vinterdb/internal/durable"
 )
@@ -35,6 +36,10 @@ type File struct {
 
 	tailMutex sync.Mutex           // Serializes replacements of tail.
 	tail      atomic.Pointer[tail] // nil until the first use.
+
+	// The caller serializes SealBefore and Unseal, which use these.
+	sealedEnd  uint64
+	unsealTime time.Time
 
 	flushMutex  sync.Mutex // Serializes disk writes.
 	flushedSize atomic.Uint64

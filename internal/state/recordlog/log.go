@@ -195,7 +195,7 @@ func (log *Log) Flush(extent *Extent) error {
 func (log *Log) ReadNode(level uint8, index uint64) (merkle.Hash, error) {
 	for {
 		prefix := log.prefix.Load()
-		if (index+1)<<level <= prefix.End() {
+		if (index+1)<<level <= prefix.End() && !prefix.IsSealed {
 			return prefix.getFrontierNode(level, index)
 		}
 		if hash, err := log.readDenseNode(level, index); err == nil || log.prefix.Load() == prefix {
@@ -253,9 +253,12 @@ func (log *Log) NewCursor() Cursor { return Cursor{log: log} }
 func (cursor *Cursor) ReadRecord(index uint64) (payload []byte, err error) {
 	for {
 		prefix := cursor.log.prefix.Load()
-		if index < prefix.extent.RecordCount() {
+		isInSegment := index < prefix.extent.RecordCount()
+		if isInSegment {
 			payload, err = cursor.readFromSegment(&prefix.Segments[prefix.FindSegment(index)], index)
-		} else {
+			isInSegment = !prefix.IsSealed || !errors.Is(err, ErrPruned)
+		}
+		if !isInSegment {
 			payload, err = cursor.seekAndRead(index)
 		}
 		if err == nil {
@@ -264,7 +267,7 @@ func (cursor *Cursor) ReadRecord(index uint64) (payload []byte, err error) {
 		}
 		cursor.nextIndex, cursor.segment = 0, nil
 		if cursor.log.prefix.Load() == prefix { // Otherwise pruning may have just deleted the file.
-			return nil, cursor.log.wrapError(index, err)
+			return nil, cursor.log.wrapError(index, isInSegment, err)
 		}
 	}
 }
@@ -330,9 +333,10 @@ func readPayload(reader *appendfile.Reader, index, maxLength uint64) ([]byte, er
 
 // CorruptionError reports damage at or near one record. It wraps appendfile.ErrCorrupt.
 type CorruptionError struct {
-	LogName string
-	Index   uint64
-	Cause   error
+	LogName     string
+	Index       uint64
+	IsInSegment bool
+	Cause       error
 }
 
 func (err *CorruptionError) Error() string {
@@ -341,9 +345,9 @@ func (err *CorruptionError) Error() string {
 
 func (err *CorruptionError) Unwrap() error { return err.Cause }
 
-func (log *Log) wrapError(index uint64, err error) error {
+func (log *Log) wrapError(index uint64, isInSegment bool, err error) error {
 	if errors.Is(err, appendfile.ErrCorrupt) {
-		return &CorruptionError{LogName: log.name, Index: index, Cause: err}
+		return &CorruptionError{LogName: log.name, Index: index, IsInSegment: isInSegment, Cause: err}
 	}
 	return err
 }

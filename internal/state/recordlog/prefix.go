@@ -1,6 +1,7 @@
 package recordlog
 
 import (
+	"context"
 	"errors"
 	"math/bits"
 	"slices"
@@ -51,6 +52,8 @@ type Prefix struct {
 	Segments []Segment
 	// RecordBytes is the offset of the next record in the records file.
 	RecordBytes uint64
+	// IsSealed says that nothing is deleted: the three files still have all of the prefix, the records in an archive.
+	IsSealed bool
 
 	extent Extent // Set by SetPrefix.
 }
@@ -93,7 +96,7 @@ func (prefix *Prefix) getFrontierNode(level uint8, index uint64) (merkle.Hash, e
 
 // AppendPrefix appends the encoding of prefix.
 func AppendPrefix(buffer []byte, prefix *Prefix) []byte {
-	buffer = canon.AppendCount(canon.AppendUvarint(buffer, prefix.RecordBytes), len(prefix.Segments))
+	buffer = canon.AppendCount(canon.AppendBool(canon.AppendUvarint(buffer, prefix.RecordBytes), prefix.IsSealed), len(prefix.Segments))
 	for ordinal := range prefix.Segments {
 		buffer = AppendSegment(buffer, &prefix.Segments[ordinal])
 	}
@@ -102,7 +105,7 @@ func AppendPrefix(buffer []byte, prefix *Prefix) []byte {
 
 // ReadPrefix is the inverse of AppendPrefix.
 func ReadPrefix(reader *canon.Reader) Prefix {
-	prefix := Prefix{RecordBytes: reader.ReadUvarint()}
+	prefix := Prefix{RecordBytes: reader.ReadUvarint(), IsSealed: reader.ReadBool()}
 	for range reader.ReadCount(merkle.HashSize) {
 		prefix.Segments = append(prefix.Segments, ReadSegment(reader, prefix.End()))
 	}
@@ -132,6 +135,14 @@ func (log *Log) DiscardPrefix() error {
 		log.offsets.DiscardBefore(computeOffsetBytes(prefix.End())),
 		log.tree.DiscardBefore(computeTreeBytes(prefix.End())))
 }
+
+// SealPrefix is appendfile.File.SealBefore for the records of a sealed prefix.
+func (log *Log) SealPrefix(ctx context.Context) (isDone bool, err error) {
+	return log.records.SealBefore(ctx, log.prefix.Load().RecordBytes)
+}
+
+// UnsealRecords is appendfile.File.Unseal for the records file.
+func (log *Log) UnsealRecords(offset, length uint64) error { return log.records.Unseal(offset, length) }
 
 // SplitRange covers the records from first toward end, which follow the prefix, with subtrees of at most maxBytes and
 // MaxSegmentRecords, as far as MinSegmentLevel allows. It stops once they have totalBytes.

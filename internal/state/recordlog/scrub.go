@@ -37,7 +37,7 @@ func (scrubber *Scrubber) GetChecked() Extent { return scrubber.checked }
 // skipPrefix moves past the records that pruning has replaced, and reports whether there were any.
 func (scrubber *Scrubber) skipPrefix() bool {
 	prefix := scrubber.log.prefix.Load()
-	if scrubber.checked.RecordCount() >= prefix.End() {
+	if scrubber.checked.RecordCount() >= prefix.End() || prefix.IsSealed {
 		return false
 	}
 	scrubber.checked = prefix.extent
@@ -79,7 +79,7 @@ func (scrubber *Scrubber) CheckNextGroup() (isDone bool, err error) {
 	} else if err == nil && checked.RecordCount()%GroupLength == 0 {
 		scrubber.checked = checked.clone()
 	}
-	return false, scrubber.log.wrapError(firstIndex, err)
+	return false, scrubber.log.wrapError(firstIndex, false, err)
 }
 
 func (extent *Extent) clone() Extent {
@@ -107,14 +107,14 @@ func compareBytes(reader *appendfile.Reader, expected []byte, description string
 	return err
 }
 
-// FindRecordEnd returns the offset after an intact record, or the first offset if the record is in the prefix.
+// FindRecordEnd returns the offset after an intact record, or the first offset if the record is pruned.
 func (log *Log) FindRecordEnd(index uint64) (uint64, error) {
-	if prefix := log.prefix.Load(); index < prefix.End() {
+	if prefix := log.prefix.Load(); index+1 == prefix.End() || index < prefix.End() && !prefix.IsSealed {
 		return prefix.RecordBytes, nil
 	}
 	cursor := log.NewCursor()
-	_, err := cursor.ReadRecord(index)
-	return cursor.reader.Offset(), err
+	_, err := cursor.seekAndRead(index)
+	return cursor.reader.Offset(), log.wrapError(index, false, err)
 }
 
 // RewriteGroup durably overwrites the group that follows start with authentic payloads. It must not

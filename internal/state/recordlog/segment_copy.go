@@ -54,6 +54,9 @@ func writeSegmentFile(options Options, selection Selection, addContent func(*seg
 // copySubtree passes the log's content to encoder, bypassing the cache. It can fail if the prefix changes meanwhile.
 func (log *Log) copySubtree(encoder *segmentEncoder) (err error) {
 	prefix := log.prefix.Load()
+	if encoder.selection.NeedsSealedRecords {
+		prefix = new(Prefix)
+	}
 	for err == nil && encoder.nextIndex < encoder.segment.End() {
 		if encoder.nextIndex < prefix.End() {
 			err = copySegment(encoder, &prefix.Segments[prefix.FindSegment(encoder.nextIndex)])
@@ -61,7 +64,7 @@ func (log *Log) copySubtree(encoder *segmentEncoder) (err error) {
 			err = log.copyDenseRecords(encoder)
 		}
 	}
-	return log.wrapError(encoder.nextIndex, err)
+	return log.wrapError(encoder.nextIndex, encoder.nextIndex < prefix.End(), err)
 }
 
 func copySegment(encoder *segmentEncoder, source *Segment) error {
@@ -134,7 +137,7 @@ func (log *Log) ScrubSegment(segment *Segment, throttle func() error) error {
 	if errors.Is(err, appendfile.ErrCorrupt) {
 		segment.file.isDamaged.Store(true)
 	}
-	return log.wrapError(segment.First, err)
+	return log.wrapError(segment.First, true, err)
 }
 
 type comparingWriter struct{ stored appendfile.Reader }

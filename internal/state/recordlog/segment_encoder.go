@@ -16,6 +16,8 @@ type Selection struct {
 	Subtree
 	// Indexes are the records to keep, in ascending order.
 	Indexes []uint64
+	// NeedsSealedRecords says that the segments of the source's sealed prefix lack some of them.
+	NeedsSealedRecords bool
 	// OnRecord, if set, is called for each kept record, before the segment is verified. It may sleep.
 	OnRecord func(index uint64, payload []byte) error
 }

@@ -1,0 +1,51 @@
+package membership_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+func (c *consortium) setShortRetention(names ...string) {
+	for _, name := range names {
+		config := c.loadConfig(name)
+		config.Storage.HistoryRetention = node.Retention(time.Second)
+		require.NoError(c.t, node.WriteConfig(c.getConfigPath(name), config))
+	}
+}
+
+func TestAdmittedPartyGetsHistoryThatOthersHavePrunedOrSealed(t *testing.T) {
+	t.Parallel()
+	c := foundConsortium(t, []string{"farm"}, []string{"log1"})
+	founders := slices.Collect(maps.Keys(c.processes))
+	c.stopNodes(syscall.SIGTERM, founders...)
+	c.setShortRetention(founders...)
+	c.startNodes(founders...)
+	early, err := proof.ParseDocument[proof.Receipt]([]byte(c.readFile(c.execute(firstReplica, "INSERT INTO events VALUES (-1, 'early')"))))
+	require.NoError(t, err)
+	c.execute(firstReplica, "DELETE FROM events")
+	descriptor := c.initParty("yard", 1)
+	c.setShortRetention("yard-replica1", "yard-verifier")
+	stopLoad := c.startLoad()
+	c.waitForStatus(firstReplica, func(status node.Status) bool { return status.PrunedHeight > 1100 })
+	stopLoad()
+
+	copies := c.collectApprovals(firstReplica, []string{"farm"}, "admit", descriptor)
+	admissionHeight := c.submitProposal(firstReplica, copies)
+	c.joinNetwork(descriptor, copies)
+	c.runAudit("verify", c.execute("yard-replica1", "INSERT INTO events (id) VALUES (-2)"), "--expect", "committed")
+	c.requireHealthy(admissionHeight)
+	require.Contains(t, c.readFile(c.getPath("yard", "yard-replica1.log")), "joining the ledger")
+	var note string
+	require.NoError(t, c.openDB("yard-replica1").QueryRow(fmt.Sprint("SELECT note FROM events AS OF ", early.Height)).Scan(&note))
+	require.Equal(t, "early", note)
+	require.NoError(t, c.openDB("yard-replica1").QueryRow(fmt.Sprintf("SELECT LEDGER_RECEIPT(%d)", early.Position)).Scan(new(string)))
+}

@@ -1,0 +1,101 @@
+package retention
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/archive/archivetest"
+	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/internal/state/statetest"
+)
+
+// auditEarlyHeight runs a command of vinterdb-audit, which verifies what it fetches.
+func (n *network) auditEarlyHeight(arguments ...string) clustertest.CommandResult {
+	verifier := n.GetNode(ownVerifier)
+	return clustertest.RunCommand(n.t, "vinterdb-audit", append(arguments, "--genesis", n.GenesisFile, "--url", verifier.HTTPURL, "--token", verifier.Token,
+		"--table", "trade.prices", "--height", fmt.Sprint(n.early.Height), "--output", filepath.Join(n.t.TempDir(), "output"))...)
+}
+
+func (n *network) waitForMetric(name, line string) {
+	clustertest.WaitUntil(n.t, func() error {
+		if metrics, _ := n.GetNode(name).Get(n.t.Context(), "/metrics"); !strings.Contains(string(metrics), "\n"+line+"\n") {
+			return fmt.Errorf("%s does not report %q", name, line)
+		}
+		return nil
+	})
+}
+
+func TestVerifierKeepsHistoryInS3AndRepairsIt(t *testing.T) {
+	t.Parallel()
+	server := archivetest.StartS3Server(t)
+	n := startPrunedNetwork(t, server.URL)
+	db, complete := n.OpenDB(prunedNode), n.OpenDB(completeNode)
+	clustertest.WaitUntil(t, func() error { // A chunk is sealed only once all of it has left the conflict window.
+		n.executeStatement(db, "UPDATE prices SET price = price + 1 WHERE id >= 170")
+		if paths, _ := filepath.Glob(filepath.Join(n.GetNode(ownVerifier).DataDirectory, "state/logs/*.records.sealed")); len(paths) == 0 {
+			return errors.New("no version log is sealed")
+		}
+		return nil
+	})
+	clustertest.WaitUntil(t, func() error {
+		for pattern, isExpected := range map[string]bool{"ledger/0000000002.segment.sealed": true, "archive/*.zst": false} {
+			if paths, _ := filepath.Glob(filepath.Join(n.GetNode(ownVerifier).DataDirectory, pattern)); len(paths) > 0 != isExpected {
+				return fmt.Errorf("%s matches %q", pattern, paths)
+			}
+		}
+		return nil
+	})
+	restartVerifier := func() { // This empties its caches.
+		n.KillNodes(ownVerifier)
+		n.StartNodes(ownVerifier)
+	}
+	server.Delay.Store(int64(20 * time.Millisecond))
+	require.Zero(t, n.auditEarlyHeight("export").ExitCode)
+	restartVerifier()
+	start, requestCount := time.Now(), server.RequestCount.Load()
+	require.Zero(t, n.auditEarlyHeight("prove", "--key", "100").ExitCode)
+	t.Logf("a row proof took %v and %d requests", time.Since(start), server.RequestCount.Load()-requestCount)
+	n.requireWholeHistory(prunedNode)
+
+	server.IsDown.Store(true)
+	restartVerifier()
+	n.waitForMetric(ownVerifier, "vinterdb_archive_failing 1")
+	n.executeStatement(db, "UPDATE prices SET price = price + 1")
+	height := n.WaitForStatus(prunedNode, func(node.Status) bool { return true }).Height
+	require.Empty(t, n.WaitForStatus(ownVerifier, func(status node.Status) bool { return status.QuorumHeight >= height }).Alarms)
+	require.Contains(t, n.auditEarlyHeight("prove", "--key", "100").Stderr, "the archive is unavailable")
+
+	objects, err := filepath.Glob(filepath.Join(server.Directory, "*.zst"))
+	require.NoError(t, err)
+	for index, path := range objects {
+		if index%2 == 0 {
+			require.NoError(t, os.Remove(path))
+		} else {
+			statetest.EditFile(t, vfs.Default, path, statetest.FlipMiddleBit)
+		}
+	}
+	server.IsDown.Store(false)
+	server.Delay.Store(0)
+	restartVerifier()
+	for _, kind := range []node.AlarmKind{node.AlarmCorruptLedger, node.AlarmCorruptState} {
+		n.WaitForStatus(ownVerifier, func(status node.Status) bool {
+			return slices.ContainsFunc(status.Alarms, func(alarm node.Alarm) bool { return alarm.Kind == kind })
+		})
+	}
+	for _, query := range n.listHistoricalQueries() {
+		var actual string
+		clustertest.WaitUntil(t, func() error { return db.QueryRow(query).Scan(&actual) })
+		require.Equal(t, n.queryText(complete, query), actual)
+	}
+	require.Eventually(t, func() bool { return n.auditEarlyHeight("export").ExitCode == 0 }, clustertest.Timeout, 100*time.Millisecond)
+}
