@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Measures how long a replica node with an empty disk takes to become ready, while the network commits.
+# CORES lists the cores of the new node. A second run reuses the rows in DATA_DIRECTORY.
 set -euo pipefail
 
 if [[ $# -lt 3 ]]; then
@@ -28,12 +29,11 @@ until [[ -f $directory/cluster.json ]]; do
   sleep 0.2
 done
 pid=$(get_field $node pid)
-cores=$(taskset -pc "$pid" | cut -d: -f2 | tr -d ' ')
 kill "$pid"
 while kill -0 "$pid" 2>/dev/null; do sleep 0.2; done
 rm -r "$(get_field $node data_dir)"
 
-"$vinterdb" bench --dsn "$(get_field party1-replica1 dsn)" --rows "$row_count" --rate "$rate" --connections 1000 --duration "${DURATION:-90s}" &
+"$vinterdb" bench --dsn "$(get_field party1-replica1 dsn)" --rows "$row_count" --rate "$rate" --connections 1000 --reuse-data --duration 1h &
 bench_pid=$!
 # Loading commits few, large transactions, so half the rate shows that it has ended.
 for ((previous = $(count_commits); ; previous = current)); do
@@ -44,13 +44,13 @@ for ((previous = $(count_commits); ; previous = current)); do
 done
 
 start=$SECONDS
-taskset -c "$cores" "$vinterdb" replica --config "$directory/$node.toml" >"$directory/$node.log" 2>&1 &
+taskset -c "${CORES:-0-3}" "$vinterdb" replica --config "$directory/$node.toml" >"$directory/$node.log" 2>&1 &
 until curl -sf -o /dev/null "$(get_field $node http_url)/readyz"; do
   kill -0 $!
   sleep 0.2
 done
 seconds=$((SECONDS - start))
-wait $bench_pid
+echo "$((($(count_commits) - current) / (seconds > 0 ? seconds : 1))) commits/s meanwhile"
 grep -E 'joining|live' "$directory/$node.log" || true
 du -sm "$directory"/*/{ledger,state} 2>/dev/null || true
 echo "ready after $seconds s"

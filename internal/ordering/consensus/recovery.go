@@ -131,7 +131,8 @@ func (request fetchRequest) deliver(node *Node, sender proof.NodeID) {
 		return
 	}
 	commonHeight := request.verifiedHeight
-	if node.containsEntry(request.last) {
+	// An unreadable header, which can be archived, only makes the reply start earlier.
+	if header, err := node.log.ReadHeader(min(max(request.last.Height, 1), node.getLastEntry().Height)); err == nil && (EntryID{header.Term, header.Height}) == request.last {
 		commonHeight = request.last.Height
 	}
 	batches, err := readEncodedBatches(node.log, min(commonHeight, checkpoint.Height)+1, min(commonHeight+maxFetchBatches, checkpoint.Height), maxFetchBytes)

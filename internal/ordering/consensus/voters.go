@@ -46,8 +46,8 @@ func (node *Node) findOutgoingVoters() []proof.Node {
 		return nil
 	}
 	changeHeight := changes[len(changes)-1].Height
-	for height := changeHeight; height < node.getLastEntry().Height; height++ {
-		if readHeader(node.log, height).Term == readHeader(node.log, height+1).Term {
+	for height := node.getLastEntry().Height; height > changeHeight; height-- { // Newest first: changeHeight can be archived.
+		if readHeader(node.log, height).Term == readHeader(node.log, height-1).Term {
 			return nil
 		}
 	}
