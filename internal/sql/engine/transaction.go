@@ -43,7 +43,6 @@ type transactionState struct {
 	expiry proof.Timestamp
 }
 
-
 // IsInTransaction reports whether a transaction stays open between statements.
 func (session *Session) IsInTransaction() bool {
 	return session.isExplicit || !session.isAutocommit && session.transaction != nil
