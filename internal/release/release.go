@@ -9,9 +9,12 @@ import (
 	"github.com/vinterhall/vinterdb/proof/format"
 )
 
+// linkedCommit is set by the Makefile, because Go records no commit in a worktree or with -buildvcs=false.
+var linkedCommit string
+
 // Describe returns the release, its commit and the supported format versions, as --version prints them.
 func Describe() string {
-	version, commit := "unknown", "unknown"
+	version, commit := "unknown", cmp.Or(linkedCommit, "unknown")
 	if info, isFound := debug.ReadBuildInfo(); isFound {
 		version = cmp.Or(info.Main.Version, version)
 		for _, setting := range info.Settings {

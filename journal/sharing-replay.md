@@ -1,0 +1,64 @@
+# Sharing replay time and disks
+
+## Problem
+
+Every node replays everything in one order. One party's bulk updates held another's commits for 1.4 to 3.6 s on an 8-core VM and made some fail.
+Inputs of a few kilobytes cost every node seconds without touching the work budget, and nothing counted stored bytes.
+
+## Unmetered paths
+
+A fix that changes no outcome applies to both format versions.
+
+| Path | Fix | Version |
+|---|---|---|
+| An error message listed 4,096 ENUM members for each invalid row | Format it on demand; stop at the first invalid row | Both |
+| Prefetching parsed unvalidated rows once per foreign key column | Only validated rows, and 16 columns each | Both |
+| A body's lists were allocated before the limit check | Count first. The rest is still parsed, because `malformed` precedes `limit_exceeded` | Both |
+| Each catalog change rebuilt the index of all foreign keys | Update only the affected parents | Both |
+| Scans passed removed index entries, 3 ms per 50,000 | Cache the empty ranges that were slow. Their cost depends on compaction, so it cannot be metered | Both |
+| `LIKE` searched for each character's weight | A direct table; four times the work per step | Both; 2 |
+| Table IDs, restored fill values, the key index of a new index | Charged or limited | 2 |
+
+The expanding collations added a path of their own: ignorable characters take time but produce no key bytes, so replay charges the text.
+
+## Large transactions
+
+`BenchmarkLargestTransaction`, 100,000 rows with five random indexes, on a 32-core VM, three alternating runs:
+
+| Milliseconds of replay | Insert | Update | Delete |
+|---|--:|--:|--:|
+| edbf1c5 | 514-640 | 855-1,201 | 419-604 |
+| 3d9d00f: entries derived and applied in parallel, not measured apart | 268-313 | 447-477 | 242-290 |
+| Without indexes, both commits | 260-494 | 201-318 | 174-279 |
+
+`BenchmarkHeavyJobs` at 3d9d00f, two runs on that VM, with the origin pacing its large transactions. No commit of the other party failed.
+The third run and all three of edbf1c5 ended at a race in the benchmark's set-up, so pacing has no figure of its own.
+
+| Job | Other party's slowest commit, ms |
+|---|--:|
+| CREATE INDEX; rewriting ALTER, of a million rows | 24-25; 25-31 |
+| Insert; update of ten 4 MB rows | 45-71; 140-345 |
+| Update of 100,000 rows without an index; cascade to 90,000 | 245-302; 263-397 |
+| Insert; update; delete of up to 100,000 rows with five indexes | 289-374; 530-626; 508-519 |
+| Ten such inserts; six such updates at once, with one index | 306-343; 417-434 |
+
+Concurrent jobs no longer add up, but **one transaction of the maximum size still misses the target of 250 ms**. We expected the indexes to be the whole
+cost. Without any, a row still takes 2 to 3 µs, spread evenly over prefetching, staging and appending. On 8 cores at a load average of 45, one such transaction
+still made the other party's replica stale. Meeting the target needs a transaction that is staged in bounded steps, or a lower `max_transaction_writes`.
+
+Pacing at the origin needs no format change, unlike work declared to the log. It restrains only honest nodes; a dishonest one is bounded by its
+work budget and by admission in bytes.
+
+## Stored bytes
+
+| Where to count | Verdict |
+|---|---|
+| In memory | Lost at a restart, so the quota would not be deterministic |
+| A row per party | Up to 40 more versions per batch |
+| Sampled in steps of 64 KiB | Small users would see zero |
+| **One row for all parties** | Chosen: one version per batch, of about 15 bytes per party |
+
+Generated idempotency keys live in one table per day. Hourly tables would have left 44,000 IDs in the state digest after five years.
+
+**A large value is still copied with each version of its row.** References between records would break pruning and segment transfer, which need each record
+to stand alone. A reference in the hashed row reaches every reader, proof and export, and needs its own format version. The work budget and the quota bound the copies.
