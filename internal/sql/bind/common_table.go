@@ -97,6 +97,6 @@ func (common *commonTable) bindDefinition(binder *Binder) (err error) {
 		return err
 	}
 	common.isBeingBound, common.columns = false, bound.columns
-	common.bound = &plan.CommonTable{Name: common.name, Input: bound.node, Slots: plan.ListSlots(bound.listValues()), OuterColumns: plan.ListOuterColumns(bound.node)}
+	common.bound = &plan.CommonTable{Name: common.name, Input: storeIfVolatile(bound.node), Slots: plan.ListSlots(bound.listValues()), OuterColumns: plan.ListOuterColumns(bound.node)}
 	return renameColumns(common.columns, common.columnNames)
 }

@@ -3,6 +3,7 @@ package bind
 import (
 	"math"
 	"strconv"
+	"strings"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -59,7 +60,7 @@ func (block *Block) bindRangeBound(source *ast.FrameBound, order []plan.SortKey,
 		return bound, err
 	}
 	threshold, operator := block.binder.allocateColumn(block, bound.Threshold.Type), scalar.OpLess
-	bound.Kind, bound.KeySlot, bound.ThresholdSlot = plan.BoundRange, key.Index, threshold.Index
+	bound.Kind, bound.KeySlot, bound.ThresholdSlot, bound.IsFollowing = plan.BoundRange, key.Index, threshold.Index, source.Type == ast.ExprFollowing
 	if isEnd {
 		operator = scalar.OpLessOrEqual
 	}
@@ -77,6 +78,8 @@ func (block *Block) bindThreshold(key *scalar.Expr, offset ast.Expr, isSubtracti
 	switch isTemporal := kind == table.KindDatetime || kind == table.KindTime; {
 	case kind == table.KindString || key.Type.Members != nil:
 		return nil, newRangeOrderError()
+	case isInterval && !isUnsignedLiteral(interval.Expr):
+		return nil, wire.NewError(wire.CodeInvalidFrameOffset, "The frame offset %s is negative or NULL", ast.String(interval))
 	case isTemporal && isInterval:
 		return block.binder.scalar.BindInterval(key, interval, isSubtraction)
 	case isTemporal:
@@ -94,6 +97,11 @@ func (block *Block) bindThreshold(key *scalar.Expr, offset ast.Expr, isSubtracti
 		operator = scalar.OpSubtract
 	}
 	return scalar.NewArithmetic(operator, key, scalar.NewLiteral(distance))
+}
+
+func isUnsignedLiteral(source ast.Expr) bool {
+	literal, isLiteral := source.(*ast.SQLVal)
+	return isLiteral && !strings.HasPrefix(strings.TrimSpace(string(literal.Val)), "-")
 }
 
 func newRangeOrderError() error {

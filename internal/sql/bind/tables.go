@@ -60,12 +60,16 @@ func renameColumns(columns []plan.Column, names ast.Columns) error {
 
 // addComputedTable is addTable for all but stored tables.
 func (from *fromBinder) addComputedTable(bound result, database, alias string) relation {
-	from.IsInnerJoin = false
-	if plan.IsVolatile(bound.node) {
-		// A join can run the table many times, and must get the same rows each time.
-		bound.node = &plan.Materialize{Input: bound.node}
-	}
+	from.IsInnerJoin, bound.node = false, storeIfVolatile(bound.node)
 	return from.addTable(bound, database, alias)
+}
+
+// storeIfVolatile makes a table produce the same rows each time that a join runs it.
+func storeIfVolatile(node plan.Node) plan.Node {
+	if plan.IsVolatile(node) {
+		return &plan.Materialize{Input: node}
+	}
+	return node
 }
 
 // addTable makes the columns of bound belong to the block.

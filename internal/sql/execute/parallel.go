@@ -2,9 +2,11 @@ package execute
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/txn"
 )
 
@@ -92,8 +94,9 @@ func (executor *executor) registerScans(pipeline *parallelPipeline, node plan.No
 
 // isSafeFor reports whether workers may run the pipeline of scan. They cannot use the session, and cannot record reads.
 func (pipeline *parallelPipeline) isSafeFor(scan *scanOperator) bool {
-	isSafe := !plan.IsVolatile(pipeline.reducer)
-	plan.WalkAll(pipeline.reducer, func(node plan.Node, _ plan.Parts) {
+	isSafe := true
+	plan.WalkAll(pipeline.reducer, func(node plan.Node, parts plan.Parts) {
+		isSafe = isSafe && !slices.ContainsFunc(parts.Expressions, (*scalar.Expr).IsVolatile)
 		switch node := node.(type) {
 		case *plan.VirtualScan, *plan.IterationScan:
 			isSafe = false

@@ -186,7 +186,13 @@ func (window *windowOperator) findRangeBound(bound *plan.FrameBound, currentKey 
 	for ; position < window.partition.end && window.countRow() == nil; position++ {
 		key := window.evaluateAt(position, order.Value)
 		ctx.Row[bound.KeySlot] = key
-		if isBefore := key.IsNull() && !order.IsDescending || bound.IsBefore.IsTrue(ctx); !isBefore {
+		isBefore := bound.IsBefore.IsTrue(ctx)
+		if key.IsNull() {
+			isBefore = !order.IsDescending
+		} else if ctx.Row[bound.ThresholdSlot].IsNull() {
+			isBefore = bound.IsFollowing
+		}
+		if !isBefore {
 			break
 		}
 	}

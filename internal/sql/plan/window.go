@@ -64,6 +64,8 @@ type FrameBound struct {
 	// IsBefore then says whether a row whose sort key is in KeySlot precedes the bound.
 	KeySlot, ThresholdSlot int
 	Threshold, IsBefore    *scalar.Expr
+	// IsFollowing says that a threshold which overflows, and is therefore NULL, follows all keys instead of preceding them.
+	IsFollowing bool
 }
 
 // GetParts implements Node.

@@ -132,6 +132,7 @@ const (
 	CodeInheritedWindowPartition   Code = 3581
 	CodeInheritedWindowFrame       Code = 3582
 	CodeInheritedWindowOrder       Code = 3583
+	CodeInvalidFrameOffset         Code = 3586
 	CodeRangeFrameOrder            Code = 3587
 	CodeRangeFrameTemporal         Code = 3588
 	CodeRangeFrameNumeric          Code = 3589
