@@ -44,6 +44,7 @@ from that decision. The current ones are in [performance.md](../docs/performance
 | | [connection-dispatch](connection-dispatch.md) | A worker pool instead of a goroutine per connection |
 | | [fast-path](fast-path.md) | Compiled plans beside the library |
 | | [sql-sessions](sql-sessions.md) | Removing the library; the plan cache; deferred writes and their thresholds |
+| | [query-engine](query-engine.md) | Binding by slot, one join operator, plans without statistics; MySQL as an oracle |
 | | [expressions](expressions.md) | One evaluator for queries and replay; where MySQL surprised us |
 | | [named-locks](named-locks.md) | `GET_LOCK` across the nodes of a party |
 | | [scans](scans.md) | Aggregates, sorting, prefetching, parallel scans and large updates |
