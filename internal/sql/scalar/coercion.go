@@ -77,7 +77,7 @@ func newComparisonNode(node Expr, domain family) (*Expr, error) {
 		case isConstant && subject.Kind == table.TypeYear && domain&familyNumber != 0:
 			return toComparedYear(operand)
 		case domain == familyDatetime:
-			return toComparedDatetime(operand, subject, isConstant && node.Op <= OpNullSafeEqual)
+			return toComparedDatetime(operand, subject, isConstant && len(operand.Args) == 0 && node.Op <= OpNullSafeEqual)
 		}
 		return toComparand(operand, node.comparator.domain)
 	})
