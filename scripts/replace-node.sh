@@ -20,6 +20,7 @@ count_commits() {
   curl -s "$(get_field party1-replica1 http_url)/metrics" | awk '$1 == "vinterdb_committed_transactions_total" { printf "%d", $2 }'
 }
 
+reuse_data=$([[ -d $directory/$node ]] && echo true || echo false)
 mkdir -p "$directory"
 rm -f "$directory/cluster.json"
 trap 'kill $(jobs -p) 2>/dev/null; wait' EXIT
@@ -33,7 +34,7 @@ kill "$pid"
 while kill -0 "$pid" 2>/dev/null; do sleep 0.2; done
 rm -r "$(get_field $node data_dir)"
 
-"$vinterdb" bench --dsn "$(get_field party1-replica1 dsn)" --rows "$row_count" --rate "$rate" --connections 1000 --reuse-data --duration 1h &
+"$vinterdb" bench --dsn "$(get_field party1-replica1 dsn)" --rows "$row_count" --rate "$rate" --connections 1000 --reuse-data="$reuse_data" --duration 1h &
 bench_pid=$!
 # Loading commits few, large transactions, so half the rate shows that it has ended.
 for ((previous = $(count_commits); ; previous = current)); do

@@ -119,7 +119,9 @@ func (follower *Follower) Run(ctx context.Context, onApplied func(*proof.Batch, 
 	group.Go(func() error { return follower.Subscriber.Run(ctx) })
 	group.Go(func() error { return follower.Guard.Run(ctx) })
 	group.Go(func() error { return follower.watchAdminKey(ctx) })
-	group.Go(func() error { return integrity.MaintainLedger(ctx, follower.runtime, follower.Ledger, follower.getRestartHeight) })
+	group.Go(func() error {
+		return integrity.MaintainLedger(ctx, follower.runtime, follower.Ledger, follower.getRestartHeight)
+	})
 	group.Go(func() error { return follower.Hashes.Run(ctx) })
 	if follower.runtime.Retention != node.RetainAll {
 		group.Go(func() error { return follower.prunePeriodically(ctx) })

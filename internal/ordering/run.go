@@ -99,7 +99,9 @@ func (service *logNode) serve(ctx context.Context) error {
 
 	group.Go(func() error { return service.runTimer(workContext) })
 	group.Go(func() error { return service.runSyncs(workContext) })
-	group.Go(func() error { return integrity.MaintainLedger(workContext, service.runtime, service.store, service.store.Height) })
+	group.Go(func() error {
+		return integrity.MaintainLedger(workContext, service.runtime, service.store, service.store.Height)
+	})
 	group.Go(func() error {
 		leases.Run(workContext)
 		return nil
