@@ -35,6 +35,10 @@ without `derived_merge`, `IN` on a view often lost the subquery's condition.
 About one generated statement in 2,000 still differed at first. Where a reduced case or an equivalent statement could be run, MySQL contradicted itself: an `UPDATE`
 changed other rows than a `SELECT` with the same `WHERE` returned, and `MAX` over a frame that held 0 and `NULL` was `NULL`. The generator now omits most such forms.
 
+A last run used the new seeds 100 to 179, with 300 queries and up to 300 writes each. Seven seeds had differing queries, and four a differing write. In five of the seven,
+the tables or MySQL's own results for the parts confirm VinterDB's answer, and one was an internal error of MySQL. The other five have the form of a reduced MySQL defect,
+a correlated `NOT IN` on a derived table that loses its condition, but were not reduced themselves. A million statements have not been run.
+
 ## Speed
 
 `BenchmarkEvaluation` on a 32-core VM, in ns per row, as the median of three alternating runs. None of these allocates, except JSON before the change.
