@@ -30,6 +30,9 @@ Server CPU in µs and allocations per operation, from `BenchmarkOrigin` with pre
 | Range of 10 rows | 27.5, 7 | 26.6, 4 |
 | BEGIN, SELECT, UPDATE, INSERT, COMMIT | 81.8, 14 | 87.2, 11 |
 
+On the same VM, `trade` at 3,000 tx/s with one party cost the replica node 348, 305 and 307 µs per transaction before (26cd812), and 330, 304 and 366 µs
+after (a97af92), in alternating runs. The verifier, which runs no SQL, varied in step: the ratio of the two was 3.8 to 4.0 before and 3.8 to 3.9 after.
+
 ## Statements of ORMs
 
 5,105 statements of Django 3.2 and ActiveRecord, connection set-up included, were captured from MariaDB's general log and replayed over one connection.
