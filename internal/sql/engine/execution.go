@@ -38,7 +38,7 @@ type execution struct {
 	hasSideEffects bool
 	// isDescribing is set while a statement is planned without its parameters.
 	isDescribing bool
-	// shownSnapshot is the state that SHOW ... AS OF selects, or nil.
+	// shownSnapshot is nil, or the state that SHOW describes without a read of the whole catalog.
 	shownSnapshot *state.Snapshot
 	// assignedID is the argument of LAST_INSERT_ID(expression), or 0.
 	assignedID uint64

@@ -141,11 +141,23 @@ func (execution *execution) describeVirtualTable(name ddl.Name) (columnNames, ro
 
 func (execution *execution) selectShownSnapshot(tree *ast.Show) error {
 	if tree.ShowTablesOpt == nil || tree.ShowTablesOpt.AsOf == nil {
-		return nil
+		return execution.readShownTable(tree)
 	}
 	asOf, err := execution.newPlanner("").newBindOptions(nil).Scalar.Bind(tree.ShowTablesOpt.AsOf)
 	if err == nil {
 		execution.shownSnapshot, err = execution.evaluateAsOf(asOf)
 	}
 	return err
+}
+
+// readShownTable makes a statement that describes one stored table read only its definition, and not the whole catalog.
+func (execution *execution) readShownTable(tree *ast.Show) error {
+	database := cmp.Or(cmp.Or(tree.ShowTablesOpt, &ast.ShowTablesOpt{}).DbName, tree.Database, tree.Table.DbQualifier.String(), execution.session.database)
+	schema := execution.Snapshot().Catalog().FindSchema(database, tree.Table.Name.String())
+	if schema == nil {
+		execution.shownSnapshot = nil
+		return nil
+	}
+	execution.shownSnapshot = execution.Snapshot()
+	return execution.environment.Transaction.ReadSchema(schema)
 }
