@@ -35,3 +35,19 @@ func TestRetriedTransactionKeepsItsInputs(t *testing.T) {
 	require.Contains(t, requireCode(t, db, wire.CodeConflict, "COMMIT").Message, "statement 1 (INSERT INTO copies")
 	require.Equal(t, 1, queryValue[int](t, db, "SELECT COUNT(*) FROM copies"))
 }
+
+// The state of a statement is pooled, so the rows of a retried INSERT must not stay in it.
+func TestRetriedInsertOfSeveralRowsAffectsNoLaterStatement(t *testing.T) {
+	network, _, db := startNode(t, nil)
+	rival := openSession(network.StartNode(2, nil), "")
+	sqltest.ExecuteAll(t, db, "CREATE TABLE amounts (amount INT)")
+	const roundCount = 50
+	for range roundCount {
+		sqltest.ExecuteAll(t, db, "BEGIN", "INSERT INTO amounts SELECT MAX(quantity) FROM stock", "INSERT INTO amounts VALUES (1), (2), (3)")
+		_, err := db.Exec("INSERT INTO amounts VALUES (?)", 4)
+		require.NoError(t, err)
+		sqltest.ExecuteAll(t, rival, "UPDATE stock SET quantity = quantity + 1")
+		sqltest.ExecuteAll(t, db, "COMMIT")
+	}
+	require.Equal(t, 5*roundCount, queryValue[int](t, db, "SELECT COUNT(*) FROM amounts"))
+}

@@ -93,7 +93,7 @@ func (template *Template) MeasureRepeatedRows() int {
 func (template *Template) Reset() {
 	clear(template.Parameters)
 	clear(template.RepeatedParameters)
-	if len(template.Text) == 0 {
+	if len(template.Text) == 0 && template.RepeatedRowCount == 0 {
 		template.Parameters, template.input = template.Parameters[:0], ""
 		return
 	}
