@@ -9,7 +9,7 @@ indexes, and a falsified index gives wrong query results.
 | Only the live rows and the conflict window | Time follows the rows, but the node could not answer `AS OF`, prove history or rebuild the key index, so nodes would no longer be interchangeable |
 | Versions and outcomes by height, applied through the ordinary writer | Time follows the versions |
 
-Only the third was built (de1923a). One mechanism gives transfer, resumption, a change of peer, backup and rollback after a fork.
+The third was built first (de1923a), and replica nodes later got [the second](pruning.md). One mechanism gives transfer, resumption, a change of peer, backup and rollback after a fork.
 Exporting and importing a million inserted rows with one secondary index took 4.4 s on one goroutine of a loaded 8-core VM, against
 20 to 35 µs of CPU to replay a transaction. Extrapolated, 16 billion versions take about 20 hours, and so does a rollback. Undoing
 the newest versions in place would make a rollback proportional to the discarded branch; we left it out because it must also undo
