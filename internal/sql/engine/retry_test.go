@@ -41,13 +41,16 @@ func TestRetriedInsertOfSeveralRowsAffectsNoLaterStatement(t *testing.T) {
 	network, _, db := startNode(t, nil)
 	rival := openSession(network.StartNode(2, nil), "")
 	sqltest.ExecuteAll(t, db, "CREATE TABLE amounts (amount INT)")
+	insert, err := db.Prepare("INSERT INTO amounts VALUES (?)")
+	require.NoError(t, err)
+	defer insert.Close()
 	const roundCount = 50
 	for range roundCount {
 		sqltest.ExecuteAll(t, db, "BEGIN", "INSERT INTO amounts SELECT MAX(quantity) FROM stock", "INSERT INTO amounts VALUES (1), (2), (3)")
-		_, err := db.Exec("INSERT INTO amounts VALUES (?)", 4)
-		require.NoError(t, err)
 		sqltest.ExecuteAll(t, rival, "UPDATE stock SET quantity = quantity + 1")
 		sqltest.ExecuteAll(t, db, "COMMIT")
+		_, err := insert.Exec(4)
+		require.NoError(t, err)
 	}
 	require.Equal(t, 5*roundCount, queryValue[int](t, db, "SELECT COUNT(*) FROM amounts"))
 }
