@@ -29,7 +29,7 @@ func listTestRows(t testing.TB) []Row {
 		(&Job{Table: 64, Target: indexed, Position: 9, Cursor: []byte{5}}).EncodeRow(),
 		(&Job{Table: 65, Target: newTestSchema(t, 66, "Asks"), Position: 10}).EncodeRow(),
 		Sequence{Incarnation: 1 << 63, Number: 4}.EncodeRow(7),
-		IdempotencyRecord{Position: 1 << 33}.EncodeRow(1, []byte("key")),
+		new(NewIdempotencyKey(1, []byte("key"), false)).EncodeRow(IdempotencyRecord{Position: 1 << 33}),
 		JobResult{Position: 3, Code: proof.OutcomeCommitted}.EncodeRow(),
 		WindowLayout{Generations: make([]WindowGeneration, 1)}.EncodeRow(),
 		WorkBudget{Used: 1, Time: 2}.EncodeRow(1),

@@ -36,36 +36,6 @@ func ReadSlotSequence(get Getter, node proof.NodeID, incarnation uint64) (Sequen
 	return Sequence{Incarnation: incarnation, Number: values[2].Uint()}, err
 }
 
-// EncodeIdempotencyKey returns the primary key of a row of IdempotencyKeys.
-func EncodeIdempotencyKey(party proof.PartyID, key []byte) []byte {
-	return encodeKey(IdempotencyKeys, newNumber(party), table.NewBytes(key))
-}
-
-// IdempotencyRecord is the state of an idempotency key. Aborted transactions leave no trace in it.
-type IdempotencyRecord struct {
-	// Position, unless 0, is that of the transaction that committed with the key.
-	Position proof.Position
-	// FenceHeight is the height of the last txbody.FenceIdempotencyKey while Position is 0.
-	FenceHeight proof.Height
-}
-
-// EncodeRow returns the key's row of IdempotencyKeys.
-func (record IdempotencyRecord) EncodeRow(party proof.PartyID, key []byte) Row {
-	return encodeRow(IdempotencyKeys, newNumber(party), table.NewBytes(key), newNumber(record.Position), newNumber(record.FenceHeight))
-}
-
-// ReadIdempotencyRecord returns the state of a key of party. It is zero for an unused key.
-func ReadIdempotencyRecord(get Getter, party proof.PartyID, key []byte) (IdempotencyRecord, error) {
-	values, _, err := readRow(get, IdempotencyKeys, newNumber(party), table.NewBytes(key))
-	return IdempotencyRecord{Position: proof.Position(values[2].Uint()), FenceHeight: proof.Height(values[3].Uint())}, err
-}
-
-// LookUpIdempotencyKey returns the position of the transaction of party that committed with key.
-func LookUpIdempotencyKey(get Getter, party proof.PartyID, key []byte) (proof.Position, bool, error) {
-	record, err := readUnexpiredRecord(get, party, key)
-	return record.Position, record.Position != 0, err
-}
-
 // EncodePartyRecord returns a row of PartyRecords.
 func EncodePartyRecord(party proof.PartyID, name string, value []byte) Row {
 	return encodeRow(PartyRecords, newNumber(party), table.NewString(name), table.NewBytes(value))

@@ -10,52 +10,38 @@ func (run *commandRun) fenceIdempotencyKey(key []byte) error {
 	if len(key) == 0 || len(key) > proof.MaxIdempotencyKeyBytes {
 		return newAbort(proof.OutcomeMalformed, "idempotency key length")
 	}
-	record, err := run.readIdempotencyRecord(key)
+	fenced := catalog.NewIdempotencyKey(run.party.ID, key, run.rules.ExpiresIdempotencyKeys())
+	record, err := run.readIdempotencyRecord(&fenced)
 	run.affectedRows = uint64(record.Position)
 	if err != nil || record.Position != 0 {
 		return err
 	}
-	return run.stageIdempotencyRecord(key, catalog.IdempotencyRecord{FenceHeight: run.header.Height})
+	return run.stageIdempotencyRecord(&fenced, catalog.IdempotencyRecord{FenceHeight: run.header.Height})
 }
 
 // DetailExpiredKey is the detail of an OutcomeExpired for an idempotency key outside its days of validity.
 const DetailExpiredKey = "idempotency key"
 
-func (executor *executor) parseExpiringKey(key []byte) (proof.Day, bool) {
-	day, isExpiring := proof.ParseExpiringKey(key)
-	return day, isExpiring && executor.rules.ExpiresIdempotencyKeys()
-}
-
 // readIdempotencyRecord returns the state of a key of the current party. It aborts if that is no longer known.
-func (executor *executor) readIdempotencyRecord(key []byte) (catalog.IdempotencyRecord, error) {
-	day, isExpiring := executor.parseExpiringKey(key)
-	if isExpiring && day.IsValidAt(executor.header.Timestamp) {
-		return catalog.ReadExpiringRecord(executor.getData, executor.party.ID, key, day)
+func (executor *executor) readIdempotencyRecord(key *catalog.IdempotencyKey) (catalog.IdempotencyRecord, error) {
+	if !key.IsExpiring() || key.Day.IsValidAt(executor.header.Timestamp) {
+		return key.ReadRecord(executor.getData)
 	}
-	record, err := catalog.ReadIdempotencyRecord(executor.getData, executor.party.ID, key)
-	if err == nil && isExpiring && record.Position == 0 {
+	record, err := key.ReadPermanentRecord(executor.getData)
+	if err == nil && record.Position == 0 {
 		return record, newAbort(proof.OutcomeExpired, DetailExpiredKey)
 	}
 	return record, err
 }
 
-func (executor *executor) stageIdempotencyRecord(key []byte, record catalog.IdempotencyRecord) error {
-	day, isExpiring := executor.parseExpiringKey(key)
-	if !isExpiring {
-		return executor.stageSystemRow(record.EncodeRow(executor.party.ID, key))
+func (executor *executor) stageIdempotencyRecord(key *catalog.IdempotencyKey, record catalog.IdempotencyRecord) error {
+	row := key.EncodeRow(record)
+	if !key.IsExpiring() {
+		return executor.stageSystemRow(row)
 	}
-	row := record.EncodeRow(executor.party.ID, proof.GetExpiringKeySuffix(key))
-	if id := catalog.GetKeyBucketID(day); executor.keyBucket == nil || executor.keyBucket.ID != id {
-		executor.keyBucket = catalog.NewKeyBucketSchema(id)
+	if executor.keyBucket == nil || executor.keyBucket.ID != row.Table {
+		executor.keyBucket = catalog.NewKeyBucketSchema(row.Table)
 	}
 	executor.changes.stage(executor.keyBucket, row.Key, nil, row.Data, table.AllColumns)
 	return executor.chargeWork(workPerLookup + len(row.Data))
-}
-
-func (executor *executor) requestIdempotencyRecord(party proof.PartyID, key []byte) {
-	rowKey := catalog.EncodeIdempotencyKey(party, key)
-	executor.requestRow(catalog.IdempotencyKeysID, rowKey, 0)
-	if day, isExpiring := executor.parseExpiringKey(key); isExpiring && day.IsValidAt(executor.header.Timestamp) {
-		executor.requestRow(catalog.GetKeyBucketID(day), catalog.EncodeIdempotencyKey(party, proof.GetExpiringKeySuffix(key)), 0)
-	}
 }

@@ -174,7 +174,7 @@ func (stages *pipeline) readBatch(ctx context.Context) {
 }
 
 // prepareInPipeline uses several goroutines only for a batch that is needed next. Behind a backlog, the
-// other workers provide the parallelism, and there is time to wait for the disk.
+// other workers provide the parallelism.
 func (replayer *Replayer) prepareInPipeline(batch *proof.Batch, membership *proof.Membership, hasBacklog bool) *Prepared {
 	if prepared := replayer.early.takePrepared(batch, membership); prepared != nil {
 		return prepared
@@ -182,9 +182,7 @@ func (replayer *Replayer) prepareInPipeline(batch *proof.Batch, membership *proo
 	if !hasBacklog {
 		return replayer.Prepare(batch, membership)
 	}
-	prepared := replayer.prepareBatch(batch, membership, 1)
-	replayer.store.PreloadVersions(prepared.visitWriteHints)
-	return prepared
+	return replayer.prepareBatch(batch, membership, 1)
 }
 
 func (stages *pipeline) executeBatch() {

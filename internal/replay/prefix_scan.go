@@ -61,12 +61,15 @@ func (cursor *prefixCursor) excludesUniqueKey(prefix indexPrefix) (bool, error) 
 	if gap, isFound := cursor.gaps.findGap(sought.table, sought.index, sought.lower); isFound && bytes.Compare(gap.lower, sought.upper) < 0 {
 		return false, nil // Only a scan skips the removed entries.
 	}
-	startTime := time.Now()
-	isFound, err := cursor.writer.SeekUniqueKey(sought.table, prefix.index, sought.lower)
-	if !isFound && err == nil && time.Since(startTime) >= cursor.gaps.minScanTime {
-		cursor.gaps.addGap(sought)
+	for range 2 { // A seek that was slow because of the disk or the scheduler is fast the second time.
+		startTime := time.Now()
+		isFound, err := cursor.writer.SeekUniqueKey(sought.table, prefix.index, sought.lower)
+		if isFound || err != nil || time.Since(startTime) < cursor.gaps.minScanTime {
+			return !isFound, err
+		}
 	}
-	return !isFound, err
+	cursor.gaps.addGap(sought)
+	return true, nil
 }
 
 func (cursor *prefixCursor) readRow() (row state.Row, isFound bool, err error) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/signature"
+	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -18,6 +19,7 @@ type Prepared struct {
 	submissions []preparedSubmission
 	// assumedCatalog is the one under which the inserts were resolved.
 	assumedCatalog *catalog.Catalog
+	prefetcher     *state.Prefetcher
 	// decoders own the lists in the bodies.
 	decoders []*bodyDecoder
 }
@@ -40,14 +42,15 @@ type preparedSubmission struct {
 type preparedBody struct {
 	txbody.Body
 	// rejection is set if the body is malformed or exceeds a limit. Body is then empty.
-	rejection error
+	rejection      error
+	idempotencyKey catalog.IdempotencyKey
 }
 
 // minSubmissionsPerWorker keeps small batches on the calling goroutine. Waking a thread costs about as much as
 // two signature checks.
 const minSubmissionsPerWorker = 2 * signature.GroupLength
 
-// Prepare verifies the signatures of a batch and decodes its bodies. membership is the one in force at
+// Prepare verifies the signatures of a batch, decodes its bodies and prefetches its rows. membership is the one in force at
 // the batch's height. No result depends on the state that Prepare reads: it may run
 // for several batches at once, and during Apply.
 func (replayer *Replayer) Prepare(batch *proof.Batch, membership *proof.Membership) *Prepared {
@@ -82,6 +85,7 @@ func (replayer *Replayer) prepareBatch(batch *proof.Batch, membership *proof.Mem
 	}
 	prepareSubmissions(prepared.decoders[0])
 	pendingSubmissions.Wait()
+	prepared.prefetchRows(replayer.store)
 	return prepared
 }
 
@@ -91,7 +95,7 @@ func (replayer *Replayer) releaseBodies(prepared *Prepared) {
 		decoder.Reset()
 		replayer.decoderPool.Put(decoder)
 	}
-	prepared.submissions, prepared.decoders = nil, nil
+	prepared.submissions, prepared.decoders, prepared.prefetcher = nil, nil, nil
 }
 
 // prepareGroup prepares the submissions [start, end).
@@ -101,6 +105,9 @@ func (prepared *Prepared) prepareGroup(start, end int, decoder *bodyDecoder, wor
 		submission := &prepared.submissions[i]
 		*submission = prepareSubmission(&prepared.Batch.Submissions[i], decoder.signatureChecks[i-start].IsValid, prepared.membership, &decoder.Decoder)
 		for j := range submission.bodies {
+			if key := submission.Transactions[j].IdempotencyKey; len(key) > 0 {
+				submission.bodies[j].idempotencyKey = catalog.NewIdempotencyKey(submission.party.ID, key, decoder.Rules.ExpiresIdempotencyKeys())
+			}
 			decoder.resolveBody(&submission.bodies[j].Body, prepared.assumedCatalog, workerCount)
 		}
 	}

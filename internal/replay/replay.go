@@ -128,6 +128,9 @@ func (replayer *Replayer) computeOutcomes(prepared *Prepared, result *Result) (o
 	if err := proof.CheckVersion("the ledger", max(executor.header.FormatVersion, prepared.membership.FormatVersion)); err != nil {
 		return nil, err
 	}
+	if err := executor.writer.AdoptRows(prepared.prefetcher); err != nil {
+		return nil, err
+	}
 	if executor.header.Height == 1 {
 		if err := executor.createGenesisDatabases(replayer.genesisDatabases); err != nil {
 			return nil, err
@@ -140,9 +143,6 @@ func (replayer *Replayer) computeOutcomes(prepared *Prepared, result *Result) (o
 		return nil, err
 	}
 	if err := executor.advanceJobs(prepared.hasEmptySubmission(result.Submissions)); err != nil {
-		return nil, err
-	}
-	if err := executor.prefetchRows(prepared, result.Submissions); err != nil {
 		return nil, err
 	}
 	outcomes = make([]proof.Outcome, 0, executor.header.TransactionCount)

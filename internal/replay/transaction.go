@@ -62,7 +62,7 @@ func (executor *executor) stageTransaction(transaction *proof.Transaction, body 
 		return affectedRows, err
 	}
 	record := catalog.IdempotencyRecord{Position: executor.position}
-	return affectedRows, executor.stageIdempotencyRecord(transaction.IdempotencyKey, record)
+	return affectedRows, executor.stageIdempotencyRecord(&body.idempotencyKey, record)
 }
 
 func (executor *executor) checkEnvelope(transaction *proof.Transaction, body *preparedBody) error {
@@ -73,7 +73,7 @@ func (executor *executor) checkEnvelope(transaction *proof.Transaction, body *pr
 		return body.rejection
 	}
 	if len(transaction.IdempotencyKey) > 0 {
-		switch record, err := executor.readIdempotencyRecord(transaction.IdempotencyKey); {
+		switch record, err := executor.readIdempotencyRecord(&body.idempotencyKey); {
 		case err != nil:
 			return err
 		case record.Position != 0:

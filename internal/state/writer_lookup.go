@@ -8,12 +8,13 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/cpucache"
 	"github.com/vinterhall/vinterdb/internal/state/appendfile"
+	"github.com/vinterhall/vinterdb/internal/state/lsm"
 	"github.com/vinterhall/vinterdb/internal/state/recordlog"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 const (
-	// maxPrefetchBytes bounds the rows that one Prefetch holds. Get loads the others on demand.
+	// maxPrefetchBytes bounds the rows that AdoptRows loads. Get loads the others on demand.
 	maxPrefetchBytes = 256 << 20
 	// maxSpeculativeLength is the longest record that is read for a hint or a prefetch. Replay does not
 	// meter those reads, so a small transaction must not be able to make them expensive.
@@ -38,12 +39,17 @@ func (writer *Writer) findOrAddSlot(target *tableStore, key []byte) *keySlot {
 		return slot
 	}
 	slot := writer.buffers.slots.addSlot(target, key, hash)
-	for index := len(writer.previous) - 1; index >= 0 && !slot.isLoaded; index-- {
-		if previous := writer.previous[index].slots.findSlot(target, key, hash); previous != nil {
+	writer.copyUncommittedVersion(slot)
+	return slot
+}
+
+func (writer *Writer) copyUncommittedVersion(slot *keySlot) {
+	for index := len(writer.previous) - 1; index >= 0; index-- {
+		if previous := writer.previous[index].slots.findSlot(slot.table, slot.key, slot.hash); previous != nil && previous.isLoaded {
 			slot.newestVersion = previous.newestVersion
+			return
 		}
 	}
-	return slot
 }
 
 func (writer *Writer) getLoadedSlot(target *tableStore, key []byte) (*keySlot, error) {
@@ -51,26 +57,47 @@ func (writer *Writer) getLoadedSlot(target *tableStore, key []byte) (*keySlot, e
 	if slot.isLoaded {
 		return slot, nil
 	}
-	return slot, writer.loadSlot(slot, recordlog.Limits{})
+	return slot, writer.getLoader().loadSlot(slot, recordlog.Limits{})
 }
 
 // Request queues a lookup for Prefetch, of a key that the batch may read or write. It copies key.
 func (writer *Writer) Request(id table.ID, key []byte, hint Hint) {
 	if target := writer.store.tables[id]; target != nil && !target.isDiscarded() {
-		if slot := writer.getSlot(target, key); hint.isSet && uint64(hint.index) < writer.base.VersionCount(id) {
-			slot.hint = Hint{max(slot.hint.index, hint.index), true}
-		}
+		writer.getSlot(target, key).addHint(hint, writer.base.VersionCount(id))
 	}
 }
 
-// Prefetch resolves the queued lookups: first those that memory answers, then the others in parallel.
+// Prefetch resolves the queued lookups.
 func (writer *Writer) Prefetch() error {
+	return writer.getLoader().loadSlots(writer.buffers.slots.slots, maxPrefetchBytes)
+}
+
+func (slot *keySlot) addHint(hint Hint, versionCount uint64) {
+	if hint.isSet && uint64(hint.index) < versionCount {
+		slot.hint = Hint{max(slot.hint.index, hint.index), true}
+	}
+}
+
+// slotLoader reads the versions that keys have in base.
+type slotLoader struct {
+	store *Store
+	base  *Snapshot
+}
+
+func (writer *Writer) getLoader() slotLoader { return slotLoader{writer.store, writer.base} }
+
+func (slot *keySlot) getSpace() lsm.Space {
+	return newSpace(spaceLive, slot.table.id, table.PrimaryIndex)
+}
+
+// loadSlots loads first the slots that memory answers, then the others in parallel, until it holds maxBytes.
+func (loader slotLoader) loadSlots(slots []keySlot, maxBytes int64) error {
 	var loadedBytes atomic.Int64
 	loadSlot := func(slot *keySlot, isCacheOnly bool) error {
-		if loadedBytes.Load() >= maxPrefetchBytes {
+		if loadedBytes.Load() >= maxBytes {
 			return nil
 		}
-		err := writer.loadSlot(slot, recordlog.Limits{MaxLength: maxSpeculativeLength, IsCacheOnly: isCacheOnly})
+		err := loader.loadSlot(slot, recordlog.Limits{MaxLength: maxSpeculativeLength, IsCacheOnly: isCacheOnly})
 		if slot.hasVersion {
 			loadedBytes.Add(int64(max(len(slot.row.Data), appendfile.BlockSize)))
 		}
@@ -80,10 +107,9 @@ func (writer *Writer) Prefetch() error {
 		return err
 	}
 	var uncached []*keySlot
-	slots := writer.buffers.slots.slots
 	for index := range slots {
 		if index%cpucache.GroupLength == 0 {
-			writer.searchGroup(slots[index:min(index+cpucache.GroupLength, len(slots))])
+			loader.searchGroup(slots[index:min(index+cpucache.GroupLength, len(slots))])
 		}
 		if slots[index].isLoaded {
 			continue
@@ -105,30 +131,32 @@ func (writer *Writer) Prefetch() error {
 // searchGroup searches the generations for up to cpucache.GroupLength slots together, so that the
 // cache misses overlap. It loads the slots of keys that are known to be absent, and prefetches the hinted
 // records of the others into the CPU cache.
-func (writer *Writer) searchGroup(slots []keySlot) {
+func (loader slotLoader) searchGroup(slots []keySlot) {
 	var records recordlog.Prefetcher
 	var counts tableCounts
-	store := writer.store
+	store := loader.store
 	searched, view := make([]*keySlot, 0, cpucache.GroupLength), store.view.Load()
 	for index := range slots {
 		slot := &slots[index]
+		if slot.isLoaded {
+			continue
+		}
 		if slot.table != counts.table {
-			counts = writer.base.getCounts(slot.table.id)
+			counts = loader.base.getCounts(slot.table.id)
 		}
 		switch {
-		case slot.isLoaded:
 		case slot.hint.isSet:
 			records.AddRecord(slot.table.log, uint64(slot.hint.index))
 		case counts.excludesKey(slot.key):
 			slot.isLoaded = true
 		default:
-			space := newSpace(spaceLive, slot.table.id, table.PrimaryIndex)
+			space := slot.getSpace()
 			searched = append(searched, slot)
 			view.prefetchKey(store, space, slot.key, slot.hash)
 		}
 	}
 	for _, slot := range searched {
-		space := newSpace(spaceLive, slot.table.id, table.PrimaryIndex)
+		space := slot.getSpace()
 		if index, found := view.findHint(space, slot.hash); found {
 			records.AddRecord(slot.table.log, index)
 		} else {
@@ -138,16 +166,17 @@ func (writer *Writer) searchGroup(slots []keySlot) {
 	records.LoadRecords()
 }
 
-// loadSlot reads the newest version of a slot's key in writer.base. Different slots may load concurrently.
-func (writer *Writer) loadSlot(slot *keySlot, limits recordlog.Limits) (err error) {
+// loadSlot reads the newest version of a slot's key in loader.base. Different slots may load concurrently.
+func (loader slotLoader) loadSlot(slot *keySlot, limits recordlog.Limits) (err error) {
 	reader, hasVersion := slot.table.newVersionReader(), false
+	versionCount := loader.base.VersionCount(slot.table.id)
 	if slot.hint.isSet {
 		reader.cursor.Limits = recordlog.Limits{MaxLength: maxSpeculativeLength, IsCacheOnly: limits.IsCacheOnly}
 		hasVersion, err = reader.followHint(slot.key, uint64(slot.hint.index))
 	}
 	if !hasVersion && err == nil {
 		reader.cursor.Limits = limits
-		hasVersion, err = reader.findVersion(slot.key, writer.base.VersionCount(slot.table.id), 0)
+		hasVersion, err = reader.findVersion(slot.key, versionCount, 0)
 	}
 	if err != nil {
 		return err
