@@ -26,6 +26,7 @@ SYSTEMS = ["vinterdb", "galera", "mariadb"]
 BEST_CONNECTION_COUNTS = {
     "trade": (3072, 24, 192),
     "hot-prices": (3072, 6, 96),
+    "tpcc": (192, 24, 48),
     "oltp_write_only": (768, 48, 96),
     "oltp_read_write": (64, 48, 24),
 }
@@ -68,9 +69,12 @@ def capture_output(command: list[str], accepted_exit_codes: tuple[int, ...] = (0
 
 
 def measure_bench(workload: str, target: list[str], arguments: argparse.Namespace) -> Iterator[Measurement]:
-    for connections in arguments.connections:
+    for index, connections in enumerate(arguments.connections):
+        sizes = [f"--rows={arguments.rows}"]
+        if workload == "tpcc":
+            sizes = [f"--warehouses={arguments.warehouses}", f"--reuse-data={index > 0}"]
         report = json.loads(capture_output(
-            [arguments.binary, "bench", *target, "--json", f"--workload={workload}", f"--rows={arguments.rows}",
+            [arguments.binary, "bench", *target, "--json", f"--workload={workload}", *sizes,
              f"--connections={connections}", f"--duration={arguments.seconds}s"], accepted_exit_codes=(0, 1)))
         writes = report["steps"][0]["writes"]
         failed_checks = [f"{check['name']}: {check['detail']}" for check in report["checks"] if not check["passed"]]
@@ -161,6 +165,7 @@ def main() -> None:
     parser.add_argument("--connections", nargs="+", type=int, help="counts to try (default: each system's best on 32 cores)")
     parser.add_argument("--seconds", type=int, default=15, help="duration of each run (default %(default)s)")
     parser.add_argument("--rows", type=int, default=400_000, help="rows loaded before a run (default %(default)s)")
+    parser.add_argument("--warehouses", type=int, default=12, help="of tpcc, a multiple of 3 for Galera (default %(default)s)")
     parser.add_argument("--distribution", choices=["pareto", "uniform"], default="pareto", help="of sysbench's keys (default %(default)s)")
     parser.add_argument("--rounds", type=int, default=1, help="repetitions, alternating between the systems (default %(default)s)")
     peers.add_server_arguments(parser)
