@@ -24,6 +24,16 @@ Only the last was built; the others were rejected by reasoning.
   binary search. These are single in-process runs on a heavily loaded 8-core VM, pauses included.
 - The key query took the node's shared scan workers and kept them for the whole statement. It now runs serially.
 
+## Under load
+
+Single runs with two parties on an 8-core VM whose load average was 20 to 50. The second party sent up to 40 random updates per second.
+
+| Statement | Result |
+|---|---|
+| `BATCH LIMIT 5000 DELETE ... WHERE amount < 3`, 600,000 rows | 119,859 rows in 4.9 s |
+| `BATCH LIMIT 5000 UPDATE` of 600,000 rows | 35 s |
+| `BATCH LIMIT 20000 UPDATE` of 10,000,000 rows | Ended by `KILL QUERY` after 340 s. The error reported 9,160,000 rows, and exactly that many were updated once |
+
 ## Dumps
 
 A dump limits the bytes of an INSERT, not its rows, and cannot be told to add a prefix. Splitting every large INSERT would silently give up
