@@ -20,6 +20,7 @@ import (
 var (
 	joinRowCount        = flag.Int("join-rows", 1_000_000, "live rows in BenchmarkJoin")
 	joinVersionsPerRow  = flag.Int("join-history", 1, "versions per row in BenchmarkJoin, from uniformly random updates")
+	prunesJoinSource    = flag.Bool("join-pruned", true, "prune the source of BenchmarkJoin, like a replica node")
 	joinSourceDirectory = flag.String("join-source", "", "directory that keeps the source of BenchmarkJoin between runs")
 )
 
@@ -59,14 +60,21 @@ func generateJoinSource(b *testing.B, store *state.Store) {
 	}
 }
 
-// BenchmarkJoin joins over loopback from a source with all history, which runs in the same process.
+// BenchmarkJoin joins over loopback from a source that runs in the same process.
 func BenchmarkJoin(b *testing.B) {
 	directory := b.TempDir()
-	source := statetest.OpenWithOptions(b, state.Options{Directory: cmp.Or(*joinSourceDirectory, filepath.Join(directory, "source")), CacheBytes: 4 << 30})
+	var source *state.Store
+	source = statetest.OpenWithOptions(b, state.Options{
+		Directory: cmp.Or(*joinSourceDirectory, filepath.Join(directory, "source")), CacheBytes: 4 << 30, ChunkBytes: 32 << 20,
+		History: func(request []byte) ([]byte, error) { return source.ServeHistory(request) }, // It stands in for its own verifier.
+	})
 	if source.Height() == 0 {
 		resumePacing := source.SuspendPacing()
 		generateJoinSource(b, source)
 		require.NoError(b, source.Sync())
+		if *prunesJoinSource {
+			statetest.PruneAll(b, source)
+		}
 		resumePacing()
 	}
 	client, options := connectPeers(b, source), state.Options{Directory: filepath.Join(directory, "joined"), ChunkBytes: 32 << 20}
