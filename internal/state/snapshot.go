@@ -177,6 +177,9 @@ func (snapshot *Snapshot) Scan(id table.ID, bounds Range) *Iterator {
 	if bounds.Index != table.PrimaryIndex {
 		schema = snapshot.catalog.GetSchema(id)
 	}
+	if index := findSoughtUniqueIndex(schema, bounds); index != nil && snapshot.ExcludesUniqueKey(id, index, bounds.Lower) {
+		return &Iterator{}
+	}
 	return newIterator(snapshot.getCounts(id), snapshot.height, schema, bounds, false)
 }
 

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"bytes"
+
 	"github.com/vinterhall/vinterdb/internal/state/lsm"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -115,4 +117,20 @@ func (snapshot *Snapshot) ExcludesUniqueKey(id table.ID, index *table.Index, key
 	// An entry that was removed after an older snapshot is in neither generation.
 	return snapshot.height >= view.previous.baseHeight && !view.mayHaveUniqueKey(space, hash) &&
 		store.lsm.IsPrefixKnownAbsent(space, key, len(index.Columns)) && store.view.Load() == view
+}
+
+// findSoughtUniqueIndex returns the index of bounds if it is unique, and they select exactly one whole key. schema may be nil.
+func findSoughtUniqueIndex(schema *table.Schema, bounds Range) *table.Index {
+	suffix, hasPrefix := bytes.CutPrefix(bounds.Upper, bounds.Lower)
+	if schema == nil || !hasPrefix || !bytes.Equal(suffix, table.AppendPrefixEnd(make([]byte, 0, 1))) {
+		return nil
+	}
+	index := schema.GetIndex(bounds.Index)
+	if index == nil || !index.Unique {
+		return nil
+	}
+	if _, primaryKey, err := table.SplitKey(bounds.Lower, len(index.Columns)); err != nil || len(primaryKey) > 0 {
+		return nil
+	}
+	return index
 }

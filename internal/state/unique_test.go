@@ -2,6 +2,7 @@ package state_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -95,6 +96,13 @@ func TestStoredFilterHidesNoUniqueKeyUnlessEditedWhichTheScrubDetects(t *testing
 		if store.Snapshot().ExcludesUniqueKey(testTableID, &schema.Indexes[0], encodeCategory(schema, -category)) {
 			excludedCount++
 		}
+	}
+	key := encodeCategory(schema, categories[0])
+	entry, lowerKey := slices.Concat(key, statetest.NewWrite(schema, 1, 0, nil).Key), encodeCategory(schema, categories[0]-1)
+	for _, bounds := range [][2][]byte{{key, key}, {entry, entry}, {lowerKey, key}, {nil, nil}} {
+		iterator := store.Snapshot().Scan(testTableID, state.Range{Index: schema.Indexes[0].ID, Lower: bounds[0], Upper: table.AppendPrefixEnd(slices.Clip(bounds[1]))})
+		require.True(t, iterator.Next(), "bounds=%x", bounds)
+		iterator.Close()
 	}
 	require.Greater(t, excludedCount, len(categories)*9/10)
 	require.NoError(t, store.Close())
