@@ -167,6 +167,8 @@ func (r *replica) BeginRead(ctx context.Context) (isStale bool) {
 	return !isDecided() && r.waitUntil(ctx, isDecided) != nil || isStale
 }
 
+func (r *replica) IsStaleNow() bool { return r.isStale(r.view.Load()) }
+
 // waitUntil waits for a condition on the view or on the node's freshness.
 func (r *replica) waitUntil(ctx context.Context, isSatisfied func() bool) error {
 	ticker := time.NewTicker(stalenessPollInterval)
