@@ -18,8 +18,9 @@ const (
 	missesBeforeFilter = 8192
 	filterBitsPerKey   = 16
 	// A filter is replaced when added keys leave it fewer bits per key, at 3% false positives.
-	minFilterBitsPerKey = 8
-	filterProbeCount    = 4
+	minFilterBitsPerKey     = 8
+	lookupsPerFalsePositive = 32
+	filterProbeCount        = 4
 )
 
 // keyFilter is a Bloom filter over all keys of one space. The bits of a key lie in one word, so a
@@ -106,10 +107,14 @@ func (db *DB) getFilterState(space Space) *filterState { return db.filters.GetOr
 
 // recordMiss counts a seek for an absent key, and starts building a filter if one is needed.
 func (db *DB) recordMiss(space Space, state *filterState, valueCount int) {
-	if filter := state.complete.Load(); filter != nil && filter.keyCount.Load()*minFilterBitsPerKey <= 64*int64(len(filter.words)) {
-		return
+	weight := int64(1)
+	if filter := state.complete.Load(); filter != nil {
+		if filter.keyCount.Load()*minFilterBitsPerKey <= 64*int64(len(filter.words)) {
+			return
+		}
+		weight = lookupsPerFalsePositive
 	}
-	if state.missCount.Add(1) != missesBeforeFilter {
+	if count := state.missCount.Add(weight); count < missesBeforeFilter || count-weight >= missesBeforeFilter {
 		return
 	}
 	db.closeMutex.RLock()
@@ -131,6 +136,11 @@ func (db *DB) buildFilter(space Space, state *filterState, valueCount int) error
 	keyCount, err := db.estimateKeyCount(space, pacer)
 	if err != nil {
 		return err
+	}
+	if state.complete.Load() != nil {
+		// A small space that has outgrown its filter can double again with each sync point.
+		const growthFactor, maxSpareKeyCount = 4, 2 << 20
+		keyCount += min(growthFactor*keyCount, maxSpareKeyCount)
 	}
 	filter := db.startFilter(state, max(keyCount, missesBeforeFilter), valueCount)
 	if filter == nil {
