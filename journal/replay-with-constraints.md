@@ -1,0 +1,69 @@
+# Replay with constraints
+
+All replay figures came from a schema without policies, foreign keys, unique keys or idempotency keys. With them, the target is 25 µs per transaction
+and 150,000 tx/s on 4 cores. The first measurement gave 53 to 77 µs and 17,000 to 26,000 tx/s.
+
+## Roofline
+
+| Per transaction, counted from the workload | Plain | With constraints |
+|---|--:|--:|
+| Ledger bytes, measured | 194 | 258 |
+| Row versions | 1.3 | 2.3 |
+| Index entries | 2.1 | 4.3 |
+| Keys that must be absent | 0.8 | 2.6 |
+| Parent rows | 0 | 1.3 |
+
+The work about doubles, so 14 µs become 28 unless each step gets cheaper. 150,000 tx/s also needs each serial stage under 6.6 µs.
+
+## Each change's own gain
+
+Profiles of `replaybench --constraints --rows 300000 --cache-mib 256 --submission-size 3`, single runs on an 8-core VM at a load average of 15 to 50.
+One binary varies there by 15%.
+
+| Change, each on top of the last | CPU µs | Of which serial execution |
+|---|--:|--:|
+| 3e9fe2c | 69 | 45 |
+| Hashes rule out unused unique keys; a bucket stores only a key's suffix (b84de30) | 44 | 21 |
+| Rows are looked up and idempotency keys encoded in the parallel stage; a slow seek is repeated before it becomes a gap (f69d305) | 42 | 12 |
+| An outgrown filter is replaced sooner, with spare room (864d5a6; a longer run) | 43 | 11 |
+
+Within the second row, the unique checks fell from 23 to 3.4 µs, of which about 6 moved to the commit stage. Comparing long keys in the overlay fell from 4.4 to 0.9 µs:
+the first 19 bytes of an expiring key are constant, and the overlay's nodes embed only 16.
+
+## Why not execute in parallel
+
+We expected to need speculative execution with validation in order. The profile said otherwise: policies cost 0.5 µs and the foreign key rules 0.5 µs.
+The rest was waiting for memory and the LSM. So only the lookups are speculative. A batch reads its rows on the newest snapshot while it is prepared,
+and execution confirms each with one live bit or one hash probe, for 1.3 µs instead of 7.2. The rules still run once, in order.
+
+## Wrong guesses
+
+- Pebble's Bloom filters do not help a unique check, because an entry ends with the primary key. Our own filter now hashes a prefix. A release that
+  does not know that field deletes the file; had it kept the file, its journal would have claimed heights whose keys it lacks.
+- The cache of slow empty ranges took every seek that the scheduler or the disk had delayed for a run of removed entries. Maintaining those gaps cost 1.6 µs per transaction.
+- Sizing a replaced filter generously changed nothing measurable by itself. The replacement also waited for 8,192 false positives, which is 270,000 lookups.
+
+## Signatures
+
+With 40 parties, a submission has two to four transactions. `BenchmarkVerify`, 120 keys, on the loaded VM:
+
+| Method | µs per signature |
+|---|--:|
+| `crypto/ed25519` | 67 |
+| Tables, one at a time | 24 |
+| Eight at once, with one inversion and AVX-512 IFMA (4435031) | 8.9 |
+
+Each lane evaluates its own cofactorless equation, so the verdicts stay those of `crypto/ed25519`. Only the field's addition, subtraction and multiplication are
+assembly. About half of the remaining time goes to loading and transposing table entries. A CPU without IFMA shares only the inversion, which we did not time.
+
+## The origin
+
+In a profile of one replica node under `bench --constraints`, the unique checks took 3.7% of the CPU time, the foreign keys 2.2%, and setting and looking up the
+idempotency key 2.8%. Scans of an unused unique key now use the hashes; we did not time that alone. The extra `SET` also costs a pair of socket calls, and
+those were 21% over all statements.
+
+## Open
+
+- An existing key still needs a scan, which waits for the previous commit. That affects upserts and foreign keys on a unique secondary key.
+- A filter takes 2 bytes per unique key, within a quarter of the cache. Beyond that budget, checks of random keys seek on disk. We measured only a million rows.
+- The remaining profile is flat. A foreign key needs only its parent's existence, but the metered work depends on the row's length, so replay reads it.
