@@ -20,6 +20,7 @@ from that decision. The current ones are in [performance.md](../docs/performance
 | | [freshness](freshness.md) | Detecting staleness without comparing clocks |
 | Transactions | [origin-transactions](origin-transactions.md) | Read sets, deferred operations and snapshot refresh |
 | | [hot-rows](hot-rows.md) | Leases or backoff for contended rows |
+| | [contention](contention.md) | Write slots, column locks and retries at wide-area distances |
 | | [range-conflicts](range-conflicts.md) | Why `oltp_read_write` aborts, and what limits it |
 | | [read-your-writes](read-your-writes.md) | Reads across a party's replica nodes |
 | | [unknown-outcomes](unknown-outcomes.md) | Making "not committed" final |

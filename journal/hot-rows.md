@@ -25,3 +25,5 @@ Leases give three times the commits and an even share, so they stay. They cost s
 We attribute the aborts that remain to the first conflict on each row, which is what marks it as contended. Leasing every
 FOR UPDATE would remove them and add a round trip to each uncontended one; we did not try that.
 These runs forgot a row's contention after 10 s. The lifetime is now 30 s, so that fewer rows have to be learned again.
+
+[Write slots and column locks](contention.md) have since replaced the shared leases and the announcements.

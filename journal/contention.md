@@ -1,0 +1,49 @@
+# Contention at wide-area distances
+
+With 8 parties at a 30 ms round trip (L = 35 ms), a price that changed 100 times a second aborted 98% of its readers, and plain SELECT
+followed by UPDATE aborted half the time at 15 a second. [Row leases](hot-rows.md) helped only `FOR UPDATE`.
+[The manual](../docs/contention.md) describes the result and has the figures before and after.
+
+## Readers of a hot column
+
+| Option | Result |
+|---|---|
+| Read and write leases in turn | Not built. Each side pays a round trip more. The earlier shared write leases show the cost: blind writers had a p50 of 117 ms with 4 parties |
+| Slots timed by each origin, without the leader | Not built. It needs no format change, but one late writer aborts every reader of its period. At five writes a period, 1% of late writes would cause 5% aborts |
+| Slots held by the leader | Chosen. Writers' jitter does not matter. A held submission would be rejected once a later one of its node is accepted, so it needs a second sequence, in format version 2 |
+
+The leader announces each slot's height and the next period, so readers compare only their own clock readings. The period follows the readers'
+measured time from read to outcome, because a constant that fits 30 ms is useless at 60 ms and wasteful on one site.
+
+Announcements of contended rows were removed. Every node sees every abort with its body, so all derive the same columns from the ledger.
+Nothing renews a mark while slots work, so a hot column causes a few aborts every 30 s.
+
+## Waiting inside a statement
+
+The label of a result precedes its rows, and a scan cannot change its snapshot. So a statement first runs, and is undone and restarted if it has to wait.
+That also yields all of its rows for one lease request. The random serial model found that the undo must reset the index of written rows, which
+caches the reads that it has recorded.
+
+## TPC-C
+
+The first release leased whole rows at the leader. We did not isolate its cost, but locks are now per column and local first, and a warehouse
+at one node made no lease request at all. Two further causes showed only in the aborts by table:
+
+| Cause | Before | After |
+|---|---|---|
+| A delivery waited for the oldest order, and then read the next one without its lock | 47% of deliveries aborted | None: `FOR UPDATE` selects its rows again after a wait |
+| With a warehouse on three nodes, the oldest order is a new row each time, and never marked | 98 writes/s, 9.5% aborts | 160 writes/s, 4.3%: the statement itself earns leases |
+
+These are single runs on a busy 8-core machine. Leaving a lease at its node until another asks was not built, because local locks cover its main case.
+It may help the three-node case, where a delivery still spends a round trip on the lease of a deleted row.
+
+## Remaining aborts
+
+With 2,000 Zipf prices and a hot set that moves every 5 s, 6-8% of readers and about 20% of plain read-modify-writes abort. We attribute them to
+each row's first conflict. Marking a whole column would remove those, but would also slow `trade`'s offers, whose asks conflict on ever new rows.
+
+## Faults found
+
+The fault suite found that a retried INSERT of several rows left its row count in pooled state, and so added rows to another connection's INSERT.
+It also catches three defects that were planted in the server: a retry without the checksum, a schema command without its reads, and an
+idempotency key that ends with an empty transaction. The second needs the default 15 faults; a run of one missed it.
