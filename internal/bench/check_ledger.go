@@ -128,14 +128,17 @@ func (b *Benchmark) waitForCountersignatures(ctx context.Context, height proof.H
 	}
 	ctx, cancel := context.WithTimeout(ctx, convergenceTimeout)
 	defer cancel()
+	var waits errgroup.Group
 	for _, member := range nodes {
 		hasVerifier := slices.ContainsFunc(nodes, func(n cluster.Node) bool { return n.Role == proof.RoleVerifier && n.Party == member.Party })
-		err := member.WaitForStatus(ctx, func(status node.Status) bool {
-			return member.Role == proof.RoleLog || status.QuorumHeight >= height && (status.CountersignedHeight >= height || !hasVerifier)
+		waits.Go(func() error {
+			return member.WaitForStatus(ctx, func(status node.Status) bool {
+				return member.Role == proof.RoleLog || status.QuorumHeight >= height && (status.CountersignedHeight >= height || !hasVerifier)
+			})
 		})
-		if err != nil {
-			return fmt.Errorf("wait for the countersignatures of height=%d: %w", height, err)
-		}
+	}
+	if err := waits.Wait(); err != nil {
+		return fmt.Errorf("wait for the countersignatures of height=%d: %w", height, err)
 	}
 	return nil
 }

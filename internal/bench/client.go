@@ -65,7 +65,8 @@ func (c *client) disconnect() {
 		c.conn.Close()
 	}
 	c.conn, c.isInTransaction = nil, false
-	c.dsnIndex++
+	// A failed node's clients spread over all its siblings, as those of the Go client and of a load balancer do.
+	c.dsnIndex += 1 + c.random.IntN(max(1, len(c.benchmark.target.parties[c.partyIndex].dsns)-1))
 	c.failbackTime = time.Now().Add(failbackDelay + time.Duration(c.random.Int64N(int64(failbackDelay))))
 }
 

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/vinterhall/vinterdb/internal/cluster"
 	"github.com/vinterhall/vinterdb/internal/node"
 	"github.com/vinterhall/vinterdb/proof"
@@ -46,11 +48,15 @@ func (b *Benchmark) synchronizeReplicas(ctx context.Context) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, convergenceTimeout)
 	defer cancel()
 	var dsns []string
+	var waits errgroup.Group
 	for _, replica := range replicas {
-		if err := replica.WaitForStatus(ctx, func(status node.Status) bool { return status.Ready && status.Height >= height }); err != nil {
-			return nil, fmt.Errorf("wait for height=%d: %w", height, err)
-		}
+		waits.Go(func() error {
+			return replica.WaitForStatus(ctx, func(status node.Status) bool { return status.Ready && status.Height >= height })
+		})
 		dsns = append(dsns, replica.DSN)
+	}
+	if err := waits.Wait(); err != nil {
+		return nil, fmt.Errorf("wait for height=%d: %w", height, err)
 	}
 	return dsns, nil
 }
