@@ -83,3 +83,24 @@ A slow relaying node left its siblings' commits flowing, but its own clients kep
 - Leaving submission signatures to the verifiers would save a fifth of the CPU time, but a dishonest log could then make replica nodes execute a forged transaction.
 - Checkpoints from the leader to every replica node would save a hop, for 36,000 more writes per second on the busiest log node.
 - Submitting in phase with the batches would remove at most 1.5 at a gap of 3.
+
+## The question for the full topology
+
+Emulated parties replay and countersign nothing, and one party has only three chances of a slow machine. Do the p99 and the lag hold for minutes with all 165 nodes, and through faults?
+
+## The first full cluster
+
+| Run at 50,000 tx/s | Result |
+|---|---|
+| 180 s | The p99 of single generators, per second, was 100 to 2,300. The leadership moved seven times. We stopped the run before its checks ended |
+| 50 s, after the two fixes below | p50 67, p99 226; most seconds had a p99 of 110 to 160. Two seconds at 340 and 770 coincide with our profiling of all nodes. All checks passed |
+| 100 s with four faults | Nothing lost. The longest gap of a generator was 0.8 s at the median and 1.1 s at the worst |
+
+The emulated run had missed two defects, because its subscribers never lag and never change their source.
+
+- **Compression collapsed.** The cache held 16 batches, which a gap of 3 makes 48 ms. A stream that fell further behind compressed every batch again, on two encoders shared by all such streams, and never caught up.
+  The leader spent half its CPU time there. The cache now holds 64 MiB.
+- **The leader served streams.** It had a fifth of them, and every party that found its follower late came back to it. Replication took 24 instead of 7. Streams now avoid the leader.
+
+In the fault run, all clients of the lost replica node moved to one sibling, which had a backlog for 13 s while the other had none. That was the generator's rule, not the Go client's; it now spreads them.
+One verifier, on a VM with 1.2 to 1.5 of its 4 cores stolen, replayed at two thirds of the rate in both runs.

@@ -9,7 +9,7 @@ import (
 
 // In a large network, one stream per party would saturate the leader's link, which Raft shares. So each party
 // takes its batches from an assigned log node, and only its heartbeats from the leader. Those show how much
-// later the follower delivers, and the party returns to the leader while that exceeds maxFollowerDelay.
+// later the follower delivers, and the party moves to the next one while that exceeds maxFollowerDelay.
 const (
 	// maxLeaderPartyCount is the largest network whose parties all take their batches from the leader.
 	maxLeaderPartyCount = 8
@@ -21,13 +21,49 @@ const (
 	followerStatusTimeout = 1500 * time.Millisecond
 )
 
+// listLogNodesByPreference spreads the parties' streams evenly over the followers. The leader, if known, is last.
+// A change of the leader moves only the streams that it must.
+func listLogNodesByPreference(membership *proof.Membership, party proof.PartyID, leader proof.Node) []proof.Node {
+	nodes := membership.LogNodes
+	partyIndex := max(0, slices.IndexFunc(membership.Parties, func(member proof.Party) bool { return member.ID == party }))
+	first := partyIndex % len(nodes)
+	others := slices.Concat(nodes[first+1:], nodes[:first])
+	second := partyIndex / len(nodes) % max(1, len(others))
+	ordered := slices.Concat(nodes[first:first+1], others[second:], others[:second])
+	slices.SortStableFunc(ordered, func(left, right proof.Node) int { return compareBools(left == leader, right == leader) })
+	return ordered
+}
+
 // findAssignedLogNode returns the log node from which party should take its batches, if there is one.
-func findAssignedLogNode(membership *proof.Membership, party proof.PartyID) (proof.Node, bool) {
-	index := slices.IndexFunc(membership.Parties, func(member proof.Party) bool { return member.ID == party })
-	if index < 0 || len(membership.Parties) <= maxLeaderPartyCount {
-		return proof.Node{}, false
+func findAssignedLogNode(membership *proof.Membership, party proof.PartyID, leader proof.Node) (proof.Node, bool) {
+	return listLogNodesByPreference(membership, party, leader)[0], len(membership.Parties) > maxLeaderPartyCount
+}
+
+// findLeader returns the log node that has sent heartbeats in the highest term, or the zero Node.
+func findLeader(candidates map[proof.Node]candidate) proof.Node {
+	var leader candidate
+	for _, next := range candidates {
+		if next.peer.Role == proof.RoleLog && next.term > leader.term {
+			leader = next
+		}
 	}
-	return membership.LogNodes[index%len(membership.LogNodes)], true
+	return leader.peer
+}
+
+// preferFollower returns the party's first follower that keeps up, or else best.
+func preferFollower(membership *proof.Membership, party proof.PartyID, best candidate, leader proof.Node, links map[proof.Node]*link, now time.Time) candidate {
+	if _, isAssigned := findAssignedLogNode(membership, party, leader); !isAssigned {
+		return best
+	}
+	for _, follower := range listLogNodesByPreference(membership, party, leader) {
+		if links[follower] == nil {
+			continue
+		}
+		if preferred := preferAssignedLogNode(best, links[follower], now); preferred.peer == follower {
+			return preferred
+		}
+	}
+	return best
 }
 
 // preferAssignedLogNode returns assigned instead of best, if best is another log node and assigned keeps up.

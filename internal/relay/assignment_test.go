@@ -16,7 +16,7 @@ func TestPartiesOfALargeNetworkAreAssignedEvenly(t *testing.T) {
 		membership := ledgertest.OpenStore(t, prooftest.NewGenesis(partyCount, 1, 5)).Membership().Latest()
 		actual := map[proof.NodeID]int{}
 		for _, party := range membership.Parties {
-			if assigned, isAssigned := findAssignedLogNode(membership, party.ID); isAssigned {
+			if assigned, isAssigned := findAssignedLogNode(membership, party.ID, proof.Node{}); isAssigned {
 				actual[assigned.ID]++
 			}
 		}

@@ -1,8 +1,9 @@
 package relay
 
 import (
-	"bytes"
+	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -16,7 +17,10 @@ const (
 	minCompressedBatchBytes = 16 << 10
 	// maxCompressedBatchBytes bounds what a frameCompressedBatch can make a subscriber allocate.
 	maxCompressedBatchBytes = 8 << 20
-	compressedBatchCount    = 16
+	// The cache covers seconds of traffic. Streams behind it each compress for themselves, and many of them
+	// would then never catch up.
+	compressedBatchCount = 2048
+	maxCachedInputBytes  = 64 << 20
 )
 
 // The constructors fail only for invalid options.
@@ -37,32 +41,52 @@ func newEncoder() (*zstd.Encoder, error) {
 // batchCompressor compresses each of the newest batches once for all streams. The zero value is ready for use.
 type batchCompressor struct {
 	mutex sync.Mutex
-	// recent is indexed by height, modulo its length.
-	recent [compressedBatchCount]compressedBatch
+	// recent ascends in height. inputBytes is the sum of its sizes.
+	recent     []compressedBatch
+	inputBytes int
 }
 
 type compressedBatch struct {
-	height   proof.Height
-	encoded  []byte
+	header   proof.Header
+	size     int
 	getFrame func() (kind byte, payload []byte)
 }
 
-// encodeFrame returns the frame for encoded, the batch at height. An early batch can be replaced.
-func (compressor *batchCompressor) encodeFrame(height proof.Height, encoded []byte) (kind byte, payload []byte) {
+// encodeFrame returns the frame for an encoded batch.
+func (compressor *batchCompressor) encodeFrame(encoded []byte) (kind byte, payload []byte) {
 	if len(encoded) < minCompressedBatchBytes || len(encoded) > maxCompressedBatchBytes {
 		return frameBatch, encoded
 	}
+	if getFrame := compressor.findOrAddBatch(encoded); getFrame != nil {
+		return getFrame()
+	}
+	return compressBatch(getCatchUpEncoder, encoded)
+}
+
+// findOrAddBatch returns nil for a batch below the cached ones.
+func (compressor *batchCompressor) findOrAddBatch(encoded []byte) (getFrame func() (byte, []byte)) {
+	header := peekHeader(encoded)
 	compressor.mutex.Lock()
-	slot := &compressor.recent[height%compressedBatchCount]
-	if slot.height < height || slot.height == height && !bytes.Equal(slot.encoded, encoded) {
-		*slot = compressedBatch{height, encoded, sync.OnceValues(func() (byte, []byte) { return compressBatch(getEncoder, encoded) })}
+	defer compressor.mutex.Unlock()
+	index, found := slices.BinarySearchFunc(compressor.recent, header.Height, func(cached compressedBatch, height proof.Height) int {
+		return cmp.Compare(cached.header.Height, height)
+	})
+	switch {
+	case found && compressor.recent[index].header == header:
+		return compressor.recent[index].getFrame
+	case !found && index == 0 && len(compressor.recent) > 0:
+		return nil
 	}
-	cached := *slot
-	compressor.mutex.Unlock()
-	if cached.height != height {
-		return compressBatch(getCatchUpEncoder, encoded)
+	// A batch that replaces an early one precedes it, so the search finds the replacement.
+	getFrame = sync.OnceValues(func() (byte, []byte) { return compressBatch(getEncoder, encoded) })
+	compressor.recent = slices.Insert(compressor.recent, index, compressedBatch{header, len(encoded), getFrame})
+	compressor.inputBytes += len(encoded)
+	for len(compressor.recent) > compressedBatchCount || compressor.inputBytes > maxCachedInputBytes {
+		compressor.inputBytes -= compressor.recent[0].size
+		compressor.recent[0] = compressedBatch{}
+		compressor.recent = compressor.recent[1:]
 	}
-	return cached.getFrame()
+	return getFrame
 }
 
 func compressBatch(getEncoder func() (*zstd.Encoder, error), encoded []byte) (kind byte, payload []byte) {

@@ -17,13 +17,12 @@ func TestOnlyTheLogCompressesBatches(t *testing.T) {
 	network := newTestNetwork(t)
 	log, sibling, subscriber := network.startServer("log1"), network.startServer("party1-replica1"), network.startServer("party1-replica2")
 	var batches []*proof.Batch
-	for index := range 3 * compressedBatchCount {
+	for index := range 48 {
 		batches = append(batches, ledgertest.CommitBatch(t, log.store, nil, bytes.Repeat([]byte{byte(index)}, minCompressedBatchBytes)))
 	}
 	require.NoError(t, sibling.store.AppendCommitted(batches, log.store.Checkpoint()))
 	emptyRoot, err := log.store.RootAt(0)
 	require.NoError(t, err)
-	// The second compressed stream starts below the cached batches.
 	for _, source := range []*testNode{log, sibling, log} {
 		expectedKind := map[*testNode]byte{log: frameCompressedBatch, sibling: frameBatch}[source]
 		conn, err := subscriber.endpoint.Dial(t.Context(), source.self, ServiceName)
@@ -45,12 +44,32 @@ func TestOnlyTheLogCompressesBatches(t *testing.T) {
 	}
 }
 
+func TestStreamsThatLagBySecondsShareOneCompression(t *testing.T) {
+	var compressor batchCompressor
+	encodeFrame := func(height proof.Height) *byte {
+		encoded := append((&proof.Header{Height: height}).Append(nil), make([]byte, minCompressedBatchBytes)...)
+		kind, payload := compressor.encodeFrame(encoded)
+		decoded, err := decompressFrame(kind, payload)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(encoded, decoded))
+		return &payload[0]
+	}
+	first := encodeFrame(1)
+	for height := range proof.Height(compressedBatchCount) {
+		encodeFrame(height + 1)
+	}
+	require.Same(t, first, encodeFrame(1))
+	encodeFrame(compressedBatchCount + 1)
+	require.NotSame(t, first, encodeFrame(1))
+	require.Len(t, compressor.recent, compressedBatchCount)
+}
+
 func TestOversizedCompressedBatchIsRefused(t *testing.T) {
 	store := ledgertest.OpenStore(t, prooftest.NewGenesis(1, 1, 1))
 	encoded := ledgertest.BuildBatch(store, nil, make([]byte, maxCompressedBatchBytes)).Encoded
 	_, err := decompressFrame(compressBatch(getEncoder, encoded))
 	require.ErrorIs(t, err, canon.ErrMalformed)
-	_, err = decompressFrame(new(batchCompressor).encodeFrame(1, encoded))
+	_, err = decompressFrame(new(batchCompressor).encodeFrame(encoded))
 	require.NoError(t, err)
 }
 

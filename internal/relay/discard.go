@@ -10,11 +10,11 @@ import (
 
 // DiscardStreams causes the log the traffic that the party node self would, without verifying or storing
 // anything. Benchmarks use it in place of a party. It starts at height 1 and runs until ctx ends.
-func DiscardStreams(ctx context.Context, endpoint *transport.Endpoint, self proof.Node) error {
-	source, isAssigned := findAssignedLogNode(endpoint.Membership(), self.Party)
+func DiscardStreams(ctx context.Context, endpoint *transport.Endpoint, self, leader proof.Node) error {
+	source, isAssigned := findAssignedLogNode(endpoint.Membership(), self.Party, leader)
 	switch rank := len(listUpstreamSiblings(endpoint.Membership(), self)); {
 	case rank == 1:
-		source = listSecondLogNodes(endpoint.Membership(), self.Party)[0]
+		source = listSecondLogNodes(endpoint.Membership(), self.Party, leader)[0]
 	case rank > 0 || !isAssigned:
 		return nil
 	}

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"slices"
 	"time"
 
 	"github.com/vinterhall/vinterdb/proof"
@@ -32,8 +31,8 @@ func selectSecondSource(membership *proof.Membership, self, first proof.Node, ca
 	if first.Role == proof.RoleLog {
 		return proof.Node{}, peers
 	}
-	for _, logNode := range listSecondLogNodes(membership, self.Party) {
-		peers = append(peers, logNode)
+	peers = append(peers, membership.LogNodes...)
+	for _, logNode := range listSecondLogNodes(membership, self.Party, findLeader(candidates)) {
 		if candidates[logNode].isCurrent(now) {
 			return logNode, peers
 		}
@@ -41,15 +40,13 @@ func selectSecondSource(membership *proof.Membership, self, first proof.Node, ca
 	return proof.Node{}, peers
 }
 
-// listSecondLogNodes orders the log nodes by preference. The party's assigned one is last, and parties that
-// share it prefer different others.
-func listSecondLogNodes(membership *proof.Membership, party proof.PartyID) []proof.Node {
-	nodes := membership.LogNodes
-	partyIndex := max(0, slices.IndexFunc(membership.Parties, func(member proof.Party) bool { return member.ID == party }))
-	assigned := partyIndex % len(nodes)
-	others := slices.Concat(nodes[assigned+1:], nodes[:assigned])
-	first := partyIndex / len(nodes) % max(1, len(others))
-	return slices.Concat(others[first:], others[:first], nodes[assigned:assigned+1])
+// listSecondLogNodes moves the party's assigned log node to the end of its preferences.
+func listSecondLogNodes(membership *proof.Membership, party proof.PartyID, leader proof.Node) []proof.Node {
+	nodes := listLogNodesByPreference(membership, party, leader)
+	if assigned, isAssigned := findAssignedLogNode(membership, party, leader); isAssigned {
+		return append(nodes[1:], assigned)
+	}
+	return nodes
 }
 
 func (state linkState) isCurrent(now time.Time) bool {

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -33,5 +34,22 @@ func TestEachReplicaHasTwoIndependentSources(t *testing.T) {
 		actual, peers := selectSecondSource(membership, self, firstSource, candidates, now)
 		require.Equal(t, test.expected, actual.Name, "%+v", test)
 		require.Contains(t, peers, actual)
+	}
+}
+
+func TestFollowersShareAllStreamsOfALargeNetwork(t *testing.T) {
+	membership, err := proof.NewMembership(prooftest.NewGenesis(40, 1, 5))
+	require.NoError(t, err)
+	for _, leader := range membership.LogNodes {
+		streamCounts := map[string]int{}
+		for _, party := range membership.Parties {
+			first, _ := findAssignedLogNode(membership, party.ID, leader)
+			second := listSecondLogNodes(membership, party.ID, leader)[0]
+			require.NotEqual(t, first, second)
+			streamCounts[first.Name]++
+			streamCounts[second.Name]++
+		}
+		require.NotContains(t, streamCounts, leader.Name)
+		require.Equal(t, []int{20, 20, 20, 20}, slices.Collect(maps.Values(streamCounts)))
 	}
 }

@@ -123,9 +123,11 @@ func (subscriber *Subscriber) maintainSources(ctx context.Context) error {
 		if source.isHealthy(now) {
 			delay -= now.Sub(source.heartbeatAt)
 		}
-		if assigned, isAssigned := findAssignedLogNode(membership, config.Self.Party); isAssigned && links[assigned] != nil {
-			source = preferAssignedLogNode(source, links[assigned], now)
+		linked := map[proof.Node]candidate{}
+		for peer, link := range links {
+			linked[peer] = candidate{link.getState(), peer}
 		}
+		source = preferFollower(membership, config.Self.Party, source, findLeader(linked), links, now)
 		if source.peer.Name != subscriber.SourceName() {
 			subscriber.sourceName.Store(new(source.peer.Name))
 			config.Logger.Info("ledger source changed", "source", source.peer.Name, "height", config.Store.Height())
@@ -133,10 +135,6 @@ func (subscriber *Subscriber) maintainSources(ctx context.Context) error {
 		var second proof.Node
 		// A second stream would only slow a catch-up.
 		if found && config.Self.Role == proof.RoleReplica && subscriber.IsFresh(config.Store.Height()) {
-			linked := map[proof.Node]candidate{}
-			for peer, link := range links {
-				linked[peer] = candidate{link.getState(), peer}
-			}
 			var secondPeers []proof.Node
 			second, secondPeers = selectSecondSource(membership, config.Self, source.peer, linked, now)
 			peers = slices.Concat(peers, secondPeers)

@@ -161,7 +161,7 @@ func (server *Server) findEarlyBatch(height proof.Height) []byte {
 
 func (s *stream) bufferBatch(encoded []byte) error {
 	if s.isLogNode && s.conn.Revision() >= transport.RevisionCompression {
-		return s.conn.Buffer(s.compressor.encodeFrame(peekHeader(encoded).Height, encoded))
+		return s.conn.Buffer(s.compressor.encodeFrame(encoded))
 	}
 	return s.conn.Buffer(frameBatch, encoded)
 }

@@ -4,7 +4,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vinterhall/vinterdb/internal/cluster"
 	"github.com/vinterhall/vinterdb/internal/relay"
+	"github.com/vinterhall/vinterdb/proof"
 )
 
 func newSubscribeCommand(directory *string) *cobra.Command {
@@ -15,9 +17,20 @@ func newSubscribeCommand(directory *string) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		manifest, err := cluster.LoadManifest(*directory)
+		if err != nil {
+			return err
+		}
+		var leaderName string
+		for _, member := range manifest.ListNodes(proof.RoleLog) {
+			if status, err := member.GetStatus(command.Context()); err == nil && *status.Leader {
+				leaderName = member.Name
+			}
+		}
 		group, ctx := errgroup.WithContext(command.Context())
 		for _, emulated := range nodes {
-			group.Go(func() error { return relay.DiscardStreams(ctx, emulated.endpoint, emulated.Self) })
+			leader, _ := emulated.endpoint.Membership().FindNodeByName(leaderName)
+			group.Go(func() error { return relay.DiscardStreams(ctx, emulated.endpoint, emulated.Self, leader) })
 		}
 		return group.Wait()
 	}
