@@ -4,6 +4,23 @@ With 8 parties at a 30 ms round trip (L = 35 ms), a price that changed 100 times
 followed by UPDATE aborted half the time at 15 a second. [Row leases](hot-rows.md) helped only `FOR UPDATE`.
 [The manual](../docs/contention.md) describes the result and has the figures before and after.
 
+## Each mechanism alone
+
+Abort rates of three runs, with the other mechanisms compiled out. The VM's host was oversubscribed, and L varied from 40 to 340 ms. So there are
+no valid latencies, and only large differences count.
+
+| Mechanism | L in ms | `read` | `update` | `aggregate` | `tpcc`, 80 clients per warehouse |
+|---|--:|--:|--:|--:|--:|
+| None | 40-105 | 98-100% | 51-94% | 31-53% | 71-73% |
+| Write slots | 40-97 | 0.4-9% | 66-95% | 0-6% | |
+| Locks and leases | 48-69 | 99% | 0% | 42-53% | 1-4% |
+| Waits for pending commits, and early aborts | 50-64 | 98-100% | 74-86% | 34-41% | 72-74% |
+| Retries in the server | 128-272 | 100% | 89-94% | 16-22% | |
+| All | 114-340 | 29-79% | 0-2% | 0-14% | 1-3% |
+
+Slots and locks do nearly all the work. We expected the waits for pending commits to help TPC-C by themselves, but all waiters then read the same value.
+The last row shows that slots stop working once L approaches their longest period of 150 ms.
+
 ## Readers of a hot column
 
 | Option | Result |

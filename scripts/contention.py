@@ -47,14 +47,15 @@ def format_step(step: dict) -> str:
 
 
 def run_scenario(options: argparse.Namespace, server: str, scenario: str, base_port: int) -> str:
-    with tempfile.TemporaryDirectory() as directory:
+    with tempfile.TemporaryDirectory() as directory, tempfile.TemporaryFile("w+") as error_output:
         network = subprocess.Popen(
             [server, "dev", "--data-dir", directory, "--base-port", str(base_port), "--parties", str(options.parties),
-             "--replicas", "1", "--round-trip", options.round_trip], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+             "--replicas", "1", "--round-trip", options.round_trip], stdout=subprocess.DEVNULL, stderr=error_output)
         try:
             while not Path(directory, "cluster.json").exists():
                 if network.poll() is not None:
-                    return f"FAILED: dev exited with status {network.returncode}"
+                    error_output.seek(0)
+                    return f"FAILED: {error_output.read()[-200:].strip()}"
                 time.sleep(0.1)
             result = subprocess.run(
                 [options.bench, "bench", "--data-dir", directory, "--json", "--duration", options.duration, "--warmup", "4s",
