@@ -1,107 +1,103 @@
-// Package isolation_test measures how one party's heavy jobs delay another party's commits.
+// Package isolation_test measures what one party's heavy jobs cost the other parties.
 package isolation_test
 
 import (
+	"bytes"
 	"database/sql"
-	"errors"
-	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vinterhall/vinterdb/internal/bench"
 	"github.com/vinterhall/vinterdb/internal/cluster"
 	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
 )
 
-type heavyJob struct {
-	name string
-	// statements run concurrently.
-	statements []string
-}
-
-// formatRanges formats template with the bounds of count consecutive ranges of 100,000 IDs.
-func formatRanges(template string, count int) (statements []string) {
-	for index := range count {
-		statements = append(statements, fmt.Sprintf(template, index*100_000, (index+1)*100_000))
-	}
-	return statements
-}
-
-var setupStatements = []string{
-	"CREATE TABLE digits (n INT PRIMARY KEY)",
-	"INSERT INTO digits VALUES (0), (1), (2), (3), (4), (5), (6), (7), (8), (9)",
-	"CREATE TABLE numbers (n BIGINT PRIMARY KEY, amount BIGINT)",
-	"INSERT INTO numbers SELECT a.n * 10000 + b.n * 1000 + c.n * 100 + d.n * 10 + e.n, 0 FROM digits a, digits b, digits c, digits d, digits e",
-	"CREATE TABLE indexed (id BIGINT PRIMARY KEY, a INT, b INT, c INT, d INT, e INT, KEY (a), KEY (b), KEY (c), KEY (d), KEY (e))",
-	"CREATE TABLE large (id BIGINT PRIMARY KEY, amount INT, KEY (amount))",
-	"CREATE TABLE children (id BIGINT PRIMARY KEY, parent INT, FOREIGN KEY (parent) REFERENCES digits (n) ON DELETE CASCADE)",
-	"INSERT INTO children SELECT n, 1 FROM numbers WHERE n < 90000",
-	"CREATE TABLE documents (id INT PRIMARY KEY, status INT, content LONGBLOB)",
-	"CREATE TABLE probes (id BIGINT PRIMARY KEY, counter BIGINT)",
-	"INSERT INTO probes VALUES (1, 0)",
-}
-
-var heavyJobs = []heavyJob{
-	{"insert-5-indexes", []string{"INSERT INTO indexed SELECT n, n * 7919 % 100003, n * 104729 % 100003, n % 1000, n % 7, -n FROM numbers"}},
-	{"update-3-indexes", []string{"UPDATE indexed SET a = a + 1, b = b + 1, c = c + 1 WHERE id < 90000"}},
-	{"delete-5-indexes", []string{"DELETE FROM indexed WHERE id >= 0"}},
-	{"update-no-index", []string{"UPDATE numbers SET amount = amount + 1"}},
-	{"cascade", []string{"DELETE FROM digits WHERE n = 1"}},
-	{"10-parallel-inserts", formatRanges("INSERT INTO large SELECT n + %d, (n + %d) * 7919 %% 1000003 FROM numbers", 10)},
-	{"6-parallel-updates", formatRanges("UPDATE large SET amount = amount + 1 WHERE id >= %d AND id < %d", 6)},
-	{"create-index", []string{"CREATE INDEX by_amount_and_id ON large (amount, id)"}},
-	{"rewrite", []string{"ALTER TABLE large MODIFY amount DECIMAL(12,2)"}},
-	{"insert-4-MB-rows", formatRanges("INSERT INTO documents VALUES (%d, %d, REPEAT('x', 4000000))", 10)},
-	{"update-4-MB-rows", []string{"UPDATE documents SET status = 1"}},
-}
-
 // BenchmarkHeavyJobs reports the slowest commit of party 2 during each job of party 1, and fails if one fails.
 func BenchmarkHeavyJobs(b *testing.B) {
 	for b.Loop() {
-		network := clustertest.Start(b, cluster.Options{Topology: clustertest.SmallTopology})
+		network := clustertest.Start(b, cluster.Options{Topology: clustertest.SmallTopology, CacheMiB: 4096})
 		heavy, light := network.OpenDB("party1-replica1"), network.OpenDB("party2-replica1")
-		for _, statement := range setupStatements {
-			require.NoError(b, executeWithBackoff(heavy, statement))
-		}
+		createTables(b, network)
 		clustertest.WaitUntil(b, func() error { return light.QueryRow("SELECT id FROM probes").Scan(new(int)) })
-		for _, job := range heavyJobs {
-			startTime := time.Now()
-			b.ReportMetric(float64(measureMaxLatency(b, light, heavy, job).Milliseconds()), job.name+"-max-ms")
-			b.ReportMetric(time.Since(startTime).Seconds(), job.name+"-job-s")
+		for _, job := range listHeavyJobs(b, network) {
+			b.ReportMetric(float64(measureMaxLatency(b, light, heavy, job).Milliseconds()), job.name+"-ms")
 		}
 	}
 }
 
 func measureMaxLatency(b *testing.B, light, heavy *sql.DB, job heavyJob) (maxLatency time.Duration) {
-	var statements errgroup.Group
-	for _, statement := range job.statements {
-		statements.Go(func() error { return executeWithBackoff(heavy, statement) })
+	var probes errgroup.Group
+	var isJobDone atomic.Bool
+	probes.Go(func() error {
+		for ; !isJobDone.Load(); time.Sleep(time.Millisecond) {
+			startTime := time.Now()
+			if _, err := light.Exec("UPDATE probes SET counter = counter + 1 WHERE id = 1"); err != nil {
+				return err
+			}
+			maxLatency = max(maxLatency, time.Since(startTime))
+		}
+		return nil
+	})
+	err := job.run(heavy)
+	isJobDone.Store(true)
+	require.NoError(b, probes.Wait(), "probe during job=%s", job.name)
+	require.NoError(b, err, "job=%s", job.name)
+	return maxLatency
+}
+
+// progressListener is called for each progress line of a running workload.
+type progressListener func()
+
+func (listener progressListener) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte("running:")) {
+		listener()
 	}
-	jobResult := make(chan error, 1)
-	go func() { jobResult <- statements.Wait() }()
-	for {
-		startTime := time.Now()
-		_, err := light.Exec("UPDATE probes SET counter = counter + 1 WHERE id = 1")
-		require.NoError(b, err, job.name)
-		maxLatency = max(maxLatency, time.Since(startTime))
-		select {
-		case err := <-jobResult:
-			require.NoError(b, err, job.name)
-			return maxLatency
-		case <-time.After(time.Millisecond):
+	return len(line), nil
+}
+
+// BenchmarkBulkJobBesideTrade reports the latency of the trade workload at its peak rate. It needs about 32 cores.
+func BenchmarkBulkJobBesideTrade(b *testing.B) {
+	for b.Loop() {
+		network := clustertest.Start(b, cluster.Options{Topology: cluster.Topology{PartyCount: 1, ReplicaCount: 3, LogNodeCount: 3}, CacheMiB: 4096})
+		db, maxWrites := network.OpenDB("party1-replica1"), network.Genesis.Limits.MaxTransactionWrites
+		createTables(b, network)
+		require.NoError(b, newLoadJob(maxWrites).run(db))
+		for _, job := range []heavyJob{
+			newSQLJob("none", 1),
+			newSQLJob("batch", 1, "BATCH LIMIT 5000 UPDATE large SET amount = amount + 1 WHERE id < 400000"),
+			newSQLJob("largest", 1, formatRanges("UPDATE large SET amount = amount + 1 WHERE id >= {first} AND id < {end}", 800_000/maxWrites, maxWrites)...),
+			newImportJob(b, network),
+		} {
+			measureTrade(b, network, db, job)
 		}
 	}
 }
 
-func executeWithBackoff(db *sql.DB, statement string) error {
-	const overloadedCode = 1637
-	for ; ; time.Sleep(time.Second) {
-		_, err := db.Exec(statement)
-		if mysqlError, isMySQLError := errors.AsType[*mysql.MySQLError](err); !isMySQLError || mysqlError.Number != overloadedCode {
-			return err
-		}
-	}
+// measureTrade starts job 2 s into a run of 8 s.
+func measureTrade(b *testing.B, network *clustertest.Cluster, db *sql.DB, job heavyJob) {
+	options := bench.NewOptions(bench.Trade)
+	options.Rates, options.ConnectionCount, options.StepDuration, options.ReceiptSampleSize = []int{50_000}, 3000, 8*time.Second, 1000
+	started := make(chan struct{})
+	signalStart := sync.OnceFunc(func() { close(started) })
+	benchmark, err := bench.New(bench.NewClusterTarget(&network.Manifest), options, progressListener(signalStart))
+	require.NoError(b, err)
+	var workload errgroup.Group
+	var report *bench.Report
+	workload.Go(func() (err error) {
+		defer signalStart()
+		report, err = benchmark.Run(b.Context())
+		return err
+	})
+	<-started
+	startTime := time.Now()
+	require.NoError(b, job.run(db), "job=%s", job.name)
+	b.ReportMetric(time.Since(startTime).Seconds(), job.name+"-job-s")
+	require.NoError(b, workload.Wait())
+	require.NoError(b, report.Checks.Err())
+	b.ReportMetric(report.Steps[0].Writes.Latency.P99, job.name+"-p99-ms")
 }

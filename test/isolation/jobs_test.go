@@ -1,0 +1,154 @@
+package isolation_test
+
+import (
+	"database/sql"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/go-sql-driver/mysql"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
+)
+
+const largeRowCount = 1_000_000
+
+type heavyJob struct {
+	name string
+	run  func(*sql.DB) error
+}
+
+func executeWithBackoff(db *sql.DB, statement string) error {
+	const overloadedCode = 1637
+	for ; ; time.Sleep(250 * time.Millisecond) {
+		_, err := db.Exec(statement)
+		if mysqlError, isMySQLError := errors.AsType[*mysql.MySQLError](err); !isMySQLError || mysqlError.Number != overloadedCode {
+			return err
+		}
+	}
+}
+
+func newSQLJob(name string, connectionCount int, statements ...string) heavyJob {
+	return heavyJob{name, func(db *sql.DB) error {
+		var connections errgroup.Group
+		connections.SetLimit(connectionCount)
+		for _, statement := range statements {
+			connections.Go(func() error { return executeWithBackoff(db, statement) })
+		}
+		return connections.Wait()
+	}}
+}
+
+func newTransactionJob(name string, idleTime time.Duration, statements ...string) heavyJob {
+	return heavyJob{name, func(db *sql.DB) error {
+		transaction, err := db.Begin()
+		for index := 0; index < len(statements) && err == nil; index++ {
+			_, err = transaction.Exec(statements[index])
+		}
+		if err != nil {
+			return err
+		}
+		time.Sleep(idleTime)
+		return transaction.Commit()
+	}}
+}
+
+func newCommandJob(b *testing.B, name, binaryName string, arguments ...string) heavyJob {
+	clustertest.BuildBinary(b, "cmd/"+binaryName)
+	return heavyJob{name, func(*sql.DB) error {
+		clustertest.RunSuccessfully(b, binaryName, arguments...)
+		return nil
+	}}
+}
+
+// formatRanges replaces {first} and {end} in template with the bounds of count consecutive ranges.
+func formatRanges(template string, count, length int) (texts []string) {
+	for index := range count {
+		texts = append(texts, strings.NewReplacer("{first}", fmt.Sprint(index*length), "{end}", fmt.Sprint((index+1)*length)).Replace(template))
+	}
+	return texts
+}
+
+func formatList(template string, count int) string {
+	return strings.Join(formatRanges(template, count, 1), ", ")
+}
+
+// createTables fills the table numbers with max_transaction_writes rows.
+func createTables(b *testing.B, network *clustertest.Cluster) {
+	maxWrites := network.Genesis.Limits.MaxTransactionWrites
+	require.NoError(b, newSQLJob("setup", 1,
+		"CREATE TABLE numbers (n BIGINT PRIMARY KEY, amount BIGINT)",
+		"INSERT INTO numbers VALUES "+formatList("({first}, 0)", maxWrites),
+		"CREATE TABLE indexed (id BIGINT PRIMARY KEY, "+formatList("c{first} INT, KEY (c{first})", 5)+")",
+		"CREATE TABLE indexed16 (id BIGINT PRIMARY KEY, "+formatList("c{first} INT, KEY (c{first})", 16)+")",
+		"CREATE TABLE wide (id BIGINT PRIMARY KEY, "+formatList("c{first} INT", 499)+")",
+		"CREATE TABLE large (id BIGINT PRIMARY KEY, amount INT, KEY (amount))",
+		"CREATE TABLE imported (id INT PRIMARY KEY, account INT, amount DECIMAL(12,2), note VARCHAR(100))",
+		"CREATE TABLE parents (id INT PRIMARY KEY)",
+		"INSERT INTO parents VALUES (1)",
+		"CREATE TABLE children (id BIGINT PRIMARY KEY, parent INT, FOREIGN KEY (parent) REFERENCES parents (id) ON DELETE CASCADE)",
+		"INSERT INTO children SELECT n, 1 FROM numbers WHERE n > 0",
+		"CREATE TABLE documents (id INT PRIMARY KEY, status INT, content LONGBLOB)",
+		"CREATE TABLE probes (id BIGINT PRIMARY KEY, counter BIGINT)",
+		"INSERT INTO probes VALUES (1, 0)",
+	).run(network.OpenDB("party1-replica1")))
+}
+
+func newLoadJob(maxWrites int) heavyJob {
+	const insert = "INSERT INTO large SELECT n + {first}, (n + {first}) * 7919 % 1000003 FROM numbers"
+	return newSQLJob("parallel-inserts", 10, formatRanges(insert, largeRowCount/maxWrites, maxWrites)...)
+}
+
+func newImportJob(b *testing.B, network *clustertest.Cluster) heavyJob {
+	path := filepath.Join(b.TempDir(), "rows.csv")
+	lines := formatRanges("{end},{first},{first}.50,a note about row {end}\n", largeRowCount, 1)
+	require.NoError(b, os.WriteFile(path, []byte("id,account,amount,note\n"+strings.Join(lines, "")), 0o600))
+	return newCommandJob(b, "import", "vinterdb", "import", path, "--table=imported", "--dsn="+network.GetNode("party1-replica1").DSN)
+}
+
+// listHeavyJobs returns jobs whose transactions are as large as the network allows. They must run in order.
+func listHeavyJobs(b *testing.B, network *clustertest.Cluster) []heavyJob {
+	const updateRange, tableCount = "UPDATE large SET amount = amount + 1 WHERE id >= {first} AND id < {end}", 2000
+	maxWrites, verifier := network.Genesis.Limits.MaxTransactionWrites, network.GetNode("party1-verifier")
+	jobs := []heavyJob{newLoadJob(maxWrites), newSQLJob("parallel-updates", 10, formatRanges(updateRange, largeRowCount/maxWrites, maxWrites)...)}
+	for _, indexed := range []struct {
+		name       string
+		indexCount int
+	}{{"indexed", 5}, {"indexed16", 16}} {
+		values := formatList("(n * 7919 * {end}) % 100003", indexed.indexCount)
+		jobs = append(jobs, newSQLJob(fmt.Sprint(indexed.indexCount, "-indexes"), 1,
+			"INSERT INTO "+indexed.name+" SELECT n, "+values+" FROM numbers",
+			"UPDATE "+indexed.name+" SET "+formatList("c{first} = c{first} + 1", indexed.indexCount),
+			"DELETE FROM "+indexed.name+" WHERE id >= 0"))
+	}
+	return append(jobs,
+		newSQLJob("no-index", 1, "UPDATE numbers SET amount = amount + 1"),
+		newSQLJob("cascade", 1, "DELETE FROM parents"),
+		newSQLJob("500-columns", 1, "INSERT INTO wide SELECT n, "+formatList("n % 50", 499)+" FROM numbers WHERE n < 3000",
+			"UPDATE wide SET c1 = c1 + 1", "ALTER TABLE wide MODIFY c1 DECIMAL(12,2)"),
+		newSQLJob("insert-4-MB-rows", 10, formatRanges("INSERT INTO documents VALUES ({first}, 0, REPEAT('x', 4000000))", 36, 1)...),
+		newSQLJob("update-4-MB-rows", 3, formatRanges("UPDATE documents SET status = 1 WHERE id >= {first} AND id < {end}", 3, 12)...),
+		newTransactionJob("many-reads", 0, slices.Concat(
+			formatRanges("SELECT SUM(amount) FROM large WHERE id > {first} AND id < {first} + 3", 20_000, 50),
+			formatRanges("SELECT SUM(large.amount) FROM numbers JOIN large ON id = 4 * (n + {first})", 250_000/maxWrites, maxWrites),
+			formatRanges(updateRange, 1, maxWrites))...),
+		newSQLJob("serial-updates", 1, formatRanges(updateRange, 100, 5000)...),
+		newSQLJob("create-index", 1, "CREATE INDEX by_amount_and_id ON large (amount, id)"),
+		newSQLJob("rewrite", 1, "ALTER TABLE large MODIFY amount DECIMAL(12,2)"),
+		newImportJob(b, network),
+		newSQLJob("report", 1, "SELECT COUNT(DISTINCT note), SUM(large.amount) FROM imported JOIN large ON large.id = account"),
+		newCommandJob(b, "export", "vinterdb-audit", "export", "--genesis="+network.GenesisFile, "--url="+verifier.HTTPURL, "--token="+verifier.Token,
+			"--table=trade.large", "--output="+filepath.Join(b.TempDir(), "export")),
+		newTransactionJob("idle-lock", time.Second, "SELECT * FROM large WHERE id = 1 FOR UPDATE"),
+		newSQLJob("drop", 1, "TRUNCATE large", "DROP TABLE imported"),
+		newSQLJob("create-tables", 1, formatRanges("CREATE TABLE small{first} (id INT PRIMARY KEY)", tableCount, 1)...),
+		newTransactionJob("write-tables", 0, formatRanges("INSERT INTO small{first} VALUES (1)", tableCount, 1)...),
+		newSQLJob("truncate-tables", 1, formatRanges("TRUNCATE small{first}", tableCount, 1)...))
+}
