@@ -47,3 +47,6 @@ func (store *Store) CountPastEntries(id table.ID, index table.IndexID) (count in
 	}
 	return count
 }
+
+// UseInitialFormat makes an empty store write the format of the first release.
+func (store *Store) UseInitialFormat() { store.format = storeFormat{version: initialFormatVersion} }

@@ -200,7 +200,7 @@ func (joiner *joiner) commitPlan(plan *joinPlan) error {
 		return err
 	}
 	return joiner.store.lsm.Commit(uint64(plan.leaf.Height), func(writer *lsm.Writer) {
-		writeResultManifest(writer, prunedFormatVersion, &resultExtent)
+		writeResultManifest(writer, storeFormat{prunedFormatVersion, plan.leaf.Height + 1}, &resultExtent)
 		for _, joined := range plan.tables {
 			writer.Set(newSpace(spaceManifest, 0, 0), canon.AppendUint64(nil, joined.id), joined.encode())
 		}

@@ -121,18 +121,38 @@ type Peer interface {
 // Repair restores damaged versions from peer, while the store stays in use. If the error wraps ErrCorrupt,
 // no peer can help.
 func (store *Store) Repair(damage *DamageError, peer Peer) error {
-	const maxGroupCount = 4096
 	counts, err := store.findTableWithVersion(damage.Table, damage.Index)
 	if err != nil {
 		return err
 	}
 	store.pruneMutex.Lock()
 	defer store.pruneMutex.Unlock()
-	if prefix := counts.table.log.GetPrefix(); uint64(damage.Index) < prefix.End() && (damage.isInSegment || !prefix.IsSealed) {
-		return counts.table.repairSegment(uint64(damage.Index), peer)
+	repaired := map[proof.VersionIndex]bool{}
+	// A version can be restored only after the one whose values it shares, so pending is a stack.
+	for pending := []*DamageError{damage}; len(pending) > 0; {
+		current := pending[len(pending)-1]
+		err := counts.table.repairVersions(current, peer)
+		source, isSourceDamaged := errors.AsType[*DamageError](err)
+		switch {
+		case err == nil:
+			pending, repaired[current.Index] = pending[:len(pending)-1], true
+		case !isSourceDamaged || source.Index >= current.Index || repaired[source.Index]:
+			return err
+		default:
+			pending = append(pending, source)
+		}
+	}
+	return nil
+}
+
+// repairVersions returns a *DamageError if an earlier version must be repaired first.
+func (target *tableStore) repairVersions(damage *DamageError, peer Peer) error {
+	const maxGroupCount = 4096
+	if prefix := target.log.GetPrefix(); uint64(damage.Index) < prefix.End() && (damage.isInSegment || !prefix.IsSealed) {
+		return target.repairSegment(uint64(damage.Index), peer)
 	}
 	// The offset of a group comes from the intact record before it, so the repair starts with the first damaged group.
-	log, lastGroup := counts.table.log, uint64(damage.Index)/recordlog.GroupLength
+	log, lastGroup := target.log, uint64(damage.Index)/recordlog.GroupLength
 	group := lastGroup
 	for ; group > 0 && lastGroup-group < maxGroupCount; group-- {
 		if _, err := log.FindRecordEnd(group*recordlog.GroupLength - 1); err == nil {
@@ -140,11 +160,11 @@ func (store *Store) Repair(damage *DamageError, peer Peer) error {
 		}
 	}
 	for ; group <= lastGroup; group++ {
-		if err := counts.table.repairGroup(group*recordlog.GroupLength, peer.FetchPatch); err != nil {
+		if err := target.repairGroup(group*recordlog.GroupLength, peer.FetchPatch); err != nil {
 			return fmt.Errorf("repair table=%d from version=%d: %w", damage.Table, group*recordlog.GroupLength, err)
 		}
 	}
-	_, err = log.FindRecordEnd(uint64(damage.Index))
+	_, err := log.FindRecordEnd(uint64(damage.Index))
 	return err
 }
 
@@ -169,10 +189,43 @@ func (target *tableStore) repairGroup(firstIndex uint64, fetchPatch func(PatchRe
 	if start.Frontier, payloads, err = decodePatch(patch, request, summary.VersionRoot); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnauthentic, err)
 	}
+	records, err := target.buildGroupRecords(firstIndex, payloads)
+	if err != nil {
+		return err
+	}
 	if err := target.log.UnsealRecords(start.RecordBytes, uint64(len(patch))); err != nil {
 		return err
 	}
 	store.writeMutex.Lock()
 	defer store.writeMutex.Unlock()
-	return target.log.RewriteGroup(start, payloads)
+	return target.log.RewriteGroup(start, records)
+}
+
+// buildGroupRecords makes the authentic payloads from firstIndex on share the same values as when they were appended.
+func (target *tableStore) buildGroupRecords(firstIndex uint64, payloads [][]byte) (records []recordlog.Record, _ error) {
+	reader, rows := target.newVersionReader(), make([][]byte, len(payloads))
+	for ordinal, payload := range payloads {
+		if err := reader.decodeVersion(firstIndex+uint64(ordinal), payload); err != nil {
+			return nil, err
+		}
+		version := reader.version.Version
+		var previousRow []byte
+		switch previous := uint64(version.Previous); {
+		case len(target.store.listSharedValues(&version)) == 0:
+		case previous >= firstIndex:
+			previousRow = rows[previous-firstIndex]
+		default:
+			if err := reader.readVersion(previous); err != nil {
+				return nil, err
+			}
+			previousRow = reader.version.Row
+		}
+		record, isConsistent := target.store.buildRecord(payload, &version, previousRow)
+		if !isConsistent && uint64(version.Previous) < firstIndex {
+			cause := fmt.Errorf("%w: the row lacks a value that version=%d shares", ErrCorrupt, firstIndex+uint64(ordinal))
+			return nil, &DamageError{Table: target.id, Index: version.Previous, Cause: cause, isInSegment: reader.cursor.IsInSegment()}
+		}
+		records, rows[ordinal] = append(records, record), version.Row
+	}
+	return records, nil
 }

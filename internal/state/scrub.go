@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/vinterhall/vinterdb/internal/state/recordlog"
@@ -79,6 +80,9 @@ func (pass *scrubPass) scrubVersions(extent recordlog.Extent) error {
 	}
 	for scrubber := target.log.NewScrubber(pass.cursor.checked, extent); ; {
 		isDone, err := scrubber.CheckNextGroup()
+		if errors.Is(err, recordlog.ErrPruned) && target.isDiscarded() {
+			return nil // The last versions of a dropped table have lost their shared values.
+		}
 		if damage := target.convertDamage(err); damage != nil {
 			err = pass.hooks.Repair(damage)
 		}

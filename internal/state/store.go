@@ -99,8 +99,8 @@ type Store struct {
 	snapshot atomic.Pointer[Snapshot]
 	view     atomic.Pointer[indexView]
 	base     atomic.Pointer[basePoint]
-	// formatVersion is constant once the store is open.
-	formatVersion uint64
+	// format is constant once the store is open.
+	format storeFormat
 
 	pruneMutex    sync.Mutex // Serializes pruning and repairs. It is taken before syncMutex.
 	remoteRecords readthrough.RecordCache

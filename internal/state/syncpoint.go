@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/durable"
 	"github.com/vinterhall/vinterdb/internal/state/bitmap"
 	"github.com/vinterhall/vinterdb/internal/state/lsm"
@@ -20,15 +21,21 @@ import (
 // bitmap changes with the manifests that say how much of each log is valid. Nothing is updated in
 // place, so a crash at any moment leaves the previous sync point intact.
 //
-// In spaceManifest, the empty key holds the format version and the extent of the result log. Each other
+// In spaceManifest, the empty key holds the storeFormat and the extent of the result log. Each other
 // key is a big-endian table ID and holds a tableManifest.
 
 // The versions of the layout of the whole state directory.
 const (
 	initialFormatVersion uint64 = 1
-	// prunedFormatVersion allows logs of several files and the spaces of pruning.
+	// prunedFormatVersion allows logs of several files, shared values and the spaces of pruning.
 	prunedFormatVersion uint64 = 2
 )
+
+type storeFormat struct {
+	version uint64
+	// sharingHeight is the first height whose versions share large values. It is 0, and not stored, in initialFormatVersion.
+	sharingHeight proof.Height
+}
 
 type tableManifest struct {
 	id         table.ID
@@ -52,9 +59,9 @@ func (manifest *tableManifest) getSummary() proof.TableSummary {
 
 // manifestSet describes one sync point.
 type manifestSet struct {
-	formatVersion uint64
-	resultExtent  recordlog.Extent
-	tables        []tableManifest // In ascending order of ID.
+	format       storeFormat
+	resultExtent recordlog.Extent
+	tables       []tableManifest // In ascending order of ID.
 }
 
 func (store *Store) readManifests() (manifests manifestSet, err error) {
@@ -72,7 +79,10 @@ func (manifests *manifestSet) decodeEntry(key, value []byte) error {
 	if len(key) > 0 {
 		manifests.tables = append(manifests.tables, readTableManifest(&reader, table.ID(keyReader.ReadUint64())))
 	} else if version := reader.ReadUvarint(); version == initialFormatVersion || version == prunedFormatVersion {
-		manifests.formatVersion, manifests.resultExtent = version, recordlog.ReadExtent(&reader)
+		manifests.format.version, manifests.resultExtent = version, recordlog.ReadExtent(&reader)
+		if version == prunedFormatVersion {
+			manifests.format.sharingHeight = proof.Height(reader.ReadUvarint())
+		}
 	} else {
 		return fmt.Errorf("%w: the state has version=%d, this binary reads up to version=%d", durable.ErrUnsupportedVersion, version, prunedFormatVersion)
 	}
@@ -116,18 +126,27 @@ func (store *Store) loadSyncPoint() error {
 	return store.selectFormatVersion(&manifests)
 }
 
-// selectFormatVersion raises the stored version before a log gets its second file. Nothing else needs a migration.
+// selectFormatVersion raises the stored version before a log gets its second file, and if the earlier release has no
+// use for the state, because that is new or has a batch of format version 2. Nothing else needs a migration.
 func (store *Store) selectFormatVersion(manifests *manifestSet) error {
-	store.formatVersion = max(manifests.formatVersion, initialFormatVersion)
-	if store.options.ChunkBytes == 0 || store.formatVersion == prunedFormatVersion {
+	store.format = manifests.format
+	allowsDowngrade := store.options.ChunkBytes == 0 && store.format.version == initialFormatVersion && store.Snapshot().VersionCount(catalog.UsageID) == 0
+	if allowsDowngrade || store.format.version == prunedFormatVersion {
 		return nil
 	}
-	store.formatVersion = prunedFormatVersion
-	return store.commitBetweenSyncPoints(func(writer *lsm.Writer) { writeResultManifest(writer, store.formatVersion, &manifests.resultExtent) })
+	store.format = storeFormat{prunedFormatVersion, store.Height() + 1}
+	if store.Height() == 0 && store.options.ChunkBytes == 0 {
+		return nil // The first sync point stores it.
+	}
+	return store.commitBetweenSyncPoints(func(writer *lsm.Writer) { writeResultManifest(writer, store.format, &manifests.resultExtent) })
 }
 
-func writeResultManifest(writer *lsm.Writer, formatVersion uint64, extent *recordlog.Extent) {
-	writer.Set(newSpace(spaceManifest, 0, 0), nil, recordlog.AppendExtent(canon.AppendUvarint(nil, formatVersion), extent))
+func writeResultManifest(writer *lsm.Writer, format storeFormat, extent *recordlog.Extent) {
+	encoded := recordlog.AppendExtent(canon.AppendUvarint(nil, format.version), extent)
+	if format.version == prunedFormatVersion {
+		encoded = canon.AppendUvarint(encoded, format.sharingHeight)
+	}
+	writer.Set(newSpace(spaceManifest, 0, 0), nil, encoded)
 }
 
 func writeBitmapChanges(writer *lsm.Writer, space lsm.Space, changes []bitmap.Change) {
@@ -247,12 +266,12 @@ func (store *Store) writeSyncPoint(point *syncPoint) error {
 	if err := durable.SyncDirectory(store.options.FS, store.getLogDirectory()); err != nil {
 		return err
 	}
-	return store.lsm.Commit(uint64(point.height), func(writer *lsm.Writer) { point.writeChanges(writer, store.formatVersion) })
+	return store.lsm.Commit(uint64(point.height), func(writer *lsm.Writer) { point.writeChanges(writer, store.format) })
 }
 
-func (point *syncPoint) writeChanges(writer *lsm.Writer, formatVersion uint64) {
+func (point *syncPoint) writeChanges(writer *lsm.Writer, format storeFormat) {
 	manifestSpace := newSpace(spaceManifest, 0, 0)
-	writeResultManifest(writer, formatVersion, &point.resultExtent)
+	writeResultManifest(writer, format, &point.resultExtent)
 	for _, changed := range point.tables {
 		writer.Set(manifestSpace, canon.AppendUint64(nil, changed.table.id), changed.manifest.encode())
 	}

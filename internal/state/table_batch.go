@@ -215,9 +215,11 @@ func (batch *tableBatch) appendVersions(writes []queuedWrite) error {
 		}
 		batch.primary.prefetchHint(write)
 		batch.payload = write.version.appendPayload(batch.payload[:0])
-		batch.addedBytes += len(batch.payload)
-		target.unflushedBytes += len(batch.payload)
-		if err := target.log.Append(batch.payload); err != nil {
+		record, _ := target.store.buildRecord(batch.payload, &write.version.Version, write.oldRow)
+		storedBytes := record.CountUnsharedBytes()
+		batch.addedBytes += storedBytes
+		target.unflushedBytes += storedBytes
+		if err := target.log.AppendRecord(record); err != nil {
 			return err
 		}
 		if err := markNewest(target.bitmap, &write.version); err != nil {

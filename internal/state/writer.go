@@ -24,7 +24,8 @@ type Write struct {
 	// Key is the encoded primary key. Data is the whole encoded row, or nil to delete it.
 	Key, Data []byte
 	Position  proof.Position
-	Columns   table.ColumnSet
+	// Columns must contain every column whose value differs from that of the previous version.
+	Columns table.ColumnSet
 }
 
 // Writer applies one batch. It is not safe for concurrent use, and ends with Commit or Abort.

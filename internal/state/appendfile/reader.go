@@ -72,25 +72,32 @@ func (reader *Reader) PrefetchBytes(length int) error {
 // cached block unless it spans several.
 func (reader *Reader) ReadBytes(length uint64) ([]byte, error) {
 	// A damaged length must fail at the end of the file, not in the allocator.
-	const maxPreallocation = 1 << 20
-	var result []byte
-	for remaining := length; remaining > 0; {
+	const maxPreallocation = 8 << 20
+	if length == 0 {
+		return nil, nil
+	}
+	if err := reader.fillWindow(); err != nil {
+		return nil, err
+	}
+	if length > uint64(len(reader.window)) {
+		return reader.AppendBytes(make([]byte, 0, min(length, maxPreallocation)), length)
+	}
+	result := reader.window[:length:length]
+	reader.Skip(length)
+	return result, nil
+}
+
+// AppendBytes appends the next length bytes to buffer.
+func (reader *Reader) AppendBytes(buffer []byte, length uint64) ([]byte, error) {
+	for length > 0 {
 		if err := reader.fillWindow(); err != nil {
 			return nil, err
 		}
-		chunkLength := min(remaining, uint64(len(reader.window)))
-		chunk := reader.window[:chunkLength:chunkLength]
+		chunkLength := min(length, uint64(len(reader.window)))
+		buffer, length = append(buffer, reader.window[:chunkLength]...), length-chunkLength
 		reader.Skip(chunkLength)
-		if chunkLength == length {
-			return chunk, nil
-		}
-		if result == nil {
-			result = make([]byte, 0, min(length, maxPreallocation))
-		}
-		result = append(result, chunk...)
-		remaining -= chunkLength
 	}
-	return result, nil
+	return buffer, nil
 }
 
 // ReadUvarint reads an unsigned LEB128 number.

@@ -7,7 +7,7 @@
 //
 // The checksum is seeded with the record's index, so it also detects a damaged offset. Tree nodes
 // below level 5 are recomputed from their records. Pruning replaces the beginning of the three
-// files with a Prefix, which keeps only some of its records.
+// files with a Prefix, which keeps only some of its records. A record can refer to bytes of an earlier one: see Record.
 package recordlog
 
 import (
@@ -84,9 +84,13 @@ func computeChecksum(index uint64, payload []byte) uint32 {
 	return crc32.Update(^uint32(index), castagnoliTable, payload)
 }
 
-func appendRecord(buffer []byte, index uint64, payload []byte) []byte {
-	buffer = binary.LittleEndian.AppendUint32(canon.AppendCount(buffer, len(payload)), computeChecksum(index, payload))
-	return append(buffer, payload...)
+func appendRecord(buffer []byte, index uint64, stored storedRecord) []byte {
+	length := len(stored.content)
+	if stored.hasReferences {
+		length |= referenceFlag
+	}
+	buffer = binary.LittleEndian.AppendUint32(canon.AppendCount(buffer, length), computeChecksum(index, stored.content))
+	return append(buffer, stored.content...)
 }
 
 // encoder turns records into the bytes to append to each of the three files.
@@ -99,12 +103,12 @@ func (encoder *encoder) clearBuffers() {
 	encoder.records, encoder.offsets, encoder.tree = encoder.records[:0], encoder.offsets[:0], encoder.tree[:0]
 }
 
-func (encoder *encoder) addRecord(payload []byte, leafHash merkle.Hash) {
+func (encoder *encoder) addRecord(stored storedRecord, leafHash merkle.Hash) {
 	index, start := encoder.extent.RecordCount(), len(encoder.records)
 	if index%recordsPerOffset == 0 {
 		encoder.offsets = canon.AppendUint64(encoder.offsets, encoder.extent.RecordBytes)
 	}
-	encoder.records = appendRecord(encoder.records, index, payload)
+	encoder.records = appendRecord(encoder.records, index, stored)
 	encoder.extent.RecordBytes += uint64(len(encoder.records) - start)
 	encoder.extent.Frontier.AppendSubtree(0, leafHash, func(level uint8, _ uint64, hash merkle.Hash) {
 		if level >= lowestStoredLevel {
@@ -164,10 +168,13 @@ func newLog(options Options, prefix Prefix, extent Extent, openFile func(name st
 }
 
 // Append copies one record to the end of the log, in memory. After an error the log is unusable.
-func (log *Log) Append(payload []byte) error {
+func (log *Log) Append(payload []byte) error { return log.AppendRecord(Record{Payload: payload}) }
+
+// AppendRecord is Append for a record that may share spans with earlier ones.
+func (log *Log) AppendRecord(record Record) error {
 	encoder := &log.encoder
 	encoder.clearBuffers()
-	encoder.addRecord(payload, log.hashPayload(payload))
+	encoder.addRecord(log.encodeRecord(record, true), log.hashPayload(record.Payload))
 	return errors.Join(log.records.Append(encoder.records), log.offsets.Append(encoder.offsets), log.tree.Append(encoder.tree))
 }
 
@@ -226,111 +233,6 @@ func (log *Log) readDenseNode(level uint8, index uint64) (merkle.Hash, error) {
 	return merkle.ComputeRoot(leafHashes[:1<<level]), nil
 }
 
-// Limits makes a Cursor refuse expensive reads. The zero value refuses none.
-type Limits struct {
-	// MaxLength, unless 0, makes a longer record fail with ErrRecordTooLong before it is read.
-	MaxLength uint64
-	// IsCacheOnly makes a read that needs I/O fail with appendfile.ErrNotCached.
-	IsCacheOnly bool
-}
-
-// Cursor reads records in any order, and nearby ascending ones without reading an offset.
-type Cursor struct {
-	Limits
-
-	log       *Log
-	reader    appendfile.Reader
-	nextIndex uint64 // The record at which reader stands; 0 if reader is not positioned.
-	// segment is the file of reader, or nil for the records file.
-	segment *segmentFile
-}
-
-// NewCursor returns a cursor, which is not safe for concurrent use.
-func (log *Log) NewCursor() Cursor { return Cursor{log: log} }
-
-// ReadRecord returns the payload of an existing record, after checking its checksum. The payload is
-// immutable and stays valid. Damage is reported as a *CorruptionError, and a pruned record as ErrPruned.
-func (cursor *Cursor) ReadRecord(index uint64) (payload []byte, err error) {
-	for {
-		prefix := cursor.log.prefix.Load()
-		isInSegment := index < prefix.extent.RecordCount()
-		if isInSegment {
-			payload, err = cursor.readFromSegment(&prefix.Segments[prefix.FindSegment(index)], index)
-			isInSegment = !prefix.IsSealed || !errors.Is(err, ErrPruned)
-		}
-		if !isInSegment {
-			payload, err = cursor.seekAndRead(index)
-		}
-		if err == nil {
-			cursor.nextIndex = index + 1
-			return payload, nil
-		}
-		cursor.nextIndex, cursor.segment = 0, nil
-		if cursor.log.prefix.Load() == prefix { // Otherwise pruning may have just deleted the file.
-			return nil, cursor.log.wrapError(index, isInSegment, err)
-		}
-	}
-}
-
-func (cursor *Cursor) seekAndRead(index uint64) ([]byte, error) {
-	if index-index%GroupLength+GroupLength == cursor.log.damagedGroupEnd.Load() {
-		return nil, errAwaitsRepair
-	}
-	indexWithOffset := index - index%recordsPerOffset
-	if cursor.segment != nil || cursor.nextIndex == 0 || cursor.nextIndex < indexWithOffset || cursor.nextIndex > index {
-		offsetReader := cursor.log.offsets.NewReader(computeOffsetBytes(indexWithOffset))
-		offsetReader.IsCacheOnly = cursor.IsCacheOnly
-		offset, err := readOffset(offsetReader)
-		if err != nil {
-			return nil, err
-		}
-		cursor.reader, cursor.nextIndex, cursor.segment = cursor.log.records.NewReader(offset), indexWithOffset, nil
-		cursor.reader.IsCacheOnly = cursor.IsCacheOnly
-		// Otherwise each skipped record would be a cache miss that depends on the one before.
-		if err := cursor.reader.PrefetchBytes(estimateSeekBytes(index)); err != nil {
-			return nil, err
-		}
-	}
-	for range index - cursor.nextIndex {
-		length, err := cursor.reader.ReadUvarint()
-		if err != nil {
-			return nil, err
-		}
-		cursor.reader.Skip(checksumSize + length)
-	}
-	return readPayload(&cursor.reader, index, cursor.MaxLength)
-}
-
-func readOffset(reader appendfile.Reader) (uint64, error) {
-	encoded, err := reader.ReadBytes(offsetSize)
-	if err != nil {
-		return 0, err
-	}
-	return binary.BigEndian.Uint64(encoded), nil
-}
-
-func readPayload(reader *appendfile.Reader, index, maxLength uint64) ([]byte, error) {
-	length, err := reader.ReadUvarint()
-	if err != nil {
-		return nil, err
-	}
-	if maxLength > 0 && length > maxLength {
-		return nil, ErrRecordTooLong
-	}
-	if length >= 1<<30 {
-		return nil, fmt.Errorf("%w: implausible length=%d", appendfile.ErrCorrupt, length)
-	}
-	record, err := reader.ReadBytes(checksumSize + length)
-	if err != nil {
-		return nil, err
-	}
-	payload := record[checksumSize:]
-	if expected, actual := binary.LittleEndian.Uint32(record), computeChecksum(index, payload); expected != actual {
-		return nil, fmt.Errorf("%w: expected checksum %08x, actual %08x", appendfile.ErrCorrupt, expected, actual)
-	}
-	return payload, nil
-}
-
 // CorruptionError reports damage at or near one record. It wraps appendfile.ErrCorrupt.
 type CorruptionError struct {
 	LogName     string
@@ -346,7 +248,7 @@ func (err *CorruptionError) Error() string {
 func (err *CorruptionError) Unwrap() error { return err.Cause }
 
 func (log *Log) wrapError(index uint64, isInSegment bool, err error) error {
-	if errors.Is(err, appendfile.ErrCorrupt) {
+	if _, isLocated := errors.AsType[*CorruptionError](err); !isLocated && errors.Is(err, appendfile.ErrCorrupt) {
 		return &CorruptionError{LogName: log.name, Index: index, IsInSegment: isInSegment, Cause: err}
 	}
 	return err

@@ -34,18 +34,16 @@ func (log *Log) NewScrubber(checked, end Extent) *Scrubber {
 // GetChecked returns the whole groups that have been checked. The caller must not modify it.
 func (scrubber *Scrubber) GetChecked() Extent { return scrubber.checked }
 
-// skipPrefix moves past the records that pruning has replaced, and reports whether there were any.
-func (scrubber *Scrubber) skipPrefix() bool {
-	prefix := scrubber.log.prefix.Load()
+// skipPrefix moves past the records that pruning has replaced.
+func (scrubber *Scrubber) skipPrefix(prefix *Prefix) {
 	if scrubber.checked.RecordCount() >= prefix.End() || prefix.IsSealed {
-		return false
+		return
 	}
 	scrubber.checked = prefix.extent
 	if scrubber.end.RecordCount() < prefix.End() {
 		scrubber.end = prefix.extent
 	}
 	scrubber.restartGroup()
-	return true
 }
 
 func (scrubber *Scrubber) restartGroup() {
@@ -60,7 +58,8 @@ func (scrubber *Scrubber) restartGroup() {
 // RewriteGroup, and the next call checks it again. An edit that also replaced the tree nodes cannot
 // be located; it is reported at the end as a plain appendfile.ErrCorrupt.
 func (scrubber *Scrubber) CheckNextGroup() (isDone bool, err error) {
-	scrubber.skipPrefix()
+	prefix := scrubber.log.prefix.Load()
+	scrubber.skipPrefix(prefix)
 	checked := &scrubber.encoder.extent
 	if checked.RecordCount() == scrubber.end.RecordCount() {
 		if expected, actual := scrubber.end.Frontier.Root(), checked.Frontier.Root(); expected != actual {
@@ -70,12 +69,15 @@ func (scrubber *Scrubber) CheckNextGroup() (isDone bool, err error) {
 	}
 	firstIndex := checked.RecordCount()
 	err = scrubber.compareGroup()
-	if err != nil && scrubber.skipPrefix() {
+	if err != nil && scrubber.log.prefix.Load() != prefix { // Pruning may have deleted the group or its sources.
+		scrubber.restartGroup()
 		return false, nil
 	}
 	if errors.Is(err, appendfile.ErrCorrupt) {
 		scrubber.restartGroup()
-		scrubber.log.damagedGroupEnd.Store(firstIndex + GroupLength)
+		if _, isInSource := errors.AsType[*CorruptionError](err); !isInSource {
+			scrubber.log.damagedGroupEnd.Store(firstIndex + GroupLength)
+		}
 	} else if err == nil && checked.RecordCount()%GroupLength == 0 {
 		scrubber.checked = checked.clone()
 	}
@@ -90,11 +92,11 @@ func (scrubber *Scrubber) compareGroup() error {
 	encoder := &scrubber.encoder
 	encoder.clearBuffers()
 	for range min(GroupLength, scrubber.end.RecordCount()-encoder.extent.RecordCount()) {
-		payload, err := readPayload(&scrubber.records, encoder.extent.RecordCount(), 0)
+		stored, payload, err := scrubber.log.readDensePayload(&scrubber.records, encoder.extent.RecordCount())
 		if err != nil {
 			return err
 		}
-		encoder.addRecord(payload, scrubber.log.hashPayload(payload))
+		encoder.addRecord(stored, scrubber.log.hashPayload(payload))
 	}
 	return errors.Join(compareBytes(&scrubber.offsets, encoder.offsets, "offsets"), compareBytes(&scrubber.tree, encoder.tree, "tree nodes"))
 }
@@ -113,17 +115,18 @@ func (log *Log) FindRecordEnd(index uint64) (uint64, error) {
 		return prefix.RecordBytes, nil
 	}
 	cursor := log.NewCursor()
-	_, err := cursor.seekAndRead(index)
+	_, err := cursor.readStored(nil, index)
 	return cursor.reader.Offset(), log.wrapError(index, false, err)
 }
 
-// RewriteGroup durably overwrites the group that follows start with authentic payloads. It must not
+// RewriteGroup durably overwrites the group that follows start with authentic records. It must not
 // run concurrently with Append.
-func (log *Log) RewriteGroup(start Extent, payloads [][]byte) error {
+func (log *Log) RewriteGroup(start Extent, records []Record) error {
 	firstIndex := start.RecordCount()
 	encoder := encoder{extent: Extent{RecordBytes: start.RecordBytes, Frontier: start.Frontier.Clone()}}
-	for _, payload := range payloads {
-		encoder.addRecord(payload, log.hashPayload(payload))
+	for _, record := range records {
+		// A jump that is copied from another record could be the damage.
+		encoder.addRecord(log.encodeRecord(record, false), log.hashPayload(record.Payload))
 	}
 	err := errors.Join(
 		log.records.Overwrite(start.RecordBytes, encoder.records),

@@ -142,17 +142,17 @@ func readGap(reader *appendfile.Reader, gapStart, end uint64) (gapEnd, hashBytes
 	return gapStart + length, hashCount * merkle.HashSize, err
 }
 
-func (cursor *Cursor) readFromSegment(segment *Segment, index uint64) ([]byte, error) {
+func (cursor *Cursor) seekInSegment(segment *Segment, index uint64) error {
 	if segment.RecordCount == 0 {
-		return nil, ErrPruned
+		return ErrPruned
 	}
 	if segment.file.isDamaged.Load() {
-		return nil, errAwaitsRepair
+		return errAwaitsRepair
 	}
 	if cursor.segment != segment.file || cursor.nextIndex > index || index-cursor.nextIndex > 2*recordsPerOffset {
 		offset, gapStart, err := segment.findEntry(index, cursor.IsCacheOnly)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		cursor.reader, cursor.nextIndex, cursor.segment = segment.file.NewReader(offset), gapStart, segment.file
 		cursor.reader.IsCacheOnly = cursor.IsCacheOnly
@@ -160,19 +160,19 @@ func (cursor *Cursor) readFromSegment(segment *Segment, index uint64) ([]byte, e
 	for ; ; cursor.nextIndex++ {
 		gapEnd, hashBytes, err := readGap(&cursor.reader, cursor.nextIndex, segment.End())
 		if err != nil {
-			return nil, err
+			return err
 		}
 		cursor.reader.Skip(hashBytes)
 		cursor.nextIndex = gapEnd
 		if gapEnd == index {
-			return readPayload(&cursor.reader, index, cursor.MaxLength)
+			return nil
 		}
 		if gapEnd > index {
-			return nil, cursor.confirmGap(segment)
+			return cursor.confirmGap(segment)
 		}
 		length, err := cursor.reader.ReadUvarint()
 		if err != nil {
-			return nil, err
+			return err
 		}
 		cursor.reader.Skip(checksumSize + length)
 	}

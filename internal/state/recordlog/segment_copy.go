@@ -102,7 +102,7 @@ func (log *Log) copyDenseRecords(encoder *segmentEncoder) error {
 		}
 		records.Skip(offset - records.Offset())
 		for range GroupLength {
-			payload, err := readPayload(&records, encoder.nextIndex, 0)
+			_, payload, err := log.readDensePayload(&records, encoder.nextIndex)
 			if err == nil {
 				err = encoder.addRecord(payload)
 			}

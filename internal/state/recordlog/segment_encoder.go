@@ -84,7 +84,7 @@ func (encoder *segmentEncoder) addRecord(payload []byte) error {
 		encoder.offsets = canon.AppendUint64(canon.AppendUint64(encoder.offsets, encoder.gapStart), segment.EntryBytes+uint64(len(encoder.buffer)))
 	}
 	encoder.endGap()
-	encoder.buffer = appendRecord(encoder.buffer, index, payload)
+	encoder.buffer = appendRecord(encoder.buffer, index, storedRecord{content: payload})
 	if encoder.tree != nil {
 		encoder.tree.Append(encoder.hashPayload(payload))
 	}

@@ -39,6 +39,7 @@ func ReplaceInRecords(original, replacement string) func(content []byte) []byte 
 		content = bytes.ReplaceAll(content, []byte(original), []byte(replacement))
 		for index, unread := uint32(0), content; len(unread) > 0; index++ {
 			length, lengthSize := binary.Uvarint(unread)
+			length &= 1<<30 - 1 // The next bit marks a record with references.
 			checksum, payload := unread[lengthSize:], unread[lengthSize+crc32.Size:][:length]
 			binary.LittleEndian.PutUint32(checksum, crc32.Update(^index, crc32.MakeTable(crc32.Castagnoli), payload))
 			unread = checksum[crc32.Size+length:]

@@ -44,12 +44,19 @@ func NewWrite(schema *table.Schema, id, category int, payload []byte) state.Writ
 	return state.Write{Key: schema.AppendPrimaryKey(nil, values), Data: schema.AppendRow(nil, values), Columns: table.AllColumns}
 }
 
+// NewCategoryUpdate is NewWrite for a row that already has payload.
+func NewCategoryUpdate(schema *table.Schema, id, category int, payload []byte) state.Write {
+	write := NewWrite(schema, id, category, payload)
+	write.Columns = table.ColumnSet(0).With(schema.Columns[1].ID)
+	return write
+}
+
 // PutSystemRows writes rows and applies them to the writer's catalog.
 func PutSystemRows(t testing.TB, writer *state.Writer, rows ...catalog.Row) {
 	for _, row := range rows {
 		changed, err := writer.Catalog().WithRow(row.Table, row.Key, row.Data)
 		require.NoError(t, err)
-		_, err = writer.Put(row.Table, nil, state.Write{Key: row.Key, Data: row.Data})
+		_, err = writer.Put(row.Table, nil, state.Write{Key: row.Key, Data: row.Data, Columns: table.AllColumns})
 		require.NoError(t, err)
 		writer.SetCatalog(changed)
 	}
@@ -187,6 +194,12 @@ func (model *Model) writeRow(schema *table.Schema) {
 	actual, err := model.writer.GetData(schema.ID, write.Key)
 	require.NoError(model.t, err)
 	require.Equal(model.t, expected, actual)
+	if len(expected) > table.MinSharedValueBytes && random.IntN(8) > 0 {
+		payload, err := schema.DecodeValue(expected, 2)
+		require.NoError(model.t, err)
+		write = NewCategoryUpdate(schema, rowID, random.IntN(categoryCount), []byte(payload.Text()))
+		write.Position = model.position
+	}
 	model.putRow(schema.ID, write)
 }
 
