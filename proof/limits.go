@@ -97,7 +97,7 @@ func (limits *Limits) listFields(version uint32) []limitField {
 		{"quorum_denominator", &limits.QuorumDenominator, 1, 3, 1000},
 		{"max_transaction_bytes", &limits.MaxTransactionBytes, 1, 8 << 20, 1 << 28},
 		{"max_transaction_reads", &limits.MaxTransactionReads, 1, 200_000, 1 << 24},
-		{"max_transaction_writes", &limits.MaxTransactionWrites, 1, 100_000, 1 << 24},
+		{"max_transaction_writes", &limits.MaxTransactionWrites, 1, 20_000, 1 << 24},
 		{"max_row_bytes", &limits.MaxRowBytes, 1, 4 << 20, 1 << 26},
 		{"max_transaction_work_bytes", &limits.MaxTransactionWorkBytes, 1, 256 << 20, 1 << 30},
 		{"max_tables", &limits.MaxTables, 1, 4096, 1 << 20},
@@ -153,6 +153,12 @@ func (limits Limits) MaxClockSkew() time.Duration {
 
 // GetPartyBytesPerHour returns MaxPartyMiBPerHour in bytes.
 func (limits *Limits) GetPartyBytesPerHour() uint64 { return uint64(limits.MaxPartyMiBPerHour) << 20 }
+
+// GetMaxAccessedRowBytes returns the limit on the existing rows that replay looks up for one transaction, from format version 2.
+func (limits *Limits) GetMaxAccessedRowBytes() uint64 {
+	const factor = 6
+	return factor * uint64(max(limits.MaxTransactionBytes, limits.MaxRowBytes))
+}
 
 // IntervalDuration returns IntervalMilliseconds as a duration.
 func (limits Limits) IntervalDuration() time.Duration {

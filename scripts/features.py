@@ -29,7 +29,7 @@ CREATE TABLE loaded LIKE offers;
 CREATE TABLE imported LIKE offers;
 """
 SELLER_COUNT = 1000
-LOAD_CHUNK_ROWS = 50_000
+LOAD_CHUNK_ROWS = 20_000
 
 Step = tuple[str, Callable[[], object]]
 
@@ -58,7 +58,7 @@ def list_sql_steps(servers: peers.Servers, csv_file: Path, row_count: int) -> It
         chunk_file.write_text("".join(lines[start:start + LOAD_CHUNK_ROWS]))
         load_script += f"LOAD DATA LOCAL INFILE '{chunk_file}' INTO TABLE offers FIELDS TERMINATED BY ',';"
     for name, script in {
-        "LOAD DATA LOCAL, 50,000 rows each": load_script,
+        "LOAD DATA LOCAL, 20,000 rows each": load_script,
         "Primary key range, 10% of rows": f"SELECT * FROM offers WHERE id BETWEEN {tenth} AND {2 * tenth} ORDER BY id",
         "Secondary index range, 1%": f"SELECT * FROM offers WHERE ask < {tenth // 100} ORDER BY ask, id",
         "Filtered SUM, all rows": "SELECT COUNT(*), SUM(price) FROM offers WHERE price > 500",
@@ -66,8 +66,8 @@ def list_sql_steps(servers: peers.Servers, csv_file: Path, row_count: int) -> It
         "Top 10 without an index": "SELECT * FROM offers ORDER BY price, id LIMIT 10",
         "Join and GROUP BY, all rows":
             "SELECT region, SUM(price) FROM offers JOIN sellers ON sellers.id = seller GROUP BY region ORDER BY region",
-        "UPDATE of 5% in one transaction": f"UPDATE offers SET price = price + 1 WHERE id <= {tenth // 2}",
-        "INSERT ... SELECT of 5%": f"INSERT INTO loaded SELECT * FROM offers WHERE id <= {tenth // 2}",
+        "UPDATE of 2% in one transaction": f"UPDATE offers SET price = price + 1 WHERE id <= {tenth // 5}",
+        "INSERT ... SELECT of 2%": f"INSERT INTO loaded SELECT * FROM offers WHERE id <= {tenth // 5}",
         "Serial commits on one row, 0.2%": "UPDATE offers SET price = price + 1 WHERE id = 7;" * (tenth // 50),
         "CREATE INDEX": "CREATE INDEX by_seller ON offers (seller, price)",
     }.items():

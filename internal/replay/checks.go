@@ -85,7 +85,7 @@ func countCheckBytes(schema *table.Schema) (byteCount int) {
 // checkRow checks the size of a new row and the CHECK constraints that its written columns can affect.
 func (executor *executor) checkRow(change *rowChange) error {
 	schema := change.schema
-	if err := executor.chargeWork(len(change.newRow) + workPerColumn*len(schema.Columns) + workPerCheckByte*countCheckBytes(schema)); err != nil {
+	if err := executor.chargeWork(executor.countWrittenBytes(change) + workPerColumn*len(schema.Columns) + workPerCheckByte*countCheckBytes(schema)); err != nil {
 		return err
 	}
 	if len(change.newRow) > executor.membership.Limits.MaxRowBytes {

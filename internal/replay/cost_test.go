@@ -127,8 +127,11 @@ func buildScanOfDeletedChildren(ledger *replaytest.Ledger) *txbody.Body {
 	for id := int64(1); id <= 50_000; id++ {
 		inserts, deletes = append(inserts, insertItem(schema, id, 0, "")), append(deletes, deleteItem(schema, id))
 	}
-	ledger.CommitWrites(1, schema, inserts...)
-	ledger.CommitWrites(1, schema, deletes...)
+	for _, writes := range [][]txbody.Write{inserts, deletes} {
+		for chunk := range slices.Chunk(writes, ledger.Genesis.Limits.MaxTransactionWrites) {
+			ledger.CommitWrites(1, schema, chunk...)
+		}
+	}
 	// The insert lacks its parent, so the transaction aborts after its scan for children of row 0.
 	return ledger.NewBody(schema, deleteItem(schema, 0), insertItem(schema, -2, -3, ""))
 }

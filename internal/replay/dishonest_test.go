@@ -115,7 +115,7 @@ func TestAbortNamesTableKeyAndWinner(t *testing.T) {
 }
 
 func TestWorkBudgetBoundsWriteAmplification(t *testing.T) {
-	const rowBytes, budgetBytes = 100_000, 1_000_000
+	const rowBytes, budgetBytes = 200_000, 1_000_000
 	ledger := replaytest.New(t, replaytest.Options{EditLimits: func(limits *proof.Limits) { limits.MaxTransactionWorkBytes = budgetBytes }})
 	schema := ledger.CreateTable(1, newSchema("documents", table.Column{Name: "revision", Type: bigIntType}, table.Column{Name: "content", Type: blobType}))
 	ledger.CommitWrites(1, schema, replaytest.NewInsert(schema, table.NewInt(1), table.NewInt(0), table.NewBytes(bytes.Repeat([]byte{7}, rowBytes))))
@@ -125,9 +125,9 @@ func TestWorkBudgetBoundsWriteAmplification(t *testing.T) {
 		return ledger.SignSubmission(ledger.GetReplica(party), slices.Repeat([]proof.Transaction{transaction}, count)...)
 	}
 
-	// An update of a few bytes reads and writes the whole row.
+	// An update of a few bytes reads and hashes the whole row.
 	outcomes := ledger.AppendBatch(signUpdates(2, 1000), signUpdates(3, 1)).Outcomes
-	const expectedCount = budgetBytes / (2 * rowBytes)
+	const expectedCount = budgetBytes / rowBytes
 	for _, outcome := range outcomes[expectedCount:1000] {
 		requireAbort(t, proof.OutcomeLimitExceeded, replay.DetailWorkBudget, outcome)
 	}
@@ -137,7 +137,7 @@ func TestWorkBudgetBoundsWriteAmplification(t *testing.T) {
 	ledger.Restart()
 	cheap := replaytest.NewInsert(schema, table.NewInt(2), table.NewInt(0), table.NewString("within the allowance"))
 	requireAbort(t, proof.OutcomeLimitExceeded, replay.DetailWorkBudget, ledger.Commit(2, ledger.NewBody(schema, cheap)))
-	ledger.Now = ledger.Now.Add(400 * time.Millisecond) // This repays the debt, but little more.
+	ledger.Now = ledger.Now.Add(800 * time.Millisecond) // This repays the debt, but little more.
 	ledger.CommitWrites(2, schema, cheap)
 	requireAbort(t, proof.OutcomeLimitExceeded, replay.DetailWorkBudget, ledger.Commit(2, ledger.NewBody(schema, update)))
 	ledger.Now = ledger.Now.Add(5 * time.Second)

@@ -92,7 +92,7 @@ func (executor *executor) discardChanges() {
 // getRow returns a row as the staged changes leave it, or nil, with the position that wrote it.
 func (executor *executor) getRow(id table.ID, key []byte) ([]byte, proof.Position, error) {
 	if change := executor.changes.find(id, key); change != nil {
-		return change.newRow, executor.position, executor.chargeWork(workPerLookup + len(change.newRow))
+		return change.newRow, executor.position, executor.chargeLookup(id, change.newRow)
 	}
 	row, isFound, err := executor.writer.Get(id, key)
 	if err != nil {
@@ -101,7 +101,7 @@ func (executor *executor) getRow(id table.ID, key []byte) ([]byte, proof.Positio
 	if !isFound {
 		return nil, 0, executor.chargeWork(workPerLookup)
 	}
-	return row.Data, row.Position, executor.chargeWork(workPerLookup + len(row.Data))
+	return row.Data, row.Position, executor.chargeLookup(id, row.Data)
 }
 
 // getData is getRow as a catalog.Getter.
@@ -160,7 +160,7 @@ func (executor *executor) commitChanges() error {
 				indexingSchema = nil
 			}
 		}
-		executor.storedBytes += uint64(storedBytesPerVersion + len(change.key) + len(change.newRow))
+		executor.storedBytes += uint64(storedBytesPerVersion + len(change.key) + executor.countWrittenBytes(change))
 		write := state.Write{Key: change.key, Data: change.newRow, Position: executor.position, Columns: change.columns}
 		if _, err := executor.writer.Put(id, indexingSchema, write); err != nil {
 			return err

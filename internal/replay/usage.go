@@ -3,6 +3,7 @@ package replay
 import (
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // Stored bytes are an estimate that is the same on every node, before compression and pruning. The numbers are part of the format.
@@ -20,6 +21,17 @@ const DetailStorageQuota = "max_party_mib_per_hour"
 type usageMeter struct {
 	catalog.NetworkUsage
 	isLoaded, isChanged bool
+}
+
+// countWrittenBytes returns the length of the new row, without the values that it shares with the old one.
+func (executor *executor) countWrittenBytes(change *rowChange) int {
+	byteCount := len(change.newRow)
+	if executor.rules.DiscountsSharedValues() {
+		for _, value := range table.ListSharedValues(change.newRow, change.columns) {
+			byteCount -= value.End - value.Start
+		}
+	}
+	return byteCount
 }
 
 func (executor *executor) loadUsage() (err error) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // A few bytes of a body can make replay copy a row of megabytes, so size limits alone do not bound the
@@ -41,12 +42,17 @@ const (
 // transactions used up its work budget, which refills within seconds.
 const DetailWorkBudget = "work budget"
 
+// DetailAccessedRows is the detail of an OutcomeLimitExceeded for Limits.GetMaxAccessedRowBytes.
+const DetailAccessedRows = "size of the accessed rows"
+
 // workMeter counts the work of one transaction.
 type workMeter struct {
 	used, allowance uint64
 	// limit is allowance plus what remains of the party's budget.
 	limit         uint64
 	hasFullBudget bool
+	// maxAccessedBytes is 0 if accessedBytes has no limit.
+	accessedBytes, maxAccessedBytes uint64
 }
 
 func newUnlimitedMeter() workMeter {
@@ -97,6 +103,22 @@ func (executor *executor) startMeter(bodyLength int) error {
 	}
 	allowance := allowancePerTransaction + allowancePerBodyByte*uint64(bodyLength)
 	executor.meter = workMeter{allowance: allowance, limit: allowance + capacity - budget.Used, hasFullBudget: budget.Used == 0}
+	if executor.rules.LimitsAccessedRowBytes() {
+		executor.meter.maxAccessedBytes = executor.membership.Limits.GetMaxAccessedRowBytes()
+	}
+	return nil
+}
+
+// chargeLookup charges for a lookup that found row, which may be nil.
+func (executor *executor) chargeLookup(id table.ID, row []byte) error {
+	if err := executor.chargeWork(workPerLookup + len(row)); err != nil || id < catalog.FirstUserTableID {
+		return err
+	}
+	meter := &executor.meter
+	meter.accessedBytes += uint64(len(row))
+	if meter.maxAccessedBytes > 0 && meter.accessedBytes > meter.maxAccessedBytes {
+		return newLimitAbort(DetailAccessedRows)
+	}
 	return nil
 }
 

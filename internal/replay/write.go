@@ -152,7 +152,11 @@ func (executor *executor) applyDelta(change *rowChange, delta []byte) (err error
 	return executor.mergeDelta(change, delta)
 }
 
-func (executor *executor) mergeDelta(change *rowChange, delta []byte) error {
+func (executor *executor) mergeDelta(change *rowChange, delta []byte) (err error) {
+	if len(change.oldRow) > arenaChunkBytes+len(delta) { // A large row is not worth a second copy.
+		change.newRow, err = change.schema.AppendMergedRow(make([]byte, 0, len(change.oldRow)+len(delta)), change.oldRow, delta)
+		return err
+	}
 	merged, err := change.schema.AppendMergedRow(executor.rowBuffer[:0], change.oldRow, delta)
 	if err != nil {
 		return err

@@ -32,7 +32,7 @@ func (r *replica) Commit(ctx context.Context, request txn.CommitRequest) (txn.Co
 		return txn.CommitResult{}, fmt.Errorf("%w: the node is stopping", txn.ErrStale)
 	}
 	start := time.Now()
-	release, err := r.pacer.admitBody(ctx, request.Body, r.Store().Snapshot().Catalog())
+	release, err := r.pacer.admitBody(ctx, request.Body, request.RowBytes, r.Store().Snapshot().Catalog())
 	if err != nil {
 		r.refusedCount.Add(1)
 		return txn.CommitResult{}, err

@@ -18,8 +18,10 @@ const (
 	replayTimePerWrite      = 1500 * time.Nanosecond
 	replayTimePerIndexEntry = 300 * time.Nanosecond
 	replayTimePerRead       = 200 * time.Nanosecond
+	replayTimePerRowByte    = 2 * time.Nanosecond
 	replayTimePerBodyByte   = 4 * time.Nanosecond
 
+	minPacedRowBytes      = 1 << 20
 	minPacedBodyBytes     = 32 << 10
 	maxReplayTimeInFlight = 60 * time.Millisecond
 	diskPollInterval      = 5 * time.Millisecond
@@ -38,14 +40,15 @@ func newReplayPacer(isDiskBehind func() bool) replayPacer {
 }
 
 // admitBody waits until body may be submitted, in order of arrival. The caller calls release once it has the outcome.
-func (pacer replayPacer) admitBody(ctx context.Context, body []byte, objects *catalog.Catalog) (release func(), _ error) {
-	if len(body) < minPacedBodyBytes {
+func (pacer replayPacer) admitBody(ctx context.Context, body []byte, rowBytes int, objects *catalog.Catalog) (release func(), _ error) {
+	if len(body) < minPacedBodyBytes && rowBytes < minPacedRowBytes {
 		return func() {}, nil
 	}
 	replayTime, err := estimateReplayTime(body, objects)
 	if err != nil {
 		return nil, err
 	}
+	replayTime += replayTimePerRowByte * time.Duration(rowBytes)
 	weight := int64(min(replayTime, maxReplayTimeInFlight))
 	if err := pacer.acquireWeight(ctx, weight); err != nil {
 		return nil, fmt.Errorf("%w: earlier large transactions are in flight: %w", txn.ErrOverloaded, err)

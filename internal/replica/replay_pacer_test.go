@@ -20,12 +20,12 @@ func TestLargeTransactionsAreSubmittedOneAtATime(t *testing.T) {
 		return (&txbody.Body{Tables: []txbody.TableAccess{{ID: catalog.FirstUserTableID, Writes: writes}}}).AppendEncoding(nil)
 	}
 	synctest.Test(t, func(t *testing.T) {
-		isDiskBehind := true
+		isDiskBehind, rowBytes := true, 0
 		pacer, large := newReplayPacer(func() bool { return isDiskBehind }), encodeDeletes(100_000)
 		admitBody := func(body []byte) (func(), error) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			return pacer.admitBody(ctx, body, catalog.NewEmpty())
+			return pacer.admitBody(ctx, body, rowBytes, catalog.NewEmpty())
 		}
 		_, err := admitBody(large)
 		require.ErrorIs(t, err, txn.ErrOverloaded)
@@ -35,6 +35,9 @@ func TestLargeTransactionsAreSubmittedOneAtATime(t *testing.T) {
 		_, err = admitBody(encodeDeletes(10))
 		require.NoError(t, err)
 		_, err = admitBody(large)
+		require.ErrorIs(t, err, txn.ErrOverloaded)
+		rowBytes = 4_000_000
+		_, err = admitBody(encodeDeletes(1))
 		require.ErrorIs(t, err, txn.ErrOverloaded)
 
 		release()

@@ -116,7 +116,7 @@ func (transaction *Transaction) undoStatement() {
 	log.entries = slices.Delete(log.entries, mark.entryCount, len(log.entries))
 	log.clearStatementRows()
 	transaction.readCount, transaction.readBytes, transaction.isPinned = mark.readCount, mark.readBytes, mark.wasPinned
-	transaction.commands = transaction.commands[:mark.savepoint.commandCount]
+	transaction.commands, transaction.hasFailedRefresh = transaction.commands[:mark.savepoint.commandCount], false
 }
 
 // LostRead describes the read that a conflict invalidated.

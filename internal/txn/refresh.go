@@ -1,8 +1,10 @@
 package txn
 
 import (
+	"math"
 	"slices"
 
+	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -30,26 +32,48 @@ type rowChange struct {
 
 // refresher checks a transaction against a newer snapshot without changing it.
 type refresher struct {
-	transaction *Transaction
-	snapshot    *state.Snapshot
-	cost        int
-	changes     []rowChange
+	transaction   *Transaction
+	snapshot      *state.Snapshot
+	remainingCost int
+	changes       []rowChange
 }
 
 // Refresh moves the transaction to the newest snapshot if all of its reads and assertions hold there.
 // Rows that it reads afterwards are then current, instead of certain to conflict. It does nothing while
 // an iterator is open. The error is a storage error.
 func (transaction *Transaction) Refresh() error {
+	if transaction.hasFailedRefresh {
+		return nil
+	}
+	return transaction.refreshSnapshot(maxRefreshCost)
+}
+
+// refreshOldSnapshot is Refresh without a bound on its work, for a snapshot before the newer half of the conflict window.
+// All tables share that window, so bulk writes to another table would otherwise abort the transaction.
+func (transaction *Transaction) refreshOldSnapshot() error {
+	const minHeightDifference = 8
+	newest := transaction.store.Snapshot()
+	if transaction.readCount == 0 || newest.Height() < transaction.Height()+minHeightDifference {
+		return nil
+	}
+	layout, err := catalog.ReadWindowLayout(newest.GetData)
+	if err != nil || transaction.Height() >= layout.Generations[len(layout.Generations)/2].BaseHeight {
+		return err
+	}
+	return transaction.refreshSnapshot(math.MaxInt)
+}
+
+func (transaction *Transaction) refreshSnapshot(maxCost int) error {
 	if transaction.isPinned || transaction.openIteratorCount > 0 {
 		return nil
 	}
-	check := refresher{transaction: transaction, snapshot: transaction.store.Snapshot()}
+	check := refresher{transaction: transaction, snapshot: transaction.store.Snapshot(), remainingCost: maxCost}
 	if check.snapshot.Height() <= transaction.Height() {
 		return nil
 	}
 	for _, accessed := range transaction.tables {
 		if isValid, err := check.validateTable(accessed); err != nil || !isValid {
-			transaction.isPinned = true
+			transaction.hasFailedRefresh = true
 			return err
 		}
 	}
@@ -65,8 +89,8 @@ func (transaction *Transaction) Refresh() error {
 
 // chargeCost reports whether the refresh may continue.
 func (check *refresher) chargeCost(cost int) bool {
-	check.cost += cost
-	return check.cost <= maxRefreshCost
+	check.remainingCost -= cost
+	return check.remainingCost >= 0
 }
 
 func (check *refresher) validateTable(accessed *tableState) (bool, error) {

@@ -61,7 +61,9 @@ type Transaction struct {
 	memory            memorybudget.Reservation
 	idempotencyHeight proof.Height
 	// isPinned is set once the snapshot can no longer be refreshed.
-	isPinned          bool
+	isPinned bool
+	// hasFailedRefresh stops further attempts before the commit.
+	hasFailedRefresh  bool
 	openIteratorCount int
 
 	// workspace is nil for a read-only transaction, and after ReleaseMemory.
@@ -125,7 +127,7 @@ func BeginReadOnly(snapshot *state.Snapshot) *Transaction {
 // Snapshot returns the committed state that the transaction reads. Reading it directly records nothing.
 func (transaction *Transaction) Snapshot() *state.Snapshot { return transaction.snapshot }
 
-// Height returns the height of the snapshot. Only Refresh and LockRow change it.
+// Height returns the height of the snapshot. Only Refresh, LockRow and EncodeBody change it.
 func (transaction *Transaction) Height() proof.Height { return transaction.snapshot.Height() }
 
 // Catalog returns the catalog of the snapshot.
@@ -145,6 +147,14 @@ func (transaction *Transaction) HasWrites() bool {
 		}
 	}
 	return len(transaction.commands) > 0
+}
+
+// countRowBytes returns the size of the old and new rows of the writes, which replay copies however short the body is.
+func (transaction *Transaction) countRowBytes() (byteCount int) {
+	for _, write := range transaction.writes {
+		byteCount += len(write.row.base) + len(write.data)
+	}
+	return byteCount
 }
 
 // SetIdempotencyHeight sets txbody.Body.IdempotencyHeight.
@@ -175,6 +185,9 @@ func (transaction *Transaction) EncodeBody() ([]byte, error) {
 		return nil, errors.New("encode transaction: schema commands cannot be combined with row writes")
 	}
 	if err := transaction.checkCatalogRead(); err != nil {
+		return nil, err
+	}
+	if err := transaction.refreshOldSnapshot(); err != nil {
 		return nil, err
 	}
 	limit := transaction.options.Limits.MaxTransactionBytes

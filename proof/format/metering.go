@@ -20,3 +20,9 @@ func (rules Rules) AcceptsOldUnchangedReads() bool { return rules.Version() >= 2
 
 // ExpiresIdempotencyKeys reports whether keys that embed a day are valid and stored only around that day.
 func (rules Rules) ExpiresIdempotencyKeys() bool { return rules.Version() >= 2 }
+
+// DiscountsSharedValues reports whether writing a row costs no work and no stored bytes for its unchanged large values.
+func (rules Rules) DiscountsSharedValues() bool { return rules.Version() >= 2 }
+
+// LimitsAccessedRowBytes reports whether the total size of the rows that replay looks up for one transaction has its own limit.
+func (rules Rules) LimitsAccessedRowBytes() bool { return rules.Version() >= 2 }

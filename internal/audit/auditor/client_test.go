@@ -2,6 +2,7 @@ package auditor_test
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -196,7 +197,9 @@ func TestProverRequestsBatchesForTimeAndBackfill(t *testing.T) {
 	for id := range int64(70_000) {
 		writes = append(writes, replaytest.NewInsert(schema, audittest.NewOffer(1000+id, 1, 10_000+id)...))
 	}
-	dispute.CommitWrites(1, schema, writes...)
+	for chunk := range slices.Chunk(writes, dispute.Genesis.Limits.MaxTransactionWrites) {
+		dispute.CommitWrites(1, schema, chunk...)
+	}
 	dispute.Countersign()
 	dispute.AlterOffers(func(schema *table.Schema) {
 		schema.AddIndex(table.Index{Name: "by_price", Columns: []table.ColumnID{3}})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/sql"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
+	"github.com/vinterhall/vinterdb/proof"
 )
 
 const (
@@ -36,7 +37,7 @@ func startSalesServer(t *testing.T) (*sqltest.Network, *client) {
 	for id := range sellers {
 		sellers[id] = fmt.Sprintf("(%d, 'region %d')", id, id%7)
 	}
-	network := sqltest.NewNetwork(t, nil)
+	network := sqltest.NewNetwork(t, func(limits *proof.Limits) { limits.MaxTransactionWrites = 2 * saleCount })
 	return network, startServer(t, network, true).connectClient("",
 		"CREATE TABLE sales (id INT PRIMARY KEY, seller INT, price DECIMAL(6,2), name VARCHAR(9), day INT, batch BIGINT, KEY (day))",
 		"CREATE TABLE sellers (id INT PRIMARY KEY, region VARCHAR(20))",

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/internal/txn"
@@ -29,6 +30,8 @@ func (engine *Engine) explainLimit(err error) string {
 		return fmt.Sprintf("; a view has at most %d bytes", txbody.MaxDefinitionBytes)
 	case "max_row_bytes":
 		return fmt.Sprintf("; a row has at most %d bytes", limits.MaxRowBytes)
+	case replay.DetailAccessedRows:
+		return fmt.Sprintf("; the limit is %d bytes: change fewer rows per transaction, such as with BATCH LIMIT 10", limits.GetMaxAccessedRowBytes())
 	case "max_transaction_work_bytes":
 		return fmt.Sprintf("; the limit is %d: %s", limits.MaxTransactionWorkBytes, batchRemedy)
 	}
