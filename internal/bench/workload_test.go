@@ -90,9 +90,9 @@ func TestLateAndFailedTransactionsCountAsLatencyOnly(t *testing.T) {
 }
 
 func TestInvalidOptionsAreNamed(t *testing.T) {
-	options := NewOptions("tpcc")
+	options := NewOptions("unknown")
 	options.Rates = []int{-1}
 	_, err := New(NewDSNTarget([]string{""}), options, io.Discard)
-	require.ErrorContains(t, err, `workload="tpcc"`)
+	require.ErrorContains(t, err, `workload="unknown"`)
 	require.ErrorContains(t, err, "rate=-1")
 }
