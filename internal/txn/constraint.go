@@ -58,7 +58,7 @@ func (transaction *Transaction) recordNullKey(write *bufferedWrite, index *table
 			nullColumns = nullColumns.With(index.Columns[position])
 		}
 	}
-	if write.resolveColumns(nullColumns) != 0 {
+	if write.dependsOnSnapshot(nullColumns) {
 		transaction.recordRead(write.table, write.row, write, nullColumns)
 	}
 }

@@ -59,7 +59,7 @@ func (transaction *Transaction) Get(schema *table.Schema, key []byte, columns ta
 // write is nil. What it records are the committed columns that those values depend on. This is how a
 // deferred operation becomes an ordinary read and write: once its inputs are reads, its result is fixed.
 func (transaction *Transaction) recordRead(accessed *tableState, row *rowState, write *bufferedWrite, columns table.ColumnSet) {
-	if write != nil && write.lookups != nil && columns.Intersects(write.deferredColumns) {
+	if write != nil && write.dependsOnLookups(columns) {
 		transaction.recordLookups(write.lookups)
 	}
 	if write == nil {

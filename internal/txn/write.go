@@ -48,6 +48,15 @@ func (derived dependencies) resolveColumns(columns table.ColumnSet) table.Column
 	return columns &^ derived.overwrittenColumns
 }
 
+// dependsOnSnapshot reports whether columns of the written row derive from the committed row or from a lookup.
+func (derived dependencies) dependsOnSnapshot(columns table.ColumnSet) bool {
+	return derived.resolveColumns(columns) != 0 || derived.dependsOnLookups(columns)
+}
+
+func (derived dependencies) dependsOnLookups(columns table.ColumnSet) bool {
+	return derived.lookups != nil && columns.Intersects(derived.deferredColumns)
+}
+
 // Insert adds a row. values must be valid for their columns, except that Insert fills in a hidden primary
 // key that is NULL. It checks unique keys and CHECK constraints, but not foreign keys or policies.
 //

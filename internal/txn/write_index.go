@@ -100,7 +100,7 @@ func (transaction *Transaction) resolveMembership(accessed *tableState, written 
 	columns := written.index.ColumnSet()
 	for ; written.resolvedCount < len(accessed.writes); written.resolvedCount++ {
 		write := accessed.writes[written.resolvedCount]
-		if columns.Intersects(write.overwrittenColumns|write.deferredColumns) && write.resolveColumns(columns) != 0 {
+		if columns.Intersects(write.overwrittenColumns|write.deferredColumns) && write.dependsOnSnapshot(columns) {
 			transaction.recordRead(accessed, write.row, write, columns)
 		}
 	}

@@ -67,6 +67,10 @@ func (execution *execution) lockSelectedRows(cached *statement, planned *stateme
 	if !cached.parsed.LocksRows || execution.environment.Transaction.IsReadOnly() {
 		return nil
 	}
+	// Locking can advance the snapshot, which must still have the definitions that the plan expands.
+	if err := planned.readViews(execution.environment.Transaction); err != nil {
+		return err
+	}
 	return planned.query.LockRows(&execution.environment)
 }
 

@@ -54,3 +54,18 @@ func TestRetriedInsertOfSeveralRowsAffectsNoLaterStatement(t *testing.T) {
 	}
 	require.Equal(t, 5*roundCount, queryValue[int](t, db, "SELECT COUNT(*) FROM amounts"))
 }
+
+func TestViewThatIsReplacedDuringALockWaitAbortsItsReader(t *testing.T) {
+	_, origin, db := startNode(t, nil)
+	rival := openSession(origin, "")
+	sqltest.ExecuteAll(t, db, "CREATE VIEW available AS SELECT id, quantity FROM stock", "BEGIN")
+	origin.BeforeLock.Store(new(func() error {
+		_, err := rival.Exec("CREATE OR REPLACE VIEW available AS SELECT id, quantity - 1 AS quantity FROM stock")
+		return err
+	}))
+	const query = "SELECT quantity FROM available WHERE id = 1"
+	require.Equal(t, 10, queryValue[int](t, db, query+" FOR UPDATE"))
+	require.Equal(t, 10, queryValue[int](t, db, query))
+	sqltest.ExecuteAll(t, db, "DELETE FROM stock WHERE id = 2")
+	requireCode(t, db, wire.CodeConflict, "COMMIT")
+}

@@ -26,9 +26,9 @@ type scanOperator struct {
 	schema *table.Schema
 	emit   func() error
 	// exactFilter omits the conditions that the spans enforce, and inexactFilter has them.
-	exactFilter, inexactFilter              rowFilter
-	isKeyLive, hasOneIndex, skipsLockedRows bool
-	sources                                 map[*plan.ValueList]func() error
+	exactFilter, inexactFilter rowFilter
+	isKeyLive, hasOneIndex     bool
+	sources                    map[*plan.ValueList]func() error
 	// pipeline is set if the scan may continue in parallel.
 	pipeline    *parallelPipeline
 	allowsCache bool
@@ -36,12 +36,13 @@ type scanOperator struct {
 	lookups     *rowCache
 
 	// The remaining fields belong to one run.
-	reader         *txn.Transaction
-	filter         rowFilter
-	index          *table.Index
-	builder        spanBuilder
-	account        *memoryAccount
-	processedCount int
+	reader          *txn.Transaction
+	filter          rowFilter
+	index           *table.Index
+	builder         spanBuilder
+	account         *memoryAccount
+	processedCount  int
+	skipsLockedRows bool
 	// producedKeys removes the duplicates of paths on different indexes.
 	producedKeys keySet
 }
@@ -54,7 +55,7 @@ func (executor *executor) newScan(node *plan.Scan, emit func() error) *scanOpera
 		isKeyLive:     slices.Contains(executor.program.liveSlots[node], node.Table.KeySlot), hasOneIndex: node.HasOneIndex(),
 		pipeline: executor.drivingScans[node], builder: spanBuilder{ctx: &executor.ctx, schema: node.Table.Schema},
 	}
-	scan.producedKeys.account, scan.skipsLockedRows = scan.account, node.Table == executor.program.skippingTable
+	scan.producedKeys.account = scan.account
 	scan.allowsCache = allowsLookupCache(node) && !scan.isKeyLive
 	delete(executor.drivingScans, node)
 	for _, path := range node.Paths {
@@ -101,7 +102,7 @@ func (scan *scanOperator) run() (err error) {
 	if scan.worker != nil && scan.pipeline != nil {
 		return scan.worker.scanPartition(scan)
 	}
-	scan.reader = scan.getReader(scan.node.Table)
+	scan.reader, scan.skipsLockedRows = scan.getReader(scan.node.Table), scan.isClaimingRows()
 	paths := scan.node.Paths
 	if scan.hasOneIndex {
 		err = scan.readPaths(paths)

@@ -27,19 +27,21 @@ func findSkippingTable(query *plan.Query) *plan.Table {
 // supportsSkipping reports whether each row of the result is one row of the only locked table.
 func (program *Program) supportsSkipping() bool {
 	isSupported := !slices.ContainsFunc(program.query.Tables, func(source *plan.Table) bool { return source.IsLocked && source != program.skippingTable })
-	limitCount := 0
+	allowsLimit := true
 	plan.Walk(program.query.Root, func(node plan.Node, _ plan.Parts) {
 		switch node := node.(type) {
-		case *plan.Filter, *plan.Project, *plan.Sort:
+		case *plan.Project:
+		case *plan.Filter, *plan.Sort:
+			allowsLimit = false
 		case *plan.Limit:
-			limitCount++
+			isSupported, allowsLimit = isSupported && allowsLimit, false
 		case *plan.Scan:
 			isSupported = isSupported && node.Table == program.skippingTable
 		default:
 			isSupported = false
 		}
 	})
-	return isSupported && limitCount <= 1
+	return isSupported
 }
 
 // claimRows locks the first free rows of the result, and returns their primary keys.
@@ -90,13 +92,18 @@ func (program *Program) listCandidates(environment Environment, extraCount int) 
 	return request, err
 }
 
+// isClaimingRows is false unless the statement has called Program.LockRows. SKIP LOCKED in a view or a write is an ordinary read.
+func (scan *scanOperator) isClaimingRows() bool {
+	return scan.node.Table == scan.program.skippingTable && (scan.shared.extraRowCount > 0 || scan.shared.ClaimedKeys != nil)
+}
+
 // admitClaimedRow filters the rows of the skipping table. Its scans record nothing, because the rows that they
 // pass over are being changed by their holders. So this records the read of each row that remains.
 func (scan *scanOperator) admitClaimedRow(key []byte) (bool, error) {
 	if isListingCandidates := scan.shared.extraRowCount > 0; isListingCandidates {
 		return true, nil
 	}
-	if claimedKeys := scan.shared.ClaimedKeys; claimedKeys != nil && !claimedKeys[string(key)] {
+	if !scan.shared.ClaimedKeys[string(key)] {
 		return false, nil
 	}
 	_, err := scan.reader.Get(scan.schema, key, scan.filter.columns|scan.index.ColumnSet())

@@ -98,7 +98,11 @@ func (executor *executor) evaluateRowRange(rows plan.RowRange) (start, end int) 
 	if rows.Count == nil {
 		return start, noRowLimit
 	}
-	return start, start + executor.evaluateCount(rows.Count, 0, "LIMIT") + executor.shared.extraRowCount
+	end = start + executor.evaluateCount(rows.Count, 0, "LIMIT")
+	if extraRowCount := executor.shared.extraRowCount; extraRowCount > 0 {
+		return 0, end + extraRowCount // OFFSET counts only the rows that SKIP LOCKED claims.
+	}
+	return start, end
 }
 
 // evaluateCount returns an integer from minimum to noRowLimit, which a parameter may give as a string.

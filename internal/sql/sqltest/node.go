@@ -25,6 +25,8 @@ type Node struct {
 	IsStale atomic.Bool
 	// BeforeCommit, if set, runs before each transaction is ordered. Commit returns its error.
 	BeforeCommit atomic.Pointer[func() error]
+	// BeforeLock, if set, runs in place of the wait for each lock request.
+	BeforeLock atomic.Pointer[func() error]
 	// LacksCheckpoint makes ConfirmCommit and AppendReceipt fail, as on a node that is catching up.
 	LacksCheckpoint atomic.Bool
 
@@ -155,6 +157,11 @@ type ticket struct {
 }
 
 func (issued *ticket) LockRows(_ context.Context, _ txn.Progress, request txn.LockRequest) ([]txn.RowAccess, error) {
+	if beforeLock := issued.node.BeforeLock.Load(); beforeLock != nil {
+		if err := (*beforeLock)(); err != nil {
+			return nil, err
+		}
+	}
 	issued.node.network.mutex.Lock()
 	defer issued.node.network.mutex.Unlock()
 	if request.Mode == txn.LockOrSkip {
