@@ -114,6 +114,9 @@ func (planner *Planner) planDelete(tree *ast.Delete) (Plan, error) {
 		}
 		sources = append(sources, block.Tables[index])
 	}
+	if len(sources) == 0 {
+		return nil, wire.NewError(wire.CodeNotUpdatable, "The target of the DELETE is not a stored table")
+	}
 	for _, source := range sources {
 		deleted, err := planner.addTarget(change, source, account.Delete)
 		if err != nil {

@@ -54,6 +54,12 @@ func (planner *operationPlanner) planOperation() *deferredOperation {
 	for index := range written {
 		operation.thresholds = append(operation.thresholds, listThresholds(&written[index].Expression, written)...)
 	}
+	// The value of a key is public, but not the literals from which replay computes it.
+	for _, lookup := range operation.lookups {
+		for index := range lookup.Key {
+			operation.thresholds = append(operation.thresholds, listThresholds(&lookup.Key[index], written)...)
+		}
+	}
 	var lowered []expr.Node
 	for _, source := range planner.conditions {
 		condition := deferredCondition{source: source, columns: collectColumns(operation.source, source), readsLookup: planner.readsLookup(source)}
