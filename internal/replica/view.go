@@ -145,7 +145,8 @@ func (r *replica) hasConfirmation(current *view, mark sibling.Mark, readStart ti
 
 // hasReport also accepts what a detached node needs, in case no sibling answers.
 func (r *replica) hasReport(current *view, readStart time.Time) bool {
-	return !current.needsReports || r.siblings.HasReport(current.height, readStart) || r.hasConfirmation(current, sibling.Detached, readStart)
+	return !current.needsReports || r.siblings.HasReport(current.height, r.follower.Subscriber.GetConfirmedTime(current.height), readStart) ||
+		r.hasConfirmation(current, sibling.Detached, readStart)
 }
 
 func (r *replica) isCaughtUp() bool {

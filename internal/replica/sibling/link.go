@@ -72,7 +72,7 @@ func (group *Group) runLink(ctx context.Context, conn *transport.Conn, sibling *
 			}
 			requestTime := <-requestTimes
 			if kind == frameReport {
-				group.addReport(report{height, requestTime})
+				group.addReport(report{height, requestTime, time.Now()})
 			}
 			if len(requestTimes) == maxOpenRequests-1 {
 				sendSignal(answered)

@@ -12,8 +12,8 @@ const reportRequestInterval = ReportLifetime / 3
 
 // report says that a sibling had acknowledged no batch above height at requestTime, by this node's clock.
 type report struct {
-	height      proof.Height
-	requestTime time.Time
+	height                   proof.Height
+	requestTime, receiveTime time.Time
 }
 
 // reportList is immutable.
@@ -27,9 +27,12 @@ func (reports reportList) withReport(added report, appliedHeight proof.Height) r
 	}), added)
 }
 
-func (reports reportList) allowsRead(appliedHeight proof.Height, readStart time.Time) bool {
+// allowsRead takes the instant up to which the node has applied all checkpointed batches. A sibling that restarted over Window before
+// its report may have lost what it acknowledged. So confirmedTime must cover that too, even if the read began earlier.
+func (reports reportList) allowsRead(appliedHeight proof.Height, confirmedTime, readStart time.Time) bool {
 	return slices.ContainsFunc(reports, func(candidate report) bool {
-		return candidate.height <= appliedHeight && readStart.Sub(candidate.requestTime) <= ReportLifetime
+		return candidate.height <= appliedHeight && readStart.Sub(candidate.requestTime) <= ReportLifetime &&
+			candidate.receiveTime.Sub(confirmedTime) <= Window
 	})
 }
 
@@ -40,7 +43,7 @@ func NeedsReports(siblingMarks []Mark) bool {
 
 // HasReport reports whether a sibling's report allows a read at appliedHeight that began at readStart. Reads are
 // what requests reports, so a busy node has them in advance and an idle one sends nothing. It usually takes no lock.
-func (group *Group) HasReport(appliedHeight proof.Height, readStart time.Time) bool {
+func (group *Group) HasReport(appliedHeight proof.Height, confirmedTime, readStart time.Time) bool {
 	offset, requestOffset := int64(readStart.Sub(group.startTime)), group.reportRequestOffset.Load()
 	if offset-requestOffset > int64(reportRequestInterval) && group.reportRequestOffset.CompareAndSwap(requestOffset, offset) {
 		group.mutex.Lock()
@@ -49,7 +52,7 @@ func (group *Group) HasReport(appliedHeight proof.Height, readStart time.Time) b
 		}
 		group.mutex.Unlock()
 	}
-	return group.reports.Load().allowsRead(appliedHeight, readStart)
+	return group.reports.Load().allowsRead(appliedHeight, confirmedTime, readStart)
 }
 
 // ReportAdded returns a channel that is closed when a result of HasReport may have changed.

@@ -58,7 +58,7 @@ func countMissedWrites(seed uint64, defects readerDefects) (readCount, missedCou
 		case step <= 8:
 			writer.acknowledge(reader+proof.NodeID(node-1), heights[node])
 		default:
-			reports[node] = reports[node].withReport(report{heights[(node+1+random.IntN(2))%3], now}, heights[node])
+			reports[node] = reports[node].withReport(report{heights[(node+1+random.IntN(2))%3], now, now}, heights[node])
 		}
 		writer.releaseDue(now)
 
@@ -69,7 +69,7 @@ func countMissedWrites(seed uint64, defects readerDefects) (readCount, missedCou
 		if defects.ignoresMark {
 			marks[node] = Attached
 		}
-		hasReport := defects.ignoresReports || !NeedsReports([]Mark{marks[0], marks[3-node]}) || reports[node].allowsRead(height, now)
+		hasReport := defects.ignoresReports || !NeedsReports([]Mark{marks[0], marks[3-node]}) || reports[node].allowsRead(height, confirmedTime, now)
 		if hasReport && !confirmedTime.Before(GetRequiredConfirmation(marks[node], now)) {
 			readCount++
 			if height < answeredHeight {
@@ -93,4 +93,14 @@ func TestSimulationDetectsEachMissingCondition(t *testing.T) {
 		_, missedCount := countMissedWrites(1, defects)
 		require.Positive(t, missedCount, "%+v", defects)
 	}
+}
+
+// A sibling acknowledges height 8, loses it in a restart, and reports height 7 to a read that has waited since then.
+func TestWaitingReadRejectsTheReportOfARestartedSibling(t *testing.T) {
+	confirmedTime := time.Unix(1000, 0)
+	readStart := confirmedTime.Add(2 * skipDelay)
+	reportTime := readStart.Add(Window + time.Millisecond)
+	reports := reportList{{height: 7, requestTime: readStart, receiveTime: reportTime}}
+	require.False(t, reports.allowsRead(7, confirmedTime, readStart))
+	require.True(t, reports.allowsRead(8, reportTime.Add(-Window), readStart))
 }
