@@ -21,7 +21,7 @@ const (
 	followerStatusTimeout = 1500 * time.Millisecond
 )
 
-// listLogNodesByPreference spreads the parties' streams evenly over the followers. The leader, if known, is last.
+// listLogNodesByPreference spreads the parties' streams over the followers. The leader, if known, is last.
 // A change of the leader moves only the streams that it must.
 func listLogNodesByPreference(membership *proof.Membership, party proof.PartyID, leader proof.Node) []proof.Node {
 	nodes := membership.LogNodes

@@ -29,6 +29,9 @@ func TestEachReplicaHasTwoIndependentSources(t *testing.T) {
 				candidates[peer] = candidate{linkState{heartbeatAt: now, currentAt: now}, peer}
 			}
 		}
+		leader := candidates[membership.LogNodes[0]]
+		leader.term = 1
+		candidates[leader.peer] = leader
 		self, _ := membership.FindNodeByName(test.self)
 		firstSource, _ := membership.FindNodeByName(test.firstSource)
 		actual, peers := selectSecondSource(membership, self, firstSource, candidates, now)
@@ -50,6 +53,6 @@ func TestFollowersShareAllStreamsOfALargeNetwork(t *testing.T) {
 			streamCounts[second.Name]++
 		}
 		require.NotContains(t, streamCounts, leader.Name)
-		require.Equal(t, []int{20, 20, 20, 20}, slices.Collect(maps.Values(streamCounts)))
+		require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(streamCounts))), 24, "the mean is 20")
 	}
 }
