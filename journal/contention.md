@@ -2,7 +2,25 @@
 
 With 8 parties at a 30 ms round trip (L = 35 ms), a price that changed 100 times a second aborted 98% of its readers, and plain SELECT
 followed by UPDATE aborted half the time at 15 a second. [Row leases](hot-rows.md) helped only `FOR UPDATE`.
-[The manual](../docs/contention.md) describes the result and has the figures before and after.
+[The manual](../docs/contention.md) describes the result.
+
+## Before and after
+
+`scripts/contention.py`, at 7f83ec2 and before at f674e1a, three runs of 10 s on a 32-core VM: 8 parties with one replica node each, a 30 ms round trip, and L = 35 ms.
+An uncontended commit beside the one-price scenarios has a p99 of 37-44 ms.
+
+| Scenario | Operation | Commits/s | Aborts | p99 ms | Before: aborts | Before: p99 ms |
+|---|---|--:|--:|--:|--:|--:|
+| `read`: one price, set 100 times a second | Read it and insert an order | 99-104 | 0% | 79-81 | 97-99% | About 10,000 |
+| | Set it | 99-104 | 0% | 94-96 | 0% | 41-52 |
+| `lookup`: the same price | `INSERT ... SELECT` | 95-102 | 0% | 38 | 75-76% | About 10,000 |
+| `update`: one row | Plain SELECT, then UPDATE | 12-14 | 0% | 190-383 | 48-56% | 224-295 |
+| `overload`: the same by 96 clients | 29-30 commits for each party | 24 | 0-2.4% | Timeout | 99% | Timeout |
+| `tpcc`: 8 warehouses, 300 customers per district | Writing transactions | 2,091-2,200 | 5-8% | 881-905 | 8-9%, at 1,379-1,462/s | 1,044-1,237 |
+| `mixed`: Zipf prices beside `trade` at 20,000 tx/s | Read a price and insert an order | 91-98 | 6-8% | 135-164 | | |
+| | Plain SELECT, then UPDATE | 14-16 | 19-21% | 226-291 | | |
+| | Set a price | 991-1,000 | 0% | 118-128 | | |
+| | Make an offer | About 4,000 | 0% | 69-84 | | |
 
 ## Each mechanism alone
 

@@ -1,5 +1,7 @@
 # Compiled plans beside the SQL library
 
+One [engine](sql-sessions.md) has since replaced both paths.
+
 The origin may spend 35 µs on a point statement and 150 µs on a five-statement transaction. The SQL library binds and
 analyzes every execution, prepared or not.
 

@@ -1,5 +1,7 @@
 # Read-modify-write on hot rows: leases or backoff
 
+[Contention scheduling](contention.md) has since replaced these row leases.
+
 A row allows one `SELECT ... FOR UPDATE` then `UPDATE` per commit round trip. Every other contender in that time aborts, and
 so does the winner if a blind or deferred write lands first. We built both remedies.
 

@@ -1,5 +1,7 @@
 # Scans, aggregates and large updates
 
+This entry predates the [query engine](query-engine.md), which replaced both paths.
+
 A filtered sum, GROUP BY and a top 10 over a million rows took 3-4 times MariaDB's time, and an UPDATE of 50,000 rows 4.5 times.
 The sum and GROUP BY ran on the general path, where reading the rows was a quarter of the time. The rest was boxing and the library's
 expressions. The UPDATE began on the fast path and fell back once it had collected 1 MiB of keys.

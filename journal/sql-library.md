@@ -1,5 +1,7 @@
 # Using go-mysql-server
 
+The library has since been [removed](sql-sessions.md).
+
 The plan was to implement the library's storage interfaces and let it execute everything. It now only plans and runs queries (463e2ed),
 with many of its operators replaced (40ff305). A wrong value that reaches the ledger is signed by every party and stays there.
 
