@@ -7,8 +7,11 @@ from that decision. The current ones are in [performance.md](../docs/performance
 | Area | Entry | Subject |
 |---|---|---|
 | Whole system | [baseline](baseline.md) | The first working version and its cost |
+| | [version-1-figures](version-1-figures.md) | All figures of the last release of format version 1 |
 | | [end-to-end-throughput](end-to-end-throughput.md) | What limits one party's throughput |
 | | [consortium-scale](consortium-scale.md) | Running forty parties |
+| | [commit-path](commit-path.md) | Early batches, two streams and slow siblings at forty parties |
+| | [format-versions](format-versions.md) | Running two format versions, and activating one safely |
 | | [fault-suite](fault-suite.md) | Checking the guarantees from the clients' side |
 | | [load-generator](load-generator.md) | The benchmark's own CPU cost, and checks in bounded memory |
 | Ordering | [ordering-raft-log](ordering-raft-log.md) | The ledger as the Raft log, and elections |
@@ -24,14 +27,22 @@ from that decision. The current ones are in [performance.md](../docs/performance
 | | [range-conflicts](range-conflicts.md) | Why `oltp_read_write` aborts, and what limits it |
 | | [read-your-writes](read-your-writes.md) | Reads across a party's replica nodes |
 | | [unknown-outcomes](unknown-outcomes.md) | Making "not committed" final |
+| | [deferred-lookups](deferred-lookups.md) | Writes that read other rows at their ledger position |
+| | [large-statements](large-statements.md) | `BATCH LIMIT`, and loading dumps |
+| | [policies](policies.md) | Safe defaults between competitors |
 | Replay | [replay-cost](replay-cost.md) | CPU per transaction |
 | | [replay-pipeline](replay-pipeline.md) | Overlapping the stages of replay, pacing compactions, and bulk writes |
 | | [conflict-window](conflict-window.md) | Finding conflicting writes |
 | | [replay-work-and-schema-jobs](replay-work-and-schema-jobs.md) | Work limits, and schema changes under load |
+| | [replay-with-constraints](replay-with-constraints.md) | The cost of unique keys, foreign keys and signatures |
+| | [sharing-replay](sharing-replay.md) | Bounding what one party costs the others in time and disk |
 | State | [state-layout](state-layout.md) | Versions, snapshots and bitmaps |
 | | [state-indexes](state-indexes.md) | Index writes, absent keys and compaction |
 | | [background-work](background-work.md) | Heap growth, collections and other bursts behind the p99 |
 | | [state-transfer](state-transfer.md) | Copying and repairing state from an untrusted peer |
+| | [pruning](pruning.md) | Deleting history, and joining from the live rows |
+| | [archive](archive.md) | Sealing history into untrusted storage |
+| | [damaged-nodes](damaged-nodes.md) | A wrong state that is consistent in itself |
 | | [large-state](large-state.md) | Measuring 200 million rows, and memory at 2 billion |
 | | [change-feed](change-feed.md) | The cost of a feed event |
 | | [change-lists](change-lists.md) | Proving changes across schema changes, renames and drops |
@@ -40,11 +51,11 @@ from that decision. The current ones are in [performance.md](../docs/performance
 | | [gossip](gossip.md) | Verifier gossip and detection times |
 | | [second-verifier](second-verifier.md) | Testing the format documents with a JavaScript verifier |
 | | [console](console.md) | The console, dispute bundles and SQL on exports |
-| SQL | [sql-library](sql-library.md) | Defects and join planning of go-mysql-server |
-| | [mysql-protocol](mysql-protocol.md) | Why the protocol server is not the library's |
+| SQL | [sql-library](sql-library.md) | Defects and join planning of go-mysql-server, since removed |
+| | [mysql-protocol](mysql-protocol.md) | Why the protocol server is our own |
 | | [connection-dispatch](connection-dispatch.md) | A worker pool instead of a goroutine per connection |
-| | [fast-path](fast-path.md) | Compiled plans beside the library |
-| | [sql-sessions](sql-sessions.md) | Removing the library; the plan cache; deferred writes and their thresholds |
+| | [fast-path](fast-path.md) | Compiled plans beside go-mysql-server, since replaced |
+| | [sql-sessions](sql-sessions.md) | Removing go-mysql-server; the plan cache; deferred writes and their thresholds |
 | | [query-engine](query-engine.md) | Binding by slot, one join operator, plans without statistics; MySQL as an oracle |
 | | [expressions](expressions.md) | One evaluator for queries and replay; where MySQL surprised us |
 | | [named-locks](named-locks.md) | `GET_LOCK` across the nodes of a party |
