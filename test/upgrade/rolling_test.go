@@ -139,7 +139,7 @@ func TestRollingUpgradeActivatesVersion2UnderLoad(t *testing.T) {
 	verifierFlags := []string{genesisFlag, "--url=" + verifier.HTTPURL, "--token=" + verifier.Token}
 	clustertest.RunSuccessfully(t, "vinterdb", "sql", "--dsn", network.GetNode("party1-replica1").DSN, "-e",
 		`CREATE TABLE payments (id BIGINT AUTO_INCREMENT PRIMARY KEY, party VARCHAR(9), KEY (party));
-		CREATE TABLE totals (id INT PRIMARY KEY, amount INT CHECK (amount >= 0)); INSERT INTO totals VALUES (1, 0)`)
+		CREATE TABLE totals (id INT PRIMARY KEY, amount INT CHECK (amount >= 0)); INSERT INTO totals VALUES (1, 0);`+collatedTables)
 	load := startPaymentLoad(t, network)
 
 	documents := load.waitForReceipts(t)
@@ -179,6 +179,7 @@ func TestRollingUpgradeActivatesVersion2UnderLoad(t *testing.T) {
 	require.Error(t, err, "a receipt of a version 2 batch needs the new release: %s", output)
 	load.isStopping.Store(true)
 	require.NoError(t, load.clients.Wait())
+	upgradeCollations(t, network)
 
 	var paymentCount int64
 	var height proof.Height
