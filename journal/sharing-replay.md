@@ -44,7 +44,18 @@ The third run and all three of edbf1c5 ended at a race in the benchmark's set-up
 
 Concurrent jobs no longer add up, but **one transaction of the maximum size still misses the target of 250 ms**. We expected the indexes to be the whole
 cost. Without any, a row still takes 2 to 3 µs, spread evenly over prefetching, staging and appending. On 8 cores at a load average of 45, one such transaction
-still made the other party's replica stale. Meeting the target needs a transaction that is staged in bounded steps, or a lower `max_transaction_writes`.
+still made the other party's replica stale.
+
+| Option | Verdict |
+|---|---|
+| Prepare it ahead of its position | Not built. A node first sees a transaction in its batch, so there is no earlier time |
+| More cores | Not built. The remaining cost is spread over three serial stages |
+| Stage it in bounded steps | Not built. Versions are hashed with their position and predecessor, so the last step would still append them all, unless every reader and proof learns of uncommitted versions |
+| **20,000 writes by default** | Chosen, now that `BATCH LIMIT` exists. The price is smaller atomic statements and `LOAD DATA` files. A quorum can raise it |
+
+Few large rows were worse than many small ones: updating thirty rows of 4 MB took 498 ms of replay on a loaded 8-core VM, with a body too short to be paced.
+A smaller work budget would also have lowered each party's sustained rate, and a cap on all work would have failed imports into tables with many indexes. So only the
+accessed rows are capped, and the origin paces by their size.
 
 Pacing at the origin needs no format change, unlike work declared to the log. It restrains only honest nodes; a dishonest one is bounded by its
 work budget and by admission in bytes.
@@ -60,5 +71,10 @@ work budget and by admission in bytes.
 
 Generated idempotency keys live in one table per day. Hourly tables would have left 44,000 IDs in the state digest after five years.
 
-**A large value is still copied with each version of its row.** References between records would break pruning and segment transfer, which need each record
-to stand alone. A reference in the hashed row reaches every reader, proof and export, and needs its own format version. The work budget and the quota bound the copies.
+[Large values](large-values.md) are stored once.
+
+## Old snapshots
+
+Replay can accept a snapshot below the conflict window only from what every pruned node has, so only for idle tables and live rows. A range of a busy table still
+aborted once another table's bulk writes had moved the window. Running the transaction again hid that, except after a savepoint or 64 statements. The origin now repeats its
+snapshot refresh at the commit without the bound on its work. That needs no format change and costs only the origin.

@@ -105,12 +105,12 @@ func measureLargestTransactions(b *testing.B, indexCount int) {
 	}
 }
 
-// BenchmarkUpdateOfLargeRows times one transaction that updates a small column of 30 rows of 4 MB.
+// BenchmarkUpdateOfLargeRows times one transaction that updates a small column of 12 rows of 4 MB.
 func BenchmarkUpdateOfLargeRows(b *testing.B) {
 	ledger := replaytest.New(b, replaytest.Options{State: state.Options{Directory: b.TempDir()}, DiscardsBatches: true})
 	schema := ledger.CreateTable(1, newSchema("documents", table.Column{Name: "status", Type: bigIntType}, table.Column{Name: "content", Type: blobType}))
 	var updates []txbody.Write
-	for id := range int64(30) {
+	for id := range int64(12) {
 		ledger.CommitWrites(1, schema, replaytest.NewInsert(schema, table.NewInt(id), table.NewInt(0), table.NewBytes(make([]byte, 4_000_000))))
 		updates = append(updates, txbody.Write{Kind: txbody.Update, Key: encodeID(id), Row: table.AppendField(nil, 2, table.NewInt(1))})
 	}
