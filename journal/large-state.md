@@ -14,7 +14,7 @@ showed that a [scrub pass](state-transfer.md#scrub) would take months.
 
 The final series ran the small sizes beside the large one, so that they would meet the same interference. That worked for 100 million rows. The small
 runs had nearly ended when 200 million began, which then came out cheaper than 100 million. The ratio also depends on the baseline: a run that is
-long enough to include compaction grows a million rows to seven. [capacity.md](../docs/capacity.md) therefore gives both baselines. Next time,
+long enough to include compaction grows a million rows to seven. [The figures](version-1-figures.md#cost-by-row-count) therefore give both baselines. Next time,
 alternate two sizes on an otherwise idle machine.
 
 ## Defaults

@@ -125,7 +125,7 @@ On a quieter instance the UPDATE took 0.26 s with both the first commit and 25e3
 
 Two starts had spent 7 s opening their stores. Timing the steps at 2 million rows with an empty page cache gave 40 ms for the ledger, 15 for the state and 420 to 580 for the
 conflict window. Rebuilding its newest generation reads the predecessor of each version: about 10,000 scattered reads, one at a time. Beside a process that saturated the disk it
-took 1.6 to 1.8 s. We did not reproduce 7 s, but it would take only 0.7 ms per read, the time of a cold point read in [capacity.md](../docs/capacity.md).
+took 1.6 to 1.8 s. We did not reproduce 7 s, but it would take only 0.7 ms per read, the time of a cold point read in [a large state](version-1-figures.md#cost-by-row-count).
 
 The predecessors are now read 16 at a time, and catch-up no longer assumes that a table's newest versions are cached after a restart (c195adb).
 

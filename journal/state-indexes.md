@@ -55,7 +55,7 @@ so that is the better side of the trade.
 
 The first scale run measured a million transactions per size and showed 20.3 µs at 1 million rows and 32.5 µs at 10 million. Level 0 is
 compacted only every 3.2 million transactions, so the first window contained no compaction. Measurements now span 6.4 million;
-[docs/capacity.md](../docs/capacity.md) has them.
+[version-1-figures](version-1-figures.md#cost-by-row-count) has them.
 
 At 101 million rows without a page cache, the profile gave 9.0 µs to loading rows, 7.4 to compaction, 6.6 to applying writes, 4.5 to
 signatures and 3.7 to the replay rules. The starved process reached only 12,000 tx/s, so the timer halved the size of its sync points,

@@ -176,7 +176,7 @@ has a million versions, and a verified export of the 97 million rows takes 91 s.
 | 10^8 | 25.2 / 412; 2,400 (11,512) | 4.5 / 7; 3,008 (12,313) | 7.6 / 10; 16,960 (51,688) | 10.7 / 14; 29,376 (96,989) |
 
 Row proofs grow with the logarithm of the history, and absence and range proofs with its square. From disk, at 200 million rows and 50,000 tx/s, the slowest
-of 500 row proofs took 80 ms ([capacity](../docs/capacity.md)). A proof at the newest height first waits for its countersignatures, which adds their lag.
+of 500 row proofs took 80 ms ([below](#cost-by-row-count)). A proof at the newest height first waits for its countersignatures, which adds their lag.
 
 A 20/20 fork of 40 parties at about 700 commits per second was flagged at all 80 nodes in 0.7 s in each of three runs (`go test ./test/tamper -v -run EvenSplit -parties 40`).
 On a loaded 8-core VM, a rewritten log took 0.1 s at 5,000 commits per second, a withheld one 4.5 s and backdating 5.5 s.
@@ -211,6 +211,59 @@ Two runs of `scripts/features.py` on the 32-core VM. Times include starting the 
 | Start on an empty disk, and stop | 1,024; 1,024 | | 3,748; 4,714 | |
 
 The largest gaps are serial commits, which cross seven network hops and three syncs; the large UPDATE, most of whose time is replay on three nodes; and CREATE INDEX, whose steps the ledger paces.
+
+## Cost by row count
+
+```sh
+CGO_ENABLED=0 go build -o bin/replaybench ./internal/replay/replaybench
+scripts/capacity.sh DATA_DIRECTORY 200000000 verifier OUTPUT_PREFIX COMMAND...
+```
+
+`COMMAND` runs its arguments on 4 cores and in a control group with 2 GiB of memory, page cache included. A node then defaults to 512 MiB of caches.
+The largest size needs 62 GB of disk. [`replaybench`](../docs/benchmark.md#replay) runs a node's stores, replay and prover without the network and SQL. Each
+run warms up with a million new rows, then measures 6.4 million `trade` transactions in batches of 100, which add 5 million more.
+
+The figures are from 86affe5 on a 32-core AMD EPYC VM with one disk. The first two columns have the median of three and the mean of two runs; the others are single
+runs. Up to five benchmarks shared the VM during the first three columns, but at most two during the last, which is the likely reason that it is
+faster than the third.
+
+| Rows at the start | 2 million | 11 million | 101-108 million | 201-208 million |
+|---|--:|--:|--:|--:|
+| **Replica node** | | | | |
+| State at the end, GB | 2.2 | 4.3 | 28 | 53 |
+| Replay CPU per transaction, µs, all runs | 15.7; 17.5; 17.3 | 17.7; 20.2 | 21.5 | 18.3 |
+| Relative to the first column | 1.00 | 1.10 | 1.24 | 1.06 |
+| Transactions per second | 175,000 | 164,000 | 131,000 | 193,000 |
+| Disk bytes read / written per transaction | 328 / 385 | 398 / 411 | 604 / 575 | 676 / 611 |
+| Live heap at the end / peak memory, MiB | 351 / 1,485 | 452 / 1,521 | 576 / 1,486 | 598 / 1,547 |
+| Point read, p50 / p99, ms | 0.27 / 1.8 | 0.50 / 4.7 | 0.57 / 2.7 | 0.70 / 3.0 |
+| Start after a clean stop, s | 0.7 | 0.8 | 0.3 | 0.6 |
+| Start after SIGKILL, s, all runs | 2.9; 3.8; 3.6 | 4.3; 2.1 | 3.7 | 4.3 |
+| **Verifier** | | | | |
+| State and key index at the end, GB | 2.4 | 4.9 | 28 | 56 |
+| Replay CPU per transaction, µs, all runs | 20.8; 21.2; 19.2 | 20.7; 20.9 | 26.0 | 21.0 |
+| Relative to the first column | 1.00 | 1.00 | 1.25 | 1.01 |
+| Transactions per second | 163,000 | 156,000 | 122,000 | 160,000 |
+| Disk bytes read / written per transaction | 402 / 500 | 491 / 545 | 676 / 673 | 693 / 682 |
+| Live heap at the end / peak memory, MiB | 385 / 1,484 | 492 / 1,484 | 613 / 1,491 | 678 / 1,512 |
+| Point read, p50 / p99, ms | 0.32 / 2.6 | 0.47 / 3.3 | 0.69 / 2.7 | 0.65 / 2.7 |
+| Row proof, p50 / slowest of all runs, ms | 2.0 / 32 | 2.6 / 24 | 3.6 / 70 | 2.6 / 80 |
+| Absence proof, p50 / slowest of all runs, ms | 4.5 / 18 | 4.4 / 23 | 7.6 / 45 | 6.3 / 36 |
+| Start after a clean stop, s | 0.4 | 0.6 | 0.8 | 0.8 |
+| Start after SIGKILL, s, all runs | 8.9; 2.2; 3.5 | 5.5; 5.3 | 3.9 | 2.2 |
+
+In runs of equal length, the cost grows 1.25 times at most, within the target of 1.5. A state that stays at 1.2 to 2 million rows
+(`TRANSACTIONS=1000000`) is cheaper still, because it fits in memory and the run ends before the first compaction: 14.6, 15.4 and 13.0 µs at a replica
+node, and 14.4, 13.9 and 13.2 µs at a verifier. Against that, 200 million rows cost a replica node 1.25 times as much and **a verifier 1.51 times**. The
+third column, from the busier period, gives 1.47 and 1.87. Profiles attribute the growth to index compaction, reads of cold rows and key index merges.
+
+- CPU time includes compaction and garbage collection. The key index's largest merges are too rare for a run to include their share.
+- Bytes read include 193 of the ledger, which a running node writes instead. At 200 million rows the disk served 0.03 read requests per transaction.
+- Peak memory follows the garbage collector's limit of 1,536 MiB, not the row count.
+- Reads and proofs are 500 each, for uniformly chosen keys, while 50,000 transactions per second are replayed. A proof is built, encoded and verified at
+  the newest countersigned height.
+- A start begins with an empty page cache and ends at the last stored batch. After SIGKILL it replayed the 97,000 to 417,000 transactions since the last
+  [sync point](../docs/storage.md#writes-and-recovery). The start of 8.9 s spent 7.2 s opening its files. Most of an open is random reads for the conflict window, which were serial at that commit and are now parallel.
 
 ## Long runs of the fault suite
 
