@@ -30,7 +30,7 @@ var faultKinds = []faultKind{
 	{"kill", 0.2, func(r *round) any { return r.terminateNodes(syscall.SIGKILL, r.drawTargets()) }},
 	{"kill every node", 0, func(r *round) any { return r.terminateNodes(syscall.SIGKILL, cluster.ListNames(r.network.Nodes)) }},
 	{"planned restart", 0, func(r *round) any { return r.terminateNodes(syscall.SIGTERM, r.drawTargets()) }},
-	{"pause", 0.3, (*round).pauseNodes},
+	{"pause", 0.3, func(r *round) any { return r.pauseNodes(r.drawTargets()) }},
 	{"old disk", 0, func(r *round) any { return r.replaceDisks(true) }},
 	{"empty disk", 0, func(r *round) any { return r.replaceDisks(false) }},
 	{"damaged file", 0, (*round).damageFile},
@@ -116,8 +116,8 @@ func (r *round) removeHighWaterMark(name string) {
 	}
 }
 
-func (r *round) pauseNodes() any {
-	names := slices.DeleteFunc(r.drawTargets(), func(name string) bool { return r.isSuspended[name] })
+func (r *round) pauseNodes(targets []string) any {
+	names := slices.DeleteFunc(targets, func(name string) bool { return r.isSuspended[name] })
 	require.NoError(r.t, r.network.SignalNodes(syscall.SIGSTOP, names...))
 	for _, name := range names {
 		r.isImpaired[name], r.isSuspended[name] = true, true

@@ -39,6 +39,8 @@ type session struct {
 	replicas     map[string][]cluster.Node
 	startTime    time.Time
 	schemaHeight int64
+	// activationArguments submit the proposal for format version 2. They are nil once that has begun.
+	activationArguments []string
 
 	lastTransactionID, appendCount, errorCount atomic.Int64
 	cancelClients                              context.CancelFunc
@@ -142,6 +144,7 @@ func (s *session) startClients(seed uint64, itemClientCount int) {
 	s.clients.Go(func() { s.changeIndexes(ctx) })
 	s.startTableClients(ctx, ^seed)
 	s.startPriceClients(ctx, seed<<8)
+	s.startLockClients(ctx, seed<<16)
 	s.clients.Go(func() { s.followFeed(ctx) })
 	if itemClientCount > 0 {
 		s.startItemClients(ctx, seed+1, itemClientCount)

@@ -39,6 +39,7 @@ type scenario struct {
 	cacheMiB             int
 	// historyRetention applies to every replica node but one.
 	historyRetention node.Retention
+	startsAtVersion1 bool
 }
 
 func TestGuaranteesHoldUnderFaults(t *testing.T) {
@@ -76,9 +77,13 @@ func runScenario(t *testing.T, tested scenario) {
 				setupStatements = append(setupStatements, formatPaddingInsert())
 			}
 			s := newSession(t, prepareNetwork(t, tested, index), setupStatements, totals)
+			if tested.startsAtVersion1 {
+				s.activationArguments = s.network.ApproveProposal("party1-replica1", "activate-format", "2")
+			}
 			injector := newInjector(s, random, tested.extraKinds)
 			s.startClients(random.Uint64(), tested.itemClientCount)
 			injector.injectFaults(min(*faultsPerNetwork, tested.faultCount-index**faultsPerNetwork))
+			s.waitForActivation()
 			s.stopClients()
 			s.readFinalState()
 			s.logEvent("checking %d transactions, with at most %d receipts in one second", len(s.history.Transactions), computePeakReceiptRate(&s.history))
@@ -113,6 +118,9 @@ func prepareNetwork(t *testing.T, tested scenario, index int) cluster.Options {
 		// With the default limit, so little data would never need a second backfill step.
 		EditGenesis: func(genesis *proof.Genesis) {
 			genesis.Limits.ConflictWindowWrites, genesis.Limits.SchemaStepRows = tested.conflictWindowWrites, 4
+			if tested.startsAtVersion1 {
+				genesis.Version, genesis.Limits = 1, genesis.Limits.ConvertToVersion(1)
+			}
 		},
 		EditConfig: func(nodeName string, config *node.Config) {
 			if nodeName == "party3-replica1" && tested.historyRetention != 0 {

@@ -38,6 +38,7 @@ func listSchemaStatements() []string {
 			"a VARCHAR(4000) NOT NULL DEFAULT '', b VARCHAR(4000) NOT NULL DEFAULT '', KEY by_group (group_id))",
 		"CREATE TABLE accounts (id BIGINT PRIMARY KEY, balance BIGINT NOT NULL, KEY (balance))",
 		"CREATE TABLE prices (id BIGINT PRIMARY KEY, price BIGINT NOT NULL)", "INSERT INTO prices VALUES (1, 0)",
+		"CREATE TABLE locked_prices LIKE prices", "INSERT INTO locked_prices VALUES (1, 0)",
 		"CREATE TABLE orders (id BIGINT PRIMARY KEY, price BIGINT NOT NULL)",
 		"CREATE TABLE reservations (id BIGINT PRIMARY KEY)",
 		"CREATE TABLE items (id BIGINT PRIMARY KEY, quantity BIGINT NOT NULL, price BIGINT NOT NULL, KEY (quantity))",

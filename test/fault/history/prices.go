@@ -5,22 +5,24 @@ import (
 	"slices"
 )
 
-// PriceAccess describes a transaction on the one price, which starts at 0.
+// PriceAccess describes a transaction on a price, which starts at 0.
 type PriceAccess struct {
 	// ReadPrice is nil if the client did not see the price.
 	ReadPrice *int64 `json:",omitempty"`
 	// With SetsPrice the transaction sets the price to its own ID. Otherwise it inserts an order with that ID at the current price.
 	SetsPrice bool `json:",omitempty"`
+	// UsesNamedLock selects a second price, which is read in autocommit, so that only GET_LOCK protects it.
+	UsesNamedLock bool `json:",omitempty"`
 }
 
 // checkPrices executes the committed transactions serially in ledger order. Each must have read the price at its
 // position, and exactly their orders must exist, with that price, whether or not the client saw it.
-func (c *checker) checkPrices() {
+func (c *checker) checkPrices(usesNamedLock bool) {
 	var committed []*Transaction
 	for _, transaction := range c.Transactions {
 		_, hasOrder := c.FinalOrders[transaction.ID]
 		switch {
-		case transaction.Price == nil:
+		case transaction.Price == nil || transaction.Price.UsesNamedLock != usesNamedLock:
 		case transaction.Outcome == Unknown && !transaction.Price.SetsPrice:
 		case transaction.Outcome == Unknown:
 			c.reportUnsettled(transaction)

@@ -18,6 +18,11 @@ func TestPlantedPriceViolationsAreFound(t *testing.T) {
 		"lost update":              {LedgerOrder, "read price=0", func(all []*Transaction) { all[2].Price.ReadPrice = new(int64) }},
 		"lookup on the snapshot":   {LedgerOrder, "the order of", func(all []*Transaction) { all[2].Receipt, all[3].Receipt = all[3].Receipt, all[2].Receipt }},
 		"early abort that commits": {TruthfulOutcome, "exists", func(all []*Transaction) { all[1].Outcome, all[1].Receipt = Aborted, nil }},
-		"retry without its write":  {Saved, "no order", func(all []*Transaction) { all[0].Price.SetsPrice = false }},
+		"two lock holders": {LedgerOrder, "read price=0", func(all []*Transaction) {
+			for _, transaction := range all {
+				transaction.Price = &PriceAccess{ReadPrice: new(int64), SetsPrice: true, UsesNamedLock: true}
+			}
+		}},
+		"retry without its write": {Saved, "no order", func(all []*Transaction) { all[0].Price.SetsPrice = false }},
 	})
 }

@@ -1,0 +1,61 @@
+package fault
+
+import (
+	"flag"
+	"os/exec"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/cluster"
+	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+var activationFaultCount = flag.Int("activation-faults", len(activationFaultKinds), "number of faults to inject in networks that start at format version 1")
+
+var activationFaultKinds = []faultKind{
+	{"cut off one sibling", 0, (*round).cutOffSibling},
+	{"kill during the activation", 0, (*round).killDuringActivation},
+	{"pause one sibling", 0, func(r *round) any { return r.pauseNodes(r.drawSibling()) }},
+	{"cut off one sibling", 0, (*round).cutOffSibling},
+}
+
+// With three replica nodes and version 2, a reply no longer waits for the slowest sibling.
+func TestGuaranteesHoldDuringAnActivation(t *testing.T) {
+	runScenario(t, scenario{
+		faultCount: *activationFaultCount, extraKinds: activationFaultKinds, conflictWindowWrites: 1000, startsAtVersion1: true,
+		topologies: []cluster.Topology{{PartyCount: 1, ReplicaCount: 3, LogNodeCount: 3}, {PartyCount: 2, ReplicaCount: 3, LogNodeCount: 3}},
+	})
+}
+
+func (r *round) drawSibling() []string { return r.drawNodes(r.replicas["party1"], 1) }
+
+func (r *round) cutOffSibling() any { return r.partitionNodes(r.drawSibling(), true, true) }
+
+// killDuringActivation kills the log leader and a replica node while the proposal is being submitted. The submission is repeated until it succeeds.
+func (r *round) killDuringActivation() any {
+	arguments, binary := r.activationArguments, clustertest.BuildBinary(r.t, "cmd/vinterdb")
+	if arguments == nil {
+		return nil
+	}
+	r.activationArguments = nil
+	targets := append(r.findLeader(), r.drawSibling()...)
+	r.lookups.Go(func() {
+		for ctx := r.t.Context(); ctx.Err() == nil; time.Sleep(errorBackoff) {
+			if err := exec.CommandContext(ctx, binary, arguments...).Run(); err == nil {
+				r.logEvent("activated format version 2")
+				return
+			}
+		}
+	})
+	r.sleepUpTo(100 * time.Millisecond)
+	return r.terminateNodes(syscall.SIGKILL, targets)
+}
+
+func (s *session) waitForActivation() {
+	for _, member := range s.network.Nodes {
+		s.network.WaitForStatus(member.Name, func(status node.Status) bool { return status.FormatVersion == proof.FormatVersion })
+	}
+}
