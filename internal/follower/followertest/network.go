@@ -8,6 +8,7 @@ import (
 	"encoding/pem"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync"
@@ -29,27 +30,40 @@ import (
 	"github.com/vinterhall/vinterdb/proof/prooftest"
 )
 
-// Network has one log node, and one replica node and one verifier per party. Only the log node runs at first.
+// Network has one log node, and replica nodes and one verifier per party.
 type Network struct {
 	t         *testing.T
 	directory string
 	Genesis   *proof.Genesis
 	Log       *ledger.Store
+	// firstPort starts the reserved range, which has listenerCount ports for each node.
+	firstPort int
 }
 
-// NewNetwork makes the test parallel and starts the log node.
-func NewNetwork(t *testing.T, partyCount int) *Network {
+type listenerKind int
+
+const (
+	peerListener listenerKind = iota
+	httpListener
+	sqlListener
+	listenerCount = iota
+)
+
+// NewStoppedNetwork makes the test parallel and starts no node. replicaCount is per party.
+func NewStoppedNetwork(t *testing.T, partyCount, replicaCount int) *Network {
 	t.Parallel()
-	genesis, port := prooftest.NewGenesis(partyCount, 1, 1), clustertest.ReservePorts(t, 2*partyCount+1)
+	genesis, nodeCount := prooftest.NewGenesis(partyCount, replicaCount, 1), partyCount*(replicaCount+1)+1
+	network := &Network{t: t, directory: t.TempDir(), Genesis: genesis, firstPort: clustertest.ReservePorts(t, nodeCount*listenerCount)}
+	// A log node's high-water mark is stored by network ID and outlives the test.
+	genesis.Name = fmt.Sprintf("test-%x", rand.Uint64())
 	genesis.Limits.IntervalMilliseconds, genesis.Limits.IntervalBatches = 7, 5
-	genesis.LogNodes[0].Address = fmt.Sprint("127.0.0.1:", port)
+	genesis.LogNodes[0].Address = network.getAddress(genesis.LogNodes[0].ID, peerListener)
 	for _, party := range genesis.Parties {
-		for index := range party.Nodes {
-			port++
-			party.Nodes[index].Address = fmt.Sprint("127.0.0.1:", port)
+		for index, member := range party.Nodes {
+			party.Nodes[index].Address = network.getAddress(member.ID, peerListener)
 		}
 	}
-	network := &Network{t: t, directory: t.TempDir(), Genesis: genesis, Log: ledgertest.OpenStore(t, genesis)}
+	network.Log = ledgertest.OpenStore(t, genesis)
 	network.WriteJSON("genesis", genesis)
 	network.WriteJSON("membership", node.NewMembershipFile(nil))
 	for member := range network.Log.Membership().Latest().Nodes() {
@@ -57,6 +71,16 @@ func NewNetwork(t *testing.T, partyCount int) *Network {
 	}
 	_, err := node.GenerateSecretFile(network.getPath("token"))
 	require.NoError(t, err)
+	return network
+}
+
+func (network *Network) getAddress(id proof.NodeID, kind listenerKind) string {
+	return fmt.Sprint("127.0.0.1:", network.firstPort+int(id-1)*listenerCount+int(kind))
+}
+
+// NewNetwork returns a network with one replica node per party, and starts a log node that only relays Log.
+func NewNetwork(t *testing.T, partyCount int) *Network {
+	network := NewStoppedNetwork(t, partyCount, 1)
 	network.StartNode("log1", proof.RoleLog, vfs.NewMem(), func(ctx context.Context, runtime *node.Runtime) error {
 		server := relay.NewServer(relay.ServerConfig{Endpoint: runtime.Endpoint, Store: network.Log, Logger: runtime.Logger})
 		for notify.Sleep(ctx, 50*time.Millisecond) == nil {
@@ -105,6 +129,10 @@ func (network *Network) StartNode(name string, role proof.Role, fileSystem vfs.F
 	config := node.Config{
 		GenesisFile: network.getPath("genesis"), MembershipFile: network.getPath("membership"), KeyFile: network.getPath(name), DataDirectory: "/data",
 		PartySecretFile: network.getPath("token"), HTTP: node.HTTPConfig{Listen: "127.0.0.1:0", TokenFile: network.getPath("token")},
+	}
+	if member, _ := network.Log.Membership().At(1).FindNodeByName(name); member.Role == proof.RoleReplica {
+		config.HTTP.Listen = network.getAddress(member.ID, httpListener)
+		config.SQL = node.SQLConfig{Listen: network.getAddress(member.ID, sqlListener), AdminUser: "admin", AdminPasswordFile: network.getPath("token")}
 	}
 	ctx, cancel := context.WithCancel(network.t.Context())
 	var first, current atomic.Pointer[node.Runtime]
