@@ -23,6 +23,8 @@ privileges, and covers neither receipts nor the feed. The stores instead fetch m
 - The sweep of a dropped index also needs a height threshold. A test that overlaps reads with pruning found that.
 - One Pebble commit per swept key space made the power loss test take 190 s.
 - A join failed if a table's version count was exactly a multiple of the segment alignment.
+- Unexplained: in the last seconds of the replacement with 20 million rows, commits stopped. The verifier then did not exit within 15 s, and the network did not
+  restart within 144 s. It used under one core, after writing 25 GB, so the VM's disk may have stalled. No logs were kept, and 4 million rows on another VM did not reproduce it.
 
 ## Left out
 
