@@ -5,6 +5,7 @@ package main
 import (
 	"cmp"
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/apiclient"
 	"github.com/vinterhall/vinterdb/internal/audit/auditor"
 	"github.com/vinterhall/vinterdb/internal/cli"
+	"github.com/vinterhall/vinterdb/internal/verifycommand"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/offline"
 )
@@ -21,9 +23,8 @@ func main() { cli.Main(newRootCommand()) }
 
 // session holds the flags that the subcommands share, and what they load.
 type session struct {
-	genesisPath, trustedStatementPath string
-	isJSON                            bool
-	clientOptions                     apiclient.Options
+	options       verifycommand.Options
+	clientOptions apiclient.Options
 
 	genesis  *proof.Genesis
 	trust    *proof.Trust
@@ -38,10 +39,9 @@ func newRootCommand() *cobra.Command {
 		Long: "Request and verify proofs about a VinterDB ledger, trusting only its genesis file.\n" +
 			"Exit codes: 0 authentic, 1 a check failed, 2 usage or I/O error.",
 	}
-	flags := root.PersistentFlags()
-	flags.StringVar(&session.genesisPath, "genesis", "", "genesis `file` of the network (required)")
-	flags.StringVar(&session.trustedStatementPath, "trusted-statement", "", "statement `file`; rejects signatures by keys that it shows as retired")
-	flags.BoolVar(&session.isJSON, "json", false, "print the result as JSON")
+	var flags flag.FlagSet
+	session.options.AddFlags(&flags)
+	root.PersistentFlags().AddGoFlagSet(&flags)
 	root.AddCommand(session.newVerifyCommand(), session.newProveCommand(), session.newChangesCommand(), session.newTablesCommand(), session.newTransactionsCommand(),
 		session.newExportCommand(), session.newStatementCommand(), session.newReplayCommand())
 	return root
@@ -50,10 +50,8 @@ func newRootCommand() *cobra.Command {
 // setAction makes command load the trust anchors, call action and print its report.
 func (session *session) setAction(command *cobra.Command, action func(arguments []string) (*offline.Report, error)) {
 	command.RunE = func(_ *cobra.Command, arguments []string) (err error) {
-		if session.genesisPath == "" {
-			return errors.New("flag --genesis is required")
-		}
-		if session.genesis, session.trust, err = offline.LoadTrust(session.genesisPath, session.trustedStatementPath); err != nil {
+		session.genesis, session.trust, err = session.options.LoadTrust()
+		if err != nil {
 			return err
 		}
 		session.progress = cli.NewProgress(command.ErrOrStderr()).Printf
@@ -63,10 +61,8 @@ func (session *session) setAction(command *cobra.Command, action func(arguments 
 			return cli.MarkCheckFailed(err)
 		case err != nil:
 			return err
-		case session.isJSON:
-			return cli.WriteJSON(command.OutOrStdout(), report)
 		}
-		return report.WriteText(command.OutOrStdout())
+		return session.options.WriteReport(command.OutOrStdout(), report)
 	}
 }
 

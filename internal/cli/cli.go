@@ -4,7 +4,6 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -14,14 +13,15 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/vinterhall/vinterdb/internal/cli/output"
 	"github.com/vinterhall/vinterdb/internal/release"
 )
 
 // Exit codes of every command.
 const (
-	ExitSuccess     = 0
-	ExitCheckFailed = 1
-	ExitError       = 2 // usage or I/O error
+	ExitSuccess     = output.ExitSuccess
+	ExitCheckFailed = output.ExitCheckFailed
+	ExitError       = output.ExitError
 )
 
 type checkError struct{ error }
@@ -42,6 +42,10 @@ func MarkCheckFailed(err error) error {
 func Main(root *cobra.Command) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
+	root.AddCommand(&cobra.Command{
+		Use: "version", Short: "Print the release, commit and supported format versions", Args: cobra.NoArgs,
+		Run: func(*cobra.Command, []string) { fmt.Fprintln(root.OutOrStdout(), root.Name(), "version", root.Version) },
+	})
 	os.Exit(Execute(ctx, root, os.Args[1:]))
 }
 
@@ -72,9 +76,10 @@ func AddJSONFlag(command *cobra.Command) *bool {
 }
 
 // WriteJSON writes value as indented JSON, followed by a newline.
-func WriteJSON(output io.Writer, value any) error {
-	encoder := json.NewEncoder(output)
-	encoder.SetIndent("", "  ")
-	encoder.SetEscapeHTML(false)
-	return encoder.Encode(value)
-}
+func WriteJSON(writer io.Writer, value any) error { return output.WriteJSON(writer, value) }
+
+// Progress prints rate-limited progress lines.
+type Progress = output.Progress
+
+// NewProgress returns a progress reporter that writes to writer, normally standard error.
+func NewProgress(writer io.Writer) *Progress { return output.NewProgress(writer) }

@@ -1,4 +1,4 @@
-package cli
+package output
 
 import (
 	"fmt"
@@ -12,14 +12,14 @@ const progressInterval = time.Second
 // Progress prints at most one progress line per second, and none for work that takes less.
 // It is safe for concurrent use.
 type Progress struct {
-	output   io.Writer
+	writer   io.Writer
 	mutex    sync.Mutex
 	lastTime time.Time
 }
 
-// NewProgress returns a Progress that writes to output, normally standard error.
-func NewProgress(output io.Writer) *Progress {
-	return &Progress{output: output, lastTime: time.Now()}
+// NewProgress returns a Progress that writes to writer, normally standard error.
+func NewProgress(writer io.Writer) *Progress {
+	return &Progress{writer: writer, lastTime: time.Now()}
 }
 
 // Printf prints one line, unless the previous one is less than a second old.
@@ -30,5 +30,5 @@ func (p *Progress) Printf(format string, arguments ...any) {
 		return
 	}
 	p.lastTime = time.Now()
-	fmt.Fprintf(p.output, format+"\n", arguments...)
+	fmt.Fprintf(p.writer, format+"\n", arguments...)
 }
