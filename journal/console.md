@@ -24,6 +24,19 @@ later Go release.
 Embedding authentic proofs is not enough. A true proof of "no change" for another key, table or starting height would
 hide a change, so verification ties each history to its row.
 
+### A report for clerks
+
+Version 1 opened with heights and a quorum, and did not say who wrote the disputed row, because its histories began after
+the disputed height. Version 2 starts each history at or before the row's own version, and opens with one sentence per change.
+
+| Start of a history | Result, by reasoning |
+|---|---|
+| Height 1 | Unbounded for a hot price, and excluding earlier tables of that name reveals the whole catalog |
+| The disputed version | Names the last writer, who may have changed only another column |
+| The insertion, at most 20 versions back | Chosen. The report says when it omits older changes |
+
+A search by an unindexed column cannot be proved without the whole table, so each found row links to its own proof.
+
 ## Node status
 
 Continuous polling by 40 verifiers of 165 nodes every 2 s would be about 3,300 TLS handshakes per second (calculated,

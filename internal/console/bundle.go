@@ -14,7 +14,10 @@ func (console *Console) buildBundle(ctx context.Context, request apiRequest) ([]
 	if err != nil {
 		return nil, err
 	}
-	searched, err := newSearch(selected.Schema, selected.query)
+	if request.Has("column") || request.Has("text") {
+		return nil, fmt.Errorf("%w: a proof needs a search by the primary key or an index, not by column or text", audit.ErrInvalidQuery)
+	}
+	searched, err := newSearch(selected.Schema, selected.query, request)
 	if err != nil {
 		return nil, err
 	}

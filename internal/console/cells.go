@@ -30,6 +30,10 @@ func formatCells(schema *table.Schema, encodedRow []byte) (cells []*string, err 
 			return nil, err
 		}
 	}
+	return formatValues(schema, values), nil
+}
+
+func formatValues(schema *table.Schema, values []table.Value) (cells []*string) {
 	for ordinal, value := range values {
 		switch column := &schema.Columns[ordinal]; {
 		case column.Hidden:
@@ -39,7 +43,7 @@ func formatCells(schema *table.Schema, encodedRow []byte) (cells []*string, err 
 			cells = append(cells, new(string(column.Type.AppendPrintableText(nil, value))))
 		}
 	}
-	return cells, nil
+	return cells
 }
 
 // excerptCell returns at most maxCellBytes of cell from offset on, and says what it omits.

@@ -69,3 +69,22 @@ func (console *Console) loadBatchTimeline(request apiRequest, snapshot *state.Sn
 	}
 	return history.MergeTimelines(timelines), nil
 }
+
+// describeUnlistedChanges returns the tables that the transaction at position created, and the one on which it
+// started a job. A change list omits the first table of a name, and has a job only at the height at which it ends.
+func (console *Console) describeUnlistedChanges(request apiRequest, snapshot *state.Snapshot, changeList *history.Timeline, position proof.Position) []changeDescription {
+	described, parties := []changeDescription{}, console.source.Ledger.Membership().ListPartyNames()
+	for _, definition := range changeList.Definitions {
+		if definition.Start.Position == position && !definition.HasPrevious && definition.Predecessor == 0 {
+			change := history.Change{Operation: history.OperationCreateTable, Schema: definition.Schema}
+			described = append(described, changeDescription{Table: change.Schema.QualifiedName(), Operation: change.Operation, Details: change.ListDetails(parties)})
+		}
+	}
+	if job := snapshot.Catalog().FindJob(position); job != nil {
+		if schema := snapshot.Catalog().GetSchema(job.Table); request.allowsTable(schema) {
+			details := []string{"started a schema change that runs in the background; a row's timeline shows it if it succeeded"}
+			described = append(described, changeDescription{Table: schema.QualifiedName(), Operation: history.OperationAlterTable, Details: details})
+		}
+	}
+	return described
+}

@@ -13,6 +13,7 @@ import (
 
 const (
 	throughputPointCount = 60
+	currentRateWindow    = 5 * time.Second
 	minWindowSeconds     = 60
 	maxWindowSeconds     = 366 * 24 * 3600
 )
@@ -29,6 +30,8 @@ type networkDescription struct {
 	Nodes      []nodeSample       `json:"nodes"`
 	Throughput []throughputPoint  `json:"throughput"`
 	Latency    []latencyPoint     `json:"latency"`
+	// CurrentPerSecond is the throughput in the currentRateWindow before Time.
+	CurrentPerSecond float64 `json:"current_per_second"`
 }
 
 type partyDescription struct {
@@ -62,7 +65,10 @@ func (console *Console) describeNetwork(ctx context.Context, request apiRequest)
 		description.Parties = append(description.Parties, partyDescription{party, lagSeconds})
 	}
 	description.Throughput, err = console.measureThroughput(description.Time, time.Duration(windowSeconds)*time.Second)
-	return description, err
+	startCount, startErr := console.countTransactionsUntil(description.Time.Add(-currentRateWindow))
+	endCount, endErr := console.countTransactionsUntil(description.Time)
+	description.CurrentPerSecond = float64(endCount-startCount) / currentRateWindow.Seconds()
+	return description, cmp.Or(err, startErr, endErr)
 }
 
 // measureThroughput reads only batch headers, so its cost does not depend on window.

@@ -1,7 +1,10 @@
 package console
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/audit"
@@ -10,24 +13,76 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// search is a key range with the meaning that its bounds have in SQL.
+// search selects rows by bounds, which have the meaning that they have in SQL, and by a substring.
 type search struct {
-	// query and keyRange select a superset of the rows if index holds only a prefix of a column.
+	// query and keyRange select a superset of the rows, unless an index holds the whole values of the bounded columns.
 	query    audit.Query
 	keyRange claim.KeyRange
 	schema   *table.Schema
-	index    *table.Index
+	// from and to are inclusive bounds on the leading columns of ordinals.
+	ordinals []int
+	from, to []table.Value
+	// lowercaseText, unless empty, must occur in a visible column.
+	lowercaseText string
 }
 
-// newSearch adjusts the last column of the upper bound: "at most" excludes NULL, which sorts first in an
-// index, and a date without a time includes that whole day.
-func newSearch(schema *table.Schema, query audit.Query) (search, error) {
-	keyRange, err := query.EncodeRange(schema)
-	index, position := schema.GetIndex(keyRange.Index), len(query.To)-1
-	if err != nil || position < 0 || len(query.From) > len(query.To) || query.To[position] == offline.NullText {
-		return search{query, keyRange, schema, index}, err
+// newSearch applies the bounds of query to the request's "column", or else to the index of query.
+func newSearch(schema *table.Schema, query audit.Query, request apiRequest) (search, error) {
+	ordinals, err := listSearchOrdinals(schema, query.Index, request)
+	if err != nil {
+		return search{}, err
 	}
-	column := schema.GetColumn(index.Columns[position])
+	result := search{query: query, schema: schema, ordinals: ordinals, lowercaseText: strings.ToLower(strings.TrimSpace(request.Get("text")))}
+	if count := max(len(query.From), len(query.To)); count > len(ordinals) {
+		return result, fmt.Errorf("%w: %d values for %d columns", audit.ErrInvalidQuery, count, len(ordinals))
+	}
+	result.query.From, result.query.To = result.trimBound(query.From), result.trimBound(query.To)
+	result.adjustUpperBound()
+	var fromErr, toErr error
+	result.from, fromErr = result.parseBound(result.query.From)
+	result.to, toErr = result.parseBound(result.query.To)
+	if !request.Has("column") {
+		result.keyRange, err = result.query.EncodeRange(schema)
+	}
+	return result, cmp.Or(err, fromErr, toErr)
+}
+
+func listSearchOrdinals(schema *table.Schema, indexName string, request apiRequest) ([]int, error) {
+	if request.Has("column") {
+		ordinal, err := findColumnOrdinal(schema, request.Get("column"))
+		return []int{ordinal}, err
+	}
+	keyRange, err := (&audit.Query{Table: schema.QualifiedName(), Index: indexName}).EncodeRange(schema)
+	return schema.GetIndex(keyRange.Index).Ordinals(), err
+}
+
+func findColumnOrdinal(schema *table.Schema, name string) (int, error) {
+	ordinal := slices.IndexFunc(schema.Columns, func(column table.Column) bool { return column.Name == name })
+	if ordinal < 0 {
+		return 0, fmt.Errorf("%w: column=%q; the columns at that height are %q", audit.ErrNotFound, name, listColumns(schema))
+	}
+	return ordinal, nil
+}
+
+// trimBound removes the white space around each value, except in text columns, where it is significant.
+func (search *search) trimBound(bound []string) []string {
+	trimmed := slices.Clone(bound)
+	for position, text := range bound {
+		if !search.schema.Columns[search.ordinals[position]].Type.HoldsText() {
+			trimmed[position] = strings.TrimSpace(text)
+		}
+	}
+	return trimmed
+}
+
+// adjustUpperBound handles the last column of the upper bound: "at most" excludes NULL, which sorts first in an
+// index, and a date without a time includes that whole day.
+func (search *search) adjustUpperBound() {
+	query, position := &search.query, len(search.query.To)-1
+	if position < 0 || len(query.From) > len(query.To) || query.To[position] == offline.NullText {
+		return
+	}
+	column := &search.schema.Columns[search.ordinals[position]]
 	formatValue := func(value table.Value) string { return string(column.Type.AppendPrintableText(nil, value)) }
 	if column.Nullable && slices.Equal(query.From, query.To[:position]) {
 		query.From = append(slices.Clip(query.From), formatValue(column.Type.GetMinimum()))
@@ -35,34 +90,35 @@ func newSearch(schema *table.Schema, query audit.Query) (search, error) {
 	if midnight, err := time.Parse(time.DateOnly, query.To[position]); err == nil && column.Type.ValueKind() == table.KindDatetime {
 		query.To = append(slices.Clone(query.To[:position]), formatValue(column.Type.GetEndOfDay(table.NewDatetime(midnight.UnixMicro()))))
 	}
-	keyRange, err = query.EncodeRange(schema)
-	return search{query, keyRange, schema, index}, err
 }
 
-// matchesRow reports whether a row in keyRange is also within the bounds when whole values are compared.
-func (search *search) matchesRow(encodedRow []byte) (bool, error) {
-	if search.index.PrefixLengths == nil {
-		return true, nil
-	}
-	if order, err := search.compareWithBound(encodedRow, search.query.From); err != nil || order < 0 {
-		return false, err
-	}
-	order, err := search.compareWithBound(encodedRow, search.query.To)
-	return order <= 0, err
-}
-
-func (search *search) compareWithBound(encodedRow []byte, bound []string) (int, error) {
+func (search *search) parseBound(bound []string) (values []table.Value, _ error) {
 	for position, text := range bound {
-		ordinal := search.index.Ordinals()[position]
-		column := &search.schema.Columns[ordinal]
-		limit, err := audit.ParseKeyValue(column, text)
+		column := &search.schema.Columns[search.ordinals[position]]
+		value, err := audit.ParseKeyValue(column, text)
 		if err != nil {
-			return 0, err
+			return nil, fmt.Errorf("%w: value %q for column %q of type %s: %w", audit.ErrInvalidQuery, text, column.Name, column.Type, err)
 		}
-		value, err := search.schema.DecodeValue(encodedRow, ordinal)
-		if order := table.Compare(value, limit, column.Type.Collation); err != nil || order != 0 {
-			return order, err
+		values = append(values, value)
+	}
+	return values, nil
+}
+
+func (search *search) matchesRow(values []table.Value) bool {
+	if search.compareWithBound(values, search.from) < 0 || search.compareWithBound(values, search.to) > 0 {
+		return false
+	}
+	return search.lowercaseText == "" || slices.ContainsFunc(formatValues(search.schema, values), func(cell *string) bool {
+		return cell != nil && strings.Contains(strings.ToLower(*cell), search.lowercaseText)
+	})
+}
+
+func (search *search) compareWithBound(values, bound []table.Value) int {
+	for position, limit := range bound {
+		ordinal := search.ordinals[position]
+		if order := table.Compare(values[ordinal], limit, search.schema.Columns[ordinal].Type.Collation); order != 0 {
+			return order
 		}
 	}
-	return 0, nil
+	return 0
 }

@@ -1,11 +1,9 @@
 package console
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/audit"
 	"github.com/vinterhall/vinterdb/internal/catalog"
@@ -17,15 +15,17 @@ import (
 const pageSize = 50
 
 type tableList struct {
-	Height proof.Height       `json:"height"`
-	Time   proof.Timestamp    `json:"time"`
-	Stale  bool               `json:"stale"`
-	Tables []tableDescription `json:"tables"`
+	Height   proof.Height       `json:"height"`
+	Time     proof.Timestamp    `json:"time"`
+	Stale    bool               `json:"stale"`
+	Tables   []tableDescription `json:"tables"`
+	Removals []removal          `json:"removals"`
 }
 
 type tableDescription struct {
 	Name     string             `json:"name"`
 	RowCount uint64             `json:"row_count"`
+	Columns  []string           `json:"columns"`
 	Indexes  []indexDescription `json:"indexes"`
 }
 
@@ -35,19 +35,6 @@ type indexDescription struct {
 	Columns []string `json:"columns"`
 	// PrefixLengths is that of table.Index.
 	PrefixLengths []uint16 `json:"prefix_lengths,omitempty"`
-}
-
-type rowPage struct {
-	Columns []string `json:"columns"`
-	Rows    []row    `json:"rows"`
-	// Next is the "start" parameter of the next page, if there is one.
-	Next proof.Bytes `json:"next,omitempty"`
-}
-
-type row struct {
-	Key proof.Bytes `json:"key"`
-	// Cells has the text of each visible column, or nil for NULL.
-	Cells []*string `json:"cells"`
 }
 
 // openSnapshot returns the state that the height or time of query selects.
@@ -113,10 +100,14 @@ func (console *Console) listTables(_ context.Context, request apiRequest) (*tabl
 	if err != nil {
 		return nil, err
 	}
+	removals, err := console.listRemovals(request, snapshot)
+	if err != nil {
+		return nil, err
+	}
 	header, err := console.source.Ledger.ReadHeader(snapshot.Height())
-	list := &tableList{snapshot.Height(), header.Timestamp, console.source.GetStatus().Stale, []tableDescription{}}
+	list := &tableList{snapshot.Height(), header.Timestamp, console.source.GetStatus().Stale, []tableDescription{}, removals}
 	for _, schema := range listAllowedSchemas(snapshot, request) {
-		description := tableDescription{Name: schema.QualifiedName(), RowCount: snapshot.RowCount(schema.ID)}
+		description := tableDescription{Name: schema.QualifiedName(), RowCount: snapshot.RowCount(schema.ID), Columns: listColumns(schema)}
 		for _, index := range schema.ListIndexes() {
 			description.Indexes = append(description.Indexes, describeIndex(schema, index))
 		}
@@ -134,51 +125,4 @@ func describeIndex(schema *table.Schema, index *table.Index) (description indexD
 		description.Columns = append(description.Columns, schema.GetColumn(id).Name)
 	}
 	return description
-}
-
-func (console *Console) listRows(ctx context.Context, request apiRequest) (*rowPage, error) {
-	selected, err := console.selectTable(request)
-	if err != nil {
-		return nil, err
-	}
-	searched, err := newSearch(selected.Schema, selected.query)
-	if err != nil {
-		return nil, err
-	}
-	bounds, _, boundsErr := searched.keyRange.Resolve(selected.Schema, selected.snapshot.Height())
-	start, startErr := request.parseHex("start")
-	if err := cmp.Or(boundsErr, startErr); err != nil {
-		return nil, err
-	}
-	if bytes.Compare(start, bounds.Lower) > 0 {
-		bounds.Lower = start
-	}
-	page := &rowPage{Columns: listColumns(selected.Schema), Rows: []row{}}
-	if bytes.Compare(bounds.Lower, bounds.Upper) >= 0 {
-		return page, nil
-	}
-	iterator := selected.snapshot.Scan(selected.Schema.ID, state.Range{Index: searched.index.ID, Lower: bounds.Lower, Upper: bounds.Upper})
-	defer iterator.Close()
-	for iterator.Next() {
-		isMatch, err := searched.matchesRow(iterator.Row().Data)
-		if err := cmp.Or(err, ctx.Err()); err != nil {
-			return nil, err
-		}
-		if !isMatch {
-			continue
-		}
-		if len(page.Rows) == pageSize {
-			page.Next = slices.Clone(iterator.Key())
-			break
-		}
-		cells, err := formatCells(selected.Schema, iterator.Row().Data)
-		if err != nil {
-			return nil, err
-		}
-		for index, cell := range cells {
-			cells[index] = excerptCell(cell, 0)
-		}
-		page.Rows = append(page.Rows, row{slices.Clone(iterator.Row().Key), cells})
-	}
-	return page, iterator.Err()
 }

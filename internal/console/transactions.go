@@ -13,6 +13,8 @@ import (
 	"github.com/vinterhall/vinterdb/internal/ledger"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/history"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // activityListLength is the length of the lists of recent transactions and of contended keys.
@@ -37,7 +39,9 @@ type transactionDescription struct {
 }
 
 type abortDescription struct {
-	Table           string         `json:"table,omitempty"`
+	Table string `json:"table,omitempty"`
+	// RowKey is the primary key of the row that caused the abort.
+	RowKey          proof.Bytes    `json:"row_key,omitempty"`
 	KeyText         string         `json:"key_text,omitempty"`
 	Detail          string         `json:"detail,omitempty"`
 	WinningPosition proof.Position `json:"winning_position,omitempty"`
@@ -121,8 +125,9 @@ func (console *Console) describeTransaction(_ context.Context, request apiReques
 		isAllowed = len(description.Changes) > 0
 	} else {
 		schema := snapshot.Catalog().GetSchema(outcome.Table)
-		key := console.newKeyFinder(snapshot).FindAbortKey(schema, outcome, batch.getTransaction(position).Body)
-		description.Abort, isAllowed = describeAbort(outcome, key), request.allowsTable(schema)
+		finder := console.newKeyFinder(snapshot)
+		key := finder.FindAbortKey(schema, outcome, batch.getTransaction(position).Body)
+		description.Abort, isAllowed = describeAbort(finder, position, outcome, key), request.allowsTable(schema)
 	}
 	if err == nil && !isAllowed && !request.allowsAllTables() {
 		return nil, fmt.Errorf("%w: the transaction at position=%d concerns no table that token %q covers", audit.ErrForbidden, position, request.grant.Name)
@@ -135,11 +140,12 @@ func (console *Console) addChanges(description *transactionDescription, request 
 	if err != nil {
 		return err
 	}
+	description.Changes = console.describeUnlistedChanges(request, snapshot, changeList, description.Position)
 	for change, err := range changeList.ReadChanges(changelist.NewTableSource(console.source.State), description.Height, description.Height) {
 		switch {
 		case err != nil || change.Position > description.Position:
 			return err
-		case change.Position < description.Position, !change.HasAuthor():
+		case change.Position < description.Position, !change.HasAuthor(), change.Operation == history.OperationCreateTable:
 			continue
 		case len(description.Changes) == pageSize:
 			description.HasMoreChanges = true
@@ -158,13 +164,21 @@ func (console *Console) newKeyFinder(snapshot *state.Snapshot) keytext.Finder {
 	return keytext.Finder{Store: console.source.State, Snapshot: snapshot}
 }
 
-func describeAbort(outcome *proof.Outcome, key keytext.Key) *abortDescription {
+func describeAbort(finder keytext.Finder, position proof.Position, outcome *proof.Outcome, key keytext.Key) *abortDescription {
 	description := &abortDescription{Detail: outcome.Detail, WinningPosition: outcome.WinningPosition}
 	if key.Schema != nil {
 		description.Table = key.Schema.QualifiedName()
 	}
 	if len(key.Encoded) > 0 {
 		description.KeyText = key.String()
+		if key.Index.ID == table.PrimaryIndex {
+			description.RowKey = key.Encoded
+		}
+	}
+	if outcome.Code == proof.OutcomeDuplicateKey {
+		if row, isFound := finder.FindDuplicateRow(key, position); isFound {
+			description.RowKey, description.WinningPosition = row.Key, row.Position
+		}
 	}
 	return description
 }

@@ -126,10 +126,27 @@ func (finder Finder) findUniqueKey(key Key) Key {
 	if key.isExact() {
 		return key
 	}
+	if row, isFound := finder.findRow(key); isFound {
+		return key.WithRow(row.Data)
+	}
+	return key
+}
+
+func (finder Finder) findRow(key Key) (row state.Row, isFound bool) {
 	rows := finder.Snapshot.Scan(key.Schema.ID, state.Range{Index: key.Index.ID, Lower: key.Encoded, Upper: table.AppendPrefixEnd(bytes.Clone(key.Encoded))})
 	defer rows.Close()
 	if !rows.Next() {
-		return key
+		return row, false
 	}
-	return key.WithRow(bytes.Clone(rows.Row().Data))
+	return state.Row{Key: bytes.Clone(rows.Row().Key), Data: bytes.Clone(rows.Row().Data), Position: rows.Row().Position}, true
+}
+
+// FindDuplicateRow returns the row that had key when the transaction at position aborted with a duplicate
+// key. It finds none if that row has changed since.
+func (finder Finder) FindDuplicateRow(key Key, position proof.Position) (row state.Row, isFound bool) {
+	if key.Index == nil {
+		return row, false
+	}
+	row, isFound = finder.findRow(key)
+	return row, isFound && row.Position < position
 }

@@ -118,6 +118,16 @@ func (timeline *Timeline) FindCreation() *Definition {
 	return nil
 }
 
+// FindLastRemoval returns the newest operation after which no earlier row remained under the name.
+func (timeline *Timeline) FindLastRemoval() (change Change, isFound bool) {
+	for _, event := range slices.Backward(timeline.events) {
+		if event.DiscardsRows {
+			return event, true
+		}
+	}
+	return change, false
+}
+
 // Vacancy is a period from Start up to, but excluding, End.
 type Vacancy struct{ Start, End Moment }
 

@@ -5,12 +5,9 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/claim"
-	"github.com/vinterhall/vinterdb/proof/history"
 )
 
 // TypeBundle is the type of the JSON document inside a dispute bundle.
@@ -28,12 +25,12 @@ const noLaterChangesNote = "This bundle makes no claim about later changes."
 type bundleDocument struct {
 	proof.Envelope
 	Rows claim.RowsDocument `json:"rows"`
-	// Changes is empty, or has for each proven row, in order, the changes of its key from the next height
-	// up to one common height.
+	// Changes is empty, or has for each proven row, in order, the changes of its key from at most the height
+	// of its version up to one common height, which is at least that of Rows.
 	Changes []claim.ChangesDocument `json:"changes,omitempty"`
 }
 
-// RenderBundle verifies rows and their later changes, which may be empty, and returns their dispute bundle.
+// RenderBundle verifies rows and their changes, which may be empty, and returns their dispute bundle.
 func RenderBundle(trust *proof.Trust, rows *claim.RowsDocument, changes []claim.ChangesDocument) ([]byte, error) {
 	document := bundleDocument{proof.Envelope{Type: TypeBundle, Version: 2, NetworkID: trust.NetworkID()}, *rows, changes}
 	_, rendered, renderErr := document.verifyAndRender(trust)
@@ -60,10 +57,17 @@ func (document *bundleDocument) verifyAndRender(trust *proof.Trust) (*Report, []
 		return nil, nil, err
 	}
 	report := describeVerifiedRows(trust, TypeBundle, rows)
-	if len(document.Changes) == 0 {
+	report.Narrative = &Narrative{State: describeStateInWords(rows)}
+	if len(document.Changes) > 0 {
+		if err := document.addHistories(trust, report, rows); err != nil {
+			return nil, nil, err
+		}
+	} else if len(rows.Rows) > 0 {
+		report.Narrative.Coverage = []string{"This bundle does not show who wrote the rows. A bundle of fewer rows can."}
+	}
+	if report.FromHeight == 0 {
 		report.AddSentence(noLaterChangesNote)
-	} else if err := document.addLaterChanges(trust, report, rows); err != nil {
-		return nil, nil, err
+		report.Narrative.Coverage = append(report.Narrative.Coverage, noLaterChangesNote)
 	}
 	rendered := renderReport(report)
 	report.AddSentence("The readable report in this file matches its proofs.")
@@ -79,58 +83,6 @@ func checkHistoryCount(rows *claim.VerifiedRows, historyCount int) error {
 
 func newHistoryMismatchError(index int, firstHeight, lastHeight proof.Height) error {
 	return proof.NewInvalidError("changes[%d] does not cover that row's table and key from height=%d to height=%d", index, firstHeight, lastHeight)
-}
-
-func (document *bundleDocument) addLaterChanges(trust *proof.Trust, report *Report, rows *claim.VerifiedRows) error {
-	var changes []claim.Change
-	var gaps, notes []string
-	last, parties := &document.Changes[0].Batch.Header, proof.PartyNames{}
-	report.FromHeight = report.Height + 1
-	for index := range document.Changes {
-		current := &document.Changes[index]
-		verified, err := current.Verify(trust)
-		if err != nil {
-			return err
-		}
-		first := verified.Timeline.GetFirstDefinition()
-		if current.FromHeight != report.FromHeight || current.Height != last.Height || first == nil || first.Index != document.Rows.Schema.Index ||
-			!slices.Equal(current.Key, history.FormatKeyValues(rows.Schema, rows.Rows[index].Values)) {
-			return newHistoryMismatchError(index, report.FromHeight, last.Height)
-		}
-		changes = append(changes, selectChangesOfName(verified.Changes, current.Name)...)
-		gaps, notes = appendDistinct(gaps, listGaps(verified)), appendDistinct(notes, listNotes(verified, current))
-		maps.Copy(parties, verified.PartyNames)
-	}
-	if err := report.setChanges(changes, parties); err != nil {
-		return err
-	}
-	report.IsIncomplete = len(gaps) > 0
-	report.mergeHistories(last)
-	report.Summary = slices.Concat(report.Summary, gaps, notes)
-	report.addImposedKeyWarnings()
-	return nil
-}
-
-// mergeHistories puts the concatenated histories of several rows in ledger order, and states their claim. Each
-// history has every operation on the table; the result has it once.
-func (report *Report) mergeHistories(last *proof.Header) {
-	type tableOperation struct {
-		Origin
-		details string
-	}
-	isListed := map[tableOperation]bool{}
-	report.Changes = slices.DeleteFunc(report.Changes, func(change Change) (isRepeated bool) {
-		if change.Values == nil {
-			operation := tableOperation{change.Origin, fmt.Sprint(change.listDetails())}
-			isRepeated, isListed[operation] = isListed[operation], true
-		}
-		return isRepeated
-	})
-	slices.SortStableFunc(report.Changes, func(left, right Change) int {
-		return cmp.Or(cmp.Compare(left.Height, right.Height), cmp.Compare(left.Position, right.Position))
-	})
-	report.AddSentence("After height %d and up to height %d (%s), those rows and the table's definition received %s. Rows that entered the selection later are not covered.",
-		report.Height, last.Height, last.Timestamp, report.formatChangeCount(len(report.Changes)))
 }
 
 func isBundle(content []byte) bool { return bytes.HasPrefix(content, []byte("<")) }

@@ -3,6 +3,7 @@ package offline
 import (
 	"fmt"
 	"regexp"
+	"slices"
 
 	"github.com/vinterhall/vinterdb/proof/claim"
 	"github.com/vinterhall/vinterdb/proof/display"
@@ -29,18 +30,20 @@ th, td { border: 1px solid #ccd5dd; padding: .3rem .5rem; text-align: left; vert
 p, li, th, td, pre { white-space: pre-wrap; }
 th, pre { background: #f0f4f7; }
 pre { padding: .75rem; }
+li { margin: .4rem 0; }
+mark { display: block; padding: .5rem; margin: .5rem 0; background: #fdf0d5; }
 .changed td { font-weight: bold; }
 i, small { color: #5b6b79; }
 </style>
 <h1>VinterDB dispute report</h1>
-<h2>What this file proves</h2>
+<h2>What happened</h2>
 `
 	bundleFooter = `<h2>How to check this file</h2>
 <p>Opening it in a browser checks nothing. Obtain the genesis file from more than one member, and run:</p>
-<pre>vinterdb-audit --genesis genesis.json verify FILE</pre>
+<pre>vinterdb-verify --genesis genesis.json FILE</pre>
 <p>The command needs no network. It checks the proofs embedded in this file, and fails if any character of the report was edited.</p>
 <h2>Terms</h2>
-<p>The <b>ledger</b> is the members' shared record of all transactions. It grows in numbered batches, and a <b>height</b> is the number of a batch. Times are those of the batches, in UTC.</p>
+<p>The <b>ledger</b> is the members' shared record of all transactions. It grows in numbered batches, and a <b>height</b> is the number of a batch. Times are those of the batches, in UTC. A <b>row</b> is one record of a table, and <b>NULL</b> means that it has no value in a column.</p>
 <p>A member <b>countersigns</b> the ledger automatically, once its own server has computed the same results. That is not consent to anything in it. A <b>quorum</b> is the number of members that the network's rules require. The proofs hold if fewer members than a quorum collude.</p>
 <p>The server of the named member signed each change; the user name is that member's own claim. The proofs show what the database contained, not that its content was true.</p>
 `
@@ -55,22 +58,35 @@ var quotedTextPattern = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
 type bundleRenderer struct{ htmlWriter }
 
 func renderReport(report *Report) []byte {
-	renderer := bundleRenderer{htmlWriter{isEscaped: func(character rune) bool {
+	renderer := bundleRenderer{htmlWriter{keepsSequences: true, isEscaped: func(character rune) bool {
 		return character != '\n' && character != '\t' && display.IsInvisible(character)
 	}}}
 	renderer.WriteString(bundleHeader)
-	renderer.writeSentences("p", report.Summary...)
+	renderer.writeSentences("mark", report.Narrative.Warnings...)
+	renderer.writeList(report.Narrative.Earlier)
+	renderer.writeSentences("h3", report.Narrative.State)
 	if len(report.Rows) > 0 {
-		fmt.Fprintf(&renderer, "<h2>The rows at height %d</h2>\n", report.Height)
 		renderer.writeRows(listColumnNames(report.Question.Schema), report.Rows)
 	}
-	if len(report.Changes) > 0 {
-		renderer.writeElements("h2", "Later changes")
+	renderer.writeList(report.Narrative.Later)
+	renderer.writeSentences("p", report.Narrative.Coverage...)
+	for index, change := range slices.Concat(report.EarlierChanges, report.Changes) {
+		if index == 0 {
+			renderer.writeElements("h2", "Each change in full")
+		}
+		renderer.writeChange(&change)
 	}
-	for index := range report.Changes {
-		renderer.writeChange(&report.Changes[index])
-	}
+	renderer.writeElements("h2", "What the proofs establish")
+	renderer.writeSentences("p", report.Summary...)
 	return renderer.finishReport(bundleFooter, report.NetworkID)
+}
+
+func (renderer *bundleRenderer) writeList(sentences []string) {
+	if len(sentences) > 0 {
+		renderer.WriteString("<ul>\n")
+		renderer.writeSentences("li", sentences...)
+		renderer.WriteString("</ul>\n")
+	}
 }
 
 // writeSentences isolates each quoted text, so that right-to-left letters cannot reorder the words around it.
@@ -105,7 +121,7 @@ func (renderer *bundleRenderer) writeColumnTable(columns, headings []string, row
 	renderer.WriteString("<table>\n<col style=\"width: 25%\">\n<tr>\n")
 	renderer.writeElements("th", append([]string{"Column"}, headings...)...)
 	for _, name := range columns {
-		if first, last := rows[0][name], rows[len(rows)-1][name]; first == last || first != nil && last != nil && *first == *last {
+		if areEqualValues(rows[0][name], rows[len(rows)-1][name]) {
 			renderer.WriteString("<tr>\n")
 		} else {
 			renderer.WriteString("<tr class=\"changed\">\n")
@@ -131,17 +147,16 @@ var operationPhrases = map[history.Operation]string{
 }
 
 func (renderer *bundleRenderer) writeChange(change *Change) {
+	timeText := formatTime(change.timestamp, stateTimeLayout)
 	if change.Operation == history.OperationCopy {
-		renderer.writeElements("h3", change.Time+": the new table started with this row")
+		renderer.writeElements("h3", timeText+": the new table started with this row")
 	} else {
-		renderer.writeElements("h3", fmt.Sprintf("%s: %s %s", change.Time, change.Party, operationPhrases[change.Operation]))
+		renderer.writeElements("h3", fmt.Sprintf("%s: %s %s", timeText, change.Party, operationPhrases[change.Operation]))
 		renderer.writeSentences("small", fmt.Sprintf("User %s, height %d, transaction %d", display.Quote(change.User), change.Height, change.Position))
 	}
 	switch {
 	case change.TableChange != nil:
-		renderer.WriteString("<ul>\n")
-		renderer.writeSentences("li", change.Details...)
-		renderer.WriteString("</ul>\n")
+		renderer.writeList(change.Details)
 	case change.Operation == history.OperationUpdate:
 		renderer.writeColumnTable(listColumnNames(change.schema), []string{"Before", "After"}, change.OldValues, change.Values)
 	case change.Operation == history.OperationDelete:

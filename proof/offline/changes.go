@@ -28,7 +28,8 @@ type Change struct {
 	*history.TableChange
 
 	// schema is that of Values and OldValues.
-	schema *table.Schema
+	schema    *table.Schema
+	timestamp proof.Timestamp
 }
 
 func describeChanges(trust *proof.Trust, document *claim.ChangesDocument) (*Report, error) {
@@ -140,7 +141,7 @@ func (report *Report) setChanges(changes []claim.Change, parties proof.PartyName
 		}
 		report.addChange(Change{
 			Origin: newOrigin(change.Moment, change.Origin), Operation: change.Operation, Table: change.Table, Values: values, OldValues: oldValues,
-			DiscardsRows: change.DiscardsRows, TableChange: change.DescribeTableChange(parties), schema: change.Schema,
+			DiscardsRows: change.DiscardsRows, TableChange: change.DescribeTableChange(parties), schema: change.Schema, timestamp: change.Timestamp,
 		})
 	}
 	return nil

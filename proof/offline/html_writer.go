@@ -3,6 +3,8 @@ package offline
 import (
 	"bytes"
 	"fmt"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -13,6 +15,8 @@ type htmlWriter struct {
 	bytes.Buffer
 	// isEscaped selects the characters that are shown as code points.
 	isEscaped func(rune) bool
+	// keepsSequences shows CRLF as one line break, and leaves the joiners and selectors within emoji unescaped.
+	keepsSequences bool
 }
 
 // writeElements writes one element per text, with markup escaped.
@@ -25,8 +29,11 @@ func (writer *htmlWriter) writeElements(tag string, texts ...string) {
 }
 
 func (writer *htmlWriter) writeText(text string) {
-	for _, character := range text {
+	for offset, character := range text {
 		switch {
+		case writer.keepsSequences && strings.HasPrefix(text[offset:], "\r\n"):
+		case writer.keepsSequences && continuesEmoji(text[:offset], character):
+			writer.WriteRune(character)
 		case character == '<' || character == '>' || character == '&':
 			fmt.Fprintf(writer, "&#%d;", character)
 		case writer.isEscaped(character):
@@ -35,6 +42,18 @@ func (writer *htmlWriter) writeText(text string) {
 			writer.WriteRune(character)
 		}
 	}
+}
+
+// continuesEmoji reports whether character is a joiner or presentation selector, and prefix ends with an emoji.
+func continuesEmoji(prefix string, character rune) bool {
+	const joiner, selector = '\u200d', '\ufe0f'
+	if character == joiner {
+		prefix = strings.TrimSuffix(prefix, string(selector))
+	} else if character != selector {
+		return false
+	}
+	previous, _ := utf8.DecodeLastRuneInString(prefix)
+	return 0x2600 <= previous && previous <= 0x2bff || 0x1f000 <= previous && previous <= 0x1faff
 }
 
 // writeValues writes one cell per column. It is empty if values lacks the column.

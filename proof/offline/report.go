@@ -15,6 +15,8 @@ import (
 type Report struct {
 	Type      proof.DocumentType `json:"type"`
 	NetworkID proof.Hash         `json:"network_id"`
+	// Narrative is set for a dispute bundle from version 2 on.
+	Narrative *Narrative `json:"narrative,omitempty"`
 	// Summary states the claim and what it rests on, in complete sentences.
 	Summary []string     `json:"summary"`
 	Height  proof.Height `json:"height"`
@@ -40,6 +42,8 @@ type Report struct {
 	Columns []string                   `json:"columns,omitempty"`
 	Rows    []Values                   `json:"rows,omitzero"`
 	Changes []Change                   `json:"changes,omitzero"`
+	// EarlierChanges are those up to Height that produced the Rows of a dispute bundle.
+	EarlierChanges []Change `json:"earlier_changes,omitempty"`
 	// IsIncomplete says that Changes may lack entries or values. Summary says which.
 	IsIncomplete bool `json:"incomplete,omitempty"`
 	// RowCount is set for proofs of rows and for exports.
@@ -124,7 +128,7 @@ func describeAnchor(trust *proof.Trust, documentType proof.DocumentType, anchor 
 }
 
 func (report *Report) addAnchorSigners(anchor *claim.VerifiedAnchor) {
-	report.addImposedKeyWarnings()
+	report.Summary = append(report.Summary, report.listImposedKeyWarnings()...)
 	report.AddSigners(anchor.Statement.LastHeight, anchor.SigningParties)
 }
 

@@ -16,7 +16,11 @@ import (
 // WriteText writes the report for a terminal, with control characters escaped.
 func (report *Report) WriteText(output io.Writer) error {
 	buffered := bufio.NewWriter(output)
-	for _, sentence := range report.Summary {
+	sentences := report.Summary
+	if report.Narrative != nil {
+		sentences = slices.Concat(report.Narrative.listSentences(), []string{""}, sentences)
+	}
+	for _, sentence := range sentences {
 		fmt.Fprintln(buffered, display.EscapeText(sentence))
 	}
 	err := errors.Join(
@@ -49,12 +53,13 @@ func writeTextTable[T any](output io.Writer, header []string, entries []T, listC
 
 // writeChanges writes the list, and then what each operation on a table did.
 func (report *Report) writeChanges(output io.Writer) error {
+	changes := slices.Concat(report.EarlierChanges, report.Changes)
 	header := []string{"HEIGHT", "TIME", "PARTY", "USER", "OPERATION"}
-	hasOtherTable := slices.ContainsFunc(report.Changes, func(change Change) bool { return change.Table != report.Table })
+	hasOtherTable := slices.ContainsFunc(changes, func(change Change) bool { return change.Table != report.Table })
 	if hasOtherTable {
 		header = append(header, "TABLE")
 	}
-	err := writeTextTable(output, slices.Concat(header, report.Columns, []string{"POSITION", "TRANSACTION"}), report.Changes, func(change Change) []string {
+	err := writeTextTable(output, slices.Concat(header, report.Columns, []string{"POSITION", "TRANSACTION"}), changes, func(change Change) []string {
 		cells := []string{string(change.Operation)}
 		if hasOtherTable {
 			cells = append(cells, change.Table)
@@ -62,7 +67,7 @@ func (report *Report) writeChanges(output io.Writer) error {
 		return change.surroundCells(append(cells, report.listCells(change.Values)...)...)
 	})
 	var details [][]string
-	for _, change := range report.Changes {
+	for _, change := range changes {
 		for _, detail := range change.listDetails() {
 			details = append(details, []string{fmt.Sprint(change.Height), change.Party, string(change.Operation), detail})
 		}

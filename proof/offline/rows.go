@@ -2,12 +2,14 @@ package offline
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"strings"
 
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/claim"
 	"github.com/vinterhall/vinterdb/proof/display"
+	"github.com/vinterhall/vinterdb/proof/history"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -31,13 +33,9 @@ func describeRows(trust *proof.Trust, document *claim.RowsDocument) (*Report, er
 }
 
 func describeVerifiedRows(trust *proof.Trust, documentType proof.DocumentType, verified *claim.VerifiedRows) *Report {
-	rows := make([][]table.Value, len(verified.Rows))
-	for index, row := range verified.Rows {
-		rows[index] = row.Values
-	}
-	predicate := "had " + formatExactCount(len(rows), "row") + describeRange(verified.Schema, verified.Range, rows)
+	predicate := "had " + formatExactCount(len(verified.Rows), "row") + describeRange(rowSelection{verified.Schema, verified.Range, verified.Rows})
 	report := describeSubject(trust, documentType, verified.VerifiedSubject, predicate)
-	report.Question.Range, report.RowCount, report.Rows = verified.Range, new(uint64(len(rows))), formatRows(verified)
+	report.Question.Range, report.RowCount, report.Rows = verified.Range, new(uint64(len(verified.Rows))), formatRows(verified)
 	return report
 }
 
@@ -49,20 +47,75 @@ func formatRows(verified *claim.VerifiedRows) []Values {
 	return rows
 }
 
-// describeRange takes the spelling of a case-insensitive bound from rows, if one has it.
-func describeRange(schema *table.Schema, keyRange claim.KeyRange, rows [][]table.Value) string {
+// rowSelection is a key range with the rows in it, if they are known.
+type rowSelection struct {
+	Schema *table.Schema
+	Range  claim.KeyRange
+	Rows   []claim.Row
+}
+
+// quoteBound takes the spelling of a case-insensitive bound from the rows. If none has it, note says so.
+func quoteBound(selected rowSelection, bound []byte) (texts []string, note string) {
+	rows := make([][]table.Value, len(selected.Rows))
+	for index, row := range selected.Rows {
+		rows[index] = row.Values
+	}
+	schema, index := selected.Schema, selected.Schema.GetIndex(selected.Range.Index)
+	values, isExact := schema.RestoreKey(index, bound, rows...)
+	if !isExact {
+		note = table.InexactKeyNote
+	}
+	for position, value := range values {
+		texts = append(texts, display.QuoteValue(&schema.GetColumn(index.Columns[position]).Type, value))
+	}
+	return texts, note
+}
+
+func describeRange(selected rowSelection) string {
 	note := ""
-	phrase := formatRange(schema, keyRange, display.QuoteName, func(index *table.Index, bound []byte) (texts []string) {
-		values, isExact := schema.RestoreKey(index, bound, rows...)
-		if !isExact {
-			note = table.InexactKeyNote
-		}
-		for position, value := range values {
-			texts = append(texts, display.QuoteValue(&schema.GetColumn(index.Columns[position]).Type, value))
-		}
+	phrase := formatRange(selected.Schema, selected.Range, display.QuoteName, func(_ *table.Index, bound []byte) []string {
+		texts, boundNote := quoteBound(selected, bound)
+		note = cmp.Or(note, boundNote)
 		return texts
 	})
 	return phrase + note
+}
+
+func describeStateInWords(verified *claim.VerifiedRows) string {
+	return fmt.Sprintf("On %s, the table %s had %s%s.", formatTime(*cmp.Or(verified.Time, &verified.Header.Timestamp), stateTimeLayout),
+		history.GetName(verified.Schema).Quote(), formatExactCount(len(verified.Rows), "row"),
+		describeRangeInWords(rowSelection{verified.Schema, verified.Range, verified.Rows}))
+}
+
+// describeRangeInWords states one condition per column. It uses describeRange for bounds that have no such form.
+func describeRangeInWords(selected rowSelection) string {
+	from, fromNote := quoteBound(selected, selected.Range.From)
+	to, toNote := quoteBound(selected, selected.Range.To)
+	index, columnCount := selected.Schema.GetIndex(selected.Range.Index), max(len(from), len(to))
+	if columnCount == 0 || index.PrefixLengths != nil {
+		return describeRange(selected)
+	}
+	conditions := make([]string, columnCount)
+	for position := range conditions {
+		column, hasFrom, hasTo := selected.Schema.GetColumn(index.Columns[position]), position < len(from), position < len(to)
+		var condition string
+		switch {
+		case hasFrom && hasTo && from[position] == to[position]:
+			condition = from[position]
+		case position < columnCount-1:
+			return describeRange(selected)
+		case hasFrom && hasTo:
+			condition = "at least " + from[position] + " and at most " + to[position]
+		case hasFrom:
+			condition = "at least " + from[position]
+		case column.Nullable:
+			condition = "either NULL or at most " + to[position]
+		default:
+			condition = "at most " + to[position]
+		}
+		conditions[position] = display.QuoteName(column.Name) + " is " + condition
+	}
+	return " where " + strings.Join(conditions, " and ") + cmp.Or(fromNote, toNote)
 }
 
 // formatRange returns a phrase with a leading space, or "" for an unbounded range.

@@ -117,7 +117,7 @@ func (page *page) setControl(name, value string) {
 	actual := evaluateScript[string](page, fmt.Sprintf(`{
 		const control = document.querySelector("[name=%s]");
 		control.value = %s;
-		control.dispatchEvent(new Event("change"));
+		control.dispatchEvent(new Event("change", { bubbles: true }));
 		control.value;
 	}`, name, encoded))
 	require.NotEmpty(page.t, actual, "control %s rejected value %q", name, value)

@@ -98,7 +98,7 @@ func (network *network) issueToken(name string, lifetime time.Duration, scope no
 }
 
 func (network *network) verifyFile(path string) clustertest.CommandResult {
-	return clustertest.RunCommand(network.t, "vinterdb-audit", "--genesis", network.GenesisFile, "verify", path)
+	return clustertest.RunCommand(network.t, "vinterdb-verify", "--genesis", network.GenesisFile, path)
 }
 
 func (network *network) requireVerified(path string, expectedTexts ...string) {

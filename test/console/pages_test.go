@@ -64,7 +64,7 @@ func TestUserTracesRowAndDownloadsBundle(t *testing.T) {
 	page.waitForText("No rows match")
 	page.clickLabel("Prove this selection")
 	absencePath := page.downloadFile("Download bundle", "dispute-*.html")
-	network.requireVerified(absencePath, "had no row with (ask) >= (4711) and (ask, price) <= (4711, 41.49)")
+	network.requireVerified(absencePath, "had no row where ask is 4711 and price is at most 41.49", "had no row with (ask) >= (4711) and (ask, price) <= (4711, 41.49)")
 	require.NoError(t, os.Remove(absencePath))
 	evaluateScript[bool](page, "history.go(-2), true")
 	page.waitForText("43.00")
@@ -144,6 +144,7 @@ func TestNetworkPageShowsLoadOutagesAndAlarms(t *testing.T) {
 	network.executeSQL("party1", "INSERT INTO events VALUES (2)")
 	network.Network.Partition(cluster.ListNames(network.ListPartyNodes("party3")), append(cluster.ListNames(network.ListNodes(proof.RoleLog)), "party1-replica1", "party2-replica1"))
 	page.waitForText("party2-verifier: unreachable", "party3-replica1: stale", "s behind", "No reachable node reports an integrity alarm")
+	page.waitForText("New changes cannot be proved", "Writes may have stopped for party3", "Stale or unreachable: party2-verifier, party3-replica1")
 	page.saveScreenshot("outage")
 	network.Network.Heal()
 

@@ -36,6 +36,8 @@ func TestSearchSelectsTheSameRowsAsSQL(t *testing.T) {
 		"index=name&from=birch+m":                        "name >= 'birch m'",
 		"index=name&to=birch+q":                          "name <= 'birch q'",
 		"index=n&to=6":                                   "n <= 6",
+		"column=n&to=6":                                  "n <= 6",
+		"column=name&from=BIRCH+LOG&to=BIRCH+LOG":        "name = 'BIRCH LOG'",
 		"index=n&from=%5CN&to=%5CN":                      "n IS NULL",
 		"index=kind&from=1&to=1&to=6":                    "kind = 1 AND n <= 6",
 		"index=created_at&from=2027-01-06&to=2027-01-06": "DATE(created_at) = '2027-01-06'",

@@ -3,17 +3,23 @@ package auditor
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"github.com/vinterhall/vinterdb/internal/audit"
+	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/claim"
 	"github.com/vinterhall/vinterdb/proof/history"
 	"github.com/vinterhall/vinterdb/proof/offline"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// MaxBundleHistories is the largest number of rows whose later changes BuildBundle includes.
+// MaxBundleHistories is the largest number of rows whose changes BuildBundle includes.
 const MaxBundleHistories = 100
+
+// maxEarlierVersionCount bounds how far the history of a row reaches back from its disputed version.
+const maxEarlierVersionCount = 20
 
 // BuildBundle returns a dispute bundle for the rows that query selects. It does not check that query.Grant
 // covers the table.
@@ -22,11 +28,20 @@ func BuildBundle(ctx context.Context, prover *audit.Prover, trust *proof.Trust, 
 	if err != nil {
 		return nil, err
 	}
-	var changes []claim.ChangesDocument
+	lastHeight := rows.Height
 	if includesChanges {
-		if changes, err = proveLaterChanges(ctx, prover, trust, query, rows); err != nil {
-			return nil, fmt.Errorf("later changes cannot be included: %w", err)
+		newest, err := prover.ProveStatement(ctx, audit.Query{})
+		if err != nil {
+			return nil, err
 		}
+		lastHeight = max(lastHeight, newest.Statement.LastHeight)
+	}
+	changes, err := proveHistories(ctx, prover, trust, query, rows, lastHeight)
+	switch {
+	case err != nil && lastHeight > rows.Height:
+		return nil, fmt.Errorf("later changes cannot be included: %w", err)
+	case err != nil && !errors.Is(err, audit.ErrInvalidQuery): // Above a limit, the report says that it omits the authors.
+		return nil, err
 	}
 	content, err := offline.RenderBundle(trust, rows, changes)
 	if len(content) > offline.MaxDocumentBytes {
@@ -35,13 +50,11 @@ func BuildBundle(ctx context.Context, prover *audit.Prover, trust *proof.Trust, 
 	return content, err
 }
 
-func proveLaterChanges(ctx context.Context, prover *audit.Prover, trust *proof.Trust, query audit.Query, document *claim.RowsDocument) (histories []claim.ChangesDocument, err error) {
+func proveHistories(
+	ctx context.Context, prover *audit.Prover, trust *proof.Trust, query audit.Query, document *claim.RowsDocument, lastHeight proof.Height,
+) (histories []claim.ChangesDocument, err error) {
 	rows, err := document.Verify(trust)
 	if err != nil {
-		return nil, err
-	}
-	newest, err := prover.ProveStatement(ctx, audit.Query{})
-	if err != nil || newest.Statement.LastHeight <= document.Height {
 		return nil, err
 	}
 	if len(rows.Rows) > MaxBundleHistories {
@@ -49,9 +62,13 @@ func proveLaterChanges(ctx context.Context, prover *audit.Prover, trust *proof.T
 	}
 	totalBytes := 0
 	for _, row := range rows.Rows {
+		firstHeight, err := findHistoryStart(prover.State, rows.Schema.ID, row.Version)
+		if err != nil {
+			return nil, err
+		}
 		changes, err := prover.ProveChanges(ctx, audit.Query{
 			Table: query.Table, Key: history.FormatKeyValues(rows.Schema, row.Values), Grant: query.Grant,
-			FromHeight: document.Height + 1, Height: newest.Statement.LastHeight,
+			FromHeight: firstHeight, Height: lastHeight,
 		})
 		if err != nil {
 			return nil, err
@@ -67,4 +84,17 @@ func proveLaterChanges(ctx context.Context, prover *audit.Prover, trust *proof.T
 		histories = append(histories, *changes)
 	}
 	return histories, nil
+}
+
+// findHistoryStart returns the height at which the row of version was inserted, or that of its predecessor
+// at the distance maxEarlierVersionCount.
+func findHistoryStart(store *state.Store, id table.ID, version proof.Version) (proof.Height, error) {
+	for count := 0; count < maxEarlierVersionCount && version.HasPrevious; count++ {
+		previous, err := store.ReadVersion(id, version.Previous)
+		if err != nil || previous.IsTombstone {
+			return version.Height, err
+		}
+		version = previous.Version
+	}
+	return version.Height, nil
 }

@@ -70,18 +70,61 @@ func TestBundleRejectsAuthenticChangesOfAnotherQuestion(t *testing.T) {
 	rows := dispute.proveRows(disputedOffers)
 	var remaining []claim.ChangesDocument
 	for _, key := range []string{"1", "3"} {
-		remaining = append(remaining, *dispute.proveChanges(audit.Query{Table: offers, Key: []string{key}, FromHeight: 6}))
+		remaining = append(remaining, *dispute.proveChanges(audit.Query{Table: offers, Key: []string{key}, FromHeight: 1}))
 	}
 
-	// Each forgery would hide that offer 2, the first row, changed at height 6.
+	// Each forgery would hide who wrote offer 2, the first row, or that it changed at height 6.
 	for name, query := range map[string]audit.Query{
 		"later start":   {Table: offers, Key: []string{"2"}, FromHeight: 7},
-		"another key":   {Table: offers, Key: []string{"100"}, FromHeight: 6},
-		"another table": {Table: "trade.other", Key: []string{"2"}, FromHeight: 6},
+		"no author":     {Table: offers, Key: []string{"2"}, FromHeight: 6},
+		"earlier end":   {Table: offers, Key: []string{"2"}, FromHeight: 1, Height: 4},
+		"another key":   {Table: offers, Key: []string{"100"}, FromHeight: 1},
+		"another table": {Table: "trade.other", Key: []string{"2"}, FromHeight: 1},
 	} {
 		_, err := offline.RenderBundle(dispute.Trust, rows, append([]claim.ChangesDocument{*dispute.proveChanges(query)}, remaining...))
 		requireRejected(t, err, "changes[0] does not cover", name)
 	}
 	_, err := offline.RenderBundle(dispute.Trust, rows, remaining)
 	requireRejected(t, err, "expected the changes of 3 rows, actual 2")
+}
+
+func TestBundleOpensWithAuthorsAndValues(t *testing.T) {
+	dispute := newDispute(t)
+	content, _ := dispute.buildBundle(disputedOffers, true)
+	opening, _, _ := strings.Cut(content[strings.Index(content, "<h1>"):], "Each change in full")
+	require.Regexp(t, `(?s)On 1 January 2027 at 00:00:00 UTC, party\d [^\n]* created the row with id 2: [^\n]*price 18.50.*had exactly 3 rows where \w+ is 4711\.`+
+		`.*party2 [^\n]* changed price from 18.50 to 30.00 in the row with id 2.*party3 [^\n]* deleted the row with id 3`, opening)
+	require.NotRegexp(t, "height|quorum|countersign|ledger", opening)
+
+	_, report := dispute.buildBundle(audit.Query{Table: offers, Key: []string{"2"}, Height: 6}, false)
+	require.Len(t, report.Narrative.Earlier, 2)
+	require.Equal(t, []string{"This bundle makes no claim about later changes."}, report.Narrative.Coverage)
+}
+
+func TestBundleAttributesNoChangeOfAnotherTable(t *testing.T) {
+	dispute := newDispute(t)
+	dispute.recordSchemaChanges()
+	_, report := dispute.buildBundle(audit.Query{Table: offers, Key: []string{"2"}, Height: 11}, false)
+	require.Contains(t, report.Narrative.Earlier[3], "added column price decimal(12,2) NOT NULL (with 0.01 in earlier rows)")
+	_, report = dispute.buildBundle(audit.Query{Table: offers, Key: []string{"2"}, Height: 13}, false)
+	require.Contains(t, report.Narrative.Coverage[0], "has older changes")
+	_, report = dispute.buildBundle(audit.Query{Table: offers, Key: []string{"2"}, Height: 17}, false)
+	require.Regexp(t, "created the row with id 2: .*price 99.00", report.Narrative.Earlier[0])
+	require.NotContains(t, strings.Join(report.Narrative.Earlier, " "), "dropped the table")
+}
+
+func TestBundleBoundsEarlierChangesAndKeepsTextSequences(t *testing.T) {
+	const emoji = "\U0001f469\u200d\u2696\ufe0f"
+	dispute := newFixture(t)
+	text := table.Type{Kind: table.TypeVarChar, Length: 100, Collation: table.CollationBin}
+	schema, key := dispute.createTable("notes", text, text), table.NewString("key")
+	dispute.CommitWrites(2, schema, replaytest.NewInsert(schema, key, key))
+	for count := range 25 {
+		dispute.CommitWrites(2, schema, replaytest.NewUpdate(schema, key, table.NewString("a\r\nb\rc\u200d"+emoji+strings.Repeat("x", count))))
+	}
+	dispute.Countersign()
+	content, report := dispute.buildBundle(audit.Query{Table: "trade.notes"}, false)
+	require.Len(t, report.EarlierChanges, 21)
+	require.Contains(t, report.Narrative.Coverage[0], "has older changes")
+	require.Contains(t, content, "a\nb<i>[U+000D]</i>c<i>[U+200D]</i>"+emoji)
 }

@@ -1,5 +1,5 @@
 // Shows changes of rows and tables, for the timeline and the transaction page.
-import { createBadge, createElement, createTable, createValue } from "./dom.js";
+import { createBadge, createElement, createGroup, createValue } from "./dom.js";
 
 const operationBadges = {
   insert: ["success", "Inserted"], update: ["info", "Updated"], delete: ["error", "Deleted"], copy: ["info", "Copied"],
@@ -22,5 +22,5 @@ export function createChangeContent({ operation, cells, details }) {
     }
     return createValue(cell.new);
   }
-  return createTable(cells.map((cell) => cell.column), [cells.map(createCell)]);
+  return createGroup("cells", cells.map((cell) => createGroup("", createGroup("muted", cell.column), createCell(cell))));
 }

@@ -28,7 +28,7 @@ function splitSegments(points, field) {
 }
 
 /** Plots each of fields against point.time, between the timestamps start and end. */
-export function createChart({ label, points, fields, start, end, formatValue, emptyText }) {
+export function createChart({ label, points, fields, legend, start, end, formatValue, emptyText }) {
   const visiblePoints = points.filter((point) => point.time >= start);
   const maximum = Math.max(0, ...visiblePoints.flatMap((point) => fields.map((field) => point[field] ?? 0)));
   const limit = computeAxisLimit(maximum || 1);
@@ -44,6 +44,13 @@ export function createChart({ label, points, fields, start, end, formatValue, em
     ];
   }
 
+  function createHoverArea(point, index) {
+    const x = computeX(visiblePoints[index - 1]?.time ?? start);
+    const values = fields.map((field, fieldIndex) => `${legend[fieldIndex]}: ${point[field] === undefined ? "none" : formatValue(point[field])}`);
+    return createShape("rect", { x, y: top, width: computeX(point.time) - x, height: bottom - top },
+      createShape("title", {}, [formatTick(point.time), ...values].join("\n")));
+  }
+
   return createShape("svg", { class: "chart", viewBox: `0 0 ${width} ${height}`, role: "img", "aria-label": `${label}, maximum ${formatValue(maximum)}` },
     [0, limit / 2, limit].map((value) => [
       createShape("line", { x1: left, x2: right, y1: computeY(value), y2: computeY(value) }),
@@ -54,5 +61,6 @@ export function createChart({ label, points, fields, start, end, formatValue, em
     maximum === 0
       ? createShape("text", { x: (left + right) / 2, y: computeY(0.7 * limit), "text-anchor": "middle" }, emptyText)
       : fields.map((field, index) =>
-        createShape("g", { class: `series-${index}` }, splitSegments(visiblePoints, field).map((segment) => createSegment(segment, field)))));
+        createShape("g", { class: `series-${index}` }, splitSegments(visiblePoints, field).map((segment) => createSegment(segment, field)))),
+    visiblePoints.map(createHoverArea));
 }

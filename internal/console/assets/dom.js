@@ -32,6 +32,31 @@ export function setChildren(element, ...children) {
   populateElement(element, {}, children);
 }
 
+/** Is setChildren for content without listeners. It keeps unchanged nodes, and with them scroll offsets and the text selection. */
+export function updateChildren(element, ...children) {
+  patchChildren(element, createElement("div", {}, children));
+}
+
+function patchChildren(target, source) {
+  const [oldNodes, newNodes] = [[...target.childNodes], [...source.childNodes]];
+  oldNodes.slice(newNodes.length).forEach((node) => node.remove());
+  for (const [index, newNode] of newNodes.entries()) {
+    const oldNode = oldNodes[index];
+    if (!oldNode) {
+      target.append(newNode);
+    } else if (oldNode.cloneNode().isEqualNode(newNode.cloneNode())) {
+      patchChildren(oldNode, newNode);
+    } else {
+      oldNode.replaceWith(newNode);
+    }
+  }
+}
+
+/** Returns an input for a height or position. readInteger ignores the spaces and commas of a pasted number. */
+export const createIntegerInput = (name, value) =>
+  createElement("input", { name, value, size: 12, required: true, inputmode: "numeric", pattern: "\\s*[1-9][0-9,]*\\s*", title: "A whole number from 1" });
+export const readInteger = (input) => input.value.replace(/[\s,]/g, "");
+
 export const createGroup = (className, ...children) => createElement("div", { class: className }, children);
 export const createHint = (...children) => createElement("p", { class: "muted" }, children);
 export const createBadge = (level, text, title) => createElement("span", { class: `badge ${level}`, title }, text);
@@ -54,9 +79,11 @@ export function createCard(title, ...children) {
   return createElement("section", { class: "card" }, title && createElement("h2", {}, title), children);
 }
 
-export function createTable(headings, rows) {
-  const createRow = (tag, cells) => createElement("tr", {}, cells.map((cell) => createElement(tag, {}, cell)));
-  return createGroup("scroll", createElement("table", {},
+/** With className "stacked", a narrow screen shows each cell on its own line, after its heading. */
+export function createTable(headings, rows, className) {
+  const createRow = (tag, cells) => createElement("tr", {}, cells.map((cell, index) =>
+    createElement(tag, { "data-heading": className === "stacked" && headings[index] }, cell)));
+  return createGroup("scroll", createElement("table", { class: className },
     createElement("thead", {}, createRow("th", headings)),
     createElement("tbody", {}, rows.map((cells) => createRow("td", cells)))));
 }
@@ -92,7 +119,7 @@ export function createForm(onSubmit, ...children) {
   return form;
 }
 
-const formatRoute = (page, parameters) => `#${page}?${new URLSearchParams(parameters)}`;
+export const formatRoute = (page, parameters) => `#${page}?${new URLSearchParams(parameters)}`;
 
 export function createLink(label, page, parameters, className) {
   return createElement("a", { href: formatRoute(page, parameters), class: className }, label);

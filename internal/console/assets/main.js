@@ -71,7 +71,9 @@ async function showPage() {
       createElement("button", { click: () => history.back() }, "Go back"), createElement("button", { click: showPage }, "Try again"))];
   }
   if (!signal.aborted) {
+    const focusedName = document.activeElement?.name;
     showContent(content);
+    document.getElementsByName(focusedName)[0]?.focus();
     scrollTo(0, 0);
   }
 }

@@ -2,7 +2,7 @@ import { downloadFile, fetchJSON } from "./api.js";
 import { createChart } from "./chart.js";
 import {
   createBadge, createCard, createElement, createForm, createGroup, createHint, createNotice, createSelect, createStaleNotice,
-  createSubmitButton, createTable, createTitle, openPage, setChildren,
+  createSubmitButton, createTable, createTitle, openPage, setChildren, updateChildren,
 } from "./dom.js";
 import { countersignatureNote, formatCount, formatDuration, formatNumber } from "./format.js";
 import { formatTimestamp } from "./time.js";
@@ -31,15 +31,15 @@ export async function renderNetwork(parameters, signal) {
 
   async function refreshContent() {
     const network = await fetchJSON("network", { window: windowSeconds });
-    setChildren(health, createHealthNotice(network), createStaleNotice(network.stale));
-    setChildren(body, createMetrics(network), createCharts(network, windowSeconds), createParties(network));
+    updateChildren(health, createHealthNotice(network), createStaleNotice(network.stale));
+    updateChildren(body, createMetrics(network), createCharts(network, windowSeconds), createParties(network));
     // Replacing unchanged alarms would interrupt a click or a text selection.
     if (shownAlarms !== JSON.stringify(network.alarms)) {
       shownAlarms = JSON.stringify(network.alarms);
       setChildren(alarms, health, network.alarms.toReversed().map(createAlarm));
     }
   }
-  const showOutOfDate = (reason) => setChildren(health, createNotice("error", "The figures below are out of date. ", reason));
+  const showOutOfDate = (reason) => updateChildren(health, createNotice("error", "The figures below are out of date. ", reason));
   function scheduleRefresh() {
     setTimeout(async () => {
       if (!signal.aborted) {
@@ -60,13 +60,34 @@ export async function renderNetwork(parameters, signal) {
 
 const isHealthy = (node) => node.reachable && node.ready && !node.stale && !node.alarm_kinds;
 
-function createHealthNotice({ nodes, alarms }) {
-  const unhealthyCount = nodes.filter((node) => !isHealthy(node)).length;
+const maxListedNodeCount = 6;
+
+/** Returns the level and text of what the unhealthy nodes mean for users. */
+function describeImpact({ nodes, parties, quorum }) {
+  const hasHealthyNode = (party, role) => nodes.some((node) => node.party === party && node.role === role && isHealthy(node));
+  const signerCount = parties.filter(({ party }) => hasHealthyNode(party, "verifier")).length;
+  const blockedParties = parties.map(({ party }) => party).filter((party) => !hasHealthyNode(party, "replica"));
+  const writeImpact = blockedParties.length > 0 ? `Writes may have stopped for ${blockedParties.join(", ")}.` : "All parties can write.";
+  if (!nodes.some((node) => node.role === "log" && node.leader && isHealthy(node))) {
+    return ["error", "Writes have stopped, or this verifier is cut off: it reaches no leader of the ordering service."];
+  }
+  if (signerCount < quorum) {
+    return ["error", `New changes cannot be proved: ${quorum} parties must countersign, and only ${signerCount} can. ${writeImpact}`];
+  }
+  return ["warning", `${writeImpact} Proofs are available.`];
+}
+
+function createHealthNotice(network) {
+  const { nodes, alarms } = network;
+  const unhealthyNames = nodes.filter((node) => !isHealthy(node)).map((node) => node.name);
   if (alarms.some((alarm) => !alarm.acknowledged) || nodes.some((node) => node.alarm_kinds)) {
     return createNotice("error", "An integrity alarm is active. Tell your operator, and keep the evidence.");
   }
-  if (unhealthyCount > 0) {
-    return createNotice("warning", `Stale or unreachable: ${unhealthyCount} of ${formatCount(nodes.length, "node")}. No reachable node reports an integrity alarm.`);
+  if (unhealthyNames.length > 0) {
+    const [level, impact] = describeImpact(network);
+    const omittedCount = unhealthyNames.length - maxListedNodeCount;
+    return createNotice(level, createElement("b", {}, impact), ` Stale or unreachable: ${unhealthyNames.slice(0, maxListedNodeCount).join(", ")}`,
+      omittedCount > 0 && ` and ${formatCount(omittedCount, "other node")}`, ". No reachable node reports an integrity alarm.");
   }
   return createNotice("success", `All ${nodes.length} nodes are up to date. No integrity alarm is active.`);
 }
@@ -83,12 +104,12 @@ function createAlarm(alarm) {
 function createMetrics(network) {
   const createMetric = (label, value, explanation) => createCard(label, createElement("strong", {}, value), createHint(explanation));
   const meanThroughput = network.throughput.reduce((sum, point) => sum + point.per_second, 0) / network.throughput.length;
-  const median = network.latency.at(-1)?.median;
+  const { median, p99 } = network.latency.at(-1) ?? {};
   return createGroup("metrics",
     createMetric("Ledger height", formatNumber(network.height), "batches of transactions so far"),
     createMetric("Countersigned height", formatNumber(network.quorum_height), `confirmed by at least ${network.quorum} of ${network.parties.length} parties`),
-    createMetric("Transactions per second", formatNumber(meanThroughput), "average over the period"),
-    createMetric("Commit latency", median ? formatDuration(median) : "–", median ? "current median, all parties" : "no commit in the last sample"));
+    createMetric("Transactions per second", formatNumber(network.current_per_second), `in the last 5 s; ${formatNumber(meanThroughput)} over the period`),
+    createMetric("Commit latency", median ? formatDuration(median) : "–", median ? `current median; 99th percentile ${formatDuration(p99)}` : "no commit in the last sample"));
 }
 
 function createCharts(network, windowSeconds) {
@@ -96,7 +117,7 @@ function createCharts(network, windowSeconds) {
   const createPlot = (legend, options) => createCard("",
     createGroup("title", createElement("h2", {}, options.label),
       createGroup("toolbar", legend.map((text, index) => createElement("span", { class: `series-${index}` }, `● ${text}`)))),
-    createChart({ ...range, ...options }));
+    createChart({ ...range, ...options, legend }));
   return createGroup("columns",
     createPlot(["transactions per second"], {
       label: "Throughput", points: network.throughput, fields: ["per_second"], formatValue: formatNumber, emptyText: "No transactions in this period",
@@ -133,5 +154,5 @@ function createParties({ parties, nodes }) {
         party.countersigned_height > 0 ? createLag(party.lag_seconds) : createBadge("warning", "no signature"), listBadges(party.party),
       ]),
       ["Ordering service", "–", "–", listBadges("")],
-    ]));
+    ], "stacked"));
 }

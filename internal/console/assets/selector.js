@@ -1,13 +1,25 @@
 // The controls that select a table, a ledger state and a key range. Their URL parameters are those of
-// the API: table, height or time, index, and one from and to per leading index column.
+// the API: table, height or time, and either text, or an index or column with one from and to per searched column.
 import { fetchJSON } from "./api.js";
-import { createElement, createField, createGroup, createSelect, setChildren } from "./dom.js";
+import { createElement, createField, createGroup, createIntegerInput, createSelect, readInteger, setChildren } from "./dom.js";
+import { areEqualNames, findRemoval } from "./removals.js";
 import { formatRFC3339, formatTimestamp, parseTimestamp, timeZone } from "./time.js";
 
-/** Returns the tables at the state that parameters select. If that fails, it returns the newest ones with the error. */
+export const findTable = (list, name) => list.tables.find((table) => areEqualNames(table.name, name));
+
+/**
+ * Returns the tables at the state that parameters select, with the last removal of the selected one. If that fails, it returns
+ * the newest ones with the error. For a removed table without a selected state, it sets the table's last height in parameters.
+ */
 export async function fetchTables(parameters) {
   try {
-    return await fetchJSON("tables", parameters);
+    const list = await fetchJSON("tables", parameters);
+    const removal = findRemoval(list, parameters.get("table") || list.tables[0]?.name);
+    if (removal && !findTable(list, removal.table) && !parameters.has("height") && !parameters.has("time")) {
+      parameters.set("height", removal.height - 1);
+      return { ...await fetchJSON("tables", parameters), removal };
+    }
+    return { ...list, removal };
   } catch (error) {
     return { ...await fetchJSON("tables"), error };
   }
@@ -17,7 +29,7 @@ function createStateControls(parameters) {
   // The default has no UTC offset, which would be wrong after the date is edited to another season.
   const time = parameters.get("time")?.replace("T", " ") ?? formatTimestamp(Date.now() * 1000).split(".")[0];
   const timeInput = createElement("input", { name: "time", size: 32, required: true, placeholder: "YYYY-MM-DD HH:MM:SS", value: time });
-  const heightInput = createElement("input", { name: "height", type: "number", min: 1, required: true, value: parameters.get("height") ?? "" });
+  const heightInput = createIntegerInput("height", parameters.get("height") ?? "");
   const modeSelect = createSelect("state", [["now", "Now"], ["time", "A date and time"], ["height", "A ledger height"]],
     ["time", "height"].find((name) => parameters.has(name)), updateFields);
   const fields = createGroup("toolbar");
@@ -30,59 +42,75 @@ function createStateControls(parameters) {
     if (modeSelect.value === "time") {
       return [["time", formatRFC3339(parseTimestamp(timeInput.value))]];
     }
-    return modeSelect.value === "height" ? [["height", heightInput.value]] : [];
+    return modeSelect.value === "height" ? [["height", readInteger(heightInput)]] : [];
   }
   updateFields();
   return { elements: [createField("As of", modeSelect), fields], listParameters };
 }
 
 /**
- * A search uses the leading columns of one index. Only the last of them can have a range, because bounds
- * compare as tuples: a range on an earlier column would not restrict the later ones.
+ * Returns the column lists by which table can be searched: the leading columns of each index and, if allowsScan, every other column.
+ * Only the last column of a list can have a range, because bounds compare as tuples.
  */
-function createRangeControls(indexes, parameters) {
-  let [initialFrom, initialTo] = [parameters.getAll("from"), parameters.getAll("to")];
-  const isMatch = JSON.stringify(initialFrom) === JSON.stringify(initialTo);
-  const initialMode = !isMatch ? "range" : initialFrom.length > 0 ? "match" : "all";
-  const prefixes = indexes.flatMap((description) => description.columns.map((_, index, columns) => ({ ...description, columns: columns.slice(0, index + 1) })));
-  const modeSelect = createSelect("rows", [["all", "All rows"], ["match", "Matching a value"], ["range", "In a range"]], initialMode, updateFields);
-  const prefixSelect = createSelect("index", prefixes.map(({ name, columns }) => [`${name}:${columns.length}`, columns.join(" and ")]),
-    `${parameters.get("index") ?? ""}:${Math.max(initialFrom.length, initialTo.length)}`, updateFields);
-  const getPrefix = () => prefixes[prefixSelect.selectedIndex] ?? { name: "", columns: [] };
-  const fields = createGroup("toolbar");
+function listSearchTargets(table, allowsScan) {
+  const indexed = (table?.indexes ?? []).flatMap(({ name, columns, prefix_lengths: prefixLengths }) => columns.map((_, index) =>
+    ({ id: `${name}:${index + 1}`, parameter: ["index", name], columns: columns.slice(0, index + 1), prefixLengths })));
+  const unindexed = (table?.columns ?? []).filter((name) => allowsScan && !indexed.some(({ columns }) => columns[0] === name));
+  return [...indexed, ...unindexed.map((name) => ({ id: `${name}:scan`, parameter: ["column", name], columns: [name] }))];
+}
+
+function createRangeControls(table, parameters, allowsScan) {
+  let [from, to] = [parameters.getAll("from"), parameters.getAll("to")];
+  const isMatch = JSON.stringify(from) === JSON.stringify(to);
+  const initialMode = parameters.has("text") ? "text" : !isMatch ? "range" : from.length > 0 ? "match" : "all";
+  const modes = [["all", "All rows"], allowsScan && ["text", "Containing a text"], ["match", "Matching a value"], ["range", "In a range"]];
+  const modeSelect = createSelect("rows", modes.filter(Boolean), initialMode, updateFields);
+  const targets = listSearchTargets(table, allowsScan);
+  const targetSelect = createSelect("index", targets.map(({ id, columns }) => [id, columns.join(" and ")]),
+    parameters.has("column") ? `${parameters.get("column")}:scan` : `${parameters.get("index") ?? ""}:${Math.max(from.length, to.length)}`, updateFields);
+  const getTarget = () => targets[targetSelect.selectedIndex] ?? { columns: [] };
+  const textInput = createElement("input", { name: "text", required: true, value: parameters.get("text") ?? "" });
+  const [targetField, fields] = [createField("Search by", targetSelect), createGroup("toolbar")];
+  const readBound = (name) => [...fields.querySelectorAll(`[name=equal], [name=${name}]`)].map((input) => input.value);
 
   function updateFields() {
+    if (readBound("from").length > 0) {
+      [from, to] = [readBound("from"), readBound("to")];
+    }
     const createInput = (label, name, value) =>
       createField(label, createElement("input", { name, value, size: 12, required: name === "equal", placeholder: name !== "equal" && "no limit" }));
     const createInputs = (column, index, columns) => modeSelect.value === "range" && index === columns.length - 1
-      ? [createInput(`${column} at least`, "from", initialFrom[index]), createInput(`${column} at most`, "to", initialTo[index])]
-      : createInput(`${column} is`, "equal", initialFrom[index]);
-    setChildren(fields, modeSelect.value !== "all" && [createField("Search by", prefixSelect), getPrefix().columns.map(createInputs)]);
-    [initialFrom, initialTo] = [[], []];
+      ? [createInput(`${column} at least`, "from", from[index]), createInput(`${column} at most`, "to", to[index])]
+      : createInput(`${column} is`, "equal", from[index]);
+    targetField.hidden = !["match", "range"].includes(modeSelect.value);
+    setChildren(fields, modeSelect.value === "text" && createField("Any column contains", textInput), !targetField.hidden && getTarget().columns.map(createInputs));
   }
   function listParameters() {
-    const inputs = [...fields.querySelectorAll("input")].filter((input) => input.value !== "");
-    const bounds = inputs.flatMap(({ name, value }) => name === "equal" ? [["from", value], ["to", value]] : [[name, value]]);
-    return bounds.length > 0 ? [["index", getPrefix().name], ...bounds] : [];
+    if (modeSelect.value === "text") {
+      return [["text", textInput.value]];
+    }
+    const bounds = ["from", "to"].flatMap((name) => readBound(name).filter(Boolean).map((value) => [name, value]));
+    return bounds.length > 0 ? [getTarget().parameter, ...bounds] : [];
   }
   function listTruncatedColumns() {
-    const { columns, prefix_lengths: lengths = [] } = getPrefix();
-    return listParameters().length === 0 ? [] : columns.map((name, index) => ({ name, length: lengths[index] })).filter(({ length }) => length > 0);
+    const { columns, prefixLengths = [] } = getTarget();
+    return listParameters().length === 0 ? [] : columns.map((name, index) => ({ name, length: prefixLengths[index] })).filter(({ length }) => length > 0);
   }
   updateFields();
-  return { elements: [createField("Rows", modeSelect), fields], listParameters, listTruncatedColumns };
+  return { elements: [createField("Rows", modeSelect), targetField, fields], listParameters, listTruncatedColumns };
 }
 
-/** Returns the controls, set from parameters, and a function that lists their current parameters. */
-export function createSelector(tables, parameters) {
-  const selectedName = parameters.get("table") || tables[0]?.name;
-  const names = [...new Set([...tables.map((table) => table.name), selectedName])].filter(Boolean);
-  const tableSelect = createSelect("table", names.map((name) => [name, name]), selectedName, () => resetRange(new URLSearchParams()));
+/** Returns the controls, set from parameters, and a function that lists their current parameters. allowsScan adds the searches that no proof covers. */
+export function createSelector(list, parameters, { allowsScan }) {
+  const selectedName = parameters.get("table") || list.tables[0]?.name || "";
+  const names = [...new Set([...list.tables.map(({ name }) => name), ...list.removals.map(({ table }) => table), selectedName])];
+  const formatLabel = (name) => !findTable(list, name) && findRemoval(list, name) ? `${name} (removed)` : name;
+  const tableSelect = createSelect("table", names.map((name) => [name, formatLabel(name)]), selectedName, () => resetRange(new URLSearchParams()));
   const state = createStateControls(parameters);
   const rangeControls = createGroup("toolbar");
   let range;
   function resetRange(rangeParameters) {
-    range = createRangeControls(tables.find((table) => table.name === tableSelect.value)?.indexes ?? [], rangeParameters);
+    range = createRangeControls(findTable(list, tableSelect.value), rangeParameters, allowsScan);
     setChildren(rangeControls, range.elements);
   }
   resetRange(parameters);

@@ -5,12 +5,13 @@ import {
   createSubmitButton, createTable, createTitle, createValue, openPage,
 } from "./dom.js";
 import { formatCount, formatNumber } from "./format.js";
-import { createSelector, fetchTables } from "./selector.js";
+import { createRemovalList, createRemovalNotice } from "./removals.js";
+import { createSelector, fetchTables, findTable } from "./selector.js";
 import { formatTimestamp } from "./time.js";
 
 export async function renderTables(parameters) {
   const list = await fetchTables(parameters);
-  const selector = createSelector(list.tables, parameters);
+  const selector = createSelector(list, parameters, { allowsScan: true });
   const form = createForm(() => openPage("tables", selector.listParameters()),
     createGroup("toolbar", createField("Table", selector.tableSelect), selector.stateControls, selector.rangeControls, createSubmitButton("Show rows")));
   selector.tableSelect.addEventListener("change", () => form.requestSubmit());
@@ -18,7 +19,9 @@ export async function renderTables(parameters) {
     createTitle("Tables", "See any table as it is now, or exactly as it was at any earlier moment."),
     createStaleNotice(list.stale),
     createCard("", form),
+    createRemovalNotice(list.removal, list.height),
     await renderRows(list, selector.tableSelect.value, parameters).catch((error) => createNotice("error", error.message)),
+    createRemovalList(list.removals),
   ];
 }
 
@@ -29,21 +32,41 @@ async function renderRows(list, table, parameters) {
   if (!table) {
     return createNotice("info", "At this height there is no table that your token covers.");
   }
+  const selectParameters = (...names) => [...parameters].filter(([name]) => names.includes(name));
+  const [search, order] = [selectParameters("index", "column", "text", "from", "to"), selectParameters("sort", "descending")];
+  // The route has one "page" per page after the first: the number of earlier matches, and the API's start parameter.
+  const pages = selectParameters("page");
+  const [offsetText, start] = pages.at(-1)?.[1].split("-") ?? ["0", ""];
+  const offset = Number(offsetText);
   // A fixed height or time keeps the label, the rows and the following pages consistent.
-  const range = [...parameters].filter(([name]) => ["index", "from", "to"].includes(name));
-  const selection = [["table", table], ["height", list.height], ...range];
-  const page = await fetchJSON("rows", [...selection, ["start", parameters.get("start") ?? ""]]);
-  const rowCount = list.tables.find(({ name }) => name.toLowerCase() === table.toLowerCase()).row_count;
-  const disputed = parameters.has("time") ? [["table", table], ["time", parameters.get("time")], ...range] : selection;
+  const page = await fetchJSON("rows", [["table", table], ["height", list.height], ...search, ...order, ["start", start]]);
+  const state = [["table", table], parameters.has("time") ? ["time", parameters.get("time")] : ["height", list.height]];
+  const selection = [...state, ...search];
+
+  function createHeading(column) {
+    const [isSorted, isDescending] = [parameters.get("sort") === column, parameters.has("descending")];
+    const direction = isSorted && !isDescending ? [["descending", "1"]] : [];
+    return [createLink(column, "tables", [...selection, ["sort", column], ...direction]), isSorted && (isDescending ? " ▼" : " ▲")];
+  }
+  const createRowLinks = ({ key, key_values: keyValues }) => [
+    createLink("Timeline", "row", { table, height: list.height, key }), " · ",
+    createLink("Prove", "disputes", [...state, ...keyValues.flatMap((value) => [["from", value], ["to", value]])]),
+  ];
+  const createPageLink = (label, pageParameters) => createLink(label, "tables", [...selection, ...order, ...pageParameters], "button");
+  const isInterrupted = page.is_partial && page.match_count === page.rows.length;
   return createCard("",
     createGroup("title",
       createGroup("", createElement("h2", {}, table),
-        createHint(`At height ${formatNumber(list.height)} (${formatTimestamp(list.time)}) the table had ${formatCount(rowCount, "row")}.`)),
-      createLink("Prove this selection", "disputes", disputed, "button")),
-    createTable(["", ...page.columns], page.rows.map(({ key, cells }) =>
-      [createLink("Timeline", "row", { table, height: list.height, key }), ...cells.map(createValue)])),
-    page.rows.length === 0 && createHint("No rows match."),
-    page.next && createGroup("toolbar", createLink("Next page", "tables", [...disputed, ["start", page.next]], "button")));
+        createHint(`At height ${formatNumber(list.height)} (${formatTimestamp(list.time)}) the table had ${formatCount(findTable(list, table).row_count, "row")}.`,
+          search.length > 0 && ` Found ${formatCount(offset + page.match_count, "matching row")}${page.is_partial ? " so far" : ""}.`)),
+      !parameters.has("column") && !parameters.has("text") && createLink("Prove this selection", "disputes", selection, "button")),
+    createTable(["", ...page.columns.map(createHeading)], page.rows.map((row) => [createRowLinks(row), ...row.cells.map(createValue)])),
+    isInterrupted && createNotice("warning", "Only a part of this large table has been searched."),
+    createGroup("title",
+      createHint(page.rows.length > 0 ? `Rows ${formatNumber(offset + 1)} to ${formatNumber(offset + page.rows.length)}` : !isInterrupted && offset === 0 && "No rows match."),
+      createGroup("toolbar",
+        pages.length > 0 && createPageLink("Previous page", pages.slice(0, -1)),
+        page.next && createPageLink(isInterrupted ? "Continue the search" : "Next page", [...pages, ["page", `${offset + page.rows.length}-${page.next}`]]))));
 }
 
 export async function renderTimeline(parameters) {

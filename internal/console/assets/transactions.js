@@ -1,8 +1,8 @@
 import { downloadFile, fetchJSON } from "./api.js";
 import { createChangeContent, createOperationBadge } from "./changes.js";
 import {
-  createBadge, createCard, createElement, createField, createForm, createGroup, createHint, createLink, createNotice,
-  createStaleNotice, createSubmitButton, createTable, createTitle, openPage,
+  createBadge, createCard, createElement, createField, createForm, createGroup, createHint, createIntegerInput, createLink, createNotice,
+  createStaleNotice, createSubmitButton, createTable, createTitle, openPage, readInteger,
 } from "./dom.js";
 import { formatNumber } from "./format.js";
 import { formatTimestamp } from "./time.js";
@@ -41,10 +41,11 @@ function createOutcomeBadge(outcome) {
 
 export async function renderActivity() {
   const { recent, contended_keys: contendedKeys, stale } = await fetchJSON("activity");
-  const input = createElement("input", { name: "position", type: "number", min: 1, required: true });
+  const input = createIntegerInput("position");
   return [
     createTitle("Transactions", "Every transaction has a numbered position in the ledger, whether it committed or aborted.",
-      createForm(() => openPage("transaction", { position: input.value }), createGroup("toolbar", createField("Position", input), createSubmitButton("Find")))),
+      createForm(() => openPage("transaction", { position: readInteger(input) }), createGroup("toolbar", createField("Position", input), createSubmitButton("Find"),
+        createElement("button", { type: "button", click: () => openPage("transactions") }, "Refresh")))),
     createStaleNotice(stale),
     createCard("Most contended keys",
       createHint("The rows on which concurrent transactions conflicted most often since this verifier started."),
@@ -77,7 +78,9 @@ export async function renderTransaction(parameters) {
     abort && createCard("Why it aborted",
       createElement("p", {}, abortExplanations[outcome], " This transaction changed nothing."),
       createDefinitions([
-        ["Table", abort.table], ["Key", abort.key_text], ["Detail", abort.detail],
+        ["Table", abort.table],
+        ["Key", abort.row_key ? createLink(abort.key_text, "row", { table: abort.table, key: abort.row_key, height }) : abort.key_text],
+        ["Detail", abort.detail],
         ["Winning transaction", abort.winning_position && createTransactionLink(abort.winning_position)],
       ])),
     changes.map((change) => createCard(

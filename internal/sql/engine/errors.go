@@ -36,7 +36,14 @@ type abortError struct {
 // newAbortError takes the schema of the table that outcome names and the transaction's body. Both may be nil.
 func (engine *Engine) newAbortError(outcome proof.Outcome, position proof.Position, schema *table.Schema, body []byte) *abortError {
 	store := engine.node.Store()
-	return &abortError{outcome: outcome, position: position, key: keytext.Finder{Store: store, Snapshot: store.Snapshot()}.FindAbortKey(schema, &outcome, body)}
+	finder := keytext.Finder{Store: store, Snapshot: store.Snapshot()}
+	key := finder.FindAbortKey(schema, &outcome, body)
+	if outcome.Code == proof.OutcomeDuplicateKey && body != nil {
+		if row, isFound := finder.FindDuplicateRow(key, position); isFound {
+			outcome.WinningPosition = row.Position
+		}
+	}
+	return &abortError{outcome: outcome, position: position, key: key}
 }
 
 func (abort *abortError) Error() string {
@@ -88,10 +95,21 @@ func (abort *abortError) translate() *wire.Error {
 	case code == wire.CodeTransactionTooLarge && (outcome.Detail == replay.DetailWorkBudget || outcome.Detail == replay.DetailStorageQuota):
 		return wire.NewError(wire.CodeOverloaded, "%v; back off and retry", abort)
 	case code == wire.CodeDuplicateEntry && abort.key.Index != nil:
-		return dml.NewDuplicateEntryError(abort.key)
+		return abort.describeDuplicateEntry()
 	default:
 		return wire.NewError(code, "%v", abort)
 	}
+}
+
+func (abort *abortError) describeDuplicateEntry() *wire.Error {
+	err := dml.NewDuplicateEntryError(abort.key)
+	if abort.position != 0 {
+		err.Message += fmt.Sprintf("; the transaction at position %d was aborted", abort.position)
+	}
+	if winner := abort.outcome.WinningPosition; winner != 0 {
+		err.Message += fmt.Sprintf("; the winning transaction is at position %d", winner)
+	}
+	return err
 }
 
 // isRetryable reports whether err comes from a race with another transaction. A key

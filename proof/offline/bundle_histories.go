@@ -1,0 +1,111 @@
+package offline
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/claim"
+	"github.com/vinterhall/vinterdb/proof/history"
+)
+
+// rowHistories holds the concatenated changes of a bundle's rows, split at the height of the rows.
+type rowHistories struct {
+	earlier, later []claim.Change
+	gaps, notes    []string
+	parties        proof.PartyNames
+	// lacksInsertion says that the history of some row starts after its insertion.
+	lacksInsertion bool
+}
+
+func (document *bundleDocument) verifyHistories(trust *proof.Trust, rows *claim.VerifiedRows) (*rowHistories, error) {
+	histories, lastHeight := &rowHistories{parties: proof.PartyNames{}}, max(document.Changes[0].Height, rows.Header.Height)
+	isRowsDefinition := func(definition *history.Definition) bool { return definition.Index == document.Rows.Schema.Index }
+	for index, row := range rows.Rows {
+		current := &document.Changes[index]
+		verified, err := current.Verify(trust)
+		if err != nil {
+			return nil, err
+		}
+		if current.FromHeight > row.Height || current.Height != lastHeight || current.Fold() != history.GetName(rows.Schema).Fold() ||
+			!slices.ContainsFunc(verified.Timeline.Definitions, isRowsDefinition) || !slices.Equal(current.Key, history.FormatKeyValues(rows.Schema, row.Values)) {
+			return nil, newHistoryMismatchError(index, row.Height, lastHeight)
+		}
+		histories.addHistory(rows, *verified, current)
+	}
+	return histories, nil
+}
+
+func (histories *rowHistories) addHistory(rows *claim.VerifiedRows, verified claim.VerifiedChanges, document *claim.ChangesDocument) {
+	height, hasInsertion := rows.Header.Height, false
+	for ; len(verified.Changes) > 0 && verified.Changes[0].Height <= height; verified.Changes = verified.Changes[1:] {
+		// Another table may have had the name and the key before.
+		if change := verified.Changes[0]; change.Schema != nil && change.Schema.ID == rows.Schema.ID {
+			histories.earlier = append(histories.earlier, change)
+			hasInsertion = hasInsertion || change.Operation == history.OperationInsert
+		}
+	}
+	verified.UnprovenVacancies = slices.DeleteFunc(verified.UnprovenVacancies, func(vacancy history.Vacancy) bool { return vacancy.End.Height <= height })
+	histories.lacksInsertion = histories.lacksInsertion || !hasInsertion
+	histories.later = append(histories.later, selectChangesOfName(verified.Changes, document.Name)...)
+	histories.gaps, histories.notes = appendDistinct(histories.gaps, listGaps(&verified)), appendDistinct(histories.notes, listNotes(&verified, document))
+	maps.Copy(histories.parties, verified.PartyNames)
+}
+
+func (document *bundleDocument) addHistories(trust *proof.Trust, report *Report, rows *claim.VerifiedRows) error {
+	histories, err := document.verifyHistories(trust, rows)
+	if err != nil {
+		return err
+	}
+	if err := report.setChanges(histories.earlier, histories.parties); err != nil {
+		return err
+	}
+	report.EarlierChanges, report.Changes = mergeChanges(report.Changes), nil
+	narrative, last := report.Narrative, &document.Changes[0].Batch.Header
+	if histories.lacksInsertion {
+		narrative.Coverage = append(narrative.Coverage, "A row whose creation is not listed has older changes, which this report omits.")
+	}
+	if last.Height > report.Height {
+		if err := report.setChanges(histories.later, histories.parties); err != nil {
+			return err
+		}
+		report.FromHeight, report.IsIncomplete = report.Height+1, len(histories.gaps) > 0
+		report.mergeHistories(last)
+		narrative.Coverage = append(narrative.Coverage, fmt.Sprintf("From that moment until %s, these rows and their table's definition received %s. Rows that matched only later are not covered.",
+			formatTime(last.Timestamp, stateTimeLayout), report.formatChangeCount(len(report.Changes))))
+	}
+	narrative.Earlier, narrative.Later = describeInSentences(report.EarlierChanges), describeInSentences(report.Changes)
+	narrative.Warnings = slices.Concat(histories.gaps, histories.notes, report.listImposedKeyWarnings())
+	report.Summary = append(report.Summary, narrative.Warnings...)
+	return nil
+}
+
+// mergeChanges puts the concatenated histories of several rows in ledger order. Each history has every
+// operation on the table; the result has it once.
+func mergeChanges(changes []Change) []Change {
+	type tableOperation struct {
+		Origin
+		details string
+	}
+	isListed := map[tableOperation]bool{}
+	changes = slices.DeleteFunc(changes, func(change Change) (isRepeated bool) {
+		if change.Values == nil {
+			operation := tableOperation{change.Origin, fmt.Sprint(change.listDetails())}
+			isRepeated, isListed[operation] = isListed[operation], true
+		}
+		return isRepeated
+	})
+	slices.SortStableFunc(changes, func(left, right Change) int {
+		return cmp.Or(cmp.Compare(left.Height, right.Height), cmp.Compare(left.Position, right.Position))
+	})
+	return changes
+}
+
+// mergeHistories applies mergeChanges to the later changes, which end at last, and states their claim.
+func (report *Report) mergeHistories(last *proof.Header) {
+	report.Changes = mergeChanges(report.Changes)
+	report.AddSentence("After height %d and up to height %d (%s), those rows and the table's definition received %s. Rows that entered the selection later are not covered.",
+		report.Height, last.Height, last.Timestamp, report.formatChangeCount(len(report.Changes)))
+}

@@ -1,0 +1,100 @@
+package offline
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/display"
+	"github.com/vinterhall/vinterdb/proof/history"
+)
+
+// Narrative states the content of a dispute bundle in chronological order, without ledger terms.
+type Narrative struct {
+	// Warnings limit what the other sentences establish.
+	Warnings []string `json:"warnings,omitempty"`
+	// Earlier describes the changes that produced the rows, State the disputed moment, and Later what followed.
+	Earlier []string `json:"earlier,omitempty"`
+	State   string   `json:"state"`
+	Later   []string `json:"later,omitempty"`
+	// Coverage says which changes the narrative excludes.
+	Coverage []string `json:"coverage"`
+}
+
+const (
+	// A change is dated to the second. The time of a state is exact, because a change can share its second.
+	changeTimeLayout = "2 January 2006 at 15:04:05 UTC"
+	stateTimeLayout  = "2 January 2006 at 15:04:05.999999 UTC"
+	// maxInlineValueBytes is the size of the longest value that a sentence quotes.
+	maxInlineValueBytes = 100
+)
+
+func formatTime(timestamp proof.Timestamp, layout string) string {
+	return timestamp.Time().UTC().Format(layout)
+}
+
+func (narrative *Narrative) listSentences() []string {
+	return slices.Concat(narrative.Warnings, narrative.Earlier, []string{narrative.State}, narrative.Later, narrative.Coverage)
+}
+
+func describeInSentences(changes []Change) (sentences []string) {
+	for _, change := range changes {
+		subject := fmt.Sprintf("%s (user %s)", change.Party, display.Quote(change.User))
+		if change.Operation == history.OperationCopy {
+			subject = "the new table"
+		}
+		sentences = append(sentences, fmt.Sprintf("On %s, %s %s.", formatTime(change.timestamp, changeTimeLayout), subject, change.describeAction()))
+	}
+	return sentences
+}
+
+func (change *Change) describeAction() string {
+	if change.TableChange != nil {
+		return operationPhrases[change.Operation] + ": " + strings.Join(change.Details, "; ")
+	}
+	var keyPhrases, valuePhrases, differences []string
+	for _, column := range change.schema.Columns {
+		name, value, oldValue := display.QuoteName(column.Name), change.Values[column.Name], change.OldValues[column.Name]
+		if slices.Contains(change.schema.PrimaryKey, column.ID) {
+			keyPhrases = append(keyPhrases, name+" "+quoteValue(value))
+		} else {
+			valuePhrases = append(valuePhrases, name+" "+abbreviateValue(value))
+		}
+		if !areEqualValues(oldValue, value) {
+			differences = append(differences, fmt.Sprintf("%s from %s to %s", name, abbreviateValue(oldValue), abbreviateValue(value)))
+		}
+	}
+	row := "the row with " + strings.Join(keyPhrases, " and ")
+	rowWithValues := strings.TrimSuffix(row+": "+strings.Join(valuePhrases, ", "), ": ")
+	switch {
+	case change.Operation == history.OperationInsert:
+		return "created " + rowWithValues
+	case change.Operation == history.OperationCopy:
+		return "started with " + rowWithValues
+	case change.Operation == history.OperationDelete:
+		return "deleted " + row
+	case len(differences) == 0:
+		return "wrote " + row + " again, with the same values"
+	}
+	return "changed " + strings.Join(differences, " and ") + " in " + row
+}
+
+func areEqualValues(left, right *string) bool {
+	return left == right || left != nil && right != nil && *left == *right
+}
+
+func quoteValue(value *string) string {
+	if value == nil {
+		return "NULL"
+	}
+	return display.QuoteUnlessNumber(*value)
+}
+
+// abbreviateValue is quoteValue, except that it replaces a value that is long or has invisible characters.
+func abbreviateValue(value *string) string {
+	if value != nil && (len(*value) > maxInlineValueBytes || strings.ContainsFunc(*value, display.IsInvisible)) {
+		return "(text shown below)"
+	}
+	return quoteValue(value)
+}
