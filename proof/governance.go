@@ -109,6 +109,10 @@ func (membership *Membership) deriveNext(change *ConfigChange, allowsGaps bool) 
 	} else if limit := membership.Limits.MaxPartyNodeChanges; own != nil && sequence > uint64(limit) {
 		return nil, NewInvalidError("party=%d has reached max_party_node_changes=%d", own.Party, limit)
 	}
+	if change.Sequence < sequence {
+		return nil, NewInvalidError("expected sequence=%d, actual %d: another change was recorded first, so create this proposal again and collect new approvals",
+			sequence, change.Sequence)
+	}
 	if change.Sequence != sequence || change.PreviousHash != previousHash {
 		return nil, NewInvalidError("expected sequence=%d and previous_hash=%s, actual %d and %s",
 			sequence, previousHash, change.Sequence, change.PreviousHash)

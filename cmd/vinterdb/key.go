@@ -18,7 +18,7 @@ func init() { registerCommand(newKeyCommand) }
 func newKeyCommand() *cobra.Command {
 	return newCommandGroup("key", "Generate an organization's keys; rotate, revoke or add a party's nodes",
 		newKeyInitPartyCommand(), newKeyInitLogCommand(), newKeyGenerateCommand(),
-		newKeyRotateCommand(), newKeyRevokeCommand(), newKeyAddCommand())
+		newKeyRotateCommand(), newKeyRevokeCommand(), newKeyAddCommand(), newKeyCertifyCommand(), newKeyRotateSecretCommand())
 }
 
 type keyReport struct {
@@ -28,11 +28,14 @@ type keyReport struct {
 func (report keyReport) String() string { return report.PublicKey.String() }
 
 // setInitAction makes command create the directory of the organization that its argument names.
-func setInitAction(command *cobra.Command, initialize func(directory, name string) error) *cobra.Command {
+func setInitAction(command *cobra.Command, initialize func(directory, name string, deployment governance.Deployment) error) *cobra.Command {
 	directory := addRequiredFlag(command, "output", "new directory for the keys, configurations and descriptor")
+	var deployment governance.Deployment
+	command.Flags().BoolVar(&deployment.UsesTLS, "tls", false, "serve HTTP and SQL on each node's host, with certificates from a new private authority (default loopback only)")
+	command.Flags().StringVar(&deployment.DataDirectory, "data-dir", "", "parent of the data directories on the nodes' machines, such as /var/lib/vinterdb (default data, beside the configuration)")
 	command.Args = cobra.ExactArgs(1)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		if err := initialize(*directory, arguments[0]); err != nil {
+		if err := initialize(*directory, arguments[0], deployment); err != nil {
 			return err
 		}
 		_, err := fmt.Fprintf(command.OutOrStdout(), "Share only %s. Put the network's genesis file at %s.\n",
@@ -49,13 +52,17 @@ func newKeyInitPartyCommand() *cobra.Command {
 	}
 	replicas := command.Flags().StringSlice("replica", nil, "address at which other nodes reach a replica node")
 	verifier := addRequiredFlag(command, "verifier", "address at which other nodes reach the verifier")
-	return setInitAction(command, func(directory, name string) error { return governance.InitParty(directory, name, *replicas, *verifier) })
+	return setInitAction(command, func(directory, name string, deployment governance.Deployment) error {
+		return governance.InitParty(directory, name, *replicas, *verifier, deployment)
+	})
 }
 
 func newKeyInitLogCommand() *cobra.Command {
 	command := &cobra.Command{Use: "init-log NAME --address HOST:PORT --output DIR", Short: "Generate a log node's key, configuration and public descriptor"}
 	address := addRequiredFlag(command, "address", "address at which other nodes reach the log node")
-	return setInitAction(command, func(directory, name string) error { return governance.InitLogNode(directory, name, *address) })
+	return setInitAction(command, func(directory, name string, deployment governance.Deployment) error {
+		return governance.InitLogNode(directory, name, *address, deployment)
+	})
 }
 
 func newKeyGenerateCommand() *cobra.Command {
@@ -118,5 +125,30 @@ func newKeyAddCommand() *cobra.Command {
 		}
 		height, err := admin.AddNode(command.Context(), added)
 		return changeReport{height}, err
+	})
+}
+
+func newKeyCertifyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "certify NODE HOST... --directory DIR", Short: "Create or renew a node's TLS certificate for SQL and HTTP clients", Args: cobra.MinimumNArgs(2),
+	}
+	directory := addRequiredFlag(command, "directory", "directory of NODE.tls.crt and NODE.tls.key, and of ca.crt and ca.key, which are created if absent")
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		return governance.IssueCertificate(*directory, arguments[0], arguments[1:])
+	}
+	return command
+}
+
+func newKeyRotateSecretCommand() *cobra.Command {
+	command := &cobra.Command{Use: "rotate-secret --config FILE --output FILE", Short: "Write a new party secret under which the SQL accounts remain", Args: cobra.NoArgs}
+	outputPath := addRequiredFlag(command, "output", "secret file to create")
+	return setConfiguredAction(command, "configuration file of one of your running replica nodes", func(config node.Config, _ []string) error {
+		accountCount, err := governance.RotatePartySecret(command.Context(), config, *outputPath)
+		if err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "SQL accounts copied: %d. Install %s as party_secret_file on each of the party's nodes, and restart them in turn.\n"+
+			"Change no account until then. Afterwards create the tokens again.\n", accountCount, *outputPath)
+		return err
 	})
 }

@@ -5,9 +5,11 @@ import (
 	"os"
 	"strings"
 
+	"github.com/go-sql-driver/mysql"
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"github.com/vinterhall/vinterdb/internal/apiclient"
 	"github.com/vinterhall/vinterdb/internal/cli"
 	"github.com/vinterhall/vinterdb/internal/cluster"
 	"github.com/vinterhall/vinterdb/internal/sqlshell"
@@ -23,7 +25,8 @@ func addDSNFlags(command *cobra.Command) (resolveDSN func() (string, error)) {
 	nodeName := flags.String("node", "", "replica node or party of the local network (default the first)")
 	command.MarkFlagsMutuallyExclusive("dsn", "data-dir")
 	command.MarkFlagsMutuallyExclusive("dsn", "node")
-	return func() (string, error) {
+	applyCAFile := addCAFileFlag(command)
+	selectDSN := func() (string, error) {
 		switch environmentDSN := os.Getenv("VINTERDB_DSN"); {
 		case *dsn != "":
 			return *dsn, nil
@@ -37,6 +40,30 @@ func addDSNFlags(command *cobra.Command) (resolveDSN func() (string, error)) {
 			return "", err
 		}
 		return manifest.FindDSN(*nodeName)
+	}
+	return func() (string, error) {
+		selected, err := selectDSN()
+		if err != nil {
+			return "", err
+		}
+		return applyCAFile(selected)
+	}
+}
+
+// addCAFileFlag adds --ca-file. If it is set, the returned function makes a DSN require TLS with that authority.
+func addCAFileFlag(command *cobra.Command) (applyCAFile func(dsn string) (string, error)) {
+	caFile := command.Flags().String("ca-file", "", "require TLS, and trust these PEM certificates instead of the system's")
+	return func(dsn string) (string, error) {
+		if *caFile == "" {
+			return dsn, nil
+		}
+		tlsConfig, tlsErr := apiclient.LoadTLSConfig(*caFile)
+		config, parseErr := mysql.ParseDSN(dsn)
+		if err := errors.Join(tlsErr, parseErr); err != nil {
+			return "", err
+		}
+		config.TLSConfig, config.AllowFallbackToPlaintext = "ca-file", false
+		return config.FormatDSN(), mysql.RegisterTLSConfig(config.TLSConfig, tlsConfig)
 	}
 }
 

@@ -58,19 +58,29 @@ func New(options Options) (*Client, error) {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.DisableKeepAlives = true
 	if options.CAFile != "" {
-		certificates, err := os.ReadFile(options.CAFile)
+		transport.TLSClientConfig, err = LoadTLSConfig(options.CAFile)
 		if err != nil {
 			return nil, err
-		}
-		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
-		if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(certificates) {
-			return nil, fmt.Errorf("%s contains no PEM certificate", options.CAFile)
 		}
 	}
 	return &Client{options, http.Client{
 		Transport:     transport,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}, nil
+}
+
+// LoadTLSConfig returns a client configuration that trusts only the PEM certificates in caFile.
+func LoadTLSConfig(caFile string) (*tls.Config, error) {
+	certificates, err := os.ReadFile(caFile)
+	if err != nil {
+		return nil, err
+	}
+	authorities := x509.NewCertPool()
+	hasCertificate := authorities.AppendCertsFromPEM(certificates)
+	if !hasCertificate {
+		return nil, fmt.Errorf("%s contains no PEM certificate", caFile)
+	}
+	return &tls.Config{RootCAs: authorities}, nil
 }
 
 // OpenStream sends a request for path, which may have a query, and returns the response body.

@@ -81,7 +81,7 @@ func openRemoteStreams(client *apiclient.Client) openStreamFunc {
 
 // Mount serves backups of a running node. getStatement returns the newest quorum statement, or nil.
 func Mount(runtime *node.Runtime, ledgerStore *ledger.Store, stateStore *state.Store, getStatement func() *proof.QuorumStatement) {
-	runtime.HandleHTTP("GET "+httpPath, node.ScopeAdmin, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+	runtime.HandleHTTP("GET "+httpPath, node.ScopeBackup, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		statement := getStatement()
 		if runtime.GetStatus().Stale || statement != nil && stateStore.WaitForHeight(request.Context(), statement.LastHeight) != nil {
 			node.WriteError(response, http.StatusServiceUnavailable, errors.New("this node is stale, so its backup would be incomplete"))
@@ -99,7 +99,7 @@ func Mount(runtime *node.Runtime, ledgerStore *ledger.Store, stateStore *state.S
 	}))
 	for _, name := range []streamName{ledgerStream, stateStream} {
 		pattern := fmt.Sprintf("GET %s/%s/{heights}", httpPath, name)
-		runtime.HandleHTTP(pattern, node.ScopeAdmin, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		runtime.HandleHTTP(pattern, node.ScopeBackup, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 			var first, last proof.Height
 			if _, err := fmt.Sscanf(request.PathValue("heights"), "%d-%d", &first, &last); err != nil || first < 1 || first > last {
 				node.WriteError(response, http.StatusBadRequest, fmt.Errorf("heights=%q, expected FIRST-LAST", request.PathValue("heights")))

@@ -20,9 +20,9 @@ import (
 func initOrganizations(t *testing.T) []Descriptor {
 	t.Chdir(t.TempDir())
 	for _, name := range []string{"farm", "mill"} {
-		require.NoError(t, InitParty(name, name, []string{"db." + name + ".example:7500"}, "verifier."+name+".example:7500"))
+		require.NoError(t, InitParty(name, name, []string{"db." + name + ".example:7500"}, "verifier."+name+".example:7500", Deployment{}))
 	}
-	require.NoError(t, InitLogNode("log1", "log1", "log.example:7500"))
+	require.NoError(t, InitLogNode("log1", "log1", "log.example:7500", Deployment{}))
 	descriptors, err := LoadDescriptors("mill/descriptor.json", "log1/descriptor.json", "farm/descriptor.json")
 	require.NoError(t, err)
 	return descriptors
@@ -57,10 +57,10 @@ func TestGenesisIsReproducibleAndCheckable(t *testing.T) {
 
 func TestInitRefusesBadInputAndOverwritesNothing(t *testing.T) {
 	initOrganizations(t)
-	require.ErrorContains(t, InitLogNode("farm", "log2", "host:1"), "not empty")
-	require.ErrorContains(t, InitLogNode("new", "../log2", "host:1"), "must match")
-	require.ErrorContains(t, InitLogNode("new", "log2", "host"), "HOST:PORT")
-	require.ErrorContains(t, InitParty("new", "yard", []string{"host:7500"}, "host:7501"), "choose another port")
+	require.ErrorContains(t, InitLogNode("farm", "log2", "host:1", Deployment{}), "not empty")
+	require.ErrorContains(t, InitLogNode("new", "../log2", "host:1", Deployment{}), "must match")
+	require.ErrorContains(t, InitLogNode("new", "log2", "host", Deployment{}), "HOST:PORT")
+	require.ErrorContains(t, InitParty("new", "yard", []string{"host:7500"}, "host:7501", Deployment{}), "choose another port")
 	require.NoDirExists(t, "new")
 	require.ErrorContains(t, CreateDocument("farm/admin.key", 1), "already exists")
 }

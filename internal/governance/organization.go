@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"net"
@@ -23,38 +24,50 @@ const (
 	passwordFileName    = "admin.password"
 )
 
-// A generated configuration serves clients on loopback, at these offsets from the node's peer port.
+// A generated configuration serves clients at these offsets from the node's peer port.
 const (
 	httpPortOffset = 1
 	sqlPortOffset  = 2
 )
 
+// Deployment holds the options of generated node configurations.
+type Deployment struct {
+	// UsesTLS serves HTTP and SQL on each node's own host, with certificates from a new private authority.
+	UsesTLS bool
+	// DataDirectory is the parent of the nodes' data directories. It defaults to defaultDataDirectory.
+	DataDirectory string
+}
+
+// defaultDataDirectory is relative to the configuration files. It is created with them, because the
+// systemd units can make only an existing directory writable.
+const defaultDataDirectory = "data"
+
 // InitParty creates directory with a party's keys, secrets, node configurations and descriptor.
-func InitParty(directory, name string, replicaAddresses []string, verifierAddress string) error {
+func InitParty(directory, name string, replicaAddresses []string, verifierAddress string, deployment Deployment) error {
 	descriptor := Descriptor{Name: name}
 	for index, address := range replicaAddresses {
 		descriptor.Nodes = append(descriptor.Nodes, NodeDescriptor{Name: fmt.Sprintf("%s-replica%d", name, index+1), Role: proof.RoleReplica, Address: address})
 	}
 	descriptor.Nodes = append(descriptor.Nodes, NodeDescriptor{Name: name + "-verifier", Role: proof.RoleVerifier, Address: verifierAddress})
-	return initOrganization(directory, descriptor)
+	return initOrganization(directory, descriptor, deployment)
 }
 
 // InitLogNode is InitParty for one log node.
-func InitLogNode(directory, name, address string) error {
-	return initOrganization(directory, Descriptor{Name: name, Nodes: []NodeDescriptor{{Name: name, Role: proof.RoleLog, Address: address}}})
+func InitLogNode(directory, name, address string, deployment Deployment) error {
+	return initOrganization(directory, Descriptor{Name: name, Nodes: []NodeDescriptor{{Name: name, Role: proof.RoleLog, Address: address}}}, deployment)
 }
 
 // initOrganization fills the keys of descriptor. It writes nothing unless the input is valid.
-func initOrganization(directory string, descriptor Descriptor) (err error) {
+func initOrganization(directory string, descriptor Descriptor, deployment Deployment) (err error) {
 	descriptor.DocumentHeader = DocumentHeader{descriptorType, 1}
-	configs, err := planNodeConfigs(&descriptor)
+	configs, err := planNodeConfigs(&descriptor, deployment)
 	if err != nil {
 		return err
 	}
 	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
 		return fmt.Errorf("directory %s is not empty", directory)
 	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := os.MkdirAll(filepath.Join(directory, defaultDataDirectory), 0o700); err != nil {
 		return err
 	}
 	secretNames := []string{tokenFileName}
@@ -73,6 +86,11 @@ func initOrganization(directory string, descriptor Descriptor) (err error) {
 		described := &descriptor.Nodes[index]
 		if described.PublicKey, err = GenerateKey(filepath.Join(directory, config.KeyFile)); err != nil {
 			return err
+		}
+		if host, _, _ := net.SplitHostPort(described.Address); deployment.UsesTLS {
+			if err := IssueCertificate(directory, described.Name, []string{host}); err != nil {
+				return err
+			}
 		}
 		if err := node.WriteConfig(filepath.Join(directory, described.Name+".toml"), config); err != nil {
 			return err
@@ -108,7 +126,7 @@ func (descriptor *Descriptor) validateBeforeKeys() error {
 }
 
 // planNodeConfigs returns a configuration for each node, with paths relative to its file.
-func planNodeConfigs(descriptor *Descriptor) (configs []node.Config, _ error) {
+func planNodeConfigs(descriptor *Descriptor, deployment Deployment) (configs []node.Config, _ error) {
 	if err := descriptor.validateBeforeKeys(); err != nil {
 		return nil, err
 	}
@@ -123,15 +141,20 @@ func planNodeConfigs(descriptor *Descriptor) (configs []node.Config, _ error) {
 			}
 			isPortUsed[address] = true
 		}
+		clientHost, tlsFiles := "127.0.0.1", node.TLSConfig{}
+		if deployment.UsesTLS {
+			clientHost, tlsFiles = host, getTLSFiles("", described.Name)
+		}
 		config := node.Config{
-			GenesisFile: GenesisFileName, KeyFile: described.Name + ".key", DataDirectory: filepath.Join("data", described.Name),
-			HTTP: node.HTTPConfig{Listen: fmt.Sprintf("127.0.0.1:%d", port+httpPortOffset), TokenFile: tokenFileName},
+			TLS:         tlsFiles,
+			GenesisFile: GenesisFileName, KeyFile: described.Name + ".key", DataDirectory: filepath.Join(cmp.Or(deployment.DataDirectory, defaultDataDirectory), described.Name),
+			HTTP: node.HTTPConfig{Listen: net.JoinHostPort(clientHost, strconv.Itoa(port+httpPortOffset)), TokenFile: tokenFileName},
 		}
 		if described.Role != proof.RoleLog {
 			config.PartySecretFile = partySecretFileName
 		}
 		if described.Role == proof.RoleReplica {
-			config.SQL = node.SQLConfig{Listen: fmt.Sprintf("127.0.0.1:%d", port+sqlPortOffset), AdminUser: "admin", AdminPasswordFile: passwordFileName}
+			config.SQL = node.SQLConfig{Listen: net.JoinHostPort(clientHost, strconv.Itoa(port+sqlPortOffset)), AdminUser: "admin", AdminPasswordFile: passwordFileName}
 		}
 		configs = append(configs, config)
 	}

@@ -44,7 +44,7 @@ func (runtime *Runtime) MaintainArchive(ctx context.Context) error {
 		runtime.Archive.ClearCache() // Otherwise the scrub of a small archive would never read it.
 		wasFailing := runtime.Archive.IsFailing()
 		if err := runtime.Archive.Upload(ctx); err != nil && !wasFailing && ctx.Err() == nil {
-			runtime.Logger.Error("sealed history stays on the local disk", "error", err)
+			runtime.Logger.Error("sealed history stays on the local disk", "error", explainReadOnlyPath(err))
 		}
 	}
 }

@@ -28,6 +28,8 @@ const (
 	ScopeAudit Scope = "audit"
 	// ScopeFeed reads the change feed.
 	ScopeFeed Scope = "feed"
+	// ScopeBackup copies the whole ledger and state.
+	ScopeBackup Scope = "backup"
 	// ScopeAdmin includes all other scopes.
 	ScopeAdmin Scope = "admin"
 )

@@ -3,6 +3,7 @@ package node
 import (
 	"crypto/ed25519"
 	"encoding/json"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -13,7 +14,10 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-const membershipFileType = "membership"
+const (
+	membershipFileType  = "membership"
+	membershipBlockType = "VINTERDB MEMBERSHIP"
+)
 
 // MembershipFile lists a network's configuration changes in ledger order. Each change carries its
 // approvals, so the file needs no trust beyond the genesis file.
@@ -42,6 +46,10 @@ func LoadMembership(genesis *proof.Genesis, path string) (*proof.Membership, err
 	if err != nil {
 		return nil, err
 	}
+	return parseMembership(genesis, path, content)
+}
+
+func parseMembership(genesis *proof.Genesis, path string, content []byte) (*proof.Membership, error) {
 	var file MembershipFile
 	if err := json.Unmarshal(content, &file); err != nil {
 		return nil, fmt.Errorf("membership file %s: %w", path, err)
@@ -93,11 +101,8 @@ func LoadIdentity(config Config) (identity Identity, err error) {
 		return Identity{}, err
 	}
 	identity.Genesis.SignatureVerifier = new(signature.Verifier)
-	membershipPath := config.GetMembershipPath()
-	if _, err := os.Stat(membershipPath); errors.Is(err, os.ErrNotExist) {
-		membershipPath = config.MembershipFile
-	}
-	if identity.InitialMembership, err = LoadMembership(identity.Genesis, membershipPath); err != nil {
+	identity.InitialMembership, err = loadInitialMembership(identity.Genesis, config)
+	if err != nil {
 		return Identity{}, err
 	}
 	if identity.PrivateKey, err = LoadKeyFile(config.KeyFile); err != nil {
@@ -106,11 +111,48 @@ func LoadIdentity(config Config) (identity Identity, err error) {
 	publicKey := proof.PublicKey(identity.PrivateKey.Public().(ed25519.PublicKey))
 	self, found := identity.InitialMembership.FindNodeByKey(publicKey)
 	if !found {
-		return Identity{}, fmt.Errorf("key_file=%s: no node has the public key %x; a node added after genesis needs membership_file", config.KeyFile, publicKey[:])
+		return Identity{}, fmt.Errorf("key_file=%s: no node has the public key %x: either it is retired, so use the node's current key, "+
+			"or it was added after genesis and needs membership_file", config.KeyFile, publicKey[:])
 	}
 	party, _ := identity.InitialMembership.FindParty(self.Party)
 	identity.Self, identity.PartyName = self, party.Name
 	return identity, nil
+}
+
+// loadInitialMembership uses the first that exists of the membership file, its copy in the key file, and genesis.
+func loadInitialMembership(genesis *proof.Genesis, config Config) (*proof.Membership, error) {
+	if _, err := os.Stat(config.GetMembershipPath()); !errors.Is(err, os.ErrNotExist) || config.MembershipFile != "" {
+		return LoadMembership(genesis, config.GetMembershipPath())
+	}
+	content, err := readPrivateFile(config.KeyFile)
+	if err != nil {
+		return nil, err
+	}
+	_, remainder := pem.Decode(content)
+	if block, _ := pem.Decode(remainder); block != nil && block.Type == membershipBlockType {
+		return parseMembership(genesis, config.KeyFile, block.Bytes)
+	}
+	return proof.NewMembership(genesis)
+}
+
+// EmbedMembership atomically stores a copy of a membership file after the key at keyPath, so that a backup of
+// that one file can start the node. The caller syncs the directory.
+func EmbedMembership(keyPath, membershipPath string) error {
+	content, keyErr := readPrivateFile(keyPath)
+	membership, membershipErr := os.ReadFile(membershipPath)
+	temporaryPath := keyPath + ".tmp"
+	if err := errors.Join(keyErr, membershipErr); err != nil {
+		return err
+	}
+	if err := os.Remove(temporaryPath); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	_, remainder := pem.Decode(content)
+	content = append(content[:len(content)-len(remainder)], pem.EncodeToMemory(&pem.Block{Type: membershipBlockType, Bytes: membership})...)
+	if err := createPrivateFile(temporaryPath, content); err != nil {
+		return err
+	}
+	return os.Rename(temporaryPath, keyPath)
 }
 
 // NewEndpoint returns an endpoint that connects as this node. logger may be nil.

@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -78,7 +79,15 @@ func Run(ctx context.Context, configPath string, logOutput io.Writer, role proof
 	if err := budget.ConfigureHeap(config.Storage.CacheMiB); err != nil {
 		logger.Info("the heap uses no huge pages", "error", err)
 	}
-	return RunWithConfig(ctx, config, vfs.Default, logger, role, runRole)
+	return explainReadOnlyPath(RunWithConfig(ctx, config, vfs.Default, logger, role, runRole))
+}
+
+// explainReadOnlyPath adds the remedy to the error that a systemd unit's ProtectSystem setting causes.
+func explainReadOnlyPath(err error) error {
+	if errors.Is(err, syscall.EROFS) {
+		return fmt.Errorf("%w; under systemd, add the directory to the unit's ReadWritePaths", err)
+	}
+	return err
 }
 
 // RunWithConfig is Run with a loaded configuration, a file system for the data directory and a logger.
@@ -166,8 +175,7 @@ func (runtime *Runtime) loadSecrets() error {
 		if err != nil {
 			return err
 		}
-		secretHash := sha256.Sum256([]byte(secret))
-		runtime.PartySecret = secretHash[:]
+		runtime.PartySecret = DerivePartySecret(secret)
 	}
 	if config.TLS != (TLSConfig{}) {
 		certificate, err := tls.LoadX509KeyPair(config.TLS.CertificateFile, config.TLS.KeyFile)

@@ -1,8 +1,10 @@
 package node
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -22,11 +24,16 @@ func GenerateKeyFile(path string) (ed25519.PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
+	return privateKey, CreateKeyFile(path, privateKey)
+}
+
+// CreateKeyFile writes privateKey to path as PKCS #8 PEM. It fails if path exists.
+func CreateKeyFile(path string, privateKey crypto.Signer) error {
 	encoded, err := x509.MarshalPKCS8PrivateKey(privateKey)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return privateKey, createPrivateFile(path, pem.EncodeToMemory(&pem.Block{Type: privateKeyBlockType, Bytes: encoded}))
+	return createPrivateFile(path, pem.EncodeToMemory(&pem.Block{Type: privateKeyBlockType, Bytes: encoded}))
 }
 
 // LoadKeyFile reads an Ed25519 key in PKCS #8 PEM form.
@@ -68,6 +75,12 @@ func LoadSecretFile(path string) (string, error) {
 		return "", fmt.Errorf("secret file %s: %d characters, expected at least %d", path, len(secret), minimumSecretLength)
 	}
 	return secret, nil
+}
+
+// DerivePartySecret returns Runtime.PartySecret for the content of a party secret file.
+func DerivePartySecret(secret string) []byte {
+	hash := sha256.Sum256([]byte(secret))
+	return hash[:]
 }
 
 func createPrivateFile(path string, content []byte) error {

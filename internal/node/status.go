@@ -58,6 +58,9 @@ func (runtime *Runtime) GetStatus() Status {
 	if runtime.Self.Role == proof.RoleLog && status.Leader == nil {
 		status.Leader = new(false)
 	}
+	if refusal := runtime.Endpoint.DescribeKeyRefusal(); refusal != "" && !status.Ready {
+		status.Detail = refusal + "; " + status.Detail
+	}
 	status.Name, status.Role, status.Party = runtime.Self.Name, runtime.Self.Role, runtime.PartyName
 	membership := runtime.Endpoint.Membership()
 	status.NetworkID, status.Warning = membership.NetworkID, getFormatWarning(membership)

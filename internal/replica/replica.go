@@ -97,6 +97,7 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	runtime.SetStatusSource(r.getStatus)
 	runtime.HandleHTTP("GET "+changefeed.Path, node.ScopeFeed, changefeed.NewHandler(r))
 	r.follower.Tokens.Mount(r)
+	r.mountAccountCopy()
 	backup.Mount(runtime, r.Ledger(), r.Store(), r.verifier.GetQuorumStatement)
 	return r.run(ctx)
 }

@@ -33,7 +33,7 @@ const (
 )
 
 // IssuableScopes are the scopes that a token may have. Only the operator's token has node.ScopeAdmin.
-var IssuableScopes = []node.Scope{node.ScopeStatus, node.ScopeAudit, node.ScopeFeed}
+var IssuableScopes = []node.Scope{node.ScopeStatus, node.ScopeAudit, node.ScopeFeed, node.ScopeBackup}
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
 
@@ -53,6 +53,9 @@ func (description Description) validate(now time.Time) error {
 	}
 	if slices.ContainsFunc(description.Tables, func(name string) bool { return !strings.Contains(name, ".") }) {
 		return fmt.Errorf("tables=%q, expected DATABASE.TABLE or DATABASE.*", description.Tables)
+	}
+	if description.HasScope(node.ScopeBackup) && len(description.Tables) > 0 {
+		return fmt.Errorf("scope %q reads all tables, so it excludes tables=%q", node.ScopeBackup, description.Tables)
 	}
 	if lifetime := description.ExpiresAt.Sub(now); lifetime <= 0 || lifetime > MaxLifetime {
 		return fmt.Errorf("lifetime=%s, expected more than 0 and at most %s", lifetime.Round(time.Second), MaxLifetime)

@@ -55,6 +55,7 @@ type Endpoint struct {
 	logger        *slog.Logger
 	membership    atomic.Pointer[proof.Membership] // written under mutex
 	extraPeers    atomic.Pointer[[]proof.Node]     // written under mutex
+	keyRefusal    atomic.Pointer[keyRefusal]
 	sentBytes     atomic.Uint64
 	receivedBytes atomic.Uint64
 
@@ -234,6 +235,7 @@ func (endpoint *Endpoint) Dial(ctx context.Context, peer proof.Node, service str
 		return err
 	})
 	if err != nil {
+		endpoint.recordKeyRefusal(peer, err)
 		return nil, fmt.Errorf("connect to %s at %s: %w", peer.Name, address, err)
 	}
 	return conn, nil

@@ -62,11 +62,16 @@ func TestClientsAndCommandsUseTLS(t *testing.T) {
 		require.Contains(t, trusted.Stdout, loopbackName)
 		require.Contains(t, trusted.Stdout, verifierName)
 	})
-	t.Run("console login", func(t *testing.T) {
+	t.Run("console", func(t *testing.T) {
 		page := openPage(t, verifier.HTTPURL, chromedp.Flag("ignore-certificate-errors-spki-list", publicKeyHash))
 		page.submitToken(verifier.Token)
 		page.waitForText("Parties and nodes")
 		require.Equal(t, "https:", evaluateScript[string](page, "location.protocol"))
+		page.clickLabel("Tables")
+		page.clickLabel("Prove this selection")
+		bundlePath := page.downloadFile("Download bundle", "dispute-trade-items-*.html")
+		require.Contains(t, clustertest.RunSuccessfully(t, "vinterdb-verify", "--genesis", network.GenesisFile, bundlePath), "created the row with id 1")
+		page.requireNoMarkup()
 	})
 	t.Run("key rotate", func(t *testing.T) {
 		for _, member := range []cluster.Node{loopback, verifier} {

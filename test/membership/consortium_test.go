@@ -45,9 +45,13 @@ type process struct {
 	exited  chan struct{}
 }
 
+func newConsortium(t *testing.T, partyCount int) *consortium {
+	return &consortium{t, t.TempDir(), clustertest.ReservePorts(t, portsPerNode*(2*partyCount+extraNodeCount)), map[string]*process{}}
+}
+
 // foundConsortium starts a network whose first party has two replica nodes.
 func foundConsortium(t *testing.T, parties, logNodes []string) *consortium {
-	c := &consortium{t, t.TempDir(), clustertest.ReservePorts(t, portsPerNode*(2*len(parties)+extraNodeCount)), map[string]*process{}}
+	c := newConsortium(t, len(parties))
 	var descriptors []string
 	for index, name := range parties {
 		descriptors = append(descriptors, c.initParty(name, max(1, 2-index)))
@@ -152,7 +156,7 @@ func (c *consortium) receiveGenesis(descriptorPath string) (names []string) {
 	return names
 }
 
-func (c *consortium) startNodes(names ...string) {
+func (c *consortium) startProcesses(names ...string) {
 	c.t.Helper()
 	for _, name := range names {
 		logFile, err := os.Create(c.getPath(name, name+".log"))
@@ -172,6 +176,11 @@ func (c *consortium) startNodes(names ...string) {
 			clustertest.PrintLogsAfterFailure(c.t, []cluster.Node{{Name: name, LogFile: logFile.Name()}})
 		})
 	}
+}
+
+func (c *consortium) startNodes(names ...string) {
+	c.t.Helper()
+	c.startProcesses(names...)
 	for _, name := range names {
 		c.waitForStatus(name, func(status node.Status) bool { return status.Ready })
 	}

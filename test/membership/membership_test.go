@@ -218,7 +218,7 @@ func TestChangeLimitsAndActivateFormat(t *testing.T) {
 	c.requireHealthy(c.submitProposal(firstReplica, c.collectApprovals(firstReplica, approvers, "set-limits", "max_row_bytes=4096")))
 	_, err := c.openDB(firstReplica).Exec("INSERT INTO events VALUES (2, REPEAT('x', 5000))")
 	require.ErrorContains(t, err, "4096")
-	c.requireRefusal("expected sequence=2", "proposal", "submit", superseded[0], "--config", c.getConfigPath(firstReplica))
+	c.requireRefusal("create this proposal again", "proposal", "submit", superseded[0], "--config", c.getConfigPath(firstReplica))
 
 	unsupported := c.collectApprovals(firstReplica, approvers, "activate-format", strconv.Itoa(proof.FormatVersion+1))
 	c.requireRefusal("upgrade VinterDB", "proposal", "submit", unsupported[0], "--config", c.getConfigPath(firstReplica))

@@ -48,8 +48,7 @@ func NewCipher(partySecret []byte) (*Cipher, error) {
 }
 
 // RecordName returns the name under which the record is stored. It depends on the
-// secret, so a node with a wrong secret cannot overwrite the party's accounts,
-// and a party that replaces its secret starts with none.
+// secret, so a node with a wrong secret cannot overwrite the party's accounts.
 func (cipher *Cipher) RecordName() string { return cipher.recordName }
 
 // Encrypt returns the record of directory.
