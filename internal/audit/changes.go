@@ -12,6 +12,7 @@ import (
 	"github.com/vinterhall/vinterdb/proof/claim"
 	"github.com/vinterhall/vinterdb/proof/history"
 	"github.com/vinterhall/vinterdb/proof/merkle"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // ProveChanges proves the change list of a table name, or of one key, up to the selected height.
@@ -121,4 +122,17 @@ func (builder *changesBuilder) proveVacancy(vacancy history.Vacancy) (catalogRan
 func (builder *changesBuilder) mayReveal(version *state.Version) bool {
 	name, err := history.DecodeName(&version.Version)
 	return !builder.recordError(err) && (version.IsTombstone || builder.query.Grant.AllowsTable(name.Database, name.Table))
+}
+
+// FindInsertionHeight returns the height at which the row of version was inserted, or that of its predecessor at
+// maxDistance if that is later. Call it within ServeDocument, or while the stores cannot be closed.
+func (prover *Prover) FindInsertionHeight(id table.ID, version proof.Version, maxDistance int) (proof.Height, error) {
+	for distance := 0; distance < maxDistance && version.HasPrevious; distance++ {
+		previous, err := prover.source.State.ReadVersion(id, version.Previous)
+		if err != nil || previous.IsTombstone {
+			return version.Height, err
+		}
+		version = previous.Version
+	}
+	return version.Height, nil
 }

@@ -7,12 +7,10 @@ import (
 	"fmt"
 
 	"github.com/vinterhall/vinterdb/internal/audit"
-	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/claim"
 	"github.com/vinterhall/vinterdb/proof/history"
 	"github.com/vinterhall/vinterdb/proof/offline"
-	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // MaxBundleHistories is the largest number of rows whose changes BuildBundle includes.
@@ -62,7 +60,7 @@ func proveHistories(
 	}
 	totalBytes := 0
 	for _, row := range rows.Rows {
-		firstHeight, err := findHistoryStart(prover.State, rows.Schema.ID, row.Version)
+		firstHeight, err := prover.FindInsertionHeight(rows.Schema.ID, row.Version, maxEarlierVersionCount)
 		if err != nil {
 			return nil, err
 		}
@@ -84,17 +82,4 @@ func proveHistories(
 		histories = append(histories, *changes)
 	}
 	return histories, nil
-}
-
-// findHistoryStart returns the height at which the row of version was inserted, or that of its predecessor
-// at the distance maxEarlierVersionCount.
-func findHistoryStart(store *state.Store, id table.ID, version proof.Version) (proof.Height, error) {
-	for count := 0; count < maxEarlierVersionCount && version.HasPrevious; count++ {
-		previous, err := store.ReadVersion(id, version.Previous)
-		if err != nil || previous.IsTombstone {
-			return version.Height, err
-		}
-		version = previous.Version
-	}
-	return version.Height, nil
 }

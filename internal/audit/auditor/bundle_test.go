@@ -105,7 +105,7 @@ func TestBundleAttributesNoChangeOfAnotherTable(t *testing.T) {
 	dispute := newDispute(t)
 	dispute.recordSchemaChanges()
 	_, report := dispute.buildBundle(audit.Query{Table: offers, Key: []string{"2"}, Height: 11}, false)
-	require.Contains(t, report.Narrative.Earlier[3], "added column price decimal(12,2) NOT NULL (with 0.01 in earlier rows)")
+	require.Contains(t, report.Narrative.Earlier[2], "added column price decimal(12,2) NOT NULL (with 0.01 in earlier rows)")
 	_, report = dispute.buildBundle(audit.Query{Table: offers, Key: []string{"2"}, Height: 13}, false)
 	require.Contains(t, report.Narrative.Coverage[0], "has older changes")
 	_, report = dispute.buildBundle(audit.Query{Table: offers, Key: []string{"2"}, Height: 17}, false)
