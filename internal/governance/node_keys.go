@@ -142,6 +142,9 @@ func (admin PartyAdmin) RotateKey(ctx context.Context) (proof.PublicKey, error) 
 		err = retryUntilTimeout(ctx, isOutdatedViewError, func() error { return admin.registerNextKey(ctx, nextKey) })
 	}
 	if err == nil {
+		err = node.EmbedMembership(config.KeyFile+nextKeySuffix, config.GetMembershipPath())
+	}
+	if err == nil {
 		err = promoteNextKey(config.KeyFile)
 	}
 	if err != nil {
