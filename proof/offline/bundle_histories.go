@@ -73,8 +73,9 @@ func (document *bundleDocument) addHistories(trust *proof.Trust, report *Report,
 		}
 		report.FromHeight, report.IsIncomplete = report.Height+1, len(histories.gaps) > 0
 		report.mergeHistories(last)
-		narrative.Coverage = append(narrative.Coverage, fmt.Sprintf("From that moment until %s, these rows and their table's definition received %s. Rows that matched only later are not covered.",
-			formatTime(last.Timestamp, stateTimeLayout), report.formatChangeCount(len(report.Changes))))
+		narrative.Coverage = append(narrative.Coverage, fmt.Sprintf(
+			"From %s until %s, these rows and their table's definition received %s. Rows that matched only later are not covered.",
+			formatStateTime(rows), formatTime(last.Timestamp, stateTimeLayout), report.formatChangeCount(len(report.Changes))))
 	}
 	narrative.Earlier, narrative.Later = describeInSentences(report.EarlierChanges), describeInSentences(report.Changes)
 	narrative.Warnings = slices.Concat(histories.gaps, histories.notes, report.listImposedKeyWarnings())

@@ -44,7 +44,7 @@ i, small { color: #5b6b79; }
 <p>The command needs no network. It checks the proofs embedded in this file, and fails if any character of the report was edited.</p>
 <h2>Terms</h2>
 <p>The <b>ledger</b> is the members' shared record of all transactions. It grows in numbered batches, and a <b>height</b> is the number of a batch. Times are those of the batches, in UTC. A <b>row</b> is one record of a table, and <b>NULL</b> means that it has no value in a column.</p>
-<p>A member <b>countersigns</b> the ledger automatically, once its own server has computed the same results. That is not consent to anything in it. A <b>quorum</b> is the number of members that the network's rules require. The proofs hold if fewer members than a quorum collude.</p>
+<p>A member <b>countersigns</b> the ledger automatically, once its own server has computed the same results. That is not consent to anything in it. A <b>quorum</b> is the number of members that the network's rules require. The proofs hold if fewer members than a quorum collude. The <b>genesis file</b> lists the founding members and their public keys.</p>
 <p>The server of the named member signed each change; the user name is that member's own claim. The proofs show what the database contained, not that its content was true.</p>
 `
 

@@ -50,6 +50,9 @@ func describeInSentences(changes []Change) (sentences []string) {
 }
 
 func (change *Change) describeAction() string {
+	if change.Operation == history.OperationDropTable {
+		return "dropped the table, which deleted all its rows"
+	}
 	if change.TableChange != nil {
 		return operationPhrases[change.Operation] + ": " + strings.Join(change.Details, "; ")
 	}

@@ -81,8 +81,13 @@ func describeRange(selected rowSelection) string {
 	return phrase + note
 }
 
+// formatStateTime returns the requested time, or else that of the batch.
+func formatStateTime(verified *claim.VerifiedRows) string {
+	return formatTime(*cmp.Or(verified.Time, &verified.Header.Timestamp), stateTimeLayout)
+}
+
 func describeStateInWords(verified *claim.VerifiedRows) string {
-	return fmt.Sprintf("On %s, the table %s had %s%s.", formatTime(*cmp.Or(verified.Time, &verified.Header.Timestamp), stateTimeLayout),
+	return fmt.Sprintf("On %s, the table %s had %s%s.", formatStateTime(verified),
 		history.GetName(verified.Schema).Quote(), formatExactCount(len(verified.Rows), "row"),
 		describeRangeInWords(rowSelection{verified.Schema, verified.Range, verified.Rows}))
 }

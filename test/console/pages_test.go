@@ -152,7 +152,7 @@ func TestNetworkPageShowsLoadOutagesAndAlarms(t *testing.T) {
 	require.NoError(t, err)
 	service.Show(branch)
 	page.waitForText("An integrity alarm is active")
-	network.requireVerified(page.downloadFile("Download evidence", "evidence-*.json"), "authentic evidence of misbehavior")
+	network.requireVerified(page.downloadFile("Download evidence", "evidence-*.json"), "authentic evidence of misbehavior (fork)")
 	page.saveScreenshot("alarm")
 
 	network.KillNodes(verifierName)

@@ -34,7 +34,10 @@ func BuildBundle(ctx context.Context, prover *audit.Prover, trust *proof.Trust, 
 		}
 		lastHeight = max(lastHeight, newest.Statement.LastHeight)
 	}
-	changes, err := proveHistories(ctx, prover, trust, query, rows, lastHeight)
+	changes, err := proveHistories(ctx, prover, trust, query, rows, lastHeight, maxEarlierVersionCount)
+	if errors.Is(err, audit.ErrInvalidQuery) { // The proofs may fit without the earlier versions.
+		changes, err = proveHistories(ctx, prover, trust, query, rows, lastHeight, 0)
+	}
 	switch {
 	case err != nil && lastHeight > rows.Height:
 		return nil, fmt.Errorf("later changes cannot be included: %w", err)
@@ -49,7 +52,7 @@ func BuildBundle(ctx context.Context, prover *audit.Prover, trust *proof.Trust, 
 }
 
 func proveHistories(
-	ctx context.Context, prover *audit.Prover, trust *proof.Trust, query audit.Query, document *claim.RowsDocument, lastHeight proof.Height,
+	ctx context.Context, prover *audit.Prover, trust *proof.Trust, query audit.Query, document *claim.RowsDocument, lastHeight proof.Height, earlierVersionCount int,
 ) (histories []claim.ChangesDocument, err error) {
 	rows, err := document.Verify(trust)
 	if err != nil {
@@ -60,7 +63,7 @@ func proveHistories(
 	}
 	totalBytes := 0
 	for _, row := range rows.Rows {
-		firstHeight, err := prover.FindInsertionHeight(rows.Schema.ID, row.Version, maxEarlierVersionCount)
+		firstHeight, err := prover.FindInsertionHeight(rows.Schema.ID, row.Version, earlierVersionCount)
 		if err != nil {
 			return nil, err
 		}

@@ -46,7 +46,7 @@ async function renderRows(list, table, parameters) {
   function createHeading(column) {
     const [isSorted, isDescending] = [parameters.get("sort") === column, parameters.has("descending")];
     const direction = isSorted && !isDescending ? [["descending", "1"]] : [];
-    return [createLink(column, "tables", [...selection, ["sort", column], ...direction]), isSorted && (isDescending ? " ▼" : " ▲")];
+    return [createLink(column, "tables", [["table", table], ...selectParameters("time", "height"), ...search, ["sort", column], ...direction]), isSorted && (isDescending ? " ▼" : " ▲")];
   }
   const createRowLinks = ({ key, key_values: keyValues }) => [
     createLink("Timeline", "row", { table, height: list.height, key }), " · ",
