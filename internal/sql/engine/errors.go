@@ -103,11 +103,8 @@ func (abort *abortError) translate() *wire.Error {
 
 func (abort *abortError) describeDuplicateEntry() *wire.Error {
 	err := dml.NewDuplicateEntryError(abort.key)
-	if abort.position != 0 {
-		err.Message += fmt.Sprintf("; the transaction at position %d was aborted", abort.position)
-	}
 	if winner := abort.outcome.WinningPosition; winner != 0 {
-		err.Message += fmt.Sprintf("; the winning transaction is at position %d", winner)
+		err.Message += fmt.Sprintf("; the transaction at position %d was aborted; the winning transaction is at position %d", abort.position, winner)
 	}
 	return err
 }
