@@ -128,9 +128,12 @@ func TestRewriteOfLargeTableIsProvenWithoutItsCopies(t *testing.T) {
 	dispute.CommitWrites(1, schema, writes...)
 	dispute.AlterOffers(func(schema *table.Schema) { schema.Columns[2].Type.Scale = 3 })
 	query := audit.Query{Table: offers, FromHeight: dispute.Countersign().LastHeight}
-	require.Len(t, dispute.verifyDocument(dispute.proveChanges(query)).Changes, 1+103+len(writes))
+	complete := dispute.proveChanges(query)
+	require.Len(t, dispute.verifyDocument(complete).Changes, 1+103+len(writes))
 
-	dispute.Source.MaxDocumentBytes = 100_000
+	// The rows of the job's last step are required, and their number depends on its work limit. The limit here
+	// leaves room for half of the hexadecimal digits of the earlier rows.
+	dispute.Source.MaxDocumentBytes = len(encodeJSON(t, complete)) - len(complete.Tables[1].LiveVersions)
 	report := dispute.verifyDocument(connectFixture(t, dispute.Verifier).proveChanges(query))
 	require.Len(t, report.Changes, 1)
 	require.True(t, report.IsIncomplete)
