@@ -12,6 +12,7 @@ from that decision. The current ones are in [performance.md](../docs/performance
 | | [consortium-scale](consortium-scale.md) | Running forty parties |
 | | [commit-path](commit-path.md) | Early batches, two streams and slow siblings at forty parties |
 | | [format-versions](format-versions.md) | Running two format versions, and activating one safely |
+| | [operations](operations.md) | Keys, secrets and systemd units that survive a restore |
 | | [fault-suite](fault-suite.md) | Checking the guarantees from the clients' side |
 | | [load-generator](load-generator.md) | The benchmark's own CPU cost, and checks in bounded memory |
 | Ordering | [ordering-raft-log](ordering-raft-log.md) | The ledger as the Raft log, and elections |
@@ -40,6 +41,7 @@ from that decision. The current ones are in [performance.md](../docs/performance
 | | [state-indexes](state-indexes.md) | Index writes, absent keys and compaction |
 | | [background-work](background-work.md) | Heap growth, collections and other bursts behind the p99 |
 | | [state-transfer](state-transfer.md) | Copying and repairing state from an untrusted peer |
+| | [large-values](large-values.md) | Storing an unchanged large value once |
 | | [pruning](pruning.md) | Deleting history, and joining from the live rows |
 | | [archive](archive.md) | Sealing history into untrusted storage |
 | | [damaged-nodes](damaged-nodes.md) | A wrong state that is consistent in itself |
