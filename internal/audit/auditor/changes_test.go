@@ -133,7 +133,9 @@ func TestRewriteOfLargeTableIsProvenWithoutItsCopies(t *testing.T) {
 
 	// The rows of the job's last step are required, and their number depends on its work limit. The limit here
 	// leaves room for half of the hexadecimal digits of the earlier rows.
-	dispute.Source.MaxDocumentBytes = len(encodeJSON(t, complete)) - len(complete.Tables[1].LiveVersions)
+	const chargedBytesPerVersion = 32
+	rewritten := complete.Tables[1]
+	dispute.Source.MaxDocumentBytes = len(encodeJSON(t, complete)) + chargedBytesPerVersion*len(rewritten.Range.Versions) - len(rewritten.LiveVersions)
 	report := dispute.verifyDocument(connectFixture(t, dispute.Verifier).proveChanges(query))
 	require.Len(t, report.Changes, 1)
 	require.True(t, report.IsIncomplete)
