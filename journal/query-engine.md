@@ -30,6 +30,9 @@ CPU times below are from a loaded 8-core VM, where runs vary by up to a factor o
 
 The last one gains no time. It stays because it bounds the memory of a `GROUP BY` on a key.
 
+Short queries cost about what they did on the fast path that this engine replaces. In five alternating runs of `BenchmarkOrigin`, a point query took 20-26 µs of CPU
+against 17-23, ten rows 24-36 against 26-37, and a sort of 100 rows 78-108 against 75-110. A loss of up to a fifth would be hidden by that noise.
+
 ## Wrong guesses
 
 - **A secondary index row costs three scanned rows, and a seek four.** Profiles suggested about five and six.
@@ -51,4 +54,4 @@ With every threshold of parallel scans, cached lookups, early groups and top-N s
 ## Left
 
 A row costs about 300 ns in storage, and no index is covering, so MySQL needs less CPU for most scans and index joins. Sorting and window functions
-run on one core after a parallel scan. Nothing spills to disk.
+run on one core after a parallel scan. Nothing spills to disk. The reports have not been timed on an idle machine.
