@@ -15,6 +15,8 @@ type rangeRead struct {
 	txbody.Range
 	// baseRowCount is the number of committed rows in the range.
 	baseRowCount int
+	// isDelegated says that baseRowCount is only an estimate, so counting the rows again cannot show that none was removed.
+	isDelegated bool
 	// endsAtEntry says that the scan stopped at a row, whose entry gives Upper.
 	endsAtEntry bool
 }

@@ -125,7 +125,7 @@ func (check *refresher) validateRange(accessed *tableState, read *rangeRead) (bo
 		}
 		return check.validateNewVersions(id, read, proof.VersionIndex(begin), proof.VersionIndex(end))
 	}
-	if !check.chargeCost(scanCost) {
+	if read.isDelegated || !check.chargeCost(scanCost) {
 		return false, nil
 	}
 	iterator := check.snapshot.Scan(id, state.Range{Index: read.Index, Lower: read.Lower, Upper: read.Upper})

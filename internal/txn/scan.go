@@ -72,8 +72,7 @@ func (transaction *Transaction) DelegateScan(schema *table.Schema, bounds state.
 		if err != nil || len(accessed.writes) > 0 {
 			return nil, err
 		}
-		// The row count is unknown. This one makes a rescan too expensive for Refresh.
-		read := &rangeRead{Range: txbody.Range{Index: bounds.Index, Lower: bytes.Clone(bounds.Lower), Columns: columns}, baseRowCount: maxRefreshCost}
+		read := &rangeRead{Range: txbody.Range{Index: bounds.Index, Lower: bytes.Clone(bounds.Lower), Columns: columns}, baseRowCount: maxRefreshCost, isDelegated: true}
 		if len(bounds.Upper) > 0 {
 			read.Upper = bytes.Clone(bounds.Upper)
 		}

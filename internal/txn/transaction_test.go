@@ -2,6 +2,7 @@ package txn
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
+	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -102,6 +104,23 @@ func TestRefreshAfterLongRangeRead(t *testing.T) {
 		require.Equal(t, "committed", writer.runCommand("commit"))
 		require.Equal(t, scenario.expected, reader.runCommand("refresh"), scenario.write)
 	}
+}
+
+func TestRefreshDetectsADeletionFromADelegatedScan(t *testing.T) {
+	database := newDatabase(t, narrowColumnIDs, nil)
+	loader := database.beginSession(Options{})
+	for key := range maxRefreshCost + 1 {
+		require.Equal(t, "ok", loader.runCommand(fmt.Sprintf("insert %d 0 0 0 %[1]d", key)))
+	}
+	require.Equal(t, "committed", loader.runCommand("commit"))
+	reader, deleter := database.beginSession(Options{}), database.beginSession(Options{})
+	_, err := reader.transaction.DelegateScan(database.schema, state.Range{Index: database.schema.Indexes[0].ID}, 0)
+	require.NoError(t, err)
+	require.Equal(t, "ok", deleter.runCommand("delete 1"))
+	require.Equal(t, "committed", deleter.runCommand("commit"))
+	expectedHeight := reader.transaction.Height()
+	require.NoError(t, reader.transaction.refreshSnapshot(math.MaxInt))
+	require.Equal(t, expectedHeight, reader.transaction.Height())
 }
 
 func TestLimitsRefuseOnlyTheExcessWrite(t *testing.T) {
