@@ -122,12 +122,7 @@ func (load *paymentLoad) waitForReceipts(t *testing.T) (paths []string) {
 }
 
 func submitActivation(t *testing.T, network *clustertest.Cluster) clustertest.CommandResult {
-	path, configFlag := filepath.Join(t.TempDir(), "proposal.json"), "--config="+network.GetNode("party1-replica1").ConfigFile
-	clustertest.RunSuccessfully(t, "vinterdb", "proposal", "create", "activate-format", "2", configFlag, "--output", path)
-	for _, party := range network.Genesis.Parties {
-		clustertest.RunSuccessfully(t, "vinterdb", "proposal", "approve", path, "--genesis", network.GenesisFile, "--admin-key", network.GetKeyFile(party.Name))
-	}
-	return clustertest.RunCommand(t, "vinterdb", "proposal", "submit", path, configFlag)
+	return clustertest.RunCommand(t, "vinterdb", network.ApproveProposal("party1-replica1", "activate-format", "2")...)
 }
 
 func TestRollingUpgradeActivatesVersion2UnderLoad(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 )
 
-var seedCount = flag.Uint64("seeds", 4, "number of random sessions in TestOptimizedPlansMatchUnoptimizedOnes")
+var seedCount = flag.Uint64("seeds", 4, "number of random sessions for each generated workload")
 
 var differentialSchema = []string{
 	`CREATE TABLE items (
