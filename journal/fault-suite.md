@@ -174,3 +174,20 @@ Eight light and three heavy networks of ten faults each had no violation.
 ## After the last SQL fixes
 
 The three long runs were repeated at `baa722f` with the same seed, and passed with 619,155, 833,705 and 1,672,043 transactions. A killed leader cost at most 0.7 s, and several faults at once 3.0 s.
+
+## An independent check of format version 2
+
+The suite passed on code with the defects below. Reading the source found all of them; each has a regression test.
+
+| Defect | Why the tests missed it |
+|---|---|
+| An index scan did not record the lookup behind a value that had replaced a constant | It needs three statements on one column, and a rival write to the looked-up row |
+| `SKIP LOCKED` in a view or a write recorded no range; with `OFFSET` it skipped rows twice | The generators have no locking clause but `FOR UPDATE` |
+| `FOR UPDATE` moved to a snapshot in which its view had been replaced | The simulated node granted every lock at once |
+| The refresh of an old snapshot compared a parallel scan's row count with a placeholder of 128 | The placeholder was safe until a later change removed the bound on the refresh's cost |
+| A literal in a lookup's key expression entered the ledger | Only conditions and assignments were searched for thresholds |
+| A read that waited for over 750 ms accepted the report of a sibling that had restarted meanwhile | The sibling simulation has no restarts, and its reads do not wait. This one was not reproduced on real processes |
+
+No default network had three replica nodes per party, so the rule that skips one sibling never ran under faults. The activation scenario now has three.
+A holder of a named lock is rarely paused for its whole lease there. In a separate run, a sibling took the lock 15.0 s after SIGKILL and 15.8 s after SIGSTOP,
+and the resumed holder got error 3058 for COMMIT, an autocommit write and `ALTER TABLE`.
