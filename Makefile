@@ -20,7 +20,7 @@ demo: build
 dist:
 	rm -rf dist/$(DIST_NAME)
 	CGO_ENABLED=0 go build $(GO_FLAGS) -ldflags '-s -w $(LINK_FLAGS)' -o dist/$(DIST_NAME)/bin/ ./cmd/vinterdb ./cmd/vinterdb-audit ./cmd/vinterdb-verify
-	cp -R README.md CHANGELOG.md docs deploy examples verifiers dist/$(DIST_NAME)/
+	cp -R README.md CHANGELOG.md docs journal deploy examples verifiers dist/$(DIST_NAME)/
 	tar -C dist -czf dist/$(DIST_NAME).tar.gz $(DIST_NAME)
 
 # The packages under test/ each start networks of real processes, so they run one at a time.

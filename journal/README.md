@@ -1,8 +1,8 @@
 # Journal
 
 Each entry records one design decision: the problem, the options, their measurements and the wrong guesses. Its figures date
-from that decision. The current ones are in [performance.md](../docs/performance.md) and
-[capacity.md](../docs/capacity.md).
+from that decision. The current ones are in [performance.md](../docs/reference/performance.md) and
+[capacity.md](../docs/reference/capacity.md).
 
 | Area | Entry | Subject |
 |---|---|---|

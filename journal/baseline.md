@@ -25,7 +25,7 @@ compiled plans with deferred operations, larger batches, fewer wakeups.
 ## Connection counts, against the peers
 
 Single runs of 4-5 s on 26-28 cores of a 32-core VM, beside another job, in tx/s. † marks a second sweep. They chose the connection counts in
-`docs/performance.md`.
+`docs/reference/performance.md`.
 
 | Workload | System | 3† | 6† | 12† | 24 | 48† | 96 | 192† | 384 | 1,536 | 3,072† |
 |---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|

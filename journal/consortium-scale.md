@@ -69,7 +69,7 @@ commits wait for siblings. Both add directly to the p99, so the last run needs a
 
 ### 165 nodes
 
-The full topology ran on 166 VMs (b23fcd2); `docs/performance.md` has the tables. Throughput, fan-out, lag and durability held, and the p99 did not:
+The full topology ran on 166 VMs (b23fcd2); `docs/reference/performance.md` has the tables. Throughput, fan-out, lag and durability held, and the p99 did not:
 102 ms at 10,000 tx/s, and 171 ms in the best complete run at 50,000. The smaller topology had indeed hidden about 20 ms.
 
 The raw round trip explains only 7 or 8 ms of the tail. The rest is a sum with no single cause. For the parties at 40 ms and 50,000 tx/s, the means beyond the round trip are

@@ -2,7 +2,7 @@
 
 With 8 parties at a 30 ms round trip (L = 35 ms), a price that changed 100 times a second aborted 98% of its readers, and plain SELECT
 followed by UPDATE aborted half the time at 15 a second. [Row leases](hot-rows.md) helped only `FOR UPDATE`.
-[The manual](../docs/contention.md) describes the result.
+[The manual](../docs/guide/contention.md) describes the result.
 
 ## Before and after
 

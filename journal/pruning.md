@@ -16,7 +16,7 @@ release's single file is the first, so an upgrade converts nothing. Copying the 
 For old reads we considered sending the whole SQL statement to the verifier. That needs a SQL server there, with the session's variables and
 privileges, and covers neither receipts nor the feed. The stores instead fetch missing records and index ranges, so no reader above them changed.
 
-[docs/capacity.md](../docs/capacity.md) has the measurements: the disk under updates at 32eaeaf, and the replacement at 0f68069.
+[docs/reference/capacity.md](../docs/reference/capacity.md) has the measurements: the disk under updates at 32eaeaf, and the replacement at 0f68069.
 
 ## What went wrong
 

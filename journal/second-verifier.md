@@ -8,7 +8,7 @@ language cannot show that the specification is complete, because the prover and 
 ## Method
 
 A model that had seen none of the Go code or its package documentation wrote `verifiers/javascript`. Its inputs were
-`docs/formats.md`, `docs/proof-formats.md`, `docs/row-format.md`, the genesis file, four valid vectors and
+`docs/reference/formats.md`, `docs/reference/proof-formats.md`, `docs/reference/row-format.md`, the genesis file, four valid vectors and
 `expected.json`. It had also read a description of the architecture and the user guides, which specify no bytes.
 
 | Step | Result |

@@ -1,7 +1,7 @@
 # Figures of the last release of format version 1
 
 These measurements led up to f674e1a. They predate the [SQL engine](query-engine.md), the [commit path](commit-path.md),
-[contention scheduling](contention.md) and [pruning](pruning.md), and are the baseline of those entries. [Performance](../docs/performance.md) has the current figures.
+[contention scheduling](contention.md) and [pruning](pruning.md), and are the baseline of those entries. [Performance](../docs/reference/performance.md) has the current figures.
 
 Durability, signatures and TLS between nodes were on, and every `vinterdb bench` run passed its checks. Figures are single runs unless several are listed, and from
 a05a6a1 unless a section names another commit. The 32-core VM's instances differ in speed by 30% and more, so compare only within a table.
@@ -96,7 +96,7 @@ The killed replica node left 658 and 532 of its clients with an unknown outcome.
 ## Beside Galera and MariaDB
 
 `scripts/compare.py --rounds 3 --seconds 6` repeats this. Closed loop, three alternating rounds on the 32-core VM without core limits, each system with its load generator.
-Each connection count is the best of an earlier sweep. 400,000 rows are loaded, every node has a 2 GiB cache, and sysbench runs [without its JIT compiler](../docs/benchmark.md#comparing-with-mariadb-and-galera).
+Each connection count is the best of an earlier sweep. 400,000 rows are loaded, every node has a 2 GiB cache, and sysbench runs [without its JIT compiler](../docs/reference/benchmark.md#comparing-with-mariadb-and-galera).
 VinterDB runs three log nodes, three replica nodes and a verifier. Galera 26.4.23 runs three nodes at
 REPEATABLE READ, and MariaDB 10.11.19 one node at SERIALIZABLE.
 
@@ -183,7 +183,7 @@ On a loaded 8-core VM, a rewritten log took 0.1 s at 5,000 commits per second, a
 
 ## Other features
 
-Two runs of `scripts/features.py` on the 32-core VM. Times include starting the client. A long scan [uses several of a node's 8 threads](../docs/queries.md#large-queries), and one in MariaDB.
+Two runs of `scripts/features.py` on the 32-core VM. Times include starting the client. A long scan [uses several of a node's 8 threads](../docs/reference/queries.md#large-queries), and one in MariaDB.
 
 | Milliseconds | VinterDB, 100,000 rows | MariaDB, 100,000 rows | VinterDB, 1,000,000 rows | MariaDB, 1,000,000 rows |
 |---|--:|--:|--:|--:|
@@ -220,7 +220,7 @@ scripts/capacity.sh DATA_DIRECTORY 200000000 verifier OUTPUT_PREFIX COMMAND...
 ```
 
 `COMMAND` runs its arguments on 4 cores and in a control group with 2 GiB of memory, page cache included. A node then defaults to 512 MiB of caches.
-The largest size needs 62 GB of disk. [`replaybench`](../docs/benchmark.md#replay) runs a node's stores, replay and prover without the network and SQL. Each
+The largest size needs 62 GB of disk. [`replaybench`](../docs/reference/benchmark.md#replay) runs a node's stores, replay and prover without the network and SQL. Each
 run warms up with a million new rows, then measures 6.4 million `trade` transactions in batches of 100, which add 5 million more.
 
 The figures are from 86affe5 on a 32-core AMD EPYC VM with one disk. The first two columns have the median of three and the mean of two runs; the others are single
@@ -263,11 +263,11 @@ third column, from the busier period, gives 1.47 and 1.87. Profiles attribute th
 - Reads and proofs are 500 each, for uniformly chosen keys, while 50,000 transactions per second are replayed. A proof is built, encoded and verified at
   the newest countersigned height.
 - A start begins with an empty page cache and ends at the last stored batch. After SIGKILL it replayed the 97,000 to 417,000 transactions since the last
-  [sync point](../docs/storage.md#writes-and-recovery). The start of 8.9 s spent 7.2 s opening its files. Most of an open is random reads for the conflict window, which were serial at that commit and are now parallel.
+  [sync point](../docs/internals/storage.md#writes-and-recovery). The start of 8.9 s spent 7.2 s opening its files. Most of an open is random reads for the conflict window, which were serial at that commit and are now parallel.
 
 ## Long runs of the fault suite
 
-The three [long runs](../docs/testing.md#fault-suite), on a 32-core VM, found no violation. [fault-suite](fault-suite.md) has their history.
+The three [long runs](../docs/internals/testing.md#fault-suite), on a 32-core VM, found no violation. [fault-suite](fault-suite.md) has their history.
 
 | | Light | Heavy | Peak |
 |---|--:|--:|--:|
@@ -312,5 +312,5 @@ reads and aborts, on a machine that the 20 networks overloaded. The last column 
 
 With several faults at once, on any nodes, the longest times were 2.9 s and 5.4 s. In the heavy and peak runs no round took over 1.3 s on either VM.
 
-The [ordering simulation](../docs/testing.md#ordering-simulation) passes seeds 1 to 10,000, with 274,399 stops, 47,129 restored disks, 33,461
+The [ordering simulation](../docs/internals/testing.md#ordering-simulation) passes seeds 1 to 10,000, with 274,399 stops, 47,129 restored disks, 33,461
 partitions, 4,058 replaced log nodes and 1,325,039 transactions.

@@ -1,6 +1,6 @@
 // Package proof defines every hashed or signed format of a VinterDB ledger, and verifies receipts,
 // countersigned statements and evidence against a genesis file. It imports no server code.
-// docs/formats.md specifies the bytes.
+// docs/reference/formats.md specifies the bytes.
 //
 // By convention, Append methods encode, Decode functions consume a whole buffer, and Read functions
 // consume one value from a canon.Reader. Decoded byte slices alias the input.

@@ -2,7 +2,7 @@
 """Writes a weight file and an expansion file of proof/table/weights from a MySQL 8 server's WEIGHT_STRING.
 
 Usage: collation-weights.py COLLATION OUTPUT_PREFIX MYSQL_COMMAND...
-docs/row-format.md specifies the files.
+docs/reference/row-format.md specifies the files.
 """
 import subprocess
 import sys

@@ -141,7 +141,7 @@ func (model *model) exportRows(name string, height proof.Height) map[string]mode
 	return rows
 }
 
-// rebuildTable follows the procedure in docs/change-lists.md.
+// rebuildTable follows the procedure in docs/reference/change-lists.md.
 func (model *model) rebuildTable(report *offline.Report) map[string]modelRow {
 	name := report.Table
 	for _, change := range slices.Backward(report.Changes) {

@@ -1,5 +1,5 @@
 // Package bench is the self-checking load generator behind `vinterdb bench`.
-// docs/benchmark.md defines its workloads, figures and checks.
+// docs/reference/benchmark.md defines its workloads, figures and checks.
 package bench
 
 import (

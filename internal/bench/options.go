@@ -10,7 +10,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/bench/tpcc"
 )
 
-// Workload names a mix of transactions. docs/benchmark.md defines each.
+// Workload names a mix of transactions. docs/reference/benchmark.md defines each.
 type Workload string
 
 const (

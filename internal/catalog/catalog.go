@@ -1,5 +1,5 @@
 // Package catalog defines the system tables, and an immutable in-memory view of those that describe
-// databases, tables, views and running schema changes. docs/transaction-format.md specifies their rows.
+// databases, tables, views and running schema changes. docs/reference/transaction-format.md specifies their rows.
 package catalog
 
 import (

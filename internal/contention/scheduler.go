@@ -1,6 +1,6 @@
 // Package contention is the origin's side of scheduling transactions around contended rows. It learns from the
 // aborts in the ledger which columns are contended, and makes their readers wait for a pending commit, a lock,
-// a lease or the end of a write slot. docs/contention.md describes the behavior.
+// a lease or the end of a write slot. docs/guide/contention.md describes the behavior.
 package contention
 
 import (

@@ -1,6 +1,6 @@
 // Package governance founds a network and changes its membership, without any place that holds two
 // organizations' private keys. Organizations exchange only public files: descriptors, the genesis
-// file, proposals and membership files. docs/membership.md describes the procedures.
+// file, proposals and membership files. docs/guide/membership.md describes the procedures.
 package governance
 
 import (

@@ -2,7 +2,7 @@
 //
 // Segment files are the only write-ahead log: they are append-only, and Sync flushes nothing else.
 // The index and the tree are derived from them and synced at sync points, from the last of which
-// Open scans forward. docs/ledger-storage.md specifies the files.
+// Open scans forward. docs/internals/ledger-storage.md specifies the files.
 package ledger
 
 import (

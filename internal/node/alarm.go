@@ -28,7 +28,7 @@ const (
 // ErrAlarmNotFound means that no alarm has the requested ID, or that it has no evidence.
 var ErrAlarmNotFound = errors.New("alarm not found")
 
-// AlarmKind classifies an integrity alarm. docs/runbook.md has an entry for each kind.
+// AlarmKind classifies an integrity alarm. docs/guide/runbook.md has an entry for each kind.
 type AlarmKind string
 
 // The kinds of alarm.

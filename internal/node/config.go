@@ -19,7 +19,7 @@ import (
 // ConfigVersion is the configuration file format that this binary reads and writes.
 const ConfigVersion = 1
 
-// Config is a node's TOML configuration file; docs/configuration.md is its reference. It holds no
+// Config is a node's TOML configuration file; docs/reference/configuration.md is its reference. It holds no
 // secrets, only the paths of files that do. Relative paths start at the file's directory. A zero
 // value selects the default of the package that uses the setting.
 type Config struct {

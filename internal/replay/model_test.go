@@ -8,7 +8,7 @@ import (
 	"github.com/vinterhall/vinterdb/proof/format"
 )
 
-// The model restates the rules of docs/replay.md as simply as possible. It shares no code with replay: it
+// The model restates the rules of docs/internals/replay.md as simply as possible. It shares no code with replay: it
 // copies the whole database for each transaction, keeps every write, and checks constraints by brute force.
 //
 // Table 0 is parents(id, code UNIQUE, category INDEXED, quantity CHECK >= 0).

@@ -1,6 +1,6 @@
 // Package replay is the deterministic function from a state and a batch to outcomes, row versions and a
 // state digest. No result depends on a clock, on map order, on local configuration or on the content of
-// a cache. Everything in a batch is untrusted. docs/replay.md states the rules.
+// a cache. Everything in a batch is untrusted. docs/internals/replay.md states the rules.
 package replay
 
 import (

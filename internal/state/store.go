@@ -1,5 +1,5 @@
 // Package state stores the result of replaying the ledger: every version of every row, the Merkle
-// trees over them, the indexes, and each height's outcomes and digest. docs/storage.md describes the
+// trees over them, the indexes, and each height's outcomes and digest. docs/internals/storage.md describes the
 // layout.
 //
 // One Writer at a time applies a batch in memory, while later ones may already queue their writes.

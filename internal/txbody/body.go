@@ -1,6 +1,6 @@
 // Package txbody defines the body of a transaction: what it read, what it writes and which schema
 // commands it runs. The origin encodes a body and replay decodes it.
-// docs/transaction-format.md specifies the bytes.
+// docs/reference/transaction-format.md specifies the bytes.
 package txbody
 
 import (

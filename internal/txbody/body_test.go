@@ -64,7 +64,7 @@ func TestDecoderKeepsEarlierResultsAndRejectsEveryTruncation(t *testing.T) {
 	}
 }
 
-// docs/transaction-format.md shows the same bytes.
+// docs/reference/transaction-format.md shows the same bytes.
 func TestEncodingVector(t *testing.T) {
 	key := []byte{0x81, 0x07}
 	body := Body{SnapshotHeight: 812, Tables: []TableAccess{{

@@ -4,7 +4,7 @@
 // Invariant: everything that the caller has observed is what it would have observed by running the whole
 // transaction on the current snapshot, and the body's reads and assertions make replay abort unless the
 // same is true at the transaction's ledger position. A transaction without writes is therefore
-// serializable at its snapshot and needs no commit. docs/transactions.md describes the behavior.
+// serializable at its snapshot and needs no commit. docs/guide/transactions.md describes the behavior.
 package txn
 
 import (

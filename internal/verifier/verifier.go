@@ -1,6 +1,6 @@
 // Package verifier implements the verifier role, which has two independent loops. The countersigner
 // signs a statement for every interval that the node has replayed. The witness compares checkpoints
-// with other nodes and never waits for replay. docs/verification.md describes both.
+// with other nodes and never waits for replay. docs/internals/verification.md describes both.
 package verifier
 
 import (

@@ -1,6 +1,6 @@
 // Package claim defines and verifies proofs about table contents: rows, their absence, complete key
 // ranges, changes and exports. Each proof rests on one countersigned statement and needs only the
-// genesis file. docs/proof-formats.md specifies the documents.
+// genesis file. docs/reference/proof-formats.md specifies the documents.
 package claim
 
 import (

@@ -16,7 +16,7 @@ import (
 	"github.com/vinterhall/vinterdb/proof/format"
 )
 
-// The expected bytes are the example in docs/row-format.md.
+// The expected bytes are the example in docs/reference/row-format.md.
 func TestEncodingsAreFrozen(t *testing.T) {
 	schema := newOffersSchema(t)
 	require.Equal(t, "05d804"+"0b04c3857361"+"0d9d1f"+"10", hex.EncodeToString(schema.AppendRow(nil, offerValues)))

@@ -1,7 +1,7 @@
 // Package table defines column types, values, schemas and the canonical encodings of rows and keys.
 //
 // Everything here is part of the state digest, so no result depends on floating-point arithmetic,
-// the platform or the Unicode version of the Go release. docs/row-format.md specifies the bytes.
+// the platform or the Unicode version of the Go release. docs/reference/row-format.md specifies the bytes.
 package table
 
 import (

@@ -1,6 +1,6 @@
 // Package differential runs generated statements on MySQL 8.4 and on VinterDB, and requires
 // the same rows, affected-row counts and error numbers. The generators avoid the
-// differences that docs/sql-compatibility.md lists.
+// differences that docs/reference/sql-compatibility.md lists.
 package differential
 
 import (

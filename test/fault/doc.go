@@ -1,5 +1,5 @@
 // Package fault runs real nodes under load, injects faults, records what the clients send and
-// receive, and checks that history against docs/guarantees.md.
+// receive, and checks that history against docs/reference/guarantees.md.
 //
 // By default it injects each kind of fault once. A long run divides its faults among networks that
 // run in parallel:

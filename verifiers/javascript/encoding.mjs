@@ -1,4 +1,4 @@
-// The primitive types of docs/formats.md. A type has validate(value, path), which checks a parsed JSON value, and
+// The primitive types of docs/reference/formats.md. A type has validate(value, path), which checks a parsed JSON value, and
 // encode(value), which returns its hashed bytes. Integers are BigInt values and byte strings are hexadecimal.
 import { check, checkEqual } from './errors.mjs';
 

@@ -1,4 +1,4 @@
-// The structures of docs/formats.md and the documents of docs/proof-formats.md.
+// The structures of docs/reference/formats.md and the documents of docs/reference/proof-formats.md.
 import {
   bytes, concatenate, defineFixedBytes, defineList, defineOptional, defineStructure, defineUnion, string, uvarint, varint,
 } from './encoding.mjs';

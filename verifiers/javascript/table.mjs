@@ -1,4 +1,4 @@
-// Rows and schemas, as in docs/row-format.md.
+// Rows and schemas, as in docs/reference/row-format.md.
 import { Reader } from './encoding.mjs';
 import { check } from './errors.mjs';
 import { formatValue } from './values.mjs';

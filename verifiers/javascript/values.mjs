@@ -1,4 +1,4 @@
-// The text form of values, as in docs/row-format.md.
+// The text form of values, as in docs/reference/row-format.md.
 const MICROSECONDS_PER_SECOND = 1_000_000n;
 
 const padDigits = (number, digitCount) => String(number).padStart(digitCount, '0');

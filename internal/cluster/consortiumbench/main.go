@@ -1,5 +1,5 @@
 // Command consortiumbench sets up a network on several machines, and stands in for most of its parties.
-// docs/benchmark.md describes it.
+// docs/reference/benchmark.md describes it.
 package main
 
 import (

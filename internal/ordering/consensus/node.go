@@ -1,5 +1,5 @@
 // Package consensus is the logic of a log node: Raft, batching, checkpoints, the restart rule and
-// changes of the voters. docs/ordering.md explains the protocol.
+// changes of the voters. docs/internals/ordering.md explains the protocol.
 //
 // A Node is a deterministic state machine. It has no goroutines and reaches the clock, the network
 // and the disk only through Environment and Log, so the simulation runs the same code as production.

@@ -1,5 +1,5 @@
 // Command replaybench measures the cost of replay on a generated or recorded trade ledger.
-// docs/replay.md describes it.
+// docs/internals/replay.md describes it.
 package main
 
 import (

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// Guarantee names one checked statement of docs/guarantees.md.
+// Guarantee names one checked statement of docs/reference/guarantees.md.
 type Guarantee string
 
 const (

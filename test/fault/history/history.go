@@ -1,5 +1,5 @@
 // Package history defines what clients observed during a fault test, and checks that record against
-// the guarantees in docs/guarantees.md. It imports no server code.
+// the guarantees in docs/reference/guarantees.md. It imports no server code.
 //
 // The main data type is the append-only list of unique elements. The final content of a list gives
 // the order of its writes, and each read names the exact version that it saw, so the dependencies
