@@ -49,7 +49,7 @@ func TestSQLQueriesVerifiedExportsOffline(t *testing.T) {
 		"SELECT * FROM offers AS OF 1":                 "An export has",
 		"SELECT LEDGER_DIGEST(1)":                      "An export has",
 		"SELECT * FROM ledger.batches":                 "An export has",
-		"SELECT * FROM LEDGER_CHANGES('offers', 1, 2)": "not found",
+		"SELECT * FROM LEDGER_CHANGES('offers', 1, 2)": "no ledger or history",
 	} {
 		requireFailure(t, runSQL(script, offers), cli.ExitError, expectedMessage)
 	}
