@@ -16,6 +16,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/durable"
 	"github.com/vinterhall/vinterdb/internal/node"
 	"github.com/vinterhall/vinterdb/internal/notify"
+	"github.com/vinterhall/vinterdb/internal/readthrough"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/internal/verifierclient"
 	"github.com/vinterhall/vinterdb/proof"
@@ -130,14 +131,17 @@ func (checker *rootChecker) pollWhileUnconfirmed(ctx context.Context) error {
 	}
 }
 
-// compareRoots waits for the statement's height. isComparable is false while the ledger awaits a repair.
+// compareRoots waits for the statement's height. isComparable is false while the ledger awaits a repair, and for a
+// pruned height that the verifier does not supply.
 func (checker *rootChecker) compareRoots(ctx context.Context, statement proof.Statement) (mismatch *rootMismatch, isComparable bool, err error) {
 	follower := checker.follower
 	if err := follower.State.WaitForHeight(ctx, statement.LastHeight); err != nil {
 		return nil, false, err
 	}
 	resultRoot, err := follower.State.ResultRootAt(statement.LastHeight)
-	if err != nil {
+	if errors.Is(err, readthrough.ErrUnavailable) {
+		return nil, false, nil
+	} else if err != nil {
 		return nil, false, err
 	}
 	logRoot, isComparable := checker.readVerifiedLogRoot(statement)
