@@ -63,6 +63,15 @@ func (store *Store) SealBefore(ctx context.Context, cutoff proof.Timestamp, maxH
 	return err
 }
 
+// IsSealed reports whether reading the batch at height can wait for the archive.
+func (store *Store) IsSealed(height proof.Height) bool {
+	if entry, _ := store.cache.findEntry(height); entry.batch != nil || checkHeight(height, store.Height()) != nil {
+		return false
+	}
+	entry, err := store.readIndexEntry(height)
+	return err == nil && store.segments.isSealed(entry.start.segment())
+}
+
 func (store *Store) sealSegment(ctx context.Context, number uint32) error {
 	path := store.getPath(formatSegmentName(number))
 	content, err := durable.ReadFile(store.options.FS, path)

@@ -117,6 +117,17 @@ func (reader *segmentReader) readAt(destination []byte, start location) error {
 	}
 }
 
+func (reader *segmentReader) isSealed(number uint32) bool {
+	reader.mutex.RLock()
+	defer reader.mutex.RUnlock()
+	if file := reader.files[number]; file != nil {
+		_, isSealed := file.(*archive.File)
+		return isSealed
+	}
+	_, err := reader.options.FS.Stat(reader.options.FS.PathJoin(reader.options.Directory, formatSegmentName(number)))
+	return errors.Is(err, fs.ErrNotExist)
+}
+
 func (reader *segmentReader) openSegment(number uint32) error {
 	reader.mutex.Lock()
 	defer reader.mutex.Unlock()

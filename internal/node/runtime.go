@@ -13,7 +13,6 @@ import (
 	"net"
 	"net/http"
 	"strconv"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -152,10 +151,6 @@ func newRuntime(config Config, fs vfs.FS, logger *slog.Logger) (*Runtime, error)
 	}
 	if err != nil {
 		return nil, err
-	}
-	// Consensus reads old batches for a peer that is far behind, and must not wait for a network service.
-	if identity.Self.Role == proof.RoleLog && strings.HasPrefix(config.Storage.ArchiveURL, "s3:") {
-		return nil, errors.New("storage.archive_url of a log node must be a file:// URL")
 	}
 	runtime.registerCommonMetrics()
 	runtime.registerCommonEndpoints()

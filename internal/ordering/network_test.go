@@ -29,7 +29,8 @@ type testNetwork struct {
 	t        testing.TB
 	logNames []string
 	// stopFuncs stop a node and return its error.
-	stopFuncs map[string]func() error
+	stopFuncs  map[string]func() error
+	editConfig func(name string, config *node.Config)
 }
 
 func openNetwork(t testing.TB, logNodeCount int) *testNetwork {
@@ -37,7 +38,7 @@ func openNetwork(t testing.TB, logNodeCount int) *testNetwork {
 	topology.BasePort = clustertest.ReservePorts(t, topology.CountPorts())
 	opened, err := cluster.Open(cluster.Options{Topology: topology, DataDirectory: t.TempDir()})
 	require.NoError(t, err)
-	network := &testNetwork{opened, t, cluster.ListNames(opened.ListNodes(proof.RoleLog)), map[string]func() error{}}
+	network := &testNetwork{opened, t, cluster.ListNames(opened.ListNodes(proof.RoleLog)), map[string]func() error{}, func(string, *node.Config) {}}
 	t.Cleanup(func() {
 		for _, name := range network.logNames {
 			require.NoError(t, network.stopNode(name))
@@ -64,6 +65,7 @@ func (network *testNetwork) getNode(name string) cluster.Node {
 func (network *testNetwork) loadConfig(name string) (node.Config, node.Identity) {
 	config, err := node.LoadConfig(network.getNode(name).ConfigFile)
 	require.NoError(network.t, err)
+	network.editConfig(name, &config)
 	identity, err := node.LoadIdentity(config)
 	require.NoError(network.t, err)
 	return config, identity

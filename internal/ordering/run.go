@@ -89,7 +89,8 @@ func (service *logNode) serve(ctx context.Context) error {
 		service.mutex.Unlock()
 		service.links.group.Wait()
 	}()
-	if err := service.startCore(); err != nil {
+	prefetcher := newBatchPrefetcher(service.store)
+	if err := service.startCore(prefetcher); err != nil {
 		return err
 	}
 	service.registerOperatorInterface()
@@ -99,8 +100,9 @@ func (service *logNode) serve(ctx context.Context) error {
 
 	group.Go(func() error { return service.runTimer(workContext) })
 	group.Go(func() error { return service.runSyncs(workContext) })
+	group.Go(func() error { return prefetcher.run(workContext) })
 	group.Go(func() error {
-		return integrity.MaintainLedger(workContext, service.runtime, service.store, service.store.Height)
+		return integrity.MaintainLedger(workContext, service.runtime, service.store, service.getMaxSealedHeight)
 	})
 	group.Go(func() error {
 		leases.Run(workContext)
@@ -118,7 +120,7 @@ func (service *logNode) serve(ctx context.Context) error {
 	return nil
 }
 
-func (service *logNode) startCore() error {
+func (service *logNode) startCore(catchUpReader consensus.BatchReader) error {
 	runtime := service.runtime
 	hardState, err := loadHardState(runtime.FS, runtime.GetDataPath(hardStateFileName))
 	if err != nil {
@@ -132,7 +134,7 @@ func (service *logNode) startCore() error {
 	_, _ = cryptorand.Read(seed[:])
 	service.core, err = consensus.New(consensus.Config{
 		Self: runtime.Self.ID, PrivateKey: runtime.PrivateKey, Membership: runtime.InitialMembership, Predecessors: predecessors,
-		Log: service.store, HardState: hardState, Mark: service.marks.load(),
+		Log: service.store, CatchUpReader: catchUpReader, HardState: hardState, Mark: service.marks.load(),
 		Environment: service, Random: rand.New(rand.NewChaCha8(seed)), Logger: runtime.Logger,
 	})
 	if err != nil {

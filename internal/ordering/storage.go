@@ -44,6 +44,13 @@ func openLedger(runtime *node.Runtime) (*ledger.Store, error) {
 	return ledger.Open(options)
 }
 
+// getMaxSealedHeight keeps the headers local that consensus reads for its own decisions: those from the checkpoint on,
+// and the last ones that each start a term.
+func (service *logNode) getMaxSealedHeight() proof.Height {
+	const localBatchCount = 64
+	return max(service.store.CheckpointHeight(), localBatchCount) - localBatchCount
+}
+
 func appendHardState(buffer []byte, state consensus.HardState) []byte {
 	return canon.AppendUint32(canon.AppendUint64(buffer, state.Term), state.Vote)
 }

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -28,6 +29,16 @@ type S3Server struct {
 	// Delay is the time.Duration added to each request.
 	Delay        atomic.Int64
 	RequestCount atomic.Int64
+
+	suspension sync.RWMutex
+}
+
+// SuspendRequests leaves every request unanswered until resume is called or the test ends.
+func (server *S3Server) SuspendRequests(t testing.TB) (resume func()) {
+	server.suspension.Lock()
+	resume = sync.OnceFunc(server.suspension.Unlock)
+	t.Cleanup(resume)
+	return resume
 }
 
 // StartS3Server also puts the server's credentials into the environment of this process and its later children.
@@ -51,6 +62,8 @@ func StartS3Server(t testing.TB) *S3Server {
 	forwarder := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
 	proxy := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		server.RequestCount.Add(1)
+		server.suspension.RLock()
+		defer server.suspension.RUnlock()
 		time.Sleep(time.Duration(server.Delay.Load()))
 		if server.IsDown.Load() {
 			response.WriteHeader(http.StatusInsufficientStorage)

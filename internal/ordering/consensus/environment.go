@@ -22,9 +22,14 @@ type Log interface {
 	LastHeader() proof.Header
 	// Membership includes the changes in batches above the checkpoint.
 	Membership() *proof.MembershipHistory
+	BatchReader
+	RootAt(height proof.Height) (proof.Hash, error)
+}
+
+// BatchReader reads the batches of a Log.
+type BatchReader interface {
 	ReadHeader(height proof.Height) (proof.Header, error)
 	ReadEncodedBatch(height proof.Height) ([]byte, error)
-	RootAt(height proof.Height) (proof.Hash, error)
 }
 
 // Environment performs a Node's effects. No method may block or call back into the Node.

@@ -21,7 +21,7 @@ import (
 // noDeadline is later than every reading of the monotonic clock.
 const noDeadline = time.Duration(math.MaxInt64)
 
-// Config configures a Node. Every field except Predecessors and Mark is required.
+// Config configures a Node. Every field except Predecessors, CatchUpReader and Mark is required.
 type Config struct {
 	Self       proof.NodeID
 	PrivateKey ed25519.PrivateKey
@@ -32,7 +32,10 @@ type Config struct {
 	// one node they are the only source of the batches.
 	Predecessors []proof.Node
 	Log          Log
-	HardState    HardState
+	// CatchUpReader replaces Log for the reads that a lagging peer causes. It may fail below the checkpoint
+	// instead of waiting for an archive, because those reads are retried.
+	CatchUpReader BatchReader
+	HardState     HardState
 	// Mark is the last one stored, or nil if it has been lost.
 	Mark        *Mark
 	Environment Environment
@@ -76,6 +79,9 @@ type Node struct {
 
 // New starts a node. Unless config.Mark shows that the disk is current, it starts in recovery.
 func New(config Config) (*Node, error) {
+	if config.CatchUpReader == nil {
+		config.CatchUpReader = config.Log
+	}
 	node := &Node{
 		config: config, log: config.Log, environment: config.Environment, logger: config.Logger,
 		incarnation: config.Random.Uint64() | 1, hardState: config.HardState,

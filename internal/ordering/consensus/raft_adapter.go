@@ -34,6 +34,7 @@ func (node *Node) startRaft() {
 		ID: uint64(node.config.Self),
 		Storage: raftStorage{
 			log:       node.log,
+			batches:   node.config.CatchUpReader,
 			hardState: &raftpb.HardState{Term: new(node.hardState.Term), Vote: new(uint64(node.hardState.Vote)), Commit: &committed},
 			confState: &raftpb.ConfState{Voters: listRaftIDs(node.voters.incoming), VotersOutgoing: listRaftIDs(node.voters.outgoing), AutoLeave: new(false)},
 		},
@@ -56,6 +57,7 @@ func (node *Node) startRaft() {
 // raftStorage presents a Log to the Raft library. The log is never compacted, so it has no snapshots.
 type raftStorage struct {
 	log       Log
+	batches   BatchReader
 	hardState *raftpb.HardState
 	confState *raftpb.ConfState
 }
@@ -65,9 +67,9 @@ func (storage raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState,
 }
 
 func (storage raftStorage) Entries(begin, end, maxBytes uint64) (entries []*raftpb.Entry, _ error) {
-	batches, err := readEncodedBatches(storage.log, proof.Height(begin), proof.Height(min(end, begin+maxMessageBatches)-1), maxBytes)
+	batches, err := readEncodedBatches(storage.batches, proof.Height(begin), proof.Height(min(end, begin+maxMessageBatches)-1), maxBytes)
 	if err != nil && proof.Height(begin) <= storage.log.CheckpointHeight() {
-		// Only a lagging follower needs these batches. The library retries while the scrubber repairs them.
+		// Only a lagging follower needs these batches. The library retries while they are repaired or fetched from the archive.
 		return nil, raft.ErrCompacted
 	}
 	stopOnError(err)
@@ -79,8 +81,8 @@ func (storage raftStorage) Entries(begin, end, maxBytes uint64) (entries []*raft
 
 func (storage raftStorage) Term(index uint64) (uint64, error) {
 	if height := proof.Height(index); height > 0 && height < storage.log.CheckpointHeight() {
-		header, err := storage.log.ReadHeader(height)
-		if err != nil { // As in Entries. The batch can also be in an archive that is not mounted.
+		header, err := storage.batches.ReadHeader(height)
+		if err != nil { // As in Entries.
 			return 0, raft.ErrCompacted
 		}
 		return header.Term, nil
@@ -102,14 +104,16 @@ func newRaftEntry(header proof.Header, encoded []byte) *raftpb.Entry {
 	return &raftpb.Entry{Term: new(header.Term), Index: new(uint64(header.Height)), Data: encoded}
 }
 
-// readEncodedBatches returns the longest prefix of the batches [first, last] that fits in maxBytes,
-// and at least one batch unless the range is empty.
-func readEncodedBatches(log Log, first, last proof.Height, maxBytes uint64) (batches [][]byte, _ error) {
+// readEncodedBatches returns the longest prefix of the batches [first, last] that is readable and fits in
+// maxBytes, and at least one batch unless the range is empty.
+func readEncodedBatches(log BatchReader, first, last proof.Height, maxBytes uint64) (batches [][]byte, _ error) {
 	var totalBytes uint64
 	for height := first; height <= last; height++ {
 		encoded, err := log.ReadEncodedBatch(height)
-		if err != nil {
+		if err != nil && len(batches) == 0 {
 			return nil, err
+		} else if err != nil {
+			break
 		}
 		if totalBytes += uint64(len(encoded)); totalBytes > maxBytes && len(batches) > 0 {
 			break

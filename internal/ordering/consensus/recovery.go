@@ -132,10 +132,10 @@ func (request fetchRequest) deliver(node *Node, sender proof.NodeID) {
 	}
 	commonHeight := request.verifiedHeight
 	// An unreadable header, which can be archived, only makes the reply start earlier.
-	if header, err := node.log.ReadHeader(min(max(request.last.Height, 1), node.getLastEntry().Height)); err == nil && (EntryID{header.Term, header.Height}) == request.last {
+	if header, err := node.config.CatchUpReader.ReadHeader(min(max(request.last.Height, 1), node.getLastEntry().Height)); err == nil && (EntryID{header.Term, header.Height}) == request.last {
 		commonHeight = request.last.Height
 	}
-	batches, err := readEncodedBatches(node.log, min(commonHeight, checkpoint.Height)+1, min(commonHeight+maxFetchBatches, checkpoint.Height), maxFetchBytes)
+	batches, err := readEncodedBatches(node.config.CatchUpReader, min(commonHeight, checkpoint.Height)+1, min(commonHeight+maxFetchBatches, checkpoint.Height), maxFetchBytes)
 	if err != nil {
 		node.logger.Warn("cannot serve batches to a recovering node", "peer_id", sender, "error", err)
 		return
