@@ -18,9 +18,13 @@ privileges, and covers neither receipts nor the feed. The stores instead fetch m
 
 [docs/reference/capacity.md](../docs/reference/capacity.md) has the measurements: the disk under updates at 32eaeaf, and the replacement at 0f68069.
 
+Under disk pressure a quorum statement replaces the own verifier's answer. Asking each signer for its synced state height would need a service between parties, and adds
+nothing: a signer has synced the ledger, from which the state follows. A verifier does not seal early, because with a local archive that stores its live rows twice.
+
 ## What went wrong
 
 - The sweep of a dropped index also needs a height threshold. A test that overlaps reads with pruning found that.
+- A restarted node exited if its verifier was down and another verifier sent a quorum statement about a pruned height, because it could not read its own root there.
 - One Pebble commit per swept key space made the power loss test take 190 s.
 - A join failed if a table's version count was exactly a multiple of the segment alignment.
 - Unexplained: in the last seconds of the replacement with 20 million rows, commits stopped. The verifier then did not exit within 15 s, and the network did not
@@ -28,6 +32,5 @@ privileges, and covers neither receipts nor the feed. The stores instead fetch m
 
 ## Left out
 
-- Pruning under disk pressure on the word of other parties' verifiers. A party whose verifier is down must restore it before the replica nodes' disks fill.
 - A verifier that signs before it has all history. It still copies every version first.
 - Pruning inside the conflict window. Replay reads those versions after a restart.

@@ -78,17 +78,19 @@ type testReplica struct {
 
 func (network *testNetwork) startReplica(disk vfs.FS) *testReplica {
 	replica := &testReplica{}
-	replica.Node = network.StartNode(testedReplicaName, proof.RoleReplica, disk, func(ctx context.Context, runtime *node.Runtime) error {
-		opened, err := follower.Open(ctx, runtime, follower.Options{})
-		if err != nil {
-			return err
-		}
-		replica.current.Store(opened)
-		runtime.SetStatusSource(opened.GetStatus)
-		err = opened.Run(ctx, nil)
-		return errors.Join(err, opened.Close(ctx))
-	})
+	replica.Node = network.StartNode(testedReplicaName, proof.RoleReplica, disk, replica.runFollower)
 	return replica
+}
+
+func (replica *testReplica) runFollower(ctx context.Context, runtime *node.Runtime) error {
+	opened, err := follower.Open(ctx, runtime, follower.Options{})
+	if err != nil {
+		return err
+	}
+	replica.current.Store(opened)
+	runtime.SetStatusSource(opened.GetStatus)
+	err = opened.Run(ctx, nil)
+	return errors.Join(err, opened.Close(ctx))
 }
 
 // createEditedDisk returns the disk of a replica node that is current, with edit applied to the table's records.

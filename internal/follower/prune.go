@@ -7,7 +7,14 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/node"
 	"github.com/vinterhall/vinterdb/internal/notify"
+	"github.com/vinterhall/vinterdb/internal/verifierclient"
 	"github.com/vinterhall/vinterdb/proof"
+)
+
+// Below minFreeDiskRatio, a replica node keeps at most diskPressureRetention.
+const (
+	minFreeDiskRatio      = 0.1
+	diskPressureRetention = node.Retention(5 * time.Minute)
 )
 
 func (follower *Follower) prunesHistory() bool {
@@ -46,11 +53,19 @@ func (follower *Follower) prunePeriodically(ctx context.Context) error {
 	}
 }
 
+// findExpiredHeight returns the newest height that is older than retention and that a restart does not read.
+func (follower *Follower) findExpiredHeight(retention node.Retention) (proof.Height, error) {
+	height, err := follower.Ledger.FindHeightByTime(proof.NewTimestamp(follower.runtime.Now().Add(-time.Duration(retention))))
+	return min(height, follower.getRestartHeight()), err
+}
+
 // pruneHistory deletes what is older than the retention, has a quorum's signatures, and is durable at the party's verifier.
 // A verifier seals those versions instead.
 func (follower *Follower) pruneHistory(ctx context.Context) (isDone bool, err error) {
-	height, err := follower.Ledger.FindHeightByTime(proof.NewTimestamp(follower.runtime.Now().Add(-time.Duration(follower.runtime.Retention))))
-	height = min(height, follower.getRestartHeight())
+	if follower.prunesHistory() && follower.runtime.GetFreeDiskRatio() < minFreeDiskRatio {
+		return follower.pruneUnderDiskPressure(ctx)
+	}
+	height, err := follower.findExpiredHeight(follower.runtime.Retention)
 	if err != nil {
 		return true, err
 	}
@@ -68,5 +83,28 @@ func (follower *Follower) pruneHistory(ctx context.Context) (isDone bool, err er
 		return true, err
 	}
 	isDone, err = follower.State.Prune(ctx, height)
-	return isDone, errors.Join(err, follower.Ledger.Prune(height), follower.Hashes.Prune())
+	return isDone, errors.Join(err, follower.pruneBatches(height))
+}
+
+// pruneUnderDiskPressure shortens the retention and does not wait for the party's verifier. Each signer of a quorum
+// statement has synced the ledger up to it, from which that verifier can derive all that is deleted here.
+func (follower *Follower) pruneUnderDiskPressure(ctx context.Context) (isDone bool, err error) {
+	height, err := follower.findExpiredHeight(min(follower.runtime.Retention, diskPressureRetention))
+	height = min(height, follower.roots.getConfirmedHeight())
+	if err != nil || height == 0 || follower.IsDisputed() {
+		return true, err
+	}
+	statement := follower.Verifier.GetQuorumStatement()
+	if statement == nil || statement.LastHeight < height {
+		if statement, err = verifierclient.FetchQuorumStatement(ctx, follower.runtime, follower.Ledger); err != nil {
+			return true, err
+		}
+	}
+	height = min(height, statement.LastHeight)
+	isDone, err = follower.State.PruneWithoutSource(ctx, height)
+	return isDone, errors.Join(err, follower.pruneBatches(height))
+}
+
+func (follower *Follower) pruneBatches(height proof.Height) error {
+	return errors.Join(follower.Ledger.Prune(height), follower.Hashes.Prune())
 }

@@ -59,10 +59,7 @@ func (runtime *Runtime) registerCommonMetrics() {
 		}
 		return float64(getResourceUsage().Maxrss) * 1024
 	})
-	runtime.RegisterGauge("disk_free_ratio", "Free share of the file system that holds the data directory.", func() float64 {
-		usage, _ := runtime.FS.GetDiskUsage(runtime.Config.DataDirectory)
-		return float64(usage.AvailBytes) / float64(usage.TotalBytes) // NaN after an error
-	})
+	runtime.RegisterGauge("disk_free_ratio", "Free share of the file system that holds the data directory.", runtime.GetFreeDiskRatio)
 
 	registerStatusGauge := func(name, help string, getValue func(Status) float64) {
 		runtime.RegisterGauge(name, help, func() float64 { return getValue(runtime.GetStatus()) })

@@ -112,3 +112,9 @@ func (retention Retention) ChoosePassInterval() time.Duration {
 	const passesPerRetention, minInterval, maxInterval = 16, time.Second, 15 * time.Second
 	return min(max(time.Duration(retention)/passesPerRetention, minInterval), maxInterval)
 }
+
+// GetFreeDiskRatio returns the available share of the data directory's file system, or NaN if that is unknown.
+func (runtime *Runtime) GetFreeDiskRatio() float64 {
+	usage, _ := runtime.FS.GetDiskUsage(runtime.Config.DataDirectory)
+	return float64(usage.AvailBytes) / float64(usage.TotalBytes)
+}

@@ -45,12 +45,25 @@ func (store *Store) FindWindowBase(height proof.Height) (proof.Height, error) {
 // use. It keeps the conflict window, and all that Options.History does not hold durably. It returns after a bounded
 // amount of work per table; isDone is false if another call has more to do.
 func (store *Store) Prune(ctx context.Context, maxHeight proof.Height) (isDone bool, err error) {
+	return store.pruneBelow(ctx, maxHeight, store.FetchDurableHeight)
+}
+
+// PruneWithoutSource is Prune without asking Options.History. The caller must know that other nodes hold maxHeight durably.
+// Reads of pruned heights fail until Options.History has applied the new base height.
+func (store *Store) PruneWithoutSource(ctx context.Context, maxHeight proof.Height) (isDone bool, err error) {
+	return store.pruneBelow(ctx, maxHeight, func(height proof.Height) (proof.Height, error) { return height, nil })
+}
+
+// durableHeightFunc returns the highest height up to maxHeight that another node holds durably.
+type durableHeightFunc func(maxHeight proof.Height) (proof.Height, error)
+
+func (store *Store) pruneBelow(ctx context.Context, maxHeight proof.Height, getDurableHeight durableHeightFunc) (isDone bool, err error) {
 	if store.options.ChunkBytes == 0 {
 		return false, errors.New("prune state: Options.ChunkBytes is 0")
 	}
 	store.pruneMutex.Lock()
 	defer store.pruneMutex.Unlock()
-	if err := store.advanceBase(maxHeight); err != nil || store.BaseHeight() == 0 {
+	if err := store.advanceBase(maxHeight, getDurableHeight); err != nil || store.BaseHeight() == 0 {
 		return err == nil, err
 	}
 	base, err := store.SnapshotAt(store.BaseHeight())
@@ -75,14 +88,14 @@ func (store *Store) Prune(ctx context.Context, maxHeight proof.Height) (isDone b
 	return isDone, errors.Join(err, store.pruneResults(), store.removeReplacedSegments())
 }
 
-func (store *Store) advanceBase(maxHeight proof.Height) error {
+func (store *Store) advanceBase(maxHeight proof.Height, getDurableHeight durableHeightFunc) error {
 	// After a crash, replay continues from the synced height.
 	windowBase, err := store.FindWindowBase(store.SyncedHeight())
 	height := min(maxHeight, windowBase)
 	if err != nil || height <= store.BaseHeight() {
 		return err
 	}
-	height, err = store.FetchDurableHeight(height)
+	height, err = getDurableHeight(height)
 	if err != nil || height <= store.BaseHeight() {
 		return err
 	}
