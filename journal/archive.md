@@ -23,4 +23,10 @@ and a party of four nodes 18%. We did not seal the results: no hash covers their
 
 We sealed by age alone, and assumed that a running node reads only new batches. With S3 down, a restarted verifier stopped countersigning: it resumes
 at its key index's last manifest, up to 32 intervals back. Sealing now stops there. The consensus code also read old headers, for a lagging follower and for
-the last replacement of a log node, and stopped the node if it could not. It reads on the thread that commits, which is why a log node takes no S3 archive.
+the last replacement of a log node, and stopped the node if it could not.
+
+Consensus reads a lagging peer's batches under the mutex that commits need, so a slow archive would stall the network. Raft snapshots would be a second transfer protocol.
+Instead such a read fails at once and starts a prefetch of 8 MiB: Raft and a recovering node both retry already.
+
+One `CREATE INDEX` by any party stopped a verifier whose archive was down, because the key index covers every past version and its roots are signed, so the work cannot be
+postponed. The versions now come from other verifiers, as a stream of the repair's patches. One connection per patch would be 2,048 per interval.

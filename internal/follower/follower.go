@@ -68,6 +68,8 @@ type Follower struct {
 	abortedCount   atomic.Uint64
 
 	maxSealedHeight atomic.Uint64
+	// isCopyingState stays set until the restart that follows a copy, although the state is current before that.
+	isCopyingState atomic.Bool
 }
 
 // Open opens the stores in the node's data directory. Nothing advances until Run.
@@ -116,6 +118,7 @@ func (follower *Follower) isOverloaded() bool {
 func (follower *Follower) Run(ctx context.Context, onApplied func(*proof.Batch, *replay.Result) error) error {
 	initialLedgerHeight := follower.Ledger.Height()
 	group, ctx := errgroup.WithContext(ctx)
+	context.AfterFunc(ctx, follower.history.Close) // A verifier's keep-alives could otherwise delay the exit without a bound.
 	group.Go(func() error { return follower.Subscriber.Run(ctx) })
 	group.Go(func() error { return follower.Guard.Run(ctx) })
 	group.Go(func() error { return follower.watchAdminKey(ctx) })
@@ -199,6 +202,8 @@ func (follower *Follower) GetStatus() node.Status {
 		status.Detail = "waiting for a peer to repair the damaged state"
 	case rootErr != nil:
 		status.Detail = rootErr.Error()
+	case follower.isCopyingState.Load():
+		status.Detail = "catching up: copying the state from a peer"
 	case follower.Subscriber.IsFresh(height):
 		status.Ready = true
 	case receivedHeight > height:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/node"
@@ -40,6 +41,7 @@ func (follower *Follower) fetchSnapshotIfFarBehind(ctx context.Context, initialL
 	if networkHeight < initialLedgerHeight+snapshotLedgerGap && networkHeight < initialHeight+snapshotStateGap {
 		return nil
 	}
+	follower.isCopyingState.Store(true)
 	if err := follower.fetchSnapshot(ctx, networkHeight); errors.Is(err, node.ErrRestart) {
 		return err
 	} else if err != nil && ctx.Err() == nil {
@@ -51,6 +53,7 @@ func (follower *Follower) fetchSnapshotIfFarBehind(ctx context.Context, initialL
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
+	follower.isCopyingState.Store(false)
 	return follower.runtime.RemoveDataPath(joiningStateDirectoryName)
 }
 
@@ -107,6 +110,15 @@ func (follower *Follower) getStateClient() statesync.Client {
 		Endpoint: follower.runtime.Endpoint, ListPeers: follower.listStatePeers,
 		Party: follower.runtime.Self.Party, Logger: follower.runtime.Logger,
 	}
+}
+
+// NewSealedReader returns a reader of State that asks the other verifiers during an outage of the archive.
+func (follower *Follower) NewSealedReader(ctx context.Context) *statesync.SealedReader {
+	client := follower.getStateClient()
+	client.ListPeers = func() []proof.Node {
+		return slices.DeleteFunc(follower.listStatePeers(), func(peer proof.Node) bool { return peer.Role != proof.RoleVerifier })
+	}
+	return client.NewSealedReader(ctx, follower.State)
 }
 
 // listStatePeers returns the party's other nodes, and then the other parties' nodes in random order.

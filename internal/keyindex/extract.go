@@ -210,7 +210,7 @@ func (extractor *extractor) addVersions(
 	for index, source := range definitions {
 		sections[index] = extractor.getSection(source.id)
 	}
-	for version, err := range extractor.store.ReadVersions(id, begin, end) {
+	for version, err := range extractor.storage.ReadVersions(id, begin, end) {
 		if err != nil {
 			return 0, 0, err
 		}

@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"slices"
 	"sync"
@@ -23,6 +24,7 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/format"
 	"github.com/vinterhall/vinterdb/proof/keyrun"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // ErrCorrupt is wrapped by errors that report a damaged file. Call Reset and rebuild the index.
@@ -47,6 +49,8 @@ type Options struct {
 	SortBytes int
 	// OnPersisted, if set, receives each height from which Open would continue.
 	OnPersisted func(proof.Height)
+	// ReadVersions replaces Store.ReadVersions for user tables, of which a new index needs every past version.
+	ReadVersions func(id table.ID, begin, end proof.VersionIndex) iter.Seq2[state.Version, error]
 }
 
 // Index is the key index of one verifier. One goroutine calls Advance, Reset and Close; the other
@@ -75,6 +79,9 @@ type Index struct {
 func Open(options Options) (*Index, error) {
 	options.FS, options.Logger = cmp.Or(options.FS, vfs.Default), cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.InlineRunBytes, options.SortBytes = cmp.Or(options.InlineRunBytes, 64<<10), cmp.Or(options.SortBytes, 64<<20)
+	if options.ReadVersions == nil {
+		options.ReadVersions = options.Store.ReadVersions
+	}
 	storage := &storage{Options: options}
 	if err := durable.MakeDirectory(options.FS, options.Directory); err != nil {
 		return nil, fmt.Errorf("open key index: %w", err)

@@ -43,8 +43,7 @@ type remotePeer struct {
 func (peer remotePeer) String() string { return peer.node.Name }
 
 func (peer remotePeer) FetchPatch(request state.PatchRequest) (patch []byte, err error) {
-	encoded := canon.AppendUvarint(canon.AppendUvarint(canon.AppendUvarint(nil, request.Table), request.FirstIndex), request.VersionCount)
-	err = peer.client.callPeer(peer.ctx, peer.node, framePatchRequest, encoded, func(response io.Reader) (err error) {
+	err = peer.client.callPeer(peer.ctx, peer.node, framePatchRequest, encodePatchRequest(request), func(response io.Reader) (err error) {
 		patch, err = io.ReadAll(io.LimitReader(response, maxHeightBytes))
 		return err
 	})

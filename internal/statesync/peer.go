@@ -29,6 +29,7 @@ const (
 	frameEnd
 	frameSegmentRequest
 	framePlanRequest
+	framePatchRangeRequest
 )
 
 const (
@@ -96,17 +97,25 @@ func (server *server) writeResponse(ctx context.Context, writer io.Writer, kind 
 		defer server.planMutex.Unlock()
 		reader := canon.NewReader(request)
 		return server.store.ExportJoinPlan(writer, proof.Height(reader.ReadUvarint()))
+	case framePatchRangeRequest:
+		return writePatchRange(writer, server.store, request)
 	case framePatchRequest:
 		reader := canon.NewReader(request)
-		patch, err := server.store.ExportPatch(state.PatchRequest{
-			Table: table.ID(reader.ReadUvarint()), FirstIndex: reader.ReadUvarint(), VersionCount: reader.ReadUvarint(),
-		})
+		patch, err := server.store.ExportPatch(readPatchRequest(&reader))
 		if err = errors.Join(reader.Finish(), err); err == nil {
 			_, err = writer.Write(patch)
 		}
 		return err
 	}
 	return fmt.Errorf("unknown request kind=%d", kind)
+}
+
+func encodePatchRequest(request state.PatchRequest) []byte {
+	return canon.AppendUvarint(canon.AppendUvarint(canon.AppendUvarint(nil, request.Table), request.FirstIndex), request.VersionCount)
+}
+
+func readPatchRequest(reader *canon.Reader) state.PatchRequest {
+	return state.PatchRequest{Table: table.ID(reader.ReadUvarint()), FirstIndex: reader.ReadUvarint(), VersionCount: reader.ReadUvarint()}
 }
 
 type frameWriter struct{ conn *transport.Conn }

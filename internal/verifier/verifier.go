@@ -91,7 +91,7 @@ func verifySource(ctx context.Context, runtime *node.Runtime, source *follower.F
 	defer signatures.close()
 	keyIndex, err := keyindex.Open(keyindex.Options{
 		FS: runtime.FS, Directory: runtime.GetDataPath(keyIndexDirectoryName), Store: source.State, Logger: runtime.Logger,
-		OnPersisted: source.SetMaxSealedHeight,
+		OnPersisted: source.SetMaxSealedHeight, ReadVersions: source.NewSealedReader(ctx).ReadVersions,
 	})
 	if err != nil {
 		return err

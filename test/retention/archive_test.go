@@ -70,6 +70,7 @@ func TestVerifierKeepsHistoryInS3AndRepairsIt(t *testing.T) {
 	server.IsDown.Store(true)
 	restartVerifier()
 	n.waitForMetric(ownVerifier, "vinterdb_archive_failing 1")
+	n.executeStatement(db, "CREATE INDEX by_note ON prices (note)") // Its key index needs the sealed versions.
 	n.executeStatement(db, "UPDATE prices SET price = price + 1")
 	height := n.WaitForStatus(prunedNode, func(node.Status) bool { return true }).Height
 	require.Empty(t, n.WaitForStatus(ownVerifier, func(status node.Status) bool { return status.QuorumHeight >= height }).Alarms)
