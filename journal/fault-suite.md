@@ -188,6 +188,9 @@ The suite passed on code with the defects below. Reading the source found all of
 | A literal in a lookup's key expression entered the ledger | Only conditions and assignments were searched for thresholds |
 | A read that waited for over 750 ms accepted the report of a sibling that had restarted meanwhile | The sibling simulation has no restarts, and its reads do not wait. This one was not reproduced on real processes |
 
+A party node of the first release that was down during the activation never exited: it could not decode a group with batches of both versions, and
+changed sources forever. The test of that exit had been replaced by one of the refused activation. Streams now end a group at a change of version.
+
 No default network had three replica nodes per party, so the rule that skips one sibling never ran under faults. The activation scenario now has three.
 A holder of a named lock is rarely paused for its whole lease there. In a separate run, a sibling took the lock 15.0 s after SIGKILL and 15.8 s after SIGSTOP,
 and the resumed holder got error 3058 for COMMIT, an autocommit write and `ALTER TABLE`.

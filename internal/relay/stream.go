@@ -104,13 +104,19 @@ func (s *stream) sendGroup(checkpoint *proof.Checkpoint) (isOnBranch bool, _ err
 		}
 	}
 	lastHeight := min(checkpoint.Height, height+maxGroupBatches)
+	var formatVersion uint32
 	for byteCount := 0; height < lastHeight && byteCount < sentGroupBytes; height++ {
 		encoded, err := s.store.ReadEncodedBatch(height + 1)
 		if err != nil {
 			return false, err
 		}
-		byteCount += len(encoded)
-		if len(s.sentEarly) > 0 && s.sentEarly[0].header == peekHeader(encoded) {
+		// An outdated subscriber cannot decode a group with a newer version, and would never learn of the activation.
+		header := peekHeader(encoded)
+		if byteCount > 0 && header.FormatVersion != formatVersion {
+			break
+		}
+		formatVersion, byteCount = header.FormatVersion, byteCount+len(encoded)
+		if len(s.sentEarly) > 0 && s.sentEarly[0].header == header {
 			s.sentEarly = s.sentEarly[1:]
 			continue
 		}

@@ -43,10 +43,11 @@ func runProgram(t *testing.T, name string, arguments ...string) {
 }
 
 // startVersion1Network lets that release create the genesis and configuration files, and starts its nodes.
-func startVersion1Network(t *testing.T, binary string) *clustertest.Cluster {
-	topology, directory := cluster.Topology{PartyCount: 2, ReplicaCount: 2, LogNodeCount: 3}, t.TempDir()
+func startVersion1Network(t *testing.T, binary string, partyCount, replicaCount int) *clustertest.Cluster {
+	topology, directory := cluster.Topology{PartyCount: partyCount, ReplicaCount: replicaCount, LogNodeCount: 3}, t.TempDir()
 	topology.BasePort = clustertest.ReservePorts(t, topology.CountPorts())
-	dev := exec.CommandContext(t.Context(), binary, "dev", "--data-dir", directory, "--parties=2", "--replicas=2", fmt.Sprint("--base-port=", topology.BasePort))
+	dev := exec.CommandContext(t.Context(), binary, "dev", "--data-dir", directory,
+		fmt.Sprint("--parties=", partyCount), fmt.Sprint("--replicas=", replicaCount), fmt.Sprint("--base-port=", topology.BasePort))
 	require.NoError(t, dev.Start())
 	clustertest.WaitUntil(t, func() error {
 		_, err := cluster.LoadManifest(directory)
@@ -129,7 +130,7 @@ func TestRollingUpgradeActivatesVersion2UnderLoad(t *testing.T) {
 	t.Parallel()
 	oldDirectory, newBinary := buildVersion1(t), clustertest.BuildBinary(t, "cmd/vinterdb")
 	oldAudit, newAudit := filepath.Join(oldDirectory, "vinterdb-audit"), clustertest.BuildBinary(t, "cmd/vinterdb-audit")
-	network := startVersion1Network(t, filepath.Join(oldDirectory, "vinterdb"))
+	network := startVersion1Network(t, filepath.Join(oldDirectory, "vinterdb"), 2, 2)
 	genesisFlag, verifier := "--genesis="+network.GenesisFile, network.GetNode("party2-verifier")
 	verifierFlags := []string{genesisFlag, "--url=" + verifier.HTTPURL, "--token=" + verifier.Token}
 	clustertest.RunSuccessfully(t, "vinterdb", "sql", "--dsn", network.GetNode("party1-replica1").DSN, "-e",
@@ -163,12 +164,7 @@ func TestRollingUpgradeActivatesVersion2UnderLoad(t *testing.T) {
 		runProgram(t, oldAudit, genesisFlag, "verify", path)
 	}
 
-	clustertest.WaitUntil(t, func() error {
-		if result := submitActivation(t, network); result.ExitCode != 0 {
-			return fmt.Errorf("activate version 2: %s", result.Stderr)
-		}
-		return nil
-	})
+	waitForActivation(t, network)
 	documents = append(documents, load.waitForReceipts(t)...)
 	output, err := exec.Command(oldAudit, genesisFlag, "verify", documents[len(documents)-1]).CombinedOutput()
 	require.Error(t, err, "a receipt of a version 2 batch needs the new release: %s", output)
