@@ -10,11 +10,11 @@ import (
 	"github.com/vinterhall/vinterdb/proof/prooftest"
 )
 
-// test/mainjob plants the violations that SQL can produce in a running network. This file plants the others.
+// test/mainjob injects the violations that SQL can produce in a running network. This file injects the others.
 
-func TestLedgerChecksFindPlantedViolations(t *testing.T) {
+func TestLedgerChecksFindInjectedViolations(t *testing.T) {
 	heights := heightInterval{5, 9}
-	for expected, plant := range map[string]func(*ledgerView){
+	for expected, inject := range map[string]func(*ledgerView){
 		"":                                func(*ledgerView) {},
 		"ledger.batches differs":          func(v *ledgerView) { v.digests.hashSum++ },
 		"expected 5 batches":              func(v *ledgerView) { v.digests.rowCount-- },
@@ -28,7 +28,7 @@ func TestLedgerChecksFindPlantedViolations(t *testing.T) {
 		for index := range views {
 			views[index] = ledgerView{digests: rowSummary{5, 1}, outcomes: rowSummary{20, 2}, countersigned: []heightInterval{{3, 6}, {7, 9}}}
 		}
-		plant(&views[1])
+		inject(&views[1])
 		var checks Checks
 		checks.addResult("digests", checkDigests(views, heights), "")
 		checks.addResult("aborts", checkOutcomes(views), "")
@@ -73,7 +73,7 @@ func TestUnknownPriceWritesWidenOnlyTheirOwnRange(t *testing.T) {
 	}
 }
 
-func TestOrderCheckFindsPlantedViolations(t *testing.T) {
+func TestOrderCheckFindsInjectedViolations(t *testing.T) {
 	m := newModel()
 	m.expected.prices[1] = priceRow{cents: 100}
 	m.recordInitialPrices()

@@ -46,11 +46,11 @@ type Options struct {
 
 // Follower keeps a party node's ledger and state current. Its exported fields never change.
 type Follower struct {
-	Ledger     *ledger.Store
-	State      *state.Store
-	Subscriber *relay.Subscriber
-	Guard      *integrity.Guard
-	Tokens     *token.Directory
+	Ledger       *ledger.Store
+	State        *state.Store
+	Subscriber   *relay.Subscriber
+	ForkDetector *integrity.ForkDetector
+	Tokens       *token.Directory
 	// Verifier connects a replica node to its party's verifier. It is nil on a verifier.
 	Verifier *verifierclient.Client
 	// Hashes finds the party's transactions by hash.
@@ -83,7 +83,7 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Followe
 	store := follower.Ledger
 	follower.Tokens, err = token.NewDirectory(runtime, follower.State)
 	if err == nil && runtime.Self.Role == proof.RoleReplica {
-		follower.Verifier = verifierclient.New(verifierclient.Config{Runtime: runtime, Ledger: store, Guard: follower.Guard})
+		follower.Verifier = verifierclient.New(verifierclient.Config{Runtime: runtime, Ledger: store, ForkDetector: follower.ForkDetector})
 		follower.roots = &rootChecker{follower: follower}
 		err = follower.roots.loadMismatch()
 	}
@@ -93,7 +93,7 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Followe
 	runtime.SetTokenAuthenticator(follower.Tokens.Authenticate)
 	follower.Subscriber = relay.NewSubscriber(relay.SubscriberConfig{
 		Endpoint: runtime.Endpoint, Store: store, Server: server, Self: runtime.Self, Logger: runtime.Logger, Trace: runtime.CommitTrace,
-		OnEvidence: follower.Guard.ReportEvidence, IsOverloaded: follower.isOverloaded, OnEarlyBatch: follower.prepareEarly, OnAppended: options.OnAppended,
+		OnEvidence: follower.ForkDetector.ReportEvidence, IsOverloaded: follower.isOverloaded, OnEarlyBatch: follower.prepareEarly, OnAppended: options.OnAppended,
 	})
 	governance.RegisterHTTP(runtime, store)
 	statesync.Serve(runtime.Endpoint, follower.State)
@@ -120,7 +120,7 @@ func (follower *Follower) Run(ctx context.Context, onApplied func(*proof.Batch, 
 	group, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, follower.history.Close) // A verifier's keep-alives could otherwise delay the exit without a bound.
 	group.Go(func() error { return follower.Subscriber.Run(ctx) })
-	group.Go(func() error { return follower.Guard.Run(ctx) })
+	group.Go(func() error { return follower.ForkDetector.Run(ctx) })
 	group.Go(func() error { return follower.watchAdminKey(ctx) })
 	group.Go(func() error {
 		return integrity.MaintainLedger(ctx, follower.runtime, follower.Ledger, follower.getRestartHeight)
@@ -187,7 +187,7 @@ func (follower *Follower) CheckRoots() error {
 
 // IsDisputed reports whether the node must refuse writes and label reads, however current it is.
 func (follower *Follower) IsDisputed() bool {
-	return follower.Guard.IsForked() || follower.CheckRoots() != nil
+	return follower.ForkDetector.IsForked() || follower.CheckRoots() != nil
 }
 
 // GetStatus returns the status fields that do not depend on the role.
@@ -196,7 +196,7 @@ func (follower *Follower) GetStatus() node.Status {
 	status := node.Status{Height: height, Epoch: follower.Ledger.Membership().Latest().Epoch}
 	status.PrunedHeight = max(follower.Ledger.PrunedHeight(), follower.State.BaseHeight())
 	switch receivedHeight, rootErr := follower.Subscriber.ReceivedHeight(), follower.CheckRoots(); {
-	case follower.Guard.IsForked():
+	case follower.ForkDetector.IsForked():
 		status.Detail = "the log is forked"
 	case follower.corruption.Load() != nil:
 		status.Detail = "waiting for a peer to repair the damaged state"

@@ -110,7 +110,7 @@ func (checker *rootChecker) pollWhileUnconfirmed(ctx context.Context) error {
 		if err := notify.Sleep(ctx, statementTimeout); err != nil {
 			return err
 		}
-		if appliedHeight <= confirmedHeight || checker.getConfirmedHeight() > confirmedHeight || follower.Guard.IsForked() {
+		if appliedHeight <= confirmedHeight || checker.getConfirmedHeight() > confirmedHeight || follower.ForkDetector.IsForked() {
 			continue
 		}
 		// Different log roots normally lead to a fork alarm with evidence, which has had time to arrive by now.

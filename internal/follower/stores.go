@@ -20,7 +20,7 @@ import (
 
 const hashIndexDirectoryName = "transaction-hashes"
 
-// openStores sets Ledger, Guard, State and Hashes. The ledger is served first, because a fork recovery at another node may need it.
+// openStores sets Ledger, ForkDetector, State and Hashes. The ledger is served first, because a fork recovery at another node may need it.
 func (follower *Follower) openStores(ctx context.Context) (_ *relay.Server, err error) {
 	runtime := follower.runtime
 	_, err = runtime.FS.Stat(runtime.GetDataPath(damagedStateDirectoryName))
@@ -48,7 +48,7 @@ func (follower *Follower) openDerivedStores(ctx context.Context) error {
 	runtime := follower.runtime
 	err := follower.installJoinedState()
 	if err == nil {
-		follower.Guard, err = integrity.OpenGuard(ctx, runtime, follower.Ledger, func(height proof.Height) error { return follower.discardAbove(ctx, height) })
+		follower.ForkDetector, err = integrity.OpenForkDetector(ctx, runtime, follower.Ledger, func(height proof.Height) error { return follower.discardAbove(ctx, height) })
 	}
 	if err != nil {
 		return err

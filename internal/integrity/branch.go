@@ -51,30 +51,30 @@ func FormatBranchID(lastHeader proof.Header) string {
 	return fmt.Sprintf("epoch%d-height%d-%.8s", lastHeader.Epoch, lastHeader.Height, lastHeader.Hash().String())
 }
 
-func (guard *Guard) getBranchPath(id string) string {
-	return guard.runtime.FS.PathJoin(guard.runtime.GetDataPath(BranchDirectoryName), id+branchFileSuffix)
+func (detector *ForkDetector) getBranchPath(id string) string {
+	return detector.runtime.FS.PathJoin(detector.runtime.GetDataPath(BranchDirectoryName), id+branchFileSuffix)
 }
 
 // saveBranch durably copies the batches from firstHeight to the end of the ledger.
-func (guard *Guard) saveBranch(firstHeight proof.Height) error {
-	branch := Branch{ID: FormatBranchID(guard.store.LastHeader()), FirstHeight: firstHeight, LastHeight: guard.store.Height()}
-	if checkpoint := guard.store.Checkpoint(); checkpoint != nil {
-		branch.Checkpoint = new(guard.store.Membership().ProveCheckpoint(*checkpoint))
+func (detector *ForkDetector) saveBranch(firstHeight proof.Height) error {
+	branch := Branch{ID: FormatBranchID(detector.store.LastHeader()), FirstHeight: firstHeight, LastHeight: detector.store.Height()}
+	if checkpoint := detector.store.Checkpoint(); checkpoint != nil {
+		branch.Checkpoint = new(detector.store.Membership().ProveCheckpoint(*checkpoint))
 	}
 	description, err := json.Marshal(branch)
 	if err != nil {
 		return err
 	}
-	if err := durable.MakeDirectory(guard.runtime.FS, guard.runtime.GetDataPath(BranchDirectoryName)); err != nil {
+	if err := durable.MakeDirectory(detector.runtime.FS, detector.runtime.GetDataPath(BranchDirectoryName)); err != nil {
 		return err
 	}
-	return durable.StreamFile(guard.runtime.FS, guard.getBranchPath(branch.ID), func(writer io.Writer) error {
+	return durable.StreamFile(detector.runtime.FS, detector.getBranchPath(branch.ID), func(writer io.Writer) error {
 		record := branchFormat.AppendRecord(nil, description)
 		for height := firstHeight; ; height++ {
 			if _, err := writer.Write(record); err != nil || height > branch.LastHeight {
 				return err
 			}
-			encoded, err := guard.store.ReadEncodedBatch(height)
+			encoded, err := detector.store.ReadEncodedBatch(height)
 			if err != nil {
 				return err
 			}
@@ -84,8 +84,8 @@ func (guard *Guard) saveBranch(firstHeight proof.Height) error {
 }
 
 // ListBranches returns the branches that this node has abandoned. The result is never nil.
-func (guard *Guard) ListBranches() ([]Branch, error) {
-	names, err := guard.runtime.FS.List(guard.runtime.GetDataPath(BranchDirectoryName))
+func (detector *ForkDetector) ListBranches() ([]Branch, error) {
+	names, err := detector.runtime.FS.List(detector.runtime.GetDataPath(BranchDirectoryName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -96,7 +96,7 @@ func (guard *Guard) ListBranches() ([]Branch, error) {
 		if !isBranch {
 			continue
 		}
-		err := guard.readBranch(id, func(branch Branch, _ io.Reader) error {
+		err := detector.readBranch(id, func(branch Branch, _ io.Reader) error {
 			branches = append(branches, branch)
 			return nil
 		})
@@ -107,8 +107,8 @@ func (guard *Guard) ListBranches() ([]Branch, error) {
 	return branches, nil
 }
 
-func (guard *Guard) readBranch(id string, use func(branch Branch, batchRecords io.Reader) error) error {
-	file, err := guard.runtime.FS.Open(guard.getBranchPath(id))
+func (detector *ForkDetector) readBranch(id string, use func(branch Branch, batchRecords io.Reader) error) error {
+	file, err := detector.runtime.FS.Open(detector.getBranchPath(id))
 	if err != nil {
 		return err
 	}
@@ -130,9 +130,9 @@ func (guard *Guard) readBranch(id string, use func(branch Branch, batchRecords i
 }
 
 // visitBranchTransactions calls visit for each transaction of a branch, in order and in bounded memory.
-func (guard *Guard) visitBranchTransactions(id string, visit func(BranchTransaction) error) error {
-	return guard.readBranch(id, func(branch Branch, batchRecords io.Reader) error {
-		membership := guard.store.Membership().At(branch.FirstHeight)
+func (detector *ForkDetector) visitBranchTransactions(id string, visit func(BranchTransaction) error) error {
+	return detector.readBranch(id, func(branch Branch, batchRecords io.Reader) error {
+		membership := detector.store.Membership().At(branch.FirstHeight)
 		for height := branch.FirstHeight; height <= branch.LastHeight; height++ {
 			var batch *proof.Batch
 			encoded, err := durable.ReadRecord(batchRecords, transport.MaxPayloadSize)

@@ -59,23 +59,23 @@ func ReadReport(reader *canon.Reader) Report {
 // Reporter builds the reports for one connection, and sends each notice on it once. It is not safe
 // for concurrent use.
 type Reporter struct {
-	guard           *Guard
+	detector        *ForkDetector
 	sentCheckpoint  *proof.Checkpoint
 	sentNoticeCount int
 }
 
 // NewReporter returns the Reporter of a new connection.
-func (guard *Guard) NewReporter() *Reporter { return &Reporter{guard: guard} }
+func (detector *ForkDetector) NewReporter() *Reporter { return &Reporter{detector: detector} }
 
 func (reporter *Reporter) listUnsentNotices() [][]byte {
-	reporter.guard.mutex.Lock()
-	defer reporter.guard.mutex.Unlock()
-	return reporter.guard.notices[reporter.sentNoticeCount:]
+	reporter.detector.mutex.Lock()
+	defer reporter.detector.mutex.Unlock()
+	return reporter.detector.notices[reporter.sentNoticeCount:]
 }
 
 // HasChanges reports whether the next report would tell the peer something new.
 func (reporter *Reporter) HasChanges() bool {
-	return reporter.guard.store.NewestCheckpoint() != reporter.sentCheckpoint || len(reporter.listUnsentNotices()) > 0
+	return reporter.detector.store.NewestCheckpoint() != reporter.sentCheckpoint || len(reporter.listUnsentNotices()) > 0
 }
 
 // BuildReport returns the next report, which the caller must send.
@@ -83,50 +83,50 @@ func (reporter *Reporter) BuildReport() Report {
 	notices := reporter.listUnsentNotices()
 	notices = notices[:min(len(notices), maxNoticesPerReport)]
 	reporter.sentNoticeCount += len(notices)
-	reporter.sentCheckpoint = reporter.guard.store.NewestCheckpoint()
+	reporter.sentCheckpoint = reporter.detector.store.NewestCheckpoint()
 	return Report{reporter.sentCheckpoint, notices}
 }
 
-// addNotice requires guard.mutex.
-func (guard *Guard) addNotice(kind byte, content []byte) {
+// addNotice requires detector.mutex.
+func (detector *ForkDetector) addNotice(kind byte, content []byte) {
 	if len(content) < maxDocumentBytes {
-		guard.notices = append(guard.notices, append([]byte{kind}, content...))
+		detector.notices = append(detector.notices, append([]byte{kind}, content...))
 	}
-	guard.changes.Broadcast()
+	detector.changes.Broadcast()
 }
 
 // AcceptReport verifies and acts on the notices of a peer's report, and compares its checkpoint with
 // the ledger. It reports whether that checkpoint is too high to compare; an honest peer then makes
 // the comparison when it gets this node's report.
-func (guard *Guard) AcceptReport(peer proof.Node, report Report) (isAhead bool) {
+func (detector *ForkDetector) AcceptReport(peer proof.Node, report Report) (isAhead bool) {
 	for _, notice := range report.notices {
-		limiter, _ := guard.noticeLimiters.LoadOrStore(peer.Party, rate.NewLimiter(noticeBytesPerSecond, 2*maxDocumentBytes))
+		limiter, _ := detector.noticeLimiters.LoadOrStore(peer.Party, rate.NewLimiter(noticeBytesPerSecond, 2*maxDocumentBytes))
 		if !limiter.(*rate.Limiter).AllowN(time.Now(), len(notice)+noticeOverheadBytes) {
 			continue
 		}
-		if err := guard.acceptNotice(notice[0], notice[1:]); err != nil {
-			guard.runtime.Logger.Warn("refused a notice", "peer", peer.Name, "error", err)
+		if err := detector.acceptNotice(notice[0], notice[1:]); err != nil {
+			detector.runtime.Logger.Warn("refused a notice", "peer", peer.Name, "error", err)
 		}
 	}
-	return report.Checkpoint != nil && guard.CheckCheckpoint(report.Checkpoint)
+	return report.Checkpoint != nil && detector.CheckCheckpoint(report.Checkpoint)
 }
 
 // CheckCheckpoint raises an alarm if an unverified checkpoint proves a fork. It reports whether the
 // checkpoint is above the ledger's and so cannot be compared yet.
-func (guard *Guard) CheckCheckpoint(checkpoint *proof.Checkpoint) (isAhead bool) {
-	evidence, err := guard.store.CompareCheckpoint(checkpoint)
+func (detector *ForkDetector) CheckCheckpoint(checkpoint *proof.Checkpoint) (isAhead bool) {
+	evidence, err := detector.store.CompareCheckpoint(checkpoint)
 	if evidence != nil {
-		guard.ReportEvidence(evidence)
+		detector.ReportEvidence(evidence)
 	}
 	return checkpoint.Height > 0 && errors.Is(err, ledger.ErrNotFound)
 }
 
-func (guard *Guard) acceptNotice(kind byte, content []byte) error {
+func (detector *ForkDetector) acceptNotice(kind byte, content []byte) error {
 	switch kind {
 	case noticeEvidence:
 		evidence, err := proof.ParseDocument[proof.Evidence](content)
 		if err == nil {
-			_, err = guard.AcceptEvidence(evidence)
+			_, err = detector.AcceptEvidence(evidence)
 		}
 		return err
 	case noticeRecovery:
@@ -134,7 +134,7 @@ func (guard *Guard) acceptNotice(kind byte, content []byte) error {
 		if err := json.Unmarshal(content, &changes); err != nil {
 			return err
 		}
-		return guard.acceptRecoveryChain(changes)
+		return detector.acceptRecoveryChain(changes)
 	}
 	return fmt.Errorf("unknown notice kind=%d", kind)
 }

@@ -11,23 +11,23 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-func (guard *Guard) registerEndpoints() {
-	guard.runtime.HandleHTTP("POST /v1/evidence", node.ScopeAudit, NewDocumentHandler(func(content []byte) (any, error) {
+func (detector *ForkDetector) registerEndpoints() {
+	detector.runtime.HandleHTTP("POST /v1/evidence", node.ScopeAudit, NewDocumentHandler(func(content []byte) (any, error) {
 		evidence, err := proof.ParseDocument[proof.Evidence](content)
 		if err != nil {
 			return nil, err
 		}
-		return guard.AcceptEvidence(evidence)
+		return detector.AcceptEvidence(evidence)
 	}))
-	guard.runtime.HandleHTTP("POST /v1/fork-recovery", node.ScopeAdmin, NewDocumentHandler(func(content []byte) (any, error) {
+	detector.runtime.HandleHTTP("POST /v1/fork-recovery", node.ScopeAdmin, NewDocumentHandler(func(content []byte) (any, error) {
 		var change proof.ConfigChange
 		if err := proof.UnmarshalStrict(content, &change); err != nil {
 			return nil, err
 		}
-		return map[string]proof.Epoch{"epoch": change.Epoch + 1}, guard.AcceptRecovery(&change)
+		return map[string]proof.Epoch{"epoch": change.Epoch + 1}, detector.AcceptRecovery(&change)
 	}))
-	guard.runtime.HandleHTTP("GET /v1/branches", node.ScopeStatus, http.HandlerFunc(guard.serveBranches))
-	guard.runtime.HandleHTTP("GET /v1/branches/{id}/transactions", node.ScopeAdmin, http.HandlerFunc(guard.serveBranches))
+	detector.runtime.HandleHTTP("GET /v1/branches", node.ScopeStatus, http.HandlerFunc(detector.serveBranches))
+	detector.runtime.HandleHTTP("GET /v1/branches/{id}/transactions", node.ScopeAdmin, http.HandlerFunc(detector.serveBranches))
 }
 
 // NewDocumentHandler returns a handler that passes the request body, up to 16 MiB, to process and
@@ -48,8 +48,8 @@ func NewDocumentHandler(process func(content []byte) (any, error)) http.Handler 
 }
 
 // serveBranches replies with the list of branches, or with one JSON line per transaction of one branch.
-func (guard *Guard) serveBranches(response http.ResponseWriter, request *http.Request) {
-	branches, err := guard.ListBranches()
+func (detector *ForkDetector) serveBranches(response http.ResponseWriter, request *http.Request) {
+	branches, err := detector.ListBranches()
 	switch id := request.PathValue("id"); {
 	case err != nil:
 		node.WriteError(response, http.StatusInternalServerError, err)
@@ -60,8 +60,8 @@ func (guard *Guard) serveBranches(response http.ResponseWriter, request *http.Re
 	default:
 		response.Header().Set("Content-Type", "application/x-ndjson")
 		encoder := json.NewEncoder(response)
-		if err := guard.visitBranchTransactions(id, func(transaction BranchTransaction) error { return encoder.Encode(transaction) }); err != nil {
-			guard.runtime.Logger.Warn("list the transactions of a branch", "error", err)
+		if err := detector.visitBranchTransactions(id, func(transaction BranchTransaction) error { return encoder.Encode(transaction) }); err != nil {
+			detector.runtime.Logger.Warn("list the transactions of a branch", "error", err)
 			panic(http.ErrAbortHandler) // The client must not take a partial list for a complete one.
 		}
 	}

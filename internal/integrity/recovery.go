@@ -28,20 +28,20 @@ var recoveryFormat = durable.Format{Name: "vinterdb fork recovery", Version: 1}
 // AcceptRecovery verifies and stores a fork recovery that a quorum has approved, and offers it to
 // peers. Run then restarts the node on the surviving branch. A known recovery is accepted again
 // without effect.
-func (guard *Guard) AcceptRecovery(change *proof.ConfigChange) error {
+func (detector *ForkDetector) AcceptRecovery(change *proof.ConfigChange) error {
 	var chain proof.KeyChanges
-	for _, applied := range guard.store.Membership().Changes() {
+	for _, applied := range detector.store.Membership().Changes() {
 		if applied.Change.Action.SetPartyNodes == nil && applied.Change.Sequence < change.Sequence {
 			chain = append(chain, *applied.Change)
 		}
 	}
-	return guard.acceptRecoveryChain(append(chain, *change))
+	return detector.acceptRecoveryChain(append(chain, *change))
 }
 
 // acceptRecoveryChain takes the quorum's whole chain of changes, because a node on the abandoned
 // branch may lack some of those that precede the recovery.
-func (guard *Guard) acceptRecoveryChain(chain proof.KeyChanges) error {
-	membership, err := guard.resolveRecoveryChain(chain)
+func (detector *ForkDetector) acceptRecoveryChain(chain proof.KeyChanges) error {
+	membership, err := detector.resolveRecoveryChain(chain)
 	if err != nil {
 		return err
 	}
@@ -49,31 +49,31 @@ func (guard *Guard) acceptRecoveryChain(chain proof.KeyChanges) error {
 	if err != nil {
 		return err
 	}
-	guard.mutex.Lock()
-	defer guard.mutex.Unlock()
-	if membership.Epoch <= guard.recoveryEpoch {
+	detector.mutex.Lock()
+	defer detector.mutex.Unlock()
+	if membership.Epoch <= detector.recoveryEpoch {
 		return nil
 	}
-	if err := recoveryFormat.WriteFile(guard.runtime.FS, guard.runtime.GetDataPath(recoveryFileName), content); err != nil {
+	if err := recoveryFormat.WriteFile(detector.runtime.FS, detector.runtime.GetDataPath(recoveryFileName), content); err != nil {
 		return err
 	}
-	guard.recoveryEpoch, guard.isRestartRequired = membership.Epoch, membership.Epoch > guard.store.Membership().Latest().Epoch
-	guard.addNotice(noticeRecovery, content)
+	detector.recoveryEpoch, detector.isRestartRequired = membership.Epoch, membership.Epoch > detector.store.Membership().Latest().Epoch
+	detector.addNotice(noticeRecovery, content)
 	return nil
 }
 
 // resolveRecoveryChain verifies chain and returns the membership after it. It starts from the newest
 // local membership that chain continues, which keeps the parties' own key rotations.
-func (guard *Guard) resolveRecoveryChain(chain proof.KeyChanges) (*proof.Membership, error) {
+func (detector *ForkDetector) resolveRecoveryChain(chain proof.KeyChanges) (*proof.Membership, error) {
 	if len(chain) == 0 || chain[len(chain)-1].Action.RecoverFork == nil {
 		return nil, proof.NewInvalidError("expected a change with the action recover_fork")
 	}
-	fromGenesis, err := guard.trust.ResolveKeys(chain)
+	fromGenesis, err := detector.trust.ResolveKeys(chain)
 	if err != nil {
 		return nil, err
 	}
-	bases := []*proof.Membership{guard.runtime.Endpoint.Membership()}
-	for _, applied := range slices.Backward(guard.store.Membership().Changes()) {
+	bases := []*proof.Membership{detector.runtime.Endpoint.Membership()}
+	for _, applied := range slices.Backward(detector.store.Membership().Changes()) {
 		bases = append(bases, applied.Membership)
 	}
 	for _, membership := range bases {
@@ -92,8 +92,8 @@ func (guard *Guard) resolveRecoveryChain(chain proof.KeyChanges) (*proof.Members
 
 // resumeRecovery makes the ledger a prefix of the surviving branch, unless it is already in the new
 // epoch. Every step can be repeated after a crash.
-func (guard *Guard) resumeRecovery(ctx context.Context, discardAbove func(proof.Height) error) error {
-	content, err := recoveryFormat.ReadFile(guard.runtime.FS, guard.runtime.GetDataPath(recoveryFileName))
+func (detector *ForkDetector) resumeRecovery(ctx context.Context, discardAbove func(proof.Height) error) error {
+	content, err := recoveryFormat.ReadFile(detector.runtime.FS, detector.runtime.GetDataPath(recoveryFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -104,46 +104,46 @@ func (guard *Guard) resumeRecovery(ctx context.Context, discardAbove func(proof.
 	if err != nil {
 		return err
 	}
-	membership, err := guard.resolveRecoveryChain(chain)
+	membership, err := detector.resolveRecoveryChain(chain)
 	if err != nil {
 		return err
 	}
-	guard.recoveryEpoch = membership.Epoch
-	guard.addNotice(noticeRecovery, content)
-	if guard.store.Membership().Latest().Epoch >= membership.Epoch {
+	detector.recoveryEpoch = membership.Epoch
+	detector.addNotice(noticeRecovery, content)
+	if detector.store.Membership().Latest().Epoch >= membership.Epoch {
 		return nil
 	}
 	// From here on the node dials the new log nodes and refuses checkpoints of the old epoch.
-	guard.runtime.Endpoint.SetMembership(membership)
-	commonHeight, err := guard.findCommonHeight(ctx, chain[len(chain)-1].Action.RecoverFork)
-	if err != nil || commonHeight == guard.store.Height() {
+	detector.runtime.Endpoint.SetMembership(membership)
+	commonHeight, err := detector.findCommonHeight(ctx, chain[len(chain)-1].Action.RecoverFork)
+	if err != nil || commonHeight == detector.store.Height() {
 		return err
 	}
-	guard.runtime.Logger.Warn("abandoning a branch", "first_height", commonHeight+1, "last_height", guard.store.Height())
-	if err := guard.saveBranch(max(commonHeight, guard.store.PrunedHeight()) + 1); err != nil {
+	detector.runtime.Logger.Warn("abandoning a branch", "first_height", commonHeight+1, "last_height", detector.store.Height())
+	if err := detector.saveBranch(max(commonHeight, detector.store.PrunedHeight()) + 1); err != nil {
 		return err
 	}
-	if commonHeight < guard.store.PrunedHeight() {
+	if commonHeight < detector.store.PrunedHeight() {
 		return cmp.Or(discardAbove(0), ErrForkPruned)
 	}
 	if err := discardAbove(commonHeight); err != nil {
 		return err
 	}
-	return guard.store.Rewind(commonHeight)
+	return detector.store.Rewind(commonHeight)
 }
 
 // findCommonHeight returns the length of the common prefix of the ledger and the surviving branch. A result
 // below the pruned height is only an upper bound.
-func (guard *Guard) findCommonHeight(ctx context.Context, recovery *proof.ForkRecovery) (proof.Height, error) {
-	if root, err := guard.store.RootAt(recovery.SurvivingHeight); err == nil && root == recovery.SurvivingRoot {
+func (detector *ForkDetector) findCommonHeight(ctx context.Context, recovery *proof.ForkRecovery) (proof.Height, error) {
+	if root, err := detector.store.RootAt(recovery.SurvivingHeight); err == nil && root == recovery.SurvivingRoot {
 		return recovery.SurvivingHeight, nil
 	}
-	lower, upper := max(guard.store.PrunedHeight(), 1)-1, min(guard.store.Height(), recovery.SurvivingHeight)
+	lower, upper := max(detector.store.PrunedHeight(), 1)-1, min(detector.store.Height(), recovery.SurvivingHeight)
 	bisectHeights := func(fetcher relay.Fetcher) error {
 		for lower < upper {
 			height := upper - (upper-lower)/2
 			survivingRoot, fetchErr := fetcher.FetchRoot(height)
-			ownRoot, readErr := guard.store.RootAt(height)
+			ownRoot, readErr := detector.store.RootAt(height)
 			switch err := errors.Join(fetchErr, readErr); {
 			case err != nil:
 				return err
@@ -157,8 +157,8 @@ func (guard *Guard) findCommonHeight(ctx context.Context, recovery *proof.ForkRe
 	}
 	head := proof.LogHead{Height: recovery.SurvivingHeight, Root: recovery.SurvivingRoot}
 	for lower < upper {
-		if err := fetchFromAnyPeer(ctx, guard.runtime, head, bisectHeights); err != nil {
-			guard.runtime.Logger.Warn("waiting for a node that has the surviving branch", "error", err)
+		if err := fetchFromAnyPeer(ctx, detector.runtime, head, bisectHeights); err != nil {
+			detector.runtime.Logger.Warn("waiting for a node that has the surviving branch", "error", err)
 			if err := notify.Sleep(ctx, time.Second); err != nil {
 				return 0, err
 			}

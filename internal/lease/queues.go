@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// A party whose lease has expired while another waited holds leases for only penaltyHoldTimeout during penaltyDuration.
-	penaltyHoldTimeout = 200 * time.Millisecond
-	penaltyDuration    = 5 * time.Second
+	// A party whose lease has expired while another waited holds leases for only throttledHoldTimeout during throttleDuration.
+	throttledHoldTimeout = 200 * time.Millisecond
+	throttleDuration     = 5 * time.Second
 	// A free queue keeps the height of its last write for idleQueueLifetime, unless there are more than maxQueueCount.
 	idleQueueLifetime = 2 * time.Second
 	maxQueueCount     = 1 << 16
@@ -59,14 +59,14 @@ type queues struct {
 	leases   map[ID]*leaseQueue
 	// awaitingOrder holds the requests that end when their transaction is in a batch.
 	awaitingOrder map[proof.Hash][]*request
-	// penaltyEnds holds the end of each party's last penalty.
-	penaltyEnds map[proof.PartyID]time.Time
+	// throttleEnds holds the end of each party's last throttling.
+	throttleEnds map[proof.PartyID]time.Time
 }
 
 func newQueues() *queues {
 	return &queues{
 		sessions: map[*session]struct{}{}, leases: map[ID]*leaseQueue{},
-		awaitingOrder: map[proof.Hash][]*request{}, penaltyEnds: map[proof.PartyID]time.Time{},
+		awaitingOrder: map[proof.Hash][]*request{}, throttleEnds: map[proof.PartyID]time.Time{},
 	}
 }
 
@@ -202,9 +202,9 @@ func (q *queues) removeExpired(now time.Time) {
 			delete(q.leases, id)
 		case len(queue.partyOrder) == 0:
 		case age > HoldTimeout:
-			q.penaltyEnds[queue.lastParty] = now.Add(penaltyDuration)
+			q.throttleEnds[queue.lastParty] = now.Add(throttleDuration)
 			q.passLease(queue, now)
-		case age > penaltyHoldTimeout && now.Before(q.penaltyEnds[queue.lastParty]):
+		case age > throttledHoldTimeout && now.Before(q.throttleEnds[queue.lastParty]):
 			q.passLease(queue, now)
 		}
 	}

@@ -101,7 +101,7 @@ func TestLeaseEndsOnOrderingExpiryOrDisconnection(t *testing.T) {
 	require.Empty(t, fixture.awaitingOrder)
 }
 
-func TestHoardingPartyDelaysOthersByABound(t *testing.T) {
+func TestPartyThatNeverReleasesDelaysOthersByABound(t *testing.T) {
 	fixture := newQueueFixture()
 	for _, requestID := range []uint64{10, 20, 11, 21, 12} {
 		fixture.acquireLeases(requestID, 7)
@@ -109,7 +109,7 @@ func TestHoardingPartyDelaysOthersByABound(t *testing.T) {
 	fixture.advanceTime(HoldTimeout + 1)
 	fixture.releaseLeases(20)
 	require.Equal(t, []uint64{10, 20, 11}, fixture.takeGrantedRequests())
-	fixture.advanceTime(penaltyHoldTimeout + 1)
+	fixture.advanceTime(throttledHoldTimeout + 1)
 	require.Equal(t, []uint64{21}, fixture.takeGrantedRequests())
 
 	for id := range ID(2 * maxLeasesPerNode) {

@@ -77,7 +77,7 @@ func (s *Server) serveConnection(ctx context.Context, conn *transport.Conn) erro
 
 // runWhileActive follows the ledger and expires leases until no queue is left.
 func (s *Server) runWhileActive(ctx context.Context) {
-	ticker := time.NewTicker(penaltyHoldTimeout / 4)
+	ticker := time.NewTicker(throttledHoldTimeout / 4)
 	defer ticker.Stop()
 	observedHeight := s.ledger.Height()
 	for isActive := true; isActive; {

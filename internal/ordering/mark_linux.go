@@ -8,7 +8,7 @@ import (
 )
 
 // prepareMemoryBackedDirectory creates directory and checks that it is on tmpfs and that no other user
-// can plant a mark in it.
+// can create a mark in it.
 func prepareMemoryBackedDirectory(directory string) error {
 	if err := os.Mkdir(directory, 0o700); err != nil && !os.IsExist(err) {
 		return err

@@ -73,8 +73,8 @@ func preferAssignedLogNode(best candidate, assigned *link, now time.Time) candid
 	}
 	state := assigned.getState()
 	isStatusOverdue := !state.isCurrent(now)
-	if state.isSelected && !now.Before(state.penalty.end) && best.isPunctual(now) && (best.stream.isLagging() || isStatusOverdue) {
-		assigned.updateState(func(state *linkState) { state.penalty.recordLag(now) })
+	if state.isSelected && !now.Before(state.backoff.end) && best.hasRecentHeartbeat(now) && (best.stream.isLagging() || isStatusOverdue) {
+		assigned.updateState(func(state *linkState) { state.backoff.recordLag(now) })
 	}
 	follower := candidate{assigned.getState(), assigned.peer}
 	isBehindWithoutLeader := !best.isHealthy(now) && best.checkpointHeight > follower.checkpointHeight

@@ -59,7 +59,7 @@ func TestStreamLagsIfItStallsOrStaysLate(t *testing.T) {
 		return subscriber.checkStream(previous, 7, previous.startTime.Add(time.Second)).isLagging()
 	}
 	lateStart := arrivalTime.Add(-2 * maxFollowerDelay)
-	require.False(t, isLagging(streamCheck{arrivalTime.Add(-maxFollowerDelay), 3, 0, maxLateCheckCount - 1}), "punctual")
+	require.False(t, isLagging(streamCheck{arrivalTime.Add(-maxFollowerDelay), 3, 0, maxLateCheckCount - 1}), "on time")
 	require.False(t, isLagging(streamCheck{lateStart, 3, 0, 0}), "late once")
 	require.True(t, isLagging(streamCheck{lateStart, 3, 0, maxLateCheckCount - 1}), "late repeatedly")
 	require.True(t, isLagging(streamCheck{lateStart, 7, 3, 0}), "stalled")
@@ -74,7 +74,7 @@ func TestRecurringLagChangesTheSourceLessAndLessOften(t *testing.T) {
 	leader := candidate{linkState{stream: streamCheck{lateCount: maxLateCheckCount}}, proof.Node{ID: 1, Role: proof.RoleLog}}
 	follower := &link{subscriber: &Subscriber{}, peer: proof.Node{ID: 2, Role: proof.RoleLog}}
 	now := time.Unix(1000, 0)
-	measurePenalty := func() time.Duration {
+	measureBackoff := func() time.Duration {
 		follower.state.isSelected = true
 		for start := now; ; now = now.Add(time.Second) {
 			leader.heartbeatAt, follower.state.currentAt = now, now
@@ -85,8 +85,8 @@ func TestRecurringLagChangesTheSourceLessAndLessOften(t *testing.T) {
 		}
 	}
 	for _, expectedSeconds := range []float64{3, 6, 12, 24, 48, 96, 96} {
-		require.Equal(t, expectedSeconds, measurePenalty().Seconds())
+		require.Equal(t, expectedSeconds, measureBackoff().Seconds())
 	}
-	now = now.Add(2 * maxPenaltyDuration)
-	require.Equal(t, minPenaltyDuration, measurePenalty())
+	now = now.Add(2 * maxBackoffDuration)
+	require.Equal(t, minBackoffDuration, measureBackoff())
 }

@@ -19,7 +19,7 @@ import (
 // linkState is what the source selection knows about one possible source.
 type linkState struct {
 	isSelected, isSecondSource bool
-	penalty                    penalty
+	backoff                    backoff
 
 	// The remaining fields describe the current connection.
 	checkpointHeight proof.Height
@@ -58,7 +58,7 @@ func (link *link) updateState(update func(*linkState)) {
 	link.mutex.Lock()
 	previous := link.state
 	update(&link.state)
-	// One more heartbeat from a punctual source cannot change the selection.
+	// One more heartbeat from a source that has a recent one cannot change the selection.
 	interval := link.state.heartbeatAt.Sub(previous.heartbeatAt)
 	isSteady := interval > 0 && interval < heartbeatDueTimeout && link.state.term == previous.term && !link.state.stream.isLagging()
 	link.mutex.Unlock()
@@ -82,9 +82,9 @@ func (link *link) setSelected(isSelected, isSecondSource bool) {
 
 func (link *link) runConnection(ctx context.Context, conn *transport.Conn) error {
 	defer link.updateState(func(state *linkState) {
-		*state = linkState{isSelected: state.isSelected, penalty: state.penalty}
+		*state = linkState{isSelected: state.isSelected, backoff: state.backoff}
 		if state.isSelected {
-			state.penalty.recordBrokenStream(time.Now())
+			state.backoff.recordBrokenStream(time.Now())
 		}
 	})
 	group, ctx := errgroup.WithContext(ctx)

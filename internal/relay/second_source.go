@@ -16,7 +16,7 @@ func selectSecondSource(membership *proof.Membership, self, first proof.Node, ca
 	party, _ := membership.FindParty(self.Party)
 	hasLeader := false
 	for _, source := range candidates {
-		hasLeader = hasLeader || source.isPunctual(now)
+		hasLeader = hasLeader || source.hasRecentHeartbeat(now)
 	}
 	for _, sibling := range party.Nodes {
 		if sibling.Role != proof.RoleReplica || sibling.ID == self.ID || sibling == first || sibling.ID > self.ID && first.Role != proof.RoleLog {
@@ -24,7 +24,7 @@ func selectSecondSource(membership *proof.Membership, self, first proof.Node, ca
 		}
 		peers = append(peers, sibling)
 		// While the log has no leader, no sibling has heartbeats, but its stream will resume by itself.
-		if source := candidates[sibling]; source.isPunctual(now) || source.isSecondSource && !hasLeader && source.isCurrent(now) {
+		if source := candidates[sibling]; source.hasRecentHeartbeat(now) || source.isSecondSource && !hasLeader && source.isCurrent(now) {
 			return sibling, peers
 		}
 	}

@@ -16,7 +16,7 @@ const (
 	// old. A sibling forwards a heartbeat only once it has the batches, so a healthy source has them.
 	heartbeatTimeout = 700 * time.Millisecond
 	maxHeartbeatAge  = time.Second
-	// After heartbeatDueTimeout, the node already connects to the other sources and prefers a punctual one.
+	// After heartbeatDueTimeout, the node already connects to the other sources and prefers one with a recent heartbeat.
 	heartbeatDueTimeout = 450 * time.Millisecond
 	// stableDuration is how long a sibling must be healthy to replace a source that works.
 	stableDuration = time.Second
@@ -53,15 +53,15 @@ type candidate struct {
 }
 
 func (candidate candidate) hasRecentFailure(now time.Time) bool {
-	return now.Before(candidate.penalty.end)
+	return now.Before(candidate.backoff.end)
 }
 
-func (candidate candidate) isPunctual(now time.Time) bool {
+func (candidate candidate) hasRecentHeartbeat(now time.Time) bool {
 	return candidate.isHealthy(now) && now.Sub(candidate.heartbeatAt) < heartbeatDueTimeout
 }
 
 func (candidate candidate) isStableSibling(now time.Time) bool {
-	return candidate.peer.Role != proof.RoleLog && candidate.isPunctual(now) && !candidate.hasRecentFailure(now) &&
+	return candidate.peer.Role != proof.RoleLog && candidate.hasRecentHeartbeat(now) && !candidate.hasRecentFailure(now) &&
 		now.Sub(candidate.healthySince) >= stableDuration
 }
 
@@ -77,7 +77,7 @@ func selectSource(candidates []candidate, ledgerHeight proof.Height, now time.Ti
 			compareBools(isUseful(next), isUseful(best)),
 			compareBools(!next.hasRecentFailure(now), !best.hasRecentFailure(now)),
 			compareBools(next.isHealthy(now), best.isHealthy(now)),
-			compareBools(next.isPunctual(now), best.isPunctual(now)),
+			compareBools(next.hasRecentHeartbeat(now), best.hasRecentHeartbeat(now)),
 			compareBools(next.isStableSibling(now), best.isStableSibling(now)))
 		if order == 0 && !next.isStableSibling(now) {
 			order = cmp.Or(cmp.Compare(next.term, best.term), compareBools(next.isSelected, best.isSelected))
@@ -117,7 +117,7 @@ func (subscriber *Subscriber) maintainSources(ctx context.Context) error {
 			peers = siblings[:slices.Index(siblings, source.peer)+1]
 		}
 		delay := heartbeatTimeout
-		if source.isPunctual(now) {
+		if source.hasRecentHeartbeat(now) {
 			delay = heartbeatDueTimeout
 		}
 		if source.isHealthy(now) {

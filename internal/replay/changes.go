@@ -48,8 +48,8 @@ func compareWithChange(id table.ID, key []byte, change *rowChange) int {
 	return bytes.Compare(key, change.key)
 }
 
-// find returns the change of a key, or nil. The pointer is valid until the next call of stage.
-func (changes *changeSet) find(id table.ID, key []byte) *rowChange {
+// findChange returns the change of a key, or nil. The pointer is valid until the next call of stageChange.
+func (changes *changeSet) findChange(id table.ID, key []byte) *rowChange {
 	if count := changes.sortedCount; count > 0 && compareWithChange(id, key, &changes.rows[count-1]) <= 0 {
 		if i, isFound := sort.Find(count, func(i int) int { return compareWithChange(id, key, &changes.rows[i]) }); isFound {
 			return &changes.rows[i]
@@ -69,9 +69,9 @@ func (changes *changeSet) find(id table.ID, key []byte) *rowChange {
 	return nil
 }
 
-// stage records a write that replaces currentRow. The slices must stay unchanged until the batch commits.
-func (changes *changeSet) stage(schema *table.Schema, key, currentRow, newRow []byte, columns table.ColumnSet) *rowChange {
-	if change := changes.find(schema.ID, key); change != nil {
+// stageChange records a write that replaces currentRow. The slices must stay unchanged until the batch commits.
+func (changes *changeSet) stageChange(schema *table.Schema, key, currentRow, newRow []byte, columns table.ColumnSet) *rowChange {
+	if change := changes.findChange(schema.ID, key); change != nil {
 		change.newRow, change.columns = newRow, change.columns|columns
 		return change
 	}

@@ -66,12 +66,12 @@ func (executor *executor) findUniqueDuplicate(prefix indexPrefix, row []byte) (e
 		}
 	}
 	if key := executor.uniqueKeys[uniqueKey{prefix.index, string(value)}]; key != nil {
-		if current, err := executor.encodePrefix(prefix, executor.changes.find(prefix.schema.ID, key).newRow); err != nil || bytes.Equal(current, value) {
+		if current, err := executor.encodePrefix(prefix, executor.changes.findChange(prefix.schema.ID, key).newRow); err != nil || bytes.Equal(current, value) {
 			return key, err
 		}
 	}
 	err = executor.visitPrefixRows(prefix, value, func(committed state.Row) bool {
-		if executor.changes.find(prefix.schema.ID, committed.Key) == nil {
+		if executor.changes.findChange(prefix.schema.ID, committed.Key) == nil {
 			existingKey = executor.retained.copyBytes(committed.Key)
 		}
 		return existingKey == nil

@@ -64,7 +64,7 @@ func (executor *executor) beginBatch(writer *state.Writer, prepared *Prepared) {
 
 // finishBatch stores the layout of the conflict window if a restart could not derive it from the stored one.
 func (executor *executor) finishBatch() error {
-	hasRotated := executor.window.rotate(executor.header.Height, uint64(executor.membership.Limits.ConflictWindowWrites))
+	hasRotated := executor.window.rotateGenerations(executor.header.Height, uint64(executor.membership.Limits.ConflictWindowWrites))
 	if !hasRotated && !executor.hasTableChanges {
 		return nil
 	}
@@ -91,7 +91,7 @@ func (executor *executor) discardChanges() {
 
 // getRow returns a row as the staged changes leave it, or nil, with the position that wrote it.
 func (executor *executor) getRow(id table.ID, key []byte) ([]byte, proof.Position, error) {
-	if change := executor.changes.find(id, key); change != nil {
+	if change := executor.changes.findChange(id, key); change != nil {
 		return change.newRow, executor.position, executor.chargeLookup(id, change.newRow)
 	}
 	row, isFound, err := executor.writer.Get(id, key)
@@ -116,7 +116,7 @@ func (executor *executor) stageSystemRow(row catalog.Row) error {
 	if err != nil {
 		return err
 	}
-	executor.changes.stage(executor.catalog.GetSchema(row.Table), row.Key, oldRow, row.Data, table.AllColumns)
+	executor.changes.stageChange(executor.catalog.GetSchema(row.Table), row.Key, oldRow, row.Data, table.AllColumns)
 	next, err := executor.catalog.WithRow(row.Table, row.Key, row.Data)
 	if err != nil {
 		return err

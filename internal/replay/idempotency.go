@@ -42,6 +42,6 @@ func (executor *executor) stageIdempotencyRecord(key *catalog.IdempotencyKey, re
 	if executor.keyBucket == nil || executor.keyBucket.ID != row.Table {
 		executor.keyBucket = catalog.NewKeyBucketSchema(row.Table)
 	}
-	executor.changes.stage(executor.keyBucket, row.Key, nil, row.Data, table.AllColumns)
+	executor.changes.stageChange(executor.keyBucket, row.Key, nil, row.Data, table.AllColumns)
 	return executor.chargeWork(workPerLookup + len(row.Data))
 }

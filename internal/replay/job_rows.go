@@ -41,7 +41,7 @@ type jobIndex struct {
 	plans   map[table.ID][]*jobPlan
 }
 
-func (index *jobIndex) update(current *catalog.Catalog) {
+func (index *jobIndex) refreshJobs(current *catalog.Catalog) {
 	if index.catalog == current {
 		return
 	}
@@ -69,7 +69,7 @@ func (executor *executor) maintainJobs() error {
 	if !executor.catalog.HasJobs() {
 		return nil
 	}
-	executor.jobs.update(executor.catalog)
+	executor.jobs.refreshJobs(executor.catalog)
 	var plans []*jobPlan
 	for i := range executor.changes.rows {
 		for _, plan := range executor.jobs.plans[executor.changes.rows[i].schema.ID] {
@@ -135,7 +135,7 @@ func (executor *executor) removeCopy(plan *jobPlan, change *rowChange) error {
 	if err != nil {
 		return err
 	}
-	executor.changes.stage(plan.Target, key, row, nil, table.AllColumns)
+	executor.changes.stageChange(plan.Target, key, row, nil, table.AllColumns)
 	change.oldRow, change.columns = nil, table.AllColumns
 	return executor.chargeWork(workPerLookup + len(row))
 }
@@ -168,7 +168,7 @@ func (executor *executor) migrateRow(plan *jobPlan, change *rowChange) (err erro
 	if existing != nil {
 		return newDuplicateAbort(target, target.GetIndex(table.PrimaryIndex), change.key)
 	}
-	executor.changes.stage(target, change.key, nil, change.newRow, table.AllColumns)
+	executor.changes.stageChange(target, change.key, nil, change.newRow, table.AllColumns)
 	if executor.rules.MetersIndirectCosts() {
 		return executor.chargeWork(workPerCopiedRow)
 	}

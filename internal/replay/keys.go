@@ -118,7 +118,7 @@ func (executor *executor) hasRows(prefix indexPrefix, value []byte, minCount int
 		}
 	}
 	err = executor.visitPrefixRows(prefix, value, func(row state.Row) bool {
-		if executor.changes.find(id, row.Key) == nil {
+		if executor.changes.findChange(id, row.Key) == nil {
 			minCount--
 		}
 		return minCount > 0

@@ -184,9 +184,9 @@ func (writes *tableWrites) addChange(change *rowChange, entries *entryList, heig
 	return 1 + uint64(byteCount/bytesPerWeight)
 }
 
-// rotate ends the newest generation at height if it is full, drops the generations that capacity does
+// rotateGenerations ends the newest generation at height if it is full, drops the generations that capacity does
 // not need, and reports whether anything changed.
-func (window *window) rotate(height proof.Height, capacity uint64) bool {
+func (window *window) rotateGenerations(height proof.Height, capacity uint64) bool {
 	if window.getNewest().Weight < max(1, capacity/generationsPerWindow) {
 		return false
 	}

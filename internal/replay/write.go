@@ -105,7 +105,7 @@ func (executor *executor) stageWrite(written *catalog.Table, write *txbody.Write
 	if err := executor.checkRow(&change); err != nil {
 		return 0, err
 	}
-	executor.changes.stage(schema, key, currentRow, change.newRow, change.columns).table = written
+	executor.changes.stageChange(schema, key, currentRow, change.newRow, change.columns).table = written
 	return effect, executor.indexUniqueKeys(&change)
 }
 

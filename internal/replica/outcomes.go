@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	maxInquiries = 1 << 16
+	maxExpiryBoundCount = 1 << 16
 
 	outcomePending      = "pending"
 	outcomeExpired      = "expired"
@@ -76,10 +76,10 @@ func (resolver *outcomeResolver) getExpiryBound(hash proof.Hash) (expiryBound pr
 func (resolver *outcomeResolver) boundExpiry(hash proof.Hash, timestamp proof.Timestamp) {
 	resolver.mutex.Lock()
 	defer resolver.mutex.Unlock()
-	if len(resolver.expiryBounds) >= maxInquiries {
+	if len(resolver.expiryBounds) >= maxExpiryBoundCount {
 		maps.DeleteFunc(resolver.expiryBounds, func(_ proof.Hash, bound proof.Timestamp) bool { return bound.Add(time.Minute) < timestamp })
 	}
-	if _, hasBound := resolver.expiryBounds[hash]; !hasBound && len(resolver.expiryBounds) < maxInquiries {
+	if _, hasBound := resolver.expiryBounds[hash]; !hasBound && len(resolver.expiryBounds) < maxExpiryBoundCount {
 		resolver.expiryBounds[hash] = timestamp.Add(transactionLifetime)
 	}
 }

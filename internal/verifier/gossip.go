@@ -79,9 +79,9 @@ func decodeGossipMessage(payload []byte) (gossipMessage, error) {
 // gossip exchanges checkpoints, evidence, clock readings and countersignatures with the other verifiers.
 type gossip struct {
 	*environment
-	tally   *tally
-	witness *witness
-	clocks  *clockMonitor
+	collector *quorumCollector
+	witness   *witness
+	clocks    *clockMonitor
 }
 
 func (gossip *gossip) run(ctx context.Context) error {
@@ -94,12 +94,12 @@ func (gossip *gossip) scaleByPartyCount(perParty time.Duration) time.Duration {
 }
 
 func (gossip *gossip) runConnection(ctx context.Context, conn *transport.Conn) error {
-	reporter := gossip.guard.NewReporter()
+	reporter := gossip.forkDetector.NewReporter()
 	var sentOffer []byte
 	var keepaliveAt time.Time
 	for {
-		ledgerChanged, tallyChanged, guardChanged := gossip.ledger.Changed(), gossip.tally.changes.Changed(), gossip.guard.Changed()
-		offer, err := gossip.tally.buildOffer(conn.Peer().ID)
+		ledgerChanged, collectorChanged, evidenceChanged := gossip.ledger.Changed(), gossip.collector.changes.Changed(), gossip.forkDetector.Changed()
+		offer, err := gossip.collector.buildOffer(conn.Peer().ID)
 		if err != nil {
 			return err
 		}
@@ -114,7 +114,7 @@ func (gossip *gossip) runConnection(ctx context.Context, conn *transport.Conn) e
 			// New evidence does not wait for the rate limit.
 			select {
 			case <-time.After(min(gossip.scaleByPartyCount(gossipIntervalPerParty), maxGossipInterval)):
-			case <-guardChanged:
+			case <-evidenceChanged:
 			case <-ctx.Done():
 				return ctx.Err()
 			}
@@ -122,8 +122,8 @@ func (gossip *gossip) runConnection(ctx context.Context, conn *transport.Conn) e
 		}
 		select {
 		case <-ledgerChanged:
-		case <-tallyChanged:
-		case <-guardChanged:
+		case <-collectorChanged:
+		case <-evidenceChanged:
 		case <-time.After(time.Until(keepaliveAt)):
 		case <-ctx.Done():
 			return ctx.Err()
@@ -135,11 +135,11 @@ func (gossip *gossip) serveConnection(_ context.Context, conn *transport.Conn) e
 	if peer := conn.Peer(); peer.Role != proof.RoleVerifier {
 		return fmt.Errorf("%s has role %s, expected %s", peer.Name, peer.Role, proof.RoleVerifier)
 	}
-	for reporter := gossip.guard.NewReporter(); ; {
+	for reporter := gossip.forkDetector.NewReporter(); ; {
 		if err := gossip.receiveMessage(conn, 2*gossip.scaleByPartyCount(keepaliveIntervalPerParty)+replyTimeout); err != nil {
 			return err
 		}
-		offer, err := gossip.tally.buildOffer(conn.Peer().ID)
+		offer, err := gossip.collector.buildOffer(conn.Peer().ID)
 		if err == nil {
 			err = gossip.sendMessage(conn, reporter, offer)
 		}
@@ -166,7 +166,7 @@ func (gossip *gossip) receiveMessage(conn *transport.Conn, timeout time.Duration
 	}
 	gossip.clocks.recordPeerClock(conn.Peer().Party, message.clock)
 	gossip.witness.acceptReport(conn.Peer(), message.report)
-	if err := gossip.tally.acceptSignatures(conn.Peer(), message.offer.signatures, message.offer.requestedHeights); err != nil {
+	if err := gossip.collector.acceptSignatures(conn.Peer(), message.offer.signatures, message.offer.requestedHeights); err != nil {
 		gossip.runtime.Logger.Error("count countersignatures", "peer", conn.Peer().Name, "error", err)
 	}
 	return nil

@@ -22,14 +22,14 @@ const minSummaryInterval = 50 * time.Millisecond
 // partyServer is the verifier's side of package verifierclient.
 type partyServer struct {
 	*environment
-	tally   *tally
-	witness *witness
+	collector *quorumCollector
+	witness   *witness
 }
 
 func (server *partyServer) registerServices(source *follower.Follower) {
 	server.runtime.Endpoint.Handle(verifierclient.JoinPointService, server.serveJoinPoint)
 	server.runtime.Endpoint.Handle(verifierclient.StatementService, func(_ context.Context, conn *transport.Conn) error {
-		if statement := server.tally.getStatement(); statement != nil {
+		if statement := server.collector.getStatement(); statement != nil {
 			return conn.Send(verifierclient.FrameKind, statement.Append(nil))
 		}
 		return nil
@@ -48,7 +48,7 @@ func (server *partyServer) registerServices(source *follower.Follower) {
 }
 
 func (server *partyServer) serveJoinPoint(_ context.Context, conn *transport.Conn) error {
-	statement := server.tally.getStatement()
+	statement := server.collector.getStatement()
 	if statement == nil {
 		return nil
 	}
@@ -78,10 +78,10 @@ func (server *partyServer) serveSummaries(ctx context.Context, conn *transport.C
 		}
 	})
 	group.Go(func() error {
-		for reporter := server.guard.NewReporter(); ; {
-			reported, tallyChanged, guardChanged := reports.Changed(), server.tally.changes.Changed(), server.guard.Changed()
+		for reporter := server.forkDetector.NewReporter(); ; {
+			reported, collectorChanged, evidenceChanged := reports.Changed(), server.collector.changes.Changed(), server.forkDetector.Changed()
 			summary := verifierclient.Summary{
-				Report: reporter.BuildReport(), CountersignedHeights: server.tally.listHeights(), Statement: server.tally.getStatement(),
+				Report: reporter.BuildReport(), CountersignedHeights: server.collector.listHeights(), Statement: server.collector.getStatement(),
 				Alarms: slices.DeleteFunc(server.runtime.Alarms.ListActive(), integrity.HasEvidence),
 			}
 			if err := conn.Send(verifierclient.FrameKind, summary.Encode()); err != nil {
@@ -92,8 +92,8 @@ func (server *partyServer) serveSummaries(ctx context.Context, conn *transport.C
 			}
 			select {
 			case <-reported:
-			case <-tallyChanged:
-			case <-guardChanged:
+			case <-collectorChanged:
+			case <-evidenceChanged:
 			case <-ctx.Done():
 				return ctx.Err()
 			}

@@ -21,7 +21,7 @@ const (
 // the checkpoint's hash: a log that was rolled back must then either sign a conflicting batch or refuse.
 type rollbackProbe struct {
 	*environment
-	sighting      sighting
+	observedHead  observedHead
 	startedAt     time.Time
 	submittedAt   time.Time
 	scannedHeight proof.Height
@@ -29,11 +29,11 @@ type rollbackProbe struct {
 
 // checkProgress reports whether the fork is proven or the log has the checkpoint again.
 func (probe *rollbackProbe) checkProgress(confirmation relay.Confirmation) (isFinished bool, err error) {
-	denied := probe.ledger.Membership().ProveCheckpoint(*probe.sighting.checkpoint)
+	denied := probe.ledger.Membership().ProveCheckpoint(*probe.observedHead.checkpoint)
 	if err := probe.scanBatches(denied); err != nil {
 		probe.runtime.Logger.Warn("search the ledger for the probe", "error", err)
 	}
-	if probe.guard.IsForked() || !probe.sighting.isDeniedBy(confirmation) {
+	if probe.forkDetector.IsForked() || !probe.observedHead.isDeniedBy(confirmation) {
 		return true, nil
 	}
 	if time.Since(probe.submittedAt) >= probeResendInterval {
@@ -72,7 +72,7 @@ func (probe *rollbackProbe) scanBatches(denied proof.CheckpointProof) error {
 		}
 		evidence := probe.ledger.NewEvidence()
 		evidence.Rollback = proof.NewRollbackEvidence(denied, batch, index, logPath, probe.ledger.Membership().ProveCheckpoint(*checkpoint))
-		probe.guard.ReportEvidence(evidence)
+		probe.forkDetector.ReportEvidence(evidence)
 	}
 	return nil
 }

@@ -36,9 +36,9 @@ type ReceiptCheck struct {
 
 type receiptChecker struct {
 	*environment
-	trust   *proof.Trust
-	tally   *tally
-	witness *witness
+	trust     *proof.Trust
+	collector *quorumCollector
+	witness   *witness
 }
 
 func (checker *receiptChecker) checkDocument(content []byte) (any, error) {
@@ -62,7 +62,7 @@ func (checker *receiptChecker) checkReceipt(receipt *proof.Receipt) (ReceiptChec
 	}
 	checkpoint := checker.ledger.Checkpoint()
 	if checkpoint == nil || receipt.Checkpoint.Height > checkpoint.Height {
-		isKept := checker.witness.addSighting(sightingKey{transactionHash: receipt.TransactionHash}, &receipt.Checkpoint.Checkpoint, receipt)
+		isKept := checker.witness.addObservedHead(observedHeadKey{transactionHash: receipt.TransactionHash}, &receipt.Checkpoint.Checkpoint, receipt)
 		if checkpoint == nil || receipt.Height > checkpoint.Height {
 			if !isKept {
 				return ReceiptCheck{}, fmt.Errorf("the ledger has not reached height=%d and %d receipts are pending; retry later", receipt.Height, maxPendingReceipts)
@@ -84,7 +84,7 @@ func (checker *receiptChecker) checkReceipt(receipt *proof.Receipt) (ReceiptChec
 	if evidence, _ := checker.ledger.CompareCheckpoint(&receipt.Checkpoint.Checkpoint); evidence != nil {
 		return checker.reportMisbehavior(evidence, nil)
 	}
-	statement := checker.tally.getStatement()
+	statement := checker.collector.getStatement()
 	if statement == nil || statement.LastHeight < receipt.Height || statement.LastHeight > checker.state.Height() {
 		return ReceiptCheck{Verdict: VerdictIncluded}, nil
 	}
@@ -99,7 +99,7 @@ func (checker *receiptChecker) reportMisbehavior(evidence *proof.Evidence, err e
 	if err != nil {
 		return ReceiptCheck{}, err
 	}
-	finding, err := checker.guard.AcceptEvidence(evidence)
+	finding, err := checker.forkDetector.AcceptEvidence(evidence)
 	return ReceiptCheck{VerdictMisbehavior, finding, evidence}, err
 }
 

@@ -12,11 +12,11 @@ func (verifier *verifier) registerStatus() {
 }
 
 func (verifier *verifier) getStatus() node.Status {
-	membership, partyHeights := verifier.runtime.Endpoint.Membership(), verifier.tally.listHeights()
+	membership, partyHeights := verifier.runtime.Endpoint.Membership(), verifier.collector.listHeights()
 	status := verifier.source.GetStatus()
 	status.CountersignedHeight = verifier.signatures.getNewest().LastHeight
 	status.CountersignatureLagSeconds = verifier.source.GetCountersignatureLag(proof.Height(verifier.signer.coveredHeight.Load()))
-	if statement := verifier.tally.getStatement(); statement != nil {
+	if statement := verifier.collector.getStatement(); statement != nil {
 		status.QuorumHeight = statement.LastHeight
 	}
 	for _, party := range membership.Parties {

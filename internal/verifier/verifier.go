@@ -39,21 +39,21 @@ var statementFormat = durable.Format{Name: "vinterdb quorum statement", Version:
 
 // environment holds what the parts of a verifier share.
 type environment struct {
-	runtime    *node.Runtime
-	ledger     *ledger.Store
-	state      *state.Store
-	guard      *integrity.Guard
-	signatures *signatureLog
-	submitter  *submitter
+	runtime      *node.Runtime
+	ledger       *ledger.Store
+	state        *state.Store
+	forkDetector *integrity.ForkDetector
+	signatures   *signatureLog
+	submitter    *submitter
 }
 
 type verifier struct {
 	*environment
-	source  *follower.Follower
-	signer  *countersigner
-	tally   *tally
-	witness *witness
-	clocks  *clockMonitor
+	source    *follower.Follower
+	signer    *countersigner
+	collector *quorumCollector
+	witness   *witness
+	clocks    *clockMonitor
 }
 
 // Run runs a verifier until ctx ends or I/O fails. It is a node.RoleFunc.
@@ -99,14 +99,14 @@ func verifySource(ctx context.Context, runtime *node.Runtime, source *follower.F
 	defer func() { err = errors.Join(err, keyIndex.Close()) }()
 
 	submitter := &submitter{runtime, make(chan proof.Hash, 4)}
-	shared := &environment{runtime, source.Ledger, source.State, source.Guard, signatures, submitter}
-	tally := &tally{environment: shared, onQuorum: keyIndex.SetQuorumStatement, peers: map[proof.NodeID]*peerRecord{}}
-	witness := &witness{environment: shared, sightings: map[sightingKey]sighting{}}
+	shared := &environment{runtime, source.Ledger, source.State, source.ForkDetector, signatures, submitter}
+	collector := &quorumCollector{environment: shared, onQuorum: keyIndex.SetQuorumStatement, peers: map[proof.NodeID]*peerRecord{}}
+	witness := &witness{environment: shared, observedHeads: map[observedHeadKey]observedHead{}}
 	clocks := &clockMonitor{environment: shared, peerClocks: map[proof.PartyID]clockReading{}}
-	signer := &countersigner{environment: shared, keyIndex: keyIndex, keys: keys, onPublish: tally.acceptOwnProgress}
-	receipts := &receiptChecker{shared, source.Ledger.Membership().NewTrust(), tally, witness}
+	signer := &countersigner{environment: shared, keyIndex: keyIndex, keys: keys, onPublish: collector.acceptOwnProgress}
+	receipts := &receiptChecker{shared, source.Ledger.Membership().NewTrust(), collector, witness}
 	witness.recheckReceipt = receipts.recheckReceipt
-	verifier := &verifier{shared, source, signer, tally, witness, clocks}
+	verifier := &verifier{shared, source, signer, collector, witness, clocks}
 	if err := errors.Join(signer.publishSignatures(), verifier.loadStatement()); err != nil {
 		return err
 	}
@@ -117,14 +117,14 @@ func verifySource(ctx context.Context, runtime *node.Runtime, source *follower.F
 	})
 	defer prover.Close()
 	prover.Mount(runtime)
-	(&partyServer{shared, tally, witness}).registerServices(source)
-	runtime.Endpoint.Handle(recallService, tally.serveRecall)
+	(&partyServer{shared, collector, witness}).registerServices(source)
+	runtime.Endpoint.Handle(lastSignatureService, collector.serveLastSignatureQuery)
 	runtime.HandleHTTP("POST /v1/receipts", node.ScopeAudit, integrity.NewDocumentHandler(receipts.checkDocument))
 	webConsole := console.Mount(runtime, source, prover, conflicts)
 	verifier.registerStatus()
 
 	group, ctx := errgroup.WithContext(ctx)
-	for _, run := range []func(context.Context) error{signer.run, (&gossip{shared, tally, witness, clocks}).run, submitter.run, verifier.runChecks, webConsole.Run} {
+	for _, run := range []func(context.Context) error{signer.run, (&gossip{shared, collector, witness, clocks}).run, submitter.run, verifier.runChecks, webConsole.Run} {
 		group.Go(func() error { return run(ctx) })
 	}
 	return errors.Join(group.Wait(), verifier.saveStatement())
@@ -140,7 +140,7 @@ func discardAbove(runtime *node.Runtime, height proof.Height) error {
 
 // runChecks runs the checks that depend on the passage of time.
 func (verifier *verifier) runChecks(ctx context.Context) error {
-	savedStatement, savedAt := verifier.tally.getStatement(), time.Now()
+	savedStatement, savedAt := verifier.collector.getStatement(), time.Now()
 	for delay, knownAlarmCount := checkInterval, 0; ; {
 		if err := notify.Sleep(ctx, delay); err != nil {
 			return err
@@ -151,14 +151,14 @@ func (verifier *verifier) runChecks(ctx context.Context) error {
 		}
 		err := errors.Join(
 			verifier.signatures.getFailure(),
-			verifier.witness.checkSightings(verifier.source.Subscriber.GetNewestConfirmation()),
+			verifier.witness.checkObservedHeads(verifier.source.Subscriber.GetNewestConfirmation()),
 			verifier.clocks.checkNewestBatch(height, verifier.source.Subscriber.IsFresh(height)),
-			verifier.tally.raiseOpenDisputes(time.Now()))
+			verifier.collector.raiseOpenDisputes(time.Now()))
 		if alarmCount := len(verifier.runtime.Alarms.ListActive()); alarmCount != knownAlarmCount {
 			knownAlarmCount = alarmCount
-			verifier.tally.changes.Broadcast() // This sends a summary to the party's replicas.
+			verifier.collector.changes.Broadcast() // This sends a summary to the party's replicas.
 		}
-		if statement := verifier.tally.getStatement(); statement != savedStatement && time.Since(savedAt) >= statementSaveInterval {
+		if statement := verifier.collector.getStatement(); statement != savedStatement && time.Since(savedAt) >= statementSaveInterval {
 			savedStatement, savedAt, err = statement, time.Now(), errors.Join(err, verifier.saveStatement())
 		}
 		if err != nil {
@@ -169,7 +169,7 @@ func (verifier *verifier) runChecks(ctx context.Context) error {
 
 func (verifier *verifier) getProvableStatement() (proof.QuorumStatement, bool) {
 	// After a power loss the stored statement can be ahead of the state.
-	if statement := verifier.tally.getStatement(); statement != nil && statement.LastHeight <= verifier.state.Height() {
+	if statement := verifier.collector.getStatement(); statement != nil && statement.LastHeight <= verifier.state.Height() {
 		return *statement, true
 	}
 	return proof.QuorumStatement{}, false
@@ -177,7 +177,7 @@ func (verifier *verifier) getProvableStatement() (proof.QuorumStatement, bool) {
 
 // saveStatement lets a verifier that restarts without its peers still serve proofs.
 func (verifier *verifier) saveStatement() error {
-	statement := verifier.tally.getStatement()
+	statement := verifier.collector.getStatement()
 	if statement == nil {
 		return nil
 	}
@@ -197,8 +197,8 @@ func (verifier *verifier) loadStatement() error {
 	statement := proof.ReadQuorumStatement(&reader)
 	own, found, err := verifier.signatures.findCovering(statement.LastHeight)
 	if found && reader.Finish() == nil && own.Statement == statement.Statement {
-		verifier.tally.statement = &statement
-		verifier.tally.onQuorum(statement)
+		verifier.collector.statement = &statement
+		verifier.collector.onQuorum(statement)
 	}
 	return err
 }

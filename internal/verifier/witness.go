@@ -12,8 +12,8 @@ import (
 
 const maxPendingReceipts = 256
 
-// sighting is a checkpoint that has yet to be compared with the ledger or with the log's own claims.
-type sighting struct {
+// observedHead is a checkpoint that has yet to be compared with the ledger or with the log's own claims.
+type observedHead struct {
 	checkpoint *proof.Checkpoint
 	seenAt     time.Time
 	// receipt is set if a client handed the checkpoint in.
@@ -22,13 +22,13 @@ type sighting struct {
 
 // isDeniedBy reports whether the log, after the checkpoint was seen, claimed to be shorter than it.
 // An honest log never does: during an outage it claims nothing.
-func (sighting sighting) isDeniedBy(confirmation relay.Confirmation) bool {
-	return confirmation.ConfirmedAt.After(sighting.seenAt) &&
-		confirmation.Epoch == sighting.checkpoint.Epoch && confirmation.Height < sighting.checkpoint.Height
+func (observedHead observedHead) isDeniedBy(confirmation relay.Confirmation) bool {
+	return confirmation.ConfirmedAt.After(observedHead.seenAt) &&
+		confirmation.Epoch == observedHead.checkpoint.Epoch && confirmation.Height < observedHead.checkpoint.Height
 }
 
-// sightingKey gives each node one slot, so a node that sends forged checkpoints blocks only its own.
-type sightingKey struct {
+// observedHeadKey gives each node one slot, so a node that sends forged checkpoints blocks only its own.
+type observedHeadKey struct {
 	node            proof.NodeID
 	transactionHash proof.Hash
 }
@@ -40,25 +40,25 @@ type witness struct {
 	// recheckReceipt is called once the ledger has reached a pending receipt's checkpoint.
 	recheckReceipt func(*proof.Receipt)
 
-	mutex        sync.Mutex
-	sightings    map[sightingKey]sighting
-	receiptCount int
+	mutex         sync.Mutex
+	observedHeads map[observedHeadKey]observedHead
+	receiptCount  int
 
-	probe *rollbackProbe // used by checkSightings only
+	probe *rollbackProbe // used by checkObservedHeads only
 }
 
 func (witness *witness) acceptReport(peer proof.Node, report integrity.Report) {
-	if isAhead := witness.guard.AcceptReport(peer, report); isAhead {
-		witness.addSighting(sightingKey{node: peer.ID}, report.Checkpoint, nil)
+	if isAhead := witness.forkDetector.AcceptReport(peer, report); isAhead {
+		witness.addObservedHead(observedHeadKey{node: peer.ID}, report.Checkpoint, nil)
 	}
 }
 
-// addSighting keeps the oldest sighting of each key, because under load a newer one might always be
+// addObservedHead keeps the oldest observed head of each key, because under load a newer one might always be
 // ahead of the ledger. It returns false if too many receipts are pending.
-func (witness *witness) addSighting(key sightingKey, checkpoint *proof.Checkpoint, receipt *proof.Receipt) bool {
+func (witness *witness) addObservedHead(key observedHeadKey, checkpoint *proof.Checkpoint, receipt *proof.Receipt) bool {
 	witness.mutex.Lock()
 	defer witness.mutex.Unlock()
-	if _, found := witness.sightings[key]; found {
+	if _, found := witness.observedHeads[key]; found {
 		return true
 	}
 	if receipt != nil {
@@ -67,46 +67,46 @@ func (witness *witness) addSighting(key sightingKey, checkpoint *proof.Checkpoin
 		}
 		witness.receiptCount++
 	}
-	witness.sightings[key] = sighting{checkpoint, time.Now(), receipt}
+	witness.observedHeads[key] = observedHead{checkpoint, time.Now(), receipt}
 	return true
 }
 
-func (witness *witness) removeSighting(key sightingKey) {
+func (witness *witness) removeObservedHead(key observedHeadKey) {
 	witness.mutex.Lock()
 	defer witness.mutex.Unlock()
-	if witness.sightings[key].receipt != nil {
+	if witness.observedHeads[key].receipt != nil {
 		witness.receiptCount--
 	}
-	delete(witness.sightings, key)
+	delete(witness.observedHeads, key)
 }
 
-// checkSightings compares the sightings that the ledger has reached, and probes the log if its newest
+// checkObservedHeads compares the observed heads that the ledger has reached, and probes the log if its newest
 // confirmation denies an authentic one.
-func (witness *witness) checkSightings(confirmation relay.Confirmation) error {
-	ownKey := sightingKey{node: witness.runtime.Self.ID}
+func (witness *witness) checkObservedHeads(confirmation relay.Confirmation) error {
+	ownKey := observedHeadKey{node: witness.runtime.Self.ID}
 	if checkpoint := witness.ledger.Checkpoint(); checkpoint != nil {
-		witness.addSighting(ownKey, checkpoint, nil)
+		witness.addObservedHead(ownKey, checkpoint, nil)
 	}
 	witness.mutex.Lock()
-	sightings := maps.Clone(witness.sightings)
+	observedHeads := maps.Clone(witness.observedHeads)
 	witness.mutex.Unlock()
 	membership := witness.runtime.Endpoint.Membership()
-	for key, sighting := range sightings {
-		isAhead := sighting.checkpoint.Height > witness.ledger.CheckpointHeight()
-		if !isAhead && sighting.receipt != nil {
-			witness.recheckReceipt(sighting.receipt)
+	for key, observedHead := range observedHeads {
+		isAhead := observedHead.checkpoint.Height > witness.ledger.CheckpointHeight()
+		if !isAhead && observedHead.receipt != nil {
+			witness.recheckReceipt(observedHead.receipt)
 		} else if !isAhead {
-			witness.guard.CheckCheckpoint(sighting.checkpoint)
+			witness.forkDetector.CheckCheckpoint(observedHead.checkpoint)
 		}
-		isPending := isAhead || key == ownKey && !confirmation.ConfirmedAt.After(sighting.seenAt)
-		if sighting.isDeniedBy(confirmation) && witness.probe == nil && !witness.guard.IsForked() {
-			if isPending = sighting.checkpoint.Verify(membership) == nil; isPending {
-				witness.runtime.Logger.Warn("the log denies a checkpoint; submitting a probe", "height", sighting.checkpoint.Height)
-				witness.probe = &rollbackProbe{environment: witness.environment, sighting: sighting, startedAt: time.Now(), scannedHeight: witness.ledger.Height()}
+		isPending := isAhead || key == ownKey && !confirmation.ConfirmedAt.After(observedHead.seenAt)
+		if observedHead.isDeniedBy(confirmation) && witness.probe == nil && !witness.forkDetector.IsForked() {
+			if isPending = observedHead.checkpoint.Verify(membership) == nil; isPending {
+				witness.runtime.Logger.Warn("the log denies a checkpoint; submitting a probe", "height", observedHead.checkpoint.Height)
+				witness.probe = &rollbackProbe{environment: witness.environment, observedHead: observedHead, startedAt: time.Now(), scannedHeight: witness.ledger.Height()}
 			}
 		}
-		if !isPending || sighting.checkpoint.Epoch < membership.Epoch {
-			witness.removeSighting(key)
+		if !isPending || observedHead.checkpoint.Epoch < membership.Epoch {
+			witness.removeObservedHead(key)
 		}
 	}
 	if witness.probe == nil {

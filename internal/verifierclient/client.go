@@ -30,9 +30,9 @@ const (
 
 // Config configures New. Every field is required.
 type Config struct {
-	Runtime *node.Runtime
-	Ledger  *ledger.Store
-	Guard   *integrity.Guard
+	Runtime      *node.Runtime
+	Ledger       *ledger.Store
+	ForkDetector *integrity.ForkDetector
 }
 
 // Client is safe for concurrent use. While the verifier is unreachable its getters return the last
@@ -102,18 +102,18 @@ func (client *Client) runConnection(ctx context.Context, conn *transport.Conn) e
 		}
 	})
 	group.Go(func() error {
-		for reporter := client.config.Guard.NewReporter(); ; {
-			guardChanged, ledgerChanged := client.config.Guard.Changed(), client.config.Ledger.Changed()
+		for reporter := client.config.ForkDetector.NewReporter(); ; {
+			evidenceChanged, ledgerChanged := client.config.ForkDetector.Changed(), client.config.Ledger.Changed()
 			if err := conn.Send(FrameKind, reporter.BuildReport().Append(nil)); err != nil {
 				return err
 			}
 			select {
-			case <-guardChanged:
+			case <-evidenceChanged:
 			case <-time.After(reportInterval):
 			case <-ctx.Done():
 			}
 			select {
-			case <-guardChanged:
+			case <-evidenceChanged:
 			case <-ledgerChanged:
 			case <-time.After(idleReportInterval - reportInterval):
 			case <-ctx.Done():
@@ -129,7 +129,7 @@ func (client *Client) acceptSummary(verifier proof.Node, payload []byte) error {
 	if err != nil {
 		return err
 	}
-	client.config.Guard.AcceptReport(verifier, summary.Report)
+	client.config.ForkDetector.AcceptReport(verifier, summary.Report)
 	for _, alarm := range summary.Alarms {
 		alarm.Subject += ", reported by " + verifier.Name
 		if err := client.config.Runtime.Alarms.Raise(alarm, nil); err != nil {

@@ -83,7 +83,7 @@ func TestCoordinatorAddsUpTheWorkersResults(t *testing.T) {
 	require.Equal(t, maximumLatency, total.Steps[0].Writes.Latency.Maximum)
 }
 
-func TestBenchChecksFindPlantedViolations(t *testing.T) {
+func TestBenchChecksFindInjectedViolations(t *testing.T) {
 	t.Parallel()
 	network := clustertest.Start(t, cluster.Options{Topology: clustertest.SmallTopology})
 	options := newBenchOptions()
@@ -98,7 +98,7 @@ func TestBenchChecksFindPlantedViolations(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, 1, affectedRows, statement)
 	}
-	for _, violation := range []struct{ expectedCheck, plant, undo string }{
+	for _, violation := range []struct{ expectedCheck, inject, undo string }{
 		{"money", "UPDATE bench_accounts SET balance = balance + 0.01 WHERE id = 7", "UPDATE bench_accounts SET balance = balance - 0.01 WHERE id = 7"},
 		{"prices", "UPDATE bench_prices SET quantity = quantity + 1 WHERE id = 7", "UPDATE bench_prices SET quantity = quantity - 1 WHERE id = 7"},
 		{"prices", "UPDATE bench_prices SET unit_price = unit_price + 1 WHERE id = 7", "UPDATE bench_prices SET unit_price = unit_price - 1 WHERE id = 7"},
@@ -108,8 +108,8 @@ func TestBenchChecksFindPlantedViolations(t *testing.T) {
 		{"rows", "INSERT INTO bench_offers VALUES (-1, '', 1, 1, 1, '2027-01-01', '')", "DELETE FROM bench_offers WHERE id = -1"},
 		{"rows", "DELETE FROM bench_shipment_events LIMIT 1", ""},
 	} {
-		changeOneRow(violation.plant)
-		require.Equal(t, []string{violation.expectedCheck}, listFailedChecks(t, benchmark), violation.plant)
+		changeOneRow(violation.inject)
+		require.Equal(t, []string{violation.expectedCheck}, listFailedChecks(t, benchmark), violation.inject)
 		if violation.undo != "" {
 			changeOneRow(violation.undo)
 		}

@@ -13,7 +13,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sqlclient"
 )
 
-func TestTPCCChecksFindPlantedViolations(t *testing.T) {
+func TestTPCCChecksFindInjectedViolations(t *testing.T) {
 	t.Parallel()
 	network := clustertest.Start(t, cluster.Options{Topology: cluster.Topology{PartyCount: 2, ReplicaCount: 1, LogNodeCount: 1}})
 	options := newBenchOptions()
@@ -24,9 +24,9 @@ func TestTPCCChecksFindPlantedViolations(t *testing.T) {
 	const firstLine, firstOrder = "ol_w_id = 1 AND ol_d_id = 1 AND ol_o_id = 1 AND ol_number = 1", "o_w_id = 1 AND o_d_id = 1 AND o_id = 1"
 	for _, violation := range []struct {
 		table, column, condition string
-		// Without plant and undo, the column is increased by 1.
-		plant, undo string
-		expected    []string
+		// Without inject and undo, the column is increased by 1.
+		inject, undo string
+		expected     []string
 	}{
 		{"warehouse", "w_ytd", "w_id = 2", "", "", []string{"condition 1:", "condition 8:", `"totals"`}},
 		{"district", "d_ytd", "d_id = 3", "", "", []string{"condition 1:", "condition 9:"}},
@@ -45,14 +45,14 @@ func TestTPCCChecksFindPlantedViolations(t *testing.T) {
 		{"stock", "s_order_cnt", "s_i_id = 1", "", "", []string{"s_order_cnt ="}},
 		{"stock", "s_remote_cnt", "s_i_id = 1", "", "", []string{"s_remote_cnt ="}},
 	} {
-		if violation.plant == "" {
-			violation.plant, violation.undo = violation.column+" + 1", violation.column+" - 1"
+		if violation.inject == "" {
+			violation.inject, violation.undo = violation.column+" + 1", violation.column+" - 1"
 		}
 		setColumn := func(value string) {
 			_, err := conn.Exec(fmt.Sprintf("UPDATE bench_tpcc_%s SET %s = %s WHERE %s", violation.table, violation.column, value, violation.condition))
 			require.NoError(t, err)
 		}
-		setColumn(violation.plant)
+		setColumn(violation.inject)
 		actual := benchmark.RunChecks(t.Context()).Err()
 		for _, expected := range violation.expected {
 			require.ErrorContains(t, actual, expected, violation.column)

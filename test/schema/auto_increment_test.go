@@ -15,7 +15,7 @@ import (
 func TestNoPartyUsesUpAnothersAutoIncrementValues(t *testing.T) {
 	t.Parallel()
 	network := clustertest.Start(t, cluster.Options{Topology: clustertest.SmallTopology})
-	owner, rival := network.Dial("party1-replica1", sqlclient.Options{}), network.Dial("party2-replica1", sqlclient.Options{})
+	owner, concurrent := network.Dial("party1-replica1", sqlclient.Options{}), network.Dial("party2-replica1", sqlclient.Options{})
 	// executeAll returns LAST_INSERT_ID() once both parties have applied the statements.
 	executeAll := func(conn *sqlclient.Conn, statements ...string) string {
 		t.Helper()
@@ -25,7 +25,7 @@ func TestNoPartyUsesUpAnothersAutoIncrementValues(t *testing.T) {
 		}
 		height, err := conn.QueryText("SELECT LEDGER_HEIGHT()")
 		require.NoError(t, err)
-		for _, waiter := range []*sqlclient.Conn{owner, rival} {
+		for _, waiter := range []*sqlclient.Conn{owner, concurrent} {
 			_, err := waiter.QueryText("SELECT WAIT_FOR_HEIGHT(" + height + ", 60)")
 			require.NoError(t, err)
 		}
@@ -39,13 +39,13 @@ func TestNoPartyUsesUpAnothersAutoIncrementValues(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "events.csv")
 	require.NoError(t, os.WriteFile(path, []byte("id,amount\n5000,1\n2147483647,2\n"), 0o600))
 	clustertest.RunSuccessfully(t, "vinterdb", "import", path, "--dsn", network.GetNode("party2-replica1").DSN, "--table=events", "--dry-run")
-	executeAll(rival, "BEGIN", "INSERT INTO events VALUES (2147483647, 0)", "ROLLBACK", "INSERT INTO events VALUES (2147483647, 0)")
-	_, err := rival.Exec("ALTER TABLE events AUTO_INCREMENT = 2147483647")
+	executeAll(concurrent, "BEGIN", "INSERT INTO events VALUES (2147483647, 0)", "ROLLBACK", "INSERT INTO events VALUES (2147483647, 0)")
+	_, err := concurrent.Exec("ALTER TABLE events AUTO_INCREMENT = 2147483647")
 	require.EqualValues(t, 1264, sqlclient.GetErrorNumber(err), err)
 	require.Equal(t, "1", executeAll(owner, "INSERT INTO events VALUES (NULL, 0)"))
 
-	// The rival can skip the common half of the values, and no more.
-	executeAll(rival, "INSERT INTO narrow VALUES (63)", "INSERT INTO narrow VALUES (65), (127)")
+	// The other party can skip the common half of the values, and no more.
+	executeAll(concurrent, "INSERT INTO narrow VALUES (63)", "INSERT INTO narrow VALUES (65), (127)")
 	require.Equal(t, "66", executeAll(owner, "INSERT INTO narrow VALUES (NULL)"))
-	require.Equal(t, "64", executeAll(rival, "INSERT INTO narrow VALUES (NULL)"))
+	require.Equal(t, "64", executeAll(concurrent, "INSERT INTO narrow VALUES (NULL)"))
 }

@@ -17,18 +17,18 @@ import (
 
 // issuePrivateReceipt returns a receipt from a branch, ten transactions long, that no running node has seen.
 func (n *network) issuePrivateReceipt() (receipt *proof.Receipt) {
-	const accomplice = "party3-replica1"
+	const colludingNode = "party3-replica1"
 	n.StopNodes("party3-verifier")
 	n.verifiers, n.replicas = n.verifiers[:2], n.replicas[:2]
 	original := n.log.GetMainBranch()
 	branch, err := original.RollBack(original.Store().Height())
 	require.NoError(n.t, err)
-	n.log.Show(branch, accomplice)
+	n.log.Show(branch, colludingNode)
 	for id := range 10 {
-		receipt = n.insertPrice(accomplice, 100+id)
+		receipt = n.insertPrice(colludingNode, 100+id)
 	}
-	n.KillNodes(accomplice)
-	require.NoError(n.t, os.RemoveAll(n.GetNode(accomplice).DataDirectory))
+	n.KillNodes(colludingNode)
+	require.NoError(n.t, os.RemoveAll(n.GetNode(colludingNode).DataDirectory))
 	return receipt
 }
 

@@ -90,11 +90,11 @@ func (node *Node) advanceLeadership() time.Duration {
 func (node *Node) tickLeader() {
 	leadership := node.leadership
 	if len(leadership.uncheckpointed) > 0 && node.now >= leadership.progressDeadline && len(node.voters.peers) > 0 {
-		node.resign("no checkpoint was formed", faultyLeaderTimeout)
+		node.stepDown("no checkpoint was formed", faultyLeaderTimeout)
 		return
 	}
 	if leadership.unconfirmedTickCount >= maxUnconfirmedTicks {
-		node.resign("no majority answers", leaderLease)
+		node.stepDown("no majority answers", leaderLease)
 		return
 	}
 	if leadership.unconfirmedTickCount > 0 || leadership.slowness.roundCount > 0 {
@@ -111,8 +111,8 @@ func (node *Node) tickLeader() {
 	}
 }
 
-// resign makes the leader a follower that does not campaign for campaignDelay, and ends its leases.
-func (node *Node) resign(reason string, campaignDelay time.Duration) {
+// stepDown makes the leader a follower that does not campaign for campaignDelay, and ends its leases.
+func (node *Node) stepDown(reason string, campaignDelay time.Duration) {
 	node.logger.Warn("resigning as the leader", "reason", reason, "height", node.log.CheckpointHeight())
 	node.election.ignoredUntil[node.config.Self] = node.now + campaignDelay
 	node.broadcast(&RaftMessage{Type: raftpb.MsgForgetLeader, Term: node.hardState.Term, epoch: node.getMembership().Epoch})

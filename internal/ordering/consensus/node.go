@@ -72,7 +72,7 @@ type Node struct {
 	syncer      syncState
 	election    electionState
 	voters      voterState
-	survey      surveyState
+	statusQuery peerStatusQuery
 	recovery    recoveryState
 	checkpoints checkpointState
 }
@@ -88,7 +88,7 @@ func New(config Config) (*Node, error) {
 		clock:       networkClock{offsets: map[proof.NodeID]proof.Timestamp{}},
 		roundTrips:  roundTripState{peers: map[proof.NodeID]peerRoundTrip{}},
 		election:    electionState{ignoredUntil: map[proof.NodeID]time.Duration{}},
-		survey:      newSurveyState(),
+		statusQuery: newPeerStatusQuery(),
 		checkpoints: checkpointState{stopDeadline: noDeadline},
 	}
 	node.handleInput(func() {
@@ -144,7 +144,7 @@ func (node *Node) handleInput(handle func()) {
 func (node *Node) Advance() (deadline time.Duration, err error) {
 	node.handleInput(func() {
 		deadline = min(node.advanceClock(), node.advanceRecovery(), node.advanceLeadership(),
-			node.advanceElection(), node.advanceSurvey(), node.enforceFormatVersion())
+			node.advanceElection(), node.advanceStatusQuery(), node.enforceFormatVersion())
 		node.startSync()
 	})
 	return deadline, node.err

@@ -21,7 +21,7 @@ const (
 //  1. It holds a checkpoint over a fence: a batch that a leader appended after this node started, and
 //     that a majority without this node therefore acknowledged. No forgotten vote can then complete an
 //     election in a later term, and the log holds all that the node ever acknowledged to that leader.
-//  2. Or there is no leader and all other voters have answered a survey. It resumes above their terms,
+//  2. Or there is no leader and all other voters have answered a status query. It resumes above their terms,
 //     and votes only for a log as new as the newest that they reported.
 //
 // A node whose disk matches its Mark skips recovery. journal/ordering-restart-rule.md has the argument.
@@ -67,9 +67,9 @@ func (node *Node) advanceRecovery() time.Duration {
 		node.endRecovery("a majority without this node signed a new batch")
 		return noDeadline
 	}
-	// Resuming after a survey deposes the leader, so the node prefers the fence while there is one.
+	// Resuming after a status query deposes the leader, so the node prefers the fence while there is one.
 	sources := node.listFetchSources()
-	term, newest, isComplete := node.summarizeSurvey()
+	term, newest, isComplete := node.summarizeReports()
 	if isComplete && len(sources) == 0 && node.now >= recovery.leaderPresentUntil && !node.isInOldEpoch() {
 		node.setHardState(HardState{Term: max(term, node.hardState.getLastVotingTerm()) + 1})
 		node.setVoteFloor(newest)
@@ -111,7 +111,7 @@ func (node *Node) isInOldEpoch() bool {
 func (node *Node) listFetchSources() []proof.NodeID {
 	var followers, leaders []proof.NodeID
 	for _, peer := range node.voters.peers {
-		switch answer := node.survey.reports[peer.ID]; {
+		switch answer := node.statusQuery.reports[peer.ID]; {
 		case answer == nil || answer.checkpointHeight <= node.log.CheckpointHeight() || node.now >= answer.receivedAt+reportTimeout:
 		case answer.fence == EntryID{}:
 			followers = append(followers, peer.ID)

@@ -140,7 +140,7 @@ func (w *world) checkLiveness() {
 	// Pauses, delayed messages and scheduled restarts all end within this time.
 	const faultLifetime = 5 * time.Second
 	w.logger.Info("all faults end")
-	w.judgeMessage, w.disorderProbability = nil, 0
+	w.filterMessage, w.disorderProbability = nil, 0
 	w.releaseHeldMessages()
 	w.runFor(faultLifetime)
 	for _, h := range w.hosts {

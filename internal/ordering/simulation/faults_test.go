@@ -35,7 +35,7 @@ func listFaults() []fault {
 		{"pause", func(h *host) { h.pausedUntil = h.world.now + h.world.drawDuration(3*time.Second) }},
 		{"partition", (*host).injectPartition},
 		{"heal", func(h *host) {
-			h.world.judgeMessage = nil
+			h.world.filterMessage = nil
 			h.world.releaseHeldMessages()
 		}},
 		{"clock skew", func(h *host) {
@@ -132,7 +132,7 @@ func (h *host) injectPartition() {
 		}
 	}
 	w.counts["partitions"]++
-	w.judgeMessage = func(sender, receiver *host, _ consensus.Message) verdict { return verdicts[[2]*host{sender, receiver}] }
+	w.filterMessage = func(sender, receiver *host, _ consensus.Message) verdict { return verdicts[[2]*host{sender, receiver}] }
 }
 
 // proposeReplacement starts a successor for h, whether or not the proposal gets ordered.

@@ -15,7 +15,7 @@ const slowLinkDelay = 300 * time.Millisecond
 
 // delayLinks adds delay to each message from or to one of slowHosts.
 func (w *world) delayLinks(delay time.Duration, slowHosts ...*host) {
-	w.judgeMessage = func(sender, receiver *host, _ consensus.Message) verdict {
+	w.filterMessage = func(sender, receiver *host, _ consensus.Message) verdict {
 		if !slices.Contains(slowHosts, sender) && !slices.Contains(slowHosts, receiver) {
 			return deliver
 		}
@@ -70,12 +70,12 @@ func TestFailedHandoversAreCapped(t *testing.T) {
 	t.Parallel()
 	w, leader, _ := startSchedule(t, 3, noDefect)
 	w.delayLinks(slowLinkDelay, leader)
-	judgeDelay := w.judgeMessage
-	w.judgeMessage = func(sender, receiver *host, message consensus.Message) verdict {
+	delayMessage := w.filterMessage
+	w.filterMessage = func(sender, receiver *host, message consensus.Message) verdict {
 		if envelope, isRaft := message.(*consensus.RaftMessage); isRaft && envelope.Type == raftpb.MsgTimeoutNow {
 			return drop
 		}
-		return judgeDelay(sender, receiver, message)
+		return delayMessage(sender, receiver, message)
 	}
 	countPauses := func(duration time.Duration) (pauseCount int) {
 		for end := w.now + duration; w.runUntil(end-w.now, func() bool { return !leader.core.Status().AcceptsRequests }); pauseCount++ {

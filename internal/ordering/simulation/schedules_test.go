@@ -19,30 +19,30 @@ func TestRevertedDiskSchedules(t *testing.T) {
 		name         string
 		logNodeCount int
 		run          func(t *testing.T, w *world, leader *host, followers []*host)
-		planted      defect
+		injected     defect
 		expected     string
 	}{
-		{"delayed append", 5, runDelayedAppend, surveysMajority, "lacks saved batches"},
+		{"delayed append", 5, runDelayedAppend, queriesMajority, "lacks saved batches"},
 		{"second vote", 3, runSecondVote, trustsAnyDisk, "two leaders"},
 		{"deposed leader", 3, runDeposedLeader, trustsAnyDisk, "deposed leader"},
 		{"first heartbeat", 3, runFirstHeartbeat, trustsAnyDisk, "out of range"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			findViolation := func(planted defect) error {
-				w, leader, followers := startSchedule(t, test.logNodeCount, planted)
+			findViolation := func(injected defect) error {
+				w, leader, followers := startSchedule(t, test.logNodeCount, injected)
 				test.run(t, w, leader, followers)
 				w.runFor(5 * time.Second)
 				w.checkLiveness()
 				return w.violation
 			}
 			require.NoError(t, findViolation(noDefect))
-			require.ErrorContains(t, findViolation(test.planted), test.expected)
+			require.ErrorContains(t, findViolation(test.injected), test.expected)
 		})
 	}
 }
 
-func startSchedule(t *testing.T, logNodeCount int, planted defect) (w *world, leader *host, followers []*host) {
-	w = newWorld(1, logNodeCount, planted)
+func startSchedule(t *testing.T, logNodeCount int, injected defect) (w *world, leader *host, followers []*host) {
+	w = newWorld(1, logNodeCount, injected)
 	w.commitTransaction(t)
 	leader = w.findLeader()
 	return w, leader, slices.DeleteFunc(slices.Clone(w.hosts), func(h *host) bool { return h == leader })
@@ -55,7 +55,7 @@ func (w *world) commitTransaction(t *testing.T) {
 
 // separateHosts drops the messages between side and the other hosts, and the campaigns of passive.
 func (w *world) separateHosts(passive *host, side ...*host) {
-	w.judgeMessage = func(sender, receiver *host, message consensus.Message) verdict {
+	w.filterMessage = func(sender, receiver *host, message consensus.Message) verdict {
 		envelope, isRaft := message.(*consensus.RaftMessage)
 		if slices.Contains(side, sender) != slices.Contains(side, receiver) || sender == passive && isRaft && envelope.Type == raftpb.MsgPreVote {
 			return drop
@@ -76,7 +76,7 @@ func (h *host) rebootWithDisk(backup diskImage) {
 func runDelayedAppend(t *testing.T, w *world, leader *host, followers []*host) {
 	reverted, firstRun, delayed := followers[0], followers[0].core, followers[1]
 	backup, height := reverted.takeBackup(), w.checker.saved.CheckpointHeight()
-	w.judgeMessage = func(sender, receiver *host, _ consensus.Message) verdict {
+	w.filterMessage = func(sender, receiver *host, _ consensus.Message) verdict {
 		switch {
 		case sender != leader || receiver == reverted && reverted.core == firstRun:
 			return deliver
@@ -90,7 +90,7 @@ func runDelayedAppend(t *testing.T, w *world, leader *host, followers []*host) {
 	require.Greater(t, reverted.mark.Last.Height, height)
 
 	reverted.rebootWithDisk(backup)
-	if w.defect == surveysMajority {
+	if w.defect == queriesMajority {
 		reverted.handleInput(func(core *consensus.Node) { require.NoError(t, core.ExcludeVoters([]string{leader.Name})) })
 	}
 	w.runFor(10 * time.Millisecond)

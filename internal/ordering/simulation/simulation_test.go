@@ -18,9 +18,9 @@ var (
 	seedCount = flag.Uint64("seeds", 30, "number of seeds of TestRandomFaults; 1 also prints a trace")
 )
 
-func newRandomWorld(seed uint64, planted defect) *world {
+func newRandomWorld(seed uint64, injected defect) *world {
 	logNodeCounts := []int{3, 5, 3, 5, 3, 3, 1}
-	return newWorld(seed, logNodeCounts[seed%uint64(len(logNodeCounts))], planted)
+	return newWorld(seed, logNodeCounts[seed%uint64(len(logNodeCounts))], injected)
 }
 
 func (w *world) enableTrace(t *testing.T) {
@@ -71,10 +71,10 @@ func TestSeedDeterminesRun(t *testing.T) {
 	}
 }
 
-func TestRandomFaultsExposePlantedDefects(t *testing.T) {
+func TestRandomFaultsExposeInjectedDefects(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
-		planted  defect
+		injected defect
 		expected string
 	}{
 		{trustsAnyDisk, consensus.ErrInconsistent.Error()},
@@ -82,10 +82,10 @@ func TestRandomFaultsExposePlantedDefects(t *testing.T) {
 		{skipsSync, "before it was durable"},
 		{resendsEarly, "executed twice"},
 	} {
-		t.Run(string(test.planted), func(t *testing.T) {
+		t.Run(string(test.injected), func(t *testing.T) {
 			const maxSeedCount = 3000
 			for seed := range uint64(maxSeedCount) {
-				w := newRandomWorld(seed, test.planted)
+				w := newRandomWorld(seed, test.injected)
 				if w.runRandomFaults(); w.violation != nil && strings.Contains(w.violation.Error(), test.expected) {
 					t.Logf("seed %d: %v", seed, w.violation)
 					return
@@ -108,7 +108,7 @@ func TestCommitsResume(t *testing.T) {
 		{"power loss", 2 * time.Second, (*host).losePower},
 		{"process crash", 2 * time.Second, func(h *host) { h.crashProcess(); h.closeConnections() }},
 		{"leader cannot receive", 2 * time.Second, func(h *host) {
-			h.world.judgeMessage = func(_, receiver *host, _ consensus.Message) verdict {
+			h.world.filterMessage = func(_, receiver *host, _ consensus.Message) verdict {
 				if receiver == h {
 					return drop
 				}

@@ -21,15 +21,15 @@ var startTime = time.Date(2027, time.January, 8, 12, 0, 0, 0, time.UTC)
 // signatureVerifier is shared by all runs, which use the same keys.
 var signatureVerifier = new(signature.Verifier)
 
-// defect is a planted bug, which the checks must catch. All are outside the production code.
+// defect is an injected bug, which the checks must catch. All are outside the production code.
 type defect string
 
 const (
 	noDefect defect = ""
 	// trustsAnyDisk gives a restarted node a mark that matches its disk, which disables the restart rule.
 	trustsAnyDisk defect = "trusts any disk"
-	// surveysMajority lets a recovering node resume without the voters that it cannot reach.
-	surveysMajority defect = "surveys only a majority"
+	// queriesMajority lets a recovering node resume without the voters that it cannot reach.
+	queriesMajority defect = "queries only a majority"
 	skipsSync       defect = "skips sync"
 	// resendsEarly makes an origin resend a transaction before its first submission is settled.
 	resendsEarly defect = "resends early"
@@ -72,16 +72,16 @@ type world struct {
 	maxLatency, maxSyncDuration time.Duration
 	// disorderProbability applies separately to the loss, duplication and long delay of each message.
 	disorderProbability float64
-	// judgeMessage, if set, is applied when a log node sends a message.
-	judgeMessage func(sender, receiver *host, message consensus.Message) verdict
-	heldMessages []func()
+	// filterMessage, if set, is applied when a log node sends a message.
+	filterMessage func(sender, receiver *host, message consensus.Message) verdict
+	heldMessages  []func()
 }
 
-func newWorld(seed uint64, logNodeCount int, planted defect) *world {
+func newWorld(seed uint64, logNodeCount int, injected defect) *world {
 	genesis := prooftest.NewGenesis(2, 1, logNodeCount)
 	genesis.SignatureVerifier = signatureVerifier
 	w := &world{
-		random: rand.New(rand.NewPCG(seed, 0)), defect: planted, logger: slog.New(slog.DiscardHandler),
+		random: rand.New(rand.NewPCG(seed, 0)), defect: injected, logger: slog.New(slog.DiscardHandler),
 		genesis: mustGet(proof.NewMembershipHistory(genesis)), counts: map[string]int{},
 		maxLatency: time.Millisecond, maxSyncDuration: time.Millisecond,
 		events: btree.NewBTreeG(func(left, right event) bool {
@@ -160,8 +160,8 @@ func (w *world) sendMessage(sender, receiver *host, message consensus.Message) {
 		receiver.handleInput(func(core *consensus.Node) { core.HandleMessage(sender.ID, decoded) })
 	}
 	result := deliver
-	if w.judgeMessage != nil {
-		result = w.judgeMessage(sender, receiver, message)
+	if w.filterMessage != nil {
+		result = w.filterMessage(sender, receiver, message)
 	}
 	switch result {
 	case deliver:

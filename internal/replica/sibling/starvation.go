@@ -12,7 +12,7 @@ import (
 const (
 	starvationSampleInterval = 50 * time.Millisecond
 	maxTimerDelay            = 40 * time.Millisecond
-	// starvationSampleCount is the excess of late samples that starts starvation, and of punctual ones that ends it.
+	// starvationSampleCount is the excess of late samples that starts starvation, and of on-time ones that ends it.
 	starvationSampleCount = 16
 )
 

@@ -89,7 +89,7 @@ func (planner *planner) renameTables(tree *ast.DDL) error {
 		} else if schema == nil {
 			return newUnknownTableError(from)
 		}
-		if occupant, isRenamed := renamed[toKey]; occupant != nil || !isRenamed && planner.isNameTaken(to) {
+		if tableAtTarget, isRenamed := renamed[toKey]; tableAtTarget != nil || !isRenamed && planner.isNameTaken(to) {
 			return newExistsError(to)
 		}
 		renamed[fromKey], renamed[toKey] = nil, schema

@@ -110,7 +110,7 @@ func (dispatcher *Dispatcher) pollEvents(events []unix.EpollEvent) {
 				dispatcher.ready = append(dispatcher.ready, socket)
 			}
 		}
-		dispatcher.unlockAndStartTurn()
+		dispatcher.unlockAndStartTimeSlice()
 	}
 }
 
@@ -127,7 +127,7 @@ func (dispatcher *Dispatcher) setSocket(descriptor int, socket *Socket) {
 func (dispatcher *Dispatcher) queueSocket(socket *Socket) {
 	dispatcher.mutex.Lock()
 	dispatcher.ready = append(dispatcher.ready, socket)
-	dispatcher.unlockAndStartTurn()
+	dispatcher.unlockAndStartTimeSlice()
 }
 
 // requestPoll needs the mutex.

@@ -2,16 +2,16 @@ package dispatch
 
 import "time"
 
-// A turn is the time for which a worker and its successors start handlers. The next turn begins with a poll,
+// A time slice is the time for which a worker and its successors start handlers. The next time slice begins with a poll,
 // which gives the rest of the process priority. The Go runtime polls the network only on a thread without
 // runnable goroutines, or every 10 ms, so workers that keep waking each other would delay the messages that
 // their own commits wait for.
 //
-// A turn lasts as long as the pause before it, within these bounds. Otherwise long computations on all
-// threads would leave the queue only a short turn every 10 ms.
+// A time slice lasts as long as the pause before it, within these bounds. Otherwise long computations on all
+// threads would leave the queue only a short time slice every 10 ms.
 const (
-	minTurnDuration = time.Millisecond
-	maxTurnDuration = 50 * time.Millisecond
+	minTimeSliceDuration = time.Millisecond
+	maxTimeSliceDuration = 50 * time.Millisecond
 )
 
 // worker is a goroutine that runs handlers. Its fields are guarded by the dispatcher's mutex.
@@ -23,19 +23,19 @@ type worker struct {
 	wake chan struct{}
 	// predecessor is the worker that woke this one, until this one runs.
 	predecessor, successor *worker
-	// turnEnd passes from each worker to its successor.
-	turnEnd time.Time
+	// timeSliceEnd passes from each worker to its successor.
+	timeSliceEnd time.Time
 }
 
-// unlockAndStartTurn wakes a worker if a socket is ready.
-func (dispatcher *Dispatcher) unlockAndStartTurn() {
+// unlockAndStartTimeSlice wakes a worker if a socket is ready.
+func (dispatcher *Dispatcher) unlockAndStartTimeSlice() {
 	if len(dispatcher.ready) == 0 {
 		dispatcher.mutex.Unlock()
 		return
 	}
 	first := dispatcher.takeIdleWorker()
 	now := time.Now()
-	first.turnEnd = now.Add(min(max(now.Sub(dispatcher.handlerStart), minTurnDuration), maxTurnDuration))
+	first.timeSliceEnd = now.Add(min(max(now.Sub(dispatcher.handlerStart), minTimeSliceDuration), maxTimeSliceDuration))
 	dispatcher.mutex.Unlock()
 	first.wake <- struct{}{}
 }
@@ -47,7 +47,7 @@ func (dispatcher *Dispatcher) unlockAndWakeSuccessor(current *worker) {
 		return
 	}
 	successor := dispatcher.takeIdleWorker()
-	current.successor, successor.predecessor, successor.turnEnd = successor, current, current.turnEnd
+	current.successor, successor.predecessor, successor.timeSliceEnd = successor, current, current.timeSliceEnd
 	dispatcher.mutex.Unlock()
 	successor.wake <- struct{}{}
 }
@@ -79,7 +79,7 @@ func (dispatcher *Dispatcher) runWorker(current *worker) {
 func (dispatcher *Dispatcher) runReadySockets(current *worker) {
 	for len(dispatcher.ready) > 0 {
 		now := time.Now()
-		if now.After(current.turnEnd) {
+		if now.After(current.timeSliceEnd) {
 			dispatcher.requestPoll()
 			return
 		}

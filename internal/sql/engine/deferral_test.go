@@ -22,12 +22,12 @@ var orderSchema = []string{
 	"INSERT INTO orders VALUES (1, 1, 0, 40)", "INSERT INTO counters VALUES (7, 'visits', 1)",
 }
 
-// startOrderServer returns a client before whose next commit another node runs rivalStatement.
-func startOrderServer(t *testing.T, rivalStatement string) *client {
+// startOrderServer returns a client before whose next commit another node runs concurrentStatement.
+func startOrderServer(t *testing.T, concurrentStatement string) *client {
 	network := sqltest.NewNetwork(t, nil)
-	client, rival := startServer(t, network, true).connectClient("", orderSchema...), startServer(t, network, true).connectClient("")
+	client, concurrent := startServer(t, network, true).connectClient("", orderSchema...), startServer(t, network, true).connectClient("")
 	client.BeforeCommit.Store(new(sync.OnceValue(func() error {
-		_, err := rival.conn.ExecContext(t.Context(), rivalStatement)
+		_, err := concurrent.conn.ExecContext(t.Context(), concurrentStatement)
 		return err
 	})))
 	return client
@@ -38,7 +38,7 @@ const countAborts = "SELECT COUNT(*) FROM ledger.transactions WHERE outcome = 'a
 func TestDeferredWritesUseTheRowsAtTheirLedgerPosition(t *testing.T) {
 	const reprice, totals = "UPDATE prices SET unit_price = 30 WHERE id = 1", "SELECT total FROM orders WHERE total > 0"
 	const addElm, elm = "INSERT INTO prices VALUES (3, 'elm', 1, 5, 'EUR')", "SELECT id, quantity FROM prices WHERE sku = 'elm'"
-	for _, example := range []struct{ rival, statement, expectedResult, query, expectedRows string }{
+	for _, example := range []struct{ concurrent, statement, expectedResult, query, expectedRows string }{
 		{reprice, "INSERT INTO orders (product, total) SELECT id, unit_price * 3 FROM prices WHERE id = 1 AND quantity >= 3", "affected 1, id 2", totals, "90.0000"},
 		{reprice, "INSERT INTO orders (total) SELECT unit_price / 7 FROM prices WHERE sku = 'oak' AND currency = 'EUR' LIMIT 1", "affected 1, id 2", totals, "4.2857"},
 		{reprice, "INSERT INTO orders (total) SELECT unit_price * rate FROM rates JOIN prices USING (currency) WHERE id = 1", "affected 1, id 2", totals, "60.0000"},
@@ -56,7 +56,7 @@ func TestDeferredWritesUseTheRowsAtTheirLedgerPosition(t *testing.T) {
 		{"UPDATE rates SET rate = 3", "REPLACE INTO rates VALUES ('EUR', 4, NULL)", "affected 2", "SELECT rate FROM rates", "4.0000"},
 		{"UPDATE counters SET total = 5", "INSERT INTO counters (name, total) VALUES ('visits', 1) ON DUPLICATE KEY UPDATE total = total + 1", "affected 2, id 7", "SELECT total FROM counters", "6"},
 	} {
-		client := startOrderServer(t, example.rival)
+		client := startOrderServer(t, example.concurrent)
 		client.requireResult(example.expectedResult, example.statement)
 		require.Equal(t, example.expectedRows, client.runStatement(example.query), example.statement)
 		require.Equal(t, "0", client.runStatement(countAborts), example.statement)

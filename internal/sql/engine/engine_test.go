@@ -71,24 +71,24 @@ const numbers = "WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 
 
 func TestAutocommitRetriesLostConflictsUpToTheLimit(t *testing.T) {
 	network, origin, db := startNode(t, nil)
-	rival := openSession(network.StartNode(2, nil), "")
-	var rivalWrites atomic.Int64
+	concurrent := openSession(network.StartNode(2, nil), "")
+	var concurrentWrites atomic.Int64
 	origin.BeforeCommit.Store(new(func() (err error) {
-		if rivalWrites.Add(-1) >= 0 {
-			_, err = rival.Exec("UPDATE stock SET quantity = quantity + 1 WHERE id = 1")
+		if concurrentWrites.Add(-1) >= 0 {
+			_, err = concurrent.Exec("UPDATE stock SET quantity = quantity + 1 WHERE id = 1")
 		}
 		return err
 	}))
 
 	// Replay has no shift operator, so the statement reads its row.
-	rivalWrites.Store(3)
+	concurrentWrites.Store(3)
 	sqltest.ExecuteAll(t, db, "UPDATE stock SET quantity = quantity << 1 WHERE id = 1")
 	require.Equal(t, 26, queryValue[int](t, db, "SELECT quantity FROM stock WHERE id = 1"))
 
-	rivalWrites.Store(100)
+	concurrentWrites.Store(100)
 	requireCode(t, db, wire.CodeConflict, "UPDATE stock SET quantity = quantity << 1 WHERE id = 1")
 	require.Equal(t, 26+engine.MaxAttempts, queryValue[int](t, db, "SELECT quantity FROM stock WHERE id = 1"))
-	require.Equal(t, 3+engine.MaxAttempts, queryValue[int](t, rival, "SELECT COUNT(abort_reason) FROM ledger.transactions WHERE outcome = 'aborted'"))
+	require.Equal(t, 3+engine.MaxAttempts, queryValue[int](t, concurrent, "SELECT COUNT(abort_reason) FROM ledger.transactions WHERE outcome = 'aborted'"))
 }
 
 // The view changes after the origin has encoded the body, so only replay can detect it.

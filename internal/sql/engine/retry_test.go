@@ -13,11 +13,11 @@ import (
 
 func TestRetriedTransactionKeepsItsInputs(t *testing.T) {
 	network, origin, db := startNode(t, nil)
-	rival := openSession(network.StartNode(2, nil), "")
-	var rivalWrites atomic.Int64
+	concurrent := openSession(network.StartNode(2, nil), "")
+	var concurrentWrites atomic.Int64
 	origin.BeforeCommit.Store(new(func() (err error) {
-		if rivalWrites.Add(-1) >= 0 {
-			_, err = rival.Exec("UPDATE stock SET quantity = quantity + 1 WHERE id = 2")
+		if concurrentWrites.Add(-1) >= 0 {
+			_, err = concurrent.Exec("UPDATE stock SET quantity = quantity + 1 WHERE id = 2")
 		}
 		return err
 	}))
@@ -25,13 +25,13 @@ func TestRetriedTransactionKeepsItsInputs(t *testing.T) {
 	const query = "SELECT CONCAT(id, note) FROM copies"
 	sqltest.ExecuteAll(t, db, "CREATE TABLE copies (id INT AUTO_INCREMENT PRIMARY KEY, quantity INT, note TEXT)", "BEGIN", insert)
 	expected := queryValue[string](t, db, query)
-	rivalWrites.Store(engine.MaxTransactionRetries)
+	concurrentWrites.Store(engine.MaxTransactionRetries)
 	sqltest.ExecuteAll(t, db, "COMMIT")
 	require.Equal(t, expected, queryValue[string](t, db, query))
 	require.Equal(t, 20+engine.MaxTransactionRetries, queryValue[int](t, db, "SELECT quantity FROM copies"))
 
 	sqltest.ExecuteAll(t, db, "BEGIN", insert)
-	rivalWrites.Store(engine.MaxTransactionRetries + 1)
+	concurrentWrites.Store(engine.MaxTransactionRetries + 1)
 	require.Contains(t, requireCode(t, db, wire.CodeConflict, "COMMIT").Message, "statement 1 (INSERT INTO copies")
 	require.Equal(t, 1, queryValue[int](t, db, "SELECT COUNT(*) FROM copies"))
 }
@@ -39,7 +39,7 @@ func TestRetriedTransactionKeepsItsInputs(t *testing.T) {
 // The state of a statement is pooled, so the rows of a retried INSERT must not stay in it.
 func TestRetriedInsertOfSeveralRowsAffectsNoLaterStatement(t *testing.T) {
 	network, _, db := startNode(t, nil)
-	rival := openSession(network.StartNode(2, nil), "")
+	concurrent := openSession(network.StartNode(2, nil), "")
 	sqltest.ExecuteAll(t, db, "CREATE TABLE amounts (amount INT)")
 	insert, err := db.Prepare("INSERT INTO amounts VALUES (?)")
 	require.NoError(t, err)
@@ -47,7 +47,7 @@ func TestRetriedInsertOfSeveralRowsAffectsNoLaterStatement(t *testing.T) {
 	const roundCount = 50
 	for range roundCount {
 		sqltest.ExecuteAll(t, db, "BEGIN", "INSERT INTO amounts SELECT MAX(quantity) FROM stock", "INSERT INTO amounts VALUES (1), (2), (3)")
-		sqltest.ExecuteAll(t, rival, "UPDATE stock SET quantity = quantity + 1")
+		sqltest.ExecuteAll(t, concurrent, "UPDATE stock SET quantity = quantity + 1")
 		sqltest.ExecuteAll(t, db, "COMMIT")
 		_, err := insert.Exec(4)
 		require.NoError(t, err)
@@ -57,10 +57,10 @@ func TestRetriedInsertOfSeveralRowsAffectsNoLaterStatement(t *testing.T) {
 
 func TestViewThatIsReplacedDuringALockWaitAbortsItsReader(t *testing.T) {
 	_, origin, db := startNode(t, nil)
-	rival := openSession(origin, "")
+	concurrent := openSession(origin, "")
 	sqltest.ExecuteAll(t, db, "CREATE VIEW available AS SELECT id, quantity FROM stock", "BEGIN")
 	origin.BeforeLock.Store(new(func() error {
-		_, err := rival.Exec("CREATE OR REPLACE VIEW available AS SELECT id, quantity - 1 AS quantity FROM stock")
+		_, err := concurrent.Exec("CREATE OR REPLACE VIEW available AS SELECT id, quantity - 1 AS quantity FROM stock")
 		return err
 	}))
 	const query = "SELECT quantity FROM available WHERE id = 1"

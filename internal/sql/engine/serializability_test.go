@@ -84,7 +84,7 @@ func TestGeneratedTransactionsAreSerializable(t *testing.T) {
 			schema := append(workload.schema, "CREATE TABLE rounds (id INT PRIMARY KEY)")
 			origin := startServer(t, sqltest.NewNetwork(t, nil), true).connectClient(parameters, schema...)
 			serial := startServer(t, sqltest.NewNetwork(t, nil), true).connectClient(parameters, schema...)
-			rival, outcomeCounts := origin.connectClient(parameters), map[string]int{}
+			concurrent, outcomeCounts := origin.connectClient(parameters), map[string]int{}
 			const roundCount = 150
 			for round := range roundCount {
 				var own, serialOrder []observedStatement
@@ -92,7 +92,7 @@ func TestGeneratedTransactionsAreSerializable(t *testing.T) {
 				for range 1 + random.IntN(4) {
 					own = append(own, origin.observeStatement(workload.drawStatement(random.IntN(3) == 0)))
 					for range random.IntN(4) {
-						serialOrder = append(serialOrder, rival.observeStatement(workload.drawStatement(true)))
+						serialOrder = append(serialOrder, concurrent.observeStatement(workload.drawStatement(true)))
 					}
 				}
 				origin.requireResult("affected 1", "INSERT INTO rounds VALUES (?)", round)

@@ -106,7 +106,7 @@ func TestValidHistoriesPass(t *testing.T) {
 	}
 }
 
-func TestPlantedAnomaliesFormCycles(t *testing.T) {
+func TestInjectedAnomaliesFormCycles(t *testing.T) {
 	for name, transactions := range map[string][][]Operation{
 		"lost update":               {{newRead(1, 1), newAppend(1, 10)}, {newRead(1, 1), newAppend(1, 20)}},
 		"write skew on absent rows": {{newRead(2, 1), newAppend(1, 10)}, {newRead(1, 1), newAppend(2, 20)}},
@@ -126,11 +126,11 @@ func TestPlantedAnomaliesFormCycles(t *testing.T) {
 	requireViolation(t, writeCycle, Serializable, "-ww(key=2)->")
 }
 
-func TestPlantedViolationsAreFound(t *testing.T) {
+func TestInjectedViolationsAreFound(t *testing.T) {
 	for name, test := range map[string]struct {
 		expected       Guarantee
 		expectedDetail string
-		plant          func(h *History)
+		inject         func(h *History)
 	}{
 		"lost write":            {Saved, "lacks element=20", func(h *History) { h.FinalLists[1] = []int64{10} }},
 		"truncated ledger":      {Saved, "ledger ends", func(h *History) { h.Replicas[0].Entries = h.Replicas[0].Entries[:4] }},
@@ -199,7 +199,7 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			history := buildValidHistory()
-			test.plant(history)
+			test.inject(history)
 			requireViolation(t, history, test.expected, test.expectedDetail)
 		})
 	}
@@ -254,19 +254,19 @@ func TestSerializabilityCheckEqualsExhaustiveSearch(t *testing.T) {
 	require.Greater(t, min(resultCounts[true], resultCounts[false]), 300)
 }
 
-type plantedViolation struct {
+type injectedViolation struct {
 	expected       Guarantee
 	expectedDetail string
-	plant          func(transactions []*Transaction)
+	inject         func(transactions []*Transaction)
 }
 
-// requirePlantedViolations plants each violation in a history of its own, which must be valid without it.
-func requirePlantedViolations(t *testing.T, buildValidHistory func() *History, violations map[string]plantedViolation) {
+// requireInjectedViolations injects each violation in a history of its own, which must be valid without it.
+func requireInjectedViolations(t *testing.T, buildValidHistory func() *History, violations map[string]injectedViolation) {
 	require.Empty(t, Check(buildValidHistory()))
 	for name, violation := range violations {
 		t.Run(name, func(t *testing.T) {
 			history := buildValidHistory()
-			violation.plant(history.Transactions)
+			violation.inject(history.Transactions)
 			requireViolation(t, history, violation.expected, violation.expectedDetail)
 		})
 	}

@@ -26,8 +26,8 @@ func buildItemHistory() *History {
 	return history
 }
 
-func TestPlantedItemViolationsAreFound(t *testing.T) {
-	requirePlantedViolations(t, buildItemHistory, map[string]plantedViolation{
+func TestInjectedItemViolationsAreFound(t *testing.T) {
+	requireInjectedViolations(t, buildItemHistory, map[string]injectedViolation{
 		"missing index entry": {ExactHeight, "sum by index", func(all []*Transaction) { *all[3].ItemStatements[0].Result = ItemResult{1, 16} }},
 		"applied abort":       {ExactHeight, "Checksum:23", func(all []*Transaction) { all[1].Outcome = Aborted }},
 		"own write missing":   {LedgerOrder, "Checksum:72", func(all []*Transaction) { *all[2].ItemStatements[3].Result = ItemResult{2, 40} }},

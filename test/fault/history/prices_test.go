@@ -13,8 +13,8 @@ func buildPriceHistory() *History {
 	return history
 }
 
-func TestPlantedPriceViolationsAreFound(t *testing.T) {
-	requirePlantedViolations(t, buildPriceHistory, map[string]plantedViolation{
+func TestInjectedPriceViolationsAreFound(t *testing.T) {
+	requireInjectedViolations(t, buildPriceHistory, map[string]injectedViolation{
 		"lost update":              {LedgerOrder, "read price=0", func(all []*Transaction) { all[2].Price.ReadPrice = new(int64) }},
 		"lookup on the snapshot":   {LedgerOrder, "the order of", func(all []*Transaction) { all[2].Receipt, all[3].Receipt = all[3].Receipt, all[2].Receipt }},
 		"early abort that commits": {TruthfulOutcome, "exists", func(all []*Transaction) { all[1].Outcome, all[1].Receipt = Aborted, nil }},

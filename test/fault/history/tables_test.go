@@ -17,8 +17,8 @@ func buildTableHistory() *History {
 	return history
 }
 
-func TestPlantedSchemaViolationsAreFound(t *testing.T) {
-	requirePlantedViolations(t, buildTableHistory, map[string]plantedViolation{
+func TestInjectedSchemaViolationsAreFound(t *testing.T) {
+	requireInjectedViolations(t, buildTableHistory, map[string]injectedViolation{
 		"wrong table truncated":      {LedgerOrder, "Action:read", func(all []*Transaction) { all[3].TableStatement.Result = ItemResult{} }},
 		"two receipts for one swap":  {LedgerOrder, "Action:read", func(all []*Transaction) { all[2].TableStatement = all[1].TableStatement }},
 		"commit after not_committed": {LedgerOrder, "Action:read", func(all []*Transaction) { all[0].Outcome, all[0].Receipt = NotCommitted, nil }},

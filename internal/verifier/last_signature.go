@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// On recallService the listener sends the newest countersignature that it has from the dialer.
-	recallService = "recall/1"
+	// On lastSignatureService the listener sends the newest countersignature that it has from the dialer.
+	lastSignatureService = "recall/1"
 	// previousKeySuffix is appended to the key file's path to name the key before a rotation.
 	previousKeySuffix = ".previous"
 )
@@ -43,8 +43,8 @@ func findSigningKey(keys []ed25519.PrivateKey, membership *proof.Membership) (pr
 	return 0, nil
 }
 
-func (tally *tally) serveRecall(_ context.Context, conn *transport.Conn) error {
-	return conn.Send(gossipFrame, tally.getNewestSignature(conn.Peer().ID).Append(nil))
+func (collector *quorumCollector) serveLastSignatureQuery(_ context.Context, conn *transport.Conn) error {
+	return conn.Send(gossipFrame, collector.getNewestSignature(conn.Peer().ID).Append(nil))
 }
 
 // findMaxSnapshotHeight returns the highest height whose state a verifier may copy instead of replaying:
@@ -71,7 +71,7 @@ func findMaxSnapshotHeight(ctx context.Context, runtime *node.Runtime, store *le
 	for index, peer := range peers {
 		calls.Go(func() {
 			// A peer that does not answer only makes this node replay more.
-			_ = runtime.Endpoint.Call(ctx, peer, recallService, func(_ context.Context, conn *transport.Conn) error {
+			_ = runtime.Endpoint.Call(ctx, peer, lastSignatureService, func(_ context.Context, conn *transport.Conn) error {
 				_, payload, err := conn.Receive(replyTimeout)
 				reader := canon.NewReader(payload)
 				signature := proof.ReadCountersignature(&reader)

@@ -21,12 +21,12 @@ const (
 	disputeTimeout = 5 * time.Second
 )
 
-// tally collects the other verifiers' countersignatures into quorum statements and finds dissent.
+// quorumCollector collects the other verifiers' countersignatures into quorum statements and finds dissent.
 //
 // A statement covers all earlier heights, so a quorum is needed only for some recent interval and not
-// for each one. The tally requests signatures for one target interval at a time, which a quorum is
+// for each one. The collector requests signatures for one target interval at a time, which a quorum is
 // known to have reached, and for each disputed interval. Its work per gossip message is constant.
-type tally struct {
+type quorumCollector struct {
 	*environment
 	// onQuorum is called with each new quorum statement that equals this verifier's own.
 	onQuorum func(proof.QuorumStatement)
@@ -61,22 +61,22 @@ type peerRecord struct {
 
 // acceptSignatures takes the signatures and the requests of one gossip message. It ignores a
 // signature that is invalid or not from the party of peer.
-func (tally *tally) acceptSignatures(peer proof.Node, signatures []proof.Countersignature, requestedHeights []proof.Height) error {
-	tally.mutex.Lock()
-	defer tally.mutex.Unlock()
-	record := tally.peers[peer.ID]
+func (collector *quorumCollector) acceptSignatures(peer proof.Node, signatures []proof.Countersignature, requestedHeights []proof.Height) error {
+	collector.mutex.Lock()
+	defer collector.mutex.Unlock()
+	record := collector.peers[peer.ID]
 	if record == nil {
 		record = &peerRecord{node: peer, signatures: map[proof.Height]verifiedSignature{}}
-		tally.peers[peer.ID] = record
+		collector.peers[peer.ID] = record
 	}
 	if !slices.Equal(record.requestedHeights, requestedHeights) {
 		record.requestedHeights = requestedHeights
-		tally.changes.Broadcast()
+		collector.changes.Broadcast()
 	}
 	var newHeights []proof.Height
 	for _, signature := range signatures {
 		height := signature.LastHeight
-		verified := verifiedSignature{signature, tally.ledger.Membership().At(height)}
+		verified := verifiedSignature{signature, collector.ledger.Membership().At(height)}
 		if record.signatures[height] == verified {
 			continue
 		}
@@ -87,41 +87,41 @@ func (tally *tally) acceptSignatures(peer proof.Node, signatures []proof.Counter
 		if signature.Epoch > record.newest.Epoch || signature.Epoch == record.newest.Epoch && height > record.newest.LastHeight {
 			record.newest = signature
 		}
-		if err := tally.compareWithOwn(record, height); err != nil {
+		if err := collector.compareWithOwn(record, height); err != nil {
 			return err
 		}
 	}
 	if len(newHeights) == 0 {
 		return nil
 	}
-	defer tally.pruneSignatures(record)
-	return tally.countSignatures(newHeights)
+	defer collector.pruneSignatures(record)
+	return collector.countSignatures(newHeights)
 }
 
 // acceptOwnProgress must be called after this verifier has published signatures.
-func (tally *tally) acceptOwnProgress() error {
-	tally.mutex.Lock()
-	defer tally.mutex.Unlock()
-	heights := []proof.Height{tally.signatures.getNewest().LastHeight}
-	for _, record := range tally.peers {
+func (collector *quorumCollector) acceptOwnProgress() error {
+	collector.mutex.Lock()
+	defer collector.mutex.Unlock()
+	heights := []proof.Height{collector.signatures.getNewest().LastHeight}
+	for _, record := range collector.peers {
 		if height := record.uncomparedHeight; height != 0 && height <= heights[0] {
 			record.uncomparedHeight, heights = 0, append(heights, height)
-			if err := errors.Join(tally.compareWithOwn(record, height), tally.compareWithOwn(record, record.newest.LastHeight)); err != nil {
+			if err := errors.Join(collector.compareWithOwn(record, height), collector.compareWithOwn(record, record.newest.LastHeight)); err != nil {
 				return err
 			}
 		}
 	}
-	return tally.countSignatures(heights)
+	return collector.countSignatures(heights)
 }
 
-func (tally *tally) compareWithOwn(record *peerRecord, height proof.Height) error {
-	if height > tally.signatures.getNewest().LastHeight {
+func (collector *quorumCollector) compareWithOwn(record *peerRecord, height proof.Height) error {
+	if height > collector.signatures.getNewest().LastHeight {
 		if record.uncomparedHeight == 0 || height < record.uncomparedHeight {
 			record.uncomparedHeight = height
 		}
 		return nil
 	}
-	own, found, err := tally.signatures.findCovering(height)
+	own, found, err := collector.signatures.findCovering(height)
 	if !found {
 		return err
 	}
@@ -130,7 +130,7 @@ func (tally *tally) compareWithOwn(record *peerRecord, height proof.Height) erro
 		record.agreedHeight = max(record.agreedHeight, height)
 		return nil
 	}
-	if record.disputedHeight == 0 && tally.isDissent(theirs, own.Statement) {
+	if record.disputedHeight == 0 && collector.isDissent(theirs, own.Statement) {
 		record.disputedHeight, record.disputedAt = height, time.Now()
 	}
 	return nil
@@ -138,52 +138,52 @@ func (tally *tally) compareWithOwn(record *peerRecord, height proof.Height) erro
 
 // isDissent tells a false statement from one that differs from own only because the log forked, which
 // the witness proves from checkpoints. A fork just after LastHeight can move the end of the interval.
-func (tally *tally) isDissent(theirs, own proof.Statement) bool {
+func (collector *quorumCollector) isDissent(theirs, own proof.Statement) bool {
 	if theirs.LastHeight == own.LastHeight {
 		return theirs.LogRoot == own.LogRoot
 	}
-	logRoot, logErr := tally.ledger.RootAt(theirs.LastHeight)
-	resultRoot, resultErr := tally.state.ResultRootAt(theirs.LastHeight)
+	logRoot, logErr := collector.ledger.RootAt(theirs.LastHeight)
+	resultRoot, resultErr := collector.state.ResultRootAt(theirs.LastHeight)
 	return logErr == nil && resultErr == nil && logRoot == theirs.LogRoot && resultRoot != theirs.ResultRoot
 }
 
 // countSignatures looks for a quorum at each of heights, and then selects a new target if needed.
-func (tally *tally) countSignatures(heights []proof.Height) error {
-	defer tally.changes.Broadcast()
+func (collector *quorumCollector) countSignatures(heights []proof.Height) error {
+	defer collector.changes.Broadcast()
 	slices.Sort(heights)
 	for _, height := range slices.Compact(heights) {
-		if err := tally.countSignaturesAt(height); err != nil {
+		if err := collector.countSignaturesAt(height); err != nil {
 			return err
 		}
 	}
-	if tally.targetHeight > tally.getQuorumHeight() {
+	if collector.targetHeight > collector.getQuorumHeight() {
 		return nil
 	}
 	// The target is one of this verifier's own intervals, so every honest peer reaches it, whatever
 	// heights the others claim.
-	tally.targetHeight = 0
-	ownHeight, partyHeights := tally.signatures.getNewest().LastHeight, slices.Sorted(maps.Values(tally.listHeightsLocked()))
-	surplusCount := len(partyHeights) - tally.ledger.Membership().At(ownHeight).Quorum()
+	collector.targetHeight = 0
+	ownHeight, partyHeights := collector.signatures.getNewest().LastHeight, slices.Sorted(maps.Values(collector.listHeightsLocked()))
+	surplusCount := len(partyHeights) - collector.ledger.Membership().At(ownHeight).Quorum()
 	if surplusCount < 0 {
 		return nil
 	}
-	target, found, err := tally.signatures.findCovering(min(partyHeights[surplusCount], ownHeight))
-	if !found || target.LastHeight <= tally.getQuorumHeight() {
+	target, found, err := collector.signatures.findCovering(min(partyHeights[surplusCount], ownHeight))
+	if !found || target.LastHeight <= collector.getQuorumHeight() {
 		return err
 	}
-	tally.targetHeight = target.LastHeight
-	return tally.countSignaturesAt(target.LastHeight)
+	collector.targetHeight = target.LastHeight
+	return collector.countSignaturesAt(target.LastHeight)
 }
 
-func (tally *tally) countSignaturesAt(height proof.Height) error {
-	own, found, err := tally.signatures.findCovering(height)
+func (collector *quorumCollector) countSignaturesAt(height proof.Height) error {
+	own, found, err := collector.signatures.findCovering(height)
 	if !found || own.LastHeight != height {
 		return err
 	}
-	membership := tally.ledger.Membership().At(height)
+	membership := collector.ledger.Membership().At(height)
 	all := []proof.Countersignature{own}
-	signers := map[proof.Statement]map[proof.PartyID]proof.NodeSignature{own.Statement: {tally.runtime.Self.Party: own.NodeSignature}}
-	for _, record := range tally.peers {
+	signers := map[proof.Statement]map[proof.PartyID]proof.NodeSignature{own.Statement: {collector.runtime.Self.Party: own.NodeSignature}}
+	for _, record := range collector.peers {
 		if signature := record.signatures[height]; signature.membership == membership {
 			if signers[signature.Statement] == nil {
 				signers[signature.Statement] = map[proof.PartyID]proof.NodeSignature{}
@@ -197,24 +197,24 @@ func (tally *tally) countSignaturesAt(height proof.Height) error {
 			continue
 		}
 		agreed := proof.NewQuorumStatement(statement, slices.Collect(maps.Values(partySignatures)))
-		if statement == own.Statement && height > tally.getQuorumHeight() {
-			tally.statement = &agreed
-			tally.onQuorum(agreed)
+		if statement == own.Statement && height > collector.getQuorumHeight() {
+			collector.statement = &agreed
+			collector.onQuorum(agreed)
 		}
 		for _, dissent := range all {
-			if dissent.Statement != statement && dissent.LogRoot == statement.LogRoot && !tally.guard.IsAccused(dissent.Node) {
-				evidence := tally.ledger.NewEvidence()
-				evidence.WrongStatement = &proof.WrongStatementEvidence{Statement: tally.ledger.Membership().ProveMembership(agreed), Dissent: dissent}
-				tally.guard.ReportEvidence(evidence)
+			if dissent.Statement != statement && dissent.LogRoot == statement.LogRoot && !collector.forkDetector.IsAccused(dissent.Node) {
+				evidence := collector.ledger.NewEvidence()
+				evidence.WrongStatement = &proof.WrongStatementEvidence{Statement: collector.ledger.Membership().ProveMembership(agreed), Dissent: dissent}
+				collector.forkDetector.ReportEvidence(evidence)
 			}
 		}
 	}
 	return nil
 }
 
-func (tally *tally) pruneSignatures(record *peerRecord) {
+func (collector *quorumCollector) pruneSignatures(record *peerRecord) {
 	heights := slices.Sorted(maps.Keys(record.signatures))
-	keptHeights := append(tally.listRequestedHeights(), record.uncomparedHeight, record.disputedHeight, record.newest.LastHeight)
+	keptHeights := append(collector.listRequestedHeights(), record.uncomparedHeight, record.disputedHeight, record.newest.LastHeight)
 	for _, height := range heights[:max(0, len(heights)-recentSignatureCount)] {
 		if !slices.Contains(keptHeights, height) {
 			delete(record.signatures, height)
@@ -222,43 +222,43 @@ func (tally *tally) pruneSignatures(record *peerRecord) {
 	}
 }
 
-func (tally *tally) getQuorumHeight() proof.Height {
-	if tally.statement == nil {
+func (collector *quorumCollector) getQuorumHeight() proof.Height {
+	if collector.statement == nil {
 		return 0
 	}
-	return tally.statement.LastHeight
+	return collector.statement.LastHeight
 }
 
-func (tally *tally) hasOpenDispute(record *peerRecord) bool {
-	return record.disputedHeight != 0 && !tally.guard.IsAccused(record.node.ID) && !tally.guard.IsAccused(tally.runtime.Self.ID)
+func (collector *quorumCollector) hasOpenDispute(record *peerRecord) bool {
+	return record.disputedHeight != 0 && !collector.forkDetector.IsAccused(record.node.ID) && !collector.forkDetector.IsAccused(collector.runtime.Self.ID)
 }
 
 // listRequestedHeights returns the target first, and then every disputed height.
-func (tally *tally) listRequestedHeights() (heights []proof.Height) {
-	for _, record := range tally.peers {
-		if tally.hasOpenDispute(record) {
+func (collector *quorumCollector) listRequestedHeights() (heights []proof.Height) {
+	for _, record := range collector.peers {
+		if collector.hasOpenDispute(record) {
 			heights = append(heights, record.disputedHeight)
 		}
 	}
 	slices.Sort(heights)
-	if heights = slices.Compact(heights); tally.targetHeight > tally.getQuorumHeight() {
-		return slices.Insert(heights, 0, tally.targetHeight)
+	if heights = slices.Compact(heights); collector.targetHeight > collector.getQuorumHeight() {
+		return slices.Insert(heights, 0, collector.targetHeight)
 	}
 	return heights
 }
 
 // buildOffer returns what the next gossip message to peer says about countersignatures.
-func (tally *tally) buildOffer(peer proof.NodeID) (offer signatureOffer, err error) {
-	tally.mutex.Lock()
-	offer.requestedHeights = tally.listRequestedHeights()
-	heights := []proof.Height{tally.signatures.getNewest().LastHeight}
-	if record := tally.peers[peer]; record != nil {
+func (collector *quorumCollector) buildOffer(peer proof.NodeID) (offer signatureOffer, err error) {
+	collector.mutex.Lock()
+	offer.requestedHeights = collector.listRequestedHeights()
+	heights := []proof.Height{collector.signatures.getNewest().LastHeight}
+	if record := collector.peers[peer]; record != nil {
 		heights = append(heights, record.requestedHeights...)
 	}
-	tally.mutex.Unlock()
+	collector.mutex.Unlock()
 	offer.requestedHeights = offer.requestedHeights[:min(len(offer.requestedHeights), maxRequestedHeights)]
 	for _, height := range heights {
-		signature, found, err := tally.signatures.findCovering(height)
+		signature, found, err := collector.signatures.findCovering(height)
 		if err != nil {
 			return offer, err
 		}
@@ -270,34 +270,34 @@ func (tally *tally) buildOffer(peer proof.NodeID) (offer signatureOffer, err err
 }
 
 // getNewestSignature returns the newest signature received from peer, or the zero value.
-func (tally *tally) getNewestSignature(peer proof.NodeID) proof.Countersignature {
-	tally.mutex.Lock()
-	defer tally.mutex.Unlock()
-	if record := tally.peers[peer]; record != nil {
+func (collector *quorumCollector) getNewestSignature(peer proof.NodeID) proof.Countersignature {
+	collector.mutex.Lock()
+	defer collector.mutex.Unlock()
+	if record := collector.peers[peer]; record != nil {
 		return record.newest
 	}
 	return proof.Countersignature{}
 }
 
 // getStatement returns the newest quorum statement that equals this verifier's own, or nil.
-func (tally *tally) getStatement() *proof.QuorumStatement {
-	tally.mutex.Lock()
-	defer tally.mutex.Unlock()
-	return tally.statement
+func (collector *quorumCollector) getStatement() *proof.QuorumStatement {
+	collector.mutex.Lock()
+	defer collector.mutex.Unlock()
+	return collector.statement
 }
 
 // listHeights returns each party's countersigned height. That of a party that signs other statements
 // than this verifier stays where the two last agreed.
-func (tally *tally) listHeights() map[proof.PartyID]proof.Height {
-	tally.mutex.Lock()
-	defer tally.mutex.Unlock()
-	return tally.listHeightsLocked()
+func (collector *quorumCollector) listHeights() map[proof.PartyID]proof.Height {
+	collector.mutex.Lock()
+	defer collector.mutex.Unlock()
+	return collector.listHeightsLocked()
 }
 
-func (tally *tally) listHeightsLocked() map[proof.PartyID]proof.Height {
-	heights := make(map[proof.PartyID]proof.Height, len(tally.peers)+1)
-	heights[tally.runtime.Self.Party] = tally.signatures.getNewest().LastHeight
-	for _, record := range tally.peers {
+func (collector *quorumCollector) listHeightsLocked() map[proof.PartyID]proof.Height {
+	heights := make(map[proof.PartyID]proof.Height, len(collector.peers)+1)
+	heights[collector.runtime.Self.Party] = collector.signatures.getNewest().LastHeight
+	for _, record := range collector.peers {
 		height := record.newest.LastHeight
 		if record.isDiverged {
 			height = record.agreedHeight
@@ -308,18 +308,18 @@ func (tally *tally) listHeightsLocked() map[proof.PartyID]proof.Height {
 }
 
 // raiseOpenDisputes raises an alarm for each disagreement that no quorum has decided by now.
-func (tally *tally) raiseOpenDisputes(now time.Time) (err error) {
-	tally.mutex.Lock()
-	defer tally.mutex.Unlock()
-	for _, record := range tally.peers {
-		if !tally.hasOpenDispute(record) || now.Sub(record.disputedAt) < disputeTimeout {
+func (collector *quorumCollector) raiseOpenDisputes(now time.Time) (err error) {
+	collector.mutex.Lock()
+	defer collector.mutex.Unlock()
+	for _, record := range collector.peers {
+		if !collector.hasOpenDispute(record) || now.Sub(record.disputedAt) < disputeTimeout {
 			continue
 		}
-		subject := fmt.Sprintf("%s or %s", tally.runtime.Self.Name, record.node.Name)
+		subject := fmt.Sprintf("%s or %s", collector.runtime.Self.Name, record.node.Name)
 		message := fmt.Sprintf("Either %s signed a wrong statement: they differ about the same log at height %d, and no quorum has decided. "+
 			"To decide, run vinterdb-audit replay --from-height %d --to-height %[2]d.",
 			subject, record.disputedHeight, min(record.agreedHeight+1, record.disputedHeight))
-		err = errors.Join(err, tally.runtime.Alarms.Raise(node.Alarm{Kind: node.AlarmWrongState, Subject: subject, Message: message, Height: record.disputedHeight}, nil))
+		err = errors.Join(err, collector.runtime.Alarms.Raise(node.Alarm{Kind: node.AlarmWrongState, Subject: subject, Message: message, Height: record.disputedHeight}, nil))
 	}
 	return err
 }

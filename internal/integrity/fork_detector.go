@@ -16,9 +16,9 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-// Guard holds the evidence and the fork recovery that a party node knows. Both authenticate
+// ForkDetector holds the evidence and the fork recovery that a party node knows. Both authenticate
 // themselves, so it accepts them from anyone. It is safe for concurrent use.
-type Guard struct {
+type ForkDetector struct {
 	runtime *node.Runtime
 	store   *ledger.Store
 	trust   *proof.Trust
@@ -42,27 +42,27 @@ type forkVerdict struct {
 	isForked   bool
 }
 
-// OpenGuard loads the stored evidence, acknowledged or not, and completes a pending fork recovery,
+// OpenForkDetector loads the stored evidence, acknowledged or not, and completes a pending fork recovery,
 // for which it may wait for a peer. Call it before anything else reads or appends to store.
 //
 // If the recovery abandons batches, discardAbove must durably discard everything that the node has
 // derived from the batches above height. It runs before the ledger changes, and again after a crash.
-func OpenGuard(ctx context.Context, runtime *node.Runtime, store *ledger.Store, discardAbove func(height proof.Height) error) (*Guard, error) {
-	guard := &Guard{runtime: runtime, store: store, trust: store.Membership().NewTrust()}
+func OpenForkDetector(ctx context.Context, runtime *node.Runtime, store *ledger.Store, discardAbove func(height proof.Height) error) (*ForkDetector, error) {
+	detector := &ForkDetector{runtime: runtime, store: store, trust: store.Membership().NewTrust()}
 	for _, alarm := range runtime.Alarms.List() {
 		if !HasEvidence(alarm) {
 			continue
 		}
-		if err := guard.loadEvidence(alarm.ID); err != nil {
+		if err := detector.loadEvidence(alarm.ID); err != nil {
 			return nil, fmt.Errorf("load evidence %s: %w", alarm.EvidenceFile, err)
 		}
 	}
 	runtime.Endpoint.SetMembership(store.Membership().Latest())
-	if err := guard.resumeRecovery(ctx, discardAbove); err != nil {
+	if err := detector.resumeRecovery(ctx, discardAbove); err != nil {
 		return nil, fmt.Errorf("recover from a fork: %w", err)
 	}
-	guard.registerEndpoints()
-	return guard, nil
+	detector.registerEndpoints()
+	return detector, nil
 }
 
 // HasEvidence reports whether the alarm's file is a proof.Evidence. That of a withheld alarm is only a checkpoint.
@@ -70,8 +70,8 @@ func HasEvidence(alarm node.Alarm) bool {
 	return alarm.EvidenceFile != "" && alarm.Kind != node.AlarmWithheld
 }
 
-func (guard *Guard) loadEvidence(alarmID string) error {
-	content, err := guard.runtime.Alarms.ReadEvidence(alarmID)
+func (detector *ForkDetector) loadEvidence(alarmID string) error {
+	content, err := detector.runtime.Alarms.ReadEvidence(alarmID)
 	if err != nil {
 		return err
 	}
@@ -79,21 +79,21 @@ func (guard *Guard) loadEvidence(alarmID string) error {
 	if err != nil {
 		return err
 	}
-	finding, err := evidence.Verify(guard.trust)
+	finding, err := evidence.Verify(detector.trust)
 	if err == nil {
-		guard.findings = append(guard.findings, finding)
-		guard.addNotice(noticeEvidence, content)
+		detector.findings = append(detector.findings, finding)
+		detector.addNotice(noticeEvidence, content)
 	}
 	return err
 }
 
-// Run returns node.ErrRestart once a fork recovery has been accepted, so that OpenGuard applies it.
-func (guard *Guard) Run(ctx context.Context) error {
+// Run returns node.ErrRestart once a fork recovery has been accepted, so that OpenForkDetector applies it.
+func (detector *ForkDetector) Run(ctx context.Context) error {
 	for {
-		changed := guard.Changed()
-		guard.mutex.Lock()
-		isRestartRequired, epoch := guard.isRestartRequired, guard.recoveryEpoch
-		guard.mutex.Unlock()
+		changed := detector.Changed()
+		detector.mutex.Lock()
+		isRestartRequired, epoch := detector.isRestartRequired, detector.recoveryEpoch
+		detector.mutex.Unlock()
 		if isRestartRequired {
 			// The delay lets the reply to the operator's request leave before the HTTP server stops.
 			_ = notify.Sleep(ctx, restartDelay)
@@ -107,20 +107,20 @@ func (guard *Guard) Run(ctx context.Context) error {
 	}
 }
 
-// Changed returns a channel that is closed when the guard next accepts evidence or a recovery.
-func (guard *Guard) Changed() <-chan struct{} { return guard.changes.Changed() }
+// Changed returns a channel that is closed when the detector next accepts evidence or a recovery.
+func (detector *ForkDetector) Changed() <-chan struct{} { return detector.changes.Changed() }
 
 // IsForked reports whether the current log keys are proven to have signed conflicting logs. The node
 // must then refuse writes and label reads. Acknowledging the alarm does not change the result.
-func (guard *Guard) IsForked() bool {
-	membership := guard.runtime.Endpoint.Membership()
-	if verdict := guard.verdict.Load(); verdict != nil && verdict.membership == membership {
+func (detector *ForkDetector) IsForked() bool {
+	membership := detector.runtime.Endpoint.Membership()
+	if verdict := detector.verdict.Load(); verdict != nil && verdict.membership == membership {
 		return verdict.isForked
 	}
-	guard.mutex.Lock()
-	defer guard.mutex.Unlock()
-	isForked := slices.ContainsFunc(guard.findings, func(finding *proof.Finding) bool { return isSignedByLog(finding, membership) })
-	guard.verdict.Store(&forkVerdict{membership, isForked})
+	detector.mutex.Lock()
+	defer detector.mutex.Unlock()
+	isForked := slices.ContainsFunc(detector.findings, func(finding *proof.Finding) bool { return isSignedByLog(finding, membership) })
+	detector.verdict.Store(&forkVerdict{membership, isForked})
 	return isForked
 }
 
@@ -131,34 +131,34 @@ func isSignedByLog(finding *proof.Finding, membership *proof.Membership) bool {
 	})
 }
 
-// IsAccused reports whether the guard holds evidence against the node with the given ID.
-func (guard *Guard) IsAccused(id proof.NodeID) bool {
-	guard.mutex.Lock()
-	defer guard.mutex.Unlock()
-	return slices.ContainsFunc(guard.findings, func(finding *proof.Finding) bool {
+// IsAccused reports whether the detector holds evidence against the node with the given ID.
+func (detector *ForkDetector) IsAccused(id proof.NodeID) bool {
+	detector.mutex.Lock()
+	defer detector.mutex.Unlock()
+	return slices.ContainsFunc(detector.findings, func(finding *proof.Finding) bool {
 		return slices.ContainsFunc(finding.Accused, func(accused proof.Node) bool { return accused.ID == id })
 	})
 }
 
 // ReportEvidence is AcceptEvidence for callers that can only log a refusal.
-func (guard *Guard) ReportEvidence(evidence *proof.Evidence) {
-	if _, err := guard.AcceptEvidence(evidence); err != nil {
-		guard.runtime.Logger.Warn("evidence was not accepted", "error", err)
+func (detector *ForkDetector) ReportEvidence(evidence *proof.Evidence) {
+	if _, err := detector.AcceptEvidence(evidence); err != nil {
+		detector.runtime.Logger.Warn("evidence was not accepted", "error", err)
 	}
 }
 
 // AcceptEvidence verifies evidence and returns what it proves. Unless that is already known, it
 // raises a durable alarm and offers the evidence to peers.
-func (guard *Guard) AcceptEvidence(evidence *proof.Evidence) (*proof.Finding, error) {
-	finding, err := evidence.Verify(guard.trust)
+func (detector *ForkDetector) AcceptEvidence(evidence *proof.Evidence) (*proof.Finding, error) {
+	finding, err := evidence.Verify(detector.trust)
 	if err != nil {
 		return nil, err
 	}
-	membership := guard.runtime.Endpoint.Membership()
+	membership := detector.runtime.Endpoint.Membership()
 	alarm := buildAlarm(finding, membership)
-	guard.mutex.Lock()
-	defer guard.mutex.Unlock()
-	for _, known := range guard.findings {
+	detector.mutex.Lock()
+	defer detector.mutex.Unlock()
+	for _, known := range detector.findings {
 		if known.Kind != finding.Kind {
 			continue
 		}
@@ -170,10 +170,10 @@ func (guard *Guard) AcceptEvidence(evidence *proof.Evidence) (*proof.Finding, er
 	if err != nil {
 		return nil, err
 	}
-	guard.findings = append(guard.findings, finding)
-	guard.verdict.Store(nil)
-	guard.addNotice(noticeEvidence, content)
-	return finding, guard.runtime.Alarms.Raise(alarm, content)
+	detector.findings = append(detector.findings, finding)
+	detector.verdict.Store(nil)
+	detector.addNotice(noticeEvidence, content)
+	return finding, detector.runtime.Alarms.Raise(alarm, content)
 }
 
 func buildAlarm(finding *proof.Finding, membership *proof.Membership) node.Alarm {

@@ -12,13 +12,13 @@ import (
 
 const queryInterval = 100 * time.Millisecond
 
-// surveyState collects the reports of the other nodes. A node surveys while it recovers, and while it
+// peerStatusQuery collects the reports of the other nodes. A node queries them while it recovers, and while it
 // has no leader: its log may then lack the batch that added the current leader.
 //
 // Whenever a report shows a new incarnation, a new round starts. All reports of one round thus come
 // from processes that were running together at its start. One round would not do: a batch could move
 // from a node that has yet to answer to one that has answered, before the former loses its disk.
-type surveyState struct {
+type peerStatusQuery struct {
 	nextQuery time.Duration
 	round     uint64
 	// reports holds the last report of each node, which may belong to an earlier round.
@@ -32,23 +32,25 @@ type receivedReport struct {
 	receivedAt time.Duration
 }
 
-func newSurveyState() surveyState { return surveyState{reports: map[proof.NodeID]*receivedReport{}} }
+func newPeerStatusQuery() peerStatusQuery {
+	return peerStatusQuery{reports: map[proof.NodeID]*receivedReport{}}
+}
 
-func (node *Node) advanceSurvey() time.Duration {
-	survey := &node.survey
+func (node *Node) advanceStatusQuery() time.Duration {
+	statusQuery := &node.statusQuery
 	if node.election.leader != 0 {
-		if len(survey.reports) > 0 && node.hasCheckpointInTerm() {
-			clear(survey.reports)
-			survey.excluded = nil
+		if len(statusQuery.reports) > 0 && node.hasCheckpointInTerm() {
+			clear(statusQuery.reports)
+			statusQuery.excluded = nil
 			node.updatePeers()
 		}
 		return noDeadline
 	}
-	if node.now >= survey.nextQuery {
-		survey.nextQuery = node.now + queryInterval
-		node.broadcast(query{node.incarnation, survey.round, node.raft == nil})
+	if node.now >= statusQuery.nextQuery {
+		statusQuery.nextQuery = node.now + queryInterval
+		node.broadcast(query{node.incarnation, statusQuery.round, node.raft == nil})
 	}
-	return survey.nextQuery
+	return statusQuery.nextQuery
 }
 
 func (request query) deliver(node *Node, sender proof.NodeID) {
@@ -64,19 +66,19 @@ func (request query) deliver(node *Node, sender proof.NodeID) {
 }
 
 func (answer *report) deliver(node *Node, sender proof.NodeID) {
-	survey := &node.survey
+	statusQuery := &node.statusQuery
 	if answer.query.incarnation != node.incarnation || answer.epoch < max(node.getMembership().Epoch, node.config.Membership.Epoch) {
 		return
 	}
-	previous := survey.reports[sender]
+	previous := statusQuery.reports[sender]
 	if previous != nil && answer.query.round < previous.query.round {
 		return
 	}
 	if previous == nil || previous.incarnation != answer.incarnation {
-		survey.round++
-		survey.nextQuery = node.now
+		statusQuery.round++
+		statusQuery.nextQuery = node.now
 	}
-	survey.reports[sender] = &receivedReport{answer, node.now}
+	statusQuery.reports[sender] = &receivedReport{answer, node.now}
 	node.updatePeers()
 	if answer.fence != (EntryID{}) {
 		node.recordFence(answer.fence)
@@ -86,8 +88,8 @@ func (answer *report) deliver(node *Node, sender proof.NodeID) {
 
 // listReportedVoters returns the voters of each reported log that is not behind the local checkpoint.
 func (node *Node) listReportedVoters() (voters []proof.Node) {
-	for _, sender := range slices.Sorted(maps.Keys(node.survey.reports)) {
-		if answer := node.survey.reports[sender]; !answer.last.isOlderThan(node.getCheckpointEntry()) {
+	for _, sender := range slices.Sorted(maps.Keys(node.statusQuery.reports)) {
+		if answer := node.statusQuery.reports[sender]; !answer.last.isOlderThan(node.getCheckpointEntry()) {
 			voters = mergeNodes(voters, answer.voters)
 		}
 	}
@@ -101,30 +103,30 @@ func (node *Node) getCheckpointEntry() EntryID {
 	return EntryID{}
 }
 
-// listSurveyedVoters returns the nodes whose reports make a survey complete.
-func (node *Node) listSurveyedVoters() []proof.Node {
+// listQueriedVoters returns the nodes whose reports make a status query complete.
+func (node *Node) listQueriedVoters() []proof.Node {
 	return slices.DeleteFunc(mergeNodes(node.voters.listAll(), node.listReportedVoters()), func(voter proof.Node) bool {
-		return voter.ID == node.config.Self || containsNode(node.survey.excluded, voter.ID)
+		return voter.ID == node.config.Self || containsNode(node.statusQuery.excluded, voter.ID)
 	})
 }
 
-// ListAwaitedVoters returns the names of the voters that have not answered the current survey round.
+// ListAwaitedVoters returns the names of the voters that have not answered the current query round.
 func (node *Node) ListAwaitedVoters() (names []string) {
-	for _, voter := range node.listSurveyedVoters() {
-		if answer := node.survey.reports[voter.ID]; answer == nil || answer.query.round != node.survey.round {
+	for _, voter := range node.listQueriedVoters() {
+		if answer := node.statusQuery.reports[voter.ID]; answer == nil || answer.query.round != node.statusQuery.round {
 			names = append(names, voter.Name)
 		}
 	}
 	return names
 }
 
-// summarizeSurvey returns the highest term and the newest log of the other voters, if all have answered.
-func (node *Node) summarizeSurvey() (term uint64, newest EntryID, isComplete bool) {
+// summarizeReports returns the highest term and the newest log of the other voters, if all have answered.
+func (node *Node) summarizeReports() (term uint64, newest EntryID, isComplete bool) {
 	if len(node.ListAwaitedVoters()) > 0 {
 		return 0, EntryID{}, false
 	}
-	for _, voter := range node.listSurveyedVoters() {
-		answer := node.survey.reports[voter.ID]
+	for _, voter := range node.listQueriedVoters() {
+		answer := node.statusQuery.reports[voter.ID]
 		if term = max(term, answer.term); newest.isOlderThan(answer.last) {
 			newest = answer.last
 		}
@@ -132,11 +134,11 @@ func (node *Node) summarizeSurvey() (term uint64, newest EntryID, isComplete boo
 	return term, newest, true
 }
 
-// refreshVoteFloor lowers the floor if a later complete survey allows it. The newest log may have
+// refreshVoteFloor lowers the floor if a later complete status query allows it. The newest log may have
 // ended in unsynced batches that a power loss has since removed, and then no candidate would qualify.
 func (node *Node) refreshVoteFloor() {
 	if floor := node.election.voteFloor; floor != (EntryID{}) {
-		if _, newest, isComplete := node.summarizeSurvey(); isComplete && newest.isOlderThan(floor) {
+		if _, newest, isComplete := node.summarizeReports(); isComplete && newest.isOlderThan(floor) {
 			node.setVoteFloor(newest)
 		}
 	}
@@ -162,7 +164,7 @@ func (node *Node) ExcludeVoters(names []string) error {
 	}
 	node.handleInput(func() {
 		node.logger.Warn("the operator declared log nodes gone for good", "names", names)
-		node.survey.excluded = excluded
+		node.statusQuery.excluded = excluded
 		node.refreshVoteFloor()
 	})
 	return nil
