@@ -41,7 +41,7 @@ func newProposalCreateCommand(usage, summary string, checkArguments cobra.Positi
 	command := &cobra.Command{Use: usage + " --config FILE --output FILE", Short: summary, Args: checkArguments}
 	output, printReport := addRequiredFlag(command, "output", "proposal file to create"), addReportFlag(command)
 	return setConfiguredAction(command, runningNodeUsage, func(config node.Config, arguments []string) error {
-		view, err := governance.FetchLedgerView(command.Context(), config)
+		view, err := governance.FetchMembershipState(command.Context(), config)
 		if err != nil {
 			return err
 		}

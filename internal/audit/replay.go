@@ -128,7 +128,7 @@ func (prover *Prover) writeSnapshot(ctx context.Context, query Query, output io.
 		return err
 	}
 	span := statesync.Span{FirstHeight: 1, LastHeight: query.FromHeight - 1, RootHeight: query.StatementHeight}
-	return statesync.WriteSnapshot(ctx, output, prover.source.State, span)
+	return statesync.WriteTransfer(ctx, output, prover.source.State, span)
 }
 
 func (prover *Prover) writeBatches(ctx context.Context, query Query, output io.Writer) error {

@@ -185,7 +185,7 @@ func (copier Copier) copyStores(ctx context.Context, manifest Manifest, openStre
 	if statement := manifest.Statement; err == nil && statement != nil {
 		if err = checkLogRoot(destination.ledger, statement.LastHeight, statement.LogRoot); err == nil {
 			err = readStream(stateStream, destination.state.Height, statement.LastHeight, func(stream io.Reader) error {
-				return statesync.ReadSnapshot(ctx, stream, destination.state, statesync.NewTarget(statement.Statement))
+				return statesync.ReadTransfer(ctx, stream, destination.state, statesync.NewTarget(statement.Statement))
 			})
 		}
 	}

@@ -36,7 +36,7 @@ type stores struct {
 
 func (source stores) writeStream(ctx context.Context, output io.Writer, name streamName, first, last proof.Height) error {
 	if name == stateStream {
-		return statesync.WriteSnapshot(ctx, output, source.state, statesync.Span{FirstHeight: first, LastHeight: last, RootHeight: last})
+		return statesync.WriteTransfer(ctx, output, source.state, statesync.Span{FirstHeight: first, LastHeight: last, RootHeight: last})
 	}
 	var record []byte
 	for height := first; height <= last; height++ {

@@ -22,8 +22,8 @@ const comparedBucketCount = 8
 
 type heightInterval struct{ first, last proof.Height }
 
-// ledgerView is what one replica node reports about the heights of the run.
-type ledgerView struct {
+// ledgerSummary is what one replica node reports about the heights of the run.
+type ledgerSummary struct {
 	nodeName          string
 	digests, outcomes rowSummary
 	abortCount        int64
@@ -44,21 +44,21 @@ func (b *Benchmark) checkLedger(ctx context.Context, dsns []string) Checks {
 
 	heights := heightInterval{b.receipts.heightSamples[0].height, b.receipts.lastHeight}
 	waitErr := b.waitForCountersignatures(ctx, heights.last)
-	views := make([]ledgerView, len(dsns))
+	summaries := make([]ledgerSummary, len(dsns))
 	err := b.runQueryTasks(ctx, "digests and outcomes", dsns, len(dsns), func(index int, conn *sqlclient.Conn) error {
 		replicas := b.target.listNodes(proof.RoleReplica)
-		views[index].nodeName = replicas[slices.IndexFunc(replicas, func(n cluster.Node) bool { return n.DSN == dsns[index] })].Name
-		return b.readLedgerView(conn, heights, &views[index])
+		summaries[index].nodeName = replicas[slices.IndexFunc(replicas, func(n cluster.Node) bool { return n.DSN == dsns[index] })].Name
+		return b.readLedgerSummary(conn, heights, &summaries[index])
 	})
 	if err != nil {
 		checks.addResult("digests", err, "")
 		return checks
 	}
-	checks.addResult("digests", checkDigests(views, heights), "equal on %d replica nodes at heights %d to %d", len(views), heights.first, heights.last)
-	checks.addResult("aborts", checkOutcomes(views), "equal on %d replica nodes: %d among %d compared positions",
-		len(views), views[0].abortCount, views[0].outcomes.rowCount)
+	checks.addResult("digests", checkDigests(summaries, heights), "equal on %d replica nodes at heights %d to %d", len(summaries), heights.first, heights.last)
+	checks.addResult("aborts", checkOutcomes(summaries), "equal on %d replica nodes: %d among %d compared positions",
+		len(summaries), summaries[0].abortCount, summaries[0].outcomes.rowCount)
 	if waitErr == nil {
-		waitErr = errors.Join(checkCountersignatures(views, heights, b.options.AllowDownNodes), verifyCountersignedReceipts(trust, views))
+		waitErr = errors.Join(checkCountersignatures(summaries, heights, b.options.AllowDownNodes), verifyCountersignedReceipts(trust, summaries))
 	}
 	checks.addResult("countersignatures", waitErr, "contiguous up to height %d, where a quorum signed every replica node's results", heights.last)
 	checks.addResult("alarms", cluster.CheckAlarms(cluster.GetStatuses(ctx, b.target.manifest.Nodes)), "none")
@@ -77,12 +77,12 @@ func verifyReceipts(trust *proof.Trust, receipts [][]byte) error {
 	return workers.Wait()
 }
 
-func verifyCountersignedReceipts(trust *proof.Trust, views []ledgerView) error {
-	for _, view := range views {
-		if receipt, err := trust.VerifyReceipt(view.lastReceipt); err != nil {
-			return fmt.Errorf("%s: %w", view.nodeName, err)
+func verifyCountersignedReceipts(trust *proof.Trust, summaries []ledgerSummary) error {
+	for _, summary := range summaries {
+		if receipt, err := trust.VerifyReceipt(summary.lastReceipt); err != nil {
+			return fmt.Errorf("%s: %w", summary.nodeName, err)
 		} else if receipt.Statement == nil {
-			return fmt.Errorf("%s: the receipt for position=%d is not countersigned", view.nodeName, receipt.Position)
+			return fmt.Errorf("%s: the receipt for position=%d is not countersigned", summary.nodeName, receipt.Position)
 		}
 	}
 	return nil
@@ -143,18 +143,18 @@ func (b *Benchmark) waitForCountersignatures(ctx context.Context, height proof.H
 	return nil
 }
 
-func (b *Benchmark) readLedgerView(conn *sqlclient.Conn, heights heightInterval, view *ledgerView) error {
+func (b *Benchmark) readLedgerSummary(conn *sqlclient.Conn, heights heightInterval, summary *ledgerSummary) error {
 	_, err := conn.Query("SELECT height, transaction_count, state_digest FROM ledger.batches WHERE height BETWEEN ? AND ?",
-		func(row *sqlclient.Row) { view.digests.add(rowSummary{1, hashValues(row.Values())}) }, uint64(heights.first), uint64(heights.last))
+		func(row *sqlclient.Row) { summary.digests.add(rowSummary{1, hashValues(row.Values())}) }, uint64(heights.first), uint64(heights.last))
 	if err != nil {
 		return err
 	}
 	firstPositions := slices.Sorted(maps.Keys(b.receipts.buckets))
 	for index := 0; index < len(firstPositions); index += (len(firstPositions)-1)/comparedBucketCount + 1 {
 		err := b.queryBucket(conn, firstPositions[index], func(row *sqlclient.Row) {
-			view.outcomes.add(rowSummary{1, hashValues(row.Values())})
+			summary.outcomes.add(rowSummary{1, hashValues(row.Values())})
 			if string(row.Bytes(3)) != outcomeCommitted {
-				view.abortCount++
+				summary.abortCount++
 			}
 		})
 		if err != nil {
@@ -163,33 +163,33 @@ func (b *Benchmark) readLedgerView(conn *sqlclient.Conn, heights heightInterval,
 	}
 	_, err = conn.Query("SELECT first_height, last_height FROM ledger.countersignatures WHERE last_height >= ? ORDER BY last_height",
 		func(row *sqlclient.Row) {
-			view.countersigned = append(view.countersigned, heightInterval{proof.Height(row.Int(0)), proof.Height(row.Int(1))})
+			summary.countersigned = append(summary.countersigned, heightInterval{proof.Height(row.Int(0)), proof.Height(row.Int(1))})
 		}, uint64(heights.first))
 	if err != nil {
 		return err
 	}
 	receipt, err := conn.QueryText("SELECT LEDGER_RECEIPT(?)", uint64(b.receipts.lastPosition))
-	view.lastReceipt = []byte(receipt)
+	summary.lastReceipt = []byte(receipt)
 	return err
 }
 
-func checkDigests(views []ledgerView, heights heightInterval) error {
-	for _, view := range views {
-		if expected := int64(heights.last-heights.first) + 1; view.digests.rowCount != expected {
-			return fmt.Errorf("%s: expected %d batches, actual %d", view.nodeName, expected, view.digests.rowCount)
+func checkDigests(summaries []ledgerSummary, heights heightInterval) error {
+	for _, summary := range summaries {
+		if expected := int64(heights.last-heights.first) + 1; summary.digests.rowCount != expected {
+			return fmt.Errorf("%s: expected %d batches, actual %d", summary.nodeName, expected, summary.digests.rowCount)
 		}
-		if view.digests != views[0].digests {
-			return fmt.Errorf("ledger.batches differs between %s and %s at heights %d to %d", views[0].nodeName, view.nodeName, heights.first, heights.last)
+		if summary.digests != summaries[0].digests {
+			return fmt.Errorf("ledger.batches differs between %s and %s at heights %d to %d", summaries[0].nodeName, summary.nodeName, heights.first, heights.last)
 		}
 	}
 	return nil
 }
 
-func checkOutcomes(views []ledgerView) error {
-	for _, view := range views {
-		if view.outcomes != views[0].outcomes {
+func checkOutcomes(summaries []ledgerSummary) error {
+	for _, summary := range summaries {
+		if summary.outcomes != summaries[0].outcomes {
 			return fmt.Errorf("ledger.transactions differs between %s (%d aborts) and %s (%d aborts)",
-				views[0].nodeName, views[0].abortCount, view.nodeName, view.abortCount)
+				summaries[0].nodeName, summaries[0].abortCount, summary.nodeName, summary.abortCount)
 		}
 	}
 	return nil
@@ -197,17 +197,17 @@ func checkOutcomes(views []ledgerView) error {
 
 // checkCountersignatures requires intervals without a gap or overlap. With mayBeIncomplete they may
 // end early, as those of a party whose verifier is down do.
-func checkCountersignatures(views []ledgerView, heights heightInterval, mayBeIncomplete bool) error {
-	for _, view := range views {
+func checkCountersignatures(summaries []ledgerSummary, heights heightInterval, mayBeIncomplete bool) error {
+	for _, summary := range summaries {
 		nextHeight := heights.first
-		for index, interval := range view.countersigned {
+		for index, interval := range summary.countersigned {
 			if interval.first > nextHeight || index > 0 && interval.first < nextHeight {
-				return fmt.Errorf("%s: expected an interval from height %d, actual %d to %d", view.nodeName, nextHeight, interval.first, interval.last)
+				return fmt.Errorf("%s: expected an interval from height %d, actual %d to %d", summary.nodeName, nextHeight, interval.first, interval.last)
 			}
 			nextHeight = interval.last + 1
 		}
 		if nextHeight <= heights.last && !mayBeIncomplete {
-			return fmt.Errorf("%s: no countersignature for heights %d to %d", view.nodeName, nextHeight, heights.last)
+			return fmt.Errorf("%s: no countersignature for heights %d to %d", summary.nodeName, nextHeight, heights.last)
 		}
 	}
 	return nil

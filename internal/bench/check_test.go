@@ -14,25 +14,25 @@ import (
 
 func TestLedgerChecksFindInjectedViolations(t *testing.T) {
 	heights := heightInterval{5, 9}
-	for expected, inject := range map[string]func(*ledgerView){
-		"":                                func(*ledgerView) {},
-		"ledger.batches differs":          func(v *ledgerView) { v.digests.hashSum++ },
-		"expected 5 batches":              func(v *ledgerView) { v.digests.rowCount-- },
-		"ledger.transactions differs":     func(v *ledgerView) { v.outcomes.hashSum++ },
-		"from height 7, actual 8":         func(v *ledgerView) { v.countersigned[1].first = 8 },
-		"from height 7, actual 6":         func(v *ledgerView) { v.countersigned[1].first = 6 },
-		"from height 5, actual 7":         func(v *ledgerView) { v.countersigned = v.countersigned[1:] },
-		"no countersignature for heights": func(v *ledgerView) { v.countersigned = v.countersigned[:1] },
+	for expected, inject := range map[string]func(*ledgerSummary){
+		"":                                func(*ledgerSummary) {},
+		"ledger.batches differs":          func(v *ledgerSummary) { v.digests.hashSum++ },
+		"expected 5 batches":              func(v *ledgerSummary) { v.digests.rowCount-- },
+		"ledger.transactions differs":     func(v *ledgerSummary) { v.outcomes.hashSum++ },
+		"from height 7, actual 8":         func(v *ledgerSummary) { v.countersigned[1].first = 8 },
+		"from height 7, actual 6":         func(v *ledgerSummary) { v.countersigned[1].first = 6 },
+		"from height 5, actual 7":         func(v *ledgerSummary) { v.countersigned = v.countersigned[1:] },
+		"no countersignature for heights": func(v *ledgerSummary) { v.countersigned = v.countersigned[:1] },
 	} {
-		views := make([]ledgerView, 2)
-		for index := range views {
-			views[index] = ledgerView{digests: rowSummary{5, 1}, outcomes: rowSummary{20, 2}, countersigned: []heightInterval{{3, 6}, {7, 9}}}
+		summaries := make([]ledgerSummary, 2)
+		for index := range summaries {
+			summaries[index] = ledgerSummary{digests: rowSummary{5, 1}, outcomes: rowSummary{20, 2}, countersigned: []heightInterval{{3, 6}, {7, 9}}}
 		}
-		inject(&views[1])
+		inject(&summaries[1])
 		var checks Checks
-		checks.addResult("digests", checkDigests(views, heights), "")
-		checks.addResult("aborts", checkOutcomes(views), "")
-		checks.addResult("countersignatures", checkCountersignatures(views, heights, false), "")
+		checks.addResult("digests", checkDigests(summaries, heights), "")
+		checks.addResult("aborts", checkOutcomes(summaries), "")
+		checks.addResult("countersignatures", checkCountersignatures(summaries, heights, false), "")
 		if expected == "" {
 			require.NoError(t, checks.Err())
 		} else {

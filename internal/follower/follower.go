@@ -36,8 +36,8 @@ type Options struct {
 	// DiscardAbove, if set, durably discards what the role has derived from the batches above height, which a
 	// fork recovery is about to remove. It may be called again after a crash.
 	DiscardAbove func(height proof.Height) error
-	// FindMaxSnapshotHeight, if set, limits the heights that the node copies instead of replaying.
-	FindMaxSnapshotHeight func(ctx context.Context, runtime *node.Runtime, store *ledger.Store) (proof.Height, error)
+	// FindMaxTransferHeight, if set, limits the heights that the node copies instead of replaying.
+	FindMaxTransferHeight func(ctx context.Context, runtime *node.Runtime, store *ledger.Store) (proof.Height, error)
 	// OnAppended is relay.SubscriberConfig.OnAppended.
 	OnAppended func(*proof.Batch)
 	// IsStarved, if set, reports that the process gets too little CPU time to relay the ledger.
@@ -135,7 +135,7 @@ func (follower *Follower) Run(ctx context.Context, onApplied func(*proof.Batch, 
 	}
 	group.Go(func() error { return follower.removeDamagedState(ctx, initialLedgerHeight) })
 	group.Go(func() error {
-		err := follower.fetchSnapshotIfFarBehind(ctx, initialLedgerHeight)
+		err := follower.transferStateIfFarBehind(ctx, initialLedgerHeight)
 		if err == nil {
 			group.Go(func() error { return follower.recordStateError(follower.scrubState(ctx)) })
 			err = follower.replayLedger(ctx, onApplied)

@@ -32,7 +32,7 @@ func (follower *Follower) openLedger(ctx context.Context) (*ledger.Store, error)
 		return store, err
 	}
 	point, err := verifierclient.FetchJoinPoint(ctx, follower.runtime)
-	if err != nil || point.Statement.LastHeight < snapshotLedgerGap {
+	if err != nil || point.Statement.LastHeight < transferLedgerGap {
 		return store, nil //nolint:nilerr // Without a join point the node copies the whole ledger.
 	}
 	follower.runtime.Logger.Info("joining the ledger", "height", point.Statement.LastHeight)

@@ -9,38 +9,38 @@ import (
 )
 
 // An ActionBuilder turns the arguments of a `proposal create` subcommand into the action to propose.
-type ActionBuilder func(view *LedgerView, arguments []string) (proof.ConfigAction, error)
+type ActionBuilder func(state *MembershipState, arguments []string) (proof.ConfigAction, error)
 
 // BuildAdmission takes the path of a party's descriptor.
-func BuildAdmission(view *LedgerView, arguments []string) (proof.ConfigAction, error) {
+func BuildAdmission(state *MembershipState, arguments []string) (proof.ConfigAction, error) {
 	descriptors, err := LoadDescriptors(arguments[0])
 	if err != nil {
 		return proof.ConfigAction{}, err
 	}
-	party := descriptors[0].buildParty(view.Membership.NextPartyID(), view.Membership.ListUnusedNodeIDs(len(descriptors[0].Nodes)))
+	party := descriptors[0].buildParty(state.Membership.NextPartyID(), state.Membership.ListUnusedNodeIDs(len(descriptors[0].Nodes)))
 	return proof.ConfigAction{AdmitParty: &party}, nil
 }
 
 // BuildRemoval takes the name of a party.
-func BuildRemoval(view *LedgerView, arguments []string) (proof.ConfigAction, error) {
-	id, err := findPartyID(view.Membership, arguments[0])
+func BuildRemoval(state *MembershipState, arguments []string) (proof.ConfigAction, error) {
+	id, err := findPartyID(state.Membership, arguments[0])
 	return proof.ConfigAction{RemoveParty: &id}, err
 }
 
 // BuildAdminKeyReplacement takes the name of a party and its new public key.
-func BuildAdminKeyReplacement(view *LedgerView, arguments []string) (proof.ConfigAction, error) {
-	id, err := findPartyID(view.Membership, arguments[0])
+func BuildAdminKeyReplacement(state *MembershipState, arguments []string) (proof.ConfigAction, error) {
+	id, err := findPartyID(state.Membership, arguments[0])
 	replacement := &proof.PartyAdminKey{Party: id}
 	return proof.ConfigAction{SetAdminKey: replacement}, errors.Join(err, replacement.AdminKey.UnmarshalText([]byte(arguments[1])))
 }
 
 // BuildLogNodeReplacement takes the name of a log node and the path of its successor's descriptor.
-func BuildLogNodeReplacement(view *LedgerView, arguments []string) (proof.ConfigAction, error) {
-	removed, _ := view.Membership.FindNodeByName(arguments[0])
+func BuildLogNodeReplacement(state *MembershipState, arguments []string) (proof.ConfigAction, error) {
+	removed, _ := state.Membership.FindNodeByName(arguments[0])
 	if removed.Role != proof.RoleLog {
 		return proof.ConfigAction{}, fmt.Errorf("no log node is named %q", arguments[0])
 	}
-	added, err := loadLogNodes(view.Membership, arguments[1:])
+	added, err := loadLogNodes(state.Membership, arguments[1:])
 	if err != nil {
 		return proof.ConfigAction{}, err
 	}
@@ -48,13 +48,13 @@ func BuildLogNodeReplacement(view *LedgerView, arguments []string) (proof.Config
 }
 
 // BuildLimitChange takes settings of the form NAME=VALUE.
-func BuildLimitChange(view *LedgerView, arguments []string) (proof.ConfigAction, error) {
-	limits, err := editLimits(view.Membership.Limits, view.Membership.FormatVersion, arguments)
+func BuildLimitChange(state *MembershipState, arguments []string) (proof.ConfigAction, error) {
+	limits, err := editLimits(state.Membership.Limits, state.Membership.FormatVersion, arguments)
 	return proof.ConfigAction{SetLimits: &limits}, err
 }
 
 // BuildFormatActivation takes a format version.
-func BuildFormatActivation(_ *LedgerView, arguments []string) (proof.ConfigAction, error) {
+func BuildFormatActivation(_ *MembershipState, arguments []string) (proof.ConfigAction, error) {
 	version, err := strconv.ParseUint(arguments[0], 10, 32)
 	if err != nil {
 		return proof.ConfigAction{}, fmt.Errorf("format version=%q, expected a positive integer", arguments[0])
@@ -62,13 +62,13 @@ func BuildFormatActivation(_ *LedgerView, arguments []string) (proof.ConfigActio
 	return proof.ConfigAction{ActivateFormat: new(uint32(version))}, nil
 }
 
-// BuildForkRecovery takes the paths of the new log nodes' descriptors. The branch of view survives.
-func BuildForkRecovery(view *LedgerView, arguments []string) (proof.ConfigAction, error) {
-	if view.Head.Height == 0 {
+// BuildForkRecovery takes the paths of the new log nodes' descriptors. The branch of state survives.
+func BuildForkRecovery(state *MembershipState, arguments []string) (proof.ConfigAction, error) {
+	if state.Head.Height == 0 {
 		return proof.ConfigAction{}, errors.New("the node has no checkpoint; use one that holds the branch that should survive")
 	}
-	logNodes, err := loadLogNodes(view.Membership, arguments)
-	recovery := &proof.ForkRecovery{SurvivingHeight: view.Head.Height, SurvivingRoot: view.Head.Root, LogNodes: logNodes}
+	logNodes, err := loadLogNodes(state.Membership, arguments)
+	recovery := &proof.ForkRecovery{SurvivingHeight: state.Head.Height, SurvivingRoot: state.Head.Root, LogNodes: logNodes}
 	return proof.ConfigAction{RecoverFork: recovery}, errors.Join(err, checkLogNodeCount(len(arguments)))
 }
 

@@ -71,11 +71,11 @@ func TestLoadProposalRejectsEdits(t *testing.T) {
 	require.NoError(t, CreateDocument(GenesisFileName, genesis))
 	membership, err := proof.NewMembership(genesis)
 	require.NoError(t, err)
-	view := &LedgerView{Membership: membership}
+	state := &MembershipState{Membership: membership}
 	writeRemoval := func(path, removed, approver string) {
-		action, err := BuildRemoval(view, []string{removed})
+		action, err := BuildRemoval(state, []string{removed})
 		require.NoError(t, err)
-		proposal, err := NewProposal(view, action)
+		proposal, err := NewProposal(state, action)
 		require.NoError(t, err)
 		require.ErrorContains(t, proposal.Approve(prooftest.DeriveKey("log1")), "not the administration key")
 		require.NoError(t, proposal.Approve(prooftest.DeriveKey(approver)))
@@ -128,13 +128,13 @@ func TestRotationResumesAfterEachFileStep(t *testing.T) {
 
 		expected, err := GenerateKey(config.KeyFile + nextKeySuffix)
 		require.NoError(t, err)
-		proposal, err := admin.proposeNodes(&LedgerView{Membership: old.InitialMembership}, func(party *proof.Party) error {
+		proposal, err := admin.proposeNodes(&MembershipState{Membership: old.InitialMembership}, func(party *proof.Party) error {
 			party.Nodes[0].PublicKey = expected
 			return nil
 		})
 		require.NoError(t, err)
 		require.NoError(t, proposal.Install(config))
-		responses[membershipPath] = LedgerView{Changes: []*proof.ConfigChange{&proposal.Change}}
+		responses[membershipPath] = MembershipState{Changes: []*proof.ConfigChange{&proposal.Change}}
 		server.Start()
 		if hasMovedOldKey {
 			require.NoError(t, os.Rename(config.KeyFile, config.KeyFile+previousKeySuffix))

@@ -46,9 +46,9 @@ func retryUntilTimeout(ctx context.Context, isRetryable func(error) bool, attemp
 	}
 }
 
-// isOutdatedViewError reports whether the log refused a change. The change was valid in the node's
-// LedgerView, so that view lacks an earlier change.
-func isOutdatedViewError(err error) bool { return errors.Is(err, logclient.ErrInvalid) }
+// isOutdatedStateError reports whether the log refused a change. The change was valid in the node's
+// MembershipState, so that state lacks an earlier change.
+func isOutdatedStateError(err error) bool { return errors.Is(err, logclient.ErrInvalid) }
 
 // PartyAdmin changes the nodes of one party, which needs no other party's approval.
 type PartyAdmin struct {
@@ -58,8 +58,8 @@ type PartyAdmin struct {
 }
 
 // proposeNodes returns the approved change to the party's nodes that edit makes on a copy of them.
-func (admin PartyAdmin) proposeNodes(view *LedgerView, edit func(party *proof.Party) error) (*Proposal, error) {
-	party, err := findAdministeredParty(view.Membership, admin.AdminKey)
+func (admin PartyAdmin) proposeNodes(state *MembershipState, edit func(party *proof.Party) error) (*Proposal, error) {
+	party, err := findAdministeredParty(state.Membership, admin.AdminKey)
 	if err != nil {
 		return nil, err
 	}
@@ -67,20 +67,20 @@ func (admin PartyAdmin) proposeNodes(view *LedgerView, edit func(party *proof.Pa
 	if err := edit(&party); err != nil {
 		return nil, err
 	}
-	proposal, err := NewProposal(view, proof.ConfigAction{SetPartyNodes: &proof.PartyNodes{Party: party.ID, Nodes: party.Nodes}})
+	proposal, err := NewProposal(state, proof.ConfigAction{SetPartyNodes: &proof.PartyNodes{Party: party.ID, Nodes: party.Nodes}})
 	if err != nil {
 		return nil, err
 	}
 	return proposal, proposal.Approve(admin.AdminKey)
 }
 
-func (admin PartyAdmin) submitNodes(ctx context.Context, edit func(*LedgerView, *proof.Party) error) (height proof.Height, err error) {
-	err = retryUntilTimeout(ctx, isOutdatedViewError, func() error {
-		view, err := FetchLedgerView(ctx, admin.Config)
+func (admin PartyAdmin) submitNodes(ctx context.Context, edit func(*MembershipState, *proof.Party) error) (height proof.Height, err error) {
+	err = retryUntilTimeout(ctx, isOutdatedStateError, func() error {
+		state, err := FetchMembershipState(ctx, admin.Config)
 		if err != nil {
 			return err
 		}
-		proposal, err := admin.proposeNodes(view, func(party *proof.Party) error { return edit(view, party) })
+		proposal, err := admin.proposeNodes(state, func(party *proof.Party) error { return edit(state, party) })
 		if err != nil {
 			return err
 		}
@@ -107,7 +107,7 @@ func (admin PartyAdmin) RevokeNode(ctx context.Context, name string) (proof.Heig
 	if identity.Self.Name == name {
 		return 0, fmt.Errorf("node %s cannot confirm its own revocation; use the configuration of another node", name)
 	}
-	return admin.submitNodes(ctx, func(_ *LedgerView, party *proof.Party) error {
+	return admin.submitNodes(ctx, func(_ *MembershipState, party *proof.Party) error {
 		index, err := findNodeIndex(party, name)
 		if err == nil {
 			party.Nodes = slices.Delete(party.Nodes, index, index+1)
@@ -121,8 +121,8 @@ func (admin PartyAdmin) AddNode(ctx context.Context, added NodeDescriptor) (proo
 	if _, err := parsePort(added.Address); err != nil {
 		return 0, err
 	}
-	return admin.submitNodes(ctx, func(view *LedgerView, party *proof.Party) error {
-		party.Nodes = append(party.Nodes, added.buildNode(view.Membership.ListUnusedNodeIDs(1)[0], party.ID))
+	return admin.submitNodes(ctx, func(state *MembershipState, party *proof.Party) error {
+		party.Nodes = append(party.Nodes, added.buildNode(state.Membership.ListUnusedNodeIDs(1)[0], party.ID))
 		return nil
 	})
 }
@@ -139,7 +139,7 @@ func (admin PartyAdmin) RotateKey(ctx context.Context) (proof.PublicKey, error) 
 		err = durable.SyncDirectory(vfs.Default, filepath.Dir(config.KeyFile))
 	}
 	if err == nil {
-		err = retryUntilTimeout(ctx, isOutdatedViewError, func() error { return admin.registerNextKey(ctx, nextKey) })
+		err = retryUntilTimeout(ctx, isOutdatedStateError, func() error { return admin.registerNextKey(ctx, nextKey) })
 	}
 	if err == nil {
 		err = node.EmbedMembership(config.KeyFile+nextKeySuffix, config.GetMembershipPath())
@@ -164,13 +164,13 @@ func (admin PartyAdmin) RotateKey(ctx context.Context) (proof.PublicKey, error) 
 // checkRotationComplete succeeds once the node's ledger names publicKey and, on a replica node, SQL is served.
 // A verifier need not be ready, because its replay may be far behind.
 func checkRotationComplete(ctx context.Context, config node.Config, publicKey proof.PublicKey) error {
-	view, err := FetchLedgerView(ctx, config)
+	state, err := FetchMembershipState(ctx, config)
 	if err != nil {
 		return err
 	}
-	self, found := view.Membership.FindNodeByKey(publicKey)
+	self, found := state.Membership.FindNodeByKey(publicKey)
 	if !found {
-		return fmt.Errorf("its ledger at height=%d lacks key=%s", view.Head.Height, publicKey)
+		return fmt.Errorf("its ledger at height=%d lacks key=%s", state.Head.Height, publicKey)
 	}
 	if self.Role != proof.RoleReplica {
 		return nil
@@ -194,19 +194,19 @@ func (admin PartyAdmin) registerNextKey(ctx context.Context, nextKey ed25519.Pri
 	if err != nil {
 		return err
 	}
-	view, err := FetchLedgerView(ctx, config)
+	state, err := FetchMembershipState(ctx, config)
 	if err != nil {
 		return err
 	}
-	if _, isOrdered := view.Membership.FindNodeByKey(nextPublicKey); isOrdered {
-		return ReplaceDocument(config.GetMembershipPath(), node.NewMembershipFile(view.Changes))
+	if _, isOrdered := state.Membership.FindNodeByKey(nextPublicKey); isOrdered {
+		return ReplaceDocument(config.GetMembershipPath(), node.NewMembershipFile(state.Changes))
 	}
 	if identity.Self.Role == proof.RoleVerifier {
-		if err := checkPreviousKeyUnused(ctx, config, view); err != nil {
+		if err := checkPreviousKeyUnused(ctx, config, state); err != nil {
 			return err
 		}
 	}
-	proposal, err := admin.proposeNodes(view, func(party *proof.Party) error {
+	proposal, err := admin.proposeNodes(state, func(party *proof.Party) error {
 		index, err := findNodeIndex(party, identity.Self.Name)
 		if err == nil {
 			party.Nodes[index].PublicKey = nextPublicKey
@@ -224,7 +224,7 @@ func (admin PartyAdmin) registerNextKey(ctx context.Context, nextKey ed25519.Pri
 
 // checkPreviousKeyUnused protects the one earlier key that a verifier keeps: it signs the intervals up
 // to a rotation with the key of that time.
-func checkPreviousKeyUnused(ctx context.Context, config node.Config, view *LedgerView) error {
+func checkPreviousKeyUnused(ctx context.Context, config node.Config, state *MembershipState) error {
 	if checkAbsent(config.KeyFile+previousKeySuffix) == nil {
 		return nil
 	}
@@ -232,9 +232,9 @@ func checkPreviousKeyUnused(ctx context.Context, config node.Config, view *Ledge
 	if err := apiclient.CallOwnNode(ctx, config, http.MethodGet, "/v1/status", nil, &status); err != nil {
 		return err
 	}
-	if status.CountersignedHeight < view.LastChangeHeight {
+	if status.CountersignedHeight < state.LastChangeHeight {
 		return fmt.Errorf("the verifier has countersigned height=%d and may need its previous key up to height=%d; retry when it has caught up",
-			status.CountersignedHeight, view.LastChangeHeight)
+			status.CountersignedHeight, state.LastChangeHeight)
 	}
 	return nil
 }

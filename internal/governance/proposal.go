@@ -32,13 +32,13 @@ type Proposal struct {
 	membership *proof.Membership
 }
 
-// NewProposal returns an unapproved proposal, or an error if action is invalid in view.
-func NewProposal(view *LedgerView, action proof.ConfigAction) (*Proposal, error) {
-	change, err := view.Membership.Propose(action)
+// NewProposal returns an unapproved proposal, or an error if action is invalid in state.
+func NewProposal(state *MembershipState, action proof.ConfigAction) (*Proposal, error) {
+	change, err := state.Membership.Propose(action)
 	if err != nil {
 		return nil, err
 	}
-	return &Proposal{DocumentHeader{proposalType, change.Action.GetFormatVersion()}, view.Membership.NetworkID, *change, view.Changes, view.Membership}, nil
+	return &Proposal{DocumentHeader{proposalType, change.Action.GetFormatVersion()}, state.Membership.NetworkID, *change, state.Changes, state.Membership}, nil
 }
 
 // LoadProposal reads one or more copies of a proposal, verifies them, and merges their approvals.

@@ -28,8 +28,8 @@ type loader struct {
 	*source
 	db     *client.Client
 	report *Report
-	// generation distinguishes the keys of deliberate repetitions of an import.
-	generation        string
+	// repetition distinguishes the keys of deliberate repetitions of an import.
+	repetition        string
 	lastLine          int
 	uncheckedRowCount int
 }
@@ -57,8 +57,8 @@ func loadRows(ctx context.Context, db *client.Client, rows *source, report *Repo
 	close(last.executed)
 	close(last.finished)
 	scanErr := l.scanChunks(ctx, func(next *chunk) (err error) {
-		if l.generation == "" {
-			if l.generation, err = l.chooseGeneration(ctx, next); err != nil {
+		if l.repetition == "" {
+			if l.repetition, err = l.chooseRepetition(ctx, next); err != nil {
 				return err
 			}
 		}
@@ -127,7 +127,7 @@ func (l *loader) waitUntilExecutable(ctx context.Context, previous chunkProgress
 }
 
 func (l *loader) commitChunk(ctx context.Context, rows *chunk, previous, own chunkProgress) (client.Result, error) {
-	key, statement := formatKey(l.generation, rows), l.formatInsert(rows, 0, len(rows.lines))
+	key, statement := formatKey(l.repetition, rows), l.formatInsert(rows, 0, len(rows.lines))
 	markExecuted := sync.OnceFunc(func() { close(own.executed) })
 	defer markExecuted()
 	result, err := l.db.RunTransactionWithKey(ctx, key, func(transaction *client.Transaction) error {
@@ -156,7 +156,7 @@ func isRejection(err error) bool {
 
 // testChunk is commitChunk for a dry run.
 func (l *loader) testChunk(ctx context.Context, rows *chunk, previous chunkProgress) (client.Result, error) {
-	receipt, err := l.db.FindReceipt(ctx, formatKey(l.generation, rows))
+	receipt, err := l.db.FindReceipt(ctx, formatKey(l.repetition, rows))
 	switch err = cmp.Or(err, waitUntilClosed(ctx, previous.finished)); {
 	case err != nil || receipt != nil:
 	case rows.generatesIDs || l.referencesItself && l.report.RowCount > 0:

@@ -18,31 +18,31 @@ import (
 // sampleRowCount is the number of rows by which an earlier import is recognized in the table.
 const sampleRowCount = 16
 
-func formatKey(generation string, rows *chunk) string {
-	return fmt.Sprintf("import/v1/%s/%x", generation, rows.digest)
+func formatKey(repetition string, rows *chunk) string {
+	return fmt.Sprintf("import/v1/%s/%x", repetition, rows.digest)
 }
 
-// chooseGeneration continues the newest import that began with the same chunk, unless the user
+// chooseRepetition continues the newest import that began with the same chunk, unless the user
 // asks for another one or its rows are gone.
-func (l *loader) chooseGeneration(ctx context.Context, first *chunk) (string, error) {
+func (l *loader) chooseRepetition(ctx context.Context, first *chunk) (string, error) {
 	if l.options.UpdatesExisting {
 		// Repeating an update is harmless, and skipping one is not: the rows may have changed since.
 		return rand.Text(), nil
 	}
 	var newest *client.Receipt
-	for generation := 0; ; generation++ {
-		receipt, err := l.db.FindReceipt(ctx, formatKey(strconv.Itoa(generation), first))
+	for repetition := 0; ; repetition++ {
+		receipt, err := l.db.FindReceipt(ctx, formatKey(strconv.Itoa(repetition), first))
 		if receipt != nil {
 			newest = receipt
 			continue
 		} else if err != nil || newest == nil || l.options.Restarts {
-			return strconv.Itoa(generation), err
+			return strconv.Itoa(repetition), err
 		}
 		canResume, err := l.canResume(ctx, first, newest)
 		if canResume {
-			generation--
+			repetition--
 		}
-		return strconv.Itoa(generation), err
+		return strconv.Itoa(repetition), err
 	}
 }
 

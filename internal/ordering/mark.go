@@ -25,7 +25,7 @@ const (
 
 var markFormat = durable.Format{Name: "vinterdb high-water mark", Version: 1}
 
-// markStore keeps a node's consensus.Mark in a memory-backed file. Without such storage it keeps
+// markStore keeps a node's consensus.HighWaterMark in a memory-backed file. Without such storage it keeps
 // nothing, and every start goes through recovery. It is not safe for concurrent use.
 type markStore struct {
 	// path is empty if no mark is kept.
@@ -70,14 +70,14 @@ func removeIfPresent(path string) error {
 }
 
 // load returns nil if the mark is missing or damaged.
-func (marks *markStore) load() *consensus.Mark {
+func (marks *markStore) load() *consensus.HighWaterMark {
 	content, err := os.ReadFile(marks.path)
 	if err != nil {
 		return nil
 	}
 	payload, _, err := markFormat.DecodeRecord(content)
 	reader := canon.NewReader(payload)
-	mark := &consensus.Mark{HardState: readHardState(&reader), Last: consensus.ReadEntryID(&reader), VoteFloor: consensus.ReadEntryID(&reader)}
+	mark := &consensus.HighWaterMark{HardState: readHardState(&reader), Last: consensus.ReadEntryID(&reader), VoteFloor: consensus.ReadEntryID(&reader)}
 	if err != nil || reader.Finish() != nil {
 		return nil
 	}
@@ -85,7 +85,7 @@ func (marks *markStore) load() *consensus.Mark {
 }
 
 // store replaces the mark. If it cannot, it removes the outdated one and keeps no more.
-func (marks *markStore) store(mark consensus.Mark) (err error) {
+func (marks *markStore) store(mark consensus.HighWaterMark) (err error) {
 	if marks.path == "" {
 		return nil
 	}

@@ -134,7 +134,7 @@ func (service *logNode) startCore(catchUpReader consensus.BatchReader) error {
 	_, _ = cryptorand.Read(seed[:])
 	service.core, err = consensus.New(consensus.Config{
 		Self: runtime.Self.ID, PrivateKey: runtime.PrivateKey, Membership: runtime.InitialMembership, Predecessors: predecessors,
-		Log: service.store, CatchUpReader: catchUpReader, HardState: hardState, Mark: service.marks.load(),
+		Log: service.store, CatchUpReader: catchUpReader, HardState: hardState, HighWaterMark: service.marks.load(),
 		Environment: service, Random: rand.New(rand.NewChaCha8(seed)), Logger: runtime.Logger,
 	})
 	if err != nil {

@@ -73,11 +73,11 @@ func loadHardState(fileSystem vfs.FS, path string) (consensus.HardState, error) 
 }
 
 type syncRequest struct {
-	mark       consensus.Mark
+	mark       consensus.HighWaterMark
 	storesMark bool
 }
 
-func (service *logNode) StartSync(mark consensus.Mark, storesMark bool) {
+func (service *logNode) StartSync(mark consensus.HighWaterMark, storesMark bool) {
 	service.syncRequests <- syncRequest{mark, storesMark}
 }
 

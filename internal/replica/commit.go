@@ -38,7 +38,7 @@ func (r *replica) Commit(ctx context.Context, request txn.CommitRequest) (txn.Co
 		return txn.CommitResult{}, err
 	}
 	defer release()
-	scheduled := r.scheduler.BeginCommit(&request, r.view.Load().membership.Rules().HasSlotSequence())
+	scheduled := r.scheduler.BeginCommit(&request, r.applied.Load().membership.Rules().HasSlotSequence())
 	result, err := r.orderTransaction(ctx, request, &scheduled)
 	scheduled.Finish(&result)
 	if err == nil {
@@ -52,7 +52,7 @@ func (r *replica) Commit(ctx context.Context, request txn.CommitRequest) (txn.Co
 }
 
 func (r *replica) orderTransaction(ctx context.Context, request txn.CommitRequest, scheduled *contention.Commit) (txn.CommitResult, error) {
-	current, err := r.getWritableView(ctx)
+	current, err := r.getWritableState(ctx)
 	if err != nil {
 		return txn.CommitResult{}, err
 	}
@@ -88,8 +88,8 @@ func (r *replica) orderTransaction(ctx context.Context, request txn.CommitReques
 
 // ConfirmCommit waits until an earlier commit at height may be reported, on the same conditions as in Commit.
 func (r *replica) ConfirmCommit(ctx context.Context, height proof.Height) error {
-	// The store can be one batch ahead of the view, and so of the siblings' marks.
-	if err := r.waitUntil(ctx, func() bool { return r.view.Load().height >= height }); err != nil {
+	// The store can be one batch ahead of the applied state, and so of the siblings' marks.
+	if err := r.waitUntil(ctx, func() bool { return r.applied.Load().height >= height }); err != nil {
 		return err
 	}
 	if !r.waitForCheckpoint(height) {
@@ -117,17 +117,17 @@ func (r *replica) waitForCheckpoint(height proof.Height) bool {
 	}
 }
 
-// getWritableView returns a view whose timestamp is recent enough to derive an expiry from.
-func (r *replica) getWritableView(ctx context.Context) (*view, error) {
-	current := r.view.Load()
+// getWritableState returns an applied state whose timestamp is recent enough to derive an expiry from.
+func (r *replica) getWritableState(ctx context.Context) (*appliedState, error) {
+	current := r.applied.Load()
 	if !r.isStale(current) && time.Since(current.appliedTime) > maxTimestampAge {
 		ctx, cancel := context.WithTimeout(ctx, commitPollInterval)
 		defer cancel()
 		r.submitter.requestProbe()
-		if err := r.waitUntil(ctx, func() bool { return r.view.Load() != current || r.isStale(current) }); err != nil {
+		if err := r.waitUntil(ctx, func() bool { return r.applied.Load() != current || r.isStale(current) }); err != nil {
 			return nil, fmt.Errorf("%w: the log does not answer", txn.ErrStale)
 		}
-		current = r.view.Load()
+		current = r.applied.Load()
 	}
 	if r.isStale(current) {
 		return nil, fmt.Errorf("%w: %s", txn.ErrStale, r.getStatus().Detail)

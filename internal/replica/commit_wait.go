@@ -82,7 +82,7 @@ func (r *replica) waitForOutcome(ctx context.Context, commit *pendingCommit) (tx
 		case <-ctx.Done():
 		case <-time.After(commitPollInterval):
 		}
-		if ctx.Err() != nil || waited > transactionLifetime || r.isStale(r.view.Load()) || !r.submitter.log.HasLeader() {
+		if ctx.Err() != nil || waited > transactionLifetime || r.isStale(r.applied.Load()) || !r.submitter.log.HasLeader() {
 			return r.cancelCommit(commit)
 		}
 	}
@@ -99,7 +99,7 @@ func (r *replica) cancelCommit(commit *pendingCommit) (txn.CommitResult, error) 
 		// The timer's signal has been consumed, so the next one is the release.
 		select {
 		case <-commit.Waiter.wake:
-		case <-time.After(sibling.Window):
+		case <-time.After(sibling.MaxCommitDelay):
 		}
 		return commit.Waiter.result, nil
 	case !isNeverExecuted:

@@ -23,28 +23,28 @@ func (r *replica) driveSchemaJobs(ctx context.Context) error {
 	isOwnJob := func(job *catalog.Job) bool { return job.Party == r.Party() }
 	var requestTime time.Time
 	for isDriving := false; ctx.Err() == nil; {
-		viewChanged, pause := r.viewChanged.Changed(), jobPollInterval
+		appliedChanged, pause := r.appliedChanged.Changed(), jobPollInterval
 		var timeout <-chan time.Time
 		jobs := r.Store().Snapshot().Catalog().ListJobs()
 		if len(jobs) > 0 {
-			isDriving = isDriving || slices.ContainsFunc(jobs, isOwnJob) || time.Since(r.view.Load().appliedTime) >= takeoverDelay
+			isDriving = isDriving || slices.ContainsFunc(jobs, isOwnJob) || time.Since(r.applied.Load().appliedTime) >= takeoverDelay
 			timeout = time.After(takeoverDelay)
 		} else {
 			isDriving = false
 		}
-		if current := r.view.Load(); isDriving && !r.isStale(current) {
+		if current := r.applied.Load(); isDriving && !r.isStale(current) {
 			// A request before the step is due has no effect. The ledger's clock has run at least since the
 			// newest batch was applied, which limits the delay if the local clock is behind.
 			dueTime := replay.ComputeStepTime(jobs, true).Time()
 			time.Sleep(min(dueTime.Sub(r.runtime.Now()), dueTime.Sub(current.timestamp.Time())-time.Since(current.appliedTime), jobTakeoverDelay))
 			time.Sleep(replay.MinStepInterval - time.Since(requestTime))
-			viewChanged, pause, requestTime = r.viewChanged.Changed(), 0, time.Now()
+			appliedChanged, pause, requestTime = r.appliedChanged.Changed(), 0, time.Now()
 			r.submitter.requestProbe()
 		}
 		select {
 		case <-ctx.Done():
 		case <-timeout:
-		case <-viewChanged:
+		case <-appliedChanged:
 			time.Sleep(pause)
 		}
 	}

@@ -35,7 +35,7 @@ type outcomeResolver struct {
 // returns 0 and whether that is final.
 func (resolver *outcomeResolver) findTransaction(hash proof.Hash) (position proof.Position, isFinal bool, err error) {
 	r := resolver.replica
-	current := r.view.Load()
+	current := r.applied.Load()
 	candidates, isCurrent, err := r.follower.Hashes.FindCandidates(hash, current.height)
 	if err == nil {
 		position, err = r.selectExecuted(hash, candidates, current.height)
@@ -135,7 +135,7 @@ func (r *replica) LookUpOutcome(ctx context.Context, keyOrHash string) (string, 
 	case position != 0:
 		return r.formatOutcome(ctx, position)
 	case isHash && !isFinal && r.outcomes.hasExpiryBound(hash):
-		if time.Since(r.view.Load().appliedTime) > time.Second {
+		if time.Since(r.applied.Load().appliedTime) > time.Second {
 			r.submitter.requestProbe()
 		}
 		return outcomePending, nil
@@ -149,7 +149,7 @@ func (r *replica) LookUpOutcome(ctx context.Context, keyOrHash string) (string, 
 	case committedPosition != 0:
 		return r.formatOutcome(ctx, proof.Position(committedPosition))
 	case isHash && !isFinal:
-		r.outcomes.boundExpiry(hash, r.view.Load().timestamp)
+		r.outcomes.boundExpiry(hash, r.applied.Load().timestamp)
 		return outcomePending, nil
 	default:
 		return outcomeNotCommitted, nil

@@ -50,10 +50,10 @@ type replica struct {
 	scheduler     *contention.Scheduler
 	slowCommits   slowCommitTimer
 
-	view        atomic.Pointer[view]
-	viewChanged notify.Signal
-	isListening atomic.Bool
-	isDraining  atomic.Bool
+	applied        atomic.Pointer[appliedState]
+	appliedChanged notify.Signal
+	isListening    atomic.Bool
+	isDraining     atomic.Bool
 	// activeCommitCount is the number of running Commit calls.
 	activeCommitCount atomic.Int64
 
@@ -87,7 +87,7 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	r.siblings = sibling.NewGroup(sibling.Config{
 		Self: runtime.Self, Endpoint: runtime.Endpoint, WriteMark: r.writeMark, IsCaughtUp: r.isCaughtUp, Logger: runtime.Logger,
 	})
-	if err := r.loadView(); err != nil {
+	if err := r.loadAppliedState(); err != nil {
 		return err
 	}
 	r.commitLatency = runtime.RegisterLatencyHistogram("commit_duration_seconds", "Time from COMMIT to its outcome at this node.")
@@ -127,7 +127,7 @@ func (r *replica) run(ctx context.Context) error {
 		markContext, cancel := context.WithTimeout(workerContext, drainTimeout)
 		defer cancel()
 		// Without the mark, the siblings detach this node themselves after one slow commit.
-		if len(r.view.Load().replicas) > 1 {
+		if len(r.applied.Load().replicas) > 1 {
 			_ = r.writeMark(markContext, r.runtime.Self.ID, sibling.Stopped)
 		}
 		return nil
@@ -150,7 +150,7 @@ func (r *replica) drainCommits() {
 }
 
 func (r *replica) getStatus() node.Status {
-	status, current := r.follower.GetStatus(), r.view.Load()
+	status, current := r.follower.GetStatus(), r.applied.Load()
 	if status.Ready {
 		switch {
 		case !current.isRegistered:

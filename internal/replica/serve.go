@@ -34,7 +34,7 @@ func (r *replica) waitUntilServable(ctx context.Context) error {
 	wasCaughtUp := err == nil
 	lastStaleTime := start
 	err = r.waitUntil(ctx, func() bool {
-		current := r.view.Load()
+		current := r.applied.Load()
 		if !r.isStale(current) {
 			// Clients would slow the rest of the catch-up, and a detached node's reads wait for a heartbeat.
 			return r.isCaughtUp() && current.mark == sibling.Attached || time.Since(lastStaleTime) > isolationTimeout

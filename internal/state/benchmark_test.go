@@ -91,13 +91,13 @@ func BenchmarkMillionRows(b *testing.B) {
 // BenchmarkReadsAfterSyncPoints reads a table that grew at three points over seven sync points, each of which
 // also updated old rows.
 func BenchmarkReadsAfterSyncPoints(b *testing.B) {
-	const generationCount, rowsPerGeneration, batchSize, oldRowCount = 8, 120_000, 200, 100_000
+	const bufferCount, rowsPerBuffer, batchSize, oldRowCount = 8, 120_000, 200, 100_000
 	store, err := state.Open(state.Options{Directory: b.TempDir(), CacheBytes: 1 << 30})
 	require.NoError(b, err)
 	defer store.Close()
 	schema, random := createTable(b, store), rand.New(rand.NewPCG(1, 2))
 	getRowID := func(number int) int { return number%3<<24 | number/3 }
-	keys := make([][]byte, generationCount*rowsPerGeneration+batchSize)
+	keys := make([][]byte, bufferCount*rowsPerBuffer+batchSize)
 	for number := range keys {
 		keys[number] = statetest.NewWrite(schema, getRowID(number), 0, nil).Key
 	}
@@ -111,8 +111,8 @@ func BenchmarkReadsAfterSyncPoints(b *testing.B) {
 			b.Fatal(number, err)
 		}
 	}
-	for first := 0; first < generationCount*rowsPerGeneration; first += batchSize {
-		if first%rowsPerGeneration == 0 {
+	for first := 0; first < bufferCount*rowsPerBuffer; first += batchSize {
+		if first%rowsPerBuffer == 0 {
 			require.NoError(b, store.Sync())
 		}
 		writes := []state.Write{statetest.NewWrite(schema, getRowID(random.IntN(1+first)), 1, nil)}
@@ -125,7 +125,7 @@ func BenchmarkReadsAfterSyncPoints(b *testing.B) {
 	for _, rows := range []struct {
 		name  string
 		first int
-	}{{"old", 0}, {"previous", (generationCount - 2) * rowsPerGeneration}, {"active", (generationCount - 1) * rowsPerGeneration}} {
+	}{{"old", 0}, {"previous", (bufferCount - 2) * rowsPerBuffer}, {"active", (bufferCount - 1) * rowsPerBuffer}} {
 		for name, read := range map[string]func(int){"get": getRow, "scan": scanRows} {
 			b.Run(name+"/"+rows.name, func(b *testing.B) {
 				for b.Loop() {

@@ -37,28 +37,28 @@ type entryIterator struct {
 func (entries *entryIterator) open(store *Store, space lsm.Space, bounds Range, height proof.Height) {
 	entries.isReverse = bounds.IsReverse
 	for {
-		view := store.view.Load()
+		layers := store.layers.Load()
 		entries.isUsed = [sourceCount]bool{true, true, true, true}
-		entries.overlays[sourceActive] = view.active.getTree(space).NewIterator(bounds.Lower, bounds.Upper, bounds.IsReverse)
-		previous, needsLSM := view.chooseSources(store, space, bounds, height)
+		entries.overlays[sourceActive] = layers.active.getTree(space).NewIterator(bounds.Lower, bounds.Upper, bounds.IsReverse)
+		previous, needsLSM := layers.chooseSources(store, space, bounds, height)
 		entries.overlays[sourcePrevious] = previous.NewIterator(bounds.Lower, bounds.Upper, bounds.IsReverse)
 		if needsLSM {
 			entries.stored[sourceLive], entries.err = store.lsm.ScanRange(space, bounds.Lower, bounds.Upper, bounds.IsReverse)
 		}
-		if entries.err == nil && height < view.previous.baseHeight {
+		if entries.err == nil && height < layers.previous.baseHeight {
 			entries.stored[sourceDead], entries.err = store.lsm.ScanRange(toDeadSpace(space), bounds.Lower, bounds.Upper, bounds.IsReverse)
 		}
-		if entries.err != nil || store.view.Load() == view {
+		if entries.err != nil || store.layers.Load() == layers {
 			return
 		}
 		entries.close()
 	}
 }
 
-// chooseSources returns the previous generation's tree unless a scan can do without it, and whether the scan
-// needs the LSM's live space. Once the LSM includes that generation, one of the two is often enough.
-func (view *indexView) chooseSources(store *Store, space lsm.Space, bounds Range, height proof.Height) (previous *overlay.Tree, needsLSM bool) {
-	if previous = view.previous.getTree(space); previous == nil || store.SyncedHeight() != view.active.baseHeight {
+// chooseSources returns the previous index buffer's tree unless a scan can do without it, and whether the scan
+// needs the LSM's live space. Once the LSM includes that index buffer, one of the two is often enough.
+func (layers *indexLayers) chooseSources(store *Store, space lsm.Space, bounds Range, height proof.Height) (previous *overlay.Tree, needsLSM bool) {
+	if previous = layers.previous.getTree(space); previous == nil || store.SyncedHeight() != layers.active.baseHeight {
 		return previous, true
 	}
 	needsLSM = !store.lsm.IsKnownEmpty(space, bounds.Lower, bounds.Upper)
@@ -68,7 +68,7 @@ func (view *indexView) chooseSources(store *Store, space lsm.Space, bounds Range
 			return previous, false
 		}
 	}
-	if height >= view.active.baseHeight { // Only an older scan needs the dead entries.
+	if height >= layers.active.baseHeight { // Only an older scan needs the dead entries.
 		previous = nil
 	}
 	return previous, needsLSM

@@ -9,7 +9,7 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// entryWriter puts entries into the active generation of one table's indexes, a group at a time.
+// entryWriter puts entries into the active index buffer of one table's indexes, a group at a time.
 type entryWriter struct {
 	table      *tableStore
 	trees      []activeTree
@@ -26,7 +26,7 @@ type queuedEntry struct {
 	entry overlay.Entry
 }
 
-// activeTree is a tree of the active generation.
+// activeTree is a tree of the active index buffer.
 type activeTree struct {
 	kind  spaceKind
 	index table.IndexID
@@ -106,7 +106,7 @@ func (writer *entryWriter) getTree(kind spaceKind, index table.IndexID) *overlay
 			return known.tree
 		}
 	}
-	tree := writer.table.store.view.Load().active.trees.GetOrAdd(newSpace(kind, writer.table.id, index), nil)
+	tree := writer.table.store.layers.Load().active.trees.GetOrAdd(newSpace(kind, writer.table.id, index), nil)
 	writer.trees = append(writer.trees, activeTree{kind, index, tree})
 	return tree
 }

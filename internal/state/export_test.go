@@ -33,7 +33,7 @@ func (store *Store) SetStoredManifests(version uint64, id table.ID, extent recor
 	})
 }
 
-// HashKey returns the hash under which the generations hold a key of a table that has versions.
+// HashKey returns the hash under which the index buffers hold a key of a table that has versions.
 func (store *Store) HashKey(id table.ID, key []byte) uint32 {
 	return store.Snapshot().getCounts(id).table.hashKey(key)
 }

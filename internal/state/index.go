@@ -64,19 +64,21 @@ func decodeIndexValue(value []byte) (versionIndex uint64, err error) {
 	return versionIndex, nil
 }
 
-// generation holds the index changes between two sync points.
-type generation struct {
+// indexBuffer holds the index changes between two sync points.
+type indexBuffer struct {
 	// baseHeight is the height after which the changes begin.
 	baseHeight proof.Height
 	trees      lsm.SpaceMap[overlay.Tree]
 }
 
-func newGeneration(baseHeight proof.Height) *generation { return &generation{baseHeight: baseHeight} }
+func newIndexBuffer(baseHeight proof.Height) *indexBuffer {
+	return &indexBuffer{baseHeight: baseHeight}
+}
 
-func (changes *generation) getTree(space lsm.Space) *overlay.Tree { return changes.trees.Get(space) }
+func (changes *indexBuffer) getTree(space lsm.Space) *overlay.Tree { return changes.trees.Get(space) }
 
-// writeChanges writes a generation that no longer changes, in key order.
-func (changes *generation) writeChanges(writer *lsm.Writer) {
+// writeChanges writes an index buffer that no longer changes, in key order.
+func (changes *indexBuffer) writeChanges(writer *lsm.Writer) {
 	var spaces []lsm.Space
 	for space := range changes.trees.Range {
 		spaces = append(spaces, space)
@@ -111,28 +113,28 @@ func (changes *generation) writeChanges(writer *lsm.Writer) {
 	}
 }
 
-// indexView is the newest state of all indexes: active overrides previous, which overrides the LSM.
+// indexLayers is the newest state of all indexes: active overrides previous, which overrides the LSM.
 //
 // The LSM holds everything up to previous.baseHeight, and previous too once its sync point is
-// complete. It never holds part of active while this view is current, so a reader that still finds
-// its view current after reading the LSM has seen a consistent state. previous stays in the view
+// complete. It never holds part of active while these layers are current, so a reader that still finds
+// its layers current after reading the LSM has seen a consistent state. previous stays in the layers
 // after its sync point, as a cache of recent keys and so that recent snapshots can skip spaceDead.
-type indexView struct {
-	active, previous *generation
+type indexLayers struct {
+	active, previous *indexBuffer
 }
 
-// findHint returns the newest version that either generation has put with hash, in a primary index.
-func (view *indexView) findHint(space lsm.Space, hash uint32) (index uint64, found bool) {
-	if index, found = view.active.getTree(space).GetHints().Get(hash); found {
+// findHint returns the newest version that either index buffer has put with hash, in a primary index.
+func (layers *indexLayers) findHint(space lsm.Space, hash uint32) (index uint64, found bool) {
+	if index, found = layers.active.getTree(space).GetHints().Get(hash); found {
 		return index, true
 	}
-	return view.previous.getTree(space).GetHints().Get(hash)
+	return layers.previous.getTree(space).GetHints().Get(hash)
 }
 
 // prefetchKey starts loading the hints and the filter of key into the CPU cache.
-func (view *indexView) prefetchKey(store *Store, space lsm.Space, key []byte, hash uint32) {
-	view.active.getTree(space).GetHints().Prefetch(hash)
-	view.previous.getTree(space).GetHints().Prefetch(hash)
+func (layers *indexLayers) prefetchKey(store *Store, space lsm.Space, key []byte, hash uint32) {
+	layers.active.getTree(space).GetHints().Prefetch(hash)
+	layers.previous.getTree(space).GetHints().Prefetch(hash)
 	store.lsm.PrefetchFilter(space, key)
 }
 
@@ -149,29 +151,29 @@ func (reader *versionReader) readNewestVersion(key []byte, height proof.Height) 
 	target := reader.table
 	store, space, hash := target.store, newSpace(spaceLive, target.id, table.PrimaryIndex), target.hashKey(key)
 	for {
-		view := store.view.Load()
-		if index, found := view.findHint(space, hash); found {
+		layers := store.layers.Load()
+		if index, found := layers.findHint(space, hash); found {
 			if reader.readVersion(index) == nil && bytes.Equal(reader.version.Key, key) {
 				return true, nil
 			}
-			if index, found = view.searchTrees(space, key); found {
+			if index, found = layers.searchTrees(space, key); found {
 				return reader.readVersionOfKey(index, key)
 			}
 		}
 		found, err = reader.searchLSM(space, key, hash)
-		if err == nil && !found && height < view.previous.baseHeight {
+		if err == nil && !found && height < layers.previous.baseHeight {
 			found, err = reader.searchLSM(toDeadSpace(space), key, hash)
 		}
-		if found || err != nil || store.view.Load() == view {
+		if found || err != nil || store.layers.Load() == layers {
 			return found, err
 		}
 	}
 }
 
-func (view *indexView) searchTrees(space lsm.Space, key []byte) (index uint64, found bool) {
-	entry, found := view.active.getTree(space).Get(key)
+func (layers *indexLayers) searchTrees(space lsm.Space, key []byte) (index uint64, found bool) {
+	entry, found := layers.active.getTree(space).Get(key)
 	if !found {
-		entry, found = view.previous.getTree(space).Get(key)
+		entry, found = layers.previous.getTree(space).Get(key)
 	}
 	return entry.Version, found
 }

@@ -229,7 +229,7 @@ func (builder *bitmapBuilder) extendTo(end uint64, setIndexes []uint64) (err err
 }
 
 func (builder *bitmapBuilder) commitChanges() error {
-	changes, epoch := builder.tree.CollectChanges(), builder.pool.EndEpoch()
+	changes, changeSet := builder.tree.CollectChanges(), builder.pool.EndChangeSet()
 	// Separate files overlap no others, so they need no compaction.
 	for _, kind := range []spaceKind{spaceBitmap, spaceBaseBitmap} {
 		space := newSpace(kind, builder.id, 0)
@@ -237,7 +237,7 @@ func (builder *bitmapBuilder) commitChanges() error {
 			return err
 		}
 	}
-	builder.pool.MarkDurable(epoch)
+	builder.pool.MarkDurable(changeSet)
 	builder.committedSize = builder.tree.Size()
 	return nil
 }

@@ -50,16 +50,16 @@ func (prefetcher *Prefetcher) LoadRows() {
 // It must be the batch's first access.
 func (writer *Writer) AdoptRows(prefetcher *Prefetcher) error {
 	writer.buffers.slots, prefetcher.slots = prefetcher.slots, writer.buffers.slots
-	slots, view, loadedHeight := writer.buffers.slots.slots, writer.store.view.Load(), prefetcher.base.height
+	slots, layers, loadedHeight := writer.buffers.slots.slots, writer.store.layers.Load(), prefetcher.base.height
 	prefetcher.store, prefetcher.base = nil, nil
 	prefetcherPool.Put(prefetcher)
 	for index := range slots {
 		slot := &slots[index]
 		if loadedHeight != writer.base.height {
 			if ahead := index + cpucache.GroupLength/2; ahead < len(slots) && !slots[ahead].hasVersion {
-				view.active.getTree(slots[ahead].getSpace()).GetHints().Prefetch(slots[ahead].hash)
+				layers.active.getTree(slots[ahead].getSpace()).GetHints().Prefetch(slots[ahead].hash)
 			}
-			if loadedHeight < view.active.baseHeight || !slot.isCurrent(view.active) {
+			if loadedHeight < layers.active.baseHeight || !slot.isCurrent(layers.active) {
 				slot.newestVersion = newestVersion{}
 			}
 		}
@@ -69,7 +69,7 @@ func (writer *Writer) AdoptRows(prefetcher *Prefetcher) error {
 }
 
 // isCurrent is true only if no committed batch has written the key since the slot was loaded. All those batches must be in changes.
-func (slot *keySlot) isCurrent(changes *generation) bool {
+func (slot *keySlot) isCurrent(changes *indexBuffer) bool {
 	if !slot.hasVersion {
 		_, isWritten := changes.getTree(slot.getSpace()).GetHints().Get(slot.hash)
 		return !isWritten

@@ -45,7 +45,7 @@ const (
 	defaultSyncInterval = 15 * time.Second
 	minDefaultSyncBytes = 8 << 20
 	maxDefaultSyncBytes = 128 << 20
-	// maxSyncBytes keeps a generation below the 2^32 versions that an overlay.HintTable can hold.
+	// maxSyncBytes keeps an index buffer below the 2^32 versions that an overlay.HintTable can hold.
 	maxSyncBytes = 4 << 30
 )
 
@@ -97,7 +97,7 @@ type Store struct {
 	damage     chan *DamageError
 
 	snapshot atomic.Pointer[Snapshot]
-	view     atomic.Pointer[indexView]
+	layers   atomic.Pointer[indexLayers]
 	base     atomic.Pointer[basePoint]
 	// format is constant once the store is open.
 	format storeFormat

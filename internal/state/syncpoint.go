@@ -112,7 +112,7 @@ func (store *Store) loadSyncPoint() error {
 	}
 	store.results = recordlog.Open(store.getResultLogOptions(), pruning.resultPrefix, manifests.resultExtent)
 	store.syncedHeight.Store(uint64(snapshot.height))
-	store.view.Store(&indexView{active: newGeneration(snapshot.height), previous: newGeneration(snapshot.height)})
+	store.layers.Store(&indexLayers{active: newIndexBuffer(snapshot.height), previous: newIndexBuffer(snapshot.height)})
 	store.snapshot.Store(snapshot)
 	base, err := store.readBasePoint(pruning.baseHeight)
 	if err != nil {
@@ -163,11 +163,11 @@ type logExtent struct {
 
 // syncPoint is an immutable copy of the changes since the previous sync point.
 type syncPoint struct {
-	height       proof.Height
-	resultExtent recordlog.Extent
-	tables       []tableSyncPoint // In ascending order of ID.
-	indexes      *generation
-	bitmapEpoch  uint64
+	height          proof.Height
+	resultExtent    recordlog.Extent
+	tables          []tableSyncPoint // In ascending order of ID.
+	indexes         *indexBuffer
+	bitmapChangeSet uint64
 }
 
 type tableSyncPoint struct {
@@ -211,14 +211,14 @@ func (store *Store) runSyncPoint() error {
 		store.setFailure(fmt.Errorf("sync state %s: height=%d: %w", store.options.Directory, point.height, err))
 		return store.Err()
 	}
-	store.bitmapPool.MarkDurable(point.bitmapEpoch)
+	store.bitmapPool.MarkDurable(point.bitmapChangeSet)
 	store.syncedHeight.Store(uint64(point.height))
 	return nil
 }
 
 // IsSyncLate reports whether the next sync point is half due while one is still running, so that more writes may have to wait.
 func (store *Store) IsSyncLate() bool {
-	return store.isSyncLate.Load() && store.SyncedHeight() < store.view.Load().active.baseHeight
+	return store.isSyncLate.Load() && store.SyncedHeight() < store.layers.Load().active.baseHeight
 }
 
 // captureSyncPoint returns nil if nothing changed.
@@ -229,7 +229,7 @@ func (store *Store) captureSyncPoint() (*syncPoint, error) {
 	if err := store.Err(); err != nil || snapshot.height == store.SyncedHeight() {
 		return nil, err
 	}
-	point := &syncPoint{height: snapshot.height, resultExtent: store.results.CopyExtent(), indexes: store.view.Load().active}
+	point := &syncPoint{height: snapshot.height, resultExtent: store.results.CopyExtent(), indexes: store.layers.Load().active}
 	for _, counts := range snapshot.tables {
 		if target := counts.table; target.isUnsynced {
 			manifest := tableManifest{target.id, target.log.CopyExtent(), target.rowCount, target.summary.BitmapRoot}
@@ -237,8 +237,8 @@ func (store *Store) captureSyncPoint() (*syncPoint, error) {
 			target.isUnsynced, target.unflushedBytes = false, 0
 		}
 	}
-	point.bitmapEpoch = store.bitmapPool.EndEpoch()
-	store.view.Store(&indexView{active: newGeneration(snapshot.height), previous: point.indexes})
+	point.bitmapChangeSet = store.bitmapPool.EndChangeSet()
+	store.layers.Store(&indexLayers{active: newIndexBuffer(snapshot.height), previous: point.indexes})
 	store.unsyncedBytes = 0
 	select {
 	case <-store.syncRequests:

@@ -8,7 +8,7 @@ import (
 )
 
 // Almost every lookup in a unique secondary index shows that a new row's key is unused. So each layer keeps hashes
-// of the unique keys that it has: an uncommitted batch in pendingKeys, a generation in its HintTable, and the LSM in
+// of the unique keys that it has: an uncommitted batch in pendingKeys, an index buffer in its HintTable, and the LSM in
 // a filter. A lookup that all of them rule out needs no scan, and does not wait for a commit.
 
 // pendingKeys holds the hashes of the unique keys of the rows that one batch wrote to one table.
@@ -62,8 +62,8 @@ func (buffers *batchBuffers) mayHaveUniqueKey(target *tableStore, schema *table.
 	return found || pending.isIncomplete || pending.schema != nil && pending.schema != schema
 }
 
-func (view *indexView) mayHaveUniqueKey(space lsm.Space, hash uint32) bool {
-	return view.active.getTree(space).GetHints().MayHave(hash) || view.previous.getTree(space).GetHints().MayHave(hash)
+func (layers *indexLayers) mayHaveUniqueKey(space lsm.Space, hash uint32) bool {
+	return layers.active.getTree(space).GetHints().MayHave(hash) || layers.previous.getTree(space).GetHints().MayHave(hash)
 }
 
 // KeyLocation says where the entry of a unique key can be.
@@ -84,14 +84,14 @@ func (writer *Writer) LocateUniqueKey(schema *table.Schema, index *table.Index, 
 	if target == nil {
 		return Absent
 	}
-	view, space, hash := store.view.Load(), newSpace(spaceLive, schema.ID, index.ID), target.hashUniqueKey(index, key)
-	view.prefetchKey(store, space, key, hash)
+	layers, space, hash := store.layers.Load(), newSpace(spaceLive, schema.ID, index.ID), target.hashUniqueKey(index, key)
+	layers.prefetchKey(store, space, key, hash)
 	for _, buffers := range writer.previous {
 		if buffers.mayHaveUniqueKey(target, schema, hash) {
 			return PossiblyAnywhere
 		}
 	}
-	if writer.buffers.mayHaveUniqueKey(target, schema, hash) || view.mayHaveUniqueKey(space, hash) {
+	if writer.buffers.mayHaveUniqueKey(target, schema, hash) || layers.mayHaveUniqueKey(space, hash) {
 		return PossiblyAnywhere
 	}
 	if store.lsm.IsPrefixKnownAbsent(space, key, len(index.Columns)) {
@@ -112,11 +112,11 @@ func (snapshot *Snapshot) ExcludesUniqueKey(id table.ID, index *table.Index, key
 		return true
 	}
 	store, space, hash := target.store, newSpace(spaceLive, id, index.ID), target.hashUniqueKey(index, key)
-	view := store.view.Load()
-	view.prefetchKey(store, space, key, hash)
-	// An entry that was removed after an older snapshot is in neither generation.
-	return snapshot.height >= view.previous.baseHeight && !view.mayHaveUniqueKey(space, hash) &&
-		store.lsm.IsPrefixKnownAbsent(space, key, len(index.Columns)) && store.view.Load() == view
+	layers := store.layers.Load()
+	layers.prefetchKey(store, space, key, hash)
+	// An entry that was removed after an older snapshot is in neither index buffer.
+	return snapshot.height >= layers.previous.baseHeight && !layers.mayHaveUniqueKey(space, hash) &&
+		store.lsm.IsPrefixKnownAbsent(space, key, len(index.Columns)) && store.layers.Load() == layers
 }
 
 // findSoughtUniqueIndex returns the index of bounds if it is unique, and they select exactly one whole key. schema may be nil.

@@ -272,7 +272,7 @@ func (writer *Writer) scheduleDiskWrites() {
 			target.unflushedBytes = 0
 		}
 	}
-	store.isSyncLate.Store(store.unsyncedBytes >= store.options.SyncBytes/2 && store.SyncedHeight() < store.view.Load().active.baseHeight)
+	store.isSyncLate.Store(store.unsyncedBytes >= store.options.SyncBytes/2 && store.SyncedHeight() < store.layers.Load().active.baseHeight)
 	if store.unsyncedBytes >= store.options.SyncBytes && len(store.syncRequests) == 0 {
 		store.syncRequests <- struct{}{}
 	}

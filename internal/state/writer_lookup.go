@@ -128,14 +128,14 @@ func (loader slotLoader) loadSlots(slots []keySlot, maxBytes int64) error {
 	})
 }
 
-// searchGroup searches the generations for up to cpucache.GroupLength slots together, so that the
+// searchGroup searches the index buffers for up to cpucache.GroupLength slots together, so that the
 // cache misses overlap. It loads the slots of keys that are known to be absent, and prefetches the hinted
 // records of the others into the CPU cache.
 func (loader slotLoader) searchGroup(slots []keySlot) {
 	var records recordlog.Prefetcher
 	var counts tableCounts
 	store := loader.store
-	searched, view := make([]*keySlot, 0, cpucache.GroupLength), store.view.Load()
+	searched, layers := make([]*keySlot, 0, cpucache.GroupLength), store.layers.Load()
 	for index := range slots {
 		slot := &slots[index]
 		if slot.isLoaded {
@@ -152,15 +152,15 @@ func (loader slotLoader) searchGroup(slots []keySlot) {
 		default:
 			space := slot.getSpace()
 			searched = append(searched, slot)
-			view.prefetchKey(store, space, slot.key, slot.hash)
+			layers.prefetchKey(store, space, slot.key, slot.hash)
 		}
 	}
 	for _, slot := range searched {
 		space := slot.getSpace()
-		if index, found := view.findHint(space, slot.hash); found {
+		if index, found := layers.findHint(space, slot.hash); found {
 			records.AddRecord(slot.table.log, index)
 		} else {
-			slot.isLoaded = store.lsm.IsKnownAbsent(space, slot.key) && store.lsm.IsKnownAbsent(toDeadSpace(space), slot.key) && store.view.Load() == view
+			slot.isLoaded = store.lsm.IsKnownAbsent(space, slot.key) && store.lsm.IsKnownAbsent(toDeadSpace(space), slot.key) && store.layers.Load() == layers
 		}
 	}
 	records.LoadRecords()

@@ -30,7 +30,7 @@ func (client Client) Join(ctx context.Context, options state.Options, target Tar
 	}
 	client.Logger.Info("fetched the live versions", "height", store.BaseHeight())
 	defer store.SuspendPacing()()
-	return errors.Join(client.FetchSnapshot(ctx, store, target), store.Close())
+	return errors.Join(client.TransferState(ctx, store, target), store.Close())
 }
 
 // remotePeer implements state.Peer.

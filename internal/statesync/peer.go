@@ -23,7 +23,7 @@ import (
 const serviceName = "statesync"
 
 const (
-	frameSnapshotRequest byte = iota + 1
+	frameTransferRequest byte = iota + 1
 	framePatchRequest
 	frameData
 	frameEnd
@@ -78,7 +78,7 @@ func (server *server) handleConnection(ctx context.Context, conn *transport.Conn
 
 func (server *server) writeResponse(ctx context.Context, writer io.Writer, kind byte, request []byte) error {
 	switch kind {
-	case frameSnapshotRequest:
+	case frameTransferRequest:
 		span, err := decodeSpan(request)
 		if err != nil {
 			return err
@@ -86,7 +86,7 @@ func (server *server) writeResponse(ctx context.Context, writer io.Writer, kind 
 		if baseHeight := server.store.BaseHeight(); span.FirstHeight <= baseHeight {
 			return fmt.Errorf("the heights up to %d are pruned", baseHeight)
 		}
-		return WriteSnapshot(ctx, writer, server.store, span)
+		return WriteTransfer(ctx, writer, server.store, span)
 	case frameSegmentRequest:
 		return server.store.ExportSegment(writer, request)
 	case framePlanRequest:
@@ -200,16 +200,16 @@ func (client Client) tryPeers(ctx context.Context, store *state.Store, attempt f
 	return errors.Join(failures...)
 }
 
-// FetchSnapshot brings store to target.Height. It tries each peer once, continuing where the last
+// TransferState brings store to target.Height. It tries each peer once, continuing where the last
 // one stopped. Nothing else may write to store meanwhile.
-func (client Client) FetchSnapshot(ctx context.Context, store *state.Store, target Target) error {
+func (client Client) TransferState(ctx context.Context, store *state.Store, target Target) error {
 	if store.Height() >= target.Height {
 		return nil
 	}
 	return client.tryPeers(ctx, store, func(peer proof.Node) error {
 		span := Span{FirstHeight: store.Height() + 1, LastHeight: target.Height, RootHeight: target.RootHeight}
-		return client.callPeer(ctx, peer, frameSnapshotRequest, span.encode(), func(response io.Reader) error {
-			return ReadSnapshot(ctx, response, store, target)
+		return client.callPeer(ctx, peer, frameTransferRequest, span.encode(), func(response io.Reader) error {
+			return ReadTransfer(ctx, response, store, target)
 		})
 	})
 }

@@ -43,17 +43,17 @@ func connectPeers(t testing.TB, stores ...*state.Store) Client {
 	return Client{Logger: slog.New(slog.DiscardHandler), Endpoint: newEndpoint(genesis.Parties[1].Nodes[0]), ListPeers: func() []proof.Node { return peers }}
 }
 
-func TestFetchSnapshotSkipsDishonestAndLaggingPeers(t *testing.T) {
+func TestTransferStateSkipsDishonestAndLaggingPeers(t *testing.T) {
 	honest, model := generateHistory(t, vfs.NewMem(), 1, 400)
 	lagging, _ := generateHistory(t, vfs.NewMem(), 1, 10)
 	dishonest, _ := generateHistory(t, vfs.NewMem(), 2, 400)
 	store, _ := generateHistory(t, vfs.NewMem(), 1, 5)
 	target := getTarget(t, honest)
 
-	err := connectPeers(t, dishonest, lagging).FetchSnapshot(t.Context(), store, target)
+	err := connectPeers(t, dishonest, lagging).TransferState(t.Context(), store, target)
 	require.ErrorIs(t, err, state.ErrUnauthentic)
 	require.ErrorContains(t, err, "RootHeight=400, newest height=10")
-	require.NoError(t, connectPeers(t, dishonest, lagging, honest).FetchSnapshot(t.Context(), store, target))
+	require.NoError(t, connectPeers(t, dishonest, lagging, honest).TransferState(t.Context(), store, target))
 	require.Equal(t, target, getTarget(t, store))
 	model.RequireStore(store)
 }

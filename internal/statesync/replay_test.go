@@ -75,10 +75,10 @@ func buildLedgerWithJobs(t *testing.T) *replaytest.Ledger {
 
 func TestReplayContinuesFromASnapshotOfEveryHeight(t *testing.T) {
 	ledger := buildLedgerWithJobs(t)
-	stream, finalTarget := encodeSnapshot(t, ledger.Store, 1), getTarget(t, ledger.Store)
+	stream, finalTarget := encodeTransfer(t, ledger.Store, 1), getTarget(t, ledger.Store)
 	for target := finalTarget; target.Height > 0; target.Height-- {
 		store := statetest.Open(t, vfs.NewMem())
-		require.NoError(t, ReadSnapshot(t.Context(), bytes.NewReader(stream), store, target))
+		require.NoError(t, ReadTransfer(t.Context(), bytes.NewReader(stream), store, target))
 		replayer, err := replay.New(store, ledger.Genesis, replay.Options{})
 		require.NoError(t, err)
 		for _, batch := range ledger.Batches[target.Height:] {

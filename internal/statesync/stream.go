@@ -23,12 +23,12 @@ import (
 
 // A snapshot stream is a sequence of durable records:
 //
-//	header   snapshotFormat with an encoded Span
+//	header   transferFormat with an encoded Span
 //	then, for each chunk of up to heightsPerChunk heights:
 //	proof    the chunk's result leaf hashes, then the subtree roots from there to Span.RootHeight
 //	heights  one result of state.Store.ExportHeight each
 
-var snapshotFormat = durable.Format{Name: "vinterdb state snapshot", Version: 1}
+var transferFormat = durable.Format{Name: "vinterdb state snapshot", Version: 1}
 
 const (
 	heightsPerChunk = 1024
@@ -76,8 +76,8 @@ func NewTarget(statement proof.Statement) Target {
 	return Target{Height: statement.LastHeight, RootHeight: statement.LastHeight, ResultRoot: statement.ResultRoot}
 }
 
-// WriteSnapshot writes a snapshot stream, while store stays in use.
-func WriteSnapshot(ctx context.Context, destination io.Writer, store *state.Store, span Span) error {
+// WriteTransfer writes a snapshot stream, while store stays in use.
+func WriteTransfer(ctx context.Context, destination io.Writer, store *state.Store, span Span) error {
 	if err := span.validate(); err != nil {
 		return err
 	}
@@ -85,7 +85,7 @@ func WriteSnapshot(ctx context.Context, destination io.Writer, store *state.Stor
 		return fmt.Errorf("%w: RootHeight=%d, newest height=%d", state.ErrHeightNotApplied, span.RootHeight, store.Height())
 	}
 	writer := bufio.NewWriterSize(destination, streamBufferBytes)
-	buffer := snapshotFormat.AppendRecord(nil, span.encode())
+	buffer := transferFormat.AppendRecord(nil, span.encode())
 	_, err := writer.Write(buffer)
 	writeRecord := func(record []byte, err error) error {
 		if err == nil {
@@ -151,10 +151,10 @@ func verifyChunkProof(encoded []byte, store *state.Store, chunk Span, resultRoot
 	return leafHashes, nil
 }
 
-// ReadSnapshot applies an untrusted snapshot stream until store is at target.Height. The stream must
+// ReadTransfer applies an untrusted snapshot stream until store is at target.Height. The stream must
 // start at or before store.Height()+1, and nothing else may write to store meanwhile. After an error,
 // store keeps the heights that were verified.
-func ReadSnapshot(ctx context.Context, source io.Reader, store *state.Store, target Target) error {
+func ReadTransfer(ctx context.Context, source io.Reader, store *state.Store, target Target) error {
 	reader := bufio.NewReaderSize(source, streamBufferBytes)
 	span, err := readHeader(reader)
 	if err == nil && (span.FirstHeight > store.Height()+1 || span.LastHeight < target.Height || span.RootHeight != target.RootHeight) {
@@ -180,7 +180,7 @@ func readRecord(reader io.Reader, maxBytes int) ([]byte, error) {
 func readHeader(reader io.Reader) (Span, error) {
 	payload, err := readRecord(reader, maxProofBytes)
 	if err == nil {
-		payload, _, err = snapshotFormat.DecodeRecord(durable.AppendRecord(nil, payload))
+		payload, _, err = transferFormat.DecodeRecord(durable.AppendRecord(nil, payload))
 	}
 	if err != nil {
 		return Span{}, err

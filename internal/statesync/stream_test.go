@@ -26,23 +26,23 @@ func getTarget(t testing.TB, store *state.Store) Target {
 	return NewTarget(proof.Statement{LastHeight: store.Height(), ResultRoot: root})
 }
 
-func encodeSnapshot(t testing.TB, store *state.Store, firstHeight proof.Height) []byte {
+func encodeTransfer(t testing.TB, store *state.Store, firstHeight proof.Height) []byte {
 	var stream bytes.Buffer
-	require.NoError(t, WriteSnapshot(t.Context(), &stream, store, Span{firstHeight, store.Height(), store.Height()}))
+	require.NoError(t, WriteTransfer(t.Context(), &stream, store, Span{firstHeight, store.Height(), store.Height()}))
 	return stream.Bytes()
 }
 
 func TestInterruptedTransferResumes(t *testing.T) {
 	source, model := generateHistory(t, vfs.NewMem(), 1, heightsPerChunk+200)
-	fileSystem, target, stream := vfs.NewMem(), getTarget(t, source), encodeSnapshot(t, source, 1)
+	fileSystem, target, stream := vfs.NewMem(), getTarget(t, source), encodeTransfer(t, source, 1)
 	store := statetest.Open(t, fileSystem)
-	require.Error(t, ReadSnapshot(t.Context(), bytes.NewReader(stream[:len(stream)/10]), store, target))
+	require.Error(t, ReadTransfer(t.Context(), bytes.NewReader(stream[:len(stream)/10]), store, target))
 	require.NoError(t, store.Close())
 
 	store = statetest.Open(t, fileSystem)
 	require.InDelta(t, 120, int(store.Height()), 100)
 	model.RequireStore(store)
-	require.NoError(t, ReadSnapshot(t.Context(), bytes.NewReader(encodeSnapshot(t, source, store.Height()+1)), store, target))
+	require.NoError(t, ReadTransfer(t.Context(), bytes.NewReader(encodeTransfer(t, source, store.Height()+1)), store, target))
 	require.Equal(t, target, getTarget(t, store))
 	model.RequireStore(store)
 }
@@ -53,25 +53,25 @@ func TestForeignHistoryIsRejected(t *testing.T) {
 	diverged, _ := generateHistory(t, vfs.NewMem(), 2, 5)
 	empty, target := statetest.Open(t, vfs.NewMem()), getTarget(t, honest)
 
-	require.ErrorIs(t, ReadSnapshot(t.Context(), bytes.NewReader(encodeSnapshot(t, dishonest, 1)), empty, target), state.ErrUnauthentic)
-	require.ErrorContains(t, ReadSnapshot(t.Context(), bytes.NewReader(encodeSnapshot(t, honest, 2)), empty, target), "does not lead to target")
+	require.ErrorIs(t, ReadTransfer(t.Context(), bytes.NewReader(encodeTransfer(t, dishonest, 1)), empty, target), state.ErrUnauthentic)
+	require.ErrorContains(t, ReadTransfer(t.Context(), bytes.NewReader(encodeTransfer(t, honest, 2)), empty, target), "does not lead to target")
 	require.Zero(t, empty.Height())
 	for _, firstHeight := range []proof.Height{1, 6} {
-		require.ErrorIs(t, ReadSnapshot(t.Context(), bytes.NewReader(encodeSnapshot(t, honest, firstHeight)), diverged, target), state.ErrUnauthentic)
+		require.ErrorIs(t, ReadTransfer(t.Context(), bytes.NewReader(encodeTransfer(t, honest, firstHeight)), diverged, target), state.ErrUnauthentic)
 		require.Equal(t, proof.Height(5), diverged.Height())
 	}
 }
 
 func TestNewerSnapshotFormatIsRefused(t *testing.T) {
-	stream := durable.Format{Name: snapshotFormat.Name, Version: 2}.AppendRecord(nil, nil)
-	require.ErrorIs(t, ReadSnapshot(t.Context(), bytes.NewReader(stream), statetest.Open(t, vfs.NewMem()), Target{}), durable.ErrUnsupportedVersion)
+	stream := durable.Format{Name: transferFormat.Name, Version: 2}.AppendRecord(nil, nil)
+	require.ErrorIs(t, ReadTransfer(t.Context(), bytes.NewReader(stream), statetest.Open(t, vfs.NewMem()), Target{}), durable.ErrUnsupportedVersion)
 }
 
-// FuzzReadSnapshot replaces one record, with a valid checksum. The store must end as a usable prefix
+// FuzzReadTransfer replaces one record, with a valid checksum. The store must end as a usable prefix
 // of the true history.
-func FuzzReadSnapshot(f *testing.F) {
+func FuzzReadTransfer(f *testing.F) {
 	source, _ := generateHistory(f, vfs.NewMem(), 2, 3)
-	target, original := getTarget(f, source), encodeSnapshot(f, source, 1)
+	target, original := getTarget(f, source), encodeTransfer(f, source, 1)
 	var records [][]byte
 	for remainder := original; len(remainder) > 0; {
 		payload, next, err := durable.DecodeRecord(remainder)
@@ -90,9 +90,9 @@ func FuzzReadSnapshot(f *testing.F) {
 			stream = durable.AppendRecord(stream, payload)
 		}
 		store := statetest.Open(t, vfs.NewMem())
-		if err := ReadSnapshot(t.Context(), bytes.NewReader(stream), store, target); err != nil {
+		if err := ReadTransfer(t.Context(), bytes.NewReader(stream), store, target); err != nil {
 			require.NotErrorIs(t, err, state.ErrCorrupt, "a peer must not be able to make a node delete its state")
-			require.NoError(t, ReadSnapshot(t.Context(), bytes.NewReader(original), store, target))
+			require.NoError(t, ReadTransfer(t.Context(), bytes.NewReader(original), store, target))
 		}
 		require.Equal(t, target, getTarget(t, store))
 	})
@@ -103,15 +103,15 @@ func TestSnapshotRestoresAnyEarlierHeight(t *testing.T) {
 	source, model := generateHistory(t, vfs.NewMem(), 1, 60)
 	target := getTarget(t, source)
 	model.ApplyBatches(source, 5)
-	require.NoError(t, WriteSnapshot(t.Context(), &stream, source, Span{1, 60, 60}))
+	require.NoError(t, WriteTransfer(t.Context(), &stream, source, Span{1, 60, 60}))
 
 	store := statetest.Open(t, vfs.NewMem())
 	for _, target.Height = range []proof.Height{25, 60} {
-		require.NoError(t, ReadSnapshot(t.Context(), bytes.NewReader(stream.Bytes()), store, target))
+		require.NoError(t, ReadTransfer(t.Context(), bytes.NewReader(stream.Bytes()), store, target))
 		require.Equal(t, target.Height, store.Height())
 		model.RequireStore(store)
 	}
-	require.ErrorIs(t, WriteSnapshot(t.Context(), &stream, source, Span{1, 66, 66}), state.ErrHeightNotApplied)
+	require.ErrorIs(t, WriteTransfer(t.Context(), &stream, source, Span{1, 66, 66}), state.ErrHeightNotApplied)
 }
 
 func TestRollBackState(t *testing.T) {

@@ -39,8 +39,8 @@ type loggedRead struct {
 
 var readLogPool = sync.Pool{New: func() any { return new(readLog) }}
 
-// statementMark is the state of a transaction before its running statement.
-type statementMark struct {
+// statementStart is the state of a transaction before its running statement.
+type statementStart struct {
 	number                           int
 	savepoint                        Savepoint
 	entryCount, readCount, readBytes int
@@ -52,7 +52,7 @@ type statementMark struct {
 func (transaction *Transaction) BeginStatement() {
 	if log := transaction.log; log != nil {
 		log.clearStatementRows()
-		transaction.statement = statementMark{
+		transaction.statement = statementStart{
 			number: transaction.statement.number + 1, savepoint: transaction.Savepoint(), isUndoable: true, wasPinned: transaction.isPinned,
 			entryCount: len(log.entries), readCount: transaction.readCount, readBytes: transaction.readBytes,
 		}
@@ -90,11 +90,11 @@ func (transaction *Transaction) releaseLog() {
 
 // undoStatement differs from RollbackTo in that nobody has observed the statement, so its reads go too.
 func (transaction *Transaction) undoStatement() {
-	mark, log := &transaction.statement, transaction.log
-	for len(transaction.writes) > mark.savepoint.writeCount {
+	start, log := &transaction.statement, transaction.log
+	for len(transaction.writes) > start.savepoint.writeCount {
 		transaction.removeLastWrite()
 	}
-	undone := log.entries[mark.entryCount:]
+	undone := log.entries[start.entryCount:]
 	for _, entry := range slices.Backward(undone) {
 		if entry.row != nil {
 			entry.row.isRead, entry.row.readColumns = entry.wasRead, entry.row.readColumns&^entry.Columns
@@ -113,10 +113,10 @@ func (transaction *Transaction) undoStatement() {
 		}
 		accessed.uniqueChecks = slices.DeleteFunc(accessed.uniqueChecks, func(check *rangeRead) bool { return slices.Contains(accessed.ranges, check) })
 	}
-	log.entries = slices.Delete(log.entries, mark.entryCount, len(log.entries))
+	log.entries = slices.Delete(log.entries, start.entryCount, len(log.entries))
 	log.clearStatementRows()
-	transaction.readCount, transaction.readBytes, transaction.isPinned = mark.readCount, mark.readBytes, mark.wasPinned
-	transaction.commands, transaction.hasFailedRefresh = transaction.commands[:mark.savepoint.commandCount], false
+	transaction.readCount, transaction.readBytes, transaction.isPinned = start.readCount, start.readBytes, start.wasPinned
+	transaction.commands, transaction.hasFailedRefresh = transaction.commands[:start.savepoint.commandCount], false
 }
 
 // LostRead describes the read that a conflict invalidated.

@@ -53,7 +53,7 @@ type Transaction struct {
 	ticket Ticket
 	// log is nil for a read-only transaction, and after Close.
 	log       *readLog
-	statement statementMark
+	statement statementStart
 
 	readCount, readBytes, writeBytes int
 	// rowBytes is the length of the committed and the computed rows that the transaction holds.

@@ -47,10 +47,10 @@ func (collector *quorumCollector) serveLastSignatureQuery(_ context.Context, con
 	return conn.Send(gossipFrame, collector.getNewestSignature(conn.Peer().ID).Append(nil))
 }
 
-// findMaxSnapshotHeight returns the highest height whose state a verifier may copy instead of replaying:
+// findMaxTransferHeight returns the highest height whose state a verifier may copy instead of replaying:
 // the last one before its admission or, if peers show its own signature, the last one that it signed.
 // store must have caught up, because a signature counts only if it is about that ledger.
-func findMaxSnapshotHeight(ctx context.Context, runtime *node.Runtime, store *ledger.Store) (proof.Height, error) {
+func findMaxTransferHeight(ctx context.Context, runtime *node.Runtime, store *ledger.Store) (proof.Height, error) {
 	keys, err := loadSigningKeys(runtime)
 	if err != nil {
 		return 0, err

@@ -60,7 +60,7 @@ type verifier struct {
 func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	source, err := follower.Open(ctx, runtime, follower.Options{
 		DiscardAbove:          func(height proof.Height) error { return discardAbove(runtime, height) },
-		FindMaxSnapshotHeight: findMaxSnapshotHeight,
+		FindMaxTransferHeight: findMaxTransferHeight,
 	})
 	if err != nil {
 		return err

@@ -80,7 +80,7 @@ func TestQuorumFormsOnlyWithEnoughPartiesAndSurvivesRestart(t *testing.T) {
 	network.CommitBatches(30)
 	for name, expected := range map[string]proof.Height{"party3-verifier": height, "party4-verifier": 0} {
 		idle := network.StartNode(name, proof.RoleVerifier, vfs.NewMem(), followertest.WaitForCancellation)
-		actual, err := findMaxSnapshotHeight(t.Context(), idle.Runtime, network.Log)
+		actual, err := findMaxTransferHeight(t.Context(), idle.Runtime, network.Log)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual, "%s may copy only what it has signed", name)
 	}

@@ -39,7 +39,7 @@ func TestCommitStageMetricAttributesDelaysToTheirStages(t *testing.T) {
 	executeStatements(t, db, "INSERT INTO items VALUES (1)")
 
 	after := readStageDurations(t, origin)
-	for stage, expectedMinimum := range map[string]time.Duration{"queue": 0, "order": roundTrip / 2, "replay": 0, "siblings": sibling.Window / 2} {
+	for stage, expectedMinimum := range map[string]time.Duration{"queue": 0, "order": roundTrip / 2, "replay": 0, "siblings": sibling.MaxCommitDelay / 2} {
 		require.Greater(t, after[stage]-before[stage], expectedMinimum, "stage=%s", stage)
 	}
 }

@@ -157,7 +157,7 @@ func (run *replayRun) loadSnapshot(ctx context.Context) error {
 	}
 	return run.client.sendQuery(ctx, audit.PathReplaySnapshot, run.query, func(body io.Reader) error {
 		reportProgress := func() { run.progress.Printf("snapshot: height %d of %d", run.store.Height(), target.Height) }
-		return statesync.ReadSnapshot(ctx, observedReader{body, reportProgress}, run.store, target)
+		return statesync.ReadTransfer(ctx, observedReader{body, reportProgress}, run.store, target)
 	})
 }
 

@@ -99,7 +99,7 @@ func TestReplayRejectsLyingVerifier(t *testing.T) {
 		forked.AppendBatch()
 	}
 	var forkedSnapshot bytes.Buffer
-	require.NoError(t, statesync.WriteSnapshot(t.Context(), &forkedSnapshot, forked.Store, statesync.Span{FirstHeight: 1, LastHeight: 5, RootHeight: 11}))
+	require.NoError(t, statesync.WriteTransfer(t.Context(), &forkedSnapshot, forked.Store, statesync.Span{FirstHeight: 1, LastHeight: 5, RootHeight: 11}))
 	forkedBatch, err := forked.Source.Ledger.ReadEncodedBatch(6)
 	require.NoError(t, err)
 	forked.AppendBatch()

@@ -36,7 +36,7 @@ func TestNodeStartsAndServesPeersWhileOldHeadersAreUnreadable(t *testing.T) {
 		ledgertest.CommitBatch(t, node.store, nil, []byte("body"))
 	}
 	node.Node, err = New(Config{
-		Self: 1, PrivateKey: prooftest.DeriveKey("log1"), Membership: node.store.Membership().Latest(), Log: archivedLog{node.store, 3}, Mark: &Mark{},
+		Self: 1, PrivateKey: prooftest.DeriveKey("log1"), Membership: node.store.Membership().Latest(), Log: archivedLog{node.store, 3}, HighWaterMark: &HighWaterMark{},
 		Environment: node, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)

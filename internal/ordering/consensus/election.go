@@ -34,7 +34,7 @@ type electionState struct {
 	// deadline ends the lease if there is a leader, and starts a campaign otherwise.
 	deadline            time.Duration
 	leaderlessTermCount int
-	// voteFloor is zero, or newer than this node's log. See Mark.
+	// voteFloor is zero, or newer than this node's log. See HighWaterMark.
 	voteFloor    EntryID
 	ignoredUntil map[proof.NodeID]time.Duration
 	isStopping   bool

@@ -44,7 +44,7 @@ type Environment interface {
 	SetPeers(peers []proof.Node)
 	// StartSync makes mark.HardState and all earlier writes to the Log durable. If storesMark is set,
 	// it then stores mark outside the disk. Finally it calls Node.CompleteSync. Calls never overlap.
-	StartSync(mark Mark, storesMark bool)
+	StartSync(mark HighWaterMark, storesMark bool)
 	// PublishHeartbeat announces that a majority has confirmed this node as the leader.
 	PublishHeartbeat(heartbeat Heartbeat)
 }
@@ -92,9 +92,9 @@ func (state HardState) getLastVotingTerm() uint64 {
 	return state.Term
 }
 
-// Mark is the high-water mark of everything that a node has promised to others. It is kept in storage
+// HighWaterMark is the high-water mark of everything that a node has promised to others. It is kept in storage
 // that survives a process crash but neither a reboot nor a restore.
-type Mark struct {
+type HighWaterMark struct {
 	HardState
 	Last EntryID
 	// VoteFloor is the oldest log for which the node may vote while its own log is older still.

@@ -58,7 +58,7 @@ func TestRecoveringNodeSignsNoSecondChainInATerm(t *testing.T) {
 	node := startNode(t, prooftest.NewGenesis(3, 1, 3))
 	require.Len(t, node.appendChain(3, node.buildChain(testStartTime, 3)), 1)
 	config := node.config
-	config.Mark, config.HardState = nil, node.hardState
+	config.HighWaterMark, config.HardState = nil, node.hardState
 	var err error
 	node.Node, err = New(config)
 	require.NoError(t, err)

@@ -21,7 +21,7 @@ import (
 // noDeadline is later than every reading of the monotonic clock.
 const noDeadline = time.Duration(math.MaxInt64)
 
-// Config configures a Node. Every field except Predecessors, CatchUpReader and Mark is required.
+// Config configures a Node. Every field except Predecessors, CatchUpReader and HighWaterMark is required.
 type Config struct {
 	Self       proof.NodeID
 	PrivateKey ed25519.PrivateKey
@@ -36,9 +36,9 @@ type Config struct {
 	// instead of waiting for an archive, because those reads are retried.
 	CatchUpReader BatchReader
 	HardState     HardState
-	// Mark is the last one stored, or nil if it has been lost.
-	Mark        *Mark
-	Environment Environment
+	// HighWaterMark is the last one stored, or nil if it has been lost.
+	HighWaterMark *HighWaterMark
+	Environment   Environment
 	// Random must be seeded differently at every start.
 	Random *rand.Rand
 	Logger *slog.Logger
@@ -77,7 +77,7 @@ type Node struct {
 	checkpoints checkpointState
 }
 
-// New starts a node. Unless config.Mark shows that the disk is current, it starts in recovery.
+// New starts a node. Unless config.HighWaterMark shows that the disk is current, it starts in recovery.
 func New(config Config) (*Node, error) {
 	if config.CatchUpReader == nil {
 		config.CatchUpReader = config.Log
@@ -97,8 +97,8 @@ func New(config Config) (*Node, error) {
 		// After a process crash, what the node has just read may exist only in the page cache.
 		node.syncer.hasUnsyncedWrites = true
 		node.updateVoters()
-		if config.Mark != nil && !node.isInOldEpoch() && node.isDiskCurrent(*config.Mark) {
-			node.election.voteFloor = config.Mark.VoteFloor
+		if config.HighWaterMark != nil && !node.isInOldEpoch() && node.isDiskCurrent(*config.HighWaterMark) {
+			node.election.voteFloor = config.HighWaterMark.VoteFloor
 			node.endRecovery("the disk matches the high-water mark")
 		}
 	})

@@ -30,7 +30,7 @@ type testNode struct {
 
 func (*testNode) SetPeers([]proof.Node)                  {}
 func (*testNode) PublishHeartbeat(Heartbeat)             {}
-func (node *testNode) StartSync(Mark, bool)              { node.isSyncing = true }
+func (node *testNode) StartSync(HighWaterMark, bool)     { node.isSyncing = true }
 func (node *testNode) ReadMonotonicClock() time.Duration { return node.elapsed }
 func (node *testNode) ReadWallClock() proof.Timestamp    { return testStartTime.Add(node.elapsed) }
 
@@ -45,7 +45,7 @@ func startNode(t *testing.T, genesis *proof.Genesis) *testNode {
 	node := &testNode{t: t, store: ledgertest.OpenStore(t, genesis)}
 	var err error
 	node.Node, err = New(Config{
-		Self: 1, PrivateKey: prooftest.DeriveKey("log1"), Membership: node.store.Membership().Latest(), Log: node.store, Mark: &Mark{},
+		Self: 1, PrivateKey: prooftest.DeriveKey("log1"), Membership: node.store.Membership().Latest(), Log: node.store, HighWaterMark: &HighWaterMark{},
 		Environment: node, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)

@@ -24,7 +24,7 @@ const (
 //  2. Or there is no leader and all other voters have answered a status query. It resumes above their terms,
 //     and votes only for a log as new as the newest that they reported.
 //
-// A node whose disk matches its Mark skips recovery. journal/ordering-restart-rule.md has the argument.
+// A node whose disk matches its HighWaterMark skips recovery. journal/ordering-restart-rule.md has the argument.
 type recoveryState struct {
 	fence              EntryID
 	leaderPresentUntil time.Duration
@@ -37,7 +37,7 @@ type recoveryState struct {
 
 // isDiskCurrent reports whether the disk holds every promise in mark. The disk may be ahead, because
 // the mark is stored after each sync.
-func (node *Node) isDiskCurrent(mark Mark) bool {
+func (node *Node) isDiskCurrent(mark HighWaterMark) bool {
 	state, last := node.hardState, node.getLastEntry()
 	holdsVote := state.Term > mark.Term || state.Term == mark.Term && (mark.Vote == 0 || state.Vote == mark.Vote)
 	isReplacedByLeader := last.Term > mark.Last.Term && last.Term >= mark.Term

@@ -11,7 +11,7 @@ import (
 )
 
 // ErrInconsistent is wrapped by the error of a node whose log contradicts what the others know.
-// The caller must discard the stored Mark, so that the next start goes through recovery.
+// The caller must discard the stored HighWaterMark, so that the next start goes through recovery.
 var ErrInconsistent = errors.New("this node's log contradicts the other log nodes")
 
 const maxMessagesAwaitingSync = 4096
@@ -131,7 +131,7 @@ func (node *Node) startSync() {
 	syncer := &node.syncer
 	if syncer.hasUnsyncedWrites && !syncer.isRunning {
 		*syncer = syncState{isRunning: true, afterRunning: syncer.afterNext}
-		node.environment.StartSync(Mark{node.hardState, node.getLastEntry(), node.election.voteFloor}, node.raft != nil)
+		node.environment.StartSync(HighWaterMark{node.hardState, node.getLastEntry(), node.election.voteFloor}, node.raft != nil)
 	}
 }
 

@@ -27,7 +27,7 @@ type host struct {
 	hardState consensus.HardState
 	// syncingHardState is being written. A crash leaves either it or hardState.
 	syncingHardState consensus.HardState
-	mark             *consensus.Mark
+	mark             *consensus.HighWaterMark
 	// backups[0] is an empty disk.
 	backups []diskImage
 	// hasLostData is set from a restore until the node has caught up. The protocol tolerates this on a
@@ -52,11 +52,11 @@ func (h *host) start() {
 	}
 	w := h.world
 	if last := h.log.LastHeader(); w.defect == trustsAnyDisk {
-		h.mark = &consensus.Mark{HardState: h.hardState, Last: consensus.EntryID{Term: last.Term, Height: last.Height}}
+		h.mark = &consensus.HighWaterMark{HardState: h.hardState, Last: consensus.EntryID{Term: last.Term, Height: last.Height}}
 	}
 	h.core = mustGet(consensus.New(consensus.Config{
 		Self: h.ID, PrivateKey: prooftest.DeriveKey(h.Name), Membership: h.membership, Predecessors: h.predecessors,
-		Log: h.log, HardState: h.hardState, Mark: h.mark,
+		Log: h.log, HardState: h.hardState, HighWaterMark: h.mark,
 		Environment: h, Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)), Logger: w.logger.With("node", h.Name),
 	}))
 	if h.core.Status().IsRecovering {
@@ -148,7 +148,7 @@ func (h *host) Send(destination proof.NodeID, message consensus.Message) {
 	}
 }
 
-func (h *host) StartSync(mark consensus.Mark, storesMark bool) {
+func (h *host) StartSync(mark consensus.HighWaterMark, storesMark bool) {
 	w, writeCount := h.world, len(h.log.recoverable)-1
 	h.syncingHardState = mark.HardState
 	h.scheduleInput(w.drawDuration(w.maxSyncDuration), func(core *consensus.Node) {

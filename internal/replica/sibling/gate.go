@@ -4,14 +4,14 @@
 // A node answers a commit at height h once, for each sibling, one of these holds:
 //
 //  1. The sibling has acknowledged h. It has then applied h, or makes new reads wait until it has.
-//  2. Window has passed since this node applied h.
-//  3. The ledger marks the sibling as detached, and Window has passed since this node applied the mark.
+//  2. MaxCommitDelay has passed since this node applied h.
+//  3. The ledger marks the sibling as detached, and MaxCommitDelay has passed since this node applied the mark.
 //  4. The sibling has marked itself as stopped.
 //  5. All the party's other nodes, at least two, acknowledged h more than ReportLifetime ago, and have
-//     been attached for more than Window.
+//     been attached for more than MaxCommitDelay.
 //
 // In return, a node serves an unlabeled read only if it has applied everything that was checkpointed
-// Window before the read began. That covers case 2, and in case 3 it means that the node has seen its
+// MaxCommitDelay before the read began. That covers case 2, and in case 3 it means that the node has seen its
 // mark. While marked, it must have applied everything checkpointed before the read began, which costs
 // a heartbeat interval. It removes the mark through the ledger, so every sibling waits for it again
 // from exactly the height at which it resumes fast reads.
@@ -28,9 +28,9 @@ import (
 )
 
 const (
-	// Window is the longest that siblings can delay a commit. All nodes of a party must use one value,
+	// MaxCommitDelay is the longest that siblings can delay a commit. All nodes of a party must use one value,
 	// as they must for ReportLifetime.
-	Window         = 750 * time.Millisecond
+	MaxCommitDelay = 750 * time.Millisecond
 	ReportLifetime = 12 * time.Millisecond
 	// skipDelay exceeds ReportLifetime by the difference of two clocks' rates.
 	skipDelay = ReportLifetime + ReportLifetime/100
@@ -55,7 +55,7 @@ const (
 // checkpointed batches before it serves an unlabeled read that began at readStart.
 func GetRequiredConfirmation(mark Mark, readStart time.Time) time.Time {
 	if mark == Attached {
-		return readStart.Add(-Window)
+		return readStart.Add(-MaxCommitDelay)
 	}
 	return readStart
 }
@@ -78,7 +78,7 @@ func (node *progress) setMark(mark Mark, now time.Time) {
 	if mark == Stopped {
 		node.exemptionTime = time.Time{}
 	} else if node.mark == Attached {
-		node.exemptionTime = now.Add(Window)
+		node.exemptionTime = now.Add(MaxCommitDelay)
 	}
 	if mark != Attached {
 		node.attachedSince = time.Time{}
@@ -90,7 +90,7 @@ func (node *progress) setMark(mark Mark, now time.Time) {
 
 // isKnownAsAttached reports whether every node that serves unlabeled reads sees the node as attached.
 func (node *progress) isKnownAsAttached(now time.Time) bool {
-	return !node.attachedSince.IsZero() && now.Sub(node.attachedSince) > Window
+	return !node.attachedSince.IsZero() && now.Sub(node.attachedSince) > MaxCommitDelay
 }
 
 type heldBatch struct {
@@ -108,7 +108,7 @@ type gate struct {
 	// reportingSince is when this node learned that the current siblings ask for reports, or zero if they do not.
 	reportingSince time.Time
 	held           []heldBatch // ascending heights
-	// expiredHeight was applied more than Window ago.
+	// expiredHeight was applied more than MaxCommitDelay ago.
 	expiredHeight proof.Height
 }
 
@@ -158,7 +158,7 @@ func (g *gate) releaseDue(now time.Time) (skipTime time.Time) {
 
 // canSkipSibling reports whether all nodes but one know height, and that one would ask them.
 func (g *gate) canSkipSibling(height proof.Height, now time.Time) bool {
-	if g.reportingSince.IsZero() || now.Sub(g.reportingSince) <= Window || !g.self.isKnownAsAttached(now) {
+	if g.reportingSince.IsZero() || now.Sub(g.reportingSince) <= MaxCommitDelay || !g.self.isKnownAsAttached(now) {
 		return false
 	}
 	missingCount := 0
@@ -173,7 +173,7 @@ func (g *gate) canSkipSibling(height proof.Height, now time.Time) bool {
 func (g *gate) isDue(batch heldBatch, now time.Time) bool {
 	for _, sibling := range g.siblings {
 		if sibling.acknowledgedHeight < batch.height && !sibling.isExempt(now) {
-			return batch.height <= g.expiredHeight || now.Sub(batch.appliedTime) > Window || !batch.skipTime.IsZero() && !now.Before(batch.skipTime)
+			return batch.height <= g.expiredHeight || now.Sub(batch.appliedTime) > MaxCommitDelay || !batch.skipTime.IsZero() && !now.Before(batch.skipTime)
 		}
 	}
 	return true

@@ -18,7 +18,7 @@ func TestOnlyAnAttachedSiblingKeepsDelayingCommits(t *testing.T) {
 		writer := gate{siblings: map[proof.NodeID]*progress{}}
 		writer.setMark(reader, mark, start)
 		var actual [2]bool
-		for index, now := range []time.Time{start, start.Add(Window + 1)} {
+		for index, now := range []time.Time{start, start.Add(MaxCommitDelay + 1)} {
 			actual[index] = writer.isDue(heldBatch{height: 1, appliedTime: now}, now)
 		}
 		require.Equal(t, expected, actual, "mark=%d", mark)
@@ -29,7 +29,7 @@ func TestOnlyAnAttachedSiblingKeepsDelayingCommits(t *testing.T) {
 	}
 }
 
-func TestEarlierCommitIsReleasedByAnAcknowledgementOrAfterOneWindow(t *testing.T) {
+func TestEarlierCommitIsReleasedByAnAcknowledgementOrAfterMaxCommitDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		group := &Group{appliedHeight: 9, gate: gate{siblings: map[proof.NodeID]*progress{reader: {acknowledgedHeight: 5}}}}
 		measureWait := func(height proof.Height) time.Duration {
@@ -38,10 +38,10 @@ func TestEarlierCommitIsReleasedByAnAcknowledgementOrAfterOneWindow(t *testing.T
 			return time.Since(start)
 		}
 		require.Zero(t, measureWait(5))
-		require.Greater(t, measureWait(6), Window)
+		require.Greater(t, measureWait(6), MaxCommitDelay)
 		require.Zero(t, measureWait(9))
 		group.appliedHeight = 10
-		require.Greater(t, measureWait(10), Window)
+		require.Greater(t, measureWait(10), MaxCommitDelay)
 	})
 }
 
@@ -57,7 +57,7 @@ func TestOneSilentSiblingDelaysCommitsOnlyByTheReportLifetime(t *testing.T) {
 	const witness = reader + 1
 	now := time.Unix(1000, 0)
 	writer := newReportingGate(now)
-	now = now.Add(2 * Window)
+	now = now.Add(2 * MaxCommitDelay)
 	for height, mark := range []Mark{Attached, Detached} {
 		isReleased := false
 		writer.setMark(reader, mark, now)

@@ -84,7 +84,7 @@ func (group *Group) SetMembers(replicas []proof.Node, marks map[proof.NodeID]Mar
 	group.gate.self.setMark(marks[group.config.Self.ID], now)
 	for id, existing := range group.links {
 		if !slices.Contains(replicas, existing.peer) {
-			// A removed node gets no more heartbeats, so it serves no unlabeled read after Window.
+			// A removed node gets no more heartbeats, so it serves no unlabeled read after MaxCommitDelay.
 			group.gate.setMark(id, Detached, now)
 			delete(group.links, id)
 			group.gate.reportingSince = time.Time{}
@@ -165,7 +165,7 @@ func (group *Group) releaseDue() {
 }
 
 // WaitForRelease is Hold for any applied height. Siblings acknowledge only to a batch's origins, so
-// it can take Window, but only once for all heights that are applied when it starts.
+// it can take MaxCommitDelay, but only once for all heights that are applied when it starts.
 func (group *Group) WaitForRelease(ctx context.Context, height proof.Height) error {
 	group.mutex.Lock()
 	appliedHeight, start := group.appliedHeight, time.Now()
@@ -173,7 +173,7 @@ func (group *Group) WaitForRelease(ctx context.Context, height proof.Height) err
 	for {
 		group.mutex.Lock()
 		now := time.Now()
-		if now.Sub(start) > Window {
+		if now.Sub(start) > MaxCommitDelay {
 			group.gate.expiredHeight = max(group.gate.expiredHeight, appliedHeight)
 		}
 		isDue := group.gate.isDue(heldBatch{height: height, appliedTime: start}, now)
@@ -208,7 +208,7 @@ func (group *Group) Run(ctx context.Context) error {
 		group.mutex.Lock()
 		group.startLinks(ctx, &workers)
 		for _, node := range group.gate.listLateSiblings(time.Now()) {
-			writeMark(node, Detached, Window)
+			writeMark(node, Detached, MaxCommitDelay)
 		}
 		maps.DeleteFunc(group.gate.siblings, func(id proof.NodeID, sibling *progress) bool {
 			return group.links[id] == nil && sibling.isExempt(time.Now())

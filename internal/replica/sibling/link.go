@@ -110,8 +110,8 @@ func (group *Group) serveSibling(_ context.Context, conn *transport.Conn) error 
 		kind, _, err := group.receiveHeight(conn)
 		switch {
 		case err != nil || kind != frameRequest:
-		case time.Since(group.startTime) <= Window:
-			// The previous process may have acknowledged more. After Window, every reader has that anyway.
+		case time.Since(group.startTime) <= MaxCommitDelay:
+			// The previous process may have acknowledged more. After MaxCommitDelay, every reader has that anyway.
 			err = group.sendHeight(conn, frameRefusal)
 		default:
 			err = group.sendHeight(conn, frameReport)

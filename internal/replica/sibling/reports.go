@@ -27,12 +27,12 @@ func (reports reportList) withReport(added report, appliedHeight proof.Height) r
 	}), added)
 }
 
-// allowsRead takes the instant up to which the node has applied all checkpointed batches. A sibling that restarted over Window before
+// allowsRead takes the instant up to which the node has applied all checkpointed batches. A sibling that restarted over MaxCommitDelay before
 // its report may have lost what it acknowledged. So confirmedTime must cover that too, even if the read began earlier.
 func (reports reportList) allowsRead(appliedHeight proof.Height, confirmedTime, readStart time.Time) bool {
 	return slices.ContainsFunc(reports, func(candidate report) bool {
 		return candidate.height <= appliedHeight && readStart.Sub(candidate.requestTime) <= ReportLifetime &&
-			candidate.receiveTime.Sub(confirmedTime) <= Window
+			candidate.receiveTime.Sub(confirmedTime) <= MaxCommitDelay
 	})
 }
 

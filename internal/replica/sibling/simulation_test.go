@@ -99,8 +99,8 @@ func TestSimulationDetectsEachMissingCondition(t *testing.T) {
 func TestWaitingReadRejectsTheReportOfARestartedSibling(t *testing.T) {
 	confirmedTime := time.Unix(1000, 0)
 	readStart := confirmedTime.Add(2 * skipDelay)
-	reportTime := readStart.Add(Window + time.Millisecond)
+	reportTime := readStart.Add(MaxCommitDelay + time.Millisecond)
 	reports := reportList{{height: 7, requestTime: readStart, receiveTime: reportTime}}
 	require.False(t, reports.allowsRead(7, confirmedTime, readStart))
-	require.True(t, reports.allowsRead(8, reportTime.Add(-Window), readStart))
+	require.True(t, reports.allowsRead(8, reportTime.Add(-MaxCommitDelay), readStart))
 }

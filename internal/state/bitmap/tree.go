@@ -48,9 +48,9 @@ type tile struct {
 	staleSlots   uint16 // Changed since ComputeRoot.
 	unsavedSlots uint16 // Changed since CollectChanges.
 
-	isReferenced  atomic.Bool
-	modifiedEpoch uint64 // Written by the writer, under Pool.mutex.
-	isEvicted     bool   // Guarded by Pool.mutex.
+	isReferenced      atomic.Bool
+	modifiedChangeSet uint64 // Written by the writer, under Pool.mutex.
+	isEvicted         bool   // Guarded by Pool.mutex.
 }
 
 // rehashAncestors recomputes the nodes above the given slots.

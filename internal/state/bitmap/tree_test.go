@@ -28,7 +28,7 @@ func (entries storedEntries) saveTree(tree *Tree) {
 	for _, change := range tree.CollectChanges() {
 		entries[string(change.Key)] = change.Value
 	}
-	tree.pool.MarkDurable(tree.pool.EndEpoch())
+	tree.pool.MarkDurable(tree.pool.EndChangeSet())
 }
 
 func requireBits(t *testing.T, tree *Tree, expectedBits []bool) {

@@ -44,8 +44,8 @@ type DB struct {
 	options       Options
 	pebbleOptions *pebble.Options
 	pebble        *pebble.DB
-	// retiredEpoch is the one before epoch.
-	epoch, retiredEpoch atomic.Pointer[readEpoch]
+	// retiredReads is the one before reads.
+	reads, retiredReads atomic.Pointer[readState]
 
 	// closeMutex is held shared while an iterator is created, which panics on a closed database.
 	closeMutex    sync.RWMutex
@@ -68,8 +68,8 @@ type DB struct {
 // Open opens or creates the database.
 func Open(options Options) (*DB, error) {
 	db := &DB{options: options, halted: make(chan struct{})}
-	db.epoch.Store(new(readEpoch))
-	db.retiredEpoch.Store(new(readEpoch))
+	db.reads.Store(new(readState))
+	db.retiredReads.Store(new(readState))
 	db.pebbleOptions = db.buildPebbleOptions()
 	err := db.callUnlessHalted(func() (err error) {
 		db.pebble, err = pebble.Open(options.Directory, db.pebbleOptions)

@@ -10,7 +10,7 @@ import (
 const (
 	// probeCost is the number of hits that earn one probe.
 	probeCost = 4
-	// initialProbeCredit is what an epoch spends on a space without any hit.
+	// initialProbeCredit is what one readState spends on a space without any hit.
 	initialProbeCredit = 512 * probeCost
 	maxGapCount        = 4096
 )
@@ -23,7 +23,7 @@ func (known gap) extendsTo(upper []byte) bool {
 }
 
 // gapCache remembers empty ranges of one space. Applications mostly insert, and then look up, keys
-// at the ends of a few ascending ranges, so one seek per range answers all such lookups of an epoch.
+// at the ends of a few ascending ranges, so one seek per range answers all such lookups of one readState.
 //
 // Finding a gap takes a seek that cannot use Bloom filters. Each one spends credit and each hit
 // earns it, so spaces with random keys stop probing.

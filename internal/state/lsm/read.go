@@ -11,8 +11,8 @@ import (
 
 const maxIdleIteratorsPerSpace = 8
 
-// readEpoch holds what readers share while the content is constant.
-type readEpoch struct {
+// readState holds what readers share while the content is constant.
+type readState struct {
 	spaces SpaceMap[spaceCache]
 
 	mutex     sync.Mutex // Guards isRetired and additions to spaces.
@@ -30,25 +30,25 @@ type spaceCache struct {
 }
 
 func (db *DB) getSpaceCache(space Space) *spaceCache {
-	epoch := db.epoch.Load()
-	if cache := epoch.spaces.Get(space); cache != nil {
+	reads := db.reads.Load()
+	if cache := reads.spaces.Get(space); cache != nil {
 		return cache
 	}
-	epoch.mutex.Lock()
-	defer epoch.mutex.Unlock()
-	return epoch.spaces.GetOrAdd(space, func(cache *spaceCache) {
-		cache.space, cache.filter, cache.gaps.credit, cache.isRetired = space, db.getFilterState(space), initialProbeCredit, epoch.isRetired
+	reads.mutex.Lock()
+	defer reads.mutex.Unlock()
+	return reads.spaces.GetOrAdd(space, func(cache *spaceCache) {
+		cache.space, cache.filter, cache.gaps.credit, cache.isRetired = space, db.getFilterState(space), initialProbeCredit, reads.isRetired
 	})
 }
 
 // ReleaseIterators closes the idle iterators, which keep compacted files from being deleted.
 func (db *DB) ReleaseIterators() {
-	epoch := db.epoch.Swap(new(readEpoch))
-	db.retiredEpoch.Store(epoch)
-	epoch.mutex.Lock()
-	defer epoch.mutex.Unlock()
-	epoch.isRetired = true
-	for _, cache := range epoch.spaces.Range {
+	reads := db.reads.Swap(new(readState))
+	db.retiredReads.Store(reads)
+	reads.mutex.Lock()
+	defer reads.mutex.Unlock()
+	reads.isRetired = true
+	for _, cache := range reads.spaces.Range {
 		cache.mutex.Lock()
 		for _, iterator := range cache.idle {
 			iterator.releaseFiles()
@@ -229,17 +229,17 @@ func (db *DB) ScanRange(space Space, lower, upper []byte, isReverse bool) (*Iter
 
 // IsKnownEmpty reports whether a gap covers [lower, upper). It never seeks.
 func (db *DB) IsKnownEmpty(space Space, lower, upper []byte) bool {
-	return db.epoch.Load().hasGap(space, lower, upper)
+	return db.reads.Load().hasGap(space, lower, upper)
 }
 
 // WasKnownEmpty is true only if [lower, upper) was empty just before the last completed commit, or at some
 // time since.
 func (db *DB) WasKnownEmpty(space Space, lower, upper []byte) bool {
-	return db.retiredEpoch.Load().hasGap(space, lower, upper)
+	return db.retiredReads.Load().hasGap(space, lower, upper)
 }
 
-func (epoch *readEpoch) hasGap(space Space, lower, upper []byte) bool {
-	cache := epoch.spaces.Get(space)
+func (reads *readState) hasGap(space Space, lower, upper []byte) bool {
+	cache := reads.spaces.Get(space)
 	if cache == nil {
 		return false
 	}

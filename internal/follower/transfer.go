@@ -15,34 +15,34 @@ import (
 )
 
 const (
-	// A starting node copies state instead of replaying if its ledger lacks snapshotLedgerGap batches,
-	// as on an old or empty disk, or its state lacks snapshotStateGap, as after an interrupted copy.
-	snapshotLedgerGap = 1_000
-	snapshotStateGap  = 50_000
-	// minSnapshotAge exempts a recent state, because a busy network orders 1,000 batches in a second or two.
-	minSnapshotAge = 2 * time.Minute
+	// A starting node copies state instead of replaying if its ledger lacks transferLedgerGap batches,
+	// as on an old or empty disk, or its state lacks transferStateGap, as after an interrupted copy.
+	transferLedgerGap = 1_000
+	transferStateGap  = 50_000
+	// minTransferAge exempts a recent state, because a busy network orders 1,000 batches in a second or two.
+	minTransferAge = 2 * time.Minute
 	// peerSilenceTimeout is how long a starting node waits for progress before it replays what it has.
 	peerSilenceTimeout = 2 * time.Second
 )
 
-// fetchSnapshotIfFarBehind returns node.ErrRestart if it advanced the state, because the role has not
+// transferStateIfFarBehind returns node.ErrRestart if it advanced the state, because the role has not
 // seen the skipped batches. Replay reaches the same state, so a failed copy is not an error.
-func (follower *Follower) fetchSnapshotIfFarBehind(ctx context.Context, initialLedgerHeight proof.Height) error {
+func (follower *Follower) transferStateIfFarBehind(ctx context.Context, initialLedgerHeight proof.Height) error {
 	initialHeight := follower.State.Height()
 	if initialHeight < follower.Ledger.PrunedHeight() {
 		return follower.joinStateWhenPossible(ctx)
 	}
 	// After a crash the ledger is ahead of the state, whose own last batch may precede a long idle period.
 	ageHeight := min(initialHeight+1, initialLedgerHeight)
-	if header, err := follower.Ledger.ReadHeader(ageHeight); err == nil && follower.runtime.Now().Sub(header.Timestamp.Time()) < minSnapshotAge {
+	if header, err := follower.Ledger.ReadHeader(ageHeight); err == nil && follower.runtime.Now().Sub(header.Timestamp.Time()) < minTransferAge {
 		return nil
 	}
 	networkHeight := follower.waitForNetworkHeight(ctx)
-	if networkHeight < initialLedgerHeight+snapshotLedgerGap && networkHeight < initialHeight+snapshotStateGap {
+	if networkHeight < initialLedgerHeight+transferLedgerGap && networkHeight < initialHeight+transferStateGap {
 		return nil
 	}
 	follower.isCopyingState.Store(true)
-	if err := follower.fetchSnapshot(ctx, networkHeight); errors.Is(err, node.ErrRestart) {
+	if err := follower.transferState(ctx, networkHeight); errors.Is(err, node.ErrRestart) {
 		return err
 	} else if err != nil && ctx.Err() == nil {
 		follower.runtime.Logger.Warn("no complete snapshot is available; replaying instead", "error", err)
@@ -75,7 +75,7 @@ func (follower *Follower) waitForNetworkHeight(ctx context.Context) proof.Height
 	}
 }
 
-func (follower *Follower) fetchSnapshot(ctx context.Context, networkHeight proof.Height) error {
+func (follower *Follower) transferState(ctx context.Context, networkHeight proof.Height) error {
 	for height := follower.Ledger.Height(); height < networkHeight; height = follower.Ledger.Height() {
 		stepContext, cancel := context.WithTimeout(ctx, peerSilenceTimeout)
 		err := follower.Ledger.WaitForHeight(stepContext, height+1)
@@ -92,8 +92,8 @@ func (follower *Follower) fetchSnapshot(ctx context.Context, networkHeight proof
 		return err
 	}
 	target := statesync.NewTarget(statement.Statement)
-	if follower.options.FindMaxSnapshotHeight != nil {
-		maxHeight, err := follower.options.FindMaxSnapshotHeight(ctx, follower.runtime, follower.Ledger)
+	if follower.options.FindMaxTransferHeight != nil {
+		maxHeight, err := follower.options.FindMaxTransferHeight(ctx, follower.runtime, follower.Ledger)
 		if err != nil {
 			return err
 		}
@@ -102,7 +102,7 @@ func (follower *Follower) fetchSnapshot(ctx context.Context, networkHeight proof
 	if target.Height <= follower.State.Height() {
 		return nil
 	}
-	return follower.getStateClient().FetchSnapshot(ctx, follower.State, target)
+	return follower.getStateClient().TransferState(ctx, follower.State, target)
 }
 
 func (follower *Follower) getStateClient() statesync.Client {

@@ -21,8 +21,8 @@ const (
 	maxAttachReplayDelay = 100 * time.Millisecond
 )
 
-// view is what the node knows at one applied height. It is immutable. The store may be one batch ahead.
-type view struct {
+// appliedState is what the node knows at one applied height. It is immutable. The store may be one batch ahead.
+type appliedState struct {
 	height      proof.Height
 	timestamp   proof.Timestamp
 	appliedTime time.Time
@@ -37,8 +37,8 @@ type view struct {
 	partyRecordVersionCount uint64
 }
 
-// loadView publishes the view of the state on disk.
-func (r *replica) loadView() (err error) {
+// loadAppliedState publishes the applied state that is on disk.
+func (r *replica) loadAppliedState() (err error) {
 	var header proof.Header
 	snapshot := r.Store().Snapshot()
 	header.Height = snapshot.Height()
@@ -50,7 +50,7 @@ func (r *replica) loadView() (err error) {
 		return err
 	}
 	// The timestamp stays unknown, because nothing commits before the registration has been applied.
-	return r.publishView(view{}, &header, false)
+	return r.publishAppliedState(appliedState{}, &header, false)
 }
 
 // observeBatch runs after each replayed batch.
@@ -59,7 +59,7 @@ func (r *replica) observeBatch(batch *proof.Batch, result *replay.Result) error 
 	if err != nil {
 		return err
 	}
-	if err := r.publishView(*r.view.Load(), &batch.Header, isRegistered); err != nil {
+	if err := r.publishAppliedState(*r.applied.Load(), &batch.Header, isRegistered); err != nil {
 		return err
 	}
 	r.siblings.ObserveApplied(batch)
@@ -73,7 +73,7 @@ func (r *replica) observeBatch(batch *proof.Batch, result *replay.Result) error 
 // answerCommits releases the commits of an applied batch once the siblings allow it. The receipts' shared
 // part is built meanwhile. Otherwise the commits would all wake only to wait for the one that builds it.
 func (r *replica) answerCommits(batch *proof.Batch, commits []*pendingCommit) {
-	appliedTime := r.view.Load().appliedTime
+	appliedTime := r.applied.Load().appliedTime
 	r.observeCommitStages(batch, appliedTime)
 	var remainingCount atomic.Int32
 	finishStep := func() {
@@ -95,7 +95,7 @@ func (r *replica) answerCommits(batch *proof.Batch, commits []*pendingCommit) {
 	})
 }
 
-func (r *replica) publishView(next view, header *proof.Header, isRegistered bool) error {
+func (r *replica) publishAppliedState(next appliedState, header *proof.Header, isRegistered bool) error {
 	next.height, next.timestamp, next.appliedTime, next.isRegistered = header.Height, header.Timestamp, time.Now(), isRegistered
 	snapshot := r.Store().Snapshot()
 	membership, versionCount := r.Ledger().Membership().At(header.Height+1), snapshot.VersionCount(catalog.PartyRecordsID)
@@ -121,8 +121,8 @@ func (r *replica) publishView(next view, header *proof.Header, isRegistered bool
 		next.needsReports = membership.Rules().SiblingsRequestReports() && sibling.NeedsReports(siblingMarks)
 		r.siblings.SetMembers(next.replicas, marks, membership.Rules())
 	}
-	r.view.Store(&next)
-	r.viewChanged.Broadcast()
+	r.applied.Store(&next)
+	r.appliedChanged.Broadcast()
 	return nil
 }
 
@@ -134,23 +134,23 @@ func (r *replica) writeMark(ctx context.Context, id proof.NodeID, mark sibling.M
 	return err
 }
 
-func (r *replica) isStale(current *view) bool {
+func (r *replica) isStale(current *appliedState) bool {
 	return !current.isRegistered || r.follower.IsDisputed() || !r.follower.Subscriber.IsFresh(current.height)
 }
 
-// hasConfirmation reports whether a node with the given view and mark may serve a read that began at readStart.
-func (r *replica) hasConfirmation(current *view, mark sibling.Mark, readStart time.Time) bool {
+// hasConfirmation reports whether a node with the given applied state and mark may serve a read that began at readStart.
+func (r *replica) hasConfirmation(current *appliedState, mark sibling.Mark, readStart time.Time) bool {
 	return !r.follower.Subscriber.GetConfirmedTime(current.height).Before(sibling.GetRequiredConfirmation(mark, readStart))
 }
 
 // hasReport also accepts what a detached node needs, in case no sibling answers.
-func (r *replica) hasReport(current *view, readStart time.Time) bool {
+func (r *replica) hasReport(current *appliedState, readStart time.Time) bool {
 	return !current.needsReports || r.siblings.HasReport(current.height, r.follower.Subscriber.GetConfirmedTime(current.height), readStart) ||
 		r.hasConfirmation(current, sibling.Detached, readStart)
 }
 
 func (r *replica) isCaughtUp() bool {
-	current := r.view.Load()
+	current := r.applied.Load()
 	return !r.isStale(current) && r.hasConfirmation(current, sibling.Attached, time.Now()) &&
 		!r.follower.Subscriber.IsReplayDelayed(current.height, maxAttachReplayDelay)
 }
@@ -161,28 +161,28 @@ func (r *replica) BeginRead(ctx context.Context) (isStale bool) {
 	readStart := time.Now()
 	acknowledgedHeight := r.siblings.GetAcknowledgedHeight()
 	isDecided := func() bool {
-		current := r.view.Load()
+		current := r.applied.Load()
 		isStale = r.isStale(current)
 		return isStale || current.height >= acknowledgedHeight && r.hasConfirmation(current, current.mark, readStart) && r.hasReport(current, readStart)
 	}
 	return !isDecided() && r.waitUntil(ctx, isDecided) != nil || isStale
 }
 
-func (r *replica) IsStaleNow() bool { return r.isStale(r.view.Load()) }
+func (r *replica) IsStaleNow() bool { return r.isStale(r.applied.Load()) }
 
-// waitUntil waits for a condition on the view or on the node's freshness.
+// waitUntil waits for a condition on the applied state or on the node's freshness.
 func (r *replica) waitUntil(ctx context.Context, isSatisfied func() bool) error {
 	ticker := time.NewTicker(stalenessPollInterval)
 	defer ticker.Stop()
 	for {
-		viewChanged, freshnessChanged, reportAdded := r.viewChanged.Changed(), r.follower.Subscriber.Changed(), r.siblings.ReportAdded()
+		appliedChanged, freshnessChanged, reportAdded := r.appliedChanged.Changed(), r.follower.Subscriber.Changed(), r.siblings.ReportAdded()
 		if isSatisfied() {
 			return nil
 		}
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-viewChanged:
+		case <-appliedChanged:
 		case <-freshnessChanged:
 		case <-reportAdded:
 		case <-ticker.C:

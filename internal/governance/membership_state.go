@@ -15,44 +15,44 @@ import (
 
 const membershipPath = "/v1/membership"
 
-// LedgerView is the body of GET /v1/membership: a node's checkpoint and the changes under it.
-type LedgerView struct {
+// MembershipState is the body of GET /v1/membership: a node's checkpoint and the changes under it.
+type MembershipState struct {
 	// Head is zero if the node has no checkpoint.
 	Head    proof.LogHead         `json:"head"`
 	Changes []*proof.ConfigChange `json:"changes"`
 	// LastChangeHeight is the height of the last of Changes, or 0.
 	LastChangeHeight proof.Height `json:"last_change_height"`
-	// Membership results from Changes. FetchLedgerView sets it.
+	// Membership results from Changes. FetchMembershipState sets it.
 	Membership *proof.Membership `json:"-"`
 	genesis    *proof.Genesis
 }
 
-// RegisterHTTP serves the LedgerView of store.
+// RegisterHTTP serves the MembershipState of store.
 func RegisterHTTP(runtime *node.Runtime, store *ledger.Store) {
 	runtime.HandleHTTP("GET "+membershipPath, node.ScopeStatus, http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
-		view := LedgerView{Changes: []*proof.ConfigChange{}}
+		state := MembershipState{Changes: []*proof.ConfigChange{}}
 		if checkpoint := store.Checkpoint(); checkpoint != nil {
-			view.Head = checkpoint.LogHead
+			state.Head = checkpoint.LogHead
 		}
-		for _, applied := range store.Membership().TruncateAfter(view.Head.Height).Changes() {
-			view.Changes, view.LastChangeHeight = append(view.Changes, applied.Change), applied.Height
+		for _, applied := range store.Membership().TruncateAfter(state.Head.Height).Changes() {
+			state.Changes, state.LastChangeHeight = append(state.Changes, applied.Change), applied.Height
 		}
-		node.WriteJSON(response, http.StatusOK, view)
+		node.WriteJSON(response, http.StatusOK, state)
 	}))
 }
 
-// FetchLedgerView asks the running node that config describes.
-func FetchLedgerView(ctx context.Context, config node.Config) (*LedgerView, error) {
+// FetchMembershipState asks the running node that config describes.
+func FetchMembershipState(ctx context.Context, config node.Config) (*MembershipState, error) {
 	genesis, err := proof.LoadGenesis(config.GenesisFile)
 	if err != nil {
 		return nil, err
 	}
-	view := &LedgerView{genesis: genesis}
-	if err := apiclient.CallOwnNode(ctx, config, http.MethodGet, membershipPath, nil, view); err != nil {
+	state := &MembershipState{genesis: genesis}
+	if err := apiclient.CallOwnNode(ctx, config, http.MethodGet, membershipPath, nil, state); err != nil {
 		return nil, err
 	}
-	view.Membership, err = node.ApplyChanges(genesis, view.Changes)
-	return view, err
+	state.Membership, err = node.ApplyChanges(genesis, state.Changes)
+	return state, err
 }
 
 // History describes every change since genesis. Its JSON form is a membership file.
@@ -63,16 +63,16 @@ type History struct {
 
 // FetchHistory asks the running node that config describes.
 func FetchHistory(ctx context.Context, config node.Config) (History, error) {
-	view, err := FetchLedgerView(ctx, config)
+	state, err := FetchMembershipState(ctx, config)
 	if err != nil {
 		return History{}, err
 	}
-	history := History{MembershipFile: node.NewMembershipFile(view.Changes)}
-	membership, err := proof.NewMembership(view.genesis)
-	for index := 0; index < len(view.Changes) && err == nil; index++ {
-		lines := describeAction(membership, &view.Changes[index].Action)
+	history := History{MembershipFile: node.NewMembershipFile(state.Changes)}
+	membership, err := proof.NewMembership(state.genesis)
+	for index := 0; index < len(state.Changes) && err == nil; index++ {
+		lines := describeAction(membership, &state.Changes[index].Action)
 		history.descriptions = append(history.descriptions, fmt.Sprintf("%d. %s", index+1, strings.Join(lines, "\n   ")))
-		membership, err = membership.Preview(view.Changes[index])
+		membership, err = membership.Preview(state.Changes[index])
 	}
 	return history, err
 }
