@@ -14,7 +14,7 @@ import (
 
 func (change *changePlan) Run(execution *Execution) (err error) {
 	for _, changed := range change.targets {
-		if err := execution.Writer.CheckPermission(changed.Schema, change.kind); err != nil {
+		if err := execution.Writer.checkPermission(changed.Schema, change.kind); err != nil {
 			return err
 		}
 	}
@@ -81,7 +81,7 @@ func (change *changePlan) runAtOrigin(execution *Execution) error {
 	for index, deleted := range change.targets {
 		for _, found := range matches[index] {
 			// A cascade from an earlier row may have deleted this one.
-			if err := cmp.Or(execution.checkCanceled(), execution.Writer.Delete(deleted.Schema, found.key)); err == nil {
+			if err := cmp.Or(execution.checkCanceled(), execution.Writer.deleteRow(deleted.Schema, found.key)); err == nil {
 				execution.countEffect(txbody.EffectChanged)
 			} else if !errors.Is(err, txn.ErrRowNotFound) {
 				return err
@@ -128,7 +128,7 @@ func (change *changePlan) writeUpdate(execution *Execution, update rowUpdate) er
 		return execution.checkCanceled()
 	}
 	return execution.writeRow(change.ignoresViolations, func() error {
-		err := execution.Writer.Update(update.schema, update.key, update.values, update.changed)
+		err := execution.Writer.updateRow(update.schema, update.key, update.values, update.changed)
 		if err == nil {
 			execution.changedCount++
 		}

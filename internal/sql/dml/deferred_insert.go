@@ -124,7 +124,7 @@ func (insert *insertPlan) deferRows(execution *Execution, method deferFunc, rows
 		}
 		check := thresholdCheck{execution: execution, source: deferral.source, insertedRow: values}
 		if deferral.computeInputs(execution) != nil || check.revealsAnyThreshold(deferral) ||
-			cmp.Or(writer.CheckOwner(schema, values), writer.CheckParents(schema, values, table.AllColumns)) != nil {
+			cmp.Or(writer.checkOwner(schema, values), writer.checkParents(schema, values, table.AllColumns)) != nil {
 			return 0, txn.ErrNotDeferrable
 		}
 		effect, err := method(execution, values, deferral.complete)
@@ -143,14 +143,14 @@ func (insert *insertPlan) deferInsert(execution *Execution, values []table.Value
 func (insert *insertPlan) deferUpsert(execution *Execution, values []table.Value, operation *txn.Operation) (txbody.Effect, error) {
 	// Replay may take either branch, so both must be allowed. The origin can know which one applies only by reading.
 	execution.scratch = insert.schema.AppendPrimaryKey(execution.scratch[:0], values)
-	if cmp.Or(execution.Writer.CheckPermission(insert.schema, txbody.Update), execution.Writer.checkExistingOwner(insert.schema, execution.scratch)) != nil {
+	if cmp.Or(execution.Writer.checkPermission(insert.schema, txbody.Update), execution.Writer.checkExistingOwner(insert.schema, execution.scratch)) != nil {
 		return 0, txn.ErrNotDeferrable
 	}
 	return execution.Transaction.DeferUpsert(insert.schema, values, operation, execution.inputs)
 }
 
 func (insert *insertPlan) deferMerge(execution *Execution, values []table.Value, operation *txn.Operation) (txbody.Effect, error) {
-	if execution.Writer.CheckPermission(insert.schema, txbody.Update) != nil {
+	if execution.Writer.checkPermission(insert.schema, txbody.Update) != nil {
 		return 0, txn.ErrNotDeferrable
 	}
 	return execution.Transaction.DeferMerge(insert.schema, values, operation, execution.inputs)
@@ -165,7 +165,7 @@ func (insert *insertPlan) deferIgnore(execution *Execution, values []table.Value
 }
 
 func (insert *insertPlan) deferReplace(execution *Execution, values []table.Value, _ *txn.Operation) (txbody.Effect, error) {
-	if execution.Writer.CheckPermission(insert.schema, txbody.Delete) != nil {
+	if execution.Writer.checkPermission(insert.schema, txbody.Delete) != nil {
 		return 0, txn.ErrNotDeferrable
 	}
 	return txbody.EffectInserted, execution.Transaction.DeferReplace(insert.schema, values)

@@ -53,9 +53,9 @@ func (writer Writer) scanKeys(schema *table.Schema, index *table.Index, prefix [
 	return keys, scan.Err()
 }
 
-// CheckParents checks that the parent rows exist for the foreign keys of a row that
+// checkParents checks that the parent rows exist for the foreign keys of a row that
 // have an assigned column.
-func (writer Writer) CheckParents(schema *table.Schema, values []table.Value, assigned table.ColumnSet) error {
+func (writer Writer) checkParents(schema *table.Schema, values []table.Value, assigned table.ColumnSet) error {
 	for _, key := range schema.ForeignKeys {
 		referenced := selectValues(schema, values, key.Columns)
 		if writer.PostponesForeignKeys || !assigned.Intersects(table.NewColumnSet(key.Columns...)) || slices.ContainsFunc(referenced, table.Value.IsNull) {
@@ -130,7 +130,7 @@ func (writer Writer) applyAction(reference catalog.Reference, action table.Refer
 func (writer Writer) writeChild(reference catalog.Reference, childKey []byte, newValues []table.Value) error {
 	child, ids := reference.Child, reference.ForeignKey.Columns
 	if newValues == nil {
-		return writer.Delete(child, childKey)
+		return writer.deleteRow(child, childKey)
 	}
 	values, err := writer.readRow(child, childKey, table.NewColumnSet(ids...))
 	for position := 0; position < len(ids) && err == nil; position++ {
@@ -139,5 +139,5 @@ func (writer Writer) writeChild(reference catalog.Reference, childKey []byte, ne
 	if err != nil {
 		return err
 	}
-	return writer.Update(child, childKey, values, table.NewColumnSet(ids...))
+	return writer.updateRow(child, childKey, values, table.NewColumnSet(ids...))
 }

@@ -12,7 +12,7 @@ import (
 )
 
 func (insert *insertPlan) Run(execution *Execution) error {
-	if err := execution.Writer.CheckPermission(insert.schema, txbody.Insert); err != nil {
+	if err := execution.Writer.checkPermission(insert.schema, txbody.Insert); err != nil {
 		return err
 	}
 	err := insert.insertRows(execution)
@@ -148,7 +148,7 @@ func (insert *insertPlan) visitRows(execution *Execution, write func(index int, 
 
 func (insert *insertPlan) insertRow(execution *Execution, ctx *scalar.Context, values []table.Value) (txbody.Effect, error) {
 	if insert.onDuplicate == nil && !insert.replaces {
-		return txbody.EffectInserted, execution.Writer.Insert(insert.schema, values)
+		return txbody.EffectInserted, execution.Writer.insertRow(insert.schema, values)
 	}
 	for {
 		key, err := execution.Writer.insertOrFindDuplicate(insert.schema, values)
@@ -156,7 +156,7 @@ func (insert *insertPlan) insertRow(execution *Execution, ctx *scalar.Context, v
 			return txbody.EffectInserted, err
 		} else if insert.onDuplicate != nil {
 			return insert.updateDuplicate(execution, ctx, key, values)
-		} else if err := execution.Writer.Delete(insert.schema, key); err != nil {
+		} else if err := execution.Writer.deleteRow(insert.schema, key); err != nil {
 			return 0, err
 		}
 		execution.Result.AffectedRows++
@@ -170,12 +170,12 @@ func (insert *insertPlan) updateDuplicate(execution *Execution, ctx *scalar.Cont
 		return txbody.EffectUnchanged, err
 	}
 	execution.lastRow = update.values
-	return txbody.EffectChanged, execution.Writer.Update(insert.schema, key, update.values, update.changed)
+	return txbody.EffectChanged, execution.Writer.updateRow(insert.schema, key, update.values, update.changed)
 }
 
 // insertOrFindDuplicate returns nil, or the primary key of the first row that has a unique key of values.
 func (writer Writer) insertOrFindDuplicate(schema *table.Schema, values []table.Value) ([]byte, error) {
-	err := writer.Insert(schema, values)
+	err := writer.insertRow(schema, values)
 	duplicate, isDuplicate := errors.AsType[*txn.DuplicateKeyError](err)
 	if !isDuplicate {
 		return nil, err

@@ -47,7 +47,7 @@ type Loader struct {
 // LoadFile calls readFile only after the statement has passed its checks. After an error the caller must roll the statement back.
 func (loader *Loader) LoadFile(execution *Execution, readFile func() ([]byte, error)) error {
 	tree := loader.tree
-	if err := execution.Writer.CheckPermission(loader.schema, txbody.Insert); err != nil {
+	if err := execution.Writer.checkPermission(loader.schema, txbody.Insert); err != nil {
 		return err
 	}
 	ignoredCount, err := strconv.Atoi(getClauseText(tree.IgnoreNum, "0"))

@@ -39,9 +39,9 @@ func (err rowError) Error() string { return err.cause.Error() }
 
 func (err rowError) Unwrap() error { return err.cause }
 
-// CheckPermission checks that the table's policy allows the party a write of kind
+// checkPermission checks that the table's policy allows the party a write of kind
 // txbody.Insert, txbody.Update or txbody.Delete.
-func (writer Writer) CheckPermission(schema *table.Schema, kind txbody.WriteKind) error {
+func (writer Writer) checkPermission(schema *table.Schema, kind txbody.WriteKind) error {
 	verb, permission := "INSERT", schema.Policy.Insert
 	switch kind {
 	case txbody.Update:
@@ -55,8 +55,8 @@ func (writer Writer) CheckPermission(schema *table.Schema, kind txbody.WriteKind
 	return wire.NewError(wire.CodeTableAccessDenied, "%s command denied to party '%s' by the policy of table '%s'", verb, writer.PartyName, schema.Name)
 }
 
-// CheckOwner checks the owner column of a row, if the table's policy has one.
-func (writer Writer) CheckOwner(schema *table.Schema, values []table.Value) error {
+// checkOwner checks the owner column of a row, if the table's policy has one.
+func (writer Writer) checkOwner(schema *table.Schema, values []table.Value) error {
 	if schema.Policy.OwnerColumn == 0 {
 		return nil
 	}
@@ -67,9 +67,9 @@ func (writer Writer) CheckOwner(schema *table.Schema, values []table.Value) erro
 	return nil
 }
 
-// Insert adds a row whose values are valid for their columns.
-func (writer Writer) Insert(schema *table.Schema, values []table.Value) error {
-	if err := cmp.Or(writer.CheckPermission(schema, txbody.Insert), writer.CheckOwner(schema, values)); err != nil {
+// insertRow adds a row whose values are valid for their columns.
+func (writer Writer) insertRow(schema *table.Schema, values []table.Value) error {
+	if err := cmp.Or(writer.checkPermission(schema, txbody.Insert), writer.checkOwner(schema, values)); err != nil {
 		return err
 	}
 	if err := writer.checkCondition(schema, table.WriteInsert, nil, values, table.AllColumns); err != nil {
@@ -78,12 +78,12 @@ func (writer Writer) Insert(schema *table.Schema, values []table.Value) error {
 	if err := writer.Transaction.Insert(schema, values); err != nil {
 		return rowError{cause: err, values: slices.Clone(values)}
 	}
-	return writer.CheckParents(schema, values, table.AllColumns)
+	return writer.checkParents(schema, values, table.AllColumns)
 }
 
-// Update assigns columns of the row at key. Only those elements of values are used.
-func (writer Writer) Update(schema *table.Schema, key []byte, values []table.Value, assigned table.ColumnSet) error {
-	if err := writer.CheckPermission(schema, txbody.Update); err != nil {
+// updateRow assigns columns of the row at key. Only those elements of values are used.
+func (writer Writer) updateRow(schema *table.Schema, key []byte, values []table.Value, assigned table.ColumnSet) error {
+	if err := writer.checkPermission(schema, txbody.Update); err != nil {
 		return err
 	}
 	before, err := writer.readConstrainedColumns(schema, key, assigned)
@@ -104,12 +104,12 @@ func (writer Writer) Update(schema *table.Schema, key []byte, values []table.Val
 			after[ordinal] = values[ordinal]
 		}
 	}
-	return cmp.Or(writer.CheckOwner(schema, after), writer.applyActions(schema, before, after), writer.CheckParents(schema, after, assigned))
+	return cmp.Or(writer.checkOwner(schema, after), writer.applyActions(schema, before, after), writer.checkParents(schema, after, assigned))
 }
 
-// Delete removes the row at key.
-func (writer Writer) Delete(schema *table.Schema, key []byte) error {
-	if err := writer.CheckPermission(schema, txbody.Delete); err != nil {
+// deleteRow removes the row at key.
+func (writer Writer) deleteRow(schema *table.Schema, key []byte) error {
+	if err := writer.checkPermission(schema, txbody.Delete); err != nil {
 		return err
 	}
 	before, err := writer.readConstrainedColumns(schema, key, table.AllColumns)
@@ -151,7 +151,7 @@ func (writer Writer) readConstrainedColumns(schema *table.Schema, key []byte, as
 	if err != nil {
 		return nil, err
 	}
-	return values, writer.CheckOwner(schema, values)
+	return values, writer.checkOwner(schema, values)
 }
 
 // readRow leaves the values of other columns NULL.

@@ -140,7 +140,7 @@ func (engine *Engine) authenticate(login *wire.Login) (*account.Account, error) 
 func (session *Session) executeCommand(command parse.Command) error {
 	switch command := command.(type) {
 	case *parse.NoOperation:
-		return session.WriteResult(dml.Result{})
+		return session.writeResult(dml.Result{})
 	case *parse.ShowGrants:
 		return session.showGrants(cmp.Or(command.User, session.userName))
 	}
@@ -155,7 +155,7 @@ func (session *Session) executeCommand(command parse.Command) error {
 	}); err != nil {
 		return err
 	}
-	return session.WriteResult(dml.Result{})
+	return session.writeResult(dml.Result{})
 }
 
 func (session *Session) showGrants(name string) error {

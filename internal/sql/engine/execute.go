@@ -53,7 +53,7 @@ func (execution *execution) executeStatement(cached *statement) error {
 	if err != nil {
 		return err
 	}
-	return session.WriteResult(result)
+	return session.writeResult(result)
 }
 
 // executeControl runs the statements that act on the session itself.

@@ -129,7 +129,7 @@ func (execution *execution) evaluateConstant(expression *scalar.Expr) (table.Val
 // runInTransaction is Session.RunStatement for code that uses the execution.
 func (execution *execution) runInTransaction(isWrite bool, run func() error) (Commit, error) {
 	session := execution.session
-	return session.RunStatement(isWrite, func(transaction *txn.Transaction) error {
+	return session.runStatement(isWrite, func(transaction *txn.Transaction) error {
 		ctx := session.Context()
 		if !isWrite && session.queryTimeout > 0 {
 			var cancel context.CancelFunc

@@ -39,8 +39,8 @@ type insertedRow struct {
 	index  int
 }
 
-// SetIdempotencyKey sets the key of the next transaction that writes. An empty key removes it.
-func (session *Session) SetIdempotencyKey(key string) error {
+// setIdempotencyKey sets the key of the next transaction that writes. An empty key removes it.
+func (session *Session) setIdempotencyKey(key string) error {
 	session.idempotency = idempotencyState{}
 	if len(key) > proof.MaxIdempotencyKeyBytes {
 		return wire.NewError(wire.CodeWrongValueForVariable, "The idempotency key has %d bytes; the limit is %d", len(key), proof.MaxIdempotencyKeyBytes)
@@ -57,7 +57,7 @@ func (session *Session) SetIdempotencyKey(key string) error {
 func (session *Session) updateIdempotencyKey(text string, err error) {
 	// A write that is rejected before it runs ends its key too, or the key would pass to an unrelated write.
 	if err != nil && parse.IsWriteStatement(text) {
-		if session.IsInTransaction() {
+		if session.isInTransaction() {
 			session.hasWriteStatement = true
 		} else {
 			session.idempotency = idempotencyState{}

@@ -39,7 +39,7 @@ func computeReceipt(execution *execution, arguments []table.Value) (table.Value,
 // checkReceiptAccess keeps the row key in an aborted transaction's receipt from a user who
 // can read neither its table nor ledger.transactions.
 func (session *Session) checkReceiptAccess(position proof.Position) error {
-	if position == session.last.position || session.CheckTablePrivilege(account.Select, catalog.SystemDatabase, "transactions") == nil {
+	if position == session.last.position || session.checkTablePrivilege(account.Select, catalog.SystemDatabase, "transactions") == nil {
 		return nil
 	}
 	node := session.engine.node
@@ -47,7 +47,7 @@ func (session *Session) checkReceiptAccess(position proof.Position) error {
 	if err != nil || len(outcome.Key) == 0 {
 		return err
 	}
-	if schema := node.Store().Snapshot().Catalog().GetSchema(outcome.Table); schema != nil && session.CheckTablePrivilege(account.Select, schema.Database, schema.Name) == nil {
+	if schema := node.Store().Snapshot().Catalog().GetSchema(outcome.Table); schema != nil && session.checkTablePrivilege(account.Select, schema.Database, schema.Name) == nil {
 		return nil
 	}
 	return wire.NewError(wire.CodeTableAccessDenied,

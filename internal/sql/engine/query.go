@@ -58,7 +58,7 @@ func (execution *execution) executeQuery(cached *statement, tree ast.SelectState
 	})
 	execution.completeRecord(cached, err)
 	if err == nil {
-		execution.session.EndResultSet(execution.foundRowCount)
+		execution.session.endResultSet(execution.foundRowCount)
 	}
 	return err
 }
@@ -76,7 +76,7 @@ func (execution *execution) lockSelectedRows(cached *statement, planned *stateme
 
 // sendRows writes a result set without its end.
 func (execution *execution) sendRows(planned *statementPlan) (err error) {
-	execution.session.BeginResultSet(planned.columns)
+	execution.session.beginResultSet(planned.columns)
 	execution.ctx.Reset(&execution.scalar, nil)
 	execution.resultColumns = planned.query.Query().Columns
 	execution.foundRowCount, err = planned.query.Run(execution.environment, execution.sendRow)
@@ -150,5 +150,5 @@ func (execution *execution) executeSelectInto(cached *statement, variables ast.V
 	} else if values == nil {
 		session.addWarning("Warning", wire.NewError(wire.CodeNoData, "No data - zero rows fetched, selected, or processed"))
 	}
-	return session.WriteResult(result)
+	return session.writeResult(result)
 }

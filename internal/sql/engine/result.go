@@ -16,7 +16,7 @@ func (session *Session) updateStatus() {
 	if session.isAutocommit {
 		conn.Status |= wire.StatusAutocommit
 	}
-	if session.IsInTransaction() {
+	if session.isInTransaction() {
 		conn.Status |= wire.StatusInTransaction
 	}
 	conn.WarningCount = uint16(len(session.warnings))
@@ -34,9 +34,9 @@ func (session *Session) getHeight() proof.Height {
 	return max(session.statement.height, session.statement.commit.Height)
 }
 
-// BeginResultSet starts a result set that is labeled with the statement's height, and
+// beginResultSet starts a result set that is labeled with the statement's height, and
 // raises a warning if it is stale. Write the rows to the connection.
-func (session *Session) BeginResultSet(columns []wire.Column) {
+func (session *Session) beginResultSet(columns []wire.Column) {
 	if statement := &session.statement; !statement.hasSnapshot && statement.commit.Position == 0 {
 		statement.isStale = session.engine.node.BeginRead(session.Context())
 		statement.height = session.engine.node.Store().Height()
@@ -50,8 +50,8 @@ func (session *Session) BeginResultSet(columns []wire.Column) {
 	session.conn.BeginResultSet(columns, wire.Label{Field: session.labelField, Suffix: suffix})
 }
 
-// EndResultSet completes a result set. foundRowCount becomes FOUND_ROWS().
-func (session *Session) EndResultSet(foundRowCount uint64) {
+// endResultSet completes a result set. foundRowCount becomes FOUND_ROWS().
+func (session *Session) endResultSet(foundRowCount uint64) {
 	session.affectedRowCount, session.foundRowCount = -1, foundRowCount
 	session.updateStatus()
 	session.conn.EndResultSet()
@@ -69,9 +69,9 @@ var receiptColumns = []wire.Column{newCountColumn("affected_rows"), newCountColu
 
 var receiptBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
-// WriteResult reports a successful statement that is not a query. If the statement
+// writeResult reports a successful statement that is not a query. If the statement
 // committed and the session asked for receipts, the report is a row.
-func (session *Session) WriteResult(result dml.Result) error {
+func (session *Session) writeResult(result dml.Result) error {
 	commit := session.statement.commit
 	if commit.IsRepeated {
 		result = dml.Result{OK: wire.OK{AffectedRows: commit.AffectedRows}}
@@ -95,7 +95,7 @@ func (session *Session) WriteResult(result dml.Result) error {
 		return err
 	}
 	conn := session.conn
-	session.BeginResultSet(receiptColumns)
+	session.beginResultSet(receiptColumns)
 	conn.BeginRow()
 	conn.AppendUint(result.AffectedRows)
 	conn.AppendUint(result.LastInsertID)
@@ -139,7 +139,7 @@ func (session *Session) writeTextRows(names []string, rows ...[]string) error {
 }
 
 func (session *Session) writeRows(columns []wire.Column, rows [][]string) error {
-	session.BeginResultSet(columns)
+	session.beginResultSet(columns)
 	for _, row := range rows {
 		session.conn.BeginRow()
 		for _, text := range row {
@@ -149,6 +149,6 @@ func (session *Session) writeRows(columns []wire.Column, rows [][]string) error 
 			return err
 		}
 	}
-	session.EndResultSet(uint64(len(rows)))
+	session.endResultSet(uint64(len(rows)))
 	return nil
 }

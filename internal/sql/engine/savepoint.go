@@ -25,8 +25,8 @@ func (session *Session) addSavepoint(name string) error {
 	} else if len(session.savepoints) >= MaxSavepoints || len(name) > table.MaxNameLength {
 		return wire.NewError(wire.CodeTransactionTooLarge, "A transaction can have %d savepoints with names of at most %d bytes", MaxSavepoints, table.MaxNameLength)
 	}
-	_, err := session.RunStatement(false, func(transaction *txn.Transaction) error {
-		if session.IsInTransaction() {
+	_, err := session.runStatement(false, func(transaction *txn.Transaction) error {
+		if session.isInTransaction() {
 			session.savepoints = append(session.savepoints, savepoint{name: name, mark: transaction.Savepoint()})
 		}
 		return nil

@@ -20,7 +20,7 @@ const maxStoredWarnings = 1024
 
 // Session is the state of one connection. Only its connection's goroutine uses it.
 //
-// It implements wire.Session. Every statement runs between StartStatement and FinishStatement.
+// It implements wire.Session. Every statement runs between startStatement and finishStatement.
 type Session struct {
 	sessionState
 	process process
@@ -121,15 +121,15 @@ func (session *Session) Close() {
 	delete(session.engine.sessions, session.id)
 }
 
-// StartStatement begins a statement. text is what SHOW PROCESSLIST shows.
-func (session *Session) StartStatement(text string) {
+// startStatement begins a statement. text is what SHOW PROCESSLIST shows.
+func (session *Session) startStatement(text string) {
 	session.statement = statementState{}
 	session.previousWarnings, session.warnings = session.warnings, nil
 	session.process.startStatement(text)
 }
 
-// FinishStatement ends a statement whose result is err, and returns the error for the client.
-func (session *Session) FinishStatement(err error) error {
+// finishStatement ends a statement whose result is err, and returns the error for the client.
+func (session *Session) finishStatement(err error) error {
 	session.updateIdempotencyKey(session.process.text, err)
 	session.process.finishStatement()
 	if err == nil {
@@ -190,8 +190,8 @@ func (session *Session) UseDatabase(name string) error {
 // Context returns the context of the running statement, which KILL cancels.
 func (session *Session) Context() context.Context { return session.process.ctx }
 
-// CheckTablePrivilege returns MySQL's error unless the user has the privileges.
-func (session *Session) CheckTablePrivilege(required account.Privileges, database, name string) error {
+// checkTablePrivilege returns MySQL's error unless the user has the privileges.
+func (session *Session) checkTablePrivilege(required account.Privileges, database, name string) error {
 	return session.user.CheckPrivileges(required, account.NewScope(database, name))
 }
 
@@ -202,7 +202,7 @@ func (session *Session) CountsFoundRows() bool { return session.conn.CountsFound
 func (session *Session) Writer() dml.Writer {
 	return dml.Writer{
 		Transaction: session.transaction, PartyID: session.engine.node.Party(), PartyName: session.partyName,
-		PostponesForeignKeys: session.postponesForeignKeys && session.IsInTransaction(),
+		PostponesForeignKeys: session.postponesForeignKeys && session.isInTransaction(),
 	}
 }
 

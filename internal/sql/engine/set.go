@@ -96,7 +96,7 @@ func (session *Session) assignSystemVariable(assignment *ast.SetVarExpr, value t
 			return nil // Every isolation level runs as SERIALIZABLE.
 		} else if assignment.Scope == ast.SetScope_Session {
 			return session.setVariable(variable.TransactionReadOnly, table.NewBool(text == ast.TxReadOnly))
-		} else if session.IsInTransaction() {
+		} else if session.isInTransaction() {
 			return wire.NewError(wire.CodeTransactionInProgress, "Transaction characteristics can't be changed while a transaction is in progress")
 		}
 		session.accessMode = strings.Clone(text)

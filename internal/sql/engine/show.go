@@ -51,7 +51,7 @@ func (execution *execution) executeShow(tree *ast.Show) error {
 	} else if row != nil {
 		return session.writeTextRows(names, row)
 	}
-	session.EndResultSet(execution.foundRowCount)
+	session.endResultSet(execution.foundRowCount)
 	return nil
 }
 
@@ -85,7 +85,7 @@ func (execution *execution) describeDefinition(tree *ast.Show) (columnNames, row
 	} else if catalog.IsReservedDatabase(name.Database) {
 		return execution.describeVirtualTable(name)
 	} else if !session.user.CanSee(account.NewScope(name.Database, name.Table)) {
-		return nil, nil, session.CheckTablePrivilege(account.Select, name.Database, name.Table)
+		return nil, nil, session.checkTablePrivilege(account.Select, name.Database, name.Table)
 	}
 	snapshot := cmp.Or(execution.shownSnapshot, execution.Snapshot())
 	objects := snapshot.Catalog()
@@ -117,7 +117,7 @@ func (execution *execution) describeDefinition(tree *ast.Show) (columnNames, row
 func (execution *execution) describeDatabase(tree *ast.Show) (columnNames, row []string, _ error) {
 	session := execution.session
 	if !session.user.CanSee(account.NewScope(tree.Database, "")) {
-		return nil, nil, session.CheckTablePrivilege(account.Select, tree.Database, "")
+		return nil, nil, session.checkTablePrivilege(account.Select, tree.Database, "")
 	}
 	session.transaction.ReadCatalog()
 	objects, columnNames := session.transaction.Catalog(), []string{"Database", "Create Database"}

@@ -22,9 +22,9 @@ var errInvalidTemplate = errors.New("the template has no plan")
 // Query implements wire.Session.
 func (session *Session) Query(text string) error {
 	for {
-		session.StartStatement(text)
+		session.startStatement(text)
 		remainder, err := session.executeFirstStatement(text)
-		if err = session.FinishStatement(err); err != nil || remainder == "" {
+		if err = session.finishStatement(err); err != nil || remainder == "" {
 			return err
 		}
 		text = remainder
@@ -98,9 +98,9 @@ type preparedStatement struct {
 
 // Prepare implements wire.Session.
 func (session *Session) Prepare(text string) (wire.Statement, error) {
-	session.StartStatement(text)
+	session.startStatement(text)
 	prepared, err := session.prepareStatement(text)
-	return prepared, session.FinishStatement(err)
+	return prepared, session.finishStatement(err)
 }
 
 func (session *Session) prepareStatement(text string) (prepared *preparedStatement, err error) {
@@ -155,17 +155,17 @@ func (prepared *preparedStatement) Columns() []wire.Column { return prepared.col
 
 func (prepared *preparedStatement) Execute(parameters []wire.Parameter) error {
 	session := prepared.session
-	session.StartStatement(prepared.key.text)
+	session.startStatement(prepared.key.text)
 	execution := session.acquireExecution()
 	defer execution.release()
 	for index := range parameters {
 		converted, isValid := convertParameter(&parameters[index])
 		if !isValid {
-			return session.FinishStatement(wire.NewError(wire.CodeWrongArguments, "Parameter %d is not a valid DECIMAL: %.100q", index+1, parameters[index].Bytes))
+			return session.finishStatement(wire.NewError(wire.CodeWrongArguments, "Parameter %d is not a valid DECIMAL: %.100q", index+1, parameters[index].Bytes))
 		}
 		execution.template.Parameters = append(execution.template.Parameters, converted)
 	}
-	return session.FinishStatement(execution.executeStatement(prepared.loadStatement(execution)))
+	return session.finishStatement(execution.executeStatement(prepared.loadStatement(execution)))
 }
 
 func convertParameter(parameter *wire.Parameter) (converted scalar.Parameter, isValid bool) {

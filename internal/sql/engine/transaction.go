@@ -43,8 +43,8 @@ type transactionState struct {
 	expiry proof.Timestamp
 }
 
-// IsInTransaction reports whether a transaction stays open between statements.
-func (session *Session) IsInTransaction() bool {
+// isInTransaction reports whether a transaction stays open between statements.
+func (session *Session) isInTransaction() bool {
 	return session.isExplicit || !session.isAutocommit && session.transaction != nil
 }
 
@@ -78,11 +78,11 @@ func (session *Session) reloadAccount() error {
 	return nil
 }
 
-// RunStatement calls run in the session's transaction, and undoes its writes if it fails.
+// runStatement calls run in the session's transaction, and undoes its writes if it fails.
 //
 // In autocommit mode it also commits. If that loses a conflict it calls run again on a
-// new snapshot, so a write statement must send nothing before RunStatement returns.
-func (session *Session) RunStatement(isWrite bool, run func(*txn.Transaction) error) (Commit, error) {
+// new snapshot, so a write statement must send nothing before runStatement returns.
+func (session *Session) runStatement(isWrite bool, run func(*txn.Transaction) error) (Commit, error) {
 	if session.isExplicit || !session.isAutocommit {
 		return Commit{}, session.runAttempt(isWrite, false, run)
 	}
@@ -189,7 +189,7 @@ func (session *Session) Begin() error {
 
 // commitImplicitly ends an open transaction before a statement that cannot be part of one.
 func (session *Session) commitImplicitly() error {
-	if !session.IsInTransaction() {
+	if !session.isInTransaction() {
 		return nil
 	}
 	if !session.hasWriteStatement {
