@@ -116,7 +116,8 @@ type session struct {
 }
 
 func acquireSession(ctx context.Context, pool *sql.DB) (acquired session, err error) {
-	if acquired.Conn, err = pool.Conn(ctx); err == nil {
+	acquired.Conn, err = pool.Conn(ctx)
+	if err == nil {
 		err = acquired.Raw(func(raw any) error {
 			acquired.node = raw.(*connection).node
 			return nil

@@ -152,7 +152,8 @@ func TestIgnoredErrorDoesNotCommitPartOfTransaction(t *testing.T) {
 	f, attemptCount := newFixture(t, 1), 0
 	_, err := f.RunTransaction(t.Context(), func(transaction *Transaction) error {
 		_ = f.runIncrement(transaction)
-		if attemptCount++; attemptCount == 1 {
+		attemptCount++
+		if attemptCount == 1 {
 			var id int
 			require.NoError(t, transaction.QueryRow(t.Context(), "SELECT CONNECTION_ID()").Scan(&id))
 			_, _ = transaction.Exec(t.Context(), "KILL ?", id)

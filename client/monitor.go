@@ -107,7 +107,8 @@ func (m *monitor) runProbes(ctx context.Context, target *node, onProbe func()) {
 		}
 		m.mutex.Lock()
 		target.health.Store(int32(healthUnusable))
-		if target.probeErr = err; sqlclient.ClassifyError(err) == sqlclient.ConnectionLost {
+		target.probeErr = err
+		if sqlclient.ClassifyError(err) == sqlclient.ConnectionLost {
 			target.closeSockets()
 			target.socketContext, target.closeSockets = context.WithCancel(context.Background())
 		}
@@ -145,7 +146,8 @@ func (m *monitor) probeUntilFailure(ctx context.Context, target *node, onProbe f
 func (m *monitor) checkParty(party string) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.party = cmp.Or(m.party, party); m.party == party {
+	m.party = cmp.Or(m.party, party)
+	if m.party == party {
 		return nil
 	}
 	m.partyErr = fmt.Errorf("%w: %q and %q", ErrMixedParties, m.party, party)

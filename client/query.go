@@ -48,7 +48,8 @@ func (r *Rows) Err() error { return r.rows.Err() }
 
 // Close releases the result. It may be called more than once.
 func (r *Rows) Close() error {
-	if r.isClosed = true; r.conn != nil {
+	r.isClosed = true
+	if r.conn != nil {
 		defer r.conn.Close()
 	}
 	return r.rows.Close()
@@ -105,8 +106,10 @@ func (c *Client) QueryAfter(ctx context.Context, height proof.Height, query stri
 			conn.Close()
 			return err
 		}
-		if result.conn = conn.Conn; result.IsStale {
-			if conn.node.markStale(); c.monitor.findBestHealth() == healthCurrent {
+		result.conn = conn.Conn
+		if result.IsStale {
+			conn.node.markStale()
+			if c.monitor.findBestHealth() == healthCurrent {
 				result.Close()
 				return retryableError{fmt.Errorf("%s is stale at height %d", conn.node.config.Addr, result.Height)}
 			}
@@ -131,7 +134,8 @@ func (s session) waitForHeight(ctx context.Context, height proof.Height) error {
 
 func (s session) queryWithLabel(ctx context.Context, query string, arguments []any) (_ *Rows, err error) {
 	result := &Rows{}
-	if result.rows, err = s.QueryContext(ctx, query, arguments...); err != nil { //nolint:rowserrcheck // The caller iterates.
+	result.rows, err = s.QueryContext(ctx, query, arguments...) //nolint:rowserrcheck // The caller iterates.
+	if err != nil {
 		return nil, s.markRetryable(err)
 	}
 	names, err := result.rows.Columns()

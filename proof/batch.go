@@ -104,7 +104,8 @@ func DecodeBatch(encoded []byte) (*Batch, error) {
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("decode batch at height=%d: %w", header.Height, err)
 	}
-	if batch.commitContent(&header); header != batch.Header {
+	batch.commitContent(&header)
+	if header != batch.Header {
 		return nil, NewInvalidError("content of the batch at height=%d: expected header hash %s, actual %s",
 			header.Height, batch.Header.Hash(), header.Hash())
 	}

@@ -127,7 +127,8 @@ func (receipt *Receipt) Verify(trust *Trust) (VerifiedReceipt, error) {
 	if err != nil {
 		return VerifiedReceipt{}, fmt.Errorf("outcome at position=%d: %w", receipt.Position, err)
 	}
-	if verified.VerifiedBatch, err = receipt.verifyBatch(trust, outcomesRoot); err != nil {
+	verified.VerifiedBatch, err = receipt.verifyBatch(trust, outcomesRoot)
+	if err != nil {
 		return VerifiedReceipt{}, err
 	}
 	return verified, nil

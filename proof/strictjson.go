@@ -77,7 +77,8 @@ func readJSONValue(decoder *json.Decoder) (any, error) {
 			if _, exists := members[name]; exists {
 				return nil, fmt.Errorf("duplicate member %q", name)
 			}
-			if members[name], err = readJSONValue(decoder); err != nil {
+			members[name], err = readJSONValue(decoder)
+			if err != nil {
 				return nil, err
 			}
 		}

@@ -217,7 +217,8 @@ func appendOptionalHash(buffer []byte, hash Hash) []byte {
 
 func readOptionalHash(reader *canon.Reader) (hash Hash) {
 	if reader.ReadBool() {
-		if hash = ReadHash(reader); hash.IsZero() {
+		hash = ReadHash(reader)
+		if hash.IsZero() {
 			reader.Failf("optional hash is present but zero")
 		}
 	}

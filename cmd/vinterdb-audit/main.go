@@ -76,7 +76,8 @@ func (session *session) setOnlineAction(command *cobra.Command, action func(*aud
 	stallTimeout := command.Flags().Duration("timeout", auditor.DefaultStallTimeout, "fail if the verifier sends no data for this long")
 	requireFlags(command, "url")
 	session.setAction(command, func([]string) (*offline.Report, error) {
-		if options.Token = cmp.Or(options.Token, os.Getenv("VINTERDB_TOKEN")); options.Token == "" {
+		options.Token = cmp.Or(options.Token, os.Getenv("VINTERDB_TOKEN"))
+		if options.Token == "" {
 			return nil, errors.New("a token is required: set --token or VINTERDB_TOKEN")
 		}
 		if *stallTimeout <= 0 {

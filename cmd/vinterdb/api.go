@@ -43,7 +43,8 @@ func addAPIFlags(command *cobra.Command, role proof.Role) (resolveClients func()
 		}
 		clients = make([]*apiclient.Client, len(targets))
 		for index, target := range targets {
-			if clients[index], err = apiclient.New(target); err != nil {
+			clients[index], err = apiclient.New(target)
+			if err != nil {
 				return nil, err
 			}
 		}

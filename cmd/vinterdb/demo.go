@@ -20,7 +20,8 @@ func newDemoCommand() *cobra.Command {
 	command.Flags().StringVar(&options.OutputDirectory, "output", "", "missing or empty `directory` in which to keep the proofs and evidence")
 	command.Flags().IntVar(&options.BasePort, "base-port", 0, "first loopback port (default a free range)")
 	command.RunE = func(*cobra.Command, []string) (err error) {
-		if options.Binary, err = os.Executable(); err != nil {
+		options.Binary, err = os.Executable()
+		if err != nil {
 			return err
 		}
 		options.Output = command.OutOrStdout()

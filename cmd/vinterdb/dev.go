@@ -57,7 +57,8 @@ func newDevCommand() *cobra.Command {
 			}
 		}
 		options.DataDirectory = *dataDirectory
-		if options.Binary, err = os.Executable(); err != nil {
+		options.Binary, err = os.Executable()
+		if err != nil {
 			return err
 		}
 		options.OnUnexpectedExit = func(node cluster.Node, state *os.ProcessState) {

@@ -28,7 +28,8 @@ func newFeedCommand() *cobra.Command {
 	command.Flags().BoolVarP(&consumer.IsFollowing, "follow", "f", false, "keep waiting for new changes")
 	cursorPath := command.Flags().String("cursor-file", "", "resume from this file if it exists, and keep it current")
 	command.RunE = func(_ *cobra.Command, tables []string) (err error) {
-		if consumer.Nodes, err = resolveClients(); err != nil {
+		consumer.Nodes, err = resolveClients()
+		if err != nil {
 			return err
 		}
 		consumer.Tables = tables

@@ -29,7 +29,8 @@ func addExportFlags(command *cobra.Command) {
 		} else if !flags.Changed("export") {
 			return errors.New("--trusted-statement requires --export")
 		}
-		if options.Genesis, options.Trust, err = offline.LoadTrust(*genesisPath, *statementPath); err != nil {
+		options.Genesis, options.Trust, err = offline.LoadTrust(*genesisPath, *statementPath)
+		if err != nil {
 			return err
 		}
 		options.Progress = cli.NewProgress(command.ErrOrStderr()).Printf

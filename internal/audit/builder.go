@@ -60,7 +60,8 @@ func buildDocumentOnce[T any](ctx context.Context, prover *Prover, query *Query,
 		bitmapPool: prover.bitmapPool, bitmaps: map[table.ID]*pooledBitmap{},
 	}
 	defer builder.close()
-	if builder.snapshot, err = builder.State.SnapshotAt(height); err != nil {
+	builder.snapshot, err = builder.State.SnapshotAt(height)
+	if err != nil {
 		return nil, err
 	}
 	builder.newest = builder.proveState(builder.statement.LastHeight)
@@ -90,7 +91,8 @@ func (builder *builder) recordError(err error) (hasFailed bool) {
 // chargeBytes accounts for one JSON object with contentBytes of binary data and hashCount hashes.
 func (builder *builder) chargeBytes(contentBytes, hashCount int) {
 	const objectOverheadBytes, quotedHashBytes = 32, 2*merkle.HashSize + 3
-	if builder.remainingBytes -= objectOverheadBytes + 2*contentBytes + hashCount*quotedHashBytes; builder.remainingBytes < 0 {
+	builder.remainingBytes -= objectOverheadBytes + 2*contentBytes + hashCount*quotedHashBytes
+	if builder.remainingBytes < 0 {
 		builder.recordError(fmt.Errorf("%w: the proof would exceed %d bytes; request fewer keys or heights, or export the table",
 			ErrInvalidQuery, builder.MaxDocumentBytes))
 	}

@@ -28,7 +28,8 @@ type partPool map[reflect.Type][]reflect.Value
 // edits within those only break hashes and signatures.
 func listParts(value reflect.Value) (parts []reflect.Value) {
 	var children []reflect.Value
-	switch value = reflect.Indirect(value); {
+	value = reflect.Indirect(value)
+	switch {
 	case !value.IsValid() || value.Type().PkgPath() == reflect.TypeFor[proof.Hash]().PkgPath() || value.Type() == reflect.TypeFor[[]proof.Hash]():
 	case value.Kind() == reflect.Struct:
 		for _, field := range value.Fields() {

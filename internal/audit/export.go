@@ -101,7 +101,8 @@ func (exporter *exporter) writeFromScan(firstLeaf uint64) error {
 			leaves[leafIndex].Set(index)
 		}
 	}
-	if versions.Close(); versions.Err() != nil {
+	versions.Close()
+	if versions.Err() != nil {
 		return versions.Err()
 	}
 	for _, leafIndex := range slices.Sorted(maps.Keys(leaves)) {

@@ -195,7 +195,8 @@ func (stream *responseStream) Write(content []byte) (written int, err error) {
 		stream.response.Header().Set("Trailer", ErrorTrailer)
 	}
 	for written < len(content) && err == nil {
-		if stream.setDeadline(time.Now().Add(writeTimeout)); stream.ctx.Err() != nil {
+		stream.setDeadline(time.Now().Add(writeTimeout))
+		if stream.ctx.Err() != nil {
 			return written, stream.ctx.Err()
 		}
 		var count int

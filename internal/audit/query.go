@@ -64,7 +64,8 @@ func (query *Query) ParseTableName() (name history.Name, err error) {
 func (query *Query) EncodeRange(schema *table.Schema) (keyRange claim.KeyRange, err error) {
 	index := schema.GetIndex(table.PrimaryIndex)
 	if query.Index != "" {
-		if index = schema.FindIndex(query.Index); index == nil {
+		index = schema.FindIndex(query.Index)
+		if index == nil {
 			var names []string
 			for _, existing := range schema.ListIndexes() {
 				names = append(names, existing.Name)
@@ -80,7 +81,8 @@ func (query *Query) EncodeRange(schema *table.Schema) (keyRange claim.KeyRange, 
 		from, to = query.Key, query.Key
 	}
 	keyRange.Index = index.ID
-	if keyRange.From, err = encodeBound(schema, index, from); err != nil {
+	keyRange.From, err = encodeBound(schema, index, from)
+	if err != nil {
 		return keyRange, err
 	}
 	keyRange.To, err = encodeBound(schema, index, to)

@@ -91,7 +91,8 @@ func buildReplayPlan(store *ledger.Store, statement proof.QuorumStatement, heigh
 	plan = &ReplayPlan{Envelope: proof.NewEnvelope(TypeReplay, history.Latest().NetworkID), Height: height}
 	if height > statement.LastHeight {
 		plan.Checkpoint = new(history.ProveCheckpoint(*checkpoint))
-		if plan.ConsistencyPath, err = store.ProveConsistency(statement.LastHeight, checkpoint.Height); err != nil {
+		plan.ConsistencyPath, err = store.ProveConsistency(statement.LastHeight, checkpoint.Height)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -42,7 +42,8 @@ func (builder *builder) proveRows() *claim.RowsDocument {
 			return document
 		}
 	}
-	if document.KeyIndex = builder.proveKeyRange(selection); builder.err != nil {
+	document.KeyIndex = builder.proveKeyRange(selection)
+	if builder.err != nil {
 		return nil
 	}
 	keys, err := claim.VerifyCandidateKeys(document.KeyIndex, &builder.statement.Statement, schema, selection)

@@ -68,7 +68,8 @@ func readManifest(directory string) (manifest Manifest, err error) {
 
 // writeManifest completes the backup in directory, whose state is in the subdirectory stateName.
 func writeManifest(directory, stateName string, manifest Manifest) error {
-	if manifest.Version = initialVersion; stateName == historyDirectoryName {
+	manifest.Version = initialVersion
+	if stateName == historyDirectoryName {
 		manifest.Version = historyVersion
 	}
 	content, err := json.MarshalIndent(manifest, "", "  ")

@@ -127,7 +127,8 @@ func (c *client) runOperation(ctx context.Context, kind operationKind, intendedS
 			}
 			err = c.attemptWrite(w)
 		}
-		if result.isSuccessful = err == nil; result.isSuccessful {
+		result.isSuccessful = err == nil
+		if result.isSuccessful {
 			break
 		}
 		class := sqlclient.ClassifyError(err)

@@ -106,7 +106,8 @@ func (b *Benchmark) publishPlan(ctx context.Context) (startTime time.Time, _ err
 // RunWorker waits for a coordinator's plan and sends the load of the replica node nodeName. Of its own
 // options only ThreadCount applies. Its report covers that node's clients, and has only the check of their answers.
 func (b *Benchmark) RunWorker(ctx context.Context, nodeName string) (report *Report, err error) {
-	if b.share, err = b.target.findWorkerShare(nodeName); err != nil {
+	b.share, err = b.target.findWorkerShare(nodeName)
+	if err != nil {
 		return nil, err
 	}
 	startTime, err := b.adoptPlan(ctx)
@@ -198,7 +199,8 @@ func readMessage[Message any](conn *sqlclient.Conn, name string) (message Messag
 // waitForMessage polls for maintenanceTimeout until isCurrent accepts message. The table need not exist yet.
 func waitForMessage[Message any](ctx context.Context, conn *sqlclient.Conn, name string, message *Message, isCurrent func() bool) (err error) {
 	for deadline := time.Now().Add(maintenanceTimeout); ; {
-		if *message, err = readMessage[Message](conn, name); err == nil {
+		*message, err = readMessage[Message](conn, name)
+		if err == nil {
 			if isCurrent() {
 				return nil
 			}

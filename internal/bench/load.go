@@ -133,7 +133,8 @@ func (b *Benchmark) reuseTables(ctx context.Context, conn *sqlclient.Conn) error
 		return err
 	}
 	b.groupCount = lastTrade / tradesPerGroup
-	if b.model.expected, err = b.readContent(ctx, dsns); err != nil {
+	b.model.expected, err = b.readContent(ctx, dsns)
+	if err != nil {
 		return err
 	}
 	if actual := b.model.expected; len(actual.prices) < b.options.PriceCount || len(actual.balances) < b.options.AccountCount {

@@ -49,13 +49,15 @@ func (s *loopSocket) Read(buffer []byte) (int, error) {
 		if !t.isReadable {
 			t.isWaitingToRead = true
 			t.yield(struct{}{})
-			if t.isWaitingToRead = false; !t.isReadable {
+			t.isWaitingToRead = false
+			if !t.isReadable {
 				return 0, os.ErrDeadlineExceeded
 			}
 		}
 		size, errno := s.transferBytes(unix.SYS_READ, buffer)
 		// A short read has emptied the socket, so the next byte triggers a new event.
-		switch t.isReadable = size == len(buffer); {
+		t.isReadable = size == len(buffer)
+		switch {
 		case errno == unix.EAGAIN:
 		case errno != 0:
 			return 0, errno

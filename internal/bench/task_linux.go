@@ -68,7 +68,8 @@ func runTasks(tasks []*task) error {
 		}
 		for _, event := range events[:readyCount] {
 			t := tasks[event.Fd]
-			if t.isReadable = true; t.isWaitingToRead {
+			t.isReadable = true
+			if t.isWaitingToRead {
 				loop.resumeTask(t)
 			}
 		}
@@ -76,7 +77,8 @@ func runTasks(tasks []*task) error {
 		for len(loop.sleepers) > 0 && !loop.sleepers[0].wakeTime.After(now) {
 			loop.resumeTask(heap.Pop(&loop.sleepers).(*task))
 		}
-		if eventCount += readyCount; now.After(checkTime) {
+		eventCount += readyCount
+		if now.After(checkTime) {
 			isCoalescing = len(tasks) >= coalescingTaskCount && eventCount >= coalescingEventCount
 			eventCount, checkTime = 0, now.Add(deadlineCheckInterval)
 			for _, t := range tasks {

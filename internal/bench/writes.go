@@ -80,7 +80,8 @@ func (g *generator) drawWriteKind(workload Workload) operationKind {
 	}
 	remainder := g.random.Float64()
 	for kind, share := range writeShares {
-		if remainder -= share; remainder < 0 {
+		remainder -= share
+		if remainder < 0 {
 			return operationKind(kind)
 		}
 	}

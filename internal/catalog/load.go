@@ -177,7 +177,8 @@ func (catalog *Catalog) addJob(values rowValues) (err error) {
 		Table: table.ID(values[0].Uint()), Position: proof.Position(values[2].Uint()), Party: proof.PartyID(values[3].Uint()),
 		Cursor: values[4].Bytes(), RowCount: values[5].Uint(), StepTime: proof.Timestamp(values[6].Uint()),
 	}
-	if job.Target, err = table.DecodeSchema(values[1].Bytes()); err != nil {
+	job.Target, err = table.DecodeSchema(values[1].Bytes())
+	if err != nil {
 		return err
 	}
 	current := catalog.tables[job.Table]
@@ -185,7 +186,8 @@ func (catalog *Catalog) addJob(values rowValues) (err error) {
 		return fmt.Errorf("job refers to unknown table ID %d", job.Table)
 	}
 	if !job.IsRewrite() {
-		if job.Working, err = BuildWorkingSchema(current.Schema, job.Target); err != nil {
+		job.Working, err = BuildWorkingSchema(current.Schema, job.Target)
+		if err != nil {
 			return err
 		}
 	}

@@ -36,7 +36,8 @@ func PrintChanges(ctx context.Context, consumer Consumer, output io.Writer, curs
 	}
 	hasEvents := false
 	consumer.HandleEvent = func(operation Operation, line []byte) error {
-		if hasEvents = true; time.Since(saveTime) > cursorSaveInterval {
+		hasEvents = true
+		if time.Since(saveTime) > cursorSaveInterval {
 			if err := saveCursor(); err != nil {
 				return err
 			}

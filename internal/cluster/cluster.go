@@ -73,10 +73,12 @@ func Open(options Options) (_ *Cluster, err error) {
 			options.RoundTrip, options.CoresPerPartyNode, options.CacheMiB)
 	}
 	c := &Cluster{options: options, processes: map[string]*process{}}
-	if c.DataDirectory, err = filepath.Abs(options.DataDirectory); err != nil {
+	c.DataDirectory, err = filepath.Abs(options.DataDirectory)
+	if err != nil {
 		return nil, err
 	}
-	if c.directoryLock, err = lockDirectory(c.DataDirectory); err != nil {
+	c.directoryLock, err = lockDirectory(c.DataDirectory)
+	if err != nil {
 		return nil, err
 	}
 	c.proxies = newNetwork()
@@ -87,7 +89,8 @@ func Open(options Options) (_ *Cluster, err error) {
 }
 
 func (c *Cluster) prepareNetwork() (err error) {
-	if c.Topology, err = resolveTopology(c.DataDirectory, c.options.Topology); err != nil {
+	c.Topology, err = resolveTopology(c.DataDirectory, c.options.Topology)
+	if err != nil {
 		return err
 	}
 	// Scripts take the existence of cluster.json as the signal that the network is ready.
@@ -95,7 +98,8 @@ func (c *Cluster) prepareNetwork() (err error) {
 		return err
 	}
 	plans := c.Topology.planNodes()
-	if c.cpusByNode, err = assignCPUs(plans, c.options.CoresPerPartyNode); err != nil {
+	c.cpusByNode, err = assignCPUs(plans, c.options.CoresPerPartyNode)
+	if err != nil {
 		return err
 	}
 	peerAddresses, err := c.startProxies(plans)
@@ -223,7 +227,8 @@ func (c *Cluster) StartNode(name string, command ...string) error {
 	}
 	c.processes[name] = started
 	c.exitWatchers.Go(func() {
-		if <-started.exited; !started.isTerminating.Load() && c.options.OnUnexpectedExit != nil {
+		<-started.exited
+		if !started.isTerminating.Load() && c.options.OnUnexpectedExit != nil {
 			c.options.OnUnexpectedExit(member, started.command.ProcessState)
 		}
 	})

@@ -106,7 +106,8 @@ func (c *Cluster) prepareFiles(plans []nodePlan, peerAddresses map[string]map[st
 func (c *Cluster) createGenesis(path string, plans []nodePlan) (_ *proof.Genesis, err error) {
 	genesis := &proof.Genesis{Version: proof.FormatVersion, Name: "dev", Limits: proof.DefaultLimits(), Databases: []string{Database}}
 	for _, plan := range plans {
-		if plan.PublicKey, err = loadOrGenerateKey(c.GetKeyFile(plan.Name)); err != nil {
+		plan.PublicKey, err = loadOrGenerateKey(c.GetKeyFile(plan.Name))
+		if err != nil {
 			return nil, err
 		}
 		if plan.Role == proof.RoleLog {
@@ -180,7 +181,8 @@ func (c *Cluster) prepareNode(plan nodePlan, peerAddresses map[string]string) (N
 		if path == "" {
 			continue
 		}
-		if secrets[path], err = loadOrGenerate(path, node.LoadSecretFile, node.GenerateSecretFile); err != nil {
+		secrets[path], err = loadOrGenerate(path, node.LoadSecretFile, node.GenerateSecretFile)
+		if err != nil {
 			return Node{}, err
 		}
 	}

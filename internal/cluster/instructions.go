@@ -19,7 +19,8 @@ var plainShellWord = regexp.MustCompile(`^[\w./=:@+-]+$`)
 func FormatCommand(arguments ...string) string {
 	words := make([]string, len(arguments))
 	for index, argument := range arguments {
-		if words[index] = argument; !plainShellWord.MatchString(argument) {
+		words[index] = argument
+		if !plainShellWord.MatchString(argument) {
 			words[index] = "'" + strings.ReplaceAll(argument, "'", `'\''`) + "'"
 		}
 	}

@@ -107,7 +107,8 @@ func resolveTopology(directory string, requested Topology) (Topology, error) {
 	if err := stored.validate(); err != nil {
 		return Topology{}, fmt.Errorf("%s: %w", path, err)
 	}
-	if requested = requested.WithDefaults(stored.Topology); requested != stored.Topology {
+	requested = requested.WithDefaults(stored.Topology)
+	if requested != stored.Topology {
 		return Topology{}, fmt.Errorf("%s holds a network with %v; for %v choose another --data-dir", directory, stored.Topology, requested)
 	}
 	if err := waitForFreePorts(stored.Topology); err != nil {

@@ -47,7 +47,8 @@ type throughputPoint struct {
 
 func (console *Console) describeNetwork(ctx context.Context, request apiRequest) (*networkDescription, error) {
 	windowSeconds, err := request.parseNumber("window")
-	if windowSeconds = cmp.Or(windowSeconds, minWindowSeconds); err != nil || windowSeconds < minWindowSeconds || windowSeconds > maxWindowSeconds {
+	windowSeconds = cmp.Or(windowSeconds, minWindowSeconds)
+	if err != nil || windowSeconds < minWindowSeconds || windowSeconds > maxWindowSeconds {
 		return nil, fmt.Errorf("%w: window=%q, expected seconds in [%d, %d]", audit.ErrInvalidQuery, request.Get("window"), minWindowSeconds, maxWindowSeconds)
 	}
 	sample, err := console.monitor.waitForSample(ctx)

@@ -66,14 +66,17 @@ type selection struct {
 }
 
 func (console *Console) selectTable(request apiRequest) (selected selection, err error) {
-	if selected.query, err = request.parseTableQuery(); err != nil {
+	selected.query, err = request.parseTableQuery()
+	if err != nil {
 		return selected, err
 	}
-	if selected.snapshot, err = console.openSnapshot(selected.query); err != nil {
+	selected.snapshot, err = console.openSnapshot(selected.query)
+	if err != nil {
 		return selected, err
 	}
 	name, err := selected.query.ParseTableName()
-	if selected.Table = selected.snapshot.Catalog().FindTable(name.Database, name.Table); selected.Table == nil || catalog.IsReservedDatabase(name.Database) {
+	selected.Table = selected.snapshot.Catalog().FindTable(name.Database, name.Table)
+	if selected.Table == nil || catalog.IsReservedDatabase(name.Database) {
 		err = fmt.Errorf("%w: table %q does not exist at height=%d", audit.ErrNotFound, selected.query.Table, selected.snapshot.Height())
 	}
 	return selected, err

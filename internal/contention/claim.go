@@ -28,8 +28,11 @@ func (ticket *Ticket) claimRows(ctx context.Context, progress txn.Progress, requ
 		}
 		for _, row := range granted {
 			lock := &rowLock{row: newRowID(row.Schema.ID, row.Key), columns: table.AllColumns, owner: ticket}
-			if len(claimed) < request.Count && locks.tryLock(lock) {
-				ticket.locks, claimed = append(ticket.locks, lock), append(claimed, row)
+			if len(claimed) < request.Count {
+				isAcquired := locks.tryLock(lock)
+				if isAcquired {
+					ticket.locks, claimed = append(ticket.locks, lock), append(claimed, row)
+				}
 			}
 		}
 		if len(claimed) == request.Count {

@@ -124,7 +124,8 @@ func (r *Reader) readBlock() error {
 	size := 0
 	for size < len(block) && !r.isAtEnd {
 		count, err := r.input.Read(block[size:])
-		if size, r.isAtEnd = size+count, errors.Is(err, io.EOF); err != nil && !r.isAtEnd {
+		size, r.isAtEnd = size+count, errors.Is(err, io.EOF)
+		if err != nil && !r.isAtEnd {
 			return err
 		}
 	}
@@ -139,7 +140,8 @@ func (r *Reader) parseRecord() (remaining, problem string) {
 	for len(r.fields) < maxFieldCount {
 		var field Field
 		field, remaining, problem = r.parseField(r.skipSpaces(remaining))
-		if r.fields = append(r.fields, field); problem != "" {
+		r.fields = append(r.fields, field)
+		if problem != "" {
 			return remaining, problem
 		}
 		remaining = r.skipSpaces(remaining)
@@ -147,7 +149,8 @@ func (r *Reader) parseRecord() (remaining, problem string) {
 			return remaining[size:], ""
 		}
 		var hasSeparator bool
-		if remaining, hasSeparator = strings.CutPrefix(remaining, r.format.Separator); !hasSeparator {
+		remaining, hasSeparator = strings.CutPrefix(remaining, r.format.Separator)
+		if !hasSeparator {
 			return remaining, "text follows the closing quote; a quote inside a quoted value must be doubled"
 		}
 	}
@@ -178,7 +181,8 @@ func (r *Reader) measureTerminator(text string) int {
 
 func (r *Reader) parseField(text string) (field Field, remaining, problem string) {
 	quote, escape := r.format.Quote, r.format.Escape
-	if field.IsQuoted = quote != 0 && text != "" && text[0] == quote; field.IsQuoted {
+	field.IsQuoted = quote != 0 && text != "" && text[0] == quote
+	if field.IsQuoted {
 		text = text[1:]
 	}
 	// The value is decoded followed by text[start:end].
@@ -201,7 +205,8 @@ scan:
 			break scan
 		}
 	}
-	if field.Text = text[start:end]; decoded != nil {
+	field.Text = text[start:end]
+	if decoded != nil {
 		field.Text = string(decoded) + field.Text
 	}
 	switch raw := text[:end]; {

@@ -33,7 +33,8 @@ func describeRecords(input string, format Format, blockBytes int) string {
 		}
 		texts := make([]string, len(fields))
 		for index, field := range fields {
-			if texts[index] = field.Text; field.IsNull {
+			texts[index] = field.Text
+			if field.IsNull {
 				texts[index] = "<null>"
 			} else if field.IsQuoted {
 				texts[index] = "{" + field.Text + "}"

@@ -66,7 +66,8 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err := createEmptyDirectory(scenario.documentDirectory); err != nil {
 		return err
 	}
-	if scenario.network, err = openNetwork(options, filepath.Join(directory, "network")); err != nil {
+	scenario.network, err = openNetwork(options, filepath.Join(directory, "network"))
+	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, scenario.killNodes(), scenario.network.Close()) }()
@@ -103,7 +104,8 @@ func openNetwork(options Options, dataDirectory string) (*cluster.Cluster, error
 	const firstPort, portRange, attemptCount = 17000, 900, 100
 	topology := cluster.Topology{PartyCount: 3, ReplicaCount: 1, LogNodeCount: 3, BasePort: options.BasePort}
 	for attempt := 0; options.BasePort == 0 && attempt < attemptCount; attempt++ {
-		if topology.BasePort = firstPort + rand.IntN(portRange); cluster.CheckPortsFree(topology.BasePort, topology.CountPorts()) == nil {
+		topology.BasePort = firstPort + rand.IntN(portRange)
+		if cluster.CheckPortsFree(topology.BasePort, topology.CountPorts()) == nil {
 			break
 		}
 	}

@@ -51,7 +51,8 @@ func (scenario *scenario) forkLog(ctx context.Context) (err error) {
 	service.Show(branch)
 	alarms := make([]node.Alarm, len(partyNodes))
 	for index, member := range partyNodes {
-		if alarms[index], err = waitForForkAlarm(ctx, member); err != nil {
+		alarms[index], err = waitForForkAlarm(ctx, member)
+		if err != nil {
 			return err
 		}
 	}

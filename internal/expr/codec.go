@@ -99,12 +99,14 @@ func (decoder *Decoder) readNode(reader *canon.Reader, schema *table.Schema, nod
 	case depth > MaxDepth:
 		reader.Failf("nesting exceeds %d levels", MaxDepth)
 	case node.Operator == OpConstant:
-		if node.Value = table.ReadValue(reader); !isValidConstant(node.Value) {
+		node.Value = table.ReadValue(reader)
+		if !isValidConstant(node.Value) {
 			reader.Failf("decimal constant exceeds %d digits or scale %d", table.MaxDecimalPrecision, table.MaxDecimalScale)
 		}
 	case node.Operator == OpColumn || node.Operator == OpProposed:
 		id := table.ReadColumnID(reader)
-		if node.Slot, node.Column = schema.GetOrdinal(id), schema.GetColumn(id); node.Column == nil {
+		node.Slot, node.Column = schema.GetOrdinal(id), schema.GetColumn(id)
+		if node.Column == nil {
 			reader.Failf("table %s has no column with ID %d", schema.QualifiedName(), id)
 		}
 	case node.Operator == OpLookup:

@@ -84,7 +84,8 @@ func (evaluator *Evaluator) recordTypeError(node *Node, operand table.Value) tab
 
 // chargeWork reports whether the evaluation may continue.
 func (evaluator *Evaluator) chargeWork(units int) bool {
-	if evaluator.Work += uint64(units); evaluator.Work > evaluator.workLimit {
+	evaluator.Work += uint64(units)
+	if evaluator.Work > evaluator.workLimit {
 		evaluator.recordError(ErrWorkLimit)
 	}
 	return evaluator.err == nil

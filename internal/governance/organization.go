@@ -73,7 +73,8 @@ func initOrganization(directory string, descriptor Descriptor, deployment Deploy
 	secretNames := []string{tokenFileName}
 	if !descriptor.isLogNode() {
 		secretNames = append(secretNames, partySecretFileName, passwordFileName)
-		if descriptor.AdminKey, err = GenerateKey(filepath.Join(directory, AdminKeyFileName)); err != nil {
+		descriptor.AdminKey, err = GenerateKey(filepath.Join(directory, AdminKeyFileName))
+		if err != nil {
 			return err
 		}
 	}
@@ -84,7 +85,8 @@ func initOrganization(directory string, descriptor Descriptor, deployment Deploy
 	}
 	for index, config := range configs {
 		described := &descriptor.Nodes[index]
-		if described.PublicKey, err = GenerateKey(filepath.Join(directory, config.KeyFile)); err != nil {
+		described.PublicKey, err = GenerateKey(filepath.Join(directory, config.KeyFile))
+		if err != nil {
 			return err
 		}
 		if host, _, _ := net.SplitHostPort(described.Address); deployment.UsesTLS {

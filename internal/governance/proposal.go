@@ -71,7 +71,8 @@ func (proposal *Proposal) verify(genesis *proof.Genesis) (err error) {
 	if expected := genesis.NetworkID(); proposal.NetworkID != expected {
 		return proof.NewInvalidError("the proposal belongs to another network: expected network_id=%s, actual %s", expected, proposal.NetworkID)
 	}
-	if proposal.membership, err = node.ApplyChanges(genesis, proposal.History); err != nil {
+	proposal.membership, err = node.ApplyChanges(genesis, proposal.History)
+	if err != nil {
 		return err
 	}
 	if _, err := proposal.membership.Preview(&proposal.Change); err != nil {

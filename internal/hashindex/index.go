@@ -92,10 +92,12 @@ func Open(fileSystem vfs.FS, directory string, runLength uint64) (*Index, error)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if index.runs, err = durable.OpenArray(fileSystem, fileSystem.PathJoin(directory, "runs"), entriesFormat, entrySize); err != nil {
+	index.runs, err = durable.OpenArray(fileSystem, fileSystem.PathJoin(directory, "runs"), entriesFormat, entrySize)
+	if err != nil {
 		return nil, err
 	}
-	if index.tail, err = durable.OpenArray(fileSystem, fileSystem.PathJoin(directory, "tail"), entriesFormat, entrySize); err != nil {
+	index.tail, err = durable.OpenArray(fileSystem, fileSystem.PathJoin(directory, "tail"), entriesFormat, entrySize)
+	if err != nil {
 		return nil, errors.Join(err, index.runs.Close())
 	}
 	if err := errors.Join(index.runs.Truncate(runEntryCount), index.tail.Truncate(tailEntryCount)); err != nil {

@@ -42,7 +42,8 @@ func (s *source) formatInsert(rows *chunk, start, end int) string {
 	var names, assignments []string
 	for _, ordinal := range s.columns {
 		name := parse.QuoteIdentifier(s.schema.Columns[ordinal].Name)
-		if names = append(names, name); !s.schema.IsPrimaryKeyColumn(s.schema.Columns[ordinal].ID) {
+		names = append(names, name)
+		if !s.schema.IsPrimaryKeyColumn(s.schema.Columns[ordinal].ID) {
 			assignments = append(assignments, name+"=VALUES("+name+")")
 		}
 	}

@@ -74,7 +74,8 @@ func (notation *Notation) parseDatetime(text string, timeZone *time.Location) (t
 	if err != nil || timeOfDay >= 24*time.Hour {
 		return table.Value{}, errInvalidTime
 	}
-	if date = date.Add(timeOfDay); zone != "" && timeZone != nil {
+	date = date.Add(timeOfDay)
+	if zone != "" && timeZone != nil {
 		zoned, err := time.ParseInLocation("-0700", zone, time.UTC)
 		if err != nil {
 			return table.Value{}, errInvalidTime
@@ -156,7 +157,8 @@ func parseClock(text string) (clock table.Value, zone string, err error) {
 		}
 	}
 	clock, isValid := table.ParseTime(strconv.Itoa(hours) + ":" + parts[2] + ":" + cmp.Or(parts[3], "00") + "." + cmp.Or(parts[4], "0"))
-	switch zone = parts[6]; {
+	zone = parts[6]
+	switch {
 	case !isValid:
 		return clock, "", errInvalidTime
 	case zone == "Z" || zone == "UTC":

@@ -58,7 +58,8 @@ func loadRows(ctx context.Context, db *client.Client, rows *source, report *Repo
 	close(last.finished)
 	scanErr := l.scanChunks(ctx, func(next *chunk) (err error) {
 		if l.repetition == "" {
-			if l.repetition, err = l.chooseRepetition(ctx, next); err != nil {
+			l.repetition, err = l.chooseRepetition(ctx, next)
+			if err != nil {
 				return err
 			}
 		}
@@ -102,7 +103,8 @@ func (l *loader) loadChunk(ctx context.Context, rows *chunk, previous, own chunk
 		return err
 	}
 	report := l.report
-	if l.lastLine = rows.lines[len(rows.lines)-1]; result.WasCommittedEarlier {
+	l.lastLine = rows.lines[len(rows.lines)-1]
+	if result.WasCommittedEarlier {
 		report.ResumedRowCount += len(rows.lines)
 	} else {
 		report.RowCount += len(rows.lines)

@@ -43,7 +43,8 @@ func normalizeNumber(text, decimalMark string) (normalized string, isValid bool)
 		text, exponent = text[:index], "e"+text[index+1:]
 	}
 	whole, fraction, _ := strings.Cut(text, decimalMark)
-	if whole, isValid = removeThousandsSeparators(whole); !isValid || !isDigits(fraction) || len(whole)+len(fraction) == 0 {
+	whole, isValid = removeThousandsSeparators(whole)
+	if !isValid || !isDigits(fraction) || len(whole)+len(fraction) == 0 {
 		return "", false
 	} else if exponent != "" && !strings.HasPrefix(text, whole) {
 		return "", false // A mantissa has no thousands.

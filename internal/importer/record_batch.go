@@ -60,7 +60,8 @@ func (batch *recordBatch) convertRecords() {
 	var encoded []byte
 	for recordIndex := range batch.records {
 		current, keyCount := &batch.records[recordIndex], len(batch.keys)
-		if current.problems, current.keys = batch.convertRecord(row, current.line, current.fields), nil; len(current.problems) > 0 {
+		current.problems, current.keys = batch.convertRecord(row, current.line, current.fields), nil
+		if len(current.problems) > 0 {
 			continue
 		}
 		for _, index := range batch.uniqueIndexes {
@@ -69,7 +70,8 @@ func (batch *recordBatch) convertRecords() {
 				batch.keys = append(batch.keys, uniqueKey{index: index, hash: maphash.Bytes(batch.seed, encoded) + uint64(index.ID)})
 			}
 		}
-		if current.keys = batch.keys[keyCount:]; len(current.keys) == 0 && batch.options.UpdatesExisting {
+		current.keys = batch.keys[keyCount:]
+		if len(current.keys) == 0 && batch.options.UpdatesExisting {
 			current.problems = []error{fmt.Errorf("line %d has an empty key, so each run of --update would insert it again", current.line)}
 		}
 	}

@@ -29,7 +29,8 @@ type source struct {
 
 func openSource(file *io.SectionReader, destination *target, options Options, report *Report) (_ *source, err error) {
 	s := &source{target: destination, options: options, file: file, notation: options.Notation}
-	if s.header, err = findHeader(file, s.schema, options); err != nil {
+	s.header, err = findHeader(file, s.schema, options)
+	if err != nil {
 		return nil, err
 	} else if err := s.header.checkColumns(s.schema, report); err != nil {
 		return nil, err

@@ -100,7 +100,8 @@ func (pass *validation) scanBatches(ctx context.Context) error {
 	err := pass.scanRecords(ctx, func(line int, fields []delimited.Field) error {
 		if isFull := current.addRecord(line, fields); isFull {
 			startBatch()
-			if current = <-free; current == nil {
+			current = <-free
+			if current == nil {
 				return context.Canceled // The merger has failed.
 			}
 		}

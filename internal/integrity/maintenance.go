@@ -114,7 +114,8 @@ func (scrubber *scrubber) run(ctx context.Context) error {
 			byteCount += encodedSize + scrubBatchOverheadBytes
 		}
 		delay := scrubStepInterval
-		if passDuration += delay; height >= scrubber.store.CheckpointHeight() {
+		passDuration += delay
+		if height >= scrubber.store.CheckpointHeight() {
 			delay, height, passDuration = min(max(scrubPauseFactor*passDuration, minScrubPause), maxScrubPause), 0, 0
 		} else if time.Since(cursorSavedAt) >= scrubCursorSaveInterval {
 			if err := scrubCursorFormat.WriteFile(runtime.FS, cursorPath, canon.AppendUint64(nil, height)); err != nil {

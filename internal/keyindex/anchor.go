@@ -68,7 +68,8 @@ func (run *run) proveRange(selection keyrun.Range, remainingBytes *int) (runProo
 		return runProof, err
 	}
 	tree := run.findSection(selection.SectionID).newReader()
-	if runProof.FirstBlock, err = tree.findBlock(selection.Lower); err != nil {
+	runProof.FirstBlock, err = tree.findBlock(selection.Lower)
+	if err != nil {
 		return runProof, err
 	}
 	end := runProof.FirstBlock
@@ -78,7 +79,8 @@ func (run *run) proveRange(selection keyrun.Range, remainingBytes *int) (runProo
 		if err != nil {
 			return runProof, err
 		}
-		if *remainingBytes -= len(block); *remainingBytes < 0 {
+		*remainingBytes -= len(block)
+		if *remainingBytes < 0 {
 			return runProof, ErrRangeTooLarge
 		}
 		runProof.Blocks = append(runProof.Blocks, bytes.Clone(block))

@@ -70,7 +70,8 @@ func (manifest manifest) encode() []byte {
 			buffer = run.append(buffer)
 		}
 		output := manifest.mergeOutputs[level]
-		if buffer = canon.AppendBool(buffer, output != nil); output != nil {
+		buffer = canon.AppendBool(buffer, output != nil)
+		if output != nil {
 			buffer = output.append(buffer)
 		}
 	}
@@ -131,7 +132,8 @@ func (storage *storage) loadManifest() (manifest, error) {
 		return manifest{}, err
 	}
 	for _, run := range loaded.listAllRuns() {
-		if run.isPersisted.Store(true); run.fileNumber == 0 {
+		run.isPersisted.Store(true)
+		if run.fileNumber == 0 {
 			continue
 		}
 		storage.lastFileNumber.Store(max(storage.lastFileNumber.Load(), run.fileNumber))

@@ -135,7 +135,8 @@ func (merge *merge) getOutput() *run {
 // close stops the merge and releases its reference to the output.
 func (merge *merge) close() {
 	merge.cancel()
-	if <-merge.done; merge.output != nil {
+	<-merge.done
+	if merge.output != nil {
 		releaseRuns(merge.output)
 	}
 }

@@ -50,7 +50,8 @@ func (sorter *sorter) addEntry(section *unsortedSection, key []byte, height proo
 	begin := len(sorter.keys)
 	sorter.keys = append(sorter.keys, key...)
 	section.entries = append(section.entries, unsortedEntry{binary.BigEndian.Uint64(prefix[:]), uint32(begin), uint32(len(sorter.keys)), height})
-	if sorter.entryCount++; len(sorter.keys)+sorter.entryCount*unsortedEntryBytes > sorter.storage.SortBytes {
+	sorter.entryCount++
+	if len(sorter.keys)+sorter.entryCount*unsortedEntryBytes > sorter.storage.SortBytes {
 		return sorter.spill()
 	}
 	return nil

@@ -106,7 +106,8 @@ func (writer *runWriter) finishSection(id keyrun.SectionID, completesIndex bool)
 	root := child{hash: merkle.EmptyRoot()}
 	isOpen := func(depth int) bool { return depth < len(writer.records) && len(writer.records[depth].hashes) > 0 }
 	for depth := 0; isOpen(depth); depth++ {
-		if root = writer.finishRecord(depth); isOpen(depth + 1) {
+		root = writer.finishRecord(depth)
+		if isOpen(depth + 1) {
 			writer.addChild(depth+1, root)
 		}
 	}

@@ -54,8 +54,11 @@ func (store *Store) SealBefore(ctx context.Context, cutoff proof.Timestamp, maxH
 		return err
 	}
 	numbers, err := listSegmentsBefore(store.options.FS, store.options.Directory, segmentSuffix, firstRetained)
-	if len(numbers) > 0 && !store.needsNewReader.Swap(true) {
-		err = store.writeSyncPoint()
+	if len(numbers) > 0 {
+		wasRequested := store.needsNewReader.Swap(true)
+		if !wasRequested {
+			err = store.writeSyncPoint()
+		}
 	}
 	for ; len(numbers) > 0 && err == nil; numbers = numbers[1:] {
 		err = store.sealSegment(ctx, numbers[0])

@@ -37,7 +37,8 @@ func ReadChanges(reader *canon.Reader, history *proof.MembershipHistory) *proof.
 
 // AppendOptionalCheckpoint appends a presence flag and then, unless it is nil, checkpoint.
 func AppendOptionalCheckpoint(buffer []byte, checkpoint *proof.Checkpoint) []byte {
-	if buffer = canon.AppendBool(buffer, checkpoint != nil); checkpoint == nil {
+	buffer = canon.AppendBool(buffer, checkpoint != nil)
+	if checkpoint == nil {
 		return buffer
 	}
 	return checkpoint.Append(buffer)

@@ -55,10 +55,12 @@ func (store *Store) recoverFiles() error {
 
 func (store *Store) restoreSyncPoint(point syncPoint) (err error) {
 	fileSystem := store.options.FS
-	if store.syncMark, err = syncMarkFormat.OpenFile(fileSystem, store.getPath(syncMarkFileName)); err != nil {
+	store.syncMark, err = syncMarkFormat.OpenFile(fileSystem, store.getPath(syncMarkFileName))
+	if err != nil {
 		return err
 	}
-	if store.index, err = durable.OpenArray(fileSystem, store.getPath(indexFileName), indexFormat, indexEntrySize); err != nil {
+	store.index, err = durable.OpenArray(fileSystem, store.getPath(indexFileName), indexFormat, indexEntrySize)
+	if err != nil {
 		return err
 	}
 	pruned, err := store.loadBase()

@@ -199,7 +199,8 @@ func (store *Store) applyTruncation(height proof.Height) (err error) {
 	staged := &store.staged
 	staged.header, staged.upcoming = proof.Header{}, nil
 	if height > 0 {
-		if staged.header, err = store.readStoredHeader(height); err != nil {
+		staged.header, err = store.readStoredHeader(height)
+		if err != nil {
 			return err
 		}
 	}

@@ -160,7 +160,8 @@ func (client *Client) ReportProgress(batch *proof.Batch) {
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
 	client.replayedHeight = batch.Header.Height
-	if client.unreportedBytes += len(batch.Encoded); client.unreportedBytes >= progressReportBytes && client.leader != nil {
+	client.unreportedBytes += len(batch.Encoded)
+	if client.unreportedBytes >= progressReportBytes && client.leader != nil {
 		client.leader.wakeWriter()
 	}
 }
@@ -245,7 +246,8 @@ func (client *Client) resetCloseTimer(current *session) {
 func (client *Client) readFrames(current *session) error {
 	for {
 		client.mutex.Lock()
-		if current.lastReceiveTime = time.Now(); current.lastReceiveTime.After(current.uploadEnd) {
+		current.lastReceiveTime = time.Now()
+		if current.lastReceiveTime.After(current.uploadEnd) {
 			current.uploadTime = 0
 		}
 		client.resetCloseTimer(current)

@@ -97,7 +97,8 @@ type Identity struct {
 
 // LoadIdentity reads the genesis, membership and key files that config names.
 func LoadIdentity(config Config) (identity Identity, err error) {
-	if identity.Genesis, err = proof.LoadGenesis(config.GenesisFile); err != nil {
+	identity.Genesis, err = proof.LoadGenesis(config.GenesisFile)
+	if err != nil {
 		return Identity{}, err
 	}
 	identity.Genesis.SignatureVerifier = new(signature.Verifier)
@@ -105,7 +106,8 @@ func LoadIdentity(config Config) (identity Identity, err error) {
 	if err != nil {
 		return Identity{}, err
 	}
-	if identity.PrivateKey, err = LoadKeyFile(config.KeyFile); err != nil {
+	identity.PrivateKey, err = LoadKeyFile(config.KeyFile)
+	if err != nil {
 		return Identity{}, err
 	}
 	publicKey := proof.PublicKey(identity.PrivateKey.Public().(ed25519.PublicKey))

@@ -139,10 +139,12 @@ func newRuntime(config Config, fs vfs.FS, logger *slog.Logger) (*Runtime, error)
 	if err := runtime.loadSecrets(); err != nil {
 		return nil, err
 	}
-	if runtime.Endpoint, err = identity.NewEndpoint(config, runtime.Logger); err != nil {
+	runtime.Endpoint, err = identity.NewEndpoint(config, runtime.Logger)
+	if err != nil {
 		return nil, err
 	}
-	if runtime.Alarms, err = OpenAlarmStore(fs, runtime.GetDataPath("alarms"), runtime.Logger, runtime.Now); err != nil {
+	runtime.Alarms, err = OpenAlarmStore(fs, runtime.GetDataPath("alarms"), runtime.Logger, runtime.Now)
+	if err != nil {
 		return nil, err
 	}
 	runtime.Retention, err = runtime.selectRetention()

@@ -157,7 +157,8 @@ func (network *testNetwork) connectParty(name string) *testParty {
 func (party *testParty) waitForLeader() (leader proof.Node) {
 	clustertest.WaitUntil(party.t, func() error {
 		var found bool
-		if leader, found = party.client.GetLeader(); !found {
+		leader, found = party.client.GetLeader()
+		if !found {
 			return logclient.ErrNoLeader
 		}
 		return nil

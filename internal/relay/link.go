@@ -105,7 +105,8 @@ func (link *link) sendSubscriptions(ctx context.Context, conn *transport.Conn) e
 		var err error
 		if isSelected := link.getState().isSubscribed(); isSelected && !isSubscribed {
 			prefix := logPrefix{height: store.Height()}
-			if prefix.root, err = store.RootAt(prefix.height); err == nil {
+			prefix.root, err = store.RootAt(prefix.height)
+			if err == nil {
 				isSubscribed, err = true, conn.Send(frameSubscribe, prefix.encode())
 			}
 		} else if !isSelected && isSubscribed {

@@ -23,7 +23,8 @@ func loadItems(b *testing.B) *replaytest.Ledger {
 	schema := ledger.CreateTable(1, newItemSchema("items"))
 	var writes []txbody.Write
 	for id := range int64(bulkRowCount) {
-		if writes = append(writes, insertItem(schema, id, id*7919%1_000_003, "a label of a typical length for an item")); len(writes) == 5000 {
+		writes = append(writes, insertItem(schema, id, id*7919%1_000_003, "a label of a typical length for an item"))
+		if len(writes) == 5000 {
 			ledger.CommitWrites(1, schema, writes...)
 			writes = writes[:0]
 		}

@@ -71,7 +71,8 @@ func FuzzReplay(f *testing.F) {
 		for run := range resultRoots {
 			ledger := newJobLedger(t, 10)
 			ledger.CommitTransaction(proof.Transaction{Party: 1, Body: firstBody})
-			if ledger.RunJobStep(); run == 1 {
+			ledger.RunJobStep()
+			if run == 1 {
 				ledger.Restart()
 			}
 			ledger.CommitTransaction(proof.Transaction{Party: 1, Body: secondBody})

@@ -143,7 +143,8 @@ func requireReproducible(t testing.TB, ledger *replaytest.Ledger, seed uint64) {
 			require.NoError(t, err)
 			end := min(len(ledger.Batches), int(store.Height())+1+random.IntN(2*node.restartPeriod))
 			replayBatches(t, ledger, store, node.workerCount, end)
-			if isComplete = end == len(ledger.Batches); random.IntN(3) == 0 {
+			isComplete = end == len(ledger.Batches)
+			if random.IntN(3) == 0 {
 				disk = disk.CrashClone(vfs.CrashCloneCfg{})
 			}
 			require.NoError(t, store.Close())
@@ -160,7 +161,8 @@ func replayBatches(t testing.TB, ledger *replaytest.Ledger, store *state.Store, 
 	var results []*replay.Result
 	if workerCount > 1 {
 		require.NoError(t, replayer.Run(t.Context(), readBatch, func(batch *proof.Batch, result *replay.Result) error {
-			if results = append(results, result); store.Height() != batch.Header.Height {
+			results = append(results, result)
+			if store.Height() != batch.Header.Height {
 				return fmt.Errorf("expected store height=%d, actual %d", batch.Header.Height, store.Height())
 			}
 			return nil

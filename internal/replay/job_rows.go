@@ -144,11 +144,13 @@ func (executor *executor) removeCopy(plan *jobPlan, change *rowChange) error {
 // rewrite it stages the converted row.
 func (executor *executor) migrateRow(plan *jobPlan, change *rowChange) (err error) {
 	target := plan.Target
-	if change.schema = target; change.newRow == nil {
+	change.schema = target
+	if change.newRow == nil {
 		return nil
 	}
 	if plan.IsRewrite() {
-		if change.key, change.newRow, err = executor.convertRow(plan, change.key, change.newRow); err != nil {
+		change.key, change.newRow, err = executor.convertRow(plan, change.key, change.newRow)
+		if err != nil {
 			return err
 		}
 	}
@@ -234,7 +236,8 @@ func (executor *executor) convertRow(plan *jobPlan, key, row []byte) (targetKey,
 			return nil, nil, newValueAbort(&table.ColumnError{Column: column, Err: err}).withRow(plan.Table, key)
 		}
 	}
-	if targetKey = executor.derivePrimaryKey(plan.Target, converted); !isValidKeyLength(targetKey) {
+	targetKey = executor.derivePrimaryKey(plan.Target, converted)
+	if !isValidKeyLength(targetKey) {
 		return nil, nil, newKeyLengthAbort().withRow(plan.Table, key)
 	}
 	executor.rowBuffer = plan.Target.AppendRow(executor.rowBuffer[:0], converted)

@@ -120,7 +120,8 @@ func (executor *executor) readStepRows(job *catalog.Job) (rows []state.Row, next
 			return rows, row.Key, nil
 		}
 		executor.meter.used += workPerLookup
-		if byteCount += len(row.Data); row.Data != nil {
+		byteCount += len(row.Data)
+		if row.Data != nil {
 			rows = append(rows, row)
 		}
 	}

@@ -109,7 +109,8 @@ func TestAlterTableUnderLoadKeepsEveryWrite(t *testing.T) {
 					for _, outcome := range ledger.AppendBatch(ledger.SignSubmission(ledger.GetReplica(2), transactions...)).Outcomes {
 						ledger.RequireCommitted(outcome)
 					}
-					if ledger.RunJobStep(); random.IntN(8) == 0 {
+					ledger.RunJobStep()
+					if random.IntN(8) == 0 {
 						ledger.Restart()
 					}
 				}

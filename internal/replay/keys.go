@@ -113,7 +113,8 @@ func (executor *executor) hasRows(prefix indexPrefix, value []byte, minCount int
 		return false, err
 	}
 	for i, _ := slices.BinarySearchFunc(staged, value, bytes.Compare); i < len(staged) && bytes.Equal(staged[i], value); i++ {
-		if minCount--; minCount == 0 {
+		minCount--
+		if minCount == 0 {
 			return true, nil
 		}
 	}

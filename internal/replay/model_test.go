@@ -142,7 +142,8 @@ func (model *model) executeTransaction(transaction *modelTransaction, position p
 		if abortCode != "" {
 			return modelOutcome{Code: abortCode}
 		}
-		if outcome.AffectedRows += affectedRows; columns != (modelColumns{}) {
+		outcome.AffectedRows += affectedRows
+		if columns != (modelColumns{}) {
 			for column, isWritten := range written[write.table][write.row[0]] {
 				columns[column] = columns[column] || isWritten
 			}
@@ -160,7 +161,8 @@ func (model *model) executeTransaction(transaction *modelTransaction, position p
 			}
 		}
 	}
-	if model.database = next; transaction.idempotencyKey != "" {
+	model.database = next
+	if transaction.idempotencyKey != "" {
 		model.idempotencyKeys[transaction.party][transaction.idempotencyKey] = position
 	}
 	return outcome

@@ -129,14 +129,16 @@ func (stages *pipeline) runStage(stage *serialStage, task func() error) {
 	stages.unlockAndShareWork()
 	err := task()
 	stages.mutex.Lock()
-	if stage.isRunning = false; err == nil {
+	stage.isRunning = false
+	if err == nil {
 		stage.height++
 	}
 	stages.recordError(err)
 }
 
 func (stages *pipeline) recordError(err error) {
-	if stages.err = cmp.Or(stages.err, err); err != nil {
+	stages.err = cmp.Or(stages.err, err)
+	if err != nil {
 		stages.cancel()
 	}
 }

@@ -60,7 +60,8 @@ func TestPipelineEqualsSerialReplayAndResumesAfterEachKindOfStop(t *testing.T) {
 			return batches[height-1], generator.Membership, nil
 		}
 		err := replayer.Run(ctx, readBatch, func(_ *proof.Batch, result *replay.Result) error {
-			if actual = append(actual, result.ResultLeaf); result.Height == stopHeight && errors.Is(expectedErr, errObserver) {
+			actual = append(actual, result.ResultLeaf)
+			if result.Height == stopHeight && errors.Is(expectedErr, errObserver) {
 				return errObserver
 			}
 			return nil

@@ -167,7 +167,8 @@ func (run *modelRun) generateTransaction(party proof.PartyID) *modelTransaction 
 		pointCount := random.IntN(4) / 2
 		for i := range pointCount + random.IntN(3)/2 {
 			read := modelRead{table: number, isPoint: i < pointCount, lower: random.Int64N(run.keyCount), columns: run.generateColumns()}
-			if read.upper = read.lower + 1; !read.isPoint {
+			read.upper = read.lower + 1
+			if !read.isPoint {
 				read.index, read.upper = random.IntN(3), read.lower+random.Int64N(4)
 			}
 			transaction.reads = append(transaction.reads, read)
@@ -245,7 +246,8 @@ func (run *modelRun) encodeTransaction(source *modelTransaction) proof.Transacti
 	}
 	body.Commands = map[string][]txbody.Command{"put": {putReportView}, "drop": {dropReportView}}[source.viewCommand]
 	transaction := replaytest.NewTransaction(source.party, &body)
-	if transaction.IdempotencyKey, transaction.Expiry = []byte(source.idempotencyKey), run.ledger.Now; source.isExpired {
+	transaction.IdempotencyKey, transaction.Expiry = []byte(source.idempotencyKey), run.ledger.Now
+	if source.isExpired {
 		transaction.Expiry--
 	}
 	return transaction

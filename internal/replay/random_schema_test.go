@@ -91,7 +91,8 @@ func (generator bodyGenerator) editSchema(schema *table.Schema) {
 			schema.Indexes[i].Unique, schema.Indexes[i].PrefixLengths = generator.IntN(2) == 0, chooseOne(generator, nil, []uint16{1})
 		}
 	case 10:
-		if schema.PrimaryKey = generator.generateColumns(schema); generator.IntN(8) == 0 {
+		schema.PrimaryKey = generator.generateColumns(schema)
+		if generator.IntN(8) == 0 {
 			schema.AddHiddenPrimaryKey()
 		}
 	case 11:

@@ -97,12 +97,14 @@ func wrapBatchError(prepared *Prepared, err error) error {
 
 // executeBatch decides the outcomes of batch and queues its writes. After an error, the batch has ended.
 func (replayer *Replayer) executeBatch(batch *openBatch) (err error) {
-	if batch.writer, err = replayer.store.Begin(); err != nil {
+	batch.writer, err = replayer.store.Begin()
+	if err != nil {
 		return wrapBatchError(batch.prepared, err)
 	}
 	replayer.executor.beginBatch(batch.writer, batch.prepared)
 	batch.result = new(Result)
-	if batch.result.Outcomes, err = replayer.computeOutcomes(batch.prepared, batch.result); err != nil {
+	batch.result.Outcomes, err = replayer.computeOutcomes(batch.prepared, batch.result)
+	if err != nil {
 		batch.writer.Abort(err)
 		return wrapBatchError(batch.prepared, err)
 	}
@@ -114,7 +116,8 @@ func (replayer *Replayer) executeBatch(batch *openBatch) (err error) {
 
 // commit applies and publishes an executed batch.
 func (batch *openBatch) commit() (err error) {
-	if batch.result.Result, err = batch.writer.Commit(batch.result.Outcomes); err != nil {
+	batch.result.Result, err = batch.writer.Commit(batch.result.Outcomes)
+	if err != nil {
 		return wrapBatchError(batch.prepared, err)
 	}
 	return nil
@@ -139,7 +142,8 @@ func (replayer *Replayer) computeOutcomes(prepared *Prepared, result *Result) (o
 	if err := executor.loadUsage(); err != nil {
 		return nil, err
 	}
-	if result.Submissions, err = executor.admitSubmissions(prepared); err != nil {
+	result.Submissions, err = executor.admitSubmissions(prepared)
+	if err != nil {
 		return nil, err
 	}
 	if err := executor.advanceJobs(prepared.hasEmptySubmission(result.Submissions)); err != nil {

@@ -38,7 +38,8 @@ func (executor *executor) admitSubmissions(prepared *Prepared) ([]SubmissionStat
 	executor.beginChanges(0)
 	for i := range prepared.submissions {
 		submission := &prepared.submissions[i]
-		if statuses[i] = submission.status; statuses[i] != Accepted {
+		statuses[i] = submission.status
+		if statuses[i] != Accepted {
 			continue
 		}
 		last, err := catalog.ReadSequence(executor.getData, submission.Node)
@@ -50,7 +51,8 @@ func (executor *executor) admitSubmissions(prepared *Prepared) ([]SubmissionStat
 		if err != nil {
 			return nil, err
 		}
-		if statuses[i] = checkSequence(last, submission.Submission); statuses[i] != Accepted {
+		statuses[i] = checkSequence(last, submission.Submission)
+		if statuses[i] != Accepted {
 			continue
 		}
 		accepted := catalog.Sequence{Incarnation: submission.Incarnation, Number: submission.Sequence}

@@ -50,7 +50,8 @@ func TestSubmissionsApplyAtMostOnce(t *testing.T) {
 				Transactions: []proof.Transaction{increment},
 			}
 			submission.Sign(ledger.History.Latest(), prooftest.DeriveKey(node.Name))
-			if submissions, expected = append(submissions, submission), append(expected, step.expected); len(submissions) == batchSize {
+			submissions, expected = append(submissions, submission), append(expected, step.expected)
+			if len(submissions) == batchSize {
 				submissions, actual = nil, append(actual, ledger.AppendBatch(submissions...).Submissions...)
 				ledger.Restart()
 			}

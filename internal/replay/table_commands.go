@@ -29,7 +29,8 @@ func (executor *executor) allocateTableID() (table.ID, error) {
 
 // installSchema stages schema, which it takes over, as the next version of its table.
 func (executor *executor) installSchema(schema *table.Schema, predecessor table.ID) (err error) {
-	if schema.Database, err = executor.checkFreeName(schema.Database, schema.Name, schema.ID); err != nil {
+	schema.Database, err = executor.checkFreeName(schema.Database, schema.Name, schema.ID)
+	if err != nil {
 		return err
 	}
 	// Every stored row has its key columns. Without fill values, deriving a key costs no more than the row's length.
@@ -83,7 +84,8 @@ func (run *commandRun) createTable(schema *table.Schema) (err error) {
 	if err := run.checkObjectQuota(); err != nil {
 		return err
 	}
-	if schema.ID, err = run.allocateTableID(); err != nil {
+	schema.ID, err = run.allocateTableID()
+	if err != nil {
 		return err
 	}
 	schema.Version, schema.Owner = 0, run.party.ID
@@ -117,7 +119,8 @@ func (run *commandRun) truncateTable(id table.ID) error {
 		return newAbort(proof.OutcomePermissionDenied, "append only").withTable(id)
 	}
 	schema := current.Schema.Clone()
-	if schema.ID, err = run.allocateTableID(); err != nil {
+	schema.ID, err = run.allocateTableID()
+	if err != nil {
 		return err
 	}
 	redirectForeignKeys(schema, id, schema.ID)

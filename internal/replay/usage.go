@@ -54,8 +54,11 @@ func (executor *executor) updateUsage(party proof.PartyID) *catalog.PartyUsage {
 
 // checkStorageQuota aborts if party is above its quota. One transaction or job step can overdraw it.
 func (executor *executor) checkStorageQuota(party proof.PartyID) error {
-	if executor.rules.CountsUsage() && executor.updateUsage(party).QuotaUsedBytes > executor.membership.Limits.GetPartyBytesPerHour() {
-		return newLimitAbort(DetailStorageQuota)
+	if executor.rules.CountsUsage() {
+		updatedUsage := executor.updateUsage(party)
+		if updatedUsage.QuotaUsedBytes > executor.membership.Limits.GetPartyBytesPerHour() {
+			return newLimitAbort(DetailStorageQuota)
+		}
 	}
 	return nil
 }

@@ -125,7 +125,8 @@ func (executor *executor) chargeLookup(id table.ID, row []byte) error {
 // chargeWork aborts the transaction if it has used up its allowance and its party's budget.
 func (executor *executor) chargeWork(units int) error {
 	meter := &executor.meter
-	switch meter.used += uint64(units); {
+	meter.used += uint64(units)
+	switch {
 	case !meter.isExhausted():
 		return nil
 	case !meter.hasFullBudget:

@@ -146,7 +146,8 @@ func (executor *executor) explainMissingRow(code proof.OutcomeCode, schema *tabl
 }
 
 func (executor *executor) applyDelta(change *rowChange, delta []byte) (err error) {
-	if change.columns, err = change.schema.ValidateDelta(resizeValues(&executor.updated, change.schema), delta); err != nil {
+	change.columns, err = change.schema.ValidateDelta(resizeValues(&executor.updated, change.schema), delta)
+	if err != nil {
 		return newValueAbort(err).withRow(change.schema.ID, change.key)
 	}
 	return executor.mergeDelta(change, delta)

@@ -160,12 +160,20 @@ func (r *replica) isCaughtUp() bool {
 func (r *replica) BeginRead(ctx context.Context) (isStale bool) {
 	readStart := time.Now()
 	acknowledgedHeight := r.siblings.GetAcknowledgedHeight()
-	isDecided := func() bool {
+	canStopWaiting := func() bool {
 		current := r.applied.Load()
 		isStale = r.isStale(current)
-		return isStale || current.height >= acknowledgedHeight && r.hasConfirmation(current, current.mark, readStart) && r.hasReport(current, readStart)
+		if isStale {
+			return true
+		}
+		return current.height >= acknowledgedHeight && r.hasConfirmation(current, current.mark, readStart) && r.hasReport(current, readStart)
 	}
-	return !isDecided() && r.waitUntil(ctx, isDecided) != nil || isStale
+	isDecided := canStopWaiting()
+	if isDecided {
+		return isStale
+	}
+	err := r.waitUntil(ctx, canStopWaiting)
+	return isStale || err != nil
 }
 
 func (r *replica) IsStaleNow() bool { return r.isStale(r.applied.Load()) }

@@ -80,8 +80,11 @@ func (r *replica) orderTransaction(ctx context.Context, request txn.CommitReques
 		return txn.CommitResult{}, fmt.Errorf("%w: %w", txn.ErrOverloaded, err)
 	}
 	result, err := r.waitForOutcome(ctx, commit)
-	if err == nil && !r.waitForCheckpoint(result.Height) {
-		return txn.CommitResult{}, &txn.UnknownOutcomeError{TransactionHash: commit.Hash}
+	if err == nil {
+		hasCheckpoint := r.waitForCheckpoint(result.Height)
+		if !hasCheckpoint {
+			return txn.CommitResult{}, &txn.UnknownOutcomeError{TransactionHash: commit.Hash}
+		}
 	}
 	return result, err
 }

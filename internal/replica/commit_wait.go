@@ -54,7 +54,8 @@ type slowCommitTimer struct {
 func (timer *slowCommitTimer) addWaiter(waiter *commitWaiter) {
 	timer.mutex.Lock()
 	defer timer.mutex.Unlock()
-	if timer.waiters = append(timer.waiters, waiter); len(timer.waiters) == 1 {
+	timer.waiters = append(timer.waiters, waiter)
+	if len(timer.waiters) == 1 {
 		time.AfterFunc(slowCommitDelay, timer.signalWaiters)
 	}
 }

@@ -66,8 +66,11 @@ func (verifier *Verifier) VerifySignatures(checks []proof.SignatureCheck) {
 				continue
 			}
 			check.IsValid = ed25519.Verify(check.Key[:], check.Message, check.Signature[:])
-			if check.IsValid && state.validCount.Add(1) == tableThreshold {
-				state.negatedKey.Store(newKeyTable(check.Key))
+			if check.IsValid {
+				newValidCount := state.validCount.Add(1)
+				if newValidCount == tableThreshold {
+					state.negatedKey.Store(newKeyTable(check.Key))
+				}
 			}
 		}
 		group.finishChecks()

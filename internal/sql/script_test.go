@@ -86,7 +86,8 @@ var scriptInput = regexp.MustCompile(`(?m)^(?:(\w*)> (.*(?:\n  .*)*)|@((?:connec
 // runScript returns script with the actual results.
 func runScript(t *testing.T, script string, mode scriptMode) string {
 	runner := scriptRunner{t: t, network: sqltest.NewNetwork(t, nil), connections: map[string]*sql.Conn{}, mode: mode}
-	if runner.firstNode = runner.network.StartNode(1, runner.mode.configureServer); *referenceDSN != "" {
+	runner.firstNode = runner.network.StartNode(1, runner.mode.configureServer)
+	if *referenceDSN != "" {
 		config, err := mysql.ParseDSN(*referenceDSN)
 		require.NoError(t, err)
 		runner.runStatement("setup", "DROP DATABASE "+config.DBName)

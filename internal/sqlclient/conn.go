@@ -171,7 +171,8 @@ func (c *Conn) Query(query string, visit func(*Row), arguments ...driver.Value) 
 		} else if err != nil {
 			return rowCount, err
 		}
-		if visit(&c.row); c.row.err != nil {
+		visit(&c.row)
+		if c.row.err != nil {
 			return rowCount, fmt.Errorf("%s: %w", query, c.row.err)
 		}
 	}

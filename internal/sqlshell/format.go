@@ -59,7 +59,8 @@ func visitRows(rows driver.Rows, visit func(values []driver.Value)) (rowCount in
 func formatCells(values []driver.Value, escape func(string) string) []string {
 	cells := make([]string, len(values))
 	for index, value := range values {
-		if cells[index] = "NULL"; value != nil {
+		cells[index] = "NULL"
+		if value != nil {
 			cells[index] = escape(fmt.Sprint(value))
 		}
 	}

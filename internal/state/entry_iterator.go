@@ -58,7 +58,8 @@ func (entries *entryIterator) open(store *Store, space lsm.Space, bounds Range, 
 // chooseSources returns the previous index buffer's tree unless a scan can do without it, and whether the scan
 // needs the LSM's live space. Once the LSM includes that index buffer, one of the two is often enough.
 func (layers *indexLayers) chooseSources(store *Store, space lsm.Space, bounds Range, height proof.Height) (previous *overlay.Tree, needsLSM bool) {
-	if previous = layers.previous.getTree(space); previous == nil || store.SyncedHeight() != layers.active.baseHeight {
+	previous = layers.previous.getTree(space)
+	if previous == nil || store.SyncedHeight() != layers.active.baseHeight {
 		return previous, true
 	}
 	needsLSM = !store.lsm.IsKnownEmpty(space, bounds.Lower, bounds.Upper)
@@ -86,7 +87,8 @@ func (entries *entryIterator) next() bool {
 		}
 		order := -1
 		if entries.item != nil {
-			if order = bytes.Compare(entries.heads[source].Key, entries.item.Key); entries.isReverse {
+			order = bytes.Compare(entries.heads[source].Key, entries.item.Key)
+			if entries.isReverse {
 				order = -order
 			}
 		}

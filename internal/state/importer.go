@@ -61,7 +61,8 @@ func (importer *Importer) AddHeight(exported []byte, leafHash proof.Hash) error 
 		return err
 	}
 	importer.group = append(importer.group, imported)
-	if importer.groupBytes += len(exported); importer.groupBytes < importGroupBytes {
+	importer.groupBytes += len(exported)
+	if importer.groupBytes < importGroupBytes {
 		return nil
 	}
 	return importer.startGroup()
@@ -91,7 +92,8 @@ func (importer *Importer) startGroup() error {
 
 // authenticateVersions checks the summaries against the digest and the versions against the summaries.
 func (importer *Importer) authenticateVersions(imported *importedHeight) error {
-	if importer.height++; imported.leaf.Height != importer.height {
+	importer.height++
+	if imported.leaf.Height != importer.height {
 		return fmt.Errorf("expected height=%d, actual %d", importer.height, imported.leaf.Height)
 	}
 	for index := range imported.tables {

@@ -125,7 +125,8 @@ type indexLayers struct {
 
 // findHint returns the newest version that either index buffer has put with hash, in a primary index.
 func (layers *indexLayers) findHint(space lsm.Space, hash uint32) (index uint64, found bool) {
-	if index, found = layers.active.getTree(space).GetHints().Get(hash); found {
+	index, found = layers.active.getTree(space).GetHints().Get(hash)
+	if found {
 		return index, true
 	}
 	return layers.previous.getTree(space).GetHints().Get(hash)
@@ -156,7 +157,8 @@ func (reader *versionReader) readNewestVersion(key []byte, height proof.Height) 
 			if reader.readVersion(index) == nil && bytes.Equal(reader.version.Key, key) {
 				return true, nil
 			}
-			if index, found = layers.searchTrees(space, key); found {
+			index, found = layers.searchTrees(space, key)
+			if found {
 				return reader.readVersionOfKey(index, key)
 			}
 		}

@@ -71,7 +71,8 @@ func (iterator *Iterator) Next() (found bool) {
 		return iterator.entry != nil && iterator.entries.err == nil
 	}
 	for !found && iterator.lookahead != nil {
-		if iterator.entry = iterator.lookahead.readEntry(&iterator.entries, iterator.reader.table.log); iterator.entry == nil {
+		iterator.entry = iterator.lookahead.readEntry(&iterator.entries, iterator.reader.table.log)
+		if iterator.entry == nil {
 			break
 		}
 		found, iterator.entries.err = iterator.resolveEntry()

@@ -42,7 +42,8 @@ func (store *Store) OpenBitmap(id table.ID, height proof.Height) (*Bitmap, error
 		return nil, err
 	}
 	live := &Bitmap{store: store, id: id, stored: stored}
-	if live.tree, err = bitmap.Load(stored.VisitRange, bitmap.NewPool(cacheBytes)); err == nil {
+	live.tree, err = bitmap.Load(stored.VisitRange, bitmap.NewPool(cacheBytes))
+	if err == nil {
 		err = live.MoveToHeight(height)
 	}
 	if err != nil {

@@ -36,7 +36,8 @@ func runTasks(taskCount, workerCount int, isLarge bool, run func(index int) erro
 	runWorker := func() {
 		claimedCount := 0
 		for index := int(nextIndex.Add(1)) - 1; index < taskCount; index = int(nextIndex.Add(1)) - 1 {
-			if claimedCount++; failure.Load() != nil {
+			claimedCount++
+			if failure.Load() != nil {
 				continue
 			}
 			if err := run(index); err != nil {

@@ -24,7 +24,8 @@ func (store *Store) PreloadVersions(versions iter.Seq2[table.ID, proof.VersionIn
 	for id, index := range versions {
 		if counts := snapshot.getCounts(id); uint64(index) < counts.versionCount &&
 			(uint64(index)+recentVersionCount < counts.versionCount || uint64(index) < counts.table.initialCount) {
-			if locations = append(locations, location{counts.table, uint64(index)}); len(locations) == MaxPreloadCount {
+			locations = append(locations, location{counts.table, uint64(index)})
+			if len(locations) == MaxPreloadCount {
 				break
 			}
 		}

@@ -99,7 +99,8 @@ func (pruner *versionPruner) extendPrefix(maxEnd uint64, isSealed bool) error {
 	}
 	end := subtrees[len(subtrees)-1].End()
 	prefix.Segments, pruner.hasMoreWork = slices.Clone(prefix.Segments), end < maxEnd
-	if pruner.baseBitmap, err = target.loadBaseBitmap(); err != nil {
+	pruner.baseBitmap, err = target.loadBaseBitmap()
+	if err != nil {
 		return err
 	}
 	if err := pruner.advanceBaseBitmap(prefix, end); err != nil {
@@ -112,7 +113,8 @@ func (pruner *versionPruner) extendPrefix(maxEnd uint64, isSealed bool) error {
 		}
 		prefix.Segments = append(prefix.Segments, segment)
 	}
-	if prefix.RecordBytes, err = target.log.FindRecordEnd(end - 1); err != nil {
+	prefix.RecordBytes, err = target.log.FindRecordEnd(end - 1)
+	if err != nil {
 		return err
 	}
 	prefix.IsSealed = isSealed
@@ -180,7 +182,8 @@ func listSetBits(tree *bitmap.Tree, first, end uint64) (indexes []uint64, _ erro
 
 func (pruner *versionPruner) writeSegment(subtree recordlog.Subtree) (_ recordlog.Segment, err error) {
 	if pruner.baseBitmap == nil {
-		if pruner.baseBitmap, err = pruner.target.loadBaseBitmap(); err != nil {
+		pruner.baseBitmap, err = pruner.target.loadBaseBitmap()
+		if err != nil {
 			return recordlog.Segment{}, err
 		}
 	}

@@ -171,7 +171,8 @@ func (target *tableStore) repairVersions(damage *DamageError, peer Peer) error {
 func (target *tableStore) repairGroup(firstIndex uint64, fetchPatch func(PatchRequest) ([]byte, error)) (err error) {
 	var start recordlog.Extent
 	if firstIndex > 0 {
-		if start.RecordBytes, err = target.log.FindRecordEnd(firstIndex - 1); err != nil {
+		start.RecordBytes, err = target.log.FindRecordEnd(firstIndex - 1)
+		if err != nil {
 			return err
 		}
 	}
@@ -186,7 +187,8 @@ func (target *tableStore) repairGroup(firstIndex uint64, fetchPatch func(PatchRe
 	}
 	// The ordinal in a payload is not authenticated. A wrong one only changes the speed of a lookup.
 	var payloads [][]byte
-	if start.Frontier, payloads, err = decodePatch(patch, request, summary.VersionRoot); err != nil {
+	start.Frontier, payloads, err = decodePatch(patch, request, summary.VersionRoot)
+	if err != nil {
 		return fmt.Errorf("%w: %w", ErrUnauthentic, err)
 	}
 	records, err := target.buildGroupRecords(firstIndex, payloads)

@@ -27,7 +27,8 @@ func (snapshot *Snapshot) SampleEntries(schema *table.Schema, bounds Range, samp
 		} else if entry == nil {
 			continue
 		}
-		if drawnCount++; bytes.Compare(entry, bounds.Lower) > 0 && (len(bounds.Upper) == 0 || bytes.Compare(entry, bounds.Upper) < 0) {
+		drawnCount++
+		if bytes.Compare(entry, bounds.Lower) > 0 && (len(bounds.Upper) == 0 || bytes.Compare(entry, bounds.Upper) < 0) {
 			entries = append(entries, entry)
 		}
 	}

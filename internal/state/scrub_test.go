@@ -49,7 +49,8 @@ func editRecordAndChecksum(content []byte) []byte {
 	for offset, index := 0, uint32(0); ; index++ {
 		length, headerLength := binary.Uvarint(content[offset:])
 		checksum, payload := content[offset+headerLength:], content[offset+headerLength+4:][:length]
-		if offset += headerLength + 4 + len(payload); index == 100 {
+		offset += headerLength + 4 + len(payload)
+		if index == 100 {
 			payload[length-1] ^= 1
 			binary.LittleEndian.PutUint32(checksum, crc32.Update(^index, crc32.MakeTable(crc32.Castagnoli), payload))
 			return content
@@ -164,7 +165,8 @@ func scrubWithRestarts(t *testing.T, disk vfs.FS, applyBatch func(*state.Store))
 		err = store.Scrub(state.ScrubHooks{
 			Repair: func(damage *state.DamageError) error { return damage },
 			Throttle: func(saveCursor func() error) error {
-				if stepCount++; stepCount < 3 {
+				stepCount++
+				if stepCount < 3 {
 					return nil
 				}
 				require.NoError(t, saveCursor())

@@ -98,7 +98,8 @@ func (target *tableStore) repairSegment(index uint64, peer Peer) error {
 	if err != nil {
 		return err
 	}
-	if *segment, err = target.store.fetchSegment(target.id, recordlog.Selection{Subtree: segment.Subtree, Indexes: indexes}, peer); err != nil {
+	*segment, err = target.store.fetchSegment(target.id, recordlog.Selection{Subtree: segment.Subtree, Indexes: indexes}, peer)
+	if err != nil {
 		return err
 	}
 	return target.commitPruning(pruning, nil)

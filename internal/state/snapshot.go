@@ -61,8 +61,11 @@ func (store *Store) SnapshotAt(height proof.Height) (*Snapshot, error) {
 	}
 	if newest := store.Snapshot(); newest.countCatalogVersions() == snapshot.countCatalogVersions() {
 		snapshot.catalog = newest.catalog
-	} else if snapshot.catalog, err = store.catalogs.getCatalog(snapshot); err != nil {
-		return nil, err
+	} else {
+		snapshot.catalog, err = store.catalogs.getCatalog(snapshot)
+		if err != nil {
+			return nil, err
+		}
 	}
 	return snapshot, nil
 }

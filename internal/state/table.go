@@ -151,7 +151,8 @@ func (reader *versionReader) recoverFromReadError(index uint64, err error) (payl
 func (reader *versionReader) decodeVersion(index uint64, payload []byte) (err error) {
 	version := &reader.version
 	version.Index, version.Encoded = proof.VersionIndex(index), payload[min(1, len(payload)):]
-	if version.Version, err = proof.DecodeVersion(version.Encoded); err != nil {
+	version.Version, err = proof.DecodeVersion(version.Encoded)
+	if err != nil {
 		return reader.newCorruptionError(err.Error())
 	}
 	if version.HasPrevious && version.Previous >= version.Index {

@@ -62,7 +62,8 @@ func (store *Store) releaseBuffers(buffers *batchBuffers) {
 	if slots := buffers.slots.slots; cap(slots) <= maxIdleSlotCount+maxExcessFactor*len(slots) {
 		buffers.oversizedCount = 0
 	}
-	if buffers.oversizedCount++; buffers.oversizedCount > maxOversizedCount || len(buffers.tables) > maxIdleTableCount+2*len(buffers.usedTables) {
+	buffers.oversizedCount++
+	if buffers.oversizedCount > maxOversizedCount || len(buffers.tables) > maxIdleTableCount+2*len(buffers.usedTables) {
 		return
 	}
 	for _, batch := range buffers.usedTables {

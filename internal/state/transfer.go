@@ -71,7 +71,8 @@ func decodeImportedHeight(exported []byte, leafHash proof.Hash) (*importedHeight
 		return nil, fmt.Errorf("expected result leaf hash %s, actual %s", leafHash, actual)
 	}
 	var err error
-	if imported.outcomes, err = decodeOutcomes(reader.ReadBytes()); err != nil {
+	imported.outcomes, err = decodeOutcomes(reader.ReadBytes())
+	if err != nil {
 		return nil, err
 	}
 	if actual := proof.ComputeOutcomesRoot(imported.outcomes); actual != imported.leaf.OutcomesRoot {
@@ -98,7 +99,8 @@ func (imported *importedHeight) decodeVersions() (err error) {
 		reader := canon.NewReader(changed.encodedVersions)
 		changed.versions = make([]proof.Version, changed.versionCount)
 		for index := range changed.versions {
-			if changed.versions[index], err = proof.DecodeVersion(reader.ReadBytes()); err != nil {
+			changed.versions[index], err = proof.DecodeVersion(reader.ReadBytes())
+			if err != nil {
 				return err
 			}
 		}
@@ -175,7 +177,8 @@ func (writer *Writer) applyCatalogChanges(changes []Change) (timeline catalogTim
 	timeline.catalogs = []*catalog.Catalog{before}
 	slices.SortStableFunc(changes, func(left, right Change) int { return cmp.Compare(left.Position, right.Position) })
 	for _, change := range changes {
-		if writer.catalog, err = writer.catalog.WithRow(change.Table, change.Key, change.Row); err != nil {
+		writer.catalog, err = writer.catalog.WithRow(change.Table, change.Key, change.Row)
+		if err != nil {
 			return timeline, err
 		}
 		timeline.positions, timeline.catalogs = append(timeline.positions, change.Position), append(timeline.catalogs, writer.catalog)

@@ -250,7 +250,8 @@ func (writer *Writer) appendResult(snapshot *Snapshot, outcomes []proof.Outcome)
 	store, record := writer.store, &writer.buffers.record
 	record.leaf = proof.ResultLeaf{Height: writer.height, OutcomesRoot: proof.ComputeOutcomesRoot(outcomes), StateDigest: store.digestTree.computeDigest()}
 	record.outcomes = appendOutcomes(record.outcomes[:0], outcomes)
-	if record.isComplete = needsCompleteRecord(writer.height, len(snapshot.tables)); record.isComplete {
+	record.isComplete = needsCompleteRecord(writer.height, len(snapshot.tables))
+	if record.isComplete {
 		record.tables = record.tables[:0]
 		for _, counts := range snapshot.tables {
 			record.tables = counts.table.appendResult(record.tables)

@@ -181,7 +181,8 @@ func (loader slotLoader) loadSlot(slot *keySlot, limits recordlog.Limits) (err e
 	if err != nil {
 		return err
 	}
-	if slot.isLoaded, slot.hasVersion = true, hasVersion; hasVersion {
+	slot.isLoaded, slot.hasVersion = true, hasVersion
+	if hasVersion {
 		slot.row, slot.ordinal = reader.version.toRow(), reader.version.ordinal
 	}
 	return nil

@@ -91,7 +91,8 @@ func TestKeysWithEqualHashesStayDistinct(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for step := range 200 {
 		index := random.IntN(2)
-		if expected[index] = statetest.NewWrite(schema, rowIDs[index], step, nil); step%7 == 6 {
+		expected[index] = statetest.NewWrite(schema, rowIDs[index], step, nil)
+		if step%7 == 6 {
 			commitWrites(t, store, schema, expected[index])
 			expected[index].Data = nil
 		}

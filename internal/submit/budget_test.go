@@ -34,7 +34,8 @@ func simulatePacing(t testing.TB, transactionRate, budget int, exponent float64)
 			require.NoError(t, tracker.Enqueue(&Entry[time.Time]{Waiter: now}))
 			sendTime, _ := tracker.GetSendTime()
 			sendTime = findLatest(sendTime, now)
-			if now = now.Add(time.Duration(random.ExpFloat64() / nodeRate * float64(time.Second))); sendTime.After(now) {
+			now = now.Add(time.Duration(random.ExpFloat64() / nodeRate * float64(time.Second)))
+			if sendTime.After(now) {
 				continue
 			}
 			submissionRate += 1 / simulatedDuration.Seconds()

@@ -130,7 +130,8 @@ func (conn *Conn) readFrame(timeout time.Duration) (byte, []byte, error) {
 		if _, err := io.ReadFull(conn.reader, payload[offset:]); err != nil {
 			return 0, nil, err
 		}
-		if offset = len(payload); offset == payloadSize {
+		offset = len(payload)
+		if offset == payloadSize {
 			return kind, payload, nil
 		}
 		growth := min(offset, payloadSize-offset)

@@ -294,7 +294,8 @@ func (endpoint *Endpoint) establish(
 func (endpoint *Endpoint) register(conn *Conn, state tls.ConnectionState) (err error) {
 	endpoint.mutex.Lock()
 	defer endpoint.mutex.Unlock()
-	if conn.peer, err = endpoint.identifyPeer(state); err != nil {
+	conn.peer, err = endpoint.identifyPeer(state)
+	if err != nil {
 		return err
 	}
 	connections := endpoint.connections[conn.peer.PublicKey]

@@ -231,7 +231,8 @@ func (decoder *Decoder) readWrite(reader *canon.Reader, write *Write) {
 		write.Assignments = decoder.readAssignments(reader)
 	}
 	if kind.IsDeferred() {
-		if write.Allowed = Effect(reader.ReadUint8()); write.Allowed > allEffects {
+		write.Allowed = Effect(reader.ReadUint8())
+		if write.Allowed > allEffects {
 			reader.Failf("unknown effects %#x", write.Allowed)
 		}
 	}

@@ -158,8 +158,11 @@ func readSchema(reader *canon.Reader, remainingColumnIDs *int) *table.Schema {
 	schema, err := table.DecodeSchema(encoded)
 	if err != nil {
 		reader.Failf("%v", err)
-	} else if *remainingColumnIDs -= int(schema.LastColumnID); *remainingColumnIDs < 0 {
-		reader.Failf("the highest column IDs of the schemas exceed their limit by %d", -*remainingColumnIDs)
+	} else {
+		*remainingColumnIDs -= int(schema.LastColumnID)
+		if *remainingColumnIDs < 0 {
+			reader.Failf("the highest column IDs of the schemas exceed their limit by %d", -*remainingColumnIDs)
+		}
 	}
 	return schema
 }

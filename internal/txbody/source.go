@@ -125,7 +125,8 @@ func (run sourceRun) findRow(schema *table.Schema, lookup *Lookup) ([]byte, erro
 		columnType := &schema.Columns[ordinal].Type
 		switch {
 		case value.IsExactNumber() && (columnType.IsInteger() || columnType.Kind == table.TypeDecimal):
-			if value = convertExactly(value, columnType); value.IsNull() {
+			value = convertExactly(value, columnType)
+			if value.IsNull() {
 				return nil, nil
 			}
 		case value.Kind() != columnType.ValueKind():

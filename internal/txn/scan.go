@@ -91,7 +91,8 @@ func (transaction *Transaction) openIterator(accessed *tableState, schema *table
 		return &Iterator{}
 	}
 	bounds := slices.Concat(lower, upper)
-	if lower, upper = slices.Clip(bounds[:len(lower)]), bounds[len(lower):]; len(upper) == 0 {
+	lower, upper = slices.Clip(bounds[:len(lower)]), bounds[len(lower):]
+	if len(upper) == 0 {
 		upper = nil
 	}
 	iterator := &Iterator{
@@ -99,7 +100,8 @@ func (transaction *Transaction) openIterator(accessed *tableState, schema *table
 		isReverse: isReverse, needsBase: true, writeCount: len(transaction.writes),
 	}
 	if accessed != nil && len(accessed.writes) > 0 {
-		if iterator.written, iterator.err = accessed.indexWrites(index); iterator.err != nil {
+		iterator.written, iterator.err = accessed.indexWrites(index)
+		if iterator.err != nil {
 			return iterator
 		}
 		if isReverse {
@@ -125,7 +127,8 @@ func (iterator *Iterator) Err() error { return iterator.err }
 func (iterator *Iterator) Next() bool {
 	for iterator.base != nil && iterator.err == nil && !iterator.isExhausted {
 		if iterator.needsBase {
-			if iterator.needsBase, iterator.hasBase = false, iterator.base.Next(); !iterator.hasBase {
+			iterator.needsBase, iterator.hasBase = false, iterator.base.Next()
+			if !iterator.hasBase {
 				iterator.err = iterator.base.Err()
 				continue
 			}
@@ -192,7 +195,8 @@ func (iterator *Iterator) consumeWritten() bool {
 	}
 	var buffer [128]byte
 	visibleKey, err := write.computeEntryKey(buffer[:0], iterator.written.index)
-	if iterator.err = err; !bytes.Equal(visibleKey, entry.key) {
+	iterator.err = err
+	if !bytes.Equal(visibleKey, entry.key) {
 		return false
 	}
 	if iterator.isRecorded {
@@ -211,7 +215,8 @@ func (iterator *Iterator) seekWritten(pivot []byte, includesPivot bool) {
 }
 
 func (iterator *Iterator) setCurrent(entryKey, key, row []byte) {
-	if iterator.key, iterator.row = key, row; iterator.isRecorded {
+	iterator.key, iterator.row = key, row
+	if iterator.isRecorded {
 		iterator.entryKey = append(iterator.entryKey[:0], entryKey...)
 	}
 }
@@ -222,7 +227,8 @@ func (iterator *Iterator) Close() {
 		return
 	}
 	iterator.base.Close()
-	if iterator.base = nil; !iterator.isRecorded {
+	iterator.base = nil
+	if !iterator.isRecorded {
 		return
 	}
 	iterator.transaction.openIteratorCount--

@@ -211,9 +211,11 @@ func runRandomHistory(t *testing.T, seed uint64, outcomeCounts map[string]int) {
 		default:
 			rows := rowsByHeight[database.Store.Height()]
 			outcome := current.runCommand("commit")
-			if outcomeCounts[outcome]++; outcome == "committed" {
+			outcomeCounts[outcome]++
+			switch outcome {
+			case "committed":
 				rows = current.verifyResults(rows)
-			} else if outcome == "read-only" {
+			case "read-only":
 				current.verifyResults(rowsByHeight[current.transaction.Height()])
 			}
 			rowsByHeight[database.Store.Height()], sessions[index] = rows, nil

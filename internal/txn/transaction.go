@@ -330,7 +330,8 @@ func (accessed *tableState) addRow(row *rowState) {
 	if count := len(accessed.rows); count > 0 && bytes.Compare(accessed.rows[count-1].key, row.key) > 0 {
 		accessed.isUnsorted = true
 	}
-	if accessed.rows = append(accessed.rows, row); len(accessed.rows) <= maxLinearSearchRows || !accessed.isUnsorted {
+	accessed.rows = append(accessed.rows, row)
+	if len(accessed.rows) <= maxLinearSearchRows || !accessed.isUnsorted {
 		return
 	}
 	if accessed.rowsByKey == nil {

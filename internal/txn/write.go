@@ -113,7 +113,8 @@ func (transaction *Transaction) Update(schema *table.Schema, key []byte, values 
 		transaction.recordRead(write.table, write.row, write.previous, 0)
 		return nil
 	}
-	if write.data, _, err = transaction.applyWrite(schema, &write.Write, write.data); err != nil {
+	write.data, _, err = transaction.applyWrite(schema, &write.Write, write.data)
+	if err != nil {
 		return err
 	}
 	write.overwrittenColumns |= columns

@@ -83,7 +83,8 @@ func (monitor *clockMonitor) checkNewestBatch(height proof.Height, isFresh bool)
 		}
 		return nil
 	}
-	if monitor.skewedCount++; monitor.skewedCount < skewSampleCount {
+	monitor.skewedCount++
+	if monitor.skewedCount < skewSampleCount {
 		return nil
 	}
 	return monitor.runtime.Alarms.Raise(node.Alarm{

@@ -126,7 +126,8 @@ func (collector *quorumCollector) compareWithOwn(record *peerRecord, height proo
 		return err
 	}
 	theirs := record.signatures[height].Statement
-	if record.isDiverged = theirs != own.Statement; !record.isDiverged {
+	record.isDiverged = theirs != own.Statement
+	if !record.isDiverged {
 		record.agreedHeight = max(record.agreedHeight, height)
 		return nil
 	}
@@ -241,7 +242,8 @@ func (collector *quorumCollector) listRequestedHeights() (heights []proof.Height
 		}
 	}
 	slices.Sort(heights)
-	if heights = slices.Compact(heights); collector.targetHeight > collector.getQuorumHeight() {
+	heights = slices.Compact(heights)
+	if collector.targetHeight > collector.getQuorumHeight() {
 		return slices.Insert(heights, 0, collector.targetHeight)
 	}
 	return heights

@@ -146,7 +146,8 @@ func (verifier *verifier) runChecks(ctx context.Context) error {
 			return err
 		}
 		height := verifier.ledger.Height()
-		if delay = checkInterval; height == verifier.clocks.sampledHeight && verifier.witness.probe == nil {
+		delay = checkInterval
+		if height == verifier.clocks.sampledHeight && verifier.witness.probe == nil {
 			delay = idleCheckInterval
 		}
 		err := errors.Join(

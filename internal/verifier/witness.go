@@ -100,7 +100,8 @@ func (witness *witness) checkObservedHeads(confirmation relay.Confirmation) erro
 		}
 		isPending := isAhead || key == ownKey && !confirmation.ConfirmedAt.After(observedHead.seenAt)
 		if observedHead.isDeniedBy(confirmation) && witness.probe == nil && !witness.forkDetector.IsForked() {
-			if isPending = observedHead.checkpoint.Verify(membership) == nil; isPending {
+			isPending = observedHead.checkpoint.Verify(membership) == nil
+			if isPending {
 				witness.runtime.Logger.Warn("the log denies a checkpoint; submitting a probe", "height", observedHead.checkpoint.Height)
 				witness.probe = &rollbackProbe{environment: witness.environment, observedHead: observedHead, startedAt: time.Now(), scannedHeight: witness.ledger.Height()}
 			}

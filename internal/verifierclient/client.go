@@ -199,7 +199,8 @@ func (client *Client) ReadCountersignatures(ctx context.Context, from proof.Heig
 			if err := reader.Finish(); err != nil {
 				return err
 			}
-			if signatures = append(signatures, page...); len(page) < pageLimit {
+			signatures = append(signatures, page...)
+			if len(page) < pageLimit {
 				break
 			}
 			from = page[len(page)-1].LastHeight + 1

@@ -44,7 +44,8 @@ func (summary Summary) Encode() []byte {
 	for party, height := range summary.CountersignedHeights {
 		buffer = canon.AppendUvarint(canon.AppendUvarint(buffer, party), height)
 	}
-	if buffer = canon.AppendBool(buffer, summary.Statement != nil); summary.Statement != nil {
+	buffer = canon.AppendBool(buffer, summary.Statement != nil)
+	if summary.Statement != nil {
 		buffer = summary.Statement.Append(buffer)
 	}
 	buffer = canon.AppendCount(buffer, len(summary.Alarms))

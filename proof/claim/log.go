@@ -124,7 +124,8 @@ func verifyAdjacentVersions(summary proof.TableSummary, firstIndex proof.Version
 	hashes := make([]proof.Hash, len(encodings))
 	for index, encoded := range encodings {
 		hashes[index] = proof.HashVersion(encoded)
-		if versions[index], err = proof.DecodeVersion(encoded); err != nil {
+		versions[index], err = proof.DecodeVersion(encoded)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -64,7 +64,8 @@ func VerifyCandidateKeys(rangeProof *keyrun.RangeProof, statement *proof.Stateme
 	if selection.Index != table.PrimaryIndex {
 		columnCount := len(schema.GetIndex(selection.Index).Columns)
 		for index, entry := range keys {
-			if _, keys[index], err = table.SplitKey(entry, columnCount); err != nil {
+			_, keys[index], err = table.SplitKey(entry, columnCount)
+			if err != nil {
 				return nil, err
 			}
 		}
@@ -139,7 +140,8 @@ func (document *RowsDocument) verifyVersions(id table.ID, keys [][]byte) ([]proo
 	}
 	versions := make([]proof.Version, len(keys))
 	for index, key := range keys {
-		if versions[index], err = document.Rows[index].verifyAt(summary, document.Height); err != nil {
+		versions[index], err = document.Rows[index].verifyAt(summary, document.Height)
+		if err != nil {
 			return nil, err
 		}
 		if !bytes.Equal(versions[index].Key, key) {

@@ -142,7 +142,8 @@ type StreamWriter struct {
 
 // WriteVersion writes a version. Indexes must be strictly ascending.
 func (writer *StreamWriter) WriteVersion(index proof.VersionIndex, encoded []byte) (err error) {
-	if writer.cover, err = merkle.AppendCover(writer.cover[:0], writer.VersionTree, writer.nextIndex, uint64(index)); err != nil {
+	writer.cover, err = merkle.AppendCover(writer.cover[:0], writer.VersionTree, writer.nextIndex, uint64(index))
+	if err != nil {
 		return err
 	}
 	record := canon.AppendUvarint(append(writer.record[:0], make([]byte, recordLengthBytes)...), uint64(index)-writer.nextIndex)

@@ -58,7 +58,8 @@ func (writer *csvWriter) appendText(text []byte) {
 		writer.line = append(writer.line, '\'')
 	}
 	for _, character := range text {
-		if writer.line = append(writer.line, character); character == '"' {
+		writer.line = append(writer.line, character)
+		if character == '"' {
 			writer.line = append(writer.line, '"')
 		}
 	}

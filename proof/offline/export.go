@@ -125,7 +125,8 @@ func (export *Export) RenderRows(ctx context.Context, scan func(func([]table.Val
 	}
 	var rowCount uint64
 	err := scan(func(values []table.Value) error {
-		if rowCount++; rowCount%rowsPerProgress == 0 {
+		rowCount++
+		if rowCount%rowsPerProgress == 0 {
 			progress.Printf("%d rows", rowCount)
 		}
 		if err := ctx.Err(); err != nil {

@@ -199,7 +199,8 @@ func (collation Collation) decodeKey(encoded []byte) (text []byte, isValid bool)
 	for index := 0; index < len(encoded); index++ {
 		character := encoded[index]
 		if character == stringEscape {
-			if index++; index == len(encoded) || encoded[index] > stringEscape+1 {
+			index++
+			if index == len(encoded) || encoded[index] > stringEscape+1 {
 				return nil, false
 			}
 			character = encoded[index] - 1

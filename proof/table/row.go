@@ -64,7 +64,8 @@ func (schema *Schema) DecodeColumns(values []Value, row []byte, columns ColumnSe
 	for _, ordinal := range schema.ordinalsInIDOrder {
 		if column := &schema.Columns[ordinal]; columns.MayContain(column.ID) {
 			var isValid bool
-			if values[ordinal], isValid = cursor.seekValue(row, column); !isValid {
+			values[ordinal], isValid = cursor.seekValue(row, column)
+			if !isValid {
 				return schema.newUndecodableColumnError(column)
 			}
 		}
@@ -89,7 +90,8 @@ func (schema *Schema) newUndecodableColumnError(column *Column) error {
 // seekValue advances to the first field of row whose tag is at least the column's ID, and returns the column's value.
 func (parsed *field) seekValue(row []byte, column *Column) (value Value, isValid bool) {
 	for parsed.tag < uint64(column.ID) && parsed.end < len(row) {
-		if *parsed = parseField(row, parsed.end); parsed.end < 0 {
+		*parsed = parseField(row, parsed.end)
+		if parsed.end < 0 {
 			return Value{}, false
 		}
 	}

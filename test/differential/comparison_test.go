@@ -137,7 +137,8 @@ func runStatement(db *sql.DB, text string, prepares bool) (result outcome, err e
 		query, execute = statement.Query, statement.Exec
 	}
 	if queryPrefix.MatchString(text) {
-		if result.rows, err = readRows(query()); !strings.HasSuffix(text, orderedSuffix) {
+		result.rows, err = readRows(query())
+		if !strings.HasSuffix(text, orderedSuffix) {
 			slices.Sort(result.rows)
 		}
 		return result, err

@@ -77,7 +77,8 @@ func readTemplates(t *testing.T) (templates []string) {
 	content, err := os.ReadFile("testdata/functions.txt")
 	require.NoError(t, err)
 	for line := range strings.Lines(string(content)) {
-		if line = strings.TrimSpace(line); line != "" && line[0] != '#' {
+		line = strings.TrimSpace(line)
+		if line != "" && line[0] != '#' {
 			templates = append(templates, strings.Split(line, " ; ")...)
 		}
 	}

@@ -145,7 +145,8 @@ func (a *attempt) commit(query string) error {
 	case sqlclient.Unavailable, sqlclient.Overloaded:
 		a.record.Outcome = history.Refused
 	default:
-		if a.record.Outcome = history.Unknown; a.lookupKey == "" {
+		a.record.Outcome = history.Unknown
+		if a.lookupKey == "" {
 			a.lookupKey = transactionHashPattern.FindString(err.Error())
 		}
 	}
@@ -232,10 +233,12 @@ func (s *session) lookUpOutcome(conn *sqlclient.Conn, record *history.Transactio
 		record.Outcome = history.NotCommitted
 		return nil
 	}
-	if record.Receipt, err = s.verifyReceipt([]byte(answer)); err != nil {
+	record.Receipt, err = s.verifyReceipt([]byte(answer))
+	if err != nil {
 		return err
 	}
-	if record.Outcome = history.Aborted; record.Receipt.IsCommitted {
+	record.Outcome = history.Aborted
+	if record.Receipt.IsCommitted {
 		record.Outcome = history.Committed
 	}
 	return nil

@@ -114,7 +114,8 @@ func (a *attempt) runItemStatements(statements ...history.ItemStatement) (err er
 			result.RowCount, err = a.conn.Exec(query)
 		} else {
 			label, err = a.queryWithLabel(query, func(row *sqlclient.Row) {
-				if result.RowCount = row.Int(0); result.RowCount > 0 {
+				result.RowCount = row.Int(0)
+				if result.RowCount > 0 {
 					result.Checksum = row.Int(1)
 				}
 			})
@@ -122,7 +123,8 @@ func (a *attempt) runItemStatements(statements ...history.ItemStatement) (err er
 		if err != nil {
 			return err
 		}
-		if statement.Result = result; !statement.IsHistorical {
+		statement.Result = result
+		if !statement.IsHistorical {
 			statement.Label = label
 		}
 		a.record.ItemStatements = append(a.record.ItemStatements, statement)

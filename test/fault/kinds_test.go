@@ -217,7 +217,8 @@ func (r *round) partitionNodes(names []string, blocksInbound, blocksOutbound boo
 			continue
 		}
 		for _, name := range side {
-			if r.isImpaired[name] = true; r.cutOffStarts[name] == 0 {
+			r.isImpaired[name] = true
+			if r.cutOffStarts[name] == 0 {
 				r.cutOffStarts[name] = r.getElapsed()
 			}
 		}

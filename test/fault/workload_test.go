@@ -265,7 +265,8 @@ func (a *attempt) changeReservation() error {
 	if err != nil {
 		return err
 	}
-	if a.record.ReservationCount = len(ids); len(ids) < history.ReservationLimit {
+	a.record.ReservationCount = len(ids)
+	if len(ids) < history.ReservationLimit {
 		_, err = a.conn.Exec("INSERT INTO reservations VALUES (?)", a.record.ID)
 	} else {
 		_, err = a.conn.Exec("DELETE FROM reservations WHERE id = ?", drawElement(a.random, ids))

@@ -102,7 +102,8 @@ func TestTradeIsSharedCountersignedDurableAndProvable(t *testing.T) {
 	require.NoError(t, err)
 	for index := range len(receipt) {
 		edited := []byte(receipt)
-		if edited[index] = '1'; receipt[index] == '1' { // Digits keep numbers and hashes well formed.
+		edited[index] = '1'
+		if receipt[index] == '1' { // Digits keep numbers and hashes well formed.
 			edited[index] = '2'
 		}
 		_, err := trust.VerifyReceipt(edited)

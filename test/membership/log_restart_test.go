@@ -15,7 +15,8 @@ import (
 func (c *consortium) waitForLeader(candidates []string) (leader node.Status) {
 	clustertest.WaitUntil(c.t, func() error {
 		for _, name := range candidates {
-			if leader = c.waitForStatus(name, func(status node.Status) bool { return status.Ready }); *leader.Leader {
+			leader = c.waitForStatus(name, func(status node.Status) bool { return status.Ready })
+			if *leader.Leader {
 				return nil
 			}
 		}

@@ -67,7 +67,8 @@ func checkDiskFailure(t *testing.T, name string, injectedError error, failingKin
 	var firstError error
 	insertRows := func() {
 		if firstError == nil {
-			if _, firstError = first.Exec("INSERT INTO items VALUES (?)", minID-1); firstError == nil {
+			_, firstError = first.Exec("INSERT INTO items VALUES (?)", minID-1)
+			if firstError == nil {
 				minID--
 			}
 		}

@@ -77,7 +77,8 @@ func (client *Client) sendQuery(ctx context.Context, path string, query audit.Qu
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer func() {
-		if cancel(nil); err != nil && errors.Is(context.Cause(ctx), ErrStalled) {
+		cancel(nil)
+		if err != nil && errors.Is(context.Cause(ctx), ErrStalled) {
 			err = fmt.Errorf("%w: it sent no data for timeout=%s", ErrStalled, client.StallTimeout)
 		}
 	}()

@@ -147,7 +147,8 @@ func TestLyingExportFailsAndLeavesNoFile(t *testing.T) {
 		var stream bytes.Buffer
 		writer := claim.StreamWriter{Output: &stream, VersionTree: dispute.Store.VersionTree(id)}
 		for version, err := range dispute.Store.ReadVersions(id, 0, 105) {
-			if require.NoError(t, err); version.Index <= 100 || slices.Contains(lastIndexes, version.Index) {
+			require.NoError(t, err)
+			if version.Index <= 100 || slices.Contains(lastIndexes, version.Index) {
 				require.NoError(t, writer.WriteVersion(version.Index, version.Encoded))
 			}
 		}

@@ -54,7 +54,8 @@ func applyRandomStep(fixture *fixture, random *rand.Rand, model modelState) mode
 		row := offer{int64(id), random.Int64N(modelAskCount), random.Int64N(4)}
 		values := audittest.NewOffer(row.id, row.ask, 100*row.price)
 		_, exists := rows[row.id]
-		switch rows[row.id] = row; {
+		rows[row.id] = row
+		switch {
 		case !exists:
 			writes = append(writes, replaytest.NewInsert(schema, values...))
 		case random.IntN(3) > 0:
@@ -81,7 +82,8 @@ func TestProofsMatchModelOnRandomHistories(t *testing.T) {
 				for len(models) < int(fixture.Store.Height()) {
 					models = append(models, previous)
 				}
-				if models = append(models, next); random.IntN(5) < 2 {
+				models = append(models, next)
+				if random.IntN(5) < 2 {
 					fixture.Countersign()
 					requireRandomRange(fixture, random, fixture.Store.Height(), next)
 				}

@@ -39,7 +39,8 @@ func (client *Client) ReplayBatches(ctx context.Context, genesis *proof.Genesis,
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	if run.store, err = state.Open(state.Options{Directory: directory}); err != nil {
+	run.store, err = state.Open(state.Options{Directory: directory})
+	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, run.store.Close()) }()
@@ -47,7 +48,8 @@ func (client *Client) ReplayBatches(ctx context.Context, genesis *proof.Genesis,
 	if err := run.loadSnapshot(ctx); err != nil {
 		return nil, err
 	}
-	if run.replayer, err = replay.New(run.store, genesis, replay.Options{}); err != nil {
+	run.replayer, err = replay.New(run.store, genesis, replay.Options{})
+	if err != nil {
 		return nil, err
 	}
 	if err := client.sendQuery(ctx, audit.PathReplayBatches, run.query, run.replayStream); err != nil {
@@ -122,7 +124,8 @@ func (run *replayRun) verifyHistory(genesis *proof.Genesis, changes []audit.Chan
 	}
 	var provenHeight proof.Height
 	for _, entry := range changes {
-		if provenHeight = entry.Header.Height; entry.Change.Hash() != entry.Header.ConfigChangeHash {
+		provenHeight = entry.Header.Height
+		if entry.Change.Hash() != entry.Header.ConfigChangeHash {
 			return proof.NewInvalidError("the configuration change does not match the header at height=%d", provenHeight)
 		}
 		if err := entry.Verify(run.statement.LastHeight, run.statement.LogRoot); err != nil {
@@ -152,7 +155,8 @@ func (reader observedReader) Read(buffer []byte) (int, error) {
 
 func (run *replayRun) loadSnapshot(ctx context.Context) error {
 	target := statesync.NewTarget(run.statement)
-	if target.Height = run.query.FromHeight - 1; target.Height == 0 {
+	target.Height = run.query.FromHeight - 1
+	if target.Height == 0 {
 		return nil
 	}
 	return run.client.sendQuery(ctx, audit.PathReplaySnapshot, run.query, func(body io.Reader) error {
@@ -201,7 +205,8 @@ func (run *replayRun) replayRecord(height proof.Height, encoded []byte) error {
 	if err != nil {
 		return err
 	}
-	if run.lastResult, err = run.replayer.Apply(run.replayer.Prepare(batch, run.history.Latest())); err != nil {
+	run.lastResult, err = run.replayer.Apply(run.replayer.Prepare(batch, run.history.Latest()))
+	if err != nil {
 		return err
 	}
 	if expected, actual := record.Result.ResultLeaf, run.lastResult.ResultLeaf; expected != actual {

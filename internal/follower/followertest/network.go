@@ -165,7 +165,8 @@ func (network *Network) CommitBatches(count int) proof.Height {
 func (network *Network) WaitForStatus(started Node, isExpected func(node.Status) bool) (status node.Status) {
 	network.t.Helper()
 	clustertest.WaitUntil(network.t, func() error {
-		if status = started.Current.Load().GetStatus(); !isExpected(status) {
+		status = started.Current.Load().GetStatus()
+		if !isExpected(status) {
 			return fmt.Errorf("unexpected status %+v", status)
 		}
 		return nil

@@ -195,7 +195,8 @@ func (node *Node) checkFormatVersion(height proof.Height) error {
 func (node *Node) enforceFormatVersion() time.Duration {
 	state := &node.checkpoints
 	if err := node.checkFormatVersion(node.log.CheckpointHeight() + 1); err != nil {
-		if state.stopDeadline = min(state.stopDeadline, node.now+formatStopDelay); node.now >= state.stopDeadline {
+		state.stopDeadline = min(state.stopDeadline, node.now+formatStopDelay)
+		if node.now >= state.stopDeadline {
 			stopOnError(err)
 		}
 	}

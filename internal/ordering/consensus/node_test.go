@@ -61,8 +61,11 @@ func (node *testNode) runFor(duration time.Duration) {
 		if node.isSyncing {
 			node.isSyncing = false
 			node.CompleteSync()
-		} else if node.elapsed = min(deadline, end); deadline > end {
-			return
+		} else {
+			node.elapsed = min(deadline, end)
+			if deadline > end {
+				return
+			}
 		}
 	}
 }

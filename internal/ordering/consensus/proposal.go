@@ -65,8 +65,11 @@ func (node *Node) processProposal() bool {
 			first.reject(logclient.CodeNoMajority)
 			return true
 		}
-		if replacement.Removed == node.config.Self && node.startHandover() {
-			return true
+		if replacement.Removed == node.config.Self {
+			hasStartedHandover := node.startHandover()
+			if hasStartedHandover {
+				return true
+			}
 		}
 	}
 	node.logger.Info("ordering a configuration change", "proposal_hash", first.change.ProposalHash())

@@ -115,7 +115,8 @@ func readEncodedBatches(log BatchReader, first, last proof.Height, maxBytes uint
 		} else if err != nil {
 			break
 		}
-		if totalBytes += uint64(len(encoded)); totalBytes > maxBytes && len(batches) > 0 {
+		totalBytes += uint64(len(encoded))
+		if totalBytes > maxBytes && len(batches) > 0 {
 			break
 		}
 		batches = append(batches, encoded)

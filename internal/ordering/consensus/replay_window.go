@@ -86,10 +86,12 @@ func (window *replayWindow) getFreeBytes(now time.Duration) (freeBytes int, retr
 		}
 	}
 	replayedHeight := window.batches[len(window.batches)-1].height
-	if slices.Sort(heights); len(heights) > 0 {
+	slices.Sort(heights)
+	if len(heights) > 0 {
 		replayedHeight = heights[len(heights)/2]
 	}
-	if window.removeBatches(now, replayedHeight); window.unreplayedBytes >= maxUnreplayedBytes {
+	window.removeBatches(now, replayedHeight)
+	if window.unreplayedBytes >= maxUnreplayedBytes {
 		return 0, window.batches[0].expiry
 	}
 	return maxUnreplayedBytes - window.unreplayedBytes, 0

@@ -127,7 +127,8 @@ func (node *Node) summarizeReports() (term uint64, newest EntryID, isComplete bo
 	}
 	for _, voter := range node.listQueriedVoters() {
 		answer := node.statusQuery.reports[voter.ID]
-		if term = max(term, answer.term); newest.isOlderThan(answer.last) {
+		term = max(term, answer.term)
+		if newest.isOlderThan(answer.last) {
 			newest = answer.last
 		}
 	}

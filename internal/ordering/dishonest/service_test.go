@@ -52,7 +52,8 @@ func TestSplitFortyPartiesInHalves(t *testing.T) {
 	defer func() { require.NoError(t, service.Close()) }()
 	var stores []*ledger.Store
 	for index, replica := range network.ListNodes(proof.RoleReplica) {
-		if stores = append(stores, subscribeAs(t, replica)); index >= 20 {
+		stores = append(stores, subscribeAs(t, replica))
+		if index >= 20 {
 			secondHalf = append(secondHalf, replica.Party)
 		}
 	}

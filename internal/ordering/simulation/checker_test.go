@@ -157,7 +157,8 @@ func (w *world) checkLiveness() {
 	}
 	w.runFor(time.Second)
 	height := w.checker.saved.CheckpointHeight()
-	if w.runFor(2 * time.Second); w.checker.saved.CheckpointHeight() != height {
+	w.runFor(2 * time.Second)
+	if w.checker.saved.CheckpointHeight() != height {
 		w.reportViolation("the idle ledger grew from height=%d to %d", height, w.checker.saved.CheckpointHeight())
 	}
 }

@@ -72,7 +72,8 @@ func (log *memoryLog) Append(batch *proof.Batch) (err error) {
 	if err := batch.Header.VerifyLink(log.history.Latest(), new(log.LastHeader())); err != nil {
 		return err
 	}
-	if log.history, err = log.history.Apply(batch.Header.Height, batch.ConfigChange); err != nil {
+	log.history, err = log.history.Apply(batch.Header.Height, batch.ConfigChange)
+	if err != nil {
 		return err
 	}
 	var frontier merkle.Frontier

@@ -40,7 +40,8 @@ func TestRandomFaults(t *testing.T) {
 		if *seedCount == 1 {
 			w.enableTrace(t)
 		}
-		if w.runRandomFaults(); w.violation != nil {
+		w.runRandomFaults()
+		if w.violation != nil {
 			t.Errorf("-seed=%d -seeds=1: %v", seed, w.violation)
 		}
 		for name, count := range w.counts {
@@ -86,7 +87,8 @@ func TestRandomFaultsExposeInjectedDefects(t *testing.T) {
 			const maxSeedCount = 3000
 			for seed := range uint64(maxSeedCount) {
 				w := newRandomWorld(seed, test.injected)
-				if w.runRandomFaults(); w.violation != nil && strings.Contains(w.violation.Error(), test.expected) {
+				w.runRandomFaults()
+				if w.violation != nil && strings.Contains(w.violation.Error(), test.expected) {
 					t.Logf("seed %d: %v", seed, w.violation)
 					return
 				}

@@ -57,7 +57,8 @@ func TestQueriesEqualLinearSearch(t *testing.T) {
 			actual, isFound := writes.FindRangeConflict(proof.Height(snapshotHeight), table.IndexID(index), encodeKey(query.key), upperKey, query.mask)
 			require.Equal(t, expected, actual)
 			require.Equal(t, expected.Key != nil, isFound)
-			if foundCounts[isFound]++; index == 0 && upper == query.key+1 {
+			foundCounts[isFound]++
+			if index == 0 && upper == query.key+1 {
 				actual, _ = writes.FindRowConflict(proof.Height(snapshotHeight), encodeKey(query.key), query.mask)
 				require.Equal(t, expected, actual)
 			}

@@ -82,7 +82,8 @@ func runBenchmark(ctx context.Context, options options, output io.Writer, progre
 		return fmt.Errorf("--kill-after=%d requires --data-directory", options.killAfterCount)
 	}
 	if options.dataDirectory == "" {
-		if options.dataDirectory, err = os.MkdirTemp(options.parentDirectory, "replaybench"); err != nil {
+		options.dataDirectory, err = os.MkdirTemp(options.parentDirectory, "replaybench")
+		if err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, os.RemoveAll(options.dataDirectory)) }()

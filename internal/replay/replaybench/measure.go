@@ -82,7 +82,8 @@ func (run *benchmark) printReport(result *report) (err error) {
 	runtime.ReadMemStats(&memory)
 	usage, _ := readUsage()
 	result.PeakMemoryMiB, result.LiveHeapMiB = usage.Maxrss/maxrssUnitsPerMiB, memory.HeapAlloc>>20
-	if result.StateDigest, err = run.store.ReadDigest(run.store.Height()); err != nil {
+	result.StateDigest, err = run.store.ReadDigest(run.store.Height())
+	if err != nil {
 		return err
 	}
 	return cli.WriteJSON(run.output, result)

@@ -61,7 +61,8 @@ func (totals *totals) addBatch(batch *proof.Batch, result *replay.Result) {
 }
 
 func (node *partyNode) openStores(options *options, genesis *proof.Genesis) (err error) {
-	if node.ledger, err = ledger.Open(ledger.Options{FS: vfs.Default, Directory: options.ledgerDirectory, Genesis: genesis}); err != nil {
+	node.ledger, err = ledger.Open(ledger.Options{FS: vfs.Default, Directory: options.ledgerDirectory, Genesis: genesis})
+	if err != nil {
 		return err
 	}
 	node.store, err = state.Open(state.Options{
@@ -71,7 +72,8 @@ func (node *partyNode) openStores(options *options, genesis *proof.Genesis) (err
 	if err != nil {
 		return err
 	}
-	if node.replayer, err = replay.New(node.store, genesis, replay.Options{}); err == nil && options.buildsKeyIndex {
+	node.replayer, err = replay.New(node.store, genesis, replay.Options{})
+	if err == nil && options.buildsKeyIndex {
 		node.keyIndex, err = keyindex.Open(keyindex.Options{
 			Directory: filepath.Join(options.dataDirectory, keyIndexDirectoryName), Store: node.store, Logger: slog.Default(),
 		})

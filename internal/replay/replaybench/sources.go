@@ -42,21 +42,25 @@ func (run *benchmark) measureRecorded(ctx context.Context) error {
 		return err
 	}
 	var result report
-	if result.replayReport, err = run.measureReplay(ctx, lastHeight); err != nil {
+	result.replayReport, err = run.measureReplay(ctx, lastHeight)
+	if err != nil {
 		return err
 	}
-	if result.Storage, err = run.measureStorage(ctx); err != nil {
+	result.Storage, err = run.measureStorage(ctx)
+	if err != nil {
 		return err
 	}
 	return run.printReport(&result)
 }
 
 func (run *benchmark) measureGenerated(ctx context.Context) (err error) {
-	if run.generator, err = tradeledger.New(run.options.seed, run.options.hasConstraints); err != nil {
+	run.generator, err = tradeledger.New(run.options.seed, run.options.hasConstraints)
+	if err != nil {
 		return err
 	}
 	var result report
-	if result.Start, err = run.measureStart(ctx, run.generator.Genesis); err != nil {
+	result.Start, err = run.measureStart(ctx, run.generator.Genesis)
+	if err != nil {
 		return err
 	}
 	if err := run.restoreGenerator(); err != nil {

@@ -96,7 +96,8 @@ func New(seed uint64, hasConstraints bool) (*Generator, error) {
 		now: proof.NewTimestamp(time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)), recentWrites: map[rowID]proof.Height{},
 	}
 	generator.Genesis.SignatureVerifier = new(signature.Verifier)
-	if generator.Membership, err = proof.NewMembership(generator.Genesis); err != nil {
+	generator.Membership, err = proof.NewMembership(generator.Genesis)
+	if err != nil {
 		return nil, err
 	}
 	generator.values = newValueSource(generator.random)
@@ -183,7 +184,8 @@ func (generator *Generator) getLoadedRow(id table.ID, trade int64) rowReference 
 
 // DrawLoadedRow chooses uniformly among the loaded rows with integer keys. It may overlap BuildTradeBatch.
 func (generator *Generator) DrawLoadedRow(random *rand.Rand) (id table.ID, key int64) {
-	if id = []table.ID{Asks, Contracts, Shipments, Offers, Offers}[random.IntN(5)]; id == Offers {
+	id = []table.ID{Asks, Contracts, Shipments, Offers, Offers}[random.IntN(5)]
+	if id == Offers {
 		return id, random.Int64N(2 * generator.tradeCount)
 	}
 	return id, random.Int64N(generator.tradeCount)

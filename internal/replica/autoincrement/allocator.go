@@ -65,7 +65,8 @@ func (allocator *Allocator) lockBlock(tableID table.ID) *block {
 	allocator.mutex.RUnlock()
 	if current == nil {
 		allocator.mutex.Lock()
-		if current = allocator.blocks[tableID]; current == nil {
+		current = allocator.blocks[tableID]
+		if current == nil {
 			current = &block{}
 			allocator.blocks[tableID] = current
 		}

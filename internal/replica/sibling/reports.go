@@ -45,12 +45,15 @@ func NeedsReports(siblingMarks []Mark) bool {
 // what requests reports, so a busy node has them in advance and an idle one sends nothing. It usually takes no lock.
 func (group *Group) HasReport(appliedHeight proof.Height, confirmedTime, readStart time.Time) bool {
 	offset, requestOffset := int64(readStart.Sub(group.startTime)), group.reportRequestOffset.Load()
-	if offset-requestOffset > int64(reportRequestInterval) && group.reportRequestOffset.CompareAndSwap(requestOffset, offset) {
-		group.mutex.Lock()
-		for _, sibling := range group.links {
-			sendSignal(sibling.requestDue)
+	if offset-requestOffset > int64(reportRequestInterval) {
+		isFirstRequester := group.reportRequestOffset.CompareAndSwap(requestOffset, offset)
+		if isFirstRequester {
+			group.mutex.Lock()
+			for _, sibling := range group.links {
+				sendSignal(sibling.requestDue)
+			}
+			group.mutex.Unlock()
 		}
-		group.mutex.Unlock()
 	}
 	return group.reports.Load().allowsRead(appliedHeight, confirmedTime, readStart)
 }

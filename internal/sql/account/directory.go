@@ -131,7 +131,8 @@ func (editor Editor) renameUser(command *parse.RenameUser) error {
 func (editor Editor) changeGrants(command *parse.ChangeGrants, name string) error {
 	var scope Scope
 	if !command.IsGlobal && !command.IsEveryScope {
-		if scope = NewScope(cmp.Or(command.Database, editor.DefaultDatabase), command.Table); scope.Database == "" {
+		scope = NewScope(cmp.Or(command.Database, editor.DefaultDatabase), command.Table)
+		if scope.Database == "" {
 			return wire.NewError(wire.CodeNoDatabaseSelected, "No database selected")
 		}
 	}

@@ -44,7 +44,8 @@ func (block *Block) bindFrameBound(unit ast.FrameUnit, source *ast.FrameBound, o
 	}
 	// No partition has math.MaxInt32 rows, and Atoi returns its maximum for a larger number.
 	offset, _ := strconv.Atoi(string(literal.Val))
-	if offset = min(offset, math.MaxInt32); source.Type == ast.ExprPreceding {
+	offset = min(offset, math.MaxInt32)
+	if source.Type == ast.ExprPreceding {
 		offset = -offset
 	}
 	return plan.FrameBound{Kind: plan.BoundRows, RowOffset: offset}, nil

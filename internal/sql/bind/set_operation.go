@@ -28,7 +28,8 @@ func listSetOperands(tree *ast.SetOp) (operands []setOperand) {
 	for isChained := true; isChained; {
 		operands = append(operands, setOperand{operator: tree.Type, source: tree.Right})
 		left := tree.Left
-		if tree, isChained = left.(*ast.SetOp); !isChained {
+		tree, isChained = left.(*ast.SetOp)
+		if !isChained {
 			operands = append(operands, setOperand{operator: ast.UnionAllStr, source: left})
 		}
 	}

@@ -32,7 +32,8 @@ func splitQuantifiedComparison(source *ast.ComparisonExpr) (operator string, isA
 	if tuple, isTuple := candidates.(ast.ValTuple); isTuple && len(tuple) == 1 {
 		candidates = stripParentheses(tuple[0]) // IN ((query)) is IN (query).
 	}
-	if query, _ = candidates.(*ast.Subquery); source.Operator == ast.InStr {
+	query, _ = candidates.(*ast.Subquery)
+	if source.Operator == ast.InStr {
 		return ast.EqualStr, false, query
 	}
 	return ast.NotEqualStr, true, query

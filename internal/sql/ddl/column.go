@@ -77,7 +77,8 @@ func (planner *planner) convertColumn(definition *ast.ColumnDefinition, tableCol
 
 // setDefault removes the default if value is nil.
 func (planner *planner) setDefault(column *table.Column, value ast.Expr) error {
-	if column.Default = formatDefault(value); value == nil {
+	column.Default = formatDefault(value)
+	if value == nil {
 		return nil
 	}
 	evaluated, err := planner.EvaluateDefault(column)

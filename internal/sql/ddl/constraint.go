@@ -135,10 +135,12 @@ func (editor *tableEditor) linkForeignKey(definition foreignKeyDefinition, colum
 		}
 	}
 	key := table.ForeignKey{Columns: columns, ParentTable: parent.ID, OnDelete: definition.onDelete, OnUpdate: definition.onUpdate}
-	if key.Name, err = editor.chooseConstraintName(definition.name, "ibfk", editor.findForeignKey); err != nil {
+	key.Name, err = editor.chooseConstraintName(definition.name, "ibfk", editor.findForeignKey)
+	if err != nil {
 		return err
 	}
-	if key.ParentColumns, err = resolveColumns(parent, definition.parentColumns); err != nil {
+	key.ParentColumns, err = resolveColumns(parent, definition.parentColumns)
+	if err != nil {
 		return err
 	}
 	if len(key.ParentColumns) != len(columns) || FindUniqueIndexOn(parent, key.ParentColumns) == nil {

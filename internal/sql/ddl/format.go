@@ -92,7 +92,8 @@ func formatComment(comment string) string {
 func formatIndex(schema *table.Schema, index *table.Index) string {
 	fields := ListColumnNames(schema, index.Columns)
 	for position, name := range fields {
-		if fields[position] = parse.QuoteIdentifier(name); index.PrefixLengths != nil && index.PrefixLengths[position] > 0 {
+		fields[position] = parse.QuoteIdentifier(name)
+		if index.PrefixLengths != nil && index.PrefixLengths[position] > 0 {
 			fields[position] += fmt.Sprintf("(%d)", index.PrefixLengths[position])
 		}
 	}

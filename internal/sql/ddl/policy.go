@@ -87,7 +87,8 @@ func (planner *planner) resolveRule(rule *parse.PartyRule) (policy.Rule, error) 
 
 // getNewDatabasePolicy returns the POLICY clause of CREATE DATABASE, or else the session's default.
 func (planner *planner) getNewDatabasePolicy() (definition *parse.Policy, err error) {
-	if definition = planner.statement.Policy; definition == nil {
+	definition = planner.statement.Policy
+	if definition == nil {
 		definition, err = parse.ParseDatabasePolicy(planner.DefaultDatabasePolicy)
 	}
 	if err == nil && !definition.IsPublic {

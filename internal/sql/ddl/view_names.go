@@ -133,7 +133,8 @@ func listQualifiers(sources ...ast.TableExpr) (qualifiers []ast.TableName) {
 		names := []ast.TableName{{}}
 		switch source := source.(type) {
 		case *ast.AliasedTableExpr:
-			if names[0], _ = source.Expr.(ast.TableName); !source.As.IsEmpty() {
+			names[0], _ = source.Expr.(ast.TableName)
+			if !source.As.IsEmpty() {
 				names[0] = ast.TableName{Name: source.As}
 			}
 		case *ast.ParenTableExpr:

@@ -40,7 +40,8 @@ func (handler *lineHandler) HandleInput() (isOpen bool) {
 			return true
 		}
 		var line []byte
-		if line, handler.err = handler.reader.ReadBytes('\n'); handler.err == nil {
+		line, handler.err = handler.reader.ReadBytes('\n')
+		if handler.err == nil {
 			_, handler.err = handler.socket.Write(handler.respond(line))
 		}
 	}
@@ -100,7 +101,8 @@ func exchangeBytes(client net.Conn, request []byte, random *rand.Rand) error {
 	group.Go(func() error {
 		for remaining := request; len(remaining) > 0; {
 			size, err := client.Write(remaining[:1+random.IntN(len(remaining))])
-			if remaining = remaining[size:]; err != nil {
+			remaining = remaining[size:]
+			if err != nil {
 				return err
 			}
 		}

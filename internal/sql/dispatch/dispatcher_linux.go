@@ -49,7 +49,8 @@ func NewDispatcher() (*Dispatcher, error) {
 	modeErr := unix.SetNonblock(descriptor, true)
 	dispatcher := &Dispatcher{epollFile: os.NewFile(uintptr(descriptor), "epoll"), epollDescriptor: descriptor}
 	var eventErr error
-	if dispatcher.eventDescriptor, eventErr = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); eventErr == nil {
+	dispatcher.eventDescriptor, eventErr = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	if eventErr == nil {
 		dispatcher.setSocket(dispatcher.eventDescriptor, nil)
 		eventErr = dispatcher.watchDescriptor(dispatcher.eventDescriptor, unix.EPOLLIN)
 	}

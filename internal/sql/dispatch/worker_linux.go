@@ -68,7 +68,8 @@ func (dispatcher *Dispatcher) runWorker(current *worker) {
 		dispatcher.mutex.Lock()
 		current.predecessor = nil
 		dispatcher.runReadySockets(current)
-		if isClosed = dispatcher.isClosed; !isClosed {
+		isClosed = dispatcher.isClosed
+		if !isClosed {
 			dispatcher.idleWorkers = append(dispatcher.idleWorkers, current)
 		}
 		dispatcher.mutex.Unlock()

@@ -101,7 +101,8 @@ func (operation *deferredOperation) testAtOrigin(execution *Execution, condition
 		return false, err
 	}
 	copy(getSlots(&execution.ctx, operation.source), values)
-	if isMatch = condition.source.IsTrue(&execution.ctx); execution.ctx.Err() != nil {
+	isMatch = condition.source.IsTrue(&execution.ctx)
+	if execution.ctx.Err() != nil {
 		return false, txn.ErrNotDeferrable // An earlier condition may exclude the row.
 	}
 	return isMatch, nil

@@ -35,7 +35,8 @@ func NewDuplicateEntryError(key keytext.Key) *wire.Error {
 	texts := make([]string, len(values))
 	for position, value := range values {
 		columnType := &key.Schema.Columns[key.Index.Ordinals()[position]].Type
-		if texts[position] = columnType.FormatValue(value); columnType.IsBinaryString() {
+		texts[position] = columnType.FormatValue(value)
+		if columnType.IsBinaryString() {
 			texts[position] = fmt.Sprintf("0x%X", value.Bytes())
 		}
 	}

@@ -82,7 +82,8 @@ func (store *accountStore) readDirectory() (account.Directory, error) {
 			return nil, err
 		}
 		cached = &cachedDirectory{versionCount: versionCount}
-		if cached.directory, err = store.decodeRow(row); err != nil {
+		cached.directory, err = store.decodeRow(row)
+		if err != nil {
 			return nil, err
 		}
 		store.cached.Store(cached)
@@ -111,7 +112,8 @@ func (store *accountStore) changeAccounts(transaction *txn.Transaction, editor a
 	if err != nil {
 		return err
 	}
-	if editor.Directory, err = store.decodeRow(row); err != nil {
+	editor.Directory, err = store.decodeRow(row)
+	if err != nil {
 		return err
 	}
 	if err := editor.Apply(command); err != nil {

@@ -66,7 +66,8 @@ func (client *client) requireResult(expected, text string, arguments ...any) {
 }
 
 func (client *client) collectResult(text string, arguments []any) (string, error) {
-	if client.columns = nil; !strings.HasPrefix(text, "SELECT") {
+	client.columns = nil
+	if !strings.HasPrefix(text, "SELECT") {
 		result, err := client.conn.ExecContext(client.t.Context(), text, arguments...)
 		if err != nil {
 			return "", err
@@ -93,7 +94,8 @@ func (client *client) collectResult(text string, arguments []any) (string, error
 		require.NoError(client.t, rows.Scan(targets...))
 		fields := make([]string, len(targets))
 		for index, target := range targets {
-			if fields[index] = "NULL"; target.(*databasesql.NullString).Valid {
+			fields[index] = "NULL"
+			if target.(*databasesql.NullString).Valid {
 				fields[index] = target.(*databasesql.NullString).String
 			}
 		}

@@ -191,7 +191,8 @@ func (session *Session) addDeferredForeignKeys() error {
 			failure.Message += fmt.Sprintf(" %s: %v.", text, cause)
 		}
 	}
-	if session.statement = (statementState{}); failure != nil {
+	session.statement = (statementState{})
+	if failure != nil {
 		return failure
 	}
 	return nil

@@ -48,7 +48,8 @@ func (process *process) startStatement(text string) {
 func (process *process) finishStatement() {
 	process.mutex.Lock()
 	defer process.mutex.Unlock()
-	if process.isRunning, process.text = false, ""; process.startTime.IsZero() {
+	process.isRunning, process.text = false, ""
+	if process.startTime.IsZero() {
 		process.startTime = time.Now()
 	}
 	if process.isCanceled.Load() && !process.isClosed {

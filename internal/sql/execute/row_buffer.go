@@ -31,7 +31,8 @@ func (rows *rowBuffer) appendRow(row []table.Value) error {
 		value := row[slot]
 		if length := len(value.Text()); length > 0 {
 			// A decoded string keeps its whole cache block in memory. An account without a pool is short-lived.
-			if size += length; rows.account.granted > maxAliasingBytes {
+			size += length
+			if rows.account.granted > maxAliasingBytes {
 				value = value.Clone()
 			}
 		}

@@ -27,7 +27,8 @@ var scanWorkers workerLimiter
 func (limiter *workerLimiter) acquireWorkers() (count int) {
 	limiter.mutex.Lock()
 	defer limiter.mutex.Unlock()
-	if count = min(runtime.GOMAXPROCS(0)-1-limiter.activeCount, maxWorkersPerScan); count < 2 {
+	count = min(runtime.GOMAXPROCS(0)-1-limiter.activeCount, maxWorkersPerScan)
+	if count < 2 {
 		return 0
 	}
 	limiter.activeCount += count
@@ -45,7 +46,8 @@ func pauseIfBusy() {
 	samples := []metrics.Sample{
 		{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/gomaxprocs:threads"},
 	}
-	if metrics.Read(samples); samples[0].Value.Uint64()+samples[1].Value.Uint64() >= samples[2].Value.Uint64() {
+	metrics.Read(samples)
+	if samples[0].Value.Uint64()+samples[1].Value.Uint64() >= samples[2].Value.Uint64() {
 		time.Sleep(busyPause)
 	}
 }

@@ -57,7 +57,8 @@ func Serve(ctx context.Context, options Options, runClient func(dsn string, expo
 		return err
 	}
 	defer func() { err = errors.Join(err, node.store.Close()) }()
-	if node.ledger, err = ledger.Open(ledger.Options{FS: vfs.NewMem(), Directory: "ledger", Genesis: options.Genesis}); err != nil {
+	node.ledger, err = ledger.Open(ledger.Options{FS: vfs.NewMem(), Directory: "ledger", Genesis: options.Genesis})
+	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, node.ledger.Close()) }()

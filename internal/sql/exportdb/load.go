@@ -41,7 +41,8 @@ func loadExport(ctx context.Context, store *state.Store, export *offline.Export,
 	}
 	err := export.ScanRows(func(values []table.Value) error {
 		write := state.Write{Key: schema.AppendPrimaryKey(nil, values), Data: schema.AppendRow(nil, values), Columns: table.AllColumns}
-		if writes, byteCount = append(writes, write), byteCount+len(write.Data); len(writes) == maxBatchRowCount || byteCount >= maxBatchBytes {
+		writes, byteCount = append(writes, write), byteCount+len(write.Data)
+		if len(writes) == maxBatchRowCount || byteCount >= maxBatchBytes {
 			return flushWrites()
 		}
 		return nil

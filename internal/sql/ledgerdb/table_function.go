@@ -18,7 +18,8 @@ const (
 
 // CheckTableFunction returns an error unless there is a table function with that name and number of arguments.
 func CheckTableFunction(name string, argumentCount int) error {
-	switch name = strings.ToLower(name); {
+	name = strings.ToLower(name)
+	switch {
 	case name != historyName && name != changesName:
 		return wire.NewError(wire.CodeDoesNotExist, "Table function %s does not exist", name)
 	case argumentCount < 2 || name == changesName && argumentCount > 3:

@@ -84,7 +84,8 @@ func (source source) readBatchByHeight(height int64) (page, error) {
 func (source source) readBatchesByTime(timestamp int64) (page, error) {
 	height, err := source.Ledger().FindHeightByTime(proof.Timestamp(timestamp))
 	found := page{first: 1, last: math.MaxInt64}
-	if height = min(height, source.snapshot.Height()); err == nil && height < source.snapshot.Height() {
+	height = min(height, source.snapshot.Height())
+	if err == nil && height < source.snapshot.Height() {
 		var next proof.Header
 		next, err = source.Ledger().ReadHeader(height + 1)
 		found.last = int64(next.Timestamp) - 1
@@ -179,7 +180,8 @@ func (source source) listAlarms() (rows []record) {
 		var path, evidence any
 		if alarm.EvidenceFile != "" {
 			content, err := os.ReadFile(alarm.EvidenceFile)
-			if path = alarm.EvidenceFile; err == nil {
+			path = alarm.EvidenceFile
+			if err == nil {
 				evidence = string(content)
 			} else {
 				source.ctx.Warn(wire.CodeUnknown, "The evidence of alarm %s cannot be read: %v", alarm.ID, err)

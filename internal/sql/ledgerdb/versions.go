@@ -76,7 +76,8 @@ func (reader *versionReader) encodeKey(schema *table.Schema, values []table.Valu
 func (reader *versionReader) readChanges(request *plan.VirtualRequest) (err error) {
 	heights := [2]proof.Height{1: reader.snapshot.Height()}
 	for index, argument := range request.Arguments[1:] {
-		if heights[index], err = ConvertNumber[proof.Height]("height", argument); err != nil {
+		heights[index], err = ConvertNumber[proof.Height]("height", argument)
+		if err != nil {
 			return err
 		}
 	}

@@ -99,8 +99,11 @@ func (virtual *virtualTable) scanInterval(source source, ordinal int, remaining 
 		}
 		if isReverse {
 			remaining.last = current.first - 1
-		} else if remaining.first = current.last + 1; current.last == math.MaxInt64 {
-			break
+		} else {
+			remaining.first = current.last + 1
+			if current.last == math.MaxInt64 {
+				break
+			}
 		}
 	}
 	return nil

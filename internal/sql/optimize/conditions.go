@@ -86,7 +86,8 @@ func factorDisjunction(condition *scalar.Expr) []*scalar.Expr {
 	common := scalar.SplitConjunction(condition.Args[0])
 	common = common[:min(len(common), maxFactoredCount)]
 	for _, alternative := range condition.Args[1:] {
-		if common, _ = partitionConditions(common, isAmong(scalar.SplitConjunction(alternative))); len(common) == 0 {
+		common, _ = partitionConditions(common, isAmong(scalar.SplitConjunction(alternative)))
+		if len(common) == 0 {
 			return []*scalar.Expr{condition}
 		}
 	}

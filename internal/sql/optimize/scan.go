@@ -100,7 +100,8 @@ func (chooser *accessChooser) chooseAccess() access {
 		alternatives = append(alternatives, chooser.listUnions(disjunction)...)
 	}
 	for _, alternative := range alternatives {
-		if alternative = chooser.matchOrder(alternative, found); chooser.isBetter(&alternative, &best) {
+		alternative = chooser.matchOrder(alternative, found)
+		if chooser.isBetter(&alternative, &best) {
 			best = alternative
 		}
 	}

@@ -183,7 +183,8 @@ func parseChangeGrants(cursor *cursor, isRevoke bool) Command {
 func parseGrantScope(cursor *cursor, command *ChangeGrants) {
 	cursor.expect("ON")
 	cursor.accept("TABLE")
-	if command.IsGlobal = cursor.accept("* . *"); command.IsGlobal || cursor.accept("*") {
+	command.IsGlobal = cursor.accept("* . *")
+	if command.IsGlobal || cursor.accept("*") {
 		return
 	}
 	name := cursor.readName()

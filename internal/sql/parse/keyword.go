@@ -37,7 +37,8 @@ func (statement *Statement) parseTree(options Options) error {
 	var firstErr error
 	for range maxQuotedWords {
 		tree, err := ast.ParseWithOptions(context.Background(), statement.Text, options)
-		if statement.Tree = tree; err == nil {
+		statement.Tree = tree
+		if err == nil {
 			return nil
 		}
 		syntaxError, _ := vterrors.AsSyntaxError(err)

@@ -85,7 +85,8 @@ func ParseFirst(text string, options Options) (statement *Statement, remainder s
 		return nil, "", err
 	}
 	cursor := newCursor(statement.Text, options)
-	if statement.Command = parseCommand(cursor); statement.Command != nil {
+	statement.Command = parseCommand(cursor)
+	if statement.Command != nil {
 		return statement, remainder, cursor.finish()
 	}
 	if err := statement.parseExtensions(cursor); err != nil {
@@ -147,7 +148,8 @@ func (statement *Statement) scanText(text string, options Options) (remainder st
 				// MariaDB's dumps spell the type YEAR(4), which the grammar lacks.
 				edits = append(edits, edit{current.offset, current.offset + len("(4)"), " "})
 			}
-			if path = append(path, pathSize{}); len(path) > MaxParenthesisDepth+1 {
+			path = append(path, pathSize{})
+			if len(path) > MaxParenthesisDepth+1 {
 				return "", wire.NewError(wire.CodeNestingTooDeep, "Parentheses are nested more than %d deep", MaxParenthesisDepth)
 			}
 		case current.text == ")" && len(path) > 1:

@@ -15,18 +15,21 @@ func (statement *Statement) validateTree() error {
 	tableCounts := make([]int, 1, 4) // for the statement and each enclosing SELECT
 	return Walk(&statement.Tree, Visitor{
 		Enter: func(node ast.SQLNode) error {
-			if depth++; depth > MaxExpressionDepth {
+			depth++
+			if depth > MaxExpressionDepth {
 				return wire.NewError(wire.CodeNestingTooDeep, "An expression is nested more than %d deep", MaxExpressionDepth)
 			}
 			switch node.(type) {
 			case *ast.Select:
-				if tableCounts = append(tableCounts, 0); len(tableCounts) > MaxSelectDepth+1 {
+				tableCounts = append(tableCounts, 0)
+				if len(tableCounts) > MaxSelectDepth+1 {
 					return wire.NewError(wire.CodeNestingTooDeep, "SELECT is nested more than %d deep", MaxSelectDepth)
 				}
 			case *ast.CommonTableExpr: // It contains an AliasedTableExpr that is not joined.
 				tableCounts[len(tableCounts)-1]--
 			case *ast.AliasedTableExpr:
-				if tableCounts[len(tableCounts)-1]++; tableCounts[len(tableCounts)-1] > MaxJoinTableCount {
+				tableCounts[len(tableCounts)-1]++
+				if tableCounts[len(tableCounts)-1] > MaxJoinTableCount {
 					return wire.NewError(wire.CodeTooManyTables, "A join has more than %d tables", MaxJoinTableCount)
 				}
 			}

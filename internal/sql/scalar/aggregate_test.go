@@ -57,7 +57,8 @@ func TestAggregatesStopAtTheMemoryLimit(t *testing.T) {
 		aggregate, ctx, reservedSize := bindAggregateText(t, TextType, text), newTestContext(), 0
 		ctx.Row = []table.Value{table.NewString(strings.Repeat("a", textSize))}
 		ctx.Reserve = func(size int) error {
-			if reservedSize += size; reservedSize > limit {
+			reservedSize += size
+			if reservedSize > limit {
 				return wire.NewError(wire.CodeQueryMemoryExceeded, "over the limit")
 			}
 			return nil

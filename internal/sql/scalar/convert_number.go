@@ -202,7 +202,8 @@ func getNumericText(value table.Value) string {
 // convertToInteger returns a KindInt or a KindUint. It rounds a number and limits it to the range of BIGINT,
 // but reads only the leading digits of a text.
 func (ctx *Context) convertToInteger(value table.Value, source *Type) table.Value {
-	switch value = ctx.unwrapNumber(value, source); value.Kind() {
+	value = ctx.unwrapNumber(value, source)
+	switch value.Kind() {
 	case table.KindInt, table.KindUint:
 		return value
 	case table.KindString:

@@ -75,7 +75,8 @@ func computeJSONExtract(ctx *Context, node *Expr, args []table.Value) table.Valu
 func computeJSONValue(ctx *Context, node *Expr, args []table.Value) table.Value {
 	result, count := null, 0
 	for value := range ctx.getPath(node, args, 1).Find(getDocument(args[0])) {
-		if count++; count > 1 || value == jsondoc.Null {
+		count++
+		if count > 1 || value == jsondoc.Null {
 			return null
 		}
 		result = table.NewString(value.Unquote())

@@ -64,7 +64,8 @@ func (network *Network) StartNode(party proof.PartyID, editConfig func(*sql.Conf
 	config := sql.Config{Listener: listener, Engine: engine.Config{
 		Node: started, AdminUser: AdminUser, AdminPassword: AdminPassword, PartySecret: bytes.Repeat([]byte{byte(party)}, account.SecretSize),
 	}}
-	if config.Logger = slog.New(slog.NewTextHandler(network.t.Output(), nil)); editConfig != nil {
+	config.Logger = slog.New(slog.NewTextHandler(network.t.Output(), nil))
+	if editConfig != nil {
 		editConfig(&config)
 	}
 	server, err := sql.NewServer(config)

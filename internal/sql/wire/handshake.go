@@ -110,7 +110,8 @@ func (conn *Conn) runHandshake(options *Options) (Session, error) {
 			return nil, err
 		}
 	}
-	if conn.capabilities, err = decodeLogin(payload, login); err != nil {
+	conn.capabilities, err = decodeLogin(payload, login)
+	if err != nil {
 		return nil, err
 	}
 	if options.RequireTLS && !usesTLS {

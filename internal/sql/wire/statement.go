@@ -96,7 +96,8 @@ func (conn *Conn) executeStatement(reader *payloadReader) error {
 	if statement.longDataErr != nil {
 		return statement.longDataErr
 	}
-	if conn.parameters, err = statement.decodeParameters(reader, conn.parameters[:0]); err != nil {
+	conn.parameters, err = statement.decodeParameters(reader, conn.parameters[:0])
+	if err != nil {
 		return err
 	}
 	defer clear(conn.parameters)

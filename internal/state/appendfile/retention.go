@@ -25,7 +25,8 @@ func (retained *retention) addFlush(added retainedFlush) {
 	retained.mutex.Lock()
 	defer retained.mutex.Unlock()
 	retained.flushes = append(retained.flushes, added)
-	if retained.blockCount += added.blockCount; retained.blockCount <= retained.maxBlockCount {
+	retained.blockCount += added.blockCount
+	if retained.blockCount <= retained.maxBlockCount {
 		return
 	}
 	endIndexes := map[*File]uint64{}

@@ -213,7 +213,8 @@ func (tree *Tree) SetBit(index uint64, value bool) (err error) {
 	}
 	for last.bottom == nil || last.index != leafIndex/slotCount || !tree.pool.pinTile(last.bottom) {
 		last.index = leafIndex / slotCount
-		if last.bottom, err = tree.findTile(0, leafIndex, true); err != nil {
+		last.bottom, err = tree.findTile(0, leafIndex, true)
+		if err != nil {
 			return err
 		}
 	}

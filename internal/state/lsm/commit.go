@@ -75,7 +75,8 @@ func (db *DB) ingestFiles(directoryName string, fill func(*Writer) error) error 
 // waitForCompaction applies backpressure, which Pebble does not do for ingestion.
 func (db *DB) waitForCompaction() {
 	for !db.hasFailed.Load() {
-		if db.sublevelCount.Store(db.pebble.Metrics().Levels[0].Sublevels); db.sublevelCount.Load() < maxSublevelCount {
+		db.sublevelCount.Store(db.pebble.Metrics().Levels[0].Sublevels)
+		if db.sublevelCount.Load() < maxSublevelCount {
 			return
 		}
 		time.Sleep(10 * time.Millisecond)
@@ -117,7 +118,8 @@ func (writer *Writer) startFile() {
 	db := writer.db
 	path := db.options.FS.PathJoin(writer.directory, fmt.Sprintf("%d.sst", len(writer.paths)))
 	var file vfs.File
-	if file, writer.err = db.pebbleOptions.FS.Create(path, vfs.WriteCategoryUnspecified); writer.err != nil {
+	file, writer.err = db.pebbleOptions.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if writer.err != nil {
 		return
 	}
 	writer.paths = append(writer.paths, path)

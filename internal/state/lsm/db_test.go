@@ -42,7 +42,8 @@ func TestGapsAndFiltersNeverHideAKey(t *testing.T) {
 		changedNumbers := slices.Sorted(maps.Keys(changes))
 		require.NoError(t, db.Commit(height+1, func(writer *Writer) {
 			for _, number := range changedNumbers {
-				if exists[number] = changes[number]; exists[number] {
+				exists[number] = changes[number]
+				if exists[number] {
 					writer.Set(space, encodeKey(number), encodeKey(number))
 				} else {
 					writer.Delete(space, encodeKey(number))

@@ -148,7 +148,8 @@ func (db *DB) buildFilter(space Space, state *filterState, valueCount int) error
 	}
 	hashes := make([]uint64, 0, cpucache.GroupLength)
 	_, err = db.visitKeys(space, math.MaxInt64, pacer, func(key []byte) {
-		if hashes = append(hashes, filter.hashKey(key)); len(hashes) == cap(hashes) {
+		hashes = append(hashes, filter.hashKey(key))
+		if len(hashes) == cap(hashes) {
 			filter.addHashes(hashes)
 			hashes = hashes[:0]
 		}

@@ -51,12 +51,14 @@ func (db *DB) saveFilters(height uint64) error {
 
 func (db *DB) saveFilter(space Space, state *filterState, height uint64) (err error) {
 	filter, hashes := state.complete.Load(), state.unsavedHashes
-	if state.unsavedHashes = nil; filter == nil || len(filter.words) < minStoredWordCount {
+	state.unsavedHashes = nil
+	if filter == nil || len(filter.words) < minStoredWordCount {
 		return nil
 	}
 	path, wordBytes := db.getFilterPath(hex.EncodeToString(space[:])), 8*int64(len(filter.words))
 	if state.fileBytes == 0 || state.fileBytes > wordBytes+wordBytes/journalSizeDivisor {
-		if state.fileBytes, err = db.writeFilterFile(path, space, filter); err != nil {
+		state.fileBytes, err = db.writeFilterFile(path, space, filter)
+		if err != nil {
 			return err
 		}
 	}
@@ -80,7 +82,8 @@ func (db *DB) writeFilterFile(path string, space Space, filter *keyFilter) (size
 	}
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: targetFileBytes})
 	writeRecord := func(record []byte) {
-		if size += int64(len(record)); err == nil {
+		size += int64(len(record))
+		if err == nil {
 			_, err = file.Write(record)
 		}
 	}

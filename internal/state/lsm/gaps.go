@@ -61,7 +61,8 @@ func (cache *gapCache) getGap(key []byte) (known gap, found bool) {
 func (cache *gapCache) lookUpGap(key []byte) (known gap, found, shouldProbe bool) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if known, found = cache.useGap(key); found {
+	known, found = cache.useGap(key)
+	if found {
 		return known, true, false
 	}
 	if cache.credit < probeCost || len(cache.gaps) >= maxGapCount {

@@ -29,7 +29,8 @@ func (db *DB) HasPrefix(space Space, prefix []byte, valueCount int) (found bool,
 		return false, err
 	}
 	defer iterator.Close()
-	if found = iterator.Next(); !found {
+	found = iterator.Next()
+	if !found {
 		db.recordMiss(space, db.getSpaceCache(space).filter, valueCount)
 	}
 	return found, iterator.Err()

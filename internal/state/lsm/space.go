@@ -12,7 +12,8 @@ type Space [16]byte
 // getSuccessor returns the first space after this one.
 func (space Space) getSuccessor() Space {
 	for index := len(space) - 1; index >= 0; index-- {
-		if space[index]++; space[index] != 0 {
+		space[index]++
+		if space[index] != 0 {
 			break
 		}
 	}
@@ -87,7 +88,8 @@ func (spaces *SpaceMap[Value]) GetOrAdd(space Space, initialize func(*Value)) *V
 	if initialize != nil {
 		initialize(&added.value)
 	}
-	if spaces.entryCount++; spaces.entryCount*minSlotsPerEntry > len(slots) {
+	spaces.entryCount++
+	if spaces.entryCount*minSlotsPerEntry > len(slots) {
 		grown := make(spaceSlots[Value], max(minSlotCount, 2*len(slots)))
 		for index := range slots {
 			if entry := slots[index].Load(); entry != nil {

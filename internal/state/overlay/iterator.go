@@ -92,11 +92,13 @@ func (iterator *Iterator) loadNextLeaf() bool {
 	} else if upperFence != nil {
 		// During a split, the parent briefly has the new separator and still the old, whole child.
 		var isEqual bool
-		if endRank, isEqual = current.findRank(order, new(newSearchKey(arena.getKey(upperFence))), arena); isEqual {
+		endRank, isEqual = current.findRank(order, new(newSearchKey(arena.getKey(upperFence))), arena)
+		if isEqual {
 			endRank++
 		}
 	}
-	if iterator.separator = upperFence; iterator.isReverse {
+	iterator.separator = upperFence
+	if iterator.isReverse {
 		iterator.separator = lowerFence
 	}
 	iterator.leaf, iterator.order, iterator.beginRank, iterator.endRank = current, order, beginRank, endRank

@@ -40,7 +40,8 @@ type keyArena struct {
 
 func (arena *keyArena) storeKey(key []byte) (stored storedKey) {
 	copy(stored[:], key)
-	if stored[maxInlineLength] = byte(min(len(key), maxInlineLength+1)); len(key) <= maxInlineLength {
+	stored[maxInlineLength] = byte(min(len(key), maxInlineLength+1))
+	if len(key) <= maxInlineLength {
 		return stored
 	}
 	if required := binary.MaxVarintLen32 + len(key); required > cap(arena.last)-len(arena.last) {
@@ -125,7 +126,8 @@ func (set *keySet) findRank(order slotOrder, target *searchKey, arena *keyArena)
 		_, borrow = bits.Sub64(high, targetHigh, borrow)
 		belowCount += borrow
 	}
-	if rank = int(belowCount); rank == len(keys) {
+	rank = int(belowCount)
+	if rank == len(keys) {
 		return rank, false
 	}
 	next := &keys[order.getSlot(rank)]
@@ -230,7 +232,8 @@ func (parent *branch) findChild(target *searchKey, isExclusive bool, arena *keyA
 			rank++
 		}
 		// A split adds its separator before it replaces the child with the left half.
-		if found = parent.loadChild(order.getChildSlot(rank)); parent.loadOrder() == order {
+		found = parent.loadChild(order.getChildSlot(rank))
+		if parent.loadOrder() == order {
 			found.prefetch()
 			return found, order, rank
 		}

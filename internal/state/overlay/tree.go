@@ -172,7 +172,8 @@ func (tree *Tree) insertIntoLeaf(current *leaf, target *searchKey, value uint64,
 		atomic.StoreUint64(stored, value&^newFlag|*stored&newFlag)
 		return false
 	}
-	if isSplit = order.countSlots() == nodeCapacity; isSplit {
+	isSplit = order.countSlots() == nodeCapacity
+	if isSplit {
 		// After its last key, the full leaf loses nothing and so can remain the left half.
 		left, splitRank := current, nodeCapacity
 		if rank < nodeCapacity {
@@ -184,7 +185,8 @@ func (tree *Tree) insertIntoLeaf(current *leaf, target *searchKey, value uint64,
 			tree.lastLeaf = right
 		}
 		*halves = split{child{leaf: left}, child{leaf: right}, current.keys[order.getSlot(splitRank-1)]}
-		if current = left; rank >= splitRank {
+		current = left
+		if rank >= splitRank {
 			current, rank = right, rank-splitRank
 		}
 		order = current.loadOrder()

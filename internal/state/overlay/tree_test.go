@@ -94,7 +94,8 @@ func TestReadersFindEveryEarlierKeyDuringSplits(t *testing.T) {
 				if order := bytes.Compare(previousKey, item.Key); previousKey != nil && (order == 0 || order > 0 != isReverse) {
 					misorderedCount++
 				}
-				if previousKey = item.Key; item.Version >= expectedCount {
+				previousKey = item.Key
+				if item.Version >= expectedCount {
 					continue
 				}
 				actualCount++

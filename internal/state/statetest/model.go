@@ -178,7 +178,8 @@ func (model *Model) writeRow(schema *table.Schema) {
 		payloadLength = random.IntN(24_000)
 	}
 	write := NewWrite(schema, rowID, random.IntN(categoryCount), bytes.Repeat([]byte{byte(model.position)}, payloadLength))
-	if write.Position = model.position; random.IntN(4) == 0 {
+	write.Position = model.position
+	if random.IntN(4) == 0 {
 		write.Data = nil
 	}
 	newest, hasVersion := model.newest[schema.ID][string(write.Key)]

@@ -78,7 +78,8 @@ func (c *checker) reportUnsettled(transaction *Transaction) {
 }
 
 func (c *checker) reportViolation(guarantee Guarantee, format string, arguments ...any) {
-	if c.violationCounts[guarantee]++; c.violationCounts[guarantee] <= maximumViolationsPerGuarantee {
+	c.violationCounts[guarantee]++
+	if c.violationCounts[guarantee] <= maximumViolationsPerGuarantee {
 		c.violations = append(c.violations, Violation{guarantee, fmt.Sprintf(format, arguments...)})
 	}
 }

@@ -70,7 +70,8 @@ func (table *itemTable) executeStatement(statement ItemStatement) (result ItemRe
 			result.RowCount++
 		default:
 			row.values[statement.Column] += statement.Operand
-			if result.RowCount++; action == UpsertItems {
+			result.RowCount++
+			if action == UpsertItems {
 				result.RowCount++ // MySQL counts an upsert's update twice.
 			}
 		}
@@ -110,7 +111,8 @@ func (c *checker) checkItems() {
 				break
 			}
 			read := transaction.ItemStatements[index : index+1]
-			if steps = append(steps, itemStep{serialPoint{statement.Height, math.MaxUint64}, ExactHeight, transaction, read}); lastHeight > statement.Height {
+			steps = append(steps, itemStep{serialPoint{statement.Height, math.MaxUint64}, ExactHeight, transaction, read})
+			if lastHeight > statement.Height {
 				steps = append(steps, itemStep{serialPoint{lastHeight, math.MaxUint64}, Serializable, transaction, read})
 			}
 		}
