@@ -7,7 +7,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/policy"
 	"github.com/vinterhall/vinterdb/internal/replay"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -35,7 +35,7 @@ func (counters ledgerCounters) CountVersions(tableID table.ID) uint64 {
 func (counters ledgerCounters) ReserveValues(ctx context.Context, tableID table.ID, count, minimum uint64) (uint64, error) {
 	first, err := counters.replica.commitCommand(ctx, txbody.ReserveAutoIncrement{Table: tableID, Count: count, Minimum: minimum})
 	if abort, isAbort := errors.AsType[systemAbortError](err); isAbort && abort.outcome.Detail == replay.DetailAutoIncrement {
-		err = wire.NewError(wire.CodeOutOfRange, "Out of range value: this party's share of the table's AUTO_INCREMENT values is too small; widen the column")
+		err = sqlerror.NewError(sqlerror.CodeOutOfRange, "Out of range value: this party's share of the table's AUTO_INCREMENT values is too small; widen the column")
 	}
 	return first, err
 }

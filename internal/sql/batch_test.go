@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -95,18 +95,18 @@ func TestLargeStatementsReportTheirLimitRemedyAndProgress(t *testing.T) {
 	require.Regexp(t, "3819.*up to and including row 20: ", err)
 
 	partyConnections{1: db, 2: node.OpenDB("autocommit=0"), 3: node.OpenDB("time_zone=%27Europe%2FStockholm%27")}.runStatements(t, []partyStatement{
-		{1, "BATCH LIMIT 0 DELETE FROM items", wire.CodeSyntax},
-		{1, "BATCH LIMIT 11 DELETE FROM items", wire.CodeTransactionTooLarge},
-		{1, "BATCH LIMIT 5 UPDATE items SET missing = 1 WHERE FALSE", wire.CodeUnknownColumn},
-		{1, "BATCH LIMIT 5 DELETE FROM items LIMIT 7", wire.CodeNotSupported},
-		{1, "BATCH LIMIT 5 DELETE FROM items /*!50000 WHERE id = 1 */", wire.CodeNotSupported},
-		{1, "BATCH LIMIT 5 DELETE FROM keyless", wire.CodeNotSupported},
-		{1, "BATCH LIMIT 5 INSERT INTO keyless SELECT SUM(amount) FROM items", wire.CodeNotSupported},
-		{1, "BATCH LIMIT 5 INSERT INTO keyless SELECT DISTINCT amount FROM items", wire.CodeNotSupported},
-		{1, "BATCH LIMIT 5 INSERT INTO keyless SELECT ROW_NUMBER() OVER () FROM items", wire.CodeNotSupported},
-		{1, "BATCH LIMIT 5 SELECT * FROM items", wire.CodeNotSupported},
+		{1, "BATCH LIMIT 0 DELETE FROM items", sqlerror.CodeSyntax},
+		{1, "BATCH LIMIT 11 DELETE FROM items", sqlerror.CodeTransactionTooLarge},
+		{1, "BATCH LIMIT 5 UPDATE items SET missing = 1 WHERE FALSE", sqlerror.CodeUnknownColumn},
+		{1, "BATCH LIMIT 5 DELETE FROM items LIMIT 7", sqlerror.CodeNotSupported},
+		{1, "BATCH LIMIT 5 DELETE FROM items /*!50000 WHERE id = 1 */", sqlerror.CodeNotSupported},
+		{1, "BATCH LIMIT 5 DELETE FROM keyless", sqlerror.CodeNotSupported},
+		{1, "BATCH LIMIT 5 INSERT INTO keyless SELECT SUM(amount) FROM items", sqlerror.CodeNotSupported},
+		{1, "BATCH LIMIT 5 INSERT INTO keyless SELECT DISTINCT amount FROM items", sqlerror.CodeNotSupported},
+		{1, "BATCH LIMIT 5 INSERT INTO keyless SELECT ROW_NUMBER() OVER () FROM items", sqlerror.CodeNotSupported},
+		{1, "BATCH LIMIT 5 SELECT * FROM items", sqlerror.CodeNotSupported},
 		{3, "CREATE TABLE timed (id TIMESTAMP PRIMARY KEY)", succeeds},
-		{3, "BATCH LIMIT 5 DELETE FROM timed", wire.CodeNotSupported},
-		{2, "BATCH LIMIT 5 DELETE FROM items", wire.CodeTransactionInProgress},
+		{3, "BATCH LIMIT 5 DELETE FROM timed", sqlerror.CodeNotSupported},
+		{2, "BATCH LIMIT 5 DELETE FROM items", sqlerror.CodeTransactionInProgress},
 	})
 }

@@ -8,8 +8,8 @@ import (
 
 	sqlserver "github.com/vinterhall/vinterdb/internal/sql"
 	"github.com/vinterhall/vinterdb/internal/sql/engine"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/sqlclient"
 )
 
@@ -17,7 +17,7 @@ func TestConnectionsBeyondTheLimitAreRefused(t *testing.T) {
 	limited := sqltest.NewNetwork(t, nil).StartNode(1, func(config *sqlserver.Config) { config.MaxConnections = 1 })
 	first, second := limited.OpenDB(""), limited.OpenDB("")
 	require.NoError(t, first.Ping())
-	require.EqualValues(t, wire.CodeTooManyConnections, sqlclient.GetErrorNumber(second.Ping()))
+	require.EqualValues(t, sqlerror.CodeTooManyConnections, sqlclient.GetErrorNumber(second.Ping()))
 	require.NoError(t, first.Close())
 	require.Eventually(t, func() bool { return second.Ping() == nil }, 30*time.Second, time.Millisecond)
 }
@@ -25,7 +25,7 @@ func TestConnectionsBeyondTheLimitAreRefused(t *testing.T) {
 func TestMultiStatementQueryStopsAtTheFirstError(t *testing.T) {
 	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("multiStatements=true")
 	_, err := db.Exec("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1); SELECT 1; INSERT INTO t VALUES (1); INSERT INTO t VALUES (2)")
-	require.EqualValues(t, wire.CodeDuplicateEntry, sqlclient.GetErrorNumber(err))
+	require.EqualValues(t, sqlerror.CodeDuplicateEntry, sqlclient.GetErrorNumber(err))
 	var rowCount int
 	require.NoError(t, db.QueryRow("SELECT COUNT(*) FROM t").Scan(&rowCount))
 	require.Equal(t, 1, rowCount)

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/internal/txn"
@@ -16,15 +16,15 @@ import (
 )
 
 const (
-	succeeds wire.Code = 0
-	isDenied           = wire.CodeTableAccessDenied
+	succeeds sqlerror.Code = 0
+	isDenied               = sqlerror.CodeTableAccessDenied
 )
 
 // partyStatement expects only an error number, because either the origin or replay can refuse a write.
 type partyStatement struct {
 	party    proof.PartyID
 	text     string
-	expected wire.Code
+	expected sqlerror.Code
 }
 
 // partyConnections has a connection pool for each of three parties.
@@ -76,7 +76,7 @@ func TestPolicyChecksRestrictEveryKindOfWrite(t *testing.T) {
 		{2, "REPLACE INTO deals VALUES (1, 'party2', 'party3', 1, 'open', '')", isDenied},
 
 		// Checks follow the table's columns.
-		{1, "ALTER TABLE deals DROP COLUMN amount", wire.CodeColumnInUse},
+		{1, "ALTER TABLE deals DROP COLUMN amount", sqlerror.CodeColumnInUse},
 		{1, "ALTER TABLE deals DROP COLUMN note, RENAME COLUMN amount TO total, ADD COLUMN reference INT FIRST", succeeds},
 		{1, "ALTER TABLE deals MODIFY state VARCHAR(10)", succeeds},
 		{3, "UPDATE deals SET total = 1", isDenied},
@@ -84,11 +84,11 @@ func TestPolicyChecksRestrictEveryKindOfWrite(t *testing.T) {
 		{3, "UPDATE deals SET state = 'open', reference = 7", succeeds},
 		{3, "DELETE FROM deals", succeeds},
 
-		{1, "ALTER TABLE deals SET POLICY (UPDATE CHECK (total > 0))", wire.CodeUnknownColumn},
-		{1, "ALTER TABLE deals SET POLICY (INSERT CHECK (OLD.total > 0))", wire.CodeUnknownColumn},
-		{1, "ALTER TABLE deals SET POLICY (INSERT CHECK (RAND() < 0.5))", wire.CodeNotSupported},
-		{1, "ALTER TABLE deals SET POLICY (INSERT CHECK (TRUE), INSERT CHECK (FALSE))", wire.CodeSyntax},
-		{1, "ALTER TABLE deals SET POLICY (INSERT CHECK (total > 0", wire.CodeSyntax},
+		{1, "ALTER TABLE deals SET POLICY (UPDATE CHECK (total > 0))", sqlerror.CodeUnknownColumn},
+		{1, "ALTER TABLE deals SET POLICY (INSERT CHECK (OLD.total > 0))", sqlerror.CodeUnknownColumn},
+		{1, "ALTER TABLE deals SET POLICY (INSERT CHECK (RAND() < 0.5))", sqlerror.CodeNotSupported},
+		{1, "ALTER TABLE deals SET POLICY (INSERT CHECK (TRUE), INSERT CHECK (FALSE))", sqlerror.CodeSyntax},
+		{1, "ALTER TABLE deals SET POLICY (INSERT CHECK (total > 0", sqlerror.CodeSyntax},
 	})
 	require.Contains(t, sqltest.QueryText(t, connections[2], "SELECT policy FROM ledger.policies"), "NEW.total = OLD.total")
 }

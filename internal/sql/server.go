@@ -18,6 +18,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/sql/dispatch"
 	"github.com/vinterhall/vinterdb/internal/sql/engine"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 )
 
@@ -117,9 +118,9 @@ func (server *Server) serveConnection(ctx context.Context, dispatcher *dispatch.
 	}()
 	var err error
 	if server.connectionCount.Add(1) > int64(config.MaxConnections) {
-		err = wire.Refuse(socket, wire.NewError(wire.CodeTooManyConnections, "Too many connections: the limit is %d", config.MaxConnections))
+		err = wire.Refuse(socket, sqlerror.NewError(sqlerror.CodeTooManyConnections, "Too many connections: the limit is %d", config.MaxConnections))
 	} else if config.IsOverloaded != nil && config.IsOverloaded() {
-		err = wire.Refuse(socket, wire.NewError(wire.CodeWriteRefused, "This node lacks the CPU time to keep up with the ledger; connect to another node of the party"))
+		err = wire.Refuse(socket, sqlerror.NewError(sqlerror.CodeWriteRefused, "This node lacks the CPU time to keep up with the ledger; connect to another node of the party"))
 	} else {
 		err = wire.Serve(ctx, socket, wire.Options{
 			ConnectionID: id, ServerVersion: engine.ServerVersion, TLS: config.TLS, RequireTLS: config.RequireTLS, MaxPacketSize: engine.MaxPacketSize,
@@ -131,7 +132,7 @@ func (server *Server) serveConnection(ctx context.Context, dispatcher *dispatch.
 			},
 		})
 	}
-	if wire.HasCode(err, wire.CodeAccessDenied) {
+	if sqlerror.HasCode(err, sqlerror.CodeAccessDenied) {
 		config.Logger.Warn("SQL authentication failed", "client", socket.RemoteAddr().String())
 	} else if err != nil {
 		config.Logger.Debug("SQL connection ended", "client", socket.RemoteAddr().String(), "error", err)

@@ -5,11 +5,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
 )
 
-const isVote = wire.CodeVotePending
+const isVote = sqlerror.CodeVotePending
 
 func TestListedStatementCompletesTheVote(t *testing.T) {
 	connections := connectParties(t)

@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	sqlserver "github.com/vinterhall/vinterdb/internal/sql"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/sqlclient"
 )
 
@@ -59,7 +59,7 @@ type outcome struct {
 }
 
 // refusalCodes are the errors with which MySQL refuses valid queries. The last two concern columns in HAVING.
-var refusalCodes = []wire.Code{wire.CodeNotSupported, wire.CodeUnknownColumn, 1247}
+var refusalCodes = []sqlerror.Code{sqlerror.CodeNotSupported, sqlerror.CodeUnknownColumn, 1247}
 
 // compareStatement reports a difference as a test failure, and returns MySQL's outcome.
 func (servers *comparison) compareStatement(text string) outcome {
@@ -68,7 +68,7 @@ func (servers *comparison) compareStatement(text string) outcome {
 		servers.t.Logf("MySQL crashed on %s", text)
 		waitUntilConnected(servers.t, servers.reference)
 		return expected
-	} else if slices.Contains(refusalCodes, wire.Code(expected.errorNumber)) {
+	} else if slices.Contains(refusalCodes, sqlerror.Code(expected.errorNumber)) {
 		return expected
 	}
 	var differences string

@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sqlclient"
 )
 
@@ -193,7 +193,7 @@ func (sweep *functionSweep) compareExpressions(expressions []string, firstID, la
 		for id := firstID; id <= lastID; id++ {
 			sweep.compareExpressions(expressions, id, id)
 		}
-	case sqlclient.GetErrorNumber(actualErr) == uint16(wire.CodeInternal) || actualErr == nil:
+	case sqlclient.GetErrorNumber(actualErr) == uint16(sqlerror.CodeInternal) || actualErr == nil:
 		sweep.differences = append(sweep.differences,
 			fmt.Sprintf("%s in row %d: expected %v %v, actual %v %v", expressions[0], firstID, expected, expectedErr, actual, actualErr))
 	case expectedErr == nil && expected[0].text.Valid:

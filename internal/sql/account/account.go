@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 )
 
@@ -77,11 +78,11 @@ func (account *Account) CheckPrivileges(required Privileges, scope Scope) error 
 	case missing == 0:
 		return nil
 	case scope.Database == "":
-		return wire.NewError(wire.CodePrivilegeRequired, "Access denied; you need the %s privilege for this operation", missing)
+		return sqlerror.NewError(sqlerror.CodePrivilegeRequired, "Access denied; you need the %s privilege for this operation", missing)
 	case scope.Table == "":
-		return wire.NewError(wire.CodeDatabaseAccessDenied, "Access denied for user '%s' to database '%s'", account.Name, scope.Database)
+		return sqlerror.NewError(sqlerror.CodeDatabaseAccessDenied, "Access denied for user '%s' to database '%s'", account.Name, scope.Database)
 	default:
-		return wire.NewError(wire.CodeTableAccessDenied, "%s command denied to user '%s' for table %s", missing, account.Name, scope)
+		return sqlerror.NewError(sqlerror.CodeTableAccessDenied, "%s command denied to user '%s' for table %s", missing, account.Name, scope)
 	}
 }
 

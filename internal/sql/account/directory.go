@@ -7,6 +7,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 )
 
@@ -52,7 +53,7 @@ func applyToEach[T any](elements []T, apply func(T) error) error {
 }
 
 func newOperationError(name, reason string) error {
-	return wire.NewError(wire.CodeAccountOperationFailed, "Operation failed for user '%s': %s", name, reason)
+	return sqlerror.NewError(sqlerror.CodeAccountOperationFailed, "Operation failed for user '%s': %s", name, reason)
 }
 
 // findAccount returns nil without an error if the account is missing and isOptional.
@@ -89,7 +90,7 @@ func (editor Editor) defineUser(command *parse.DefineUsers, user parse.UserDefin
 		return err
 	}
 	if user.Password == "" && (user.HasPassword || command.IsCreate) {
-		return wire.NewError(wire.CodeInvalidPassword, "Every account needs a password: add IDENTIFIED BY 'password'")
+		return sqlerror.NewError(sqlerror.CodeInvalidPassword, "Every account needs a password: add IDENTIFIED BY 'password'")
 	}
 	var account *Account
 	if !command.IsCreate {
@@ -133,7 +134,7 @@ func (editor Editor) changeGrants(command *parse.ChangeGrants, name string) erro
 	if !command.IsGlobal && !command.IsEveryScope {
 		scope = NewScope(cmp.Or(command.Database, editor.DefaultDatabase), command.Table)
 		if scope.Database == "" {
-			return wire.NewError(wire.CodeNoDatabaseSelected, "No database selected")
+			return sqlerror.NewError(sqlerror.CodeNoDatabaseSelected, "No database selected")
 		}
 	}
 	privileges, err := ParsePrivileges(command.Privileges, scope)
@@ -153,7 +154,7 @@ func (editor Editor) changeGrants(command *parse.ChangeGrants, name string) erro
 			account.Grants[index].Privileges &^= privileges
 		}
 	case command.IsRevoke && index < 0:
-		return wire.NewError(wire.CodeUnknownGrant, "User '%s' has no grant on %s", account.Name, scope)
+		return sqlerror.NewError(sqlerror.CodeUnknownGrant, "User '%s' has no grant on %s", account.Name, scope)
 	case command.IsRevoke:
 		account.Grants[index].Privileges &^= privileges
 	case index < 0:

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
 // Privileges is a set of privileges. The bits are stored, so they never change.
@@ -53,9 +53,9 @@ func ParsePrivileges(names []string, scope Scope) (Privileges, error) {
 		case name == "ALL" || name == "ALL PRIVILEGES":
 			privileges |= scope.getAllPrivileges()
 		case index < 0:
-			return 0, wire.NewNotSupportedError("the privilege %s", name)
+			return 0, sqlerror.NewNotSupportedError("the privilege %s", name)
 		case (scope.getAllPrivileges()|GrantOption)&(1<<index) == 0:
-			return 0, wire.NewError(wire.CodeWrongArguments, "The privilege %s applies only to *.*", name)
+			return 0, sqlerror.NewError(sqlerror.CodeWrongArguments, "The privilege %s applies only to *.*", name)
 		default:
 			privileges |= 1 << index
 		}

@@ -10,7 +10,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -174,9 +174,9 @@ func (binder *Binder) bindQuery(enclosing scope, tree ast.SQLNode) (result, erro
 	case binder.ctx.Err() != nil:
 		return result{}, binder.ctx.Err()
 	case binder.queryDepth > MaxQueryDepth:
-		return result{}, wire.NewError(wire.CodeNestingTooDeep, "Queries, views and common table expressions are nested more than %d deep", MaxQueryDepth)
+		return result{}, sqlerror.NewError(sqlerror.CodeNestingTooDeep, "Queries, views and common table expressions are nested more than %d deep", MaxQueryDepth)
 	case len(binder.slotOwners) > MaxSlotCount:
-		return result{}, wire.NewError(wire.CodeTooManyColumns, "The statement's tables and queries have more than %d columns in total", MaxSlotCount)
+		return result{}, sqlerror.NewError(sqlerror.CodeTooManyColumns, "The statement's tables and queries have more than %d columns in total", MaxSlotCount)
 	}
 	switch tree := tree.(type) {
 	case *ast.Select:
@@ -186,7 +186,7 @@ func (binder *Binder) bindQuery(enclosing scope, tree ast.SQLNode) (result, erro
 	case *ast.ValuesStatement:
 		return binder.bindValues(enclosing, tree)
 	default:
-		return result{}, wire.NewNotSupportedError("the query %s", ast.String(tree))
+		return result{}, sqlerror.NewNotSupportedError("the query %s", ast.String(tree))
 	}
 }
 

@@ -5,7 +5,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
 // clause names a part of a block as MySQL's error messages do.
@@ -126,7 +126,7 @@ func (block *Block) FindColumn(name *ast.ColName) (_ *plan.Table, ordinal int, _
 			return candidate, column.Value.Index - candidate.FirstSlot, nil
 		}
 	}
-	return nil, 0, wire.NewError(wire.CodeNotUpdatable, "The target table %s of the UPDATE is not updatable", column.Table)
+	return nil, 0, sqlerror.NewError(sqlerror.CodeNotUpdatable, "The target table %s of the UPDATE is not updatable", column.Table)
 }
 
 // Finish returns the query that evaluates outputs for each of the block's rows.

@@ -6,7 +6,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -34,7 +34,7 @@ func (enclosing scope) addCommonTables(with *ast.With) (scope, error) {
 	for _, definition := range with.Ctes {
 		common := &commonTable{name: definition.As.String(), columnNames: definition.Columns, scope: enclosing, isRecursive: with.Recursive}
 		if isDefined[table.FoldName(common.name)] {
-			return scope{}, wire.NewError(wire.CodeDuplicateAlias, "Not unique table/alias: '%s'", common.name)
+			return scope{}, sqlerror.NewError(sqlerror.CodeDuplicateAlias, "Not unique table/alias: '%s'", common.name)
 		}
 		if subquery, isSubquery := definition.Expr.(*ast.Subquery); isSubquery {
 			common.source = subquery.Select

@@ -9,7 +9,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -40,7 +40,7 @@ func (block *Block) bindFrameBound(unit ast.FrameUnit, source *ast.FrameBound, o
 	case source.Type == ast.CurrentRow:
 		return plan.FrameBound{Kind: plan.BoundRows}, nil
 	case !isNumber:
-		return plan.FrameBound{}, wire.NewError(wire.CodeRowsFrameInterval, "INTERVAL can only be used with RANGE frames")
+		return plan.FrameBound{}, sqlerror.NewError(sqlerror.CodeRowsFrameInterval, "INTERVAL can only be used with RANGE frames")
 	}
 	// No partition has math.MaxInt32 rows, and Atoi returns its maximum for a larger number.
 	offset, _ := strconv.Atoi(string(literal.Val))
@@ -80,13 +80,13 @@ func (block *Block) bindThreshold(key *scalar.Expr, offset ast.Expr, isSubtracti
 	case kind == table.KindString || key.Type.Members != nil:
 		return nil, newRangeOrderError()
 	case isInterval && !isUnsignedLiteral(interval.Expr):
-		return nil, wire.NewError(wire.CodeInvalidFrameOffset, "The frame offset %s is negative or NULL", ast.String(interval))
+		return nil, sqlerror.NewError(sqlerror.CodeInvalidFrameOffset, "The frame offset %s is negative or NULL", ast.String(interval))
 	case isTemporal && isInterval:
 		return block.binder.scalar.BindInterval(key, interval, isSubtraction)
 	case isTemporal:
-		return nil, wire.NewError(wire.CodeRangeFrameTemporal, "A RANGE frame whose ORDER BY expression is a date or time needs INTERVAL bounds")
+		return nil, sqlerror.NewError(sqlerror.CodeRangeFrameTemporal, "A RANGE frame whose ORDER BY expression is a date or time needs INTERVAL bounds")
 	case isInterval:
-		return nil, wire.NewError(wire.CodeRangeFrameNumeric, "A RANGE frame whose ORDER BY expression is a number cannot have INTERVAL bounds")
+		return nil, sqlerror.NewError(sqlerror.CodeRangeFrameNumeric, "A RANGE frame whose ORDER BY expression is a number cannot have INTERVAL bounds")
 	}
 	// A decimal offset keeps the threshold of an integer key from overflowing.
 	distance, err := table.ParseDecimal(string(offset.(*ast.SQLVal).Val))
@@ -106,5 +106,5 @@ func isUnsignedLiteral(source ast.Expr) bool {
 }
 
 func newRangeOrderError() error {
-	return wire.NewError(wire.CodeRangeFrameOrder, "A RANGE frame with an offset requires exactly one ORDER BY expression, of numeric or temporal type")
+	return sqlerror.NewError(sqlerror.CodeRangeFrameOrder, "A RANGE frame with an offset requires exactly one ORDER BY expression, of numeric or temporal type")
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
 // fromBinder binds the FROM clause of a block.
@@ -53,14 +53,14 @@ func (from *fromBinder) bindTableExpression(lateral namespace, source ast.TableE
 	case *ast.JSONTableExpr:
 		return from.bindJSONTable(source)
 	default:
-		return relation{}, wire.NewNotSupportedError("the table %s", ast.String(source))
+		return relation{}, sqlerror.NewNotSupportedError("the table %s", ast.String(source))
 	}
 }
 
 // joinTable joins left with the right operand of source.
 func (from *fromBinder) joinTable(lateral namespace, left relation, source *ast.JoinTableExpr) (relation, error) {
 	if source.Join == ast.FullOuterJoinStr || source.Join == ast.NaturalFullJoinStr {
-		return relation{}, wire.NewNotSupportedError("FULL JOIN; combine a LEFT JOIN and a RIGHT JOIN with UNION")
+		return relation{}, sqlerror.NewNotSupportedError("FULL JOIN; combine a LEFT JOIN and a RIGHT JOIN with UNION")
 	}
 	isRightJoin := strings.HasSuffix(source.Join, ast.RightJoinStr)
 	isOuter := isRightJoin || strings.HasSuffix(source.Join, ast.LeftJoinStr)
@@ -105,7 +105,7 @@ func checkUniqueAliases(left, right []namedTable) error {
 	for _, added := range right {
 		for _, existing := range left {
 			if isSameName(existing.alias, added.alias) && isSameName(existing.database, added.database) {
-				return wire.NewError(wire.CodeDuplicateAlias, "Not unique table/alias: '%s'", added.alias)
+				return sqlerror.NewError(sqlerror.CodeDuplicateAlias, "Not unique table/alias: '%s'", added.alias)
 			}
 		}
 	}

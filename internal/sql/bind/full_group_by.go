@@ -7,7 +7,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -30,7 +30,7 @@ func (block *Block) checkFullGroupBy(isDistinct bool) error {
 		selected := result{columns: block.items}.listValues()
 		for _, key := range block.order {
 			if name := block.findUndeterminedColumn(key.Value, selected, nil); name != "" {
-				return wire.NewError(wire.CodeOrderNotSelected, "ORDER BY references column '%s', which is not in the SELECT list; this is incompatible with DISTINCT", name)
+				return sqlerror.NewError(sqlerror.CodeOrderNotSelected, "ORDER BY references column '%s', which is not in the SELECT list; this is incompatible with DISTINCT", name)
 			}
 		}
 	}
@@ -42,9 +42,9 @@ func (block *Block) checkFullGroupBy(isDistinct bool) error {
 		switch name := block.findUndeterminedColumn(*expression, block.groupKeys, determined); {
 		case name == "":
 		case len(block.groupKeys) == 0:
-			return wire.NewError(wire.CodeAggregateWithoutGroupBy, "An aggregated query without GROUP BY contains nonaggregated column '%s'; this is incompatible with sql_mode=only_full_group_by", name)
+			return sqlerror.NewError(sqlerror.CodeAggregateWithoutGroupBy, "An aggregated query without GROUP BY contains nonaggregated column '%s'; this is incompatible with sql_mode=only_full_group_by", name)
 		default:
-			return wire.NewError(wire.CodeNotInGroupBy, "Nonaggregated column '%s' is not functionally dependent on the columns in GROUP BY; this is incompatible with sql_mode=only_full_group_by", name)
+			return sqlerror.NewError(sqlerror.CodeNotInGroupBy, "Nonaggregated column '%s' is not functionally dependent on the columns in GROUP BY; this is incompatible with sql_mode=only_full_group_by", name)
 		}
 	}
 	return nil

@@ -7,7 +7,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -41,7 +41,7 @@ func (block *Block) allowsAggregate() bool {
 }
 
 func newInvalidAggregateError() error {
-	return wire.NewError(wire.CodeInvalidAggregateUse, "Invalid use of group function")
+	return sqlerror.NewError(sqlerror.CodeInvalidAggregateUse, "Invalid use of group function")
 }
 
 func (block *Block) bindGrouping(keys ast.GroupBy, having *ast.Where) (err error) {
@@ -201,7 +201,7 @@ func (block *Block) computeGroupingMask(call groupingCall, level *scalar.Expr) (
 	for argumentIndex, argument := range call.arguments {
 		keyIndex := findValue(block.groupKeys, argument)
 		if keyIndex < 0 {
-			return nil, wire.NewError(wire.CodeGroupingArgumentNotKey, "Argument #%d of GROUPING function is not in GROUP BY", argumentIndex+1)
+			return nil, sqlerror.NewError(sqlerror.CodeGroupingArgumentNotKey, "Argument #%d of GROUPING function is not in GROUP BY", argumentIndex+1)
 		}
 		for keyCount := range keyIndex + 1 {
 			masks[keyCount] |= 1 << (len(call.arguments) - 1 - argumentIndex)

@@ -8,7 +8,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar/jsondoc"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -60,7 +60,7 @@ func (from *fromBinder) bindJSONTable(source *ast.JSONTableExpr) (relation, erro
 func parseJSONArgument(text string) (jsondoc.Document, error) {
 	document, isValid := jsondoc.Parse(text)
 	if !isValid {
-		return "", wire.NewError(wire.CodeInvalidJSONArgument, "Invalid JSON text in an argument to function json_table: '%.64s'", text)
+		return "", sqlerror.NewError(sqlerror.CodeInvalidJSONArgument, "Invalid JSON text in an argument to function json_table: '%.64s'", text)
 	}
 	return document, nil
 }
@@ -139,7 +139,7 @@ func (column *jsonColumn) computeValue(ctx *scalar.Context, parent jsondoc.Docum
 		matches.Add(document)
 		matchCount++
 		if matches.Size() > scalar.MaxResultSize {
-			return ctx.Fail(wire.NewError(wire.CodeResultTooLarge, "The value of JSON_TABLE column '%s' is larger than %d bytes", column.Name, scalar.MaxResultSize))
+			return ctx.Fail(sqlerror.NewError(sqlerror.CodeResultTooLarge, "The value of JSON_TABLE column '%s' is larger than %d bytes", column.Name, scalar.MaxResultSize))
 		}
 	}
 	switch {
@@ -148,7 +148,7 @@ func (column *jsonColumn) computeValue(ctx *scalar.Context, parent jsondoc.Docum
 	case column.isExists:
 		document = "1"
 	case matchCount == 0:
-		return column.applyFallback(ctx, column.onEmpty, wire.NewError(wire.CodeMissingJSONTableValue, "Missing value for JSON_TABLE column '%s'", column.Name))
+		return column.applyFallback(ctx, column.onEmpty, sqlerror.NewError(sqlerror.CodeMissingJSONTableValue, "Missing value for JSON_TABLE column '%s'", column.Name))
 	case matchCount > 1:
 		document = matches.Build()
 	}
@@ -185,7 +185,7 @@ func (column *jsonColumn) convertDocument(ctx *scalar.Context, document jsondoc.
 	case column.Type.Kind == table.TypeJSON:
 		return table.NewString(string(document)), nil
 	case document[0] == '[' || document[0] == '{':
-		return table.Value{}, wire.NewError(wire.CodeWrongJSONTableValue, "Can't store an array or an object in the scalar column '%s' of JSON_TABLE", column.Name)
+		return table.Value{}, sqlerror.NewError(sqlerror.CodeWrongJSONTableValue, "Can't store an array or an object in the scalar column '%s' of JSON_TABLE", column.Name)
 	case (document == "true" || document == "false") && column.Type.ValueKind() != table.KindString:
 		return scalar.Assign(ctx, &column.Column, table.NewBool(document == "true"), &scalar.IntegerType)
 	default:

@@ -8,7 +8,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -90,11 +90,11 @@ func formatColumnName(name *ast.ColName) string {
 }
 
 func newUnknownColumnError(name *ast.ColName, current clause) error {
-	return wire.NewError(wire.CodeUnknownColumn, "Unknown column '%s' in '%s'", formatColumnName(name), current)
+	return sqlerror.NewError(sqlerror.CodeUnknownColumn, "Unknown column '%s' in '%s'", formatColumnName(name), current)
 }
 
 func newAmbiguousColumnError(name *ast.ColName, current clause) error {
-	return wire.NewError(wire.CodeAmbiguousColumn, "Column '%s' in %s is ambiguous", formatColumnName(name), current)
+	return sqlerror.NewError(sqlerror.CodeAmbiguousColumn, "Column '%s' in %s is ambiguous", formatColumnName(name), current)
 }
 
 // resolveExpression is the scalar.Resolver of a statement.
@@ -127,7 +127,7 @@ func (binder *Binder) resolveExpression(source ast.Expr) (*scalar.Expr, error) {
 		return nil, nil
 	}
 	if block == nil {
-		return nil, wire.NewNotSupportedError("%s where a constant is expected", ast.String(source))
+		return nil, sqlerror.NewNotSupportedError("%s where a constant is expected", ast.String(source))
 	}
 	return bindSource(block, source)
 }
@@ -243,11 +243,11 @@ func (block *Block) referToItem(item *selectItem) (*scalar.Expr, error) {
 	hasAggregate, hasWindowCall := slots.Intersects(block.aggregateSlots), slots.Intersects(block.windowSlots)
 	switch {
 	case block.binder.copiedNodeCount > MaxCopiedNodeCount:
-		return nil, wire.NewError(wire.CodeNestingTooDeep, "The references to aliases expand to more than %d operators", MaxCopiedNodeCount)
+		return nil, sqlerror.NewError(sqlerror.CodeNestingTooDeep, "The references to aliases expand to more than %d operators", MaxCopiedNodeCount)
 	case block.clause == clauseGroup && (hasAggregate || hasWindowCall):
-		return nil, wire.NewError(wire.CodeWrongGroupKey, "Can't group on '%s'", item.Name)
+		return nil, sqlerror.NewError(sqlerror.CodeWrongGroupKey, "Can't group on '%s'", item.Name)
 	case hasWindowCall && (block.clause == clauseHaving || block.aggregateDepth > 0 || block.isInWindowCall):
-		return nil, wire.NewError(wire.CodeInvalidWindowAliasUse, "You cannot use the alias '%s' of an expression containing a window function in this context", item.Name)
+		return nil, sqlerror.NewError(sqlerror.CodeInvalidWindowAliasUse, "You cannot use the alias '%s' of an expression containing a window function in this context", item.Name)
 	}
 	return item.Value, nil
 }

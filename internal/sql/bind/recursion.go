@@ -5,7 +5,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -23,11 +23,11 @@ type recursionState struct {
 }
 
 func (common *commonTable) newAnchorOrderError() error {
-	return wire.NewError(wire.CodeRecursionWithoutAnchor, "Recursive common table expression '%s' should have one or more non-recursive query blocks followed by one or more recursive ones", common.name)
+	return sqlerror.NewError(sqlerror.CodeRecursionWithoutAnchor, "Recursive common table expression '%s' should have one or more non-recursive query blocks followed by one or more recursive ones", common.name)
 }
 
 func (common *commonTable) newMissingUnionError() error {
-	return wire.NewError(wire.CodeRecursionWithoutUnion, "Recursive common table expression '%s' should contain a UNION", common.name)
+	return sqlerror.NewError(sqlerror.CodeRecursionWithoutUnion, "Recursive common table expression '%s' should contain a UNION", common.name)
 }
 
 func (common *commonTable) bindOperand(binder *Binder, enclosing scope, operands []setOperand, index int) (err error) {
@@ -62,12 +62,12 @@ func (common *commonTable) checkStep(node plan.Node) (readsTable bool, _ error) 
 		}
 		switch node := node.(type) {
 		case *plan.Aggregate, *plan.Window:
-			return true, wire.NewError(wire.CodeRecursionWithAggregate, "Recursive common table expression '%s' can contain neither aggregation nor window functions in a recursive query block", common.name)
+			return true, sqlerror.NewError(sqlerror.CodeRecursionWithAggregate, "Recursive common table expression '%s' can contain neither aggregation nor window functions in a recursive query block", common.name)
 		case *plan.Sort, *plan.Limit, *plan.Distinct:
-			return true, wire.NewNotSupportedError("ORDER BY, LIMIT and DISTINCT in a recursive query block")
+			return true, sqlerror.NewNotSupportedError("ORDER BY, LIMIT and DISTINCT in a recursive query block")
 		case *plan.Join:
 			if node.IsOuter && input == node.Right {
-				return true, wire.NewError(wire.CodeRecursionInOuterJoin, "The recursive table '%s' must not be in the right operand of a LEFT JOIN", common.name)
+				return true, sqlerror.NewError(sqlerror.CodeRecursionInOuterJoin, "The recursive table '%s' must not be in the right operand of a LEFT JOIN", common.name)
 			}
 		}
 		return true, nil
@@ -82,7 +82,7 @@ func (from *fromBinder) bindRecursiveReference(common *commonTable, alias string
 	case len(common.anchors) == 0:
 		return relation{}, common.newAnchorOrderError()
 	case common.isReferenced || from.binder.queryDepth != common.operandDepth || from.scope.outer != common.scope.outer:
-		return relation{}, wire.NewError(wire.CodeRecursionInSubquery, "In a recursive query block, the recursive table '%s' must be referenced only once, and not in any subquery", common.name)
+		return relation{}, sqlerror.NewError(sqlerror.CodeRecursionInSubquery, "In a recursive query block, the recursive table '%s' must be referenced only once, and not in any subquery", common.name)
 	case common.recursion == nil:
 		if err := common.beginRecursion(from.binder); err != nil {
 			return relation{}, err

@@ -10,7 +10,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
 // MaxListLength limits the elements of a select list, GROUP BY or ORDER BY, and the aggregates or window calls of a block.
@@ -21,7 +21,7 @@ type selectItem = plan.Column
 
 func (binder *Binder) bindSelect(enclosing scope, tree *ast.Select) (result, error) {
 	if len(tree.QueryOpts.DistinctOn) > 0 {
-		return result{}, wire.NewNotSupportedError("DISTINCT ON")
+		return result{}, sqlerror.NewNotSupportedError("DISTINCT ON")
 	}
 	block := binder.newBlock(enclosing)
 	groupBy, isRollup := parse.SplitRollup(tree.GroupBy)
@@ -37,7 +37,7 @@ func (binder *Binder) bindSelect(enclosing scope, tree *ast.Select) (result, err
 	if err := block.bindOrderAndLimit(tree.OrderBy, tree.Limit, tree.QueryOpts.SQLCalcFoundRows); err != nil {
 		return result{}, err
 	} else if block.isGrouped() && !wasGrouped {
-		return result{}, wire.NewError(wire.CodeAggregateInOrder, "ORDER BY contains an aggregate function and applies to the result of a non-aggregated query")
+		return result{}, sqlerror.NewError(sqlerror.CodeAggregateInOrder, "ORDER BY contains an aggregate function and applies to the result of a non-aggregated query")
 	}
 	if binder.options.RequiresFullGroupBy {
 		if err := block.checkFullGroupBy(tree.QueryOpts.Distinct); err != nil {
@@ -77,7 +77,7 @@ func (block *Block) addOutput(input plan.Node, isDistinct bool) result {
 
 func checkListLength(length int) error {
 	if length > MaxListLength {
-		return wire.NewError(wire.CodeTooManyColumns, "A query has more than %d columns, keys or aggregate functions", MaxListLength)
+		return sqlerror.NewError(sqlerror.CodeTooManyColumns, "A query has more than %d columns, keys or aggregate functions", MaxListLength)
 	}
 	return nil
 }
@@ -91,7 +91,7 @@ func (block *Block) bindSelectList(sources ast.SelectExprs) (err error) {
 		case *ast.AliasedExpr:
 			err = block.addItem(source)
 		default:
-			err = wire.NewNotSupportedError("%s in a select list", ast.String(source))
+			err = sqlerror.NewNotSupportedError("%s in a select list", ast.String(source))
 		}
 		if err = cmp.Or(err, checkListLength(len(block.items))); err != nil {
 			return err
@@ -103,9 +103,9 @@ func (block *Block) bindSelectList(sources ast.SelectExprs) (err error) {
 func (block *Block) addAllColumns(qualifier ast.TableName) error {
 	columns := block.visible.listColumns(qualifier)
 	if len(columns) == 0 && qualifier.IsEmpty() {
-		return wire.NewError(wire.CodeNoTablesUsed, "No tables used")
+		return sqlerror.NewError(sqlerror.CodeNoTablesUsed, "No tables used")
 	} else if len(columns) == 0 {
-		return wire.NewError(wire.CodeDropUnknownTable, "Unknown table '%s'", qualifier.Name.String())
+		return sqlerror.NewError(sqlerror.CodeDropUnknownTable, "Unknown table '%s'", qualifier.Name.String())
 	}
 	block.items = append(block.items, columns...)
 	return nil

@@ -9,7 +9,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
 // setOperand is one query of a chain of set operations that apply from left to right.
@@ -53,14 +53,14 @@ func (binder *Binder) bindSetOperation(enclosing scope, tree *ast.SetOp, recursi
 		if err != nil {
 			return result{}, err
 		} else if len(operands[index].columns) != len(operands[0].columns) {
-			return result{}, wire.NewError(wire.CodeSetOperandColumns, "The used SELECT statements have a different number of columns")
+			return result{}, sqlerror.NewError(sqlerror.CodeSetOperandColumns, "The used SELECT statements have a different number of columns")
 		}
 	}
 	switch {
 	case recursive == nil || recursive.recursion == nil:
 		bound, err = binder.combineOperands(operands)
 	case len(tree.OrderBy) > 0:
-		err = wire.NewNotSupportedError("ORDER BY over UNION in a recursive common table expression")
+		err = sqlerror.NewNotSupportedError("ORDER BY over UNION in a recursive common table expression")
 	default:
 		bound = recursive.completeRecursion(operands)
 	}
@@ -123,7 +123,7 @@ func (binder *Binder) bindValues(enclosing scope, tree *ast.ValuesStatement) (re
 	block, operands := binder.newBlock(enclosing), make([]setOperand, len(tree.Rows))
 	for rowIndex, row := range tree.Rows {
 		if len(row) == 0 || len(row) != len(tree.Rows[0]) {
-			return result{}, wire.NewError(wire.CodeValueCountMismatch, "Column count doesn't match value count at row %d", rowIndex+1)
+			return result{}, sqlerror.NewError(sqlerror.CodeValueCountMismatch, "Column count doesn't match value count at row %d", rowIndex+1)
 		} else if err := checkListLength(len(row)); err != nil {
 			return result{}, err
 		}

@@ -8,7 +8,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
 // quantifiedOperators has for each comparison its operator and the negation of that.
@@ -79,7 +79,7 @@ func (block *Block) bindQuantifiedComparison(source *ast.ComparisonExpr) (*scala
 	operatorText, isAll, query := splitQuantifiedComparison(source)
 	operators, isQuantifiable := quantifiedOperators[operatorText]
 	if !isQuantifiable {
-		return nil, wire.NewError(wire.CodeSyntax, "Syntax error: the operator %s cannot precede ANY or ALL", operatorText)
+		return nil, sqlerror.NewError(sqlerror.CodeSyntax, "Syntax error: the operator %s cannot precede ANY or ALL", operatorText)
 	}
 	operator := operators.operator
 	if isAll {
@@ -108,7 +108,7 @@ func (binder *Binder) compareWithAny(left *scalar.Expr, operator scalar.Op, boun
 	operandColumns := make([]*scalar.Expr, len(operands))
 	for index, operand := range operands {
 		if operand.Op == scalar.OpRow || len(operands) != len(bound.columns) {
-			return nil, wire.NewError(wire.CodeOperandColumns, "Operand should contain %d column(s)", len(operands))
+			return nil, sqlerror.NewError(sqlerror.CodeOperandColumns, "Operand should contain %d column(s)", len(operands))
 		}
 		operands[index], operandColumns[index] = operand.ExposeGuardDigits(), binder.allocateReference(nil, operand)
 	}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -42,7 +42,7 @@ func (from *fromBinder) bindDerivedTable(query ast.SQLNode, alias string, column
 // renameColumns applies a column list, which may be empty, and requires distinct names.
 func renameColumns(columns []plan.Column, names ast.Columns) error {
 	if len(names) > 0 && len(names) != len(columns) {
-		return wire.NewError(wire.CodeColumnListMismatch, "A view, derived table or common table expression has %d columns, but its column list has %d names", len(columns), len(names))
+		return sqlerror.NewError(sqlerror.CodeColumnListMismatch, "A view, derived table or common table expression has %d columns, but its column list has %d names", len(columns), len(names))
 	}
 	for index, name := range names {
 		columns[index].Name = name.String()
@@ -51,7 +51,7 @@ func renameColumns(columns []plan.Column, names ast.Columns) error {
 	for _, column := range columns {
 		folded := table.FoldName(column.Name)
 		if isUsed[folded] {
-			return wire.NewError(wire.CodeDuplicateColumn, "Duplicate column name '%s'", column.Name)
+			return sqlerror.NewError(sqlerror.CodeDuplicateColumn, "Duplicate column name '%s'", column.Name)
 		}
 		isUsed[folded] = true
 	}
@@ -100,13 +100,13 @@ func (from *fromBinder) bindNamedTable(source *ast.AliasedTableExpr, name ast.Ta
 	alias := cmp.Or(source.As.String(), name.Name.String())
 	if common := from.scope.findCommonTable(name); common != nil {
 		if source.AsOf != nil {
-			return relation{}, wire.NewNotSupportedError("AS OF on the common table expression '%s'; apply it to the tables inside", common.name)
+			return relation{}, sqlerror.NewNotSupportedError("AS OF on the common table expression '%s'; apply it to the tables inside", common.name)
 		}
 		return from.bindCommonTable(common, alias)
 	}
 	database, asOf := cmp.Or(name.DbQualifier.String(), from.scope.database), from.scope.asOf
 	if database == "" {
-		return relation{}, wire.NewError(wire.CodeNoDatabaseSelected, "No database selected")
+		return relation{}, sqlerror.NewError(sqlerror.CodeNoDatabaseSelected, "No database selected")
 	}
 	if source.AsOf != nil {
 		if asOf, err = from.binder.bindConstant(source.AsOf.Time); err != nil {
@@ -156,7 +156,7 @@ func listIgnoredIndexes(schema *table.Schema, hints *ast.IndexHints) (ignored []
 	for _, name := range hints.Indexes {
 		index := schema.FindIndex(name.String())
 		if index == nil {
-			return nil, wire.NewError(wire.CodeUnknownIndex, "Key '%s' doesn't exist in table '%s'", name.String(), schema.Name)
+			return nil, sqlerror.NewError(sqlerror.CodeUnknownIndex, "Key '%s' doesn't exist in table '%s'", name.String(), schema.Name)
 		}
 		named = append(named, index.ID)
 	}
@@ -184,7 +184,7 @@ func (block *Block) bindArguments(sources ast.SelectExprs) (arguments []*scalar.
 	for _, source := range sources {
 		aliased, isExpression := source.(*ast.AliasedExpr)
 		if !isExpression {
-			return nil, wire.NewError(wire.CodeSyntax, "Syntax error: expected an expression as an argument, actual %s", ast.String(source))
+			return nil, sqlerror.NewError(sqlerror.CodeSyntax, "Syntax error: expected an expression as an argument, actual %s", ast.String(source))
 		}
 		argument, err := block.BindExpression(aliased.Expr)
 		if err != nil {

@@ -8,7 +8,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
 const (
@@ -23,7 +23,7 @@ func (from *fromBinder) bindView(view *catalog.View, asOf *scalar.Expr, alias st
 	inner := scope{database: view.Database, asOf: asOf, viewDepth: from.scope.viewDepth + 1, isLocked: from.isLocked(alias)}
 	binder.viewExpansionCount++
 	if inner.viewDepth > MaxViewDepth || binder.viewExpansionCount > MaxViewExpansionCount {
-		return relation{}, wire.NewError(wire.CodeRecursiveView, "View '%s.%s' is recursive, is nested more than %d deep or expands to more than %d views",
+		return relation{}, sqlerror.NewError(sqlerror.CodeRecursiveView, "View '%s.%s' is recursive, is nested more than %d deep or expands to more than %d views",
 			view.Database, view.Name, MaxViewDepth, MaxViewExpansionCount)
 	}
 	specification, err := ParseView(view)
@@ -49,7 +49,7 @@ func ParseView(view *catalog.View) (*ast.ViewSpec, error) {
 	tree, isDDL := statement.Tree.(*ast.DDL)
 	if !isDDL || tree.ViewSpec == nil || statement.ParameterCount > 0 || tree.ViewSpec.ViewExpr.GetInto() != nil ||
 		!isSameName(tree.ViewSpec.ViewName.Name.String(), view.Name) {
-		return nil, wire.NewError(wire.CodeWrongObjectType, "View '%s.%s' must be a query without placeholders and INTO", view.Database, view.Name)
+		return nil, sqlerror.NewError(sqlerror.CodeWrongObjectType, "View '%s.%s' must be a query without placeholders and INTO", view.Database, view.Name)
 	}
 	return tree.ViewSpec, nil
 }

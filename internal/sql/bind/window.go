@@ -7,7 +7,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -45,7 +45,7 @@ var windowFunctions = map[string]struct {
 func (block *Block) bindWindowCall(expression ast.Expr) (*scalar.Expr, error) {
 	source := expression.(*ast.FuncExpr)
 	if !block.allowsAggregate() || block.clause == clauseHaving || block.isInWindowCall {
-		return nil, wire.NewError(wire.CodeInvalidWindowUse, "You cannot use the window function '%s' in this context", source.Name.Lowered())
+		return nil, sqlerror.NewError(sqlerror.CodeInvalidWindowUse, "You cannot use the window function '%s' in this context", source.Name.Lowered())
 	}
 	block.isInWindowCall = true
 	defer func() { block.isInWindowCall = false }()
@@ -80,7 +80,7 @@ func (block *Block) bindWindowFunction(source *ast.FuncExpr) (call plan.WindowCa
 	signature, isWindowFunction := windowFunctions[name]
 	if !isWindowFunction {
 		if source.Distinct {
-			return call, resultType, wire.NewNotSupportedError("DISTINCT in a window function")
+			return call, resultType, sqlerror.NewNotSupportedError("DISTINCT in a window function")
 		}
 		aggregate, err := block.binder.scalar.BindAggregate(source)
 		if err != nil {
@@ -89,7 +89,7 @@ func (block *Block) bindWindowFunction(source *ast.FuncExpr) (call plan.WindowCa
 		return plan.WindowCall{Function: plan.WindowAggregate, Aggregate: aggregate}, aggregate.Type, nil
 	}
 	if len(source.Exprs) < signature.minArgumentCount || len(source.Exprs) > signature.maxArgumentCount {
-		return call, resultType, wire.NewError(wire.CodeSyntax, "Syntax error: %s cannot have %d arguments", name, len(source.Exprs))
+		return call, resultType, sqlerror.NewError(sqlerror.CodeSyntax, "Syntax error: %s cannot have %d arguments", name, len(source.Exprs))
 	}
 	arguments, err := block.bindArguments(source.Exprs)
 	if err != nil {
@@ -105,7 +105,7 @@ func (block *Block) bindWindowFunction(source *ast.FuncExpr) (call plan.WindowCa
 		resultType, err = setValueArguments(&call, arguments)
 	}
 	if call.Count != nil && !call.Count.IsRowIndependent() {
-		err = wire.NewError(wire.CodeWrongArguments, "Incorrect arguments to %s: the count must be a constant", name)
+		err = sqlerror.NewError(sqlerror.CodeWrongArguments, "Incorrect arguments to %s: the count must be a constant", name)
 	}
 	return call, resultType, err
 }
@@ -136,11 +136,11 @@ func (block *Block) resolveWindow(definition ast.WindowDef, depth int) (ast.Wind
 	index := slices.IndexFunc(block.namedWindows, hasName)
 	switch {
 	case index < 0:
-		return definition, wire.NewError(wire.CodeUnknownWindow, "Window name '%s' is not defined", name)
+		return definition, sqlerror.NewError(sqlerror.CodeUnknownWindow, "Window name '%s' is not defined", name)
 	case slices.ContainsFunc(block.namedWindows[index+1:], hasName):
-		return definition, wire.NewError(wire.CodeDuplicateWindow, "Window '%s' is defined twice", name)
+		return definition, sqlerror.NewError(sqlerror.CodeDuplicateWindow, "Window '%s' is defined twice", name)
 	case depth > maxWindowCount:
-		return definition, wire.NewError(wire.CodeCircularWindow, "There is a circularity in the window dependency graph")
+		return definition, sqlerror.NewError(sqlerror.CodeCircularWindow, "There is a circularity in the window dependency graph")
 	}
 	base, err := block.resolveWindow(*block.namedWindows[index], depth+1)
 	// OVER w is the window w itself, so it may have a frame.
@@ -148,11 +148,11 @@ func (block *Block) resolveWindow(definition ast.WindowDef, depth int) (ast.Wind
 	switch {
 	case err != nil:
 	case len(definition.PartitionBy) > 0:
-		err = wire.NewError(wire.CodeInheritedWindowPartition, "A window that depends on '%s' cannot define partitioning", name)
+		err = sqlerror.NewError(sqlerror.CodeInheritedWindowPartition, "A window that depends on '%s' cannot define partitioning", name)
 	case base.Frame != nil && !isPlainReference:
-		err = wire.NewError(wire.CodeInheritedWindowFrame, "Window '%s' has a frame definition, so it cannot be referenced by another window", name)
+		err = sqlerror.NewError(sqlerror.CodeInheritedWindowFrame, "Window '%s' has a frame definition, so it cannot be referenced by another window", name)
 	case len(definition.OrderBy) > 0 && len(base.OrderBy) > 0:
-		err = wire.NewError(wire.CodeInheritedWindowOrder, "A window cannot inherit '%s', because both contain an ORDER BY clause", name)
+		err = sqlerror.NewError(sqlerror.CodeInheritedWindowOrder, "A window cannot inherit '%s', because both contain an ORDER BY clause", name)
 	case !isPlainReference:
 		base.OrderBy, base.Frame = slices.Concat(base.OrderBy, definition.OrderBy), definition.Frame
 	}
@@ -167,7 +167,7 @@ func (block *Block) findOrAddWindow(definition ast.WindowDef) (*plan.Window, err
 	var keys []plan.SortKey
 	for _, element := range append(elements, definition.OrderBy...) {
 		if literal, isLiteral := element.Expr.(*ast.SQLVal); isLiteral && literal.Type == ast.IntVal && literal.Val[0] != '-' {
-			return nil, wire.NewError(wire.CodeWindowPosition, "The position %s in a window's ORDER BY or PARTITION BY is not supported; use an expression", literal.Val)
+			return nil, sqlerror.NewError(sqlerror.CodeWindowPosition, "The position %s in a window's ORDER BY or PARTITION BY is not supported; use an expression", literal.Val)
 		}
 		value, err := block.BindExpression(element.Expr)
 		if err != nil {
@@ -185,7 +185,7 @@ func (block *Block) findOrAddWindow(definition ast.WindowDef) (*plan.Window, err
 		}
 	}
 	if len(block.windows) == maxWindowCount {
-		return nil, wire.NewError(wire.CodeTooManyWindows, "A SELECT has more than %d windows", maxWindowCount)
+		return nil, sqlerror.NewError(sqlerror.CodeTooManyWindows, "A SELECT has more than %d windows", maxWindowCount)
 	}
 	block.windows = append(block.windows, window)
 	return window, nil

@@ -10,7 +10,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/sql/account"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -19,7 +19,7 @@ func (planner *planner) alterTable(tree *ast.AlterTable) error {
 	required := account.Index
 	for _, clause := range tree.Statements {
 		if clause.Action == ast.RenameStr && len(tree.Statements) > 1 {
-			return wire.NewNotSupportedError("RENAME together with other changes in one ALTER TABLE")
+			return sqlerror.NewNotSupportedError("RENAME together with other changes in one ALTER TABLE")
 		} else if clause.Action == ast.RenameStr {
 			return planner.renameTables(clause)
 		} else if clause.IndexSpec == nil || clause.IndexSpec.Type == ast.PrimaryStr {
@@ -46,7 +46,7 @@ func (planner *planner) alterTable(tree *ast.AlterTable) error {
 	if !bytes.Equal(editor.schema.AppendEncoding(nil), current.AppendEncoding(nil)) {
 		planner.addCommand(txbody.AlterTable{Schema: editor.schema})
 	} else if planner.NextAutoIncrement == 0 && len(planner.Notes)+len(planner.DeferredForeignKeys) == 0 {
-		planner.Notes = append(planner.Notes, wire.NewError(wire.CodeUnknown, "The statement does not change table '%s'", name.Table))
+		planner.Notes = append(planner.Notes, sqlerror.NewError(sqlerror.CodeUnknown, "The statement does not change table '%s'", name.Table))
 	}
 	return nil
 }
@@ -70,7 +70,7 @@ func (editor *tableEditor) applyClause(clause *ast.DDL) error {
 	case clause.ConstraintAction == ast.DropStr:
 		return editor.dropConstraint(clause.TableSpec.Constraints[0])
 	case clause.ConstraintAction != "":
-		return wire.NewNotSupportedError("RENAME CONSTRAINT")
+		return sqlerror.NewNotSupportedError("RENAME CONSTRAINT")
 	case clause.IndexSpec != nil:
 		return editor.changeIndex(clause.IndexSpec, clause.IfExists || clause.IfNotExists)
 	case clause.DefaultSpec != nil:
@@ -151,8 +151,8 @@ func (editor *tableEditor) renameColumn(from ast.ColIdent, to string) error {
 	return err
 }
 
-func newCannotDropError(name string) *wire.Error {
-	return wire.NewError(wire.CodeDropUnknownColumnOrKey, "Can't DROP '%s'; check that it exists", name)
+func newCannotDropError(name string) *sqlerror.Error {
+	return sqlerror.NewError(sqlerror.CodeDropUnknownColumnOrKey, "Can't DROP '%s'; check that it exists", name)
 }
 
 // dropColumn also removes the column from indexes, and drops the indexes and CHECK
@@ -166,7 +166,7 @@ func (editor *tableEditor) dropColumn(name ast.ColIdent) error {
 	}
 	id := column.ID
 	newInUseError := func(user string) error {
-		return wire.NewError(wire.CodeColumnInUse, "Cannot drop column '%s': '%s' needs it", name.String(), user)
+		return sqlerror.NewError(sqlerror.CodeColumnInUse, "Cannot drop column '%s': '%s' needs it", name.String(), user)
 	}
 	for _, key := range schema.ForeignKeys {
 		if slices.Contains(key.Columns, id) {
@@ -203,7 +203,7 @@ func (editor *tableEditor) dropColumn(name ast.ColIdent) error {
 	})
 	schema.Columns = slices.DeleteFunc(schema.Columns, func(column table.Column) bool { return column.ID == id })
 	if !slices.ContainsFunc(schema.Columns, func(column table.Column) bool { return !column.Hidden }) {
-		return wire.NewError(wire.CodeDropAllColumns, "You can't delete all columns with ALTER TABLE; use DROP TABLE instead")
+		return sqlerror.NewError(sqlerror.CodeDropAllColumns, "You can't delete all columns with ALTER TABLE; use DROP TABLE instead")
 	}
 	return err
 }

@@ -11,7 +11,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -26,14 +26,14 @@ func ParseDefault(text string) (ast.Expr, error) {
 	return parsed, parse.Walk(&parsed, parse.Visitor{Enter: func(node ast.SQLNode) error {
 		switch node := node.(type) {
 		case *ast.ColName, *ast.Subquery, *ast.Default, *ast.ValuesFuncExpr:
-			return wire.NewNotSupportedError("columns, variables and subqueries in the default %s", text)
+			return sqlerror.NewNotSupportedError("columns, variables and subqueries in the default %s", text)
 		case *ast.SQLVal:
 			if node.Type == ast.ValArg {
-				return wire.NewNotSupportedError("placeholders in the default %s", text)
+				return sqlerror.NewNotSupportedError("placeholders in the default %s", text)
 			}
 		case *ast.FuncExpr:
 			if name := node.Name.Lowered(); slices.Contains([]string{"sleep", "wait_for_height", "last_insert_id", "ledger_outcome"}, name) || strings.Contains(name, "_lock") {
-				return wire.NewNotSupportedError("%s() in a default", strings.ToUpper(name))
+				return sqlerror.NewNotSupportedError("%s() in a default", strings.ToUpper(name))
 			}
 		}
 		return nil
@@ -50,10 +50,10 @@ func formatDefault(value ast.Expr) string {
 func (planner *planner) convertColumn(definition *ast.ColumnDefinition, tableCollation table.Collation) (table.Column, error) {
 	attributes := definition.Type
 	if attributes.GeneratedExpr != nil {
-		return table.Column{}, wire.NewNotSupportedError("generated columns")
+		return table.Column{}, sqlerror.NewNotSupportedError("generated columns")
 	}
 	if attributes.Zerofill {
-		return table.Column{}, wire.NewNotSupportedError("ZEROFILL")
+		return table.Column{}, sqlerror.NewNotSupportedError("ZEROFILL")
 	}
 	columnType, err := ConvertType(&attributes, tableCollation)
 	if err != nil {
@@ -69,7 +69,7 @@ func (planner *planner) convertColumn(definition *ast.ColumnDefinition, tableCol
 		column.Comment = string(attributes.Comment.Val)
 	}
 	if column.OnUpdate != "" && columnType.Kind != table.TypeDatetime && columnType.Kind != table.TypeTimestamp {
-		return table.Column{}, wire.NewError(wire.CodeInvalidDefault, "Invalid ON UPDATE clause for column '%s'", column.Name)
+		return table.Column{}, sqlerror.NewError(sqlerror.CodeInvalidDefault, "Invalid ON UPDATE clause for column '%s'", column.Name)
 	}
 	err = planner.setDefault(&column, attributes.Default)
 	return column, err
@@ -85,10 +85,10 @@ func (planner *planner) setDefault(column *table.Column, value ast.Expr) error {
 	if err = cmp.Or(err, column.ValidateValue(evaluated)); err == nil && column.AutoIncrement {
 		err = errors.New("the column is AUTO_INCREMENT")
 	}
-	if err == nil || wire.HasCode(err, wire.CodeNotSupported) {
+	if err == nil || sqlerror.HasCode(err, sqlerror.CodeNotSupported) {
 		return err
 	}
-	return wire.NewError(wire.CodeInvalidDefault, "Invalid default value for '%s': %v", column.Name, err)
+	return sqlerror.NewError(sqlerror.CodeInvalidDefault, "Invalid default value for '%s': %v", column.Name, err)
 }
 
 var perRowFunctions = regexp.MustCompile(`(?i)\b(uuid|uuid_short|rand|random_bytes)\(`)
@@ -98,7 +98,7 @@ var perRowFunctions = regexp.MustCompile(`(?i)\b(uuid|uuid_short|rand|random_byt
 func (planner *planner) computeFill(column *table.Column) (table.Value, error) {
 	switch {
 	case !strings.HasPrefix(column.Default, "'") && perRowFunctions.MatchString(column.Default):
-		return table.Value{}, wire.NewNotSupportedError("adding a column whose default differs for each row; add it, UPDATE it, and then SET DEFAULT")
+		return table.Value{}, sqlerror.NewNotSupportedError("adding a column whose default differs for each row; add it, UPDATE it, and then SET DEFAULT")
 	case column.Default != "":
 		return planner.EvaluateDefault(column)
 	case column.Nullable || column.AutoIncrement || column.Type.ValueKind() == table.KindDatetime:

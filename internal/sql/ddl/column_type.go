@@ -10,7 +10,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -24,11 +24,11 @@ func ResolveCollation(characterSet, name string, inherited table.Collation) (col
 		expectedSet := scalar.GetCharacterSet(collation)
 		collation, err = scalar.LookUpCollation(name)
 		if err == nil && characterSet != "" && scalar.GetCharacterSet(collation) != expectedSet {
-			return 0, wire.NewError(wire.CodeCollationNotInCharacterSet, "COLLATION '%s' is not valid for CHARACTER SET '%s'", name, characterSet)
+			return 0, sqlerror.NewError(sqlerror.CodeCollationNotInCharacterSet, "COLLATION '%s' is not valid for CHARACTER SET '%s'", name, characterSet)
 		}
 	}
 	if err != nil {
-		return 0, wire.NewNotSupportedError("the character set or collation '%s'; the collations are %v",
+		return 0, sqlerror.NewNotSupportedError("the character set or collation '%s'; the collations are %v",
 			strings.TrimSpace(characterSet+" "+name), table.ListCollations())
 	}
 	return collation, nil
@@ -69,7 +69,7 @@ func ConvertType(definition *ast.ColumnType, inherited table.Collation) (convert
 		}
 	}
 	if converted.Kind == 0 {
-		return converted, wire.NewNotSupportedError("the type %s", strings.ToUpper(name))
+		return converted, sqlerror.NewNotSupportedError("the type %s", strings.ToUpper(name))
 	}
 	collation, err := ResolveCollation(definition.Charset, definition.Collate, inherited)
 	if err == nil && definition.BinaryCollate && collation != table.CollationBinary {
@@ -90,7 +90,7 @@ func ConvertType(definition *ast.ColumnType, inherited table.Collation) (convert
 	if definition.Length != nil {
 		err = applyDeclaredSize(&converted, definition)
 	} else if converted.Kind == table.TypeVarChar || converted.Kind == table.TypeVarBinary {
-		err = wire.NewError(wire.CodeSyntax, "The type %s needs a length", strings.ToUpper(name))
+		err = sqlerror.NewError(sqlerror.CodeSyntax, "The type %s needs a length", strings.ToUpper(name))
 	}
 	return converted, cmp.Or(err, converted.Validate())
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/sql/account"
 	"github.com/vinterhall/vinterdb/internal/sql/lower"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -24,7 +24,7 @@ func (editor *tableEditor) findForeignKey(name string) int {
 // chooseConstraintName returns name, or MySQL's generated name if it is empty.
 func (editor *tableEditor) chooseConstraintName(name, infix string, find func(string) int) (string, error) {
 	if find(name) >= 0 {
-		return "", wire.NewError(wire.CodeDuplicateConstraintName, "Duplicate constraint name '%s'", name)
+		return "", sqlerror.NewError(sqlerror.CodeDuplicateConstraintName, "Duplicate constraint name '%s'", name)
 	}
 	for number := 1; name == "" || find(name) >= 0; number++ {
 		name = fmt.Sprintf("%.54s_%s_%d", editor.schema.Name, infix, number)
@@ -43,7 +43,7 @@ func (editor *tableEditor) addConstraint(constraint *ast.ConstraintDefinition) e
 	}
 	encoded, err := lower.Check(editor.schema, condition)
 	if err != nil {
-		return wire.NewNotSupportedError("the CHECK constraint '%s', which every party must evaluate identically: %v", name, err)
+		return sqlerror.NewNotSupportedError("the CHECK constraint '%s', which every party must evaluate identically: %v", name, err)
 	}
 	editor.schema.Checks = append(editor.schema.Checks, table.Check{Name: name, Expression: encoded, SQL: ast.String(condition)})
 	return nil
@@ -90,7 +90,7 @@ func resolveColumns(schema *table.Schema, names []string) ([]table.ColumnID, err
 	for index, name := range names {
 		ordinal := schema.FindOrdinal(name)
 		if ordinal < 0 || schema.Columns[ordinal].Hidden {
-			return nil, wire.NewError(wire.CodeUnknownKeyColumn, "Key column '%s' doesn't exist in table '%s'", name, schema.Name)
+			return nil, sqlerror.NewError(sqlerror.CodeUnknownKeyColumn, "Key column '%s' doesn't exist in table '%s'", name, schema.Name)
 		}
 		ids[index] = schema.Columns[ordinal].ID
 	}
@@ -100,7 +100,7 @@ func resolveColumns(schema *table.Schema, names []string) ([]table.ColumnID, err
 func (editor *tableEditor) addForeignKey(name string, clause *ast.ForeignKeyDefinition) error {
 	schema := editor.schema
 	if clause.OnDelete == ast.SetDefault || clause.OnUpdate == ast.SetDefault {
-		return wire.NewNotSupportedError("the referential action SET DEFAULT")
+		return sqlerror.NewNotSupportedError("the referential action SET DEFAULT")
 	}
 	parentName, nameErr := QualifyName(clause.ReferencedTable, schema.Database)
 	definition := foreignKeyDefinition{
@@ -144,16 +144,16 @@ func (editor *tableEditor) linkForeignKey(definition foreignKeyDefinition, colum
 		return err
 	}
 	if len(key.ParentColumns) != len(columns) || FindUniqueIndexOn(parent, key.ParentColumns) == nil {
-		return wire.NewError(wire.CodeMissingReferencedIndex, "The foreign key '%s' must refer to a whole primary key or unique index of table '%s'", key.Name, parent.Name)
+		return sqlerror.NewError(sqlerror.CodeMissingReferencedIndex, "The foreign key '%s' must refer to a whole primary key or unique index of table '%s'", key.Name, parent.Name)
 	}
 	for position, id := range columns {
 		column, referenced := schema.GetColumn(id), parent.GetColumn(key.ParentColumns[position])
 		if !column.Type.CanWidenTo(&referenced.Type) && !referenced.Type.CanWidenTo(&column.Type) {
-			return wire.NewError(wire.CodeIncompatibleForeignKey, "The columns '%s' (%v, %v) and '%s' (%v, %v) of the foreign key '%s' are incompatible",
+			return sqlerror.NewError(sqlerror.CodeIncompatibleForeignKey, "The columns '%s' (%v, %v) and '%s' (%v, %v) of the foreign key '%s' are incompatible",
 				column.Name, column.Type, column.Type.Collation, referenced.Name, referenced.Type, referenced.Type.Collation, key.Name)
 		}
 		if !column.Nullable && (key.OnDelete == table.ActionSetNull || key.OnUpdate == table.ActionSetNull) {
-			return wire.NewError(wire.CodeIncompatibleForeignKey, "Column '%s' cannot be NOT NULL: the foreign key '%s' has SET NULL", column.Name, key.Name)
+			return sqlerror.NewError(sqlerror.CodeIncompatibleForeignKey, "Column '%s' cannot be NOT NULL: the foreign key '%s' has SET NULL", column.Name, key.Name)
 		}
 	}
 	schema.ForeignKeys = append(schema.ForeignKeys, key)

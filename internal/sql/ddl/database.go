@@ -9,7 +9,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -33,7 +33,7 @@ func (planner *planner) changeDatabase(tree *ast.DBDDL) error {
 	case catalog.IsReservedDatabase(name) || tree.Action == ast.AlterStr && existing == nil:
 		return findErr
 	case strings.EqualFold(options["encryption"], "y"):
-		return wire.NewNotSupportedError("database encryption")
+		return sqlerror.NewNotSupportedError("database encryption")
 	case tree.Action == ast.AlterStr:
 		if cmp.Or(options["character set"], options["charset"], options["collate"]) != "" {
 			planner.addCommand(txbody.AlterDatabase{Name: existing.Name, Collation: collation})
@@ -42,7 +42,7 @@ func (planner *planner) changeDatabase(tree *ast.DBDDL) error {
 			return planner.setDatabasePolicy(existing.Name, planner.statement.Policy)
 		}
 	case tree.Action == ast.CreateStr && existing != nil:
-		return planner.tolerateIf(tree.IfNotExists, wire.NewError(wire.CodeDatabaseExists, "Can't create database '%s'; database exists", name))
+		return planner.tolerateIf(tree.IfNotExists, sqlerror.NewError(sqlerror.CodeDatabaseExists, "Can't create database '%s'; database exists", name))
 	case tree.Action == ast.CreateStr:
 		definition, err := planner.getNewDatabasePolicy()
 		if err != nil {
@@ -51,7 +51,7 @@ func (planner *planner) changeDatabase(tree *ast.DBDDL) error {
 		planner.addCommand(txbody.CreateDatabase{Name: name, Collation: collation})
 		return planner.setDatabasePolicy(name, definition)
 	case existing == nil:
-		return planner.tolerateIf(tree.IfExists, wire.NewError(wire.CodeDropUnknownDatabase, "Can't drop database '%s'; database doesn't exist", name))
+		return planner.tolerateIf(tree.IfExists, sqlerror.NewError(sqlerror.CodeDropUnknownDatabase, "Can't drop database '%s'; database doesn't exist", name))
 	default:
 		planner.addCommand(txbody.DropDatabase{Name: existing.Name})
 		for _, dropped := range planner.Catalog.ListTables(name) {

@@ -9,11 +9,11 @@ import (
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-var errSpecialIndex = wire.NewNotSupportedError("FULLTEXT, SPATIAL and VECTOR indexes")
+var errSpecialIndex = sqlerror.NewNotSupportedError("FULLTEXT, SPATIAL and VECTOR indexes")
 
 type indexDefinition struct {
 	name                             string // empty for a generated name
@@ -31,8 +31,8 @@ func (editor *tableEditor) isIndexNameTaken(name string) bool {
 	return editor.findIndex(name) >= 0 || isSameName(name, ast.PrimaryStr)
 }
 
-func newDuplicateIndexError(name string) *wire.Error {
-	return wire.NewError(wire.CodeDuplicateIndexName, "Duplicate key name '%s'", name)
+func newDuplicateIndexError(name string) *sqlerror.Error {
+	return sqlerror.NewError(sqlerror.CodeDuplicateIndexName, "Duplicate key name '%s'", name)
 }
 
 func (editor *tableEditor) addIndex(definition indexDefinition) error {
@@ -64,26 +64,26 @@ func (editor *tableEditor) addIndex(definition indexDefinition) error {
 
 func (editor *tableEditor) appendIndexField(index *table.Index, field *ast.IndexField) error {
 	if field.Expression != nil {
-		return wire.NewNotSupportedError("indexes on expressions")
+		return sqlerror.NewNotSupportedError("indexes on expressions")
 	}
 	column, err := editor.findColumn(field.Column)
 	if err != nil {
-		return wire.NewError(wire.CodeUnknownKeyColumn, "Key column '%s' doesn't exist in table", field.Column.String())
+		return sqlerror.NewError(sqlerror.CodeUnknownKeyColumn, "Key column '%s' doesn't exist in table", field.Column.String())
 	}
 	var prefixLength uint64
 	isBlob := column.Type.Kind == table.TypeText || column.Type.Kind == table.TypeBlob
 	if field.Length != nil {
 		if prefixLength, err = strconv.ParseUint(string(field.Length.Val), 10, 16); err != nil || prefixLength == 0 || prefixLength > table.MaxKeyLength {
-			return wire.NewError(wire.CodeKeyTooLong, "The prefix length of column '%s' must be between 1 and %d", column.Name, table.MaxKeyLength)
+			return sqlerror.NewError(sqlerror.CodeKeyTooLong, "The prefix length of column '%s' must be between 1 and %d", column.Name, table.MaxKeyLength)
 		}
 	} else if isBlob {
-		return wire.NewError(wire.CodeBlobKeyWithoutLength, "BLOB/TEXT column '%s' used in key specification without a key length", column.Name)
+		return sqlerror.NewError(sqlerror.CodeBlobKeyWithoutLength, "BLOB/TEXT column '%s' used in key specification without a key length", column.Name)
 	}
 	if prefixLength == uint64(column.Type.Length) && !isBlob {
 		prefixLength = 0
 	}
 	if strings.EqualFold(field.Order, ast.DescScr) {
-		editor.Notes = append(editor.Notes, wire.NewNotSupportedError("descending indexes; column '%s' is indexed in ascending order", column.Name))
+		editor.Notes = append(editor.Notes, sqlerror.NewNotSupportedError("descending indexes; column '%s' is indexed in ascending order", column.Name))
 	}
 	index.Columns, index.PrefixLengths = append(index.Columns, column.ID), append(index.PrefixLengths, uint16(prefixLength))
 	return nil
@@ -97,10 +97,10 @@ func (editor *tableEditor) hasDeclaredPrimaryKey() bool {
 
 func (editor *tableEditor) setPrimaryKey(index table.Index) error {
 	if editor.hasDeclaredPrimaryKey() {
-		return wire.NewError(wire.CodeMultiplePrimaryKeys, "Multiple primary key defined")
+		return sqlerror.NewError(sqlerror.CodeMultiplePrimaryKeys, "Multiple primary key defined")
 	}
 	if slices.Max(index.PrefixLengths) > 0 {
-		return wire.NewNotSupportedError("prefix lengths in a primary key")
+		return sqlerror.NewNotSupportedError("prefix lengths in a primary key")
 	}
 	editor.schema.PrimaryKey, editor.schema.Columns = index.Columns, slices.DeleteFunc(editor.schema.Columns, isHidden)
 	return nil
@@ -129,7 +129,7 @@ func (editor *tableEditor) changeIndex(clause *ast.IndexSpec, isConditional bool
 	case ast.RenameStr:
 		position := editor.findIndex(clause.FromName.String())
 		if position < 0 {
-			return wire.NewError(wire.CodeUnknownIndex, "Key '%s' doesn't exist in table '%s'", clause.FromName.String(), editor.schema.Name)
+			return sqlerror.NewError(sqlerror.CodeUnknownIndex, "Key '%s' doesn't exist in table '%s'", clause.FromName.String(), editor.schema.Name)
 		}
 		if editor.isIndexNameTaken(name) && editor.findIndex(name) != position {
 			return newDuplicateIndexError(name)
@@ -166,11 +166,11 @@ func (editor *tableEditor) checkRequiredIndexes() error {
 	schema := editor.schema
 	for _, column := range schema.Columns {
 		if column.AutoIncrement && FindIndexOn(schema, []table.ColumnID{column.ID}) == nil {
-			return wire.NewError(wire.CodeWrongAutoIncrementKey, "The AUTO_INCREMENT column '%s' must be the first column of a key", column.Name)
+			return sqlerror.NewError(sqlerror.CodeWrongAutoIncrementKey, "The AUTO_INCREMENT column '%s' must be the first column of a key", column.Name)
 		}
 	}
 	newNeededError := func(key *table.ForeignKey) error {
-		return wire.NewError(wire.CodeIndexNeededByForeignKey, "Cannot drop an index that the foreign key '%s' needs", key.Name)
+		return sqlerror.NewError(sqlerror.CodeIndexNeededByForeignKey, "Cannot drop an index that the foreign key '%s' needs", key.Name)
 	}
 	for _, key := range schema.ForeignKeys {
 		if FindIndexOn(schema, key.Columns) == nil || key.ParentTable == schema.ID && FindUniqueIndexOn(schema, key.ParentColumns) == nil {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -25,7 +25,7 @@ func (name Name) String() string {
 func QualifyName(name ast.TableName, defaultDatabase string) (Name, error) {
 	qualified := Name{Database: cmp.Or(name.DbQualifier.String(), defaultDatabase), Table: name.Name.String()}
 	if qualified.Database == "" {
-		return Name{}, wire.NewError(wire.CodeNoDatabaseSelected, "No database selected")
+		return Name{}, sqlerror.NewError(sqlerror.CodeNoDatabaseSelected, "No database selected")
 	}
 	return qualified, nil
 }
@@ -36,14 +36,14 @@ func FindSchema(objects *catalog.Catalog, name Name) (*table.Schema, error) {
 	case schema != nil:
 		return schema, nil
 	case objects.FindView(name.Database, name.Table) != nil:
-		return nil, wire.NewError(wire.CodeWrongObjectType, "'%s.%s' is a view, not a base table", name.Database, name.Table)
+		return nil, sqlerror.NewError(sqlerror.CodeWrongObjectType, "'%s.%s' is a view, not a base table", name.Database, name.Table)
 	case catalog.IsReservedDatabase(name.Database):
 		return nil, newReservedDatabaseError(name.Database)
 	default:
-		return nil, wire.NewError(wire.CodeUnknownTable, "Table '%s.%s' doesn't exist", name.Database, name.Table)
+		return nil, sqlerror.NewError(sqlerror.CodeUnknownTable, "Table '%s.%s' doesn't exist", name.Database, name.Table)
 	}
 }
 
 func newReservedDatabaseError(name string) error {
-	return wire.NewError(wire.CodeDatabaseAccessDenied, "Access denied: the database '%s' belongs to the server and cannot be changed", name)
+	return sqlerror.NewError(sqlerror.CodeDatabaseAccessDenied, "Access denied: the database '%s' belongs to the server and cannot be changed", name)
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -44,7 +44,7 @@ type Plan struct {
 	Commands []txbody.Command
 	// CopiedSchema is the source of CREATE TABLE ... LIKE, or nil. The transaction must record its read.
 	CopiedSchema *table.Schema
-	Notes        []*wire.Error
+	Notes        []*sqlerror.Error
 	// Table is the table that the statement creates or alters.
 	Table Name
 	// NextAutoIncrement, unless 0, is the lowest value that Table may generate afterwards.
@@ -97,7 +97,7 @@ func (planner *planner) planStatement() error {
 			return planner.truncateTable(tree.Table)
 		}
 	}
-	return wire.NewNotSupportedError("the statement %.60q", planner.statement.Text)
+	return sqlerror.NewNotSupportedError("the statement %.60q", planner.statement.Text)
 }
 
 func (planner *planner) addCommand(command txbody.Command) {
@@ -105,7 +105,7 @@ func (planner *planner) addCommand(command txbody.Command) {
 }
 
 // tolerateIf turns err into a note if the statement has IF EXISTS or IF NOT EXISTS.
-func (planner *planner) tolerateIf(isConditional bool, err *wire.Error) error {
+func (planner *planner) tolerateIf(isConditional bool, err *sqlerror.Error) error {
 	if !isConditional {
 		return err
 	}
@@ -141,7 +141,7 @@ func (planner *planner) findDatabase(name string) (*catalog.Database, error) {
 	}
 	database := planner.Catalog.FindDatabase(name)
 	if database == nil {
-		return nil, wire.NewError(wire.CodeUnknownDatabase, "Unknown database '%s'", name)
+		return nil, sqlerror.NewError(sqlerror.CodeUnknownDatabase, "Unknown database '%s'", name)
 	}
 	return database, nil
 }
@@ -150,6 +150,6 @@ func (planner *planner) isNameTaken(name Name) bool {
 	return planner.Catalog.FindTable(name.Database, name.Table) != nil || planner.Catalog.FindView(name.Database, name.Table) != nil
 }
 
-func newExistsError(name Name) *wire.Error {
-	return wire.NewError(wire.CodeTableExists, "Table '%s' already exists", name.Table)
+func newExistsError(name Name) *sqlerror.Error {
+	return sqlerror.NewError(sqlerror.CodeTableExists, "Table '%s' already exists", name.Table)
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/policy"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -25,7 +25,7 @@ func (editor *tableEditor) applyPolicy(definition *parse.Policy) (err error) {
 	isProtective := schema.ProtectsOtherParties() || wasOwnerBound && schema.RestrictsOwner()
 	schema.Policy.BindsOwner = isProtective && !definition.IsAlteredByOwner && !definition.IsAlteredByQuorum && editor.Membership.Rules().CanBindOwners()
 	if schema.Policy.BindsOwner && !wasOwnerBound {
-		editor.Notes = append(editor.Notes, wire.NewError(wire.CodeUnknown,
+		editor.Notes = append(editor.Notes, sqlerror.NewError(sqlerror.CodeUnknown,
 			"The policy of table '%s' protects other parties' rows and has no ALTER BY OWNER, so dropping, rewriting or loosening it needs a quorum", schema.Name))
 	}
 	for kind := range table.WriteKindCount {
@@ -78,7 +78,7 @@ func (planner *planner) resolveRule(rule *parse.PartyRule) (policy.Rule, error) 
 	for _, name := range rule.Parties {
 		party, exists := planner.Membership.FindPartyByName(name)
 		if !exists {
-			return policy.Rule{}, wire.NewError(wire.CodeWrongArguments, "The policy names the unknown party '%s'; see ledger.parties", name)
+			return policy.Rule{}, sqlerror.NewError(sqlerror.CodeWrongArguments, "The policy names the unknown party '%s'; see ledger.parties", name)
 		}
 		parties = append(parties, party.ID)
 	}
@@ -92,7 +92,7 @@ func (planner *planner) getNewDatabasePolicy() (definition *parse.Policy, err er
 		definition, err = parse.ParseDatabasePolicy(planner.DefaultDatabasePolicy)
 	}
 	if err == nil && !definition.IsPublic {
-		err = wire.NewNotSupportedError("private databases: all parties and the log's operator can read every database, and nothing can be erased. " +
+		err = sqlerror.NewNotSupportedError("private databases: all parties and the log's operator can read every database, and nothing can be erased. " +
 			"To accept that, add POLICY (SELECT BY ALL) or SET default_database_policy = 'SELECT BY ALL'")
 	}
 	return definition, err

@@ -8,7 +8,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/sql/lower"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -42,7 +42,7 @@ func compilePolicyCheck(schema *table.Schema, kind table.WriteKind) error {
 	}
 	encoded, err := lower.Check(schema.GetPolicyInputs(), condition)
 	if err != nil {
-		return wire.NewNotSupportedError("this %v CHECK, which every party must evaluate identically: %v", kind, err)
+		return sqlerror.NewNotSupportedError("this %v CHECK, which every party must evaluate identically: %v", kind, err)
 	}
 	check.Expression = string(encoded)
 	return nil
@@ -63,7 +63,7 @@ func renameToPolicyInput(schema *table.Schema, kind table.WriteKind, reference *
 		prefix = prefixes[0]
 	}
 	if schema.FindOrdinal(name) < 0 || !slices.Contains(prefixes, prefix) || !reference.Qualifier.DbQualifier.IsEmpty() {
-		return wire.NewError(wire.CodeUnknownColumn, "Unknown column '%s' in the %v CHECK of table '%s'; expected %scolumn",
+		return sqlerror.NewError(sqlerror.CodeUnknownColumn, "Unknown column '%s' in the %v CHECK of table '%s'; expected %scolumn",
 			ast.String(reference), kind, schema.Name, strings.Join(prefixes, "column or "))
 	}
 	*reference = ast.ColName{Name: ast.NewColIdent(prefix + name)}
@@ -113,7 +113,7 @@ func (editor *tableEditor) updatePolicyChecks() error {
 		}
 		for _, kind := range slices.Compact(kinds) {
 			if column == nil {
-				return wire.NewError(wire.CodeColumnInUse, "Cannot drop column '%s': the policy's %v CHECK needs it", previous.Name, kind)
+				return sqlerror.NewError(sqlerror.CodeColumnInUse, "Cannot drop column '%s': the policy's %v CHECK needs it", previous.Name, kind)
 			}
 			if err := compilePolicyCheck(schema, kind); err != nil {
 				return err

@@ -11,7 +11,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -46,7 +46,7 @@ func (planner *planner) createTable(tree *ast.DDL) error {
 	case planner.isNameTaken(name):
 		return planner.tolerateIf(tree.IfNotExists, newExistsError(name))
 	case tree.OptSelect != nil:
-		return wire.NewNotSupportedError("CREATE TABLE ... SELECT; use CREATE TABLE and then INSERT ... SELECT")
+		return sqlerror.NewNotSupportedError("CREATE TABLE ... SELECT; use CREATE TABLE and then INSERT ... SELECT")
 	case tree.OptLike != nil:
 		err = editor.copyDefinition(tree.OptLike.LikeTables[0])
 	default:
@@ -91,7 +91,7 @@ func (editor *tableEditor) applyDefinition(definition *ast.TableSpec) (err error
 				return err
 			}
 		case name != "ENGINE" || !strings.EqualFold(option.Value, "InnoDB"):
-			editor.Notes = append(editor.Notes, wire.NewNotSupportedError("the storage option %s=%s; it has no effect", name, option.Value))
+			editor.Notes = append(editor.Notes, sqlerror.NewNotSupportedError("the storage option %s=%s; it has no effect", name, option.Value))
 		}
 	}
 	named, err := ResolveCollation(characterSet, collation, editor.schema.Collation)
@@ -119,7 +119,7 @@ func (editor *tableEditor) applyDefinition(definition *ast.TableSpec) (err error
 func (editor *tableEditor) setNextAutoIncrement(text string) error {
 	next, err := strconv.ParseUint(text, 10, 64)
 	if err != nil || next > catalog.MaxAutoIncrement {
-		return wire.NewError(wire.CodeOutOfRange, "AUTO_INCREMENT is %s, expected an integer of at most %d", text, catalog.MaxAutoIncrement)
+		return sqlerror.NewError(sqlerror.CodeOutOfRange, "AUTO_INCREMENT is %s, expected an integer of at most %d", text, catalog.MaxAutoIncrement)
 	}
 	editor.NextAutoIncrement = max(next, 1)
 	return nil
@@ -159,19 +159,19 @@ func (editor *tableEditor) findColumn(name ast.ColIdent) (*table.Column, error) 
 	if ordinal := editor.schema.FindOrdinal(name.String()); ordinal >= 0 && !editor.schema.Columns[ordinal].Hidden {
 		return &editor.schema.Columns[ordinal], nil
 	}
-	return nil, wire.NewError(wire.CodeUnknownColumn, "Unknown column '%s' in '%s'", name.String(), editor.schema.Name)
+	return nil, sqlerror.NewError(sqlerror.CodeUnknownColumn, "Unknown column '%s' in '%s'", name.String(), editor.schema.Name)
 }
 
 func (editor *tableEditor) checkColumnName(name string, owner table.ColumnID) error {
 	if ordinal := editor.schema.FindOrdinal(name); ordinal >= 0 && editor.schema.Columns[ordinal].ID != owner {
-		return wire.NewError(wire.CodeDuplicateColumn, "Duplicate column name '%s'", name)
+		return sqlerror.NewError(sqlerror.CodeDuplicateColumn, "Duplicate column name '%s'", name)
 	}
 	return nil
 }
 
 func (editor *tableEditor) addColumn(definition *ast.ColumnDefinition, order *ast.ColumnOrder) error {
 	if len(editor.schema.Columns) >= table.MaxColumns {
-		return wire.NewError(wire.CodeTooManyColumns, "A table can have at most %d columns", table.MaxColumns)
+		return sqlerror.NewError(sqlerror.CodeTooManyColumns, "A table can have at most %d columns", table.MaxColumns)
 	}
 	column, err := editor.defineColumn(definition)
 	if isExistingTable := editor.schema.ID != 0; err == nil && isExistingTable {
@@ -206,7 +206,7 @@ func (editor *tableEditor) finishSchema() error {
 	schema := editor.schema
 	editor.Table = getName(schema)
 	if len(editor.indexes) > table.MaxIndexes+1 {
-		return wire.NewError(wire.CodeTooManyIndexes, "A table can have at most %d secondary indexes", table.MaxIndexes)
+		return sqlerror.NewError(sqlerror.CodeTooManyIndexes, "A table can have at most %d secondary indexes", table.MaxIndexes)
 	}
 	for _, definition := range editor.indexes {
 		if err := editor.addIndex(definition); err != nil {

@@ -7,13 +7,13 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/sql/account"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-func newUnknownTableError(name Name) *wire.Error {
-	return wire.NewError(wire.CodeDropUnknownTable, "Unknown table '%s.%s'", name.Database, name.Table)
+func newUnknownTableError(name Name) *sqlerror.Error {
+	return sqlerror.NewError(sqlerror.CodeDropUnknownTable, "Unknown table '%s.%s'", name.Database, name.Table)
 }
 
 func (planner *planner) dropTables(tree *ast.DDL) error {
@@ -50,7 +50,7 @@ func (planner *planner) detachChildren(dropped []table.ID) error {
 			}
 			child := reference.Child.Clone()
 			if !planner.DefersForeignKeys {
-				return wire.NewError(wire.CodeRowIsReferenced, "Cannot drop table '%s': the foreign key '%s' of table '%s' refers to it",
+				return sqlerror.NewError(sqlerror.CodeRowIsReferenced, "Cannot drop table '%s': the foreign key '%s' of table '%s' refers to it",
 					planner.Catalog.GetSchema(parent).Name, reference.ForeignKey.Name, child.Name)
 			}
 			child.ForeignKeys = slices.DeleteFunc(child.ForeignKeys, func(key table.ForeignKey) bool {
@@ -109,7 +109,7 @@ func (planner *planner) truncateTable(tableName ast.TableName) error {
 	}
 	for _, reference := range planner.Catalog.ListReferences(schema.ID) {
 		if reference.Child.ID != schema.ID && !planner.DefersForeignKeys {
-			return wire.NewError(wire.CodeTruncateReferencedTable, "Cannot truncate table '%s': the foreign key '%s' of table '%s' refers to it",
+			return sqlerror.NewError(sqlerror.CodeTruncateReferencedTable, "Cannot truncate table '%s': the foreign key '%s' of table '%s' refers to it",
 				schema.Name, reference.ForeignKey.Name, reference.Child.Name)
 		}
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 )
 
@@ -25,10 +25,10 @@ func (planner *planner) createView(tree *ast.DDL) error {
 		return planner.tolerateIf(tree.IfNotExists, newExistsError(name))
 	}
 	if tree.ViewSpec.CheckOption != ast.ViewCheckOptionUnspecified {
-		return wire.NewNotSupportedError("WITH CHECK OPTION: views are read-only")
+		return sqlerror.NewNotSupportedError("WITH CHECK OPTION: views are read-only")
 	}
 	if strings.EqualFold(tree.ViewSpec.Security, "definer") {
-		planner.Notes = append(planner.Notes, wire.NewNotSupportedError("SQL SECURITY DEFINER; the view uses the privileges of the user who queries it"))
+		planner.Notes = append(planner.Notes, sqlerror.NewNotSupportedError("SQL SECURITY DEFINER; the view uses the privileges of the user who queries it"))
 	}
 	definition := "CREATE ALGORITHM=UNDEFINED SQL SECURITY INVOKER VIEW " + parse.QuoteIdentifier(name.Table)
 	if len(tree.ViewSpec.Columns) > 0 {

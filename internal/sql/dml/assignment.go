@@ -8,7 +8,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/bind"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -28,7 +28,7 @@ type target struct {
 func (target *target) addAssignment(resolver *columnResolver, ordinal int, source ast.Expr) error {
 	const maxAssignmentCount = 4096
 	if len(target.assignments) == maxAssignmentCount {
-		return wire.NewError(wire.CodeTooManyColumns, "The statement has more than %d assignments to table '%s'", maxAssignmentCount, target.Alias)
+		return sqlerror.NewError(sqlerror.CodeTooManyColumns, "The statement has more than %d assignments to table '%s'", maxAssignmentCount, target.Alias)
 	}
 	resolver.schema = target.Schema
 	value, err := bindValue(resolver.block, target.Schema, ordinal, source)

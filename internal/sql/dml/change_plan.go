@@ -11,7 +11,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/execute"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 )
 
@@ -43,7 +43,7 @@ func (planner *Planner) addTarget(change *changePlan, source *plan.Table, requir
 	if index := slices.IndexFunc(change.targets, func(existing *target) bool { return existing.Table == source }); index >= 0 {
 		return change.targets[index], nil
 	} else if source.AsOf != nil {
-		return nil, wire.NewError(wire.CodeNotUpdatable, "The target table '%s' is not updatable", source.Alias)
+		return nil, sqlerror.NewError(sqlerror.CodeNotUpdatable, "The target table '%s' is not updatable", source.Alias)
 	}
 	added := &target{Table: source}
 	change.targets = append(change.targets, added)
@@ -110,12 +110,12 @@ func (planner *Planner) planDelete(tree *ast.Delete) (Plan, error) {
 			return strings.EqualFold(source.Alias, name.Name.String()) && (name.DbQualifier.IsEmpty() || strings.EqualFold(source.Schema.Database, name.DbQualifier.String()))
 		})
 		if index < 0 {
-			return nil, wire.NewError(wire.CodeUnknownDeleteTarget, "Unknown table '%s' in MULTI DELETE", name.Name.String())
+			return nil, sqlerror.NewError(sqlerror.CodeUnknownDeleteTarget, "Unknown table '%s' in MULTI DELETE", name.Name.String())
 		}
 		sources = append(sources, block.Tables[index])
 	}
 	if len(sources) == 0 {
-		return nil, wire.NewError(wire.CodeNotUpdatable, "The target of the DELETE is not a stored table")
+		return nil, sqlerror.NewError(sqlerror.CodeNotUpdatable, "The target of the DELETE is not a stored table")
 	}
 	for _, source := range sources {
 		deleted, err := planner.addTarget(change, source, account.Delete)

@@ -9,7 +9,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -83,7 +83,7 @@ func bindStoredExpression(block *bind.Block, text string) (*scalar.Expr, error) 
 }
 
 func newNoDefaultError(column *table.Column) error {
-	return wire.NewError(wire.CodeNoDefault, "Field '%s' doesn't have a default value", column.Name)
+	return sqlerror.NewError(sqlerror.CodeNoDefault, "Field '%s' doesn't have a default value", column.Name)
 }
 
 // evaluate returns a value that is valid for the column. placeholders are the parameters of the current row of VALUES.
@@ -93,7 +93,7 @@ func (value *columnValue) evaluate(ctx *scalar.Context, placeholders []scalar.Pa
 	case value.expression != nil:
 		return scalar.EvaluateAssignment(ctx, value.column, value.expression)
 	case value.placeholder > len(placeholders):
-		return table.Value{}, wire.NewError(wire.CodeSyntax, "Placeholder %d has no value", value.placeholder)
+		return table.Value{}, sqlerror.NewError(sqlerror.CodeSyntax, "Placeholder %d has no value", value.placeholder)
 	case value.placeholder > 0:
 		literal = &placeholders[value.placeholder-1]
 	case literal == nil:

@@ -7,7 +7,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -65,7 +65,7 @@ func (writer Writer) checkParents(schema *table.Schema, values []table.Value, as
 		if parents, err := writer.findRows(parent, ddl.FindUniqueIndexOn(parent, key.ParentColumns), referenced, 1); err != nil {
 			return err
 		} else if len(parents) == 0 {
-			return wire.NewError(wire.CodeNoReferencedRow, "Cannot add or update a child row: a foreign key constraint fails (%s, CONSTRAINT '%s'): table '%s' has no row %v",
+			return sqlerror.NewError(sqlerror.CodeNoReferencedRow, "Cannot add or update a child row: a foreign key constraint fails (%s, CONSTRAINT '%s'): table '%s' has no row %v",
 				schema.QualifiedName(), key.Name, parent.Name, referenced)
 		}
 	}
@@ -110,10 +110,10 @@ func (writer Writer) applyAction(reference catalog.Reference, action table.Refer
 		case err != nil || len(children) == 0:
 			return err
 		case isRestricted:
-			return wire.NewError(wire.CodeRowIsReferenced, "Cannot delete or update a parent row: a foreign key constraint fails (%s, CONSTRAINT '%s') for %v",
+			return sqlerror.NewError(sqlerror.CodeRowIsReferenced, "Cannot delete or update a parent row: a foreign key constraint fails (%s, CONSTRAINT '%s') for %v",
 				child.QualifiedName(), key.Name, oldValues)
 		case writer.cascadeDepth > MaxCascadeDepth:
-			return wire.NewError(wire.CodeCascadeTooDeep, "Foreign key cascade delete/update exceeds the maximum depth of %d", MaxCascadeDepth)
+			return sqlerror.NewError(sqlerror.CodeCascadeTooDeep, "Foreign key cascade delete/update exceeds the maximum depth of %d", MaxCascadeDepth)
 		}
 		for _, childKey := range children {
 			// A deeper cascade may have removed the child already.

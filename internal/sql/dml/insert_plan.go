@@ -11,7 +11,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/execute"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -70,7 +70,7 @@ func (planner *Planner) planInsert(tree *ast.Insert) (Plan, error) {
 	case ast.SelectStatement:
 		source, err = insert.bindSource(binder, tree.With, rows)
 	default:
-		err = wire.NewNotSupportedError("INSERT from %s", ast.String(rows))
+		err = sqlerror.NewNotSupportedError("INSERT from %s", ast.String(rows))
 	}
 	if err == nil && len(tree.OnDup) > 0 {
 		insert.onDuplicate, err = insert.bindDuplicateUpdate(binder, tree)
@@ -113,7 +113,7 @@ func (planner *Planner) planInsertTarget(tree *ast.Insert) (*insertPlan, *insert
 		if err != nil {
 			return nil, nil, err
 		} else if slices.Contains(insert.listed, ordinal) {
-			return nil, nil, wire.NewError(wire.CodeColumnSpecifiedTwice, "Column '%s' specified twice", name.String())
+			return nil, nil, sqlerror.NewError(sqlerror.CodeColumnSpecifiedTwice, "Column '%s' specified twice", name.String())
 		}
 		insert.listed = append(insert.listed, ordinal)
 	}
@@ -136,7 +136,7 @@ func (planner *Planner) planInsertTarget(tree *ast.Insert) (*insertPlan, *insert
 }
 
 func newValueCountError(rowNumber int) error {
-	return wire.NewError(wire.CodeValueCountMismatch, "Column count doesn't match value count at row %d", rowNumber)
+	return sqlerror.NewError(sqlerror.CodeValueCountMismatch, "Column count doesn't match value count at row %d", rowNumber)
 }
 
 func (insert *insertPlan) bindValues(block *bind.Block, rows ast.Values) (err error) {

@@ -15,7 +15,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/delimited"
 	"github.com/vinterhall/vinterdb/internal/sql/bind"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -52,7 +52,7 @@ func (loader *Loader) LoadFile(execution *Execution, readFile func() ([]byte, er
 	}
 	ignoredCount, err := strconv.Atoi(getClauseText(tree.IgnoreNum, "0"))
 	if err != nil {
-		return wire.NewError(wire.CodeWrongArguments, "Incorrect count in IGNORE ... LINES: %v", err)
+		return sqlerror.NewError(sqlerror.CodeWrongArguments, "Incorrect count in IGNORE ... LINES: %v", err)
 	}
 	content, err := readFile()
 	if err != nil {
@@ -68,7 +68,7 @@ func (loader *Loader) LoadFile(execution *Execution, readFile func() ([]byte, er
 		if errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
-			return wire.NewError(wire.CodeIncorrectValue, "Malformed file at %v", err)
+			return sqlerror.NewError(sqlerror.CodeIncorrectValue, "Malformed file at %v", err)
 		} else if ignoredCount > 0 || len(record) > 1 && len(fields) == 1 && fields[0].Text == "" {
 			continue
 		}
@@ -100,13 +100,13 @@ func resolveFileFormat(tree *ast.Load) (format delimited.Format, _ error) {
 	format.Separator, format.Terminator = getClauseText(fields.TerminatedBy, "\t"), getClauseText(lines.TerminatedBy, "\n")
 	switch {
 	case !slices.Contains([]string{"", "utf8", "utf8mb3", "utf8mb4", "ascii", "binary"}, strings.ToLower(tree.Charset)):
-		return format, wire.NewNotSupportedError("LOAD DATA with CHARACTER SET %s; convert the file to UTF-8", tree.Charset)
+		return format, sqlerror.NewNotSupportedError("LOAD DATA with CHARACTER SET %s; convert the file to UTF-8", tree.Charset)
 	case format.Separator == "" || format.Terminator == "":
-		return format, wire.NewNotSupportedError("LOAD DATA with an empty TERMINATED BY")
+		return format, sqlerror.NewNotSupportedError("LOAD DATA with an empty TERMINATED BY")
 	case getClauseText(lines.StartingBy, "") != "":
-		return format, wire.NewNotSupportedError("LINES STARTING BY")
+		return format, sqlerror.NewNotSupportedError("LINES STARTING BY")
 	case len(quote) > 1 || len(escape) > 1 || max(len(format.Separator), len(format.Terminator)) > table.MaxNameLength:
-		return format, wire.NewError(wire.CodeWrongArguments, "ENCLOSED BY and ESCAPED BY take at most 1 byte, and TERMINATED BY at most %d", table.MaxNameLength)
+		return format, sqlerror.NewError(sqlerror.CodeWrongArguments, "ENCLOSED BY and ESCAPED BY take at most 1 byte, and TERMINATED BY at most %d", table.MaxNameLength)
 	}
 	format.Quote, format.Escape = cmp.Or(quote, "\x00")[0], cmp.Or(escape, "\x00")[0]
 	if lines.TerminatedBy == nil && isCSV(format) {
@@ -135,7 +135,7 @@ func (planner *Planner) PlanLoad(tree *ast.Load) (*Loader, error) {
 		loader.variables = append(loader.variables, variable)
 	}
 	if len(target.Columns) == 0 && (len(tree.Columns) > 0) != (len(tree.SetExprs) > 0) {
-		return nil, wire.NewNotSupportedError("LOAD DATA with SET but no column list, or with a list of variables but no SET")
+		return nil, sqlerror.NewNotSupportedError("LOAD DATA with SET but no column list, or with a list of variables but no SET")
 	}
 	for _, clause := range tree.SetExprs {
 		target.Columns = append(target.Columns, clause.Name.Name)
@@ -172,7 +172,7 @@ func (planner *Planner) planFields(loader *Loader, block *bind.Block) (err error
 // insertRecord uses record as a buffer.
 func (loader *Loader) insertRecord(execution *Execution, fields []delimited.Field, record []scalar.Parameter) error {
 	if len(fields) != len(record) {
-		return wire.NewError(wire.CodeValueCountMismatch, "Expected %d fields, actual %d", len(record), len(fields))
+		return sqlerror.NewError(sqlerror.CodeValueCountMismatch, "Expected %d fields, actual %d", len(record), len(fields))
 	}
 	for index, field := range fields {
 		record[index].Value = table.NewString(field.Text)

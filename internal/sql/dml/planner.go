@@ -19,7 +19,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -55,7 +55,7 @@ func (planner *Planner) PlanStatement(tree ast.Statement) (Plan, error) {
 	case *ast.Delete:
 		return planner.planDelete(tree)
 	}
-	return nil, wire.NewNotSupportedError("the statement %.40q", ast.String(tree))
+	return nil, sqlerror.NewNotSupportedError("the statement %.40q", ast.String(tree))
 }
 
 // PrepareTree refuses unsupported clauses, and replaces the alias of an upsert's proposed row by VALUES().
@@ -73,7 +73,7 @@ func PrepareTree(tree ast.Statement) (err error) {
 		returning = tree.Returning
 	}
 	if len(returning) > 0 {
-		return wire.NewNotSupportedError("RETURNING")
+		return sqlerror.NewNotSupportedError("RETURNING")
 	}
 	return err
 }
@@ -83,7 +83,7 @@ func replaceProposedAlias(tree *ast.Insert) error {
 	if !isValues || rows.As.IsEmpty() {
 		return nil
 	} else if len(rows.Columns) > 0 {
-		return wire.NewNotSupportedError("column aliases after VALUES (...) AS")
+		return sqlerror.NewNotSupportedError("column aliases after VALUES (...) AS")
 	}
 	return parse.Walk(&tree.OnDup, parse.Visitor{Leave: func(node ast.SQLNode) ast.SQLNode {
 		if column, isColumn := node.(*ast.ColName); isColumn && strings.EqualFold(column.Qualifier.Name.String(), rows.As.String()) {
@@ -100,8 +100,8 @@ func (planner *Planner) resolveTarget(tableName ast.TableName, required account.
 		return nil, err
 	}
 	schema, err := ddl.FindSchema(planner.Catalog, name)
-	if wire.HasCode(err, wire.CodeWrongObjectType) {
-		return nil, wire.NewNotSupportedError("writing through the view '%s'", name.Table)
+	if sqlerror.HasCode(err, sqlerror.CodeWrongObjectType) {
+		return nil, sqlerror.NewNotSupportedError("writing through the view '%s'", name.Table)
 	}
 	return schema, err
 }
@@ -114,7 +114,7 @@ func findOrdinal(schema *table.Schema, name string) (int, error) {
 }
 
 func newUnknownColumnError(name string) error {
-	return wire.NewError(wire.CodeUnknownColumn, "Unknown column '%s' in 'field list'", name)
+	return sqlerror.NewError(sqlerror.CodeUnknownColumn, "Unknown column '%s' in 'field list'", name)
 }
 
 // scope is where a statement evaluates expressions on rows that it supplies itself.

@@ -3,7 +3,7 @@ package dml
 import (
 	"github.com/vinterhall/vinterdb/internal/expr"
 	"github.com/vinterhall/vinterdb/internal/policy"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -31,5 +31,5 @@ func (writer Writer) checkCondition(schema *table.Schema, kind table.WriteKind, 
 	if isAllowed, err := check.AllowsWrite(&expr.Evaluator{Rules: writer.Transaction.Rules()}, inputs, writer.PartyName); isAllowed || err != nil {
 		return err
 	}
-	return wire.NewError(wire.CodeTableAccessDenied, "%v command denied to party '%s' by the %[1]v CHECK of table '%[3]s'", kind, writer.PartyName, schema.Name)
+	return sqlerror.NewError(sqlerror.CodeTableAccessDenied, "%v command denied to party '%s' by the %[1]v CHECK of table '%[3]s'", kind, writer.PartyName, schema.Name)
 }

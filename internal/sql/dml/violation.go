@@ -6,14 +6,14 @@ import (
 	"strings"
 
 	"github.com/vinterhall/vinterdb/internal/keytext"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // DescribeViolation returns MySQL's error if err reports a violated key, CHECK
 // constraint or foreign key, and otherwise nil.
-func DescribeViolation(err error) *wire.Error {
+func DescribeViolation(err error) *sqlerror.Error {
 	if duplicate, isDuplicate := errors.AsType[*txn.DuplicateKeyError](err); isDuplicate {
 		written, _ := errors.AsType[rowError](err)
 		key := duplicate.GetKey()
@@ -21,16 +21,16 @@ func DescribeViolation(err error) *wire.Error {
 		return NewDuplicateEntryError(key)
 	}
 	if violated, isCheck := errors.AsType[*txn.CheckError](err); isCheck {
-		return wire.NewError(wire.CodeCheckViolated, "Check constraint '%s' is violated.", violated.Check.Name)
+		return sqlerror.NewError(sqlerror.CodeCheckViolated, "Check constraint '%s' is violated.", violated.Check.Name)
 	}
-	if violation, _ := errors.AsType[*wire.Error](err); violation != nil && (violation.Code == wire.CodeNoReferencedRow || violation.Code == wire.CodeRowIsReferenced) {
+	if violation, _ := errors.AsType[*sqlerror.Error](err); violation != nil && (violation.Code == sqlerror.CodeNoReferencedRow || violation.Code == sqlerror.CodeRowIsReferenced) {
 		return violation
 	}
 	return nil
 }
 
 // NewDuplicateEntryError uses MySQL's exact wording, which ORMs parse.
-func NewDuplicateEntryError(key keytext.Key) *wire.Error {
+func NewDuplicateEntryError(key keytext.Key) *sqlerror.Error {
 	values, _ := key.RestoreValues() // An undecodable key only leaves the entry empty.
 	texts := make([]string, len(values))
 	for position, value := range values {
@@ -40,5 +40,5 @@ func NewDuplicateEntryError(key keytext.Key) *wire.Error {
 			texts[position] = fmt.Sprintf("0x%X", value.Bytes())
 		}
 	}
-	return wire.NewError(wire.CodeDuplicateEntry, "Duplicate entry '%s' for key '%s.%s'", strings.Join(texts, "-"), key.Schema.Name, key.Index.Name)
+	return sqlerror.NewError(sqlerror.CodeDuplicateEntry, "Duplicate entry '%s' for key '%s.%s'", strings.Join(texts, "-"), key.Schema.Name, key.Index.Name)
 }

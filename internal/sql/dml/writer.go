@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
@@ -52,7 +52,7 @@ func (writer Writer) checkPermission(schema *table.Schema, kind txbody.WriteKind
 	if permission.Allows(writer.PartyID) && (kind == txbody.Insert || !schema.Policy.AppendOnly) {
 		return nil
 	}
-	return wire.NewError(wire.CodeTableAccessDenied, "%s command denied to party '%s' by the policy of table '%s'", verb, writer.PartyName, schema.Name)
+	return sqlerror.NewError(sqlerror.CodeTableAccessDenied, "%s command denied to party '%s' by the policy of table '%s'", verb, writer.PartyName, schema.Name)
 }
 
 // checkOwner checks the owner column of a row, if the table's policy has one.
@@ -61,7 +61,7 @@ func (writer Writer) checkOwner(schema *table.Schema, values []table.Value) erro
 		return nil
 	}
 	if ordinal := schema.GetOrdinal(schema.Policy.OwnerColumn); values[ordinal].Text() != writer.PartyName {
-		return wire.NewError(wire.CodeTableAccessDenied, "Write denied to party '%s' by the policy of table '%s': the row's column '%s' is %v",
+		return sqlerror.NewError(sqlerror.CodeTableAccessDenied, "Write denied to party '%s' by the policy of table '%s': the row's column '%s' is %v",
 			writer.PartyName, schema.Name, schema.Columns[ordinal].Name, values[ordinal])
 	}
 	return nil

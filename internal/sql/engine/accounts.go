@@ -13,6 +13,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/account"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -99,7 +100,7 @@ func (execution *execution) ListAccounts() []*account.Account {
 	}
 	directory, err := session.engine.accounts.readDirectory()
 	if err != nil {
-		session.addWarning("Warning", wire.NewError(wire.CodeUnknown, "The party's accounts cannot be read: %v", err))
+		session.addWarning("Warning", sqlerror.NewError(sqlerror.CodeUnknown, "The party's accounts cannot be read: %v", err))
 	}
 	accounts := append(slices.Collect(maps.Values(directory)), session.engine.accounts.administrator)
 	slices.SortFunc(accounts, func(left, right *account.Account) int { return strings.Compare(left.Name, right.Name) })
@@ -134,7 +135,7 @@ func (engine *Engine) authenticate(login *wire.Login) (*account.Account, error) 
 	}
 	// An unknown user gets the same work and the same answer as a wrong password.
 	if candidate := cmp.Or(user, &account.Account{IsLocked: true}); !login.MatchesPassword(candidate.Verifier) || candidate.IsLocked {
-		return nil, wire.NewError(wire.CodeAccessDenied, "Access denied for user '%s'", login.User)
+		return nil, sqlerror.NewError(sqlerror.CodeAccessDenied, "Access denied for user '%s'", login.User)
 	}
 	return user, nil
 }
@@ -171,7 +172,7 @@ func (session *Session) showGrants(name string) error {
 	if err != nil {
 		return err
 	} else if user == nil {
-		return wire.NewError(wire.CodeUnknownGrant, "There is no such grant defined for user '%s'", name)
+		return sqlerror.NewError(sqlerror.CodeUnknownGrant, "There is no such grant defined for user '%s'", name)
 	}
 	return session.writeTextRows([]string{"Grants for " + name + "@%"}, slices.Collect(slices.Chunk(user.FormatGrants(), 1))...)
 }

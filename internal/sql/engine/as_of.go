@@ -6,7 +6,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar/temporal"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -21,19 +21,19 @@ func (execution *execution) resolveHeight(value table.Value) (proof.Height, erro
 	newest := execution.Snapshot().Height()
 	if number, err := ledgerdb.ConvertNumber[proof.Height]("height", value); err == nil {
 		if number > newest {
-			return 0, wire.NewError(wire.CodeWrongArguments, "AS OF %d is above the height %d that this statement reads; see WAIT_FOR_HEIGHT", number, newest)
+			return 0, sqlerror.NewError(sqlerror.CodeWrongArguments, "AS OF %d is above the height %d that this statement reads; see WAIT_FOR_HEIGHT", number, newest)
 		}
 		return number, nil
 	}
 	column := &table.Column{Type: table.Type{Kind: table.TypeDatetime, Scale: temporal.MaxFractionDigits}}
 	local, err := scalar.Assign(&scalar.Context{Statement: &execution.scalar}, column, value, new(scalar.Parameter{Value: value}.GetType()))
 	if err != nil {
-		return 0, wire.NewError(wire.CodeWrongArguments, "AS OF needs a height or a time, not %v", value)
+		return 0, sqlerror.NewError(sqlerror.CodeWrongArguments, "AS OF needs a height or a time, not %v", value)
 	}
 	microseconds := temporal.ToUTC(local.Int(), execution.scalar.Zone)
 	height, err := execution.Node().Ledger().FindHeightByTime(proof.Timestamp(microseconds))
 	if height >= newest && time.Until(time.UnixMicro(microseconds)) > maxClientClockSkew {
-		return 0, wire.NewError(wire.CodeWrongArguments, "AS OF %v is in the future", value)
+		return 0, sqlerror.NewError(sqlerror.CodeWrongArguments, "AS OF %v is in the future", value)
 	}
 	return min(height, newest), err
 }

@@ -15,8 +15,8 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/template"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof/display"
@@ -71,17 +71,17 @@ func (run *batchRun) validate() error {
 	case session.isReadOnly():
 		return txn.ErrReadOnly
 	case session.isExplicit || !session.isAutocommit:
-		return wire.NewError(wire.CodeTransactionInProgress, "BATCH LIMIT commits its own transactions, so it needs autocommit and no open transaction")
+		return sqlerror.NewError(sqlerror.CodeTransactionInProgress, "BATCH LIMIT commits its own transactions, so it needs autocommit and no open transaction")
 	case session.idempotency.key != "":
-		return wire.NewNotSupportedError("BATCH LIMIT with an idempotency key, which covers only one transaction")
+		return sqlerror.NewNotSupportedError("BATCH LIMIT with an idempotency key, which covers only one transaction")
 	case run.batch.RowCount > limit:
-		return wire.NewError(wire.CodeTransactionTooLarge, "BATCH LIMIT %d exceeds max_transaction_writes=%d", run.batch.RowCount, limit)
+		return sqlerror.NewError(sqlerror.CodeTransactionTooLarge, "BATCH LIMIT %d exceeds max_transaction_writes=%d", run.batch.RowCount, limit)
 	}
 	selectList := run.batch.SelectList
 	return parse.Walk(&selectList, parse.Visitor{Enter: func(node ast.SQLNode) error {
 		expression, isExpression := node.(ast.Expr)
 		if call, isCall := node.(*ast.FuncExpr); isCall && call.Over != nil || isExpression && scalar.IsAggregate(expression) {
-			return wire.NewNotSupportedError("BATCH LIMIT with an aggregate or window function; read the table AS OF a height instead")
+			return sqlerror.NewNotSupportedError("BATCH LIMIT with an aggregate or window function; read the table AS OF a height instead")
 		}
 		return nil
 	}})
@@ -100,12 +100,12 @@ func (run *batchRun) findKeyColumns(snapshot *state.Snapshot) error {
 		return err
 	}
 	if schema.HasHiddenPrimaryKey() {
-		return wire.NewNotSupportedError("BATCH LIMIT on table '%s', which has no primary key", schema.Name)
+		return sqlerror.NewNotSupportedError("BATCH LIMIT on table '%s', which has no primary key", schema.Name)
 	}
 	for _, id := range schema.PrimaryKey {
 		column := schema.GetColumn(id)
 		if column.Type.Kind == table.TypeTimestamp && hasTransitions(run.session.timeZone) {
-			return wire.NewNotSupportedError("BATCH LIMIT on a TIMESTAMP key in a time zone whose offset changes; SET time_zone = '+00:00'")
+			return sqlerror.NewNotSupportedError("BATCH LIMIT on a TIMESTAMP key in a time zone whose offset changes; SET time_zone = '+00:00'")
 		}
 		run.keyColumns = append(run.keyColumns, column)
 	}

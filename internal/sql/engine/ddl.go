@@ -14,8 +14,8 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/execute"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/variable"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
@@ -23,7 +23,7 @@ import (
 )
 
 // executeDDL commits an open transaction and then the schema statement, as MySQL does.
-// It returns once the change is in force, or with wire.CodeVotePending if votes are missing.
+// It returns once the change is in force, or with sqlerror.CodeVotePending if votes are missing.
 func (session *Session) executeDDL(statement *parse.Statement) error {
 	if err := session.commitImplicitly(); err != nil {
 		return err
@@ -40,7 +40,7 @@ func (session *Session) executeDDL(statement *parse.Statement) error {
 		return err
 	})
 	if err == nil && commit.AffectedRows > 0 {
-		return wire.NewError(wire.CodeVotePending, "The change is not in force. This party's vote is recorded at position %d; the number of further parties that must run the same statement is %d",
+		return sqlerror.NewError(sqlerror.CodeVotePending, "The change is not in force. This party's vote is recorded at position %d; the number of further parties that must run the same statement is %d",
 			commit.Position, commit.AffectedRows)
 	}
 	if err != nil || commit.IsRepeated {
@@ -64,7 +64,7 @@ func (session *Session) setNextAutoIncrement(planned *ddl.Plan) error {
 		return nil
 	}
 	if dml.FindAutoIncrement(schema) < 0 {
-		session.addWarning("Warning", wire.NewError(wire.CodeUnknown, "AUTO_INCREMENT = %d was not applied: table '%s' has no AUTO_INCREMENT column", requested, schema.Name))
+		session.addWarning("Warning", sqlerror.NewError(sqlerror.CodeUnknown, "AUTO_INCREMENT = %d was not applied: table '%s' has no AUTO_INCREMENT column", requested, schema.Name))
 		return nil
 	}
 	if requested > 1 {
@@ -74,7 +74,7 @@ func (session *Session) setNextAutoIncrement(planned *ddl.Plan) error {
 	}
 	next, err := node.PeekAutoIncrement(schema.ID)
 	if err == nil && next > requested {
-		session.addWarning("Warning", wire.NewError(wire.CodeUnknown, "AUTO_INCREMENT = %d was not applied: the next value is %d, because lower ones are used or reserved", requested, next))
+		session.addWarning("Warning", sqlerror.NewError(sqlerror.CodeUnknown, "AUTO_INCREMENT = %d was not applied: the next value is %d, because lower ones are used or reserved", requested, next))
 	}
 	return err
 }
@@ -148,7 +148,7 @@ func (session *Session) waitForJob(position proof.Position) error {
 		}
 		source, target = snapshot.Catalog().GetSchema(job.Table), job.Target
 		if node.WaitForHeight(session.Context(), snapshot.Height()+1) != nil {
-			return wire.NewError(wire.CodeInterrupted, "Query execution was interrupted; the schema change at position %d continues: see ledger.schema_changes", position)
+			return sqlerror.NewError(sqlerror.CodeInterrupted, "Query execution was interrupted; the schema change at position %d continues: see ledger.schema_changes", position)
 		}
 	}
 	return nil
@@ -165,7 +165,7 @@ func (session *Session) deferForeignKeys(planned *ddl.Plan) {
 	})
 	for _, key := range planned.DeferredForeignKeys {
 		session.deferredForeignKeys = append(session.deferredForeignKeys, key)
-		session.addWarning("Note", wire.NewError(wire.CodeUnknown, "Table %s gets %s when foreign_key_checks is set to 1", key.Child, key.Definition))
+		session.addWarning("Note", sqlerror.NewError(sqlerror.CodeUnknown, "Table %s gets %s when foreign_key_checks is set to 1", key.Child, key.Definition))
 	}
 }
 
@@ -179,15 +179,15 @@ func (session *Session) addDeferredForeignKeys() error {
 		return err
 	}
 	session.deferredForeignKeys, session.postponesForeignKeys = nil, false
-	var failure *wire.Error
+	var failure *sqlerror.Error
 	for _, key := range keys {
 		text := fmt.Sprintf("ALTER TABLE %s ADD %s", key.Child, key.Definition)
 		statement, err := parse.Parse(text, parse.Options{})
 		if err == nil {
 			err = session.executeDDL(statement)
 		}
-		if cause, _ := errors.AsType[*wire.Error](translateError(err)); cause != nil {
-			failure = cmp.Or(failure, &wire.Error{Code: cause.Code, Message: "Deferred foreign keys were not added:"})
+		if cause, _ := errors.AsType[*sqlerror.Error](translateError(err)); cause != nil {
+			failure = cmp.Or(failure, &sqlerror.Error{Code: cause.Code, Message: "Deferred foreign keys were not added:"})
 			failure.Message += fmt.Sprintf(" %s: %v.", text, cause)
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/node"
 	sqlserver "github.com/vinterhall/vinterdb/internal/sql"
 	"github.com/vinterhall/vinterdb/internal/sql/engine"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/sqlclient"
@@ -57,7 +58,7 @@ func queryValue[T any](t *testing.T, db *sql.DB, text string, arguments ...any) 
 	return value
 }
 
-func requireCode(t *testing.T, db *sql.DB, expected wire.Code, text string, arguments ...any) mysql.MySQLError {
+func requireCode(t *testing.T, db *sql.DB, expected sqlerror.Code, text string, arguments ...any) mysql.MySQLError {
 	t.Helper()
 	_, err := db.Exec(text, arguments...)
 	var actual *mysql.MySQLError
@@ -86,7 +87,7 @@ func TestAutocommitRetriesLostConflictsUpToTheLimit(t *testing.T) {
 	require.Equal(t, 26, queryValue[int](t, db, "SELECT quantity FROM stock WHERE id = 1"))
 
 	concurrentWrites.Store(100)
-	requireCode(t, db, wire.CodeConflict, "UPDATE stock SET quantity = quantity << 1 WHERE id = 1")
+	requireCode(t, db, sqlerror.CodeConflict, "UPDATE stock SET quantity = quantity << 1 WHERE id = 1")
 	require.Equal(t, 26+engine.MaxAttempts, queryValue[int](t, db, "SELECT quantity FROM stock WHERE id = 1"))
 	require.Equal(t, 3+engine.MaxAttempts, queryValue[int](t, concurrent, "SELECT COUNT(abort_reason) FROM ledger.transactions WHERE outcome = 'aborted'"))
 }
@@ -112,7 +113,7 @@ func TestViewReplacedDuringCommitAbortsItsReader(t *testing.T) {
 
 		replaceViewBeforeCommit(200)
 		sqltest.ExecuteAll(t, db, "BEGIN", "SAVEPOINT prevents_retry", statement)
-		require.Contains(t, requireCode(t, db, wire.CodeConflict, "COMMIT").Message, "schema_changed on table ledger.views")
+		require.Contains(t, requireCode(t, db, sqlerror.CodeConflict, "COMMIT").Message, "schema_changed on table ledger.views")
 		require.Equal(t, 20, queryValue[int](t, db, "SELECT MAX(quantity) FROM stock"), statement)
 
 		replaceViewBeforeCommit(300)
@@ -124,13 +125,13 @@ func TestViewReplacedDuringCommitAbortsItsReader(t *testing.T) {
 func TestCommitFailuresHaveTheirOwnCodesAndAreNotRetried(t *testing.T) {
 	_, origin, db := startNode(t, nil)
 	unknown := &txn.UnknownOutcomeError{TransactionHash: proof.Hash{0xab}}
-	for expected, cause := range map[wire.Code]error{wire.CodeOverloaded: txn.ErrOverloaded, wire.CodeUnknownOutcome: unknown} {
+	for expected, cause := range map[sqlerror.Code]error{sqlerror.CodeOverloaded: txn.ErrOverloaded, sqlerror.CodeUnknownOutcome: unknown} {
 		var attemptCount atomic.Int64
 		origin.BeforeCommit.Store(new(func() error { attemptCount.Add(1); return cause }))
 		actual := requireCode(t, db, expected, "DELETE FROM stock")
 		require.EqualValues(t, 1, attemptCount.Load())
 		require.True(t, queryValue[bool](t, db, "SELECT LAST_RECEIPT() IS NULL"), "an earlier receipt must not look like this request's")
-		if expected == wire.CodeUnknownOutcome {
+		if expected == sqlerror.CodeUnknownOutcome {
 			require.Equal(t, "08007", string(actual.SQLState[:]))
 			require.Contains(t, actual.Message, unknown.TransactionHash.String())
 		}
@@ -143,7 +144,7 @@ func TestCommitWithoutAReceiptIsReportedAsUnknown(t *testing.T) {
 	origin.LacksCheckpoint.Store(true)
 	for _, commitResult := range []string{"receipt", "receipt", "ok"} { // the first attempt and two repetitions
 		sqltest.ExecuteAll(t, db, "SET ledger_commit_result = '"+commitResult+"'", setKey)
-		require.Contains(t, requireCode(t, db, wire.CodeUnknownOutcome, write).Message, "receipt is unavailable")
+		require.Contains(t, requireCode(t, db, sqlerror.CodeUnknownOutcome, write).Message, "receipt is unavailable")
 	}
 
 	origin.LacksCheckpoint.Store(false)
@@ -206,31 +207,31 @@ func TestLimitsRefuseAStatementAndKeepTheSession(t *testing.T) {
 	_, _, db := startNode(t, func(config *sqlserver.Config) { config.Engine.QueryMemoryLimit = 2 << 20 })
 	connectionID := queryValue[int](t, db, "SELECT CONNECTION_ID()")
 	const pairs = "FROM numbers a, numbers b"
-	for text, expected := range map[string]wire.Code{
-		"SELECT 1" + strings.Repeat("+1", 20_000):                                                    wire.CodeNestingTooDeep,
-		"UPDATE stock SET note = ''" + strings.Repeat(", note = ''", 5000):                           wire.CodeTooManyColumns,
-		"SELECT 1 IN (0" + strings.Repeat(",1", 100_000) + ")":                                       wire.CodeQueryMemoryExceeded,
-		"UPDATE stock SET note = REPEAT('x', 300000)":                                                wire.CodeRowTooLarge,
-		"REPLACE INTO stock (id) " + numbers + "SELECT n FROM numbers, stock":                        wire.CodeTransactionTooLarge,
-		"INSERT INTO stock (id) " + numbers + "SELECT a.n " + pairs:                                  wire.CodeQueryMemoryExceeded,
-		numbers + "SELECT a.n " + pairs + " ORDER BY b.n":                                            wire.CodeQueryMemoryExceeded,
-		numbers + "SELECT DISTINCT a.n, b.n " + pairs:                                                wire.CodeQueryMemoryExceeded,
-		numbers + "SELECT COUNT(*) " + pairs + " GROUP BY a.n, b.n":                                  wire.CodeQueryMemoryExceeded,
-		numbers + "SELECT JSON_ARRAYAGG(a.n) " + pairs:                                               wire.CodeQueryMemoryExceeded,
-		numbers + "SELECT ROW_NUMBER() OVER () " + pairs:                                             wire.CodeQueryMemoryExceeded,
-		numbers + "SELECT id IN (SELECT 1000 * a.n + b.n " + pairs + ") FROM stock":                  wire.CodeQueryMemoryExceeded,
-		"WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n FROM r, stock) SELECT COUNT(*) FROM r": wire.CodeQueryMemoryExceeded,
+	for text, expected := range map[string]sqlerror.Code{
+		"SELECT 1" + strings.Repeat("+1", 20_000):                                                    sqlerror.CodeNestingTooDeep,
+		"UPDATE stock SET note = ''" + strings.Repeat(", note = ''", 5000):                           sqlerror.CodeTooManyColumns,
+		"SELECT 1 IN (0" + strings.Repeat(",1", 100_000) + ")":                                       sqlerror.CodeQueryMemoryExceeded,
+		"UPDATE stock SET note = REPEAT('x', 300000)":                                                sqlerror.CodeRowTooLarge,
+		"REPLACE INTO stock (id) " + numbers + "SELECT n FROM numbers, stock":                        sqlerror.CodeTransactionTooLarge,
+		"INSERT INTO stock (id) " + numbers + "SELECT a.n " + pairs:                                  sqlerror.CodeQueryMemoryExceeded,
+		numbers + "SELECT a.n " + pairs + " ORDER BY b.n":                                            sqlerror.CodeQueryMemoryExceeded,
+		numbers + "SELECT DISTINCT a.n, b.n " + pairs:                                                sqlerror.CodeQueryMemoryExceeded,
+		numbers + "SELECT COUNT(*) " + pairs + " GROUP BY a.n, b.n":                                  sqlerror.CodeQueryMemoryExceeded,
+		numbers + "SELECT JSON_ARRAYAGG(a.n) " + pairs:                                               sqlerror.CodeQueryMemoryExceeded,
+		numbers + "SELECT ROW_NUMBER() OVER () " + pairs:                                             sqlerror.CodeQueryMemoryExceeded,
+		numbers + "SELECT id IN (SELECT 1000 * a.n + b.n " + pairs + ") FROM stock":                  sqlerror.CodeQueryMemoryExceeded,
+		"WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n FROM r, stock) SELECT COUNT(*) FROM r": sqlerror.CodeQueryMemoryExceeded,
 	} {
 		requireCode(t, db, expected, text)
 		require.Equal(t, connectionID, queryValue[int](t, db, "SELECT CONNECTION_ID()"), "%.100s", text)
 	}
 	sqltest.ExecuteAll(t, db, "SET max_execution_time = 1")
-	requireCode(t, db, wire.CodeStatementTimeout, numbers+"SELECT COUNT(*) "+pairs+", numbers c")
+	requireCode(t, db, sqlerror.CodeStatementTimeout, numbers+"SELECT COUNT(*) "+pairs+", numbers c")
 	sqltest.ExecuteAll(t, db, "SET max_execution_time = 0")
 	require.Equal(t, connectionID, queryValue[int](t, db, "SELECT CONNECTION_ID()"))
 	require.Equal(t, 30, queryValue[int](t, db, "SELECT SUM(quantity) FROM stock WHERE note IS NULL"))
 	// After this error the driver closes the connection.
-	requireCode(t, db, wire.CodePacketTooLarge, "SELECT '"+strings.Repeat("x", engine.MaxPacketSize)+"'")
+	requireCode(t, db, sqlerror.CodePacketTooLarge, "SELECT '"+strings.Repeat("x", engine.MaxPacketSize)+"'")
 }
 
 func waitForRunningCount(t *testing.T, db *sql.DB, expected int) {
@@ -254,10 +255,10 @@ func TestKillInterruptsAStatementOrEndsAConnection(t *testing.T) {
 	require.NoError(t, err)
 	defer clerk.Close()
 	waitForRunningCount(t, clerk, 0)
-	requireCode(t, clerk, wire.CodeKillDenied, fmt.Sprint("KILL ", id))
+	requireCode(t, clerk, sqlerror.CodeKillDenied, fmt.Sprint("KILL ", id))
 
 	sqltest.ExecuteAll(t, db, fmt.Sprint("KILL QUERY ", id))
-	require.EqualValues(t, wire.CodeInterrupted, sqlclient.GetErrorNumber(<-result))
+	require.EqualValues(t, sqlerror.CodeInterrupted, sqlclient.GetErrorNumber(<-result))
 	require.Zero(t, queryValue[int](t, targetSession, "SELECT COUNT(*) FROM stock"), "the transaction continues")
 
 	sqltest.ExecuteAll(t, db, fmt.Sprint("KILL ", id))

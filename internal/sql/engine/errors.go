@@ -14,7 +14,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/format"
@@ -61,47 +61,47 @@ func (abort *abortError) Error() string {
 	return text
 }
 
-var outcomeCodes = map[proof.OutcomeCode]wire.Code{
-	proof.OutcomeConflict:                wire.CodeConflict,
-	proof.OutcomeSnapshotTooOld:          wire.CodeConflict,
-	proof.OutcomeSchemaChanged:           wire.CodeConflict,
-	proof.OutcomeAssertionFailed:         wire.CodeConflict,
-	proof.OutcomeExpired:                 wire.CodeConflict,
-	proof.OutcomePermissionDenied:        wire.CodeTableAccessDenied,
-	proof.OutcomeDuplicateKey:            wire.CodeDuplicateEntry,
-	proof.OutcomeCheckViolation:          wire.CodeCheckViolated,
-	proof.OutcomeForeignKeyParentMissing: wire.CodeNoReferencedRow,
-	proof.OutcomeForeignKeyChildExists:   wire.CodeRowIsReferenced,
-	proof.OutcomeNullViolation:           wire.CodeNullInNotNullColumn,
-	proof.OutcomeInvalidValue:            wire.CodeIncorrectValue,
-	proof.OutcomeOutOfRange:              wire.CodeOutOfRange,
-	proof.OutcomeDataTooLong:             wire.CodeDataTooLong,
-	proof.OutcomeDivisionByZero:          wire.CodeDivisionByZero,
-	proof.OutcomeLimitExceeded:           wire.CodeTransactionTooLarge,
-	proof.OutcomeObjectExists:            wire.CodeTableExists,
-	proof.OutcomeObjectNotFound:          wire.CodeUnknownTable,
+var outcomeCodes = map[proof.OutcomeCode]sqlerror.Code{
+	proof.OutcomeConflict:                sqlerror.CodeConflict,
+	proof.OutcomeSnapshotTooOld:          sqlerror.CodeConflict,
+	proof.OutcomeSchemaChanged:           sqlerror.CodeConflict,
+	proof.OutcomeAssertionFailed:         sqlerror.CodeConflict,
+	proof.OutcomeExpired:                 sqlerror.CodeConflict,
+	proof.OutcomePermissionDenied:        sqlerror.CodeTableAccessDenied,
+	proof.OutcomeDuplicateKey:            sqlerror.CodeDuplicateEntry,
+	proof.OutcomeCheckViolation:          sqlerror.CodeCheckViolated,
+	proof.OutcomeForeignKeyParentMissing: sqlerror.CodeNoReferencedRow,
+	proof.OutcomeForeignKeyChildExists:   sqlerror.CodeRowIsReferenced,
+	proof.OutcomeNullViolation:           sqlerror.CodeNullInNotNullColumn,
+	proof.OutcomeInvalidValue:            sqlerror.CodeIncorrectValue,
+	proof.OutcomeOutOfRange:              sqlerror.CodeOutOfRange,
+	proof.OutcomeDataTooLong:             sqlerror.CodeDataTooLong,
+	proof.OutcomeDivisionByZero:          sqlerror.CodeDivisionByZero,
+	proof.OutcomeLimitExceeded:           sqlerror.CodeTransactionTooLarge,
+	proof.OutcomeObjectExists:            sqlerror.CodeTableExists,
+	proof.OutcomeObjectNotFound:          sqlerror.CodeUnknownTable,
 }
 
-func (abort *abortError) translate() *wire.Error {
+func (abort *abortError) translate() *sqlerror.Error {
 	outcome := abort.outcome
-	switch code := cmp.Or(outcomeCodes[outcome.Code], wire.CodeUnknown); {
+	switch code := cmp.Or(outcomeCodes[outcome.Code], sqlerror.CodeUnknown); {
 	case outcome.Code == proof.OutcomeExpired && outcome.Detail == replay.DetailExpiredKey:
-		return wire.NewError(wire.CodeWrongValueForVariable, "%v; an earlier attempt with the key may have committed", abort)
+		return sqlerror.NewError(sqlerror.CodeWrongValueForVariable, "%v; an earlier attempt with the key may have committed", abort)
 	case outcome.Code == proof.OutcomeConflict && abort.hasWithheldThreshold:
-		return wire.NewError(code, "%v; a write read its row to keep a literal limit out of the ledger: put the limit in a column or a CHECK constraint, "+
+		return sqlerror.NewError(code, "%v; a write read its row to keep a literal limit out of the ledger: put the limit in a column or a CHECK constraint, "+
 			"or SET ledger_publish_conditions = 1; try restarting transaction", abort)
-	case code == wire.CodeConflict:
-		return wire.NewError(code, "%v; try restarting transaction", abort)
-	case code == wire.CodeTransactionTooLarge && (outcome.Detail == replay.DetailWorkBudget || outcome.Detail == replay.DetailStorageQuota):
-		return wire.NewError(wire.CodeOverloaded, "%v; back off and retry", abort)
-	case code == wire.CodeDuplicateEntry && abort.key.Index != nil:
+	case code == sqlerror.CodeConflict:
+		return sqlerror.NewError(code, "%v; try restarting transaction", abort)
+	case code == sqlerror.CodeTransactionTooLarge && (outcome.Detail == replay.DetailWorkBudget || outcome.Detail == replay.DetailStorageQuota):
+		return sqlerror.NewError(sqlerror.CodeOverloaded, "%v; back off and retry", abort)
+	case code == sqlerror.CodeDuplicateEntry && abort.key.Index != nil:
 		return abort.describeDuplicateEntry()
 	default:
-		return wire.NewError(code, "%v", abort)
+		return sqlerror.NewError(code, "%v", abort)
 	}
 }
 
-func (abort *abortError) describeDuplicateEntry() *wire.Error {
+func (abort *abortError) describeDuplicateEntry() *sqlerror.Error {
 	err := dml.NewDuplicateEntryError(abort.key)
 	if winner := abort.outcome.WinningPosition; winner != 0 {
 		err.Message += fmt.Sprintf("; the transaction at position %d was aborted; the winning transaction is at position %d", abort.position, winner)
@@ -127,24 +127,24 @@ func isRetryable(err error) bool {
 
 var sentinelCodes = []struct {
 	sentinel error
-	code     wire.Code
+	code     sqlerror.Code
 }{
-	{txn.ErrStale, wire.CodeWriteRefused},
-	{readthrough.ErrUnavailable, wire.CodeWriteRefused}, // The client should likewise wait or use another node.
-	{catalog.ErrAmbiguousConversion, wire.CodeNotSupported},
-	{format.ErrInactive, wire.CodeNotSupported},
-	{txn.ErrOverloaded, wire.CodeOverloaded},
-	{txn.ErrLocked, wire.CodeLockNoWait},
-	{txn.ErrReadOnly, wire.CodeReadOnlyTransaction},
-	{txn.ErrSchemaChanged, wire.CodeConflict},
-	{txn.ErrTransactionTooLarge, wire.CodeTransactionTooLarge},
-	{txn.ErrRowTooLarge, wire.CodeRowTooLarge},
-	{txn.ErrKeyTooLong, wire.CodeKeyTooLong},
-	{expr.ErrOverflow, wire.CodeArithmeticOverflow},
-	{table.ErrOutOfRange, wire.CodeArithmeticOverflow},
+	{txn.ErrStale, sqlerror.CodeWriteRefused},
+	{readthrough.ErrUnavailable, sqlerror.CodeWriteRefused}, // The client should likewise wait or use another node.
+	{catalog.ErrAmbiguousConversion, sqlerror.CodeNotSupported},
+	{format.ErrInactive, sqlerror.CodeNotSupported},
+	{txn.ErrOverloaded, sqlerror.CodeOverloaded},
+	{txn.ErrLocked, sqlerror.CodeLockNoWait},
+	{txn.ErrReadOnly, sqlerror.CodeReadOnlyTransaction},
+	{txn.ErrSchemaChanged, sqlerror.CodeConflict},
+	{txn.ErrTransactionTooLarge, sqlerror.CodeTransactionTooLarge},
+	{txn.ErrRowTooLarge, sqlerror.CodeRowTooLarge},
+	{txn.ErrKeyTooLong, sqlerror.CodeKeyTooLong},
+	{expr.ErrOverflow, sqlerror.CodeArithmeticOverflow},
+	{table.ErrOutOfRange, sqlerror.CodeArithmeticOverflow},
 }
 
-// translateError returns nil or a *wire.Error.
+// translateError returns nil or a *sqlerror.Error.
 func translateError(err error) error {
 	if err == nil {
 		return nil
@@ -153,15 +153,15 @@ func translateError(err error) error {
 }
 
 // buildClientError is translateError for an err that is not nil.
-func buildClientError(err error) *wire.Error {
-	if clientError, isTranslated := errors.AsType[*wire.Error](err); isTranslated {
+func buildClientError(err error) *sqlerror.Error {
+	if clientError, isTranslated := errors.AsType[*sqlerror.Error](err); isTranslated {
 		return clientError
 	}
 	if abort, isAbort := errors.AsType[*abortError](err); isAbort {
 		return abort.translate()
 	}
 	if _, isUnknown := errors.AsType[*txn.UnknownOutcomeError](err); isUnknown {
-		return wire.NewError(wire.CodeUnknownOutcome, "%v", err)
+		return sqlerror.NewError(sqlerror.CodeUnknownOutcome, "%v", err)
 	}
 	if columnError, isColumnError := errors.AsType[*table.ColumnError](err); isColumnError {
 		return translateColumnError(columnError)
@@ -171,34 +171,34 @@ func buildClientError(err error) *wire.Error {
 	}
 	for _, entry := range sentinelCodes {
 		if errors.Is(err, entry.sentinel) {
-			return wire.NewError(entry.code, "%v", err)
+			return sqlerror.NewError(entry.code, "%v", err)
 		}
 	}
 	if errors.Is(err, context.Canceled) {
-		return wire.NewError(wire.CodeInterrupted, "Query execution was interrupted")
+		return sqlerror.NewError(sqlerror.CodeInterrupted, "Query execution was interrupted")
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
-		return wire.NewError(wire.CodeStatementTimeout, "Query execution was interrupted: it exceeded max_execution_time")
+		return sqlerror.NewError(sqlerror.CodeStatementTimeout, "Query execution was interrupted: it exceeded max_execution_time")
 	}
-	return wire.NewError(wire.CodeUnknown, "%v", err)
+	return sqlerror.NewError(sqlerror.CodeUnknown, "%v", err)
 }
 
-func translateColumnError(err *table.ColumnError) *wire.Error {
+func translateColumnError(err *table.ColumnError) *sqlerror.Error {
 	name, columnType := err.Column.Name, &err.Column.Type
 	switch {
 	case errors.Is(err, table.ErrNull):
-		return wire.NewError(wire.CodeNullInNotNullColumn, "Column '%s' cannot be null", name)
+		return sqlerror.NewError(sqlerror.CodeNullInNotNullColumn, "Column '%s' cannot be null", name)
 	case errors.Is(err, table.ErrTooLong):
-		return wire.NewError(wire.CodeDataTooLong, "Data too long for column '%s' of type %v", name, columnType)
+		return sqlerror.NewError(sqlerror.CodeDataTooLong, "Data too long for column '%s' of type %v", name, columnType)
 	case columnType.ValueKind() == table.KindDatetime || columnType.Kind == table.TypeTime:
-		return wire.NewError(wire.CodeTruncatedValue, "Incorrect value for column '%s': %v", name, err.Err)
+		return sqlerror.NewError(sqlerror.CodeTruncatedValue, "Incorrect value for column '%s': %v", name, err.Err)
 	case columnType.Members != nil:
-		return wire.NewError(wire.CodeDataTruncated, "Data truncated for column '%s': %v", name, err.Err)
+		return sqlerror.NewError(sqlerror.CodeDataTruncated, "Data truncated for column '%s': %v", name, err.Err)
 	case errors.Is(err, table.ErrOutOfRange):
-		return wire.NewError(wire.CodeOutOfRange, "Out of range value for column '%s': %v", name, err.Err)
+		return sqlerror.NewError(sqlerror.CodeOutOfRange, "Out of range value for column '%s': %v", name, err.Err)
 	case columnType.Kind == table.TypeJSON:
-		return wire.NewError(wire.CodeInvalidJSON, "Invalid JSON text for column '%s': %v", name, err.Err)
+		return sqlerror.NewError(sqlerror.CodeInvalidJSON, "Invalid JSON text for column '%s': %v", name, err.Err)
 	default:
-		return wire.NewError(wire.CodeIncorrectValue, "Incorrect value for column '%s': %v", name, err.Err)
+		return sqlerror.NewError(sqlerror.CodeIncorrectValue, "Incorrect value for column '%s': %v", name, err.Err)
 	}
 }

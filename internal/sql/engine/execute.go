@@ -8,7 +8,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
 // executeStatement runs a statement and writes its result to the connection.
@@ -17,7 +17,7 @@ func (execution *execution) executeStatement(cached *statement) error {
 	if cached.err != nil {
 		return cached.err
 	} else if count := len(execution.template.Parameters); count != statement.ParameterCount {
-		return wire.NewError(wire.CodeWrongArguments, "The statement has %d placeholders and %d parameters", statement.ParameterCount, count)
+		return sqlerror.NewError(sqlerror.CodeWrongArguments, "The statement has %d placeholders and %d parameters", statement.ParameterCount, count)
 	}
 	if !isRetriedWithTransaction(statement) {
 		// The statement may commit the open transaction, or start a new one.
@@ -90,7 +90,7 @@ func (execution *execution) executeControl(statement *parse.Statement) (err erro
 		_, err = session.findNamedStatement(tree.Name)
 		delete(session.namedStatements, strings.ToLower(tree.Name))
 	default:
-		return wire.NewNotSupportedError("the statement %.40q", statement.Text)
+		return sqlerror.NewNotSupportedError("the statement %.40q", statement.Text)
 	}
 	return err
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/execute"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/template"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -96,18 +96,18 @@ func (execution *execution) beginAttempt(ctx context.Context, transaction *txn.T
 	session.recording.rewindInputs(statement)
 }
 
-func (execution *execution) addWarning(code wire.Code, message string) {
-	execution.session.addWarning("Warning", &wire.Error{Code: code, Message: message})
+func (execution *execution) addWarning(code sqlerror.Code, message string) {
+	execution.session.addWarning("Warning", &sqlerror.Error{Code: code, Message: message})
 }
 
 // reserveMemory charges size bytes until the statement ends. It changes nothing if that exceeds a limit.
 func (execution *execution) reserveMemory(size int) error {
 	usedBytes, nodeLimit := execution.usedBytes+int64(size), execution.memory.Pool.Limit
 	if usedBytes > nodeLimit/memoryPoolFactor {
-		return wire.NewError(wire.CodeQueryMemoryExceeded, "The statement needs more than its limit of %d bytes of memory; add an index, a filter or a LIMIT", nodeLimit/memoryPoolFactor)
+		return sqlerror.NewError(sqlerror.CodeQueryMemoryExceeded, "The statement needs more than its limit of %d bytes of memory; add an index, a filter or a LIMIT", nodeLimit/memoryPoolFactor)
 	}
 	if !execution.memory.GrowTo(usedBytes) {
-		return wire.NewError(wire.CodeQueryMemoryExceeded, "The running statements need more than the node's limit of %d bytes of memory; retry later", nodeLimit)
+		return sqlerror.NewError(sqlerror.CodeQueryMemoryExceeded, "The running statements need more than the node's limit of %d bytes of memory; retry later", nodeLimit)
 	}
 	execution.usedBytes = usedBytes
 	return nil

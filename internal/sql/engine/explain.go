@@ -8,12 +8,12 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/sql/explain"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
 func (execution *execution) executeExplain(cached *statement, tree *ast.Explain) error {
 	if tree.Analyze {
-		return wire.NewNotSupportedError("EXPLAIN ANALYZE")
+		return sqlerror.NewNotSupportedError("EXPLAIN ANALYZE")
 	}
 	var lines []string
 	if _, err := execution.runPlanned(cached, tree.Statement, false, func(planned *statementPlan) error {

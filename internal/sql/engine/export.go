@@ -1,8 +1,8 @@
 package engine
 
-import "github.com/vinterhall/vinterdb/internal/sql/wire"
+import "github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 
 // ErrNoLedger is the result of a statement that needs the ledger while Config.ExportHeight is set.
-var ErrNoLedger = wire.NewError(wire.CodeWrongArguments, "An export has the rows of one height, and no ledger or history")
+var ErrNoLedger = sqlerror.NewError(sqlerror.CodeWrongArguments, "An export has the rows of one height, and no ledger or history")
 
 func (session *Session) isExport() bool { return session.engine.exportHeight != 0 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -108,7 +108,7 @@ func (planner *planner) bindSessionFunction(binder *scalar.Binder, call *ast.Fun
 func refuseSessionFunction(name string) error {
 	for key := range sessionFunctions {
 		if key.name == name {
-			return wire.NewError(wire.CodeWrongArgumentCount, "Incorrect parameter count in the call to native function '%s'", name)
+			return sqlerror.NewError(sqlerror.CodeWrongArgumentCount, "Incorrect parameter count in the call to native function '%s'", name)
 		}
 	}
 	return nil
@@ -133,7 +133,7 @@ func (function sessionFunction) evaluateCall(ctx *scalar.Context, node *scalar.E
 func assignLastInsertID(execution *execution, arguments []table.Value) (table.Value, error) {
 	id, err := scalar.UnsignedType.Parse(arguments[0].Text())
 	if err != nil {
-		return id, wire.NewError(wire.CodeWrongArguments, "The argument of LAST_INSERT_ID must be an integer that is not negative, not %v", arguments[0])
+		return id, sqlerror.NewError(sqlerror.CodeWrongArguments, "The argument of LAST_INSERT_ID must be an integer that is not negative, not %v", arguments[0])
 	}
 	execution.session.lastInsertID, execution.assignedID = id.Uint(), id.Uint()
 	return id, nil
@@ -143,7 +143,7 @@ func assignLastInsertID(execution *execution, arguments []table.Value) (table.Va
 func (execution *execution) startTimeout(text table.Value) (context.Context, context.CancelFunc, error) {
 	seconds, err := scalar.DoubleType.Parse(text.Text())
 	if err != nil || seconds.Float64() < 0 {
-		return nil, nil, wire.NewError(wire.CodeWrongArguments, "The timeout must be a number of seconds, not %v", text)
+		return nil, nil, sqlerror.NewError(sqlerror.CodeWrongArguments, "The timeout must be a number of seconds, not %v", text)
 	}
 	ctx, cancel := context.WithTimeout(execution.scalar.Cancel, time.Duration(min(seconds.Float64(), math.MaxUint32)*float64(time.Second)))
 	return ctx, cancel, nil

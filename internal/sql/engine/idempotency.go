@@ -6,6 +6,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/proof"
@@ -43,7 +44,7 @@ type insertedRow struct {
 func (session *Session) setIdempotencyKey(key string) error {
 	session.idempotency = idempotencyState{}
 	if len(key) > proof.MaxIdempotencyKeyBytes {
-		return wire.NewError(wire.CodeWrongValueForVariable, "The idempotency key has %d bytes; the limit is %d", len(key), proof.MaxIdempotencyKeyBytes)
+		return sqlerror.NewError(sqlerror.CodeWrongValueForVariable, "The idempotency key has %d bytes; the limit is %d", len(key), proof.MaxIdempotencyKeyBytes)
 	}
 	if key == "" {
 		return nil
@@ -90,7 +91,7 @@ func (session *Session) reportRepeatedRequest(position proof.Position) error {
 		return err
 	}
 	session.statement.commit = Commit{Position: position, Height: height, AffectedRows: outcome.AffectedRows, IsRepeated: true}
-	session.addWarning("Note", wire.NewError(wire.CodeUnknown, "The idempotency key already committed at position %d; nothing was written again", position))
+	session.addWarning("Note", sqlerror.NewError(sqlerror.CodeUnknown, "The idempotency key already committed at position %d; nothing was written again", position))
 	return session.restoreGeneratedID()
 }
 

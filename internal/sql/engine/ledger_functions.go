@@ -6,7 +6,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
 	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -50,7 +50,7 @@ func (session *Session) checkReceiptAccess(position proof.Position) error {
 	if schema := node.Store().Snapshot().Catalog().GetSchema(outcome.Table); schema != nil && session.checkTablePrivilege(account.Select, schema.Database, schema.Name) == nil {
 		return nil
 	}
-	return wire.NewError(wire.CodeTableAccessDenied,
+	return sqlerror.NewError(sqlerror.CodeTableAccessDenied,
 		"The transaction at position %d was aborted; its receipt holds a row key, and needs SELECT on that table or on ledger.transactions", position)
 }
 

@@ -10,7 +10,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -38,10 +38,10 @@ func (execution *execution) executeLoadData(tree *ast.Load) (result dml.Result, 
 	result = execution.write.Result
 	if failure, hasLine := errors.AsType[*dml.LineError](err); hasLine {
 		cause, advice := buildClientError(failure.Err), ""
-		if cause.Code == wire.CodeTransactionTooLarge {
+		if cause.Code == sqlerror.CodeTransactionTooLarge {
 			advice = largeFileAdvice
 		}
-		return result, wire.NewError(cause.Code, "%s at line %d%s", cause.Message, failure.Line, advice)
+		return result, sqlerror.NewError(cause.Code, "%s at line %d%s", cause.Message, failure.Line, advice)
 	}
 	return result, err
 }
@@ -53,7 +53,7 @@ func (session *Session) readLocalFile(name string) ([]byte, error) {
 	}
 	content, err := io.ReadAll(io.LimitReader(file, MaxPacketSize+1))
 	if err = cmp.Or(err, file.Close()); err == nil && len(content) > MaxPacketSize {
-		return nil, wire.NewError(wire.CodeTransactionTooLarge, "The file exceeds %d bytes%s", MaxPacketSize, largeFileAdvice)
+		return nil, sqlerror.NewError(sqlerror.CodeTransactionTooLarge, "The file exceeds %d bytes%s", MaxPacketSize, largeFileAdvice)
 	}
 	return content, err
 }

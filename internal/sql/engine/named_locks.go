@@ -8,7 +8,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/namedlock"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -66,7 +66,7 @@ func (session *Session) verifyNamedLocks(transaction *txn.Transaction) error {
 		if err := transaction.Refresh(); err != nil {
 			return err
 		} else if transaction.Height() < session.locks.height {
-			return wire.NewError(wire.CodeConflict, "Rows that the transaction read before GET_LOCK have changed; try restarting transaction")
+			return sqlerror.NewError(sqlerror.CodeConflict, "Rows that the transaction read before GET_LOCK have changed; try restarting transaction")
 		}
 	}
 	return session.locks.holder.Verify(transaction)
@@ -85,7 +85,7 @@ func newLockFunction(compute func(ctx context.Context, session *Session, argumen
 		compute: func(execution *execution, arguments []table.Value) (table.Value, error) {
 			session := execution.session
 			if execution.scalar.IsStrict {
-				return table.Value{}, wire.NewNotSupportedError("named locks in a statement that writes, which the server may repeat")
+				return table.Value{}, sqlerror.NewNotSupportedError("named locks in a statement that writes, which the server may repeat")
 			} else if session.locks.holder == nil {
 				session.locks.holder = session.engine.locks.NewHolder(session.id, session.userName)
 			}
@@ -98,7 +98,7 @@ func newLockFunction(compute func(ctx context.Context, session *Session, argumen
 func acquireLock(ctx context.Context, session *Session, arguments []table.Value) (table.Value, error) {
 	timeout, err := scalar.DoubleType.Parse(arguments[1].Text())
 	if err != nil {
-		return table.Value{}, wire.NewError(wire.CodeWrongArguments, "The timeout must be a number of seconds, not %v", arguments[1])
+		return table.Value{}, sqlerror.NewError(sqlerror.CodeWrongArguments, "The timeout must be a number of seconds, not %v", arguments[1])
 	}
 	seconds := timeout.Float64()
 	if seconds < 0 || seconds > math.MaxUint32 {

@@ -6,6 +6,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 )
 
@@ -13,7 +14,7 @@ func (session *Session) findNamedStatement(name string) (*preparedStatement, err
 	if prepared := session.namedStatements[strings.ToLower(name)]; prepared != nil {
 		return prepared, nil
 	}
-	return nil, wire.NewError(wire.CodeUnknownStatement, "Unknown prepared statement handler (%s)", name)
+	return nil, sqlerror.NewError(sqlerror.CodeUnknownStatement, "Unknown prepared statement handler (%s)", name)
 }
 
 func (session *Session) prepareNamedStatement(tree *ast.Prepare) error {
@@ -57,7 +58,7 @@ func (execution *execution) executeNamedStatement(tree *ast.Execute) error {
 	if cached.err != nil {
 		return cached.err
 	} else if _, isRecursive := cached.parsed.Tree.(*ast.Execute); isRecursive {
-		return wire.NewNotSupportedError("EXECUTE in a prepared statement")
+		return sqlerror.NewNotSupportedError("EXECUTE in a prepared statement")
 	}
 	return execution.executeStatement(cached)
 }

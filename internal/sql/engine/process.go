@@ -15,7 +15,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/account"
 	"github.com/vinterhall/vinterdb/internal/sql/introspect"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
 // process is the part of a session that SHOW PROCESSLIST and KILL access from other
@@ -118,12 +118,12 @@ func (execution *execution) killSession(tree *ast.Kill) error {
 	sessions := session.engine.listSessions()
 	index := slices.IndexFunc(sessions, func(other *Session) bool { return strconv.Itoa(int(other.id)) == id })
 	if index < 0 {
-		return wire.NewError(wire.CodeUnknownConnection, "Unknown thread id: %s", id)
+		return sqlerror.NewError(sqlerror.CodeUnknownConnection, "Unknown thread id: %s", id)
 	} else if _, err := session.beginRead(); err != nil {
 		return err
 	}
 	if sessions[index].userName != session.userName && session.user.CheckPrivileges(account.Super, account.Scope{}) != nil {
-		return wire.NewError(wire.CodeKillDenied, "You are not owner of thread %s", id)
+		return sqlerror.NewError(sqlerror.CodeKillDenied, "You are not owner of thread %s", id)
 	}
 	sessions[index].interrupt(tree.Connection)
 	return nil

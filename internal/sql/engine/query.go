@@ -9,6 +9,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -90,7 +91,7 @@ func (execution *execution) writeRow(row []table.Value) error {
 		size += len(value.Text())
 	}
 	if size > maxResultRowSize {
-		return wire.NewError(wire.CodeResultTooLarge, "A result row has %d bytes; the limit is %d", size, maxResultRowSize)
+		return sqlerror.NewError(sqlerror.CodeResultTooLarge, "A result row has %d bytes; the limit is %d", size, maxResultRowSize)
 	}
 	execution.addToChecksum(row...)
 	conn.BeginRow()
@@ -117,7 +118,7 @@ func (execution *execution) readSingleRow(planned *statementPlan) (values []tabl
 	execution.resultColumns = planned.query.Query().Columns
 	_, err = planned.query.Run(execution.environment, func(row []table.Value) error {
 		if values != nil {
-			return wire.NewError(wire.CodeTooManyRows, "Result consisted of more than one row")
+			return sqlerror.NewError(sqlerror.CodeTooManyRows, "Result consisted of more than one row")
 		}
 		values = slices.Clone(row)
 		return nil
@@ -130,7 +131,7 @@ func (execution *execution) executeSelectInto(cached *statement, variables ast.V
 	var values []table.Value
 	_, err := execution.runPlanned(cached, cached.parsed.Tree, false, func(planned *statementPlan) (err error) {
 		if len(variables) > 0 && len(variables) != len(planned.columns) {
-			return wire.NewError(wire.CodeSetOperandColumns, "The used SELECT statements have a different number of columns")
+			return sqlerror.NewError(sqlerror.CodeSetOperandColumns, "The used SELECT statements have a different number of columns")
 		} else if err := execution.lockSelectedRows(cached, planned); err != nil {
 			return err
 		}
@@ -141,14 +142,14 @@ func (execution *execution) executeSelectInto(cached *statement, variables ast.V
 	for index := 0; index < len(variables) && values != nil && err == nil; index++ {
 		name, isUserVariable := strings.CutPrefix(variables[index].String(), "@")
 		if !isUserVariable {
-			return wire.NewError(wire.CodeUndeclaredVariable, "Undeclared variable: %s", name)
+			return sqlerror.NewError(sqlerror.CodeUndeclaredVariable, "Undeclared variable: %s", name)
 		}
 		result.AffectedRows, err = 1, session.SetUserVariable(name, values[index], &execution.resultColumns[index].Value.Type)
 	}
 	if err != nil {
 		return err
 	} else if values == nil {
-		session.addWarning("Warning", wire.NewError(wire.CodeNoData, "No data - zero rows fetched, selected, or processed"))
+		session.addWarning("Warning", sqlerror.NewError(sqlerror.CodeNoData, "No data - zero rows fetched, selected, or processed"))
 	}
 	return session.writeResult(result)
 }

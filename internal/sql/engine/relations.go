@@ -15,7 +15,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -24,11 +24,11 @@ import (
 var errNeedsParameters = errors.New("the result columns depend on a parameter")
 
 func newUnknownDatabaseError(name string) error {
-	return wire.NewError(wire.CodeUnknownDatabase, "Unknown database '%s'", name)
+	return sqlerror.NewError(sqlerror.CodeUnknownDatabase, "Unknown database '%s'", name)
 }
 
 func newUnknownTableError(database, name string) error {
-	return wire.NewError(wire.CodeUnknownTable, "Table '%s.%s' doesn't exist", database, name)
+	return sqlerror.NewError(sqlerror.CodeUnknownTable, "Table '%s.%s' doesn't exist", database, name)
 }
 
 // FindRelation implements bind.Catalog.
@@ -38,7 +38,7 @@ func (planner *planner) FindRelation(database, name string, asOf *scalar.Expr) (
 		if err == nil && virtual == nil {
 			err = newUnknownTableError(database, name)
 		} else if err == nil && asOf != nil {
-			err = wire.NewNotSupportedError("AS OF on the tables of the database %s", database)
+			err = sqlerror.NewNotSupportedError("AS OF on the tables of the database %s", database)
 		}
 		return bind.Relation{Virtual: virtual}, err
 	}
@@ -84,7 +84,7 @@ func (planner *planner) FindTableFunction(database, name string, arguments []*sc
 	} else if planner.session.isExport() {
 		return nil, ErrNoLedger
 	} else if !arguments[0].IsRowIndependent() {
-		return nil, wire.NewError(wire.CodeWrongArguments, "The first argument of %s must be a literal, a variable or a parameter", strings.ToUpper(name))
+		return nil, sqlerror.NewError(sqlerror.CodeWrongArguments, "The first argument of %s must be a literal, a variable or a parameter", strings.ToUpper(name))
 	}
 	text, err := planner.execution.evaluateConstant(arguments[0])
 	if err != nil || text.IsNull() && planner.execution.isDescribing {

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/vinterhall/vinterdb/internal/replay"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/txbody"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
@@ -40,9 +40,9 @@ func (engine *Engine) explainLimit(err error) string {
 
 // explainRepeatedConflict adds the remedies to the conflict that ended the last of several attempts at a statement.
 func explainRepeatedConflict(err error, attemptCount int) error {
-	if err == nil || attemptCount < 2 || buildClientError(err).Code != wire.CodeConflict {
+	if err == nil || attemptCount < 2 || buildClientError(err).Code != sqlerror.CodeConflict {
 		return err
 	}
-	return wire.NewError(wire.CodeConflict, "%d attempts lost a conflict. If the statement reads many changing rows, use BATCH LIMIT, read them AS OF a height, "+
+	return sqlerror.NewError(sqlerror.CodeConflict, "%d attempts lost a conflict. If the statement reads many changing rows, use BATCH LIMIT, read them AS OF a height, "+
 		"or close the key range. %s", attemptCount, buildClientError(err).Message)
 }

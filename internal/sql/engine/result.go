@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -44,7 +45,7 @@ func (session *Session) beginResultSet(columns []wire.Column) {
 	suffix := strconv.AppendUint(append(make([]byte, 0, 32), '@'), uint64(session.getHeight()), 10)
 	if session.statement.isStale {
 		suffix = append(suffix, ":stale"...)
-		session.addWarning("Warning", wire.NewError(wire.CodeStaleRead, "Stale read at ledger height %d: this node may lack newer transactions", session.getHeight()))
+		session.addWarning("Warning", sqlerror.NewError(sqlerror.CodeStaleRead, "Stale read at ledger height %d: this node may lack newer transactions", session.getHeight()))
 	}
 	session.updateStatus()
 	session.conn.BeginResultSet(columns, wire.Label{Field: session.labelField, Suffix: suffix})
@@ -126,7 +127,7 @@ func (session *Session) buildReceipt(buffer *[]byte, position proof.Position) ([
 
 // newMissingReceiptError has the code of an unknown outcome, the only one that does not say that the transaction failed.
 func newMissingReceiptError(position proof.Position, cause error) error {
-	return wire.NewError(wire.CodeUnknownOutcome, "The transaction was ordered at position %d, but its receipt is unavailable: %v", position, cause)
+	return sqlerror.NewError(sqlerror.CodeUnknownOutcome, "The transaction was ordered at position %d, but its receipt is unavailable: %v", position, cause)
 }
 
 // writeTextRows sends a small result set that the engine computed itself.

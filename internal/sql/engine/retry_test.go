@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/sql/engine"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
 )
 
 func TestRetriedTransactionKeepsItsInputs(t *testing.T) {
@@ -32,7 +32,7 @@ func TestRetriedTransactionKeepsItsInputs(t *testing.T) {
 
 	sqltest.ExecuteAll(t, db, "BEGIN", insert)
 	concurrentWrites.Store(engine.MaxTransactionRetries + 1)
-	require.Contains(t, requireCode(t, db, wire.CodeConflict, "COMMIT").Message, "statement 1 (INSERT INTO copies")
+	require.Contains(t, requireCode(t, db, sqlerror.CodeConflict, "COMMIT").Message, "statement 1 (INSERT INTO copies")
 	require.Equal(t, 1, queryValue[int](t, db, "SELECT COUNT(*) FROM copies"))
 }
 
@@ -67,5 +67,5 @@ func TestViewThatIsReplacedDuringALockWaitAbortsItsReader(t *testing.T) {
 	require.Equal(t, 10, queryValue[int](t, db, query+" FOR UPDATE"))
 	require.Equal(t, 10, queryValue[int](t, db, query))
 	sqltest.ExecuteAll(t, db, "DELETE FROM stock WHERE id = 2")
-	requireCode(t, db, wire.CodeConflict, "COMMIT")
+	requireCode(t, db, sqlerror.CodeConflict, "COMMIT")
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -23,7 +23,7 @@ func (session *Session) addSavepoint(name string) error {
 	if index := session.findSavepoint(name); index >= 0 {
 		session.savepoints = slices.Delete(session.savepoints, index, index+1)
 	} else if len(session.savepoints) >= MaxSavepoints || len(name) > table.MaxNameLength {
-		return wire.NewError(wire.CodeTransactionTooLarge, "A transaction can have %d savepoints with names of at most %d bytes", MaxSavepoints, table.MaxNameLength)
+		return sqlerror.NewError(sqlerror.CodeTransactionTooLarge, "A transaction can have %d savepoints with names of at most %d bytes", MaxSavepoints, table.MaxNameLength)
 	}
 	_, err := session.runStatement(false, func(transaction *txn.Transaction) error {
 		if session.isInTransaction() {
@@ -38,7 +38,7 @@ func (session *Session) addSavepoint(name string) error {
 func (session *Session) endSavepoint(name string, rollsBack bool) error {
 	index := session.findSavepoint(name)
 	if index < 0 {
-		return wire.NewError(wire.CodeDoesNotExist, "SAVEPOINT %s does not exist", name)
+		return sqlerror.NewError(sqlerror.CodeDoesNotExist, "SAVEPOINT %s does not exist", name)
 	}
 	if rollsBack {
 		session.transaction.RollbackTo(session.savepoints[index].mark)

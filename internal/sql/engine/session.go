@@ -10,6 +10,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/introspect"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -137,9 +138,9 @@ func (session *Session) finishStatement(err error) error {
 	}
 	clientError := buildClientError(err)
 	if explanation := session.engine.explainLimit(err); explanation != "" {
-		clientError = wire.NewError(clientError.Code, "%s%s", clientError.Message, explanation)
+		clientError = sqlerror.NewError(clientError.Code, "%s%s", clientError.Message, explanation)
 	}
-	if code := clientError.Code; session.transaction != nil && (code == wire.CodeUnknownTable || code == wire.CodeUnknownDatabase) {
+	if code := clientError.Code; session.transaction != nil && (code == sqlerror.CodeUnknownTable || code == sqlerror.CodeUnknownDatabase) {
 		session.transaction.ReadCatalog()
 		session.forbidRetry()
 	}
@@ -152,13 +153,13 @@ func (session *Session) finishStatement(err error) error {
 // warning is a row of SHOW WARNINGS.
 type warning struct {
 	level string
-	cause *wire.Error
+	cause *sqlerror.Error
 }
 
-func (session *Session) addWarning(level string, cause *wire.Error) {
+func (session *Session) addWarning(level string, cause *sqlerror.Error) {
 	const maxMessageLength = 512
 	if len(cause.Message) > maxMessageLength {
-		cause = wire.NewError(cause.Code, "%.*s", maxMessageLength, cause.Message)
+		cause = sqlerror.NewError(cause.Code, "%.*s", maxMessageLength, cause.Message)
 	}
 	if len(session.warnings) < maxStoredWarnings {
 		session.warnings = append(session.warnings, warning{level, cause})
@@ -180,7 +181,7 @@ func (session *Session) UseDatabase(name string) error {
 	case database != nil:
 		name = database.Name
 	case !strings.EqualFold(name, catalog.SystemDatabase):
-		return wire.NewError(wire.CodeUnknownDatabase, "Unknown database '%s'", name)
+		return sqlerror.NewError(sqlerror.CodeUnknownDatabase, "Unknown database '%s'", name)
 	}
 	session.database = name
 	session.process.setDatabase(name)

@@ -9,8 +9,8 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/variable"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -84,7 +84,7 @@ func (execution *execution) assignPlainValue(assignment *ast.SetVarExpr) (err er
 
 func (session *Session) assignSystemVariable(assignment *ast.SetVarExpr, value table.Value) error {
 	if assignment.Scope != ast.SetScope_None && assignment.Scope != ast.SetScope_Session {
-		return wire.NewNotSupportedError("SET %s: a node's settings come from its configuration", strings.ToUpper(string(assignment.Scope)))
+		return sqlerror.NewNotSupportedError("SET %s: a node's settings come from its configuration", strings.ToUpper(string(assignment.Scope)))
 	}
 	switch name, text := strings.ToLower(assignment.Name.Name.String()), value.Text(); name {
 	case "names", "charset":
@@ -97,7 +97,7 @@ func (session *Session) assignSystemVariable(assignment *ast.SetVarExpr, value t
 		} else if assignment.Scope == ast.SetScope_Session {
 			return session.setVariable(variable.TransactionReadOnly, table.NewBool(text == ast.TxReadOnly))
 		} else if session.isInTransaction() {
-			return wire.NewError(wire.CodeTransactionInProgress, "Transaction characteristics can't be changed while a transaction is in progress")
+			return sqlerror.NewError(sqlerror.CodeTransactionInProgress, "Transaction characteristics can't be changed while a transaction is in progress")
 		}
 		session.accessMode = strings.Clone(text)
 		return nil

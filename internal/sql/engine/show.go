@@ -15,6 +15,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/introspect"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 )
 
@@ -70,7 +71,7 @@ func (session *Session) showWarnings(tree *ast.Show, showsOnlyErrors bool) error
 	if tree.Limit != nil {
 		limit, err := strconv.Atoi(ast.String(tree.Limit.Rowcount))
 		if err != nil || tree.Limit.Offset != nil {
-			return wire.NewNotSupportedError("SHOW %s%s", strings.ToUpper(tree.Type), ast.String(tree.Limit))
+			return sqlerror.NewNotSupportedError("SHOW %s%s", strings.ToUpper(tree.Type), ast.String(tree.Limit))
 		}
 		rows = rows[:min(max(limit, 0), len(rows))]
 	}
@@ -101,7 +102,7 @@ func (execution *execution) describeDefinition(tree *ast.Show) (columnNames, row
 	if err != nil {
 		return nil, nil, err
 	} else if strings.EqualFold(tree.Type, ast.CreateViewStr) {
-		return nil, nil, wire.NewError(wire.CodeWrongObjectType, "'%s' is not a view", schema.QualifiedName())
+		return nil, nil, sqlerror.NewError(sqlerror.CodeWrongObjectType, "'%s' is not a view", schema.QualifiedName())
 	}
 	var nextAutoIncrement uint64
 	if dml.FindAutoIncrement(schema) >= 0 {

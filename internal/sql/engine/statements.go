@@ -10,6 +10,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -161,7 +162,7 @@ func (prepared *preparedStatement) Execute(parameters []wire.Parameter) error {
 	for index := range parameters {
 		converted, isValid := convertParameter(&parameters[index])
 		if !isValid {
-			return session.finishStatement(wire.NewError(wire.CodeWrongArguments, "Parameter %d is not a valid DECIMAL: %.100q", index+1, parameters[index].Bytes))
+			return session.finishStatement(sqlerror.NewError(sqlerror.CodeWrongArguments, "Parameter %d is not a valid DECIMAL: %.100q", index+1, parameters[index].Bytes))
 		}
 		execution.template.Parameters = append(execution.template.Parameters, converted)
 	}

@@ -9,8 +9,8 @@ import (
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/variable"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -72,7 +72,7 @@ func (session *Session) reloadAccount() error {
 	if err != nil {
 		return err
 	} else if user == nil || user.IsLocked {
-		return wire.NewError(wire.CodeAccessDenied, "Access denied for user '%s': the account was dropped or locked", session.userName)
+		return sqlerror.NewError(sqlerror.CodeAccessDenied, "Access denied for user '%s': the account was dropped or locked", session.userName)
 	}
 	session.user = user
 	return nil
@@ -244,8 +244,8 @@ func (session *Session) lockTables(tree *ast.LockTables) error {
 		return nil
 	}
 	if session.getFlag(variable.UniqueChecks) {
-		return wire.NewNotSupportedError("LOCK TABLES ... WRITE; use a transaction")
+		return sqlerror.NewNotSupportedError("LOCK TABLES ... WRITE; use a transaction")
 	}
-	session.addWarning("Warning", wire.NewNotSupportedError("LOCK TABLES ... WRITE; other sessions can still write"))
+	session.addWarning("Warning", sqlerror.NewNotSupportedError("LOCK TABLES ... WRITE; other sessions can still write"))
 	return session.commitImplicitly()
 }

@@ -8,9 +8,9 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/notify"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/template"
 	"github.com/vinterhall/vinterdb/internal/sql/variable"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
 )
 
 const (
@@ -52,7 +52,7 @@ func (series *transactionSeries) commitStatement(cached *statement, arguments te
 			}
 			return nil
 		}
-		if code := buildClientError(err).Code; code != wire.CodeOverloaded && code != wire.CodeWriteRefused || time.Now().After(deadline) {
+		if code := buildClientError(err).Code; code != sqlerror.CodeOverloaded && code != sqlerror.CodeWriteRefused || time.Now().After(deadline) {
 			return err
 		}
 	}
@@ -80,7 +80,7 @@ func (series *transactionSeries) finish(cause error, progress string) (dml.Resul
 	session, result := series.session, series.result
 	if cause != nil && series.transactionCount > 0 {
 		failure := buildClientError(cause)
-		cause = wire.NewError(failure.Code, "The statement stopped after %d committed transactions with %d affected rows, %s: %s",
+		cause = sqlerror.NewError(failure.Code, "The statement stopped after %d committed transactions with %d affected rows, %s: %s",
 			series.transactionCount, result.AffectedRows, progress, failure.Message)
 	}
 	if cause != nil {
@@ -114,7 +114,7 @@ func (execution *execution) executeDumpInsert(cached *statement) (dml.Result, er
 			return series.finish(err, fmt.Sprintf("up to and including row %d", first))
 		}
 	}
-	execution.session.addWarning("Note", wire.NewError(wire.CodeUnknown,
+	execution.session.addWarning("Note", sqlerror.NewError(sqlerror.CodeUnknown,
 		"The %d rows exceed max_transaction_writes=%d and unique_checks is off, so they were committed in %d transactions", rowCount, limit, series.transactionCount))
 	return series.finish(nil, "")
 }

@@ -6,8 +6,8 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/variable"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -43,7 +43,7 @@ func (session *Session) SetUserVariable(name string, value table.Value, valueTyp
 		size += entrySize + len(name)
 	}
 	if size > maxUserVariableSize {
-		return wire.NewError(wire.CodeQueryMemoryExceeded, "The user variables of a session can hold at most %d bytes", maxUserVariableSize)
+		return sqlerror.NewError(sqlerror.CodeQueryMemoryExceeded, "The user variables of a session can hold at most %d bytes", maxUserVariableSize)
 	} else if session.userVariables == nil {
 		session.userVariables = map[string]userVariable{}
 	}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -55,7 +55,7 @@ func (program *Program) LockRows(environment *Environment) (err error) {
 		// Locks are advisory, so an error of the query itself is left for Run to report.
 		rows, err := program.findLockedRows(*environment)
 		if errors.Is(err, errTooManyLockedRows) && request.Mode == txn.LockOrFail {
-			return wire.NewNotSupportedError("NOWAIT on more than %d rows", MaxLockedRows)
+			return sqlerror.NewNotSupportedError("NOWAIT on more than %d rows", MaxLockedRows)
 		}
 		if slices.EqualFunc(rows, request.Rows, func(left, right txn.RowAccess) bool { return bytes.Equal(left.Key, right.Key) }) {
 			break

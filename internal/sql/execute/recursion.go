@@ -4,7 +4,7 @@ import (
 	"cmp"
 
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -51,7 +51,7 @@ func (operator *recursionOperator) run() error {
 		if depth <= maxDepth {
 			err = operator.runStep()
 		} else {
-			err = wire.NewError(wire.CodeRecursionTooDeep, "Recursive query aborted after %d iterations. Try increasing @@cte_max_recursion_depth to a larger value", depth)
+			err = sqlerror.NewError(sqlerror.CodeRecursionTooDeep, "Recursive query aborted after %d iterations. Try increasing @@cte_max_recursion_depth to a larger value", depth)
 		}
 	}
 	operator.advanceIteration()

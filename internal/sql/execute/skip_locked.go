@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -47,7 +47,7 @@ func (program *Program) supportsSkipping() bool {
 // claimRows locks the first free rows of the result, and returns their primary keys.
 func (program *Program) claimRows(environment Environment) (map[string]bool, error) {
 	if !program.supportsSkipping() {
-		return nil, wire.NewNotSupportedError("SKIP LOCKED in a subquery, or with a join, grouping, DISTINCT or a window function")
+		return nil, sqlerror.NewNotSupportedError("SKIP LOCKED in a subquery, or with a join, grouping, DISTINCT or a window function")
 	}
 	for extraCount := minExtraCandidates; ; extraCount *= 16 {
 		request, err := program.listCandidates(environment, extraCount)

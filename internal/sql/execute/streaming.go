@@ -7,7 +7,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -116,7 +116,7 @@ func (executor *executor) evaluateCount(operand *scalar.Expr, minimum uint64, cl
 		isValid = err == nil
 	}
 	if !isValid || count < minimum {
-		executor.ctx.Fail(wire.NewError(wire.CodeWrongArguments, "Incorrect arguments to %s: expected an integer of at least %d, actual %v", clauseName, minimum, value))
+		executor.ctx.Fail(sqlerror.NewError(sqlerror.CodeWrongArguments, "Incorrect arguments to %s: expected an integer of at least %d, actual %v", clauseName, minimum, value))
 		return int(minimum)
 	}
 	return int(min(count, noRowLimit))

@@ -3,7 +3,7 @@ package execute
 import (
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -71,7 +71,7 @@ func (operator *subqueryOperator) consumeRow() error {
 	case operator.HashKeys != nil:
 		return operator.storeCandidate()
 	case operator.Kind == plan.SubqueryScalar && cache.rows.count > 0:
-		return wire.NewError(wire.CodeSubqueryReturnsManyRows, "Subquery returns more than 1 row")
+		return sqlerror.NewError(sqlerror.CodeSubqueryReturnsManyRows, "Subquery returns more than 1 row")
 	case operator.Kind == plan.SubqueryScalar:
 		return cache.rows.appendRow(operator.ctx.Row)
 	case operator.Kind == plan.SubqueryAny:

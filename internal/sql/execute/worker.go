@@ -7,7 +7,7 @@ import (
 	"runtime/debug"
 
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/txn"
 )
 
@@ -17,7 +17,7 @@ const maxBatchWarningCount = 1024
 // workerResult is a batch with the warnings of its rows, and the error or panic that follows them.
 type workerResult struct {
 	batch      batch
-	warnings   []wire.Error
+	warnings   []sqlerror.Error
 	err        error
 	panicValue any
 }
@@ -102,8 +102,8 @@ func (worker *worker) consumeRow() error {
 }
 
 // addWarning can be called while the batch consumes a row, so it sends warnings without the batch.
-func (worker *worker) addWarning(code wire.Code, message string) {
-	worker.result.warnings = append(worker.result.warnings, wire.Error{Code: code, Message: message})
+func (worker *worker) addWarning(code sqlerror.Code, message string) {
+	worker.result.warnings = append(worker.result.warnings, sqlerror.Error{Code: code, Message: message})
 	if len(worker.result.warnings) == maxBatchWarningCount {
 		current := worker.result.batch
 		worker.result.batch = worker.origin.pipeline.newBatch(worker)

@@ -9,7 +9,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -66,7 +66,7 @@ func TranslateShow(session Session, show *ast.Show, defaultDatabase string) (*as
 	kind = cmp.Or(showSynonyms[kind], kind)
 	form, isSupported := showForms[kind]
 	if !isSupported {
-		return nil, wire.NewNotSupportedError("SHOW %s", strings.ToUpper(kind))
+		return nil, sqlerror.NewNotSupportedError("SHOW %s", strings.ToUpper(kind))
 	}
 	options := cmp.Or(show.ShowTablesOpt, new(ast.ShowTablesOpt))
 	filter := cmp.Or(show.Filter, options.Filter)
@@ -140,7 +140,7 @@ func newNameCondition(column, name string) ast.Expr {
 // findTarget returns the stored names of a database and, unless name is empty, of a table or view.
 func findTarget(session Session, database, name string) (relation, error) {
 	if database == "" {
-		return relation{}, wire.NewError(wire.CodeNoDatabaseSelected, "No database selected")
+		return relation{}, sqlerror.NewError(sqlerror.CodeNoDatabaseSelected, "No database selected")
 	} else if !canSee(session, database, name) {
 		return relation{}, session.User().CheckPrivileges(account.Select, account.NewScope(database, name))
 	}
@@ -151,7 +151,7 @@ func findTarget(session Session, database, name string) (relation, error) {
 	databases := listDatabases(session, snapshot.Catalog())
 	index := slices.IndexFunc(databases, func(listed *catalog.Database) bool { return table.FoldName(listed.Name) == table.FoldName(database) })
 	if index < 0 {
-		return relation{}, wire.NewError(wire.CodeUnknownDatabase, "Unknown database '%s'", database)
+		return relation{}, sqlerror.NewError(sqlerror.CodeUnknownDatabase, "Unknown database '%s'", database)
 	} else if name == "" {
 		return relation{database: databases[index].Name}, nil
 	}
@@ -161,5 +161,5 @@ func findTarget(session Session, database, name string) (relation, error) {
 			return listed, err
 		}
 	}
-	return relation{}, wire.NewError(wire.CodeUnknownTable, "Table '%s.%s' doesn't exist", database, name)
+	return relation{}, sqlerror.NewError(sqlerror.CodeUnknownTable, "Table '%s.%s' doesn't exist", database, name)
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/account"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/state"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -129,7 +129,7 @@ func (source source) getPartyName(id proof.PartyID, height proof.Height) any {
 func ConvertNumber[T proof.Height | proof.Position](name string, value table.Value) (T, error) {
 	number, err := strconv.ParseUint(cmp.Or(value.Text(), value.String()), 10, 64)
 	if err != nil {
-		return 0, wire.NewError(wire.CodeWrongArguments, "A %s must be an integer that is not negative, not %v", name, value)
+		return 0, sqlerror.NewError(sqlerror.CodeWrongArguments, "A %s must be an integer that is not negative, not %v", name, value)
 	}
 	return T(number), nil
 }

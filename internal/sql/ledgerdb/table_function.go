@@ -7,7 +7,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -21,9 +21,9 @@ func CheckTableFunction(name string, argumentCount int) error {
 	name = strings.ToLower(name)
 	switch {
 	case name != historyName && name != changesName:
-		return wire.NewError(wire.CodeDoesNotExist, "Table function %s does not exist", name)
+		return sqlerror.NewError(sqlerror.CodeDoesNotExist, "Table function %s does not exist", name)
 	case argumentCount < 2 || name == changesName && argumentCount > 3:
-		return wire.NewError(wire.CodeWrongArguments, "Use LEDGER_HISTORY('table', key...) or LEDGER_CHANGES('table', from_height, to_height)")
+		return sqlerror.NewError(sqlerror.CodeWrongArguments, "Use LEDGER_HISTORY('table', key...) or LEDGER_CHANGES('table', from_height, to_height)")
 	}
 	return nil
 }
@@ -37,7 +37,7 @@ func NewTableFunction(session Session, function string, name ddl.Name) (*plan.Vi
 	}
 	last := timeline.GetLastDefinition()
 	if last == nil {
-		return nil, wire.NewError(wire.CodeUnknownTable, "Table '%s.%s' doesn't exist", name.Database, name.Table)
+		return nil, sqlerror.NewError(sqlerror.CodeUnknownTable, "Table '%s.%s' doesn't exist", name.Database, name.Table)
 	}
 	scan := func(ctx *scalar.Context, request plan.VirtualRequest, emit func([]table.Value) error) error {
 		reader := &versionReader{source: newSource(ctx, emit), timeline: timeline, output: last.Schema}

@@ -10,7 +10,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/keytext"
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -184,7 +184,7 @@ func (source source) listAlarms() (rows []record) {
 			if err == nil {
 				evidence = string(content)
 			} else {
-				source.ctx.Warn(wire.CodeUnknown, "The evidence of alarm %s cannot be read: %v", alarm.ID, err)
+				source.ctx.Warn(sqlerror.CodeUnknown, "The evidence of alarm %s cannot be read: %v", alarm.ID, err)
 			}
 		}
 		rows = append(rows, record{

@@ -10,7 +10,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar/jsondoc"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/history"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -60,7 +60,7 @@ func (reader *versionReader) readHistory(request *plan.VirtualRequest) error {
 
 func (reader *versionReader) encodeKey(schema *table.Schema, values []table.Value) (key []byte, err error) {
 	if len(values) != len(schema.PrimaryKey) {
-		return nil, wire.NewError(wire.CodeWrongArguments, "The primary key of table '%s' has %d columns, not %d", schema.Name, len(schema.PrimaryKey), len(values))
+		return nil, sqlerror.NewError(sqlerror.CodeWrongArguments, "The primary key of table '%s' has %d columns, not %d", schema.Name, len(schema.PrimaryKey), len(values))
 	}
 	for position, id := range schema.PrimaryKey {
 		value, err := scalar.Assign(reader.ctx, schema.GetColumn(id), values[position], new(scalar.Parameter{Value: values[position]}.GetType()))
@@ -148,7 +148,7 @@ func (reader *versionReader) convertValue(value table.Value, storedType *table.T
 	}
 	converted, err := column.Type.Parse(storedType.FormatValue(value))
 	if err != nil {
-		reader.ctx.Warn(wire.CodeDataTruncated, "A past value of column '%s' does not fit its present type; see ledger_new_row", column.Name)
+		reader.ctx.Warn(sqlerror.CodeDataTruncated, "A past value of column '%s' does not fit its present type; see ledger_new_row", column.Name)
 		return table.Value{}
 	}
 	return converted

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/txn"
 )
 
@@ -116,7 +116,7 @@ func (holder *Holder) Acquire(ctx context.Context, name string, timeout time.Dur
 		}
 		return err == nil, err
 	} else if len(holder.locks) == MaxLockCount {
-		return false, wire.NewError(wire.CodeWrongArguments, "A connection can hold at most %d named locks", MaxLockCount)
+		return false, sqlerror.NewError(sqlerror.CodeWrongArguments, "A connection can hold at most %d named locks", MaxLockCount)
 	}
 	for start := time.Now(); err == nil; err = sleep(ctx, pollInterval) {
 		isAcquired, err := holder.tryAcquire(ctx, id)
@@ -195,7 +195,7 @@ func (holder *Holder) Verify(transaction *txn.Transaction) error {
 		if isHeld, err := holder.holds(transaction, id); err != nil {
 			return err
 		} else if !isHeld {
-			return wire.NewError(codeLockLost, "The lock '%s' expired and another connection took it; call RELEASE_LOCK, and acquire it again", lock.name)
+			return sqlerror.NewError(codeLockLost, "The lock '%s' expired and another connection took it; call RELEASE_LOCK, and acquire it again", lock.name)
 		}
 	}
 	return nil

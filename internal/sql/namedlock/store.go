@@ -15,7 +15,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/vinterhall/vinterdb/internal/catalog"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -28,8 +28,8 @@ const maxNameLength = 64
 
 // MySQL's numbers for an invalid name and for a lock that its holder must acquire again.
 const (
-	codeInvalidName wire.Code = 3057
-	codeLockLost    wire.Code = 3058
+	codeInvalidName sqlerror.Code = 3057
+	codeLockLost    sqlerror.Code = 3058
 )
 
 // Store reads and writes the locks of a party.
@@ -52,7 +52,7 @@ func (id lockID) getExpiryRecordName() string { return "sql_lock_expiry/" + stri
 
 func (store *Store) deriveID(name string) (lockID, error) {
 	if length := utf8.RuneCountInString(name); length == 0 || length > maxNameLength {
-		return "", wire.NewError(codeInvalidName, "A lock name has %d characters, expected 1 to %d", length, maxNameLength)
+		return "", sqlerror.NewError(codeInvalidName, "A lock name has %d characters, expected 1 to %d", length, maxNameLength)
 	}
 	hash := hmac.New(sha256.New, store.Secret)
 	hash.Write([]byte("vinterdb named lock " + table.FoldName(name)))

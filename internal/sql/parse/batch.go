@@ -5,7 +5,7 @@ import (
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
 // Batch is BATCH LIMIT n with a write statement, whose text is split around its WHERE clause.
@@ -26,7 +26,7 @@ type Fragment struct {
 	FirstParameter, EndParameter int
 }
 
-var errBatchForm = wire.NewNotSupportedError("this statement after BATCH LIMIT; expected UPDATE, DELETE or INSERT ... SELECT " +
+var errBatchForm = sqlerror.NewNotSupportedError("this statement after BATCH LIMIT; expected UPDATE, DELETE or INSERT ... SELECT " +
 	"on one table, without WITH, joins, DISTINCT, GROUP BY, HAVING, ORDER BY, LIMIT or executable comments")
 
 // parseBatch is ParseFirst for a cursor that is after the words BATCH LIMIT.

@@ -3,7 +3,7 @@ package parse
 import (
 	"strings"
 
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
 // Command is a statement that is parsed without the library's grammar. An empty
@@ -107,11 +107,11 @@ func (cursor *cursor) readUser() string {
 	}
 	name := cursor.readName()
 	if name == "" {
-		cursor.fail(wire.NewNotSupportedError("anonymous accounts"))
+		cursor.fail(sqlerror.NewNotSupportedError("anonymous accounts"))
 	}
 	if cursor.accept("@") {
 		if host := cursor.readName(); host != "%" {
-			cursor.fail(wire.NewNotSupportedError("accounts that are restricted to host '%s'; omit the host or use '%%'", host))
+			cursor.fail(sqlerror.NewNotSupportedError("accounts that are restricted to host '%s'; omit the host or use '%%'", host))
 		}
 	}
 	return name
@@ -133,7 +133,7 @@ func parseDefineUsers(cursor *cursor, command *DefineUsers) Command {
 		if cursor.accept("WITH") {
 			// Every account accepts both plugins.
 			if plugin := strings.ToLower(cursor.readName()); plugin != "mysql_native_password" && plugin != "caching_sha2_password" {
-				cursor.fail(wire.NewNotSupportedError("the authentication plugin %s", plugin))
+				cursor.fail(sqlerror.NewNotSupportedError("the authentication plugin %s", plugin))
 			}
 		}
 		cursor.expect("BY")
@@ -160,9 +160,9 @@ func parseChangeGrants(cursor *cursor, isRevoke bool) Command {
 	})
 	switch {
 	case cursor.accept("("):
-		cursor.fail(wire.NewNotSupportedError("column privileges"))
+		cursor.fail(sqlerror.NewNotSupportedError("column privileges"))
 	case cursor.accept("TO"):
-		cursor.fail(wire.NewNotSupportedError("roles"))
+		cursor.fail(sqlerror.NewNotSupportedError("roles"))
 	case isRevoke && cursor.current.matches("FROM"):
 		command.IsEveryScope = true
 	default:

@@ -3,7 +3,7 @@ package parse
 import (
 	"strings"
 
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
 // unsupportedStatements are refused by their first words.
@@ -58,7 +58,7 @@ func (statement *Statement) parseExtensions(cursor *cursor) error {
 func refusePhrases(cursor *cursor, prefix string, phrases []string) {
 	for _, phrase := range phrases {
 		if cursor.accept(phrase) {
-			cursor.fail(wire.NewNotSupportedError("%s%s", prefix, phrase))
+			cursor.fail(sqlerror.NewNotSupportedError("%s%s", prefix, phrase))
 		}
 	}
 }
@@ -77,9 +77,9 @@ func (statement *Statement) parseTableClauses(cursor *cursor, isAlter bool) erro
 		case isAlter && cursor.accept("CONVERT TO"):
 			statement.ConvertsColumns = true
 		case isAlter && cursor.accept("ALTER INDEX"):
-			return wire.NewNotSupportedError("ALTER INDEX")
+			return sqlerror.NewNotSupportedError("ALTER INDEX")
 		case cursor.accept("ENCRYPTION =") || cursor.accept("ENCRYPTED ="):
-			return wire.NewNotSupportedError("table encryption")
+			return sqlerror.NewNotSupportedError("table encryption")
 		case isAlter && cursor.accept("SET POLICY ("):
 			// FORCE changes nothing, and keeps the list of clauses well-formed.
 			statement.Text, statement.Policy = statement.Text[:start]+"FORCE", parsePolicy(cursor, tableRules)

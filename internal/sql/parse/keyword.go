@@ -9,7 +9,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 	"github.com/dolthub/vitess/go/vt/vterrors"
 
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
 // nonReservedWords are likely names that MySQL accepts unquoted everywhere, but that the
@@ -49,7 +49,7 @@ func (statement *Statement) parseTree(options Options) error {
 			break
 		}
 	}
-	return wire.NewError(wire.CodeSyntax, "%s", firstErr.Error())
+	return sqlerror.NewError(sqlerror.CodeSyntax, "%s", firstErr.Error())
 }
 
 // quoteWordBefore considers the last two tokens that start before offset.

@@ -4,7 +4,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
 type tokenKind uint8
@@ -166,7 +166,7 @@ func (cursor *cursor) expect(phrase string) {
 
 // failSyntax reports an offset instead of the text, which may be a password.
 func (cursor *cursor) failSyntax(expected string) {
-	cursor.fail(wire.NewError(wire.CodeSyntax, "Syntax error at position %d: expected %s", cursor.current.offset+1, expected))
+	cursor.fail(sqlerror.NewError(sqlerror.CodeSyntax, "Syntax error at position %d: expected %s", cursor.current.offset+1, expected))
 }
 
 func (cursor *cursor) fail(err error) {

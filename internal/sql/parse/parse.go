@@ -10,7 +10,7 @@ import (
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
 const (
@@ -66,7 +66,7 @@ type Statement struct {
 func Parse(text string, options Options) (*Statement, error) {
 	statement, remainder, err := ParseFirst(text, options)
 	if err == nil && remainder != "" {
-		return nil, wire.NewError(wire.CodeSyntax, "Syntax error at position %d: expected one statement", len(text)-len(remainder)+1)
+		return nil, sqlerror.NewError(sqlerror.CodeSyntax, "Syntax error at position %d: expected one statement", len(text)-len(remainder)+1)
 	}
 	return statement, err
 }
@@ -75,7 +75,7 @@ func Parse(text string, options Options) (*Statement, error) {
 // statement follows.
 func ParseFirst(text string, options Options) (statement *Statement, remainder string, err error) {
 	if strings.TrimSpace(text) == "" {
-		return nil, "", wire.NewError(wire.CodeEmptyQuery, "Query was empty")
+		return nil, "", sqlerror.NewError(sqlerror.CodeEmptyQuery, "Query was empty")
 	}
 	if cursor := newCursor(text, options); cursor.accept("BATCH LIMIT") {
 		return parseBatch(cursor)
@@ -113,7 +113,7 @@ func parseExpressionWithOptions(text string, options Options) (ast.Expr, error) 
 			return aliased.Expr, nil
 		}
 	}
-	return nil, wire.NewError(wire.CodeSyntax, "Expected one expression, actual %q", text)
+	return nil, sqlerror.NewError(sqlerror.CodeSyntax, "Expected one expression, actual %q", text)
 }
 
 // pathSize counts the tokens of one comma-separated element of a parenthesized
@@ -142,7 +142,7 @@ func (statement *Statement) scanText(text string, options Options) (remainder st
 		isAdjacent := previous.getEnd() == current.offset
 		switch {
 		case top.getTotal() > maxPathTokenCount:
-			return "", wire.NewError(wire.CodeNestingTooDeep, "An expression has more than %d tokens", maxPathTokenCount)
+			return "", sqlerror.NewError(sqlerror.CodeNestingTooDeep, "An expression has more than %d tokens", maxPathTokenCount)
 		case current.text == "(":
 			if previous.matches("year") && strings.HasPrefix(text[current.offset:], "(4)") && (first.matches("create") || first.matches("alter")) {
 				// MariaDB's dumps spell the type YEAR(4), which the grammar lacks.
@@ -150,7 +150,7 @@ func (statement *Statement) scanText(text string, options Options) (remainder st
 			}
 			path = append(path, pathSize{})
 			if len(path) > MaxParenthesisDepth+1 {
-				return "", wire.NewError(wire.CodeNestingTooDeep, "Parentheses are nested more than %d deep", MaxParenthesisDepth)
+				return "", sqlerror.NewError(sqlerror.CodeNestingTooDeep, "Parentheses are nested more than %d deep", MaxParenthesisDepth)
 			}
 		case current.text == ")" && len(path) > 1:
 			path = path[:len(path)-1]
@@ -160,7 +160,7 @@ func (statement *Statement) scanText(text string, options Options) (remainder st
 		case current.text == "?":
 			statement.ParameterCount++
 		case current.text == "\x00":
-			return "", wire.NewError(wire.CodeSyntax, "Syntax error at position %d: NUL outside a string", current.offset+1)
+			return "", sqlerror.NewError(sqlerror.CodeSyntax, "Syntax error at position %d: NUL outside a string", current.offset+1)
 		case isAdjacent && previous.text == current.text && (current.text == "-" || current.text == "/"):
 			// The library would read 5--3 and 5//3 as 5 and a comment.
 			edits = append(edits, edit{current.offset, current.offset, " "})
@@ -179,7 +179,7 @@ func (statement *Statement) scanText(text string, options Options) (remainder st
 		}
 	}
 	if lexer.hasUnterminatedText {
-		return "", wire.NewError(wire.CodeSyntax, "Syntax error: a string, identifier or comment is not terminated")
+		return "", sqlerror.NewError(sqlerror.CodeSyntax, "Syntax error: a string, identifier or comment is not terminated")
 	}
 	statement.Text = applyEdits(text, first.offset, max(first.offset, previous.getEnd()), edits)
 	end := lexer.offset

@@ -8,7 +8,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
 func TestParseFirstFindsTheEndOfAStatement(t *testing.T) {
@@ -51,7 +51,7 @@ func TestLimitsApplyExactly(t *testing.T) {
 func TestSyntaxErrorOfAnAccountStatementOmitsThePassword(t *testing.T) {
 	for _, text := range []string{"CREATE USER a IDENTIFIED BY hunter2", "CREATE USER a IDENTIFIED 'hunter2'", "SET PASSWORD = 'hunter2"} {
 		_, err := Parse(text, Options{})
-		require.True(t, wire.HasCode(err, wire.CodeSyntax))
+		require.True(t, sqlerror.HasCode(err, sqlerror.CodeSyntax))
 		require.NotContains(t, err.Error(), "hunter2")
 	}
 }
@@ -76,7 +76,7 @@ func FuzzParseFirst(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		statement, remainder, err := ParseFirst(text, Options{})
 		if err != nil {
-			require.ErrorAs(t, err, new(*wire.Error))
+			require.ErrorAs(t, err, new(*sqlerror.Error))
 			return
 		}
 		require.NotEqual(t, statement.Tree == nil, statement.Command == nil)

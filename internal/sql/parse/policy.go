@@ -6,7 +6,7 @@ import (
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -80,7 +80,7 @@ func parsePolicy(cursor *cursor, allowedRules []string) *Policy {
 		}
 		for _, rule := range setRules {
 			if isSet[rule] {
-				cursor.fail(wire.NewError(wire.CodeSyntax, "POLICY sets %s twice", strings.TrimSuffix(rule, " BY")))
+				cursor.fail(sqlerror.NewError(sqlerror.CodeSyntax, "POLICY sets %s twice", strings.TrimSuffix(rule, " BY")))
 			}
 			isSet[rule] = true
 		}
@@ -108,7 +108,7 @@ func (policy *Policy) parseRule(cursor *cursor, rule string) {
 	case "SELECT BY":
 		policy.IsPublic = !parsePartyRule(cursor).IsRestricted
 		if !policy.IsPublic {
-			cursor.fail(wire.NewNotSupportedError("private databases: all parties and the log's operator can read every database"))
+			cursor.fail(sqlerror.NewNotSupportedError("private databases: all parties and the log's operator can read every database"))
 		}
 	case "ALTER BY":
 		policy.IsAlteredByQuorum = cursor.accept("QUORUM")

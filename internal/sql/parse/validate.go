@@ -5,7 +5,7 @@ import (
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
 // validateTree enforces the limits on the tree, refuses unsupported clauses, and
@@ -17,20 +17,20 @@ func (statement *Statement) validateTree() error {
 		Enter: func(node ast.SQLNode) error {
 			depth++
 			if depth > MaxExpressionDepth {
-				return wire.NewError(wire.CodeNestingTooDeep, "An expression is nested more than %d deep", MaxExpressionDepth)
+				return sqlerror.NewError(sqlerror.CodeNestingTooDeep, "An expression is nested more than %d deep", MaxExpressionDepth)
 			}
 			switch node.(type) {
 			case *ast.Select:
 				tableCounts = append(tableCounts, 0)
 				if len(tableCounts) > MaxSelectDepth+1 {
-					return wire.NewError(wire.CodeNestingTooDeep, "SELECT is nested more than %d deep", MaxSelectDepth)
+					return sqlerror.NewError(sqlerror.CodeNestingTooDeep, "SELECT is nested more than %d deep", MaxSelectDepth)
 				}
 			case *ast.CommonTableExpr: // It contains an AliasedTableExpr that is not joined.
 				tableCounts[len(tableCounts)-1]--
 			case *ast.AliasedTableExpr:
 				tableCounts[len(tableCounts)-1]++
 				if tableCounts[len(tableCounts)-1] > MaxJoinTableCount {
-					return wire.NewError(wire.CodeTooManyTables, "A join has more than %d tables", MaxJoinTableCount)
+					return sqlerror.NewError(sqlerror.CodeTooManyTables, "A join has more than %d tables", MaxJoinTableCount)
 				}
 			}
 			return statement.validateNode(node)
@@ -53,23 +53,23 @@ func (statement *Statement) validateNode(node ast.SQLNode) error {
 		return statement.validateLock(node.Lock)
 	case *ast.Into:
 		if len(node.Variables) == 0 {
-			return wire.NewNotSupportedError("INTO OUTFILE and INTO DUMPFILE: statements cannot access the server's files")
+			return sqlerror.NewNotSupportedError("INTO OUTFILE and INTO DUMPFILE: statements cannot access the server's files")
 		}
 	case *ast.Load:
 		if !node.Local {
-			return wire.NewNotSupportedError("LOAD DATA without LOCAL: statements cannot access the server's files")
+			return sqlerror.NewNotSupportedError("LOAD DATA without LOCAL: statements cannot access the server's files")
 		}
 		return refusePartitions(node.Partition)
 	case *ast.FuncExpr:
 		switch name := strings.ToUpper(node.Name.String()); name {
 		case "LOAD_FILE":
-			return wire.NewNotSupportedError("LOAD_FILE: statements cannot access the server's files")
+			return sqlerror.NewNotSupportedError("LOAD_FILE: statements cannot access the server's files")
 		}
 	case *ast.MatchExpr:
-		return wire.NewNotSupportedError("MATCH ... AGAINST")
+		return sqlerror.NewNotSupportedError("MATCH ... AGAINST")
 	case *ast.AliasedTableExpr:
 		if node.AsOf != nil && node.AsOf.Time == nil {
-			return wire.NewNotSupportedError("ranges in FOR SYSTEM_TIME; use LEDGER_CHANGES")
+			return sqlerror.NewNotSupportedError("ranges in FOR SYSTEM_TIME; use LEDGER_CHANGES")
 		}
 		statement.ReadsHistory = statement.ReadsHistory || node.AsOf != nil
 		return refusePartitions(node.Partitions)
@@ -78,14 +78,14 @@ func (statement *Statement) validateNode(node ast.SQLNode) error {
 	case *ast.Delete:
 		return refusePartitions(node.Partitions)
 	case *ast.PartitionSpec:
-		return wire.NewNotSupportedError("partitions")
+		return sqlerror.NewNotSupportedError("partitions")
 	}
 	return nil
 }
 
 func refusePartitions(partitions ast.Partitions) error {
 	if len(partitions) > 0 {
-		return wire.NewNotSupportedError("partitions")
+		return sqlerror.NewNotSupportedError("partitions")
 	}
 	return nil
 }
@@ -98,7 +98,7 @@ func (statement *Statement) validateLock(lock *ast.Lock) error {
 	case strings.HasPrefix(lock.Type, ast.ForUpdateStr):
 		statement.LocksRows = true
 	case strings.HasSuffix(lock.Type, " skip locked"), strings.HasSuffix(lock.Type, " nowait"):
-		return wire.NewNotSupportedError("SKIP LOCKED or NOWAIT with a shared lock")
+		return sqlerror.NewNotSupportedError("SKIP LOCKED or NOWAIT with a shared lock")
 	}
 	return nil
 }

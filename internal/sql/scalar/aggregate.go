@@ -5,7 +5,7 @@ import (
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -69,7 +69,7 @@ type aggregateFunction struct {
 }
 
 func newAggregateUseError() error {
-	return wire.NewError(wire.CodeInvalidAggregateUse, "Invalid use of group function")
+	return sqlerror.NewError(sqlerror.CodeInvalidAggregateUse, "Invalid use of group function")
 }
 
 // IsAggregate reports whether source calls an aggregate function, with or without OVER.
@@ -93,7 +93,7 @@ func (binder *Binder) BindAggregate(source ast.Expr) (*Aggregate, error) {
 		arguments, _ := ListArguments(call.Exprs)
 		words, isMatch := matchSignature(aggregate.definition.signature, len(arguments))
 		if !isMatch || name == "count" && len(arguments) > 1 && !call.Distinct {
-			return nil, wire.NewError(wire.CodeSyntax, "Incorrect arguments in the call to the aggregate function '%s'", name)
+			return nil, sqlerror.NewError(sqlerror.CodeSyntax, "Incorrect arguments in the call to the aggregate function '%s'", name)
 		}
 		operands, err := binder.bindAll(arguments...)
 		if err != nil {

@@ -8,7 +8,7 @@ import (
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -24,7 +24,7 @@ func (binder *Binder) bindGroupConcat(source *ast.GroupConcatExpr) (*Aggregate, 
 	}
 	arguments, isPlain := ListArguments(source.Exprs)
 	if !isPlain {
-		return nil, wire.NewError(wire.CodeSyntax, "Incorrect arguments in the call to GROUP_CONCAT")
+		return nil, sqlerror.NewError(sqlerror.CodeSyntax, "Incorrect arguments in the call to GROUP_CONCAT")
 	}
 	values, err := binder.bindAll(arguments...)
 	if err != nil {
@@ -56,7 +56,7 @@ func (binder *Binder) bindGroupConcatKey(source ast.Expr, values []*Expr) (*Expr
 	}
 	position, err := strconv.Atoi(string(literal.Val))
 	if err != nil || position < 1 || position > len(values) {
-		return nil, wire.NewError(wire.CodeUnknownColumn, "Unknown column '%s' in 'order clause'", literal.Val)
+		return nil, sqlerror.NewError(sqlerror.CodeUnknownColumn, "Unknown column '%s' in 'order clause'", literal.Val)
 	}
 	return values[position-1], nil
 }

@@ -4,7 +4,7 @@ import (
 	"math"
 
 	"github.com/vinterhall/vinterdb/internal/expr"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -53,7 +53,7 @@ func combineSums(ctx *Context, aggregate *Aggregate, into *Accumulator, from Acc
 }
 
 func (ctx *Context) failAggregateOverflow(aggregate *Aggregate) table.Value {
-	return ctx.Fail(wire.NewError(wire.CodeArithmeticOverflow, "%s value is out of range in '%s'", aggregate.Type.Type, aggregate.Name))
+	return ctx.Fail(sqlerror.NewError(sqlerror.CodeArithmeticOverflow, "%s value is out of range in '%s'", aggregate.Type.Type, aggregate.Name))
 }
 
 func deriveAverageType(aggregate *Aggregate) Type {

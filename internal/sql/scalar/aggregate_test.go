@@ -7,7 +7,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -59,7 +59,7 @@ func TestAggregatesStopAtTheMemoryLimit(t *testing.T) {
 		ctx.Reserve = func(size int) error {
 			reservedSize += size
 			if reservedSize > limit {
-				return wire.NewError(wire.CodeQueryMemoryExceeded, "over the limit")
+				return sqlerror.NewError(sqlerror.CodeQueryMemoryExceeded, "over the limit")
 			}
 			return nil
 		}
@@ -67,6 +67,6 @@ func TestAggregatesStopAtTheMemoryLimit(t *testing.T) {
 		for range limit/textSize + 1 {
 			aggregate.Add(ctx, &state)
 		}
-		require.True(t, wire.HasCode(ctx.Err(), wire.CodeQueryMemoryExceeded), text)
+		require.True(t, sqlerror.HasCode(ctx.Err(), sqlerror.CodeQueryMemoryExceeded), text)
 	}
 }

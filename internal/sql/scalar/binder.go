@@ -7,7 +7,7 @@ import (
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -65,7 +65,7 @@ func (binder *Binder) BindRow(source ast.Expr) (*Expr, error) {
 	case *ast.SQLVal:
 		return binder.bindLiteral(source)
 	case *ast.ColName:
-		return nil, wire.NewError(wire.CodeUnknownColumn, "Unknown column '%s' in 'field list'", source.Name.String())
+		return nil, sqlerror.NewError(sqlerror.CodeUnknownColumn, "Unknown column '%s' in 'field list'", source.Name.String())
 	case ast.ValTuple:
 		elements, err := bindEach(source, binder.BindRow)
 		return NewRow(elements...), err
@@ -258,5 +258,5 @@ func (binder *Binder) bindCase(source *ast.CaseExpr) (*Expr, error) {
 }
 
 func newUnsupportedError(source ast.Expr) error {
-	return wire.NewNotSupportedError("%.200s in this context", ast.String(source))
+	return sqlerror.NewNotSupportedError("%.200s in this context", ast.String(source))
 }

@@ -9,7 +9,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/sql/scalar/temporal"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -110,7 +110,7 @@ func (binder *Binder) bindCast(source ast.Expr, target *ast.ConvertType) (*Expr,
 }
 
 func newPrecisionError(precision, limit int) error {
-	return wire.NewError(codePrecisionTooLarge, "Too-big precision %d specified. Maximum is %d", precision, limit)
+	return sqlerror.NewError(codePrecisionTooLarge, "Too-big precision %d specified. Maximum is %d", precision, limit)
 }
 
 // NameDecimalCast is the name of the OpCall of CAST(... AS DECIMAL).
@@ -127,7 +127,7 @@ func newDecimalCast(operand *Expr, precision, scale int) (*Expr, error) {
 		if decimal.FitsPrecision(precision) {
 			return decimal
 		}
-		ctx.Warn(wire.CodeOutOfRange, "Out of range value %v for %s", decimal, node.Type.Type)
+		ctx.Warn(sqlerror.CodeOutOfRange, "Out of range value %v for %s", decimal, node.Type.Type)
 		return getLargestDecimal(node.Type.Precision, node.Type.Scale, decimal.Sign() < 0)
 	}), nil
 }
@@ -217,7 +217,7 @@ func (binder *Binder) bindCollate(source *ast.CollateExpr) (*Expr, error) {
 	}
 	current := operand.Type.getCollation()
 	if characterSet := GetCharacterSet(current.collation); current.coercibility < coercibilityNumber && characterSet != GetCharacterSet(collation) {
-		return nil, wire.NewError(codeWrongCollation, "COLLATION '%s' is not valid for CHARACTER SET '%s'", collation, characterSet)
+		return nil, sqlerror.NewError(codeWrongCollation, "COLLATION '%s' is not valid for CHARACTER SET '%s'", collation, characterSet)
 	}
 	return withCollation(toString(operand), derivedCollation{collation, CoercibilityExplicit}), nil
 }

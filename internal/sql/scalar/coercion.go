@@ -5,7 +5,7 @@ import (
 	"sort"
 
 	"github.com/vinterhall/vinterdb/internal/sql/scalar/temporal"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -186,7 +186,7 @@ func toComparedDatetime(operand *Expr, subject *Type, rejectsInvalid bool) *Expr
 		}
 		text := source.FormatText(ctx, value)
 		if converted.IsNull() && rejectsInvalid {
-			return ctx.Fail(wire.NewError(codeIncorrectConstant, "Incorrect DATETIME value: '%.128s'", text))
+			return ctx.Fail(sqlerror.NewError(codeIncorrectConstant, "Incorrect DATETIME value: '%.128s'", text))
 		}
 		ctx.warnTruncated("datetime", text)
 		if converted.IsNull() {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -68,7 +68,7 @@ func LookUpCollation(name string) (table.Collation, error) {
 	}
 	collation, isSupported := table.LookUpCollation(name)
 	if !isSupported {
-		return 0, wire.NewNotSupportedError("the collation %s", name)
+		return 0, sqlerror.NewNotSupportedError("the collation %s", name)
 	}
 	return collation, nil
 }
@@ -85,7 +85,7 @@ func LookUpCharacterSet(name string) (table.Collation, error) {
 	case "binary":
 		return table.CollationBinary, nil
 	}
-	return 0, wire.NewNotSupportedError("the character set %s", name)
+	return 0, sqlerror.NewNotSupportedError("the character set %s", name)
 }
 
 // merge returns the collation of an operation on two strings.
@@ -102,7 +102,7 @@ func (derived derivedCollation) merge(other derivedCollation) (derivedCollation,
 	case derived.collation.String() == other.collation.String(): // The newer revision of a collation wins.
 		return derivedCollation{max(derived.collation, other.collation), derived.coercibility}, nil
 	case derived.coercibility == CoercibilityExplicit:
-		return derived, wire.NewError(codeCollationMismatch, "Illegal mix of collations %s and %s", derived.collation, other.collation)
+		return derived, sqlerror.NewError(codeCollationMismatch, "Illegal mix of collations %s and %s", derived.collation, other.collation)
 	case derived.collation.IsByteOrder():
 		return derived, nil
 	case other.collation.IsByteOrder():
@@ -127,7 +127,7 @@ func chooseComparisonCollation(operands []*Expr) (table.Collation, error) {
 	merged, err := mergeCollations(operands)
 	if err == nil && merged.coercibility == coercibilityNone {
 		first, last := operands[0].Type.getCollation(), operands[len(operands)-1].Type.getCollation()
-		err = wire.NewError(codeCollationMismatch, "Illegal mix of collations %s and %s in a comparison", first.collation, last.collation)
+		err = sqlerror.NewError(codeCollationMismatch, "Illegal mix of collations %s and %s in a comparison", first.collation, last.collation)
 	}
 	return merged.collation, err
 }

@@ -3,7 +3,7 @@ package scalar
 import (
 	"slices"
 
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -91,7 +91,7 @@ func newLexicographicComparison(op Op, pairs []*Expr) (*Expr, error) {
 	if len(pairs) == 2 {
 		return NewComparison(op, pairs[0], pairs[1])
 	} else if len(pairs) > 2*maxOrderedRowLength {
-		return nil, wire.NewError(wire.CodeTooManyColumns, "An ordered comparison of rows has more than %d columns", maxOrderedRowLength)
+		return nil, sqlerror.NewError(sqlerror.CodeTooManyColumns, "An ordered comparison of rows has more than %d columns", maxOrderedRowLength)
 	}
 	strictOp, inclusiveOp := OpLess, OpLessOrEqual
 	if op >= OpGreater {

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/sql/scalar/temporal"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -34,7 +34,7 @@ type Statement struct {
 	GroupConcatMaxLength int
 	// Random supplies RAND, UUID and RANDOM_BYTES. The default is crypto/rand.
 	Random     io.Reader
-	AddWarning func(code wire.Code, message string)
+	AddWarning func(code sqlerror.Code, message string)
 	// Reserve charges memory that stays in use until the statement ends. Forks call it concurrently.
 	Reserve func(size int) error
 	// Session is for the nodes of NewCall.
@@ -92,9 +92,9 @@ func (ctx *Context) Fail(err error) table.Value {
 }
 
 // Warn raises a warning, which is an error in a strict statement, and returns NULL.
-func (ctx *Context) Warn(code wire.Code, format string, arguments ...any) table.Value {
+func (ctx *Context) Warn(code sqlerror.Code, format string, arguments ...any) table.Value {
 	if ctx.IsStrict {
-		return ctx.Fail(wire.NewError(code, format, arguments...))
+		return ctx.Fail(sqlerror.NewError(code, format, arguments...))
 	}
 	if ctx.warningMutex != nil {
 		ctx.warningMutex.Lock()
@@ -132,7 +132,7 @@ func (ctx *Context) reserveMemory(size int) bool {
 // checkResultSize reports whether a function may return size bytes.
 func (ctx *Context) checkResultSize(name string, size int) bool {
 	if size > MaxResultSize {
-		ctx.Fail(wire.NewError(wire.CodeResultTooLarge, "Result of %s() is larger than max_allowed_packet (%d)", name, MaxResultSize))
+		ctx.Fail(sqlerror.NewError(sqlerror.CodeResultTooLarge, "Result of %s() is larger than max_allowed_packet (%d)", name, MaxResultSize))
 	}
 	return ctx.err == nil
 }
@@ -141,7 +141,7 @@ func (ctx *Context) checkResultSize(name string, size int) bool {
 func (ctx *Context) pushOperand(value table.Value) bool {
 	ctx.stack, ctx.stackSize = append(ctx.stack, value), ctx.stackSize+len(value.Text())
 	if ctx.stackSize > maxOperandSize {
-		ctx.Fail(wire.NewError(wire.CodeResultTooLarge, "The operands of an expression are larger than %d bytes", maxOperandSize))
+		ctx.Fail(sqlerror.NewError(sqlerror.CodeResultTooLarge, "The operands of an expression are larger than %d bytes", maxOperandSize))
 	} else if ctx.stackSize > largeValueSize {
 		ctx.CheckCanceled()
 	}
@@ -177,7 +177,7 @@ func (ctx *Context) getLocalTime() int64 { return temporal.ToLocal(ctx.Now.UnixM
 func LoadTimeZone(name string) (*time.Location, error) {
 	zone, isKnown := temporal.LoadZone(name)
 	if !isKnown {
-		return nil, wire.NewError(wire.CodeUnknownTimeZone, "Unknown or incorrect time zone: '%.64s'", name)
+		return nil, sqlerror.NewError(sqlerror.CodeUnknownTimeZone, "Unknown or incorrect time zone: '%.64s'", name)
 	}
 	return zone, nil
 }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/sql/scalar/jsondoc"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar/temporal"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -102,7 +102,7 @@ func (ctx *Context) tryConvertToTemporal(value table.Value, source *Type, target
 func (ctx *Context) convertToTemporal(value table.Value, source *Type, target *table.Type) table.Value {
 	converted, isComplete := ctx.tryConvertToTemporal(value, source, target)
 	if !isComplete {
-		ctx.Warn(wire.CodeTruncatedValue, "Incorrect %s value: '%.128s'", table.Type{Kind: target.Kind}, source.FormatText(ctx, value))
+		ctx.Warn(sqlerror.CodeTruncatedValue, "Incorrect %s value: '%.128s'", table.Type{Kind: target.Kind}, source.FormatText(ctx, value))
 	}
 	return converted
 }

@@ -8,7 +8,7 @@ import (
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -86,9 +86,9 @@ func (binder *Binder) bindFunction(call *ast.FuncExpr) (*Expr, error) {
 	case call.Over != nil || IsAggregate(call):
 		return nil, newAggregateUseError()
 	case definition == nil || !call.Qualifier.IsEmpty():
-		return nil, wire.NewError(wire.CodeDoesNotExist, "FUNCTION %s does not exist", call.Name.String())
+		return nil, sqlerror.NewError(sqlerror.CodeDoesNotExist, "FUNCTION %s does not exist", call.Name.String())
 	case !isPlain || call.Distinct:
-		return nil, wire.NewError(wire.CodeSyntax, "Incorrect arguments in the call to native function '%s'", name)
+		return nil, sqlerror.NewError(sqlerror.CodeSyntax, "Incorrect arguments in the call to native function '%s'", name)
 	default:
 		return binder.bindCall(name, definition, arguments...)
 	}
@@ -103,7 +103,7 @@ func (binder *Binder) bindCall(name string, definition *function, arguments ...a
 }
 
 func newArgumentCountError(name string) error {
-	return wire.NewError(codeWrongArgumentCount, "Incorrect parameter count in the call to native function '%s'", name)
+	return sqlerror.NewError(codeWrongArgumentCount, "Incorrect parameter count in the call to native function '%s'", name)
 }
 
 // matchSignature returns the word of the signature for each of argumentCount arguments.

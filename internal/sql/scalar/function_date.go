@@ -6,7 +6,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/sql/scalar/temporal"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -141,7 +141,7 @@ func computePeriod(ctx *Context, node *Expr, args []table.Value) table.Value {
 	countMonths := func(period table.Value) int64 {
 		year, month := period.Int()/100, period.Int()%100
 		if month < 1 || month > 12 {
-			ctx.Fail(wire.NewError(wire.CodeWrongArguments, "The argument %v of %s is not a period", period, node.Name))
+			ctx.Fail(sqlerror.NewError(sqlerror.CodeWrongArguments, "The argument %v of %s is not a period", period, node.Name))
 		} else if year < 100 {
 			year = temporal.ExpandYear(year)
 		}

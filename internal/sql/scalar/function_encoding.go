@@ -17,7 +17,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -63,11 +63,11 @@ func returnsDecoded(call *boundCall) Type {
 const invalidArgumentFormat = "Incorrect value %v for function %s"
 
 func (ctx *Context) warnInvalidArgument(node *Expr, argument table.Value) table.Value {
-	return ctx.Warn(wire.CodeWrongValueForFunction, invalidArgumentFormat, argument, node.Name)
+	return ctx.Warn(sqlerror.CodeWrongValueForFunction, invalidArgumentFormat, argument, node.Name)
 }
 
 func (ctx *Context) failInvalidArgument(node *Expr, argument table.Value) table.Value {
-	return ctx.Fail(wire.NewError(wire.CodeWrongValueForFunction, invalidArgumentFormat, argument, node.Name))
+	return ctx.Fail(sqlerror.NewError(sqlerror.CodeWrongValueForFunction, invalidArgumentFormat, argument, node.Name))
 }
 
 // newRecoding defines a function that is NULL, with a warning, if recode fails.

@@ -6,7 +6,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/vinterhall/vinterdb/internal/sql/scalar/jsondoc"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -61,9 +61,9 @@ func toDocument(operand *Expr) *Expr {
 	return newUnaryCall("json_document", JSONType, operand, func(ctx *Context, node *Expr, value table.Value) table.Value {
 		source := &node.Args[0].Type
 		if source.IsBinaryString() {
-			return ctx.Fail(wire.NewError(codeBinaryJSONText, "Cannot create a JSON value from a string with CHARACTER SET 'binary'"))
+			return ctx.Fail(sqlerror.NewError(codeBinaryJSONText, "Cannot create a JSON value from a string with CHARACTER SET 'binary'"))
 		} else if !canHoldDocument(source) {
-			return ctx.Fail(wire.NewError(codeWrongJSONArgumentType, "Invalid data type %s for JSON data; a JSON string or JSON type is required", source.Type))
+			return ctx.Fail(sqlerror.NewError(codeWrongJSONArgumentType, "Invalid data type %s for JSON data; a JSON string or JSON type is required", source.Type))
 		}
 		return ctx.parseDocument(source.FormatText(ctx, value))
 	})
@@ -72,7 +72,7 @@ func toDocument(operand *Expr) *Expr {
 func (ctx *Context) parseDocument(text string) table.Value {
 	document, isValid := jsondoc.Parse(text)
 	if !isValid {
-		return ctx.Fail(wire.NewError(wire.CodeInvalidJSONArgument, "Invalid JSON text in an argument: '%.64s'", text))
+		return ctx.Fail(sqlerror.NewError(sqlerror.CodeInvalidJSONArgument, "Invalid JSON text in an argument: '%.64s'", text))
 	}
 	return ctx.checkDocument("cast", document)
 }
@@ -86,7 +86,7 @@ func (ctx *Context) checkDocument(name string, document jsondoc.Document) table.
 	// A shorter document has too few brackets to be too deep.
 	if len(document) > 2*table.MaxJSONDepth {
 		if maxDepth := min(table.MaxJSONDepth, maxNestedSize/len(document)); document.ComputeDepth() > maxDepth+1 {
-			ctx.Fail(wire.NewError(codeJSONTooDeep, "A JSON document of %d bytes exceeds the maximum depth of %d", len(document), maxDepth))
+			ctx.Fail(sqlerror.NewError(codeJSONTooDeep, "A JSON document of %d bytes exceeds the maximum depth of %d", len(document), maxDepth))
 		}
 	}
 	if !ctx.checkResultSize(name, len(document)) || len(document) > largeValueSize && ctx.CheckCanceled() {
@@ -104,7 +104,7 @@ func computeJSONArray(ctx *Context, node *Expr, args []table.Value) table.Value 
 }
 
 func newNullNameError() error {
-	return wire.NewError(codeJSONNullName, "JSON documents may not contain NULL member names")
+	return sqlerror.NewError(codeJSONNullName, "JSON documents may not contain NULL member names")
 }
 
 func computeJSONObject(ctx *Context, node *Expr, args []table.Value) table.Value {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/expr"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar/jsondoc"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -31,7 +31,7 @@ var jsonPathFunctions = map[string]*function{
 func ParseJSONPath(text string) (jsondoc.Path, error) {
 	path, isValid := jsondoc.ParsePath(text)
 	if !isValid {
-		return nil, wire.NewError(codeInvalidJSONPath, "Invalid JSON path expression '%.128s'", text)
+		return nil, sqlerror.NewError(codeInvalidJSONPath, "Invalid JSON path expression '%.128s'", text)
 	}
 	return path, nil
 }
@@ -85,7 +85,7 @@ func computeJSONValue(ctx *Context, node *Expr, args []table.Value) table.Value 
 }
 
 func newWildcardError() error {
-	return wire.NewError(codeJSONPathWildcard, "In this situation, path expressions may not contain the * and ** tokens or an array range")
+	return sqlerror.NewError(codeJSONPathWildcard, "In this situation, path expressions may not contain the * and ** tokens or an array range")
 }
 
 // newJSONProperty defines a function of the part of a document that an optional last argument selects.
@@ -121,7 +121,7 @@ func listJSONKeys(_ *Context, document jsondoc.Document, _ []table.Value) table.
 func (ctx *Context) isAllMode(node *Expr, mode table.Value) bool {
 	isAll := strings.EqualFold(mode.Text(), "all")
 	if !isAll && !strings.EqualFold(mode.Text(), "one") {
-		ctx.Fail(wire.NewError(codeJSONOneOrAll, "The second argument of %s is %v, expected 'one' or 'all'", node.Name, mode))
+		ctx.Fail(sqlerror.NewError(codeJSONOneOrAll, "The second argument of %s is %v, expected 'one' or 'all'", node.Name, mode))
 	}
 	return isAll
 }
@@ -198,9 +198,9 @@ func checkEditedPath(edit jsondoc.Edit, path jsondoc.Path) error {
 	case path.HasWildcard():
 		return newWildcardError()
 	case edit == jsondoc.EditRemove && len(path) == 0:
-		return wire.NewError(codeJSONPathIsRoot, "The path expression '$' is not allowed in this context")
+		return sqlerror.NewError(codeJSONPathIsRoot, "The path expression '$' is not allowed in this context")
 	case edit == jsondoc.EditArrayInsert && !path.EndsWithElement():
-		return wire.NewError(codeJSONPathNotElement, "A path expression is not a path to a cell in an array")
+		return sqlerror.NewError(codeJSONPathNotElement, "A path expression is not a path to a cell in an array")
 	}
 	return nil
 }

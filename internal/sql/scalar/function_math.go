@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -131,7 +131,7 @@ func isBitString(operand *Expr) bool {
 }
 
 func newBitStringError() error {
-	return wire.NewNotSupportedError("bit operations on binary strings; use CAST(... AS UNSIGNED)")
+	return sqlerror.NewNotSupportedError("bit operations on binary strings; use CAST(... AS UNSIGNED)")
 }
 
 func newBitOperator(signature string, apply func(left, right uint64) uint64) *function {

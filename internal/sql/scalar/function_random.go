@@ -10,7 +10,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -23,7 +23,7 @@ var randomFunctions = map[string]*function{
 	"rand": {signature: "[integer]", stability: Volatile, acceptsNull: true, isNeverNull: true, deriveType: returns(DoubleType), compute: computeRandom},
 	"random_bytes": {signature: "integer", stability: Volatile, deriveType: returnsBinary(maxRandomSize), compute: func(ctx *Context, _ *Expr, args []table.Value) table.Value {
 		if size := args[0].Int(); size < 1 || size > maxRandomSize {
-			return ctx.Fail(wire.NewError(wire.CodeArithmeticOverflow, "The length of RANDOM_BYTES is %v, expected 1 to %d", args[0], maxRandomSize))
+			return ctx.Fail(sqlerror.NewError(sqlerror.CodeArithmeticOverflow, "The length of RANDOM_BYTES is %v, expected 1 to %d", args[0], maxRandomSize))
 		}
 		return table.NewBytes(ctx.readRandom(int(args[0].Int())))
 	}},

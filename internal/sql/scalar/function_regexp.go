@@ -5,7 +5,7 @@ import (
 	"regexp/syntax"
 	"strings"
 
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -56,14 +56,14 @@ func (ctx *Context) compileRegexp(node *Expr, args []table.Value, flagIndex int)
 }
 
 func newRegexpLimitError(text string) error {
-	return wire.NewError(codeRegexpTimeout, "The regular expression needs too many steps for a text of %d bytes", len(text))
+	return sqlerror.NewError(codeRegexpTimeout, "The regular expression needs too many steps for a text of %d bytes", len(text))
 }
 
 func newCompiledRegexp(pattern, flags string, ignoresCase bool) (*compiledRegexp, error) {
 	if strings.Trim(flags, "cimnu") != "" {
-		return nil, wire.NewError(wire.CodeWrongArguments, "Invalid match type '%.16s' of a regular expression", flags)
+		return nil, sqlerror.NewError(sqlerror.CodeWrongArguments, "Invalid match type '%.16s' of a regular expression", flags)
 	} else if pattern == "" || len(pattern) > maxRegexpLength {
-		return nil, wire.NewError(codeRegexpSyntax, "A regular expression has %d bytes, expected 1 to %d", len(pattern), maxRegexpLength)
+		return nil, sqlerror.NewError(codeRegexpSyntax, "A regular expression has %d bytes, expected 1 to %d", len(pattern), maxRegexpLength)
 	}
 	if index := strings.LastIndexAny(flags, "ci"); index >= 0 {
 		ignoresCase = flags[index] == 'i'
@@ -76,7 +76,7 @@ func newCompiledRegexp(pattern, flags string, ignoresCase bool) (*compiledRegexp
 	}
 	tree, err := syntax.Parse(source, syntax.Perl)
 	if err != nil {
-		return nil, wire.NewError(codeRegexpSyntax, "Invalid or unsupported regular expression: %v", err)
+		return nil, sqlerror.NewError(codeRegexpSyntax, "Invalid or unsupported regular expression: %v", err)
 	}
 	program, err := syntax.Compile(tree.Simplify())
 	if err != nil {
@@ -114,7 +114,7 @@ func (ctx *Context) findRegexpMatches(node *Expr, args []table.Value, positionIn
 	text, position := args[0].Text(), getOptionalInt(args, positionIndex, 1)
 	compiled := ctx.compileRegexp(node, args, flagIndex)
 	if compiled == nil || position < 1 || position > countCharacters(text, node.isBinary())+1 {
-		ctx.Fail(wire.NewError(codeRegexpIndex, "Index out of bounds in regular expression search"))
+		ctx.Fail(sqlerror.NewError(codeRegexpIndex, "Index out of bounds in regular expression search"))
 		return nil
 	}
 	// The search for each match can read the whole remaining text.
@@ -154,7 +154,7 @@ func computeRegexpSubstring(ctx *Context, node *Expr, args []table.Value) table.
 func computeRegexpPosition(ctx *Context, node *Expr, args []table.Value) table.Value {
 	side := getOptionalInt(args, 4, 0)
 	if side != 0 && side != 1 {
-		return ctx.Fail(wire.NewError(wire.CodeWrongArguments, "The return option of REGEXP_INSTR is %d, expected 0 or 1", side))
+		return ctx.Fail(sqlerror.NewError(sqlerror.CodeWrongArguments, "The return option of REGEXP_INSTR is %d, expected 0 or 1", side))
 	} else if offsets := ctx.findRegexpOccurrence(node, args, 5); offsets != nil {
 		return table.NewInt(countCharacters(args[0].Text()[:offsets[side]], node.isBinary()) + 1)
 	}
@@ -184,7 +184,7 @@ func (ctx *Context) appendReplacement(result []byte, template, text string, offs
 			result = append(result, template[0])
 			continue
 		} else if len(template) == 1 || int(template[1]-'0') >= min(len(offsets)/2, 10) {
-			ctx.Fail(wire.NewError(codeRegexpIndex, "The replacement '%.2s' names no group of the regular expression", template))
+			ctx.Fail(sqlerror.NewError(codeRegexpIndex, "The replacement '%.2s' names no group of the regular expression", template))
 			break
 		}
 		group := offsets[2*(template[1]-'0'):]

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/vinterhall/vinterdb/internal/expr"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -103,7 +103,7 @@ func roundToDigits(number float64, digits int64, round func(float64) float64) fl
 
 func computeFormat(ctx *Context, _ *Expr, args []table.Value) table.Value {
 	if len(args) == 3 && !strings.EqualFold(args[2].Text(), "en_US") {
-		return ctx.Fail(wire.NewNotSupportedError("the locale %v", args[2]))
+		return ctx.Fail(sqlerror.NewNotSupportedError("the locale %v", args[2]))
 	}
 	digits := min(max(getSaturatedInt(args[1]), 0), table.MaxDecimalScale)
 	var text string

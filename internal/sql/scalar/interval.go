@@ -4,14 +4,14 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/sql/scalar/temporal"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 func lookUpUnit(name string) (temporal.Unit, error) {
 	unit, isKnown := temporal.LookUpUnit(name)
 	if !isKnown {
-		return unit, wire.NewError(wire.CodeSyntax, "Unknown unit of time %s", name)
+		return unit, sqlerror.NewError(sqlerror.CodeSyntax, "Unknown unit of time %s", name)
 	}
 	return unit, nil
 }
@@ -135,7 +135,7 @@ func (binder *Binder) bindDateArithmeticCall(name string, arguments []ast.Expr) 
 func (binder *Binder) bindTimestampDifference(source *ast.TimestampFuncExpr) (*Expr, error) {
 	unit, err := lookUpUnit(source.Unit)
 	if err != nil || unit.IsCompound() {
-		return nil, wire.NewError(wire.CodeSyntax, "TIMESTAMPDIFF has no unit %s", source.Unit)
+		return nil, sqlerror.NewError(sqlerror.CodeSyntax, "TIMESTAMPDIFF has no unit %s", source.Unit)
 	}
 	operands, err := binder.bindAll(source.Expr1, source.Expr2)
 	if err != nil {

@@ -5,7 +5,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/vinterhall/vinterdb/internal/expr"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -33,7 +33,7 @@ var likeEscape = &function{signature: "string text", deriveType: returnsFirstLen
 func (ctx *Context) replaceEscape(pattern, escape string) string {
 	switch {
 	case utf8.RuneCountInString(escape) > 1:
-		ctx.Fail(wire.NewError(wire.CodeWrongArguments, "Incorrect arguments to ESCAPE"))
+		ctx.Fail(sqlerror.NewError(sqlerror.CodeWrongArguments, "Incorrect arguments to ESCAPE"))
 		return ""
 	case escape == `\`:
 		return pattern

@@ -9,7 +9,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/expr"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -72,7 +72,7 @@ func ParseLiteral(literal *ast.SQLVal) (Parameter, error) {
 		if number, isValid := ParseNumber(text); isValid {
 			return Parameter{Value: number}, nil
 		}
-		return Parameter{}, wire.NewError(wire.CodeArithmeticOverflow, "The number %.128s is out of range", text)
+		return Parameter{}, sqlerror.NewError(sqlerror.CodeArithmeticOverflow, "The number %.128s is out of range", text)
 	case ast.HexNum, ast.HexVal:
 		if literal.Type == ast.HexNum {
 			text = "0"[:len(text)%2] + text[len("0x"):]
@@ -87,7 +87,7 @@ func ParseLiteral(literal *ast.SQLVal) (Parameter, error) {
 		}
 		return Parameter{table.NewBytes(content), FormHexadecimal}, nil
 	}
-	return Parameter{}, wire.NewError(wire.CodeSyntax, "Invalid literal %.128s", text)
+	return Parameter{}, sqlerror.NewError(sqlerror.CodeSyntax, "Invalid literal %.128s", text)
 }
 
 func (binder *Binder) bindLiteral(literal *ast.SQLVal) (*Expr, error) {
@@ -104,7 +104,7 @@ func (binder *Binder) bindLiteral(literal *ast.SQLVal) (*Expr, error) {
 func (binder *Binder) bindParameter(index int) (*Expr, error) {
 	signature := binder.Signature
 	if signature == nil || index >= len(signature.parameters) {
-		return nil, wire.NewError(wire.CodeSyntax, "Placeholder %d has no value", index+1)
+		return nil, sqlerror.NewError(sqlerror.CodeSyntax, "Placeholder %d has no value", index+1)
 	}
 	parameter := signature.parameters[index]
 	signature.classes = append(signature.classes, assumedClass{index, parameter.getClass()})

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -28,7 +28,7 @@ func parseExpression(text string) (ast.Expr, error) {
 			return selected.Expr, nil
 		}
 	}
-	return nil, wire.NewError(wire.CodeSyntax, "%q is not an expression", text)
+	return nil, sqlerror.NewError(sqlerror.CodeSyntax, "%q is not an expression", text)
 }
 
 func bindText(binder *Binder, text string) (*Expr, error) {
@@ -55,7 +55,7 @@ func describeResult(ctx *Context, node *Expr, err error) string {
 			return node.Type.FormatText(ctx, value)
 		}
 	}
-	if clientError, hasCode := errors.AsType[*wire.Error](err); hasCode {
+	if clientError, hasCode := errors.AsType[*sqlerror.Error](err); hasCode {
 		return "error " + strconv.Itoa(int(clientError.Code))
 	}
 	return err.Error()

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
 var (
@@ -21,7 +21,7 @@ func ParseSQLMode(value string) ([]string, error) {
 	names := strings.FieldsFunc(strings.ToUpper(value), func(character rune) bool { return character == ',' || character == ' ' })
 	for _, name := range names {
 		if slices.Contains(unsupportedModes, name) {
-			return nil, wire.NewNotSupportedError("the SQL mode %s", name)
+			return nil, sqlerror.NewNotSupportedError("the SQL mode %s", name)
 		} else if !slices.Contains(acceptedModes, name) {
 			return nil, NewValueError(SQLMode, name)
 		}

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -61,7 +61,7 @@ func LookUp(name string) (*Definition, error) {
 	if definition := definitionsByName[canonical]; definition != nil {
 		return definition, nil
 	}
-	return nil, wire.NewError(wire.CodeUnknownSystemVariable, "Unknown system variable '%s'", name)
+	return nil, sqlerror.NewError(sqlerror.CodeUnknownSystemVariable, "Unknown system variable '%s'", name)
 }
 
 // ListDefinitions returns all variables in the order of their names.
@@ -86,11 +86,11 @@ func (definition *Definition) FormatValue(value table.Value) string {
 func (definition *Definition) ConvertValue(value table.Value) (table.Value, error) {
 	switch converted, isValid := definition.convertKind(value); {
 	case definition.access == accessReadOnly:
-		return value, wire.NewError(wire.CodeReadOnlyVariable, "Variable '%s' is a read only variable", definition.Name)
+		return value, sqlerror.NewError(sqlerror.CodeReadOnlyVariable, "Variable '%s' is a read only variable", definition.Name)
 	case !isValid:
 		return value, NewValueError(definition.Name, strings.Trim(value.String(), `"`))
 	case definition.access == accessFixed && converted != definition.Default:
-		return value, wire.NewNotSupportedError("setting the variable %s to %s", definition.Name, definition.FormatValue(converted))
+		return value, sqlerror.NewNotSupportedError("setting the variable %s to %s", definition.Name, definition.FormatValue(converted))
 	default:
 		return converted, nil
 	}
@@ -98,7 +98,7 @@ func (definition *Definition) ConvertValue(value table.Value) (table.Value, erro
 
 // NewValueError returns error 1231.
 func NewValueError(name, value string) error {
-	return wire.NewError(wire.CodeWrongValueForVariable, "Variable '%s' can't be set to the value of '%.200s'", name, value)
+	return sqlerror.NewError(sqlerror.CodeWrongValueForVariable, "Variable '%s' can't be set to the value of '%.200s'", name, value)
 }
 
 func (definition *Definition) convertKind(value table.Value) (converted table.Value, isValid bool) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/cpucache"
 	"github.com/vinterhall/vinterdb/internal/sql/dispatch"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
 const (
@@ -163,9 +164,9 @@ func (conn *Conn) runCommand(session Session) error {
 	case commandQuit:
 		return conn.failStream(io.EOF)
 	case commandFieldList:
-		return NewError(CodeUnknownCommand, "COM_FIELD_LIST is not supported; use SHOW COLUMNS")
+		return sqlerror.NewError(sqlerror.CodeUnknownCommand, "COM_FIELD_LIST is not supported; use SHOW COLUMNS")
 	default:
-		return NewError(CodeUnknownCommand, "Protocol command 0x%02x is not supported", command)
+		return sqlerror.NewError(sqlerror.CodeUnknownCommand, "Protocol command 0x%02x is not supported", command)
 	}
 	return nil
 }
@@ -190,7 +191,7 @@ func (conn *Conn) acknowledge(err error) error {
 // The caller must close the reader before it writes the statement's result.
 func (conn *Conn) RequestLocalFile(name string) (io.ReadCloser, error) {
 	if !conn.hasCapability(clientLocalFiles) {
-		return nil, NewError(CodeLocalFileDisabled, "Loading local data is disabled in the client")
+		return nil, sqlerror.NewError(sqlerror.CodeLocalFileDisabled, "Loading local data is disabled in the client")
 	}
 	conn.beginPacket()
 	conn.output = append(append(conn.output, markerLocalFile), name...)
@@ -216,7 +217,7 @@ func (reader *localFileReader) Read(buffer []byte) (int, error) {
 		reader.pending, reader.err = reader.conn.readPacket()
 		reader.conn.stalls.beginWait(waitNone)
 		switch {
-		case HasCode(reader.err, CodeOverloaded):
+		case sqlerror.HasCode(reader.err, sqlerror.CodeOverloaded):
 			reader.pending, reader.err, reader.refusal = nil, nil, reader.err
 		case errors.Is(reader.err, io.EOF):
 			// A disconnect must not look like the end of the file, or a part of

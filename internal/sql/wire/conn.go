@@ -14,6 +14,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/cpucache"
 	"github.com/vinterhall/vinterdb/internal/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/sql/dispatch"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
 const (
@@ -90,7 +91,7 @@ func (conn *Conn) CountsFoundRows() bool { return conn.hasCapability(clientFound
 func (conn *Conn) hasCapability(flag capability) bool { return conn.capabilities&flag != 0 }
 
 // readPacket returns the next payload, which is valid until the next call. A
-// packet that exceeds maxPacketSize or the input memory is skipped, and yields its first byte and *Error.
+// packet that exceeds maxPacketSize or the input memory is skipped, and yields its first byte and *sqlerror.Error.
 func (conn *Conn) readPacket() ([]byte, error) {
 	conn.input = conn.input[:0]
 	packetSize, isSkipped := 0, false
@@ -127,8 +128,8 @@ func (conn *Conn) readPacket() ([]byte, error) {
 	return conn.input, nil
 }
 
-func (conn *Conn) newPacketSizeError(size int) *Error {
-	return NewError(CodePacketTooLarge, "Got a packet of %d bytes, bigger than 'max_allowed_packet' (%d bytes)", size, conn.maxPacketSize)
+func (conn *Conn) newPacketSizeError(size int) *sqlerror.Error {
+	return sqlerror.NewError(sqlerror.CodePacketTooLarge, "Got a packet of %d bytes, bigger than 'max_allowed_packet' (%d bytes)", size, conn.maxPacketSize)
 }
 
 func (conn *Conn) failStream(err error) error {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/sql/dispatch"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
 type capability uint32
@@ -84,7 +85,7 @@ type Login struct {
 }
 
 // Refuse sends reason to a client instead of the greeting and closes the socket.
-func Refuse(socket net.Conn, reason *Error) error {
+func Refuse(socket net.Conn, reason *sqlerror.Error) error {
 	conn := newConn(socket)
 	conn.writeError(reason)
 	return errors.Join(socket.SetDeadline(time.Now().Add(handshakeTimeout)), conn.flush(), socket.Close())
@@ -115,7 +116,7 @@ func (conn *Conn) runHandshake(options *Options) (Session, error) {
 		return nil, err
 	}
 	if options.RequireTLS && !usesTLS {
-		return nil, NewError(CodeTLSRequired, "This server requires TLS; enable it in the client")
+		return nil, sqlerror.NewError(sqlerror.CodeTLSRequired, "This server requires TLS; enable it in the client")
 	}
 	if err := checkClientCollation(login.CollationID); err != nil {
 		return nil, err
@@ -156,7 +157,7 @@ var unsafeCharacterSets = map[uint16]string{
 func checkClientCollation(id uint16) error {
 	const noPadOffset = 1024 // MariaDB numbers a NO PAD collation this far above its PAD SPACE form.
 	if name, isUnsafe := unsafeCharacterSets[id&^noPadOffset]; isUnsafe {
-		return NewNotSupportedError("the client character set '%s'; connect with utf8mb4", name)
+		return sqlerror.NewNotSupportedError("the client character set '%s'; connect with utf8mb4", name)
 	}
 	return nil
 }
@@ -238,7 +239,7 @@ func decodeLogin(payload []byte, login *Login) (capability, error) {
 		login.plugin = reader.readNullTerminated()
 	}
 	if reader.isMalformed || capabilities&clientProtocol41 == 0 {
-		return capabilities, NewError(CodeBadHandshake, "Bad handshake: expected a protocol 4.1 response")
+		return capabilities, sqlerror.NewError(sqlerror.CodeBadHandshake, "Bad handshake: expected a protocol 4.1 response")
 	}
 	// The attributes are optional, so a truncated list is not an error.
 	attributes := payloadReader{remaining: reader.readLengthPrefixed()}

@@ -7,6 +7,8 @@ import (
 
 	vitess "github.com/dolthub/vitess/go/mysql"
 	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
 // packetClient exchanges raw packets with an echo server.
@@ -25,7 +27,7 @@ func newPacketClient(t *testing.T) packetClient {
 	go func() {
 		client.result <- Serve(t.Context(), serverSocket, Options{MaxPacketSize: 1000, OpenSession: func(conn *Conn, login *Login) (Session, error) {
 			if !login.MatchesPassword(NewPasswordVerifier("secret")) {
-				return nil, NewError(CodeAccessDenied, "denied")
+				return nil, sqlerror.NewError(sqlerror.CodeAccessDenied, "denied")
 			}
 			client.users <- login.User
 			return echoSession{conn: conn}, nil

@@ -4,6 +4,8 @@ import (
 	"io"
 	"sync/atomic"
 	"time"
+
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
 // Wait is what a connection expects of its client.
@@ -86,6 +88,6 @@ func (conn *Conn) clearStatements() {
 	conn.statementMemory.Release()
 }
 
-func (conn *Conn) newInputMemoryError() *Error {
-	return NewError(CodeOverloaded, "The packets, files and prepared statements of all connections exceed %d bytes; back off and retry", conn.commandMemory.Pool.Limit)
+func (conn *Conn) newInputMemoryError() *sqlerror.Error {
+	return sqlerror.NewError(sqlerror.CodeOverloaded, "The packets, files and prepared statements of all connections exceed %d bytes; back off and retry", conn.commandMemory.Pool.Limit)
 }

@@ -3,6 +3,8 @@ package wire
 import (
 	"fmt"
 	"math"
+
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
 // ParameterKind selects the field of a Parameter that holds its value.
@@ -42,7 +44,7 @@ func (statement *preparedStatement) decodeParameters(reader *payloadReader, para
 		statement.parameterTypes = append(statement.parameterTypes[:0], reader.readBytes(2*uint64(count))...)
 	}
 	if reader.isMalformed || len(statement.parameterTypes) != 2*count {
-		return nil, NewError(CodeMalformedPacket, "Malformed packet: expected the types of %d parameters", count)
+		return nil, sqlerror.NewError(sqlerror.CodeMalformedPacket, "Malformed packet: expected the types of %d parameters", count)
 	}
 	for index := range count {
 		columnType, isUnsigned := ColumnType(statement.parameterTypes[2*index]), statement.parameterTypes[2*index+1]&0x80 != 0
@@ -53,10 +55,10 @@ func (statement *preparedStatement) decodeParameters(reader *payloadReader, para
 			parameter = decodeParameter(reader, columnType, isUnsigned)
 		}
 		if reader.isMalformed {
-			return nil, NewError(CodeMalformedPacket, "Malformed packet: parameter %d of %d is truncated", index+1, count)
+			return nil, sqlerror.NewError(sqlerror.CodeMalformedPacket, "Malformed packet: parameter %d of %d is truncated", index+1, count)
 		}
 		if math.IsNaN(parameter.Float) || math.IsInf(parameter.Float, 0) {
-			return nil, NewError(CodeWrongArguments, "Parameter %d is %v, which SQL cannot represent", index+1, parameter.Float)
+			return nil, sqlerror.NewError(sqlerror.CodeWrongArguments, "Parameter %d is %v, which SQL cannot represent", index+1, parameter.Float)
 		}
 		parameters = append(parameters, parameter)
 	}

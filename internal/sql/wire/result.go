@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
 // Status is the set of server status flags.
@@ -175,7 +177,7 @@ func (conn *Conn) appendBinaryInteger(column *Column, bits uint64, isNegative bo
 		fits = bits>>(8*size-1) == 0
 	}
 	if !fits {
-		conn.result.valueErr = NewError(CodeOutOfRange, "Out of range value for result column '%s'", column.Name)
+		conn.result.valueErr = sqlerror.NewError(sqlerror.CodeOutOfRange, "Out of range value for result column '%s'", column.Name)
 	}
 	conn.output = appendFixed(conn.output, bits, size)
 }

@@ -1,6 +1,10 @@
 package wire
 
-import "math"
+import (
+	"math"
+
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
+)
 
 const (
 	// MaxPreparedStatements limits the open prepared statements of a connection.
@@ -35,7 +39,7 @@ type preparedStatement struct {
 // CheckPreparedLimits checks the number of prepared statements and the total size of their texts.
 func CheckPreparedLimits(count, size int) error {
 	if count > MaxPreparedStatements || size > MaxPreparedSize {
-		return NewError(CodeTooManyPreparedStatements, "A connection can hold at most %d prepared statements with %d bytes of text",
+		return sqlerror.NewError(sqlerror.CodeTooManyPreparedStatements, "A connection can hold at most %d prepared statements with %d bytes of text",
 			MaxPreparedStatements, MaxPreparedSize)
 	}
 	return nil
@@ -51,7 +55,7 @@ func (conn *Conn) prepareStatement(session Session, text string) error {
 	}
 	columns, parameterCount := statement.Columns(), statement.ParameterCount()
 	if max(parameterCount, len(columns)) > math.MaxUint16 {
-		return NewError(CodeTooManyPlaceholders, "Prepared statement has %d placeholders and %d columns; the limit of each is %d",
+		return sqlerror.NewError(sqlerror.CodeTooManyPlaceholders, "Prepared statement has %d placeholders and %d columns; the limit of each is %d",
 			parameterCount, len(columns), math.MaxUint16)
 	}
 	if !conn.resizeStatementMemory(len(text)) {
@@ -79,7 +83,7 @@ func (conn *Conn) findStatement(reader *payloadReader) (*preparedStatement, erro
 	id := uint32(reader.readFixed(4))
 	statement := conn.statements.findStatement(id)
 	if statement == nil {
-		return nil, NewError(CodeUnknownStatement, "Unknown prepared statement handler (%d)", id)
+		return nil, sqlerror.NewError(sqlerror.CodeUnknownStatement, "Unknown prepared statement handler (%d)", id)
 	}
 	return statement, nil
 }
@@ -113,7 +117,7 @@ func (conn *Conn) storeLongData(reader *payloadReader) {
 	index := int(reader.readFixed(2))
 	switch size := conn.longDataSize + len(reader.remaining); {
 	case reader.isMalformed || index >= statement.ParameterCount():
-		statement.longDataErr = NewError(CodeWrongArguments, "Long data names parameter %d of %d", index+1, statement.ParameterCount())
+		statement.longDataErr = sqlerror.NewError(sqlerror.CodeWrongArguments, "Long data names parameter %d of %d", index+1, statement.ParameterCount())
 	case size > conn.maxPacketSize:
 		statement.longDataErr = conn.newPacketSizeError(size)
 	case !conn.resizeStatementMemory(len(reader.remaining)):

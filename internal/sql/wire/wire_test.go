@@ -20,6 +20,8 @@ import (
 	vitess "github.com/dolthub/vitess/go/mysql"
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
 // echoSession returns a statement's parameters as a row. A text query returns rows
@@ -63,7 +65,7 @@ func (session echoSession) Query(text string) error {
 		}
 	}
 	conn.BeginRow()
-	return NewError(CodeInterrupted, "failed after %d rows", rowCount)
+	return sqlerror.NewError(sqlerror.CodeInterrupted, "failed after %d rows", rowCount)
 }
 
 func (session echoSession) Execute(parameters []Parameter) error {
@@ -95,7 +97,7 @@ func openEchoServer(t *testing.T, options Options, credentials, parameters strin
 	options.MaxPacketSize = cmp.Or(options.MaxPacketSize, 2*maxFrameSize)
 	options.OpenSession = func(conn *Conn, login *Login) (Session, error) {
 		if !login.MatchesPassword(NewPasswordVerifier("secret")) {
-			return nil, NewError(CodeAccessDenied, "denied")
+			return nil, sqlerror.NewError(sqlerror.CodeAccessDenied, "denied")
 		}
 		return echoSession{conn: conn}, nil
 	}
@@ -110,7 +112,7 @@ func openEchoServer(t *testing.T, options Options, credentials, parameters strin
 	return db
 }
 
-func requireCode(t *testing.T, expected Code, err error) {
+func requireCode(t *testing.T, expected sqlerror.Code, err error) {
 	t.Helper()
 	var actual *mysql.MySQLError
 	require.ErrorAs(t, err, &actual)
@@ -122,9 +124,9 @@ func TestHandshakeEnforcesPasswordAndTLS(t *testing.T) {
 	certificateSource.Close()
 	options := Options{TLS: &tls.Config{Certificates: certificateSource.TLS.Certificates}, RequireTLS: true}
 	require.NoError(t, openEchoServer(t, options, "user:secret", "tls=skip-verify").Ping())
-	requireCode(t, CodeTLSRequired, openEchoServer(t, options, "user:secret", "").Ping())
-	requireCode(t, CodeAccessDenied, openEchoServer(t, options, "user:wrong", "tls=skip-verify").Ping())
-	requireCode(t, CodeAccessDenied, openEchoServer(t, Options{}, "user", "").Ping())
+	requireCode(t, sqlerror.CodeTLSRequired, openEchoServer(t, options, "user:secret", "").Ping())
+	requireCode(t, sqlerror.CodeAccessDenied, openEchoServer(t, options, "user:wrong", "tls=skip-verify").Ping())
+	requireCode(t, sqlerror.CodeAccessDenied, openEchoServer(t, Options{}, "user", "").Ping())
 }
 
 func TestCachingSHA2ResponseMatchesOnlyItsPassword(t *testing.T) {
@@ -148,7 +150,7 @@ func TestErrorAfterRowsKeepsTheConnection(t *testing.T) {
 			}
 			err = rows.Err()
 		}
-		requireCode(t, CodeInterrupted, err)
+		requireCode(t, sqlerror.CodeInterrupted, err)
 		require.Equal(t, expectedCount, actualCount)
 		require.NoError(t, conn.PingContext(t.Context()))
 	}
@@ -173,7 +175,7 @@ func TestParametersRoundTripAcrossFrameBoundaries(t *testing.T) {
 func TestLongDataIsJoinedAndLimited(t *testing.T) {
 	db := openEchoServer(t, Options{MaxPacketSize: 10_000}, "user:secret", "maxAllowedPacket=1024")
 	var actual string
-	requireCode(t, CodePacketTooLarge, db.QueryRow("?", strings.Repeat("x", 20_000)).Scan(&actual))
+	requireCode(t, sqlerror.CodePacketTooLarge, db.QueryRow("?", strings.Repeat("x", 20_000)).Scan(&actual))
 	expected := strings.Repeat("abc", 3000)
 	require.NoError(t, db.QueryRow("?", expected).Scan(&actual))
 	require.Equal(t, expected, actual)
@@ -203,7 +205,7 @@ func FuzzDecodeLogin(f *testing.F) {
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		var login Login
 		_, err := decodeLogin(payload, &login)
-		require.True(t, err == nil || HasCode(err, CodeBadHandshake))
+		require.True(t, err == nil || sqlerror.HasCode(err, sqlerror.CodeBadHandshake))
 		require.False(t, login.MatchesPassword(PasswordVerifier{}))
 	})
 }

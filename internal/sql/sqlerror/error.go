@@ -1,4 +1,5 @@
-package wire
+// Package sqlerror defines the errors that SQL clients receive, with their MySQL numbers and SQLSTATEs.
+package sqlerror
 
 import (
 	"errors"
@@ -251,26 +252,6 @@ func (err *Error) Error() string { return err.Message }
 func HasCode(err error, code Code) bool {
 	clientError, isClientError := errors.AsType[*Error](err)
 	return isClientError && clientError.Code == code
-}
-
-// maxMessageSize truncates messages that quote a large value or statement.
-const maxMessageSize = 2048
-
-// writeError ends the response with err. The protocol allows an error instead of
-// any row, so the connection stays usable after a result set fails midway.
-func (conn *Conn) writeError(err error) {
-	conn.DiscardResultSet()
-	clientError, isClientError := errors.AsType[*Error](err)
-	if !isClientError {
-		clientError = &Error{Code: CodeUnknown, Message: err.Error()}
-	}
-	conn.beginPacket()
-	conn.output = appendFixed(append(conn.output, markerError), uint64(clientError.Code), 2)
-	if conn.hasCapability(clientProtocol41) {
-		conn.output = append(append(conn.output, '#'), clientError.Code.SQLState()...)
-	}
-	conn.output = append(conn.output, clientError.Message[:min(len(clientError.Message), maxMessageSize)]...)
-	conn.endPacket()
 }
 
 // NewNotSupportedError returns the error that refuses a feature by name.
