@@ -1,9 +1,9 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GO_FLAGS := -trimpath
-LINK_FLAGS := -X github.com/vinterhall/vinterdb/internal/release.linkedCommit=$(shell git rev-parse HEAD 2>/dev/null)
+LINK_FLAGS := -X github.com/vinterhall/vinterdb/internal/base/release.linkedCommit=$(shell git rev-parse HEAD 2>/dev/null)
 export CGO_ENABLED ?= 0
 
-RACE_PACKAGES := follower lease ledger logclient ordering relay replay replica sql/dispatch sql/engine state submit transport txn verifier
+RACE_PACKAGES := network/lease network/logclient network/relay network/transport party/partynode replay role/ordering role/replica role/verifier sql/dispatch sql/engine storage/ledger storage/state txn
 DIST_NAME = vinterdb-$(shell go env GOOS)-$(shell go env GOARCH)
 
 .PHONY: build dev demo dist test test-race lint clean

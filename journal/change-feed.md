@@ -15,4 +15,4 @@ and operation at its start; progress events are still decoded in full (496e941).
 The output had the same checksum. These events came from large transactions. With small ones, reading and hashing each batch for its
 transaction hashes adds to the cost.
 
-The feed, the auditor and `LEDGER_HISTORY` now take a row's fields from `internal/rowjson`. Only the feed uses its encoder: the other two need a map.
+The feed, the auditor and `LEDGER_HISTORY` now take a row's fields from `internal/base/rowjson`. Only the feed uses its encoder: the other two need a map.

@@ -133,7 +133,7 @@ one query had moved to the fast path. It now has all three. Five more defects we
 | A read does not wait for a batch that its node acknowledged on arrival | Found: a read 3 ms after the reply missed the commit |
 | A parallel scan records no read | Found |
 | A parallel scan skips its last partition | Found |
-| A cached hint is used without its live bit | Missed. The tests of `internal/state` find it |
+| A cached hint is used without its live bit | Missed. The tests of `internal/storage/state` find it |
 | A range counts as empty before the last sync point if only its start was | The same |
 
 Both scan defects were missed at first. The filter `id + 0 BETWEEN`, meant to prevent an index range, had sent the query to the general path.

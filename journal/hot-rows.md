@@ -7,7 +7,7 @@ so does the winner if a blind or deferred write lands first. We built both remed
 
 - **Backoff at the origin** (commit 6e3b3c8, removed by the next one). Per row, wait a random part of a window that doubles
   with each abort and shrinks by a tenth with each commit. No messages.
-- **Advisory leases** at the log leader (`internal/lease`). Exclusive leases go round-robin over parties. Single-statement writers
+- **Advisory leases** at the log leader (`internal/network/lease`). Exclusive leases go round-robin over parties. Single-statement writers
   share a lease, and only on rows that the leader has announced as contended; without that they abort every holder. The leader
   passes a lease on when it sees the holder's transaction in a batch, one round trip before the holder could release it.
 

@@ -19,7 +19,7 @@ must never reach a signature, so every read verifies a checksum. Commits wait fo
 
 ## Cost per entry
 
-`go test ./internal/keyindex -bench Entry -cpu 1`:
+`go test ./internal/audit/keyindex -bench Entry -cpu 1`:
 
 | ns per entry | Ascending keys | Random 16-byte keys |
 |---|--:|--:|

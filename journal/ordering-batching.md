@@ -70,7 +70,7 @@ The two limits were measured only together.
 
 ## Sharing the submission budget
 
-With 120 replica nodes, each submits at most every 20 ms. The guess was that shares by traffic would lower the p99. `go test ./internal/submit -run '^$' -bench BudgetSharing`
+With 120 replica nodes, each submits at most every 20 ms. The guess was that shares by traffic would lower the p99. `go test ./internal/role/replica/submit -run '^$' -bench BudgetSharing`
 feeds Poisson arrivals to 120 trackers, three of which have a quarter of the traffic. Cells are the simulated p50 / p99 ms that a transaction waits for its submission.
 
 | tx/s | Budget | Equal shares | By the square root of traffic | By traffic |

@@ -12,7 +12,7 @@ carries no token, and the three nodes have no consensus among them. The options 
 | **The same with a 750 ms window, and a mark in the ledger for a late sibling** | The same; reads pay two atomic loads | Commits wait up to 750 ms for about a second, then run at full speed |
 
 The ledger is the arbiter that the three nodes otherwise lack. A node that is fresh has seen its own mark, and removing the
-mark takes effect at one height for everyone. `internal/replica/sibling` has the argument.
+mark takes effect at one height for everyone. `internal/role/replica/sibling` has the argument.
 
 A sibling acknowledges when it has *applied* a batch, not when it has received it. Receiving would answer commits sooner, but
 every read under load would then wait for the batch being applied.

@@ -40,4 +40,4 @@ A search thus took about 1.2 µs, less than guessed, and now counts 512 units.
 ## Do the tests detect bugs?
 
 Of 14 bugs planted one at a time in the window, key checks and jobs, the tests caught 12. The other two (no validation of the target when a job completes, and
-making an existing index unique without a check) now have tests. One of these runs hung: Pebble's in-memory file system deadlocks when `CrashClone` overlaps `Link`. `internal/durable/crashfs` avoids that.
+making an existing index unique without a check) now have tests. One of these runs hung: Pebble's in-memory file system deadlocks when `CrashClone` overlaps `Link`. `internal/base/durable/crashfs` avoids that.

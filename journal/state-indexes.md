@@ -33,7 +33,7 @@ the trees from the CPU caches.
 
 ## Compaction
 
-Compaction grew from 2.4 µs at 1 million rows to 6.8 µs at 20 million. `BenchmarkSyncPoints` in `internal/state/lsm`, CPU µs:
+Compaction grew from 2.4 µs at 1 million rows to 6.8 µs at 20 million. `BenchmarkSyncPoints` in `internal/storage/state/lsm`, CPU µs:
 
 | Blocks | `L0CompactionThreshold` | Other | Million entries | Per entry | Per lookup of a present key |
 |---|--:|---|--:|--:|--:|

@@ -1,7 +1,7 @@
 # State layout, snapshots and recovery
 
 The state must answer reads at any height, commit 1,000 batches a second without an fsync, and restart in seconds at 16 billion
-versions. The first version is commit 2299911. Timings are single runs of `go test ./internal/state -bench .`, in wall time, on an
+versions. The first version is commit 2299911. Timings are single runs of `go test ./internal/storage/state -bench .`, in wall time, on an
 8-core VM with a load average of 8 to 20. Options without a number were rejected by reasoning and not built.
 
 ## Snapshots that pin nothing

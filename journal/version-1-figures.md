@@ -121,7 +121,7 @@ point reads the rest. Twice Galera would take about 39,000 attempts per second a
 
 ## Replay and origin CPU
 
-`GOMAXPROCS=4 taskset -c 0-3 go run ./internal/replay/replaybench --genesis F --ledger DIR --from-height H [--key-index]` replays 1.49 million recorded
+`GOMAXPROCS=4 taskset -c 0-3 go run ./internal/dev/replaybench --genesis F --ledger DIR --from-height H [--key-index]` replays 1.49 million recorded
 `trade` transactions after 100,000 loaded rows, without the network and ledger writes, here with `--cache-mib 4096`. The ledger has 260 transactions per batch and 59 per
 signature. Both commits and roles ran at once on the 32-core VM, and the commits swapped cores in each of four rounds. Every run reached the same digest.
 
@@ -215,7 +215,7 @@ The largest gaps are serial commits, which cross seven network hops and three sy
 ## Cost by row count
 
 ```sh
-CGO_ENABLED=0 go build -o bin/replaybench ./internal/replay/replaybench
+CGO_ENABLED=0 go build -o bin/replaybench ./internal/dev/replaybench
 scripts/capacity.sh DATA_DIRECTORY 200000000 verifier OUTPUT_PREFIX COMMAND...
 ```
 

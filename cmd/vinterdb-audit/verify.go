@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vinterhall/vinterdb/internal/verifycommand"
+	"github.com/vinterhall/vinterdb/internal/tool/verifycommand"
 	"github.com/vinterhall/vinterdb/proof/offline"
 )
 

@@ -10,9 +10,9 @@ import (
 	"io"
 	"os"
 
-	"github.com/vinterhall/vinterdb/internal/cli/output"
-	"github.com/vinterhall/vinterdb/internal/release"
-	"github.com/vinterhall/vinterdb/internal/verifycommand"
+	"github.com/vinterhall/vinterdb/internal/base/cli/output"
+	"github.com/vinterhall/vinterdb/internal/base/release"
+	"github.com/vinterhall/vinterdb/internal/tool/verifycommand"
 	"github.com/vinterhall/vinterdb/proof/offline"
 )
 

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vinterhall/vinterdb/internal/bench"
-	"github.com/vinterhall/vinterdb/internal/cli"
-	"github.com/vinterhall/vinterdb/internal/cluster"
+	"github.com/vinterhall/vinterdb/internal/base/cli"
+	"github.com/vinterhall/vinterdb/internal/dev/bench"
+	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 )
 
 func init() { registerCommand(newBenchCommand) }

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vinterhall/vinterdb/internal/demo"
+	"github.com/vinterhall/vinterdb/internal/dev/demo"
 )
 
 func init() { registerCommand(newDemoCommand) }

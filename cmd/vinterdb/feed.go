@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vinterhall/vinterdb/internal/changefeed"
+	"github.com/vinterhall/vinterdb/internal/role/replica/changefeed"
 	"github.com/vinterhall/vinterdb/proof"
 )
 

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/vinterhall/vinterdb/internal/replica"
+	"github.com/vinterhall/vinterdb/internal/role/replica"
 	"github.com/vinterhall/vinterdb/proof"
 )
 

@@ -6,8 +6,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vinterhall/vinterdb/internal/audit/auditor"
-	"github.com/vinterhall/vinterdb/internal/cli"
-	"github.com/vinterhall/vinterdb/internal/sql/exportdb"
+	"github.com/vinterhall/vinterdb/internal/base/cli"
+	"github.com/vinterhall/vinterdb/internal/tool/exportdb"
 	"github.com/vinterhall/vinterdb/proof/offline"
 )
 

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/vinterhall/vinterdb/internal/verifier"
+	"github.com/vinterhall/vinterdb/internal/role/verifier"
 	"github.com/vinterhall/vinterdb/proof"
 )
 

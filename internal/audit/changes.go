@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"sort"
 
-	"github.com/vinterhall/vinterdb/internal/catalog"
-	"github.com/vinterhall/vinterdb/internal/changelist"
-	"github.com/vinterhall/vinterdb/internal/state"
+	"github.com/vinterhall/vinterdb/internal/format/catalog"
+	"github.com/vinterhall/vinterdb/internal/party/changelist"
+	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/claim"
 	"github.com/vinterhall/vinterdb/proof/history"

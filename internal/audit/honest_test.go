@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/audit"
-	"github.com/vinterhall/vinterdb/internal/changefeed"
-	"github.com/vinterhall/vinterdb/internal/changelist"
+	"github.com/vinterhall/vinterdb/internal/party/changelist"
+	"github.com/vinterhall/vinterdb/internal/role/replica/changefeed"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/claim"
 	"github.com/vinterhall/vinterdb/proof/history"

@@ -11,7 +11,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/internal/network/node"
 )
 
 // The HTTP paths. Each takes a POST with a JSON Query.

@@ -5,8 +5,8 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/vinterhall/vinterdb/internal/ledger"
-	"github.com/vinterhall/vinterdb/internal/state"
+	"github.com/vinterhall/vinterdb/internal/storage/ledger"
+	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
 )
 

@@ -7,9 +7,9 @@ import (
 	"io"
 	"slices"
 
-	"github.com/vinterhall/vinterdb/internal/durable"
-	"github.com/vinterhall/vinterdb/internal/ledger"
-	"github.com/vinterhall/vinterdb/internal/statesync"
+	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/party/statesync"
+	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
 )

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/vinterhall/vinterdb/internal/keyindex"
+	"github.com/vinterhall/vinterdb/internal/audit/keyindex"
 	"github.com/vinterhall/vinterdb/proof/claim"
 	"github.com/vinterhall/vinterdb/proof/keyrun"
 )

@@ -3,8 +3,8 @@ package replay
 import (
 	"fmt"
 
-	"github.com/vinterhall/vinterdb/internal/expr"
-	"github.com/vinterhall/vinterdb/internal/policy"
+	"github.com/vinterhall/vinterdb/internal/format/expr"
+	"github.com/vinterhall/vinterdb/internal/format/policy"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/format"
 	"github.com/vinterhall/vinterdb/proof/table"

@@ -3,8 +3,8 @@ package replay
 import (
 	"cmp"
 
-	"github.com/vinterhall/vinterdb/internal/state"
-	"github.com/vinterhall/vinterdb/internal/txbody"
+	"github.com/vinterhall/vinterdb/internal/format/txbody"
+	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )

@@ -8,9 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/dev/tradeledger"
 	"github.com/vinterhall/vinterdb/internal/replay"
-	"github.com/vinterhall/vinterdb/internal/replay/tradeledger"
-	"github.com/vinterhall/vinterdb/internal/state"
+	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
 )
 

@@ -3,7 +3,7 @@ package replay
 import (
 	"cmp"
 
-	"github.com/vinterhall/vinterdb/internal/policy"
+	"github.com/vinterhall/vinterdb/internal/format/policy"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 

@@ -1,6 +1,8 @@
 // Package replay is the deterministic function from a state and a batch to outcomes, row versions and a
 // state digest. No result depends on a clock, on map order, on local configuration or on the content of
 // a cache. Everything in a batch is untrusted. docs/internals/replay.md states the rules.
+//
+// Frozen per format version: a change to an outcome or a hashed byte needs a new rule in proof/format.
 package replay
 
 import (
@@ -10,8 +12,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vinterhall/vinterdb/internal/catalog"
-	"github.com/vinterhall/vinterdb/internal/state"
+	"github.com/vinterhall/vinterdb/internal/format/catalog"
+	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )

@@ -3,7 +3,7 @@ package replay
 import (
 	"fmt"
 
-	"github.com/vinterhall/vinterdb/internal/catalog"
+	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/proof"
 )
 

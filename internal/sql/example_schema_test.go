@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"github.com/vinterhall/vinterdb/examples/trade"
+	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
-	"github.com/vinterhall/vinterdb/internal/sqlclient"
 )
 
 func TestExampleSchemaResistsARival(t *testing.T) {

@@ -14,8 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/vinterhall/vinterdb/internal/cpucache"
-	"github.com/vinterhall/vinterdb/internal/memorybudget"
+	"github.com/vinterhall/vinterdb/internal/base/cpucache"
+	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/sql/dispatch"
 	"github.com/vinterhall/vinterdb/internal/sql/engine"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"

@@ -1,7 +1,7 @@
 package txn
 
 import (
-	"github.com/vinterhall/vinterdb/internal/txbody"
+	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 

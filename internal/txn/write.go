@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/vinterhall/vinterdb/internal/keytext"
-	"github.com/vinterhall/vinterdb/internal/txbody"
+	"github.com/vinterhall/vinterdb/internal/format/txbody"
+	"github.com/vinterhall/vinterdb/internal/txn/keytext"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 

@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/cli"
-	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
-	"github.com/vinterhall/vinterdb/internal/importer"
+	"github.com/vinterhall/vinterdb/internal/base/cli"
+	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
+	"github.com/vinterhall/vinterdb/internal/tool/importer"
 )
 
 func writeTemporaryFile(t *testing.T, content []byte) string {

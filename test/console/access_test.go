@@ -11,10 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/apiclient"
-	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
-	"github.com/vinterhall/vinterdb/internal/console"
-	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/network/apiclient"
+	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/role/verifier/console"
 )
 
 func (network *network) callAPI(bearerToken, path string) (statusCode int, body string) {

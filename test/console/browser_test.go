@@ -15,7 +15,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 )
 
 var screenshotDirectory = flag.String("screenshots", "", "existing `directory` for a screenshot of each page")

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/sqlclient"
+	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 )
 
 // listRowIDs returns the first cells of the rows that the API selects, separated by commas.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/sqlclient"
+	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 )
 
 func TestPagesShowStoredText(t *testing.T) {

@@ -10,10 +10,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	sqlserver "github.com/vinterhall/vinterdb/internal/sql"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
-	"github.com/vinterhall/vinterdb/internal/sqlclient"
 )
 
 // variant is a VinterDB server with its own data.

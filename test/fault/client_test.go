@@ -10,8 +10,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/vinterhall/vinterdb/internal/cluster"
-	"github.com/vinterhall/vinterdb/internal/sqlclient"
+	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
+	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/test/fault/history"
 )
 

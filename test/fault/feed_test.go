@@ -10,8 +10,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vinterhall/vinterdb/internal/apiclient"
-	"github.com/vinterhall/vinterdb/internal/cluster"
+	"github.com/vinterhall/vinterdb/internal/dev/cluster"
+	"github.com/vinterhall/vinterdb/internal/network/apiclient"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/test/fault/history"
 )

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/vinterhall/vinterdb/internal/cluster"
-	"github.com/vinterhall/vinterdb/internal/sqlclient"
+	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
+	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/test/fault/history"
 )

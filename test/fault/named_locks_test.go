@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/vinterhall/vinterdb/internal/sqlclient"
+	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/test/fault/history"
 )
 

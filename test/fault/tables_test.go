@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vinterhall/vinterdb/internal/sqlclient"
+	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/test/fault/history"
 )
 

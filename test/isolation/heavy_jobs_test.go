@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vinterhall/vinterdb/internal/bench"
-	"github.com/vinterhall/vinterdb/internal/cluster"
-	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/dev/bench"
+	"github.com/vinterhall/vinterdb/internal/dev/cluster"
+	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 )
 
 // BenchmarkHeavyJobs reports the slowest commit of party 2 during each job of party 1, and fails if one fails.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/internal/network/node"
 )
 
 func TestImposedAdminKeyRaisesAnAlarmAndMarksProofs(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
-	"github.com/vinterhall/vinterdb/internal/logclient"
-	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/network/logclient"
+	"github.com/vinterhall/vinterdb/internal/network/node"
 )
 
 func (c *consortium) waitForLeader(candidates []string) (leader node.Status) {

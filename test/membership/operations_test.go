@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/governance"
-	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/internal/network/governance"
+	"github.com/vinterhall/vinterdb/internal/network/node"
 )
 
 func TestRestoreAfterRotatingKeyAndPartySecret(t *testing.T) {

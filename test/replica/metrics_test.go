@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/cluster"
-	"github.com/vinterhall/vinterdb/internal/replica/sibling"
+	"github.com/vinterhall/vinterdb/internal/dev/cluster"
+	"github.com/vinterhall/vinterdb/internal/role/replica/sibling"
 )
 
 // readStageDurations returns the total time that member has recorded for each stage of its commits.

@@ -13,10 +13,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/archive/archivetest"
-	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
-	"github.com/vinterhall/vinterdb/internal/node"
-	"github.com/vinterhall/vinterdb/internal/state/statetest"
+	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/storage/archive/archivetest"
+	"github.com/vinterhall/vinterdb/internal/storage/state/statetest"
 )
 
 // auditEarlyHeight runs a command of vinterdb-audit, which verifies what it fetches.

@@ -10,12 +10,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/cluster"
-	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
-	"github.com/vinterhall/vinterdb/internal/integrity"
-	"github.com/vinterhall/vinterdb/internal/node"
-	"github.com/vinterhall/vinterdb/internal/ordering"
-	"github.com/vinterhall/vinterdb/internal/verifier"
+	"github.com/vinterhall/vinterdb/internal/dev/cluster"
+	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/network/integrity"
+	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/role/ordering"
+	"github.com/vinterhall/vinterdb/internal/role/verifier"
 	"github.com/vinterhall/vinterdb/proof"
 )
 

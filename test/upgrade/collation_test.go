@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 )
 
 // collatedTables is a script for a network of format version 1, where ß differs from ss.

@@ -13,10 +13,10 @@ import (
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/backup"
-	"github.com/vinterhall/vinterdb/internal/cluster"
-	"github.com/vinterhall/vinterdb/internal/cluster/clustertest"
-	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/internal/dev/cluster"
+	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/party/backup"
 	"github.com/vinterhall/vinterdb/proof"
 )
 

@@ -14,10 +14,10 @@ import (
 	"github.com/vinterhall/vinterdb/internal/audit"
 	"github.com/vinterhall/vinterdb/internal/audit/auditor"
 	"github.com/vinterhall/vinterdb/internal/audit/audittest"
-	"github.com/vinterhall/vinterdb/internal/durable"
-	"github.com/vinterhall/vinterdb/internal/node"
+	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/party/statesync"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
-	"github.com/vinterhall/vinterdb/internal/statesync"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/prooftest"
 )

@@ -1,5 +1,7 @@
 // Package conflict indexes recent writes, so that replay finds the newest write that intersects a
 // row read or a range read in time that barely depends on the age of the reader's snapshot.
+//
+// Frozen per format version: a change to an outcome or a hashed byte needs a new rule in proof/format.
 package conflict
 
 import (

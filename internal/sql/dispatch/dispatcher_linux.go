@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/vinterhall/vinterdb/internal/cpucache"
+	"github.com/vinterhall/vinterdb/internal/base/cpucache"
 )
 
 const maxEventsPerPoll = 256

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 
-	"github.com/vinterhall/vinterdb/internal/policy"
+	"github.com/vinterhall/vinterdb/internal/format/policy"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 

@@ -1,8 +1,8 @@
 package dml
 
 import (
-	"github.com/vinterhall/vinterdb/internal/expr"
-	"github.com/vinterhall/vinterdb/internal/policy"
+	"github.com/vinterhall/vinterdb/internal/format/expr"
+	"github.com/vinterhall/vinterdb/internal/format/policy"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )

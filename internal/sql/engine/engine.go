@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vinterhall/vinterdb/internal/memorybudget"
+	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
 	"github.com/vinterhall/vinterdb/internal/sql/namedlock"

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
-	"github.com/vinterhall/vinterdb/internal/sqlclient"
 )
 
 var priceSchema = []string{

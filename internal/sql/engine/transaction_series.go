@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vinterhall/vinterdb/internal/notify"
+	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/template"

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/vinterhall/vinterdb/internal/keytext"
+	"github.com/vinterhall/vinterdb/internal/txn/keytext"
 	"github.com/vinterhall/vinterdb/proof"
 )
 

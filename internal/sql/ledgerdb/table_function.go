@@ -3,7 +3,7 @@ package ledgerdb
 import (
 	"strings"
 
-	"github.com/vinterhall/vinterdb/internal/changelist"
+	"github.com/vinterhall/vinterdb/internal/party/changelist"
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"

@@ -1,6 +1,6 @@
 package ledgerdb
 
-import "github.com/vinterhall/vinterdb/internal/catalog"
+import "github.com/vinterhall/vinterdb/internal/format/catalog"
 
 // readUsage lists every current party. Format version 1 counts nothing, so its list is empty.
 func (source source) readUsage() (rows []record, _ error) {

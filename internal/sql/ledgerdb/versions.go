@@ -5,8 +5,8 @@ import (
 	"encoding/json"
 	"strings"
 
-	"github.com/vinterhall/vinterdb/internal/changelist"
-	"github.com/vinterhall/vinterdb/internal/rowjson"
+	"github.com/vinterhall/vinterdb/internal/base/rowjson"
+	"github.com/vinterhall/vinterdb/internal/party/changelist"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar/jsondoc"

@@ -8,7 +8,7 @@ import (
 	"io"
 	"net"
 
-	"github.com/vinterhall/vinterdb/internal/cpucache"
+	"github.com/vinterhall/vinterdb/internal/base/cpucache"
 	"github.com/vinterhall/vinterdb/internal/sql/dispatch"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )

@@ -11,8 +11,8 @@ import (
 	"net"
 	"slices"
 
-	"github.com/vinterhall/vinterdb/internal/cpucache"
-	"github.com/vinterhall/vinterdb/internal/memorybudget"
+	"github.com/vinterhall/vinterdb/internal/base/cpucache"
+	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/sql/dispatch"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )

@@ -9,7 +9,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/vinterhall/vinterdb/internal/memorybudget"
+	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/sql/dispatch"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )

@@ -8,7 +8,7 @@ import (
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/memorybudget"
+	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
 )
 
 func TestInputMemoryIsSharedByConnections(t *testing.T) {

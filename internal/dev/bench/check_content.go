@@ -1,0 +1,192 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
+)
+
+const (
+	parallelQueryCount = 12
+	scanSplitCount     = 8
+)
+
+// runQueryTasks calls run for each index below taskCount, in parallel, on connections to dsns[index % len(dsns)].
+func (b *Benchmark) runQueryTasks(ctx context.Context, subject string, dsns []string, taskCount int, run func(index int, conn *sqlclient.Conn) error) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.SetLimit(parallelQueryCount)
+	for index := range taskCount {
+		if index > parallelQueryCount {
+			b.progress.Printf("reading %s: %d%%", subject, 100*(index-parallelQueryCount)/taskCount)
+		}
+		tasks.Go(func() error {
+			conn, err := dialForMaintenance(ctx, dsns[index%len(dsns)])
+			if err != nil {
+				return err
+			}
+			defer conn.Close()
+			return run(index, conn)
+		})
+	}
+	return tasks.Wait()
+}
+
+// listKeyRanges returns conditions that cover every possible key of table exactly once.
+func (b *Benchmark) listKeyRanges(table tableID) []string {
+	var bounds []string
+	for part := int64(1); part < scanSplitCount; part++ {
+		if table == shipmentEvents {
+			bounds = append(bounds, fmt.Sprintf("x'%02x%030x'", part*256/scanSplitCount, 0))
+		} else {
+			bounds = append(bounds, fmt.Sprint(part*(b.groupCount+1)*tradesPerGroup/scanSplitCount))
+		}
+	}
+	if table != shipmentEvents {
+		for nodeIndex := range int64(min(len(b.target.listDSNs()), scanSplitCount)) {
+			bounds = append(bounds, fmt.Sprint(b.runNumber<<runNumberShift|nodeIndex<<nodeIndexShift))
+		}
+	}
+	conditions := []string{"id < " + bounds[0], "id >= " + bounds[len(bounds)-1]}
+	for index := range len(bounds) - 1 {
+		conditions = append(conditions, fmt.Sprintf("id >= %s AND id < %s", bounds[index], bounds[index+1]))
+	}
+	return conditions
+}
+
+// readContent streams every row to the client, so that the checks do not depend on the server's aggregates.
+func (b *Benchmark) readContent(ctx context.Context, dsns []string) (content, error) {
+	actual := newContent()
+	var mutex sync.Mutex // protects actual.tables and actual.goods
+	tasks := []func(*sqlclient.Conn) (int, error){
+		func(conn *sqlclient.Conn) (int, error) {
+			return conn.Query("SELECT id, balance FROM bench_accounts", func(row *sqlclient.Row) { actual.balances[row.Int(0)] = row.Cents(1) })
+		},
+		func(conn *sqlclient.Conn) (int, error) {
+			return conn.Query("SELECT id, unit_price, quantity FROM bench_prices",
+				func(row *sqlclient.Row) { actual.prices[row.Int(0)] = priceRow{row.Cents(1), row.Int(2)} })
+		},
+		func(conn *sqlclient.Conn) (int, error) {
+			return conn.Query("SELECT id, product_id, unit_price FROM bench_orders",
+				func(row *sqlclient.Row) {
+					actual.orders[row.Int(0)] = order{ID: row.Int(0), PriceID: row.Int(1), Cents: row.Cents(2)}
+				})
+		},
+	}
+	for table := range tableCount {
+		for _, condition := range b.listKeyRanges(table) {
+			tasks = append(tasks, func(conn *sqlclient.Conn) (int, error) {
+				summary, goods, err := b.summarizeRows(conn, table, condition)
+				mutex.Lock()
+				defer mutex.Unlock()
+				actual.tables[table].add(summary)
+				for key, total := range goods {
+					actual.goods[key] = actual.goods[key].add(total)
+				}
+				return int(summary.rowCount), err
+			})
+		}
+	}
+	err := b.runQueryTasks(ctx, "rows", dsns, len(tasks), func(index int, conn *sqlclient.Conn) error {
+		_, err := tasks[index](conn)
+		return err
+	})
+	return actual, err
+}
+
+func (b *Benchmark) summarizeRows(conn *sqlclient.Conn, table tableID, condition string) (summary rowSummary, goods map[goodsKey]goodsTotal, err error) {
+	definition := &b.distributions.tables[table]
+	goods = map[goodsKey]goodsTotal{}
+	_, err = conn.Query(fmt.Sprintf("SELECT %s FROM %s WHERE %s", definition.columns, definition.name, condition), func(row *sqlclient.Row) {
+		summary.add(rowSummary{1, definition.hashRow(row.Values())})
+		key := goodsKey{table: table}
+		if definition.hasStatus {
+			key.status = row.Text(len(row.Values()) - 1)
+		}
+		if definition.hasQuantity {
+			goods[key] = goods[key].add(goodsTotal{1, row.Int(1)})
+		}
+	})
+	return summary, goods, err
+}
+
+func (b *Benchmark) checkTradeTables(ctx context.Context, dsns []string) (checks Checks) {
+	actual, err := b.readContent(ctx, dsns)
+	if err != nil {
+		checks.addResult("rows", err, "")
+		return checks
+	}
+	return b.model.checkContent(actual, b.receipts != nil)
+}
+
+// checkContent compares actual with the model. hasPositions says whether the order of commits is known.
+func (m *model) checkContent(actual content, hasPositions bool) Checks {
+	var total rowSummary
+	for _, summary := range actual.tables {
+		total.add(summary)
+	}
+	var checks Checks
+	checks.addResult("rows", m.checkRows(actual), "%d rows: every acknowledged one with its values, and no other", total.rowCount)
+	checks.addResult("money", m.checkBalances(actual), "%d balances equal the acknowledged payments", len(actual.balances))
+	checks.addResult("goods", checkGoods(actual.goods), "quantities agree between asks, contracts and shipments")
+	checks.addResult("prices", m.checkPrices(actual, hasPositions), "%d rows without a lost update or negative stock", len(actual.prices))
+	checks.addResult("orders", m.checkOrders(actual.orders), "%d orders have the price of their ledger position", len(actual.orders))
+	return checks
+}
+
+func (m *model) checkRows(actual content) error {
+	for table, expected := range m.expected.tables {
+		if actual.tables[table] != expected {
+			return fmt.Errorf("%s: expected %v, actual %v", tableDefinitions[table].name, expected, actual.tables[table])
+		}
+	}
+	return nil
+}
+
+// checkBalances implies that money is conserved, because every payment in the model sums to zero.
+func (m *model) checkBalances(actual content) error {
+	if len(actual.balances) != len(m.expected.balances) {
+		return fmt.Errorf("expected %d accounts, actual %d", len(m.expected.balances), len(actual.balances))
+	}
+	for _, id := range slices.Sorted(maps.Keys(m.expected.balances)) {
+		if expected := m.expected.balances[id]; actual.balances[id] != expected {
+			return fmt.Errorf("account id=%d: expected balance %s, actual %s", id, sqlclient.FormatCents(expected), sqlclient.FormatCents(actual.balances[id]))
+		}
+	}
+	return nil
+}
+
+func checkGoods(goods map[goodsKey]goodsTotal) error {
+	shipped := goods[goodsKey{contracts, statusShipped}].add(goods[goodsKey{contracts, statusSettled}])
+	if actual := goods[goodsKey{table: shipments}]; actual != shipped {
+		return fmt.Errorf("shipped and settled contracts total %+v, but shipments total %+v", shipped, actual)
+	}
+	contracted := shipped.add(goods[goodsKey{contracts, statusSigned}])
+	if actual := goods[goodsKey{asks, statusContracted}]; actual != contracted {
+		return fmt.Errorf("contracts total %+v, but contracted asks total %+v", contracted, actual)
+	}
+	return nil
+}
+
+func (m *model) checkPrices(actual content, hasPositions bool) error {
+	if len(actual.prices) != len(m.expected.prices) {
+		return fmt.Errorf("expected %d prices, actual %d", len(m.expected.prices), len(actual.prices))
+	}
+	for _, id := range slices.Sorted(maps.Keys(m.expected.prices)) {
+		expected, actual, uncertainty := m.expected.prices[id], actual.prices[id], m.uncertainties[id]
+		lowest, highest := max(0, expected.quantity-uncertainty.quantityDecrease), expected.quantity+uncertainty.quantityIncrease
+		if actual.quantity < lowest || actual.quantity > highest {
+			return fmt.Errorf("price id=%d: expected quantity %d to %d, actual %d", id, lowest, highest, actual.quantity)
+		}
+		if hasPositions && actual.cents != expected.cents && !slices.Contains(uncertainty.possibleCents, actual.cents) {
+			return fmt.Errorf("price id=%d: expected unit_price %s from position=%d, actual %s",
+				id, sqlclient.FormatCents(expected.cents), m.pricePositions[id], sqlclient.FormatCents(actual.cents))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,208 @@
+package bench
+
+import (
+	"context"
+	"database/sql/driver"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
+	"github.com/vinterhall/vinterdb/internal/dev/bench/tpcc"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+const (
+	maximumBackoff = 100 * time.Millisecond
+	// A client that has failed over tries its first node again after one to two failbackDelay, as a connection
+	// pool with a limited lifetime would. Otherwise a restarted node would never take load again.
+	failbackDelay = 3 * time.Second
+)
+
+// client is one connection and the task that uses it.
+type client struct {
+	*generator
+	task       task
+	benchmark  *Benchmark
+	partyIndex int
+	// streamIndex is an index of Options.listStreams, and kind is that stream's.
+	streamIndex int
+	kind        operationKind
+	// dsnIndex selects one of the party's nodes, and advances when that node fails.
+	dsnIndex, firstDSNIndex int
+	failbackTime            time.Time
+	// lastID is shared by the clients that start on one node.
+	lastID *atomic.Int64
+	// terminal and warehouse are set in the tpcc workload.
+	terminal  *tpcc.Terminal
+	warehouse int64
+
+	conn             *sqlclient.Conn
+	isInTransaction  bool
+	isOutcomeUnknown bool
+	values           []driver.Value
+	// idempotencyKey is that of the current transaction, or empty.
+	idempotencyKey string
+	lastCommit     keyedCommit
+}
+
+func (c *client) connect(ctx context.Context) (err error) {
+	if c.conn == nil {
+		dsns, options := c.benchmark.target.parties[c.partyIndex].dsns, &c.benchmark.options
+		c.task.runBlocking(func() {
+			c.conn, err = sqlclient.Dial(ctx, dsns[c.dsnIndex%len(dsns)], sqlclient.Options{
+				Timeout: options.Timeout, UseTextProtocol: options.UseTextProtocol, RequestReceipts: c.benchmark.receipts != nil,
+				WrapSocket: c.task.wrapSocket,
+			})
+		})
+	}
+	return err
+}
+
+func (c *client) disconnect() {
+	if c.conn != nil {
+		c.conn.Close()
+	}
+	c.conn, c.isInTransaction = nil, false
+	// A failed node's clients spread over all its siblings, as those of the Go client and of a load balancer do.
+	c.dsnIndex += 1 + c.random.IntN(max(1, len(c.benchmark.target.parties[c.partyIndex].dsns)-1))
+	c.failbackTime = time.Now().Add(failbackDelay + time.Duration(c.random.Int64N(int64(failbackDelay))))
+}
+
+func (c *client) failBackIfDue() {
+	nodeCount := len(c.benchmark.target.parties[c.partyIndex].dsns)
+	if (c.dsnIndex-c.firstDSNIndex)%nodeCount != 0 && time.Now().After(c.failbackTime) {
+		c.disconnect()
+		c.dsnIndex = c.firstDSNIndex
+	}
+}
+
+// runOperations sends transactions until the schedule ends: at the times of arrivals, or back to back if it is nil.
+func (c *client) runOperations(ctx context.Context, arrivals *arrivalProcess) error {
+	schedule, workload := c.benchmark.schedule, c.benchmark.options.Workload
+	for {
+		intendedStart := schedule.getElapsed()
+		if arrivals != nil {
+			intendedStart = arrivals.takeNextArrival()
+		}
+		if intendedStart >= schedule.getEnd() || !schedule.sleepUntil(ctx, intendedStart, c.task.sleep) {
+			return nil
+		}
+		c.failBackIfDue()
+		c.setTime(schedule.startTime.Add(intendedStart))
+		kind := c.kind
+		if kind == workloadMix {
+			kind = c.drawWriteKind(workload)
+		}
+		isCommitted, err := c.runOperation(ctx, kind, intendedStart)
+		if isCommitted && workload == Trade && c.kind == workloadMix {
+			_, err = c.runOperation(ctx, c.drawReadKind(), schedule.getElapsed())
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// runOperation retries one transaction or read until it succeeds, times out or has an unknown
+// outcome, and records the result. It returns only the errors that must end the run.
+func (c *client) runOperation(ctx context.Context, kind operationKind, intendedStart time.Duration) (isSuccessful bool, _ error) {
+	schedule := c.benchmark.schedule
+	result := operationResult{kind: kind, partyIndex: c.partyIndex, intendedStart: intendedStart}
+	var w write
+	needsDraw := true
+	backoff := time.Millisecond
+	c.isOutcomeUnknown = false
+	for !result.isSuccessful && !c.isOutcomeUnknown && schedule.getElapsed()-intendedStart < c.benchmark.options.Timeout && ctx.Err() == nil {
+		err := c.connect(ctx)
+		switch {
+		case err != nil:
+		case kind >= pointRead:
+			err = c.attemptRead(kind)
+		default:
+			if needsDraw {
+				w, needsDraw = c.drawWrite(kind), false
+				result.kind, c.idempotencyKey = w.kind, c.benchmark.generateIdempotencyKey()
+			}
+			err = c.attemptWrite(w)
+		}
+		result.isSuccessful = err == nil
+		if result.isSuccessful {
+			break
+		}
+		class := sqlclient.ClassifyError(err)
+		switch {
+		case errors.Is(err, errNothingToDo):
+			result.emptyCount++
+			needsDraw = true
+			switch kind { // A sold-out row or an empty queue stays so until a client refills it.
+			case takeStock:
+				kind = addStock
+			case tpccDelivery:
+				kind = tpccNewOrder
+			}
+			c.rollBack()
+		case class == sqlclient.Permanent:
+			return false, fmt.Errorf("%s: %w", operationNames[result.kind], err)
+		case class == sqlclient.Conflict:
+			result.abortCount++
+			c.rollBack()
+		default:
+			result.errorCount++
+			// Reconnecting to a party's only node would not help, and the handshakes would slow its catch-up.
+			hasOtherNode := len(c.benchmark.target.parties[c.partyIndex].dsns) > 1
+			if class != sqlclient.Overloaded && (class != sqlclient.Unavailable || hasOtherNode) {
+				c.disconnect()
+			}
+			c.rollBack()
+			c.task.sleep(backoff/2 + time.Duration(c.random.Int64N(int64(backoff/2))))
+			backoff = min(2*backoff, maximumBackoff)
+		}
+	}
+	result.isOutcomeUnknown, result.end = c.isOutcomeUnknown, schedule.getElapsed()
+	c.benchmark.recorder.recordOperation(&result)
+	return result.isSuccessful, nil
+}
+
+func (c *client) beginTransaction() error {
+	_, err := c.conn.Exec("BEGIN")
+	c.isInTransaction = err == nil
+	return err
+}
+
+func (c *client) rollBack() {
+	if c.isInTransaction {
+		c.isInTransaction = false
+		if _, err := c.conn.Exec("ROLLBACK"); err != nil {
+			c.disconnect()
+		}
+	}
+}
+
+// commit runs COMMIT or an autocommit write, and enters the result in the model and the receipt log.
+func (c *client) commit(e effect, query string, arguments ...driver.Value) error {
+	affectedRows, receipt, err := c.conn.Commit(query, arguments...)
+	if err != nil {
+		if class := sqlclient.ClassifyError(err); class == sqlclient.UnknownOutcome || class == sqlclient.ConnectionLost {
+			c.isOutcomeUnknown = true
+			c.benchmark.model.addUnknownEffect(&e)
+		}
+		return err
+	}
+	if !c.isInTransaction {
+		if err := checkAffectedRows(query, affectedRows); err != nil {
+			return err
+		}
+	}
+	c.isInTransaction = false
+	var position proof.Position
+	if receipts := c.benchmark.receipts; receipts != nil {
+		if position, err = receipts.addReceipt(receipt, c.benchmark.schedule.getElapsed(), c.random); err != nil {
+			return fmt.Errorf("%s: %w: %w", query, sqlclient.ErrUnexpectedResult, err)
+		}
+	}
+	c.benchmark.model.applyEffect(&e, position)
+	c.lastCommit = keyedCommit{c.partyIndex, c.idempotencyKey, position}
+	return nil
+}

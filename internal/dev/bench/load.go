@@ -1,0 +1,185 @@
+package bench
+
+import (
+	"context"
+	"database/sql/driver"
+	"fmt"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
+)
+
+// Loaded trade n has the ask, contract and shipment ID n and the offer IDs 2n and 2n+1. Trades come
+// in groups of ten: one in each of the first four stages, and six that are settled. Group numbers
+// start at 1. A row that a run inserts has the ID (run number, node index, counter).
+const (
+	tradesPerGroup       = 10
+	eventsPerShipment    = 5
+	rowsPerGroup         = 10 + 20 + 8 + 7 + 7*eventsPerShipment
+	groupsPerTransaction = 8
+	// minimumNewGroupCount gives a run on reused data its own open trades.
+	minimumNewGroupCount = 1250
+
+	nodeIndexShift = 36
+	runNumberShift = 48
+
+	initialBalanceCents  = 100_000_000_00
+	initialStockQuantity = 500
+)
+
+// getLoadedID returns the ID of the row of a loaded group that is in stage s.
+func getLoadedID(group int64, s stage) int64 {
+	id := group*tradesPerGroup + int64(s)
+	if s == awaitingAcceptance {
+		return 2 * id
+	}
+	return id
+}
+
+// loadData creates or reuses the tables, loads the initial rows, and fills the model and the pools.
+func (b *Benchmark) loadData(ctx context.Context) error {
+	conn, err := dialForMaintenance(ctx, b.target.listDSNs()[0])
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	if err := b.target.identifyParties(ctx); err != nil {
+		return err
+	}
+	if b.options.Workload == TPCC {
+		return b.loadTPCC(ctx, conn)
+	}
+	if err := recreateTables(conn, orderTableDefinition); err != nil {
+		return err
+	}
+	if b.options.ReuseData {
+		err = b.reuseTables(ctx, conn)
+	} else {
+		err = b.createTables(conn)
+	}
+	if err != nil {
+		return err
+	}
+	b.model.recordInitialPrices()
+	b.firstGroup = b.groupCount + 1
+	if _, err := b.synchronizeReplicas(ctx); err != nil || b.options.Workload == HotPrices {
+		return err
+	}
+	requestedCount := b.options.RowCount / rowsPerGroup
+	b.groupCount = max(requestedCount, b.groupCount+min(requestedCount, minimumNewGroupCount))
+	if err := b.loadGroups(ctx); err != nil {
+		return err
+	}
+	b.fillPools(0, 1)
+	_, err = b.synchronizeReplicas(ctx)
+	return err
+}
+
+// fillPools adds the trades of every stride-th of the newest loaded groups, starting at offset.
+func (b *Benchmark) fillPools(offset, stride int64) {
+	g := b.distributions.newGenerator(0, "")
+	for group := max(b.firstGroup, b.groupCount-poolCapacity+1) + offset; group <= b.groupCount; group += stride {
+		for s := range stageCount {
+			b.pools[s].addID(g, getLoadedID(group, s))
+		}
+	}
+}
+
+func (b *Benchmark) createTables(conn *sqlclient.Conn) error {
+	if err := recreateTables(conn, listTradeDefinitions(b.options.UseConstraints)...); err != nil {
+		return err
+	}
+	b.runNumber = 1
+	g := b.distributions.newGenerator(0, "")
+	var accounts, prices []driver.Value
+	for id := int64(1); id <= int64(b.options.AccountCount); id++ {
+		party := b.target.parties[int(id)%len(b.target.parties)].name
+		accounts = append(accounts, id, party, fmt.Sprintf("account %d", id), sqlclient.FormatCents(initialBalanceCents))
+		b.model.expected.balances[id] = initialBalanceCents
+	}
+	for id := int64(1); id <= int64(b.options.PriceCount); id++ {
+		price := priceRow{g.drawPriceCents(), initialStockQuantity}
+		prices = append(prices, id, fmt.Sprintf("product %d", id), sqlclient.FormatCents(price.cents), price.quantity)
+		b.model.expected.prices[id] = price
+	}
+	if err := insertRows(conn, defineTable("accounts", "id, party, name, balance").describeRows(accounts)); err != nil {
+		return err
+	}
+	return insertRows(conn, defineTable("prices", "id, product, unit_price, quantity").describeRows(prices))
+}
+
+// reuseTables takes the current content as the expected one, and finds unused IDs.
+func (b *Benchmark) reuseTables(ctx context.Context, conn *sqlclient.Conn) error {
+	findLargestID := func(table tableID, limit int64) (id int64, err error) {
+		query := "SELECT id FROM " + tableDefinitions[table].name + " WHERE id < ? ORDER BY id DESC LIMIT 1"
+		if _, err = conn.Query(query, func(row *sqlclient.Row) { id = row.Int(0) }, limit); err != nil {
+			err = fmt.Errorf("reuse the tables of an earlier run: %w", err)
+		}
+		return id, err
+	}
+	dsns, err := b.synchronizeReplicas(ctx)
+	if err != nil {
+		return err
+	}
+	for table := range shipmentEvents {
+		id, err := findLargestID(table, 1<<62)
+		if err != nil {
+			return err
+		}
+		b.runNumber = max(b.runNumber, id>>runNumberShift+1)
+	}
+	lastTrade, err := findLargestID(asks, 1<<runNumberShift)
+	if err != nil {
+		return err
+	}
+	b.groupCount = lastTrade / tradesPerGroup
+	b.model.expected, err = b.readContent(ctx, dsns)
+	if err != nil {
+		return err
+	}
+	if actual := b.model.expected; len(actual.prices) < b.options.PriceCount || len(actual.balances) < b.options.AccountCount {
+		return fmt.Errorf("prices=%d and accounts=%d, but the reused tables have %d and %d",
+			b.options.PriceCount, b.options.AccountCount, len(actual.prices), len(actual.balances))
+	}
+	return nil
+}
+
+// loadGroups inserts the groups from b.firstGroup to b.groupCount.
+func (b *Benchmark) loadGroups(ctx context.Context) error {
+	return b.loadInParallel(ctx, (b.groupCount-b.firstGroup)/groupsPerTransaction+1, func(index int64, party string) (tables []tableRows) {
+		first := b.firstGroup + index*groupsPerTransaction
+		for table, values := range b.generateGroups(first, min(first+groupsPerTransaction-1, b.groupCount), party) {
+			tables = append(tables, b.distributions.tables[table].describeRows(values))
+			b.model.addLoadedRows(tableID(table), tables[table])
+		}
+		return tables
+	})
+}
+
+func (b *Benchmark) generateGroups(first, last int64, party string) (rows [tableCount][]driver.Value) {
+	g := b.distributions.newGenerator(uint64(first), party)
+	g.setTime(time.Date(2022, time.January, 1, 0, 0, int(first), 0, time.UTC))
+	for id := first * tradesPerGroup; id < (last+1)*tradesPerGroup; id++ {
+		s := min(stage(id%tradesPerGroup), inTransit)
+		terms := contractTerms{askID: id}
+		askStatus := statusContracted
+		if s < awaitingShipment {
+			askStatus = statusOpen
+		}
+		rows[asks] = g.appendAsk(rows[asks], &terms, askStatus)
+		for _, terms.offerID = range []int64{2*id + 1, 2 * id} {
+			rows[offers] = g.appendOffer(rows[offers], &terms)
+		}
+		if s >= awaitingShipment {
+			status := [...]string{awaitingShipment: statusSigned, awaitingSettlement: statusShipped, inTransit: statusSettled}[s]
+			rows[contracts] = g.appendContract(rows[contracts], id, terms, status)
+		}
+		if s >= awaitingSettlement {
+			rows[shipments] = g.appendShipment(rows[shipments], id, id, terms.quantity)
+			for range eventsPerShipment {
+				rows[shipmentEvents] = g.appendShipmentEvent(rows[shipmentEvents], id)
+			}
+		}
+	}
+	return rows
+}

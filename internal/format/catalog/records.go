@@ -1,0 +1,150 @@
+package catalog
+
+import (
+	"github.com/vinterhall/vinterdb/internal/format/policy"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// Sequence is the last accepted submission of a node. Both numbers are 0 before the first.
+type Sequence struct{ Incarnation, Number uint64 }
+
+// EncodeRow returns the node's row of Sequences.
+func (sequence Sequence) EncodeRow(node proof.NodeID) Row {
+	return encodeRow(Sequences, newNumber(node), newNumber(sequence.Incarnation), newNumber(sequence.Number))
+}
+
+// ReadSequence returns the last accepted submission of node. A new incarnation must name its Incarnation
+// as the previous one.
+func ReadSequence(get Getter, node proof.NodeID) (Sequence, error) {
+	values, _, err := readRow(get, Sequences, newNumber(node))
+	return Sequence{Incarnation: values[1].Uint(), Number: values[2].Uint()}, err
+}
+
+// EncodeSlotRow returns the row of Sequences for the node's submissions from proof.FirstSlotSequence on.
+func (sequence Sequence) EncodeSlotRow(node proof.NodeID) Row {
+	return encodeRow(Sequences, newNumber(proof.FirstSlotSequence+uint64(node)), newNumber(sequence.Incarnation), newNumber(sequence.Number))
+}
+
+// ReadSlotSequence returns the last accepted of those submissions that belongs to incarnation. Its Number is 0 if there is none.
+func ReadSlotSequence(get Getter, node proof.NodeID, incarnation uint64) (Sequence, error) {
+	values, _, err := readRow(get, Sequences, newNumber(proof.FirstSlotSequence+uint64(node)))
+	if values[1].Uint() != incarnation {
+		return Sequence{Incarnation: incarnation}, err
+	}
+	return Sequence{Incarnation: incarnation, Number: values[2].Uint()}, err
+}
+
+// EncodePartyRecord returns a row of PartyRecords.
+func EncodePartyRecord(party proof.PartyID, name string, value []byte) Row {
+	return encodeRow(PartyRecords, newNumber(party), table.NewString(name), table.NewBytes(value))
+}
+
+// ReadPartyRecord returns a copy of the value of a record, or nil if there is none.
+func ReadPartyRecord(get Getter, party proof.PartyID, name string) ([]byte, error) {
+	values, isFound, err := readRow(get, PartyRecords, newNumber(party), table.NewString(name))
+	if !isFound {
+		return nil, err
+	}
+	return append([]byte{}, values[2].Text()...), nil
+}
+
+// MaxAutoIncrement is the largest AUTO_INCREMENT value.
+const MaxAutoIncrement = policy.MaxAutoIncrement
+
+// EncodeCounterRow returns a row of Counters.
+func EncodeCounterRow(id table.ID, next uint64) Row {
+	return encodeRow(Counters, newNumber(id), newNumber(next))
+}
+
+// ReadCounter returns the lowest AUTO_INCREMENT value of a table that no node has reserved or, for
+// TablesID, the next table ID.
+func ReadCounter(get Getter, id table.ID) (uint64, error) {
+	values, _, err := readRow(get, Counters, newNumber(id))
+	if id == TablesID {
+		return max(values[1].Uint(), uint64(FirstUserTableID)), err
+	}
+	return max(values[1].Uint(), 1), err
+}
+
+// EncodeVoteRow returns a row of Votes.
+func EncodeVoteRow(id table.ID, party proof.PartyID, proposal proof.Hash) Row {
+	return encodeRow(Votes, newNumber(id), newNumber(party), table.NewBytes(proposal[:]))
+}
+
+// EncodeVoteDeletion returns the deletion of a row of Votes.
+func EncodeVoteDeletion(id table.ID, party proof.PartyID) Row {
+	return encodeDeletion(Votes, newNumber(id), newNumber(party))
+}
+
+// DecodeVote decodes a row of Votes.
+func DecodeVote(data []byte) (party proof.PartyID, proposal proof.Hash, err error) {
+	values, err := decodeRow(Votes, data)
+	copy(proposal[:], values[2].Text())
+	return proof.PartyID(values[1].Uint()), proposal, err
+}
+
+// ReadVote returns the proposal on a table that party approved last, or the zero hash.
+func ReadVote(get Getter, id table.ID, party proof.PartyID) (proposal proof.Hash, err error) {
+	values, _, err := readRow(get, Votes, newNumber(id), newNumber(party))
+	copy(proposal[:], values[2].Text())
+	return proposal, err
+}
+
+// WindowLayout divides the conflict window into generations: runs of batches that leave it together.
+type WindowLayout struct {
+	// Height is the height up to which the weight of the last generation is counted.
+	Height proof.Height
+	// Generations is in ascending order and never empty.
+	Generations []WindowGeneration
+}
+
+// WindowGeneration covers the heights above BaseHeight, up to the BaseHeight of the next generation.
+type WindowGeneration struct {
+	BaseHeight proof.Height
+	Weight     uint64
+}
+
+// EncodeRow returns the only row of Window.
+func (layout WindowLayout) EncodeRow() Row {
+	encoded := canon.AppendCount(nil, len(layout.Generations))
+	for _, generation := range layout.Generations {
+		encoded = canon.AppendUvarint(canon.AppendUvarint(encoded, generation.BaseHeight), generation.Weight)
+	}
+	return encodeRow(Window, table.NewUint(0), newNumber(layout.Height), table.NewBytes(encoded))
+}
+
+// ReadWindowLayout returns the stored layout, or else one empty generation at height 0.
+func ReadWindowLayout(get Getter) (WindowLayout, error) {
+	values, isFound, err := readRow(get, Window, table.NewUint(0))
+	if !isFound {
+		return WindowLayout{Generations: make([]WindowGeneration, 1)}, err
+	}
+	reader := canon.NewReader(values[2].Bytes())
+	layout := WindowLayout{Height: proof.Height(values[1].Uint()), Generations: make([]WindowGeneration, reader.ReadCount(2))}
+	for i := range layout.Generations {
+		layout.Generations[i] = WindowGeneration{BaseHeight: proof.Height(reader.ReadUvarint()), Weight: reader.ReadUvarint()}
+	}
+	if len(layout.Generations) == 0 {
+		reader.Failf("the conflict window has no generation")
+	}
+	return layout, reader.Finish()
+}
+
+// WorkBudget is a party's leaky bucket of replay work: Used units were outstanding at Time.
+type WorkBudget struct {
+	Used uint64
+	Time proof.Timestamp
+}
+
+// EncodeRow returns the party's row of WorkBudgets.
+func (budget WorkBudget) EncodeRow(party proof.PartyID) Row {
+	return encodeRow(WorkBudgets, newNumber(party), newNumber(budget.Used), newNumber(budget.Time))
+}
+
+// ReadWorkBudget returns the budget of party. It is zero if the party has never drawn on it.
+func ReadWorkBudget(get Getter, party proof.PartyID) (WorkBudget, error) {
+	values, _, err := readRow(get, WorkBudgets, newNumber(party))
+	return WorkBudget{Used: values[1].Uint(), Time: proof.Timestamp(values[2].Uint())}, err
+}

@@ -1,0 +1,95 @@
+package governance
+
+import (
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"net"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/network/node"
+)
+
+const (
+	authorityLifetime   = 3650 * 24 * time.Hour
+	certificateLifetime = 730 * 24 * time.Hour
+	clockSkewAllowance  = time.Hour
+)
+
+func getTLSFiles(directory, nodeName string) node.TLSConfig {
+	prefix := filepath.Join(directory, nodeName)
+	return node.TLSConfig{CertificateFile: prefix + ".tls.crt", KeyFile: prefix + ".tls.key"}
+}
+
+// IssueCertificate creates or renews a node's certificate for SQL and HTTP clients in directory. It signs with
+// that directory's certificate authority, which it creates if there is none.
+func IssueCertificate(directory, nodeName string, hosts []string) error {
+	authorityFiles := node.TLSConfig{CertificateFile: filepath.Join(directory, "ca.crt"), KeyFile: filepath.Join(directory, "ca.key")}
+	if checkAbsent(authorityFiles.CertificateFile) == nil {
+		template := newCertificateTemplate("VinterDB authority "+rand.Text(), authorityLifetime)
+		template.IsCA, template.MaxPathLenZero, template.KeyUsage = true, true, x509.KeyUsageCertSign
+		if err := writeCertificate(authorityFiles, template, nil); err != nil {
+			return err
+		}
+	}
+	authority, err := tls.LoadX509KeyPair(authorityFiles.CertificateFile, authorityFiles.KeyFile)
+	if err != nil {
+		return err
+	}
+	template := newCertificateTemplate(nodeName, certificateLifetime)
+	template.KeyUsage, template.ExtKeyUsage = x509.KeyUsageDigitalSignature, []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
+	for _, host := range hosts {
+		if address := net.ParseIP(host); address != nil {
+			template.IPAddresses = append(template.IPAddresses, address)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	return writeCertificate(getTLSFiles(directory, nodeName), template, &authority)
+}
+
+func newCertificateTemplate(commonName string, lifetime time.Duration) *x509.Certificate {
+	start := time.Now().Add(-clockSkewAllowance)
+	return &x509.Certificate{Subject: pkix.Name{CommonName: commonName}, NotBefore: start, NotAfter: start.Add(lifetime), BasicConstraintsValid: true}
+}
+
+// writeCertificate self-signs if issuer is nil.
+func writeCertificate(files node.TLSConfig, template *x509.Certificate, issuer *tls.Certificate) error {
+	key, err := loadOrCreateTLSKey(files)
+	if err != nil {
+		return err
+	}
+	if issuer == nil {
+		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
+	}
+	encoded, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(vfs.Default, files.CertificateFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}))
+}
+
+// loadOrCreateTLSKey generates an ECDSA key, because browsers accept no Ed25519 certificate.
+func loadOrCreateTLSKey(files node.TLSConfig) (crypto.Signer, error) {
+	if checkAbsent(files.KeyFile) != nil {
+		existing, err := tls.LoadX509KeyPair(files.CertificateFile, files.KeyFile)
+		if err != nil {
+			return nil, err
+		}
+		return existing.PrivateKey.(crypto.Signer), nil
+	}
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	return key, node.CreateKeyFile(files.KeyFile, key)
+}

@@ -1,0 +1,251 @@
+package governance
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/base/notify"
+	"github.com/vinterhall/vinterdb/internal/network/apiclient"
+	"github.com/vinterhall/vinterdb/internal/network/logclient"
+	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// Suffixes of a key file's path during and after a rotation.
+const (
+	nextKeySuffix     = ".next"
+	previousKeySuffix = ".previous"
+)
+
+const (
+	// catchUpTimeout bounds the wait for a node to restart, or to learn of a change that the log has ordered.
+	catchUpTimeout = 30 * time.Second
+	retryInterval  = 100 * time.Millisecond
+)
+
+// retryUntilTimeout repeats attempt while its error satisfies isRetryable, and starts none after
+// catchUpTimeout. It returns the last error.
+func retryUntilTimeout(ctx context.Context, isRetryable func(error) bool, attempt func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	for {
+		if err := attempt(); err == nil || !isRetryable(err) || notify.Sleep(ctx, retryInterval) != nil {
+			return err
+		}
+	}
+}
+
+// isOutdatedStateError reports whether the log refused a change. The change was valid in the node's
+// MembershipState, so that state lacks an earlier change.
+func isOutdatedStateError(err error) bool { return errors.Is(err, logclient.ErrInvalid) }
+
+// PartyAdmin changes the nodes of one party, which needs no other party's approval.
+type PartyAdmin struct {
+	// Config describes a running node of the party.
+	Config   node.Config
+	AdminKey ed25519.PrivateKey
+}
+
+// proposeNodes returns the approved change to the party's nodes that edit makes on a copy of them.
+func (admin PartyAdmin) proposeNodes(state *MembershipState, edit func(party *proof.Party) error) (*Proposal, error) {
+	party, err := findAdministeredParty(state.Membership, admin.AdminKey)
+	if err != nil {
+		return nil, err
+	}
+	party.Nodes = slices.Clone(party.Nodes)
+	if err := edit(&party); err != nil {
+		return nil, err
+	}
+	proposal, err := NewProposal(state, proof.ConfigAction{SetPartyNodes: &proof.PartyNodes{Party: party.ID, Nodes: party.Nodes}})
+	if err != nil {
+		return nil, err
+	}
+	return proposal, proposal.Approve(admin.AdminKey)
+}
+
+func (admin PartyAdmin) submitNodes(ctx context.Context, edit func(*MembershipState, *proof.Party) error) (height proof.Height, err error) {
+	err = retryUntilTimeout(ctx, isOutdatedStateError, func() error {
+		state, err := FetchMembershipState(ctx, admin.Config)
+		if err != nil {
+			return err
+		}
+		proposal, err := admin.proposeNodes(state, func(party *proof.Party) error { return edit(state, party) })
+		if err != nil {
+			return err
+		}
+		height, err = proposal.Submit(ctx, admin.Config)
+		return err
+	})
+	return height, err
+}
+
+func findNodeIndex(party *proof.Party, name string) (int, error) {
+	index := slices.IndexFunc(party.Nodes, func(member proof.Node) bool { return member.Name == name })
+	if index < 0 {
+		return 0, fmt.Errorf("party %s has no node %q", party.Name, name)
+	}
+	return index, nil
+}
+
+// RevokeNode removes the named node, whose key is refused after the returned height.
+func (admin PartyAdmin) RevokeNode(ctx context.Context, name string) (proof.Height, error) {
+	identity, err := node.LoadIdentity(admin.Config)
+	if err != nil {
+		return 0, err
+	}
+	if identity.Self.Name == name {
+		return 0, fmt.Errorf("node %s cannot confirm its own revocation; use the configuration of another node", name)
+	}
+	return admin.submitNodes(ctx, func(_ *MembershipState, party *proof.Party) error {
+		index, err := findNodeIndex(party, name)
+		if err == nil {
+			party.Nodes = slices.Delete(party.Nodes, index, index+1)
+		}
+		return err
+	})
+}
+
+// AddNode adds a node, for example in place of a revoked one.
+func (admin PartyAdmin) AddNode(ctx context.Context, added NodeDescriptor) (proof.Height, error) {
+	if _, err := parsePort(added.Address); err != nil {
+		return 0, err
+	}
+	return admin.submitNodes(ctx, func(state *MembershipState, party *proof.Party) error {
+		party.Nodes = append(party.Nodes, added.buildNode(state.Membership.ListUnusedNodeIDs(1)[0], party.ID))
+		return nil
+	})
+}
+
+// RotateKey gives the node that Config describes a new key, and waits until the node uses it. The new
+// key is on disk before the ledger names it, so a repeated call completes an interrupted rotation.
+func (admin PartyAdmin) RotateKey(ctx context.Context) (proof.PublicKey, error) {
+	config := admin.Config
+	nextKey, err := node.LoadKeyFile(config.KeyFile + nextKeySuffix)
+	if errors.Is(err, fs.ErrNotExist) {
+		nextKey, err = node.GenerateKeyFile(config.KeyFile + nextKeySuffix)
+	}
+	if err == nil {
+		err = durable.SyncDirectory(vfs.Default, filepath.Dir(config.KeyFile))
+	}
+	if err == nil {
+		err = retryUntilTimeout(ctx, isOutdatedStateError, func() error { return admin.registerNextKey(ctx, nextKey) })
+	}
+	if err == nil {
+		err = node.EmbedMembership(config.KeyFile+nextKeySuffix, config.GetMembershipPath())
+	}
+	if err == nil {
+		err = promoteNextKey(config.KeyFile)
+	}
+	if err != nil {
+		return proof.PublicKey{}, err
+	}
+	if err := apiclient.CallOwnNode(ctx, config, http.MethodPost, "/v1/restart", nil, nil); err != nil {
+		return proof.PublicKey{}, fmt.Errorf("the key is rotated, but the node must be restarted by hand: %w", err)
+	}
+	publicKey := proof.GetPublicKey(nextKey)
+	err = retryUntilTimeout(ctx, func(error) bool { return true }, func() error { return checkRotationComplete(ctx, config, publicKey) })
+	if err != nil {
+		return proof.PublicKey{}, fmt.Errorf("the key is rotated, but the node has not resumed after its restart: %w", err)
+	}
+	return publicKey, nil
+}
+
+// checkRotationComplete succeeds once the node's ledger names publicKey and, on a replica node, SQL is served.
+// A verifier need not be ready, because its replay may be far behind.
+func checkRotationComplete(ctx context.Context, config node.Config, publicKey proof.PublicKey) error {
+	state, err := FetchMembershipState(ctx, config)
+	if err != nil {
+		return err
+	}
+	self, found := state.Membership.FindNodeByKey(publicKey)
+	if !found {
+		return fmt.Errorf("its ledger at height=%d lacks key=%s", state.Head.Height, publicKey)
+	}
+	if self.Role != proof.RoleReplica {
+		return nil
+	}
+	var status node.Status
+	if err := apiclient.CallOwnNode(ctx, config, http.MethodGet, "/v1/status", nil, &status); err != nil || status.Ready {
+		return err
+	}
+	return fmt.Errorf("node %s is not ready: %s", self.Name, status.Detail)
+}
+
+// registerNextKey puts nextKey in the ledger and then in the node's membership file, unless it is there.
+func (admin PartyAdmin) registerNextKey(ctx context.Context, nextKey ed25519.PrivateKey) error {
+	config, nextPublicKey := admin.Config, proof.GetPublicKey(nextKey)
+	nextConfig := config
+	nextConfig.KeyFile, nextConfig.MembershipFile = config.KeyFile+nextKeySuffix, config.GetMembershipPath()
+	if _, err := node.LoadIdentity(nextConfig); err == nil {
+		return nil
+	}
+	identity, err := node.LoadIdentity(config)
+	if err != nil {
+		return err
+	}
+	state, err := FetchMembershipState(ctx, config)
+	if err != nil {
+		return err
+	}
+	if _, isOrdered := state.Membership.FindNodeByKey(nextPublicKey); isOrdered {
+		return ReplaceDocument(config.GetMembershipPath(), node.NewMembershipFile(state.Changes))
+	}
+	if identity.Self.Role == proof.RoleVerifier {
+		if err := checkPreviousKeyUnused(ctx, config, state); err != nil {
+			return err
+		}
+	}
+	proposal, err := admin.proposeNodes(state, func(party *proof.Party) error {
+		index, err := findNodeIndex(party, identity.Self.Name)
+		if err == nil {
+			party.Nodes[index].PublicKey = nextPublicKey
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if _, err := proposal.sendToLog(ctx, config, identity.PrivateKey, nextKey); err != nil {
+		return err
+	}
+	return proposal.Install(config)
+}
+
+// checkPreviousKeyUnused protects the one earlier key that a verifier keeps: it signs the intervals up
+// to a rotation with the key of that time.
+func checkPreviousKeyUnused(ctx context.Context, config node.Config, state *MembershipState) error {
+	if checkAbsent(config.KeyFile+previousKeySuffix) == nil {
+		return nil
+	}
+	var status node.Status
+	if err := apiclient.CallOwnNode(ctx, config, http.MethodGet, "/v1/status", nil, &status); err != nil {
+		return err
+	}
+	if status.CountersignedHeight < state.LastChangeHeight {
+		return fmt.Errorf("the verifier has countersigned height=%d and may need its previous key up to height=%d; retry when it has caught up",
+			status.CountersignedHeight, state.LastChangeHeight)
+	}
+	return nil
+}
+
+// promoteNextKey moves the key at path to its previous name and the next key to path.
+func promoteNextKey(path string) error {
+	if err := os.Rename(path, path+previousKeySuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := os.Rename(path+nextKeySuffix, path); err != nil {
+		return err
+	}
+	return durable.SyncDirectory(vfs.Default, filepath.Dir(path))
+}

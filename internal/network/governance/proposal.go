@@ -1,0 +1,154 @@
+package governance
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/network/apiclient"
+	"github.com/vinterhall/vinterdb/internal/network/logclient"
+	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/transport"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+const (
+	proposalType  = "proposal"
+	submitTimeout = 30 * time.Second
+)
+
+// Proposal is a configuration change on its way from party to party. It carries the earlier changes,
+// so that it can be checked and approved offline with the genesis file alone.
+type Proposal struct {
+	DocumentHeader
+	NetworkID proof.Hash            `json:"network_id"`
+	Change    proof.ConfigChange    `json:"change"`
+	History   []*proof.ConfigChange `json:"history,omitempty"`
+
+	// membership results from History.
+	membership *proof.Membership
+}
+
+// NewProposal returns an unapproved proposal, or an error if action is invalid in state.
+func NewProposal(state *MembershipState, action proof.ConfigAction) (*Proposal, error) {
+	change, err := state.Membership.Propose(action)
+	if err != nil {
+		return nil, err
+	}
+	return &Proposal{DocumentHeader{proposalType, change.Action.GetFormatVersion()}, state.Membership.NetworkID, *change, state.Changes, state.Membership}, nil
+}
+
+// LoadProposal reads one or more copies of a proposal, verifies them, and merges their approvals.
+func LoadProposal(genesisPath string, paths ...string) (merged *Proposal, _ error) {
+	genesis, err := proof.LoadGenesis(genesisPath)
+	if err != nil {
+		return nil, err
+	}
+	for _, path := range paths {
+		proposal := new(Proposal)
+		if err := loadDocument(path, proposalType, proposal); err != nil {
+			return nil, err
+		}
+		if err := proposal.verify(genesis); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		if merged == nil {
+			merged = proposal
+		} else if proposal.Change.ProposalHash() != merged.Change.ProposalHash() {
+			return nil, fmt.Errorf("%s and %s are different proposals", paths[0], path)
+		}
+		for _, approval := range proposal.Change.Approvals {
+			merged.Change.AddApproval(approval)
+		}
+	}
+	return merged, nil
+}
+
+func (proposal *Proposal) verify(genesis *proof.Genesis) (err error) {
+	if expected := genesis.NetworkID(); proposal.NetworkID != expected {
+		return proof.NewInvalidError("the proposal belongs to another network: expected network_id=%s, actual %s", expected, proposal.NetworkID)
+	}
+	proposal.membership, err = node.ApplyChanges(genesis, proposal.History)
+	if err != nil {
+		return err
+	}
+	if _, err := proposal.membership.Preview(&proposal.Change); err != nil {
+		return err
+	}
+	return proposal.membership.VerifyApprovals(&proposal.Change)
+}
+
+// Approve adds the approval of the party whose administration key is adminKey.
+func (proposal *Proposal) Approve(adminKey ed25519.PrivateKey) error {
+	party, err := findAdministeredParty(proposal.membership, adminKey)
+	if err != nil {
+		return err
+	}
+	proposal.Change.Approve(proposal.NetworkID, party.ID, adminKey)
+	return proposal.membership.VerifyApprovals(&proposal.Change)
+}
+
+func findAdministeredParty(membership *proof.Membership, adminKey ed25519.PrivateKey) (proof.Party, error) {
+	publicKey := proof.GetPublicKey(adminKey)
+	index := slices.IndexFunc(membership.Parties, func(party proof.Party) bool { return party.AdminKey == publicKey })
+	if index < 0 {
+		return proof.Party{}, fmt.Errorf("public key %s is not the administration key of a party", publicKey)
+	}
+	return membership.Parties[index], nil
+}
+
+// Submit has an approved proposal ordered, on behalf of the running node that config describes, and
+// returns the height of its batch. It is idempotent. A fork recovery goes to that node instead of the
+// log, and the parties pass it on among themselves.
+func (proposal *Proposal) Submit(ctx context.Context, config node.Config) (proof.Height, error) {
+	if _, err := proposal.membership.Apply(&proposal.Change); err != nil {
+		return 0, err
+	}
+	if recovery := proposal.Change.Action.RecoverFork; recovery != nil {
+		return recovery.SurvivingHeight + 1, apiclient.CallOwnNode(ctx, config, http.MethodPost, "/v1/fork-recovery", &proposal.Change, nil)
+	}
+	nodeKey, err := node.LoadKeyFile(config.KeyFile)
+	if err != nil {
+		return 0, err
+	}
+	return proposal.sendToLog(ctx, config, nodeKey)
+}
+
+// sendToLog connects with each of nodeKeys and returns the first final answer. A key rotation needs
+// the old key to deliver the change and the new one to confirm it if the answer is lost.
+func (proposal *Proposal) sendToLog(ctx context.Context, config node.Config, nodeKeys ...ed25519.PrivateKey) (proof.Height, error) {
+	var endpoints []*transport.Endpoint
+	for _, nodeKey := range nodeKeys {
+		identity := node.Identity{InitialMembership: proposal.membership, PrivateKey: nodeKey}
+		endpoint, err := identity.NewEndpoint(config, nil)
+		if err != nil {
+			return 0, err
+		}
+		endpoints = append(endpoints, endpoint)
+	}
+	ctx, cancel := context.WithTimeout(ctx, submitTimeout)
+	defer cancel()
+	if version := proposal.Change.Action.ActivateFormat; version != nil {
+		// The log leader checks this too, unless it runs an earlier release.
+		if err := node.CheckFormatSupport(ctx, endpoints[0], *version); err != nil {
+			return 0, err
+		}
+	}
+	height, err := logclient.ProposeConfigChange(ctx, &proposal.Change, endpoints...)
+	if err != nil && ctx.Err() != nil {
+		err = fmt.Errorf("%w; the change may have been ordered, and repeating the command is safe", err)
+	}
+	return height, err
+}
+
+// Install writes the membership after an approved proposal to where the node that config describes
+// reads it. A node that the proposal adds needs this to start.
+func (proposal *Proposal) Install(config node.Config) error {
+	if _, err := proposal.membership.Apply(&proposal.Change); err != nil {
+		return err
+	}
+	return ReplaceDocument(config.GetMembershipPath(), node.NewMembershipFile(append(slices.Clip(proposal.History), &proposal.Change)))
+}

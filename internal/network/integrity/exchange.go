@@ -1,0 +1,140 @@
+package integrity
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/vinterhall/vinterdb/internal/storage/ledger"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
+)
+
+// A notice is one of these bytes and then JSON.
+const (
+	noticeEvidence byte = 1 // a proof.Evidence
+	noticeRecovery byte = 2 // the proof.KeyChanges that end with a fork recovery
+
+	maxNoticesPerReport = 4
+	maxDocumentBytes    = 16 << 20
+	// These bound the parsing and logging that one party can cause. Honest notices are a few KiB, once per connection.
+	noticeBytesPerSecond = 256 << 10
+	noticeOverheadBytes  = 32 << 10
+)
+
+// Report is what a party node tells a peer about its view of the log.
+type Report struct {
+	// Checkpoint is the sender's newest one, or nil. The sender may still be fetching its batches, so
+	// peers can expose a fork before a long catch-up ends.
+	Checkpoint *proof.Checkpoint
+	notices    [][]byte
+}
+
+// Append appends the encoding of the report.
+func (report Report) Append(buffer []byte) []byte {
+	buffer = canon.AppendCount(ledger.AppendOptionalCheckpoint(buffer, report.Checkpoint), len(report.notices))
+	for _, notice := range report.notices {
+		buffer = canon.AppendBytes(buffer, notice)
+	}
+	return buffer
+}
+
+// ReadReport is the inverse of Report.Append.
+func ReadReport(reader *canon.Reader) Report {
+	report := Report{Checkpoint: ledger.ReadOptionalCheckpoint(reader)}
+	for index := range reader.ReadCount(2) {
+		notice := reader.ReadBytes()
+		if index == maxNoticesPerReport || len(notice) == 0 || len(notice) > maxDocumentBytes {
+			reader.Failf("notice %d has %d bytes, expected at most %d notices of 1 to %d bytes", index, len(notice), maxNoticesPerReport, maxDocumentBytes)
+			break
+		}
+		report.notices = append(report.notices, notice)
+	}
+	return report
+}
+
+// Reporter builds the reports for one connection, and sends each notice on it once. It is not safe
+// for concurrent use.
+type Reporter struct {
+	detector        *ForkDetector
+	sentCheckpoint  *proof.Checkpoint
+	sentNoticeCount int
+}
+
+// NewReporter returns the Reporter of a new connection.
+func (detector *ForkDetector) NewReporter() *Reporter { return &Reporter{detector: detector} }
+
+func (reporter *Reporter) listUnsentNotices() [][]byte {
+	reporter.detector.mutex.Lock()
+	defer reporter.detector.mutex.Unlock()
+	return reporter.detector.notices[reporter.sentNoticeCount:]
+}
+
+// HasChanges reports whether the next report would tell the peer something new.
+func (reporter *Reporter) HasChanges() bool {
+	return reporter.detector.store.NewestCheckpoint() != reporter.sentCheckpoint || len(reporter.listUnsentNotices()) > 0
+}
+
+// BuildReport returns the next report, which the caller must send.
+func (reporter *Reporter) BuildReport() Report {
+	notices := reporter.listUnsentNotices()
+	notices = notices[:min(len(notices), maxNoticesPerReport)]
+	reporter.sentNoticeCount += len(notices)
+	reporter.sentCheckpoint = reporter.detector.store.NewestCheckpoint()
+	return Report{reporter.sentCheckpoint, notices}
+}
+
+// addNotice requires detector.mutex.
+func (detector *ForkDetector) addNotice(kind byte, content []byte) {
+	if len(content) < maxDocumentBytes {
+		detector.notices = append(detector.notices, append([]byte{kind}, content...))
+	}
+	detector.changes.Broadcast()
+}
+
+// AcceptReport verifies and acts on the notices of a peer's report, and compares its checkpoint with
+// the ledger. It reports whether that checkpoint is too high to compare; an honest peer then makes
+// the comparison when it gets this node's report.
+func (detector *ForkDetector) AcceptReport(peer proof.Node, report Report) (isAhead bool) {
+	for _, notice := range report.notices {
+		limiter, _ := detector.noticeLimiters.LoadOrStore(peer.Party, rate.NewLimiter(noticeBytesPerSecond, 2*maxDocumentBytes))
+		if !limiter.(*rate.Limiter).AllowN(time.Now(), len(notice)+noticeOverheadBytes) {
+			continue
+		}
+		if err := detector.acceptNotice(notice[0], notice[1:]); err != nil {
+			detector.runtime.Logger.Warn("refused a notice", "peer", peer.Name, "error", err)
+		}
+	}
+	return report.Checkpoint != nil && detector.CheckCheckpoint(report.Checkpoint)
+}
+
+// CheckCheckpoint raises an alarm if an unverified checkpoint proves a fork. It reports whether the
+// checkpoint is above the ledger's and so cannot be compared yet.
+func (detector *ForkDetector) CheckCheckpoint(checkpoint *proof.Checkpoint) (isAhead bool) {
+	evidence, err := detector.store.CompareCheckpoint(checkpoint)
+	if evidence != nil {
+		detector.ReportEvidence(evidence)
+	}
+	return checkpoint.Height > 0 && errors.Is(err, ledger.ErrNotFound)
+}
+
+func (detector *ForkDetector) acceptNotice(kind byte, content []byte) error {
+	switch kind {
+	case noticeEvidence:
+		evidence, err := proof.ParseDocument[proof.Evidence](content)
+		if err == nil {
+			_, err = detector.AcceptEvidence(evidence)
+		}
+		return err
+	case noticeRecovery:
+		var changes proof.KeyChanges
+		if err := json.Unmarshal(content, &changes); err != nil {
+			return err
+		}
+		return detector.acceptRecoveryChain(changes)
+	}
+	return fmt.Errorf("unknown notice kind=%d", kind)
+}

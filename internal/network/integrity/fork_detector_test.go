@@ -1,0 +1,87 @@
+package integrity
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/transport"
+	"github.com/vinterhall/vinterdb/internal/storage/ledger/ledgertest"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
+	"github.com/vinterhall/vinterdb/proof/prooftest"
+)
+
+// newTestForkDetector returns the detector of a ledger whose batchCount batches each hold body.
+func newTestForkDetector(t testing.TB, body string, batchCount int) *ForkDetector {
+	store, logger := ledgertest.OpenStore(t, prooftest.NewGenesis(3, 1, 1)), slog.New(slog.DiscardHandler)
+	for range batchCount {
+		ledgertest.CommitBatch(t, store, nil, []byte(body))
+	}
+	endpoint, err := transport.NewEndpoint(transport.Options{PrivateKey: prooftest.DeriveKey("party1-verifier"), Membership: store.Membership().Latest()})
+	require.NoError(t, err)
+	alarms, err := node.OpenAlarmStore(vfs.NewMem(), "/alarms", logger, time.Now)
+	require.NoError(t, err)
+	return &ForkDetector{runtime: &node.Runtime{Endpoint: endpoint, Alarms: alarms, Logger: logger}, store: store, trust: store.Membership().NewTrust()}
+}
+
+func TestForkStopsWritesOnBothBranchesDespiteAcknowledgement(t *testing.T) {
+	longer, shorter := newTestForkDetector(t, "one", 5), newTestForkDetector(t, "other", 3)
+	require.True(t, shorter.AcceptReport(proof.Node{}, longer.NewReporter().BuildReport()))
+	require.False(t, shorter.IsForked())
+	for range 2 {
+		longer.AcceptReport(proof.Node{}, shorter.NewReporter().BuildReport())
+		shorter.AcceptReport(proof.Node{}, longer.NewReporter().BuildReport())
+	}
+	for _, detector := range []*ForkDetector{longer, shorter} {
+		alarms := detector.runtime.Alarms.List()
+		require.Len(t, alarms, 1)
+		require.Len(t, detector.notices, 1)
+		require.NoError(t, detector.runtime.Alarms.Acknowledge(alarms[0].ID))
+		require.True(t, detector.IsForked())
+	}
+}
+
+func TestForkUnderRetiredKeysOnlyRaisesAnAlarm(t *testing.T) {
+	for _, isRetirementKnown := range []bool{true, false} {
+		detector, foreign := newTestForkDetector(t, "one", 5), newTestForkDetector(t, "other", 3).store.Checkpoint()
+		if !isRetirementKnown {
+			detector.CheckCheckpoint(foreign)
+			require.True(t, detector.IsForked(), "a node that is catching up still takes the keys as current")
+		}
+		replacement := proof.LogNodeReplacement{Removed: 1, Added: prooftest.NewNode(99, "log2", proof.RoleLog, 0)}
+		change, err := prooftest.ApproveAction(detector.store.Membership().Latest(), proof.ConfigAction{ReplaceLogNode: &replacement})
+		require.NoError(t, err)
+		ledgertest.CommitBatch(t, detector.store, change)
+		detector.runtime.Endpoint.SetMembership(detector.store.Membership().Latest())
+		if isRetirementKnown {
+			detector.CheckCheckpoint(foreign)
+			require.Equal(t, node.AlarmRetiredKeyFork, detector.runtime.Alarms.List()[0].Kind)
+		}
+		require.False(t, detector.IsForked())
+	}
+}
+
+// Without the log's keys, no report raises an alarm, stops writes or starts a recovery.
+func FuzzAcceptReport(f *testing.F) {
+	detector := newTestForkDetector(f, "one", 5)
+	forged := *detector.store.Checkpoint()
+	forged.Root[0] ^= 1
+	f.Add(Report{Checkpoint: detector.store.Checkpoint()}.Append(nil))
+	f.Add(Report{&forged, [][]byte{
+		append([]byte{noticeEvidence}, `{"type":"evidence","version":1,"fork":{}}`...),
+		append([]byte{noticeRecovery}, `[{"epoch":1,"sequence":1,"action":{"recover_fork":{"surviving_height":1}}}]`...),
+	}}.Append(nil))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		reader := canon.NewReader(payload)
+		if report := ReadReport(&reader); reader.Finish() == nil {
+			detector.AcceptReport(proof.Node{}, report)
+		}
+		require.Empty(t, detector.runtime.Alarms.List())
+		require.False(t, detector.IsForked() || detector.isRestartRequired)
+	})
+}

@@ -1,0 +1,68 @@
+package integrity
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+
+	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+func (detector *ForkDetector) registerEndpoints() {
+	detector.runtime.HandleHTTP("POST /v1/evidence", node.ScopeAudit, NewDocumentHandler(func(content []byte) (any, error) {
+		evidence, err := proof.ParseDocument[proof.Evidence](content)
+		if err != nil {
+			return nil, err
+		}
+		return detector.AcceptEvidence(evidence)
+	}))
+	detector.runtime.HandleHTTP("POST /v1/fork-recovery", node.ScopeAdmin, NewDocumentHandler(func(content []byte) (any, error) {
+		var change proof.ConfigChange
+		if err := proof.UnmarshalStrict(content, &change); err != nil {
+			return nil, err
+		}
+		return map[string]proof.Epoch{"epoch": change.Epoch + 1}, detector.AcceptRecovery(&change)
+	}))
+	detector.runtime.HandleHTTP("GET /v1/branches", node.ScopeStatus, http.HandlerFunc(detector.serveBranches))
+	detector.runtime.HandleHTTP("GET /v1/branches/{id}/transactions", node.ScopeAdmin, http.HandlerFunc(detector.serveBranches))
+}
+
+// NewDocumentHandler returns a handler that passes the request body, up to 16 MiB, to process and
+// replies with its result as JSON, or with status 400 and its error.
+func NewDocumentHandler(process func(content []byte) (any, error)) http.Handler {
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		var result any
+		content, err := io.ReadAll(http.MaxBytesReader(response, request.Body, maxDocumentBytes))
+		if err == nil {
+			result, err = process(content)
+		}
+		if err != nil {
+			node.WriteError(response, http.StatusBadRequest, err)
+			return
+		}
+		node.WriteJSON(response, http.StatusOK, result)
+	})
+}
+
+// serveBranches replies with the list of branches, or with one JSON line per transaction of one branch.
+func (detector *ForkDetector) serveBranches(response http.ResponseWriter, request *http.Request) {
+	branches, err := detector.ListBranches()
+	switch id := request.PathValue("id"); {
+	case err != nil:
+		node.WriteError(response, http.StatusInternalServerError, err)
+	case id == "":
+		node.WriteJSON(response, http.StatusOK, branches)
+	case !slices.ContainsFunc(branches, func(branch Branch) bool { return branch.ID == id }):
+		node.WriteError(response, http.StatusNotFound, fmt.Errorf("this node has no abandoned branch with id=%q", id))
+	default:
+		response.Header().Set("Content-Type", "application/x-ndjson")
+		encoder := json.NewEncoder(response)
+		if err := detector.visitBranchTransactions(id, func(transaction BranchTransaction) error { return encoder.Encode(transaction) }); err != nil {
+			detector.runtime.Logger.Warn("list the transactions of a branch", "error", err)
+			panic(http.ErrAbortHandler) // The client must not take a partial list for a complete one.
+		}
+	}
+}

@@ -1,0 +1,50 @@
+package node
+
+import (
+	"context"
+	"net/url"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vinterhall/vinterdb/internal/base/notify"
+	"github.com/vinterhall/vinterdb/internal/storage/archive"
+)
+
+const archiveDirectoryName = "archive"
+
+func (storage *StorageConfig) getArchiveURL() string {
+	if storage.ArchiveURL != "" || storage.ArchiveDirectory == "" {
+		return storage.ArchiveURL
+	}
+	return (&url.URL{Scheme: "file", Path: storage.ArchiveDirectory}).String()
+}
+
+// NewArchive returns the archive of the configured data directory.
+func (config *Config) NewArchive(fileSystem vfs.FS) (*archive.Archive, error) {
+	directory := fileSystem.PathJoin(config.DataDirectory, archiveDirectoryName)
+	return archive.New(archive.Options{FS: fileSystem, Directory: directory, URL: config.Storage.getArchiveURL()})
+}
+
+// MaintainArchive uploads sealed files until ctx ends. A failure only delays that, so it is logged and exported as a metric.
+// No directory with sealed files may be renamed meanwhile.
+func (runtime *Runtime) MaintainArchive(ctx context.Context) error {
+	const cleanupInterval = 24 * time.Hour
+	runtime.RegisterGauge("archive_failing", "1 while sealed history cannot be moved to the archive.", func() float64 { return convertBool(runtime.Archive.IsFailing()) })
+	for cleanupTime := (time.Time{}); ; {
+		if err := notify.Sleep(ctx, runtime.Retention.ChoosePassInterval()); err != nil {
+			return err
+		}
+		if time.Since(cleanupTime) > cleanupInterval {
+			cleanupTime = time.Now()
+			if err := runtime.Archive.RemoveUnusedObjects(runtime.Config.DataDirectory); err != nil {
+				runtime.Logger.Warn("remove unused archive objects", "error", err)
+			}
+		}
+		runtime.Archive.ClearCache() // Otherwise the scrub of a small archive would never read it.
+		wasFailing := runtime.Archive.IsFailing()
+		if err := runtime.Archive.Upload(ctx); err != nil && !wasFailing && ctx.Err() == nil {
+			runtime.Logger.Error("sealed history stays on the local disk", "error", explainReadOnlyPath(err))
+		}
+	}
+}

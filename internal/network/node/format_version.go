@@ -1,0 +1,97 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/base/notify"
+	"github.com/vinterhall/vinterdb/internal/network/transport"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+const (
+	// formatWarningDelay lets a starting role load its ledger, which may have activated a later version.
+	formatWarningDelay  = 5 * time.Second
+	formatWarningPeriod = time.Hour
+)
+
+func getFormatWarning(membership *proof.Membership) string {
+	if membership.Rules().ContainsDishonestParty() {
+		return ""
+	}
+	return fmt.Sprintf("format version %d does not contain a dishonest party, which can stall every node or fill its disk; "+
+		"upgrade all nodes, then propose activate-format %d", membership.FormatVersion, proof.FormatVersion)
+}
+
+func (runtime *Runtime) logFormatWarnings(ctx context.Context) {
+	for delay := formatWarningDelay; notify.Sleep(ctx, delay) == nil; delay = formatWarningPeriod {
+		if warning := getFormatWarning(runtime.Endpoint.Membership()); warning != "" {
+			runtime.Logger.Warn(warning)
+		}
+	}
+}
+
+// CheckFormatSupport asks every node for its supported format version. It returns an error unless the network would
+// keep ordering and countersigning under version: this release, a majority of the log nodes and a quorum of the
+// parties support it. A party does if, of its replica nodes and of its verifiers, more than half do.
+func CheckFormatSupport(ctx context.Context, endpoint *transport.Endpoint, version uint32) error {
+	return checkFormatSupport(endpoint.Membership(), version, func(peer proof.Node) (PeerStatus, error) {
+		return fetchPeerStatus(ctx, endpoint, peer)
+	})
+}
+
+// CheckFormatSupport is the function of that name, without a connection to this node itself.
+func (runtime *Runtime) CheckFormatSupport(ctx context.Context, version uint32) error {
+	return checkFormatSupport(runtime.Endpoint.Membership(), version, func(peer proof.Node) (PeerStatus, error) {
+		return runtime.FetchPeerStatus(ctx, peer)
+	})
+}
+
+func checkFormatSupport(membership *proof.Membership, version uint32, fetchStatus func(proof.Node) (PeerStatus, error)) error {
+	if err := proof.CheckVersion("the proposed format", version); err != nil {
+		return err
+	}
+	nodes := slices.Collect(membership.Nodes())
+	problems := make([]string, len(nodes))
+	var requests sync.WaitGroup
+	for index, peer := range nodes {
+		requests.Go(func() {
+			if status, err := fetchStatus(peer); err != nil {
+				problems[index] = peer.Name + " is unreachable"
+			} else if status.SupportedFormatVersion < version {
+				problems[index] = peer.Name + " needs an upgrade"
+			}
+		})
+	}
+	requests.Wait()
+
+	type nodeGroup struct {
+		party proof.PartyID
+		role  proof.Role
+	}
+	// surpluses holds the supporting minus the other nodes of each group.
+	surpluses := map[nodeGroup]int{}
+	for index, peer := range nodes {
+		if group := (nodeGroup{peer.Party, peer.Role}); problems[index] == "" {
+			surpluses[group]++
+		} else {
+			surpluses[group]--
+		}
+	}
+	partyCount := 0
+	for _, party := range membership.Parties {
+		replicaSurplus, hasReplicas := surpluses[nodeGroup{party.ID, proof.RoleReplica}]
+		if surpluses[nodeGroup{party.ID, proof.RoleVerifier}] > 0 && (replicaSurplus > 0 || !hasReplicas) {
+			partyCount++
+		}
+	}
+	if surpluses[nodeGroup{role: proof.RoleLog}] > 0 && partyCount >= membership.Quorum() {
+		return nil
+	}
+	return fmt.Errorf("format version %d needs the support of a majority of the log nodes and of %d parties, and has that of %d parties: %.2000s",
+		version, membership.Quorum(), partyCount, strings.Join(slices.DeleteFunc(problems, func(problem string) bool { return problem == "" }), ", "))
+}

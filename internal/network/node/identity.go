@@ -1,0 +1,165 @@
+package node
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/vinterhall/vinterdb/internal/base/signature"
+	"github.com/vinterhall/vinterdb/internal/network/transport"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+const (
+	membershipFileType  = "membership"
+	membershipBlockType = "VINTERDB MEMBERSHIP"
+)
+
+// MembershipFile lists a network's configuration changes in ledger order. Each change carries its
+// approvals, so the file needs no trust beyond the genesis file.
+type MembershipFile struct {
+	Type    string                `json:"type"`
+	Version uint32                `json:"version"`
+	Changes []*proof.ConfigChange `json:"changes"`
+}
+
+// NewMembershipFile returns the file that holds changes.
+func NewMembershipFile(changes []*proof.ConfigChange) MembershipFile {
+	file := MembershipFile{Type: membershipFileType, Version: 1, Changes: changes}
+	for _, change := range changes {
+		file.Version = max(file.Version, change.Action.GetFormatVersion())
+	}
+	return file
+}
+
+// LoadMembership returns the membership after the changes in the MembershipFile at path, or the one
+// of genesis if path is empty.
+func LoadMembership(genesis *proof.Genesis, path string) (*proof.Membership, error) {
+	if path == "" {
+		return proof.NewMembership(genesis)
+	}
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return parseMembership(genesis, path, content)
+}
+
+func parseMembership(genesis *proof.Genesis, path string, content []byte) (*proof.Membership, error) {
+	var file MembershipFile
+	if err := json.Unmarshal(content, &file); err != nil {
+		return nil, fmt.Errorf("membership file %s: %w", path, err)
+	}
+	if file.Type != membershipFileType {
+		return nil, fmt.Errorf("membership file %s: type=%q, expected %q", path, file.Type, membershipFileType)
+	}
+	if err := proof.CheckVersion("membership file "+path, file.Version); err != nil {
+		return nil, err
+	}
+	membership, err := ApplyChanges(genesis, file.Changes)
+	if err != nil {
+		return nil, fmt.Errorf("membership file %s: %w", path, err)
+	}
+	return membership, nil
+}
+
+// ApplyChanges verifies changes, which are in ledger order, and returns the membership after them.
+func ApplyChanges(genesis *proof.Genesis, changes []*proof.ConfigChange) (*proof.Membership, error) {
+	membership, err := proof.NewMembership(genesis)
+	if err != nil {
+		return nil, err
+	}
+	for index, change := range changes {
+		if change == nil {
+			return nil, fmt.Errorf("change %d is null", index)
+		}
+		if membership, err = membership.Apply(change); err != nil {
+			return nil, fmt.Errorf("change %d: %w", index, err)
+		}
+	}
+	return membership, nil
+}
+
+// Identity is a node's key and its entry in the network.
+type Identity struct {
+	Genesis *proof.Genesis
+	// InitialMembership results from the genesis and membership files. The ledger may hold a newer one.
+	InitialMembership *proof.Membership
+	PrivateKey        ed25519.PrivateKey
+	Self              proof.Node
+	// PartyName is empty for a log node.
+	PartyName string
+}
+
+// LoadIdentity reads the genesis, membership and key files that config names.
+func LoadIdentity(config Config) (identity Identity, err error) {
+	identity.Genesis, err = proof.LoadGenesis(config.GenesisFile)
+	if err != nil {
+		return Identity{}, err
+	}
+	identity.Genesis.SignatureVerifier = new(signature.Verifier)
+	identity.InitialMembership, err = loadInitialMembership(identity.Genesis, config)
+	if err != nil {
+		return Identity{}, err
+	}
+	identity.PrivateKey, err = LoadKeyFile(config.KeyFile)
+	if err != nil {
+		return Identity{}, err
+	}
+	publicKey := proof.PublicKey(identity.PrivateKey.Public().(ed25519.PublicKey))
+	self, found := identity.InitialMembership.FindNodeByKey(publicKey)
+	if !found {
+		return Identity{}, fmt.Errorf("key_file=%s: no node has the public key %x: either it is retired, so use the node's current key, "+
+			"or it was added after genesis and needs membership_file", config.KeyFile, publicKey[:])
+	}
+	party, _ := identity.InitialMembership.FindParty(self.Party)
+	identity.Self, identity.PartyName = self, party.Name
+	return identity, nil
+}
+
+// loadInitialMembership uses the first that exists of the membership file, its copy in the key file, and genesis.
+func loadInitialMembership(genesis *proof.Genesis, config Config) (*proof.Membership, error) {
+	if _, err := os.Stat(config.GetMembershipPath()); !errors.Is(err, os.ErrNotExist) || config.MembershipFile != "" {
+		return LoadMembership(genesis, config.GetMembershipPath())
+	}
+	content, err := readPrivateFile(config.KeyFile)
+	if err != nil {
+		return nil, err
+	}
+	_, remainder := pem.Decode(content)
+	if block, _ := pem.Decode(remainder); block != nil && block.Type == membershipBlockType {
+		return parseMembership(genesis, config.KeyFile, block.Bytes)
+	}
+	return proof.NewMembership(genesis)
+}
+
+// EmbedMembership atomically stores a copy of a membership file after the key at keyPath, so that a backup of
+// that one file can start the node. The caller syncs the directory.
+func EmbedMembership(keyPath, membershipPath string) error {
+	content, keyErr := readPrivateFile(keyPath)
+	membership, membershipErr := os.ReadFile(membershipPath)
+	temporaryPath := keyPath + ".tmp"
+	if err := errors.Join(keyErr, membershipErr); err != nil {
+		return err
+	}
+	if err := os.Remove(temporaryPath); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	_, remainder := pem.Decode(content)
+	content = append(content[:len(content)-len(remainder)], pem.EncodeToMemory(&pem.Block{Type: membershipBlockType, Bytes: membership})...)
+	if err := createPrivateFile(temporaryPath, content); err != nil {
+		return err
+	}
+	return os.Rename(temporaryPath, keyPath)
+}
+
+// NewEndpoint returns an endpoint that connects as this node. logger may be nil.
+func (identity *Identity) NewEndpoint(config Config, logger *slog.Logger) (*transport.Endpoint, error) {
+	return transport.NewEndpoint(transport.Options{
+		PrivateKey: identity.PrivateKey, Membership: identity.InitialMembership, PeerAddresses: config.PeerAddresses, Logger: logger,
+	})
+}

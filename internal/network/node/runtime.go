@@ -1,0 +1,258 @@
+// Package node holds what every role needs: configuration, keys, the peer endpoint, the HTTP server,
+// metrics and alarms.
+package node
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strconv"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
+	"github.com/vinterhall/vinterdb/internal/network/committrace"
+	"github.com/vinterhall/vinterdb/internal/network/transport"
+	"github.com/vinterhall/vinterdb/internal/storage/archive"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// ErrRestart, returned by a role, makes Run start the role again with a new Runtime. A role uses it
+// after it has replaced its storage, for example with a snapshot.
+var ErrRestart = errors.New("restart requested")
+
+// RoleFunc runs a role until ctx ends, and then returns nil or ctx.Err(). The peer and HTTP servers
+// keep running until it has returned, so it can hand over its work first.
+type RoleFunc func(ctx context.Context, runtime *Runtime) error
+
+// Runtime is the environment of one run of a role. Its exported fields never change.
+type Runtime struct {
+	Identity
+	Config Config
+	// PartySecret is 32 bytes that all nodes of the party share, or nil if none is configured.
+	PartySecret []byte
+	// ClientTLS is the server configuration for SQL and HTTP clients, or nil if none is configured.
+	ClientTLS   *tls.Config
+	Endpoint    *transport.Endpoint
+	Logger      *slog.Logger
+	Metrics     *prometheus.Registry
+	CommitTrace *committrace.Trace
+	Alarms      *AlarmStore
+	FS          vfs.FS
+	Archive     *archive.Archive
+	// Retention is the effective storage.history_retention.
+	Retention Retention
+	// Now is the wall clock, which can jump. Measure durations with the time package instead.
+	Now func() time.Time
+
+	mux                *http.ServeMux
+	operatorTokenHash  [sha256.Size]byte
+	tokenAuthenticator atomic.Pointer[func(string) (Grant, bool)]
+	statusSource       atomic.Pointer[func() Status]
+}
+
+// Run runs the node configured in configPath until ctx ends or the role fails. It writes JSON log
+// lines to logOutput.
+func Run(ctx context.Context, configPath string, logOutput io.Writer, role proof.Role, runRole RoleFunc) error {
+	config, err := LoadConfig(configPath)
+	if err != nil {
+		return err
+	}
+	logger := slog.New(slog.NewJSONHandler(logOutput, &slog.HandlerOptions{Level: config.LogLevel}))
+	budget := memorybudget.Detect()
+	if role != proof.RoleLog && config.Storage.CacheMiB == 0 {
+		config.Storage.CacheMiB = budget.ChooseCacheMiB()
+	}
+	if err := budget.ConfigureHeap(config.Storage.CacheMiB); err != nil {
+		logger.Info("the heap uses no huge pages", "error", err)
+	}
+	return explainReadOnlyPath(RunWithConfig(ctx, config, vfs.Default, logger, role, runRole))
+}
+
+// explainReadOnlyPath adds the remedy to the error that a systemd unit's ProtectSystem setting causes.
+func explainReadOnlyPath(err error) error {
+	if errors.Is(err, syscall.EROFS) {
+		return fmt.Errorf("%w; under systemd, add the directory to the unit's ReadWritePaths", err)
+	}
+	return err
+}
+
+// RunWithConfig is Run with a loaded configuration, a file system for the data directory and a logger.
+func RunWithConfig(ctx context.Context, config Config, fs vfs.FS, logger *slog.Logger, role proof.Role, runRole RoleFunc) error {
+	lock, err := LockDirectory(fs, config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	for {
+		runtime, err := newRuntime(config, fs, logger)
+		if err != nil {
+			return err
+		}
+		if runtime.Self.Role != role {
+			return fmt.Errorf("key_file=%s belongs to node %s with role %s, expected %s", config.KeyFile, runtime.Self.Name, runtime.Self.Role, role)
+		}
+		err = runtime.serve(ctx, runRole)
+		if ctx.Err() != nil && (errors.Is(err, context.Cause(ctx)) || errors.Is(err, ErrRestart)) {
+			return nil
+		}
+		if !errors.Is(err, ErrRestart) {
+			return err
+		}
+		runtime.Logger.Info("restarting", "reason", err)
+	}
+}
+
+// LockDirectory creates directory if necessary and keeps other processes from using it.
+func LockDirectory(fs vfs.FS, directory string) (io.Closer, error) {
+	if err := durable.MakeDirectory(fs, directory); err != nil {
+		return nil, err
+	}
+	lock, err := fs.Lock(fs.PathJoin(directory, "LOCK"))
+	if err != nil {
+		return nil, fmt.Errorf("lock the directory %s, which another process may be using: %w", directory, err)
+	}
+	return lock, nil
+}
+
+func newRuntime(config Config, fs vfs.FS, logger *slog.Logger) (*Runtime, error) {
+	identity, err := LoadIdentity(config)
+	if err != nil {
+		return nil, err
+	}
+	runtime := &Runtime{
+		Identity: identity, Config: config, FS: fs, Now: newClock(config),
+		Logger: logger.With("node", identity.Self.Name), Metrics: prometheus.NewRegistry(), mux: http.NewServeMux(),
+	}
+	if err := runtime.loadSecrets(); err != nil {
+		return nil, err
+	}
+	runtime.Endpoint, err = identity.NewEndpoint(config, runtime.Logger)
+	if err != nil {
+		return nil, err
+	}
+	runtime.Alarms, err = OpenAlarmStore(fs, runtime.GetDataPath("alarms"), runtime.Logger, runtime.Now)
+	if err != nil {
+		return nil, err
+	}
+	runtime.Retention, err = runtime.selectRetention()
+	if err == nil {
+		runtime.Archive, err = config.NewArchive(fs)
+	}
+	if err != nil {
+		return nil, err
+	}
+	runtime.registerCommonMetrics()
+	runtime.registerCommonEndpoints()
+	runtime.registerPeerStatus()
+	return runtime, nil
+}
+
+func (runtime *Runtime) loadSecrets() error {
+	config := runtime.Config
+	operatorToken, err := LoadSecretFile(config.HTTP.TokenFile)
+	if err != nil {
+		return err
+	}
+	runtime.operatorTokenHash = sha256.Sum256([]byte(operatorToken))
+	if config.PartySecretFile != "" {
+		secret, err := LoadSecretFile(config.PartySecretFile)
+		if err != nil {
+			return err
+		}
+		runtime.PartySecret = DerivePartySecret(secret)
+	}
+	if config.TLS != (TLSConfig{}) {
+		certificate, err := tls.LoadX509KeyPair(config.TLS.CertificateFile, config.TLS.KeyFile)
+		if err != nil {
+			return fmt.Errorf("load tls.certificate_file and tls.key_file: %w", err)
+		}
+		runtime.ClientTLS = &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{certificate}}
+	}
+	return nil
+}
+
+// GetDataPath returns the path of name inside the data directory.
+func (runtime *Runtime) GetDataPath(name string) string {
+	return runtime.FS.PathJoin(runtime.Config.DataDirectory, name)
+}
+
+// RemoveDataPath durably removes name from the data directory. A crash leaves all of it or none.
+func (runtime *Runtime) RemoveDataPath(name string) error {
+	return durable.RemoveDirectory(runtime.FS, runtime.GetDataPath(name))
+}
+
+// serve runs the peer and HTTP servers for as long as the role runs.
+func (runtime *Runtime) serve(ctx context.Context, runRole RoleFunc) error {
+	peerAddress := runtime.Config.PeerListen
+	if peerAddress == "" {
+		peerAddress = runtime.Self.Address
+	}
+	peerListener, err := net.Listen("tcp", peerAddress)
+	if err != nil {
+		return err
+	}
+	defer peerListener.Close()
+	httpListener, err := net.Listen("tcp", runtime.Config.HTTP.Listen)
+	if err != nil {
+		return err
+	}
+	if runtime.ClientTLS != nil {
+		httpListener = tls.NewListener(httpListener, runtime.ClientTLS)
+	}
+	httpServer := &http.Server{
+		Handler:           runtime.mux,
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    64 << 10,
+		ErrorLog:          slog.NewLogLogger(runtime.Logger.Handler(), slog.LevelWarn),
+	}
+	serverContext, stopServers := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServers()
+	context.AfterFunc(serverContext, func() { httpServer.Close() })
+
+	runtime.Logger.Info("starting", "role", runtime.Self.Role, "peer_listen", peerAddress, "http_listen", runtime.Config.HTTP.Listen)
+	ctx, requestRestart := context.WithCancelCause(ctx)
+	defer requestRestart(nil)
+	runtime.HandleHTTP("POST /v1/restart", ScopeAdmin, http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		const reply = `"restarting"`
+		response.Header().Set("Content-Length", strconv.Itoa(len(reply)))
+		// The restart proceeds even if the client has gone.
+		_, _ = io.WriteString(response, reply)
+		_ = http.NewResponseController(response).Flush()
+		requestRestart(ErrRestart)
+	}))
+	group, roleContext := errgroup.WithContext(ctx)
+	context.AfterFunc(roleContext, runtime.Archive.Close)
+	group.Go(func() error { return runtime.Endpoint.Serve(serverContext, peerListener) })
+	group.Go(func() error {
+		if err := httpServer.Serve(httpListener); !errors.Is(err, http.ErrServerClosed) {
+			return err
+		}
+		return nil
+	})
+	group.Go(func() error {
+		runtime.logFormatWarnings(serverContext)
+		return nil
+	})
+	group.Go(func() error {
+		defer stopServers()
+		return runRole(roleContext, runtime)
+	})
+	if err := group.Wait(); err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
+		return err
+	}
+	return context.Cause(ctx)
+}

@@ -1,0 +1,132 @@
+package relay
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/base/notify"
+	"github.com/vinterhall/vinterdb/internal/storage/ledger"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+const (
+	// MaxStaleness is the age of the newest confirmation beyond which a node is stale.
+	MaxStaleness = 2 * time.Second
+	// maxConfirmations covers several times MaxStaleness at the leader's heartbeat rate.
+	maxConfirmations = 64
+)
+
+// Confirmation says that the log had no checkpoint above LogHead at ConfirmedAt, an instant of this
+// process's monotonic clock.
+type Confirmation struct {
+	proof.LogHead
+	ConfirmedAt time.Time
+}
+
+// freshnessTracker turns heartbeats into freshness. A confirmation counts only once the local ledger
+// has its root, so a node that lags or follows another branch is not fresh.
+type freshnessTracker struct {
+	store *ledger.Store
+	// onMatch receives the confirmations that count.
+	onMatch func(Confirmation)
+	changes notify.Signal
+
+	// matched is immutable and ascends in both height and time.
+	matched atomic.Pointer[[]Confirmation]
+
+	mutex   sync.Mutex
+	newest  Confirmation
+	pending []Confirmation // above the ledger's height
+}
+
+func (tracker *freshnessTracker) addConfirmation(confirmation Confirmation) {
+	tracker.mutex.Lock()
+	if confirmation.ConfirmedAt.After(tracker.newest.ConfirmedAt) {
+		tracker.newest = confirmation
+	}
+	tracker.pending = append(tracker.pending[max(0, len(tracker.pending)-maxConfirmations):], confirmation)
+	tracker.mutex.Unlock()
+	tracker.matchPending()
+}
+
+// matchPending compares the pending confirmations that the ledger has reached with its roots.
+func (tracker *freshnessTracker) matchPending() {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	height := tracker.store.Height()
+	tracker.pending = slices.DeleteFunc(tracker.pending, func(confirmation Confirmation) bool {
+		if confirmation.Height > height {
+			return false
+		}
+		if root, err := tracker.store.RootAt(confirmation.Height); err == nil && root == confirmation.Root {
+			tracker.publishMatch(confirmation)
+		}
+		return true
+	})
+}
+
+func (tracker *freshnessTracker) publishMatch(confirmation Confirmation) {
+	matched := tracker.listMatched()
+	if len(matched) > 0 && !confirmation.ConfirmedAt.After(matched[len(matched)-1].ConfirmedAt) {
+		return
+	}
+	for len(matched) > 0 && matched[len(matched)-1].Height >= confirmation.Height {
+		matched = matched[:len(matched)-1]
+	}
+	tracker.matched.Store(new(append(slices.Clip(matched[max(0, len(matched)-maxConfirmations):]), confirmation)))
+	tracker.changes.Broadcast()
+	tracker.onMatch(confirmation)
+}
+
+func (subscriber *Subscriber) forwardConfirmation(confirmation Confirmation) {
+	server, isOverloaded := subscriber.config.Server, subscriber.config.IsOverloaded
+	if server == nil || isOverloaded != nil && isOverloaded() {
+		return
+	}
+	// Each sibling delivers the same heartbeat with a slightly different time; forward it once.
+	if previous := server.heartbeat.Load(); previous == nil || confirmation.ConfirmedAt.Sub(previous.ConfirmedAt) > 20*time.Millisecond {
+		server.publishConfirmation(confirmation)
+	}
+}
+
+func (tracker *freshnessTracker) listMatched() []Confirmation {
+	if matched := tracker.matched.Load(); matched != nil {
+		return *matched
+	}
+	return nil
+}
+
+// GetConfirmedTime returns the latest instant known at which no checkpoint above appliedHeight
+// existed, or the zero time. It takes no lock.
+func (subscriber *Subscriber) GetConfirmedTime(appliedHeight proof.Height) time.Time {
+	matched := subscriber.freshness.listMatched()
+	for index := len(matched) - 1; index >= 0; index-- {
+		if matched[index].Height <= appliedHeight {
+			return matched[index].ConfirmedAt
+		}
+	}
+	return time.Time{}
+}
+
+// IsFresh reports whether a node at appliedHeight has every transaction that was saved more than
+// MaxStaleness ago. It is false both without heartbeats and when replay lags.
+func (subscriber *Subscriber) IsFresh(appliedHeight proof.Height) bool {
+	confirmedAt, now := subscriber.GetConfirmedTime(appliedHeight), time.Now()
+	// The monotonic clock stops while the machine is suspended, so the wall clock must agree.
+	return !confirmedAt.IsZero() && max(now.Sub(confirmedAt), now.Round(0).Sub(confirmedAt)) <= MaxStaleness
+}
+
+// Changed returns a channel that is closed when a result of GetConfirmedTime next advances.
+func (subscriber *Subscriber) Changed() <-chan struct{} {
+	return subscriber.freshness.changes.Changed()
+}
+
+// GetNewestConfirmation returns the log's latest claim about its head, whether or not the ledger
+// agrees with it. It is zero before the first heartbeat.
+func (subscriber *Subscriber) GetNewestConfirmation() Confirmation {
+	subscriber.freshness.mutex.Lock()
+	defer subscriber.freshness.mutex.Unlock()
+	return subscriber.freshness.newest
+}

@@ -1,0 +1,225 @@
+package relay
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vinterhall/vinterdb/internal/base/notify"
+	"github.com/vinterhall/vinterdb/internal/network/transport"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
+)
+
+// linkState is what the source selection knows about one possible source.
+type linkState struct {
+	isSelected, isSecondSource bool
+	backoff                    backoff
+
+	// The remaining fields describe the current connection.
+	checkpointHeight proof.Height
+	term             uint64
+	// heartbeatAt is the arrival of the last timely heartbeat, and healthySince that of the first one
+	// after a gap.
+	heartbeatAt  time.Time
+	healthySince time.Time
+	// currentAt is the arrival of the last status whose checkpoint was as new as the ledger.
+	currentAt time.Time
+	stream    streamCheck
+}
+
+func (state linkState) isHealthy(now time.Time) bool {
+	return !state.heartbeatAt.IsZero() && now.Sub(state.heartbeatAt) < heartbeatTimeout
+}
+
+// link is the redialed connection to one possible source.
+type link struct {
+	subscriber       *Subscriber
+	peer             proof.Node
+	stop             context.CancelFunc
+	selectionChanges notify.Signal
+
+	mutex sync.Mutex
+	state linkState
+}
+
+func (link *link) getState() linkState {
+	link.mutex.Lock()
+	defer link.mutex.Unlock()
+	return link.state
+}
+
+func (link *link) updateState(update func(*linkState)) {
+	link.mutex.Lock()
+	previous := link.state
+	update(&link.state)
+	// One more heartbeat from a source that has a recent one cannot change the selection.
+	interval := link.state.heartbeatAt.Sub(previous.heartbeatAt)
+	isSteady := interval > 0 && interval < heartbeatDueTimeout && link.state.term == previous.term && !link.state.stream.isLagging()
+	link.mutex.Unlock()
+	if isSteady {
+		return
+	}
+	select {
+	case link.subscriber.linkChanges <- struct{}{}:
+	default:
+	}
+}
+
+func (state linkState) isSubscribed() bool { return state.isSelected || state.isSecondSource }
+
+func (link *link) setSelected(isSelected, isSecondSource bool) {
+	if state := link.getState(); state.isSelected != isSelected || state.isSecondSource != isSecondSource {
+		link.updateState(func(state *linkState) { state.isSelected, state.isSecondSource = isSelected, isSecondSource })
+		link.selectionChanges.Broadcast()
+	}
+}
+
+func (link *link) runConnection(ctx context.Context, conn *transport.Conn) error {
+	defer link.updateState(func(state *linkState) {
+		*state = linkState{isSelected: state.isSelected, backoff: state.backoff}
+		if state.isSelected {
+			state.backoff.recordBrokenStream(time.Now())
+		}
+	})
+	group, ctx := errgroup.WithContext(ctx)
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	group.Go(func() error { return link.sendSubscriptions(ctx, conn) })
+	group.Go(func() error { return link.receiveFrames(conn) })
+	err := group.Wait()
+	if errors.Is(err, proof.ErrInvalid) || errors.Is(err, canon.ErrMalformed) {
+		link.subscriber.config.Logger.Warn("refused data from a ledger source", "source", link.peer.Name, "error", err)
+	}
+	return err
+}
+
+func (link *link) sendSubscriptions(ctx context.Context, conn *transport.Conn) error {
+	store := link.subscriber.config.Store
+	for isSubscribed := false; ; {
+		changed := link.selectionChanges.Changed()
+		var err error
+		if isSelected := link.getState().isSubscribed(); isSelected && !isSubscribed {
+			prefix := logPrefix{height: store.Height()}
+			prefix.root, err = store.RootAt(prefix.height)
+			if err == nil {
+				isSubscribed, err = true, conn.Send(frameSubscribe, prefix.encode())
+			}
+		} else if !isSelected && isSubscribed {
+			isSubscribed, err = false, conn.Send(frameUnsubscribe)
+		}
+		if err != nil {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// sendPoll returns an instant before the poll was sent.
+func (link *link) sendPoll(conn *transport.Conn) (time.Time, error) {
+	var prefix logPrefix
+	if checkpoint := link.subscriber.config.Store.Checkpoint(); checkpoint != nil {
+		prefix = logPrefix{checkpoint.Height, checkpoint.Root}
+	}
+	sentAt := time.Now()
+	return sentAt, conn.Send(framePoll, prefix.encode())
+}
+
+func (link *link) receiveFrames(conn *transport.Conn) error {
+	var pending pendingBatches
+	pollSentAt, err := link.sendPoll(conn)
+	for err == nil {
+		var kind byte
+		var payload []byte
+		if kind, payload, err = conn.Receive(receiveTimeout); err != nil {
+			break
+		}
+		switch kind {
+		case frameBatch, frameCompressedBatch:
+			err = link.receiveBatch(&pending, kind, payload)
+		case frameCommit:
+			err = link.subscriber.ingestGroup(pending.takeGroup(payload), payload)
+		case frameStatus:
+			if err = link.handleStatus(payload, pollSentAt); err == nil {
+				pollSentAt, err = link.sendPoll(conn)
+			}
+		case frameBranch:
+			err = link.handleBranch(payload)
+		default:
+			err = fmt.Errorf("unexpected relay frame kind=%d", kind)
+		}
+	}
+	return err
+}
+
+func (link *link) receiveBatch(pending *pendingBatches, kind byte, payload []byte) error {
+	encoded, err := decompressFrame(kind, payload)
+	if err != nil {
+		return err
+	}
+	batch, err := link.subscriber.decodeReceivedBatch(encoded)
+	if err != nil {
+		return err
+	}
+	return pending.addBatch(batch)
+}
+
+func (link *link) handleStatus(payload []byte, pollSentAt time.Time) error {
+	reply, err := decodeStatus(payload)
+	if err != nil {
+		return err
+	}
+	subscriber, now := link.subscriber, time.Now()
+	epoch := subscriber.config.Endpoint.Membership().Epoch
+	if reply.checkpoint == nil || reply.checkpoint.Epoch < epoch {
+		return nil
+	}
+	// An error means that the checkpoint proves nothing, at least at the ledger's current height.
+	evidence, _ := subscriber.config.Store.CompareCheckpoint(reply.checkpoint)
+	subscriber.reportEvidence(evidence)
+
+	confirmedAt := reply.computeConfirmedTime(pollSentAt, now)
+	if reply.heartbeat != nil {
+		subscriber.freshness.addConfirmation(Confirmation{*reply.heartbeat, confirmedAt})
+	}
+	link.updateState(func(state *linkState) {
+		state.checkpointHeight = reply.checkpoint.Height
+		if subscriber.isCurrent(reply.checkpoint.Height, now) {
+			state.currentAt = now
+		}
+		if reply.heartbeat == nil || now.Sub(confirmedAt) > maxHeartbeatAge {
+			return
+		}
+		if !state.isHealthy(now) {
+			state.healthySince = now
+		}
+		state.stream = subscriber.checkStream(state.stream, reply.checkpoint.Height, now)
+		var age time.Duration
+		if state.heartbeatAt.IsZero() {
+			// A new connection gets the source's last heartbeat at once, even if that source has had none since.
+			age = min(max(0, -reply.confirmationDelay), heartbeatDueTimeout)
+		}
+		state.term, state.heartbeatAt = reply.heartbeat.Term, now.Add(-age)
+	})
+	return nil
+}
+
+func (link *link) handleBranch(payload []byte) error {
+	reader := canon.NewReader(payload)
+	height := proof.Height(reader.ReadUvarint())
+	var branch proof.Branch
+	if err := json.Unmarshal(reader.ReadRaw(reader.Remaining()), &branch); err != nil {
+		return fmt.Errorf("%w: branch: %w", canon.ErrMalformed, err)
+	}
+	evidence, err := link.subscriber.config.Store.ProveFork(height, branch)
+	link.subscriber.reportEvidence(evidence)
+	return err
+}

@@ -1,0 +1,225 @@
+// Package backup copies a running node's ledger and state to a directory, and from there to a new node.
+//
+// Both directions are one operation: a copy that checks every batch against a checkpoint and every row
+// version against a quorum statement. So a backup needs no trust beyond the genesis file, and copying
+// into an existing backup transfers only the new heights.
+package backup
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/network/apiclient"
+	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/party/partynode"
+	"github.com/vinterhall/vinterdb/internal/party/statesync"
+	"github.com/vinterhall/vinterdb/internal/storage/ledger"
+	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// Summary describes a verified copy.
+type Summary struct {
+	NetworkID    proof.Hash   `json:"network_id"`
+	LedgerHeight proof.Height `json:"ledger_height"`
+	StateHeight  proof.Height `json:"state_height"`
+	// Time is the timestamp of the last batch.
+	Time string `json:"time"`
+}
+
+// Copier makes verified copies for one network.
+type Copier struct {
+	Genesis        *proof.Genesis
+	ReportProgress func(format string, arguments ...any)
+}
+
+// CreateBackup creates or extends the backup in directory from a running replica node. If it fails, the
+// earlier backup in directory remains valid.
+func (copier Copier) CreateBackup(ctx context.Context, client *apiclient.Client, directory string) (Summary, error) {
+	var manifest Manifest
+	if err := client.CallJSON(ctx, "GET", httpPath, nil, &manifest); err != nil {
+		return Summary{}, err
+	}
+	lock, err := node.LockDirectory(vfs.Default, directory)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer lock.Close()
+	previous, err := readManifest(directory)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return Summary{}, err
+	}
+	stateName := previous.findStateName(directory)
+	summary, err := copier.copyStores(ctx, manifest, openRemoteStreams(client), directory, stateName)
+	if err != nil {
+		return Summary{}, err
+	}
+	return summary, writeManifest(directory, stateName, manifest)
+}
+
+// VerifyBackup restores the backup into a temporary directory, which it then deletes.
+func (copier Copier) VerifyBackup(ctx context.Context, directory string) (Summary, error) {
+	scratchDirectory, err := os.MkdirTemp("", "vinterdb-backup-")
+	if err != nil {
+		return Summary{}, err
+	}
+	summary, err := copier.RestoreBackup(ctx, directory, scratchDirectory, proof.RoleReplica)
+	return summary, errors.Join(err, os.RemoveAll(scratchDirectory))
+}
+
+// RestoreBackup fills the data directory of a stopped node that has no ledger. The copy becomes visible to
+// the node only once it is verified. A verifier gets the ledger only, because it may sign only what it has
+// replayed itself.
+func (copier Copier) RestoreBackup(ctx context.Context, directory, dataDirectory string, role proof.Role) (summary Summary, err error) {
+	if role == proof.RoleLog {
+		return Summary{}, errors.New("a log node is not restored from a backup: with an empty data_dir it copies the ledger from the other log nodes")
+	}
+	manifest, err := readManifest(directory)
+	if err != nil {
+		return Summary{}, err
+	}
+	if role == proof.RoleVerifier {
+		manifest.Statement = nil
+	}
+	for _, locked := range []string{directory, dataDirectory} {
+		lock, err := node.LockDirectory(vfs.Default, locked)
+		if err != nil {
+			return Summary{}, err
+		}
+		defer lock.Close()
+	}
+	storeNames := []string{partynode.LedgerDirectoryName, partynode.StateDirectoryName}
+	for _, name := range storeNames {
+		if _, err := os.Stat(filepath.Join(dataDirectory, name)); err == nil {
+			return Summary{}, fmt.Errorf("data_dir=%s already holds a %s; move the directory aside first", dataDirectory, name)
+		}
+	}
+	stagingDirectory := filepath.Join(dataDirectory, "restore")
+	if err := os.RemoveAll(stagingDirectory); err != nil {
+		return Summary{}, err
+	}
+	source, err := copier.openStores(directory, manifest.findStateName(directory))
+	if err != nil {
+		return Summary{}, err
+	}
+	defer func() { err = errors.Join(err, source.close(), os.RemoveAll(stagingDirectory)) }()
+	if summary, err = copier.copyStores(ctx, manifest, source.openStream, stagingDirectory, partynode.StateDirectoryName); err != nil {
+		return Summary{}, err
+	}
+	if err := node.MarkNewDirectory(vfs.Default, dataDirectory); err != nil {
+		return Summary{}, err
+	}
+	for _, name := range storeNames {
+		if err := os.Rename(filepath.Join(stagingDirectory, name), filepath.Join(dataDirectory, name)); err != nil {
+			return Summary{}, err
+		}
+	}
+	return summary, durable.SyncDirectory(vfs.Default, dataDirectory)
+}
+
+func (copier Copier) openStores(directory, stateName string) (opened stores, err error) {
+	opened.ledger, err = ledger.Open(ledger.Options{FS: vfs.Default, Directory: filepath.Join(directory, partynode.LedgerDirectoryName), Genesis: copier.Genesis})
+	if err != nil {
+		return stores{}, err
+	}
+	ledgerStore := opened.ledger
+	opened.state, err = state.Open(state.Options{
+		Directory: filepath.Join(directory, stateName), ImportsWithoutSecondaryIndexes: stateName == historyDirectoryName,
+		BeforeSync: func(proof.Height) error { return ledgerStore.Sync() },
+	})
+	if err != nil {
+		return stores{}, errors.Join(err, ledgerStore.Close())
+	}
+	return opened, nil
+}
+
+func (source stores) close() error {
+	return errors.Join(source.state.Close(), source.ledger.Sync(), source.ledger.Close())
+}
+
+func (copier Copier) copyStores(ctx context.Context, manifest Manifest, openStream openStreamFunc, directory, stateName string) (summary Summary, err error) {
+	if err := verifyManifest(copier.Genesis, manifest); err != nil {
+		return Summary{}, err
+	}
+	destination, err := copier.openStores(directory, stateName)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer func() { err = errors.Join(err, destination.close()) }()
+	readStream := func(name streamName, getHeight func() proof.Height, last proof.Height, consume func(io.Reader) error) error {
+		if getHeight() >= last {
+			return nil
+		}
+		stream, err := openStream(ctx, name, getHeight()+1, last)
+		if err != nil {
+			return err
+		}
+		defer stream.Close()
+		return consume(bufio.NewReaderSize(readerFunc(func(buffer []byte) (int, error) {
+			copier.ReportProgress("%s: height %d of %d", name, getHeight(), last)
+			if err := ctx.Err(); err != nil {
+				return 0, err
+			}
+			return stream.Read(buffer)
+		}), 1<<16))
+	}
+
+	checkpoint := &manifest.Checkpoint.Checkpoint
+	err = readStream(ledgerStream, destination.ledger.Height, checkpoint.Height, func(stream io.Reader) error {
+		return appendBatches(stream, destination.ledger, checkpoint.Height)
+	})
+	if err == nil {
+		err = checkLogRoot(destination.ledger, checkpoint.Height, checkpoint.Root)
+	}
+	if err == nil {
+		err = destination.ledger.SetCheckpoint(checkpoint)
+	}
+	if statement := manifest.Statement; err == nil && statement != nil {
+		if err = checkLogRoot(destination.ledger, statement.LastHeight, statement.LogRoot); err == nil {
+			err = readStream(stateStream, destination.state.Height, statement.LastHeight, func(stream io.Reader) error {
+				return statesync.ReadTransfer(ctx, stream, destination.state, statesync.NewTarget(statement.Statement))
+			})
+		}
+	}
+	if err != nil {
+		return Summary{}, fmt.Errorf("copy to %s: %w", directory, err)
+	}
+	return Summary{manifest.NetworkID, destination.ledger.Height(), destination.state.Height(), destination.ledger.LastHeader().Timestamp.String()}, nil
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (read readerFunc) Read(buffer []byte) (int, error) { return read(buffer) }
+
+func appendBatches(stream io.Reader, store *ledger.Store, lastHeight proof.Height) error {
+	for store.Height() < lastHeight {
+		encoded, err := durable.ReadRecord(stream, store.Membership().Latest().Limits.MaxBatchBytes)
+		var batch *proof.Batch
+		if err == nil {
+			batch, err = proof.DecodeBatch(encoded)
+		}
+		if err == nil {
+			err = store.AppendCommitted([]*proof.Batch{batch}, nil)
+		}
+		if err != nil {
+			return fmt.Errorf("batch at height=%d: %w", store.Height()+1, err)
+		}
+	}
+	return nil
+}
+
+func checkLogRoot(store *ledger.Store, height proof.Height, expected proof.Hash) error {
+	actual, err := store.RootAt(height)
+	if err == nil && actual != expected {
+		return proof.NewInvalidError("log root at height=%d: expected %s, actual %s", height, expected, actual)
+	}
+	return err
+}

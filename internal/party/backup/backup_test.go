@@ -1,0 +1,144 @@
+package backup_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/format/catalog"
+	"github.com/vinterhall/vinterdb/internal/network/apiclient"
+	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/party/backup"
+	"github.com/vinterhall/vinterdb/internal/party/partynode"
+	"github.com/vinterhall/vinterdb/internal/role/replica/replicatest"
+	"github.com/vinterhall/vinterdb/internal/role/verifier"
+	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/internal/storage/state/statetest"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/prooftest"
+)
+
+// fixture has a running party, and in directory a backup of a table with one row.
+type fixture struct {
+	backup.Copier
+	t         *testing.T
+	network   *replicatest.Network
+	source    *replicatest.Replica
+	client    *apiclient.Client
+	directory string
+	summary   backup.Summary
+}
+
+func newFixture(t *testing.T) *fixture {
+	network := replicatest.NewNetwork(t, 1, 1)
+	network.StartNode("party1-verifier", proof.RoleVerifier, vfs.NewMem(), verifier.Run)
+	f := &fixture{
+		Copier: backup.Copier{Genesis: network.Genesis, ReportProgress: func(string, ...any) {}},
+		t:      t, network: network, source: network.StartReplica("party1-replica1", vfs.NewMem()), directory: t.TempDir(),
+	}
+	token, err := node.LoadSecretFile(f.source.Config.HTTP.TokenFile)
+	require.NoError(t, err)
+	f.client, err = apiclient.New(apiclient.Options{URL: "http://" + f.source.Config.HTTP.Listen, Token: token})
+	require.NoError(t, err)
+	f.source.ExecuteStatements("CREATE TABLE items (id BIGINT AUTO_INCREMENT PRIMARY KEY, note VARCHAR(20))")
+	f.insertCountersignedRow()
+	f.summary, err = f.CreateBackup(t.Context(), f.client, f.directory)
+	require.NoError(t, err)
+	return f
+}
+
+func (f *fixture) insertCountersignedRow() {
+	_, encoded, err := f.source.Conn.Commit("INSERT INTO items (note) VALUES ('cost=100')")
+	require.NoError(f.t, err)
+	receipt, err := f.network.Log.Membership().NewTrust().VerifyReceipt(encoded)
+	require.NoError(f.t, err)
+	f.network.WaitForStatus(f.source.Node, func(status node.Status) bool { return status.QuorumHeight >= receipt.Height })
+}
+
+// countRestoredRows restores the backup for a replica node.
+func (f *fixture) countRestoredRows() int {
+	dataDirectory := f.t.TempDir()
+	_, err := f.RestoreBackup(f.t.Context(), f.directory, dataDirectory, proof.RoleReplica)
+	require.NoError(f.t, err)
+	snapshot := statetest.OpenWithOptions(f.t, state.Options{Directory: filepath.Join(dataDirectory, partynode.StateDirectoryName)}).Snapshot()
+	return int(snapshot.RowCount(snapshot.Catalog().FindSchema("trade", "items").ID))
+}
+
+func TestInterruptedExtensionKeepsTheBackupValidAndResumes(t *testing.T) {
+	f := newFixture(t)
+	f.insertCountersignedRow()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	interrupted := backup.Copier{Genesis: f.Genesis, ReportProgress: func(format string, arguments ...any) {
+		if strings.HasPrefix(fmt.Sprintf(format, arguments...), "state:") {
+			cancel()
+		}
+	}}
+	_, err := interrupted.CreateBackup(ctx, f.client, f.directory)
+	require.ErrorIs(t, err, context.Canceled)
+	require.Equal(t, 1, f.countRestoredRows())
+
+	extended, err := f.CreateBackup(t.Context(), f.client, f.directory)
+	require.NoError(t, err)
+	require.Greater(t, extended.StateHeight, f.summary.StateHeight)
+	require.Equal(t, 2, f.countRestoredRows())
+	verified, err := f.VerifyBackup(t.Context(), f.directory)
+	require.NoError(t, err)
+	require.Equal(t, extended, verified)
+}
+
+func TestRestoreDependsOnTheRoleAndOverwritesNothing(t *testing.T) {
+	f, dataDirectory := newFixture(t), t.TempDir()
+	_, err := f.RestoreBackup(t.Context(), f.directory, dataDirectory, proof.RoleLog)
+	require.ErrorContains(t, err, "a log node is not restored")
+	summary, err := f.RestoreBackup(t.Context(), f.directory, dataDirectory, proof.RoleVerifier)
+	require.NoError(t, err)
+	require.Equal(t, f.summary.LedgerHeight, summary.LedgerHeight)
+	require.Zero(t, summary.StateHeight)
+	_, err = f.RestoreBackup(t.Context(), f.directory, dataDirectory, proof.RoleReplica)
+	require.ErrorContains(t, err, "already holds a ledger")
+}
+
+func TestEditedRowWithValidChecksumIsNotRestored(t *testing.T) {
+	f, dataDirectory := newFixture(t), t.TempDir()
+	path := filepath.Join(f.directory, "history", "logs", fmt.Sprintf("table-%d.records", catalog.FirstUserTableID))
+	statetest.EditFile(t, vfs.Default, path, statetest.ReplaceInRecords("cost=100", "cost=999"))
+	_, err := f.RestoreBackup(t.Context(), f.directory, dataDirectory, proof.RoleReplica)
+	require.ErrorIs(t, err, state.ErrUnauthentic)
+	require.NoDirExists(t, filepath.Join(dataDirectory, partynode.LedgerDirectoryName))
+	require.NoDirExists(t, filepath.Join(dataDirectory, partynode.StateDirectoryName))
+}
+
+func TestForeignOrEditedManifestIsRefused(t *testing.T) {
+	f := newFixture(t)
+	_, err := backup.Copier{Genesis: prooftest.NewGenesis(1, 1, 1)}.VerifyBackup(t.Context(), f.directory)
+	require.ErrorContains(t, err, "network")
+
+	path := filepath.Join(f.directory, "backup.json")
+	original, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for name, test := range map[string]struct {
+		edit     func(*backup.Manifest)
+		expected error
+	}{
+		"newer version":   {func(manifest *backup.Manifest) { manifest.Version++ }, proof.ErrUnsupportedVersion},
+		"checkpoint root": {func(manifest *backup.Manifest) { manifest.Checkpoint.Root[0] ^= 1 }, proof.ErrInvalid},
+		"result root":     {func(manifest *backup.Manifest) { manifest.Statement.ResultRoot[0] ^= 1 }, proof.ErrInvalid},
+	} {
+		var manifest backup.Manifest
+		require.NoError(t, json.Unmarshal(original, &manifest))
+		test.edit(&manifest)
+		edited, err := json.Marshal(manifest)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, edited, 0o600))
+		_, err = f.VerifyBackup(t.Context(), f.directory)
+		require.ErrorIs(t, err, test.expected, name)
+	}
+}

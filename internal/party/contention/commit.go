@@ -1,0 +1,125 @@
+package contention
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/format/catalog"
+	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// Commit is a transaction between its submission and its outcome.
+type Commit struct {
+	// UsesSlot says that the transaction belongs in the submission sequence that the leader orders in write slots.
+	UsesSlot bool
+
+	scheduler *Scheduler
+	// ticket is nil for a transaction without reads.
+	ticket *Ticket
+	writes []txn.RowWrite
+	// done is nil unless the writes are in Scheduler.pending.
+	done chan struct{}
+}
+
+// BeginCommit must be followed by Commit.Finish. allowsSlot says that the network's format version has write slots.
+func (scheduler *Scheduler) BeginCommit(request *txn.CommitRequest, allowsSlot bool) Commit {
+	commit := Commit{scheduler: scheduler, writes: request.Writes}
+	commit.ticket, _ = request.Ticket.(*Ticket)
+	if commit.ticket != nil {
+		commit.ticket.recordWrites(request.Writes)
+		// The transaction's own read must not wait for the slot.
+		allowsSlot = allowsSlot && commit.ticket.windowTime.IsZero()
+	}
+	for _, write := range commit.writes {
+		id := newRowID(write.Schema.ID, write.Key)
+		hot := scheduler.hot.getRow(id)
+		// Read-modify-writes exclude each other by locks, so only other readers make them wait.
+		if write.IsRead || commit.ticket.hasLocked(id) {
+			hot.lostColumns = hot.observedColumns
+		}
+		commit.UsesSlot = commit.UsesSlot || allowsSlot && hot.lostColumns.Intersects(write.Columns)
+	}
+	if request.IsRetry {
+		scheduler.Counters.Retries.Add(1)
+	}
+	if commit.UsesSlot {
+		scheduler.Counters.SlotCommits.Add(1)
+	} else if len(commit.writes) > 0 {
+		commit.done = make(chan struct{})
+		for _, write := range commit.writes {
+			scheduler.pending.addWrite(newRowID(write.Schema.ID, write.Key), pendingWrite{columns: write.Columns, done: commit.done})
+		}
+	}
+	return commit
+}
+
+func (ticket *Ticket) recordWrites(writes []txn.RowWrite) {
+	ticket.hasCommit = true
+	for _, write := range writes {
+		id := newRowID(write.Schema.ID, write.Key)
+		for index := range ticket.reads {
+			if ticket.reads[index].id == id {
+				ticket.reads[index].isModified = true
+			}
+		}
+	}
+}
+
+// hasLocked accepts a nil ticket.
+func (ticket *Ticket) hasLocked(id rowID) bool {
+	return ticket != nil && slices.ContainsFunc(ticket.locks, func(lock *rowLock) bool { return lock.row == id })
+}
+
+// AnnounceHash lets the leader pass the transaction's leases on as soon as it is in a batch. Call it before the submission.
+func (commit *Commit) AnnounceHash(transactionHash proof.Hash) {
+	if commit.ticket != nil {
+		for _, held := range commit.ticket.leases {
+			held.ReleaseWhenOrdered(transactionHash)
+		}
+	}
+}
+
+// ObserveEarlyAbort is called for a transaction of party that has lost conflict before it is ordered. It marks the
+// row at once, because the client's retry will not wait for the ledger.
+func (scheduler *Scheduler) ObserveEarlyAbort(party proof.PartyID, request *txn.CommitRequest, conflict *proof.Outcome, objects *catalog.Catalog) {
+	scheduler.Counters.EarlyAborts.Add(1)
+	scheduler.observeConflict(&proof.Transaction{Party: party, Body: request.Body}, conflict, objects, true)
+	if ticket, hasTicket := request.Ticket.(*Ticket); hasTicket {
+		ticket.recordWrites(request.Writes)
+		ticket.observeOutcome(conflict)
+	}
+}
+
+// observeOutcome notes a lock that did not protect its row from another node.
+func (ticket *Ticket) observeOutcome(outcome *proof.Outcome) {
+	if outcome.Code != proof.OutcomeConflict {
+		return
+	}
+	id, winner := newRowID(outcome.Table, outcome.Key), ticket.scheduler.findSubmission(outcome.WinningPosition)
+	for _, read := range ticket.reads {
+		if read.id == id && read.needsLock && !winner.isOwn && !winner.isInSlot {
+			read.history.addLeaseCredit(leaseCreditPerEvent)
+		}
+	}
+}
+
+// Finish takes the result of the transaction, which is zero if it was not ordered.
+func (commit *Commit) Finish(result *txn.CommitResult) {
+	if commit.done != nil {
+		for _, write := range commit.writes {
+			commit.scheduler.pending.removeWrites(newRowID(write.Schema.ID, write.Key), commit.done)
+		}
+		close(commit.done)
+	}
+	if commit.ticket == nil {
+		return
+	}
+	for _, held := range commit.ticket.leases {
+		held.Release(result.Height)
+	}
+	commit.ticket.observeOutcome(&result.Outcome)
+	if result.Height != 0 && !commit.ticket.windowTime.IsZero() {
+		commit.scheduler.window.recordExposure(time.Since(commit.ticket.windowTime))
+	}
+}

@@ -1,0 +1,267 @@
+package contention
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/network/lease"
+	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// All tests run on the virtual clock of synctest.
+const commitLatency = 30 * time.Millisecond
+
+var priceColumn, stockColumn = table.NewColumnSet(2), table.NewColumnSet(3)
+
+// fakeLeader grants every lease at once.
+type fakeLeader struct {
+	requests [][]lease.ID
+	slot     atomic.Pointer[lease.Slot]
+}
+
+func (leader *fakeLeader) Acquire(_ context.Context, ids []lease.ID) (*lease.Lease, error) {
+	leader.requests = append(leader.requests, ids)
+	return &lease.Lease{IDs: ids}, nil
+}
+
+func (leader *fakeLeader) TryAcquire(ctx context.Context, ids []lease.ID, count int, _ proof.Height) (*lease.Lease, error) {
+	return leader.Acquire(ctx, ids[:min(count, len(ids))])
+}
+
+func (leader *fakeLeader) GetLastSlot() *lease.Slot { return leader.slot.Load() }
+
+func (*fakeLeader) ReportExposure(time.Duration) {}
+
+func (leader *fakeLeader) endSlot() {
+	if previous := leader.slot.Swap(&lease.Slot{EndTime: time.Now(), Period: 50 * time.Millisecond, Superseded: make(chan struct{})}); previous != nil {
+		close(previous.Superseded)
+	}
+}
+
+type fixture struct {
+	*Scheduler
+	t      *testing.T
+	leader fakeLeader
+	schema table.Schema
+}
+
+func runWithFixture(t *testing.T, run func(*testing.T, *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{t: t, schema: table.Schema{ID: 64, Database: "trade", Name: "prices", PrimaryKey: []table.ColumnID{1}}}
+		for _, name := range []string{"id", "price", "stock"} {
+			f.schema.AddColumn(table.Column{Name: name, Type: table.Type{Kind: table.TypeBigInt}})
+		}
+		require.NoError(t, f.schema.Finalize())
+		f.Scheduler = NewScheduler(Config{Leader: &f.leader, WaitForHeight: func(context.Context, proof.Height) error { return nil }})
+		run(t, f)
+	})
+}
+
+func (f *fixture) listRows(columns table.ColumnSet, ids ...int64) (rows []txn.RowAccess) {
+	for _, id := range ids {
+		rows = append(rows, txn.RowAccess{Schema: &f.schema, Key: f.schema.AppendPrimaryKey(nil, []table.Value{table.NewInt(id)}), Columns: columns})
+	}
+	return rows
+}
+
+func (f *fixture) markRows(lost conflict, rows []txn.RowAccess) {
+	for _, row := range rows {
+		lost.row, lost.readColumns = newRowID(f.schema.ID, row.Key), row.Columns
+		f.hot.recordConflict(&lost, time.Now())
+	}
+}
+
+// readRows runs a plain SELECT in a new transaction, and returns how long it waited.
+func (f *fixture) readRows(rows []txn.RowAccess) (txn.Ticket, time.Duration) {
+	ticket, start := f.NewTicket(), time.Now()
+	if ticket.PlanReads(txn.Progress{}, rows) {
+		require.NoError(f.t, ticket.WaitForReads(f.t.Context()))
+		require.False(f.t, ticket.PlanReads(txn.Progress{}, rows), "a restarted statement waited again")
+	}
+	return ticket, time.Since(start)
+}
+
+func (f *fixture) lockRows(request txn.LockRequest) (txn.Ticket, []txn.RowAccess, error) {
+	ticket := f.NewTicket()
+	locked, err := ticket.LockRows(f.t.Context(), txn.Progress{StatementNumber: 1}, request)
+	return ticket, locked, err
+}
+
+// startCommit returns Commit.UsesSlot. The transaction ends after commitLatency.
+func (f *fixture) startCommit(ticket txn.Ticket, writes []txn.RowAccess) bool {
+	request := txn.CommitRequest{Ticket: ticket}
+	for _, write := range writes {
+		request.Writes = append(request.Writes, txn.RowWrite{RowAccess: write})
+	}
+	commit := f.BeginCommit(&request, true)
+	time.AfterFunc(commitLatency, func() {
+		commit.Finish(&txn.CommitResult{Height: 1})
+		ticket.Release()
+	})
+	return commit.UsesSlot
+}
+
+func TestReadWaitsOnlyForAPendingWriteOfItsColumns(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		require.False(t, f.startCommit(f.NewTicket(), f.listRows(stockColumn, 1)))
+		_, waited := f.readRows(f.listRows(priceColumn, 1))
+		require.Zero(t, waited)
+		reader, waited := f.readRows(f.listRows(stockColumn, 1))
+		require.Equal(t, commitLatency, waited)
+
+		reader.Release()
+		f.startCommit(f.NewTicket(), f.listRows(stockColumn, 1))
+		_, waited = f.readRows(f.listRows(stockColumn, 1))
+		require.Zero(t, waited, "the statement's last transaction wrote nothing")
+		require.Empty(t, f.leader.requests)
+	})
+}
+
+func TestReadersCommitBetweenWriteSlots(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		price := f.listRows(priceColumn, 1)
+		f.markRows(conflict{}, price)
+		require.True(t, f.startCommit(f.NewTicket(), price))
+		require.False(t, f.startCommit(f.NewTicket(), f.listRows(stockColumn, 1)))
+		f.window.recordExposure(commitLatency)
+		f.leader.endSlot()
+		time.AfterFunc(50*time.Millisecond, f.leader.endSlot)
+		for _, step := range []struct{ delay, expectedWait time.Duration }{{19, 0}, {2, 29}, {30, 120}, {0, 0}} {
+			time.Sleep(step.delay * time.Millisecond)
+			reader, waited := f.readRows(price)
+			require.Equal(t, step.expectedWait*time.Millisecond, waited)
+			f.startCommit(reader, nil)
+		}
+		require.Empty(t, f.leader.requests)
+
+		time.Sleep(hotRowLifetime)
+		f.hot.removeExpired(time.Now())
+		require.False(t, f.startCommit(f.NewTicket(), price))
+	})
+}
+
+func TestHistoryDecidesWhetherAPlainReadTakesLeases(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		stock := f.listRows(stockColumn, 1, 2)
+		f.markRows(conflict{modifiedColumns: stockColumn}, stock)
+		for _, step := range []struct {
+			writes               []txn.RowAccess
+			expectedRequestCount int
+		}{{stock, 1}, {nil, 2}, {nil, 2}} {
+			ticket, _ := f.readRows(stock)
+			require.False(t, f.startCommit(ticket, step.writes))
+			require.Len(t, f.leader.requests, step.expectedRequestCount)
+			time.Sleep(2 * commitLatency)
+		}
+		require.Len(t, f.leader.requests[0], 2)
+	})
+}
+
+func TestLocalQueueNeedsNoLeaderAndRefusesTheExcess(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		stock := f.listRows(stockColumn, 1)
+		f.markRows(conflict{modifiedColumns: stockColumn, isLocal: true}, stock)
+		var commitCount, refusalCount, slowCount atomic.Int64
+		const arrivalCount, arrivalInterval = 1000, commitLatency / 3
+		for range arrivalCount {
+			go func() {
+				start, limit := time.Now(), MaxExpectedWait+3*commitLatency
+				if ticket, _, err := f.lockRows(txn.LockRequest{Rows: stock}); err == nil {
+					commitCount.Add(1)
+					f.startCommit(ticket, stock)
+				} else {
+					refusalCount.Add(1)
+					limit = 0
+				}
+				if time.Since(start) > limit {
+					slowCount.Add(1)
+				}
+			}()
+			time.Sleep(arrivalInterval)
+		}
+		require.InDelta(t, arrivalCount/3, commitCount.Load(), 2)
+		time.Sleep(WaitTimeout)
+		require.EqualValues(t, arrivalCount, commitCount.Load()+refusalCount.Load())
+		require.Zero(t, slowCount.Load())
+		require.Empty(t, f.leader.requests)
+		require.Empty(t, f.locks.queues)
+	})
+}
+
+func TestDeadlockEndsAfterTheHoldTimeout(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		results, start := make(chan error), time.Now()
+		for _, id := range []int64{1, 2} {
+			ticket, _, err := f.lockRows(txn.LockRequest{Rows: f.listRows(stockColumn, id)})
+			require.NoError(t, err)
+			time.AfterFunc(time.Millisecond, func() {
+				_, err := ticket.LockRows(t.Context(), txn.Progress{StatementNumber: 2}, txn.LockRequest{Rows: f.listRows(stockColumn, 3-id)})
+				results <- err
+			})
+		}
+		require.NoError(t, <-results)
+		require.NoError(t, <-results)
+		require.Equal(t, lease.HoldTimeout, time.Since(start))
+	})
+}
+
+func TestSecondRequestOfAStatementReplacesItsLocks(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		rows := f.listRows(stockColumn, 1, 2)
+		ticket, _, err := f.lockRows(txn.LockRequest{Rows: rows[:1]})
+		require.NoError(t, err)
+		_, err = ticket.LockRows(t.Context(), txn.Progress{StatementNumber: 1}, txn.LockRequest{Rows: rows[1:]})
+		require.NoError(t, err)
+		_, actual, err := f.lockRows(txn.LockRequest{Rows: rows, Mode: txn.LockOrSkip, Count: 2})
+		require.NoError(t, err)
+		require.Equal(t, rows[:1], actual)
+	})
+}
+
+func TestStatementWhoseLocksKeepFailingLeasesNewRows(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for id := range int64(100) {
+			rows := f.listRows(stockColumn, id)
+			ticket, _, err := f.lockRows(txn.LockRequest{Rows: rows})
+			require.NoError(t, err)
+			if id < 3 {
+				require.Empty(t, f.leader.requests)
+				ticket.(*Ticket).observeOutcome(&proof.Outcome{Code: proof.OutcomeConflict, Table: f.schema.ID, Key: rows[0].Key})
+			}
+			ticket.Release()
+		}
+		require.Len(t, f.leader.requests, leaseCreditPerEvent-2, "leases end when no grant has to wait")
+	})
+}
+
+func TestClaimsSkipOrRefuseLockedRows(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		rows := f.listRows(stockColumn, 1, 2, 3)
+		for _, expected := range [][]txn.RowAccess{rows[:2], rows[2:], nil} {
+			_, actual, err := f.lockRows(txn.LockRequest{Rows: rows, Mode: txn.LockOrSkip, Count: 2})
+			require.NoError(t, err)
+			require.Equal(t, expected, actual)
+		}
+		_, _, err := f.lockRows(txn.LockRequest{Rows: f.listRows(stockColumn, 4, 3), Mode: txn.LockOrFail})
+		require.ErrorIs(t, err, txn.ErrLocked)
+		_, _, err = f.lockRows(txn.LockRequest{Rows: f.listRows(stockColumn, 4), Mode: txn.LockOrFail})
+		require.NoError(t, err)
+	})
+}
+
+func TestOnePartyCannotFillTheTableOfHotRows(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for id := range int64(2 * maxHotRowsPerParty) {
+			f.markRows(conflict{party: 1}, f.listRows(priceColumn, id))
+		}
+		f.markRows(conflict{party: 2}, f.listRows(priceColumn, -1))
+		require.Len(t, f.hot.rows, maxHotRowsPerParty+1)
+	})
+}

@@ -1,0 +1,238 @@
+package contention
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/network/lease"
+	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+const (
+	// WaitTimeout bounds one statement's wait for locks and leases.
+	WaitTimeout = 10 * time.Second
+	// handoverTimeout bounds the wait for an earlier write. Without that write the transaction may abort, which is always safe.
+	handoverTimeout = 500 * time.Millisecond
+	// maxTrackedReads bounds the contended or locked rows of one transaction. Further ones rely on validation alone.
+	maxTrackedReads = 1024
+)
+
+// Ticket implements txn.Ticket. It is not safe for concurrent use.
+type Ticket struct {
+	scheduler *Scheduler
+	// reads are those that were locked, contended or about to be overwritten. The ones from plannedIndex on are the running statement's.
+	reads        []trackedRead
+	plannedIndex int
+	locks        []*rowLock
+	leases       []*lease.Lease
+	lockingStart statementStart
+	// windowTime is when the transaction first read a column that is written in slots, or zero.
+	windowTime time.Time
+	// hasFailed says that the scheduler itself ended a statement, so the transaction is no example for statementHistory.
+	hasCommit, hasFailed bool
+}
+
+// statementStart is the state of a ticket before its last FOR UPDATE.
+type statementStart struct {
+	statementNumber, readCount, lockCount, leaseCount int
+}
+
+type trackedRead struct {
+	txn.RowAccess
+	id      rowID
+	history *historyEntry
+	// pendingCommit is nil, or is closed when this node's commit that writes Columns has ended.
+	pendingCommit                      chan struct{}
+	needsLock, needsWindow, isModified bool
+	requiredLeaseCredit                int
+}
+
+// PlanReads implements txn.Ticket.
+func (ticket *Ticket) PlanReads(progress txn.Progress, reads []txn.RowAccess) bool {
+	needsWindow := false
+	for _, read := range ticket.planReads(progress, reads, false) {
+		if read.needsLock || read.pendingCommit != nil {
+			return true
+		}
+		needsWindow = needsWindow || read.needsWindow
+	}
+	if needsWindow && ticket.scheduler.window.isOpen(progress.Height) {
+		ticket.windowTime = time.Now()
+		return false
+	}
+	return needsWindow
+}
+
+func (ticket *Ticket) planReads(progress txn.Progress, reads []txn.RowAccess, isLocking bool) []trackedRead {
+	scheduler := ticket.scheduler
+	ticket.plannedIndex = len(ticket.reads)
+	for _, access := range reads {
+		access.Columns = normalizeColumns(access.Schema, access.Columns)
+		read := trackedRead{RowAccess: access, id: newRowID(access.Schema.ID, access.Key)}
+		hot := scheduler.hot.getRow(read.id)
+		read.pendingCommit = scheduler.pending.findNewest(read.id, read.Columns)
+		isContended := read.pendingCommit != nil || hot.lostColumns.Intersects(read.Columns)
+		if !isLocking && !isContended || len(ticket.reads) == maxTrackedReads || ticket.hasPlanned(&read, isLocking) {
+			continue
+		}
+		read.history = scheduler.history.getEntry(access.Schema.ID, read.Columns, progress.StatementNumber, isLocking)
+		ticket.chooseWaits(&read, &hot, isLocking)
+		ticket.reads = append(ticket.reads, read)
+	}
+	return ticket.reads[ticket.plannedIndex:]
+}
+
+// hasPlanned reports whether the transaction has read the columns before. To wait now would only expose that read for longer.
+func (ticket *Ticket) hasPlanned(read *trackedRead, isLocking bool) bool {
+	return ticket.hasClaimed(read.id) || slices.ContainsFunc(ticket.reads, func(earlier trackedRead) bool {
+		return earlier.id == read.id && earlier.Columns.Intersects(read.Columns) && (earlier.needsLock || !isLocking)
+	})
+}
+
+func (ticket *Ticket) chooseWaits(read *trackedRead, hot *hotRow, isLocking bool) {
+	if !isLocking && read.history.commitScore.Load() < 0 {
+		read.pendingCommit = nil // A transaction without writes cannot conflict.
+		return
+	}
+	score, isObserved := read.history.modificationScore.Load(), hot.observedColumns.Intersects(read.Columns)
+	isModified := hot.modifiedColumns.Intersects(read.Columns)
+	read.needsLock = isLocking && score >= 0 || isModified && (score > 0 || score == 0 && !isObserved)
+	// A round trip under a lock also delays that lock's waiters, so it takes more than one conflict to justify it.
+	read.requiredLeaseCredit = 1 + min(len(ticket.locks), 1)*leaseCreditPerEvent
+	read.needsWindow = ticket.windowTime.IsZero() && (hot.hasSlotWriters && hot.lostColumns.Intersects(read.Columns) || isObserved && !read.needsLock)
+}
+
+// LockRows implements txn.Ticket.
+func (ticket *Ticket) LockRows(ctx context.Context, progress txn.Progress, request txn.LockRequest) ([]txn.RowAccess, error) {
+	if request.Mode != txn.LockOrWait {
+		return ticket.claimRows(ctx, progress, request)
+	}
+	// A further request of one statement replaces the previous one.
+	if start := ticket.lockingStart; start.statementNumber == progress.StatementNumber {
+		ticket.releaseFrom(start.lockCount, start.leaseCount)
+		ticket.reads = ticket.reads[:start.readCount]
+	}
+	ticket.lockingStart = statementStart{progress.StatementNumber, len(ticket.reads), len(ticket.locks), len(ticket.leases)}
+	ticket.planReads(progress, request.Rows, true)
+	return request.Rows, ticket.WaitForReads(ctx)
+}
+
+// WaitForReads implements txn.Ticket.
+func (ticket *Ticket) WaitForReads(ctx context.Context) error {
+	scheduler, reads, heldCount := ticket.scheduler, ticket.reads[ticket.plannedIndex:], len(ticket.locks)
+	height, err := ticket.acquireLocks(ctx, reads)
+	if err != nil {
+		ticket.releaseFrom(heldCount, len(ticket.leases))
+		ticket.reads, ticket.hasFailed = ticket.reads[:ticket.plannedIndex], true
+		return err
+	}
+	scheduler.locks.startExpiry(ticket.locks[heldCount:])
+	deadline := time.Now().Add(handoverTimeout)
+	for _, read := range reads {
+		if read.pendingCommit != nil {
+			waitForSignal(ctx, read.pendingCommit, time.Until(deadline))
+		}
+	}
+	if slices.ContainsFunc(reads, func(read trackedRead) bool { return read.needsWindow }) {
+		height = max(height, scheduler.window.waitUntilOpen(ctx))
+		ticket.windowTime = time.Now()
+	}
+	if height != 0 {
+		waitContext, cancel := context.WithDeadline(ctx, deadline)
+		defer cancel()
+		_ = scheduler.config.WaitForHeight(waitContext, height) // See handoverTimeout.
+	}
+	return ctx.Err()
+}
+
+// acquireLocks takes this node's locks, and then all leases with one message. It returns the previous holders' height.
+func (ticket *Ticket) acquireLocks(ctx context.Context, reads []trackedRead) (proof.Height, error) {
+	scheduler := ticket.scheduler
+	waitContext, cancel := context.WithTimeout(ctx, WaitTimeout)
+	defer cancel()
+	slices.SortFunc(reads, func(left, right trackedRead) int { return cmp.Compare(left.id, right.id) })
+	var leaseIDs []lease.ID
+	var leasedReads []trackedRead
+	for _, read := range reads {
+		if !read.needsLock {
+			continue
+		}
+		lock := &rowLock{row: read.id, columns: read.Columns, owner: ticket}
+		ticket.locks = append(ticket.locks, lock)
+		hasWaited, err := scheduler.locks.acquireLock(waitContext, lock)
+		if err != nil {
+			return 0, cmp.Or(ctx.Err(), scheduler.refuseLock(read.RowAccess))
+		}
+		if hasWaited {
+			scheduler.hot.recordGrant(read.id, true, 0)
+		}
+		// The row may have become contended during the wait.
+		if columns := scheduler.selectLeasedColumns(&read); columns != 0 {
+			leaseIDs, leasedReads = read.id.appendColumnLeases(leaseIDs, columns), append(leasedReads, read)
+		}
+	}
+	if len(leaseIDs) == 0 {
+		return 0, nil
+	}
+	scheduler.Counters.LeaseRequests.Add(1)
+	granted, err := scheduler.config.Leader.Acquire(waitContext, leaseIDs)
+	if errors.Is(err, lease.ErrDisconnected) {
+		return 0, nil
+	} else if err != nil {
+		return 0, cmp.Or(ctx.Err(), scheduler.refuseLock(leasedReads[0].RowAccess))
+	}
+	ticket.leases = append(ticket.leases, granted)
+	credit := -1
+	if granted.HasWaited {
+		credit = leaseCreditPerEvent
+	}
+	for _, read := range leasedReads {
+		scheduler.hot.recordGrant(read.id, granted.HasWaited, credit)
+		if !scheduler.hot.getRow(read.id).hasLeases(read.Columns) {
+			read.history.addLeaseCredit(credit)
+		}
+	}
+	return granted.WriteHeight, nil
+}
+
+func (scheduler *Scheduler) selectLeasedColumns(read *trackedRead) table.ColumnSet {
+	if hot := scheduler.hot.getRow(read.id); hot.hasLeases(read.Columns) && hot.leaseCredit >= read.requiredLeaseCredit {
+		return hot.modifiedColumns & read.Columns
+	}
+	if int(read.history.leaseCredit.Load()) > 2*leaseCreditPerEvent {
+		return read.Columns
+	}
+	read.history.addLeaseCredit(-1)
+	return 0
+}
+
+func (scheduler *Scheduler) refuseLock(row txn.RowAccess) error {
+	scheduler.Counters.LockRefusals.Add(1)
+	return fmt.Errorf("%w: too many transactions wait to read and then write table %s, key %s; back off and retry, or use a relative UPDATE",
+		txn.ErrOverloaded, row.Schema.QualifiedName(), row.Schema.FormatKey(table.PrimaryIndex, row.Key))
+}
+
+// releaseFrom keeps the first lockCount locks and leaseCount leases.
+func (ticket *Ticket) releaseFrom(lockCount, leaseCount int) {
+	for _, held := range ticket.leases[leaseCount:] {
+		held.Release(0)
+	}
+	ticket.scheduler.locks.releaseLocks(ticket.locks[lockCount:])
+	ticket.locks, ticket.leases = ticket.locks[:lockCount], ticket.leases[:leaseCount]
+}
+
+// Release implements txn.Ticket.
+func (ticket *Ticket) Release() {
+	ticket.releaseFrom(0, 0)
+	for _, read := range ticket.reads {
+		if !ticket.hasFailed {
+			read.history.recordTransaction(ticket.hasCommit, read.isModified)
+		}
+	}
+}

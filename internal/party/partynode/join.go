@@ -1,0 +1,92 @@
+package partynode
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/base/notify"
+	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/party/statesync"
+	"github.com/vinterhall/vinterdb/internal/party/verifierclient"
+	"github.com/vinterhall/vinterdb/internal/storage/ledger"
+)
+
+// A pruning node without data joins in two steps: its ledger starts after a recent countersigned height, and then it
+// builds its state from the live rows, beside the empty one that is open.
+const (
+	joiningStateDirectoryName = StateDirectoryName + ".joining"
+	joinedStateDirectoryName  = StateDirectoryName + ".joined"
+	joinRetryDelay            = time.Second
+)
+
+// openLedger starts an empty ledger at a join point, if the network is old enough and a verifier offers one.
+func (partyNode *Node) openLedger(ctx context.Context) (*ledger.Store, error) {
+	options := partyNode.getLedgerOptions()
+	store, err := ledger.Open(options)
+	if err != nil || store.Height() > 0 || !partyNode.prunesHistory() {
+		return store, err
+	}
+	point, err := verifierclient.FetchJoinPoint(ctx, partyNode.runtime)
+	if err != nil || point.Statement.LastHeight < transferLedgerGap {
+		return store, nil //nolint:nilerr // Without a join point the node copies the whole ledger.
+	}
+	partyNode.runtime.Logger.Info("joining the ledger", "height", point.Statement.LastHeight)
+	if err := store.Close(); err != nil {
+		return nil, err
+	}
+	if err := point.CreateLedger(options); err != nil {
+		return nil, err
+	}
+	return ledger.Open(options)
+}
+
+// joinStateWhenPossible is for a state whose next batches are pruned. It returns node.ErrRestart.
+func (partyNode *Node) joinStateWhenPossible(ctx context.Context) error {
+	for {
+		err := partyNode.joinState(ctx)
+		if errors.Is(err, node.ErrRestart) || ctx.Err() != nil {
+			return cmp.Or(ctx.Err(), err)
+		}
+		partyNode.runtime.Logger.Warn("joining failed, retrying", "error", err)
+		if err := notify.Sleep(ctx, joinRetryDelay); err != nil {
+			return err
+		}
+	}
+}
+
+// joinState returns node.ErrRestart once installJoinedState can replace the open state.
+func (partyNode *Node) joinState(ctx context.Context) error {
+	runtime, start := partyNode.runtime, time.Now()
+	statement, err := verifierclient.FetchQuorumStatement(ctx, runtime, partyNode.Ledger)
+	if err != nil {
+		return err
+	}
+	if prunedHeight := partyNode.Ledger.PrunedHeight(); statement.LastHeight < prunedHeight {
+		return fmt.Errorf("the newest quorum statement has height=%d, expected at least %d", statement.LastHeight, prunedHeight)
+	}
+	options := partyNode.getStateOptions()
+	options.Directory = runtime.GetDataPath(joiningStateDirectoryName)
+	if err := partyNode.getStateClient().Join(ctx, options, statesync.NewTarget(statement.Statement)); err != nil {
+		return errors.New(err.Error()) // No cause concerns the open state.
+	}
+	if err := durable.RenameDirectory(runtime.FS, options.Directory, runtime.GetDataPath(joinedStateDirectoryName)); err != nil {
+		return err
+	}
+	return fmt.Errorf("%w: installed a verified snapshot of the live rows at height %d in %.1f s", node.ErrRestart, statement.LastHeight, time.Since(start).Seconds())
+}
+
+func (partyNode *Node) installJoinedState() error {
+	runtime := partyNode.runtime
+	joinedPath := runtime.GetDataPath(joinedStateDirectoryName)
+	if _, err := runtime.FS.Stat(joinedPath); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return durable.ReplaceDirectory(runtime.FS, runtime.GetDataPath(StateDirectoryName), joinedPath)
+}

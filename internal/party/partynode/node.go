@@ -1,0 +1,225 @@
+// Package partynode is what replica nodes and verifiers share: a verified copy of the ledger, and the
+// state that results from replaying it.
+package partynode
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vinterhall/vinterdb/internal/network/governance"
+	"github.com/vinterhall/vinterdb/internal/network/integrity"
+	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/relay"
+	"github.com/vinterhall/vinterdb/internal/party/statesync"
+	"github.com/vinterhall/vinterdb/internal/party/token"
+	"github.com/vinterhall/vinterdb/internal/party/verifierclient"
+	"github.com/vinterhall/vinterdb/internal/replay"
+	"github.com/vinterhall/vinterdb/internal/storage/hashindex"
+	"github.com/vinterhall/vinterdb/internal/storage/ledger"
+	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// Subdirectories of the data directory.
+const (
+	LedgerDirectoryName = node.LedgerDirectoryName
+	StateDirectoryName  = "state"
+)
+
+// Options holds a role's hooks.
+type Options struct {
+	// DiscardAbove, if set, durably discards what the role has derived from the batches above height, which a
+	// fork recovery is about to remove. It may be called again after a crash.
+	DiscardAbove func(height proof.Height) error
+	// FindMaxTransferHeight, if set, limits the heights that the node copies instead of replaying.
+	FindMaxTransferHeight func(ctx context.Context, runtime *node.Runtime, store *ledger.Store) (proof.Height, error)
+	// OnAppended is relay.SubscriberConfig.OnAppended.
+	OnAppended func(*proof.Batch)
+	// IsStarved, if set, reports that the process gets too little CPU time to relay the ledger.
+	IsStarved func() bool
+}
+
+// Node keeps a party node's ledger and state current. Its exported fields never change.
+type Node struct {
+	Ledger       *ledger.Store
+	State        *state.Store
+	Subscriber   *relay.Subscriber
+	ForkDetector *integrity.ForkDetector
+	Tokens       *token.Directory
+	// Verifier connects a replica node to its party's verifier. It is nil on a verifier.
+	Verifier *verifierclient.Client
+	// Hashes finds the party's transactions by hash.
+	Hashes *hashindex.Indexer
+
+	history *verifierclient.HistoryClient
+	roots   *rootChecker // nil on a verifier
+	// isRebuilding is set while a damaged state awaits its replacement.
+	isRebuilding   atomic.Bool
+	runtime        *node.Runtime
+	options        Options
+	corruption     atomic.Pointer[error]
+	replayer       atomic.Pointer[replay.Replayer]
+	committedCount atomic.Uint64
+	abortedCount   atomic.Uint64
+
+	maxSealedHeight atomic.Uint64
+	// isCopyingState stays set until the restart that follows a copy, although the state is current before that.
+	isCopyingState atomic.Bool
+}
+
+// Open opens the stores in the node's data directory. Nothing advances until Run.
+func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Node, error) {
+	partyNode := &Node{runtime: runtime, options: options, history: verifierclient.NewHistoryClient(runtime)}
+	server, err := partyNode.openStores(ctx)
+	if err != nil {
+		partyNode.history.Close()
+		return nil, err
+	}
+	store := partyNode.Ledger
+	partyNode.Tokens, err = token.NewDirectory(runtime, partyNode.State)
+	if err == nil && runtime.Self.Role == proof.RoleReplica {
+		partyNode.Verifier = verifierclient.New(verifierclient.Config{Runtime: runtime, Ledger: store, ForkDetector: partyNode.ForkDetector})
+		partyNode.roots = &rootChecker{partyNode: partyNode}
+		err = partyNode.roots.loadMismatch()
+	}
+	if err != nil {
+		return nil, errors.Join(err, partyNode.Close(ctx))
+	}
+	runtime.SetTokenAuthenticator(partyNode.Tokens.Authenticate)
+	partyNode.Subscriber = relay.NewSubscriber(relay.SubscriberConfig{
+		Endpoint: runtime.Endpoint, Store: store, Server: server, Self: runtime.Self, Logger: runtime.Logger, Trace: runtime.CommitTrace,
+		OnEvidence: partyNode.ForkDetector.ReportEvidence, IsOverloaded: partyNode.isOverloaded, OnEarlyBatch: partyNode.prepareEarly, OnAppended: options.OnAppended,
+	})
+	governance.RegisterHTTP(runtime, store)
+	statesync.Serve(runtime.Endpoint, partyNode.State)
+	runtime.Metrics.MustRegister(usageCollector{store, partyNode.State})
+	runtime.RegisterCounter("committed_transactions_total", "Replayed transactions of all parties that committed.", partyNode.committedCount.Load)
+	runtime.RegisterCounter("aborted_transactions_total", "Replayed transactions of all parties that aborted.", partyNode.abortedCount.Load)
+	runtime.RegisterGauge("pruned_height", "Height below which this node may read history from its verifier.", func() float64 { return float64(partyNode.GetStatus().PrunedHeight) })
+	runtime.RegisterGauge("replay_backlog_batches", "Checkpointed batches that this node has not replayed.", func() float64 {
+		return max(0, float64(partyNode.Subscriber.ReceivedHeight())-float64(partyNode.State.Height()))
+	})
+	return partyNode, nil
+}
+
+func (partyNode *Node) isOverloaded() bool {
+	const maxReplayDelay = time.Second
+	isStarved := partyNode.options.IsStarved
+	return isStarved != nil && isStarved() || partyNode.Subscriber.IsReplayDelayed(partyNode.State.Height(), maxReplayDelay)
+}
+
+// Run follows the ledger until ctx ends or a store fails. After each batch is visible in State it calls
+// onApplied, which may be nil and delays replay for as long as it runs.
+func (partyNode *Node) Run(ctx context.Context, onApplied func(*proof.Batch, *replay.Result) error) error {
+	initialLedgerHeight := partyNode.Ledger.Height()
+	group, ctx := errgroup.WithContext(ctx)
+	context.AfterFunc(ctx, partyNode.history.Close) // A verifier's keep-alives could otherwise delay the exit without a bound.
+	group.Go(func() error { return partyNode.Subscriber.Run(ctx) })
+	group.Go(func() error { return partyNode.ForkDetector.Run(ctx) })
+	group.Go(func() error { return partyNode.watchAdminKey(ctx) })
+	group.Go(func() error {
+		return integrity.MaintainLedger(ctx, partyNode.runtime, partyNode.Ledger, partyNode.getRestartHeight)
+	})
+	group.Go(func() error { return partyNode.Hashes.Run(ctx) })
+	if partyNode.runtime.Retention != node.RetainAll {
+		group.Go(func() error { return partyNode.prunePeriodically(ctx) })
+	}
+	if partyNode.Verifier != nil {
+		group.Go(func() error { return partyNode.Verifier.Run(ctx) })
+		group.Go(func() error { return partyNode.recordStateError(partyNode.roots.run(ctx)) })
+	}
+	group.Go(func() error { return partyNode.removeDamagedState(ctx, initialLedgerHeight) })
+	group.Go(func() error {
+		err := partyNode.transferStateIfFarBehind(ctx, initialLedgerHeight)
+		if err == nil {
+			group.Go(func() error { return partyNode.recordStateError(partyNode.scrubState(ctx)) })
+			err = partyNode.replayLedger(ctx, onApplied)
+		}
+		return partyNode.recordStateError(err)
+	})
+	group.Go(func() error {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-partyNode.Ledger.Failed():
+			return partyNode.Ledger.Err()
+		case <-partyNode.State.Failed():
+			return partyNode.recordStateError(partyNode.State.Err())
+		}
+	})
+	return group.Wait()
+}
+
+// recordStateError remembers corruption for Close, and returns err.
+func (partyNode *Node) recordStateError(err error) error {
+	if errors.Is(err, state.ErrCorrupt) {
+		partyNode.corruption.CompareAndSwap(nil, &err)
+	}
+	return err
+}
+
+// Close makes the applied height durable and closes the stores. Run must have returned. If corrupt state
+// ended Run, Close repairs it or starts its replacement, and returns node.ErrRestart. The repair may wait
+// for a peer until ctx ends.
+func (partyNode *Node) Close(ctx context.Context) error {
+	partyNode.history.Close()
+	err := partyNode.State.Close()
+	if cause := partyNode.corruption.Load(); cause != nil {
+		err = partyNode.recoverState(ctx, *cause)
+	}
+	return errors.Join(err, partyNode.Hashes.Close(), partyNode.Ledger.Close())
+}
+
+// CheckRoots returns an error while the node's roots differ from countersigned ones.
+func (partyNode *Node) CheckRoots() error {
+	if partyNode.roots != nil {
+		if mismatch := partyNode.roots.mismatch.Load(); mismatch != nil {
+			return mismatch
+		}
+	}
+	return nil
+}
+
+// IsDisputed reports whether the node must refuse writes and label reads, however current it is.
+func (partyNode *Node) IsDisputed() bool {
+	return partyNode.ForkDetector.IsForked() || partyNode.CheckRoots() != nil
+}
+
+// GetStatus returns the status fields that do not depend on the role.
+func (partyNode *Node) GetStatus() node.Status {
+	height := partyNode.State.Height()
+	status := node.Status{Height: height, Epoch: partyNode.Ledger.Membership().Latest().Epoch}
+	status.PrunedHeight = max(partyNode.Ledger.PrunedHeight(), partyNode.State.BaseHeight())
+	switch receivedHeight, rootErr := partyNode.Subscriber.ReceivedHeight(), partyNode.CheckRoots(); {
+	case partyNode.ForkDetector.IsForked():
+		status.Detail = "the log is forked"
+	case partyNode.corruption.Load() != nil:
+		status.Detail = "waiting for a peer to repair the damaged state"
+	case rootErr != nil:
+		status.Detail = rootErr.Error()
+	case partyNode.isCopyingState.Load():
+		status.Detail = "catching up: copying the state from a peer"
+	case partyNode.Subscriber.IsFresh(height):
+		status.Ready = true
+	case receivedHeight > height:
+		status.Detail = fmt.Sprintf("catching up: %d batches behind", receivedHeight-height)
+	default:
+		status.Detail = "no heartbeat from a log leader"
+	}
+	status.Stale = !status.Ready
+	return status
+}
+
+// GetCountersignatureLag returns the age in seconds of the oldest batch above countersignedHeight, or 0.
+func (partyNode *Node) GetCountersignatureLag(countersignedHeight proof.Height) float64 {
+	header, err := partyNode.Ledger.ReadHeader(max(countersignedHeight, partyNode.Ledger.PrunedHeight()) + 1)
+	if err != nil {
+		return 0
+	}
+	return max(0, partyNode.runtime.Now().Sub(header.Timestamp.Time()).Seconds())
+}

@@ -1,0 +1,110 @@
+package partynode
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/base/notify"
+	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/party/verifierclient"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// Below minFreeDiskRatio, a replica node keeps at most diskPressureRetention.
+const (
+	minFreeDiskRatio      = 0.1
+	diskPressureRetention = node.Retention(5 * time.Minute)
+)
+
+func (partyNode *Node) prunesHistory() bool {
+	return partyNode.runtime.Self.Role == proof.RoleReplica && partyNode.runtime.Retention != node.RetainAll
+}
+
+// SetMaxSealedHeight tells a verifier's Node that countersigning would resume above height after a crash.
+func (partyNode *Node) SetMaxSealedHeight(height proof.Height) {
+	partyNode.maxSealedHeight.Store(uint64(height))
+}
+
+// getRestartHeight returns the height above which history must stay local, because the node reads it again after a crash.
+func (partyNode *Node) getRestartHeight() proof.Height {
+	height := partyNode.State.SyncedHeight()
+	if partyNode.runtime.Self.Role == proof.RoleVerifier {
+		return min(height, proof.Height(partyNode.maxSealedHeight.Load()))
+	}
+	return height
+}
+
+// prunePeriodically only logs a failure, because it costs nothing but disk space. A failed store stops the node itself.
+func (partyNode *Node) prunePeriodically(ctx context.Context) error {
+	interval := partyNode.runtime.Retention.ChoosePassInterval()
+	for delay, isFailing := interval, false; ; {
+		if err := notify.Sleep(ctx, delay); err != nil {
+			return err
+		}
+		isDone, err := partyNode.pruneHistory(ctx)
+		if err != nil && !isFailing && ctx.Err() == nil {
+			partyNode.runtime.Logger.Warn("pruning is suspended", "error", err)
+		}
+		delay, isFailing = interval, err != nil
+		if !isDone && !isFailing {
+			delay = 0
+		}
+	}
+}
+
+// findExpiredHeight returns the newest height that is older than retention and that a restart does not read.
+func (partyNode *Node) findExpiredHeight(retention node.Retention) (proof.Height, error) {
+	height, err := partyNode.Ledger.FindHeightByTime(proof.NewTimestamp(partyNode.runtime.Now().Add(-time.Duration(retention))))
+	return min(height, partyNode.getRestartHeight()), err
+}
+
+// pruneHistory deletes what is older than the retention, has a quorum's signatures, and is durable at the party's verifier.
+// A verifier seals those versions instead.
+func (partyNode *Node) pruneHistory(ctx context.Context) (isDone bool, err error) {
+	if partyNode.prunesHistory() && partyNode.runtime.GetFreeDiskRatio() < minFreeDiskRatio {
+		return partyNode.pruneUnderDiskPressure(ctx)
+	}
+	height, err := partyNode.findExpiredHeight(partyNode.runtime.Retention)
+	if err != nil {
+		return true, err
+	}
+	if !partyNode.prunesHistory() {
+		return partyNode.State.Seal(ctx, height)
+	}
+	height = min(height, partyNode.roots.getConfirmedHeight())
+	statement := partyNode.Verifier.GetQuorumStatement()
+	if height == 0 || statement == nil || partyNode.IsDisputed() {
+		return true, nil
+	}
+	// A verifier syncs its ledger before its state.
+	height, err = partyNode.State.FetchDurableHeight(min(height, statement.LastHeight))
+	if err != nil {
+		return true, err
+	}
+	isDone, err = partyNode.State.Prune(ctx, height)
+	return isDone, errors.Join(err, partyNode.pruneBatches(height))
+}
+
+// pruneUnderDiskPressure shortens the retention and does not wait for the party's verifier. Each signer of a quorum
+// statement has synced the ledger up to it, from which that verifier can derive all that is deleted here.
+func (partyNode *Node) pruneUnderDiskPressure(ctx context.Context) (isDone bool, err error) {
+	height, err := partyNode.findExpiredHeight(min(partyNode.runtime.Retention, diskPressureRetention))
+	height = min(height, partyNode.roots.getConfirmedHeight())
+	if err != nil || height == 0 || partyNode.IsDisputed() {
+		return true, err
+	}
+	statement := partyNode.Verifier.GetQuorumStatement()
+	if statement == nil || statement.LastHeight < height {
+		if statement, err = verifierclient.FetchQuorumStatement(ctx, partyNode.runtime, partyNode.Ledger); err != nil {
+			return true, err
+		}
+	}
+	height = min(height, statement.LastHeight)
+	isDone, err = partyNode.State.PruneWithoutSource(ctx, height)
+	return isDone, errors.Join(err, partyNode.pruneBatches(height))
+}
+
+func (partyNode *Node) pruneBatches(height proof.Height) error {
+	return errors.Join(partyNode.Ledger.Prune(height), partyNode.Hashes.Prune())
+}

@@ -1,0 +1,76 @@
+package partynode_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
+	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// usageFS reports freePercent as its available space.
+type usageFS struct {
+	vfs.FS
+	freePercent, queryCount atomic.Uint64
+}
+
+func (disk *usageFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	disk.queryCount.Add(1)
+	return vfs.DiskUsage{AvailBytes: disk.freePercent.Load(), TotalBytes: 100}, nil
+}
+
+// waitForPruningPass relies on each pass starting with one query.
+func (disk *usageFS) waitForPruningPass(t *testing.T) {
+	expectedCount := disk.queryCount.Load() + 2
+	require.Eventually(t, func() bool { return disk.queryCount.Load() >= expectedCount }, clustertest.Timeout, 10*time.Millisecond)
+}
+
+func TestQuorumReplacesTheOwnVerifierOnlyUnderDiskPressure(t *testing.T) {
+	network, disk, replica := newTestNetwork(t), &usageFS{FS: vfs.NewMem()}, &testReplica{}
+	for id := range int64(1500) {
+		network.origin.CommitWrites(1, network.schema, replaytest.NewInsert(network.schema, table.NewInt(rowCount+id), table.NewInt(0), table.NewBytes([]byte(originalText))))
+	}
+	network.origin.AppendBatch()
+	disk.freePercent.Store(9)
+	network.startVerifier(2)
+	replica.Node = network.StartNode(testedReplicaName, proof.RoleReplica, disk, func(ctx context.Context, runtime *node.Runtime) error {
+		runtime.Retention = node.Retention(time.Second)
+		return replica.runFollower(ctx, runtime)
+	})
+	network.requireExpectedState(replica)
+	running := replica.current.Load()
+	require.NoError(t, running.State.Sync())
+	disk.waitForPruningPass(t)
+	require.Zero(t, running.Ledger.PrunedHeight(), "without a quorum")
+
+	disk.freePercent.Store(11)
+	network.WaitForStatus(network.startVerifier(3), func(status node.Status) bool { return status.QuorumHeight == network.Log.Height() })
+	for range 2 { // The node asks the other verifiers every two passes.
+		disk.waitForPruningPass(t)
+	}
+	require.Zero(t, running.Ledger.PrunedHeight(), "without disk pressure")
+
+	disk.freePercent.Store(9)
+	require.Eventually(t, func() bool { return running.Ledger.PrunedHeight() > 1 }, clustertest.Timeout, 10*time.Millisecond)
+	_, err := running.Ledger.RootAt(1)
+	require.ErrorIs(t, err, readthrough.ErrUnavailable)
+
+	network.startVerifier(1)
+	var actual proof.Hash
+	clustertest.WaitUntil(t, func() (err error) {
+		actual, err = running.Ledger.RootAt(1)
+		return err
+	})
+	expected, err := network.Log.RootAt(1)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}

@@ -1,0 +1,72 @@
+package partynode
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/replay"
+	"github.com/vinterhall/vinterdb/internal/storage/archive"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+const repairPollInterval = 200 * time.Millisecond
+
+// replayLedger applies every batch above the state's height.
+func (partyNode *Node) replayLedger(ctx context.Context, onApplied func(*proof.Batch, *replay.Result) error) error {
+	replayer, err := replay.New(partyNode.State, partyNode.runtime.Genesis, replay.Options{})
+	if err != nil {
+		return err
+	}
+	partyNode.replayer.Store(replayer)
+	defer partyNode.replayer.Store(nil)
+	readBatch := func(ctx context.Context, height proof.Height) (*proof.Batch, *proof.Membership, error) {
+		batch, err := partyNode.WaitForBatch(ctx, height)
+		return batch, partyNode.Ledger.Membership().At(height), err
+	}
+	return replayer.Run(ctx, readBatch, func(batch *proof.Batch, result *replay.Result) error {
+		partyNode.countOutcomes(result.Outcomes)
+		if onApplied == nil {
+			return nil
+		}
+		return onApplied(batch, result)
+	})
+}
+
+// prepareEarly shortens the replay that commits wait for. None waits for a verifier.
+func (partyNode *Node) prepareEarly(batch *proof.Batch) {
+	if replayer := partyNode.replayer.Load(); replayer != nil && partyNode.runtime.Self.Role == proof.RoleReplica {
+		replayer.PrepareEarly(batch, partyNode.Ledger.Membership().Latest())
+	}
+}
+
+// WaitForBatch returns the batch at height once the ledger has it. If the stored copy is damaged, it
+// waits for the repair that the failed read has triggered. It also waits for the archive.
+func (partyNode *Node) WaitForBatch(ctx context.Context, height proof.Height) (*proof.Batch, error) {
+	if err := partyNode.Ledger.WaitForHeight(ctx, height); err != nil {
+		return nil, err
+	}
+	for {
+		batch, err := partyNode.Ledger.ReadBatch(height)
+		if !errors.Is(err, durable.ErrCorrupt) && !errors.Is(err, archive.ErrUnavailable) {
+			return batch, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(repairPollInterval):
+		}
+	}
+}
+
+func (partyNode *Node) countOutcomes(outcomes []proof.Outcome) {
+	var committedCount uint64
+	for index := range outcomes {
+		if outcomes[index].IsCommitted() {
+			committedCount++
+		}
+	}
+	partyNode.committedCount.Add(committedCount)
+	partyNode.abortedCount.Add(uint64(len(outcomes)) - committedCount)
+}

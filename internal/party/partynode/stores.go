@@ -1,0 +1,123 @@
+package partynode
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/vinterhall/vinterdb/internal/network/integrity"
+	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/relay"
+	"github.com/vinterhall/vinterdb/internal/network/transport"
+	"github.com/vinterhall/vinterdb/internal/party/statesync"
+	"github.com/vinterhall/vinterdb/internal/party/verifierclient"
+	"github.com/vinterhall/vinterdb/internal/storage/hashindex"
+	"github.com/vinterhall/vinterdb/internal/storage/ledger"
+	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
+	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+const hashIndexDirectoryName = "transaction-hashes"
+
+// openStores sets Ledger, ForkDetector, State and Hashes. The ledger is served first, because a fork recovery at another node may need it.
+func (partyNode *Node) openStores(ctx context.Context) (_ *relay.Server, err error) {
+	runtime := partyNode.runtime
+	_, err = runtime.FS.Stat(runtime.GetDataPath(damagedStateDirectoryName))
+	partyNode.isRebuilding.Store(err == nil)
+	partyNode.Ledger, err = partyNode.openLedger(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("open the ledger: %w", err)
+	}
+	runtime.Endpoint.SetMembership(partyNode.Ledger.Membership().Latest())
+	server := relay.NewServer(relay.ServerConfig{Endpoint: runtime.Endpoint, Store: partyNode.Ledger, Logger: runtime.Logger})
+	err = partyNode.openDerivedStores(ctx)
+	if err == nil {
+		return server, nil
+	}
+	if closeErr := partyNode.Ledger.Close(); closeErr != nil || !errors.Is(err, integrity.ErrForkPruned) {
+		return nil, errors.Join(err, closeErr)
+	}
+	if err := runtime.RemoveDataPath(LedgerDirectoryName); err != nil {
+		return nil, err
+	}
+	return nil, fmt.Errorf("%w: %w", node.ErrRestart, err)
+}
+
+func (partyNode *Node) openDerivedStores(ctx context.Context) error {
+	runtime := partyNode.runtime
+	err := partyNode.installJoinedState()
+	if err == nil {
+		partyNode.ForkDetector, err = integrity.OpenForkDetector(ctx, runtime, partyNode.Ledger, func(height proof.Height) error { return partyNode.discardAbove(ctx, height) })
+	}
+	if err != nil {
+		return err
+	}
+	if err := partyNode.openState(); errors.Is(err, state.ErrCorrupt) {
+		return partyNode.recoverState(ctx, err)
+	} else if err != nil {
+		return err
+	}
+	partyNode.Hashes, err = hashindex.OpenIndexer(hashindex.IndexerConfig{
+		FS: runtime.FS, Directory: runtime.GetDataPath(hashIndexDirectoryName), Ledger: partyNode.Ledger, Party: runtime.Self.Party,
+		IsPrunable: partyNode.prunesHistory(), History: partyNode.history.GetSource(verifierclient.HistoryTransactionHashes),
+	})
+	if err != nil {
+		return errors.Join(err, partyNode.State.Close())
+	}
+	return nil
+}
+
+func (partyNode *Node) getLedgerOptions() ledger.Options {
+	runtime := partyNode.runtime
+	return ledger.Options{
+		FS: runtime.FS, Directory: runtime.GetDataPath(LedgerDirectoryName),
+		ArchiveDirectory: runtime.Config.Storage.ArchiveDirectory, Genesis: runtime.Genesis, DefersSmallWrites: true,
+		IsPrunable: partyNode.prunesHistory(), SegmentBytes: runtime.Retention.ChooseLedgerSegmentBytes(), Archive: runtime.Archive,
+		History: partyNode.history.GetSource(verifierclient.HistoryLedger),
+	}
+}
+
+func (partyNode *Node) getStateOptions() state.Options {
+	runtime := partyNode.runtime
+	return state.Options{
+		Directory: runtime.GetDataPath(StateDirectoryName), FS: runtime.FS, Logger: runtime.Logger,
+		CacheBytes: int64(runtime.Config.Storage.CacheMiB) << 20,
+		BeforeSync: func(proof.Height) error { return partyNode.Ledger.Sync() },
+		ChunkBytes: runtime.Retention.ChooseChunkBytes(), Archive: runtime.Archive, History: partyNode.history.GetSource(verifierclient.HistoryState),
+	}
+}
+
+func (partyNode *Node) openState() (err error) {
+	partyNode.State, err = state.Open(partyNode.getStateOptions())
+	if err != nil {
+		return fmt.Errorf("open the state: %w", err)
+	}
+	if stateHeight, ledgerHeight := partyNode.State.Height(), partyNode.Ledger.Height(); stateHeight > ledgerHeight {
+		return errors.Join(partyNode.State.Close(), fmt.Errorf(
+			"%w: the state is at height=%d but the ledger ends at height=%d", state.ErrCorrupt, stateHeight, ledgerHeight))
+	}
+	return nil
+}
+
+// discardAbove removes what the closed stores have derived from the batches that a fork recovery abandons.
+func (partyNode *Node) discardAbove(ctx context.Context, height proof.Height) error {
+	err := statesync.RollBackState(ctx, partyNode.getStateOptions(), height)
+	if errors.Is(err, statesync.ErrRollbackPruned) {
+		err = partyNode.startRebuild(err)
+	}
+	err = errors.Join(err, partyNode.runtime.RemoveDataPath(hashIndexDirectoryName), partyNode.runtime.RemoveDataPath(joiningStateDirectoryName))
+	if err != nil || partyNode.options.DiscardAbove == nil {
+		return err
+	}
+	return partyNode.options.DiscardAbove(height)
+}
+
+// NewHistoryHandler returns a verifier's handler of verifierclient.HistoryService.
+func (partyNode *Node) NewHistoryHandler() transport.Handler {
+	return verifierclient.NewHistoryHandler(map[verifierclient.HistoryStore]readthrough.Source{
+		verifierclient.HistoryLedger:            partyNode.Ledger.ServeHistory,
+		verifierclient.HistoryState:             partyNode.State.ServeHistory,
+		verifierclient.HistoryTransactionHashes: partyNode.Hashes.ServeHistory,
+	})
+}

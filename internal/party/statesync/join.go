@@ -1,0 +1,85 @@
+package statesync
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
+)
+
+// planTimeout replaces receiveTimeout for a join plan, whose sender first rewinds each table's bitmap.
+const planTimeout = time.Minute
+
+// Join builds a pruned store at target in options.Directory, and closes it. After an error, another call continues.
+func (client Client) Join(ctx context.Context, options state.Options, target Target) error {
+	join := state.JoinOptions{RootHeight: target.RootHeight, ResultRoot: target.ResultRoot}
+	for _, peer := range client.ListPeers() {
+		join.Peers = append(join.Peers, remotePeer{ctx, client, peer})
+		if peer.Party == client.Party {
+			join.NearPeerCount++
+		}
+	}
+	store, err := state.Join(ctx, options, join)
+	if err != nil {
+		return err
+	}
+	client.Logger.Info("fetched the live versions", "height", store.BaseHeight())
+	defer store.SuspendPacing()()
+	return errors.Join(client.TransferState(ctx, store, target), store.Close())
+}
+
+// remotePeer implements state.Peer.
+type remotePeer struct {
+	ctx    context.Context
+	client Client
+	node   proof.Node
+}
+
+func (peer remotePeer) String() string { return peer.node.Name }
+
+func (peer remotePeer) FetchPatch(request state.PatchRequest) (patch []byte, err error) {
+	err = peer.client.callPeer(peer.ctx, peer.node, framePatchRequest, encodePatchRequest(request), func(response io.Reader) (err error) {
+		patch, err = io.ReadAll(io.LimitReader(response, maxHeightBytes))
+		return err
+	})
+	return patch, err
+}
+
+func (peer remotePeer) FetchSegment(request []byte, readEntries func(io.Reader) error) error {
+	return peer.client.callPeer(peer.ctx, peer.node, frameSegmentRequest, request, readEntries)
+}
+
+func (peer remotePeer) FetchJoinPlan(rootHeight proof.Height, readPlan func(io.Reader) error) error {
+	return peer.client.callPeer(peer.ctx, peer.node, framePlanRequest, canon.AppendUvarint(nil, rootHeight), readPlan)
+}
+
+// localPeer implements state.Peer on a store in this process.
+type localPeer struct{ store *state.Store }
+
+func (localPeer) String() string { return "the local state" }
+
+func (peer localPeer) FetchPatch(request state.PatchRequest) ([]byte, error) {
+	return peer.store.ExportPatch(request)
+}
+
+func (peer localPeer) FetchSegment(request []byte, readEntries func(io.Reader) error) error {
+	return pipeStream(func(output io.Writer) error { return peer.store.ExportSegment(output, request) }, readEntries)
+}
+
+func (peer localPeer) FetchJoinPlan(rootHeight proof.Height, readPlan func(io.Reader) error) error {
+	return pipeStream(func(output io.Writer) error { return peer.store.ExportJoinPlan(output, rootHeight) }, readPlan)
+}
+
+func pipeStream(write func(io.Writer) error, read func(io.Reader) error) error {
+	reader, writer := io.Pipe()
+	var writing sync.WaitGroup
+	writing.Go(func() { writer.CloseWithError(write(writer)) })
+	defer writing.Wait()
+	defer reader.Close()
+	return read(reader)
+}

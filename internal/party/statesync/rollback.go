@@ -1,0 +1,77 @@
+package statesync
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// ErrRollbackPruned means that a store no longer has the height to which it should be rolled back.
+var ErrRollbackPruned = errors.New("the state of that height is pruned")
+
+// RollBackState removes the heights above height from a closed store, for recovery from a fork. It
+// copies the earlier heights to a new directory, so it needs as much free space as the state takes.
+// After a crash it resumes; at worst the store is then empty.
+func RollBackState(ctx context.Context, options state.Options, height proof.Height) error {
+	options.FS, options.BeforeSync = cmp.Or(options.FS, vfs.Default), nil
+	source, err := state.Open(options)
+	if err != nil {
+		return err
+	}
+	copyOptions := options
+	copyOptions.Directory = fmt.Sprintf("%s.rollback-%d", options.Directory, height)
+	if source.Height() <= height {
+		return errors.Join(source.Close(), durable.RemoveDirectory(options.FS, copyOptions.Directory))
+	}
+	destination, err := openCopy(ctx, source, copyOptions, height)
+	if err == nil {
+		err = errors.Join(copyHeights(ctx, source, destination, height), destination.Close())
+	}
+	if err := errors.Join(err, source.Close()); err != nil {
+		return fmt.Errorf("roll back state to height=%d: %w", height, err)
+	}
+	return durable.ReplaceDirectory(options.FS, options.Directory, copyOptions.Directory)
+}
+
+// openCopy returns a store from which the heights of source lead to height.
+func openCopy(ctx context.Context, source *state.Store, options state.Options, height proof.Height) (*state.Store, error) {
+	if source.BaseHeight() == 0 {
+		return state.Open(options)
+	}
+	if height < source.BaseHeight() {
+		return nil, ErrRollbackPruned
+	}
+	windowBase, windowErr := source.FindWindowBase(height)
+	root, err := source.ResultRootAt(height)
+	if err := errors.Join(windowErr, err); err != nil {
+		return nil, err
+	}
+	if windowBase < source.BaseHeight() {
+		return nil, ErrRollbackPruned
+	}
+	return state.Join(ctx, options, state.JoinOptions{RootHeight: height, ResultRoot: root, Peers: []state.Peer{localPeer{source}}})
+}
+
+func copyHeights(ctx context.Context, source, destination *state.Store, lastHeight proof.Height) error {
+	var exported []byte
+	for height := destination.Height() + 1; height <= lastHeight; height++ {
+		leaf, err := source.ReadResultLeaf(height)
+		if err == nil {
+			exported, err = source.ExportHeight(exported[:0], height)
+		}
+		if err == nil {
+			err = destination.ImportHeight(exported, leaf.Hash())
+		}
+		if err := errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
+}

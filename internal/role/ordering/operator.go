@@ -1,0 +1,97 @@
+package ordering
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"strings"
+
+	"github.com/vinterhall/vinterdb/internal/network/apiclient"
+	"github.com/vinterhall/vinterdb/internal/network/governance"
+	"github.com/vinterhall/vinterdb/internal/network/integrity"
+	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/role/ordering/consensus"
+)
+
+// ResumePath is the HTTP endpoint that takes a ResumeRequest.
+const ResumePath = "/v1/log/resume"
+
+// ResumeRequest ends a restarted log node's wait for the named ones, which are gone for good.
+type ResumeRequest struct {
+	Without []string `json:"without"`
+}
+
+// registerOperatorInterface installs the status source, the metrics and ResumePath.
+func (service *logNode) registerOperatorInterface() {
+	runtime := service.runtime
+	runtime.SetStatusSource(service.buildStatus)
+	governance.RegisterHTTP(runtime, service.store)
+	runtime.HandleHTTP("POST "+ResumePath, node.ScopeAdmin, integrity.NewDocumentHandler(service.handleResume))
+
+	service.syncDuration = runtime.RegisterLatencyHistogram("log_sync_seconds", "Duration of a sync of the ledger.")
+	runtime.RegisterCounter("log_overload_rejections_total", "Submissions rejected because their party's queue was full.", func() (count uint64) {
+		service.update(func(core *consensus.Node) { count = core.GetOverloadCount() })
+		return count
+	})
+	runtime.RegisterGauge("log_term", "Raft term; it increases with each election.", func() float64 {
+		return float64(service.status.Load().Term)
+	})
+	runtime.RegisterGauge("log_leader_id", "Node ID of the log leader, or 0 if none is known.", func() float64 {
+		return float64(service.status.Load().Leader)
+	})
+	runtime.RegisterGauge("log_position", "Number of transactions in this node's log.", func() float64 {
+		header := service.store.LastHeader()
+		return float64(header.NextPosition() - 1)
+	})
+}
+
+func (service *logNode) buildStatus() node.Status {
+	core, checkpoint := service.status.Load(), service.store.Checkpoint()
+	status := node.Status{
+		Height: service.store.CheckpointHeight(), Epoch: service.store.Membership().Latest().Epoch,
+		Leader: new(core.Leader == service.runtime.Self.ID),
+	}
+	switch {
+	case status.Epoch < service.runtime.InitialMembership.Epoch:
+		status.Detail = "the log precedes a fork recovery; if no other log node serves the new epoch, run `vinterdb log rebuild`"
+	case core.IsRecovering:
+		status.Detail = "recovering after a restart" + service.describeAwaitedVoters()
+	case core.Leader == 0:
+		status.Detail = "no leader" + service.describeAwaitedVoters()
+	case checkpoint == nil || checkpoint.Term != core.Term:
+		status.Detail = "waiting for a checkpoint of the current term"
+	}
+	if _, isMember := service.runtime.Endpoint.Membership().FindNode(service.runtime.Self.ID); !isMember {
+		status.Detail = "replaced by another log node; stop this one once its successor is ready"
+	}
+	status.Ready, status.Stale = status.Detail == "", status.Detail != ""
+	return status
+}
+
+func (service *logNode) describeAwaitedVoters() string {
+	var names []string
+	service.update(func(core *consensus.Node) { names = core.ListAwaitedVoters() })
+	if len(names) == 0 {
+		return ""
+	}
+	return "; no answer from " + strings.Join(names, ", ")
+}
+
+func (service *logNode) handleResume(content []byte) (any, error) {
+	var request ResumeRequest
+	if err := json.Unmarshal(content, &request); err != nil {
+		return nil, err
+	}
+	if len(request.Without) == 0 {
+		return nil, errors.New(`"without" must name at least one log node`)
+	}
+	err := errors.New("the log node is stopping")
+	service.update(func(core *consensus.Node) { err = core.ExcludeVoters(request.Without) })
+	return request, err
+}
+
+// RequestResume sends a ResumeRequest to the running log node that config describes.
+func RequestResume(ctx context.Context, config node.Config, without []string) error {
+	return apiclient.CallOwnNode(ctx, config, http.MethodPost, ResumePath, ResumeRequest{without}, nil)
+}

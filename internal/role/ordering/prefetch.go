@@ -1,0 +1,104 @@
+package ordering
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/base/recent"
+	"github.com/vinterhall/vinterdb/internal/role/ordering/consensus"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+const (
+	// prefetchBytes is below the capacity of a recent.Cache, even for the smallest batches.
+	prefetchBytes = 8 << 20
+	// refillBytes is the amount that is read between two requests to prefetch more.
+	refillBytes         = 1 << 20
+	prefetchIdleTimeout = time.Minute
+)
+
+// sealedLedger is the part of *ledger.Store that a batchPrefetcher uses.
+type sealedLedger interface {
+	consensus.BatchReader
+	IsSealed(height proof.Height) bool
+	ReadBatch(height proof.Height) (*proof.Batch, error)
+}
+
+// batchPrefetcher is a consensus.BatchReader that never waits for the archive, because commits would wait too.
+// The first read of a sealed batch fails, and loads that batch and its successors in the background.
+type batchPrefetcher struct {
+	store    sealedLedger
+	batches  recent.Cache[proof.Height]
+	requests chan proof.Height
+	// consumedBytes counts the cached bytes that were read since the last request.
+	consumedBytes atomic.Int64
+}
+
+func newBatchPrefetcher(store sealedLedger) *batchPrefetcher {
+	return &batchPrefetcher{store: store, requests: make(chan proof.Height, 1)}
+}
+
+func (prefetcher *batchPrefetcher) ReadEncodedBatch(height proof.Height) ([]byte, error) {
+	if !prefetcher.store.IsSealed(height) {
+		return prefetcher.store.ReadEncodedBatch(height)
+	}
+	return prefetcher.getCachedBatch(height)
+}
+
+func (prefetcher *batchPrefetcher) ReadHeader(height proof.Height) (proof.Header, error) {
+	if !prefetcher.store.IsSealed(height) {
+		return prefetcher.store.ReadHeader(height)
+	}
+	encoded, err := prefetcher.getCachedBatch(height)
+	if err != nil {
+		return proof.Header{}, err
+	}
+	return proof.DecodeHeader(encoded)
+}
+
+func (prefetcher *batchPrefetcher) getCachedBatch(height proof.Height) ([]byte, error) {
+	encoded, found := prefetcher.batches.Get(height)
+	consumedBytes := prefetcher.consumedBytes.Add(int64(len(encoded)))
+	if !found || consumedBytes >= refillBytes {
+		select {
+		case prefetcher.requests <- height:
+			prefetcher.consumedBytes.Store(0)
+		default:
+		}
+	}
+	if !found {
+		return nil, fmt.Errorf("the batch at height=%d has not been fetched from the archive yet", height)
+	}
+	return encoded, nil
+}
+
+func (prefetcher *batchPrefetcher) run(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(prefetchIdleTimeout):
+			prefetcher.batches.Clear()
+		case height := <-prefetcher.requests:
+			prefetcher.loadBatches(height)
+		}
+	}
+}
+
+// loadBatches stops at an unreadable batch. The ledger reports damage to its scrub, and an outage has its own metric.
+func (prefetcher *batchPrefetcher) loadBatches(height proof.Height) {
+	for byteCount := 0; byteCount < prefetchBytes; height++ {
+		encoded, found := prefetcher.batches.Get(height)
+		if !found {
+			batch, err := prefetcher.store.ReadBatch(height)
+			if err != nil {
+				return
+			}
+			encoded = batch.Encoded
+			prefetcher.batches.Put(height, encoded)
+		}
+		byteCount += len(encoded)
+	}
+}

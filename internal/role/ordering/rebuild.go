@@ -1,0 +1,124 @@
+package ordering
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/network/governance"
+	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/storage/ledger"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// OfflineLedger is the ledger of a node that is not running.
+type OfflineLedger struct {
+	*ledger.Store
+	lock io.Closer
+}
+
+// OpenOfflineLedger locks the data directory of a node of any role and opens or creates its ledger.
+func OpenOfflineLedger(config node.Config, genesis *proof.Genesis) (*OfflineLedger, error) {
+	if err := durable.MakeDirectory(vfs.Default, config.DataDirectory); err != nil {
+		return nil, err
+	}
+	sealed, err := config.NewArchive(vfs.Default)
+	if err != nil {
+		return nil, err
+	}
+	lock, err := vfs.Default.Lock(vfs.Default.PathJoin(config.DataDirectory, "LOCK"))
+	if err != nil {
+		return nil, fmt.Errorf("the node that uses %s must be stopped: %w", config.DataDirectory, err)
+	}
+	store, err := ledger.Open(newLedgerOptions(vfs.Default, config, genesis, sealed))
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return &OfflineLedger{store, lock}, nil
+}
+
+// Close closes the ledger and releases the lock.
+func (offline *OfflineLedger) Close() error {
+	return errors.Join(offline.Store.Close(), offline.lock.Close())
+}
+
+// RebuildDataDirectory prepares the log node that config describes for the epoch that proposal starts.
+// source names the directories of a stopped node, or of a copy, that holds the surviving branch.
+func RebuildDataDirectory(ctx context.Context, config, source node.Config, proposal *governance.Proposal, reportProgress func(proof.Height)) (err error) {
+	genesis, err := proof.LoadGenesis(config.GenesisFile)
+	if err != nil {
+		return err
+	}
+	if _, err := vfs.Default.Stat(vfs.Default.PathJoin(source.DataDirectory, ledgerDirectoryName)); err != nil {
+		return fmt.Errorf("%s is not a node's data directory: %w", source.DataDirectory, err)
+	}
+	sourceLedger, err := OpenOfflineLedger(source, genesis)
+	if err != nil {
+		return err
+	}
+	defer sourceLedger.Close()
+	if height := sourceLedger.PrunedHeight(); height > 0 {
+		return fmt.Errorf("%s has pruned the heights up to %d; use a verifier's data directory", source.DataDirectory, height)
+	}
+	destination, err := OpenOfflineLedger(config, genesis)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(Rebuild(ctx, destination.Store, sourceLedger.Store, &proposal.Change, reportProgress), destination.Close()); err != nil {
+		return err
+	}
+	return proposal.Install(config)
+}
+
+// Rebuild makes destination the log of a new epoch: the surviving branch from source, and then the
+// batch that carries change, an approved fork recovery. That batch depends on nothing else, so every
+// new log node builds the same one. destination must be empty or hold a prefix of the surviving branch,
+// such as an interrupted Rebuild leaves. reportProgress receives each copied height.
+func Rebuild(ctx context.Context, destination, source *ledger.Store, change *proof.ConfigChange, reportProgress func(proof.Height)) error {
+	recovery := change.Action.RecoverFork
+	if recovery == nil {
+		return errors.New("the proposal is not a fork recovery")
+	}
+	if root, err := source.RootAt(recovery.SurvivingHeight); err != nil || root != recovery.SurvivingRoot {
+		return errors.Join(fmt.Errorf("the source ledger does not hold the surviving branch: expected root=%s at height=%d",
+			recovery.SurvivingRoot, recovery.SurvivingHeight), err)
+	}
+	if _, err := source.Membership().At(recovery.SurvivingHeight + 1).Apply(change); err != nil {
+		return err
+	}
+	if last := destination.LastHeader(); last.ConfigChangeHash == change.Hash() {
+		return nil
+	} else if last.Height > 0 {
+		if expected, err := source.ReadHeader(min(last.Height, recovery.SurvivingHeight)); err != nil || expected != last {
+			return errors.Join(errors.New("the log node's data_dir holds batches that are not on the surviving branch; move it aside"), err)
+		}
+	}
+	if err := CopyBatches(ctx, destination, source, recovery.SurvivingHeight, reportProgress); err != nil {
+		return err
+	}
+	previous := destination.LastHeader()
+	batch := proof.NewBatch(destination.Membership().Latest(), &previous, previous.Term+1, previous.Timestamp, nil, change)
+	if err := destination.AppendCommitted([]*proof.Batch{batch}, nil); err != nil {
+		return err
+	}
+	return destination.Sync()
+}
+
+// CopyBatches extends destination, a prefix of source, up to lastHeight. It sets no checkpoint.
+func CopyBatches(ctx context.Context, destination, source *ledger.Store, lastHeight proof.Height, reportProgress func(proof.Height)) error {
+	for height := destination.Height() + 1; height <= lastHeight; height++ {
+		batch, err := source.ReadBatch(height)
+		if err == nil {
+			err = destination.AppendCommitted([]*proof.Batch{batch}, nil)
+		}
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return fmt.Errorf("copy the batch at height=%d: %w", height, err)
+		}
+		reportProgress(height)
+	}
+	return nil
+}

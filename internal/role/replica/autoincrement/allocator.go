@@ -1,0 +1,164 @@
+// Package autoincrement hands out AUTO_INCREMENT values from blocks that a node reserves through the
+// ledger. Blocks live in memory only, so no restart or restore can hand out a value twice.
+package autoincrement
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/format/catalog"
+	"github.com/vinterhall/vinterdb/internal/format/policy"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+const (
+	// The block size doubles while blocks last less than targetBlockLifetime. It trades the gap that a
+	// restart leaves against the share of inserts that wait for a reservation.
+	minimumBlockSize    = 1 << 7
+	maximumBlockSize    = 1 << 20
+	targetBlockLifetime = 10 * time.Second
+	// minimumBlockCount keeps the blocks of a narrow column small enough for all nodes.
+	minimumBlockCount = 1 << 11
+)
+
+// Counters are the tables' counters in the ledger.
+type Counters interface {
+	// ReadCounter returns the lowest value that no node has reserved, as of the applied height.
+	ReadCounter(tableID table.ID) (uint64, error)
+	// GetRange returns the values that the table can generate.
+	GetRange(tableID table.ID) policy.AutoIncrementRange
+	// CountVersions returns the table's version count, which changes with every write.
+	CountVersions(tableID table.ID) uint64
+	// FindLargestValue returns the largest value in [first, end) that a row has, or 0.
+	FindLargestValue(tableID table.ID, first, end uint64) (uint64, error)
+	// ReserveValues takes count consecutive values, none below minimum, and returns the first.
+	ReserveValues(ctx context.Context, tableID table.ID, count, minimum uint64) (uint64, error)
+}
+
+// Allocator is safe for concurrent use.
+type Allocator struct {
+	counters Counters
+	mutex    sync.RWMutex
+	blocks   map[table.ID]*block
+}
+
+// block holds the unused values [next, end) of one table.
+type block struct {
+	mutex           sync.Mutex
+	next, end       uint64
+	size            uint64
+	reservationTime time.Time
+	// checkedVersionCount is the version count at which no row had a value in [next, end).
+	checkedVersionCount uint64
+}
+
+// NewAllocator returns an Allocator that holds no blocks.
+func NewAllocator(counters Counters) *Allocator {
+	return &Allocator{counters: counters, blocks: map[table.ID]*block{}}
+}
+
+// lockBlock returns the table's block with its mutex locked.
+func (allocator *Allocator) lockBlock(tableID table.ID) *block {
+	allocator.mutex.RLock()
+	current := allocator.blocks[tableID]
+	allocator.mutex.RUnlock()
+	if current == nil {
+		allocator.mutex.Lock()
+		current = allocator.blocks[tableID]
+		if current == nil {
+			current = &block{}
+			allocator.blocks[tableID] = current
+		}
+		allocator.mutex.Unlock()
+	}
+	current.mutex.Lock()
+	return current
+}
+
+// AllocateAutoIncrement returns the first of count consecutive values.
+func (allocator *Allocator) AllocateAutoIncrement(ctx context.Context, tableID table.ID, count uint64) (uint64, error) {
+	current := allocator.lockBlock(tableID)
+	defer current.mutex.Unlock()
+	for {
+		if err := allocator.skipUsedValues(tableID, current, count); err != nil {
+			return 0, err
+		}
+		if current.end-current.next >= count {
+			current.next += count
+			return current.next - count, nil
+		}
+		if err := allocator.reserveBlock(ctx, tableID, current, count, 0); err != nil {
+			return 0, err
+		}
+	}
+}
+
+// ObserveAutoIncrement makes this node's later values, and every later block, exceed an explicit value.
+func (allocator *Allocator) ObserveAutoIncrement(ctx context.Context, tableID table.ID, value uint64) error {
+	current := allocator.lockBlock(tableID)
+	defer current.mutex.Unlock()
+	// No generated value can collide with one above the maximum, so that must not exhaust the counter.
+	if value < current.next || value >= catalog.MaxAutoIncrement-maximumBlockSize {
+		return nil
+	}
+	if value < current.end {
+		current.next = value + 1
+		return nil
+	}
+	current.next = current.end
+	if counter, err := allocator.counters.ReadCounter(tableID); err != nil || value < counter {
+		return err
+	}
+	// Reserving a block, rather than only raising the counter, makes ascending explicit values cheap.
+	return allocator.reserveBlock(ctx, tableID, current, 0, value+1)
+}
+
+// PeekAutoIncrement returns the value that this node would probably allocate next.
+func (allocator *Allocator) PeekAutoIncrement(tableID table.ID) (uint64, error) {
+	current := allocator.lockBlock(tableID)
+	defer current.mutex.Unlock()
+	if current.next < current.end {
+		return current.next, nil
+	}
+	return allocator.counters.ReadCounter(tableID)
+}
+
+// skipUsedValues moves past explicit values in this node's block, so that the next count values are unused.
+// Up to the common limit, that costs one index seek per batch that changed the table.
+func (allocator *Allocator) skipUsedValues(tableID table.ID, current *block, count uint64) error {
+	versionCount := allocator.counters.CountVersions(tableID)
+	if versionCount == current.checkedVersionCount || current.next == current.end {
+		return nil
+	}
+	largest, err := allocator.counters.FindLargestValue(tableID, current.next, current.end)
+	if err == nil && (largest == 0 || largest <= allocator.counters.GetRange(tableID).CommonLimit) {
+		current.next, current.checkedVersionCount = max(current.next, largest+1), versionCount
+		return nil
+	}
+	// The block comes from the party's share, which a few rows of another party must not use up.
+	for err == nil && largest != 0 && current.next < current.end {
+		largest, err = allocator.counters.FindLargestValue(tableID, current.next, min(current.next+count, current.end))
+		current.next = max(current.next, largest+1)
+	}
+	return err
+}
+
+func (allocator *Allocator) reserveBlock(ctx context.Context, tableID table.ID, current *block, count, minimum uint64) error {
+	if time.Since(current.reservationTime) < targetBlockLifetime {
+		current.size = min(2*current.size, maximumBlockSize)
+	} else {
+		current.size = max(current.size/2, minimumBlockSize)
+	}
+	count = max(count, min(current.size, allocator.counters.GetRange(tableID).Maximum/minimumBlockCount), 1)
+	first, err := allocator.counters.ReserveValues(ctx, tableID, count, minimum)
+	if err != nil {
+		return err
+	}
+	// An adjacent block extends the current one, so a single inserting node leaves no gaps.
+	if first != current.end {
+		current.next = first
+	}
+	current.end, current.reservationTime, current.checkedVersionCount = first+count, time.Now(), 0
+	return nil
+}

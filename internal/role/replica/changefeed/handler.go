@@ -1,0 +1,102 @@
+package changefeed
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/storage/ledger"
+	"github.com/vinterhall/vinterdb/internal/storage/state"
+)
+
+// Path is the HTTP path of the feed on a replica node.
+const Path = "/v1/feed"
+
+const (
+	maxSubscribers = 256
+	// progressInterval is the longest silence on a stream, and flushInterval the shortest.
+	progressInterval = time.Second
+	flushInterval    = 20 * time.Millisecond
+	// writeTimeout disconnects a consumer that has stopped reading.
+	writeTimeout = 5 * time.Minute
+)
+
+// Replica is the node that serves the feed.
+type Replica interface {
+	Ledger() *ledger.Store
+	Store() *state.Store
+	BeginRead(ctx context.Context) (isStale bool)
+}
+
+// NewHandler returns the handler that streams one JSON Event per line. A complete response ends with
+// a progress event; after a failure the connection is aborted.
+func NewHandler(replica Replica) http.Handler {
+	subscribers := make(chan struct{}, maxSubscribers)
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		select {
+		case subscribers <- struct{}{}:
+			defer func() { <-subscribers }()
+		default:
+			node.WriteError(response, http.StatusServiceUnavailable, fmt.Errorf("this node already has %d subscribers", maxSubscribers))
+			return
+		}
+		ctx, query := request.Context(), request.URL.Query()
+		for _, name := range query["table"] {
+			if database, tableName, _ := strings.Cut(name, "."); !node.GetGrant(ctx).AllowsTable(database, tableName) {
+				node.WriteError(response, http.StatusForbidden, fmt.Errorf("the token does not cover table=%q", name))
+				return
+			}
+		}
+		isStale := replica.BeginRead(ctx)
+		feed, err := Open(replica.Ledger(), replica.Store(), query["table"], cmp.Or(query.Get("cursor"), CursorStart))
+		if errors.Is(err, ErrInvalidRequest) && !isStale {
+			node.WriteError(response, http.StatusBadRequest, err)
+		} else if err != nil {
+			node.WriteError(response, http.StatusServiceUnavailable, err)
+		} else if streamEvents(ctx, response, replica, feed, query.Get("follow") != "false") != nil {
+			panic(http.ErrAbortHandler)
+		}
+	})
+}
+
+func streamEvents(ctx context.Context, response http.ResponseWriter, replica Replica, feed *Feed, isFollowing bool) error {
+	response.Header().Set("Content-Type", "application/x-ndjson")
+	controller, buffered := http.NewResponseController(response), bufio.NewWriterSize(response, 64<<10)
+	var line []byte
+	var deadlineUpdateTime time.Time
+	writeEvent := func(event *Event) error {
+		if time.Since(deadlineUpdateTime) > time.Second {
+			deadlineUpdateTime = time.Now()
+			if err := controller.SetWriteDeadline(deadlineUpdateTime.Add(writeTimeout)); err != nil {
+				return err
+			}
+		}
+		line = event.appendLine(line[:0])
+		_, err := buffered.Write(line)
+		return err
+	}
+	for {
+		isStale := replica.BeginRead(ctx)
+		progress, err := feed.ReadAvailable(writeEvent)
+		if err != nil {
+			return err
+		}
+		progress.Stale = isStale
+		if err := errors.Join(writeEvent(&progress), buffered.Flush(), controller.Flush(), ctx.Err()); err != nil || !isFollowing && !progress.More {
+			return err
+		}
+		time.Sleep(flushInterval)
+		waitContext, cancel := context.WithTimeout(ctx, progressInterval)
+		err = replica.Store().WaitForHeight(waitContext, progress.Height+1)
+		cancel()
+		if err != nil && !errors.Is(err, context.DeadlineExceeded) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package replica_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
+	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/role/replica/replicatest"
+)
+
+const (
+	createItems = "CREATE TABLE items (id BIGINT AUTO_INCREMENT PRIMARY KEY, quantity INT)"
+	insertItem  = "INSERT INTO items (quantity) VALUES (1)"
+	countItems  = "SELECT COUNT(*) FROM items"
+)
+
+func TestSiblingReadsEveryAnsweredCommit(t *testing.T) {
+	network := replicatest.NewNetwork(t, 1, 2)
+	writer, reader := network.StartReplica("party1-replica1", vfs.NewMem()), network.StartReplica("party1-replica2", vfs.NewMem())
+	writer.ExecuteStatements(createItems)
+	currentReadCount := 0
+	for rowCount := 1; rowCount <= 40; rowCount++ {
+		writer.ExecuteStatements(insertItem)
+		if actual := reader.QueryText("SELECT IF(LEDGER_IS_STALE(), -1, COUNT(*)) FROM items"); actual != "-1" {
+			require.Equal(t, fmt.Sprint(rowCount), actual)
+			currentReadCount++
+		}
+		writer, reader = reader, writer
+	}
+	require.Positive(t, currentReadCount)
+}
+
+func TestStaleNodeLabelsReadsAndRefusesWritesUntilTheLogReturns(t *testing.T) {
+	network := replicatest.NewNetwork(t, 1, 1)
+	origin := network.StartReplica("party1-replica1", vfs.NewMem())
+	origin.ExecuteStatements(createItems, insertItem)
+	network.LogNode.Stop()
+	network.WaitForStatus(origin.Node, func(status node.Status) bool { return status.Stale })
+	require.Equal(t, "1,1", origin.QueryText("SELECT CONCAT(COUNT(*), ',', LEDGER_IS_STALE()) FROM items"))
+	_, err := origin.Conn.Exec("UPDATE items SET quantity = quantity + 100")
+	require.Equal(t, sqlclient.Unavailable, sqlclient.ClassifyError(err), "error=%v", err)
+
+	network.StartLogNode()
+	network.WaitForStatus(origin.Node, func(status node.Status) bool { return status.Ready })
+	origin.ExecuteStatements("UPDATE items SET quantity = quantity + 1")
+	require.Equal(t, "2", origin.QueryText("SELECT quantity FROM items"))
+}
+
+func TestOutcomeIsFoundByKeyAndHashOnlyWithinItsParty(t *testing.T) {
+	network := replicatest.NewNetwork(t, 2, 2)
+	origin := network.StartReplica("party1-replica1", vfs.NewMem())
+	origin.ExecuteStatements(createItems, "SET idempotency_key = 'order'", insertItem)
+	lookUpOutcome := func(queried *replicatest.Replica, keyOrHash any) string {
+		return queried.QueryText(fmt.Sprintf("SELECT LEDGER_OUTCOME('%s')", keyOrHash))
+	}
+	trust := network.Log.Membership().NewTrust()
+	expected, err := trust.VerifyReceipt([]byte(lookUpOutcome(origin, "order")))
+	require.NoError(t, err)
+	origin.Stop()
+
+	sibling := network.StartReplica("party1-replica2", vfs.NewMem())
+	for _, keyOrHash := range []any{"order", expected.TransactionHash} {
+		// The outcome is "pending" until the hash index has caught up.
+		clustertest.WaitUntil(t, func() error {
+			outcome := lookUpOutcome(sibling, keyOrHash)
+			require.NotEqual(t, "not_committed", outcome)
+			actual, err := trust.VerifyReceipt([]byte(outcome))
+			if err == nil {
+				require.Equal(t, expected.Position, actual.Position)
+			}
+			return err
+		})
+	}
+	require.Equal(t, "not_committed", lookUpOutcome(sibling, "unused"))
+	sibling.ExecuteStatements("SET idempotency_key = 'order'", insertItem)
+	require.Equal(t, "1", sibling.QueryText(countItems))
+
+	otherParty := network.StartReplica("party2-replica1", vfs.NewMem())
+	require.Equal(t, "not_committed", lookUpOutcome(otherParty, "order"))
+	require.Equal(t, "pending", lookUpOutcome(otherParty, expected.TransactionHash))
+}
+
+func TestRestartedNodeCatchesUpAndReusesNoAutoIncrementValue(t *testing.T) {
+	network, originalDisk := replicatest.NewNetwork(t, 1, 1), vfs.NewMem()
+	origin := network.StartReplica("party1-replica1", originalDisk)
+	origin.ExecuteStatements(createItems, insertItem)
+	for _, disk := range []vfs.FS{originalDisk, vfs.NewMem(), originalDisk} {
+		previousID := origin.QueryText("SELECT id FROM items")
+		origin.Stop()
+		origin = network.StartReplica("party1-replica1", disk)
+		require.Equal(t, previousID, origin.QueryText("SELECT id FROM items"))
+		origin.ExecuteStatements("DELETE FROM items", insertItem)
+		require.Equal(t, "1", origin.QueryText(countItems+" WHERE id > "+previousID))
+	}
+}

@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"net"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/role/replica/sibling"
+	"github.com/vinterhall/vinterdb/internal/sql"
+	"github.com/vinterhall/vinterdb/internal/sql/engine"
+)
+
+const (
+	// caughtUpFileName is an empty file which records that this disk has been current at least once.
+	caughtUpFileName = "caught-up"
+	// isolationTimeout is how long a starting node tries to catch up before it serves stale reads.
+	isolationTimeout = 3 * time.Second
+)
+
+// waitUntilServable delays SQL until the node has caught up. A node that starts while it is cut off
+// serves stale reads instead, unless its disk has never held the current state.
+func (r *replica) waitUntilServable(ctx context.Context) error {
+	start, path := time.Now(), r.runtime.GetDataPath(caughtUpFileName)
+	_, err := r.runtime.FS.Stat(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	wasCaughtUp := err == nil
+	lastStaleTime := start
+	err = r.waitUntil(ctx, func() bool {
+		current := r.applied.Load()
+		if !r.isStale(current) {
+			// Clients would slow the rest of the catch-up, and a detached node's reads wait for a heartbeat.
+			return r.isCaughtUp() && current.mark == sibling.Attached || time.Since(lastStaleTime) > isolationTimeout
+		}
+		lastStaleTime = time.Now()
+		hasAppliedKnownBatches := current.height >= max(r.Ledger().Height(), r.partyNode.Subscriber.ReceivedHeight())
+		isStalled := current.height == r.Ledger().Height() && time.Since(current.appliedTime) > isolationTimeout
+		return wasCaughtUp && time.Since(start) > isolationTimeout && (hasAppliedKnownBatches || isStalled)
+	})
+	if err != nil || wasCaughtUp {
+		return err
+	}
+	return durable.WriteFile(r.runtime.FS, path, nil)
+}
+
+func (r *replica) serveSQL(ctx context.Context) error {
+	config := r.runtime.Config.SQL
+	password, err := node.LoadSecretFile(config.AdminPasswordFile)
+	if err != nil {
+		return err
+	}
+	if err := r.waitUntilServable(ctx); err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", config.Listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	r.isListening.Store(true)
+	host, _, _ := net.SplitHostPort(listener.Addr().String())
+	plannedStatements := prometheus.NewCounter(prometheus.CounterOpts{
+		Name: "vinterdb_planned_statements_total", Help: "Statements that found no cached plan.",
+	})
+	r.runtime.Metrics.MustRegister(plannedStatements)
+	server, err := sql.NewServer(sql.Config{
+		Listener: listener, TLS: r.runtime.ClientTLS, RequireTLS: !node.IsLoopbackHost(host),
+		MaxConnections: config.MaxConnections, Logger: r.runtime.Logger,
+		IsOverloaded: func() bool { return r.siblings.IsStarved() && r.siblings.HasAttachedSibling() && !r.isCaughtUp() },
+		Engine: engine.Config{
+			PlannedStatements: plannedStatements,
+			Node:              r, AdminUser: config.AdminUser, AdminPassword: password, PartySecret: r.runtime.PartySecret,
+			QueryMemoryLimit: int64(config.QueryMemoryMiB) << 20,
+		},
+	})
+	if err != nil {
+		return err
+	}
+	return server.Serve(ctx)
+}

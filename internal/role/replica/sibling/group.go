@@ -1,0 +1,272 @@
+package sibling
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/base/notify"
+	"github.com/vinterhall/vinterdb/internal/network/transport"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/format"
+)
+
+const (
+	pollInterval = 25 * time.Millisecond
+	// A marked node attaches itself at most once per attachInterval. If it cannot reach a sibling, the
+	// next commit there will be slow and mark it again, so it waits for disconnectedAttachInterval.
+	attachInterval             = 2 * time.Second
+	disconnectedAttachInterval = 30 * time.Second
+	// maxUnappliedAcknowledgements bounds the batches for whose replay a read may have to wait. A node that
+	// is further behind acknowledges late, and so gets detached.
+	maxUnappliedAcknowledgements = 4
+)
+
+// Config connects a Group to its replica node.
+type Config struct {
+	Self     proof.Node
+	Endpoint *transport.Endpoint
+	// WriteMark commits a mark through the ledger. The Group retries after an error.
+	WriteMark func(ctx context.Context, node proof.NodeID, mark Mark) error
+	// IsCaughtUp reports whether this node could serve reads without waiting if it were attached.
+	IsCaughtUp func() bool
+	Logger     *slog.Logger
+}
+
+// Group is one replica node's link to its siblings. It is safe for concurrent use.
+type Group struct {
+	config Config
+	// changed wakes the goroutines of Run when they may have work.
+	changed      notify.Signal
+	batchApplied notify.Signal
+	isStarved    atomic.Bool
+	// acknowledgedHeight is at least appliedHeight. Like reports, it is written under mutex.
+	acknowledgedHeight atomic.Uint64
+	reports            atomic.Pointer[reportList]
+	reportAdded        notify.Signal
+	// reportRequestOffset is the time from startTime to the read that last requested reports.
+	reportRequestOffset atomic.Int64
+	startTime           time.Time
+
+	mutex sync.Mutex
+	gate  gate
+	// skipTimer fires at the skipTime of the first held batch.
+	skipTimer     *time.Timer
+	appliedHeight proof.Height
+	links         map[proof.NodeID]*link
+}
+
+// NewGroup returns a Group without siblings. Call SetMembers before the first Hold.
+func NewGroup(config Config) *Group {
+	group := newUnconnectedGroup(config)
+	config.Endpoint.Handle(serviceName, group.serveSibling)
+	return group
+}
+
+func newUnconnectedGroup(config Config) *Group {
+	group := &Group{config: config, gate: gate{siblings: map[proof.NodeID]*progress{}}, links: map[proof.NodeID]*link{}}
+	group.startTime, group.skipTimer = time.Now(), time.NewTimer(0)
+	group.reports.Store(new(reportList))
+	return group
+}
+
+// SetMembers reports the party's replica nodes and their marks at the newest applied height. The
+// caller reports every change, before it calls Hold for that height.
+func (group *Group) SetMembers(replicas []proof.Node, marks map[proof.NodeID]Mark, rules format.Rules) {
+	group.mutex.Lock()
+	defer group.mutex.Unlock()
+	defer group.changed.Broadcast()
+	now := time.Now()
+	group.gate.self.setMark(marks[group.config.Self.ID], now)
+	for id, existing := range group.links {
+		if !slices.Contains(replicas, existing.peer) {
+			// A removed node gets no more heartbeats, so it serves no unlabeled read after MaxCommitDelay.
+			group.gate.setMark(id, Detached, now)
+			delete(group.links, id)
+			group.gate.reportingSince = time.Time{}
+			if existing.stop != nil {
+				existing.stop()
+			}
+		}
+	}
+	for _, replica := range replicas {
+		if replica.ID == group.config.Self.ID {
+			continue
+		}
+		group.gate.setMark(replica.ID, marks[replica.ID], now)
+		if group.links[replica.ID] == nil {
+			group.links[replica.ID], group.gate.reportingSince = newLink(replica), time.Time{}
+		}
+	}
+	if group.gate.reportingSince.IsZero() && len(group.links) >= 2 && rules.SiblingsRequestReports() {
+		group.gate.reportingSince = now
+	}
+}
+
+// ObserveApplied acknowledges batch, which reads now see, to the siblings that have transactions in it.
+func (group *Group) ObserveApplied(batch *proof.Batch) {
+	group.mutex.Lock()
+	defer group.mutex.Unlock()
+	group.batchApplied.Broadcast()
+	group.appliedHeight = batch.Header.Height
+	if group.appliedHeight > group.GetAcknowledgedHeight() {
+		group.acknowledgeBatch(batch)
+	}
+}
+
+// ObserveAppended acknowledges a checkpointed batch before its replay, so the acknowledgement travels while
+// the origin replays.
+func (group *Group) ObserveAppended(batch *proof.Batch) {
+	group.mutex.Lock()
+	defer group.mutex.Unlock()
+	height := batch.Header.Height
+	if height == group.GetAcknowledgedHeight()+1 && height <= group.appliedHeight+maxUnappliedAcknowledgements {
+		group.acknowledgeBatch(batch)
+	}
+}
+
+// GetAcknowledgedHeight returns the height that an unlabeled read which begins now must see. It takes no lock.
+func (group *Group) GetAcknowledgedHeight() proof.Height {
+	return proof.Height(group.acknowledgedHeight.Load())
+}
+
+func (group *Group) acknowledgeBatch(batch *proof.Batch) {
+	group.acknowledgedHeight.Store(uint64(batch.Header.Height))
+	for index := range batch.Submissions {
+		submission := &batch.Submissions[index]
+		if origin := group.links[submission.Node]; origin != nil && len(submission.Transactions) > 0 {
+			sendSignal(origin.acknowledgementDue)
+		}
+	}
+}
+
+// Hold calls release, which must not block, once the commits at the just applied height may be answered.
+func (group *Group) Hold(height proof.Height, release func()) {
+	group.mutex.Lock()
+	defer group.mutex.Unlock()
+	group.gate.holdBatch(height, time.Now(), release)
+	group.releaseDue()
+	if len(group.gate.held) > 0 {
+		group.changed.Broadcast()
+	}
+}
+
+// releaseDue requires the mutex.
+func (group *Group) releaseDue() {
+	if skipTime := group.gate.releaseDue(time.Now()); skipTime.IsZero() {
+		group.skipTimer.Stop()
+	} else {
+		group.skipTimer.Reset(time.Until(skipTime))
+	}
+}
+
+// WaitForRelease is Hold for any applied height. Siblings acknowledge only to a batch's origins, so
+// it can take MaxCommitDelay, but only once for all heights that are applied when it starts.
+func (group *Group) WaitForRelease(ctx context.Context, height proof.Height) error {
+	group.mutex.Lock()
+	appliedHeight, start := group.appliedHeight, time.Now()
+	group.mutex.Unlock()
+	for {
+		group.mutex.Lock()
+		now := time.Now()
+		if now.Sub(start) > MaxCommitDelay {
+			group.gate.expiredHeight = max(group.gate.expiredHeight, appliedHeight)
+		}
+		isDue := group.gate.isDue(heldBatch{height: height, appliedTime: start}, now)
+		group.mutex.Unlock()
+		if isDue {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+// Run maintains the connections, timeouts and marks until ctx ends.
+func (group *Group) Run(ctx context.Context) error {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	workers.Go(func() { group.detectStarvation(ctx) })
+	lastWriteTimes := map[proof.NodeID]time.Time{}
+	writeMark := func(node proof.NodeID, mark Mark, minimumInterval time.Duration) {
+		if time.Since(lastWriteTimes[node]) >= minimumInterval {
+			lastWriteTimes[node] = time.Now()
+			// After a failure the need for the mark remains, and a later iteration writes it again.
+			workers.Go(func() { _ = group.config.WriteMark(ctx, node, mark) })
+		}
+	}
+	for {
+		changed := group.changed.Changed()
+		isCaughtUp := group.config.IsCaughtUp()
+		group.mutex.Lock()
+		group.startLinks(ctx, &workers)
+		for _, node := range group.gate.listLateSiblings(time.Now()) {
+			writeMark(node, Detached, MaxCommitDelay)
+		}
+		maps.DeleteFunc(group.gate.siblings, func(id proof.NodeID, sibling *progress) bool {
+			return group.links[id] == nil && sibling.isExempt(time.Now())
+		})
+		group.releaseDue()
+		needsDetachment := group.IsStarved() && len(group.links) > 0
+		if group.gate.self.mark == Attached && needsDetachment {
+			writeMark(group.config.Self.ID, Detached, attachInterval)
+		} else if group.gate.self.mark != Attached && isCaughtUp && !needsDetachment {
+			writeMark(group.config.Self.ID, Attached, group.getAttachInterval())
+		}
+		var tick <-chan time.Time
+		if len(group.gate.held) > 0 || group.gate.self.mark != Attached || needsDetachment {
+			tick, changed = time.After(pollInterval), nil
+		}
+		group.mutex.Unlock()
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-changed:
+		case <-tick:
+		case <-group.skipTimer.C:
+		}
+	}
+}
+
+// HasAttachedSibling reports whether clients have another node to go to.
+func (group *Group) HasAttachedSibling() bool {
+	group.mutex.Lock()
+	defer group.mutex.Unlock()
+	for id, sibling := range group.links {
+		if sibling.isConnected && group.gate.siblings[id].mark == Attached {
+			return true
+		}
+	}
+	return false
+}
+
+func (group *Group) getAttachInterval() time.Duration {
+	for id, sibling := range group.links {
+		if !sibling.isConnected && group.gate.siblings[id].mark == Attached {
+			return disconnectedAttachInterval
+		}
+	}
+	return attachInterval
+}
+
+func (group *Group) startLinks(ctx context.Context, workers *sync.WaitGroup) {
+	for _, sibling := range group.links {
+		if sibling.stop != nil {
+			continue
+		}
+		linkContext, stop := context.WithCancel(ctx)
+		sibling.stop = stop
+		workers.Go(func() {
+			group.config.Endpoint.Maintain(linkContext, sibling.peer, serviceName, func(ctx context.Context, conn *transport.Conn) error {
+				return group.runLink(ctx, conn, sibling)
+			})
+		})
+	}
+}

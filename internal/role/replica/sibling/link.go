@@ -1,0 +1,145 @@
+package sibling
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vinterhall/vinterdb/internal/network/transport"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
+)
+
+const serviceName = "sibling/1"
+
+// Every frame holds the sender's acknowledged height. The last three need transport.RevisionEarlyBatches.
+const (
+	frameAcknowledgement byte = iota
+	// frameRequest is also an acknowledgement. The listener answers it with frameReport or frameRefusal.
+	frameRequest
+	frameReport
+	frameRefusal
+)
+
+// maxOpenRequests bounds what waits in the socket of a paused sibling.
+const maxOpenRequests = 4
+
+// link is the dialed connection to one sibling. Its channels have a capacity of 1.
+type link struct {
+	peer                           proof.Node
+	acknowledgementDue, requestDue chan struct{}
+	isConnected                    bool
+	stop                           context.CancelFunc // nil until Run starts the link
+}
+
+func newLink(peer proof.Node) *link {
+	return &link{peer: peer, acknowledgementDue: make(chan struct{}, 1), requestDue: make(chan struct{}, 1)}
+}
+
+func sendSignal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+func (group *Group) setConnected(sibling *link, isConnected bool) {
+	group.mutex.Lock()
+	defer group.mutex.Unlock()
+	sibling.isConnected = isConnected
+	if state := group.gate.siblings[sibling.peer.ID]; state != nil {
+		state.hasLostConnection = !isConnected
+	}
+}
+
+func (group *Group) runLink(ctx context.Context, conn *transport.Conn, sibling *link) error {
+	group.setConnected(sibling, true)
+	defer group.setConnected(sibling, false)
+	// requestTimes has one element for each unanswered request.
+	requestTimes, answered := make(chan time.Time, maxOpenRequests), make(chan struct{}, 1)
+	directions, ctx := errgroup.WithContext(ctx)
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	directions.Go(func() error {
+		for {
+			kind, height, err := group.receiveHeight(conn)
+			if err != nil {
+				return err
+			} else if len(requestTimes) == 0 {
+				return errors.New("a report answers no request")
+			}
+			requestTime := <-requestTimes
+			if kind == frameReport {
+				group.addReport(report{height, requestTime, time.Now()})
+			}
+			if len(requestTimes) == maxOpenRequests-1 {
+				sendSignal(answered)
+			}
+		}
+	})
+	directions.Go(func() error {
+		err := group.sendHeight(conn, frameAcknowledgement)
+		for err == nil {
+			var requestDue <-chan struct{}
+			if conn.Revision() >= transport.RevisionEarlyBatches && len(requestTimes) < maxOpenRequests {
+				requestDue = sibling.requestDue
+			}
+			select {
+			case <-ctx.Done():
+				err = ctx.Err()
+			case <-answered:
+			case <-sibling.acknowledgementDue:
+				err = group.sendHeight(conn, frameAcknowledgement)
+			case <-requestDue:
+				requestTimes <- time.Now()
+				err = group.sendHeight(conn, frameRequest)
+			}
+		}
+		return err
+	})
+	return directions.Wait()
+}
+
+func (group *Group) serveSibling(_ context.Context, conn *transport.Conn) error {
+	if conn.Peer().Party != group.config.Self.Party {
+		return fmt.Errorf("node %s belongs to another party", conn.Peer().Name)
+	}
+	for {
+		kind, _, err := group.receiveHeight(conn)
+		switch {
+		case err != nil || kind != frameRequest:
+		case time.Since(group.startTime) <= MaxCommitDelay:
+			// The previous process may have acknowledged more. After MaxCommitDelay, every reader has that anyway.
+			err = group.sendHeight(conn, frameRefusal)
+		default:
+			err = group.sendHeight(conn, frameReport)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (group *Group) sendHeight(conn *transport.Conn, kind byte) error {
+	return conn.Send(kind, canon.AppendUvarint(nil, group.GetAcknowledgedHeight()))
+}
+
+// receiveHeight records the next frame as an acknowledgement.
+func (group *Group) receiveHeight(conn *transport.Conn) (kind byte, _ proof.Height, _ error) {
+	kind, payload, err := conn.Receive(0)
+	if err != nil {
+		return 0, 0, err
+	}
+	reader := canon.NewReader(payload)
+	height := proof.Height(reader.ReadUvarint())
+	if err := reader.Finish(); err != nil {
+		return 0, 0, err
+	}
+	group.mutex.Lock()
+	defer group.mutex.Unlock()
+	group.gate.acknowledge(conn.Peer().ID, height)
+	group.releaseDue()
+	return kind, height, nil
+}

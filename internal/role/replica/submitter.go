@@ -1,0 +1,209 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/network/committrace"
+	"github.com/vinterhall/vinterdb/internal/network/logclient"
+	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/replay"
+	"github.com/vinterhall/vinterdb/internal/role/replica/submit"
+	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+const (
+	maxPendingTransactions = 16384
+	maxPendingBytes        = 64 << 20
+	// activityPeriod is the period over which the nodes that share the submission budget are counted.
+	activityPeriod = 500 * time.Millisecond
+	// slotSubmissionInterval is the least mean time between submissions that wait for a write slot anyway.
+	slotSubmissionInterval = 10 * time.Millisecond
+)
+
+type pendingCommit = submit.Entry[commitWaiter]
+
+// submitter runs a submit.Tracker against the log.
+type submitter struct {
+	runtime *node.Runtime
+	log     *logclient.Client
+	wake    chan struct{}
+	// slotted runs the sequence that the leader orders in write slots. Its own field is nil.
+	slotted *submitter
+
+	mutex   sync.Mutex
+	tracker *submit.Tracker[commitWaiter]
+	// plannedSendTime is when run wakes by itself, or zero if it does not.
+	plannedSendTime time.Time
+	// queuedSince is when the oldest transaction of the next submission was queued, or zero if none is.
+	queuedSince time.Time
+	// activeNodes have submitted since periodStart; activeNodeCount is the count of the period before.
+	activeNodes     map[proof.NodeID]struct{}
+	activeNodeCount int
+	periodStart     time.Time
+}
+
+func newSubmitter(runtime *node.Runtime) *submitter {
+	s := &submitter{runtime: runtime, wake: make(chan struct{}, 1), activeNodes: map[proof.NodeID]struct{}{}}
+	config := submit.Config{
+		Node: runtime.Self.ID, Incarnation: rand.Uint64() | 1,
+		MaxPendingTransactions: maxPendingTransactions, MaxPendingBytes: maxPendingBytes,
+	}
+	s.tracker = submit.NewTracker[commitWaiter](config)
+	s.log = logclient.New(logclient.Config{
+		Endpoint: runtime.Endpoint, Membership: runtime.Endpoint.Membership, Logger: runtime.Logger, OnEvent: s.handleLogEvent,
+	})
+	s.slotted = &submitter{runtime: runtime, log: s.log, wake: make(chan struct{}, 1), tracker: submit.NewSlotTracker[commitWaiter](config)}
+	s.slotted.tracker.SetBudgetInterval(slotSubmissionInterval)
+	return s
+}
+
+// findSender returns the submitter that a sequence number belongs to.
+func (s *submitter) findSender(sequence uint64) *submitter {
+	if sequence >= proof.FirstSlotSequence {
+		return s.slotted
+	}
+	return s
+}
+
+// observeAccepted requires the mutex.
+func (s *submitter) observeAccepted(sequence uint64) (accepted []*pendingCommit) {
+	if s.findSender(sequence) == s {
+		return s.tracker.ObserveAccepted(sequence)
+	}
+	s.slotted.updateTracker(func() { accepted = s.slotted.tracker.ObserveAccepted(sequence) })
+	return accepted
+}
+
+// updateTracker calls update under the mutex, and wakes run if a submission is now due earlier.
+func (s *submitter) updateTracker(update func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	update()
+	if !s.tracker.HasQueuedTransactions() {
+		s.queuedSince = time.Time{}
+	} else if s.queuedSince.IsZero() {
+		s.queuedSince = time.Now()
+	}
+	if sendTime, isDue := s.tracker.GetSendTime(); isDue && (s.plannedSendTime.IsZero() || sendTime.Before(s.plannedSendTime)) {
+		select {
+		case s.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// shareBudget paces the node so that all active nodes together stay within the network's budget.
+func (s *submitter) shareBudget() {
+	nodeCount := max(1, s.activeNodeCount, len(s.activeNodes))
+	budget := s.runtime.Endpoint.Membership().Limits.SubmissionsPerSecond
+	s.tracker.SetBudgetInterval(time.Duration(nodeCount) * time.Second / time.Duration(budget))
+}
+
+func (s *submitter) requestProbe() { s.updateTracker(s.tracker.RequestProbe) }
+
+func (s *submitter) observeLoss() { s.updateTracker(func() { s.tracker.ObserveLoss(time.Now()) }) }
+
+func (s *submitter) handleLogEvent(event logclient.Event) {
+	switch event.Kind {
+	case logclient.EventLeaderChanged:
+		s.requestProbe()
+		s.slotted.updateTracker(func() {
+			if s.slotted.tracker.PendingCount() > 0 {
+				s.slotted.tracker.RequestProbe()
+			}
+		})
+	case logclient.EventRejected:
+		if errors.Is(event.Err, logclient.ErrInvalid) {
+			s.runtime.Logger.Warn("the log refused a submission", "sequence", event.ID, "error", event.Err)
+		}
+		s.findSender(event.ID).observeLoss()
+	}
+}
+
+func (s *submitter) run(ctx context.Context) error {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-s.wake:
+		case <-timer.C:
+		}
+		if delay, isDue := s.sendIfDue(); isDue {
+			timer.Reset(delay)
+		}
+	}
+}
+
+// sendIfDue sends the submissions that are due and returns the delay until the next one.
+func (s *submitter) sendIfDue() (time.Duration, bool) {
+	for {
+		membership, now := s.runtime.Endpoint.Membership(), time.Now()
+		// Without a leader, transactions stay queued, where a timeout has a certain result.
+		// EventLeaderChanged ends the wait.
+		hasLeader := s.log.HasLeader()
+		s.mutex.Lock()
+		sendTime, isDue := s.tracker.GetSendTime()
+		s.plannedSendTime = time.Time{}
+		if !isDue || !hasLeader {
+			s.mutex.Unlock()
+			return 0, false
+		}
+		if sendTime.After(now) {
+			s.plannedSendTime = sendTime
+			s.mutex.Unlock()
+			return sendTime.Sub(now), true
+		}
+		submission := s.tracker.TakeSubmission(now, membership.Limits)
+		if !s.queuedSince.IsZero() {
+			s.runtime.CommitTrace.Observe(committrace.Queue, time.Since(s.queuedSince))
+			s.queuedSince = time.Time{}
+		}
+		s.mutex.Unlock()
+
+		submission.SignedTime = proof.NewTimestamp(s.runtime.Now())
+		submission.Sign(membership, s.runtime.PrivateKey)
+		if s.log.Submit(submission.Sequence, submission.Encoded) != nil {
+			s.observeLoss()
+		}
+	}
+}
+
+// observeBatch sets the results of this node's transactions in a replayed batch and returns them.
+func (s *submitter) observeBatch(batch *proof.Batch, result *replay.Result) (ordered []*pendingCommit, isRegistered bool, err error) {
+	s.log.ReportProgress(batch)
+	s.updateTracker(func() {
+		if elapsed := time.Since(s.periodStart); elapsed > activityPeriod {
+			s.activeNodeCount, s.periodStart = len(s.activeNodes), time.Now()
+			clear(s.activeNodes)
+		}
+		firstOffset := 0
+		for index := range batch.Submissions {
+			submission := &batch.Submissions[index]
+			s.activeNodes[submission.Node] = struct{}{}
+			if submission.Node == s.runtime.Self.ID && result.Submissions[index] == replay.Accepted {
+				if err = s.tracker.ObserveIncarnation(submission.Incarnation); err != nil {
+					return
+				}
+				// Before the registration nothing is sent, so an earlier incarnation's sequence matches nothing.
+				for offset, commit := range s.observeAccepted(submission.Sequence) {
+					commit.Waiter.result = txn.CommitResult{
+						TransactionHash: commit.Hash, Position: batch.Header.FirstPosition + proof.Position(firstOffset+offset),
+						Height: batch.Header.Height, Outcome: result.Outcomes[firstOffset+offset], Expiry: commit.Transaction.Expiry,
+					}
+					ordered = append(ordered, commit)
+				}
+			}
+			firstOffset += len(submission.Transactions)
+		}
+		s.shareBudget()
+		isRegistered = s.tracker.IsRegistered()
+	})
+	return ordered, isRegistered, err
+}

@@ -1,0 +1,121 @@
+package console
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/audit"
+	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/history"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// scanTimeout bounds the time for which one search occupies the verifier.
+const scanTimeout = 4 * time.Second
+
+type rowPage struct {
+	Columns []string `json:"columns"`
+	Rows    []row    `json:"rows"`
+	// MatchCount counts the matches from this page on. It is a lower bound if IsPartial.
+	MatchCount int  `json:"match_count"`
+	IsPartial  bool `json:"is_partial"`
+	// Next is the "start" parameter of the next page, if there is one.
+	Next proof.Bytes `json:"next,omitempty"`
+}
+
+type row struct {
+	Key proof.Bytes `json:"key"`
+	// KeyValues is Key in the form of the "from" and "to" parameters.
+	KeyValues []string `json:"key_values"`
+	// Cells has the text of each visible column, or nil for NULL.
+	Cells []*string `json:"cells"`
+}
+
+func (console *Console) listRows(ctx context.Context, request apiRequest) (*rowPage, error) {
+	selected, err := console.selectTable(request)
+	if err != nil {
+		return nil, err
+	}
+	searched, searchErr := newSearch(selected.Schema, selected.query, request)
+	start, startErr := request.parseHex("start")
+	if err := cmp.Or(searchErr, startErr); err != nil {
+		return nil, err
+	}
+	bounds, _, err := searched.keyRange.Resolve(selected.Schema, selected.snapshot.Height())
+	if err != nil {
+		return nil, err
+	}
+	collector := &pageCollector{deadline: time.Now().Add(scanTimeout)}
+	if request.Has("sort") {
+		err = selected.configureSort(collector, request, start)
+	} else if bytes.Compare(start, bounds.Lower) > 0 {
+		bounds.Lower = start
+	}
+	if err == nil && bytes.Compare(bounds.Lower, bounds.Upper) < 0 {
+		err = selected.collectMatches(ctx, collector, &searched, state.Range{Index: bounds.Index, Lower: bounds.Lower, Upper: bounds.Upper})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return buildRowPage(selected.Schema, collector), nil
+}
+
+// configureSort orders by the request's "sort" column and then by primary key. start is the primary key of the page's first row, or empty.
+func (selected selection) configureSort(collector *pageCollector, request apiRequest, start []byte) error {
+	ordinal, err := findColumnOrdinal(selected.Schema, request.Get("sort"))
+	if err != nil {
+		return err
+	}
+	collation, isDescending := selected.Schema.Columns[ordinal].Type.Collation, request.Has("descending")
+	collector.compareRows = func(left, right scannedRow) int {
+		if isDescending {
+			left, right = right, left
+		}
+		return cmp.Or(table.Compare(left.values[ordinal], right.values[ordinal], collation), bytes.Compare(left.primaryKey, right.primaryKey))
+	}
+	if len(start) == 0 {
+		return nil
+	}
+	encoded, err := selected.snapshot.GetData(selected.Schema.ID, start)
+	if err != nil || encoded == nil {
+		return cmp.Or(err, fmt.Errorf("%w: start=%x is not the key of a row", audit.ErrInvalidQuery, start))
+	}
+	collector.firstRow = &scannedRow{primaryKey: start, values: make([]table.Value, len(selected.Schema.Columns))}
+	return selected.Schema.DecodeRow(collector.firstRow.values, encoded)
+}
+
+func (selected selection) collectMatches(ctx context.Context, collector *pageCollector, searched *search, keyRange state.Range) error {
+	iterator := selected.snapshot.Scan(selected.Schema.ID, keyRange)
+	defer iterator.Close()
+	values := make([]table.Value, len(selected.Schema.Columns))
+	for iterator.Next() {
+		if collector.isExhausted() {
+			return collector.stopAt(bytes.Clone(iterator.Key()))
+		}
+		// The decoded values refer to the encoded row, whose buffer the iterator may reuse.
+		if err := cmp.Or(ctx.Err(), selected.Schema.DecodeRow(values, bytes.Clone(iterator.Row().Data))); err != nil {
+			return err
+		}
+		if searched.matchesRow(values) {
+			collector.addMatch(scannedRow{bytes.Clone(iterator.Key()), bytes.Clone(iterator.Row().Key), slices.Clone(values)})
+		}
+	}
+	return iterator.Err()
+}
+
+func buildRowPage(schema *table.Schema, collector *pageCollector) *rowPage {
+	page := &rowPage{Columns: listColumns(schema), Rows: []row{}, MatchCount: collector.matchCount, IsPartial: collector.resumeKey != nil, Next: collector.getNextStart()}
+	for _, match := range collector.rows[:min(len(collector.rows), pageSize)] {
+		cells := formatValues(schema, match.values)
+		for index, cell := range cells {
+			cells[index] = excerptCell(cell, 0)
+		}
+		page.Rows = append(page.Rows, row{match.primaryKey, history.FormatKeyValues(schema, match.values), cells})
+	}
+	return page
+}

@@ -1,0 +1,99 @@
+package console
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/vinterhall/vinterdb/internal/audit"
+	"github.com/vinterhall/vinterdb/internal/party/changelist"
+	"github.com/vinterhall/vinterdb/internal/txn/keytext"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/history"
+)
+
+// timeline is one page of the changes to a row and to its table's definition, newest first.
+type timeline struct {
+	KeyText  string          `json:"key_text"`
+	Stale    bool            `json:"stale"`
+	Height   proof.Height    `json:"height"`
+	Versions []timelineEntry `json:"versions"`
+	// Next is the "start" parameter of the next page, if there is one.
+	Next string `json:"next,omitempty"`
+}
+
+// timelineEntry has no Party or User if the change has no author.
+type timelineEntry struct {
+	changeDescription
+	Height   proof.Height    `json:"height"`
+	Position proof.Position  `json:"position"`
+	Time     proof.Timestamp `json:"time"`
+	Party    string          `json:"party,omitempty"`
+	User     string          `json:"user,omitempty"`
+}
+
+// startFormat encodes the height and position at which a page starts.
+const startFormat = "%d-%d"
+
+// readTimeline lists the changes under a table name. The request's height or time selects only the schema
+// in which its key is encoded.
+func (console *Console) readTimeline(ctx context.Context, request apiRequest) (*timeline, error) {
+	selected, tableErr := console.selectTable(request)
+	encodedKey, keyErr := request.parseHex("key")
+	start, startErr := request.parseStartMoment()
+	if err := cmp.Or(tableErr, keyErr, startErr); err != nil {
+		return nil, err
+	}
+	source, newest := console.source, console.source.State.Snapshot()
+	changeList, err := changelist.LoadTimeline(source.Ledger, source.State, newest, selected.Schema.Database, selected.Schema.Name)
+	if err != nil {
+		return nil, err
+	}
+	key := console.newKeyFinder(newest).FindPrimaryKey(selected.Schema, encodedKey)
+	keys, err := translateKey(changeList, key)
+	if err != nil {
+		return nil, fmt.Errorf("%w: key=%x: %w", audit.ErrInvalidQuery, encodedKey, err)
+	}
+	page := &timeline{KeyText: key.String(), Stale: source.GetStatus().Stale, Height: newest.Height(), Versions: []timelineEntry{}}
+	origins, previous := changelist.OriginReader{Ledger: source.Ledger}, history.Never
+	for change, err := range changeList.ReadChanges(changelist.NewRowSource(source.State, keys), 1, start.Height) {
+		switch err := cmp.Or(err, ctx.Err()); {
+		case err != nil:
+			return nil, err
+		case change.Compare(start) > 0, !request.allowsTable(change.Schema) && !request.allowsTable(change.OldSchema):
+			continue
+		case len(page.Versions) >= pageSize && change.Moment != previous:
+			page.Next = fmt.Sprintf(startFormat, change.Height, change.Position)
+			return page, nil
+		}
+		described, changeErr := console.describeChange(&change)
+		origin, originErr := origins.ReadOrigin(&change)
+		if err := cmp.Or(changeErr, originErr); err != nil {
+			return nil, err
+		}
+		page.Versions = append(page.Versions, timelineEntry{described, change.Height, change.Position, origin.Timestamp, origin.Party, origin.User})
+		previous = change.Moment
+	}
+	return page, nil
+}
+
+func (request apiRequest) parseStartMoment() (history.Moment, error) {
+	start := history.Never
+	if !request.Has("start") {
+		return start, nil
+	}
+	if _, err := fmt.Sscanf(request.Get("start"), startFormat, &start.Height, &start.Position); err != nil {
+		return start, fmt.Errorf("%w: start=%q, expected HEIGHT-POSITION", audit.ErrInvalidQuery, request.Get("start"))
+	}
+	return start, nil
+}
+
+// translateKey encodes key for each table of changeList, whose primary keys can have other types.
+func translateKey(changeList *history.Timeline, key keytext.Key) (history.Keys, error) {
+	values, _ := key.RestoreValues()
+	texts := make([]string, len(values))
+	for position, value := range values {
+		texts[position] = string(key.Schema.GetColumn(key.Index.Columns[position]).Type.AppendPrintableText(nil, value))
+	}
+	return changeList.EncodeKeys(texts)
+}

@@ -1,0 +1,89 @@
+package verifier
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"io/fs"
+	"slices"
+	"sync"
+
+	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/transport"
+	"github.com/vinterhall/vinterdb/internal/party/verifierclient"
+	"github.com/vinterhall/vinterdb/internal/storage/ledger"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
+)
+
+const (
+	// On lastSignatureService the listener sends the newest countersignature that it has from the dialer.
+	lastSignatureService = "recall/1"
+	// previousKeySuffix is appended to the key file's path to name the key before a rotation.
+	previousKeySuffix = ".previous"
+)
+
+// loadSigningKeys returns the node's key and, if its file exists, the previous one. Keys are judged by
+// height, so the intervals up to a rotation need the previous key even if they are signed after it.
+func loadSigningKeys(runtime *node.Runtime) ([]ed25519.PrivateKey, error) {
+	previousKey, err := node.LoadKeyFile(runtime.Config.KeyFile + previousKeySuffix)
+	if errors.Is(err, fs.ErrNotExist) {
+		return []ed25519.PrivateKey{runtime.PrivateKey}, nil
+	}
+	return []ed25519.PrivateKey{runtime.PrivateKey, previousKey}, err
+}
+
+// findSigningKey returns the one of keys that belongs to a verifier of membership, or nil.
+func findSigningKey(keys []ed25519.PrivateKey, membership *proof.Membership) (proof.NodeID, ed25519.PrivateKey) {
+	for _, key := range keys {
+		if self, found := membership.FindNodeByKey(proof.GetPublicKey(key)); found && self.Role == proof.RoleVerifier {
+			return self.ID, key
+		}
+	}
+	return 0, nil
+}
+
+func (collector *quorumCollector) serveLastSignatureQuery(_ context.Context, conn *transport.Conn) error {
+	return conn.Send(gossipFrame, collector.getNewestSignature(conn.Peer().ID).Append(nil))
+}
+
+// findMaxTransferHeight returns the highest height whose state a verifier may copy instead of replaying:
+// the last one before its admission or, if peers show its own signature, the last one that it signed.
+// store must have caught up, because a signature counts only if it is about that ledger.
+func findMaxTransferHeight(ctx context.Context, runtime *node.Runtime, store *ledger.Store) (proof.Height, error) {
+	keys, err := loadSigningKeys(runtime)
+	if err != nil {
+		return 0, err
+	}
+	history := store.Membership()
+	var admissionHeight proof.Height
+	for _, applied := range history.Changes() {
+		if _, key := findSigningKey(keys, history.At(applied.Height)); key != nil {
+			break
+		}
+		admissionHeight = applied.Height
+	}
+	peers := verifierclient.ListOtherVerifiers(runtime)
+	signedHeights := make([]proof.Height, len(peers))
+	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for index, peer := range peers {
+		calls.Go(func() {
+			// A peer that does not answer only makes this node replay more.
+			_ = runtime.Endpoint.Call(ctx, peer, lastSignatureService, func(_ context.Context, conn *transport.Conn) error {
+				_, payload, err := conn.Receive(replyTimeout)
+				reader := canon.NewReader(payload)
+				signature := proof.ReadCountersignature(&reader)
+				signer, signatureErr := signature.Verify(history.At(signature.LastHeight))
+				logRoot, rootErr := store.RootAt(signature.LastHeight)
+				if signatureErr == nil && rootErr == nil && signer.ID == runtime.Self.ID && logRoot == signature.LogRoot {
+					signedHeights[index] = signature.LastHeight
+				}
+				return err
+			})
+		})
+	}
+	calls.Wait()
+	return slices.Max(append(signedHeights, admissionHeight)), nil
+}

@@ -1,0 +1,230 @@
+// Package archive compresses files that no longer change, and moves them to a directory or an S3 bucket, from which they
+// stay readable at any offset.
+//
+// Sealing PATH writes an object, which is a series of Zstandard frames named after its hash, and the stub PATH.sealed with
+// the size and hash of each frame. The object starts in a local directory. Upload moves it on, so a remote archive that
+// is slow or down costs only local space.
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/base/recent"
+)
+
+// ErrUnavailable is wrapped by the error of a read or upload during an outage of the archive. A missing or altered
+// object is durable.ErrCorrupt instead.
+var ErrUnavailable = errors.New("the archive is unavailable")
+
+const (
+	objectSuffix = ".zst"
+	// The remote archive has an object of this name. It tells a lost object from a wrong or unmounted location. The local
+	// file of this name holds the URL that has received it.
+	markerName    = "vinterdb-archive"
+	markerContent = "Sealed VinterDB history. Do not change or delete these objects.\n"
+)
+
+// objectStore is a flat set of immutable objects.
+type objectStore interface {
+	// putObject returns once the object is durable.
+	putObject(ctx context.Context, name string, content *io.SectionReader) error
+	// readObject fills destination. The error wraps fs.ErrNotExist or durable.ErrCorrupt if the object is missing or shorter.
+	readObject(ctx context.Context, name string, destination []byte, offset int64) error
+}
+
+// Options configures New.
+type Options struct {
+	FS vfs.FS
+	// Directory holds the objects until they are uploaded, or for good if URL is empty.
+	Directory string
+	// URL is file:///PATH or s3://BUCKET/PREFIX, optionally with the parameters endpoint and region.
+	URL string
+}
+
+// Archive is safe for concurrent use.
+type Archive struct {
+	options Options
+	local   directoryStore
+	remote  objectStore // nil without a URL.
+	frames  recent.Cache[frameKey]
+
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	// sealMutex is held shared while an object has no stub yet.
+	sealMutex sync.RWMutex
+	isFailing atomic.Bool
+}
+
+// New performs no I/O.
+func New(options Options) (*Archive, error) {
+	archive := &Archive{options: options, local: directoryStore{options.FS, options.Directory}}
+	if options.URL != "" {
+		remote, err := newRemoteStore(options.FS, options.URL)
+		if err != nil {
+			return nil, err
+		}
+		archive.remote = remote
+	}
+	archive.lifetime, archive.endLifetime = context.WithCancel(context.Background())
+	return archive, nil
+}
+
+// Close ends the requests to the remote archive.
+func (archive *Archive) Close() { archive.endLifetime() }
+
+// ClearCache makes the next reads fetch their frames again.
+func (archive *Archive) ClearCache() { archive.frames.Clear() }
+
+// IsFailing reports whether the last Upload failed.
+func (archive *Archive) IsFailing() bool { return archive.isFailing.Load() }
+
+func newUnavailableError(cause error) error {
+	return fmt.Errorf("%w: %s", ErrUnavailable, cause.Error())
+}
+
+func (archive *Archive) readObject(name string, destination []byte, offset int64) error {
+	err := archive.local.readObject(archive.lifetime, name, destination, offset)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if archive.remote == nil {
+		if formerURL := archive.readMarkedURL(); formerURL != "" {
+			return newUnavailableError(fmt.Errorf("no URL is configured, but objects were moved to %s", formerURL))
+		}
+	} else if err = archive.remote.readObject(archive.lifetime, name, destination, offset); err == nil {
+		return nil
+	} else if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, durable.ErrCorrupt) {
+		return newUnavailableError(err)
+	} else if markerErr := archive.checkMarker(archive.lifetime); markerErr != nil {
+		return markerErr
+	}
+	return fmt.Errorf("%w: archive object %s is missing or truncated: %s", durable.ErrCorrupt, name, err.Error())
+}
+
+func (archive *Archive) readMarkedURL() string {
+	content, _ := durable.ReadFile(archive.options.FS, archive.local.getPath(markerName))
+	return string(content)
+}
+
+// checkMarker also fails if the URL is another name for the local directory, whose marker has other content.
+func (archive *Archive) checkMarker(ctx context.Context) error {
+	content := make([]byte, len(markerContent))
+	if err := archive.remote.readObject(ctx, markerName, content, 0); err != nil {
+		return newUnavailableError(fmt.Errorf("read %s in %s: %w", markerName, archive.options.URL, err))
+	}
+	if string(content) != markerContent {
+		return newUnavailableError(fmt.Errorf("%s in %s has unexpected content", markerName, archive.options.URL))
+	}
+	return nil
+}
+
+// prepareRemote writes the marker once per URL.
+func (archive *Archive) prepareRemote(ctx context.Context) error {
+	putMarker := func(store objectStore, content string) error {
+		return store.putObject(ctx, markerName, io.NewSectionReader(strings.NewReader(content), 0, int64(len(content))))
+	}
+	if archive.readMarkedURL() != archive.options.URL {
+		if err := putMarker(archive.remote, markerContent); err != nil {
+			return newUnavailableError(err)
+		}
+		if err := putMarker(archive.local, archive.options.URL); err != nil {
+			return err
+		}
+	}
+	return archive.checkMarker(ctx)
+}
+
+func (archive *Archive) listLocalObjects() (objects []string, _ error) {
+	names, err := archive.options.FS.List(archive.options.Directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, name := range names {
+		if strings.HasSuffix(name, objectSuffix) {
+			objects = append(objects, name)
+		}
+	}
+	return objects, err
+}
+
+// Upload moves the local objects to the remote archive, if there is one. Without objects it checks that the archive
+// answers. Calls must not overlap each other or RemoveUnusedObjects.
+func (archive *Archive) Upload(ctx context.Context) (err error) {
+	if archive.remote == nil {
+		return nil
+	}
+	defer func() { archive.isFailing.Store(err != nil) }()
+	if err := archive.prepareRemote(ctx); err != nil {
+		return err
+	}
+	names, err := archive.listLocalObjects()
+	for ; len(names) > 0 && err == nil; names = names[1:] {
+		err = errors.Join(archive.uploadObject(ctx, names[0]), ctx.Err())
+	}
+	return err
+}
+
+func (archive *Archive) uploadObject(ctx context.Context, name string) error {
+	file, err := archive.options.FS.Open(archive.local.getPath(name))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if err := archive.remote.putObject(ctx, name, io.NewSectionReader(file, 0, info.Size())); err != nil {
+		return newUnavailableError(fmt.Errorf("upload %s: %w", name, err))
+	}
+	return archive.options.FS.Remove(archive.local.getPath(name))
+}
+
+// RemoveUnusedObjects deletes the local objects that no stub under root names. Remote objects are never deleted.
+func (archive *Archive) RemoveUnusedObjects(root string) error {
+	archive.sealMutex.Lock()
+	defer archive.sealMutex.Unlock()
+	names, err := archive.listLocalObjects()
+	if len(names) == 0 {
+		return err
+	}
+	isUsed := map[string]bool{}
+	if err := archive.collectObjectNames(root, isUsed); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if !isUsed[name] {
+			err = errors.Join(err, archive.options.FS.Remove(archive.local.getPath(name)))
+		}
+	}
+	return err
+}
+
+func (archive *Archive) collectObjectNames(directory string, isUsed map[string]bool) error {
+	fileSystem := archive.options.FS
+	names, err := fileSystem.List(directory)
+	for ; len(names) > 0 && err == nil; names = names[1:] {
+		path := fileSystem.PathJoin(directory, names[0])
+		if sealedPath, isStub := strings.CutSuffix(path, durable.SealedSuffix); isStub {
+			var file *File
+			if file, err = archive.Open(sealedPath); err == nil {
+				isUsed[file.objectName] = true
+			}
+		} else if info, statErr := fileSystem.Stat(path); statErr == nil && info.IsDir() && names[0] != "lost+found" {
+			err = archive.collectObjectNames(path, isUsed)
+		} else if !errors.Is(statErr, fs.ErrNotExist) {
+			err = statErr
+		}
+	}
+	return err
+}

@@ -1,0 +1,137 @@
+package archive_test
+
+import (
+	"bytes"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/storage/archive"
+	"github.com/vinterhall/vinterdb/internal/storage/archive/archivetest"
+)
+
+// fixture has one sealed file of several frames.
+type fixture struct {
+	t                    *testing.T
+	path, localDirectory string
+	content              []byte
+}
+
+func newFixture(t *testing.T) *fixture {
+	directory, random := t.TempDir(), rand.New(rand.NewPCG(1, 1))
+	sealed := &fixture{t, filepath.Join(directory, "data"), filepath.Join(directory, "archive"), make([]byte, 3_000_001)}
+	for index := range sealed.content {
+		sealed.content[index] = 1 + byte(random.IntN(4))
+	}
+	require.NoError(t, sealed.openArchive("").Seal(t.Context(), sealed.path, sealed.content))
+	return sealed
+}
+
+func (sealed *fixture) openArchive(url string) *archive.Archive {
+	opened, err := archive.New(archive.Options{FS: vfs.Default, Directory: sealed.localDirectory, URL: url})
+	require.NoError(sealed.t, err)
+	sealed.t.Cleanup(opened.Close)
+	return opened
+}
+
+// readAll requires that a successful read returns the content.
+func (sealed *fixture) readAll(url string) error {
+	file, err := sealed.openArchive(url).Open(sealed.path)
+	require.NoError(sealed.t, err)
+	actual, err := io.ReadAll(io.NewSectionReader(file, 0, 1<<30))
+	require.True(sealed.t, err != nil || bytes.Equal(sealed.content, actual))
+	return err
+}
+
+func listObjects(t *testing.T, directory string) []string {
+	paths, err := filepath.Glob(filepath.Join(directory, "*.zst"))
+	require.NoError(t, err)
+	return paths
+}
+
+func requireOutageDiffersFromDamage(t *testing.T, url, directory string, setOutage func(isDown bool)) {
+	sealed := newFixture(t)
+	uploader := sealed.openArchive(url)
+	require.NoError(t, uploader.Upload(t.Context()))
+	require.Empty(t, listObjects(t, sealed.localDirectory))
+	require.NoError(t, sealed.readAll(url))
+	require.ErrorIs(t, sealed.readAll(""), archive.ErrUnavailable)
+
+	setOutage(true)
+	require.ErrorIs(t, sealed.readAll(url), archive.ErrUnavailable)
+	require.ErrorIs(t, uploader.Unseal(sealed.path), archive.ErrUnavailable)
+	require.NoError(t, uploader.Seal(t.Context(), sealed.path, sealed.content))
+	require.ErrorIs(t, uploader.Upload(t.Context()), archive.ErrUnavailable)
+	require.True(t, uploader.IsFailing())
+	require.NoError(t, sealed.readAll(url), "the object stays local")
+	setOutage(false)
+	require.NoError(t, uploader.Upload(t.Context()))
+	require.False(t, uploader.IsFailing())
+
+	objectPath := listObjects(t, directory)[0]
+	object, err := os.ReadFile(objectPath)
+	require.NoError(t, err)
+	require.Less(t, len(object), len(sealed.content)/2)
+	require.NoError(t, os.Remove(objectPath))
+	require.ErrorIs(t, sealed.readAll(url), durable.ErrCorrupt)
+	require.NoError(t, os.WriteFile(objectPath, object[:len(object)/2], 0o600))
+	require.ErrorIs(t, sealed.readAll(url), durable.ErrCorrupt)
+	object[len(object)/2] ^= 1
+	require.NoError(t, os.WriteFile(objectPath, object, 0o600))
+	require.ErrorIs(t, sealed.readAll(url), durable.ErrCorrupt)
+
+	require.NoError(t, sealed.openArchive(url).Unseal(sealed.path))
+	restored, err := os.ReadFile(sealed.path)
+	require.NoError(t, err)
+	start := bytes.IndexByte(restored, 0)
+	clear(sealed.content[start : start+256<<10])
+	require.True(t, bytes.Equal(sealed.content, restored), "only the damaged frame is lost")
+}
+
+func TestDirectoryArchive(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "mount")
+	requireOutageDiffersFromDamage(t, "file://"+directory, directory, func(isDown bool) {
+		if isDown {
+			require.NoError(t, os.Rename(directory, directory+".unmounted"))
+			require.NoError(t, os.Mkdir(directory, 0o700))
+		} else {
+			require.NoError(t, os.Remove(directory), "nothing was written to the mount point")
+			require.NoError(t, os.Rename(directory+".unmounted", directory))
+		}
+	})
+}
+
+func TestS3Archive(t *testing.T) {
+	server := archivetest.StartS3Server(t)
+	requireOutageDiffersFromDamage(t, server.URL, server.Directory, server.IsDown.Store)
+}
+
+func TestURLOfTheLocalDirectoryLosesNothing(t *testing.T) {
+	sealed := newFixture(t)
+	require.Error(t, sealed.openArchive("file://"+sealed.localDirectory).Upload(t.Context()))
+	require.NoError(t, sealed.readAll(""))
+}
+
+func TestOnlyUnusedLocalObjectsAreRemoved(t *testing.T) {
+	sealed := newFixture(t)
+	opened := sealed.openArchive("")
+	require.NoError(t, opened.Seal(t.Context(), sealed.path+"2", []byte("unused")))
+	require.NoError(t, opened.Unseal(sealed.path+"2"))
+	require.NoError(t, opened.RemoveUnusedObjects(filepath.Dir(sealed.path)))
+	require.Len(t, listObjects(t, sealed.localDirectory), 1)
+	require.NoError(t, sealed.readAll(""))
+}
+
+func TestInvalidURLsAreRefusedWithoutQuotingThem(t *testing.T) {
+	for _, url := range []string{"/secret", "file://secret/path", "s3:///secret", "s3://key:secret@bucket", "s3://bucket?key=secret", "s3://bucket?endpoint=secret", "http://secret"} {
+		err := archive.CheckURL(url)
+		require.Error(t, err, url)
+		require.NotContains(t, err.Error(), "secret")
+	}
+}

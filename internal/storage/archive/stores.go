@@ -1,0 +1,132 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/vinterhall/vinterdb/internal/base/durable"
+)
+
+// The URL is not quoted, because it could hold a secret.
+var errInvalidURL = errors.New("the archive URL must be file:///PATH or s3://BUCKET/PREFIX, without credentials; s3 takes the parameters endpoint=http(s)://HOST and region")
+
+// CheckURL returns an error unless text is a valid Options.URL.
+func CheckURL(text string) error {
+	_, err := newRemoteStore(nil, text)
+	return err
+}
+
+func newRemoteStore(fileSystem vfs.FS, text string) (objectStore, error) {
+	location, err := url.Parse(text)
+	switch {
+	case err != nil || location.User != nil || location.Fragment != "":
+	case location.Scheme == "file" && location.Host == "" && path.IsAbs(location.Path) && location.RawQuery == "":
+		return directoryStore{fileSystem, location.Path}, nil
+	case location.Scheme == "s3" && location.Host != "":
+		return newS3Store(location)
+	}
+	return nil, errInvalidURL
+}
+
+type directoryStore struct {
+	fileSystem vfs.FS
+	directory  string
+}
+
+func (store directoryStore) getPath(name string) string {
+	return store.fileSystem.PathJoin(store.directory, name)
+}
+
+func (store directoryStore) putObject(_ context.Context, name string, content *io.SectionReader) error {
+	if err := durable.MakeDirectory(store.fileSystem, store.directory); err != nil {
+		return err
+	}
+	return durable.StreamFile(store.fileSystem, store.getPath(name), func(output io.Writer) error {
+		_, err := io.Copy(output, content)
+		return err
+	})
+}
+
+func (store directoryStore) readObject(_ context.Context, name string, destination []byte, offset int64) error {
+	file, err := store.fileSystem.Open(store.getPath(name))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return durable.ReadAt(file, destination, offset)
+}
+
+const (
+	readTimeout   = 20 * time.Second
+	uploadTimeout = 10 * time.Minute
+)
+
+type s3Store struct {
+	client         *minio.Core
+	bucket, prefix string
+}
+
+func newS3Store(location *url.URL) (objectStore, error) {
+	const maxAttempts = 3
+	parameters := location.Query()
+	endpoint, err := url.Parse(cmp.Or(parameters.Get("endpoint"), "https://s3.amazonaws.com"))
+	region := parameters.Get("region")
+	parameters.Del("endpoint")
+	parameters.Del("region")
+	if err != nil || len(parameters) > 0 || endpoint.User != nil || strings.Trim(endpoint.Path, "/") != "" || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
+		return nil, errInvalidURL
+	}
+	client, err := minio.NewCore(endpoint.Host, &minio.Options{
+		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}),
+		Secure: endpoint.Scheme == "https", Region: region, MaxRetries: maxAttempts,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("archive endpoint=%s: %w", endpoint, err)
+	}
+	return s3Store{client, location.Host, strings.Trim(location.Path, "/")}, nil
+}
+
+func (store s3Store) putObject(ctx context.Context, name string, content *io.SectionReader) error {
+	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
+	defer cancel()
+	options := minio.PutObjectOptions{SendContentMd5: true, DisableMultipart: true}
+	_, err := store.client.Client.PutObject(ctx, store.bucket, path.Join(store.prefix, name), content, content.Size(), options)
+	return err
+}
+
+func (store s3Store) readObject(ctx context.Context, name string, destination []byte, offset int64) error {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	var options minio.GetObjectOptions
+	if err := options.SetRange(offset, offset+int64(len(destination))-1); err != nil {
+		return err
+	}
+	body, info, _, err := store.client.GetObject(ctx, store.bucket, path.Join(store.prefix, name), options)
+	switch refusal := minio.ToErrorResponse(err); {
+	case refusal.Code == minio.NoSuchKey:
+		return fs.ErrNotExist
+	case refusal.StatusCode == http.StatusRequestedRangeNotSatisfiable:
+		return fmt.Errorf("%w: the object ends before offset=%d", durable.ErrCorrupt, offset)
+	case err != nil:
+		return err
+	}
+	defer body.Close()
+	if info.Size >= 0 && info.Size < int64(len(destination)) {
+		return fmt.Errorf("%w: expected %d bytes at offset=%d, the object has %d", durable.ErrCorrupt, len(destination), offset, info.Size)
+	}
+	_, err = io.ReadFull(body, destination)
+	return err
+}

@@ -1,0 +1,162 @@
+package hashindex
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vinterhall/vinterdb/internal/base/notify"
+	"github.com/vinterhall/vinterdb/internal/storage/ledger"
+	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
+)
+
+const (
+	updateInterval = 50 * time.Millisecond
+	syncInterval   = 10 * time.Second
+	// batchesPerStep bounds the batches that are added under one hold of the mutex.
+	batchesPerStep = 1024
+)
+
+// IndexerConfig configures OpenIndexer.
+type IndexerConfig struct {
+	FS        vfs.FS
+	Directory string
+	Ledger    *ledger.Store
+	Party     proof.PartyID
+	// IsPrunable allows Prune.
+	IsPrunable bool
+	// History reaches Indexer.ServeHistory of the same party, on a ledger that is not pruned.
+	History readthrough.Source
+}
+
+// Indexer keeps an Index of one party's transactions current with a ledger. It is safe for concurrent use.
+type Indexer struct {
+	config IndexerConfig
+	mutex  sync.Mutex
+	index  *Index
+}
+
+// OpenIndexer opens or creates the index.
+func OpenIndexer(config IndexerConfig) (*Indexer, error) {
+	index, err := Open(config.FS, config.Directory, DefaultRunLength)
+	if err != nil {
+		return nil, fmt.Errorf("open the index of transaction hashes: %w", err)
+	}
+	if config.IsPrunable {
+		index.AllowDiscards()
+	}
+	return &Indexer{config: config, index: index}, nil
+}
+
+// Close syncs the index and releases its files.
+func (indexer *Indexer) Close() error {
+	indexer.mutex.Lock()
+	defer indexer.mutex.Unlock()
+	return errors.Join(indexer.index.Sync(), indexer.index.Close())
+}
+
+// Run adds the ledger's batches until ctx ends or a write fails.
+func (indexer *Indexer) Run(ctx context.Context) error {
+	store := indexer.config.Ledger
+	for syncTime := time.Now(); ; {
+		indexer.mutex.Lock()
+		previousHeight := indexer.index.Height()
+		err := indexer.addBatches(store.Height())
+		if err == nil && time.Since(syncTime) > syncInterval {
+			syncTime, err = time.Now(), indexer.index.Sync()
+		}
+		height := indexer.index.Height()
+		indexer.mutex.Unlock()
+		if err == nil && height < previousHeight+batchesPerStep {
+			err = notify.Sleep(ctx, updateInterval)
+		}
+		if err == nil {
+			err = errors.Join(ctx.Err(), store.WaitForHeight(ctx, height+1))
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// addBatches stops early at a batch that it cannot read, which the ledger's scrub repairs. It requires the mutex.
+func (indexer *Indexer) addBatches(lastHeight proof.Height) error {
+	index, store := indexer.index, indexer.config.Ledger
+	index.SkipTo(store.PrunedHeight())
+	for lastHeight = min(lastHeight, index.Height()+batchesPerStep); index.Height() < lastHeight; {
+		batch, _ := store.ReadBatch(index.Height() + 1)
+		if batch == nil {
+			break
+		}
+		if err := index.AddBatch(batch, indexer.config.Party); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// FindCandidates is Index.FindCandidates for the batches that are not pruned. isComplete says that it has searched
+// those up to height.
+func (indexer *Indexer) FindCandidates(hash proof.Hash, height proof.Height) (positions []proof.Position, isComplete bool, err error) {
+	indexer.mutex.Lock()
+	defer indexer.mutex.Unlock()
+	if err := indexer.addBatches(height); err != nil {
+		return nil, false, err
+	}
+	positions, err = indexer.index.FindCandidates(hash)
+	return positions, indexer.index.Height() >= height, err
+}
+
+// FetchPrunedCandidates covers the batches that an earlier FindCandidates did not.
+func (indexer *Indexer) FetchPrunedCandidates(hash proof.Hash) (positions []proof.Position, _ error) {
+	height := indexer.config.Ledger.PrunedHeight()
+	root, err := indexer.config.Ledger.RootAt(height)
+	if height == 0 || err != nil {
+		return nil, err
+	}
+	err = indexer.config.History.Call(append(readthrough.Header{Height: height, Root: root}.NewRequest(), hash[:]...), func(reply *canon.Reader) {
+		for reply.Remaining() > 0 {
+			positions = append(positions, proof.Position(reply.ReadUvarint()))
+		}
+	})
+	return positions, err
+}
+
+// ServeHistory answers a request of FetchPrunedCandidates.
+func (indexer *Indexer) ServeHistory(encodedRequest []byte) (reply []byte, _ error) {
+	request := canon.NewReader(encodedRequest)
+	header, err := readthrough.ReadHeader(&request, indexer.config.Ledger.RootAt)
+	hash := proof.ReadHash(&request)
+	if err := errors.Join(err, request.Finish()); err != nil {
+		return nil, err
+	}
+	positions, isComplete, err := indexer.FindCandidates(hash, header.Height)
+	if err == nil && !isComplete {
+		err = fmt.Errorf("the index of transaction hashes has not reached height=%d", header.Height)
+	}
+	for _, position := range positions {
+		reply = canon.AppendUvarint(reply, position)
+	}
+	return reply, err
+}
+
+// Prune deletes most entries of the ledger's pruned batches.
+func (indexer *Indexer) Prune() error {
+	height := indexer.config.Ledger.PrunedHeight()
+	if height == 0 {
+		return nil
+	}
+	header, err := indexer.config.Ledger.ReadHeader(height)
+	if err != nil {
+		return err
+	}
+	indexer.mutex.Lock()
+	defer indexer.mutex.Unlock()
+	return indexer.index.DiscardBefore(header.NextPosition())
+}

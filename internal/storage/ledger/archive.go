@@ -1,0 +1,123 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/storage/archive"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// A ledger directory and its Options.ArchiveDirectory each hold a file with the same random ID. It tells an empty mount
+// point from a directory that has lost its segments.
+const archiveIDFileName = "archive-id"
+
+var archiveIDFormat = durable.Format{Name: "vinterdb ledger archive ID", Version: 1}
+
+func readArchiveID(options Options, directory string) ([]byte, error) {
+	if directory == "" {
+		return nil, errors.New("no archive directory is configured")
+	}
+	return archiveIDFormat.ReadFile(options.FS, options.FS.PathJoin(directory, archiveIDFileName))
+}
+
+// checkArchive returns the ledger's archive ID, which is nil if it has never claimed an archive, and
+// archive.ErrUnavailable if the configured directory does not have that ID.
+func checkArchive(options Options) ([]byte, error) {
+	expected, err := readArchiveID(options, options.Directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	actual, archiveErr := readArchiveID(options, options.ArchiveDirectory)
+	if err = errors.Join(err, archiveErr); err == nil && !bytes.Equal(expected, actual) {
+		err = fmt.Errorf("%s belongs to another ledger", options.ArchiveDirectory)
+	}
+	if err != nil {
+		return expected, fmt.Errorf("%w: %s", archive.ErrUnavailable, err.Error())
+	}
+	return expected, nil
+}
+
+// SealBefore moves the segments whose batches are all older than cutoff and below maxHeight to Options.Archive. Their
+// batches stay readable and provable. An error or a crash loses nothing. Calls must not overlap.
+func (store *Store) SealBefore(ctx context.Context, cutoff proof.Timestamp, maxHeight proof.Height) error {
+	height, err := store.FindHeightByTime(cutoff - 1)
+	if err != nil {
+		return err
+	}
+	firstRetained, err := store.findSegmentOf(min(height, maxHeight))
+	if err != nil {
+		return err
+	}
+	numbers, err := listSegmentsBefore(store.options.FS, store.options.Directory, segmentSuffix, firstRetained)
+	if len(numbers) > 0 {
+		wasRequested := store.needsNewReader.Swap(true)
+		if !wasRequested {
+			err = store.writeSyncPoint()
+		}
+	}
+	for ; len(numbers) > 0 && err == nil; numbers = numbers[1:] {
+		err = store.sealSegment(ctx, numbers[0])
+	}
+	return err
+}
+
+// IsSealed reports whether reading the batch at height can wait for the archive.
+func (store *Store) IsSealed(height proof.Height) bool {
+	if entry, _ := store.cache.findEntry(height); entry.batch != nil || checkHeight(height, store.Height()) != nil {
+		return false
+	}
+	entry, err := store.readIndexEntry(height)
+	return err == nil && store.segments.isSealed(entry.start.segment())
+}
+
+func (store *Store) sealSegment(ctx context.Context, number uint32) error {
+	path := store.getPath(formatSegmentName(number))
+	content, err := durable.ReadFile(store.options.FS, path)
+	if err == nil {
+		eraseCheckpoints(content)
+		err = store.options.Archive.Seal(ctx, path, content)
+	}
+	if err != nil {
+		return fmt.Errorf("seal %s: %w", path, err)
+	}
+	return store.segments.removeLocalSegment(number)
+}
+
+// eraseCheckpoints zeroes the checkpoint records of a segment, whose signatures do not compress. Only recovery reads
+// them, which starts in a later segment, and the newest checkpoint covers every batch.
+func eraseCheckpoints(segment []byte) {
+	_, unread, err := segmentFormat.DecodeRecord(segment)
+	for err == nil {
+		record := unread
+		var payload []byte
+		payload, unread, err = durable.DecodeRecord(record)
+		if len(payload) > 0 && recordKind(payload[0]) == recordCheckpoint {
+			clear(record[:len(record)-len(unread)])
+		}
+	}
+}
+
+// findSegmentOf returns the segment of the batch at height, or an earlier one that Open needs.
+func (store *Store) findSegmentOf(height proof.Height) (uint32, error) {
+	point, err := store.readSyncPoint()
+	if err != nil {
+		return 0, err
+	}
+	// A repaired batch lies in a later segment than its neighbors, so it cannot serve as the bound.
+	for height = min(height, point.height); height > store.PrunedHeight(); height-- {
+		record, err := store.readRecordPrefix(height, 0)
+		if err != nil {
+			return 0, err
+		}
+		if recordKind(record[durable.RecordHeaderSize]) == recordBatch {
+			entry, err := store.readIndexEntry(height)
+			return min(entry.start.segment(), point.scanStart.segment()), err
+		}
+	}
+	return 0, nil
+}

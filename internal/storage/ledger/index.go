@@ -1,0 +1,99 @@
+package ledger
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
+)
+
+var indexFormat = durable.Format{Name: "vinterdb ledger index", Version: 1}
+
+const indexEntrySize = 32
+
+// indexEntry locates the record of one batch. That of height h is entry h-1.
+type indexEntry struct {
+	start        location
+	encodedSize  uint32
+	nextPosition proof.Position
+	timestamp    proof.Timestamp
+}
+
+func encodeIndexEntry(header *proof.Header, start location, encodedSize int) []byte {
+	entry := canon.AppendUint64(make([]byte, 0, indexEntrySize), start)
+	entry = canon.AppendUint32(entry, uint32(encodedSize))
+	entry = canon.AppendUint64(entry, header.NextPosition())
+	entry = canon.AppendUint64(entry, uint64(header.Timestamp))
+	return durable.AppendChecksum(entry, 0)
+}
+
+func (store *Store) readIndexEntry(height proof.Height) (indexEntry, error) {
+	entry := make([]byte, indexEntrySize)
+	err := store.index.Read(uint64(height-1), entry)
+	if err == nil {
+		_, err = durable.VerifyChecksum(entry)
+	}
+	if err != nil {
+		return indexEntry{}, store.describeReadError(height, fmt.Errorf("index: %w", err))
+	}
+	reader := canon.NewReader(entry)
+	return indexEntry{
+		location(reader.ReadUint64()), reader.ReadUint32(), proof.Position(reader.ReadUint64()), proof.Timestamp(reader.ReadUint64()),
+	}, nil
+}
+
+// FindHeightByPosition returns the height of the batch that holds the transaction at position.
+func (store *Store) FindHeightByPosition(position proof.Position) (proof.Height, error) {
+	last := &store.published.Load().header
+	if position == 0 || position >= last.NextPosition() {
+		return 0, fmt.Errorf("position=%d is %w, which has %d transactions", position, ErrNotFound, last.NextPosition()-1)
+	}
+	height, err := store.findLastHeight(last.Height, indexEntry{nextPosition: position, timestamp: math.MaxInt64})
+	return height + 1, err
+}
+
+// FindHeightByTime returns the highest height whose timestamp is at most timestamp, or 0.
+func (store *Store) FindHeightByTime(timestamp proof.Timestamp) (proof.Height, error) {
+	return store.findLastHeight(store.Height(), indexEntry{nextPosition: math.MaxUint64, timestamp: timestamp})
+}
+
+func (entry indexEntry) isWithin(limit indexEntry) bool {
+	return entry.nextPosition <= limit.nextPosition && entry.timestamp <= limit.timestamp
+}
+
+// findLastHeight returns the highest height up to upper whose position and timestamp are within limit, or 0.
+func (store *Store) findLastHeight(upper proof.Height, limit indexEntry) (proof.Height, error) {
+	for {
+		pruned := store.base.Load()
+		last := &pruned.header
+		if last.Height > 0 && !(indexEntry{nextPosition: last.NextPosition(), timestamp: last.Timestamp}).isWithin(limit) {
+			return store.fetchLastHeight(limit)
+		}
+		if height, err := store.searchIndex(last.Height, upper, limit); store.base.Load() == pruned {
+			return height, err
+		}
+	}
+}
+
+// searchIndex is findLastHeight for a result of at least lower. It steps back from upper in doubling strides
+// before it bisects, so a search for a recent batch stays within the entries that are in memory.
+func (store *Store) searchIndex(lower, upper proof.Height, limit indexEntry) (proof.Height, error) {
+	var stride proof.Height
+	for lower < upper {
+		stride = min(stride, (upper-lower)/2)
+		height := upper - stride
+		entry, err := store.readIndexEntry(height)
+		if err != nil {
+			return 0, err
+		}
+		if entry.isWithin(limit) {
+			lower = height
+		} else {
+			upper = height - 1
+		}
+		stride = 2*stride + 1
+	}
+	return lower, nil
+}

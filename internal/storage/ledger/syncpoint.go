@@ -1,0 +1,140 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
+)
+
+const (
+	syncPointFileName = "syncpoint"
+	syncMarkFileName  = "syncmark"
+	indexFileName     = "index"
+	treeFileName      = "tree"
+)
+
+var (
+	syncPointFormat = durable.Format{Name: "vinterdb ledger sync point", Version: 1}
+	// prunableSyncPointFormat has the same content. It keeps a release without pruning and sealing from opening the ledger.
+	prunableSyncPointFormat = durable.Format{Name: syncPointFormat.Name, Version: 2}
+	syncMarkFormat          = durable.Format{Name: "vinterdb ledger sync mark", Version: 1}
+)
+
+// syncPoint says that the index and the tree are durable up to height, and that the records from
+// scanStart onward rebuild the rest. height is committed, so no truncation overwrites those entries.
+type syncPoint struct {
+	height     proof.Height
+	scanStart  location
+	history    *proof.MembershipHistory
+	checkpoint *proof.Checkpoint
+}
+
+func (point syncPoint) encode() []byte {
+	networkID := point.history.Latest().NetworkID
+	buffer := canon.AppendUint64(networkID[:], point.height)
+	buffer = canon.AppendUint64(buffer, point.scanStart)
+	buffer = AppendChanges(buffer, point.history, 0, point.height)
+	return AppendOptionalCheckpoint(buffer, point.checkpoint)
+}
+
+func decodeSyncPoint(encoded []byte, genesisHistory *proof.MembershipHistory) (syncPoint, error) {
+	reader := canon.NewReader(encoded)
+	if expected, actual := genesisHistory.Latest().NetworkID, proof.ReadHash(&reader); expected != actual {
+		return syncPoint{}, fmt.Errorf("the ledger belongs to network %s, and the genesis file to network %s", actual, expected)
+	}
+	point := syncPoint{
+		proof.Height(reader.ReadUint64()), location(reader.ReadUint64()), ReadChanges(&reader, genesisHistory), ReadOptionalCheckpoint(&reader),
+	}
+	return point, markCorrupt(reader.Finish())
+}
+
+// readSyncPoint returns the start of the ledger if there is no sync point.
+func (store *Store) readSyncPoint() (syncPoint, error) {
+	history, err := proof.NewMembershipHistory(store.options.Genesis)
+	if err != nil {
+		return syncPoint{}, err
+	}
+	encoded, err := syncPointFormat.ReadFile(store.options.FS, store.getPath(syncPointFileName))
+	if errors.Is(err, durable.ErrUnsupportedVersion) {
+		store.needsNewReader.Store(true)
+		encoded, err = prunableSyncPointFormat.ReadFile(store.options.FS, store.getPath(syncPointFileName))
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return syncPoint{history: history}, nil
+	}
+	if err != nil {
+		return syncPoint{}, err
+	}
+	return decodeSyncPoint(encoded, history)
+}
+
+func (store *Store) serveSyncPointRequests() {
+	for {
+		select {
+		case <-store.lifetime.Done():
+			return
+		case <-store.syncPointRequests:
+			_ = store.writeSyncPoint() // An error fails the store.
+		}
+	}
+}
+
+func (store *Store) writeSyncPoint() error {
+	store.syncPointMutex.Lock()
+	defer store.syncPointMutex.Unlock()
+	if err := store.Err(); err != nil {
+		return err
+	}
+	point, err := store.captureSyncPoint()
+	if err == nil {
+		err = errors.Join(store.Sync(), store.index.Sync(), store.tree.Sync())
+	}
+	format := syncPointFormat
+	if store.options.IsPrunable || store.needsNewReader.Load() {
+		format = prunableSyncPointFormat
+	}
+	if err == nil {
+		err = format.WriteFile(store.options.FS, store.getPath(syncPointFileName), point.encode())
+	}
+	return store.recordFailure(err)
+}
+
+func (store *Store) captureSyncPoint() (syncPoint, error) {
+	store.writeMutex.Lock()
+	defer store.writeMutex.Unlock()
+	if err := store.flushBuffer(); err != nil {
+		return syncPoint{}, err
+	}
+	point := syncPoint{store.staged.committedHeight, store.end, store.staged.history, store.staged.checkpoint}
+	if point.height == store.staged.header.Height {
+		return point, nil
+	}
+	entry, err := store.readIndexEntry(point.height + 1)
+	point.scanStart = entry.start
+	return point, err
+}
+
+// writeSyncMark records that the records before end are durable. The mark is not synced itself: it
+// is a lower bound, by which recovery tells damage from a torn tail without a second fdatasync.
+func (store *Store) writeSyncMark(end location) error {
+	_, err := store.syncMark.WriteAt(durable.AppendChecksum(canon.AppendUint64(nil, end), 0), durable.FileHeaderSize)
+	return err
+}
+
+// readSyncMark returns 0 if a power loss has taken the mark.
+func (store *Store) readSyncMark() (location, error) {
+	entry := make([]byte, 8+durable.ChecksumSize)
+	err := durable.ReadAt(store.syncMark, entry, durable.FileHeaderSize)
+	if err == nil {
+		_, err = durable.VerifyChecksum(entry)
+	}
+	if errors.Is(err, durable.ErrCorrupt) {
+		return 0, nil
+	}
+	reader := canon.NewReader(entry)
+	return location(reader.ReadUint64()), err
+}

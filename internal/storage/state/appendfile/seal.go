@@ -1,0 +1,81 @@
+package appendfile
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/base/durable"
+)
+
+const (
+	maxSealedBytes = 64 << 20
+	// resealDelay lets the repair of a chunk finish, which overwrites it in many steps.
+	resealDelay = time.Minute
+)
+
+// SealBefore moves chunks that end before offset to the directory's archive. It returns after a bounded amount
+// of work; isDone is false if more remain.
+func (file *File) SealBefore(ctx context.Context, offset uint64) (isDone bool, _ error) {
+	if time.Since(file.unsealTime) < resealDelay {
+		return true, nil
+	}
+	for sealedBytes := uint64(0); sealedBytes < maxSealedBytes; {
+		chunk := file.chunks.FindChunk(file.sealedEnd)
+		if chunk.End > offset/BlockSize*BlockSize { // A read of later bytes takes a whole block.
+			return true, nil
+		}
+		if _, err := file.directory.fileSystem.Stat(file.getPath(chunk.Name)); errors.Is(err, fs.ErrNotExist) {
+			file.sealedEnd = chunk.End
+			continue
+		}
+		// A chunk that grew without a limit is sealed in parts, from its end, because a new chunk hides the rest of the old one.
+		start := chunk.End - min(chunk.End-chunk.Start, maxSealedBytes)
+		if err := file.sealRange(ctx, chunk, start); err != nil {
+			return false, fmt.Errorf("seal %s: %w", chunk.Name, err)
+		}
+		sealedBytes += chunk.End - start
+	}
+	return false, nil
+}
+
+func (file *File) getPath(name string) string {
+	return file.directory.fileSystem.PathJoin(file.directory.path, name)
+}
+
+func (file *File) sealRange(ctx context.Context, chunk durable.Chunk, start uint64) error {
+	content := make([]byte, chunk.End-start)
+	if err := file.readAt(content, start); err != nil {
+		return err
+	}
+	if err := file.directory.Archive.Seal(ctx, file.getPath(file.chunks.FormatName(start)), content); err != nil {
+		return err
+	}
+	if start > chunk.Start {
+		file.chunks.AddChunk(start)
+		return nil
+	}
+	defer file.directory.ReopenFiles()
+	return file.directory.fileSystem.Remove(file.getPath(chunk.Name))
+}
+
+// Unseal must precede an Overwrite of a range that may be sealed. It includes the bytes that a reader of that range reads ahead.
+func (file *File) Unseal(offset, length uint64) error {
+	if file.directory.Archive == nil {
+		return nil
+	}
+	defer file.directory.ReopenFiles()
+	file.sealedEnd, file.unsealTime = 0, time.Now()
+	for next := offset / BlockSize * BlockSize; next < offset+length+2*uncachedWindowSize; {
+		chunk := file.chunks.FindChunk(next)
+		if err := file.directory.Archive.Unseal(file.getPath(chunk.Name)); errors.Is(err, durable.ErrCorrupt) {
+			return fmt.Errorf("%w: %w", ErrCorrupt, err)
+		} else if err != nil {
+			return err
+		}
+		next = chunk.End
+	}
+	return nil
+}

@@ -1,0 +1,135 @@
+package state
+
+import (
+	"bytes"
+	"math"
+
+	"github.com/vinterhall/vinterdb/internal/storage/state/lsm"
+	"github.com/vinterhall/vinterdb/internal/storage/state/overlay"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+const maxHeight proof.Height = math.MaxUint64
+
+// The sources of index entries. For equal keys, the first one wins.
+const (
+	sourceActive = iota
+	sourcePrevious
+	sourceLive
+	sourceDead
+	sourceCount
+)
+
+// entryIterator merges the sources of one index.
+type entryIterator struct {
+	overlays  [sourceLive]overlay.Iterator
+	stored    [sourceCount]*lsm.Iterator // nil for the overlays and for sources that are not needed.
+	heads     [sourceCount]overlay.Item
+	hasHead   [sourceCount]bool
+	isUsed    [sourceCount]bool // The head was returned or overridden, so the source must advance.
+	isReverse bool
+
+	item *overlay.Item // Valid until the next call of next.
+	err  error
+}
+
+// open starts a scan that includes at least every entry that was live at or after height.
+func (entries *entryIterator) open(store *Store, space lsm.Space, bounds Range, height proof.Height) {
+	entries.isReverse = bounds.IsReverse
+	for {
+		layers := store.layers.Load()
+		entries.isUsed = [sourceCount]bool{true, true, true, true}
+		entries.overlays[sourceActive] = layers.active.getTree(space).NewIterator(bounds.Lower, bounds.Upper, bounds.IsReverse)
+		previous, needsLSM := layers.chooseSources(store, space, bounds, height)
+		entries.overlays[sourcePrevious] = previous.NewIterator(bounds.Lower, bounds.Upper, bounds.IsReverse)
+		if needsLSM {
+			entries.stored[sourceLive], entries.err = store.lsm.ScanRange(space, bounds.Lower, bounds.Upper, bounds.IsReverse)
+		}
+		if entries.err == nil && height < layers.previous.baseHeight {
+			entries.stored[sourceDead], entries.err = store.lsm.ScanRange(toDeadSpace(space), bounds.Lower, bounds.Upper, bounds.IsReverse)
+		}
+		if entries.err != nil || store.layers.Load() == layers {
+			return
+		}
+		entries.close()
+	}
+}
+
+// chooseSources returns the previous index buffer's tree unless a scan can do without it, and whether the scan
+// needs the LSM's live space. Once the LSM includes that index buffer, one of the two is often enough.
+func (layers *indexLayers) chooseSources(store *Store, space lsm.Space, bounds Range, height proof.Height) (previous *overlay.Tree, needsLSM bool) {
+	previous = layers.previous.getTree(space)
+	if previous == nil || store.SyncedHeight() != layers.active.baseHeight {
+		return previous, true
+	}
+	needsLSM = !store.lsm.IsKnownEmpty(space, bounds.Lower, bounds.Upper)
+	if needsLSM && store.lsm.WasKnownEmpty(space, bounds.Lower, bounds.Upper) {
+		// A range that is still empty goes to the LSM, which then learns its gap.
+		if items := previous.NewIterator(bounds.Lower, bounds.Upper, false); items.Next() != nil {
+			return previous, false
+		}
+	}
+	if height >= layers.active.baseHeight { // Only an older scan needs the dead entries.
+		previous = nil
+	}
+	return previous, needsLSM
+}
+
+func (entries *entryIterator) next() bool {
+	entries.item = nil
+	for source := range sourceCount {
+		if entries.isUsed[source] && entries.err == nil {
+			entries.hasHead[source], entries.err = entries.advanceSource(source)
+			entries.isUsed[source] = false
+		}
+		if !entries.hasHead[source] {
+			continue
+		}
+		order := -1
+		if entries.item != nil {
+			order = bytes.Compare(entries.heads[source].Key, entries.item.Key)
+			if entries.isReverse {
+				order = -order
+			}
+		}
+		if order < 0 {
+			entries.item = &entries.heads[source]
+			clear(entries.isUsed[:source])
+		}
+		entries.isUsed[source] = order <= 0
+	}
+	return entries.item != nil && entries.err == nil
+}
+
+func (entries *entryIterator) advanceSource(source int) (hasHead bool, err error) {
+	head := &entries.heads[source]
+	if source < sourceLive {
+		item := entries.overlays[source].Next()
+		if item != nil {
+			*head = *item
+		}
+		return item != nil, nil
+	}
+	stored := entries.stored[source]
+	if stored == nil {
+		return false, nil
+	}
+	if !stored.Next() {
+		return false, stored.Err()
+	}
+	value, err := stored.Value()
+	if err == nil {
+		head.Key, head.IsDead = stored.Key(), source == sourceDead
+		head.Version, err = decodeIndexValue(value)
+	}
+	return err == nil, err
+}
+
+func (entries *entryIterator) close() {
+	for source, stored := range entries.stored {
+		if stored != nil {
+			stored.Close()
+		}
+		entries.stored[source], entries.hasHead[source], entries.isUsed[source] = nil, false, false
+	}
+}

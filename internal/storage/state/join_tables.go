@@ -1,0 +1,221 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vinterhall/vinterdb/internal/format/catalog"
+	"github.com/vinterhall/vinterdb/internal/storage/state/bitmap"
+	"github.com/vinterhall/vinterdb/internal/storage/state/lsm"
+	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
+	"github.com/vinterhall/vinterdb/internal/storage/state/sortedrun"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// MaxJoinRequests bounds the concurrent requests of Join.
+const MaxJoinRequests = 8
+
+// fetchTables fetches the segments of tables in parallel. It sorts the index entries of each into runs while it arrives,
+// and then merges the runs of each index into the LSM.
+func (joiner *joiner) fetchTables(tables []*joinedTable, objects *catalog.Catalog) error {
+	var mutex sync.Mutex
+	runPaths := map[lsm.Space][]string{}
+	fetches, ctx := errgroup.WithContext(joiner.ctx)
+	fetches.SetLimit(MaxJoinRequests)
+	for _, joined := range tables {
+		liveBits := bitmap.Open(joiner.store.newBitmapSource(spaceBitmap, joined.id), bitmap.NewPool(baseBitmapCacheBytes), joined.extent.RecordCount(), joined.bitmapRoot)
+		log := recordlog.Open(joiner.store.getVersionLogOptions(joined.id), joined.prefix, joined.extent)
+		// The last part is the versions that came with the plan.
+		for ordinal := 0; ordinal <= len(joined.prefix.Segments) && ctx.Err() == nil; ordinal++ {
+			part := &tablePart{joiner: joiner, table: joined, objects: objects, liveBits: liveBits, log: log, ordinal: ordinal}
+			fetches.Go(func() error {
+				err := part.fetchOnce()
+				mutex.Lock()
+				defer mutex.Unlock()
+				joined.rowCount += part.rowCount
+				for number, space := range part.runSpaces {
+					runPaths[space] = append(runPaths[space], part.getRunPath(number))
+				}
+				return err
+			})
+		}
+	}
+	if err := fetches.Wait(); err != nil || joiner.ctx.Err() != nil {
+		return cmp.Or(err, joiner.ctx.Err())
+	}
+	var merges errgroup.Group
+	merges.SetLimit(min(runtime.GOMAXPROCS(0), MaxJoinRequests))
+	for _, space := range slices.SortedFunc(maps.Keys(runPaths), func(left, right lsm.Space) int { return len(runPaths[right]) - len(runPaths[left]) }) {
+		merges.Go(func() error {
+			_, err := joiner.runOnce(fmt.Sprintf("space-%x", space), func() ([]byte, error) { return nil, joiner.mergeRuns(space, runPaths[space]) })
+			return err
+		})
+	}
+	return merges.Wait()
+}
+
+func (joiner *joiner) mergeRuns(space lsm.Space, paths []string) error {
+	const entriesPerCheck = 4096
+	return joiner.store.lsm.LoadSpace(space, func(writer *lsm.Writer) error {
+		var value []byte
+		entryCount := 0
+		return sortedrun.Merge(joiner.options.FS, paths, func(key []byte, version uint64) error {
+			value = canon.AppendUvarint(value[:0], version)
+			writer.Set(space, key, value)
+			entryCount++
+			if entryCount%entriesPerCheck != 0 {
+				return nil
+			}
+			return joiner.ctx.Err()
+		})
+	})
+}
+
+var runBufferPool = sync.Pool{New: func() any { return new(sortedrun.Buffer) }}
+
+// tablePart is one segment of a joined table, or the versions after the last.
+type tablePart struct {
+	joiner   *joiner
+	table    *joinedTable
+	objects  *catalog.Catalog
+	liveBits *bitmap.Tree
+	log      *recordlog.Log
+	ordinal  int
+
+	rowCount  uint64
+	runSpaces []lsm.Space // By the number of the run.
+
+	buffers       []spaceBuffer
+	bufferedBytes int
+	entry         []byte
+}
+
+type spaceBuffer struct {
+	*sortedrun.Buffer
+	kind  spaceKind
+	index table.IndexID
+}
+
+func (part *tablePart) formatName() string {
+	return fmt.Sprintf("table-%d-%d", part.table.id, part.ordinal)
+}
+
+func (part *tablePart) getRunPath(number int) string {
+	return part.joiner.getProgressPath(fmt.Sprintf("%s-run-%d", part.formatName(), number))
+}
+
+// fetchOnce sets rowCount, runSpaces and the table's segment, from an earlier attempt if there was one.
+func (part *tablePart) fetchOnce() error {
+	encoded, err := part.joiner.runOnce(part.formatName(), func() ([]byte, error) {
+		description, err := part.fetchVersions()
+		if err == nil {
+			err = part.writeRuns()
+		}
+		description = canon.AppendUvarint(description, part.rowCount)
+		for _, space := range part.runSpaces {
+			description = append(description, space[:]...)
+		}
+		return description, err
+	})
+	if err != nil {
+		return err
+	}
+	reader := canon.NewReader(encoded)
+	if segments := part.table.prefix.Segments; part.ordinal < len(segments) {
+		segments[part.ordinal] = recordlog.ReadSegment(&reader, segments[part.ordinal].First)
+	}
+	part.rowCount = reader.ReadUvarint()
+	part.runSpaces = make([]lsm.Space, reader.Remaining()/len(lsm.Space{}))
+	for number := range part.runSpaces {
+		reader.ReadInto(part.runSpaces[number][:])
+	}
+	return reader.Finish()
+}
+
+// fetchVersions passes the live versions to addVersion, and returns the description of their segment if they have one.
+func (part *tablePart) fetchVersions() (description []byte, _ error) {
+	prefix := part.log.GetPrefix()
+	if part.ordinal == len(prefix.Segments) {
+		indexes, err := listSetBits(part.liveBits, prefix.End(), part.table.extent.RecordCount())
+		for cursor := part.log.NewCursor(); len(indexes) > 0 && err == nil; indexes = indexes[1:] {
+			var payload []byte
+			if payload, err = cursor.ReadRecord(indexes[0]); err == nil {
+				err = part.addVersion(indexes[0], payload)
+			}
+		}
+		return nil, err
+	}
+	subtree := prefix.Segments[part.ordinal].Subtree
+	indexes, err := listSetBits(part.liveBits, subtree.First, subtree.End())
+	if err != nil {
+		return nil, err
+	}
+	err = part.joiner.tryPeers(func(peer Peer) error {
+		part.rowCount, part.runSpaces, part.buffers, part.bufferedBytes = 0, nil, nil, 0
+		segment, err := part.joiner.store.fetchSegment(part.table.id, recordlog.Selection{Subtree: subtree, Indexes: indexes, OnRecord: part.addVersion}, peer)
+		description = recordlog.AppendSegment(nil, &segment)
+		return err
+	})
+	return description, err
+}
+
+func (part *tablePart) addVersion(index uint64, payload []byte) error {
+	const maxBufferedBytes = 32 << 20
+	version, err := proof.DecodeVersion(payload[min(1, len(payload)):])
+	if err != nil {
+		return err
+	}
+	if version.IsTombstone {
+		part.addEntry(spaceDead, table.PrimaryIndex, version.Key, index)
+	} else if err := part.addRow(&version, index); err != nil {
+		return err
+	}
+	if part.bufferedBytes < maxBufferedBytes {
+		return nil
+	}
+	return part.writeRuns()
+}
+
+func (part *tablePart) addRow(version *proof.Version, index uint64) (err error) {
+	part.rowCount++
+	part.addEntry(spaceLive, table.PrimaryIndex, version.Key, index)
+	schema := part.objects.GetIndexingSchema(part.table.id, version.Key)
+	for ordinal := 0; schema != nil && ordinal < len(schema.Indexes); ordinal++ {
+		part.entry, err = schema.AppendIndexEntry(part.entry[:0], &schema.Indexes[ordinal], version.Key, version.Row)
+		if err != nil {
+			return err
+		}
+		part.addEntry(spaceLive, schema.Indexes[ordinal].ID, part.entry, index)
+	}
+	return nil
+}
+
+func (part *tablePart) addEntry(kind spaceKind, indexID table.IndexID, key []byte, version uint64) {
+	ordinal := slices.IndexFunc(part.buffers, func(buffer spaceBuffer) bool { return buffer.kind == kind && buffer.index == indexID })
+	if ordinal < 0 {
+		ordinal, part.buffers = len(part.buffers), append(part.buffers, spaceBuffer{runBufferPool.Get().(*sortedrun.Buffer), kind, indexID})
+	}
+	part.bufferedBytes += part.buffers[ordinal].Add(key, version)
+}
+
+func (part *tablePart) writeRuns() error {
+	for len(part.buffers) > 0 {
+		buffer := part.buffers[0]
+		if err := buffer.WriteRun(part.joiner.options.FS, part.getRunPath(len(part.runSpaces))); err != nil {
+			return err
+		}
+		part.runSpaces, part.buffers = append(part.runSpaces, newSpace(buffer.kind, part.table.id, buffer.index)), part.buffers[1:]
+		buffer.Reset()
+		runBufferPool.Put(buffer.Buffer)
+	}
+	part.bufferedBytes = 0
+	return nil
+}

@@ -1,0 +1,115 @@
+package state_test
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/base/durable/crashfs"
+	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/internal/storage/state/statetest"
+)
+
+func (complete *completeStore) tryJoin(disk vfs.FS, peers ...state.Peer) (*state.Store, error) {
+	root, err := complete.ResultRootAt(complete.Height())
+	require.NoError(complete.t, err)
+	join := state.JoinOptions{RootHeight: complete.Height(), ResultRoot: root, Peers: peers, NearPeerCount: len(peers)}
+	return state.Join(complete.t.Context(), complete.getPrunedOptions(disk), join)
+}
+
+// joinStore returns a joined store at the newest height.
+func (complete *completeStore) joinStore(disk vfs.FS, peers ...state.Peer) *state.Store {
+	complete.isOffline.Store(true)
+	defer complete.isOffline.Store(false)
+	store, err := complete.tryJoin(disk, peers...)
+	require.NoError(complete.t, err)
+	complete.t.Cleanup(func() { require.NoError(complete.t, store.Close()) })
+	complete.copyHeights(store, complete.Height())
+	return store
+}
+
+func TestJoinedStoreMatchesModel(t *testing.T) {
+	t.Parallel()
+	complete := newCompleteStore(t, 10)
+	require.Zero(t, complete.joinStore(vfs.NewMem(), statetest.Peer{Store: complete.Store}).BaseHeight())
+	// Each store joins from the one before, which has been pruned since. The short steps reach an index build.
+	source, jobCount := complete.Store, 0
+	for _, batchCount := range []int{30, 7, 7, 7, 7, 2000, 1, 1500} {
+		complete.applyBatches(batchCount)
+		if source != complete.Store {
+			complete.copyHeights(source, complete.Height())
+			statetest.PruneAll(t, source)
+			complete.requireEqualReads(source)
+		}
+		source = complete.joinStore(vfs.NewMem(), statetest.Peer{Store: source})
+		require.Equal(t, complete.Height()-windowLength, source.BaseHeight())
+		complete.requireEqualReads(source)
+		complete.model.RequireHeight(source, source.BaseHeight())
+		complete.model.RequireHeight(source, source.BaseHeight()-1)
+		base, err := source.SnapshotAt(source.BaseHeight())
+		require.NoError(t, err)
+		jobCount += len(base.Catalog().ListJobs())
+	}
+	require.Positive(t, jobCount)
+}
+
+func TestJoinResumesAfterPowerLoss(t *testing.T) {
+	t.Parallel()
+	complete, images := newCompleteStore(t, 3000), make(chan vfs.FS, 10_000)
+	var isJoining atomic.Bool
+	var requestCount atomic.Int64
+	peer := statetest.Peer{Store: complete.Store, Edit: func(response []byte) []byte {
+		requestCount.Add(1)
+		return response
+	}}
+	isJoining.Store(true)
+	complete.joinStore(captureDiskImages(crashfs.New(), &isJoining, 29, images), peer)
+	isJoining.Store(false)
+	require.Greater(t, len(images), 20)
+	requestCounts := map[int64]bool{}
+	for range len(images) {
+		requestCount.Store(0)
+		store := complete.joinStore(<-images, peer)
+		requestCounts[requestCount.Load()] = true
+		complete.model.RequireSnapshot(store.Snapshot())
+		require.NoError(t, scrubStore(store, nil))
+	}
+	require.True(t, requestCounts[0], "fetched segments are not fetched again")
+}
+
+// FuzzJoin changes one byte of one response, and corrects the checksums of a plan.
+func FuzzJoin(f *testing.F) {
+	complete := newCompleteStore(f, 1600)
+	for seed := range uint(24) {
+		f.Add(uint8(seed%3/2), seed*seed*seed*seed*seed/8+seed*1999, byte(1)<<(seed%8))
+	}
+	f.Fuzz(func(t *testing.T, editedResponse uint8, offset uint, difference byte) {
+		var responseCount atomic.Int64
+		dishonest := statetest.Peer{Store: complete.Store, Edit: func(response []byte) []byte {
+			if responseCount.Add(1) != int64(editedResponse)+1 {
+				return response
+			}
+			var records [][]byte
+			for unread := response; editedResponse == 0 && len(unread) > 0; {
+				_, remainder, err := durable.DecodeRecord(unread)
+				require.NoError(t, err)
+				records, unread = append(records, unread[:len(unread)-len(remainder)]), remainder
+			}
+			response[offset%uint(len(response))] ^= difference
+			for _, record := range records {
+				durable.SealRecord(record)
+			}
+			return response
+		}}
+		current := &completeStore{Store: complete.Store, t: t}
+		store := current.joinStore(vfs.NewMem(), dishonest, dishonest, statetest.Peer{Store: complete.Store})
+		require.NoError(t, scrubStore(store, nil))
+		for _, id := range complete.Snapshot().ListTableIDs() {
+			require.Equal(t, complete.Snapshot().RowCount(id), store.Snapshot().RowCount(id))
+		}
+		require.Equal(t, scanIndexes(t, complete.Snapshot(), state.Range{}), scanIndexes(t, store.Snapshot(), state.Range{}))
+	})
+}

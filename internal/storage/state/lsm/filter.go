@@ -1,0 +1,223 @@
+package lsm
+
+import (
+	"math"
+	"math/bits"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/vinterhall/vinterdb/internal/base/cpucache"
+	"github.com/vinterhall/vinterdb/internal/base/pacing"
+	"github.com/vinterhall/vinterdb/proof/canon"
+)
+
+const (
+	// missesBeforeFilter is the number of seeks for absent keys after which a space gets a filter.
+	missesBeforeFilter = 8192
+	filterBitsPerKey   = 16
+	// A filter is replaced when added keys leave it fewer bits per key, at 3% false positives.
+	minFilterBitsPerKey     = 8
+	lookupsPerFalsePositive = 32
+	filterProbeCount        = 4
+)
+
+// keyFilter is a Bloom filter over all keys of one space. The bits of a key lie in one word, so a
+// lookup costs one cache miss however large the space is, where Pebble opens one file per level.
+type keyFilter struct {
+	words []atomic.Uint64
+	// valueCount is the argument of cutPrefix for each key.
+	valueCount int
+	// keyCount omits keys whose bits were all set already.
+	keyCount atomic.Int64
+}
+
+func (filter *keyFilter) hashKey(key []byte) uint64 {
+	return xxhash.Sum64(cutPrefix(key, filter.valueCount))
+}
+
+func (filter *keyFilter) locateKey(key []byte) (word *atomic.Uint64, mask uint64) {
+	return filter.locateHash(xxhash.Sum64(key))
+}
+
+// locateHash is part of the format of a stored filter. A crafted collision costs one seek, as an existing key does.
+func (filter *keyFilter) locateHash(hash uint64) (word *atomic.Uint64, mask uint64) {
+	for probe := range filterProbeCount {
+		mask |= 1 << (hash >> (6 * probe) % 64)
+	}
+	index, _ := bits.Mul64(hash, uint64(len(filter.words)))
+	return &filter.words[index], mask
+}
+
+func (filter *keyFilter) addHash(hash uint64) {
+	if word, mask := filter.locateHash(hash); word.Load()&mask != mask {
+		word.Or(mask)
+		filter.keyCount.Add(1)
+	}
+}
+
+// addHashes overlaps the cache misses of a few hashes.
+func (filter *keyFilter) addHashes(hashes []uint64) {
+	for _, hash := range hashes {
+		word, _ := filter.locateHash(hash)
+		cpucache.PrefetchValue(word)
+	}
+	for _, hash := range hashes {
+		filter.addHash(hash)
+	}
+}
+
+// filterState holds the filter of one space. A background scan builds one when the gap cache
+// has proved useless for the space, which is the case for random keys.
+type filterState struct {
+	// Both filters receive the keys of every commit, and change only under DB.commitMutex. complete answers
+	// the lookups until building replaces it. All nodes outgrow a filter at once, so none can do without it.
+	building  *keyFilter
+	complete  atomic.Pointer[keyFilter]
+	missCount atomic.Int64
+
+	// fileBytes is the valid length of the file that holds complete, or 0. DB.commitMutex guards both fields.
+	fileBytes     int64
+	unsavedHashes []byte
+}
+
+func (state *filterState) addKey(key []byte) {
+	if state.building != nil {
+		state.building.addHash(state.building.hashKey(key))
+	}
+	if filter := state.complete.Load(); filter != nil {
+		hash := filter.hashKey(key)
+		state.unsavedHashes = canon.AppendUint64(state.unsavedHashes, hash)
+		filter.addHash(hash)
+	}
+}
+
+// excludesKey takes a result of cutPrefix.
+func (state *filterState) excludesKey(key []byte, valueCount int) bool {
+	filter := state.complete.Load()
+	if filter == nil || filter.valueCount != valueCount {
+		return false
+	}
+	word, mask := filter.locateKey(key)
+	return word.Load()&mask != mask
+}
+
+func (db *DB) getFilterState(space Space) *filterState { return db.filters.GetOrAdd(space, nil) }
+
+// recordMiss counts a seek for an absent key, and starts building a filter if one is needed.
+func (db *DB) recordMiss(space Space, state *filterState, valueCount int) {
+	weight := int64(1)
+	if filter := state.complete.Load(); filter != nil {
+		if filter.keyCount.Load()*minFilterBitsPerKey <= 64*int64(len(filter.words)) {
+			return
+		}
+		weight = lookupsPerFalsePositive
+	}
+	if count := state.missCount.Add(weight); count < missesBeforeFilter || count-weight >= missesBeforeFilter {
+		return
+	}
+	db.closeMutex.RLock()
+	defer db.closeMutex.RUnlock()
+	if !db.isClosed.Load() {
+		db.filterBuilds.Go(func() {
+			if err := db.buildFilter(space, state, valueCount); err != nil && !db.isClosed.Load() {
+				db.reportFailure(err)
+			}
+		})
+	}
+}
+
+// buildFilter replaces the filter of a space. If the memory budget allows no useful one, it leaves
+// missCount above its limit, so that there is no further attempt.
+func (db *DB) buildFilter(space Space, state *filterState, valueCount int) error {
+	// Until the first filter is complete, every absent key costs a seek.
+	pacer := &pacing.Pacer{CanPause: func() bool { return state.complete.Load() != nil && db.canPause() }}
+	keyCount, err := db.estimateKeyCount(space, pacer)
+	if err != nil {
+		return err
+	}
+	if state.complete.Load() != nil {
+		// A small space that has outgrown its filter can double again with each sync point.
+		const growthFactor, maxSpareKeyCount = 4, 2 << 20
+		keyCount += min(growthFactor*keyCount, maxSpareKeyCount)
+	}
+	filter := db.startFilter(state, max(keyCount, missesBeforeFilter), valueCount)
+	if filter == nil {
+		return nil
+	}
+	hashes := make([]uint64, 0, cpucache.GroupLength)
+	_, err = db.visitKeys(space, math.MaxInt64, pacer, func(key []byte) {
+		hashes = append(hashes, filter.hashKey(key))
+		if len(hashes) == cap(hashes) {
+			filter.addHashes(hashes)
+			hashes = hashes[:0]
+		}
+	})
+	if err != nil {
+		return err
+	}
+	filter.addHashes(hashes)
+	db.commitMutex.Lock()
+	defer db.commitMutex.Unlock()
+	state.building, state.fileBytes = nil, 0
+	state.complete.Store(filter)
+	state.missCount.Store(0)
+	return nil
+}
+
+// estimateKeyCount counts the keys of a small space. For a larger one it saves that scan, and returns
+// the number of entries in the files that overlap the space, which is an upper bound.
+func (db *DB) estimateKeyCount(space Space, pacer *pacing.Pacer) (int64, error) {
+	const maxCountedKeys = 1 << 20
+	if keyCount, err := db.visitKeys(space, maxCountedKeys, pacer, func([]byte) {}); keyCount < maxCountedKeys || err != nil {
+		return keyCount, err
+	}
+	end := space.getSuccessor()
+	levels, err := db.pebble.SSTables(pebble.WithProperties(), pebble.WithKeyRangeFilter(space[:], end[:]))
+	var entryCount int64
+	for _, files := range levels {
+		for _, file := range files {
+			entryCount += int64(file.Properties.NumEntries - file.Properties.NumDeletions)
+		}
+	}
+	return entryCount, classifyError(err)
+}
+
+// startFilter installs an empty filter between two commits, so that each key is either visible to
+// a later scan or added by its commit.
+func (db *DB) startFilter(state *filterState, keyCount int64, valueCount int) *keyFilter {
+	db.commitMutex.Lock()
+	defer db.commitMutex.Unlock()
+	var oldWordCount int64
+	if old := state.complete.Load(); old != nil {
+		oldWordCount = int64(len(old.words))
+	}
+	wordCount := min(keyCount*filterBitsPerKey/64, db.options.FilterBytes/8-db.filterWordCount+oldWordCount)
+	if wordCount <= oldWordCount || wordCount*64 < keyCount*filterProbeCount {
+		return nil
+	}
+	db.filterWordCount += wordCount - oldWordCount
+	state.building = &keyFilter{words: make([]atomic.Uint64, wordCount), valueCount: valueCount}
+	return state.building
+}
+
+// visitKeys visits the first maxCount keys of a space and returns their number.
+func (db *DB) visitKeys(space Space, maxCount int64, pacer *pacing.Pacer, visit func(key []byte)) (count int64, err error) {
+	const keysPerStep = 256
+	iterator, err := db.NewIterator(space)
+	if err != nil {
+		return 0, err
+	}
+	defer iterator.Close()
+	for ; count < maxCount && iterator.Next(); count++ {
+		if db.isClosed.Load() {
+			return count, ErrClosed
+		}
+		if count%keysPerStep == 0 {
+			pacer.PauseIfDue()
+		}
+		visit(iterator.Key())
+	}
+	return count, iterator.Err()
+}

@@ -1,0 +1,111 @@
+package overlay
+
+import (
+	"bytes"
+	"sync/atomic"
+
+	"github.com/vinterhall/vinterdb/internal/base/cpucache"
+)
+
+// Iterator visits a key range, one leaf at a time. It returns every key that was in the range at its
+// creation, with an entry at least that recent, and possibly keys added since.
+type Iterator struct {
+	tree         *Tree
+	lower, upper []byte
+	isReverse    bool
+
+	leaf  *leaf
+	order slotOrder
+	// beginRank and endRank delimit the keys of leaf that remain to be returned.
+	beginRank, endRank int
+	// separator lies between leaf and the next one to visit. It is nil if leaf is the last.
+	separator *storedKey
+	item      Item
+}
+
+// NewIterator returns an iterator over [lower, upper). A nil upper is unbounded.
+func (tree *Tree) NewIterator(lower, upper []byte, isReverse bool) Iterator {
+	return Iterator{tree: tree, lower: lower, upper: upper, isReverse: isReverse}
+}
+
+// Next returns the next item, or nil at the end. The item is valid until the next call.
+func (iterator *Iterator) Next() *Item {
+	for iterator.beginRank >= iterator.endRank {
+		if !iterator.loadNextLeaf() {
+			return nil
+		}
+	}
+	rank := iterator.beginRank
+	if iterator.isReverse {
+		iterator.endRank--
+		rank = iterator.endRank
+	} else {
+		iterator.beginRank++
+	}
+	slot := iterator.order.getSlot(rank)
+	iterator.item.Key = iterator.tree.arena.getKey(&iterator.leaf.keys[slot])
+	iterator.item.Entry = unpackEntry(atomic.LoadUint64(&iterator.leaf.values[slot]))
+	return &iterator.item
+}
+
+// findNextLeaf descends from root to the leaf that covers the keys in (lowerFence, upperFence]. A nil
+// fence is unbounded.
+func (iterator *Iterator) findNextLeaf(root *branch) (found *leaf, lowerFence, upperFence *storedKey) {
+	arena := &iterator.tree.arena
+	var target *searchKey
+	switch {
+	case iterator.separator != nil:
+		target = new(newSearchKey(arena.getKey(iterator.separator)))
+	case !iterator.isReverse:
+		target = new(newSearchKey(iterator.lower))
+	case iterator.upper != nil:
+		target = new(newSearchKey(iterator.upper))
+	}
+	for parent := root; found == nil; {
+		next, order, rank := parent.findChild(target, iterator.separator != nil && !iterator.isReverse, arena)
+		if rank > 0 {
+			lowerFence = &parent.keys[order.getSlot(rank-1)]
+		}
+		if rank < order.countSlots() {
+			upperFence = &parent.keys[order.getSlot(rank)]
+		}
+		found, parent = next.leaf, next.branch
+	}
+	return found, lowerFence, upperFence
+}
+
+func (iterator *Iterator) loadNextLeaf() bool {
+	root := iterator.tree.loadRoot()
+	if root == nil || iterator.leaf != nil && iterator.separator == nil {
+		return false
+	}
+	current, lowerFence, upperFence := iterator.findNextLeaf(root)
+	arena, order := &iterator.tree.arena, current.loadOrder()
+	beginRank, endRank := 0, order.countSlots()
+	if lowerFence == nil || bytes.Compare(arena.getKey(lowerFence), iterator.lower) < 0 {
+		beginRank, _ = current.findRank(order, new(newSearchKey(iterator.lower)), arena)
+		lowerFence = nil
+	}
+	if iterator.upper != nil && (upperFence == nil || bytes.Compare(iterator.upper, arena.getKey(upperFence)) <= 0) {
+		endRank, _ = current.findRank(order, new(newSearchKey(iterator.upper)), arena)
+		upperFence = nil
+	} else if upperFence != nil {
+		// During a split, the parent briefly has the new separator and still the old, whole child.
+		var isEqual bool
+		endRank, isEqual = current.findRank(order, new(newSearchKey(arena.getKey(upperFence))), arena)
+		if isEqual {
+			endRank++
+		}
+	}
+	iterator.separator = upperFence
+	if iterator.isReverse {
+		iterator.separator = lowerFence
+	}
+	iterator.leaf, iterator.order, iterator.beginRank, iterator.endRank = current, order, beginRank, endRank
+	for rank := beginRank; rank < endRank; rank++ {
+		if stored := &current.keys[order.getSlot(rank)]; stored[maxInlineLength] > maxInlineLength {
+			cpucache.PrefetchBytes(arena.locateKey(stored)[:maxInlineLength+2])
+		}
+	}
+	return true
+}

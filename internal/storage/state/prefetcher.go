@@ -1,0 +1,79 @@
+package state
+
+import (
+	"sync"
+
+	"github.com/vinterhall/vinterdb/internal/base/cpucache"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// maxEarlyPrefetchBytes is small, because many batches can wait for their Writer.
+const maxEarlyPrefetchBytes = 8 << 20
+
+// Prefetcher looks up the keys of a batch before its turn, in parallel with other batches. Its Writer then only
+// confirms that each result is still current. It is not safe for concurrent use.
+type Prefetcher struct {
+	base  *Snapshot
+	store *Store
+	slots slotTable
+}
+
+var prefetcherPool = sync.Pool{New: func() any { return new(Prefetcher) }}
+
+// NewPrefetcher returns a Prefetcher on the newest snapshot.
+func (store *Store) NewPrefetcher() *Prefetcher {
+	prefetcher := prefetcherPool.Get().(*Prefetcher)
+	prefetcher.store, prefetcher.base = store, store.Snapshot()
+	return prefetcher
+}
+
+// Request queues the lookup of a key that the batch may read or write. It copies key.
+func (prefetcher *Prefetcher) Request(id table.ID, key []byte, hint Hint) {
+	counts := prefetcher.base.getCounts(id)
+	if counts.table == nil || counts.table.isDiscarded() {
+		return
+	}
+	hash := counts.table.hashKey(key)
+	slot := prefetcher.slots.findSlot(counts.table, key, hash)
+	if slot == nil {
+		slot = prefetcher.slots.addSlot(counts.table, key, hash)
+	}
+	slot.addHint(hint, counts.versionCount)
+}
+
+// LoadRows performs the queued lookups. It leaves errors for the Writer to find.
+func (prefetcher *Prefetcher) LoadRows() {
+	_ = slotLoader{prefetcher.store, prefetcher.base}.loadSlots(prefetcher.slots.slots, maxEarlyPrefetchBytes)
+}
+
+// AdoptRows takes over the lookups of prefetcher, which then ends, and repeats those that are outdated or missing.
+// It must be the batch's first access.
+func (writer *Writer) AdoptRows(prefetcher *Prefetcher) error {
+	writer.buffers.slots, prefetcher.slots = prefetcher.slots, writer.buffers.slots
+	slots, layers, loadedHeight := writer.buffers.slots.slots, writer.store.layers.Load(), prefetcher.base.height
+	prefetcher.store, prefetcher.base = nil, nil
+	prefetcherPool.Put(prefetcher)
+	for index := range slots {
+		slot := &slots[index]
+		if loadedHeight != writer.base.height {
+			if ahead := index + cpucache.GroupLength/2; ahead < len(slots) && !slots[ahead].hasVersion {
+				layers.active.getTree(slots[ahead].getSpace()).GetHints().Prefetch(slots[ahead].hash)
+			}
+			if loadedHeight < layers.active.baseHeight || !slot.isCurrent(layers.active) {
+				slot.newestVersion = newestVersion{}
+			}
+		}
+		writer.copyUncommittedVersion(slot)
+	}
+	return writer.Prefetch()
+}
+
+// isCurrent is true only if no committed batch has written the key since the slot was loaded. All those batches must be in changes.
+func (slot *keySlot) isCurrent(changes *indexBuffer) bool {
+	if !slot.hasVersion {
+		_, isWritten := changes.getTree(slot.getSpace()).GetHints().Get(slot.hash)
+		return !isWritten
+	}
+	isLive, _ := slot.table.bitmap.IsSet(uint64(slot.row.Index)) // The repeated lookup reports an error that matters.
+	return isLive
+}

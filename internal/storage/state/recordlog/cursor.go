@@ -1,0 +1,154 @@
+package recordlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/vinterhall/vinterdb/internal/storage/state/appendfile"
+)
+
+// Limits makes a Cursor refuse expensive reads. The zero value refuses none.
+type Limits struct {
+	// MaxLength, unless 0, makes a longer record fail with ErrRecordTooLong before it is read.
+	MaxLength uint64
+	// IsCacheOnly makes a read that needs I/O fail with appendfile.ErrNotCached.
+	IsCacheOnly bool
+}
+
+// Cursor reads records in any order, and nearby ascending ones without reading an offset.
+type Cursor struct {
+	Limits
+
+	log       *Log
+	reader    appendfile.Reader
+	nextIndex uint64 // The record at which reader stands; 0 if reader is not positioned.
+	// segment is the file of reader, or nil for the records file.
+	segment *segmentFile
+	// isInSegment describes the last seek, even if that failed.
+	isInSegment bool
+}
+
+// NewCursor returns a cursor, which is not safe for concurrent use.
+func (log *Log) NewCursor() Cursor { return Cursor{log: log} }
+
+// IsInSegment reports whether the last read used a segment.
+func (cursor *Cursor) IsInSegment() bool { return cursor.isInSegment }
+
+// ReadRecord returns the payload of an existing record, after checking its checksum. The payload is
+// immutable and stays valid. Damage is reported as a *CorruptionError, and a pruned record as ErrPruned.
+func (cursor *Cursor) ReadRecord(index uint64) (payload []byte, err error) {
+	for {
+		prefix := cursor.log.prefix.Load()
+		var stored storedRecord
+		if stored, err = cursor.readStored(prefix, index); err == nil {
+			payload, err = cursor.log.expandRecord(index, stored, cursor.Limits)
+		}
+		if err == nil {
+			cursor.nextIndex = index + 1
+			return payload, nil
+		}
+		cursor.nextIndex, cursor.segment = 0, nil
+		if cursor.log.prefix.Load() == prefix { // Otherwise pruning may have just deleted the file.
+			return nil, cursor.log.wrapError(index, cursor.isInSegment, err)
+		}
+	}
+}
+
+func (cursor *Cursor) readStored(prefix *Prefix, index uint64) (storedRecord, error) {
+	if err := cursor.seekRecord(prefix, index); err != nil {
+		return storedRecord{}, err
+	}
+	return readStoredRecord(&cursor.reader, index, cursor.MaxLength)
+}
+
+// seekRecord moves the reader to a record. Without a prefix it uses only the records file.
+func (cursor *Cursor) seekRecord(prefix *Prefix, index uint64) error {
+	if prefix != nil && index < prefix.extent.RecordCount() {
+		cursor.isInSegment = true
+		if err := cursor.seekInSegment(&prefix.Segments[prefix.FindSegment(index)], index); !prefix.IsSealed || !errors.Is(err, ErrPruned) {
+			return err
+		}
+	}
+	cursor.isInSegment = false
+	return cursor.seekInRecords(index)
+}
+
+func (cursor *Cursor) seekInRecords(index uint64) error {
+	if index-index%GroupLength+GroupLength == cursor.log.damagedGroupEnd.Load() {
+		return errAwaitsRepair
+	}
+	indexWithOffset := index - index%recordsPerOffset
+	if cursor.segment != nil || cursor.nextIndex == 0 || cursor.nextIndex < indexWithOffset || cursor.nextIndex > index {
+		offsetReader := cursor.log.offsets.NewReader(computeOffsetBytes(indexWithOffset))
+		offsetReader.IsCacheOnly = cursor.IsCacheOnly
+		offset, err := readOffset(offsetReader)
+		if err != nil {
+			return err
+		}
+		cursor.reader, cursor.nextIndex, cursor.segment = cursor.log.records.NewReader(offset), indexWithOffset, nil
+		cursor.reader.IsCacheOnly = cursor.IsCacheOnly
+		// Otherwise each skipped record would be a cache miss that depends on the one before.
+		if err := cursor.reader.PrefetchBytes(estimateSeekBytes(index)); err != nil {
+			return err
+		}
+	}
+	for range index - cursor.nextIndex {
+		length, err := cursor.reader.ReadUvarint()
+		if err != nil {
+			return err
+		}
+		cursor.reader.Skip(checksumSize + length&^referenceFlag)
+	}
+	return nil
+}
+
+func readOffset(reader appendfile.Reader) (uint64, error) {
+	encoded, err := reader.ReadBytes(offsetSize)
+	if err != nil {
+		return 0, err
+	}
+	return binary.BigEndian.Uint64(encoded), nil
+}
+
+func checkLength(length, maxLength uint64) error {
+	if maxLength > 0 && length > maxLength {
+		return ErrRecordTooLong
+	}
+	if length >= referenceFlag {
+		return fmt.Errorf("%w: implausible length=%d", appendfile.ErrCorrupt, length)
+	}
+	return nil
+}
+
+func compareChecksums(expected, actual uint32) error {
+	if expected != actual {
+		return fmt.Errorf("%w: expected checksum %08x, actual %08x", appendfile.ErrCorrupt, expected, actual)
+	}
+	return nil
+}
+
+func readStoredRecord(reader *appendfile.Reader, index, maxLength uint64) (storedRecord, error) {
+	length, err := reader.ReadUvarint()
+	if err == nil {
+		err = checkLength(length&^referenceFlag, maxLength)
+	}
+	if err != nil {
+		return storedRecord{}, err
+	}
+	record, err := reader.ReadBytes(checksumSize + length&^referenceFlag)
+	if err != nil {
+		return storedRecord{}, err
+	}
+	content := record[checksumSize:]
+	return storedRecord{content, length&referenceFlag != 0}, compareChecksums(binary.LittleEndian.Uint32(record), computeChecksum(index, content))
+}
+
+// readPayload reads a record of a segment.
+func readPayload(reader *appendfile.Reader, index, maxLength uint64) ([]byte, error) {
+	stored, err := readStoredRecord(reader, index, maxLength)
+	if err == nil && stored.hasReferences {
+		return nil, errInvalidReference
+	}
+	return stored.content, err
+}

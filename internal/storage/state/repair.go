@@ -1,0 +1,233 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
+	"github.com/vinterhall/vinterdb/proof/merkle"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// DamageError reports damage at or near one stored version, which Repair can undo. It wraps
+// ErrCorrupt. After any other ErrCorrupt, the state must be rebuilt.
+type DamageError struct {
+	Table table.ID
+	Index proof.VersionIndex
+	Cause error
+
+	isInSegment bool
+}
+
+func (damage *DamageError) Error() string {
+	return fmt.Sprintf("table=%d version=%d: %v", damage.Table, damage.Index, damage.Cause)
+}
+
+func (damage *DamageError) Unwrap() error { return damage.Cause }
+
+// convertDamage returns nil unless err reports a damaged record.
+func (target *tableStore) convertDamage(err error) *DamageError {
+	if corruption, isCorruption := errors.AsType[*recordlog.CorruptionError](err); isCorruption {
+		return &DamageError{Table: target.id, Index: proof.VersionIndex(corruption.Index), Cause: corruption.Cause, isInSegment: corruption.IsInSegment}
+	}
+	return nil
+}
+
+// Damage receives the damage that reads run into. Reports are dropped while one is pending.
+func (store *Store) Damage() <-chan *DamageError { return store.damage }
+
+func (target *tableStore) reportReadError(err error) error {
+	damage := target.convertDamage(err)
+	if damage == nil {
+		return err
+	}
+	select {
+	case target.store.damage <- damage:
+	default:
+	}
+	return damage
+}
+
+// PatchRequest names one group of versions, and the size of the version tree that must authenticate it.
+type PatchRequest struct {
+	Table        table.ID
+	FirstIndex   uint64
+	VersionCount uint64
+}
+
+func (request PatchRequest) getEndIndex() uint64 {
+	return min(request.FirstIndex+recordlog.GroupLength, request.VersionCount)
+}
+
+// ExportPatch returns what another node's Repair needs: each record of the group as bytes, then the
+// subtree roots before and after the group.
+func (store *Store) ExportPatch(request PatchRequest) (patch []byte, err error) {
+	counts := store.Snapshot().getCounts(request.Table)
+	if request.FirstIndex >= request.VersionCount || request.VersionCount > counts.versionCount {
+		return nil, fmt.Errorf("patch %+v is outside the table's %d versions", request, counts.versionCount)
+	}
+	reader := counts.table.newVersionReader()
+	for index := request.FirstIndex; index < request.getEndIndex(); index++ {
+		if err := reader.readVersion(index); err != nil {
+			return nil, err
+		}
+		patch = canon.AppendBytes(patch, reader.version.appendPayload(nil))
+	}
+	hashes, err := merkle.AppendCover(nil, counts.table.log, 0, request.FirstIndex)
+	if err == nil {
+		hashes, err = merkle.AppendCover(hashes, counts.table.log, request.getEndIndex(), request.VersionCount)
+	}
+	for _, hash := range hashes {
+		patch = append(patch, hash[:]...)
+	}
+	return patch, err
+}
+
+// decodePatch returns the frontier before the group and its payloads, if they lead to root.
+func decodePatch(patch []byte, request PatchRequest, root proof.Hash) (before merkle.Frontier, payloads [][]byte, err error) {
+	reader := canon.NewReader(patch)
+	for range request.getEndIndex() - request.FirstIndex {
+		payloads = append(payloads, reader.ReadBytes())
+	}
+	var hashes []proof.Hash
+	for reader.Remaining() > 0 {
+		hashes = append(hashes, proof.ReadHash(&reader))
+	}
+	if hashes, err = before.ExtendTo(request.FirstIndex, hashes); err != nil {
+		return before, nil, err
+	}
+	whole := before.Clone()
+	for _, payload := range payloads {
+		whole.Append(hashVersionPayload(payload))
+	}
+	if _, err = whole.ExtendTo(request.VersionCount, hashes); err == nil && whole.Root() != root {
+		err = fmt.Errorf("expected version root %s, actual %s", root, whole.Root())
+	}
+	return before, payloads, errors.Join(reader.Err(), err)
+}
+
+// Peer fetches the results of another store's export methods, which the receiver does not trust.
+type Peer interface {
+	FetchPatch(PatchRequest) ([]byte, error)
+	// FetchSegment passes request to Store.ExportSegment, and its output to readEntries.
+	FetchSegment(request []byte, readEntries func(io.Reader) error) error
+	// FetchJoinPlan passes the output of Store.ExportJoinPlan to readPlan.
+	FetchJoinPlan(rootHeight proof.Height, readPlan func(io.Reader) error) error
+}
+
+// Repair restores damaged versions from peer, while the store stays in use. If the error wraps ErrCorrupt,
+// no peer can help.
+func (store *Store) Repair(damage *DamageError, peer Peer) error {
+	counts, err := store.findTableWithVersion(damage.Table, damage.Index)
+	if err != nil {
+		return err
+	}
+	store.pruneMutex.Lock()
+	defer store.pruneMutex.Unlock()
+	repaired := map[proof.VersionIndex]bool{}
+	// A version can be restored only after the one whose values it shares, so pending is a stack.
+	for pending := []*DamageError{damage}; len(pending) > 0; {
+		current := pending[len(pending)-1]
+		err := counts.table.repairVersions(current, peer)
+		source, isSourceDamaged := errors.AsType[*DamageError](err)
+		switch {
+		case err == nil:
+			pending, repaired[current.Index] = pending[:len(pending)-1], true
+		case !isSourceDamaged || source.Index >= current.Index || repaired[source.Index]:
+			return err
+		default:
+			pending = append(pending, source)
+		}
+	}
+	return nil
+}
+
+// repairVersions returns a *DamageError if an earlier version must be repaired first.
+func (target *tableStore) repairVersions(damage *DamageError, peer Peer) error {
+	const maxGroupCount = 4096
+	if prefix := target.log.GetPrefix(); uint64(damage.Index) < prefix.End() && (damage.isInSegment || !prefix.IsSealed) {
+		return target.repairSegment(uint64(damage.Index), peer)
+	}
+	// The offset of a group comes from the intact record before it, so the repair starts with the first damaged group.
+	log, lastGroup := target.log, uint64(damage.Index)/recordlog.GroupLength
+	group := lastGroup
+	for ; group > 0 && lastGroup-group < maxGroupCount; group-- {
+		if _, err := log.FindRecordEnd(group*recordlog.GroupLength - 1); err == nil {
+			break
+		}
+	}
+	for ; group <= lastGroup; group++ {
+		if err := target.repairGroup(group*recordlog.GroupLength, peer.FetchPatch); err != nil {
+			return fmt.Errorf("repair table=%d from version=%d: %w", damage.Table, group*recordlog.GroupLength, err)
+		}
+	}
+	_, err := log.FindRecordEnd(uint64(damage.Index))
+	return err
+}
+
+func (target *tableStore) repairGroup(firstIndex uint64, fetchPatch func(PatchRequest) ([]byte, error)) (err error) {
+	var start recordlog.Extent
+	if firstIndex > 0 {
+		start.RecordBytes, err = target.log.FindRecordEnd(firstIndex - 1)
+		if err != nil {
+			return err
+		}
+	}
+	store := target.store
+	store.writeMutex.Lock()
+	summary := target.summary
+	store.writeMutex.Unlock()
+	request := PatchRequest{Table: target.id, FirstIndex: firstIndex, VersionCount: summary.VersionCount}
+	patch, err := fetchPatch(request)
+	if err != nil {
+		return err
+	}
+	// The ordinal in a payload is not authenticated. A wrong one only changes the speed of a lookup.
+	var payloads [][]byte
+	start.Frontier, payloads, err = decodePatch(patch, request, summary.VersionRoot)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrUnauthentic, err)
+	}
+	records, err := target.buildGroupRecords(firstIndex, payloads)
+	if err != nil {
+		return err
+	}
+	if err := target.log.UnsealRecords(start.RecordBytes, uint64(len(patch))); err != nil {
+		return err
+	}
+	store.writeMutex.Lock()
+	defer store.writeMutex.Unlock()
+	return target.log.RewriteGroup(start, records)
+}
+
+// buildGroupRecords makes the authentic payloads from firstIndex on share the same values as when they were appended.
+func (target *tableStore) buildGroupRecords(firstIndex uint64, payloads [][]byte) (records []recordlog.Record, _ error) {
+	reader, rows := target.newVersionReader(), make([][]byte, len(payloads))
+	for ordinal, payload := range payloads {
+		if err := reader.decodeVersion(firstIndex+uint64(ordinal), payload); err != nil {
+			return nil, err
+		}
+		version := reader.version.Version
+		var previousRow []byte
+		switch previous := uint64(version.Previous); {
+		case len(target.store.listSharedValues(&version)) == 0:
+		case previous >= firstIndex:
+			previousRow = rows[previous-firstIndex]
+		default:
+			if err := reader.readVersion(previous); err != nil {
+				return nil, err
+			}
+			previousRow = reader.version.Row
+		}
+		record, isConsistent := target.store.buildRecord(payload, &version, previousRow)
+		if !isConsistent && uint64(version.Previous) < firstIndex {
+			cause := fmt.Errorf("%w: the row lacks a value that version=%d shares", ErrCorrupt, firstIndex+uint64(ordinal))
+			return nil, &DamageError{Table: target.id, Index: version.Previous, Cause: cause, isInSegment: reader.cursor.IsInSegment()}
+		}
+		records, rows[ordinal] = append(records, record), version.Row
+	}
+	return records, nil
+}

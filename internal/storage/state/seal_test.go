@@ -1,0 +1,125 @@
+package state_test
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/base/durable/crashfs"
+	"github.com/vinterhall/vinterdb/internal/storage/archive"
+	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
+	"github.com/vinterhall/vinterdb/internal/storage/state/statetest"
+)
+
+type sealingStore struct {
+	*state.Store
+	t       *testing.T
+	archive *archive.Archive
+}
+
+func openSealingStore(t *testing.T, disk vfs.FS) sealingStore {
+	options := statetest.NewPrunedOptions(disk, nil)
+	var err error
+	options.Archive, err = archive.New(archive.Options{FS: disk, Directory: "/archive", URL: "file:///remote"})
+	require.NoError(t, err)
+	return sealingStore{statetest.OpenWithOptions(t, options), t, options.Archive}
+}
+
+func (store sealingStore) sealAll() {
+	require.NoError(store.t, store.Sync())
+	for isDone := false; !isDone; {
+		var err error
+		isDone, err = store.Seal(store.t.Context(), store.Height())
+		require.NoError(store.t, err)
+	}
+	require.NoError(store.t, store.archive.Upload(store.t.Context()))
+}
+
+func TestSealedStoreNeedsItsArchiveOnlyForHistoryAndRepairsIt(t *testing.T) {
+	t.Parallel()
+	complete, disk := newCompleteStore(t, 3300), vfs.NewMem()
+	store, prunedDisk := openSealingStore(t, disk), vfs.NewMem()
+	pruned := complete.openPruned(prunedDisk)
+	complete.copyHeights(pruned, 1700)
+	statetest.PruneAll(t, pruned)
+	complete.copyHeights(store.Store, 3200)
+	store.sealAll()
+	require.NoError(t, store.Close())
+
+	require.NoError(t, disk.Rename("/remote", "/unmounted"))
+	store = openSealingStore(t, disk)
+	complete.copyHeights(store.Store, complete.Height())
+	complete.model.RequireSnapshot(store.Snapshot())
+	complete.model.RequireSnapshot(complete.joinStore(vfs.NewMem(), statetest.Peer{Store: store.Store}).Snapshot())
+	_, err := store.ReadVersion(testTableID, 0)
+	require.ErrorIs(t, err, archive.ErrUnavailable)
+	require.NotErrorIs(t, err, state.ErrCorrupt)
+	require.NoError(t, disk.Rename("/unmounted", "/remote"))
+
+	names, err := disk.List("/remote")
+	require.NoError(t, err)
+	slices.Sort(names)
+	require.NoError(t, disk.Remove("/remote/"+names[0]))
+	statetest.EditFile(t, disk, "/remote/"+names[1], statetest.FlipMiddleBit)
+	repairCount := 0
+	require.NoError(t, scrubStore(store.Store, func(damage *state.DamageError) error {
+		repairCount++
+		require.Less(t, repairCount, 100)
+		return store.Repair(damage, statetest.Peer{Store: complete.Store})
+	}))
+	require.Greater(t, repairCount, 2)
+	complete.model.RequireStore(store.Store)
+	complete.model.RequireHeight(store.Store, 500)
+
+	// The segment of the other store has versions that this one has only in its archive.
+	paths, _ := listLogFiles(t, prunedDisk, recordlog.SegmentSuffix)
+	statetest.EditFile(t, prunedDisk, paths[0], statetest.FlipMiddleBit)
+	require.NoError(t, scrubStore(pruned, func(damage *state.DamageError) error {
+		return pruned.Repair(damage, statetest.Peer{Store: store.Store})
+	}))
+}
+
+func TestSealingSurvivesPowerLoss(t *testing.T) {
+	t.Parallel()
+	complete, images := newCompleteStore(t, 1700), make(chan vfs.FS, 10_000)
+	var isSealing atomic.Bool
+	store := openSealingStore(t, captureDiskImages(crashfs.New(), &isSealing, 17, images))
+	complete.copyHeights(store.Store, complete.Height())
+	require.NoError(t, store.Sync())
+	isSealing.Store(true)
+	store.sealAll()
+	isSealing.Store(false)
+	require.Greater(t, len(images), 15)
+	for range len(images) {
+		recovered := openSealingStore(t, <-images)
+		require.NoError(t, recovered.archive.RemoveUnusedObjects(statetest.Directory))
+		recovered.sealAll()
+		require.NoError(t, scrubStore(recovered.Store, nil))
+		require.NoError(t, recovered.Close())
+	}
+}
+
+func TestLogThatGrewAsOneFileIsSealedInParts(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewMem()
+	store := sealingStore{Store: statetest.Open(t, disk)}
+	schema := createTable(t, store.Store)
+	for _, payloadBytes := range []int{35_000, 10} {
+		commitWithWindow(t, store.Store, schema, slices.Repeat([]state.Write{statetest.NewWrite(schema, 1, 1, bytes.Repeat([]byte{7}, payloadBytes))}, 2048))
+		commitWithWindow(t, store.Store, schema, nil)
+		require.NoError(t, store.Close())
+		store = openSealingStore(t, disk)
+	}
+	store.sealAll()
+	paths, totalBytes := listLogFiles(t, disk, "64.records")
+	require.Len(t, slices.DeleteFunc(paths, func(path string) bool { return !strings.HasSuffix(path, durable.SealedSuffix) }), 2)
+	require.Less(t, totalBytes, int64(200_000))
+	require.NoError(t, scrubStore(store.Store, nil))
+}

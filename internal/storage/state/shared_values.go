@@ -1,0 +1,46 @@
+package state
+
+import (
+	"bytes"
+
+	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// listSharedValues returns the values that the record of version omits. A repair overwrites records in place, so the
+// result depends on nothing but the authenticated version and a constant of the store.
+func (store *Store) listSharedValues(version *proof.Version) []table.LargeValue {
+	if !version.HasPrevious || store.format.sharingHeight == 0 || version.Height < store.format.sharingHeight {
+		return nil
+	}
+	return table.ListSharedValues(version.Row, version.Columns)
+}
+
+// buildRecord returns the record for payload, which encodes version and ends with its row. previousRow is the row of the
+// previous version. If that lacks a value that version did not write, isConsistent is false and nothing is shared.
+func (store *Store) buildRecord(payload []byte, version *proof.Version, previousRow []byte) (_ recordlog.Record, isConsistent bool) {
+	var spans []recordlog.SharedSpan
+	rowStart := len(payload) - len(version.Row)
+	for _, value := range store.listSharedValues(version) {
+		source := findLargeValue(previousRow, value.Column)
+		if !bytes.Equal(previousRow[source.Start:source.End], version.Row[value.Start:value.End]) {
+			return recordlog.Record{Payload: payload}, false
+		}
+		spans = append(spans, recordlog.SharedSpan{
+			Start: rowStart + value.Start, End: rowStart + value.End,
+			Source: recordlog.Location{Index: uint64(version.Previous), Distance: uint32(len(previousRow) - source.Start)},
+		})
+	}
+	return recordlog.Record{Payload: payload, SharedSpans: spans}, true
+}
+
+// findLargeValue returns an empty value if the column has no large one.
+func findLargeValue(row []byte, column table.ColumnID) table.LargeValue {
+	for value := range table.ScanLargeValues(row) {
+		if value.Column == column {
+			return value
+		}
+	}
+	return table.LargeValue{}
+}

@@ -1,0 +1,102 @@
+// Package sortedrun is an external merge sort of index entries. A run is a file of durable records, each with
+// consecutive entries: the key as bytes and the version index as a uvarint.
+package sortedrun
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/proof/canon"
+)
+
+const recordBytes = 32 << 10
+
+// keyPrefix is the first 16 bytes of a key. It decides most comparisons without a cache miss.
+type keyPrefix struct{ high, low uint64 }
+
+func newKeyPrefix(key []byte) keyPrefix {
+	var padded [16]byte
+	copy(padded[:], key)
+	return keyPrefix{binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:])}
+}
+
+func (prefix keyPrefix) compare(other keyPrefix) int {
+	if prefix.high != other.high {
+		return cmp.Compare(prefix.high, other.high)
+	}
+	return cmp.Compare(prefix.low, other.low)
+}
+
+type bufferedEntry struct {
+	prefix           keyPrefix
+	version          uint64
+	keyStart, keyEnd uint32
+}
+
+// Buffer collects the entries of one run, with less than 4 GiB of keys. The zero value is empty.
+type Buffer struct {
+	entries []bufferedEntry
+	keys    []byte
+}
+
+// Add copies an entry and returns the memory that it takes.
+func (buffer *Buffer) Add(key []byte, version uint64) (addedBytes int) {
+	const entryBytes = 32
+	start := len(buffer.keys)
+	buffer.keys = append(buffer.keys, key...)
+	buffer.entries = append(buffer.entries, bufferedEntry{newKeyPrefix(key), version, uint32(start), uint32(len(buffer.keys))})
+	return len(key) + entryBytes
+}
+
+// Reset empties the buffer and keeps its memory.
+func (buffer *Buffer) Reset() { buffer.entries, buffer.keys = buffer.entries[:0], buffer.keys[:0] }
+
+// WriteRun sorts the entries and writes them durably to path.
+func (buffer *Buffer) WriteRun(fileSystem vfs.FS, path string) error {
+	slices.SortFunc(buffer.entries, func(left, right bufferedEntry) int {
+		if left.prefix != right.prefix {
+			return left.prefix.compare(right.prefix)
+		}
+		return bytes.Compare(buffer.keys[left.keyStart:left.keyEnd], buffer.keys[right.keyStart:right.keyEnd])
+	})
+	return writeRun(fileSystem, path, func(add Visitor) error {
+		for _, entry := range buffer.entries {
+			if err := add(buffer.keys[entry.keyStart:entry.keyEnd], entry.version); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// Visitor receives an entry whose key is valid during the call.
+type Visitor func(key []byte, version uint64) error
+
+func writeRun(fileSystem vfs.FS, path string, addEntries func(add Visitor) error) error {
+	return durable.StreamFile(fileSystem, path, func(output io.Writer) error {
+		record := make([]byte, durable.RecordHeaderSize, 2*recordBytes)
+		flushRecord := func() error {
+			durable.SealRecord(record)
+			_, err := output.Write(record)
+			record = record[:durable.RecordHeaderSize]
+			return err
+		}
+		err := addEntries(func(key []byte, version uint64) error {
+			record = canon.AppendUvarint(canon.AppendBytes(record, key), version)
+			if len(record) < recordBytes {
+				return nil
+			}
+			return flushRecord()
+		})
+		if err != nil {
+			return err
+		}
+		return flushRecord()
+	})
+}

@@ -1,0 +1,136 @@
+package state
+
+import (
+	"bytes"
+
+	"github.com/vinterhall/vinterdb/internal/storage/state/lsm"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// Almost every lookup in a unique secondary index shows that a new row's key is unused. So each layer keeps hashes
+// of the unique keys that it has: an uncommitted batch in pendingKeys, an index buffer in its HintTable, and the LSM in
+// a filter. A lookup that all of them rule out needs no scan, and does not wait for a commit.
+
+// pendingKeys holds the hashes of the unique keys of the rows that one batch wrote to one table.
+type pendingKeys struct {
+	// schema is that of all those writes, or nil if there are none. isIncomplete is set if they had several.
+	schema       *table.Schema
+	isIncomplete bool
+	hashes       map[uint32]struct{}
+	keyBuffer    []byte
+}
+
+func (pending *pendingKeys) reset() {
+	const maxRetainedCount = 1024
+	if len(pending.hashes) > maxRetainedCount {
+		pending.hashes = nil
+	}
+	clear(pending.hashes)
+	pending.schema, pending.isIncomplete = nil, false
+}
+
+func (target *tableStore) hashUniqueKey(index *table.Index, key []byte) uint32 {
+	return target.hashKey(key) + uint32(index.ID)
+}
+
+func (pending *pendingKeys) addRow(target *tableStore, schema *table.Schema, row []byte) {
+	pending.isIncomplete = pending.isIncomplete || pending.schema != nil && pending.schema != schema
+	pending.schema = schema
+	for position := range schema.Indexes {
+		index := &schema.Indexes[position]
+		if !index.Unique {
+			continue
+		}
+		key, err := schema.AppendIndexEntry(pending.keyBuffer[:0], index, nil, row)
+		if err != nil {
+			pending.isIncomplete = true // Commit reports the error.
+		}
+		if pending.hashes == nil {
+			pending.hashes = map[uint32]struct{}{}
+		}
+		pending.keyBuffer, pending.hashes[target.hashUniqueKey(index, key)] = key, struct{}{}
+	}
+}
+
+func (buffers *batchBuffers) mayHaveUniqueKey(target *tableStore, schema *table.Schema, hash uint32) bool {
+	batch := buffers.tables[target]
+	if batch == nil {
+		return false
+	}
+	pending := &batch.uniqueKeys
+	_, found := pending.hashes[hash]
+	return found || pending.isIncomplete || pending.schema != nil && pending.schema != schema
+}
+
+func (layers *indexLayers) mayHaveUniqueKey(space lsm.Space, hash uint32) bool {
+	return layers.active.getTree(space).GetHints().MayHave(hash) || layers.previous.getTree(space).GetHints().MayHave(hash)
+}
+
+// KeyLocation says where the entry of a unique key can be.
+type KeyLocation int
+
+const (
+	// Absent means that no row has the key.
+	Absent KeyLocation = iota
+	// PossiblyOnDisk means that no row has the key unless SeekUniqueKey finds it.
+	PossiblyOnDisk
+	// PossiblyAnywhere means that only a scan can tell.
+	PossiblyAnywhere
+)
+
+// LocateUniqueKey consults the hashes for a key of a unique secondary index, with this batch's writes.
+func (writer *Writer) LocateUniqueKey(schema *table.Schema, index *table.Index, key []byte) KeyLocation {
+	store, target := writer.store, writer.store.tables[schema.ID]
+	if target == nil {
+		return Absent
+	}
+	layers, space, hash := store.layers.Load(), newSpace(spaceLive, schema.ID, index.ID), target.hashUniqueKey(index, key)
+	layers.prefetchKey(store, space, key, hash)
+	for _, buffers := range writer.previous {
+		if buffers.mayHaveUniqueKey(target, schema, hash) {
+			return PossiblyAnywhere
+		}
+	}
+	if writer.buffers.mayHaveUniqueKey(target, schema, hash) || layers.mayHaveUniqueKey(space, hash) {
+		return PossiblyAnywhere
+	}
+	if store.lsm.IsPrefixKnownAbsent(space, key, len(index.Columns)) {
+		return Absent
+	}
+	return PossiblyOnDisk
+}
+
+// SeekUniqueKey reports whether the last sync point has an entry with key.
+func (writer *Writer) SeekUniqueKey(id table.ID, index *table.Index, key []byte) (found bool, _ error) {
+	return writer.store.lsm.HasPrefix(newSpace(spaceLive, id, index.ID), key, len(index.Columns))
+}
+
+// ExcludesUniqueKey is true only if no row has key in a unique secondary index. It never reads the disk.
+func (snapshot *Snapshot) ExcludesUniqueKey(id table.ID, index *table.Index, key []byte) bool {
+	target := snapshot.getCounts(id).table
+	if target == nil {
+		return true
+	}
+	store, space, hash := target.store, newSpace(spaceLive, id, index.ID), target.hashUniqueKey(index, key)
+	layers := store.layers.Load()
+	layers.prefetchKey(store, space, key, hash)
+	// An entry that was removed after an older snapshot is in neither index buffer.
+	return snapshot.height >= layers.previous.baseHeight && !layers.mayHaveUniqueKey(space, hash) &&
+		store.lsm.IsPrefixKnownAbsent(space, key, len(index.Columns)) && store.layers.Load() == layers
+}
+
+// findSoughtUniqueIndex returns the index of bounds if it is unique, and they select exactly one whole key. schema may be nil.
+func findSoughtUniqueIndex(schema *table.Schema, bounds Range) *table.Index {
+	suffix, hasPrefix := bytes.CutPrefix(bounds.Upper, bounds.Lower)
+	if schema == nil || !hasPrefix || !bytes.Equal(suffix, table.AppendPrefixEnd(make([]byte, 0, 1))) {
+		return nil
+	}
+	index := schema.GetIndex(bounds.Index)
+	if index == nil || !index.Unique {
+		return nil
+	}
+	if _, primaryKey, err := table.SplitKey(bounds.Lower, len(index.Columns)); err != nil || len(primaryKey) > 0 {
+		return nil
+	}
+	return index
+}

@@ -1,0 +1,250 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"runtime"
+	"sync/atomic"
+
+	"github.com/vinterhall/vinterdb/internal/base/cpucache"
+	"github.com/vinterhall/vinterdb/internal/storage/state/appendfile"
+	"github.com/vinterhall/vinterdb/internal/storage/state/lsm"
+	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+const (
+	// maxPrefetchBytes bounds the rows that AdoptRows loads. Get loads the others on demand.
+	maxPrefetchBytes = 256 << 20
+	// maxSpeculativeLength is the longest record that is read for a hint or a prefetch. Replay does not
+	// meter those reads, so a small transaction must not be able to make them expensive.
+	maxSpeculativeLength = 16 << 10
+	minConcurrentReads   = 16
+)
+
+// getSlot returns the slot of key, which is valid until the next call. A new one starts as a copy from
+// the uncommitted batches, so that a key which is still unloaded has the same version as in writer.base.
+func (writer *Writer) getSlot(target *tableStore, key []byte) *keySlot {
+	slot := writer.buffers.slots.findNearbySlot(target, key)
+	if slot == nil {
+		slot = writer.findOrAddSlot(target, key)
+	}
+	writer.buffers.slots.recentIndex = int(slot.index)
+	return slot
+}
+
+func (writer *Writer) findOrAddSlot(target *tableStore, key []byte) *keySlot {
+	hash := target.hashKey(key)
+	if slot := writer.buffers.slots.findSlot(target, key, hash); slot != nil {
+		return slot
+	}
+	slot := writer.buffers.slots.addSlot(target, key, hash)
+	writer.copyUncommittedVersion(slot)
+	return slot
+}
+
+func (writer *Writer) copyUncommittedVersion(slot *keySlot) {
+	for index := len(writer.previous) - 1; index >= 0; index-- {
+		if previous := writer.previous[index].slots.findSlot(slot.table, slot.key, slot.hash); previous != nil && previous.isLoaded {
+			slot.newestVersion = previous.newestVersion
+			return
+		}
+	}
+}
+
+func (writer *Writer) getLoadedSlot(target *tableStore, key []byte) (*keySlot, error) {
+	slot := writer.getSlot(target, key)
+	if slot.isLoaded {
+		return slot, nil
+	}
+	return slot, writer.getLoader().loadSlot(slot, recordlog.Limits{})
+}
+
+// Request queues a lookup for Prefetch, of a key that the batch may read or write. It copies key.
+func (writer *Writer) Request(id table.ID, key []byte, hint Hint) {
+	if target := writer.store.tables[id]; target != nil && !target.isDiscarded() {
+		writer.getSlot(target, key).addHint(hint, writer.base.VersionCount(id))
+	}
+}
+
+// Prefetch resolves the queued lookups.
+func (writer *Writer) Prefetch() error {
+	return writer.getLoader().loadSlots(writer.buffers.slots.slots, maxPrefetchBytes)
+}
+
+func (slot *keySlot) addHint(hint Hint, versionCount uint64) {
+	if hint.isSet && uint64(hint.index) < versionCount {
+		slot.hint = Hint{max(slot.hint.index, hint.index), true}
+	}
+}
+
+// slotLoader reads the versions that keys have in base.
+type slotLoader struct {
+	store *Store
+	base  *Snapshot
+}
+
+func (writer *Writer) getLoader() slotLoader { return slotLoader{writer.store, writer.base} }
+
+func (slot *keySlot) getSpace() lsm.Space {
+	return newSpace(spaceLive, slot.table.id, table.PrimaryIndex)
+}
+
+// loadSlots loads first the slots that memory answers, then the others in parallel, until it holds maxBytes.
+func (loader slotLoader) loadSlots(slots []keySlot, maxBytes int64) error {
+	var loadedBytes atomic.Int64
+	loadSlot := func(slot *keySlot, isCacheOnly bool) error {
+		if loadedBytes.Load() >= maxBytes {
+			return nil
+		}
+		err := loader.loadSlot(slot, recordlog.Limits{MaxLength: maxSpeculativeLength, IsCacheOnly: isCacheOnly})
+		if slot.hasVersion {
+			loadedBytes.Add(int64(max(len(slot.row.Data), appendfile.BlockSize)))
+		}
+		if errors.Is(err, recordlog.ErrRecordTooLong) {
+			return nil
+		}
+		return err
+	}
+	var uncached []*keySlot
+	for index := range slots {
+		if index%cpucache.GroupLength == 0 {
+			loader.searchGroup(slots[index:min(index+cpucache.GroupLength, len(slots))])
+		}
+		if slots[index].isLoaded {
+			continue
+		}
+		if err := loadSlot(&slots[index], true); errors.Is(err, appendfile.ErrNotCached) {
+			uncached = append(uncached, &slots[index])
+		} else if err != nil {
+			return err
+		}
+	}
+	if len(uncached) == 0 {
+		return nil
+	}
+	return runTasks(len(uncached), max(minConcurrentReads, runtime.GOMAXPROCS(0)), len(uncached) >= minParallelCount, func(index int) error {
+		return loadSlot(uncached[index], false)
+	})
+}
+
+// searchGroup searches the index buffers for up to cpucache.GroupLength slots together, so that the
+// cache misses overlap. It loads the slots of keys that are known to be absent, and prefetches the hinted
+// records of the others into the CPU cache.
+func (loader slotLoader) searchGroup(slots []keySlot) {
+	var records recordlog.Prefetcher
+	var counts tableCounts
+	store := loader.store
+	searched, layers := make([]*keySlot, 0, cpucache.GroupLength), store.layers.Load()
+	for index := range slots {
+		slot := &slots[index]
+		if slot.isLoaded {
+			continue
+		}
+		if slot.table != counts.table {
+			counts = loader.base.getCounts(slot.table.id)
+		}
+		switch {
+		case slot.hint.isSet:
+			records.AddRecord(slot.table.log, uint64(slot.hint.index))
+		case counts.excludesKey(slot.key):
+			slot.isLoaded = true
+		default:
+			space := slot.getSpace()
+			searched = append(searched, slot)
+			layers.prefetchKey(store, space, slot.key, slot.hash)
+		}
+	}
+	for _, slot := range searched {
+		space := slot.getSpace()
+		if index, found := layers.findHint(space, slot.hash); found {
+			records.AddRecord(slot.table.log, index)
+		} else {
+			slot.isLoaded = store.lsm.IsKnownAbsent(space, slot.key) && store.lsm.IsKnownAbsent(toDeadSpace(space), slot.key) && store.layers.Load() == layers
+		}
+	}
+	records.LoadRecords()
+}
+
+// loadSlot reads the newest version of a slot's key in loader.base. Different slots may load concurrently.
+func (loader slotLoader) loadSlot(slot *keySlot, limits recordlog.Limits) (err error) {
+	reader, hasVersion := slot.table.newVersionReader(), false
+	versionCount := loader.base.VersionCount(slot.table.id)
+	if slot.hint.isSet {
+		reader.cursor.Limits = recordlog.Limits{MaxLength: maxSpeculativeLength, IsCacheOnly: limits.IsCacheOnly}
+		hasVersion, err = reader.followHint(slot.key, uint64(slot.hint.index))
+	}
+	if !hasVersion && err == nil {
+		reader.cursor.Limits = limits
+		hasVersion, err = reader.findVersion(slot.key, versionCount, 0)
+	}
+	if err != nil {
+		return err
+	}
+	slot.isLoaded, slot.hasVersion = true, hasVersion
+	if hasVersion {
+		slot.row, slot.ordinal = reader.version.toRow(), reader.version.ordinal
+	}
+	return nil
+}
+
+// followHint reads the version at index if it is the newest of key.
+func (reader *versionReader) followHint(key []byte, index uint64) (found bool, err error) {
+	if reader.cursor.IsCacheOnly && !reader.table.bitmap.IsLoaded(index) {
+		return false, appendfile.ErrNotCached
+	}
+	if isLive, err := reader.table.bitmap.IsSet(index); !isLive {
+		return false, err
+	}
+	if err = reader.readVersion(index); errors.Is(err, recordlog.ErrRecordTooLong) {
+		return false, nil
+	}
+	return err == nil && bytes.Equal(reader.version.Key, key), err
+}
+
+// Get returns the row with the given primary key, with this batch's writes.
+func (writer *Writer) Get(id table.ID, key []byte) (row Row, found bool, err error) {
+	target := writer.store.tables[id]
+	if target == nil {
+		return Row{}, false, nil
+	}
+	slot, err := writer.getLoadedSlot(target, key)
+	if err != nil || slot.row.Data == nil {
+		return Row{}, false, err
+	}
+	return slot.row, true, nil
+}
+
+// GetData is Get for the encoded row alone, which is nil if it does not exist. It is a catalog.Getter.
+func (writer *Writer) GetData(id table.ID, key []byte) ([]byte, error) {
+	row, _, err := writer.Get(id, key)
+	return row.Data, err
+}
+
+// Scan visits rows with this batch's writes. schema is needed for a secondary index. The iterator
+// must be closed before the next Put to the same table. Scan waits for the commit of the previous batch.
+func (writer *Writer) Scan(id table.ID, schema *table.Schema, bounds Range) *Iterator {
+	return writer.openIterator(id, schema, bounds, false)
+}
+
+// ScanVersions is Scan of the primary index with tombstones. bounds.Index is ignored.
+func (writer *Writer) ScanVersions(id table.ID, bounds Range) *Iterator {
+	bounds.Index = table.PrimaryIndex
+	return writer.openIterator(id, nil, bounds, true)
+}
+
+func (writer *Writer) openIterator(id table.ID, schema *table.Schema, bounds Range, includesTombstones bool) *Iterator {
+	target := writer.store.tables[id]
+	if target == nil {
+		return &Iterator{}
+	}
+	err := writer.WaitForPrevious()
+	if err == nil {
+		err = writer.buffers.useTable(target).applyWrites()
+	}
+	if err != nil {
+		writer.store.setFailure(err)
+		return &Iterator{entries: entryIterator{err: err}}
+	}
+	return newIterator(target.getCounts(), writer.height, schema, bounds, includesTombstones)
+}

@@ -1,0 +1,169 @@
+// Package importer loads a CSV file into a table through ordinary SQL transactions.
+//
+// The file is read twice. The first pass checks every value and determines the file's notation
+// for numbers and dates. The second one commits chunks of rows in file order, each under an
+// idempotency key derived from the rows so far, so a repeated run continues an interrupted one.
+package importer
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/go-sql-driver/mysql"
+
+	"github.com/vinterhall/vinterdb/client"
+	"github.com/vinterhall/vinterdb/internal/base/cli"
+	"github.com/vinterhall/vinterdb/internal/sql/ddl"
+	"github.com/vinterhall/vinterdb/internal/sql/parse"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// Options corresponds to the flags of `vinterdb import`. Only Table and Progress are required.
+type Options struct {
+	// Table is TABLE or DATABASE.TABLE.
+	Table string
+	// Columns replaces the header of a file that has none. An empty name ignores a field.
+	Columns []string
+	// Mapping gives the table column for a name in the header, or "" to ignore that field.
+	Mapping map[string]string
+	// Separator and the fields of Notation are determined from the file if they are empty.
+	Separator string
+	Notation
+	// LastLine, unless 0, is the last line on which an imported row may start.
+	LastLine int
+	// AllowsMultiline accepts a quoted value whose lines look like rows.
+	AllowsMultiline bool
+	// UpdatesExisting overwrites the file's columns in a row that has the same key.
+	UpdatesExisting bool
+	// Restarts imports rows even if an earlier run committed them.
+	Restarts bool
+	IsDryRun bool
+	Progress *cli.Progress
+
+	// chunkRows replaces defaultChunkRows.
+	chunkRows int
+}
+
+// Report describes a successful run.
+type Report struct {
+	Table    string `json:"table"`
+	IsDryRun bool   `json:"dry_run"`
+	// RowCount excludes ResumedRowCount, the rows that an earlier run committed.
+	RowCount        int `json:"rows"`
+	ResumedRowCount int `json:"rows_committed_earlier"`
+	// Position and Height are those of the last transaction.
+	Position proof.Position `json:"position,omitempty"`
+	Height   proof.Height   `json:"height,omitempty"`
+	Seconds  float64        `json:"seconds"`
+	Notation
+	Notes []string `json:"notes,omitempty"`
+}
+
+func (report *Report) String() string {
+	summary := fmt.Sprintf("Imported %d rows into %s in %.1f s", report.RowCount, report.Table, report.Seconds)
+	if report.IsDryRun {
+		summary = fmt.Sprintf("Dry run: %d rows would be imported into %s", report.RowCount, report.Table)
+	} else if report.RowCount > 0 && report.Position != 0 {
+		summary += fmt.Sprintf(" (%.0f rows/s), up to position %d at height %d", float64(report.RowCount)/report.Seconds, report.Position, report.Height)
+	}
+	return strings.Join(append([]string{summary}, report.Notes...), ".\n") + "."
+}
+
+func (report *Report) addNote(format string, arguments ...any) {
+	report.Notes = append(report.Notes, fmt.Sprintf(format, arguments...))
+}
+
+// Run imports file. Errors in its content are marked with cli.MarkCheckFailed.
+func Run(ctx context.Context, dsn string, file *io.SectionReader, options Options) (*Report, error) {
+	startTime := time.Now()
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	db, err := openClient(ctx, dsn)
+	if err != nil {
+		return nil, err
+	}
+	defer db.Close()
+	destination, err := readTarget(ctx, db, options.Table)
+	if err != nil {
+		return nil, err
+	}
+	report := &Report{Table: destination.name.Database + "." + destination.name.Table, IsDryRun: options.IsDryRun}
+	source, err := openSource(file, destination, options, report)
+	if err == nil {
+		err = source.validateRows(ctx)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w\nNothing was imported", err)
+	}
+	report.DecimalMark, report.DateOrder = source.notation.DecimalMark, source.notation.DateOrder
+	if report.DateOrder != options.DateOrder {
+		report.addNote("Dates were read with --date-order %s", report.DateOrder)
+	}
+	if err := loadRows(ctx, db, source, report); err != nil {
+		return nil, err
+	}
+	report.Seconds = time.Since(startTime).Seconds()
+	return report, nil
+}
+
+func openClient(ctx context.Context, dsn string) (*client.Client, error) {
+	config, err := mysql.ParseDSN(dsn)
+	if err != nil {
+		return nil, err
+	} else if config.Params == nil {
+		config.Params = map[string]string{}
+	}
+	// An ID of 0 in the file must stay 0. The server is strict in every mode.
+	config.Params["sql_mode"] = "'NO_AUTO_VALUE_ON_ZERO'"
+	return client.Open(ctx, client.Config{DSNs: []string{config.FormatDSN()}})
+}
+
+// target is the table that receives the rows.
+type target struct {
+	name   ddl.Name
+	schema *table.Schema
+	// timeZone is the one in which the session reads a TIMESTAMP.
+	timeZone         *time.Location
+	referencesItself bool
+}
+
+func readTarget(ctx context.Context, db *client.Client, tableName string) (*target, error) {
+	var defaultDatabase sql.NullString
+	var offset, definition string
+	if err := db.QueryRow(ctx, "SELECT DATABASE(), @@time_zone").Scan(&defaultDatabase, &offset); err != nil {
+		return nil, err
+	}
+	name := ddl.Name{Database: defaultDatabase.String, Table: tableName}
+	if database, suffix, isQualified := strings.Cut(tableName, "."); isQualified {
+		name = ddl.Name{Database: database, Table: suffix}
+	} else if !defaultDatabase.Valid {
+		return nil, fmt.Errorf("the DSN names no database, so --table %q must have the form DATABASE.TABLE", tableName)
+	}
+	rows, err := db.Query(ctx, "SHOW CREATE TABLE "+name.String())
+	if err != nil {
+		return nil, err
+	}
+	defer rows.Close()
+	if rows.Columns()[0] == "View" {
+		return nil, fmt.Errorf("%s is a view, expected a table", name)
+	}
+	rows.Next() // Scan reports a failure.
+	zoned, zoneErr := time.ParseInLocation("-07:00", offset, time.UTC)
+	if err := errors.Join(zoneErr, rows.Scan(&name.Table, &definition)); err != nil {
+		return nil, err
+	}
+	schema, err := ddl.ParseColumnsAndKeys(definition)
+	referencesItself := strings.Contains(definition, "REFERENCES "+parse.QuoteIdentifier(name.Table))
+	return &target{name: name, schema: schema, timeZone: zoned.Location(), referencesItself: referencesItself}, err
+}
+
+func newContentError(format string, arguments ...any) error {
+	return cli.MarkCheckFailed(fmt.Errorf(format, arguments...))
+}

@@ -1,0 +1,185 @@
+// Package sqlshell is the SQL shell behind `vinterdb sql`.
+package sqlshell
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"regexp"
+	"strings"
+
+	"golang.org/x/term"
+
+	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
+	"github.com/vinterhall/vinterdb/proof/display"
+)
+
+var (
+	writePattern = regexp.MustCompile(`(?i)^(insert|update|delete|replace|load)\b`)
+	// The driver returns either rows or an affected-row count, and must be told which beforehand.
+	commitResultPattern = regexp.MustCompile(`(?is)^set\b.*\bledger_commit_result\s*:?=\s*['"]?(\w+)`)
+	exitPattern         = regexp.MustCompile(`(?i)^\s*(exit|quit|\\q)\s*;?\s*$`)
+)
+
+// Shell runs statements on one connection. Rows go to its output; everything else goes to its
+// message stream, so that redirecting the output captures exactly the rows.
+type Shell struct {
+	conn             *sqlclient.Conn
+	format           Format
+	output, messages io.Writer
+	writesReturnRows bool
+}
+
+// Open connects to dsn. When ctx ends, the statement in progress fails.
+func Open(ctx context.Context, dsn string, format Format, output, messages io.Writer) (*Shell, error) {
+	if format != FormatTable && format != FormatTSV && format != FormatJSON {
+		return nil, fmt.Errorf("format=%q, expected %s, %s or %s", format, FormatTable, FormatTSV, FormatJSON)
+	}
+	conn, err := sqlclient.Dial(ctx, dsn, sqlclient.Options{CloseWithContext: true})
+	if err != nil {
+		return nil, err
+	}
+	return &Shell{conn: conn, format: format, output: output, messages: messages}, nil
+}
+
+// Close closes the connection, which rolls back an open transaction.
+func (s *Shell) Close() { s.conn.Close() }
+
+// RunScript runs the statements of input and stops at the first error.
+func (s *Shell) RunScript(ctx context.Context, input io.Reader) error {
+	var splitter sqlclient.Splitter
+	reader := bufio.NewReader(input)
+	for lineNumber := 1; ctx.Err() == nil; lineNumber++ {
+		line, err := reader.ReadString('\n')
+		isLastLine := errors.Is(err, io.EOF)
+		if err != nil && !isLastLine {
+			return err
+		}
+		if lineNumber == 1 {
+			line = strings.TrimPrefix(line, "\ufeff")
+		}
+		statements := splitter.AddLine(line)
+		if isLastLine {
+			statements = append(statements, splitter.Flush()...)
+		}
+		if err := s.runStatements(statements); err != nil {
+			return fmt.Errorf("line %d: %s", lineNumber, display.EscapeText(err.Error()))
+		}
+		if isLastLine {
+			return nil
+		}
+	}
+	return ctx.Err()
+}
+
+// RunInteractive reads statements from a terminal, with line editing and history, until the user
+// exits or the connection is lost.
+func (s *Shell) RunInteractive(ctx context.Context, input *os.File) error {
+	fmt.Fprintln(s.messages, `End each statement with ";". Type "exit" or press Ctrl-D to leave.`)
+	terminal := term.NewTerminal(struct {
+		io.Reader
+		io.Writer
+	}{input, s.messages}, "")
+	var splitter sqlclient.Splitter
+	for ctx.Err() == nil {
+		terminal.SetPrompt("vinterdb> ")
+		if splitter.IsPending() {
+			terminal.SetPrompt("       -> ")
+		}
+		line, err := readTerminalLine(ctx, terminal, int(input.Fd()))
+		if errors.Is(err, io.EOF) || !splitter.IsPending() && exitPattern.MatchString(line) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if err := s.runStatements(splitter.AddLine(line + "\n")); err != nil {
+			if sqlclient.ClassifyError(err) == sqlclient.ConnectionLost {
+				return err
+			}
+			fmt.Fprintln(s.messages, display.EscapeText(err.Error()))
+		}
+	}
+	return ctx.Err()
+}
+
+func readTerminalLine(ctx context.Context, terminal *term.Terminal, descriptor int) (string, error) {
+	state, err := term.MakeRaw(descriptor)
+	if err != nil {
+		return "", err
+	}
+	defer func() { _ = term.Restore(descriptor, state) }()
+	if width, height, err := term.GetSize(descriptor); err == nil && width > 0 {
+		_ = terminal.SetSize(width, height) // A failed write also fails ReadLine.
+	}
+	var line string
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		line, err = terminal.ReadLine()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return line, err
+	case <-ctx.Done():
+		return "", ctx.Err()
+	}
+}
+
+func (s *Shell) runStatements(statements []string) error {
+	for _, statement := range statements {
+		if err := s.runStatement(statement); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Shell) runStatement(statement string) error {
+	if writePattern.MatchString(statement) && !s.writesReturnRows {
+		affectedRows, err := s.conn.Exec(statement)
+		if err == nil {
+			s.printSummary("OK, " + formatRowCount(affectedRows) + " affected")
+		}
+		return err
+	}
+	rows, err := s.conn.OpenRows(statement)
+	if err != nil {
+		return err
+	}
+	if len(rows.Columns()) == 0 {
+		if match := commitResultPattern.FindStringSubmatch(statement); match != nil {
+			s.writesReturnRows = strings.EqualFold(match[1], "receipt")
+		}
+		s.printSummary("OK")
+		return rows.Close()
+	}
+	rowCount, err := writeRows(s.output, s.format, rows)
+	if err := errors.Join(err, rows.Close()); err != nil {
+		return err
+	}
+	s.printSummary(formatRowCount(rowCount))
+	// The driver hides the warning count, and a stale read is reported as a warning.
+	_, err = s.conn.Query("SHOW WARNINGS", func(row *sqlclient.Row) {
+		if row.Text(0) != "Error" {
+			fmt.Fprintln(s.messages, display.EscapeText(fmt.Sprintf("%s %s: %s", row.Text(0), row.Text(1), row.Text(2))))
+		}
+	})
+	return err
+}
+
+func (s *Shell) printSummary(summary string) {
+	if s.format == FormatTable {
+		fmt.Fprintln(s.messages, summary)
+	}
+}
+
+func formatRowCount(rowCount int64) string {
+	if rowCount == 1 {
+		return "1 row"
+	}
+	return fmt.Sprintf("%d rows", rowCount)
+}

@@ -1,0 +1,85 @@
+// Package verifycommand holds the flags and checks that vinterdb-verify and vinterdb-audit share. It uses
+// only the standard library.
+package verifycommand
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"io"
+
+	"github.com/vinterhall/vinterdb/internal/base/cli/output"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/offline"
+)
+
+// Description is the help text of both commands.
+const Description = "Check a receipt, proof, dispute bundle or evidence file, or an export directory, offline, and print what it proves.\n" +
+	"Exit codes: 0 authentic, also for evidence of misbehavior; 1 a check failed; 2 usage or I/O error."
+
+// Options select the trust anchors and the output format.
+type Options struct {
+	genesisPath, trustedStatementPath string
+	isJSON                            bool
+}
+
+// AddFlags defines the flags that set options.
+func (options *Options) AddFlags(flags *flag.FlagSet) {
+	flags.StringVar(&options.genesisPath, "genesis", "", "genesis `file` of the network (required)")
+	flags.StringVar(&options.trustedStatementPath, "trusted-statement", "", "statement `file`; rejects signatures by keys that it shows as retired")
+	flags.BoolVar(&options.isJSON, "json", false, "print the result as JSON")
+}
+
+// LoadTrust reads the trust anchors.
+func (options *Options) LoadTrust() (*proof.Genesis, *proof.Trust, error) {
+	if options.genesisPath == "" {
+		return nil, nil, errors.New("flag --genesis is required")
+	}
+	return offline.LoadTrust(options.genesisPath, options.trustedStatementPath)
+}
+
+// WriteReport writes report in the selected format.
+func (options *Options) WriteReport(writer io.Writer, report *offline.Report) error {
+	if options.isJSON {
+		return output.WriteJSON(writer, report)
+	}
+	return report.WriteText(writer)
+}
+
+// Requirements are conditions on a document in addition to its authenticity.
+type Requirements struct {
+	expectedOutcome                  proof.Status
+	requiresQuorum, requiresComplete bool
+}
+
+// AddFlags defines the flags that set requirements.
+func (requirements *Requirements) AddFlags(flags *flag.FlagSet) {
+	flags.Func("expect", "fail unless PATH is a receipt with this `outcome`: committed or aborted", func(text string) error {
+		outcome := proof.Status(text)
+		if outcome != proof.StatusCommitted && outcome != proof.StatusAborted {
+			return errors.New("expected committed or aborted")
+		}
+		requirements.expectedOutcome = outcome
+		return nil
+	})
+	flags.BoolVar(&requirements.requiresQuorum, "require-countersigned", false, "fail unless a quorum of parties countersigned the claim")
+	flags.BoolVar(&requirements.requiresComplete, "require-complete", false, "fail if the report marks a change list as incomplete")
+}
+
+// VerifyPath is offline.VerifyPath, and also fails if the document does not meet requirements.
+func (requirements *Requirements) VerifyPath(ctx context.Context, trust *proof.Trust, path string, progress offline.ProgressFunc) (*offline.Report, error) {
+	report, err := offline.VerifyPath(ctx, trust, path, progress)
+	switch expected := requirements.expectedOutcome; {
+	case err != nil:
+		return nil, err
+	case expected != "" && report.Type != proof.TypeReceipt:
+		return nil, proof.NewInvalidError("expected a receipt, actual type=%q", report.Type)
+	case expected != "" && report.Outcome != expected:
+		return nil, proof.NewInvalidError("the receipt is authentic, but expected outcome %s, actual %s", expected, report.Outcome)
+	case requirements.requiresQuorum && report.CountersignedHeight == 0:
+		return nil, proof.NewInvalidError("the %s is authentic, but not countersigned", report.Type)
+	case requirements.requiresComplete && report.IsIncomplete:
+		return nil, proof.NewInvalidError("the document is authentic, but its change list is incomplete")
+	}
+	return report, nil
+}
