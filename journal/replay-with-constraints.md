@@ -30,6 +30,29 @@ One binary varies there by 15%.
 Within the second row, the unique checks fell from 23 to 3.4 µs, of which about 6 moved to the commit stage. Comparing long keys in the overlay fell from 4.4 to 0.9 µs:
 the first 19 bytes of an expiring key are constant, and the overlay's nodes embed only 16.
 
+## Runs on 32 cores
+
+`replaybench --rows 1000000` on 4 pinned cores, alternating, with 8 transactions per signature. Each cell has thousand tx/s and CPU µs.
+
+| Instance | Commit | With constraints | Plain | Steal time |
+|---|---|---|---|---|
+| A | 3e9fe2c | 17, 77; 26, 53; 20, 69 | 263, 14.8; 217, 16.7; 198, 18.0 | 0-7% |
+| | b84de30 | 56, 42; 73, 33; 76, 30 | 220, 16.7; 240, 14.8; 256, 13.7 | 0-3% |
+| B | b84de30 | 35, 59; 44, 50; 32, 58 | 131, 22.6; 166, 19.2; 113, 19.7 | 14-56% |
+| | 90270d6, beside a loading network | 70, 50; 70, 48; 38, 54 | 111, 24.0; 106, 21.4; 77, 22.1 | 62-117% |
+
+B is no fair comparison. In two simultaneous runs on the 8-core VM, plain replay took 18 µs with both builds, but reached 187,000 tx/s with b84de30 and 158,000 with 864d5a6.
+Those builds also differ in other changes to replay. Early lookups may cost the plain schema throughput; we have not found out.
+
+## `tpcc`
+
+A warehouse runs one delivery at a time, because each locks the oldest order of the first district until its commit. That takes the commit latency and 72 statements,
+and deliveries are 4% of the mix. A district likewise runs one new order of about 46 statements. So the time per statement matters as much as the round trip. Every statement
+used to wait for the replay of the batches that its node had acknowledged. A transaction that has written now skips that wait, which we did not time alone.
+
+[contention](contention.md) has the runs at 30 ms. On instance B, our runs at 30 ms and beside MariaDB timed out, so there is no comparison. With three replica nodes per party on
+the 8-core VM, at a load average of 50 to 90, half of the new orders aborted, against under 1% with one. That needs a run on quiet cores.
+
 ## Why not execute in parallel
 
 We expected to need speculative execution with validation in order. The profile said otherwise: policies cost 0.5 µs and the foreign key rules 0.5 µs.

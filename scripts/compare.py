@@ -22,7 +22,7 @@ from pathlib import Path
 import peers
 
 SYSTEMS = ["vinterdb", "galera", "mariadb"]
-# For each workload, the connection count at which each of SYSTEMS was fastest on 32 cores.
+# For each workload, the connection count at which each of SYSTEMS was fastest on 32 cores. Those of tpcc are estimates.
 BEST_CONNECTION_COUNTS = {
     "trade": (3072, 24, 192),
     "hot-prices": (3072, 6, 96),
