@@ -25,6 +25,7 @@ nothing: a signer has synced the ledger, from which the state follows. A verifie
 
 - The sweep of a dropped index also needs a height threshold. A test that overlaps reads with pruning found that.
 - A restarted node exited if its verifier was down and another verifier sent a quorum statement about a pruned height, because it could not read its own root there.
+- A join authenticated the state at the plan's base height, but not the choice of that height. A peer could pick one inside the conflict window, so that replay needed the verifier.
 - One Pebble commit per swept key space made the power loss test take 190 s.
 - A join failed if a table's version count was exactly a multiple of the segment alignment.
 - Unexplained: in the last seconds of the replacement with 20 million rows, commits stopped. The verifier then did not exit within 15 s, and the network did not

@@ -3,10 +3,12 @@ package statesync
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"sync"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
@@ -30,7 +32,25 @@ func (client Client) Join(ctx context.Context, options state.Options, target Tar
 	}
 	client.Logger.Info("fetched the live versions", "height", store.BaseHeight())
 	defer store.SuspendPacing()()
-	return errors.Join(client.TransferState(ctx, store, target), store.Close())
+	err = client.TransferState(ctx, store, target)
+	if err == nil {
+		err = checkConflictWindow(store)
+	}
+	if err = errors.Join(err, store.Close()); errors.Is(err, errIncompleteWindow) {
+		return errors.Join(err, durable.RemoveDirectory(options.FS, options.Directory))
+	}
+	return err
+}
+
+var errIncompleteWindow = errors.New("the joined state lacks part of the conflict window")
+
+// checkConflictWindow checks the base height, which the sender of the join plan chose. Replay must need no pruned version.
+func checkConflictWindow(store *state.Store) error {
+	windowBase, err := store.FindWindowBase(store.Height())
+	if err == nil && windowBase < store.BaseHeight() {
+		return fmt.Errorf("%w: base height=%d, expected at most %d", errIncompleteWindow, store.BaseHeight(), windowBase)
+	}
+	return err
 }
 
 // remotePeer implements state.Peer.

@@ -162,3 +162,20 @@ func TestPrunedStateIsRolledBackWithoutItsHistory(t *testing.T) {
 	surviving.ApplyBatches(store, 10)
 	surviving.RequireSnapshot(store.Snapshot())
 }
+
+func TestJoinStartsOverIfItsBaseIsInsideTheConflictWindow(t *testing.T) {
+	source, model := statetest.Open(t, vfs.NewMem()), statetest.NewModel(t, 1)
+	model.WindowLength = 20
+	model.ApplyBatches(source, 100)
+	target := getTarget(t, source)
+	model.ApplyBatches(source, 10)
+	laterTarget, options := getTarget(t, source), statetest.NewPrunedOptions(vfs.NewMem(), nil)
+	store, err := state.Join(t.Context(), options, state.JoinOptions{RootHeight: laterTarget.RootHeight, ResultRoot: laterTarget.ResultRoot, Peers: []state.Peer{localPeer{source}}})
+	require.NoError(t, err)
+	require.NoError(t, store.Close())
+
+	client := connectPeers(t, source)
+	require.ErrorIs(t, client.Join(t.Context(), options, target), errIncompleteWindow)
+	require.NoError(t, client.Join(t.Context(), options, target))
+	require.EqualValues(t, 80, statetest.OpenWithOptions(t, options).BaseHeight())
+}
