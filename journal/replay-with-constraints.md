@@ -48,7 +48,7 @@ Those builds also differ in other changes to replay. Early lookups may cost the 
 
 A warehouse runs one delivery at a time, because each locks the oldest order of the first district until its commit. That takes the commit latency and 72 statements,
 and deliveries are 4% of the mix. A district likewise runs one new order of about 46 statements. So the time per statement matters as much as the round trip. Every statement
-used to wait for the replay of the batches that its node had acknowledged. A transaction that has written now skips that wait, which we did not time alone.
+used to wait for the replay of the batches that its node had acknowledged. At 49fc445 a transaction that had written skipped that wait. We did not time it alone, and removed it, because such a transaction saw a sibling's commits and `REVOKE` late.
 
 [contention](contention.md) has the runs at 30 ms. On instance B, our runs at 30 ms and beside MariaDB timed out, so there is no comparison. With three replica nodes per party on
 the 8-core VM, at a load average of 50 to 90, half of the new orders aborted, against under 1% with one. That needs a run on quiet cores.

@@ -176,8 +176,6 @@ func (r *replica) BeginRead(ctx context.Context) (isStale bool) {
 	return isStale || err != nil
 }
 
-func (r *replica) IsStaleNow() bool { return r.isStale(r.applied.Load()) }
-
 // waitUntil waits for a condition on the applied state or on the node's freshness.
 func (r *replica) waitUntil(ctx context.Context, isSatisfied func() bool) error {
 	ticker := time.NewTicker(stalenessPollInterval)

@@ -46,8 +46,6 @@ type Node interface {
 	// BeginRead is called before a statement takes a snapshot. Unless it reports
 	// the node as stale, the snapshot has every write that the party acknowledged.
 	BeginRead(ctx context.Context) (isStale bool)
-	// IsStaleNow is BeginRead without the wait for those writes.
-	IsStaleNow() bool
 	// Commit orders a transaction and returns once this node has applied it.
 	Commit(ctx context.Context, request txn.CommitRequest) (txn.CommitResult, error)
 	// SubmitAborted orders a transaction that has lost conflict, without waiting. The channel receives its position, or 0 if it gets none.

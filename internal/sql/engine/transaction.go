@@ -55,27 +55,14 @@ func (session *Session) isReadOnly() bool {
 // beginRead waits for the party's acknowledged writes, and reloads the user's account.
 func (session *Session) beginRead() (isStale bool, err error) {
 	isStale = session.engine.node.BeginRead(session.Context())
-	return isStale, session.reloadAccount()
-}
-
-// beginReadInTransaction is beginRead, except that a transaction does not wait once it has written: it may hold locks,
-// and its commit validates what it reads.
-func (session *Session) beginReadInTransaction() (isStale bool, err error) {
-	if session.transaction == nil || !session.transaction.HasWrites() || session.hasStaleSnapshot {
-		return session.beginRead()
-	}
-	return session.engine.node.IsStaleNow(), session.reloadAccount()
-}
-
-func (session *Session) reloadAccount() error {
 	user, err := session.engine.accounts.findAccount(session.userName)
 	if err != nil {
-		return err
+		return isStale, err
 	} else if user == nil || user.IsLocked {
-		return sqlerror.NewError(sqlerror.CodeAccessDenied, "Access denied for user '%s': the account was dropped or locked", session.userName)
+		return isStale, sqlerror.NewError(sqlerror.CodeAccessDenied, "Access denied for user '%s': the account was dropped or locked", session.userName)
 	}
 	session.user = user
-	return nil
+	return isStale, nil
 }
 
 // runStatement calls run in the session's transaction, and undoes its writes if it fails.
@@ -124,7 +111,7 @@ func (session *Session) runAutocommit(isWrite bool, run func(*txn.Transaction) e
 
 func (session *Session) runAttempt(isWrite, isAutocommit bool, run func(*txn.Transaction) error) error {
 	session.hasWriteStatement = session.hasWriteStatement || isWrite
-	isStale, err := session.beginReadInTransaction()
+	isStale, err := session.beginRead()
 	switch {
 	case err != nil || session.process.isCanceled.Load():
 		return cmp.Or(err, session.Context().Err())

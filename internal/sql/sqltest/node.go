@@ -56,9 +56,6 @@ func (simulated *Node) Party() proof.PartyID { return simulated.party }
 // BeginRead implements engine.Node.
 func (simulated *Node) BeginRead(context.Context) bool { return simulated.IsStale.Load() }
 
-// IsStaleNow implements engine.Node.
-func (simulated *Node) IsStaleNow() bool { return simulated.IsStale.Load() }
-
 // Commit implements engine.Node.
 func (simulated *Node) Commit(_ context.Context, request txn.CommitRequest) (txn.CommitResult, error) {
 	if simulated.IsStale.Load() {

@@ -23,7 +23,6 @@ func (source readOnlyNode) Store() *state.Store   { return source.store }
 func (source readOnlyNode) Ledger() *ledger.Store { return source.ledger }
 
 func (readOnlyNode) Party() proof.PartyID                              { return 0 }
-func (readOnlyNode) IsStaleNow() bool                                  { return false }
 func (readOnlyNode) BeginRead(context.Context) (isStale bool)          { return false }
 func (readOnlyNode) Scheduler() txn.Scheduler                          { return nil }
 func (readOnlyNode) ListAlarms() []node.Alarm                          { return nil }
