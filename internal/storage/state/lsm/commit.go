@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -16,8 +15,6 @@ const (
 	// minFileBytes is the size from which a file ends with its key space. A file that covers one
 	// space overlaps fewer others, so ascending keys skip compaction; tiny files would accumulate.
 	minFileBytes = 128 << 10
-	// maxSublevelCount bounds the uncompacted commits, and with them the cost of a read.
-	maxSublevelCount = 32
 )
 
 // Writer collects the writes of one commit, which must be in ascending order of (space, key). The
@@ -70,17 +67,6 @@ func (db *DB) ingestFiles(directoryName string, fill func(*Writer) error) error 
 		db.waitForCompaction()
 		return db.pebble.Ingest(context.Background(), writer.paths)
 	}))
-}
-
-// waitForCompaction applies backpressure, which Pebble does not do for ingestion.
-func (db *DB) waitForCompaction() {
-	for !db.hasFailed.Load() {
-		db.sublevelCount.Store(db.pebble.Metrics().Levels[0].Sublevels)
-		if db.sublevelCount.Load() < maxSublevelCount {
-			return
-		}
-		time.Sleep(10 * time.Millisecond)
-	}
 }
 
 // Set stores value under key.

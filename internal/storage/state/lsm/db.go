@@ -52,7 +52,7 @@ type DB struct {
 	isClosed      atomic.Bool
 	openIterators sync.WaitGroup
 	hasFailed     atomic.Bool
-	sublevelCount atomic.Int32 // As of the last commit.
+	overlapDepth  atomic.Int32 // As of the last commit.
 
 	commitMutex     sync.Mutex
 	height          uint64 // Of the last commit. Guarded by commitMutex.
@@ -90,7 +90,7 @@ func (db *DB) buildPebbleOptions() *pebble.Options {
 		// Level 0 is compacted after eight commits instead of two. Every node pays for each compaction,
 		// and only one pays for each read. See journal/state-indexes.md.
 		L0CompactionThreshold:      16,
-		L0StopWritesThreshold:      2 * maxSublevelCount,
+		L0StopWritesThreshold:      2 * maxOverlapDepth,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 2 },
 		MaxOpenFiles:               chooseMaxOpenFiles(),
 		DisableWAL:                 true,

@@ -8,11 +8,11 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/pacing"
 )
 
-// urgentSublevelCount is the number of uncompacted commits from which nothing pauses.
-const urgentSublevelCount = 14
+// urgentOverlapDepth is the number of uncompacted commits from which nothing pauses.
+const urgentOverlapDepth = 14
 
 func (db *DB) canPause() bool {
-	return db.options.CanPause != nil && db.options.CanPause() && db.sublevelCount.Load() < urgentSublevelCount
+	return db.options.CanPause != nil && db.options.CanPause() && db.overlapDepth.Load() < urgentOverlapDepth
 }
 
 // pacedFS paces the goroutines that write sstables, which are those of commits and compactions.
