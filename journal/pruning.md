@@ -28,8 +28,9 @@ nothing: a signer has synced the ledger, from which the state follows. A verifie
 - A join authenticated the state at the plan's base height, but not the choice of that height. A peer could pick one inside the conflict window, so that replay needed the verifier.
 - One Pebble commit per swept key space made the power loss test take 190 s.
 - A join failed if a table's version count was exactly a multiple of the segment alignment.
-- Unexplained: in the last seconds of the replacement with 20 million rows, commits stopped. The verifier then did not exit within 15 s, and the network did not
-  restart within 144 s. It used under one core, after writing 25 GB, so the VM's disk may have stalled. No logs were kept, and 4 million rows on another VM did not reproduce it.
+- Commits stopped for good at about 21 million rows, and the verifier ignored SIGTERM. We blamed the VM's disk, and reading the code found nothing. In a second run an independent
+  `fsync` stayed below 50 ms, and both party nodes slept in the index's backpressure. That waited for fewer than 32 sublevels in Pebble, which compacts by another number: the files
+  over one key. A chain of files that each overlap the next has one sublevel per file, at a depth of 2. The wait now uses the depth, and ends if no compaction runs (70d3bb2).
 
 ## Left out
 
