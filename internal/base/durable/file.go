@@ -73,19 +73,6 @@ func StreamFile(fileSystem vfs.FS, path string, writeContent func(io.Writer) err
 	return SyncDirectory(fileSystem, fileSystem.PathDir(path))
 }
 
-// CopyFile copies sourcePath to destinationPath with the guarantees of WriteFile.
-func CopyFile(fileSystem vfs.FS, sourcePath, destinationPath string) error {
-	source, err := fileSystem.Open(sourcePath)
-	if err != nil {
-		return err
-	}
-	defer source.Close()
-	return StreamFile(fileSystem, destinationPath, func(writer io.Writer) error {
-		_, err := io.Copy(writer, source)
-		return err
-	})
-}
-
 // ReadFile returns the content of the file at path. The error wraps fs.ErrNotExist if there is none.
 func ReadFile(fileSystem vfs.FS, path string) ([]byte, error) {
 	file, err := fileSystem.Open(path)

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -31,12 +32,14 @@ const (
 // in one order, and the log admits by bytes, so several at once would hold up the commits of all parties.
 type replayPacer struct {
 	inFlight *semaphore.Weighted
+	// pacedBytes is the size of the waiting and submitted bodies.
+	pacedBytes *atomic.Int64
 	// isDiskBehind describes this node, and so probably the others, which write the same data.
 	isDiskBehind func() bool
 }
 
 func newReplayPacer(isDiskBehind func() bool) replayPacer {
-	return replayPacer{semaphore.NewWeighted(int64(maxReplayTimeInFlight)), isDiskBehind}
+	return replayPacer{semaphore.NewWeighted(int64(maxReplayTimeInFlight)), new(atomic.Int64), isDiskBehind}
 }
 
 // admitBody waits until body may be submitted, in order of arrival. The caller calls release once it has the outcome.
@@ -49,12 +52,20 @@ func (pacer replayPacer) admitBody(ctx context.Context, body []byte, rowBytes in
 		return nil, err
 	}
 	replayTime += replayTimePerRowByte * time.Duration(rowBytes)
-	weight := int64(min(replayTime, maxReplayTimeInFlight))
+	weight, bodyBytes := int64(min(replayTime, maxReplayTimeInFlight)), int64(len(body))
+	if earlierBytes := pacer.pacedBytes.Add(bodyBytes) - bodyBytes; earlierBytes >= maxPendingBytes {
+		pacer.pacedBytes.Add(-bodyBytes)
+		return nil, fmt.Errorf("%w: %d bytes of large transactions are pending", txn.ErrOverloaded, earlierBytes)
+	}
 	if err := pacer.acquireWeight(ctx, weight); err != nil {
+		pacer.pacedBytes.Add(-bodyBytes)
 		return nil, fmt.Errorf("%w: earlier large transactions are in flight: %w", txn.ErrOverloaded, err)
 	}
-	// The delay lets slower nodes finish, and the transactions that queued behind this one commit.
-	return func() { time.AfterFunc(replayTime/2, func() { pacer.inFlight.Release(weight) }) }, nil
+	return func() {
+		pacer.pacedBytes.Add(-bodyBytes)
+		// The delay lets slower nodes finish, and the transactions that queued behind this one commit.
+		time.AfterFunc(replayTime/2, func() { pacer.inFlight.Release(weight) })
+	}, nil
 }
 
 func (pacer replayPacer) acquireWeight(ctx context.Context, weight int64) error {
