@@ -70,6 +70,8 @@ type Binder struct {
 	queryDepth         int
 	viewExpansionCount int
 	copiedNodeCount    int
+	// starScopes is nil except in BindStars.
+	starScopes StarScopes
 }
 
 // scope is what a query inherits from the text around it.

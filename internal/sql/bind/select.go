@@ -87,6 +87,9 @@ func (block *Block) bindSelectList(sources ast.SelectExprs) (err error) {
 	for _, source := range sources {
 		switch source := source.(type) {
 		case *ast.StarExpr:
+			if block.binder.starScopes != nil {
+				block.binder.starScopes[source] = block.visible
+			}
 			err = block.addAllColumns(source.TableName)
 		case *ast.AliasedExpr:
 			err = block.addItem(source)

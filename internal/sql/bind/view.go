@@ -40,6 +40,24 @@ func (from *fromBinder) bindView(view *catalog.View, asOf *scalar.Expr, alias st
 	return from.addComputedTable(bound, view.Database, alias), nil
 }
 
+// StarScopes has the columns that are visible to each * of a query. It omits the common table expressions that nothing refers to.
+type StarScopes map[*ast.StarExpr]namespace
+
+// BindStars binds the query of a new view, in which each * must be expanded.
+func (binder *Binder) BindStars(tree ast.SelectStatement) (StarScopes, error) {
+	binder.starScopes = StarScopes{}
+	_, err := binder.BindQuery(tree)
+	return binder.starScopes, err
+}
+
+// ListColumnNames returns the columns of qualifier.*, or of * if qualifier is empty, in the select list that contains star.
+func (scopes StarScopes) ListColumnNames(star *ast.StarExpr, qualifier ast.TableName) (names []string) {
+	for _, column := range scopes[star].listColumns(qualifier) {
+		names = append(names, column.Name)
+	}
+	return names
+}
+
 // ParseView returns the query and column names of a view. Any party can store any text as a view's definition.
 func ParseView(view *catalog.View) (*ast.ViewSpec, error) {
 	statement, err := parse.Parse(view.Definition, parse.NewOptions(view.SQLMode))

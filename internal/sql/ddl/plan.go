@@ -11,6 +11,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
+	"github.com/vinterhall/vinterdb/internal/sql/bind"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof"
@@ -30,8 +31,8 @@ type Environment struct {
 	DefaultDatabasePolicy string
 	// DefersForeignKeys is set while foreign_key_checks is 0.
 	DefersForeignKeys bool
-	// ListColumnNames binds a query and returns the names of its result columns.
-	ListColumnNames func(ast.SelectStatement) ([]string, error)
+	// BindStars binds a query in Database.
+	BindStars func(ast.SelectStatement) (bind.StarScopes, error)
 	// CheckView binds a view as a later use of it will.
 	CheckView func(*catalog.View) error
 	// EvaluateDefault returns the column's default, converted to its type.

@@ -6,6 +6,7 @@ import (
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/vinterhall/vinterdb/internal/sql/bind"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -15,12 +16,12 @@ import (
 type viewResolver struct {
 	*planner
 	qualifiesTables bool
+	starScopes      bind.StarScopes
 	// scopes holds the WITH clause, or nil, of each enclosing query.
 	scopes []*ast.With
 	// existenceTests are the queries of EXISTS, whose select lists have no effect.
 	existenceTests []ast.SelectStatement
 	isChanged      bool
-	err            error
 }
 
 // resolveViewQuery returns the query to store, which is text if nothing has to change.
@@ -31,12 +32,16 @@ func (planner *planner) resolveViewQuery(text, viewDatabase string) (string, err
 		return "", err
 	}
 	query := copied.Tree.(*ast.DDL).ViewSpec.ViewExpr
-	resolver := &viewResolver{planner: planner, qualifiesTables: table.FoldName(planner.Database) != table.FoldName(viewDatabase)}
+	starScopes, err := planner.BindStars(query)
+	if err != nil {
+		return "", err
+	}
+	resolver := &viewResolver{planner: planner, starScopes: starScopes, qualifiesTables: table.FoldName(planner.Database) != table.FoldName(viewDatabase)}
 	err = parse.Walk(&query, parse.Visitor{Enter: resolver.enterNode, Leave: resolver.leaveNode})
 	if resolver.isChanged {
 		text = ast.String(query)
 	}
-	return text, cmp.Or(err, resolver.err)
+	return text, err
 }
 
 func (resolver *viewResolver) enterNode(node ast.SQLNode) error {
@@ -50,12 +55,12 @@ func (resolver *viewResolver) enterNode(node ast.SQLNode) error {
 	case *ast.AliasedTableExpr:
 		return resolver.qualifyTable(node)
 	}
-	return resolver.err
+	return nil
 }
 
 func (resolver *viewResolver) leaveNode(node ast.SQLNode) ast.SQLNode {
-	if query, isSelect := node.(*ast.Select); isSelect && resolver.err == nil && !slices.Contains(resolver.existenceTests, ast.SelectStatement(query)) {
-		resolver.err = resolver.resolveSelectList(query)
+	if query, isSelect := node.(*ast.Select); isSelect && !slices.Contains(resolver.existenceTests, ast.SelectStatement(query)) {
+		resolver.resolveSelectList(query)
 	}
 	switch node.(type) {
 	case *ast.Select, *ast.SetOp:
@@ -89,11 +94,11 @@ func (resolver *viewResolver) qualifyTable(reference *ast.AliasedTableExpr) erro
 	return err
 }
 
-func (resolver *viewResolver) resolveSelectList(query *ast.Select) error {
+func (resolver *viewResolver) resolveSelectList(query *ast.Select) {
 	var resolved ast.SelectExprs
 	for _, element := range query.SelectExprs {
-		star, isStar := element.(*ast.StarExpr)
-		if !isStar {
+		star, _ := element.(*ast.StarExpr)
+		if _, isBoundStar := resolver.starScopes[star]; !isBoundStar {
 			resolved = append(resolved, nameExpression(element))
 			continue
 		}
@@ -102,18 +107,13 @@ func (resolver *viewResolver) resolveSelectList(query *ast.Select) error {
 			qualifiers = listed
 		}
 		for _, qualifier := range qualifiers {
-			names, err := resolver.ListColumnNames(&ast.Select{With: resolver.mergeScopes(), SelectExprs: ast.SelectExprs{&ast.StarExpr{TableName: qualifier}}, From: query.From})
-			if err != nil {
-				return err
-			}
-			for _, name := range names {
+			for _, name := range resolver.starScopes.ListColumnNames(star, qualifier) {
 				resolved = append(resolved, &ast.AliasedExpr{Expr: &ast.ColName{Qualifier: qualifier, Name: ast.NewColIdent(name)}})
 			}
 		}
 		resolver.isChanged = true
 	}
 	query.SelectExprs = resolved
-	return nil
 }
 
 // nameExpression keeps the name of a column that is named after its text, which formatting would change.

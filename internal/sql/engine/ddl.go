@@ -9,6 +9,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
+	"github.com/vinterhall/vinterdb/internal/sql/bind"
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/execute"
@@ -85,21 +86,14 @@ func (execution *execution) planDDL(statement *parse.Statement) (*ddl.Plan, erro
 		Catalog: session.transaction.Catalog(), Membership: session.engine.getMembership(), Party: session.engine.node.Party(),
 		User: session.user, Database: session.database, SQLMode: session.readVariable(variable.SQLMode).Text(),
 		DefersForeignKeys: session.postponesForeignKeys, DefaultDatabasePolicy: session.readVariable(variable.DefaultDatabasePolicy).Text(),
-		ListColumnNames: execution.listColumnNames, CheckView: execution.checkView, EvaluateDefault: execution.evaluateDefault,
+		BindStars: execution.bindStars, CheckView: execution.checkView, EvaluateDefault: execution.evaluateDefault,
 	}, statement)
 	err = cmp.Or(err, planned.RecordReads(session.transaction))
 	return planned, err
 }
 
-func (execution *execution) listColumnNames(tree ast.SelectStatement) (names []string, _ error) {
-	query, err := execution.newPlanner(execution.session.database).newBinder(nil).BindQuery(tree)
-	if err != nil {
-		return nil, err
-	}
-	for _, column := range query.Columns {
-		names = append(names, column.Name)
-	}
-	return names, nil
+func (execution *execution) bindStars(tree ast.SelectStatement) (bind.StarScopes, error) {
+	return execution.newPlanner(execution.session.database).newBinder(nil).BindStars(tree)
 }
 
 func (execution *execution) checkView(view *catalog.View) error {
