@@ -21,6 +21,10 @@ func (token token) matchesAny(texts ...string) bool { return slices.ContainsFunc
 func appendQueryEdits(edits []edit, beforePrevious, previous, current token) []edit {
 	switch {
 	case previous.kind == tokenWord && current.kind == tokenString:
+		// The grammar would read the national string N'a' as the column N with the alias a.
+		if previous.matches("n") && previous.getEnd() == current.offset && current.text[0] == '\'' && !beforePrevious.matchesAny(".", "@") {
+			return append(edits, edit{previous.offset, previous.getEnd(), " "})
+		}
 		// The grammar discards the type of a temporal literal.
 		if previous.matchesAny("date", "time", "timestamp") && !beforePrevious.matchesAny(".", "@", "default") {
 			return append(edits, edit{previous.getEnd(), previous.getEnd(), "("}, edit{current.getEnd(), current.getEnd(), ")"})

@@ -20,7 +20,8 @@ func TestQuerySyntaxThatTheGrammarLacks(t *testing.T) {
 		"((SELECT 1)) UNION ((SELECT ABS((SELECT 2))))": "(select 1) union (select ABS((select 2)))",
 		"SELECT * FROM ((SELECT 1)) d":                  "select * from (select 1) as d",
 		"WITH c AS (SELECT 1) (SELECT * FROM c)":        "with c as (select 1) select * from c",
-		"DO 1, 2":                                       "select 1, 2",
+		"SELECT N'a', n'b', n 'c', t.n'd' FROM t":       "select 'a', 'b', n as c, t.n as d from t",
+		"DO 1, 2": "select 1, 2",
 	} {
 		statement, err := Parse(text, Options{})
 		require.NoError(t, err, text)
