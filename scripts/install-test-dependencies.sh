@@ -12,6 +12,7 @@ for package in mariadb-client mariadb-server sysbench python3-pymysql libmariadb
 done
 # These are often installed without the package manager.
 command -v chromium >/dev/null || missing_packages+=(chromium)
+compgen -G '/usr/lib/postgresql/*/bin/postgres' >/dev/null || command -v postgres >/dev/null || missing_packages+=(postgresql)
 command -v javac >/dev/null || missing_packages+=(default-jdk-headless)
 command -v npm >/dev/null || missing_packages+=(nodejs npm)
 

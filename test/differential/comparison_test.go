@@ -12,7 +12,6 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	sqlserver "github.com/vinterhall/vinterdb/internal/sql"
-	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 )
 
@@ -40,8 +39,7 @@ func newComparison(t *testing.T, socket string, variants ...variant) *comparison
 		tested.db.SetMaxOpenConns(1)
 		sqltest.ExecuteAll(t, tested.db, "SET NAMES utf8mb4", "CREATE DATABASE compared POLICY (SELECT BY ALL)", "USE compared")
 	}
-	sqltest.ExecuteAll(t, connectToMySQL(t, socket, ""), "DROP DATABASE IF EXISTS compared", "CREATE DATABASE compared")
-	return &comparison{t: t, reference: connectToMySQL(t, socket, "compared"), variants: variants}
+	return &comparison{t: t, reference: createEmptyDatabase(t, socket), variants: variants}
 }
 
 func (servers *comparison) executeOnAll(statements ...string) {
@@ -53,55 +51,20 @@ func (servers *comparison) executeOnAll(statements ...string) {
 
 // outcome is what a client observes of one statement.
 type outcome struct {
-	rows         []string
-	affectedRows int64
-	errorNumber  uint16
+	rows             []string
+	affectedRows     int64
+	errorNumber      uint16
+	isConnectionLost bool
 }
 
-// refusalCodes are the errors with which MySQL refuses valid queries. The last two concern columns in HAVING.
-var refusalCodes = []sqlerror.Code{sqlerror.CodeNotSupported, sqlerror.CodeUnknownColumn, 1247}
-
-// compareStatement reports a difference as a test failure, and returns MySQL's outcome.
-func (servers *comparison) compareStatement(text string) outcome {
+// compareStatement requires MySQL's outcome from each variant.
+func (servers *comparison) compareStatement(text string) {
 	expected, expectedErr := runStatement(servers.reference, text, false)
-	if expectedErr != nil && expected.errorNumber == 0 && queryPrefix.MatchString(text) {
-		servers.t.Logf("MySQL crashed on %s", text)
-		waitUntilConnected(servers.t, servers.reference)
-		return expected
-	} else if slices.Contains(refusalCodes, sqlerror.Code(expected.errorNumber)) {
-		return expected
-	}
-	var differences string
 	for _, tested := range servers.variants {
-		actual, actualErr := runStatement(tested.db, text, tested.prepares)
-		isConnectionLost := actualErr != nil && actual.errorNumber == 0
-		if isConnectionLost || !reflect.DeepEqual(expected, actual) && !servers.hasPlanWithOutcome(text, actual) {
-			differences += fmt.Sprintf("\n%s: expected %s, actual %s", tested.name, expected.describe(actual, expectedErr), actual.describe(expected, actualErr))
+		if actual, actualErr := runStatement(tested.db, text, tested.prepares); !reflect.DeepEqual(expected, actual) {
+			servers.t.Errorf("%s: expected %s, actual %s", text, expected.describe(actual, expectedErr), actual.describe(expected, actualErr))
 		}
 	}
-	if differences != "" {
-		servers.t.Error(text + differences)
-		servers.executeOnAll("USE compared") // A connection may be new.
-	}
-	return expected
-}
-
-// hasPlanWithOutcome reports whether MySQL gives a query's outcome with other optimizations than its default ones.
-// Each of them gives wrong results for some generated queries.
-func (servers *comparison) hasPlanWithOutcome(text string, actual outcome) bool {
-	if !queryPrefix.MatchString(text) {
-		return false
-	}
-	return slices.ContainsFunc([]string{
-		"semijoin=off,materialization=off", "semijoin=off,subquery_materialization_cost_based=off", "derived_merge=off,derived_condition_pushdown=off",
-		"semijoin=off,materialization=off,derived_merge=off,derived_condition_pushdown=off,block_nested_loop=off,hash_set_operations=off",
-	}, func(switches string) bool {
-		sqltest.ExecuteAll(servers.t, servers.reference, "SET optimizer_switch = '"+switches+"'")
-		expected, err := runStatement(servers.reference, text, false)
-		waitUntilConnected(servers.t, servers.reference)
-		sqltest.ExecuteAll(servers.t, servers.reference, "SET optimizer_switch = DEFAULT")
-		return err == nil && reflect.DeepEqual(expected, actual)
-	})
 }
 
 // describe omits the rows before the first difference from other.
@@ -124,7 +87,8 @@ var queryPrefix = regexp.MustCompile(`^\(*(SELECT|WITH|SHOW) `)
 func runStatement(db *sql.DB, text string, prepares bool) (result outcome, err error) {
 	defer func() {
 		if err != nil {
-			result = outcome{errorNumber: sqlclient.GetErrorNumber(err)}
+			number := sqlclient.GetErrorNumber(err)
+			result = outcome{errorNumber: number, isConnectionLost: number == 0}
 		}
 	}()
 	query, execute := func(...any) (*sql.Rows, error) { return db.Query(text) }, func(...any) (sql.Result, error) { return db.Exec(text) }
@@ -152,6 +116,15 @@ func runStatement(db *sql.DB, text string, prepares bool) (result outcome, err e
 
 var trailingZeros = regexp.MustCompile(`^(?:-(0)\.0+|(-?\d+)(?:(\.\d*[1-9])0*|\.0+))$`)
 
+func trimTrailingZeros(value string) string {
+	if !strings.HasSuffix(value, "0") || !strings.Contains(value, ".") {
+		return value
+	}
+	return trailingZeros.ReplaceAllString(value, "$1$2$3")
+}
+
+const nullText = "NULL"
+
 // readRows ignores trailing zeros of a fraction, the sign of zero, and case: which of several
 // equal strings represents a group is unspecified. Select HEX(column) to compare exactly.
 func readRows(rows *sql.Rows, err error) (lines []string, _ error) {
@@ -161,19 +134,18 @@ func readRows(rows *sql.Rows, err error) (lines []string, _ error) {
 	defer rows.Close()
 	names, err := rows.Columns()
 	for err == nil && rows.Next() {
-		values, line := make([]any, len(names)), ""
+		values, texts := make([]any, len(names)), make([]string, len(names))
 		for index := range values {
 			values[index] = new(sql.NullString)
 		}
 		err = rows.Scan(values...)
-		for _, scanned := range values {
+		for index, scanned := range values {
+			texts[index] = nullText
 			if value := scanned.(*sql.NullString); value.Valid {
-				line += trailingZeros.ReplaceAllString(strings.ToLower(value.String), "$1$2$3") + "|"
-			} else {
-				line += "NULL|"
+				texts[index] = trimTrailingZeros(strings.ToLower(value.String))
 			}
 		}
-		lines = append(lines, line)
+		lines = append(lines, strings.Join(texts, "|"))
 	}
 	return lines, cmp.Or(err, rows.Err())
 }

@@ -1,6 +1,6 @@
 // Package differential runs generated statements on MySQL 8.4 and on VinterDB, and requires
 // the same rows, affected-row counts and error numbers. The generators avoid the
-// differences that docs/reference/sql-compatibility.md lists.
+// differences that docs/reference/sql-compatibility.md lists. A third server decides each mismatch.
 package differential
 
 import (
@@ -8,6 +8,7 @@ import (
 	"flag"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,6 +20,7 @@ var (
 	firstSeed      = flag.Uint64("first-seed", 0, "the first seed")
 	seedCount      = flag.Uint64("seeds", 4, "number of seeds; two consecutive ones cover both protocols")
 	statementCount = flag.Int("statements", 300, "number of queries, and of writes, per seed")
+	minDuration    = flag.Duration("duration", 0, "continue the queries, and the writes, with further seeds for this long")
 )
 
 func TestSameResultsAsMySQL(t *testing.T) {
@@ -26,23 +28,25 @@ func TestSameResultsAsMySQL(t *testing.T) {
 	t.Run("functions", func(t *testing.T) { compareFunctions(t, socket) })
 	t.Run("assignments", func(t *testing.T) { compareAssignments(t, socket) })
 	t.Run("metadata", func(t *testing.T) { compareMetadata(t, socket) })
-	t.Run("queries", func(t *testing.T) { compareSeeds(t, socket, compareQueries) })
-	t.Run("writes", func(t *testing.T) { compareSeeds(t, socket, compareWrites) })
+	t.Run("queries", func(t *testing.T) { compareSeeds(t, socket, startPostgreSQL(t), compareQueries) })
+	t.Run("writes", func(t *testing.T) { compareSeeds(t, socket, startMariaDB(t), compareWrites) })
 }
 
-// compareSeeds calls compare, which counts the statements that returned or changed rows, for each seed.
-func compareSeeds(t *testing.T, socket string, compare func(t *testing.T, socket string, seed uint64) int) {
-	effectiveCount := 0
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { effectiveCount += compare(t, socket, seed) })
+// compareSeeds calls compare for each seed, and logs the number of statements with each verdict.
+func compareSeeds(t *testing.T, socket string, breakTie tieBreaker, compare func(*testing.T, string, uint64, *generatedRun)) {
+	run := &generatedRun{breakTie: breakTie, verdictCounts: map[verdict]int{}}
+	start, seed := time.Now(), *firstSeed
+	for ; seed < *firstSeed+*seedCount || time.Since(start) < *minDuration; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { compare(t, socket, seed, run) })
 	}
-	totalCount := int(*seedCount) * *statementCount
-	require.Greater(t, effectiveCount, totalCount/4, "many statements must return or change rows")
+	t.Logf("seeds %d to %d: %d statements, %d with rows or changes: %v", *firstSeed, seed-1, run.totalCount, run.effectiveCount, run.verdictCounts)
+	require.Greater(t, run.effectiveCount, run.totalCount/4, "many statements must return or change rows")
+	require.Greater(t, run.verdictCounts[verdictEqual], run.totalCount*9/10, "MySQL must decide most statements")
 }
 
 // compareQueries runs each query with indexes, without them, and without the optimizer. MySQL has no indexes,
 // because it rounds a constant to the type of one.
-func compareQueries(t *testing.T, socket string, seed uint64) (nonEmptyCount int) {
+func compareQueries(t *testing.T, socket string, seed uint64, run *generatedRun) {
 	prepares := seed%2 == 1
 	servers := newComparison(t, socket, variant{name: "with indexes", prepares: prepares},
 		variant{name: "without indexes", prepares: !prepares}, variant{name: "unoptimized", disablesOptimizer: true})
@@ -57,27 +61,24 @@ func compareQueries(t *testing.T, socket string, seed uint64) (nonEmptyCount int
 		if isOrdered {
 			text += orderedSuffix
 		}
-		if len(servers.compareStatement(text).rows) > 0 {
-			nonEmptyCount++
-		}
+		run.judgeStatement(servers, schema, text)
 	}
-	return nonEmptyCount
 }
 
-func compareWrites(t *testing.T, socket string, seed uint64) (changeCount int) {
+// compareWrites ends at the first mismatch, after which the servers have different rows.
+func compareWrites(t *testing.T, socket string, seed uint64, run *generatedRun) {
 	servers := newComparison(t, socket, variant{name: "optimized", prepares: seed%2 == 1}, variant{name: "unoptimized", disablesOptimizer: true})
 	generator := newGenerator(seed)
-	servers.executeOnAll(generator.GenerateSchema(true)...)
+	history := generator.GenerateSchema(true)
+	servers.executeOnAll(history...)
 	defer servers.executeOnAll("ROLLBACK")
 	for range *statementCount {
 		text := generator.GenerateWrite()
-		if servers.compareStatement(text).affectedRows > 0 {
-			changeCount++
+		if run.judgeStatement(servers, history, text) != verdictEqual {
+			return
 		}
-		servers.compareStatement(querygen.FormatContentQuery())
-		require.False(t, t.Failed(), "the servers diverged at or before: %s", text)
+		history = append(history, text)
 	}
-	return changeCount
 }
 
 func newGenerator(seed uint64) *querygen.Generator {

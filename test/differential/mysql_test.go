@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"os/user"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -15,17 +16,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 )
 
-var referenceSettings = []string{
-	"--character-set-server=utf8mb4", "--collation-server=utf8mb4_0900_ai_ci", "--default-time-zone=+00:00",
+// commonSettings apply to MySQL and MariaDB.
+var commonSettings = []string{
+	"--skip-networking", "--character-set-server=utf8mb4", "--default-time-zone=+00:00",
 	"--sql-mode=STRICT_TRANS_TABLES,NO_ZERO_IN_DATE,NO_ZERO_DATE,ERROR_FOR_DIVISION_BY_ZERO",
-	"--skip-log-bin", "--performance-schema=OFF", "--innodb-flush-log-at-trx-commit=0", "--innodb-redo-log-capacity=8M",
+	"--skip-log-bin", "--performance-schema=OFF", "--innodb-flush-log-at-trx-commit=0",
 	"--innodb-file-per-table=OFF", "--innodb-doublewrite=OFF",
 }
 
-// startMySQL runs a private server on a Unix socket until the test ends. It restarts the server, because some
-// generated queries crash it.
 func startMySQL(t *testing.T) (socket string) {
 	if cache, err := os.UserCacheDir(); err == nil { // where scripts/install-test-dependencies.sh installs it
 		t.Setenv("PATH", filepath.Join(cache, "vinterdb/mysql/bin")+":"+os.Getenv("PATH"))
@@ -35,12 +36,34 @@ func startMySQL(t *testing.T) (socket string) {
 		err = fmt.Errorf("the server is %s", version)
 	}
 	clustertest.RequireDependency(t, "MySQL 8.4", err)
+	return startServer(t, "mysqld", "mysqld", "--initialize-insecure",
+		"--collation-server=utf8mb4_0900_ai_ci", "--innodb-redo-log-capacity=8M", "--mysqlx=OFF")
+}
+
+// startMariaDB returns the tie-breaker for writes, whose syntax PostgreSQL lacks.
+func startMariaDB(t *testing.T) tieBreaker {
+	t.Setenv("PATH", os.Getenv("PATH")+":/usr/sbin")
+	_, err := exec.LookPath("mariadbd")
+	clustertest.RequireDependency(t, "MariaDB", err)
+	socket := startServer(t, "mariadbd", "mariadb-install-db", "--auth-root-authentication-method=normal")
+	return func(t *testing.T, history []string, text string) (outcome, error) {
+		db := createEmptyDatabase(t, socket)
+		for _, earlier := range history {
+			_, _ = db.Exec(earlier) // Some generated writes are invalid.
+		}
+		return observeStatement(db, text, false)
+	}
+}
+
+// startServer runs a private server on a Unix socket until the test ends. It restarts the server, because some
+// generated queries crash it.
+func startServer(t *testing.T, program, installer, installerOption string, settings ...string) (socket string) {
 	directory := t.TempDir()
 	current, err := user.Current()
 	require.NoError(t, err)
 	// A starting server deletes the temporary tables that it finds in its tmpdir.
-	options := append([]string{"--no-defaults", "--datadir=" + directory, "--user=" + current.Username, "--tmpdir=" + t.TempDir()}, referenceSettings...)
-	output, err := exec.Command("mysqld", append(options, "--initialize-insecure")...).CombinedOutput()
+	options := slices.Concat([]string{"--no-defaults", "--datadir=" + directory, "--user=" + current.Username, "--tmpdir=" + t.TempDir()}, commonSettings, settings)
+	output, err := exec.Command(installer, append(options, installerOption)...).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 
 	socket = filepath.Join(directory, "socket")
@@ -48,11 +71,16 @@ func startMySQL(t *testing.T) (socket string) {
 	supervisor.Go(func() {
 		for t.Context().Err() == nil {
 			// waitUntilConnected reports a server that cannot start.
-			_ = exec.CommandContext(t.Context(), "mysqld", append(options, "--skip-networking", "--mysqlx=OFF", "--socket="+socket)...).Run()
+			_ = exec.CommandContext(t.Context(), program, append(options, "--socket="+socket)...).Run()
 		}
 	})
 	t.Cleanup(supervisor.Wait)
 	return socket
+}
+
+func createEmptyDatabase(t *testing.T, socket string) *sql.DB {
+	sqltest.ExecuteAll(t, connectToMySQL(t, socket, ""), "DROP DATABASE IF EXISTS compared", "CREATE DATABASE compared")
+	return connectToMySQL(t, socket, "compared")
 }
 
 // connectToMySQL returns a pool of one connection.

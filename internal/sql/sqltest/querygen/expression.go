@@ -32,7 +32,7 @@ func (generator *Generator) generateValue(names scope, kind valueKind) string {
 	case roll < 91:
 		return fmt.Sprintf("CASE WHEN %s THEN %s END", generator.generateCondition(names), generator.generateValue(names, kind))
 	case roll < 94 && kind == kindInteger:
-		return "(" + generator.generateCondition(names) + ")"
+		return "(" + generator.generateCondition(names) + ") /* integer */" // The comment marks a cast that other dialects need.
 	case generator.budget > 0:
 		return "(" + generator.generateScalarQuery(generator.listOuterOperands(names), kind) + ")"
 	default:
