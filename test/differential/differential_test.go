@@ -7,6 +7,7 @@ import (
 	"database/sql"
 	"flag"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -52,9 +53,10 @@ func compareQueries(t *testing.T, socket string, seed uint64, run *generatedRun)
 		variant{name: "without indexes", prepares: !prepares}, variant{name: "unoptimized", disablesOptimizer: true})
 	generator := newGenerator(seed)
 	schema := generator.GenerateSchema(false)
+	createSchemaOrSkip(t, servers.reference, schema)
 	sqltest.ExecuteAll(t, servers.variants[0].db, newGenerator(seed).GenerateSchema(true)...)
-	for _, db := range []*sql.DB{servers.reference, servers.variants[1].db, servers.variants[2].db} {
-		sqltest.ExecuteAll(t, db, schema...)
+	for _, tested := range servers.variants[1:] {
+		sqltest.ExecuteAll(t, tested.db, schema...)
 	}
 	for range *statementCount {
 		text, isOrdered := generator.GenerateQuery()
@@ -70,7 +72,10 @@ func compareWrites(t *testing.T, socket string, seed uint64, run *generatedRun) 
 	servers := newComparison(t, socket, variant{name: "optimized", prepares: seed%2 == 1}, variant{name: "unoptimized", disablesOptimizer: true})
 	generator := newGenerator(seed)
 	history := generator.GenerateSchema(true)
-	servers.executeOnAll(history...)
+	createSchemaOrSkip(t, servers.reference, history)
+	for _, tested := range servers.variants {
+		sqltest.ExecuteAll(t, tested.db, history...)
+	}
 	defer servers.executeOnAll("ROLLBACK")
 	for range *statementCount {
 		text := generator.GenerateWrite()
@@ -78,6 +83,17 @@ func compareWrites(t *testing.T, socket string, seed uint64, run *generatedRun) 
 			return
 		}
 		history = append(history, text)
+	}
+}
+
+// createSchemaOrSkip skips the seed if MySQL refuses a generated view, as it does for some valid columns in HAVING.
+func createSchemaOrSkip(t *testing.T, reference *sql.DB, schema []string) {
+	for _, text := range schema {
+		_, err := reference.Exec(text)
+		if err != nil && strings.HasPrefix(text, "CREATE VIEW") {
+			t.Skipf("MySQL refuses %s: %v", text, err)
+		}
+		require.NoError(t, err, text)
 	}
 }
 

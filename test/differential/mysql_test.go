@@ -49,11 +49,14 @@ func startMariaDB(t *testing.T) tieBreaker {
 	return func(t *testing.T, history []string, text string) (outcome, error) {
 		db := createEmptyDatabase(t, socket)
 		for _, earlier := range history {
-			_, _ = db.Exec(earlier) // Some generated writes are invalid.
+			_, _ = db.Exec(replaceNegations(earlier)) // Some generated writes are invalid.
 		}
-		return observeStatement(db, text, false)
+		return observeStatement(db, replaceNegations(text), false)
 	}
 }
+
+// replaceNegations writes NOT (p) as 0 = (p). Both MariaDB and MySQL lose one negation of NOT NOT (a <> ANY (query)).
+func replaceNegations(text string) string { return strings.ReplaceAll(text, "(NOT (", "(0 = (") }
 
 // startServer runs a private server on a Unix socket until the test ends. It restarts the server, because some
 // generated queries crash it.
