@@ -7,7 +7,6 @@ import (
 	"net"
 	"runtime/debug"
 	"sync/atomic"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -150,12 +149,6 @@ func (socket *Socket) waitForEvent() {
 		<-socket.wake
 	}
 	socket.consumeEvent()
-}
-
-// transferBytes skips the scheduler's bookkeeping for system calls, because the socket never blocks.
-func (socket *Socket) transferBytes(call uintptr, buffer []byte) (int, unix.Errno) {
-	size, _, errno := unix.RawSyscall6(call, uintptr(socket.descriptor), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), unix.MSG_NOSIGNAL, 0, 0)
-	return int(size), errno
 }
 
 // Read implements io.Reader.
