@@ -104,3 +104,18 @@ The emulated run had missed two defects, because its subscribers never lag and n
 
 In the fault run, all clients of the lost replica node moved to one sibling, which had a backlog for 13 s while the other had none. That was the generator's rule, not the Go client's; it now spreads them.
 One verifier, on a VM with 1.2 to 1.5 of its 4 cores stolen, replayed at two thirds of the rate in both runs.
+
+## The second full cluster
+
+At 1dcc1b5. [Performance](../docs/reference/performance.md#forty-parties) has the method and the later runs.
+
+The first run, 180 s at 50,000 tx/s, had a p50 of 115, a p99 of 10,224 and 75,307 timeouts. The log's VMs had 0.4 to 1.3 cores stolen, and a raw TCP round trip between them took 6 to 16 at the median and 62 to 85 at the p99.
+A replica VM of the busiest party had one core stolen. We replaced that VM and one log VM, and changed no code. The next run had a p50 of 66 and a p99 of 410.
+
+So the result depends on the slowest of 165 machines, and screening idle VMs does not find it. Two causes are ours:
+
+- **Clients stay on an overloaded node.** In the fault run, one node of the busiest party had a backlog for 120 s, with 0.7 cores stolen, while its sibling's VM used under two cores.
+  A node refuses new connections when its replay is late, but nothing moves established ones.
+- **The busiest party has little headroom.** Its nodes replay 50,000 tx/s and each serve 4,200 writes and as many reads. With constraints their VMs used over four cores, generator included.
+
+Next: close some idle connections of a node whose siblings have spare capacity, and repeat on dedicated machines.

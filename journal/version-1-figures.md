@@ -314,3 +314,67 @@ With several faults at once, on any nodes, the longest times were 2.9 s and 5.4 
 
 The [ordering simulation](../docs/internals/testing.md#ordering-simulation) passes seeds 1 to 10,000, with 274,399 stops, 47,129 restored disks, 33,461
 partitions, 4,058 replaced log nodes and 1,325,039 transactions.
+
+## Forty parties
+
+These figures are from the earlier b23fcd2, whose nodes used more CPU per transaction, and whose default `submissions_per_second` was 6,000. New networks get 12,000.
+
+### One VM for each of 165 nodes
+
+Five log nodes run on 8 cores each, in one site. Each of 40 parties has a verifier on a 4-core VM, and three replica nodes pinned to 4 cores of 6-core VMs.
+The other two cores run that node's [`bench --worker`](../docs/reference/benchmark.md#load-from-several-machines). Thirteen parties each are 20, 30 and 40 ms from the log, and the busiest is at 30 ms.
+No delay is added between parties. `trade` runs on shared tables with 10,000 TLS connections and 200,000 or 500,000 loaded rows, for 7 or 8 s per rate.
+
+The VMs share their hosts with other tenants and differ in speed by up to a factor of two. Of 186 started, the 20 with the most steal time in their groups were left unused.
+Traffic between VMs passes through tunnels that use their cores.
+
+| `submissions_per_second` | Offered tx/s | Committed | p50 ms | p99 ms | p99.9 ms | Lag p99 ms | CPU µs per transaction: log | replica | verifier |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 6,000 | 1,000 | 996 | 54 | 83 | 124 | 453 | 387 | 344 | 338 |
+| | 10,000 | 9,918 | 66 | 102 | 127 | 389 | 60 | 76 | 65 |
+| | 25,000 | 24,849 | 76 | 135 | 248 | 725 | 29 | 41 | 36 |
+| | 40,000 | 39,651 | 85 | 1,229 | 7,209 | 942 | 21 | 33 | 29 |
+| | 50,000 | 49,093 | 94 | 6,816 | 10,027 | 1,679 | 19 | 30 | 27 |
+| 12,000 | 25,000 | 24,987 | 71 | 116 | 139 | 383 | 29 | 48 | 43 |
+| | 50,000 | 49,604 | 84 | 171 | 209 | 416 | 19 | 32 | 28 |
+
+**The network carries 50,000 tx/s, but its p99 exceeds 100 ms from 10,000 tx/s.** Aborts stay under 0.2%. At 50,000 tx/s the leader uses 1.4 cores and sends 0.7 Gbit/s,
+and each follower 0.35 Gbit/s. The p99 values above a second come from one party, whose relaying VM had about 3 cores of steal time. In a later run with a budget of 6,000,
+the eight seconds before its first fault had a p99 of 109 to 181 ms each. So the table overstates what the larger budget gains, which should be at most 10 ms.
+
+| Stage, for the parties at 40 ms, budget 6,000: mean / p99 ms | 10,000 tx/s | 50,000 tx/s |
+|---|---|---|
+| A submission's oldest transaction waits for the node's share of the budget | 5 / 22 | 17 / 24 |
+| Network, batch gap, log, and relay to the siblings | 59 / 89 | 72 / 128 |
+| For comparison, a raw TCP round trip to the leader's VM (median / p99) | 40 / 47 | 41 / 48 |
+| Replay | 3 / 15 | 8 / 32 |
+| Wait for the siblings | 5 / 22 | 8 / 38 |
+
+The stages come from `vinterdb_commit_stage_seconds`, whose buckets are 41% wide. One run of 52 s at 50,000 tx/s had three faults. It lost nothing: all 2,746,500 receipts matched the ledger.
+Another 1,802 transactions timed out, and 699 had an unknown outcome.
+
+| Fault | Longest time without a commit at one generator | Recovery |
+|---|---|---|
+| The log leader loses power | 0.9 s at the median generator, 1.7 s at the worst | The backlog was gone after 6 s |
+| The busiest party's relaying node loses power, and restarts after 5 s | 1.4 s at its siblings; 2.05 s for its own clients, which ran on another VM | It opened its stores in 7 s and caught up in 8 s more. **That party's backlog remained after 31 s**: its worst latency had fallen from 10 to 5 s |
+| A party is cut off for 6 s | 10.6 s at that party | Its nodes were current 7 s after the partition ended, and its backlog was gone after 14 s |
+
+### 165 processes on one VM
+
+`GOMAXPROCS=2 vinterdb dev --parties 40 --log-nodes 5 --cache-mib 32` fills the 32-core VM at about 1,000 tx/s, because it replays everything 160 times. That is what the latencies show,
+on an instance with 9% steal time. Shortly before this commit, four runs of the first row on faster instances had a p99 of 408 to 1,155 ms.
+At a05a6a1 it was 1,081 ms, with 14% steal time.
+
+| `vinterdb bench` | tx/s | p99 ms | Lag p99 ms | Aborts |
+|---|--:|--:|--:|---|
+| `--rate 1000 --rows 2000 --connections 10000` | 1,110 | 2,687 | 1,294 | 0.3% |
+| `--workload hot-prices --rate 300 --connections 1200` | 578 | 2,851 | 590 | 2.0% of FOR UPDATE transactions; each party committed 35 to 164 of them |
+| `--workload hot-prices --prices 1 --locking-clients 0 --rate 500` | 504 | 218 | 463 | None, with all parties writing one row |
+
+| Mean per node: 3 parties / 40 parties | Log node | Replica node | Verifier |
+|---|---|---|---|
+| CPU µs per transaction at 1,000 tx/s | 697 / 131 | 564 / 126 | 448 / 153 |
+| Idle, percent of a core | 1.0 / 4.1 | 1.6 / 1.4 | 1.2 / 0.9 |
+| Idle, bytes sent per second, gossip included | 3,354 / 26,158 | 2,075 / 2,184 | 1,124 / 2,700 |
+
+A transaction costs less with 40 parties because batches are larger.
