@@ -67,6 +67,8 @@ func (graph *joinGraph) listEqualityClasses() (classes []*equalityClass) {
 	for index, condition := range graph.conditions {
 		if condition.Op != scalar.OpEqual || condition.relations == 0 || !isMember(condition.Args[0]) || !isMember(condition.Args[1]) {
 			continue
+		} else if scalar.Equal(condition.Args[0], condition.Args[1]) {
+			continue // a = a relates no two members, so it must not replace the class's other equalities.
 		}
 		merged := &equalityClass{members: slices.Clone(condition.Args), comparator: condition.Comparator(), conditions: []int{index}}
 		var others []*equalityClass
