@@ -7,6 +7,7 @@ import (
 	"database/sql"
 	"flag"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -20,8 +21,9 @@ import (
 var (
 	firstSeed      = flag.Uint64("first-seed", 0, "the first seed")
 	seedCount      = flag.Uint64("seeds", 4, "number of seeds; two consecutive ones cover both protocols")
-	statementCount = flag.Int("statements", 300, "number of queries, and of writes, per seed")
-	minDuration    = flag.Duration("duration", 0, "continue the queries, and the writes, with further seeds for this long")
+	statementCount = flag.Int("statements", 300, "number of statements per generator and seed")
+	minDuration    = flag.Duration("duration", 0, "continue each generator with further seeds for this long")
+	usesAllForms   = flag.Bool("all-forms", false, "also generate the forms that MySQL often gets wrong or crashes on, which is slower")
 )
 
 func TestSameResultsAsMySQL(t *testing.T) {
@@ -30,6 +32,7 @@ func TestSameResultsAsMySQL(t *testing.T) {
 	t.Run("assignments", func(t *testing.T) { compareAssignments(t, socket) })
 	t.Run("metadata", func(t *testing.T) { compareMetadata(t, socket) })
 	t.Run("queries", func(t *testing.T) { compareSeeds(t, socket, startPostgreSQL(t), compareQueries) })
+	t.Run("equalities", func(t *testing.T) { compareSeeds(t, socket, startPostgreSQL(t), compareEqualities) })
 	t.Run("writes", func(t *testing.T) { compareSeeds(t, socket, startMariaDB(t), compareWrites) })
 }
 
@@ -71,19 +74,31 @@ func compareQueries(t *testing.T, socket string, seed uint64, run *generatedRun)
 func compareWrites(t *testing.T, socket string, seed uint64, run *generatedRun) {
 	servers := newComparison(t, socket, variant{name: "optimized", prepares: seed%2 == 1}, variant{name: "unoptimized", disablesOptimizer: true})
 	generator := newGenerator(seed)
-	history := generator.GenerateSchema(true)
-	createSchemaOrSkip(t, servers.reference, history)
+	schema := generator.GenerateSchema(true)
+	createSchemaOrSkip(t, servers.reference, schema)
 	for _, tested := range servers.variants {
-		sqltest.ExecuteAll(t, tested.db, history...)
+		sqltest.ExecuteAll(t, tested.db, schema...)
 	}
 	defer servers.executeOnAll("ROLLBACK")
+	setup := schema
 	for range *statementCount {
-		text := generator.GenerateWrite()
-		if run.judgeStatement(servers, history, text) != verdictEqual {
+		expected, result := run.judgeStatement(servers, setup, generator.GenerateWrite())
+		if result != verdictEqual {
 			return
 		}
-		history = append(history, text)
+		setup = slices.Concat(schema, formatContentStatements(expected.rows))
 	}
+}
+
+// formatContentStatements returns the writes after which querygen's content query returns rows.
+func formatContentStatements(rows []string) []string {
+	statements := []string{"DELETE FROM t0", "DELETE FROM t1", "DELETE FROM t2", "DELETE FROM t3"}
+	for _, row := range rows {
+		values := strings.Split(row, "|")
+		statements = append(statements, "INSERT INTO t"+values[0]+" VALUES ("+strings.Join(values[1:5], ", ")+
+			", UNHEX(NULLIF('"+values[5]+"', 'NULL')), NULLIF('"+values[6]+"', 'NULL'))")
+	}
+	return statements
 }
 
 // createSchemaOrSkip skips the seed if MySQL refuses a generated view, as it does for some valid columns in HAVING.
@@ -99,6 +114,6 @@ func createSchemaOrSkip(t *testing.T, reference *sql.DB, schema []string) {
 
 func newGenerator(seed uint64) *querygen.Generator {
 	generator := querygen.New(seed)
-	generator.AvoidsMySQLDefects = true
+	generator.AvoidsMySQLDefects = !*usesAllForms
 	return generator
 }

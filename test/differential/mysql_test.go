@@ -46,10 +46,12 @@ func startMariaDB(t *testing.T) tieBreaker {
 	_, err := exec.LookPath("mariadbd")
 	clustertest.RequireDependency(t, "MariaDB", err)
 	socket := startServer(t, "mariadbd", "mariadb-install-db", "--auth-root-authentication-method=normal")
-	return func(t *testing.T, history []string, text string) (outcome, error) {
+	return func(t *testing.T, setup []string, text string) (outcome, error) {
 		db := createEmptyDatabase(t, socket)
-		for _, earlier := range history {
-			_, _ = db.Exec(replaceNegations(earlier)) // Some generated writes are invalid.
+		for _, statement := range setup {
+			if !strings.HasPrefix(statement, "CREATE VIEW") { // Writes read no view, and MariaDB lacks LATERAL.
+				sqltest.ExecuteAll(t, db, statement)
+			}
 		}
 		return observeStatement(db, replaceNegations(text), false)
 	}

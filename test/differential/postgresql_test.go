@@ -50,8 +50,8 @@ func startPostgreSQL(t *testing.T) tieBreaker {
 		return err == nil
 	}, time.Minute, 50*time.Millisecond)
 
-	return func(_ *testing.T, history []string, text string) (outcome, error) {
-		rows, err := queryPostgreSQL(directory, "BEGIN;"+translateToPostgreSQL(strings.Join(history, ";")+";"+text))
+	return func(_ *testing.T, setup []string, text string) (outcome, error) {
+		rows, err := queryPostgreSQL(directory, "BEGIN;"+translateToPostgreSQL(strings.Join(setup, ";")+";"+text))
 		if !strings.HasSuffix(text, orderedSuffix) {
 			slices.Sort(rows)
 		}
@@ -96,6 +96,7 @@ var (
 		{regexp.MustCompile(`interval (\d+)`), "interval '$1'"},
 		// MySQL has no grand total for an empty input.
 		{regexp.MustCompile(`group by ([\w.]+(?:, [\w.]+)*) with rollup`), "group by rollup ($1) having count(*) > 0"},
+		{regexp.MustCompile(`(having count\(\*\) > 0) having`), "$1 and"},
 	}
 )
 

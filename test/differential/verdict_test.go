@@ -10,8 +10,8 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest/querygen"
 )
 
-// tieBreaker returns the outcome of text on a third server, after the statements of history in an empty database.
-type tieBreaker func(t *testing.T, history []string, text string) (outcome, error)
+// tieBreaker returns the outcome of text on a third server, after the statements of setup in an empty database.
+type tieBreaker func(t *testing.T, setup []string, text string) (outcome, error)
 
 type verdict string
 
@@ -34,8 +34,8 @@ type generatedRun struct {
 	totalCount, effectiveCount int
 }
 
-// judgeStatement runs text on all servers, whose state is the result of history.
-func (run *generatedRun) judgeStatement(servers *comparison, history []string, text string) verdict {
+// judgeStatement runs text on all servers, whose state is the result of setup. The outcome is MySQL's.
+func (run *generatedRun) judgeStatement(servers *comparison, setup []string, text string) (outcome, verdict) {
 	expected, expectedErr := observeStatement(servers.reference, text, false)
 	if expected.isConnectionLost {
 		waitUntilConnected(servers.t, servers.reference)
@@ -53,7 +53,7 @@ func (run *generatedRun) judgeStatement(servers *comparison, history []string, t
 	}
 	if actual.isConnectionLost || !reflect.DeepEqual(expected, actual) {
 		addDifference("MySQL", expected, expectedErr)
-		third, thirdErr := run.breakTie(servers.t, history, text)
+		third, thirdErr := run.breakTie(servers.t, setup, text)
 		switch {
 		case result == verdictMismatch || actual.isConnectionLost || (thirdErr == nil) != (actualErr == nil) || !reflect.DeepEqual(third, actual):
 			result = verdictMismatch
@@ -70,7 +70,7 @@ func (run *generatedRun) judgeStatement(servers *comparison, history []string, t
 	} else if result != verdictEqual {
 		servers.t.Logf("%s: %s%s", result, text, report)
 	}
-	return result
+	return expected, result
 }
 
 func (run *generatedRun) countStatement(text string, expected outcome, result verdict) {
