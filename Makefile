@@ -33,7 +33,7 @@ test-race: export CGO_ENABLED = 1
 test-race: export GORACE = halt_on_error=1
 test-race:
 	go test $(GO_FLAGS) -race -timeout 30m $(RACE_PACKAGES:%=./internal/%/...)
-	go test $(GO_FLAGS) -race -timeout 30m -count 1 ./test/mainjob
+	go test $(GO_FLAGS) -race -timeout 30m -count 1 -parallel 1 ./test/mainjob
 
 lint: bin/golangci-lint
 	go vet $(GO_FLAGS) ./...
