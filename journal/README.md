@@ -60,6 +60,7 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | | [sql-sessions](sql-sessions.md) | Removing go-mysql-server; the plan cache; deferred writes and their thresholds |
 | | [query-engine](query-engine.md) | Binding by slot, one join operator, plans without statistics; MySQL as an oracle |
 | | [expressions](expressions.md) | One evaluator for queries and replay; where MySQL surprised us |
+| | [differential-testing](differential-testing.md) | A third server decides mismatches with MySQL; the join condition that the optimizer lost |
 | | [named-locks](named-locks.md) | `GET_LOCK` across the nodes of a party |
 | | [scans](scans.md) | Aggregates, sorting, prefetching, parallel scans and large updates |
 | | [client](client.md) | The Go package, and what real drivers found |

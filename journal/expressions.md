@@ -29,7 +29,7 @@ The first sweep compared 34,812 results with MySQL 8.4. 226 differed, 76 of them
 - The JSON value `false` is true in `WHERE` and false in `IF`.
 
 MySQL is not a perfect oracle. Generated queries crash it, and each of its subquery strategies gives wrong results for some. So the differential test restarts it,
-and reports a query only if VinterDB's result differs from MySQL's under five optimizer settings. Turning its optimizations off for good was worse:
+and at first reported a query only if VinterDB's result differed from MySQL's under five optimizer settings. Turning its optimizations off for good was worse:
 without `derived_merge`, `IN` on a view often lost the subquery's condition.
 
 About one generated statement in 2,000 still differed at first. Where a reduced case or an equivalent statement could be run, MySQL contradicted itself: an `UPDATE`
@@ -37,7 +37,7 @@ changed other rows than a `SELECT` with the same `WHERE` returned, and `MAX` ove
 
 A last run used the new seeds 100 to 179, with 300 queries and up to 300 writes each. Seven seeds had differing queries, and four a differing write. In five of the seven,
 the tables or MySQL's own results for the parts confirm VinterDB's answer, and one was an internal error of MySQL. The other five have the form of a reduced MySQL defect,
-a correlated `NOT IN` on a derived table that loses its condition, but were not reduced themselves. A million statements have not been run.
+a correlated `NOT IN` on a derived table that loses its condition, but were not reduced themselves. A [third server](differential-testing.md) now decides such cases.
 
 ## Speed
 
