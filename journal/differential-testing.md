@@ -29,3 +29,19 @@ real join condition was lost: a three-table join returned 8 rows instead of 2. T
 
 The general generator needed about 200,000 queries to reach this, and an earlier run of that size had missed it. A generator of equality chains alone
 finds it in each of its four default seeds, after 167 queries in total. A small generator for each optimizer rule is likely to find more than a longer run.
+
+## The long run
+
+3,738 new seeds gave 1,116,138 compared statements, of which 605,546 returned or changed rows. [testing.md](../docs/internals/testing.md) has the counts by verdict.
+The test and the engine were fixed during the run: roughly the first 400,000 statements ran before the optimizer's fix. Three seeds compared nothing, because MySQL
+refused a generated view. MySQL lost the connection on 24 statements.
+
+| Seed | Statement | Verdict |
+|---|---|---|
+| 304025 | Join with `x.a = x.id` | **Ours**, see above. The seed now passes |
+| 400056 | `UPDATE` with a double negation | MySQL's and MariaDB's. The seed now passes |
+| 404019 | `UPDATE` that MySQL refuses with 1054 | MySQL's. It passes since MariaDB starts from MySQL's rows |
+| 502016 | `DELETE` with a correlated `IN` | MySQL's: it deleted a row with `amount = -1.5` under `2.5 = amount`. In a second run it gave our result |
+| 707010, 809022, 907034 (`-all-forms`) | Several windows over duplicate rows | Unspecified. Each window's values equal MySQL's, but which duplicate gets which value differs. The generator still produces this form |
+
+The 37 queries that reproduce the previous release's wrong answers also ran on a two-party network, and printed the same output as MySQL.
