@@ -8,6 +8,7 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 |---|---|---|
 | Whole system | [baseline](baseline.md) | The first working version and its cost |
 | | [version-1-figures](version-1-figures.md) | All figures of the last release of format version 1 |
+| | [release-comparison](release-comparison.md) | What became slower than that release, and runs beside MariaDB and MySQL |
 | | [end-to-end-throughput](end-to-end-throughput.md) | What limits one party's throughput |
 | | [consortium-scale](consortium-scale.md) | Running forty parties |
 | | [commit-path](commit-path.md) | Early batches, two streams and slow siblings at forty parties |

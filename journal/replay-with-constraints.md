@@ -42,7 +42,7 @@ the first 19 bytes of an expiring key are constant, and the overlay's nodes embe
 | | 90270d6, beside a loading network | 70, 50; 70, 48; 38, 54 | 111, 24.0; 106, 21.4; 77, 22.1 | 62-117% |
 
 B is no fair comparison. In two simultaneous runs on the 8-core VM, plain replay took 18 µs with both builds, but reached 187,000 tx/s with b84de30 and 158,000 with 864d5a6.
-Those builds also differ in other changes to replay. Early lookups may cost the plain schema throughput; we have not found out.
+Those builds also differ in other changes to replay. [Later runs](release-comparison.md) confirm a loss of 13% against f674e1a, but not that early lookups cause it.
 
 ## `tpcc`
 
