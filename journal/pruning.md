@@ -36,3 +36,8 @@ nothing: a signer has synced the ledger, from which the state follows. A verifie
 
 - A verifier that signs before it has all history. It still copies every version first.
 - Pruning inside the conflict window. Replay reads those versions after a restart.
+
+## Replacement at 30 million rows
+
+At 251c29d, loading passed the 21 million rows at which nodes had hung before 70d3bb2. The new node installed 30 million rows in 43.8 s, the same 0.7 million per second as for 20 million (28 s).
+A run with 50 million needs about 50 GB, which that VM lacked. The serving node committed only 29,000 tx/s, also after the transfer had ended; we have not profiled that.
