@@ -194,3 +194,7 @@ changed sources forever. The test of that exit had been replaced by one of the r
 No default network had three replica nodes per party, so the rule that skips one sibling never ran under faults. The activation scenario now has three.
 A holder of a named lock is rarely paused for its whole lease there. In a separate run, a sibling took the lock 15.0 s after SIGKILL and 15.8 s after SIGSTOP,
 and the resumed holder got error 3058 for COMMIT, an autocommit write and `ALTER TABLE`.
+
+## The last run of this release
+
+At cea4b5b, after the last code change, `go test ./test/fault -v -seed 9 -activation-faults 19` injected 42 faults and checked 45,717 transactions without a violation.
