@@ -43,7 +43,7 @@ func (budget Budget) ConfigureHeap(cacheMiB int) error {
 	if budget > 0 && os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(heapGrowthPercent)
 	}
-	return adviseHugePages(max(2<<30, 3*cacheMiB<<20))
+	return prepareHeapGrowth(max(2<<30, 3*cacheMiB<<20))
 }
 
 // limitHeap makes the garbage collector keep the process within three quarters of the budget, unless

@@ -32,7 +32,7 @@ func readMappingFlags(t *testing.T, address uintptr) []string {
 
 // This fails if a Go release starts to remap freed heap addresses.
 func TestLaterAllocationsKeepTheHugePageAdvice(t *testing.T) {
-	err := adviseHugePages(512 << 20)
+	_, err := adviseHugePages(512 << 20)
 	if errors.Is(err, unix.EINVAL) {
 		t.Skip("the kernel has no transparent huge pages")
 	}
@@ -47,13 +47,13 @@ func TestAdviceTouchesNoMemory(t *testing.T) {
 	var before, after unix.Rusage
 	require.NoError(t, unix.Getrusage(unix.RUSAGE_SELF, &before))
 	for range 2 {
-		_ = adviseHugePages(size) // The kernel may have no huge pages.
+		_, _ = adviseHugePages(size) // The kernel may have no huge pages.
 	}
 	require.NoError(t, unix.Getrusage(unix.RUSAGE_SELF, &after))
 	require.Less(t, int(after.Maxrss-before.Maxrss)<<10, size/4)
 }
 
 func TestRefusedMappingIsAnError(t *testing.T) {
-	err := adviseHugePages(1 << 60)
+	_, err := adviseHugePages(1 << 60)
 	require.ErrorIs(t, err, unix.ENOMEM)
 }

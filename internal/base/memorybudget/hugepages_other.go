@@ -2,6 +2,6 @@
 
 package memorybudget
 
-// adviseHugePages does nothing without Linux, and with the race detector, which would write shadow
+// prepareHeapGrowth does nothing without Linux, and with the race detector, which would write shadow
 // memory for the whole allocation.
-func adviseHugePages(int) error { return nil }
+func prepareHeapGrowth(int) error { return nil }
