@@ -97,11 +97,6 @@ func (subscriber *Subscriber) ingestGroup(batches []*proof.Batch, commit []byte)
 	if refused := batches[store.Height()-height:]; errors.Is(err, proof.ErrInvalid) && len(refused) > 0 {
 		subscriber.reportEvidence(proveBrokenChain(store, refused, coverHashes, history.ProveCheckpoint(checkpoint)))
 	}
-	if onAppended := subscriber.config.OnAppended; onAppended != nil && err == nil {
-		for _, batch := range batches {
-			onAppended(batch)
-		}
-	}
 	subscriber.config.Trace.Observe(committrace.Receive, time.Since(start))
 	subscriber.freshness.matchPending()
 	return err

@@ -40,9 +40,8 @@ type SubscriberConfig struct {
 	// IsOverloaded may be nil. While it returns true, Server forwards no heartbeats, so the siblings select
 	// another source.
 	IsOverloaded func() bool
-	// OnEarlyBatch, if not nil, receives batches that no checkpoint may ever cover, and OnAppended those that
-	// have entered the ledger. Neither may block. OnEarlyBatch is called concurrently.
-	OnEarlyBatch, OnAppended func(*proof.Batch)
+	// OnEarlyBatch, if not nil, receives batches that no checkpoint may ever cover. It must not block, and is called concurrently.
+	OnEarlyBatch func(*proof.Batch)
 }
 
 // Subscriber keeps a party node's ledger current. It appends only batches that it has verified to be

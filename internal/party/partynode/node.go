@@ -38,8 +38,6 @@ type Options struct {
 	DiscardAbove func(height proof.Height) error
 	// FindMaxTransferHeight, if set, limits the heights that the node copies instead of replaying.
 	FindMaxTransferHeight func(ctx context.Context, runtime *node.Runtime, store *ledger.Store) (proof.Height, error)
-	// OnAppended is relay.SubscriberConfig.OnAppended.
-	OnAppended func(*proof.Batch)
 	// IsStarved, if set, reports that the process gets too little CPU time to relay the ledger.
 	IsStarved func() bool
 }
@@ -93,7 +91,7 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Node, e
 	runtime.SetTokenAuthenticator(partyNode.Tokens.Authenticate)
 	partyNode.Subscriber = relay.NewSubscriber(relay.SubscriberConfig{
 		Endpoint: runtime.Endpoint, Store: store, Server: server, Self: runtime.Self, Logger: runtime.Logger, Trace: runtime.CommitTrace,
-		OnEvidence: partyNode.ForkDetector.ReportEvidence, IsOverloaded: partyNode.isOverloaded, OnEarlyBatch: partyNode.prepareEarly, OnAppended: options.OnAppended,
+		OnEvidence: partyNode.ForkDetector.ReportEvidence, IsOverloaded: partyNode.isOverloaded, OnEarlyBatch: partyNode.prepareEarly,
 	})
 	governance.RegisterHTTP(runtime, store)
 	statesync.Serve(runtime.Endpoint, partyNode.State)

@@ -159,14 +159,13 @@ func (r *replica) isCaughtUp() bool {
 // answered, or true if the node is stale. It waits only while the node lags; see package sibling.
 func (r *replica) BeginRead(ctx context.Context) (isStale bool) {
 	readStart := time.Now()
-	acknowledgedHeight := r.siblings.GetAcknowledgedHeight()
 	canStopWaiting := func() bool {
 		current := r.applied.Load()
 		isStale = r.isStale(current)
 		if isStale {
 			return true
 		}
-		return current.height >= acknowledgedHeight && r.hasConfirmation(current, current.mark, readStart) && r.hasReport(current, readStart)
+		return r.hasConfirmation(current, current.mark, readStart) && r.hasReport(current, readStart)
 	}
 	isDecided := canStopWaiting()
 	if isDecided {

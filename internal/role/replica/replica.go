@@ -69,10 +69,7 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	}
 	r := &replica{runtime: runtime}
 	r.pacer = newReplayPacer(func() bool { return r.Store().IsSyncLate() })
-	r.partyNode, err = partynode.Open(ctx, runtime, partynode.Options{
-		OnAppended: func(batch *proof.Batch) { r.siblings.ObserveAppended(batch) },
-		IsStarved:  func() bool { return r.siblings.IsStarved() },
-	})
+	r.partyNode, err = partynode.Open(ctx, runtime, partynode.Options{IsStarved: func() bool { return r.siblings.IsStarved() }})
 	if err != nil {
 		return err
 	}

@@ -3,7 +3,7 @@
 //
 // A node answers a commit at height h once, for each sibling, one of these holds:
 //
-//  1. The sibling has acknowledged h. It has then applied h, or makes new reads wait until it has.
+//  1. The sibling has acknowledged h, which it does once it has applied h.
 //  2. MaxCommitDelay has passed since this node applied h.
 //  3. The ledger marks the sibling as detached, and MaxCommitDelay has passed since this node applied the mark.
 //  4. The sibling has marked itself as stopped.

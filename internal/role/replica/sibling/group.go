@@ -21,9 +21,6 @@ const (
 	// next commit there will be slow and mark it again, so it waits for disconnectedAttachInterval.
 	attachInterval             = 2 * time.Second
 	disconnectedAttachInterval = 30 * time.Second
-	// maxUnappliedAcknowledgements bounds the batches for whose replay a read may have to wait. A node that
-	// is further behind acknowledges late, and so gets detached.
-	maxUnappliedAcknowledgements = 4
 )
 
 // Config connects a Group to its replica node.
@@ -44,10 +41,9 @@ type Group struct {
 	changed      notify.Signal
 	batchApplied notify.Signal
 	isStarved    atomic.Bool
-	// acknowledgedHeight is at least appliedHeight. Like reports, it is written under mutex.
-	acknowledgedHeight atomic.Uint64
-	reports            atomic.Pointer[reportList]
-	reportAdded        notify.Signal
+	// reports is written under mutex.
+	reports     atomic.Pointer[reportList]
+	reportAdded notify.Signal
 	// reportRequestOffset is the time from startTime to the read that last requested reports.
 	reportRequestOffset atomic.Int64
 	startTime           time.Time
@@ -113,29 +109,6 @@ func (group *Group) ObserveApplied(batch *proof.Batch) {
 	defer group.mutex.Unlock()
 	group.batchApplied.Broadcast()
 	group.appliedHeight = batch.Header.Height
-	if group.appliedHeight > group.GetAcknowledgedHeight() {
-		group.acknowledgeBatch(batch)
-	}
-}
-
-// ObserveAppended acknowledges a checkpointed batch before its replay, so the acknowledgement travels while
-// the origin replays.
-func (group *Group) ObserveAppended(batch *proof.Batch) {
-	group.mutex.Lock()
-	defer group.mutex.Unlock()
-	height := batch.Header.Height
-	if height == group.GetAcknowledgedHeight()+1 && height <= group.appliedHeight+maxUnappliedAcknowledgements {
-		group.acknowledgeBatch(batch)
-	}
-}
-
-// GetAcknowledgedHeight returns the height that an unlabeled read which begins now must see. It takes no lock.
-func (group *Group) GetAcknowledgedHeight() proof.Height {
-	return proof.Height(group.acknowledgedHeight.Load())
-}
-
-func (group *Group) acknowledgeBatch(batch *proof.Batch) {
-	group.acknowledgedHeight.Store(uint64(batch.Header.Height))
 	for index := range batch.Submissions {
 		submission := &batch.Submissions[index]
 		if origin := group.links[submission.Node]; origin != nil && len(submission.Transactions) > 0 {

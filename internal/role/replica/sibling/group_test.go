@@ -9,25 +9,13 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-func TestArrivalIsAcknowledgedOnlyWhileReplayKeepsUp(t *testing.T) {
-	const origin, appliedHeight = 1, 4
-	acknowledgements := make(chan struct{}, 100)
+func TestBatchIsAcknowledgedOnlyToItsOrigins(t *testing.T) {
+	const origin, idleSibling = 1, 2
 	group := newUnconnectedGroup(Config{})
-	group.links[origin] = &link{acknowledgementDue: acknowledgements}
-	newBatch := func(height proof.Height) *proof.Batch {
-		return &proof.Batch{Header: proof.Header{Height: height}, Submissions: []proof.Submission{{Node: origin, Transactions: make([]proof.Transaction, 1)}}}
-	}
-	group.ObserveApplied(&proof.Batch{Header: proof.Header{Height: appliedHeight}})
-	for offset := range proof.Height(2 * maxUnappliedAcknowledgements) {
-		group.ObserveAppended(newBatch(appliedHeight + 1 + offset))
-	}
-	require.Len(t, acknowledgements, maxUnappliedAcknowledgements)
-	require.EqualValues(t, appliedHeight+maxUnappliedAcknowledgements, group.GetAcknowledgedHeight())
-
-	for offset := range proof.Height(2 * maxUnappliedAcknowledgements) {
-		group.ObserveApplied(newBatch(appliedHeight + 1 + offset))
-	}
-	require.Len(t, acknowledgements, 2*maxUnappliedAcknowledgements)
+	group.links[origin], group.links[idleSibling] = newLink(proof.Node{}), newLink(proof.Node{})
+	group.ObserveApplied(&proof.Batch{Submissions: []proof.Submission{{Node: origin, Transactions: make([]proof.Transaction, 1)}, {Node: idleSibling}}})
+	require.Len(t, group.links[origin].acknowledgementDue, 1)
+	require.Empty(t, group.links[idleSibling].acknowledgementDue)
 }
 
 func TestOnlyPersistentTimerDelayIsStarvation(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 
 const serviceName = "sibling/1"
 
-// Every frame holds the sender's acknowledged height. The last three need transport.RevisionEarlyBatches.
+// Every frame holds the sender's applied height. The last three need transport.RevisionEarlyBatches.
 const (
 	frameAcknowledgement byte = iota
 	// frameRequest is also an acknowledgement. The listener answers it with frameReport or frameRefusal.
@@ -123,7 +123,10 @@ func (group *Group) serveSibling(_ context.Context, conn *transport.Conn) error 
 }
 
 func (group *Group) sendHeight(conn *transport.Conn, kind byte) error {
-	return conn.Send(kind, canon.AppendUvarint(nil, group.GetAcknowledgedHeight()))
+	group.mutex.Lock()
+	height := group.appliedHeight
+	group.mutex.Unlock()
+	return conn.Send(kind, canon.AppendUvarint(nil, height))
 }
 
 // receiveHeight records the next frame as an acknowledgement.
