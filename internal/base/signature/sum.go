@@ -20,9 +20,17 @@ type termList [termCount]term
 // projectivePoint is the point (x/z, y/z). The addition formula is complete, so z is never 0.
 type projectivePoint struct{ x, y, z field.Element }
 
+// prefetchDistance additions take about as long as a cache miss.
+const prefetchDistance = 6
+
+func (terms *termList) prefetchFirstTerms() {
+	for _, first := range terms[:prefetchDistance] {
+		cpucache.PrefetchValue(first.point)
+	}
+}
+
 // takeTerm returns a term, and starts loading a later one into the CPU cache.
 func (terms *termList) takeTerm(index int) term {
-	const prefetchDistance = 4
 	cpucache.PrefetchValue(terms[min(index+prefetchDistance, termCount-1)].point)
 	return terms[index]
 }
@@ -32,31 +40,43 @@ func decodeElement(element *field.Element, encoded *[32]byte) *field.Element {
 	return element
 }
 
-// computeSum uses the addition formula and the variable names of RFC 8032, section 5.1.4, with Z2 = 1.
-func (terms *termList) computeSum() projectivePoint {
-	var x, y, z, t, a, b, c, d, e, f, g, h, factor field.Element
-	y.One()
-	z.One()
-	for index := range terms {
-		added := terms.takeTerm(index)
-		difference, sum := &f, &g
-		if added.signBit == 1 {
-			difference, sum = sum, difference
-		}
-		a.Multiply(a.Subtract(&y, &x), decodeElement(&factor, &added.point.yPlusMinusX[1-added.signBit]))
-		b.Multiply(b.Add(&y, &x), decodeElement(&factor, &added.point.yPlusMinusX[added.signBit]))
-		c.Multiply(&t, decodeElement(&factor, &added.point.xy2d))
-		d.Add(&z, &z)
-		e.Subtract(&b, &a)
-		difference.Subtract(&d, &c)
-		sum.Add(&d, &c)
-		h.Add(&b, &a)
-		x.Multiply(&e, &f)
-		y.Multiply(&g, &h)
-		t.Multiply(&e, &h)
-		z.Multiply(&f, &g)
+// extendedPoint also has t = xy/z.
+type extendedPoint struct {
+	projectivePoint
+	t field.Element
+}
+
+// addTerm uses the addition formula and the variable names of RFC 8032, section 5.1.4, with Z2 = 1.
+func (point *extendedPoint) addTerm(added term) {
+	var a, b, c, d, e, f, g, h, factor field.Element
+	difference, sum := &f, &g
+	if added.signBit == 1 {
+		difference, sum = sum, difference
 	}
-	return projectivePoint{x, y, z}
+	a.Multiply(a.Subtract(&point.y, &point.x), decodeElement(&factor, &added.point.yPlusMinusX[1-added.signBit]))
+	b.Multiply(b.Add(&point.y, &point.x), decodeElement(&factor, &added.point.yPlusMinusX[added.signBit]))
+	c.Multiply(&point.t, decodeElement(&factor, &added.point.xy2d))
+	d.Add(&point.z, &point.z)
+	e.Subtract(&b, &a)
+	difference.Subtract(&d, &c)
+	sum.Add(&d, &c)
+	h.Add(&b, &a)
+	point.x.Multiply(&e, &f)
+	point.y.Multiply(&g, &h)
+	point.t.Multiply(&e, &h)
+	point.z.Multiply(&f, &g)
+}
+
+func computePortableSums(lists []termList, sums []projectivePoint) {
+	for listIndex := range lists {
+		var sum extendedPoint
+		sum.y.One()
+		sum.z.One()
+		for index := range termCount {
+			sum.addTerm(lists[listIndex].takeTerm(index))
+		}
+		sums[listIndex] = sum.projectivePoint
+	}
 }
 
 // divideByZ divides x and y of each point by its z, with one field inversion for all (Montgomery's method).

@@ -63,11 +63,11 @@ func convertToAffine(points []edwards25519.Point) []affinePoint {
 
 // appendTerms appends a point for each window. Their sum is [scalar]P. scalar is reduced and little-endian.
 func (table *pointTable) appendTerms(terms []term, scalar [32]byte) []term {
-	var padded [33]byte
+	var padded [35]byte
 	copy(padded[:], scalar[:])
 	windowLength, carry := 1<<(table.windowBits-1), 0
 	for bit, start := 0, 0; start < len(table.points); bit, start = bit+table.windowBits, start+windowLength {
-		digit := int(binary.LittleEndian.Uint16(padded[bit/8:])>>(bit%8))&(2*windowLength-1) + carry
+		digit := int(binary.LittleEndian.Uint32(padded[bit/8:])>>(bit%8))&(2*windowLength-1) + carry
 		// A digit above windowLength becomes a negative one and a carry.
 		carry = 0
 		if digit > windowLength {

@@ -10,12 +10,13 @@ import (
 var hasVectorInstructions = cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512DQ
 
 const (
-	limbBits = 51
-	limbMask = 1<<limbBits - 1
+	laneCount = 8
+	limbBits  = 51
+	limbMask  = 1<<limbBits - 1
 )
 
 // vectorElement holds one field element in each lane, by limb and then by lane.
-type vectorElement [5][GroupLength]uint64
+type vectorElement [5][laneCount]uint64
 
 //go:noescape
 func addVectors(result, left, right *vectorElement)
@@ -47,7 +48,7 @@ func (vector *vectorElement) getLane(lane int) (element field.Element) {
 	return element
 }
 
-// computeVectorSums is termList.computeSum for up to GroupLength lists at once.
+// computeVectorSums is computePortableSums for up to laneCount lists at once.
 func computeVectorSums(lists []termList, sums []projectivePoint) {
 	var x, y, z, t, a, b, c, d, e, f, g, h, yPlusX, yMinusX, xy2d vectorElement
 	for lane := range lists {

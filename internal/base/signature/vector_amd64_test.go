@@ -16,7 +16,7 @@ func TestVectorArithmeticAtItsLimbBounds(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	drawVector := func(bound uint64) (vector vectorElement) {
 		for index := range vector {
-			for lane := range GroupLength {
+			for lane := range laneCount {
 				choices := []uint64{bound - 1, 0, limbMask, limbMask - 18, limbMask + 1, random.Uint64N(bound), random.Uint64N(bound), random.Uint64N(bound)}
 				vector[index][lane] = choices[random.IntN(lane+1)]
 			}
@@ -35,7 +35,7 @@ func TestVectorArithmeticAtItsLimbBounds(t *testing.T) {
 		for range 2000 {
 			left, right, actual := drawVector(operation.inputBound), drawVector(operation.inputBound), vectorElement{}
 			operation.computeVector(&actual, &left, &right)
-			for lane := range GroupLength {
+			for lane := range laneCount {
 				expected := operation.computeElement(new(field.Element), new(left.getLane(lane)), new(right.getLane(lane)))
 				require.Equal(t, 1, expected.Equal(new(actual.getLane(lane))), "%s: lane=%d", name, lane)
 				require.Less(t, max(actual[0][lane], actual[1][lane], actual[2][lane], actual[3][lane], actual[4][lane]), uint64(resultBound), name)

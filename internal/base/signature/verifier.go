@@ -5,7 +5,7 @@
 // With tables for the key and the base point, verification needs no point doubling. It evaluates the same
 // cofactorless equation as crypto/ed25519 and accepts exactly the same signatures, even for keys of small
 // or mixed order, so a node's result never depends on which tables it has. Batch verification lacks that
-// property; a group of signatures here shares only an inversion and, with AVX-512 IFMA, vector instructions.
+// property; a group of signatures here shares only an inversion.
 // Nothing here is constant-time, because nothing is secret.
 package signature
 
@@ -22,11 +22,11 @@ import (
 )
 
 const (
-	// GroupLength signatures fill the lanes of a vector.
-	GroupLength = 8
-	// The table of a key takes 129 KiB, and that of the base point 384 KiB.
-	keyWindowBits  = 6
-	baseWindowBits = 8
+	// GroupLength signatures share an inversion, which costs as much as one of them.
+	GroupLength = 16
+	// The table of a key takes 222 KiB, and that of the base point 2.3 MiB.
+	keyWindowBits  = 7
+	baseWindowBits = 11
 	// tableThreshold is the number of valid signatures after which a key gets a table. They cost about as
 	// much as building one.
 	tableThreshold = 16
@@ -124,24 +124,19 @@ func (group *checkGroup) addCheck(check *proof.SignatureCheck, negatedKey *point
 	}
 	terms := getBaseTable().appendTerms(group.terms[group.checkCount][:0], [32]byte(check.Signature[32:]))
 	negatedKey.appendTerms(terms, [32]byte(challenge.Bytes()))
+	group.terms[group.checkCount].prefetchFirstTerms()
 	group.checks[group.checkCount] = check
 	group.checkCount++
 }
 
 // finishChecks sets the verdicts and empties the group.
 func (group *checkGroup) finishChecks() {
-	var buffer [GroupLength]projectivePoint
-	lists, sums := group.terms[:group.checkCount], buffer[:group.checkCount]
-	switch {
-	case len(lists) == 0:
+	if group.checkCount == 0 {
 		return
-	case len(lists) > 1 && hasVectorInstructions:
-		computeVectorSums(lists, sums)
-	default:
-		for index := range lists {
-			sums[index] = lists[index].computeSum()
-		}
 	}
+	var buffer [GroupLength]projectivePoint
+	sums := buffer[:group.checkCount]
+	computeSums(group.terms[:group.checkCount], sums)
 	divideByZ(sums)
 	for index, check := range group.checks[:group.checkCount] {
 		check.IsValid = encodePoint(&sums[index]) == [32]byte(check.Signature[:32])

@@ -60,13 +60,12 @@ func TestTermsSumToScalarMultiple(t *testing.T) {
 		table := newPointTable(point, windowBits)
 		for _, scalar := range scalars {
 			expected := [32]byte(new(edwards25519.Point).ScalarMult(scalar, point).Bytes())
-			lists := []termList{termList(slices.Repeat([]term{{point: &identityPoint}}, termCount))}
-			table.appendTerms(lists[0][:0], [32]byte(scalar.Bytes()))
-			sums := []projectivePoint{lists[0].computeSum()}
-			if hasVectorInstructions {
-				sums = append(sums, projectivePoint{})
-				computeVectorSums(lists, sums[1:])
-			}
+			terms := termList(slices.Repeat([]term{{point: &identityPoint}}, termCount))
+			table.appendTerms(terms[:0], [32]byte(scalar.Bytes()))
+			// Nine lists fill the lanes of a vector, and leave one for the scalar code.
+			lists, sums := slices.Repeat([]termList{terms}, 9), make([]projectivePoint, 10)
+			computePortableSums(lists[:1], sums)
+			computeSums(lists, sums[1:])
 			divideByZ(sums)
 			for _, actual := range sums {
 				require.Equal(t, expected, encodePoint(&actual))
@@ -219,7 +218,7 @@ func BenchmarkVerify(b *testing.B) {
 			verifier.VerifySignature(keys[i], messages[i], signatures[i])
 		}
 	})
-	b.Run("group of 8", func(b *testing.B) {
+	b.Run(fmt.Sprint("group of ", GroupLength), func(b *testing.B) {
 		checks := make([]proof.SignatureCheck, sampleCount)
 		for i := range checks {
 			checks[i] = proof.SignatureCheck{Key: keys[i], Message: messages[i], Signature: signatures[i]}

@@ -1,0 +1,51 @@
+package signature
+
+import (
+	"filippo.io/edwards25519/field"
+	"golang.org/x/sys/cpu"
+)
+
+var hasCarryInstructions = cpu.X86.HasADX && cpu.X86.HasBMI2
+
+// packedElement is a little-endian field element that is not reduced, and uses all its bits.
+type packedElement [32]byte
+
+// packedPoint is a point in extended coordinates.
+type packedPoint struct{ x, y, z, t packedElement }
+
+// addAffinePoint adds point to sum, or subtracts it if signBit is 1. It requires hasCarryInstructions.
+//
+//go:noescape
+func addAffinePoint(sum *packedPoint, point *affinePoint, signBit int)
+
+func (packed *packedElement) unpack() (element field.Element) {
+	// Decoding ignores the highest bit, and 2^255 is 19.
+	var highestBit field.Element
+	element.Add(decodeElement(&element, (*[32]byte)(packed)), decodeElement(&highestBit, &[32]byte{19 * (packed[31] >> 7)}))
+	return element
+}
+
+// computeSums sets each sum to that of its list, with the fastest instructions that the CPU has.
+func computeSums(lists []termList, sums []projectivePoint) {
+	for hasVectorInstructions && len(lists) >= laneCount/2 {
+		count := min(len(lists), laneCount)
+		computeVectorSums(lists[:count], sums)
+		lists, sums = lists[count:], sums[count:]
+	}
+	if !hasCarryInstructions {
+		computePortableSums(lists, sums)
+		return
+	}
+	for index := range lists {
+		sums[index] = lists[index].computePackedSum()
+	}
+}
+
+func (terms *termList) computePackedSum() projectivePoint {
+	sum := packedPoint{y: packedElement{1}, z: packedElement{1}}
+	for index := range terms {
+		added := terms.takeTerm(index)
+		addAffinePoint(&sum, added.point, added.signBit)
+	}
+	return projectivePoint{sum.x.unpack(), sum.y.unpack(), sum.z.unpack()}
+}
