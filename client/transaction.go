@@ -28,7 +28,7 @@ func (c *Client) RunTransaction(ctx context.Context, run func(*Transaction) erro
 
 // RunTransactionWithKey is RunTransaction with an idempotency key, such as an order number, which
 // commits at most once per party, also across restarts of the application. If the key has
-// already committed, the result is that transaction's. An empty key is replaced by a random one.
+// already committed, the result is that transaction's. An empty key is replaced by a generated one.
 func (c *Client) RunTransactionWithKey(ctx context.Context, key string, run func(*Transaction) error) (Result, error) {
 	return c.commitOnce(ctx, key, func(conn session) (Result, error) {
 		if err := conn.runStatements(ctx, run); err != nil {

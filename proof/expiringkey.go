@@ -2,6 +2,8 @@ package proof
 
 import (
 	"bytes"
+	"encoding/base32"
+	"encoding/binary"
 	"strconv"
 	"time"
 )
@@ -10,17 +12,27 @@ import (
 // version 2, replay accepts it from the day before to the day after that one, and then forgets it.
 const expiringKeyPrefix = "vinterdb-day:"
 
+const dayMicroseconds = Timestamp(24 * time.Hour / time.Microsecond)
+
 // Day counts UTC days from 1970-01-01.
 type Day uint32
 
 // Day returns the day of the timestamp.
 func (timestamp Timestamp) Day() Day {
-	return Day(timestamp / Timestamp(24*time.Hour/time.Microsecond))
+	return Day(timestamp / dayMicroseconds)
 }
 
 // FormatExpiringKey returns an idempotency key that is valid for at least 24 hours from now.
 func FormatExpiringKey(now Timestamp, uniqueSuffix string) string {
 	return expiringKeyPrefix + strconv.FormatUint(uint64(now.Day()), 10) + ":" + uniqueSuffix
+}
+
+// GenerateExpiringKey returns an expiring key whose suffix is the time of day, in steps of 4 ms, and 70 bits of entropy.
+// The keys of all parties then ascend together, which makes them cheaper to look up and index than random ones.
+func GenerateExpiringKey(now Timestamp, entropy [12]byte) string {
+	const stepMicroseconds, timeBits, suffixLength = 4000, 25, 19
+	binary.BigEndian.PutUint32(entropy[:], uint32(now%dayMicroseconds/stepMicroseconds)<<(32-timeBits)|binary.BigEndian.Uint32(entropy[:])>>timeBits)
+	return FormatExpiringKey(now, base32.HexEncoding.EncodeToString(entropy[:])[:suffixLength])
 }
 
 // ParseExpiringKey returns the day of an expiring idempotency key.

@@ -71,7 +71,9 @@ func (b *Benchmark) generateIdempotencyKey() string {
 	if !b.options.UseConstraints || !b.target.isVinterDB {
 		return ""
 	}
-	return proof.FormatExpiringKey(proof.NewTimestamp(time.Now()), rand.Text())
+	var entropy [12]byte
+	rand.Read(entropy[:])
+	return proof.GenerateExpiringKey(proof.NewTimestamp(time.Now()), entropy)
 }
 
 // sendIdempotencyKey precedes every attempt with a text statement of its own, as the Go client does.

@@ -1,8 +1,10 @@
 package tradeledger
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/vinterhall/vinterdb/internal/format/expr"
 	"github.com/vinterhall/vinterdb/proof"
@@ -90,5 +92,9 @@ func (generator *Generator) drawIdempotencyKey() []byte {
 	if !generator.hasConstraints {
 		return nil
 	}
-	return []byte(proof.FormatExpiringKey(generator.now, fmt.Sprintf("%016X%010X", generator.random.Uint64(), generator.random.Uint64()>>24)))
+	// A client generates its key before the first statement, on a clock with some error.
+	const maxKeyAge = 200 * time.Millisecond
+	var entropy [12]byte
+	binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(entropy[:0], generator.random.Uint64()), generator.random.Uint32())
+	return []byte(proof.GenerateExpiringKey(generator.now.Add(-time.Duration(generator.random.Int64N(int64(maxKeyAge)))), entropy))
 }

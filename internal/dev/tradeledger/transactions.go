@@ -95,7 +95,7 @@ func (generator *Generator) buildTrade() {
 		}
 	case permille < 370:
 		if ask, isCurrent := generator.readRow(Asks, openAsk, true); isCurrent {
-			generator.addRead(rowID{Offers, 2 * generator.random.Int64N(tradesPerBatch)})
+			generator.addRead(rowID{Offers, 2 * generator.random.Int64N(tradesPerBatch)}, 0)
 			generator.updateColumn(ask, "status", table.NewString("contracted"), noStage)
 			generator.recordWrite(generator.insertNewRow(Contracts, ask.key), signedContract)
 		}
@@ -150,7 +150,11 @@ func (generator *Generator) readRow(id table.ID, waiting stage, leavesStage bool
 			row = writes[index].rowReference
 		}
 	}
-	generator.addRead(row.rowID)
+	var hint txbody.Hint
+	if generator.hasConstraints { // An origin sends hints with the reads of parent tables.
+		hint = txbody.NewHint(row.version)
+	}
+	generator.addRead(row.rowID, hint)
 	if generator.recentWrites[row.rowID] != 0 {
 		generator.AbortCount++
 		return row, false
@@ -171,9 +175,9 @@ func (generator *Generator) encodeKey(row rowID) []byte {
 	return generator.getTable(row.table).schema.AppendPrimaryKey(nil, []table.Value{table.NewInt(row.key)})
 }
 
-func (generator *Generator) addRead(row rowID) {
+func (generator *Generator) addRead(row rowID, hint txbody.Hint) {
 	access, columnCount := generator.getAccess(row.table), len(generator.getTable(row.table).schema.Columns)
-	access.Reads = append(access.Reads, txbody.Read{Key: generator.encodeKey(row), Columns: 1<<columnCount - 1})
+	access.Reads = append(access.Reads, txbody.Read{Key: generator.encodeKey(row), Columns: 1<<columnCount - 1, Hint: hint})
 }
 
 // addWrite returns the version that write creates. Consecutive writes of one key share a version.

@@ -9,12 +9,19 @@ import (
 // columns of IdempotencyKeys, and stores only their suffixes. Nothing reads it once they have expired, so a node can discard it whole.
 const FirstKeyBucketID table.ID = 1 << 40
 
+// keyBucket is ordered by suffix and then by party, so that generated keys are inserted near its end.
+var keyBucket = func() *table.Schema {
+	schema := IdempotencyKeys.Clone()
+	schema.PrimaryKey = []table.ColumnID{IdempotencyKeys.PrimaryKey[1], IdempotencyKeys.PrimaryKey[0]}
+	return finalizeSystemTable(schema)
+}()
+
 // GetKeyBucketID returns the ID of the table with the expiring idempotency keys of day.
 func GetKeyBucketID(day proof.Day) table.ID { return FirstKeyBucketID + table.ID(day) }
 
 // NewKeyBucketSchema returns the schema of the key bucket with the given ID.
 func NewKeyBucketSchema(id table.ID) *table.Schema {
-	schema := *IdempotencyKeys
+	schema := *keyBucket
 	schema.ID = id
 	return &schema
 }

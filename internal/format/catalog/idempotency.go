@@ -1,17 +1,14 @@
 package catalog
 
 import (
+	"slices"
+
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // numberBytes is the usual size of a key or row of IdempotencyKeys without its text.
 const numberBytes = 18
-
-// EncodeIdempotencyKey returns the primary key of a row of IdempotencyKeys.
-func EncodeIdempotencyKey(party proof.PartyID, key []byte) []byte {
-	return IdempotencyKeys.AppendPrimaryKey(make([]byte, 0, len(key)+numberBytes), []table.Value{newNumber(party), table.NewBytes(key)})
-}
 
 // IdempotencyRecord is the state of an idempotency key. Aborted transactions leave no trace in it.
 type IdempotencyRecord struct {
@@ -34,10 +31,13 @@ type IdempotencyKey struct {
 
 // NewIdempotencyKey takes key as a permanent one unless canExpire is set. The result aliases key.
 func NewIdempotencyKey(party proof.PartyID, key []byte, canExpire bool) IdempotencyKey {
-	result := IdempotencyKey{PermanentRowKey: EncodeIdempotencyKey(party, key), party: party, storedText: key}
+	values := []table.Value{newNumber(party), table.NewBytes(key)}
+	buffer := IdempotencyKeys.AppendPrimaryKey(make([]byte, 0, 2*len(key)+numberBytes), values)
+	result := IdempotencyKey{PermanentRowKey: slices.Clip(buffer), party: party, storedText: key}
 	if day, isExpiring := proof.ParseExpiringKey(key); isExpiring && canExpire {
 		result.Day, result.storedText = day, proof.GetExpiringKeySuffix(key)
-		result.BucketRowKey = EncodeIdempotencyKey(party, result.storedText)
+		values[1] = table.NewBytes(result.storedText)
+		result.BucketRowKey = keyBucket.AppendPrimaryKey(buffer[len(buffer):], values)
 	}
 	return result
 }

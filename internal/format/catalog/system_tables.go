@@ -95,6 +95,10 @@ func defineTable(id table.ID, name string, keyColumnCount int, columns ...table.
 			schema.PrimaryKey = append(schema.PrimaryKey, columnID)
 		}
 	}
+	return finalizeSystemTable(schema)
+}
+
+func finalizeSystemTable(schema *table.Schema) *table.Schema {
 	if err := schema.Finalize(); err != nil {
 		panic(err)
 	}

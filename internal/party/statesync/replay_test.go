@@ -151,7 +151,7 @@ func TestJoinOmitsExpiredIdempotencyKeys(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, index >= len(firstKeys)-2, isFound, key)
 	}
-	firstDay, _ := proof.ParseExpiringKey([]byte(firstKeys[0]))
-	row, _ := snapshot.GetData(catalog.GetKeyBucketID(firstDay), catalog.EncodeIdempotencyKey(1, proof.GetExpiringKeySuffix([]byte(firstKeys[0]))))
+	expired := catalog.NewIdempotencyKey(1, []byte(firstKeys[0]), true)
+	row, _ := snapshot.GetData(catalog.GetKeyBucketID(expired.Day), expired.BucketRowKey)
 	require.Nil(t, row)
 }
