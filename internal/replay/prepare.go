@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/signature"
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
@@ -22,6 +23,7 @@ type Prepared struct {
 	prefetcher     *state.Prefetcher
 	// decoders own the lists in the bodies.
 	decoders []*bodyDecoder
+	duration time.Duration
 }
 
 // bodyDecoder holds the reusable memory of one goroutine that prepares submissions.
@@ -58,6 +60,7 @@ func (replayer *Replayer) Prepare(batch *proof.Batch, membership *proof.Membersh
 }
 
 func (replayer *Replayer) prepareBatch(batch *proof.Batch, membership *proof.Membership, workerCount int) *Prepared {
+	startTime := time.Now()
 	prepared := &Prepared{Batch: batch, membership: membership, submissions: make([]preparedSubmission, len(batch.Submissions))}
 	prepared.assumedCatalog = replayer.store.Snapshot().Catalog()
 	var claimedCount atomic.Int64
@@ -86,6 +89,7 @@ func (replayer *Replayer) prepareBatch(batch *proof.Batch, membership *proof.Mem
 	prepareSubmissions(prepared.decoders[0])
 	pendingSubmissions.Wait()
 	prepared.prefetchRows(replayer.store)
+	prepared.duration = time.Since(startTime)
 	return prepared
 }
 

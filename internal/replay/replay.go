@@ -47,6 +47,15 @@ type Result struct {
 	state.Result
 	// Submissions has the status of each submission of the batch.
 	Submissions []SubmissionStatus
+	Durations   StageDurations
+}
+
+// StageDurations are the times that this node spent on a batch, without the waits between the stages.
+type StageDurations struct{ Prepare, Execute, Commit time.Duration }
+
+// Total returns the sum of all stages.
+func (durations StageDurations) Total() time.Duration {
+	return durations.Prepare + durations.Execute + durations.Commit
 }
 
 // New returns a Replayer that continues at the store's height.
@@ -99,6 +108,7 @@ func wrapBatchError(prepared *Prepared, err error) error {
 
 // executeBatch decides the outcomes of batch and queues its writes. After an error, the batch has ended.
 func (replayer *Replayer) executeBatch(batch *openBatch) (err error) {
+	startTime := time.Now()
 	batch.writer, err = replayer.store.Begin()
 	if err != nil {
 		return wrapBatchError(batch.prepared, err)
@@ -113,12 +123,15 @@ func (replayer *Replayer) executeBatch(batch *openBatch) (err error) {
 	batch.writer.SetCatalog(replayer.executor.catalog)
 	batch.writer.Seal()
 	replayer.releaseBodies(batch.prepared)
+	batch.result.Durations = StageDurations{Prepare: batch.prepared.duration, Execute: time.Since(startTime)}
 	return nil
 }
 
 // commit applies and publishes an executed batch.
 func (batch *openBatch) commit() (err error) {
+	startTime := time.Now()
 	batch.result.Result, err = batch.writer.Commit(batch.result.Outcomes)
+	batch.result.Durations.Commit = time.Since(startTime)
 	if err != nil {
 		return wrapBatchError(batch.prepared, err)
 	}

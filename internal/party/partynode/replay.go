@@ -11,7 +11,10 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-const repairPollInterval = 200 * time.Millisecond
+const (
+	repairPollInterval   = 200 * time.Millisecond
+	minSlowBatchDuration = 250 * time.Millisecond
+)
 
 // replayLedger applies every batch above the state's height.
 func (partyNode *Node) replayLedger(ctx context.Context, onApplied func(*proof.Batch, *replay.Result) error) error {
@@ -27,6 +30,10 @@ func (partyNode *Node) replayLedger(ctx context.Context, onApplied func(*proof.B
 	}
 	return replayer.Run(ctx, readBatch, func(batch *proof.Batch, result *replay.Result) error {
 		partyNode.countOutcomes(result.Outcomes)
+		if durations := result.Durations; durations.Total() >= minSlowBatchDuration {
+			partyNode.runtime.Logger.Info("slow batch", "height", batch.Header.Height, "transactions", len(result.Outcomes), "bytes", len(batch.Encoded),
+				"prepare", durations.Prepare, "execute", durations.Execute, "commit", durations.Commit)
+		}
 		if onApplied == nil {
 			return nil
 		}
