@@ -15,6 +15,7 @@ type executor struct {
 	window        *window
 	evictedWrites evictedWrites
 	usage         usageMeter
+	sequences     sequenceCache
 	gaps          indexGaps
 	checks        checkCache
 	workerCount   int

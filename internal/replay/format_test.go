@@ -24,9 +24,9 @@ func TestFormatVersionsAreFrozen(t *testing.T) {
 		"db88545dc6aaec2a2fb0809829439656fee5dabafa7d0b7b8579e984a228c5db",
 		"5b8e59c3d356365e4ebf77811b48e6afcbc4e38e28e7414484d68c0ac231dd5c",
 	}, 2: {
-		"f87d0a8ecb48e096f0e60a2f7bf05c4a536e8bb5f0694f1b07ef45a5f50c7551",
-		"4df292da78b5b17d1d1d93013a6efd897db0558a3324b6152d74830b6894cf7f",
-		"b7f2f713cbfaff815dcdbba11d10ae8e93dcf05a3208cf3030f129ab2885fb62",
+		"9e0c780b81b9ef1a97db70d31ae41f4964a757cf25d7d58680c59a93dd08e82f",
+		"a85ca7e1a86024a8a9018a2c796f958c7a61931a1c3b3d44ce83df06f72c8f92",
+		"fee450a03ffb545c9d396328a656539415ec7dd7c747c955fe585e2319358400",
 	}} {
 		arbitraryRoot := buildArbitraryLedger(t, version, 1, 200).AppendBatch().ResultRoot.String()
 		require.Equal(t, expected, []string{computeModelRoot(version, false), arbitraryRoot, computeModelRoot(version, true)}, "version=%d", version)

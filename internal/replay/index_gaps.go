@@ -2,7 +2,6 @@ package replay
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"time"
 
@@ -36,7 +35,13 @@ type indexGap struct {
 }
 
 func isGapLess(left, right indexGap) bool {
-	return cmp.Or(cmp.Compare(left.table, right.table), cmp.Compare(left.index, right.index), bytes.Compare(left.upper, right.upper)) < 0
+	switch {
+	case left.table != right.table:
+		return left.table < right.table
+	case left.index != right.index:
+		return left.index < right.index
+	}
+	return bytes.Compare(left.upper, right.upper) < 0
 }
 
 // findGap returns the first gap of an index that ends after key.

@@ -3,6 +3,7 @@ package replay
 import (
 	"slices"
 
+	"github.com/vinterhall/vinterdb/internal/base/cpucache"
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
@@ -50,13 +51,13 @@ func (requester *rowRequester) requestAccess(access *txbody.TableAccess) {
 		}
 		requester.requestRow(access.ID, write.Key, write.Hint)
 		if !write.Kind.HasKey() {
-			requester.requestParents(schema, write.Row)
+			requester.requestKeys(schema, write.Row)
 		}
 	}
 }
 
-// requestParents is not metered, so it limits its passes over the row, and its lookups by the row's length.
-func (requester *rowRequester) requestParents(child *table.Schema, validRow []byte) {
+// requestKeys requests the parents and unique keys of a new row. It is not metered, so it limits its passes over the row, and its lookups by the row's length.
+func (requester *rowRequester) requestKeys(child *table.Schema, validRow []byte) {
 	const maxColumnCount, rowBytesPerColumn = 16, 4
 	remainingCount := min(maxColumnCount, len(validRow)/rowBytesPerColumn)
 	for i := range child.ForeignKeys {
@@ -66,6 +67,34 @@ func (requester *rowRequester) requestParents(child *table.Schema, validRow []by
 		}
 		requester.requestParent(child, &child.ForeignKeys[i], validRow)
 	}
+	for i := range child.Indexes {
+		if index := &child.Indexes[i]; index.Unique {
+			remainingCount -= len(index.Columns)
+			if remainingCount < 0 {
+				return
+			}
+			requester.requestUniqueKey(child, index, validRow)
+		}
+	}
+}
+
+func (requester *rowRequester) requestUniqueKey(schema *table.Schema, index *table.Index, row []byte) {
+	requester.keyBuffer = requester.keyBuffer[:0]
+	for position, ordinal := range index.Ordinals() {
+		value, isShort := decodeShortValue(schema, row, ordinal)
+		if !isShort {
+			return
+		}
+		requester.keyBuffer = schema.AppendIndexKeyValue(requester.keyBuffer, index, position, value)
+	}
+	requester.prefetcher.RequestUniqueKey(schema.ID, index, requester.keyBuffer)
+}
+
+// decodeShortValue refuses NULL, which exempts a row from its keys, and a value that is expensive to encode.
+func decodeShortValue(schema *table.Schema, row []byte, ordinal int) (_ table.Value, isShort bool) {
+	const maxTextLength = 256
+	value, err := schema.DecodeValue(row, ordinal)
+	return value, err == nil && !value.IsNull() && len(value.Text()) <= maxTextLength
 }
 
 func (requester *rowRequester) requestParent(child *table.Schema, key *table.ForeignKey, row []byte) {
@@ -74,9 +103,8 @@ func (requester *rowRequester) requestParent(child *table.Schema, key *table.For
 	}
 	requester.keyBuffer = requester.keyBuffer[:0]
 	for _, id := range key.Columns {
-		const maxTextLength = 256
-		value, err := child.DecodeValue(row, child.GetOrdinal(id))
-		if err != nil || value.IsNull() || len(value.Text()) > maxTextLength {
+		value, isShort := decodeShortValue(child, row, child.GetOrdinal(id))
+		if !isShort {
 			return
 		}
 		requester.keyBuffer = child.GetColumn(id).Type.AppendKeyValue(requester.keyBuffer, value)
@@ -96,3 +124,12 @@ func (requester *rowRequester) requestRow(id table.ID, key []byte, hint txbody.H
 }
 
 func isValidKeyLength(key []byte) bool { return len(key) > 0 && len(key) <= table.MaxKeyLength }
+
+// prefetchSubmission starts loading a submission, which another core may have prepared, into the CPU cache.
+func prefetchSubmission(submission *preparedSubmission) {
+	const maxBodyCount, maxEncodedBytes = 8, 2048
+	cpucache.PrefetchBytes(submission.Encoded[:min(len(submission.Encoded), maxEncodedBytes)])
+	for i := range min(len(submission.bodies), maxBodyCount) {
+		cpucache.PrefetchValue(&submission.bodies[i])
+	}
+}

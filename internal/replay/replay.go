@@ -73,7 +73,8 @@ func New(store *state.Store, genesis *proof.Genesis, options Options) (*Replayer
 		decoderPool:     sync.Pool{New: func() any { return new(bodyDecoder) }},
 		executor: executor{
 			window: window, workerCount: options.WorkerCount, budgets: map[proof.PartyID]catalog.WorkBudget{},
-			gaps: indexGaps{minScanTime: cmp.Or(options.MinGapScanTime, defaultMinGapScanTime)},
+			sequences: sequenceCache{groups: map[uint64]*cachedSequenceGroup{}},
+			gaps:      indexGaps{minScanTime: cmp.Or(options.MinGapScanTime, defaultMinGapScanTime)},
 		},
 	}, nil
 }
@@ -166,6 +167,7 @@ func (replayer *Replayer) computeOutcomes(prepared *Prepared, result *Result) (o
 	}
 	outcomes = make([]proof.Outcome, 0, executor.header.TransactionCount)
 	for i := range prepared.submissions {
+		prefetchSubmission(&prepared.submissions[min(i+1, len(prepared.submissions)-1)])
 		if outcomes, err = executor.executeSubmission(outcomes, &prepared.submissions[i], result.Submissions[i]); err != nil {
 			return nil, err
 		}

@@ -42,25 +42,32 @@ func (executor *executor) admitSubmissions(prepared *Prepared) ([]SubmissionStat
 		if statuses[i] != Accepted {
 			continue
 		}
-		last, err := catalog.ReadSequence(executor.getData, submission.Node)
-		encodeRow := catalog.Sequence.EncodeRow
-		if err == nil && submission.Sequence >= proof.FirstSlotSequence && executor.rules.HasSlotSequence() {
-			encodeRow = catalog.Sequence.EncodeSlotRow
-			last, err = catalog.ReadSlotSequence(executor.getData, submission.Node, last.Incarnation)
-		}
+		var err error
+		statuses[i], err = executor.advanceSequence(submission.Submission)
 		if err != nil {
 			return nil, err
 		}
-		statuses[i] = checkSequence(last, submission.Submission)
-		if statuses[i] != Accepted {
-			continue
-		}
-		accepted := catalog.Sequence{Incarnation: submission.Incarnation, Number: submission.Sequence}
-		if err := executor.stageSystemRow(encodeRow(accepted, submission.Node)); err != nil {
-			return nil, err
-		}
+	}
+	if err := executor.stageSequenceGroups(); err != nil {
+		return nil, err
 	}
 	return statuses, executor.commitChanges()
+}
+
+func (executor *executor) advanceSequence(submission *proof.Submission) (SubmissionStatus, error) {
+	id := catalog.SequenceID(submission.Node)
+	last, err := executor.readSequence(id)
+	if err == nil && submission.Sequence >= proof.FirstSlotSequence && executor.rules.HasSlotSequence() {
+		incarnation := last.Incarnation
+		id += proof.FirstSlotSequence
+		if last, err = executor.readSequence(id); last.Incarnation != incarnation {
+			last = catalog.Sequence{Incarnation: incarnation}
+		}
+	}
+	if status := checkSequence(last, submission); err != nil || status != Accepted {
+		return status, err
+	}
+	return Accepted, executor.writeSequence(id, catalog.Sequence{Incarnation: submission.Incarnation, Number: submission.Sequence})
 }
 
 func checkSequence(last catalog.Sequence, submission *proof.Submission) SubmissionStatus {

@@ -61,6 +61,27 @@ func TestSubmissionsApplyAtMostOnce(t *testing.T) {
 	}
 }
 
+func TestSequencesOfVersion1StillApplyAfterActivation(t *testing.T) {
+	ledger := replaytest.New(t, replaytest.Options{FormatVersion: 1})
+	active, idle := ledger.GetReplica(1), ledger.GetReplica(2)
+	old := []proof.Submission{ledger.SignSubmission(active), ledger.SignSubmission(active), ledger.SignSubmission(idle), ledger.SignSubmission(idle)}
+	ledger.AppendBatch(old...)
+	ledger.ActivateFormat(2)
+	for range 2 {
+		for index := range old {
+			old[index].Sign(ledger.History.Latest(), prooftest.DeriveKey([]proof.Node{active, idle}[index/2].Name))
+		}
+		expected := []replay.SubmissionStatus{replay.RejectedIncarnation, replay.RejectedSequence, replay.RejectedIncarnation, replay.RejectedSequence, replay.Accepted}
+		require.Equal(t, expected, ledger.AppendBatch(append(old, ledger.SignSubmission(active))...).Submissions)
+		ledger.Restart()
+	}
+	for node, expected := range map[proof.NodeID]uint64{active.ID: 3, idle.ID: 1} {
+		actual, err := catalog.ReadSequence(ledger.Store.Snapshot().GetData, node)
+		require.NoError(t, err)
+		require.Equal(t, catalog.Sequence{Incarnation: replaytest.Incarnation, Number: expected}, actual)
+	}
+}
+
 func TestForgedSubmissionsChangeNothing(t *testing.T) {
 	ledger := replaytest.New(t, replaytest.Options{EditLimits: func(limits *proof.Limits) { limits.MaxSubmissionTransactions = 1 }})
 	membership, impersonated := ledger.History.Latest(), ledger.GetReplica(2)

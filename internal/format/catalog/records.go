@@ -7,35 +7,6 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// Sequence is the last accepted submission of a node. Both numbers are 0 before the first.
-type Sequence struct{ Incarnation, Number uint64 }
-
-// EncodeRow returns the node's row of Sequences.
-func (sequence Sequence) EncodeRow(node proof.NodeID) Row {
-	return encodeRow(Sequences, newNumber(node), newNumber(sequence.Incarnation), newNumber(sequence.Number))
-}
-
-// ReadSequence returns the last accepted submission of node. A new incarnation must name its Incarnation
-// as the previous one.
-func ReadSequence(get Getter, node proof.NodeID) (Sequence, error) {
-	values, _, err := readRow(get, Sequences, newNumber(node))
-	return Sequence{Incarnation: values[1].Uint(), Number: values[2].Uint()}, err
-}
-
-// EncodeSlotRow returns the row of Sequences for the node's submissions from proof.FirstSlotSequence on.
-func (sequence Sequence) EncodeSlotRow(node proof.NodeID) Row {
-	return encodeRow(Sequences, newNumber(proof.FirstSlotSequence+uint64(node)), newNumber(sequence.Incarnation), newNumber(sequence.Number))
-}
-
-// ReadSlotSequence returns the last accepted of those submissions that belongs to incarnation. Its Number is 0 if there is none.
-func ReadSlotSequence(get Getter, node proof.NodeID, incarnation uint64) (Sequence, error) {
-	values, _, err := readRow(get, Sequences, newNumber(proof.FirstSlotSequence+uint64(node)))
-	if values[1].Uint() != incarnation {
-		return Sequence{Incarnation: incarnation}, err
-	}
-	return Sequence{Incarnation: incarnation, Number: values[2].Uint()}, err
-}
-
 // EncodePartyRecord returns a row of PartyRecords.
 func EncodePartyRecord(party proof.PartyID, name string, value []byte) Row {
 	return encodeRow(PartyRecords, newNumber(party), table.NewString(name), table.NewBytes(value))

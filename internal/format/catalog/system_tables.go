@@ -23,6 +23,7 @@ const (
 	DatabasePoliciesID
 	AutoIncrementUsageID
 	UsageID
+	SequenceGroupsID
 
 	// FirstUserTableID is the ID of the first table that a party creates.
 	FirstUserTableID table.ID = 64
@@ -50,7 +51,7 @@ var (
 	// JobResults has a row for each finished schema change. See JobResult.
 	JobResults = defineTable(JobResultsID, "job_results", 1,
 		defineNumber("position"), defineNumber("code"), defineBytes("row_key"), defineBytes("detail"), defineNumber("row_count"))
-	// Sequences has the last accepted submission of each node. See Sequence.
+	// Sequences has the last submission of each node that format version 1 accepted. See Sequence.
 	Sequences = defineTable(SequencesID, "sequences", 1,
 		defineNumber("node"), defineNumber("incarnation"), defineNumber("sequence"))
 	// IdempotencyKeys has a row for each key that has committed or been fenced. See IdempotencyRecord.
@@ -77,7 +78,7 @@ var (
 
 var systemTables = [...]*table.Schema{
 	nil, Tables, Databases, Views, Jobs, JobResults, Sequences, IdempotencyKeys, PartyRecords, Counters, Votes, Window, WorkBudgets,
-	DatabasePolicies, AutoIncrementUsage, Usage,
+	DatabasePolicies, AutoIncrementUsage, Usage, SequenceGroups,
 }
 
 func defineNumber(name string) table.Column {

@@ -33,8 +33,11 @@ type activeTree struct {
 	tree  *overlay.Tree
 }
 
-// prefetchHint starts loading the slot that putPrimaryEntry will change.
-func (writer *entryWriter) prefetchHint(write *queuedWrite) {
+// prefetchWrite starts loading the start of the row, and the slot that putPrimaryEntry will change.
+func (writer *entryWriter) prefetchWrite(write *queuedWrite) {
+	const maxRowBytes = 256
+	cpucache.PrefetchBytes(write.version.Key)
+	cpucache.PrefetchBytes(write.version.Row[:min(len(write.version.Row), maxRowBytes)])
 	writer.getTree(spaceLive, table.PrimaryIndex).GetHints().Prefetch(write.keyHash)
 }
 
@@ -106,7 +109,8 @@ func (writer *entryWriter) getTree(kind spaceKind, index table.IndexID) *overlay
 			return known.tree
 		}
 	}
-	tree := writer.table.store.layers.Load().active.trees.GetOrAdd(newSpace(kind, writer.table.id, index), nil)
+	layers, space := writer.table.store.layers.Load(), newSpace(kind, writer.table.id, index)
+	tree := layers.active.trees.GetOrAdd(space, func(added *overlay.Tree) { added.GetHints().ReserveLike(layers.previous.getTree(space).GetHints()) })
 	writer.trees = append(writer.trees, activeTree{kind, index, tree})
 	return tree
 }

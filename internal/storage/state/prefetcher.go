@@ -16,6 +16,10 @@ type Prefetcher struct {
 	base  *Snapshot
 	store *Store
 	slots slotTable
+
+	uniqueKeys     []soughtKey
+	uniqueKeyBytes []byte
+	absent         absentKeys
 }
 
 var prefetcherPool = sync.Pool{New: func() any { return new(Prefetcher) }}
@@ -41,9 +45,20 @@ func (prefetcher *Prefetcher) Request(id table.ID, key []byte, hint Hint) {
 	slot.addHint(hint, counts.versionCount)
 }
 
+// RequestUniqueKey queues the lookup of a key that the batch may add to a unique secondary index. It copies key.
+func (prefetcher *Prefetcher) RequestUniqueKey(id table.ID, index *table.Index, key []byte) {
+	if target := prefetcher.base.getCounts(id).table; target != nil {
+		prefetcher.uniqueKeyBytes = append(prefetcher.uniqueKeyBytes, key...)
+		prefetcher.uniqueKeys = append(prefetcher.uniqueKeys, soughtKey{target, index, prefetcher.uniqueKeyBytes[len(prefetcher.uniqueKeyBytes)-len(key):]})
+	}
+}
+
 // LoadRows performs the queued lookups. It leaves errors for the Writer to find.
 func (prefetcher *Prefetcher) LoadRows() {
 	_ = slotLoader{prefetcher.store, prefetcher.base}.loadSlots(prefetcher.slots.slots, maxEarlyPrefetchBytes)
+	prefetcher.absent = prefetcher.store.findAbsentKeys(prefetcher.uniqueKeys)
+	clear(prefetcher.uniqueKeys)
+	prefetcher.uniqueKeys, prefetcher.uniqueKeyBytes = prefetcher.uniqueKeys[:0], prefetcher.uniqueKeyBytes[:0]
 }
 
 // AdoptRows takes over the lookups of prefetcher, which then ends, and repeats those that are outdated or missing.
@@ -51,7 +66,8 @@ func (prefetcher *Prefetcher) LoadRows() {
 func (writer *Writer) AdoptRows(prefetcher *Prefetcher) error {
 	writer.buffers.slots, prefetcher.slots = prefetcher.slots, writer.buffers.slots
 	slots, layers, loadedHeight := writer.buffers.slots.slots, writer.store.layers.Load(), prefetcher.base.height
-	prefetcher.store, prefetcher.base = nil, nil
+	writer.absent = prefetcher.absent
+	prefetcher.store, prefetcher.base, prefetcher.absent = nil, nil, absentKeys{}
 	prefetcherPool.Put(prefetcher)
 	for index := range slots {
 		slot := &slots[index]

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -100,7 +99,16 @@ func (snapshot *Snapshot) checkApplied(height proof.Height) error {
 }
 
 func (snapshot *Snapshot) findTable(id table.ID) (index int, found bool) {
-	return slices.BinarySearchFunc(snapshot.tables, id, func(counts tableCounts, id table.ID) int { return cmp.Compare(counts.id, id) })
+	// slices.BinarySearchFunc would copy each element that it visits.
+	tables := snapshot.tables
+	for end := len(tables); index < end; {
+		if middle := (index + end) / 2; tables[middle].id < id {
+			index = middle + 1
+		} else {
+			end = middle
+		}
+	}
+	return index, index < len(tables) && tables[index].id == id
 }
 
 func (snapshot *Snapshot) getCounts(id table.ID) tableCounts {

@@ -210,11 +210,12 @@ func (batch *tableBatch) updateLargestKey() error {
 func (batch *tableBatch) appendVersions(writes []queuedWrite) error {
 	target := batch.table
 	for index := range writes {
+		const prefetchDistance = 2
+		batch.primary.prefetchWrite(&writes[min(index+prefetchDistance, len(writes)-1)])
 		write := &writes[index]
 		if write.isBackfill() {
 			continue
 		}
-		batch.primary.prefetchHint(write)
 		batch.payload = write.version.appendPayload(batch.payload[:0])
 		record, _ := target.store.buildRecord(batch.payload, &write.version.Version, write.oldRow)
 		storedBytes := record.CountUnsharedBytes()

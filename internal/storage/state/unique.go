@@ -2,8 +2,11 @@ package state
 
 import (
 	"bytes"
+	"slices"
 
+	"github.com/vinterhall/vinterdb/internal/base/cpucache"
 	"github.com/vinterhall/vinterdb/internal/storage/state/lsm"
+	"github.com/vinterhall/vinterdb/internal/storage/state/overlay"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -62,8 +65,71 @@ func (buffers *batchBuffers) mayHaveUniqueKey(target *tableStore, schema *table.
 	return found || pending.isIncomplete || pending.schema != nil && pending.schema != schema
 }
 
-func (layers *indexLayers) mayHaveUniqueKey(space lsm.Space, hash uint32) bool {
-	return layers.active.getTree(space).GetHints().MayHave(hash) || layers.previous.getTree(space).GetHints().MayHave(hash)
+// hasUniqueKey reports whether either index buffer has an entry with key, even a removed one.
+func (layers *indexLayers) hasUniqueKey(space lsm.Space, key []byte, hash uint32) bool {
+	for _, tree := range [...]*overlay.Tree{layers.active.getTree(space), layers.previous.getTree(space)} {
+		if !tree.GetHints().MayHave(hash) {
+			continue
+		}
+		if entries := tree.NewIterator(key, table.AppendPrefixEnd(bytes.Clone(key)), false); entries.Next() != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// soughtKey is a key of a unique secondary index that a Prefetcher looks up in the LSM.
+type soughtKey struct {
+	table *tableStore
+	index *table.Index
+	key   []byte
+}
+
+func (sought *soughtKey) getSpace() lsm.Space {
+	return newSpace(spaceLive, sought.table.id, sought.index.ID)
+}
+
+// absentKeys holds unique keys that the LSM lacked at some time at which layers was current.
+type absentKeys struct {
+	layers *indexLayers
+	keys   map[absentKey]bool
+}
+
+type absentKey struct {
+	space lsm.Space
+	key   string
+}
+
+// findAbsentKeys seeks the keys that no filter rules out, which would otherwise make the batch's Writer wait for the disk.
+// This is not metered, so it avoids the indexes in which a seek has passed many removed entries. It overwrites keys.
+func (store *Store) findAbsentKeys(keys []soughtKey) absentKeys {
+	layers, unfiltered := store.layers.Load(), keys[:0]
+	for group := range slices.Chunk(keys, cpucache.GroupLength) {
+		for _, sought := range group {
+			layers.prefetchKey(store, sought.getSpace(), sought.key, sought.table.hashUniqueKey(sought.index, sought.key))
+		}
+		for _, sought := range group {
+			if !store.lsm.IsPrefixKnownAbsent(sought.getSpace(), sought.key, len(sought.index.Columns)) {
+				unfiltered = append(unfiltered, sought)
+			}
+		}
+	}
+	if len(unfiltered) == 0 {
+		return absentKeys{}
+	}
+	isAbsent := make([]bool, len(unfiltered))
+	_ = runTasks(len(unfiltered), minConcurrentReads, false, func(index int) error {
+		if sought := &unfiltered[index]; !store.lsm.HadLongSeek(sought.getSpace()) {
+			found, err := store.lsm.HasPrefix(sought.getSpace(), sought.key, len(sought.index.Columns))
+			isAbsent[index] = !found && err == nil // The Writer repeats a failed seek.
+		}
+		return nil
+	})
+	absent := absentKeys{layers, make(map[absentKey]bool, len(unfiltered))}
+	for index, sought := range unfiltered {
+		absent.keys[absentKey{sought.getSpace(), string(sought.key)}] = isAbsent[index]
+	}
+	return absent
 }
 
 // KeyLocation says where the entry of a unique key can be.
@@ -91,10 +157,10 @@ func (writer *Writer) LocateUniqueKey(schema *table.Schema, index *table.Index, 
 			return PossiblyAnywhere
 		}
 	}
-	if writer.buffers.mayHaveUniqueKey(target, schema, hash) || layers.mayHaveUniqueKey(space, hash) {
+	if writer.buffers.mayHaveUniqueKey(target, schema, hash) || layers.hasUniqueKey(space, key, hash) {
 		return PossiblyAnywhere
 	}
-	if store.lsm.IsPrefixKnownAbsent(space, key, len(index.Columns)) {
+	if store.lsm.IsPrefixKnownAbsent(space, key, len(index.Columns)) || writer.absent.layers == layers && writer.absent.keys[absentKey{space, string(key)}] {
 		return Absent
 	}
 	return PossiblyOnDisk
@@ -115,7 +181,7 @@ func (snapshot *Snapshot) ExcludesUniqueKey(id table.ID, index *table.Index, key
 	layers := store.layers.Load()
 	layers.prefetchKey(store, space, key, hash)
 	// An entry that was removed after an older snapshot is in neither index buffer.
-	return snapshot.height >= layers.previous.baseHeight && !layers.mayHaveUniqueKey(space, hash) &&
+	return snapshot.height >= layers.previous.baseHeight && !layers.hasUniqueKey(space, key, hash) &&
 		store.lsm.IsPrefixKnownAbsent(space, key, len(index.Columns)) && store.layers.Load() == layers
 }
 

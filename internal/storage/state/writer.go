@@ -37,6 +37,7 @@ type Writer struct {
 	// base is the newest snapshot at Begin, and previous has the batches above it, oldest first.
 	base     *Snapshot
 	previous []*batchBuffers
+	absent   absentKeys
 
 	hasWritten, holdsWriteMutex, isSealed bool
 }

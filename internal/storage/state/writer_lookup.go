@@ -10,6 +10,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/storage/state/appendfile"
 	"github.com/vinterhall/vinterdb/internal/storage/state/lsm"
 	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
+	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -155,12 +156,28 @@ func (loader slotLoader) searchGroup(slots []keySlot) {
 			layers.prefetchKey(store, space, slot.key, slot.hash)
 		}
 	}
+	stored := searched[:0]
+	followCandidate := func(slot *keySlot, index uint64) {
+		slot.addHint(HintVersion(proof.VersionIndex(index)), loader.base.VersionCount(slot.table.id))
+		if slot.hint.isSet {
+			records.AddRecord(slot.table.log, index)
+		}
+	}
 	for _, slot := range searched {
 		space := slot.getSpace()
-		if index, found := layers.findHint(space, slot.hash); found {
-			records.AddRecord(slot.table.log, index)
-		} else {
-			slot.isLoaded = store.lsm.IsKnownAbsent(space, slot.key) && store.lsm.IsKnownAbsent(toDeadSpace(space), slot.key) && store.layers.Load() == layers
+		switch index, found := layers.findHint(space, slot.hash); {
+		case found:
+			followCandidate(slot, index)
+		case store.lsm.IsKnownAbsent(space, slot.key) && store.lsm.IsKnownAbsent(toDeadSpace(space), slot.key):
+			slot.isLoaded = store.layers.Load() == layers
+		default:
+			cpucache.PrefetchValue(store.hints.findSlot(slot.hash))
+			stored = append(stored, slot)
+		}
+	}
+	for _, slot := range stored {
+		if index, found := store.hints.getHint(slot.hash); found {
+			followCandidate(slot, index)
 		}
 	}
 	records.LoadRecords()

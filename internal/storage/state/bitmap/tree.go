@@ -38,11 +38,13 @@ func encodeSlotKey(tier int, index uint64) []byte {
 	return canon.AppendUint64(append(make([]byte, 0, slotKeyLength), byte(tier)), index)
 }
 
+type tileChildren = [slotCount]atomic.Pointer[tile]
+
 type tile struct {
 	// nodes is a binary heap: nodes[1] is the root and nodes[slotCount+i] belongs to slot i. The
 	// zero hash marks a subtree without leaves.
 	nodes    *[2 * slotCount]merkle.Hash
-	children *[slotCount]atomic.Pointer[tile]         // nil in tier 0.
+	children *tileChildren                            // nil in tier 0.
 	words    *[slotCount * wordsPerLeaf]atomic.Uint64 // Only in tier 0.
 
 	staleSlots   uint16 // Changed since ComputeRoot.
@@ -83,6 +85,8 @@ type Tree struct {
 	size   uint64
 	// top is a tile above the highest tier. Its slot 0 holds the root.
 	top tile
+	// bottomParents lists the loaded tiles of tier 1 by index, so that a reader skips the higher ones, which the writer keeps changing.
+	bottomParents atomic.Pointer[[]atomic.Pointer[tileChildren]]
 	// loadMutex serializes loads. The writer must load a tile before it changes that tile's hash in
 	// the parent, so a load may read that hash.
 	loadMutex sync.Mutex
@@ -100,7 +104,8 @@ type staleTile struct {
 // performs no I/O.
 func Open(source Source, pool *Pool, size uint64, root merkle.Hash) *Tree {
 	tree := &Tree{source: source, pool: pool, size: size}
-	tree.top.nodes, tree.top.children = new([2 * slotCount]merkle.Hash), new([slotCount]atomic.Pointer[tile])
+	tree.top.nodes, tree.top.children = new([2 * slotCount]merkle.Hash), new(tileChildren)
+	tree.bottomParents.Store(new([]atomic.Pointer[tileChildren]))
 	if size > 0 {
 		tree.top.nodes[slotCount] = root
 	}
@@ -149,7 +154,7 @@ func (tree *Tree) loadTile(parent *tile, tier int, tileIndex uint64) (*tile, err
 	if tier == 0 {
 		loaded.words = new([slotCount * wordsPerLeaf]atomic.Uint64)
 	} else {
-		loaded.children = new([slotCount]atomic.Pointer[tile])
+		loaded.children = new(tileChildren)
 	}
 	if expected := parent.nodes[slotCount+tileIndex%slotCount]; !expected.IsZero() {
 		err := tree.source(encodeSlotKey(tier, tileIndex*slotCount), encodeSlotKey(tier, (tileIndex+1)*slotCount), loaded.decodeSlot)
@@ -161,12 +166,29 @@ func (tree *Tree) loadTile(parent *tile, tier int, tileIndex uint64) (*tile, err
 			return nil, fmt.Errorf("%w: bitmap tile tier=%d index=%d: expected root %s, actual %s", appendfile.ErrCorrupt, tier, tileIndex, expected, actual)
 		}
 	}
+	if tier == 1 {
+		tree.addBottomParent(tileIndex, loaded.children)
+	}
 	if tier == 0 {
 		tree.pool.attachTile(pointer, loaded)
 	} else {
 		pointer.Store(loaded)
 	}
 	return loaded, nil
+}
+
+// addBottomParent requires loadMutex.
+func (tree *Tree) addBottomParent(tileIndex uint64, children *tileChildren) {
+	parents := *tree.bottomParents.Load()
+	if tileIndex >= uint64(len(parents)) {
+		grown := make([]atomic.Pointer[tileChildren], 2*tileIndex+1)
+		for index := range parents {
+			grown[index].Store(parents[index].Load())
+		}
+		parents = grown
+	}
+	parents[tileIndex].Store(children)
+	tree.bottomParents.Store(&parents)
 }
 
 // decodeSlot ignores an entry of the wrong length, which then fails the check of the tile's root.
@@ -183,20 +205,27 @@ func (current *tile) decodeSlot(key, value []byte) {
 	}
 }
 
-// IsLoaded reports whether IsSet(index) would find its tile in memory.
-func (tree *Tree) IsLoaded(index uint64) bool {
-	current := &tree.top
-	for tier := tierCount; tier > 0 && current != nil; tier-- {
-		current = current.children[index/proof.BitmapLeafBits>>(levelsPerTile*tier)%slotCount].Load()
+// getLoadedBottom returns the tile that holds the bit at index, or nil if it is not in memory.
+func (tree *Tree) getLoadedBottom(index uint64) *tile {
+	parents, tileIndex := *tree.bottomParents.Load(), index/proof.BitmapLeafBits/slotCount
+	if tileIndex/slotCount < uint64(len(parents)) {
+		if children := parents[tileIndex/slotCount].Load(); children != nil {
+			return children[tileIndex%slotCount].Load()
+		}
 	}
-	return current != nil
+	return nil
 }
 
+// IsLoaded reports whether IsSet(index) would find its tile in memory.
+func (tree *Tree) IsLoaded(index uint64) bool { return tree.getLoadedBottom(index) != nil }
+
 // IsSet returns the bit at index.
-func (tree *Tree) IsSet(index uint64) (bool, error) {
-	bottom, err := tree.findTile(0, index/proof.BitmapLeafBits, false)
-	if err != nil {
-		return false, err
+func (tree *Tree) IsSet(index uint64) (_ bool, err error) {
+	bottom := tree.getLoadedBottom(index)
+	if bottom == nil {
+		if bottom, err = tree.findTile(0, index/proof.BitmapLeafBits, false); err != nil {
+			return false, err
+		}
 	}
 	if !bottom.isReferenced.Load() {
 		bottom.isReferenced.Store(true)

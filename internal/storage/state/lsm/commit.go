@@ -26,7 +26,7 @@ type Writer struct {
 	table     *sstable.Writer
 	fileBytes int
 	space     Space
-	filter    *filterState
+	filters   filterUpdate
 	key       []byte
 	err       error
 }
@@ -37,6 +37,7 @@ func (db *DB) Commit(height uint64, fill func(*Writer)) error {
 	defer db.commitMutex.Unlock()
 	return db.ingestFiles("ingest", func(writer *Writer) error {
 		fill(writer)
+		writer.filters.flushHashes()
 		return db.saveFilters(height)
 	})
 }
@@ -74,7 +75,7 @@ func (writer *Writer) Set(space Space, key, value []byte) {
 	if writer.prepareKey(space, key) {
 		writer.fileBytes += len(value)
 		writer.err = writer.table.Set(writer.key, value)
-		writer.filter.addKey(key)
+		writer.filters.addKey(key)
 	}
 }
 
@@ -92,8 +93,9 @@ func (writer *Writer) prepareKey(space Space, key []byte) (isReady bool) {
 	if writer.table == nil && writer.err == nil {
 		writer.startFile()
 	}
-	if writer.filter == nil || writer.space != space {
-		writer.space, writer.filter = space, writer.db.getFilterState(space)
+	if writer.filters.state == nil || writer.space != space {
+		writer.filters.flushHashes()
+		writer.space, writer.filters = space, writer.db.getFilterState(space).beginUpdate()
 	}
 	writer.key = appendFullKey(writer.key[:0], space, key)
 	writer.fileBytes += len(key)

@@ -16,9 +16,8 @@ import (
 const (
 	// missesBeforeFilter is the number of seeks for absent keys after which a space gets a filter.
 	missesBeforeFilter = 8192
-	filterBitsPerKey   = 16
-	// A filter is replaced when added keys leave it fewer bits per key, at 3% false positives.
-	minFilterBitsPerKey     = 8
+	// A filter has 0.5% false positives at its capacity, and 3% at twice as many keys.
+	filterBitsPerKey        = 16
 	lookupsPerFalsePositive = 32
 	filterProbeCount        = 4
 )
@@ -57,15 +56,28 @@ func (filter *keyFilter) addHash(hash uint64) {
 	}
 }
 
-// addHashes overlaps the cache misses of a few hashes.
-func (filter *keyFilter) addHashes(hashes []uint64) {
-	for _, hash := range hashes {
-		word, _ := filter.locateHash(hash)
-		cpucache.PrefetchValue(word)
+// filterWriter adds hashes to a filter in groups, so that their cache misses overlap.
+type filterWriter struct {
+	filter *keyFilter
+	hashes []uint64
+}
+
+func (writer *filterWriter) addKey(key []byte) (hash uint64) {
+	if len(writer.hashes) == cpucache.GroupLength {
+		writer.flushHashes()
 	}
-	for _, hash := range hashes {
-		filter.addHash(hash)
+	hash = writer.filter.hashKey(key)
+	word, _ := writer.filter.locateHash(hash)
+	cpucache.PrefetchValue(word)
+	writer.hashes = append(writer.hashes, hash)
+	return hash
+}
+
+func (writer *filterWriter) flushHashes() {
+	for _, hash := range writer.hashes {
+		writer.filter.addHash(hash)
 	}
+	writer.hashes = writer.hashes[:0]
 }
 
 // filterState holds the filter of one space. A background scan builds one when the gap cache
@@ -73,24 +85,38 @@ func (filter *keyFilter) addHashes(hashes []uint64) {
 type filterState struct {
 	// Both filters receive the keys of every commit, and change only under DB.commitMutex. complete answers
 	// the lookups until building replaces it. All nodes outgrow a filter at once, so none can do without it.
-	building  *keyFilter
-	complete  atomic.Pointer[keyFilter]
-	missCount atomic.Int64
+	building    *keyFilter
+	complete    atomic.Pointer[keyFilter]
+	missCount   atomic.Int64
+	hadLongSeek atomic.Bool
 
 	// fileBytes is the valid length of the file that holds complete, or 0. DB.commitMutex guards both fields.
 	fileBytes     int64
 	unsavedHashes []byte
 }
 
-func (state *filterState) addKey(key []byte) {
-	if state.building != nil {
-		state.building.addHash(state.building.hashKey(key))
+// filterUpdate adds the keys of one commit to the filters of a space. The zero value has nothing to flush.
+type filterUpdate struct {
+	state              *filterState
+	building, complete filterWriter
+}
+
+func (state *filterState) beginUpdate() filterUpdate {
+	return filterUpdate{state, filterWriter{filter: state.building}, filterWriter{filter: state.complete.Load()}}
+}
+
+func (update *filterUpdate) addKey(key []byte) {
+	if update.building.filter != nil {
+		update.building.addKey(key)
 	}
-	if filter := state.complete.Load(); filter != nil {
-		hash := filter.hashKey(key)
-		state.unsavedHashes = canon.AppendUint64(state.unsavedHashes, hash)
-		filter.addHash(hash)
+	if update.complete.filter != nil {
+		update.state.unsavedHashes = canon.AppendUint64(update.state.unsavedHashes, update.complete.addKey(key))
 	}
+}
+
+func (update *filterUpdate) flushHashes() {
+	update.building.flushHashes()
+	update.complete.flushHashes()
 }
 
 // excludesKey takes a result of cutPrefix.
@@ -105,11 +131,24 @@ func (state *filterState) excludesKey(key []byte, valueCount int) bool {
 
 func (db *DB) getFilterState(space Space) *filterState { return db.filters.GetOrAdd(space, nil) }
 
+// addSpareKeys returns the number of keys for which to size a filter. A small space can double with each sync point, and
+// its spare room costs little.
+func (db *DB) addSpareKeys(keyCount int64) int64 {
+	const spareFactor, budgetShare = 4, 64
+	return keyCount + min(spareFactor*keyCount, db.options.FilterBytes*8/budgetShare/filterBitsPerKey)
+}
+
+// isOutgrown reports whether a filter is full, and its replacement would be at least twice as large.
+func (db *DB) isOutgrown(filter *keyFilter) bool {
+	keyCount, capacity := filter.keyCount.Load(), 64*int64(len(filter.words))/filterBitsPerKey
+	return keyCount > capacity && db.addSpareKeys(keyCount) > 2*capacity
+}
+
 // recordMiss counts a seek for an absent key, and starts building a filter if one is needed.
 func (db *DB) recordMiss(space Space, state *filterState, valueCount int) {
 	weight := int64(1)
 	if filter := state.complete.Load(); filter != nil {
-		if filter.keyCount.Load()*minFilterBitsPerKey <= 64*int64(len(filter.words)) {
+		if !db.isOutgrown(filter) {
 			return
 		}
 		weight = lookupsPerFalsePositive
@@ -137,27 +176,15 @@ func (db *DB) buildFilter(space Space, state *filterState, valueCount int) error
 	if err != nil {
 		return err
 	}
-	if state.complete.Load() != nil {
-		// A small space that has outgrown its filter can double again with each sync point.
-		const growthFactor, maxSpareKeyCount = 4, 2 << 20
-		keyCount += min(growthFactor*keyCount, maxSpareKeyCount)
-	}
-	filter := db.startFilter(state, max(keyCount, missesBeforeFilter), valueCount)
+	filter := db.startFilter(state, max(db.addSpareKeys(keyCount), missesBeforeFilter), valueCount)
 	if filter == nil {
 		return nil
 	}
-	hashes := make([]uint64, 0, cpucache.GroupLength)
-	_, err = db.visitKeys(space, math.MaxInt64, pacer, func(key []byte) {
-		hashes = append(hashes, filter.hashKey(key))
-		if len(hashes) == cap(hashes) {
-			filter.addHashes(hashes)
-			hashes = hashes[:0]
-		}
-	})
-	if err != nil {
+	writer := filterWriter{filter: filter}
+	if _, err := db.visitKeys(space, math.MaxInt64, pacer, func(key []byte) { writer.addKey(key) }); err != nil {
 		return err
 	}
-	filter.addHashes(hashes)
+	writer.flushHashes()
 	db.commitMutex.Lock()
 	defer db.commitMutex.Unlock()
 	state.building, state.fileBytes = nil, 0

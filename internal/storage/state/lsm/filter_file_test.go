@@ -65,7 +65,7 @@ func TestStoredFilterSurvivesPowerLossAndRewrites(t *testing.T) {
 		// A crash between the filter's write and the ingestion leaves the file one commit ahead.
 		content, err := durable.ReadFile(disk, filterPath)
 		require.NoError(t, err)
-		require.Less(t, len(content), 8*minStoredWordCount*5/4)
+		require.Less(t, len(content), 8*len(db.getFilterState(filteredSpace).complete.Load().words)*5/4)
 		require.NoError(t, durable.WriteFile(before, filterPath, content))
 		recovered, hasFilter := reopenAt(t, before, height-1, testFilterBytes)
 		require.True(t, hasFilter)

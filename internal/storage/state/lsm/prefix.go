@@ -3,6 +3,8 @@ package lsm
 import (
 	"bytes"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -17,21 +19,46 @@ func cutPrefix(key []byte, valueCount int) []byte {
 	return key
 }
 
-// IsPrefixKnownAbsent reports whether a filter rules out all keys that start with prefix, which has valueCount values.
+// IsPrefixKnownAbsent reports whether a filter or a gap rules out all keys that start with prefix, which has valueCount values.
 func (db *DB) IsPrefixKnownAbsent(space Space, prefix []byte, valueCount int) bool {
-	return db.getSpaceCache(space).filter.excludesKey(prefix, valueCount)
+	cache := db.getSpaceCache(space)
+	if cache.filter.excludesKey(prefix, valueCount) {
+		return true
+	}
+	known, found := cache.gaps.getGap(prefix)
+	return found && !bytes.HasPrefix(known.upper, prefix)
 }
 
 // HasPrefix reports whether a key starts with prefix, which has valueCount values.
 func (db *DB) HasPrefix(space Space, prefix []byte, valueCount int) (found bool, _ error) {
-	iterator, err := db.ScanRange(space, prefix, table.AppendPrefixEnd(bytes.Clone(prefix)), false)
-	if iterator == nil {
+	cache, upper := db.getSpaceCache(space), table.AppendPrefixEnd(bytes.Clone(prefix))
+	known, isInGap, shouldProbe := cache.gaps.lookUpGap(prefix)
+	if isInGap {
+		return !known.extendsTo(upper), nil
+	}
+	iterator, err := db.acquireIterator(cache)
+	if err != nil {
 		return false, err
 	}
 	defer iterator.Close()
-	found = iterator.Next()
-	if !found {
-		db.recordMiss(space, db.getSpaceCache(space).filter, valueCount)
+	iterator.pebble.ResetStats()
+	if shouldProbe {
+		iterator.probeGap(prefix, upper)
+		found = iterator.isProbed
+	} else {
+		iterator.SetRange(prefix, upper, false)
+		found = iterator.Next()
+	}
+	if !found && !shouldProbe {
+		db.recordMiss(space, cache.filter, valueCount)
+	}
+	if iterator.pebble.Stats().ForwardStepCount[pebble.InternalIterCall] > maxShortSeekSteps {
+		cache.filter.hadLongSeek.Store(true)
 	}
 	return found, iterator.Err()
 }
+
+const maxShortSeekSteps = 256
+
+// HadLongSeek reports whether HasPrefix has ever passed more than maxShortSeekSteps removed entries of space.
+func (db *DB) HadLongSeek(space Space) bool { return db.getSpaceCache(space).filter.hadLongSeek.Load() }

@@ -3,6 +3,7 @@ package overlay
 import (
 	"fmt"
 	"math"
+	"math/bits"
 	"sync/atomic"
 
 	"github.com/vinterhall/vinterdb/internal/base/cpucache"
@@ -17,8 +18,8 @@ import (
 type HintTable struct {
 	current      atomic.Pointer[hintSlots]
 	isIncomplete atomic.Bool
-	// usedCount belongs to the writer.
-	usedCount int
+	// These belong to the writer.
+	usedCount, expectedCount int
 }
 
 // hintSlots uses linear probing. A slot is 0, or has the hash in its upper half and 1 + the distance from
@@ -79,6 +80,14 @@ func (hints *HintTable) MayHave(hash uint32) bool {
 	return found || hints != nil && hints.isIncomplete.Load()
 }
 
+// ReserveLike makes the first Put allocate room for about as many hashes as previous has, which saves growing the table.
+// previous may be nil, and must have no writer.
+func (hints *HintTable) ReserveLike(previous *HintTable) {
+	if previous != nil {
+		hints.expectedCount = previous.usedCount
+	}
+}
+
 // Put returns the number of bytes by which the table grew. Versions must ascend, by less than 2^32 in total.
 func (hints *HintTable) Put(hash uint32, version uint64) (addedBytes int) {
 	const minSlotCount, slotBytes = 8, 8
@@ -87,7 +96,7 @@ func (hints *HintTable) Put(hash uint32, version uint64) (addedBytes int) {
 		table = &hintSlots{firstVersion: version}
 	}
 	if 3*hints.usedCount >= 2*len(table.slots) {
-		addedCount := max(minSlotCount, len(table.slots))
+		addedCount := max(minSlotCount, len(table.slots), 1<<bits.Len(uint(hints.expectedCount*3/2)))
 		table, addedBytes = table.copySlots(len(table.slots)+addedCount), addedCount*slotBytes
 		hints.current.Store(table)
 	}
