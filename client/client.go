@@ -16,6 +16,7 @@ import (
 
 	"github.com/go-sql-driver/mysql"
 
+	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 )
 
@@ -45,7 +46,7 @@ func (config Config) getMaxConnections() int {
 // Client is safe for concurrent use. Its connections are shared, so set session variables
 // in the DSNs instead of with SET.
 type Client struct {
-	monitor             *monitor
+	monitor             *sqlclient.Monitor
 	readPool, writePool *sql.DB
 	clockSample         atomic.Pointer[clockSample]
 	retryTimeout        time.Duration
@@ -102,9 +103,9 @@ func (c *Client) runWithRetries(ctx context.Context, pool *sql.DB, attempt func(
 		if attemptCount == 1 {
 			deadline = time.Now().Add(c.retryTimeout)
 		}
-		waitForDelay(ctx, rand.N(time.Millisecond<<min(attemptCount, maxBackoffExponent)))
-		if ctx.Err() != nil || time.Now().After(deadline) {
-			return errors.Join(ctx.Err(), fmt.Errorf("after %d attempts: %w", attemptCount, retryable.error))
+		err = notify.Sleep(ctx, rand.N(time.Millisecond<<min(attemptCount, maxBackoffExponent)))
+		if err != nil || time.Now().After(deadline) {
+			return errors.Join(err, fmt.Errorf("after %d attempts: %w", attemptCount, retryable.error))
 		}
 	}
 }
@@ -112,7 +113,7 @@ func (c *Client) runWithRetries(ctx context.Context, pool *sql.DB, attempt func(
 // session is a connection that one attempt has taken from a pool.
 type session struct {
 	*sql.Conn
-	node *node
+	node *sqlclient.Node
 }
 
 func acquireSession(ctx context.Context, pool *sql.DB) (acquired session, err error) {
@@ -150,7 +151,7 @@ func (s session) markRetryable(err error) error {
 	case sqlclient.Permanent:
 		return err
 	case sqlclient.Unavailable:
-		s.node.markStale()
+		s.node.MarkStale()
 	}
 	return retryableError{err}
 }

@@ -199,7 +199,7 @@ func TestConnectionsLeaveStaleNode(t *testing.T) {
 	require.NoError(t, err)
 	defer db.Close()
 	for index, stale := range f.servers {
-		require.Eventually(t, func() bool { return f.monitor.nodes[1-index].getHealth() == healthCurrent }, clustertest.Timeout, 10*time.Millisecond)
+		require.Eventually(t, f.monitor.Nodes[1-index].IsCurrent, clustertest.Timeout, 10*time.Millisecond)
 		stale.IsStale.Store(true)
 		require.False(t, f.requireCounter(index).IsStale)
 		_, err := f.Exec(t.Context(), increment)

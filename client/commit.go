@@ -97,7 +97,7 @@ func (c *Client) ResolveOutcome(ctx context.Context, keyOrHash string) (receipt 
 		case err != nil:
 			return conn.markRetryable(err)
 		case string(answer) == "pending":
-			return retryableError{fmt.Errorf("%s reports the transaction as pending", conn.node.config.Addr)}
+			return retryableError{fmt.Errorf("%s reports the transaction as pending", conn.node.Config.Addr)}
 		case string(answer) == "not_committed":
 			return ErrNotCommitted
 		case string(answer) == "expired":

@@ -1,17 +1,29 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"database/sql/driver"
 	"errors"
 	"fmt"
 	"net"
+	"time"
 
 	"github.com/go-sql-driver/mysql"
+
+	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 )
 
-// OpenDB returns an ordinary pool, for ORMs and existing code, whose connections leave a stale or
+// ErrMixedParties is returned if Config.DSNs names nodes of several parties. Idempotency keys
+// belong to one party, so a retry at another one could commit a second time.
+var ErrMixedParties = sqlclient.ErrMixedParties
+
+func startMonitor(ctx context.Context, config Config) (*sqlclient.Monitor, error) {
+	return sqlclient.StartMonitor(ctx, config.DSNs, cmp.Or(config.ProbeTimeout, DefaultProbeTimeout))
+}
+
+// OpenDB returns an ordinary pool, for ORMs and existing code, whose connections leave a slow, stale or
 // unreachable node while a better one exists. Unlike a Client, it retries nothing and returns no receipts.
 func OpenDB(ctx context.Context, config Config) (*sql.DB, error) {
 	nodes, err := startMonitor(ctx, config)
@@ -21,7 +33,7 @@ func OpenDB(ctx context.Context, config Config) (*sql.DB, error) {
 	return openPool(config, nodes, func(*mysql.Config) {}), nil
 }
 
-func openPool(config Config, nodes *monitor, configure func(*mysql.Config)) *sql.DB {
+func openPool(config Config, nodes *sqlclient.Monitor, configure func(*mysql.Config)) *sql.DB {
 	pool := sql.OpenDB(&connector{monitor: nodes, configure: configure})
 	pool.SetMaxOpenConns(config.getMaxConnections())
 	pool.SetMaxIdleConns(config.getMaxConnections())
@@ -29,7 +41,7 @@ func openPool(config Config, nodes *monitor, configure func(*mysql.Config)) *sql
 }
 
 type connector struct {
-	monitor   *monitor
+	monitor   *sqlclient.Monitor
 	configure func(*mysql.Config)
 }
 
@@ -37,12 +49,12 @@ func (*connector) Driver() driver.Driver { return &mysql.MySQLDriver{} }
 
 // Close is called by sql.DB.Close.
 func (c *connector) Close() error {
-	c.monitor.close()
+	c.monitor.Close()
 	return nil
 }
 
 func (c *connector) Connect(ctx context.Context) (driver.Conn, error) {
-	nodes, err := c.monitor.listUsableNodes()
+	nodes, err := c.monitor.ListUsableNodes()
 	if errors.Is(err, ErrMixedParties) {
 		return nil, err
 	}
@@ -51,7 +63,7 @@ func (c *connector) Connect(ctx context.Context) (driver.Conn, error) {
 		if connectErr == nil {
 			return conn, nil
 		}
-		err = errors.Join(err, fmt.Errorf("connect to %s: %w", target.config.Addr, connectErr))
+		err = errors.Join(err, fmt.Errorf("connect to %s: %w", target.Config.Addr, connectErr))
 	}
 	return nil, connectError{err}
 }
@@ -61,15 +73,15 @@ type connectError struct{ error }
 
 func (err connectError) Unwrap() error { return err.error }
 
-func (c *connector) connectToNode(ctx context.Context, target *node) (driver.Conn, error) {
-	config := target.config.Clone()
+func (c *connector) connectToNode(ctx context.Context, target *sqlclient.Node) (driver.Conn, error) {
+	config := target.Config.Clone()
 	c.configure(config)
 	config.Logger = &mysql.NopLogger{}
-	conn := &connection{monitor: c.monitor, node: target, stopSocketWatch: func() bool { return false }}
+	conn := &connection{monitor: c.monitor, node: target, resetTime: time.Now(), stopSocketWatch: func() bool { return false }}
 	config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
 		socket, err := new(net.Dialer).DialContext(ctx, network, address)
 		if err == nil {
-			conn.stopSocketWatch = context.AfterFunc(c.monitor.getSocketContext(target), func() { socket.Close() })
+			conn.stopSocketWatch = context.AfterFunc(c.monitor.GetSocketContext(target), func() { socket.Close() })
 		}
 		return socket, err
 	}
@@ -77,7 +89,7 @@ func (c *connector) connectToNode(ctx context.Context, target *node) (driver.Con
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.monitor.probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, c.monitor.ProbeTimeout)
 	defer cancel()
 	opened, err := inner.Connect(ctx)
 	if err != nil {
@@ -103,14 +115,17 @@ type driverConn interface {
 
 type connection struct {
 	driverConn
-	monitor         *monitor
-	node            *node
+	monitor         *sqlclient.Monitor
+	node            *sqlclient.Node
+	resetTime       time.Time
 	stopSocketWatch func() bool
 }
 
 // ResetSession is called before the pool reuses the connection. driver.ErrBadConn replaces it.
 func (conn *connection) ResetSession(ctx context.Context) error {
-	if conn.node.getHealth() < conn.monitor.findBestHealth() {
+	previousResetTime := conn.resetTime
+	conn.resetTime = time.Now()
+	if conn.monitor.ShouldLeave(conn.node, conn.resetTime.Sub(previousResetTime)) {
 		return driver.ErrBadConn
 	}
 	return conn.driverConn.ResetSession(ctx)

@@ -108,10 +108,10 @@ func (c *Client) QueryAfter(ctx context.Context, height proof.Height, query stri
 		}
 		result.conn = conn.Conn
 		if result.IsStale {
-			conn.node.markStale()
-			if c.monitor.findBestHealth() == healthCurrent {
+			conn.node.MarkStale()
+			if c.monitor.HasCurrentNode() {
 				result.Close()
-				return retryableError{fmt.Errorf("%s is stale at height %d", conn.node.config.Addr, result.Height)}
+				return retryableError{fmt.Errorf("%s is stale at height %d", conn.node.Config.Addr, result.Height)}
 			}
 		}
 		rows = result
@@ -129,7 +129,7 @@ func (s session) waitForHeight(ctx context.Context, height proof.Height) error {
 	if err := s.QueryRowContext(ctx, "SELECT WAIT_FOR_HEIGHT(?, 1)", height).Scan(&isApplied); err != nil || isApplied {
 		return s.markRetryable(err)
 	}
-	return retryableError{fmt.Errorf("%s has not applied height %d", s.node.config.Addr, height)}
+	return retryableError{fmt.Errorf("%s has not applied height %d", s.node.Config.Addr, height)}
 }
 
 func (s session) queryWithLabel(ctx context.Context, query string, arguments []any) (_ *Rows, err error) {

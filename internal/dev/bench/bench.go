@@ -16,6 +16,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/cli"
 	"github.com/vinterhall/vinterdb/internal/base/notify"
+	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -111,7 +112,7 @@ func (b *Benchmark) createClients() []*client {
 				clients = append(clients, &client{
 					generator: b.distributions.newGenerator(uint64(b.runNumber)<<runNumberShift|uint64(len(clients)), party.name),
 					benchmark: b, partyIndex: partyIndex, streamIndex: streamIndex, kind: source.kind,
-					dsnIndex: index, firstDSNIndex: index, lastID: &lastIDs[index%len(lastIDs)],
+					connectionIndex: index, dsnIndex: index % len(party.dsns), lastID: &lastIDs[index%len(lastIDs)],
 				})
 				if b.options.Workload == TPCC {
 					clients[len(clients)-1].attachTerminal(connectionCount)
@@ -135,11 +136,25 @@ func (b *Benchmark) connectClients(ctx context.Context, clients []*client) error
 // runClients runs the schedule from startTime, or as soon as the clients have connected if that is later.
 // It returns the resource counters at each step boundary.
 func (b *Benchmark) runClients(ctx context.Context, clients []*client, startTime time.Time) ([]usageSample, error) {
+	nodeMonitors := map[int]*sqlclient.Monitor{}
 	defer func() {
 		for _, client := range clients {
 			client.disconnect()
 		}
+		for _, monitor := range nodeMonitors {
+			monitor.Close()
+		}
 	}()
+	for _, client := range clients {
+		if dsns := b.target.parties[client.partyIndex].dsns; len(dsns) > 1 && nodeMonitors[client.partyIndex] == nil {
+			monitor, err := sqlclient.StartMonitor(ctx, dsns, b.options.Timeout)
+			if err != nil {
+				return nil, err
+			}
+			nodeMonitors[client.partyIndex] = monitor
+		}
+		client.monitor = nodeMonitors[client.partyIndex]
+	}
 	if err := b.connectClients(ctx, clients); err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"database/sql/driver"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -13,12 +14,7 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-const (
-	maximumBackoff = 100 * time.Millisecond
-	// A client that has failed over tries its first node again after one to two failbackDelay, as a connection
-	// pool with a limited lifetime would. Otherwise a restarted node would never take load again.
-	failbackDelay = 3 * time.Second
-)
+const maximumBackoff = 100 * time.Millisecond
 
 // client is one connection and the task that uses it.
 type client struct {
@@ -29,9 +25,11 @@ type client struct {
 	// streamIndex is an index of Options.listStreams, and kind is that stream's.
 	streamIndex int
 	kind        operationKind
-	// dsnIndex selects one of the party's nodes, and advances when that node fails.
-	dsnIndex, firstDSNIndex int
-	failbackTime            time.Time
+	// connectionIndex counts the party's clients in the stream, and dsnIndex selects one of the party's nodes.
+	connectionIndex, dsnIndex int
+	// monitor is nil for a party with one node. balancingTime is when the client last consulted it.
+	monitor       *sqlclient.Monitor
+	balancingTime time.Time
 	// lastID is shared by the clients that start on one node.
 	lastID *atomic.Int64
 	// terminal and warehouse are set in the tpcc workload.
@@ -51,7 +49,7 @@ func (c *client) connect(ctx context.Context) (err error) {
 	if c.conn == nil {
 		dsns, options := c.benchmark.target.parties[c.partyIndex].dsns, &c.benchmark.options
 		c.task.runBlocking(func() {
-			c.conn, err = sqlclient.Dial(ctx, dsns[c.dsnIndex%len(dsns)], sqlclient.Options{
+			c.conn, err = sqlclient.Dial(ctx, dsns[c.dsnIndex], sqlclient.Options{
 				Timeout: options.Timeout, UseTextProtocol: options.UseTextProtocol, RequestReceipts: c.benchmark.receipts != nil,
 				WrapSocket: c.task.wrapSocket,
 			})
@@ -65,16 +63,28 @@ func (c *client) disconnect() {
 		c.conn.Close()
 	}
 	c.conn, c.isInTransaction = nil, false
-	// A failed node's clients spread over all its siblings, as those of the Go client and of a load balancer do.
-	c.dsnIndex += 1 + c.random.IntN(max(1, len(c.benchmark.target.parties[c.partyIndex].dsns)-1))
-	c.failbackTime = time.Now().Add(failbackDelay + time.Duration(c.random.Int64N(int64(failbackDelay))))
 }
 
-func (c *client) failBackIfDue() {
-	nodeCount := len(c.benchmark.target.parties[c.partyIndex].dsns)
-	if (c.dsnIndex-c.firstDSNIndex)%nodeCount != 0 && time.Now().After(c.failbackTime) {
-		c.disconnect()
-		c.dsnIndex = c.firstDSNIndex
+// changeNode selects the best other node, as the Go client does. If there is none, it retries the current one.
+func (c *client) changeNode() {
+	c.disconnect()
+	if c.monitor == nil {
+		return
+	}
+	usable, _ := c.monitor.ListUsableNodes()
+	for _, candidate := range usable {
+		if index := slices.Index(c.monitor.Nodes, candidate); index != c.dsnIndex {
+			c.dsnIndex = index
+			return
+		}
+	}
+}
+
+func (c *client) balanceConnection() {
+	previousTime := c.balancingTime
+	c.balancingTime = time.Now()
+	if c.monitor != nil && c.monitor.ShouldLeave(c.monitor.Nodes[c.dsnIndex], c.balancingTime.Sub(previousTime)) {
+		c.changeNode()
 	}
 }
 
@@ -89,7 +99,7 @@ func (c *client) runOperations(ctx context.Context, arrivals *arrivalProcess) er
 		if intendedStart >= schedule.getEnd() || !schedule.sleepUntil(ctx, intendedStart, c.task.sleep) {
 			return nil
 		}
-		c.failBackIfDue()
+		c.balanceConnection()
 		c.setTime(schedule.startTime.Add(intendedStart))
 		kind := c.kind
 		if kind == workloadMix {
@@ -151,9 +161,8 @@ func (c *client) runOperation(ctx context.Context, kind operationKind, intendedS
 		default:
 			result.errorCount++
 			// Reconnecting to a party's only node would not help, and the handshakes would slow its catch-up.
-			hasOtherNode := len(c.benchmark.target.parties[c.partyIndex].dsns) > 1
-			if class != sqlclient.Overloaded && (class != sqlclient.Unavailable || hasOtherNode) {
-				c.disconnect()
+			if class != sqlclient.Overloaded && (class != sqlclient.Unavailable || c.monitor != nil) {
+				c.changeNode()
 			}
 			c.rollBack()
 			c.task.sleep(backoff/2 + time.Duration(c.random.Int64N(int64(backoff/2))))

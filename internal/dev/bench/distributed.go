@@ -115,7 +115,7 @@ func (b *Benchmark) RunWorker(ctx context.Context, nodeName string) (report *Rep
 		return nil, err
 	}
 	clients := slices.DeleteFunc(b.createClients(), func(c *client) bool {
-		return c.partyIndex != b.share.partyIndex || c.dsnIndex%len(b.target.parties[c.partyIndex].dsns) != b.share.dsnIndex
+		return c.partyIndex != b.share.partyIndex || c.dsnIndex != b.share.dsnIndex
 	})
 	if len(clients) == 0 {
 		return nil, fmt.Errorf("connections=%d leaves none for worker=%s", b.options.ConnectionCount, nodeName)

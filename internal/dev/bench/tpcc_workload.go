@@ -29,7 +29,7 @@ func (o *Options) assignWarehouses(partyCount int64) error {
 func (c *client) attachTerminal(connectionCount int) {
 	scale := c.benchmark.options.TPCCScale
 	warehousesPerParty := scale.WarehouseCount / int64(len(c.benchmark.target.parties))
-	c.warehouse = int64(c.partyIndex)*warehousesPerParty + int64(c.firstDSNIndex)*warehousesPerParty/int64(connectionCount) + 1
+	c.warehouse = int64(c.partyIndex)*warehousesPerParty + int64(c.connectionIndex)*warehousesPerParty/int64(connectionCount) + 1
 	c.terminal = tpcc.NewTerminal(scale, c.warehouse, c.random, func() int64 { return c.lastID.Add(1) })
 }
 

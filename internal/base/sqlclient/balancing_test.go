@@ -1,0 +1,68 @@
+package sqlclient
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// newProbedMonitor returns a monitor of current nodes, whose probes took the given milliseconds.
+func newProbedMonitor(now time.Time, delaysByNode ...[]time.Duration) *Monitor {
+	m := &Monitor{}
+	for _, delays := range delaysByNode {
+		target := &Node{}
+		target.health.Store(int32(healthCurrent))
+		for _, delay := range delays {
+			target.delays.beginProbe(now.Add(-delay * time.Millisecond))
+			target.delays.endProbe(now)
+		}
+		m.Nodes = append(m.Nodes, target)
+	}
+	m.updateExcessDelays(now)
+	return m
+}
+
+func measureLeavingShare(m *Monitor, nodeIndex int) (share float64) {
+	const connectionCount = 20_000
+	for range connectionCount {
+		if m.ShouldLeave(m.Nodes[nodeIndex], time.Hour) {
+			share += 1.0 / connectionCount
+		}
+	}
+	return share
+}
+
+func TestConnectionsSpreadFromASlowNodeOverTheOthers(t *testing.T) {
+	m := newProbedMonitor(time.Now(), []time.Duration{44, 44, 44}, []time.Duration{1, 1, 1}, []time.Duration{4, 900, 4, 900, 4})
+	require.InDelta(t, 0.2, measureLeavingShare(m, 0), 0.03)
+	require.Zero(t, measureLeavingShare(m, 1))
+	require.Zero(t, measureLeavingShare(m, 2))
+	firstCounts := map[*Node]int{}
+	for range 10 {
+		usable, err := m.ListUsableNodes()
+		require.NoError(t, err)
+		require.Same(t, m.Nodes[0], usable[2])
+		firstCounts[usable[0]]++
+	}
+	require.Equal(t, map[*Node]int{m.Nodes[1]: 5, m.Nodes[2]: 5}, firstCounts)
+}
+
+func TestConnectionsStayIfNoCurrentNodeIsFaster(t *testing.T) {
+	now, overloaded := time.Now(), []time.Duration{500, 500, 500}
+	m := newProbedMonitor(now, overloaded, overloaded, nil)
+	m.Nodes[2].MarkStale()
+	m.updateExcessDelays(now)
+	require.Zero(t, measureLeavingShare(m, 0))
+	require.InDelta(t, 1, measureLeavingShare(m, 2), 1e-6)
+}
+
+func TestConnectionsLeaveANodeWhoseProbeIsOverdue(t *testing.T) {
+	now := time.Now()
+	m := newProbedMonitor(now, nil, nil)
+	m.Nodes[0].delays.beginProbe(now)
+	m.updateExcessDelays(now.Add(probeInterval))
+	require.Zero(t, measureLeavingShare(m, 0))
+	m.updateExcessDelays(now.Add(2 * time.Second))
+	require.InDelta(t, 1, measureLeavingShare(m, 0), 1e-6)
+}
