@@ -18,11 +18,15 @@ type packedPoint struct{ x, y, z, t packedElement }
 //go:noescape
 func addAffinePoint(sum *packedPoint, point *affinePoint, signBit int)
 
-func (packed *packedElement) unpack() (element field.Element) {
-	// Decoding ignores the highest bit, and 2^255 is 19.
-	var highestBit field.Element
-	element.Add(decodeElement(&element, (*[32]byte)(packed)), decodeElement(&highestBit, &[32]byte{19 * (packed[31] >> 7)}))
+// decodeWithExcess adds excess times 2^255, which is 19, to the lower 255 bits of encoded.
+func decodeWithExcess(encoded *[32]byte, excess byte) (element field.Element) {
+	var excessElement field.Element
+	element.Add(decodeElement(&element, encoded), decodeElement(&excessElement, &[32]byte{19 * excess}))
 	return element
+}
+
+func (packed *packedElement) unpack() field.Element {
+	return decodeWithExcess((*[32]byte)(packed), packed[31]>>7)
 }
 
 // computeSums sets each sum to that of its list, with the fastest instructions that the CPU has.

@@ -69,10 +69,7 @@ func (table *pointTable) appendTerms(terms []term, scalar [32]byte) []term {
 	for bit, start := 0, 0; start < len(table.points); bit, start = bit+table.windowBits, start+windowLength {
 		digit := int(binary.LittleEndian.Uint32(padded[bit/8:])>>(bit%8))&(2*windowLength-1) + carry
 		// A digit above windowLength becomes a negative one and a carry.
-		carry = 0
-		if digit > windowLength {
-			carry = 1
-		}
+		carry = (digit + windowLength - 1) >> table.windowBits
 		magnitude, point := min(digit, 2*windowLength-digit), &identityPoint
 		if magnitude != 0 {
 			point = &table.points[start+magnitude-1]

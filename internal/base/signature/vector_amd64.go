@@ -27,40 +27,42 @@ func subtractVectors(result, left, right *vectorElement)
 //go:noescape
 func multiplyVectors(result, left, right *vectorElement)
 
-// setLane stores an encoded element if signMask is 0, and its negation if signMask has all bits set.
-func (vector *vectorElement) setLane(lane int, encoded *[32]byte, signMask uint64) {
-	// The complement is 2^255-1 minus the element, and twice the modulus is (2^255-1) + (2^255-1) - 36.
-	padding := signMask & limbMask
-	vector[0][lane] = (binary.LittleEndian.Uint64(encoded[0:])^signMask)&limbMask + padding - signMask&36
-	vector[1][lane] = (binary.LittleEndian.Uint64(encoded[6:])>>3^signMask)&limbMask + padding
-	vector[2][lane] = (binary.LittleEndian.Uint64(encoded[12:])>>6^signMask)&limbMask + padding
-	vector[3][lane] = (binary.LittleEndian.Uint64(encoded[19:])>>1^signMask)&limbMask + padding
-	vector[4][lane] = (binary.LittleEndian.Uint64(encoded[24:])>>12^signMask)&limbMask + padding
-}
+// loadVector decodes an element for each lane, and negates those whose bit is set in negatedLanes. The limbs are below 2^52.
+//
+//go:noescape
+func loadVector(result *vectorElement, elements *[laneCount]*[32]byte, negatedLanes uint8)
 
-func (vector *vectorElement) getLane(lane int) (element field.Element) {
+func (vector *vectorElement) getLane(lane int) field.Element {
+	limb1 := vector[1][lane] + vector[0][lane]>>limbBits
+	limb2 := vector[2][lane] + limb1>>limbBits
+	limb3 := vector[3][lane] + limb2>>limbBits
+	limb4 := vector[4][lane] + limb3>>limbBits
 	var encoded [32]byte
-	var limb field.Element
-	for index := len(vector) - 1; index >= 0; index-- {
-		binary.LittleEndian.PutUint64(encoded[:], vector[index][lane])
-		element.Mult32(&element, 1<<25).Mult32(&element, 1<<(limbBits-25)).Add(&element, decodeElement(&limb, &encoded))
-	}
-	return element
+	binary.LittleEndian.PutUint64(encoded[0:], vector[0][lane]&limbMask|limb1<<51)
+	binary.LittleEndian.PutUint64(encoded[8:], limb1&limbMask>>13|limb2<<38)
+	binary.LittleEndian.PutUint64(encoded[16:], limb2&limbMask>>26|limb3<<25)
+	binary.LittleEndian.PutUint64(encoded[24:], limb3&limbMask>>39|limb4<<12)
+	return decodeWithExcess(&encoded, byte(limb4>>limbBits))
 }
 
 // computeVectorSums is computePortableSums for up to laneCount lists at once.
 func computeVectorSums(lists []termList, sums []projectivePoint) {
 	var x, y, z, t, a, b, c, d, e, f, g, h, yPlusX, yMinusX, xy2d vectorElement
+	var entries [3][laneCount]*[32]byte
 	for lane := range lists {
 		y[0][lane], z[0][lane] = 1, 1
 	}
 	for index := range termCount {
-		for lane := range lists {
-			added := lists[lane].takeTerm(index)
-			yPlusX.setLane(lane, &added.point.yPlusMinusX[added.signBit&1], 0)
-			yMinusX.setLane(lane, &added.point.yPlusMinusX[^added.signBit&1], 0)
-			xy2d.setLane(lane, &added.point.xy2d, -uint64(added.signBit))
+		var signBits uint8
+		for lane := range laneCount {
+			added := lists[min(lane, len(lists)-1)].takeTerm(index)
+			entries[0][lane], entries[1][lane] = &added.point.yPlusMinusX[added.signBit&1], &added.point.yPlusMinusX[^added.signBit&1]
+			entries[2][lane] = &added.point.xy2d
+			signBits |= uint8(added.signBit) << lane
 		}
+		loadVector(&yPlusX, &entries[0], 0)
+		loadVector(&yMinusX, &entries[1], 0)
+		loadVector(&xy2d, &entries[2], signBits)
 		subtractVectors(&a, &y, &x)
 		addVectors(&b, &y, &x)
 		addVectors(&d, &z, &z)

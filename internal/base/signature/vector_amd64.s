@@ -23,6 +23,13 @@ GLOBL constants<>(SB), RODATA|NOPTR, $32
 	VMOVDQU64 192(address), r3 \
 	VMOVDQU64 256(address), r4
 
+#define STORE_LIMBS(address) \
+	VMOVDQU64 Z16, 0(address)   \
+	VMOVDQU64 Z17, 64(address)  \
+	VMOVDQU64 Z18, 128(address) \
+	VMOVDQU64 Z19, 192(address) \
+	VMOVDQU64 Z20, 256(address)
+
 // COMBINE applies an instruction to the limbs in Z16-Z20 and five operands.
 #define COMBINE(instruction, o0, o1, o2, o3, o4) \
 	instruction o0, Z16, Z16 \
@@ -42,11 +49,7 @@ GLOBL constants<>(SB), RODATA|NOPTR, $32
 	VPBROADCASTQ LIMB_MASK, Z31 \
 	COMBINE(VPANDQ, Z31, Z31, Z31, Z31, Z31) \
 	COMBINE(VPADDQ, Z21, Z22, Z23, Z24, Z25) \
-	VMOVDQU64 Z16, 0(address)   \
-	VMOVDQU64 Z17, 64(address)  \
-	VMOVDQU64 Z18, 128(address) \
-	VMOVDQU64 Z19, 192(address) \
-	VMOVDQU64 Z20, 256(address)
+	STORE_LIMBS(address)
 
 // ACCUMULATE_ROW adds one half of the products of Z26-Z30 and the limb at offset(DX) to five registers.
 #define ACCUMULATE_ROW(instruction, offset, r0, r1, r2, r3, r4) \
@@ -122,4 +125,55 @@ TEXT ·multiplyVectors(SB), NOSPLIT, $0-24
 	VPMULLQ Z31, Z25, Z25
 	COMBINE(VPADDQ, Z21, Z22, Z23, Z24, Z25)
 	CARRY_AND_STORE(DI)
+	RET
+
+// LOAD_TWO_LANES loads the encoded elements of two lanes into the halves of a register.
+#define LOAD_TWO_LANES(lowLane, highLane, half, whole) \
+	MOVQ         (8*lowLane)(SI), AX  \
+	MOVQ         (8*highLane)(SI), BX \
+	VMOVDQU64    (AX), half           \
+	VINSERTI64X4 $1, (BX), whole, whole
+
+// JOIN_WORDS sets limb to the bits of two words from shift on.
+#define JOIN_WORDS(shift, low, high, limb) \
+	VPSRLQ $shift, low, limb      \
+	VPSLLQ $(64-shift), high, Z30 \
+	VPORQ  Z30, limb, limb
+
+// func loadVector(result *vectorElement, elements *[laneCount]*[32]byte, negatedLanes uint8)
+TEXT ·loadVector(SB), NOSPLIT, $0-17
+	MOVQ  result+0(FP), DI
+	MOVQ  elements+8(FP), SI
+	KMOVB negatedLanes+16(FP), K1
+
+	// Transpose, so that Z21-Z24 hold the four words of all lanes.
+	LOAD_TWO_LANES(0, 2, Y21, Z21)
+	LOAD_TWO_LANES(1, 3, Y22, Z22)
+	LOAD_TWO_LANES(4, 6, Y23, Z23)
+	LOAD_TWO_LANES(5, 7, Y24, Z24)
+	VPUNPCKLQDQ Z22, Z21, Z26
+	VPUNPCKHQDQ Z22, Z21, Z27
+	VPUNPCKLQDQ Z24, Z23, Z28
+	VPUNPCKHQDQ Z24, Z23, Z29
+	VSHUFI64X2  $0x88, Z28, Z26, Z21
+	VSHUFI64X2  $0x88, Z29, Z27, Z22
+	VSHUFI64X2  $0xdd, Z28, Z26, Z23
+	VSHUFI64X2  $0xdd, Z29, Z27, Z24
+
+	VMOVDQU64 Z21, Z16
+	JOIN_WORDS(51, Z21, Z22, Z17)
+	JOIN_WORDS(38, Z22, Z23, Z18)
+	JOIN_WORDS(25, Z23, Z24, Z19)
+	VPSRLQ       $12, Z24, Z20
+	VPBROADCASTQ LIMB_MASK, Z31
+	COMBINE(VPANDQ, Z31, Z31, Z31, Z31, Z31)
+
+	VPBROADCASTQ TWO_P_LOW, Z30
+	VPBROADCASTQ TWO_P_HIGH, Z31
+	VPSUBQ       Z16, Z30, K1, Z16
+	VPSUBQ       Z17, Z31, K1, Z17
+	VPSUBQ       Z18, Z31, K1, Z18
+	VPSUBQ       Z19, Z31, K1, Z19
+	VPSUBQ       Z20, Z31, K1, Z20
+	STORE_LIMBS(DI)
 	RET

@@ -46,14 +46,21 @@ func TestVectorArithmeticAtItsLimbBounds(t *testing.T) {
 
 func TestLanesHoldElementsAndTheirNegations(t *testing.T) {
 	one := new(field.Element).One()
-	for _, element := range []*field.Element{new(field.Element), one, new(field.Element).Negate(one), decodeElement(new(field.Element), (*[32]byte)(hashToScalar().Bytes()))} {
+	elements := []*field.Element{new(field.Element), one, new(field.Element).Negate(one)}
+	var encoded [laneCount]*[32]byte
+	for lane := range encoded {
+		elements = append(elements, new(field.Element).Square(decodeElement(new(field.Element), (*[32]byte)(hashToScalar([]byte{byte(lane)}).Bytes()))))
+		encoded[lane] = (*[32]byte)(elements[lane].Bytes())
+	}
+	for negatedLanes := range 1 << laneCount {
 		var vector vectorElement
-		vector.setLane(0, (*[32]byte)(element.Bytes()), 0)
-		vector.setLane(1, (*[32]byte)(element.Bytes()), ^uint64(0))
-		require.Equal(t, element.Bytes(), new(vector.getLane(0)).Bytes())
-		require.Equal(t, new(field.Element).Negate(element).Bytes(), new(vector.getLane(1)).Bytes())
-		for _, limbs := range vector {
-			require.Less(t, limbs[1], uint64(1<<52))
+		loadVector(&vector, &encoded, uint8(negatedLanes))
+		for lane := range laneCount {
+			expected := new(field.Element).Select(new(field.Element).Negate(elements[lane]), elements[lane], negatedLanes>>lane&1)
+			require.Equal(t, expected.Bytes(), new(vector.getLane(lane)).Bytes())
+			for _, limbs := range vector {
+				require.Less(t, limbs[lane], uint64(1<<52))
+			}
 		}
 	}
 }
