@@ -29,7 +29,13 @@ const (
 
 // beginMessage returns the start of every signed message.
 func beginMessage(context string, networkID Hash, epoch Epoch) []byte {
-	message := canon.AppendString(make([]byte, 0, 256), context)
+	return appendMessagePrefix(make([]byte, 0, typicalMessageBytes), context, networkID, epoch)
+}
+
+const typicalMessageBytes = 256
+
+func appendMessagePrefix(buffer []byte, context string, networkID Hash, epoch Epoch) []byte {
+	message := canon.AppendString(buffer, context)
 	message = append(message, networkID[:]...)
 	return canon.AppendUvarint(message, epoch)
 }

@@ -1,5 +1,7 @@
 package proof
 
+import "slices"
+
 // SignatureCheck is one signature to verify, and the verdict.
 type SignatureCheck struct {
 	Key       PublicKey
@@ -17,11 +19,11 @@ type GroupVerifier interface {
 // VerifySubmissions returns a check for each submission, whose IsValid says whether Submission.Verify accepts it.
 // It reuses the memory of buffer.
 func VerifySubmissions(buffer []SignatureCheck, membership *Membership, submissions []Submission) []SignatureCheck {
-	checks := buffer[:0]
+	checks := slices.Grow(buffer[:0], len(submissions))[:len(submissions)]
 	for index := range submissions {
 		summary := submissions[index].Summarize()
 		node, _ := membership.findSubmitter(summary.Node)
-		checks = append(checks, SignatureCheck{Key: node.PublicKey, Message: summary.buildMessage(membership), Signature: summary.Signature})
+		checks[index] = SignatureCheck{Key: node.PublicKey, Message: summary.appendMessage(checks[index].Message[:0], membership), Signature: summary.Signature}
 	}
 	groupVerifier, hasGroups := membership.signatureVerifier.(GroupVerifier)
 	if hasGroups {

@@ -77,7 +77,12 @@ func (summary *SubmissionSummary) appendPrefix(buffer []byte) []byte {
 }
 
 func (summary *SubmissionSummary) buildMessage(membership *Membership) []byte {
-	return append(summary.appendPrefix(membership.beginMessage(contextSubmission)), summary.TransactionRoot[:]...)
+	return summary.appendMessage(make([]byte, 0, typicalMessageBytes), membership)
+}
+
+func (summary *SubmissionSummary) appendMessage(buffer []byte, membership *Membership) []byte {
+	buffer = appendMessagePrefix(buffer, contextSubmission, membership.NetworkID, membership.Epoch)
+	return append(summary.appendPrefix(buffer), summary.TransactionRoot[:]...)
 }
 
 // Hash returns the submission's leaf hash under Header.SubmissionRoot.

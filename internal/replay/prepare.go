@@ -31,6 +31,8 @@ type bodyDecoder struct {
 	txbody.Decoder
 	rowResolver
 	signatureChecks []proof.SignatureCheck
+	submissions     txbody.Slab[preparedSubmission]
+	bodies          txbody.Slab[preparedBody]
 }
 
 type preparedSubmission struct {
@@ -61,7 +63,7 @@ func (replayer *Replayer) Prepare(batch *proof.Batch, membership *proof.Membersh
 
 func (replayer *Replayer) prepareBatch(batch *proof.Batch, membership *proof.Membership, workerCount int) *Prepared {
 	startTime := time.Now()
-	prepared := &Prepared{Batch: batch, membership: membership, submissions: make([]preparedSubmission, len(batch.Submissions))}
+	prepared := &Prepared{Batch: batch, membership: membership}
 	prepared.assumedCatalog = replayer.store.Snapshot().Catalog()
 	var claimedCount atomic.Int64
 	// This counts submissions, not workers: on a busy node a worker may not start before all are done.
@@ -82,9 +84,10 @@ func (replayer *Replayer) prepareBatch(batch *proof.Batch, membership *proof.Mem
 	for i := range prepared.decoders {
 		prepared.decoders[i] = replayer.decoderPool.Get().(*bodyDecoder)
 		prepared.decoders[i].Rules = batch.Header.Rules()
-		if i > 0 {
-			go prepareSubmissions(prepared.decoders[i])
-		}
+	}
+	prepared.submissions = prepared.decoders[0].submissions.Allocate(len(batch.Submissions))
+	for _, decoder := range prepared.decoders[1:] {
+		go prepareSubmissions(decoder)
 	}
 	prepareSubmissions(prepared.decoders[0])
 	pendingSubmissions.Wait()
@@ -97,6 +100,8 @@ func (replayer *Replayer) prepareBatch(batch *proof.Batch, membership *proof.Mem
 func (replayer *Replayer) releaseBodies(prepared *Prepared) {
 	for _, decoder := range prepared.decoders {
 		decoder.Reset()
+		decoder.submissions.Reset()
+		decoder.bodies.Reset()
 		replayer.decoderPool.Put(decoder)
 	}
 	prepared.submissions, prepared.decoders, prepared.prefetcher = nil, nil, nil
@@ -107,7 +112,7 @@ func (prepared *Prepared) prepareGroup(start, end int, decoder *bodyDecoder, wor
 	decoder.signatureChecks = proof.VerifySubmissions(decoder.signatureChecks, prepared.membership, prepared.Batch.Submissions[start:end])
 	for i := start; i < end; i++ {
 		submission := &prepared.submissions[i]
-		*submission = prepareSubmission(&prepared.Batch.Submissions[i], decoder.signatureChecks[i-start].IsValid, prepared.membership, &decoder.Decoder)
+		*submission = prepareSubmission(&prepared.Batch.Submissions[i], decoder.signatureChecks[i-start].IsValid, prepared.membership, decoder)
 		for j := range submission.bodies {
 			if key := submission.Transactions[j].IdempotencyKey; len(key) > 0 {
 				submission.bodies[j].idempotencyKey = catalog.NewIdempotencyKey(submission.party.ID, key, decoder.Rules.ExpiresIdempotencyKeys())
@@ -117,7 +122,7 @@ func (prepared *Prepared) prepareGroup(start, end int, decoder *bodyDecoder, wor
 	}
 }
 
-func prepareSubmission(submission *proof.Submission, hasValidSignature bool, membership *proof.Membership, decoder *txbody.Decoder) preparedSubmission {
+func prepareSubmission(submission *proof.Submission, hasValidSignature bool, membership *proof.Membership, decoder *bodyDecoder) preparedSubmission {
 	prepared := preparedSubmission{Submission: submission}
 	node, _ := membership.FindNode(submission.Node)
 	switch {
@@ -130,9 +135,9 @@ func prepareSubmission(submission *proof.Submission, hasValidSignature bool, mem
 	default:
 		prepared.status = Accepted
 		prepared.party, _ = membership.FindParty(node.Party)
-		prepared.bodies = make([]preparedBody, len(submission.Transactions))
+		prepared.bodies = decoder.bodies.Allocate(len(submission.Transactions))
 		for i := range prepared.bodies {
-			prepared.bodies[i] = prepareBody(submission.Transactions[i].Body, &membership.Limits, decoder)
+			prepared.bodies[i] = prepareBody(submission.Transactions[i].Body, &membership.Limits, &decoder.Decoder)
 		}
 	}
 	return prepared

@@ -36,8 +36,8 @@ type generation struct {
 	tables map[table.ID]*tableWrites
 	// isComplete is true if tables has every table that the generation wrote.
 	isComplete bool
-	// previousTables predicts the sizes of the newest generation.
-	previousTables map[table.ID]*tableWrites
+	// previousTables predicts the sizes of the newest generation, which reuses the memory of droppedTables.
+	previousTables, droppedTables map[table.ID]*tableWrites
 }
 
 // tableWrites holds a generation's writes above schemaHeight. Older ones cannot matter: a transaction
@@ -165,7 +165,8 @@ func (generation *generation) getWrites(written *catalog.Table) *tableWrites {
 	if writes == nil || writes.schemaHeight != written.SchemaHeight {
 		writes = &tableWrites{schemaHeight: written.SchemaHeight}
 		if previous := generation.previousTables[written.Schema.ID]; previous != nil && previous.schemaHeight == written.SchemaHeight {
-			writes.ReserveLike(&previous.TableWrites)
+			writes.ReserveLike(&previous.TableWrites, &cmp.Or(generation.droppedTables[written.Schema.ID], new(tableWrites)).TableWrites)
+			delete(generation.droppedTables, written.Schema.ID)
 		}
 		generation.tables[written.Schema.ID] = writes
 	}
@@ -196,7 +197,11 @@ func (window *window) rotateGenerations(height proof.Height, capacity uint64) bo
 		weight += window.generations[first].Weight
 	}
 	next := newGeneration(catalog.WindowGeneration{BaseHeight: height}, true)
-	next.previousTables, window.getNewest().previousTables = window.getNewest().tables, nil
+	ended := window.getNewest()
+	next.previousTables, ended.previousTables, ended.droppedTables = ended.tables, nil, nil
+	if first > 0 {
+		next.droppedTables = window.generations[first-1].tables
+	}
 	window.generations = append(slices.Delete(window.generations, 0, first), next)
 	return true
 }

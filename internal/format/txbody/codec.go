@@ -87,66 +87,43 @@ type Decoder struct {
 	// MaxReads and MaxWrites, unless 0, limit the results of Body.CountOperations.
 	MaxReads, MaxWrites int
 
-	// readCount and writeCount are those of the current body.
+	// reader, readCount and writeCount are those of the current body.
+	reader                canon.Reader
 	readCount, writeCount int
-	tables                slab[TableAccess]
-	reads                 slab[Read]
-	ranges                slab[Range]
-	writes                slab[Write]
-	assignments           slab[Assignment]
+	tables                Slab[TableAccess]
+	reads                 Slab[Read]
+	ranges                Slab[Range]
+	writes                Slab[Write]
+	assignments           Slab[Assignment]
 }
 
 // Reset invalidates all earlier results, so that later ones can reuse their memory.
 func (decoder *Decoder) Reset() {
-	decoder.tables.reset()
-	decoder.reads.reset()
-	decoder.ranges.reset()
-	decoder.writes.reset()
-	decoder.assignments.reset()
-}
-
-// slab allocates slices from arrays that double in length up to maxSlabLength.
-type slab[T any] struct {
-	// used is the allocated part of the newest array.
-	used []T
-}
-
-const maxSlabLength = 4096
-
-func (slab *slab[T]) allocate(count int) []T {
-	if count == 0 {
-		return nil
-	}
-	if count > cap(slab.used)-len(slab.used) {
-		slab.used = make([]T, 0, max(count, min(2*cap(slab.used), maxSlabLength)))
-	}
-	start, end := len(slab.used), len(slab.used)+count
-	slab.used = slab.used[:end]
-	return slab.used[start:end:end]
-}
-
-func (slab *slab[T]) reset() {
-	clear(slab.used)
-	slab.used = slab.used[:0]
+	decoder.tables.Reset()
+	decoder.reads.Reset()
+	decoder.ranges.Reset()
+	decoder.writes.Reset()
+	decoder.assignments.Reset()
 }
 
 // Decode decodes an untrusted body. Its byte slices alias encoded. Rows, keys and expressions are not
 // validated, because that needs the schema.
 func (decoder *Decoder) Decode(encoded []byte) (Body, error) {
-	reader := canon.NewReader(encoded)
-	version := decoder.Rules.ReadVersion(&reader)
+	decoder.reader = canon.NewReader(encoded)
+	reader := &decoder.reader
+	version := decoder.Rules.ReadVersion(reader)
 	decoder.readCount, decoder.writeCount = 0, 0
 	body := Body{
 		SnapshotHeight: proof.Height(reader.ReadUvarint()), IdempotencyHeight: proof.Height(reader.ReadUvarint()),
 		CountsMatchedRows: reader.ReadBool(),
 	}
-	body.Tables = decoder.tables.allocate(reader.ReadCount(5))
+	body.Tables = decoder.tables.Allocate(reader.ReadCount(5))
 	for i := range body.Tables {
-		decoder.readTableAccess(&reader, &body.Tables[i])
+		decoder.readTableAccess(reader, &body.Tables[i])
 	}
-	body.Commands = readCommands(&reader)
+	body.Commands = readCommands(reader)
 	if reader.Err() == nil {
-		format.CheckLowestVersion(&reader, version, body.getEncodingVersion())
+		format.CheckLowestVersion(reader, version, body.getEncodingVersion())
 	}
 	if err := reader.Finish(); err != nil {
 		return Body{}, fmt.Errorf("decode transaction body: %w", err)
@@ -182,12 +159,12 @@ func (decoder *Decoder) readListLength(reader *canon.Reader, minimumElementSize 
 func (decoder *Decoder) readTableAccess(reader *canon.Reader, access *TableAccess) {
 	access.ID, access.SchemaVersion = table.ID(reader.ReadUvarint()), reader.ReadUvarint32()
 	length, storedLength := decoder.readListLength(reader, 3, &decoder.readCount)
-	access.Reads = decoder.reads.allocate(storedLength)
+	access.Reads = decoder.reads.Allocate(storedLength)
 	for i := range length {
 		access.Reads[min(i, storedLength-1)] = Read{Key: reader.ReadBytes(), Columns: table.ColumnSet(reader.ReadUvarint()), Hint: Hint(reader.ReadUvarint())}
 	}
 	length, storedLength = decoder.readListLength(reader, 4, &decoder.readCount)
-	access.Ranges = decoder.ranges.allocate(storedLength)
+	access.Ranges = decoder.ranges.Allocate(storedLength)
 	for i := range length {
 		access.Ranges[min(i, storedLength-1)] = Range{
 			Index: table.IndexID(reader.ReadUvarint32()), Lower: reader.ReadBytes(), Upper: reader.ReadBytes(),
@@ -195,7 +172,7 @@ func (decoder *Decoder) readTableAccess(reader *canon.Reader, access *TableAcces
 		}
 	}
 	length, storedLength = decoder.readListLength(reader, 2, &decoder.writeCount)
-	access.Writes = decoder.writes.allocate(storedLength)
+	access.Writes = decoder.writes.Allocate(storedLength)
 	for i := 0; i < length && reader.Err() == nil; i++ {
 		decoder.readWrite(reader, &access.Writes[min(i, storedLength-1)])
 	}
@@ -248,7 +225,7 @@ func appendAssignments(buffer []byte, assignments []Assignment) []byte {
 }
 
 func (decoder *Decoder) readAssignments(reader *canon.Reader) []Assignment {
-	assignments := decoder.assignments.allocate(reader.ReadCount(3))
+	assignments := decoder.assignments.Allocate(reader.ReadCount(3))
 	for i := range assignments {
 		assignments[i] = Assignment{Column: table.ReadColumnID(reader), IsOnlyIfChanged: reader.ReadBool(), Expression: reader.ReadBytes()}
 	}

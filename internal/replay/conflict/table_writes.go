@@ -6,6 +6,7 @@ package conflict
 
 import (
 	"bytes"
+	"cmp"
 	"hash/maphash"
 	"sort"
 
@@ -67,19 +68,30 @@ type secondaryLog struct {
 }
 
 // ReserveLike makes room in an empty TableWrites for about as many writes as previous has, which saves
-// growing its slices.
-func (writes *TableWrites) ReserveLike(previous *TableWrites) {
-	writes.writes, writes.primary = allocateLike(previous.writes), newLogLike(&previous.primary)
+// growing its slices. It takes over suitable memory of spare.
+func (writes *TableWrites) ReserveLike(previous, spare *TableWrites) {
+	writes.writes, writes.primary = allocateLike(previous.writes, spare.writes), newLogLike(&previous.primary, &spare.primary)
 	for i := range previous.secondary {
-		writes.secondary = append(writes.secondary, secondaryLog{previous.secondary[i].index, newLogLike(&previous.secondary[i].log)})
+		index := previous.secondary[i].index
+		writes.secondary = append(writes.secondary, secondaryLog{index, newLogLike(&previous.secondary[i].log, cmp.Or(spare.getLog(index), new(entryLog)))})
+	}
+	if len(previous.slots) > 0 && len(spare.slots) == len(previous.slots) {
+		clear(spare.slots)
+		writes.slots, writes.seed = spare.slots, spare.seed
 	}
 }
 
-func newLogLike(previous *entryLog) entryLog {
-	return entryLog{keys: allocateLike(previous.keys), entries: allocateLike(previous.entries)}
+func newLogLike(previous, spare *entryLog) entryLog {
+	return entryLog{keys: allocateLike(previous.keys, spare.keys), entries: allocateLike(previous.entries, spare.entries)}
 }
 
-func allocateLike[T any](previous []T) []T { return make([]T, 0, len(previous)+len(previous)/16) }
+func allocateLike[T any](previous, spare []T) []T {
+	const minReserveDivisor, reserveDivisor, maxReserveDivisor = 32, 16, 4
+	if reserve := cap(spare) - len(previous); reserve >= len(previous)/minReserveDivisor && reserve <= len(previous)/maxReserveDivisor {
+		return spare[:0]
+	}
+	return make([]T, 0, len(previous)+len(previous)/reserveDivisor)
+}
 
 // AddRow records a write. Heights must not decrease. The key is copied.
 func (writes *TableWrites) AddRow(key []byte, mask Mask, height proof.Height, position proof.Position) {

@@ -23,12 +23,15 @@ func TestQueriesEqualLinearSearch(t *testing.T) {
 		mask Mask
 	}
 	const writesPerHeight = 7
-	for _, keyCount := range []int{5, 3000, 200_000} {
+	dropped := new(TableWrites)
+	for _, keyCount := range []int{200_000, 3000, 5} {
 		random := rand.New(rand.NewPCG(uint64(keyCount), 0))
 		generateEntry := func() entry {
 			return entry{random.IntN(keyCount), Mask{Columns: 1<<random.IntN(32) | 1<<(32+random.IntN(32)), Presence: random.IntN(50) == 0}}
 		}
 		var writes TableWrites
+		writes.ReserveLike(dropped, dropped)
+		dropped = &writes
 		var entries [2][]entry
 		foundCounts := map[bool]int{}
 		for ordinal := range 70_000 {
@@ -116,7 +119,7 @@ func BenchmarkAddEntry(b *testing.B) {
 		if len(writes.writes) == generationWrites {
 			previous := writes
 			writes = new(TableWrites)
-			writes.ReserveLike(previous)
+			writes.ReserveLike(previous, previous)
 		}
 		writes.AddRow(encodeKey(random.Int()), Mask{Presence: true}, 1, 1)
 	}

@@ -177,9 +177,14 @@ func (directory *Directory) writeAt(name string, parts [][]byte, offset uint64) 
 	return nil
 }
 
+const partsPerWrite = 64
+
+var writeBufferPool = sync.Pool{New: func() any { return new([partsPerWrite * BlockSize]byte) }}
+
 func writeParts(handle vfs.File, parts [][]byte, offset int64) error {
-	const partsPerWrite = 64
-	buffer := make([]byte, 0, min(len(parts), partsPerWrite)*BlockSize)
+	pooled := writeBufferPool.Get().(*[partsPerWrite * BlockSize]byte)
+	defer writeBufferPool.Put(pooled)
+	buffer := pooled[:0]
 	for index, part := range parts {
 		buffer = append(buffer, part...)
 		if (index+1)%partsPerWrite == 0 || index+1 == len(parts) {

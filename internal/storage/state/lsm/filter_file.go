@@ -51,7 +51,10 @@ func (db *DB) saveFilters(height uint64) error {
 
 func (db *DB) saveFilter(space Space, state *filterState, height uint64) (err error) {
 	filter, hashes := state.complete.Load(), state.unsavedHashes
-	state.unsavedHashes = nil
+	state.unsavedHashes = hashes[:0]
+	if len(hashes) < cap(hashes)/2 {
+		state.unsavedHashes = nil
+	}
 	if filter == nil || len(filter.words) < minStoredWordCount {
 		return nil
 	}
