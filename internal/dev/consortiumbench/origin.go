@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"log/slog"
-	"math/rand/v2"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/network/logclient"
@@ -20,9 +19,9 @@ const (
 // origin paces and signs submissions as a replica node does. It must be its key's first incarnation.
 type origin struct {
 	emulatedNode
-	log     *logclient.Client
-	tracker *submit.Tracker[struct{}]
-	bodies  chan []byte
+	log          *logclient.Client
+	tracker      *submit.Tracker[struct{}]
+	transactions chan proof.Transaction
 }
 
 func newOrigin(emulated emulatedNode) *origin {
@@ -32,7 +31,7 @@ func newOrigin(emulated emulatedNode) *origin {
 	log := logclient.New(logclient.Config{
 		Endpoint: emulated.endpoint, Membership: emulated.endpoint.Membership, Logger: slog.New(slog.DiscardHandler), OnEvent: func(logclient.Event) {},
 	})
-	return &origin{emulated, log, tracker, make(chan []byte, maxQueuedCount)}
+	return &origin{emulated, log, tracker, make(chan proof.Transaction, maxQueuedCount)}
 }
 
 func (o *origin) run(ctx context.Context) error {
@@ -47,17 +46,15 @@ func (o *origin) run(ctx context.Context) error {
 			if err := o.tracker.ObserveIncarnation(1); err != nil {
 				return err
 			}
-		case body := <-o.bodies:
-			transaction := proof.Transaction{
-				Party: o.Self.Party, Nonce: rand.Uint64(), User: o.PartyName, Expiry: proof.NewTimestamp(time.Now()).Add(10 * time.Second), Body: body,
-			}
+		case transaction := <-o.transactions:
+			transaction.Party, transaction.Expiry = o.Self.Party, proof.NewTimestamp(time.Now()).Add(10*time.Second)
 			if err := o.tracker.Enqueue(&submit.Entry[struct{}]{Transaction: transaction, Hash: transaction.Hash()}); err != nil {
 				return err
 			}
 		}
 		sendTime, isDue := o.tracker.GetSendTime()
 		switch delay := time.Until(sendTime); {
-		case !isDue || len(o.bodies) > 0:
+		case !isDue || len(o.transactions) > 0:
 		case !o.log.HasLeader():
 			timer.Reset(assumedLatency)
 		case delay > 0:

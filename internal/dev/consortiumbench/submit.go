@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,7 @@ func newSubmitCommand(directory *string) *cobra.Command {
 	command := &cobra.Command{Use: "submit", Short: "Submit trade transactions to a network that has no table yet", Args: cobra.NoArgs}
 	loadNodes := addPartyFlags(command, directory)
 	rate := command.Flags().Float64("rate", 37_500, "transactions per second over all emulated parties")
+	hasConstraints := command.Flags().Bool("constraints", false, "use the schema and the idempotency keys of vinterdb bench --constraints")
 	command.RunE = func(*cobra.Command, []string) error {
 		nodes, err := loadNodes()
 		if err != nil {
@@ -43,7 +45,7 @@ func newSubmitCommand(directory *string) *cobra.Command {
 			group.Go(func() error { return submitter.run(ctx) })
 		}
 		group.Go(func() error { return load.followHeight(ctx, manifest.ListNodes(proof.RoleVerifier)[0]) })
-		group.Go(func() error { return load.submitTrades(ctx, *rate) })
+		group.Go(func() error { return load.submitTrades(ctx, *rate, *hasConstraints) })
 		return group.Wait()
 	}
 	return command
@@ -64,17 +66,28 @@ func (load *tradeLoad) followHeight(ctx context.Context, source cluster.Node) er
 	return ctx.Err()
 }
 
-func (load *tradeLoad) submitTrades(ctx context.Context, rate float64) error {
-	generator, err := tradeledger.New(rand.Uint64(), false)
+func (load *tradeLoad) submitTrades(ctx context.Context, rate float64, hasConstraints bool) error {
+	generator, err := tradeledger.New(rand.Uint64(), hasConstraints)
+	if err != nil {
+		return err
+	}
+	generator.DrawPartyName = func() string { return load.origins[0].PartyName }
 	for err == nil && !generator.IsLoaded(loadedRowCount) {
 		err = load.submitBatch(generator.BuildLoadBatch(), func() *origin { return load.origins[0] })
 		time.Sleep(3 * heightPollInterval) // The next snapshot must include this batch.
+	}
+	var drawnOrigins []*origin
+	generator.DrawPartyName = func() string {
+		drawnOrigins = append(drawnOrigins, load.origins[rand.IntN(len(load.origins))])
+		return drawnOrigins[len(drawnOrigins)-1].PartyName
 	}
 	for arrivalTime := time.Now(); err == nil && ctx.Err() == nil; {
 		err = load.submitBatch(generator.BuildTradeBatch(tradeledger.Shape{BatchSize: 50, SubmissionSize: 50}), func() *origin {
 			arrivalTime = arrivalTime.Add(time.Duration(rand.ExpFloat64() * float64(time.Second) / rate))
 			time.Sleep(time.Until(arrivalTime))
-			return load.origins[rand.IntN(len(load.origins))]
+			next := drawnOrigins[0]
+			drawnOrigins = drawnOrigins[1:]
+			return next
 		})
 	}
 	return err
@@ -88,7 +101,13 @@ func (load *tradeLoad) submitBatch(batch *proof.Batch, waitForOrigin func() *ori
 			return err
 		}
 		body.SnapshotHeight = proof.Height(load.snapshotHeight.Load())
-		waitForOrigin().bodies <- body.AppendEncoding(nil)
+		transaction.Body = body.AppendEncoding(nil)
+		if transaction.IdempotencyKey != nil {
+			var entropy [12]byte
+			cryptorand.Read(entropy[:])
+			transaction.IdempotencyKey = []byte(proof.GenerateExpiringKey(proof.NewTimestamp(time.Now()), entropy))
+		}
+		waitForOrigin().transactions <- transaction
 	}
 	return nil
 }

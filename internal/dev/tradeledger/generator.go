@@ -35,6 +35,9 @@ type Shape struct{ BatchSize, SubmissionSize int }
 
 // Generator produces the batches of one ledger in order. The same seed and calls give the same bytes.
 type Generator struct {
+	// DrawPartyName, unless nil, chooses the party that each transaction names in its rows and as its user.
+	DrawPartyName func() string
+
 	Genesis    *proof.Genesis
 	Membership *proof.Membership
 	// RowCount and AbortCount are what replaying all batches so far must give.
@@ -212,6 +215,9 @@ func (generator *Generator) buildSubmission(transactionCount int, buildBody func
 	origin.nextSequence++
 	for range transactionCount {
 		generator.origin, generator.body = origin, txbody.Body{SnapshotHeight: generator.snapshotHeight}
+		if generator.DrawPartyName != nil {
+			origin.partyName = generator.DrawPartyName()
+		}
 		buildBody()
 		submission.Transactions = append(submission.Transactions, proof.Transaction{
 			Party: origin.node.Party, Nonce: generator.random.Uint64(), User: origin.partyName, IdempotencyKey: generator.drawIdempotencyKey(),
