@@ -171,19 +171,24 @@ func (evaluator *Evaluator) evaluateComparison(node *Node) table.Value {
 		}
 		return table.Value{}
 	}
-	switch order := evaluator.compareValues(node, left, right); node.Operator {
+	return table.NewBool(node.Operator.AcceptsOrder(evaluator.compareValues(node, left, right)))
+}
+
+// AcceptsOrder reports whether one of OpEqual to OpNullSafeEqual is true for the result of a three-way comparison.
+func (operator Operator) AcceptsOrder(order int) bool {
+	switch operator {
 	case OpNotEqual:
-		return table.NewBool(order != 0)
+		return order != 0
 	case OpLess:
-		return table.NewBool(order < 0)
+		return order < 0
 	case OpLessOrEqual:
-		return table.NewBool(order <= 0)
+		return order <= 0
 	case OpGreater:
-		return table.NewBool(order > 0)
+		return order > 0
 	case OpGreaterOrEqual:
-		return table.NewBool(order >= 0)
+		return order >= 0
 	default:
-		return table.NewBool(order == 0)
+		return order == 0
 	}
 }
 

@@ -8,30 +8,9 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
-	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
-
-func describeColumns(columns []plan.Column) []wire.Column {
-	described := make([]wire.Column, len(columns))
-	for index, column := range columns {
-		result := column.Value.Type.DescribeColumn()
-		result.Name, result.Table = column.Name, column.Table
-		if stored := column.Stored; stored != nil {
-			result.Database, result.OriginalTable, result.OriginalName = column.Schema.Database, column.Schema.Name, stored.Name
-			if column.Schema.IsPrimaryKeyColumn(stored.ID) {
-				result.Flags |= wire.FlagPrimaryKey
-			}
-			if stored.AutoIncrement {
-				result.Flags |= wire.FlagAutoIncrement
-			}
-		}
-		described[index] = result
-	}
-	return described
-}
 
 // runPlanned calls run with the plan of tree, once for each attempt at the statement.
 func (execution *execution) runPlanned(cached *statement, tree ast.Statement, isWrite bool, run func(*statementPlan) error) (Commit, error) {

@@ -3,6 +3,7 @@ package scalar
 import (
 	"slices"
 
+	"github.com/vinterhall/vinterdb/internal/format/expr"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -24,21 +25,11 @@ func evaluateComparison(ctx *Context, node *Expr) table.Value {
 	if right.IsNull() && node.Op != OpNullSafeEqual {
 		return null
 	}
-	switch order := node.comparator.Compare(left, right); node.Op {
-	case OpNotEqual:
-		return table.NewBool(order != 0)
-	case OpLess:
-		return table.NewBool(order < 0)
-	case OpLessOrEqual:
-		return table.NewBool(order <= 0)
-	case OpGreater:
-		return table.NewBool(order > 0)
-	case OpGreaterOrEqual:
-		return table.NewBool(order >= 0)
-	default:
-		return table.NewBool(order == 0)
-	}
+	return table.NewBool(node.Op.GetComparisonOperator().AcceptsOrder(node.comparator.Compare(left, right)))
 }
+
+// GetComparisonOperator returns the operator of replay for one of OpEqual to OpIn.
+func (op Op) GetComparisonOperator() expr.Operator { return expr.OpEqual + expr.Operator(op-OpEqual) }
 
 // appendElementPairs appends the corresponding values of two rows of the same shape, alternately.
 func appendElementPairs(pairs []*Expr, left, right *Expr) (_ []*Expr, err error) {

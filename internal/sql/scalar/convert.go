@@ -9,7 +9,6 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/sql/scalar/jsondoc"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar/temporal"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -151,6 +150,9 @@ func (valueType *Type) FormatText(ctx *Context, value table.Value) string {
 
 func newJSON(document jsondoc.Document) table.Value { return table.NewString(string(document)) }
 
+// opaqueTypeCodes are the numbers by which MySQL's JSON text names the type of a binary value.
+var opaqueTypeCodes = map[table.TypeKind]int{table.TypeVarBinary: 15, table.TypeBit: 16, table.TypeBlob: 252, table.TypeBinary: 254}
+
 // convertToJSON returns the JSON value that stands for an SQL value. Text becomes a JSON string.
 func (ctx *Context) convertToJSON(value table.Value, source *Type) table.Value {
 	switch {
@@ -159,12 +161,8 @@ func (ctx *Context) convertToJSON(value table.Value, source *Type) table.Value {
 	case source.isBoolean:
 		return table.NewString(strconv.FormatBool(value.Int() != 0))
 	case source.getCollation().collation == table.CollationBinary:
-		code := source.DescribeColumn().Type
-		if code == wire.TypeVarString {
-			code = typeVarChar
-		}
 		content := base64.StdEncoding.EncodeToString(source.AppendText(ctx, nil, value))
-		return newJSON(jsondoc.NewString("base64:type" + strconv.Itoa(int(code)) + ":" + content))
+		return newJSON(jsondoc.NewString("base64:type" + strconv.Itoa(opaqueTypeCodes[source.Kind]) + ":" + content))
 	case source.isIn(familyExact):
 		return table.NewString(value.String())
 	case source.isIn(familyFloat):

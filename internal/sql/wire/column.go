@@ -21,12 +21,14 @@ const (
 	TypeDateTime   ColumnType = 12
 	TypeYear       ColumnType = 13
 	TypeBit        ColumnType = 16
+	TypeJSON       ColumnType = 245
 	TypeDecimal    ColumnType = 246
 	typeTinyBlob   ColumnType = 249
 	typeMediumBlob ColumnType = 250
 	typeLongBlob   ColumnType = 251
 	TypeBlob       ColumnType = 252
 	TypeVarString  ColumnType = 253
+	TypeString     ColumnType = 254
 )
 
 // getIntegerSize returns the size of the type's binary form, or 0 if the type is
@@ -55,7 +57,11 @@ const (
 	FlagPrimaryKey    ColumnFlags = 1 << 1
 	FlagBlob          ColumnFlags = 1 << 4
 	FlagUnsigned      ColumnFlags = 1 << 5
+	FlagZeroFill      ColumnFlags = 1 << 6
+	FlagBinary        ColumnFlags = 1 << 7
+	FlagEnum          ColumnFlags = 1 << 8
 	FlagAutoIncrement ColumnFlags = 1 << 9
+	FlagSet           ColumnFlags = 1 << 11
 )
 
 // Collation IDs that MySQL and MariaDB clients both know. Clients use a column's
