@@ -72,13 +72,28 @@ func (transaction *Transaction) DelegateScan(schema *table.Schema, bounds state.
 		if err != nil || len(accessed.writes) > 0 {
 			return nil, err
 		}
-		read := &rangeRead{Range: txbody.Range{Index: bounds.Index, Lower: bytes.Clone(bounds.Lower), Columns: columns}, baseRowCount: maxRefreshCost, isDelegated: true}
-		if len(bounds.Upper) > 0 {
-			read.Upper = bytes.Clone(bounds.Upper)
-		}
-		transaction.recordRange(accessed, read)
+	}
+	if err := transaction.RecordRange(schema, bounds, columns); err != nil {
+		return nil, err
 	}
 	return BeginReadOnly(transaction.snapshot), nil
+}
+
+// RecordRange records a read of which committed rows are in bounds, and of their columns, without visiting them.
+func (transaction *Transaction) RecordRange(schema *table.Schema, bounds state.Range, columns table.ColumnSet) error {
+	if transaction.IsReadOnly() {
+		return nil
+	}
+	accessed, err := transaction.getTable(schema)
+	if err != nil {
+		return err
+	}
+	read := &rangeRead{Range: txbody.Range{Index: bounds.Index, Lower: bytes.Clone(bounds.Lower), Columns: columns}, baseRowCount: maxRefreshCost, isDelegated: true}
+	if len(bounds.Upper) > 0 {
+		read.Upper = bytes.Clone(bounds.Upper)
+	}
+	transaction.recordRange(accessed, read)
+	return nil
 }
 
 // openIterator returns an iterator that records nothing.

@@ -89,12 +89,25 @@ func (block *Block) bindSource(with *ast.With, from ast.TableExprs, where *ast.W
 		}
 		block.node, block.visible = joined.node, joined.namespace
 	}
-	if where == nil {
-		return nil
+	if err := block.checkLockedNames(lock); err != nil || where == nil {
+		return err
 	}
 	conditions, err := block.bindConditions(clauseWhere, where.Expr)
 	block.node, block.Conditions = plan.AddFilter(block.node, conditions), append(block.Conditions, conditions...)
 	return err
+}
+
+// checkLockedNames requires the tables of FOR UPDATE OF to be in the FROM clause. lock may be nil.
+func (block *Block) checkLockedNames(lock *ast.Lock) error {
+	if lock == nil {
+		return nil
+	}
+	for _, name := range lock.Tables {
+		if block.visible.listColumns(name) == nil {
+			return sqlerror.NewError(sqlerror.CodeUnknownLockedTable, "Unresolved table name `%s` in locking clause", name.Name.String())
+		}
+	}
+	return nil
 }
 
 func (block *Block) bindConditions(current clause, source ast.Expr) ([]*scalar.Expr, error) {

@@ -17,6 +17,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -113,6 +114,8 @@ func (execution *execution) Node() ledgerdb.Node { return execution.session.engi
 func (execution *execution) Snapshot() *state.Snapshot {
 	return execution.environment.Transaction.Snapshot()
 }
+
+func (execution *execution) Transaction() *txn.Transaction { return execution.environment.Transaction }
 
 func (execution *execution) User() *account.Account { return execution.session.user }
 

@@ -14,11 +14,16 @@ func (executor *executor) buildVirtualScan(node *plan.VirtualScan, emit func() e
 		copy(executor.ctx.Row[node.FirstSlot:][:len(node.Table.Columns)], row)
 		return emit()
 	}
+	isRead := make([]bool, len(node.Table.Columns))
+	for _, slot := range executor.program.liveSlots[node] {
+		isRead[slot-node.FirstSlot] = true
+	}
 	return func() error {
 		request, isSatisfiable := executor.evaluateRequest(node)
 		if err := executor.ctx.Err(); err != nil || !isSatisfiable {
 			return err
 		}
+		request.IsRead = isRead
 		return node.Table.Scan(&executor.ctx, request, emitRow)
 	}
 }

@@ -35,7 +35,8 @@ func addIndexColumns(scan *listing, described *relation) {
 			if index.PrefixLengths != nil && index.PrefixLengths[position] > 0 {
 				values["SUB_PART"] = newNumber(index.PrefixLengths[position])
 			}
-			if index.Unique && position == len(index.Columns)-1 {
+			// ORMs run SHOW INDEX inside transactions, in which a recorded row count would conflict with every insert.
+			if index.Unique && position == len(index.Columns)-1 && scan.session.Transaction().IsReadOnly() {
 				values["CARDINALITY"] = newNumber(scan.snapshot.RowCount(described.schema.ID))
 			}
 			scan.add(values)

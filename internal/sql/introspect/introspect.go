@@ -12,6 +12,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -23,6 +24,8 @@ type Session interface {
 	User() *account.Account
 	// ReadCatalog returns the snapshot whose objects the statement lists, and records the read.
 	ReadCatalog() (*state.Snapshot, error)
+	// Transaction returns the statement's transaction.
+	Transaction() *txn.Transaction
 	// DescribeView returns the columns of a view.
 	DescribeView(database, name string) ([]table.Column, error)
 	// ListLedgerTables returns the tables of the database ledger, or none if there is no ledger.
@@ -103,7 +106,7 @@ func init() {
 			created.Columns = append(created.Columns, table.Column{Name: columnName, Type: columnTypes[typeName], Nullable: true})
 		}
 		created.Scan = func(ctx *scalar.Context, request plan.VirtualRequest, emit func([]table.Value) error) error {
-			scan := listing{session: ctx.Session.(Session), ctx: ctx, columns: created.Columns, equalities: request.Equalities, emit: emit}
+			scan := listing{session: ctx.Session.(Session), ctx: ctx, columns: created.Columns, request: request, emit: emit}
 			if defined.list != nil {
 				defined.list(&scan)
 			}
@@ -118,11 +121,11 @@ func FindTable(name string) *plan.VirtualTable { return tables[strings.ToUpper(n
 
 // listing is one scan of a table.
 type listing struct {
-	session    Session
-	ctx        *scalar.Context
-	columns    []table.Column
-	equalities []table.Value
-	emit       func([]table.Value) error
+	session Session
+	ctx     *scalar.Context
+	columns []table.Column
+	request plan.VirtualRequest
+	emit    func([]table.Value) error
 	// snapshot is set once databases are listed.
 	snapshot *state.Snapshot
 	// err is the first error. It ends the scan.
@@ -146,10 +149,16 @@ func (scan *listing) add(values record) {
 
 // canMatch is false if the query requires one of the named columns to have another value.
 func (scan *listing) canMatch(value string, columnNames ...string) bool {
-	for ordinal, required := range scan.equalities {
+	for ordinal, required := range scan.request.Equalities {
 		if required.Kind() == table.KindString && slices.Contains(columnNames, scan.columns[ordinal].Name) && nameCollation.Compare(required.Text(), value) != 0 {
 			return false
 		}
 	}
 	return true
+}
+
+// isColumnRead reports whether the result of the query depends on the named column.
+func (scan *listing) isColumnRead(name string) bool {
+	ordinal := slices.IndexFunc(scan.columns, func(column table.Column) bool { return column.Name == name })
+	return ordinal >= 0 && scan.request.IsRead[ordinal]
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -111,6 +112,9 @@ func addTable(scan *listing, described *relation) {
 	if slices.ContainsFunc(schema.Columns, func(column table.Column) bool { return column.AutoIncrement }) {
 		next, err := catalog.ReadCounter(scan.snapshot.GetData, schema.ID)
 		values["AUTO_INCREMENT"], scan.err = newNumber(max(next, 1)), err
+	}
+	if scan.err == nil && scan.isColumnRead("TABLE_ROWS") {
+		scan.err = scan.session.Transaction().RecordRange(schema, state.Range{}, 0)
 	}
 	scan.add(values.with(record{
 		"TABLE_TYPE": newText("BASE TABLE"), "ENGINE": newText(engineName), "VERSION": newNumber(10), "ROW_FORMAT": newText("Dynamic"),

@@ -30,6 +30,8 @@ type VirtualRequest struct {
 	IsOrdered, IsReverse bool
 	// Equalities has for each column the value that it must equal, or NULL if it may have any.
 	Equalities []table.Value
+	// IsRead says for each column whether the result of the query depends on it.
+	IsRead []bool
 }
 
 // VirtualScan produces the rows of a VirtualTable. Its expressions give the fields of a VirtualRequest, and are nil for NULL.

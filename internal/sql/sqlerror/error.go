@@ -122,6 +122,7 @@ const (
 	CodeInvalidJSONArgument        Code = 3141
 	CodeTLSRequired                Code = 3159
 	CodeQueryMemoryExceeded        Code = 3170
+	CodeUnknownLockedTable         Code = 3568
 	CodeLockNoWait                 Code = 3572
 	CodeRecursionWithoutUnion      Code = 3573
 	CodeRecursionWithoutAnchor     Code = 3574
