@@ -56,6 +56,12 @@ func (version *Version) Append(buffer []byte) []byte {
 
 // ReadVersion is the inverse of Version.Append. It does not allocate.
 func ReadVersion(reader *canon.Reader) (version Version) {
+	version.readFields(reader)
+	return version
+}
+
+func (version *Version) readFields(reader *canon.Reader) {
+	version.Previous, version.Row = 0, nil
 	flags := reader.ReadUint8()
 	if flags&^(versionFlagTombstone|versionFlagHasPrevious) != 0 {
 		reader.Failf("unknown version flags=%#x", flags)
@@ -71,17 +77,23 @@ func ReadVersion(reader *canon.Reader) (version Version) {
 	if !version.IsTombstone {
 		version.Row = reader.ReadBytes()
 	}
-	return version
 }
 
 // DecodeVersion decodes a version. It does not allocate.
-func DecodeVersion(encoded []byte) (Version, error) {
+func DecodeVersion(encoded []byte) (version Version, err error) {
+	err = version.Decode(encoded)
+	return version, err
+}
+
+// Decode is DecodeVersion in place, which saves a scan two copies of each version.
+func (version *Version) Decode(encoded []byte) error {
 	reader := canon.NewReader(encoded)
-	version := ReadVersion(&reader)
+	version.readFields(&reader)
 	if err := reader.Finish(); err != nil {
-		return Version{}, fmt.Errorf("decode version: %w", err)
+		*version = Version{}
+		return fmt.Errorf("decode version: %w", err)
 	}
-	return version, nil
+	return nil
 }
 
 // HashVersion returns the leaf hash of an encoded version in its table's version tree.

@@ -192,7 +192,14 @@ func (reader *Reader) ReadCount(minimumElementSize int) int {
 }
 
 // ReadBytes reads a length-prefixed byte string.
-func (reader *Reader) ReadBytes() []byte { return reader.ReadRaw(reader.ReadCount(1)) }
+func (reader *Reader) ReadBytes() []byte {
+	if unread := reader.input[reader.offset:]; len(unread) > 0 && int(unread[0]) < min(len(unread), 0x80) {
+		end := 1 + int(unread[0])
+		reader.offset += end
+		return unread[1:end:end]
+	}
+	return reader.ReadRaw(reader.ReadCount(1))
+}
 
 // ReadString reads a length-prefixed byte string and copies it.
 func (reader *Reader) ReadString() string { return string(reader.ReadBytes()) }

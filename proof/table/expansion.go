@@ -64,6 +64,14 @@ func (cursor *weightCursor) readWeight() int32 {
 }
 
 func (weights *weightTable) compareExpanded(left, right string) int {
+	for ; left != "" && right != "" && left[0]|right[0] < utf8.RuneSelf; left, right = left[1:], right[1:] {
+		leftCode, rightCode := weights.asciiCodes[left[0]], weights.asciiCodes[right[0]]
+		if leftCode == 0 || rightCode == 0 {
+			break
+		} else if leftCode != rightCode {
+			return cmp.Compare(leftCode, rightCode)
+		}
+	}
 	leftCursor, rightCursor := weightCursor{weights: weights, text: left}, weightCursor{weights: weights, text: right}
 	for {
 		leftWeight, rightWeight := leftCursor.readWeight(), rightCursor.readWeight()

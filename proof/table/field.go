@@ -3,6 +3,7 @@ package table
 import (
 	"encoding/binary"
 	"math"
+	"math/bits"
 
 	"github.com/vinterhall/vinterdb/proof/canon"
 )
@@ -15,6 +16,7 @@ const (
 	wireUnsigned = 2 // uvarint
 	wireBytes    = 3 // uvarint length, then the content
 	wireBits     = 2
+	wireMask     = 1<<wireBits - 1
 )
 
 type field struct {
@@ -43,13 +45,61 @@ func readUvarintAt(input []byte, offset int) (number uint64, end int) {
 	return 0, -1
 }
 
+// wordSize is the number of bytes of a uvarint that are examined at once.
+const wordSize = 8
+
+// measureUvarint returns the length of the shortest-form uvarint at the start of the little-endian word, or 0 if it has none.
+// Unlike a loop over the bytes, it has no branch that depends on that length.
+func measureUvarint(word uint64) int {
+	lastIndex := bits.TrailingZeros64(^word&0x8080808080808080) / 8
+	if byte((word|1)>>(8*uint(lastIndex))) == 0 {
+		return 0
+	}
+	return lastIndex + 1
+}
+
+// extractUvarint returns the value of the uvarint in the first length bytes of word.
+func extractUvarint(word uint64, length int) uint64 {
+	word &= 0x7f7f7f7f7f7f7f7f >> (uint(64-8*length) & 63)
+	word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+	word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+	return word&0x0fffffff | word>>32<<28
+}
+
+// skipFields advances offset over valid fields whose tags are below tag. It may stop early, at a field that needs parseField.
+func skipFields(input []byte, offset int, tag uint64) int {
+	headerLimit := byte(min(tag<<wireBits, 0x80))
+	for len(input)-offset > wordSize && input[offset] < headerLimit {
+		word := binary.LittleEndian.Uint64(input[offset+1 : offset+1+wordSize])
+		switch wire, firstByte := input[offset]&wireMask, int(byte(word)); {
+		case wire == wireNull:
+			offset++
+		case wire != wireBytes && measureUvarint(word) > 0:
+			offset += 1 + measureUvarint(word)
+		case wire == wireBytes && firstByte < 0x80 && offset+2+firstByte <= len(input):
+			offset += 2 + firstByte
+		default:
+			return offset
+		}
+	}
+	return offset
+}
+
 func parseField(input []byte, offset int) (parsed field) {
 	header, offset := readUvarintAt(input, offset)
-	parsed = field{tag: header >> wireBits, wire: uint8(header & (1<<wireBits - 1)), end: offset}
+	parsed = field{tag: header >> wireBits, wire: uint8(header & wireMask), end: offset}
 	if parsed.wire == wireNull {
 		return parsed
 	}
-	parsed.number, parsed.end = readUvarintAt(input, offset)
+	word := ^uint64(0)
+	if len(input)-offset >= wordSize {
+		word = binary.LittleEndian.Uint64(input[offset : offset+wordSize])
+	}
+	if length := measureUvarint(word); length > 0 {
+		parsed.number, parsed.end = extractUvarint(word, length), offset+length
+	} else {
+		parsed.number, parsed.end = readUvarintAt(input, offset)
+	}
 	if parsed.wire == wireBytes && parsed.end >= 0 {
 		if parsed.number > uint64(len(input)-parsed.end) {
 			parsed.end = -1

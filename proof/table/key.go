@@ -180,7 +180,7 @@ func (schema *Schema) DecodeKey(index *Index, key []byte) (values []Value, suffi
 			return nil, nil, err
 		}
 		column := &schema.Columns[ordinal]
-		value, isValid := column.Type.decodeKeyValue(encoded)
+		value, isValid := column.Type.DecodeKeyValue(encoded)
 		if !isValid || !bytes.Equal(column.Type.AppendKeyValue(nil, value), encoded) {
 			return nil, nil, fmt.Errorf("key value %x: %w for column %q", encoded, canon.ErrMalformed, column.Name)
 		}
@@ -189,7 +189,8 @@ func (schema *Schema) DecodeKey(index *Index, key []byte) (values []Value, suffi
 	return values, key, nil
 }
 
-func (columnType *Type) decodeKeyValue(encoded []byte) (value Value, isValid bool) {
+// DecodeKeyValue decodes one value that SplitKey has separated. Unlike DecodeKey, it does not check that the encoding is canonical.
+func (columnType *Type) DecodeKeyValue(encoded []byte) (value Value, isValid bool) {
 	kind := columnType.ValueKind()
 	switch encoded[0] {
 	case keyTagNull:
@@ -200,24 +201,30 @@ func (columnType *Type) decodeKeyValue(encoded []byte) (value Value, isValid boo
 	}
 	magnitude, signBit := encoded[1:], uint64(0)
 	if encoded[0] < keyTagZero {
-		magnitude, signBit = appendComplement(nil, magnitude), 1
+		magnitude, signBit = appendComplement(make([]byte, 0, maxMagnitudeBytes), magnitude), 1
 	}
-	number := new(big.Int).SetBytes(magnitude)
-	switch kind {
-	case KindUint:
-		return NewUint(number.Uint64()), true
-	case KindFloat32:
-		return Value{kind: kind, number: int64(number.Uint64()&math.MaxInt32 | signBit<<31)}, true
-	case KindFloat64:
-		return Value{kind: kind, number: int64(number.Uint64() | signBit<<63)}, true
+	var lowBits uint64
+	for _, current := range magnitude {
+		lowBits = lowBits<<8 | uint64(current)
 	}
+	number := int64(lowBits) * (1 - 2*int64(signBit))
+	switch {
+	case kind == KindUint:
+		return NewUint(lowBits), true
+	case kind == KindFloat32:
+		return Value{kind: kind, number: int64(lowBits&math.MaxInt32 | signBit<<31)}, true
+	case kind == KindFloat64:
+		return Value{kind: kind, number: int64(lowBits | signBit<<63)}, true
+	case kind != KindDecimal:
+		return Value{kind: kind, number: number}, kind != KindString
+	case len(magnitude) < wordSize:
+		return NewDecimal(number, columnType.Scale), true
+	}
+	coefficient := new(big.Int).SetBytes(magnitude)
 	if signBit == 1 {
-		number.Neg(number)
+		coefficient.Neg(coefficient)
 	}
-	if kind == KindDecimal {
-		return NewBigDecimal(number, columnType.Scale), true
-	}
-	return Value{kind: kind, number: number.Int64()}, kind != KindString
+	return NewBigDecimal(coefficient, columnType.Scale), true
 }
 
 // FormatKey returns a readable form of an index key or entry for messages, such as (7, "EUR").

@@ -60,14 +60,17 @@ func (schema *Schema) DecodeRow(values []Value, row []byte) error {
 
 // DecodeColumns is DecodeRow for the columns that columns may contain. Other elements stay unchanged.
 func (schema *Schema) DecodeColumns(values []Value, row []byte, columns ColumnSet) error {
-	var cursor field
+	offset, isExact := 0, schema.HasExactColumnSets()
 	for _, ordinal := range schema.ordinalsInIDOrder {
-		if column := &schema.Columns[ordinal]; columns.MayContain(column.ID) {
-			var isValid bool
-			values[ordinal], isValid = cursor.seekValue(row, column)
-			if !isValid {
-				return schema.newUndecodableColumnError(column)
-			}
+		column := &schema.Columns[ordinal]
+		if !columns.MayContain(column.ID) {
+			continue
+		}
+		values[ordinal], offset = seekValue(row, offset, column)
+		if offset < 0 {
+			return schema.newUndecodableColumnError(column)
+		} else if isExact && columns>>column.ID == 0 {
+			break
 		}
 	}
 	return nil
@@ -75,9 +78,8 @@ func (schema *Schema) DecodeColumns(values []Value, row []byte, columns ColumnSe
 
 // DecodeValue decodes one column of a stored row.
 func (schema *Schema) DecodeValue(row []byte, ordinal int) (Value, error) {
-	var cursor field
-	value, isValid := cursor.seekValue(row, &schema.Columns[ordinal])
-	if !isValid {
+	value, offset := seekValue(row, 0, &schema.Columns[ordinal])
+	if offset < 0 {
 		return Value{}, schema.newUndecodableColumnError(&schema.Columns[ordinal])
 	}
 	return value, nil
@@ -87,18 +89,27 @@ func (schema *Schema) newUndecodableColumnError(column *Column) error {
 	return fmt.Errorf("row of table %s: %w at or before column %q", schema.QualifiedName(), canon.ErrMalformed, column.Name)
 }
 
-// seekValue advances to the first field of row whose tag is at least the column's ID, and returns the column's value.
-func (parsed *field) seekValue(row []byte, column *Column) (value Value, isValid bool) {
-	for parsed.tag < uint64(column.ID) && parsed.end < len(row) {
-		*parsed = parseField(row, parsed.end)
-		if parsed.end < 0 {
-			return Value{}, false
+// seekValue returns the column's value among the fields of row from offset on, and the offset of the first field with a
+// greater tag. That offset is negative if the row is malformed.
+func seekValue(row []byte, offset int, column *Column) (_ Value, nextOffset int) {
+	for offset < len(row) {
+		offset = skipFields(row, offset, uint64(column.ID))
+		parsed := parseFieldOrEnd(row, offset)
+		switch {
+		case parsed.end < 0:
+			return Value{}, -1
+		case parsed.tag > uint64(column.ID):
+			return column.Fill, offset
+		case parsed.tag == uint64(column.ID):
+			value, isValid := parsed.decodeValue(row, column.Type.ValueKind(), column.Type.Scale)
+			if !isValid {
+				return Value{}, -1
+			}
+			return value, parsed.end
 		}
+		offset = parsed.end
 	}
-	if parsed.tag != uint64(column.ID) {
-		return column.Fill, true
-	}
-	return parsed.decodeValue(row, column.Type.ValueKind(), column.Type.Scale)
+	return column.Fill, offset
 }
 
 // ValidateRow checks an untrusted inserted row and decodes it into values. The row must have a valid

@@ -61,13 +61,18 @@ func (evaluator *Evaluator) evaluateStringOperation(node *Node) table.Value {
 }
 
 // MatchPattern implements LIKE. After a mismatch it backtracks only to the most recent percent sign.
-// It calls takeStep before each character, and stops with a meaningless result if that returns false.
+// It calls takeStep, unless that is nil, before each character, and stops with a meaningless result if that returns false.
 func MatchPattern(text, pattern string, collation table.Collation, takeStep func() bool) bool {
 	var retryText, retryPattern string
 	canRetry := false
-	for text != "" && takeStep() {
+	for text != "" && (takeStep == nil || takeStep()) {
 		if canRetry && len(pattern) == len(retryPattern) && pattern != "" && areDifferentLetters(pattern[0], text[0]) {
-			text, retryText = text[1:], text[1:] // The common step, in a search for the first character after a percent sign.
+			// This is the common step, in a search for the first character after a percent sign.
+			length := 1
+			for takeStep == nil && length < len(text) && areDifferentLetters(pattern[0], text[length]) {
+				length++
+			}
+			text, retryText = text[length:], text[length:]
 			continue
 		}
 		expected, patternSuffix := cutCharacter(pattern, collation)

@@ -8,12 +8,6 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-var comparisonOperators = map[scalar.Op]expr.Operator{
-	scalar.OpEqual: expr.OpEqual, scalar.OpNotEqual: expr.OpNotEqual, scalar.OpLess: expr.OpLess, scalar.OpLessOrEqual: expr.OpLessOrEqual,
-	scalar.OpGreater: expr.OpGreater, scalar.OpGreaterOrEqual: expr.OpGreaterOrEqual, scalar.OpNullSafeEqual: expr.OpNullSafeEqual,
-	scalar.OpIn: expr.OpIn, scalar.OpLike: expr.OpLike,
-}
-
 func (lowering *Lowering) lowerComparison(node *scalar.Expr) expr.Node {
 	collation, lowerOperand := node.Comparator().Collation, lowering.lowerValue
 	if node.Comparator().IsApproximate() {
@@ -22,7 +16,7 @@ func (lowering *Lowering) lowerComparison(node *scalar.Expr) expr.Node {
 		// Names stay valid if ALTER TABLE renumbers the members.
 		collation, lowerOperand = node.Args[index].Type.Collation, lowering.lowerMemberName
 	}
-	lowered := lowerEach(comparisonOperators[node.Op], node.Args, lowerOperand)
+	lowered := lowerEach(node.Op.GetComparisonOperator(), node.Args, lowerOperand)
 	lowered.Collation = collation
 	if node.Op != scalar.OpBetween {
 		return lowered

@@ -28,8 +28,13 @@ func evaluateComparison(ctx *Context, node *Expr) table.Value {
 	return table.NewBool(node.Op.GetComparisonOperator().AcceptsOrder(node.comparator.Compare(left, right)))
 }
 
-// GetComparisonOperator returns the operator of replay for one of OpEqual to OpIn.
-func (op Op) GetComparisonOperator() expr.Operator { return expr.OpEqual + expr.Operator(op-OpEqual) }
+var comparisonOperators = [...]expr.Operator{
+	OpEqual: expr.OpEqual, OpNotEqual: expr.OpNotEqual, OpLess: expr.OpLess, OpLessOrEqual: expr.OpLessOrEqual, OpGreater: expr.OpGreater,
+	OpGreaterOrEqual: expr.OpGreaterOrEqual, OpNullSafeEqual: expr.OpNullSafeEqual, OpIn: expr.OpIn, OpLike: expr.OpLike,
+}
+
+// GetComparisonOperator returns the operator of replay for OpLike or one of OpEqual to OpIn.
+func (op Op) GetComparisonOperator() expr.Operator { return comparisonOperators[op] }
 
 // appendElementPairs appends the corresponding values of two rows of the same shape, alternately.
 func appendElementPairs(pairs []*Expr, left, right *Expr) (_ []*Expr, err error) {

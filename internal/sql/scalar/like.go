@@ -22,7 +22,12 @@ func evaluateLike(ctx *Context, node *Expr) table.Value {
 	if pattern.IsNull() {
 		return null
 	}
-	return table.NewBool(expr.MatchPattern(text.Text(), pattern.Text(), node.comparator.Collation, ctx.countStep))
+	const maxUncountedSteps = 1 << 14
+	takeStep := ctx.countStep
+	if len(text.Text())*len(pattern.Text()) <= maxUncountedSteps {
+		takeStep = nil
+	}
+	return table.NewBool(expr.MatchPattern(text.Text(), pattern.Text(), node.comparator.Collation, takeStep))
 }
 
 // likeEscape rewrites a pattern with an ESCAPE clause to one whose escape character is the backslash.

@@ -148,11 +148,10 @@ func (reader *versionReader) recoverFromReadError(index uint64, err error) (payl
 	return reader.table.store.fetchRecord(reader.table.getLogID(), index)
 }
 
-func (reader *versionReader) decodeVersion(index uint64, payload []byte) (err error) {
+func (reader *versionReader) decodeVersion(index uint64, payload []byte) error {
 	version := &reader.version
 	version.Index, version.Encoded = proof.VersionIndex(index), payload[min(1, len(payload)):]
-	version.Version, err = proof.DecodeVersion(version.Encoded)
-	if err != nil {
+	if err := version.Decode(version.Encoded); err != nil {
 		return reader.newCorruptionError(err.Error())
 	}
 	if version.HasPrevious && version.Previous >= version.Index {
