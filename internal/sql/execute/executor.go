@@ -68,6 +68,8 @@ type executor struct {
 	recursions map[int]*recursionOperator
 	// drivingScans passes a parallel pipeline to its scan while that is built.
 	drivingScans map[*plan.Scan]*parallelPipeline
+	// openScans have an open iterator.
+	openScans []*scanOperator
 	// worker is set only in a worker of a parallel pipeline.
 	worker *worker
 }

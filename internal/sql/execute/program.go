@@ -2,7 +2,7 @@
 //
 // Each operator is built once into a function that runs it, and that calls its consumer for each row after writing
 // the row's slots. Built operators and their buffers are pooled, so running a cached plan allocates little.
-// All reads of stored tables go through txn, which records the keys, ranges and columns that they cover.
+// Unless the transaction is read-only, all reads of stored tables go through txn, which records the keys, ranges and columns that they cover.
 package execute
 
 import (
@@ -71,7 +71,12 @@ func (program *Program) acquireInstance(environment Environment) *instance {
 	pooled, isPooled := program.instances.Get().(*instance)
 	if !isPooled {
 		pooled = &instance{executor: newExecutor(&sharedState{program: program}), output: make([]table.Value, len(program.query.Columns))}
-		pooled.runRoot = pooled.buildPipeline(program.query.Root, pooled.emitRow)
+		runRoot := pooled.buildPipeline(program.query.Root, pooled.emitRow)
+		closeIterators := pooled.closeIterators
+		pooled.runRoot = func() error {
+			defer closeIterators()
+			return runRoot()
+		}
 	}
 	pooled.shared.Environment, pooled.shared.memory.reserve = environment, environment.Statement.Reserve
 	pooled.begin(*environment.Statement, environment.Transaction)
@@ -114,7 +119,10 @@ func (program *Program) Evaluate(environment Environment, use func(ctx *scalar.C
 	pooled := program.acquireInstance(environment)
 	err := pooled.openTables()
 	if err == nil {
-		err = use(&pooled.ctx)
+		err = func() error {
+			defer pooled.closeIterators()
+			return use(&pooled.ctx)
+		}()
 	}
 	program.releaseInstance(pooled)
 	return err

@@ -18,6 +18,8 @@ const maxUnchargedSpanCount = 64
 type rowFilter struct {
 	conditions []*scalar.Expr
 	columns    table.ColumnSet
+	// isCovered says that the index entries have all that the scan needs of a row.
+	isCovered bool
 }
 
 type scanOperator struct {
@@ -36,7 +38,9 @@ type scanOperator struct {
 	lookups     *rowCache
 
 	// The remaining fields belong to one run.
-	reader          *txn.Transaction
+	reader *txn.Transaction
+	// iterator stays open between the ranges of a reader that records nothing.
+	iterator        *state.Iterator
 	filter          rowFilter
 	index           *table.Index
 	builder         spanBuilder
@@ -74,6 +78,7 @@ func (program *Program) newRowFilter(node *plan.Scan, conditions []*scalar.Expr)
 			filter.columns = filter.columns.With(node.Table.Schema.Columns[ordinal].ID)
 		}
 	}
+	filter.isCovered = !read.Contains(node.Table.KeySlot) && isCoveredByIndex(node, filter.columns)
 	return filter
 }
 
@@ -174,6 +179,9 @@ func (scan *scanOperator) readSpan(read *span) error {
 // scanRange stops once it and its consumers have read maxRowCount rows. It returns the index entry of the next row,
 // or nil if there is none.
 func (scan *scanOperator) scanRange(bounds state.Range, maxRowCount int, isUnique bool) ([]byte, error) {
+	if scan.reader.IsReadOnly() {
+		return scan.scanSnapshot(bounds, maxRowCount, isUnique)
+	}
 	var iterator *txn.Iterator
 	if scan.skipsLockedRows {
 		iterator = scan.reader.ScanUnrecorded(scan.schema, bounds)
@@ -195,13 +203,20 @@ func (scan *scanOperator) scanRange(bounds state.Range, maxRowCount int, isUniqu
 	return nil, iterator.Err()
 }
 
-// processRow decodes row into its slots, and emits it if it satisfies the conditions.
+// processRow decodes row into its slots, and calls filterRow.
 func (scan *scanOperator) processRow(key, row []byte) error {
+	source := scan.node.Table
+	if err := scan.schema.DecodeColumns(scan.ctx.Row[source.FirstSlot:source.KeySlot], row, scan.filter.columns); err != nil {
+		return err
+	}
+	return scan.filterRow(key)
+}
+
+// filterRow emits the decoded row if it satisfies the conditions.
+func (scan *scanOperator) filterRow(key []byte) error {
 	source := scan.node.Table
 	scan.processedCount++
 	if err := scan.countRow(); err != nil {
-		return err
-	} else if err := scan.schema.DecodeColumns(scan.ctx.Row[source.FirstSlot:source.KeySlot], row, scan.filter.columns); err != nil {
 		return err
 	} else if !scan.areTrue(scan.filter.conditions) {
 		return scan.ctx.Err()

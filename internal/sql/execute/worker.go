@@ -59,6 +59,7 @@ func newWorker(ctx context.Context, origin *scanOperator, reader *txn.Transactio
 
 func (worker *worker) processPartitions(queue <-chan *partition) {
 	defer worker.end()
+	defer worker.closeIterators()
 	var runPipeline func() error
 	for claimed := range queue {
 		worker.processPartition(claimed, func() error {

@@ -22,12 +22,15 @@ const (
 
 // entryIterator merges the sources of one index.
 type entryIterator struct {
+	trees     [sourceLive]*overlay.Tree
 	overlays  [sourceLive]overlay.Iterator
 	stored    [sourceCount]*lsm.Iterator // nil for the overlays and for sources that are not needed.
 	heads     [sourceCount]overlay.Item
 	hasHead   [sourceCount]bool
 	isUsed    [sourceCount]bool // The head was returned or overridden, so the source must advance.
 	isReverse bool
+	// coversIndex is false if a source was omitted because it has no entries in the range.
+	coversIndex bool
 
 	item *overlay.Item // Valid until the next call of next.
 	err  error
@@ -38,20 +41,38 @@ func (entries *entryIterator) open(store *Store, space lsm.Space, bounds Range, 
 	entries.isReverse = bounds.IsReverse
 	for {
 		layers := store.layers.Load()
-		entries.isUsed = [sourceCount]bool{true, true, true, true}
-		entries.overlays[sourceActive] = layers.active.getTree(space).NewIterator(bounds.Lower, bounds.Upper, bounds.IsReverse)
 		previous, needsLSM := layers.chooseSources(store, space, bounds, height)
-		entries.overlays[sourcePrevious] = previous.NewIterator(bounds.Lower, bounds.Upper, bounds.IsReverse)
+		entries.trees = [sourceLive]*overlay.Tree{layers.active.getTree(space), previous}
+		entries.seekOverlays(bounds.Lower, bounds.Upper)
 		if needsLSM {
 			entries.stored[sourceLive], entries.err = store.lsm.ScanRange(space, bounds.Lower, bounds.Upper, bounds.IsReverse)
 		}
+		entries.coversIndex = entries.stored[sourceLive] != nil
 		if entries.err == nil && height < layers.previous.baseHeight {
 			entries.stored[sourceDead], entries.err = store.lsm.ScanRange(toDeadSpace(space), bounds.Lower, bounds.Upper, bounds.IsReverse)
+			entries.coversIndex = entries.coversIndex && entries.stored[sourceDead] != nil
 		}
 		if entries.err != nil || store.layers.Load() == layers {
 			return
 		}
 		entries.close()
+	}
+}
+
+func (entries *entryIterator) seekOverlays(lower, upper []byte) {
+	entries.isUsed = [sourceCount]bool{true, true, true, true}
+	for source, tree := range entries.trees {
+		entries.overlays[source] = tree.NewIterator(lower, upper, entries.isReverse)
+	}
+}
+
+// setRange restarts the scan on the open sources, which requires coversIndex.
+func (entries *entryIterator) setRange(lower, upper []byte) {
+	entries.seekOverlays(lower, upper)
+	for _, stored := range entries.stored[sourceLive:] {
+		if stored != nil {
+			stored.SetRange(lower, upper, entries.isReverse)
+		}
 	}
 }
 

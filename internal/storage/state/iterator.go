@@ -65,7 +65,29 @@ func newIterator(counts tableCounts, height proof.Height, schema *table.Schema, 
 }
 
 // Next advances to the next row. After it returns false, check Err.
-func (iterator *Iterator) Next() (found bool) {
+func (iterator *Iterator) Next() bool { return iterator.advance(true) }
+
+// NextEntry is Next for a caller that needs only the index entry, which is valid until the iterator moves. It returns
+// nil at the end. It rarely reads the row, so Key, Row and Version are undefined afterwards.
+func (iterator *Iterator) NextEntry() []byte {
+	if !iterator.advance(false) {
+		return nil
+	}
+	return iterator.entry.Key
+}
+
+// SetRange restarts an open iterator on [lower, upper) of its index, where lower is below upper. That is cheaper than
+// a new scan, above all for a nearby range. If it returns false, it has had no effect and a new scan is needed.
+func (iterator *Iterator) SetRange(lower, upper []byte) bool {
+	if iterator.lookahead == nil || !iterator.entries.coversIndex || iterator.entries.err != nil {
+		return false
+	}
+	iterator.entries.setRange(lower, upper)
+	iterator.lookahead.reset()
+	return true
+}
+
+func (iterator *Iterator) advance(needsRow bool) (found bool) {
 	if iterator.remote != nil && iterator.entries.err == nil {
 		iterator.entry, iterator.entries.err = iterator.remote.readRow(&iterator.reader)
 		return iterator.entry != nil && iterator.entries.err == nil
@@ -74,6 +96,8 @@ func (iterator *Iterator) Next() (found bool) {
 		iterator.entry = iterator.lookahead.readEntry(&iterator.entries, iterator.reader.table.log)
 		if iterator.entry == nil {
 			break
+		} else if !needsRow && !iterator.entry.IsDead && iterator.entry.Version < iterator.versionCount {
+			return true
 		}
 		found, iterator.entries.err = iterator.resolveEntry()
 	}
@@ -148,6 +172,11 @@ func (iterator *Iterator) Key() []byte {
 
 // Row returns the current row.
 func (iterator *Iterator) Row() Row { return iterator.reader.version.toRow() }
+
+// GetKeyAndData returns two fields of Row without copying the others.
+func (iterator *Iterator) GetKeyAndData() (primaryKey, data []byte) {
+	return iterator.reader.version.Key, iterator.reader.version.Row
+}
 
 // Version returns the current row's version.
 func (iterator *Iterator) Version() Version { return iterator.reader.version }

@@ -27,8 +27,12 @@ var lookaheadPool = sync.Pool{New: func() any { return new(lookahead) }}
 
 func acquireLookahead() *lookahead {
 	group := lookaheadPool.Get().(*lookahead)
-	group.itemCount, group.nextIndex, group.nextLength = 0, 0, firstLookaheadLength
+	group.reset()
 	return group
+}
+
+func (group *lookahead) reset() {
+	group.itemCount, group.nextIndex, group.nextLength = 0, 0, firstLookaheadLength
 }
 
 // readEntry returns the next entry, which is valid until the next call, or nil at the end or after an error.
