@@ -89,6 +89,11 @@ func TestParallelScans(t *testing.T) {
 			"SELECT SUM(price * 1e-1), MAX(r) FROM (SELECT price, RANK() OVER (ORDER BY day) r FROM sales) d":            false,
 			"SELECT DISTINCT seller, name FROM sales":                                                                    false,
 			"SELECT DISTINCT seller, name FROM sales ORDER BY seller DESC LIMIT 20":                                      false,
+			"SELECT id FROM sales WHERE seller >= 0 ORDER BY id DESC":                                                    true,
+			"SELECT day, id FROM sales WHERE day > 2 ORDER BY day DESC, id DESC":                                         true,
+			"SELECT day, COUNT(*), MAX(id) FROM sales WHERE day > 2 GROUP BY day ORDER BY day":                           true,
+			fmt.Sprint("SELECT SUM(day), SUM(id) FROM sales AS OF ", height, " WHERE day > 2"):                           true,
+			"SELECT s.id, a.id FROM sellers s LEFT JOIN sales a ON a.day - s.id = 0 ORDER BY s.id DESC":                  false,
 			"SELECT * FROM sales WHERE price = 500.25":                                                                   false,
 			"SELECT id FROM sales WHERE price = 500.25 LIMIT 20, 5":                                                      false,
 		} {

@@ -79,7 +79,7 @@ func (executor *executor) buildWithWorkers(pipeline parallelPipeline, emit func(
 func (executor *executor) registerScans(pipeline *parallelPipeline, node plan.Node) {
 	switch node := node.(type) {
 	case *plan.Scan:
-		if !node.IsReverse && node.HasOneIndex() {
+		if node.HasOneIndex() {
 			executor.drivingScans[node] = pipeline
 		}
 	case *plan.Filter, *plan.Project:

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // Work is measured in rows that a pipeline reads, from any table.
@@ -31,13 +32,17 @@ type partition struct {
 }
 
 // scanRange reads bounds, in parallel once that is worthwhile.
-func (pipeline *parallelPipeline) scanRange(scan *scanOperator, bounds state.Range) (err error) {
+func (pipeline *parallelPipeline) scanRange(scan *scanOperator, bounds state.Range) error {
 	for work := firstSplitWork; ; work *= splitRetryFactor {
 		initialRowCount, initialSplitCount := scan.rowCount, scan.splitCount
 		scan.processedCount = 0
-		bounds.Lower, err = scan.scanRange(bounds, work, false)
-		if bounds.Lower == nil || err != nil {
+		nextEntry, err := scan.scanRange(bounds, work, false)
+		if nextEntry == nil || err != nil {
 			return err
+		} else if bounds.IsReverse {
+			bounds.Upper = table.AppendPrefixEnd(slices.Clip(nextEntry))
+		} else {
+			bounds.Lower = nextEntry
 		}
 		split := rangeSplit{scan: scan, bounds: bounds, workPerRow: int(scan.rowCount-initialRowCount) / scan.processedCount, hasInnerSplits: scan.splitCount > initialSplitCount}
 		if work < minSampledRangeWork && split.workPerRow < minListedRowWork && !scan.node.Paths[0].IsFullScan() {
@@ -89,22 +94,26 @@ func (split rangeSplit) countPartitions(rowCount uint64) int {
 	return int(rowCount) / max(minPartitionWork/split.workPerRow, 1)
 }
 
-// listPartitions returns at most maxCount partitions that cover the range in ascending order, or none if it has few rows.
+// listPartitions returns at most maxCount partitions that cover the range in the order of the scan, or none if it has few rows.
 func (split rangeSplit) listPartitions(maxCount int) ([]partition, error) {
 	entries, rowCount, err := split.findInnerEntries()
 	keys := slices.Concat([][]byte{split.bounds.Lower}, entries, [][]byte{split.bounds.Upper})
 	partitions := make([]partition, min(maxCount, len(keys)-1, split.countPartitions(rowCount)))
 	getKey := func(index int) []byte { return keys[index*(len(keys)-1)/len(partitions)] }
 	for index := range partitions {
-		partitions[index].bounds = state.Range{Index: split.bounds.Index, Lower: getKey(index), Upper: getKey(index + 1)}
+		partitions[index].bounds = state.Range{Index: split.bounds.Index, Lower: getKey(index), Upper: getKey(index + 1), IsReverse: split.bounds.IsReverse}
 		partitions[index].results = make(chan workerResult, maxQueuedBatchCount)
+	}
+	if split.bounds.IsReverse {
+		slices.Reverse(partitions)
 	}
 	return partitions, err
 }
 
-// findInnerEntries returns all index entries after the first, or a sample of them, and the estimated number of rows.
+// findInnerEntries returns all index entries after the lowest, or a sample of them, in ascending order, and the estimated number of rows.
 func (split rangeSplit) findInnerEntries() (entries [][]byte, rowCount uint64, _ error) {
 	snapshot, schema := split.scan.reader.Snapshot(), split.scan.schema
+	split.bounds.IsReverse = false
 	if split.workPerRow >= minListedRowWork && (!split.scan.node.Paths[0].IsFullScan() || snapshot.RowCount(schema.ID) <= maxListedRowCount) {
 		iterator := snapshot.Scan(schema.ID, split.bounds)
 		defer iterator.Close()

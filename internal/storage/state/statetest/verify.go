@@ -85,6 +85,30 @@ func (model *Model) RequireSnapshot(snapshot *state.Snapshot) {
 				model.requireScan(schema, height, bounds, snapshot.Scan(id, bounds))
 			}
 		}
+		model.requireRestartedScans(random, snapshot, schema)
+	}
+}
+
+// requireRestartedScans reads only the entries of several ranges of one index, with as few iterators as possible.
+func (model *Model) requireRestartedScans(random *rand.Rand, snapshot *state.Snapshot, schema *table.Schema) {
+	first := chooseRange(random, schema)
+	entries := snapshot.Scan(schema.ID, first)
+	defer func() { entries.Close() }()
+	entries.Next()
+	for range 3 {
+		bounds := chooseRange(random, schema)
+		bounds.Index, bounds.IsReverse = first.Index, first.IsReverse
+		if bounds.Upper != nil && bytes.Compare(bounds.Lower, bounds.Upper) >= 0 {
+			continue
+		} else if isRestarted := entries.SetRange(bounds.Lower, bounds.Upper); !isRestarted {
+			entries.Close()
+			entries = snapshot.Scan(schema.ID, bounds)
+		}
+		for _, expected := range model.listScannedRows(schema, snapshot.Height(), bounds) {
+			require.Equal(model.t, expected.entry, entries.NextEntry(), "height=%d table=%d bounds=%+v", snapshot.Height(), schema.ID, bounds)
+		}
+		require.Nil(model.t, entries.NextEntry())
+		require.NoError(model.t, entries.Err())
 	}
 }
 
@@ -119,7 +143,11 @@ func (model *Model) collectRows(rows *state.Iterator) (scanned []scannedRow) {
 }
 
 func (model *Model) requireScan(schema *table.Schema, height proof.Height, bounds state.Range, rows *state.Iterator) {
-	var expected []scannedRow
+	expected := model.listScannedRows(schema, height, bounds)
+	require.Equal(model.t, expected, model.collectRows(rows), "height=%d table=%d bounds=%+v", height, schema.ID, bounds)
+}
+
+func (model *Model) listScannedRows(schema *table.Schema, height proof.Height, bounds state.Range) (expected []scannedRow) {
 	for _, row := range model.listNewestRows(schema.ID, height) {
 		if row.Data == nil {
 			continue
@@ -138,7 +166,7 @@ func (model *Model) requireScan(schema *table.Schema, height proof.Height, bound
 	if bounds.IsReverse {
 		slices.Reverse(expected)
 	}
-	require.Equal(model.t, expected, model.collectRows(rows), "height=%d table=%d bounds=%+v", height, schema.ID, bounds)
+	return expected
 }
 
 // requireTrees compares the nodes of a table's two trees with the model and returns their roots.
