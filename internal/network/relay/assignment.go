@@ -94,6 +94,11 @@ type streamCheck struct {
 
 func (check streamCheck) isLagging() bool { return check.lateCount >= maxLateCheckCount }
 
+// resetStreamCheck keeps the lag of one source from being attributed to the next.
+func (link *link) resetStreamCheck() {
+	link.updateState(func(state *linkState) { state.stream = streamCheck{} })
+}
+
 // checkStream completes previous, and starts the check for a heartbeat that announces height.
 func (subscriber *Subscriber) checkStream(previous streamCheck, height proof.Height, now time.Time) streamCheck {
 	if now.Sub(previous.startTime) < minCheckInterval {

@@ -50,6 +50,24 @@ func TestPartyUsesItsAssignedFollowerOnlyWhileThatKeepsUp(t *testing.T) {
 	requireSource(leader)
 }
 
+func TestPartyMovesFromALaggingFollowerToAnotherFollower(t *testing.T) {
+	network := newTestNetworkWithGenesis(t, prooftest.NewGenesis(maxLeaderPartyCount+1, 1, 3))
+	lagging, leader, current := network.startServer("log1"), network.startServer("log2"), network.startServer("log3")
+	commitBatch := func(followers ...*testNode) {
+		batch := ledgertest.CommitBatch(t, leader.store, nil)
+		for _, follower := range followers {
+			require.NoError(t, follower.store.AppendCommitted([]*proof.Batch{batch}, leader.store.Checkpoint()))
+		}
+	}
+	commitBatch(lagging, current)
+	leader.startHeartbeats()
+	node := network.startServer("party1-replica1").startSubscriber()
+	waitUntil(t, "the source is log1", func() bool { return node.SourceName() == lagging.self.Name && node.isCurrentWith(leader) })
+	commitBatch(current)
+	waitUntil(t, "the node has the batch", func() bool { return node.isCurrentWith(leader) })
+	require.Equal(t, current.self.Name, node.SourceName())
+}
+
 func TestStreamLagsIfItStallsOrStaysLate(t *testing.T) {
 	subscriber, batches := newOfflineSubscriber(t)
 	require.NoError(t, subscriber.ingestGroup(batches[:3], encodeCommit(t, subscriber, batches[:3], 3)))

@@ -24,7 +24,7 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 	require.Eventually(t, condition, 30*time.Second, 5*time.Millisecond, description)
 }
 
-// testNetwork has one party with three replicas, one log node, and an address for a second one.
+// testNetwork has one party with three replicas, one log node, and addresses for two more.
 type testNetwork struct {
 	t         *testing.T
 	genesis   *proof.Genesis
@@ -39,7 +39,7 @@ func newTestNetwork(t *testing.T) *testNetwork {
 func newTestNetworkWithGenesis(t *testing.T, genesis *proof.Genesis) *testNetwork {
 	t.Parallel()
 	network := &testNetwork{t, genesis, map[string]net.Listener{}, map[string]string{}}
-	for _, name := range []string{"log1", "log2", "party1-replica1", "party1-replica2", "party1-replica3", "party1-verifier"} {
+	for _, name := range []string{"log1", "log2", "log3", "party1-replica1", "party1-replica2", "party1-replica3", "party1-verifier"} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		t.Cleanup(func() { listener.Close() })

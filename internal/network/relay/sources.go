@@ -131,6 +131,9 @@ func (subscriber *Subscriber) maintainSources(ctx context.Context) error {
 		if source.peer.Name != subscriber.SourceName() {
 			subscriber.sourceName.Store(new(source.peer.Name))
 			config.Logger.Info("ledger source changed", "source", source.peer.Name, "height", config.Store.Height())
+			for _, link := range links {
+				link.resetStreamCheck()
+			}
 		}
 		var second proof.Node
 		// A second stream would only slow a catch-up.
