@@ -2,6 +2,7 @@ package main
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
@@ -78,7 +79,9 @@ func newBenchCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		debug.SetGCPercent(400) // The live heap is small, and collections would appear as server latency.
+		// A collection stalls the clients, which appears as server latency. An unused allocation makes collections rare.
+		debug.SetGCPercent(400)
+		defer runtime.KeepAlive(make([]byte, 128<<20))
 		var report *bench.Report
 		switch {
 		case *isCoordinator:
