@@ -15,7 +15,7 @@ const (
 	// and with the number of active submitters up to maxBatchGap, or the time in which fullBatchTransactions
 	// arrive: a larger batch saves little, and all of it waits for its replay. journal/ordering-batching.md has
 	// the measurements.
-	fullBatchTransactions = 175
+	fullBatchTransactions = 50
 	fullGapRate           = 70_000
 	maxRateGap            = 5 * time.Millisecond
 	batchGapPerSubmitter  = 250 * time.Microsecond
@@ -26,6 +26,8 @@ const (
 	// minClosingDelay is how long traffic must have stopped before an empty batch closes the interval.
 	minClosingDelay = 50 * time.Millisecond
 
+	// targetBatchBytes splits a backlog, so that its replication, transfer and replay overlap.
+	targetBatchBytes         = 256 << 10
 	maxUncheckpointedBatches = 64
 	maxUncheckpointedBytes   = 32 << 20
 
@@ -125,7 +127,7 @@ func (node *Node) advanceBatching() time.Duration {
 			if freeBytes == 0 {
 				return retryTime
 			}
-			node.proposeBatch(node.takeSubmissions(freeBytes), nil)
+			node.proposeBatch(node.takeSubmissions(min(freeBytes, targetBatchBytes)), nil)
 		}
 	}
 	return noDeadline

@@ -20,6 +20,8 @@ const (
 	// maxUnconfirmedTicks ends the term of a leader that can send but not receive. Its heartbeats renew
 	// the followers' leases, and the library's check can take two periods.
 	maxUnconfirmedTicks = 4
+	// For one tick after each batch, the leader wakes every latenessSampleInterval to notice its own pauses.
+	latenessSampleInterval = 20 * time.Millisecond
 	// HandoverTimeout bounds one attempt to transfer the leadership.
 	HandoverTimeout = quorumCheckTicks * tickInterval
 	// checkpointTimeout is how long a leader whose followers answer may fail to produce a checkpoint.
@@ -33,6 +35,8 @@ type leadership struct {
 	// unconfirmedTickCount is the number of rounds of heartbeats since the last confirmation.
 	unconfirmedTickCount int
 	slowness             slowness
+	// deadline is the next time at which the leader has work. maxLateness is the most by which it has missed one since the last confirmation.
+	deadline, maxLateness time.Duration
 	// transferee is the node to which the leadership is being transferred, or 0.
 	transferee proof.NodeID
 	// uncheckpointed holds the batches of this term above the checkpoint, in order.
@@ -58,7 +62,7 @@ type follower struct {
 }
 
 func (node *Node) beginLeadership() {
-	node.leadership = &leadership{nextTick: node.now + tickInterval, followers: map[proof.NodeID]*follower{}}
+	node.leadership = &leadership{nextTick: node.now + tickInterval, deadline: noDeadline, followers: map[proof.NodeID]*follower{}}
 }
 
 func (leadership *leadership) getFollower(id proof.NodeID) *follower {
@@ -83,8 +87,14 @@ func (node *Node) advanceLeadership() time.Duration {
 	if node.leadership == nil {
 		return noDeadline
 	}
+	leadership := node.leadership
+	leadership.maxLateness = max(leadership.maxLateness, node.now-leadership.deadline)
 	node.handOverIfSlow()
-	return min(node.advanceBatching(), node.leadership.nextTick)
+	leadership.deadline = min(node.advanceBatching(), leadership.nextTick)
+	if node.now < leadership.pacer.busyDeadline+tickInterval {
+		leadership.deadline = min(leadership.deadline, node.now+latenessSampleInterval)
+	}
+	return leadership.deadline
 }
 
 func (node *Node) tickLeader() {

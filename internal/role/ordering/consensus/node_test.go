@@ -135,7 +135,7 @@ func TestBatchGapFollowsTheTransactionRate(t *testing.T) {
 	for _, step := range []struct {
 		submitterCount, transactionsPerMillisecond int
 		expected                                   time.Duration
-	}{{1, 5, 0}, {1, 100, maxRateGap}, {1, 15, time.Millisecond}, {40, 10, maxBatchGap}, {40, 50, 3 * time.Millisecond}, {1, 1, 0}} {
+	}{{1, 5, 0}, {1, 100, maxRateGap}, {1, 15, time.Millisecond}, {40, 5, maxBatchGap}, {40, 15, 3 * time.Millisecond}, {40, 50, 3 * time.Millisecond}, {1, 1, 0}} {
 		batch := &proof.Batch{TransactionHashes: make([]proof.Hash, step.transactionsPerMillisecond)}
 		for id := range proof.NodeID(step.submitterCount) {
 			batch.Submissions = append(batch.Submissions, proof.Submission{Node: id})

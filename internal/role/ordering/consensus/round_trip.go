@@ -80,10 +80,12 @@ func (node *Node) findFasterFollower(leaderRoundTrip time.Duration) (best proof.
 	return best
 }
 
-// recordConfirmationRoundTrip takes the time in which a majority has answered a round of heartbeats.
+// recordConfirmationRoundTrip takes the time in which a majority has answered a round of heartbeats. A leader that
+// gets little CPU time can complete a round between two pauses, so its longest pause counts as a round trip too.
 func (node *Node) recordConfirmationRoundTrip(roundTrip time.Duration) {
 	previous := node.leadership.slowness
-	node.leadership.slowness = slowness{}
+	roundTrip = max(roundTrip, node.leadership.maxLateness)
+	node.leadership.slowness, node.leadership.maxLateness = slowness{}, 0
 	if follower := node.findFasterFollower(roundTrip); follower != 0 && node.acceptsRequests() {
 		node.leadership.slowness = slowness{previous.roundCount + 1, previous.totalRoundTrip + roundTrip, follower}
 	}

@@ -66,6 +66,23 @@ func TestHandoverUsesCurrentMeasurementsAtAnyPhase(t *testing.T) {
 	}
 }
 
+func TestLeaderWithATenthOfTheCPUTimeHandsOver(t *testing.T) {
+	t.Parallel()
+	for phase := time.Duration(0); phase < 200*time.Millisecond; phase += 30 * time.Millisecond {
+		w, leader, _ := startSchedule(t, 5, noDefect)
+		w.runFor(3*time.Second + phase)
+		for range 25 {
+			leader.pausedUntil = w.now + 90*time.Millisecond
+			for range 20 {
+				w.origins[0].enqueueTransaction()
+				w.runFor(5 * time.Millisecond)
+			}
+		}
+		require.NotContains(t, []*host{nil, leader}, w.findLeader(), "phase=%v", phase)
+		require.NoError(t, w.violation)
+	}
+}
+
 func TestFailedHandoversAreCapped(t *testing.T) {
 	t.Parallel()
 	w, leader, _ := startSchedule(t, 3, noDefect)
