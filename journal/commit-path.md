@@ -119,3 +119,22 @@ So the result depends on the slowest of 165 machines, and screening idle VMs doe
 - **The busiest party has little headroom.** Its nodes replay 50,000 tx/s and each serve 4,200 writes and as many reads. With constraints their VMs used over four cores, generator included.
 
 Next: close some idle connections of a node whose siblings have spare capacity, and repeat on dedicated machines.
+
+## What the short runs had hidden
+
+Runs of 30 s on the 32-core VM, with one real party and 39 emulated ones, showed two wrong decisions in [Changes](#changes).
+
+- **Heap prefaulting.** The p99 per second alternated between 45 and 150 to 300, and the slow seconds were those before each collection. A new huge page costs 8.6 ms on these VMs.
+  [Background work](background-work.md#heap-growth) had already found that. Our runs of 10 s had compared the cost of prefaulting with the hosts' noise. Restored.
+- **Acknowledging on arrival.** A trace had 14,700 statements per second waiting a mean of 1.75 ms for replay, and 340 per second without it. A transaction of five statements paid five times to save 1.7 once.
+  With all load on one party, those waits took 8% of a replica node's CPU time. Removed.
+
+The logs of the fault run showed three more defects.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| Some parties resumed a second later than the others | After an election, one late heartbeat check was counted against each follower in turn, within a millisecond. The backlog also arrived in batches of megabytes, which look like a stalled stream | The check restarts with each source. Batches close at 256 KiB |
+| A slow leader stayed for 7 s | Its heartbeats often fitted between two pauses | It also counts how late its own timers are |
+| A node's clients kept their backlog for minutes | Nothing moved them | The Go client moves idle connections by the delay of its probes. Closing connections at the server would give errors to clients that know only one node |
+
+The question for 14 VMs: with real hops and three minutes of heap growth, what is left in the p99 of the busiest party, and does it recover from each fault within 10 s?
