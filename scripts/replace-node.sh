@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Measures how long a replica node with an empty disk takes to become ready, while the network commits.
+# Measures how long the last replica node takes to become ready on an empty disk, while the others commit.
 # CORES lists the cores of the new node. A second run reuses the rows in DATA_DIRECTORY.
 set -euo pipefail
 
@@ -9,49 +9,54 @@ if [[ $# -lt 3 ]]; then
 fi
 directory=$1 row_count=$2 rate=$3
 shift 3
-vinterdb=${VINTERDB:-bin/vinterdb} node=party1-replica2
+vinterdb=${VINTERDB:-bin/vinterdb} baseline_seconds=10
 
+# get_field FIELD SLICE prints a field of the replica nodes that a Python slice selects, separated by commas.
 get_field() {
-  python3 -c 'import json, sys; print(next(node for node in json.load(open(sys.argv[1]))["nodes"] if node["name"] == sys.argv[2])[sys.argv[3]])' \
-    "$directory/cluster.json" "$1" "$2"
+  python3 -c 'import json, sys; print(*[node[sys.argv[2]] for node in json.load(open(sys.argv[1]))["nodes"] if node["role"] == "replica"]['"$2"'], sep=",")' \
+    "$directory/cluster.json" "$1"
 }
 
 count_commits() {
-  curl -s "$(get_field party1-replica1 http_url)/metrics" | awk '$1 == "vinterdb_committed_transactions_total" { printf "%d", $2 }'
+  curl -s "$metrics_url" | awk '$1 == "vinterdb_committed_transactions_total" { printf "%d", $2 }'
 }
 
-reuse_data=$([[ -d $directory/$node ]] && echo true || echo false)
+# measure_phase NAME COMMAND... prints the duration of the command and the commit rate meanwhile.
+measure_phase() {
+  local name=$1 first_count start=${EPOCHREALTIME/[.,]/}
+  first_count=$(count_commits)
+  "${@:2}"
+  local milliseconds=$(((${EPOCHREALTIME/[.,]/} - start) / 1000))
+  echo "$name: $milliseconds ms, $((($(count_commits) - first_count) * 1000 / milliseconds)) commits/s"
+}
+
+# wait_until COMMAND... fails if the last background job has ended.
+wait_until() {
+  until "$@"; do
+    kill -0 $!
+    sleep 0.2
+  done
+}
+
+reuse_data=$([[ -d $directory/party1-replica1 ]] && echo true || echo false)
 mkdir -p "$directory"
-rm -f "$directory/cluster.json"
+rm -f "$directory"/{cluster.json,bench.log}
 trap 'kill $(jobs -p) 2>/dev/null; wait' EXIT
-"$vinterdb" dev --data-dir "$directory" --parties 1 --replicas 2 --log-nodes 1 --history-retention 10m "$@" >/dev/null &
-until [[ -f $directory/cluster.json ]]; do
-  kill -0 $!
-  sleep 0.2
-done
-pid=$(get_field $node pid)
+"$vinterdb" dev --data-dir "$directory" --parties 1 --log-nodes 1 --history-retention 10m "$@" >/dev/null &
+wait_until test -f "$directory/cluster.json"
+node=$(get_field name -1:) pid=$(get_field pid -1:) metrics_url=$(get_field http_url :1)/metrics
 kill "$pid"
 while kill -0 "$pid" 2>/dev/null; do sleep 0.2; done
-rm -r "$(get_field $node data_dir)"
+rm -r "$(get_field data_dir -1:)" "$directory/$node.log"
 
-"$vinterdb" bench --dsn "$(get_field party1-replica1 dsn)" --rows "$row_count" --rate "$rate" --connections 1000 --reuse-data="$reuse_data" --duration 1h &
-bench_pid=$!
-# Loading commits few, large transactions, so half the rate shows that it has ended.
-for ((previous = $(count_commits); ; previous = current)); do
-  kill -0 $bench_pid
-  sleep 1
-  current=$(count_commits)
-  if ((current - previous > rate / 2)); then break; fi
-done
+"$vinterdb" bench --dsn "$(get_field dsn :-1)" --rows "$row_count" --rate "$rate" --connections "${CONNECTIONS:-3000}" --reuse-data="$reuse_data" --duration 1h \
+  2> >(tee "$directory/bench.log" >&2) &
+wait_until grep -qs '^running' "$directory/bench.log"
 
-start=$SECONDS
+measure_phase "before the replacement" sleep $baseline_seconds
 taskset -c "${CORES:-0-3}" "$vinterdb" replica --config "$directory/$node.toml" >"$directory/$node.log" 2>&1 &
-until curl -sf -o /dev/null "$(get_field $node http_url)/readyz"; do
-  kill -0 $!
-  sleep 0.2
-done
-seconds=$((SECONDS - start))
-echo "$((($(count_commits) - current) / (seconds > 0 ? seconds : 1))) commits/s meanwhile"
-grep -E 'joining|live' "$directory/$node.log" || true
+measure_phase "until the state is installed" wait_until grep -q 'snapshot of the live rows' "$directory/$node.log"
+measure_phase "then until the node is ready" wait_until curl -sf -o /dev/null "$(get_field http_url -1:)/readyz"
+measure_phase "after the replacement" sleep $baseline_seconds
+grep -E 'joining|live' "$directory/$node.log"
 du -sm "$directory"/*/{ledger,state} 2>/dev/null || true
-echo "ready after $seconds s"

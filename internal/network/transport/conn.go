@@ -106,11 +106,16 @@ func (conn *Conn) writeFrame(kind byte, parts [][]byte) error {
 
 // Receive reads the next frame. A timeout of 0 waits without limit. The caller owns the payload.
 func (conn *Conn) Receive(timeout time.Duration) (kind byte, payload []byte, err error) {
-	kind, payload, err = conn.readFrame(timeout)
+	return conn.ReceiveInto([]byte{}, timeout)
+}
+
+// ReceiveInto is Receive with a payload that overwrites buffer if that has the capacity.
+func (conn *Conn) ReceiveInto(buffer []byte, timeout time.Duration) (kind byte, payload []byte, err error) {
+	kind, payload, err = conn.readFrame(buffer, timeout)
 	return kind, payload, conn.closeOnError("receive from", err)
 }
 
-func (conn *Conn) readFrame(timeout time.Duration) (byte, []byte, error) {
+func (conn *Conn) readFrame(payload []byte, timeout time.Duration) (byte, []byte, error) {
 	if err := conn.setReadTimeout(timeout); err != nil {
 		return 0, nil, err
 	}
@@ -125,7 +130,11 @@ func (conn *Conn) readFrame(timeout time.Duration) (byte, []byte, error) {
 	if _, err := conn.reader.Discard(frameHeaderSize); err != nil {
 		return 0, nil, err
 	}
-	payload := make([]byte, min(payloadSize, allocationStep))
+	if size := min(payloadSize, allocationStep); size <= cap(payload) {
+		payload = payload[:size]
+	} else {
+		payload = make([]byte, size)
+	}
 	for offset := 0; ; {
 		if _, err := io.ReadFull(conn.reader, payload[offset:]); err != nil {
 			return 0, nil, err

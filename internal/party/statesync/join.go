@@ -30,7 +30,8 @@ func (client Client) Join(ctx context.Context, options state.Options, target Tar
 	if err != nil {
 		return err
 	}
-	client.Logger.Info("fetched the live versions", "height", store.BaseHeight())
+	_, rowCount := countVersionsAndRows(store.Snapshot())
+	client.Logger.Info("fetched the live versions", "height", store.BaseHeight(), "row_count", rowCount)
 	defer store.SuspendPacing()()
 	err = client.TransferState(ctx, store, target)
 	if err == nil {

@@ -135,7 +135,7 @@ func (writer frameWriter) Write(data []byte) (length int, err error) {
 type frameReader struct {
 	conn          *transport.Conn
 	timeout       time.Duration
-	unread        []byte
+	frame, unread []byte
 	receivedBytes int
 	waitDuration  time.Duration
 }
@@ -148,7 +148,7 @@ func (reader *frameReader) Read(destination []byte) (int, error) {
 			return 0, fmt.Errorf("peer sent only %d bytes in %s", reader.receivedBytes, reader.waitDuration)
 		}
 		start := time.Now()
-		kind, payload, err := reader.conn.Receive(reader.timeout)
+		kind, payload, err := reader.conn.ReceiveInto(reader.frame, reader.timeout)
 		switch {
 		case err != nil:
 			return 0, fmt.Errorf("receive response: %w", err)
@@ -157,7 +157,8 @@ func (reader *frameReader) Read(destination []byte) (int, error) {
 		case kind != frameData:
 			return 0, fmt.Errorf("peer refused the request: %.500q", payload)
 		}
-		reader.unread, reader.receivedBytes, reader.waitDuration = payload, reader.receivedBytes+len(payload), reader.waitDuration+time.Since(start)
+		reader.frame, reader.unread = payload, payload
+		reader.receivedBytes, reader.waitDuration = reader.receivedBytes+len(payload), reader.waitDuration+time.Since(start)
 	}
 	length := copy(destination, reader.unread)
 	reader.unread = reader.unread[length:]

@@ -58,13 +58,15 @@ func (scrubber Scrubber) Run(ctx context.Context) error {
 	}
 }
 
-func (scrubber Scrubber) runPass(ctx context.Context) error {
-	var versionCount, rowCount uint64
-	snapshot := scrubber.Store.Snapshot()
+func countVersionsAndRows(snapshot *state.Snapshot) (versionCount, rowCount uint64) {
 	for _, id := range snapshot.ListTableIDs() {
 		versionCount, rowCount = versionCount+snapshot.VersionCount(id), rowCount+snapshot.RowCount(id)
 	}
-	sleep, sliceStart, cursorSavedAt := chooseSleep(versionCount, rowCount), time.Now(), time.Now()
+	return versionCount, rowCount
+}
+
+func (scrubber Scrubber) runPass(ctx context.Context) error {
+	sleep, sliceStart, cursorSavedAt := chooseSleep(countVersionsAndRows(scrubber.Store.Snapshot())), time.Now(), time.Now()
 	return scrubber.Store.Scrub(state.ScrubHooks{
 		Repair: func(damage *state.DamageError) error { return scrubber.repairDamage(ctx, damage) },
 		Throttle: func(saveCursor func() error) (err error) {

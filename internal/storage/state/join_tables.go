@@ -3,10 +3,9 @@ package state
 import (
 	"cmp"
 	"fmt"
-	"maps"
-	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,43 +22,71 @@ import (
 // MaxJoinRequests bounds the concurrent requests of Join.
 const MaxJoinRequests = 8
 
-// fetchTables fetches the segments of tables in parallel. It sorts the index entries of each into runs while it arrives,
-// and then merges the runs of each index into the LSM.
+// fetchTables fetches the segments of tables in parallel, and sorts the index entries of each into runs while it arrives.
+// It merges the runs of one table into the LSM while it fetches the next, so it starts with the largest.
 func (joiner *joiner) fetchTables(tables []*joinedTable, objects *catalog.Catalog) error {
-	var mutex sync.Mutex
-	runPaths := map[lsm.Space][]string{}
-	fetches, ctx := errgroup.WithContext(joiner.ctx)
-	fetches.SetLimit(MaxJoinRequests)
-	for _, joined := range tables {
-		liveBits := bitmap.Open(joiner.store.newBitmapSource(spaceBitmap, joined.id), bitmap.NewPool(baseBitmapCacheBytes), joined.extent.RecordCount(), joined.bitmapRoot)
-		log := recordlog.Open(joiner.store.getVersionLogOptions(joined.id), joined.prefix, joined.extent)
-		// The last part is the versions that came with the plan.
-		for ordinal := 0; ordinal <= len(joined.prefix.Segments) && ctx.Err() == nil; ordinal++ {
-			part := &tablePart{joiner: joiner, table: joined, objects: objects, liveBits: liveBits, log: log, ordinal: ordinal}
-			fetches.Go(func() error {
-				err := part.fetchOnce()
-				mutex.Lock()
-				defer mutex.Unlock()
-				joined.rowCount += part.rowCount
-				for number, space := range part.runSpaces {
-					runPaths[space] = append(runPaths[space], part.getRunPath(number))
-				}
-				return err
+	tasks, ctx := errgroup.WithContext(joiner.ctx)
+	fetchSlots, mergeSlots := make(chan struct{}, MaxJoinRequests), make(chan struct{}, MaxJoinRequests)
+	startMerges := func(runPaths map[lsm.Space][]string) {
+		for space, paths := range runPaths {
+			tasks.Go(func() error {
+				mergeSlots <- struct{}{}
+				defer func() { <-mergeSlots }()
+				return joiner.loadSpaceOnce(space, paths)
 			})
 		}
 	}
-	if err := fetches.Wait(); err != nil || joiner.ctx.Err() != nil {
-		return cmp.Or(err, joiner.ctx.Err())
+	slices.SortStableFunc(tables, func(left, right *joinedTable) int { return len(right.prefix.Segments) - len(left.prefix.Segments) })
+	for _, joined := range tables {
+		var fetchedCount atomic.Int64
+		parts := joiner.listParts(joined, objects)
+		for ordinal := 0; ordinal < len(parts) && ctx.Err() == nil; ordinal++ {
+			fetchSlots <- struct{}{}
+			tasks.Go(func() error {
+				defer func() { <-fetchSlots }()
+				if err := parts[ordinal].fetchOnce(); err != nil {
+					return err
+				}
+				if count := fetchedCount.Add(1); count == int64(len(parts)) {
+					startMerges(joined.collectParts(parts))
+				}
+				return nil
+			})
+		}
 	}
-	var merges errgroup.Group
-	merges.SetLimit(min(runtime.GOMAXPROCS(0), MaxJoinRequests))
-	for _, space := range slices.SortedFunc(maps.Keys(runPaths), func(left, right lsm.Space) int { return len(runPaths[right]) - len(runPaths[left]) }) {
-		merges.Go(func() error {
-			_, err := joiner.runOnce(fmt.Sprintf("space-%x", space), func() ([]byte, error) { return nil, joiner.mergeRuns(space, runPaths[space]) })
-			return err
-		})
+	return cmp.Or(tasks.Wait(), joiner.ctx.Err())
+}
+
+// listParts returns one part per segment, and a last one for the versions that came with the plan.
+func (joiner *joiner) listParts(joined *joinedTable, objects *catalog.Catalog) []tablePart {
+	liveBits := bitmap.Open(joiner.store.newBitmapSource(spaceBitmap, joined.id), bitmap.NewPool(baseBitmapCacheBytes), joined.extent.RecordCount(), joined.bitmapRoot)
+	log := recordlog.Open(joiner.store.getVersionLogOptions(joined.id), joined.prefix, joined.extent)
+	parts := make([]tablePart, len(joined.prefix.Segments)+1)
+	for ordinal := range parts {
+		parts[ordinal] = tablePart{joiner: joiner, table: joined, objects: objects, liveBits: liveBits, log: log, ordinal: ordinal}
 	}
-	return merges.Wait()
+	return parts
+}
+
+// collectParts sets rowCount from the fetched parts, and returns the paths of their runs.
+func (joined *joinedTable) collectParts(parts []tablePart) map[lsm.Space][]string {
+	runPaths := map[lsm.Space][]string{}
+	for _, part := range parts {
+		joined.rowCount += part.rowCount
+		for number, space := range part.runSpaces {
+			runPaths[space] = append(runPaths[space], part.getRunPath(number))
+		}
+	}
+	return runPaths
+}
+
+// loadSpaceOnce merges the runs at paths, unless an earlier attempt did, and deletes them.
+func (joiner *joiner) loadSpaceOnce(space lsm.Space, paths []string) error {
+	_, err := joiner.runOnce(fmt.Sprintf("space-%x", space), func() ([]byte, error) { return nil, joiner.mergeRuns(space, paths) })
+	for ; len(paths) > 0 && err == nil; paths = paths[1:] {
+		err = joiner.options.FS.RemoveAll(paths[0])
+	}
+	return err
 }
 
 func (joiner *joiner) mergeRuns(space lsm.Space, paths []string) error {
@@ -168,7 +195,7 @@ func (part *tablePart) fetchVersions() (description []byte, _ error) {
 }
 
 func (part *tablePart) addVersion(index uint64, payload []byte) error {
-	const maxBufferedBytes = 32 << 20
+	const maxBufferedBytes = 48 << 20
 	version, err := proof.DecodeVersion(payload[min(1, len(payload)):])
 	if err != nil {
 		return err
@@ -216,6 +243,6 @@ func (part *tablePart) writeRuns() error {
 		buffer.Reset()
 		runBufferPool.Put(buffer.Buffer)
 	}
-	part.bufferedBytes = 0
+	part.buffers, part.bufferedBytes = nil, 0
 	return nil
 }

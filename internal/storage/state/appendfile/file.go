@@ -258,12 +258,12 @@ func (file *File) readWindow(offset uint64, isCacheOnly bool) ([]byte, error) {
 }
 
 // readUncachedWindow returns flushed bytes from offset on, as the file system holds them.
-func (file *File) readUncachedWindow(offset uint64) ([]byte, error) {
+func (file *File) readUncachedWindow(offset uint64, buffer []byte) ([]byte, error) {
 	size := file.FlushedSize()
 	if offset >= size {
 		return nil, file.newRangeError(offset)
 	}
-	window := make([]byte, min(uncachedWindowSize, size-offset))
+	window := buffer[:min(uint64(len(buffer)), size-offset)]
 	return window, file.readAt(window, offset)
 }
 

@@ -15,11 +15,12 @@ type Reader struct {
 	// IsCacheOnly makes a read that needs I/O fail with ErrNotCached.
 	IsCacheOnly bool
 
-	file       *File
-	offset     uint64
-	window     []byte // Starts at offset.
-	isUncached bool
-	stream     io.Reader // Replaces file.
+	file   *File
+	offset uint64
+	window []byte    // Starts at offset.
+	stream io.Reader // Replaces file.
+	// buffer holds every window of an uncached or stream reader.
+	buffer []byte
 }
 
 // NewReader returns a reader at offset.
@@ -27,11 +28,13 @@ func (file *File) NewReader(offset uint64) Reader { return Reader{file: file, of
 
 // NewUncachedReader returns a reader of flushed bytes that neither consults nor fills the cache.
 func (file *File) NewUncachedReader(offset uint64) Reader {
-	return Reader{file: file, offset: offset, isUncached: true}
+	return Reader{file: file, offset: offset, buffer: make([]byte, uncachedWindowSize)}
 }
 
 // NewStreamReader returns a reader of bytes that are not in a file yet.
-func NewStreamReader(stream io.Reader) Reader { return Reader{stream: stream} }
+func NewStreamReader(stream io.Reader) Reader {
+	return Reader{stream: stream, buffer: make([]byte, uncachedWindowSize)}
+}
 
 // Offset returns the offset of the next byte.
 func (reader *Reader) Offset() uint64 { return reader.offset }
@@ -46,17 +49,16 @@ func (reader *Reader) fillWindow() (err error) {
 	switch {
 	case len(reader.window) > 0:
 	case reader.stream != nil:
-		reader.window, err = readStreamWindow(reader.stream)
-	case reader.isUncached:
-		reader.window, err = reader.file.readUncachedWindow(reader.offset)
+		reader.window, err = readStreamWindow(reader.stream, reader.buffer)
+	case reader.buffer != nil:
+		reader.window, err = reader.file.readUncachedWindow(reader.offset, reader.buffer)
 	default:
 		reader.window, err = reader.file.readWindow(reader.offset, reader.IsCacheOnly)
 	}
 	return err
 }
 
-func readStreamWindow(stream io.Reader) ([]byte, error) {
-	window := make([]byte, uncachedWindowSize)
+func readStreamWindow(stream io.Reader, window []byte) ([]byte, error) {
 	length, err := io.ReadAtLeast(stream, window, 1)
 	return window[:length], err
 }
@@ -69,7 +71,7 @@ func (reader *Reader) PrefetchBytes(length int) error {
 }
 
 // ReadBytes returns the next length bytes. The result is immutable and stays valid; it aliases a
-// cached block unless it spans several.
+// cached block unless it spans several. That of an uncached or stream reader is valid only until the next read.
 func (reader *Reader) ReadBytes(length uint64) ([]byte, error) {
 	// A damaged length must fail at the end of the file, not in the allocator.
 	const maxPreallocation = 8 << 20

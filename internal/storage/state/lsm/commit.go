@@ -22,6 +22,8 @@ const (
 type Writer struct {
 	db        *DB
 	directory string
+	// level selects the options of the files.
+	level     int
 	paths     []string
 	table     *sstable.Writer
 	fileBytes int
@@ -35,7 +37,7 @@ type Writer struct {
 func (db *DB) Commit(height uint64, fill func(*Writer)) error {
 	db.commitMutex.Lock()
 	defer db.commitMutex.Unlock()
-	return db.ingestFiles("ingest", func(writer *Writer) error {
+	return db.ingestFiles("ingest", 0, func(writer *Writer) error {
 		fill(writer)
 		writer.filters.flushHashes()
 		return db.saveFilters(height)
@@ -46,15 +48,16 @@ func (db *DB) Commit(height uint64, fill func(*Writer)) error {
 // different spaces may overlap. If fill fails, nothing is applied.
 func (db *DB) LoadSpace(space Space, fill func(*Writer) error) error {
 	name := fmt.Sprintf("ingest-%x", space)
-	if err := db.ingestFiles(name, fill); err != nil {
+	// The files overlap no others, so Pebble puts them into the last level.
+	if err := db.ingestFiles(name, len(db.pebbleOptions.Levels)-1, fill); err != nil {
 		return err
 	}
 	return db.options.FS.RemoveAll(db.options.FS.PathJoin(db.options.Directory, name))
 }
 
-func (db *DB) ingestFiles(directoryName string, fill func(*Writer) error) error {
+func (db *DB) ingestFiles(directoryName string, level int, fill func(*Writer) error) error {
 	fileSystem := db.options.FS
-	writer := &Writer{db: db, directory: fileSystem.PathJoin(db.options.Directory, directoryName)}
+	writer := &Writer{db: db, directory: fileSystem.PathJoin(db.options.Directory, directoryName), level: level}
 	if err := errors.Join(fileSystem.RemoveAll(writer.directory), fileSystem.MkdirAll(writer.directory, 0o700)); err != nil {
 		return err
 	}
@@ -111,7 +114,7 @@ func (writer *Writer) startFile() {
 		return
 	}
 	writer.paths = append(writer.paths, path)
-	writer.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), db.pebbleOptions.MakeWriterOptions(0, db.pebble.TableFormat()))
+	writer.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), db.pebbleOptions.MakeWriterOptions(writer.level, db.pebble.TableFormat()))
 }
 
 func (writer *Writer) finishFile() {

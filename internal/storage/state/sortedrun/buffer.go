@@ -3,11 +3,8 @@
 package sortedrun
 
 import (
-	"bytes"
-	"cmp"
 	"encoding/binary"
 	"io"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -15,22 +12,25 @@ import (
 	"github.com/vinterhall/vinterdb/proof/canon"
 )
 
-const recordBytes = 32 << 10
+const (
+	recordBytes = 32 << 10
+	prefixBytes = 16
+)
 
-// keyPrefix is the first 16 bytes of a key. It decides most comparisons without a cache miss.
+// keyPrefix is the first prefixBytes of a key. It decides most comparisons without a cache miss.
 type keyPrefix struct{ high, low uint64 }
 
 func newKeyPrefix(key []byte) keyPrefix {
-	var padded [16]byte
+	if len(key) >= prefixBytes {
+		return keyPrefix{binary.BigEndian.Uint64(key), binary.BigEndian.Uint64(key[8:])}
+	}
+	var padded [prefixBytes]byte
 	copy(padded[:], key)
 	return keyPrefix{binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:])}
 }
 
-func (prefix keyPrefix) compare(other keyPrefix) int {
-	if prefix.high != other.high {
-		return cmp.Compare(prefix.high, other.high)
-	}
-	return cmp.Compare(prefix.low, other.low)
+func (prefix keyPrefix) isBefore(other keyPrefix) bool {
+	return prefix.high < other.high || prefix.high == other.high && prefix.low < other.low
 }
 
 type bufferedEntry struct {
@@ -41,13 +41,13 @@ type bufferedEntry struct {
 
 // Buffer collects the entries of one run, with less than 4 GiB of keys. The zero value is empty.
 type Buffer struct {
-	entries []bufferedEntry
-	keys    []byte
+	entries, scratch []bufferedEntry
+	keys             []byte
 }
 
 // Add copies an entry and returns the memory that it takes.
 func (buffer *Buffer) Add(key []byte, version uint64) (addedBytes int) {
-	const entryBytes = 32
+	const entryBytes = 2 * 32 // With its copy in scratch.
 	start := len(buffer.keys)
 	buffer.keys = append(buffer.keys, key...)
 	buffer.entries = append(buffer.entries, bufferedEntry{newKeyPrefix(key), version, uint32(start), uint32(len(buffer.keys))})
@@ -59,12 +59,7 @@ func (buffer *Buffer) Reset() { buffer.entries, buffer.keys = buffer.entries[:0]
 
 // WriteRun sorts the entries and writes them durably to path.
 func (buffer *Buffer) WriteRun(fileSystem vfs.FS, path string) error {
-	slices.SortFunc(buffer.entries, func(left, right bufferedEntry) int {
-		if left.prefix != right.prefix {
-			return left.prefix.compare(right.prefix)
-		}
-		return bytes.Compare(buffer.keys[left.keyStart:left.keyEnd], buffer.keys[right.keyStart:right.keyEnd])
-	})
+	buffer.sortEntries()
 	return writeRun(fileSystem, path, func(add Visitor) error {
 		for _, entry := range buffer.entries {
 			if err := add(buffer.keys[entry.keyStart:entry.keyEnd], entry.version); err != nil {

@@ -83,7 +83,7 @@ func (run *runReader) readEntry() (hasEntry bool, _ error) {
 
 func (run *runReader) isBefore(other *runReader) bool {
 	if run.prefix != other.prefix {
-		return run.prefix.compare(other.prefix) < 0
+		return run.prefix.isBefore(other.prefix)
 	}
 	return bytes.Compare(run.key, other.key) < 0
 }

@@ -11,6 +11,29 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func TestSortAgreesWithAComparisonSort(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 200 {
+		var buffer Buffer
+		common, alphabetSize, expected := strings.Repeat("k", random.IntN(20)), 1<<random.IntN(9), make([]string, random.IntN(2000))
+		for index := range expected {
+			key := []byte(common)
+			for range random.IntN(12) {
+				key = append(key, byte(random.IntN(alphabetSize)))
+			}
+			expected[index] = string(key)
+			buffer.Add(key, uint64(index))
+		}
+		buffer.sortEntries()
+		actual := make([]string, len(expected))
+		for index, entry := range buffer.entries {
+			actual[index] = expected[entry.version]
+		}
+		slices.Sort(expected)
+		require.Equal(t, expected, actual)
+	}
+}
+
 func TestMergeSortsMoreRunsThanItOpens(t *testing.T) {
 	fileSystem, random := vfs.NewMem(), rand.New(rand.NewPCG(1, 1))
 	var paths, expected, actual []string
