@@ -97,16 +97,17 @@ func compressBatch(getEncoder func() (*zstd.Encoder, error), encoded []byte) (ki
 	return frameCompressedBatch, encoder.EncodeAll(encoded, nil)
 }
 
-// decompressFrame is the inverse of encodeFrame.
-func decompressFrame(kind byte, payload []byte) ([]byte, error) {
+// decompressFrame is the inverse of encodeFrame. Its result may use the memory of payload or of buffers.
+func (buffers *frameBuffers) decompressFrame(kind byte, payload []byte) ([]byte, error) {
 	if kind == frameCompressedBatch {
 		decoder, err := getDecoder()
 		if err != nil {
 			return nil, err
 		}
-		if payload, err = decoder.DecodeAll(payload, nil); err != nil {
+		if payload, err = decoder.DecodeAll(payload, buffers.decompressed[:0]); err != nil {
 			return nil, fmt.Errorf("%w: compressed batch: %w", canon.ErrMalformed, err)
 		}
+		keepBuffer(&buffers.decompressed, payload)
 	}
 	return payload, nil
 }

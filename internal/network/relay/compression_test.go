@@ -36,7 +36,7 @@ func TestOnlyTheLogCompressesBatches(t *testing.T) {
 			}
 			require.NoError(t, err)
 			require.Equal(t, expectedKind, kind)
-			actual, err := decompressFrame(kind, payload)
+			actual, err := new(frameBuffers).decompressFrame(kind, payload)
 			require.NoError(t, err)
 			require.Equal(t, expected.Encoded, actual)
 		}
@@ -49,7 +49,7 @@ func TestStreamsThatLagBySecondsShareOneCompression(t *testing.T) {
 	encodeFrame := func(height proof.Height) *byte {
 		encoded := append((&proof.Header{Height: height}).Append(nil), make([]byte, minCompressedBatchBytes)...)
 		kind, payload := compressor.encodeFrame(encoded)
-		decoded, err := decompressFrame(kind, payload)
+		decoded, err := new(frameBuffers).decompressFrame(kind, payload)
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(encoded, decoded))
 		return &payload[0]
@@ -67,9 +67,9 @@ func TestStreamsThatLagBySecondsShareOneCompression(t *testing.T) {
 func TestOversizedCompressedBatchIsRefused(t *testing.T) {
 	store := ledgertest.OpenStore(t, prooftest.NewGenesis(1, 1, 1))
 	encoded := ledgertest.BuildBatch(store, nil, make([]byte, maxCompressedBatchBytes)).Encoded
-	_, err := decompressFrame(compressBatch(getEncoder, encoded))
+	_, err := new(frameBuffers).decompressFrame(compressBatch(getEncoder, encoded))
 	require.ErrorIs(t, err, canon.ErrMalformed)
-	_, err = decompressFrame(new(batchCompressor).encodeFrame(encoded))
+	_, err = new(frameBuffers).decompressFrame(new(batchCompressor).encodeFrame(encoded))
 	require.NoError(t, err)
 }
 
@@ -78,7 +78,7 @@ func FuzzDecodeCompressedBatch(f *testing.F) {
 	_, compressed := compressBatch(getEncoder, ledgertest.BuildBatch(store, nil, make([]byte, 1000)).Encoded)
 	f.Add(compressed)
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		if encoded, err := decompressFrame(frameCompressedBatch, payload); err == nil {
+		if encoded, err := new(frameBuffers).decompressFrame(frameCompressedBatch, payload); err == nil {
 			require.LessOrEqual(t, len(encoded), maxCompressedBatchBytes)
 		}
 	})

@@ -39,13 +39,15 @@ func peekHeader(encoded []byte) proof.Header {
 	return proof.ReadHeader(&reader)
 }
 
+// addBatch stores a copy of encoded, unless it has one.
 func (early *earlyBatches) addBatch(height proof.Height, encoded []byte) (batch *earlyBatch, isNew bool) {
-	batch = &earlyBatch{height, encoded, sync.OnceValues(func() (*proof.Batch, error) { return proof.DecodeBatch(encoded) })}
 	for slot := &early.slots[height%maxEarlyBatchCount]; ; {
 		existing := slot.Load()
 		if existing != nil && bytes.Equal(existing.encoded, encoded) {
 			return existing, false
 		}
+		copied := bytes.Clone(encoded)
+		batch = &earlyBatch{height, copied, sync.OnceValues(func() (*proof.Batch, error) { return proof.DecodeBatch(copied) })}
 		if slot.CompareAndSwap(existing, batch) {
 			return batch, true
 		}
@@ -62,15 +64,15 @@ func (early *earlyBatches) findEncoded(height proof.Height) []byte {
 	return nil
 }
 
-// decodeReceivedBatch returns only the header of a batch at a height that the ledger already has.
+// decodeReceivedBatch returns only the header of a batch at a height that the ledger already has. It keeps no reference to encoded.
 func (subscriber *Subscriber) decodeReceivedBatch(encoded []byte) (*proof.Batch, error) {
 	config := &subscriber.config
 	header, ledgerHeight := peekHeader(encoded), config.Store.Height()
 	switch {
 	case header.Height > 0 && header.Height <= ledgerHeight:
-		return &proof.Batch{Header: header, Encoded: encoded}, nil
+		return &proof.Batch{Header: header}, nil
 	case header.Height > ledgerHeight+maxEarlyBatchCount || len(encoded) > maxEarlyBytes || config.Server == nil:
-		return proof.DecodeBatch(encoded)
+		return proof.DecodeBatch(bytes.Clone(encoded))
 	}
 	early, isNew := config.Server.early.addBatch(header.Height, encoded)
 	batch, err := early.decode()

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -133,22 +134,33 @@ func (link *link) sendPoll(conn *transport.Conn) (time.Time, error) {
 	return sentAt, conn.Send(framePoll, prefix.encode())
 }
 
+// frameBuffers are reused for each frame of a stream, because half of the batches that a node receives are copies.
+type frameBuffers struct{ received, decompressed []byte }
+
+func keepBuffer(buffer *[]byte, used []byte) {
+	if cap(used) <= maxEarlyBytes {
+		*buffer = used
+	}
+}
+
 func (link *link) receiveFrames(conn *transport.Conn) error {
+	var buffers frameBuffers
 	var pending pendingBatches
 	pollSentAt, err := link.sendPoll(conn)
 	for err == nil {
 		var kind byte
 		var payload []byte
-		if kind, payload, err = conn.Receive(receiveTimeout); err != nil {
+		if kind, payload, err = conn.ReceiveInto(buffers.received, receiveTimeout); err != nil {
 			break
 		}
+		keepBuffer(&buffers.received, payload)
 		switch kind {
 		case frameBatch, frameCompressedBatch:
-			err = link.receiveBatch(&pending, kind, payload)
+			err = link.receiveBatch(&pending, &buffers, kind, payload)
 		case frameCommit:
-			err = link.subscriber.ingestGroup(pending.takeGroup(payload), payload)
+			err = link.subscriber.ingestGroup(pending.takeGroup(payload), bytes.Clone(payload))
 		case frameStatus:
-			if err = link.handleStatus(payload, pollSentAt); err == nil {
+			if err = link.handleStatus(bytes.Clone(payload), pollSentAt); err == nil {
 				pollSentAt, err = link.sendPoll(conn)
 			}
 		case frameBranch:
@@ -160,8 +172,8 @@ func (link *link) receiveFrames(conn *transport.Conn) error {
 	return err
 }
 
-func (link *link) receiveBatch(pending *pendingBatches, kind byte, payload []byte) error {
-	encoded, err := decompressFrame(kind, payload)
+func (link *link) receiveBatch(pending *pendingBatches, buffers *frameBuffers, kind byte, payload []byte) error {
+	encoded, err := buffers.decompressFrame(kind, payload)
 	if err != nil {
 		return err
 	}
