@@ -23,7 +23,7 @@ SCENARIOS = {
     "update": f"{ONE_PRICE},price_read_update=15",
     "overload": f"{ONE_PRICE},price_read_update=0 --extra-connections 12",
     "zipf": "--workload hot-prices --accounts 2 --rate 3000 --connections 512 --threads 2",
-    "tpcc": "--workload tpcc --connections 320 --threads 4 --customers 300",
+    "tpcc": "--workload tpcc --connections 320 --threads 12 --customers 300",
     "trade": TRADE,
     "mixed": f"{TRADE},order_read_insert=100,order_insert_select=100,price_read_update=15",
 }

@@ -43,6 +43,8 @@ type LockRequest struct {
 	Rows  []RowAccess
 	Mode  LockMode
 	Count int
+	// Selection is nil, or is equal on all nodes for the queries that compete for the first rows of the same range.
+	Selection []byte
 }
 
 // Progress describes the running statement of a transaction.

@@ -168,7 +168,8 @@ type Lease struct {
 	IDs []ID
 	// WriteHeight is the height that the holder must apply to see the earlier holders' writes.
 	WriteHeight proof.Height
-	HasWaited   bool
+	// HasWaited says that another node held or awaited one of the leases.
+	HasWaited bool
 
 	link      *link // nil once released
 	requestID uint64

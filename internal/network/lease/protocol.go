@@ -45,7 +45,7 @@ const (
 	// kindRelease ends a request. Its height is that of the holder's write, or 0.
 	kindRelease
 	// kindGrant answers a request with the ids that it holds. Its height is that of the earlier holders' newest
-	// write, and count is 1 if the request had to wait.
+	// write, and count is 1 if the request had to wait for another node.
 	kindGrant
 	// kindSlot says that a write slot ended at height, and that the next follows after duration.
 	kindSlot

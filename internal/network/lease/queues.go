@@ -137,7 +137,7 @@ func (q *queues) advanceRequest(pending *request, now time.Time) {
 			q.leases[id] = &leaseQueue{}
 		}
 		if queue := q.leases[id]; queue.holder != nil {
-			pending.hasWaited = true
+			pending.hasWaited = pending.hasWaited || queue.holder.session != pending.session || len(queue.partyOrder) > 0
 			queue.addWaiter(pending)
 			return
 		}

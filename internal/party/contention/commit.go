@@ -28,9 +28,9 @@ func (scheduler *Scheduler) BeginCommit(request *txn.CommitRequest, allowsSlot b
 	commit.ticket, _ = request.Ticket.(*Ticket)
 	if commit.ticket != nil {
 		commit.ticket.recordWrites(request.Writes)
-		// The transaction's own read must not wait for the slot.
-		allowsSlot = allowsSlot && commit.ticket.windowTime.IsZero()
 	}
+	// The transaction's own read must not wait for the slot.
+	bypassesSlot := commit.ticket != nil && commit.ticket.hasExposedRead
 	for _, write := range commit.writes {
 		id := newRowID(write.Schema.ID, write.Key)
 		hot := scheduler.hot.getRow(id)
@@ -38,7 +38,10 @@ func (scheduler *Scheduler) BeginCommit(request *txn.CommitRequest, allowsSlot b
 		if write.IsRead || commit.ticket.hasLocked(id) {
 			hot.lostColumns = hot.observedColumns
 		}
-		commit.UsesSlot = commit.UsesSlot || allowsSlot && hot.lostColumns.Intersects(write.Columns)
+		if allowsSlot && hot.lostColumns.Intersects(write.Columns) {
+			scheduler.slots.recordWrite(write.Schema.ID, bypassesSlot)
+			commit.UsesSlot = commit.UsesSlot || !bypassesSlot && scheduler.slots.usesSlots(write.Schema.ID)
+		}
 	}
 	if request.IsRetry {
 		scheduler.Counters.Retries.Add(1)
@@ -73,10 +76,15 @@ func (ticket *Ticket) hasLocked(id rowID) bool {
 
 // AnnounceHash lets the leader pass the transaction's leases on as soon as it is in a batch. Call it before the submission.
 func (commit *Commit) AnnounceHash(transactionHash proof.Hash) {
-	if commit.ticket != nil {
-		for _, held := range commit.ticket.leases {
-			held.ReleaseWhenOrdered(transactionHash)
-		}
+	if commit.ticket == nil || len(commit.ticket.leases) == 0 {
+		return
+	}
+	for _, held := range commit.ticket.leases {
+		held.ReleaseWhenOrdered(transactionHash)
+	}
+	// The request of this node's next waiter then travels with the commit, instead of a round trip later.
+	if commit.done != nil {
+		commit.scheduler.locks.expireLeasedLocks(commit.ticket.locks)
 	}
 }
 

@@ -71,6 +71,9 @@ func (scheduler *Scheduler) observeConflict(loser *proof.Transaction, outcome *p
 		return
 	}
 	winner := scheduler.findSubmission(outcome.WinningPosition)
+	if winner.isInSlot {
+		scheduler.slots.recordWrite(schema.ID, false)
+	}
 	lost := conflict{row: newRowID(schema.ID, outcome.Key), party: loser.Party, isLocal: isOwn && winner.isOwn, isWinnerInSlot: winner.isInSlot}
 	for index := range body.Tables {
 		if access := &body.Tables[index]; access.ID == schema.ID {

@@ -39,6 +39,8 @@ type rowLock struct {
 	expiry time.Time
 	// released is created by the first waiter.
 	released chan struct{}
+	// isLeased says that the owner has also asked the leader for the row.
+	isLeased bool
 }
 
 func (lock *rowLock) excludes(owner *Ticket, columns table.ColumnSet) bool {
@@ -46,7 +48,7 @@ func (lock *rowLock) excludes(owner *Ticket, columns table.ColumnSet) bool {
 }
 
 // acquireLock reports whether it had to wait. The caller must release lock, also after an error.
-func (locks *lockTable) acquireLock(ctx context.Context, lock *rowLock) (hasWaited bool, _ error) {
+func (locks *lockTable) acquireLock(ctx context.Context, lock *rowLock, deadline time.Time) (hasWaited bool, _ error) {
 	locks.mutex.Lock()
 	defer locks.mutex.Unlock()
 	queue := locks.appendLock(lock)
@@ -59,6 +61,8 @@ func (locks *lockTable) acquireLock(ctx context.Context, lock *rowLock) (hasWait
 			return hasWaited, nil
 		case !hasWaited && time.Duration(blockerCount-1)*queue.holdDuration > MaxExpectedWait:
 			return false, errQueueFull
+		case !now.Before(deadline):
+			return true, context.DeadlineExceeded
 		case blocker.released == nil:
 			blocker.released = make(chan struct{})
 		}
@@ -67,7 +71,7 @@ func (locks *lockTable) acquireLock(ctx context.Context, lock *rowLock) (hasWait
 			timeout = blocker.expiry.Sub(now)
 		}
 		locks.mutex.Unlock()
-		waitForSignal(ctx, released, timeout)
+		waitForSignal(ctx, released, min(timeout, deadline.Sub(now)))
 		locks.mutex.Lock()
 	}
 	return hasWaited, ctx.Err()
@@ -147,11 +151,31 @@ func (locks *lockTable) releaseLocks(held []*rowLock) {
 		queue.locks = slices.DeleteFunc(queue.locks, func(other *rowLock) bool { return other == lock })
 		if len(queue.locks) == 0 {
 			delete(locks.queues, lock.row)
-		} else if !lock.acquisitionTime.IsZero() {
-			queue.holdDuration += (time.Since(lock.acquisitionTime) - queue.holdDuration) / 2
-		}
-		if lock.released != nil {
-			close(lock.released)
+		} else {
+			queue.wakeWaiters(lock)
 		}
 	}
+}
+
+// expireLeasedLocks lets the waiters of those locks proceed to the leader. The owner must still release them.
+func (locks *lockTable) expireLeasedLocks(held []*rowLock) {
+	locks.mutex.Lock()
+	defer locks.mutex.Unlock()
+	for _, lock := range held {
+		if lock.isLeased {
+			lock.expiry = time.Now()
+			locks.queues[lock.row].wakeWaiters(lock)
+		}
+	}
+}
+
+// wakeWaiters requires the table's mutex. Further calls for one lock do nothing.
+func (queue *lockQueue) wakeWaiters(lock *rowLock) {
+	if !lock.acquisitionTime.IsZero() {
+		queue.holdDuration += (time.Since(lock.acquisitionTime) - queue.holdDuration) / 2
+	}
+	if lock.released != nil {
+		close(lock.released)
+	}
+	lock.acquisitionTime, lock.released = time.Time{}, nil
 }

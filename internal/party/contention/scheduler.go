@@ -41,6 +41,7 @@ type Scheduler struct {
 	pending pendingWrites
 	locks   lockTable
 	window  readWindow
+	slots   slotUsage
 
 	submissionMutex sync.Mutex
 	submissions     []recentSubmission // ascending

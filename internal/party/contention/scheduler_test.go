@@ -265,3 +265,72 @@ func TestOnePartyCannotFillTheTableOfHotRows(t *testing.T) {
 		require.Len(t, f.hot.rows, maxHotRowsPerParty+1)
 	})
 }
+
+func TestReadersDoNotWaitForSlotsThatMostWritersBypass(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		prices := f.listRows(priceColumn, 1, 2)
+		f.markRows(conflict{}, prices)
+		readAndWrite := func() time.Duration {
+			f.leader.endSlot()
+			time.Sleep(45 * time.Millisecond)
+			ticket, waited := f.readRows(prices[:1])
+			require.False(t, f.startCommit(ticket, prices[1:]))
+			return waited
+		}
+		require.Positive(t, readAndWrite())
+		for range maxScore {
+			require.Zero(t, readAndWrite())
+		}
+		for _, expected := range []bool{false, false, true} {
+			require.Equal(t, expected, f.startCommit(f.NewTicket(), prices[1:]))
+		}
+		require.Positive(t, readAndWrite())
+	})
+}
+
+func TestQueueHeadNeedsOneLeaseWhicheverRowItIs(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.history.getEntry(f.schema.ID, stockColumn, 1, true).addLeaseCredit(maxLeaseCredit)
+		start := time.Now()
+		for _, id := range []int64{1, 3} {
+			request := txn.LockRequest{Rows: f.listRows(stockColumn, id), Selection: []byte("queue")}
+			ticket, _, err := f.lockRows(request)
+			require.NoError(t, err)
+			request.Rows = f.listRows(stockColumn, id+1)
+			_, err = ticket.LockRows(t.Context(), txn.Progress{StatementNumber: 1}, request)
+			require.NoError(t, err)
+			f.startCommit(ticket, request.Rows)
+		}
+		require.Equal(t, commitLatency, time.Since(start))
+		require.Len(t, f.leader.requests, 2)
+		require.Equal(t, f.leader.requests[0], f.leader.requests[1])
+		time.Sleep(2 * commitLatency)
+		require.EqualValues(t, 2, f.history.getEntry(f.schema.ID, stockColumn, 1, true).modificationScore.Load())
+	})
+}
+
+func TestNextWaiterRequestsTheLeaseWhileTheHolderCommits(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		request := txn.LockRequest{Rows: f.listRows(stockColumn, 1)}
+		f.markRows(conflict{modifiedColumns: stockColumn}, request.Rows)
+		holder, _, err := f.lockRows(request)
+		require.NoError(t, err)
+		results := make(chan error, 1)
+		go func() {
+			_, _, err := f.lockRows(request)
+			results <- err
+		}()
+		synctest.Wait()
+		require.Len(t, f.leader.requests, 1)
+
+		commit := f.BeginCommit(&txn.CommitRequest{Ticket: holder, Writes: []txn.RowWrite{{RowAccess: request.Rows[0]}}}, true)
+		commit.AnnounceHash(proof.Hash{})
+		synctest.Wait()
+		require.Len(t, f.leader.requests, 2)
+		require.Empty(t, results, "the waiter proceeded before the holder's outcome")
+		commit.Finish(&txn.CommitResult{Height: 1})
+		synctest.Wait()
+		require.Len(t, results, 1)
+		require.NoError(t, <-results)
+	})
+}

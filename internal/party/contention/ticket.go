@@ -32,6 +32,8 @@ type Ticket struct {
 	locks        []*rowLock
 	leases       []*lease.Lease
 	lockingStart statementStart
+	// hasExposedRead says that the transaction has read a contended column whose writers no lock excludes.
+	hasExposedRead bool
 	// windowTime is when the transaction first read a column that is written in slots, or zero.
 	windowTime time.Time
 	// hasFailed says that the scheduler itself ended a statement, so the transaction is no example for statementHistory.
@@ -41,6 +43,7 @@ type Ticket struct {
 // statementStart is the state of a ticket before its last FOR UPDATE.
 type statementStart struct {
 	statementNumber, readCount, lockCount, leaseCount int
+	locksSelection                                    bool
 }
 
 type trackedRead struct {
@@ -51,6 +54,8 @@ type trackedRead struct {
 	pendingCommit                      chan struct{}
 	needsLock, needsWindow, isModified bool
 	requiredLeaseCredit                int
+	// isSelection says that id is that of a txn.LockRequest.Selection. Its lease covers the rows with isInSelection.
+	isSelection, isInSelection bool
 }
 
 // PlanReads implements txn.Ticket.
@@ -105,7 +110,10 @@ func (ticket *Ticket) chooseWaits(read *trackedRead, hot *hotRow, isLocking bool
 	read.needsLock = isLocking && score >= 0 || isModified && (score > 0 || score == 0 && !isObserved)
 	// A round trip under a lock also delays that lock's waiters, so it takes more than one conflict to justify it.
 	read.requiredLeaseCredit = 1 + min(len(ticket.locks), 1)*leaseCreditPerEvent
-	read.needsWindow = ticket.windowTime.IsZero() && (hot.hasSlotWriters && hot.lostColumns.Intersects(read.Columns) || isObserved && !read.needsLock)
+	if hot.hasSlotWriters && hot.lostColumns.Intersects(read.Columns) || isObserved && !read.needsLock {
+		ticket.hasExposedRead = true
+		read.needsWindow = ticket.windowTime.IsZero() && ticket.scheduler.slots.usesSlots(read.Schema.ID)
+	}
 }
 
 // LockRows implements txn.Ticket.
@@ -117,10 +125,37 @@ func (ticket *Ticket) LockRows(ctx context.Context, progress txn.Progress, reque
 	if start := ticket.lockingStart; start.statementNumber == progress.StatementNumber {
 		ticket.releaseFrom(start.lockCount, start.leaseCount)
 		ticket.reads = ticket.reads[:start.readCount]
+	} else {
+		locksSelection := request.Selection != nil && !slices.ContainsFunc(request.Rows, ticket.scheduler.hasRowLeases)
+		if locksSelection {
+			if err := ticket.lockSelection(ctx, progress, request); err != nil {
+				return nil, err
+			}
+		}
+		ticket.lockingStart = statementStart{progress.StatementNumber, len(ticket.reads), len(ticket.locks), len(ticket.leases), locksSelection}
 	}
-	ticket.lockingStart = statementStart{progress.StatementNumber, len(ticket.reads), len(ticket.locks), len(ticket.leases)}
-	ticket.planReads(progress, request.Rows, true)
+	reads := ticket.planReads(progress, request.Rows, true)
+	for index := range reads {
+		reads[index].isInSelection = ticket.lockingStart.locksSelection
+	}
 	return request.Rows, ticket.WaitForReads(ctx)
+}
+
+// lockSelection locks request.Selection as if it were a row. The head of a queue is another row after each
+// holder, so waiting for the row itself would cost a lease request per holder.
+func (ticket *Ticket) lockSelection(ctx context.Context, progress txn.Progress, request txn.LockRequest) error {
+	selection := request.Rows[0]
+	selection.Key = request.Selection
+	reads := ticket.planReads(progress, []txn.RowAccess{selection}, true)
+	for index := range reads {
+		reads[index].isSelection = true
+		reads[index].Key = request.Rows[0].Key // for the message of a refusal
+	}
+	return ticket.WaitForReads(ctx)
+}
+
+func (scheduler *Scheduler) hasRowLeases(row txn.RowAccess) bool {
+	return scheduler.hot.getRow(newRowID(row.Schema.ID, row.Key)).hasLeases(normalizeColumns(row.Schema, row.Columns))
 }
 
 // WaitForReads implements txn.Ticket.
@@ -154,26 +189,27 @@ func (ticket *Ticket) WaitForReads(ctx context.Context) error {
 // acquireLocks takes this node's locks, and then all leases with one message. It returns the previous holders' height.
 func (ticket *Ticket) acquireLocks(ctx context.Context, reads []trackedRead) (proof.Height, error) {
 	scheduler := ticket.scheduler
-	waitContext, cancel := context.WithTimeout(ctx, WaitTimeout)
-	defer cancel()
+	deadline := time.Now().Add(WaitTimeout)
 	slices.SortFunc(reads, func(left, right trackedRead) int { return cmp.Compare(left.id, right.id) })
 	var leaseIDs []lease.ID
 	var leasedReads []trackedRead
-	for _, read := range reads {
+	for index, read := range reads {
 		if !read.needsLock {
 			continue
 		}
 		lock := &rowLock{row: read.id, columns: read.Columns, owner: ticket}
 		ticket.locks = append(ticket.locks, lock)
-		hasWaited, err := scheduler.locks.acquireLock(waitContext, lock)
+		hasWaited, err := scheduler.locks.acquireLock(ctx, lock, deadline)
 		if err != nil {
 			return 0, cmp.Or(ctx.Err(), scheduler.refuseLock(read.RowAccess))
 		}
 		if hasWaited {
 			scheduler.hot.recordGrant(read.id, true, 0)
+			reads[index].pendingCommit = scheduler.pending.findNewest(read.id, read.Columns)
 		}
 		// The row may have become contended during the wait.
 		if columns := scheduler.selectLeasedColumns(&read); columns != 0 {
+			lock.isLeased = true
 			leaseIDs, leasedReads = read.id.appendColumnLeases(leaseIDs, columns), append(leasedReads, read)
 		}
 	}
@@ -181,6 +217,8 @@ func (ticket *Ticket) acquireLocks(ctx context.Context, reads []trackedRead) (pr
 		return 0, nil
 	}
 	scheduler.Counters.LeaseRequests.Add(1)
+	waitContext, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
 	granted, err := scheduler.config.Leader.Acquire(waitContext, leaseIDs)
 	if errors.Is(err, lease.ErrDisconnected) {
 		return 0, nil
@@ -204,6 +242,9 @@ func (ticket *Ticket) acquireLocks(ctx context.Context, reads []trackedRead) (pr
 func (scheduler *Scheduler) selectLeasedColumns(read *trackedRead) table.ColumnSet {
 	if hot := scheduler.hot.getRow(read.id); hot.hasLeases(read.Columns) && hot.leaseCredit >= read.requiredLeaseCredit {
 		return hot.modifiedColumns & read.Columns
+	}
+	if read.isInSelection {
+		return 0
 	}
 	if int(read.history.leaseCredit.Load()) > 2*leaseCreditPerEvent {
 		return read.Columns
@@ -231,7 +272,7 @@ func (ticket *Ticket) releaseFrom(lockCount, leaseCount int) {
 func (ticket *Ticket) Release() {
 	ticket.releaseFrom(0, 0)
 	for _, read := range ticket.reads {
-		if !ticket.hasFailed {
+		if !ticket.hasFailed && !read.isSelection {
 			read.history.recordTransaction(ticket.hasCommit, read.isModified)
 		}
 	}

@@ -61,12 +61,25 @@ func (program *Program) LockRows(environment *Environment) (err error) {
 			break
 		}
 		height := transaction.Height()
-		request.Rows = rows
+		request.Rows, request.Selection = rows, program.encodeSelection(environment.Parameters)
 		if _, err := transaction.LockRows(environment.Statement.Cancel, request); err != nil || transaction.Height() == height {
 			return err
 		}
 	}
 	return nil
+}
+
+// encodeSelection returns txn.LockRequest.Selection. Queries that differ only in their conditions' form get the same
+// value, which can make them wait for each other but changes no result.
+func (program *Program) encodeSelection(parameters []scalar.Parameter) []byte {
+	if _, hasLimit := program.query.Root.(*plan.Limit); !hasLimit || program.lockedLookup != nil {
+		return nil
+	}
+	selection := []byte("selection")
+	for _, parameter := range parameters {
+		selection = parameter.Value.AppendEncoding(selection)
+	}
+	return selection
 }
 
 // findLockedRows records no read.
