@@ -4,6 +4,9 @@ package isolation_test
 import (
 	"bytes"
 	"database/sql"
+	"flag"
+	"regexp"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,6 +20,13 @@ import (
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 )
 
+var jobPattern = flag.String("jobs", "", "run only the jobs whose names match this regular expression; a job may need the rows of an earlier one")
+
+func selectJobs(jobs ...heavyJob) []heavyJob {
+	pattern := regexp.MustCompile(*jobPattern)
+	return slices.DeleteFunc(jobs, func(job heavyJob) bool { return !pattern.MatchString(job.name) })
+}
+
 // BenchmarkHeavyJobs reports the slowest commit of party 2 during each job of party 1, and fails if one fails.
 func BenchmarkHeavyJobs(b *testing.B) {
 	for b.Loop() {
@@ -24,30 +34,40 @@ func BenchmarkHeavyJobs(b *testing.B) {
 		heavy, light := network.OpenDB("party1-replica1"), network.OpenDB("party2-replica1")
 		createTables(b, network)
 		clustertest.WaitUntil(b, func() error { return light.QueryRow("SELECT id FROM probes").Scan(new(int)) })
-		for _, job := range listHeavyJobs(b, network) {
-			b.ReportMetric(float64(measureMaxLatency(b, light, heavy, job).Milliseconds()), job.name+"-ms")
+		for _, job := range selectJobs(listHeavyJobs(b, network)...) {
+			latencies := measureLatencies(b, heavy, job, func() error {
+				_, err := light.Exec("UPDATE probes SET counter = counter + 1 WHERE id = 1")
+				return err
+			})
+			b.ReportMetric(float64(slices.Max(latencies).Milliseconds()), job.name+"-ms")
 		}
 	}
 }
 
-func measureMaxLatency(b *testing.B, light, heavy *sql.DB, job heavyJob) (maxLatency time.Duration) {
+// measureLatencies calls commitProbe in a loop, at least once, while job runs on db. It returns the sorted durations.
+func measureLatencies(b *testing.B, db *sql.DB, job heavyJob, commitProbe func() error) (latencies []time.Duration) {
 	var probes errgroup.Group
 	var isJobDone atomic.Bool
 	probes.Go(func() error {
-		for ; !isJobDone.Load(); time.Sleep(time.Millisecond) {
+		for ; len(latencies) == 0 || !isJobDone.Load(); time.Sleep(time.Millisecond) {
 			startTime := time.Now()
-			if _, err := light.Exec("UPDATE probes SET counter = counter + 1 WHERE id = 1"); err != nil {
+			if err := commitProbe(); err != nil {
 				return err
 			}
-			maxLatency = max(maxLatency, time.Since(startTime))
+			latencies = append(latencies, time.Since(startTime))
 		}
 		return nil
 	})
-	err := job.run(heavy)
+	startTime := time.Now()
+	err := job.run(db)
 	isJobDone.Store(true)
 	require.NoError(b, probes.Wait(), "probe during job=%s", job.name)
 	require.NoError(b, err, "job=%s", job.name)
-	return maxLatency
+	slices.Sort(latencies)
+	if testing.Verbose() {
+		b.Logf("job=%s start=%s duration=%v max_latency=%v", job.name, startTime.Format(time.StampMilli), time.Since(startTime), slices.Max(latencies))
+	}
+	return latencies
 }
 
 // progressListener is called for each progress line of a running workload.
@@ -67,12 +87,12 @@ func BenchmarkBulkJobBesideTrade(b *testing.B) {
 		db, maxWrites := network.OpenDB("party1-replica1"), network.Genesis.Limits.MaxTransactionWrites
 		createTables(b, network)
 		require.NoError(b, newLoadJob(maxWrites).run(db))
-		for _, job := range []heavyJob{
+		for _, job := range selectJobs(
 			newSQLJob("none", 1),
 			newSQLJob("batch", 1, "BATCH LIMIT 5000 UPDATE large SET amount = amount + 1 WHERE id < 400000"),
 			newSQLJob("largest", 1, formatRanges("UPDATE large SET amount = amount + 1 WHERE id >= {first} AND id < {end}", 800_000/maxWrites, maxWrites)...),
 			newImportJob(b, network),
-		} {
+		) {
 			measureTrade(b, network, db, job)
 		}
 	}
@@ -99,5 +119,12 @@ func measureTrade(b *testing.B, network *clustertest.Cluster, db *sql.DB, job he
 	b.ReportMetric(time.Since(startTime).Seconds(), job.name+"-job-s")
 	require.NoError(b, workload.Wait())
 	require.NoError(b, report.Checks.Err())
+	if testing.Verbose() {
+		var p99BySecond []float64
+		for _, second := range report.Series {
+			p99BySecond = append(p99BySecond, second.Latency.P99)
+		}
+		b.Logf("job=%s start=%s p99_ms_by_second=%.0f", job.name, startTime.Format(time.StampMilli), p99BySecond)
+	}
 	b.ReportMetric(report.Steps[0].Writes.Latency.P99, job.name+"-p99-ms")
 }

@@ -1,9 +1,11 @@
 package isolation_test
 
 import (
+	"context"
 	"database/sql"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/network/apiclient"
 )
 
 const largeRowCount = 1_000_000
@@ -113,6 +116,25 @@ func newImportJob(b *testing.B, network *clustertest.Cluster) heavyJob {
 	return newCommandJob(b, "import", "vinterdb", "import", path, "--table=imported", "--dsn="+network.GetNode("party1-replica1").DSN)
 }
 
+// newStalledFeedJob opens as many feeds of the table large as a node allows, reads none of them, and runs writes meanwhile.
+func newStalledFeedJob(b *testing.B, network *clustertest.Cluster, writes heavyJob) heavyJob {
+	const consumerCount, stallDuration = 256, 5 * time.Second
+	origin := network.GetNode("party1-replica1")
+	client, err := apiclient.New(apiclient.Options{URL: origin.HTTPURL, Token: origin.Token})
+	require.NoError(b, err)
+	return heavyJob{"stalled-feeds", func(db *sql.DB) error {
+		ctx, closeFeeds := context.WithCancel(b.Context())
+		defer closeFeeds()
+		for range consumerCount {
+			if _, err := client.OpenStream(ctx, http.MethodGet, "/v1/feed?table=trade.large", nil); err != nil {
+				return err
+			}
+		}
+		time.Sleep(stallDuration)
+		return writes.run(db)
+	}}
+}
+
 // listHeavyJobs returns jobs whose transactions are as large as the network allows. They must run in order.
 func listHeavyJobs(b *testing.B, network *clustertest.Cluster) []heavyJob {
 	const updateRange, tableCount = "UPDATE large SET amount = amount + 1 WHERE id >= {first} AND id < {end}", 2000
@@ -147,6 +169,9 @@ func listHeavyJobs(b *testing.B, network *clustertest.Cluster) []heavyJob {
 		newCommandJob(b, "export", "vinterdb-audit", "export", "--genesis="+network.GenesisFile, "--url="+verifier.HTTPURL, "--token="+verifier.Token,
 			"--table=trade.large", "--output="+filepath.Join(b.TempDir(), "export")),
 		newTransactionJob("idle-lock", time.Second, "SELECT * FROM large WHERE id = 1 FOR UPDATE"),
+		newTransactionJob("open-transaction", time.Minute, "SELECT * FROM large WHERE id = 2", "UPDATE large SET amount = 0 WHERE id = 2"),
+		newStalledFeedJob(b, network, newSQLJob("updates", 1, formatRanges(updateRange, 100, 100)...)),
+		newSQLJob("delete", 1, formatRanges("DELETE FROM imported WHERE id > {first} AND id <= {end}", 100_000/maxWrites, maxWrites)...),
 		newSQLJob("drop", 1, "TRUNCATE large", "DROP TABLE imported"),
 		newSQLJob("create-tables", 1, formatRanges("CREATE TABLE small{first} (id INT PRIMARY KEY)", tableCount, 1)...),
 		newTransactionJob("write-tables", 0, formatRanges("INSERT INTO small{first} VALUES (1)", tableCount, 1)...),
