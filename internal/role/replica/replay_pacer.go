@@ -3,7 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -12,63 +12,99 @@ import (
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof"
 )
 
-// Estimates of the time for which a transaction occupies replay. They only schedule it.
+// Estimates of the time for which a transaction occupies replay. They only decide how many may be in flight.
 const (
 	replayTimePerWrite      = 1500 * time.Nanosecond
 	replayTimePerIndexEntry = 300 * time.Nanosecond
 	replayTimePerRead       = 200 * time.Nanosecond
-	replayTimePerRowByte    = 2 * time.Nanosecond
+	replayTimePerRowByte    = 1 * time.Nanosecond
 	replayTimePerBodyByte   = 4 * time.Nanosecond
-
-	minPacedRowBytes      = 1 << 20
-	minPacedBodyBytes     = 32 << 10
-	maxReplayTimeInFlight = 60 * time.Millisecond
-	diskPollInterval      = 5 * time.Millisecond
 )
 
-// replayPacer bounds the replay time of the large transactions that this node has in flight. Every node replays
-// in one order, and the log admits by bytes, so several at once would hold up the commits of all parties.
+const (
+	// A transaction below both sizes is not worth decoding for an estimate.
+	minEstimatedBodyBytes = 4 << 10
+	minEstimatedRowBytes  = 512 << 10
+
+	minPacedReplayTime    = time.Millisecond
+	maxReplayTimeInFlight = 25 * time.Millisecond
+	// After a paced transaction, replay must be idle for idleFactor times the duration of that transaction's
+	// batch. The pause ends after maxPauseFactor times that duration in any case, so that no load stops a job.
+	idleFactor     = 1
+	maxPauseFactor = 16
+	maxPause       = 2 * time.Second
+
+	diskPollInterval = 5 * time.Millisecond
+)
+
+// replayPacer gives this node's large transactions half of the replay time that all other transactions leave.
+// Every node replays in one order, and the log admits by bytes, so without it they would hold up the commits
+// of all parties. The node's own replay and disk stand in for those of the others, which do the same work.
+//
+// The transactions' memory pool bounds the waiting bodies.
 type replayPacer struct {
-	inFlight *semaphore.Weighted
-	// pacedBytes is the size of the waiting and submitted bodies.
-	pacedBytes *atomic.Int64
-	// isDiskBehind describes this node, and so probably the others, which write the same data.
+	inFlight     *semaphore.Weighted
 	isDiskBehind func() bool
+
+	mutex sync.Mutex
+	// idleDuration is the total time without a batch in replay, up to lastAppliedTime.
+	idleDuration    time.Duration
+	lastAppliedTime time.Time
+	// batchDurations is indexed by height, modulo its length.
+	batchDurations [1024]time.Duration
 }
 
-func newReplayPacer(isDiskBehind func() bool) replayPacer {
-	return replayPacer{semaphore.NewWeighted(int64(maxReplayTimeInFlight)), new(atomic.Int64), isDiskBehind}
+func newReplayPacer(isDiskBehind func() bool) *replayPacer {
+	return &replayPacer{inFlight: semaphore.NewWeighted(int64(maxReplayTimeInFlight)), isDiskBehind: isDiskBehind, lastAppliedTime: time.Now()}
 }
 
-// admitBody waits until body may be submitted, in order of arrival. The caller calls release once it has the outcome.
-func (pacer replayPacer) admitBody(ctx context.Context, body []byte, rowBytes int, objects *catalog.Catalog) (release func(), _ error) {
-	if len(body) < minPacedBodyBytes && rowBytes < minPacedRowBytes {
-		return func() {}, nil
+// observeBatch is called right after replay has spent duration on the batch at height.
+func (pacer *replayPacer) observeBatch(height proof.Height, duration time.Duration) {
+	pacer.mutex.Lock()
+	defer pacer.mutex.Unlock()
+	now := time.Now()
+	pacer.idleDuration += max(0, now.Sub(pacer.lastAppliedTime)-duration)
+	pacer.lastAppliedTime, *pacer.findBatchDuration(height) = now, duration
+}
+
+func (pacer *replayPacer) findBatchDuration(height proof.Height) *time.Duration {
+	return &pacer.batchDurations[height%proof.Height(len(pacer.batchDurations))]
+}
+
+// getIdleDuration counts a batch that is still in replay as idle time.
+func (pacer *replayPacer) getIdleDuration() time.Duration {
+	pacer.mutex.Lock()
+	defer pacer.mutex.Unlock()
+	return pacer.idleDuration + time.Since(pacer.lastAppliedTime)
+}
+
+// admitBody waits until body may be submitted, in order of arrival. The caller then calls release with the
+// height of the transaction, or with 0 if it has none.
+func (pacer *replayPacer) admitBody(ctx context.Context, body []byte, rowBytes int, objects *catalog.Catalog) (release func(proof.Height), _ error) {
+	replayTime, err := estimateReplayTime(body, rowBytes, objects)
+	if err != nil || replayTime < minPacedReplayTime {
+		return func(proof.Height) {}, err
 	}
-	replayTime, err := estimateReplayTime(body, objects)
-	if err != nil {
-		return nil, err
-	}
-	replayTime += replayTimePerRowByte * time.Duration(rowBytes)
-	weight, bodyBytes := int64(min(replayTime, maxReplayTimeInFlight)), int64(len(body))
-	if earlierBytes := pacer.pacedBytes.Add(bodyBytes) - bodyBytes; earlierBytes >= maxPendingBytes {
-		pacer.pacedBytes.Add(-bodyBytes)
-		return nil, fmt.Errorf("%w: %d bytes of large transactions are pending", txn.ErrOverloaded, earlierBytes)
-	}
+	weight := int64(min(replayTime, maxReplayTimeInFlight))
 	if err := pacer.acquireWeight(ctx, weight); err != nil {
-		pacer.pacedBytes.Add(-bodyBytes)
 		return nil, fmt.Errorf("%w: earlier large transactions are in flight: %w", txn.ErrOverloaded, err)
 	}
-	return func() {
-		pacer.pacedBytes.Add(-bodyBytes)
-		// The delay lets slower nodes finish, and the transactions that queued behind this one commit.
-		time.AfterFunc(replayTime/2, func() { pacer.inFlight.Release(weight) })
+	return func(height proof.Height) {
+		go func() {
+			defer pacer.inFlight.Release(weight)
+			if height != 0 {
+				pacer.pauseAfterBatch(height)
+			}
+		}()
 	}, nil
 }
 
-func (pacer replayPacer) acquireWeight(ctx context.Context, weight int64) error {
+func (pacer *replayPacer) acquireWeight(ctx context.Context, weight int64) error {
+	ctx, cancel := context.WithTimeout(ctx, transactionLifetime)
+	defer cancel()
 	if err := pacer.inFlight.Acquire(ctx, weight); err != nil {
 		return err
 	}
@@ -81,10 +117,30 @@ func (pacer replayPacer) acquireWeight(ctx context.Context, weight int64) error 
 	return nil
 }
 
-func estimateReplayTime(encoded []byte, objects *catalog.Catalog) (time.Duration, error) {
+// pauseAfterBatch lets the transactions that queued behind the batch at height commit, and slower nodes catch up.
+func (pacer *replayPacer) pauseAfterBatch(height proof.Height) {
+	pacer.mutex.Lock()
+	duration := *pacer.findBatchDuration(height)
+	pacer.mutex.Unlock()
+	deadline, idleTarget := time.Now().Add(min(maxPauseFactor*duration, maxPause)), pacer.getIdleDuration()+idleFactor*duration
+	for {
+		remaining := min(time.Until(deadline), idleTarget-pacer.getIdleDuration())
+		if remaining < minPacedReplayTime {
+			return
+		}
+		time.Sleep(remaining)
+	}
+}
+
+// estimateReplayTime returns 0 for a small transaction.
+func estimateReplayTime(encoded []byte, rowBytes int, objects *catalog.Catalog) (time.Duration, error) {
+	if len(encoded) < minEstimatedBodyBytes && rowBytes < minEstimatedRowBytes {
+		return 0, nil
+	}
 	body, err := txbody.Decode(encoded)
 	readCount, writeCount := body.CountOperations()
-	total := replayTimePerBodyByte*time.Duration(len(encoded)) + replayTimePerRead*time.Duration(readCount) + replayTimePerWrite*time.Duration(writeCount)
+	total := replayTimePerBodyByte*time.Duration(len(encoded)) + replayTimePerRowByte*time.Duration(rowBytes) +
+		replayTimePerRead*time.Duration(readCount) + replayTimePerWrite*time.Duration(writeCount)
 	for _, access := range body.Tables {
 		if schema := objects.GetSchema(access.ID); schema != nil {
 			total += replayTimePerIndexEntry * time.Duration(len(access.Writes)*len(schema.Indexes))

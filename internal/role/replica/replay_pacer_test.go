@@ -12,17 +12,19 @@ import (
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof"
 )
 
+func encodeDeletes(count int) []byte {
+	writes := slices.Repeat([]txbody.Write{{Kind: txbody.Delete, Key: []byte("key")}}, count)
+	return (&txbody.Body{Tables: []txbody.TableAccess{{ID: catalog.FirstUserTableID, Writes: writes}}}).AppendEncoding(nil)
+}
+
 func TestLargeTransactionsAreSubmittedOneAtATime(t *testing.T) {
-	encodeDeletes := func(count int) []byte {
-		writes := slices.Repeat([]txbody.Write{{Kind: txbody.Delete, Key: []byte("key")}}, count)
-		return (&txbody.Body{Tables: []txbody.TableAccess{{ID: catalog.FirstUserTableID, Writes: writes}}}).AppendEncoding(nil)
-	}
 	synctest.Test(t, func(t *testing.T) {
 		isDiskBehind, rowBytes := true, 0
 		pacer, large := newReplayPacer(func() bool { return isDiskBehind }), encodeDeletes(100_000)
-		admitBody := func(body []byte) (func(), error) {
+		admitBody := func(body []byte) (func(proof.Height), error) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			return pacer.admitBody(ctx, body, rowBytes, catalog.NewEmpty())
@@ -40,10 +42,30 @@ func TestLargeTransactionsAreSubmittedOneAtATime(t *testing.T) {
 		_, err = admitBody(encodeDeletes(1))
 		require.ErrorIs(t, err, txn.ErrOverloaded)
 
-		release()
-		releaseTime := time.Now()
+		release(0)
 		_, err = admitBody(large)
 		require.NoError(t, err)
-		require.Greater(t, time.Since(releaseTime), 50*time.Millisecond)
 	})
+}
+
+func TestPauseAfterLargeTransactionGrowsWithReplayLoad(t *testing.T) {
+	const largeDuration, batchInterval = 40 * time.Millisecond, 100 * time.Microsecond
+	for loadPercent, expectedPause := range map[time.Duration]time.Duration{
+		0: idleFactor * largeDuration, 75: 4 * idleFactor * largeDuration, 100: maxPauseFactor * largeDuration,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			pacer, large := newReplayPacer(func() bool { return false }), encodeDeletes(20_000)
+			release, err := pacer.admitBody(t.Context(), large, 0, catalog.NewEmpty())
+			require.NoError(t, err)
+			pacer.observeBatch(1, largeDuration)
+			release(1)
+			var pause time.Duration
+			for height := proof.Height(2); !pacer.inFlight.TryAcquire(1); height++ {
+				time.Sleep(batchInterval)
+				pacer.observeBatch(height, batchInterval*loadPercent/100)
+				pause += batchInterval
+			}
+			require.InEpsilon(t, expectedPause, pause, 0.05, "load_percent=%d", loadPercent)
+		})
+	}
 }

@@ -41,7 +41,7 @@ type replica struct {
 	submitter *submitter
 	siblings  *sibling.Group
 	leases    *lease.Client
-	pacer     replayPacer
+	pacer     *replayPacer
 	// receiptBuilds counts the goroutines of answerCommits, which read the stores.
 	receiptBuilds sync.WaitGroup
 	outcomes      *outcomeResolver

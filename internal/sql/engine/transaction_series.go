@@ -29,30 +29,29 @@ type transactionSeries struct {
 	// lastCommit and last describe the last transaction that had writes.
 	lastCommit Commit
 	last       lastTransaction
-	// pause is the duration of the last transaction. Waiting for as long leaves other parties at least half of replay.
-	pause time.Duration
 }
 
 // commitStatement runs cached in autocommit mode, with the parameters and repeated rows of arguments.
 func (series *transactionSeries) commitStatement(cached *statement, arguments template.Template) error {
 	session := series.session
-	for deadline := time.Now().Add(refusalTimeout); ; series.pause = refusalRetryInterval {
-		if err := notify.Sleep(session.Context(), series.pause); err != nil {
+	for deadline := time.Now().Add(refusalTimeout); ; {
+		if err := session.Context().Err(); err != nil {
 			return err
 		}
-		startTime := time.Now()
 		result, err := series.executeAttempt(cached, arguments)
 		if err == nil {
 			series.transactionCount++
 			series.result.AffectedRows += result.AffectedRows
 			series.result.GeneratedID = cmp.Or(series.result.GeneratedID, result.GeneratedID)
-			series.pause = time.Since(startTime)
 			if session.statement.commit.Position != 0 {
 				series.lastCommit, series.last = session.statement.commit, session.last
 			}
 			return nil
 		}
 		if code := buildClientError(err).Code; code != sqlerror.CodeOverloaded && code != sqlerror.CodeWriteRefused || time.Now().After(deadline) {
+			return err
+		}
+		if err := notify.Sleep(session.Context(), refusalRetryInterval); err != nil {
 			return err
 		}
 	}
