@@ -26,6 +26,7 @@ func TestClients(t *testing.T) {
 	for name, run := range map[string]func(*testing.T, *database){
 		"shell":     testShell,
 		"dump":      testDump,
+		"long_dump": testLongDump,
 		"sysbench":  testSysbench,
 		"go":        testGoDriver,
 		"mysql2":    testMySQL2,

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -79,4 +80,24 @@ func testDump(t *testing.T, source *database) {
 		_, err = restored.Exec("INSERT INTO deliveries (id, supplier_id) VALUES (9, -1)")
 		require.EqualValues(t, 1452, sqlclient.GetErrorNumber(err), "the restored foreign key must be enforced")
 	}
+}
+
+// testLongDump loads a default dump of a narrow table, whose INSERT statements exceed max_transaction_writes.
+func testLongDump(t *testing.T, source *database) {
+	const rowCount, summaryQuery = 150_000, "SELECT COUNT(DISTINCT n), COUNT(*), SUM(n) FROM numbers"
+	statements := "CREATE TABLE digits (d INT PRIMARY KEY); INSERT INTO digits VALUES (0), (1), (2), (3), (4), (5), (6), (7), (8), (9); CREATE TABLE numbers (n INT);"
+	for first := 0; first < rowCount; first += 10_000 {
+		statements += fmt.Sprintf("INSERT INTO numbers SELECT %d + 1000 * a.d + 100 * b.d + 10 * c.d + e.d FROM digits a, digits b, digits c, digits e;", first)
+	}
+	source.runMariaDBTool(statements, "mariadb")
+	dump, maxStatementRowCount := source.runMariaDBTool("", "mariadb-dump"), 0
+	for statement := range strings.SplitSeq(dump, ";") {
+		maxStatementRowCount = max(maxStatementRowCount, strings.Count(statement, "("))
+	}
+	require.Greater(t, maxStatementRowCount, 4*source.network.Genesis.Limits.MaxTransactionWrites)
+
+	restored := createDatabase(t, source.network, "test_long_dump_copy")
+	restored.runMariaDBTool(dump, "mariadb")
+	expected := fmt.Sprintf("%d\t%[1]d\t%d", rowCount, rowCount*(rowCount-1)/2)
+	require.Equal(t, expected, strings.TrimSpace(restored.runMariaDBTool(summaryQuery, "mariadb", "--skip-column-names")))
 }
