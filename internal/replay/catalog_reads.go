@@ -49,16 +49,23 @@ func (executor *executor) checkCatalogRead(access *txbody.TableAccess, snapshotH
 // checkReferringTables aborts a writer of existing rows if a table with a foreign key to them changed after
 // snapshotHeight. The origin applies referential actions, so it must have known every such key.
 func (executor *executor) checkReferringTables(access *txbody.TableAccess, snapshotHeight proof.Height) error {
-	isUpdateOrDelete := func(write txbody.Write) bool { return write.Kind != txbody.Insert }
-	if !executor.rules.ChecksCatalogReads() || !slices.ContainsFunc(access.Writes, isUpdateOrDelete) {
+	if !executor.rules.ChecksCatalogReads() || !writesExistingRows(access) {
 		return nil
 	}
 	references := executor.catalog.ListReferences(access.ID)
 	if err := executor.chargeWork(workPerColumn * len(references)); err != nil {
 		return err
 	}
+	return checkChildSchemas(executor.catalog, references, snapshotHeight)
+}
+
+func writesExistingRows(access *txbody.TableAccess) bool {
+	return slices.ContainsFunc(access.Writes, func(write txbody.Write) bool { return write.Kind != txbody.Insert })
+}
+
+func checkChildSchemas(objects *catalog.Catalog, references []catalog.Reference, snapshotHeight proof.Height) error {
 	for _, reference := range references {
-		if executor.catalog.GetTable(reference.Child.ID).SchemaHeight > snapshotHeight {
+		if objects.GetTable(reference.Child.ID).SchemaHeight > snapshotHeight {
 			return newAbort(proof.OutcomeSchemaChanged, "").withTable(reference.Child.ID)
 		}
 	}

@@ -44,46 +44,64 @@ func (executor *executor) canDeriveUnmetered(changes []rowChange) bool {
 	return totalBytes > 0
 }
 
-// addChangesInParallel is addChange for each change, on an empty list. If one fails, it adds none and returns false.
+// addChangesInParallel is addChange for each change, on an empty list, except that it may leave zero entries that
+// belong to no change. If one fails, it adds none and returns false.
 func (list *entryList) addChangesInParallel(changes []rowChange, workerCount int) bool {
 	chunks := slices.Collect(slices.Chunk(changes, max(minRowsPerWorker, 1+len(changes)/workerCount)))
 	if len(chunks) == 1 {
 		return false
 	}
-	parts := make([]entryList, len(chunks))
+	entryOffsets, byteOffsets := make([]int, len(chunks)+1), make([]int, len(chunks)+1)
+	for i, chunk := range chunks {
+		entryOffsets[i+1] = entryOffsets[i]
+		for j := range chunk {
+			entryOffsets[i+1] += chunk[j].countMaxEntries()
+		}
+	}
+	entries, parts := slices.Grow(list.entries, entryOffsets[len(chunks)]), make([]entryList, len(chunks))
 	var derivations errgroup.Group
 	for i, chunk := range chunks {
 		derivations.Go(func() (err error) {
-			var part entryList
-			for j := 0; j < len(chunk) && err == nil; j++ {
-				err = part.addChange(&chunk[j])
-			}
-			parts[i] = part
+			parts[i], err = derivePart(chunk, entries[entryOffsets[i]:entryOffsets[i]:entryOffsets[i+1]])
 			return err
 		})
 	}
 	if derivations.Wait() != nil {
 		return false
 	}
-	entryOffsets, byteOffsets := make([]int, len(parts)+1), make([]int, len(parts)+1)
 	for i, part := range parts {
-		entryOffsets[i+1], byteOffsets[i+1] = entryOffsets[i]+len(part.entries), byteOffsets[i]+len(part.buffer)
+		byteOffsets[i+1] = byteOffsets[i] + len(part.buffer)
 	}
-	entryCount, byteCount := entryOffsets[len(parts)], byteOffsets[len(parts)]
-	list.entries, list.buffer = slices.Grow(list.entries, entryCount)[:entryCount], slices.Grow(list.buffer, byteCount)[:byteCount]
+	byteCount := byteOffsets[len(parts)]
+	list.entries, list.buffer = entries[:entryOffsets[len(parts)]], slices.Grow(list.buffer, byteCount)[:byteCount]
 	var copies sync.WaitGroup
 	for i := range parts {
-		copies.Go(func() { list.copyPart(&parts[i], chunks[i], entryOffsets[i], byteOffsets[i]) })
+		copies.Go(func() { list.adoptPart(&parts[i], chunks[i], entryOffsets[i], byteOffsets[i]) })
 	}
 	copies.Wait()
 	return true
 }
 
-func (list *entryList) copyPart(part *entryList, changes []rowChange, entryOffset, byteOffset int) {
+// derivePart fills the capacity of entries, which must suffice for changes. The first change predicts the size of the buffer.
+func derivePart(changes []rowChange, entries []indexEntry) (entryList, error) {
+	part := entryList{entries: entries}
+	for i := range changes {
+		if err := part.addChange(&changes[i]); err != nil {
+			return part, err
+		}
+		if i == 0 {
+			part.buffer = slices.Grow(part.buffer, min(len(changes)*len(part.buffer)*9/8, cap(entries)*typicalEntryBytes))
+		}
+	}
+	clear(part.entries[len(part.entries):cap(part.entries)])
+	return part, nil
+}
+
+// adoptPart copies the buffer of a part whose entries are already in the list.
+func (list *entryList) adoptPart(part *entryList, changes []rowChange, entryOffset, byteOffset int) {
 	copy(list.buffer[byteOffset:], part.buffer)
-	for i, entry := range part.entries {
-		entry.start, entry.end = entry.start+byteOffset, entry.end+byteOffset
-		list.entries[entryOffset+i] = entry
+	for i := range part.entries {
+		part.entries[i].start += byteOffset
 	}
 	for i := range changes {
 		changes[i].firstEntry, changes[i].endEntry = changes[i].firstEntry+entryOffset, changes[i].endEntry+entryOffset
@@ -107,7 +125,7 @@ func (executor *executor) deriveEntries(change *rowChange, isDerived bool) error
 	}
 	byteCount := 0
 	if entries := executor.entries.entries[change.firstEntry:change.endEntry]; len(entries) > 0 {
-		byteCount = entries[len(entries)-1].end - entries[0].start
+		byteCount = entries[len(entries)-1].getEnd() - entries[0].start
 	}
 	// Finding an indexed column takes a pass over the row's fields.
 	return executor.chargeWork(byteCount + (change.endEntry-change.firstEntry)*(workPerIndexEntry+workPerColumn*len(change.schema.Columns)))

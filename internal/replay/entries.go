@@ -14,12 +14,26 @@ type entryList struct {
 	entries []indexEntry
 }
 
-// indexEntry is the entry buffer[start:end] of an entryList.
+// indexEntry locates an entry in the buffer of an entryList.
 type indexEntry struct {
-	index      table.IndexID
-	start, end int
+	start int
+	index table.IndexID
+	// length is at most twice table.MaxKeyLength.
+	length uint16
 	// isMoved is true if the change adds or removes the entry, and false if the row keeps it.
 	isMoved bool
+}
+
+const typicalEntryBytes = 64
+
+func (entry indexEntry) getEnd() int { return entry.start + int(entry.length) }
+
+// countMaxEntries returns the number of entries that change has if it moves all of them.
+func (change *rowChange) countMaxEntries() int {
+	if change.oldRow == nil || change.newRow == nil {
+		return len(change.schema.Indexes)
+	}
+	return 2 * len(change.schema.Indexes)
 }
 
 func (list *entryList) reset() {
@@ -29,8 +43,7 @@ func (list *entryList) reset() {
 // addChange derives the entries that a row has before and after change. It aborts if an index key is too long.
 func (list *entryList) addChange(change *rowChange) error {
 	change.firstEntry = len(list.entries)
-	const typicalEntryBytes = 64
-	entryCount := 2 * len(change.schema.Indexes)
+	entryCount := change.countMaxEntries()
 	list.entries, list.buffer = conflict.ReserveElements(list.entries, entryCount), conflict.ReserveElements(list.buffer, typicalEntryBytes*entryCount)
 	for i := range change.schema.Indexes {
 		index := &change.schema.Indexes[i]
@@ -45,7 +58,7 @@ func (list *entryList) addChange(change *rowChange) error {
 			}
 		}
 		if pair := list.entries[first:]; len(pair) == 2 && bytes.Equal(list.getKey(pair[0]), list.getKey(pair[1])) {
-			list.buffer, list.entries, isKept = list.buffer[:pair[0].end], list.entries[:first+1], true
+			list.buffer, list.entries, isKept = list.buffer[:pair[0].getEnd()], list.entries[:first+1], true
 		}
 		if isKept {
 			list.entries[first].isMoved = false
@@ -68,7 +81,7 @@ func (list *entryList) addEntry(change *rowChange, index *table.Index, row []byt
 		return newKeyLengthAbort().withRow(change.schema.ID, change.key)
 	}
 	list.buffer = buffer
-	list.entries = append(list.entries, indexEntry{index: index.ID, start: start, end: len(buffer), isMoved: true})
+	list.entries = append(list.entries, indexEntry{index: index.ID, start: start, length: uint16(len(buffer) - start), isMoved: true})
 	return nil
 }
 
@@ -80,12 +93,12 @@ func (list *entryList) hasMovedEntry(change *rowChange) bool {
 func (list *entryList) countMovedBytes() (byteCount uint64) {
 	for _, entry := range list.entries {
 		if entry.isMoved {
-			byteCount += uint64(entry.end - entry.start)
+			byteCount += uint64(entry.length)
 		}
 	}
 	return byteCount
 }
 
-func (list *entryList) getKey(entry indexEntry) []byte { return list.buffer[entry.start:entry.end] }
+func (list *entryList) getKey(entry indexEntry) []byte { return list.buffer[entry.start:entry.getEnd()] }
 
 func newKeyLengthAbort() *abortError { return newLimitAbort("key length") }

@@ -155,6 +155,9 @@ func (executor *executor) commitChanges() error {
 		if change.table != nil {
 			executor.gaps.excludeEntries(change, &executor.entries)
 			executor.window.addChange(change, &executor.entries, executor.header.Height, executor.position)
+			if changes := executor.changes.rows; len(changes) > minRowsPerWorker && (i == 0 || changes[i-1].table != change.table) {
+				executor.window.reserveRepetitions(change, changes[i+1:])
+			}
 			if executor.catalog.HasJobs() {
 				indexingSchema = executor.catalog.GetIndexingSchema(id, change.key)
 			} else if !executor.entries.hasMovedEntry(change) {

@@ -13,6 +13,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/expr"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
+	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/format"
@@ -100,6 +101,9 @@ func (run *modelRun) appendBatch() {
 		for i := range transactions {
 			generated = append(generated, run.generateTransaction(party))
 			transactions[i] = run.encodeTransaction(generated[len(generated)-1])
+			if i == 0 {
+				run.checkSnapshotAdvance(generated[len(generated)-1], transactions[i].Body)
+			}
 		}
 		submissions = append(submissions, run.ledger.SignSubmission(run.ledger.GetReplica(party), transactions...))
 	}
@@ -117,6 +121,21 @@ func (run *modelRun) appendBatch() {
 		run.codeCounts[expected.Code]++
 	}
 	run.model.finishBatch()
+}
+
+// checkSnapshotAdvance compares CanAdvanceSnapshot with a model whose conflict window has no end.
+func (run *modelRun) checkSnapshotAdvance(transaction *modelTransaction, encoded []byte) {
+	if transaction.readsView && run.model.viewHeight == 0 {
+		return // The read of a missing view aborts at every snapshot height.
+	}
+	body, err := txbody.Decode(encoded)
+	require.NoError(run.t, err)
+	require.Equal(run.t, body.SnapshotHeight, txbody.ReadSnapshotHeight(encoded))
+	unbounded := *run.model
+	unbounded.generationBases = []int{0}
+	actual, err := replay.CanAdvanceSnapshot(run.t.Context(), run.ledger.Store, &body, run.ledger.Store.Snapshot())
+	require.NoError(run.t, err)
+	require.Equal(run.t, unbounded.checkReads(transaction).Code == "", actual, "%+v", transaction)
 }
 
 // summarizeOutcome drops what the model does not predict: which of several violated keys is reported, and

@@ -5,6 +5,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/replay/conflict"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 func (executor *executor) executeTransaction(position proof.Position, transaction *proof.Transaction, body *preparedBody) (proof.Outcome, error) {
@@ -96,7 +97,7 @@ func (executor *executor) checkReads(access *txbody.TableAccess, snapshotHeight 
 		return executor.checkCatalogRead(access, snapshotHeight)
 	case read == nil && access.ID < catalog.FirstUserTableID:
 		return newAbort(proof.OutcomePermissionDenied, "system table").withTable(access.ID)
-	case read == nil, read.Schema.Version != access.SchemaVersion, read.SchemaHeight > snapshotHeight:
+	case hasSchemaChanged(read, access, snapshotHeight):
 		return newAbort(proof.OutcomeSchemaChanged, "").withTable(access.ID)
 	case len(access.Reads) == 0 && len(access.Ranges) == 0:
 		return nil
@@ -114,6 +115,16 @@ func (executor *executor) checkReads(access *txbody.TableAccess, snapshotHeight 
 	if err != nil {
 		return err
 	}
+	return findConflict(read.Schema, access, snapshotHeight, generations)
+}
+
+// hasSchemaChanged reports whether current, which is nil for a dropped table, is not the table that access saw.
+func hasSchemaChanged(current *catalog.Table, access *txbody.TableAccess, snapshotHeight proof.Height) bool {
+	return current == nil || current.Schema.Version != access.SchemaVersion || current.SchemaHeight > snapshotHeight
+}
+
+// findConflict aborts if a write of generations above snapshotHeight intersects a read of access.
+func findConflict(schema *table.Schema, access *txbody.TableAccess, snapshotHeight proof.Height, generations []*tableWrites) error {
 	for _, lookup := range access.Reads {
 		for _, writes := range generations {
 			if winner, isFound := writes.FindRowConflict(snapshotHeight, lookup.Key, conflict.Mask{Columns: lookup.Columns, Presence: true}); isFound {
@@ -122,7 +133,7 @@ func (executor *executor) checkReads(access *txbody.TableAccess, snapshotHeight 
 		}
 	}
 	for _, scanned := range access.Ranges {
-		index := read.Schema.GetIndex(scanned.Index)
+		index := schema.GetIndex(scanned.Index)
 		if index == nil {
 			return newAbort(proof.OutcomeMalformed, "index of a range").withTable(access.ID)
 		}

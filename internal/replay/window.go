@@ -95,21 +95,26 @@ func getVersionCount(summaries []proof.TableSummary, id table.ID) uint64 {
 // loadTable adds a generation's versions of a table, which end at index end, and returns the weight of
 // those above weighedHeight.
 func (window *window) loadTable(target *generation, written *catalog.Table, end uint64, weighedHeight proof.Height) (weight uint64, err error) {
-	id, writes := written.Schema.ID, target.getWrites(written)
+	writes := target.getWrites(written)
 	summaries, err := window.store.ReadTables(max(target.BaseHeight, written.SchemaHeight))
 	if err != nil {
 		return 0, err
 	}
-	first := getVersionCount(summaries, id)
-	window.preloadPredecessors(id, proof.VersionIndex(first), proof.VersionIndex(end))
+	return writes.loadVersions(window.store, written.Schema, getVersionCount(summaries, written.Schema.ID), end, weighedHeight)
+}
+
+// loadVersions adds the versions in [first, end), and returns the weight of those above weighedHeight.
+func (writes *tableWrites) loadVersions(store *state.Store, schema *table.Schema, first, end uint64, weighedHeight proof.Height) (weight uint64, err error) {
+	id := schema.ID
+	preloadPredecessors(store, id, proof.VersionIndex(first), proof.VersionIndex(end))
 	var entries entryList
-	for version, err := range window.store.ReadVersions(id, proof.VersionIndex(first), proof.VersionIndex(end)) {
+	for version, err := range store.ReadVersions(id, proof.VersionIndex(first), proof.VersionIndex(end)) {
 		if err != nil {
 			return 0, err
 		}
-		change := rowChange{schema: written.Schema, key: version.Key, newRow: version.Row, columns: version.Columns}
+		change := rowChange{schema: schema, key: version.Key, newRow: version.Row, columns: version.Columns}
 		if version.HasPrevious {
-			previous, err := window.store.ReadVersion(id, version.Previous)
+			previous, err := store.ReadVersion(id, version.Previous)
 			if err != nil {
 				return 0, err
 			}
@@ -128,9 +133,9 @@ func (window *window) loadTable(target *generation, written *catalog.Table, end 
 
 // preloadPredecessors reads in parallel the older versions that those in [first, end) replaced. After a restart
 // they are thousands of random disk reads.
-func (window *window) preloadPredecessors(id table.ID, first, end proof.VersionIndex) {
+func preloadPredecessors(store *state.Store, id table.ID, first, end proof.VersionIndex) {
 	var predecessors []proof.VersionIndex
-	for version, err := range window.store.ReadVersions(id, first, end) {
+	for version, err := range store.ReadVersions(id, first, end) {
 		if err != nil {
 			break // loadTable repeats the error.
 		}
@@ -139,7 +144,7 @@ func (window *window) preloadPredecessors(id table.ID, first, end proof.VersionI
 		}
 	}
 	for indexes := range slices.Chunk(predecessors, state.MaxPreloadCount) {
-		window.store.PreloadVersions(func(yield func(table.ID, proof.VersionIndex) bool) {
+		store.PreloadVersions(func(yield func(table.ID, proof.VersionIndex) bool) {
 			for _, index := range indexes {
 				if !yield(id, index) {
 					return
@@ -157,6 +162,17 @@ func (window *window) getOldestSnapshot() proof.Height { return window.generatio
 func (window *window) addChange(change *rowChange, entries *entryList, height proof.Height, position proof.Position) {
 	newest := window.getNewest()
 	newest.Weight += newest.getWrites(change.table).addChange(change, entries, height, position)
+}
+
+// reserveRepetitions makes room for the changes that follow the one just added, if they are a bulk write to its table.
+func (window *window) reserveRepetitions(added *rowChange, following []rowChange) {
+	count := 0
+	for count < len(following) && following[count].table == added.table {
+		count++
+	}
+	if count >= minRowsPerWorker {
+		window.getNewest().getWrites(added.table).ReserveRepetitions(count)
+	}
 }
 
 // getWrites returns the generation's writes under the table's current schema.
@@ -180,7 +196,7 @@ func (writes *tableWrites) addChange(change *rowChange, entries *entryList, heig
 	byteCount := len(change.key) + (len(change.oldRow)+len(change.newRow))/rowBytesPerKeyByte
 	for _, entry := range entries.entries[change.firstEntry:change.endEntry] {
 		writes.AddEntry(entry.index, entries.getKey(entry), conflict.Mask{Columns: change.columns, Presence: entry.isMoved})
-		byteCount += bytesPerEntry + entry.end - entry.start
+		byteCount += bytesPerEntry + int(entry.length)
 	}
 	return 1 + uint64(byteCount/bytesPerWeight)
 }

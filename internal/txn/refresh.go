@@ -51,13 +51,11 @@ func (transaction *Transaction) Refresh() error {
 // refreshOldSnapshot is Refresh without a bound on its work, for a snapshot before the newer half of the conflict window.
 // All tables share that window, so bulk writes to another table would otherwise abort the transaction.
 func (transaction *Transaction) refreshOldSnapshot() error {
-	const minHeightDifference = 8
-	newest := transaction.store.Snapshot()
-	if transaction.readCount == 0 || newest.Height() < transaction.Height()+minHeightDifference {
+	if transaction.readCount == 0 {
 		return nil
 	}
-	layout, err := catalog.ReadWindowLayout(newest.GetData)
-	if err != nil || transaction.Height() >= layout.Generations[len(layout.Generations)/2].BaseHeight {
+	newest := transaction.store.Snapshot()
+	if isOld, err := catalog.IsSnapshotOld(newest.GetData, transaction.Height(), newest.Height()); !isOld {
 		return err
 	}
 	return transaction.refreshSnapshot(math.MaxInt)

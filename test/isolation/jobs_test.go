@@ -49,16 +49,26 @@ func newSQLJob(name string, connectionCount int, statements ...string) heavyJob 
 	}}
 }
 
-func newTransactionJob(name string, idleTime time.Duration, statements ...string) heavyJob {
+func newIdleJob(duration time.Duration) heavyJob {
+	return heavyJob{"idle", func(*sql.DB) error {
+		time.Sleep(duration)
+		return nil
+	}}
+}
+
+// newTransactionJob runs statements in one transaction, and beforeCommit on other connections while that is open.
+func newTransactionJob(name string, beforeCommit heavyJob, statements ...string) heavyJob {
 	return heavyJob{name, func(db *sql.DB) error {
 		transaction, err := db.Begin()
 		for index := 0; index < len(statements) && err == nil; index++ {
 			_, err = transaction.Exec(statements[index])
 		}
+		if err == nil {
+			err = beforeCommit.run(db)
+		}
 		if err != nil {
 			return err
 		}
-		time.Sleep(idleTime)
 		return transaction.Commit()
 	}}
 }
@@ -150,6 +160,12 @@ func listHeavyJobs(b *testing.B, network *clustertest.Cluster) []heavyJob {
 			"UPDATE "+indexed.name+" SET "+formatList("c{first} = c{first} + 1", indexed.indexCount),
 			"DELETE FROM "+indexed.name+" WHERE id >= 0"))
 	}
+	listReadsAndUpdate := func(keyReadCount int) []string {
+		return slices.Concat(
+			formatRanges("SELECT SUM(amount) FROM large WHERE id > {first} AND id < {first} + 3", 20_000, 50),
+			formatRanges("SELECT SUM(large.amount) FROM numbers JOIN large ON id = 4 * (n + {first})", keyReadCount/maxWrites, maxWrites),
+			formatRanges(updateRange, 1, maxWrites))
+	}
 	return append(jobs,
 		newSQLJob("no-index", 1, "UPDATE numbers SET amount = amount + 1"),
 		newSQLJob("cascade", 1, "DELETE FROM parents"),
@@ -157,10 +173,10 @@ func listHeavyJobs(b *testing.B, network *clustertest.Cluster) []heavyJob {
 			"UPDATE wide SET c1 = c1 + 1", "ALTER TABLE wide MODIFY c1 DECIMAL(12,2)"),
 		newSQLJob("insert-4-MB-rows", 10, formatRanges("INSERT INTO documents VALUES ({first}, 0, REPEAT('x', 4000000))", 36, 1)...),
 		newSQLJob("update-4-MB-rows", 3, formatRanges("UPDATE documents SET status = 1 WHERE id >= {first} AND id < {end}", 3, 12)...),
-		newTransactionJob("many-reads", 0, slices.Concat(
-			formatRanges("SELECT SUM(amount) FROM large WHERE id > {first} AND id < {first} + 3", 20_000, 50),
-			formatRanges("SELECT SUM(large.amount) FROM numbers JOIN large ON id = 4 * (n + {first})", 250_000/maxWrites, maxWrites),
-			formatRanges(updateRange, 1, maxWrites))...),
+		newTransactionJob("many-reads", newIdleJob(0), listReadsAndUpdate(250_000)...),
+		// The origin merges reads above half of max_transaction_reads into one. These stay separate, and must be checked against many writes.
+		newTransactionJob("reads-after-writes", newSQLJob("updates", 1, formatRanges(updateRange+" AND id >= 700000 AND id % 50 > 4", largeRowCount/maxWrites, maxWrites)...),
+			listReadsAndUpdate(60_000)...),
 		newSQLJob("serial-updates", 1, formatRanges(updateRange, 100, 5000)...),
 		newSQLJob("create-index", 1, "CREATE INDEX by_amount_and_id ON large (amount, id)"),
 		newSQLJob("rewrite", 1, "ALTER TABLE large MODIFY amount DECIMAL(12,2)"),
@@ -168,12 +184,12 @@ func listHeavyJobs(b *testing.B, network *clustertest.Cluster) []heavyJob {
 		newSQLJob("report", 1, "SELECT COUNT(DISTINCT note), SUM(large.amount) FROM imported JOIN large ON large.id = account"),
 		newCommandJob(b, "export", "vinterdb-audit", "export", "--genesis="+network.GenesisFile, "--url="+verifier.HTTPURL, "--token="+verifier.Token,
 			"--table=trade.large", "--output="+filepath.Join(b.TempDir(), "export")),
-		newTransactionJob("idle-lock", time.Second, "SELECT * FROM large WHERE id = 1 FOR UPDATE"),
-		newTransactionJob("open-transaction", time.Minute, "SELECT * FROM large WHERE id = 2", "UPDATE large SET amount = 0 WHERE id = 2"),
+		newTransactionJob("idle-lock", newIdleJob(time.Second), "SELECT * FROM large WHERE id = 1 FOR UPDATE"),
+		newTransactionJob("open-transaction", newIdleJob(time.Minute), "SELECT * FROM large WHERE id = 2", "UPDATE large SET amount = 0 WHERE id = 2"),
 		newStalledFeedJob(b, network, newSQLJob("updates", 1, formatRanges(updateRange, 100, 100)...)),
 		newSQLJob("delete", 1, formatRanges("DELETE FROM imported WHERE id > {first} AND id <= {end}", 100_000/maxWrites, maxWrites)...),
 		newSQLJob("drop", 1, "TRUNCATE large", "DROP TABLE imported"),
 		newSQLJob("create-tables", 1, formatRanges("CREATE TABLE small{first} (id INT PRIMARY KEY)", tableCount, 1)...),
-		newTransactionJob("write-tables", 0, formatRanges("INSERT INTO small{first} VALUES (1)", tableCount, 1)...),
+		newTransactionJob("write-tables", newIdleJob(0), formatRanges("INSERT INTO small{first} VALUES (1)", tableCount, 1)...),
 		newSQLJob("truncate-tables", 1, formatRanges("TRUNCATE small{first}", tableCount, 1)...))
 }

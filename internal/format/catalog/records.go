@@ -103,6 +103,17 @@ func ReadWindowLayout(get Getter) (WindowLayout, error) {
 	return layout, reader.Finish()
 }
 
+// IsSnapshotOld reports whether snapshotHeight lies before the newer half of the conflict window of the state at height.
+// To save most transactions the lookup, the last few heights are never old.
+func IsSnapshotOld(get Getter, snapshotHeight, height proof.Height) (bool, error) {
+	const minHeightDifference = 8
+	if height < snapshotHeight+minHeightDifference {
+		return false, nil
+	}
+	layout, err := ReadWindowLayout(get)
+	return err == nil && snapshotHeight < layout.Generations[len(layout.Generations)/2].BaseHeight, err
+}
+
 // WorkBudget is a party's leaky bucket of replay work: Used units were outstanding at Time.
 type WorkBudget struct {
 	Used uint64

@@ -30,6 +30,13 @@ func (body *Body) AppendEncoding(buffer []byte) []byte {
 	return AppendCommands(buffer, body.Commands)
 }
 
+// ReadSnapshotHeight returns the SnapshotHeight of a valid encoded body.
+func ReadSnapshotHeight(encoded []byte) proof.Height {
+	reader := canon.NewReader(encoded)
+	reader.ReadUint8()
+	return proof.Height(reader.ReadUvarint())
+}
+
 func (access *TableAccess) appendEncoding(buffer []byte) []byte {
 	buffer = canon.AppendUvarint(canon.AppendUvarint(buffer, access.ID), access.SchemaVersion)
 	buffer = canon.AppendCount(buffer, len(access.Reads))

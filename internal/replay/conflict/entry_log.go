@@ -59,6 +59,16 @@ func (log *entryLog) append(key []byte, write int, mask Mask) {
 	log.entries = append(ReserveElements(log.entries, 1), logEntry{keyEnd: len(log.keys), write: uint32(write), presence: mask.Presence, columns: mask.Columns})
 }
 
+// reserveRepetitions makes room for count times the entries of the last write, unless their keys are unusually long.
+func (log *entryLog) reserveRepetitions(lastWrite, count int) {
+	const maxReservedKeyLength = 64
+	entryCount, byteCount := 0, 0
+	for ordinal := len(log.entries) - 1; ordinal >= 0 && int(log.entries[ordinal].write) == lastWrite; ordinal-- {
+		entryCount, byteCount = entryCount+1, byteCount+min(maxReservedKeyLength, len(log.getKey(uint32(ordinal))))
+	}
+	log.entries, log.keys = ReserveElements(log.entries, count*entryCount), ReserveElements(log.keys, count*byteCount)
+}
+
 func (log *entryLog) getKey(ordinal uint32) []byte {
 	var start int
 	if ordinal > 0 {

@@ -93,6 +93,16 @@ func allocateLike[T any](previous, spare []T) []T {
 	return make([]T, 0, len(previous)+len(previous)/reserveDivisor)
 }
 
+// ReserveRepetitions makes room for count more rows like the last one added, with its entries.
+func (writes *TableWrites) ReserveRepetitions(count int) {
+	last := len(writes.writes) - 1
+	writes.writes = ReserveElements(writes.writes, count)
+	writes.primary.reserveRepetitions(last, count)
+	for i := range writes.secondary {
+		writes.secondary[i].log.reserveRepetitions(last, count)
+	}
+}
+
 // AddRow records a write. Heights must not decrease. The key is copied.
 func (writes *TableWrites) AddRow(key []byte, mask Mask, height proof.Height, position proof.Position) {
 	writes.primary.append(key, len(writes.writes), mask)

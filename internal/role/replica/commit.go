@@ -37,6 +37,7 @@ func (r *replica) Commit(ctx context.Context, request txn.CommitRequest) (txn.Co
 		r.refusedCount.Add(1)
 		return txn.CommitResult{}, err
 	}
+	request.Body = r.advancer.advanceBody(ctx, r.Store(), request.Body)
 	scheduled := r.scheduler.BeginCommit(&request, r.applied.Load().membership.Rules().HasSlotSequence())
 	result, err := r.orderTransaction(ctx, request, &scheduled)
 	scheduled.Finish(&result)

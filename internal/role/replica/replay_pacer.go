@@ -31,18 +31,17 @@ const (
 
 	minPacedReplayTime    = time.Millisecond
 	maxReplayTimeInFlight = 25 * time.Millisecond
-	// After a paced transaction, replay must be idle for idleFactor times the duration of that transaction's
-	// batch. The pause ends after maxPauseFactor times that duration in any case, so that no load stops a job.
-	idleFactor     = 1
-	maxPauseFactor = 16
+	// The pause after a paced transaction is a multiple of its batch's replay time. The factor grows from 1 to
+	// maxPauseFactor with the share of the pause in which replay is busy.
+	maxPauseFactor = 20
 	maxPause       = 2 * time.Second
 
 	diskPollInterval = 5 * time.Millisecond
 )
 
-// replayPacer gives this node's large transactions half of the replay time that all other transactions leave.
-// Every node replays in one order, and the log admits by bytes, so without it they would hold up the commits
-// of all parties. The node's own replay and disk stand in for those of the others, which do the same work.
+// replayPacer limits the share of replay time that this node's large transactions take: about half on an idle network,
+// and a tenth on a busy one. Every node replays in one order, and the log admits by bytes, so without it they would hold
+// up the commits of all parties. The node's own replay and disk stand in for those of the others, which do the same work.
 //
 // The transactions' memory pool bounds the waiting bodies.
 type replayPacer struct {
@@ -50,8 +49,8 @@ type replayPacer struct {
 	isDiskBehind func() bool
 
 	mutex sync.Mutex
-	// idleDuration is the total time without a batch in replay, up to lastAppliedTime.
-	idleDuration    time.Duration
+	// busyDuration is the total time with a batch in replay, up to lastAppliedTime.
+	busyDuration    time.Duration
 	lastAppliedTime time.Time
 	// batchDurations is indexed by height, modulo its length.
 	batchDurations [1024]time.Duration
@@ -66,7 +65,7 @@ func (pacer *replayPacer) observeBatch(height proof.Height, duration time.Durati
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
 	now := time.Now()
-	pacer.idleDuration += max(0, now.Sub(pacer.lastAppliedTime)-duration)
+	pacer.busyDuration += min(duration, now.Sub(pacer.lastAppliedTime))
 	pacer.lastAppliedTime, *pacer.findBatchDuration(height) = now, duration
 }
 
@@ -74,11 +73,10 @@ func (pacer *replayPacer) findBatchDuration(height proof.Height) *time.Duration 
 	return &pacer.batchDurations[height%proof.Height(len(pacer.batchDurations))]
 }
 
-// getIdleDuration counts a batch that is still in replay as idle time.
-func (pacer *replayPacer) getIdleDuration() time.Duration {
+func (pacer *replayPacer) getBusyDuration() time.Duration {
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
-	return pacer.idleDuration + time.Since(pacer.lastAppliedTime)
+	return pacer.busyDuration
 }
 
 // admitBody waits until body may be submitted, in order of arrival. The caller then calls release with the
@@ -122,13 +120,12 @@ func (pacer *replayPacer) pauseAfterBatch(height proof.Height) {
 	pacer.mutex.Lock()
 	duration := *pacer.findBatchDuration(height)
 	pacer.mutex.Unlock()
-	deadline, idleTarget := time.Now().Add(min(maxPauseFactor*duration, maxPause)), pacer.getIdleDuration()+idleFactor*duration
-	for {
-		remaining := min(time.Until(deadline), idleTarget-pacer.getIdleDuration())
-		if remaining < minPacedReplayTime {
-			return
-		}
+	startTime, initialBusyDuration := time.Now(), pacer.getBusyDuration()
+	for remaining := min(duration, maxPause); remaining >= minPacedReplayTime; {
 		time.Sleep(remaining)
+		elapsed := time.Since(startTime)
+		busyShare := min(1, float64(pacer.getBusyDuration()-initialBusyDuration)/float64(elapsed))
+		remaining = min(time.Duration(float64(duration)*(1+(maxPauseFactor-1)*busyShare)), maxPause) - elapsed
 	}
 }
 

@@ -51,7 +51,7 @@ func TestLargeTransactionsAreSubmittedOneAtATime(t *testing.T) {
 func TestPauseAfterLargeTransactionGrowsWithReplayLoad(t *testing.T) {
 	const largeDuration, batchInterval = 40 * time.Millisecond, 100 * time.Microsecond
 	for loadPercent, expectedPause := range map[time.Duration]time.Duration{
-		0: idleFactor * largeDuration, 75: 4 * idleFactor * largeDuration, 100: maxPauseFactor * largeDuration,
+		0: largeDuration, 50: (1 + maxPauseFactor) * largeDuration / 2, 100: maxPauseFactor * largeDuration,
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			pacer, large := newReplayPacer(func() bool { return false }), encodeDeletes(20_000)

@@ -42,6 +42,7 @@ type replica struct {
 	siblings  *sibling.Group
 	leases    *lease.Client
 	pacer     *replayPacer
+	advancer  snapshotAdvancer
 	// receiptBuilds counts the goroutines of answerCommits, which read the stores.
 	receiptBuilds sync.WaitGroup
 	outcomes      *outcomeResolver
@@ -68,6 +69,7 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 		return errors.New("a replica node needs the [sql] section in its configuration")
 	}
 	r := &replica{runtime: runtime}
+	r.advancer = newSnapshotAdvancer(r.runtime.Logger)
 	r.pacer = newReplayPacer(func() bool { return r.Store().IsSyncLate() })
 	r.partyNode, err = partynode.Open(ctx, runtime, partynode.Options{IsStarved: func() bool { return r.siblings.IsStarved() }})
 	if err != nil {
