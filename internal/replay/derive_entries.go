@@ -47,7 +47,7 @@ func (executor *executor) canDeriveUnmetered(changes []rowChange) bool {
 // addChangesInParallel is addChange for each change, on an empty list, except that it may leave zero entries that
 // belong to no change. If one fails, it adds none and returns false.
 func (list *entryList) addChangesInParallel(changes []rowChange, workerCount int) bool {
-	chunks := slices.Collect(slices.Chunk(changes, max(minRowsPerWorker, 1+len(changes)/workerCount)))
+	chunks := slices.Collect(slices.Chunk(changes, computeChunkLength(len(changes), workerCount)))
 	if len(chunks) == 1 {
 		return false
 	}

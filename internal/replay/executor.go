@@ -1,6 +1,8 @@
 package replay
 
 import (
+	"sync"
+
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/expr"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
@@ -44,6 +46,8 @@ type executor struct {
 	meter   workMeter
 	// storedBytes estimates the storage that the changes take.
 	storedBytes uint64
+	// precomputed belongs to the write that is being staged, or is nil.
+	precomputed *precomputedUpdate
 
 	// retained holds derived keys and rows, which the state writer aliases.
 	retained                   arena
@@ -146,6 +150,32 @@ func (executor *executor) stageSystemRows(rows ...catalog.Row) error {
 
 // commitChanges writes one version for each staged key, in the order of the keys' first writes.
 func (executor *executor) commitChanges() error {
+	if len(executor.changes.rows) < 2*minRowsPerWorker || executor.workerCount == 1 {
+		executor.addChangesToWindow()
+		return executor.putVersions()
+	}
+	var windowUpdate sync.WaitGroup
+	windowUpdate.Go(executor.addChangesToWindow)
+	defer windowUpdate.Wait()
+	return executor.putVersions()
+}
+
+func (executor *executor) addChangesToWindow() {
+	changes := executor.changes.rows
+	for i := range changes {
+		change := &changes[i]
+		if change.table == nil || change.oldRow == nil && change.newRow == nil {
+			continue
+		}
+		executor.gaps.excludeEntries(change, &executor.entries)
+		executor.window.addChange(change, &executor.entries, executor.header.Height, executor.position)
+		if len(changes) > minRowsPerWorker && (i == 0 || changes[i-1].table != change.table) {
+			executor.window.reserveRepetitions(change, changes[i+1:])
+		}
+	}
+}
+
+func (executor *executor) putVersions() error {
 	for i := range executor.changes.rows {
 		change := &executor.changes.rows[i]
 		if change.oldRow == nil && change.newRow == nil {
@@ -153,11 +183,6 @@ func (executor *executor) commitChanges() error {
 		}
 		id, indexingSchema := change.schema.ID, change.schema
 		if change.table != nil {
-			executor.gaps.excludeEntries(change, &executor.entries)
-			executor.window.addChange(change, &executor.entries, executor.header.Height, executor.position)
-			if changes := executor.changes.rows; len(changes) > minRowsPerWorker && (i == 0 || changes[i-1].table != change.table) {
-				executor.window.reserveRepetitions(change, changes[i+1:])
-			}
 			if executor.catalog.HasJobs() {
 				indexingSchema = executor.catalog.GetIndexingSchema(id, change.key)
 			} else if !executor.entries.hasMovedEntry(change) {

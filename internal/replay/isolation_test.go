@@ -2,6 +2,8 @@ package replay_test
 
 import (
 	"fmt"
+	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
+	"github.com/vinterhall/vinterdb/internal/format/expr"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
@@ -105,5 +108,36 @@ func TestBulkWriteHasTheSameResultOnOneAndManyCores(t *testing.T) {
 	ledger.CommitWrites(1, schema, changes...)
 	require.Equal(t, encodeID(3999), ledger.Commit(2, reader).Key)
 	requireConsistent(t, ledger.Store.Snapshot())
+	requireReproducible(t, ledger, 1)
+}
+
+// The digests include each party's work, so requireReproducible also compares that with serial evaluation.
+func TestBulkDeferredUpdateHasTheSameResultOnOneAndManyCores(t *testing.T) {
+	const rowCount = 4200
+	ledger := replaytest.New(t, replaytest.Options{Replay: replay.Options{WorkerCount: 3}})
+	schema := ledger.CreateTable(1, newItemSchema("items"))
+	addQuantity := func(id, amount int64) txbody.Write {
+		return txbody.Write{
+			Kind: txbody.DeferredUpdate, Key: encodeID(id), Condition: encodeOperation(schema, 1, expr.OpGreaterOrEqual, 10),
+			Assignments: []txbody.Assignment{{Column: quantityColumn, Expression: encodeOperation(schema, 1, expr.OpAdd, amount)}},
+		}
+	}
+	var inserts, updates []txbody.Write
+	for id := range int64(rowCount) {
+		inserts, updates = append(inserts, insertItem(schema, id, id, "")), append(updates, addQuantity(id, id%2))
+	}
+	ledger.CommitWrites(1, schema, inserts...)
+	overflow := ledger.Commit(1, ledger.NewBody(schema, slices.Insert(slices.Clone(updates), 3000, addQuantity(3500, math.MaxInt64))...))
+	require.False(t, overflow.IsCommitted())
+	require.Equal(t, encodeID(3500), overflow.Key)
+
+	ledger.CommitWrites(1, schema, append(slices.Insert(updates, 0, addQuantity(2001, 100)), addQuantity(11, 5), addQuantity(-1, 1), addQuantity(12, 7))...)
+	for index, row := range scanRows(t, ledger.Store.Snapshot(), schema, table.PrimaryIndex) {
+		id, expected := int64(index), int64(index)
+		if id >= 10 {
+			expected += id%2 + map[int64]int64{2001: 100, 11: 5, 12: 7}[id]
+		}
+		require.Equal(t, expected, row[1].Int(), "id=%d", id)
+	}
 	requireReproducible(t, ledger, 1)
 }

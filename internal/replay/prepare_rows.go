@@ -12,6 +12,10 @@ import (
 // minRowsPerWorker is about 200 µs of work.
 const minRowsPerWorker = 1024
 
+func computeChunkLength(rowCount, workerCount int) int {
+	return max(minRowsPerWorker, 1+rowCount/workerCount)
+}
+
 // rowResolver validates inserted rows and derives their primary keys before the serial stage. It assumes
 // a catalog, and execution uses its results only under that same catalog.
 type rowResolver struct {
@@ -34,7 +38,7 @@ func (resolver *rowResolver) resolveBody(body *txbody.Body, assumed *catalog.Cat
 			}
 		default:
 			var workers sync.WaitGroup
-			for writes := range slices.Chunk(access.Writes, max(minRowsPerWorker, 1+len(access.Writes)/workerCount)) {
+			for writes := range slices.Chunk(access.Writes, computeChunkLength(len(access.Writes), workerCount)) {
 				workers.Go(func() { new(rowResolver).resolveWrites(written.Schema, writes) })
 			}
 			workers.Wait()

@@ -16,9 +16,13 @@ func (executor *executor) stageWrites(body *txbody.Body) (affectedRows uint64, e
 	for i := range body.Tables {
 		access := &body.Tables[i]
 		written := executor.catalog.GetTable(access.ID)
+		updates := executor.precomputeUpdates(written, access.Writes, writeCount)
 		for j := range access.Writes {
+			if j < len(updates) && updates[j].effect != 0 {
+				executor.precomputed = &updates[j]
+			}
 			count, err := executor.stageOperation(written, &access.Writes[j], body)
-			executor.evaluator.LookupValues = executor.evaluator.LookupValues[:0]
+			executor.evaluator.LookupValues, executor.precomputed = executor.evaluator.LookupValues[:0], nil
 			if err != nil {
 				return 0, err
 			}
@@ -85,6 +89,10 @@ func (executor *executor) stageWrite(written *catalog.Table, write *txbody.Write
 		return 0, newDuplicateAbort(schema, schema.GetIndex(table.PrimaryIndex), key).withWinner(lastWriter)
 	case write.Kind == txbody.Update:
 		err = executor.applyDelta(&change, write.Row)
+	case executor.precomputed != nil && lastWriter != executor.position && executor.evaluator.Work == 0:
+		update := executor.precomputed
+		change.newRow, change.columns, effect = update.newRow, update.columns, update.effect
+		err = executor.chargeWork(int(update.work))
 	case write.Kind.IsDeferred():
 		effect, err = executor.applyDeferred(&change, write, proposed)
 	}

@@ -37,6 +37,8 @@ type Evaluator struct {
 	Rules format.Rules
 	// Work accumulates the cost of all evaluations. It is deterministic, so replay can charge it to a transaction.
 	Work uint64
+	// WorkCeiling, unless 0, is the value of Work above which an evaluation fails even within MaxWork.
+	WorkCeiling uint64
 
 	workLimit uint64
 	// err is the first error of the current evaluation. Once it is set every node yields NULL.
@@ -47,6 +49,9 @@ type Evaluator struct {
 // Evaluate returns the value of an expression.
 func (evaluator *Evaluator) Evaluate(node *Node) (table.Value, error) {
 	evaluator.err, evaluator.workLimit = nil, evaluator.Work+MaxWork
+	if evaluator.WorkCeiling != 0 {
+		evaluator.workLimit = min(evaluator.workLimit, evaluator.WorkCeiling)
+	}
 	if value := evaluator.evaluateNode(node); evaluator.err == nil {
 		return value, nil
 	}

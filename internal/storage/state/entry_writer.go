@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/base/cpucache"
 	"github.com/vinterhall/vinterdb/internal/storage/state/overlay"
@@ -33,12 +34,18 @@ type activeTree struct {
 	tree  *overlay.Tree
 }
 
-// prefetchWrite starts loading the start of the row, and the slot that putPrimaryEntry will change.
-func (writer *entryWriter) prefetchWrite(write *queuedWrite) {
-	const maxRowBytes = 256
-	cpucache.PrefetchBytes(write.version.Key)
-	cpucache.PrefetchBytes(write.version.Row[:min(len(write.version.Row), maxRowBytes)])
-	writer.getTree(spaceLive, table.PrimaryIndex).GetHints().Prefetch(write.keyHash)
+func (writer *entryWriter) putPrimaryEntries(writes []queuedWrite) {
+	for group := range slices.Chunk(writes, cpucache.GroupLength) {
+		hints := writer.getTree(spaceLive, table.PrimaryIndex).GetHints()
+		for index := range group {
+			hints.Prefetch(group[index].keyHash)
+		}
+		for index := range group {
+			if !group[index].isBackfill() {
+				writer.putPrimaryEntry(&group[index])
+			}
+		}
+	}
 }
 
 // putPrimaryEntry makes a write's version the newest of its key.

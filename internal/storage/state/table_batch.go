@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vinterhall/vinterdb/internal/base/cpucache"
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -145,13 +146,14 @@ func (batch *tableBatch) applySegments() (err error) {
 		if err := batch.appendVersions(batch.writes); err != nil {
 			return err
 		}
+		batch.primary.putPrimaryEntries(batch.writes)
 		return batch.secondary.putSecondaryEntries(batch.writes, 0, 1)
 	}
 	shardCount := 1
 	if schema := batch.writes[len(batch.writes)/2].schema; schema != nil {
 		shardCount = max(1, min(len(schema.Indexes), runtime.GOMAXPROCS(0)))
 	}
-	queues := make([]chan []queuedWrite, shardCount)
+	queues := make([]chan []queuedWrite, shardCount+1) // The last one is for the primary index.
 	var indexing errgroup.Group
 	var addedBytes atomic.Int64
 	for shard := range queues {
@@ -159,7 +161,9 @@ func (batch *tableBatch) applySegments() (err error) {
 		indexing.Go(func() error {
 			writer := entryWriter{table: batch.table}
 			for segment := range queues[shard] {
-				if err := writer.putSecondaryEntries(segment, shard, shardCount); err != nil {
+				if shard == shardCount {
+					writer.putPrimaryEntries(segment)
+				} else if err := writer.putSecondaryEntries(segment, shard, shardCount); err != nil {
 					return err
 				}
 			}
@@ -206,12 +210,14 @@ func (batch *tableBatch) updateLargestKey() error {
 	return nil
 }
 
-// appendVersions updates the log, the bitmap and the primary index.
+// appendVersions updates the log and the bitmap.
 func (batch *tableBatch) appendVersions(writes []queuedWrite) error {
 	target := batch.table
 	for index := range writes {
-		const prefetchDistance = 2
-		batch.primary.prefetchWrite(&writes[min(index+prefetchDistance, len(writes)-1)])
+		const prefetchDistance, maxPrefetchedRowBytes = 2, 256
+		ahead := &writes[min(index+prefetchDistance, len(writes)-1)].version
+		cpucache.PrefetchBytes(ahead.Key)
+		cpucache.PrefetchBytes(ahead.Row[:min(len(ahead.Row), maxPrefetchedRowBytes)])
 		write := &writes[index]
 		if write.isBackfill() {
 			continue
@@ -227,7 +233,6 @@ func (batch *tableBatch) appendVersions(writes []queuedWrite) error {
 		if err := markNewest(target.bitmap, &write.version); err != nil {
 			return err
 		}
-		batch.primary.putPrimaryEntry(write)
 		if write.oldRow != nil {
 			target.rowCount--
 		}

@@ -91,8 +91,20 @@ func (slot *keySlot) getSpace() lsm.Space {
 	return newSpace(spaceLive, slot.table.id, table.PrimaryIndex)
 }
 
-// loadSlots loads first the slots that memory answers, then the others in parallel, until it holds maxBytes.
+// loadSlots loads slots until it holds maxBytes. It divides those of a bulk write among the cores.
 func (loader slotLoader) loadSlots(slots []keySlot, maxBytes int64) error {
+	const minChunkLength, maxChunkCount = 2048, 8
+	if len(slots) < 2*minChunkLength {
+		return loader.loadChunk(slots, maxBytes)
+	}
+	chunkCount := min(len(slots)/minChunkLength, maxChunkCount, runtime.GOMAXPROCS(0))
+	return runTasks(chunkCount, chunkCount, true, func(index int) error {
+		return loader.loadChunk(slots[index*len(slots)/chunkCount:(index+1)*len(slots)/chunkCount], maxBytes/int64(chunkCount))
+	})
+}
+
+// loadChunk loads first the slots that memory answers, then the others in parallel.
+func (loader slotLoader) loadChunk(slots []keySlot, maxBytes int64) error {
 	var loadedBytes atomic.Int64
 	loadSlot := func(slot *keySlot, isCacheOnly bool) error {
 		if loadedBytes.Load() >= maxBytes {
