@@ -99,6 +99,9 @@ func newAmbiguousColumnError(name *ast.ColName, current clause) error {
 
 // resolveExpression is the scalar.Resolver of a statement.
 func (binder *Binder) resolveExpression(source ast.Expr) (*scalar.Expr, error) {
+	if err := binder.ctx.Err(); err != nil {
+		return nil, err
+	}
 	if binder.sessionResolver != nil {
 		if resolved, err := binder.sessionResolver.Resolve(source); resolved != nil || err != nil {
 			return resolved, err
@@ -134,9 +137,6 @@ func (binder *Binder) resolveExpression(source ast.Expr) (*scalar.Expr, error) {
 
 // resolveColumn searches the block and then the enclosing ones.
 func (block *Block) resolveColumn(name *ast.ColName) (*scalar.Expr, error) {
-	if err := block.binder.ctx.Err(); err != nil {
-		return nil, err
-	}
 	for searched := block; searched != nil; searched = searched.scope.outer {
 		isOuterReference := searched != block
 		value, err := searched.findName(name, isOuterReference)

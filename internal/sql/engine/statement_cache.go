@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"context"
+	"errors"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -80,7 +82,7 @@ func (statement *statement) addPlan(added *statementPlan) {
 // isWorthCaching is false for schema statements, which are rarely repeated, and account statements, which can hold passwords.
 func (statement *statement) isWorthCaching() bool {
 	if statement.err != nil {
-		return true
+		return !errors.Is(statement.err, context.Canceled)
 	}
 	switch statement.parsed.Tree.(type) {
 	case nil, *ast.DDL, *ast.AlterTable, *ast.DBDDL:
@@ -107,12 +109,12 @@ func (cache *statementCache) findStatement(key statementKey) *statement {
 }
 
 // loadStatement parses the statement unless it is cached. It does not retain key.text.
-func (cache *statementCache) loadStatement(key statementKey) *statement {
+func (cache *statementCache) loadStatement(ctx context.Context, key statementKey) *statement {
 	if cached := cache.findStatement(key); cached != nil {
 		return cached
 	}
 	key.text = strings.Clone(key.text)
-	parsed, err := parse.Parse(key.text, key.options)
+	parsed, err := parse.ParseContext(ctx, key.text, key.options)
 	created := newStatement(key.database, parsed, err)
 	cache.storeStatement(key, created)
 	return created

@@ -36,7 +36,7 @@ func (session *Session) executeFirstStatement(text string) (remainder string, er
 	execution, cache := session.acquireExecution(), &session.engine.statements
 	defer execution.release()
 	if scanned := &execution.template; scanned.Scan(text, session.parserOptions) && (scanned.Remainder == "" || session.conn.AllowsMultiStatements()) {
-		cached := cache.loadStatement(session.newStatementKey(table.NewBytes(scanned.Text).Text()))
+		cached := cache.loadStatement(session.Context(), session.newStatementKey(table.NewBytes(scanned.Text).Text()))
 		if cached.err == nil && cached.parsed.ParameterCount == len(scanned.Parameters) {
 			if err := execution.reservePlan(scanned.MeasureRepeatedRows()); err != nil {
 				return "", err
@@ -66,10 +66,10 @@ func (session *Session) newStatementKey(text string) statementKey {
 
 func (session *Session) parseFirstStatement(text string) (created *statement, remainder string) {
 	if session.conn.AllowsMultiStatements() {
-		parsed, suffix, err := parse.ParseFirst(text, session.parserOptions)
+		parsed, suffix, err := parse.ParseFirst(session.Context(), text, session.parserOptions)
 		created, remainder = newStatement(session.database, parsed, err), suffix
 	} else {
-		parsed, err := parse.Parse(text, session.parserOptions)
+		parsed, err := parse.ParseContext(session.Context(), text, session.parserOptions)
 		created = newStatement(session.database, parsed, err)
 	}
 	if remainder == "" && created.err == nil {
@@ -144,7 +144,7 @@ func (prepared *preparedStatement) loadStatement(execution *execution) *statemen
 	}
 	cached := prepared.cached.Value()
 	if cached == nil {
-		cached = prepared.session.engine.statements.loadStatement(prepared.key)
+		cached = prepared.session.engine.statements.loadStatement(prepared.session.Context(), prepared.key)
 		prepared.cached = weak.Make(cached)
 	}
 	return cached

@@ -45,6 +45,7 @@ func (builder *spanBuilder) reset() {
 
 // evaluateList appends the values of one list.
 func (builder *spanBuilder) evaluateList(list *plan.ValueList) {
+	builder.values = slices.Grow(builder.values, len(list.Values))
 	for _, value := range list.Values {
 		builder.values = append(builder.values, value.Evaluate(builder.ctx))
 	}
@@ -80,8 +81,11 @@ func (builder *spanBuilder) addCombinations(prefix []byte, position, start int) 
 		return
 	}
 	end := builder.listEnds[position]
-	for _, value := range builder.values[start:end] {
-		if value.IsNull() && !path.Prefix[position].MatchesNull {
+	builder.spans = slices.Grow(builder.spans, end-start)
+	for index, value := range builder.values[start:end] {
+		if index >= cancellationInterval && builder.ctx.CheckCanceled() {
+			return
+		} else if value.IsNull() && !path.Prefix[position].MatchesNull {
 			continue
 		}
 		low, high, isExact := scalar.FindKeyBounds(builder.getType(position), value)

@@ -1,6 +1,7 @@
 package parse
 
 import (
+	"context"
 	"strconv"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -30,7 +31,7 @@ var errBatchForm = sqlerror.NewNotSupportedError("this statement after BATCH LIM
 	"on one table, without WITH, joins, DISTINCT, GROUP BY, HAVING, ORDER BY, LIMIT or executable comments")
 
 // parseBatch is ParseFirst for a cursor that is after the words BATCH LIMIT.
-func parseBatch(cursor *cursor) (statement *Statement, remainder string, err error) {
+func parseBatch(ctx context.Context, cursor *cursor) (statement *Statement, remainder string, err error) {
 	rowCount, err := strconv.Atoi(cursor.current.text)
 	if err != nil || rowCount < 1 {
 		cursor.failSyntax("a positive number of rows")
@@ -41,7 +42,7 @@ func parseBatch(cursor *cursor) (statement *Statement, remainder string, err err
 	if !verb.matches("UPDATE") && !verb.matches("DELETE") && !verb.matches("INSERT") && !verb.matches("REPLACE") {
 		return nil, "", errBatchForm
 	}
-	statement, remainder, err = ParseFirst(cursor.lexer.text[verb.offset:], cursor.options)
+	statement, remainder, err = ParseFirst(ctx, cursor.lexer.text[verb.offset:], cursor.options)
 	if err != nil {
 		return nil, "", err
 	}

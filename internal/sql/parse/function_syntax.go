@@ -12,7 +12,7 @@ func appendFunctionEdits(edits []edit, previous, current token) []edit {
 	case current.kind != tokenWord:
 	case current.matches("from") && previous.matchesAny("leading", "trailing", "both"):
 		return append(edits, edit{current.offset, current.offset, "' ' "})
-	case current.matchesAny(compoundUnits...) && !previous.matchesAny("(", "@"):
+	case strings.Contains(current.text, "_") && current.matchesAny(compoundUnits...) && !previous.matchesAny("(", "@"):
 		return append(edits, edit{current.offset, current.getEnd(), QuoteIdentifier(current.text)})
 	}
 	return edits

@@ -5,6 +5,7 @@
 package parse
 
 import (
+	"context"
 	"slices"
 	"strings"
 
@@ -32,6 +33,8 @@ const (
 	// maxPathTokenCount bounds the recursion of the parser, which runs before the
 	// tree can be measured. A stack overflow would end the process.
 	maxPathTokenCount = 200_000
+	// maxUninterruptedLength is the length up to which parsing a statement ignores its context.
+	maxUninterruptedLength = 64 << 10
 )
 
 // Options are the parts of sql_mode that change the grammar.
@@ -64,7 +67,12 @@ type Statement struct {
 
 // Parse parses text, which must hold exactly one statement.
 func Parse(text string, options Options) (*Statement, error) {
-	statement, remainder, err := ParseFirst(text, options)
+	return ParseContext(context.Background(), text, options)
+}
+
+// ParseContext is Parse, except that it returns the error of ctx if that ends while a long statement is parsed.
+func ParseContext(ctx context.Context, text string, options Options) (*Statement, error) {
+	statement, remainder, err := ParseFirst(ctx, text, options)
 	if err == nil && remainder != "" {
 		return nil, sqlerror.NewError(sqlerror.CodeSyntax, "Syntax error at position %d: expected one statement", len(text)-len(remainder)+1)
 	}
@@ -72,16 +80,16 @@ func Parse(text string, options Options) (*Statement, error) {
 }
 
 // ParseFirst parses the first statement of text. remainder is empty if no other
-// statement follows.
-func ParseFirst(text string, options Options) (statement *Statement, remainder string, err error) {
+// statement follows. ctx is as for ParseContext.
+func ParseFirst(ctx context.Context, text string, options Options) (statement *Statement, remainder string, err error) {
 	if strings.TrimSpace(text) == "" {
 		return nil, "", sqlerror.NewError(sqlerror.CodeEmptyQuery, "Query was empty")
 	}
 	if cursor := newCursor(text, options); cursor.accept("BATCH LIMIT") {
-		return parseBatch(cursor)
+		return parseBatch(ctx, cursor)
 	}
 	statement = &Statement{}
-	if remainder, err = statement.scanText(text, options); err != nil {
+	if remainder, err = statement.scanText(ctx, text, options); err != nil {
 		return nil, "", err
 	}
 	cursor := newCursor(statement.Text, options)
@@ -95,7 +103,7 @@ func ParseFirst(text string, options Options) (statement *Statement, remainder s
 	if err := statement.parseTree(options); err != nil {
 		return nil, "", err
 	}
-	return statement, remainder, statement.validateTree()
+	return statement, remainder, statement.validateTree(ctx)
 }
 
 // ParseExpression parses a stored expression, such as a column's default.
@@ -129,7 +137,7 @@ type edit struct {
 }
 
 // scanText sets Text and ParameterCount from the first statement of text.
-func (statement *Statement) scanText(text string, options Options) (remainder string, err error) {
+func (statement *Statement) scanText(ctx context.Context, text string, options Options) (remainder string, err error) {
 	lexer := lexer{text: text, ansiQuotes: options.AnsiQuotes}
 	path := make([]pathSize, 1, 8)
 	var edits []edit
@@ -141,6 +149,8 @@ func (statement *Statement) scanText(text string, options Options) (remainder st
 		edits = appendQueryEdits(edits, beforePrevious, previous, current)
 		isAdjacent := previous.getEnd() == current.offset
 		switch {
+		case current.offset > maxUninterruptedLength && ctx.Err() != nil:
+			return "", ctx.Err()
 		case top.getTotal() > maxPathTokenCount:
 			return "", sqlerror.NewError(sqlerror.CodeNestingTooDeep, "An expression has more than %d tokens", maxPathTokenCount)
 		case current.text == "(":

@@ -19,7 +19,7 @@ func TestParseFirstFindsTheEndOfAStatement(t *testing.T) {
 		"/*!40101 SET @a = 1 */;/*M!1 x */SELECT 2": {"SET @a = 1", "/*M!1 x */SELECT 2"},
 		"SELECT 1 /*!90000 + 2 */ /*! + 3 */ + 4":   {"SELECT 1     + 3   + 4", ""},
 	} {
-		statement, remainder, err := ParseFirst(text, Options{})
+		statement, remainder, err := ParseFirst(t.Context(), text, Options{})
 		require.NoError(t, err, text)
 		require.Equal(t, expected, [2]string{statement.Text, remainder})
 	}
@@ -74,7 +74,7 @@ func FuzzParseFirst(f *testing.F) {
 	f.Add("GRANT CREATE VIEW, ALL ON `d`.* TO 'u'@'%' WITH GRANT OPTION")
 	f.Add("ALTER TABLE t CHANGE status format INT, SET POLICY ()")
 	f.Fuzz(func(t *testing.T, text string) {
-		statement, remainder, err := ParseFirst(text, Options{})
+		statement, remainder, err := ParseFirst(t.Context(), text, Options{})
 		if err != nil {
 			require.ErrorAs(t, err, new(*sqlerror.Error))
 			return

@@ -1,6 +1,7 @@
 package parse
 
 import (
+	"context"
 	"strings"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -10,13 +11,15 @@ import (
 
 // validateTree enforces the limits on the tree, refuses unsupported clauses, and
 // sets the flags that depend on clauses at any depth.
-func (statement *Statement) validateTree() error {
+func (statement *Statement) validateTree(ctx context.Context) error {
 	depth := 0
 	tableCounts := make([]int, 1, 4) // for the statement and each enclosing SELECT
 	return Walk(&statement.Tree, Visitor{
 		Enter: func(node ast.SQLNode) error {
 			depth++
-			if depth > MaxExpressionDepth {
+			if len(statement.Text) > maxUninterruptedLength && ctx.Err() != nil {
+				return ctx.Err()
+			} else if depth > MaxExpressionDepth {
 				return sqlerror.NewError(sqlerror.CodeNestingTooDeep, "An expression is nested more than %d deep", MaxExpressionDepth)
 			}
 			switch node.(type) {

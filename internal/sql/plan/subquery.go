@@ -83,7 +83,7 @@ func ListSubqueries(expressions ...*scalar.Expr) (subqueries []*Subquery) {
 			if subquery := GetSubquery(node); subquery != nil {
 				subqueries = append(subqueries, subquery)
 			}
-			return true
+			return node.HasExternalCall()
 		})
 	}
 	return subqueries

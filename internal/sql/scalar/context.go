@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/sql/scalar/temporal"
@@ -35,7 +33,7 @@ type Statement struct {
 	// Random supplies RAND, UUID and RANDOM_BYTES. The default is crypto/rand.
 	Random     io.Reader
 	AddWarning func(code sqlerror.Code, message string)
-	// Reserve charges memory that stays in use until the statement ends. Forks call it concurrently.
+	// Reserve charges memory that stays in use until the statement ends.
 	Reserve func(size int) error
 	// Session is for the nodes of NewCall.
 	Session any
@@ -54,12 +52,10 @@ type Context struct {
 	stack     []table.Value
 	stackSize int
 	// shared holds the operands of the innermost OpLet.
-	shared []table.Value
-	cache  nodeCache
-	// warningMutex is set once the context has forks.
-	warningMutex *sync.Mutex
-	stepCount    uint
-	keyBuffer    []byte
+	shared    []table.Value
+	cache     nodeCache
+	stepCount uint
+	keyBuffer []byte
 }
 
 // Reset starts an execution. It keeps Row and Executor.
@@ -67,17 +63,6 @@ func (ctx *Context) Reset(statement *Statement, parameters []Parameter) {
 	ctx.Statement, ctx.Parameters, ctx.err = statement, parameters, nil
 	ctx.popOperands(0)
 	ctx.cache.clear()
-}
-
-// Fork returns a context with a copy of the row, for another goroutine of the same execution.
-func (ctx *Context) Fork() *Context {
-	if ctx.warningMutex == nil {
-		ctx.warningMutex = new(sync.Mutex)
-	}
-	return &Context{
-		Row: slices.Clone(ctx.Row), Parameters: ctx.Parameters, Statement: ctx.Statement, Executor: ctx.Executor,
-		warningMutex: ctx.warningMutex,
-	}
 }
 
 // Err returns the first error since Reset.
@@ -95,10 +80,6 @@ func (ctx *Context) Fail(err error) table.Value {
 func (ctx *Context) Warn(code sqlerror.Code, format string, arguments ...any) table.Value {
 	if ctx.IsStrict {
 		return ctx.Fail(sqlerror.NewError(code, format, arguments...))
-	}
-	if ctx.warningMutex != nil {
-		ctx.warningMutex.Lock()
-		defer ctx.warningMutex.Unlock()
 	}
 	if ctx.AddWarning != nil {
 		ctx.AddWarning(code, fmt.Sprintf(format, arguments...))

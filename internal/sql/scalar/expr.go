@@ -217,6 +217,9 @@ type Call struct {
 	Evaluate func(*Context, *Expr) table.Value
 }
 
+// HasExternalCall reports whether the subtree has a node of NewCall.
+func (node *Expr) HasExternalCall() bool { return node.hasExternal }
+
 // NewCall returns the node that call describes.
 func NewCall(call Call) *Expr {
 	return newNode(Expr{
