@@ -93,7 +93,7 @@ func (iterator *Iterator) advance(needsRow bool) (found bool) {
 		return iterator.entry != nil && iterator.entries.err == nil
 	}
 	for !found && iterator.lookahead != nil {
-		iterator.entry = iterator.lookahead.readEntry(&iterator.entries, iterator.reader.table.log)
+		iterator.entry = iterator.lookahead.readEntry(&iterator.entries, iterator.reader.table.log, needsRow)
 		if iterator.entry == nil {
 			break
 		} else if !needsRow && !iterator.entry.IsDead && iterator.entry.Version < iterator.versionCount {

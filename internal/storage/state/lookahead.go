@@ -36,10 +36,12 @@ func (group *lookahead) reset() {
 }
 
 // readEntry returns the next entry, which is valid until the next call, or nil at the end or after an error.
-func (group *lookahead) readEntry(entries *entryIterator, log *recordlog.Log) *overlay.Item {
+func (group *lookahead) readEntry(entries *entryIterator, log *recordlog.Log, needsVersions bool) *overlay.Item {
 	if group.nextIndex == group.itemCount {
 		group.readGroup(entries)
-		group.prefetchVersions(log)
+		if needsVersions {
+			group.prefetchVersions(log)
+		}
 	}
 	if group.itemCount == 0 || entries.err != nil {
 		return nil
