@@ -42,6 +42,6 @@ refused a generated view. MySQL lost the connection on 24 statements.
 | 400056 | `UPDATE` with a double negation | MySQL's and MariaDB's. The seed now passes |
 | 404019 | `UPDATE` that MySQL refuses with 1054 | MySQL's. It passes since MariaDB starts from MySQL's rows |
 | 502016 | `DELETE` with a correlated `IN` | MySQL's: it deleted a row with `amount = -1.5` under `2.5 = amount`. In a second run it gave our result |
-| 707010, 809022, 907034 (`-all-forms`) | Several windows over duplicate rows | Unspecified. Each window's values equal MySQL's, but which duplicate gets which value differs. The generator still produces this form |
+| 707010, 809022, 907034 (`-all-forms`) | Several windows over duplicate rows | Unspecified. Each window's values equal MySQL's, but which duplicate gets which value differs. The generator has since been limited to one such window per SELECT |
 
 The 37 queries that reproduce the previous release's wrong answers also ran on a two-party network, and printed the same output as MySQL.

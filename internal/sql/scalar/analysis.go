@@ -11,9 +11,6 @@ func (node *Expr) IsImmutable() bool { return node.stability == Immutable }
 // IsVolatile reports whether the number of evaluations matters.
 func (node *Expr) IsVolatile() bool { return node.stability == Volatile }
 
-// IsParallelSafe reports whether forks of a Context may evaluate the expression concurrently.
-func (node *Expr) IsParallelSafe() bool { return !node.IsVolatile() && !node.hasExternal }
-
 func areRowIndependent(operands []*Expr) bool {
 	return !slices.ContainsFunc(operands, func(operand *Expr) bool { return !operand.IsRowIndependent() })
 }

@@ -61,7 +61,7 @@ const maxCopiedNodeCount = 8
 func shareOperands(operands []*Expr, build func([]*Expr) (*Expr, error)) (*Expr, error) {
 	var shared []*Expr
 	references := mapOperands(operands, func(operand *Expr) *Expr {
-		if operand.nodeCount <= maxCopiedNodeCount && (operand.IsParallelSafe() || operand.IsRowIndependent()) {
+		if operand.nodeCount <= maxCopiedNodeCount && (!operand.IsVolatile() && !operand.hasExternal || operand.IsRowIndependent()) {
 			return operand
 		}
 		shared = append(shared, operand)

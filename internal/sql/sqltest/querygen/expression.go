@@ -143,7 +143,8 @@ func (generator *Generator) generateAggregate(columns []operand, kind valueKind,
 }
 
 // generateWindowCall orders by all of operands where the result would otherwise depend on the order of peers.
-func (generator *Generator) generateWindowCall(operands []operand, kind valueKind) string {
+// Such a call still gives duplicate rows different values, and how two of them pair those values is unspecified.
+func (generator *Generator) generateWindowCall(operands []operand, kind valueKind, allowsTotalOrder bool) (text string, hasTotalOrder bool) {
 	key := choose(generator, operands...)
 	partition, order := "", "ORDER BY "+key.text+choose(generator, "", " DESC")
 	if generator.hasChance(50) {
@@ -158,6 +159,7 @@ func (generator *Generator) generateWindowCall(operands []operand, kind valueKin
 	switch roll := generator.random.IntN(100); {
 	case roll < 20 && kind == kindInteger:
 		call = choose(generator, "RANK()", "DENSE_RANK()")
+	case roll < 65 && !allowsTotalOrder:
 	case roll < 30 && kind == kindInteger:
 		call, order = choose(generator, "ROW_NUMBER()", "NTILE(3)"), totalOrder.String()
 	case roll < 40:
@@ -171,11 +173,11 @@ func (generator *Generator) generateWindowCall(operands []operand, kind valueKin
 	case roll < 92:
 		order = ""
 	}
-	text := fmt.Sprintf("%s OVER (%s%s)", call, partition, order)
+	text = fmt.Sprintf("%s OVER (%s%s)", call, partition, order)
 	if kind == kindInteger {
-		return "CAST(" + text + " AS SIGNED)" // Arithmetic on an unsigned rank could overflow.
+		text = "CAST(" + text + " AS SIGNED)" // Arithmetic on an unsigned rank could overflow.
 	}
-	return text
+	return text, strings.HasPrefix(order, totalOrder.String())
 }
 
 func (generator *Generator) generateFrame(offsetFormat string) string {

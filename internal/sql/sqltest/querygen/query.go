@@ -110,12 +110,14 @@ func (generator *Generator) generateSelect(outer []operand, kinds []valueKind) (
 	}
 	hasWindows, usedCounts := generator.hasChance(15), [kindCount]int{}
 	var items []string
+	allowsTotalOrder := true
 	for _, kind := range kinds {
 		value, name := generator.generateValue(names, kind), columnNames[kind][usedCounts[kind]]
 		if generator.AvoidsMySQLDefects && strings.HasSuffix(grouping, "ROLLUP") {
 			value, distinct = generator.chooseOperand(names.local, kind), ""
 		} else if hasWindows && generator.hasChance(60) {
-			value = generator.generateWindowCall(names.local, kind)
+			call, hasTotalOrder := generator.generateWindowCall(names.local, kind, allowsTotalOrder)
+			value, allowsTotalOrder = call, allowsTotalOrder && !hasTotalOrder
 		}
 		usedCounts[kind]++
 		items, generated.columns = append(items, value+" AS "+name), append(generated.columns, operand{name, kind})
