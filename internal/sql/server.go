@@ -25,8 +25,8 @@ import (
 const (
 	// DefaultMaxConnections is the default of Config.MaxConnections.
 	DefaultMaxConnections = 10_000
-	// maxInputBytes limits the packets, files and prepared statements of all connections together.
-	maxInputBytes = 512 << 20
+	// inputPoolDivisor derives the limit on the packets, files and prepared statements of all connections from Engine.MemoryPoolBytes.
+	inputPoolDivisor = 4
 	// disconnectCheckInterval is how often connections are checked for a client that is gone or has exceeded a timeout.
 	disconnectCheckInterval = 400 * time.Millisecond
 	acceptRetryDelay        = 100 * time.Millisecond
@@ -65,7 +65,7 @@ func NewServer(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Server{config: config, inputMemory: memorybudget.Pool{Limit: maxInputBytes}, engine: statementEngine}, nil
+	return &Server{config: config, inputMemory: memorybudget.Pool{Limit: config.Engine.GetMemoryPoolBytes() / inputPoolDivisor}, engine: statementEngine}, nil
 }
 
 // Serve accepts connections until ctx ends, and returns nil once all are closed.

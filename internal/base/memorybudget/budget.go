@@ -36,6 +36,21 @@ func (budget Budget) ChooseCacheMiB() int {
 	return int(min(max(budget/4>>20, minMiB), maxMiB))
 }
 
+// MaxSQLPoolBytes is the result of ChooseSQLPoolBytes for 16 GiB or more, with the default caches.
+const MaxSQLPoolBytes = 2 << 30
+
+// ChooseSQLPoolBytes returns the limit for all statements, which is also that for all open transactions: a quarter of
+// what caches of cacheMiB leave of the heap's limit. The rest covers client input, replay and garbage.
+func (budget Budget) ChooseSQLPoolBytes(cacheMiB int) int64 {
+	const minBytes = 256 << 20 // One transaction of the maximum size.
+	if budget == 0 {
+		return MaxSQLPoolBytes
+	}
+	return min(max((budget.getHeapLimit()-int64(cacheMiB)<<20)/4, minBytes), MaxSQLPoolBytes)
+}
+
+func (budget Budget) getHeapLimit() int64 { return int64(budget / 4 * 3) }
+
 // ConfigureHeap prepares the heap for caches of cacheMiB. Call it once, at the start of the process. An
 // error means only that the heap uses no huge pages.
 func (budget Budget) ConfigureHeap(cacheMiB int) error {
@@ -50,6 +65,6 @@ func (budget Budget) ConfigureHeap(cacheMiB int) error {
 // GOMEMLIMIT has set a limit.
 func (budget Budget) limitHeap() {
 	if budget > 0 && debug.SetMemoryLimit(-1) == math.MaxInt64 {
-		debug.SetMemoryLimit(int64(budget / 4 * 3))
+		debug.SetMemoryLimit(budget.getHeapLimit())
 	}
 }

@@ -21,3 +21,10 @@ func TestLimitHeapKeepsAnExistingLimit(t *testing.T) {
 	}
 	require.EqualValues(t, 12<<30, debug.SetMemoryLimit(-1))
 }
+
+func TestSQLPoolFollowsMemoryAndCaches(t *testing.T) {
+	for budget, expected := range map[Budget]int64{0: 2 << 30, 1 << 30: 256 << 20, 4 << 30: 512 << 20, 16 << 30: 2 << 30, 128 << 30: 2 << 30} {
+		require.Equal(t, expected, budget.ChooseSQLPoolBytes(budget.ChooseCacheMiB()), "budget=%d", budget)
+	}
+	require.Equal(t, int64(1<<30), Budget(16<<30).ChooseSQLPoolBytes(8192))
+}

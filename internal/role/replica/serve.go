@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/role/replica/sibling"
 	"github.com/vinterhall/vinterdb/internal/sql"
@@ -77,7 +78,7 @@ func (r *replica) serveSQL(ctx context.Context) error {
 		Engine: engine.Config{
 			PlannedStatements: plannedStatements,
 			Node:              r, AdminUser: config.AdminUser, AdminPassword: password, PartySecret: r.runtime.PartySecret,
-			QueryMemoryLimit: int64(config.QueryMemoryMiB) << 20,
+			QueryMemoryLimit: int64(config.QueryMemoryMiB) << 20, MemoryPoolBytes: memorybudget.Detect().ChooseSQLPoolBytes(r.runtime.Config.Storage.CacheMiB),
 		},
 	})
 	if err != nil {

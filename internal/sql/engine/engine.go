@@ -29,10 +29,8 @@ const (
 	maxResultRowSize = 2 * MaxPacketSize
 	// DefaultQueryMemoryLimit is the default of Config.QueryMemoryLimit.
 	DefaultQueryMemoryLimit = 512 << 20
-	// memoryPoolFactor is how many statements can be at that limit together.
+	// memoryPoolFactor is how many statements can be at a configured limit together.
 	memoryPoolFactor = 4
-	// maxTransactionMemoryBytes limits the estimated memory of all open transactions together.
-	maxTransactionMemoryBytes = 8 * txn.MaxRowMemoryBytes
 )
 
 // ContendedKey is a row of ledger.contended_keys.
@@ -74,6 +72,9 @@ type Config struct {
 	PartySecret []byte
 	// QueryMemoryLimit bounds the estimated memory of one statement, in bytes. 0 selects the default.
 	QueryMemoryLimit int64
+	// MemoryPoolBytes bounds the estimated memory of all open transactions, and also that of all statements unless
+	// QueryMemoryLimit is set. 0 selects the default.
+	MemoryPoolBytes int64
 	// ExportHeight, unless 0, means that the store holds exported tables of that ledger height.
 	// The store's own heights then have no meaning, so writes and history are refused.
 	ExportHeight proof.Height
@@ -82,6 +83,11 @@ type Config struct {
 	DisablesOptimizer bool
 	// PlannedStatements, unless nil, counts the executions that found no cached plan.
 	PlannedStatements interface{ Inc() }
+}
+
+// GetMemoryPoolBytes returns MemoryPoolBytes or its default.
+func (config *Config) GetMemoryPoolBytes() int64 {
+	return cmp.Or(config.MemoryPoolBytes, memorybudget.MaxSQLPoolBytes)
 }
 
 // Engine holds what the sessions of a node share. It is safe for concurrent use.
@@ -95,6 +101,7 @@ type Engine struct {
 	// statementMemory bounds the buffers of all statements, and transactionMemory the rows of all transactions.
 	statementMemory, transactionMemory memorybudget.Pool
 	// These are the fields of Config with the same names.
+	queryMemoryLimit  int64
 	exportHeight      proof.Height
 	disablesOptimizer bool
 	plannedStatements interface{ Inc() }
@@ -114,8 +121,9 @@ func New(config Config, logger *slog.Logger) (*Engine, error) {
 		disablesOptimizer: config.DisablesOptimizer, plannedStatements: config.PlannedStatements, sessions: map[uint32]*Session{}, startTime: time.Now(),
 	}
 	engine.locks = engine.newLockStore(config.PartySecret)
-	engine.transactionMemory.Limit = maxTransactionMemoryBytes
-	engine.statementMemory.Limit = memoryPoolFactor * cmp.Or(config.QueryMemoryLimit, DefaultQueryMemoryLimit)
+	poolBytes := config.GetMemoryPoolBytes()
+	engine.transactionMemory.Limit, engine.statementMemory.Limit = poolBytes, cmp.Or(memoryPoolFactor*config.QueryMemoryLimit, poolBytes)
+	engine.queryMemoryLimit = cmp.Or(config.QueryMemoryLimit, min(DefaultQueryMemoryLimit, poolBytes))
 	return engine, nil
 }
 

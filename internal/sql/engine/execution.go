@@ -103,8 +103,8 @@ func (execution *execution) addWarning(code sqlerror.Code, message string) {
 // reserveMemory charges size bytes until the statement ends. It changes nothing if that exceeds a limit.
 func (execution *execution) reserveMemory(size int) error {
 	usedBytes, nodeLimit := execution.usedBytes+int64(size), execution.memory.Pool.Limit
-	if usedBytes > nodeLimit/memoryPoolFactor {
-		return sqlerror.NewError(sqlerror.CodeQueryMemoryExceeded, "The statement needs more than its limit of %d bytes of memory; add an index, a filter or a LIMIT", nodeLimit/memoryPoolFactor)
+	if limit := execution.session.engine.queryMemoryLimit; usedBytes > limit {
+		return sqlerror.NewError(sqlerror.CodeQueryMemoryExceeded, "The statement needs more than its limit of %d bytes of memory; add an index, a filter or a LIMIT", limit)
 	}
 	if !execution.memory.GrowTo(usedBytes) {
 		return sqlerror.NewError(sqlerror.CodeQueryMemoryExceeded, "The running statements need more than the node's limit of %d bytes of memory; retry later", nodeLimit)
