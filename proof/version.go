@@ -4,13 +4,13 @@ import (
 	"fmt"
 
 	"github.com/vinterhall/vinterdb/proof/canon"
-	"github.com/vinterhall/vinterdb/proof/merkle"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 const (
 	versionFlagTombstone = 1 << iota
 	versionFlagHasPrevious
+	versionFlagHasValueHashes
 )
 
 // Version is one entry of a table's version log: one write of one row.
@@ -19,6 +19,9 @@ type Version struct {
 	Key []byte
 	// Row is the whole encoded row. It is nil for a tombstone.
 	Row []byte
+	// ValueHashes has the SHA-256 of each of the row's large values, in order. It is nil if there is none,
+	// and for a version that format version 1 wrote.
+	ValueHashes []byte
 	// Columns is the set of columns that the transaction wrote.
 	Columns table.ColumnSet
 	Height  Height
@@ -40,6 +43,9 @@ func (version *Version) Append(buffer []byte) []byte {
 	if version.HasPrevious {
 		flags |= versionFlagHasPrevious
 	}
+	if len(version.ValueHashes) > 0 {
+		flags |= versionFlagHasValueHashes
+	}
 	buffer = canon.AppendUvarint(append(buffer, flags), version.Height)
 	buffer = canon.AppendUvarint(buffer, version.Position)
 	if version.HasPrevious {
@@ -48,6 +54,9 @@ func (version *Version) Append(buffer []byte) []byte {
 	buffer = canon.AppendBytes(buffer, version.Key)
 	// In zigzag form, the full set of an insert takes one byte.
 	buffer = canon.AppendVarint(buffer, int64(version.Columns))
+	if len(version.ValueHashes) > 0 {
+		buffer = canon.AppendBytes(buffer, version.ValueHashes)
+	}
 	if !version.IsTombstone {
 		buffer = canon.AppendBytes(buffer, version.Row)
 	}
@@ -61,9 +70,9 @@ func ReadVersion(reader *canon.Reader) (version Version) {
 }
 
 func (version *Version) readFields(reader *canon.Reader) {
-	version.Previous, version.Row = 0, nil
+	version.Previous, version.Row, version.ValueHashes = 0, nil, nil
 	flags := reader.ReadUint8()
-	if flags&^(versionFlagTombstone|versionFlagHasPrevious) != 0 {
+	if flags&^(versionFlagTombstone|versionFlagHasPrevious|versionFlagHasValueHashes) != 0 {
 		reader.Failf("unknown version flags=%#x", flags)
 	}
 	version.IsTombstone, version.HasPrevious = flags&versionFlagTombstone != 0, flags&versionFlagHasPrevious != 0
@@ -74,6 +83,12 @@ func (version *Version) readFields(reader *canon.Reader) {
 	}
 	version.Key = reader.ReadBytes()
 	version.Columns = table.ColumnSet(reader.ReadVarint())
+	if flags&versionFlagHasValueHashes != 0 {
+		version.ValueHashes = reader.ReadBytes()
+		if len(version.ValueHashes) == 0 {
+			reader.Failf("version flags=%#x without value hashes", flags)
+		}
+	}
 	if !version.IsTombstone {
 		version.Row = reader.ReadBytes()
 	}
@@ -95,6 +110,3 @@ func (version *Version) Decode(encoded []byte) error {
 	}
 	return nil
 }
-
-// HashVersion returns the leaf hash of an encoded version in its table's version tree.
-func HashVersion(encoded []byte) Hash { return merkle.HashLeaf(encoded) }

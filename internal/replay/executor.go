@@ -190,7 +190,7 @@ func (executor *executor) putVersions() error {
 			}
 		}
 		executor.storedBytes += uint64(storedBytesPerVersion + len(change.key) + executor.countWrittenBytes(change))
-		write := state.Write{Key: change.key, Data: change.newRow, Position: executor.position, Columns: change.columns}
+		write := state.Write{Key: change.key, Data: change.newRow, Position: executor.position, Columns: change.columns, HashesLargeValues: executor.rules.HashesLargeValues()}
 		if _, err := executor.writer.Put(id, indexingSchema, write); err != nil {
 			return err
 		}

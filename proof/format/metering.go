@@ -24,5 +24,8 @@ func (rules Rules) ExpiresIdempotencyKeys() bool { return rules.Version() >= 2 }
 // DiscountsSharedValues reports whether writing a row costs no work and no stored bytes for its unchanged large values.
 func (rules Rules) DiscountsSharedValues() bool { return rules.Version() >= 2 }
 
+// HashesLargeValues reports whether versions have the hashes of their large values, so that an update of another column does not hash those again.
+func (rules Rules) HashesLargeValues() bool { return rules.Version() >= 2 }
+
 // LimitsAccessedRowBytes reports whether the total size of the rows that replay looks up for one transaction has its own limit.
 func (rules Rules) LimitsAccessedRowBytes() bool { return rules.Version() >= 2 }

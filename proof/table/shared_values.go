@@ -2,7 +2,7 @@ package table
 
 import "iter"
 
-// These numbers determine a party's work and stored bytes, so they are part of the format.
+// These numbers determine leaf hashes and a party's work and stored bytes, so they are part of the format.
 const (
 	// MinSharedValueBytes is the length from which the versions of a row share an unchanged value.
 	MinSharedValueBytes = 8 << 10

@@ -128,7 +128,7 @@ func TestReencodedReceiptIsNoForgery(t *testing.T) {
 	}
 }
 
-// TestDocumentsFromRunningNetwork covers the column types and fill values that the vectors lack.
+// TestDocumentsFromRunningNetwork covers the column types, large values and fill values that the vectors lack.
 func TestDocumentsFromRunningNetwork(t *testing.T) {
 	clustertest.RequireProgram(t, "node")
 	network := clustertest.Start(t, cluster.Options{Topology: clustertest.SmallTopology})
@@ -143,6 +143,8 @@ func TestDocumentsFromRunningNetwork(t *testing.T) {
 			'{"a": [1.50]}')`,
 		`INSERT INTO samples (id, amount, ratio, weight) VALUES (1, -0.01, 1e15, 1e15), (2, 0, 1048576.25, -1e-7),
 			(3, 1, -0e0, 9e-16), (4, 1, 1, 1)`,
+		`INSERT INTO samples (id, note, details) VALUES (5, REPEAT('a', 8192), CONCAT('"', REPEAT('b', 9000), '"')), (6, REPEAT('a', 8191), NULL)`,
+		`UPDATE samples SET quantity = 1 WHERE id >= 5`,
 		`ALTER TABLE samples ADD fee DECIMAL(5,2) DEFAULT 1.5 FIRST, ADD kind ENUM('p','q') DEFAULT 'q', DROP code`,
 		`DELETE FROM samples WHERE id = 4`,
 	} {
@@ -171,7 +173,7 @@ func TestDocumentsFromRunningNetwork(t *testing.T) {
 		}
 		return nil
 	})
-	for key, expectedRowCount := range map[string]int{"-300": 1, "1": 1, "2": 1, "3": 1, "4": 0} {
+	for key, expectedRowCount := range map[string]int{"-300": 1, "1": 1, "2": 1, "3": 1, "4": 0, "5": 1, "6": 1} {
 		actual := compareVerifiers("prove", "--url", verifier.HTTPURL, "--token", verifier.Token, "--table", "trade.samples",
 			"--key="+key, "--height", fmt.Sprint(receipt["height"]), "--output", documentPath)
 		require.Len(t, actual["rows"], expectedRowCount, "key=%s", key)

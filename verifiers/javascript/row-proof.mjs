@@ -1,3 +1,4 @@
+import { createHash } from 'node:crypto';
 import { decodeHex, Reader, uvarint } from './encoding.mjs';
 import { check, checkEqual, checkExactlyOne, UnsupportedError } from './errors.mjs';
 import { verifyHeader, verifyResult, verifyStatement } from './ledger.mjs';
@@ -11,22 +12,36 @@ const SCHEMA_COLUMN_ID = 2n;
 const BITS_PER_LEAF = 2048n;
 const TOMBSTONE_FLAG = 1;
 const PREVIOUS_FLAG = 2;
+const VALUE_HASHES_FLAG = 4;
+const MIN_LARGE_VALUE_BYTES = 8192;
 
 /** Decodes a Version. `previous` is undefined for a key's first version, and `row` for a tombstone. */
 function decodeVersion(encoded) {
   const reader = new Reader(encoded);
   const flags = reader.readByte();
-  check(flags <= (TOMBSTONE_FLAG | PREVIOUS_FLAG), `unknown version flags=${flags}`);
+  check(flags <= (TOMBSTONE_FLAG | PREVIOUS_FLAG | VALUE_HASHES_FLAG), `unknown version flags=${flags}`);
   const version = {
     height: reader.readUvarint(),
     position: reader.readUvarint(),
     previous: flags & PREVIOUS_FLAG ? reader.readUvarint() : undefined,
     key: reader.readBytes().toString('hex'),
     columns: reader.readVarint(),
+    valueHashes: flags & VALUE_HASHES_FLAG ? reader.readBytes().toString('hex') : undefined,
     row: flags & TOMBSTONE_FLAG ? undefined : reader.readBytes(),
   };
   reader.checkEnd('a version');
   return version;
+}
+
+/** Returns the leaf hash of `version`, whose row is a view of `encoded`. Value hashes stand in for the large values. */
+function hashVersion(encoded, version) {
+  if (version.valueHashes === undefined) return hashLeaf(encoded);
+  const values = [...decodeFields(version.row ?? Buffer.of()).values()].filter((payload) => payload?.length >= MIN_LARGE_VALUE_BYTES);
+  check(values.length > 0, 'a version has value hashes but no large value');
+  checkEqual('value hashes', version.valueHashes, values.map((value) => createHash('sha256').update(value).digest('hex')).join(''));
+  const starts = values.map((value) => value.byteOffset - encoded.byteOffset);
+  const ends = values.map((value, index) => starts[index] + value.length);
+  return hashLeaf(...[0, ...ends].map((end, index) => encoded.subarray(end, starts[index])));
 }
 
 /** Returns the TableSummary of `tableId`. A table with a provable row is never absent, so absence is an error. */
@@ -39,9 +54,11 @@ function verifyTableLookup(state, tableId, { first_index: firstIndex, leaves = [
 }
 
 function verifyVersion(summary, { index, encoded, path }) {
-  const root = computeInclusionRoot(hashLeaf(decodeHex(encoded)), index, summary.version_count, path);
+  const bytes = decodeHex(encoded);
+  const version = decodeVersion(bytes);
+  const root = computeInclusionRoot(hashVersion(bytes, version), index, summary.version_count, path);
   checkEqual(`version root of table=${summary.table}`, summary.version_root, root);
-  return decodeVersion(decodeHex(encoded));
+  return version;
 }
 
 /** Verifies that the version in `rowProof` was the newest of its key at `height`, and returns it. */

@@ -10,10 +10,11 @@ import (
 
 // newestVersion is what a writer needs to know of a key's newest version.
 type newestVersion struct {
-	row        Row
-	ordinal    uint8
-	hasVersion bool
-	isLoaded   bool
+	row         Row
+	valueHashes []byte
+	ordinal     uint8
+	hasVersion  bool
+	isLoaded    bool
 }
 
 // keySlot caches the newest version of one key during a batch, queued writes included.

@@ -224,6 +224,9 @@ func (batch *tableBatch) appendVersions(writes []queuedWrite) error {
 		}
 		batch.payload = write.version.appendPayload(batch.payload[:0])
 		record, _ := target.store.buildRecord(batch.payload, &write.version.Version, write.oldRow)
+		if write.version.ValueHashes != nil {
+			record.LeafHash = new(proof.HashWithoutLargeValues(batch.payload[1:], len(write.version.Row)))
+		}
 		storedBytes := record.CountUnsharedBytes()
 		batch.addedBytes += storedBytes
 		target.unflushedBytes += storedBytes

@@ -151,7 +151,7 @@ func (writer *Writer) putImportedVersions(imported *importedHeight) error {
 			if !writer.store.options.ImportsWithoutSecondaryIndexes {
 				schema = timeline.getCatalog(version.Position).GetIndexingSchema(changed.summary.Table, version.Key)
 			}
-			write := Write{Key: version.Key, Data: version.Row, Position: version.Position, Columns: version.Columns}
+			write := Write{Key: version.Key, Data: version.Row, Position: version.Position, Columns: version.Columns, HashesLargeValues: version.ValueHashes != nil}
 			if _, err := writer.Put(changed.summary.Table, schema, write); err != nil {
 				return err
 			}

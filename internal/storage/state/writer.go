@@ -26,6 +26,8 @@ type Write struct {
 	Position  proof.Position
 	// Columns must contain every column whose value differs from that of the previous version.
 	Columns table.ColumnSet
+	// HashesLargeValues gives the version its ValueHashes.
+	HashesLargeValues bool
 }
 
 // Writer applies one batch. It is not safe for concurrent use, and ends with Commit or Abort.
@@ -130,8 +132,11 @@ func (writer *Writer) Put(id table.ID, schema *table.Schema, write Write) (proof
 		version.Previous, version.HasPrevious = slot.row.Index, true
 		version.ordinal = (slot.ordinal + 1) % anchorInterval
 	}
+	if write.HashesLargeValues {
+		version.ValueHashes = proof.HashLargeValues(write.Data, slot.row.Data, slot.valueHashes)
+	}
 	slot.row = Row{Key: write.Key, Data: write.Data, Index: target.nextIndex, Height: writer.height, Position: write.Position}
-	slot.ordinal, slot.hasVersion = version.ordinal, true
+	slot.ordinal, slot.valueHashes, slot.hasVersion = version.ordinal, version.ValueHashes, true
 	target.nextIndex++
 	return version.Index, nil
 }

@@ -212,7 +212,7 @@ func (loader slotLoader) loadSlot(slot *keySlot, limits recordlog.Limits) (err e
 	}
 	slot.isLoaded, slot.hasVersion = true, hasVersion
 	if hasVersion {
-		slot.row, slot.ordinal = reader.version.toRow(), reader.version.ordinal
+		slot.row, slot.ordinal, slot.valueHashes = reader.version.toRow(), reader.version.ordinal, reader.version.ValueHashes
 	}
 	return nil
 }

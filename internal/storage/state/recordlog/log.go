@@ -174,7 +174,11 @@ func (log *Log) Append(payload []byte) error { return log.AppendRecord(Record{Pa
 func (log *Log) AppendRecord(record Record) error {
 	encoder := &log.encoder
 	encoder.clearBuffers()
-	encoder.addRecord(log.encodeRecord(record, true), log.hashPayload(record.Payload))
+	leafHash := record.LeafHash
+	if leafHash == nil {
+		leafHash = new(log.hashPayload(record.Payload))
+	}
+	encoder.addRecord(log.encodeRecord(record, true), *leafHash)
 	return errors.Join(log.records.Append(encoder.records), log.offsets.Append(encoder.offsets), log.tree.Append(encoder.tree))
 }
 

@@ -230,11 +230,15 @@ func (model *Model) putSystemRow(row catalog.Row, position proof.Position) {
 }
 
 func (model *Model) putRow(id table.ID, write state.Write) {
+	write.HashesLargeValues = len(model.versions[id])%4 != 0 // An upgraded network has versions of both kinds.
 	index, err := model.writer.Put(id, model.catalog.GetIndexingSchema(id, write.Key), write)
 	require.NoError(model.t, err)
 	require.Equal(model.t, proof.VersionIndex(len(model.versions[id])), index)
 	version := proof.Version{
 		Key: write.Key, Row: write.Data, Columns: write.Columns, Height: model.Height() + 1, Position: write.Position, IsTombstone: write.Data == nil,
+	}
+	if write.HashesLargeValues {
+		version.ValueHashes = proof.HashLargeValues(write.Data, nil, nil)
 	}
 	if model.newest[id] == nil {
 		model.newest[id] = map[string]proof.VersionIndex{}
