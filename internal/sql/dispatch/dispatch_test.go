@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -116,10 +117,21 @@ func exchangeBytes(client net.Conn, request []byte, random *rand.Rand) error {
 	return errors.Join(err, group.Wait())
 }
 
-func TestFragmentedAndPipelinedRequestsOnManyConnections(t *testing.T) {
-	dispatcher := startDispatcher(t)
+// Workers poll for requests only if the process has more than four threads.
+func TestFragmentedAndPipelinedRequests(t *testing.T) {
+	for _, threadCount := range []int{4, 8} {
+		for _, connectionCount := range []uint64{4, 2 * 256} {
+			t.Run(fmt.Sprintf("threads=%d,connections=%d", threadCount, connectionCount), func(t *testing.T) {
+				defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(threadCount))
+				exchangeRandomRequests(t, startDispatcher(t), connectionCount)
+			})
+		}
+	}
+}
+
+func exchangeRandomRequests(t *testing.T, dispatcher *Dispatcher, connectionCount uint64) {
 	var group errgroup.Group
-	for index := range uint64(2 * 256) {
+	for index := range connectionCount {
 		client, _ := openConnection(t, dispatcher, echoLine)
 		random := rand.New(rand.NewPCG(index, 0))
 		group.Go(func() (err error) {

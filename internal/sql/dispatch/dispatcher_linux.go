@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -18,9 +20,14 @@ const maxEventsPerPoll = 256
 // Dispatcher watches sockets with one epoll set and runs their handlers on a pool of workers. The pool
 // grows to the number of handlers that run or block at the same time.
 type Dispatcher struct {
-	// epollFile lets the Go runtime wait for events, so that an idle dispatcher occupies no thread.
-	epollFile       *os.File
 	epollDescriptor int
+	// notifier is an epoll set that contains only epollDescriptor. It lets the Go runtime wait for events, so that an
+	// idle dispatcher occupies no thread.
+	notifier *os.File
+	// notifierMutex guards notifierDescriptor, which is -1 after Close, and isNotifierDisabled.
+	notifierMutex      sync.Mutex
+	notifierDescriptor int
+	isNotifierDisabled bool
 	// eventDescriptor is an eventfd in the epoll set, for requestPoll.
 	eventDescriptor int
 	goroutines      sync.WaitGroup
@@ -37,6 +44,9 @@ type Dispatcher struct {
 	handlerStart    time.Time
 	isPollRequested bool
 	isClosed        bool
+	// busyPollerCount workers are in pollUntilReady.
+	busyPollerCount atomic.Int32
+	busyPollerLimit int
 }
 
 // NewDispatcher starts a Dispatcher.
@@ -47,16 +57,13 @@ func NewDispatcher() (*Dispatcher, error) {
 	}
 	// os.NewFile adds only a nonblocking descriptor to the runtime's poller.
 	modeErr := unix.SetNonblock(descriptor, true)
-	dispatcher := &Dispatcher{epollFile: os.NewFile(uintptr(descriptor), "epoll"), epollDescriptor: descriptor}
-	var eventErr error
-	dispatcher.eventDescriptor, eventErr = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
-	if eventErr == nil {
-		dispatcher.setSocket(dispatcher.eventDescriptor, nil)
-		eventErr = dispatcher.watchDescriptor(dispatcher.eventDescriptor, unix.EPOLLIN)
+	dispatcher := &Dispatcher{
+		notifier: os.NewFile(uintptr(descriptor), "epoll"), notifierDescriptor: descriptor, busyPollerLimit: computeBusyPollerLimit(runtime.GOMAXPROCS(0)),
 	}
-	raw, rawErr := dispatcher.epollFile.SyscallConn()
+	raw, rawErr := dispatcher.notifier.SyscallConn()
 	// Setting a deadline fails unless the poller has accepted the file.
-	if err := errors.Join(modeErr, eventErr, rawErr, dispatcher.epollFile.SetDeadline(time.Time{})); err != nil {
+	err = errors.Join(modeErr, rawErr, dispatcher.createEpollSet(), dispatcher.notifier.SetDeadline(time.Time{}))
+	if err != nil {
 		dispatcher.Close()
 		return nil, fmt.Errorf("watch an epoll set: %w", err)
 	}
@@ -70,9 +77,27 @@ func NewDispatcher() (*Dispatcher, error) {
 	return dispatcher, nil
 }
 
+// createEpollSet sets epollDescriptor and eventDescriptor, to -1 where it fails.
+func (dispatcher *Dispatcher) createEpollSet() error {
+	var epollErr, eventErr error
+	dispatcher.epollDescriptor, epollErr = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	dispatcher.eventDescriptor, eventErr = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	if err := errors.Join(epollErr, eventErr); err != nil {
+		return err
+	}
+	dispatcher.setSocket(dispatcher.eventDescriptor, nil)
+	return errors.Join(
+		dispatcher.watchDescriptor(dispatcher.eventDescriptor, unix.EPOLLIN),
+		unix.EpollCtl(dispatcher.notifierDescriptor, unix.EPOLL_CTL_ADD, dispatcher.epollDescriptor, &unix.EpollEvent{Events: unix.EPOLLIN}),
+	)
+}
+
 // Close stops the dispatcher's goroutines. Call it after every Serve has returned.
 func (dispatcher *Dispatcher) Close() {
-	_ = dispatcher.epollFile.Close() // An epoll set has nothing to flush.
+	dispatcher.notifierMutex.Lock()
+	dispatcher.notifierDescriptor = -1
+	dispatcher.notifierMutex.Unlock()
+	_ = dispatcher.notifier.Close() // An epoll set has nothing to flush.
 	dispatcher.mutex.Lock()
 	dispatcher.isClosed = true
 	for _, idle := range dispatcher.idleWorkers {
@@ -80,7 +105,7 @@ func (dispatcher *Dispatcher) Close() {
 	}
 	dispatcher.mutex.Unlock()
 	dispatcher.goroutines.Wait()
-	_ = unix.Close(dispatcher.eventDescriptor) // It is -1 if NewDispatcher could not create it.
+	_, _ = unix.Close(dispatcher.epollDescriptor), unix.Close(dispatcher.eventDescriptor) // Either may be -1.
 }
 
 // watchDescriptor adds descriptor to the epoll set, edge-triggered.
@@ -91,27 +116,38 @@ func (dispatcher *Dispatcher) watchDescriptor(descriptor int, events uint32) err
 // pollEvents delivers all pending events.
 func (dispatcher *Dispatcher) pollEvents(events []unix.EpollEvent) {
 	for count := len(events); count == len(events); {
-		result, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(dispatcher.epollDescriptor), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
-		if errno == unix.EINTR {
-			continue
-		} else if errno != 0 {
+		count = readEvents(dispatcher.epollDescriptor, events)
+		dispatcher.mutex.Lock()
+		dispatcher.deliverEvents(events[:count])
+		dispatcher.unlockAndStartTimeSlice()
+	}
+}
+
+// readEvents returns the number of events that it stored. It does not wait.
+func readEvents(epollDescriptor int, events []unix.EpollEvent) int {
+	for {
+		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epollDescriptor), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+		if errno == 0 {
+			return int(count)
+		} else if errno != unix.EINTR {
 			panic(fmt.Errorf("poll the epoll set: %w", errno)) // Only an invalid argument can cause this.
 		}
-		count = int(result)
-		dispatcher.mutex.Lock()
-		dispatcher.isPollRequested = false
-		for _, event := range events[:count] {
-			if socket := dispatcher.sockets[event.Fd]; socket != nil {
-				cpucache.PrefetchValue(&socket.state)
-			}
+	}
+}
+
+// deliverEvents needs the mutex. The caller ensures that a worker visits the ready sockets.
+func (dispatcher *Dispatcher) deliverEvents(events []unix.EpollEvent) {
+	dispatcher.isPollRequested = false
+	for _, event := range events {
+		if socket := dispatcher.sockets[event.Fd]; socket != nil {
+			cpucache.PrefetchValue(&socket.state)
 		}
-		for _, event := range events[:count] {
-			// The event of a closed socket may reach the next one with that descriptor, which costs one read.
-			if socket := dispatcher.sockets[event.Fd]; socket != nil && socket.deliverEvent(event.Events) {
-				dispatcher.ready = append(dispatcher.ready, socket)
-			}
+	}
+	for _, event := range events {
+		// The event of a closed socket may reach the next one with that descriptor, which costs one read.
+		if socket := dispatcher.sockets[event.Fd]; socket != nil && socket.deliverEvent(event.Events) {
+			dispatcher.ready = append(dispatcher.ready, socket)
 		}
-		dispatcher.unlockAndStartTimeSlice()
 	}
 }
 

@@ -78,7 +78,13 @@ func (dispatcher *Dispatcher) runWorker(current *worker) {
 
 // runReadySockets needs the mutex, and releases it during each handler.
 func (dispatcher *Dispatcher) runReadySockets(current *worker) {
-	for len(dispatcher.ready) > 0 {
+	for {
+		if len(dispatcher.ready) == 0 {
+			isReady := dispatcher.pollUntilReady(current)
+			if !isReady {
+				return
+			}
+		}
 		now := time.Now()
 		if now.After(current.timeSliceEnd) {
 			dispatcher.requestPoll()
