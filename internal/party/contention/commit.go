@@ -29,8 +29,8 @@ func (scheduler *Scheduler) BeginCommit(request *txn.CommitRequest, allowsSlot b
 	if commit.ticket != nil {
 		commit.ticket.recordWrites(request.Writes)
 	}
-	// The transaction's own read must not wait for the slot.
-	bypassesSlot := commit.ticket != nil && commit.ticket.hasExposedRead
+	// The transaction's own reads, and the waiters for its locks, must not wait for the slot.
+	bypassesSlot := commit.ticket != nil && (commit.ticket.hasExposedRead || len(commit.ticket.leases) > 0 || scheduler.locks.hasWaiters(commit.ticket.locks))
 	for _, write := range commit.writes {
 		id := newRowID(write.Schema.ID, write.Key)
 		hot := scheduler.hot.getRow(id)

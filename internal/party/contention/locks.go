@@ -117,6 +117,15 @@ func (queue *lockQueue) hasOtherOwner(owner *Ticket) bool {
 	return queue != nil && slices.ContainsFunc(queue.locks, func(lock *rowLock) bool { return lock.owner != owner })
 }
 
+// hasWaiters reports whether another transaction needs the columns of one of held.
+func (locks *lockTable) hasWaiters(held []*rowLock) bool {
+	return slices.ContainsFunc(held, func(lock *rowLock) bool {
+		locks.mutex.Lock()
+		defer locks.mutex.Unlock()
+		return slices.ContainsFunc(locks.queues[lock.row].locks, func(other *rowLock) bool { return other.excludes(lock.owner, lock.columns) })
+	})
+}
+
 // tryLock acquires lock unless isLocked.
 func (locks *lockTable) tryLock(lock *rowLock) bool {
 	locks.mutex.Lock()

@@ -281,8 +281,8 @@ func TestReadersDoNotWaitForSlotsThatMostWritersBypass(t *testing.T) {
 		for range maxScore {
 			require.Zero(t, readAndWrite())
 		}
-		for _, expected := range []bool{false, false, true} {
-			require.Equal(t, expected, f.startCommit(f.NewTicket(), prices[1:]))
+		for index := range maxScore {
+			require.Equal(t, index == maxScore-1, f.startCommit(f.NewTicket(), prices[1:]))
 		}
 		require.Positive(t, readAndWrite())
 	})
@@ -332,5 +332,21 @@ func TestNextWaiterRequestsTheLeaseWhileTheHolderCommits(t *testing.T) {
 		synctest.Wait()
 		require.Len(t, results, 1)
 		require.NoError(t, <-results)
+	})
+}
+
+func TestHolderOfAnAwaitedLockDoesNotWaitForASlot(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		price, request := f.listRows(priceColumn, 1), txn.LockRequest{Rows: f.listRows(stockColumn, 2)}
+		f.markRows(conflict{}, price)
+		require.True(t, f.startCommit(f.NewTicket(), price))
+		holder, _, err := f.lockRows(request)
+		require.NoError(t, err)
+		holderUsesSlot := make(chan bool, 1)
+		time.AfterFunc(time.Millisecond, func() { holderUsesSlot <- f.startCommit(holder, price) })
+		waiter, _, err := f.lockRows(request)
+		require.NoError(t, err)
+		require.False(t, <-holderUsesSlot)
+		require.True(t, f.startCommit(waiter, price))
 	})
 }

@@ -6,11 +6,7 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-const (
-	slotUsageTableCount = 1 << 10
-	// With these weights a table uses slots while about a quarter of its contended writes can.
-	slotWriteScore, bypassingWriteScore = 3, -1
-)
+const slotUsageTableCount = 1 << 10
 
 // slotUsage decides for each table whether write slots protect its readers. A transaction that has itself read a contended
 // column bypasses the slots. Where most writers do, a reader would wait for a slot and still abort.
@@ -20,9 +16,9 @@ type slotUsage struct {
 }
 
 func (usage *slotUsage) recordWrite(id table.ID, bypassesSlot bool) {
-	change := int32(slotWriteScore)
+	change := int32(1)
 	if bypassesSlot {
-		change = bypassingWriteScore
+		change = -1
 	}
 	addScore(&usage.scores[id%slotUsageTableCount], change)
 }
