@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures contended rows, each scenario on a new local network with one replica node per party.
+"""Measures contended rows, each scenario on a new local network.
 
 Prints one line per server binary and scenario. Each operation has its commits per second, p50/p99 in ms and abort rate.
 """
@@ -24,9 +24,12 @@ SCENARIOS = {
     "overload": f"{ONE_PRICE},price_read_update=0 --extra-connections 12",
     "zipf": "--workload hot-prices --accounts 2 --rate 3000 --connections 512 --threads 2",
     "tpcc": "--workload tpcc --connections 320 --threads 12 --customers 300",
+    "tpcc-spread": "--workload tpcc --connections 40 --threads 2 --customers 300",
     "trade": TRADE,
     "mixed": f"{TRADE},order_read_insert=100,order_insert_select=100,price_read_update=15",
 }
+# The parties and the replica nodes per party. Other scenarios have --parties with one node each.
+TOPOLOGIES = {"tpcc-spread": (1, 3)}
 SHORT_NAMES = {
     "order_uncontended": "L", "price_absolute": "blind", "order_read_insert": "read", "order_insert_select": "lookup",
     "price_read_update": "update", "price_for_update": "locking", "order_aggregate": "aggregate", "make_offer": "offer", "writes": "writes",
@@ -47,10 +50,11 @@ def format_step(step: dict) -> str:
 
 
 def run_scenario(options: argparse.Namespace, server: str, scenario: str, base_port: int) -> str:
+    party_count, replica_count = TOPOLOGIES.get(scenario, (options.parties, 1))
     with tempfile.TemporaryDirectory() as directory, tempfile.TemporaryFile("w+") as error_output:
         network = subprocess.Popen(
-            [server, "dev", "--data-dir", directory, "--base-port", str(base_port), "--parties", str(options.parties),
-             "--replicas", "1", "--round-trip", options.round_trip], stdout=subprocess.DEVNULL, stderr=error_output)
+            [server, "dev", "--data-dir", directory, "--base-port", str(base_port), "--parties", str(party_count),
+             "--replicas", str(replica_count), "--round-trip", options.round_trip], stdout=subprocess.DEVNULL, stderr=error_output)
         try:
             while not Path(directory, "cluster.json").exists():
                 if network.poll() is not None:
