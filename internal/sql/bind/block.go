@@ -126,6 +126,11 @@ func (block *Block) BindExpression(source ast.Expr) (*scalar.Expr, error) {
 	return block.binder.scalar.Bind(source)
 }
 
+// AddColumn returns a reference to a new slot, which the caller fills before it evaluates the block's expressions.
+func (block *Block) AddColumn(columnType scalar.Type) *scalar.Expr {
+	return block.binder.allocateColumn(block, columnType)
+}
+
 // FindColumn resolves the target of an assignment to a column of one of Tables.
 func (block *Block) FindColumn(name *ast.ColName) (_ *plan.Table, ordinal int, _ error) {
 	column, err := block.visible.findColumn(name, clauseSelect)

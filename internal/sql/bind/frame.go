@@ -7,6 +7,7 @@ import (
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
@@ -39,6 +40,8 @@ func (block *Block) bindFrameBound(unit ast.FrameUnit, source *ast.FrameBound, o
 		return block.bindRangeBound(source, order, isEnd)
 	case source.Type == ast.CurrentRow:
 		return plan.FrameBound{Kind: plan.BoundRows}, nil
+	case parse.UnwrapFrameOffset(source.Expr) != source.Expr:
+		return plan.FrameBound{}, sqlerror.NewError(sqlerror.CodeInvalidFrameOffset, "The offset of a ROWS frame is not an integer")
 	case !isNumber:
 		return plan.FrameBound{}, sqlerror.NewError(sqlerror.CodeRowsFrameInterval, "INTERVAL can only be used with RANGE frames")
 	}
@@ -56,7 +59,7 @@ func (block *Block) bindRangeBound(source *ast.FrameBound, order []plan.SortKey,
 		return bound, newRangeOrderError()
 	}
 	key := block.binder.allocateColumn(block, order[0].Value.Type)
-	bound.Threshold, err = block.bindThreshold(key, source.Expr, (source.Type == ast.ExprPreceding) != order[0].IsDescending)
+	bound.Threshold, err = block.bindThreshold(key, parse.UnwrapFrameOffset(source.Expr), (source.Type == ast.ExprPreceding) != order[0].IsDescending)
 	if err != nil {
 		return bound, err
 	}

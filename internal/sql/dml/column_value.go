@@ -2,6 +2,7 @@ package dml
 
 import (
 	"cmp"
+	"slices"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -103,16 +104,22 @@ func (value *columnValue) evaluate(ctx *scalar.Context, placeholders []scalar.Pa
 	return scalar.Assign(ctx, value.column, literal.Value, &literalType)
 }
 
-// columnResolver binds DEFAULT(column) and VALUES(column).
+// columnResolver binds DEFAULT(column), VALUES(column) and the names of selectSourceColumns.
 type columnResolver struct {
 	block *bind.Block
 	// schema is that of the table whose values are being bound, or nil.
 	schema *table.Schema
 	// proposed has the slots of the row that an upsert proposes, or is nil.
 	proposed *plan.Table
+	// sourceColumns has a slot for each of sourceNames.
+	sourceNames   []*ast.ColName
+	sourceColumns []*scalar.Expr
 }
 
 func (resolver *columnResolver) resolveExpression(source ast.Expr) (*scalar.Expr, error) {
+	if name, isName := source.(*ast.ColName); isName && slices.Contains(resolver.sourceNames, name) {
+		return resolver.sourceColumns[slices.Index(resolver.sourceNames, name)], nil
+	}
 	if call, isCall := source.(*ast.ValuesFuncExpr); isCall && resolver.proposed != nil {
 		ordinal, err := findOrdinal(resolver.schema, call.Name.Name.String())
 		return resolver.proposed.NewColumnReference(ordinal), err

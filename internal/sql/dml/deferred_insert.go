@@ -25,7 +25,7 @@ func (planner *Planner) planDeferredInsert(insert *insertPlan, source *plan.Quer
 	// The origin must know which row a merge changes if the client gets its ID, or if it can belong to another party.
 	allowsMerge := insert.autoIncrementOrdinal < 0 && insert.schema.Policy.OwnerColumn == 0 && !insert.schema.HasHiddenPrimaryKey()
 	switch {
-	case !planner.AllowsDeferral || insert.ignoresViolations && insert.onDuplicate != nil:
+	case !planner.AllowsDeferral || insert.onDuplicate != nil && (insert.ignoresViolations || len(insert.onDuplicate.sourceSlots) > 0):
 	case insert.onDuplicate != nil && insert.hasOnlyPrimaryKey():
 		insert.deferMethods, insert.lookupMethod = []deferFunc{insert.deferUpsert}, insert.deferUpsert
 	case insert.onDuplicate != nil && allowsMerge:

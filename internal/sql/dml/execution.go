@@ -77,6 +77,8 @@ type Execution struct {
 	// rows are those of an INSERT, and values is their storage.
 	rows   [][]table.Value
 	values []table.Value
+	// sourceValues has the values of duplicateUpdate.sourceSlots for each row in turn.
+	sourceValues []table.Value
 	// ids has an element for each row once the AUTO_INCREMENT column is assigned.
 	ids []rowID
 	// lastRow is the row that an INSERT last added, or the duplicate that it updated instead.
@@ -106,7 +108,7 @@ func (execution *Execution) clearResult() {
 }
 
 func (execution *Execution) clearRows() {
-	execution.rows, execution.values = clearSlice(execution.rows), clearSlice(execution.values)
+	execution.rows, execution.values, execution.sourceValues = clearSlice(execution.rows), clearSlice(execution.values), nil
 }
 
 func clearSlice[T any](elements []T) []T {

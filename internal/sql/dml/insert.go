@@ -39,6 +39,12 @@ func (insert *insertPlan) computeRows(execution *Execution, ctx *scalar.Context)
 	if insert.source != nil {
 		_, err = insert.source.Run(execution.Environment, func(row []table.Value) error {
 			copy(ctx.Row, row)
+			if sourceValues := row[len(insert.listed):]; len(sourceValues) > 0 {
+				execution.sourceValues = append(execution.sourceValues, sourceValues...)
+				if err := execution.reserveRow(sourceValues); err != nil {
+					return err
+				}
+			}
 			return insert.computeRow(execution, ctx, insert.rows[0], nil)
 		})
 		return cmp.Or(err, execution.Transaction.ReadSchema(insert.schema))
@@ -107,11 +113,15 @@ func (insert *insertPlan) writeRows(execution *Execution) error {
 		}
 	}
 	var updateScope scope
+	var sourceSlots []int
 	if insert.onDuplicate != nil {
-		updateScope = insert.onDuplicate.scope
+		updateScope, sourceSlots = insert.onDuplicate.scope, insert.onDuplicate.sourceSlots
 	}
 	return execution.enterScope(updateScope, func(ctx *scalar.Context) error {
-		return insert.visitRows(execution, func(_ int, values []table.Value) (txbody.Effect, error) {
+		return insert.visitRows(execution, func(index int, values []table.Value) (txbody.Effect, error) {
+			for position, slot := range sourceSlots {
+				ctx.Row[slot] = execution.sourceValues[index*len(sourceSlots)+position]
+			}
 			return insert.insertRow(execution, ctx, values)
 		})
 	})

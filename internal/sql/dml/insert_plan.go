@@ -46,6 +46,8 @@ type duplicateUpdate struct {
 	scope    scope
 	// proposedColumns are those of VALUES().
 	proposedColumns table.ColumnSet
+	// sourceSlots receive the values that follow the listed columns in each row of the query.
+	sourceSlots []int
 }
 
 // insertBinder binds all parts of an INSERT with one binder, so that their slots are distinct.
@@ -68,7 +70,7 @@ func (planner *Planner) planInsert(tree *ast.Insert) (Plan, error) {
 	case ast.Values:
 		err = insert.bindValues(binder.valuesBlock, rows)
 	case ast.SelectStatement:
-		source, err = insert.bindSource(binder, tree.With, rows)
+		source, err = insert.bindSource(binder, tree, rows)
 	default:
 		err = sqlerror.NewNotSupportedError("INSERT from %s", ast.String(rows))
 	}
@@ -170,13 +172,18 @@ func (insert *insertPlan) bindValues(block *bind.Block, rows ast.Values) (err er
 	return nil
 }
 
-func (insert *insertPlan) bindSource(binder *insertBinder, with *ast.With, source ast.SelectStatement) (*plan.Query, error) {
+func (insert *insertPlan) bindSource(binder *insertBinder, tree *ast.Insert, source ast.SelectStatement) (*plan.Query, error) {
 	binder.schema = nil // DEFAULT(column) would name a column of the query's tables.
-	query, err := binder.BindInsertedQuery(with, source)
+	names, extended := selectSourceColumns(tree, insert.schema, source)
+	query, err := binder.BindInsertedQuery(tree.With, extended)
 	if err != nil {
 		return nil, err
-	} else if len(query.Columns) != len(insert.listed) {
+	} else if len(query.Columns) != len(insert.listed)+len(names) {
 		return nil, newValueCountError(1)
+	}
+	binder.sourceNames = names
+	for _, column := range query.Columns[len(insert.listed):] {
+		binder.sourceColumns = append(binder.sourceColumns, binder.valuesBlock.AddColumn(column.Value.Type))
 	}
 	cells := make([]columnValue, len(insert.listed))
 	for position, ordinal := range insert.listed {
@@ -197,7 +204,7 @@ func (insert *insertPlan) bindDuplicateUpdate(binder *insertBinder, tree *ast.In
 		return nil, err
 	}
 	resolver.block, resolver.proposed = block, proposed.Tables[0]
-	update := &duplicateUpdate{target: target{Table: block.Tables[0], isOnlyTable: true}, proposed: resolver.proposed}
+	update := &duplicateUpdate{target: target{Table: block.Tables[0], isOnlyTable: true}, proposed: resolver.proposed, sourceSlots: plan.ListSlots(binder.sourceColumns)}
 	for _, clause := range tree.OnDup {
 		_, ordinal, err := block.FindColumn(clause.Name)
 		if err = cmp.Or(err, update.addAssignment(resolver, ordinal, clause.Expr)); err != nil {

@@ -14,6 +14,8 @@ func appendFunctionEdits(edits []edit, previous, current token) []edit {
 		return append(edits, edit{current.offset, current.offset, "' ' "})
 	case strings.Contains(current.text, "_") && current.matchesAny(compoundUnits...) && !previous.matchesAny("(", "@"):
 		return append(edits, edit{current.offset, current.getEnd(), QuoteIdentifier(current.text)})
+	case current.matchesAny("preceding", "following") && previous.matchesAny(compoundUnits...) && len(edits) > 0 && edits[len(edits)-1].start == previous.offset:
+		return edits[:len(edits)-1] // A frame takes the unit without quotes.
 	}
 	return edits
 }
@@ -35,6 +37,5 @@ func (statement *Statement) replaceSubstringKeywords(options Options) (isEdited 
 		}
 		previous = current
 	}
-	statement.Text = applyEdits(statement.Text, 0, len(statement.Text), edits)
-	return len(edits) > 0
+	return statement.editText(edits)
 }

@@ -32,7 +32,8 @@ const (
 )
 
 // parseTree sets Tree. After a syntax error it edits Text and tries again: it removes redundant parentheses around
-// queries, rewrites SUBSTRING, or quotes the one of nonReservedWords at or just after which the parser has stopped.
+// queries, rewrites SUBSTRING, frame offsets or nested joins, or quotes the one of
+// nonReservedWords at or just after which the parser has stopped.
 func (statement *Statement) parseTree(options Options) error {
 	var firstErr error
 	for range maxQuotedWords {
@@ -44,7 +45,8 @@ func (statement *Statement) parseTree(options Options) error {
 		syntaxError, _ := vterrors.AsSyntaxError(err)
 		firstErr = cmp.Or(firstErr, err)
 		isEdited := len(statement.Text) <= maxRepairedSize && (statement.removeQueryParentheses(options) ||
-			statement.replaceSubstringKeywords(options) || statement.quoteWordBefore(syntaxError.Position-1, options))
+			statement.replaceSubstringKeywords(options) || statement.markFractionalOffsets(options) ||
+			statement.parenthesizeNestedJoins(options) || statement.quoteWordBefore(syntaxError.Position-1, options))
 		if !isEdited {
 			break
 		}

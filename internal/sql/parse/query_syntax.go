@@ -67,7 +67,7 @@ func SplitQuantifier(operand ast.Expr) (query *ast.Subquery, isAll bool) {
 	return query, isAll
 }
 
-// RestoreQuerySyntax returns parsed or formatted text with MySQL's spelling of WITH ROLLUP, ANY and ALL.
+// RestoreQuerySyntax returns parsed or formatted text with MySQL's spelling of WITH ROLLUP, ANY, ALL and frame offsets.
 func RestoreQuerySyntax(text string) string {
 	if !strings.Contains(text, "()") {
 		return text
@@ -75,6 +75,11 @@ func RestoreQuerySyntax(text string) string {
 	var edits []edit
 	for cursor := newCursor(text, Options{}); !cursor.isAtEnd(); {
 		switch start := cursor.current.offset; {
+		case cursor.accept("INTERVAL"):
+			if number, isMarked := strings.CutPrefix(cursor.current.text, "'"+offsetMarker); isMarked {
+				cursor.advance()
+				edits = append(edits, edit{start, cursor.current.getEnd(), strings.TrimSuffix(number, "'")})
+			}
 		case cursor.accept(", " + rollupMarker + " ("):
 			edits = append(edits, edit{start, cursor.current.getEnd(), " WITH ROLLUP"})
 		case cursor.accept(anyMarker + " ( )"):
@@ -117,8 +122,7 @@ func (statement *Statement) removeQueryParentheses(options Options) (isEdited bo
 		}
 		previous = current
 	}
-	statement.Text = applyEdits(statement.Text, 0, len(statement.Text), edits)
-	return len(edits) > 0
+	return statement.editText(edits)
 }
 
 func (pair *parenthesized) appendEdits(edits []edit, closing, next token) []edit {

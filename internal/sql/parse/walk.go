@@ -1,10 +1,14 @@
 package parse
 
 import (
+	"errors"
 	"reflect"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 )
+
+// ErrSkipChildren, from Visitor.Enter, makes a walk continue after the node, without a call of Leave.
+var ErrSkipChildren = errors.New("skip the children of the node")
 
 // Visitor receives the nodes of a syntax tree. Either function may be nil.
 type Visitor struct {
@@ -57,7 +61,9 @@ func (visitor Visitor) walkValue(value reflect.Value) error {
 func (visitor Visitor) walkReference(value reflect.Value) error {
 	node, isNode := value.Interface().(ast.SQLNode)
 	if isNode && visitor.Enter != nil {
-		if err := visitor.Enter(node); err != nil {
+		if err := visitor.Enter(node); errors.Is(err, ErrSkipChildren) {
+			return nil
+		} else if err != nil {
 			return err
 		}
 	}
