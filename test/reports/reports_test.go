@@ -60,8 +60,14 @@ func TestReportsMatchReference(t *testing.T) {
 	}
 	tested, reference := openDatabase(t, dsn), openDatabase(t, *referenceDSN)
 	sqltest.ExecuteAll(t, reference, "ANALYZE TABLE region, nation, supplier, customer, part, partsupp, orders, lineitem, parties, invoices, payments")
+	for _, setName := range []string{"tpch", "invoices", "operators", "holdout"} {
+		t.Run(setName, func(t *testing.T) { compareQueries(t, tested, reference, "testdata/"+setName+".sql") })
+	}
+}
+
+func compareQueries(t *testing.T, tested, reference *sql.DB, path string) {
 	logarithmSum, queryCount := 0.0, 0.0
-	for _, statement := range readStatements(t, "testdata/queries.sql") {
+	for _, statement := range readStatements(t, path) {
 		name, text, _ := strings.Cut(strings.TrimPrefix(statement, "-- "), "\n")
 		t.Run(name, func(t *testing.T) {
 			actual, testedTime := timeQuery(t, tested, text)
