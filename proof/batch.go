@@ -73,6 +73,30 @@ func (batch *Batch) HashSubmissions() []Hash {
 // header commits to exactly this content. The number of allocations is independent of the number of
 // transactions. It checks no signature.
 func DecodeBatch(encoded []byte) (*Batch, error) {
+	batch, err := decodeUncheckedBatch(encoded)
+	if err != nil {
+		return nil, err
+	}
+	header := batch.Header
+	batch.commitContent(&header)
+	if header != batch.Header {
+		return nil, NewInvalidError("content of the batch at height=%d: expected header hash %s, actual %s",
+			header.Height, batch.Header.Hash(), header.Hash())
+	}
+	return batch, nil
+}
+
+// DeriveHeader returns the header of an encoded batch with the hashes of its content, whatever hashes it has.
+func DeriveHeader(encoded []byte) (Header, error) {
+	batch, err := decodeUncheckedBatch(encoded)
+	if err != nil {
+		return Header{}, err
+	}
+	batch.commitContent(&batch.Header)
+	return batch.Header, nil
+}
+
+func decodeUncheckedBatch(encoded []byte) (*Batch, error) {
 	decoder := submissionDecoder{input: encoded, reader: canon.NewReader(encoded)}
 	reader := &decoder.reader
 	header, err := readSupportedHeader(reader)
@@ -103,11 +127,6 @@ func DecodeBatch(encoded []byte) (*Batch, error) {
 	}
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("decode batch at height=%d: %w", header.Height, err)
-	}
-	batch.commitContent(&header)
-	if header != batch.Header {
-		return nil, NewInvalidError("content of the batch at height=%d: expected header hash %s, actual %s",
-			header.Height, batch.Header.Hash(), header.Hash())
 	}
 	return batch, nil
 }

@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"database/sql"
 	"errors"
 	"fmt"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/storage/archive/archivetest"
@@ -35,19 +37,18 @@ func (n *network) waitForMetric(name, line string) {
 	})
 }
 
-func TestVerifierKeepsHistoryInS3AndRepairsIt(t *testing.T) {
-	t.Parallel()
-	server := archivetest.StartS3Server(t)
-	n := startPrunedNetwork(t, server.URL)
-	db, complete := n.OpenDB(prunedNode), n.OpenDB(completeNode)
-	clustertest.WaitUntil(t, func() error { // A chunk is sealed only once all of it has left the conflict window.
-		n.executeStatement(db, "UPDATE prices SET price = price + 1 WHERE id >= 170")
-		if paths, _ := filepath.Glob(filepath.Join(n.GetNode(ownVerifier).DataDirectory, "state/logs/*.records.sealed")); len(paths) == 0 {
-			return errors.New("no version log is sealed")
+// waitForUploads commits until the verifier has moved the early batches, versions and results to its archive.
+func (n *network) waitForUploads(db *sql.DB) {
+	clustertest.WaitUntil(n.t, func() error { // A chunk is sealed only once all of it has left the conflict window.
+		for range 10 {
+			n.executeStatement(db, "UPDATE prices SET price = price + 1 WHERE id >= 195")
+		}
+		if paths, _ := filepath.Glob(filepath.Join(n.GetNode(ownVerifier).DataDirectory, "state/logs/*.records.sealed")); len(paths) < 2 || filepath.Base(paths[0]) != "results.records.sealed" {
+			return errors.New("the results or the version logs are not sealed")
 		}
 		return nil
 	})
-	clustertest.WaitUntil(t, func() error {
+	clustertest.WaitUntil(n.t, func() error {
 		for pattern, isExpected := range map[string]bool{"ledger/0000000002.segment.sealed": true, "archive/*.zst": false} {
 			if paths, _ := filepath.Glob(filepath.Join(n.GetNode(ownVerifier).DataDirectory, pattern)); len(paths) > 0 != isExpected {
 				return fmt.Errorf("%s matches %q", pattern, paths)
@@ -55,6 +56,21 @@ func TestVerifierKeepsHistoryInS3AndRepairsIt(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// waitForCountersignature commits, and returns the status of the verifier once it has signed that commit.
+func (n *network) waitForCountersignature(db *sql.DB) node.Status {
+	n.executeStatement(db, "UPDATE prices SET price = price + 1")
+	height := n.WaitForStatus(prunedNode, func(node.Status) bool { return true }).Height
+	return n.WaitForStatus(ownVerifier, func(status node.Status) bool { return status.QuorumHeight >= height })
+}
+
+func TestVerifierKeepsHistoryInS3AndRepairsIt(t *testing.T) {
+	t.Parallel()
+	server := archivetest.StartS3Server(t)
+	n := startPrunedNetwork(t, server.URL)
+	db, complete := n.OpenDB(prunedNode), n.OpenDB(completeNode)
+	n.waitForUploads(db)
 	restartVerifier := func() { // This empties its caches.
 		n.KillNodes(ownVerifier)
 		n.StartNodes(ownVerifier)
@@ -71,10 +87,17 @@ func TestVerifierKeepsHistoryInS3AndRepairsIt(t *testing.T) {
 	restartVerifier()
 	n.waitForMetric(ownVerifier, "vinterdb_archive_failing 1")
 	n.executeStatement(db, "CREATE INDEX by_note ON prices (note)") // Its key index needs the sealed versions.
-	n.executeStatement(db, "UPDATE prices SET price = price + 1")
-	height := n.WaitForStatus(prunedNode, func(node.Status) bool { return true }).Height
-	require.Empty(t, n.WaitForStatus(ownVerifier, func(status node.Status) bool { return status.QuorumHeight >= height }).Alarms)
+	require.Empty(t, n.waitForCountersignature(db).Alarms)
 	require.Contains(t, n.auditEarlyHeight("prove", "--key", "100").Stderr, "the archive is unavailable")
+	for _, rebuilt := range []string{"keyindex", "state"} {
+		n.StopNodes(ownVerifier)
+		directory := filepath.Join(n.GetNode(ownVerifier).DataDirectory, rebuilt)
+		require.NoError(t, os.Rename(directory, directory+".saved"))
+		n.StartNodes(ownVerifier)
+		require.Empty(t, n.waitForCountersignature(db).Alarms, rebuilt)
+		n.StopNodes(ownVerifier)
+		require.NoError(t, durable.ReplaceDirectory(vfs.Default, directory, directory+".saved"))
+	}
 
 	objects, err := filepath.Glob(filepath.Join(server.Directory, "*.zst"))
 	require.NoError(t, err)

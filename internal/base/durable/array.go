@@ -1,6 +1,7 @@
 package durable
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 
@@ -16,10 +17,6 @@ const arrayFlushBytes = 32 << 10
 // The file does not record the entry count. The owner stores the count after Sync and passes it to
 // Truncate after OpenArray, which discards whatever a crash left beyond it.
 type Array struct {
-	// ChunkBytes, unless 0, divides the file into chunks of that size, so that DiscardBefore can delete the old
-	// ones. It must be set before the first Append.
-	ChunkBytes uint64
-
 	file      *chunkedFile
 	path      string
 	entrySize uint64
@@ -28,6 +25,7 @@ type Array struct {
 	syncErr   error
 
 	mutex        sync.RWMutex
+	chunkBytes   uint64
 	count        uint64
 	flushedCount uint64
 	tailStart    uint64 // at most flushedCount
@@ -43,6 +41,13 @@ func OpenArray(fileSystem vfs.FS, path string, format Format, entrySize int) (*A
 	}
 	count := (size - FileHeaderSize) / uint64(entrySize)
 	return &Array{file: file, path: path, entrySize: uint64(entrySize), count: count, flushedCount: count, tailStart: count}, nil
+}
+
+// SetChunkBytes divides later entries into chunks of that size, unless it is 0, so that DiscardBefore can delete the old ones.
+func (array *Array) SetChunkBytes(chunkBytes uint64) {
+	array.mutex.Lock()
+	defer array.mutex.Unlock()
+	array.chunkBytes = chunkBytes
 }
 
 // Count returns the number of entries.
@@ -76,7 +81,7 @@ func (array *Array) flushTail() error {
 	if array.flushedCount == array.count {
 		return nil
 	}
-	if offset := uint64(array.getFileOffset(array.flushedCount)); array.ChunkBytes > 0 && offset-array.file.chunks.FindChunk(offset).Start >= array.ChunkBytes {
+	if offset := uint64(array.getFileOffset(array.flushedCount)); array.chunkBytes > 0 && offset-array.file.chunks.FindChunk(offset).Start >= array.chunkBytes {
 		array.file.chunks.AddChunk(offset)
 	}
 	if _, err := array.file.WriteAt(array.getTailFrom(array.flushedCount), array.getFileOffset(array.flushedCount)); err != nil {
@@ -157,14 +162,27 @@ func (array *Array) SkipTo(count uint64) {
 }
 
 // DiscardBefore frees most of the disk space of the entries before index. Reading them then fails. It requires
-// ChunkBytes, and must not overlap Truncate.
+// SetChunkBytes, and must not overlap Truncate.
 func (array *Array) DiscardBefore(index uint64) error {
 	array.syncMutex.Lock()
 	defer array.syncMutex.Unlock()
 	array.mutex.RLock()
-	flushedCount := array.flushedCount
+	flushedCount, chunkBytes := array.flushedCount, array.chunkBytes
 	array.mutex.RUnlock()
-	return array.file.discardBefore(uint64(array.getFileOffset(min(index, flushedCount))), uint64(array.getFileOffset(flushedCount)), 2*array.ChunkBytes)
+	return array.file.discardBefore(uint64(array.getFileOffset(min(index, flushedCount))), uint64(array.getFileOffset(flushedCount)), 2*chunkBytes)
+}
+
+// Restore writes entries again that DiscardBefore may have deleted, so that Truncate can end among them. They are
+// durable after the next Sync.
+func (array *Array) Restore(index uint64, entries []byte) error {
+	offset := array.getFileOffset(index)
+	if err := ReadAt(array.file, make([]byte, 1), offset); errors.Is(err, ErrCorrupt) {
+		array.file.chunks.AddChunk(uint64(offset))
+	}
+	if _, err := array.file.WriteAt(entries, offset); err != nil {
+		return fmt.Errorf("write %s: %w", array.path, err)
+	}
+	return nil
 }
 
 // Sync makes all earlier writes durable. It does not block other methods while the disk works. After a

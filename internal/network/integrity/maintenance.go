@@ -179,9 +179,31 @@ func (scrubber *scrubber) scrubBatch(ctx context.Context, height proof.Height) (
 	}
 }
 
+// FetchSubstitutes passes the batch at height and some later sealed ones from a peer to ledger.Store.AddSubstitute.
+func FetchSubstitutes(ctx context.Context, runtime *node.Runtime, store *ledger.Store, height proof.Height) error {
+	const maxBytes = 4 << 20
+	checkpoint, byteCount := store.Checkpoint(), 0
+	if checkpoint == nil || checkpoint.Height < height {
+		return fmt.Errorf("no checkpoint covers height=%d", height)
+	}
+	// A pruned replica node would pass the request on to its verifier.
+	peers := slices.DeleteFunc(listPeers(runtime), func(peer proof.Node) bool { return peer.Role == proof.RoleReplica })
+	return fetchFromPeers(ctx, runtime, peers, checkpoint.LogHead, func(fetcher relay.Fetcher) error {
+		return fetcher.VisitBatches(height, func(batch *proof.Batch) (needsMore bool) {
+			store.AddSubstitute(batch)
+			height, byteCount = height+1, byteCount+len(batch.Encoded)
+			return byteCount < maxBytes && store.IsSealed(height)
+		})
+	})
+}
+
 // fetchFromAnyPeer runs use against one peer after another, those of the node's own party first,
 // until it succeeds.
 func fetchFromAnyPeer(ctx context.Context, runtime *node.Runtime, head proof.LogHead, use func(relay.Fetcher) error) error {
+	return fetchFromPeers(ctx, runtime, listPeers(runtime), head, use)
+}
+
+func listPeers(runtime *node.Runtime) []proof.Node {
 	var siblings, others []proof.Node
 	for peer := range runtime.Endpoint.Membership().Nodes() {
 		if peer.Party != runtime.Self.Party {
@@ -190,8 +212,12 @@ func fetchFromAnyPeer(ctx context.Context, runtime *node.Runtime, head proof.Log
 			siblings = append(siblings, peer)
 		}
 	}
+	return slices.Concat(siblings, others)
+}
+
+func fetchFromPeers(ctx context.Context, runtime *node.Runtime, peers []proof.Node, head proof.LogHead, use func(relay.Fetcher) error) error {
 	err := errors.New("the membership has no other node")
-	for _, peer := range slices.Concat(siblings, others) {
+	for _, peer := range peers {
 		if err = relay.CallFetcher(ctx, runtime.Endpoint, peer, head, use); err == nil || ctx.Err() != nil {
 			return err
 		}

@@ -53,9 +53,36 @@ func CallFetcher(ctx context.Context, endpoint *transport.Endpoint, peer proof.N
 
 // FetchBatch returns the verified batch at height, and the hashes that ledger.Store.RepairBatch takes.
 func (fetcher Fetcher) FetchBatch(height proof.Height) (*proof.Batch, []proof.Hash, error) {
-	if err := fetcher.conn.Send(frameFetch, canon.AppendUvarint(canon.AppendUvarint(nil, height), fetcher.head.Height)); err != nil {
+	if err := fetcher.requestBatch(height); err != nil {
 		return nil, nil, err
 	}
+	return fetcher.receiveBatch(height)
+}
+
+// VisitBatches passes the verified batches from height on to visit, until that needs no more or the log ends. It
+// requests ahead, so the Fetcher is unusable afterwards.
+func (fetcher Fetcher) VisitBatches(height proof.Height, visit func(*proof.Batch) (needsMore bool)) error {
+	const maxPendingRequests = 256
+	for nextRequested, needsMore := height, true; height <= fetcher.head.Height && needsMore; height++ {
+		for ; nextRequested < height+maxPendingRequests && nextRequested <= fetcher.head.Height; nextRequested++ {
+			if err := fetcher.requestBatch(nextRequested); err != nil {
+				return err
+			}
+		}
+		batch, _, err := fetcher.receiveBatch(height)
+		if err != nil {
+			return err
+		}
+		needsMore = visit(batch)
+	}
+	return nil
+}
+
+func (fetcher Fetcher) requestBatch(height proof.Height) error {
+	return fetcher.conn.Send(frameFetch, canon.AppendUvarint(canon.AppendUvarint(nil, height), fetcher.head.Height))
+}
+
+func (fetcher Fetcher) receiveBatch(height proof.Height) (*proof.Batch, []proof.Hash, error) {
 	_, payload, err := fetcher.conn.Receive(receiveTimeout)
 	if err != nil {
 		return nil, nil, err

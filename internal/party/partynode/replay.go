@@ -49,7 +49,7 @@ func (partyNode *Node) prepareEarly(batch *proof.Batch) {
 }
 
 // WaitForBatch returns the batch at height once the ledger has it. If the stored copy is damaged, it
-// waits for the repair that the failed read has triggered. It also waits for the archive.
+// waits for the repair that the failed read has triggered. During an outage of the archive it asks peers.
 func (partyNode *Node) WaitForBatch(ctx context.Context, height proof.Height) (*proof.Batch, error) {
 	if err := partyNode.Ledger.WaitForHeight(ctx, height); err != nil {
 		return nil, err
@@ -58,6 +58,9 @@ func (partyNode *Node) WaitForBatch(ctx context.Context, height proof.Height) (*
 		batch, err := partyNode.Ledger.ReadBatch(height)
 		if !errors.Is(err, durable.ErrCorrupt) && !errors.Is(err, archive.ErrUnavailable) {
 			return batch, err
+		}
+		if canRetry := partyNode.FetchSubstitutes(ctx, err); canRetry {
+			continue
 		}
 		select {
 		case <-ctx.Done():

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/network/node"
@@ -110,15 +109,6 @@ func (partyNode *Node) getStateClient() statesync.Client {
 		Endpoint: partyNode.runtime.Endpoint, ListPeers: partyNode.listStatePeers,
 		Party: partyNode.runtime.Self.Party, Logger: partyNode.runtime.Logger,
 	}
-}
-
-// NewSealedReader returns a reader of State that asks the other verifiers during an outage of the archive.
-func (partyNode *Node) NewSealedReader(ctx context.Context) *statesync.SealedReader {
-	client := partyNode.getStateClient()
-	client.ListPeers = func() []proof.Node {
-		return slices.DeleteFunc(partyNode.listStatePeers(), func(peer proof.Node) bool { return peer.Role != proof.RoleVerifier })
-	}
-	return client.NewSealedReader(ctx, partyNode.State)
 }
 
 // listStatePeers returns the party's other nodes, and then the other parties' nodes in random order.

@@ -92,7 +92,7 @@ func (scrubber Scrubber) repairReportedDamage(ctx context.Context, duration time
 		case <-timeout:
 			return nil
 		case damage := <-scrubber.Store.Damage():
-			if _, err := scrubber.Store.ReadVersion(damage.Table, damage.Index); err == nil {
+			if scrubber.Store.IsRepaired(damage) {
 				continue // It was repaired after the report.
 			}
 			if err := scrubber.repairDamage(ctx, damage); err != nil {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
@@ -17,9 +16,6 @@ import (
 	"github.com/vinterhall/vinterdb/proof/canon"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
-
-// archiveRetryDelay is how long peers come first after a failed read of the archive, which can take a whole timeout.
-const archiveRetryDelay = 10 * time.Minute
 
 // writePatchRange answers a state.PatchRequest that is followed by an end index. The response has one durable record
 // with the patch of each group up to there.
@@ -47,8 +43,7 @@ func writePatchRange(output io.Writer, store *state.Store, encodedRequest []byte
 type SealedReader struct {
 	store *state.Store
 	// tryPeers calls attempt for one peer after another, until it succeeds.
-	tryPeers         func(attempt func(patchRangeFetcher) error) error
-	archiveRetryTime time.Time
+	tryPeers func(attempt func(patchRangeFetcher) error) error
 }
 
 // patchRangeFetcher passes request to a peer's writePatchRange, and its output to readResponse.
@@ -84,11 +79,6 @@ type versionScan struct {
 }
 
 func (scan *versionScan) readAll() error {
-	if time.Now().Before(scan.archiveRetryTime) {
-		if err := scan.readFromPeers(); err != nil {
-			scan.archiveRetryTime = time.Time{}
-		}
-	}
 	err := scan.readFromStore()
 	if !errors.Is(err, archive.ErrUnavailable) {
 		return err
@@ -96,7 +86,6 @@ func (scan *versionScan) readAll() error {
 	if peerErr := scan.readFromPeers(); peerErr != nil {
 		return fmt.Errorf("%w; %s", err, peerErr.Error())
 	}
-	scan.archiveRetryTime = time.Now().Add(archiveRetryDelay)
 	return scan.readFromStore()
 }
 
@@ -135,26 +124,49 @@ func (scan *versionScan) readFromPeers() error {
 		if !found {
 			return nil
 		}
-		encoded := canon.AppendUvarint(encodePatchRequest(request), min(uint64(scan.end), request.VersionCount))
-		return fetchPatches(encoded, func(response io.Reader) error { return scan.readPatches(response, request) })
+		return fetchPatches.visitGroups(request, uint64(scan.end), scan.yieldGroup)
 	})
 }
 
-func (scan *versionScan) readPatches(response io.Reader, request state.PatchRequest) error {
-	for ; request.FirstIndex < min(uint64(scan.end), request.VersionCount); request.FirstIndex += recordlog.GroupLength {
-		patch, err := durable.ReadRecord(response, maxHeightBytes)
-		if err != nil {
-			return fmt.Errorf("read the group at index=%d: %s", request.FirstIndex, err.Error())
-		}
-		versions, err := scan.store.DecodeSealedGroup(request, patch)
-		if err != nil {
-			return err
-		}
-		for _, version := range versions {
-			if version.Index == scan.next && scan.next < scan.end {
-				scan.yieldVersion(version)
-			}
+func (scan *versionScan) yieldGroup(request state.PatchRequest, patch []byte) (needsMore bool, _ error) {
+	versions, err := scan.store.DecodeSealedGroup(request, patch)
+	for _, version := range versions {
+		if version.Index == scan.next && scan.next < scan.end {
+			scan.yieldVersion(version)
 		}
 	}
-	return nil
+	return scan.next < scan.end, err
+}
+
+// visitGroups fetches the untrusted patches from that of request up to endIndex.
+func (fetchPatches patchRangeFetcher) visitGroups(request state.PatchRequest, endIndex uint64, visit func(state.PatchRequest, []byte) (needsMore bool, _ error)) error {
+	endIndex = min(endIndex, request.VersionCount)
+	return fetchPatches(canon.AppendUvarint(encodePatchRequest(request), endIndex), func(response io.Reader) error {
+		for ; request.FirstIndex < endIndex; request.FirstIndex += recordlog.GroupLength {
+			patch, err := durable.ReadRecord(response, maxHeightBytes)
+			if err != nil {
+				return fmt.Errorf("read the group at index=%d: %s", request.FirstIndex, err.Error())
+			}
+			if needsMore, err := visit(request, patch); !needsMore || err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// FetchSubstitutes passes the group of record and some later ones to state.Store.AddSubstitutes.
+func (reader *SealedReader) FetchSubstitutes(record state.SealedRecord) error {
+	const maxRecordCount, maxBytes = 4096, 2 << 20
+	request, found := reader.store.FindSealedGroup(record.Table, record.Index)
+	if !found {
+		return fmt.Errorf("record %+v is not sealed", record)
+	}
+	return reader.tryPeers(func(fetchPatches patchRangeFetcher) error {
+		byteCount := 0
+		return fetchPatches.visitGroups(request, request.FirstIndex+maxRecordCount, func(request state.PatchRequest, patch []byte) (bool, error) {
+			byteCount += len(patch)
+			return byteCount < maxBytes, reader.store.AddSubstitutes(request, patch)
+		})
+	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -142,6 +143,10 @@ func (collector *quorumCollector) compareWithOwn(record *peerRecord, height proo
 func (collector *quorumCollector) isDissent(theirs, own proof.Statement) bool {
 	if theirs.LastHeight == own.LastHeight {
 		return theirs.LogRoot == own.LogRoot
+	}
+	// Countersigning needs the collector's mutex, so no read may wait for the archive.
+	if _, isSealed := collector.state.FindSealedGroup(state.ResultLog, proof.VersionIndex(theirs.LastHeight-1)); isSealed || collector.ledger.IsSealed(theirs.LastHeight) {
+		return false
 	}
 	logRoot, logErr := collector.ledger.RootAt(theirs.LastHeight)
 	resultRoot, resultErr := collector.state.ResultRootAt(theirs.LastHeight)

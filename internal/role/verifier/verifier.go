@@ -103,7 +103,7 @@ func verifySource(ctx context.Context, runtime *node.Runtime, source *partynode.
 	collector := &quorumCollector{environment: shared, onQuorum: keyIndex.SetQuorumStatement, peers: map[proof.NodeID]*peerRecord{}}
 	witness := &witness{environment: shared, observedHeads: map[observedHeadKey]observedHead{}}
 	clocks := &clockMonitor{environment: shared, peerClocks: map[proof.PartyID]clockReading{}}
-	signer := &countersigner{environment: shared, keyIndex: keyIndex, keys: keys, onPublish: collector.acceptOwnProgress}
+	signer := &countersigner{environment: shared, keyIndex: keyIndex, keys: keys, onPublish: collector.acceptOwnProgress, fetchSubstitutes: source.FetchSubstitutes}
 	receipts := &receiptChecker{shared, source.Ledger.Membership().NewTrust(), collector, witness}
 	witness.recheckReceipt = receipts.recheckReceipt
 	verifier := &verifier{shared, source, signer, collector, witness, clocks}

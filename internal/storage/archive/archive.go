@@ -61,13 +61,15 @@ type Archive struct {
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 	// sealMutex is held shared while an object has no stub yet.
-	sealMutex sync.RWMutex
-	isFailing atomic.Bool
+	sealMutex   sync.RWMutex
+	isFailing   atomic.Bool
+	readSlots   chan struct{}
+	readFailure atomic.Pointer[readFailure]
 }
 
 // New performs no I/O.
 func New(options Options) (*Archive, error) {
-	archive := &Archive{options: options, local: directoryStore{options.FS, options.Directory}}
+	archive := &Archive{options: options, local: directoryStore{options.FS, options.Directory}, readSlots: make(chan struct{}, maxRemoteReads)}
 	if options.URL != "" {
 		remote, err := newRemoteStore(options.FS, options.URL)
 		if err != nil {
@@ -92,25 +94,6 @@ func newUnavailableError(cause error) error {
 	return fmt.Errorf("%w: %s", ErrUnavailable, cause.Error())
 }
 
-func (archive *Archive) readObject(name string, destination []byte, offset int64) error {
-	err := archive.local.readObject(archive.lifetime, name, destination, offset)
-	if !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if archive.remote == nil {
-		if formerURL := archive.readMarkedURL(); formerURL != "" {
-			return newUnavailableError(fmt.Errorf("no URL is configured, but objects were moved to %s", formerURL))
-		}
-	} else if err = archive.remote.readObject(archive.lifetime, name, destination, offset); err == nil {
-		return nil
-	} else if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, durable.ErrCorrupt) {
-		return newUnavailableError(err)
-	} else if markerErr := archive.checkMarker(archive.lifetime); markerErr != nil {
-		return markerErr
-	}
-	return fmt.Errorf("%w: archive object %s is missing or truncated: %s", durable.ErrCorrupt, name, err.Error())
-}
-
 func (archive *Archive) readMarkedURL() string {
 	content, _ := durable.ReadFile(archive.options.FS, archive.local.getPath(markerName))
 	return string(content)
@@ -119,7 +102,7 @@ func (archive *Archive) readMarkedURL() string {
 // checkMarker also fails if the URL is another name for the local directory, whose marker has other content.
 func (archive *Archive) checkMarker(ctx context.Context) error {
 	content := make([]byte, len(markerContent))
-	if err := archive.remote.readObject(ctx, markerName, content, 0); err != nil {
+	if err := archive.readWithTimeout(ctx, markerName, content, 0); err != nil {
 		return newUnavailableError(fmt.Errorf("read %s in %s: %w", markerName, archive.options.URL, err))
 	}
 	if string(content) != markerContent {
@@ -166,6 +149,9 @@ func (archive *Archive) Upload(ctx context.Context) (err error) {
 	defer func() { archive.isFailing.Store(err != nil) }()
 	if err := archive.prepareRemote(ctx); err != nil {
 		return err
+	}
+	if archive.IsFailing() {
+		archive.readFailure.Store(nil)
 	}
 	names, err := archive.listLocalObjects()
 	for ; len(names) > 0 && err == nil; names = names[1:] {

@@ -69,10 +69,7 @@ func (store directoryStore) readObject(_ context.Context, name string, destinati
 	return durable.ReadAt(file, destination, offset)
 }
 
-const (
-	readTimeout   = 20 * time.Second
-	uploadTimeout = 10 * time.Minute
-)
+const uploadTimeout = 10 * time.Minute
 
 type s3Store struct {
 	client         *minio.Core
@@ -108,8 +105,6 @@ func (store s3Store) putObject(ctx context.Context, name string, content *io.Sec
 }
 
 func (store s3Store) readObject(ctx context.Context, name string, destination []byte, offset int64) error {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
 	var options minio.GetObjectOptions
 	if err := options.SetRange(offset, offset+int64(len(destination))-1); err != nil {
 		return err

@@ -116,7 +116,7 @@ func (index *Index) Height() proof.Height { return index.height }
 func (index *Index) SkipTo(height proof.Height) { index.height = max(index.height, height) }
 
 // AllowDiscards gives each later run its own file. It must precede AddBatch.
-func (index *Index) AllowDiscards() { index.runs.ChunkBytes = index.runLength * entrySize }
+func (index *Index) AllowDiscards() { index.runs.SetChunkBytes(index.runLength * entrySize) }
 
 // DiscardBefore deletes runs whose positions are all below position, at which a batch starts. It requires AllowDiscards.
 func (index *Index) DiscardBefore(position proof.Position) error {

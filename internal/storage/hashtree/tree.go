@@ -17,6 +17,8 @@ import (
 	"github.com/vinterhall/vinterdb/proof/merkle"
 )
 
+var treeFormat = durable.Format{Name: "vinterdb hash tree from level 0", Version: 1}
+
 // Options configures Open.
 type Options struct {
 	FS   vfs.FS
@@ -24,13 +26,6 @@ type Options struct {
 	// Size is a leaf count that the tree had reached at a Sync. The owner stores it; whatever the
 	// file holds beyond it is discarded.
 	Size uint64
-	// BaseLevel is the lowest stored level, which makes the file 64>>BaseLevel bytes per leaf.
-	BaseLevel uint8
-	// ReadLeaves returns the hashes of the leaves [begin, end), from which nodes below BaseLevel
-	// are computed. It is required if BaseLevel > 0. Open, Truncate and concurrent readers call it.
-	ReadLeaves func(begin, end uint64) ([]merkle.Hash, error)
-	// ChunkBytes is durable.Array.ChunkBytes.
-	ChunkBytes uint64
 	// Pruned is the last argument of Prune, which the owner stores.
 	Pruned merkle.Frontier
 	// ReadPrunedNode returns a node that lies below the frontier of the pruned leaves.
@@ -55,15 +50,13 @@ type Tree struct {
 
 // Open opens or creates a tree. It reads O(log Size) nodes.
 func Open(options Options) (*Tree, error) {
-	format := durable.Format{Name: fmt.Sprintf("vinterdb hash tree from level %d", options.BaseLevel), Version: 1}
-	nodes, err := durable.OpenArray(options.FS, options.Path, format, merkle.HashSize)
+	nodes, err := durable.OpenArray(options.FS, options.Path, treeFormat, merkle.HashSize)
 	if err != nil {
 		return nil, err
 	}
 	tree := &Tree{options: options, nodes: nodes, size: options.Size}
 	tree.pruned.Store(&options.Pruned)
-	nodes.ChunkBytes = options.ChunkBytes
-	nodes.SkipTo(countNodes(options.Pruned.Size() >> options.BaseLevel))
+	nodes.SkipTo(countNodes(options.Pruned.Size()))
 	if err := tree.Truncate(options.Size); err != nil {
 		return nil, errors.Join(err, nodes.Close())
 	}
@@ -75,22 +68,21 @@ func countNodes(leafCount uint64) uint64 { return 2*leafCount - uint64(bits.Ones
 
 // getEntryIndex locates a stored node: after all nodes that precede its last leaf, come that leaf
 // and its ancestors.
-func (tree *Tree) getEntryIndex(level uint8, index uint64) uint64 {
-	level -= tree.options.BaseLevel
+func getEntryIndex(level uint8, index uint64) uint64 {
 	return countNodes((index+1)<<level-1) + uint64(level)
+}
+
+// appendCompletedNodes adds leafHashes to frontier.
+func appendCompletedNodes(buffer []byte, frontier *merkle.Frontier, leafHashes []merkle.Hash) []byte {
+	for _, leafHash := range leafHashes {
+		frontier.AppendSubtree(0, leafHash, func(_ uint8, _ uint64, hash merkle.Hash) { buffer = append(buffer, hash[:]...) })
+	}
+	return buffer
 }
 
 // Append adds leaves. They are readable on return and durable after the next Sync.
 func (tree *Tree) Append(leafHashes ...merkle.Hash) error {
-	tree.completedNodes = tree.completedNodes[:0]
-	collectNode := func(level uint8, _ uint64, hash merkle.Hash) {
-		if level >= tree.options.BaseLevel {
-			tree.completedNodes = append(tree.completedNodes, hash[:]...)
-		}
-	}
-	for _, leafHash := range leafHashes {
-		tree.workingFrontier.AppendSubtree(0, leafHash, collectNode)
-	}
+	tree.completedNodes = appendCompletedNodes(tree.completedNodes[:0], &tree.workingFrontier, leafHashes)
 	if err := tree.nodes.Append(tree.completedNodes); err != nil {
 		return err
 	}
@@ -111,7 +103,7 @@ func (tree *Tree) Truncate(size uint64) error {
 	if currentSize := tree.Size(); size > currentSize {
 		return fmt.Errorf("truncate %s: size=%d exceeds the current size %d", tree.options.Path, size, currentSize)
 	}
-	if err := tree.nodes.Truncate(countNodes(size >> tree.options.BaseLevel)); err != nil {
+	if err := tree.nodes.Truncate(countNodes(size)); err != nil {
 		return err
 	}
 	frontier, err := merkle.LoadFrontier(storedNodeReader{tree}, size)
@@ -165,22 +157,14 @@ func (tree *Tree) ReadNode(level uint8, index uint64) (merkle.Hash, error) {
 // storedNodeReader reads nodes without consulting the frontier.
 type storedNodeReader struct{ tree *Tree }
 
-func (reader storedNodeReader) ReadNode(level uint8, index uint64) (hash merkle.Hash, err error) {
-	tree := reader.tree
-	if level >= tree.options.BaseLevel {
-		return tree.readStoredNode(level, index)
-	}
-	leafHashes, err := tree.options.ReadLeaves(index<<level, (index+1)<<level)
-	return merkle.ComputeRoot(leafHashes), err
-}
-
 func (tree *Tree) isPruned(level uint8, index uint64) bool {
 	return index < tree.pruned.Load().Size()>>level
 }
 
-func (tree *Tree) readStoredNode(level uint8, index uint64) (hash merkle.Hash, err error) {
+func (reader storedNodeReader) ReadNode(level uint8, index uint64) (hash merkle.Hash, err error) {
+	tree := reader.tree
 	if !tree.isPruned(level, index) {
-		if err := tree.nodes.Read(tree.getEntryIndex(level, index), hash[:]); !tree.isPruned(level, index) {
+		if err := tree.nodes.Read(getEntryIndex(level, index), hash[:]); !tree.isPruned(level, index) {
 			return hash, err
 		}
 	}
@@ -190,19 +174,29 @@ func (tree *Tree) readStoredNode(level uint8, index uint64) (hash merkle.Hash, e
 	return tree.options.ReadPrunedNode(level, index)
 }
 
-// Prune deletes the nodes below frontier, which the owner must have stored durably. It requires BaseLevel 0.
+// Prune deletes the nodes below frontier, which the owner must have stored durably.
 func (tree *Tree) Prune(frontier merkle.Frontier) error {
 	tree.pruned.Store(&frontier)
 	return tree.nodes.DiscardBefore(countNodes(frontier.Size()))
 }
 
+// SetChunkBytes is durable.Array.SetChunkBytes, which Prune requires.
+func (tree *Tree) SetChunkBytes(chunkBytes uint64) { tree.nodes.SetChunkBytes(chunkBytes) }
+
+// Restore undoes Prune back to frontier, for a Truncate that ends among the leafHashes that follow it.
+func (tree *Tree) Restore(frontier merkle.Frontier, leafHashes []merkle.Hash) error {
+	err := tree.nodes.Restore(countNodes(frontier.Size()), appendCompletedNodes(nil, new(frontier.Clone()), leafHashes))
+	tree.pruned.Store(&frontier)
+	return err
+}
+
 // RepairNode overwrites a damaged node with a hash that the caller has verified. It does nothing
-// for a level below BaseLevel. The node is durable after the next Sync.
+// for a pruned node. The node is durable after the next Sync.
 func (tree *Tree) RepairNode(level uint8, index uint64, hash merkle.Hash) error {
-	if level < tree.options.BaseLevel || tree.isPruned(level, index) {
+	if tree.isPruned(level, index) {
 		return nil
 	}
-	return tree.nodes.Overwrite(tree.getEntryIndex(level, index), hash[:])
+	return tree.nodes.Overwrite(getEntryIndex(level, index), hash[:])
 }
 
 // Sync makes every leaf appended before the call durable.

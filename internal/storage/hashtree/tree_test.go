@@ -14,15 +14,14 @@ import (
 )
 
 func TestTreeEqualsMemoryTreeAcrossCrashesAndTruncation(t *testing.T) {
-	for _, baseLevel := range []uint8{0, 1, 4} {
-		t.Run(fmt.Sprint("baseLevel=", baseLevel), func(t *testing.T) {
-			random := rand.New(rand.NewPCG(1, uint64(baseLevel)))
+	for _, seed := range []uint64{0, 1, 4} {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(1, seed))
 			fileSystem := crashfs.New()
 			var leaves []merkle.Hash
 			syncedSize := 0
 			openTree := func() *Tree {
-				tree, err := Open(Options{FS: fileSystem, Path: "/tree", Size: uint64(syncedSize), BaseLevel: baseLevel,
-					ReadLeaves: func(begin, end uint64) ([]merkle.Hash, error) { return leaves[begin:end], nil }})
+				tree, err := Open(Options{FS: fileSystem, Path: "/tree", Size: uint64(syncedSize)})
 				require.NoError(t, err)
 				return tree
 			}
@@ -70,7 +69,6 @@ func TestOpenReportsMissingNodes(t *testing.T) {
 }
 
 func TestEntryIndexBeyond32Bits(t *testing.T) {
-	tree := &Tree{}
-	require.Equal(t, uint64(1<<41-2), tree.getEntryIndex(40, 0))
-	require.Equal(t, uint64(1<<41-1), tree.getEntryIndex(0, 1<<40))
+	require.Equal(t, uint64(1<<41-2), getEntryIndex(40, 0))
+	require.Equal(t, uint64(1<<41-1), getEntryIndex(0, 1<<40))
 }

@@ -42,34 +42,46 @@ func checkArchive(options Options) ([]byte, error) {
 	return expected, nil
 }
 
-// SealBefore moves the segments whose batches are all older than cutoff and below maxHeight to Options.Archive. Their
-// batches stay readable and provable. An error or a crash loses nothing. Calls must not overlap.
+// SealBefore moves the segments whose batches are all older than cutoff and below maxHeight to Options.Archive, and
+// packs their index entries and tree nodes. Their batches stay readable and provable.
+// An error or a crash loses nothing. Calls must not overlap.
 func (store *Store) SealBefore(ctx context.Context, cutoff proof.Timestamp, maxHeight proof.Height) error {
 	height, err := store.FindHeightByTime(cutoff - 1)
 	if err != nil {
 		return err
 	}
-	firstRetained, err := store.findSegmentOf(min(height, maxHeight))
+	point, err := store.readSyncPoint()
+	if err != nil {
+		return err
+	}
+	height = min(height, maxHeight, point.height)
+	firstRetained, err := store.findSegmentOf(height, point)
 	if err != nil {
 		return err
 	}
 	numbers, err := listSegmentsBefore(store.options.FS, store.options.Directory, segmentSuffix, firstRetained)
-	if len(numbers) > 0 {
-		wasRequested := store.needsNewReader.Swap(true)
-		if !wasRequested {
-			err = store.writeSyncPoint()
-		}
+	if len(numbers) == 0 || err != nil {
+		return err
+	}
+	if wasRequested := store.needsNewReader.Swap(true); !wasRequested {
+		err = store.writeSyncPoint()
 	}
 	for ; len(numbers) > 0 && err == nil; numbers = numbers[1:] {
 		err = store.sealSegment(ctx, numbers[0])
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return store.packBelow(ctx, height)
 }
 
 // IsSealed reports whether reading the batch at height can wait for the archive.
 func (store *Store) IsSealed(height proof.Height) bool {
 	if entry, _ := store.cache.findEntry(height); entry.batch != nil || checkHeight(height, store.Height()) != nil {
 		return false
+	}
+	if height <= store.getPackedHeight() { // Its leaf hash depends on its whole group.
+		return true
 	}
 	entry, err := store.readIndexEntry(height)
 	return err == nil && store.segments.isSealed(entry.start.segment())
@@ -79,7 +91,7 @@ func (store *Store) sealSegment(ctx context.Context, number uint32) error {
 	path := store.getPath(formatSegmentName(number))
 	content, err := durable.ReadFile(store.options.FS, path)
 	if err == nil {
-		eraseCheckpoints(content)
+		eraseRedundantBytes(content)
 		err = store.options.Archive.Seal(ctx, path, content)
 	}
 	if err != nil {
@@ -88,28 +100,10 @@ func (store *Store) sealSegment(ctx context.Context, number uint32) error {
 	return store.segments.removeLocalSegment(number)
 }
 
-// eraseCheckpoints zeroes the checkpoint records of a segment, whose signatures do not compress. Only recovery reads
-// them, which starts in a later segment, and the newest checkpoint covers every batch.
-func eraseCheckpoints(segment []byte) {
-	_, unread, err := segmentFormat.DecodeRecord(segment)
-	for err == nil {
-		record := unread
-		var payload []byte
-		payload, unread, err = durable.DecodeRecord(record)
-		if len(payload) > 0 && recordKind(payload[0]) == recordCheckpoint {
-			clear(record[:len(record)-len(unread)])
-		}
-	}
-}
-
-// findSegmentOf returns the segment of the batch at height, or an earlier one that Open needs.
-func (store *Store) findSegmentOf(height proof.Height) (uint32, error) {
-	point, err := store.readSyncPoint()
-	if err != nil {
-		return 0, err
-	}
+// findSegmentOf returns the segment of the batch at height, or an earlier one that Open needs. height is at most point.height.
+func (store *Store) findSegmentOf(height proof.Height, point syncPoint) (uint32, error) {
 	// A repaired batch lies in a later segment than its neighbors, so it cannot serve as the bound.
-	for height = min(height, point.height); height > store.PrunedHeight(); height-- {
+	for ; height > max(store.PrunedHeight(), store.getPackedHeight()); height-- {
 		record, err := store.readRecordPrefix(height, 0)
 		if err != nil {
 			return 0, err

@@ -21,27 +21,42 @@ type indexEntry struct {
 	timestamp    proof.Timestamp
 }
 
-func encodeIndexEntry(header *proof.Header, start location, encodedSize int) []byte {
-	entry := canon.AppendUint64(make([]byte, 0, indexEntrySize), start)
-	entry = canon.AppendUint32(entry, uint32(encodedSize))
-	entry = canon.AppendUint64(entry, header.NextPosition())
-	entry = canon.AppendUint64(entry, uint64(header.Timestamp))
-	return durable.AppendChecksum(entry, 0)
+func newIndexEntry(header *proof.Header, start location, encodedSize int) indexEntry {
+	return indexEntry{start, uint32(encodedSize), header.NextPosition(), header.Timestamp}
 }
 
-func (store *Store) readIndexEntry(height proof.Height) (indexEntry, error) {
-	entry := make([]byte, indexEntrySize)
-	err := store.index.Read(uint64(height-1), entry)
-	if err == nil {
-		_, err = durable.VerifyChecksum(entry)
+func (entry indexEntry) encode() []byte {
+	buffer := canon.AppendUint64(make([]byte, 0, indexEntrySize), entry.start)
+	buffer = canon.AppendUint32(buffer, entry.encodedSize)
+	buffer = canon.AppendUint64(buffer, entry.nextPosition)
+	buffer = canon.AppendUint64(buffer, uint64(entry.timestamp))
+	return durable.AppendChecksum(buffer, 0)
+}
+
+func (store *Store) readIndexEntry(height proof.Height) (entry indexEntry, err error) {
+	isPacked := height <= store.getPackedHeight()
+	if !isPacked {
+		entry, err = store.readUnpackedEntry(uint64(height - 1))
+	}
+	if isPacked || err != nil && height <= store.getPackedHeight() { // Packing may have overlapped the read.
+		entry, err = store.readPackedEntry(uint64(height - 1))
 	}
 	if err != nil {
 		return indexEntry{}, store.describeReadError(height, fmt.Errorf("index: %w", err))
 	}
+	return entry, nil
+}
+
+func (store *Store) readUnpackedEntry(leafIndex uint64) (indexEntry, error) {
+	entry := make([]byte, indexEntrySize)
+	err := store.index.Read(leafIndex, entry)
+	if err == nil {
+		_, err = durable.VerifyChecksum(entry)
+	}
 	reader := canon.NewReader(entry)
 	return indexEntry{
 		location(reader.ReadUint64()), reader.ReadUint32(), proof.Position(reader.ReadUint64()), proof.Timestamp(reader.ReadUint64()),
-	}, nil
+	}, err
 }
 
 // FindHeightByPosition returns the height of the batch that holds the transaction at position.

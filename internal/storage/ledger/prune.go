@@ -48,11 +48,10 @@ func (store *Store) loadBase() (*base, error) {
 // PrunedHeight returns the height up to which batches are read from Options.History, or 0.
 func (store *Store) PrunedHeight() proof.Height { return store.base.Load().header.Height }
 
-func (store *Store) getChunkBytes() uint64 {
-	if !store.options.IsPrunable {
-		return 0
-	}
-	return uint64(store.options.SegmentBytes) / 4
+func (store *Store) enableChunks() {
+	chunkBytes := uint64(store.options.SegmentBytes) / 4
+	store.index.SetChunkBytes(chunkBytes)
+	store.tree.SetChunkBytes(chunkBytes)
 }
 
 // Prune deletes the batches below maxHeight, with their index entries and tree nodes, if that frees a segment. The
@@ -66,12 +65,12 @@ func (store *Store) Prune(maxHeight proof.Height) error {
 		return err
 	}
 	maxHeight = min(maxHeight, point.height)
-	firstRetained, err := store.findSegmentOf(maxHeight)
+	firstRetained, err := store.findSegmentOf(maxHeight, point)
 	if err != nil {
 		return err
 	}
 	paths, err := store.listSegmentFiles(firstRetained)
-	if len(paths) == 0 || err != nil {
+	if len(paths) == 0 || maxHeight <= store.getPackedHeight() || err != nil {
 		return err
 	}
 	if err := store.moveBase(maxHeight - 1); err != nil {

@@ -122,17 +122,26 @@ func TestPrunedLedgerStaysFlatAndAnswersEveryRead(t *testing.T) {
 	require.Empty(t, store.DamageReports())
 }
 
-func TestLedgerPruningSurvivesPowerLoss(t *testing.T) {
-	complete, disk, images := newCompleteLedger(t, 900), crashfs.New(), make(chan vfs.FS, 10_000)
+// captureDiskImages returns a disk, and its state after a power loss before every interval-th operation.
+func captureDiskImages(isCapturing *atomic.Bool, interval uint64) (vfs.FS, chan vfs.FS) {
+	disk, images := crashfs.New(), make(chan vfs.FS, 10_000)
 	var operationCount atomic.Uint64
-	store := complete.openStore(complete.getPrunedOptions(errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpFileWriteAt {
-			if count := operationCount.Add(1); count%5 == 0 {
+	return errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isCapturing.Load() && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpFileWriteAt {
+			if count := operationCount.Add(1); count%interval == 0 {
 				images <- disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: int(count%2) * 50, RNG: rand.New(rand.NewPCG(count, 0))})
 			}
 		}
 		return nil
-	}))))
+	})), images
+}
+
+func TestLedgerPruningSurvivesPowerLoss(t *testing.T) {
+	var isCapturing atomic.Bool
+	isCapturing.Store(true)
+	complete := newCompleteLedger(t, 900)
+	disk, images := captureDiskImages(&isCapturing, 5)
+	store := complete.openStore(complete.getPrunedOptions(disk))
 	for store.Height() < 600 {
 		complete.copyBatches(store, store.Height()+150)
 		require.NoError(t, store.Prune(store.Height()))

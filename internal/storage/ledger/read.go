@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/merkle"
 )
@@ -63,8 +64,11 @@ func (store *Store) readRecordPrefix(height proof.Height, maxEncodedSize uint32)
 			return nil, err
 		}
 	}
-	record := make([]byte, recordOverhead+min(entry.encodedSize, maxEncodedSize))
-	if err := store.segments.readAt(record, entry.start); err != nil {
+	length := recordOverhead + int(min(entry.encodedSize, maxEncodedSize))
+	record, err := store.segments.readRecord(entry, length)
+	if errors.Is(err, archive.ErrUnavailable) {
+		return store.getSubstitute(height, length, err)
+	} else if err != nil {
 		return nil, store.describeReadError(height, fmt.Errorf("%s: %w", entry.start, err))
 	}
 	return record, nil
@@ -109,15 +113,20 @@ func (store *Store) readStoredHeader(height proof.Height) (proof.Header, error) 
 }
 
 func (store *Store) readLocalHeader(height proof.Height) (proof.Header, error) {
+	header, err := store.readUncheckedHeader(height)
+	if err != nil {
+		return proof.Header{}, err
+	}
+	return header, store.checkLeaf(height, &header)
+}
+
+func (store *Store) readUncheckedHeader(height proof.Height) (proof.Header, error) {
 	record, err := store.readRecordPrefix(height, proof.MaxHeaderBytes)
 	if err != nil {
 		return proof.Header{}, err
 	}
 	header, err := proof.DecodeHeader(record[recordOverhead:])
-	if err != nil {
-		return proof.Header{}, store.describeReadError(height, markCorrupt(err))
-	}
-	return header, store.checkLeaf(height, &header)
+	return header, store.describeReadError(height, markCorrupt(err))
 }
 
 func (store *Store) checkLeaf(height proof.Height, header *proof.Header) error {

@@ -12,6 +12,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/storage/hashtree"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
+	"github.com/vinterhall/vinterdb/proof/merkle"
 )
 
 // recoverFiles restores the last sync point and applies the records that follow it.
@@ -63,24 +64,42 @@ func (store *Store) restoreSyncPoint(point syncPoint) (err error) {
 	if err != nil {
 		return err
 	}
-	pruned, err := store.loadBase()
+	discarded, err := store.loadDiscardedFrontier(point.packedHeight)
 	if err != nil {
 		return err
 	}
-	store.index.ChunkBytes = store.getChunkBytes()
-	store.index.SkipTo(pruned.frontier.Size())
+	store.index.SkipTo(discarded.Size())
 	store.tree, err = hashtree.Open(hashtree.Options{
-		FS: fileSystem, Path: store.getPath(treeFileName), Size: uint64(point.height),
-		ChunkBytes: store.getChunkBytes(), Pruned: pruned.frontier, ReadPrunedNode: store.fetchNode,
+		FS: fileSystem, Path: store.getPath(treeFileName), Size: uint64(point.height), Pruned: discarded, ReadPrunedNode: store.readDiscardedNode,
 	})
 	if err != nil {
 		return err
+	}
+	if store.options.IsPrunable || point.packedHeight > 0 {
+		store.enableChunks()
 	}
 	store.end, store.staged = point.scanStart, head{history: point.history, committedHeight: point.height}
 	if err := store.applyTruncation(point.height); err != nil || point.checkpoint == nil {
 		return err
 	}
 	return markCorrupt(store.applyCheckpoint(*point.checkpoint))
+}
+
+// loadDiscardedFrontier returns the frontier of the heights that pruning or packing has removed from the index and the tree.
+func (store *Store) loadDiscardedFrontier(packedHeight proof.Height) (merkle.Frontier, error) {
+	pruned, err := store.loadBase()
+	if err != nil {
+		return merkle.Frontier{}, err
+	}
+	if packedHeight <= pruned.header.Height {
+		return pruned.frontier, nil
+	}
+	store.packedHeight.Store(uint64(packedHeight))
+	files, err := store.openPackedFiles()
+	if err != nil {
+		return merkle.Frontier{}, err
+	}
+	return files.loadFrontier(packedHeight)
 }
 
 // scanSegments applies records from end onward, advancing end, until one is missing or damaged. It

@@ -75,24 +75,40 @@ func (store *Store) RepairBatch(batch *proof.Batch, checkpoint *proof.Checkpoint
 		return fmt.Errorf("replacement for height=%d: %w", height, err)
 	}
 	leafIndex := uint64(height - 1)
+	store.packMutex.Lock()
+	defer store.packMutex.Unlock()
 	return store.writeRecords(func() error {
 		if height <= store.PrunedHeight() {
 			return nil
 		}
-		entry := encodeIndexEntry(&batch.Header, store.getStagedEnd(), len(batch.Encoded))
+		entry := newIndexEntry(&batch.Header, store.getStagedEnd(), len(batch.Encoded))
 		store.stageRecord(recordRepair, batch.Encoded)
 		if err := store.flushBuffer(); err != nil {
 			return err
 		}
-		err := errors.Join(store.index.Overwrite(leafIndex, entry), store.tree.RepairNode(0, leafIndex, batch.Header.Hash()))
+		err := errors.Join(store.repairIndexEntry(leafIndex, entry), store.repairNode(0, leafIndex, batch.Header.Hash()))
 		for _, leaves := range [][2]uint64{{0, leafIndex}, {leafIndex + 1, uint64(checkpoint.Height)}} {
 			for level, index := range merkle.CoverRange(leaves[0], leaves[1]) {
-				err, hashes = errors.Join(err, store.tree.RepairNode(level, index, hashes[0])), hashes[1:]
+				err, hashes = errors.Join(err, store.repairNode(level, index, hashes[0])), hashes[1:]
 			}
 		}
 		store.damagedHeight.CompareAndSwap(uint64(height), 0)
 		return store.recordFailure(err)
 	})
+}
+
+func (store *Store) repairIndexEntry(leafIndex uint64, entry indexEntry) error {
+	if leafIndex < store.packedHeight.Load() {
+		return store.packed.Load().index.repairEntry(leafIndex, entry)
+	}
+	return store.index.Overwrite(leafIndex, entry.encode())
+}
+
+func (store *Store) repairNode(level uint8, index uint64, hash proof.Hash) error {
+	if level >= groupLevel && index < store.packedHeight.Load()>>level {
+		return store.packed.Load().tree.RepairNode(level-groupLevel, index, hash)
+	}
+	return store.tree.RepairNode(level, index, hash)
 }
 
 // SyncRepairs makes earlier repairs durable, and moves the start of recovery past the damaged records.

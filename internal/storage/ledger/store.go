@@ -88,6 +88,11 @@ type Store struct {
 	// needsNewReader selects prunableSyncPointFormat.
 	needsNewReader atomic.Bool
 	remoteRecords  readthrough.RecordCache
+	substitutes    substitutes
+
+	// packed is nil before the first use. packedHeight is a multiple of groupLength.
+	packed       atomic.Pointer[packedFiles]
+	packedHeight atomic.Uint64
 
 	published     atomic.Pointer[head]
 	syncedHeight  atomic.Uint64
@@ -102,7 +107,8 @@ type Store struct {
 	syncPointRequests chan struct{}
 	background        sync.WaitGroup
 
-	// Lock order: syncPointMutex, syncMutex, writeMutex.
+	// Lock order: packMutex, syncPointMutex, syncMutex, writeMutex.
+	packMutex      sync.Mutex
 	syncPointMutex sync.Mutex
 	isClosed       bool
 
@@ -169,6 +175,9 @@ func (store *Store) closeFiles() error {
 	}
 	if store.index != nil {
 		err = errors.Join(err, store.index.Close())
+	}
+	if files := store.packed.Load(); files != nil {
+		err = errors.Join(err, files.index.close(), files.tree.Close())
 	}
 	if store.tree != nil {
 		err = errors.Join(err, store.tree.Close())

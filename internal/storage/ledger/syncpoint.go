@@ -19,7 +19,7 @@ const (
 
 var (
 	syncPointFormat = durable.Format{Name: "vinterdb ledger sync point", Version: 1}
-	// prunableSyncPointFormat has the same content. It keeps a release without pruning and sealing from opening the ledger.
+	// prunableSyncPointFormat may add the packed height. It keeps a release without pruning and sealing from opening the ledger.
 	prunableSyncPointFormat = durable.Format{Name: syncPointFormat.Name, Version: 2}
 	syncMarkFormat          = durable.Format{Name: "vinterdb ledger sync mark", Version: 1}
 )
@@ -31,6 +31,8 @@ type syncPoint struct {
 	scanStart  location
 	history    *proof.MembershipHistory
 	checkpoint *proof.Checkpoint
+	// packedHeight is not stored if it is 0.
+	packedHeight proof.Height
 }
 
 func (point syncPoint) encode() []byte {
@@ -38,7 +40,11 @@ func (point syncPoint) encode() []byte {
 	buffer := canon.AppendUint64(networkID[:], point.height)
 	buffer = canon.AppendUint64(buffer, point.scanStart)
 	buffer = AppendChanges(buffer, point.history, 0, point.height)
-	return AppendOptionalCheckpoint(buffer, point.checkpoint)
+	buffer = AppendOptionalCheckpoint(buffer, point.checkpoint)
+	if point.packedHeight > 0 {
+		buffer = canon.AppendUint64(buffer, point.packedHeight)
+	}
+	return buffer
 }
 
 func decodeSyncPoint(encoded []byte, genesisHistory *proof.MembershipHistory) (syncPoint, error) {
@@ -47,7 +53,10 @@ func decodeSyncPoint(encoded []byte, genesisHistory *proof.MembershipHistory) (s
 		return syncPoint{}, fmt.Errorf("the ledger belongs to network %s, and the genesis file to network %s", actual, expected)
 	}
 	point := syncPoint{
-		proof.Height(reader.ReadUint64()), location(reader.ReadUint64()), ReadChanges(&reader, genesisHistory), ReadOptionalCheckpoint(&reader),
+		proof.Height(reader.ReadUint64()), location(reader.ReadUint64()), ReadChanges(&reader, genesisHistory), ReadOptionalCheckpoint(&reader), 0,
+	}
+	if reader.Remaining() > 0 {
+		point.packedHeight = proof.Height(reader.ReadUint64())
 	}
 	return point, markCorrupt(reader.Finish())
 }
@@ -93,6 +102,9 @@ func (store *Store) writeSyncPoint() error {
 	if err == nil {
 		err = errors.Join(store.Sync(), store.index.Sync(), store.tree.Sync())
 	}
+	if files := store.packed.Load(); files != nil && err == nil {
+		err = errors.Join(files.index.sync(), files.tree.Sync())
+	}
 	format := syncPointFormat
 	if store.options.IsPrunable || store.needsNewReader.Load() {
 		format = prunableSyncPointFormat
@@ -109,7 +121,7 @@ func (store *Store) captureSyncPoint() (syncPoint, error) {
 	if err := store.flushBuffer(); err != nil {
 		return syncPoint{}, err
 	}
-	point := syncPoint{store.staged.committedHeight, store.end, store.staged.history, store.staged.checkpoint}
+	point := syncPoint{store.staged.committedHeight, store.end, store.staged.history, store.staged.checkpoint, store.getPackedHeight()}
 	if point.height == store.staged.header.Height {
 		return point, nil
 	}

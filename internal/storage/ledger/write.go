@@ -171,7 +171,7 @@ func (store *Store) applyBatch(header *proof.Header, change *proof.ConfigChange,
 	if err != nil {
 		return err
 	}
-	err = errors.Join(store.index.Append(encodeIndexEntry(header, start, encodedSize)), store.tree.Append(header.Hash()))
+	err = errors.Join(store.index.Append(newIndexEntry(header, start, encodedSize).encode()), store.tree.Append(header.Hash()))
 	store.staged.header, store.staged.history = *header, history
 	return store.recordFailure(err)
 }
@@ -203,6 +203,9 @@ func (store *Store) applyTruncation(height proof.Height) (err error) {
 		if err != nil {
 			return err
 		}
+	}
+	if err := store.unpackAbove(height); err != nil {
+		return err
 	}
 	staged.history = staged.history.TruncateAfter(height)
 	staged.committedHeight = min(staged.committedHeight, height)

@@ -34,6 +34,8 @@ const (
 	spacePruning
 	// spaceBaseBitmap is like spaceBitmap, for the versions that the prefix of a pruned log keeps.
 	spaceBaseBitmap
+	// spaceResultHash maps the first index of each sealed group of results to the hash of its records.
+	spaceResultHash
 )
 
 func getIndexID(space lsm.Space) table.IndexID {

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/storage/state/bitmap"
 	"github.com/vinterhall/vinterdb/internal/storage/state/lsm"
@@ -21,6 +22,9 @@ import (
 
 // MaxJoinRequests bounds the concurrent requests of Join.
 const MaxJoinRequests = 8
+
+// Only the segments of a table's last cachedVersionCount versions stay in the page cache. The others would displace the runs.
+const cachedVersionCount = 1 << 18
 
 // fetchTables fetches the segments of tables in parallel, and sorts the index entries of each into runs while it arrives.
 // It merges the runs of one table into the LSM while it fetches the next, so it starts with the largest.
@@ -189,6 +193,10 @@ func (part *tablePart) fetchVersions() (description []byte, _ error) {
 		part.rowCount, part.runSpaces, part.buffers, part.bufferedBytes = 0, nil, nil, 0
 		segment, err := part.joiner.store.fetchSegment(part.table.id, recordlog.Selection{Subtree: subtree, Indexes: indexes, OnRecord: part.addVersion}, peer)
 		description = recordlog.AppendSegment(nil, &segment)
+		if part.table.extent.RecordCount()-segment.End() > cachedVersionCount {
+			fileSystem := part.joiner.options.FS
+			durable.EvictFromPageCache(fileSystem, fileSystem.PathJoin(part.joiner.store.getLogDirectory(), segment.FormatFileName(formatLogName(part.table.id))))
+		}
 		return err
 	})
 	return description, err

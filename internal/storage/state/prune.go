@@ -9,6 +9,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/storage/state/lsm"
 	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
 	"github.com/vinterhall/vinterdb/proof/merkle"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -132,22 +133,31 @@ func buildEmptyPrefix(log *recordlog.Log, end uint64) (prefix recordlog.Prefix, 
 	return prefix, err
 }
 
-func (store *Store) pruneResults() error {
-	// The table counts of the base height are spread over the records since the last complete one.
-	firstHeight := store.BaseHeight()
-	for ; firstHeight > 1; firstHeight-- {
-		record, err := store.readResultRecord(firstHeight, detailTables)
+// findResultPrefixEnd returns the index up to which reads from height on need no result, or the end of the current
+// prefix if that would not free a chunk.
+func (store *Store) findResultPrefixEnd(height proof.Height) (uint64, error) {
+	first := store.results.GetPrefix().End()
+	// The table counts of a height are spread over the records since the last complete one.
+	for ; uint64(height) > first+1; height-- {
+		record, err := store.readResultRecord(height, detailTables)
 		if err != nil {
-			return err
+			return first, err
 		}
 		if record.isComplete {
 			break
 		}
 	}
-	end := alignToPrefix(uint64(firstHeight) - 1)
-	byteCount, err := store.results.CountBytes(store.results.GetPrefix().End(), end)
-	if err == nil && byteCount >= store.options.ChunkBytes {
-		err = store.commitResultPrefix(end)
+	end := alignToPrefix(uint64(height) - 1)
+	if byteCount, err := store.results.CountBytes(first, end); err != nil || byteCount < store.options.ChunkBytes {
+		return first, err
+	}
+	return end, nil
+}
+
+func (store *Store) pruneResults() error {
+	end, err := store.findResultPrefixEnd(store.BaseHeight())
+	if end > store.results.GetPrefix().End() {
+		err = store.commitResultPrefix(end, nil)
 	}
 	if err != nil {
 		return err
@@ -155,15 +165,21 @@ func (store *Store) pruneResults() error {
 	return store.results.DiscardPrefix()
 }
 
-func (store *Store) commitResultPrefix(end uint64) error {
+// commitResultPrefix extends the prefix. It is sealed if groupHashes has the hashes of the added groups.
+func (store *Store) commitResultPrefix(end uint64, groupHashes []proof.Hash) error {
 	prefix, err := buildEmptyPrefix(store.results, end)
 	if err != nil {
 		return err
 	}
+	prefix.IsSealed = len(groupHashes) > 0
+	first := store.results.GetPrefix().End()
 	store.syncMutex.Lock()
 	defer store.syncMutex.Unlock()
 	err = store.commitBetweenSyncPoints(func(writer *lsm.Writer) {
 		writer.Set(newSpace(spacePruning, 0, 0), nil, encodeBase(store.BaseHeight(), &prefix))
+		for ordinal, hash := range groupHashes {
+			writer.Set(newSpace(spaceResultHash, 0, 0), canon.AppendUint64(nil, first+uint64(ordinal)*recordlog.GroupLength), hash[:])
+		}
 	})
 	if err == nil {
 		store.results.SetPrefix(prefix)

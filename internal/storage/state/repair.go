@@ -12,7 +12,7 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// DamageError reports damage at or near one stored version, which Repair can undo. It wraps
+// DamageError reports damage at or near one stored version or sealed result, which Repair can undo. It wraps
 // ErrCorrupt. After any other ErrCorrupt, the state must be rebuilt.
 type DamageError struct {
 	Table table.ID
@@ -23,6 +23,9 @@ type DamageError struct {
 }
 
 func (damage *DamageError) Error() string {
+	if damage.Table == ResultLog {
+		return fmt.Sprintf("result of height=%d: %v", damage.Index+1, damage.Cause)
+	}
 	return fmt.Sprintf("table=%d version=%d: %v", damage.Table, damage.Index, damage.Cause)
 }
 
@@ -40,12 +43,26 @@ func (target *tableStore) convertDamage(err error) *DamageError {
 func (store *Store) Damage() <-chan *DamageError { return store.damage }
 
 func (target *tableStore) reportReadError(err error) error {
-	damage := target.convertDamage(err)
+	return target.store.reportDamage(target.convertDamage(err), err)
+}
+
+// IsRepaired reports whether the record of damage can be read.
+func (store *Store) IsRepaired(damage *DamageError) bool {
+	if damage.Table == ResultLog {
+		_, err := store.ReadResultLeaf(proof.Height(damage.Index + 1))
+		return err == nil
+	}
+	_, err := store.ReadVersion(damage.Table, damage.Index)
+	return err == nil
+}
+
+// reportDamage returns err if damage is nil.
+func (store *Store) reportDamage(damage *DamageError, err error) error {
 	if damage == nil {
 		return err
 	}
 	select {
-	case target.store.damage <- damage:
+	case store.damage <- damage:
 	default:
 	}
 	return damage
@@ -65,6 +82,9 @@ func (request PatchRequest) getEndIndex() uint64 {
 // ExportPatch returns what another node's Repair needs: each record of the group as bytes, then the
 // subtree roots before and after the group.
 func (store *Store) ExportPatch(request PatchRequest) (patch []byte, err error) {
+	if request.Table == ResultLog {
+		return store.exportResultPatch(request.FirstIndex)
+	}
 	counts := store.Snapshot().getCounts(request.Table)
 	if request.FirstIndex >= request.VersionCount || request.VersionCount > counts.versionCount {
 		return nil, fmt.Errorf("patch %+v is outside the table's %d versions", request, counts.versionCount)
@@ -121,12 +141,15 @@ type Peer interface {
 // Repair restores damaged versions from peer, while the store stays in use. If the error wraps ErrCorrupt,
 // no peer can help.
 func (store *Store) Repair(damage *DamageError, peer Peer) error {
+	store.pruneMutex.Lock()
+	defer store.pruneMutex.Unlock()
+	if damage.Table == ResultLog {
+		return store.repairGroups(store.results, damage, peer, store.fetchResultGroup)
+	}
 	counts, err := store.findTableWithVersion(damage.Table, damage.Index)
 	if err != nil {
 		return err
 	}
-	store.pruneMutex.Lock()
-	defer store.pruneMutex.Unlock()
 	repaired := map[proof.VersionIndex]bool{}
 	// A version can be restored only after the one whose values it shares, so pending is a stack.
 	for pending := []*DamageError{damage}; len(pending) > 0; {
@@ -147,12 +170,19 @@ func (store *Store) Repair(damage *DamageError, peer Peer) error {
 
 // repairVersions returns a *DamageError if an earlier version must be repaired first.
 func (target *tableStore) repairVersions(damage *DamageError, peer Peer) error {
-	const maxGroupCount = 4096
 	if prefix := target.log.GetPrefix(); uint64(damage.Index) < prefix.End() && (damage.isInSegment || !prefix.IsSealed) {
 		return target.repairSegment(uint64(damage.Index), peer)
 	}
+	return target.store.repairGroups(target.log, damage, peer, target.fetchGroup)
+}
+
+// groupFetcher returns the authentic records of a group, and the frontier before them.
+type groupFetcher func(firstIndex uint64, peer Peer) (before merkle.Frontier, records []recordlog.Record, _ error)
+
+func (store *Store) repairGroups(log *recordlog.Log, damage *DamageError, peer Peer, fetchGroup groupFetcher) error {
+	const maxGroupCount = 1 << 17 // A lost archive object of the smallest records has fewer.
 	// The offset of a group comes from the intact record before it, so the repair starts with the first damaged group.
-	log, lastGroup := target.log, uint64(damage.Index)/recordlog.GroupLength
+	lastGroup := uint64(damage.Index) / recordlog.GroupLength
 	group := lastGroup
 	for ; group > 0 && lastGroup-group < maxGroupCount; group-- {
 		if _, err := log.FindRecordEnd(group*recordlog.GroupLength - 1); err == nil {
@@ -160,47 +190,54 @@ func (target *tableStore) repairVersions(damage *DamageError, peer Peer) error {
 		}
 	}
 	for ; group <= lastGroup; group++ {
-		if err := target.repairGroup(group*recordlog.GroupLength, peer.FetchPatch); err != nil {
-			return fmt.Errorf("repair table=%d from version=%d: %w", damage.Table, group*recordlog.GroupLength, err)
+		if err := store.repairGroup(log, group*recordlog.GroupLength, peer, fetchGroup); err != nil {
+			return fmt.Errorf("repair table=%d from index=%d: %w", damage.Table, group*recordlog.GroupLength, err)
 		}
 	}
 	_, err := log.FindRecordEnd(uint64(damage.Index))
 	return err
 }
 
-func (target *tableStore) repairGroup(firstIndex uint64, fetchPatch func(PatchRequest) ([]byte, error)) (err error) {
+func (store *Store) repairGroup(log *recordlog.Log, firstIndex uint64, peer Peer, fetchGroup groupFetcher) (err error) {
 	var start recordlog.Extent
 	if firstIndex > 0 {
-		start.RecordBytes, err = target.log.FindRecordEnd(firstIndex - 1)
+		start.RecordBytes, err = log.FindRecordEnd(firstIndex - 1)
 		if err != nil {
 			return err
 		}
 	}
-	store := target.store
-	store.writeMutex.Lock()
-	summary := target.summary
-	store.writeMutex.Unlock()
-	request := PatchRequest{Table: target.id, FirstIndex: firstIndex, VersionCount: summary.VersionCount}
-	patch, err := fetchPatch(request)
-	if err != nil {
+	var records []recordlog.Record
+	if start.Frontier, records, err = fetchGroup(firstIndex, peer); err != nil {
 		return err
 	}
-	// The ordinal in a payload is not authenticated. A wrong one only changes the speed of a lookup.
-	var payloads [][]byte
-	start.Frontier, payloads, err = decodePatch(patch, request, summary.VersionRoot)
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrUnauthentic, err)
+	var payloadBytes uint64
+	for _, record := range records {
+		payloadBytes += uint64(len(record.Payload))
 	}
-	records, err := target.buildGroupRecords(firstIndex, payloads)
-	if err != nil {
-		return err
-	}
-	if err := target.log.UnsealRecords(start.RecordBytes, uint64(len(patch))); err != nil {
+	if err := log.UnsealRecords(start.RecordBytes, payloadBytes); err != nil {
 		return err
 	}
 	store.writeMutex.Lock()
 	defer store.writeMutex.Unlock()
-	return target.log.RewriteGroup(start, records)
+	return log.RewriteGroup(start, records)
+}
+
+func (target *tableStore) fetchGroup(firstIndex uint64, peer Peer) (before merkle.Frontier, records []recordlog.Record, _ error) {
+	target.store.writeMutex.Lock()
+	summary := target.summary
+	target.store.writeMutex.Unlock()
+	request := PatchRequest{Table: target.id, FirstIndex: firstIndex, VersionCount: summary.VersionCount}
+	patch, err := peer.FetchPatch(request)
+	if err != nil {
+		return before, nil, err
+	}
+	// The ordinal in a payload is not authenticated. A wrong one only changes the speed of a lookup.
+	before, payloads, err := decodePatch(patch, request, summary.VersionRoot)
+	if err != nil {
+		return before, nil, fmt.Errorf("%w: %w", ErrUnauthentic, err)
+	}
+	records, err = target.buildGroupRecords(firstIndex, payloads)
+	return before, records, err
 }
 
 // buildGroupRecords makes the authentic payloads from firstIndex on share the same values as when they were appended.

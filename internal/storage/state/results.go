@@ -138,6 +138,9 @@ func (store *Store) readResultRecord(height proof.Height, detail resultDetail) (
 	}
 	cursor := store.results.NewCursor()
 	payload, err := cursor.ReadRecord(uint64(height) - 1)
+	if isArchiveOutage(err) {
+		payload, err = store.getSubstitute(ResultLog, uint64(height)-1, err)
+	}
 	if err == nil {
 		record, err := decodeResultRecord(payload)
 		if err != nil || record.getDetail() >= detail {
@@ -148,7 +151,7 @@ func (store *Store) readResultRecord(height proof.Height, detail resultDetail) (
 		payload, err = store.fetchRecord(resultLogID, uint64(height)-1)
 	}
 	if err != nil {
-		return resultRecord{}, err
+		return resultRecord{}, store.reportDamage(store.convertResultDamage(err), err)
 	}
 	record, err := decodeResultRecord(payload)
 	return record, wrapResultError(height, err)
@@ -254,5 +257,22 @@ func (tree treeReader) ReadNode(level uint8, index uint64) (proof.Hash, error) {
 	if index >= tree.size>>level {
 		return proof.Hash{}, fmt.Errorf("node level=%d index=%d is incomplete in a tree of size=%d", level, index, tree.size)
 	}
-	return tree.store.readNode(tree.id, tree.log, level, index)
+	hash, err := tree.store.readNode(tree.id, tree.log, level, index)
+	if err != nil && tree.id == resultLogID && 1<<level < recordlog.GroupLength && tree.log.GetPrefix().IsSealed {
+		return tree.store.computeResultNode(level, index)
+	}
+	return hash, err
+}
+
+// computeResultNode reads the leaves through readResultRecord, which uses substitutes and reports damage.
+func (store *Store) computeResultNode(level uint8, index uint64) (proof.Hash, error) {
+	leafHashes := make([]proof.Hash, 1<<level)
+	for ordinal := range leafHashes {
+		leaf, err := store.ReadResultLeaf(proof.Height(index<<level) + proof.Height(ordinal) + 1)
+		if err != nil {
+			return proof.Hash{}, err
+		}
+		leafHashes[ordinal] = leaf.Hash()
+	}
+	return merkle.ComputeRoot(leafHashes), nil
 }

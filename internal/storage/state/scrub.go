@@ -121,7 +121,11 @@ func (pass *scrubPass) scrubResults(extent recordlog.Extent, finalDigest proof.H
 	var comparer resultComparer
 	for isDone := false; !isDone; {
 		var err error
-		if isDone, err = scrubber.CheckNextGroup(); err != nil {
+		isDone, err = scrubber.CheckNextGroup()
+		if damage := store.convertResultDamage(err); damage != nil {
+			err = pass.hooks.Repair(damage)
+		}
+		if err != nil {
 			return err
 		}
 		checked = scrubber.GetChecked()
@@ -130,7 +134,11 @@ func (pass *scrubPass) scrubResults(extent recordlog.Extent, finalDigest proof.H
 			groupEnd = lastHeight
 		}
 		for height = max(height, store.BaseHeight()); height < groupEnd; height++ {
-			if err := comparer.compareHeight(store, height+1); err != nil && height >= store.BaseHeight() {
+			err := comparer.compareHeight(store, height+1)
+			if damage, isDamage := errors.AsType[*DamageError](err); isDamage { // The archive changed after the group's check.
+				err = pass.hooks.Repair(damage)
+			}
+			if err != nil && height >= store.BaseHeight() {
 				return err
 			}
 		}

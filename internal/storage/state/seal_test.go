@@ -2,6 +2,7 @@ package state_test
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -86,9 +87,49 @@ func TestSealedStoreNeedsItsArchiveOnlyForHistoryAndRepairsIt(t *testing.T) {
 	}))
 }
 
+func TestSealedResultsComeFromAPeerThatCannotForgeThem(t *testing.T) {
+	t.Parallel()
+	complete, disk := newCompleteStore(t, 2200), vfs.NewMem()
+	store := openSealingStore(t, disk)
+	complete.copyHeights(store.Store, complete.Height())
+	store.sealAll()
+	require.NoError(t, errors.Join(store.Close(), disk.Rename("/remote", "/unmounted")))
+	store = openSealingStore(t, disk)
+	_, err := store.ResultRootAt(100)
+	unavailable, isUnavailable := errors.AsType[*state.UnavailableError](err)
+	require.True(t, isUnavailable)
+	request, _ := store.FindSealedGroup(unavailable.Table, unavailable.Index)
+	patch, err := complete.ExportPatch(request)
+	require.NoError(t, err)
+	for offset := range 400 { // These include the row counts, which the result tree does not cover.
+		forged := slices.Clone(patch)
+		forged[offset] ^= 1
+		require.ErrorIs(t, store.AddSubstitutes(request, forged), state.ErrUnauthentic)
+	}
+	require.NoError(t, store.AddSubstitutes(request, patch))
+	expected, expectedErr := complete.ResultRootAt(100)
+	actual, err := store.ResultRootAt(100)
+	require.NoError(t, errors.Join(expectedErr, err))
+	require.Equal(t, expected, actual)
+
+	// The archive returns without any object.
+	require.NoError(t, errors.Join(disk.MkdirAll("/remote", 0o700), disk.Rename("/unmounted/vinterdb-archive", "/remote/vinterdb-archive")))
+	_, err = store.ReadResult(700)
+	require.ErrorIs(t, err, state.ErrCorrupt)
+	repairDamage := func(damage *state.DamageError) error {
+		return store.Repair(damage, statetest.Peer{Store: complete.Store})
+	}
+	damage := <-store.Damage()
+	require.False(t, store.IsRepaired(damage))
+	require.NoError(t, repairDamage(damage))
+	require.True(t, store.IsRepaired(damage))
+	require.NoError(t, scrubStore(store.Store, repairDamage))
+	complete.model.RequireHeight(store.Store, 1500)
+}
+
 func TestSealingSurvivesPowerLoss(t *testing.T) {
 	t.Parallel()
-	complete, images := newCompleteStore(t, 1700), make(chan vfs.FS, 10_000)
+	complete, images := newCompleteStore(t, 2200), make(chan vfs.FS, 10_000)
 	var isSealing atomic.Bool
 	store := openSealingStore(t, captureDiskImages(crashfs.New(), &isSealing, 17, images))
 	complete.copyHeights(store.Store, complete.Height())

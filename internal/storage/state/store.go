@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/base/recent"
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
 	"github.com/vinterhall/vinterdb/internal/storage/state/appendfile"
@@ -104,6 +105,7 @@ type Store struct {
 
 	pruneMutex    sync.Mutex // Serializes pruning and repairs. It is taken before syncMutex.
 	remoteRecords readthrough.RecordCache
+	substitutes   recent.Cache[SealedRecord]
 
 	// batchMutex is held from Begin to Seal, Commit or Abort. It guards the next three fields.
 	batchMutex                 sync.Mutex

@@ -140,6 +140,8 @@ func (reader *versionReader) readVersion(index uint64) error {
 
 func (reader *versionReader) recoverFromReadError(index uint64, err error) (payload []byte, _ error) {
 	switch {
+	case isArchiveOutage(err):
+		return reader.table.store.getSubstitute(reader.table.id, index, err)
 	case !errors.Is(err, recordlog.ErrPruned):
 		return nil, reader.table.reportReadError(err)
 	case reader.cursor.IsCacheOnly:

@@ -79,6 +79,9 @@ func (prefix *Prefix) FindSegment(index uint64) int {
 	return sort.Search(len(prefix.Segments), func(ordinal int) bool { return prefix.Segments[ordinal].End() > index })
 }
 
+// ComputeRoot returns the Merkle root over the records of a result of GetPrefix.
+func (prefix *Prefix) ComputeRoot() merkle.Hash { return prefix.extent.Frontier.Root() }
+
 func (prefix *Prefix) computeExtent() Extent {
 	extent := Extent{RecordBytes: prefix.RecordBytes}
 	for _, segment := range prefix.Segments {

@@ -1,0 +1,39 @@
+package partynode
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/vinterhall/vinterdb/internal/network/integrity"
+	"github.com/vinterhall/vinterdb/internal/party/statesync"
+	"github.com/vinterhall/vinterdb/internal/storage/ledger"
+	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// NewSealedReader returns a reader of State that asks the other verifiers during an outage of the archive.
+func (partyNode *Node) NewSealedReader(ctx context.Context) *statesync.SealedReader {
+	client := partyNode.getStateClient()
+	client.ListPeers = func() []proof.Node {
+		return slices.DeleteFunc(partyNode.listStatePeers(), func(peer proof.Node) bool { return peer.Role != proof.RoleVerifier })
+	}
+	return client.NewSealedReader(ctx, partyNode.State)
+}
+
+// FetchSubstitutes takes the error of a read of Ledger or State. If that needed sealed data during an outage of the
+// archive and a peer supplies the data, the read can be repeated at once.
+func (partyNode *Node) FetchSubstitutes(ctx context.Context, readErr error) (canRetry bool) {
+	var err error
+	if batch, isBatch := errors.AsType[*ledger.UnavailableError](readErr); isBatch {
+		err = integrity.FetchSubstitutes(ctx, partyNode.runtime, partyNode.Ledger, batch.Height)
+	} else if record, isRecord := errors.AsType[*state.UnavailableError](readErr); isRecord {
+		err = partyNode.NewSealedReader(ctx).FetchSubstitutes(record.SealedRecord)
+	} else {
+		return false
+	}
+	if err != nil && ctx.Err() == nil {
+		partyNode.runtime.Logger.Warn("neither the archive nor a peer supplies sealed history", "read_error", readErr, "peer_error", err)
+	}
+	return err == nil
+}

@@ -1,0 +1,190 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/base/pacing"
+	"github.com/vinterhall/vinterdb/internal/storage/hashtree"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/merkle"
+)
+
+// Packing shrinks what stays local of sealed batches. It delta-encodes their index entries, and keeps the log tree only
+// from groupLevel up. Lower nodes are computed from the headers of a group.
+const (
+	groupLevel  = 4
+	groupLength = 1 << groupLevel
+)
+
+// packedFiles replace the index and the tree up to Store.packedHeight. Store.packMutex serializes their writers.
+type packedFiles struct {
+	index packedIndex
+	// tree has the roots of the groups as its leaves.
+	tree         *hashtree.Tree
+	recentGroups [64]atomic.Pointer[leafGroup]
+}
+
+type leafGroup struct {
+	root   proof.Hash
+	leaves [groupLength]proof.Hash
+}
+
+func (store *Store) getPackedHeight() proof.Height { return proof.Height(store.packedHeight.Load()) }
+
+func (store *Store) openPackedFiles() (*packedFiles, error) {
+	if files := store.packed.Load(); files != nil {
+		return files, nil
+	}
+	groupCount := store.packedHeight.Load() / groupLength
+	index, err := store.openPackedIndex(groupCount)
+	if err != nil {
+		return nil, err
+	}
+	tree, err := hashtree.Open(hashtree.Options{FS: store.options.FS, Path: store.getPath("packed-tree"), Size: groupCount})
+	if err != nil {
+		return nil, errors.Join(err, index.close())
+	}
+	store.packed.Store(&packedFiles{index: index, tree: tree})
+	return store.packed.Load(), nil
+}
+
+// loadFrontier returns the frontier of the log tree at the end of a group.
+func (files *packedFiles) loadFrontier(height proof.Height) (merkle.Frontier, error) {
+	roots, err := merkle.AppendCover(nil, files.tree, 0, uint64(height)/groupLength)
+	if err != nil {
+		return merkle.Frontier{}, err
+	}
+	return merkle.NewFrontier(uint64(height), roots)
+}
+
+// packBelow packs the whole groups below maxHeight, which must be at most the height of the sync point.
+func (store *Store) packBelow(ctx context.Context, maxHeight proof.Height) (err error) {
+	const heightsPerStep = 1 << 18
+	end := (max(min(maxHeight, store.CheckpointHeight()), 1) - 1) / groupLength * groupLength
+	for store.getPackedHeight() < end && store.PrunedHeight() == 0 && err == nil {
+		err = store.packUpTo(ctx, min(store.getPackedHeight()+heightsPerStep, end))
+	}
+	return err
+}
+
+func (store *Store) packUpTo(ctx context.Context, height proof.Height) error {
+	store.packMutex.Lock()
+	defer store.packMutex.Unlock()
+	files, err := store.openPackedFiles()
+	if err != nil {
+		return err
+	}
+	if err := store.copyGroups(ctx, files, uint64(height)/groupLength); err != nil {
+		return err
+	}
+	// The path of the next batch has the nodes of which the expected root consists.
+	_, verifyErr := store.VerifyBatch(height+1, store.Checkpoint())
+	expected, rootErr := store.RootAt(height)
+	frontier, err := files.loadFrontier(height)
+	if err := errors.Join(verifyErr, rootErr, err); err != nil {
+		return err
+	}
+	if actual := frontier.Root(); actual != expected {
+		return fmt.Errorf("%w: expected log root %s at height=%d, but the tree nodes of level %d give %s", durable.ErrCorrupt, expected, height, groupLevel, actual)
+	}
+	store.packedHeight.Store(uint64(height))
+	if err := store.writeSyncPoint(); err != nil {
+		return err
+	}
+	store.enableChunks()
+	return errors.Join(store.tree.Prune(frontier), store.index.DiscardBefore(uint64(height)))
+}
+
+func (store *Store) copyGroups(ctx context.Context, files *packedFiles, groupCount uint64) error {
+	number := store.packedHeight.Load() / groupLength
+	err := errors.Join(files.index.offsets.Truncate(number), files.tree.Truncate(number))
+	for pacer := new(pacing.Pacer); number < groupCount && err == nil; number++ {
+		var group indexGroup
+		for ordinal := 0; ordinal < groupLength && err == nil; ordinal++ {
+			group[ordinal], err = store.readIndexEntry(proof.Height(number*groupLength) + proof.Height(ordinal) + 1)
+		}
+		root, rootErr := store.tree.ReadNode(groupLevel, number)
+		if err = errors.Join(err, rootErr, ctx.Err()); err == nil {
+			err = errors.Join(files.index.writeGroup(number, &group), files.tree.Append(root))
+		}
+		pacer.PauseIfDue()
+	}
+	return err
+}
+
+// unpackAbove lets the ledger be truncated to height. The next sync point makes that durable.
+func (store *Store) unpackAbove(height proof.Height) error {
+	if height >= store.getPackedHeight() {
+		return nil
+	}
+	files, number := store.packed.Load(), uint64(height)/groupLength
+	group, indexErr := files.index.readGroup(number)
+	leaves, leafErr := store.readPackedLeaves(number)
+	frontier, err := files.loadFrontier(proof.Height(number * groupLength))
+	if err := errors.Join(indexErr, leafErr, err); err != nil {
+		return err
+	}
+	var entries []byte
+	for _, entry := range group {
+		entries = append(entries, entry.encode()...)
+	}
+	if err := errors.Join(store.index.Restore(frontier.Size(), entries), store.tree.Restore(frontier, leaves)); err != nil {
+		return err
+	}
+	store.packedHeight.Store(frontier.Size())
+	return nil
+}
+
+func (store *Store) readPackedEntry(leafIndex uint64) (indexEntry, error) {
+	group, err := store.packed.Load().index.readGroup(leafIndex / groupLength)
+	entry := group[leafIndex%groupLength]
+	if err == nil && entry.encodedSize == 0 {
+		err = fmt.Errorf("%w: the entry awaits repair", durable.ErrCorrupt)
+	}
+	return entry, err
+}
+
+// readPackedLeaves reports damage at the group's first height, because it cannot tell which header is wrong.
+func (store *Store) readPackedLeaves(number uint64) ([]proof.Hash, error) {
+	files, firstHeight := store.packed.Load(), proof.Height(number*groupLength+1)
+	root, err := files.tree.ReadNode(0, number)
+	if err != nil {
+		return nil, err
+	}
+	slot := &files.recentGroups[number%uint64(len(files.recentGroups))]
+	if cached := slot.Load(); cached != nil && cached.root == root {
+		return cached.leaves[:], nil
+	}
+	group := &leafGroup{root: root}
+	for ordinal := range group.leaves {
+		header, err := store.readUncheckedHeader(firstHeight + proof.Height(ordinal))
+		if err != nil {
+			return nil, err
+		}
+		group.leaves[ordinal] = header.Hash()
+	}
+	if actual := merkle.ComputeRoot(group.leaves[:]); actual != root {
+		return nil, store.describeReadError(firstHeight, fmt.Errorf("%w: expected root %s of %d headers, actual %s", durable.ErrCorrupt, root, groupLength, actual))
+	}
+	slot.Store(group)
+	return group.leaves[:], nil
+}
+
+// readDiscardedNode returns a node that pruning or packing has removed from the tree file.
+func (store *Store) readDiscardedNode(level uint8, index uint64) (proof.Hash, error) {
+	if store.PrunedHeight() > 0 {
+		return store.fetchNode(level, index)
+	}
+	if level >= groupLevel {
+		return store.packed.Load().tree.ReadNode(level-groupLevel, index)
+	}
+	leaves, err := store.readPackedLeaves(index << level / groupLength)
+	if err != nil {
+		return proof.Hash{}, err
+	}
+	return merkle.ComputeRoot(leaves[index<<level%groupLength:][:1<<level]), nil
+}
