@@ -26,8 +26,12 @@ var (
 	loadFaultCount    = flag.Int("load-faults", len(loadFaultKinds), "number of faults to inject under heavy load")
 	loadClientCount   = flag.Int("load-clients", 24, "number of clients without think time in each network under heavy load")
 	pruningFaultCount = flag.Int("pruning-faults", len(pruningFaultKinds)+2, "number of faults to inject with a short history retention")
+	powerFaultCount   = flag.Int("power-faults", len(powerFaultKinds), "number of faults to inject in the networks with power losses")
 	seed              = flag.Uint64("seed", 1, "seed of the fault schedules")
 )
+
+// completeNodeName keeps all history in every scenario.
+const completeNodeName = "party3-replica1"
 
 // scenario describes the networks of one test, which use its topologies in turn.
 type scenario struct {
@@ -61,6 +65,13 @@ func TestGuaranteesHoldWithAShortRetention(t *testing.T) {
 	runScenario(t, scenario{
 		faultCount: *pruningFaultCount, itemClientCount: 6, extraKinds: pruningFaultKinds, conflictWindowWrites: 10_000, cacheMiB: 16,
 		historyRetention: node.Retention(time.Second), topologies: []cluster.Topology{{PartyCount: 3, ReplicaCount: 2, LogNodeCount: 3}},
+	})
+}
+
+func TestGuaranteesHoldAfterPowerLosses(t *testing.T) {
+	runScenario(t, scenario{
+		faultCount: *powerFaultCount, itemClientCount: 4, extraKinds: powerFaultKinds, conflictWindowWrites: 10_000, cacheMiB: 16,
+		historyRetention: node.Retention(time.Second), topologies: []cluster.Topology{{PartyCount: 3, ReplicaCount: 1, LogNodeCount: 3}},
 	})
 }
 
@@ -123,7 +134,7 @@ func prepareNetwork(t *testing.T, tested scenario, index int) cluster.Options {
 			}
 		},
 		EditConfig: func(nodeName string, config *node.Config) {
-			if nodeName == "party3-replica1" && tested.historyRetention != 0 {
+			if nodeName == completeNodeName && tested.historyRetention != 0 {
 				config.Storage.HistoryRetention = node.RetainAll
 			}
 			if strings.HasSuffix(nodeName, "-replica2") {

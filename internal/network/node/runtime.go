@@ -78,7 +78,11 @@ func Run(ctx context.Context, configPath string, logOutput io.Writer, role proof
 	if err := budget.ConfigureHeap(config.Storage.CacheMiB); err != nil {
 		logger.Info("the heap uses no huge pages", "error", err)
 	}
-	return explainReadOnlyPath(RunWithConfig(ctx, config, vfs.Default, logger, role, runRole))
+	fileSystem, err := newFileSystem(config)
+	if err != nil {
+		return err
+	}
+	return explainReadOnlyPath(RunWithConfig(ctx, config, fileSystem, logger, role, runRole))
 }
 
 // explainReadOnlyPath adds the remedy to the error that a systemd unit's ProtectSystem setting causes.

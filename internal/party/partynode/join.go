@@ -33,7 +33,7 @@ func (partyNode *Node) openLedger(ctx context.Context) (*ledger.Store, error) {
 	}
 	point, err := verifierclient.FetchJoinPoint(ctx, partyNode.runtime)
 	if err != nil || point.Statement.LastHeight < transferLedgerGap {
-		return store, nil //nolint:nilerr // Without a join point the node copies the whole ledger.
+		return store, nil //nolint:nilerr // Without a join point the node copies the ledger, until joinIfFarBehind gets one.
 	}
 	partyNode.runtime.Logger.Info("joining the ledger", "height", point.Statement.LastHeight)
 	if err := store.Close(); err != nil {
@@ -43,6 +43,40 @@ func (partyNode *Node) openLedger(ctx context.Context) (*ledger.Store, error) {
 		return nil, err
 	}
 	return ledger.Open(options)
+}
+
+var errJoinsLate = fmt.Errorf("%w: a verifier now offers a join point far beyond the copied history", node.ErrRestart)
+
+// joinIfFarBehind is for a node that started with an empty ledger and without a join point. It asks for one until the node
+// is current. If it returns errJoinsLate, Close deletes what the node has copied.
+func (partyNode *Node) joinIfFarBehind(ctx context.Context) error {
+	for {
+		if err := notify.Sleep(ctx, joinRetryDelay); err != nil || partyNode.Subscriber.IsFresh(partyNode.State.Height()) {
+			return err
+		}
+		point, err := verifierclient.FetchJoinPoint(ctx, partyNode.runtime)
+		if err != nil {
+			continue
+		}
+		height := point.Statement.LastHeight
+		isFarBehind := height >= partyNode.Ledger.Height()+transferLedgerGap ||
+			height >= partyNode.State.Height()+transferStateGap && !partyNode.isCopyingState.Load()
+		if !isFarBehind || partyNode.IsDisputed() {
+			return nil
+		}
+		partyNode.joinsLate.Store(true)
+		return errJoinsLate
+	}
+}
+
+// discardCopiedHistory removes the closed stores, the ledger last, so that a crash leaves none ahead of it.
+func (partyNode *Node) discardCopiedHistory() error {
+	for _, name := range []string{StateDirectoryName, hashIndexDirectoryName, LedgerDirectoryName} {
+		if err := partyNode.runtime.RemoveDataPath(name); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // joinStateWhenPossible is for a state whose next batches are pruned. It returns node.ErrRestart.

@@ -68,6 +68,7 @@ type Node struct {
 	maxSealedHeight atomic.Uint64
 	// isCopyingState stays set until the restart that follows a copy, although the state is current before that.
 	isCopyingState atomic.Bool
+	joinsLate      atomic.Bool
 }
 
 // Open opens the stores in the node's data directory. Nothing advances until Run.
@@ -127,6 +128,9 @@ func (partyNode *Node) Run(ctx context.Context, onApplied func(*proof.Batch, *re
 	if partyNode.runtime.Retention != node.RetainAll {
 		group.Go(func() error { return partyNode.prunePeriodically(ctx) })
 	}
+	if initialLedgerHeight == 0 && partyNode.prunesHistory() {
+		group.Go(func() error { return partyNode.joinIfFarBehind(ctx) })
+	}
 	if partyNode.Verifier != nil {
 		group.Go(func() error { return partyNode.Verifier.Run(ctx) })
 		group.Go(func() error { return partyNode.recordStateError(partyNode.roots.run(ctx)) })
@@ -170,7 +174,11 @@ func (partyNode *Node) Close(ctx context.Context) error {
 	if cause := partyNode.corruption.Load(); cause != nil {
 		err = partyNode.recoverState(ctx, *cause)
 	}
-	return errors.Join(err, partyNode.Hashes.Close(), partyNode.Ledger.Close())
+	err = errors.Join(err, partyNode.Hashes.Close(), partyNode.Ledger.Close())
+	if err == nil && partyNode.joinsLate.Load() {
+		return partyNode.discardCopiedHistory()
+	}
+	return err
 }
 
 // CheckRoots returns an error while the node's roots differ from countersigned ones.
@@ -200,6 +208,8 @@ func (partyNode *Node) GetStatus() node.Status {
 		status.Detail = "waiting for a peer to repair the damaged state"
 	case rootErr != nil:
 		status.Detail = rootErr.Error()
+	case partyNode.joinsLate.Load():
+		status.Detail = "catching up: restarting to join from the live rows"
 	case partyNode.isCopyingState.Load():
 		status.Detail = "catching up: copying the state from a peer"
 	case partyNode.Subscriber.IsFresh(height):

@@ -2,11 +2,13 @@ package partynode_test
 
 import (
 	"context"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
@@ -34,18 +36,49 @@ func (disk *usageFS) waitForPruningPass(t *testing.T) {
 	require.Eventually(t, func() bool { return disk.queryCount.Load() >= expectedCount }, clustertest.Timeout, 10*time.Millisecond)
 }
 
-func TestQuorumReplacesTheOwnVerifierOnlyUnderDiskPressure(t *testing.T) {
-	network, disk, replica := newTestNetwork(t), &usageFS{FS: vfs.NewMem()}, &testReplica{}
+func newLongTestNetwork(t *testing.T) *testNetwork {
+	network := newTestNetwork(t)
 	for id := range int64(1500) {
 		network.origin.CommitWrites(1, network.schema, replaytest.NewInsert(network.schema, table.NewInt(rowCount+id), table.NewInt(0), table.NewBytes([]byte(originalText))))
 	}
 	network.origin.AppendBatch()
-	disk.freePercent.Store(9)
-	network.startVerifier(2)
+	return network
+}
+
+func (network *testNetwork) startPruningReplica(disk vfs.FS) *testReplica {
+	replica := &testReplica{}
 	replica.Node = network.StartNode(testedReplicaName, proof.RoleReplica, disk, func(ctx context.Context, runtime *node.Runtime) error {
 		runtime.Retention = node.Retention(time.Second)
 		return replica.runFollower(ctx, runtime)
 	})
+	return replica
+}
+
+func TestEmptyNodeJoinsOnceAVerifierAnswers(t *testing.T) {
+	network, hasRestarted := newLongTestNetwork(t), make(chan struct{})
+	replica := network.startPruningReplica(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, "02.segment") {
+			select { // This holds up the copy of the ledger.
+			case <-hasRestarted:
+			case <-t.Context().Done():
+			}
+		}
+		return nil
+	})))
+	network.WaitForStatus(replica.Node, func(node.Status) bool { return replica.current.Load() != nil })
+	network.startVerifier(1)
+	network.startVerifier(2)
+	network.WaitForStatus(replica.Node, func(status node.Status) bool { return strings.Contains(status.Detail, "restarting to join") })
+	close(hasRestarted)
+	network.requireExpectedState(replica)
+	require.Equal(t, network.Log.Height(), replica.current.Load().Ledger.PrunedHeight())
+}
+
+func TestQuorumReplacesTheOwnVerifierOnlyUnderDiskPressure(t *testing.T) {
+	network, disk := newLongTestNetwork(t), &usageFS{FS: vfs.NewMem()}
+	disk.freePercent.Store(9)
+	network.startVerifier(2)
+	replica := network.startPruningReplica(disk)
 	network.requireExpectedState(replica)
 	running := replica.current.Load()
 	require.NoError(t, running.State.Sync())

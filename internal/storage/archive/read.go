@@ -12,10 +12,10 @@ import (
 
 const (
 	readTimeout = 20 * time.Second
-	// After a remote read has failed slowly, others fail at once for retryDelayFactor times its duration. A reader with
-	// another source thus spends a tenth of its time on timeouts.
-	retryDelayFactor       = 9
-	minSlowFailureDuration = 100 * time.Millisecond
+	// After a remote read has failed, others fail at once for retryDelayFactor times its duration. A reader with
+	// another source thus spends at most a tenth of its time on the archive.
+	retryDelayFactor = 9
+	minRetryDelay    = time.Second
 	// maxRemoteReads bounds the threads that a network file system can block.
 	maxRemoteReads = 256
 )
@@ -46,8 +46,8 @@ func (archive *Archive) readObject(name string, destination []byte, offset int64
 		return failure.err
 	}
 	err = archive.readRemoteObject(name, destination, offset)
-	if duration := time.Since(start); errors.Is(err, ErrUnavailable) && duration >= minSlowFailureDuration {
-		archive.readFailure.Store(&readFailure{err, time.Now().Add(retryDelayFactor * duration)})
+	if errors.Is(err, ErrUnavailable) {
+		archive.readFailure.Store(&readFailure{err, time.Now().Add(max(minRetryDelay, retryDelayFactor*time.Since(start)))})
 	}
 	return err
 }

@@ -62,7 +62,8 @@ func TestSealedStoreNeedsItsArchiveOnlyForHistoryAndRepairsIt(t *testing.T) {
 	_, err := store.ReadVersion(testTableID, 0)
 	require.ErrorIs(t, err, archive.ErrUnavailable)
 	require.NotErrorIs(t, err, state.ErrCorrupt)
-	require.NoError(t, disk.Rename("/unmounted", "/remote"))
+	require.NoError(t, errors.Join(store.Close(), disk.Rename("/unmounted", "/remote")))
+	store = openSealingStore(t, disk)
 
 	names, err := disk.List("/remote")
 	require.NoError(t, err)
@@ -113,7 +114,8 @@ func TestSealedResultsComeFromAPeerThatCannotForgeThem(t *testing.T) {
 	require.Equal(t, expected, actual)
 
 	// The archive returns without any object.
-	require.NoError(t, errors.Join(disk.MkdirAll("/remote", 0o700), disk.Rename("/unmounted/vinterdb-archive", "/remote/vinterdb-archive")))
+	require.NoError(t, errors.Join(disk.MkdirAll("/remote", 0o700), disk.Rename("/unmounted/vinterdb-archive", "/remote/vinterdb-archive"), store.Close()))
+	store = openSealingStore(t, disk)
 	_, err = store.ReadResult(700)
 	require.ErrorIs(t, err, state.ErrCorrupt)
 	repairDamage := func(damage *state.DamageError) error {

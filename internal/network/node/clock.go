@@ -1,7 +1,0 @@
-//go:build !vinterdb_faults
-
-package node
-
-import "time"
-
-func newClock(Config) func() time.Time { return time.Now }

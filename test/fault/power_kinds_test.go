@@ -1,0 +1,55 @@
+package fault
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/dev/cluster"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// powerFaultKinds lose a node's unsynced writes, in networks with a short retention.
+var powerFaultKinds = []faultKind{
+	{"power loss during a join", 0, func(r *round) any { return r.cutPower(proof.RoleReplica, "state.joining/join/plan", 400, true) }},
+	{"power loss during sealing", 0, func(r *round) any {
+		return r.cutPower(proof.RoleVerifier, drawElement(r.random, []string{".zst", "/packed-index"}), 60, false)
+	}},
+	{"power loss during pruning", 0, func(r *round) any {
+		return r.cutPower(proof.RoleReplica, drawElement(r.random, []string{".pruned", "/ledger/base"}), 60, false)
+	}},
+}
+
+// cutPower restarts a node, which then loses its power within maxWriteCount writes after one to a path with pathPart.
+func (r *round) cutPower(role proof.Role, pathPart string, maxWriteCount int, emptiesDisk bool) any {
+	const timeout = 40 * time.Second
+	candidates := slices.DeleteFunc(r.listRunningPartyNodes(), func(n cluster.Node) bool { return n.Role != role || n.Name == completeNodeName })
+	if len(candidates) == 0 {
+		return nil
+	}
+	target := drawElement(r.random, candidates)
+	r.isImpaired[target.Name] = true
+	r.network.StopNodes(target.Name) // Its last sync point lets it prune and seal right after the start.
+	if emptiesDisk {
+		require.NoError(r.t, os.RemoveAll(target.DataDirectory))
+	}
+	triggerPath, trigger := target.DataDirectory+".power-loss", fmt.Sprint(pathPart, " ", r.random.IntN(maxWriteCount), r.random.Uint64())
+	require.NoError(r.t, errors.Join(os.WriteFile(triggerPath, []byte(trigger), 0o600), r.network.StartNode(target.Name)))
+	hasLostPower := false
+	for deadline := time.Now().Add(timeout); !hasLostPower && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		_, err := os.Stat(triggerPath)
+		hasLostPower = errors.Is(err, fs.ErrNotExist)
+	}
+	r.terminateNodes(syscall.SIGKILL, []string{target.Name})
+	if !hasLostPower { // The node has the disk with which it started.
+		require.NoError(r.t, errors.Join(os.RemoveAll(triggerPath), os.RemoveAll(target.DataDirectory+".image")))
+		return nil
+	}
+	return target.Name + " at " + trigger
+}
