@@ -12,24 +12,31 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
+	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
 // powerFaultKinds lose a node's unsynced writes, in networks with a short retention.
 var powerFaultKinds = []faultKind{
-	{"power loss during a join", 0, func(r *round) any { return r.cutPower(proof.RoleReplica, "state.joining/join/plan", 400, true) }},
 	{"power loss during sealing", 0, func(r *round) any {
 		return r.cutPower(proof.RoleVerifier, drawElement(r.random, []string{".zst", "/packed-index"}), 60, false)
 	}},
 	{"power loss during pruning", 0, func(r *round) any {
 		return r.cutPower(proof.RoleReplica, drawElement(r.random, []string{".pruned", "/ledger/base"}), 60, false)
 	}},
+	{"power loss during a join", 0, func(r *round) any { return r.cutPower(proof.RoleReplica, "state.joining/join/plan", 200, true) }},
 }
 
 // cutPower restarts a node, which then loses its power within maxWriteCount writes after one to a path with pathPart.
 func (r *round) cutPower(role proof.Role, pathPart string, maxWriteCount int, emptiesDisk bool) any {
-	const timeout = 40 * time.Second
-	candidates := slices.DeleteFunc(r.listRunningPartyNodes(), func(n cluster.Node) bool { return n.Role != role || n.Name == completeNodeName })
+	// Another fault can keep the node from ever writing that path.
+	timeout, isRequired := clustertest.Timeout, len(r.isImpaired) == 0
+	if !isRequired {
+		timeout = 20 * time.Second
+	}
+	candidates := slices.DeleteFunc(r.listRunningPartyNodes(), func(n cluster.Node) bool {
+		return n.Role != role || n.Name == completeNodeName || r.isImpaired[n.Party+"-verifier"]
+	})
 	if len(candidates) == 0 {
 		return nil
 	}
@@ -47,6 +54,7 @@ func (r *round) cutPower(role proof.Role, pathPart string, maxWriteCount int, em
 		hasLostPower = errors.Is(err, fs.ErrNotExist)
 	}
 	r.terminateNodes(syscall.SIGKILL, []string{target.Name})
+	require.True(r.t, hasLostPower || !isRequired, "%s did not write a path with %q", target.Name, pathPart)
 	if !hasLostPower { // The node has the disk with which it started.
 		require.NoError(r.t, errors.Join(os.RemoveAll(triggerPath), os.RemoveAll(target.DataDirectory+".image")))
 		return nil

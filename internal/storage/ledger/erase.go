@@ -1,12 +1,17 @@
 package ledger
 
 import (
+	"fmt"
+
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-// maxErasedBatchBytes bounds what the read of one sealed header must hash.
-const maxErasedBatchBytes = 4 << 10
+// The read of one sealed header hashes at most maxErasedChainLength batches of maxErasedBatchBytes.
+const (
+	maxErasedBatchBytes  = 4 << 10
+	maxErasedChainLength = groupLength / 2
+)
 
 // eraseRedundantBytes zeroes the bytes of a segment that do not compress and that no read of a sealed one needs. Only
 // recovery reads checkpoints, which starts in a later segment, and the newest checkpoint covers every batch.
@@ -21,27 +26,53 @@ func eraseRedundantBytes(segment []byte) {
 		case recordKind(payload[0]) == recordCheckpoint:
 			clear(record[:len(record)-len(unread)])
 		case recordKind(payload[0]) == recordBatch && len(payload) <= maxErasedBatchBytes:
-			eraseRoots(record[:len(record)-len(unread)])
+			eraseHashes(record[:len(record)-len(unread)])
 		}
 	}
 }
 
-func eraseRoots(record []byte) {
+func eraseHashes(record []byte) {
 	header, err := proof.DecodeHeader(record[recordOverhead:])
 	if err != nil {
 		return
 	}
 	header.TransactionRoot, header.SubmissionRoot = proof.Hash{}, proof.Hash{}
+	if header.Height%maxErasedChainLength != 1 {
+		header.PreviousHash = proof.Hash{}
+	}
 	header.Append(record[:recordOverhead])
 	clear(record[durable.RecordHeaderSize-durable.ChecksumSize : durable.RecordHeaderSize])
 	record[durable.RecordHeaderSize] = byte(recordErasedBatch)
 }
 
-// restoreRoots is the inverse of eraseRoots.
-func restoreRoots(record []byte) error {
+// readRecord returns the first length bytes of the record at height, as it was before sealing.
+func (store *Store) readRecord(height proof.Height, entry indexEntry, length int) ([]byte, error) {
+	record := make([]byte, length)
+	if err := store.segments.readAt(record, entry.start); err != nil || recordKind(record[durable.RecordHeaderSize]) != recordErasedBatch {
+		return record, err
+	}
+	if !store.segments.isSealed(entry.start.segment()) { // Only the hash of a frame can replace the checksum.
+		return nil, fmt.Errorf("%w: record kind=%d in a segment that is not sealed", durable.ErrCorrupt, recordErasedBatch)
+	}
+	record = make([]byte, recordOverhead+entry.encodedSize)
+	if err := store.segments.readAt(record, entry.start); err != nil {
+		return nil, err
+	}
+	return record[:length], store.restoreHashes(height, record)
+}
+
+// restoreHashes is the inverse of eraseHashes.
+func (store *Store) restoreHashes(height proof.Height, record []byte) error {
 	header, err := proof.DeriveHeader(record[recordOverhead:])
 	if err != nil {
 		return markCorrupt(err)
+	}
+	if height%maxErasedChainLength != 1 {
+		previous, err := readOrFetch(store, height-1, store.readUncheckedHeader, store.fetchHeader)
+		if err != nil {
+			return err
+		}
+		header.PreviousHash = previous.Hash()
 	}
 	header.Append(record[:recordOverhead])
 	record[durable.RecordHeaderSize] = byte(recordBatch)

@@ -65,7 +65,7 @@ func (store *Store) readRecordPrefix(height proof.Height, maxEncodedSize uint32)
 		}
 	}
 	length := recordOverhead + int(min(entry.encodedSize, maxEncodedSize))
-	record, err := store.segments.readRecord(entry, length)
+	record, err := store.readRecord(height, entry, length)
 	if errors.Is(err, archive.ErrUnavailable) {
 		return store.getSubstitute(height, length, err)
 	} else if err != nil {

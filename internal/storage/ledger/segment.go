@@ -24,7 +24,7 @@ const (
 	recordCheckpoint  recordKind = 2 // an encoded checkpoint
 	recordTruncation  recordKind = 3 // the last height that remains, as a uint64
 	recordRepair      recordKind = 4 // an encoded batch that replaces a damaged record
-	recordErasedBatch recordKind = 5 // a sealed recordBatch with zeros for its checksum and its two roots
+	recordErasedBatch recordKind = 5 // a sealed recordBatch with zeros for the hashes that a reader can compute
 
 	recordOverhead  = durable.RecordHeaderSize + 1
 	maxOpenSegments = 32
@@ -98,22 +98,6 @@ func (reader *segmentReader) readSegment(number uint32) ([]byte, error) {
 		return nil, err
 	}
 	return durable.ReadFile(reader.options.FS, path)
-}
-
-// readRecord returns the first length bytes of the record of entry, as it was before sealing.
-func (reader *segmentReader) readRecord(entry indexEntry, length int) ([]byte, error) {
-	record := make([]byte, length)
-	if err := reader.readAt(record, entry.start); err != nil || recordKind(record[durable.RecordHeaderSize]) != recordErasedBatch {
-		return record, err
-	}
-	record = make([]byte, recordOverhead+entry.encodedSize)
-	if err := reader.readAt(record, entry.start); err != nil {
-		return nil, err
-	}
-	if !reader.isSealed(entry.start.segment()) { // Only the hash of a frame can replace the checksum.
-		return nil, fmt.Errorf("%w: record kind=%d in a segment that is not sealed", durable.ErrCorrupt, recordErasedBatch)
-	}
-	return record[:length], restoreRoots(record)
 }
 
 func (reader *segmentReader) readAt(destination []byte, start location) error {
