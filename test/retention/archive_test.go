@@ -83,7 +83,11 @@ func TestVerifierKeepsHistoryInS3AndRepairsIt(t *testing.T) {
 	t.Logf("a row proof took %v and %d requests", time.Since(start), server.RequestCount.Load()-requestCount)
 	n.requireWholeHistory(prunedNode)
 
+	resumeRequests := server.SuspendRequests(t)
+	restartVerifier()
+	require.Empty(t, n.waitForCountersignature(db).Alarms)
 	server.IsDown.Store(true)
+	resumeRequests()
 	restartVerifier()
 	n.waitForMetric(ownVerifier, "vinterdb_archive_failing 1")
 	n.executeStatement(db, "CREATE INDEX by_note ON prices (note)") // Its key index needs the sealed versions.

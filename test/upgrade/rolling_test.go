@@ -60,6 +60,11 @@ func startVersion1Network(t *testing.T, binary string, partyCount, replicaCount 
 	return network
 }
 
+// startRelease starts a node with another executable.
+func startRelease(network *clustertest.Cluster, member cluster.Node, binary string) error {
+	return network.StartNode(member.Name, append([]string{binary}, member.Command[1:]...)...)
+}
+
 // paymentLoad commits at every party until it is stopped. Each payment adds a row and increments one shared total.
 type paymentLoad struct {
 	clients    *errgroup.Group
@@ -156,7 +161,7 @@ func TestRollingUpgradeActivatesVersion2UnderLoad(t *testing.T) {
 			require.Contains(t, refusal.Stderr, "party2")
 		}
 		network.StopNodes(member.Name)
-		require.NoError(t, network.StartNode(member.Name, append([]string{newBinary}, member.Command[1:]...)...))
+		require.NoError(t, startRelease(network, member, newBinary))
 		network.WaitForStatus(member.Name, func(status node.Status) bool { return status.Ready })
 		documents = append(documents, load.waitForReceipts(t)...)
 	}

@@ -122,7 +122,7 @@ func (partyNode *Node) Run(ctx context.Context, onApplied func(*proof.Batch, *re
 	group.Go(func() error { return partyNode.ForkDetector.Run(ctx) })
 	group.Go(func() error { return partyNode.watchAdminKey(ctx) })
 	group.Go(func() error {
-		return integrity.MaintainLedger(ctx, partyNode.runtime, partyNode.Ledger, partyNode.getRestartHeight)
+		return integrity.MaintainLedger(ctx, partyNode.runtime, partyNode.Ledger, partyNode.getMaxSealedBatchHeight)
 	})
 	group.Go(func() error { return partyNode.Hashes.Run(ctx) })
 	if partyNode.runtime.Retention != node.RetainAll {

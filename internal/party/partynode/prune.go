@@ -35,6 +35,14 @@ func (partyNode *Node) getRestartHeight() proof.Height {
 	return height
 }
 
+// getMaxSealedBatchHeight does not wait for a copy of the state, which starts only once the whole ledger has arrived.
+func (partyNode *Node) getMaxSealedBatchHeight() proof.Height {
+	if partyNode.isCopyingState.Load() {
+		return partyNode.Ledger.Height()
+	}
+	return partyNode.getRestartHeight()
+}
+
 // prunePeriodically only logs a failure, because it costs nothing but disk space. A failed store stops the node itself.
 func (partyNode *Node) prunePeriodically(ctx context.Context) error {
 	interval := partyNode.runtime.Retention.ChoosePassInterval()

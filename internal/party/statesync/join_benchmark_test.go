@@ -19,7 +19,8 @@ import (
 
 var (
 	joinRowCount        = flag.Int("join-rows", 1_000_000, "live rows in BenchmarkJoin")
-	joinVersionsPerRow  = flag.Int("join-history", 1, "versions per row in BenchmarkJoin, from uniformly random updates")
+	joinVersionsPerRow  = flag.Int("join-history", 1, "versions per row in BenchmarkJoin")
+	skewsJoinHistory    = flag.Bool("join-skewed", false, "update rows with a Zipf distribution in BenchmarkJoin, instead of uniformly")
 	prunesJoinSource    = flag.Bool("join-pruned", true, "prune the source of BenchmarkJoin, like a replica node")
 	joinSourceDirectory = flag.String("join-source", "", "directory that keeps the source of BenchmarkJoin between runs")
 )
@@ -29,6 +30,7 @@ func generateJoinSource(b *testing.B, store *state.Store) {
 	const tableCount, writesPerBatch = 8, 20_000
 	var schemas []*table.Schema
 	random, newest, payload := rand.New(rand.NewPCG(1, 1)), make([]proof.VersionIndex, *joinRowCount), make([]byte, 120)
+	ranks := rand.NewZipf(random, 1.01, 1, uint64(*joinRowCount-1))
 	for writeCount := 0; writeCount < *joinRowCount**joinVersionsPerRow; writeCount += writesPerBatch {
 		writer, err := store.Begin()
 		require.NoError(b, err)
@@ -41,7 +43,9 @@ func generateJoinSource(b *testing.B, store *state.Store) {
 		rowIDs, writes := make([]int, writesPerBatch), make([]state.Write, writesPerBatch)
 		for index := range writes {
 			rowID := writeCount + index
-			if rowID >= *joinRowCount {
+			if rowID >= *joinRowCount && *skewsJoinHistory {
+				rowID = int(ranks.Uint64() * 2654435761 % uint64(*joinRowCount))
+			} else if rowID >= *joinRowCount {
 				rowID = random.IntN(*joinRowCount)
 			}
 			schema := schemas[rowID%tableCount]
