@@ -1,9 +1,11 @@
 package scalar
 
 import (
+	"io"
 	"regexp"
 	"regexp/syntax"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -12,6 +14,9 @@ import (
 var regexpFunctions = map[string]*function{
 	"regexp_like": {signature: "string string [text]", isTotal: true, deriveType: returns(BooleanType), compute: func(ctx *Context, node *Expr, args []table.Value) table.Value {
 		compiled := ctx.compileRegexp(node, args, 2)
+		if compiled != nil && compiled.isLongSearch(args[0].Text()) {
+			return table.NewBool(compiled.MatchReader(&cancelableReader{ctx, args[0].Text()}))
+		}
 		return table.NewBool(compiled != nil && compiled.MatchString(args[0].Text()))
 	}},
 	"regexp_substr":  {signature: "string string [integer] [integer] [text]", deriveType: returnsFirstLength, compute: computeRegexpSubstring},
@@ -19,7 +24,7 @@ var regexpFunctions = map[string]*function{
 	"regexp_replace": {signature: "string string text [integer] [integer] [text]", deriveType: returnsString(MaxResultSize), compute: computeRegexpReplace},
 }
 
-// A search cannot be canceled. It takes at most one step for each byte of the text and instruction of the pattern.
+// A search takes at most one step for each byte of the text and instruction of the pattern. One for several matches cannot be canceled.
 const (
 	maxRegexpLength    = 16 << 10
 	maxRegexpStepCount = 1 << 27
@@ -31,6 +36,27 @@ type compiledRegexp struct {
 	*regexp.Regexp
 	pattern, flags   string
 	instructionCount int
+}
+
+// isLongSearch reports whether cancellation is worth losing the faster matchers, which need a string.
+func (compiled *compiledRegexp) isLongSearch(text string) bool {
+	const minStepCount = 1 << 22
+	return compiled.instructionCount*len(text) >= minStepCount
+}
+
+// cancelableReader reads text until ctx has an error.
+type cancelableReader struct {
+	ctx  *Context
+	text string
+}
+
+func (reader *cancelableReader) ReadRune() (character rune, size int, _ error) {
+	if reader.text == "" || reader.ctx.CheckCanceled() {
+		return 0, 0, io.EOF
+	}
+	character, size = utf8.DecodeRuneInString(reader.text)
+	reader.text = reader.text[size:]
+	return character, size, nil
 }
 
 // compileRegexp returns nil after an error. It keeps the node's last pattern.
@@ -123,7 +149,12 @@ func (ctx *Context) findRegexpMatches(node *Expr, args []table.Value, positionIn
 		count = maxCount + 1
 	}
 	start := findOffset(text, position-1, node.isBinary())
-	matches := compiled.FindAllStringSubmatchIndex(text[start:], int(count))
+	var matches [][]int
+	if count > 1 || !compiled.isLongSearch(text) {
+		matches = compiled.FindAllStringSubmatchIndex(text[start:], int(count))
+	} else if offsets := compiled.FindReaderSubmatchIndex(&cancelableReader{ctx, text[start:]}); offsets != nil {
+		matches = append(matches, offsets)
+	}
 	if int64(len(matches)) > maxCount {
 		ctx.Fail(newRegexpLimitError(text))
 	}

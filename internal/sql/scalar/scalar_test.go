@@ -82,6 +82,8 @@ func TestExpressionsReturnMySQLValues(t *testing.T) {
 func TestLongEvaluationIsCancelable(t *testing.T) {
 	for _, text := range []string{
 		"REPEAT('a', 4000000) LIKE CONCAT('%', REPEAT('a', 1000000), 'b')",
+		"REPEAT('a', 2500000) REGEXP CONCAT('(', REPEAT('a?', 20), 'a*)*b')",
+		"REGEXP_INSTR(REPEAT('a', 2500000), CONCAT('(', REPEAT('a?', 20), 'a*)*b'))",
 		"LOCATE(CONCAT(REPEAT('a', 1000000), 'b'), REPEAT('A', 4000000))",
 		"JSON_CONTAINS(CONCAT('[', REPEAT('1,', 100000), '2]'), CONCAT('[', REPEAT('2,', 100000), '2]'))",
 	} {
@@ -196,4 +198,10 @@ func TestCostlyOperationsThatCannotBeCanceledAreRefused(t *testing.T) {
 	} {
 		require.Equal(t, expected, evaluateText(newTestContext(), text), text)
 	}
+}
+
+func TestLongRegexpSearchFindsItsMatch(t *testing.T) {
+	const text = "CONCAT(REPEAT('ä', 500000), 'xyz')"
+	require.Equal(t, "500002", evaluateText(newTestContext(), "REGEXP_INSTR("+text+", 'y[a-z]$')"))
+	require.Equal(t, "1", evaluateText(newTestContext(), text+" REGEXP 'y[a-z]$'"))
 }
