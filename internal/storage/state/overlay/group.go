@@ -28,7 +28,7 @@ func (group *Group) FindLeaves() {
 		for number := range group.pathCount {
 			current := &group.paths[number]
 			if current.node.branch != nil {
-				current.node, _, _ = current.node.branch.findChild(&current.target, false, &current.tree.arena)
+				current.node, _, _ = current.node.branch.findChild(&current.target, false, current.tree)
 				isDescending = true
 			}
 		}

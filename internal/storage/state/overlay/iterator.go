@@ -62,7 +62,7 @@ func (iterator *Iterator) findNextLeaf(root *branch) (found *leaf, lowerFence, u
 		target = new(newSearchKey(iterator.upper))
 	}
 	for parent := root; found == nil; {
-		next, order, rank := parent.findChild(target, iterator.separator != nil && !iterator.isReverse, arena)
+		next, order, rank := parent.findChild(target, iterator.separator != nil && !iterator.isReverse, iterator.tree)
 		if rank > 0 {
 			lowerFence = &parent.keys[order.getSlot(rank-1)]
 		}
@@ -90,7 +90,7 @@ func (iterator *Iterator) loadNextLeaf() bool {
 		endRank, _ = current.findRank(order, new(newSearchKey(iterator.upper)), arena)
 		upperFence = nil
 	} else if upperFence != nil {
-		// During a split, the parent briefly has the new separator and still the old, whole child.
+		// The left half of a split still lists the keys of the right half.
 		var isEqual bool
 		endRank, isEqual = current.findRank(order, new(newSearchKey(arena.getKey(upperFence))), arena)
 		if isEqual {

@@ -12,9 +12,9 @@ import (
 
 const (
 	nodeCapacity = 15 // The most slots that a slotOrder can list.
-	// leafBytes and branchBytes are the allocator's size classes for the two node types.
+	// leafBytes and branchBytes are the sizes of the two node types, padded to whole cache lines.
 	leafBytes   = 512
-	branchBytes = 704
+	branchBytes = 448
 
 	prefixLength    = 16
 	maxInlineLength = 23
@@ -157,6 +157,10 @@ type leaf struct {
 	keySet
 	// values holds packed entries. Those of published slots are accessed atomically.
 	values [nodeCapacity]uint64
+	// movedCount is the number of last ranks that a split has copied to another leaf. It belongs to the writer.
+	// Readers exclude those by the separator in the parent.
+	movedCount int
+	_          [16]byte
 }
 
 func (current *leaf) findEntry(target *searchKey, arena *keyArena) (entry Entry, found bool) {
@@ -168,31 +172,26 @@ func (current *leaf) findEntry(target *searchKey, arena *keyArena) (entry Entry,
 }
 
 // copyRanks returns a new leaf with the entries of the ranks [begin, end).
-func (current *leaf) copyRanks(begin, end int) *leaf {
-	copied, order := new(leaf), current.loadOrder()
+func (current *leaf) copyRanks(tree *Tree, begin, end int) child {
+	allocated := tree.allocateLeaf()
+	copied, order := allocated.leaf, current.loadOrder()
 	for index := range end - begin {
 		slot := order.getSlot(begin + index)
 		copied.keys[index], copied.values[index] = current.keys[slot], current.values[slot]
 	}
 	copied.order.Store(uint64(newIdentityOrder(end - begin)))
-	return copied
+	return allocated
 }
 
 // firstChildSlot holds the child for the keys up to a branch's smallest separator.
 const firstChildSlot = nodeCapacity
 
 // branch is an interior node. The child of a slot holds keys above that slot's key, up to and including
-// the next larger one. Only one of the two arrays is used.
+// the next larger one.
 type branch struct {
 	keySet
-	leaves   [nodeCapacity + 1]atomic.Pointer[leaf]
-	branches [nodeCapacity + 1]atomic.Pointer[branch]
-}
-
-// child is a leaf or a branch.
-type child struct {
-	leaf   *leaf
-	branch *branch
+	children [nodeCapacity + 1]atomic.Uint32
+	_        [16]byte
 }
 
 // prefetch requests the whole node, whose order, keys and values would otherwise miss one after another.
@@ -207,32 +206,24 @@ func (node child) prefetch() {
 // getChildSlot returns the slot of the child that follows the given number of separators.
 func (order slotOrder) getChildSlot(rank int) int { return (order | firstChildSlot).getSlot(rank - 1) }
 
-func (parent *branch) loadChild(slot int) child {
-	return child{parent.leaves[slot].Load(), parent.branches[slot].Load()}
-}
+func (parent *branch) loadChild(slot int) nodeID { return nodeID(parent.children[slot].Load()) }
 
-func (parent *branch) storeChild(slot int, stored child) {
-	if stored.leaf != nil {
-		parent.leaves[slot].Store(stored.leaf)
-	} else {
-		parent.branches[slot].Store(stored.branch)
-	}
-}
+func (parent *branch) storeChild(slot int, id nodeID) { parent.children[slot].Store(uint32(id)) }
 
 // findChild prefetches and returns the child that covers target, and its rank in order. With isExclusive,
 // it returns the child that covers the keys just above target. A nil target is above all keys.
-func (parent *branch) findChild(target *searchKey, isExclusive bool, arena *keyArena) (found child, order slotOrder, rank int) {
+func (parent *branch) findChild(target *searchKey, isExclusive bool, tree *Tree) (found child, order slotOrder, rank int) {
 	for {
 		order = parent.loadOrder()
 		rank, isEqual := order.countSlots(), false
 		if target != nil {
-			rank, isEqual = parent.findRank(order, target, arena)
+			rank, isEqual = parent.findRank(order, target, &tree.arena)
 		}
 		if isEqual && isExclusive {
 			rank++
 		}
 		// A split adds its separator before it replaces the child with the left half.
-		found = parent.loadChild(order.getChildSlot(rank))
+		found = tree.getChild(parent.loadChild(order.getChildSlot(rank)))
 		if parent.loadOrder() == order {
 			found.prefetch()
 			return found, order, rank
@@ -241,8 +232,9 @@ func (parent *branch) findChild(target *searchKey, isExclusive bool, arena *keyA
 }
 
 // copyRanks returns a new branch with the separators of the ranks [begin, end) and the children around them.
-func (parent *branch) copyRanks(begin, end int) *branch {
-	copied, order := new(branch), parent.loadOrder()
+func (parent *branch) copyRanks(tree *Tree, begin, end int) child {
+	allocated := tree.allocateBranch()
+	copied, order := allocated.branch, parent.loadOrder()
 	copied.storeChild(firstChildSlot, parent.loadChild(order.getChildSlot(begin)))
 	for index := range end - begin {
 		slot := order.getSlot(begin + index)
@@ -250,12 +242,12 @@ func (parent *branch) copyRanks(begin, end int) *branch {
 		copied.storeChild(index, parent.loadChild(slot))
 	}
 	copied.order.Store(uint64(newIdentityOrder(end - begin)))
-	return copied
+	return allocated
 }
 
 // split describes the two nodes that replace a full one. separator is the largest key that left covers.
 type split struct {
-	left, right child
+	left, right nodeID
 	separator   storedKey
 }
 

@@ -2,8 +2,8 @@
 // sync points.
 //
 // It is an insert-only B+ tree with one writer and lock-free readers. An insertion fills an unused slot
-// and publishes it with one atomic store. A split builds new nodes and leaves the full one unchanged for
-// the readers that are in it. Leaves contain no pointers, so the garbage collector does not scan them,
+// and publishes it with one atomic store. A split leaves the full node unchanged for the readers that are
+// in it. Nodes refer to each other by number, so the garbage collector does not visit them,
 // and slots embed short keys and the prefixes of long ones, so most comparisons touch no other memory.
 package overlay
 
@@ -53,10 +53,12 @@ func unpackEntry(value uint64) Entry {
 // Tree allows one goroutine to call Put while any number of others read. The zero value is empty, and a
 // nil *Tree reads as empty.
 type Tree struct {
-	hints HintTable
-	root  atomic.Pointer[branch]
-	arena keyArena
-	// byteCount is the size of the reachable nodes and keys. It belongs to the writer, as does lastLeaf.
+	hints    HintTable
+	root     atomic.Pointer[branch]
+	arena    keyArena
+	leaves   nodePool[leaf]
+	branches nodePool[branch]
+	// byteCount is the size of the allocated nodes and keys. It belongs to the writer, as does lastLeaf.
 	byteCount int
 	lastLeaf  *leaf
 }
@@ -84,7 +86,7 @@ func (tree *Tree) Get(key []byte) (entry Entry, found bool) {
 	}
 	target := newSearchKey(key)
 	for current.leaf == nil {
-		current, _, _ = current.branch.findChild(&target, false, &tree.arena)
+		current, _, _ = current.branch.findChild(&target, false, tree)
 	}
 	return current.leaf.findEntry(&target, &tree.arena)
 }
@@ -93,16 +95,15 @@ func (tree *Tree) Get(key []byte) (entry Entry, found bool) {
 func (tree *Tree) Put(key []byte, entry Entry) (addedBytes int) {
 	target, root, oldByteCount := newSearchKey(key), tree.root.Load(), tree.byteCount
 	if root == nil {
-		root, tree.lastLeaf = new(branch), new(leaf)
-		root.storeChild(firstChildSlot, child{leaf: tree.lastLeaf})
-		tree.byteCount += branchBytes + leafBytes
+		first := tree.allocateLeaf()
+		root, tree.lastLeaf = tree.allocateBranch().branch, first.leaf
+		root.storeChild(firstChildSlot, first.id)
 		tree.root.Store(root)
 	}
 	var halves split
 	if tree.insertIntoBranch(root, &target, packEntry(entry), &halves) {
-		root = new(branch)
+		root = tree.allocateBranch().branch
 		root.replaceChild(0, &halves)
-		tree.byteCount += branchBytes
 		tree.root.Store(root)
 	}
 	return tree.byteCount - oldByteCount
@@ -127,15 +128,19 @@ func (tree *Tree) putIntoLeaf(found *leaf, target *searchKey, entry Entry) (adde
 		return tree.Put(target.key, entry)
 	}
 	oldByteCount := tree.byteCount
-	tree.insertIntoLeaf(found, target, packEntry(entry), nil)
+	tree.insertIntoLeaf(child{leaf: found}, target, packEntry(entry), nil)
 	return tree.byteCount - oldByteCount
 }
 
 // insertIntoBranch sets halves if current had to be split.
 func (tree *Tree) insertIntoBranch(current *branch, target *searchKey, value uint64, halves *split) (isSplit bool) {
-	next, order, rank := current.findChild(target, false, &tree.arena)
+	next, order, rank := current.findChild(target, false, tree)
+	if next.leaf != nil && next.leaf.movedCount > 0 {
+		next = next.leaf.copyRanks(tree, 0, nodeCapacity-next.leaf.movedCount)
+		current.storeChild(order.getChildSlot(rank), next.id)
+	}
 	if next.leaf != nil {
-		isSplit = tree.insertIntoLeaf(next.leaf, target, value, halves)
+		isSplit = tree.insertIntoLeaf(next, target, value, halves)
 	} else {
 		isSplit = tree.insertIntoBranch(next.branch, target, value, halves)
 	}
@@ -147,24 +152,27 @@ func (tree *Tree) insertIntoBranch(current *branch, target *searchKey, value uin
 		return false
 	}
 	splitRank := chooseSplitRank(rank)
-	left, right := current.copyRanks(0, splitRank), current.copyRanks(splitRank+1, nodeCapacity)
+	left, right := current.copyRanks(tree, 0, splitRank), current.copyRanks(tree, splitRank+1, nodeCapacity)
 	if rank <= splitRank {
-		left.replaceChild(rank, halves)
+		left.branch.replaceChild(rank, halves)
 	} else {
-		right.replaceChild(rank-splitRank-1, halves)
+		right.branch.replaceChild(rank-splitRank-1, halves)
 	}
-	*halves = split{child{branch: left}, child{branch: right}, current.keys[order.getSlot(splitRank)]}
-	tree.byteCount += branchBytes
+	*halves = split{left.id, right.id, current.keys[order.getSlot(splitRank)]}
 	return true
 }
 
-// chooseSplitRank splits near the insertion point, which leaves almost full nodes behind ascending keys.
+// chooseSplitRank splits near the insertion point, which leaves almost full nodes behind ascending or descending keys.
 func chooseSplitRank(insertedRank int) int {
+	if insertedRank < 2 {
+		return 2
+	}
 	return min(max(insertedRank, nodeCapacity/2), nodeCapacity-3)
 }
 
 // insertIntoLeaf sets halves if current had to be split.
-func (tree *Tree) insertIntoLeaf(current *leaf, target *searchKey, value uint64, halves *split) (isSplit bool) {
+func (tree *Tree) insertIntoLeaf(left child, target *searchKey, value uint64, halves *split) (isSplit bool) {
+	current := left.leaf
 	order := current.loadOrder()
 	rank, found := current.findRank(order, target, &tree.arena)
 	if found {
@@ -174,23 +182,24 @@ func (tree *Tree) insertIntoLeaf(current *leaf, target *searchKey, value uint64,
 	}
 	isSplit = order.countSlots() == nodeCapacity
 	if isSplit {
-		// After its last key, the full leaf loses nothing and so can remain the left half.
-		left, splitRank := current, nodeCapacity
+		splitRank := nodeCapacity
 		if rank < nodeCapacity {
 			splitRank = chooseSplitRank(rank)
-			left = current.copyRanks(0, splitRank)
 		}
-		right := current.copyRanks(splitRank, nodeCapacity)
+		right := current.copyRanks(tree, splitRank, nodeCapacity)
 		if current == tree.lastLeaf {
-			tree.lastLeaf = right
+			tree.lastLeaf = right.leaf
 		}
-		*halves = split{child{leaf: left}, child{leaf: right}, current.keys[order.getSlot(splitRank-1)]}
-		current = left
+		halves.separator = current.keys[order.getSlot(splitRank-1)]
 		if rank >= splitRank {
-			current, rank = right, rank-splitRank
+			// The full leaf remains the left half until a Put reaches it, which ascending keys seldom do.
+			current.movedCount = nodeCapacity - splitRank
+			current, rank = right.leaf, rank-splitRank
+		} else {
+			left = current.copyRanks(tree, 0, splitRank)
+			current = left.leaf
 		}
-		order = current.loadOrder()
-		tree.byteCount += leafBytes
+		halves.left, halves.right, order = left.id, right.id, current.loadOrder()
 	}
 	if len(target.key) > maxInlineLength {
 		tree.byteCount += len(target.key)

@@ -125,6 +125,6 @@ func TestMemoryPerKeyIsBoundedInEveryOrder(t *testing.T) {
 		for index := range uint64(keyCount) {
 			totalBytes += tree.Put(binary.BigEndian.AppendUint64(nil, index*multiplier), Entry{})
 		}
-		require.Less(t, totalBytes/keyCount, 90, name)
+		require.Less(t, totalBytes/keyCount, 120, name) // This includes the nodes that splits have replaced.
 	}
 }
