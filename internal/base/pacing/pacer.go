@@ -4,27 +4,41 @@ package pacing
 
 import "time"
 
-// A Pacer pauses for pauseDuration after each quantum of work, so it uses at most a fifth of a core.
+// A Pacer works for at least minQuantum of each period, which is a fifth of a core.
 const (
-	quantum       = 500 * time.Microsecond
-	pauseDuration = 2 * time.Millisecond
+	minQuantum = 500 * time.Microsecond
+	period     = 2500 * time.Microsecond
 )
 
 // Pacer paces one goroutine. The zero value always pauses.
 type Pacer struct {
 	// CanPause, if set, reports whether the work may take several times as long.
 	CanPause func() bool
+	// GetUrgency, if set, shortens the pauses in proportion, until there are none at 1. Work that needs more than the
+	// minimum then settles at its need, instead of alternating between falling behind and full speed.
+	GetUrgency func() float64
 
-	quantumStart time.Time
+	quantumEnd time.Time
 }
 
 // PauseIfDue is called between steps of work that are much shorter than a millisecond.
 func (pacer *Pacer) PauseIfDue() {
-	if time.Since(pacer.quantumStart) < quantum {
+	if time.Until(pacer.quantumEnd) > 0 {
 		return
 	}
-	if !pacer.quantumStart.IsZero() && (pacer.CanPause == nil || pacer.CanPause()) {
-		time.Sleep(pauseDuration)
+	pause := pacer.computePause()
+	if !pacer.quantumEnd.IsZero() {
+		time.Sleep(pause)
 	}
-	pacer.quantumStart = time.Now()
+	pacer.quantumEnd = time.Now().Add(period - pause)
+}
+
+func (pacer *Pacer) computePause() time.Duration {
+	switch {
+	case pacer.CanPause != nil && !pacer.CanPause():
+		return 0
+	case pacer.GetUrgency == nil:
+		return period - minQuantum
+	}
+	return time.Duration(float64(period-minQuantum) * (1 - min(max(pacer.GetUrgency(), 0), 1)))
 }

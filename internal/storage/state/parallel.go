@@ -11,7 +11,7 @@ import (
 // the disk.
 const (
 	serialWorkLimit   = 60 * time.Microsecond
-	maxCachedTaskTime = 20 * time.Microsecond
+	maxCachedTaskTime = 60 * time.Microsecond
 )
 
 // runTasks calls run for each index below taskCount, on up to workerCount goroutines, and returns

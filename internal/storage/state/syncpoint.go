@@ -188,13 +188,13 @@ func (store *Store) SuspendPacing() (resume func()) {
 	return func() { store.syncWaiterCount.Add(-1) }
 }
 
-// canPauseDiskWork reports whether nothing waits, or soon will wait, for a sync point or a compaction.
+// canPauseDiskWork reports whether nothing waits for a sync point or a compaction.
 func (store *Store) canPauseDiskWork() bool {
 	select {
 	case <-store.closing:
 		return false
 	default:
-		return store.syncWaiterCount.Load() == 0 && !store.isSyncLate.Load()
+		return store.syncWaiterCount.Load() == 0
 	}
 }
 

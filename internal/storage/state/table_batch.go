@@ -120,6 +120,9 @@ func (batch *tableBatch) addWrite() *queuedWrite {
 		batch.writes = append(make([]queuedWrite, 0, 1+2*len(batch.writes)), batch.writes...)
 	}
 	batch.writes = batch.writes[:len(batch.writes)+1]
+	if unused := batch.writes[len(batch.writes):cap(batch.writes)]; len(unused) > 0 {
+		cpucache.PrefetchValue(&unused[0])
+	}
 	return &batch.writes[len(batch.writes)-1]
 }
 

@@ -279,6 +279,7 @@ func (writer *Writer) scheduleDiskWrites() {
 			target.unflushedBytes = 0
 		}
 	}
+	store.lsm.SetCommitUrgency(float64(store.unsyncedBytes) / float64(store.options.SyncBytes))
 	store.isSyncLate.Store(store.unsyncedBytes >= store.options.SyncBytes/2 && store.SyncedHeight() < store.layers.Load().active.baseHeight)
 	if store.unsyncedBytes >= store.options.SyncBytes && len(store.syncRequests) == 0 {
 		store.syncRequests <- struct{}{}

@@ -19,7 +19,7 @@ func (db *DB) waitForCompaction() {
 		metrics := db.pebble.Metrics()
 		// The sublevel count is only an upper bound: a chain of files that each overlap the next has one sublevel per file.
 		depth := metrics.Levels[0].Sublevels
-		if depth >= urgentOverlapDepth {
+		if depth > compactedOverlapDepth {
 			if levels, err := db.pebble.SSTables(); err == nil {
 				depth = computeOverlapDepth(levels[0])
 			}

@@ -109,12 +109,12 @@ func (writer *Writer) startFile() {
 	db := writer.db
 	path := db.options.FS.PathJoin(writer.directory, fmt.Sprintf("%d.sst", len(writer.paths)))
 	var file vfs.File
-	file, writer.err = db.pebbleOptions.FS.Create(path, vfs.WriteCategoryUnspecified)
+	file, writer.err = db.options.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if writer.err != nil {
 		return
 	}
 	writer.paths = append(writer.paths, path)
-	writer.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), db.pebbleOptions.MakeWriterOptions(writer.level, db.pebble.TableFormat()))
+	writer.table = sstable.NewWriter(objstorageprovider.NewFileWritable(db.newPacedFile(file, db.getCommitUrgency)), db.pebbleOptions.MakeWriterOptions(writer.level, db.pebble.TableFormat()))
 }
 
 func (writer *Writer) finishFile() {

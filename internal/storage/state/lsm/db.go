@@ -48,11 +48,12 @@ type DB struct {
 	reads, retiredReads atomic.Pointer[readState]
 
 	// closeMutex is held shared while an iterator is created, which panics on a closed database.
-	closeMutex    sync.RWMutex
-	isClosed      atomic.Bool
-	openIterators sync.WaitGroup
-	hasFailed     atomic.Bool
-	overlapDepth  atomic.Int32 // As of the last commit.
+	closeMutex        sync.RWMutex
+	isClosed          atomic.Bool
+	openIterators     sync.WaitGroup
+	hasFailed         atomic.Bool
+	overlapDepth      atomic.Int32 // As of the last commit.
+	commitUrgencyBits atomic.Uint64
 
 	commitMutex     sync.Mutex
 	height          uint64 // Of the last commit. Guarded by commitMutex.
@@ -89,7 +90,7 @@ func (db *DB) buildPebbleOptions() *pebble.Options {
 		FormatMajorVersion: pebble.FormatFlushableIngestExcises,
 		// Level 0 is compacted after eight commits instead of two. Every node pays for each compaction,
 		// and only one pays for each read. See journal/state-indexes.md.
-		L0CompactionThreshold:      16,
+		L0CompactionThreshold:      2 * compactedOverlapDepth,
 		L0StopWritesThreshold:      2 * maxOverlapDepth,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 2 },
 		MaxOpenFiles:               chooseMaxOpenFiles(),

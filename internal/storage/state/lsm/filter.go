@@ -196,7 +196,7 @@ func (db *DB) buildFilter(space Space, state *filterState, valueCount int) error
 // estimateKeyCount counts the keys of a small space. For a larger one it saves that scan, and returns
 // the number of entries in the files that overlap the space, which is an upper bound.
 func (db *DB) estimateKeyCount(space Space, pacer *pacing.Pacer) (int64, error) {
-	const maxCountedKeys = 1 << 20
+	const maxCountedKeys = 1 << 18
 	if keyCount, err := db.visitKeys(space, maxCountedKeys, pacer, func([]byte) {}); keyCount < maxCountedKeys || err != nil {
 		return keyCount, err
 	}

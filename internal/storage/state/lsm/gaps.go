@@ -13,6 +13,8 @@ const (
 	// initialProbeCredit is what one readState spends on a space without any hit.
 	initialProbeCredit = 512 * probeCost
 	maxGapCount        = 4096
+	// maxUnfilteredGapCount is the number of gaps from which finding them again after each commit costs more than a filter.
+	maxUnfilteredGapCount = 256
 )
 
 // gap is a range [lower, upper) without keys. A nil upper is the end of the space.
@@ -70,6 +72,12 @@ func (cache *gapCache) lookUpGap(key []byte) (known gap, found, shouldProbe bool
 	}
 	cache.credit -= probeCost
 	return gap{}, false, true
+}
+
+func (cache *gapCache) hasManyGaps() bool {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	return len(cache.gaps) > maxUnfilteredGapCount
 }
 
 // addGap records that nextKey, or nothing if it is nil, is the first key at or after key.

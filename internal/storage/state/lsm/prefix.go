@@ -49,7 +49,7 @@ func (db *DB) HasPrefix(space Space, prefix []byte, valueCount int) (found bool,
 		iterator.SetRange(prefix, upper, false)
 		found = iterator.Next()
 	}
-	if !found && !shouldProbe {
+	if !found && (!shouldProbe || cache.gaps.hasManyGaps()) {
 		db.recordMiss(space, cache.filter, valueCount)
 	}
 	if iterator.pebble.Stats().ForwardStepCount[pebble.InternalIterCall] > maxShortSeekSteps {

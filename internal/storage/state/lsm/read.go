@@ -289,9 +289,10 @@ func (db *DB) AppendValue(buffer []byte, space Space, key []byte) (result []byte
 		value, err := iterator.Value()
 		return append(buffer, value...), err == nil, err
 	}
-	if !shouldProbe {
+	if !shouldProbe || cache.gaps.hasManyGaps() {
 		db.recordMiss(space, cache.filter, 0)
-	} else if iterator.Err() == nil {
+	}
+	if shouldProbe && iterator.Err() == nil {
 		iterator.probeGap(key, []byte{})
 	}
 	return buffer, false, iterator.Err()
