@@ -10,6 +10,9 @@ import (
 // numberBytes is the usual size of a key or row of IdempotencyKeys without its text.
 const numberBytes = 18
 
+// bucketRowBytes is the usual size of a row of a key bucket, which omits the columns of its primary key.
+const bucketRowBytes = 10
+
 // IdempotencyRecord is the state of an idempotency key. Aborted transactions leave no trace in it.
 type IdempotencyRecord struct {
 	// Position, unless 0, is that of the transaction that committed with the key.
@@ -25,18 +28,16 @@ type IdempotencyKey struct {
 	Day                           proof.Day
 
 	party proof.PartyID
-	// storedText is the suffix of an expiring key, and otherwise the key.
-	storedText []byte
+	text  []byte
 }
 
 // NewIdempotencyKey takes key as a permanent one unless canExpire is set. The result aliases key.
 func NewIdempotencyKey(party proof.PartyID, key []byte, canExpire bool) IdempotencyKey {
 	values := []table.Value{newNumber(party), table.NewBytes(key)}
 	buffer := IdempotencyKeys.AppendPrimaryKey(make([]byte, 0, 2*len(key)+numberBytes), values)
-	result := IdempotencyKey{PermanentRowKey: slices.Clip(buffer), party: party, storedText: key}
+	result := IdempotencyKey{PermanentRowKey: slices.Clip(buffer), party: party, text: key}
 	if day, isExpiring := proof.ParseExpiringKey(key); isExpiring && canExpire {
-		result.Day, result.storedText = day, proof.GetExpiringKeySuffix(key)
-		values[1] = table.NewBytes(result.storedText)
+		result.Day, values[1] = day, table.NewBytes(proof.GetExpiringKeySuffix(key))
 		result.BucketRowKey = keyBucket.AppendPrimaryKey(buffer[len(buffer):], values)
 	}
 	return result
@@ -47,12 +48,13 @@ func (key *IdempotencyKey) IsExpiring() bool { return key.BucketRowKey != nil }
 
 // EncodeRow returns a row of IdempotencyKeys, or of the key's bucket.
 func (key *IdempotencyKey) EncodeRow(record IdempotencyRecord) Row {
-	values := []table.Value{newNumber(key.party), table.NewBytes(key.storedText), newNumber(record.Position), newNumber(record.FenceHeight)}
-	data := IdempotencyKeys.AppendRow(make([]byte, 0, len(key.storedText)+numberBytes), values)
 	if key.IsExpiring() {
+		data := table.AppendField(make([]byte, 0, bucketRowBytes), keyBucket.Columns[2].ID, newNumber(record.Position))
+		data = table.AppendField(data, keyBucket.Columns[3].ID, newNumber(record.FenceHeight))
 		return Row{Table: GetKeyBucketID(key.Day), Key: key.BucketRowKey, Data: data}
 	}
-	return Row{Table: IdempotencyKeysID, Key: key.PermanentRowKey, Data: data}
+	values := []table.Value{newNumber(key.party), table.NewBytes(key.text), newNumber(record.Position), newNumber(record.FenceHeight)}
+	return Row{Table: IdempotencyKeysID, Key: key.PermanentRowKey, Data: IdempotencyKeys.AppendRow(make([]byte, 0, len(key.text)+numberBytes), values)}
 }
 
 func readIdempotencyRecord(get Getter, id table.ID, rowKey []byte) (IdempotencyRecord, error) {
