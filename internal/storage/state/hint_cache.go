@@ -3,6 +3,8 @@ package state
 import (
 	"sync"
 	"sync/atomic"
+
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 const (
@@ -33,4 +35,16 @@ func (cache hintCache) getHint(hash uint32) (index uint64, found bool) {
 
 func (cache hintCache) putHint(hash uint32, index uint64) {
 	cache.findSlot(hash).Store(uint64(hash)<<hintVersionBits + index + 1)
+}
+
+// cacheParentHints copies the hints of an index buffer for the parents of foreign keys. New rows mostly refer to recent
+// parents, which every node would otherwise seek in the LSM as soon as they have left the index buffers.
+func (store *Store) cacheParentHints(point *syncPoint) {
+	for _, changed := range point.tables {
+		if id := changed.table.id; len(store.Snapshot().catalog.ListReferences(id)) > 0 {
+			for hash, index := range point.indexes.getTree(newSpace(spaceLive, id, table.PrimaryIndex)).GetHints().Range {
+				store.hints.putHint(hash, index)
+			}
+		}
+	}
 }

@@ -213,6 +213,7 @@ func (store *Store) runSyncPoint() error {
 	}
 	store.bitmapPool.MarkDurable(point.bitmapChangeSet)
 	store.syncedHeight.Store(uint64(point.height))
+	store.cacheParentHints(point)
 	return nil
 }
 

@@ -64,7 +64,7 @@ func (hints *HintTable) Get(hash uint32) (version uint64, found bool) {
 		return 0, false
 	}
 	_, content := table.findSlot(hash)
-	return table.firstVersion + uint64(uint32(content)) - 1, content != 0
+	return table.decodeVersion(content), content != 0
 }
 
 // MarkIncomplete records that the tree has a key whose hash was not put.
@@ -121,4 +121,18 @@ func (table *hintSlots) copySlots(slotCount int) *hintSlots {
 		}
 	}
 	return copied
+}
+
+// Range visits each hash with its last version, in about ascending order of hash.
+func (hints *HintTable) Range(yield func(hash uint32, version uint64) bool) {
+	table := hints.loadSlots()
+	for index := 0; table != nil && index < len(table.slots); index++ {
+		if content := table.slots[index].Load(); content != 0 && !yield(uint32(content>>32), table.decodeVersion(content)) {
+			return
+		}
+	}
+}
+
+func (table *hintSlots) decodeVersion(content uint64) uint64 {
+	return table.firstVersion + uint64(uint32(content)) - 1
 }
