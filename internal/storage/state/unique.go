@@ -104,9 +104,10 @@ type absentKey struct {
 // This is not metered, so it avoids the indexes in which a seek has passed many removed entries. It overwrites keys.
 func (store *Store) findAbsentKeys(keys []soughtKey) absentKeys {
 	layers, unfiltered := store.layers.Load(), keys[:0]
+	unsynced := layers.omitSyncedBuffer(store)
 	for group := range slices.Chunk(keys, cpucache.GroupLength) {
 		for _, sought := range group {
-			layers.prefetchKey(store, sought.getSpace(), sought.key, sought.table.hashUniqueKey(sought.index, sought.key))
+			unsynced.prefetchKey(store, sought.getSpace(), sought.key, sought.table.hashUniqueKey(sought.index, sought.key))
 		}
 		for _, sought := range group {
 			if !store.lsm.IsPrefixKnownAbsent(sought.getSpace(), sought.key, len(sought.index.Columns)) {
@@ -151,16 +152,22 @@ func (writer *Writer) LocateUniqueKey(schema *table.Schema, index *table.Index, 
 		return Absent
 	}
 	layers, space, hash := store.layers.Load(), newSpace(spaceLive, schema.ID, index.ID), target.hashUniqueKey(index, key)
-	layers.prefetchKey(store, space, key, hash)
+	unsynced := layers.omitSyncedBuffer(store)
+	unsynced.prefetchKey(store, space, key, hash)
 	for _, buffers := range writer.previous {
 		if buffers.mayHaveUniqueKey(target, schema, hash) {
 			return PossiblyAnywhere
 		}
 	}
-	if writer.buffers.mayHaveUniqueKey(target, schema, hash) || layers.hasUniqueKey(space, key, hash) {
+	if writer.buffers.mayHaveUniqueKey(target, schema, hash) || unsynced.hasUniqueKey(space, key, hash) {
 		return PossiblyAnywhere
 	}
-	if store.lsm.IsPrefixKnownAbsent(space, key, len(index.Columns)) || writer.absent.layers == layers && writer.absent.keys[absentKey{space, string(key)}] {
+	switch {
+	case store.lsm.IsPrefixKnownAbsent(space, key, len(index.Columns)):
+		return Absent
+	case layers.hasUniqueKey(space, key, hash):
+		return PossiblyAnywhere
+	case writer.absent.layers == layers && writer.absent.keys[absentKey{space, string(key)}]:
 		return Absent
 	}
 	return PossiblyOnDisk

@@ -141,6 +141,16 @@ func (loader slotLoader) loadChunk(slots []keySlot, maxBytes int64) error {
 	})
 }
 
+var emptyIndexBuffer indexBuffer
+
+// omitSyncedBuffer returns the layers whose entries a later read of the LSM may lack. Ruling out a key needs only those.
+func (layers *indexLayers) omitSyncedBuffer(store *Store) indexLayers {
+	if store.SyncedHeight() >= layers.active.baseHeight {
+		return indexLayers{layers.active, &emptyIndexBuffer}
+	}
+	return *layers
+}
+
 // searchGroup searches the index buffers for up to cpucache.GroupLength slots together, so that the
 // cache misses overlap. It loads the slots of keys that are known to be absent, and prefetches the hinted
 // records of the others into the CPU cache.
@@ -149,6 +159,7 @@ func (loader slotLoader) searchGroup(slots []keySlot) {
 	var counts tableCounts
 	store := loader.store
 	searched, layers := make([]*keySlot, 0, cpucache.GroupLength), store.layers.Load()
+	unsynced := layers.omitSyncedBuffer(store)
 	for index := range slots {
 		slot := &slots[index]
 		if slot.isLoaded {
@@ -165,7 +176,7 @@ func (loader slotLoader) searchGroup(slots []keySlot) {
 		default:
 			space := slot.getSpace()
 			searched = append(searched, slot)
-			layers.prefetchKey(store, space, slot.key, slot.hash)
+			unsynced.prefetchKey(store, space, slot.key, slot.hash)
 		}
 	}
 	stored := searched[:0]
@@ -177,18 +188,23 @@ func (loader slotLoader) searchGroup(slots []keySlot) {
 	}
 	for _, slot := range searched {
 		space := slot.getSpace()
-		switch index, found := layers.findHint(space, slot.hash); {
+		switch index, found := unsynced.findHint(space, slot.hash); {
 		case found:
 			followCandidate(slot, index)
 		case store.lsm.IsKnownAbsent(space, slot.key) && store.lsm.IsKnownAbsent(toDeadSpace(space), slot.key):
 			slot.isLoaded = store.layers.Load() == layers
 		default:
+			layers.previous.getTree(space).GetHints().Prefetch(slot.hash)
 			cpucache.PrefetchValue(store.hints.findSlot(slot.hash))
 			stored = append(stored, slot)
 		}
 	}
 	for _, slot := range stored {
-		if index, found := store.hints.getHint(slot.hash); found {
+		index, found := layers.findHint(slot.getSpace(), slot.hash)
+		if !found {
+			index, found = store.hints.getHint(slot.hash)
+		}
+		if found {
 			followCandidate(slot, index)
 		}
 	}

@@ -2,6 +2,7 @@ package lsm
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"sort"
 	"sync"
@@ -18,7 +19,18 @@ const (
 )
 
 // gap is a range [lower, upper) without keys. A nil upper is the end of the space.
-type gap struct{ lower, upper []byte }
+type gap struct {
+	lower, upper []byte
+	// upperPrefix decides most comparisons without a CPU cache miss.
+	upperPrefix uint64
+}
+
+// loadPrefix returns the first 8 bytes of key, zero-padded.
+func loadPrefix(key []byte) uint64 {
+	var prefix [8]byte
+	copy(prefix[:], key)
+	return binary.BigEndian.Uint64(prefix[:])
+}
 
 func (known gap) extendsTo(upper []byte) bool {
 	return known.upper == nil || upper != nil && bytes.Compare(upper, known.upper) <= 0
@@ -37,9 +49,10 @@ type gapCache struct {
 
 // findGap returns the index of the first gap that ends after key.
 func (cache *gapCache) findGap(key []byte) int {
+	prefix := loadPrefix(key)
 	return sort.Search(len(cache.gaps), func(index int) bool {
-		upper := cache.gaps[index].upper
-		return upper == nil || bytes.Compare(key, upper) < 0
+		known := &cache.gaps[index]
+		return known.upper == nil || prefix < known.upperPrefix || prefix == known.upperPrefix && bytes.Compare(key, known.upper) < 0
 	})
 }
 
@@ -86,7 +99,7 @@ func (cache *gapCache) addGap(key, nextKey []byte) {
 	defer cache.mutex.Unlock()
 	index := cache.findGap(key)
 	if index == len(cache.gaps) || !bytes.Equal(cache.gaps[index].upper, nextKey) {
-		cache.gaps = slices.Insert(cache.gaps, index, gap{bytes.Clone(key), bytes.Clone(nextKey)})
+		cache.gaps = slices.Insert(cache.gaps, index, gap{bytes.Clone(key), bytes.Clone(nextKey), loadPrefix(nextKey)})
 	} else if bytes.Compare(key, cache.gaps[index].lower) < 0 {
 		cache.gaps[index].lower = bytes.Clone(key)
 	}
