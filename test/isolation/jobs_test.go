@@ -99,8 +99,6 @@ func createTables(b *testing.B, network *clustertest.Cluster) {
 	require.NoError(b, newSQLJob("setup", 1,
 		"CREATE TABLE numbers (n BIGINT PRIMARY KEY, amount BIGINT)",
 		"INSERT INTO numbers VALUES "+formatList("({first}, 0)", maxWrites),
-		"CREATE TABLE indexed (id BIGINT PRIMARY KEY, "+formatList("c{first} INT, KEY (c{first})", 5)+")",
-		"CREATE TABLE indexed16 (id BIGINT PRIMARY KEY, "+formatList("c{first} INT, KEY (c{first})", 16)+")",
 		"CREATE TABLE wide (id BIGINT PRIMARY KEY, "+formatList("c{first} INT", 499)+")",
 		"CREATE TABLE large (id BIGINT PRIMARY KEY, amount INT, KEY (amount))",
 		"CREATE TABLE imported (id INT PRIMARY KEY, account INT, amount DECIMAL(12,2), note VARCHAR(100))",
@@ -117,6 +115,16 @@ func createTables(b *testing.B, network *clustertest.Cluster) {
 func newLoadJob(maxWrites int) heavyJob {
 	const insert = "INSERT INTO large SELECT n + {first}, (n + {first}) * 7919 % 1000003 FROM numbers"
 	return newSQLJob("parallel-inserts", 10, formatRanges(insert, largeRowCount/maxWrites, maxWrites)...)
+}
+
+// newIndexedJob inserts, updates and deletes all rows of a new table, which moves every index entry each time.
+func newIndexedJob(name, indexKind string, indexCount, rowCount int) heavyJob {
+	tableName := "`" + name + "`"
+	return newSQLJob(name, 1,
+		"CREATE TABLE "+tableName+" (id BIGINT PRIMARY KEY, "+formatList("c{first} INT, "+indexKind+" (c{first})", indexCount)+")",
+		fmt.Sprintf("INSERT INTO %s SELECT n, %s FROM numbers WHERE n < %d", tableName, formatList("2 * ((n * 7919 * {end}) % 100003)", indexCount), rowCount),
+		"UPDATE "+tableName+" SET "+formatList("c{first} = c{first} + 1", indexCount),
+		"DELETE FROM "+tableName+" WHERE id >= 0")
 }
 
 func newImportJob(b *testing.B, network *clustertest.Cluster) heavyJob {
@@ -149,24 +157,17 @@ func newStalledFeedJob(b *testing.B, network *clustertest.Cluster, writes heavyJ
 func listHeavyJobs(b *testing.B, network *clustertest.Cluster) []heavyJob {
 	const updateRange, tableCount = "UPDATE large SET amount = amount + 1 WHERE id >= {first} AND id < {end}", 2000
 	maxWrites, verifier := network.Genesis.Limits.MaxTransactionWrites, network.GetNode("party1-verifier")
-	jobs := []heavyJob{newLoadJob(maxWrites), newSQLJob("parallel-updates", 10, formatRanges(updateRange, largeRowCount/maxWrites, maxWrites)...)}
-	for _, indexed := range []struct {
-		name       string
-		indexCount int
-	}{{"indexed", 5}, {"indexed16", 16}} {
-		values := formatList("(n * 7919 * {end}) % 100003", indexed.indexCount)
-		jobs = append(jobs, newSQLJob(fmt.Sprint(indexed.indexCount, "-indexes"), 1,
-			"INSERT INTO "+indexed.name+" SELECT n, "+values+" FROM numbers",
-			"UPDATE "+indexed.name+" SET "+formatList("c{first} = c{first} + 1", indexed.indexCount),
-			"DELETE FROM "+indexed.name+" WHERE id >= 0"))
-	}
 	listReadsAndUpdate := func(keyReadCount int) []string {
 		return slices.Concat(
 			formatRanges("SELECT SUM(amount) FROM large WHERE id > {first} AND id < {first} + 3", 20_000, 50),
 			formatRanges("SELECT SUM(large.amount) FROM numbers JOIN large ON id = 4 * (n + {first})", keyReadCount/maxWrites, maxWrites),
 			formatRanges(updateRange, 1, maxWrites))
 	}
-	return append(jobs,
+	return []heavyJob{
+		newLoadJob(maxWrites),
+		newSQLJob("parallel-updates", 10, formatRanges(updateRange, largeRowCount/maxWrites, maxWrites)...),
+		newIndexedJob("5-indexes", "KEY", 5, maxWrites),
+		newIndexedJob("16-indexes", "KEY", 16, maxWrites),
 		newSQLJob("no-index", 1, "UPDATE numbers SET amount = amount + 1"),
 		newSQLJob("cascade", 1, "DELETE FROM parents"),
 		newSQLJob("500-columns", 1, "INSERT INTO wide SELECT n, "+formatList("n % 50", 499)+" FROM numbers WHERE n < 3000",
@@ -191,5 +192,8 @@ func listHeavyJobs(b *testing.B, network *clustertest.Cluster) []heavyJob {
 		newSQLJob("drop", 1, "TRUNCATE large", "DROP TABLE imported"),
 		newSQLJob("create-tables", 1, formatRanges("CREATE TABLE small{first} (id INT PRIMARY KEY)", tableCount, 1)...),
 		newTransactionJob("write-tables", newIdleJob(0), formatRanges("INSERT INTO small{first} VALUES (1)", tableCount, 1)...),
-		newSQLJob("truncate-tables", 1, formatRanges("TRUNCATE small{first}", tableCount, 1)...))
+		newSQLJob("truncate-tables", 1, formatRanges("TRUNCATE small{first}", tableCount, 1)...),
+		newIndexedJob("5-unique-indexes", "UNIQUE KEY", 5, maxWrites),
+		newIndexedJob("63-indexes", "KEY", 63, 2500), // The three statements need most of the work budget.
+	}
 }
