@@ -38,7 +38,7 @@ func (group *Group) IsStarved() bool { return group.isStarved.Load() }
 func (group *Group) detectStarvation(ctx context.Context) {
 	var detector starvationDetector
 	for {
-		if !detector.isStarved {
+		if detector.lateExcess == 0 {
 			select {
 			case <-group.batchApplied.Changed():
 			case <-ctx.Done():
