@@ -139,45 +139,17 @@ func (r *replica) isStale(current *appliedState) bool {
 	return !current.isRegistered || r.partyNode.IsDisputed() || !r.partyNode.Subscriber.IsFresh(current.height)
 }
 
-// hasConfirmation reports whether a node with the given applied state and mark may serve a read that began at readStart.
-func (r *replica) hasConfirmation(current *appliedState, mark sibling.Mark, readStart time.Time) bool {
-	return !r.partyNode.Subscriber.GetConfirmedTime(current.height).Before(sibling.GetRequiredConfirmation(mark, readStart))
-}
-
-// hasReport also accepts what a detached node needs, in case no sibling answers.
-func (r *replica) hasReport(current *appliedState, readStart time.Time) bool {
-	return !current.needsReports || r.siblings.HasReport(current.height, r.partyNode.Subscriber.GetConfirmedTime(current.height), readStart) ||
-		r.hasConfirmation(current, sibling.Detached, readStart)
-}
-
 func (r *replica) isCaughtUp() bool {
 	current := r.applied.Load()
 	return !r.isStale(current) && r.hasConfirmation(current, sibling.Attached, time.Now()) &&
 		!r.partyNode.Subscriber.IsReplayDelayed(current.height, maxAttachReplayDelay)
 }
 
-// BeginRead returns false once a new snapshot contains every commit that a node of this party has
-// answered, or true if the node is stale. It waits only while the node lags; see package sibling.
-func (r *replica) BeginRead(ctx context.Context) (isStale bool) {
-	readStart := time.Now()
-	canStopWaiting := func() bool {
-		current := r.applied.Load()
-		isStale = r.isStale(current)
-		if isStale {
-			return true
-		}
-		return r.hasConfirmation(current, current.mark, readStart) && r.hasReport(current, readStart)
-	}
-	isDecided := canStopWaiting()
-	if isDecided {
-		return isStale
-	}
-	err := r.waitUntil(ctx, canStopWaiting)
-	return isStale || err != nil
-}
-
 // waitUntil waits for a condition on the applied state or on the node's freshness.
 func (r *replica) waitUntil(ctx context.Context, isSatisfied func() bool) error {
+	if isSatisfied() {
+		return nil
+	}
 	ticker := time.NewTicker(stalenessPollInterval)
 	defer ticker.Stop()
 	for {

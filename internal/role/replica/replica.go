@@ -53,6 +53,8 @@ type replica struct {
 
 	applied        atomic.Pointer[appliedState]
 	appliedChanged notify.Signal
+	waitingReads   chan waitingRead
+	readsStopped   chan struct{}
 	isListening    atomic.Bool
 	isDraining     atomic.Bool
 	// activeCommitCount is the number of running Commit calls.
@@ -68,7 +70,7 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	if runtime.Config.SQL.Listen == "" {
 		return errors.New("a replica node needs the [sql] section in its configuration")
 	}
-	r := &replica{runtime: runtime}
+	r := &replica{runtime: runtime, waitingReads: make(chan waitingRead, maxWaitingReads), readsStopped: make(chan struct{})}
 	r.advancer = newSnapshotAdvancer(r.runtime.Logger)
 	r.pacer = newReplayPacer(func() bool { return r.Store().IsSyncLate() })
 	r.partyNode, err = partynode.Open(ctx, runtime, partynode.Options{IsStarved: func() bool { return r.siblings.IsStarved() }})
@@ -108,7 +110,7 @@ func (r *replica) run(ctx context.Context) error {
 	group, workerContext := errgroup.WithContext(workerContext)
 	group.Go(func() error { return r.partyNode.Run(workerContext, r.observeBatch) })
 	for _, worker := range []func(context.Context) error{
-		r.submitter.log.Run, r.submitter.run, r.submitter.slotted.run, r.siblings.Run, r.leases.Run, r.driveSchemaJobs,
+		r.submitter.log.Run, r.submitter.run, r.submitter.slotted.run, r.siblings.Run, r.leases.Run, r.driveSchemaJobs, r.releaseReads,
 	} {
 		group.Go(func() error { return worker(workerContext) })
 	}

@@ -1,0 +1,79 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/role/replica/sibling"
+)
+
+// maxWaitingReads is the capacity of replica.waitingReads. Further reads wait to enter it.
+const maxWaitingReads = 1024
+
+// waitingRead is a read that began at start, when the node had not confirmed that it is current.
+type waitingRead struct {
+	start time.Time
+	// isStale has a capacity of 1, and receives the result of BeginRead.
+	isStale chan bool
+}
+
+// BeginRead returns false once a new snapshot contains every commit that a node of this party has
+// answered, or true if the node is stale. It waits only while the node lags; see package sibling.
+func (r *replica) BeginRead(ctx context.Context) (isStale bool) {
+	start := time.Now()
+	isStale, isDecided := r.decideRead(start)
+	if isDecided {
+		return isStale
+	}
+	read := waitingRead{start, make(chan bool, 1)}
+	select {
+	case r.waitingReads <- read:
+	case <-ctx.Done():
+	case <-r.readsStopped:
+	}
+	select {
+	case isStale = <-read.isStale:
+		return isStale
+	case <-ctx.Done():
+	case <-r.readsStopped:
+	}
+	return true
+}
+
+// releaseReads decides the waiting reads in order. If each watched the node's state itself, all would wake for
+// each batch and each report, and take the CPU time from the replay that they wait for.
+func (r *replica) releaseReads(ctx context.Context) error {
+	defer close(r.readsStopped)
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case read := <-r.waitingReads:
+			var isStale bool
+			err := r.waitUntil(ctx, func() (isDecided bool) {
+				isStale, isDecided = r.decideRead(read.start)
+				return isDecided
+			})
+			read.isStale <- isStale || err != nil
+		}
+	}
+}
+
+func (r *replica) decideRead(readStart time.Time) (isStale, isDecided bool) {
+	current := r.applied.Load()
+	if r.isStale(current) {
+		return true, true
+	}
+	return false, r.hasConfirmation(current, current.mark, readStart) && r.hasReport(current, readStart)
+}
+
+// hasConfirmation reports whether a node with the given applied state and mark may serve a read that began at readStart.
+func (r *replica) hasConfirmation(current *appliedState, mark sibling.Mark, readStart time.Time) bool {
+	return !r.partyNode.Subscriber.GetConfirmedTime(current.height).Before(sibling.GetRequiredConfirmation(mark, readStart))
+}
+
+// hasReport also accepts what a detached node needs, in case no sibling answers.
+func (r *replica) hasReport(current *appliedState, readStart time.Time) bool {
+	return !current.needsReports || r.siblings.HasReport(current.height, r.partyNode.Subscriber.GetConfirmedTime(current.height), readStart) ||
+		r.hasConfirmation(current, sibling.Detached, readStart)
+}
