@@ -26,7 +26,7 @@ type origin struct {
 
 func newOrigin(emulated emulatedNode) *origin {
 	membership := emulated.endpoint.Membership()
-	tracker := submit.NewTracker[struct{}](submit.Config{Node: emulated.Self.ID, Incarnation: 1, MaxPendingTransactions: maxQueuedCount, MaxPendingBytes: 64 << 20})
+	tracker := submit.NewTracker[struct{}](submit.Config{Node: emulated.Self.ID, Incarnation: 1, MaxPendingTransactions: maxQueuedCount})
 	tracker.SetBudgetInterval(time.Duration(len(membership.ListNodes(proof.RoleReplica))) * time.Second / time.Duration(membership.Limits.SubmissionsPerSecond))
 	log := logclient.New(logclient.Config{
 		Endpoint: emulated.endpoint, Membership: emulated.endpoint.Membership, Logger: slog.New(slog.DiscardHandler), OnEvent: func(logclient.Event) {},

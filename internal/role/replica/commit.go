@@ -41,7 +41,7 @@ func (r *replica) Commit(ctx context.Context, request txn.CommitRequest) (txn.Co
 	scheduled := r.scheduler.BeginCommit(&request, r.applied.Load().membership.Rules().HasSlotSequence())
 	result, err := r.orderTransaction(ctx, request, &scheduled)
 	scheduled.Finish(&result)
-	release(result.Height)
+	release(result)
 	if err == nil {
 		r.commitLatency.Observe(time.Since(start).Seconds())
 	} else if _, isUnknown := errors.AsType[*txn.UnknownOutcomeError](err); isUnknown {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -11,6 +12,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
+	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -28,6 +30,8 @@ const (
 	// A transaction below both sizes is not worth decoding for an estimate.
 	minEstimatedBodyBytes = 4 << 10
 	minEstimatedRowBytes  = 512 << 10
+	// maxPendingBytes bounds the bodies of the other transactions until their outcomes. maxPendingTransactions bounds the small ones.
+	maxPendingBytes = 64 << 20
 
 	minPacedReplayTime    = time.Millisecond
 	maxReplayTimeInFlight = 25 * time.Millisecond
@@ -36,17 +40,18 @@ const (
 	maxPauseFactor = 20
 	maxPause       = 2 * time.Second
 
-	diskPollInterval = 5 * time.Millisecond
+	// overdraftRefillTime covers the last operation of a transaction that exhausts its budget.
+	overdraftRefillTime = 300 * time.Millisecond
+	diskPollInterval    = 5 * time.Millisecond
 )
 
 // replayPacer limits the share of replay time that this node's large transactions take: about half on an idle network,
 // and a tenth on a busy one. Every node replays in one order, and the log admits by bytes, so without it they would hold
 // up the commits of all parties. The node's own replay and disk stand in for those of the others, which do the same work.
-//
-// The transactions' memory pool bounds the waiting bodies.
 type replayPacer struct {
 	inFlight     *semaphore.Weighted
 	isDiskBehind func() bool
+	pendingBytes atomic.Int64
 
 	mutex sync.Mutex
 	// busyDuration is the total time with a batch in replay, up to lastAppliedTime.
@@ -80,21 +85,45 @@ func (pacer *replayPacer) getBusyDuration() time.Duration {
 }
 
 // admitBody waits until body may be submitted, in order of arrival. The caller then calls release with the
-// height of the transaction, or with 0 if it has none.
-func (pacer *replayPacer) admitBody(ctx context.Context, body []byte, rowBytes int, objects *catalog.Catalog) (release func(proof.Height), _ error) {
+// result of the transaction, which is zero if it has none.
+func (pacer *replayPacer) admitBody(ctx context.Context, body []byte, rowBytes int, objects *catalog.Catalog) (release func(txn.CommitResult), _ error) {
+	if len(body) < minEstimatedBodyBytes && rowBytes < minEstimatedRowBytes {
+		return func(txn.CommitResult) {}, nil
+	}
+	bodyBytes := int64(len(body))
+	if earlierBytes := pacer.pendingBytes.Add(bodyBytes) - bodyBytes; earlierBytes >= maxPendingBytes {
+		pacer.pendingBytes.Add(-bodyBytes)
+		return nil, fmt.Errorf("%w: %d bytes of transactions are pending", txn.ErrOverloaded, earlierBytes)
+	}
+	releaseReplayTime, err := pacer.reserveReplayTime(ctx, body, rowBytes, objects)
+	if err != nil {
+		pacer.pendingBytes.Add(-bodyBytes)
+		return nil, err
+	}
+	return func(result txn.CommitResult) {
+		pacer.pendingBytes.Add(-bodyBytes)
+		releaseReplayTime(result)
+	}, nil
+}
+
+func (pacer *replayPacer) reserveReplayTime(ctx context.Context, body []byte, rowBytes int, objects *catalog.Catalog) (release func(txn.CommitResult), _ error) {
 	replayTime, err := estimateReplayTime(body, rowBytes, objects)
 	if err != nil || replayTime < minPacedReplayTime {
-		return func(proof.Height) {}, err
+		return func(txn.CommitResult) {}, err
 	}
 	weight := int64(min(replayTime, maxReplayTimeInFlight))
 	if err := pacer.acquireWeight(ctx, weight); err != nil {
 		return nil, fmt.Errorf("%w: earlier large transactions are in flight: %w", txn.ErrOverloaded, err)
 	}
-	return func(height proof.Height) {
+	return func(result txn.CommitResult) {
 		go func() {
 			defer pacer.inFlight.Release(weight)
-			if height != 0 {
-				pacer.pauseAfterBatch(height)
+			switch outcome := result.Outcome; {
+			case outcome.Code == proof.OutcomeLimitExceeded && outcome.Detail == replay.DetailWorkBudget:
+				// Each earlier retry would empty the budget again. With a full one, it commits or learns that it is too large.
+				time.Sleep(replay.BudgetRefillTime + overdraftRefillTime)
+			case result.Height != 0:
+				pacer.pauseAfterBatch(result.Height)
 			}
 		}()
 	}, nil
@@ -129,11 +158,7 @@ func (pacer *replayPacer) pauseAfterBatch(height proof.Height) {
 	}
 }
 
-// estimateReplayTime returns 0 for a small transaction.
 func estimateReplayTime(encoded []byte, rowBytes int, objects *catalog.Catalog) (time.Duration, error) {
-	if len(encoded) < minEstimatedBodyBytes && rowBytes < minEstimatedRowBytes {
-		return 0, nil
-	}
 	body, err := txbody.Decode(encoded)
 	readCount, writeCount := body.CountOperations()
 	total := replayTimePerBodyByte*time.Duration(len(encoded)) + replayTimePerRowByte*time.Duration(rowBytes) +

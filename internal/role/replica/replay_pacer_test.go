@@ -11,6 +11,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
+	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -24,7 +25,7 @@ func TestLargeTransactionsAreSubmittedOneAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		isDiskBehind, rowBytes := true, 0
 		pacer, large := newReplayPacer(func() bool { return isDiskBehind }), encodeDeletes(100_000)
-		admitBody := func(body []byte) (func(proof.Height), error) {
+		admitBody := func(body []byte) (func(txn.CommitResult), error) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			return pacer.admitBody(ctx, body, rowBytes, catalog.NewEmpty())
@@ -42,9 +43,15 @@ func TestLargeTransactionsAreSubmittedOneAtATime(t *testing.T) {
 		_, err = admitBody(encodeDeletes(1))
 		require.ErrorIs(t, err, txn.ErrOverloaded)
 
-		release(0)
+		release(txn.CommitResult{})
+		release, err = admitBody(large)
+		require.NoError(t, err)
+
+		abortTime := time.Now()
+		release(txn.CommitResult{Height: 1, Outcome: proof.Outcome{Code: proof.OutcomeLimitExceeded, Detail: replay.DetailWorkBudget}})
 		_, err = admitBody(large)
 		require.NoError(t, err)
+		require.Greater(t, time.Since(abortTime), replay.BudgetRefillTime)
 	})
 }
 
@@ -58,7 +65,7 @@ func TestPauseAfterLargeTransactionGrowsWithReplayLoad(t *testing.T) {
 			release, err := pacer.admitBody(t.Context(), large, 0, catalog.NewEmpty())
 			require.NoError(t, err)
 			pacer.observeBatch(1, largeDuration)
-			release(1)
+			release(txn.CommitResult{Height: 1})
 			var pause time.Duration
 			for height := proof.Height(2); !pacer.inFlight.TryAcquire(1); height++ {
 				time.Sleep(batchInterval)

@@ -18,7 +18,6 @@ import (
 
 const (
 	maxPendingTransactions = 16384
-	maxPendingBytes        = 64 << 20
 	// activityPeriod is the period over which the nodes that share the submission budget are counted.
 	activityPeriod = 500 * time.Millisecond
 	// slotSubmissionInterval is the least mean time between submissions that wait for a write slot anyway.
@@ -51,7 +50,7 @@ func newSubmitter(runtime *node.Runtime) *submitter {
 	s := &submitter{runtime: runtime, wake: make(chan struct{}, 1), activeNodes: map[proof.NodeID]struct{}{}}
 	config := submit.Config{
 		Node: runtime.Self.ID, Incarnation: rand.Uint64() | 1,
-		MaxPendingTransactions: maxPendingTransactions, MaxPendingBytes: maxPendingBytes,
+		MaxPendingTransactions: maxPendingTransactions,
 	}
 	s.tracker = submit.NewTracker[commitWaiter](config)
 	s.log = logclient.New(logclient.Config{

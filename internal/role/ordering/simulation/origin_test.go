@@ -38,7 +38,7 @@ func newOrigin(w *world, node proof.Node) *origin {
 // restart forgets the pending transactions, whose outcomes become unknown.
 func (o *origin) restart() {
 	o.incarnation = o.world.random.Uint64() | 1
-	o.tracker = submit.NewTracker[struct{}](submit.Config{Node: o.node.ID, Incarnation: o.incarnation, MaxPendingTransactions: 1 << 20, MaxPendingBytes: 1 << 30})
+	o.tracker = submit.NewTracker[struct{}](submit.Config{Node: o.node.ID, Incarnation: o.incarnation, MaxPendingTransactions: 1 << 20})
 	o.requireNoError(o.tracker.ObserveIncarnation(o.ledgerIncarnation))
 }
 

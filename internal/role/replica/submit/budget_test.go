@@ -27,7 +27,7 @@ func simulatePacing(t testing.TB, transactionRate, budget int, exponent float64)
 	}
 	random, start, limits := rand.New(rand.NewPCG(1, 2)), time.Unix(1000, 0), proof.DefaultLimits()
 	for _, nodeRate := range nodeRates {
-		tracker := NewTracker[time.Time](Config{Incarnation: 1, MaxPendingTransactions: math.MaxInt, MaxPendingBytes: math.MaxInt})
+		tracker := NewTracker[time.Time](Config{Incarnation: 1, MaxPendingTransactions: math.MaxInt})
 		require.NoError(t, tracker.ObserveIncarnation(1))
 		tracker.SetBudgetInterval(time.Duration(totalWeight / math.Pow(nodeRate, exponent) * float64(time.Second) / float64(budget)))
 		for now := start; now.Sub(start) < simulatedDuration; {

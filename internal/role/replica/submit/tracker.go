@@ -44,9 +44,8 @@ type Config struct {
 	Node proof.NodeID
 	// Incarnation is random, not 0, and new for each Tracker.
 	Incarnation uint64
-	// MaxPendingTransactions and MaxPendingBytes bound the transactions that are queued or sent.
+	// MaxPendingTransactions bounds the transactions that are queued or sent.
 	MaxPendingTransactions int
-	MaxPendingBytes        int
 }
 
 // Entry is a transaction that has no position yet. Waiter is the caller's.
@@ -82,7 +81,6 @@ type Tracker[Waiter any] struct {
 	queue             []*Entry[Waiter]
 	sent              []sentSubmission[Waiter] // ascending sequences; none is empty
 	pendingCount      int
-	pendingBytes      int
 	lastSendTime      time.Time
 	backoffEnd        time.Time
 	needsProbe        bool
@@ -116,11 +114,10 @@ func (tracker *Tracker[Waiter]) HasQueuedTransactions() bool {
 
 // Enqueue adds entry, whose Transaction and Hash are set, or returns ErrQueueFull.
 func (tracker *Tracker[Waiter]) Enqueue(entry *Entry[Waiter]) error {
-	if tracker.pendingCount >= tracker.config.MaxPendingTransactions || tracker.pendingBytes >= tracker.config.MaxPendingBytes {
+	if tracker.pendingCount >= tracker.config.MaxPendingTransactions {
 		return ErrQueueFull
 	}
 	tracker.pendingCount++
-	tracker.pendingBytes += len(entry.Transaction.Body)
 	entry.state = stateQueued
 	tracker.queue = append(tracker.queue, entry)
 	return nil
@@ -146,7 +143,6 @@ func (tracker *Tracker[Waiter]) Cancel(entry *Entry[Waiter]) bool {
 func (tracker *Tracker[Waiter]) remove(entry *Entry[Waiter]) {
 	entry.state = stateRemoved
 	tracker.pendingCount--
-	tracker.pendingBytes -= len(entry.Transaction.Body)
 }
 
 // SetBudgetInterval sets the least mean time between submissions, which is this node's share of the

@@ -17,7 +17,7 @@ const incarnation = 77
 var startTime = time.Unix(1000, 0)
 
 func newRegisteredTracker(t *testing.T, maxPending int) *submit.Tracker[int] {
-	tracker := submit.NewTracker[int](submit.Config{Node: 1, Incarnation: incarnation, MaxPendingTransactions: maxPending, MaxPendingBytes: 1 << 20})
+	tracker := submit.NewTracker[int](submit.Config{Node: 1, Incarnation: incarnation, MaxPendingTransactions: maxPending})
 	require.NoError(t, tracker.ObserveIncarnation(5))
 	registration := tracker.TakeSubmission(startTime, proof.DefaultLimits())
 	require.Equal(t, proof.Submission{Node: 1, Incarnation: incarnation, PreviousIncarnation: 5}, registration)
