@@ -12,13 +12,36 @@ import (
 // deriveAllEntries derives and charges the secondary entries of every staged change.
 func (executor *executor) deriveAllEntries() error {
 	changes := executor.changes.rows
+	if executor.rules.ChargesEntriesInAdvance() {
+		for i := range changes {
+			if err := executor.chargeWork(computeMinEntryWork(&changes[i])); err != nil {
+				return err
+			}
+		}
+	}
 	isDerived := len(changes) >= 2*minRowsPerWorker && executor.canDeriveUnmetered(changes) && executor.entries.addChangesInParallel(changes, executor.workerCount)
 	for i := range changes {
-		if err := executor.deriveEntries(&changes[i], isDerived); err != nil {
+		chargedWork := 0
+		if executor.rules.ChargesEntriesInAdvance() {
+			chargedWork = computeMinEntryWork(&changes[i])
+		}
+		if err := executor.deriveEntries(&changes[i], isDerived, chargedWork); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// computeWorkPerEntry excludes the entry's length. Finding an indexed column takes a pass over the row's fields.
+func computeWorkPerEntry(schema *table.Schema) int {
+	return workPerIndexEntry + workPerColumn*len(schema.Columns)
+}
+
+func computeMinEntryWork(change *rowChange) int {
+	if change.oldRow == nil && change.newRow == nil {
+		return 0
+	}
+	return len(change.schema.Indexes) * computeWorkPerEntry(change.schema)
 }
 
 // canDeriveUnmetered reports whether the entries cost no more than a multiple of the work that is already charged.
@@ -47,7 +70,7 @@ func (executor *executor) canDeriveUnmetered(changes []rowChange) bool {
 // addChangesInParallel is addChange for each change, on an empty list, except that it may leave zero entries that
 // belong to no change. If one fails, it adds none and returns false.
 func (list *entryList) addChangesInParallel(changes []rowChange, workerCount int) bool {
-	chunks := slices.Collect(slices.Chunk(changes, computeChunkLength(len(changes), workerCount)))
+	chunks := slices.Collect(slices.Chunk(changes, max(minRowsPerWorker/max(1, len(changes[0].schema.Indexes)), 1+len(changes)/workerCount)))
 	if len(chunks) == 1 {
 		return false
 	}
@@ -108,8 +131,8 @@ func (list *entryList) adoptPart(part *entryList, changes []rowChange, entryOffs
 	}
 }
 
-// deriveEntries charges the secondary entries of change, and adds them to the list unless isDerived.
-func (executor *executor) deriveEntries(change *rowChange, isDerived bool) error {
+// deriveEntries charges the secondary entries of change beyond chargedWork, and adds them to the list unless isDerived.
+func (executor *executor) deriveEntries(change *rowChange, isDerived bool, chargedWork int) error {
 	if len(change.schema.Indexes) == 0 {
 		return nil
 	}
@@ -127,8 +150,7 @@ func (executor *executor) deriveEntries(change *rowChange, isDerived bool) error
 	if entries := executor.entries.entries[change.firstEntry:change.endEntry]; len(entries) > 0 {
 		byteCount = entries[len(entries)-1].getEnd() - entries[0].start
 	}
-	// Finding an indexed column takes a pass over the row's fields.
-	return executor.chargeWork(byteCount + (change.endEntry-change.firstEntry)*(workPerIndexEntry+workPerColumn*len(change.schema.Columns)))
+	return executor.chargeWork(byteCount + (change.endEntry-change.firstEntry)*computeWorkPerEntry(change.schema) - chargedWork)
 }
 
 // chargeCollatedText charges for the text of row that the secondary indexes scan. A collation with

@@ -25,7 +25,7 @@ func TestFormatVersionsAreFrozen(t *testing.T) {
 		"5b8e59c3d356365e4ebf77811b48e6afcbc4e38e28e7414484d68c0ac231dd5c",
 	}, 2: {
 		"9e0c780b81b9ef1a97db70d31ae41f4964a757cf25d7d58680c59a93dd08e82f",
-		"a85ca7e1a86024a8a9018a2c796f958c7a61931a1c3b3d44ce83df06f72c8f92",
+		"5afbd82f6b7873dc156ca85b0f1fd37a89a65106aec1f809c359e5007d134c17",
 		"fee450a03ffb545c9d396328a656539415ec7dd7c747c955fe585e2319358400",
 	}} {
 		arbitraryRoot := buildArbitraryLedger(t, version, 1, 200).AppendBatch().ResultRoot.String()

@@ -141,3 +141,19 @@ func TestBulkDeferredUpdateHasTheSameResultOnOneAndManyCores(t *testing.T) {
 	}
 	requireReproducible(t, ledger, 1)
 }
+
+func TestEachIndexEntryIsChargedOnce(t *testing.T) {
+	ledger := replaytest.New(t, replaytest.Options{})
+	indexed := newItemSchema("indexed")
+	indexed.AddIndex(table.Index{Name: "by_quantity", Columns: []table.ColumnID{quantityColumn}})
+	measureWork := func(schema *table.Schema) uint64 {
+		schema = ledger.CreateTable(1, schema)
+		initialWork := readUsage(t, ledger, 1).Work
+		ledger.CommitWrites(1, schema, insertItem(schema, 1, 1, ""), insertItem(schema, 2, 1, ""), deleteItem(schema, 2))
+		ledger.CommitWrites(1, schema, updateItem(schema, 1, 2, ""))
+		ledger.CommitWrites(1, schema, deleteItem(schema, 1))
+		return readUsage(t, ledger, 1).Work - initialWork
+	}
+	const entryCount, columnCount = 4, 3
+	require.EqualValues(t, entryCount*(128+4*columnCount+2*len(encodeID(1))), measureWork(indexed)-measureWork(newItemSchema("plain")))
+}

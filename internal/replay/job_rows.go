@@ -160,7 +160,7 @@ func (executor *executor) migrateRow(plan *jobPlan, change *rowChange) (err erro
 	if err := executor.checkRow(change); err != nil {
 		return err
 	}
-	if err := executor.deriveEntries(change, false); err != nil || !plan.IsRewrite() {
+	if err := executor.deriveEntries(change, false, 0); err != nil || !plan.IsRewrite() {
 		return err
 	}
 	existing, err := executor.getData(target.ID, change.key)

@@ -2,7 +2,6 @@ package replay
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
@@ -59,11 +58,38 @@ func (executor *executor) findGainedPrefix(prefix indexPrefix, row, otherRow []b
 	return gained, nil
 }
 
-// prefixCache holds, for each index prefix that was queried, the sorted values of the staged rows.
+// prefixCache holds, for each index prefix that was queried, the values of the staged rows.
 type prefixCache struct {
 	buffer []byte
 	values [][]byte
-	staged map[indexPrefix][][]byte
+	staged map[indexPrefix]valueCounts
+}
+
+// valueCounts is a multiset. counts is nil if values is short enough for a linear search.
+type valueCounts struct {
+	values [][]byte
+	counts map[string]int
+}
+
+func newValueCounts(values [][]byte) valueCounts {
+	if len(values) <= maxLinearChanges {
+		return valueCounts{values: values}
+	}
+	counts := make(map[string]int, len(values))
+	for _, value := range values {
+		counts[string(value)]++
+	}
+	return valueCounts{counts: counts}
+}
+
+func (multiset valueCounts) countValue(sought []byte) int {
+	count := multiset.counts[string(sought)]
+	for _, value := range multiset.values {
+		if bytes.Equal(value, sought) {
+			count++
+		}
+	}
+	return count
 }
 
 func (cache *prefixCache) reset() {
@@ -74,8 +100,8 @@ func (cache *prefixCache) reset() {
 	clear(cache.staged)
 }
 
-// listStagedPrefixes requires that no more changes of the prefix's table will be staged.
-func (executor *executor) listStagedPrefixes(prefix indexPrefix) ([][]byte, error) {
+// countStagedPrefixes requires that no more changes of the prefix's table will be staged.
+func (executor *executor) countStagedPrefixes(prefix indexPrefix) (valueCounts, error) {
 	cache := &executor.prefixes
 	if values, isCached := cache.staged[prefix]; isCached {
 		return values, nil
@@ -85,17 +111,16 @@ func (executor *executor) listStagedPrefixes(prefix indexPrefix) ([][]byte, erro
 		if change := &executor.changes.rows[i]; change.schema.ID == prefix.schema.ID {
 			value, err := executor.encodePrefix(prefix, change.newRow)
 			if err != nil {
-				return nil, err
+				return valueCounts{}, err
 			}
 			if value != nil {
 				cache.values = append(cache.values, value)
 			}
 		}
 	}
-	values := cache.values[start:]
-	slices.SortFunc(values, bytes.Compare)
+	values := newValueCounts(cache.values[start:])
 	if cache.staged == nil {
-		cache.staged = map[indexPrefix][][]byte{}
+		cache.staged = map[indexPrefix]valueCounts{}
 	}
 	cache.staged[prefix] = values
 	return values, executor.chargeWork(len(executor.changes.rows))
@@ -108,15 +133,13 @@ func (executor *executor) hasRows(prefix indexPrefix, value []byte, minCount int
 		row, err := executor.getData(id, value)
 		return row != nil && minCount == 1, err
 	}
-	staged, err := executor.listStagedPrefixes(prefix)
+	staged, err := executor.countStagedPrefixes(prefix)
 	if err != nil {
 		return false, err
 	}
-	for i, _ := slices.BinarySearchFunc(staged, value, bytes.Compare); i < len(staged) && bytes.Equal(staged[i], value); i++ {
-		minCount--
-		if minCount == 0 {
-			return true, nil
-		}
+	minCount -= staged.countValue(value)
+	if minCount <= 0 {
+		return true, nil
 	}
 	err = executor.visitPrefixRows(prefix, value, func(row state.Row) bool {
 		if executor.changes.findChange(id, row.Key) == nil {

@@ -23,7 +23,8 @@ const (
 	allowancePerBodyByte    = 32
 	// tableIDsPerBudget is the number of new table IDs that use up a full budget.
 	tableIDsPerBudget = 1024
-	budgetRefillTime  = 4 * time.Second
+	// BudgetRefillTime is the time in which an empty budget becomes full.
+	BudgetRefillTime = 4 * time.Second
 
 	workPerRead          = 16
 	workPerRange         = 512
@@ -71,7 +72,7 @@ func (executor *executor) readBudget(party proof.PartyID) (budget catalog.WorkBu
 		executor.budgets[party] = budget
 	}
 	if budget.Used > 0 {
-		refillTime := uint64(budgetRefillTime.Microseconds())
+		refillTime := uint64(BudgetRefillTime.Microseconds())
 		high, low := bits.Mul64(uint64(executor.membership.Limits.MaxTransactionWorkBytes), uint64(executor.header.Timestamp-budget.Time))
 		refill, _ := bits.Div64(min(high, refillTime-1), low, refillTime)
 		budget.Used -= min(budget.Used, refill)

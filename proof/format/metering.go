@@ -27,5 +27,9 @@ func (rules Rules) DiscountsSharedValues() bool { return rules.Version() >= 2 }
 // HashesLargeValues reports whether versions have the hashes of their large values, so that an update of another column does not hash those again.
 func (rules Rules) HashesLargeValues() bool { return rules.Version() >= 2 }
 
+// ChargesEntriesInAdvance reports whether a transaction is charged one entry per row and index before any is derived. One that
+// cannot afford those then aborts at once.
+func (rules Rules) ChargesEntriesInAdvance() bool { return rules.Version() >= 2 }
+
 // LimitsAccessedRowBytes reports whether the total size of the rows that replay looks up for one transaction has its own limit.
 func (rules Rules) LimitsAccessedRowBytes() bool { return rules.Version() >= 2 }
