@@ -9,21 +9,31 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-// measureFiles returns the bytes in directory by the first of prefixes that their relative paths have.
+// measureFiles returns the local and archived bytes of directory by the first of prefixes that their relative paths have.
 func measureFiles(b *testing.B, directory string, prefixes ...string) map[string]int64 {
+	objects, err := archive.New(archive.Options{FS: vfs.Default})
+	require.NoError(b, err)
 	sizes := map[string]int64{}
 	require.NoError(b, filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
 		for _, prefix := range prefixes {
 			if err == nil && !info.IsDir() && strings.HasPrefix(path, filepath.Join(directory, prefix)) {
 				sizes[prefix] += info.Size()
+				if strings.HasSuffix(path, durable.SealedSuffix) {
+					sealed, err := objects.Open(strings.TrimSuffix(path, durable.SealedSuffix))
+					require.NoError(b, err)
+					sizes["archived-"+prefix] += sealed.GetObjectBytes()
+				}
 				break
 			}
 		}
@@ -35,10 +45,10 @@ func measureFiles(b *testing.B, directory string, prefixes ...string) map[string
 	return sizes
 }
 
-// BenchmarkSealedBatchSize reports the growth of a verifier's files per batch of one small insert. A first round of
-// batches fills the conflict window and the unsealed chunks.
+// BenchmarkSealedBatchSize reports the growth of a verifier's files per batch of one small insert. The same rounds
+// precede both measurements, so that equally much is unsealed.
 func BenchmarkSealedBatchSize(b *testing.B) {
-	const warmupCount, sealingDuration = 6144, 5 * time.Second
+	const roundCount, batchesPerRound, sealingDuration = 16, 512, 5 * time.Second
 	network := clustertest.Start(b, cluster.Options{
 		Topology: cluster.Topology{PartyCount: 1, ReplicaCount: 1, LogNodeCount: 3}, HistoryRetention: node.Retention(time.Second),
 		EditGenesis: func(genesis *proof.Genesis) { genesis.Limits.ConflictWindowWrites = 2000 },
@@ -52,23 +62,21 @@ func BenchmarkSealedBatchSize(b *testing.B) {
 		nextID++
 	}
 	sealAndMeasure := func() map[string]int64 {
-		network.StopNodes(ownVerifier) // This writes the sync points, at which sealing ends.
-		network.StartNodes(ownVerifier)
-		insertRow() // The next flush starts new chunks.
-		network.StopNodes(ownVerifier)
-		network.StartNodes(ownVerifier)
+		for range roundCount {
+			for range batchesPerRound {
+				insertRow()
+			}
+			network.StopNodes(ownVerifier) // This writes a sync point, at which a chunk can end.
+			network.StartNodes(ownVerifier)
+		}
 		time.Sleep(sealingDuration)
-		return measureFiles(b, network.GetNode(ownVerifier).DataDirectory,
-			"archive", "ledger", "state/logs/results", "state/logs/table", "state/index", "keyindex", "transaction-hashes")
-	}
-	for range warmupCount {
-		insertRow()
+		return measureFiles(b, network.GetNode(ownVerifier).DataDirectory, "ledger", "state/logs/results", "state/logs/table", "state/index", "keyindex", "transaction-hashes")
 	}
 	before := sealAndMeasure()
 	for b.Loop() {
 		insertRow()
 	}
 	for prefix, size := range sealAndMeasure() {
-		b.ReportMetric(float64(size-before[prefix])/float64(b.N), prefix+"-B/batch")
+		b.ReportMetric(float64(size-before[prefix])/float64(b.N+roundCount*batchesPerRound), prefix+"-B/batch")
 	}
 }

@@ -74,6 +74,14 @@ func (archive *Archive) OpenEither(fileSystem vfs.FS, path string) (Reader, erro
 	return archive.Open(path)
 }
 
+// GetObjectBytes returns the compressed size.
+func (file *File) GetObjectBytes() int64 {
+	if len(file.frames) == 0 {
+		return 0
+	}
+	return file.frames[len(file.frames)-1].end
+}
+
 // Close implements io.Closer.
 func (*File) Close() error { return nil }
 

@@ -1,5 +1,6 @@
 // Package sortedrun is an external merge sort of index entries. A run is a file of durable records, each with
-// consecutive entries: the key as bytes and the version index as a uvarint.
+// consecutive entries: the length of the prefix that the key shares with the one before, the rest as bytes, and the
+// difference of their version indexes as a varint.
 package sortedrun
 
 import (
@@ -73,6 +74,13 @@ func (buffer *Buffer) WriteRun(fileSystem vfs.FS, path string) error {
 // Visitor receives an entry whose key is valid during the call.
 type Visitor func(key []byte, version uint64) error
 
+func countSharedBytes(left, right []byte) (length int) {
+	for length < min(len(left), len(right)) && left[length] == right[length] {
+		length++
+	}
+	return length
+}
+
 func writeRun(fileSystem vfs.FS, path string, addEntries func(add Visitor) error) error {
 	return durable.StreamFile(fileSystem, path, func(output io.Writer) error {
 		record := make([]byte, durable.RecordHeaderSize, 2*recordBytes)
@@ -82,8 +90,12 @@ func writeRun(fileSystem vfs.FS, path string, addEntries func(add Visitor) error
 			record = record[:durable.RecordHeaderSize]
 			return err
 		}
+		var previousKey []byte
+		var previousVersion uint64
 		err := addEntries(func(key []byte, version uint64) error {
-			record = canon.AppendUvarint(canon.AppendBytes(record, key), version)
+			sharedLength := countSharedBytes(previousKey, key)
+			record = canon.AppendVarint(canon.AppendBytes(canon.AppendCount(record, sharedLength), key[sharedLength:]), int64(version-previousVersion))
+			previousKey, previousVersion = append(previousKey[:sharedLength], key[sharedLength:]...), version
 			if len(record) < recordBytes {
 				return nil
 			}

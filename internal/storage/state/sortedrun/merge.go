@@ -76,7 +76,9 @@ func (run *runReader) readEntry() (hasEntry bool, _ error) {
 		}
 		run.unread = canon.NewReader(payload)
 	}
-	run.key, run.version = run.unread.ReadBytes(), run.unread.ReadUvarint()
+	sharedLength := min(run.unread.ReadUvarint(), uint64(len(run.key)))
+	run.key = append(run.key[:sharedLength], run.unread.ReadBytes()...)
+	run.version += uint64(run.unread.ReadVarint())
 	run.prefix = newKeyPrefix(run.key)
 	return true, run.unread.Err()
 }
