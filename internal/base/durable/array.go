@@ -162,7 +162,7 @@ func (array *Array) SkipTo(count uint64) {
 }
 
 // DiscardBefore frees most of the disk space of the entries before index. Reading them then fails. It requires
-// SetChunkBytes, and must not overlap Truncate.
+// SetChunkBytes, and must not overlap Overwrite, or a Truncate to index or less.
 func (array *Array) DiscardBefore(index uint64) error {
 	array.syncMutex.Lock()
 	defer array.syncMutex.Unlock()
