@@ -47,7 +47,7 @@ type executor struct {
 	// storedBytes estimates the storage that the changes take.
 	storedBytes uint64
 	// precomputed belongs to the write that is being staged, or is nil.
-	precomputed *precomputedUpdate
+	precomputed *precomputedChange
 
 	// retained holds derived keys and rows, which the state writer aliases.
 	retained                   arena

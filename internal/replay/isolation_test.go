@@ -157,3 +157,31 @@ func TestEachIndexEntryIsChargedOnce(t *testing.T) {
 	const entryCount, columnCount = 4, 3
 	require.EqualValues(t, entryCount*(128+4*columnCount+2*len(encodeID(1))), measureWork(indexed)-measureWork(newItemSchema("plain")))
 }
+
+func TestBulkChecksHaveTheSameResultOnOneAndManyCores(t *testing.T) {
+	const rowCount = 2500
+	ledger := replaytest.New(t, replaytest.Options{
+		Replay: replay.Options{WorkerCount: 3}, EditLimits: func(limits *proof.Limits) { limits.MaxTransactionWorkBytes = 16 << 20 },
+	})
+	schema := newItemSchema("items")
+	for index := range 60 { // Their work is several times the allowance, so it takes several rounds.
+		schema.Checks = append(schema.Checks, table.Check{Name: fmt.Sprint("minimum", index), Expression: encodeOperation(schema, 1, expr.OpGreaterOrEqual, int64(index-60))})
+	}
+	schema = ledger.CreateTable(1, schema)
+	commitRows := func(newWrite func(*table.Schema, int64, int64, string) txbody.Write, count, invalidID int64) proof.Outcome {
+		var writes []txbody.Write
+		for id := range count {
+			writes = append(writes, newWrite(schema, id, map[int64]int64{invalidID: -2}[id], ""))
+		}
+		ledger.Now = ledger.Now.Add(2 * replay.BudgetRefillTime)
+		return ledger.Commit(1, ledger.NewBody(schema, writes...))
+	}
+	requireAbort(t, proof.OutcomeLimitExceeded, "max_transaction_work_bytes", commitRows(insertItem, 4*rowCount, -1))
+	for _, newWrite := range []func(*table.Schema, int64, int64, string) txbody.Write{insertItem, updateItem} {
+		violation := commitRows(newWrite, rowCount, 2400)
+		requireAbort(t, proof.OutcomeCheckViolation, "minimum59", violation)
+		require.Equal(t, encodeID(2400), violation.Key)
+		ledger.RequireCommitted(commitRows(newWrite, rowCount, -1))
+	}
+	requireReproducible(t, ledger, 1)
+}

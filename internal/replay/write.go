@@ -16,11 +16,9 @@ func (executor *executor) stageWrites(body *txbody.Body) (affectedRows uint64, e
 	for i := range body.Tables {
 		access := &body.Tables[i]
 		written := executor.catalog.GetTable(access.ID)
-		updates := executor.precomputeUpdates(written, access.Writes, writeCount)
+		bulk := executor.newPrecomputer(written, access.Writes, writeCount)
 		for j := range access.Writes {
-			if j < len(updates) && updates[j].effect != 0 {
-				executor.precomputed = &updates[j]
-			}
+			executor.precomputed = bulk.findChange(executor, j)
 			count, err := executor.stageOperation(written, &access.Writes[j], body)
 			executor.evaluator.LookupValues, executor.precomputed = executor.evaluator.LookupValues[:0], nil
 			if err != nil {
@@ -77,7 +75,25 @@ func (executor *executor) stageWrite(written *catalog.Table, write *txbody.Write
 	}
 
 	change := rowChange{schema: schema, key: key, oldRow: currentRow, columns: table.AllColumns}
-	effect := txbody.EffectChanged
+	var effect txbody.Effect
+	if known := executor.precomputed; executor.canUsePrecomputed(lastWriter) {
+		change.newRow, change.columns, effect, err = known.newRow, known.columns, known.effect, executor.chargeWork(int(known.work))
+	} else {
+		effect, err = executor.computeChange(&change, write, proposed, lastWriter, snapshotHeight)
+	}
+	if err != nil || effect == txbody.EffectNotMatched {
+		return effect, err
+	}
+	executor.changes.stageChange(schema, key, currentRow, change.newRow, change.columns).table = written
+	return effect, executor.indexUniqueKeys(&change)
+}
+
+// computeChange sets the new row of change, and checks its assertion, the policy and the constraints of one row. lastWriter and
+// snapshotHeight only explain an abort.
+func (executor *executor) computeChange(
+	change *rowChange, write *txbody.Write, proposed []table.Value, lastWriter proof.Position, snapshotHeight proof.Height,
+) (_ txbody.Effect, err error) {
+	schema, key, currentRow, effect := change.schema, change.key, change.oldRow, txbody.EffectChanged
 	switch {
 	case currentRow == nil && !write.Kind.HasKey():
 		change.newRow, effect = write.Row, txbody.EffectInserted
@@ -88,13 +104,9 @@ func (executor *executor) stageWrite(written *catalog.Table, write *txbody.Write
 	case !write.Kind.HasKey() && !write.Kind.IsUpsert():
 		return 0, newDuplicateAbort(schema, schema.GetIndex(table.PrimaryIndex), key).withWinner(lastWriter)
 	case write.Kind == txbody.Update:
-		err = executor.applyDelta(&change, write.Row)
-	case executor.precomputed != nil && lastWriter != executor.position && executor.evaluator.Work == 0:
-		update := executor.precomputed
-		change.newRow, change.columns, effect = update.newRow, update.columns, update.effect
-		err = executor.chargeWork(int(update.work))
+		err = executor.applyDelta(change, write.Row)
 	case write.Kind.IsDeferred():
-		effect, err = executor.applyDeferred(&change, write, proposed)
+		effect, err = executor.applyDeferred(change, write, proposed)
 	}
 	switch isAllowed := write.Allowed == 0 || write.Allowed&effect != 0; {
 	case err != nil:
@@ -107,14 +119,10 @@ func (executor *executor) stageWrite(written *catalog.Table, write *txbody.Write
 		return effect, nil
 	}
 
-	if err := executor.checkPolicy(&change); err != nil {
+	if err := executor.checkPolicy(change); err != nil {
 		return 0, err
 	}
-	if err := executor.checkRow(&change); err != nil {
-		return 0, err
-	}
-	executor.changes.stageChange(schema, key, currentRow, change.newRow, change.columns).table = written
-	return effect, executor.indexUniqueKeys(&change)
+	return effect, executor.checkRow(change)
 }
 
 // resolveKey returns the primary key of a write, and validates its row if it carries a whole one. proposed is

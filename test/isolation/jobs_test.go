@@ -193,7 +193,13 @@ func listHeavyJobs(b *testing.B, network *clustertest.Cluster) []heavyJob {
 		newSQLJob("create-tables", 1, formatRanges("CREATE TABLE small{first} (id INT PRIMARY KEY)", tableCount, 1)...),
 		newTransactionJob("write-tables", newIdleJob(0), formatRanges("INSERT INTO small{first} VALUES (1)", tableCount, 1)...),
 		newSQLJob("truncate-tables", 1, formatRanges("TRUNCATE small{first}", tableCount, 1)...),
+		newSQLJob("checks", 1, "CREATE TABLE checked (id BIGINT PRIMARY KEY, note TEXT, CHECK (note NOT LIKE '%aaaaab%'))",
+			"INSERT INTO checked SELECT n, REPEAT('a', 100) FROM numbers"),
+		newSQLJob("5-foreign-keys", 1, "CREATE TABLE referring (id BIGINT PRIMARY KEY, "+formatList("c{first} BIGINT, FOREIGN KEY (c{first}) REFERENCES numbers (n)", 5)+")",
+			"INSERT INTO referring SELECT n, "+formatList(fmt.Sprint("n * 7919 * {end} % ", maxWrites), 5)+" FROM numbers"),
 		newIndexedJob("5-unique-indexes", "UNIQUE KEY", 5, maxWrites),
-		newIndexedJob("63-indexes", "KEY", 63, 2500), // The three statements need most of the work budget.
+		// Each of these updates needs nearly all the work that one transaction may use.
+		newIndexedJob("12-unique-indexes", "UNIQUE KEY", 12, maxWrites),
+		newIndexedJob("63-indexes", "KEY", 63, 7000),
 	}
 }
