@@ -45,7 +45,7 @@ const (
 	defaultCacheBytes   = 256 << 20
 	defaultSyncInterval = 15 * time.Second
 	minDefaultSyncBytes = 8 << 20
-	maxDefaultSyncBytes = 128 << 20
+	maxDefaultSyncBytes = 192 << 20
 	// maxSyncBytes keeps an index buffer below the 2^32 versions that an overlay.HintTable can hold.
 	maxSyncBytes = 4 << 30
 )
