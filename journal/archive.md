@@ -16,8 +16,32 @@ Bytes from file sizes, on a network of one party and three log nodes with an 8 s
 | `trade`, per transaction (163,000, 27 per batch) | 210 | 97 | 96 | 21 | 4 |
 | A batch of one small insert (8,000) | 459 | 206 | | 312 | 96 |
 
-The ledger record of such a batch shrinks to 45%. With the results and the tree, which are mostly hashes and stay local, a verifier pays 71% of what it did,
-and a party of four nodes 18%. We did not seal the results: no hash covers their row counts, so a lost object would force a rebuild of the whole state.
+That left 400 B per batch local, and a verifier paid 71% of its unsealed bytes.
+
+## Bytes per small batch
+
+The first release stores 707 B for such a batch. Nearly all that remained after compression were hashes.
+
+| Step | Local | Archive |
+|---|--:|--:|
+| Seal the results | -310 | +217 |
+| Keep the log tree from level 4 up | -60 | |
+| Delta-encode the index | -23 | |
+| Erase two roots, the checksum and seven of eight previous hashes | | -96 |
+
+The differences follow from the formats; `BenchmarkSealedBatchSize` measured a total of 340 B. Format version 2 costs about 85 B of the batch and its versions, because each batch also changes the usage table.
+
+We had not sealed the results because no signed hash covers their row counts. Recounting them in a repair would read each version's predecessor from the archive.
+The records are equal on all nodes, so a local hash per 32 of them authenticates a peer's copy instead, for 1 B per batch.
+
+Archiving the index and the tree as they are was simpler, but a search by time would take 20 requests, and the tree does not compress. Level 5 would save 2 B more, but the proof of
+one large batch could then take 32 requests.
+
+## Rebuilding during an outage
+
+A read that fails names its batch or record. Replay and the countersigner, which both retried already, fetch that range from a peer into a bounded cache and retry at once.
+A fallback inside the stores would serve every reader, but two verifiers whose archives are down would then ask each other in a loop.
+The first version still tried the archive before each cached record, and did not rebuild the key index of 3,600 heights in a minute. A failure now suspends remote reads.
 
 ## What went wrong
 

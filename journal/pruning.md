@@ -34,10 +34,26 @@ nothing: a signer has synced the ledger, from which the state follows. A verifie
 
 ## Left out
 
-- A verifier that signs before it has all history. It still copies every version first.
+- A verifier that signs before it has all history. It must sign every interval that it missed, so it needs the key index as of the first one. Peers have merged
+  those runs, and a merged run cannot be split again. It would also need a second ledger and state that fill in the background. And under disk pressure, replica nodes
+  rely on every signer holding the ledger.
 - Pruning inside the conflict window. Replay reads those versions after a restart.
 
-## Replacement at 30 million rows
+## Speed of a replacement
 
-At 251c29d, loading passed the 21 million rows at which nodes had hung before 70d3bb2. The new node installed 30 million rows in 43.8 s, the same 0.7 million per second as for 20 million (28 s).
-A run with 50 million needs about 50 GB, which that VM lacked. The serving node committed only 29,000 tx/s, also after the transfer had ended; we have not profiled that.
+At 251c29d a node installed 30 million rows in 43.8 s, and 20 million in 28 s: 0.7 million per second. Its only sibling meanwhile committed 29,000 of 50,000 tx/s.
+
+A profile of the join itself, at 3 million rows, had 26% in the kernel's clearing of new pages, 16% in the merge, 12% in hashing and 8% in sorting.
+4c29108 reuses the buffers of frames and windows, sorts by radix, writes no Bloom filters for the last level, and merges one table while the next arrives.
+Together with delta-encoded runs, that lowered the CPU time of `BenchmarkJoin` from 14.7-17.4 to 13.1-14.7 s for two joins. The changes were not timed apart.
+
+The larger cost was invisible in that benchmark. At 4c29108 on a 32-core VM, 15 million rows arrived at 0.84 million per second, with 45% of the time in the kernel, and in a second
+run 17 million at 1.46 million, with 15%. The VM's first use of a page is slow, and segments filled the page cache with data that nobody reads. The join now evicts them.
+At a6e4333 the kernel had about 30% in a first run, and the rates were 1.06 and 1.23 million at 50 and 54 million rows.
+
+The slow sibling was the set-up. One origin with 1,000 connections saturates at about 53,000 tx/s, and fell to 47,800 while it also served the join. Two origins with 3,000 connections
+kept 50,000, before, during and after the join, at 15 and at 50 million rows. In the runs at 50 million, the cores were idle in part and commits fell as low as 25,500 tx/s from about 18 s into the
+join: the disk's write rate halved after a burst, and the log node synced on the same disk.
+
+Ten times the history adds about three gap hashes per row, which are 90 B to receive, hash and write. Only a signed commitment to the live rows alone would avoid that.
+We did not add one, because every replayed write would pay for it, and a pruned node needs those hashes to prove its rows to the next one.
