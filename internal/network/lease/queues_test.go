@@ -160,3 +160,13 @@ func FuzzDecodeMessage(f *testing.F) {
 		}
 	})
 }
+
+func TestGrantReportsOnlyAWaitForAnotherNode(t *testing.T) {
+	for waiterID, expected := range map[uint64]uint64{11: 0, 20: 1} {
+		fixture := newQueueFixture()
+		fixture.acquireLeases(10, 7)
+		fixture.acquireLeases(waiterID, 7)
+		fixture.releaseLeases(10)
+		require.Equal(t, expected, fixture.grants[1].count)
+	}
+}

@@ -350,3 +350,22 @@ func TestHolderOfAnAwaitedLockDoesNotWaitForASlot(t *testing.T) {
 		require.True(t, f.startCommit(waiter, price))
 	})
 }
+
+func TestHolderOfARowDoesNotWaitForItsSelection(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		request, start := txn.LockRequest{Rows: f.listRows(stockColumn, 1)}, time.Now()
+		holder, _, err := f.lockRows(request)
+		require.NoError(t, err)
+		request.Selection = []byte("queue")
+		results := make(chan error, 1)
+		time.AfterFunc(time.Millisecond, func() {
+			_, err := holder.LockRows(t.Context(), txn.Progress{StatementNumber: 2}, request)
+			results <- err
+			holder.Release()
+		})
+		_, _, err = f.lockRows(request)
+		require.NoError(t, err)
+		require.NoError(t, <-results)
+		require.Equal(t, time.Millisecond, time.Since(start))
+	})
+}

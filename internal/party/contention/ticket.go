@@ -126,7 +126,7 @@ func (ticket *Ticket) LockRows(ctx context.Context, progress txn.Progress, reque
 		ticket.releaseFrom(start.lockCount, start.leaseCount)
 		ticket.reads = ticket.reads[:start.readCount]
 	} else {
-		locksSelection := request.Selection != nil && !slices.ContainsFunc(request.Rows, ticket.scheduler.hasRowLeases)
+		locksSelection := request.Selection != nil && !slices.ContainsFunc(request.Rows, ticket.isScheduledByKey)
 		if locksSelection {
 			if err := ticket.lockSelection(ctx, progress, request); err != nil {
 				return nil, err
@@ -154,8 +154,10 @@ func (ticket *Ticket) lockSelection(ctx context.Context, progress txn.Progress, 
 	return ticket.WaitForReads(ctx)
 }
 
-func (scheduler *Scheduler) hasRowLeases(row txn.RowAccess) bool {
-	return scheduler.hot.getRow(newRowID(row.Schema.ID, row.Key)).hasLeases(normalizeColumns(row.Schema, row.Columns))
+// isScheduledByKey reports whether row has its own leases or is already locked. The selection's holder may then be waiting for it.
+func (ticket *Ticket) isScheduledByKey(row txn.RowAccess) bool {
+	id := newRowID(row.Schema.ID, row.Key)
+	return ticket.hasLocked(id) || ticket.scheduler.hot.getRow(id).hasLeases(normalizeColumns(row.Schema, row.Columns))
 }
 
 // WaitForReads implements txn.Ticket.
