@@ -85,8 +85,67 @@ In a profile of one replica node under `bench --constraints`, the unique checks 
 idempotency key 2.8%. Scans of an unused unique key now use the hashes; we did not time that alone. The extra `SET` also costs a pair of socket calls, and
 those were 21% over all statements.
 
+## The second pass
+
+At 1bad7f4 replay took 27 to 31 µs, and the profile was flat: no function had over 6%. Most of it waits for memory, and on these VMs even a prefetch instruction
+stalls, probably on its address translation. The table has µs per transaction of the affected functions, from single profiles with 3 transactions per signature.
+Machines and load differ between the two sides by up to 30%, so only larger changes mean much. [Performance](../docs/reference/performance.md#replay) has the totals.
+
+| Change | Function | Before | After | Machine |
+|---|---|--:|--:|---|
+| Generated idempotency keys start with the time, and a bucket is ordered by suffix | Compaction | 3.9 | 2.4 | 8 cores |
+| The generated ledger has the read hints that an origin already sent. This corrects the benchmark, not the product | Seeks for rows | 0.9 | 0.4 | 8 cores |
+| Filters are filled in groups of 32 | A sync point's writes | 1.2 | 0.6 | 8 cores |
+| Unique keys are sought in the parallel stage, and a matching hash is confirmed in the overlay instead of by a scan | Serial execution | 9.1 | 6.3 | 8 cores |
+| 16 nodes share a row of sequences | Admitting submissions, without the saved versions | 0.6 | 0.3 | 8 cores |
+| Over 256 gaps count towards a filter; parents keep their hints after a sync point | All seeks on a verifier | 4.7 | Under 1 | 32 cores |
+| Reused bodies, messages and window generations | Allocated bytes | 2,970 | 2,240 | 32 cores |
+
+Random idempotency keys had a second fault: a day of them at 50,000 tx/s needs a filter of 8 GB. Ordered ones need none.
+
+The seeks showed only on a real node. Its 2,500 connections each number their own references, so every sync point made it find thousands of gaps again. Only `consortiumbench submit --constraints`,
+which we added for this, gave one machine that load.
+
+| `BenchmarkVerify`, groups, 8-core VM | µs per signature before | After |
+|---|--:|--:|
+| Without IFMA: MULX and ADX on four 64-bit limbs, windows of 7 and 11 bits, 16 per inversion | 15.6 | 8.0-8.9 |
+| With IFMA: those windows, and a transposition in vector registers | 6.2-6.8 | 4.3-5.0 |
+
+We had expected the scalar code to make the vector code unnecessary, and had already deleted that. Cofactored batch verification was again not built: it must decompress
+and multiply each R, which we estimate at more than the 24 additions for the base point that it saves.
+
+### Garbage collection and pacing
+
+On the busiest replica node, every second with a p99 above 100 ms up to the first compaction held a collection. Marking took 100 to 160 ms of CPU, and write barriers as much again.
+A third of the live objects were overlay leaves. With nodes in chunks without pointers, marking fell to 55 to 75 ms on a replica node, and from 50-73 to 29-42 ms on a verifier.
+The price is that replaced nodes stay until their overlay ends: 110 bytes per random key. They count towards the next sync point.
+
+Compaction with constraints needs 0.16 to 0.19 cores, and more on slow ones. Pacing allowed 0.2, and then switched everything to full speed, also whenever a sync point was late. The pause now shrinks with the backlog.
+We did not time that alone.
+
+One real party at 12,500 tx/s beside 39 emulated ones at 37,500, all with constraints, for 60 s on two instances of the 32-core VM. The second run also has changes to the SQL and network path.
+
+| Commit | p50 / p99 ms | Cores: replica node | Verifier |
+|---|---|--:|--:|
+| Shortly after 197b9a5 | 20 / 161 | 3.0 | 2.1 |
+| About a390726 | 14 / 36 | 2.4 | 1.6 |
+
+### Not kept
+
+| Attempt | Result |
+|---|---|
+| Two interleaved SHA-256 computations in assembly | 88 instead of 170 ns for a Merkle node, or an estimated 0.55 µs per transaction. That does not justify our own assembly under the auditors' packages |
+| An exact cache of row lengths by key, so that a foreign key need not read its parent | Lookups fell from 9.8 to 8.7 µs in simultaneous loaded runs, but unchanged functions fell by as much. It moved 0.5 µs into the serial stage |
+| Sync points at 128, **192** and 320 MiB; 192 with a base level of 512 MiB | 21.1, **20.1**, 22.4; 20.5 µs, and 746, **702**, 737; 625 written bytes, in simultaneous runs of 3.5 million transactions |
+
+### The loss with 8 transactions per signature
+
+There, throughput follows the serial commit stage and not the total. In simultaneous runs, f674e1a, 1bad7f4 and a390726 took 10.8, 10.4 and 10.3 µs, of which 2.3, 2.6 and 2.8 were commit,
+and reached 353,000, 301,000 and 290,000 tx/s: each 80% of that stage's limit. The same a390726 took 2.2 µs in its next run, so the cores that a process gets matter as much as the code.
+
 ## Open
 
 - An existing key still needs a scan, which waits for the previous commit. That affects upserts and foreign keys on a unique secondary key.
-- A filter takes 2 bytes per unique key, within a quarter of the cache. Beyond that budget, checks of random keys seek on disk. We measured only a million rows.
-- The remaining profile is flat. A foreign key needs only its parent's existence, but the metered work depends on the row's length, so replay reads it.
+- A filter takes 2 bytes per unique key, within a quarter of the cache. Beyond that budget, checks of random keys seek on disk, though in parallel. Two billion unique keys exceed the default.
+- Without cgo, Pebble's block cache is on the Go heap, so marking grows as that cache fills. We measured only its first 100 MB.
+- A verifier spends about 2.2 µs per transaction on the key index, and every node 1.1 on writing the ledger and 0.8 on scrubs.
