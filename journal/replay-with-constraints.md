@@ -96,11 +96,12 @@ Machines and load differ between the two sides by up to 30%, so only larger chan
 | Generated idempotency keys start with the time, and a bucket is ordered by suffix | Compaction | 3.9 | 2.4 | 8 cores |
 | The generated ledger has the read hints that an origin already sent. This corrects the benchmark, not the product | Seeks for rows | 0.9 | 0.4 | 8 cores |
 | Filters are filled in groups of 32 | A sync point's writes | 1.2 | 0.6 | 8 cores |
-| Unique keys are sought in the parallel stage, and a matching hash is confirmed in the overlay instead of by a scan | Serial execution | 9.1 | 6.3 | 8 cores |
+| Unique keys are sought in the parallel stage, and a matching hash is confirmed in the overlay instead of by a scan; with several prefetches | Serial execution | 9.1 | 6.3 | 8 cores |
 | 16 nodes share a row of sequences | Admitting submissions, without the saved versions | 0.6 | 0.3 | 8 cores |
 | Over 256 gaps count towards a filter; parents keep their hints after a sync point | All seeks on a verifier | 4.7 | Under 1 | 32 cores |
 | Reused bodies, messages and window generations | Allocated bytes | 2,970 | 2,240 | 32 cores |
 
+The shared row costs a batch of one submission about 130 more bytes at 40 parties, before compression.
 Random idempotency keys had a second fault: a day of them at 50,000 tx/s needs a filter of 8 GB. Ordered ones need none.
 
 The seeks showed only on a real node. Its 2,500 connections each number their own references, so every sync point made it find thousands of gaps again. Only `consortiumbench submit --constraints`,
@@ -116,7 +117,7 @@ and multiply each R, which we estimate at more than the 24 additions for the bas
 
 ### Garbage collection and pacing
 
-On the busiest replica node, every second with a p99 above 100 ms up to the first compaction held a collection. Marking took 100 to 160 ms of CPU, and write barriers as much again.
+On the busiest replica node, the seconds with a p99 above 100 ms mostly had the spacing of the collections. Marking took 100 to 160 ms of CPU, and write barriers as much again.
 A third of the live objects were overlay leaves. With nodes in chunks without pointers, marking fell to 55 to 75 ms on a replica node, and from 50-73 to 29-42 ms on a verifier.
 The price is that replaced nodes stay until their overlay ends: 110 bytes per random key. They count towards the next sync point.
 

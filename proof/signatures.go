@@ -8,10 +8,6 @@ import (
 )
 
 // beginMessage starts a signed message in the membership's epoch.
-func (membership *Membership) beginMessage(context string) []byte {
-	return beginMessage(context, membership.NetworkID, membership.Epoch)
-}
-
 func (membership *Membership) checkEpoch(epoch Epoch) error {
 	if epoch != membership.Epoch {
 		return NewInvalidError("expected epoch=%d, actual %d", membership.Epoch, epoch)
