@@ -60,6 +60,7 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | | [fast-path](fast-path.md) | Compiled plans beside go-mysql-server, since replaced |
 | | [sql-sessions](sql-sessions.md) | Removing go-mysql-server; the plan cache; deferred writes and their thresholds |
 | | [query-engine](query-engine.md) | Binding by slot, one join operator, plans without statistics; MySQL as an oracle |
+| | [report-speed](report-speed.md) | Row decoding, iterator reuse and covered scans; cancellation and memory pools |
 | | [expressions](expressions.md) | One evaluator for queries and replay; where MySQL surprised us |
 | | [differential-testing](differential-testing.md) | A third server decides mismatches with MySQL; the join condition that the optimizer lost |
 | | [named-locks](named-locks.md) | `GET_LOCK` across the nodes of a party |

@@ -53,5 +53,5 @@ With every threshold of parallel scans, cached lookups, early groups and top-N s
 
 ## Left
 
-A row costs about 300 ns in storage, and no index is covering, so MySQL needs less CPU for most scans and index joins. Sorting and window functions
+[Report speed](report-speed.md) has the later changes and timings. A row costs about 300 ns in storage, and no index is covering, so MySQL needs less CPU for most scans and index joins. Sorting and window functions
 run on one core after a parallel scan. Nothing spills to disk. The reports have not been timed on an idle machine.
