@@ -26,6 +26,8 @@ type executor struct {
 	keyBucket *table.Schema
 	// budgets mirrors the rows of catalog.WorkBudgets that have been read.
 	budgets map[proof.PartyID]catalog.WorkBudget
+	// cannotScan is set for one of several executors that share a writer.
+	cannotScan bool
 
 	// The current batch.
 	writer     *state.Writer

@@ -185,3 +185,33 @@ func TestBulkChecksHaveTheSameResultOnOneAndManyCores(t *testing.T) {
 	}
 	requireReproducible(t, ledger, 1)
 }
+
+func TestBulkUniqueKeysHaveTheSameResultOnOneAndManyCores(t *testing.T) {
+	const rowCount = 3000
+	ledger := replaytest.New(t, replaytest.Options{Replay: replay.Options{WorkerCount: 3}})
+	schema := newItemSchema("items")
+	schema.AddIndex(table.Index{Name: "by_quantity", Columns: []table.ColumnID{quantityColumn}, Unique: true})
+	schema.AddIndex(table.Index{Name: "by_label", Columns: []table.ColumnID{labelColumn}, Unique: true})
+	schema = ledger.CreateTable(1, schema)
+	newInserts := func(first, count int64, others ...txbody.Write) proof.Transaction {
+		var writes []txbody.Write
+		for id := first; id < first+count; id++ {
+			writes = append(writes, insertItem(schema, id, id, fmt.Sprint(id)))
+		}
+		return replaytest.NewTransaction(1, ledger.NewBody(schema, append(writes, others...)...))
+	}
+	for _, first := range []int64{0, 10 * rowCount} {
+		outcomes := ledger.AppendBatch(ledger.SignSubmission(ledger.GetReplica(1),
+			newInserts(first, rowCount, insertItem(schema, -1, -1, fmt.Sprint(first+100))),
+			newInserts(first, rowCount),
+			newInserts(first+rowCount, first/10, insertItem(schema, -1, first+rowCount-1, "other")), // One row, and then a bulk write.
+			newInserts(first+rowCount, rowCount, insertItem(schema, -1, 7, "other")),
+			newInserts(first+rowCount, rowCount))).Outcomes
+		requireAbort(t, proof.OutcomeDuplicateKey, "by_label", outcomes[0])
+		ledger.RequireCommitted(outcomes[1])
+		requireAbort(t, proof.OutcomeDuplicateKey, "by_quantity", outcomes[2])
+		requireAbort(t, proof.OutcomeDuplicateKey, "by_quantity", outcomes[3])
+		ledger.RequireCommitted(outcomes[4])
+	}
+	requireReproducible(t, ledger, 1)
+}

@@ -100,6 +100,13 @@ func (cache *prefixCache) reset() {
 	clear(cache.staged)
 }
 
+func (cache *prefixCache) putValues(prefix indexPrefix, values valueCounts) {
+	if cache.staged == nil {
+		cache.staged = map[indexPrefix]valueCounts{}
+	}
+	cache.staged[prefix] = values
+}
+
 // countStagedPrefixes requires that no more changes of the prefix's table will be staged.
 func (executor *executor) countStagedPrefixes(prefix indexPrefix) (valueCounts, error) {
 	cache := &executor.prefixes
@@ -119,10 +126,7 @@ func (executor *executor) countStagedPrefixes(prefix indexPrefix) (valueCounts, 
 		}
 	}
 	values := newValueCounts(cache.values[start:])
-	if cache.staged == nil {
-		cache.staged = map[indexPrefix]valueCounts{}
-	}
-	cache.staged[prefix] = values
+	cache.putValues(prefix, values)
 	return values, executor.chargeWork(len(executor.changes.rows))
 }
 
@@ -150,11 +154,16 @@ func (executor *executor) hasRows(prefix indexPrefix, value []byte, minCount int
 	return minCount == 0, err
 }
 
-// checkKeys checks the unique and foreign keys that change affects.
-func (executor *executor) checkKeys(change *rowChange) error {
+// checkKeys checks the unique and foreign keys that the staged change at ordinal affects.
+func (executor *executor) checkKeys(ordinal int, prechecks map[*table.Index]*uniquePrecheck) error {
+	change := &executor.changes.rows[ordinal]
 	schema := change.schema
 	for i := range schema.Indexes {
-		if err := executor.checkUnique(change, &schema.Indexes[i]); err != nil {
+		index := &schema.Indexes[i]
+		if !index.Unique {
+			continue
+		}
+		if err := executor.checkUniqueOnce(ordinal, index, prechecks[index]); err != nil {
 			return err
 		}
 	}

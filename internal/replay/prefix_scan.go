@@ -19,6 +19,12 @@ func (executor *executor) visitPrefixRows(prefix indexPrefix, value []byte, visi
 	if prefix.index.ID != table.PrimaryIndex && prefix.schema == executor.committedCatalog.GetSchema(prefix.schema.ID) {
 		cursor.gaps = &executor.gaps
 	}
+	if executor.cannotScan {
+		if cursor.isUniqueKey(prefix) && executor.writer.LocateUniqueKey(prefix.schema, prefix.index, value) == state.Absent {
+			return nil
+		}
+		return errNeedsScan
+	}
 	if isAbsent, err := cursor.excludesUniqueKey(prefix); isAbsent || err != nil {
 		return err
 	}
@@ -49,9 +55,13 @@ type prefixCursor struct {
 	lastKey  []byte
 }
 
+func (cursor *prefixCursor) isUniqueKey(prefix indexPrefix) bool {
+	return cursor.gaps != nil && prefix.index.Unique && prefix.columnCount == len(prefix.index.Columns)
+}
+
 // excludesUniqueKey is true if the cursor's range is one key of a unique index, and is empty without a scan.
 func (cursor *prefixCursor) excludesUniqueKey(prefix indexPrefix) (bool, error) {
-	if cursor.gaps == nil || !prefix.index.Unique || prefix.columnCount != len(prefix.index.Columns) {
+	if !cursor.isUniqueKey(prefix) {
 		return false, nil
 	}
 	sought := indexGap{cursor.schema.ID, prefix.index.ID, cursor.unread.Lower, cursor.unread.Upper}

@@ -30,8 +30,9 @@ func (executor *executor) stageWrites(body *txbody.Body) (affectedRows uint64, e
 	if err := executor.deriveAllEntries(); err != nil {
 		return 0, err
 	}
+	prechecks := executor.precheckUniqueKeys()
 	for i := range executor.changes.rows {
-		if err := executor.checkKeys(&executor.changes.rows[i]); err != nil {
+		if err := executor.checkKeys(i, prechecks); err != nil {
 			return 0, err
 		}
 	}

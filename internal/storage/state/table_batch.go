@@ -106,7 +106,7 @@ type tableBatch struct {
 	isUsed     bool
 	writes     []queuedWrite
 	addedBytes int
-	// uniqueKeys is constant from Seal on, and later batches read it.
+	// uniqueKeys belongs to the batch that is executing, which may be a later one.
 	uniqueKeys pendingKeys
 
 	payload            []byte

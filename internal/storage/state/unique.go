@@ -21,6 +21,8 @@ type pendingKeys struct {
 	isIncomplete bool
 	hashes       map[uint32]struct{}
 	keyBuffer    []byte
+	// unhashedRows wait for a lookup. A bulk write is mostly committed before there is one.
+	unhashedRows [][]byte
 }
 
 func (pending *pendingKeys) reset() {
@@ -29,7 +31,7 @@ func (pending *pendingKeys) reset() {
 		pending.hashes = nil
 	}
 	clear(pending.hashes)
-	pending.schema, pending.isIncomplete = nil, false
+	pending.schema, pending.isIncomplete, pending.unhashedRows = nil, false, nil
 }
 
 func (target *tableStore) hashUniqueKey(index *table.Index, key []byte) uint32 {
@@ -37,8 +39,28 @@ func (target *tableStore) hashUniqueKey(index *table.Index, key []byte) uint32 {
 }
 
 func (pending *pendingKeys) addRow(target *tableStore, schema *table.Schema, row []byte) {
+	const maxEagerHashCount = 4096
 	pending.isIncomplete = pending.isIncomplete || pending.schema != nil && pending.schema != schema
 	pending.schema = schema
+	if len(pending.hashes) < maxEagerHashCount {
+		pending.hashRow(target, row)
+	} else {
+		pending.unhashedRows = append(pending.unhashedRows, row)
+	}
+}
+
+func (pending *pendingKeys) hashRemainingRows(target *tableStore) {
+	if pending.unhashedRows == nil || pending.isIncomplete {
+		return
+	}
+	for _, row := range pending.unhashedRows {
+		pending.hashRow(target, row)
+	}
+	pending.unhashedRows = nil
+}
+
+func (pending *pendingKeys) hashRow(target *tableStore, row []byte) {
+	schema := pending.schema
 	for position := range schema.Indexes {
 		index := &schema.Indexes[position]
 		if !index.Unique {
@@ -61,6 +83,7 @@ func (buffers *batchBuffers) mayHaveUniqueKey(target *tableStore, schema *table.
 		return false
 	}
 	pending := &batch.uniqueKeys
+	pending.hashRemainingRows(target)
 	_, found := pending.hashes[hash]
 	return found || pending.isIncomplete || pending.schema != nil && pending.schema != schema
 }
@@ -144,6 +167,16 @@ const (
 	// PossiblyAnywhere means that only a scan can tell.
 	PossiblyAnywhere
 )
+
+// PrepareUniqueLookups makes LocateUniqueKey safe for concurrent use on a table, until another method is called.
+func (writer *Writer) PrepareUniqueLookups(id table.ID) {
+	target := writer.store.tables[id]
+	for _, buffers := range append(slices.Clip(writer.previous), writer.buffers) {
+		if batch := buffers.tables[target]; batch != nil {
+			batch.uniqueKeys.hashRemainingRows(target)
+		}
+	}
+}
 
 // LocateUniqueKey consults the hashes for a key of a unique secondary index, with this batch's writes.
 func (writer *Writer) LocateUniqueKey(schema *table.Schema, index *table.Index, key []byte) KeyLocation {
