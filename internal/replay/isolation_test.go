@@ -212,6 +212,7 @@ func TestBulkUniqueKeysHaveTheSameResultOnOneAndManyCores(t *testing.T) {
 		requireAbort(t, proof.OutcomeDuplicateKey, "by_quantity", outcomes[2])
 		requireAbort(t, proof.OutcomeDuplicateKey, "by_quantity", outcomes[3])
 		ledger.RequireCommitted(outcomes[4])
+		ledger.Restart() // The keys are then only on disk.
 	}
 	requireReproducible(t, ledger, 1)
 }

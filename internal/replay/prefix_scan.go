@@ -20,7 +20,7 @@ func (executor *executor) visitPrefixRows(prefix indexPrefix, value []byte, visi
 		cursor.gaps = &executor.gaps
 	}
 	if executor.cannotScan {
-		if cursor.isUniqueKey(prefix) && executor.writer.LocateUniqueKey(prefix.schema, prefix.index, value) == state.Absent {
+		if cursor.isUniqueKey(prefix) && executor.writer.IsUniqueKeyAbsent(prefix.schema, prefix.index, value) {
 			return nil
 		}
 		return errNeedsScan

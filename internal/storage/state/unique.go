@@ -168,7 +168,7 @@ const (
 	PossiblyAnywhere
 )
 
-// PrepareUniqueLookups makes LocateUniqueKey safe for concurrent use on a table, until another method is called.
+// PrepareUniqueLookups makes IsUniqueKeyAbsent safe for concurrent use on a table, until another method is called.
 func (writer *Writer) PrepareUniqueLookups(id table.ID) {
 	target := writer.store.tables[id]
 	for _, buffers := range append(slices.Clip(writer.previous), writer.buffers) {
@@ -204,6 +204,16 @@ func (writer *Writer) LocateUniqueKey(schema *table.Schema, index *table.Index, 
 		return Absent
 	}
 	return PossiblyOnDisk
+}
+
+// IsUniqueKeyAbsent is true only if no row has key. It avoids scans, and the indexes in which a seek has passed many removed entries.
+func (writer *Writer) IsUniqueKeyAbsent(schema *table.Schema, index *table.Index, key []byte) bool {
+	location := writer.LocateUniqueKey(schema, index, key)
+	if location != PossiblyOnDisk || writer.store.lsm.HadLongSeek(newSpace(spaceLive, schema.ID, index.ID)) {
+		return location == Absent
+	}
+	found, err := writer.SeekUniqueKey(schema.ID, index, key)
+	return !found && err == nil
 }
 
 // SeekUniqueKey reports whether the last sync point has an entry with key.

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"sync"
 	"sync/atomic"
 
@@ -96,8 +97,13 @@ func (directory *Directory) Close() {
 // ReopenFiles makes later reads open their files again, in case one was replaced.
 func (directory *Directory) ReopenFiles() {
 	directory.mutex.Lock()
-	defer directory.mutex.Unlock()
-	directory.closeHandles(0)
+	handles := maps.Clone(directory.handles)
+	clear(directory.handles)
+	directory.mutex.Unlock()
+	// The last close of a deleted file frees its blocks, and no read must wait for that.
+	for _, handle := range handles {
+		_ = handle.Close()
+	}
 }
 
 func (directory *Directory) closeHandles(remainingCount int) {
