@@ -6,7 +6,7 @@
 
 ## Options
 
-Only the last was built.
+The last was built first, and the first [later](#hashing-once).
 
 | Option | Verdict |
 |---|---|
@@ -28,5 +28,14 @@ Only the last was built.
 
 `TestStatusUpdatesDoNotCopyAnAttachment`: the whole state is 1,124,579 bytes on a replica node and on a verifier. The backup is 2.2 MB.
 
-An update still reads, copies and hashes the value in memory, at about 4 ns per byte on a loaded 8-core VM (`BenchmarkUpdateOfLargeRows`). Hashing is only a quarter of that,
-so a separate hash would gain little unless rows were also loaded lazily. A joining node stores up to 2,047 of each table's last versions in full.
+A joining node stores up to 2,047 of each table's last versions in full.
+
+## Hashing once
+
+We first estimated hashing at a quarter of an update's cost. A profile of a running node showed half. A version now carries the SHA-256 of each large value, and its leaf omits the values.
+
+- **A flag in the version says so**, not the batch's format version. Scrubs, repairs, segments and proofs hash a version without knowing its batch, so none of them changed.
+- **The hashes are in the encoding.** A cache would miss after each restart or join. `HashVersion` trusts none of them; only the writer does, for a value that equals its predecessor's.
+- **An invalid encoding is hashed behind a prefix.** Otherwise the encoding without its values would have the same leaf, and a peer could offer it as a repair.
+
+An update still loads and copies the row in memory. Avoiding that needs rows with holes in every decoder, for a cost that the 48 MiB limit already bounds.

@@ -58,7 +58,7 @@ A smaller work budget would also have lowered each party's sustained rate, and a
 accessed rows are capped, and the origin paces by their size.
 
 Pacing at the origin needs no format change, unlike work declared to the log. It restrains only honest nodes; a dishonest one is bounded by its
-work budget and by admission in bytes.
+work budget and by admission in bytes. [Large transactions](large-transactions.md) continues from here.
 
 ## Stored bytes
 
@@ -78,3 +78,7 @@ Generated idempotency keys live in one table per day. Hourly tables would have l
 Replay can accept a snapshot below the conflict window only from what every pruned node has, so only for idle tables and live rows. A range of a busy table still
 aborted once another table's bulk writes had moved the window. Running the transaction again hid that, except after a savepoint or 64 statements. The origin now repeats its
 snapshot refresh at the commit without the bound on its work. That needs no format change and costs only the origin.
+
+That refresh compares rows, so it gave up on a deferred lookup, on merged reads, and on a range in which another column had changed. The origin now falls back to replay's own
+check, run on the versions since the snapshot, and changes only the body's snapshot height. It does so after pacing, because a body also ages while it waits. A property test compares the
+check with a model whose window has no end. The refresh stays as the first try: its cost follows the reads, not the writes to a busy table.
