@@ -25,6 +25,7 @@ Alternating runs on one instance, in order.
 
 No cause was isolated. The verifier's figures show that replay explains only about 2 of a replica node's additional 12 µs. Two guesses are untested: that
 shorter batch gaps and more submissions cost the rest, and that `oltp_read_write` now waits for slots and locks that barely lower its aborts, from 42% to 36%.
+[Application SQL](application-sql.md) later confirmed the slots.
 
 ## Other runs
 

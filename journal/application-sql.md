@@ -1,0 +1,89 @@
+# Application SQL beside MariaDB
+
+The target is twice one MariaDB server at SERIALIZABLE, with a p99 no higher. At 1bad7f4, `oltp_read_write` had fallen to 0.65 times f674e1a
+([release-comparison](release-comparison.md)), and `tpcc` reached the throughput only at five times the p99.
+
+A temporary build timed every wait and had a switch for each mechanism. Unless noted, figures are single runs of 2 to 4 s on a 32-core VM, and `tpcc` has
+6 warehouses with 300 customers per district. Instances differ by 50%, so compare only within a table.
+
+## The regression
+
+| Per commit of `oltp_read_write`, 64 connections, 1.53 attempts | ms |
+|---|--:|
+| Waiting for the end of a write slot, and for its replay | 11.5 |
+| Ordering and replay | 8.0 |
+| The client, and waking its threads and ours for 31 statements | 6.0 |
+| Executing statements, retries included | 2.8 |
+| Waiting for batches that the node had acknowledged before their replay | 2.0 |
+| Waiting for the node's pending commits | 0.4 |
+| Locks and leases | 0 |
+
+We had suspected leases and pending commits. No lease is taken, and the waits for pending commits gain 4 to 5%: 4,501 and 4,424 tx/s against 4,309 and 4,195.
+
+The cause was that only 3% of the commits used a slot. All others had read a contended row themselves, and so bypassed it. But those 3% kept the slots running, and two thirds of all attempts waited for one.
+
+| Option | Result |
+|---|---|
+| No slots and no waits | 2,479 tx/s against 1,549 and 2,080. It would give up the targets for hot prices |
+| Wait only on rows that a slot's write has aborted | Not built. Every new hot row would abort its readers twice, and sysbench's hottest rows would qualify anyway |
+| Slots for a table while a quarter of its contended writes can use them | One write from a slot aborts several readers, and each abort counted in favor of slots. A commit still waited 0.2 to 0.7 times in a run's first seconds |
+| The same while most can | Chosen: 0.03 times, and then never |
+
+Siblings now acknowledge replay instead of arrival ([commit-path](commit-path.md)). Switching those waits off gave 2,711 tx/s against 2,479, and in `tpcc` with 48 connections 2,746 against 1,827.
+
+## A statement's round trip
+
+A statement of `tpcc` took about 250 µs, on MariaDB too. The server's share is 70 µs: 42 in the engine and storage, and 24 in socket calls.
+The engine's profile is flat. Most of the rest is the time to wake an idle virtual CPU, on both sides.
+
+| While a connection is between statements | 12 connections, instance A | 36, instance B | 36, instance C |
+|---|--:|--:|--:|
+| The worker sleeps | 871 | 2,629 | 2,635; 2,568 |
+| Its thread blocks in `ppoll` on that socket, as with a thread per connection | 897 | | |
+| Up to 4 or 5 workers poll their last socket | 1,428 | | 3,058; 2,857 |
+| Up to 2 workers poll the shared epoll set. Chosen | | 2,781 | 3,054 |
+| Up to 4 do | | 2,890 | 2,817; 2,710 |
+
+More pollers shorten statements but lengthen commits, from 4.5 to 5.7 ms, because replay and the messages between nodes then wait for a thread. So a node with four threads
+never polls. Polling the shared set serves any number of connections, and used 2.4 cores less than polling sockets. Instance A had 20% steal time, and on B the system calls were still under the dispatcher's mutex.
+
+The first version lost requests. Enabling an inner epoll set again gives no edge to the outer one if the set is still on its ready list, so the last poller now checks for pending events.
+
+## A commit
+
+| Stage, `tpcc` with 36 connections | ms |
+|---|--:|
+| The oldest submission waits for the previous batch's checkpoint | 1.3 |
+| Replication and sync, with three log nodes on one disk | 1.4 |
+| Other hops | 0.5 |
+| Replay | 0.9 |
+| Siblings | 0.45 |
+
+Submission pacing and the batch gap take none of it. Not waiting for the previous checkpoint made replication take 2.75 ms instead of 1.6, and lowered `oltp_read_write` from 1,939 to 1,644 tx/s.
+
+## TPC-C at a 30 ms round trip
+
+| Change | Writes/s before | After |
+|---|--:|--:|
+| One warehouse on three nodes: lease a `LIMIT` query by its parameters, because the head of a queue is another row after each holder | 160, on an 8-core VM | 231; 252 |
+| The node's next waiter requests the lease while the holder's commit travels, and the holder of an awaited lock bypasses slots | 231; 252 | 310 |
+| Eight warehouses: all of the above, and 12 threads instead of 4 in the load generator | 2,026 | 2,339 |
+
+Deliveries of one warehouse run one at a time, so their 72 statements bound the rate. With 80 connections per thread, the generator coalesced its polls and a statement took 0.8 ms.
+So part of the last row's gain is the generator's, and we did not measure that part alone.
+
+`overload` showed 9.5% aborts in one run, which looked like a regression. The ledger had exactly 95 aborts with and without these changes, all from the first attempts of the 96 clients.
+The benchmark counts an abort when its transaction ends, which for some of them is after the warm-up.
+
+## ORMs
+
+`test/orm` replays what Django, SQLAlchemy and ActiveRecord send. On one connection, on an 8-core VM without polling, no query took more than 1.3 times MariaDB's time, and counts and joins took 0.4 to 0.8 times.
+The gaps, by total time, were the commit, at 2.1 ms against 0.4, and 40 µs for every statement, pings included. Polling removed the second. The first is the table above.
+
+The traffic has to be captured on VinterDB: Django sends `INSERT ... RETURNING` to a server that says it is MariaDB.
+
+## What bounds the rest
+
+MariaDB's `tpcc` waits for the warehouse row, which deferred updates avoid. The other two workloads give us no such advantage.
+The shop is 70% reads, whose cost on both servers is mostly socket calls and wake-ups. In `oltp_read_write`, the [model](range-conflicts.md#the-bound) gives 49% aborts for twice MariaDB's rate
+with 5 ms from a read to its position. One transaction in a hundred then needs seven attempts, and MariaDB's p99 has time for three. Meeting that target takes a commit well under a millisecond, or reads that are not validated.
