@@ -177,7 +177,7 @@ func (importer *planImporter) importLastVersions(joined *joinedTable, summary *p
 			unflushedBytes += len(payload)
 			return errors.Join(err, log.Append(payload))
 		})
-		if err == nil && unflushedBytes >= logFlushBytes {
+		if err == nil && unflushedBytes >= joinLogFlushBytes {
 			joined.extent, unflushedBytes = log.CopyExtent(), 0
 			err = log.Flush(&joined.extent)
 		}

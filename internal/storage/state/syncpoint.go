@@ -251,9 +251,13 @@ func (store *Store) captureSyncPoint() (*syncPoint, error) {
 }
 
 func (store *Store) writeSyncPoint(point *syncPoint) error {
-	const maxConcurrentFlushes = 8
+	const maxConcurrentFlushes, tablesPerFlusher = 8, 32
 	var flushes errgroup.Group
 	flushes.SetLimit(maxConcurrentFlushes)
+	if store.canPauseDiskWork() {
+		// Each flush keeps a core busy in the kernel, so many at once stall the commits.
+		flushes.SetLimit(min(1+len(point.tables)/tablesPerFlusher, maxConcurrentFlushes))
+	}
 	if store.options.BeforeSync != nil {
 		flushes.Go(func() error { return store.options.BeforeSync(point.height) })
 	}

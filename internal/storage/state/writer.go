@@ -15,8 +15,10 @@ import (
 const (
 	// minParallelCount is the number of lookups or writes from which they always run in parallel.
 	minParallelCount = 512
-	// logFlushBytes is the size of the steps in which a version log is written out.
-	logFlushBytes = 2 << 20
+	// logFlushBytes is the size of the steps in which a version log is written out. No commit waits for a
+	// joining node, so it takes larger ones.
+	logFlushBytes     = 512 << 10
+	joinLogFlushBytes = 2 << 20
 )
 
 // Write is a new version of a row.

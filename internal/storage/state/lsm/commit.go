@@ -114,6 +114,7 @@ func (writer *Writer) startFile() {
 		return
 	}
 	writer.paths = append(writer.paths, path)
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: db.pebbleOptions.BytesPerSync})
 	writer.table = sstable.NewWriter(objstorageprovider.NewFileWritable(db.newPacedFile(file, db.getCommitUrgency)), db.pebbleOptions.MakeWriterOptions(writer.level, db.pebble.TableFormat()))
 }
 
