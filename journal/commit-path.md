@@ -138,3 +138,27 @@ The logs of the fault run showed three more defects.
 | A node's clients kept their backlog for minutes | Nothing moved them | The Go client moves idle connections by the delay of its probes. Closing connections at the server would give errors to clients that know only one node |
 
 The question for 14 VMs: with real hops and three minutes of heap growth, what is left in the p99 of the busiest party, and does it recover from each fault within 10 s?
+
+## Three runs on 14 VMs
+
+One real party at 30 ms sends 12,500 tx/s, and 39 emulated ones 37,500. No VM was screened, and each run had other VMs.
+
+| Run | p99 of most seconds | Replica node | Finding |
+|---|---|---|---|
+| 1 | 150-450 | 2.7-3.3 cores | The single thread of each generator was 82-91% busy, as it must have been for the busiest party on the full cluster. It now has three. Reads that waited for replay woke at each batch and report, for 0.3 cores; one goroutine now releases them |
+| 2 | 70-100 | One VM had over a core stolen | Every 6 s, a second had 110 to 230: the period of the sync points. After a replica node's power loss, its siblings' clients were back at 70 to 125 within 2 s |
+| 3 | 90-330 | Replay alone took 1.2 cores | With paced, serial flushes, a sync point still added about 60. A collection on the slowest node made reads wait 260 |
+
+In the first run, the slow leader handed over after 1.0 s, but a slow replica node needed 5 s to notice, because it sampled its timer only after a batch.
+
+The second run switched between five variants every 6 s. Each cell is the median p50 and p99 of 20 seconds, at two generators.
+
+| Variant | VM with steal time | VM without | Decision |
+|---|---|---|---|
+| Unchanged | 63.1; 87 | 60.7; 79 | |
+| 7 scheduler threads on the 4 cores | 62.3; 84 | 59.6; 75 | Within the noise |
+| Time slices of 0.25 instead of 1 | 63.7; 90 | 60.4; 76 | No gain |
+| A batch gap of 6 instead of 3 | 64.1; 88 | 62.1; 80 | The saved CPU time does not pay for the wait |
+| Only a transaction's first statement waits for the siblings' commits | 60.7; 82 | 58.4; 74 | Rejected. An insert could fail on a parent row that another connection has just committed |
+
+The last variant should gain more on a node that lags, where each statement waited 15 to 40.
