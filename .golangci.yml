@@ -58,6 +58,9 @@ linters:
         base-imports-no-higher-layer:
           files: ["**/internal/base/**", "**/client/*.go", "!$test", "!**/*test/*.go"]
           deny: [pkg: *dev, pkg: *tool, pkg: *role, pkg: *sql, pkg: *audit, pkg: *party, pkg: *network, pkg: *txn, pkg: *replay, pkg: *storage, pkg: *format]
+        api-clients-import-no-node-runtime:
+          files: ["**/internal/network/{alarmstore,apiclient,httpapi,nodeconfig}/*.go", "**/internal/audit/**", "!$test", "!**/*test/*.go"]
+          deny: [pkg: github.com/vinterhall/vinterdb/internal/network/node$, pkg: github.com/prometheus]
         proof-imports-only-the-standard-library:
           list-mode: strict
           files: ["**/proof/*.go", "**/proof/*/*.go", "!$test"]

@@ -9,7 +9,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/cli"
 	"github.com/vinterhall/vinterdb/internal/base/durable"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/party/backup"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
@@ -52,11 +52,11 @@ func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{Use: "restore --config FILE DIRECTORY", Short: "Fill the empty data directory of a stopped node from a backup"}
 	configPath := command.Flags().String("config", "", "the node's TOML configuration file")
 	cobra.CheckErr(command.MarkFlagRequired("config"))
-	var config node.Config
-	var identity node.Identity
+	var config nodeconfig.Config
+	var identity nodeconfig.Identity
 	setCopyAction(command, "Restored", func() (_ *proof.Genesis, err error) {
-		if config, err = node.LoadConfig(*configPath); err == nil {
-			identity, err = node.LoadIdentity(config)
+		if config, err = nodeconfig.Load(*configPath); err == nil {
+			identity, err = nodeconfig.LoadIdentity(config)
 		}
 		return identity.Genesis, err
 	}, func(copier backup.Copier, directory string) (backup.Summary, error) {

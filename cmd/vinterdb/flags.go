@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vinterhall/vinterdb/internal/base/cli"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 )
 
 func addRequiredFlag(command *cobra.Command, name, usage string) *string {
@@ -16,10 +16,10 @@ func addRequiredFlag(command *cobra.Command, name, usage string) *string {
 }
 
 // setConfiguredAction adds --config with usage, and makes command call run with that file's content.
-func setConfiguredAction(command *cobra.Command, usage string, run func(config node.Config, arguments []string) error) *cobra.Command {
+func setConfiguredAction(command *cobra.Command, usage string, run func(config nodeconfig.Config, arguments []string) error) *cobra.Command {
 	configPath := addRequiredFlag(command, "config", usage)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		config, err := node.LoadConfig(*configPath)
+		config, err := nodeconfig.Load(*configPath)
 		if err != nil {
 			return err
 		}

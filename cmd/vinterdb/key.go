@@ -6,8 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vinterhall/vinterdb/internal/network/governance"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/base/secretfile"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
+	"github.com/vinterhall/vinterdb/internal/tool/governance"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -81,8 +82,8 @@ func newKeyGenerateCommand() *cobra.Command {
 // setAdminAction makes command print the result of run for the party that its flags name.
 func setAdminAction(command *cobra.Command, configUsage string, run func(governance.PartyAdmin, []string) (fmt.Stringer, error)) *cobra.Command {
 	adminKeyPath, printReport := addRequiredFlag(command, "admin-key", adminKeyUsage), addReportFlag(command)
-	return setConfiguredAction(command, configUsage, func(config node.Config, arguments []string) error {
-		adminKey, err := node.LoadKeyFile(*adminKeyPath)
+	return setConfiguredAction(command, configUsage, func(config nodeconfig.Config, arguments []string) error {
+		adminKey, err := secretfile.LoadKey(*adminKeyPath)
 		if err != nil {
 			return err
 		}
@@ -142,7 +143,7 @@ func newKeyCertifyCommand() *cobra.Command {
 func newKeyRotateSecretCommand() *cobra.Command {
 	command := &cobra.Command{Use: "rotate-secret --config FILE --output FILE", Short: "Write a new party secret under which the SQL accounts remain", Args: cobra.NoArgs}
 	outputPath := addRequiredFlag(command, "output", "secret file to create")
-	return setConfiguredAction(command, "configuration file of one of your running replica nodes", func(config node.Config, _ []string) error {
+	return setConfiguredAction(command, "configuration file of one of your running replica nodes", func(config nodeconfig.Config, _ []string) error {
 		accountCount, err := governance.RotatePartySecret(command.Context(), config, *outputPath)
 		if err != nil {
 			return err

@@ -7,9 +7,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vinterhall/vinterdb/internal/base/cli"
-	"github.com/vinterhall/vinterdb/internal/network/governance"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/role/ordering"
+	"github.com/vinterhall/vinterdb/internal/tool/governance"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -32,7 +32,7 @@ func newLogResumeCommand() *cobra.Command {
 	}
 	without := command.Flags().StringSlice("without", nil, "name of a log node that is gone for good")
 	cobra.CheckErr(command.MarkFlagRequired("without"))
-	return setConfiguredAction(command, "configuration file of the waiting log node", func(config node.Config, _ []string) error {
+	return setConfiguredAction(command, "configuration file of the waiting log node", func(config nodeconfig.Config, _ []string) error {
 		return ordering.RequestResume(command.Context(), config, *without)
 	})
 }
@@ -45,12 +45,12 @@ func newLogRebuildCommand() *cobra.Command {
 	}
 	dataDirectory := addRequiredFlag(command, "from", "data directory of a stopped node that holds the surviving branch")
 	archiveLocation := command.Flags().String("from-archive", "", "that node's storage.archive_url or storage.archive_dir, if it has one")
-	return setConfiguredAction(command, "configuration file of the new log node", func(config node.Config, paths []string) error {
+	return setConfiguredAction(command, "configuration file of the new log node", func(config nodeconfig.Config, paths []string) error {
 		proposal, err := governance.LoadProposal(config.GenesisFile, paths...)
 		if err != nil {
 			return err
 		}
-		source := node.Config{DataDirectory: *dataDirectory}
+		source := nodeconfig.Config{DataDirectory: *dataDirectory}
 		if strings.Contains(*archiveLocation, "://") {
 			source.Storage.ArchiveURL = *archiveLocation
 		} else if *archiveLocation != "" {
@@ -60,8 +60,10 @@ func newLogRebuildCommand() *cobra.Command {
 			return err
 		}
 		progress := cli.NewProgress(command.ErrOrStderr())
-		return ordering.RebuildDataDirectory(command.Context(), config, source, proposal, func(height proof.Height) {
-			progress.Printf("copied %d batches", height)
-		})
+		reportProgress := func(height proof.Height) { progress.Printf("copied %d batches", height) }
+		if err := ordering.RebuildDataDirectory(command.Context(), config, source, &proposal.Change, reportProgress); err != nil {
+			return err
+		}
+		return proposal.Install(config)
 	})
 }

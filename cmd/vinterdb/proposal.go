@@ -7,8 +7,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vinterhall/vinterdb/internal/base/cli"
-	"github.com/vinterhall/vinterdb/internal/network/governance"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/base/secretfile"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
+	"github.com/vinterhall/vinterdb/internal/tool/governance"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -40,7 +41,7 @@ func (report changeReport) String() string {
 func newProposalCreateCommand(usage, summary string, checkArguments cobra.PositionalArgs, buildAction governance.ActionBuilder) *cobra.Command {
 	command := &cobra.Command{Use: usage + " --config FILE --output FILE", Short: summary, Args: checkArguments}
 	output, printReport := addRequiredFlag(command, "output", "proposal file to create"), addReportFlag(command)
-	return setConfiguredAction(command, runningNodeUsage, func(config node.Config, arguments []string) error {
+	return setConfiguredAction(command, runningNodeUsage, func(config nodeconfig.Config, arguments []string) error {
 		view, err := governance.FetchMembershipState(command.Context(), config)
 		if err != nil {
 			return err
@@ -87,7 +88,7 @@ func newProposalApproveCommand() *cobra.Command {
 	command := &cobra.Command{Use: "approve PROPOSAL --genesis FILE --admin-key FILE", Short: "Add a party's approval to a proposal file, offline", Args: cobra.ExactArgs(1)}
 	adminKeyPath := addRequiredFlag(command, "admin-key", adminKeyUsage)
 	return setOfflineAction(command, func(proposal *governance.Proposal, path string) error {
-		adminKey, err := node.LoadKeyFile(*adminKeyPath)
+		adminKey, err := secretfile.LoadKey(*adminKeyPath)
 		if err != nil {
 			return err
 		}
@@ -101,7 +102,7 @@ func newProposalApproveCommand() *cobra.Command {
 func newProposalSubmitCommand() *cobra.Command {
 	command := &cobra.Command{Use: "submit PROPOSAL... --config FILE", Short: "Merge the approved copies of a proposal and record it in the ledger", Args: cobra.MinimumNArgs(1)}
 	printReport := addReportFlag(command)
-	return setConfiguredAction(command, runningNodeUsage, func(config node.Config, paths []string) error {
+	return setConfiguredAction(command, runningNodeUsage, func(config nodeconfig.Config, paths []string) error {
 		proposal, err := governance.LoadProposal(config.GenesisFile, paths...)
 		if err != nil {
 			return err
@@ -116,7 +117,7 @@ func newProposalSubmitCommand() *cobra.Command {
 
 func newProposalInstallCommand() *cobra.Command {
 	command := &cobra.Command{Use: "install PROPOSAL... --config FILE", Short: "Write the membership file of a node that an approved proposal adds", Args: cobra.MinimumNArgs(1)}
-	return setConfiguredAction(command, "configuration file of the added node", func(config node.Config, paths []string) error {
+	return setConfiguredAction(command, "configuration file of the added node", func(config nodeconfig.Config, paths []string) error {
 		proposal, err := governance.LoadProposal(config.GenesisFile, paths...)
 		if err != nil {
 			return err
@@ -128,7 +129,7 @@ func newProposalInstallCommand() *cobra.Command {
 func newProposalHistoryCommand() *cobra.Command {
 	command := &cobra.Command{Use: "history --config FILE", Short: "List the changes in the ledger; with --json, as a membership file", Args: cobra.NoArgs}
 	printReport := addReportFlag(command)
-	return setConfiguredAction(command, runningNodeUsage, func(config node.Config, _ []string) error {
+	return setConfiguredAction(command, runningNodeUsage, func(config nodeconfig.Config, _ []string) error {
 		history, err := governance.FetchHistory(command.Context(), config)
 		if err != nil {
 			return err

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vinterhall/vinterdb/internal/base/cli"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/party/token"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -26,13 +26,13 @@ func newTokenCommand() *cobra.Command {
 	}
 
 	create := &cobra.Command{Use: "create NAME", Short: "Create a token and print it, once", Args: cobra.ExactArgs(1)}
-	scopes := create.Flags().StringSlice("scope", []string{string(node.ScopeAudit)}, fmt.Sprintf("one or more of %s", token.IssuableScopes))
+	scopes := create.Flags().StringSlice("scope", []string{string(httpapi.ScopeAudit)}, fmt.Sprintf("one or more of %s", token.IssuableScopes))
 	tables := create.Flags().StringSlice("table", nil, "DATABASE.TABLE or DATABASE.* that the token may read (default all)")
 	lifetime := create.Flags().Duration("expires-in", 30*24*time.Hour, "time until the token expires")
 	setTokenAction(create, http.MethodPost, func(arguments []string) (string, any) {
-		description := token.Description{Grant: node.Grant{Name: arguments[0], Tables: *tables}, ExpiresAt: time.Now().Add(*lifetime).UTC()}
+		description := token.Description{Grant: httpapi.Grant{Name: arguments[0], Tables: *tables}, ExpiresAt: time.Now().Add(*lifetime).UTC()}
 		for _, scope := range *scopes {
-			description.Scopes = append(description.Scopes, node.Scope(scope))
+			description.Scopes = append(description.Scopes, httpapi.Scope(scope))
 		}
 		return token.Path, description
 	}, func(output io.Writer, issued token.Issued) { fmt.Fprintln(output, issued.Token) })

@@ -11,7 +11,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 )
 
 // The HTTP paths. Each takes a POST with a JSON Query.
@@ -44,14 +44,14 @@ var ErrForbidden = errors.New("forbidden")
 
 // Router registers a handler behind a bearer token. *node.Runtime implements it.
 type Router interface {
-	HandleHTTP(pattern string, scope node.Scope, handler http.Handler)
+	HandleHTTP(pattern string, scope httpapi.Scope, handler http.Handler)
 }
 
 // endpoint is one HTTP path.
 type endpoint struct {
 	slots       chan struct{}
 	contentType string
-	authorize   func(node.Grant, *Query) error
+	authorize   func(httpapi.Grant, *Query) error
 	write       func(context.Context, Query, io.Writer) error
 }
 
@@ -69,7 +69,7 @@ func (prover *Prover) Mount(router Router) {
 		PathReplaySnapshot: {prover.streamSlots, streamType, authorizeAllTables, prover.writeSnapshot},
 		PathReplayBatches:  {prover.streamSlots, streamType, authorizeAllTables, prover.writeBatches},
 	} {
-		router.HandleHTTP("POST "+path, node.ScopeAudit, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		router.HandleHTTP("POST "+path, httpapi.ScopeAudit, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 			stream := &responseStream{response: response, contentType: target.contentType}
 			if err := prover.serveRequest(target, stream, request); err != nil {
 				stream.reportError(err)
@@ -89,7 +89,7 @@ func encodeResult[T any](prove func(context.Context, Query) (T, error)) func(con
 }
 
 // AuthorizeTable checks that grant covers the queried table. The Prove methods do not check it.
-func AuthorizeTable(grant node.Grant, query *Query) error {
+func AuthorizeTable(grant httpapi.Grant, query *Query) error {
 	name, err := query.ParseTableName()
 	if err == nil && !grant.AllowsTable(name.Database, name.Table) {
 		return fmt.Errorf("%w: token %q does not cover table %q", ErrForbidden, grant.Name, query.Table)
@@ -97,9 +97,9 @@ func AuthorizeTable(grant node.Grant, query *Query) error {
 	return err
 }
 
-func authorizeAnyToken(node.Grant, *Query) error { return nil }
+func authorizeAnyToken(httpapi.Grant, *Query) error { return nil }
 
-func authorizeAllTables(grant node.Grant, _ *Query) error {
+func authorizeAllTables(grant httpapi.Grant, _ *Query) error {
 	if len(grant.Tables) > 0 {
 		return fmt.Errorf("%w: this request concerns every table, but token %q covers only %q", ErrForbidden, grant.Name, grant.Tables)
 	}
@@ -113,7 +113,7 @@ func (prover *Prover) serveRequest(target endpoint, stream *responseStream, requ
 	if err := decoder.Decode(&query); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidQuery, err)
 	}
-	query.Grant = node.GetGrant(request.Context())
+	query.Grant = httpapi.GetGrant(request.Context())
 	if err := target.authorize(query.Grant, &query); err != nil {
 		return err
 	}
@@ -211,7 +211,7 @@ func (stream *responseStream) reportError(err error) {
 		stream.response.Header().Set(ErrorTrailer, strconv.QuoteToASCII(err.Error()))
 		return
 	}
-	node.WriteError(stream.response, GetStatusCode(err), err)
+	httpapi.WriteError(stream.response, GetStatusCode(err), err)
 }
 
 // GetStatusCode returns the HTTP status for the class of err.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/claim"
 	"github.com/vinterhall/vinterdb/proof/history"
@@ -48,7 +48,7 @@ type Query struct {
 	CheckpointHeight proof.Height `json:"checkpoint_height,omitempty"`
 
 	// Grant limits which other tables' definitions the proof may reveal. The zero value allows all.
-	Grant node.Grant `json:"-"`
+	Grant httpapi.Grant `json:"-"`
 }
 
 // ParseTableName returns the two parts of Table.

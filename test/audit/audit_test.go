@@ -16,7 +16,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/cli"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/history"
 	"github.com/vinterhall/vinterdb/proof/offline"
@@ -51,7 +51,7 @@ func (network *network) executeSQL(party, statement string) *proof.Receipt {
 	receipt, err := proof.ParseDocument[proof.Receipt](encoded)
 	require.NoError(t, err)
 	for _, replica := range network.ListNodes(proof.RoleReplica) {
-		network.WaitForStatus(replica.Name, func(status node.Status) bool { return status.Height >= receipt.Height })
+		network.WaitForStatus(replica.Name, func(status httpapi.Status) bool { return status.Height >= receipt.Height })
 	}
 	return receipt
 }
@@ -153,7 +153,7 @@ func TestVerifierProvesRangesAfterCrashAndDiskLoss(t *testing.T) {
 		expected = append(expected, fmt.Sprintf("%d.00", 30+round))
 		receipt := network.executeSQL("party1", fmt.Sprintf("INSERT INTO offers VALUES (%d, 4711, %[1]d)", 30+round))
 		network.StartNodes(verifierName)
-		network.WaitForStatus(verifierName, func(status node.Status) bool { return status.QuorumHeight >= receipt.Height })
+		network.WaitForStatus(verifierName, func(status httpapi.Status) bool { return status.QuorumHeight >= receipt.Height })
 		require.Equal(t, expected, listPrices(network.saveProof("prove", "--table", "trade.offers", "--index", "by_ask", "--key", "4711")))
 	}
 }

@@ -13,7 +13,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 	"github.com/vinterhall/vinterdb/internal/network/apiclient"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/role/verifier/console"
 )
 
@@ -46,8 +46,8 @@ func TestAPIEnforcesScopesTableLimitsAndExpiry(t *testing.T) {
 	mixed := network.executeSQL("party1", "CREATE TABLE offers (id BIGINT PRIMARY KEY, price INT)", "CREATE TABLE salaries (id BIGINT PRIMARY KEY, price INT)",
 		"BEGIN", "INSERT INTO offers VALUES (1, 10)", "INSERT INTO salaries VALUES (1, 20)", "COMMIT")
 	winner, loser := network.causeConflict("salaries", "1")
-	expiring := network.issueToken("expiring", 5*time.Second, node.ScopeAudit)
-	limited, statusOnly := network.issueToken("limited", time.Hour, node.ScopeAudit, "trade.offers"), network.issueToken("monitor", time.Hour, node.ScopeStatus)
+	expiring := network.issueToken("expiring", 5*time.Second, httpapi.ScopeAudit)
+	limited, statusOnly := network.issueToken("limited", time.Hour, httpapi.ScopeAudit, "trade.offers"), network.issueToken("monitor", time.Hour, httpapi.ScopeStatus)
 
 	for _, path := range []string{"tables", "rows", "timeline", "activity", "transaction", "receipt", "bundle"} {
 		network.requireStatus(http.StatusUnauthorized, "", path)
@@ -102,7 +102,7 @@ func TestLoginFollowsTokenUntilRevocation(t *testing.T) {
 	require.Equal(t, "TypeError", evaluateScript[string](page, `try { document.body.innerHTML = "text" } catch (error) { error.name }`),
 		"the Content-Security-Policy must require Trusted Types")
 
-	limited := network.issueToken("auditor", time.Hour, node.ScopeAudit, "trade.offers")
+	limited := network.issueToken("auditor", time.Hour, httpapi.ScopeAudit, "trade.offers")
 	page.submitToken(limited)
 	page.waitForText("auditor at "+verifierName, markupText)
 	require.Equal(t, "TablesTransactionsDisputes", evaluateScript[string](page, `document.querySelector("nav").textContent`))

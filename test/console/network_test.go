@@ -12,7 +12,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 	"github.com/vinterhall/vinterdb/internal/network/apiclient"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/party/token"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -58,7 +58,7 @@ func (network *network) waitForLastReceipt(conn *sqlclient.Conn) *proof.Receipt 
 	receipt, err := proof.ParseDocument[proof.Receipt]([]byte(content))
 	require.NoError(network.t, err)
 	for _, name := range append(cluster.ListNames(network.ListNodes(proof.RoleReplica)), verifierName) {
-		network.WaitForStatus(name, func(status node.Status) bool { return status.Height >= receipt.Height })
+		network.WaitForStatus(name, func(status httpapi.Status) bool { return status.Height >= receipt.Height })
 	}
 	return receipt
 }
@@ -88,12 +88,12 @@ func (network *network) callTokenAPI(method, path string, input any) (issued tok
 	require.NoError(network.t, network.newClient(replica.Name, replica.Token).CallJSON(network.t.Context(), method, token.Path+path, input, &issued))
 	committed, err := replica.GetStatus(network.t.Context())
 	require.NoError(network.t, err)
-	network.WaitForStatus(verifierName, func(status node.Status) bool { return status.Height >= committed.Height })
+	network.WaitForStatus(verifierName, func(status httpapi.Status) bool { return status.Height >= committed.Height })
 	return issued
 }
 
-func (network *network) issueToken(name string, lifetime time.Duration, scope node.Scope, tables ...string) string {
-	grant := node.Grant{Name: name, Scopes: []node.Scope{scope}, Tables: tables}
+func (network *network) issueToken(name string, lifetime time.Duration, scope httpapi.Scope, tables ...string) string {
+	grant := httpapi.Grant{Name: name, Scopes: []httpapi.Scope{scope}, Tables: tables}
 	return network.callTokenAPI(http.MethodPost, "", token.Description{Grant: grant, ExpiresAt: time.Now().Add(lifetime)}).Token
 }
 

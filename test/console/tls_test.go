@@ -11,14 +11,14 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
 func loadPublicKey(t *testing.T, member cluster.Node) proof.PublicKey {
-	config, err := node.LoadConfig(member.ConfigFile)
+	config, err := nodeconfig.Load(member.ConfigFile)
 	require.NoError(t, err)
-	identity, err := node.LoadIdentity(config)
+	identity, err := nodeconfig.LoadIdentity(config)
 	require.NoError(t, err)
 	return identity.Self.PublicKey
 }
@@ -27,7 +27,7 @@ func TestClientsAndCommandsUseTLS(t *testing.T) {
 	t.Parallel()
 	const loopbackName, wildcardName = "party1-replica1", "party2-replica1"
 	files, publicKeyHash := clustertest.WriteCertificate(t)
-	network := clustertest.Start(t, cluster.Options{Topology: clustertest.SmallTopology, EditConfig: func(name string, config *node.Config) {
+	network := clustertest.Start(t, cluster.Options{Topology: clustertest.SmallTopology, EditConfig: func(name string, config *nodeconfig.Config) {
 		config.TLS = files
 		if name == wildcardName {
 			config.SQL.Listen = strings.Replace(config.SQL.Listen, "127.0.0.1", "0.0.0.0", 1)

@@ -9,7 +9,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -56,6 +56,6 @@ func (r *round) killDuringActivation() any {
 
 func (s *session) waitForActivation() {
 	for _, member := range s.network.Nodes {
-		s.network.WaitForStatus(member.Name, func(status node.Status) bool { return status.FormatVersion == proof.FormatVersion })
+		s.network.WaitForStatus(member.Name, func(status httpapi.Status) bool { return status.FormatVersion == proof.FormatVersion })
 	}
 }

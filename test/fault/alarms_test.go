@@ -11,7 +11,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 	"github.com/vinterhall/vinterdb/internal/network/apiclient"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/test/fault/history"
 )
 
@@ -20,7 +20,7 @@ var clockReadingPattern = regexp.MustCompile(`was received at (\S+) by the clock
 // collectAlarms runs whenever all nodes are up, because a node that loses its disk loses its alarms.
 func (s *session) collectAlarms() {
 	for _, member := range s.network.Nodes {
-		for _, raised := range s.network.WaitForStatus(member.Name, func(node.Status) bool { return true }).Alarms {
+		for _, raised := range s.network.WaitForStatus(member.Name, func(httpapi.Status) bool { return true }).Alarms {
 			alarm := history.Alarm{
 				Node: member.Name, Kind: string(raised.Kind), Subject: raised.Subject, Message: raised.Message,
 				RaisedAt: raised.RaisedAt.Sub(s.startTime), SeenAt: s.getElapsed(),

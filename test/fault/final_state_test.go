@@ -14,7 +14,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/test/fault/history"
 )
@@ -42,7 +42,7 @@ func (s *session) readFinalState() {
 	}
 	finalHeight := proof.Height(last.Receipt.Height)
 	for _, member := range s.network.Nodes {
-		s.network.WaitForStatus(member.Name, func(status node.Status) bool {
+		s.network.WaitForStatus(member.Name, func(status httpapi.Status) bool {
 			isCountersigned := min(status.CountersignedHeight, status.QuorumHeight) >= finalHeight
 			return status.Height >= finalHeight && (isCountersigned || member.Role == proof.RoleLog)
 		})

@@ -13,7 +13,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -43,7 +43,7 @@ func (r *round) cutPower(role proof.Role, pathPart string, maxWriteCount int, em
 	}
 	target := drawElement(r.random, candidates)
 	if emptiesDisk && isRequired { // A node replays a shorter ledger.
-		r.network.WaitForStatus(target.Name, func(status node.Status) bool { return status.QuorumHeight > 1000 })
+		r.network.WaitForStatus(target.Name, func(status httpapi.Status) bool { return status.QuorumHeight > 1000 })
 	}
 	r.isImpaired[target.Name] = true
 	r.network.StopNodes(target.Name) // Its last sync point lets it prune and seal right after the start.

@@ -16,7 +16,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/test/fault/history"
 )
@@ -80,7 +80,7 @@ func newSession(t *testing.T, options cluster.Options, setupStatements []string,
 	require.NoError(t, err)
 	for _, replica := range network.ListNodes(proof.RoleReplica) {
 		s.replicas[replica.Party] = append(s.replicas[replica.Party], replica)
-		network.WaitForStatus(replica.Name, func(status node.Status) bool { return int64(status.Height) >= s.schemaHeight })
+		network.WaitForStatus(replica.Name, func(status httpapi.Status) bool { return int64(status.Height) >= s.schemaHeight })
 	}
 	return s
 }

@@ -15,7 +15,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/test/fault/history"
 )
@@ -42,7 +42,7 @@ type scenario struct {
 	conflictWindowWrites int
 	cacheMiB             int
 	// historyRetention applies to every replica node but one.
-	historyRetention node.Retention
+	historyRetention nodeconfig.Retention
 	startsAtVersion1 bool
 }
 
@@ -64,14 +64,14 @@ func TestGuaranteesHoldUnderHeavyLoad(t *testing.T) {
 func TestGuaranteesHoldWithAShortRetention(t *testing.T) {
 	runScenario(t, scenario{
 		faultCount: *pruningFaultCount, itemClientCount: 6, extraKinds: pruningFaultKinds, conflictWindowWrites: 10_000, cacheMiB: 16,
-		historyRetention: node.Retention(time.Second), topologies: []cluster.Topology{{PartyCount: 3, ReplicaCount: 2, LogNodeCount: 3}},
+		historyRetention: nodeconfig.Retention(time.Second), topologies: []cluster.Topology{{PartyCount: 3, ReplicaCount: 2, LogNodeCount: 3}},
 	})
 }
 
 func TestGuaranteesHoldAfterPowerLosses(t *testing.T) {
 	runScenario(t, scenario{
 		faultCount: *powerFaultCount, itemClientCount: 4, extraKinds: powerFaultKinds, conflictWindowWrites: 10_000, cacheMiB: 16,
-		historyRetention: node.Retention(time.Second), topologies: []cluster.Topology{{PartyCount: 3, ReplicaCount: 1, LogNodeCount: 3}},
+		historyRetention: nodeconfig.Retention(time.Second), topologies: []cluster.Topology{{PartyCount: 3, ReplicaCount: 1, LogNodeCount: 3}},
 	})
 }
 
@@ -133,9 +133,9 @@ func prepareNetwork(t *testing.T, tested scenario, index int) cluster.Options {
 				genesis.Version, genesis.Limits = 1, genesis.Limits.ConvertToVersion(1)
 			}
 		},
-		EditConfig: func(nodeName string, config *node.Config) {
+		EditConfig: func(nodeName string, config *nodeconfig.Config) {
 			if nodeName == completeNodeName && tested.historyRetention != 0 {
-				config.Storage.HistoryRetention = node.RetainAll
+				config.Storage.HistoryRetention = nodeconfig.RetainAll
 			}
 			if strings.HasSuffix(nodeName, "-replica2") {
 				config.TLS = certificate

@@ -12,7 +12,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -47,7 +47,7 @@ func TestStatusUpdatesDoNotCopyAnAttachment(t *testing.T) {
 
 	restored, verifier := network.GetNode("party2-replica1"), network.GetNode("party2-verifier")
 	for _, name := range []string{"party1-verifier", verifier.Name} {
-		network.WaitForStatus(name, func(status node.Status) bool { return status.QuorumHeight >= height })
+		network.WaitForStatus(name, func(status httpapi.Status) bool { return status.QuorumHeight >= height })
 	}
 	clustertest.RunSuccessfully(t, "vinterdb-audit", "prove", "--genesis="+network.GenesisFile, "--url="+verifier.HTTPURL, "--token="+verifier.Token,
 		"--table=trade.documents", "--key=1", fmt.Sprint("--height=", height-updateCount/2), "--output="+filepath.Join(t.TempDir(), "proof.json"))

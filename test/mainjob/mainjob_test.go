@@ -17,7 +17,7 @@ import (
 	"github.com/vinterhall/vinterdb/examples/trade"
 	"github.com/vinterhall/vinterdb/internal/dev/bench"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -72,7 +72,7 @@ func TestTradeIsSharedCountersignedDurableAndProvable(t *testing.T) {
 	require.Equal(t, expectedRows, dev.runScript(t, "party2-replica3", readScript))
 	for _, verifier := range dev.ListNodes(proof.RoleVerifier) {
 		clustertest.WaitUntil(t, func() error {
-			return verifier.CheckStatus(t.Context(), func(status node.Status) bool { return status.CountersignedHeight >= claims.Height })
+			return verifier.CheckStatus(t.Context(), func(status httpapi.Status) bool { return status.CountersignedHeight >= claims.Height })
 		})
 	}
 

@@ -20,8 +20,9 @@ import (
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 	"github.com/vinterhall/vinterdb/internal/network/apiclient"
-	"github.com/vinterhall/vinterdb/internal/network/governance"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
+	"github.com/vinterhall/vinterdb/internal/tool/governance"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -83,8 +84,8 @@ func (c *consortium) getPath(name, fileName string) string {
 
 func (c *consortium) getConfigPath(name string) string { return c.getPath(name, name+".toml") }
 
-func (c *consortium) loadConfig(name string) node.Config {
-	config, err := node.LoadConfig(c.getConfigPath(name))
+func (c *consortium) loadConfig(name string) nodeconfig.Config {
+	config, err := nodeconfig.Load(c.getConfigPath(name))
 	require.NoError(c.t, err)
 	return config
 }
@@ -182,12 +183,12 @@ func (c *consortium) startNodes(names ...string) {
 	c.t.Helper()
 	c.startProcesses(names...)
 	for _, name := range names {
-		c.waitForStatus(name, func(status node.Status) bool { return status.Ready })
+		c.waitForStatus(name, func(status httpapi.Status) bool { return status.Ready })
 	}
 }
 
-func (c *consortium) loadIdentity(name string) node.Identity {
-	identity, err := node.LoadIdentity(c.loadConfig(name))
+func (c *consortium) loadIdentity(name string) nodeconfig.Identity {
+	identity, err := nodeconfig.LoadIdentity(c.loadConfig(name))
 	require.NoError(c.t, err)
 	return identity
 }
@@ -200,10 +201,10 @@ func (c *consortium) stopNodes(signal syscall.Signal, names ...string) {
 	}
 }
 
-func (c *consortium) waitForStatus(name string, isExpected func(node.Status) bool) (status node.Status) {
+func (c *consortium) waitForStatus(name string, isExpected func(httpapi.Status) bool) (status httpapi.Status) {
 	c.t.Helper()
 	clustertest.WaitUntil(c.t, func() error {
-		status = node.Status{}
+		status = httpapi.Status{}
 		if err := apiclient.CallOwnNode(c.t.Context(), c.loadConfig(name), http.MethodGet, "/v1/status", nil, &status); err != nil || isExpected(status) {
 			return err
 		}
@@ -216,7 +217,7 @@ func (c *consortium) waitForStatus(name string, isExpected func(node.Status) boo
 func (c *consortium) requireHealthy(height proof.Height) {
 	c.t.Helper()
 	for name := range c.processes {
-		status := c.waitForStatus(name, func(status node.Status) bool {
+		status := c.waitForStatus(name, func(status httpapi.Status) bool {
 			return status.Ready && status.Height > height &&
 				(status.Role != proof.RoleVerifier || min(status.CountersignedHeight, status.QuorumHeight) > height)
 		})

@@ -8,7 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 )
 
 func TestImposedAdminKeyRaisesAnAlarmAndMarksProofs(t *testing.T) {
@@ -18,8 +19,8 @@ func TestImposedAdminKeyRaisesAnAlarmAndMarksProofs(t *testing.T) {
 	c.requireHealthy(0)
 	describeChanges := func() string {
 		config, path := c.loadConfig("farm-verifier").HTTP, filepath.Join(t.TempDir(), "changes.json")
-		written := c.waitForStatus(replicaName, func(node.Status) bool { return true })
-		c.waitForStatus("farm-verifier", func(status node.Status) bool { return status.Height >= written.Height })
+		written := c.waitForStatus(replicaName, func(httpapi.Status) bool { return true })
+		c.waitForStatus("farm-verifier", func(status httpapi.Status) bool { return status.Height >= written.Height })
 		c.runAudit("changes", "--url", "http://"+config.Listen, "--token", c.readFile(config.TokenFile), "--table", "trade.events", "--from-height", "1", "--output", path)
 		return c.runAudit("verify", path)
 	}
@@ -29,16 +30,16 @@ func TestImposedAdminKeyRaisesAnAlarmAndMarksProofs(t *testing.T) {
 	publicKey := strings.TrimSpace(c.run("key", "generate", keyPath))
 	c.submitProposal(firstReplica, c.collectApprovals(firstReplica, []string{"farm", "mill"}, "set-admin-key", "bank", publicKey))
 	for _, name := range []string{replicaName, "bank-verifier"} {
-		c.waitForStatus(name, func(status node.Status) bool {
-			return slices.ContainsFunc(status.Alarms, func(alarm node.Alarm) bool {
-				return alarm.Kind == node.AlarmImposedKey && strings.Contains(alarm.Message, publicKey)
+		c.waitForStatus(name, func(status httpapi.Status) bool {
+			return slices.ContainsFunc(status.Alarms, func(alarm alarmstore.Alarm) bool {
+				return alarm.Kind == alarmstore.KindImposedKey && strings.Contains(alarm.Message, publicKey)
 			})
 		})
 	}
 	require.NotContains(t, describeChanges(), "WARNING")
 
 	c.run("key", "rotate", "--config", c.getConfigPath(replicaName), "--admin-key", keyPath)
-	c.waitForStatus(replicaName, func(status node.Status) bool { return status.Ready && !status.Stale })
+	c.waitForStatus(replicaName, func(status httpapi.Status) bool { return status.Ready && !status.Stale })
 	c.execute(replicaName, "INSERT INTO events (id) VALUES (2)")
 	require.Contains(t, describeChanges(), "WARNING: a quorum replaced the administration key of party bank")
 }

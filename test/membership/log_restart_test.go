@@ -8,14 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/logclient"
-	"github.com/vinterhall/vinterdb/internal/network/node"
 )
 
-func (c *consortium) waitForLeader(candidates []string) (leader node.Status) {
+func (c *consortium) waitForLeader(candidates []string) (leader httpapi.Status) {
 	clustertest.WaitUntil(c.t, func() error {
 		for _, name := range candidates {
-			leader = c.waitForStatus(name, func(status node.Status) bool { return status.Ready })
+			leader = c.waitForStatus(name, func(status httpapi.Status) bool { return status.Ready })
 			if *leader.Leader {
 				return nil
 			}
@@ -36,7 +36,7 @@ func TestLosingLogLeaderFailsNoCommit(t *testing.T) {
 				lost := c.waitForLeader(names).Name
 				require.NoError(t, c.processes[lost].command.Process.Signal(signal))
 				successor := c.waitForLeader(slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == lost }))
-				c.waitForStatus(firstReplica, func(status node.Status) bool { return status.Height > successor.Height+10 })
+				c.waitForStatus(firstReplica, func(status httpapi.Status) bool { return status.Height > successor.Height+10 })
 				if signal == syscall.SIGSTOP {
 					c.stopNodes(syscall.SIGKILL, lost)
 				} else {

@@ -19,8 +19,9 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 	"github.com/vinterhall/vinterdb/internal/network/apiclient"
-	"github.com/vinterhall/vinterdb/internal/network/governance"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
+	"github.com/vinterhall/vinterdb/internal/tool/governance"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -79,7 +80,7 @@ func TestAdmitAndRemoveParty(t *testing.T) {
 	stopLoad := c.startLoad()
 	// A joining node copies a snapshot only if it is more than 1,000 batches behind.
 	for height := proof.Height(100); height <= 1100; height += 100 {
-		c.waitForStatus("mill-verifier", func(status node.Status) bool { return status.QuorumHeight > height })
+		c.waitForStatus("mill-verifier", func(status httpapi.Status) bool { return status.QuorumHeight > height })
 	}
 	descriptor := c.initParty("yard", 1)
 	copies := c.collectApprovals(firstReplica, parties[:admissionQuorum], "admit", descriptor)
@@ -112,7 +113,7 @@ func TestAdmitAndRemoveParty(t *testing.T) {
 
 func (c *consortium) requireCutOff(name string) {
 	c.t.Helper()
-	c.waitForStatus(name, func(status node.Status) bool { return status.Stale })
+	c.waitForStatus(name, func(status httpapi.Status) bool { return status.Stale })
 	_, err := c.openDB(name).Exec("INSERT INTO events (id) VALUES (0)")
 	require.ErrorContains(c.t, err, "1290")
 }
@@ -185,7 +186,7 @@ func TestRotateRevokeAndAddNodes(t *testing.T) {
 		oldKey := c.loadIdentity(rotated).Self.PublicKey
 		c.runAsAdmin(rotated, "key", "rotate")
 		require.NotEqual(t, oldKey, c.loadIdentity(rotated).Self.PublicKey)
-		c.requireHealthy(c.waitForStatus("log1", func(status node.Status) bool { return status.Ready }).Height)
+		c.requireHealthy(c.waitForStatus("log1", func(status httpapi.Status) bool { return status.Ready }).Height)
 	}
 	documents = append(documents, c.execute(name, "INSERT INTO events (id) VALUES (-2)"), c.proveRow("farm-verifier", -1))
 
@@ -195,12 +196,12 @@ func TestRotateRevokeAndAddNodes(t *testing.T) {
 
 	config, address := c.loadConfig(name), c.loadIdentity(name).Self.Address
 	config.KeyFile, config.DataDirectory = c.getPath(name, "added.key"), c.getPath(name, "added")
-	require.NoError(t, node.WriteConfig(c.getConfigPath("farm-added"), config))
+	require.NoError(t, nodeconfig.Write(c.getConfigPath("farm-added"), config))
 	publicKey := strings.TrimSpace(c.run("key", "generate", config.KeyFile))
 	c.runAsAdmin(firstReplica, "key", "add", "farm-added", "--role", "replica", "--address", address, "--public-key", publicKey)
 	clustertest.WaitUntil(t, func() error {
 		c.writeFile(config.GetMembershipPath(), c.run("proposal", "history", "--json", "--config", c.getConfigPath(firstReplica)))
-		_, err := node.LoadIdentity(config)
+		_, err := nodeconfig.LoadIdentity(config)
 		return err
 	})
 	c.startNodes("farm-added")
@@ -261,7 +262,7 @@ func TestConsecutiveKeyCommands(t *testing.T) {
 	t.Parallel()
 	c := foundConsortium(t, []string{"farm", "mill"}, []string{"log1"})
 	c.runAsAdmin(firstReplica, "key", "rotate")
-	var status node.Status
+	var status httpapi.Status
 	require.NoError(t, apiclient.CallOwnNode(t.Context(), c.loadConfig(firstReplica), http.MethodGet, "/v1/status", nil, &status))
 	require.True(t, status.Ready, status.Detail)
 	c.runAsAdmin("farm-verifier", "key", "rotate")

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/network/governance"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
+	"github.com/vinterhall/vinterdb/internal/tool/governance"
 )
 
 func TestRestoreAfterRotatingKeyAndPartySecret(t *testing.T) {
@@ -40,7 +40,7 @@ func TestRestoreAfterRotatingKeyAndPartySecret(t *testing.T) {
 	require.NoError(t, os.RemoveAll(config.DataDirectory))
 	c.run("restore", "--config", c.getConfigPath(firstReplica), backupDirectory)
 	c.startProcesses(firstReplica)
-	c.waitForStatus(firstReplica, func(status node.Status) bool { return strings.Contains(status.Detail, "the key is retired") })
+	c.waitForStatus(firstReplica, func(status httpapi.Status) bool { return strings.Contains(status.Detail, "the key is retired") })
 	c.stopNodes(syscall.SIGTERM, firstReplica)
 	require.Contains(t, c.readFile(c.getPath("farm", firstReplica+".log")), "the key is retired")
 

@@ -10,15 +10,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
 func (c *consortium) setShortRetention(names ...string) {
 	for _, name := range names {
 		config := c.loadConfig(name)
-		config.Storage.HistoryRetention = node.Retention(time.Second)
-		require.NoError(c.t, node.WriteConfig(c.getConfigPath(name), config))
+		config.Storage.HistoryRetention = nodeconfig.Retention(time.Second)
+		require.NoError(c.t, nodeconfig.Write(c.getConfigPath(name), config))
 	}
 }
 
@@ -35,7 +36,7 @@ func TestAdmittedPartyGetsHistoryThatOthersHavePrunedOrSealed(t *testing.T) {
 	descriptor := c.initParty("yard", 1)
 	c.setShortRetention("yard-replica1", "yard-verifier")
 	stopLoad := c.startLoad()
-	c.waitForStatus(firstReplica, func(status node.Status) bool { return status.PrunedHeight > 1100 })
+	c.waitForStatus(firstReplica, func(status httpapi.Status) bool { return status.PrunedHeight > 1100 })
 	stopLoad()
 
 	copies := c.collectApprovals(firstReplica, []string{"farm"}, "admit", descriptor)

@@ -16,7 +16,9 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/role/replica"
 	"github.com/vinterhall/vinterdb/internal/role/verifier"
 	"github.com/vinterhall/vinterdb/proof"
@@ -24,7 +26,7 @@ import (
 
 // startNodeInProcess runs member on fileSystem until the test ends. The channel receives the node's result.
 func startNodeInProcess(t *testing.T, member cluster.Node, fileSystem vfs.FS) <-chan error {
-	config, err := node.LoadConfig(member.ConfigFile)
+	config, err := nodeconfig.Load(member.ConfigFile)
 	require.NoError(t, err)
 	runRole := map[proof.Role]node.RoleFunc{proof.RoleReplica: replica.Run, proof.RoleVerifier: verifier.Run}[member.Role]
 	logger := slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
@@ -99,7 +101,7 @@ func checkDiskFailure(t *testing.T, name string, injectedError error, failingKin
 	executeStatements(t, first, fmt.Sprintf("INSERT INTO items VALUES (%d)", maxID+1))
 	height := network.WaitForStatus(replicaNames[0], isReady).Height
 	for _, member := range network.ListPartyNodes("party1") {
-		status := network.WaitForStatus(member.Name, func(status node.Status) bool {
+		status := network.WaitForStatus(member.Name, func(status httpapi.Status) bool {
 			return status.Ready && min(status.Height, status.QuorumHeight) >= height
 		})
 		require.Empty(t, status.Alarms, member.Name)

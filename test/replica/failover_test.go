@@ -15,10 +15,10 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 )
 
-func isReady(status node.Status) bool { return status.Ready }
+func isReady(status httpapi.Status) bool { return status.Ready }
 
 func queryText(t testing.TB, db *sql.DB, query string, arguments ...any) (text string) {
 	t.Helper()

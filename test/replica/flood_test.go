@@ -14,15 +14,15 @@ import (
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/network/logclient"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
 // floodLog submits valid writes with the key of a node that has never run, without waiting for outcomes.
 func floodLog(t *testing.T, configPath string) {
-	config, err := node.LoadConfig(configPath)
+	config, err := nodeconfig.Load(configPath)
 	require.NoError(t, err)
-	identity, err := node.LoadIdentity(config)
+	identity, err := nodeconfig.LoadIdentity(config)
 	require.NoError(t, err)
 	endpoint, err := identity.NewEndpoint(config, nil)
 	require.NoError(t, err)

@@ -16,7 +16,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 )
 
 func runSuccessfully(t *testing.T, arguments ...string) string {
@@ -32,7 +32,7 @@ func TestBackupRestoresANodeAndDetectsEdits(t *testing.T) {
 	executeStatements(t, db, "CREATE TABLE items (id INT PRIMARY KEY, name TEXT)")
 	for id := range 2 {
 		executeStatements(t, db, fmt.Sprintf("INSERT INTO items VALUES (%d, 'original-%d')", id, id))
-		network.WaitForStatus(replicaNames[0], func(status node.Status) bool { return status.QuorumHeight == status.Height })
+		network.WaitForStatus(replicaNames[0], func(status httpapi.Status) bool { return status.QuorumHeight == status.Height })
 		runSuccessfully(t, "backup", genesisFlag, "--data-dir", networkDirectory, directory)
 	}
 	require.NotContains(t, runSuccessfully(t, "backup", "verify", genesisFlag, directory), "height 0")

@@ -16,7 +16,8 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/storage/archive/archivetest"
 	"github.com/vinterhall/vinterdb/internal/storage/state/statetest"
 )
@@ -59,10 +60,10 @@ func (n *network) waitForUploads(db *sql.DB) {
 }
 
 // waitForCountersignature commits, and returns the status of the verifier once it has signed that commit.
-func (n *network) waitForCountersignature(db *sql.DB) node.Status {
+func (n *network) waitForCountersignature(db *sql.DB) httpapi.Status {
 	n.executeStatement(db, "UPDATE prices SET price = price + 1")
-	height := n.WaitForStatus(prunedNode, func(node.Status) bool { return true }).Height
-	return n.WaitForStatus(ownVerifier, func(status node.Status) bool { return status.QuorumHeight >= height })
+	height := n.WaitForStatus(prunedNode, func(httpapi.Status) bool { return true }).Height
+	return n.WaitForStatus(ownVerifier, func(status httpapi.Status) bool { return status.QuorumHeight >= height })
 }
 
 func TestVerifierKeepsHistoryInS3AndRepairsIt(t *testing.T) {
@@ -115,9 +116,9 @@ func TestVerifierKeepsHistoryInS3AndRepairsIt(t *testing.T) {
 	server.IsDown.Store(false)
 	server.Delay.Store(0)
 	restartVerifier()
-	for _, kind := range []node.AlarmKind{node.AlarmCorruptLedger, node.AlarmCorruptState} {
-		n.WaitForStatus(ownVerifier, func(status node.Status) bool {
-			return slices.ContainsFunc(status.Alarms, func(alarm node.Alarm) bool { return alarm.Kind == kind })
+	for _, kind := range []alarmstore.Kind{alarmstore.KindCorruptLedger, alarmstore.KindCorruptState} {
+		n.WaitForStatus(ownVerifier, func(status httpapi.Status) bool {
+			return slices.ContainsFunc(status.Alarms, func(alarm alarmstore.Alarm) bool { return alarm.Kind == kind })
 		})
 	}
 	for _, query := range n.listHistoricalQueries() {

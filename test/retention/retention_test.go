@@ -16,7 +16,8 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/role/replica/changefeed"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -38,14 +39,14 @@ type network struct {
 func startPrunedNetwork(t *testing.T, archiveURL string) *network {
 	n := &network{t: t, Cluster: clustertest.Start(t, cluster.Options{
 		Topology:         cluster.Topology{PartyCount: 2, ReplicaCount: 2, LogNodeCount: 1},
-		HistoryRetention: node.Retention(time.Second),
+		HistoryRetention: nodeconfig.Retention(time.Second),
 		EditGenesis:      func(genesis *proof.Genesis) { genesis.Limits.ConflictWindowWrites = 2000 },
-		EditConfig: func(name string, config *node.Config) {
+		EditConfig: func(name string, config *nodeconfig.Config) {
 			if name == ownVerifier {
 				config.Storage.ArchiveURL = archiveURL
 			}
 			if name == completeNode {
-				config.Storage.HistoryRetention = node.RetainAll
+				config.Storage.HistoryRetention = nodeconfig.RetainAll
 			}
 		},
 	})}
@@ -120,7 +121,7 @@ func (n *network) requireWholeHistory(name string) {
 		require.Equal(n.t, n.early.TransactionHash, receipt.TransactionHash)
 	}
 	require.Equal(n.t, n.readFeed(completeNode), n.readFeed(name))
-	require.Empty(n.t, n.WaitForStatus(name, func(status node.Status) bool { return status.Ready }).Alarms)
+	require.Empty(n.t, n.WaitForStatus(name, func(status httpapi.Status) bool { return status.Ready }).Alarms)
 }
 
 // readFeed returns the first row events of the table.

@@ -15,7 +15,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -50,7 +50,7 @@ func measureFiles(b *testing.B, directory string, prefixes ...string) map[string
 func BenchmarkSealedBatchSize(b *testing.B) {
 	const roundCount, batchesPerRound, sealingDuration = 16, 512, 5 * time.Second
 	network := clustertest.Start(b, cluster.Options{
-		Topology: cluster.Topology{PartyCount: 1, ReplicaCount: 1, LogNodeCount: 3}, HistoryRetention: node.Retention(time.Second),
+		Topology: cluster.Topology{PartyCount: 1, ReplicaCount: 1, LogNodeCount: 3}, HistoryRetention: nodeconfig.Retention(time.Second),
 		EditGenesis: func(genesis *proof.Genesis) { genesis.Limits.ConflictWindowWrites = 2000 },
 	})
 	db, nextID := network.OpenDB(prunedNode), 0

@@ -12,7 +12,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/storage/state/statetest"
 )
 
@@ -46,13 +46,13 @@ func TestReplicaThatReplaysAnEditedRowIsRebuilt(t *testing.T) {
 
 			db := n.OpenDB(editedNode)
 			if isVerifierStopped {
-				n.waitForAlarms([]string{editedNode}, node.AlarmWrongState)
+				n.waitForAlarms([]string{editedNode}, alarmstore.KindWrongState)
 				clustertest.WaitUntil(t, db.Ping)
 				n.requireWritesRefused(editedNode)
 				require.NoDirExists(t, stateDirectory+".damaged")
 				n.StartNodes(ownVerifier)
 			}
-			n.waitForAlarms([]string{editedNode}, node.AlarmCorruptState)
+			n.waitForAlarms([]string{editedNode}, alarmstore.KindCorruptState)
 			query := fmt.Sprintf("SELECT CONCAT_WS(' ', note, quantity, LEDGER_IS_STALE(), LEDGER_DIGEST(%d)) FROM stock", height)
 			expected := n.queryString("party1-replica1", query)
 			require.Contains(t, expected, "cost=100 4 0 ")

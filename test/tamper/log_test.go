@@ -10,7 +10,8 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/dishonest"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -55,7 +56,7 @@ func TestSplitViewIsFlaggedAfterReconnecting(t *testing.T) {
 			// The alarm and the refusal survive a crash without the help of any peer.
 			n.KillNodes(n.listPartyNodes()...)
 			require.NoError(t, n.StartNode("party2-replica1"))
-			status := n.WaitForStatus("party2-replica1", func(status node.Status) bool { return status.Detail == "the log is forked" })
+			status := n.WaitForStatus("party2-replica1", func(status httpapi.Status) bool { return status.Detail == "the log is forked" })
 			require.Equal(t, []string{"log1", "log2"}, listAccusedNames(n.auditFile(status.Alarms[0].EvidenceFile)))
 		})
 	}
@@ -101,7 +102,7 @@ func TestForkIsFlaggedWhileReplayIsFarBehind(t *testing.T) {
 		require.NoError(t, os.RemoveAll(n.GetNode(name).DataDirectory))
 		require.NoError(t, n.StartNode(name))
 	}
-	alarms := n.waitForAlarms(n.verifiers[:2], node.AlarmFork)
+	alarms := n.waitForAlarms(n.verifiers[:2], alarmstore.KindFork)
 	status, err := n.GetNode(n.verifiers[0]).GetStatus(t.Context())
 	require.NoError(t, err)
 	require.Less(t, status.Height, backlogHeight)
@@ -116,10 +117,10 @@ func TestSilentRollbackRaisesWithheldUntilTheProbeIsOrdered(t *testing.T) {
 	require.NoError(t, err)
 	branch.SetSilent(true)
 	n.log.Show(branch)
-	alarm := n.waitForAlarms(n.listPartyNodes(), node.AlarmWithheld)[0]
+	alarm := n.waitForAlarms(n.listPartyNodes(), alarmstore.KindWithheld)[0]
 	require.GreaterOrEqual(t, alarm.Height, receipt.Height)
 	n.auditFile(alarm.EvidenceFile)
-	n.requireOnlyAlarms(node.AlarmWithheld)
+	n.requireOnlyAlarms(alarmstore.KindWithheld)
 
 	branch.SetSilent(false)
 	n.requireProvenFork()
@@ -131,8 +132,8 @@ func TestFalseTimestampsAreFlagged(t *testing.T) {
 			n := startNetwork(t, cluster.Options{})
 			n.startLoad()
 			n.log.GetMainBranch().SetClockOffset(offset)
-			n.waitForAlarms(n.listPartyNodes(), node.AlarmClockSkew)
-			n.requireOnlyAlarms(node.AlarmClockSkew)
+			n.waitForAlarms(n.listPartyNodes(), alarmstore.KindClockSkew)
+			n.requireOnlyAlarms(alarmstore.KindClockSkew)
 		})
 	}
 }

@@ -25,7 +25,8 @@ import (
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 	"github.com/vinterhall/vinterdb/internal/dev/dishonest"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/role/verifier"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -113,28 +114,28 @@ func (n *network) queryString(replica, query string) (value string) {
 func (n *network) waitForQuorum(height proof.Height) {
 	for _, name := range n.listPartyNodes() {
 		if n.IsRunning(name) {
-			n.WaitForStatus(name, func(status node.Status) bool { return min(status.Height, status.QuorumHeight) >= height })
+			n.WaitForStatus(name, func(status httpapi.Status) bool { return min(status.Height, status.QuorumHeight) >= height })
 		}
 	}
 }
 
 // waitForAlarms returns the alarm of one of kinds at each of the named nodes.
-func (n *network) waitForAlarms(names []string, kinds ...node.AlarmKind) (alarms []node.Alarm) {
+func (n *network) waitForAlarms(names []string, kinds ...alarmstore.Kind) (alarms []alarmstore.Alarm) {
 	n.t.Helper()
-	hasKind := func(alarm node.Alarm) bool { return slices.Contains(kinds, alarm.Kind) }
+	hasKind := func(alarm alarmstore.Alarm) bool { return slices.Contains(kinds, alarm.Kind) }
 	start := time.Now()
 	for _, name := range names {
-		status := n.WaitForStatus(name, func(status node.Status) bool { return slices.ContainsFunc(status.Alarms, hasKind) })
+		status := n.WaitForStatus(name, func(status httpapi.Status) bool { return slices.ContainsFunc(status.Alarms, hasKind) })
 		alarms = append(alarms, status.Alarms[slices.IndexFunc(status.Alarms, hasKind)])
 	}
 	n.t.Logf("%s: flagged at %d nodes after %d ms", n.t.Name(), len(names), time.Since(start).Milliseconds())
 	return alarms
 }
 
-func (n *network) requireOnlyAlarms(kinds ...node.AlarmKind) {
+func (n *network) requireOnlyAlarms(kinds ...alarmstore.Kind) {
 	for _, name := range n.listPartyNodes() {
 		if n.IsRunning(name) {
-			for _, alarm := range n.WaitForStatus(name, func(node.Status) bool { return true }).Alarms {
+			for _, alarm := range n.WaitForStatus(name, func(httpapi.Status) bool { return true }).Alarms {
 				require.Contains(n.t, kinds, alarm.Kind, "%s: %s", name, alarm.Message)
 			}
 		}
@@ -183,13 +184,13 @@ func (n *network) checkReceipt(verifierName string, receipt *proof.Receipt) (che
 // requireProvenFork requires an alarm with valid evidence at every party node, and stopped writes.
 func (n *network) requireProvenFork() {
 	n.t.Helper()
-	for _, alarm := range n.waitForAlarms(n.listPartyNodes(), node.AlarmFork, node.AlarmRollback) {
+	for _, alarm := range n.waitForAlarms(n.listPartyNodes(), alarmstore.KindFork, alarmstore.KindRollback) {
 		require.Equal(n.t, alarm.Message, n.auditFile(alarm.EvidenceFile).Description)
 	}
 	for _, name := range n.replicas {
 		n.requireWritesRefused(name)
 	}
-	n.requireOnlyAlarms(node.AlarmFork, node.AlarmRollback, node.AlarmWithheld)
+	n.requireOnlyAlarms(alarmstore.KindFork, alarmstore.KindRollback, alarmstore.KindWithheld)
 }
 
 func (n *network) requireWritesRefused(replica string) {

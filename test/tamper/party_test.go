@@ -11,9 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/base/secretfile"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/role/verifier"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
@@ -33,22 +35,22 @@ func TestLyingVerifierIsNamed(t *testing.T) {
 	reader := canon.NewReader(entry)
 	signature := proof.ReadCountersignature(&reader)
 	signature.ResultRoot[0] ^= 1
-	privateKey, err := node.LoadKeyFile(n.GetKeyFile(dishonestVerifier))
+	privateKey, err := secretfile.LoadKey(n.GetKeyFile(dishonestVerifier))
 	require.NoError(t, err)
 	copy(entry, signature.Sign(n.Genesis.NetworkID(), signature.Node, privateKey).Append(nil))
 	content = durable.AppendChecksum(content[:len(content)-durable.ChecksumSize], len(content)-entrySize)
 	require.NoError(t, os.WriteFile(path, content, 0o600))
 
 	require.NoError(t, n.StartNode(dishonestVerifier))
-	for _, alarm := range n.waitForAlarms(n.listPartyNodes(), node.AlarmWrongState) {
+	for _, alarm := range n.waitForAlarms(n.listPartyNodes(), alarmstore.KindWrongState) {
 		require.Equal(t, []string{dishonestVerifier}, listAccusedNames(n.auditFile(alarm.EvidenceFile)))
 	}
 	height := n.insertPrice("party1-replica1", 1).Height
-	n.WaitForStatus("party1-verifier", func(status node.Status) bool { return status.QuorumHeight >= height })
+	n.WaitForStatus("party1-verifier", func(status httpapi.Status) bool { return status.QuorumHeight >= height })
 
 	// The verifier itself notices the contradiction and signs nothing on top of it.
-	n.waitForAlarms([]string{dishonestVerifier}, node.AlarmCorruptState)
-	status := n.WaitForStatus(dishonestVerifier, func(status node.Status) bool { return status.Height >= height })
+	n.waitForAlarms([]string{dishonestVerifier}, alarmstore.KindCorruptState)
+	status := n.WaitForStatus(dishonestVerifier, func(status httpapi.Status) bool { return status.Height >= height })
 	require.Equal(t, signature.LastHeight, status.CountersignedHeight)
 }
 
@@ -71,7 +73,7 @@ func editStoredPrices(t *testing.T, directory string) {
 
 func TestEditedDiskIsNamedAndRepaired(t *testing.T) {
 	const editedNode = "party2-replica1"
-	for directory, kind := range map[string]node.AlarmKind{"state": node.AlarmCorruptState, "ledger": node.AlarmCorruptLedger} {
+	for directory, kind := range map[string]alarmstore.Kind{"state": alarmstore.KindCorruptState, "ledger": alarmstore.KindCorruptLedger} {
 		t.Run(directory, func(t *testing.T) {
 			n := startNetwork(t, cluster.Options{})
 			receipt := n.insertPrice("party1-replica1", 1)

@@ -8,8 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/secretfile"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/role/verifier"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/prooftest"
@@ -54,7 +55,7 @@ func TestReceiptFromABranchShownToOneClientNamesTheTransaction(t *testing.T) {
 func TestReceiptAboveAnIdleLogIsProvenByAProbe(t *testing.T) {
 	n := startNetwork(t, cluster.Options{})
 	require.Equal(t, verifier.VerdictPending, n.checkReceipt("party1-verifier", n.issuePrivateReceipt()).Verdict)
-	alarm := n.waitForAlarms(n.listPartyNodes(), node.AlarmRollback)[0]
+	alarm := n.waitForAlarms(n.listPartyNodes(), alarmstore.KindRollback)[0]
 	require.Equal(t, proof.EvidenceRollback, n.auditFile(alarm.EvidenceFile).Kind)
 	n.requireWritesRefused("party2-replica1")
 }
@@ -80,7 +81,7 @@ func TestReplicaThatAttestsAWrongOutcomeIsNamedAndForgeriesAreRefused(t *testing
 	batch, err := store.ReadBatch(honest.Height)
 	require.NoError(t, err)
 	replica, _ := store.Membership().Latest().FindNodeByName("party1-replica1")
-	privateKey, err := node.LoadKeyFile(n.GetKeyFile(replica.Name))
+	privateKey, err := secretfile.LoadKey(n.GetKeyFile(replica.Name))
 	require.NoError(t, err)
 	source := proof.ReceiptSource{
 		History: store.Membership(), Header: batch.Header, TransactionHashes: batch.TransactionHashes, StateDigest: honest.StateDigest,
@@ -97,14 +98,14 @@ func TestReplicaThatAttestsAWrongOutcomeIsNamedAndForgeriesAreRefused(t *testing
 		return n.checkReceipt("party2-verifier", falseReceipt)
 	}
 	require.Equal(t, verifier.VerdictMisbehavior, checkFalseReceipt().Verdict)
-	alarm := n.waitForAlarms(n.listPartyNodes(), node.AlarmWrongState)[0]
+	alarm := n.waitForAlarms(n.listPartyNodes(), alarmstore.KindWrongState)[0]
 	require.Equal(t, []string{replica.Name}, listAccusedNames(n.auditFile(alarm.EvidenceFile)))
 
 	// Party 3 approves a replica, and never submits that change.
 	unlisted := prooftest.NewNode(999, "unlisted", proof.RoleReplica, 3)
 	change, err := store.Membership().Latest().Propose(proof.ConfigAction{SetPartyNodes: &proof.PartyNodes{Party: 3, Nodes: []proof.Node{unlisted}}})
 	require.NoError(t, err)
-	adminKey, err := node.LoadKeyFile(n.GetKeyFile("party3"))
+	adminKey, err := secretfile.LoadKey(n.GetKeyFile("party3"))
 	require.NoError(t, err)
 	change.Approve(honest.NetworkID, 3, adminKey)
 	source.History, err = store.Membership().Apply(store.Height()+1, change)

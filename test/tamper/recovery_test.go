@@ -10,10 +10,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/secretfile"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/integrity"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/role/ordering"
 	"github.com/vinterhall/vinterdb/internal/role/verifier"
 	"github.com/vinterhall/vinterdb/proof"
@@ -23,17 +26,17 @@ import (
 // sourceName, and returns the recovery that the first two parties approved.
 func (n *network) startRecoveredLog(sourceName string) *proof.ConfigChange {
 	t, directory := n.t, n.t.TempDir()
-	sourceConfig, err := node.LoadConfig(n.GetNode(sourceName).ConfigFile)
+	sourceConfig, err := nodeconfig.Load(n.GetNode(sourceName).ConfigFile)
 	require.NoError(t, err)
 	source, err := ordering.OpenOfflineLedger(sourceConfig, n.Genesis)
 	require.NoError(t, err)
 	defer source.Close()
 
-	config, err := node.LoadConfig(n.GetNode("log1").ConfigFile)
+	config, err := nodeconfig.Load(n.GetNode("log1").ConfigFile)
 	require.NoError(t, err)
 	config.KeyFile, config.DataDirectory = filepath.Join(directory, "key"), filepath.Join(directory, "data")
 	config.PeerListen = fmt.Sprint("127.0.0.1:", clustertest.ReservePorts(t, 1))
-	logKey, err := node.GenerateKeyFile(config.KeyFile)
+	logKey, err := secretfile.GenerateKey(config.KeyFile)
 	require.NoError(t, err)
 	membership, checkpoint := source.Membership().Latest(), source.Checkpoint()
 	change, err := membership.Propose(proof.ConfigAction{RecoverFork: &proof.ForkRecovery{
@@ -42,18 +45,18 @@ func (n *network) startRecoveredLog(sourceName string) *proof.ConfigChange {
 	}})
 	require.NoError(t, err)
 	for _, party := range membership.Parties[:2] {
-		adminKey, err := node.LoadKeyFile(n.GetKeyFile(party.Name))
+		adminKey, err := secretfile.LoadKey(n.GetKeyFile(party.Name))
 		require.NoError(t, err)
 		change.Approve(membership.NetworkID, party.ID, adminKey)
 	}
 
-	config.MembershipFile = n.writeDocument(node.NewMembershipFile([]*proof.ConfigChange{change}))
+	config.MembershipFile = n.writeDocument(nodeconfig.NewMembershipFile([]*proof.ConfigChange{change}))
 	destination, err := ordering.OpenOfflineLedger(config, n.Genesis)
 	require.NoError(t, err)
 	require.NoError(t, ordering.Rebuild(t.Context(), destination.Store, source.Store, change, func(proof.Height) {}))
 	require.NoError(t, destination.Close())
 	configFile := filepath.Join(directory, "new-log.toml")
-	require.NoError(t, node.WriteConfig(configFile, config))
+	require.NoError(t, nodeconfig.Write(configFile, config))
 	require.NoError(t, n.StartNode("log1", n.GetNode("log1").Command[0], "log", "--config", configFile))
 	t.Cleanup(func() { n.KillNodes("log1") })
 	return change
@@ -69,7 +72,7 @@ func TestQuorumRecoversFromAFork(t *testing.T) {
 	n.splitLogWithoutConflict("party3")
 	abandoned := n.insertPrice("party3-replica1", 3)
 	n.insertPrice("party1-replica1", 2)
-	n.WaitForStatus("party3-verifier", func(status node.Status) bool { return status.CountersignedHeight >= abandoned.Height })
+	n.WaitForStatus("party3-verifier", func(status httpapi.Status) bool { return status.CountersignedHeight >= abandoned.Height })
 	require.NoError(t, n.StartNode("party1-verifier"))
 	require.NoError(t, n.StartNode("party2-verifier"))
 	n.requireProvenFork()
@@ -85,7 +88,7 @@ func TestQuorumRecoversFromAFork(t *testing.T) {
 	require.Equal(t, http.StatusOK, statusCode, string(body))
 	require.NoError(t, n.StartNode("party1-replica1"))
 	for _, name := range n.listPartyNodes() {
-		n.WaitForStatus(name, func(status node.Status) bool { return status.Epoch == 2 && status.Ready })
+		n.WaitForStatus(name, func(status httpapi.Status) bool { return status.Epoch == 2 && status.Ready })
 	}
 
 	resumed := n.insertPrice("party3-replica1", 4)
@@ -98,7 +101,7 @@ func TestQuorumRecoversFromAFork(t *testing.T) {
 	}
 	require.Equal(t, verifier.VerdictCountersigned, n.checkReceipt("party3-verifier", common).Verdict)
 	require.Equal(t, verifier.VerdictAbandoned, n.checkReceipt("party3-verifier", abandoned).Verdict)
-	n.requireOnlyAlarms(node.AlarmFork, node.AlarmRollback, node.AlarmRetiredKeyFork)
+	n.requireOnlyAlarms(alarmstore.KindFork, alarmstore.KindRollback, alarmstore.KindRetiredKeyFork)
 
 	var branches []integrity.Branch
 	body, err := n.GetNode("party3-verifier").Get(t.Context(), "/v1/branches")
@@ -121,7 +124,7 @@ func (n *network) updateUntilPruned(name string, height proof.Height) {
 			_, err := db.Exec("UPDATE prices SET note = UUID() WHERE id >= 100")
 			require.NoError(n.t, err)
 		}
-		if status := n.WaitForStatus(name, func(node.Status) bool { return true }); status.PrunedHeight <= height {
+		if status := n.WaitForStatus(name, func(httpapi.Status) bool { return true }); status.PrunedHeight <= height {
 			return fmt.Errorf("pruned_height=%d, expected more than %d", status.PrunedHeight, height)
 		}
 		return nil
@@ -131,7 +134,7 @@ func (n *network) updateUntilPruned(name string, height proof.Height) {
 // The surviving height is above the pruned height of party2's replica node, and below that of party1's.
 func TestPrunedAndSealedNodesRecoverFromAFork(t *testing.T) {
 	n := startNetwork(t, cluster.Options{
-		HistoryRetention: node.Retention(time.Second),
+		HistoryRetention: nodeconfig.Retention(time.Second),
 		EditGenesis:      func(genesis *proof.Genesis) { genesis.Limits.ConflictWindowWrites = 2000 },
 	})
 	const query = "SELECT GROUP_CONCAT(id, note ORDER BY id) FROM prices"
@@ -156,7 +159,7 @@ func TestPrunedAndSealedNodesRecoverFromAFork(t *testing.T) {
 		require.NoError(t, n.StartNode(name))
 	}
 	for _, name := range n.listPartyNodes() {
-		n.WaitForStatus(name, func(status node.Status) bool { return status.Epoch == 2 && status.Ready })
+		n.WaitForStatus(name, func(status httpapi.Status) bool { return status.Epoch == 2 && status.Ready })
 	}
 	resumed := n.insertPrice("party1-replica1", 4)
 	n.waitForQuorum(resumed.Height)
@@ -165,5 +168,5 @@ func TestPrunedAndSealedNodesRecoverFromAFork(t *testing.T) {
 		require.Equal(t, earlyRows, n.queryString(name, fmt.Sprint(query, " AS OF ", early.Height)), name)
 		require.Equal(t, resumed.StateDigest.String(), n.queryString(name, fmt.Sprintf("SELECT LEDGER_DIGEST(%d)", resumed.Height)))
 	}
-	n.requireOnlyAlarms(node.AlarmFork, node.AlarmRollback, node.AlarmRetiredKeyFork)
+	n.requireOnlyAlarms(alarmstore.KindFork, alarmstore.KindRollback, alarmstore.KindRetiredKeyFork)
 }

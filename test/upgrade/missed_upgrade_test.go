@@ -13,7 +13,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/cli"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -38,7 +38,7 @@ func TestNodeThatMissedTheUpgradeStopsUntilItIsUpgraded(t *testing.T) {
 			startUpgradedNode(member)
 		}
 	}
-	network.WaitForStatus("party1-replica1", func(status node.Status) bool { return status.Ready })
+	network.WaitForStatus("party1-replica1", func(status httpapi.Status) bool { return status.Ready })
 	waitForActivation(t, network)
 	_, err := network.OpenDB("party1-replica1").Exec("CREATE TABLE created_later (id INT PRIMARY KEY)")
 	require.NoError(t, err)
@@ -51,7 +51,7 @@ func TestNodeThatMissedTheUpgradeStopsUntilItIsUpgraded(t *testing.T) {
 		require.Equal(t, cli.ExitError, outdated.ProcessState.ExitCode(), "node=%s: %s", name, output)
 		require.Contains(t, string(output), "upgrade VinterDB")
 		startUpgradedNode(network.GetNode(name))
-		status := network.WaitForStatus(name, func(status node.Status) bool { return status.Ready && status.FormatVersion == proof.FormatVersion })
+		status := network.WaitForStatus(name, func(status httpapi.Status) bool { return status.Ready && status.FormatVersion == proof.FormatVersion })
 		require.Empty(t, status.Alarms, "node=%s", name)
 	}
 	_, err = network.OpenDB("party3-replica1").Exec("INSERT INTO created_later VALUES (1)")

@@ -11,7 +11,8 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -44,16 +45,16 @@ func TestUpgradedDirectoriesArePrunedAndSealedInPlaceDespiteKills(t *testing.T) 
 
 	startNode := func(member cluster.Node) {
 		require.NoError(t, startRelease(network, member, newBinary))
-		require.Empty(t, network.WaitForStatus(member.Name, func(status node.Status) bool { return status.Ready }).Alarms)
+		require.Empty(t, network.WaitForStatus(member.Name, func(status httpapi.Status) bool { return status.Ready }).Alarms)
 	}
 	for _, member := range []cluster.Node{verifier, replica} {
 		network.KillNodes(member.Name)
 		startNode(member)
 		require.False(t, hasFile(member, "default-retention"), "an upgraded directory keeps its history by default")
-		config, err := node.LoadConfig(member.ConfigFile)
+		config, err := nodeconfig.Load(member.ConfigFile)
 		require.NoError(t, err)
-		config.Storage.HistoryRetention = node.Retention(time.Second)
-		require.NoError(t, node.WriteConfig(member.ConfigFile, config))
+		config.Storage.HistoryRetention = nodeconfig.Retention(time.Second)
+		require.NoError(t, nodeconfig.Write(member.ConfigFile, config))
 		network.StopNodes(member.Name)
 		require.NoError(t, startRelease(network, member, newBinary))
 		require.Eventually(t, func() bool { return hasFile(member, "state/logs/*.pruned*") }, clustertest.Timeout, 100*time.Microsecond)
@@ -74,6 +75,6 @@ func TestUpgradedDirectoriesArePrunedAndSealedInPlaceDespiteKills(t *testing.T) 
 	}
 	require.Equal(t, fmt.Sprint(499*500/2), runSQL("SELECT SUM(price) FROM prices AS OF "+height))
 	for _, member := range []cluster.Node{verifier, replica} {
-		require.Empty(t, network.WaitForStatus(member.Name, func(status node.Status) bool { return status.Ready }).Alarms)
+		require.Empty(t, network.WaitForStatus(member.Name, func(status httpapi.Status) bool { return status.Ready }).Alarms)
 	}
 }

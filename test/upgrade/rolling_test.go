@@ -17,7 +17,7 @@ import (
 	"github.com/vinterhall/vinterdb/client"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -151,7 +151,7 @@ func TestRollingUpgradeActivatesVersion2UnderLoad(t *testing.T) {
 			documents = append(documents, path)
 		}
 	}
-	network.WaitForStatus(verifier.Name, func(status node.Status) bool { return status.QuorumHeight > 20 })
+	network.WaitForStatus(verifier.Name, func(status httpapi.Status) bool { return status.QuorumHeight > 20 })
 	addProofs(oldAudit)
 
 	for _, member := range network.Nodes {
@@ -162,7 +162,7 @@ func TestRollingUpgradeActivatesVersion2UnderLoad(t *testing.T) {
 		}
 		network.StopNodes(member.Name)
 		require.NoError(t, startRelease(network, member, newBinary))
-		network.WaitForStatus(member.Name, func(status node.Status) bool { return status.Ready })
+		network.WaitForStatus(member.Name, func(status httpapi.Status) bool { return status.Ready })
 		documents = append(documents, load.waitForReceipts(t)...)
 	}
 	for _, path := range documents {
@@ -183,7 +183,7 @@ func TestRollingUpgradeActivatesVersion2UnderLoad(t *testing.T) {
 		paymentCount, height = paymentCount+payments.count.Load(), max(height, payments.lastReceipt.Load().Height)
 	}
 	for _, member := range network.Nodes {
-		status := network.WaitForStatus(member.Name, func(status node.Status) bool {
+		status := network.WaitForStatus(member.Name, func(status httpapi.Status) bool {
 			return member.Role == proof.RoleLog || min(status.Height, status.QuorumHeight) >= height
 		})
 		require.Empty(t, status.Alarms, "node=%s", member.Name)

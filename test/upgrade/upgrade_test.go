@@ -15,7 +15,8 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/party/backup"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -59,7 +60,7 @@ func openFixture(t *testing.T, archivePath string) *fixture {
 	}
 	f.Cluster = clustertest.Open(t, cluster.Options{
 		DataDirectory: f.getPath("network"), Topology: topology.Topology,
-		EditConfig: func(name string, config *node.Config) {
+		EditConfig: func(name string, config *nodeconfig.Config) {
 			config.PeerListen, config.PeerAddresses, config.HTTP.Listen = peerAddresses[name], peerAddresses, allocateAddress()
 			if config.SQL.Listen != "" {
 				config.SQL.Listen = allocateAddress()
@@ -112,7 +113,7 @@ func (f *fixture) commitAndCountersign() (height proof.Height) {
 	_, err := fmt.Sscan(f.runSQL(f.GetNode("party1-replica1").DSN, script), &height)
 	require.NoError(f.t, err)
 	for _, member := range f.Nodes {
-		status := f.WaitForStatus(member.Name, func(status node.Status) bool { return member.Role == proof.RoleLog || status.QuorumHeight >= height })
+		status := f.WaitForStatus(member.Name, func(status httpapi.Status) bool { return member.Role == proof.RoleLog || status.QuorumHeight >= height })
 		// A node that cannot read its files raises an alarm before it rebuilds them.
 		require.Empty(f.t, status.Alarms, "node=%s", member.Name)
 	}
@@ -165,7 +166,7 @@ func TestDataDirectoriesAndBackupKeepTheirContent(t *testing.T) {
 		require.Equal(t, "2", f.runSQL(clerk.FormatDSN(), "SELECT COUNT(*) FROM products"))
 
 		restored := f.GetNode("party2-replica1")
-		require.Empty(t, f.WaitForStatus(restored.Name, func(status node.Status) bool { return status.Ready }).Alarms)
+		require.Empty(t, f.WaitForStatus(restored.Name, func(status httpapi.Status) bool { return status.Ready }).Alarms)
 		f.StopNodes(restored.Name)
 		require.NoError(t, os.RemoveAll(restored.DataDirectory))
 		clustertest.RunSuccessfully(t, "vinterdb", "restore", "--config", restored.ConfigFile, f.getPath("backup"))

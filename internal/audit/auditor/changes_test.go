@@ -14,7 +14,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/audit"
 	"github.com/vinterhall/vinterdb/internal/audit/audittest"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/claim"
@@ -107,7 +107,7 @@ func TestScopedTokenGetsNoDefinitionOfAnotherTable(t *testing.T) {
 	query := audit.Query{Table: offers, FromHeight: 10}
 	require.Equal(t, []string{"10 party1 drop_table"}, listChanges(dispute.verifyDocument(dispute.proveChanges(query))))
 
-	client := newClient(t, dispute.Trust, audittest.StartServer(t, dispute.prover, node.Grant{Tables: []string{offers}}))
+	client := newClient(t, dispute.Trust, audittest.StartServer(t, dispute.prover, httpapi.Grant{Tables: []string{offers}}))
 	changes, changesErr := client.FetchChanges(t.Context(), query)
 	tables, tablesErr := client.FetchTables(t.Context(), audit.Query{})
 	require.NoError(t, errors.Join(changesErr, tablesErr))

@@ -14,7 +14,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/audit/audittest"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/network/apiclient"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/prooftest"
@@ -224,7 +224,7 @@ func TestProverRequestsBatchesForTimeAndBackfill(t *testing.T) {
 func TestScopedTokenSeesOnlyItsTables(t *testing.T) {
 	dispute := newDispute(t)
 	connect := func(pattern string) *auditor.Client {
-		return newClient(t, dispute.Trust, audittest.StartServer(t, dispute.prover, node.Grant{Tables: []string{pattern}}))
+		return newClient(t, dispute.Trust, audittest.StartServer(t, dispute.prover, httpapi.Grant{Tables: []string{pattern}}))
 	}
 	_, err := connect("trade.*").FetchRows(t.Context(), newKeyQuery(1, 0))
 	require.NoError(t, err)
@@ -236,7 +236,7 @@ func TestScopedTokenSeesOnlyItsTables(t *testing.T) {
 	requireStatus(t, err, http.StatusForbidden, offers)
 	_, err = client.DownloadExport(t.Context(), audit.Query{Table: offers}, auditor.ExportOptions{OutputDirectory: t.TempDir()})
 	requireStatus(t, err, http.StatusForbidden, offers)
-	url := audittest.StartServer(t, dispute.prover, node.Grant{Tables: []string{"trade.*"}})
+	url := audittest.StartServer(t, dispute.prover, httpapi.Grant{Tables: []string{"trade.*"}})
 	for _, path := range []string{audit.PathReplayPlan, audit.PathReplaySnapshot, audit.PathReplayBatches} {
 		response, err := http.Post(url+path, "application/json", strings.NewReader(`{"from_height":5,"height":9,"statement_height":9}`))
 		require.NoError(t, err)

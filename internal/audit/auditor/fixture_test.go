@@ -15,7 +15,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/audit/auditor"
 	"github.com/vinterhall/vinterdb/internal/audit/audittest"
 	"github.com/vinterhall/vinterdb/internal/network/apiclient"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/claim"
 	"github.com/vinterhall/vinterdb/proof/offline"
@@ -36,7 +36,7 @@ func newFixture(t testing.TB) *fixture {
 
 func connectFixture(t testing.TB, verifier *audittest.Verifier) *fixture {
 	created := &fixture{Verifier: verifier, t: t, prover: audit.NewProver(verifier.Source)}
-	created.client = newClient(t, verifier.Trust, audittest.StartServer(t, created.prover, node.Grant{}))
+	created.client = newClient(t, verifier.Trust, audittest.StartServer(t, created.prover, httpapi.Grant{}))
 	return created
 }
 

@@ -15,7 +15,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/audit/auditor"
 	"github.com/vinterhall/vinterdb/internal/audit/audittest"
 	"github.com/vinterhall/vinterdb/internal/base/durable"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/party/statesync"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
 	"github.com/vinterhall/vinterdb/proof"
@@ -55,7 +55,7 @@ type responseEdits map[string]func([]byte) []byte
 
 // connectWithEdits returns a client whose responses pass through the edit for their path.
 func (fixture *fixture) connectWithEdits(edits responseEdits) *auditor.Client {
-	target, err := url.Parse(audittest.StartServer(fixture.t, fixture.prover, node.Grant{}))
+	target, err := url.Parse(audittest.StartServer(fixture.t, fixture.prover, httpapi.Grant{}))
 	require.NoError(fixture.t, err)
 	proxy := httputil.NewSingleHostReverseProxy(target)
 	proxy.ModifyResponse = func(response *http.Response) error {

@@ -14,7 +14,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/audit"
 	"github.com/vinterhall/vinterdb/internal/audit/keyindex"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
@@ -108,18 +108,18 @@ func (verifier *Verifier) Countersign() proof.QuorumStatement {
 
 type grantingRouter struct {
 	*http.ServeMux
-	grant node.Grant
+	grant httpapi.Grant
 }
 
-func (router grantingRouter) HandleHTTP(pattern string, _ node.Scope, handler http.Handler) {
+func (router grantingRouter) HandleHTTP(pattern string, _ httpapi.Scope, handler http.Handler) {
 	router.HandleFunc(pattern, func(response http.ResponseWriter, request *http.Request) {
-		handler.ServeHTTP(response, request.WithContext(node.WithGrant(request.Context(), router.grant)))
+		handler.ServeHTTP(response, request.WithContext(httpapi.WithGrant(request.Context(), router.grant)))
 	})
 }
 
 // StartServer serves the prover's API on loopback until the test ends, and returns its URL.
 // Every request has grant.
-func StartServer(t testing.TB, prover *audit.Prover, grant node.Grant) string {
+func StartServer(t testing.TB, prover *audit.Prover, grant httpapi.Grant) string {
 	router := grantingRouter{http.NewServeMux(), grant}
 	prover.Mount(router)
 	server := httptest.NewServer(router)

@@ -12,7 +12,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -132,7 +132,7 @@ func (b *Benchmark) waitForCountersignatures(ctx context.Context, height proof.H
 	for _, member := range nodes {
 		hasVerifier := slices.ContainsFunc(nodes, func(n cluster.Node) bool { return n.Role == proof.RoleVerifier && n.Party == member.Party })
 		waits.Go(func() error {
-			return member.WaitForStatus(ctx, func(status node.Status) bool {
+			return member.WaitForStatus(ctx, func(status httpapi.Status) bool {
 				return member.Role == proof.RoleLog || status.QuorumHeight >= height && (status.CountersignedHeight >= height || !hasVerifier)
 			})
 		})

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -51,7 +51,7 @@ func (b *Benchmark) synchronizeReplicas(ctx context.Context) ([]string, error) {
 	var waits errgroup.Group
 	for _, replica := range replicas {
 		waits.Go(func() error {
-			return replica.WaitForStatus(ctx, func(status node.Status) bool { return status.Ready && status.Height >= height })
+			return replica.WaitForStatus(ctx, func(status httpapi.Status) bool { return status.Ready && status.Height >= height })
 		})
 		dsns = append(dsns, replica.DSN)
 	}

@@ -16,7 +16,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -36,11 +37,11 @@ type Options struct {
 	// CacheMiB sets storage.cache_mib of every node, if it is not 0.
 	CacheMiB int
 	// HistoryRetention sets storage.history_retention of every node, if it is not 0.
-	HistoryRetention node.Retention
+	HistoryRetention nodeconfig.Retention
 
 	// EditGenesis and EditConfig, if set, change a new genesis file and each node's configuration.
 	EditGenesis func(*proof.Genesis)
-	EditConfig  func(nodeName string, config *node.Config)
+	EditConfig  func(nodeName string, config *nodeconfig.Config)
 	// OnUnexpectedExit, if set, is called when a node exits that this Cluster did not stop or kill.
 	OnUnexpectedExit func(Node, *os.ProcessState)
 }
@@ -198,7 +199,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, names ...string) error {
 		}
 		for ; len(pending) > 0; pending = pending[1:] {
 			member, _ := c.FindNode(pending[0]) // getRunningProcess has checked the name.
-			if err := member.CheckStatus(ctx, func(status node.Status) bool { return status.Ready }); err != nil {
+			if err := member.CheckStatus(ctx, func(status httpapi.Status) bool { return status.Ready }); err != nil {
 				return fmt.Errorf("not ready: %w; see %s", err, member.LogFile)
 			}
 		}

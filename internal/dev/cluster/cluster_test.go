@@ -11,7 +11,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 )
 
 func newOptions(t *testing.T, topology cluster.Topology) cluster.Options {
@@ -33,7 +33,7 @@ func TestReopeningKeepsKeysAndSettings(t *testing.T) {
 	require.NoError(t, second.Close())
 	require.Equal(t, first.Manifest, second.Manifest)
 	require.Equal(t, first.Genesis.NetworkID(), second.Genesis.NetworkID())
-	config, err := node.LoadConfig(second.Nodes[1].ConfigFile)
+	config, err := nodeconfig.Load(second.Nodes[1].ConfigFile)
 	require.NoError(t, err)
 	require.Equal(t, 77, config.Storage.CacheMiB)
 	require.Empty(t, config.PeerAddresses)

@@ -12,7 +12,8 @@ import (
 
 	"github.com/BurntSushi/toml"
 
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/base/secretfile"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -66,7 +67,7 @@ func loadOrGenerate[T any](path string, load, generate func(string) (T, error)) 
 }
 
 func loadOrGenerateKey(path string) (proof.PublicKey, error) {
-	key, err := loadOrGenerate(path, node.LoadKeyFile, node.GenerateKeyFile)
+	key, err := loadOrGenerate(path, secretfile.LoadKey, secretfile.GenerateKey)
 	if err != nil {
 		return proof.PublicKey{}, err
 	}
@@ -134,17 +135,17 @@ func (c *Cluster) createGenesis(path string, plans []nodePlan) (_ *proof.Genesis
 }
 
 // newNodeConfig uses relative paths, so that a stopped network's directory can be moved.
-func newNodeConfig(plan nodePlan) node.Config {
-	config := node.Config{
+func newNodeConfig(plan nodePlan) nodeconfig.Config {
+	config := nodeconfig.Config{
 		GenesisFile: genesisFileName, KeyFile: filepath.Join(secretsDirectory, plan.Name+".key"), DataDirectory: plan.Name,
-		HTTP: node.HTTPConfig{Listen: plan.httpAddress, TokenFile: filepath.Join(secretsDirectory, "log.token")},
+		HTTP: nodeconfig.HTTPConfig{Listen: plan.httpAddress, TokenFile: filepath.Join(secretsDirectory, "log.token")},
 	}
 	partyPrefix := filepath.Join(secretsDirectory, plan.partyName)
 	if plan.Role != proof.RoleLog {
 		config.PartySecretFile, config.HTTP.TokenFile = partyPrefix+".secret", partyPrefix+".token"
 	}
 	if plan.Role == proof.RoleReplica {
-		config.SQL = node.SQLConfig{Listen: plan.sqlAddress, AdminUser: plan.partyName, AdminPasswordFile: partyPrefix + ".password"}
+		config.SQL = nodeconfig.SQLConfig{Listen: plan.sqlAddress, AdminUser: plan.partyName, AdminPasswordFile: partyPrefix + ".password"}
 	}
 	return config
 }
@@ -156,7 +157,7 @@ const sharedMachineCacheMiB = 256
 func (c *Cluster) prepareNode(plan nodePlan, peerAddresses map[string]string) (Node, error) {
 	configFile := c.resolvePath(plan.Name + ".toml")
 	config := newNodeConfig(plan)
-	if _, err := node.LoadConfig(configFile); err == nil {
+	if _, err := nodeconfig.Load(configFile); err == nil {
 		if _, err := toml.DecodeFile(configFile, &config); err != nil { // Unlike LoadConfig, this keeps paths relative.
 			return Node{}, err
 		}
@@ -169,10 +170,10 @@ func (c *Cluster) prepareNode(plan nodePlan, peerAddresses map[string]string) (N
 	if c.options.EditConfig != nil {
 		c.options.EditConfig(plan.Name, &config)
 	}
-	if err := node.WriteConfig(configFile, config); err != nil {
+	if err := nodeconfig.Write(configFile, config); err != nil {
 		return Node{}, err
 	}
-	config, err := node.LoadConfig(configFile)
+	config, err := nodeconfig.Load(configFile)
 	if err != nil {
 		return Node{}, err
 	}
@@ -181,7 +182,7 @@ func (c *Cluster) prepareNode(plan nodePlan, peerAddresses map[string]string) (N
 		if path == "" {
 			continue
 		}
-		secrets[path], err = loadOrGenerate(path, node.LoadSecretFile, node.GenerateSecretFile)
+		secrets[path], err = loadOrGenerate(path, secretfile.LoadSecret, secretfile.GenerateSecret)
 		if err != nil {
 			return Node{}, err
 		}
@@ -191,7 +192,7 @@ func (c *Cluster) prepareNode(plan nodePlan, peerAddresses map[string]string) (N
 		DataDirectory: config.DataDirectory, HTTPURL: "http://" + config.HTTP.Listen, Token: secrets[config.HTTP.TokenFile],
 		ConfigFile: configFile, LogFile: c.resolvePath(plan.Name + ".log"),
 	}
-	if config.TLS != (node.TLSConfig{}) {
+	if config.TLS != (nodeconfig.TLSConfig{}) {
 		member.HTTPURL, member.CAFile = "https://"+config.HTTP.Listen, config.TLS.CertificateFile
 	}
 	if plan.Role == proof.RoleReplica {

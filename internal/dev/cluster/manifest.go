@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/network/apiclient"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -133,8 +133,8 @@ func (n Node) Get(ctx context.Context, path string) ([]byte, error) {
 }
 
 // GetStatus reads the node's /v1/status.
-func (n Node) GetStatus(ctx context.Context) (node.Status, error) {
-	var status node.Status
+func (n Node) GetStatus(ctx context.Context) (httpapi.Status, error) {
+	var status httpapi.Status
 	body, err := n.Get(ctx, "/v1/status")
 	if err == nil {
 		err = json.Unmarshal(body, &status)

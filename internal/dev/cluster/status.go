@@ -10,7 +10,8 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/display"
 )
@@ -37,7 +38,7 @@ func WaitUntil(ctx context.Context, check func() error) error {
 }
 
 // CheckStatus returns an error that describes the node's status, unless that satisfies isExpected.
-func (n Node) CheckStatus(ctx context.Context, isExpected func(node.Status) bool) error {
+func (n Node) CheckStatus(ctx context.Context, isExpected func(httpapi.Status) bool) error {
 	status, err := n.GetStatus(ctx)
 	if err != nil {
 		return fmt.Errorf("%s: %w", n.Name, err)
@@ -50,13 +51,13 @@ func (n Node) CheckStatus(ctx context.Context, isExpected func(node.Status) bool
 }
 
 // WaitForStatus polls the node until its status satisfies isExpected or ctx ends.
-func (n Node) WaitForStatus(ctx context.Context, isExpected func(node.Status) bool) error {
+func (n Node) WaitForStatus(ctx context.Context, isExpected func(httpapi.Status) bool) error {
 	return WaitUntil(ctx, func() error { return n.CheckStatus(ctx, isExpected) })
 }
 
 // StatusResult is a node's status, or its name and the reason why the status could not be read.
 type StatusResult struct {
-	node.Status
+	httpapi.Status
 	IsReachable bool  `json:"reachable"`
 	Err         error `json:"-"`
 }
@@ -69,7 +70,7 @@ func GetStatuses(ctx context.Context, nodes []Node) []StatusResult {
 		requests.Go(func() {
 			status, err := member.GetStatus(ctx)
 			if err != nil {
-				status = node.Status{Name: member.Name, Role: member.Role, Party: member.Party, Alarms: []node.Alarm{}, Stale: true, Detail: err.Error()}
+				status = httpapi.Status{Name: member.Name, Role: member.Role, Party: member.Party, Alarms: []alarmstore.Alarm{}, Stale: true, Detail: err.Error()}
 			}
 			results[index] = StatusResult{status, err == nil, err}
 		})

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -21,7 +21,7 @@ func newCreateCommand(directory *string) *cobra.Command {
 	flags.IntVar(&topology.LogNodeCount, "log-nodes", 5, "number of log nodes")
 	flags.IntVar(&topology.BasePort, "base-port", cluster.DefaultTopology.BasePort, "lowest port")
 	realPartyCount := flags.Int("real-parties", 40, "parties that run real nodes, and that cluster.json lists")
-	var tls node.TLSConfig
+	var tls nodeconfig.TLSConfig
 	flags.StringVar(&tls.CertificateFile, "certificate", "", "a certificate for all hosts, relative to --data-dir")
 	flags.StringVar(&tls.KeyFile, "key", "", "its private key")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
@@ -39,7 +39,7 @@ func newCreateCommand(directory *string) *cobra.Command {
 }
 
 // createNetwork leaves a node that hostsByNode lacks on loopback.
-func createNetwork(directory string, topology cluster.Topology, realPartyCount int, hostsByNode map[string]string, tls node.TLSConfig) error {
+func createNetwork(directory string, topology cluster.Topology, realPartyCount int, hostsByNode map[string]string, tls nodeconfig.TLSConfig) error {
 	moveAddress := func(nodeName string, address *string) {
 		if _, port, err := net.SplitHostPort(*address); err == nil && hostsByNode[nodeName] != "" {
 			*address = net.JoinHostPort(hostsByNode[nodeName], port)
@@ -58,10 +58,10 @@ func createNetwork(directory string, topology cluster.Topology, realPartyCount i
 				moveNodes(party.Nodes)
 			}
 		},
-		EditConfig: func(name string, config *node.Config) {
+		EditConfig: func(name string, config *nodeconfig.Config) {
 			moveAddress(name, &config.HTTP.Listen)
 			moveAddress(name, &config.SQL.Listen)
-			config.TLS, config.Storage = tls, node.StorageConfig{}
+			config.TLS, config.Storage = tls, nodeconfig.StorageConfig{}
 		},
 	})
 	if err != nil {

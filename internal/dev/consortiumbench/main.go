@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vinterhall/vinterdb/internal/base/cli"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 )
 
@@ -25,7 +25,7 @@ func main() {
 
 // emulatedNode has the key of a replica node, but no ledger and no state.
 type emulatedNode struct {
-	node.Identity
+	nodeconfig.Identity
 	endpoint *transport.Endpoint
 }
 
@@ -36,11 +36,11 @@ func addPartyFlags(command *cobra.Command, directory *string) func() ([]emulated
 	return func() (nodes []emulatedNode, _ error) {
 		for party := *firstParty; party <= *lastParty; party++ {
 			for replica := range replicasPerParty {
-				config, err := node.LoadConfig(filepath.Join(*directory, fmt.Sprintf("party%d-replica%d.toml", party, replica+1)))
+				config, err := nodeconfig.Load(filepath.Join(*directory, fmt.Sprintf("party%d-replica%d.toml", party, replica+1)))
 				if err != nil {
 					return nil, err
 				}
-				identity, err := node.LoadIdentity(config)
+				identity, err := nodeconfig.LoadIdentity(config)
 				if err != nil {
 					return nil, err
 				}

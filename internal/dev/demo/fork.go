@@ -10,7 +10,8 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/dishonest"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -49,7 +50,7 @@ func (scenario *scenario) forkLog(ctx context.Context) (err error) {
 	}
 	start := time.Now()
 	service.Show(branch)
-	alarms := make([]node.Alarm, len(partyNodes))
+	alarms := make([]alarmstore.Alarm, len(partyNodes))
 	for index, member := range partyNodes {
 		alarms[index], err = waitForForkAlarm(ctx, member)
 		if err != nil {
@@ -70,10 +71,10 @@ func (scenario *scenario) forkLog(ctx context.Context) (err error) {
 	return nil
 }
 
-func waitForForkAlarm(ctx context.Context, member cluster.Node) (alarm node.Alarm, err error) {
-	err = member.WaitForStatus(ctx, func(status node.Status) bool {
+func waitForForkAlarm(ctx context.Context, member cluster.Node) (alarm alarmstore.Alarm, err error) {
+	err = member.WaitForStatus(ctx, func(status httpapi.Status) bool {
 		for _, alarm = range status.Alarms {
-			if alarm.Kind == node.AlarmFork || alarm.Kind == node.AlarmRollback {
+			if alarm.Kind == alarmstore.KindFork || alarm.Kind == alarmstore.KindRollback {
 				return true
 			}
 		}
@@ -82,7 +83,7 @@ func waitForForkAlarm(ctx context.Context, member cluster.Node) (alarm node.Alar
 	return alarm, err
 }
 
-func (scenario *scenario) verifyEvidence(ctx context.Context, verifier cluster.Node, alarm node.Alarm) error {
+func (scenario *scenario) verifyEvidence(ctx context.Context, verifier cluster.Node, alarm alarmstore.Alarm) error {
 	evidence, err := verifier.Get(ctx, "/v1/alarms/"+alarm.ID+"/evidence")
 	if err == nil {
 		err = scenario.saveFile(evidenceFileName, evidence)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/examples/trade"
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -69,7 +69,7 @@ func (scenario *scenario) runActions(ctx context.Context, actions ...action) err
 func (scenario *scenario) commitScript(ctx context.Context, party, script string) error {
 	replica, err := scenario.network.FindNode(party + "-replica1")
 	if previous := scenario.lastReceipt; err == nil && previous != nil {
-		err = replica.WaitForStatus(ctx, func(status node.Status) bool { return status.Height >= previous.Height })
+		err = replica.WaitForStatus(ctx, func(status httpapi.Status) bool { return status.Height >= previous.Height })
 	}
 	if err != nil {
 		return err

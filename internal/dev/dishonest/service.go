@@ -16,8 +16,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/logclient"
 	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/network/relay"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/internal/role/ordering"
@@ -29,7 +31,7 @@ const batchInterval = 5 * time.Millisecond
 // Service is honest until one of its methods is called. It keeps its branches in memory, and is safe
 // for concurrent use.
 type Service struct {
-	identities []node.Identity
+	identities []nodeconfig.Identity
 	logger     *slog.Logger
 	group      *errgroup.Group
 	cancel     context.CancelFunc
@@ -51,13 +53,13 @@ func Start(ctx context.Context, configFiles []string) (*Service, error) {
 		return nil, errors.New("configFiles is empty")
 	}
 	service := &Service{logger: slog.New(slog.DiscardHandler), routes: map[string]*Branch{}, connections: map[*transport.Conn]*Branch{}}
-	configs := make([]node.Config, len(configFiles))
+	configs := make([]nodeconfig.Config, len(configFiles))
 	for index, path := range configFiles {
-		config, err := node.LoadConfig(path)
+		config, err := nodeconfig.Load(path)
 		if err != nil {
 			return nil, err
 		}
-		identity, err := node.LoadIdentity(config)
+		identity, err := nodeconfig.LoadIdentity(config)
 		if err != nil {
 			return nil, err
 		}
@@ -94,7 +96,7 @@ func (service *Service) Close() error {
 	return service.group.Wait()
 }
 
-func (service *Service) loadMainBranch(configs []node.Config) error {
+func (service *Service) loadMainBranch(configs []nodeconfig.Config) error {
 	var longest *ordering.OfflineLedger
 	for _, config := range configs {
 		stored, err := ordering.OpenOfflineLedger(config, service.identities[0].Genesis)
@@ -129,9 +131,9 @@ func (service *Service) runBranches(ctx context.Context) error {
 }
 
 func (service *Service) registerHandlers(runtime *node.Runtime, isLeader bool) {
-	runtime.SetStatusSource(func() node.Status {
+	runtime.SetStatusSource(func() httpapi.Status {
 		header := service.GetMainBranch().store.LastHeader()
-		return node.Status{Height: header.Height, Epoch: header.Epoch, Ready: true, Leader: &isLeader}
+		return httpapi.Status{Height: header.Height, Epoch: header.Epoch, Ready: true, Leader: &isLeader}
 	})
 	runtime.Endpoint.Handle(relay.ServiceName, service.routeHandler(func(branch *Branch) transport.Handler { return branch.relay.ServeConnection }))
 	if isLeader {

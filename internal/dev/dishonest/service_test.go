@@ -10,7 +10,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/network/relay"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger/ledgertest"
@@ -19,9 +19,9 @@ import (
 
 // subscribeAs follows the log with the key of member until the test ends.
 func subscribeAs(t *testing.T, member cluster.Node) *ledger.Store {
-	config, err := node.LoadConfig(member.ConfigFile)
+	config, err := nodeconfig.Load(member.ConfigFile)
 	require.NoError(t, err)
-	identity, err := node.LoadIdentity(config)
+	identity, err := nodeconfig.LoadIdentity(config)
 	require.NoError(t, err)
 	endpoint, err := identity.NewEndpoint(config, nil)
 	require.NoError(t, err)

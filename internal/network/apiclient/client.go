@@ -14,7 +14,8 @@ import (
 	"os"
 	"strings"
 
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 )
 
 const (
@@ -52,7 +53,7 @@ func New(options Options) (*Client, error) {
 	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
 		return nil, fmt.Errorf("url=%q must have the form https://HOST:PORT", options.URL)
 	}
-	if parsed.Scheme == "http" && !node.IsLoopbackHost(parsed.Hostname()) {
+	if parsed.Scheme == "http" && !nodeconfig.IsLoopbackHost(parsed.Hostname()) {
 		return nil, fmt.Errorf("url=%q is not on loopback and must use https", options.URL)
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
@@ -107,7 +108,7 @@ func (client *Client) SendRequest(ctx context.Context, method, path string, body
 		return response, nil
 	}
 	defer response.Body.Close()
-	var refusal node.ErrorResponse
+	var refusal httpapi.ErrorResponse
 	if json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(&refusal) != nil {
 		refusal.Error = fmt.Sprintf("%s %s: %s", method, request.URL.Path, http.StatusText(response.StatusCode))
 	}

@@ -10,14 +10,15 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/base/secretfile"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 )
 
 const ownNodeTimeout = 30 * time.Second
 
 // CallOwnNode is CallJSON for the running node that config describes, with its operator's token.
 // A nil output discards the response.
-func CallOwnNode(ctx context.Context, config node.Config, method, path string, input, output any) error {
+func CallOwnNode(ctx context.Context, config nodeconfig.Config, method, path string, input, output any) error {
 	client, err := newOwnNodeClient(config)
 	if err != nil {
 		return err
@@ -33,8 +34,8 @@ func CallOwnNode(ctx context.Context, config node.Config, method, path string, i
 	return nil
 }
 
-func newOwnNodeClient(config node.Config) (*Client, error) {
-	token, err := node.LoadSecretFile(config.HTTP.TokenFile)
+func newOwnNodeClient(config nodeconfig.Config) (*Client, error) {
+	token, err := secretfile.LoadSecret(config.HTTP.TokenFile)
 	if err != nil {
 		return nil, err
 	}
@@ -45,7 +46,7 @@ func newOwnNodeClient(config node.Config) (*Client, error) {
 	if host == "" || net.ParseIP(host).IsUnspecified() {
 		host = "localhost"
 	}
-	if config.TLS == (node.TLSConfig{}) {
+	if config.TLS == (nodeconfig.TLSConfig{}) {
 		return New(Options{URL: "http://" + net.JoinHostPort(host, port), Token: token})
 	}
 	expected, err := tls.LoadX509KeyPair(config.TLS.CertificateFile, config.TLS.KeyFile)

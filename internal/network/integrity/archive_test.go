@@ -14,7 +14,9 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/audit"
 	"github.com/vinterhall/vinterdb/internal/audit/audittest"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/offline"
@@ -44,7 +46,7 @@ func buildDocuments(t *testing.T, fixture *audittest.Verifier) (documents [][]by
 func TestOldSegmentsAreArchivedAndKeepProofsValid(t *testing.T) {
 	const day = 24 * time.Hour
 	directory, logger := t.TempDir(), slog.New(slog.DiscardHandler)
-	config := node.Config{DataDirectory: directory, Storage: node.StorageConfig{ArchiveDirectory: t.TempDir(), ArchiveAfterDays: 90}}
+	config := nodeconfig.Config{DataDirectory: directory, Storage: nodeconfig.StorageConfig{ArchiveDirectory: t.TempDir(), ArchiveAfterDays: 90}}
 	sealed, err := config.NewArchive(vfs.Default)
 	require.NoError(t, err)
 	countFiles := func(elements ...string) int {
@@ -63,11 +65,11 @@ func TestOldSegmentsAreArchivedAndKeepProofsValid(t *testing.T) {
 	fixture.Countersign()
 	expectedDocuments, segmentCount := buildDocuments(t, fixture), countFiles(directory, "ledger", "*.segment")
 
-	alarms, err := node.OpenAlarmStore(vfs.NewMem(), "/alarms", logger, time.Now)
+	alarms, err := alarmstore.Open(vfs.NewMem(), "/alarms", logger, time.Now)
 	require.NoError(t, err)
 	now := fixture.GetTimestamp(1).Time().Add(91 * day)
 	runtime := &node.Runtime{
-		Config: config, FS: vfs.Default, Archive: sealed, Retention: node.Retention(time.Second),
+		Config: config, FS: vfs.Default, Archive: sealed, Retention: nodeconfig.Retention(time.Second),
 		Logger: logger, Alarms: alarms, Metrics: prometheus.NewRegistry(), Now: func() time.Time { return now },
 	}
 	ctx, cancel := context.WithCancel(t.Context())

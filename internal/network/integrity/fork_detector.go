@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/proof"
@@ -66,8 +67,8 @@ func OpenForkDetector(ctx context.Context, runtime *node.Runtime, store *ledger.
 }
 
 // HasEvidence reports whether the alarm's file is a proof.Evidence. That of a withheld alarm is only a checkpoint.
-func HasEvidence(alarm node.Alarm) bool {
-	return alarm.EvidenceFile != "" && alarm.Kind != node.AlarmWithheld
+func HasEvidence(alarm alarmstore.Alarm) bool {
+	return alarm.EvidenceFile != "" && alarm.Kind != alarmstore.KindWithheld
 }
 
 func (detector *ForkDetector) loadEvidence(alarmID string) error {
@@ -176,18 +177,18 @@ func (detector *ForkDetector) AcceptEvidence(evidence *proof.Evidence) (*proof.F
 	return finding, detector.runtime.Alarms.Raise(alarm, content)
 }
 
-func buildAlarm(finding *proof.Finding, membership *proof.Membership) node.Alarm {
-	alarm := node.Alarm{Kind: node.AlarmFork, Message: finding.Description, Height: finding.Height}
+func buildAlarm(finding *proof.Finding, membership *proof.Membership) alarmstore.Alarm {
+	alarm := alarmstore.Alarm{Kind: alarmstore.KindFork, Message: finding.Description, Height: finding.Height}
 	switch {
 	case finding.AccusedParty != "":
-		alarm.Kind, alarm.Subject = node.AlarmWrongState, "party "+finding.AccusedParty
+		alarm.Kind, alarm.Subject = alarmstore.KindWrongState, "party "+finding.AccusedParty
 	case len(finding.Checkpoints) == 0:
-		alarm.Kind, alarm.Subject = node.AlarmWrongState, finding.Accused[0].Name
+		alarm.Kind, alarm.Subject = alarmstore.KindWrongState, finding.Accused[0].Name
 	case !isSignedByLog(finding, membership):
-		alarm.Kind, alarm.Subject = node.AlarmRetiredKeyFork, fmt.Sprintf("%s in epoch %d", finding.Kind, finding.Checkpoints[0].Epoch)
+		alarm.Kind, alarm.Subject = alarmstore.KindRetiredKeyFork, fmt.Sprintf("%s in epoch %d", finding.Kind, finding.Checkpoints[0].Epoch)
 	default:
 		if finding.Kind == proof.EvidenceRollback {
-			alarm.Kind = node.AlarmRollback
+			alarm.Kind = alarmstore.KindRollback
 		}
 		// The IDs keep a fork under later log keys of the same epoch from counting as a duplicate.
 		var logNodeIDs []proof.NodeID

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger/ledgertest"
@@ -24,7 +25,7 @@ func newTestForkDetector(t testing.TB, body string, batchCount int) *ForkDetecto
 	}
 	endpoint, err := transport.NewEndpoint(transport.Options{PrivateKey: prooftest.DeriveKey("party1-verifier"), Membership: store.Membership().Latest()})
 	require.NoError(t, err)
-	alarms, err := node.OpenAlarmStore(vfs.NewMem(), "/alarms", logger, time.Now)
+	alarms, err := alarmstore.Open(vfs.NewMem(), "/alarms", logger, time.Now)
 	require.NoError(t, err)
 	return &ForkDetector{runtime: &node.Runtime{Endpoint: endpoint, Alarms: alarms, Logger: logger}, store: store, trust: store.Membership().NewTrust()}
 }
@@ -60,7 +61,7 @@ func TestForkUnderRetiredKeysOnlyRaisesAnAlarm(t *testing.T) {
 		detector.runtime.Endpoint.SetMembership(detector.store.Membership().Latest())
 		if isRetirementKnown {
 			detector.CheckCheckpoint(foreign)
-			require.Equal(t, node.AlarmRetiredKeyFork, detector.runtime.Alarms.List()[0].Kind)
+			require.Equal(t, alarmstore.KindRetiredKeyFork, detector.runtime.Alarms.List()[0].Kind)
 		}
 		require.False(t, detector.IsForked())
 	}

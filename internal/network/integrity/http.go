@@ -7,27 +7,27 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
 func (detector *ForkDetector) registerEndpoints() {
-	detector.runtime.HandleHTTP("POST /v1/evidence", node.ScopeAudit, NewDocumentHandler(func(content []byte) (any, error) {
+	detector.runtime.HandleHTTP("POST /v1/evidence", httpapi.ScopeAudit, NewDocumentHandler(func(content []byte) (any, error) {
 		evidence, err := proof.ParseDocument[proof.Evidence](content)
 		if err != nil {
 			return nil, err
 		}
 		return detector.AcceptEvidence(evidence)
 	}))
-	detector.runtime.HandleHTTP("POST /v1/fork-recovery", node.ScopeAdmin, NewDocumentHandler(func(content []byte) (any, error) {
+	detector.runtime.HandleHTTP("POST /v1/fork-recovery", httpapi.ScopeAdmin, NewDocumentHandler(func(content []byte) (any, error) {
 		var change proof.ConfigChange
 		if err := proof.UnmarshalStrict(content, &change); err != nil {
 			return nil, err
 		}
 		return map[string]proof.Epoch{"epoch": change.Epoch + 1}, detector.AcceptRecovery(&change)
 	}))
-	detector.runtime.HandleHTTP("GET /v1/branches", node.ScopeStatus, http.HandlerFunc(detector.serveBranches))
-	detector.runtime.HandleHTTP("GET /v1/branches/{id}/transactions", node.ScopeAdmin, http.HandlerFunc(detector.serveBranches))
+	detector.runtime.HandleHTTP("GET /v1/branches", httpapi.ScopeStatus, http.HandlerFunc(detector.serveBranches))
+	detector.runtime.HandleHTTP("GET /v1/branches/{id}/transactions", httpapi.ScopeAdmin, http.HandlerFunc(detector.serveBranches))
 }
 
 // NewDocumentHandler returns a handler that passes the request body, up to 16 MiB, to process and
@@ -40,10 +40,10 @@ func NewDocumentHandler(process func(content []byte) (any, error)) http.Handler 
 			result, err = process(content)
 		}
 		if err != nil {
-			node.WriteError(response, http.StatusBadRequest, err)
+			httpapi.WriteError(response, http.StatusBadRequest, err)
 			return
 		}
-		node.WriteJSON(response, http.StatusOK, result)
+		httpapi.WriteJSON(response, http.StatusOK, result)
 	})
 }
 
@@ -52,11 +52,11 @@ func (detector *ForkDetector) serveBranches(response http.ResponseWriter, reques
 	branches, err := detector.ListBranches()
 	switch id := request.PathValue("id"); {
 	case err != nil:
-		node.WriteError(response, http.StatusInternalServerError, err)
+		httpapi.WriteError(response, http.StatusInternalServerError, err)
 	case id == "":
-		node.WriteJSON(response, http.StatusOK, branches)
+		httpapi.WriteJSON(response, http.StatusOK, branches)
 	case !slices.ContainsFunc(branches, func(branch Branch) bool { return branch.ID == id }):
-		node.WriteError(response, http.StatusNotFound, fmt.Errorf("this node has no abandoned branch with id=%q", id))
+		httpapi.WriteError(response, http.StatusNotFound, fmt.Errorf("this node has no abandoned branch with id=%q", id))
 	default:
 		response.Header().Set("Content-Type", "application/x-ndjson")
 		encoder := json.NewEncoder(response)

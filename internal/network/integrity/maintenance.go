@@ -14,7 +14,9 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/base/notify"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/network/relay"
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
@@ -56,7 +58,7 @@ func MaintainLedger(ctx context.Context, runtime *node.Runtime, store *ledger.St
 }
 
 func chooseSealingAge(runtime *node.Runtime) (age time.Duration, isEnabled bool) {
-	hasRetention, dayCount := runtime.Retention != node.RetainAll, runtime.Config.Storage.ArchiveAfterDays
+	hasRetention, dayCount := runtime.Retention != nodeconfig.RetainAll, runtime.Config.Storage.ArchiveAfterDays
 	switch {
 	case hasRetention && runtime.Self.Role == proof.RoleReplica: // It deletes old segments instead.
 		return 0, false
@@ -142,7 +144,7 @@ func (scrubber *scrubber) scrubBatch(ctx context.Context, height proof.Height) (
 		return encodedSize, err
 	}
 	// The alarm has the current height, so that new damage raises it again after an acknowledgement.
-	alarm := node.Alarm{Kind: node.AlarmCorruptLedger, Subject: runtime.Self.Name, Height: checkpoint.Height, Message: fmt.Sprintf(
+	alarm := alarmstore.Alarm{Kind: alarmstore.KindCorruptLedger, Subject: runtime.Self.Name, Height: checkpoint.Height, Message: fmt.Sprintf(
 		"The ledger stored on %s was edited or damaged. The node withholds the batch and fetches it again from a peer. Cause: %v", runtime.Self.Name, err)}
 	if err := runtime.Alarms.Raise(alarm, nil); err != nil {
 		return 0, err

@@ -7,11 +7,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 )
 
 // newClock returns a wall clock shifted by the duration (such as "-90s") in the file
 // DATA_DIR.clock-offset, which fault tests rewrite while the node runs.
-func newClock(config Config) func() time.Time {
+func newClock(config nodeconfig.Config) func() time.Time {
 	var offset atomic.Int64
 	loadOffset := func() {
 		content, _ := os.ReadFile(config.DataDirectory + ".clock-offset")

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"github.com/vinterhall/vinterdb/internal/network/committrace"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 )
 
 const (
@@ -61,23 +62,23 @@ func (runtime *Runtime) registerCommonMetrics() {
 	})
 	runtime.RegisterGauge("disk_free_ratio", "Free share of the file system that holds the data directory.", runtime.GetFreeDiskRatio)
 
-	registerStatusGauge := func(name, help string, getValue func(Status) float64) {
+	registerStatusGauge := func(name, help string, getValue func(httpapi.Status) float64) {
 		runtime.RegisterGauge(name, help, func() float64 { return getValue(runtime.GetStatus()) })
 	}
-	registerStatusGauge("height", "Ledger height of this node.", func(status Status) float64 { return float64(status.Height) })
-	registerStatusGauge("format_version", "Active format version.", func(status Status) float64 { return float64(status.FormatVersion) })
-	registerStatusGauge("stale", "1 while this node is stale.", func(status Status) float64 { return convertBool(status.Stale) })
-	registerStatusGauge("alarms", "Unacknowledged integrity alarms.", func(status Status) float64 { return float64(len(status.Alarms)) })
+	registerStatusGauge("height", "Ledger height of this node.", func(status httpapi.Status) float64 { return float64(status.Height) })
+	registerStatusGauge("format_version", "Active format version.", func(status httpapi.Status) float64 { return float64(status.FormatVersion) })
+	registerStatusGauge("stale", "1 while this node is stale.", func(status httpapi.Status) float64 { return convertBool(status.Stale) })
+	registerStatusGauge("alarms", "Unacknowledged integrity alarms.", func(status httpapi.Status) float64 { return float64(len(status.Alarms)) })
 	if runtime.PartyName == "" {
-		registerStatusGauge("leader", "1 on the log leader.", func(status Status) float64 { return convertBool(*status.Leader) })
+		registerStatusGauge("leader", "1 on the log leader.", func(status httpapi.Status) float64 { return convertBool(*status.Leader) })
 		return
 	}
 	registerStatusGauge("countersigned_height", "Newest height countersigned by this party.",
-		func(status Status) float64 { return float64(status.CountersignedHeight) })
+		func(status httpapi.Status) float64 { return float64(status.CountersignedHeight) })
 	registerStatusGauge("quorum_height", "Newest height countersigned by a quorum of parties.",
-		func(status Status) float64 { return float64(status.QuorumHeight) })
+		func(status httpapi.Status) float64 { return float64(status.QuorumHeight) })
 	registerStatusGauge("countersignature_lag_seconds", "Age of the oldest batch that this party has not countersigned.",
-		func(status Status) float64 { return status.CountersignatureLagSeconds })
+		func(status httpapi.Status) float64 { return status.CountersignatureLagSeconds })
 }
 
 func getResourceUsage() (usage syscall.Rusage) {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -25,12 +26,12 @@ const (
 
 // PeerStatus is what a node tells other members about itself. It is an unsigned claim.
 type PeerStatus struct {
-	Height     proof.Height `json:"height"`
-	Stale      bool         `json:"stale"`
-	Ready      bool         `json:"ready"`
-	Leader     bool         `json:"leader"`
-	Detail     string       `json:"detail,omitempty"`
-	AlarmKinds []AlarmKind  `json:"alarm_kinds,omitempty"`
+	Height     proof.Height      `json:"height"`
+	Stale      bool              `json:"stale"`
+	Ready      bool              `json:"ready"`
+	Leader     bool              `json:"leader"`
+	Detail     string            `json:"detail,omitempty"`
+	AlarmKinds []alarmstore.Kind `json:"alarm_kinds,omitempty"`
 	// SupportedFormatVersion is 0 from a release that supports only version 1.
 	SupportedFormatVersion uint32 `json:"supported_format_version"`
 	// CommitLatency counts a replica node's commits since it started, in ascending order of duration.

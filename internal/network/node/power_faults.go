@@ -16,6 +16,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/base/durable/crashfs"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 )
 
 const powerLossSuffix = ".power-loss"
@@ -35,7 +36,7 @@ type powerLoss struct {
 // newFileSystem simulates a power loss if DATA_DIR.power-loss holds a part of a path, a count and a seed. That many
 // writes after the first to a matching path, the node replaces its data directory with the synced content and some of
 // the rest, removes that file, and blocks all I/O until it is killed.
-func newFileSystem(config Config) (vfs.FS, error) {
+func newFileSystem(config nodeconfig.Config) (vfs.FS, error) {
 	content, err := os.ReadFile(config.DataDirectory + powerLossSuffix)
 	if errors.Is(err, fs.ErrNotExist) {
 		return vfs.Default, nil

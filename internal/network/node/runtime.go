@@ -1,5 +1,4 @@
-// Package node holds what every role needs: configuration, keys, the peer endpoint, the HTTP server,
-// metrics and alarms.
+// Package node runs a role: it locks the data directory, serves peers and HTTP clients, and reports status and metrics.
 package node
 
 import (
@@ -23,7 +22,11 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
+	"github.com/vinterhall/vinterdb/internal/base/secretfile"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/network/committrace"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/proof"
@@ -39,8 +42,8 @@ type RoleFunc func(ctx context.Context, runtime *Runtime) error
 
 // Runtime is the environment of one run of a role. Its exported fields never change.
 type Runtime struct {
-	Identity
-	Config Config
+	nodeconfig.Identity
+	Config nodeconfig.Config
 	// PartySecret is 32 bytes that all nodes of the party share, or nil if none is configured.
 	PartySecret []byte
 	// ClientTLS is the server configuration for SQL and HTTP clients, or nil if none is configured.
@@ -49,24 +52,24 @@ type Runtime struct {
 	Logger      *slog.Logger
 	Metrics     *prometheus.Registry
 	CommitTrace *committrace.Trace
-	Alarms      *AlarmStore
+	Alarms      *alarmstore.Store
 	FS          vfs.FS
 	Archive     *archive.Archive
 	// Retention is the effective storage.history_retention.
-	Retention Retention
+	Retention nodeconfig.Retention
 	// Now is the wall clock, which can jump. Measure durations with the time package instead.
 	Now func() time.Time
 
 	mux                *http.ServeMux
 	operatorTokenHash  [sha256.Size]byte
-	tokenAuthenticator atomic.Pointer[func(string) (Grant, bool)]
-	statusSource       atomic.Pointer[func() Status]
+	tokenAuthenticator atomic.Pointer[func(string) (httpapi.Grant, bool)]
+	statusSource       atomic.Pointer[func() httpapi.Status]
 }
 
 // Run runs the node configured in configPath until ctx ends or the role fails. It writes JSON log
 // lines to logOutput.
 func Run(ctx context.Context, configPath string, logOutput io.Writer, role proof.Role, runRole RoleFunc) error {
-	config, err := LoadConfig(configPath)
+	config, err := nodeconfig.Load(configPath)
 	if err != nil {
 		return err
 	}
@@ -94,7 +97,7 @@ func explainReadOnlyPath(err error) error {
 }
 
 // RunWithConfig is Run with a loaded configuration, a file system for the data directory and a logger.
-func RunWithConfig(ctx context.Context, config Config, fs vfs.FS, logger *slog.Logger, role proof.Role, runRole RoleFunc) error {
+func RunWithConfig(ctx context.Context, config nodeconfig.Config, fs vfs.FS, logger *slog.Logger, role proof.Role, runRole RoleFunc) error {
 	lock, err := LockDirectory(fs, config.DataDirectory)
 	if err != nil {
 		return err
@@ -131,8 +134,8 @@ func LockDirectory(fs vfs.FS, directory string) (io.Closer, error) {
 	return lock, nil
 }
 
-func newRuntime(config Config, fs vfs.FS, logger *slog.Logger) (*Runtime, error) {
-	identity, err := LoadIdentity(config)
+func newRuntime(config nodeconfig.Config, fs vfs.FS, logger *slog.Logger) (*Runtime, error) {
+	identity, err := nodeconfig.LoadIdentity(config)
 	if err != nil {
 		return nil, err
 	}
@@ -147,7 +150,7 @@ func newRuntime(config Config, fs vfs.FS, logger *slog.Logger) (*Runtime, error)
 	if err != nil {
 		return nil, err
 	}
-	runtime.Alarms, err = OpenAlarmStore(fs, runtime.GetDataPath("alarms"), runtime.Logger, runtime.Now)
+	runtime.Alarms, err = alarmstore.Open(fs, runtime.GetDataPath("alarms"), runtime.Logger, runtime.Now)
 	if err != nil {
 		return nil, err
 	}
@@ -166,19 +169,19 @@ func newRuntime(config Config, fs vfs.FS, logger *slog.Logger) (*Runtime, error)
 
 func (runtime *Runtime) loadSecrets() error {
 	config := runtime.Config
-	operatorToken, err := LoadSecretFile(config.HTTP.TokenFile)
+	operatorToken, err := secretfile.LoadSecret(config.HTTP.TokenFile)
 	if err != nil {
 		return err
 	}
 	runtime.operatorTokenHash = sha256.Sum256([]byte(operatorToken))
 	if config.PartySecretFile != "" {
-		secret, err := LoadSecretFile(config.PartySecretFile)
+		secret, err := secretfile.LoadSecret(config.PartySecretFile)
 		if err != nil {
 			return err
 		}
-		runtime.PartySecret = DerivePartySecret(secret)
+		runtime.PartySecret = nodeconfig.DerivePartySecret(secret)
 	}
-	if config.TLS != (TLSConfig{}) {
+	if config.TLS != (nodeconfig.TLSConfig{}) {
 		certificate, err := tls.LoadX509KeyPair(config.TLS.CertificateFile, config.TLS.KeyFile)
 		if err != nil {
 			return fmt.Errorf("load tls.certificate_file and tls.key_file: %w", err)
@@ -230,7 +233,7 @@ func (runtime *Runtime) serve(ctx context.Context, runRole RoleFunc) error {
 	runtime.Logger.Info("starting", "role", runtime.Self.Role, "peer_listen", peerAddress, "http_listen", runtime.Config.HTTP.Listen)
 	ctx, requestRestart := context.WithCancelCause(ctx)
 	defer requestRestart(nil)
-	runtime.HandleHTTP("POST /v1/restart", ScopeAdmin, http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+	runtime.HandleHTTP("POST /v1/restart", httpapi.ScopeAdmin, http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
 		const reply = `"restarting"`
 		response.Header().Set("Content-Length", strconv.Itoa(len(reply)))
 		// The restart proceeds even if the client has gone.

@@ -5,19 +5,19 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"io"
-	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"path/filepath"
-	"strings"
 	"testing"
-	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/secretfile"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/prooftest"
 )
@@ -26,26 +26,31 @@ const operatorToken = "operator-test-token"
 
 func writeLogNodeFiles(t *testing.T) (configPath, httpAddress string) {
 	directory := t.TempDir()
-	privateKey, err := node.GenerateKeyFile(filepath.Join(directory, "node.key"))
+	privateKey, err := secretfile.GenerateKey(filepath.Join(directory, "node.key"))
 	require.NoError(t, err)
 	genesis := prooftest.NewGenesis(1, 1, 1)
 	genesis.LogNodes[0].PublicKey = proof.PublicKey(privateKey.Public().(ed25519.PublicKey))
 	content, err := json.Marshal(genesis)
 	require.NoError(t, err)
-	writeFile(t, directory, "genesis.json", string(content))
-	writeFile(t, directory, "token", operatorToken)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "genesis.json"), content, 0o600))
+	require.NoError(t, secretfile.Create(filepath.Join(directory, "token"), []byte(operatorToken)))
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	require.NoError(t, listener.Close())
 	httpAddress = listener.Addr().String()
-	return writeFile(t, directory, "node.toml", strings.Replace(validConfig, "127.0.0.1:1", httpAddress, 1)), httpAddress
+	configPath = filepath.Join(directory, "node.toml")
+	require.NoError(t, nodeconfig.Write(configPath, nodeconfig.Config{
+		GenesisFile: "genesis.json", KeyFile: "node.key", DataDirectory: "data", PeerListen: "127.0.0.1:0",
+		HTTP: nodeconfig.HTTPConfig{Listen: httpAddress, TokenFile: "token"},
+	}))
+	return configPath, httpAddress
 }
 
 func TestEndpointsRequireTheirScope(t *testing.T) {
 	configPath, httpAddress := writeLogNodeFiles(t)
 	err := node.Run(t.Context(), configPath, io.Discard, proof.RoleLog, func(ctx context.Context, runtime *node.Runtime) error {
-		runtime.SetTokenAuthenticator(func(token string) (node.Grant, bool) {
-			return node.Grant{Scopes: []node.Scope{node.ScopeStatus}}, token == "status-token"
+		runtime.SetTokenAuthenticator(func(token string) (httpapi.Grant, bool) {
+			return httpapi.Grant{Scopes: []httpapi.Scope{httpapi.ScopeStatus}}, token == "status-token"
 		})
 		for _, testCase := range []struct {
 			path, token string
@@ -87,30 +92,4 @@ func TestRunRestartsTheRoleAndChecksIt(t *testing.T) {
 	}
 	require.ErrorIs(t, node.Run(t.Context(), configPath, io.Discard, proof.RoleLog, runRole), io.ErrShortWrite)
 	require.ErrorContains(t, node.Run(t.Context(), configPath, io.Discard, proof.RoleReplica, runRole), "role log, expected replica")
-}
-
-func TestAlarmsAreDeduplicatedAndSurvivePowerLoss(t *testing.T) {
-	fileSystem := vfs.NewCrashableMem()
-	reopenStore := func() *node.AlarmStore {
-		fileSystem = fileSystem.CrashClone(vfs.CrashCloneCfg{})
-		store, err := node.OpenAlarmStore(fileSystem, "alarms", slog.New(slog.DiscardHandler), time.Now)
-		require.NoError(t, err)
-		return store
-	}
-	alarm := node.Alarm{Kind: node.AlarmFork, Subject: "log", Height: 5}
-	require.NoError(t, reopenStore().Raise(alarm, []byte(`{"first":true}`)))
-	require.NoError(t, reopenStore().Raise(alarm, []byte(`{"first":false}`)))
-	store := reopenStore()
-	require.Len(t, store.ListActive(), 1)
-	id := store.ListActive()[0].ID
-	evidence, err := store.ReadEvidence(id)
-	require.NoError(t, err)
-	require.JSONEq(t, `{"first":true}`, string(evidence))
-
-	require.NoError(t, store.Acknowledge(id))
-	require.NoError(t, reopenStore().Raise(alarm, nil))
-	require.Empty(t, reopenStore().ListActive())
-	alarm.Height++
-	require.NoError(t, reopenStore().Raise(alarm, nil))
-	require.Len(t, reopenStore().ListActive(), 1)
 }

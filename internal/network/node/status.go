@@ -1,57 +1,19 @@
 package node
 
-import "github.com/vinterhall/vinterdb/proof"
-
-// Status is the body of GET /v1/status. A role's status source fills the fields from Height on; the
-// runtime fills the others.
-type Status struct {
-	Name      string     `json:"name"`
-	Role      proof.Role `json:"role"`
-	Party     string     `json:"party,omitempty"`
-	NetworkID proof.Hash `json:"network_id"`
-	// FormatVersion is the active version, and SupportedFormatVersion the newest that this release supports.
-	FormatVersion          uint32 `json:"format_version"`
-	SupportedFormatVersion uint32 `json:"supported_format_version"`
-	// Warning describes a weakness of the active format version.
-	Warning string `json:"warning,omitempty"`
-	// Alarms are the integrity alarms that no operator has acknowledged. An outage is never an alarm.
-	Alarms []Alarm `json:"alarms"`
-
-	// Height is the newest checkpointed height on a log node, and the newest replayed one elsewhere.
-	Height proof.Height `json:"height"`
-	Epoch  proof.Epoch  `json:"epoch"`
-	Stale  bool         `json:"stale"`
-	// Ready decides /readyz: the node has caught up and does its job.
-	Ready bool `json:"ready"`
-	// Detail says why the node is stale or not ready.
-	Detail string `json:"detail,omitempty"`
-	// PrunedHeight is the height below which a replica node may read history from its verifier.
-	PrunedHeight proof.Height `json:"pruned_height,omitzero"`
-	// Leader is set on log nodes only.
-	Leader *bool `json:"leader,omitempty"`
-
-	// CountersignedHeight is the newest height that this party's verifier has countersigned.
-	CountersignedHeight proof.Height `json:"countersigned_height"`
-	// CountersignatureLagSeconds is the age of the oldest batch above CountersignedHeight, or 0.
-	CountersignatureLagSeconds float64 `json:"countersignature_lag_seconds"`
-	// QuorumHeight is the newest height that a quorum of parties has countersigned.
-	QuorumHeight proof.Height  `json:"quorum_height"`
-	Parties      []PartyStatus `json:"parties,omitempty"`
-}
-
-// PartyStatus is the progress of one party's verifier, as far as this node knows.
-type PartyStatus struct {
-	Party               string       `json:"party"`
-	CountersignedHeight proof.Height `json:"countersigned_height"`
-}
+import (
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
+	"github.com/vinterhall/vinterdb/proof"
+)
 
 // SetStatusSource installs the role's status function, which must be safe for concurrent use. Until
 // then the node reports itself as starting.
-func (runtime *Runtime) SetStatusSource(source func() Status) { runtime.statusSource.Store(&source) }
+func (runtime *Runtime) SetStatusSource(source func() httpapi.Status) {
+	runtime.statusSource.Store(&source)
+}
 
 // GetStatus returns the node's current status.
-func (runtime *Runtime) GetStatus() Status {
-	status := Status{Stale: true, Detail: "starting"}
+func (runtime *Runtime) GetStatus() httpapi.Status {
+	status := httpapi.Status{Stale: true, Detail: "starting"}
 	if source := runtime.statusSource.Load(); source != nil {
 		status = (*source)()
 	}

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 )
 
-func newClock(Config) func() time.Time { return time.Now }
+func newClock(nodeconfig.Config) func() time.Time { return time.Now }
 
-func newFileSystem(Config) (vfs.FS, error) { return vfs.Default, nil }
+func newFileSystem(nodeconfig.Config) (vfs.FS, error) { return vfs.Default, nil }

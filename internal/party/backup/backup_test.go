@@ -12,9 +12,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/secretfile"
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/network/apiclient"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/party/backup"
 	"github.com/vinterhall/vinterdb/internal/party/partynode"
 	"github.com/vinterhall/vinterdb/internal/role/replica/replicatest"
@@ -43,7 +44,7 @@ func newFixture(t *testing.T) *fixture {
 		Copier: backup.Copier{Genesis: network.Genesis, ReportProgress: func(string, ...any) {}},
 		t:      t, network: network, source: network.StartReplica("party1-replica1", vfs.NewMem()), directory: t.TempDir(),
 	}
-	token, err := node.LoadSecretFile(f.source.Config.HTTP.TokenFile)
+	token, err := secretfile.LoadSecret(f.source.Config.HTTP.TokenFile)
 	require.NoError(t, err)
 	f.client, err = apiclient.New(apiclient.Options{URL: "http://" + f.source.Config.HTTP.Listen, Token: token})
 	require.NoError(t, err)
@@ -59,7 +60,7 @@ func (f *fixture) insertCountersignedRow() {
 	require.NoError(f.t, err)
 	receipt, err := f.network.Log.Membership().NewTrust().VerifyReceipt(encoded)
 	require.NoError(f.t, err)
-	f.network.WaitForStatus(f.source.Node, func(status node.Status) bool { return status.QuorumHeight >= receipt.Height })
+	f.network.WaitForStatus(f.source.Node, func(status httpapi.Status) bool { return status.QuorumHeight >= receipt.Height })
 }
 
 // countRestoredRows restores the backup for a replica node.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/network/apiclient"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/party/statesync"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
@@ -81,10 +82,10 @@ func openRemoteStreams(client *apiclient.Client) openStreamFunc {
 
 // Mount serves backups of a running node. getStatement returns the newest quorum statement, or nil.
 func Mount(runtime *node.Runtime, ledgerStore *ledger.Store, stateStore *state.Store, getStatement func() *proof.QuorumStatement) {
-	runtime.HandleHTTP("GET "+httpPath, node.ScopeBackup, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+	runtime.HandleHTTP("GET "+httpPath, httpapi.ScopeBackup, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		statement := getStatement()
 		if runtime.GetStatus().Stale || statement != nil && stateStore.WaitForHeight(request.Context(), statement.LastHeight) != nil {
-			node.WriteError(response, http.StatusServiceUnavailable, errors.New("this node is stale, so its backup would be incomplete"))
+			httpapi.WriteError(response, http.StatusServiceUnavailable, errors.New("this node is stale, so its backup would be incomplete"))
 			return
 		}
 		checkpoint, history := ledgerStore.Checkpoint(), ledgerStore.Membership()
@@ -95,14 +96,14 @@ func Mount(runtime *node.Runtime, ledgerStore *ledger.Store, stateStore *state.S
 		if statement != nil && statement.LastHeight <= checkpoint.Height {
 			manifest.Statement = new(history.ProveStatement(*statement))
 		}
-		node.WriteJSON(response, http.StatusOK, manifest)
+		httpapi.WriteJSON(response, http.StatusOK, manifest)
 	}))
 	for _, name := range []streamName{ledgerStream, stateStream} {
 		pattern := fmt.Sprintf("GET %s/%s/{heights}", httpPath, name)
-		runtime.HandleHTTP(pattern, node.ScopeBackup, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		runtime.HandleHTTP(pattern, httpapi.ScopeBackup, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 			var first, last proof.Height
 			if _, err := fmt.Sscanf(request.PathValue("heights"), "%d-%d", &first, &last); err != nil || first < 1 || first > last {
-				node.WriteError(response, http.StatusBadRequest, fmt.Errorf("heights=%q, expected FIRST-LAST", request.PathValue("heights")))
+				httpapi.WriteError(response, http.StatusBadRequest, fmt.Errorf("heights=%q, expected FIRST-LAST", request.PathValue("heights")))
 			} else if err := (stores{ledgerStore, stateStore}).writeStream(request.Context(), response, name, first, last); err != nil {
 				runtime.Logger.Warn("a backup stream ended early", "stream", name, "error", err)
 				panic(http.ErrAbortHandler)

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -33,8 +33,8 @@ func (partyNode *Node) watchAdminKey(ctx context.Context) error {
 }
 
 func (partyNode *Node) raiseImposedKeyAlarm(key proof.ImposedKey) {
-	err := partyNode.runtime.Alarms.Raise(node.Alarm{
-		Kind: node.AlarmImposedKey, Subject: fmt.Sprintf("party %s at height %d", key.Party, key.Height), Height: key.Height,
+	err := partyNode.runtime.Alarms.Raise(alarmstore.Alarm{
+		Kind: alarmstore.KindImposedKey, Subject: fmt.Sprintf("party %s at height %d", key.Party, key.Height), Height: key.Height,
 		Message: fmt.Sprintf("A quorum set the administration key of party %s to %s without the approval of the previous key. Its holder can write in the party's name.",
 			key.Party, key.AdminKey),
 	}, nil)

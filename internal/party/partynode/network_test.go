@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/party/partynode"
 	"github.com/vinterhall/vinterdb/internal/party/partynode/partynodetest"
@@ -112,7 +114,7 @@ func (network *testNetwork) requireExpectedState(replica *testReplica) {
 	height := network.Log.Height()
 	expected, err := network.origin.Store.ResultRootAt(height)
 	require.NoError(network.t, err)
-	network.WaitForStatus(replica.Node, func(status node.Status) bool {
+	network.WaitForStatus(replica.Node, func(status httpapi.Status) bool {
 		if !status.Ready {
 			return false
 		}
@@ -121,10 +123,10 @@ func (network *testNetwork) requireExpectedState(replica *testReplica) {
 	})
 }
 
-func (network *testNetwork) waitForAlarm(replica *testReplica, kind node.AlarmKind) node.Status {
+func (network *testNetwork) waitForAlarm(replica *testReplica, kind alarmstore.Kind) httpapi.Status {
 	network.t.Helper()
-	return network.WaitForStatus(replica.Node, func(status node.Status) bool {
-		return slices.ContainsFunc(status.Alarms, func(alarm node.Alarm) bool { return alarm.Kind == kind })
+	return network.WaitForStatus(replica.Node, func(status httpapi.Status) bool {
+		return slices.ContainsFunc(status.Alarms, func(alarm alarmstore.Alarm) bool { return alarm.Kind == kind })
 	})
 }
 

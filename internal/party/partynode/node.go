@@ -11,9 +11,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vinterhall/vinterdb/internal/network/governance"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/integrity"
 	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/network/relay"
 	"github.com/vinterhall/vinterdb/internal/party/statesync"
 	"github.com/vinterhall/vinterdb/internal/party/token"
@@ -94,7 +95,7 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Node, e
 		Endpoint: runtime.Endpoint, Store: store, Server: server, Self: runtime.Self, Logger: runtime.Logger, Trace: runtime.CommitTrace,
 		OnEvidence: partyNode.ForkDetector.ReportEvidence, IsOverloaded: partyNode.isOverloaded, OnEarlyBatch: partyNode.prepareEarly,
 	})
-	governance.RegisterHTTP(runtime, store)
+	runtime.ServeMembership(store)
 	statesync.Serve(runtime.Endpoint, partyNode.State)
 	runtime.Metrics.MustRegister(usageCollector{store, partyNode.State})
 	runtime.RegisterCounter("committed_transactions_total", "Replayed transactions of all parties that committed.", partyNode.committedCount.Load)
@@ -125,7 +126,7 @@ func (partyNode *Node) Run(ctx context.Context, onApplied func(*proof.Batch, *re
 		return integrity.MaintainLedger(ctx, partyNode.runtime, partyNode.Ledger, partyNode.getMaxSealedBatchHeight)
 	})
 	group.Go(func() error { return partyNode.Hashes.Run(ctx) })
-	if partyNode.runtime.Retention != node.RetainAll {
+	if partyNode.runtime.Retention != nodeconfig.RetainAll {
 		group.Go(func() error { return partyNode.prunePeriodically(ctx) })
 	}
 	if initialLedgerHeight == 0 && partyNode.prunesHistory() {
@@ -197,9 +198,9 @@ func (partyNode *Node) IsDisputed() bool {
 }
 
 // GetStatus returns the status fields that do not depend on the role.
-func (partyNode *Node) GetStatus() node.Status {
+func (partyNode *Node) GetStatus() httpapi.Status {
 	height := partyNode.State.Height()
-	status := node.Status{Height: height, Epoch: partyNode.Ledger.Membership().Latest().Epoch}
+	status := httpapi.Status{Height: height, Epoch: partyNode.Ledger.Membership().Latest().Epoch}
 	status.PrunedHeight = max(partyNode.Ledger.PrunedHeight(), partyNode.State.BaseHeight())
 	switch receivedHeight, rootErr := partyNode.Subscriber.ReceivedHeight(), partyNode.CheckRoots(); {
 	case partyNode.ForkDetector.IsForked():

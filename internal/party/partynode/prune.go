@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/party/verifierclient"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -14,11 +14,11 @@ import (
 // Below minFreeDiskRatio, a replica node keeps at most diskPressureRetention.
 const (
 	minFreeDiskRatio      = 0.1
-	diskPressureRetention = node.Retention(5 * time.Minute)
+	diskPressureRetention = nodeconfig.Retention(5 * time.Minute)
 )
 
 func (partyNode *Node) prunesHistory() bool {
-	return partyNode.runtime.Self.Role == proof.RoleReplica && partyNode.runtime.Retention != node.RetainAll
+	return partyNode.runtime.Self.Role == proof.RoleReplica && partyNode.runtime.Retention != nodeconfig.RetainAll
 }
 
 // SetMaxSealedHeight tells a verifier's Node that countersigning would resume above height after a crash.
@@ -62,7 +62,7 @@ func (partyNode *Node) prunePeriodically(ctx context.Context) error {
 }
 
 // findExpiredHeight returns the newest height that is older than retention and that a restart does not read.
-func (partyNode *Node) findExpiredHeight(retention node.Retention) (proof.Height, error) {
+func (partyNode *Node) findExpiredHeight(retention nodeconfig.Retention) (proof.Height, error) {
 	height, err := partyNode.Ledger.FindHeightByTime(proof.NewTimestamp(partyNode.runtime.Now().Add(-time.Duration(retention))))
 	return min(height, partyNode.getRestartHeight()), err
 }

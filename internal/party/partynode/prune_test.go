@@ -12,7 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
 	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
 	"github.com/vinterhall/vinterdb/proof"
@@ -48,7 +50,7 @@ func newLongTestNetwork(t *testing.T) *testNetwork {
 func (network *testNetwork) startPruningReplica(disk vfs.FS) *testReplica {
 	replica := &testReplica{}
 	replica.Node = network.StartNode(testedReplicaName, proof.RoleReplica, disk, func(ctx context.Context, runtime *node.Runtime) error {
-		runtime.Retention = node.Retention(time.Second)
+		runtime.Retention = nodeconfig.Retention(time.Second)
 		return replica.runFollower(ctx, runtime)
 	})
 	return replica
@@ -65,10 +67,10 @@ func TestEmptyNodeJoinsOnceAVerifierAnswers(t *testing.T) {
 		}
 		return nil
 	})))
-	network.WaitForStatus(replica.Node, func(node.Status) bool { return replica.current.Load() != nil })
+	network.WaitForStatus(replica.Node, func(httpapi.Status) bool { return replica.current.Load() != nil })
 	network.startVerifier(1)
 	network.startVerifier(2)
-	network.WaitForStatus(replica.Node, func(status node.Status) bool { return strings.Contains(status.Detail, "restarting to join") })
+	network.WaitForStatus(replica.Node, func(status httpapi.Status) bool { return strings.Contains(status.Detail, "restarting to join") })
 	close(hasRestarted)
 	network.requireExpectedState(replica)
 	require.Equal(t, network.Log.Height(), replica.current.Load().Ledger.PrunedHeight())
@@ -86,7 +88,7 @@ func TestQuorumReplacesTheOwnVerifierOnlyUnderDiskPressure(t *testing.T) {
 	require.Zero(t, running.Ledger.PrunedHeight(), "without a quorum")
 
 	disk.freePercent.Store(11)
-	network.WaitForStatus(network.startVerifier(3), func(status node.Status) bool { return status.QuorumHeight == network.Log.Height() })
+	network.WaitForStatus(network.startVerifier(3), func(status httpapi.Status) bool { return status.QuorumHeight == network.Log.Height() })
 	for range 2 { // The node asks the other verifiers every two passes.
 		disk.waitForPruningPass(t)
 	}

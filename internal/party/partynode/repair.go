@@ -7,6 +7,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/base/notify"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/party/statesync"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
@@ -24,7 +25,7 @@ func (partyNode *Node) scrubState(ctx context.Context) error {
 }
 
 func (partyNode *Node) raiseStateAlarm(cause error) {
-	alarm := node.Alarm{Kind: node.AlarmCorruptState, Subject: partyNode.runtime.Self.Name, Height: partyNode.Ledger.Height()}
+	alarm := alarmstore.Alarm{Kind: alarmstore.KindCorruptState, Subject: partyNode.runtime.Self.Name, Height: partyNode.Ledger.Height()}
 	if damage, isDamage := errors.AsType[*state.DamageError](cause); isDamage && partyNode.State != nil {
 		if schema := partyNode.State.Snapshot().Catalog().GetSchema(damage.Table); schema != nil {
 			alarm.Subject += " table " + schema.QualifiedName()
@@ -34,7 +35,7 @@ func (partyNode *Node) raiseStateAlarm(cause error) {
 	partyNode.raiseAlarm(alarm)
 }
 
-func (partyNode *Node) raiseAlarm(alarm node.Alarm) {
+func (partyNode *Node) raiseAlarm(alarm alarmstore.Alarm) {
 	if err := partyNode.runtime.Alarms.Raise(alarm, nil); err != nil {
 		partyNode.runtime.Logger.Error("store an alarm", "error", err)
 	}

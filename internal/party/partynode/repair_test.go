@@ -14,7 +14,8 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/internal/party/partynode/partynodetest"
 	"github.com/vinterhall/vinterdb/internal/party/verifierclient"
@@ -34,7 +35,7 @@ func TestDamagedStateIsKeptUntilAPeerAnswers(t *testing.T) {
 	})
 	replica := network.startReplica(disk)
 	require.Eventually(t, func() bool { return requestCount.Load() >= 2 }, clustertest.Timeout, time.Millisecond)
-	require.False(t, network.waitForAlarm(replica, node.AlarmCorruptState).Ready)
+	require.False(t, network.waitForAlarm(replica, alarmstore.KindCorruptState).Ready)
 	replica.Stop()
 	_, err := disk.Stat(network.getRecordsPath())
 	require.NoError(t, err)
@@ -50,7 +51,7 @@ func TestUnrepairableStateIsDeletedOnlyAfterItsReplacementIsConfirmed(t *testing
 	disk := network.createEditedDisk(func(content []byte) []byte { return content })
 	require.NoError(t, disk.Remove("/data/state/logs/results.records"))
 	replica := network.startReplica(disk)
-	network.waitForAlarm(replica, node.AlarmCorruptState)
+	network.waitForAlarm(replica, alarmstore.KindCorruptState)
 	network.requireExpectedState(replica)
 	_, err := disk.Stat(damagedStatePath)
 	require.NoError(t, err)
@@ -67,12 +68,12 @@ func TestDivergedStateIsRebuiltOnlyAfterItsOwnVerifierAgreesWithTheQuorum(t *tes
 	network.startVerifier(2)
 	network.startVerifier(3)
 	replica := network.startReplica(disk)
-	network.waitForAlarm(replica, node.AlarmWrongState)
+	network.waitForAlarm(replica, alarmstore.KindWrongState)
 	require.True(t, replica.current.Load().IsDisputed())
 	replica.Stop()
 
 	replica = network.startReplica(disk)
-	status := network.WaitForStatus(replica.Node, func(status node.Status) bool { return status.Height > 0 })
+	status := network.WaitForStatus(replica.Node, func(status httpapi.Status) bool { return status.Height > 0 })
 	require.Contains(t, status.Detail, "the result root at height", "the mismatch survives a restart")
 	require.True(t, status.Stale)
 	_, err := disk.Stat(damagedStatePath)
@@ -88,7 +89,7 @@ func TestStateThatDiffersFromItsOwnVerifierWithoutAQuorumIsKept(t *testing.T) {
 	disk := network.createEditedDisk(statetest.ReplaceInRecords(originalText, editedText))
 	network.updateCategory(1)
 	replica := network.startReplica(disk)
-	network.WaitForStatus(replica.Node, func(status node.Status) bool { return status.Height == network.Log.Height() })
+	network.WaitForStatus(replica.Node, func(status httpapi.Status) bool { return status.Height == network.Log.Height() })
 	replica.Stop()
 	// Restoring the edited versions leaves a state that passes the scrub, and whose newest version is wrong.
 	statetest.EditFile(t, disk, network.getRecordsPath(), func(content []byte) []byte {
@@ -97,7 +98,7 @@ func TestStateThatDiffersFromItsOwnVerifierWithoutAQuorumIsKept(t *testing.T) {
 	})
 	network.startVerifier(1)
 	replica = network.startReplica(disk)
-	network.waitForAlarm(replica, node.AlarmWrongState)
+	network.waitForAlarm(replica, alarmstore.KindWrongState)
 	require.True(t, replica.current.Load().IsDisputed())
 	require.Same(t, replica.Runtime, replica.Current.Load(), "the role has not restarted")
 
@@ -137,7 +138,7 @@ func TestMismatchThatARebuildCannotEndRefusesWritesUntilAQuorumAgrees(t *testing
 				return err
 			})
 			replica := network.startReplica(disk)
-			network.waitForAlarm(replica, node.AlarmWrongState)
+			network.waitForAlarm(replica, alarmstore.KindWrongState)
 			require.True(t, replica.current.Load().IsDisputed())
 			_, err := disk.Stat(damagedStatePath)
 			require.Equal(t, test.isRebuilt, err == nil)

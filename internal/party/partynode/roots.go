@@ -15,7 +15,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/base/notify"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/party/verifierclient"
 	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
@@ -243,8 +243,8 @@ func (checker *rootChecker) recordMismatch(mismatch *rootMismatch) error {
 
 func (checker *rootChecker) raiseAlarm(mismatch *rootMismatch) {
 	name := checker.partyNode.runtime.Self.Name
-	checker.partyNode.raiseAlarm(node.Alarm{
-		Kind: node.AlarmWrongState, Subject: "roots of " + name, Height: mismatch.statement.LastHeight,
+	checker.partyNode.raiseAlarm(alarmstore.Alarm{
+		Kind: alarmstore.KindWrongState, Subject: "roots of " + name, Height: mismatch.statement.LastHeight,
 		Message: fmt.Sprintf("%s keeps its state and refuses writes: %v", name, mismatch),
 	})
 }

@@ -10,7 +10,7 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 )
 
 // Path is the HTTP path of a replica node's token collection.
@@ -34,16 +34,16 @@ type Replica interface {
 // Mount registers the endpoints that list, create and revoke tokens.
 func (directory *Directory) Mount(replica Replica) {
 	handle := func(pattern string, process func(*http.Request, map[string]Description) (any, int, error)) {
-		directory.runtime.HandleHTTP(pattern, node.ScopeAdmin, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		directory.runtime.HandleHTTP(pattern, httpapi.ScopeAdmin, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 			request.Body = http.MaxBytesReader(response, request.Body, maxRequestBytes)
 			if replica.BeginRead(request.Context()) {
-				node.WriteError(response, http.StatusServiceUnavailable, fmt.Errorf("node %s is stale", directory.runtime.Self.Name))
+				httpapi.WriteError(response, http.StatusServiceUnavailable, fmt.Errorf("node %s is stale", directory.runtime.Self.Name))
 			} else if tokens, err := directory.readTokens(); err != nil {
-				node.WriteError(response, http.StatusInternalServerError, err)
+				httpapi.WriteError(response, http.StatusInternalServerError, err)
 			} else if result, errorStatus, err := process(request, tokens); err != nil {
-				node.WriteError(response, errorStatus, err)
+				httpapi.WriteError(response, errorStatus, err)
 			} else {
-				node.WriteJSON(response, http.StatusOK, result)
+				httpapi.WriteJSON(response, http.StatusOK, result)
 			}
 		}))
 	}

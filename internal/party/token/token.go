@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -32,14 +33,14 @@ const (
 	MaxLifetime = 366 * 24 * time.Hour
 )
 
-// IssuableScopes are the scopes that a token may have. Only the operator's token has node.ScopeAdmin.
-var IssuableScopes = []node.Scope{node.ScopeStatus, node.ScopeAudit, node.ScopeFeed, node.ScopeBackup}
+// IssuableScopes are the scopes that a token may have. Only the operator's token has httpapi.ScopeAdmin.
+var IssuableScopes = []httpapi.Scope{httpapi.ScopeStatus, httpapi.ScopeAudit, httpapi.ScopeFeed, httpapi.ScopeBackup}
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
 
 // Description is everything about a token except its secret.
 type Description struct {
-	node.Grant
+	httpapi.Grant
 	ExpiresAt time.Time `json:"expires_at"`
 }
 
@@ -47,15 +48,15 @@ func (description Description) validate(now time.Time) error {
 	if !namePattern.MatchString(description.Name) {
 		return fmt.Errorf("name=%q must match %s", description.Name, namePattern)
 	}
-	isUnknown := func(scope node.Scope) bool { return !slices.Contains(IssuableScopes, scope) }
+	isUnknown := func(scope httpapi.Scope) bool { return !slices.Contains(IssuableScopes, scope) }
 	if len(description.Scopes) == 0 || slices.ContainsFunc(description.Scopes, isUnknown) {
 		return fmt.Errorf("scopes=%q, expected one or more of %q", description.Scopes, IssuableScopes)
 	}
 	if slices.ContainsFunc(description.Tables, func(name string) bool { return !strings.Contains(name, ".") }) {
 		return fmt.Errorf("tables=%q, expected DATABASE.TABLE or DATABASE.*", description.Tables)
 	}
-	if description.HasScope(node.ScopeBackup) && len(description.Tables) > 0 {
-		return fmt.Errorf("scope %q reads all tables, so it excludes tables=%q", node.ScopeBackup, description.Tables)
+	if description.HasScope(httpapi.ScopeBackup) && len(description.Tables) > 0 {
+		return fmt.Errorf("scope %q reads all tables, so it excludes tables=%q", httpapi.ScopeBackup, description.Tables)
 	}
 	if lifetime := description.ExpiresAt.Sub(now); lifetime <= 0 || lifetime > MaxLifetime {
 		return fmt.Errorf("lifetime=%s, expected more than 0 and at most %s", lifetime.Round(time.Second), MaxLifetime)
@@ -108,12 +109,12 @@ func (directory *Directory) decryptRecord(recordName string, record []byte) (des
 }
 
 // Authenticate returns the grant of a token that exists and has not expired.
-func (directory *Directory) Authenticate(token string) (node.Grant, bool) {
+func (directory *Directory) Authenticate(token string) (httpapi.Grant, bool) {
 	recordName := directory.getRecordName(token)
 	record, err := catalog.ReadPartyRecord(directory.store.Snapshot().GetData, directory.runtime.Self.Party, recordName)
 	description, isValid := directory.decryptRecord(recordName, record)
 	if err != nil || !isValid || !directory.runtime.Now().Before(description.ExpiresAt) {
-		return node.Grant{}, false
+		return httpapi.Grant{}, false
 	}
 	return description.Grant, true
 }

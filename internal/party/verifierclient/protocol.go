@@ -4,8 +4,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/network/integrity"
-	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
 )
@@ -35,7 +35,7 @@ type Summary struct {
 	// Statement is the newest quorum statement that equals the verifier's own, or nil.
 	Statement *proof.QuorumStatement
 	// Alarms are the verifier's active alarms that have no evidence. Evidence travels in Report.
-	Alarms []node.Alarm
+	Alarms []alarmstore.Alarm
 }
 
 // Encode returns the payload of a frame.
@@ -73,8 +73,8 @@ func decodeSummary(payload []byte) (Summary, error) {
 			reader.Failf("alarm kind=%.64q, expected lowercase letters and underscores", kind)
 			break
 		}
-		summary.Alarms = append(summary.Alarms, node.Alarm{
-			Kind: node.AlarmKind(kind), Subject: reader.ReadString(), Message: reader.ReadString(), Height: proof.Height(reader.ReadUvarint()),
+		summary.Alarms = append(summary.Alarms, alarmstore.Alarm{
+			Kind: alarmstore.Kind(kind), Subject: reader.ReadString(), Message: reader.ReadString(), Height: proof.Height(reader.ReadUvarint()),
 		})
 	}
 	return summary, reader.Finish()

@@ -13,7 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/storage/archive/archivetest"
 )
 
@@ -23,8 +24,8 @@ func TestCommitsContinueWhileALaggingNodeWaitsForS3(t *testing.T) {
 		t.Run(testName, func(t *testing.T) {
 			t.Parallel()
 			server, network := archivetest.StartS3Server(t), openNetwork(t, 3)
-			network.editConfig = func(name string, config *node.Config) {
-				config.Storage.HistoryRetention = node.Retention(time.Second)
+			network.editConfig = func(name string, config *nodeconfig.Config) {
+				config.Storage.HistoryRetention = nodeconfig.Retention(time.Second)
 				config.Storage.ArchiveURL = strings.Replace(server.URL, "?", "/"+name+"?", 1)
 			}
 			network.startNodes(vfs.Default, network.logNames...)
@@ -51,9 +52,9 @@ func TestCommitsContinueWhileALaggingNodeWaitsForS3(t *testing.T) {
 				party.commit()
 			}
 			height := party.commit()
-			network.waitForStatus("log3", func(status node.Status) bool { return status.Height < height/2 })
+			network.waitForStatus("log3", func(status httpapi.Status) bool { return status.Height < height/2 })
 			resumeRequests()
-			network.waitForStatus("log3", func(status node.Status) bool { return status.Ready && status.Height >= height })
+			network.waitForStatus("log3", func(status httpapi.Status) bool { return status.Ready && status.Height >= height })
 		})
 	}
 }

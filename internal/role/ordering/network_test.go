@@ -14,8 +14,10 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/logclient"
 	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/network/relay"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
@@ -30,7 +32,7 @@ type testNetwork struct {
 	logNames []string
 	// stopFuncs stop a node and return its error.
 	stopFuncs  map[string]func() error
-	editConfig func(name string, config *node.Config)
+	editConfig func(name string, config *nodeconfig.Config)
 }
 
 func openNetwork(t testing.TB, logNodeCount int) *testNetwork {
@@ -38,7 +40,7 @@ func openNetwork(t testing.TB, logNodeCount int) *testNetwork {
 	topology.BasePort = clustertest.ReservePorts(t, topology.CountPorts())
 	opened, err := cluster.Open(cluster.Options{Topology: topology, DataDirectory: t.TempDir()})
 	require.NoError(t, err)
-	network := &testNetwork{opened, t, cluster.ListNames(opened.ListNodes(proof.RoleLog)), map[string]func() error{}, func(string, *node.Config) {}}
+	network := &testNetwork{opened, t, cluster.ListNames(opened.ListNodes(proof.RoleLog)), map[string]func() error{}, func(string, *nodeconfig.Config) {}}
 	t.Cleanup(func() {
 		for _, name := range network.logNames {
 			require.NoError(t, network.stopNode(name))
@@ -62,11 +64,11 @@ func (network *testNetwork) getNode(name string) cluster.Node {
 	return found
 }
 
-func (network *testNetwork) loadConfig(name string) (node.Config, node.Identity) {
-	config, err := node.LoadConfig(network.getNode(name).ConfigFile)
+func (network *testNetwork) loadConfig(name string) (nodeconfig.Config, nodeconfig.Identity) {
+	config, err := nodeconfig.Load(network.getNode(name).ConfigFile)
 	require.NoError(network.t, err)
 	network.editConfig(name, &config)
-	identity, err := node.LoadIdentity(config)
+	identity, err := nodeconfig.LoadIdentity(config)
 	require.NoError(network.t, err)
 	return config, identity
 }
@@ -106,19 +108,19 @@ func (network *testNetwork) discardMark(name string) {
 	require.NoError(network.t, openMarkStore(memoryBackedRoot, identity.InitialMembership.NetworkID, identity.Self.ID, network.newLogger()).discard())
 }
 
-func (network *testNetwork) waitForStatus(name string, isExpected func(node.Status) bool) {
+func (network *testNetwork) waitForStatus(name string, isExpected func(httpapi.Status) bool) {
 	clustertest.WaitUntil(network.t, func() error { return network.getNode(name).CheckStatus(network.t.Context(), isExpected) })
 }
 
 func (network *testNetwork) waitUntilReady(names ...string) {
 	for _, name := range names {
-		network.waitForStatus(name, func(status node.Status) bool { return status.Ready })
+		network.waitForStatus(name, func(status httpapi.Status) bool { return status.Ready })
 	}
 }
 
 // testParty is a party node that submits to the log and follows it.
 type testParty struct {
-	node.Identity
+	nodeconfig.Identity
 	t          testing.TB
 	endpoint   *transport.Endpoint
 	client     *logclient.Client

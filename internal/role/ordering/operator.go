@@ -8,9 +8,9 @@ import (
 	"strings"
 
 	"github.com/vinterhall/vinterdb/internal/network/apiclient"
-	"github.com/vinterhall/vinterdb/internal/network/governance"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/integrity"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/role/ordering/consensus"
 )
 
@@ -26,8 +26,8 @@ type ResumeRequest struct {
 func (service *logNode) registerOperatorInterface() {
 	runtime := service.runtime
 	runtime.SetStatusSource(service.buildStatus)
-	governance.RegisterHTTP(runtime, service.store)
-	runtime.HandleHTTP("POST "+ResumePath, node.ScopeAdmin, integrity.NewDocumentHandler(service.handleResume))
+	runtime.ServeMembership(service.store)
+	runtime.HandleHTTP("POST "+ResumePath, httpapi.ScopeAdmin, integrity.NewDocumentHandler(service.handleResume))
 
 	service.syncDuration = runtime.RegisterLatencyHistogram("log_sync_seconds", "Duration of a sync of the ledger.")
 	runtime.RegisterCounter("log_overload_rejections_total", "Submissions rejected because their party's queue was full.", func() (count uint64) {
@@ -46,9 +46,9 @@ func (service *logNode) registerOperatorInterface() {
 	})
 }
 
-func (service *logNode) buildStatus() node.Status {
+func (service *logNode) buildStatus() httpapi.Status {
 	core, checkpoint := service.status.Load(), service.store.Checkpoint()
-	status := node.Status{
+	status := httpapi.Status{
 		Height: service.store.CheckpointHeight(), Epoch: service.store.Membership().Latest().Epoch,
 		Leader: new(core.Leader == service.runtime.Self.ID),
 	}
@@ -92,6 +92,6 @@ func (service *logNode) handleResume(content []byte) (any, error) {
 }
 
 // RequestResume sends a ResumeRequest to the running log node that config describes.
-func RequestResume(ctx context.Context, config node.Config, without []string) error {
+func RequestResume(ctx context.Context, config nodeconfig.Config, without []string) error {
 	return apiclient.CallOwnNode(ctx, config, http.MethodPost, ResumePath, ResumeRequest{without}, nil)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/network/logclient"
 	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/internal/role/ordering/consensus"
 	"github.com/vinterhall/vinterdb/proof"
@@ -44,14 +45,14 @@ func findPredecessors(runtime *node.Runtime) ([]proof.Node, error) {
 	if runtime.InitialMembership.Sequence == 0 {
 		return nil, nil
 	}
-	var file node.MembershipFile
+	var file nodeconfig.MembershipFile
 	content, err := os.ReadFile(runtime.Config.GetMembershipPath())
 	if err = cmp.Or(err, json.Unmarshal(content, &file)); err != nil {
 		return nil, err
 	}
 	for index, change := range file.Changes {
 		if replacement := change.Action.ReplaceLogNode; replacement != nil && replacement.Added.ID == runtime.Self.ID {
-			before, err := node.ApplyChanges(runtime.Genesis, file.Changes[:index])
+			before, err := nodeconfig.ApplyChanges(runtime.Genesis, file.Changes[:index])
 			if err != nil {
 				return nil, err
 			}

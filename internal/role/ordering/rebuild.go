@@ -9,8 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
-	"github.com/vinterhall/vinterdb/internal/network/governance"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -22,7 +21,7 @@ type OfflineLedger struct {
 }
 
 // OpenOfflineLedger locks the data directory of a node of any role and opens or creates its ledger.
-func OpenOfflineLedger(config node.Config, genesis *proof.Genesis) (*OfflineLedger, error) {
+func OpenOfflineLedger(config nodeconfig.Config, genesis *proof.Genesis) (*OfflineLedger, error) {
 	if err := durable.MakeDirectory(vfs.Default, config.DataDirectory); err != nil {
 		return nil, err
 	}
@@ -46,9 +45,9 @@ func (offline *OfflineLedger) Close() error {
 	return errors.Join(offline.Store.Close(), offline.lock.Close())
 }
 
-// RebuildDataDirectory prepares the log node that config describes for the epoch that proposal starts.
+// RebuildDataDirectory fills the ledger of the log node that config describes for the epoch that change starts.
 // source names the directories of a stopped node, or of a copy, that holds the surviving branch.
-func RebuildDataDirectory(ctx context.Context, config, source node.Config, proposal *governance.Proposal, reportProgress func(proof.Height)) (err error) {
+func RebuildDataDirectory(ctx context.Context, config, source nodeconfig.Config, change *proof.ConfigChange, reportProgress func(proof.Height)) (err error) {
 	genesis, err := proof.LoadGenesis(config.GenesisFile)
 	if err != nil {
 		return err
@@ -68,10 +67,7 @@ func RebuildDataDirectory(ctx context.Context, config, source node.Config, propo
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(Rebuild(ctx, destination.Store, sourceLedger.Store, &proposal.Change, reportProgress), destination.Close()); err != nil {
-		return err
-	}
-	return proposal.Install(config)
+	return errors.Join(Rebuild(ctx, destination.Store, sourceLedger.Store, change, reportProgress), destination.Close())
 }
 
 // Rebuild makes destination the log of a new epoch: the surviving branch from source, and then the

@@ -17,6 +17,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/logclient"
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/proof"
@@ -36,7 +37,7 @@ func TestOrdersAndClosesInterval(t *testing.T) {
 				return nil
 			})
 			for _, name := range network.logNames {
-				network.waitForStatus(name, func(status node.Status) bool { return status.Height > height })
+				network.waitForStatus(name, func(status httpapi.Status) bool { return status.Height > height })
 			}
 		})
 	}
@@ -78,7 +79,7 @@ func TestRestartsWithOldAndEmptyDisks(t *testing.T) {
 		require.NoError(t, os.CopyFS(dataDirectory, os.DirFS(source)))
 		network.startNodes(vfs.Default, "log2")
 		height := party.commit()
-		network.waitForStatus("log2", func(status node.Status) bool { return status.Ready && status.Height >= height })
+		network.waitForStatus("log2", func(status httpapi.Status) bool { return status.Ready && status.Height >= height })
 		require.NoError(t, network.stopNode("log2"))
 	}
 }
@@ -119,7 +120,7 @@ func TestRebootedMajorityWaitsForOperator(t *testing.T) {
 	}
 	network.startNodes(vfs.Default, "log1", "log2")
 	for _, name := range []string{"log1", "log2"} {
-		network.waitForStatus(name, func(status node.Status) bool { return strings.HasSuffix(status.Detail, "no answer from log3") })
+		network.waitForStatus(name, func(status httpapi.Status) bool { return strings.HasSuffix(status.Detail, "no answer from log3") })
 	}
 	require.ErrorContains(t, RequestResume(t.Context(), config, []string{"log9"}), "log9")
 	require.ErrorContains(t, RequestResume(t.Context(), config, []string{"log2", "log3"}), "a majority is 2")
@@ -160,7 +161,7 @@ func TestDiskErrorStopsOnlyThatNode(t *testing.T) {
 			require.ErrorIs(t, network.stopNode("log1"), injected)
 			height := party.commit()
 			network.startNodes(vfs.Default, "log1")
-			network.waitForStatus("log1", func(status node.Status) bool { return status.Ready && status.Height >= height })
+			network.waitForStatus("log1", func(status httpapi.Status) bool { return status.Ready && status.Height >= height })
 		})
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/role/ordering/consensus"
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
@@ -27,7 +28,7 @@ const (
 
 var hardStateFormat = durable.Format{Name: "vinterdb raft state", Version: 1}
 
-func newLedgerOptions(fileSystem vfs.FS, config node.Config, genesis *proof.Genesis, sealed *archive.Archive) ledger.Options {
+func newLedgerOptions(fileSystem vfs.FS, config nodeconfig.Config, genesis *proof.Genesis, sealed *archive.Archive) ledger.Options {
 	return ledger.Options{
 		FS: fileSystem, Directory: fileSystem.PathJoin(config.DataDirectory, ledgerDirectoryName), Archive: sealed,
 		ArchiveDirectory: config.Storage.ArchiveDirectory, Genesis: genesis, SyncsEachBatch: true, DefersSmallWrites: true,
@@ -38,7 +39,7 @@ func openLedger(runtime *node.Runtime) (*ledger.Store, error) {
 	// The commit that starts a segment waits for two more syncs.
 	const minSegmentBytes = 4 << 20
 	options := newLedgerOptions(runtime.FS, runtime.Config, runtime.Genesis, runtime.Archive)
-	if runtime.Retention != node.RetainAll {
+	if runtime.Retention != nodeconfig.RetainAll {
 		options.SegmentBytes = max(runtime.Retention.ChooseLedgerSegmentBytes(), minSegmentBytes)
 	}
 	return ledger.Open(options)

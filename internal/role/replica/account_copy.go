@@ -7,28 +7,27 @@ import (
 	"net/http"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
-	"github.com/vinterhall/vinterdb/internal/network/governance"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
 	"github.com/vinterhall/vinterdb/internal/txn"
 )
 
 func (r *replica) mountAccountCopy() {
 	const maxRequestBytes = 1 << 10
-	r.runtime.HandleHTTP("POST "+governance.AccountCopyPath, node.ScopeAdmin, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		var body governance.AccountCopyRequest
+	r.runtime.HandleHTTP("POST "+httpapi.AccountCopyPath, httpapi.ScopeAdmin, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		var body httpapi.AccountCopyRequest
 		decodeErr := json.NewDecoder(http.MaxBytesReader(response, request.Body, maxRequestBytes)).Decode(&body)
 		target, cipherErr := account.NewCipher(body.PartySecret)
 		if err := errors.Join(decodeErr, cipherErr); err != nil {
-			node.WriteError(response, http.StatusBadRequest, err)
+			httpapi.WriteError(response, http.StatusBadRequest, err)
 			return
 		}
 		accountCount, err := r.copyAccounts(request.Context(), target)
 		if err != nil {
-			node.WriteError(response, http.StatusServiceUnavailable, err)
+			httpapi.WriteError(response, http.StatusServiceUnavailable, err)
 			return
 		}
-		node.WriteJSON(response, http.StatusOK, accountCount)
+		httpapi.WriteJSON(response, http.StatusOK, accountCount)
 	}))
 }
 

@@ -14,6 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/lease"
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/party/backup"
@@ -96,7 +98,7 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	runtime.RegisterCounter("unknown_outcomes_total", "Commits that ended without a known outcome.", r.unknownOutcomeCount.Load)
 	r.registerContentionCounters()
 	runtime.SetStatusSource(r.getStatus)
-	runtime.HandleHTTP("GET "+changefeed.Path, node.ScopeFeed, changefeed.NewHandler(r))
+	runtime.HandleHTTP("GET "+changefeed.Path, httpapi.ScopeFeed, changefeed.NewHandler(r))
 	r.partyNode.Tokens.Mount(r)
 	r.mountAccountCopy()
 	backup.Mount(runtime, r.Ledger(), r.Store(), r.verifier.GetQuorumStatement)
@@ -150,7 +152,7 @@ func (r *replica) drainCommits() {
 	}
 }
 
-func (r *replica) getStatus() node.Status {
+func (r *replica) getStatus() httpapi.Status {
 	status, current := r.partyNode.GetStatus(), r.applied.Load()
 	if status.Ready {
 		switch {
@@ -170,7 +172,7 @@ func (r *replica) getStatus() node.Status {
 		status.QuorumHeight = statement.LastHeight
 	}
 	for _, party := range current.membership.Parties {
-		status.Parties = append(status.Parties, node.PartyStatus{Party: party.Name, CountersignedHeight: r.GetCountersignedHeight(party.ID)})
+		status.Parties = append(status.Parties, httpapi.PartyStatus{Party: party.Name, CountersignedHeight: r.GetCountersignedHeight(party.ID)})
 	}
 	return status
 }
@@ -193,4 +195,4 @@ func (r *replica) GetCountersignedHeight(party proof.PartyID) proof.Height {
 	return r.verifier.GetCountersignedHeight(party)
 }
 
-func (r *replica) ListAlarms() []node.Alarm { return r.runtime.Alarms.List() }
+func (r *replica) ListAlarms() []alarmstore.Alarm { return r.runtime.Alarms.List() }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/role/replica/replicatest"
 )
 
@@ -40,13 +40,13 @@ func TestStaleNodeLabelsReadsAndRefusesWritesUntilTheLogReturns(t *testing.T) {
 	origin := network.StartReplica("party1-replica1", vfs.NewMem())
 	origin.ExecuteStatements(createItems, insertItem)
 	network.LogNode.Stop()
-	network.WaitForStatus(origin.Node, func(status node.Status) bool { return status.Stale })
+	network.WaitForStatus(origin.Node, func(status httpapi.Status) bool { return status.Stale })
 	require.Equal(t, "1,1", origin.QueryText("SELECT CONCAT(COUNT(*), ',', LEDGER_IS_STALE()) FROM items"))
 	_, err := origin.Conn.Exec("UPDATE items SET quantity = quantity + 100")
 	require.Equal(t, sqlclient.Unavailable, sqlclient.ClassifyError(err), "error=%v", err)
 
 	network.StartLogNode()
-	network.WaitForStatus(origin.Node, func(status node.Status) bool { return status.Ready })
+	network.WaitForStatus(origin.Node, func(status httpapi.Status) bool { return status.Ready })
 	origin.ExecuteStatements("UPDATE items SET quantity = quantity + 1")
 	require.Equal(t, "2", origin.QueryText("SELECT quantity FROM items"))
 }

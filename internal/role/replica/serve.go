@@ -11,7 +11,8 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/base/secretfile"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/role/replica/sibling"
 	"github.com/vinterhall/vinterdb/internal/sql"
 	"github.com/vinterhall/vinterdb/internal/sql/engine"
@@ -53,7 +54,7 @@ func (r *replica) waitUntilServable(ctx context.Context) error {
 
 func (r *replica) serveSQL(ctx context.Context) error {
 	config := r.runtime.Config.SQL
-	password, err := node.LoadSecretFile(config.AdminPasswordFile)
+	password, err := secretfile.LoadSecret(config.AdminPasswordFile)
 	if err != nil {
 		return err
 	}
@@ -72,7 +73,7 @@ func (r *replica) serveSQL(ctx context.Context) error {
 	})
 	r.runtime.Metrics.MustRegister(plannedStatements)
 	server, err := sql.NewServer(sql.Config{
-		Listener: listener, TLS: r.runtime.ClientTLS, RequireTLS: !node.IsLoopbackHost(host),
+		Listener: listener, TLS: r.runtime.ClientTLS, RequireTLS: !nodeconfig.IsLoopbackHost(host),
 		MaxConnections: config.MaxConnections, Logger: r.runtime.Logger,
 		IsOverloaded: func() bool { return r.siblings.IsStarved() && r.siblings.HasAttachedSibling() && !r.isCaughtUp() },
 		Engine: engine.Config{

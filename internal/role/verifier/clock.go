@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -87,8 +87,8 @@ func (monitor *clockMonitor) checkNewestBatch(height proof.Height, isFresh bool)
 	if monitor.skewedCount < skewSampleCount {
 		return nil
 	}
-	return monitor.runtime.Alarms.Raise(node.Alarm{
-		Kind: node.AlarmClockSkew, Subject: fmt.Sprintf("ordering service in epoch %d", membership.Epoch), Height: height,
+	return monitor.runtime.Alarms.Raise(alarmstore.Alarm{
+		Kind: alarmstore.KindClockSkew, Subject: fmt.Sprintf("ordering service in epoch %d", membership.Epoch), Height: height,
 		Message: fmt.Sprintf("The batch at height %d has the timestamp %s, but was received at %s by the clocks of most parties. The limit is %s.",
 			height, batch.Header.Timestamp, proof.NewTimestamp(now), maxSkew),
 	}, nil)

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger/ledgertest"
 	"github.com/vinterhall/vinterdb/proof"
@@ -31,7 +32,7 @@ func TestClockAlarmIsRaisedOnlyForTheLog(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			store := ledgertest.OpenStore(t, prooftest.NewGenesis(3, 1, 1))
-			alarms, err := node.OpenAlarmStore(vfs.NewMem(), "/alarms", slog.New(slog.DiscardHandler), time.Now)
+			alarms, err := alarmstore.Open(vfs.NewMem(), "/alarms", slog.New(slog.DiscardHandler), time.Now)
 			require.NoError(t, err)
 			runtime := &node.Runtime{Alarms: alarms, Now: func() time.Time { return time.Now().Add(scenario.ownOffset) }}
 			monitor := &clockMonitor{environment: &environment{runtime: runtime, ledger: store}, peerClocks: map[proof.PartyID]clockReading{}}

@@ -11,7 +11,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/audit/keyindex"
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/base/notify"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
@@ -50,7 +50,7 @@ func (signer *countersigner) run(ctx context.Context) error {
 		switch err := signer.signIntervals(ctx); {
 		case errors.Is(err, errContradiction):
 			name := signer.runtime.Self.Name
-			alarm := node.Alarm{Kind: node.AlarmCorruptState, Subject: "countersignatures of " + name, Height: signer.ledger.Height(),
+			alarm := alarmstore.Alarm{Kind: alarmstore.KindCorruptState, Subject: "countersignatures of " + name, Height: signer.ledger.Height(),
 				Message: fmt.Sprintf("The verifier %s has stopped countersigning: %v", name, err)}
 			if err := signer.runtime.Alarms.Raise(alarm, nil); err != nil {
 				return err

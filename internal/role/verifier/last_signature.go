@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/vinterhall/vinterdb/internal/base/secretfile"
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/internal/party/verifierclient"
@@ -26,7 +27,7 @@ const (
 // loadSigningKeys returns the node's key and, if its file exists, the previous one. Keys are judged by
 // height, so the intervals up to a rotation need the previous key even if they are signed after it.
 func loadSigningKeys(runtime *node.Runtime) ([]ed25519.PrivateKey, error) {
-	previousKey, err := node.LoadKeyFile(runtime.Config.KeyFile + previousKeySuffix)
+	previousKey, err := secretfile.LoadKey(runtime.Config.KeyFile + previousKeySuffix)
 	if errors.Is(err, fs.ErrNotExist) {
 		return []ed25519.PrivateKey{runtime.PrivateKey}, nil
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/party/partynode/partynodetest"
 	"github.com/vinterhall/vinterdb/internal/party/verifierclient"
 	"github.com/vinterhall/vinterdb/proof"
@@ -31,7 +31,7 @@ func (network *testNetwork) startVerifier(party int, fileSystem vfs.FS) partynod
 // requireContiguousSignatures returns the signatures of party1's verifier once it has signed the whole log.
 func (network *testNetwork) requireContiguousSignatures(verifier partynodetest.Node) []proof.Countersignature {
 	t := network.t
-	status := network.WaitForStatus(verifier, func(status node.Status) bool { return status.CountersignedHeight == network.Log.Height() })
+	status := network.WaitForStatus(verifier, func(status httpapi.Status) bool { return status.CountersignedHeight == network.Log.Height() })
 	require.Empty(t, status.Alarms)
 	network.replica.Endpoint.SetMembership(network.Log.Membership().Latest())
 	client := verifierclient.New(verifierclient.Config{Runtime: network.replica.Runtime, Ledger: network.Log})

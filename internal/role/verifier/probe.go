@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/network/relay"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -48,8 +48,8 @@ func (probe *rollbackProbe) checkProgress(confirmation relay.Confirmation) (isFi
 	if err != nil {
 		return false, err
 	}
-	return false, probe.runtime.Alarms.Raise(node.Alarm{
-		Kind: node.AlarmWithheld, Subject: fmt.Sprintf("ordering service in epoch %d", denied.Epoch), Height: denied.Height,
+	return false, probe.runtime.Alarms.Raise(alarmstore.Alarm{
+		Kind: alarmstore.KindWithheld, Subject: fmt.Sprintf("ordering service in epoch %d", denied.Epoch), Height: denied.Height,
 		Message: fmt.Sprintf("The ordering service signed a checkpoint at height %d, now claims to end at height %d, and has not ordered a probe. "+
 			"The checkpoint proves what was saved, not why it is unavailable.", denied.Height, confirmation.Height),
 	}, document)

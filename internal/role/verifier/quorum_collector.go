@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -326,7 +326,7 @@ func (collector *quorumCollector) raiseOpenDisputes(now time.Time) (err error) {
 		message := fmt.Sprintf("Either %s signed a wrong statement: they differ about the same log at height %d, and no quorum has decided. "+
 			"To decide, run vinterdb-audit replay --from-height %d --to-height %[2]d.",
 			subject, record.disputedHeight, min(record.agreedHeight+1, record.disputedHeight))
-		err = errors.Join(err, collector.runtime.Alarms.Raise(node.Alarm{Kind: node.AlarmWrongState, Subject: subject, Message: message, Height: record.disputedHeight}, nil))
+		err = errors.Join(err, collector.runtime.Alarms.Raise(alarmstore.Alarm{Kind: alarmstore.KindWrongState, Subject: subject, Message: message, Height: record.disputedHeight}, nil))
 	}
 	return err
 }

@@ -1,7 +1,7 @@
 package verifier
 
 import (
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -11,7 +11,7 @@ func (verifier *verifier) registerStatus() {
 		func() uint64 { return verifier.signatures.published.Load().count })
 }
 
-func (verifier *verifier) getStatus() node.Status {
+func (verifier *verifier) getStatus() httpapi.Status {
 	membership, partyHeights := verifier.runtime.Endpoint.Membership(), verifier.collector.listHeights()
 	status := verifier.source.GetStatus()
 	status.CountersignedHeight = verifier.signatures.getNewest().LastHeight
@@ -20,7 +20,7 @@ func (verifier *verifier) getStatus() node.Status {
 		status.QuorumHeight = statement.LastHeight
 	}
 	for _, party := range membership.Parties {
-		status.Parties = append(status.Parties, node.PartyStatus{Party: party.Name, CountersignedHeight: partyHeights[party.ID]})
+		status.Parties = append(status.Parties, httpapi.PartyStatus{Party: party.Name, CountersignedHeight: partyHeights[party.ID]})
 	}
 	return status
 }

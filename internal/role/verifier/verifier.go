@@ -15,6 +15,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/audit/keyindex"
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/base/notify"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/integrity"
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/party/contention"
@@ -119,7 +120,7 @@ func verifySource(ctx context.Context, runtime *node.Runtime, source *partynode.
 	prover.Mount(runtime)
 	(&partyServer{shared, collector, witness}).registerServices(source)
 	runtime.Endpoint.Handle(lastSignatureService, collector.serveLastSignatureQuery)
-	runtime.HandleHTTP("POST /v1/receipts", node.ScopeAudit, integrity.NewDocumentHandler(receipts.checkDocument))
+	runtime.HandleHTTP("POST /v1/receipts", httpapi.ScopeAudit, integrity.NewDocumentHandler(receipts.checkDocument))
 	webConsole := console.Mount(runtime, source, prover, conflicts)
 	verifier.registerStatus()
 

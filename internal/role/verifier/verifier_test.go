@@ -13,8 +13,11 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/durable/crashfs"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/integrity"
 	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/internal/party/contention"
 	"github.com/vinterhall/vinterdb/internal/party/partynode"
@@ -33,7 +36,7 @@ func TestSignaturesSurvivePowerLossAndAreEqualAfterDiskLoss(t *testing.T) {
 		previousHeight := network.Log.Height()
 		network.CommitBatches(100)
 		verifier := network.startVerifier(1, disk)
-		status := network.WaitForStatus(verifier, func(status node.Status) bool { return status.CountersignedHeight > previousHeight })
+		status := network.WaitForStatus(verifier, func(status httpapi.Status) bool { return status.CountersignedHeight > previousHeight })
 		disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: round % 2 * 50, RNG: random})
 		verifier.Stop()
 		log, err := openSignatureLog(disk, "/data/"+signatureFileName)
@@ -64,12 +67,12 @@ func TestQuorumFormsOnlyWithEnoughPartiesAndSurvivesRestart(t *testing.T) {
 	network, disk := newTestNetwork(t, 4), vfs.NewMem()
 	height := network.CommitBatches(30)
 	first, second := network.startVerifier(1, disk), network.startVerifier(2, vfs.NewMem())
-	status := network.WaitForStatus(first, func(status node.Status) bool {
+	status := network.WaitForStatus(first, func(status httpapi.Status) bool {
 		return status.CountersignedHeight == height && status.Parties[1].CountersignedHeight == height
 	})
 	require.Zero(t, status.QuorumHeight)
 
-	hasQuorum := func(status node.Status) bool { return status.QuorumHeight == height }
+	hasQuorum := func(status httpapi.Status) bool { return status.QuorumHeight == height }
 	third := network.startVerifier(3, vfs.NewMem())
 	network.WaitForStatus(first, hasQuorum)
 	statement, err := verifierclient.FetchQuorumStatement(t.Context(), second.Runtime, network.Log)
@@ -93,13 +96,13 @@ func TestEmptyDiskCopiesSignedHeightsAndReplaysTheRest(t *testing.T) {
 	network := newTestNetwork(t, 3)
 	signedHeight := network.CommitBatches(1200)
 	first, second, _ := network.startVerifier(1, vfs.NewMem()), network.startVerifier(2, vfs.NewMem()), network.startVerifier(3, vfs.NewMem())
-	network.WaitForStatus(second, func(status node.Status) bool {
+	network.WaitForStatus(second, func(status httpapi.Status) bool {
 		return status.QuorumHeight == signedHeight && status.Parties[0].CountersignedHeight == signedHeight
 	})
 	expected := network.requireContiguousSignatures(first)
 	first.Stop()
 	height := network.CommitBatches(50)
-	network.WaitForStatus(second, func(status node.Status) bool { return status.QuorumHeight == height })
+	network.WaitForStatus(second, func(status httpapi.Status) bool { return status.QuorumHeight == height })
 
 	first = network.startVerifier(1, vfs.NewMem())
 	require.Equal(t, expected, network.requireContiguousSignatures(first)[:len(expected)])
@@ -116,7 +119,7 @@ func TestKeyRotationDuringAnOutageSkipsNoInterval(t *testing.T) {
 	require.NoError(t, err)
 	ledgertest.CommitBatch(t, network.Log, change)
 	network.CommitBatches(12)
-	network.WriteJSON("membership", node.NewMembershipFile([]*proof.ConfigChange{change}))
+	network.WriteJSON("membership", nodeconfig.NewMembershipFile([]*proof.ConfigChange{change}))
 	network.WriteKey("party1-verifier", "rotated")
 	network.WriteKey("party1-verifier"+previousKeySuffix, "party1-verifier")
 	network.requireContiguousSignatures(network.startVerifier(1, vfs.NewMem()))
@@ -149,7 +152,7 @@ func TestDissentWithoutQuorumRaisesAnAlarmThatAccusesNeitherSide(t *testing.T) {
 	sendGossip(t, dishonest, honest, gossipMessage{offer: signatureOffer{signatures: []proof.Countersignature{
 		signAsLiar(signatures[0].Statement), signAsLiar(signatures[1].Statement), signatures[2], badlySigned,
 	}}})
-	status := network.WaitForStatus(honest, func(status node.Status) bool { return len(status.Alarms) > 0 })
+	status := network.WaitForStatus(honest, func(status httpapi.Status) bool { return len(status.Alarms) > 0 })
 	require.EqualValues(t, 5, status.QuorumHeight)
 	require.EqualValues(t, 5, status.Parties[1].CountersignedHeight)
 	require.Empty(t, status.Alarms[0].EvidenceFile)
@@ -177,9 +180,9 @@ func TestWitnessNeedsNoReplay(t *testing.T) {
 	// The checkpoint arrives once, before the ledger has reached it.
 	sendGossip(t, peer, witness, gossipMessage{report: integrity.Report{Checkpoint: otherBranch.Checkpoint()}})
 	network.CommitBatches(5)
-	status := network.WaitForStatus(witness, func(status node.Status) bool { return len(status.Alarms) > 0 })
+	status := network.WaitForStatus(witness, func(status httpapi.Status) bool { return len(status.Alarms) > 0 })
 	require.Zero(t, status.Height)
-	require.Equal(t, node.AlarmFork, status.Alarms[0].Kind)
+	require.Equal(t, alarmstore.KindFork, status.Alarms[0].Kind)
 	require.EqualValues(t, 3, status.Alarms[0].Height)
 }
 

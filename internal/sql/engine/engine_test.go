@@ -19,7 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	sqlserver "github.com/vinterhall/vinterdb/internal/sql"
 	"github.com/vinterhall/vinterdb/internal/sql/engine"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
@@ -300,7 +300,7 @@ func TestLedgerTablesShowTheNodeState(t *testing.T) {
 	require.NoError(t, os.WriteFile(evidenceFile, []byte(`{"type":"evidence"}`), 0o600))
 	db := openSession(network.StartNode(1, func(config *sqlserver.Config) {
 		reporter := config.Engine.Node.(*sqltest.Node)
-		reporter.Alarms = []node.Alarm{{ID: "fork", EvidenceFile: evidenceFile, RaisedAt: time.Unix(1e9, 0)}}
+		reporter.Alarms = []alarmstore.Alarm{{ID: "fork", EvidenceFile: evidenceFile, RaisedAt: time.Unix(1e9, 0)}}
 		reporter.ContendedKeys = []engine.ContendedKey{{Table: schema.ID, Key: schema.AppendPrimaryKey(nil, []table.Value{table.NewInt(2)}), AbortCount: 7}}
 		for first := proof.Height(1); first < 3000; first += 3 {
 			reporter.Countersignatures = append(reporter.Countersignatures, proof.Countersignature{Statement: proof.Statement{FirstHeight: first, LastHeight: first + 2}})

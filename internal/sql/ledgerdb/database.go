@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
@@ -39,7 +39,7 @@ type Node interface {
 	ReadCountersignatures(ctx context.Context, from proof.Height, limit int) ([]proof.Countersignature, error)
 	// GetCountersignedHeight returns the newest height that party is known to have countersigned.
 	GetCountersignedHeight(party proof.PartyID) proof.Height
-	ListAlarms() []node.Alarm
+	ListAlarms() []alarmstore.Alarm
 	// ListContendedKeys returns the most contended keys first.
 	ListContendedKeys() []ContendedKey
 }

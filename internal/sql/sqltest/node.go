@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/sql/engine"
 	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
@@ -32,7 +32,7 @@ type Node struct {
 
 	// These are the contents of the ledger's tables. Set them before the first connection.
 	Countersignatures []proof.Countersignature
-	Alarms            []node.Alarm
+	Alarms            []alarmstore.Alarm
 	ContendedKeys     []engine.ContendedKey
 
 	// RestartsStatements treats every read in a read-write transaction as contended. Set it before the first connection.
@@ -203,7 +203,7 @@ func (simulated *Node) GetCountersignedHeight(party proof.PartyID) proof.Height 
 }
 
 // ListAlarms implements engine.Node.
-func (simulated *Node) ListAlarms() []node.Alarm { return simulated.Alarms }
+func (simulated *Node) ListAlarms() []alarmstore.Alarm { return simulated.Alarms }
 
 // ListContendedKeys implements engine.Node.
 func (simulated *Node) ListContendedKeys() []engine.ContendedKey { return simulated.ContendedKeys }

@@ -3,7 +3,7 @@ package exportdb
 import (
 	"context"
 
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/sql/engine"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
@@ -25,7 +25,7 @@ func (source readOnlyNode) Ledger() *ledger.Store { return source.ledger }
 func (readOnlyNode) Party() proof.PartyID                              { return 0 }
 func (readOnlyNode) BeginRead(context.Context) (isStale bool)          { return false }
 func (readOnlyNode) Scheduler() txn.Scheduler                          { return nil }
-func (readOnlyNode) ListAlarms() []node.Alarm                          { return nil }
+func (readOnlyNode) ListAlarms() []alarmstore.Alarm                    { return nil }
 func (readOnlyNode) ListContendedKeys() []engine.ContendedKey          { return nil }
 func (readOnlyNode) GetCountersignedHeight(proof.PartyID) proof.Height { return 0 }
 

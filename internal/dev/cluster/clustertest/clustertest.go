@@ -21,7 +21,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 )
 
 const (
@@ -153,10 +153,10 @@ func (c *Cluster) IsolateNodes(names ...string) {
 }
 
 // WaitForStatus waits until the node's status satisfies isExpected, and returns that status.
-func (c *Cluster) WaitForStatus(name string, isExpected func(node.Status) bool) (last node.Status) {
+func (c *Cluster) WaitForStatus(name string, isExpected func(httpapi.Status) bool) (last httpapi.Status) {
 	c.t.Helper()
 	runWithTimeout(c.t, func(ctx context.Context) error {
-		return c.GetNode(name).WaitForStatus(ctx, func(status node.Status) bool {
+		return c.GetNode(name).WaitForStatus(ctx, func(status httpapi.Status) bool {
 			last = status
 			return isExpected(status)
 		})

@@ -21,8 +21,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
+	"github.com/vinterhall/vinterdb/internal/base/secretfile"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/network/relay"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger/ledgertest"
@@ -65,11 +68,11 @@ func NewStoppedNetwork(t *testing.T, partyCount, replicaCount int) *Network {
 	}
 	network.Log = ledgertest.OpenStore(t, genesis)
 	network.WriteJSON("genesis", genesis)
-	network.WriteJSON("membership", node.NewMembershipFile(nil))
+	network.WriteJSON("membership", nodeconfig.NewMembershipFile(nil))
 	for member := range network.Log.Membership().Latest().Nodes() {
 		network.WriteKey(member.Name, member.Name)
 	}
-	_, err := node.GenerateSecretFile(network.getPath("token"))
+	_, err := secretfile.GenerateSecret(network.getPath("token"))
 	require.NoError(t, err)
 	return network
 }
@@ -126,13 +129,13 @@ type Node struct {
 
 // StartNode runs a role with the data directory /data until Node.Stop or the end of the test.
 func (network *Network) StartNode(name string, role proof.Role, fileSystem vfs.FS, run node.RoleFunc) Node {
-	config := node.Config{
+	config := nodeconfig.Config{
 		GenesisFile: network.getPath("genesis"), MembershipFile: network.getPath("membership"), KeyFile: network.getPath(name), DataDirectory: "/data",
-		PartySecretFile: network.getPath("token"), HTTP: node.HTTPConfig{Listen: "127.0.0.1:0", TokenFile: network.getPath("token")},
+		PartySecretFile: network.getPath("token"), HTTP: nodeconfig.HTTPConfig{Listen: "127.0.0.1:0", TokenFile: network.getPath("token")},
 	}
 	if member, _ := network.Log.Membership().At(1).FindNodeByName(name); member.Role == proof.RoleReplica {
 		config.HTTP.Listen = network.getAddress(member.ID, httpListener)
-		config.SQL = node.SQLConfig{Listen: network.getAddress(member.ID, sqlListener), AdminUser: "admin", AdminPasswordFile: network.getPath("token")}
+		config.SQL = nodeconfig.SQLConfig{Listen: network.getAddress(member.ID, sqlListener), AdminUser: "admin", AdminPasswordFile: network.getPath("token")}
 	}
 	ctx, cancel := context.WithCancel(network.t.Context())
 	var first, current atomic.Pointer[node.Runtime]
@@ -162,7 +165,7 @@ func (network *Network) CommitBatches(count int) proof.Height {
 }
 
 // WaitForStatus returns the first status that satisfies isExpected.
-func (network *Network) WaitForStatus(started Node, isExpected func(node.Status) bool) (status node.Status) {
+func (network *Network) WaitForStatus(started Node, isExpected func(httpapi.Status) bool) (status httpapi.Status) {
 	network.t.Helper()
 	clustertest.WaitUntil(network.t, func() error {
 		status = started.Current.Load().GetStatus()

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 )
@@ -43,22 +43,22 @@ func NewHandler(replica Replica) http.Handler {
 		case subscribers <- struct{}{}:
 			defer func() { <-subscribers }()
 		default:
-			node.WriteError(response, http.StatusServiceUnavailable, fmt.Errorf("this node already has %d subscribers", maxSubscribers))
+			httpapi.WriteError(response, http.StatusServiceUnavailable, fmt.Errorf("this node already has %d subscribers", maxSubscribers))
 			return
 		}
 		ctx, query := request.Context(), request.URL.Query()
 		for _, name := range query["table"] {
-			if database, tableName, _ := strings.Cut(name, "."); !node.GetGrant(ctx).AllowsTable(database, tableName) {
-				node.WriteError(response, http.StatusForbidden, fmt.Errorf("the token does not cover table=%q", name))
+			if database, tableName, _ := strings.Cut(name, "."); !httpapi.GetGrant(ctx).AllowsTable(database, tableName) {
+				httpapi.WriteError(response, http.StatusForbidden, fmt.Errorf("the token does not cover table=%q", name))
 				return
 			}
 		}
 		isStale := replica.BeginRead(ctx)
 		feed, err := Open(replica.Ledger(), replica.Store(), query["table"], cmp.Or(query.Get("cursor"), CursorStart))
 		if errors.Is(err, ErrInvalidRequest) && !isStale {
-			node.WriteError(response, http.StatusBadRequest, err)
+			httpapi.WriteError(response, http.StatusBadRequest, err)
 		} else if err != nil {
-			node.WriteError(response, http.StatusServiceUnavailable, err)
+			httpapi.WriteError(response, http.StatusServiceUnavailable, err)
 		} else if streamEvents(ctx, response, replica, feed, query.Get("follow") != "false") != nil {
 			panic(http.ErrAbortHandler)
 		}

@@ -8,9 +8,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/secretfile"
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/party/partynode/partynodetest"
 	"github.com/vinterhall/vinterdb/internal/role/ordering"
 	"github.com/vinterhall/vinterdb/internal/role/replica"
@@ -47,9 +48,9 @@ type Replica struct {
 // StartReplica waits until the node is ready, and connects to the database "trade".
 func (network *Network) StartReplica(name string, disk vfs.FS) *Replica {
 	started := &Replica{Node: network.StartNode(name, proof.RoleReplica, disk, replica.Run), t: network.t}
-	network.WaitForStatus(started.Node, func(status node.Status) bool { return status.Ready })
+	network.WaitForStatus(started.Node, func(status httpapi.Status) bool { return status.Ready })
 	config := started.Config.SQL
-	password, err := node.LoadSecretFile(config.AdminPasswordFile)
+	password, err := secretfile.LoadSecret(config.AdminPasswordFile)
 	require.NoError(network.t, err)
 	dsn := fmt.Sprintf("%s:%s@tcp(%s)/trade", config.AdminUser, password, config.Listen)
 	// A node under CPU starvation refuses connections.

@@ -13,6 +13,7 @@ import (
 	"net/http"
 
 	"github.com/vinterhall/vinterdb/internal/audit"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/party/contention"
 	"github.com/vinterhall/vinterdb/internal/party/partynode"
@@ -45,26 +46,26 @@ type Console struct {
 // prover ends all reads. The caller must call Run.
 func Mount(runtime *node.Runtime, source *partynode.Node, prover *audit.Prover, conflicts *contention.Tracker) *Console {
 	console := &Console{runtime, source, prover, conflicts, newMonitor(runtime)}
-	runtime.HandleHTTP("GET /{$}", node.ScopePublic, http.RedirectHandler(Path, http.StatusFound))
-	console.handleHTTP("{file...}", node.ScopePublic, func(response http.ResponseWriter, request *http.Request) {
+	runtime.HandleHTTP("GET /{$}", httpapi.ScopePublic, http.RedirectHandler(Path, http.StatusFound))
+	console.handleHTTP("{file...}", httpapi.ScopePublic, func(response http.ResponseWriter, request *http.Request) {
 		http.ServeFileFS(response, request, assets, "assets/"+cmp.Or(request.PathValue("file"), "index.html"))
 	})
-	console.handleHTTP("api/session", node.ScopePublic, console.serveSession)
-	console.handleAPI("network", node.ScopeStatus, jsonContentType, encodeJSON(console.describeNetwork))
-	console.handleAPI("tables", node.ScopeAudit, jsonContentType, encodeJSON(console.listTables))
-	console.handleAPI("rows", node.ScopeAudit, jsonContentType, encodeJSON(console.listRows))
-	console.handleAPI("timeline", node.ScopeAudit, jsonContentType, encodeJSON(console.readTimeline))
-	console.handleAPI("activity", node.ScopeAudit, jsonContentType, encodeJSON(console.describeActivity))
-	console.handleAPI("transaction", node.ScopeAudit, jsonContentType, encodeJSON(console.describeTransaction))
-	console.handleAPI("receipt", node.ScopeAudit, jsonContentType, console.buildReceipt)
-	console.handleAPI("bundle", node.ScopeAudit, "application/octet-stream", console.buildBundle)
+	console.handleHTTP("api/session", httpapi.ScopePublic, console.serveSession)
+	console.handleAPI("network", httpapi.ScopeStatus, jsonContentType, encodeJSON(console.describeNetwork))
+	console.handleAPI("tables", httpapi.ScopeAudit, jsonContentType, encodeJSON(console.listTables))
+	console.handleAPI("rows", httpapi.ScopeAudit, jsonContentType, encodeJSON(console.listRows))
+	console.handleAPI("timeline", httpapi.ScopeAudit, jsonContentType, encodeJSON(console.readTimeline))
+	console.handleAPI("activity", httpapi.ScopeAudit, jsonContentType, encodeJSON(console.describeActivity))
+	console.handleAPI("transaction", httpapi.ScopeAudit, jsonContentType, encodeJSON(console.describeTransaction))
+	console.handleAPI("receipt", httpapi.ScopeAudit, jsonContentType, console.buildReceipt)
+	console.handleAPI("bundle", httpapi.ScopeAudit, "application/octet-stream", console.buildBundle)
 	return console
 }
 
 // Run polls the other nodes while the network page is in use. It returns when ctx ends.
 func (console *Console) Run(ctx context.Context) error { return console.monitor.run(ctx) }
 
-func (console *Console) handleHTTP(pattern string, scope node.Scope, handler http.HandlerFunc) {
+func (console *Console) handleHTTP(pattern string, scope httpapi.Scope, handler http.HandlerFunc) {
 	console.runtime.HandleHTTP("GET "+Path+pattern, scope, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		header := response.Header()
 		header.Set("Content-Security-Policy", contentSecurityPolicy)
@@ -78,10 +79,10 @@ func (console *Console) handleHTTP(pattern string, scope node.Scope, handler htt
 // apiFunc returns the body of a response.
 type apiFunc func(context.Context, apiRequest) ([]byte, error)
 
-func (console *Console) handleAPI(name string, scope node.Scope, contentType string, buildBody apiFunc) {
+func (console *Console) handleAPI(name string, scope httpapi.Scope, contentType string, buildBody apiFunc) {
 	console.handleHTTP("api/"+name, scope, func(response http.ResponseWriter, request *http.Request) {
 		console.prover.ServeDocument(response, request, contentType, func(ctx context.Context, output io.Writer) error {
-			body, err := buildBody(ctx, apiRequest{request.URL.Query(), node.GetGrant(request.Context())})
+			body, err := buildBody(ctx, apiRequest{request.URL.Query(), httpapi.GetGrant(request.Context())})
 			if err == nil {
 				_, err = output.Write(body)
 			}
@@ -101,7 +102,7 @@ func encodeJSON[T any](buildValue func(context.Context, apiRequest) (T, error)) 
 }
 
 type session struct {
-	node.Grant
+	httpapi.Grant
 	Node      string     `json:"node"`
 	Network   string     `json:"network"`
 	NetworkID proof.Hash `json:"network_id"`
@@ -110,10 +111,10 @@ type session struct {
 // serveSession authenticates the request itself, because it accepts a token with any scope.
 func (console *Console) serveSession(response http.ResponseWriter, request *http.Request) {
 	runtime := console.runtime
-	grant, isValid := runtime.Authenticate(node.GetBearerToken(request))
+	grant, isValid := runtime.Authenticate(httpapi.GetBearerToken(request))
 	if !isValid {
-		node.WriteError(response, http.StatusUnauthorized, errors.New("the token is missing, unknown, expired or revoked"))
+		httpapi.WriteError(response, http.StatusUnauthorized, errors.New("the token is missing, unknown, expired or revoked"))
 		return
 	}
-	node.WriteJSON(response, http.StatusOK, session{grant, runtime.Self.Name, runtime.Genesis.Name, runtime.Endpoint.Membership().NetworkID})
+	httpapi.WriteJSON(response, http.StatusOK, session{grant, runtime.Self.Name, runtime.Genesis.Name, runtime.Endpoint.Membership().NetworkID})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -32,7 +33,7 @@ type nodeSample struct {
 type networkSample struct {
 	// status is this verifier's at timestamp, just before it queried nodes. A newer one would show
 	// countersigned heights above the nodes' own heights.
-	status     node.Status
+	status     httpapi.Status
 	timestamp  proof.Timestamp
 	nodes      []nodeSample
 	histograms map[proof.NodeID][]node.LatencyBucket

@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/audit"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -25,7 +26,7 @@ type networkDescription struct {
 	Quorum       int             `json:"quorum"`
 	Stale        bool            `json:"stale"`
 	// Alarms are this verifier's, including the acknowledged ones.
-	Alarms     []node.Alarm       `json:"alarms"`
+	Alarms     []alarmstore.Alarm `json:"alarms"`
 	Parties    []partyDescription `json:"parties"`
 	Nodes      []nodeSample       `json:"nodes"`
 	Throughput []throughputPoint  `json:"throughput"`
@@ -35,7 +36,7 @@ type networkDescription struct {
 }
 
 type partyDescription struct {
-	node.PartyStatus
+	httpapi.PartyStatus
 	LagSeconds float64 `json:"lag_seconds"`
 }
 

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/audit"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -17,7 +17,7 @@ import (
 // apiRequest holds the URL parameters and the grant of an authenticated request.
 type apiRequest struct {
 	url.Values
-	grant node.Grant
+	grant httpapi.Grant
 }
 
 // allowsTable reports whether schema is not nil and the grant covers its name.

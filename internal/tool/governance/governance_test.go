@@ -11,7 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/base/secretfile"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/prooftest"
 )
@@ -79,7 +81,7 @@ func TestLoadProposalRejectsEdits(t *testing.T) {
 		require.NoError(t, err)
 		require.ErrorContains(t, proposal.Approve(prooftest.DeriveKey("log1")), "not the administration key")
 		require.NoError(t, proposal.Approve(prooftest.DeriveKey(approver)))
-		require.ErrorContains(t, proposal.Install(node.Config{KeyFile: "node.key"}), "expected at least 2 approvals")
+		require.ErrorContains(t, proposal.Install(nodeconfig.Config{KeyFile: "node.key"}), "expected at least 2 approvals")
 		require.NoError(t, CreateDocument(path, proposal))
 	}
 	writeRemoval("first", "party3", "party2")
@@ -112,17 +114,17 @@ func TestRotationResumesAfterEachFileStep(t *testing.T) {
 		genesis, err := BuildGenesis("test", initOrganizations(t), nil, nil)
 		require.NoError(t, err)
 		require.NoError(t, CreateDocument(filepath.Join("farm", GenesisFileName), genesis))
-		config, err := node.LoadConfig("farm/farm-replica1.toml")
+		config, err := nodeconfig.Load("farm/farm-replica1.toml")
 		require.NoError(t, err)
-		responses := map[string]any{"/v1/restart": "", "/v1/status": node.Status{Ready: true}}
+		responses := map[string]any{"/v1/restart": "", "/v1/status": httpapi.Status{Ready: true}}
 		server := httptest.NewUnstartedServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-			node.WriteJSON(response, http.StatusOK, responses[request.URL.Path])
+			httpapi.WriteJSON(response, http.StatusOK, responses[request.URL.Path])
 		}))
 		t.Cleanup(server.Close)
 		config.HTTP.Listen = server.Listener.Addr().String()
-		old, err := node.LoadIdentity(config)
+		old, err := nodeconfig.LoadIdentity(config)
 		require.NoError(t, err)
-		adminKey, err := node.LoadKeyFile("farm/admin.key")
+		adminKey, err := secretfile.LoadKey("farm/admin.key")
 		require.NoError(t, err)
 		admin := PartyAdmin{config, adminKey}
 
@@ -134,7 +136,7 @@ func TestRotationResumesAfterEachFileStep(t *testing.T) {
 		})
 		require.NoError(t, err)
 		require.NoError(t, proposal.Install(config))
-		responses[membershipPath] = MembershipState{Changes: []*proof.ConfigChange{&proposal.Change}}
+		responses[httpapi.MembershipPath] = httpapi.MembershipResponse{Changes: []*proof.ConfigChange{&proposal.Change}}
 		server.Start()
 		if hasMovedOldKey {
 			require.NoError(t, os.Rename(config.KeyFile, config.KeyFile+previousKeySuffix))
@@ -142,10 +144,10 @@ func TestRotationResumesAfterEachFileStep(t *testing.T) {
 
 		_, err = admin.RotateKey(t.Context())
 		require.NoError(t, err)
-		rotated, err := node.LoadIdentity(config)
+		rotated, err := nodeconfig.LoadIdentity(config)
 		require.NoError(t, err)
 		require.Equal(t, expected, rotated.Self.PublicKey)
-		previousKey, err := node.LoadKeyFile(config.KeyFile + previousKeySuffix)
+		previousKey, err := secretfile.LoadKey(config.KeyFile + previousKeySuffix)
 		require.NoError(t, err)
 		require.True(t, old.PrivateKey.Equal(previousKey))
 		require.NoFileExists(t, config.KeyFile+nextKeySuffix)

@@ -1,4 +1,5 @@
-package node
+// Package alarmstore keeps a node's integrity alarms and their evidence.
+package alarmstore
 
 import (
 	"crypto/sha256"
@@ -25,28 +26,28 @@ const (
 	maxActiveAlarmsPerKind = 256
 )
 
-// ErrAlarmNotFound means that no alarm has the requested ID, or that it has no evidence.
-var ErrAlarmNotFound = errors.New("alarm not found")
+// ErrNotFound means that no alarm has the requested ID, or that it has no evidence.
+var ErrNotFound = errors.New("alarm not found")
 
-// AlarmKind classifies an integrity alarm. docs/guide/runbook.md has an entry for each kind.
-type AlarmKind string
+// Kind classifies an integrity alarm. docs/guide/runbook.md has an entry for each kind.
+type Kind string
 
 // The kinds of alarm.
 const (
-	AlarmFork           AlarmKind = "fork"
-	AlarmRetiredKeyFork AlarmKind = "retired_key_fork"
-	AlarmRollback       AlarmKind = "rollback"
-	AlarmWithheld       AlarmKind = "withheld"
-	AlarmWrongState     AlarmKind = "wrong_state"
-	AlarmClockSkew      AlarmKind = "clock_skew"
-	AlarmImposedKey     AlarmKind = "imposed_admin_key"
-	AlarmCorruptState   AlarmKind = "corrupt_state"
-	AlarmCorruptLedger  AlarmKind = "corrupt_ledger"
+	KindFork           Kind = "fork"
+	KindRetiredKeyFork Kind = "retired_key_fork"
+	KindRollback       Kind = "rollback"
+	KindWithheld       Kind = "withheld"
+	KindWrongState     Kind = "wrong_state"
+	KindClockSkew      Kind = "clock_skew"
+	KindImposedKey     Kind = "imposed_admin_key"
+	KindCorruptState   Kind = "corrupt_state"
+	KindCorruptLedger  Kind = "corrupt_ledger"
 )
 
 // Alarm is a durable record of an integrity violation.
 type Alarm struct {
-	Kind AlarmKind `json:"kind"`
+	Kind Kind `json:"kind"`
 	// Subject names what is at fault, such as a node or a table. Alarms with equal Kind and Subject
 	// are one alarm.
 	Subject string       `json:"subject"`
@@ -62,8 +63,8 @@ type Alarm struct {
 	Acknowledged bool   `json:"acknowledged"`
 }
 
-// AlarmStore keeps a node's alarms, one file each. It is safe for concurrent use.
-type AlarmStore struct {
+// Store keeps a node's alarms, one file each. It is safe for concurrent use.
+type Store struct {
 	fs        vfs.FS
 	directory string
 	logger    *slog.Logger
@@ -73,8 +74,8 @@ type AlarmStore struct {
 	alarms []Alarm // in order of RaisedAt
 }
 
-// OpenAlarmStore loads the alarms in directory, which it creates if necessary.
-func OpenAlarmStore(fs vfs.FS, directory string, logger *slog.Logger, now func() time.Time) (*AlarmStore, error) {
+// Open loads the alarms in directory, which it creates if necessary.
+func Open(fs vfs.FS, directory string, logger *slog.Logger, now func() time.Time) (*Store, error) {
 	if err := durable.MakeDirectory(fs, directory); err != nil {
 		return nil, err
 	}
@@ -82,7 +83,7 @@ func OpenAlarmStore(fs vfs.FS, directory string, logger *slog.Logger, now func()
 	if err != nil {
 		return nil, err
 	}
-	store := &AlarmStore{fs: fs, directory: directory, logger: logger, now: now}
+	store := &Store{fs: fs, directory: directory, logger: logger, now: now}
 	for _, name := range names {
 		if !strings.HasSuffix(name, alarmFileSuffix) {
 			continue
@@ -112,7 +113,7 @@ func OpenAlarmStore(fs vfs.FS, directory string, logger *slog.Logger, now func()
 // Raise logs and stores alarm with its evidence, a JSON document or nil. It does nothing while an
 // alarm of the same Kind and Subject is active. An acknowledged alarm is raised again only at a
 // greater Height. The alarm is visible even if the returned error says that it is not durable.
-func (store *AlarmStore) Raise(alarm Alarm, evidence []byte) error {
+func (store *Store) Raise(alarm Alarm, evidence []byte) error {
 	subjectHash := sha256.Sum256([]byte(alarm.Subject))
 	alarm.ID = fmt.Sprintf("%s-%x", alarm.Kind, subjectHash[:6])
 	alarm.Version, alarm.RaisedAt, alarm.EvidenceFile, alarm.Acknowledged = alarmFormatVersion, store.now().UTC(), "", false
@@ -143,35 +144,35 @@ func (store *AlarmStore) Raise(alarm Alarm, evidence []byte) error {
 }
 
 // Acknowledge removes an alarm from the active ones. The alarm and its evidence stay on disk.
-func (store *AlarmStore) Acknowledge(id string) error {
+func (store *Store) Acknowledge(id string) error {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
 	index := slices.IndexFunc(store.alarms, hasID(id))
 	if index < 0 {
-		return fmt.Errorf("%w: id=%q", ErrAlarmNotFound, id)
+		return fmt.Errorf("%w: id=%q", ErrNotFound, id)
 	}
 	store.alarms[index].Acknowledged = true
 	return store.writeAlarm(store.alarms[index])
 }
 
 // List returns all alarms, oldest first. The result is never nil.
-func (store *AlarmStore) List() []Alarm {
+func (store *Store) List() []Alarm {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
 	return append([]Alarm{}, store.alarms...)
 }
 
 // ListActive is List without the acknowledged alarms.
-func (store *AlarmStore) ListActive() []Alarm {
+func (store *Store) ListActive() []Alarm {
 	return slices.DeleteFunc(store.List(), func(alarm Alarm) bool { return alarm.Acknowledged })
 }
 
 // ReadEvidence returns the evidence of the alarm with the given ID.
-func (store *AlarmStore) ReadEvidence(id string) ([]byte, error) {
+func (store *Store) ReadEvidence(id string) ([]byte, error) {
 	alarms := store.List()
 	index := slices.IndexFunc(alarms, hasID(id))
 	if index < 0 || alarms[index].EvidenceFile == "" {
-		return nil, fmt.Errorf("%w: no evidence for id=%q", ErrAlarmNotFound, id)
+		return nil, fmt.Errorf("%w: no evidence for id=%q", ErrNotFound, id)
 	}
 	return durable.ReadFile(store.fs, alarms[index].EvidenceFile)
 }
@@ -180,11 +181,11 @@ func hasID(id string) func(Alarm) bool {
 	return func(alarm Alarm) bool { return alarm.ID == id }
 }
 
-func (store *AlarmStore) getEvidencePath(id string) string {
+func (store *Store) getEvidencePath(id string) string {
 	return store.fs.PathJoin(store.directory, id+evidenceFileSuffix)
 }
 
-func (store *AlarmStore) writeAlarm(alarm Alarm) error {
+func (store *Store) writeAlarm(alarm Alarm) error {
 	content, err := json.MarshalIndent(alarm, "", "  ")
 	if err != nil {
 		return err

@@ -1,7 +1,8 @@
-package node
+package nodeconfig
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/json"
 	"encoding/pem"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 
+	"github.com/vinterhall/vinterdb/internal/base/secretfile"
 	"github.com/vinterhall/vinterdb/internal/base/signature"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/proof"
@@ -106,7 +108,7 @@ func LoadIdentity(config Config) (identity Identity, err error) {
 	if err != nil {
 		return Identity{}, err
 	}
-	identity.PrivateKey, err = LoadKeyFile(config.KeyFile)
+	identity.PrivateKey, err = secretfile.LoadKey(config.KeyFile)
 	if err != nil {
 		return Identity{}, err
 	}
@@ -126,7 +128,7 @@ func loadInitialMembership(genesis *proof.Genesis, config Config) (*proof.Member
 	if _, err := os.Stat(config.GetMembershipPath()); !errors.Is(err, os.ErrNotExist) || config.MembershipFile != "" {
 		return LoadMembership(genesis, config.GetMembershipPath())
 	}
-	content, err := readPrivateFile(config.KeyFile)
+	content, err := secretfile.Read(config.KeyFile)
 	if err != nil {
 		return nil, err
 	}
@@ -140,7 +142,7 @@ func loadInitialMembership(genesis *proof.Genesis, config Config) (*proof.Member
 // EmbedMembership atomically stores a copy of a membership file after the key at keyPath, so that a backup of
 // that one file can start the node. The caller syncs the directory.
 func EmbedMembership(keyPath, membershipPath string) error {
-	content, keyErr := readPrivateFile(keyPath)
+	content, keyErr := secretfile.Read(keyPath)
 	membership, membershipErr := os.ReadFile(membershipPath)
 	temporaryPath := keyPath + ".tmp"
 	if err := errors.Join(keyErr, membershipErr); err != nil {
@@ -151,7 +153,7 @@ func EmbedMembership(keyPath, membershipPath string) error {
 	}
 	_, remainder := pem.Decode(content)
 	content = append(content[:len(content)-len(remainder)], pem.EncodeToMemory(&pem.Block{Type: membershipBlockType, Bytes: membership})...)
-	if err := createPrivateFile(temporaryPath, content); err != nil {
+	if err := secretfile.Create(temporaryPath, content); err != nil {
 		return err
 	}
 	return os.Rename(temporaryPath, keyPath)
@@ -162,4 +164,10 @@ func (identity *Identity) NewEndpoint(config Config, logger *slog.Logger) (*tran
 	return transport.NewEndpoint(transport.Options{
 		PrivateKey: identity.PrivateKey, Membership: identity.InitialMembership, PeerAddresses: config.PeerAddresses, Logger: logger,
 	})
+}
+
+// DerivePartySecret returns the 32-byte party secret for the content of a party secret file.
+func DerivePartySecret(secret string) []byte {
+	hash := sha256.Sum256([]byte(secret))
+	return hash[:]
 }

@@ -1,4 +1,4 @@
-package node_test
+package nodeconfig_test
 
 import (
 	"os"
@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 )
 
 const validConfig = `version = 1
@@ -30,11 +30,11 @@ func writeFile(t *testing.T, directory, name, content string) string {
 func TestConfigRoundTripsWithAbsolutePaths(t *testing.T) {
 	directory := t.TempDir()
 	path := writeFile(t, directory, "node.toml", validConfig)
-	expected, err := node.LoadConfig(path)
+	expected, err := nodeconfig.Load(path)
 	require.NoError(t, err)
 	require.Equal(t, filepath.Join(directory, "data"), expected.DataDirectory)
-	require.NoError(t, node.WriteConfig(path, expected))
-	actual, err := node.LoadConfig(path)
+	require.NoError(t, nodeconfig.Write(path, expected))
+	actual, err := nodeconfig.Load(path)
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 }
@@ -48,29 +48,12 @@ func TestInvalidConfigNamesTheSetting(t *testing.T) {
 		{"[http]", "[sql]\nlisten = \"0.0.0.0:3306\"\n[http]", `sql.listen="0.0.0.0:3306" is not a loopback address`},
 		{"[http]", "[storage]\ncache_mib = -1\n[http]", "is -1"},
 	} {
-		_, err := node.LoadConfig(writeFile(t, t.TempDir(), "node.toml", strings.Replace(validConfig, testCase.original, testCase.replacement, 1)))
+		_, err := nodeconfig.Load(writeFile(t, t.TempDir(), "node.toml", strings.Replace(validConfig, testCase.original, testCase.replacement, 1)))
 		require.ErrorContains(t, err, testCase.expected)
 	}
 }
 
-func TestSecretFilesArePrivateAndNeverOverwritten(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "node.key")
-	expected, err := node.GenerateKeyFile(path)
-	require.NoError(t, err)
-	_, err = node.GenerateKeyFile(path)
-	require.ErrorIs(t, err, os.ErrExist)
-	actual, err := node.LoadKeyFile(path)
-	require.NoError(t, err)
-	require.Equal(t, expected, actual)
-
-	require.NoError(t, os.Chmod(path, 0o644))
-	_, err = node.LoadKeyFile(path)
-	require.ErrorContains(t, err, "chmod 600")
-	_, err = node.LoadSecretFile(writeFile(t, t.TempDir(), "token", "short\n"))
-	require.ErrorContains(t, err, "5 characters")
-}
-
 func TestExampleConfigIsValid(t *testing.T) {
-	_, err := node.LoadConfig("../../../deploy/replica.toml")
+	_, err := nodeconfig.Load("../../../deploy/replica.toml")
 	require.NoError(t, err)
 }

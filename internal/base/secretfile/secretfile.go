@@ -1,10 +1,10 @@
-package node
+// Package secretfile reads and writes private keys, tokens and passwords in files that other users cannot access.
+package secretfile
 
 import (
 	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
-	"crypto/sha256"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -18,27 +18,27 @@ const (
 	minimumSecretLength = 12
 )
 
-// GenerateKeyFile writes a new Ed25519 key to path as PKCS #8 PEM. It fails if path exists.
-func GenerateKeyFile(path string) (ed25519.PrivateKey, error) {
+// GenerateKey writes a new Ed25519 key to path as PKCS #8 PEM. It fails if path exists.
+func GenerateKey(path string) (ed25519.PrivateKey, error) {
 	_, privateKey, err := ed25519.GenerateKey(rand.Reader)
 	if err != nil {
 		return nil, err
 	}
-	return privateKey, CreateKeyFile(path, privateKey)
+	return privateKey, WriteKey(path, privateKey)
 }
 
-// CreateKeyFile writes privateKey to path as PKCS #8 PEM. It fails if path exists.
-func CreateKeyFile(path string, privateKey crypto.Signer) error {
+// WriteKey writes privateKey to path as PKCS #8 PEM. It fails if path exists.
+func WriteKey(path string, privateKey crypto.Signer) error {
 	encoded, err := x509.MarshalPKCS8PrivateKey(privateKey)
 	if err != nil {
 		return err
 	}
-	return createPrivateFile(path, pem.EncodeToMemory(&pem.Block{Type: privateKeyBlockType, Bytes: encoded}))
+	return Create(path, pem.EncodeToMemory(&pem.Block{Type: privateKeyBlockType, Bytes: encoded}))
 }
 
-// LoadKeyFile reads an Ed25519 key in PKCS #8 PEM form.
-func LoadKeyFile(path string) (ed25519.PrivateKey, error) {
-	content, err := readPrivateFile(path)
+// LoadKey reads an Ed25519 key in PKCS #8 PEM form.
+func LoadKey(path string) (ed25519.PrivateKey, error) {
+	content, err := Read(path)
 	if err != nil {
 		return nil, err
 	}
@@ -57,16 +57,16 @@ func LoadKeyFile(path string) (ed25519.PrivateKey, error) {
 	return privateKey, nil
 }
 
-// GenerateSecretFile writes a random token, password or party secret of at least 128 bits to path.
+// GenerateSecret writes a random token, password or party secret of at least 128 bits to path.
 // It fails if path exists.
-func GenerateSecretFile(path string) (string, error) {
+func GenerateSecret(path string) (string, error) {
 	secret := rand.Text()
-	return secret, createPrivateFile(path, []byte(secret+"\n"))
+	return secret, Create(path, []byte(secret+"\n"))
 }
 
-// LoadSecretFile reads a secret without its surrounding white space.
-func LoadSecretFile(path string) (string, error) {
-	content, err := readPrivateFile(path)
+// LoadSecret reads a secret without its surrounding white space.
+func LoadSecret(path string) (string, error) {
+	content, err := Read(path)
 	if err != nil {
 		return "", err
 	}
@@ -77,13 +77,8 @@ func LoadSecretFile(path string) (string, error) {
 	return secret, nil
 }
 
-// DerivePartySecret returns Runtime.PartySecret for the content of a party secret file.
-func DerivePartySecret(secret string) []byte {
-	hash := sha256.Sum256([]byte(secret))
-	return hash[:]
-}
-
-func createPrivateFile(path string, content []byte) error {
+// Create writes content to path with mode 0600 and syncs it. It fails if path exists.
+func Create(path string, content []byte) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
@@ -92,7 +87,8 @@ func createPrivateFile(path string, content []byte) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-func readPrivateFile(path string) ([]byte, error) {
+// Read returns the content of path. It fails if the mode grants access to every user.
+func Read(path string) ([]byte, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err

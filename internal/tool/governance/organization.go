@@ -10,7 +10,8 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/base/secretfile"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -79,7 +80,7 @@ func initOrganization(directory string, descriptor Descriptor, deployment Deploy
 		}
 	}
 	for _, name := range secretNames {
-		if _, err := node.GenerateSecretFile(filepath.Join(directory, name)); err != nil {
+		if _, err := secretfile.GenerateSecret(filepath.Join(directory, name)); err != nil {
 			return err
 		}
 	}
@@ -94,7 +95,7 @@ func initOrganization(directory string, descriptor Descriptor, deployment Deploy
 				return err
 			}
 		}
-		if err := node.WriteConfig(filepath.Join(directory, described.Name+".toml"), config); err != nil {
+		if err := nodeconfig.Write(filepath.Join(directory, described.Name+".toml"), config); err != nil {
 			return err
 		}
 	}
@@ -103,7 +104,7 @@ func initOrganization(directory string, descriptor Descriptor, deployment Deploy
 
 // GenerateKey writes a new private key to path, which must not exist.
 func GenerateKey(path string) (proof.PublicKey, error) {
-	privateKey, err := node.GenerateKeyFile(path)
+	privateKey, err := secretfile.GenerateKey(path)
 	if err != nil {
 		return proof.PublicKey{}, err
 	}
@@ -128,7 +129,7 @@ func (descriptor *Descriptor) validateBeforeKeys() error {
 }
 
 // planNodeConfigs returns a configuration for each node, with paths relative to its file.
-func planNodeConfigs(descriptor *Descriptor, deployment Deployment) (configs []node.Config, _ error) {
+func planNodeConfigs(descriptor *Descriptor, deployment Deployment) (configs []nodeconfig.Config, _ error) {
 	if err := descriptor.validateBeforeKeys(); err != nil {
 		return nil, err
 	}
@@ -143,20 +144,20 @@ func planNodeConfigs(descriptor *Descriptor, deployment Deployment) (configs []n
 			}
 			isPortUsed[address] = true
 		}
-		clientHost, tlsFiles := "127.0.0.1", node.TLSConfig{}
+		clientHost, tlsFiles := "127.0.0.1", nodeconfig.TLSConfig{}
 		if deployment.UsesTLS {
 			clientHost, tlsFiles = host, getTLSFiles("", described.Name)
 		}
-		config := node.Config{
+		config := nodeconfig.Config{
 			TLS:         tlsFiles,
 			GenesisFile: GenesisFileName, KeyFile: described.Name + ".key", DataDirectory: filepath.Join(cmp.Or(deployment.DataDirectory, defaultDataDirectory), described.Name),
-			HTTP: node.HTTPConfig{Listen: net.JoinHostPort(clientHost, strconv.Itoa(port+httpPortOffset)), TokenFile: tokenFileName},
+			HTTP: nodeconfig.HTTPConfig{Listen: net.JoinHostPort(clientHost, strconv.Itoa(port+httpPortOffset)), TokenFile: tokenFileName},
 		}
 		if described.Role != proof.RoleLog {
 			config.PartySecretFile = partySecretFileName
 		}
 		if described.Role == proof.RoleReplica {
-			config.SQL = node.SQLConfig{Listen: net.JoinHostPort(clientHost, strconv.Itoa(port+sqlPortOffset)), AdminUser: "admin", AdminPasswordFile: passwordFileName}
+			config.SQL = nodeconfig.SQLConfig{Listen: net.JoinHostPort(clientHost, strconv.Itoa(port+sqlPortOffset)), AdminUser: "admin", AdminPasswordFile: passwordFileName}
 		}
 		configs = append(configs, config)
 	}

@@ -1,4 +1,5 @@
-package node
+// Package nodeconfig loads the files that define a node: its configuration, key and initial membership.
+package nodeconfig
 
 import (
 	"bytes"
@@ -16,8 +17,8 @@ import (
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
 )
 
-// ConfigVersion is the configuration file format that this binary reads and writes.
-const ConfigVersion = 1
+// Version is the configuration file format that this binary reads and writes.
+const Version = 1
 
 // Config is a node's TOML configuration file; docs/reference/configuration.md is its reference. It holds no
 // secrets, only the paths of files that do. Relative paths start at the file's directory. A zero
@@ -83,8 +84,8 @@ type StorageConfig struct {
 	ArchiveAfterDays int    `toml:"archive_after_days,omitzero"`
 }
 
-// LoadConfig reads and validates a configuration file and makes its paths absolute.
-func LoadConfig(path string) (Config, error) {
+// Load reads and validates a configuration file and makes its paths absolute.
+func Load(path string) (Config, error) {
 	config, err := decodeConfig(path)
 	if err != nil {
 		return Config{}, fmt.Errorf("configuration %s: %w", path, err)
@@ -98,8 +99,8 @@ func decodeConfig(path string) (Config, error) {
 	if err != nil {
 		return config, err
 	}
-	if config.Version != ConfigVersion {
-		return config, fmt.Errorf("version=%d, expected %d", config.Version, ConfigVersion)
+	if config.Version != Version {
+		return config, fmt.Errorf("version=%d, expected %d", config.Version, Version)
 	}
 	if unknown := metadata.Undecoded(); len(unknown) > 0 {
 		return config, fmt.Errorf("unknown setting %q", unknown[0].String())
@@ -173,9 +174,9 @@ func IsLoopbackHost(host string) bool {
 	return strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback()
 }
 
-// WriteConfig writes config to path in the current format version.
-func WriteConfig(path string, config Config) error {
-	config.Version = ConfigVersion
+// Write writes config to path in the current format version.
+func Write(path string, config Config) error {
+	config.Version = Version
 	var content bytes.Buffer
 	encoder := toml.NewEncoder(&content)
 	encoder.Indent = ""

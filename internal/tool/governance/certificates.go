@@ -16,7 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/base/secretfile"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 )
 
 const (
@@ -25,15 +26,15 @@ const (
 	clockSkewAllowance  = time.Hour
 )
 
-func getTLSFiles(directory, nodeName string) node.TLSConfig {
+func getTLSFiles(directory, nodeName string) nodeconfig.TLSConfig {
 	prefix := filepath.Join(directory, nodeName)
-	return node.TLSConfig{CertificateFile: prefix + ".tls.crt", KeyFile: prefix + ".tls.key"}
+	return nodeconfig.TLSConfig{CertificateFile: prefix + ".tls.crt", KeyFile: prefix + ".tls.key"}
 }
 
 // IssueCertificate creates or renews a node's certificate for SQL and HTTP clients in directory. It signs with
 // that directory's certificate authority, which it creates if there is none.
 func IssueCertificate(directory, nodeName string, hosts []string) error {
-	authorityFiles := node.TLSConfig{CertificateFile: filepath.Join(directory, "ca.crt"), KeyFile: filepath.Join(directory, "ca.key")}
+	authorityFiles := nodeconfig.TLSConfig{CertificateFile: filepath.Join(directory, "ca.crt"), KeyFile: filepath.Join(directory, "ca.key")}
 	if checkAbsent(authorityFiles.CertificateFile) == nil {
 		template := newCertificateTemplate("VinterDB authority "+rand.Text(), authorityLifetime)
 		template.IsCA, template.MaxPathLenZero, template.KeyUsage = true, true, x509.KeyUsageCertSign
@@ -63,7 +64,7 @@ func newCertificateTemplate(commonName string, lifetime time.Duration) *x509.Cer
 }
 
 // writeCertificate self-signs if issuer is nil.
-func writeCertificate(files node.TLSConfig, template *x509.Certificate, issuer *tls.Certificate) error {
+func writeCertificate(files nodeconfig.TLSConfig, template *x509.Certificate, issuer *tls.Certificate) error {
 	key, err := loadOrCreateTLSKey(files)
 	if err != nil {
 		return err
@@ -79,7 +80,7 @@ func writeCertificate(files node.TLSConfig, template *x509.Certificate, issuer *
 }
 
 // loadOrCreateTLSKey generates an ECDSA key, because browsers accept no Ed25519 certificate.
-func loadOrCreateTLSKey(files node.TLSConfig) (crypto.Signer, error) {
+func loadOrCreateTLSKey(files nodeconfig.TLSConfig) (crypto.Signer, error) {
 	if checkAbsent(files.KeyFile) != nil {
 		existing, err := tls.LoadX509KeyPair(files.CertificateFile, files.KeyFile)
 		if err != nil {
@@ -91,5 +92,5 @@ func loadOrCreateTLSKey(files node.TLSConfig) (crypto.Signer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return key, node.CreateKeyFile(files.KeyFile, key)
+	return key, secretfile.WriteKey(files.KeyFile, key)
 }

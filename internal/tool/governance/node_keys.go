@@ -16,9 +16,11 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/base/notify"
+	"github.com/vinterhall/vinterdb/internal/base/secretfile"
 	"github.com/vinterhall/vinterdb/internal/network/apiclient"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/logclient"
-	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -53,7 +55,7 @@ func isOutdatedStateError(err error) bool { return errors.Is(err, logclient.ErrI
 // PartyAdmin changes the nodes of one party, which needs no other party's approval.
 type PartyAdmin struct {
 	// Config describes a running node of the party.
-	Config   node.Config
+	Config   nodeconfig.Config
 	AdminKey ed25519.PrivateKey
 }
 
@@ -100,7 +102,7 @@ func findNodeIndex(party *proof.Party, name string) (int, error) {
 
 // RevokeNode removes the named node, whose key is refused after the returned height.
 func (admin PartyAdmin) RevokeNode(ctx context.Context, name string) (proof.Height, error) {
-	identity, err := node.LoadIdentity(admin.Config)
+	identity, err := nodeconfig.LoadIdentity(admin.Config)
 	if err != nil {
 		return 0, err
 	}
@@ -131,9 +133,9 @@ func (admin PartyAdmin) AddNode(ctx context.Context, added NodeDescriptor) (proo
 // key is on disk before the ledger names it, so a repeated call completes an interrupted rotation.
 func (admin PartyAdmin) RotateKey(ctx context.Context) (proof.PublicKey, error) {
 	config := admin.Config
-	nextKey, err := node.LoadKeyFile(config.KeyFile + nextKeySuffix)
+	nextKey, err := secretfile.LoadKey(config.KeyFile + nextKeySuffix)
 	if errors.Is(err, fs.ErrNotExist) {
-		nextKey, err = node.GenerateKeyFile(config.KeyFile + nextKeySuffix)
+		nextKey, err = secretfile.GenerateKey(config.KeyFile + nextKeySuffix)
 	}
 	if err == nil {
 		err = durable.SyncDirectory(vfs.Default, filepath.Dir(config.KeyFile))
@@ -142,7 +144,7 @@ func (admin PartyAdmin) RotateKey(ctx context.Context) (proof.PublicKey, error) 
 		err = retryUntilTimeout(ctx, isOutdatedStateError, func() error { return admin.registerNextKey(ctx, nextKey) })
 	}
 	if err == nil {
-		err = node.EmbedMembership(config.KeyFile+nextKeySuffix, config.GetMembershipPath())
+		err = nodeconfig.EmbedMembership(config.KeyFile+nextKeySuffix, config.GetMembershipPath())
 	}
 	if err == nil {
 		err = promoteNextKey(config.KeyFile)
@@ -163,7 +165,7 @@ func (admin PartyAdmin) RotateKey(ctx context.Context) (proof.PublicKey, error) 
 
 // checkRotationComplete succeeds once the node's ledger names publicKey and, on a replica node, SQL is served.
 // A verifier need not be ready, because its replay may be far behind.
-func checkRotationComplete(ctx context.Context, config node.Config, publicKey proof.PublicKey) error {
+func checkRotationComplete(ctx context.Context, config nodeconfig.Config, publicKey proof.PublicKey) error {
 	state, err := FetchMembershipState(ctx, config)
 	if err != nil {
 		return err
@@ -175,7 +177,7 @@ func checkRotationComplete(ctx context.Context, config node.Config, publicKey pr
 	if self.Role != proof.RoleReplica {
 		return nil
 	}
-	var status node.Status
+	var status httpapi.Status
 	if err := apiclient.CallOwnNode(ctx, config, http.MethodGet, "/v1/status", nil, &status); err != nil || status.Ready {
 		return err
 	}
@@ -187,10 +189,10 @@ func (admin PartyAdmin) registerNextKey(ctx context.Context, nextKey ed25519.Pri
 	config, nextPublicKey := admin.Config, proof.GetPublicKey(nextKey)
 	nextConfig := config
 	nextConfig.KeyFile, nextConfig.MembershipFile = config.KeyFile+nextKeySuffix, config.GetMembershipPath()
-	if _, err := node.LoadIdentity(nextConfig); err == nil {
+	if _, err := nodeconfig.LoadIdentity(nextConfig); err == nil {
 		return nil
 	}
-	identity, err := node.LoadIdentity(config)
+	identity, err := nodeconfig.LoadIdentity(config)
 	if err != nil {
 		return err
 	}
@@ -199,7 +201,7 @@ func (admin PartyAdmin) registerNextKey(ctx context.Context, nextKey ed25519.Pri
 		return err
 	}
 	if _, isOrdered := state.Membership.FindNodeByKey(nextPublicKey); isOrdered {
-		return ReplaceDocument(config.GetMembershipPath(), node.NewMembershipFile(state.Changes))
+		return ReplaceDocument(config.GetMembershipPath(), nodeconfig.NewMembershipFile(state.Changes))
 	}
 	if identity.Self.Role == proof.RoleVerifier {
 		if err := checkPreviousKeyUnused(ctx, config, state); err != nil {
@@ -224,11 +226,11 @@ func (admin PartyAdmin) registerNextKey(ctx context.Context, nextKey ed25519.Pri
 
 // checkPreviousKeyUnused protects the one earlier key that a verifier keeps: it signs the intervals up
 // to a rotation with the key of that time.
-func checkPreviousKeyUnused(ctx context.Context, config node.Config, state *MembershipState) error {
+func checkPreviousKeyUnused(ctx context.Context, config nodeconfig.Config, state *MembershipState) error {
 	if checkAbsent(config.KeyFile+previousKeySuffix) == nil {
 		return nil
 	}
-	var status node.Status
+	var status httpapi.Status
 	if err := apiclient.CallOwnNode(ctx, config, http.MethodGet, "/v1/status", nil, &status); err != nil {
 		return err
 	}

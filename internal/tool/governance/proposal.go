@@ -8,9 +8,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/base/secretfile"
 	"github.com/vinterhall/vinterdb/internal/network/apiclient"
 	"github.com/vinterhall/vinterdb/internal/network/logclient"
 	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -71,7 +73,7 @@ func (proposal *Proposal) verify(genesis *proof.Genesis) (err error) {
 	if expected := genesis.NetworkID(); proposal.NetworkID != expected {
 		return proof.NewInvalidError("the proposal belongs to another network: expected network_id=%s, actual %s", expected, proposal.NetworkID)
 	}
-	proposal.membership, err = node.ApplyChanges(genesis, proposal.History)
+	proposal.membership, err = nodeconfig.ApplyChanges(genesis, proposal.History)
 	if err != nil {
 		return err
 	}
@@ -103,14 +105,14 @@ func findAdministeredParty(membership *proof.Membership, adminKey ed25519.Privat
 // Submit has an approved proposal ordered, on behalf of the running node that config describes, and
 // returns the height of its batch. It is idempotent. A fork recovery goes to that node instead of the
 // log, and the parties pass it on among themselves.
-func (proposal *Proposal) Submit(ctx context.Context, config node.Config) (proof.Height, error) {
+func (proposal *Proposal) Submit(ctx context.Context, config nodeconfig.Config) (proof.Height, error) {
 	if _, err := proposal.membership.Apply(&proposal.Change); err != nil {
 		return 0, err
 	}
 	if recovery := proposal.Change.Action.RecoverFork; recovery != nil {
 		return recovery.SurvivingHeight + 1, apiclient.CallOwnNode(ctx, config, http.MethodPost, "/v1/fork-recovery", &proposal.Change, nil)
 	}
-	nodeKey, err := node.LoadKeyFile(config.KeyFile)
+	nodeKey, err := secretfile.LoadKey(config.KeyFile)
 	if err != nil {
 		return 0, err
 	}
@@ -119,10 +121,10 @@ func (proposal *Proposal) Submit(ctx context.Context, config node.Config) (proof
 
 // sendToLog connects with each of nodeKeys and returns the first final answer. A key rotation needs
 // the old key to deliver the change and the new one to confirm it if the answer is lost.
-func (proposal *Proposal) sendToLog(ctx context.Context, config node.Config, nodeKeys ...ed25519.PrivateKey) (proof.Height, error) {
+func (proposal *Proposal) sendToLog(ctx context.Context, config nodeconfig.Config, nodeKeys ...ed25519.PrivateKey) (proof.Height, error) {
 	var endpoints []*transport.Endpoint
 	for _, nodeKey := range nodeKeys {
-		identity := node.Identity{InitialMembership: proposal.membership, PrivateKey: nodeKey}
+		identity := nodeconfig.Identity{InitialMembership: proposal.membership, PrivateKey: nodeKey}
 		endpoint, err := identity.NewEndpoint(config, nil)
 		if err != nil {
 			return 0, err
@@ -146,9 +148,9 @@ func (proposal *Proposal) sendToLog(ctx context.Context, config node.Config, nod
 
 // Install writes the membership after an approved proposal to where the node that config describes
 // reads it. A node that the proposal adds needs this to start.
-func (proposal *Proposal) Install(config node.Config) error {
+func (proposal *Proposal) Install(config nodeconfig.Config) error {
 	if _, err := proposal.membership.Apply(&proposal.Change); err != nil {
 		return err
 	}
-	return ReplaceDocument(config.GetMembershipPath(), node.NewMembershipFile(append(slices.Clip(proposal.History), &proposal.Change)))
+	return ReplaceDocument(config.GetMembershipPath(), nodeconfig.NewMembershipFile(append(slices.Clip(proposal.History), &proposal.Change)))
 }

@@ -1,0 +1,15 @@
+package httpapi
+
+import "github.com/vinterhall/vinterdb/proof"
+
+// MembershipPath is the HTTP path of a MembershipResponse.
+const MembershipPath = "/v1/membership"
+
+// MembershipResponse is the body of GET /v1/membership: a node's checkpoint and the changes under it.
+type MembershipResponse struct {
+	// Head is zero if the node has no checkpoint.
+	Head    proof.LogHead         `json:"head"`
+	Changes []*proof.ConfigChange `json:"changes"`
+	// LastChangeHeight is the height of the last of Changes, or 0.
+	LastChangeHeight proof.Height `json:"last_change_height"`
+}

@@ -1,0 +1,62 @@
+package governance
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/vinterhall/vinterdb/internal/network/apiclient"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// MembershipState is a node's verified membership.
+type MembershipState struct {
+	httpapi.MembershipResponse
+	// Membership results from Changes. FetchMembershipState sets it.
+	Membership *proof.Membership `json:"-"`
+	genesis    *proof.Genesis
+}
+
+// FetchMembershipState asks the running node that config describes.
+func FetchMembershipState(ctx context.Context, config nodeconfig.Config) (*MembershipState, error) {
+	genesis, err := proof.LoadGenesis(config.GenesisFile)
+	if err != nil {
+		return nil, err
+	}
+	state := &MembershipState{genesis: genesis}
+	if err := apiclient.CallOwnNode(ctx, config, http.MethodGet, httpapi.MembershipPath, nil, state); err != nil {
+		return nil, err
+	}
+	state.Membership, err = nodeconfig.ApplyChanges(genesis, state.Changes)
+	return state, err
+}
+
+// History describes every change since genesis. Its JSON form is a membership file.
+type History struct {
+	nodeconfig.MembershipFile
+	descriptions []string
+}
+
+// FetchHistory asks the running node that config describes.
+func FetchHistory(ctx context.Context, config nodeconfig.Config) (History, error) {
+	state, err := FetchMembershipState(ctx, config)
+	if err != nil {
+		return History{}, err
+	}
+	history := History{MembershipFile: nodeconfig.NewMembershipFile(state.Changes)}
+	membership, err := proof.NewMembership(state.genesis)
+	for index := 0; index < len(state.Changes) && err == nil; index++ {
+		lines := describeAction(membership, &state.Changes[index].Action)
+		history.descriptions = append(history.descriptions, fmt.Sprintf("%d. %s", index+1, strings.Join(lines, "\n   ")))
+		membership, err = membership.Preview(state.Changes[index])
+	}
+	return history, err
+}
+
+func (history History) String() string {
+	return cmp.Or(strings.Join(history.descriptions, "\n"), "No change since genesis.")
+}
