@@ -143,9 +143,12 @@ One real party at 12,500 tx/s beside 39 emulated ones at 37,500, all with constr
 
 There, throughput follows the serial commit stage and not the total. In simultaneous runs, f674e1a, 1bad7f4 and a390726 took 10.8, 10.4 and 10.3 µs, of which 2.3, 2.6 and 2.8 were commit,
 and reached 353,000, 301,000 and 290,000 tx/s: each 80% of that stage's limit. The same a390726 took 2.2 µs in its next run, so the cores that a process gets matter as much as the code.
+On a CPU without IFMA, f674e1a and 81cb81b then alternated at 279, 273, 260, 297, 262 and 298 thousand tx/s.
 
 ## Open
 
+- Six consecutive runs of 81cb81b from 2 to 9 million rows took 27.1, 27.7, 24.9, 25.9, 31.3 and 33.4 µs, against 19 to 22 for a fresh million rows on the same machine. They wrote 510 to 1,000 bytes per transaction instead of 476,
+  and each started with cold caches. We have no profile of them, and suspect compaction first. Size-tiered runs per index remain untried.
 - An existing key still needs a scan, which waits for the previous commit. That affects upserts and foreign keys on a unique secondary key.
 - A filter takes 2 bytes per unique key, within a quarter of the cache. Beyond that budget, checks of random keys seek on disk, though in parallel. Two billion unique keys exceed the default.
 - Without cgo, Pebble's block cache is on the Go heap, so marking grows as that cache fills. We measured only its first 100 MB.
