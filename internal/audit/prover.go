@@ -92,7 +92,10 @@ func (prover *Prover) waitUntil(ctx context.Context, condition func() bool) bool
 }
 
 func (prover *Prover) requestBatch() {
-	if prover.source.RequestBatch != nil && prover.batchRequests.Allow() {
+	if prover.source.RequestBatch == nil {
+		return
+	}
+	if prover.batchRequests.Allow() {
 		prover.source.RequestBatch()
 	}
 }

@@ -64,7 +64,10 @@ func (run *commandRun) authorizeDefinition(owner proof.PartyID, row catalog.Row,
 	object := ownedObject{owner: owner, subject: row.Table, version: 1}
 	if run.rules.LetsQuorumDropAnyObject() {
 		stored, _, err := run.writer.Get(row.Table, row.Key)
-		if err := cmp.Or(err, run.chargeWork(workPerLookup+len(stored.Data))); err != nil {
+		if err != nil {
+			return err
+		}
+		if err := run.chargeWork(workPerLookup + len(stored.Data)); err != nil {
 			return err
 		}
 		object.version = uint64(stored.Position)

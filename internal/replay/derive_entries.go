@@ -19,7 +19,10 @@ func (executor *executor) deriveAllEntries() error {
 			}
 		}
 	}
-	isDerived := len(changes) >= 2*minRowsPerWorker && executor.canDeriveUnmetered(changes) && executor.entries.addChangesInParallel(changes, executor.workerCount)
+	isDerived := false
+	if len(changes) >= 2*minRowsPerWorker && executor.canDeriveUnmetered(changes) {
+		isDerived = executor.entries.addChangesInParallel(changes, executor.workerCount)
+	}
 	for i := range changes {
 		chargedWork := 0
 		if executor.rules.ChargesEntriesInAdvance() {

@@ -1,8 +1,6 @@
 package replay
 
 import (
-	"cmp"
-
 	"github.com/vinterhall/vinterdb/internal/format/policy"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -23,8 +21,8 @@ func (executor *executor) evaluatePolicyCheck(change *rowChange, kind table.Writ
 	if change.oldRow != nil {
 		err = schema.DecodeColumns(inputs.GetOldRow(), change.oldRow, check.Columns)
 	}
-	if change.newRow != nil {
-		err = cmp.Or(err, schema.DecodeColumns(inputs.GetNewRow(), change.newRow, check.Columns))
+	if err == nil && change.newRow != nil {
+		err = schema.DecodeColumns(inputs.GetNewRow(), change.newRow, check.Columns)
 	}
 	if err != nil {
 		return err

@@ -38,8 +38,14 @@ func (executor *executor) visitPrefixRows(prefix indexPrefix, value []byte, visi
 		if err != nil || !isFound {
 			return err
 		}
-		if err := executor.chargeWork(workPerLookup + len(row.Data)); err != nil || row.Data != nil && !visit(row) {
+		if err := executor.chargeWork(workPerLookup + len(row.Data)); err != nil {
 			return err
+		}
+		if row.Data == nil {
+			continue
+		}
+		if !visit(row) {
+			return nil
 		}
 	}
 }

@@ -92,7 +92,10 @@ func (transaction *Transaction) readCommandObjects(command txbody.Command) error
 	case txbody.AlterDatabase:
 		return transaction.requireCatalogReads("ALTER DATABASE")
 	case txbody.CreateTable:
-		return cmp.Or(transaction.readDatabase(command.Schema.Database), transaction.readParentTables(command.Schema))
+		if err := transaction.readDatabase(command.Schema.Database); err != nil {
+			return err
+		}
+		return transaction.readParentTables(command.Schema)
 	case txbody.AlterTable:
 		return cmp.Or(transaction.readTable(command.Schema.ID), transaction.readParentTables(command.Schema))
 	case txbody.RenameTable:
@@ -130,7 +133,10 @@ func (transaction *Transaction) readParentTables(target *table.Schema) error {
 		if current != nil && slices.ContainsFunc(current.ForeignKeys, func(existing table.ForeignKey) bool { return reflect.DeepEqual(existing, key) }) {
 			continue
 		}
-		if err := cmp.Or(transaction.requireCatalogReads("adding a foreign key"), transaction.readTable(key.ParentTable)); err != nil {
+		if err := transaction.requireCatalogReads("adding a foreign key"); err != nil {
+			return err
+		}
+		if err := transaction.readTable(key.ParentTable); err != nil {
 			return err
 		}
 	}

@@ -20,7 +20,10 @@ func (transaction *Transaction) FindAppliedConflict() (proof.Outcome, bool) {
 	}
 	for _, accessed := range transaction.tables {
 		id := accessed.schema.ID
-		if id < catalog.FirstUserTableID || !check.chargeCost(len(accessed.rows)) {
+		if id < catalog.FirstUserTableID {
+			continue
+		}
+		if !check.chargeCost(len(accessed.rows)) {
 			continue
 		}
 		for _, row := range accessed.rows {

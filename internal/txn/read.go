@@ -84,7 +84,11 @@ func (transaction *Transaction) recordBaseRead(accessed *tableState, row *rowSta
 	if !row.isRead {
 		row.isRead = true
 		transaction.countRead(len(row.key))
-		if transaction.rowBytes > MaxRowMemoryBytes/2 || !transaction.reserveMemory() {
+		isReserved := false
+		if transaction.rowBytes <= MaxRowMemoryBytes/2 {
+			isReserved = transaction.reserveMemory()
+		}
+		if !isReserved {
 			transaction.coalesceReads(accessed)
 		}
 	}

@@ -93,7 +93,10 @@ func (check *refresher) chargeCost(cost int) bool {
 
 func (check *refresher) validateTable(accessed *tableState) (bool, error) {
 	id := accessed.schema.ID
-	if !check.transaction.hasSameDefinitions(accessed, check.snapshot) || !check.chargeCost(max(len(accessed.rows), len(accessed.writes))) {
+	if !check.transaction.hasSameDefinitions(accessed, check.snapshot) {
+		return false, nil
+	}
+	if !check.chargeCost(max(len(accessed.rows), len(accessed.writes))) {
 		return false, nil
 	}
 	if check.snapshot.VersionCount(id) == check.transaction.snapshot.VersionCount(id) {
@@ -123,7 +126,10 @@ func (check *refresher) validateRange(accessed *tableState, read *rangeRead) (bo
 		}
 		return check.validateNewVersions(id, read, proof.VersionIndex(begin), proof.VersionIndex(end))
 	}
-	if read.isDelegated || !check.chargeCost(scanCost) {
+	if read.isDelegated {
+		return false, nil
+	}
+	if !check.chargeCost(scanCost) {
 		return false, nil
 	}
 	iterator := check.snapshot.Scan(id, state.Range{Index: read.Index, Lower: read.Lower, Upper: read.Upper})

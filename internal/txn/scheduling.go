@@ -102,7 +102,10 @@ func (transaction *Transaction) NeedsRestart() bool {
 		return false
 	}
 	reads := transaction.log.statementRows
-	return len(reads) > 0 && transaction.statement.isUndoable && transaction.getTicket().PlanReads(transaction.getProgress(), reads)
+	if len(reads) == 0 || !transaction.statement.isUndoable {
+		return false
+	}
+	return transaction.getTicket().PlanReads(transaction.getProgress(), reads)
 }
 
 // RestartStatement undoes the statement's reads and writes, waits until they are likely to hold, and calls Refresh.

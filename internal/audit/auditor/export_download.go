@@ -107,7 +107,10 @@ func (export exportWriter) writeFile(name string, writeContent func(io.Writer) e
 	err := durable.StreamFile(vfs.Default, filepath.Join(export.directory, name), func(file io.Writer) error {
 		buffered := bufio.NewWriterSize(file, 1<<18)
 		contentErr = writeContent(buffered)
-		return cmp.Or(contentErr, buffered.Flush())
+		if contentErr != nil {
+			return contentErr
+		}
+		return buffered.Flush()
 	})
 	return cmp.Or(contentErr, err)
 }

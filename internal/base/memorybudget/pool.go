@@ -22,7 +22,10 @@ type Reservation struct {
 // GrowTo makes the reservation cover size bytes. If the pool has too few, it returns false and changes nothing.
 func (reservation *Reservation) GrowTo(size int64) bool {
 	shortage := size - reservation.takenBytes
-	return shortage <= UncountedBytes || reservation.Pool == nil || reservation.takeBytes(shortage)
+	if shortage <= UncountedBytes || reservation.Pool == nil {
+		return true
+	}
+	return reservation.takeBytes(shortage)
 }
 
 func (reservation *Reservation) takeBytes(byteCount int64) bool {

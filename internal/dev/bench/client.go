@@ -96,7 +96,10 @@ func (c *client) runOperations(ctx context.Context, arrivals *arrivalProcess) er
 		if arrivals != nil {
 			intendedStart = arrivals.takeNextArrival()
 		}
-		if intendedStart >= schedule.getEnd() || !schedule.sleepUntil(ctx, intendedStart, c.task.sleep) {
+		if intendedStart >= schedule.getEnd() {
+			return nil
+		}
+		if !schedule.sleepUntil(ctx, intendedStart, c.task.sleep) {
 			return nil
 		}
 		c.balanceConnection()

@@ -206,7 +206,11 @@ func waitForMessage[Message any](ctx context.Context, conn *sqlclient.Conn, name
 			}
 			err = errors.New("it belongs to an earlier run")
 		}
-		if time.Now().After(deadline) || notify.Sleep(ctx, messagePollInterval) != nil {
+		isExpired := time.Now().After(deadline)
+		if !isExpired {
+			isExpired = notify.Sleep(ctx, messagePollInterval) != nil
+		}
+		if isExpired {
 			return fmt.Errorf("wait for the message %s in %s: %w", name, messageTable, err)
 		}
 	}

@@ -16,7 +16,10 @@ func (evaluator *Evaluator) evaluateString(node *Node, operandIndex int) table.V
 	if !operand.IsNull() && operand.Kind() != table.KindString {
 		return evaluator.recordTypeError(node, operand)
 	}
-	if node.Operator != OpByteLength && !evaluator.chargeWork(workPerScannedByte*len(operand.Text())) {
+	if node.Operator == OpByteLength {
+		return operand
+	}
+	if !evaluator.chargeWork(workPerScannedByte * len(operand.Text())) {
 		return table.Value{}
 	}
 	return operand

@@ -175,7 +175,10 @@ func (scrubber *scrubber) scrubBatch(ctx context.Context, height proof.Height) (
 			return encodedSize, err
 		}
 		runtime.Logger.Warn("repair the ledger", "height", height, "error", err)
-		if err := cmp.Or(scrubber.store.Err(), notify.Sleep(ctx, repairRetryDelay)); err != nil {
+		if err := scrubber.store.Err(); err != nil {
+			return 0, err
+		}
+		if err := notify.Sleep(ctx, repairRetryDelay); err != nil {
 			return 0, err
 		}
 	}

@@ -102,7 +102,11 @@ func (q *queues) handleMessage(sender *session, m *message, now time.Time) {
 func (q *queues) addRequest(sender *session, m *message, now time.Time) {
 	added := &request{id: m.requestID, session: sender}
 	for _, id := range m.ids {
-		if m.kind == kindAcquire || uint64(len(added.ids)) < m.count && q.makeAvailable(id, sender.party, m.height, now) {
+		isSelected := m.kind == kindAcquire
+		if !isSelected && uint64(len(added.ids)) < m.count {
+			isSelected = q.makeAvailable(id, sender.party, m.height, now)
+		}
+		if isSelected {
 			added.ids = append(added.ids, id)
 		}
 	}

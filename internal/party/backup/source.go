@@ -84,7 +84,11 @@ func openRemoteStreams(client *apiclient.Client) openStreamFunc {
 func Mount(runtime *node.Runtime, ledgerStore *ledger.Store, stateStore *state.Store, getStatement func() *proof.QuorumStatement) {
 	runtime.HandleHTTP("GET "+httpPath, httpapi.ScopeBackup, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		statement := getStatement()
-		if runtime.GetStatus().Stale || statement != nil && stateStore.WaitForHeight(request.Context(), statement.LastHeight) != nil {
+		isStale := runtime.GetStatus().Stale
+		if !isStale && statement != nil {
+			isStale = stateStore.WaitForHeight(request.Context(), statement.LastHeight) != nil
+		}
+		if isStale {
 			httpapi.WriteError(response, http.StatusServiceUnavailable, errors.New("this node is stale, so its backup would be incomplete"))
 			return
 		}

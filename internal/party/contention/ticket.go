@@ -203,7 +203,8 @@ func (ticket *Ticket) acquireLocks(ctx context.Context, reads []trackedRead) (pr
 		ticket.locks = append(ticket.locks, lock)
 		hasWaited, err := scheduler.locks.acquireLock(ctx, lock, deadline)
 		if err != nil {
-			return 0, cmp.Or(ctx.Err(), scheduler.refuseLock(read.RowAccess))
+			refusal := scheduler.refuseLock(read.RowAccess)
+			return 0, cmp.Or(ctx.Err(), refusal)
 		}
 		if hasWaited {
 			scheduler.hot.recordGrant(read.id, true, 0)
@@ -225,7 +226,8 @@ func (ticket *Ticket) acquireLocks(ctx context.Context, reads []trackedRead) (pr
 	if errors.Is(err, lease.ErrDisconnected) {
 		return 0, nil
 	} else if err != nil {
-		return 0, cmp.Or(ctx.Err(), scheduler.refuseLock(leasedReads[0].RowAccess))
+		refusal := scheduler.refuseLock(leasedReads[0].RowAccess)
+		return 0, cmp.Or(ctx.Err(), refusal)
 	}
 	ticket.leases = append(ticket.leases, granted)
 	credit := -1

@@ -230,7 +230,10 @@ func (checker *rootChecker) recordAgreement(statement proof.Statement) error {
 
 // recordMismatch keeps the first mismatch, so that any later agreement ends it.
 func (checker *rootChecker) recordMismatch(mismatch *rootMismatch) error {
-	if mismatch.statement.LastHeight <= checker.getConfirmedHeight() || !checker.mismatch.CompareAndSwap(nil, mismatch) {
+	if mismatch.statement.LastHeight <= checker.getConfirmedHeight() {
+		return nil
+	}
+	if !checker.mismatch.CompareAndSwap(nil, mismatch) {
 		return nil
 	}
 	encoded := slices.Concat(mismatch.statement.Append(nil), mismatch.logRoot[:], mismatch.resultRoot[:])

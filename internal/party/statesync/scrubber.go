@@ -76,9 +76,9 @@ func (scrubber Scrubber) runPass(ctx context.Context) error {
 			if time.Since(cursorSavedAt) >= cursorSaveInterval {
 				err, cursorSavedAt = saveCursor(), time.Now()
 			}
-			err = cmp.Or(err, scrubber.repairReportedDamage(ctx, sleep))
+			repairErr := scrubber.repairReportedDamage(ctx, sleep)
 			sliceStart = time.Now()
-			return err
+			return cmp.Or(err, repairErr)
 		},
 	})
 }

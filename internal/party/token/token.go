@@ -104,7 +104,10 @@ func (directory *Directory) decryptRecord(recordName string, record []byte) (des
 		return description, false
 	}
 	plaintext, err := directory.cipher.Open(nil, nil, record[1:], []byte(recordName))
-	isValid = err == nil && json.Unmarshal(plaintext, &description) == nil
+	if err != nil {
+		return description, false
+	}
+	isValid = json.Unmarshal(plaintext, &description) == nil
 	return description, isValid
 }
 

@@ -1,7 +1,6 @@
 package verifierclient
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,7 +41,13 @@ func fetchNewestStatement(
 	return fetchNewest(ctx, runtime, StatementService, func(ctx context.Context, payload []byte) (*proof.QuorumStatement, proof.Height, error) {
 		reader := canon.NewReader(payload)
 		statement := proof.ReadQuorumStatement(&reader)
-		return &statement, statement.LastHeight, cmp.Or(reader.Finish(), store.WaitForHeight(ctx, statement.LastHeight), verify(store, &statement))
+		if err := reader.Finish(); err != nil {
+			return nil, 0, err
+		}
+		if err := store.WaitForHeight(ctx, statement.LastHeight); err != nil {
+			return nil, 0, err
+		}
+		return &statement, statement.LastHeight, verify(store, &statement)
 	})
 }
 

@@ -1,7 +1,6 @@
 package ordering
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -47,7 +46,10 @@ func findPredecessors(runtime *node.Runtime) ([]proof.Node, error) {
 	}
 	var file nodeconfig.MembershipFile
 	content, err := os.ReadFile(runtime.Config.GetMembershipPath())
-	if err = cmp.Or(err, json.Unmarshal(content, &file)); err != nil {
+	if err != nil {
+		return nil, err
+	}
+	if err := json.Unmarshal(content, &file); err != nil {
 		return nil, err
 	}
 	for index, change := range file.Changes {

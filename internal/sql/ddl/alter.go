@@ -138,15 +138,20 @@ func (editor *tableEditor) renameColumn(from ast.ColIdent, to string) error {
 	if err != nil || column.Name == to {
 		return err
 	}
-	err = editor.checkColumnName(to, column.ID)
+	if err := editor.checkColumnName(to, column.ID); err != nil {
+		return err
+	}
 	for index := range editor.schema.Checks {
-		err = cmp.Or(err, visitCheckColumns(&editor.schema.Checks[index], func(reference *ast.ColName) {
+		err := visitCheckColumns(&editor.schema.Checks[index], func(reference *ast.ColName) {
 			if isSameName(reference.Name.String(), column.Name) {
 				reference.Name = ast.NewColIdent(to)
 			}
-		}))
+		})
+		if err != nil {
+			return err
+		}
 	}
-	err = cmp.Or(err, visitPolicyColumns(editor.schema, column.Name, func(_ table.WriteKind, reference *ast.ColName) { reference.Name = ast.NewColIdent(to) }))
+	err = visitPolicyColumns(editor.schema, column.Name, func(_ table.WriteKind, reference *ast.ColName) { reference.Name = ast.NewColIdent(to) })
 	column.Name = to
 	return err
 }
@@ -192,10 +197,11 @@ func (editor *tableEditor) dropColumn(name ast.ColIdent) error {
 	schema.Indexes = slices.DeleteFunc(schema.Indexes, func(index table.Index) bool { return len(index.Columns) == 0 })
 	schema.Checks = slices.DeleteFunc(schema.Checks, func(check table.Check) bool {
 		var usesColumn, usesOthers bool
-		err = cmp.Or(err, visitCheckColumns(&check, func(reference *ast.ColName) {
+		visitErr := visitCheckColumns(&check, func(reference *ast.ColName) {
 			isDropped := isSameName(reference.Name.String(), name.String())
 			usesColumn, usesOthers = usesColumn || isDropped, usesOthers || !isDropped
-		}))
+		})
+		err = cmp.Or(err, visitErr)
 		if usesColumn && usesOthers {
 			err = newInUseError(check.Name)
 		}

@@ -116,7 +116,10 @@ func (editor *tableEditor) addForeignKey(name string, clause *ast.ForeignKeyDefi
 		for _, column := range clause.Source {
 			index.fields = append(index.fields, &ast.IndexField{Column: column})
 		}
-		if err := cmp.Or(editor.addIndex(index), schema.Finalize()); err != nil {
+		if err := editor.addIndex(index); err != nil {
+			return err
+		}
+		if err := schema.Finalize(); err != nil {
 			return err
 		}
 	}

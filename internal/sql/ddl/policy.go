@@ -1,8 +1,6 @@
 package ddl
 
 import (
-	"cmp"
-
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/format/policy"
@@ -18,7 +16,10 @@ func (editor *tableEditor) applyPolicy(definition *parse.Policy) (err error) {
 	schema := editor.schema
 	wasOwnerBound := schema.Policy.BindsOwner
 	schema.Policy, err = editor.resolveTablePolicy(definition)
-	if err := cmp.Or(err, schema.Finalize()); err != nil {
+	if err != nil {
+		return err
+	}
+	if err := schema.Finalize(); err != nil {
 		return err
 	}
 	// A table keeps the rows of other parties when they lose the right to write.
@@ -29,9 +30,11 @@ func (editor *tableEditor) applyPolicy(definition *parse.Policy) (err error) {
 			"The policy of table '%s' protects other parties' rows and has no ALTER BY OWNER, so dropping, rewriting or loosening it needs a quorum", schema.Name))
 	}
 	for kind := range table.WriteKindCount {
-		err = cmp.Or(err, compilePolicyCheck(schema, kind))
+		if err := compilePolicyCheck(schema, kind); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 func (editor *tableEditor) resolveTablePolicy(definition *parse.Policy) (table.Policy, error) {

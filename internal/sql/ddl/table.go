@@ -224,7 +224,10 @@ func (editor *tableEditor) finishSchema() error {
 		return err
 	}
 	for _, constraint := range editor.constraints {
-		if err := cmp.Or(editor.addConstraint(constraint), schema.Finalize()); err != nil {
+		if err := editor.addConstraint(constraint); err != nil {
+			return err
+		}
+		if err := schema.Finalize(); err != nil {
 			return err
 		}
 	}

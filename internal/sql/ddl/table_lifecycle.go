@@ -61,7 +61,10 @@ func (planner *planner) detachChildren(dropped []table.ID) error {
 				planner.DeferredForeignKeys = append(planner.DeferredForeignKeys, DeferredForeignKey{Child: getName(child), Definition: definition})
 				return true
 			})
-			if err := cmp.Or(planner.User.CheckPrivileges(account.Alter, account.NewScope(child.Database, child.Name)), child.Finalize()); err != nil {
+			if err := planner.User.CheckPrivileges(account.Alter, account.NewScope(child.Database, child.Name)); err != nil {
+				return err
+			}
+			if err := child.Finalize(); err != nil {
 				return err
 			}
 			detached = append(detached, child.ID)

@@ -67,6 +67,9 @@ func (dispatcher *Dispatcher) updateNotifications() (hasUnreportedEvents bool) {
 	if err := unix.EpollCtl(dispatcher.notifierDescriptor, unix.EPOLL_CTL_MOD, dispatcher.epollDescriptor, &events[0]); err != nil {
 		panic(fmt.Errorf("modify the notifier's epoll set: %w", err)) // Only an invalid argument can cause this.
 	}
+	if hasPollers {
+		return false
+	}
 	// The runtime's poller is edge-triggered, and may get no edge for an event that is already pending.
-	return !hasPollers && readEvents(dispatcher.notifierDescriptor, events[:]) > 0
+	return readEvents(dispatcher.notifierDescriptor, events[:]) > 0
 }

@@ -145,7 +145,11 @@ func (dispatcher *Dispatcher) deliverEvents(events []unix.EpollEvent) {
 	}
 	for _, event := range events {
 		// The event of a closed socket may reach the next one with that descriptor, which costs one read.
-		if socket := dispatcher.sockets[event.Fd]; socket != nil && socket.deliverEvent(event.Events) {
+		socket := dispatcher.sockets[event.Fd]
+		if socket == nil {
+			continue
+		}
+		if socket.deliverEvent(event.Events) {
 			dispatcher.ready = append(dispatcher.ready, socket)
 		}
 	}

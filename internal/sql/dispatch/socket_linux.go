@@ -44,7 +44,11 @@ type attachment struct {
 // returns when handler reports the end of the connection, and panics if handler does. If dispatcher is nil
 // or the connection has no descriptor, handler runs on the calling goroutine and every Read waits.
 func (socket *Socket) Serve(dispatcher *Dispatcher, handler Handler) error {
-	if dispatcher == nil || socket.takeDescriptor() != nil {
+	hasDescriptor := false
+	if dispatcher != nil {
+		hasDescriptor = socket.takeDescriptor() == nil
+	}
+	if !hasDescriptor {
 		serveInline(handler)
 		return nil
 	}

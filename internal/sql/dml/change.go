@@ -2,7 +2,6 @@ package dml
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"slices"
 
@@ -80,8 +79,11 @@ func (change *changePlan) runAtOrigin(execution *Execution) error {
 	}
 	for index, deleted := range change.targets {
 		for _, found := range matches[index] {
+			if err := execution.checkCanceled(); err != nil {
+				return err
+			}
 			// A cascade from an earlier row may have deleted this one.
-			if err := cmp.Or(execution.checkCanceled(), execution.Writer.deleteRow(deleted.Schema, found.key)); err == nil {
+			if err := execution.Writer.deleteRow(deleted.Schema, found.key); err == nil {
 				execution.countEffect(txbody.EffectChanged)
 			} else if !errors.Is(err, txn.ErrRowNotFound) {
 				return err

@@ -1,8 +1,6 @@
 package dml
 
 import (
-	"cmp"
-
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/sql/execute"
 	"github.com/vinterhall/vinterdb/internal/sql/optimize"
@@ -58,7 +56,10 @@ func (change *changePlan) runDeferred(execution *Execution) error {
 	}
 	matches, err := change.findMatches(execution)
 	for index := 0; index < len(matches[0]) && err == nil; index++ {
-		err = cmp.Or(execution.checkCanceled(), change.deferRow(execution, matches[0][index].key))
+		if err := execution.checkCanceled(); err != nil {
+			return err
+		}
+		err = change.deferRow(execution, matches[0][index].key)
 	}
 	return err
 }

@@ -93,7 +93,11 @@ func (change *changePlan) Explain(execution *Execution) (headings []string) {
 	deferral, finder, isDeferred := change.deferral, change.finder, false
 	if deferral != nil && deferral.computeInputs(execution) == nil {
 		var lastKey []byte
-		if deferral.path == nil || deferral.visitNamedRows(execution, func(key []byte) error { lastKey = bytes.Clone(key); return nil }) == nil {
+		var err error
+		if deferral.path != nil {
+			err = deferral.visitNamedRows(execution, func(key []byte) error { lastKey = bytes.Clone(key); return nil })
+		}
+		if err == nil {
 			details, isDeferred = deferral.explainRow(thresholdCheck{execution: execution, source: deferral.source, key: lastKey})
 		}
 		if isDeferred && deferral.path != nil {

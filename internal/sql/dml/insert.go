@@ -47,7 +47,8 @@ func (insert *insertPlan) computeRows(execution *Execution, ctx *scalar.Context)
 			}
 			return insert.computeRow(execution, ctx, insert.rows[0], nil)
 		})
-		return cmp.Or(err, execution.Transaction.ReadSchema(insert.schema))
+		readErr := execution.Transaction.ReadSchema(insert.schema)
+		return cmp.Or(err, readErr)
 	}
 	for index := 0; index < len(insert.rows) && err == nil; index++ {
 		err = insert.computeRow(execution, ctx, insert.rows[index], execution.Parameters)

@@ -1,7 +1,6 @@
 package dml
 
 import (
-	"cmp"
 	"slices"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -207,7 +206,10 @@ func (insert *insertPlan) bindDuplicateUpdate(binder *insertBinder, tree *ast.In
 	update := &duplicateUpdate{target: target{Table: block.Tables[0], isOnlyTable: true}, proposed: resolver.proposed, sourceSlots: plan.ListSlots(binder.sourceColumns)}
 	for _, clause := range tree.OnDup {
 		_, ordinal, err := block.FindColumn(clause.Name)
-		if err = cmp.Or(err, update.addAssignment(resolver, ordinal, clause.Expr)); err != nil {
+		if err != nil {
+			return nil, err
+		}
+		if err := update.addAssignment(resolver, ordinal, clause.Expr); err != nil {
 			return nil, err
 		}
 	}

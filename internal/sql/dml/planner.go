@@ -5,7 +5,6 @@
 package dml
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -96,7 +95,10 @@ func replaceProposedAlias(tree *ast.Insert) error {
 // resolveTarget returns the schema of a table that the statement writes.
 func (planner *Planner) resolveTarget(tableName ast.TableName, required account.Privileges) (*table.Schema, error) {
 	name, err := ddl.QualifyName(tableName, planner.Database)
-	if err = cmp.Or(err, planner.RequirePrivileges(required, name.Database, name.Table)); err != nil {
+	if err != nil {
+		return nil, err
+	}
+	if err := planner.RequirePrivileges(required, name.Database, name.Table); err != nil {
 		return nil, err
 	}
 	schema, err := ddl.FindSchema(planner.Catalog, name)

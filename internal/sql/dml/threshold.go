@@ -123,7 +123,10 @@ func isSameMagnitude(left, right table.Value) bool {
 func (check thresholdCheck) equalsRowValue(literal table.Value, compared *expr.Node) bool {
 	schema, evaluator := check.source.Schema, expr.Evaluator{Row: getSlots(&check.execution.ctx, check.source), Parameters: check.execution.inputs}
 	row, err := check.execution.Transaction.PeekRow(schema, check.key)
-	if err != nil || row == nil || schema.DecodeColumns(evaluator.Row, row, compared.CollectColumns()) != nil {
+	if err != nil || row == nil {
+		return false
+	}
+	if schema.DecodeColumns(evaluator.Row, row, compared.CollectColumns()) != nil {
 		return false
 	}
 	value, err := evaluator.Evaluate(compared)

@@ -104,7 +104,13 @@ func (writer Writer) updateRow(schema *table.Schema, key []byte, values []table.
 			after[ordinal] = values[ordinal]
 		}
 	}
-	return cmp.Or(writer.checkOwner(schema, after), writer.applyActions(schema, before, after), writer.checkParents(schema, after, assigned))
+	if err := writer.checkOwner(schema, after); err != nil {
+		return err
+	}
+	if err := writer.applyActions(schema, before, after); err != nil {
+		return err
+	}
+	return writer.checkParents(schema, after, assigned)
 }
 
 // deleteRow removes the row at key.

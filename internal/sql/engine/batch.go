@@ -50,7 +50,10 @@ func (execution *execution) executeBatch(cached *statement) (dml.Result, error) 
 		err = cmp.Or(err, txn.ErrStale)
 	}
 	snapshot := session.engine.node.Store().Snapshot()
-	if err := cmp.Or(err, run.validate(), run.findKeyColumns(snapshot)); err != nil {
+	if err := cmp.Or(err, run.validate()); err != nil {
+		return dml.Result{}, err
+	}
+	if err := run.findKeyColumns(snapshot); err != nil {
 		return dml.Result{}, err
 	}
 	// Planning the statement as written reports its errors even if no row matches.

@@ -1,8 +1,6 @@
 package engine
 
 import (
-	"cmp"
-
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -39,8 +37,10 @@ func (session *Session) waitForLastPosition() (proof.Position, error) {
 // commitTransaction orders the transaction if it has writes. The caller ends it afterwards.
 func (session *Session) commitTransaction() error {
 	session.statement.hasCommit = true
-	if position, err := session.findRepeatedRequest(); position != 0 || err != nil {
-		return cmp.Or(err, session.reportRepeatedRequest(position))
+	if position, err := session.findRepeatedRequest(); err != nil {
+		return err
+	} else if position != 0 {
+		return session.reportRepeatedRequest(position)
 	}
 	transaction := session.transaction
 	if transaction == nil || !transaction.HasWrites() {

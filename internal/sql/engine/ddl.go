@@ -36,7 +36,9 @@ func (session *Session) executeDDL(statement *parse.Statement) error {
 		execution.beginAttempt(session.Context(), transaction, true)
 		planned, err = execution.planDDL(statement)
 		for _, command := range planned.Commands {
-			err = cmp.Or(err, transaction.AddCommand(command))
+			if err == nil {
+				err = transaction.AddCommand(command)
+			}
 		}
 		return err
 	})
@@ -88,8 +90,8 @@ func (execution *execution) planDDL(statement *parse.Statement) (*ddl.Plan, erro
 		DefersForeignKeys: session.postponesForeignKeys, DefaultDatabasePolicy: session.readVariable(variable.DefaultDatabasePolicy).Text(),
 		BindStars: execution.bindStars, CheckView: execution.checkView, EvaluateDefault: execution.evaluateDefault,
 	}, statement)
-	err = cmp.Or(err, planned.RecordReads(session.transaction))
-	return planned, err
+	readErr := planned.RecordReads(session.transaction)
+	return planned, cmp.Or(err, readErr)
 }
 
 func (execution *execution) bindStars(tree ast.SelectStatement) (bind.StarScopes, error) {

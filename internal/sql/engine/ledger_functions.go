@@ -67,8 +67,11 @@ func computeDigest(execution *execution, arguments []table.Value) (table.Value, 
 
 func computeOutcome(execution *execution, arguments []table.Value) (table.Value, error) {
 	outcome, err := execution.session.engine.node.LookUpOutcome(execution.scalar.Cancel, arguments[0].Text())
+	if err != nil {
+		return table.Value{}, err
+	}
 	var receipt struct{ Position proof.Position }
-	if err == nil && json.Unmarshal([]byte(outcome), &receipt) == nil {
+	if json.Unmarshal([]byte(outcome), &receipt) == nil {
 		err = execution.session.checkReceiptAccess(receipt.Position)
 	}
 	return table.NewString(outcome), err

@@ -52,7 +52,9 @@ func (session *Session) readLocalFile(name string) ([]byte, error) {
 		return nil, err
 	}
 	content, err := io.ReadAll(io.LimitReader(file, MaxPacketSize+1))
-	if err = cmp.Or(err, file.Close()); err == nil && len(content) > MaxPacketSize {
+	closeErr := file.Close()
+	err = cmp.Or(err, closeErr)
+	if err == nil && len(content) > MaxPacketSize {
 		return nil, sqlerror.NewError(sqlerror.CodeTransactionTooLarge, "The file exceeds %d bytes%s", MaxPacketSize, largeFileAdvice)
 	}
 	return content, err

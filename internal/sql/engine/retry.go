@@ -18,7 +18,10 @@ var errResultChanged = errors.New("the statement's result differs from the one t
 func (session *Session) commitWithRetries() error {
 	err := session.commitTransaction()
 	for retryCount := 0; retryCount < MaxTransactionRetries && session.allowsRetry() && session.shouldRetry(err); retryCount++ {
-		if session.hasLostLockingRead(err) || session.rerunStatements() != nil {
+		if session.hasLostLockingRead(err) {
+			break
+		}
+		if session.rerunStatements() != nil {
 			break
 		}
 		err = session.commitTransaction()
@@ -76,10 +79,13 @@ func (session *Session) rerunStatement(recorded *recordedStatement) error {
 		} else {
 			err = execution.runWrite(planned)
 		}
-		if err == nil && execution.finishChecksum() != recorded.checksum {
+		if err != nil {
+			return err
+		}
+		if execution.finishChecksum() != recorded.checksum {
 			return errResultChanged
 		}
-		return err
+		return nil
 	})
 	return err
 }

@@ -89,8 +89,10 @@ func (session *Session) assignSystemVariable(assignment *ast.SetVarExpr, value t
 	switch name, text := strings.ToLower(assignment.Name.Name.String()), value.Text(); name {
 	case "names", "charset":
 		value = table.NewString(cmp.Or(text, "utf8mb4"))
-		return cmp.Or(session.setVariable(variable.CharacterSetConnection, value), session.setVariable(variable.CharacterSetClient, value),
-			session.setVariable(variable.CharacterSetResults, value))
+		connectionErr := session.setVariable(variable.CharacterSetConnection, value)
+		clientErr := session.setVariable(variable.CharacterSetClient, value)
+		resultsErr := session.setVariable(variable.CharacterSetResults, value)
+		return cmp.Or(connectionErr, clientErr, resultsErr)
 	case ast.TransactionStr:
 		if text != ast.TxReadOnly && text != ast.TxReadWrite {
 			return nil // Every isolation level runs as SERIALIZABLE.

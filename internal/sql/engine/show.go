@@ -93,7 +93,8 @@ func (execution *execution) describeDefinition(tree *ast.Show) (columnNames, row
 	if view := objects.FindView(name.Database, name.Table); view != nil {
 		_, err = bind.ParseView(view)
 		if snapshot == session.transaction.Snapshot() {
-			err = cmp.Or(err, session.transaction.ReadView(view))
+			readErr := session.transaction.ReadView(view)
+			err = cmp.Or(err, readErr)
 		}
 		return []string{"View", "Create View", "character_set_client", "collation_connection"},
 			[]string{view.Name, parse.RestoreQuerySyntax(view.Definition), "utf8mb4", scalar.DefaultCollation.String()}, err
@@ -109,7 +110,8 @@ func (execution *execution) describeDefinition(tree *ast.Show) (columnNames, row
 		nextAutoIncrement, err = catalog.ReadCounter(snapshot.GetData, schema.ID)
 	}
 	if snapshot == session.transaction.Snapshot() {
-		err = cmp.Or(err, session.transaction.ReadSchema(schema))
+		readErr := session.transaction.ReadSchema(schema)
+		err = cmp.Or(err, readErr)
 	}
 	text := ddl.FormatCreateTable(schema, objects, session.engine.getMembership(), nextAutoIncrement)
 	return []string{"Table", "Create Table"}, []string{schema.Name, text}, err

@@ -145,8 +145,10 @@ func (session *Session) runAttempt(isWrite, isAutocommit bool, run func(*txn.Tra
 	session.forbidRetry()
 	if isWrite && !errors.Is(err, errInvalidTemplate) && !session.process.isCanceled.Load() {
 		// A repeated request can fail in any way on its own earlier writes. Its commit reports the first one.
-		if position, lookUpErr := session.findRepeatedRequest(); position != 0 || lookUpErr != nil {
-			return cmp.Or(lookUpErr, session.restoreGeneratedID())
+		if position, lookUpErr := session.findRepeatedRequest(); lookUpErr != nil {
+			return lookUpErr
+		} else if position != 0 {
+			return session.restoreGeneratedID()
 		}
 	}
 	if !isAutocommit && isRetryable(err) {

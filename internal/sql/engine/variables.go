@@ -118,7 +118,8 @@ func (session *Session) setVariable(name string, value table.Value) error {
 		if err != nil {
 			value = table.Value{} // A failed SET must not leave the previous key in force.
 		}
-		return cmp.Or(err, session.setIdempotencyKey(value.Text()))
+		setErr := session.setIdempotencyKey(value.Text())
+		return cmp.Or(err, setErr)
 	}
 	if err == nil {
 		value, err = session.applyVariable(definition.Name, value)

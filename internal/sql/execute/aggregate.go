@@ -82,10 +82,11 @@ func (groups *groupTable) emitCompleteGroups() error {
 	}
 	defer groups.swapExpressionAccount(groups.swapExpressionAccount(&groups.statementAccount))
 	current := rowBuffer{slots: groups.rows.slots, account: new(memoryAccount)}
-	err := cmp.Or(current.appendRow(groups.ctx.Row), groups.emitGroups())
+	appendErr := current.appendRow(groups.ctx.Row)
+	emitErr := groups.emitGroups()
 	groups.removeGroups()
 	groups.loadSlots(current.slots, current.getRow(0))
-	return err
+	return cmp.Or(appendErr, emitErr)
 }
 
 // consumeRow adds the current row to its group.

@@ -25,7 +25,10 @@ func (aggregator *frameAggregator) aggregateFrame(frame rowSpan) table.Value {
 	if frame.start > aggregator.added.start {
 		aggregator.removeRowsBefore(frame.start)
 	}
-	for ; aggregator.added.end < frame.end && window.countRow() == nil; aggregator.added.end++ {
+	for ; aggregator.added.end < frame.end; aggregator.added.end++ {
+		if window.countRow() != nil {
+			break
+		}
 		window.loadRow(aggregator.added.end)
 		call.Add(&window.ctx, &aggregator.newest)
 	}
@@ -45,7 +48,10 @@ func (aggregator *frameAggregator) removeRowsBefore(start int) {
 	}
 	aggregator.newest, aggregator.added, aggregator.suffixes, aggregator.account.size = scalar.Accumulator{}, rowSpan{end, end}, aggregator.suffixes[:0], 0
 	window.ctx.Fail(aggregator.account.charge(2 * scalar.AccumulatorSize * (end - start)))
-	for index := 0; index < end-start && window.countRow() == nil; index++ {
+	for index := 0; index < end-start; index++ {
+		if window.countRow() != nil {
+			break
+		}
 		aggregator.suffixes = append(aggregator.suffixes, scalar.Accumulator{})
 		window.loadRow(end - 1 - index)
 		call.Add(&window.ctx, &aggregator.suffixes[index])

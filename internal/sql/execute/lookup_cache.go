@@ -72,7 +72,10 @@ func (scan *scanOperator) fillLookupCache() (isFilled bool) {
 	defer iterator.Close()
 	var key []byte
 	for values := row[source.FirstSlot:source.KeySlot]; iterator.Next(); {
-		if scan.ctx.CheckCanceled() || scan.schema.DecodeColumns(values, iterator.Row(), columns) != nil {
+		if scan.ctx.CheckCanceled() {
+			return false
+		}
+		if scan.schema.DecodeColumns(values, iterator.Row(), columns) != nil {
 			return false
 		}
 		key = key[:0]

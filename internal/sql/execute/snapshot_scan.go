@@ -30,8 +30,11 @@ func isCoveredByIndex(node *plan.Scan, columns table.ColumnSet) bool {
 
 // scanSnapshot is scanRange for a read-only reader.
 func (scan *scanOperator) scanSnapshot(bounds state.Range, maxRowCount int, isUnique bool) ([]byte, error) {
-	iterator := scan.iterator
-	if iterator == nil || !iterator.SetRange(bounds.Lower, bounds.Upper) {
+	iterator, isReused := scan.iterator, false
+	if iterator != nil {
+		isReused = iterator.SetRange(bounds.Lower, bounds.Upper)
+	}
+	if !isReused {
 		iterator = scan.reader.Snapshot().Scan(scan.schema.ID, bounds)
 		if isKept := scan.keepIterator(iterator); !isKept {
 			defer iterator.Close()

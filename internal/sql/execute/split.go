@@ -71,8 +71,10 @@ func (split rangeSplit) scanInParallel() (isStarted bool, _ error) {
 	}
 	workerCount := scanWorkers.acquireWorkers()
 	defer scanWorkers.releaseWorkers(workerCount)
-	for workerCount > 1 && scan.shared.memory.grow(workerCount*workerMemorySize) != nil {
-		workerCount /= 2
+	for ; workerCount > 1; workerCount /= 2 {
+		if err := scan.shared.memory.grow(workerCount * workerMemorySize); err == nil {
+			break
+		}
 	}
 	if workerCount < 2 {
 		return false, nil

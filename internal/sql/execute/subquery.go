@@ -115,7 +115,10 @@ func (operator *subqueryOperator) lookUpOperands() table.Value {
 	} else if cache.keys.findKey(key) >= 0 {
 		return table.NewBool(true)
 	}
-	for index := 0; index < candidateCount && operator.countRow() == nil; index++ {
+	for index := 0; index < candidateCount; index++ {
+		if operator.countRow() != nil {
+			break
+		}
 		rowIndex := index
 		if !hasNull {
 			rowIndex = int(cache.nullRows[index])

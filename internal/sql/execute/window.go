@@ -183,7 +183,10 @@ func (window *windowOperator) findRangeBound(bound *plan.FrameBound, currentKey 
 	ctx, order := &window.ctx, window.node.Order[0]
 	ctx.Row[bound.KeySlot] = currentKey
 	ctx.Row[bound.ThresholdSlot] = bound.Threshold.Evaluate(ctx)
-	for ; position < window.partition.end && window.countRow() == nil; position++ {
+	for ; position < window.partition.end; position++ {
+		if window.countRow() != nil {
+			break
+		}
 		key := window.evaluateAt(position, order.Value)
 		ctx.Row[bound.KeySlot] = key
 		isBefore := bound.IsBefore.IsTrue(ctx)

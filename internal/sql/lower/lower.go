@@ -82,7 +82,10 @@ func (lowering *Lowering) checkSize(node *expr.Node, depth int) {
 	if depth > expr.MaxDepth {
 		lowering.refuse("more than %d levels of nesting", expr.MaxDepth)
 	}
-	for index := 0; index < len(node.Operands) && lowering.countNode(); index++ {
+	for index := 0; index < len(node.Operands); index++ {
+		if !lowering.countNode() {
+			break
+		}
 		lowering.checkSize(&node.Operands[index], depth+1)
 	}
 }

@@ -162,7 +162,10 @@ func (aggregate *Aggregate) addArguments(ctx *Context, state *Accumulator) {
 	defer ctx.popOperands(start)
 	for index, argument := range aggregate.Args {
 		value := argument.Evaluate(ctx)
-		if value.IsNull() && index < aggregate.countValues() && !aggregate.definition.acceptsNull || !ctx.pushOperand(value) {
+		if value.IsNull() && index < aggregate.countValues() && !aggregate.definition.acceptsNull {
+			return
+		}
+		if !ctx.pushOperand(value) {
 			return
 		}
 	}
@@ -219,13 +222,22 @@ func (aggregate *Aggregate) Merge(ctx *Context, into, from *Accumulator) {
 	case from.rowCount == 0:
 	case aggregate.IsDistinct && aggregate.Name == "count":
 		for key := range from.extended.isAdded {
-			if ctx.err == nil && ctx.countStep() && into.addKey(ctx, []byte(key)) {
+			if ctx.err != nil {
+				continue
+			}
+			if !ctx.countStep() {
+				continue
+			}
+			if into.addKey(ctx, []byte(key)) {
 				into.rowCount++
 			}
 		}
 	case !aggregate.IsFixedSize():
 		for row := range slices.Chunk(from.extended.rows, len(aggregate.Args)) {
-			if ctx.err != nil || !ctx.countStep() {
+			if ctx.err != nil {
+				return
+			}
+			if !ctx.countStep() {
 				return
 			}
 			aggregate.collectRow(ctx, into, row)

@@ -87,7 +87,10 @@ func finishGroupConcat(ctx *Context, aggregate *Aggregate, state *Accumulator) t
 	}
 	rows := slices.Collect(slices.Chunk(state.getRows(), len(aggregate.Args)))
 	slices.SortStableFunc(rows, func(left, right []table.Value) int {
-		if ctx.err != nil || !ctx.countStep() {
+		if ctx.err != nil {
+			return 0
+		}
+		if !ctx.countStep() {
 			return 0
 		}
 		return aggregate.compareRows(left, right)

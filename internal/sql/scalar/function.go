@@ -191,7 +191,10 @@ func evaluateFunction(ctx *Context, node *Expr) table.Value {
 	defer ctx.popOperands(start)
 	for _, argument := range node.Args {
 		value := argument.EvaluateOperand(ctx)
-		if value.IsNull() && !definition.acceptsNull || !ctx.pushOperand(value) {
+		if value.IsNull() && !definition.acceptsNull {
+			return null
+		}
+		if !ctx.pushOperand(value) {
 			return null
 		}
 	}

@@ -207,7 +207,10 @@ func computeRegexpReplace(ctx *Context, node *Expr, args []table.Value) table.Va
 
 // appendReplacement expands $0 to $9, and a backslash to the next character.
 func (ctx *Context) appendReplacement(result []byte, template, text string, offsets []int) []byte {
-	for ; template != "" && ctx.checkResultSize("regexp_replace", len(result)) && ctx.countStep(); template = template[1:] {
+	for ; template != "" && ctx.checkResultSize("regexp_replace", len(result)); template = template[1:] {
+		if !ctx.countStep() {
+			break
+		}
 		if template[0] != '$' {
 			if template[0] == '\\' && len(template) > 1 {
 				template = template[1:]

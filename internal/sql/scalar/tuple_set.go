@@ -28,7 +28,10 @@ func newTupleSet(ctx *Context, disjunction *Expr) *tupleSet {
 		tuple := make([]table.Value, len(set.pattern))
 		for index, equality := range listEqualities(disjunction, disjunctIndex) {
 			tuple[index] = equality.Args[1].EvaluateOperand(ctx)
-			if tuple[index].IsNull() || !ctx.reserveMemory(valueSize) {
+			if tuple[index].IsNull() {
+				return &tupleSet{}
+			}
+			if !ctx.reserveMemory(valueSize) {
 				return &tupleSet{}
 			}
 		}

@@ -80,8 +80,11 @@ const (
 
 // Scan reports whether the first statement of text has a template.
 func (template *Template) Scan(text string, options parse.Options) bool {
-	return template.scanPass(scanner{input: text, ansiQuotes: options.AnsiQuotes}) ||
-		template.needsConservativePass && template.scanPass(scanner{input: text, ansiQuotes: options.AnsiQuotes, isConservative: true})
+	hasTemplate := template.scanPass(scanner{input: text, ansiQuotes: options.AnsiQuotes})
+	if hasTemplate || !template.needsConservativePass {
+		return hasTemplate
+	}
+	return template.scanPass(scanner{input: text, ansiQuotes: options.AnsiQuotes, isConservative: true})
 }
 
 // MeasureRepeatedRows returns the bytes that RepeatedParameters occupies.
@@ -193,7 +196,10 @@ func (template *Template) closeParenthesis() bool {
 	template.finishSelectElement()
 	template.outerLevels, template.level = template.outerLevels[:last], template.outerLevels[last]
 	template.copyInput(1)
-	return template.clause != clauseValues || template.isConservative || template.finishRow()
+	if template.clause != clauseValues || template.isConservative {
+		return true
+	}
+	return template.finishRow()
 }
 
 // finishRow removes a row after the first one, with its comma.

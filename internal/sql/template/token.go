@@ -116,7 +116,10 @@ func (template *Template) scanWord() bool {
 		return template.scanVerb(word)
 	case isOneOf(word, "x") && strings.HasPrefix(suffix, "'"):
 		digits, _, isTerminated := strings.Cut(suffix[1:], "'")
-		return isTerminated && template.addHexadecimal(digits, len("x''")+len(digits))
+		if !isTerminated {
+			return false
+		}
+		return template.addHexadecimal(digits, len("x''")+len(digits))
 	case isOneOf(word, "_binary") && strings.HasPrefix(strings.TrimPrefix(suffix, " "), "'"):
 		suffix = strings.TrimPrefix(suffix, " ")
 		content, length := parse.ReadQuoted(suffix)
@@ -164,7 +167,10 @@ func (template *Template) scanQuoted() bool {
 func (template *Template) scanNumber() bool {
 	length := template.measureWord(1)
 	if digits, isHexadecimal := strings.CutPrefix(template.input[:length], "0x"); isHexadecimal {
-		return digits != "" && template.addHexadecimal(digits, length)
+		if digits == "" {
+			return false
+		}
+		return template.addHexadecimal(digits, length)
 	}
 	if strings.HasPrefix(template.input[length:], ".") {
 		length = template.measureWord(length + 1)

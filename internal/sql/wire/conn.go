@@ -106,7 +106,10 @@ func (conn *Conn) readPacket() ([]byte, error) {
 		conn.sequence++
 		frameSize = int(header[0]) | int(header[1])<<8 | int(header[2])<<16
 		packetSize += frameSize
-		isSkipped = isSkipped || packetSize > conn.maxPacketSize || frameSize > 0 && !conn.reserveInput(frameSize)
+		isSkipped = isSkipped || packetSize > conn.maxPacketSize
+		if !isSkipped && frameSize > 0 {
+			isSkipped = !conn.reserveInput(frameSize)
+		}
 		start, storedSize := len(conn.input), frameSize
 		if isSkipped {
 			storedSize = min(frameSize, 1)

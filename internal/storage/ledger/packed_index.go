@@ -66,10 +66,12 @@ type packedIndex struct {
 }
 
 func (store *Store) openPackedIndex(groupCount uint64) (index packedIndex, err error) {
-	if index.entries, err = durable.OpenArray(store.options.FS, store.getPath("packed-index"), packedEntryFormat, 1); err != nil {
+	index.entries, err = durable.OpenArray(store.options.FS, store.getPath("packed-index"), packedEntryFormat, 1)
+	if err != nil {
 		return index, err
 	}
-	if index.offsets, err = durable.OpenArray(store.options.FS, store.getPath("packed-offsets"), packedOffsetFormat, packedOffsetSize); err != nil {
+	index.offsets, err = durable.OpenArray(store.options.FS, store.getPath("packed-offsets"), packedOffsetFormat, packedOffsetSize)
+	if err != nil {
 		return index, errors.Join(err, index.entries.Close())
 	}
 	if err := index.offsets.Truncate(groupCount); err != nil {

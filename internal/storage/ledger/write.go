@@ -89,7 +89,10 @@ func (store *Store) writeRecords(stageRecords func() error) error {
 		return err
 	}
 	stageErr := stageRecords()
-	if store.Err() != nil || store.flushOrDeferBuffer() != nil {
+	if store.Err() != nil {
+		return store.Err()
+	}
+	if store.flushOrDeferBuffer() != nil {
 		return store.Err()
 	}
 	if store.staged != *store.published.Load() {
@@ -264,7 +267,11 @@ func (store *Store) Sync() error {
 	store.syncMutex.Lock()
 	defer store.syncMutex.Unlock()
 	store.writeMutex.Lock()
-	if store.Err() != nil || store.flushBuffer() != nil {
+	flushErr := store.Err()
+	if flushErr == nil {
+		flushErr = store.flushBuffer()
+	}
+	if flushErr != nil {
 		store.writeMutex.Unlock()
 		return store.Err()
 	}

@@ -44,7 +44,9 @@ func (store *Store) NewImporter() *Importer {
 // ImportHeight imports a single height. If the error wraps ErrUnauthentic, the store is unchanged.
 func (store *Store) ImportHeight(exported []byte, leafHash proof.Hash) error {
 	importer := store.NewImporter()
-	return cmp.Or(importer.AddHeight(exported, leafHash), importer.Finish())
+	addErr := importer.AddHeight(exported, leafHash)
+	finishErr := importer.Finish()
+	return cmp.Or(addErr, finishErr)
 }
 
 // AddHeight queues the next height, and retains exported. leafHash is the trusted hash of that height's
@@ -70,7 +72,10 @@ func (importer *Importer) AddHeight(exported []byte, leafHash proof.Hash) error 
 
 // Finish returns once every height that AddHeight has accepted is applied, or applying one has failed.
 func (importer *Importer) Finish() error {
-	return cmp.Or(importer.startGroup(), importer.applying.Wait())
+	if err := importer.startGroup(); err != nil {
+		return err
+	}
+	return importer.applying.Wait()
 }
 
 func (importer *Importer) startGroup() error {

@@ -207,7 +207,8 @@ func (store *Store) repairGroup(log *recordlog.Log, firstIndex uint64, peer Peer
 		}
 	}
 	var records []recordlog.Record
-	if start.Frontier, records, err = fetchGroup(firstIndex, peer); err != nil {
+	start.Frontier, records, err = fetchGroup(firstIndex, peer)
+	if err != nil {
 		return err
 	}
 	var payloadBytes uint64

@@ -138,7 +138,10 @@ func (writer *Writer) putImportedVersions(imported *importedHeight) error {
 		}
 	}
 	timeline, err := writer.applyCatalogChanges(catalogChanges)
-	if err := cmp.Or(err, writer.Prefetch()); err != nil {
+	if err != nil {
+		return err
+	}
+	if err := writer.Prefetch(); err != nil {
 		return err
 	}
 	for _, changed := range imported.tables {

@@ -42,7 +42,11 @@ func retryUntilTimeout(ctx context.Context, isRetryable func(error) bool, attemp
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
 	for {
-		if err := attempt(); err == nil || !isRetryable(err) || notify.Sleep(ctx, retryInterval) != nil {
+		err := attempt()
+		if err == nil || !isRetryable(err) {
+			return err
+		}
+		if notify.Sleep(ctx, retryInterval) != nil {
 			return err
 		}
 	}

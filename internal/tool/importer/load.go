@@ -159,7 +159,9 @@ func isRejection(err error) bool {
 // testChunk is commitChunk for a dry run.
 func (l *loader) testChunk(ctx context.Context, rows *chunk, previous chunkProgress) (client.Result, error) {
 	receipt, err := l.db.FindReceipt(ctx, formatKey(l.repetition, rows))
-	switch err = cmp.Or(err, waitUntilClosed(ctx, previous.finished)); {
+	waitErr := waitUntilClosed(ctx, previous.finished)
+	err = cmp.Or(err, waitErr)
+	switch {
 	case err != nil || receipt != nil:
 	case rows.generatesIDs || l.referencesItself && l.report.RowCount > 0:
 		// A rollback does not return AUTO_INCREMENT values, and it removes the parents of later rows.

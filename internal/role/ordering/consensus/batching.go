@@ -105,12 +105,17 @@ func (node *Node) advanceBatching() time.Duration {
 		last := node.log.LastHeader()
 		// A configuration change is ordered alone, between two checkpoints.
 		isChanging := len(leadership.proposals) > 0 || !last.ConfigChangeHash.IsZero() || node.voters.isJoint()
-		switch {
-		case isChanging && len(leadership.uncheckpointed) > 0,
-			len(leadership.uncheckpointed) >= maxUncheckpointedBatches,
-			leadership.uncheckpointedBytes >= maxUncheckpointedBytes:
+		if isChanging && len(leadership.uncheckpointed) > 0 ||
+			len(leadership.uncheckpointed) >= maxUncheckpointedBatches ||
+			leadership.uncheckpointedBytes >= maxUncheckpointedBytes {
 			return noDeadline
-		case len(leadership.proposals) > 0 && node.processProposal():
+		}
+		if len(leadership.proposals) > 0 {
+			if isProcessed := node.processProposal(); isProcessed {
+				continue
+			}
+		}
+		switch {
 		case node.checkFormatVersion(last.Height+1) != nil:
 			return noDeadline
 		case !containsNode(node.voters.incoming, node.config.Self):

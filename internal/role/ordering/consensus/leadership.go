@@ -149,7 +149,9 @@ func (node *Node) publishHeartbeat(confirmation raft.ReadState) {
 func (node *Node) PrepareStop() (isHandingOver bool) {
 	node.handleInput(func() {
 		node.election.isStopping = true
-		isHandingOver = node.leadership != nil && node.startHandover()
+		if node.leadership != nil {
+			isHandingOver = node.startHandover()
+		}
 	})
 	return isHandingOver
 }

@@ -97,8 +97,11 @@ func (selected selection) collectMatches(ctx context.Context, collector *pageCol
 		if collector.isExhausted() {
 			return collector.stopAt(bytes.Clone(iterator.Key()))
 		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		// The decoded values refer to the encoded row, whose buffer the iterator may reuse.
-		if err := cmp.Or(ctx.Err(), selected.Schema.DecodeRow(values, bytes.Clone(iterator.Row().Data))); err != nil {
+		if err := selected.Schema.DecodeRow(values, bytes.Clone(iterator.Row().Data)); err != nil {
 			return err
 		}
 		if searched.matchesRow(values) {

@@ -44,7 +44,10 @@ func (pool *Pool) attachTile(pointer *atomic.Pointer[tile], loaded *tile) {
 	for step := 0; step < maxClockSteps && len(pool.residents) >= pool.capacity; step++ {
 		pool.clockIndex = (pool.clockIndex + 1) % len(pool.residents)
 		victim := pool.residents[pool.clockIndex].Load()
-		if victim.modifiedChangeSet > pool.durableChangeSet || victim.isReferenced.Swap(false) {
+		if victim.modifiedChangeSet > pool.durableChangeSet {
+			continue
+		}
+		if victim.isReferenced.Swap(false) {
 			continue
 		}
 		victim.isEvicted = true

@@ -240,7 +240,12 @@ func (tree *Tree) SetBit(index uint64, value bool) (err error) {
 	if value {
 		last = &tree.set
 	}
-	for last.bottom == nil || last.index != leafIndex/slotCount || !tree.pool.pinTile(last.bottom) {
+	for {
+		if last.bottom != nil && last.index == leafIndex/slotCount {
+			if tree.pool.pinTile(last.bottom) {
+				break
+			}
+		}
 		last.index = leafIndex / slotCount
 		last.bottom, err = tree.findTile(0, leafIndex, true)
 		if err != nil {

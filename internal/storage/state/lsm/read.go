@@ -119,9 +119,11 @@ func (iterator *Iterator) Next() bool {
 	isStarted := iterator.isStarted
 	iterator.isStarted = true
 	switch {
+	case iterator.isProbed && !isStarted:
+		return true
 	case iterator.isProbed:
 		// The limit only stops a walk over tombstones. Pebble may return a key beyond it.
-		return !isStarted || iterator.pebble.NextWithLimit(iterator.upper) == pebble.IterValid && iterator.isBelowUpper()
+		return iterator.pebble.NextWithLimit(iterator.upper) == pebble.IterValid && iterator.isBelowUpper()
 	case isStarted && iterator.isReverse:
 		return iterator.pebble.Prev()
 	case isStarted:
