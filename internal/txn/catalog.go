@@ -88,6 +88,11 @@ func (transaction *Transaction) AddCommand(command txbody.Command) error {
 }
 
 func (transaction *Transaction) readCommandObjects(command txbody.Command) error {
+	if id, isFound := txbody.GetChangedTable(command); isFound {
+		if err := transaction.readTable(id); err != nil {
+			return err
+		}
+	}
 	switch command := command.(type) {
 	case txbody.AlterDatabase:
 		return transaction.requireCatalogReads("ALTER DATABASE")
@@ -97,15 +102,7 @@ func (transaction *Transaction) readCommandObjects(command txbody.Command) error
 		}
 		return transaction.readParentTables(command.Schema)
 	case txbody.AlterTable:
-		return cmp.Or(transaction.readTable(command.Schema.ID), transaction.readParentTables(command.Schema))
-	case txbody.RenameTable:
-		return transaction.readTable(command.Table)
-	case txbody.TruncateTable:
-		return transaction.readTable(command.Table)
-	case txbody.DropTable:
-		return transaction.readTable(command.Table)
-	case txbody.CancelJob:
-		return transaction.readTable(command.Table)
+		return transaction.readParentTables(command.Schema)
 	}
 	return nil
 }

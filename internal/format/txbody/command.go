@@ -68,3 +68,20 @@ type ReserveAutoIncrement struct {
 // committed, every later transaction with that key expires if its IdempotencyHeight is below the height of
 // the fence. The transaction's affected-row count is the position that committed with the key, or 0.
 type FenceIdempotencyKey struct{ Key []byte }
+
+// GetChangedTable returns the existing table whose definition or schema job command changes, if command names one by ID.
+func GetChangedTable(command Command) (id table.ID, isFound bool) {
+	switch command := command.(type) {
+	case AlterTable:
+		return command.Schema.ID, true
+	case RenameTable:
+		return command.Table, true
+	case TruncateTable:
+		return command.Table, true
+	case DropTable:
+		return command.Table, true
+	case CancelJob:
+		return command.Table, true
+	}
+	return 0, false
+}

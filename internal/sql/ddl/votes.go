@@ -96,18 +96,9 @@ func (detector *changeDetector) hasChangedObject(command txbody.Command) bool {
 		return detector.hasChangedView(&catalog.View{Database: command.Database, Name: command.Name})
 	case txbody.DropView:
 		return detector.hasChangedView(&catalog.View{Database: command.Database, Name: command.Name})
-	case txbody.AlterTable:
-		return detector.hasChangedTable(command.Schema.ID)
-	case txbody.RenameTable:
-		return detector.hasChangedTable(command.Table)
-	case txbody.TruncateTable:
-		return detector.hasChangedTable(command.Table)
-	case txbody.DropTable:
-		return detector.hasChangedTable(command.Table)
-	case txbody.CancelJob:
-		return detector.hasChangedTable(command.Table)
 	}
-	return false
+	id, isFound := txbody.GetChangedTable(command)
+	return isFound && detector.hasChangedTable(id)
 }
 
 func (detector *changeDetector) hasChangedContent(databaseName string) bool {
