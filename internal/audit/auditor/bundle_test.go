@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/audit"
-	"github.com/vinterhall/vinterdb/internal/audit/auditor"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
 	"github.com/vinterhall/vinterdb/proof/claim"
 	"github.com/vinterhall/vinterdb/proof/offline"
@@ -17,7 +16,7 @@ import (
 var disputedOffers = audit.Query{Table: offers, Index: "by_ask", Key: []string{"4711"}, Height: 5}
 
 func (fixture *fixture) buildBundle(query audit.Query, includesChanges bool) (content string, report *offline.Report) {
-	encoded, err := auditor.BuildBundle(fixture.t.Context(), fixture.prover, fixture.Trust, query, includesChanges)
+	encoded, err := fixture.prover.BuildBundle(fixture.t.Context(), fixture.Trust, query, includesChanges)
 	require.NoError(fixture.t, err)
 	report, err = offline.VerifyDocument(fixture.Trust, encoded)
 	require.NoError(fixture.t, err)

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -86,15 +87,15 @@ func (session *Session) commitTransaction() error {
 	}
 }
 
-func (session *Session) explainAbort(result txn.CommitResult, body []byte) *abortError {
+func (session *Session) explainAbort(result txn.CommitResult, body []byte) *clienterror.Abort {
 	transaction := session.transaction
-	abort := session.engine.newAbortError(result.Outcome, result.Position, transaction.Catalog().GetSchema(result.Outcome.Table), body)
-	abort.hasWithheldThreshold = session.hasWithheldThreshold
+	abort := clienterror.NewAbort(session.engine.node.Store(), result.Outcome, result.Position, transaction.Catalog().GetSchema(result.Outcome.Table), body)
+	abort.HasWithheldThreshold = session.hasWithheldThreshold
 	if result.Outcome.Code != proof.OutcomeConflict {
 		return abort
 	}
 	if lost := transaction.FindLostRead(result.Outcome); lost.StatementNumber > 0 && lost.StatementNumber <= maxRecordedStatements {
-		abort.lostRead, abort.lostStatement = lost, session.recording.statements[lost.StatementNumber-1].text
+		abort.LostRead, abort.LostStatement = lost, session.recording.statements[lost.StatementNumber-1].text
 	}
 	return abort
 }

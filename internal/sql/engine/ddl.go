@@ -10,6 +10,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/bind"
+	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/execute"
@@ -140,7 +141,7 @@ func (session *Session) waitForJob(position proof.Position) error {
 			if source != nil && result.Code != proof.OutcomeDuplicateKey && hasRow(snapshot, source.ID, result.Key) {
 				target = source
 			}
-			return session.engine.newAbortError(outcome, position, target, nil)
+			return clienterror.NewAbort(session.engine.node.Store(), outcome, position, target, nil)
 		}
 		source, target = snapshot.Catalog().GetSchema(job.Table), job.Target
 		if node.WaitForHeight(session.Context(), snapshot.Height()+1) != nil {
@@ -182,7 +183,7 @@ func (session *Session) addDeferredForeignKeys() error {
 		if err == nil {
 			err = session.executeDDL(statement)
 		}
-		if cause, _ := errors.AsType[*sqlerror.Error](translateError(err)); cause != nil {
+		if cause, _ := errors.AsType[*sqlerror.Error](clienterror.Translate(err)); cause != nil {
 			failure = cmp.Or(failure, &sqlerror.Error{Code: cause.Code, Message: "Deferred foreign keys were not added:"})
 			failure.Message += fmt.Sprintf(" %s: %v.", text, cause)
 		}

@@ -9,6 +9,7 @@ import (
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -37,7 +38,7 @@ func (execution *execution) executeLoadData(tree *ast.Load) (result dml.Result, 
 	})
 	result = execution.write.Result
 	if failure, hasLine := errors.AsType[*dml.LineError](err); hasLine {
-		cause, advice := buildClientError(failure.Err), ""
+		cause, advice := clienterror.Build(failure.Err), ""
 		if cause.Code == sqlerror.CodeTransactionTooLarge {
 			advice = largeFileAdvice
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
+	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
 	"github.com/vinterhall/vinterdb/internal/sql/namedlock"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
@@ -28,7 +29,7 @@ func (engine *Engine) newLockStore(partySecret []byte) *namedlock.Store {
 		RunTransaction: func(ctx context.Context, user string, run func(*txn.Transaction) error) error {
 			for {
 				// A conflict means that another connection has made progress.
-				if err := engine.runLockTransaction(ctx, user, run); !isRetryable(err) || ctx.Err() != nil {
+				if err := engine.runLockTransaction(ctx, user, run); !clienterror.IsRetryable(err) || ctx.Err() != nil {
 					return err
 				}
 			}
@@ -54,7 +55,7 @@ func (engine *Engine) runLockTransaction(ctx context.Context, user string, run f
 	if err != nil || result.Outcome.Code == proof.OutcomeCommitted {
 		return err
 	}
-	return engine.newAbortError(result.Outcome, result.Position, catalog.PartyRecords, body)
+	return clienterror.NewAbort(engine.node.Store(), result.Outcome, result.Position, catalog.PartyRecords, body)
 }
 
 // verifyNamedLocks makes a transaction commit only while the session holds its locks.

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -19,9 +20,8 @@ const (
 	maxRetriedStatements = 64
 	maxRecordedBytes     = 64 << 10
 	parameterSize        = 40
-	// maxRecordedStatements bounds those that an abort can quote, and maxQuotedLength each quotation.
+	// maxRecordedStatements bounds those that an abort can quote.
 	maxRecordedStatements = 512
-	maxQuotedLength       = 100
 )
 
 // recording holds what is needed to name the statements of a read-write transaction, and to run them again with the same inputs.
@@ -75,8 +75,8 @@ func (session *Session) beginRecord(isAutocommit bool) {
 	if recorded.isRetrying {
 		return
 	}
-	if len(text) > 4*maxQuotedLength {
-		text = strings.Clone(text[:4*maxQuotedLength])
+	if len(text) > 4*clienterror.MaxQuotedLength {
+		text = strings.Clone(text[:4*clienterror.MaxQuotedLength])
 	}
 	added := recordedStatement{text: text, startTime: session.process.startTime, previous: session.statementResults}
 	recorded.statements = append(recorded.statements[:min(len(recorded.statements), maxRecordedStatements)], added)

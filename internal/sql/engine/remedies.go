@@ -6,6 +6,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/replay"
+	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
@@ -18,11 +19,11 @@ func (engine *Engine) explainLimit(err error) string {
 	if errors.Is(err, txn.ErrTransactionTooLarge) {
 		return "; " + batchRemedy
 	}
-	abort, isAbort := errors.AsType[*abortError](err)
-	if !isAbort || abort.outcome.Code != proof.OutcomeLimitExceeded {
+	abort, isAbort := errors.AsType[*clienterror.Abort](err)
+	if !isAbort || abort.Outcome.Code != proof.OutcomeLimitExceeded {
 		return ""
 	}
-	switch limits := &engine.getMembership().Limits; abort.outcome.Detail {
+	switch limits := &engine.getMembership().Limits; abort.Outcome.Detail {
 	case "max_tables":
 		return fmt.Sprintf("; this party owns %d databases, tables and views, and may use neither more than half of max_tables=%d nor the shares of the other parties: drop some, or propose set-limits",
 			engine.node.Store().Snapshot().Catalog().CountObjectsByOwner()[engine.node.Party()], limits.MaxTables)
@@ -40,9 +41,9 @@ func (engine *Engine) explainLimit(err error) string {
 
 // explainRepeatedConflict adds the remedies to the conflict that ended the last of several attempts at a statement.
 func explainRepeatedConflict(err error, attemptCount int) error {
-	if err == nil || attemptCount < 2 || buildClientError(err).Code != sqlerror.CodeConflict {
+	if err == nil || attemptCount < 2 || clienterror.Build(err).Code != sqlerror.CodeConflict {
 		return err
 	}
 	return sqlerror.NewError(sqlerror.CodeConflict, "%d attempts lost a conflict. If the statement reads many changing rows, use BATCH LIMIT, read them AS OF a height, "+
-		"or close the key range. %s", attemptCount, buildClientError(err).Message)
+		"or close the key range. %s", attemptCount, clienterror.Build(err).Message)
 }

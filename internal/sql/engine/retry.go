@@ -5,6 +5,7 @@ import (
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -42,13 +43,13 @@ func isRetriedWithTransaction(statement *parse.Statement) bool {
 
 // shouldRetry reports whether err comes from a race, and the client still waits for the result.
 func (session *Session) shouldRetry(err error) bool {
-	return isRetryable(err) && !session.process.isCanceled.Load() && !session.conn.IsDisconnected()
+	return clienterror.IsRetryable(err) && !session.process.isCanceled.Load() && !session.conn.IsDisconnected()
 }
 
 // hasLostLockingRead detects a retry that would queue for a lock only to find that the row has changed.
 func (session *Session) hasLostLockingRead(err error) bool {
-	abort, isAbort := errors.AsType[*abortError](err)
-	return isAbort && abort.lostRead.StatementNumber != 0 && session.recording.statements[abort.lostRead.StatementNumber-1].cached.parsed.LocksRows
+	abort, isAbort := errors.AsType[*clienterror.Abort](err)
+	return isAbort && abort.LostRead.StatementNumber != 0 && session.recording.statements[abort.LostRead.StatementNumber-1].cached.parsed.LocksRows
 }
 
 // rerunStatements replaces the session's transaction. It sends nothing to the client.

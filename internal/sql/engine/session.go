@@ -7,6 +7,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
+	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/introspect"
@@ -107,7 +108,7 @@ func (session *Session) Reset() error {
 	err := session.addDeferredForeignKeys()
 	session.releaseNamedLocks()
 	session.sessionState = sessionState{}
-	return cmp.Or(session.resetSettings(), translateError(err))
+	return cmp.Or(session.resetSettings(), clienterror.Translate(err))
 }
 
 // Close rolls back and unregisters the session.
@@ -136,7 +137,7 @@ func (session *Session) finishStatement(err error) error {
 	if err == nil {
 		return nil
 	}
-	clientError := buildClientError(err)
+	clientError := clienterror.Build(err)
 	if explanation := session.engine.explainLimit(err); explanation != "" {
 		clientError = sqlerror.NewError(clientError.Code, "%s%s", clientError.Message, explanation)
 	}

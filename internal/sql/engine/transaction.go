@@ -9,6 +9,7 @@ import (
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/variable"
 	"github.com/vinterhall/vinterdb/internal/txn"
@@ -151,7 +152,7 @@ func (session *Session) runAttempt(isWrite, isAutocommit bool, run func(*txn.Tra
 			return session.restoreGeneratedID()
 		}
 	}
-	if !isAutocommit && isRetryable(err) {
+	if !isAutocommit && clienterror.IsRetryable(err) {
 		session.Rollback() // The client gets error 1213, which promises a rollback.
 	}
 	return err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
+	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/template"
@@ -48,7 +49,7 @@ func (series *transactionSeries) commitStatement(cached *statement, arguments te
 			}
 			return nil
 		}
-		if code := buildClientError(err).Code; code != sqlerror.CodeOverloaded && code != sqlerror.CodeWriteRefused || time.Now().After(deadline) {
+		if code := clienterror.Build(err).Code; code != sqlerror.CodeOverloaded && code != sqlerror.CodeWriteRefused || time.Now().After(deadline) {
 			return err
 		}
 		if err := notify.Sleep(session.Context(), refusalRetryInterval); err != nil {
@@ -78,7 +79,7 @@ func (series *transactionSeries) executeAttempt(cached *statement, arguments tem
 func (series *transactionSeries) finish(cause error, progress string) (dml.Result, error) {
 	session, result := series.session, series.result
 	if cause != nil && series.transactionCount > 0 {
-		failure := buildClientError(cause)
+		failure := clienterror.Build(cause)
 		cause = sqlerror.NewError(failure.Code, "The statement stopped after %d committed transactions with %d affected rows, %s: %s",
 			series.transactionCount, result.AffectedRows, progress, failure.Message)
 	}

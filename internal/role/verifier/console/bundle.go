@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/vinterhall/vinterdb/internal/audit"
-	"github.com/vinterhall/vinterdb/internal/audit/auditor"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -31,7 +30,7 @@ func (console *Console) buildBundle(ctx context.Context, request apiRequest) ([]
 			return nil, fmt.Errorf("%w. The newest changes cannot be proved yet: try again later, or choose an earlier moment without later changes", err)
 		}
 	}
-	return auditor.BuildBundle(ctx, console.prover, console.source.Ledger.Membership().NewTrust(), query, includesChanges)
+	return console.prover.BuildBundle(ctx, console.source.Ledger.Membership().NewTrust(), query, includesChanges)
 }
 
 // waitForNewestStatement fails unless appliedHeight is current and a quorum countersigns it. The prover
