@@ -48,5 +48,7 @@ func (early *earlyPreparations) takePrepared(batch *proof.Batch, membership *pro
 		return nil
 	}
 	slot.CompareAndSwap(started, nil)
-	return started.prepare()
+	prepared := started.prepare()
+	prepared.isEarly = true
+	return prepared
 }

@@ -99,6 +99,8 @@ func (list *entryList) countMovedBytes() (byteCount uint64) {
 	return byteCount
 }
 
-func (list *entryList) getKey(entry indexEntry) []byte { return list.buffer[entry.start:entry.getEnd()] }
+func (list *entryList) getKey(entry indexEntry) []byte {
+	return list.buffer[entry.start:entry.getEnd()]
+}
 
 func newKeyLengthAbort() *abortError { return newLimitAbort("key length") }

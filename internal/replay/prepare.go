@@ -24,6 +24,7 @@ type Prepared struct {
 	// decoders own the lists in the bodies.
 	decoders []*bodyDecoder
 	duration time.Duration
+	isEarly  bool
 }
 
 // bodyDecoder holds the reusable memory of one goroutine that prepares submissions.

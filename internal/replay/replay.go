@@ -48,6 +48,8 @@ type Result struct {
 	// Submissions has the status of each submission of the batch.
 	Submissions []SubmissionStatus
 	Durations   StageDurations
+	// WasPreparedEarly says that the result of PrepareEarly was used.
+	WasPreparedEarly bool
 }
 
 // StageDurations are the times that this node spent on a batch, without the waits between the stages.
@@ -124,6 +126,7 @@ func (replayer *Replayer) executeBatch(batch *openBatch) (err error) {
 	batch.writer.SetCatalog(replayer.executor.catalog)
 	batch.writer.Seal()
 	replayer.releaseBodies(batch.prepared)
+	batch.result.WasPreparedEarly = batch.prepared.isEarly
 	batch.result.Durations = StageDurations{Prepare: batch.prepared.duration, Execute: time.Since(startTime)}
 	return nil
 }

@@ -63,6 +63,7 @@ func (s *session) readFinalState() {
 	require.NoError(s.t, err)
 	require.NoError(s.t, s.readFeed(s.t.Context(), replicas[0], false, math.MaxInt))
 	s.collectAlarms()
+	s.requireDeferredLookup(replicas[0])
 	verifiers := s.network.ListNodes(proof.RoleVerifier)
 	for index, verifier := range verifiers {
 		height := s.schemaHeight + (int64(finalHeight)-s.schemaHeight)*int64(index+1)/int64(len(verifiers))
@@ -122,14 +123,22 @@ func (s *session) readReplicaState(replica cluster.Node, last history.LedgerEntr
 		_, err := conn.Query(query, func(row *sqlclient.Row) { state.Rows = append(state.Rows, fmt.Sprint(row)) })
 		require.NoError(s.t, err, replica.Name)
 	}
-	metrics, err := replica.GetMetrics(s.t.Context())
-	require.NoError(s.t, err, replica.Name)
-	for _, name := range []string{"slot_commits", "lease_requests", "early_aborts", "server_retries"} {
-		s.statistics.addCount("since the nodes' last start: "+name, int(metrics["vinterdb_"+name+"_total"]))
-	}
+	s.collectCounters(replica)
 	state.Countersignatures, err = readCountersignatures(conn, 1)
 	require.NoError(s.t, err, replica.Name)
 	return state
+}
+
+// collectCounters shows which mechanisms the run has exercised.
+func (s *session) collectCounters(replica cluster.Node) {
+	metrics, err := replica.GetMetrics(s.t.Context())
+	require.NoError(s.t, err, replica.Name)
+	for _, name := range []string{"slot_commits", "lease_requests", "early_aborts", "server_retries", "early_batches", "planned_statements"} {
+		s.statistics.addCount("since the nodes' last start: "+name, int(metrics["vinterdb_"+name+"_total"]))
+	}
+	if metrics["vinterdb_pruned_height"] > 0 {
+		s.statistics.addCount("replica nodes with pruned history", 1)
+	}
 }
 
 func readCountersignatures(conn *sqlclient.Conn, firstHeight uint64) (signatures []history.Countersignature, err error) {

@@ -3,9 +3,13 @@ package fault
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
+	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/test/fault/history"
 )
@@ -32,9 +36,22 @@ func (a *attempt) setPrice() error {
 	return a.commitPriceStatement(history.PriceAccess{SetsPrice: true}, "UPDATE prices SET price = %d WHERE id = 1")
 }
 
-// orderByLookup is a deferred lookup.
+const deferredLookupFormat = "INSERT INTO orders SELECT %d, price FROM prices WHERE id = 1"
+
 func (a *attempt) orderByLookup() error {
-	return a.commitPriceStatement(history.PriceAccess{}, "INSERT INTO orders SELECT %d, price FROM prices WHERE id = 1")
+	err := a.commitPriceStatement(history.PriceAccess{}, deferredLookupFormat)
+	if err == nil {
+		a.statistics.addCount("orders with a lookup, which format version 2 defers", 1)
+	}
+	return err
+}
+
+func (s *session) requireDeferredLookup(replica cluster.Node) {
+	var plan strings.Builder
+	_, err := s.network.Dial(replica.Name, sqlclient.Options{}).Query(fmt.Sprintf("EXPLAIN "+deferredLookupFormat, 0),
+		func(row *sqlclient.Row) { plan.WriteString(row.Text(0)) })
+	require.NoError(s.t, err)
+	require.Contains(s.t, plan.String(), "Deferred lookup of trade.prices")
 }
 
 // orderByScan reads the price at the origin without showing it to the client, so the server can retry it.

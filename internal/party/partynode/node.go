@@ -58,13 +58,14 @@ type Node struct {
 	history *verifierclient.HistoryClient
 	roots   *rootChecker // nil on a verifier
 	// isRebuilding is set while a damaged state awaits its replacement.
-	isRebuilding   atomic.Bool
-	runtime        *node.Runtime
-	options        Options
-	corruption     atomic.Pointer[error]
-	replayer       atomic.Pointer[replay.Replayer]
-	committedCount atomic.Uint64
-	abortedCount   atomic.Uint64
+	isRebuilding    atomic.Bool
+	runtime         *node.Runtime
+	options         Options
+	corruption      atomic.Pointer[error]
+	replayer        atomic.Pointer[replay.Replayer]
+	committedCount  atomic.Uint64
+	abortedCount    atomic.Uint64
+	earlyBatchCount atomic.Uint64
 
 	maxSealedHeight atomic.Uint64
 	// isCopyingState stays set until the restart that follows a copy, although the state is current before that.
@@ -100,6 +101,7 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Node, e
 	runtime.Metrics.MustRegister(usageCollector{store, partyNode.State})
 	runtime.RegisterCounter("committed_transactions_total", "Replayed transactions of all parties that committed.", partyNode.committedCount.Load)
 	runtime.RegisterCounter("aborted_transactions_total", "Replayed transactions of all parties that aborted.", partyNode.abortedCount.Load)
+	runtime.RegisterCounter("early_batches_total", "Replayed batches whose preparation began before their checkpoint arrived.", partyNode.earlyBatchCount.Load)
 	runtime.RegisterGauge("pruned_height", "Height below which this node may read history from its verifier.", func() float64 { return float64(partyNode.GetStatus().PrunedHeight) })
 	runtime.RegisterGauge("replay_backlog_batches", "Checkpointed batches that this node has not replayed.", func() float64 {
 		return max(0, float64(partyNode.Subscriber.ReceivedHeight())-float64(partyNode.State.Height()))

@@ -30,6 +30,9 @@ func (partyNode *Node) replayLedger(ctx context.Context, onApplied func(*proof.B
 	}
 	return replayer.Run(ctx, readBatch, func(batch *proof.Batch, result *replay.Result) error {
 		partyNode.countOutcomes(result.Outcomes)
+		if result.WasPreparedEarly {
+			partyNode.earlyBatchCount.Add(1)
+		}
 		if durations := result.Durations; durations.Total() >= minSlowBatchDuration {
 			partyNode.runtime.Logger.Info("slow batch", "height", batch.Header.Height, "transactions", len(result.Outcomes), "bytes", len(batch.Encoded),
 				"prepare", durations.Prepare, "execute", durations.Execute, "commit", durations.Commit)
