@@ -137,6 +137,7 @@ One real party at 12,500 tx/s beside 39 emulated ones at 37,500, all with constr
 |---|---|
 | Two interleaved SHA-256 computations in assembly | 88 instead of 170 ns for a Merkle node, or an estimated 0.55 µs per transaction. That does not justify our own assembly under the auditors' packages |
 | An exact cache of row lengths by key, so that a foreign key need not read its parent | Lookups fell from 9.8 to 8.7 µs in simultaneous loaded runs, but unchanged functions fell by as much. It moved 0.5 µs into the serial stage |
+| Other level shapes, in a model at 1/32 scale with 512 sync points of random keys | Rewrites per byte by base level in MiB and multiplier: **64 and 10: 6.6**; 256 and 10: 5.9; 640 and 10: 6.3; 64 or 128 and 5: 5.8; 256 and 5: 5.4. A larger base level costs a quiet node more, and a smaller multiplier costs space and seeks |
 | Sync points at 128, **192** and 320 MiB; 192 with a base level of 512 MiB | 21.1, **20.1**, 22.4; 20.5 µs, and 746, **702**, 737; 625 written bytes, in simultaneous runs of 3.5 million transactions |
 
 ### The loss with 8 transactions per signature
