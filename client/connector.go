@@ -125,7 +125,7 @@ type connection struct {
 func (conn *connection) ResetSession(ctx context.Context) error {
 	previousResetTime := conn.resetTime
 	conn.resetTime = time.Now()
-	if conn.monitor.ShouldLeave(conn.node, conn.resetTime.Sub(previousResetTime)) {
+	if conn.monitor.ShouldMoveConnection(conn.node, conn.resetTime.Sub(previousResetTime)) {
 		return driver.ErrBadConn
 	}
 	return conn.driverConn.ResetSession(ctx)

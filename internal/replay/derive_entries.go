@@ -102,7 +102,7 @@ func (list *entryList) addChangesInParallel(changes []rowChange, workerCount int
 	list.entries, list.buffer = entries[:entryOffsets[len(parts)]], slices.Grow(list.buffer, byteCount)[:byteCount]
 	var copies sync.WaitGroup
 	for i := range parts {
-		copies.Go(func() { list.adoptPart(&parts[i], chunks[i], entryOffsets[i], byteOffsets[i]) })
+		copies.Go(func() { list.copyPartBuffer(&parts[i], chunks[i], entryOffsets[i], byteOffsets[i]) })
 	}
 	copies.Wait()
 	return true
@@ -123,8 +123,8 @@ func derivePart(changes []rowChange, entries []indexEntry) (entryList, error) {
 	return part, nil
 }
 
-// adoptPart copies the buffer of a part whose entries are already in the list.
-func (list *entryList) adoptPart(part *entryList, changes []rowChange, entryOffset, byteOffset int) {
+// copyPartBuffer copies the buffer of a part whose entries are already in the list.
+func (list *entryList) copyPartBuffer(part *entryList, changes []rowChange, entryOffset, byteOffset int) {
 	copy(list.buffer[byteOffset:], part.buffer)
 	for i := range part.entries {
 		part.entries[i].start += byteOffset

@@ -79,7 +79,7 @@ func (precheck *uniquePrecheck) checkIndex(parent *executor, prefix indexPrefix,
 // checkUniqueOnce is checkUnique for the staged change at ordinal, unless precheck, which may be nil, has its result.
 func (executor *executor) checkUniqueOnce(ordinal int, index *table.Index, precheck *uniquePrecheck) error {
 	change := &executor.changes.rows[ordinal]
-	if precheck == nil || precheck.work[ordinal] == 0 || !executor.meter.canAfford(precheck.work[ordinal]) {
+	if precheck == nil || precheck.work[ordinal] == 0 || !executor.meter.isWithinLimit(precheck.work[ordinal]) {
 		return executor.checkUnique(change, index)
 	}
 	if ordinal == precheck.stagedOrdinal {

@@ -129,5 +129,5 @@ func (bulk *precomputer) computeBlock(worker *executor, first, end int) error {
 // canUsePrecomputed reports whether computeChange would have exactly the result of executor.precomputed, for a row that lastWriter wrote.
 func (executor *executor) canUsePrecomputed(lastWriter proof.Position) bool {
 	return executor.precomputed != nil && lastWriter != executor.position && executor.evaluator.Work == 0 &&
-		executor.meter.canAfford(executor.precomputed.work)
+		executor.meter.isWithinLimit(executor.precomputed.work)
 }

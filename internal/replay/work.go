@@ -62,7 +62,7 @@ func newUnlimitedMeter() workMeter {
 
 func (meter *workMeter) isExhausted() bool { return meter.used > meter.limit }
 
-func (meter *workMeter) canAfford(work uint64) bool { return meter.used+work <= meter.limit }
+func (meter *workMeter) isWithinLimit(work uint64) bool { return meter.used+work <= meter.limit }
 
 // readBudget returns a party's budget, refilled up to the time of the batch.
 func (executor *executor) readBudget(party proof.PartyID) (budget catalog.WorkBudget, err error) {

@@ -20,16 +20,16 @@ import (
 // powerFaultKinds lose a node's unsynced writes, in networks with a short retention.
 var powerFaultKinds = []faultKind{
 	{"power loss during sealing", 0, func(r *round) any {
-		return r.cutPower(proof.RoleVerifier, drawElement(r.random, []string{".zst", "/packed-index"}), 60, false)
+		return r.injectPowerLoss(proof.RoleVerifier, drawElement(r.random, []string{".zst", "/packed-index"}), 60, false)
 	}},
 	{"power loss during pruning", 0, func(r *round) any {
-		return r.cutPower(proof.RoleReplica, drawElement(r.random, []string{".pruned", "/ledger/base"}), 60, false)
+		return r.injectPowerLoss(proof.RoleReplica, drawElement(r.random, []string{".pruned", "/ledger/base"}), 60, false)
 	}},
-	{"power loss during a join", 0, func(r *round) any { return r.cutPower(proof.RoleReplica, "state.joining/join/plan", 200, true) }},
+	{"power loss during a join", 0, func(r *round) any { return r.injectPowerLoss(proof.RoleReplica, "state.joining/join/plan", 200, true) }},
 }
 
-// cutPower restarts a node, which then loses its power within maxWriteCount writes after one to a path with pathPart.
-func (r *round) cutPower(role proof.Role, pathPart string, maxWriteCount int, emptiesDisk bool) any {
+// injectPowerLoss restarts a node, which then loses its power within maxWriteCount writes after one to a path with pathPart.
+func (r *round) injectPowerLoss(role proof.Role, pathPart string, maxWriteCount int, emptiesDisk bool) any {
 	// Another fault can keep the node from ever writing that path.
 	timeout, isRequired := clustertest.Timeout, len(r.isImpaired) == 0
 	if !isRequired {

@@ -51,12 +51,12 @@ func (m *Monitor) updateExcessDelays(now time.Time) {
 	}
 }
 
-// ShouldLeave reports whether an idle connection to target should be replaced. elapsed is the time since the
+// ShouldMoveConnection reports whether an idle connection to target should be replaced. elapsed is the time since the
 // previous call for that connection.
 //
 // All connections leave a node that is less healthy than another. They leave a slower one gradually, because the
 // probes show the effect only after a second: a tenth per second at an excess delay of 10 ms, and a third at 100 ms.
-func (m *Monitor) ShouldLeave(target *Node, elapsed time.Duration) bool {
+func (m *Monitor) ShouldMoveConnection(target *Node, elapsed time.Duration) bool {
 	if slices.ContainsFunc(m.Nodes, func(other *Node) bool { return other.getHealth() > target.getHealth() }) {
 		return true
 	}

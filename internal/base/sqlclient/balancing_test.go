@@ -23,10 +23,10 @@ func newProbedMonitor(now time.Time, delaysByNode ...[]time.Duration) *Monitor {
 	return m
 }
 
-func measureLeavingShare(m *Monitor, nodeIndex int) (share float64) {
+func measureMovedShare(m *Monitor, nodeIndex int) (share float64) {
 	const connectionCount = 20_000
 	for range connectionCount {
-		if m.ShouldLeave(m.Nodes[nodeIndex], time.Hour) {
+		if m.ShouldMoveConnection(m.Nodes[nodeIndex], time.Hour) {
 			share += 1.0 / connectionCount
 		}
 	}
@@ -35,9 +35,9 @@ func measureLeavingShare(m *Monitor, nodeIndex int) (share float64) {
 
 func TestConnectionsSpreadFromASlowNodeOverTheOthers(t *testing.T) {
 	m := newProbedMonitor(time.Now(), []time.Duration{44, 44, 44}, []time.Duration{1, 1, 1}, []time.Duration{4, 900, 4, 900, 4})
-	require.InDelta(t, 0.2, measureLeavingShare(m, 0), 0.03)
-	require.Zero(t, measureLeavingShare(m, 1))
-	require.Zero(t, measureLeavingShare(m, 2))
+	require.InDelta(t, 0.2, measureMovedShare(m, 0), 0.03)
+	require.Zero(t, measureMovedShare(m, 1))
+	require.Zero(t, measureMovedShare(m, 2))
 	firstCounts := map[*Node]int{}
 	for range 10 {
 		usable, err := m.ListUsableNodes()
@@ -53,8 +53,8 @@ func TestConnectionsStayIfNoCurrentNodeIsFaster(t *testing.T) {
 	m := newProbedMonitor(now, overloaded, overloaded, nil)
 	m.Nodes[2].MarkStale()
 	m.updateExcessDelays(now)
-	require.Zero(t, measureLeavingShare(m, 0))
-	require.InDelta(t, 1, measureLeavingShare(m, 2), 1e-6)
+	require.Zero(t, measureMovedShare(m, 0))
+	require.InDelta(t, 1, measureMovedShare(m, 2), 1e-6)
 }
 
 func TestConnectionsLeaveANodeWhoseProbeIsOverdue(t *testing.T) {
@@ -62,7 +62,7 @@ func TestConnectionsLeaveANodeWhoseProbeIsOverdue(t *testing.T) {
 	m := newProbedMonitor(now, nil, nil)
 	m.Nodes[0].delays.beginProbe(now)
 	m.updateExcessDelays(now.Add(probeInterval))
-	require.Zero(t, measureLeavingShare(m, 0))
+	require.Zero(t, measureMovedShare(m, 0))
 	m.updateExcessDelays(now.Add(2 * time.Second))
-	require.InDelta(t, 1, measureLeavingShare(m, 0), 1e-6)
+	require.InDelta(t, 1, measureMovedShare(m, 0), 1e-6)
 }

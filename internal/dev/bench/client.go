@@ -83,7 +83,7 @@ func (c *client) changeNode() {
 func (c *client) balanceConnection() {
 	previousTime := c.balancingTime
 	c.balancingTime = time.Now()
-	if c.monitor != nil && c.monitor.ShouldLeave(c.monitor.Nodes[c.dsnIndex], c.balancingTime.Sub(previousTime)) {
+	if c.monitor != nil && c.monitor.ShouldMoveConnection(c.monitor.Nodes[c.dsnIndex], c.balancingTime.Sub(previousTime)) {
 		c.changeNode()
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vinterhall/vinterdb/internal/base/cli"
+	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 )
@@ -27,6 +28,22 @@ func main() {
 type emulatedNode struct {
 	nodeconfig.Identity
 	endpoint *transport.Endpoint
+}
+
+// setPartyAction makes command call action with the network's manifest and the replica nodes of the selected parties.
+func setPartyAction(command *cobra.Command, directory *string, action func(*cluster.Manifest, []emulatedNode) error) {
+	loadNodes := addPartyFlags(command, directory)
+	command.RunE = func(*cobra.Command, []string) error {
+		nodes, err := loadNodes()
+		if err != nil {
+			return err
+		}
+		manifest, err := cluster.LoadManifest(*directory)
+		if err != nil {
+			return err
+		}
+		return action(manifest, nodes)
+	}
 }
 
 // addPartyFlags returns a function that loads the replica nodes of the selected parties.

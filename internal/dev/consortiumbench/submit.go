@@ -24,18 +24,9 @@ const (
 
 func newSubmitCommand(directory *string) *cobra.Command {
 	command := &cobra.Command{Use: "submit", Short: "Submit trade transactions to a network that has no table yet", Args: cobra.NoArgs}
-	loadNodes := addPartyFlags(command, directory)
 	rate := command.Flags().Float64("rate", 37_500, "transactions per second over all emulated parties")
 	hasConstraints := command.Flags().Bool("constraints", false, "use the schema and the idempotency keys of vinterdb bench --constraints")
-	command.RunE = func(*cobra.Command, []string) error {
-		nodes, err := loadNodes()
-		if err != nil {
-			return err
-		}
-		manifest, err := cluster.LoadManifest(*directory)
-		if err != nil {
-			return err
-		}
+	setPartyAction(command, directory, func(manifest *cluster.Manifest, nodes []emulatedNode) error {
 		var load tradeLoad
 		group, ctx := errgroup.WithContext(command.Context())
 		for _, emulated := range nodes {
@@ -47,7 +38,7 @@ func newSubmitCommand(directory *string) *cobra.Command {
 		group.Go(func() error { return load.followHeight(ctx, manifest.ListNodes(proof.RoleVerifier)[0]) })
 		group.Go(func() error { return load.submitTrades(ctx, *rate, *hasConstraints) })
 		return group.Wait()
-	}
+	})
 	return command
 }
 

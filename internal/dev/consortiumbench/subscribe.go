@@ -11,16 +11,7 @@ import (
 
 func newSubscribeCommand(directory *string) *cobra.Command {
 	command := &cobra.Command{Use: "subscribe", Short: "Take the parties' streams from the log and discard them", Args: cobra.NoArgs}
-	loadNodes := addPartyFlags(command, directory)
-	command.RunE = func(*cobra.Command, []string) error {
-		nodes, err := loadNodes()
-		if err != nil {
-			return err
-		}
-		manifest, err := cluster.LoadManifest(*directory)
-		if err != nil {
-			return err
-		}
+	setPartyAction(command, directory, func(manifest *cluster.Manifest, nodes []emulatedNode) error {
 		var leaderName string
 		for _, member := range manifest.ListNodes(proof.RoleLog) {
 			if status, err := member.GetStatus(command.Context()); err == nil && *status.Leader {
@@ -33,6 +24,6 @@ func newSubscribeCommand(directory *string) *cobra.Command {
 			group.Go(func() error { return relay.DiscardStreams(ctx, emulated.endpoint, emulated.Self, leader) })
 		}
 		return group.Wait()
-	}
+	})
 	return command
 }

@@ -40,9 +40,9 @@ const (
 	maxPauseFactor = 20
 	maxPause       = 2 * time.Second
 
-	// overdraftRefillTime covers the last operation of a transaction that exhausts its budget.
-	overdraftRefillTime = 300 * time.Millisecond
-	diskPollInterval    = 5 * time.Millisecond
+	// overrunRefillTime covers the last operation of a transaction that exhausts its budget.
+	overrunRefillTime = 300 * time.Millisecond
+	diskPollInterval  = 5 * time.Millisecond
 )
 
 // replayPacer limits the share of replay time that this node's large transactions take: about half on an idle network,
@@ -121,7 +121,7 @@ func (pacer *replayPacer) reserveReplayTime(ctx context.Context, body []byte, ro
 			switch outcome := result.Outcome; {
 			case outcome.Code == proof.OutcomeLimitExceeded && outcome.Detail == replay.DetailWorkBudget:
 				// Each earlier retry would empty the budget again. With a full one, it commits or learns that it is too large.
-				time.Sleep(replay.BudgetRefillTime + overdraftRefillTime)
+				time.Sleep(replay.BudgetRefillTime + overrunRefillTime)
 			case result.Height != 0:
 				pacer.pauseAfterBatch(result.Height)
 			}

@@ -17,7 +17,7 @@ type Prefetcher struct {
 	store *Store
 	slots slotTable
 
-	uniqueKeys     []soughtKey
+	uniqueKeys     []uniqueKeyLookup
 	uniqueKeyBytes []byte
 	absent         absentKeys
 }
@@ -49,7 +49,7 @@ func (prefetcher *Prefetcher) Request(id table.ID, key []byte, hint Hint) {
 func (prefetcher *Prefetcher) RequestUniqueKey(id table.ID, index *table.Index, key []byte) {
 	if target := prefetcher.base.getCounts(id).table; target != nil {
 		prefetcher.uniqueKeyBytes = append(prefetcher.uniqueKeyBytes, key...)
-		prefetcher.uniqueKeys = append(prefetcher.uniqueKeys, soughtKey{target, index, prefetcher.uniqueKeyBytes[len(prefetcher.uniqueKeyBytes)-len(key):]})
+		prefetcher.uniqueKeys = append(prefetcher.uniqueKeys, uniqueKeyLookup{target, index, prefetcher.uniqueKeyBytes[len(prefetcher.uniqueKeyBytes)-len(key):]})
 	}
 }
 

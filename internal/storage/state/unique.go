@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/vinterhall/vinterdb/internal/base/cpucache"
 	"github.com/vinterhall/vinterdb/internal/storage/state/lsm"
 	"github.com/vinterhall/vinterdb/internal/storage/state/overlay"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -14,78 +13,8 @@ import (
 // of the unique keys that it has: an uncommitted batch in pendingKeys, an index buffer in its HintTable, and the LSM in
 // a filter. A lookup that all of them rule out needs no scan, and does not wait for a commit.
 
-// pendingKeys holds the hashes of the unique keys of the rows that one batch wrote to one table.
-type pendingKeys struct {
-	// schema is that of all those writes, or nil if there are none. isIncomplete is set if they had several.
-	schema       *table.Schema
-	isIncomplete bool
-	hashes       map[uint32]struct{}
-	keyBuffer    []byte
-	// unhashedRows wait for a lookup. A bulk write is mostly committed before there is one.
-	unhashedRows [][]byte
-}
-
-func (pending *pendingKeys) reset() {
-	const maxRetainedCount = 1024
-	if len(pending.hashes) > maxRetainedCount {
-		pending.hashes = nil
-	}
-	clear(pending.hashes)
-	pending.schema, pending.isIncomplete, pending.unhashedRows = nil, false, nil
-}
-
 func (target *tableStore) hashUniqueKey(index *table.Index, key []byte) uint32 {
 	return target.hashKey(key) + uint32(index.ID)
-}
-
-func (pending *pendingKeys) addRow(target *tableStore, schema *table.Schema, row []byte) {
-	const maxEagerHashCount = 4096
-	pending.isIncomplete = pending.isIncomplete || pending.schema != nil && pending.schema != schema
-	pending.schema = schema
-	if len(pending.hashes) < maxEagerHashCount {
-		pending.hashRow(target, row)
-	} else {
-		pending.unhashedRows = append(pending.unhashedRows, row)
-	}
-}
-
-func (pending *pendingKeys) hashRemainingRows(target *tableStore) {
-	if pending.unhashedRows == nil || pending.isIncomplete {
-		return
-	}
-	for _, row := range pending.unhashedRows {
-		pending.hashRow(target, row)
-	}
-	pending.unhashedRows = nil
-}
-
-func (pending *pendingKeys) hashRow(target *tableStore, row []byte) {
-	schema := pending.schema
-	for position := range schema.Indexes {
-		index := &schema.Indexes[position]
-		if !index.Unique {
-			continue
-		}
-		key, err := schema.AppendIndexEntry(pending.keyBuffer[:0], index, nil, row)
-		if err != nil {
-			pending.isIncomplete = true // Commit reports the error.
-		}
-		if pending.hashes == nil {
-			pending.hashes = map[uint32]struct{}{}
-		}
-		pending.keyBuffer, pending.hashes[target.hashUniqueKey(index, key)] = key, struct{}{}
-	}
-}
-
-func (buffers *batchBuffers) mayHaveUniqueKey(target *tableStore, schema *table.Schema, hash uint32) bool {
-	batch := buffers.tables[target]
-	if batch == nil {
-		return false
-	}
-	pending := &batch.uniqueKeys
-	pending.hashRemainingRows(target)
-	_, found := pending.hashes[hash]
-	return found || pending.isIncomplete || pending.schema != nil && pending.schema != schema
 }
 
 // hasUniqueKey reports whether either index buffer has an entry with key, even a removed one.
@@ -99,61 +28,6 @@ func (layers *indexLayers) hasUniqueKey(space lsm.Space, key []byte, hash uint32
 		}
 	}
 	return false
-}
-
-// soughtKey is a key of a unique secondary index that a Prefetcher looks up in the LSM.
-type soughtKey struct {
-	table *tableStore
-	index *table.Index
-	key   []byte
-}
-
-func (sought *soughtKey) getSpace() lsm.Space {
-	return newSpace(spaceLive, sought.table.id, sought.index.ID)
-}
-
-// absentKeys holds unique keys that the LSM lacked at some time at which layers was current.
-type absentKeys struct {
-	layers *indexLayers
-	keys   map[absentKey]bool
-}
-
-type absentKey struct {
-	space lsm.Space
-	key   string
-}
-
-// findAbsentKeys seeks the keys that no filter rules out, which would otherwise make the batch's Writer wait for the disk.
-// This is not metered, so it avoids the indexes in which a seek has passed many removed entries. It overwrites keys.
-func (store *Store) findAbsentKeys(keys []soughtKey) absentKeys {
-	layers, unfiltered := store.layers.Load(), keys[:0]
-	unsynced := layers.omitSyncedBuffer(store)
-	for group := range slices.Chunk(keys, cpucache.GroupLength) {
-		for _, sought := range group {
-			unsynced.prefetchKey(store, sought.getSpace(), sought.key, sought.table.hashUniqueKey(sought.index, sought.key))
-		}
-		for _, sought := range group {
-			if !store.lsm.IsPrefixKnownAbsent(sought.getSpace(), sought.key, len(sought.index.Columns)) {
-				unfiltered = append(unfiltered, sought)
-			}
-		}
-	}
-	if len(unfiltered) == 0 {
-		return absentKeys{}
-	}
-	isAbsent := make([]bool, len(unfiltered))
-	_ = runTasks(len(unfiltered), minConcurrentReads, false, func(index int) error {
-		if sought := &unfiltered[index]; !store.lsm.HadLongSeek(sought.getSpace()) {
-			found, err := store.lsm.HasPrefix(sought.getSpace(), sought.key, len(sought.index.Columns))
-			isAbsent[index] = !found && err == nil // The Writer repeats a failed seek.
-		}
-		return nil
-	})
-	absent := absentKeys{layers, make(map[absentKey]bool, len(unfiltered))}
-	for index, sought := range unfiltered {
-		absent.keys[absentKey{sought.getSpace(), string(sought.key)}] = isAbsent[index]
-	}
-	return absent
 }
 
 // KeyLocation says where the entry of a unique key can be.

@@ -131,24 +131,24 @@ func (state *filterState) excludesKey(key []byte, valueCount int) bool {
 
 func (db *DB) getFilterState(space Space) *filterState { return db.filters.GetOrAdd(space, nil) }
 
-// addSpareKeys returns the number of keys for which to size a filter. A small space can double with each sync point, and
+// computeFilterCapacity returns the number of keys for which to size a filter. A small space can double with each sync point, and
 // its spare room costs little.
-func (db *DB) addSpareKeys(keyCount int64) int64 {
+func (db *DB) computeFilterCapacity(keyCount int64) int64 {
 	const spareFactor, budgetShare = 4, 64
 	return keyCount + min(spareFactor*keyCount, db.options.FilterBytes*8/budgetShare/filterBitsPerKey)
 }
 
-// isOutgrown reports whether a filter is full, and its replacement would be at least twice as large.
-func (db *DB) isOutgrown(filter *keyFilter) bool {
+// needsLargerFilter reports whether a filter is full, and its replacement would be at least twice as large.
+func (db *DB) needsLargerFilter(filter *keyFilter) bool {
 	keyCount, capacity := filter.keyCount.Load(), 64*int64(len(filter.words))/filterBitsPerKey
-	return keyCount > capacity && db.addSpareKeys(keyCount) > 2*capacity
+	return keyCount > capacity && db.computeFilterCapacity(keyCount) > 2*capacity
 }
 
 // recordMiss counts a seek for an absent key, and starts building a filter if one is needed.
 func (db *DB) recordMiss(space Space, state *filterState, valueCount int) {
 	weight := int64(1)
 	if filter := state.complete.Load(); filter != nil {
-		if !db.isOutgrown(filter) {
+		if !db.needsLargerFilter(filter) {
 			return
 		}
 		weight = lookupsPerFalsePositive
@@ -176,7 +176,7 @@ func (db *DB) buildFilter(space Space, state *filterState, valueCount int) error
 	if err != nil {
 		return err
 	}
-	filter := db.startFilter(state, max(db.addSpareKeys(keyCount), missesBeforeFilter), valueCount)
+	filter := db.startFilter(state, max(db.computeFilterCapacity(keyCount), missesBeforeFilter), valueCount)
 	if filter == nil {
 		return nil
 	}
