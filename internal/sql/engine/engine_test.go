@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -266,6 +267,24 @@ func TestKillInterruptsAStatementOrEndsAConnection(t *testing.T) {
 		return queryValue[int](t, db, "SELECT COUNT(*) FROM information_schema.processlist WHERE id = ?", id) == 0
 	}, waitTimeout, time.Millisecond)
 	require.Equal(t, 2, queryValue[int](t, db, "SELECT COUNT(*) FROM stock"))
+}
+
+func TestPreparedStatementSurvivesAKillDuringItsParsing(t *testing.T) {
+	_, origin, db := startNode(t, nil)
+	targetSession := openSession(origin, "")
+	id := queryValue[int](t, targetSession, "SELECT CONNECTION_ID()")
+	prepared, err := targetSession.Prepare("SELECT WAIT_FOR_HEIGHT(?, 600) IN (0" + strings.Repeat(", 1", 50_000) + ")")
+	require.NoError(t, err)
+	defer prepared.Close()
+	runtime.GC() // This discards the syntax tree of a statement that is too long for the cache.
+	result := make(chan error)
+	go func() { _, err := prepared.Exec(1000); result <- err }()
+	waitForRunningCount(t, db, 1)
+	sqltest.ExecuteAll(t, db, fmt.Sprint("KILL QUERY ", id))
+	require.EqualValues(t, sqlerror.CodeInterrupted, sqlclient.GetErrorNumber(<-result))
+
+	_, err = prepared.Exec(0)
+	require.NoError(t, err)
 }
 
 func TestStatementEndsWhenItsClientDisconnects(t *testing.T) {

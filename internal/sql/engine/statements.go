@@ -143,7 +143,7 @@ func (prepared *preparedStatement) loadStatement(execution *execution) *statemen
 		return &statement{err: err}
 	}
 	cached := prepared.cached.Value()
-	if cached == nil {
+	if cached == nil || cached.err != nil { // KILL can interrupt the parsing.
 		cached = prepared.session.engine.statements.loadStatement(prepared.session.Context(), prepared.key)
 		prepared.cached = weak.Make(cached)
 	}
