@@ -1,7 +1,8 @@
 # Application SQL beside MariaDB
 
 The target is twice one MariaDB server at SERIALIZABLE, with a p99 no higher. At 1bad7f4, `oltp_read_write` had fallen to 0.65 times f674e1a
-([release-comparison](release-comparison.md)), and `tpcc` reached the throughput only at five times the p99.
+([release-comparison](release-comparison.md)), and `tpcc` reached the throughput only at five times the p99: 994, 1,865, 3,074 and 3,985 tx/s at 33, 39, 59 and 159 ms with 12, 24, 48 and 96 connections.
+MariaDB had 1,514, 1,841, 1,398 and 1,303 at 21, 31, 67 and 141 ms.
 
 A temporary build timed every wait and had a switch for each mechanism. Unless noted, figures are single runs of 2 to 4 s on a 32-core VM, and `tpcc` has
 6 warehouses with 300 customers per district. Instances differ by 50%, so compare only within a table.
@@ -47,6 +48,8 @@ The engine's profile is flat. Most of the rest is the time to wake an idle virtu
 More pollers shorten statements but lengthen commits, from 4.5 to 5.7 ms, because replay and the messages between nodes then wait for a thread. So a node with four threads
 never polls. Polling the shared set serves any number of connections, and used 2.4 cores less than polling sockets. Instance A had 20% steal time, and on B the system calls were still under the dispatcher's mutex.
 
+Polling may cost throughput on an oversubscribed host: with 10 to 50% steal time, `oltp_read_write` was about 15% below f674e1a, and without it 5%. We did not run that with polling off.
+
 The first version lost requests. Enabling an inner epoll set again gives no edge to the outer one if the set is still on its ready list, so the last poller now checks for pending events.
 
 ## A commit
@@ -72,7 +75,7 @@ Submission pacing and the batch gap take none of it. Not waiting for the previou
 Deliveries of one warehouse run one at a time, so their 72 statements bound the rate. With 80 connections per thread, the generator coalesced its polls and a statement took 0.8 ms.
 So part of the last row's gain is the generator's, and we did not measure that part alone.
 
-`overload` showed 9.5% aborts in one run, which looked like a regression. The ledger had exactly 95 aborts with and without these changes, all from the first attempts of the 96 clients.
+`overload` showed 7.5 and 9.5% aborts, after 0 to 2.4% in earlier runs, which looked like a regression. On an 8-core VM, the ledger had exactly 95 aborts with and without these changes, all from the first attempts of the 96 clients.
 The benchmark counts an abort when its transaction ends, which for some of them is after the warm-up.
 
 ## ORMs

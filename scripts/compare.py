@@ -28,7 +28,7 @@ BEST_CONNECTION_COUNTS = {
     "hot-prices": (3072, 6, 96),
     "tpcc": (192, 24, 48),
     "oltp_write_only": (768, 48, 96),
-    "oltp_read_write": (64, 48, 24),
+    "oltp_read_write": (48, 48, 24),
 }
 WORKLOADS = list(BEST_CONNECTION_COUNTS)
 SYSBENCH_TABLE_COUNT = 4
