@@ -39,6 +39,7 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | | [replay-work-and-schema-jobs](replay-work-and-schema-jobs.md) | Work limits, and schema changes under load |
 | | [replay-with-constraints](replay-with-constraints.md) | The cost of unique keys, foreign keys and signatures |
 | | [sharing-replay](sharing-replay.md) | Bounding what one party costs the others in time and disk |
+| | [large-transactions](large-transactions.md) | Replaying large transactions in parallel, and pacing them by measured time |
 | State | [state-layout](state-layout.md) | Versions, snapshots and bitmaps |
 | | [state-indexes](state-indexes.md) | Index writes, absent keys and compaction |
 | | [background-work](background-work.md) | Heap growth, collections and other bursts behind the p99 |
