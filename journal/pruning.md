@@ -51,9 +51,9 @@ The larger cost was invisible in that benchmark. At 4c29108 on a 32-core VM, 15 
 run 17 million at 1.46 million, with 15%. The VM's first use of a page is slow, and segments filled the page cache with data that nobody reads. The join now evicts them.
 At a6e4333 the kernel had about 30% in a first run, and the rates were 1.06 and 1.23 million at 50 and 54 million rows.
 
-The slow sibling was the set-up. One origin with 1,000 connections saturates at about 53,000 tx/s, and fell to 47,800 while it also served the join. Two origins with 3,000 connections
+We did not reproduce the 29,000 tx/s, but found a limit of that set-up. One origin with 1,000 connections saturates at about 53,000 tx/s, and fell to 47,800 while it also served the join. Two origins with 3,000 connections
 kept 50,000, before, during and after the join, at 15 and at 50 million rows. In the runs at 50 million, the cores were idle in part and commits fell as low as 25,500 tx/s from about 18 s into the
-join: the disk's write rate halved after a burst, and the log node synced on the same disk.
+join. The new node's write rate halved at that moment, and the log node synced on the same disk, so we suspect a limit of that disk.
 
 Ten times the history adds about three gap hashes per row, which are 90 B to receive, hash and write. Only a signed commitment to the live rows alone would avoid that.
 We did not add one, because every replayed write would pay for it, and a pruned node needs those hashes to prove its rows to the next one.

@@ -38,7 +38,7 @@ wait_until() {
   done
 }
 
-reuse_data=$([[ -d $directory/party1-replica1 ]] && echo true || echo false)
+reuse_data=$([[ -f $directory/bench.log ]] && echo true || echo false)
 mkdir -p "$directory"
 rm -f "$directory"/{cluster.json,bench.log}
 trap 'kill $(jobs -p) 2>/dev/null; wait' EXIT
