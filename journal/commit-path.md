@@ -162,3 +162,7 @@ The second run switched between five variants every 6 s. Each cell is the median
 | Only a transaction's first statement waits for the siblings' commits | 60.7; 82 | 58.4; 74 | Rejected. An insert could fail on a parent row that another connection has just committed |
 
 The last variant should gain more on a node that lags, where each statement waited 15 to 40.
+
+## The third full cluster
+
+The question: with these changes and cheaper replay, which rate do all 165 nodes sustain within 100, with and without constraints, and how much of the rest is due to the hosts?
