@@ -53,7 +53,13 @@ func NewMembership(genesis *Genesis) (*Membership, error) {
 			return nil, fmt.Errorf("genesis: %w", err)
 		}
 	}
-	if err := cmp.Or(genesis.validateNames(), membership.buildIndex(), membership.checkUniqueness(), membership.checkAddedKeys(nil)); err != nil {
+	if err := genesis.validateNames(); err != nil {
+		return nil, fmt.Errorf("genesis: %w", err)
+	}
+	if err := membership.buildIndex(); err != nil {
+		return nil, fmt.Errorf("genesis: %w", err)
+	}
+	if err := cmp.Or(membership.checkUniqueness(), membership.checkAddedKeys(nil)); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
 	return membership, nil
@@ -79,7 +85,10 @@ func (membership *Membership) buildIndex() error {
 		return NewInvalidError("log node count=%d is outside [1, %d]", count, MaxLogNodes)
 	}
 	for _, party := range membership.Parties {
-		if err := cmp.Or(party.validate(), membership.indexNodes(party.ID, party.Nodes)); err != nil {
+		if err := party.validate(); err != nil {
+			return err
+		}
+		if err := membership.indexNodes(party.ID, party.Nodes); err != nil {
 			return err
 		}
 	}

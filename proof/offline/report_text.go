@@ -28,7 +28,8 @@ func (report *Report) WriteText(output io.Writer) error {
 		report.writeChanges(buffered),
 		writeTextTable(buffered, []string{"TABLE", "ID", "FROM", "END", "OWNER", "POLICY"}, report.Tables, Table.listCells),
 		writeTextTable(buffered, []string{"HEIGHT", "TIME", "PARTY", "USER", "OUTCOME", "POSITION", "TRANSACTION"}, report.Transactions, Transaction.listCells))
-	return cmp.Or(err, buffered.Flush())
+	flushErr := buffered.Flush()
+	return cmp.Or(err, flushErr)
 }
 
 func writeTextTable[T any](output io.Writer, header []string, entries []T, listCells func(T) []string) error {
@@ -72,7 +73,8 @@ func (report *Report) writeChanges(output io.Writer) error {
 			details = append(details, []string{fmt.Sprint(change.Height), change.Party, string(change.Operation), detail})
 		}
 	}
-	return cmp.Or(err, writeTextTable(output, []string{"HEIGHT", "PARTY", "OPERATION", "DETAIL"}, details, slices.Clone))
+	detailsErr := writeTextTable(output, []string{"HEIGHT", "PARTY", "OPERATION", "DETAIL"}, details, slices.Clone)
+	return cmp.Or(err, detailsErr)
 }
 
 func (change *Change) listDetails() []string {

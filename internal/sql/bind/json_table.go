@@ -54,7 +54,10 @@ func (from *fromBinder) bindJSONTable(source *ast.JSONTableExpr) (relation, erro
 		return err
 	}
 	bound := from.addVirtualTable(virtual, []*scalar.Expr{data}, source.Alias.String())
-	return bound, cmp.Or(checkListLength(len(bound.columns)), renameColumns(bound.columns, nil))
+	if err := checkListLength(len(bound.columns)); err != nil {
+		return bound, err
+	}
+	return bound, renameColumns(bound.columns, nil)
 }
 
 func parseJSONArgument(text string) (jsondoc.Document, error) {
