@@ -60,3 +60,5 @@ The pause does not see a backlog in the SQL path. With 18% steal time, the p99 b
 
 - We dropped the pacer's count of waiting bytes, because the transactions' memory pool covers them. An overloaded node then stopped refusing at once. The pacer now has the only count.
 - A benchmark job above the whole work budget retried for five minutes and stalled everybody each time: every attempt emptied the budget, so none got the final error. The pacer now waits for a full budget.
+- During a delete of ten million rows, two single-row batches took 394 and 461 ms to prepare. A lookup of a deleted key probed for the next live key, past every tombstone.
+  Lookups no longer probe an index that has had a bulk delete, until the next restart. A test counts the steps; the 924 ms of that run were not measured again.

@@ -15,6 +15,8 @@ const (
 	// minFileBytes is the size from which a file ends with its key space. A file that covers one
 	// space overlaps fewer others, so ascending keys skip compaction; tiny files would accumulate.
 	minFileBytes = 128 << 10
+	// Passing minBulkDeleteCount tombstones takes a few milliseconds.
+	minBulkDeleteCount = 16 << 10
 )
 
 // Writer collects the writes of one commit, which must be in ascending order of (space, key). The
@@ -31,6 +33,8 @@ type Writer struct {
 	filters   filterUpdate
 	key       []byte
 	err       error
+	// deleteCount counts the deletes in space since its last Set.
+	deleteCount int
 }
 
 // Commit atomically and durably applies the writes that fill makes. height identifies the resulting content.
@@ -79,6 +83,7 @@ func (writer *Writer) Set(space Space, key, value []byte) {
 		writer.fileBytes += len(value)
 		writer.err = writer.table.Set(writer.key, value)
 		writer.filters.addKey(key)
+		writer.deleteCount = 0
 	}
 }
 
@@ -86,6 +91,10 @@ func (writer *Writer) Set(space Space, key, value []byte) {
 func (writer *Writer) Delete(space Space, key []byte) {
 	if writer.prepareKey(space, key) {
 		writer.err = writer.table.Delete(writer.key)
+		writer.deleteCount++
+		if writer.deleteCount == minBulkDeleteCount {
+			writer.db.getFilterState(space).hadBulkDelete.Store(true)
+		}
 	}
 }
 
@@ -99,6 +108,7 @@ func (writer *Writer) prepareKey(space Space, key []byte) (isReady bool) {
 	if writer.filters.state == nil || writer.space != space {
 		writer.filters.flushHashes()
 		writer.space, writer.filters = space, writer.db.getFilterState(space).beginUpdate()
+		writer.deleteCount = 0
 	}
 	writer.key = appendFullKey(writer.key[:0], space, key)
 	writer.fileBytes += len(key)

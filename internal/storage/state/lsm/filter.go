@@ -89,6 +89,8 @@ type filterState struct {
 	complete    atomic.Pointer[keyFilter]
 	missCount   atomic.Int64
 	hadLongSeek atomic.Bool
+	// hadBulkDelete is set once a commit has deleted minBulkDeleteCount keys of the space without setting one in between.
+	hadBulkDelete atomic.Bool
 
 	// fileBytes is the valid length of the file that holds complete, or 0. DB.commitMutex guards both fields.
 	fileBytes     int64

@@ -291,6 +291,8 @@ func (db *DB) AppendValue(buffer []byte, space Space, key []byte) (result []byte
 		value, err := iterator.Value()
 		return append(buffer, value...), err == nil, err
 	}
+	// A probe passes every tombstone up to the next key, which can take replay hundreds of milliseconds.
+	shouldProbe = shouldProbe && !cache.filter.hadBulkDelete.Load()
 	if !shouldProbe || cache.gaps.hasManyGaps() {
 		db.recordMiss(space, cache.filter, 0)
 	}
