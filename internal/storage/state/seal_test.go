@@ -7,8 +7,10 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
@@ -62,8 +64,13 @@ func TestSealedStoreNeedsItsArchiveOnlyForHistoryAndRepairsIt(t *testing.T) {
 	_, err := store.ReadVersion(testTableID, 0)
 	require.ErrorIs(t, err, archive.ErrUnavailable)
 	require.NotErrorIs(t, err, state.ErrCorrupt)
-	require.NoError(t, errors.Join(store.Close(), disk.Rename("/unmounted", "/remote")))
-	store = openSealingStore(t, disk)
+	require.NoError(t, disk.Rename("/unmounted", "/remote"))
+	require.EventuallyWithT(t, func(attempt *assert.CollectT) { // Reads resume after a retry delay.
+		_, err := store.ReadVersion(testTableID, 0)
+		assert.NoError(attempt, err)
+	}, time.Minute, 50*time.Millisecond)
+	require.NoError(t, store.Close())
+	store = openSealingStore(t, disk) // This empties the caches.
 
 	names, err := disk.List("/remote")
 	require.NoError(t, err)
