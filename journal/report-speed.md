@@ -21,6 +21,8 @@ These are single runs on another 32-core VM, in CPU ms. Runs there differ by up 
 - **Iterator reuse.** Each range lookup allocated two iterators, took an LSM iterator under a shared mutex and sought from the top. A read-only scan now keeps its iterator.
 - **Covered scans** decode numbers and dates from the index entry. The first version still prefetched the rows, which was a quarter of its time.
 - **Reverse scans** split like forward ones: 612 to about 230 ms for a filtered `ORDER BY id DESC`, on different VMs.
+- **A cost penalty for hash tables above 2^18 rows** makes a star join of a million offers look up its 1,000 sellers instead of hashing the offers: 1,051-1,756 ms fell to 380-527 (f674e1a: 442-515), in wall time on 4 cores of a loaded VM.
+  No plan in `test/reports` changed at a million rows, and hashing the sellers was rejected because it would widen the recorded reads of a writing transaction.
 
 ## Not kept, or not built
 

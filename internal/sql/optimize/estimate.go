@@ -151,3 +151,11 @@ func (optimizer *optimizer) estimateEquality(equality *scalar.Expr) float64 {
 	}
 	return equalitySelectivity
 }
+
+// estimateMaterializeCost returns the cost of storing rowCount rows. One thread builds a hash table, and a large one
+// misses the CPU caches and may exceed the statement's memory limit. So each row above maxCachedRowCount costs more
+// than an index lookup for it in the other table, which runs in parallel.
+func estimateMaterializeCost(rowCount float64) float64 {
+	const maxCachedRowCount, uncachedRowPenalty = 1 << 18, 8
+	return bufferCost*rowCount + uncachedRowPenalty*max(0, rowCount-maxCachedRowCount)
+}

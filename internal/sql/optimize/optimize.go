@@ -138,6 +138,6 @@ func (optimizer *optimizer) materialize(input candidate, conditions []*scalar.Ex
 	}
 	matchCount := optimizer.estimateMatches(input.rowCount, equalities)
 	return optimizer.addFilter(candidate{node: stored, isOrdered: input.isOrdered, estimate: estimate{
-		rowCount: matchCount, cost: storedRowCost * (1 + matchCount), setupCost: input.setupCost + input.cost + bufferCost*input.rowCount,
+		rowCount: matchCount, cost: storedRowCost * (1 + matchCount), setupCost: input.setupCost + input.cost + estimateMaterializeCost(input.rowCount),
 	}}, residual)
 }
