@@ -195,6 +195,53 @@ No default network had three replica nodes per party, so the rule that skips one
 A holder of a named lock is rarely paused for its whole lease there. In a separate run, a sibling took the lock 15.0 s after SIGKILL and 15.8 s after SIGSTOP,
 and the resumed holder got error 3058 for COMMIT, an autocommit write and `ALTER TABLE`.
 
-## The last run of this release
+At cea4b5b, `go test ./test/fault -v -seed 9 -activation-faults 19` injected 42 faults and checked 45,717 transactions without a violation.
 
-At cea4b5b, after the last code change, `go test ./test/fault -v -seed 9 -activation-faults 19` injected 42 faults and checked 45,717 transactions without a violation.
+## A second independent check
+
+It covers the changes from 1bad7f4 to bfee24c: parallel constraint checks, value hashes, covered scans, reused iterators and buffers, the packed ledger index,
+archived results, late joins, acknowledgements after replay, and a client that moves its connections. Reading them found one defect, and no violation of a guarantee.
+If `KILL QUERY` interrupted the parsing of a prepared statement of over 64 KiB, later executions repeated error 1317 (fixed in 1217419).
+
+No limit, timing, workload or seed of a fault, upgrade or tamper test became less strict, and the frozen roots of version 1 are unchanged. One unit test had: it reopened
+the store after an outage of the archive, which skipped the new retry delay. It again requires the open store to recover (f7af638).
+
+The suite has no unique or foreign keys, no large values, no node of the first release and no Go client. One-off scripts covered those on real processes, at 8f638cc and 1217419:
+
+| Experiment | Result |
+|---|---|
+| Version 1: one party on f674e1a and one on the new code. 460 random statements, most on ranges of 2,100 to 5,000 keys, with three unique keys, two foreign keys, two checks and values of about 8 KiB | Equal digests and outcomes at 425 heights |
+| The same in version 2, with 407 statements, and replica nodes with 1 and 8 threads | Equal at 374 heights |
+| Meanwhile, 144 covered, reverse and correlated queries in snapshots up to 6 s old | Equal to results computed from a full scan |
+| 16 writers with the Go client, each reading after every commit, while three siblings were killed, paused or slowed 19 times | 42,384 commits, each applied once and seen by the next read |
+| The same while two of three f674e1a siblings were upgraded | 73,120 commits, likewise |
+
+Every run of the suite passed at its first attempt. The last three followed the release's last code change.
+
+| Commit | Cores | Arguments | Faults | Transactions | Most receipts in a second |
+|---|--:|---|--:|--:|--:|
+| fde098b | 8, shared | `-seed 21 -activation-faults 19` | 45 | 41,999 | |
+| 1217419 | 8, shared | `-seed 22 -run 'PowerLosses\|ShortRetention' -power-faults 6 -pruning-faults 3 -faults-per-network 3` | 9 | 15,398 | |
+| f2a87d6 | 32 | Peak, `-seed 23` | 18 | 814,119 | 23,909 |
+| 3d14f33 | 8 | `-seed 24 -run 'UnderFaults\|Activation' -faults 100 -activation-faults 75` | 175 | 92,187 | |
+| bfee24c | 8 | Light: `-seed 25 -activation-faults 19` | 45 | 35,169 | |
+| bfee24c | 32 | Heavy: `-seed 25 -run HeavyLoad -load-faults 54 -faults-per-network 18 -load-clients 100` | 54 | 406,343 | 6,394 |
+| bfee24c | 32 | Peak: `-seed 25 -run HeavyLoad/network01 -load-faults 36 -faults-per-network 18 -load-clients 1000` | 18 | 647,095 | 23,328 |
+
+The suite's output had not shown whether early streaming, deferred lookups and pruning took place, so it now counts them. A node's metrics restart with it, which makes
+the first six rows lower bounds.
+
+| Count at bfee24c | Light | Heavy | Peak |
+|---|--:|--:|--:|
+| Statements planned by the engine | 36,306 | 221,052 | 14,439 |
+| Server retries | 782 | 1,396 | 188 |
+| Early aborts | 78 | 305 | 5 |
+| Commits in write slots | 1,575 | 46,966 | 55,362 |
+| Lease requests | 873 | 3,860 | 2,372 |
+| Batches prepared before their checkpoint | 42,964 | 121,965 | 4,991 |
+| Commits with a lookup, which is deferred in version 2 | 641 | 1,655 | 460 |
+| Replica nodes that pruned or joined without history | 7 | not recorded | not recorded |
+| Kills and power losses during pruning, sealing or a join | 7 | 0 | 0 |
+| Activations of version 2 with a killed leader | 1 | 0 | 0 |
+
+So pruning and activation ran under faults only at light load. The peak run has one party, and reaches about half of the target rate.
