@@ -222,6 +222,40 @@ func TestDiskStaysFlatUnderUpdatesAndIsFreedByADrop(t *testing.T) {
 	}
 }
 
+func TestScrubSkipsATableThatIsDiscardedAtAnyStep(t *testing.T) {
+	t.Parallel()
+	for discardStep, wasDiscarded := 1, true; wasDiscarded; discardStep++ {
+		complete := newCompleteStore(t, 0)
+		store := complete.openPruned(vfs.NewMem())
+		schema, _ := createTable(t, store), createTable(t, complete.Store)
+		commitAndSync := func(writes []state.Write, systemRows ...catalog.Row) {
+			for _, target := range []*state.Store{complete.Store, store} {
+				commitWithWindow(t, target, schema, writes, systemRows...)
+				commitWithWindow(t, target, schema, nil)
+				require.NoError(t, target.Sync())
+			}
+		}
+		writes := make([]state.Write, recordlog.PrefixAlignment+100)
+		for rowID := range writes {
+			writes[rowID] = statetest.NewWrite(schema, rowID, rowID, make([]byte, 150))
+		}
+		commitAndSync(writes)
+		commitAndSync(nil, (&catalog.Table{Schema: schema}).EncodeDeletion())
+		stepCount := 0
+		require.NoError(t, store.Scrub(state.ScrubHooks{
+			Throttle: func(func() error) error {
+				stepCount++
+				if stepCount == discardStep {
+					statetest.PruneAll(t, store)
+				}
+				return nil
+			},
+			Repair: func(damage *state.DamageError) error { return damage },
+		}), "discardStep=%d", discardStep)
+		wasDiscarded = stepCount >= discardStep
+	}
+}
+
 func TestReadsAndScrubsOverlapPruning(t *testing.T) {
 	t.Parallel()
 	complete := newCompleteStore(t, 4500)

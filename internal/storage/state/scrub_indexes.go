@@ -39,7 +39,13 @@ func (pass *scrubPass) scrubIndexes() error {
 	}
 }
 
-// scrubIndexesAt returns recordlog.ErrPruned once snapshot is below the base height.
+// isTablePruned reports whether pruning may have deleted index entries that the cursor's table has in snapshot. Its rows
+// then come from another node. A dropped table loses its entries at all heights.
+func (pass *scrubPass) isTablePruned(snapshot *Snapshot) bool {
+	return snapshot.Height() < pass.store.BaseHeight() || pass.store.Snapshot().getCounts(pass.cursor.table).table.isDiscarded()
+}
+
+// scrubIndexesAt returns recordlog.ErrPruned once isTablePruned holds.
 func (pass *scrubPass) scrubIndexesAt(snapshot *Snapshot) error {
 	cursor, indexIDs := &pass.cursor, []table.IndexID{table.PrimaryIndex}
 	if schema := snapshot.catalog.GetSchema(cursor.table); schema != nil {
@@ -57,11 +63,11 @@ func (pass *scrubPass) scrubIndexesAt(snapshot *Snapshot) error {
 			if err := pass.hooks.Throttle(pass.saveCursor); err != nil {
 				return err
 			}
-			if snapshot.Height() < pass.store.BaseHeight() {
+			if pass.isTablePruned(snapshot) {
 				return recordlog.ErrPruned
 			}
 			checkedCount, nextKey, err := snapshot.Scan(cursor.table, Range{Index: cursor.index, Lower: cursor.nextKey}).scrubEntries(snapshot)
-			if snapshot.Height() < pass.store.BaseHeight() {
+			if pass.isTablePruned(snapshot) {
 				return recordlog.ErrPruned
 			}
 			if err != nil {
