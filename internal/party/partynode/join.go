@@ -61,11 +61,11 @@ func (partyNode *Node) joinIfFarBehind(ctx context.Context) error {
 		height := point.Statement.LastHeight
 		isFarBehind := height >= partyNode.Ledger.Height()+transferLedgerGap ||
 			height >= partyNode.State.Height()+transferStateGap && !partyNode.isCopyingState.Load()
-		if !isFarBehind || partyNode.IsDisputed() {
-			return nil
+		// A verifier that is catching up offers a later point each time.
+		if isFarBehind && !partyNode.IsDisputed() {
+			partyNode.joinsLate.Store(true)
+			return errJoinsLate
 		}
-		partyNode.joinsLate.Store(true)
-		return errJoinsLate
 	}
 }
 
