@@ -107,7 +107,7 @@ One verifier, on a VM with 1.2 to 1.5 of its 4 cores stolen, replayed at two thi
 
 ## The second full cluster
 
-At 1dcc1b5. [Performance](../docs/reference/performance.md#forty-parties) has the method and the later runs.
+At 1dcc1b5, with the method of [Performance](../docs/reference/performance.md#forty-parties), but one thread per generator and a CPU loop to screen the VMs.
 
 The first run, 180 s at 50,000 tx/s, had a p50 of 115, a p99 of 10,224 and 75,307 timeouts. The log's VMs had 0.4 to 1.3 cores stolen, and a raw TCP round trip between them took 6 to 16 at the median and 62 to 85 at the p99.
 A replica VM of the busiest party had one core stolen. We replaced that VM and one log VM, and changed no code. The next run had a p50 of 66 and a p99 of 410.
@@ -118,7 +118,12 @@ So the result depends on the slowest of 165 machines, and screening idle VMs doe
   A node refuses new connections when its replay is late, but nothing moves established ones.
 - **The busiest party has little headroom.** Its nodes replay 50,000 tx/s and each serve 4,200 writes and as many reads. With constraints their VMs used over four cores, generator included.
 
-Next: close some idle connections of a node whose siblings have spare capacity, and repeat on dedicated machines.
+| Later run | Result |
+|---|---|
+| 180 s at 15,000 tx/s | p50 54, p99 90 |
+| Steps of 15 s at 10,000 to 50,000 | p99 91, 101, 125, 309 and 4,882 |
+| 180 s with constraints at 50,000 | 45,000 committed, with backlogs of seconds |
+| Four faults in 120 s | Nothing lost; 31,854 timeouts. Gaps of 0.9 s at the median and 1.8 s at the worst. A slow leader stayed 7 s, and a lost node's clients had a p99 near a second for 80 s |
 
 ## What the short runs had hidden
 
@@ -166,3 +171,20 @@ The last variant should gain more on a node that lags, where each statement wait
 ## The third full cluster
 
 The question: with these changes and cheaper replay, which rate do all 165 nodes sustain within 100, with and without constraints, and how much of the rest is due to the hosts?
+
+At 96b2f1a, and from run C on with the fix below. [Performance](../docs/reference/performance.md#forty-parties) has the results. The order was: steps, A, B, a failed run, faults, C, constraints.
+Another start was stopped after a minute, because our list of hosts still lacked the busiest party's verifier.
+
+The failed run, 180 s at 35,000 tx/s, had a p99 of 9 s and 34,611 timeouts. The scrub raised a false `corrupt_state` alarm, and within a minute nearly every party had an outage.
+The disks were under 10% free, so the nodes kept five minutes of history, and pruning discarded the dropped tables of run A while the scrub was inside one of their indexes.
+The scrub then read that table's rows from the verifier, and missed their local entries. All other checks passed. We had deleted the logs before reading the result, so the cause comes from
+the alarm's text, the timing, and a test that prunes at every step of a scrub and fails with the same text.
+
+The hosts changed more between runs than the rate did. The mean steal time of the log's VMs was 0.2 cores in B and 0.9 in C, whose median was higher at 70% of the load.
+We expected C to meet 100, and had no budget left for a lower rate.
+
+Next:
+
+- Send fewer packets to the leader. Beside 18,000 submissions per second, it gets about 4,800 progress reports by our estimate, and answers each.
+- Cut the 60 that a sync point adds at the busiest party.
+- Repeat on dedicated machines.
