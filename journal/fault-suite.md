@@ -216,7 +216,7 @@ The suite has no unique or foreign keys, no large values, no node of the first r
 | 16 writers with the Go client, each reading after every commit, while three siblings were killed, paused or slowed 19 times | 42,384 commits, each applied once and seen by the next read |
 | The same while two of three f674e1a siblings were upgraded | 73,120 commits, likewise |
 
-Every run of the suite passed at its first attempt. The last three followed the release's last code change.
+Every run of the suite passed at its first attempt.
 
 | Commit | Cores | Arguments | Faults | Transactions | Most receipts in a second |
 |---|--:|---|--:|--:|--:|
@@ -245,3 +245,14 @@ the first six rows lower bounds.
 | Activations of version 2 with a killed leader | 1 | 0 | 0 |
 
 So pruning and activation ran under faults only at light load. The peak run has one party, and reaches about half of the target rate.
+
+### After the scrub and join fixes
+
+Two fixes followed: 9120e9f for the scrub of a discarded table, and 7e02be0 for late joins. The last three runs were repeated once at b41aed5 with `-seed 26`,
+on a 32-core VM, and all passed. Peak rates and the table of counts were not recorded.
+
+| Run | Cores | Faults | Transactions |
+|---|--:|--:|--:|
+| Light | 8 | 45 | 35,725 in the power loss and activation scenarios; not recorded for the other three |
+| Heavy | 32 | 54 | 473,479 |
+| Peak | 32 | 18 | 805,085, of which 201,633 were refused |
