@@ -47,10 +47,14 @@ func newLongTestNetwork(t *testing.T) *testNetwork {
 	return network
 }
 
+// startPruningReplica keeps one second of history until the node restarts. After that only a join can omit batches.
 func (network *testNetwork) startPruningReplica(disk vfs.FS) *testReplica {
 	replica := &testReplica{}
 	replica.Node = network.StartNode(testedReplicaName, proof.RoleReplica, disk, func(ctx context.Context, runtime *node.Runtime) error {
 		runtime.Retention = nodeconfig.Retention(time.Second)
+		if replica.current.Load() != nil {
+			runtime.Retention = nodeconfig.Retention(100 * 365 * 24 * time.Hour)
+		}
 		return replica.runFollower(ctx, runtime)
 	})
 	return replica
