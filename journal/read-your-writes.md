@@ -24,6 +24,8 @@ A seeded simulation of the rule finds no missed write in 100 seeds, and finds th
 
 ## Acknowledging a small batch on arrival
 
+This was later extended to all batches, and then [removed](commit-path.md#what-the-short-runs-had-hidden).
+
 The argument against acknowledging on receipt does not apply to an idle node and a batch of a few rows. Such a sibling now acknowledges at once, and a read
 that begins afterwards waits for that one batch. Transactions without a SQL user are excluded, because a step of a schema job is small and slow.
 
