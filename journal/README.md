@@ -2,7 +2,7 @@
 
 Each entry records one design decision: the problem, the options, their measurements and the wrong guesses. Its figures date
 from that decision. The current ones are in [performance.md](../docs/reference/performance.md) and
-[capacity.md](../docs/reference/capacity.md).
+[capacity.md](../docs/reference/capacity.md). [bugs/](bugs) has one entry per bug, with its cause, fix, cost and test.
 
 | Area | Entry | Subject |
 |---|---|---|

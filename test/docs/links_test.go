@@ -113,7 +113,7 @@ func TestIndexesListEveryPage(t *testing.T) {
 		listedPaths := append(listLinkTargets(indexPath, pages[indexPath]), indexPath)
 		var missingPaths []string
 		for pagePath := range pages {
-			if strings.HasPrefix(pagePath, directory) && !slices.Contains(listedPaths, pagePath) {
+			if strings.HasPrefix(pagePath, directory) && !strings.HasPrefix(pagePath, bugDirectory) && !slices.Contains(listedPaths, pagePath) {
 				missingPaths = append(missingPaths, pagePath)
 			}
 		}

@@ -1,0 +1,31 @@
+package docs_test
+
+import (
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+const bugDirectory = "journal/bugs/"
+
+var (
+	bugStatusPattern = regexp.MustCompile(`(?m)^- \*\*Status:\*\* (fixed|partly fixed|open|not a bug)`)
+	testNamePattern  = regexp.MustCompile("`(Test[A-Z]\\w*)")
+)
+
+func TestBugEntriesNameExistingTests(t *testing.T) {
+	sources := strings.Join(slices.Collect(maps.Values(readFiles(t, ".go"))), "\n")
+	for pagePath, markdown := range readFiles(t, ".md") {
+		if !strings.HasPrefix(pagePath, bugDirectory) {
+			continue
+		}
+		assert.True(t, bugStatusPattern.MatchString(markdown), "%s has no status", pagePath)
+		for _, match := range testNamePattern.FindAllStringSubmatch(markdown, -1) {
+			assert.True(t, strings.Contains(sources, "func "+match[1]+"("), "%s names the missing test %s", pagePath, match[1])
+		}
+	}
+}
