@@ -51,10 +51,7 @@ func (conn *Conn) releaseBuffers() {
 	conn.requestBuffers, conn.pooledOutput, conn.output = nil, nil, nil
 }
 
-func (conn *Conn) discardLargeBuffers() {
-	if cap(conn.input) > maxRetainedBufferSize {
-		conn.input, conn.parameters = nil, nil
-	}
+func (conn *Conn) discardLargeOutput() {
 	if cap(conn.output) > maxRetainedBufferSize {
 		conn.output = nil
 	}

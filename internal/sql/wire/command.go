@@ -91,8 +91,7 @@ func (handler *inputHandler) HandleInput() (isOpen bool) {
 	conn.SessionMemory.Prefetch()
 	conn.acquireRequestBuffers()
 	for conn.flush() == nil && conn.session != nil {
-		conn.discardLargeBuffers()
-		conn.releaseInput()
+		conn.discardLargeOutput()
 		conn.stalls.beginWait(WaitForCommand)
 		if conn.isIdle() {
 			conn.releaseBuffers()
@@ -105,6 +104,8 @@ func (handler *inputHandler) HandleInput() (isOpen bool) {
 		if err := conn.runCommand(conn.session); err != nil {
 			conn.writeError(err)
 		}
+		// This precedes the reply, after which the client may use another connection.
+		conn.releaseInput()
 	}
 	return false
 }

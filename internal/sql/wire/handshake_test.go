@@ -105,3 +105,18 @@ func TestDeclinedCursorHasAStatusPacketBeforeTheRows(t *testing.T) {
 	require.Equal(t, []byte{markerEOF, 0, 0, byte(StatusAutocommit), 0}, client.readResponse())
 	require.Equal(t, []byte("\x00\x00\x017"), client.readResponse())
 }
+
+func TestStatementIDStaysInvalidAfterAResetOrChangeOfUser(t *testing.T) {
+	client := newPacketClient(t)
+	require.EqualValues(t, markerOK, client.authenticate(encodeHandshake(0, CollationUTF8), "secret"))
+	runCommand := func(command byte) []byte {
+		defer func() { client.sequence = 0 }()
+		return client.sendPacket([]byte{command})
+	}
+	ids := []string{string(runCommand(commandPrepare)[1:5])}
+	require.EqualValues(t, markerOK, runCommand(commandResetConnection)[0])
+	ids = append(ids, string(runCommand(commandPrepare)[1:5]))
+	require.NotEqual(t, ids[0], ids[1])
+	require.EqualValues(t, markerOK, client.authenticate([]byte("\x11second\x00\x00\x00"), "secret"))
+	require.NotContains(t, ids, string(runCommand(commandPrepare)[1:5]))
+}

@@ -72,6 +72,9 @@ func (conn *Conn) reserveInput(size int) bool {
 }
 
 func (conn *Conn) releaseInput() {
+	if conn.requestBuffers != nil && cap(conn.input) > maxRetainedBufferSize {
+		conn.input, conn.parameters = nil, nil
+	}
 	conn.commandSize = 0
 	conn.commandMemory.Release()
 }
@@ -84,7 +87,8 @@ func (conn *Conn) resizeStatementMemory(addedSize int) (isReserved bool) {
 }
 
 func (conn *Conn) clearStatements() {
-	conn.statements, conn.preparedSize, conn.longDataSize = statementTable{}, 0, 0
+	conn.statements.removeAllStatements()
+	conn.preparedSize, conn.longDataSize = 0, 0
 	conn.statementMemory.Release()
 }
 

@@ -43,3 +43,12 @@ func (table *statementTable) removeStatement(statement *preparedStatement) {
 	*statement = preparedStatement{id: statement.id}
 	table.freeIndexes = append(table.freeIndexes, uint16(getSlotIndex(statement.id)))
 }
+
+// removeAllStatements keeps the slots, so that no earlier ID names a later statement.
+func (table *statementTable) removeAllStatements() {
+	for index := range table.slots {
+		if slot := &table.slots[index]; slot.Statement != nil {
+			table.removeStatement(slot)
+		}
+	}
+}
