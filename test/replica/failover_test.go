@@ -3,6 +3,7 @@ package replica_test
 import (
 	"database/sql"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
+	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 )
@@ -125,6 +127,28 @@ func TestSiblingResolvesOutcomesWhileTheOriginIsDown(t *testing.T) {
 	network.WaitForStatus(replicaNames[2], isReady)
 	executeStatements(t, origin, "INSERT INTO items VALUES (4)")
 	require.Equal(t, "1,3,4", queryText(t, origin, "SELECT GROUP_CONCAT(id ORDER BY id) FROM items"))
+}
+
+func TestUnknownReservationIsNotReportedAsTheInsertsOutcome(t *testing.T) {
+	network := clustertest.Start(t, cluster.Options{Topology: cluster.Topology{PartyCount: 1, ReplicaCount: 1, LogNodeCount: 1}})
+	origin := network.OpenDB(replicaNames[0])
+	// The INSERT reserves nothing if the node notices the pause first.
+	clustertest.WaitUntil(t, func() error {
+		network.WaitForStatus(replicaNames[0], isReady)
+		executeStatements(t, origin, "DROP TABLE IF EXISTS items", "CREATE TABLE items (id INT AUTO_INCREMENT PRIMARY KEY)")
+		require.NoError(t, network.SignalNodes(syscall.SIGSTOP, "log1"))
+		_, err := origin.Exec("INSERT INTO items VALUES ()")
+		require.NoError(t, network.SignalNodes(syscall.SIGCONT, "log1"))
+		if err == nil {
+			return errors.New("the INSERT committed before the log paused")
+		}
+		require.Equal(t, sqlclient.Unavailable, sqlclient.ClassifyError(err), err)
+		require.NotRegexp(t, "[0-9a-f]{64}", err.Error())
+		if !strings.Contains(err.Error(), "reservation") {
+			return err
+		}
+		return nil
+	})
 }
 
 func TestEmptyDiskStartsFromASnapshotAndARecentDiskReplays(t *testing.T) {

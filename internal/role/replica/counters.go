@@ -8,6 +8,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/format/policy"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/replay"
+	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -36,8 +37,11 @@ func (counters ledgerCounters) ReserveValues(ctx context.Context, tableID table.
 	first, err := counters.replica.commitCommand(ctx, txbody.ReserveAutoIncrement{Table: tableID, Count: count, Minimum: minimum})
 	if abort, isAbort := errors.AsType[systemAbortError](err); isAbort && abort.outcome.Detail == replay.DetailAutoIncrement {
 		err = sqlerror.NewError(sqlerror.CodeOutOfRange, "Out of range value: this party's share of the table's AUTO_INCREMENT values is too small; widen the column")
+	} else if isAbort {
+		store := counters.replica.Store()
+		err = clienterror.NewAbort(store, abort.outcome, abort.position, store.Snapshot().Catalog().GetSchema(tableID), nil)
 	}
-	return first, err
+	return first, clienterror.ConvertInternalFailure(ctx, "the reservation of AUTO_INCREMENT values", err)
 }
 
 func (counters ledgerCounters) FindLargestValue(tableID table.ID, first, end uint64) (uint64, error) {

@@ -98,3 +98,16 @@ func TestRestartedNodeCatchesUpAndReusesNoAutoIncrementValue(t *testing.T) {
 		require.Equal(t, "1", origin.QueryText(countItems+" WHERE id > "+previousID))
 	}
 }
+
+func TestReservationForARewrittenTableIsAConflict(t *testing.T) {
+	network := replicatest.NewNetwork(t, 1, 2)
+	origin, sibling := network.StartReplica("party1-replica1", vfs.NewMem()), network.StartReplica("party1-replica2", vfs.NewMem())
+	origin.ExecuteStatements(createItems, "BEGIN", countItems)
+	sibling.ExecuteStatements("ALTER TABLE items MODIFY quantity DECIMAL(12, 2)")
+	require.Equal(t, "1", origin.QueryText(fmt.Sprintf("SELECT WAIT_FOR_HEIGHT(%s, 60)", sibling.QueryText("SELECT LEDGER_HEIGHT()"))))
+	_, err := origin.Conn.Exec(insertItem)
+	require.Equal(t, sqlclient.Conflict, sqlclient.ClassifyError(err), "error=%v", err)
+	require.NotContains(t, err.Error(), "position")
+	origin.ExecuteStatements(insertItem, "ROLLBACK")
+	require.Equal(t, "1", origin.QueryText(countItems), "the conflict must end the transaction")
+}

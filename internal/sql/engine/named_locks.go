@@ -30,7 +30,7 @@ func (engine *Engine) newLockStore(partySecret []byte) *namedlock.Store {
 			for {
 				// A conflict means that another connection has made progress.
 				if err := engine.runLockTransaction(ctx, user, run); !clienterror.IsRetryable(err) || ctx.Err() != nil {
-					return err
+					return clienterror.ConvertInternalFailure(ctx, "the change of a named lock", err)
 				}
 			}
 		},

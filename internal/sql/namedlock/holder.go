@@ -31,6 +31,8 @@ type Holder struct {
 	// mutex protects the keys of locks from the goroutine that renews them.
 	mutex sync.Mutex
 	locks map[lockID]*heldLock
+	// unconfirmed has the locks whose acquisition failed and may still have committed. They are released, but not renewed.
+	unconfirmed []lockID
 	// stopRenewal ends that goroutine and waits for it.
 	stopRenewal func()
 }
@@ -145,15 +147,22 @@ func (holder *Holder) tryAcquire(ctx context.Context, id lockID) (isAcquired boo
 		}
 		return store.extendLease(transaction, id)
 	})
+	if isAcquired {
+		holder.unconfirmed = slices.DeleteFunc(holder.unconfirmed, func(other lockID) bool { return other == id })
+		if err != nil {
+			// Beyond MaxLockCount, the oldest entry is left to expire.
+			holder.unconfirmed = append(holder.unconfirmed[max(0, len(holder.unconfirmed)+1-MaxLockCount):], id)
+		}
+	}
 	return isAcquired && err == nil, err
 }
 
 // Release undoes one acquisition. isReleased is false if the connection does not hold the lock, or has lost it.
 func (holder *Holder) Release(ctx context.Context, name string) (isReleased bool, _ error) {
 	id, err := holder.store.deriveID(name)
-	if lock := holder.locks[id]; lock == nil {
+	if lock := holder.locks[id]; err != nil || lock == nil && !slices.Contains(holder.unconfirmed, id) {
 		return false, err
-	} else if lock.count > 1 {
+	} else if lock != nil && lock.count > 1 {
 		lock.count--
 		return true, nil
 	}
@@ -163,7 +172,7 @@ func (holder *Holder) Release(ctx context.Context, name string) (isReleased bool
 
 // ReleaseAll returns the number of acquisitions that it undoes.
 func (holder *Holder) ReleaseAll(ctx context.Context) (count int, _ error) {
-	return holder.releaseLocks(ctx, holder.listIDs())
+	return holder.releaseLocks(ctx, append(holder.listIDs(), holder.unconfirmed...))
 }
 
 // releaseLocks stops renewing the locks even if it fails, so that they expire.
@@ -178,8 +187,11 @@ func (holder *Holder) releaseLocks(ctx context.Context, ids []lockID) (count int
 		return holder.store.writeRecord(transaction, id.getExpiryRecordName(), nil)
 	})
 	for _, id := range held {
-		count += holder.locks[id].count
+		if lock := holder.locks[id]; lock != nil {
+			count += lock.count
+		}
 	}
+	holder.unconfirmed = slices.DeleteFunc(holder.unconfirmed, func(id lockID) bool { return err == nil && slices.Contains(held, id) })
 	holder.mutex.Lock()
 	defer holder.mutex.Unlock()
 	for _, id := range ids {

@@ -25,6 +25,8 @@ type Node struct {
 	IsStale atomic.Bool
 	// BeforeCommit, if set, runs before each transaction is ordered. Commit returns its error.
 	BeforeCommit atomic.Pointer[func() error]
+	// LosesOutcomes makes Commit report an unknown outcome after it has ordered the transaction.
+	LosesOutcomes atomic.Bool
 	// BeforeLock, if set, runs in place of the wait for each lock request.
 	BeforeLock atomic.Pointer[func() error]
 	// LacksCheckpoint makes ConfirmCommit and AppendReceipt fail, as on a node that is catching up.
@@ -69,6 +71,9 @@ func (simulated *Node) Commit(_ context.Context, request txn.CommitRequest) (txn
 	ordered := simulated.network.Replay.CommitTransaction(proof.Transaction{
 		Party: simulated.party, User: request.User, IdempotencyKey: []byte(request.IdempotencyKey), Body: request.Body,
 	})
+	if simulated.LosesOutcomes.Load() {
+		return txn.CommitResult{}, &txn.UnknownOutcomeError{TransactionHash: ordered.TransactionHash}
+	}
 	return txn.CommitResult{TransactionHash: ordered.TransactionHash, Position: ordered.Position, Height: ordered.Height, Outcome: ordered.Outcome}, nil
 }
 
