@@ -75,6 +75,9 @@ func (writer Writer) checkParents(schema *table.Schema, values []table.Value, as
 // applyActions applies the referential actions for a parent row that changed from
 // before to after, or was deleted if after is nil.
 func (writer Writer) applyActions(parent *table.Schema, before, after []table.Value) error {
+	if writer.PostponesForeignKeys {
+		return nil
+	}
 	for _, reference := range writer.Transaction.Catalog().ListReferences(parent.ID) {
 		key := reference.ForeignKey
 		oldValues, action := selectValues(parent, before, key.ParentColumns), key.OnDelete
@@ -98,9 +101,7 @@ func (writer Writer) applyAction(reference catalog.Reference, action table.Refer
 	const pageSize = 256
 	child, key := reference.Child, reference.ForeignKey
 	isRestricted := action != table.ActionCascade && action != table.ActionSetNull
-	if isRestricted && writer.PostponesForeignKeys {
-		return nil
-	} else if action == table.ActionSetNull {
+	if action == table.ActionSetNull {
 		newValues = make([]table.Value, len(key.Columns))
 	}
 	writer.cascadeDepth++

@@ -23,7 +23,7 @@ type Writer struct {
 	Transaction *txn.Transaction
 	PartyID     proof.PartyID
 	PartyName   string
-	// PostponesForeignKeys leaves violations of foreign keys to replay, which checks the end of the transaction.
+	// PostponesForeignKeys disables referential actions, and leaves violations of foreign keys to replay, which checks the end of the transaction.
 	PostponesForeignKeys bool
 
 	cascadeDepth int
