@@ -88,7 +88,7 @@ func TestNewerFormatsAreRefused(t *testing.T) {
 	require.ErrorIs(t, err, proof.ErrUnsupportedVersion)
 	_, err = proof.DecodeSubmission([]byte{proof.FormatVersion + 1})
 	require.ErrorIs(t, err, proof.ErrUnsupportedVersion)
-	_, err = proof.ParseGenesis([]byte(`{"version":3, "added": true}`))
+	_, err = proof.ParseGenesis([]byte(`{"version":99, "added": true}`))
 	require.ErrorIs(t, err, proof.ErrUnsupportedVersion)
 }
 

@@ -89,7 +89,7 @@ func TestMisleadingReceiptsFail(t *testing.T) {
 		`contradicts the member`:        strings.Replace(aborted, `"aborted"`, `"committed"`, 1),
 		`signature does not match`:      string(encodeJSON(t, forged)),
 		`after top-level value`:         aborted + aborted,
-		`has version=3`:                 strings.Replace(aborted, `"version":1`, `"version":3,"added":1`, 1),
+		`has version=99`:                strings.Replace(aborted, `"version":1`, `"version":99,"added":1`, 1),
 		`with the members "type" and "`: `{}`,
 	} {
 		_, err := trust.VerifyReceipt([]byte(content))

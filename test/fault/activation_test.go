@@ -45,7 +45,7 @@ func (r *round) killDuringActivation() any {
 	r.lookups.Go(func() {
 		for ctx := r.t.Context(); ctx.Err() == nil; time.Sleep(errorBackoff) {
 			if err := exec.CommandContext(ctx, binary, arguments...).Run(); err == nil {
-				r.logEvent("activated format version 2")
+				r.logEvent("activated the latest format version")
 				return
 			}
 		}

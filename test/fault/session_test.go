@@ -39,7 +39,7 @@ type session struct {
 	replicas     map[string][]cluster.Node
 	startTime    time.Time
 	schemaHeight int64
-	// activationArguments submit the proposal for format version 2. They are nil once that has begun.
+	// activationArguments submit the proposal for the latest format version. They are nil once that has begun.
 	activationArguments []string
 
 	lastTransactionID, appendCount, errorCount atomic.Int64

@@ -89,7 +89,7 @@ func runScenario(t *testing.T, tested scenario) {
 			}
 			s := newSession(t, prepareNetwork(t, tested, index), setupStatements, totals)
 			if tested.startsAtVersion1 {
-				s.activationArguments = s.network.ApproveProposal("party1-replica1", "activate-format", "2")
+				s.activationArguments = s.network.ApproveProposal("party1-replica1", "activate-format", fmt.Sprint(proof.FormatVersion))
 			}
 			injector := newInjector(s, random, tested.extraKinds)
 			s.startClients(random.Uint64(), tested.itemClientCount)

@@ -20,7 +20,7 @@ import (
 func waitForActivation(t *testing.T, network *clustertest.Cluster) {
 	clustertest.WaitUntil(t, func() error {
 		if result := submitActivation(t, network); result.ExitCode != 0 {
-			return fmt.Errorf("activate version 2: %s", result.Stderr)
+			return fmt.Errorf("activate version %d: %s", proof.FormatVersion, result.Stderr)
 		}
 		return nil
 	})

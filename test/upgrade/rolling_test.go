@@ -128,7 +128,7 @@ func (load *paymentLoad) waitForReceipts(t *testing.T) (paths []string) {
 }
 
 func submitActivation(t *testing.T, network *clustertest.Cluster) clustertest.CommandResult {
-	return clustertest.RunCommand(t, "vinterdb", network.ApproveProposal("party1-replica1", "activate-format", "2")...)
+	return clustertest.RunCommand(t, "vinterdb", network.ApproveProposal("party1-replica1", "activate-format", fmt.Sprint(proof.FormatVersion))...)
 }
 
 func TestRollingUpgradeActivatesVersion2UnderLoad(t *testing.T) {

@@ -63,6 +63,7 @@ func requireEqualReports(t *testing.T, expected, actual report) {
 func TestVectors(t *testing.T) {
 	requireVectors(t, "")
 	requireVectors(t, "v2/")
+	requireVectors(t, "v3/")
 }
 
 func requireVectors(t *testing.T, prefix string) {

@@ -54,7 +54,7 @@ export function decodeSchema(encoded) {
   check(Buffer.isBuffer(encoded), 'the catalog row has no schema');
   const reader = new Reader(encoded);
   const formatVersion = reader.readByte();
-  check([1, 2].includes(formatVersion), `schema format version=${formatVersion}, expected 1 or 2`);
+  check([1, 2, 3].includes(formatVersion), `schema format version=${formatVersion}, expected 1 to 3`);
   return {
     tableId: reader.readUvarint(),
     database: reader.readString(),

@@ -17,7 +17,7 @@ export class Verifier {
 
   constructor(genesisBytes) {
     this.#genesis = parseStrictJson(genesisBytes);
-    check([1n, 2n].includes(this.#genesis.version), `genesis version=${this.#genesis.version}, expected 1 or 2`);
+    check([1n, 2n, 3n].includes(this.#genesis.version), `genesis version=${this.#genesis.version}, expected 1 to 3`);
     Genesis.validate(this.#genesis, 'genesis');
     this.networkId = new Membership(this.#genesis).networkId;
   }

@@ -23,10 +23,11 @@ import (
 
 var updatesVectors = flag.Bool("update-vectors", false, "rewrite the test vectors in proof/testdata")
 
-// The documents in releasedVectorDirectory have format version 1, and are never regenerated.
+// The documents of released format versions are never regenerated. vectorDirectory has those of the latest version.
 const (
-	releasedVectorDirectory = "../../../proof/testdata"
-	vectorDirectory         = releasedVectorDirectory + "/v2"
+	version1VectorDirectory = "../../../proof/testdata"
+	version2VectorDirectory = version1VectorDirectory + "/v2"
+	vectorDirectory         = version1VectorDirectory + "/v3"
 )
 
 // vectorWriter generates the vectors.
@@ -190,8 +191,12 @@ func TestGenerateVectors(t *testing.T) {
 	writer.writeIndented("genesis.json", writer.Genesis)
 	writer.addSchemaChanges()
 	writer.writeIndented("expected.json", writer)
+	writer.updateReleasedReports(t, version1VectorDirectory)
+	writer.updateReleasedReports(t, version2VectorDirectory)
+}
 
-	released, trust := loadVectors(t, releasedVectorDirectory)
+func (writer *vectorWriter) updateReleasedReports(t *testing.T, directory string) {
+	released, trust := loadVectors(t, directory)
 	released.fixture = writer.fixture
 	for name := range released.Valid {
 		report, err := offline.VerifyPath(t.Context(), trust, filepath.Join(released.directory, "valid", name+".json"), nil)
@@ -211,11 +216,13 @@ func loadVectors(t *testing.T, directory string) (*vectorWriter, *proof.Trust) {
 
 // The stored documents must verify forever, so a failure here means that a format has changed.
 func TestStoredVectors(t *testing.T) {
-	requireVectors(t, releasedVectorDirectory)
-	requireVectors(t, vectorDirectory)
-	_, trust := loadVectors(t, vectorDirectory)
-	_, err := offline.VerifyPath(t.Context(), trust, filepath.Join(vectorDirectory, "bundle.html"), nil)
-	require.NoError(t, err)
+	requireVectors(t, version1VectorDirectory)
+	for _, directory := range []string{version2VectorDirectory, vectorDirectory} {
+		requireVectors(t, directory)
+		_, trust := loadVectors(t, directory)
+		_, err := offline.VerifyPath(t.Context(), trust, filepath.Join(directory, "bundle.html"), nil)
+		require.NoError(t, err)
+	}
 }
 
 func requireVectors(t *testing.T, directory string) {

@@ -98,7 +98,7 @@ func TestLoadProposalRejectsEdits(t *testing.T) {
 	for _, edit := range []struct{ original, replacement, expected string }{
 		{`"remove_party": 3`, `"remove_party": 1`, "signature"},
 		{`"remove_party": 3`, `"remove_party": 1, "remove_party": 3`, "malformed"},
-		{`"version": 1`, `"version": 3`, "upgrade"},
+		{`"version": 1`, `"version": 99`, "upgrade"},
 		{`"version": 1`, `"version": 1, "history": [null]`, "null"},
 		{`"proposal"`, `"receipt"`, `expected "proposal"`},
 		{membership.NetworkID.String(), proof.Hash{}.String(), "another network"},
