@@ -111,14 +111,20 @@ func (archive *Archive) checkMarker(ctx context.Context) error {
 	return nil
 }
 
-// prepareRemote writes the marker once per URL.
+// prepareRemote writes the marker only at the first URL. A later one must have received it with the moved objects.
 func (archive *Archive) prepareRemote(ctx context.Context) error {
 	putMarker := func(store objectStore, content string) error {
 		return store.putObject(ctx, markerName, io.NewSectionReader(strings.NewReader(content), 0, int64(len(content))))
 	}
-	if archive.readMarkedURL() != archive.options.URL {
+	markedURL := archive.readMarkedURL()
+	if markedURL == "" {
 		if err := putMarker(archive.remote, markerContent); err != nil {
 			return newUnavailableError(err)
+		}
+	}
+	if markedURL != archive.options.URL {
+		if err := archive.checkMarker(ctx); err != nil {
+			return fmt.Errorf("%w; mount or copy the moved archive, or delete %s to start an empty one", err, archive.local.getPath(markerName))
 		}
 		if err := putMarker(archive.local, archive.options.URL); err != nil {
 			return err
@@ -140,8 +146,8 @@ func (archive *Archive) listLocalObjects() (objects []string, _ error) {
 	return objects, err
 }
 
-// Upload moves the local objects to the remote archive, if there is one. Without objects it checks that the archive
-// answers. Calls must not overlap each other or RemoveUnusedObjects.
+// Upload moves the local objects to the remote archive, if there is one. It also checks that the archive answers, and
+// repeats the last failed read. Calls must not overlap each other or RemoveUnusedObjects.
 func (archive *Archive) Upload(ctx context.Context) (err error) {
 	if archive.remote == nil {
 		return nil
@@ -150,14 +156,12 @@ func (archive *Archive) Upload(ctx context.Context) (err error) {
 	if err := archive.prepareRemote(ctx); err != nil {
 		return err
 	}
-	if archive.IsFailing() {
-		archive.readFailure.Store(nil)
-	}
+	readErr := archive.repeatFailedRead(ctx)
 	names, err := archive.listLocalObjects()
 	for ; len(names) > 0 && err == nil; names = names[1:] {
 		err = errors.Join(archive.uploadObject(ctx, names[0]), ctx.Err())
 	}
-	return err
+	return errors.Join(readErr, err)
 }
 
 func (archive *Archive) uploadObject(ctx context.Context, name string) error {
@@ -172,6 +176,10 @@ func (archive *Archive) uploadObject(ctx context.Context, name string) error {
 	}
 	if err := archive.remote.putObject(ctx, name, io.NewSectionReader(file, 0, info.Size())); err != nil {
 		return newUnavailableError(fmt.Errorf("upload %s: %w", name, err))
+	}
+	// After an unmount, the object has gone to the mount point.
+	if err := archive.checkMarker(ctx); err != nil {
+		return err
 	}
 	return archive.options.FS.Remove(archive.local.getPath(name))
 }

@@ -2,13 +2,16 @@ package archive_test
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
@@ -134,4 +137,53 @@ func TestInvalidURLsAreRefusedWithoutQuotingThem(t *testing.T) {
 		require.Error(t, err, url)
 		require.NotContains(t, err.Error(), "secret")
 	}
+}
+
+func TestUnmountDuringUploadsLosesNoObject(t *testing.T) {
+	sealed, directory := newFixture(t), filepath.Join(t.TempDir(), "mount")
+	unmount := sync.OnceValue(func() error {
+		return errors.Join(os.Rename(directory, directory+".unmounted"), os.Mkdir(directory, 0o700))
+	})
+	disk := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpOpen && filepath.Ext(operation.Path) == ".zst" {
+			return unmount()
+		}
+		return nil
+	}))
+	uploader, err := archive.New(archive.Options{FS: disk, Directory: sealed.localDirectory, URL: "file://" + directory})
+	require.NoError(t, err)
+	defer uploader.Close()
+	require.ErrorIs(t, uploader.Upload(t.Context()), archive.ErrUnavailable)
+	require.NoError(t, errors.Join(os.RemoveAll(directory), os.Rename(directory+".unmounted", directory)))
+	require.NoError(t, uploader.Upload(t.Context()))
+	require.NoError(t, sealed.readAll("file://"+directory))
+}
+
+func TestMovedArchiveIsUnavailableUntilItIsMounted(t *testing.T) {
+	sealed, source, destination := newFixture(t), t.TempDir(), filepath.Join(t.TempDir(), "mount")
+	require.NoError(t, sealed.openArchive("file://"+source).Upload(t.Context()))
+	uploader := sealed.openArchive("file://" + destination)
+	require.ErrorIs(t, uploader.Upload(t.Context()), archive.ErrUnavailable)
+	require.ErrorIs(t, sealed.readAll("file://"+destination), archive.ErrUnavailable)
+	require.NoError(t, os.Rename(source, destination))
+	require.NoError(t, uploader.Upload(t.Context()))
+	require.NoError(t, sealed.readAll("file://"+destination))
+}
+
+func TestArchiveIsFailingWhileItRefusesAnObject(t *testing.T) {
+	sealed, directory := newFixture(t), t.TempDir()
+	opened := sealed.openArchive("file://" + directory)
+	require.NoError(t, opened.Upload(t.Context()))
+	objectPath := listObjects(t, directory)[0]
+	require.NoError(t, errors.Join(os.Rename(objectPath, objectPath+".saved"), os.Mkdir(objectPath, 0o700)))
+	file, err := opened.Open(sealed.path)
+	require.NoError(t, err)
+	_, err = file.ReadAt(make([]byte, 1), 0)
+	require.ErrorIs(t, err, archive.ErrUnavailable)
+	require.ErrorIs(t, opened.Upload(t.Context()), archive.ErrUnavailable)
+	require.True(t, opened.IsFailing())
+
+	require.NoError(t, errors.Join(os.Remove(objectPath), os.Rename(objectPath+".saved", objectPath)))
+	require.NoError(t, opened.Upload(t.Context()))
+	require.False(t, opened.IsFailing())
 }

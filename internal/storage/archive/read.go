@@ -21,8 +21,9 @@ const (
 )
 
 type readFailure struct {
-	err       error
-	retryTime time.Time
+	objectName string
+	err        error
+	retryTime  time.Time
 }
 
 func newLostObjectError(name string, cause error) error {
@@ -45,22 +46,35 @@ func (archive *Archive) readObject(name string, destination []byte, offset int64
 	if failure := archive.readFailure.Load(); failure != nil && start.Before(failure.retryTime) {
 		return failure.err
 	}
-	err = archive.readRemoteObject(name, destination, offset)
+	err = archive.readRemoteObject(archive.lifetime, name, destination, offset)
 	if errors.Is(err, ErrUnavailable) {
-		archive.readFailure.Store(&readFailure{err, time.Now().Add(max(minRetryDelay, retryDelayFactor*time.Since(start)))})
+		archive.readFailure.Store(&readFailure{name, err, time.Now().Add(max(minRetryDelay, retryDelayFactor*time.Since(start)))})
 	}
 	return err
 }
 
-func (archive *Archive) readRemoteObject(name string, destination []byte, offset int64) error {
-	err := archive.readWithTimeout(archive.lifetime, name, destination, offset)
+// repeatFailedRead returns an error while the object of the last failed read is unavailable. Otherwise reads resume at once.
+func (archive *Archive) repeatFailedRead(ctx context.Context) error {
+	failure := archive.readFailure.Load()
+	if failure == nil {
+		return nil
+	}
+	if err := archive.readRemoteObject(ctx, failure.objectName, make([]byte, 1), 0); errors.Is(err, ErrUnavailable) {
+		return fmt.Errorf("read %s: %w", failure.objectName, err)
+	}
+	archive.readFailure.CompareAndSwap(failure, nil)
+	return nil
+}
+
+func (archive *Archive) readRemoteObject(ctx context.Context, name string, destination []byte, offset int64) error {
+	err := archive.readWithTimeout(ctx, name, destination, offset)
 	if err == nil {
 		return nil
 	}
 	if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, durable.ErrCorrupt) {
 		return newUnavailableError(err)
 	}
-	if markerErr := archive.checkMarker(archive.lifetime); markerErr != nil {
+	if markerErr := archive.checkMarker(ctx); markerErr != nil {
 		return markerErr
 	}
 	return newLostObjectError(name, err)
