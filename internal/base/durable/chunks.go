@@ -146,7 +146,9 @@ func (list *ChunkList) DiscardBefore(offset, size, maxWastedBytes uint64) error 
 	wastedBytes, restBytes := offset-chunk.Start, max(min(chunk.End, size), offset)-offset
 	if restBytes > 0 && wastedBytes > max(maxWastedBytes, minWastePerCopiedByte*restBytes) {
 		source, err := list.fileSystem.Open(list.getPath(chunk.Start))
-		if err != nil {
+		if chunk.Start == 0 && errors.Is(err, fs.ErrNotExist) {
+			return nil // The first chunk is always listed, also in a file that starts after offset.
+		} else if err != nil {
 			return err
 		}
 		err = StreamFile(list.fileSystem, list.getPath(offset), func(writer io.Writer) error {

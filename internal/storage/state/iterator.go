@@ -149,7 +149,11 @@ func (iterator *Iterator) resolveUnchangedSecondaryEntry() (found bool, err erro
 	if err != nil {
 		return false, err
 	}
-	if found, err = reader.findVersion(key, iterator.versionCount, iterator.height); err == nil && (!found || reader.version.IsTombstone) {
+	found, err = reader.findVersion(key, iterator.versionCount, iterator.height)
+	if counts := (tableCounts{table: reader.table, versionCount: iterator.versionCount}); counts.isPruned() { // Pruning has overtaken the scan.
+		found, err = reader.fetchVersion(key, iterator.height)
+	}
+	if err == nil && (!found || reader.version.IsTombstone) {
 		return false, fmt.Errorf("%w: table=%d index=%d: entry %x has no row", ErrCorrupt, reader.table.id, iterator.index.ID, entry.Key)
 	}
 	return found, err

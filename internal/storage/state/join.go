@@ -196,7 +196,7 @@ func (joiner *joiner) commitPlan(plan *joinPlan) error {
 		return err
 	}
 	resultExtent := results.CopyExtent()
-	if err := errors.Join(results.Flush(&resultExtent), durable.SyncDirectory(joiner.options.FS, joiner.store.getLogDirectory())); err != nil {
+	if err := errors.Join(results.Flush(&resultExtent), joiner.store.invalidateIndexCounts(), durable.SyncDirectory(joiner.options.FS, joiner.store.getLogDirectory())); err != nil {
 		return err
 	}
 	return joiner.store.lsm.Commit(uint64(plan.leaf.Height), func(writer *lsm.Writer) {

@@ -22,6 +22,8 @@ import (
 //	dropped   a bool. A dropped table has no live version in the plan
 //	subtrees  one each, up to getPrefixEnd: its level, its root and the indexes of its live versions
 //	versions  one for each later version: a bool that says whether it is live, and its payload
+//	then:
+//	rows      each table's row count. No root covers it, so it is used only for dropped tables. Earlier releases omit it
 
 const planBufferBytes = 256 << 10
 
@@ -56,8 +58,13 @@ func (store *Store) ExportJoinPlan(output io.Writer, rootHeight proof.Height) er
 	}
 	exporter := planExporter{store, snapshot, bufio.NewWriterSize(output, planBufferBytes)}
 	err = exporter.writeRecord(header)
+	var rowCounts []byte
 	for index := 0; index < len(summaries) && err == nil; index++ {
+		rowCounts = canon.AppendUvarint(rowCounts, snapshot.RowCount(summaries[index].Table))
 		err = exporter.writeTable(&summaries[index])
+	}
+	if err == nil {
+		err = exporter.writeRecord(rowCounts)
 	}
 	if err != nil {
 		return err
@@ -144,6 +151,8 @@ func (exporter planExporter) writeSubtrees(log *recordlog.Log, end uint64, liveB
 		if prefix, err = buildEmptyPrefix(log, end); err != nil {
 			return err
 		}
+	} else if prefix.IsSealed && (prefix.End() > end || !prefix.HasRecords()) {
+		prefix = recordlog.Prefix{} // The segments are those of a later height, and the archive has every version.
 	}
 	if prefix.End() > end {
 		return fmt.Errorf("version count=%d: %w", end, recordlog.ErrPruned)

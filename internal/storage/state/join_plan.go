@@ -74,7 +74,26 @@ func (store *Store) importJoinPlan(stream io.Reader, trusted basePoint) (*joinPl
 			err = fmt.Errorf("table=%d: %w", summaries[index].Table, err)
 		}
 	}
+	if err == nil {
+		err = importer.importDroppedRowCounts()
+	}
 	return &importer.plan, err
+}
+
+// importDroppedRowCounts keeps the store's result records equal to those of its peers, whose repairs it serves.
+func (importer *planImporter) importDroppedRowCounts() error {
+	err := importer.readRecord(func(record *canon.Reader) error {
+		for _, joined := range importer.plan.tables {
+			if rowCount := record.ReadUvarint(); joined.isDropped {
+				joined.rowCount = rowCount
+			}
+		}
+		return nil
+	})
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
 }
 
 func (importer *planImporter) readRecord(readContent func(*canon.Reader) error) error {

@@ -40,8 +40,8 @@ func (joiner *joiner) fetchTables(tables []*joinedTable, objects *catalog.Catalo
 			})
 		}
 	}
-	slices.SortStableFunc(tables, func(left, right *joinedTable) int { return len(right.prefix.Segments) - len(left.prefix.Segments) })
-	for _, joined := range tables {
+	largestFirst := slices.SortedStableFunc(slices.Values(tables), func(left, right *joinedTable) int { return len(right.prefix.Segments) - len(left.prefix.Segments) })
+	for _, joined := range largestFirst {
 		var fetchedCount atomic.Int64
 		parts := joiner.listParts(joined, objects)
 		for ordinal := 0; ordinal < len(parts) && ctx.Err() == nil; ordinal++ {

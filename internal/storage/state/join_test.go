@@ -1,6 +1,8 @@
 package state_test
 
 import (
+	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -9,7 +11,9 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/base/durable/crashfs"
+	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
 	"github.com/vinterhall/vinterdb/internal/storage/state/statetest"
 )
 
@@ -112,4 +116,59 @@ func FuzzJoin(f *testing.F) {
 		}
 		require.Equal(t, scanIndexes(t, complete.Snapshot(), state.Range{}), scanIndexes(t, store.Snapshot(), state.Range{}))
 	})
+}
+
+func TestJoinBuildsIndexesAfterALongCatalogHistory(t *testing.T) {
+	t.Parallel()
+	complete := newCompleteStore(t, 0)
+	schema := createTable(t, complete.Store)
+	target := schema.Clone()
+	target.Version++
+	job := &catalog.Job{Table: schema.ID, Target: target}
+	commitBeforeWindow(t, []*state.Store{complete.Store}, schema, listInserts(schema, 10), slices.Repeat([]catalog.Row{job.EncodeRow(), job.EncodeDeletion()}, recordlog.PrefixAlignment)...)
+	joined := complete.joinStore(vfs.NewMem(), statetest.Peer{Store: complete.Store})
+	require.Len(t, scanIndexes(t, joined.Snapshot(), state.Range{Index: schema.Indexes[0].ID}), 10)
+}
+
+func TestStateThatAnEarlierReleaseJoinedOpensOnlyWithCompleteIndexes(t *testing.T) {
+	t.Parallel()
+	complete, disk := newCompleteStore(t, 0), vfs.NewMem()
+	schema := createTable(t, complete.Store)
+	writes := listInserts(schema, 10)
+	commitBeforeWindow(t, []*state.Store{complete.Store}, schema, writes)
+	require.NoError(t, complete.joinStore(disk, statetest.Peer{Store: complete.Store}).Close())
+	const markerPath = statetest.Directory + "/indexes-counted"
+
+	require.NoError(t, disk.RemoveAll(markerPath))
+	store := complete.openPruned(disk)
+	require.NoError(t, store.DeleteStoredEntry(schema.ID, schema.Indexes[0].ID, slices.Concat(encodeCategory(schema, 7), writes[7].Key)))
+	require.NoError(t, errors.Join(store.Close(), disk.RemoveAll(markerPath)))
+	_, err := state.Open(complete.getPrunedOptions(disk))
+	require.ErrorIs(t, err, state.ErrCorrupt)
+}
+
+func TestJoinedStoreHasTheRowCountOfADroppedTable(t *testing.T) {
+	t.Parallel()
+	complete := newCompleteStore(t, 0)
+	schema, stores := createTable(t, complete.Store), []*state.Store{complete.Store}
+	commitBeforeWindow(t, stores, schema, listInserts(schema, recordlog.PrefixAlignment))
+	commitBeforeWindow(t, stores, schema, nil, (&catalog.Table{Schema: schema}).EncodeDeletion())
+	joined := complete.joinStore(vfs.NewMem(), statetest.Peer{Store: complete.Store})
+	for complete.Height() < 2*recordlog.GroupLength {
+		commitWithWindow(t, complete.Store, schema, nil)
+		commitWithWindow(t, joined, schema, nil)
+	}
+	request := state.PatchRequest{Table: state.ResultLog, FirstIndex: recordlog.GroupLength}
+	expected, expectedErr := complete.ExportPatch(request)
+	actual, err := joined.ExportPatch(request)
+	require.NoError(t, errors.Join(expectedErr, err))
+	require.True(t, slices.Equal(expected, actual), "the results of both stores are equal")
+}
+
+func TestJoinedStorePrunesALogThatStartsAtABlockBoundary(t *testing.T) {
+	t.Parallel()
+	complete := newCompleteStore(t, 0)
+	schema := createTable(t, complete.Store)
+	commitBeforeWindow(t, []*state.Store{complete.Store}, schema, listInserts(schema, 16*recordlog.PrefixAlignment+1))
+	statetest.PruneAll(t, complete.joinStore(vfs.NewMem(), statetest.Peer{Store: complete.Store}))
 }

@@ -34,7 +34,7 @@ func (store *Store) NewPrefetcher() *Prefetcher {
 // Request queues the lookup of a key that the batch may read or write. It copies key.
 func (prefetcher *Prefetcher) Request(id table.ID, key []byte, hint Hint) {
 	counts := prefetcher.base.getCounts(id)
-	if counts.table == nil || counts.table.isDiscarded() {
+	if counts.table == nil || counts.table.isDiscarded() || prefetcher.base.isExpiredKeyBucket(id) {
 		return
 	}
 	hash := counts.table.hashKey(key)

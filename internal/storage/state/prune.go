@@ -107,9 +107,13 @@ func (store *Store) advanceBase(maxHeight proof.Height, getDurableHeight durable
 	return err
 }
 
+func (snapshot *Snapshot) isExpiredKeyBucket(id table.ID) bool {
+	return len(snapshot.tables) > 0 && catalog.IsExpiredKeyBucket(id, snapshot.tables[len(snapshot.tables)-1].id)
+}
+
 // isDropped reports whether the catalog has a tombstone for a table, or it is an expired key bucket. Its ID is never used again.
 func (snapshot *Snapshot) isDropped(id table.ID) (bool, error) {
-	if count := len(snapshot.tables); count > 0 && catalog.IsExpiredKeyBucket(id, snapshot.tables[count-1].id) {
+	if snapshot.isExpiredKeyBucket(id) {
 		return true, nil
 	}
 	if snapshot.catalog.GetIndexingSchema(id, nil) != nil {

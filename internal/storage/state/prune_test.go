@@ -369,3 +369,47 @@ func FuzzServeHistory(f *testing.F) {
 		require.NotErrorIs(t, complete.ExportSegment(io.Discard, request), state.ErrCorrupt)
 	})
 }
+
+func listInserts(schema *table.Schema, rowCount int) []state.Write {
+	writes := make([]state.Write, rowCount)
+	for rowID := range writes {
+		writes[rowID] = statetest.NewWrite(schema, rowID, rowID, make([]byte, 150))
+	}
+	return writes
+}
+
+// commitBeforeWindow applies a batch to each store, moves the conflict window past it, and syncs.
+func commitBeforeWindow(t *testing.T, stores []*state.Store, schema *table.Schema, writes []state.Write, systemRows ...catalog.Row) {
+	for _, store := range stores {
+		commitWithWindow(t, store, schema, writes, systemRows...)
+		commitWithWindow(t, store, schema, nil)
+		require.NoError(t, store.Sync())
+	}
+}
+
+func TestIndexOfADiscardedTableStaysReadable(t *testing.T) {
+	t.Parallel()
+	const rowCount = recordlog.PrefixAlignment
+	complete, schema := newCompleteStore(t, 0), newUniqueSchema(t)
+	store, indexID := complete.openPruned(vfs.NewMem()), schema.Indexes[0].ID
+	stores := []*state.Store{complete.Store, store}
+	commitBeforeWindow(t, stores, schema, slices.Repeat(listInserts(schema, rowCount), 2), (&catalog.Table{Schema: schema}).EncodeRow())
+	beforeDrop := store.Snapshot()
+	openScan := beforeDrop.Scan(testTableID, state.Range{Index: indexID})
+	defer openScan.Close()
+	commitBeforeWindow(t, stores, schema, nil, (&catalog.Table{Schema: schema}).EncodeDeletion())
+	statetest.PruneAll(t, store)
+
+	t.Run("unique lookup", func(t *testing.T) {
+		for category := range 10 {
+			key := encodeCategory(schema, category)
+			require.Len(t, scanIndexes(t, beforeDrop, state.Range{Index: indexID, Lower: key, Upper: table.AppendPrefixEnd(slices.Clip(key))}), 1, "category=%d", category)
+		}
+	})
+	t.Run("scan that began before pruning", func(t *testing.T) {
+		for rowID := range rowCount {
+			require.True(t, openScan.Next(), openScan.Err())
+			require.EqualValues(t, rowCount+rowID, openScan.Row().Index)
+		}
+	})
+}

@@ -56,7 +56,7 @@ func (target *tableStore) pruneVersions(ctx context.Context, base *Snapshot, isS
 
 func (target *tableStore) pruneDroppedTable(end uint64, isSealed bool) error {
 	current := target.log.GetPrefix()
-	if isSealed && current.End() == end && !slices.ContainsFunc(current.Segments, func(segment recordlog.Segment) bool { return segment.RecordCount > 0 }) {
+	if isSealed && current.End() == end && !current.HasRecords() {
 		return nil
 	}
 	prefix, err := buildEmptyPrefix(target.log, end)

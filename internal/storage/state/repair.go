@@ -146,9 +146,9 @@ func (store *Store) Repair(damage *DamageError, peer Peer) error {
 	if damage.Table == ResultLog {
 		return store.repairGroups(store.results, damage, peer, store.fetchResultGroup)
 	}
-	counts, err := store.findTableWithVersion(damage.Table, damage.Index)
-	if err != nil {
-		return err
+	counts := store.Snapshot().getCounts(damage.Table)
+	if uint64(damage.Index) >= counts.versionCount {
+		return nil // The store has reopened at an earlier sync point, so replay writes the version again.
 	}
 	repaired := map[proof.VersionIndex]bool{}
 	// A version can be restored only after the one whose values it shares, so pending is a stack.

@@ -78,8 +78,8 @@ func (pass *scrubPass) scrubIndexesAt(snapshot *Snapshot) error {
 				cursor.entryCount += checkedCount
 			}
 		}
-		if expected := snapshot.RowCount(cursor.table); expected != cursor.entryCount && cursor.entryCount != unknownEntryCount {
-			return fmt.Errorf("%w: table=%d index=%d: expected %d entries, actual %d", ErrCorrupt, cursor.table, cursor.index, expected, cursor.entryCount)
+		if err := snapshot.compareEntryCount(cursor.table, cursor.index, cursor.entryCount); err != nil && cursor.entryCount != unknownEntryCount {
+			return err
 		}
 		cursor.entryCount = 0
 	}

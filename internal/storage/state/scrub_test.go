@@ -269,3 +269,10 @@ func TestScrubDetectsEditedIndexes(t *testing.T) {
 		require.ErrorIs(t, scrubStore(store, nil), state.ErrCorrupt, name)
 	}
 }
+
+func TestDamageAboveTheLastSyncPointNeedsNoRepair(t *testing.T) {
+	store := statetest.Open(t, vfs.NewMem())
+	schema := createTable(t, store)
+	commitWrites(t, store, schema, listInserts(schema, 1)...)
+	require.NoError(t, store.Repair(&state.DamageError{Table: schema.ID, Index: 1}, nil))
+}

@@ -46,6 +46,9 @@ func (target *tableStore) needsSealedRecords(indexes []uint64) (bool, error) {
 	if !prefix.IsSealed {
 		return false, nil
 	}
+	if !prefix.HasRecords() { // The base bitmap of a dropped table is outdated.
+		return len(indexes) > 0 && indexes[0] < prefix.End(), nil
+	}
 	baseBitmap, err := target.loadBaseBitmap()
 	isKept := true
 	for ; len(indexes) > 0 && indexes[0] < prefix.End() && isKept && err == nil; indexes = indexes[1:] {

@@ -15,10 +15,12 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/base/durable/crashfs"
+	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
 	"github.com/vinterhall/vinterdb/internal/storage/state/statetest"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 type sealingStore struct {
@@ -172,4 +174,49 @@ func TestLogThatGrewAsOneFileIsSealedInParts(t *testing.T) {
 	require.Len(t, slices.DeleteFunc(paths, func(path string) bool { return !strings.HasSuffix(path, durable.SealedSuffix) }), 2)
 	require.Less(t, totalBytes, int64(200_000))
 	require.NoError(t, scrubStore(store.Store, nil))
+}
+
+func TestSealedStoreServesAJoinAtASealedHeight(t *testing.T) {
+	t.Parallel()
+	const rowCount = recordlog.PrefixAlignment
+	for _, dropsTable := range []bool{false, true} {
+		complete, sealing := newCompleteStore(t, 0), openSealingStore(t, vfs.NewMem())
+		schema, _ := createTable(t, complete.Store), createTable(t, sealing.Store)
+		commitBeforeWindow(t, []*state.Store{complete.Store, sealing.Store}, schema, listInserts(schema, rowCount))
+		sealing.sealAll()
+		if stores := []*state.Store{sealing.Store}; dropsTable {
+			commitBeforeWindow(t, stores, schema, nil, (&catalog.Table{Schema: schema}).EncodeDeletion())
+		} else {
+			commitBeforeWindow(t, stores, schema, listInserts(schema, rowCount))
+		}
+		sealing.sealAll()
+		joined, err := complete.tryJoin(vfs.NewMem(), statetest.Peer{Store: sealing.Store})
+		if assert.NoError(t, err, "dropsTable=%t", dropsTable) {
+			assert.Equal(t, scanIndexes(t, complete.Snapshot(), state.Range{}), scanIndexes(t, joined.Snapshot(), state.Range{}))
+			assert.NoError(t, joined.Close())
+		}
+	}
+}
+
+func TestKeyOfAnExpiredBucketIsNotPrefetchedFromTheArchive(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewMem()
+	store := openSealingStore(t, disk)
+	expired, current := statetest.NewSchema(t, catalog.GetKeyBucketID(1)), statetest.NewSchema(t, catalog.GetKeyBucketID(4))
+	writes := listInserts(expired, 2*recordlog.PrefixAlignment)
+	for _, schema := range []*table.Schema{expired, expired, current} {
+		commitBeforeWindow(t, []*state.Store{store.Store}, schema, writes)
+		writes = writes[1:]
+	}
+	store.sealAll()
+	require.NoError(t, errors.Join(store.Close(), disk.Rename("/remote", "/unmounted")))
+	store = openSealingStore(t, disk)
+
+	prefetcher := store.NewPrefetcher()
+	prefetcher.Request(expired.ID, listInserts(expired, 1)[0].Key, state.Hint{})
+	prefetcher.LoadRows()
+	writer, err := store.Begin()
+	require.NoError(t, err)
+	defer writer.Abort(state.ErrClosed)
+	require.NoError(t, writer.AdoptRows(prefetcher))
 }

@@ -168,7 +168,7 @@ func (snapshot *Snapshot) findVersion(id table.ID, key []byte, height proof.Heig
 		found, err = reader.findVersion(key, counts.versionCount, height)
 	}
 	if counts.isPruned() { // Pruning may have overlapped the search.
-		return snapshot.fetchVersion(counts.table, key)
+		found, err = reader.fetchVersion(key, snapshot.height)
 	}
 	if !found {
 		return Version{}, false, err
@@ -176,10 +176,11 @@ func (snapshot *Snapshot) findVersion(id table.ID, key []byte, height proof.Heig
 	return reader.version, true, nil
 }
 
-func (snapshot *Snapshot) fetchVersion(target *tableStore, key []byte) (Version, bool, error) {
-	reader, upper := target.newVersionReader(), slices.Concat(key, []byte{0})
-	entry, err := target.newRemoteScan(snapshot.height, Range{Lower: upper[:len(key)], Upper: upper}, true).readRow(&reader)
-	return reader.version, entry != nil && err == nil, err
+// fetchVersion reads the newest version of key at a pruned height.
+func (reader *versionReader) fetchVersion(key []byte, height proof.Height) (found bool, _ error) {
+	upper := slices.Concat(key, []byte{0})
+	entry, err := reader.table.newRemoteScan(height, Range{Lower: upper[:len(key)], Upper: upper}, true).readRow(reader)
+	return entry != nil && err == nil, err
 }
 
 // Scan visits the rows in a range of one of the table's indexes.

@@ -136,7 +136,7 @@ type Store struct {
 }
 
 // Open opens the store at its last sync point, or creates it at height 0. Its duration depends on
-// the number of tables and index files, not on the length of the history.
+// the number of tables and index files, not on the length of the history. The first Open of a pruned store also reads its secondary indexes.
 func Open(options Options) (*Store, error) {
 	options.applyDefaults()
 	store := &Store{
@@ -181,7 +181,10 @@ func (store *Store) openFiles() (err error) {
 	if err != nil {
 		return err
 	}
-	if err := store.loadSyncPoint(); err != nil {
+	if err = store.loadSyncPoint(); err == nil {
+		err = store.checkIndexCountsOnce()
+	}
+	if err != nil {
 		store.files.Close()
 		return errors.Join(err, store.lsm.Close())
 	}

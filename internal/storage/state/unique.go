@@ -97,16 +97,18 @@ func (writer *Writer) SeekUniqueKey(id table.ID, index *table.Index, key []byte)
 
 // ExcludesUniqueKey is true only if no row has key in a unique secondary index. It never reads the disk.
 func (snapshot *Snapshot) ExcludesUniqueKey(id table.ID, index *table.Index, key []byte) bool {
-	target := snapshot.getCounts(id).table
+	counts := snapshot.getCounts(id)
+	target := counts.table
 	if target == nil {
 		return true
 	}
 	store, space, hash := target.store, newSpace(spaceLive, id, index.ID), target.hashUniqueKey(index, key)
 	layers := store.layers.Load()
 	layers.prefetchKey(store, space, key, hash)
-	// An entry that was removed after an older snapshot is in neither index buffer.
+	// An entry that was removed after an older snapshot is in neither index buffer. Pruning publishes its limit before it deletes entries.
 	return snapshot.height >= layers.previous.baseHeight && !layers.hasUniqueKey(space, key, hash) &&
-		store.lsm.IsPrefixKnownAbsent(space, key, len(index.Columns)) && store.layers.Load() == layers
+		store.lsm.IsPrefixKnownAbsent(space, key, len(index.Columns)) && store.layers.Load() == layers &&
+		!counts.isPruned() && !counts.isIndexPruned(index.ID, snapshot.height)
 }
 
 // findSoughtUniqueIndex returns the index of bounds if it is unique, and they select exactly one whole key. schema may be nil.

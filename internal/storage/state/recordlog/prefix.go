@@ -74,6 +74,11 @@ func (prefix *Prefix) End() uint64 {
 	return prefix.Segments[len(prefix.Segments)-1].End()
 }
 
+// HasRecords reports whether any segment keeps a record.
+func (prefix *Prefix) HasRecords() bool {
+	return slices.ContainsFunc(prefix.Segments, func(segment Segment) bool { return segment.RecordCount > 0 })
+}
+
 // FindSegment returns the ordinal of the segment that covers index, or len(Segments).
 func (prefix *Prefix) FindSegment(index uint64) int {
 	return sort.Search(len(prefix.Segments), func(ordinal int) bool { return prefix.Segments[ordinal].End() > index })
