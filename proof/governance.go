@@ -25,7 +25,26 @@ func (membership *Membership) getNextLink(action *ConfigAction) (uint64, Hash) {
 	if action.SetPartyNodes != nil {
 		return membership.partySequences[action.SetPartyNodes.Party] + 1, membership.NetworkID
 	}
-	return membership.quorumSequence + 1, membership.quorumHash
+	return membership.quorumSequence + 1, membership.GetQuorumHash()
+}
+
+// quorumLink is an element of the quorum's chain, which starts with the network ID.
+type quorumLink struct {
+	hash     Hash
+	previous *quorumLink
+}
+
+// GetQuorumHash returns the ProposalHash of the newest change that a quorum approved, or the network ID.
+func (membership *Membership) GetQuorumHash() Hash { return membership.quorumChain.hash }
+
+// HasQuorumHash reports whether hash is the result of GetQuorumHash for this membership or a predecessor.
+func (membership *Membership) HasQuorumHash(hash Hash) bool {
+	for link := membership.quorumChain; link != nil; link = link.previous {
+		if link.hash == hash {
+			return true
+		}
+	}
+	return false
 }
 
 // Apply validates change and its approvals, and returns the resulting membership.
@@ -127,7 +146,7 @@ func (membership *Membership) deriveNext(change *ConfigChange, allowsGaps bool) 
 		next.partySequences = maps.Clone(membership.partySequences)
 		next.partySequences[own.Party] = sequence
 	} else {
-		next.quorumSequence, next.quorumHash = sequence, proposalHash
+		next.quorumSequence, next.quorumChain = sequence, &quorumLink{proposalHash, membership.quorumChain}
 	}
 	if err := next.applyAction(&change.Action); err != nil {
 		return nil, err

@@ -24,9 +24,9 @@ type Membership struct {
 	// Hash commits to the genesis file and to every ConfigChange applied since, in order.
 	Hash Hash
 
-	// quorumSequence and quorumHash identify the newest change that a quorum approved.
+	// quorumSequence and quorumChain identify the newest change that a quorum approved.
 	quorumSequence uint64
-	quorumHash     Hash
+	quorumChain    *quorumLink
 	// partySequences holds the Sequence of each party's newest SetPartyNodes change.
 	partySequences map[PartyID]uint64
 	highestPartyID PartyID
@@ -45,7 +45,7 @@ func NewMembership(genesis *Genesis) (*Membership, error) {
 	membership := &Membership{
 		NetworkID: networkID, Epoch: 1, FormatVersion: genesis.Version, Limits: genesis.Limits,
 		LogNodes: slices.Clone(genesis.LogNodes), Hash: networkID,
-		quorumHash: networkID, partySequences: map[PartyID]uint64{},
+		quorumChain: &quorumLink{hash: networkID}, partySequences: map[PartyID]uint64{},
 		signatureVerifier: cmp.Or[SignatureVerifier](genesis.SignatureVerifier, standardSignatureVerifier{}),
 	}
 	for _, party := range genesis.Parties {

@@ -25,9 +25,10 @@ func newProposalCommand() *cobra.Command {
 		newProposalCreateCommand("replace-log NODE DESCRIPTOR", "Replace a log node", cobra.ExactArgs(2), governance.BuildLogNodeReplacement),
 		newProposalCreateCommand("set-limits NAME=VALUE...", "Change limits", cobra.MinimumNArgs(1), governance.BuildLimitChange),
 		newProposalCreateCommand("activate-format VERSION", "Activate a format version", cobra.ExactArgs(1), governance.BuildFormatActivation),
-		newProposalCreateCommand("recover-fork DESCRIPTOR...", "Continue the branch of the --config node with new log nodes", cobra.MinimumNArgs(1), governance.BuildForkRecovery))
+		newRecoverForkCommand())
 	return newCommandGroup("proposal", "Change the membership, limits or format with a quorum of the parties",
-		create, newProposalShowCommand(), newProposalApproveCommand(), newProposalSubmitCommand(), newProposalInstallCommand(), newProposalHistoryCommand())
+		create, newProposalShowCommand(), newProposalApproveCommand(), newProposalRenewCommand(),
+		newProposalSubmitCommand(), newProposalInstallCommand(), newProposalHistoryCommand())
 }
 
 type changeReport struct {
@@ -39,7 +40,12 @@ func (report changeReport) String() string {
 }
 
 func newProposalCreateCommand(usage, summary string, checkArguments cobra.PositionalArgs, buildAction governance.ActionBuilder) *cobra.Command {
-	command := &cobra.Command{Use: usage + " --config FILE --output FILE", Short: summary, Args: checkArguments}
+	return setCreateAction(&cobra.Command{Use: usage, Short: summary, Args: checkArguments}, buildAction, func(nodeconfig.Config, *governance.Proposal) error { return nil })
+}
+
+// setCreateAction makes command build a proposal, pass it to completeProposal, write it and print its summary.
+func setCreateAction(command *cobra.Command, buildAction governance.ActionBuilder, completeProposal func(nodeconfig.Config, *governance.Proposal) error) *cobra.Command {
+	command.Use += " --config FILE --output FILE"
 	output, printReport := addRequiredFlag(command, "output", "proposal file to create"), addReportFlag(command)
 	return setConfiguredAction(command, runningNodeUsage, func(config nodeconfig.Config, arguments []string) error {
 		view, err := governance.FetchMembershipState(command.Context(), config)
@@ -51,6 +57,9 @@ func newProposalCreateCommand(usage, summary string, checkArguments cobra.Positi
 			return err
 		}
 		proposal, err := governance.NewProposal(view, action)
+		if err == nil {
+			err = completeProposal(config, proposal)
+		}
 		if err != nil {
 			return err
 		}
@@ -58,6 +67,34 @@ func newProposalCreateCommand(usage, summary string, checkArguments cobra.Positi
 			return err
 		}
 		return printReport(proposal.Summarize())
+	})
+}
+
+func addRecoveryFlags(command *cobra.Command) *governance.RecoveryOptions {
+	options := new(governance.RecoveryOptions)
+	command.Flags().DurationVar(&options.Lifetime, "valid-for", governance.DefaultRecoveryLifetime, "time within which the recovery must be approved and submitted")
+	command.Flags().StringArrayVar(&options.SupersededPaths, "supersede", nil, "membership file or approved proposal of a branch whose proposals the recovery abandons")
+	return options
+}
+
+func newRecoverForkCommand() *cobra.Command {
+	command := &cobra.Command{Use: "recover-fork DESCRIPTOR...", Short: "Continue the branch of the --config node with new log nodes", Args: cobra.MinimumNArgs(1)}
+	options := addRecoveryFlags(command)
+	return setCreateAction(command, governance.BuildForkRecovery, func(config nodeconfig.Config, proposal *governance.Proposal) error {
+		return proposal.AuthorizeRecovery(command.Context(), config, *options)
+	})
+}
+
+func newProposalRenewCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "renew PROPOSAL... --genesis FILE --output FILE", Short: "Extend a fork recovery's time or the branches that it supersedes, for new approvals", Args: cobra.MinimumNArgs(1),
+	}
+	output, options := addRequiredFlag(command, "output", "proposal file to create"), addRecoveryFlags(command)
+	return setOfflineAction(command, func(proposal *governance.Proposal, _ string) error {
+		if err := proposal.RenewRecovery(*options); err != nil {
+			return err
+		}
+		return governance.CreateDocument(*output, proposal)
 	})
 }
 

@@ -43,6 +43,9 @@ const (
 	KindImposedKey     Kind = "imposed_admin_key"
 	KindCorruptState   Kind = "corrupt_state"
 	KindCorruptLedger  Kind = "corrupt_ledger"
+
+	KindConflictingRecovery Kind = "conflicting_recovery"
+	KindAbandonedKeyChange  Kind = "abandoned_key_change"
 )
 
 // Alarm is a durable record of an integrity violation.

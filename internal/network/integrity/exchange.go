@@ -1,7 +1,6 @@
 package integrity
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
@@ -15,8 +14,9 @@ import (
 
 // A notice is one of these bytes and then JSON.
 const (
-	noticeEvidence byte = 1 // a proof.Evidence
-	noticeRecovery byte = 2 // the proof.KeyChanges that end with a fork recovery
+	noticeEvidence           byte = 1 // a proof.Evidence
+	noticeRecovery           byte = 2 // a Recovery's Chain, for nodes that do not know the next kind
+	noticeAuthorizedRecovery byte = 3 // a Recovery
 
 	maxNoticesPerReport = 4
 	maxDocumentBytes    = 16 << 20
@@ -129,12 +129,8 @@ func (detector *ForkDetector) acceptNotice(kind byte, content []byte) error {
 			_, err = detector.AcceptEvidence(evidence)
 		}
 		return err
-	case noticeRecovery:
-		var changes proof.KeyChanges
-		if err := json.Unmarshal(content, &changes); err != nil {
-			return err
-		}
-		return detector.acceptRecoveryChain(changes)
+	case noticeRecovery, noticeAuthorizedRecovery:
+		return detector.acceptRecoveryNotice(kind, content)
 	}
 	return fmt.Errorf("unknown notice kind=%d", kind)
 }

@@ -5,10 +5,12 @@ package integrity
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
@@ -16,6 +18,9 @@ import (
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/proof"
 )
+
+// catchUpCheckInterval is how often a forked node checks whether it has caught up.
+const catchUpCheckInterval = 100 * time.Millisecond
 
 // ForkDetector holds the evidence and the fork recovery that a party node knows. Both authenticate
 // themselves, so it accepts them from anyone. It is safe for concurrent use.
@@ -26,21 +31,21 @@ type ForkDetector struct {
 	changes notify.Signal
 	verdict atomic.Pointer[forkVerdict]
 
-	mutex    sync.Mutex
-	findings []*proof.Finding
-	// notices holds each finding's evidence and the recovery, encoded for peers. It only grows.
-	notices [][]byte
-	// recoveryEpoch is the epoch that the newest accepted recovery starts, or 0.
-	recoveryEpoch     proof.Epoch
+	// recoveryMutex serializes the decisions on recoveries, which may read the ledger. Lock it before mutex.
+	recoveryMutex sync.Mutex
+	// recovery is the newest accepted one, or nil. Reading it requires either mutex, and replacing it both.
+	recovery *verifiedRecovery
+
+	mutex       sync.Mutex
+	findings    []*proof.Finding
+	provenForks []provenFork
+	// forkedEpoch is the epoch in which this node stays forked whatever happens to the log keys, or 0.
+	forkedEpoch proof.Epoch
+	// notices holds the recovery and each unsettled finding's evidence, encoded for peers. It only grows.
+	notices           [][]byte
 	isRestartRequired bool
 
 	noticeLimiters sync.Map // of proof.PartyID to *rate.Limiter
-}
-
-// forkVerdict caches IsForked for one membership.
-type forkVerdict struct {
-	membership *proof.Membership
-	isForked   bool
 }
 
 // OpenForkDetector loads the stored evidence, acknowledged or not, and completes a pending fork recovery,
@@ -49,20 +54,31 @@ type forkVerdict struct {
 // If the recovery abandons batches, discardAbove must durably discard everything that the node has
 // derived from the batches above height. It runs before the ledger changes, and again after a crash.
 func OpenForkDetector(ctx context.Context, runtime *node.Runtime, store *ledger.Store, discardAbove func(height proof.Height) error) (*ForkDetector, error) {
+	detector, err := loadForkDetector(ctx, runtime, store, discardAbove)
+	if err == nil {
+		detector.registerEndpoints()
+	}
+	return detector, err
+}
+
+func loadForkDetector(ctx context.Context, runtime *node.Runtime, store *ledger.Store, discardAbove func(proof.Height) error) (*ForkDetector, error) {
 	detector := &ForkDetector{runtime: runtime, store: store, trust: store.Membership().NewTrust()}
+	runtime.Endpoint.SetMembership(store.Membership().Latest())
+	err := errors.Join(detector.loadForkedEpoch(), detector.loadRecovery())
+	if err == nil {
+		err = detector.resumeRecovery(ctx, discardAbove)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("recover from a fork: %w", err)
+	}
 	for _, alarm := range runtime.Alarms.List() {
 		if !HasEvidence(alarm) {
 			continue
 		}
-		if err := detector.loadEvidence(alarm.ID); err != nil {
+		if err := detector.loadEvidence(alarm); err != nil {
 			return nil, fmt.Errorf("load evidence %s: %w", alarm.EvidenceFile, err)
 		}
 	}
-	runtime.Endpoint.SetMembership(store.Membership().Latest())
-	if err := detector.resumeRecovery(ctx, discardAbove); err != nil {
-		return nil, fmt.Errorf("recover from a fork: %w", err)
-	}
-	detector.registerEndpoints()
 	return detector, nil
 }
 
@@ -71,8 +87,8 @@ func HasEvidence(alarm alarmstore.Alarm) bool {
 	return alarm.EvidenceFile != "" && alarm.Kind != alarmstore.KindWithheld
 }
 
-func (detector *ForkDetector) loadEvidence(alarmID string) error {
-	content, err := detector.runtime.Alarms.ReadEvidence(alarmID)
+func (detector *ForkDetector) loadEvidence(alarm alarmstore.Alarm) error {
+	content, err := detector.runtime.Alarms.ReadEvidence(alarm.ID)
 	if err != nil {
 		return err
 	}
@@ -82,26 +98,44 @@ func (detector *ForkDetector) loadEvidence(alarmID string) error {
 	}
 	finding, err := evidence.Verify(detector.trust)
 	if err == nil {
-		detector.findings = append(detector.findings, finding)
-		detector.addNotice(noticeEvidence, content)
+		detector.addFinding(finding, content, alarm.Kind, alarm.RaisedAt)
 	}
 	return err
 }
 
+// addFinding requires detector.mutex.
+func (detector *ForkDetector) addFinding(finding *proof.Finding, evidence []byte, kind alarmstore.Kind, provenAt time.Time) {
+	detector.findings = append(detector.findings, finding)
+	if kind == alarmstore.KindFork || kind == alarmstore.KindRollback {
+		detector.provenForks = append(detector.provenForks, provenFork{finding, proof.NewTimestamp(provenAt)})
+	}
+	detector.verdict.Store(nil)
+	if !detector.isSettled(finding, detector.runtime.Endpoint.Membership()) {
+		detector.addNotice(noticeEvidence, evidence)
+	}
+}
+
 // Run returns node.ErrRestart once a fork recovery has been accepted, so that OpenForkDetector applies it.
-func (detector *ForkDetector) Run(ctx context.Context) error {
+// isCaughtUp reports whether the ledger has every batch that the log's leader has recently confirmed.
+func (detector *ForkDetector) Run(ctx context.Context, isCaughtUp func() bool) error {
 	for {
 		changed := detector.Changed()
+		detector.confirmFork(isCaughtUp)
 		detector.mutex.Lock()
-		isRestartRequired, epoch := detector.isRestartRequired, detector.recoveryEpoch
+		isRestartRequired, recovery := detector.isRestartRequired, detector.recovery
 		detector.mutex.Unlock()
 		if isRestartRequired {
 			// The delay lets the reply to the operator's request leave before the HTTP server stops.
 			_ = notify.Sleep(ctx, restartDelay)
-			return fmt.Errorf("%w: a quorum approved the recovery into epoch %d", node.ErrRestart, epoch)
+			return fmt.Errorf("%w: a quorum approved the recovery into epoch %d", node.ErrRestart, recovery.membership.Epoch)
+		}
+		var nextCheck <-chan time.Time
+		if detector.IsForked() {
+			nextCheck = time.After(catchUpCheckInterval)
 		}
 		select {
 		case <-changed:
+		case <-nextCheck:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -110,20 +144,6 @@ func (detector *ForkDetector) Run(ctx context.Context) error {
 
 // Changed returns a channel that is closed when the detector next accepts evidence or a recovery.
 func (detector *ForkDetector) Changed() <-chan struct{} { return detector.changes.Changed() }
-
-// IsForked reports whether the current log keys are proven to have signed conflicting logs. The node
-// must then refuse writes and label reads. Acknowledging the alarm does not change the result.
-func (detector *ForkDetector) IsForked() bool {
-	membership := detector.runtime.Endpoint.Membership()
-	if verdict := detector.verdict.Load(); verdict != nil && verdict.membership == membership {
-		return verdict.isForked
-	}
-	detector.mutex.Lock()
-	defer detector.mutex.Unlock()
-	isForked := slices.ContainsFunc(detector.findings, func(finding *proof.Finding) bool { return isSignedByLog(finding, membership) })
-	detector.verdict.Store(&forkVerdict{membership, isForked})
-	return isForked
-}
 
 // isSignedByLog reports whether finding rests on checkpoints that the log nodes of membership signed.
 func isSignedByLog(finding *proof.Finding, membership *proof.Membership) bool {
@@ -148,9 +168,14 @@ func (detector *ForkDetector) ReportEvidence(evidence *proof.Evidence) {
 	}
 }
 
-// AcceptEvidence verifies evidence and returns what it proves. Unless that is already known, it
-// raises a durable alarm and offers the evidence to peers.
+// AcceptEvidence verifies evidence and returns what it proves. Unless that is already known or a recovery
+// has settled it, it raises a durable alarm and offers the evidence to peers.
 func (detector *ForkDetector) AcceptEvidence(evidence *proof.Evidence) (*proof.Finding, error) {
+	return detector.recordEvidence(evidence, false)
+}
+
+// recordEvidence is AcceptEvidence. With reportsSettled, settled evidence raises an alarm at this node.
+func (detector *ForkDetector) recordEvidence(evidence *proof.Evidence, reportsSettled bool) (*proof.Finding, error) {
 	finding, err := evidence.Verify(detector.trust)
 	if err != nil {
 		return nil, err
@@ -159,6 +184,9 @@ func (detector *ForkDetector) AcceptEvidence(evidence *proof.Evidence) (*proof.F
 	alarm := buildAlarm(finding, membership)
 	detector.mutex.Lock()
 	defer detector.mutex.Unlock()
+	if !reportsSettled && detector.isSettled(finding, membership) {
+		return finding, nil
+	}
 	for _, known := range detector.findings {
 		if known.Kind != finding.Kind {
 			continue
@@ -171,9 +199,7 @@ func (detector *ForkDetector) AcceptEvidence(evidence *proof.Evidence) (*proof.F
 	if err != nil {
 		return nil, err
 	}
-	detector.findings = append(detector.findings, finding)
-	detector.verdict.Store(nil)
-	detector.addNotice(noticeEvidence, content)
+	detector.addFinding(finding, content, alarm.Kind, detector.runtime.Now())
 	return finding, detector.runtime.Alarms.Raise(alarm, content)
 }
 

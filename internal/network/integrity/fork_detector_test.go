@@ -27,7 +27,8 @@ func newTestForkDetector(t testing.TB, body string, batchCount int) *ForkDetecto
 	require.NoError(t, err)
 	alarms, err := alarmstore.Open(vfs.NewMem(), "/alarms", logger, time.Now)
 	require.NoError(t, err)
-	return &ForkDetector{runtime: &node.Runtime{Endpoint: endpoint, Alarms: alarms, Logger: logger}, store: store, trust: store.Membership().NewTrust()}
+	runtime := &node.Runtime{Endpoint: endpoint, Alarms: alarms, Logger: logger, FS: vfs.NewMem(), Now: time.Now}
+	return &ForkDetector{runtime: runtime, store: store, trust: store.Membership().NewTrust()}
 }
 
 func TestForkStopsWritesOnBothBranchesDespiteAcknowledgement(t *testing.T) {

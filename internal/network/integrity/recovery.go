@@ -1,168 +1,206 @@
 package integrity
 
 import (
-	"cmp"
-	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
-	"slices"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
-	"github.com/vinterhall/vinterdb/internal/base/notify"
-	"github.com/vinterhall/vinterdb/internal/network/relay"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
 const (
 	recoveryFileName = "fork-recovery"
 	restartDelay     = 200 * time.Millisecond
+	// maxUnauthorizedSpan bounds the ledger time that a recovery discards without an unexpired Authorization. It lets
+	// a node that was down, or whose peers pass on only the chain, follow before a quorum can countersign the new epoch.
+	maxUnauthorizedSpan = time.Hour
 )
 
-// ErrForkPruned means that the ledger leaves the surviving branch within its pruned batches. The node must start with a new ledger.
-var ErrForkPruned = errors.New("the fork is older than the retained batches")
+var errRecoveryConflict = errors.New("the recovery lacks authority over this node's ledger")
 
-var recoveryFormat = durable.Format{Name: "vinterdb fork recovery", Version: 1}
+// Version 1 holds the content of a noticeRecovery, and version 2 that of a noticeAuthorizedRecovery.
+var (
+	recoveryChainFormat = durable.Format{Name: "vinterdb fork recovery", Version: 1}
+	recoveryFormat      = durable.Format{Name: recoveryChainFormat.Name, Version: 2}
+)
 
-// AcceptRecovery verifies and stores a fork recovery that a quorum has approved, and offers it to
-// peers. Run then restarts the node on the surviving branch. A known recovery is accepted again
-// without effect.
-func (detector *ForkDetector) AcceptRecovery(change *proof.ConfigChange) error {
-	var chain proof.KeyChanges
-	for _, applied := range detector.store.Membership().Changes() {
-		if applied.Change.Action.SetPartyNodes == nil && applied.Change.Sequence < change.Sequence {
-			chain = append(chain, *applied.Change)
-		}
-	}
-	return detector.acceptRecoveryChain(append(chain, *change))
-}
-
-// acceptRecoveryChain takes the quorum's whole chain of changes, because a node on the abandoned
-// branch may lack some of those that precede the recovery.
-func (detector *ForkDetector) acceptRecoveryChain(chain proof.KeyChanges) error {
-	membership, err := detector.resolveRecoveryChain(chain)
+// acceptRecoveryNotice raises an alarm for a recovery that this node must refuse: the peer has followed it, so
+// the network is split.
+func (detector *ForkDetector) acceptRecoveryNotice(kind byte, content []byte) error {
+	recovery, err := detector.parseRecovery(kind, content)
 	if err != nil {
 		return err
 	}
-	content, err := json.Marshal(chain)
+	if err = detector.acceptRecovery(recovery); !errors.Is(err, errRecoveryConflict) {
+		return err
+	}
+	return errors.Join(err, detector.runtime.Alarms.Raise(alarmstore.Alarm{
+		Kind: alarmstore.KindConflictingRecovery, Subject: "recovery " + recovery.getHash().String(), Height: recovery.change.Action.RecoverFork.SurvivingHeight,
+		Message: fmt.Sprintf("A peer follows the recovery %s into epoch %d, but %v.", recovery.getHash(), recovery.membership.Epoch, err),
+	}, nil))
+}
+
+func (detector *ForkDetector) parseRecovery(kind byte, content []byte) (*verifiedRecovery, error) {
+	var recovery Recovery
+	var target any = &recovery
+	if kind == noticeRecovery {
+		target = &recovery.Chain
+	}
+	if err := json.Unmarshal(content, target); err != nil {
+		return nil, err
+	}
+	return verifyRecovery(detector.trust, recovery)
+}
+
+func (detector *ForkDetector) acceptRecovery(recovery *verifiedRecovery) error {
+	detector.recoveryMutex.Lock()
+	defer detector.recoveryMutex.Unlock()
+	stored, isPending := detector.recovery, detector.isRecoveryPending()
+	// The endpoint's membership can be ahead of the ledger's, because it starts from the node's membership file.
+	recorded, newest := detector.store.Membership().Latest(), detector.runtime.Endpoint.Membership()
+	if isPending {
+		if recorded = stored.membership; !stored.isAppliedIn(newest) {
+			newest = recorded
+		}
+	}
+	switch {
+	case stored != nil && stored.getHash() == recovery.getHash() && recovery.isAppliedIn(recorded):
+		return detector.updateRecovery(recovery, newest)
+	case recovery.isAppliedIn(recorded):
+		if recovery.membership.Epoch < recorded.Epoch {
+			return nil
+		}
+		return detector.storeRecovery(recovery, false)
+	case stored != nil && stored.supersedesMembership(recovery.membership):
+		return fmt.Errorf("the recovery %s has superseded this one", stored.getHash())
+	case !recovery.isAppliedIn(newest) || recorded.Epoch >= recovery.membership.Epoch:
+		if err := detector.checkAuthority(recovery, recorded, newest); err != nil {
+			return err
+		}
+	}
+	return detector.storeRecovery(recovery, true)
+}
+
+// checkAuthority returns errRecoveryConflict unless recovery may replace this node's memberships and batches.
+func (detector *ForkDetector) checkAuthority(recovery *verifiedRecovery, memberships ...*proof.Membership) error {
+	for _, membership := range memberships {
+		if !recovery.continuesMembership(membership) && !recovery.supersedesMembership(membership) {
+			return fmt.Errorf("%w: it neither keeps nor supersedes the proposal %s. To abandon that, approve the result of "+
+				"`vinterdb proposal renew --supersede`", errRecoveryConflict, membership.GetQuorumHash())
+		}
+	}
+	now, firstHeight := proof.NewTimestamp(detector.runtime.Now()), recovery.change.Action.RecoverFork.SurvivingHeight+1
+	if recovery.Statement != nil || recovery.Authorization != nil && now <= recovery.Authorization.ExpiresAt || firstHeight > detector.store.Height() {
+		return nil
+	}
+	first, err := detector.store.ReadHeader(firstHeight)
 	if err != nil {
+		return err
+	}
+	if min(now, detector.store.LastHeader().Timestamp) > first.Timestamp.Add(maxUnauthorizedSpan) {
+		return fmt.Errorf("%w: its approvals have expired, and it would discard the batches since %s. To discard them, approve the result of "+
+			"`vinterdb proposal renew`", errRecoveryConflict, first.Timestamp)
+	}
+	return nil
+}
+
+// updateRecovery adds a first statement or a later authorization to the stored recovery. It requires recoveryMutex.
+func (detector *ForkDetector) updateRecovery(received *verifiedRecovery, newest *proof.Membership) (err error) {
+	stored, updated := detector.recovery, *detector.recovery
+	if stored.Statement == nil {
+		updated.Statement = received.Statement
+	}
+	if renewed := received.Authorization; renewed != nil && (stored.Authorization == nil || renewed.IssuedAt > stored.Authorization.IssuedAt) {
+		// Retired keys could otherwise replace the authorization without end.
+		if err = renewed.checkQuorums(newest); err == nil {
+			updated.Authorization, updated.superseded = renewed, received.superseded
+		}
+	}
+	if updated.Statement == stored.Statement && updated.Authorization == stored.Authorization {
+		return err
+	}
+	return errors.Join(err, detector.storeRecovery(&updated, false))
+}
+
+// RecordQuorumStatement attaches a verified statement of this node's ledger to the recovery that started its epoch,
+// unless that has one. Nodes then accept the recovery however late they return.
+func (detector *ForkDetector) RecordQuorumStatement(statement *proof.QuorumStatement) error {
+	detector.recoveryMutex.Lock()
+	defer detector.recoveryMutex.Unlock()
+	stored, history := detector.recovery, detector.store.Membership()
+	if statement == nil || stored == nil || stored.Statement != nil {
+		return nil
+	}
+	if signing := history.At(statement.LastHeight); signing.Hash != statement.MembershipHash || !stored.isAppliedIn(signing) {
+		return nil
+	}
+	updated := *stored
+	updated.Statement = new(history.ProveMembership(*statement))
+	return detector.storeRecovery(&updated, false)
+}
+
+// isRecoveryPending reports whether the ledger has yet to reach the stored recovery. It requires recoveryMutex.
+func (detector *ForkDetector) isRecoveryPending() bool {
+	stored, recorded := detector.recovery, detector.store.Membership().Latest()
+	if stored == nil || stored.isAppliedIn(recorded) {
+		return false
+	}
+	// A ledger can also receive a competing recovery from a sibling, and then keeps it.
+	for _, applied := range detector.store.Membership().Changes() {
+		if applied.Membership.Epoch == stored.membership.Epoch {
+			return stored.supersedesMembership(applied.Membership)
+		}
+	}
+	return true
+}
+
+// storeRecovery requires recoveryMutex.
+func (detector *ForkDetector) storeRecovery(recovery *verifiedRecovery, requiresRestart bool) error {
+	content, err := json.Marshal(recovery.Recovery)
+	if err == nil {
+		err = recoveryFormat.WriteFile(detector.runtime.FS, detector.runtime.GetDataPath(recoveryFileName), content)
+	}
+	if err != nil {
+		return err
+	}
+	return detector.publishRecovery(recovery, requiresRestart)
+}
+
+func (detector *ForkDetector) publishRecovery(recovery *verifiedRecovery, requiresRestart bool) error {
+	content, contentErr := json.Marshal(recovery.Recovery)
+	chain, chainErr := json.Marshal(recovery.Chain)
+	if err := errors.Join(contentErr, chainErr); err != nil {
 		return err
 	}
 	detector.mutex.Lock()
 	defer detector.mutex.Unlock()
-	if membership.Epoch <= detector.recoveryEpoch {
-		return nil
+	detector.addNotice(noticeAuthorizedRecovery, content)
+	if detector.recovery == nil || detector.recovery.getHash() != recovery.getHash() {
+		detector.addNotice(noticeRecovery, chain)
 	}
-	if err := recoveryFormat.WriteFile(detector.runtime.FS, detector.runtime.GetDataPath(recoveryFileName), content); err != nil {
-		return err
-	}
-	detector.recoveryEpoch, detector.isRestartRequired = membership.Epoch, membership.Epoch > detector.store.Membership().Latest().Epoch
-	detector.addNotice(noticeRecovery, content)
+	detector.recovery, detector.isRestartRequired = recovery, detector.isRestartRequired || requiresRestart
 	return nil
 }
 
-// resolveRecoveryChain verifies chain and returns the membership after it. It starts from the newest
-// local membership that chain continues, which keeps the parties' own key rotations.
-func (detector *ForkDetector) resolveRecoveryChain(chain proof.KeyChanges) (*proof.Membership, error) {
-	if len(chain) == 0 || chain[len(chain)-1].Action.RecoverFork == nil {
-		return nil, proof.NewInvalidError("expected a change with the action recover_fork")
+func (detector *ForkDetector) loadRecovery() error {
+	path, kind := detector.runtime.GetDataPath(recoveryFileName), noticeRecovery
+	content, err := recoveryChainFormat.ReadFile(detector.runtime.FS, path)
+	if errors.Is(err, durable.ErrUnsupportedVersion) {
+		kind = noticeAuthorizedRecovery
+		content, err = recoveryFormat.ReadFile(detector.runtime.FS, path)
 	}
-	fromGenesis, err := detector.trust.ResolveKeys(chain)
-	if err != nil {
-		return nil, err
-	}
-	bases := []*proof.Membership{detector.runtime.Endpoint.Membership()}
-	for _, applied := range slices.Backward(detector.store.Membership().Changes()) {
-		bases = append(bases, applied.Membership)
-	}
-	for _, membership := range bases {
-		var err error
-		for index := 0; index < len(chain) && err == nil; index++ {
-			if !membership.HasApplied(&chain[index]) {
-				membership, err = membership.Apply(&chain[index])
-			}
-		}
-		if err == nil && membership.Epoch == fromGenesis.Epoch {
-			return membership, nil
-		}
-	}
-	return fromGenesis, nil
-}
-
-// resumeRecovery makes the ledger a prefix of the surviving branch, unless it is already in the new
-// epoch. Every step can be repeated after a crash.
-func (detector *ForkDetector) resumeRecovery(ctx context.Context, discardAbove func(proof.Height) error) error {
-	content, err := recoveryFormat.ReadFile(detector.runtime.FS, detector.runtime.GetDataPath(recoveryFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
+	} else if err != nil {
+		return err
 	}
-	var chain proof.KeyChanges
-	if err == nil {
-		err = json.Unmarshal(content, &chain)
-	}
+	recovery, err := detector.parseRecovery(kind, content)
 	if err != nil {
 		return err
 	}
-	membership, err := detector.resolveRecoveryChain(chain)
-	if err != nil {
-		return err
-	}
-	detector.recoveryEpoch = membership.Epoch
-	detector.addNotice(noticeRecovery, content)
-	if detector.store.Membership().Latest().Epoch >= membership.Epoch {
-		return nil
-	}
-	// From here on the node dials the new log nodes and refuses checkpoints of the old epoch.
-	detector.runtime.Endpoint.SetMembership(membership)
-	commonHeight, err := detector.findCommonHeight(ctx, chain[len(chain)-1].Action.RecoverFork)
-	if err != nil || commonHeight == detector.store.Height() {
-		return err
-	}
-	detector.runtime.Logger.Warn("abandoning a branch", "first_height", commonHeight+1, "last_height", detector.store.Height())
-	if err := detector.saveBranch(max(commonHeight, detector.store.PrunedHeight()) + 1); err != nil {
-		return err
-	}
-	if commonHeight < detector.store.PrunedHeight() {
-		return cmp.Or(discardAbove(0), ErrForkPruned)
-	}
-	if err := discardAbove(commonHeight); err != nil {
-		return err
-	}
-	return detector.store.Rewind(commonHeight)
-}
-
-// findCommonHeight returns the length of the common prefix of the ledger and the surviving branch. A result
-// below the pruned height is only an upper bound.
-func (detector *ForkDetector) findCommonHeight(ctx context.Context, recovery *proof.ForkRecovery) (proof.Height, error) {
-	if root, err := detector.store.RootAt(recovery.SurvivingHeight); err == nil && root == recovery.SurvivingRoot {
-		return recovery.SurvivingHeight, nil
-	}
-	lower, upper := max(detector.store.PrunedHeight(), 1)-1, min(detector.store.Height(), recovery.SurvivingHeight)
-	bisectHeights := func(fetcher relay.Fetcher) error {
-		for lower < upper {
-			height := upper - (upper-lower)/2
-			survivingRoot, fetchErr := fetcher.FetchRoot(height)
-			ownRoot, readErr := detector.store.RootAt(height)
-			switch err := errors.Join(fetchErr, readErr); {
-			case err != nil:
-				return err
-			case survivingRoot == ownRoot:
-				lower = height
-			default:
-				upper = height - 1
-			}
-		}
-		return nil
-	}
-	head := proof.LogHead{Height: recovery.SurvivingHeight, Root: recovery.SurvivingRoot}
-	for lower < upper {
-		if err := fetchFromAnyPeer(ctx, detector.runtime, head, bisectHeights); err != nil {
-			detector.runtime.Logger.Warn("waiting for a node that has the surviving branch", "error", err)
-			if err := notify.Sleep(ctx, time.Second); err != nil {
-				return 0, err
-			}
-		}
-	}
-	return lower, nil
+	return detector.publishRecovery(recovery, false)
 }

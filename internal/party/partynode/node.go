@@ -122,7 +122,9 @@ func (partyNode *Node) Run(ctx context.Context, onApplied func(*proof.Batch, *re
 	group, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, partyNode.history.Close) // A verifier's keep-alives could otherwise delay the exit without a bound.
 	group.Go(func() error { return partyNode.Subscriber.Run(ctx) })
-	group.Go(func() error { return partyNode.ForkDetector.Run(ctx) })
+	group.Go(func() error {
+		return partyNode.ForkDetector.Run(ctx, func() bool { return partyNode.Subscriber.IsFresh(partyNode.Ledger.Height()) })
+	})
 	group.Go(func() error { return partyNode.watchAdminKey(ctx) })
 	group.Go(func() error {
 		return integrity.MaintainLedger(ctx, partyNode.runtime, partyNode.Ledger, partyNode.getMaxSealedBatchHeight)

@@ -1,15 +1,15 @@
 package governance
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/secretfile"
-	"github.com/vinterhall/vinterdb/internal/network/apiclient"
+	"github.com/vinterhall/vinterdb/internal/network/integrity"
 	"github.com/vinterhall/vinterdb/internal/network/logclient"
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
@@ -29,9 +29,15 @@ type Proposal struct {
 	NetworkID proof.Hash            `json:"network_id"`
 	Change    proof.ConfigChange    `json:"change"`
 	History   []*proof.ConfigChange `json:"history,omitempty"`
+	// Authorization is set only for a fork recovery.
+	Authorization *integrity.Authorization `json:"authorization,omitempty"`
 
+	genesis *proof.Genesis
 	// membership results from History.
 	membership *proof.Membership
+	// verifyAuthorization sets trust, and the memberships whose quorums must sign Authorization.
+	trust              *proof.Trust
+	signingMemberships []*proof.Membership
 }
 
 // NewProposal returns an unapproved proposal, or an error if action is invalid in state.
@@ -40,7 +46,10 @@ func NewProposal(state *MembershipState, action proof.ConfigAction) (*Proposal, 
 	if err != nil {
 		return nil, err
 	}
-	return &Proposal{DocumentHeader{proposalType, change.Action.GetFormatVersion()}, state.Membership.NetworkID, *change, state.Changes, state.Membership}, nil
+	return &Proposal{
+		DocumentHeader: DocumentHeader{proposalType, change.Action.GetFormatVersion()}, NetworkID: state.Membership.NetworkID,
+		Change: *change, History: state.Changes, genesis: state.genesis, membership: state.Membership,
+	}, nil
 }
 
 // LoadProposal reads one or more copies of a proposal, verifies them, and merges their approvals.
@@ -62,6 +71,9 @@ func LoadProposal(genesisPath string, paths ...string) (merged *Proposal, _ erro
 		} else if proposal.Change.ProposalHash() != merged.Change.ProposalHash() {
 			return nil, fmt.Errorf("%s and %s are different proposals", paths[0], path)
 		}
+		if err := merged.mergeAuthorization(proposal.Authorization); err != nil {
+			return nil, fmt.Errorf("%s and %s: %w", paths[0], path, err)
+		}
 		for _, approval := range proposal.Change.Approvals {
 			merged.Change.AddApproval(approval)
 		}
@@ -73,6 +85,7 @@ func (proposal *Proposal) verify(genesis *proof.Genesis) (err error) {
 	if expected := genesis.NetworkID(); proposal.NetworkID != expected {
 		return proof.NewInvalidError("the proposal belongs to another network: expected network_id=%s, actual %s", expected, proposal.NetworkID)
 	}
+	proposal.genesis = genesis
 	proposal.membership, err = nodeconfig.ApplyChanges(genesis, proposal.History)
 	if err != nil {
 		return err
@@ -80,17 +93,21 @@ func (proposal *Proposal) verify(genesis *proof.Genesis) (err error) {
 	if _, err := proposal.membership.Preview(&proposal.Change); err != nil {
 		return err
 	}
-	return proposal.membership.VerifyApprovals(&proposal.Change)
+	return cmp.Or(proposal.membership.VerifyApprovals(&proposal.Change), proposal.verifyAuthorization())
 }
 
-// Approve adds the approval of the party whose administration key is adminKey.
+// Approve adds the approval of the party whose administration key is adminKey. A key that only a superseded
+// branch has signs the authorization alone.
 func (proposal *Proposal) Approve(adminKey ed25519.PrivateKey) error {
-	party, err := findAdministeredParty(proposal.membership, adminKey)
-	if err != nil {
+	if party, err := findAdministeredParty(proposal.membership, adminKey); err == nil {
+		proposal.Change.Approve(proposal.NetworkID, party.ID, adminKey)
+	} else if proposal.Authorization == nil {
 		return err
 	}
-	proposal.Change.Approve(proposal.NetworkID, party.ID, adminKey)
-	return proposal.membership.VerifyApprovals(&proposal.Change)
+	if proposal.Authorization != nil {
+		proposal.Authorization.AddSignature(&proposal.Change, adminKey)
+	}
+	return cmp.Or(proposal.membership.VerifyApprovals(&proposal.Change), proposal.verifyAuthorization())
 }
 
 func findAdministeredParty(membership *proof.Membership, adminKey ed25519.PrivateKey) (proof.Party, error) {
@@ -110,7 +127,7 @@ func (proposal *Proposal) Submit(ctx context.Context, config nodeconfig.Config) 
 		return 0, err
 	}
 	if recovery := proposal.Change.Action.RecoverFork; recovery != nil {
-		return recovery.SurvivingHeight + 1, apiclient.CallOwnNode(ctx, config, http.MethodPost, "/v1/fork-recovery", &proposal.Change, nil)
+		return recovery.SurvivingHeight + 1, proposal.submitRecovery(ctx, config)
 	}
 	nodeKey, err := secretfile.LoadKey(config.KeyFile)
 	if err != nil {

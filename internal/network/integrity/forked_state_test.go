@@ -1,0 +1,44 @@
+package integrity
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+func newForkedDetector(t *testing.T) *ForkDetector {
+	detector := newTestForkDetector(t, "one", 5)
+	detector.CheckCheckpoint(newTestForkDetector(t, "other", 3).store.Checkpoint())
+	require.True(t, detector.IsForked())
+	return detector
+}
+
+func TestOnlyARecoveryEndsAProvenFork(t *testing.T) {
+	// The log backdates the replacement for the node that is caught up.
+	for _, isCaughtUp := range []bool{false, true} {
+		detector := newForkedDetector(t)
+		detector.confirmFork(func() bool { return isCaughtUp })
+		var replacedAt proof.Timestamp
+		if !isCaughtUp {
+			replacedAt = proof.NewTimestamp(time.Now())
+		}
+		commitChangeAt(t, detector, approveAction(t, detector, buildLogReplacement()), replacedAt)
+		require.True(t, restartDetector(t, detector).IsForked())
+		require.True(t, detector.IsForked())
+
+		require.NoError(t, submitRecovery(t, detector, approveRecovery(t, detector, 100)))
+		require.False(t, restartDetector(t, detector).IsForked())
+	}
+}
+
+func TestSettledForkRaisesNoAlarmAtOtherNodes(t *testing.T) {
+	forked, empty := newForkedDetector(t), newTestForkDetector(t, "one", 0)
+	require.NoError(t, submitRecovery(t, forked, approveRecovery(t, forked, 100)))
+	sendNotices(restartDetector(t, forked), empty)
+	require.True(t, empty.isRestartRequired)
+	sendNotices(forked, restartDetector(t, empty))
+	require.Empty(t, listAlarmKinds(empty))
+}

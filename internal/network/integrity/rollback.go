@@ -1,0 +1,134 @@
+package integrity
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/base/notify"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
+	"github.com/vinterhall/vinterdb/internal/network/relay"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// ErrForkPruned means that the ledger leaves the surviving branch within its pruned batches. The node must start with a new ledger.
+var ErrForkPruned = errors.New("the fork is older than the retained batches")
+
+// resumeRecovery makes the ledger a prefix of the surviving branch, unless it is already in the new
+// epoch. Every step can be repeated after a crash.
+func (detector *ForkDetector) resumeRecovery(ctx context.Context, discardAbove func(proof.Height) error) error {
+	recovery, endpoint := detector.recovery, detector.runtime.Endpoint
+	if !detector.isRecoveryPending() {
+		if recovery != nil && recovery.supersedesMembership(endpoint.Membership()) {
+			// The node's membership file is from the superseded branch.
+			endpoint.ResetMembership(detector.store.Membership().Latest())
+		}
+		return nil
+	}
+	if !recovery.isAppliedIn(endpoint.Membership()) {
+		// From here on the node dials the new log nodes and refuses checkpoints of the old epoch. The abandoned
+		// changes must not count, or the endpoint would ignore as many changes of the new epoch.
+		provisional := *detector.deriveRecoveredMembership(recovery)
+		provisional.Sequence = 0
+		endpoint.ResetMembership(&provisional)
+	}
+	if err := detector.clearForkedEpoch(); err != nil {
+		return err
+	}
+	commonHeight, err := detector.findCommonHeight(ctx, recovery.change.Action.RecoverFork)
+	if err != nil || commonHeight == detector.store.Height() {
+		return err
+	}
+	detector.runtime.Logger.Warn("abandoning a branch", "first_height", commonHeight+1, "last_height", detector.store.Height())
+	if err := detector.saveBranch(max(commonHeight, detector.store.PrunedHeight()) + 1); err != nil {
+		return err
+	}
+	if err := detector.reportAbandonedNodeChanges(commonHeight); err != nil {
+		return err
+	}
+	if commonHeight < detector.store.PrunedHeight() {
+		return cmp.Or(discardAbove(0), ErrForkPruned)
+	}
+	if err := discardAbove(commonHeight); err != nil {
+		return err
+	}
+	return detector.store.Rewind(commonHeight)
+}
+
+// deriveRecoveredMembership applies recovery to the newest local membership that it continues, which keeps
+// the parties' own key rotations.
+func (detector *ForkDetector) deriveRecoveredMembership(recovery *verifiedRecovery) *proof.Membership {
+	bases := []*proof.Membership{detector.runtime.Endpoint.Membership()}
+	for _, applied := range slices.Backward(detector.store.Membership().Changes()) {
+		bases = append(bases, applied.Membership)
+	}
+	for _, membership := range bases {
+		if !recovery.continuesMembership(membership) {
+			continue
+		}
+		var err error
+		for index := 0; index < len(recovery.Chain) && err == nil; index++ {
+			if !membership.HasApplied(&recovery.Chain[index]) {
+				membership, err = membership.Apply(&recovery.Chain[index])
+			}
+		}
+		if err == nil {
+			return membership
+		}
+	}
+	return recovery.membership
+}
+
+// reportAbandonedNodeChanges raises an alarm if this party changed its nodes above commonHeight, because
+// the keys that it retired there become valid again.
+func (detector *ForkDetector) reportAbandonedNodeChanges(commonHeight proof.Height) error {
+	for _, applied := range detector.store.Membership().Changes() {
+		if own := applied.Change.Action.SetPartyNodes; own != nil && own.Party == detector.runtime.Self.Party && applied.Height > commonHeight {
+			return detector.runtime.Alarms.Raise(alarmstore.Alarm{
+				Kind: alarmstore.KindAbandonedKeyChange, Subject: "change " + applied.Change.ProposalHash().String(), Height: applied.Height,
+				Message: fmt.Sprintf("A recovery abandoned the changes that party %s made to its nodes from height %d on, so the keys that they retired "+
+					"are valid again. Repeat each `vinterdb key rotate`, `revoke` and `add` that `vinterdb proposal history` lacks.",
+					detector.runtime.PartyName, applied.Height),
+			}, nil)
+		}
+	}
+	return nil
+}
+
+// findCommonHeight returns the length of the common prefix of the ledger and the surviving branch. A result
+// below the pruned height is only an upper bound.
+func (detector *ForkDetector) findCommonHeight(ctx context.Context, recovery *proof.ForkRecovery) (proof.Height, error) {
+	if root, err := detector.store.RootAt(recovery.SurvivingHeight); err == nil && root == recovery.SurvivingRoot {
+		return recovery.SurvivingHeight, nil
+	}
+	lower, upper := max(detector.store.PrunedHeight(), 1)-1, min(detector.store.Height(), recovery.SurvivingHeight)
+	bisectHeights := func(fetcher relay.Fetcher) error {
+		for lower < upper {
+			height := upper - (upper-lower)/2
+			survivingRoot, fetchErr := fetcher.FetchRoot(height)
+			ownRoot, readErr := detector.store.RootAt(height)
+			switch err := errors.Join(fetchErr, readErr); {
+			case err != nil:
+				return err
+			case survivingRoot == ownRoot:
+				lower = height
+			default:
+				upper = height - 1
+			}
+		}
+		return nil
+	}
+	head := proof.LogHead{Height: recovery.SurvivingHeight, Root: recovery.SurvivingRoot}
+	for lower < upper {
+		if err := fetchFromAnyPeer(ctx, detector.runtime, head, bisectHeights); err != nil {
+			detector.runtime.Logger.Warn("waiting for a node that has the surviving branch", "error", err)
+			if err := notify.Sleep(ctx, time.Second); err != nil {
+				return 0, err
+			}
+		}
+	}
+	return lower, nil
+}
