@@ -10,7 +10,6 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
-	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -35,10 +34,8 @@ func (planner *planner) alterTable(tree *ast.AlterTable) error {
 		return err
 	}
 	editor := &tableEditor{planner: planner, schema: current.Clone()}
-	for _, clause := range tree.Statements {
-		if err := editor.applyClause(clause); err != nil {
-			return err
-		}
+	if err := editor.applyClauses(current, tree.Statements); err != nil {
+		return err
 	}
 	if err := editor.finishSchema(); err != nil {
 		return err
@@ -49,6 +46,38 @@ func (planner *planner) alterTable(tree *ast.AlterTable) error {
 		planner.Notes = append(planner.Notes, sqlerror.NewError(sqlerror.CodeUnknown, "The statement does not change table '%s'", name.Table))
 	}
 	return nil
+}
+
+// applyClauses applies a new default collation before the other clauses and CONVERT TO after them, as MySQL does.
+func (editor *tableEditor) applyClauses(current *table.Schema, clauses []*ast.DDL) error {
+	if err := editor.changeDefaultCollation(clauses); err != nil {
+		return err
+	}
+	for _, clause := range clauses {
+		if err := editor.applyClause(clause); err != nil {
+			return err
+		}
+	}
+	if err := editor.convertCollations(); err != nil {
+		return err
+	}
+	if err := editor.checkTimestampConversions(current); err != nil {
+		return err
+	}
+	if err := editor.computeFills(current); err != nil {
+		return err
+	}
+	return editor.recompileChecks(current)
+}
+
+// computeFills sets the value of existing rows in each column that current lacks, from the column's final definition.
+func (editor *tableEditor) computeFills(current *table.Schema) (err error) {
+	for ordinal := 0; ordinal < len(editor.schema.Columns) && err == nil; ordinal++ {
+		if column := &editor.schema.Columns[ordinal]; current.GetColumn(column.ID) == nil {
+			column.Fill, err = editor.computeFill(column)
+		}
+	}
+	return err
 }
 
 // applyClause accepts clauses that only tune MySQL's storage, such as ALGORITHM,
@@ -81,8 +110,6 @@ func (editor *tableEditor) applyClause(clause *ast.DDL) error {
 		return editor.setDefault(column, clause.DefaultSpec.Value)
 	case clause.AutoIncSpec != nil:
 		return editor.setNextAutoIncrement(ast.String(clause.AutoIncSpec.Value))
-	case clause.AlterCollationSpec != nil:
-		return editor.changeCollation(clause.AlterCollationSpec)
 	case clause.AlterCommentSpec != nil:
 		editor.schema.Comment = clause.AlterCommentSpec.Comment
 	}
@@ -112,23 +139,6 @@ func changeType(column *table.Column, target table.Type) {
 		column.Fill = table.Value{} // The table is rewritten, after which every row stores the column.
 	}
 	column.Type = target
-}
-
-// visitCheckColumns calls visit for each column reference of a CHECK constraint,
-// and stores the text with any changes that visit made.
-func visitCheckColumns(check *table.Check, visit func(*ast.ColName)) error {
-	condition, err := parse.ParseExpression(check.SQL)
-	if err != nil {
-		return err
-	}
-	err = parse.Walk(&condition, parse.Visitor{Enter: func(node ast.SQLNode) error {
-		if reference, isColumn := node.(*ast.ColName); isColumn {
-			visit(reference)
-		}
-		return nil
-	}})
-	check.SQL = ast.String(condition)
-	return err
 }
 
 func isSameName(left, right string) bool { return table.FoldName(left) == table.FoldName(right) }
@@ -214,17 +224,41 @@ func (editor *tableEditor) dropColumn(name ast.ColIdent) error {
 	return err
 }
 
-func (editor *tableEditor) changeCollation(clause *ast.AlterCollationSpec) (err error) {
-	schema := editor.schema
-	named, err := ResolveCollation(clause.CharacterSet, clause.Collation, schema.Collation)
-	schema.Collation = editor.chooseRevision(named, table.CollationBinary)
-	if err != nil || !editor.statement.ConvertsColumns {
+func (editor *tableEditor) resolveCollationClause(clause ast.AlterCollationSpec) (table.Collation, error) {
+	named, err := ResolveCollation(clause.CharacterSet, clause.Collation, editor.schema.Collation)
+	return editor.chooseRevision(named, table.CollationBinary), err
+}
+
+// changeDefaultCollation applies the options CHARACTER SET and COLLATE or, without them, those of CONVERT TO.
+func (editor *tableEditor) changeDefaultCollation(clauses []*ast.DDL) (err error) {
+	var options, conversion ast.AlterCollationSpec
+	for _, clause := range clauses {
+		switch option := clause.AlterCollationSpec; option {
+		case nil:
+		case editor.statement.Conversion:
+			conversion = *option
+		default:
+			options.CharacterSet, options.Collation = cmp.Or(option.CharacterSet, options.CharacterSet), cmp.Or(option.Collation, options.Collation)
+		}
+	}
+	if options = cmp.Or(options, conversion); options != (ast.AlterCollationSpec{}) {
+		editor.schema.Collation, err = editor.resolveCollationClause(options)
+	}
+	return err
+}
+
+func (editor *tableEditor) convertCollations() error {
+	if editor.statement.Conversion == nil {
+		return nil
+	}
+	collation, err := editor.resolveCollationClause(*editor.statement.Conversion)
+	if err != nil {
 		return err
 	}
-	for ordinal := range schema.Columns {
-		if converted := schema.Columns[ordinal].Type; converted.IsCharacterString() || converted.Members != nil {
-			converted.Collation = schema.Collation
-			changeType(&schema.Columns[ordinal], converted)
+	for ordinal := range editor.schema.Columns {
+		if converted := editor.schema.Columns[ordinal].Type; converted.IsCharacterString() || converted.Members != nil {
+			converted.Collation = collation
+			changeType(&editor.schema.Columns[ordinal], converted)
 		}
 	}
 	return nil

@@ -8,7 +8,6 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/sql/account"
-	"github.com/vinterhall/vinterdb/internal/sql/lower"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -36,17 +35,7 @@ func (editor *tableEditor) addConstraint(constraint *ast.ConstraintDefinition) e
 	if definition, isForeignKey := constraint.Details.(*ast.ForeignKeyDefinition); isForeignKey {
 		return editor.addForeignKey(constraint.Name, definition)
 	}
-	condition := constraint.Details.(*ast.CheckConstraintDefinition).Expr
-	name, err := editor.chooseConstraintName(constraint.Name, "chk", editor.findCheck)
-	if err != nil {
-		return err
-	}
-	encoded, err := lower.Check(editor.schema, condition)
-	if err != nil {
-		return sqlerror.NewNotSupportedError("the CHECK constraint '%s', which every party must evaluate identically: %v", name, err)
-	}
-	editor.schema.Checks = append(editor.schema.Checks, table.Check{Name: name, Expression: encoded, SQL: ast.String(condition)})
-	return nil
+	return editor.addCheck(constraint.Name, constraint.Details.(*ast.CheckConstraintDefinition).Expr)
 }
 
 func (editor *tableEditor) dropConstraint(constraint *ast.ConstraintDefinition) error {

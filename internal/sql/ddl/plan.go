@@ -6,6 +6,8 @@
 package ddl
 
 import (
+	"time"
+
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
@@ -27,6 +29,7 @@ type Environment struct {
 	// Database is the session's default database, or empty.
 	Database string
 	SQLMode  string
+	TimeZone *time.Location
 	// DefaultDatabasePolicy holds the rules for a CREATE DATABASE without a POLICY clause.
 	DefaultDatabasePolicy string
 	// DefersForeignKeys is set while foreign_key_checks is 0.

@@ -3,6 +3,7 @@ package ddl
 import (
 	"slices"
 	"strings"
+	"time"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -46,6 +47,24 @@ func compilePolicyCheck(schema *table.Schema, kind table.WriteKind) error {
 	}
 	check.Expression = string(encoded)
 	return nil
+}
+
+// updatePolicyCheck is compilePolicyCheck for a text whose literals are in zone. It stores them with their offset.
+func updatePolicyCheck(schema *table.Schema, kind table.WriteKind, zone *time.Location) error {
+	check := &schema.Policy.Checks[kind]
+	if check.SQL == "" {
+		return nil
+	}
+	condition, err := parse.ParseExpression(check.SQL)
+	if err != nil {
+		return err
+	}
+	if isChanged, err := normalizeComparedTimestamps(condition, schema, zone); err != nil {
+		return err
+	} else if isChanged {
+		check.SQL = ast.String(condition)
+	}
+	return compilePolicyCheck(schema, kind)
 }
 
 // inputPrefixes lists the rows that each kind of write has.
@@ -115,25 +134,10 @@ func (editor *tableEditor) updatePolicyChecks() error {
 			if column == nil {
 				return sqlerror.NewError(sqlerror.CodeColumnInUse, "Cannot drop column '%s': the policy's %v CHECK needs it", previous.Name, kind)
 			}
-			if err := compilePolicyCheck(schema, kind); err != nil {
+			if err := updatePolicyCheck(schema, kind, time.UTC); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
-}
-
-// DiagnosePolicyCheck returns why the text of a policy's check may not say what replay enforces, or "".
-// Replay has no SQL compiler, so it cannot keep a dishonest owner from storing the two inconsistently.
-func DiagnosePolicyCheck(schema *table.Schema, kind table.WriteKind) string {
-	stored := schema.Policy.Checks[kind]
-	if stored.Expression == "" {
-		return ""
-	}
-	recompiled := *schema
-	recompiled.Policy.Checks[kind].Expression = ""
-	if err := compilePolicyCheck(&recompiled, kind); err != nil || recompiled.Policy.Checks[kind] != stored {
-		return "the enforced condition is not what this release compiles from the text"
-	}
-	return ""
 }

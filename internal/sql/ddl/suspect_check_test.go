@@ -9,7 +9,7 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// The expressions are built as the first release compiled them.
+// The expressions are built as the first release compiled them, or as a dishonest owner could store them.
 func TestInexactStoredChecksAreDiagnosed(t *testing.T) {
 	schema, err := ParseColumnsAndKeys("CREATE TABLE t (a INT PRIMARY KEY, b INT, u BIGINT UNSIGNED, y YEAR) COLLATE utf8mb4_bin")
 	require.NoError(t, err)
@@ -20,13 +20,25 @@ func TestInexactStoredChecksAreDiagnosed(t *testing.T) {
 		right    int64
 		expected string
 	}{
-		"a / b < 1":              {expr.NewOperation(expr.OpDivide, a, b), 1, "quotient"},
-		"COALESCE(u, a) - 5 < 0": {expr.NewOperation(expr.OpSubtract, expr.NewOperation(expr.OpCoalesce, u, a), newInteger(5)), 0, "common type"},
+		"a / b < 1":              {expr.NewOperation(expr.OpDivide, a, b), 1, "not what"},
+		"COALESCE(u, a) - 5 < 0": {expr.NewOperation(expr.OpSubtract, expr.NewOperation(expr.OpCoalesce, u, a), newInteger(5)), 0, "not what"},
 		"COALESCE(b, a) - 5 < 0": {expr.NewOperation(expr.OpSubtract, expr.NewOperation(expr.OpCoalesce, b, a), newInteger(5)), 0, "^$"},
-		"y < 24":                 {y, 24, "two-digit"},
+		"y < 24":                 {y, 24, "not what"},
+		"a < 100":                {a, 1000, "not what"},
+		"b < 100":                {a, 100, "not what"},
+		"old_name.a < 100":       {a, 100, "^$"},
+		"missing < 100":          {a, 100, "refuses the text"},
+		"a <":                    {a, 100, "refuses the text"},
 		"y < 2024":               {y, 2024, "^$"},
 	} {
 		stored := expr.NewOperation(expr.OpLess, test.left, newInteger(test.right))
 		require.Regexp(t, test.expected, DiagnoseStoredCheck(schema, &table.Check{SQL: text, Expression: stored.AppendEncoding(nil, nil)}), text)
 	}
+}
+
+func TestUnenforcedCheckIsDiagnosed(t *testing.T) {
+	schema, err := ParseColumnsAndKeys("CREATE TABLE t (a INT PRIMARY KEY) COLLATE utf8mb4_bin")
+	require.NoError(t, err)
+	stored := expr.NewOperation(expr.OpLess, expr.NewColumn(schema, 0), expr.NewConstant(table.NewInt(1)))
+	require.Contains(t, DiagnoseStoredCheck(schema, &table.Check{SQL: "a < 1", Expression: stored.AppendEncoding(nil, nil), NotEnforced: true}), "not enforced")
 }

@@ -174,9 +174,6 @@ func (editor *tableEditor) addColumn(definition *ast.ColumnDefinition, order *as
 		return sqlerror.NewError(sqlerror.CodeTooManyColumns, "A table can have at most %d columns", table.MaxColumns)
 	}
 	column, err := editor.defineColumn(definition)
-	if isExistingTable := editor.schema.ID != 0; err == nil && isExistingTable {
-		column.Fill, err = editor.computeFill(&column)
-	}
 	if err = cmp.Or(err, editor.checkColumnName(column.Name, 0)); err != nil {
 		return err
 	}

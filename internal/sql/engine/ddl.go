@@ -87,7 +87,7 @@ func (execution *execution) planDDL(statement *parse.Statement) (*ddl.Plan, erro
 	session := execution.session
 	planned, err := ddl.PlanStatement(ddl.Environment{
 		Catalog: session.transaction.Catalog(), Membership: session.engine.getMembership(), Party: session.engine.node.Party(),
-		User: session.user, Database: session.database, SQLMode: session.readVariable(variable.SQLMode).Text(),
+		User: session.user, Database: session.database, SQLMode: session.readVariable(variable.SQLMode).Text(), TimeZone: session.timeZone,
 		DefersForeignKeys: session.postponesForeignKeys, DefaultDatabasePolicy: session.readVariable(variable.DefaultDatabasePolicy).Text(),
 		BindStars: execution.bindStars, CheckView: execution.checkView, EvaluateDefault: execution.evaluateDefault,
 	}, statement)

@@ -31,6 +31,9 @@ func Check(schema *table.Schema, source ast.Expr) ([]byte, error) {
 	for _, input := range lowering.Inputs {
 		if !input.Source.IsImmutable() {
 			return nil, fmt.Errorf("%w: it depends on more than the row", ErrUnsupported)
+		} else if input.Source.DependsOnTimeZone() {
+			return nil, fmt.Errorf("%w: a constant depends on the session's time_zone; compare a TIMESTAMP with a literal that has an offset, "+
+				"such as '2030-01-01 00:00:00+00:00', and other types with a literal that has none", ErrUnsupported)
 		}
 	}
 	constants, err := lowering.Inputs.AppendValues(&scalar.Context{Statement: &scalar.Statement{IsStrict: true}}, nil)

@@ -56,24 +56,53 @@ func (lowering *Lowering) addInput(input Input) expr.Node {
 // maxFloatDigits is the number of decimal digits that every DOUBLE keeps.
 const maxFloatDigits = 15
 
-// lowerAsExact translates sums of exact numbers and of DOUBLE inputs that have at most scale fraction digits.
-// JavaScript drivers send every number as a DOUBLE, and PHP's as a string. Up to maxFloatDigits digits, the
-// result equals the floating-point one rounded to scale. Beyond that it is more accurate.
+// exceedsFloatDigits reports whether a value of an exact operand, written with scale fraction digits, can have more
+// than maxFloatDigits digits.
+func exceedsFloatDigits(operand *scalar.Expr, scale uint8) bool {
+	return operand.Type.CountCharacters()-int(operand.Type.Scale)+int(scale) > maxFloatDigits
+}
+
+// addFloatInput adds a row-independent operand as the decimal that its DOUBLE prints as. That must have at most
+// maxScale fraction digits, and at most maxFloatDigits digits when it is extended to minScale.
+func (lowering *Lowering) addFloatInput(node *scalar.Expr, minScale, maxScale uint8) expr.Node {
+	return lowering.addInput(Input{Source: scalar.Convert(node, scalar.DoubleType), adapt: func(number table.Value) (table.Value, bool) {
+		decimal, err := table.ParseDecimal(strconv.FormatFloat(number.Float64(), 'f', -1, 64))
+		return decimal, err == nil && decimal.Scale() <= maxScale && decimal.Rescale(max(decimal.Scale(), minScale)).FitsPrecision(maxFloatDigits)
+	}})
+}
+
+// limitToFloatDigits makes replay fail with an overflow if a number with scale fraction digits has more than maxFloatDigits digits.
+func (lowering *Lowering) limitToFloatDigits(number expr.Node, scale uint8) expr.Node {
+	if scale > maxFloatDigits {
+		return lowering.refuse("floating-point arithmetic on %d fraction digits", scale)
+	}
+	return newDecimalCast(number, maxFloatDigits, scale)
+}
+
+// lowerAsExact translates floating-point sums and products of numbers that have at most scale fraction digits.
+// JavaScript drivers send every number as a DOUBLE. The exact result equals the floating-point one rounded to scale
+// only up to maxFloatDigits digits, so each operand and result is limited to those.
 func (lowering *Lowering) lowerAsExact(node *scalar.Expr, scale uint8) expr.Node {
 	switch {
 	case node.IsRowIndependent():
-		return lowering.addInput(Input{Source: scalar.Convert(node, scalar.DoubleType), adapt: func(number table.Value) (table.Value, bool) {
-			decimal, err := table.ParseDecimal(strconv.FormatFloat(number.Float64(), 'f', -1, 64))
-			return decimal, err == nil && decimal.Scale() <= scale && decimal.FitsPrecision(maxFloatDigits)
-		}})
+		return lowering.addFloatInput(node, scale, scale)
 	case isExactOrCode(&node.Type.Type) && node.GetOperandScale() <= scale:
+		if exceedsFloatDigits(node, scale) {
+			return lowering.limitToFloatDigits(lowering.lowerValue(node), scale)
+		}
 		return lowering.lowerValue(node)
 	case node.Op == scalar.OpConvert && node.Type.Kind == table.TypeDouble:
 		return lowering.lowerAsExact(node.Args[0], scale)
 	case node.Op == scalar.OpAdd || node.Op == scalar.OpSubtract:
-		return expr.NewOperation(node.Op.GetExactOperator(), lowering.lowerAsExact(node.Args[0], scale), lowering.lowerAsExact(node.Args[1], scale))
+		sum := expr.NewOperation(node.Op.GetExactOperator(), lowering.lowerAsExact(node.Args[0], scale), lowering.lowerAsExact(node.Args[1], scale))
+		return lowering.limitToFloatDigits(sum, scale)
 	case node.Op == scalar.OpMultiply:
-		return expr.NewOperation(expr.OpMultiply, lowering.lowerAsExact(node.Args[0], scale), lowering.lowerAsExact(node.Args[1], 0))
+		number, integer := node.Args[0], node.Args[1]
+		if number.UnwrapWholeDouble() != number {
+			number, integer = integer, number
+		}
+		product := expr.NewOperation(expr.OpMultiply, lowering.lowerAsExact(number, scale), lowering.lowerAsExact(integer, 0))
+		return lowering.limitToFloatDigits(product, scale)
 	}
 	return lowering.refuse("floating-point arithmetic")
 }

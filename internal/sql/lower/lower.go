@@ -23,7 +23,7 @@ type Lowering struct {
 	// Inputs has one element for each expr.OpParameter slot of the translated expressions.
 	Inputs Inputs
 
-	// isCheck reads a TIMESTAMP in UTC, and allows a division by zero to be NULL instead of an error.
+	// isCheck allows a division by zero to be NULL instead of an error.
 	isCheck bool
 	// shared holds the operands of the innermost scalar.OpLet.
 	shared []*scalar.Expr
@@ -46,7 +46,11 @@ func (lowering *Lowering) LowerAssignment(column *table.Column, value *scalar.Ex
 			return lowering.addInput(Input{Source: value, column: column})
 		case isExact(target) && isFloat(source):
 			return lowering.lowerAsExact(value, target.Scale)
-		case isExact(target) && isExact(source), isString(target) && isString(source), lowering.isSameTemporal(source, target):
+		case isExact(target) && isExact(source) && target.Unsigned && value.GetOperandScale() > target.Scale:
+			// Subtracting 1 from a negative number keeps the column from rounding it to 0.
+			number := lowering.lowerValue(value)
+			return expr.NewOperation(expr.OpSubtract, number, expr.NewOperation(expr.OpLess, number, expr.NewConstant(table.NewInt(0))))
+		case isExact(target) && isExact(source), isString(target) && isString(source), isSameTemporal(source, target):
 		case isString(target) && len(source.Members) > 0:
 			value = scalar.Convert(value, scalar.TextType)
 		case !source.Equal(target):
@@ -115,9 +119,9 @@ func isString(valueType *table.Type) bool {
 }
 
 // isSameTemporal reports whether two types are temporal and count from the same origin.
-func (lowering *Lowering) isSameTemporal(source, target *table.Type) bool {
+func isSameTemporal(source, target *table.Type) bool {
 	isSameZone := (source.Kind == table.TypeTimestamp) == (target.Kind == table.TypeTimestamp)
-	return source.ValueKind() == target.ValueKind() && source.ValueKind() >= table.KindDatetime && (isSameZone || lowering.isCheck)
+	return source.ValueKind() == target.ValueKind() && source.ValueKind() >= table.KindDatetime && isSameZone
 }
 
 func (lowering *Lowering) lowerCondition(condition *scalar.Expr) expr.Node {

@@ -10,7 +10,9 @@ import (
 
 func (lowering *Lowering) lowerComparison(node *scalar.Expr) expr.Node {
 	collation, lowerOperand := node.Comparator().Collation, lowering.lowerValue
-	if node.Comparator().IsApproximate() {
+	if node.Comparator().ComparesJSON() {
+		return lowering.refuse("a comparison of JSON values") // Replay would compare their text.
+	} else if node.Comparator().IsApproximate() {
 		lowerOperand = lowering.chooseApproximateLowering(node.Args)
 	} else if index := slices.IndexFunc(node.Args, isMemberNumber); index >= 0 {
 		// Names stay valid if ALTER TABLE renumbers the members.
@@ -38,8 +40,16 @@ func (lowering *Lowering) lowerMemberName(operand *scalar.Expr) expr.Node {
 
 // chooseApproximateLowering makes the operands of a comparison all floats or all exact, as replay requires.
 func (lowering *Lowering) chooseApproximateLowering(operands []*scalar.Expr) func(*scalar.Expr) expr.Node {
-	readsFloat := false
+	// wideScale is the scale of an operand that can differ from a constant and still convert to the same DOUBLE.
+	readsFloat, rowOperandCount, wideScale := false, 0, uint8(0)
 	for _, operand := range operands {
+		if operand.IsRowIndependent() {
+			continue
+		}
+		rowOperandCount++
+		if scale := operand.GetOperandScale(); exceedsFloatDigits(operand, scale) {
+			wideScale = max(wideScale, scale)
+		}
 		operand.Walk(func(node *scalar.Expr) bool {
 			readsFloat = readsFloat || (node.Op == scalar.OpColumn || node.Op == scalar.OpShared) && isFloat(&node.Type.Type)
 			return isFloat(&node.Type.Type)
@@ -51,10 +61,12 @@ func (lowering *Lowering) chooseApproximateLowering(operands []*scalar.Expr) fun
 			return lowering.lowerValue(operand)
 		case readsFloat:
 			return lowering.lowerValue(scalar.Convert(operand, scalar.DoubleType))
-		case isFloat(&operand.Type.Type) && !operand.IsRowIndependent():
-			return lowering.lowerAsExact(operand, 0) // Only integers add up without an error.
+		case operand.IsRowIndependent():
+			return lowering.addFloatInput(operand, wideScale, maxFloatDigits)
+		case rowOperandCount == 1 && isExactOrCode(&operand.Type.Type):
+			return lowering.lowerValue(operand)
 		}
-		return lowering.lowerAsExact(operand, maxFloatDigits)
+		return lowering.lowerAsExact(operand, operand.GetOperandScale()) // A DOUBLE has scale 0: only integers add up without an error.
 	}
 }
 
@@ -67,7 +79,8 @@ func (lowering *Lowering) lowerArithmetic(node *scalar.Expr) expr.Node {
 	case node.Op < scalar.OpDivide:
 		return lowerEach(node.Op.GetExactOperator(), node.Args, lowering.lowerValue)
 	}
-	dividend, divisor := lowering.lowerValue(node.Args[0]), lowering.lowerDivisor(node.Args[1])
+	dividend := lowering.lowerValue(node.Args[0])
+	divisor := lowering.lowerDivisor(dividend, node.Args[1])
 	if node.Op != scalar.OpDivide {
 		return expr.NewOperation(node.Op.GetExactOperator(), dividend, divisor)
 	}
@@ -81,8 +94,8 @@ func (lowering *Lowering) lowerArithmetic(node *scalar.Expr) expr.Node {
 	return newDecimalCast(expr.NewOperation(expr.OpDivide, multiple, divisor), table.MaxDecimalPrecision, scale)
 }
 
-// lowerDivisor excludes zero in a write, where it is an error. In replay the result is NULL.
-func (lowering *Lowering) lowerDivisor(divisor *scalar.Expr) expr.Node {
+// lowerDivisor excludes zero in a write, where it is an error unless dividend is NULL. In replay the result is NULL.
+func (lowering *Lowering) lowerDivisor(dividend expr.Node, divisor *scalar.Expr) expr.Node {
 	switch {
 	case lowering.isCheck:
 		return lowering.lowerValue(divisor)
@@ -91,7 +104,8 @@ func (lowering *Lowering) lowerDivisor(divisor *scalar.Expr) expr.Node {
 	}
 	// A cast that always overflows makes the write fail.
 	lowered, overflow := lowering.lowerValue(divisor), newDecimalCast(expr.NewConstant(table.NewInt(10)), 1, 0)
-	return expr.NewOperation(expr.OpCase, expr.NewOperation(expr.OpNot, lowered), overflow, lowered)
+	isDefined := expr.NewOperation(expr.OpOr, lowered, expr.NewOperation(expr.OpIsNull, dividend))
+	return expr.NewOperation(expr.OpCase, expr.NewOperation(expr.OpNot, isDefined), overflow, lowered)
 }
 
 func newDecimalCast(operand expr.Node, precision, scale uint8) expr.Node {
@@ -106,7 +120,7 @@ func (lowering *Lowering) lowerConversion(operand *scalar.Expr, target *table.Ty
 		return newDecimalCast(lowered, table.MaxDecimalPrecision, target.Scale)
 	case isInteger && target.IsInteger() && source.ValueKind() == target.ValueKind(),
 		isString(source) && isString(target),
-		lowering.isSameTemporal(source, target) && source.Scale <= target.Scale && target.Kind != table.TypeDate,
+		isSameTemporal(source, target) && source.Scale <= target.Scale && target.Kind != table.TypeDate,
 		isFloat(source) && target.Kind == table.TypeDouble && lowering.isCheck: // There a float is only compared.
 		return lowered
 	case isInteger && target.ValueKind() == table.KindInt && operand.Type.CountCharacters() <= maxSignedLength:

@@ -3,6 +3,8 @@ package parse
 import (
 	"strings"
 
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
@@ -64,7 +66,7 @@ func refusePhrases(cursor *cursor, prefix string, phrases []string) {
 }
 
 func (statement *Statement) parseTableClauses(cursor *cursor, isAlter bool) error {
-	for depth, hasColumns := 0, false; !cursor.isAtEnd(); {
+	for depth, hasColumns, clauseNumber := 0, false, 1; !cursor.isAtEnd(); {
 		refusePhrases(cursor, "", unsupportedTableClauses)
 		start := cursor.current.offset
 		switch {
@@ -74,8 +76,13 @@ func (statement *Statement) parseTableClauses(cursor *cursor, isAlter bool) erro
 			depth, hasColumns = depth-1, true
 		case depth > 0:
 			cursor.advance()
+		case cursor.accept(","):
+			clauseNumber++
 		case isAlter && cursor.accept("CONVERT TO"):
-			statement.ConvertsColumns = true
+			if statement.conversionNumber != 0 {
+				return sqlerror.NewNotSupportedError("several CONVERT TO clauses in one ALTER TABLE")
+			}
+			statement.conversionNumber = clauseNumber
 		case isAlter && cursor.accept("ALTER INDEX"):
 			return sqlerror.NewNotSupportedError("ALTER INDEX")
 		case cursor.accept("ENCRYPTION =") || cursor.accept("ENCRYPTED ="):
@@ -92,6 +99,20 @@ func (statement *Statement) parseTableClauses(cursor *cursor, isAlter bool) erro
 		}
 	}
 	return cursor.err
+}
+
+// findConversion sets Conversion once the statement has its Tree.
+func (statement *Statement) findConversion() error {
+	if statement.conversionNumber == 0 {
+		return nil
+	}
+	if tree, isAlter := statement.Tree.(*ast.AlterTable); isAlter && statement.conversionNumber <= len(tree.Statements) {
+		statement.Conversion = tree.Statements[statement.conversionNumber-1].AlterCollationSpec
+	}
+	if statement.Conversion == nil {
+		return sqlerror.NewNotSupportedError("CONVERT TO together with these clauses; use a separate ALTER TABLE")
+	}
+	return nil
 }
 
 // parseList parses one or more comma-separated elements.

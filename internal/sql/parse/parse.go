@@ -52,9 +52,9 @@ type Statement struct {
 	Batch *Batch
 	// Policy is the POLICY clause of CREATE TABLE or ALTER TABLE.
 	Policy *Policy
-	// ConvertsColumns distinguishes ALTER TABLE ... CONVERT TO CHARACTER SET from
-	// a change of the table's default.
-	ConvertsColumns bool
+	// Conversion is the clause of Tree for ALTER TABLE ... CONVERT TO CHARACTER SET, or nil. The
+	// grammar does not distinguish it from a change of the table's default.
+	Conversion *ast.AlterCollationSpec
 	// IsChained is set by AND CHAIN after COMMIT or ROLLBACK.
 	IsChained bool
 	// DiscardsResult marks DO, whose Tree is a SELECT.
@@ -63,6 +63,9 @@ type Statement struct {
 	LocksRows bool
 	// ReadsHistory is set if a table has AS OF.
 	ReadsHistory bool
+
+	// conversionNumber is the position of Conversion among the clauses, starting at 1, or 0.
+	conversionNumber int
 }
 
 // Parse parses text, which must hold exactly one statement.
@@ -103,6 +106,9 @@ func ParseFirst(ctx context.Context, text string, options Options) (statement *S
 	if err := statement.parseTree(options); err != nil {
 		return nil, "", err
 	}
+	if err := statement.findConversion(); err != nil {
+		return nil, "", err
+	}
 	return statement, remainder, statement.validateTree(ctx)
 }
 
@@ -136,6 +142,10 @@ type edit struct {
 	replacement string
 }
 
+// wildcardEscaper doubles the backslash of \_ and \% in a string token. MySQL keeps that backslash in the value,
+// and the library's tokenizer removes it.
+var wildcardEscaper = strings.NewReplacer(`\\`, `\\`, `\_`, `\\_`, `\%`, `\\%`)
+
 // scanText sets Text and ParameterCount from the first statement of text.
 func (statement *Statement) scanText(ctx context.Context, text string, options Options) (remainder string, err error) {
 	lexer := lexer{text: text, ansiQuotes: options.AnsiQuotes}
@@ -167,6 +177,8 @@ func (statement *Statement) scanText(ctx context.Context, text string, options O
 			path[len(path)-1].deepestChild = max(path[len(path)-1].deepestChild, top.getTotal())
 		case current.text == ",":
 			*top = pathSize{deepestSibling: top.getTotal()}
+		case current.kind == tokenString && (strings.Contains(current.text, `\_`) || strings.Contains(current.text, `\%`)):
+			edits = append(edits, edit{current.offset, current.getEnd(), wildcardEscaper.Replace(current.text)})
 		case current.text == "?":
 			statement.ParameterCount++
 		case current.text == "\x00":

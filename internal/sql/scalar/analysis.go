@@ -1,12 +1,26 @@
 package scalar
 
-import "slices"
+import (
+	"slices"
+	"time"
+
+	"github.com/vinterhall/vinterdb/proof/table"
+)
 
 // IsRowIndependent reports whether the value is the same throughout one execution of the statement.
 func (node *Expr) IsRowIndependent() bool { return node.stability <= PerStatement }
 
 // IsImmutable reports whether the value is the same in every execution with the same time zone.
 func (node *Expr) IsImmutable() bool { return node.stability == Immutable }
+
+// DependsOnTimeZone reports whether an immutable expression has different values in UTC and at the limits of time_zone.
+func (node *Expr) DependsOnTimeZone() bool {
+	evaluateAtOffset := func(offset time.Duration) table.Value {
+		return node.EvaluateOperand(&Context{Statement: &Statement{Zone: time.FixedZone("", int(offset.Seconds()))}})
+	}
+	universal := evaluateAtOffset(0)
+	return evaluateAtOffset(14*time.Hour) != universal || evaluateAtOffset(time.Minute-14*time.Hour) != universal
+}
 
 // IsVolatile reports whether the number of evaluations matters.
 func (node *Expr) IsVolatile() bool { return node.stability == Volatile }

@@ -40,9 +40,16 @@ func EvaluateAssignment(ctx *Context, column *table.Column, node *Expr) (table.V
 func (ctx *Context) convertForAssignment(target *table.Type, value table.Value, source *Type) (table.Value, error) {
 	switch target.Kind {
 	case table.TypeTinyInt, table.TypeSmallInt, table.TypeMediumInt, table.TypeInt, table.TypeBigInt:
+		if target.Unsigned && value.Kind() == table.KindDecimal && value.Sign() < 0 {
+			return null, table.ErrOutOfRange // MySQL rounds only a float or text before it checks the sign.
+		}
 		return ctx.readCompleteNumber(value, source, true)
 	case table.TypeDecimal:
-		return ctx.readCompleteNumber(value, source, false)
+		number, err := ctx.readCompleteNumber(value, source, false)
+		if err == nil && target.Unsigned && number.Sign() < 0 {
+			return null, table.ErrOutOfRange
+		}
+		return number, err
 	case table.TypeFloat, table.TypeDouble:
 		return ctx.readCompleteFloat(target, value, source)
 	case table.TypeDate, table.TypeDatetime, table.TypeTimestamp, table.TypeTime:

@@ -254,7 +254,7 @@ func (binder *Binder) bindCase(source *ast.CaseExpr) (*Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	return compareWithEach(value, conditions, func(comparisons []*Expr) (*Expr, error) { return NewCase(comparisons, results) })
+	return newSimpleCase(value, conditions, results)
 }
 
 func newUnsupportedError(source ast.Expr) error {

@@ -61,6 +61,25 @@ func NewCase(conditions, results []*Expr) (*Expr, error) {
 	return newChoiceNode(Expr{Op: OpCase, Type: resultType, Args: operands, compute: evaluateCase}, results), nil
 }
 
+// newSimpleCase returns the result of the first candidate that equals value. results has one more element, for ELSE.
+func newSimpleCase(value *Expr, candidates, results []*Expr) (*Expr, error) {
+	return shareOperands([]*Expr{value}, func(shared []*Expr) (_ *Expr, err error) {
+		conditions := make([]*Expr, len(candidates))
+		for index, candidate := range candidates {
+			pair := mapOperands(convertJSONOperands(shared[0], candidate), func(operand *Expr) *Expr {
+				if operand.Type.Kind == table.TypeYear {
+					return toNumber(operand) // Unlike =, CASE does not read 24 as the year 2024.
+				}
+				return operand
+			})
+			if conditions[index], err = NewComparison(OpEqual, pair[0], pair[1]); err != nil {
+				return nil, err
+			}
+		}
+		return NewCase(conditions, results)
+	})
+}
+
 func evaluateCase(ctx *Context, node *Expr) table.Value {
 	operands := node.Args
 	for ; len(operands) > 1; operands = operands[2:] {
@@ -137,6 +156,7 @@ func evaluateExtremum(ctx *Context, node *Expr) table.Value {
 }
 
 func bindField(call *boundCall) (*Expr, error) {
+	call.args = convertJSONOperands(call.args...)
 	domain := collectFamilies(call.args)
 	if domain.isWithin(familyExact) {
 		domain = familyExact

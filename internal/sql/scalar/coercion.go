@@ -52,6 +52,20 @@ func findCommonDomain(operands []*Expr) (domain family, isCommon bool) {
 	return domain, true
 }
 
+// convertJSONOperands prepares the operands of BETWEEN, FIELD or a simple CASE. There MySQL compares a JSON value
+// as a DOUBLE if another operand is a number, and otherwise as its text.
+func convertJSONOperands(operands ...*Expr) []*Expr {
+	hasNumber := collectFamilies(operands)&familyNumber != 0
+	return mapOperands(operands, func(operand *Expr) *Expr {
+		if operand.Type.Kind != table.TypeJSON {
+			return operand
+		} else if hasNumber {
+			return toDouble(operand)
+		}
+		return toString(operand)
+	})
+}
+
 // newComparisonNode completes a node that compares its operands in a domain.
 func newComparisonNode(node Expr, domain family) (*Expr, error) {
 	node.comparator.domain = domain
@@ -63,7 +77,11 @@ func newComparisonNode(node Expr, domain family) (*Expr, error) {
 		node.comparator.Collation = collation
 	}
 	subject := findSubject(node.Args)
-	testsEquality := node.Op == OpEqual || node.Op == OpNotEqual || node.Op == OpNullSafeEqual || node.Op == OpIn
+	// A constant first operand of IN or BETWEEN is also compared with other constants, which the subject's type
+	// may not distinguish: all non-members of an ENUM have the number 0.
+	isBinary, isSubjectFirst := node.Op <= OpNullSafeEqual, !node.Args[0].IsRowIndependent()
+	testsEquality := node.Op == OpEqual || node.Op == OpNotEqual || node.Op == OpNullSafeEqual || node.Op == OpIn && isSubjectFirst
+	comparesYears := subject.Kind == table.TypeYear && domain&familyNumber != 0 && (isBinary || node.Op == OpBetween && isSubjectFirst)
 	comparesMembers := domain == familyString && testsEquality && subject.Kind == table.TypeEnum && subject.Collation == node.comparator.Collation
 	if comparesMembers {
 		node.comparator = Comparator{domain: familyExact}
@@ -74,10 +92,10 @@ func newComparisonNode(node Expr, domain family) (*Expr, error) {
 			return operand
 		case isConstant && comparesMembers:
 			return toMemberNumber(operand, subject)
-		case isConstant && subject.Kind == table.TypeYear && domain&familyNumber != 0:
+		case isConstant && comparesYears:
 			return toComparedYear(operand)
 		case domain == familyDatetime:
-			return toComparedDatetime(operand, subject, isConstant && len(operand.Args) == 0 && node.Op <= OpNullSafeEqual)
+			return toComparedDatetime(operand, subject, isConstant && len(operand.Args) == 0 && isBinary)
 		}
 		return toComparand(operand, node.comparator.domain)
 	})

@@ -24,6 +24,9 @@ func (node *Expr) Comparator() Comparator { return node.comparator }
 // IsApproximate reports whether numbers compare as DOUBLE.
 func (comparator Comparator) IsApproximate() bool { return comparator.domain == familyFloat }
 
+// ComparesJSON reports whether values compare as JSON documents.
+func (comparator Comparator) ComparesJSON() bool { return comparator.domain == familyJSON }
+
 // Compare orders two values, with NULL first.
 func (comparator Comparator) Compare(left, right table.Value) int {
 	switch kind := left.Kind(); {

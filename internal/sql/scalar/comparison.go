@@ -13,7 +13,8 @@ func NewComparison(op Op, left, right *Expr) (*Expr, error) {
 	if left.Op == OpRow || right.Op == OpRow {
 		return newRowComparison(op, left, right)
 	}
-	return newComparisonNode(Expr{Op: op, Type: BooleanType, Args: []*Expr{left, right}, compute: evaluateComparison}, chooseDomain(left, right))
+	operands := unwrapComparedDoubles(left, right)
+	return newComparisonNode(Expr{Op: op, Type: BooleanType, Args: operands, compute: evaluateComparison}, chooseDomain(operands[0], operands[1]))
 }
 
 func evaluateComparison(ctx *Context, node *Expr) table.Value {
@@ -111,7 +112,7 @@ func NewIn(value *Expr, candidates ...*Expr) (*Expr, error) {
 	if len(candidates) == 1 {
 		return NewComparison(OpEqual, value, candidates[0])
 	}
-	operands := append([]*Expr{value}, candidates...)
+	operands := unwrapComparedDoubles(append([]*Expr{value}, candidates...)...)
 	if !slices.ContainsFunc(operands, func(operand *Expr) bool { return operand.Op == OpRow }) && len(candidates) > 0 {
 		if domain, isCommon := findCommonDomain(operands); isCommon {
 			node := Expr{Op: OpIn, Type: BooleanType, Args: operands, compute: evaluateIn}
@@ -122,11 +123,11 @@ func NewIn(value *Expr, candidates ...*Expr) (*Expr, error) {
 			return newComparisonNode(node, domain)
 		}
 	}
-	return compareWithEach(value, candidates, func(comparisons []*Expr) (*Expr, error) { return NewOr(comparisons...), nil })
+	return compareWithEach(value, candidates)
 }
 
-// compareWithEach passes combine the equalities of a value or row with each candidate.
-func compareWithEach(value *Expr, candidates []*Expr, combine func(comparisons []*Expr) (*Expr, error)) (*Expr, error) {
+// compareWithEach returns the disjunction of the equalities of a value or row with each candidate.
+func compareWithEach(value *Expr, candidates []*Expr) (*Expr, error) {
 	var elements []*Expr
 	value.Walk(func(node *Expr) bool {
 		if node.Op != OpRow {
@@ -150,7 +151,7 @@ func compareWithEach(value *Expr, candidates []*Expr, combine func(comparisons [
 			}
 			comparisons[candidateIndex] = NewAnd(equalities...)
 		}
-		return combine(comparisons)
+		return NewOr(comparisons...), nil
 	})
 }
 
@@ -195,6 +196,7 @@ func evaluateSortedIn(ctx *Context, node *Expr) table.Value {
 }
 
 func newBetween(operands []*Expr) (*Expr, error) {
+	operands = convertJSONOperands(unwrapComparedDoubles(operands...)...)
 	domain, isCommon := findCommonDomain(operands)
 	if !isCommon {
 		domain = familyFloat

@@ -112,7 +112,12 @@ func (binder *Binder) bindParameter(index int) (*Expr, error) {
 	if parameterType.IsCharacterString() {
 		parameterType.Collation = binder.getCollation().collation
 	}
-	return newNode(Expr{Op: OpParameter, Type: parameterType, Index: index, ownStability: PerStatement, compute: evaluateParameter}), nil
+	node := newNode(Expr{Op: OpParameter, Type: parameterType, Index: index, ownStability: PerStatement, compute: evaluateParameter})
+	if parameter.Form == FormWholeDouble {
+		node = toDouble(node)
+		node.Name = nameWholeDouble
+	}
+	return node, nil
 }
 
 func evaluateParameter(ctx *Context, node *Expr) table.Value { return ctx.Parameters[node.Index].Value }

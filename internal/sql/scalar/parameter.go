@@ -1,6 +1,7 @@
 package scalar
 
 import (
+	"math"
 	"slices"
 	"unicode/utf8"
 
@@ -23,7 +24,44 @@ const (
 	FormBinary                    // a string without a character set
 	FormHexadecimal               // a hexadecimal or bit literal
 	FormDate                      // a datetime without a time
+	FormWholeDouble               // an integer that the client sent as a DOUBLE
 )
+
+// NewDoubleParameter returns a parameter that is a DOUBLE in expressions. JavaScript drivers send every number as a
+// DOUBLE, so one without a fraction is also valid where an integer is required.
+func NewDoubleParameter(number float64) Parameter {
+	if integer := int64(number); math.Abs(number) < 1<<53 && float64(integer) == number {
+		return Parameter{table.NewInt(integer), FormWholeDouble}
+	}
+	return Parameter{Value: table.NewFloat64(number)}
+}
+
+// ParseDecimalParameter parses the text of a DECIMAL parameter. Unlike a literal, it stays exact with an exponent.
+func ParseDecimalParameter(text string) (parameter Parameter, isValid bool) {
+	prefix := findNumericPrefix(text)
+	decimal, isInRange := prefix.toDecimal()
+	return Parameter{Value: decimal}, isInRange && prefix.isComplete && prefix.text != ""
+}
+
+// nameWholeDouble is the name of the OpConvert that makes a parameter of FormWholeDouble a DOUBLE.
+const nameWholeDouble = "double"
+
+// UnwrapWholeDouble returns a parameter of FormWholeDouble as an integer, and any other node unchanged.
+func (node *Expr) UnwrapWholeDouble() *Expr {
+	if node.Op == OpConvert && node.Name == nameWholeDouble {
+		return node.Args[0]
+	}
+	return node
+}
+
+// unwrapComparedDoubles applies UnwrapWholeDouble to the operands of a comparison if all are integers then. The result
+// of the comparison is the same, and a key lookup stays exact.
+func unwrapComparedDoubles(operands ...*Expr) []*Expr {
+	if unwrapped := mapOperands(operands, (*Expr).UnwrapWholeDouble); collectFamilies(unwrapped) == familyInteger {
+		return unwrapped
+	}
+	return operands
+}
 
 // parameterClass determines the type of a parameter.
 type parameterClass struct {

@@ -1,6 +1,7 @@
 package temporal
 
 import (
+	"cmp"
 	"strings"
 	"sync"
 	"time"
@@ -50,6 +51,14 @@ func parseOffset(text string) (offset int64, isValid bool) {
 		return 0, false
 	}
 	return offset, true
+}
+
+// IsUTC reports whether zone has the offset 0 at all times. A nil zone is UTC.
+func IsUTC(zone *time.Location) bool {
+	epoch := time.Unix(0, 0).In(cmp.Or(zone, time.UTC))
+	_, offset := epoch.Zone()
+	start, end := epoch.ZoneBounds()
+	return offset == 0 && start.IsZero() && end.IsZero()
 }
 
 // ToLocal converts a datetime from UTC to zone. A nil zone is UTC.
