@@ -30,9 +30,20 @@ func FormatExpiringKey(now Timestamp, uniqueSuffix string) string {
 // GenerateExpiringKey returns an expiring key whose suffix is the time of day, in steps of 4 ms, and 70 bits of entropy.
 // The keys of all parties then ascend together, which makes them cheaper to look up and index than random ones.
 func GenerateExpiringKey(now Timestamp, entropy [12]byte) string {
-	const stepMicroseconds, timeBits, suffixLength = 4000, 25, 19
+	const stepMicroseconds, timeBits = 4000, 25
 	binary.BigEndian.PutUint32(entropy[:], uint32(now%dayMicroseconds/stepMicroseconds)<<(32-timeBits)|binary.BigEndian.Uint32(entropy[:])>>timeBits)
-	return FormatExpiringKey(now, base32.HexEncoding.EncodeToString(entropy[:])[:suffixLength])
+	return FormatExpiringKey(now, base32.HexEncoding.EncodeToString(entropy[:])[:generatedSuffixLength])
+}
+
+const generatedSuffixLength = 19
+
+// IsGeneratedKey reports whether key has the form that GenerateExpiringKey returns.
+func IsGeneratedKey(key []byte) bool {
+	if _, isExpiring := ParseExpiringKey(key); !isExpiring {
+		return false
+	}
+	suffix := GetExpiringKeySuffix(key)
+	return len(suffix) == generatedSuffixLength && len(bytes.Trim(suffix, "0123456789ABCDEFGHIJKLMNOPQRSTUV")) == 0
 }
 
 // ParseExpiringKey returns the day of an expiring idempotency key.

@@ -60,6 +60,7 @@ type Transaction struct {
 	rowBytes          int
 	memory            memorybudget.Reservation
 	idempotencyHeight proof.Height
+	requestRecord     []byte
 	// isPinned is set once the snapshot can no longer be refreshed.
 	isPinned bool
 	// hasFailedRefresh stops further attempts before the commit.
@@ -162,6 +163,9 @@ func (transaction *Transaction) SetIdempotencyHeight(height proof.Height) {
 	transaction.idempotencyHeight = height
 }
 
+// SetRequestRecord sets txbody.Body.RequestRecord.
+func (transaction *Transaction) SetRequestRecord(record []byte) { transaction.requestRecord = record }
+
 // Close releases the row locks. Call it after the commit has returned, or to roll back. It is idempotent.
 // The transaction must not read, write or be encoded afterwards.
 func (transaction *Transaction) Close() {
@@ -216,6 +220,7 @@ func (transaction *Transaction) buildBody() txbody.Body {
 		CountsMatchedRows: transaction.options.CountsMatchedRows,
 		Tables:            transaction.getScratchTables(len(transaction.tables)),
 		Commands:          transaction.commands,
+		RequestRecord:     transaction.requestRecord,
 	}
 	for position, accessed := range transaction.tables {
 		access := &body.Tables[position]

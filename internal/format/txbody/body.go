@@ -22,6 +22,8 @@ type Body struct {
 	Tables            []TableAccess
 	// Commands run in order and atomically.
 	Commands []Command
+	// RequestRecord is empty, or an encrypted record of the client's statements. Replay ignores it.
+	RequestRecord []byte
 }
 
 // TableAccess lists the reads and writes of one table.

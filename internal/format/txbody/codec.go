@@ -21,13 +21,18 @@ var (
 
 // AppendEncoding appends the canonical encoding of the body.
 func (body *Body) AppendEncoding(buffer []byte) []byte {
-	buffer = canon.AppendUvarint(append(buffer, byte(body.getEncodingVersion())), body.SnapshotHeight)
+	version := body.getEncodingVersion()
+	buffer = canon.AppendUvarint(append(buffer, byte(version)), body.SnapshotHeight)
 	buffer = canon.AppendBool(canon.AppendUvarint(buffer, body.IdempotencyHeight), body.CountsMatchedRows)
 	buffer = canon.AppendCount(buffer, len(body.Tables))
 	for i := range body.Tables {
 		buffer = body.Tables[i].appendEncoding(buffer)
 	}
-	return AppendCommands(buffer, body.Commands)
+	buffer = AppendCommands(buffer, body.Commands)
+	if format.NewRules(version).HasRequestRecords() {
+		buffer = canon.AppendBytes(buffer, body.RequestRecord)
+	}
+	return buffer
 }
 
 // ReadSnapshotHeight returns the SnapshotHeight of a valid encoded body.
@@ -129,6 +134,11 @@ func (decoder *Decoder) Decode(encoded []byte) (Body, error) {
 		decoder.readTableAccess(reader, &body.Tables[i])
 	}
 	body.Commands = readCommands(reader)
+	if format.NewRules(version).HasRequestRecords() {
+		if record := reader.ReadBytes(); len(record) > 0 {
+			body.RequestRecord = record
+		}
+	}
 	if reader.Err() == nil {
 		format.CheckLowestVersion(reader, version, body.getEncodingVersion())
 	}

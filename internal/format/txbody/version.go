@@ -9,6 +9,9 @@ import (
 // body, apart from its expressions, which are decoded only when they are used.
 func (body *Body) getEncodingVersion() uint32 {
 	version := uint32(1)
+	if len(body.RequestRecord) > 0 {
+		version = 3
+	}
 	for i := range body.Tables {
 		for j := range body.Tables[i].Writes {
 			version = max(version, body.Tables[i].Writes[j].getEncodingVersion())

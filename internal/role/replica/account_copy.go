@@ -9,6 +9,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
+	"github.com/vinterhall/vinterdb/internal/sql/requestrecord"
 	"github.com/vinterhall/vinterdb/internal/txn"
 )
 
@@ -23,6 +24,9 @@ func (r *replica) mountAccountCopy() {
 			return
 		}
 		accountCount, err := r.copyAccounts(request.Context(), target)
+		if err == nil {
+			err = r.copyRequestKeys(request.Context(), body.PartySecret)
+		}
 		if err != nil {
 			httpapi.WriteError(response, http.StatusServiceUnavailable, err)
 			return
@@ -49,4 +53,14 @@ func (r *replica) copyAccounts(ctx context.Context, target *account.Cipher) (acc
 		return 0, err
 	}
 	return len(directory), r.WritePartyRecord(ctx, target.RecordName(), target.Encrypt(directory))
+}
+
+// copyRequestKeys lets nodes with targetSecret answer repetitions of the requests that committed under earlier secrets.
+func (r *replica) copyRequestKeys(ctx context.Context, targetSecret []byte) error {
+	source := requestrecord.NewCipher(r.Party(), r.runtime.PartySecret)
+	name, keyring, err := source.BuildKeyring(r.Store().Snapshot().GetData, requestrecord.NewCipher(r.Party(), targetSecret))
+	if err != nil {
+		return err
+	}
+	return r.WritePartyRecord(ctx, name, keyring)
 }

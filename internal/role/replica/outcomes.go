@@ -172,6 +172,8 @@ func (r *replica) formatOutcome(ctx context.Context, position proof.Position) (s
 	}
 	if result, hadJob, err := catalog.ReadJobResult(snapshot.GetData, position); err != nil || hadJob && result.Code != proof.OutcomeCommitted {
 		return outcomeNotCommitted, err
+	} else if hadJob && r.ConfirmCommit(ctx, snapshot.Height()) != nil {
+		return outcomePending, ctx.Err()
 	}
 	receipt, err := r.AppendReceipt(nil, position)
 	return string(receipt), err

@@ -18,7 +18,7 @@ func ConvertInternalFailure(ctx context.Context, operation string, err error) er
 	switch {
 	case isUnknown && ctx.Err() != nil:
 		return ctx.Err()
-	case isUnknown, isAbort && abort.Outcome.Code == proof.OutcomeExpired:
+	case isUnknown, isAbort && abort.Outcome.Code == proof.OutcomeExpired && abort.Outcome.Detail == "":
 		return sqlerror.NewError(sqlerror.CodeWriteRefused, "The log did not confirm %s in time; the statement wrote no rows", operation)
 	case isAbort:
 		return &Abort{Outcome: abort.Outcome, key: abort.key}

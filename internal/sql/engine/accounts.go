@@ -140,7 +140,8 @@ func (engine *Engine) authenticate(login *wire.Login) (*account.Account, error) 
 	return user, nil
 }
 
-func (session *Session) executeCommand(command parse.Command) error {
+func (execution *execution) executeCommand(cached *statement) error {
+	session, command := execution.session, cached.parsed.Command
 	switch command := command.(type) {
 	case *parse.NoOperation:
 		return session.writeResult(dml.Result{})
@@ -148,13 +149,13 @@ func (session *Session) executeCommand(command parse.Command) error {
 		return session.showGrants(cmp.Or(command.User, session.userName))
 	}
 	session.process.startStatement("(account statement)") // The text may hold a password.
-	if err := session.commitImplicitly(); err != nil {
-		return err
-	}
 	accounts := session.engine.accounts
-	if _, err := session.runAutocommit(true, func(transaction *txn.Transaction) error {
-		editor := account.Editor{Actor: session.user, ReservedName: accounts.administrator.Name, DefaultDatabase: session.database}
-		return accounts.changeAccounts(transaction, editor, command)
+	if err := execution.executeStandaloneRequest(cached, func() error {
+		_, err := session.runAutocommit(true, func(transaction *txn.Transaction) error {
+			editor := account.Editor{Actor: session.user, ReservedName: accounts.administrator.Name, DefaultDatabase: session.database}
+			return accounts.changeAccounts(transaction, editor, command)
+		})
+		return err
 	}); err != nil {
 		return err
 	}

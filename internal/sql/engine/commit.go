@@ -8,12 +8,10 @@ import (
 
 // Commit describes a committed transaction. It is zero if there was nothing to order.
 type Commit struct {
-	Position     proof.Position
-	Height       proof.Height
-	AffectedRows uint64
-	// IsRepeated says that the fields describe an earlier transaction with the same
-	// idempotency key, and that nothing was written now.
-	IsRepeated bool
+	TransactionHash proof.Hash
+	Position        proof.Position
+	Height          proof.Height
+	AffectedRows    uint64
 }
 
 // lastTransaction is the one that LAST_RECEIPT() describes. The zero value is none.
@@ -38,20 +36,15 @@ func (session *Session) waitForLastPosition() (proof.Position, error) {
 // commitTransaction orders the transaction if it has writes. The caller ends it afterwards.
 func (session *Session) commitTransaction() error {
 	session.statement.hasCommit = true
-	if position, err := session.findRepeatedRequest(); err != nil {
-		return err
-	} else if position != 0 {
-		return session.reportRepeatedRequest(position)
-	}
 	transaction := session.transaction
 	if transaction == nil || !transaction.HasWrites() {
 		return nil
 	}
-	session.last = lastTransaction{}
 	if err := session.verifyNamedLocks(transaction); err != nil {
 		return err
 	}
 	transaction.SetIdempotencyHeight(session.idempotency.height)
+	transaction.SetRequestRecord(session.encryptRequest())
 	if !session.publishesConditions {
 		if err := transaction.WidenRanges(); err != nil {
 			return err
@@ -78,10 +71,10 @@ func (session *Session) commitTransaction() error {
 	session.last.position, session.expiry = result.Position, result.Expiry
 	switch result.Outcome.Code {
 	case proof.OutcomeCommitted:
-		session.statement.commit = Commit{Position: result.Position, Height: result.Height, AffectedRows: result.Outcome.AffectedRows}
+		session.statement.commit = Commit{TransactionHash: result.TransactionHash, Position: result.Position, Height: result.Height, AffectedRows: result.Outcome.AffectedRows}
 		return nil
 	case proof.OutcomeDuplicateRequest:
-		return session.reportRepeatedRequest(result.Outcome.WinningPosition)
+		return errKeyCommitted
 	default:
 		return session.explainAbort(result, request.Body)
 	}

@@ -2,13 +2,16 @@ package engine
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
+	"github.com/vinterhall/vinterdb/internal/sql/account"
 	"github.com/vinterhall/vinterdb/internal/sql/bind"
 	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
@@ -43,20 +46,39 @@ func (session *Session) executeDDL(statement *parse.Statement) error {
 		}
 		return err
 	})
-	if err == nil && commit.AffectedRows > 0 {
-		return sqlerror.NewError(sqlerror.CodeVotePending, "The change is not in force. This party's vote is recorded at position %d; the number of further parties that must run the same statement is %d",
-			commit.Position, commit.AffectedRows)
-	}
-	if err != nil || commit.IsRepeated {
+	if err := cmp.Or(err, checkVotes(commit)); err != nil {
 		return err
 	}
 	for _, note := range planned.Notes {
 		session.addWarning("Note", note)
 	}
-	if err := session.waitForJob(commit.Position); err != nil {
+	if err := session.waitForJob(commit); err != nil {
 		return err
 	}
 	session.deferForeignKeys(planned)
+	return session.setNextAutoIncrement(planned)
+}
+
+// checkVotes takes the commit of a schema statement, whose count is that of the missing votes.
+func checkVotes(commit Commit) error {
+	if commit.AffectedRows == 0 {
+		return nil
+	}
+	return sqlerror.NewError(sqlerror.CodeVotePending, "The change is not in force. This party's vote is recorded at position %d; the number of further parties that must run the same statement is %d",
+		commit.Position, commit.AffectedRows)
+}
+
+// finishRepeatedDDL does what follows the commit of a schema statement, because the first attempt may have ended before that.
+func (session *Session) finishRepeatedDDL(statement *parse.Statement) error {
+	planned, err := ddl.PlanAutoIncrement(statement.Tree, session.database)
+	if err := cmp.Or(checkVotes(session.statement.commit), err); err != nil || planned.NextAutoIncrement == 0 {
+		return err
+	}
+	if name := planned.Table; session.checkTablePrivilege(account.Create, name.Database, name.Table) != nil {
+		if err := session.checkTablePrivilege(account.Alter, name.Database, name.Table); err != nil {
+			return err
+		}
+	}
 	return session.setNextAutoIncrement(planned)
 }
 
@@ -72,7 +94,9 @@ func (session *Session) setNextAutoIncrement(planned *ddl.Plan) error {
 		return nil
 	}
 	if requested > 1 {
-		if err := node.ObserveAutoIncrement(session.Context(), schema.ID, requested-1); err != nil {
+		if err := node.ObserveAutoIncrement(session.Context(), schema.ID, requested-1); err != nil && session.statement.commit.Position != 0 {
+			return sqlerror.NewError(sqlerror.CodeUnknownOutcome, "The schema change committed at position %d, but AUTO_INCREMENT = %d may not be applied: %v", session.statement.commit.Position, requested, err)
+		} else if err != nil {
 			return err
 		}
 	}
@@ -123,18 +147,24 @@ func (execution *execution) evaluateDefault(column *table.Column) (table.Value, 
 	return scalar.EvaluateAssignment(&scalar.Context{Statement: &execution.scalar}, column, expression)
 }
 
-// waitForJob waits for the background job that the transaction at position started, if
+// waitForJob waits for the background job that commit started, if
 // any. The job continues if the statement is killed or its client disconnects.
-func (session *Session) waitForJob(position proof.Position) error {
-	node := session.engine.node
+func (session *Session) waitForJob(commit Commit) error {
+	node, position := session.engine.node, commit.Position
 	var source, target *table.Schema
 	for position != 0 {
 		snapshot := node.Store().Snapshot()
 		job := snapshot.Catalog().FindJob(position)
 		if job == nil {
 			result, hadJob, err := catalog.ReadJobResult(snapshot.GetData, position)
-			if err != nil || !hadJob || result.Code == proof.OutcomeCommitted {
-				return err
+			if err == nil && hadJob && result.Code == proof.OutcomeCommitted {
+				// The party's other nodes must have the job's last step too.
+				err = node.ConfirmCommit(session.Context(), snapshot.Height())
+			}
+			if err != nil {
+				return newUnfinishedJobError(commit, err)
+			} else if !hadJob || result.Code == proof.OutcomeCommitted {
+				return nil
 			}
 			outcome := proof.Outcome{Code: result.Code, Key: result.Key, Detail: result.Detail}
 			// The key is the old table's if the row failed before it was converted.
@@ -144,11 +174,28 @@ func (session *Session) waitForJob(position proof.Position) error {
 			return clienterror.NewAbort(session.engine.node.Store(), outcome, position, target, nil)
 		}
 		source, target = snapshot.Catalog().GetSchema(job.Table), job.Target
-		if node.WaitForHeight(session.Context(), snapshot.Height()+1) != nil {
-			return sqlerror.NewError(sqlerror.CodeInterrupted, "Query execution was interrupted; the schema change at position %d continues: see ledger.schema_changes", position)
+		if err := session.waitForJobStep(snapshot.Height() + 1); err != nil {
+			return newUnfinishedJobError(commit, err)
 		}
 	}
 	return nil
+}
+
+// waitForJobStep waits for height. It gives up if the node is stale and applies no batch.
+func (session *Session) waitForJobStep(height proof.Height) error {
+	const stepTimeout = 4 * time.Second
+	node := session.engine.node
+	ctx, cancel := context.WithTimeout(session.Context(), stepTimeout)
+	defer cancel()
+	if node.WaitForHeight(ctx, height) != nil && session.Context().Err() == nil && node.BeginRead(session.Context()) {
+		return txn.ErrStale
+	}
+	return session.Context().Err()
+}
+
+func newUnfinishedJobError(commit Commit, cause error) error {
+	return sqlerror.NewError(sqlerror.CodeUnknownOutcome, "The outcome of transaction %s is unknown: its schema change at position %d continues, see ledger.schema_changes; the wait ended with: %s",
+		commit.TransactionHash, commit.Position, clienterror.Build(cause).Message)
 }
 
 func hasRow(snapshot *state.Snapshot, id table.ID, key []byte) bool {

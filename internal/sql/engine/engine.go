@@ -13,6 +13,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
 	"github.com/vinterhall/vinterdb/internal/sql/namedlock"
+	"github.com/vinterhall/vinterdb/internal/sql/requestrecord"
 	"github.com/vinterhall/vinterdb/internal/sql/variable"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
@@ -98,6 +99,8 @@ type Engine struct {
 	startTime  time.Time
 	accounts   *accountStore
 	locks      *namedlock.Store
+	// requestCipher encrypts the records from which repetitions are answered.
+	requestCipher requestrecord.Cipher
 	// statementMemory bounds the buffers of all statements, and transactionMemory the rows of all transactions.
 	statementMemory, transactionMemory memorybudget.Pool
 	// These are the fields of Config with the same names.
@@ -121,6 +124,7 @@ func New(config Config, logger *slog.Logger) (*Engine, error) {
 		disablesOptimizer: config.DisablesOptimizer, plannedStatements: config.PlannedStatements, sessions: map[uint32]*Session{}, startTime: time.Now(),
 	}
 	engine.locks = engine.newLockStore(config.PartySecret)
+	engine.requestCipher = requestrecord.NewCipher(config.Node.Party(), config.PartySecret)
 	poolBytes := config.GetMemoryPoolBytes()
 	engine.transactionMemory.Limit, engine.statementMemory.Limit = poolBytes, cmp.Or(memoryPoolFactor*config.QueryMemoryLimit, poolBytes)
 	engine.queryMemoryLimit = cmp.Or(config.QueryMemoryLimit, min(DefaultQueryMemoryLimit, poolBytes))

@@ -28,7 +28,7 @@ func (execution *execution) executeStatement(cached *statement) error {
 	var err error
 	switch tree := statement.Tree.(type) {
 	case nil:
-		return session.executeCommand(statement.Command)
+		return execution.executeCommand(cached)
 	case ast.SelectStatement:
 		return execution.executeQuery(cached, tree)
 	case *ast.Show:
@@ -38,11 +38,11 @@ func (execution *execution) executeStatement(cached *statement) error {
 	case *ast.Execute:
 		return execution.executeNamedStatement(tree)
 	case *ast.Insert, *ast.Update, *ast.Delete:
-		result, err = execution.dispatchWrite(cached)
+		result, err = execution.executeRequest(cached, nil, func() (dml.Result, error) { return execution.dispatchWrite(cached) })
 	case *ast.Load:
-		result, err = execution.executeLoadData(tree)
+		result, err = execution.executeLoadData(cached, tree)
 	case *ast.DDL, *ast.AlterTable, *ast.DBDDL:
-		err = session.executeDDL(statement)
+		err = execution.executeStandaloneRequest(cached, func() error { return session.executeDDL(statement) })
 	case *ast.Set:
 		err = execution.executeSet(cached, tree)
 	case *ast.Kill:
@@ -59,17 +59,16 @@ func (execution *execution) executeStatement(cached *statement) error {
 // executeControl runs the statements that act on the session itself.
 func (execution *execution) executeControl(statement *parse.Statement) (err error) {
 	session, savepointName := execution.session, execution.template.SavepointName
+	accessMode := session.getAccessMode()
 	switch tree := statement.Tree.(type) {
 	case *ast.Begin:
 		if err = session.Begin(); err == nil {
-			session.accessMode = cmp.Or(tree.TransactionCharacteristic, session.accessMode)
+			session.accessMode = cmp.Or(tree.TransactionCharacteristic, session.getAccessMode())
 		}
 	case *ast.Commit:
 		err = session.Commit()
-		session.isExplicit = statement.IsChained && err == nil
 	case *ast.Rollback:
 		session.Rollback()
-		session.isExplicit = statement.IsChained
 	case *ast.Savepoint:
 		return session.addSavepoint(cmp.Or(savepointName, tree.Identifier))
 	case *ast.RollbackSavepoint:
@@ -91,6 +90,9 @@ func (execution *execution) executeControl(statement *parse.Statement) (err erro
 		delete(session.namedStatements, strings.ToLower(tree.Name))
 	default:
 		return sqlerror.NewNotSupportedError("the statement %.40q", statement.Text)
+	}
+	if statement.IsChained && err == nil {
+		session.isExplicit, session.accessMode = true, accessMode
 	}
 	return err
 }

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"context"
-	"maps"
 	"sync"
 
 	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
@@ -41,7 +40,8 @@ type execution struct {
 	// shownSnapshot is nil, or the state that SHOW describes without a read of the whole catalog.
 	shownSnapshot *state.Snapshot
 	// assignedID is the argument of LAST_INSERT_ID(expression), or 0.
-	assignedID uint64
+	assignedID    uint64
+	hasAssignedID bool
 
 	// ctx and scratch format the values of a result set.
 	ctx     scalar.Context
@@ -91,7 +91,7 @@ func (execution *execution) beginAttempt(ctx context.Context, transaction *txn.T
 	statement.Cancel, statement.Now, statement.Zone, statement.IsStrict = ctx, session.process.startTime, session.timeZone, isWrite
 	statement.Party, statement.GroupConcatMaxLength = session.partyName, session.groupConcatMaxLength
 	environment.Parameters, environment.Transaction, environment.MaxRecursionDepth = execution.template.Parameters, transaction, session.maxRecursionDepth
-	execution.usedBytes, execution.assignedID = execution.planBytes, 0
+	execution.usedBytes, execution.assignedID, execution.hasAssignedID = execution.planBytes, 0, false
 	execution.checksum, execution.hasSideEffects, environment.ClaimedKeys = 0, false, nil
 	session.recording.rewindInputs(statement)
 }
@@ -153,8 +153,7 @@ const maxRestarts = 8
 func (execution *execution) runWithRestarts(ctx context.Context, transaction *txn.Transaction, isWrite bool, run func() error) error {
 	session := execution.session
 	for restartCount := 0; ; restartCount++ {
-		results, repetition := session.statementResults, session.repetition
-		repetition.insertedRowCounts = maps.Clone(repetition.insertedRowCounts)
+		results := session.statementResults
 		execution.beginAttempt(ctx, transaction, isWrite)
 		if err := run(); err != nil || execution.hasSideEffects || restartCount == maxRestarts || !transaction.NeedsRestart() {
 			return err
@@ -162,7 +161,7 @@ func (execution *execution) runWithRestarts(ctx context.Context, transaction *tx
 		if isDiscarded := session.conn.DiscardResultSet(); !isDiscarded {
 			return nil
 		}
-		session.statementResults, session.repetition, session.warnings, session.statement.hasGeneratedID = results, repetition, nil, false
+		session.statementResults, session.warnings = results, nil
 		if err := transaction.RestartStatement(ctx); err != nil {
 			return err
 		}

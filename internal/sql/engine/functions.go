@@ -135,7 +135,7 @@ func assignLastInsertID(execution *execution, arguments []table.Value) (table.Va
 	if err != nil {
 		return id, sqlerror.NewError(sqlerror.CodeWrongArguments, "The argument of LAST_INSERT_ID must be an integer that is not negative, not %v", arguments[0])
 	}
-	execution.session.lastInsertID, execution.assignedID = id.Uint(), id.Uint()
+	execution.session.lastInsertID, execution.assignedID, execution.hasAssignedID = id.Uint(), id.Uint(), true
 	return id, nil
 }
 

@@ -1,16 +1,17 @@
 package engine
 
 import (
-	"slices"
+	"cmp"
+	"errors"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
-	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
+	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
-	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // idempotencyState lasts from SET idempotency_key to the end of the next transaction that runs a write statement.
@@ -24,25 +25,14 @@ type idempotencyState struct {
 	nextHeight proof.Height
 }
 
-// repetitionState relates one attempt at a transaction to the earlier commit under its idempotency key.
-type repetitionState struct {
-	// position is that of the earlier commit, or 0 while none is known.
-	position proof.Position
-	// insertedRowCounts counts the rows proposed for each table with an AUTO_INCREMENT column.
-	insertedRowCounts map[table.ID]int
-	// lastGenerated is the row whose value LAST_INSERT_ID() returns.
-	lastGenerated insertedRow
-}
-
-// insertedRow identifies a row by its index among a transaction's inserts into a table. The zero value is no row.
-type insertedRow struct {
-	schema *table.Schema
-	index  int
-}
-
 // setIdempotencyKey sets the key of the next transaction that writes. An empty key removes it.
 func (session *Session) setIdempotencyKey(key string) error {
 	session.idempotency = idempotencyState{}
+	// The statements of a repetition have not run, so they cannot commit under another key.
+	if earlier := session.request.earlier; earlier != nil && earlier.key != key {
+		earlier.hasMismatch = true
+	}
+	session.request.isFenced = false
 	if len(key) > proof.MaxIdempotencyKeyBytes {
 		return sqlerror.NewError(sqlerror.CodeWrongValueForVariable, "The idempotency key has %d bytes; the limit is %d", len(key), proof.MaxIdempotencyKeyBytes)
 	}
@@ -69,98 +59,61 @@ func (session *Session) updateIdempotencyKey(text string, err error) {
 	}
 }
 
-// findRepeatedRequest returns the position at which the idempotency key committed, or 0.
-func (session *Session) findRepeatedRequest() (_ proof.Position, err error) {
-	if node := session.engine.node; session.repetition.position == 0 && session.idempotency.key != "" {
-		session.repetition.position, _, err = catalog.LookUpIdempotencyKey(node.Store().Snapshot().GetData, node.Party(), []byte(session.idempotency.key))
+// isAttemptError reports whether err describes only this attempt, and says nothing about the outcome of the request.
+func isAttemptError(err error) bool {
+	if err == nil {
+		return false
 	}
-	return session.repetition.position, err
+	switch clienterror.Build(err).Code {
+	case sqlerror.CodeConflict, sqlerror.CodeWriteRefused, sqlerror.CodeOverloaded, sqlerror.CodeUnknownOutcome,
+		sqlerror.CodeInterrupted, sqlerror.CodeAccessDenied:
+		return true
+	}
+	return errors.Is(err, errInvalidTemplate)
 }
 
-// reportRepeatedRequest gives the statement the result of the transaction at position.
-func (session *Session) reportRepeatedRequest(position proof.Position) error {
-	height, outcome, err := ledgerdb.ReadOutcome(session.engine.node, position)
+// settleKey precedes a final answer that committed nothing; cause is that answer's error, or nil. It returns the
+// commit under key. If there is none, it ensures that no attempt in flight can commit.
+func (session *Session) settleKey(key string, cause error) (*earlierCommit, error) {
+	// The Go client settles its generated keys itself, so its failed writes leave no trace in the ledger.
+	earlier, err := session.findEarlierCommit(key)
+	if earlier != nil || err != nil || session.request.isFenced || session.isExport() || proof.IsGeneratedKey([]byte(key)) {
+		return earlier, err
+	}
+	if err := session.commitFence(key); err != nil {
+		failure := clienterror.Build(err)
+		if cause != nil && clienterror.Build(cause).Code == failure.Code {
+			return nil, cause // The key has expired.
+		}
+		return nil, sqlerror.NewError(failure.Code, "This attempt wrote nothing (%v), but cannot exclude an earlier one under its idempotency key: %s",
+			cmp.Or(clienterror.Translate(cause), errNothingToWrite), failure.Message)
+	}
+	return session.findEarlierCommit(key)
+}
+
+var errNothingToWrite = errors.New("there was nothing to change")
+
+// commitFence prevents the commit of all attempts under key, except for the session's open transaction.
+func (session *Session) commitFence(key string) error {
+	node := session.engine.node
+	body := txbody.Body{SnapshotHeight: node.Store().Height(), Commands: []txbody.Command{txbody.FenceIdempotencyKey{Key: []byte(key)}}}
+	result, err := node.Commit(session.Context(), txn.CommitRequest{Body: body.AppendEncoding(nil)})
+	if err == nil && !result.Outcome.IsCommitted() {
+		err = clienterror.NewAbort(node.Store(), result.Outcome, result.Position, nil, nil)
+	}
+	if err != nil || !session.isInTransaction() {
+		return clienterror.ConvertInternalFailure(session.Context(), "the fence of the key", err)
+	}
+	session.request.isFenced = true
+	// An earlier fence against the open transaction stays in force.
+	previous, err := node.Store().SnapshotAt(result.Height - 1)
 	if err != nil {
 		return err
 	}
-	session.last, session.repetition.position = lastTransaction{position: position}, position
-	if err := session.engine.node.ConfirmCommit(session.Context(), height); err != nil {
-		return newMissingReceiptError(position, err)
-	}
-	if err := session.waitForJob(position); err != nil {
-		return err
-	}
-	session.statement.commit = Commit{Position: position, Height: height, AffectedRows: outcome.AffectedRows, IsRepeated: true}
-	session.addWarning("Note", sqlerror.NewError(sqlerror.CodeUnknown, "The idempotency key already committed at position %d; nothing was written again", position))
-	return session.restoreGeneratedID()
-}
-
-// recordInsertedRows must see the rows of an INSERT before the NULLs in their AUTO_INCREMENT column, at ordinal, are replaced.
-func (session *Session) recordInsertedRows(schema *table.Schema, ordinal int, rows [][]table.Value) {
-	if session.idempotency.key == "" || ordinal < 0 {
-		return
-	}
-	repetition := &session.repetition
-	if repetition.insertedRowCounts == nil {
-		repetition.insertedRowCounts = map[table.ID]int{}
-	}
-	index := slices.IndexFunc(rows, func(values []table.Value) bool { return values[ordinal].IsNull() })
-	if index >= 0 && !session.statement.hasGeneratedID {
-		session.statement.hasGeneratedID = true
-		repetition.lastGenerated = insertedRow{schema: schema, index: repetition.insertedRowCounts[schema.ID] + index}
-	}
-	repetition.insertedRowCounts[schema.ID] += len(rows)
-}
-
-// restoreGeneratedID makes a repetition report the value that the earlier commit generated. Its own belongs to no row.
-func (session *Session) restoreGeneratedID() error {
-	if session.repetition.lastGenerated.schema == nil {
-		return nil
-	}
-	position, err := session.findRepeatedRequest()
-	if err == nil && position != 0 {
-		session.statement.hasRestoredID = true
-		session.statement.restoredID, err = readGeneratedID(session.engine.node, position, session.repetition.lastGenerated)
+	stored := catalog.NewIdempotencyKey(node.Party(), []byte(key), true)
+	record, err := stored.ReadRecord(previous.GetData)
+	if err == nil && record.FenceHeight <= session.idempotency.height {
+		session.idempotency.nextHeight = result.Height
 	}
 	return err
-}
-
-// readGeneratedID returns the AUTO_INCREMENT value of a row that the transaction at position inserted, or 0 if it inserted no such row.
-func readGeneratedID(node Node, position proof.Position, row insertedRow) (uint64, error) {
-	height, err := node.Ledger().FindHeightByPosition(position)
-	if err != nil {
-		return 0, err
-	}
-	batch, err := node.Ledger().ReadBatch(height)
-	if err != nil {
-		return 0, err
-	}
-	submissionIndex, transactionIndex, _ := batch.LocateTransaction(position)
-	body, err := txbody.Decode(batch.Submissions[submissionIndex].Transactions[transactionIndex].Body)
-	if err != nil {
-		return 0, err
-	}
-	committed, err := node.Store().SnapshotAt(height)
-	if err != nil {
-		return 0, err
-	}
-	schema := committed.Catalog().FindSchema(row.schema.Database, row.schema.Name)
-	tableIndex := slices.IndexFunc(body.Tables, func(access txbody.TableAccess) bool { return schema != nil && access.ID == schema.ID })
-	if tableIndex < 0 {
-		return 0, nil
-	}
-	inserts := slices.DeleteFunc(body.Tables[tableIndex].Writes, func(write txbody.Write) bool { return write.Kind.HasKey() })
-	ordinal := slices.IndexFunc(schema.Columns, func(column table.Column) bool { return column.AutoIncrement })
-	if row.index >= len(inserts) || ordinal < 0 {
-		return 0, nil
-	}
-	values := make([]table.Value, len(schema.Columns))
-	if err := schema.DecodeRow(values, inserts[row.index].Row); err != nil {
-		return 0, err
-	}
-	// An upsert may have updated another row instead.
-	if data, err := committed.GetData(schema.ID, schema.AppendPrimaryKey(nil, values)); data == nil {
-		return 0, err
-	}
-	return values[ordinal].Uint(), nil
 }

@@ -19,7 +19,21 @@ const largeFileAdvice = "; LOAD DATA is one transaction, so use `vinterdb import
 
 // executeLoadData keeps the file in memory, because the client sends it only once and the
 // statement runs again after a conflict.
-func (execution *execution) executeLoadData(tree *ast.Load) (result dml.Result, err error) {
+func (execution *execution) executeLoadData(cached *statement, tree *ast.Load) (result dml.Result, err error) {
+	session := execution.session
+	readFile := sync.OnceValues(func() ([]byte, error) { return session.readLocalFile(tree.Infile) })
+	var file []byte
+	if session.idempotency.key != "" && bool(tree.Local) {
+		if file, err = readFile(); err != nil {
+			return result, err
+		}
+	}
+	result, err = execution.executeRequest(cached, file, func() (dml.Result, error) { return execution.loadFile(tree, readFile) })
+	session.statement.hasCommit = false // The protocol allows no result set after a file, so there is no receipt row.
+	return result, err
+}
+
+func (execution *execution) loadFile(tree *ast.Load, readFile func() ([]byte, error)) (result dml.Result, err error) {
 	session := execution.session
 	for _, column := range tree.Columns {
 		if name, isVariable := strings.CutPrefix(column.String(), "@"); isVariable {
@@ -28,7 +42,6 @@ func (execution *execution) executeLoadData(tree *ast.Load) (result dml.Result, 
 			}
 		}
 	}
-	readFile := sync.OnceValues(func() ([]byte, error) { return session.readLocalFile(tree.Infile) })
 	_, err = execution.runInTransaction(true, func() error {
 		loader, err := execution.newPlanner(session.database).newWritePlanner().PlanLoad(tree)
 		if err != nil {

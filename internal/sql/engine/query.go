@@ -15,14 +15,25 @@ import (
 // runPlanned calls run with the plan of tree, once for each attempt at the statement.
 func (execution *execution) runPlanned(cached *statement, tree ast.Statement, isWrite bool, run func(*statementPlan) error) (Commit, error) {
 	return execution.runInTransaction(isWrite, func() error {
-		planned, err := execution.getPlan(cached, tree)
-		if err == nil {
-			return run(planned)
-		} else if scanned := &execution.template; !execution.isPlanned && len(scanned.Text) > 0 && len(scanned.Parameters) > 0 && execution.scalar.Cancel.Err() == nil {
-			return errInvalidTemplate
+		planned, err := execution.getTemplatePlan(cached, tree)
+		if err != nil {
+			return err
 		}
-		return err
+		// As in MySQL, only a statement that uses a table is the next transaction of SET TRANSACTION.
+		if session := execution.session; !isWrite && len(planned.privileges) > 0 && !session.isInTransaction() {
+			session.accessMode = ""
+		}
+		return run(planned)
 	})
+}
+
+// getTemplatePlan is getPlan, but returns errInvalidTemplate if the statement should run again as written.
+func (execution *execution) getTemplatePlan(cached *statement, tree ast.Statement) (*statementPlan, error) {
+	planned, err := execution.getPlan(cached, tree)
+	if scanned := &execution.template; err != nil && !execution.isPlanned && len(scanned.Text) > 0 && len(scanned.Parameters) > 0 && execution.scalar.Cancel.Err() == nil {
+		return nil, errInvalidTemplate
+	}
+	return planned, err
 }
 
 func (execution *execution) executeQuery(cached *statement, tree ast.SelectStatement) error {

@@ -45,10 +45,16 @@ func (session *Session) beginResultSet(columns []wire.Column) {
 	suffix := strconv.AppendUint(append(make([]byte, 0, 32), '@'), uint64(session.getHeight()), 10)
 	if session.statement.isStale {
 		suffix = append(suffix, ":stale"...)
-		session.addWarning("Warning", sqlerror.NewError(sqlerror.CodeStaleRead, "Stale read at ledger height %d: this node may lack newer transactions", session.getHeight()))
 	}
+	session.warnIfStale()
 	session.updateStatus()
 	session.conn.BeginResultSet(columns, wire.Label{Field: session.labelField, Suffix: suffix})
+}
+
+func (session *Session) warnIfStale() {
+	if session.statement.isStale {
+		session.addWarning("Warning", sqlerror.NewError(sqlerror.CodeStaleRead, "Stale read at ledger height %d: this node may lack newer transactions", session.getHeight()))
+	}
 }
 
 // endResultSet completes a result set. foundRowCount becomes FOUND_ROWS().
@@ -74,17 +80,12 @@ var receiptBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 // committed and the session asked for receipts, the report is a row.
 func (session *Session) writeResult(result dml.Result) error {
 	commit := session.statement.commit
-	if commit.IsRepeated {
-		result = dml.Result{OK: wire.OK{AffectedRows: commit.AffectedRows}}
-	}
-	if session.statement.hasRestoredID {
-		result.GeneratedID, result.LastInsertID = session.statement.restoredID, session.statement.restoredID
-	}
 	if result.GeneratedID != 0 {
 		session.lastInsertID = result.GeneratedID
 	}
 	session.affectedRowCount = int64(result.AffectedRows)
 	if !session.statement.hasCommit || !session.returnsReceipts {
+		session.warnIfStale()
 		session.updateStatus()
 		session.conn.WriteOK(result.OK)
 		return nil

@@ -17,12 +17,16 @@ var errResultChanged = errors.New("the statement's result differs from the one t
 
 // commitWithRetries hides an abort from the client if running the transaction now gives the results that it already has.
 func (session *Session) commitWithRetries() error {
+	previous := session.last
+	if session.hasWriteStatement {
+		session.last = lastTransaction{}
+	}
 	err := session.commitTransaction()
 	for retryCount := 0; retryCount < MaxTransactionRetries && session.allowsRetry() && session.shouldRetry(err); retryCount++ {
 		if session.hasLostLockingRead(err) {
 			break
 		}
-		if session.rerunStatements() != nil {
+		if session.rerunStatements(previous) != nil {
 			break
 		}
 		err = session.commitTransaction()
@@ -52,9 +56,10 @@ func (session *Session) hasLostLockingRead(err error) bool {
 	return isAbort && abort.LostRead.StatementNumber != 0 && session.recording.statements[abort.LostRead.StatementNumber-1].cached.parsed.LocksRows
 }
 
-// rerunStatements replaces the session's transaction. It sends nothing to the client.
-func (session *Session) rerunStatements() (err error) {
-	recorded, results := session.recording, session.statementResults
+// rerunStatements replaces the session's transaction. It sends nothing to the client. previous is what LAST_RECEIPT() described in the first attempt.
+func (session *Session) rerunStatements(previous lastTransaction) (err error) {
+	recorded, results, aborted := session.recording, session.statementResults, session.last
+	session.last = previous
 	session.closeTransaction()
 	recorded.isRetrying = true
 	for index := 0; err == nil && index < len(recorded.statements); index++ {
@@ -62,7 +67,7 @@ func (session *Session) rerunStatements() (err error) {
 		session.statementResults, session.warnings = recorded.current.previous, nil
 		err = session.rerunStatement(recorded.current)
 	}
-	session.statementResults, session.warnings, session.statement = results, nil, statementState{}
+	session.statementResults, session.warnings, session.statement, session.last = results, nil, statementState{}, aborted
 	return err
 }
 

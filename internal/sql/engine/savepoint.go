@@ -12,6 +12,8 @@ import (
 type savepoint struct {
 	name string
 	mark txn.Savepoint
+	// statementCount is the index of the first of requestState.statements that a rollback has to undo.
+	statementCount int
 }
 
 func (session *Session) findSavepoint(name string) int {
@@ -27,7 +29,7 @@ func (session *Session) addSavepoint(name string) error {
 	}
 	_, err := session.runStatement(false, func(transaction *txn.Transaction) error {
 		if session.isInTransaction() {
-			session.savepoints = append(session.savepoints, savepoint{name: name, mark: transaction.Savepoint()})
+			session.savepoints = append(session.savepoints, savepoint{name: name, mark: transaction.Savepoint(), statementCount: len(session.request.statements)})
 		}
 		return nil
 	})
@@ -41,7 +43,11 @@ func (session *Session) endSavepoint(name string, rollsBack bool) error {
 		return sqlerror.NewError(sqlerror.CodeDoesNotExist, "SAVEPOINT %s does not exist", name)
 	}
 	if rollsBack {
-		session.transaction.RollbackTo(session.savepoints[index].mark)
+		target := &session.savepoints[index]
+		session.transaction.RollbackTo(target.mark)
+		for ; target.statementCount < len(session.request.statements); target.statementCount++ {
+			session.request.statements[target.statementCount].IsUndone = true
+		}
 		index++
 	}
 	session.savepoints = session.savepoints[:index]

@@ -74,9 +74,6 @@ type statementState struct {
 	// commit is set if the statement ended a transaction that may have written.
 	commit    Commit
 	hasCommit bool
-	// hasGeneratedID is set only under an idempotency key. With hasRestoredID, restoredID replaces the generated value.
-	hasGeneratedID, hasRestoredID bool
-	restoredID                    uint64
 }
 
 // OpenSession authenticates a client.
@@ -219,6 +216,5 @@ func (session *Session) AssignAutoIncrement(schema *table.Schema, rows [][]table
 			}
 		}
 	}
-	session.recordInsertedRows(schema, ordinal, rows)
 	return dml.AssignAutoIncrement(session.Context(), session.recording, schema, rows, session.reservesAutoIncrement)
 }

@@ -37,7 +37,7 @@ type transactionState struct {
 	hasWriteStatement bool
 	// hasWithheldThreshold says that a write read a row only to keep a threshold out of the ledger.
 	hasWithheldThreshold bool
-	repetition           repetitionState
+	request              requestState
 	// recording is nil until a statement runs in a read-write transaction.
 	recording *recording
 	// expiry is that of the first ordered attempt, or 0.
@@ -50,6 +50,9 @@ func (session *Session) isInTransaction() bool {
 }
 
 func (session *Session) isReadOnly() bool {
+	if session.transaction != nil {
+		return session.transaction.IsReadOnly()
+	}
 	return session.isExport() || session.accessMode == ast.TxReadOnly || session.accessMode == "" && session.isReadOnlyByDefault
 }
 
@@ -79,22 +82,19 @@ func (session *Session) runStatement(isWrite bool, run func(*txn.Transaction) er
 
 func (session *Session) runAutocommit(isWrite bool, run func(*txn.Transaction) error) (_ Commit, err error) {
 	if !isWrite {
-		// A read leaves the idempotency key and SET TRANSACTION to the next transaction.
+		// A read leaves the idempotency key to the next transaction.
 		defer session.closeTransaction()
 		return Commit{}, session.runAttempt(false, true, run)
 	}
-	defer func() {
-		accessMode, isFinal := session.accessMode, !errors.Is(err, errInvalidTemplate)
-		session.hasWriteStatement = isFinal
-		session.Rollback()
-		if !isFinal {
-			session.accessMode = accessMode
-		}
-	}()
-	session.last = lastTransaction{}
-	results := session.statementResults
+	defer func() { session.endAutocommit(err) }()
+	results, previous := session.statementResults, session.last
 	for attempt := 1; ; attempt++ {
+		session.last = previous
 		err := session.runAttempt(true, true, run)
+		if errors.Is(err, errInvalidTemplate) {
+			return Commit{}, err
+		}
+		previous, session.last = session.last, lastTransaction{}
 		if err == nil {
 			err = session.commitTransaction()
 		}
@@ -107,6 +107,16 @@ func (session *Session) runAutocommit(isWrite bool, run func(*txn.Transaction) e
 		if attempt > 1 {
 			time.Sleep(rand.N(time.Millisecond << min(attempt-2, 5)))
 		}
+	}
+}
+
+// endAutocommit ends the transaction of a write statement whose result is err.
+func (session *Session) endAutocommit(err error) {
+	accessMode, isFinal := session.accessMode, !errors.Is(err, errInvalidTemplate)
+	session.hasWriteStatement = isFinal
+	session.Rollback()
+	if !isFinal {
+		session.accessMode = accessMode
 	}
 }
 
@@ -136,22 +146,11 @@ func (session *Session) runAttempt(isWrite, isAutocommit bool, run func(*txn.Tra
 	}
 	mark := transaction.Savepoint()
 	err = run(transaction)
-	if err == nil && session.statement.hasGeneratedID && !isAutocommit {
-		err = session.restoreGeneratedID()
-	}
 	if err == nil {
 		return nil
 	}
 	transaction.RollbackTo(mark)
 	session.forbidRetry()
-	if isWrite && !errors.Is(err, errInvalidTemplate) && !session.process.isCanceled.Load() {
-		// A repeated request can fail in any way on its own earlier writes. Its commit reports the first one.
-		if position, lookUpErr := session.findRepeatedRequest(); lookUpErr != nil {
-			return lookUpErr
-		} else if position != 0 {
-			return session.restoreGeneratedID()
-		}
-	}
 	if !isAutocommit && clienterror.IsRetryable(err) {
 		session.Rollback() // The client gets error 1213, which promises a rollback.
 	}
@@ -194,13 +193,24 @@ func (session *Session) commitImplicitly() error {
 // Commit ends the transaction, whether or not it commits.
 func (session *Session) Commit() error {
 	defer session.Rollback()
-	if session.hasWriteStatement {
-		// The account may have been dropped since the last statement.
-		if _, err := session.beginRead(); err != nil {
+	if session.hasWriteStatement || session.idempotency.key != "" {
+		// The account may have been dropped since the last statement, and the key may have committed.
+		isStale, err := session.beginRead()
+		if err != nil {
 			return err
+		} else if !session.hasWriteStatement {
+			session.statement = statementState{hasSnapshot: true, height: session.engine.node.Store().Height(), isStale: isStale}
 		}
 	}
-	return session.commitWithRetries()
+	return session.commitRequest()
+}
+
+// getAccessMode returns the mode of the open or next transaction.
+func (session *Session) getAccessMode() string {
+	if session.isReadOnly() {
+		return ast.TxReadOnly
+	}
+	return ast.TxReadWrite
 }
 
 // Rollback ends the transaction without committing it.
@@ -217,7 +227,7 @@ func (session *Session) closeTransaction() {
 	if session.transaction != nil {
 		session.transaction.Close()
 	}
-	session.transaction, session.hasStaleSnapshot, session.repetition = nil, false, repetitionState{}
+	session.transaction, session.hasStaleSnapshot = nil, false
 }
 
 // lockTables serves dump tools. READ locks become a read-only transaction, which gives

@@ -46,15 +46,19 @@ func (execution *execution) runWrite(planned *statementPlan) error {
 func (execution *execution) executeWrite(cached *statement) (dml.Result, error) {
 	commit, err := execution.runPlanned(cached, cached.parsed.Tree, true, execution.runWrite)
 	execution.completeRecord(cached, err)
-	result := &execution.write.Result
+	return completeResult(execution.write.Result, execution.assignedID, commit), err
+}
+
+// completeResult returns what the client receives for a write. commit is zero unless the statement was a transaction of its own.
+func completeResult(result dml.Result, assignedID uint64, commit Commit) dml.Result {
 	if commit.Position != 0 {
 		result.ApplyCommittedCount(commit.AffectedRows)
 	}
 	// LAST_INSERT_ID(expression) also sets the ID that the client receives.
-	if execution.assignedID != 0 && result.GeneratedID == 0 {
-		result.LastInsertID = execution.assignedID
+	if assignedID != 0 && result.GeneratedID == 0 {
+		result.LastInsertID = assignedID
 	}
-	return *result, err
+	return result
 }
 
 // readViews records the views that the plan expands. A deferred write uses them without running their queries.

@@ -94,6 +94,7 @@ const (
 	CodeAccountOperationFailed     Code = 1396
 	CodeDataTooLong                Code = 1406
 	CodeWrongValueForFunction      Code = 1411
+	CodeIdempotencyKeyReused       Code = 1440
 	CodeRowIsReferenced            Code = 1451
 	CodeNoReferencedRow            Code = 1452
 	CodeTooManyPreparedStatements  Code = 1461
@@ -219,6 +220,7 @@ var sqlStates = map[Code]string{
 	CodeTooManyPreparedStatements: "42000",
 	CodeTransactionInProgress:     "25001",
 	CodeStaleRead:                 "01000",
+	CodeIdempotencyKeyReused:      "XAE08",
 	CodeVotePending:               "45000",
 	CodeArithmeticOverflow:        "22003",
 	CodeTruncateReferencedTable:   "42000",

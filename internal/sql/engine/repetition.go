@@ -1,0 +1,187 @@
+package engine
+
+import (
+	"slices"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/vinterhall/vinterdb/internal/format/catalog"
+	"github.com/vinterhall/vinterdb/internal/format/txbody"
+	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
+	"github.com/vinterhall/vinterdb/internal/sql/dml"
+	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
+	"github.com/vinterhall/vinterdb/internal/sql/requestrecord"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
+	"github.com/vinterhall/vinterdb/internal/txn"
+)
+
+// earlierCommit is the transaction that committed under an idempotency key, and the progress of its repetition.
+type earlierCommit struct {
+	Commit
+	key  string
+	body txbody.Body
+	// record is nil if the body has none that the node can decrypt. rows then replaces it.
+	record *requestrecord.Record
+	rows   committedRows
+	// matchedIndexes has the index in record of each of requestState.statements.
+	matchedIndexes []int
+	// hasMismatch says that the session's transaction is another request.
+	hasMismatch bool
+}
+
+// findEarlierCommit returns nil unless key has committed or the open transaction is a repetition.
+func (session *Session) findEarlierCommit(key string) (*earlierCommit, error) {
+	if key == "" || session.request.earlier != nil {
+		return session.request.earlier, nil
+	}
+	node := session.engine.node
+	snapshot := node.Store().Snapshot()
+	position, isCommitted, err := catalog.LookUpIdempotencyKey(snapshot.GetData, node.Party(), []byte(key))
+	if !isCommitted || err != nil {
+		return nil, err
+	}
+	height, outcome, err := ledgerdb.ReadOutcome(node, position)
+	if err != nil {
+		return nil, err
+	}
+	batch, err := node.Ledger().ReadBatch(height)
+	if err != nil {
+		return nil, err
+	}
+	earlier := &earlierCommit{key: key, Commit: Commit{
+		TransactionHash: batch.TransactionHashes[position-batch.Header.FirstPosition], Position: position, Height: height, AffectedRows: outcome.AffectedRows,
+	}}
+	submissionIndex, transactionIndex, _ := batch.LocateTransaction(position)
+	if earlier.body, err = txbody.Decode(batch.Submissions[submissionIndex].Transactions[transactionIndex].Body); err != nil {
+		return nil, err
+	}
+	if earlier.record, err = session.engine.requestCipher.Decrypt(snapshot.GetData, key, earlier.body.RequestRecord); err != nil {
+		return nil, err
+	}
+	return earlier, nil
+}
+
+func (earlier *earlierCommit) reportMismatch() error {
+	earlier.hasMismatch = true
+	relation := "was another request"
+	if earlier.record == nil {
+		relation = "has no record that shows it to be this request"
+	}
+	return sqlerror.NewError(sqlerror.CodeIdempotencyKeyReused,
+		"The idempotency key already committed at position %d, and that transaction %s; nothing was written", earlier.Position, relation)
+}
+
+// beginRepetition fails if the client has already received results of its own for the transaction's writes.
+func (session *Session) beginRepetition(earlier *earlierCommit) error {
+	switch request := &session.request; {
+	case earlier.hasMismatch || request.hasUnrecordedStatement:
+		return earlier.reportMismatch()
+	case request.earlier == nil && len(request.statements) > 0:
+		return earlier.newOverlapError()
+	}
+	session.request.earlier = earlier
+	return nil
+}
+
+func (earlier *earlierCommit) newOverlapError() error {
+	return sqlerror.NewError(sqlerror.CodeConflict,
+		"Another attempt under the idempotency key committed at position %d while this one ran; try restarting transaction", earlier.Position)
+}
+
+// commitsAlone reports whether a write statement is a transaction of its own.
+func (session *Session) commitsAlone(cached *statement) bool {
+	switch cached.parsed.Tree.(type) {
+	case *ast.Insert, *ast.Update, *ast.Delete, *ast.Load:
+		return session.isAutocommit && !session.isExplicit
+	}
+	return true
+}
+
+// repeatStatement answers a write statement with its result in earlier.
+func (execution *execution) repeatStatement(cached *statement, fingerprint requestrecord.Fingerprint, earlier *earlierCommit) (_ dml.Result, err error) {
+	session := execution.session
+	isAutocommit := session.commitsAlone(cached)
+	defer func() {
+		if isAutocommit {
+			session.endAutocommit(err)
+		} else if err != nil && clienterror.Build(err).Code == sqlerror.CodeConflict {
+			session.Rollback()
+		}
+	}()
+	var recorded requestrecord.Statement
+	results := session.statementResults
+	err = session.runAttempt(true, isAutocommit, func(transaction *txn.Transaction) (err error) {
+		if err := session.beginRepetition(earlier); err != nil {
+			return err
+		} else if transaction.Height() < earlier.Height {
+			return earlier.newOverlapError() // Later queries would miss the rows that this statement reports.
+		}
+		if earlier.record == nil {
+			recorded, err = execution.deriveResult(cached, earlier)
+		} else {
+			recorded, err = session.matchStatement(fingerprint)
+		}
+		return err
+	})
+	session.statementResults, session.warnings = results, nil
+	if isAutocommit {
+		session.last = lastTransaction{}
+	}
+	if err == nil && isAutocommit {
+		err = session.repeatCommit(earlier)
+	}
+	if err == nil && len(earlier.body.Commands) > 0 {
+		err = session.finishRepeatedDDL(cached.parsed)
+	}
+	if err != nil {
+		return dml.Result{}, err
+	}
+	if recorded.HasAssignedID {
+		session.lastInsertID = recorded.AssignedID
+	}
+	if earlier.record != nil && earlier.record.IsAutocommit {
+		return completeResult(recorded.Result, recorded.AssignedID, earlier.Commit), nil
+	}
+	return completeResult(recorded.Result, recorded.AssignedID, Commit{}), nil
+}
+
+// matchStatement may skip recorded statements, which a client omits if it finds their rows.
+func (session *Session) matchStatement(fingerprint requestrecord.Fingerprint) (requestrecord.Statement, error) {
+	request, earlier, start := &session.request, session.request.earlier, 0
+	if count := len(earlier.matchedIndexes); count > 0 {
+		start = earlier.matchedIndexes[count-1] + 1
+	}
+	offset := slices.IndexFunc(earlier.record.Statements[start:], func(other requestrecord.Statement) bool { return other.Fingerprint == fingerprint })
+	if offset < 0 {
+		return requestrecord.Statement{}, earlier.reportMismatch()
+	}
+	earlier.matchedIndexes, request.statements = append(earlier.matchedIndexes, start+offset), append(request.statements, requestrecord.Statement{})
+	recorded := earlier.record.Statements[start+offset]
+	if recorded.ErrorCode != 0 {
+		return recorded, sqlerror.NewError(recorded.ErrorCode,
+			"The statement had this error in the transaction that committed under the idempotency key at position %d", earlier.Position)
+	}
+	return recorded, nil
+}
+
+// repeatCommit gives the statement that ends a transaction the result of earlier.
+func (session *Session) repeatCommit(earlier *earlierCommit) error {
+	if err := session.beginRepetition(earlier); err != nil {
+		return err
+	}
+	for index, matchedIndex := range earlier.matchedIndexes {
+		if recorded := &earlier.record.Statements[matchedIndex]; recorded.ErrorCode == 0 && recorded.IsUndone != session.request.statements[index].IsUndone {
+			return earlier.reportMismatch()
+		}
+	}
+	session.last = lastTransaction{position: earlier.Position}
+	if err := session.engine.node.ConfirmCommit(session.Context(), earlier.Height); err != nil {
+		return newMissingReceiptError(earlier.Position, err)
+	}
+	if err := session.waitForJob(earlier.Commit); err != nil {
+		return err
+	}
+	session.statement.hasCommit, session.statement.commit = true, earlier.Commit
+	session.addWarning("Note", sqlerror.NewError(sqlerror.CodeUnknown, "The idempotency key already committed at position %d; nothing was written again", earlier.Position))
+	return nil
+}

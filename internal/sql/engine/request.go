@@ -1,0 +1,123 @@
+package engine
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
+	"github.com/vinterhall/vinterdb/internal/sql/dml"
+	"github.com/vinterhall/vinterdb/internal/sql/requestrecord"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
+)
+
+// MaxRequestStatements limits the write statements of a transaction with an idempotency key.
+const MaxRequestStatements = 100_000
+
+// requestState describes the write statements of a transaction, which are the request that its idempotency key identifies.
+type requestState struct {
+	// statements are those that ran under a key, and hasUnrecordedStatement says that another one ran without.
+	statements             []requestrecord.Statement
+	hasUnrecordedStatement bool
+	// running is an autocommit statement, which commits before it is added to statements.
+	running            *execution
+	runningFingerprint requestrecord.Fingerprint
+	// isFenced says that no earlier attempt can commit any more.
+	isFenced bool
+	// earlier is nil unless the transaction is a repetition, which writes nothing.
+	earlier *earlierCommit
+}
+
+// errKeyCommitted ends an attempt whose idempotency key has committed since it began. It does not reach the client.
+var errKeyCommitted = errors.New("the idempotency key has committed")
+
+// executeRequest calls run for a write statement, unless its idempotency key has committed. file is that of LOAD DATA.
+func (execution *execution) executeRequest(cached *statement, file []byte, run func() (dml.Result, error)) (dml.Result, error) {
+	session := execution.session
+	key, request := session.idempotency.key, &session.request
+	if key == "" && request.earlier == nil {
+		result, err := run()
+		request.hasUnrecordedStatement = session.isInTransaction()
+		return result, err
+	} else if len(request.statements) == MaxRequestStatements {
+		return dml.Result{}, sqlerror.NewError(sqlerror.CodeTransactionTooLarge, "A transaction with an idempotency key can run %d write statements", MaxRequestStatements)
+	}
+	fingerprint := execution.computeFingerprint(cached, file)
+	earlier, err := session.findEarlierCommit(key)
+	if err != nil {
+		return dml.Result{}, err
+	} else if earlier != nil {
+		return execution.repeatStatement(cached, fingerprint, earlier)
+	}
+	if session.commitsAlone(cached) {
+		request.running, request.runningFingerprint = execution, fingerprint
+	}
+	result, cause := run()
+	request.running = nil
+	if isAttemptError(cause) || session.statement.commit.Position != 0 {
+		return result, cause
+	}
+	if cause != nil || !session.isInTransaction() {
+		if earlier, err := session.settleKey(key, cause); err != nil {
+			return dml.Result{}, err
+		} else if earlier != nil {
+			return execution.repeatStatement(cached, fingerprint, earlier)
+		}
+	}
+	if session.isInTransaction() {
+		request.statements = append(request.statements, execution.describeStatement(fingerprint, cause))
+	}
+	return result, cause
+}
+
+// executeStandaloneRequest is executeRequest for a statement that cannot be part of a transaction.
+func (execution *execution) executeStandaloneRequest(cached *statement, run func() error) error {
+	if err := execution.session.commitImplicitly(); err != nil {
+		return err
+	}
+	_, err := execution.executeRequest(cached, nil, func() (dml.Result, error) { return dml.Result{}, run() })
+	return err
+}
+
+// describeStatement returns the record of the current attempt, whose result is err.
+func (execution *execution) describeStatement(fingerprint requestrecord.Fingerprint, err error) requestrecord.Statement {
+	described := requestrecord.Statement{Fingerprint: fingerprint}
+	if err != nil {
+		described.ErrorCode = clienterror.Build(err).Code
+	} else if execution.write.Session != nil {
+		described.Result, described.HasAssignedID, described.AssignedID = execution.write.Result, execution.hasAssignedID, execution.assignedID
+	}
+	return described
+}
+
+// encryptRequest returns txbody.Body.RequestRecord for the session's transaction.
+func (session *Session) encryptRequest() []byte {
+	key, request := session.idempotency.key, &session.request
+	if key == "" || !session.transaction.Rules().HasRequestRecords() {
+		return nil
+	}
+	record := requestrecord.Record{Statements: request.statements}
+	if request.running != nil {
+		record.IsAutocommit, record.Statements = true, []requestrecord.Statement{request.running.describeStatement(request.runningFingerprint, nil)}
+	}
+	return session.engine.requestCipher.Encrypt(key, &record)
+}
+
+// commitRequest commits the open transaction, or reports the earlier commit that it repeats.
+func (session *Session) commitRequest() error {
+	session.statement.hasCommit = true
+	key := session.idempotency.key
+	earlier, err := session.findEarlierCommit(key)
+	if earlier == nil && err == nil {
+		cause := session.commitWithRetries()
+		if key == "" || !session.hasWriteStatement || isAttemptError(cause) || session.statement.commit.Position != 0 {
+			return cause
+		}
+		if earlier, err = session.settleKey(key, cause); earlier == nil {
+			return cmp.Or(err, cause)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return session.repeatCommit(earlier)
+}

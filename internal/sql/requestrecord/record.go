@@ -1,0 +1,56 @@
+// Package requestrecord encodes what a client asked and was told in a transaction with an idempotency key, so that
+// any node of its party can answer a repetition. docs/reference/transaction-format.md specifies the bytes.
+package requestrecord
+
+import (
+	"github.com/vinterhall/vinterdb/internal/sql/dml"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
+	"github.com/vinterhall/vinterdb/proof/canon"
+)
+
+// Fingerprint identifies a write statement with its arguments.
+type Fingerprint [8]byte
+
+// Record lists the write statements of a transaction in the order of their execution.
+type Record struct {
+	// IsAutocommit says that the count of a deferred statement is the one in the transaction's outcome.
+	IsAutocommit bool
+	Statements   []Statement
+}
+
+// Statement is a write statement and its reply.
+type Statement struct {
+	Fingerprint Fingerprint
+	// ErrorCode is 0 if the statement succeeded.
+	ErrorCode sqlerror.Code
+	// IsUndone is set by ROLLBACK TO SAVEPOINT.
+	IsUndone bool
+	// AssignedID is the last argument of LAST_INSERT_ID(expression), if HasAssignedID.
+	HasAssignedID bool
+	AssignedID    uint64
+	Result        dml.Result
+}
+
+func (record *Record) appendEncoding(buffer []byte) []byte {
+	buffer = canon.AppendCount(canon.AppendBool(buffer, record.IsAutocommit), len(record.Statements))
+	for index := range record.Statements {
+		statement := &record.Statements[index]
+		buffer = canon.AppendUvarint(append(buffer, statement.Fingerprint[:]...), statement.ErrorCode)
+		buffer = canon.AppendBool(canon.AppendBool(buffer, statement.IsUndone), statement.HasAssignedID)
+		buffer = statement.Result.AppendEncoding(canon.AppendUvarint(buffer, statement.AssignedID))
+	}
+	return buffer
+}
+
+func decodeRecord(encoded []byte) (*Record, error) {
+	reader := canon.NewReader(encoded)
+	record := &Record{IsAutocommit: reader.ReadBool()}
+	record.Statements = make([]Statement, reader.ReadCount(len(Fingerprint{})))
+	for index := range record.Statements {
+		statement := &record.Statements[index]
+		reader.ReadInto(statement.Fingerprint[:])
+		statement.ErrorCode, statement.IsUndone, statement.HasAssignedID = sqlerror.Code(reader.ReadUvarint32()), reader.ReadBool(), reader.ReadBool()
+		statement.AssignedID, statement.Result = reader.ReadUvarint(), dml.ReadResult(&reader)
+	}
+	return record, reader.Finish()
+}

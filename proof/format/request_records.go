@@ -1,0 +1,5 @@
+package format
+
+// HasRequestRecords reports whether a transaction body can carry the record of its client's request, from which
+// a node answers a repetition under the same idempotency key.
+func (rules Rules) HasRequestRecords() bool { return rules.Version() >= 3 }
