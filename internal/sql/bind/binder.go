@@ -72,6 +72,8 @@ type Binder struct {
 	copiedNodeCount    int
 	// starScopes is nil except in BindStars.
 	starScopes StarScopes
+	// insertedNames are the sourceNames of the query of BindInsertedQuery.
+	insertedNames namespace
 }
 
 // scope is what a query inherits from the text around it.
@@ -94,6 +96,8 @@ type result struct {
 	columns []plan.Column
 	// isMergeable says that MySQL would not store the rows of the query as a table, which rounds away guard digits.
 	isMergeable bool
+	// sourceNames are those of the FROM clause of a SELECT without grouping.
+	sourceNames namespace
 }
 
 func (bound result) listValues() []*scalar.Expr {
@@ -132,7 +136,20 @@ func (binder *Binder) BindInsertedQuery(with *ast.With, tree ast.SelectStatement
 	if err != nil {
 		return nil, err
 	}
+	binder.insertedNames = bound.sourceNames
 	return binder.finishQuery(binder.replaceGuardedColumns(bound, (*scalar.Expr).ExposeGuardDigits)), nil
+}
+
+// CheckUpsertColumn checks a name in a value of ON DUPLICATE KEY UPDATE, after BindInsertedQuery. It must be
+// either a column of the written table, as isTargetColumn says, or one of the query's tables.
+func (binder *Binder) CheckUpsertColumn(name *ast.ColName, isTargetColumn bool) error {
+	switch source, err := binder.insertedNames.findColumn(name, clauseSelect); {
+	case err != nil || source != nil && isTargetColumn:
+		return newAmbiguousColumnError(name, clauseSelect)
+	case source == nil && !isTargetColumn:
+		return newUnknownColumnError(name, clauseSelect)
+	}
+	return nil
 }
 
 // replaceGuardedColumns replaces each column that has guard digits by a plain one with the value of convert(column).
@@ -223,7 +240,11 @@ func (binder *Binder) bindConstant(source ast.Expr) (*scalar.Expr, error) {
 		return nil, nil
 	}
 	defer binder.enterBlock(nil)()
-	return binder.scalar.Bind(source)
+	constant, err := binder.scalar.Bind(source)
+	if err != nil {
+		return nil, err
+	}
+	return constant.UnwrapWholeDouble(), nil
 }
 
 // bindLimit returns nil, or a Limit without an input. clause may be nil.

@@ -19,9 +19,13 @@ func (block *Block) bindAnyValue(source ast.Expr) (*scalar.Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	return scalar.NewCall(scalar.Call{Name: anyValueName, Type: arguments[0].Type, Args: arguments, Evaluate: func(ctx *scalar.Context, node *scalar.Expr) table.Value {
-		return node.Args[0].Evaluate(ctx)
-	}}), nil
+	call := scalar.Call{Name: anyValueName, Type: arguments[0].Type.WithoutBoolean(), Args: arguments, Evaluate: func(ctx *scalar.Context, node *scalar.Expr) table.Value {
+		return node.Args[0].EvaluateOperand(ctx)
+	}}
+	if arguments[0].HasGuardDigits() {
+		call.GuardScale = arguments[0].GetOperandScale()
+	}
+	return scalar.NewCall(call), nil
 }
 
 // checkFullGroupBy enforces ONLY_FULL_GROUP_BY: each column must have one value in a group.

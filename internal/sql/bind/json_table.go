@@ -2,6 +2,7 @@ package bind
 
 import (
 	"cmp"
+	"strings"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -191,6 +192,9 @@ func (column *jsonColumn) convertDocument(ctx *scalar.Context, document jsondoc.
 		return table.Value{}, sqlerror.NewError(sqlerror.CodeWrongJSONTableValue, "Can't store an array or an object in the scalar column '%s' of JSON_TABLE", column.Name)
 	case (document == "true" || document == "false") && column.Type.ValueKind() != table.KindString:
 		return scalar.Assign(ctx, &column.Column, table.NewBool(document == "true"), &scalar.IntegerType)
+	case column.Type.ValueKind() >= table.KindDatetime:
+		// MySQL ignores the UTC designator of ISO 8601 here, although an INSERT rejects it.
+		return scalar.Assign(ctx, &column.Column, table.NewString(strings.TrimSuffix(document.Unquote(), "Z")), &scalar.TextType)
 	default:
 		return scalar.Assign(ctx, &column.Column, table.NewString(document.Unquote()), &scalar.TextType)
 	}

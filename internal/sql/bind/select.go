@@ -50,6 +50,9 @@ func (binder *Binder) bindSelect(enclosing scope, tree *ast.Select) (result, err
 	}
 	bound := block.addOutput(block.addWindows(grouped), tree.QueryOpts.Distinct)
 	bound.isMergeable = grouped == block.node && len(block.windows) == 0 && !tree.QueryOpts.Distinct && tree.Limit == nil && len(tree.From) > 0
+	if !block.isGrouped() {
+		bound.sourceNames = block.visible
+	}
 	return bound, nil
 }
 

@@ -68,7 +68,7 @@ func (block *Block) bindWindowCall(expression ast.Expr) (*scalar.Expr, error) {
 	call.Slot = block.binder.allocateSlots(block, 1)
 	window.Calls = append(window.Calls, call)
 	block.windowSlots.Add(call.Slot)
-	column := scalar.NewColumn(call.Slot, resultType)
+	column := scalar.NewColumn(call.Slot, resultType.WithoutBoolean())
 	if call.Aggregate != nil {
 		column = call.Aggregate.NewResultColumn(call.Slot)
 	}

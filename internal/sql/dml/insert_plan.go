@@ -180,6 +180,11 @@ func (insert *insertPlan) bindSource(binder *insertBinder, tree *ast.Insert, sou
 	} else if len(query.Columns) != len(insert.listed)+len(names) {
 		return nil, newValueCountError(1)
 	}
+	for _, name := range listUpsertColumns(tree) {
+		if err := binder.CheckUpsertColumn(name, isTargetColumn(name, insert.schema)); err != nil {
+			return nil, err
+		}
+	}
 	binder.sourceNames = names
 	for _, column := range query.Columns[len(insert.listed):] {
 		binder.sourceColumns = append(binder.sourceColumns, binder.valuesBlock.AddColumn(column.Value.Type))

@@ -145,7 +145,9 @@ func (planner *planner) planStatement(tree ast.Statement) (err error) {
 
 func (planner *planner) bindSelect(tree ast.SelectStatement) (_ *plan.Query, err error) {
 	options := planner.newBindOptions(nil)
-	if planner.settings.hasSelectLimit && tree.GetInto() == nil {
+	if tree.GetInto() != nil {
+		return planner.newBinder(nil).BindInsertedQuery(nil, tree)
+	} else if planner.settings.hasSelectLimit {
 		options.DefaultLimit, err = bindSystemVariable(variable.SelectLimit)
 		if err != nil {
 			return nil, err

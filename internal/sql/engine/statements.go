@@ -2,7 +2,6 @@ package engine
 
 import (
 	"errors"
-	"math"
 	"time"
 	"weak"
 
@@ -179,14 +178,9 @@ func convertParameter(parameter *wire.Parameter) (converted scalar.Parameter, is
 	case wire.ParameterUint:
 		converted.Value = table.NewUint(uint64(parameter.Int))
 	case wire.ParameterFloat:
-		converted.Value = table.NewFloat64(parameter.Float)
-		// JavaScript drivers send every number as a DOUBLE, also for LIMIT and integer columns.
-		if integer := int64(parameter.Float); math.Abs(parameter.Float) < 1<<53 && float64(integer) == parameter.Float {
-			converted.Value = table.NewInt(integer)
-		}
+		converted = scalar.NewDoubleParameter(parameter.Float)
 	case wire.ParameterDecimal:
-		number, isValid := scalar.ParseNumber(text)
-		return scalar.Parameter{Value: number.ToDecimal()}, isValid
+		return scalar.ParseDecimalParameter(text)
 	case wire.ParameterBinary:
 		converted.Form = scalar.FormBinary
 	case wire.ParameterTemporal:

@@ -57,7 +57,7 @@ func (subquery *Subquery) NewExpressions(operands ...*scalar.Expr) (expressions 
 		return []*scalar.Expr{scalar.NewCall(call)}
 	}
 	for index, column := range subquery.Columns {
-		call.Type, call.GuardScale, call.Data = column.Type.WithNullable(true), 0, SubqueryReference{subquery, index}
+		call.Type, call.GuardScale, call.Data = column.Type.WithNullable(true).WithoutBoolean(), 0, SubqueryReference{subquery, index}
 		if column.HasGuardDigits() {
 			call.GuardScale = column.GetOperandScale()
 		}

@@ -84,6 +84,7 @@ func newExtremumAggregate(direction int) *aggregateFunction {
 			aggregate.Args[0] = toString(aggregate.Args[0])
 		}
 		argument := &aggregate.Args[0].Type
+		aggregate.guardScale = aggregate.Args[0].guardScale
 		return Type{Type: argument.Type, Coercibility: argument.Coercibility, Nullable: true}
 	}
 	return &aggregateFunction{signature: "any", deriveType: deriveType, combine: func(ctx *Context, aggregate *Aggregate, into *Accumulator, from Accumulator) {

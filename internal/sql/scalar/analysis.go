@@ -41,7 +41,8 @@ func Equal(left, right *Expr) bool {
 	}
 	return left.Name == right.Name && left.Value == right.Value && left.Data == right.Data && left.comparator == right.comparator &&
 		left.Type.Equal(&right.Type.Type) && left.Type.isBoolean == right.Type.isBoolean &&
-		left.Type.isHexadecimal == right.Type.isHexadecimal && slices.EqualFunc(left.Args, right.Args, Equal)
+		left.Type.isHexadecimal == right.Type.isHexadecimal && left.Type.isLongFraction == right.Type.isLongFraction &&
+		slices.EqualFunc(left.Args, right.Args, Equal)
 }
 
 // Walk calls visit for the node and, if that returns true, walks its operands.
@@ -59,6 +60,10 @@ func (node *Expr) Rewrite(replace func(*Expr) *Expr) *Expr {
 	if replacement := replace(node); replacement != nil {
 		if node.guardScale == 0 && replacement.guardScale != 0 {
 			return newConversion(replacement, replacement.Type) // A derived table's column has no guard digits.
+		} else if replacement.Type.isBoolean && !node.Type.isBoolean {
+			integer := *replacement
+			integer.Type.isBoolean = false
+			return &integer
 		}
 		return replacement
 	}

@@ -125,8 +125,11 @@ func (ctx *Context) checkFinite(node *Expr, number float64) table.Value {
 }
 
 func (binder *Binder) newNegation(operand *Expr) *Expr {
-	operand = toNumber(operand)
-	resultType := operand.Type.getNumericType()
+	resultType := operand.Type
+	if !resultType.isLongFraction {
+		operand = toNumber(operand)
+		resultType = operand.Type.getNumericType()
+	}
 	resultType.Unsigned = false
 	// A constant whose negation is no BIGINT becomes a DECIMAL.
 	if resultType.IsInteger() && binder.measureConstant(operand, 0, countNegationOverflows) > 0 {

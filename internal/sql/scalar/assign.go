@@ -29,11 +29,11 @@ func Assign(ctx *Context, column *table.Column, value table.Value, source *Type)
 
 // EvaluateAssignment is Assign for the value of node, whose guard digits count if the column can hold them.
 func EvaluateAssignment(ctx *Context, column *table.Column, node *Expr) (table.Value, error) {
-	value := node.EvaluateOperand(ctx)
+	value, source := ctx.evaluateForConversion(node, column.Type.Kind)
 	if ctx.err != nil {
 		return null, ctx.err
 	}
-	return Assign(ctx, column, value, &node.Type)
+	return Assign(ctx, column, value, source)
 }
 
 // convertForAssignment returns a value that table.Type.Convert accepts or rejects, or one of that package's value errors.
@@ -54,7 +54,7 @@ func (ctx *Context) convertForAssignment(target *table.Type, value table.Value, 
 		return ctx.readCompleteFloat(target, value, source)
 	case table.TypeDate, table.TypeDatetime, table.TypeTimestamp, table.TypeTime:
 		converted, isComplete := ctx.tryConvertToTemporal(value, source, target)
-		if !isComplete {
+		if !isComplete || target.Kind == table.TypeTimestamp && ctx.isSkippedTime(value, source, target.Scale) {
 			return null, table.ErrInvalidValue
 		}
 		return converted, nil

@@ -46,7 +46,8 @@ func newConversion(operand *Expr, target Type) *Expr {
 }
 
 func evaluateConversion(ctx *Context, node *Expr) table.Value {
-	value, source, target := node.Args[0].EvaluateOperand(ctx), &node.Args[0].Type, &node.Type
+	target := &node.Type
+	value, source := ctx.evaluateForConversion(node.Args[0], target.Kind)
 	if value.IsNull() {
 		return null
 	}

@@ -21,6 +21,19 @@ func (ctx *Context) getLocalDatetime(value table.Value, source *Type) int64 {
 // readTemporal interprets any value as a datetime in the statement's zone, or as a time. expectsTime selects
 // the meaning of text and numbers.
 func (ctx *Context) readTemporal(value table.Value, source *Type, expectsTime bool) (parsed temporal.Parsed, isValid bool) {
+	parsed, isValid = ctx.parseTemporal(value, source, expectsTime)
+	return ctx.removeOffset(parsed), isValid
+}
+
+func (ctx *Context) removeOffset(parsed temporal.Parsed) temporal.Parsed {
+	if parsed.HasOffset {
+		parsed.Microseconds, parsed.HasOffset = temporal.ToLocal(parsed.Microseconds, ctx.Zone), false
+	}
+	return parsed
+}
+
+// parseTemporal is readTemporal, except that text with an offset stays in UTC.
+func (ctx *Context) parseTemporal(value table.Value, source *Type, expectsTime bool) (parsed temporal.Parsed, isValid bool) {
 	var text string
 	switch source.getFamily() {
 	case familyDatetime:
@@ -37,14 +50,9 @@ func (ctx *Context) readTemporal(value table.Value, source *Type, expectsTime bo
 		return readTemporalNumber(ctx.convertToExact(value, source), expectsTime)
 	}
 	if expectsTime {
-		parsed, isValid = temporal.ParseTime(text)
-	} else {
-		parsed, isValid = temporal.ParseDatetime(text)
+		return temporal.ParseTime(text)
 	}
-	if parsed.HasOffset {
-		parsed.Microseconds = temporal.ToLocal(parsed.Microseconds, ctx.Zone)
-	}
-	return parsed, isValid
+	return temporal.ParseDatetime(text)
 }
 
 func readTemporalNumber(number table.Value, expectsTime bool) (parsed temporal.Parsed, isValid bool) {
@@ -62,8 +70,11 @@ func readTemporalNumber(number table.Value, expectsTime bool) (parsed temporal.P
 	return parsed, isValid
 }
 
-// makeTemporal converts the result of readTemporal to target. It is NULL if rounding leaves the range of dates.
+// makeTemporal converts the result of parseTemporal to target. It is NULL if rounding leaves the range of dates.
 func (ctx *Context) makeTemporal(parsed temporal.Parsed, target *table.Type) table.Value {
+	if target.Kind != table.TypeTimestamp {
+		parsed = ctx.removeOffset(parsed)
+	}
 	microseconds := parsed.Microseconds
 	if target.Kind == table.TypeTime {
 		if parsed.HasDate {
@@ -80,7 +91,7 @@ func (ctx *Context) makeTemporal(parsed temporal.Parsed, target *table.Type) tab
 	microseconds = temporal.RoundDatetime(microseconds, target.Scale)
 	if !temporal.IsInRange(microseconds) {
 		return null
-	} else if target.Kind == table.TypeTimestamp {
+	} else if target.Kind == table.TypeTimestamp && !parsed.HasOffset {
 		microseconds = temporal.ToUTC(microseconds, ctx.Zone)
 	}
 	return table.NewDatetime(microseconds)
@@ -92,11 +103,30 @@ func (ctx *Context) tryConvertToTemporal(value table.Value, source *Type, target
 		// A local time is ambiguous at the end of daylight saving time.
 		return table.NewDatetime(temporal.RoundDatetime(value.Int(), target.Scale)), true
 	}
-	parsed, isValid := ctx.readTemporal(value, source, target.Kind == table.TypeTime)
+	parsed, isValid := ctx.parseTemporal(value, source, target.Kind == table.TypeTime)
 	if isValid {
 		converted = ctx.makeTemporal(parsed, target)
 	}
 	return converted, !converted.IsNull() && !parsed.IsTruncated
+}
+
+// isSkippedTime reports whether value, a valid datetime, rounds to a local time that the statement's zone omits.
+func (ctx *Context) isSkippedTime(value table.Value, source *Type, scale uint8) bool {
+	if source.Kind == table.TypeTimestamp || temporal.IsUTC(ctx.Zone) {
+		return false
+	}
+	parsed, _ := ctx.parseTemporal(value, source, false)
+	local := ctx.makeTemporal(parsed, &table.Type{Kind: table.TypeDatetime, Scale: scale}).Int()
+	return !parsed.HasOffset && temporal.ToLocal(temporal.ToUTC(local, ctx.Zone), ctx.Zone) != local
+}
+
+// evaluateForConversion returns the value of an operand that is converted to target, and the type of that value.
+// For a TIMESTAMP, NOW() is the statement's instant: its local time is ambiguous at the end of daylight saving time.
+func (ctx *Context) evaluateForConversion(operand *Expr, target table.TypeKind) (table.Value, *Type) {
+	if target == table.TypeTimestamp && operand.isLocalClock {
+		return table.NewDatetime(temporal.Truncate(getUniversalTime(ctx), temporal.GetResolution(operand.Type.Scale))), &preciseTimestampType
+	}
+	return operand.EvaluateOperand(ctx), &operand.Type
 }
 
 func (ctx *Context) convertToTemporal(value table.Value, source *Type, target *table.Type) table.Value {
@@ -108,8 +138,9 @@ func (ctx *Context) convertToTemporal(value table.Value, source *Type, target *t
 }
 
 var (
-	preciseDatetimeType = newTemporalType(table.TypeDatetime, temporal.MaxFractionDigits)
-	preciseTimeType     = newTemporalType(table.TypeTime, temporal.MaxFractionDigits)
+	preciseDatetimeType  = newTemporalType(table.TypeDatetime, temporal.MaxFractionDigits)
+	preciseTimestampType = newTemporalType(table.TypeTimestamp, temporal.MaxFractionDigits)
+	preciseTimeType      = newTemporalType(table.TypeTime, temporal.MaxFractionDigits)
 )
 
 // toDatetime converts to DATE or DATETIME without rounding.

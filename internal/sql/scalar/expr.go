@@ -82,7 +82,9 @@ type Expr struct {
 	ownStability, stability Stability
 	// isExternal marks a node of NewCall, and hasExternal a subtree that contains one.
 	isExternal, hasExternal bool
-	nodeCount               int
+	// isLocalClock marks NOW() and its synonyms.
+	isLocalClock bool
+	nodeCount    int
 }
 
 type evaluateFunc = func(*Context, *Expr) table.Value
@@ -185,7 +187,7 @@ func (node *Expr) ExposeGuardDigits() *Expr {
 
 // NewReference returns a column that behaves like the node if Context.Row[index] holds the value of ExposeGuardDigits.
 func (node *Expr) NewReference(index int, isNullable bool) *Expr {
-	column := NewColumn(index, node.Type.WithNullable(isNullable))
+	column := NewColumn(index, node.Type.WithNullable(isNullable).WithoutBoolean())
 	column.guardScale = node.guardScale
 	return column
 }

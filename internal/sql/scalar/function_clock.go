@@ -12,7 +12,7 @@ const maxUnixTime = 32_536_771_200*temporal.Second - 1
 const NameCurrentParty = "current_party"
 
 var clockFunctions = map[string]*function{
-	"now current_timestamp localtime localtimestamp sysdate": newClock(table.TypeDatetime, (*Context).getLocalTime),
+	"now current_timestamp localtime localtimestamp sysdate": newLocalClock(),
 
 	"curdate current_date": newClock(table.TypeDate, (*Context).getLocalTime),
 	"curtime current_time": newClock(table.TypeTime, (*Context).getLocalTime),
@@ -52,6 +52,17 @@ func newClock(kind table.TypeKind, getTime func(*Context) int64) *function {
 	return clock
 }
 
+func newLocalClock() *function {
+	clock := newClock(table.TypeDatetime, (*Context).getLocalTime)
+	return &function{signature: clock.signature, bind: func(call *boundCall) (*Expr, error) {
+		node, err := clock.bind(call)
+		if err == nil {
+			node.isLocalClock = true
+		}
+		return node, err
+	}}
+}
+
 func deriveUnixTimeType(call *boundCall) Type {
 	const digitCount = 11
 	if scale := call.newFractionalType(table.TypeDatetime, 0).Scale; scale > 0 {
@@ -63,8 +74,11 @@ func deriveUnixTimeType(call *boundCall) Type {
 func computeUnixTime(ctx *Context, node *Expr, args []table.Value) table.Value {
 	unixTime := getUniversalTime(ctx)
 	if len(args) > 0 {
-		timestampType := table.Type{Kind: table.TypeTimestamp, Scale: temporal.MaxFractionDigits}
-		unixTime = ctx.convertToTemporal(args[0], &node.Args[0].Type, &timestampType).Int()
+		value, source := args[0], &node.Args[0].Type
+		if node.Args[0].isLocalClock {
+			value, source = ctx.evaluateForConversion(node.Args[0], table.TypeTimestamp)
+		}
+		unixTime = ctx.convertToTemporal(value, source, &preciseTimestampType.Type).Int()
 	}
 	if unixTime < temporal.Second || unixTime > maxUnixTime {
 		unixTime = 0

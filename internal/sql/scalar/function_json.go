@@ -34,7 +34,7 @@ var jsonFunctions = map[string]*function{
 		return table.NewBool(jsondoc.Overlaps(getDocument(args[0]), getDocument(args[1])))
 	}},
 	"json_merge json_merge_preserve": newJSONMerge(jsondoc.MergePreserving),
-	"json_merge_patch":               newJSONMerge(jsondoc.MergePatch),
+	"json_merge_patch":               newJSONMergePatch(),
 }
 
 var jsonTextCollation = derivedCollation{table.CollationBin, CoercibilityLiteral}
@@ -145,4 +145,21 @@ func newJSONMerge(merge func(left, right jsondoc.Document) jsondoc.Document) *fu
 		}
 		return merged
 	}}
+}
+
+// newJSONMergePatch ignores a NULL before the last argument that is no object, because that argument replaces the document.
+func newJSONMergePatch() *function {
+	definition := newJSONMerge(jsondoc.MergePatch)
+	mergeAll := definition.compute
+	definition.acceptsNull, definition.compute = true, func(ctx *Context, node *Expr, args []table.Value) table.Value {
+		for index, patch := range slices.Backward(args) {
+			if patch.IsNull() {
+				return null
+			} else if getDocument(patch).Kind() != jsondoc.KindObject {
+				return mergeAll(ctx, node, args[index:])
+			}
+		}
+		return mergeAll(ctx, node, args)
+	}
+	return definition
 }

@@ -14,7 +14,7 @@ var jsonPathFunctions = map[string]*function{
 	"json_extract":       {signature: "document text...", deriveType: returns(JSONType), compute: computeJSONExtract},
 	"json_value":         {signature: "document text", deriveType: returns(jsonTextCollation.newStringType(512)), compute: computeJSONValue},
 	"json_contains_path": {signature: "document text text...", deriveType: returns(BooleanType), compute: computeJSONContainsPath},
-	"json_search":        {signature: "document text string [text...]", acceptsNull: true, deriveType: returns(JSONType), compute: computeJSONSearch},
+	"json_search":        {signature: "document text string [text...]", bind: bindJSONSearch},
 	"json_keys":          newJSONProperty("document [text]", JSONType, listJSONKeys),
 	"json_length": newJSONProperty("document [text]", IntegerType, func(_ *Context, document jsondoc.Document, _ []table.Value) table.Value {
 		return table.NewInt(int64(document.CountChildren()))
@@ -138,6 +138,14 @@ func computeJSONContainsPath(ctx *Context, node *Expr, args []table.Value) table
 		}
 	}
 	return table.NewBool(requiresAll)
+}
+
+var jsonSearch = &function{acceptsNull: true, compute: computeJSONSearch}
+
+// bindJSONSearch gives the strings of the document the collation utf8mb4_bin, over which only a column or COLLATE takes precedence.
+func bindJSONSearch(call *boundCall) (_ *Expr, err error) {
+	call.collation, err = call.collation.merge(jsonTextCollation)
+	return call.newNode(jsonSearch, JSONType), err
 }
 
 func computeJSONSearch(ctx *Context, node *Expr, args []table.Value) table.Value {

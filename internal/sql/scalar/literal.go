@@ -52,6 +52,17 @@ func ParseNumber(text string) (number table.Value, isValid bool) {
 	return number, expr.IsWithinDecimalLimits(number)
 }
 
+// ParseNumericLiteral is ParseNumber, except that the text of a DOUBLE loses no digit.
+func ParseNumericLiteral(text string) (literal Parameter, isValid bool) {
+	if _, fraction, _ := strings.Cut(text, "."); len(fraction) > table.MaxDecimalScale {
+		if number, err := DoubleType.Parse(text); err == nil && DoubleType.FormatValue(number) == text {
+			return Parameter{number, FormLongFraction}, true
+		}
+	}
+	literal.Value, isValid = ParseNumber(text)
+	return literal, isValid
+}
+
 // FindParameterIndex returns the index of a placeholder's parameter. The parser names the placeholders :v1, :v2 and so on.
 func FindParameterIndex(source ast.Expr) (index int, isPlaceholder bool) {
 	literal, isLiteral := source.(*ast.SQLVal)
@@ -69,8 +80,8 @@ func ParseLiteral(literal *ast.SQLVal) (Parameter, error) {
 	case ast.StrVal:
 		return Parameter{Value: table.NewString(text)}, nil
 	case ast.IntVal, ast.FloatVal:
-		if number, isValid := ParseNumber(text); isValid {
-			return Parameter{Value: number}, nil
+		if number, isValid := ParseNumericLiteral(text); isValid {
+			return number, nil
 		}
 		return Parameter{}, sqlerror.NewError(sqlerror.CodeArithmeticOverflow, "The number %.128s is out of range", text)
 	case ast.HexNum, ast.HexVal:

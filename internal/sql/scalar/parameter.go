@@ -25,6 +25,9 @@ const (
 	FormHexadecimal               // a hexadecimal or bit literal
 	FormDate                      // a datetime without a time
 	FormWholeDouble               // an integer that the client sent as a DOUBLE
+	// FormLongFraction is the text of a DOUBLE that has no exponent and more fraction digits than a DECIMAL. It keeps
+	// them in an assignment or comparison, and is a DECIMAL in arithmetic.
+	FormLongFraction
 )
 
 // NewDoubleParameter returns a parameter that is a DOUBLE in expressions. JavaScript drivers send every number as a
@@ -92,7 +95,7 @@ func (parameter Parameter) GetType() Type {
 	case table.KindFloat32:
 		return Type{Type: table.Type{Kind: table.TypeFloat}}
 	case table.KindFloat64:
-		return DoubleType
+		return Type{Type: DoubleType.Type, isLongFraction: class.form == FormLongFraction}
 	case table.KindTime:
 		return newTemporalType(table.TypeTime, class.scale)
 	case table.KindDatetime:

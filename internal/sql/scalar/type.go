@@ -20,6 +20,8 @@ type Type struct {
 	isBoolean bool
 	// isHexadecimal marks a literal such as 0x10, a binary string that is an integer in a numeric context.
 	isHexadecimal bool
+	// isLongFraction marks a DOUBLE of FormLongFraction.
+	isLongFraction bool
 }
 
 // Common types. They must not be modified.
@@ -73,6 +75,13 @@ func newTemporalType(kind table.TypeKind, scale uint8) Type {
 // WithNullable returns the type with Nullable replaced.
 func (valueType Type) WithNullable(isNullable bool) Type {
 	valueType.Nullable = isNullable
+	return valueType
+}
+
+// WithoutBoolean returns the type of a value that has passed through a subquery, a derived table or a window function.
+// In JSON, a truth value is then 1 or 0.
+func (valueType Type) WithoutBoolean() Type {
+	valueType.isBoolean = false
 	return valueType
 }
 
@@ -160,6 +169,8 @@ func (valueType *Type) getNumericType() Type {
 	switch {
 	case valueType.isHexadecimal:
 		return UnsignedType
+	case valueType.isLongFraction:
+		return newDecimalType(0, table.MaxDecimalScale)
 	case !valueType.isIn(familyExact | familyTemporal):
 		return DoubleType
 	case valueType.Kind == table.TypeDecimal || valueType.Scale > 0:

@@ -8,6 +8,9 @@ func UnifyTypes(types ...Type) (Type, error) {
 	for index := range types {
 		next := &types[index]
 		isNullable = isNullable || next.Nullable
+		if next.isLongFraction {
+			next = new(next.getNumericType())
+		}
 		if unified.Kind == 0 {
 			unified = *next
 		}
@@ -54,7 +57,7 @@ func unifyIntegers(left, right *Type) Type {
 	}
 	digitCount := max(left.countIntegerDigits(), right.countIntegerDigits())
 	unified := newIntegerType(digitCount, left.isUnsignedInteger() && right.isUnsignedInteger())
-	unified.Kind, unified.isBoolean = table.TypeTinyInt, left.isBoolean && right.isBoolean
+	unified.Kind = table.TypeTinyInt
 	for _, operand := range [...]*Type{left, right} {
 		kind := min(operand.Kind, table.TypeBigInt)
 		if operand.Kind == table.TypeYear {

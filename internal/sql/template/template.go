@@ -154,6 +154,8 @@ func (template *Template) copyKeyword(word string) {
 	case isOneOf(word, "group"):
 		// An expression of the select list must remain equal to its repetition in a later clause.
 		template.needsConservativePass = !template.isConservative && template.hasSelectedParameter
+	case next == clauseKeys && isOneOf(word, "having") && isOneOf(template.previousWord, "rollup"):
+		// An expression of HAVING is NULL in a subtotal only if it remains equal to a key.
 	case next == clauseOther, next == clauseInsertTarget && isOneOf(word, "into"):
 	case next == clauseSelectList && isOneOf(word, "as"):
 		template.hasAlias = true

@@ -178,8 +178,8 @@ func (template *Template) scanNumber() bool {
 	if suffix := template.input[length:]; template.input[length-1]|0x20 == 'e' && suffix != "" && (suffix[0] == '+' || suffix[0] == '-') {
 		length = template.measureWord(length + 1)
 	}
-	number, isValid := scalar.ParseNumber(template.input[:length])
-	template.addLiteral(scalar.Parameter{Value: number}, length)
+	number, isValid := scalar.ParseNumericLiteral(template.input[:length])
+	template.addLiteral(number, length)
 	return isValid
 }
 

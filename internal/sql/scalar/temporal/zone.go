@@ -1,36 +1,54 @@
 package temporal
 
 import (
+	"archive/zip"
 	"cmp"
+	_ "embed"
+	"fmt"
+	"io/fs"
 	"strings"
 	"sync"
 	"time"
-	_ "time/tzdata" // Named zones must work on a machine without a zone database.
 )
 
-// namedZones maps a name to its *time.Location. It holds only names of the zone database.
-var namedZones sync.Map
+// zoneArchive is version 2025c of the IANA time zone database, which is in the public domain: a copy of
+// lib/time/zoneinfo.zip of the Go distribution. time.LoadLocation would prefer the machine's files, which differ between nodes.
+//
+//go:embed zoneinfo.zip
+var zoneArchive string
 
-// LoadZone finds an offset such as +01:00 or a zone such as Europe/Oslo. SYSTEM is UTC on every node.
+// getZoneLoaders maps the lowercase name of each zone in zoneArchive to a function that decodes it once.
+var getZoneLoaders = sync.OnceValue(func() map[string]func() (*time.Location, error) {
+	archive, err := zip.NewReader(strings.NewReader(zoneArchive), int64(len(zoneArchive)))
+	if err != nil {
+		panic(fmt.Errorf("read the embedded zoneinfo.zip: %w", err))
+	}
+	loaders := make(map[string]func() (*time.Location, error), len(archive.File))
+	for _, file := range archive.File {
+		loaders[strings.ToLower(file.Name)] = sync.OnceValues(func() (*time.Location, error) {
+			content, err := fs.ReadFile(archive, file.Name)
+			if err != nil {
+				return nil, err
+			}
+			return time.LoadLocationFromTZData(file.Name, content)
+		})
+	}
+	return loaders
+})
+
+// LoadZone finds an offset such as +01:00 or a zone such as Europe/Oslo, in any letter case. SYSTEM is UTC on every node.
 func LoadZone(name string) (zone *time.Location, isKnown bool) {
 	if offset, isOffset := parseOffset(name); isOffset && offset != 0 {
 		return time.FixedZone(name, int(offset/Second)), true
 	} else if isOffset || strings.EqualFold(name, "SYSTEM") || strings.EqualFold(name, "UTC") {
 		return time.UTC, true
 	}
-	if loaded, isLoaded := namedZones.Load(name); isLoaded {
-		return loaded.(*time.Location), true
-	}
-	// Names in lowercase, such as localtime, are files of the machine. Dots and repeated slashes give a file further names.
-	if name == "" || name == "Local" || name[0] < 'A' || name[0] > 'Z' || strings.Contains(name, ".") || strings.Contains(name, "//") {
+	load, exists := getZoneLoaders()[strings.ToLower(name)]
+	if !exists {
 		return nil, false
 	}
-	zone, err := time.LoadLocation(name)
-	if err != nil {
-		return nil, false
-	}
-	namedZones.Store(strings.Clone(name), zone)
-	return zone, true
+	zone, err := load()
+	return zone, err == nil
 }
 
 // parseOffset accepts -13:59 to +14:00.
