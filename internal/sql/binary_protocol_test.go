@@ -1,17 +1,15 @@
 package sql_test
 
 import (
-	"database/sql"
 	"testing"
 
-	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 )
 
 func TestDoubleParameterWithoutAFraction(t *testing.T) {
-	db := openDatabase(t, "")
+	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
 	_, err := db.Exec("CREATE TABLE items (id BIGINT PRIMARY KEY, stock INT UNSIGNED, price DECIMAL(12,2))")
 	require.NoError(t, err)
 	require.Equal(t, "affected 1\n", formatResult(db.Exec("INSERT INTO items VALUES (?, ?, 2.50)", 7.0, 3.0)))
@@ -23,16 +21,4 @@ func TestDoubleParameterWithoutAFraction(t *testing.T) {
 	require.Equal(t, "| 7 |\n", formatRows(db.Query("SELECT id FROM LEDGER_CHANGES('items', ?, ?)", 0.0, height)))
 	const update = "EXPLAIN UPDATE items SET stock = stock - ?, price = ? * price WHERE id = ? AND stock >= ?"
 	require.Equal(t, formatRows(db.Query(update, 1, 2, 7, 1)), formatRows(db.Query(update, 1.0, 2.0, 7.0, 1.0)))
-}
-
-// openDatabase connects to a new node. collation, unless empty, is that of the handshake.
-func openDatabase(t *testing.T, collation string) *sql.DB {
-	config, err := mysql.ParseDSN(sqltest.NewNetwork(t, nil).StartNode(1, nil).FormatDSN(sqltest.AdminUser, sqltest.AdminPassword))
-	require.NoError(t, err)
-	config.Collation = collation
-	connector, err := mysql.NewConnector(config)
-	require.NoError(t, err)
-	db := sql.OpenDB(connector)
-	t.Cleanup(func() { require.NoError(t, db.Close()) })
-	return db
 }

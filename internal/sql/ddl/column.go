@@ -55,6 +55,9 @@ func (planner *planner) convertColumn(definition *ast.ColumnDefinition, tableCol
 	if attributes.Zerofill {
 		return table.Column{}, sqlerror.NewNotSupportedError("ZEROFILL")
 	}
+	if modes := strings.Split(planner.SQLMode, ","); strings.EqualFold(attributes.Type, "real") && (slices.Contains(modes, "REAL_AS_FLOAT") || slices.Contains(modes, "ANSI")) {
+		attributes.Type = "float"
+	}
 	columnType, err := ConvertType(&attributes, tableCollation)
 	if err != nil {
 		return table.Column{}, fmt.Errorf("column '%s': %w", definition.Name, err)
@@ -85,10 +88,16 @@ func (planner *planner) setDefault(column *table.Column, value ast.Expr) error {
 	if err = cmp.Or(err, column.ValidateValue(evaluated)); err == nil && column.AutoIncrement {
 		err = errors.New("the column is AUTO_INCREMENT")
 	}
-	if err == nil || sqlerror.HasCode(err, sqlerror.CodeNotSupported) {
+	if sqlerror.HasCode(err, sqlerror.CodeNotSupported) {
 		return err
+	} else if err != nil {
+		return sqlerror.NewError(sqlerror.CodeInvalidDefault, "Invalid default value for '%s': %v", column.Name, err)
 	}
-	return sqlerror.NewError(sqlerror.CodeInvalidDefault, "Invalid default value for '%s': %v", column.Name, err)
+	// A literal is in the zone of this session. MySQL evaluates an expression in parentheses in that of each INSERT.
+	if _, isExpression := value.(*ast.ParenExpr); !isExpression && column.Type.ValueKind() >= table.KindDatetime {
+		column.Default = formatDefault(normalizeTemporalConstant(value, column.Type.Kind, planner.TimeZone))
+	}
+	return nil
 }
 
 var perRowFunctions = regexp.MustCompile(`(?i)\b(uuid|uuid_short|rand|random_bytes)\(`)

@@ -106,8 +106,10 @@ func applyDeclaredSize(converted *table.Type, definition *ast.ColumnType) error 
 		}
 	case table.TypeDecimal:
 		converted.Precision, converted.Scale = cmp.Or(digitCount, converted.Precision), uint8(scale)
-	case table.TypeFloat:
-		if definition.Scale == nil && length > maxFloatBits {
+	case table.TypeFloat, table.TypeDouble:
+		if name := strings.ToUpper(definition.Type); definition.Scale != nil {
+			return sqlerror.NewNotSupportedError("%s(%d,%d); use DECIMAL(%[2]d,%[3]d) to round values, or %[1]s to keep them", name, length, scale)
+		} else if length > maxFloatBits {
 			converted.Kind = table.TypeDouble
 		}
 	case table.TypeChar, table.TypeVarChar, table.TypeBinary, table.TypeVarBinary, table.TypeBit:

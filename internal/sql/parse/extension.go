@@ -1,6 +1,7 @@
 package parse
 
 import (
+	"context"
 	"strings"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -111,6 +112,28 @@ func (statement *Statement) findConversion() error {
 	}
 	if statement.Conversion == nil {
 		return sqlerror.NewNotSupportedError("CONVERT TO together with these clauses; use a separate ALTER TABLE")
+	}
+	return nil
+}
+
+// refuseInvisible refuses the attribute INVISIBLE, which the grammar discards. The word is also a valid name, and
+// is the attribute if the statement does not parse with the word in quotes.
+func (statement *Statement) refuseInvisible(options Options) error {
+	_, isAlter := statement.Tree.(*ast.AlterTable)
+	if tree, isDDL := statement.Tree.(*ast.DDL); !isAlter && (!isDDL || tree.TableSpec == nil) {
+		return nil
+	}
+	var edits []edit
+	for cursor := newCursor(statement.Text, options); !cursor.isAtEnd(); {
+		if word := cursor.advance(); word.matches("invisible") {
+			edits = append(edits, edit{word.offset, word.getEnd(), QuoteIdentifier(word.text)})
+		}
+	}
+	if len(edits) == 0 {
+		return nil
+	}
+	if _, err := ast.ParseWithOptions(context.Background(), applyEdits(statement.Text, 0, len(statement.Text), edits), options); err != nil {
+		return sqlerror.NewNotSupportedError("INVISIBLE columns and indexes")
 	}
 	return nil
 }

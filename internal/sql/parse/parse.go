@@ -5,6 +5,7 @@
 package parse
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -106,7 +107,7 @@ func ParseFirst(ctx context.Context, text string, options Options) (statement *S
 	if err := statement.parseTree(options); err != nil {
 		return nil, "", err
 	}
-	if err := statement.findConversion(); err != nil {
+	if err := cmp.Or(statement.findConversion(), statement.refuseInvisible(options)); err != nil {
 		return nil, "", err
 	}
 	return statement, remainder, statement.validateTree(ctx)
