@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/merkle"
 	"github.com/vinterhall/vinterdb/proof/prooftest"
 )
 
@@ -181,4 +182,24 @@ func BenchmarkReceipt(b *testing.B) {
 	run("MarshalWithReflection", func() { _, err = json.Marshal(parsed) })
 	run("VerifyCached", func() { _, err = trust.VerifyReceipt(encoded) })
 	run("VerifyUncached", func() { _, err = log.history.NewTrust().VerifyReceipt(encoded) })
+}
+
+type damagedTree struct{ merkle.NodeReader }
+
+func (tree damagedTree) ReadNode(level uint8, index uint64) (proof.Hash, error) {
+	hash, err := tree.NodeReader.ReadNode(level, index)
+	hash[0] ^= 1
+	return hash, err
+}
+
+func TestNoReceiptIsBuiltFromADamagedTree(t *testing.T) {
+	for _, damage := range []func(*proof.ReceiptSource){
+		func(source *proof.ReceiptSource) { source.LogTree = damagedTree{source.LogTree} },
+		func(source *proof.ReceiptSource) { source.ResultTree = damagedTree{source.ResultTree} },
+	} {
+		source := newTestLog(t, 3).newReceiptSource(1, true)
+		damage(&source)
+		_, err := proof.NewReceiptBuilder(source)
+		require.ErrorIs(t, err, proof.ErrInvalid)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"strconv"
@@ -92,6 +93,9 @@ func NewOutcomeTree(outcomes []Outcome) *merkle.Tree {
 
 func (source *ReceiptSource) buildBatch(result ResultLeaf) (*ReceiptBatch, error) {
 	header, err := ProveHeader(source.LogTree, source.Header, source.Checkpoint.Height)
+	if err == nil { // Stored tree nodes have no checksums.
+		err = header.Verify(source.Checkpoint.Height, source.Checkpoint.Root)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -104,6 +108,9 @@ func (source *ReceiptSource) buildBatch(result ResultLeaf) (*ReceiptBatch, error
 		return nil, err
 	}
 	resultProof, err := ProveResult(source.ResultTree, result, source.Statement.LastHeight)
+	if err == nil {
+		err = errors.Join(header.Verify(source.Statement.LastHeight, source.Statement.LogRoot), resultProof.Verify(&source.Statement.Statement))
+	}
 	batch.Countersigned = &CountersignedResult{source.History.ProveStatement(*source.Statement), header.LogPath, resultProof.ResultPath}
 	return batch, err
 }

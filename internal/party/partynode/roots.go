@@ -21,7 +21,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
-	"github.com/vinterhall/vinterdb/proof/merkle"
 )
 
 // statementTimeout is how long a replica node waits for a quorum statement from its own verifier before it
@@ -144,23 +143,11 @@ func (checker *rootChecker) compareRoots(ctx context.Context, statement proof.St
 	} else if err != nil {
 		return nil, false, err
 	}
-	logRoot, isComparable := checker.readVerifiedLogRoot(statement)
-	if !isComparable || logRoot == statement.LogRoot && resultRoot == statement.ResultRoot {
-		return nil, isComparable, nil
+	logRoot, logErr := partyNode.Ledger.RootAt(statement.LastHeight)
+	if logErr != nil || logRoot == statement.LogRoot && resultRoot == statement.ResultRoot {
+		return nil, logErr == nil, nil
 	}
 	return &rootMismatch{statement, logRoot, resultRoot}, true, nil
-}
-
-// readVerifiedLogRoot tells another log from a damaged log tree, which the ledger's scrub reports and repairs.
-func (checker *rootChecker) readVerifiedLogRoot(statement proof.Statement) (root proof.Hash, isVerified bool) {
-	store := checker.partyNode.Ledger
-	root, err := store.RootAt(statement.LastHeight)
-	checkpoint := store.Checkpoint()
-	if root == statement.LogRoot || err != nil || checkpoint == nil {
-		return root, root == statement.LogRoot
-	}
-	path, err := merkle.ProveConsistency(store.Tree(), uint64(statement.LastHeight), uint64(checkpoint.Height))
-	return root, err == nil && merkle.VerifyConsistency(uint64(statement.LastHeight), uint64(checkpoint.Height), root, checkpoint.Root, path) == nil
 }
 
 func (checker *rootChecker) checkQuorumStatement(ctx context.Context, statement *proof.QuorumStatement) error {

@@ -348,3 +348,18 @@ func FuzzRecoverRecord(f *testing.F) {
 		require.NoError(t, store.Close())
 	})
 }
+
+func TestDamagedTreeNodeGivesNoWrongRoot(t *testing.T) {
+	const batchCount = 21
+	options := newOptions(vfs.NewMem())
+	batches := createClosedLedger(t, options, batchCount)
+	editFile(t, options.FS, options.Directory+"/tree", func(content []byte) {
+		leaf := batches[2].Header.Hash()
+		content[bytes.Index(content, leaf[:])] ^= 1
+	})
+	store := openStore(t, options)
+	_, err := store.RootAt(3)
+	require.ErrorIs(t, err, durable.ErrCorrupt)
+	_, err = store.RootAt(17)
+	require.NoError(t, err)
+}

@@ -195,3 +195,20 @@ func FuzzVerifyJoinPoint(f *testing.F) {
 		}
 	})
 }
+
+func TestPrunedLedgerOpensWithoutItsSourceAfterACatchUp(t *testing.T) {
+	complete, disk := newCompleteLedger(t, 400), crashfs.New()
+	store := complete.openStore(complete.getPrunedOptions(disk))
+	complete.copyBatches(store, 11)
+	for store.Height() < 390 {
+		batch, err := complete.ReadBatch(store.Height() + 1)
+		require.NoError(t, err)
+		require.NoError(t, store.AppendCommitted([]*proof.Batch{batch}, nil))
+	}
+	require.NoError(t, store.SyncRepairs()) // This sync point has the checkpoint of height 11.
+	require.NoError(t, store.SetCheckpoint(ledgertest.SignCheckpoint(t, complete.Store, store.Height())))
+	require.NoError(t, errors.Join(store.Sync(), store.Prune(store.Height())))
+	require.Greater(t, store.PrunedHeight(), proof.Height(11))
+	complete.isOffline = true
+	require.Equal(t, store.Checkpoint(), complete.openStore(complete.getPrunedOptions(disk.CrashClone(vfs.CrashCloneCfg{}))).Checkpoint())
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
+	"github.com/vinterhall/vinterdb/internal/storage/hashtree"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/merkle"
 )
@@ -169,12 +170,23 @@ func (store *Store) checkTreeHeight(height proof.Height) error {
 	return checkHeight(height, store.Height())
 }
 
-// RootAt returns the root of the log tree over the batches 1 to height, which may be 0.
+// RootAt returns the root of the log tree over the batches 1 to height, which may be 0. Damage gives an error, never a wrong root.
 func (store *Store) RootAt(height proof.Height) (proof.Hash, error) {
 	if err := store.checkTreeHeight(height); err != nil {
 		return proof.Hash{}, err
 	}
-	return merkle.ReadRoot(store.tree, uint64(height))
+	var trusted proof.LogHead
+	if checkpoint := store.Checkpoint(); checkpoint != nil && height <= checkpoint.Height {
+		trusted = checkpoint.LogHead // Later nodes may be truncated meanwhile.
+	} else {
+		frontier := store.tree.Frontier()
+		trusted = proof.LogHead{Height: proof.Height(frontier.Size()), Root: frontier.Root()}
+	}
+	root, err := hashtree.ReadVerifiedRoot(store.tree, uint64(height), uint64(trusted.Height), trusted.Root)
+	if errors.Is(err, hashtree.ErrInconsistent) {
+		err = store.describeReadError(height, markCorrupt(err))
+	}
+	return root, err
 }
 
 // ProveInclusion returns the path from the header at height to RootAt(treeHeight).

@@ -82,6 +82,10 @@ func (store *Store) restoreSyncPoint(point syncPoint) (err error) {
 	if err := store.applyTruncation(point.height); err != nil || point.checkpoint == nil {
 		return err
 	}
+	if point.checkpoint.Height < store.PrunedHeight() { // It was checked when it arrived, and its tree nodes are pruned.
+		store.staged.checkpoint = point.checkpoint
+		return nil
+	}
 	return markCorrupt(store.applyCheckpoint(*point.checkpoint))
 }
 

@@ -6,6 +6,8 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/vinterhall/vinterdb/internal/storage/hashtree"
+	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
 	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
@@ -227,12 +229,21 @@ func (store *Store) ResultTree() merkle.NodeReader {
 	return store.getTree(resultLogID)
 }
 
-// ResultRootAt returns the root of the result tree at an applied height.
+// ResultRootAt returns the root of the result tree at an applied height. A damaged tree node fails the store.
 func (store *Store) ResultRootAt(height proof.Height) (proof.Hash, error) {
-	if err := store.Snapshot().checkApplied(height); err != nil {
+	newest := store.Snapshot()
+	if err := newest.checkApplied(height); err != nil {
 		return proof.Hash{}, err
 	}
-	return merkle.ReadRoot(store.ResultTree(), uint64(height))
+	root, err := hashtree.ReadVerifiedRoot(store.ResultTree(), uint64(height), uint64(newest.height), newest.resultRoot)
+	if errors.Is(err, hashtree.ErrInconsistent) {
+		if prefix := store.results.GetPrefix(); uint64(height) < prefix.End() && !prefix.IsSealed {
+			return root, fmt.Errorf("%w: %w", readthrough.ErrUnavailable, err) // The node may be the verifier's.
+		}
+		err = wrapResultError(height, err)
+		store.setFailure(err)
+	}
+	return root, err
 }
 
 // treeReader restricts a log's Merkle tree to its first size leaves.

@@ -276,3 +276,15 @@ func TestDamageAboveTheLastSyncPointNeedsNoRepair(t *testing.T) {
 	commitWrites(t, store, schema, listInserts(schema, 1)...)
 	require.NoError(t, store.Repair(&state.DamageError{Table: schema.ID, Index: 1}, nil))
 }
+
+func TestDamagedResultTreeGivesNoWrongRoot(t *testing.T) {
+	disk := vfs.NewMem()
+	store := statetest.Open(t, disk)
+	statetest.NewModel(t, 1).ApplyBatches(store, 40)
+	require.NoError(t, store.Close())
+	statetest.EditFile(t, disk, statetest.Directory+"/logs/results.tree", statetest.FlipMiddleBit)
+	store = statetest.Open(t, disk)
+	_, err := store.ResultRootAt(39)
+	require.ErrorIs(t, err, state.ErrCorrupt)
+	require.ErrorIs(t, store.Err(), state.ErrCorrupt, "the node rebuilds a failed store")
+}

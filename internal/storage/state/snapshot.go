@@ -47,6 +47,8 @@ type Snapshot struct {
 	tables  []tableCounts // The tables with versions, in ascending order of ID.
 	// superseded is closed when the next height is published. It is nil for a result of SnapshotAt.
 	superseded chan struct{}
+	// resultRoot never came from the stored tree nodes. It is set together with superseded.
+	resultRoot proof.Hash
 }
 
 // Snapshot returns the newest applied height, at the cost of one atomic load.

@@ -101,7 +101,7 @@ func (store *Store) loadSyncPoint() error {
 	if err != nil {
 		return err
 	}
-	snapshot := &Snapshot{height: proof.Height(manifests.resultExtent.RecordCount()), superseded: make(chan struct{})}
+	snapshot := &Snapshot{height: proof.Height(manifests.resultExtent.RecordCount()), superseded: make(chan struct{}), resultRoot: manifests.resultExtent.Frontier.Root()}
 	if err := store.lsm.LoadFilters(uint64(snapshot.height)); err != nil {
 		return err
 	}

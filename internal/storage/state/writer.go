@@ -201,7 +201,8 @@ func (writer *Writer) commitBatch(outcomes []proof.Outcome, expectedLeaf *proof.
 		writer.Abort(err)
 		return Result{}, store.Err()
 	}
-	result := Result{ResultLeaf: writer.buffers.record.leaf, Outcomes: outcomes, ResultRoot: store.results.ComputeRoot()}
+	snapshot.resultRoot = store.results.ComputeRoot()
+	result := Result{ResultLeaf: writer.buffers.record.leaf, Outcomes: outcomes, ResultRoot: snapshot.resultRoot}
 	writer.scheduleDiskWrites()
 	close(store.snapshot.Swap(snapshot).superseded) // From here on, Begin may reuse the buffers.
 	writer.finishBatch()
