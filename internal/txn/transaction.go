@@ -49,6 +49,8 @@ type Transaction struct {
 	tables   []*tableState
 	writes   []*bufferedWrite
 	commands []txbody.Command
+	// needsValidation is set by RequireValidation.
+	needsValidation bool
 	// ticket is created by the first read that the Scheduler sees.
 	ticket Ticket
 	// log is nil for a read-only transaction, and after Close.
@@ -147,7 +149,7 @@ func (transaction *Transaction) HasWrites() bool {
 			return true
 		}
 	}
-	return len(transaction.commands) > 0
+	return len(transaction.commands) > 0 || transaction.needsValidation
 }
 
 // countRowBytes returns the size of the old and new rows of the writes, which replay copies however short the body is.

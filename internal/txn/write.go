@@ -75,6 +75,19 @@ func (transaction *Transaction) Insert(schema *table.Schema, values []table.Valu
 	return transaction.finishWrite(write, values, table.AllColumns)
 }
 
+// ReadInsertedKeys follows an Insert whose caller would have handled a duplicate, so a concurrent one must be a
+// conflict. An autocommit statement needs no such read, because it runs again after either abort.
+func (transaction *Transaction) ReadInsertedKeys() {
+	if write := transaction.writes[len(transaction.writes)-1]; !transaction.options.IsAutocommit {
+		transaction.recordRead(write.table, write.row, write.previous, 0)
+		transaction.recordUniqueChecks(write.table)
+	}
+}
+
+// RequireValidation makes the transaction need a commit even without writes. It is for a statement that matched a row
+// and left it unchanged, which it might not have done on a newer snapshot.
+func (transaction *Transaction) RequireValidation() { transaction.needsValidation = true }
+
 func (write *bufferedWrite) newDuplicateKeyError() error {
 	schema := write.table.schema
 	return &DuplicateKeyError{Schema: schema, Index: schema.GetIndex(table.PrimaryIndex), IndexKey: write.Key, PrimaryKey: write.Key, ExistingRow: bytes.Clone(write.data)}
@@ -253,11 +266,14 @@ func (write *bufferedWrite) estimateSize() int {
 }
 
 // Savepoint marks a state of the write buffer. It holds no resources.
-type Savepoint struct{ writeCount, commandCount int }
+type Savepoint struct {
+	writeCount, commandCount int
+	needsValidation          bool
+}
 
 // Savepoint returns the current state of the write buffer.
 func (transaction *Transaction) Savepoint() Savepoint {
-	return Savepoint{len(transaction.writes), len(transaction.commands)}
+	return Savepoint{len(transaction.writes), len(transaction.commands), transaction.needsValidation}
 }
 
 // RollbackTo discards the writes after savepoint. Later savepoints and all open iterators become invalid.
@@ -266,6 +282,7 @@ func (transaction *Transaction) Savepoint() Savepoint {
 // write revealed becomes a read: whether its row existed, that its constraints held, and the inputs of a
 // deferred operation.
 func (transaction *Transaction) RollbackTo(savepoint Savepoint) {
+	transaction.needsValidation = savepoint.needsValidation
 	transaction.commands = transaction.commands[:min(savepoint.commandCount, len(transaction.commands))]
 	for _, write := range transaction.writes[min(savepoint.writeCount, len(transaction.writes)):] {
 		transaction.recordUniqueChecks(write.table)

@@ -124,13 +124,21 @@ func (change *changePlan) updateRows(execution *Execution, ctx *scalar.Context, 
 	return err
 }
 
+func (execution *Execution) applyUpdate(update rowUpdate) error {
+	if err := execution.Writer.updateRow(update.schema, update.key, update.values, update.changed); err != nil {
+		return err
+	}
+	return execution.observeUpdatedID(update)
+}
+
 func (change *changePlan) writeUpdate(execution *Execution, update rowUpdate) error {
 	execution.matchedCount++
+	execution.Transaction.RequireValidation()
 	if update.changed == 0 {
 		return execution.checkCanceled()
 	}
 	return execution.writeRow(change.ignoresViolations, func() error {
-		err := execution.Writer.updateRow(update.schema, update.key, update.values, update.changed)
+		err := execution.applyUpdate(update)
 		if err == nil {
 			execution.changedCount++
 		}

@@ -132,6 +132,10 @@ func (insert *insertPlan) deferRows(execution *Execution, method deferFunc, rows
 		if effect == txbody.EffectNotMatched || err != nil && DescribeViolation(err) != nil {
 			return 0, txn.ErrNotDeferrable
 		}
+		// If the row changed only at the ledger position, the committed count would not tell its ID.
+		if effect == txbody.EffectUnchanged && insert.autoIncrementOrdinal >= 0 {
+			return 0, txn.ErrNotDeferrable
+		}
 		return effect, err
 	})
 }

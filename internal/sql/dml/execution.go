@@ -31,6 +31,8 @@ type Result struct {
 	GeneratedID uint64
 	// isDeferred says that the count is provisional in autocommit.
 	isDeferred, isUpdate bool
+	// unchangedCount is the count of a statement that changes no row.
+	unchangedCount uint64
 }
 
 // ApplyCommittedCount takes the count of an autocommit statement at its ledger position, where
@@ -40,7 +42,7 @@ func (result *Result) ApplyCommittedCount(affectedCount uint64) {
 		return
 	}
 	result.AffectedRows = affectedCount
-	if affectedCount == 0 {
+	if affectedCount <= result.unchangedCount {
 		result.LastInsertID, result.GeneratedID = 0, 0
 	}
 	if result.isUpdate {

@@ -16,6 +16,12 @@ func (insert *insertPlan) Run(execution *Execution) error {
 		return err
 	}
 	err := insert.insertRows(execution)
+	if len(execution.rows) > 0 {
+		execution.Transaction.RequireValidation()
+	}
+	if execution.insertedCount == 0 && execution.Session.CountsFoundRows() {
+		execution.Result.unchangedCount = uint64(len(execution.rows))
+	}
 	if count := len(execution.rows); count != 1 {
 		execution.Result.Info = fmt.Sprintf("Records: %d  Duplicates: %d  Warnings: %d", count, count-execution.insertedCount, execution.Session.CountWarnings())
 	}
@@ -76,33 +82,6 @@ func (insert *insertPlan) computeRow(execution *Execution, ctx *scalar.Context, 
 	return execution.reserveRow(values)
 }
 
-// rowID is the value of a row's AUTO_INCREMENT column.
-type rowID struct {
-	value       table.Value
-	isGenerated bool
-}
-
-// assignIDs completes the AUTO_INCREMENT column of execution.rows. Rows that are computed again keep their values.
-func (insert *insertPlan) assignIDs(execution *Execution) error {
-	ordinal := insert.autoIncrementOrdinal
-	if ordinal < 0 {
-		return nil
-	} else if len(execution.ids) > 0 {
-		for index, values := range execution.rows {
-			values[ordinal] = execution.ids[index].value
-		}
-		return nil
-	}
-	for _, values := range execution.rows {
-		execution.ids = append(execution.ids, rowID{value: values[ordinal]})
-	}
-	_, err := execution.Session.AssignAutoIncrement(insert.schema, execution.rows)
-	for index, values := range execution.rows {
-		execution.ids[index] = rowID{values[ordinal], values[ordinal] != execution.ids[index].value}
-	}
-	return err
-}
-
 // writeRows writes execution.rows.
 func (insert *insertPlan) writeRows(execution *Execution) error {
 	if err := insert.assignIDs(execution); err != nil {
@@ -131,7 +110,15 @@ func (insert *insertPlan) writeRows(execution *Execution) error {
 // visitRows calls write for each row, and derives the statement's result from the effects.
 func (insert *insertPlan) visitRows(execution *Execution, write func(index int, values []table.Value) (txbody.Effect, error)) error {
 	result, ordinal := &execution.Result, insert.autoIncrementOrdinal
+	// As in MySQL, a row that is not inserted passes its generated value on, so that drivers can count from the first.
+	idIndex := 0
 	for index, values := range execution.rows {
+		if ordinal >= 0 {
+			if !execution.ids[index].isGenerated || !execution.ids[idIndex].isGenerated {
+				idIndex = index
+			}
+			values[ordinal] = execution.ids[idIndex].value
+		}
 		if err := execution.writeRow(insert.ignoresViolations, func() error {
 			execution.lastRow = values
 			effect, err := write(index, values)
@@ -141,6 +128,7 @@ func (insert *insertPlan) visitRows(execution *Execution, write func(index int, 
 			result.AffectedRows += txbody.Upsert.CountAffectedRows(effect, execution.Session.CountsFoundRows())
 			if effect == txbody.EffectInserted {
 				execution.insertedCount++
+				idIndex++
 			}
 			// MySQL reports the first generated value that was inserted, or else that of the last row written.
 			if ordinal >= 0 && result.GeneratedID == 0 && (effect == txbody.EffectInserted || effect == txbody.EffectChanged) {
@@ -159,7 +147,11 @@ func (insert *insertPlan) visitRows(execution *Execution, write func(index int, 
 
 func (insert *insertPlan) insertRow(execution *Execution, ctx *scalar.Context, values []table.Value) (txbody.Effect, error) {
 	if insert.onDuplicate == nil && !insert.replaces {
-		return txbody.EffectInserted, execution.Writer.insertRow(insert.schema, values)
+		err := execution.Writer.insertRow(insert.schema, values)
+		if err == nil && insert.ignoresViolations {
+			execution.Transaction.ReadInsertedKeys()
+		}
+		return txbody.EffectInserted, err
 	}
 	for {
 		key, err := execution.Writer.insertOrFindDuplicate(insert.schema, values)
@@ -181,12 +173,15 @@ func (insert *insertPlan) updateDuplicate(execution *Execution, ctx *scalar.Cont
 		return txbody.EffectUnchanged, err
 	}
 	execution.lastRow = update.values
-	return txbody.EffectChanged, execution.Writer.updateRow(insert.schema, key, update.values, update.changed)
+	return txbody.EffectChanged, execution.applyUpdate(update)
 }
 
 // insertOrFindDuplicate returns nil, or the primary key of the first row that has a unique key of values.
 func (writer Writer) insertOrFindDuplicate(schema *table.Schema, values []table.Value) ([]byte, error) {
 	err := writer.insertRow(schema, values)
+	if err == nil {
+		writer.Transaction.ReadInsertedKeys()
+	}
 	duplicate, isDuplicate := errors.AsType[*txn.DuplicateKeyError](err)
 	if !isDuplicate {
 		return nil, err

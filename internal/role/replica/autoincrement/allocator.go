@@ -45,7 +45,8 @@ type Allocator struct {
 
 // block holds the unused values [next, end) of one table.
 type block struct {
-	mutex           sync.Mutex
+	// semaphore guards the other fields. It is held during a reservation, so a wait for it must be cancelable.
+	semaphore       chan struct{}
 	next, end       uint64
 	size            uint64
 	reservationTime time.Time
@@ -58,8 +59,8 @@ func NewAllocator(counters Counters) *Allocator {
 	return &Allocator{counters: counters, blocks: map[table.ID]*block{}}
 }
 
-// lockBlock returns the table's block with its mutex locked.
-func (allocator *Allocator) lockBlock(tableID table.ID) *block {
+// lockBlock returns the table's block for the caller to unlock.
+func (allocator *Allocator) lockBlock(ctx context.Context, tableID table.ID) (*block, error) {
 	allocator.mutex.RLock()
 	current := allocator.blocks[tableID]
 	allocator.mutex.RUnlock()
@@ -67,19 +68,28 @@ func (allocator *Allocator) lockBlock(tableID table.ID) *block {
 		allocator.mutex.Lock()
 		current = allocator.blocks[tableID]
 		if current == nil {
-			current = &block{}
+			current = &block{semaphore: make(chan struct{}, 1)}
 			allocator.blocks[tableID] = current
 		}
 		allocator.mutex.Unlock()
 	}
-	current.mutex.Lock()
-	return current
+	select {
+	case current.semaphore <- struct{}{}:
+		return current, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
+
+func (current *block) unlock() { <-current.semaphore }
 
 // AllocateAutoIncrement returns the first of count consecutive values.
 func (allocator *Allocator) AllocateAutoIncrement(ctx context.Context, tableID table.ID, count uint64) (uint64, error) {
-	current := allocator.lockBlock(tableID)
-	defer current.mutex.Unlock()
+	current, err := allocator.lockBlock(ctx, tableID)
+	if err != nil {
+		return 0, err
+	}
+	defer current.unlock()
 	for {
 		if err := allocator.skipUsedValues(tableID, current, count); err != nil {
 			return 0, err
@@ -96,8 +106,11 @@ func (allocator *Allocator) AllocateAutoIncrement(ctx context.Context, tableID t
 
 // ObserveAutoIncrement makes this node's later values, and every later block, exceed an explicit value.
 func (allocator *Allocator) ObserveAutoIncrement(ctx context.Context, tableID table.ID, value uint64) error {
-	current := allocator.lockBlock(tableID)
-	defer current.mutex.Unlock()
+	current, err := allocator.lockBlock(ctx, tableID)
+	if err != nil {
+		return err
+	}
+	defer current.unlock()
 	// No generated value can collide with one above the maximum, so that must not exhaust the counter.
 	if value < current.next || value >= catalog.MaxAutoIncrement-maximumBlockSize {
 		return nil
@@ -106,18 +119,28 @@ func (allocator *Allocator) ObserveAutoIncrement(ctx context.Context, tableID ta
 		current.next = value + 1
 		return nil
 	}
-	current.next = current.end
-	if counter, err := allocator.counters.ReadCounter(tableID); err != nil || value < counter {
+	if counter, err := allocator.counters.ReadCounter(tableID); err != nil {
+		return err
+	} else if value < counter {
+		// The value is in another node's block. Naming an existing row is no reason to give up this node's.
+		existing, err := allocator.counters.FindLargestValue(tableID, value, value+1)
+		if existing == 0 {
+			current.next, current.size, current.reservationTime = current.end, 0, time.Time{}
+		}
 		return err
 	}
+	current.next = current.end
 	// Reserving a block, rather than only raising the counter, makes ascending explicit values cheap.
 	return allocator.reserveBlock(ctx, tableID, current, 0, value+1)
 }
 
 // PeekAutoIncrement returns the value that this node would probably allocate next.
 func (allocator *Allocator) PeekAutoIncrement(tableID table.ID) (uint64, error) {
-	current := allocator.lockBlock(tableID)
-	defer current.mutex.Unlock()
+	current, err := allocator.lockBlock(context.Background(), tableID)
+	if err != nil {
+		return 0, err
+	}
+	defer current.unlock()
 	if current.next < current.end {
 		return current.next, nil
 	}
@@ -150,7 +173,15 @@ func (allocator *Allocator) reserveBlock(ctx context.Context, tableID table.ID, 
 	} else {
 		current.size = max(current.size/2, minimumBlockSize)
 	}
-	count = max(count, min(current.size, allocator.counters.GetRange(tableID).Maximum/minimumBlockCount), 1)
+	valueRange := allocator.counters.GetRange(tableID)
+	count = max(count, min(current.size, valueRange.Maximum/minimumBlockCount), 1)
+	// The counter does not cover the values that a column had before it became AUTO_INCREMENT.
+	largest, err := allocator.counters.FindLargestValue(tableID, max(current.end, 1), valueRange.CommonLimit+1)
+	if err != nil {
+		return err
+	} else if largest > 0 {
+		minimum = max(minimum, largest+1)
+	}
 	first, err := allocator.counters.ReserveValues(ctx, tableID, count, minimum)
 	if err != nil {
 		return err

@@ -97,3 +97,52 @@ func TestExplicitValuesDoNotUseUpAShare(t *testing.T) {
 	}
 	require.Equal(t, 1, fake.reservationCount)
 }
+
+func TestNamingAnotherNodesValuesDoesNotExhaustTheColumn(t *testing.T) {
+	const rowCount = 500
+	for keepsRows, maxValuesPerRow := range map[bool]uint64{true: 4, false: 130} {
+		fake := newFakeTable()
+		allocators, lastValue := []*autoincrement.Allocator{autoincrement.NewAllocator(fake), autoincrement.NewAllocator(fake)}, uint64(1)
+		for index := range rowCount {
+			err := allocators[index%2].ObserveAutoIncrement(t.Context(), 1, lastValue)
+			require.NoError(t, err)
+			lastValue, err = allocators[index%2].AllocateAutoIncrement(t.Context(), 1, 1)
+			require.NoError(t, err)
+			if keepsRows {
+				fake.values[lastValue] = true
+			}
+		}
+		require.Less(t, fake.counter, rowCount*maxValuesPerRow, "keepsRows=%t", keepsRows)
+	}
+}
+
+func TestFirstBlockStartsAboveTheExistingRows(t *testing.T) {
+	fake := newFakeTable()
+	fake.values[2000] = true
+	actual, err := autoincrement.NewAllocator(fake).AllocateAutoIncrement(t.Context(), 1, 1)
+	require.NoError(t, err)
+	require.EqualValues(t, 2001, actual)
+}
+
+// stalledTable never completes a reservation.
+type stalledTable struct {
+	*fakeTable
+	reserving chan struct{}
+}
+
+func (stalled stalledTable) ReserveValues(ctx context.Context, _ table.ID, _, _ uint64) (uint64, error) {
+	close(stalled.reserving)
+	<-ctx.Done()
+	return 0, ctx.Err()
+}
+
+func TestWaitForAnotherReservationCanBeCanceled(t *testing.T) {
+	stalled := stalledTable{newFakeTable(), make(chan struct{})}
+	allocator := autoincrement.NewAllocator(stalled)
+	go func() { _, _ = allocator.AllocateAutoIncrement(t.Context(), 1, 1) }()
+	<-stalled.reserving
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := allocator.AllocateAutoIncrement(ctx, 1, 1)
+	require.ErrorIs(t, err, context.Canceled)
+}
