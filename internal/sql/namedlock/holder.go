@@ -142,6 +142,8 @@ func (holder *Holder) tryAcquire(ctx context.Context, id lockID) (isAcquired boo
 		isAcquired = token == nil || bytes.Equal(token, holder.token)
 		if err != nil || !isAcquired {
 			return err
+		} else if err := store.activateSecret(transaction); err != nil {
+			return err
 		} else if err := store.writeRecord(transaction, id.getHolderRecordName(), holder.token); err != nil {
 			return err
 		}
@@ -180,12 +182,7 @@ func (holder *Holder) releaseLocks(ctx context.Context, ids []lockID) (count int
 	if len(ids) == 0 {
 		return 0, nil
 	}
-	held, err := holder.changeHeldLocks(ctx, ids, func(transaction *txn.Transaction, id lockID) error {
-		if err := holder.store.writeRecord(transaction, id.getHolderRecordName(), nil); err != nil {
-			return err
-		}
-		return holder.store.writeRecord(transaction, id.getExpiryRecordName(), nil)
-	})
+	held, err := holder.changeHeldLocks(ctx, ids, holder.store.deleteLock)
 	for _, id := range held {
 		if lock := holder.locks[id]; lock != nil {
 			count += lock.count

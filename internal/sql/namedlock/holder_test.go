@@ -94,3 +94,16 @@ func TestRenewalKeepsTheLockAndAbortsNoTransaction(t *testing.T) {
 	}))
 	require.False(t, tryAcquire(t, newHolder(t, store)))
 }
+
+func TestLockStaysExclusiveWhileTheSecretIsReplaced(t *testing.T) {
+	oldStore, elapsed := newStore(sqltest.NewNetwork(t, nil).StartNode(1, nil), time.Hour)
+	newStore := *oldStore
+	newStore.Secret = []byte("new")
+	first, second := newHolder(t, oldStore), newHolder(t, &newStore)
+	require.True(t, tryAcquire(t, first))
+	require.False(t, tryAcquire(t, second))
+	elapsed.Add(int64(2 * time.Hour))
+	require.True(t, tryAcquire(t, second))
+	require.ErrorContains(t, commitWrite(t, oldStore, first, func() {}), "another connection took it")
+	require.False(t, tryAcquire(t, newHolder(t, oldStore)))
+}

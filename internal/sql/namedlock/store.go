@@ -54,9 +54,13 @@ func (store *Store) deriveID(name string) (lockID, error) {
 	if length := utf8.RuneCountInString(name); length == 0 || length > maxNameLength {
 		return "", sqlerror.NewError(codeInvalidName, "A lock name has %d characters, expected 1 to %d", length, maxNameLength)
 	}
+	return store.hashName(name), nil
+}
+
+func (store *Store) hashName(name string) lockID {
 	hash := hmac.New(sha256.New, store.Secret)
 	hash.Write([]byte("vinterdb named lock " + table.FoldName(name)))
-	return lockID(fmt.Sprintf("%.16x", hash.Sum(nil))), nil
+	return lockID(fmt.Sprintf("%.16x", hash.Sum(nil)))
 }
 
 // readRecord returns nil for an absent record.
@@ -86,8 +90,23 @@ func (store *Store) extendLease(transaction *txn.Transaction, id lockID) error {
 	return store.writeRecord(transaction, id.getExpiryRecordName(), binary.BigEndian.AppendUint64(nil, uint64(expiry.UnixMilli())))
 }
 
+func (store *Store) deleteLock(transaction *txn.Transaction, id lockID) error {
+	if err := store.writeRecord(transaction, id.getHolderRecordName(), nil); err != nil {
+		return err
+	}
+	return store.writeRecord(transaction, id.getExpiryRecordName(), nil)
+}
+
 // findLiveHolder returns the holder's token, or nil if the lock is free or its lease has expired.
-func (store *Store) findLiveHolder(transaction *txn.Transaction, id lockID) ([]byte, error) {
+func (store *Store) findLiveHolder(transaction *txn.Transaction, id lockID) (token []byte, _ error) {
+	ids, err := store.listForeignLocks(transaction)
+	for ids = append(ids, id); len(ids) > 0 && token == nil && err == nil; ids = ids[1:] {
+		token, err = store.readLiveToken(transaction, ids[0])
+	}
+	return token, err
+}
+
+func (store *Store) readLiveToken(transaction *txn.Transaction, id lockID) ([]byte, error) {
 	expiry, err := store.readRecord(transaction, id.getExpiryRecordName())
 	if len(expiry) != 8 || int64(binary.BigEndian.Uint64(expiry)) < store.Now().UnixMilli() {
 		return nil, err
