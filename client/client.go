@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"database/sql"
+	"database/sql/driver"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -87,6 +88,11 @@ type retryableError struct{ error }
 
 func (err retryableError) Unwrap() error { return err.error }
 
+// exhaustedError is the last failure of a call that had no time for another attempt.
+type exhaustedError struct{ error }
+
+func (err exhaustedError) Unwrap() error { return err.error }
+
 // runWithRetries calls attempt with a connection of pool, which attempt must close.
 func (c *Client) runWithRetries(ctx context.Context, pool *sql.DB, attempt func(session) error) error {
 	const maxBackoffExponent = 8
@@ -105,7 +111,7 @@ func (c *Client) runWithRetries(ctx context.Context, pool *sql.DB, attempt func(
 		}
 		err = notify.Sleep(ctx, rand.N(time.Millisecond<<min(attemptCount, maxBackoffExponent)))
 		if err != nil || time.Now().After(deadline) {
-			return errors.Join(err, fmt.Errorf("after %d attempts: %w", attemptCount, retryable.error))
+			return exhaustedError{errors.Join(err, fmt.Errorf("after %d attempts: %w", attemptCount, retryable.error))}
 		}
 	}
 }
@@ -154,4 +160,18 @@ func (s session) markRetryable(err error) error {
 		s.node.MarkStale()
 	}
 	return retryableError{err}
+}
+
+// rejectStaleReply returns a retryable error if label is stale.
+func (s session) rejectStaleReply(label Label) error {
+	if !label.IsStale {
+		return nil
+	}
+	s.node.MarkStale()
+	return retryableError{fmt.Errorf("%s is stale at height %d", s.node.Config.Addr, label.Height)}
+}
+
+// discardConnection keeps the connection from returning to the pool.
+func (s session) discardConnection() {
+	_ = s.Raw(func(any) error { return driver.ErrBadConn })
 }

@@ -222,13 +222,8 @@ func TestInvalidConfig(t *testing.T) {
 	_, err := Open(t.Context(), Config{DSNs: []string{f.other.FormatDSN(sqltest.AdminUser, "wrong")}})
 	require.EqualValues(t, 1045, sqlclient.GetErrorNumber(err))
 
-	// Open does not wait for every node, so it may return before the second party is known.
-	mixed, err := OpenDB(t.Context(), Config{DSNs: append(f.config.DSNs, formatDSN(f.other))})
-	if err == nil {
-		defer mixed.Close()
-		mixed.SetMaxIdleConns(0)
-		require.Eventually(t, func() bool { return mixed.Ping() != nil }, clustertest.Timeout, 10*time.Millisecond)
-		err = mixed.Ping()
+	for range 20 {
+		_, err = Open(t.Context(), Config{DSNs: append(f.config.DSNs, formatDSN(f.other))})
+		require.ErrorIs(t, err, ErrMixedParties)
 	}
-	require.ErrorIs(t, err, ErrMixedParties)
 }

@@ -1,14 +1,21 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"database/sql"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/proof"
 )
+
+// The numbers of server errors.
+const interruptedNumber, keyReusedNumber, votePendingNumber = 1317, 1440, 1644
 
 // Receipt proves that a transaction is saved in the ledger.
 type Receipt struct {
@@ -33,17 +40,17 @@ func parseReceipt(content []byte) (*Receipt, error) {
 type Result struct {
 	// Receipt is nil if there was nothing to write, so that nothing entered the ledger.
 	Receipt *Receipt
-	// LastInsertID is the AUTO_INCREMENT value of Client.Exec. It is 0 if the commit's reply was lost,
-	// because the ledger does not record it. Transaction.Exec reports it before the commit.
+	// LastInsertID is the AUTO_INCREMENT value of Client.Exec. Transaction.Exec reports it before the commit.
 	LastInsertID uint64
-	// WasCommittedEarlier says that the idempotency key had committed before the call, which ran nothing.
+	// WasCommittedEarlier says that another call committed the idempotency key, and this one wrote nothing.
 	WasCommittedEarlier bool
 }
 
 // ErrNotCommitted is the final answer of ResolveOutcome for a transaction that is not in the ledger.
 var ErrNotCommitted = errors.New("the transaction did not commit")
 
-// ErrKeyExpired is the answer of ResolveOutcome for a generated key that is over a day old. The transaction may have committed.
+// ErrKeyExpired is the answer of ResolveOutcome for a generated key that is over a day old. The transaction may have committed,
+// but it cannot commit any more.
 var ErrKeyExpired = errors.New("the idempotency key has expired")
 
 // UnknownOutcomeError reports a write that may have committed, and about which no node gave a final
@@ -65,24 +72,46 @@ func (c *Client) Exec(ctx context.Context, query string, arguments ...any) (Resu
 	return c.ExecWithKey(ctx, "", query, arguments...)
 }
 
-// ExecWithKey is Exec with an idempotency key; see RunTransactionWithKey.
+// ExecWithKey is Exec with an idempotency key; see RunTransactionWithKey. If the key has committed
+// with another statement or other arguments, it returns the server's error 1440.
 func (c *Client) ExecWithKey(ctx context.Context, key, query string, arguments ...any) (Result, error) {
-	return c.commitOnce(ctx, key, func(conn session) (Result, error) { return conn.sendCommit(ctx, query, arguments...) })
+	if loadDataPattern.MatchString(query) {
+		// In autocommit mode the server would commit before the driver reports a read error.
+		hasUsedReader := false
+		return c.RunTransactionWithKey(ctx, key, func(transaction *Transaction) error {
+			if hasUsedReader {
+				return errors.New("LOAD DATA did not commit, and is not retried because its reader may be partly consumed")
+			}
+			hasUsedReader = strings.Contains(query, "Reader::") || len(arguments) > 0
+			_, err := transaction.Exec(ctx, query, arguments...)
+			return err
+		})
+	}
+	return c.commitOnce(ctx, key, true, func(conn session) (Result, error) { return conn.sendCommit(ctx, query, arguments...) })
 }
 
-// FindReceipt returns the receipt of the transaction that committed with key, or nil if none has
-// so far. Unlike ResolveOutcome it writes nothing, and an attempt in progress can still commit.
+// FindReceipt returns the receipt of the transaction that committed with key, or nil if a current node has
+// none so far. Unlike ResolveOutcome it writes nothing, and an attempt in progress can still commit.
 func (c *Client) FindReceipt(ctx context.Context, key string) (receipt *Receipt, err error) {
-	err = c.runWithKey(ctx, key, func(conn session) error {
-		// An empty transaction is not submitted, but still reports an earlier use of its key.
-		result, err := conn.sendCommit(ctx, "COMMIT")
-		if unknown, isUnknown := errors.AsType[*UnknownOutcomeError](err); isUnknown {
-			return retryableError{unknown.Err}
-		}
-		receipt = result.Receipt
+	err = c.runWithKey(ctx, key, func(conn session) (err error) {
+		receipt, err = conn.findReceipt(ctx)
 		return err
 	})
 	return receipt, err
+}
+
+// findReceipt commits an empty transaction, which is not submitted and keeps the key, but reports an earlier use of it.
+func (s session) findReceipt(ctx context.Context) (*Receipt, error) {
+	result, err := s.sendCommit(ctx, "COMMIT")
+	return result.Receipt, markUnknownRetryable(err)
+}
+
+// markUnknownRetryable takes the error of a statement that cannot have written anything.
+func markUnknownRetryable(err error) error {
+	if unknown, isUnknown := errors.AsType[*UnknownOutcomeError](err); isUnknown {
+		return retryableError{unknown.Err}
+	}
+	return err
 }
 
 // ResolveOutcome waits for the final outcome of the transaction with an idempotency key or a
@@ -120,34 +149,6 @@ func (c *Client) runWithKey(ctx context.Context, key string, attempt func(sessio
 	})
 }
 
-// commitOnce resolves an unknown outcome before it retries. The key alone would prevent a second
-// commit, but the application's code could see the first one's writes and report a failure.
-func (c *Client) commitOnce(ctx context.Context, key string, attempt func(session) (Result, error)) (result Result, err error) {
-	if key == "" {
-		if key, err = c.generateKey(ctx); err != nil {
-			return Result{}, err
-		}
-	} else if receipt, err := c.FindReceipt(ctx, key); receipt != nil || err != nil {
-		return Result{Receipt: receipt, WasCommittedEarlier: receipt != nil}, err
-	}
-	err = c.runWithKey(ctx, key, func(conn session) (err error) {
-		result, err = attempt(conn)
-		unknown, isUnknown := errors.AsType[*UnknownOutcomeError](err)
-		if !isUnknown || unknown.Key != "" { // An error with a key comes from another call, made by the application.
-			return err
-		}
-		conn.Close() // ResolveOutcome may need the pool's last connection.
-		result.Receipt, err = c.ResolveOutcome(ctx, key)
-		if errors.Is(err, ErrNotCommitted) {
-			return retryableError{fmt.Errorf("%w after: %s", err, unknown.Err.Error())}
-		} else if err != nil {
-			return &UnknownOutcomeError{Key: key, Err: errors.Join(unknown.Err, err)}
-		}
-		return nil
-	})
-	return result, err
-}
-
 // sendCommit runs COMMIT or an autocommit write. The receipt is part of that statement's reply, so
 // it cannot be that of another user of the connection. An *UnknownOutcomeError has no key yet.
 func (s session) sendCommit(ctx context.Context, query string, arguments ...any) (Result, error) {
@@ -162,20 +163,27 @@ func (s session) sendCommit(ctx context.Context, query string, arguments ...any)
 		return Result{}, s.markRetryable(err)
 	}
 	defer rows.Close()
+	names, err := rows.Columns()
+	if err != nil {
+		return Result{}, &UnknownOutcomeError{Err: err}
+	}
+	label, columns, _ := splitLabel(names) // A reply without a label has no columns.
+	if !slices.Equal(columns, []string{"affected_rows", "last_insert_id", "receipt"}) {
+		rows.Close()
+		s.discardConnection() // The statement may have begun a transaction, or changed the session.
+		return Result{}, fmt.Errorf("expected a write, actual the statement %.80q", query)
+	}
 	var result Result
 	var content []byte
-	if rows.Next() {
-		if err := rows.Scan(new(uint64), &result.LastInsertID, &content); err != nil && ctx.Err() == nil {
-			return Result{}, fmt.Errorf("expected a write, actual the query %.80q: %w", query, err)
-		}
-	}
-	if content != nil {
+	if !rows.Next() {
+		err = cmp.Or(rows.Err(), sql.ErrNoRows)
+	} else if err = rows.Scan(new(uint64), &result.LastInsertID, &content); err == nil && content != nil {
 		result.Receipt, err = parseReceipt(content)
-	} else {
-		err = errors.Join(rows.Err(), ctx.Err())
 	}
 	if err != nil {
 		return Result{}, &UnknownOutcomeError{Err: err}
+	} else if result.Receipt == nil {
+		return result, s.rejectStaleReply(label)
 	}
 	return result, nil
 }

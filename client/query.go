@@ -107,12 +107,9 @@ func (c *Client) QueryAfter(ctx context.Context, height proof.Height, query stri
 			return err
 		}
 		result.conn = conn.Conn
-		if result.IsStale {
-			conn.node.MarkStale()
-			if c.monitor.HasCurrentNode() {
-				result.Close()
-				return retryableError{fmt.Errorf("%s is stale at height %d", conn.node.Config.Addr, result.Height)}
-			}
+		if err := conn.rejectStaleReply(result.Label); err != nil && c.monitor.HasCurrentNode() {
+			result.Close()
+			return err
 		}
 		rows = result
 		return nil

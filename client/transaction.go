@@ -5,6 +5,12 @@ import (
 	"database/sql"
 	"database/sql/driver"
 	"errors"
+	"net"
+	"regexp"
+
+	"github.com/go-sql-driver/mysql"
+
+	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 )
 
 // Transaction is one attempt at a serializable transaction. It is not safe for concurrent use.
@@ -29,8 +35,10 @@ func (c *Client) RunTransaction(ctx context.Context, run func(*Transaction) erro
 // RunTransactionWithKey is RunTransaction with an idempotency key, such as an order number, which
 // commits at most once per party, also across restarts of the application. If the key has
 // already committed, the result is that transaction's. An empty key is replaced by a generated one.
+//
+// An error other than *UnknownOutcomeError also means that no earlier call with the key can commit.
 func (c *Client) RunTransactionWithKey(ctx context.Context, key string, run func(*Transaction) error) (Result, error) {
-	return c.commitOnce(ctx, key, func(conn session) (Result, error) {
+	return c.commitOnce(ctx, key, false, func(conn session) (Result, error) {
 		if err := conn.runStatements(ctx, run); err != nil {
 			return Result{}, err
 		}
@@ -65,7 +73,7 @@ func (s session) runStatements(ctx context.Context, run func(*Transaction) error
 // rollBack discards the connection if necessary, so that no open transaction returns to the pool.
 func (s session) rollBack(ctx context.Context) {
 	if _, err := s.ExecContext(ctx, "ROLLBACK"); err != nil {
-		_ = s.Raw(func(any) error { return driver.ErrBadConn })
+		s.discardConnection()
 	}
 }
 
@@ -92,6 +100,14 @@ func (t *Transaction) recordFailure(err error) {
 	}
 }
 
+var loadDataPattern = regexp.MustCompile(`(?i)^(\s|/\*!\d*|/\*([^*]|\*+[^*/])*\*+/|(--|#).*\n)*LOAD\b`)
+
+// isFileError reports whether the error of LOAD DATA comes neither from the server nor from the connection.
+func isFileError(err error) bool {
+	return err != nil && sqlclient.GetErrorNumber(err) == 0 &&
+		!errors.Is(err, mysql.ErrInvalidConn) && !errors.Is(err, driver.ErrBadConn) && !errors.As(err, new(*net.OpError))
+}
+
 // Exec runs a statement that returns no rows.
 func (t *Transaction) Exec(ctx context.Context, query string, arguments ...any) (sql.Result, error) {
 	if err := t.startStatement(); err != nil {
@@ -99,6 +115,9 @@ func (t *Transaction) Exec(ctx context.Context, query string, arguments ...any) 
 	}
 	result, err := t.session.ExecContext(ctx, query, arguments...)
 	t.recordFailure(t.session.markRetryable(err))
+	if isFileError(err) && loadDataPattern.MatchString(query) {
+		t.failure = err // The driver ends a file normally after a read error, so the server may have loaded a part of it.
+	}
 	return result, err
 }
 
@@ -108,6 +127,10 @@ func (t *Transaction) Query(ctx context.Context, query string, arguments ...any)
 		return nil, err
 	}
 	t.lastRows, err = t.session.queryWithLabel(ctx, query, arguments)
+	if err == nil && t.lastRows.IsStale {
+		t.lastRows.Close()
+		t.lastRows, err = nil, t.session.rejectStaleReply(t.lastRows.Label)
+	}
 	t.recordFailure(err)
 	return t.lastRows, err
 }

@@ -15,7 +15,10 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/notify"
 )
 
-const probeInterval = 250 * time.Millisecond
+const (
+	probeInterval     = 250 * time.Millisecond
+	partyCheckTimeout = 2 * time.Second
+)
 
 // ErrMixedParties means that a Monitor's nodes do not belong to one party.
 var ErrMixedParties = errors.New("the nodes belong to different parties")
@@ -68,7 +71,8 @@ type Monitor struct {
 	listingCount int
 }
 
-// StartMonitor returns once one node is current or every node has been probed.
+// StartMonitor returns once every node has been probed, so that it detects nodes of several parties. If a
+// node is current, it waits for unresponsive ones only until partyCheckTimeout.
 func StartMonitor(ctx context.Context, dsns []string, probeTimeout time.Duration) (*Monitor, error) {
 	if len(dsns) == 0 {
 		return nil, errors.New("the list of DSNs is empty")
@@ -88,9 +92,13 @@ func StartMonitor(ctx context.Context, dsns []string, probeTimeout time.Duration
 		target.socketContext, target.closeSockets = context.WithCancel(context.Background())
 		m.probes.Go(func() { m.runProbes(probeContext, target, sync.OnceFunc(func() { probed <- struct{}{} })) })
 	}
-	for count := 0; count < len(m.Nodes) && !m.HasCurrentNode(); count++ {
+	timeout := time.After(partyCheckTimeout)
+	for count := 0; count < len(m.Nodes) && ctx.Err() == nil && (timeout != nil || !m.HasCurrentNode()); {
 		select {
 		case <-probed:
+			count++
+		case <-timeout:
+			timeout = nil
 		case <-ctx.Done():
 		}
 	}

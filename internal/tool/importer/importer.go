@@ -48,6 +48,8 @@ type Options struct {
 
 	// chunkRows replaces defaultChunkRows.
 	chunkRows int
+	// retryTimeout replaces client.DefaultRetryTimeout.
+	retryTimeout time.Duration
 }
 
 // Report describes a successful run.
@@ -85,7 +87,7 @@ func Run(ctx context.Context, dsn string, file *io.SectionReader, options Option
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	db, err := openClient(ctx, dsn)
+	db, err := openClient(ctx, dsn, options.retryTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -113,7 +115,7 @@ func Run(ctx context.Context, dsn string, file *io.SectionReader, options Option
 	return report, nil
 }
 
-func openClient(ctx context.Context, dsn string) (*client.Client, error) {
+func openClient(ctx context.Context, dsn string, retryTimeout time.Duration) (*client.Client, error) {
 	config, err := mysql.ParseDSN(dsn)
 	if err != nil {
 		return nil, err
@@ -122,7 +124,7 @@ func openClient(ctx context.Context, dsn string) (*client.Client, error) {
 	}
 	// An ID of 0 in the file must stay 0. The server is strict in every mode.
 	config.Params["sql_mode"] = "'NO_AUTO_VALUE_ON_ZERO'"
-	return client.Open(ctx, client.Config{DSNs: []string{config.FormatDSN()}})
+	return client.Open(ctx, client.Config{DSNs: []string{config.FormatDSN()}, RetryTimeout: retryTimeout})
 }
 
 // target is the table that receives the rows.

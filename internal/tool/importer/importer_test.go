@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -109,7 +110,7 @@ func TestRemovedRowsAreNotSkipped(t *testing.T) {
 	f.requireImport(content, Options{}, 0, 25)
 
 	f.node.IsStale.Store(true)
-	_, err = f.importFile(content, Options{})
+	_, err = f.importFile(content, Options{retryTimeout: time.Millisecond})
 	require.ErrorContains(t, err, "stale")
 }
 

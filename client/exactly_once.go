@@ -1,0 +1,110 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// keyedWrite is one call that commits at most once under key.
+type keyedWrite struct {
+	*Client
+	key string
+	// isCallerKey says that earlier calls may have used key.
+	isCallerKey bool
+	attempt     func(session) (Result, error)
+
+	result Result
+	// isReceiptOnly says that result comes from a lookup, and not from the reply to the write.
+	isReceiptOnly bool
+}
+
+// commitOnce calls attempt until it has a final outcome. isStatement says that attempt runs no code of
+// the application, so that it can be repeated to get the results of a commit whose reply is missing.
+func (c *Client) commitOnce(ctx context.Context, key string, isStatement bool, attempt func(session) (Result, error)) (_ Result, err error) {
+	write := keyedWrite{Client: c, key: key, isCallerKey: key != "", attempt: attempt}
+	if !write.isCallerKey {
+		if write.key, err = c.generateKey(ctx); err != nil {
+			return Result{}, err
+		}
+	}
+	err = c.runWithKey(ctx, write.key, func(conn session) error { return write.runAttempt(ctx, conn) })
+	if write.isCallerKey && write.result.Receipt == nil {
+		// The server fences the key of a failed statement, unless it is a generated one.
+		err = write.settleEarlierCalls(ctx, err, isStatement && !proof.IsGeneratedKey([]byte(key)))
+	}
+	if err == nil && isStatement && write.isReceiptOnly {
+		err = write.repeatStatement(ctx)
+	}
+	if err != nil {
+		return Result{}, err
+	}
+	return write.result, nil
+}
+
+// runAttempt resolves an unknown outcome before it asks for a retry. The key alone would prevent a second
+// commit, but the application's code could see the first one's writes and report a failure.
+func (write *keyedWrite) runAttempt(ctx context.Context, conn session) (err error) {
+	if write.isCallerKey {
+		if receipt, err := conn.findReceipt(ctx); err != nil {
+			return err
+		} else if receipt != nil {
+			write.result, write.isReceiptOnly = Result{Receipt: receipt, WasCommittedEarlier: true}, true
+			return nil
+		}
+	}
+	write.result, err = write.attempt(conn)
+	unknown, isUnknown := errors.AsType[*UnknownOutcomeError](err)
+	if !isUnknown || unknown.Key != "" { // An error with a key comes from another call, made by the application.
+		return err
+	}
+	conn.Close() // ResolveOutcome may need the pool's last connection.
+	receipt, err := write.ResolveOutcome(ctx, write.key)
+	if errors.Is(err, ErrNotCommitted) {
+		return retryableError{fmt.Errorf("%w after: %s", err, unknown.Err.Error())}
+	} else if err != nil {
+		return &UnknownOutcomeError{Key: write.key, Err: errors.Join(unknown.Err, err)}
+	}
+	write.result, write.isReceiptOnly = Result{Receipt: receipt}, true
+	return nil
+}
+
+// settleEarlierCalls follows attempts that committed nothing, and ended with cause or nil. It returns cause
+// only if no earlier call with the key can commit. isFenced says that a final reply of the server ensures that.
+func (write *keyedWrite) settleEarlierCalls(ctx context.Context, cause error, isFenced bool) error {
+	switch unknown, isUnknown := errors.AsType[*UnknownOutcomeError](cause); {
+	case isUnknown && unknown.Key == write.key:
+		return cause
+	case errors.As(cause, new(exhaustedError)) || cause != nil && ctx.Err() != nil:
+		return &UnknownOutcomeError{Key: write.key, Err: cause}
+	case isFenced && sqlclient.GetErrorNumber(cause) != interruptedNumber:
+		return cause
+	}
+	receipt, err := write.ResolveOutcome(ctx, write.key)
+	if errors.Is(err, ErrNotCommitted) {
+		return cause
+	} else if err != nil {
+		return &UnknownOutcomeError{Key: write.key, Err: errors.Join(cause, err)}
+	}
+	write.result, write.isReceiptOnly = Result{Receipt: receipt, WasCommittedEarlier: true}, true
+	return nil
+}
+
+// repeatStatement has the server compare the statement with the committed one, and report its result.
+func (write *keyedWrite) repeatStatement(ctx context.Context) error {
+	err := write.runWithKey(ctx, write.key, func(conn session) error {
+		repeated, err := write.attempt(conn)
+		write.result.LastInsertID = repeated.LastInsertID
+		return markUnknownRetryable(err)
+	})
+	switch number := sqlclient.GetErrorNumber(err); {
+	case number == keyReusedNumber && !write.isCallerKey:
+		return nil // The commit is this call's, but has no request record.
+	case err == nil, number == keyReusedNumber && write.result.WasCommittedEarlier, number == votePendingNumber:
+		return err
+	}
+	return &UnknownOutcomeError{Key: write.key, Err: err}
+}
