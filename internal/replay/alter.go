@@ -177,7 +177,7 @@ func listNewForeignKeys(current, target *table.Schema) (keys []*table.ForeignKey
 			key.ParentTable = current.ID
 			isKept = isKept && keepsValues(current, target, key.ParentColumns...)
 		}
-		if !isKept || !hasForeignKey(current, &key) {
+		if !key.IsUnvalidated && (!isKept || !hasValidatedForeignKey(current, &key)) {
 			keys = append(keys, &target.ForeignKeys[i])
 		}
 	}

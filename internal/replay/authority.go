@@ -20,11 +20,17 @@ const (
 	impactDestructive
 	// impactDrop is destructive, and a quorum may also do it against the owner.
 	impactDrop
+	// impactValidation only validates foreign keys. The owner needs no quorum for it under any policy, and a quorum not the owner.
+	impactValidation
 )
 
 // classifyAlteration returns the impact of replacing the schema of table id with target.
 func (run *commandRun) classifyAlteration(id table.ID, target *table.Schema) impact {
-	if current := run.catalog.GetSchema(id); current != nil && current.Policy.BindsOwner && !policy.KeepsProtection(current, target) {
+	switch current := run.catalog.GetSchema(id); {
+	case current == nil:
+	case policy.OnlyValidatesForeignKeys(current, target):
+		return impactValidation
+	case current.Policy.BindsOwner && !policy.KeepsProtection(run.rules, current, target):
 		return impactDestructive
 	}
 	return impactPreserving
@@ -46,7 +52,7 @@ type ownedObject struct {
 func (run *commandRun) authorizeObject(object ownedObject, commandImpact impact) error {
 	_, hasOwner := run.membership.FindParty(object.owner)
 	isOwner, letsQuorumDrop := object.owner == run.party.ID, run.rules.LetsQuorumDropAnyObject()
-	isVote := !hasOwner || object.requiresQuorum || !isOwner && commandImpact == impactDrop && letsQuorumDrop
+	isVote := !hasOwner || object.requiresQuorum || !isOwner && (commandImpact == impactDrop && letsQuorumDrop || commandImpact == impactValidation)
 	if !isVote && !isOwner {
 		return newAbort(proof.OutcomePermissionDenied, "owner").withTable(object.subject)
 	}
@@ -83,7 +89,7 @@ func (run *commandRun) authorizeTable(id table.ID, commandImpact impact) (*catal
 	}
 	run.changedTables = append(run.changedTables, id)
 	schema := current.Schema
-	requiresQuorum := schema.Policy.QuorumControlled || schema.Policy.BindsOwner && commandImpact != impactPreserving
+	requiresQuorum := commandImpact != impactValidation && (schema.Policy.QuorumControlled || schema.Policy.BindsOwner && commandImpact != impactPreserving)
 	if err := run.authorizeObject(ownedObject{schema.Owner, id, uint64(schema.Version), requiresQuorum}, commandImpact); err != nil {
 		return nil, err
 	}

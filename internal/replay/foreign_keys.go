@@ -9,18 +9,21 @@ import (
 )
 
 // resolveForeignKey finds the indexes on both sides of a foreign key. It aborts if one is missing or if
-// equal values would have different key encodings.
+// equal values would have different key encodings. parentPrefix is zero for a key with an AbsentParent.
 func resolveForeignKey(child, parent *table.Schema, key *table.ForeignKey) (childPrefix, parentPrefix indexPrefix, err error) {
 	newDefinitionAbort := func(reason string) error {
 		return newAbort(proof.OutcomeInvalidSchemaChange, "foreign key "+key.Name+" "+reason).withTable(child.ID)
 	}
-	if parent == nil {
+	if parent != nil {
+		parentPrefix = findIndexPrefix(parent, key.ParentColumns, true)
+	} else if key.AbsentParent == nil {
 		return childPrefix, parentPrefix, newDefinitionAbort("needs its parent table")
 	}
-	childPrefix, parentPrefix = findIndexPrefix(child, key.Columns, false), findIndexPrefix(parent, key.ParentColumns, true)
+	childPrefix = findIndexPrefix(child, key.Columns, false)
 	switch {
 	case childPrefix.index == nil:
 		err = newDefinitionAbort("needs an index that starts with its columns")
+	case parent == nil:
 	case parentPrefix.index == nil:
 		err = newDefinitionAbort("needs a primary or unique key on exactly its parent columns")
 	case !slices.EqualFunc(key.Columns, key.ParentColumns, func(childID, parentID table.ColumnID) bool {
@@ -92,10 +95,37 @@ func (executor *executor) checkParent(change *rowChange, key *table.ForeignKey) 
 	if err != nil || value == nil {
 		return err
 	}
-	if hasParent, err := executor.hasRows(parentPrefix, value, 1); err != nil || hasParent {
+	if hasParent, err := executor.hasParentRow(parentPrefix, value); err != nil || hasParent {
 		return err
 	}
 	return newAbort(proof.OutcomeForeignKeyParentMissing, key.Name).withRow(change.schema.ID, change.key)
+}
+
+// parentRow identifies a row by its value in a unique index.
+type parentRow struct {
+	table table.ID
+	index table.IndexID
+	value string
+}
+
+// hasParentRow requires that no more changes of the prefix's table will be staged.
+func (executor *executor) hasParentRow(prefix indexPrefix, value []byte) (bool, error) {
+	switch {
+	case prefix.schema == nil:
+		return false, nil
+	case !executor.rules.ChargesParentsOnce():
+		return executor.hasRows(prefix, value, 1)
+	}
+	cache, parent := &executor.prefixes, parentRow{prefix.schema.ID, prefix.index.ID, string(value)}
+	if cache.foundParents[parent] {
+		return true, executor.chargeWork(workPerRead)
+	}
+	isFound, err := executor.hasRows(prefix, value, 1)
+	if cache.foundParents == nil {
+		cache.foundParents = map[parentRow]bool{}
+	}
+	cache.foundParents[parent] = isFound
+	return isFound, err
 }
 
 // checkChildren aborts if change leaves a child row without a parent. Replay performs no referential
@@ -159,9 +189,26 @@ func redirectForeignKeys(schema *table.Schema, oldParent, newParent table.ID) {
 	}
 }
 
-// hasForeignKey reports whether schema has a foreign key that constrains rows exactly as key does.
+// listChildren returns each child table of references once.
+func listChildren(references []catalog.Reference) (children []*table.Schema) {
+	for i, reference := range references {
+		if i == 0 || references[i-1].Child != reference.Child {
+			children = append(children, reference.Child)
+		}
+	}
+	return children
+}
+
+// hasForeignKey reports whether schema has a foreign key between the same columns as key.
 func hasForeignKey(schema *table.Schema, key *table.ForeignKey) bool {
-	return slices.ContainsFunc(schema.ForeignKeys, func(other table.ForeignKey) bool {
-		return other.ParentTable == key.ParentTable && slices.Equal(other.Columns, key.Columns) && slices.Equal(other.ParentColumns, key.ParentColumns)
-	})
+	return slices.ContainsFunc(schema.ForeignKeys, func(other table.ForeignKey) bool { return joinsSameColumns(&other, key) })
+}
+
+// hasValidatedForeignKey reports whether the rows of schema are known to satisfy key.
+func hasValidatedForeignKey(schema *table.Schema, key *table.ForeignKey) bool {
+	return slices.ContainsFunc(schema.ForeignKeys, func(other table.ForeignKey) bool { return !other.IsUnvalidated && joinsSameColumns(&other, key) })
+}
+
+func joinsSameColumns(left, right *table.ForeignKey) bool {
+	return left.ParentTable == right.ParentTable && slices.Equal(left.Columns, right.Columns) && slices.Equal(left.ParentColumns, right.ParentColumns)
 }

@@ -79,7 +79,8 @@ func (executor *executor) maintainJobs() error {
 	changes := executor.changes.rows
 	for _, plan := range plans {
 		err := executor.maintainJob(plan, changes)
-		if abort := asAbort(err); abort != nil && !executor.meter.isExhausted() {
+		isWriterOverLimit := executor.meter.isExhausted() || executor.rules.IsolatesJobs() && executor.meter.exceedsAccessedBytes()
+		if abort := asAbort(err); abort != nil && !isWriterOverLimit {
 			err = executor.endJob(plan.Job, abort.outcome)
 		}
 		if err != nil {

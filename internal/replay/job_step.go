@@ -8,6 +8,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/format"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -113,10 +114,14 @@ func (executor *executor) stageStep(job *catalog.Job) error {
 func (executor *executor) readStepRows(job *catalog.Job) (rows []state.Row, nextKey []byte, err error) {
 	versions := executor.writer.ScanVersions(job.Table, state.Range{Lower: job.Cursor})
 	defer versions.Close()
-	rows = make([]state.Row, 0, min(executor.membership.Limits.SchemaStepRows, maxStepWork/workPerLookup))
+	maxKeyCount := executor.membership.Limits.SchemaStepRows
+	if executor.rules.CapsStepRows() {
+		maxKeyCount = min(maxKeyCount, format.MaxStepRows)
+	}
+	rows = make([]state.Row, 0, min(maxKeyCount, maxStepWork/workPerLookup))
 	for keyCount, byteCount := 0, 0; versions.Next(); keyCount++ {
 		row := versions.Row()
-		if keyCount >= executor.membership.Limits.SchemaStepRows || byteCount >= maxStepWork {
+		if keyCount >= maxKeyCount || byteCount >= maxStepWork {
 			return rows, row.Key, nil
 		}
 		executor.meter.used += workPerLookup
@@ -164,18 +169,41 @@ func (executor *executor) completeJob(job *catalog.Job) error {
 	if err := executor.stageSystemRows(current.EncodeDeletion(), catalog.EncodeCounterRow(target.ID, nextValue)); err != nil {
 		return err
 	}
-	references := executor.catalog.ListReferences(job.Table)
-	for i, reference := range references {
-		if i > 0 && references[i-1].Child == reference.Child {
-			continue
-		}
-		child := reference.Child.Clone()
+	for _, child := range listChildren(executor.catalog.ListReferences(job.Table)) {
+		child = child.Clone()
 		redirectForeignKeys(child, job.Table, target.ID)
 		if err := executor.installSchema(child, executor.catalog.GetTable(child.ID).Predecessor); err != nil {
 			return err
 		}
 	}
+	if err := executor.redirectJobs(current.Schema, job.Target); err != nil {
+		return err
+	}
 	return executor.installSchema(target, job.Table)
+}
+
+// redirectJobs makes the targets of running jobs refer to newParent, the rewritten oldParent. A job that is adding a
+// foreign key to converted columns has checked its rows against other values, so it is left to fail.
+func (executor *executor) redirectJobs(oldParent, newParent *table.Schema) error {
+	if !executor.rules.IsolatesJobs() {
+		return nil
+	}
+	refersToParent := func(key table.ForeignKey) bool { return key.ParentTable == oldParent.ID }
+	refersToConverted := func(key table.ForeignKey) bool {
+		return refersToParent(key) && !keepsValues(oldParent, newParent, key.ParentColumns...)
+	}
+	for _, job := range executor.catalog.ListJobs() {
+		if keys := job.Target.ForeignKeys; !slices.ContainsFunc(keys, refersToParent) || slices.ContainsFunc(keys, refersToConverted) {
+			continue
+		}
+		redirected := *job
+		redirected.Target = job.Target.Clone()
+		redirectForeignKeys(redirected.Target, oldParent.ID, newParent.ID)
+		if err := executor.stageSystemRow(redirected.EncodeRow()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (executor *executor) endJob(job *catalog.Job, outcome proof.Outcome) error {

@@ -324,3 +324,24 @@ func TestDroppingPrimaryKeyGivesEachRowAHiddenKey(t *testing.T) {
 	}
 	require.ElementsMatch(t, expected, actual)
 }
+
+func TestJobAdvancesUnderALargeStepLimit(t *testing.T) {
+	t.Parallel()
+	const rowCount = 1 << 15
+	ledger := replaytest.New(t, replaytest.Options{FormatVersion: 2, EditLimits: func(limits *proof.Limits) {
+		limits.SchemaStepRows, limits.MaxTransactionWrites = rowCount, rowCount
+	}})
+	items := ledger.CreateTable(1, newItemSchema("items"))
+	var writes []txbody.Write
+	for id := range int64(rowCount) {
+		writes = append(writes, insertItem(items, id, id, ""))
+	}
+	ledger.CommitWrites(1, items, writes...)
+	position := startAlter(t, ledger, "items", addCheck)
+	ledger.RunJobStep()
+	require.Zero(t, ledger.Store.Snapshot().Catalog().FindJob(position).RowCount, "version 2 spends the step's work on reading the keys")
+	ledger.ActivateFormat(3)
+	ledger.RunJobStep()
+	require.Positive(t, ledger.Store.Snapshot().Catalog().FindJob(position).RowCount)
+	require.EqualValues(t, rowCount, finishAlter(t, ledger, position).RowCount)
+}

@@ -63,6 +63,8 @@ type prefixCache struct {
 	buffer []byte
 	values [][]byte
 	staged map[indexPrefix]valueCounts
+	// foundParents caches hasParentRow.
+	foundParents map[parentRow]bool
 }
 
 // valueCounts is a multiset. counts is nil if values is short enough for a linear search.
@@ -97,7 +99,11 @@ func (cache *prefixCache) reset() {
 	if len(cache.staged) > maxLinearChanges {
 		cache.staged = nil // Clearing a map takes time in proportion to the largest size that it ever had.
 	}
+	if len(cache.foundParents) > maxLinearChanges {
+		cache.foundParents = nil
+	}
 	clear(cache.staged)
+	clear(cache.foundParents)
 }
 
 func (cache *prefixCache) putValues(prefix indexPrefix, values valueCounts) {
@@ -168,7 +174,11 @@ func (executor *executor) checkKeys(ordinal int, prechecks map[*table.Index]*uni
 		}
 	}
 	for i := range schema.ForeignKeys {
-		if err := executor.checkParent(change, &schema.ForeignKeys[i]); err != nil {
+		key := &schema.ForeignKeys[i]
+		if key.IsUnvalidated && schema.Owner == executor.party.ID {
+			continue // The origin checks the row, unless the owner is loading a dump.
+		}
+		if err := executor.checkParent(change, key); err != nil {
 			return err
 		}
 	}

@@ -94,7 +94,7 @@ func (run *commandRun) createTable(schema *table.Schema) (err error) {
 		return err
 	}
 	run.changedTables = append(run.changedTables, schema.ID)
-	return run.installSchema(schema, 0)
+	return run.installNamedSchema(schema, 0)
 }
 
 func (run *commandRun) renameTable(command txbody.RenameTable) error {
@@ -107,7 +107,7 @@ func (run *commandRun) renameTable(command txbody.RenameTable) error {
 	}
 	schema := current.Schema.Clone()
 	schema.Database, schema.Name = command.Database, command.Name
-	return run.installSchema(schema, current.Predecessor)
+	return run.installNamedSchema(schema, current.Predecessor)
 }
 
 func (run *commandRun) truncateTable(id table.ID) error {
@@ -128,7 +128,7 @@ func (run *commandRun) truncateTable(id table.ID) error {
 		return err
 	}
 	run.changedTables = append(run.changedTables, schema.ID)
-	return run.installSchema(schema, id)
+	return run.installNamedSchema(schema, id)
 }
 
 func (run *commandRun) dropTable(id table.ID) error {
@@ -148,6 +148,9 @@ func (run *commandRun) cancelJob(id table.ID) error {
 	job, jobImpact := run.catalog.GetJob(id), impactPreserving
 	if job != nil {
 		jobImpact = run.classifyAlteration(id, job.Target)
+	}
+	if jobImpact == impactValidation {
+		jobImpact = impactDestructive // A quorum may have started the job against a bound owner.
 	}
 	if _, err := run.authorizeTable(id, jobImpact); err != nil {
 		return err

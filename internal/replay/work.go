@@ -62,6 +62,10 @@ func newUnlimitedMeter() workMeter {
 
 func (meter *workMeter) isExhausted() bool { return meter.used > meter.limit }
 
+func (meter *workMeter) exceedsAccessedBytes() bool {
+	return meter.maxAccessedBytes > 0 && meter.accessedBytes > meter.maxAccessedBytes
+}
+
 func (meter *workMeter) isWithinLimit(work uint64) bool { return meter.used+work <= meter.limit }
 
 // readBudget returns a party's budget, refilled up to the time of the batch.
@@ -119,7 +123,7 @@ func (executor *executor) chargeLookup(id table.ID, row []byte) error {
 	}
 	meter := &executor.meter
 	meter.accessedBytes += uint64(len(row))
-	if meter.maxAccessedBytes > 0 && meter.accessedBytes > meter.maxAccessedBytes {
+	if meter.exceedsAccessedBytes() {
 		return newLimitAbort(DetailAccessedRows)
 	}
 	return nil

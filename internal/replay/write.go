@@ -101,9 +101,9 @@ func (executor *executor) computeChange(
 	case currentRow == nil && write.Kind.IsDeferred():
 		effect = txbody.EffectNotMatched
 	case currentRow == nil:
-		return 0, executor.explainMissingRow(proof.OutcomeConflict, schema, key, snapshotHeight)
+		return 0, executor.explainChangedRow(newAbort(proof.OutcomeConflict, "").withRow(schema.ID, key), change, 0, snapshotHeight)
 	case !write.Kind.HasKey() && !write.Kind.IsUpsert():
-		return 0, newDuplicateAbort(schema, schema.GetIndex(table.PrimaryIndex), key).withWinner(lastWriter)
+		return 0, executor.explainExistingRow(newDuplicateAbort(schema, schema.GetIndex(table.PrimaryIndex), key), change, 0, lastWriter, snapshotHeight)
 	case write.Kind == txbody.Update:
 		err = executor.applyDelta(change, write.Row)
 	case write.Kind.IsDeferred():
@@ -113,9 +113,10 @@ func (executor *executor) computeChange(
 	case err != nil:
 		return 0, err
 	case !isAllowed && currentRow == nil:
-		return 0, executor.explainMissingRow(proof.OutcomeAssertionFailed, schema, key, snapshotHeight)
+		return 0, executor.explainChangedRow(newAbort(proof.OutcomeAssertionFailed, "").withRow(schema.ID, key), change, 0, snapshotHeight)
 	case !isAllowed:
-		return 0, newAbort(proof.OutcomeAssertionFailed, "").withRow(schema.ID, key).withWinner(lastWriter)
+		failure := newAbort(proof.OutcomeAssertionFailed, "").withRow(schema.ID, key)
+		return 0, executor.explainExistingRow(failure, change, findDecisiveColumns(schema, write, effect), lastWriter, snapshotHeight)
 	case effect == txbody.EffectNotMatched:
 		return effect, nil
 	}
@@ -146,20 +147,6 @@ func (executor *executor) resolveKey(schema *table.Schema, write *txbody.Write) 
 func (executor *executor) derivePrimaryKey(schema *table.Schema, values []table.Value) []byte {
 	executor.keyBuffer = schema.AppendPrimaryKey(executor.keyBuffer[:0], values)
 	return executor.retained.copyBytes(executor.keyBuffer)
-}
-
-// explainMissingRow returns an abort with code that names the transaction which deleted the row after
-// snapshotHeight, if the window has it.
-func (executor *executor) explainMissingRow(code proof.OutcomeCode, schema *table.Schema, key []byte, snapshotHeight proof.Height) error {
-	missing := newAbort(code, "").withRow(schema.ID, key)
-	err := executor.checkReads(&txbody.TableAccess{ID: schema.ID, SchemaVersion: schema.Version, Reads: []txbody.Read{{Key: key}}}, snapshotHeight)
-	if abort := asAbort(err); abort != nil {
-		return missing.withWinner(abort.outcome.WinningPosition)
-	}
-	if err != nil {
-		return err
-	}
-	return missing
 }
 
 func (executor *executor) applyDelta(change *rowChange, delta []byte) (err error) {

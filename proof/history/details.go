@@ -106,7 +106,7 @@ func listParts(schema *table.Schema, parties proof.PartyNames) []part {
 		parts = append(parts, part{"constraint", check.Name, text, string(check.Expression)})
 	}
 	for _, key := range schema.ForeignKeys {
-		parts = append(parts, part{"foreign key", key.Name, describeForeignKey(schema, &key), fmt.Sprint(key.Columns, key.ParentColumns)})
+		parts = append(parts, part{"foreign key", key.Name, describeForeignKey(schema, &key), fmt.Sprintf("%v %v %#v", key.Columns, key.ParentColumns, key.AbsentParent)})
 	}
 	if schema.Comment != "" {
 		parts = append(parts, part{kind: "comment", text: display.Quote(schema.Comment)})
@@ -140,9 +140,13 @@ func describeForeignKey(schema *table.Schema, key *table.ForeignKey) string {
 	actions := map[table.ReferentialAction]string{
 		table.ActionRestrict: "RESTRICT", table.ActionNoAction: "NO ACTION", table.ActionCascade: "CASCADE", table.ActionSetNull: "SET NULL",
 	}
-	return fmt.Sprintf("%s %s REFERENCES table ID %d", display.QuoteName(key.Name), describeColumnList(schema, key.Columns, nil), key.ParentTable) +
+	parent := fmt.Sprint("table ID ", key.ParentTable)
+	if name := key.AbsentParent; name != nil {
+		parent = "absent table " + display.QuoteName(name.Database) + "." + display.QuoteName(name.Table)
+	}
+	return fmt.Sprintf("%s %s REFERENCES %s", display.QuoteName(key.Name), describeColumnList(schema, key.Columns, nil), parent) +
 		formatOption(key.OnDelete != table.ActionDefault, "ON DELETE "+actions[key.OnDelete]) +
-		formatOption(key.OnUpdate != table.ActionDefault, "ON UPDATE "+actions[key.OnUpdate])
+		formatOption(key.OnUpdate != table.ActionDefault, "ON UPDATE "+actions[key.OnUpdate]) + formatOption(key.IsUnvalidated, "(not validated)")
 }
 
 func formatComment(comment string) string {

@@ -102,15 +102,6 @@ const (
 	ActionSetNull
 )
 
-// ForeignKey is declared on the child table.
-type ForeignKey struct {
-	Name               string
-	Columns            []ColumnID
-	ParentTable        ID
-	ParentColumns      []ColumnID
-	OnDelete, OnUpdate ReferentialAction
-}
-
 // Schema is one version of a table's definition. Fill in the fields, then call Finalize; after that the
 // schema is immutable and safe for concurrent use. To derive the next version, Clone it.
 type Schema struct {

@@ -16,6 +16,9 @@ func (schema *Schema) GetFormatVersion() uint32 {
 	for ordinal := range schema.Columns {
 		version = max(version, schema.Columns[ordinal].Type.Collation.GetFormatVersion())
 	}
+	if schema.HasUnvalidatedForeignKey() {
+		version = max(version, 3)
+	}
 	return version
 }
 
@@ -148,19 +151,5 @@ func readCheck(reader *canon.Reader) Check {
 	return Check{
 		Name: reader.ReadString(), Expression: bytes.Clone(reader.ReadBytes()), SQL: reader.ReadString(),
 		NotEnforced: reader.ReadBool(),
-	}
-}
-
-func appendForeignKey(buffer []byte, key ForeignKey) []byte {
-	buffer = appendList(canon.AppendString(buffer, key.Name), key.Columns, canon.AppendUvarint)
-	buffer = appendList(canon.AppendUvarint(buffer, key.ParentTable), key.ParentColumns, canon.AppendUvarint)
-	return append(buffer, byte(key.OnDelete), byte(key.OnUpdate))
-}
-
-func readForeignKey(reader *canon.Reader) ForeignKey {
-	return ForeignKey{
-		Name: reader.ReadString(), Columns: readList(reader, MaxIndexColumns, ReadColumnID),
-		ParentTable: ID(reader.ReadUvarint()), ParentColumns: readList(reader, MaxIndexColumns, ReadColumnID),
-		OnDelete: ReferentialAction(reader.ReadUint8()), OnUpdate: ReferentialAction(reader.ReadUint8()),
 	}
 }

@@ -174,14 +174,8 @@ func (schema *Schema) validateConstraints() error {
 		if err := foreignKeyNames.addName("foreign key", key.Name); err != nil {
 			return err
 		}
-		if err := schema.validateColumnList(key.Columns); err != nil {
-			return fmt.Errorf("foreign key %q: %w", key.Name, err)
-		}
-		if len(key.ParentColumns) != len(key.Columns) {
-			return newSchemaError("foreign key %q has %d columns and %d parent columns", key.Name, len(key.Columns), len(key.ParentColumns))
-		}
-		if key.OnDelete > ActionSetNull || key.OnUpdate > ActionSetNull {
-			return newSchemaError("foreign key %q has an unknown action: on delete %d, on update %d", key.Name, key.OnDelete, key.OnUpdate)
+		if err := schema.validateForeignKey(&key); err != nil {
+			return err
 		}
 	}
 	return nil

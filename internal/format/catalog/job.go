@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/format"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -92,6 +93,22 @@ func ReadJobResult(get Getter, position proof.Position) (JobResult, bool, error)
 	return JobResult{
 		Position: position, Code: proof.OutcomeCode(values[1].Uint()), Key: values[2].Bytes(), Detail: values[3].Text(), RowCount: values[4].Uint(),
 	}, isFound, err
+}
+
+// FindVersionDependentJob returns a running job that would convert values differently under a later format version
+// than that of rules. After an activation, a write would miss the copy that such a job has made of its row.
+func (catalog *Catalog) FindVersionDependentJob(rules format.Rules) *Job {
+	if rules.ConvertsNumbersByValue() {
+		return nil
+	}
+	for _, job := range catalog.ListJobs() {
+		for _, column := range job.Target.Columns {
+			if source := catalog.GetSchema(job.Table).GetColumn(column.ID); source != nil && differsFromText(&source.Type, &column.Type) {
+				return job
+			}
+		}
+	}
+	return nil
 }
 
 // FindJob returns the running job that the transaction at position started.

@@ -2,16 +2,19 @@ package policy
 
 import (
 	"bytes"
+	"reflect"
 	"slices"
 
+	"github.com/vinterhall/vinterdb/proof/format"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // KeepsProtection reports whether target keeps the table's name, what its rows say, and each rule of
 // current. An owner whom the policy binds may make only such changes.
-func KeepsProtection(current, target *table.Schema) bool {
+func KeepsProtection(rules format.Rules, current, target *table.Schema) bool {
 	return current.Database == target.Database && current.Name == target.Name && slices.Equal(current.PrimaryKey, target.PrimaryKey) &&
-		keepsColumns(current, target) && keepsConstraints(current, target) && keepsRules(current, target)
+		keepsColumns(current, target) && keepsConstraints(current, target) && keepsRules(current, target) &&
+		(!rules.ProtectsReferentialActions() || keepsReferentialActions(current, target))
 }
 
 // keepsColumns allows wider types, and new columns at the end that are NULL unless a writer sets them.
@@ -33,10 +36,23 @@ func keepsConstraints(current, target *table.Schema) bool {
 		return to.Unique && slices.Equal(from.Columns, to.Columns) && slices.Equal(from.PrefixLengths, to.PrefixLengths)
 	}) && keepsAll(current.Checks, target.Checks, func(from, to table.Check) bool {
 		return from.NotEnforced == to.NotEnforced && from.SQL == to.SQL && bytes.Equal(from.Expression, to.Expression)
-	}) && keepsAll(current.ForeignKeys, target.ForeignKeys, func(from, to table.ForeignKey) bool {
-		return from.ParentTable == to.ParentTable && slices.Equal(from.Columns, to.Columns) && slices.Equal(from.ParentColumns, to.ParentColumns) &&
-			from.OnDelete == to.OnDelete && from.OnUpdate == to.OnUpdate
-	})
+	}) && keepsAll(current.ForeignKeys, target.ForeignKeys, keepsForeignKey)
+}
+
+func keepsForeignKey(from, to table.ForeignKey) bool {
+	return from.ParentTable == to.ParentTable && slices.Equal(from.Columns, to.Columns) && slices.Equal(from.ParentColumns, to.ParentColumns) &&
+		from.OnDelete == to.OnDelete && from.OnUpdate == to.OnUpdate &&
+		(from.IsUnvalidated || !to.IsUnvalidated) && reflect.DeepEqual(from.AbsentParent, to.AbsentParent)
+}
+
+// keepsReferentialActions allows only restricting keys after the existing ones. Origins apply the actions in this
+// order, so a cascade before a restricting key would leave no row to restrict.
+func keepsReferentialActions(current, target *table.Schema) bool {
+	count := len(current.ForeignKeys)
+	return len(target.ForeignKeys) >= count && slices.EqualFunc(current.ForeignKeys, target.ForeignKeys[:count], keepsForeignKey) &&
+		!slices.ContainsFunc(target.ForeignKeys[count:], func(added table.ForeignKey) bool {
+			return added.OnDelete.WritesChildren() || added.OnUpdate.WritesChildren()
+		})
 }
 
 func keepsAll[T any](current, target []T, isKept func(from, to T) bool) bool {
@@ -58,4 +74,18 @@ func keepsRules(current, target *table.Schema) bool {
 	}
 	return (to.BindsOwner || to.QuorumControlled) && (to.AppendOnly || !from.AppendOnly) &&
 		(from.OwnerColumn == 0 || from.OwnerColumn == to.OwnerColumn) && current.GetReferrers().Includes(referrers)
+}
+
+// OnlyValidatesForeignKeys reports whether target differs from current, and only in keys that are no longer unvalidated.
+func OnlyValidatesForeignKeys(current, target *table.Schema) bool {
+	if !current.HasUnvalidatedForeignKey() || len(current.ForeignKeys) != len(target.ForeignKeys) {
+		return false
+	}
+	reverted, hasValidatedKey := target.Clone(), false
+	for position, key := range current.ForeignKeys {
+		if key.IsUnvalidated && !target.ForeignKeys[position].IsUnvalidated {
+			reverted.ForeignKeys[position].IsUnvalidated, hasValidatedKey = true, true
+		}
+	}
+	return hasValidatedKey && bytes.Equal(reverted.AppendEncoding(nil), current.AppendEncoding(nil))
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/network/logclient"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/format"
 )
 
 // BuildGenesis assembles a genesis file. The result does not depend on the order of descriptors or
@@ -66,6 +67,9 @@ func editLimits(limits proof.Limits, formatVersion uint32, settings []string) (p
 		value, err := strconv.Atoi(valueText)
 		if err != nil {
 			return limits, fmt.Errorf("limit %q, expected %s=INTEGER", setting, name)
+		}
+		if name == "schema_step_rows" && value > format.MaxStepRows {
+			return limits, fmt.Errorf("limit %s exceeds the maximum of %d", setting, format.MaxStepRows)
 		}
 		values[name] = value
 	}

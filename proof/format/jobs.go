@@ -1,0 +1,10 @@
+package format
+
+// IsolatesJobs reports whether a schema job survives the rewrite of a parent table, and a writer that exceeds its limit on accessed rows.
+func (rules Rules) IsolatesJobs() bool { return rules.Version() >= 3 }
+
+// MaxStepRows is the highest schema_step_rows for which reading a step's keys leaves half of its work for the rows.
+const MaxStepRows = 16384
+
+// CapsStepRows reports whether a step of a schema job visits at most MaxStepRows keys.
+func (rules Rules) CapsStepRows() bool { return rules.Version() >= 3 }
