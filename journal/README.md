@@ -32,6 +32,7 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | | [unknown-outcomes](unknown-outcomes.md) | Making "not committed" final |
 | | [deferred-lookups](deferred-lookups.md) | Writes that read other rows at their ledger position |
 | | [large-statements](large-statements.md) | `BATCH LIMIT`, and loading dumps |
+| | [unvalidated-foreign-keys](unvalidated-foreign-keys.md) | Keeping a dump's foreign keys in the ledger |
 | | [policies](policies.md) | Safe defaults between competitors |
 | Replay | [replay-cost](replay-cost.md) | CPU per transaction |
 | | [replay-pipeline](replay-pipeline.md) | Overlapping the stages of replay, pacing compactions, and bulk writes |

@@ -37,4 +37,4 @@ Single runs with two parties on an 8-core VM whose load average was 20 to 50. Th
 ## Dumps
 
 A dump limits the bytes of an INSERT, not its rows, and cannot be told to add a prefix. Splitting every large INSERT would silently give up
-atomicity, so only one that exceeds the limit is split, and only while `unique_checks` is off.
+atomicity, so only one that exceeds the limit is split, and only under `unique_checks = 0` or `LOCK TABLES ... WRITE`.

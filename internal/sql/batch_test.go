@@ -92,7 +92,8 @@ func TestLargeStatementsReportTheirLimitRemedyAndProgress(t *testing.T) {
 	require.Regexp(t, `3819.* 2 committed transactions with 20 affected rows, up to and including primary key \(20\): `, err)
 	require.Equal(t, "25 20", sqltest.QueryText(t, db, "SELECT COUNT(*), SUM(amount = id + 7) FROM items"))
 	_, err = dump.Exec("INSERT INTO items VALUES " + formatTuples("(-%d, %[1]d)", 35))
-	require.Regexp(t, "3819.*up to and including row 20: ", err)
+	require.ErrorContains(t, err, "3819")
+	require.Equal(t, "25", sqltest.QueryText(t, db, "SELECT COUNT(*) FROM items"))
 
 	partyConnections{1: db, 2: node.OpenDB("autocommit=0"), 3: node.OpenDB("time_zone=%27Europe%2FStockholm%27")}.runStatements(t, []partyStatement{
 		{1, "BATCH LIMIT 0 DELETE FROM items", sqlerror.CodeSyntax},
@@ -109,4 +110,24 @@ func TestLargeStatementsReportTheirLimitRemedyAndProgress(t *testing.T) {
 		{3, "BATCH LIMIT 5 DELETE FROM timed", sqlerror.CodeNotSupported},
 		{2, "BATCH LIMIT 5 DELETE FROM items", sqlerror.CodeTransactionInProgress},
 	})
+}
+
+func TestSplitInsertChecksAllRowsBeforeItCommitsAny(t *testing.T) {
+	dump := newNetworkWithSmallTransactions(t).StartNode(1, nil).OpenDB("unique_checks=0&foreign_key_checks=0")
+	dump.SetMaxOpenConns(1)
+	sqltest.ExecuteAll(t, dump, "CREATE TABLE items (id INT PRIMARY KEY, code TINYINT UNIQUE, parent INT, FOREIGN KEY (parent) REFERENCES items (id))",
+		"INSERT INTO items VALUES (100, 100, NULL), (101, 101, 100)", "SET foreign_key_checks = 1", "SET foreign_key_checks = 0")
+	rows := " INTO items VALUES " + formatTuples("(%d, %[1]d, 2)", 25)
+	for _, test := range []partyStatement{
+		{1, "INSERT" + rows + ", (1, 26, 2)", sqlerror.CodeDuplicateEntry},
+		{1, "INSERT" + rows + ", (26, 1, 2)", sqlerror.CodeDuplicateEntry},
+		{1, "INSERT" + rows + ", (26, 300, 2)", sqlerror.CodeOutOfRange},
+		{1, "INSERT" + rows + ", (26, 26, 99)", sqlerror.CodeNoReferencedRow},
+		{1, "REPLACE" + rows + ", (26, 100, 2)", sqlerror.CodeRowIsReferenced},
+	} {
+		partyConnections{1: dump}.runStatements(t, []partyStatement{test})
+		require.Equal(t, "2", sqltest.QueryText(t, dump, "SELECT COUNT(*) FROM items"), test.text)
+	}
+	sqltest.ExecuteAll(t, dump, "SET unique_checks = 1", "LOCK TABLES items WRITE", "INSERT"+rows, "REPLACE"+rows, "INSERT IGNORE"+rows, "UNLOCK TABLES")
+	require.Equal(t, "27", sqltest.QueryText(t, dump, "SELECT COUNT(*) FROM items"))
 }

@@ -31,7 +31,11 @@ type partyStatement struct {
 type partyConnections map[proof.PartyID]*sql.DB
 
 func connectParties(t *testing.T) partyConnections {
-	network, connections := sqltest.NewNetwork(t, nil), partyConnections{}
+	return connectNetwork(sqltest.NewNetwork(t, nil))
+}
+
+func connectNetwork(network *sqltest.Network) partyConnections {
+	connections := partyConnections{}
 	for party := proof.PartyID(1); party <= 3; party++ {
 		connections[party] = network.StartNode(party, nil).OpenDB("")
 	}
@@ -108,4 +112,20 @@ func TestPolicyCheckWithMisleadingTextIsListed(t *testing.T) {
 	_, err := node.Commit(t.Context(), txn.CommitRequest{Body: body.AppendEncoding(nil)})
 	require.NoError(t, err)
 	require.Equal(t, "UPDATE CHECK NEW.amount = OLD.amount", sqltest.QueryText(t, db, query))
+}
+
+func TestBoundOwnerNeedsAQuorumForReferentialActions(t *testing.T) {
+	const foreignKey = " FOREIGN KEY (contract_id) REFERENCES contracts (id) "
+	connectParties(t).runStatements(t, []partyStatement{
+		{1, "CREATE TABLE contracts (id INT PRIMARY KEY)", succeeds},
+		{1, "CREATE TABLE claims (id INT PRIMARY KEY, party VARCHAR(20) NOT NULL, contract_id INT, CONSTRAINT restricting" + foreignKey +
+			", CONSTRAINT cascading" + foreignKey + "ON DELETE CASCADE) POLICY (OWNER COLUMN party)", succeeds},
+		{1, "INSERT INTO contracts VALUES (1)", succeeds},
+		{2, "INSERT INTO claims VALUES (1, 'party2', 1)", succeeds},
+		{1, "ALTER TABLE claims DROP FOREIGN KEY restricting, ADD CONSTRAINT restricting" + foreignKey, isVote},
+		{1, "ALTER TABLE claims ADD" + foreignKey + "ON UPDATE SET NULL", isVote},
+		{1, "ALTER TABLE claims ADD FOREIGN KEY (id) REFERENCES contracts (id) ON DELETE CASCADE", isVote},
+		{1, "ALTER TABLE claims ADD FOREIGN KEY (id) REFERENCES contracts (id)", succeeds},
+		{2, "DELETE FROM contracts", sqlerror.CodeRowIsReferenced},
+	})
 }

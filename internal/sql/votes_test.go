@@ -2,11 +2,13 @@ package sql_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
+	"github.com/vinterhall/vinterdb/proof"
 )
 
 const isVote = sqlerror.CodeVotePending
@@ -52,4 +54,21 @@ func TestVoidVotesAreNotListed(t *testing.T) {
 		sqltest.ExecuteAll(t, connections[1], test.change)
 		require.Empty(t, sqltest.QueryText(t, connections[1], "SELECT statement FROM ledger.votes"))
 	}
+}
+
+func TestVotersAgreeOnTheTimeForExistingRows(t *testing.T) {
+	network := sqltest.NewNetwork(t, nil)
+	connections := connectNetwork(network)
+	sqltest.ExecuteAll(t, connections[1], "CREATE TABLE ports (id INT PRIMARY KEY) POLICY (ALTER BY QUORUM)", "INSERT INTO ports VALUES (1)")
+	const addition = "ALTER TABLE ports ADD created_at TIMESTAMP(6) NOT NULL DEFAULT CURRENT_TIMESTAMP(6), ADD opened_on DATE DEFAULT (CURRENT_DATE)"
+	network.Replay.Now = proof.NewTimestamp(time.Now())
+	connections.runStatements(t, []partyStatement{{1, addition, isVote}})
+	proposal := sqltest.QueryText(t, connections[2], "SELECT statement FROM ledger.votes")
+	network.Replay.Now = network.Replay.Now.Add(time.Hour)
+	connections.runStatements(t, []partyStatement{{1, addition, isVote}, {2, addition, succeeds}})
+	require.Contains(t, proposal, sqltest.QueryText(t, connections[3], "SELECT created_at FROM ports"))
+
+	// No voter adopts a value that its own statement could not have yielded at the vote's ledger time.
+	const backdated = "ALTER TABLE ports ADD closed_at TIMESTAMP(6) DEFAULT CURRENT_TIMESTAMP(6)"
+	connections.runStatements(t, []partyStatement{{1, backdated, isVote}, {2, backdated, isVote}})
 }

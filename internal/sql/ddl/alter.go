@@ -40,9 +40,16 @@ func (planner *planner) alterTable(tree *ast.AlterTable) error {
 	if err := editor.finishSchema(); err != nil {
 		return err
 	}
+	if slices.ContainsFunc(tree.Statements, func(clause *ast.DDL) bool {
+		return clause.IndexSpec != nil && strings.EqualFold(clause.IndexSpec.Action, "enable")
+	}) {
+		if err := editor.validateForeignKeys(); err != nil {
+			return err
+		}
+	}
 	if !bytes.Equal(editor.schema.AppendEncoding(nil), current.AppendEncoding(nil)) {
 		planner.addCommand(txbody.AlterTable{Schema: editor.schema})
-	} else if planner.NextAutoIncrement == 0 && len(planner.Notes)+len(planner.DeferredForeignKeys) == 0 {
+	} else if planner.NextAutoIncrement == 0 && len(planner.Notes) == 0 {
 		planner.Notes = append(planner.Notes, sqlerror.NewError(sqlerror.CodeUnknown, "The statement does not change table '%s'", name.Table))
 	}
 	return nil

@@ -64,6 +64,7 @@ type foreignKeyDefinition struct {
 	parent                 Name
 	columns, parentColumns []string
 	onDelete, onUpdate     table.ReferentialAction
+	isUnvalidated          bool
 }
 
 func listNames(columns ast.Columns) []string {
@@ -112,26 +113,44 @@ func (editor *tableEditor) addForeignKey(name string, clause *ast.ForeignKeyDefi
 			return err
 		}
 	}
-	if editor.DefersForeignKeys {
-		editor.DeferredForeignKeys = append(editor.DeferredForeignKeys, DeferredForeignKey{Child: getName(schema), Definition: definition.format("")})
-		return nil
+	key := table.ForeignKey{Columns: columns, OnDelete: definition.onDelete, OnUpdate: definition.onUpdate}
+	key.Name, err = editor.chooseConstraintName(name, "ibfk", editor.findForeignKey)
+	if err == nil {
+		err = editor.completeForeignKey(&key, definition)
 	}
-	return editor.linkForeignKey(definition, columns)
+	schema.ForeignKeys = append(schema.ForeignKeys, key)
+	return err
 }
 
-func (editor *tableEditor) linkForeignKey(definition foreignKeyDefinition, columns []table.ColumnID) (err error) {
-	schema, parent := editor.schema, editor.schema
-	if !isSameName(definition.parent.String(), getName(schema).String()) {
-		if parent, err = FindSchema(editor.Catalog, definition.parent); err != nil {
+// completeForeignKey sets the parent side of a new key.
+func (editor *tableEditor) completeForeignKey(key *table.ForeignKey, definition foreignKeyDefinition) error {
+	for _, id := range key.Columns {
+		if column := editor.schema.GetColumn(id); !column.Nullable && (key.OnDelete == table.ActionSetNull || key.OnUpdate == table.ActionSetNull) {
+			return sqlerror.NewError(sqlerror.CodeIncompatibleForeignKey, "Column '%s' cannot be NOT NULL: the foreign key '%s' has SET NULL", column.Name, key.Name)
+		}
+	}
+	if editor.DefersForeignKeys && !editor.isOwnName(definition.parent) && !editor.isNameTaken(definition.parent) {
+		definition.storeParentName(key)
+		return editor.requireUnvalidatedKeys("a foreign key to an absent table")
+	}
+	key.IsUnvalidated = editor.DefersForeignKeys && editor.Membership.Rules().HasUnvalidatedForeignKeys()
+	return editor.linkForeignKey(key, definition.parent, definition.parentColumns)
+}
+
+func (editor *tableEditor) isOwnName(name Name) bool {
+	return isSameName(name.String(), getName(editor.schema).String())
+}
+
+// linkForeignKey gives key the IDs of an existing parent.
+func (editor *tableEditor) linkForeignKey(key *table.ForeignKey, parentName Name, parentColumns []string) (err error) {
+	schema, parent, columns := editor.schema, editor.schema, key.Columns
+	if !editor.isOwnName(parentName) {
+		if parent, err = FindSchema(editor.Catalog, parentName); err != nil {
 			return err
 		}
 	}
-	key := table.ForeignKey{Columns: columns, ParentTable: parent.ID, OnDelete: definition.onDelete, OnUpdate: definition.onUpdate}
-	key.Name, err = editor.chooseConstraintName(definition.name, "ibfk", editor.findForeignKey)
-	if err != nil {
-		return err
-	}
-	key.ParentColumns, err = resolveColumns(parent, definition.parentColumns)
+	key.ParentTable, key.AbsentParent = parent.ID, nil
+	key.ParentColumns, err = resolveColumns(parent, parentColumns)
 	if err != nil {
 		return err
 	}
@@ -144,10 +163,6 @@ func (editor *tableEditor) linkForeignKey(definition foreignKeyDefinition, colum
 			return sqlerror.NewError(sqlerror.CodeIncompatibleForeignKey, "The columns '%s' (%v, %v) and '%s' (%v, %v) of the foreign key '%s' are incompatible",
 				column.Name, column.Type, column.Type.Collation, referenced.Name, referenced.Type, referenced.Type.Collation, key.Name)
 		}
-		if !column.Nullable && (key.OnDelete == table.ActionSetNull || key.OnUpdate == table.ActionSetNull) {
-			return sqlerror.NewError(sqlerror.CodeIncompatibleForeignKey, "Column '%s' cannot be NOT NULL: the foreign key '%s' has SET NULL", column.Name, key.Name)
-		}
 	}
-	schema.ForeignKeys = append(schema.ForeignKeys, key)
 	return nil
 }

@@ -54,9 +54,6 @@ func (planner *planner) changeDatabase(tree *ast.DBDDL) error {
 		return planner.tolerateIf(tree.IfExists, sqlerror.NewError(sqlerror.CodeDropUnknownDatabase, "Can't drop database '%s'; database doesn't exist", name))
 	default:
 		planner.addCommand(txbody.DropDatabase{Name: existing.Name})
-		for _, dropped := range planner.Catalog.ListTables(name) {
-			planner.DroppedTables = append(planner.DroppedTables, getName(dropped.Schema))
-		}
 	}
 	return nil
 }

@@ -123,11 +123,21 @@ func formatNames(names []string) string {
 	return "(" + strings.Join(quoted, ", ") + ")"
 }
 
+// describeForeignKey takes a nil parent for a key with an AbsentParent.
 func describeForeignKey(child *table.Schema, key *table.ForeignKey, parent *table.Schema) foreignKeyDefinition {
+	name := GetParentName(key, parent)
 	return foreignKeyDefinition{
-		name: key.Name, parent: getName(parent), onDelete: key.OnDelete, onUpdate: key.OnUpdate,
-		columns: ListColumnNames(child, key.Columns), parentColumns: ListColumnNames(parent, key.ParentColumns),
+		name: key.Name, parent: Name{name.Database, name.Table}, onDelete: key.OnDelete, onUpdate: key.OnUpdate,
+		columns: ListColumnNames(child, key.Columns), parentColumns: name.Columns, isUnvalidated: key.IsUnvalidated,
 	}
+}
+
+// GetParentName returns the names that key refers to. parent is nil for a key with an AbsentParent.
+func GetParentName(key *table.ForeignKey, parent *table.Schema) table.ParentName {
+	if key.AbsentParent != nil {
+		return *key.AbsentParent
+	}
+	return table.ParentName{Database: parent.Database, Table: parent.Name, Columns: ListColumnNames(parent, key.ParentColumns)}
 }
 
 // FormatAction returns the SQL of a referential action, or "" if none was declared.
@@ -150,6 +160,9 @@ func (definition foreignKeyDefinition) format(defaultDatabase string) string {
 	}
 	if definition.onUpdate != table.ActionDefault {
 		text += " ON UPDATE " + FormatAction(definition.onUpdate)
+	}
+	if definition.isUnvalidated {
+		text += " /* not validated */"
 	}
 	return text
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
+	"github.com/vinterhall/vinterdb/internal/format/policy"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/proof"
@@ -106,7 +107,7 @@ func (formatter commandFormatter) listParts(schema *table.Schema) (parts []schem
 			parent = schema
 		}
 		// The parent may have changed since the vote.
-		if parent != nil && !slices.ContainsFunc(key.ParentColumns, func(id table.ColumnID) bool { return parent.GetColumn(id) == nil }) {
+		if key.AbsentParent != nil || parent != nil && !slices.ContainsFunc(key.ParentColumns, func(id table.ColumnID) bool { return parent.GetColumn(id) == nil }) {
 			definition = describeForeignKey(schema, &key, parent).format("")
 		}
 		parts = append(parts, schemaPart{definition, "FOREIGN KEY " + parse.QuoteIdentifier(key.Name)})
@@ -115,6 +116,9 @@ func (formatter commandFormatter) listParts(schema *table.Schema) (parts []schem
 }
 
 func (formatter commandFormatter) listAlterClauses(current, target *table.Schema) (clauses []string) {
+	if policy.OnlyValidatesForeignKeys(current, target) {
+		return []string{"ENABLE KEYS"}
+	}
 	// An index or foreign key of a renamed column is unchanged.
 	renamed := current.Clone()
 	for ordinal := range renamed.Columns {

@@ -53,18 +53,6 @@ type Plan struct {
 	Table Name
 	// NextAutoIncrement, unless 0, is the lowest value that Table may generate afterwards.
 	NextAutoIncrement uint64
-	// DeferredForeignKeys were left out or removed because of DefersForeignKeys.
-	DeferredForeignKeys []DeferredForeignKey
-	DroppedTables       []Name
-}
-
-// DeferredForeignKey is a foreign key to add when foreign_key_checks is set again.
-// Replay always enforces foreign keys, so this is how a dump can create and fill
-// tables in any order.
-type DeferredForeignKey struct {
-	Child Name
-	// Definition is the SQL that follows ALTER TABLE ... ADD.
-	Definition string
 }
 
 type planner struct {

@@ -28,7 +28,7 @@ func (planner *planner) dropTables(tree *ast.DDL) error {
 				return err
 			}
 		} else if !slices.Contains(dropped, schema.ID) {
-			dropped, planner.DroppedTables = append(dropped, schema.ID), append(planner.DroppedTables, getName(schema))
+			dropped = append(dropped, schema.ID)
 		}
 	}
 	if err := planner.detachChildren(dropped); err != nil {
@@ -40,7 +40,7 @@ func (planner *planner) dropTables(tree *ast.DDL) error {
 	return nil
 }
 
-// detachChildren defers the foreign keys that refer to dropped tables from tables that remain.
+// detachChildren makes the foreign keys of the remaining tables refer to the dropped ones by name.
 func (planner *planner) detachChildren(dropped []table.ID) error {
 	detached := slices.Clone(dropped)
 	for _, parent := range dropped {
@@ -53,14 +53,14 @@ func (planner *planner) detachChildren(dropped []table.ID) error {
 				return sqlerror.NewError(sqlerror.CodeRowIsReferenced, "Cannot drop table '%s': the foreign key '%s' of table '%s' refers to it",
 					planner.Catalog.GetSchema(parent).Name, reference.ForeignKey.Name, child.Name)
 			}
-			child.ForeignKeys = slices.DeleteFunc(child.ForeignKeys, func(key table.ForeignKey) bool {
-				if !slices.Contains(dropped, key.ParentTable) {
-					return false
+			if err := planner.requireUnvalidatedKeys("dropping or truncating the parent of a foreign key"); err != nil {
+				return err
+			}
+			for position := range child.ForeignKeys {
+				if key := &child.ForeignKeys[position]; slices.Contains(dropped, key.ParentTable) {
+					describeForeignKey(reference.Child, key, planner.Catalog.GetSchema(key.ParentTable)).storeParentName(key)
 				}
-				definition := describeForeignKey(reference.Child, &key, planner.Catalog.GetSchema(key.ParentTable)).format("")
-				planner.DeferredForeignKeys = append(planner.DeferredForeignKeys, DeferredForeignKey{Child: getName(child), Definition: definition})
-				return true
-			})
+			}
 			if err := planner.User.CheckPrivileges(account.Alter, account.NewScope(child.Database, child.Name)); err != nil {
 				return err
 			}
@@ -119,6 +119,7 @@ func (planner *planner) truncateTable(tableName ast.TableName) error {
 	if err := planner.detachChildren([]table.ID{schema.ID}); err != nil {
 		return err
 	}
+	planner.Table = name
 	planner.addCommand(txbody.TruncateTable{Table: schema.ID})
 	return nil
 }

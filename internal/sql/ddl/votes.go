@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -19,6 +20,8 @@ type PendingVote struct {
 	Position     proof.Position
 	Height       proof.Height
 	MissingCount int
+	// key is that of the vote's row, which starts with the ID of its table.
+	key []byte
 }
 
 // ListPendingVotes returns the votes in snapshot that can still count, in order of position.
@@ -29,7 +32,7 @@ func ListPendingVotes(ledgerStore *ledger.Store, stateStore *state.Store, snapsh
 		return nil, err
 	}
 	for _, votes := range proposals {
-		body, bodyErr := readVoteBody(ledgerStore, votes[0])
+		body, _, bodyErr := readVoteBody(ledgerStore, votes[0])
 		past, pastErr := stateStore.SnapshotAt(votes[0].Height)
 		if err := cmp.Or(bodyErr, pastErr); err != nil {
 			return nil, err
@@ -63,19 +66,20 @@ func readVotesByProposal(snapshot *state.Snapshot, membership *proof.Membership)
 			return nil, err
 		}
 		if party, isMember := membership.FindParty(partyID); isMember {
-			proposals[proposal] = append(proposals[proposal], PendingVote{Party: party.Name, Position: rows.Row().Position, Height: rows.Row().Height})
+			proposals[proposal] = append(proposals[proposal], PendingVote{Party: party.Name, Position: rows.Row().Position, Height: rows.Row().Height, key: bytes.Clone(rows.Row().Key)})
 		}
 	}
 	return proposals, rows.Err()
 }
 
-func readVoteBody(ledgerStore *ledger.Store, vote PendingVote) (txbody.Body, error) {
+func readVoteBody(ledgerStore *ledger.Store, vote PendingVote) (txbody.Body, proof.Timestamp, error) {
 	batch, err := ledgerStore.ReadBatch(vote.Height)
 	if err != nil {
-		return txbody.Body{}, err
+		return txbody.Body{}, 0, err
 	}
 	submissionIndex, transactionIndex, _ := batch.LocateTransaction(vote.Position)
-	return txbody.Decode(batch.Submissions[submissionIndex].Transactions[transactionIndex].Body)
+	body, err := txbody.Decode(batch.Submissions[submissionIndex].Transactions[transactionIndex].Body)
+	return body, batch.Header.Timestamp, err
 }
 
 // changeDetector finds objects of snapshot that were changed or dropped after past. It keeps the first error.

@@ -56,20 +56,30 @@ func (writer Writer) scanKeys(schema *table.Schema, index *table.Index, prefix [
 // checkParents checks that the parent rows exist for the foreign keys of a row that
 // have an assigned column.
 func (writer Writer) checkParents(schema *table.Schema, values []table.Value, assigned table.ColumnSet) error {
-	for _, key := range schema.ForeignKeys {
-		referenced := selectValues(schema, values, key.Columns)
-		if writer.PostponesForeignKeys || !assigned.Intersects(table.NewColumnSet(key.Columns...)) || slices.ContainsFunc(referenced, table.Value.IsNull) {
-			continue
-		}
-		parent := writer.Transaction.Catalog().GetSchema(key.ParentTable)
-		if parents, err := writer.findRows(parent, ddl.FindUniqueIndexOn(parent, key.ParentColumns), referenced, 1); err != nil {
-			return err
-		} else if len(parents) == 0 {
-			return sqlerror.NewError(sqlerror.CodeNoReferencedRow, "Cannot add or update a child row: a foreign key constraint fails (%s, CONSTRAINT '%s'): table '%s' has no row %v",
-				schema.QualifiedName(), key.Name, parent.Name, referenced)
+	for position := range schema.ForeignKeys {
+		if key := &schema.ForeignKeys[position]; !writer.PostponesForeignKeys && assigned.Intersects(table.NewColumnSet(key.Columns...)) {
+			if err := writer.checkParent(schema, key, values); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+func (writer Writer) checkParent(schema *table.Schema, key *table.ForeignKey, values []table.Value) error {
+	const failure = "Cannot add or update a child row: a foreign key constraint fails (%s, CONSTRAINT '%s'): "
+	referenced := selectValues(schema, values, key.Columns)
+	if slices.ContainsFunc(referenced, table.Value.IsNull) {
+		return nil
+	} else if key.AbsentParent != nil {
+		return sqlerror.NewError(sqlerror.CodeNoReferencedRow, failure+"create a matching table '%s', and run ALTER TABLE %[1]s ENABLE KEYS",
+			schema.QualifiedName(), key.Name, key.AbsentParent.Table)
+	}
+	parent := writer.Transaction.Catalog().GetSchema(key.ParentTable)
+	if parents, err := writer.findRows(parent, ddl.FindUniqueIndexOn(parent, key.ParentColumns), referenced, 1); err != nil || len(parents) > 0 {
+		return err
+	}
+	return sqlerror.NewError(sqlerror.CodeNoReferencedRow, failure+"table '%s' has no row %v", schema.QualifiedName(), key.Name, parent.Name, referenced)
 }
 
 // applyActions applies the referential actions for a parent row that changed from
@@ -100,7 +110,6 @@ func (writer Writer) applyAction(reference catalog.Reference, action table.Refer
 	// cascade before the keys of all its children are in memory.
 	const pageSize = 256
 	child, key := reference.Child, reference.ForeignKey
-	isRestricted := action != table.ActionCascade && action != table.ActionSetNull
 	if action == table.ActionSetNull {
 		newValues = make([]table.Value, len(key.Columns))
 	}
@@ -110,7 +119,7 @@ func (writer Writer) applyAction(reference catalog.Reference, action table.Refer
 		switch {
 		case err != nil || len(children) == 0:
 			return err
-		case isRestricted:
+		case !action.WritesChildren():
 			return sqlerror.NewError(sqlerror.CodeRowIsReferenced, "Cannot delete or update a parent row: a foreign key constraint fails (%s, CONSTRAINT '%s') for %v",
 				child.QualifiedName(), key.Name, oldValues)
 		case writer.cascadeDepth > MaxCascadeDepth:

@@ -3,8 +3,6 @@ package engine
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -55,7 +53,7 @@ func (session *Session) executeDDL(statement *parse.Statement) error {
 	if err := session.waitForJob(commit); err != nil {
 		return err
 	}
-	session.deferForeignKeys(planned)
+	session.recordUnvalidatedTables(planned)
 	return session.setNextAutoIncrement(planned)
 }
 
@@ -116,7 +114,19 @@ func (execution *execution) planDDL(statement *parse.Statement) (*ddl.Plan, erro
 		BindStars: execution.bindStars, CheckView: execution.checkView, EvaluateDefault: execution.evaluateDefault,
 	}, statement)
 	readErr := planned.RecordReads(session.transaction)
-	return planned, cmp.Or(err, readErr)
+	if err := cmp.Or(err, readErr); err != nil {
+		return planned, err
+	}
+	node := session.engine.node
+	matcher := ddl.VoteMatcher{Ledger: node.Ledger(), Store: node.Store(), Snapshot: session.transaction.Snapshot(), EvaluateDefault: execution.evaluateDefaultAt}
+	return planned, matcher.AdoptFills(planned)
+}
+
+func (execution *execution) evaluateDefaultAt(column *table.Column, now time.Time) (table.Value, error) {
+	startTime := execution.scalar.Now
+	defer func() { execution.scalar.Now = startTime }()
+	execution.scalar.Now = now
+	return execution.evaluateDefault(column)
 }
 
 func (execution *execution) bindStars(tree ast.SelectStatement) (bind.StarScopes, error) {
@@ -201,43 +211,4 @@ func newUnfinishedJobError(commit Commit, cause error) error {
 func hasRow(snapshot *state.Snapshot, id table.ID, key []byte) bool {
 	row, err := snapshot.GetData(id, key)
 	return err == nil && row != nil
-}
-
-func (session *Session) deferForeignKeys(planned *ddl.Plan) {
-	session.deferredForeignKeys = slices.DeleteFunc(session.deferredForeignKeys, func(key ddl.DeferredForeignKey) bool {
-		return slices.Contains(planned.DroppedTables, key.Child)
-	})
-	for _, key := range planned.DeferredForeignKeys {
-		session.deferredForeignKeys = append(session.deferredForeignKeys, key)
-		session.addWarning("Note", sqlerror.NewError(sqlerror.CodeUnknown, "Table %s gets %s when foreign_key_checks is set to 1", key.Child, key.Definition))
-	}
-}
-
-// addDeferredForeignKeys adds and validates the foreign keys that foreign_key_checks = 0 held back.
-func (session *Session) addDeferredForeignKeys() error {
-	keys := session.deferredForeignKeys
-	if len(keys) == 0 {
-		return nil
-	}
-	if err := session.commitImplicitly(); err != nil {
-		return err
-	}
-	session.deferredForeignKeys, session.postponesForeignKeys = nil, false
-	var failure *sqlerror.Error
-	for _, key := range keys {
-		text := fmt.Sprintf("ALTER TABLE %s ADD %s", key.Child, key.Definition)
-		statement, err := parse.Parse(text, parse.Options{})
-		if err == nil {
-			err = session.executeDDL(statement)
-		}
-		if cause, _ := errors.AsType[*sqlerror.Error](clienterror.Translate(err)); cause != nil {
-			failure = cmp.Or(failure, &sqlerror.Error{Code: cause.Code, Message: "Deferred foreign keys were not added:"})
-			failure.Message += fmt.Sprintf(" %s: %v.", text, cause)
-		}
-	}
-	session.statement = (statementState{})
-	if failure != nil {
-		return failure
-	}
-	return nil
 }

@@ -44,7 +44,9 @@ func (execution *execution) executeStatement(cached *statement) error {
 	case *ast.DDL, *ast.AlterTable, *ast.DBDDL:
 		err = execution.executeStandaloneRequest(cached, func() error { return session.executeDDL(statement) })
 	case *ast.Set:
-		err = execution.executeSet(cached, tree)
+		if err = execution.executeSet(cached, tree); err == nil {
+			err = session.validateForeignKeys(tree)
+		}
 	case *ast.Kill:
 		err = execution.killSession(tree)
 	default:
@@ -78,9 +80,7 @@ func (execution *execution) executeControl(statement *parse.Statement) (err erro
 	case *ast.LockTables:
 		return session.lockTables(tree)
 	case *ast.UnlockTables:
-		if session.holdsReadLocks {
-			session.Rollback()
-		}
+		return session.unlockTables()
 	case *ast.Use:
 		return session.UseDatabase(tree.DBName.String())
 	case *ast.Prepare:

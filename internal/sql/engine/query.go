@@ -16,6 +16,9 @@ import (
 func (execution *execution) runPlanned(cached *statement, tree ast.Statement, isWrite bool, run func(*statementPlan) error) (Commit, error) {
 	return execution.runInTransaction(isWrite, func() error {
 		planned, err := execution.getTemplatePlan(cached, tree)
+		if err == nil {
+			err = execution.session.checkWriteLock(tree, planned)
+		}
 		if err != nil {
 			return err
 		}

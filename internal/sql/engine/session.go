@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"context"
 	"strings"
 
@@ -54,9 +53,12 @@ type sessionState struct {
 	// previousWarnings are those of the previous statement, for SHOW WARNINGS.
 	warnings, previousWarnings []warning
 	statementResults
-	last                lastTransaction
-	namedStatements     map[string]*preparedStatement
-	deferredForeignKeys []ddl.DeferredForeignKey
+	last            lastTransaction
+	namedStatements map[string]*preparedStatement
+	// unvalidatedTables are those of recordUnvalidatedTables.
+	unvalidatedTables []ddl.Name
+	// holdsWriteLocks lasts from LOCK TABLES ... WRITE to UNLOCK TABLES or BEGIN.
+	holdsWriteLocks bool
 }
 
 // statementResults are the values of LAST_INSERT_ID(), FOUND_ROWS() and ROW_COUNT().
@@ -102,18 +104,14 @@ func (engine *Engine) OpenSession(conn *wire.Conn, id uint32, login *wire.Login)
 // Reset rolls back, and restores the state after authentication except for the default database.
 func (session *Session) Reset() error {
 	session.Rollback()
-	err := session.addDeferredForeignKeys()
 	session.releaseNamedLocks()
 	session.sessionState = sessionState{}
-	return cmp.Or(session.resetSettings(), clienterror.Translate(err))
+	return session.resetSettings()
 }
 
 // Close rolls back and unregisters the session.
 func (session *Session) Close() {
 	session.Rollback()
-	if err := session.addDeferredForeignKeys(); err != nil {
-		session.engine.logger.Warn("foreign keys deferred by foreign_key_checks=0 were not added", "user", session.userName, "error", err)
-	}
 	session.releaseNamedLocks()
 	session.engine.mutex.Lock()
 	defer session.engine.mutex.Unlock()

@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
-	"github.com/vinterhall/vinterdb/internal/sql/variable"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -172,7 +170,7 @@ func (session *Session) beginTransaction(isWrite, isAutocommit bool) *txn.Transa
 // Begin commits an open transaction and starts an explicit one.
 func (session *Session) Begin() error {
 	err := session.commitImplicitly()
-	session.isExplicit = err == nil
+	session.isExplicit, session.holdsWriteLocks = err == nil, false
 	return err
 }
 
@@ -228,24 +226,4 @@ func (session *Session) closeTransaction() {
 		session.transaction.Close()
 	}
 	session.transaction, session.hasStaleSnapshot = nil, false
-}
-
-// lockTables serves dump tools. READ locks become a read-only transaction, which gives
-// the same consistent view without blocking anyone. A WRITE lock cannot exclude other
-// parties, so it is accepted only with the settings that a dump makes before it.
-func (session *Session) lockTables(tree *ast.LockTables) error {
-	if !slices.ContainsFunc(tree.Tables, func(locked *ast.TableAndLockType) bool {
-		return locked.Lock != ast.LockRead && locked.Lock != ast.LockReadLocal
-	}) {
-		if err := session.Begin(); err != nil {
-			return err
-		}
-		session.accessMode, session.holdsReadLocks = ast.TxReadOnly, true
-		return nil
-	}
-	if session.getFlag(variable.UniqueChecks) {
-		return sqlerror.NewNotSupportedError("LOCK TABLES ... WRITE; use a transaction")
-	}
-	session.addWarning("Warning", sqlerror.NewNotSupportedError("LOCK TABLES ... WRITE; other sessions can still write"))
-	return session.commitImplicitly()
 }

@@ -128,9 +128,6 @@ func (session *Session) setVariable(name string, value table.Value) error {
 		return err
 	}
 	session.values[definition.Name] = value
-	if definition.Name == variable.ForeignKeyChecks && value.Int() == 1 {
-		return session.addDeferredForeignKeys()
-	}
 	return nil
 }
 

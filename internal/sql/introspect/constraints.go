@@ -2,7 +2,6 @@ package introspect
 
 import (
 	"cmp"
-	"slices"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -74,18 +73,19 @@ func (described *relation) listConstraints(objects *catalog.Catalog) (constraint
 }
 
 func describeForeignKey(key *table.ForeignKey, parent *table.Schema) constraint {
+	name := ddl.GetParentName(key, parent)
 	details := record{
-		"REFERENCED_TABLE_SCHEMA": newText(parent.Database), "UNIQUE_CONSTRAINT_SCHEMA": newText(parent.Database),
-		"REFERENCED_TABLE_NAME": newText(parent.Name), "MATCH_OPTION": newText("NONE"),
+		"REFERENCED_TABLE_SCHEMA": newText(name.Database), "UNIQUE_CONSTRAINT_SCHEMA": newText(name.Database),
+		"REFERENCED_TABLE_NAME": newText(name.Table), "MATCH_OPTION": newText("NONE"), "ENFORCED": chooseText(key.IsUnvalidated, "NO", "YES"),
 		"UPDATE_RULE": newText(cmp.Or(ddl.FormatAction(key.OnUpdate), "NO ACTION")),
 		"DELETE_RULE": newText(cmp.Or(ddl.FormatAction(key.OnDelete), "NO ACTION")),
 	}
-	for _, index := range slices.Backward(parent.ListIndexes()) {
-		if index.Unique && slices.Equal(index.Columns, key.ParentColumns) {
+	if parent != nil {
+		if index := ddl.FindUniqueIndexOn(parent, key.ParentColumns); index != nil {
 			details["UNIQUE_CONSTRAINT_NAME"] = newText(index.Name)
 		}
 	}
-	return constraint{key.Name, "FOREIGN KEY", key.Columns, ddl.ListColumnNames(parent, key.ParentColumns), details}
+	return constraint{key.Name, "FOREIGN KEY", key.Columns, name.Columns, details}
 }
 
 // formatCheckClause quotes every column, as MySQL does. Django finds a constraint's columns by their quotes.

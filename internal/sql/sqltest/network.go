@@ -49,6 +49,11 @@ func NewNetwork(t testing.TB, editLimits func(*proof.Limits)) *Network {
 	if editLimits != nil {
 		editLimits(&genesis.Limits)
 	}
+	return NewNetworkFromGenesis(t, genesis)
+}
+
+// NewNetworkFromGenesis is NewNetwork for a genesis file of package prooftest.
+func NewNetworkFromGenesis(t testing.TB, genesis *proof.Genesis) *Network {
 	network := &Network{t: t, ledger: ledgertest.OpenStore(t, genesis), nextAutoIncrement: map[table.ID]uint64{}}
 	network.Replay = replaytest.New(t, replaytest.Options{Genesis: genesis, DiscardsBatches: true, OnBatch: func(batch *proof.Batch, _ *replay.Result) {
 		require.NoError(t, network.ledger.Append(batch))

@@ -138,15 +138,35 @@ func (finder Finder) findRow(key Key) (row state.Row, isFound bool) {
 	if !rows.Next() {
 		return row, false
 	}
-	return state.Row{Key: bytes.Clone(rows.Row().Key), Data: bytes.Clone(rows.Row().Data), Position: rows.Row().Position}, true
+	return state.Row{Key: bytes.Clone(rows.Row().Key), Data: bytes.Clone(rows.Row().Data), Index: rows.Row().Index, Position: rows.Row().Position}, true
 }
 
 // FindDuplicateRow returns the row that had key when the transaction at position aborted with a duplicate
-// key. It finds none if that row has changed since.
+// key. It finds none if that row has changed since. The row's Position is that of the last write of key's columns, or 0.
 func (finder Finder) FindDuplicateRow(key Key, position proof.Position) (row state.Row, isFound bool) {
 	if key.Index == nil {
 		return row, false
 	}
 	row, isFound = finder.findRow(key)
-	return row, isFound && row.Position < position
+	if !isFound || row.Position >= position {
+		return row, false
+	}
+	row.Position = finder.findLastWriter(key, row.Index)
+	return row, true
+}
+
+// findLastWriter returns the position that last wrote a column of key, among a few versions back from index, or 0.
+func (finder Finder) findLastWriter(key Key, index proof.VersionIndex) proof.Position {
+	const maxVersionCount = 16
+	for range maxVersionCount {
+		version, err := finder.Store.ReadVersion(key.Schema.ID, index)
+		if err != nil {
+			break
+		}
+		if !version.HasPrevious || version.Columns.Intersects(key.Index.ColumnSet()) {
+			return version.Position
+		}
+		index = version.Previous
+	}
+	return 0
 }
