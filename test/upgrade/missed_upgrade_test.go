@@ -27,8 +27,14 @@ func waitForActivation(t *testing.T, network *clustertest.Cluster) {
 }
 
 func TestNodeThatMissedTheUpgradeStopsUntilItIsUpgraded(t *testing.T) {
-	oldBinary, newBinary := filepath.Join(buildVersion1(t), "vinterdb"), clustertest.BuildBinary(t, "cmd/vinterdb")
-	network, outdatedNames := startVersion1Network(t, oldBinary, 3, 1), []string{"log3", "party3-verifier", "party3-replica1"}
+	for _, commit := range []string{version1Commit, version2Commit} {
+		t.Run(commit, func(t *testing.T) { runMissedUpgrade(t, commit) })
+	}
+}
+
+func runMissedUpgrade(t *testing.T, commit string) {
+	oldBinary, newBinary := filepath.Join(buildRelease(t, commit), "vinterdb"), clustertest.BuildBinary(t, "cmd/vinterdb")
+	network, outdatedNames := startReleasedNetwork(t, oldBinary, 3, 1), []string{"log3", "party3-verifier", "party3-replica1"}
 	startUpgradedNode := func(member cluster.Node) {
 		require.NoError(t, network.StartNode(member.Name, append([]string{newBinary}, member.Command[1:]...)...))
 	}

@@ -23,7 +23,7 @@ func hasFile(member cluster.Node, pattern string) bool {
 
 func TestUpgradedDirectoriesArePrunedAndSealedInPlaceDespiteKills(t *testing.T) {
 	t.Parallel()
-	oldBinary, newBinary := filepath.Join(buildVersion1(t), "vinterdb"), clustertest.BuildBinary(t, "cmd/vinterdb")
+	oldBinary, newBinary := filepath.Join(buildRelease(t, version1Commit), "vinterdb"), clustertest.BuildBinary(t, "cmd/vinterdb")
 	network := clustertest.Start(t, cluster.Options{
 		Topology: cluster.Topology{PartyCount: 1, ReplicaCount: 1, LogNodeCount: 1}, Binary: oldBinary,
 		EditGenesis: func(genesis *proof.Genesis) {

@@ -21,16 +21,19 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-// version1Commit is the release of format version 1.
-const version1Commit = "f674e1a"
+// The releases of the earlier format versions.
+const (
+	version1Commit = "f674e1a"
+	version2Commit = "f416a5f"
+)
 
-// buildVersion1 builds that release from the repository's history, and returns the directory of its executables.
-func buildVersion1(t *testing.T) string {
+// buildRelease builds a release from the repository's history, and returns the directory of its executables.
+func buildRelease(t *testing.T, commit string) string {
 	root := clustertest.FindModuleRoot(t)
-	sourceDirectory, outputDirectory := t.TempDir(), filepath.Join(root, "bin", "test", version1Commit)
+	sourceDirectory, outputDirectory := t.TempDir(), filepath.Join(root, "bin", "test", commit)
 	archivePath := filepath.Join(sourceDirectory, "source.tar")
-	err := exec.Command("git", "-C", root, "archive", "--output", archivePath, version1Commit).Run()
-	clustertest.RequireDependency(t, "the Git history up to "+version1Commit, err)
+	err := exec.Command("git", "-C", root, "archive", "--output", archivePath, commit).Run()
+	clustertest.RequireDependency(t, "the Git history up to "+commit, err)
 	runProgram(t, "tar", "-C", sourceDirectory, "-xf", archivePath)
 	runProgram(t, "go", "build", "-C", sourceDirectory, "-trimpath", "-tags", "gms_pure_go", "-o", outputDirectory+"/", "./cmd/...")
 	return outputDirectory
@@ -42,8 +45,8 @@ func runProgram(t *testing.T, name string, arguments ...string) {
 	require.NoError(t, err, "%s %v: %s", name, arguments, output)
 }
 
-// startVersion1Network lets that release create the genesis and configuration files, and starts its nodes.
-func startVersion1Network(t *testing.T, binary string, partyCount, replicaCount int) *clustertest.Cluster {
+// startReleasedNetwork lets an earlier release create the genesis and configuration files, and starts its nodes.
+func startReleasedNetwork(t *testing.T, binary string, partyCount, replicaCount int) *clustertest.Cluster {
 	topology, directory := cluster.Topology{PartyCount: partyCount, ReplicaCount: replicaCount, LogNodeCount: 3}, t.TempDir()
 	topology.BasePort = clustertest.ReservePorts(t, topology.CountPorts())
 	dev := exec.CommandContext(t.Context(), binary, "dev", "--data-dir", directory,
@@ -131,16 +134,22 @@ func submitActivation(t *testing.T, network *clustertest.Cluster) clustertest.Co
 	return clustertest.RunCommand(t, "vinterdb", network.ApproveProposal("party1-replica1", "activate-format", fmt.Sprint(proof.FormatVersion))...)
 }
 
-func TestRollingUpgradeActivatesVersion2UnderLoad(t *testing.T) {
+func TestRollingUpgradeActivatesTheLatestVersionUnderLoad(t *testing.T) {
 	t.Parallel()
-	oldDirectory, newBinary := buildVersion1(t), clustertest.BuildBinary(t, "cmd/vinterdb")
+	t.Run(version1Commit, func(t *testing.T) { runRollingUpgrade(t, version1Commit, collatedTables, upgradeCollations) })
+	t.Run(version2Commit, func(t *testing.T) { runRollingUpgrade(t, version2Commit, referringTables, reloadParentTable) })
+}
+
+// runRollingUpgrade runs setupScript on the release at commit, and calls useNewVersion after the activation.
+func runRollingUpgrade(t *testing.T, commit, setupScript string, useNewVersion func(*testing.T, *clustertest.Cluster)) {
+	oldDirectory, newBinary := buildRelease(t, commit), clustertest.BuildBinary(t, "cmd/vinterdb")
 	oldAudit, newAudit := filepath.Join(oldDirectory, "vinterdb-audit"), clustertest.BuildBinary(t, "cmd/vinterdb-audit")
-	network := startVersion1Network(t, filepath.Join(oldDirectory, "vinterdb"), 2, 2)
+	network := startReleasedNetwork(t, filepath.Join(oldDirectory, "vinterdb"), 2, 2)
 	genesisFlag, verifier := "--genesis="+network.GenesisFile, network.GetNode("party2-verifier")
 	verifierFlags := []string{genesisFlag, "--url=" + verifier.HTTPURL, "--token=" + verifier.Token}
 	clustertest.RunSuccessfully(t, "vinterdb", "sql", "--dsn", network.GetNode("party1-replica1").DSN, "-e",
 		`CREATE TABLE payments (id BIGINT AUTO_INCREMENT PRIMARY KEY, party VARCHAR(9), KEY (party));
-		CREATE TABLE totals (id INT PRIMARY KEY, amount INT CHECK (amount >= 0)); INSERT INTO totals VALUES (1, 0);`+collatedTables)
+		CREATE TABLE totals (id INT PRIMARY KEY, amount INT CHECK (amount >= 0)); INSERT INTO totals VALUES (1, 0);`+setupScript)
 	load := startPaymentLoad(t, network)
 
 	documents := load.waitForReceipts(t)
@@ -157,7 +166,7 @@ func TestRollingUpgradeActivatesVersion2UnderLoad(t *testing.T) {
 	for _, member := range network.Nodes {
 		if member.Name == "party2-replica1" {
 			refusal := submitActivation(t, network)
-			require.NotZero(t, refusal.ExitCode, "party2 cannot run version 2 yet")
+			require.NotZero(t, refusal.ExitCode, "party2 cannot run the latest version yet")
 			require.Contains(t, refusal.Stderr, "party2")
 		}
 		network.StopNodes(member.Name)
@@ -172,10 +181,10 @@ func TestRollingUpgradeActivatesVersion2UnderLoad(t *testing.T) {
 	waitForActivation(t, network)
 	documents = append(documents, load.waitForReceipts(t)...)
 	output, err := exec.Command(oldAudit, genesisFlag, "verify", documents[len(documents)-1]).CombinedOutput()
-	require.Error(t, err, "a receipt of a version 2 batch needs the new release: %s", output)
+	require.Error(t, err, "a receipt of the latest version needs the new release: %s", output)
 	load.isStopping.Store(true)
 	require.NoError(t, load.clients.Wait())
-	upgradeCollations(t, network)
+	useNewVersion(t, network)
 
 	var paymentCount int64
 	var height proof.Height

@@ -97,8 +97,11 @@ func (f *fixture) runSQL(dsn, script string) string {
 }
 
 func (f *fixture) requireRecordedResults(replicaName string) {
-	// The recorded releases listed only rows, and no schema changes.
-	queries := strings.Replace(f.readFile("queries.sql"), "LEDGER_CHANGES('offers', 1);", "LEDGER_CHANGES('offers', 1) WHERE id IS NOT NULL;", 1)
+	queries := f.readFile("queries.sql")
+	if f.Genesis.Version == 1 {
+		// Those releases listed only rows, and no schema changes.
+		queries = strings.Replace(queries, "LEDGER_CHANGES('offers', 1);", "LEDGER_CHANGES('offers', 1) WHERE id IS NOT NULL;", 1)
+	}
 	require.Equal(f.t, f.readFile("expected.tsv"), f.runSQL(f.GetNode(replicaName).DSN, queries), "node=%s", replicaName)
 }
 
@@ -173,7 +176,10 @@ func TestDataDirectoriesAndBackupKeepTheirContent(t *testing.T) {
 		f.StartNodes(restored.Name)
 		f.requireRecordedResults(restored.Name)
 
+		f.commitAndCountersign()
+		waitForActivation(t, f.Cluster)
 		height := f.commitAndCountersign()
+		require.EqualValues(t, proof.FormatVersion, f.WaitForStatus(restored.Name, func(status httpapi.Status) bool { return status.Height >= height }).FormatVersion)
 		for name, token := range map[string]string{"party1-verifier": f.readFile("auditor.token"), "party2-verifier": restored.Token} {
 			urlFlag, tokenFlag := "--url="+f.GetNode(name).HTTPURL, "--token="+token
 			f.runCommand("vinterdb-audit", "replay", urlFlag, tokenFlag, "--from-height=1", fmt.Sprint("--to-height=", height))

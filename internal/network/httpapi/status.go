@@ -30,6 +30,8 @@ type Status struct {
 	Detail string `json:"detail,omitempty"`
 	// PrunedHeight is the height below which a replica node may read history from its verifier.
 	PrunedHeight proof.Height `json:"pruned_height,omitzero"`
+	// BlockingJob is the position of a schema job that must end before a format version is activated, or 0.
+	BlockingJob proof.Position `json:"blocking_job,omitzero"`
 	// Leader is set on log nodes only.
 	Leader *bool `json:"leader,omitempty"`
 

@@ -20,11 +20,16 @@ const (
 )
 
 func getFormatWarning(membership *proof.Membership) string {
-	if membership.Rules().ContainsDishonestParty() {
+	var weakness string
+	switch rules := membership.Rules(); {
+	case !rules.ContainsDishonestParty():
+		weakness = "does not contain a dishonest party, which can stall every node or fill its disk"
+	case !rules.ProtectsReferentialActions():
+		weakness = "lets a dishonest owner add a cascading foreign key to a table whose policy binds it"
+	default:
 		return ""
 	}
-	return fmt.Sprintf("format version %d does not contain a dishonest party, which can stall every node or fill its disk; "+
-		"upgrade all nodes, then propose activate-format %d", membership.FormatVersion, proof.FormatVersion)
+	return fmt.Sprintf("format version %d %s; upgrade all nodes, then propose activate-format %d", membership.FormatVersion, weakness, proof.FormatVersion)
 }
 
 func (runtime *Runtime) logFormatWarnings(ctx context.Context) {
@@ -51,6 +56,17 @@ func (runtime *Runtime) CheckFormatSupport(ctx context.Context, version uint32) 
 	})
 }
 
+// describeBlockingJob returns "" if the party node is known to have no schema job that an activation would damage.
+func describeBlockingJob(nodeName string, status PeerStatus) string {
+	switch {
+	case status.BlockingJob != 0:
+		return fmt.Sprintf("%s must first finish the schema change at position %d, whose conversion depends on the format version", nodeName, status.BlockingJob)
+	case !status.Ready:
+		return nodeName + " is not ready"
+	}
+	return ""
+}
+
 func checkFormatSupport(membership *proof.Membership, version uint32, fetchStatus func(proof.Node) (PeerStatus, error)) error {
 	if err := proof.CheckVersion("the proposed format", version); err != nil {
 		return err
@@ -64,6 +80,8 @@ func checkFormatSupport(membership *proof.Membership, version uint32, fetchStatu
 				problems[index] = peer.Name + " is unreachable"
 			} else if status.SupportedFormatVersion < version {
 				problems[index] = peer.Name + " needs an upgrade"
+			} else if !membership.Rules().ConvertsNumbersByValue() && peer.Role != proof.RoleLog {
+				problems[index] = describeBlockingJob(peer.Name, status)
 			}
 		})
 	}

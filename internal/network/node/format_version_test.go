@@ -25,7 +25,7 @@ func TestActivationNeedsLogMajorityAndPartyQuorum(t *testing.T) {
 			case slices.Contains(oldNodeNames, peer.Name):
 				return PeerStatus{}, nil
 			}
-			return PeerStatus{SupportedFormatVersion: version}, nil
+			return PeerStatus{SupportedFormatVersion: version, Ready: true}, nil
 		})
 	}
 	require.NoError(t, checkSupport(2, "party1-replica1"))
@@ -33,4 +33,18 @@ func TestActivationNeedsLogMajorityAndPartyQuorum(t *testing.T) {
 	require.ErrorContains(t, checkSupport(2, "party2-verifier"), "has that of 1 parties")
 	require.ErrorContains(t, checkSupport(2, "party1-replica1", "party1-replica3"), "has that of 1 parties")
 	require.ErrorIs(t, checkSupport(proof.FormatVersion+1), proof.ErrUnsupportedVersion)
+}
+
+func TestActivationWaitsForAVersionDependentJob(t *testing.T) {
+	checkSupport := func(activeVersion uint32, status PeerStatus) error {
+		genesis := prooftest.NewGenesis(3, 3, 3)
+		prooftest.SetFormatVersion(genesis, activeVersion)
+		membership, err := proof.NewMembership(genesis)
+		require.NoError(t, err)
+		status.SupportedFormatVersion = 3
+		return checkFormatSupport(membership, 3, func(proof.Node) (PeerStatus, error) { return status, nil })
+	}
+	require.ErrorContains(t, checkSupport(1, PeerStatus{Ready: true, BlockingJob: 7}), "schema change at position 7")
+	require.ErrorContains(t, checkSupport(1, PeerStatus{}), "is not ready", "a node that lags may not have the job yet")
+	require.NoError(t, checkSupport(2, PeerStatus{BlockingJob: 7}), "versions 2 and 3 convert alike")
 }

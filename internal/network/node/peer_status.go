@@ -34,6 +34,8 @@ type PeerStatus struct {
 	AlarmKinds []alarmstore.Kind `json:"alarm_kinds,omitempty"`
 	// SupportedFormatVersion is 0 from a release that supports only version 1.
 	SupportedFormatVersion uint32 `json:"supported_format_version"`
+	// BlockingJob is as in httpapi.Status.
+	BlockingJob proof.Position `json:"blocking_job,omitzero"`
 	// CommitLatency counts a replica node's commits since it started, in ascending order of duration.
 	CommitLatency []LatencyBucket `json:"commit_latency,omitempty"`
 }
@@ -71,7 +73,7 @@ func (runtime *Runtime) buildPeerStatus() PeerStatus {
 	status := runtime.GetStatus()
 	result := PeerStatus{
 		Height: status.Height, Stale: status.Stale, Ready: status.Ready, Leader: status.Leader != nil && *status.Leader,
-		Detail: fmt.Sprintf("%.256s", status.Detail), SupportedFormatVersion: status.SupportedFormatVersion,
+		Detail: fmt.Sprintf("%.256s", status.Detail), SupportedFormatVersion: status.SupportedFormatVersion, BlockingJob: status.BlockingJob,
 	}
 	for _, alarm := range status.Alarms {
 		if !slices.Contains(result.AlarmKinds, alarm.Kind) {

@@ -25,7 +25,7 @@ until [ -f network/cluster.json ]; do kill -0 $dev_pid; sleep 0.1; done
 mkdir documents
 vinterdb sql --data-dir network <"$source_directory/writes.sql" >documents/receipt.json
 vinterdb sql --data-dir network <"$source_directory/operators.sql"
-if vinterdb sql --data-dir network --node party2 -e "DROP TABLE operands" 2>/dev/null; then exit 1; fi
+if vinterdb sql --data-dir network --node party2 -e "TRUNCATE operands" 2>/dev/null; then exit 1; fi
 vinterdb user create clerk --data-dir network >clerk.password
 vinterdb user grant clerk select 'trade.*' --data-dir network
 vinterdb token create auditor --data-dir network >auditor.token

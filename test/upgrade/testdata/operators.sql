@@ -5,6 +5,6 @@ CREATE TABLE operands (
   CHECK (name LIKE '_%' AND LENGTH(CONCAT(name, grade)) > CHAR_LENGTH(TRIM(name))),
   CHECK (CASE WHEN note IS NULL THEN COALESCE(count, 1) ELSE JSON_VALID(note) END)
 );
-INSERT INTO operands VALUES ('Großhandel', 18.50, 3, 0.000244140625, 'a', '{}'), ('Grosshandel', 1, 1, 0.1, 'b', NULL);
+INSERT INTO operands VALUES ('Großhandel', 18.50, 3, 0.000244140625, 'a', '{}'), ('Einzelhandel', 1, 1, 0.1, 'b', NULL);
 UPDATE operands SET amount = amount * 2 - 1 WHERE name = 'Großhandel';
-INSERT INTO operands (name, amount, count) VALUES ('Grosshandel', 1, 2) ON DUPLICATE KEY UPDATE count = count + VALUES(count);
+INSERT INTO operands (name, amount, count) VALUES ('Einzelhandel', 1, 2) ON DUPLICATE KEY UPDATE count = count + VALUES(count);
