@@ -90,7 +90,7 @@ func (r *replica) answerCommits(batch *proof.Batch, commits []*pendingCommit) {
 			finishStep()
 		})
 	}
-	r.siblings.Hold(batch.Header.Height, func() {
+	r.siblings.Hold(batch.Header.Height, len(commits), func() {
 		r.runtime.CommitTrace.Observe(committrace.Siblings, time.Since(appliedTime))
 		finishStep()
 	})

@@ -83,7 +83,8 @@ func (node *progress) setMark(mark Mark, now time.Time) {
 	if mark != Attached {
 		node.attachedSince = time.Time{}
 	} else if node.attachedSince.IsZero() {
-		node.attachedSince, node.awaitedSince = now, now
+		// Only commits after the attachment can make the node late again.
+		node.attachedSince, node.awaitedHeight = now, 0
 	}
 	node.mark = mark
 }
@@ -126,8 +127,14 @@ func (g *gate) acknowledge(node proof.NodeID, height proof.Height) {
 	}
 }
 
-func (g *gate) holdBatch(height proof.Height, now time.Time, release func()) {
+// holdAttachment is holdBatch for a batch in which the node has only its own Attached mark. That makes no sibling
+// late, or two nodes that cannot reach each other would detach each other forever.
+func (g *gate) holdAttachment(height proof.Height, now time.Time, release func()) {
 	g.held = append(g.held, heldBatch{height: height, appliedTime: now, release: release})
+}
+
+func (g *gate) holdBatch(height proof.Height, now time.Time, release func()) {
+	g.holdAttachment(height, now, release)
 	for _, sibling := range g.siblings {
 		if sibling.acknowledgedHeight >= sibling.awaitedHeight {
 			sibling.awaitedHeight, sibling.awaitedSince = height, now

@@ -54,6 +54,8 @@ type Group struct {
 	skipTimer     *time.Timer
 	appliedHeight proof.Height
 	links         map[proof.NodeID]*link
+	// attachmentHeight is that of the batch that last changed this node's mark to Attached.
+	attachmentHeight proof.Height
 }
 
 // NewGroup returns a Group without siblings. Call SetMembers before the first Hold.
@@ -71,12 +73,15 @@ func newUnconnectedGroup(config Config) *Group {
 }
 
 // SetMembers reports the party's replica nodes and their marks at the newest applied height. The
-// caller reports every change, before it calls Hold for that height.
+// caller reports every change, before it calls ObserveApplied for that height.
 func (group *Group) SetMembers(replicas []proof.Node, marks map[proof.NodeID]Mark, rules format.Rules) {
 	group.mutex.Lock()
 	defer group.mutex.Unlock()
 	defer group.changed.Broadcast()
 	now := time.Now()
+	if group.gate.self.mark != Attached && marks[group.config.Self.ID] == Attached {
+		group.attachmentHeight = group.appliedHeight + 1
+	}
 	group.gate.self.setMark(marks[group.config.Self.ID], now)
 	for id, existing := range group.links {
 		if !slices.Contains(replicas, existing.peer) {
@@ -117,11 +122,15 @@ func (group *Group) ObserveApplied(batch *proof.Batch) {
 	}
 }
 
-// Hold calls release, which must not block, once the commits at the just applied height may be answered.
-func (group *Group) Hold(height proof.Height, release func()) {
+// Hold calls release, which must not block, once this node's commitCount commits at the just applied height may be answered.
+func (group *Group) Hold(height proof.Height, commitCount int, release func()) {
 	group.mutex.Lock()
 	defer group.mutex.Unlock()
-	group.gate.holdBatch(height, time.Now(), release)
+	if height == group.attachmentHeight && commitCount == 1 {
+		group.gate.holdAttachment(height, time.Now(), release)
+	} else {
+		group.gate.holdBatch(height, time.Now(), release)
+	}
 	group.releaseDue()
 	if len(group.gate.held) > 0 {
 		group.changed.Broadcast()
