@@ -38,6 +38,8 @@ type Finding struct {
 	// Checkpoints are those that the evidence contains. Evidence stays authentic after their log keys
 	// are retired; verify them against the current membership to tell that case apart.
 	Checkpoints []Checkpoint `json:"-"`
+	// CheckpointProofs are Checkpoints with their key changes.
+	CheckpointProofs []*CheckpointProof `json:"-"`
 }
 
 // Verify checks the evidence against the genesis file and returns what it proves.
@@ -77,6 +79,7 @@ func (finding *Finding) verifyCheckpoints(trust *Trust, checkpoints ...*Checkpoi
 		}
 		memberships = append(memberships, membership)
 		finding.Checkpoints = append(finding.Checkpoints, checkpoint.Checkpoint)
+		finding.CheckpointProofs = append(finding.CheckpointProofs, checkpoint)
 	}
 	return memberships, nil
 }

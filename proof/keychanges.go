@@ -127,6 +127,33 @@ func (history *MembershipHistory) getTrimmedChange(index int) ConfigChange {
 	return change
 }
 
+// Extend returns the membership after those of changes that are newer than it, which its own administration
+// keys must have approved. As with Trust.ResolveKeys, use the result only to check signatures.
+func (membership *Membership) Extend(changes KeyChanges) (_ *Membership, err error) {
+	for index := 0; index < len(changes) && err == nil; index++ {
+		if !membership.HasApplied(&changes[index]) {
+			membership, err = membership.applyKeyChange(&changes[index])
+		}
+	}
+	return membership, err
+}
+
+// VerifyFrom checks that the checkpoint is of the epoch of membership, and that its signers are the log nodes of
+// membership or of its extension by KeyChanges. Keys that membership has retired cannot satisfy it.
+func (checkpoint *CheckpointProof) VerifyFrom(membership *Membership) error {
+	if err := membership.checkEpoch(checkpoint.Epoch); err != nil {
+		return err
+	}
+	if checkpoint.Verify(membership) == nil {
+		return nil
+	}
+	extended, err := membership.Extend(checkpoint.KeyChanges)
+	if err != nil {
+		return err
+	}
+	return checkpoint.Verify(extended)
+}
+
 // applyKeyChange is Apply for an element of KeyChanges. Names and keys need not be unique in the
 // result, because an omitted change may have released them.
 func (membership *Membership) applyKeyChange(change *ConfigChange) (*Membership, error) {

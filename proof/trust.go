@@ -130,16 +130,11 @@ func (trust *Trust) verifyMembership(statement *StatementProof) (*Membership, er
 }
 
 // verifyAgainstPin calls verify with the pinned membership, advanced by those changes that are newer.
-func (trust *Trust) verifyAgainstPin(changes KeyChanges, verify func(*Membership) error) (err error) {
+func (trust *Trust) verifyAgainstPin(changes KeyChanges, verify func(*Membership) error) error {
 	if trust.pinned == nil {
 		return nil
 	}
-	membership := trust.pinned
-	for index := 0; index < len(changes) && err == nil; index++ {
-		if !membership.HasApplied(&changes[index]) {
-			membership, err = membership.applyKeyChange(&changes[index])
-		}
-	}
+	membership, err := trust.pinned.Extend(changes)
 	if err == nil {
 		err = verify(membership)
 	}

@@ -269,3 +269,22 @@ func TestConsecutiveKeyCommands(t *testing.T) {
 	c.runAsAdmin(firstReplica, "key", "revoke", "farm-replica2")
 	c.runAudit("verify", c.execute(firstReplica, "INSERT INTO events (id) VALUES (-1)"))
 }
+
+func TestKeyFileAloneSignsEveryIntervalAfterTwoRotations(t *testing.T) {
+	t.Parallel()
+	const name = "farm-verifier"
+	c := foundConsortium(t, []string{"farm"}, []string{"log1"})
+	for range 2 {
+		c.runAsAdmin(name, "key", "rotate")
+	}
+	c.stopNodes(syscall.SIGTERM, name)
+	require.NoError(t, os.RemoveAll(c.loadConfig(name).DataDirectory))
+	require.NoError(t, os.Remove(c.loadConfig(name).KeyFile+".previous"))
+	c.startNodes(name)
+	height := c.waitForStatus("log1", func(status httpapi.Status) bool { return status.Ready }).Height
+	c.execute(firstReplica, "INSERT INTO events (id) VALUES (-1)")
+	c.requireHealthy(height)
+	var unsignedCount int
+	require.NoError(t, c.openDB(firstReplica).QueryRow("SELECT MAX(last_height) - SUM(last_height - first_height + 1) FROM ledger.countersignatures").Scan(&unsignedCount))
+	require.Zero(t, unsignedCount)
+}

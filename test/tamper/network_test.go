@@ -36,6 +36,9 @@ var (
 	loadClientCount = flag.Int("load-clients", 1, "background clients per replica; each inserts a row every 20 ms")
 )
 
+// maxDetectionTime is the guaranteed time from a reconnection to the alarm about the log.
+const maxDetectionTime = 10 * time.Second
+
 // network has three parties and a table of prices. Its ordering service is honest until a test says otherwise.
 type network struct {
 	*clustertest.Cluster
@@ -119,7 +122,8 @@ func (n *network) waitForQuorum(height proof.Height) {
 	}
 }
 
-// waitForAlarms returns the alarm of one of kinds at each of the named nodes.
+// waitForAlarms returns the alarm of one of kinds at each of the named nodes. An alarm about rewritten history
+// must reach all of them within maxDetectionTime.
 func (n *network) waitForAlarms(names []string, kinds ...alarmstore.Kind) (alarms []alarmstore.Alarm) {
 	n.t.Helper()
 	hasKind := func(alarm alarmstore.Alarm) bool { return slices.Contains(kinds, alarm.Kind) }
@@ -129,6 +133,10 @@ func (n *network) waitForAlarms(names []string, kinds ...alarmstore.Kind) (alarm
 		alarms = append(alarms, status.Alarms[slices.IndexFunc(status.Alarms, hasKind)])
 	}
 	n.t.Logf("%s: flagged at %d nodes after %d ms", n.t.Name(), len(names), time.Since(start).Milliseconds())
+	switch kinds[0] {
+	case alarmstore.KindFork, alarmstore.KindRollback, alarmstore.KindWithheld:
+		require.LessOrEqual(n.t, time.Since(start), maxDetectionTime)
+	}
 	return alarms
 }
 

@@ -2,6 +2,7 @@ package dishonest
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -100,9 +101,13 @@ func (branch *Branch) advance() error {
 }
 
 func (branch *Branch) appendBatch(timestamp proof.Timestamp, submissions []proof.Submission) error {
+	return branch.appendBatchWithChange(timestamp, submissions, nil)
+}
+
+func (branch *Branch) appendBatchWithChange(timestamp proof.Timestamp, submissions []proof.Submission, change *proof.ConfigChange) error {
 	previous := branch.store.LastHeader()
 	branch.lastBatchTime = time.Now()
-	if err := branch.store.Append(proof.NewBatch(branch.store.Membership().Latest(), &previous, branch.term, timestamp, submissions, nil)); err != nil {
+	if err := branch.store.Append(proof.NewBatch(branch.store.Membership().Latest(), &previous, branch.term, timestamp, submissions, change)); err != nil {
 		return err
 	}
 	return branch.signCheckpoint()
@@ -144,9 +149,36 @@ func (branch sequencer) Submit(client consensus.Client, requestID uint64, submis
 	}
 }
 
-func (sequencer) Propose(client consensus.Client, requestID uint64, _ *proof.ConfigChange) {
-	client.SendReply(logclient.Reply{RequestID: requestID, Code: logclient.CodeInvalid, Detail: "the dishonest ordering service orders no configuration changes"})
+func (branch sequencer) Propose(client consensus.Client, requestID uint64, change *proof.ConfigChange) {
+	height, err := branch.orderChange(change)
+	reply := logclient.Reply{RequestID: requestID, Height: height}
+	if err != nil {
+		reply.Code, reply.Detail = logclient.CodeInvalid, err.Error()
+	}
+	client.SendReply(reply)
 }
+
+// orderChange returns the height of the batch that carries change, and appends that batch if there is none.
+func (branch *Branch) orderChange(change *proof.ConfigChange) (proof.Height, error) {
+	if change.Action.SetPartyNodes == nil {
+		return 0, errors.New("the dishonest ordering service orders only changes of a party's nodes")
+	}
+	branch.mutex.Lock()
+	defer branch.mutex.Unlock()
+	for _, applied := range branch.store.Membership().Changes() {
+		if applied.Change.ProposalHash() == change.ProposalHash() {
+			return applied.Height, nil
+		}
+	}
+	if err := branch.appendBatchWithChange(branch.readClock(), nil, change); err != nil {
+		return 0, err
+	}
+	branch.service.addPeers(change.Action.SetPartyNodes.Nodes)
+	return branch.store.Height(), nil
+}
+
+// ObservePartyClock implements ordering.Sequencer. This service has one clock.
+func (sequencer) ObservePartyClock(proof.PartyID, proof.Timestamp) {}
 
 // ObserveProgress implements ordering.Sequencer. This service does not wait for replay.
 func (sequencer) ObserveProgress(proof.PartyID, proof.Height) {}

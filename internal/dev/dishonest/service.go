@@ -43,6 +43,9 @@ type Service struct {
 	// routes is keyed by the names of nodes and of parties.
 	routes      map[string]*Branch
 	connections map[*transport.Conn]*Branch
+	endpoints   []*transport.Endpoint
+	// addedPeers holds the nodes that any branch has added.
+	addedPeers []proof.Node
 }
 
 // Start takes the place of the log nodes with the given configuration files, which must not be running.
@@ -130,7 +133,19 @@ func (service *Service) runBranches(ctx context.Context) error {
 	return nil
 }
 
+func (service *Service) addPeers(peers []proof.Node) {
+	service.mutex.Lock()
+	defer service.mutex.Unlock()
+	service.addedPeers = slices.Concat(service.addedPeers, peers)
+	for _, endpoint := range service.endpoints {
+		endpoint.SetExtraPeers(service.addedPeers)
+	}
+}
+
 func (service *Service) registerHandlers(runtime *node.Runtime, isLeader bool) {
+	service.mutex.Lock()
+	service.endpoints = append(service.endpoints, runtime.Endpoint)
+	service.mutex.Unlock()
 	runtime.SetStatusSource(func() httpapi.Status {
 		header := service.GetMainBranch().store.LastHeader()
 		return httpapi.Status{Height: header.Height, Epoch: header.Epoch, Ready: true, Leader: &isLeader}

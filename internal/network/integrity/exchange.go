@@ -100,25 +100,44 @@ func (detector *ForkDetector) addNotice(kind byte, content []byte) {
 // the comparison when it gets this node's report.
 func (detector *ForkDetector) AcceptReport(peer proof.Node, report Report) (isAhead bool) {
 	for _, notice := range report.notices {
-		limiter, _ := detector.noticeLimiters.LoadOrStore(peer.Party, rate.NewLimiter(noticeBytesPerSecond, 2*maxDocumentBytes))
-		if !limiter.(*rate.Limiter).AllowN(time.Now(), len(notice)+noticeOverheadBytes) {
+		if !detector.allowNotice(noticeSource{party: peer.Party}, notice) {
 			continue
 		}
 		if err := detector.acceptNotice(notice[0], notice[1:]); err != nil {
 			detector.runtime.Logger.Warn("refused a notice", "peer", peer.Name, "error", err)
 		}
 	}
-	return report.Checkpoint != nil && detector.CheckCheckpoint(report.Checkpoint)
+	return report.Checkpoint != nil && detector.CheckPeerCheckpoint(peer.ID, report.Checkpoint)
+}
+
+// noticeSource has its own rate limit. Comparisons repeat notices, so they must not use up that of the reports, which do not.
+type noticeSource struct {
+	party        proof.PartyID
+	isComparison bool
+}
+
+func (detector *ForkDetector) allowNotice(source noticeSource, notice []byte) bool {
+	limiter, _ := detector.noticeLimiters.LoadOrStore(source, rate.NewLimiter(noticeBytesPerSecond, 2*maxDocumentBytes))
+	return limiter.(*rate.Limiter).AllowN(time.Now(), len(notice)+noticeOverheadBytes)
+}
+
+// CheckPeerCheckpoint is CheckCheckpoint that also starts a comparison with the sender if only that can decide.
+func (detector *ForkDetector) CheckPeerCheckpoint(senderID proof.NodeID, checkpoint *proof.Checkpoint) (isAhead bool) {
+	isAhead, isUnverifiable := detector.CheckCheckpoint(checkpoint)
+	if sender, found := detector.runtime.Endpoint.Membership().FindNode(senderID); found && isUnverifiable {
+		detector.runtime.Endpoint.ReportKeyMismatch(sender)
+	}
+	return isAhead
 }
 
 // CheckCheckpoint raises an alarm if an unverified checkpoint proves a fork. It reports whether the
-// checkpoint is above the ledger's and so cannot be compared yet.
-func (detector *ForkDetector) CheckCheckpoint(checkpoint *proof.Checkpoint) (isAhead bool) {
+// checkpoint is above the ledger's and so cannot be compared yet, or differs from it under keys that the ledger lacks.
+func (detector *ForkDetector) CheckCheckpoint(checkpoint *proof.Checkpoint) (isAhead, isUnverifiable bool) {
 	evidence, err := detector.store.CompareCheckpoint(checkpoint)
 	if evidence != nil {
 		detector.ReportEvidence(evidence)
 	}
-	return checkpoint.Height > 0 && errors.Is(err, ledger.ErrNotFound)
+	return checkpoint.Height > 0 && errors.Is(err, ledger.ErrNotFound), errors.Is(err, proof.ErrInvalid)
 }
 
 func (detector *ForkDetector) acceptNotice(kind byte, content []byte) error {

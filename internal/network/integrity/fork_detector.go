@@ -45,7 +45,7 @@ type ForkDetector struct {
 	notices           [][]byte
 	isRestartRequired bool
 
-	noticeLimiters sync.Map // of proof.PartyID to *rate.Limiter
+	noticeLimiters sync.Map // of noticeSource to *rate.Limiter
 }
 
 // OpenForkDetector loads the stored evidence, acknowledged or not, and completes a pending fork recovery,
@@ -145,10 +145,15 @@ func (detector *ForkDetector) Run(ctx context.Context, isCaughtUp func() bool) e
 // Changed returns a channel that is closed when the detector next accepts evidence or a recovery.
 func (detector *ForkDetector) Changed() <-chan struct{} { return detector.changes.Changed() }
 
-// isSignedByLog reports whether finding rests on checkpoints that the log nodes of membership signed.
+// isSignedByLog reports whether finding rests on checkpoints that the log nodes of membership signed. A signer may
+// also be a successor that a quorum of membership approved and only another branch recorded, if a log node of
+// membership signed with it: that node could have had the approval recorded on any branch.
 func isSignedByLog(finding *proof.Finding, membership *proof.Membership) bool {
-	return len(finding.Checkpoints) > 0 && !slices.ContainsFunc(finding.Checkpoints, func(checkpoint proof.Checkpoint) bool {
-		return checkpoint.Verify(membership) != nil
+	return len(finding.Checkpoints) > 0 && !slices.ContainsFunc(finding.CheckpointProofs, func(checkpoint *proof.CheckpointProof) bool {
+		return checkpoint.VerifyFrom(membership) != nil || !slices.ContainsFunc(checkpoint.Signatures, func(signature proof.NodeSignature) bool {
+			_, isCurrent := membership.FindNode(signature.Node)
+			return isCurrent
+		})
 	})
 }
 

@@ -51,7 +51,7 @@ type Event struct {
 	Err error
 }
 
-// Config configures a Client. Every field is required.
+// Config configures a Client. Every field except Now is required.
 type Config struct {
 	Endpoint *transport.Endpoint
 	// Membership returns the newest known membership. The client follows changes of its log nodes.
@@ -59,6 +59,8 @@ type Config struct {
 	Logger     *slog.Logger
 	// OnEvent receives events one at a time, in order. It may call Submit and must return promptly.
 	OnEvent func(Event)
+	// Now is the wall clock to report to the log nodes, which consult it when theirs disagree. If nil, none is reported.
+	Now func() time.Time
 }
 
 // Client keeps a connection to every log node and sends submissions to the one that leads in the
@@ -192,7 +194,7 @@ func (client *Client) runSession(ctx context.Context, conn *transport.Conn) erro
 
 // writeFrames ignores errors until the flush: an error closes the connection, which ends readFrames.
 func (client *Client) writeFrames(ctx context.Context, current *session) {
-	var lastPing time.Time
+	var lastPing, lastClockReport time.Time
 	var encodedID []byte
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -219,6 +221,10 @@ func (client *Client) writeFrames(ctx context.Context, current *session) {
 		}
 		client.mutex.Unlock()
 
+		if client.config.Now != nil && current.conn.Revision() >= transport.RevisionPartyClocks && time.Since(lastClockReport) >= followerPingInterval {
+			lastClockReport = time.Now()
+			_ = current.conn.Buffer(KindClock, canon.AppendVarint(nil, proof.NewTimestamp(client.config.Now())))
+		}
 		if progress != nil || time.Since(lastPing) >= pingInterval {
 			lastPing = time.Now()
 			_ = current.conn.Buffer(KindPing, progress)

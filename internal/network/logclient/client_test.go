@@ -51,7 +51,7 @@ func startClient(t *testing.T) (*Client, <-chan Event, []*transport.Conn) {
 		goroutines.Go(func() { _ = server.Serve(t.Context(), listener) })
 	}
 	events, endpoint := make(chan Event, 16), newEndpoint("party1-replica1")
-	client := New(Config{endpoint, endpoint.Membership, slog.New(slog.DiscardHandler), func(event Event) { events <- event }})
+	client := New(Config{endpoint, endpoint.Membership, slog.New(slog.DiscardHandler), func(event Event) { events <- event }, time.Now})
 	goroutines.Go(func() { _ = client.Run(t.Context()) })
 	connected.Wait()
 	return client, events, connections

@@ -24,6 +24,8 @@ const (
 	KindStatus
 	// KindReply holds a Reply.
 	KindReply
+	// KindClock holds the sender's wall clock, a varint. It requires transport.RevisionPartyClocks.
+	KindClock
 )
 
 // The reasons for which a request is refused.

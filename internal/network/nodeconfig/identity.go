@@ -139,9 +139,9 @@ func loadInitialMembership(genesis *proof.Genesis, config Config) (*proof.Member
 	return proof.NewMembership(genesis)
 }
 
-// EmbedMembership atomically stores a copy of a membership file after the key at keyPath, so that a backup of
-// that one file can start the node. The caller syncs the directory.
-func EmbedMembership(keyPath, membershipPath string) error {
+// EmbedMembership atomically stores a copy of a membership file, and retiredKeys, after the key at keyPath, so that
+// a backup of that one file can start the node. The caller syncs the directory.
+func EmbedMembership(keyPath, membershipPath string, retiredKeys ...ed25519.PrivateKey) error {
 	content, keyErr := secretfile.Read(keyPath)
 	membership, membershipErr := os.ReadFile(membershipPath)
 	temporaryPath := keyPath + ".tmp"
@@ -153,6 +153,9 @@ func EmbedMembership(keyPath, membershipPath string) error {
 	}
 	_, remainder := pem.Decode(content)
 	content = append(content[:len(content)-len(remainder)], pem.EncodeToMemory(&pem.Block{Type: membershipBlockType, Bytes: membership})...)
+	for _, key := range retiredKeys {
+		content = append(content, pem.EncodeToMemory(&pem.Block{Type: retiredKeyBlockType, Bytes: key.Seed()})...)
+	}
 	if err := secretfile.Create(temporaryPath, content); err != nil {
 		return err
 	}

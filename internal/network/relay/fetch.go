@@ -46,7 +46,7 @@ type Fetcher struct {
 
 // CallFetcher connects to peer and runs use with a Fetcher for the log with the height and root of head.
 func CallFetcher(ctx context.Context, endpoint *transport.Endpoint, peer proof.Node, head proof.LogHead, use func(Fetcher) error) error {
-	return endpoint.Call(ctx, peer, fetchServiceName, func(_ context.Context, conn *transport.Conn) error {
+	return endpoint.CallAnyKey(ctx, peer, fetchServiceName, func(_ context.Context, conn *transport.Conn) error {
 		return use(Fetcher{conn, head})
 	})
 }

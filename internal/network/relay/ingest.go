@@ -92,7 +92,7 @@ func (subscriber *Subscriber) ingestGroup(batches []*proof.Batch, commit []byte)
 	oldHistory := store.Membership()
 	err := store.AppendCommitted(batches, &checkpoint)
 	if newHistory := store.Membership(); newHistory != oldHistory {
-		endpoint.SetMembership(newHistory.Latest())
+		endpoint.SetPartyMembership(newHistory, subscriber.config.Self.Party)
 	}
 	if refused := batches[store.Height()-height:]; errors.Is(err, proof.ErrInvalid) && len(refused) > 0 {
 		subscriber.reportEvidence(proveBrokenChain(store, refused, coverHashes, history.ProveCheckpoint(checkpoint)))

@@ -32,6 +32,8 @@ type linkState struct {
 	// currentAt is the arrival of the last status whose checkpoint was as new as the ledger.
 	currentAt time.Time
 	stream    streamCheck
+	// lateHeartbeatCount counts the consecutive heartbeats older than maxHeartbeatAge that no backlog of batches delayed.
+	lateHeartbeatCount int
 }
 
 func (state linkState) isHealthy(now time.Time) bool {
@@ -44,6 +46,8 @@ type link struct {
 	peer             proof.Node
 	stop             context.CancelFunc
 	selectionChanges notify.Signal
+	// isFallback is set if the peer's heartbeats do not count; see fallback.go.
+	isFallback bool
 
 	mutex sync.Mutex
 	state linkState
@@ -194,9 +198,15 @@ func (link *link) handleStatus(payload []byte, pollSentAt time.Time) error {
 	if reply.checkpoint == nil || reply.checkpoint.Epoch < epoch {
 		return nil
 	}
-	// An error means that the checkpoint proves nothing, at least at the ledger's current height.
-	evidence, _ := subscriber.config.Store.CompareCheckpoint(reply.checkpoint)
+	// Any other error means that the checkpoint proves nothing at the ledger's current height.
+	evidence, err := subscriber.config.Store.CompareCheckpoint(reply.checkpoint)
+	if errors.Is(err, proof.ErrInvalid) {
+		subscriber.config.Endpoint.ReportKeyMismatch(link.peer)
+	}
 	subscriber.reportEvidence(evidence)
+	if link.isFallback {
+		reply.heartbeat = nil
+	}
 
 	confirmedAt := reply.computeConfirmedTime(pollSentAt, now)
 	if reply.heartbeat != nil {
@@ -207,9 +217,16 @@ func (link *link) handleStatus(payload []byte, pollSentAt time.Time) error {
 		if subscriber.isCurrent(reply.checkpoint.Height, now) {
 			state.currentAt = now
 		}
-		if reply.heartbeat == nil || now.Sub(confirmedAt) > maxHeartbeatAge {
+		if reply.heartbeat == nil {
 			return
 		}
+		if now.Sub(confirmedAt) > maxHeartbeatAge {
+			if reply.checkpoint.Height <= subscriber.config.Store.Height() {
+				state.lateHeartbeatCount++
+			}
+			return
+		}
+		state.lateHeartbeatCount = 0
 		if !state.isHealthy(now) {
 			state.healthySince = now
 		}
@@ -221,6 +238,10 @@ func (link *link) handleStatus(payload []byte, pollSentAt time.Time) error {
 		}
 		state.term, state.heartbeatAt = reply.heartbeat.Term, now.Add(-age)
 	})
+	// The transport routes the next connection around a slow link.
+	if count := link.getState().lateHeartbeatCount; count >= maxLateHeartbeatCount && link.peer.Role == proof.RoleLog {
+		return fmt.Errorf("%d consecutive heartbeats were older than %s", count, maxHeartbeatAge)
+	}
 	return nil
 }
 

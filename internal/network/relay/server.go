@@ -73,6 +73,9 @@ func (server *Server) PublishHeartbeat(heartbeat Heartbeat) {
 	server.publishConfirmation(Confirmation{proof.LogHead{Epoch: epoch, Term: heartbeat.Term, Height: heartbeat.Height, Root: root}, heartbeat.ConfirmedAt})
 }
 
+// GetHeartbeat returns the last heartbeat that the server published, or nil.
+func (server *Server) GetHeartbeat() *Confirmation { return server.heartbeat.Load() }
+
 func (server *Server) publishConfirmation(confirmation Confirmation) {
 	server.heartbeat.Store(&confirmation)
 	server.heartbeatChanges.Broadcast()

@@ -16,6 +16,8 @@ const (
 	// old. A sibling forwards a heartbeat only once it has the batches, so a healthy source has them.
 	heartbeatTimeout = 700 * time.Millisecond
 	maxHeartbeatAge  = time.Second
+	// maxLateHeartbeatCount ends the connection to a log node.
+	maxLateHeartbeatCount = 3
 	// After heartbeatDueTimeout, the node already connects to the other sources and prefers one with a recent heartbeat.
 	heartbeatDueTimeout = 450 * time.Millisecond
 	// stableDuration is how long a sibling must be healthy to replace a source that works.

@@ -76,10 +76,11 @@ func NewSubscriber(config SubscriberConfig) *Subscriber {
 
 // Run follows the log until ctx ends, the store fails, or the ledger activates an unsupported format.
 func (subscriber *Subscriber) Run(ctx context.Context) error {
-	subscriber.config.Endpoint.SetMembership(subscriber.config.Store.Membership().Latest())
+	subscriber.config.Endpoint.SetPartyMembership(subscriber.config.Store.Membership(), subscriber.config.Self.Party)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return subscriber.syncPeriodically(ctx) })
 	group.Go(func() error { return subscriber.maintainSources(ctx) })
+	group.Go(func() error { return subscriber.followFallbackSources(ctx) })
 	return group.Wait()
 }
 

@@ -35,6 +35,7 @@ type Conn struct {
 	socket   net.Conn
 	peer     proof.Node
 	revision Revision
+	isOpen   bool // serves an open service
 	reader   *bufio.Reader
 
 	writeMutex sync.Mutex
@@ -42,12 +43,18 @@ type Conn struct {
 
 	closeOnce sync.Once
 	onClose   func()
+	// lifetime ends when the Conn is closed.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
 }
 
 func newConn(session *tls.Conn) *Conn {
+	lifetime, endLifetime := context.WithCancel(context.Background())
 	return &Conn{
+		lifetime: lifetime, endLifetime: endLifetime,
 		socket:   session.NetConn(),
 		revision: getNegotiatedRevision(session.ConnectionState()),
+		isOpen:   session.ConnectionState().NegotiatedProtocol == openProtocolName,
 		// crypto/tls buffers whole records, so the reader only has to hold a frame header.
 		reader: bufio.NewReaderSize(session, 64),
 		writer: bufio.NewWriterSize(session, bufferSize),
@@ -89,7 +96,7 @@ func (conn *Conn) writeFrame(kind byte, parts [][]byte) error {
 	for _, part := range parts {
 		payloadSize += len(part)
 	}
-	if err := checkPayloadSize(payloadSize); err != nil {
+	if err := conn.checkPayloadSize(payloadSize); err != nil {
 		return err
 	}
 	if err := conn.socket.SetWriteDeadline(time.Now().Add(sendTimeout)); err != nil {
@@ -124,7 +131,7 @@ func (conn *Conn) readFrame(payload []byte, timeout time.Duration) (byte, []byte
 		return 0, nil, err
 	}
 	kind, payloadSize := header[0], int(binary.BigEndian.Uint32(header[1:]))
-	if err := checkPayloadSize(payloadSize); err != nil {
+	if err := conn.checkPayloadSize(payloadSize); err != nil {
 		return 0, nil, err
 	}
 	if _, err := conn.reader.Discard(frameHeaderSize); err != nil {
@@ -159,9 +166,13 @@ func (conn *Conn) setReadTimeout(timeout time.Duration) error {
 	return conn.socket.SetReadDeadline(time.Now().Add(timeout))
 }
 
-func checkPayloadSize(payloadSize int) error {
-	if payloadSize > MaxPayloadSize {
-		return fmt.Errorf("frame payload of %d bytes exceeds the limit of %d", payloadSize, MaxPayloadSize)
+func (conn *Conn) checkPayloadSize(payloadSize int) error {
+	limit := MaxPayloadSize
+	if conn.isOpen {
+		limit = MaxOpenPayloadSize
+	}
+	if payloadSize > limit {
+		return fmt.Errorf("frame payload of %d bytes exceeds the limit of %d", payloadSize, limit)
 	}
 	return nil
 }
@@ -172,6 +183,7 @@ func (conn *Conn) Close() error {
 	var err error
 	conn.closeOnce.Do(func() {
 		err = conn.socket.Close()
+		conn.endLifetime()
 		if conn.onClose != nil {
 			conn.onClose()
 		}

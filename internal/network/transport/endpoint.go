@@ -1,6 +1,7 @@
 // Package transport connects nodes by mutually authenticated TLS 1.3 streams of frames.
 //
-// Peers are identified by the Ed25519 keys in the membership. A connection serves one named service.
+// Peers are identified by the Ed25519 keys in the membership; only an open service admits other keys.
+// A connection serves one named service.
 // The dialer's first frame holds the protocol version, the network ID and the service name; the
 // listener answers with an empty payload, or with the reason for a refusal.
 package transport
@@ -58,10 +59,19 @@ type Endpoint struct {
 	keyRefusal    atomic.Pointer[keyRefusal]
 	sentBytes     atomic.Uint64
 	receivedBytes atomic.Uint64
+	onKeyMismatch atomic.Pointer[func(proof.Node)]
+	openSessions  openSessionLimiter
+	tunnelStates  sync.Map // of proof.NodeID to tunnelState
+	isLogNode     bool
 
 	mutex       sync.Mutex
-	handlers    map[string]Handler
+	handlers    map[serviceKey]Handler
 	connections map[proof.PublicKey]map[*Conn]struct{}
+}
+
+type serviceKey struct {
+	name   string
+	isOpen bool
 }
 
 // NewEndpoint returns an Endpoint that can dial at once. It accepts connections during Serve.
@@ -69,13 +79,16 @@ func NewEndpoint(options Options) (*Endpoint, error) {
 	endpoint := &Endpoint{
 		peerAddresses: options.PeerAddresses,
 		logger:        options.Logger,
-		handlers:      map[string]Handler{},
+		handlers:      map[serviceKey]Handler{},
+		openSessions:  openSessionLimiter{countsBySource: map[string]int{}},
 		connections:   map[proof.PublicKey]map[*Conn]struct{}{},
 	}
 	if endpoint.logger == nil {
 		endpoint.logger = slog.New(slog.DiscardHandler)
 	}
 	endpoint.membership.Store(options.Membership)
+	self, _ := options.Membership.FindNodeByKey(proof.GetPublicKey(options.PrivateKey))
+	endpoint.isLogNode = self.Role == proof.RoleLog
 	var err error
 	endpoint.tlsConfig, err = endpoint.newTLSConfig(options.PrivateKey)
 	return endpoint, err
@@ -98,6 +111,27 @@ func (endpoint *Endpoint) SetMembership(membership *proof.Membership) {
 // while one of them is being replaced.
 func (endpoint *Endpoint) SetExtraPeers(peers []proof.Node) {
 	endpoint.updatePeers(func() { endpoint.extraPeers.Store(&peers) })
+}
+
+// SetPartyMembership is SetMembership with the latest one of history, for a node of party. If history has removed
+// that party, its last nodes stay each other's peers, because its replica nodes read pruned history from its verifier.
+func (endpoint *Endpoint) SetPartyMembership(history *proof.MembershipHistory, party proof.PartyID) {
+	for _, applied := range history.Changes() {
+		if removed := applied.Change.Action.RemoveParty; removed != nil && *removed == party {
+			last, _ := history.At(applied.Height).FindParty(party)
+			endpoint.SetExtraPeers(last.Nodes)
+		}
+	}
+	endpoint.SetMembership(history.Latest())
+}
+
+// ListPartyNodes returns the nodes of party whose keys the endpoint accepts. The caller owns the slice.
+func (endpoint *Endpoint) ListPartyNodes(party proof.PartyID) []proof.Node {
+	member, found := endpoint.Membership().FindParty(party)
+	if extraPeers := endpoint.extraPeers.Load(); !found && extraPeers != nil {
+		return slices.DeleteFunc(slices.Clone(*extraPeers), func(peer proof.Node) bool { return peer.Party != party })
+	}
+	return slices.Clone(member.Nodes)
 }
 
 func (endpoint *Endpoint) updatePeers(update func()) {
@@ -130,6 +164,10 @@ func (endpoint *Endpoint) ByteCounts() (sent, received uint64) {
 // Handle registers the handler of a service, before or during Serve. Any member can connect to it, so
 // the handler checks Conn.Peer if the service is restricted to a role or a party.
 func (endpoint *Endpoint) Handle(service string, handler Handler) {
+	endpoint.setHandler(serviceKey{service, false}, handler)
+}
+
+func (endpoint *Endpoint) setHandler(service serviceKey, handler Handler) {
 	endpoint.mutex.Lock()
 	defer endpoint.mutex.Unlock()
 	endpoint.handlers[service] = handler
@@ -163,13 +201,22 @@ func (endpoint *Endpoint) Serve(ctx context.Context, listener net.Listener) erro
 		}
 		handlers.Go(func() {
 			var handler Handler
-			conn, err := endpoint.establish(ctx, socket, tls.Server, func(conn *Conn) (err error) {
+			var releaseSession func()
+			conn, err := endpoint.establish(ctx, endpoint.startTLSServer(countingSocket{socket, endpoint}), false, func(conn *Conn) (err error) {
+				if conn.isOpen {
+					if releaseSession, err = endpoint.openSessions.admitSession(conn); err != nil {
+						return errors.Join(err, conn.Send(handshakeKind, []byte(err.Error())))
+					}
+				}
 				handler, err = endpoint.answerServiceRequest(conn)
 				return err
 			})
 			<-pendingHandshakes
 			if err == nil {
 				err = conn.runHandler(ctx, handler)
+			}
+			if releaseSession != nil {
+				releaseSession()
 			}
 			endpoint.logger.Debug("inbound peer connection ended", "address", socket.RemoteAddr(), "error", err)
 		})
@@ -181,14 +228,14 @@ func (endpoint *Endpoint) answerServiceRequest(conn *Conn) (Handler, error) {
 	if err != nil {
 		return nil, err
 	}
-	handler, err := endpoint.findHandler(request)
+	handler, err := endpoint.findHandler(request, conn.isOpen)
 	if err != nil {
 		return nil, errors.Join(err, conn.Send(handshakeKind, []byte(err.Error())))
 	}
 	return handler, conn.Send(handshakeKind)
 }
 
-func (endpoint *Endpoint) findHandler(request []byte) (Handler, error) {
+func (endpoint *Endpoint) findHandler(request []byte, isOpen bool) (Handler, error) {
 	reader := canon.NewReader(request)
 	if version := reader.ReadUvarint32(); version != protocolVersion {
 		return nil, fmt.Errorf("protocol version=%d, expected %d", version, protocolVersion)
@@ -204,7 +251,7 @@ func (endpoint *Endpoint) findHandler(request []byte) (Handler, error) {
 	}
 	endpoint.mutex.Lock()
 	defer endpoint.mutex.Unlock()
-	if handler := endpoint.handlers[service]; handler != nil {
+	if handler := endpoint.handlers[serviceKey{service, isOpen}]; handler != nil {
 		return handler, nil
 	}
 	return nil, fmt.Errorf("service %.64q is not available", service)
@@ -212,6 +259,17 @@ func (endpoint *Endpoint) findHandler(request []byte) (Handler, error) {
 
 // Dial connects to a service of peer. ctx bounds the handshake only; the caller closes the Conn.
 func (endpoint *Endpoint) Dial(ctx context.Context, peer proof.Node, service string) (*Conn, error) {
+	return endpoint.dial(ctx, peer, service, dialMember)
+}
+
+func (endpoint *Endpoint) dial(ctx context.Context, peer proof.Node, service string, mode dialMode) (*Conn, error) {
+	if mode == dialMember && peer.Role == proof.RoleLog && !endpoint.isLogNode {
+		return endpoint.dialLogNode(ctx, peer, service)
+	}
+	return endpoint.dialDirectly(ctx, peer, service, mode)
+}
+
+func (endpoint *Endpoint) connectSocket(ctx context.Context, peer proof.Node) (net.Conn, error) {
 	address := peer.Address
 	if override, found := endpoint.peerAddresses[peer.Name]; found {
 		address = override
@@ -220,9 +278,31 @@ func (endpoint *Endpoint) Dial(ctx context.Context, peer proof.Node, service str
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", peer.Name, err)
 	}
-	conn, err := endpoint.establish(ctx, socket, tls.Client, func(conn *Conn) error {
-		if conn.peer.PublicKey != peer.PublicKey {
-			return fmt.Errorf("node %s answered instead", conn.peer.Name)
+	return countingSocket{socket, endpoint}, nil
+}
+
+func (endpoint *Endpoint) dialDirectly(ctx context.Context, peer proof.Node, service string, mode dialMode) (*Conn, error) {
+	socket, err := endpoint.connectSocket(ctx, peer)
+	if err != nil {
+		return nil, err
+	}
+	return endpoint.requestService(ctx, socket, peer, service, mode)
+}
+
+// refusalError means that the link works, but one side refused a key or the service.
+type refusalError struct{ error }
+
+func (err refusalError) Unwrap() error { return err.error }
+
+// requestService runs the dialer's side of the handshake on socket.
+func (endpoint *Endpoint) requestService(ctx context.Context, socket net.Conn, peer proof.Node, service string, mode dialMode) (*Conn, error) {
+	conn, err := endpoint.establish(ctx, endpoint.startTLSClient(socket, mode), mode != dialMember, func(conn *Conn) error {
+		if mode == dialOpen && !conn.isOpen {
+			return errors.New("the peer's release has no open services")
+		}
+		if mode == dialMember && conn.peer.PublicKey != peer.PublicKey {
+			endpoint.ReportKeyMismatch(peer)
+			return refusalError{fmt.Errorf("node %s answered instead", conn.peer.Name)}
 		}
 		networkID := endpoint.Membership().NetworkID
 		if err := conn.Send(handshakeKind, canon.AppendUvarint(nil, protocolVersion), networkID[:], canon.AppendString(nil, service)); err != nil {
@@ -230,20 +310,27 @@ func (endpoint *Endpoint) Dial(ctx context.Context, peer proof.Node, service str
 		}
 		_, refusal, err := conn.Receive(handshakeTimeout)
 		if len(refusal) > 0 {
-			return fmt.Errorf("refused: %.256q", refusal)
+			return refusalError{fmt.Errorf("refused: %.256q", refusal)}
 		}
 		return err
 	})
-	if err != nil {
-		endpoint.recordKeyRefusal(peer, err)
-		return nil, fmt.Errorf("connect to %s at %s: %w", peer.Name, address, err)
+	if err == nil {
+		return conn, nil
 	}
-	return conn, nil
+	if isRefusal := endpoint.recordKeyRefusal(peer, err); isRefusal || errors.Is(err, ErrUnknownPeer) && mode == dialMember {
+		endpoint.ReportKeyMismatch(peer)
+		err = refusalError{err}
+	}
+	return nil, fmt.Errorf("connect to %s at %s: %w", peer.Name, socket.RemoteAddr(), err)
 }
 
 // Call dials a service, runs handler on the connection and closes it.
 func (endpoint *Endpoint) Call(ctx context.Context, peer proof.Node, service string, handler Handler) error {
-	conn, err := endpoint.Dial(ctx, peer, service)
+	return endpoint.call(ctx, peer, service, dialMember, handler)
+}
+
+func (endpoint *Endpoint) call(ctx context.Context, peer proof.Node, service string, mode dialMode, handler Handler) error {
+	conn, err := endpoint.dial(ctx, peer, service, mode)
 	if err != nil {
 		return err
 	}
@@ -266,20 +353,21 @@ func (endpoint *Endpoint) Maintain(ctx context.Context, peer proof.Node, service
 	}
 }
 
-// establish runs the TLS handshake and then negotiateService. It closes socket if either fails.
-func (endpoint *Endpoint) establish(
-	ctx context.Context, socket net.Conn, startTLS func(net.Conn, *tls.Config) *tls.Conn, negotiateService func(*Conn) error,
-) (*Conn, error) {
+// establish runs the TLS handshake and then negotiateService. It closes the socket if either fails.
+func (endpoint *Endpoint) establish(ctx context.Context, session *tls.Conn, acceptsAnyKey bool, negotiateService func(*Conn) error) (*Conn, error) {
+	socket := session.NetConn()
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
-	session := startTLS(countingSocket{socket, endpoint}, endpoint.tlsConfig)
 	if err := session.Handshake(); err != nil {
 		socket.Close()
 		return nil, errors.Join(ctx.Err(), err)
 	}
 	conn := newConn(session)
 	err := endpoint.register(conn, session.ConnectionState())
+	if errors.Is(err, ErrUnknownPeer) && conn.peer.PublicKey != (proof.PublicKey{}) && (acceptsAnyKey || conn.isOpen) {
+		err = nil
+	}
 	if err == nil {
 		err = negotiateService(conn)
 	}

@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"net"
+	"slices"
 
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -33,12 +35,45 @@ func (endpoint *Endpoint) newTLSConfig(privateKey ed25519.PrivateKey) (*tls.Conf
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
+			if state.NegotiatedProtocol == openProtocolName {
+				return nil
+			}
 			_, err := endpoint.identifyPeer(state)
 			return err
 		},
 	}, nil
 }
 
+// dialMode selects which keys the two sides of a connection accept.
+type dialMode uint8
+
+const (
+	dialMember dialMode = iota // both require a member
+	dialAnyKey                 // only the listener requires a member
+	dialOpen                   // neither does
+)
+
+func (endpoint *Endpoint) startTLSServer(socket net.Conn) *tls.Conn {
+	config := endpoint.tlsConfig.Clone()
+	if len(config.NextProtos) > 0 {
+		config.NextProtos = append(slices.Clip(config.NextProtos), openProtocolName)
+	}
+	return tls.Server(socket, config)
+}
+
+func (endpoint *Endpoint) startTLSClient(socket net.Conn, mode dialMode) *tls.Conn {
+	config := endpoint.tlsConfig.Clone()
+	if mode != dialMember {
+		config.VerifyConnection = nil
+	}
+	if mode == dialOpen {
+		config.NextProtos = []string{openProtocolName}
+	}
+	return tls.Client(socket, config)
+}
+
+// identifyPeer returns ErrUnknownPeer for a key outside the membership. If that is an Ed25519 key, it also returns
+// a Node that has only the key and a name for messages.
 func (endpoint *Endpoint) identifyPeer(state tls.ConnectionState) (proof.Node, error) {
 	if len(state.PeerCertificates) == 0 {
 		return proof.Node{}, fmt.Errorf("%w: no certificate", ErrUnknownPeer)
@@ -49,7 +84,8 @@ func (endpoint *Endpoint) identifyPeer(state tls.ConnectionState) (proof.Node, e
 	}
 	peer, found := endpoint.findPeer(proof.PublicKey(publicKey))
 	if !found {
-		return proof.Node{}, fmt.Errorf("%w: key=%x", ErrUnknownPeer, []byte(publicKey))
+		peer = proof.Node{Name: fmt.Sprintf("key=%x", []byte(publicKey)), PublicKey: proof.PublicKey(publicKey)}
+		return peer, fmt.Errorf("%w: %s", ErrUnknownPeer, peer.Name)
 	}
 	return peer, nil
 }

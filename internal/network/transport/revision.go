@@ -16,10 +16,12 @@ const (
 	RevisionCompression
 	// RevisionEarlyBatches adds batches ahead of their checkpoint to the relay service, and reports to the sibling service.
 	RevisionEarlyBatches
+	// RevisionPartyClocks adds the party node's clock to the order service.
+	RevisionPartyClocks
 )
 
 // protocolNames starts with the name of the highest revision. RevisionInitial has none.
-var protocolNames = []string{"vinterdb/3", "vinterdb/2"}
+var protocolNames = []string{"vinterdb/4", "vinterdb/3", "vinterdb/2"}
 
 func getNegotiatedRevision(state tls.ConnectionState) Revision {
 	if index := slices.Index(protocolNames, state.NegotiatedProtocol); index >= 0 {

@@ -49,6 +49,7 @@ type Node struct {
 	State        *state.Store
 	Subscriber   *relay.Subscriber
 	ForkDetector *integrity.ForkDetector
+	Comparer     *integrity.Comparer
 	Tokens       *token.Directory
 	// Verifier connects a replica node to its party's verifier. It is nil on a verifier.
 	Verifier *verifierclient.Client
@@ -97,6 +98,7 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Node, e
 		OnEvidence: partyNode.ForkDetector.ReportEvidence, IsOverloaded: partyNode.isOverloaded, OnEarlyBatch: partyNode.prepareEarly,
 	})
 	runtime.ServeMembership(store)
+	partyNode.Comparer = integrity.NewComparer(partyNode.ForkDetector)
 	statesync.Serve(runtime.Endpoint, partyNode.State)
 	runtime.Metrics.MustRegister(usageCollector{store, partyNode.State})
 	runtime.RegisterCounter("committed_transactions_total", "Replayed transactions of all parties that committed.", partyNode.committedCount.Load)
@@ -125,6 +127,7 @@ func (partyNode *Node) Run(ctx context.Context, onApplied func(*proof.Batch, *re
 	group.Go(func() error {
 		return partyNode.ForkDetector.Run(ctx, func() bool { return partyNode.Subscriber.IsFresh(partyNode.Ledger.Height()) })
 	})
+	group.Go(func() error { return partyNode.Comparer.Run(ctx) })
 	group.Go(func() error { return partyNode.watchAdminKey(ctx) })
 	group.Go(func() error {
 		return integrity.MaintainLedger(ctx, partyNode.runtime, partyNode.Ledger, partyNode.getMaxSealedBatchHeight)

@@ -15,9 +15,13 @@ import (
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
+	"github.com/vinterhall/vinterdb/internal/party/partynode/partynodetest"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
+	"github.com/vinterhall/vinterdb/internal/role/verifier"
+	"github.com/vinterhall/vinterdb/internal/storage/ledger/ledgertest"
 	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/prooftest"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -114,4 +118,33 @@ func TestQuorumReplacesTheOwnVerifierOnlyUnderDiskPressure(t *testing.T) {
 	expected, err := network.Log.RootAt(1)
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
+}
+
+func TestRemovedPartyReadsPrunedHistoryFromItsVerifier(t *testing.T) {
+	network, verifierDisk := newLongTestNetwork(t), vfs.NewMem()
+	startOwnVerifier := func() partynodetest.Node {
+		return network.StartNode("party1-verifier", proof.RoleVerifier, verifierDisk, verifier.Run)
+	}
+	ownVerifier, replica := startOwnVerifier(), network.startPruningReplica(vfs.NewMem())
+	network.requireExpectedState(replica)
+	network.startVerifier(2)
+	running := replica.current.Load()
+	require.NoError(t, running.State.Sync())
+	require.Eventually(t, func() bool { return running.Ledger.PrunedHeight() > 1 }, clustertest.Timeout, 10*time.Millisecond)
+
+	// A log node may disconnect the party before or after it sends the removal. This one always sends it.
+	membership := network.Log.Membership().Latest()
+	network.LogNode.Endpoint.SetExtraPeers(membership.Parties[0].Nodes)
+	removal, err := prooftest.ApproveAction(membership, proof.ConfigAction{RemoveParty: new(proof.PartyID(1))})
+	require.NoError(t, err)
+	height := ledgertest.CommitBatch(t, network.Log, removal).Header.Height
+	hasRemoval := func(status httpapi.Status) bool { return status.Height == height }
+	network.WaitForStatus(replica.Node, hasRemoval)
+	network.WaitForStatus(ownVerifier, hasRemoval)
+	ownVerifier.Stop()
+	startOwnVerifier()
+	clustertest.WaitUntil(t, func() error {
+		_, err := running.Ledger.RootAt(1)
+		return err
+	})
 }

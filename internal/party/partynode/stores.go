@@ -29,7 +29,7 @@ func (partyNode *Node) openStores(ctx context.Context) (_ *relay.Server, err err
 	if err != nil {
 		return nil, fmt.Errorf("open the ledger: %w", err)
 	}
-	runtime.Endpoint.SetMembership(partyNode.Ledger.Membership().Latest())
+	runtime.Endpoint.SetPartyMembership(partyNode.Ledger.Membership(), runtime.Self.Party)
 	server := relay.NewServer(relay.ServerConfig{Endpoint: runtime.Endpoint, Store: partyNode.Ledger, Logger: runtime.Logger})
 	err = partyNode.openDerivedStores(ctx)
 	if err == nil {

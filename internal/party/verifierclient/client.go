@@ -59,8 +59,7 @@ func New(config Config) *Client {
 func (client *Client) Statements() <-chan *proof.QuorumStatement { return client.statements }
 
 func listOwnVerifiers(runtime *node.Runtime) []proof.Node {
-	party, _ := runtime.Endpoint.Membership().FindParty(runtime.Self.Party)
-	return slices.DeleteFunc(slices.Clone(party.Nodes), func(peer proof.Node) bool { return peer.Role != proof.RoleVerifier })
+	return slices.DeleteFunc(runtime.Endpoint.ListPartyNodes(runtime.Self.Party), func(peer proof.Node) bool { return peer.Role != proof.RoleVerifier })
 }
 
 // Run maintains the connection until ctx ends, and returns ctx.Err().
@@ -75,7 +74,7 @@ func MaintainPeers(ctx context.Context, runtime *node.Runtime, store *ledger.Sto
 	defer peers.Wait()
 	for {
 		changed := store.Changed()
-		runtime.Endpoint.SetMembership(store.Membership().Latest())
+		runtime.Endpoint.SetPartyMembership(store.Membership(), runtime.Self.Party)
 		peers.Update(ctx, listPeers(runtime), func(ctx context.Context, peer proof.Node) { runtime.Endpoint.Maintain(ctx, peer, service, handler) })
 		if err := notify.Sleep(ctx, reportInterval); err != nil {
 			return err

@@ -34,6 +34,8 @@ type Sequencer interface {
 	Propose(client consensus.Client, requestID uint64, change *proof.ConfigChange)
 	// ObserveProgress reports that a node of party has replayed the ledger up to height.
 	ObserveProgress(party proof.PartyID, height proof.Height)
+	// ObservePartyClock reports the wall clock of a node of party.
+	ObservePartyClock(party proof.PartyID, wallClock proof.Timestamp)
 }
 
 // ClientServer is the log's side of logclient.Service. It decodes and hashes submissions on each
@@ -113,6 +115,14 @@ func (server *ClientServer) handleFrame(session *clientSession, kind byte, paylo
 		default:
 		}
 		return nil
+	case logclient.KindClock:
+		reader := canon.NewReader(payload)
+		wallClock := proof.Timestamp(reader.ReadVarint())
+		if err := reader.Finish(); err != nil {
+			return err
+		}
+		server.sequencer.ObservePartyClock(session.Peer().Party, wallClock)
+		return nil
 	case logclient.KindSubmission:
 		handleRequest = server.handleSubmission
 	case logclient.KindProposal:
@@ -177,6 +187,10 @@ func (service *logNode) Submit(client consensus.Client, requestID uint64, submis
 
 func (service *logNode) ObserveProgress(party proof.PartyID, height proof.Height) {
 	service.update(func(core *consensus.Node) { core.ObserveProgress(party, height) })
+}
+
+func (service *logNode) ObservePartyClock(party proof.PartyID, wallClock proof.Timestamp) {
+	service.update(func(core *consensus.Node) { core.ObservePartyClock(party, wallClock) })
 }
 
 func (service *logNode) Propose(client consensus.Client, requestID uint64, change *proof.ConfigChange) {

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vinterhall/vinterdb/internal/network/logclient"
@@ -24,6 +26,8 @@ const (
 	peerTimeout = 3 * consensus.ClockInterval
 	// peerQueueLength bounds the messages that wait for one socket. Raft's flow control bounds their bytes.
 	peerQueueLength = 1024
+	// minLargeAppendBytes is the size from which an append can take longer than the interval between heartbeats.
+	minLargeAppendBytes = 256 << 10
 )
 
 // peerLinks holds the outbound connections to the other log nodes.
@@ -31,8 +35,8 @@ type peerLinks struct {
 	ctx      context.Context
 	endpoint *transport.Endpoint
 	group    logclient.PeerGroup
-	// queues maps the NodeID of each connected peer to a chan consensus.Message.
-	queues sync.Map
+	// connected maps the NodeID of each connected peer to its *peerLink.
+	connected sync.Map
 }
 
 func newPeerLinks(ctx context.Context, endpoint *transport.Endpoint) *peerLinks {
@@ -68,44 +72,95 @@ func (service *logNode) SetPeers(peers []proof.Node) {
 	links := service.links
 	links.endpoint.SetExtraPeers(peers)
 	links.group.Update(links.ctx, peers, func(ctx context.Context, peer proof.Node) {
-		links.endpoint.Maintain(ctx, peer, peerService, links.sendMessages)
+		links.endpoint.Maintain(ctx, peer, peerService, links.runLink)
 	})
 }
 
+// peerLink holds the queues of the two connections to one peer. Heartbeats have their own, because one that
+// waited behind a large batch would end the leader's term.
+type peerLink struct {
+	messages, heartbeats chan consensus.Message
+	// lastAppend identifies the last large append, which may be in transit until lastAppendDeadline. Only Send uses them.
+	lastAppend         appendID
+	lastAppendDeadline time.Time
+}
+
+type appendID struct{ term, previousIndex uint64 }
+
 // Send drops message if the peer is not connected or does not keep up.
 func (service *logNode) Send(destination proof.NodeID, message consensus.Message) {
-	if queue, isConnected := service.links.queues.Load(destination); isConnected {
-		select {
-		case queue.(chan consensus.Message) <- message:
-		default:
+	if link, isConnected := service.links.connected.Load(destination); isConnected {
+		link.(*peerLink).enqueueMessage(message, time.Now())
+	}
+}
+
+func (link *peerLink) enqueueMessage(message consensus.Message, now time.Time) {
+	switch envelope, isRaft := message.(*consensus.RaftMessage); {
+	case !isRaft:
+		if kind, _ := message.Encode(); kind == consensus.KindClock {
+			offerMessage(link.heartbeats, message)
+		}
+		offerMessage(link.messages, message)
+	case envelope.Type == raftpb.MsgHeartbeat:
+		offerMessage(link.heartbeats, message)
+	case envelope.CountBatchBytes() < minLargeAppendBytes:
+		offerMessage(link.messages, message)
+	default:
+		// While Raft probes a follower, it repeats its append at each answer to a heartbeat.
+		id := appendID{envelope.Term, envelope.Index}
+		if isRepeated := id == link.lastAppend && now.Before(link.lastAppendDeadline); !isRepeated && offerMessage(link.messages, message) {
+			link.lastAppend, link.lastAppendDeadline = id, now.Add(consensus.GetMaxTransferTime(envelope.CountBatchBytes()))
 		}
 	}
 }
 
-func (links *peerLinks) sendMessages(ctx context.Context, conn *transport.Conn) error {
-	queue := make(chan consensus.Message, peerQueueLength)
-	links.queues.Store(conn.Peer().ID, queue)
-	defer links.queues.CompareAndDelete(conn.Peer().ID, queue)
-	group, ctx := errgroup.WithContext(ctx)
+func offerMessage(queue chan<- consensus.Message, message consensus.Message) (isQueued bool) {
+	select {
+	case queue <- message:
+		return true
+	default:
+		return false
+	}
+}
+
+// runLink adds the connection for heartbeats to conn. A failure of either one closes both.
+func (links *peerLinks) runLink(ctx context.Context, conn *transport.Conn) error {
+	return links.endpoint.Call(ctx, conn.Peer(), peerService, func(ctx context.Context, heartbeatConn *transport.Conn) error {
+		link := &peerLink{messages: make(chan consensus.Message, peerQueueLength), heartbeats: make(chan consensus.Message, peerQueueLength)}
+		links.connected.Store(conn.Peer().ID, link)
+		defer links.connected.CompareAndDelete(conn.Peer().ID, link)
+		group, ctx := errgroup.WithContext(ctx)
+		startSender(ctx, group, heartbeatConn, link.heartbeats, peerTimeout)
+		// Its answers wait for the batches before them.
+		startSender(ctx, group, conn, link.messages, peerTimeout+consensus.GetMaxTransferTime(links.endpoint.Membership().Limits.MaxBatchBytes))
+		return group.Wait()
+	})
+}
+
+// startSender sends the messages of queue until ctx ends or the peer gives no answer for timeout.
+func startSender(ctx context.Context, group *errgroup.Group, conn *transport.Conn, queue <-chan consensus.Message, timeout time.Duration) {
+	context.AfterFunc(ctx, func() { conn.Close() })
 	group.Go(func() error {
 		for {
-			if _, _, err := conn.Receive(peerTimeout); err != nil {
+			if _, _, err := conn.Receive(timeout); err != nil {
 				return err
 			}
 		}
 	})
 	// A failed write closes conn, which ends the goroutine above and with it ctx.
-	for {
-		select {
-		case <-ctx.Done():
-			return group.Wait()
-		case message := <-queue:
-			kind, parts := message.Encode()
-			if conn.Buffer(kind, parts...) == nil && len(queue) == 0 {
-				_ = conn.Flush()
+	group.Go(func() error {
+		for {
+			select {
+			case <-ctx.Done():
+				return ctx.Err()
+			case message := <-queue:
+				kind, parts := message.Encode()
+				if conn.Buffer(kind, parts...) == nil && len(queue) == 0 {
+					_ = conn.Flush()
+				}
 			}
 		}
-	}
+	})
 }
 
 func (service *logNode) servePeer(_ context.Context, conn *transport.Conn) error {

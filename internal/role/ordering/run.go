@@ -95,6 +95,8 @@ func (service *logNode) serve(ctx context.Context) error {
 	}
 	service.registerOperatorInterface()
 	service.runtime.Endpoint.Handle(peerService, service.servePeer)
+	service.runtime.Endpoint.ServeTunnels()
+	integrity.ServeLogComparisons(service.runtime, service.store, service.relay)
 	leases := lease.NewServer(service.runtime.Endpoint, service.store)
 	service.runtime.Endpoint.Handle(logclient.Service, NewClientServer(slotSequencer{service, leases}).Serve)
 

@@ -54,7 +54,7 @@ func newSubmitter(runtime *node.Runtime) *submitter {
 	}
 	s.tracker = submit.NewTracker[commitWaiter](config)
 	s.log = logclient.New(logclient.Config{
-		Endpoint: runtime.Endpoint, Membership: runtime.Endpoint.Membership, Logger: runtime.Logger, OnEvent: s.handleLogEvent,
+		Endpoint: runtime.Endpoint, Membership: runtime.Endpoint.Membership, Logger: runtime.Logger, OnEvent: s.handleLogEvent, Now: runtime.Now,
 	})
 	s.slotted = &submitter{runtime: runtime, log: s.log, wake: make(chan struct{}, 1), tracker: submit.NewSlotTracker[commitWaiter](config)}
 	s.slotted.tracker.SetBudgetInterval(slotSubmissionInterval)

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/vinterhall/vinterdb/internal/network/integrity"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/internal/party/verifierclient"
@@ -86,7 +88,12 @@ type gossip struct {
 
 func (gossip *gossip) run(ctx context.Context) error {
 	gossip.runtime.Endpoint.Handle(gossipService, gossip.serveConnection)
-	return verifierclient.MaintainPeers(ctx, gossip.runtime, gossip.ledger, verifierclient.ListOtherVerifiers, gossipService, gossip.runConnection)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return gossip.collector.checkMisalignedStatements(ctx) })
+	group.Go(func() error {
+		return verifierclient.MaintainPeers(ctx, gossip.runtime, gossip.ledger, verifierclient.ListOtherVerifiers, gossipService, gossip.runConnection)
+	})
+	return group.Wait()
 }
 
 func (gossip *gossip) scaleByPartyCount(perParty time.Duration) time.Duration {

@@ -3,13 +3,11 @@ package verifier
 import (
 	"context"
 	"crypto/ed25519"
-	"errors"
-	"io/fs"
 	"slices"
 	"sync"
 
-	"github.com/vinterhall/vinterdb/internal/base/secretfile"
 	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/internal/party/verifierclient"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
@@ -17,21 +15,14 @@ import (
 	"github.com/vinterhall/vinterdb/proof/canon"
 )
 
-const (
-	// On lastSignatureService the listener sends the newest countersignature that it has from the dialer.
-	lastSignatureService = "recall/1"
-	// previousKeySuffix is appended to the key file's path to name the key before a rotation.
-	previousKeySuffix = ".previous"
-)
+// On lastSignatureService the listener sends the newest countersignature that it has from the dialer.
+const lastSignatureService = "recall/1"
 
-// loadSigningKeys returns the node's key and, if its file exists, the previous one. Keys are judged by
-// height, so the intervals up to a rotation need the previous key even if they are signed after it.
+// loadSigningKeys returns the node's key and its earlier ones. Keys are judged by height, so the intervals
+// up to a rotation need the key of that time even if they are signed after it.
 func loadSigningKeys(runtime *node.Runtime) ([]ed25519.PrivateKey, error) {
-	previousKey, err := secretfile.LoadKey(runtime.Config.KeyFile + previousKeySuffix)
-	if errors.Is(err, fs.ErrNotExist) {
-		return []ed25519.PrivateKey{runtime.PrivateKey}, nil
-	}
-	return []ed25519.PrivateKey{runtime.PrivateKey, previousKey}, err
+	keys, err := nodeconfig.LoadKeyHistory(runtime.Config.KeyFile)
+	return append([]ed25519.PrivateKey{runtime.PrivateKey}, keys...), err
 }
 
 // findSigningKey returns the one of keys that belongs to a verifier of membership, or nil.

@@ -29,7 +29,10 @@ type rollbackProbe struct {
 
 // checkProgress reports whether the fork is proven or the log has the checkpoint again.
 func (probe *rollbackProbe) checkProgress(confirmation relay.Confirmation) (isFinished bool, err error) {
-	denied := probe.ledger.Membership().ProveCheckpoint(*probe.observedHead.checkpoint)
+	denied := *probe.observedHead.checkpoint
+	if len(denied.KeyChanges) == 0 {
+		denied = probe.ledger.Membership().ProveCheckpoint(denied.Checkpoint)
+	}
 	if err := probe.scanBatches(denied); err != nil {
 		probe.runtime.Logger.Warn("search the ledger for the probe", "error", err)
 	}

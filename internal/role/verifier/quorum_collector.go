@@ -10,7 +10,6 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
-	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -58,6 +57,8 @@ type peerRecord struct {
 	// disputedHeight is that of the first signature seen that differs for the same log, or 0.
 	disputedHeight proof.Height
 	disputedAt     time.Time
+	// misalignedStatement awaits checkMisalignedStatements, or is nil.
+	misalignedStatement *proof.Statement
 }
 
 // acceptSignatures takes the signatures and the requests of one gossip message. It ignores a
@@ -132,25 +133,14 @@ func (collector *quorumCollector) compareWithOwn(record *peerRecord, height proo
 		record.agreedHeight = max(record.agreedHeight, height)
 		return nil
 	}
-	if record.disputedHeight == 0 && collector.isDissent(theirs, own.Statement) {
-		record.disputedHeight, record.disputedAt = height, time.Now()
+	// A statement about another log is no dissent. The witness proves that fork from checkpoints.
+	switch {
+	case theirs.LastHeight == own.LastHeight && theirs.LogRoot == own.LogRoot:
+		record.openDispute(height)
+	case theirs.LastHeight != own.LastHeight && record.misalignedStatement == nil:
+		record.misalignedStatement = &theirs
 	}
 	return nil
-}
-
-// isDissent tells a false statement from one that differs from own only because the log forked, which
-// the witness proves from checkpoints. A fork just after LastHeight can move the end of the interval.
-func (collector *quorumCollector) isDissent(theirs, own proof.Statement) bool {
-	if theirs.LastHeight == own.LastHeight {
-		return theirs.LogRoot == own.LogRoot
-	}
-	// Countersigning needs the collector's mutex, so no read may wait for the archive.
-	if _, isSealed := collector.state.FindSealedGroup(state.ResultLog, proof.VersionIndex(theirs.LastHeight-1)); isSealed || collector.ledger.IsSealed(theirs.LastHeight) {
-		return false
-	}
-	logRoot, logErr := collector.ledger.RootAt(theirs.LastHeight)
-	resultRoot, resultErr := collector.state.ResultRootAt(theirs.LastHeight)
-	return logErr == nil && resultErr == nil && logRoot == theirs.LogRoot && resultRoot != theirs.ResultRoot
 }
 
 // countSignatures looks for a quorum at each of heights, and then selects a new target if needed.

@@ -62,7 +62,7 @@ func (checker *receiptChecker) checkReceipt(receipt *proof.Receipt) (ReceiptChec
 	}
 	checkpoint := checker.ledger.Checkpoint()
 	if checkpoint == nil || receipt.Checkpoint.Height > checkpoint.Height {
-		isKept := checker.witness.addObservedHead(observedHeadKey{transactionHash: receipt.TransactionHash}, &receipt.Checkpoint.Checkpoint, receipt)
+		isKept := checker.witness.addObservedHead(observedHeadKey{transactionHash: receipt.TransactionHash}, &receipt.Checkpoint, receipt)
 		if checkpoint == nil || receipt.Height > checkpoint.Height {
 			if !isKept {
 				return ReceiptCheck{}, fmt.Errorf("the ledger has not reached height=%d and %d receipts are pending; retry later", receipt.Height, maxPendingReceipts)
@@ -81,7 +81,7 @@ func (checker *receiptChecker) checkReceipt(receipt *proof.Receipt) (ReceiptChec
 		return checker.reportMisbehavior(checker.proveLostTransaction(receipt, branch))
 	}
 	// The logs can still differ between the transaction and the receipt's checkpoint.
-	if evidence, _ := checker.ledger.CompareCheckpoint(&receipt.Checkpoint.Checkpoint); evidence != nil {
+	if evidence, _ := checker.ledger.CompareBranch(receipt.Checkpoint.Height, proof.Branch{Checkpoint: receipt.Checkpoint, Root: receipt.Checkpoint.Root}); evidence != nil {
 		return checker.reportMisbehavior(evidence, nil)
 	}
 	statement := checker.collector.getStatement()

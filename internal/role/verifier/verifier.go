@@ -107,6 +107,7 @@ func verifySource(ctx context.Context, runtime *node.Runtime, source *partynode.
 	signer := &countersigner{environment: shared, keyIndex: keyIndex, keys: keys, onPublish: collector.acceptOwnProgress, fetchSubstitutes: source.FetchSubstitutes}
 	receipts := &receiptChecker{shared, source.Ledger.Membership().NewTrust(), collector, witness}
 	witness.recheckReceipt = receipts.recheckReceipt
+	source.Comparer.SetCheckpointAheadHandler(witness.acceptCheckpointAhead)
 	verifier := &verifier{shared, source, signer, collector, witness, clocks}
 	if err := errors.Join(signer.publishSignatures(), verifier.loadStatement()); err != nil {
 		return err
@@ -153,7 +154,7 @@ func (verifier *verifier) runChecks(ctx context.Context) error {
 		}
 		err := errors.Join(
 			verifier.signatures.getFailure(),
-			verifier.witness.checkObservedHeads(verifier.source.Subscriber.GetNewestConfirmation()),
+			verifier.witness.checkObservedHeads(verifier.source.Subscriber.GetNewestConfirmation(), verifier.source.Comparer.GetNewestConfirmation()),
 			verifier.clocks.checkNewestBatch(height, verifier.source.Subscriber.IsFresh(height)),
 			verifier.forkDetector.RecordQuorumStatement(verifier.collector.getStatement()),
 			verifier.collector.raiseOpenDisputes(time.Now()))

@@ -121,7 +121,7 @@ func TestKeyRotationDuringAnOutageSkipsNoInterval(t *testing.T) {
 	network.CommitBatches(12)
 	network.WriteJSON("membership", nodeconfig.NewMembershipFile([]*proof.ConfigChange{change}))
 	network.WriteKey("party1-verifier", "rotated")
-	network.WriteKey("party1-verifier"+previousKeySuffix, "party1-verifier")
+	network.WriteKey("party1-verifier"+nodeconfig.PreviousKeySuffix, "party1-verifier")
 	network.requireContiguousSignatures(network.startVerifier(1, vfs.NewMem()))
 }
 

@@ -2,6 +2,7 @@ package verifier
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,7 +15,8 @@ const maxPendingReceipts = 256
 
 // observedHead is a checkpoint that has yet to be compared with the ledger or with the log's own claims.
 type observedHead struct {
-	checkpoint *proof.Checkpoint
+	// checkpoint has no key changes if it is from a report or from the ledger.
+	checkpoint *proof.CheckpointProof
 	seenAt     time.Time
 	// receipt is set if a client handed the checkpoint in.
 	receipt *proof.Receipt
@@ -49,13 +51,18 @@ type witness struct {
 
 func (witness *witness) acceptReport(peer proof.Node, report integrity.Report) {
 	if isAhead := witness.forkDetector.AcceptReport(peer, report); isAhead {
-		witness.addObservedHead(observedHeadKey{node: peer.ID}, report.Checkpoint, nil)
+		witness.addObservedHead(observedHeadKey{node: peer.ID}, &proof.CheckpointProof{Checkpoint: *report.Checkpoint}, nil)
 	}
+}
+
+// acceptCheckpointAhead takes a verified checkpoint from a comparison. None is forged, so all share one slot.
+func (witness *witness) acceptCheckpointAhead(checkpoint *proof.CheckpointProof) {
+	witness.addObservedHead(observedHeadKey{}, checkpoint, nil)
 }
 
 // addObservedHead keeps the oldest observed head of each key, because under load a newer one might always be
 // ahead of the ledger. It returns false if too many receipts are pending.
-func (witness *witness) addObservedHead(key observedHeadKey, checkpoint *proof.Checkpoint, receipt *proof.Receipt) bool {
+func (witness *witness) addObservedHead(key observedHeadKey, checkpoint *proof.CheckpointProof, receipt *proof.Receipt) bool {
 	witness.mutex.Lock()
 	defer witness.mutex.Unlock()
 	if _, found := witness.observedHeads[key]; found {
@@ -80,12 +87,13 @@ func (witness *witness) removeObservedHead(key observedHeadKey) {
 	delete(witness.observedHeads, key)
 }
 
-// checkObservedHeads compares the observed heads that the ledger has reached, and probes the log if its newest
-// confirmation denies an authentic one.
-func (witness *witness) checkObservedHeads(confirmation relay.Confirmation) error {
+// checkObservedHeads compares the observed heads that the ledger has reached, and probes the log if the newest
+// of confirmations denies an authentic one.
+func (witness *witness) checkObservedHeads(confirmations ...relay.Confirmation) error {
+	confirmation := slices.MaxFunc(confirmations, func(left, right relay.Confirmation) int { return left.ConfirmedAt.Compare(right.ConfirmedAt) })
 	ownKey := observedHeadKey{node: witness.runtime.Self.ID}
 	if checkpoint := witness.ledger.Checkpoint(); checkpoint != nil {
-		witness.addObservedHead(ownKey, checkpoint, nil)
+		witness.addObservedHead(ownKey, &proof.CheckpointProof{Checkpoint: *checkpoint}, nil)
 	}
 	witness.mutex.Lock()
 	observedHeads := maps.Clone(witness.observedHeads)
@@ -96,12 +104,15 @@ func (witness *witness) checkObservedHeads(confirmation relay.Confirmation) erro
 		if !isAhead && observedHead.receipt != nil {
 			witness.recheckReceipt(observedHead.receipt)
 		} else if !isAhead {
-			witness.forkDetector.CheckCheckpoint(observedHead.checkpoint)
+			witness.forkDetector.CheckPeerCheckpoint(key.node, &observedHead.checkpoint.Checkpoint)
 		}
 		isPending := isAhead || key == ownKey && !confirmation.ConfirmedAt.After(observedHead.seenAt)
 		if observedHead.isDeniedBy(confirmation) && witness.probe == nil && !witness.forkDetector.IsForked() {
-			isPending = observedHead.checkpoint.Verify(membership) == nil
-			if isPending {
+			// The ledger's checkpoint is authentic even if its last batch replaces one of the signers.
+			isPending = key == ownKey || observedHead.checkpoint.VerifyFrom(membership) == nil
+			if sender, found := membership.FindNode(key.node); found && !isPending {
+				witness.runtime.Endpoint.ReportKeyMismatch(sender)
+			} else if isPending {
 				witness.runtime.Logger.Warn("the log denies a checkpoint; submitting a probe", "height", observedHead.checkpoint.Height)
 				witness.probe = &rollbackProbe{environment: witness.environment, observedHead: observedHead, startedAt: time.Now(), scannedHeight: witness.ledger.Height()}
 			}

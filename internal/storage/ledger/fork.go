@@ -22,6 +22,15 @@ func (store *Store) CompareCheckpoint(foreign *proof.Checkpoint) (*proof.Evidenc
 	return store.ProveFork(foreign.Height, proof.Branch{Checkpoint: checkpoint, Root: foreign.Root})
 }
 
+// CompareBranch is CompareCheckpoint for the root of a branch at height. The branch has its own key changes, so
+// its log keys may be unknown to this ledger.
+func (store *Store) CompareBranch(height proof.Height, foreign proof.Branch) (*proof.Evidence, error) {
+	if root, err := store.RootAt(height); err != nil || root == foreign.Root {
+		return nil, err
+	}
+	return store.ProveFork(height, foreign)
+}
+
 // ProveFork returns verified evidence that foreign, as Branches[0], and this ledger differ at height.
 // The error wraps proof.ErrInvalid if they prove no fork, so neither a forged branch nor a damaged
 // local tree can accuse the ordering service.

@@ -27,7 +27,7 @@ import (
 // Suffixes of a key file's path during and after a rotation.
 const (
 	nextKeySuffix     = ".next"
-	previousKeySuffix = ".previous"
+	previousKeySuffix = nodeconfig.PreviousKeySuffix
 )
 
 const (
@@ -148,7 +148,7 @@ func (admin PartyAdmin) RotateKey(ctx context.Context) (proof.PublicKey, error) 
 		err = retryUntilTimeout(ctx, isOutdatedStateError, func() error { return admin.registerNextKey(ctx, nextKey) })
 	}
 	if err == nil {
-		err = nodeconfig.EmbedMembership(config.KeyFile+nextKeySuffix, config.GetMembershipPath())
+		err = completeNextKeyFile(config)
 	}
 	if err == nil {
 		err = promoteNextKey(config.KeyFile)
@@ -191,9 +191,7 @@ func checkRotationComplete(ctx context.Context, config nodeconfig.Config, public
 // registerNextKey puts nextKey in the ledger and then in the node's membership file, unless it is there.
 func (admin PartyAdmin) registerNextKey(ctx context.Context, nextKey ed25519.PrivateKey) error {
 	config, nextPublicKey := admin.Config, proof.GetPublicKey(nextKey)
-	nextConfig := config
-	nextConfig.KeyFile, nextConfig.MembershipFile = config.KeyFile+nextKeySuffix, config.GetMembershipPath()
-	if _, err := nodeconfig.LoadIdentity(nextConfig); err == nil {
+	if _, err := loadNextIdentity(config); err == nil {
 		return nil
 	}
 	identity, err := nodeconfig.LoadIdentity(config)
@@ -206,11 +204,6 @@ func (admin PartyAdmin) registerNextKey(ctx context.Context, nextKey ed25519.Pri
 	}
 	if _, isOrdered := state.Membership.FindNodeByKey(nextPublicKey); isOrdered {
 		return ReplaceDocument(config.GetMembershipPath(), nodeconfig.NewMembershipFile(state.Changes))
-	}
-	if identity.Self.Role == proof.RoleVerifier {
-		if err := checkPreviousKeyUnused(ctx, config, state); err != nil {
-			return err
-		}
 	}
 	proposal, err := admin.proposeNodes(state, func(party *proof.Party) error {
 		index, err := findNodeIndex(party, identity.Self.Name)
@@ -228,21 +221,22 @@ func (admin PartyAdmin) registerNextKey(ctx context.Context, nextKey ed25519.Pri
 	return proposal.Install(config)
 }
 
-// checkPreviousKeyUnused protects the one earlier key that a verifier keeps: it signs the intervals up
-// to a rotation with the key of that time.
-func checkPreviousKeyUnused(ctx context.Context, config nodeconfig.Config, state *MembershipState) error {
-	if checkAbsent(config.KeyFile+previousKeySuffix) == nil {
-		return nil
+// completeNextKeyFile adds the membership to the next key file and, for a verifier, all its earlier keys.
+func completeNextKeyFile(config nodeconfig.Config) error {
+	identity, err := loadNextIdentity(config)
+	var retiredKeys []ed25519.PrivateKey
+	if err == nil && identity.Self.Role == proof.RoleVerifier {
+		retiredKeys, err = nodeconfig.LoadKeyHistory(config.KeyFile)
 	}
-	var status httpapi.Status
-	if err := apiclient.CallOwnNode(ctx, config, http.MethodGet, "/v1/status", nil, &status); err != nil {
+	if err != nil {
 		return err
 	}
-	if status.CountersignedHeight < state.LastChangeHeight {
-		return fmt.Errorf("the verifier has countersigned height=%d and may need its previous key up to height=%d; retry when it has caught up",
-			status.CountersignedHeight, state.LastChangeHeight)
-	}
-	return nil
+	return nodeconfig.EmbedMembership(config.KeyFile+nextKeySuffix, config.GetMembershipPath(), retiredKeys...)
+}
+
+func loadNextIdentity(config nodeconfig.Config) (nodeconfig.Identity, error) {
+	config.KeyFile, config.MembershipFile = config.KeyFile+nextKeySuffix, config.GetMembershipPath()
+	return nodeconfig.LoadIdentity(config)
 }
 
 // promoteNextKey moves the key at path to its previous name and the next key to path.

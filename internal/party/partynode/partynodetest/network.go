@@ -39,6 +39,8 @@ type Network struct {
 	directory string
 	Genesis   *proof.Genesis
 	Log       *ledger.Store
+	// LogNode is set by NewNetwork.
+	LogNode Node
 	// firstPort starts the reserved range, which has listenerCount ports for each node.
 	firstPort int
 }
@@ -84,7 +86,7 @@ func (network *Network) getAddress(id proof.NodeID, kind listenerKind) string {
 // NewNetwork returns a network with one replica node per party, and starts a log node that only relays Log.
 func NewNetwork(t *testing.T, partyCount int) *Network {
 	network := NewStoppedNetwork(t, partyCount, 1)
-	network.StartNode("log1", proof.RoleLog, vfs.NewMem(), func(ctx context.Context, runtime *node.Runtime) error {
+	network.LogNode = network.StartNode("log1", proof.RoleLog, vfs.NewMem(), func(ctx context.Context, runtime *node.Runtime) error {
 		server := relay.NewServer(relay.ServerConfig{Endpoint: runtime.Endpoint, Store: network.Log, Logger: runtime.Logger})
 		for notify.Sleep(ctx, 50*time.Millisecond) == nil {
 			runtime.Endpoint.SetMembership(network.Log.Membership().Latest())

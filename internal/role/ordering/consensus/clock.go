@@ -15,8 +15,27 @@ const ClockInterval = time.Second
 // on a minority, the leader included, do not reach the ledger.
 type networkClock struct {
 	// offsets holds each peer's wall clock at the origin of this node's monotonic clock.
-	offsets    map[proof.NodeID]proof.Timestamp
-	nextSample time.Duration
+	offsets map[proof.NodeID]proof.Timestamp
+	// partyOffsets holds the same for the node of each party that reported last.
+	partyOffsets map[proof.PartyID]proof.Timestamp
+	nextSample   time.Duration
+}
+
+// ObservePartyClock reports the wall clock of a node of party.
+func (node *Node) ObservePartyClock(party proof.PartyID, wallClock proof.Timestamp) {
+	node.handleInput(func() { node.clock.partyOffsets[party] = wallClock.Add(-node.now) })
+}
+
+// isConfirmedByParties reports whether the clocks of more than half of all parties are within tolerance of reading.
+func (node *Node) isConfirmedByParties(reading proof.Timestamp, tolerance time.Duration) bool {
+	parties, agreeingCount := node.getMembership().Parties, 0
+	for _, party := range parties {
+		offset, found := node.clock.partyOffsets[party.ID]
+		if partyTime := offset.Add(node.now); found && partyTime >= reading.Add(-tolerance) && partyTime <= reading.Add(tolerance) {
+			agreeingCount++
+		}
+	}
+	return 2*agreeingCount > len(parties)
 }
 
 func (node *Node) advanceClock() time.Duration {
@@ -65,12 +84,12 @@ func (node *Node) estimateTime() proof.Timestamp {
 	}
 	slices.Sort(readings)
 	lower, upper := readings[(len(readings)-1)/2], readings[len(readings)/2]
-	// With an even count, the two middle clocks can contradict each other. The later one is then right
-	// only if the earlier one is behind the ledger, because a future timestamp cannot be taken back.
+	// With an even count, the two middle clocks can contradict each other. A future timestamp cannot be taken
+	// back, so the later one then counts only if the earlier one is behind the ledger or most parties confirm it.
 	switch tolerance := node.getMembership().Limits.MaxClockSkew() / 2; {
 	case upper <= lower.Add(tolerance):
 		return min(max(local, lower), upper)
-	case lower.Add(tolerance) < node.log.LastHeader().Timestamp:
+	case lower.Add(tolerance) < node.log.LastHeader().Timestamp || node.isConfirmedByParties(upper, tolerance):
 		return upper
 	default:
 		return lower

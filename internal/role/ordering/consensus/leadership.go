@@ -25,8 +25,16 @@ const (
 	// HandoverTimeout bounds one attempt to transfer the leadership.
 	HandoverTimeout = quorumCheckTicks * tickInterval
 	// checkpointTimeout is how long a leader whose followers answer may fail to produce a checkpoint.
+	// The transfer time of the oldest batch without one is added.
 	checkpointTimeout = 5 * time.Second
+	// minLinkBytesPerSecond is the lowest rate between two log nodes at which a batch of any size commits.
+	minLinkBytesPerSecond = 1 << 20
 )
+
+// GetMaxTransferTime returns the time that byteCount bytes may take from one log node to another.
+func GetMaxTransferTime(byteCount int) time.Duration {
+	return time.Duration(byteCount) * time.Second / minLinkBytesPerSecond
+}
 
 // leadership is the state of a leader in one term.
 type leadership struct {
@@ -99,7 +107,8 @@ func (node *Node) advanceLeadership() time.Duration {
 
 func (node *Node) tickLeader() {
 	leadership := node.leadership
-	if len(leadership.uncheckpointed) > 0 && node.now >= leadership.progressDeadline && len(node.voters.peers) > 0 {
+	if len(leadership.uncheckpointed) > 0 && len(node.voters.peers) > 0 &&
+		node.now >= leadership.progressDeadline+GetMaxTransferTime(leadership.uncheckpointed[0].size).Truncate(tickInterval) {
 		node.stepDown("no checkpoint was formed", faultyLeaderTimeout)
 		return
 	}

@@ -77,6 +77,14 @@ type batchList struct {
 	batches []*proof.Batch
 }
 
+// CountBatchBytes returns the total size of the encoded batches.
+func (list *batchList) CountBatchBytes() (byteCount int) {
+	for _, encoded := range list.encodedBatches {
+		byteCount += len(encoded)
+	}
+	return byteCount
+}
+
 func (list *batchList) encodeAfter(prefix []byte) [][]byte {
 	prefix = canon.AppendCount(prefix, len(list.encodedBatches))
 	for _, encoded := range list.encodedBatches {

@@ -85,7 +85,7 @@ func New(config Config) (*Node, error) {
 	node := &Node{
 		config: config, log: config.Log, environment: config.Environment, logger: config.Logger,
 		incarnation: config.Random.Uint64() | 1, hardState: config.HardState,
-		clock:       networkClock{offsets: map[proof.NodeID]proof.Timestamp{}},
+		clock:       networkClock{offsets: map[proof.NodeID]proof.Timestamp{}, partyOffsets: map[proof.PartyID]proof.Timestamp{}},
 		roundTrips:  roundTripState{peers: map[proof.NodeID]peerRoundTrip{}},
 		election:    electionState{ignoredUntil: map[proof.NodeID]time.Duration{}},
 		statusQuery: newPeerStatusQuery(),

@@ -279,3 +279,18 @@ func TestCandidateWithFutureBatchGetsNoVote(t *testing.T) {
 	node.receive(3, RaftMessage{Type: raftpb.MsgVote, Term: 2, unconfirmedTime: testStartTime})
 	require.Equal(t, HardState{Term: 2, Vote: 3}, node.hardState)
 }
+
+func TestMostPartiesDecideBetweenTwoContradictingClocks(t *testing.T) {
+	for _, peerOffset := range []time.Duration{-20 * time.Second, 20 * time.Second} {
+		node := startNode(t, prooftest.NewGenesis(3, 1, 3))
+		local := node.ReadWallClock()
+		earlier, later := min(local, local.Add(peerOffset)), max(local, local.Add(peerOffset))
+		node.HandleMessage(2, clockSample{wallClock: local.Add(peerOffset)})
+		node.ObservePartyClock(1, later)
+		node.ObservePartyClock(2, later.Add(time.Hour))
+		require.Equal(t, earlier, node.estimateTime(), "one party cannot move the time ahead")
+		node.ObservePartyClock(3, later)
+		require.Equal(t, later, node.estimateTime())
+		require.GreaterOrEqual(t, node.getTimestampLimit(), later)
+	}
+}

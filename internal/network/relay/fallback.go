@@ -1,0 +1,77 @@
+package relay
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/base/notify"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// A node that was down may know none of the current log nodes, and none of its peers' current keys. Only the
+// batches that it lacks can tell it. So while it gets no heartbeats, it asks the other party nodes in turn for
+// batches, which it verifies as any others. It takes no heartbeats from them, because those are unsigned.
+const (
+	fallbackCheckInterval = 500 * time.Millisecond
+	// fallbackStatusTimeout covers a handshake and maxPollDuration.
+	fallbackStatusTimeout = 2500 * time.Millisecond
+)
+
+// listFallbackSources returns the other nodes of self's party, and then the other verifiers in random order.
+func listFallbackSources(membership *proof.Membership, self proof.Node) []proof.Node {
+	party, _ := membership.FindParty(self.Party)
+	siblings := slices.DeleteFunc(slices.Clone(party.Nodes), func(peer proof.Node) bool { return peer.ID == self.ID })
+	others := slices.DeleteFunc(membership.ListNodes(proof.RoleVerifier), func(peer proof.Node) bool { return peer.Party == self.Party })
+	rand.Shuffle(len(others), func(left, right int) { others[left], others[right] = others[right], others[left] })
+	return slices.Concat(siblings, others)
+}
+
+func (subscriber *Subscriber) hasHeartbeats() bool {
+	return time.Since(subscriber.GetNewestConfirmation().ConfirmedAt) <= MaxStaleness
+}
+
+func (subscriber *Subscriber) followFallbackSources(ctx context.Context) error {
+	for {
+		if err := notify.Sleep(ctx, MaxStaleness); err != nil {
+			return err
+		}
+		if subscriber.hasHeartbeats() {
+			continue
+		}
+		for _, peer := range listFallbackSources(subscriber.config.Endpoint.Membership(), subscriber.config.Self) {
+			if ctx.Err() == nil && !subscriber.hasHeartbeats() {
+				subscriber.followFallbackSource(ctx, peer)
+			}
+		}
+	}
+}
+
+// followFallbackSource takes batches from peer until heartbeats resume or the ledger stops growing.
+func (subscriber *Subscriber) followFallbackSource(ctx context.Context, peer proof.Node) {
+	config := subscriber.config
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	link := &link{subscriber: subscriber, peer: peer, isFallback: true, state: linkState{isSelected: true}}
+	running.Go(func() {
+		defer stop()
+		err := config.Endpoint.CallAnyKey(ctx, peer, ServiceName, link.runConnection)
+		config.Logger.Debug("connection to a fallback source ended", "peer", peer.Name, "error", err)
+	})
+	for height, grownAt := config.Store.Height(), time.Now(); notify.Sleep(ctx, fallbackCheckInterval) == nil && !subscriber.hasHeartbeats(); {
+		if current := config.Store.Height(); current > height {
+			height, grownAt = current, time.Now()
+		}
+		timeout := fallbackStatusTimeout
+		if link.getState().checkpointHeight > height {
+			timeout = receiveTimeout
+		}
+		if time.Since(grownAt) >= timeout {
+			return
+		}
+	}
+}

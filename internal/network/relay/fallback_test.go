@@ -1,0 +1,39 @@
+package relay
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/storage/ledger/ledgertest"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/prooftest"
+)
+
+func TestNodeCatchesUpAfterAllItsPeersWereReplaced(t *testing.T) {
+	network := newTestNetwork(t)
+	network.listeners["rotated"] = network.listeners["party1-verifier"]
+	for _, name := range []string{"log1", "party1-replica2", "party1-replica3"} {
+		require.NoError(t, network.listeners[name].Close())
+	}
+	verifier, newLogNode := network.startServer("rotated"), network.startServer("log2")
+	nodes := slices.Clone(network.genesis.Parties[0].Nodes)
+	nodes[3].PublicKey = proof.GetPublicKey(prooftest.DeriveKey("rotated"))
+	for _, action := range []proof.ConfigAction{
+		{SetPartyNodes: &proof.PartyNodes{Party: 1, Nodes: nodes}},
+		{ReplaceLogNode: &proof.LogNodeReplacement{Removed: 1, Added: prooftest.NewNode(99, "log2", proof.RoleLog, 0)}},
+	} {
+		change, err := prooftest.ApproveAction(verifier.store.Membership().Latest(), action)
+		require.NoError(t, err)
+		ledgertest.CommitBatch(t, verifier.store, change)
+		ledgertest.CommitBatch(t, newLogNode.store, change)
+	}
+	verifier.startHeartbeats()
+
+	late := network.startServer("party1-replica1").startSubscriber()
+	waitUntil(t, "the batches arrive from the verifier", func() bool { return late.store.CheckpointHeight() == verifier.store.Height() })
+	require.Zero(t, late.GetNewestConfirmation(), "an unauthenticated source cannot make the node fresh")
+	newLogNode.startHeartbeats()
+	waitUntil(t, "the node follows the new log node", func() bool { return late.isCurrentWith(newLogNode) })
+}
