@@ -22,7 +22,7 @@ const (
 	outcomeNotCommitted = "not_committed"
 )
 
-// outcomeResolver finds the party's transactions by hash.
+// outcomeResolver finds transactions by hash.
 type outcomeResolver struct {
 	replica *replica
 	mutex   sync.Mutex
@@ -106,14 +106,16 @@ func (r *replica) isExecutedAt(hash proof.Hash, position proof.Position, applied
 	if err != nil {
 		return false, err
 	}
-	submissionIndex, _, _ := batch.LocateTransaction(position)
-	origin, _ := r.Ledger().Membership().At(height).FindNode(batch.Submissions[submissionIndex].Node)
+	submissionIndex, transactionIndex, _ := batch.LocateTransaction(position)
+	submission := &batch.Submissions[submissionIndex]
+	origin, _ := r.Ledger().Membership().At(height).FindNode(submission.Node)
 	offset := position - batch.Header.FirstPosition
-	return batch.TransactionHashes[offset] == hash && origin.Party == r.Party() && result.Outcomes[offset].Code != proof.OutcomeSubmissionRejected, nil
+	return batch.TransactionHashes[offset] == hash && origin.Party == submission.Transactions[transactionIndex].Party &&
+		result.Outcomes[offset].Code != proof.OutcomeSubmissionRejected, nil
 }
 
-// LookUpOutcome returns the receipt of the party's transaction with the given idempotency key or
-// hash, "pending", or a final "not_committed".
+// LookUpOutcome returns the receipt of the transaction with the given hash or the party's
+// idempotency key, "pending", or a final "not_committed".
 //
 // For a key it commits a fence, after which no earlier attempt with that key can commit. Text that could
 // be a hash is treated as both: the fence is later than any batch that the transaction's origin had

@@ -51,7 +51,7 @@ func TestStaleNodeLabelsReadsAndRefusesWritesUntilTheLogReturns(t *testing.T) {
 	require.Equal(t, "2", origin.QueryText("SELECT quantity FROM items"))
 }
 
-func TestOutcomeIsFoundByKeyAndHashOnlyWithinItsParty(t *testing.T) {
+func TestOutcomeIsFoundByKeyWithinItsPartyAndByHashEverywhere(t *testing.T) {
 	network := replicatest.NewNetwork(t, 2, 2)
 	origin := network.StartReplica("party1-replica1", vfs.NewMem())
 	origin.ExecuteStatements(createItems, "SET idempotency_key = 'order'", insertItem)
@@ -82,7 +82,7 @@ func TestOutcomeIsFoundByKeyAndHashOnlyWithinItsParty(t *testing.T) {
 
 	otherParty := network.StartReplica("party2-replica1", vfs.NewMem())
 	require.Equal(t, "not_committed", lookUpOutcome(otherParty, "order"))
-	require.Equal(t, "pending", lookUpOutcome(otherParty, expected.TransactionHash))
+	require.Contains(t, lookUpOutcome(otherParty, expected.TransactionHash), expected.TransactionHash.String())
 }
 
 func TestRestartedNodeCatchesUpAndReusesNoAutoIncrementValue(t *testing.T) {

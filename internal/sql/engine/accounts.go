@@ -98,7 +98,11 @@ func (execution *execution) ListAccounts() []*account.Account {
 	if session.user.CheckPrivileges(account.CreateUser, account.Scope{}) != nil {
 		return []*account.Account{session.user}
 	}
-	directory, err := session.engine.accounts.readDirectory()
+	var directory account.Directory
+	row, err := execution.Snapshot().GetData(catalog.PartyRecordsID, session.engine.accounts.key)
+	if err == nil {
+		directory, err = session.engine.accounts.decodeRow(row)
+	}
 	if err != nil {
 		session.addWarning("Warning", sqlerror.NewError(sqlerror.CodeUnknown, "The party's accounts cannot be read: %v", err))
 	}

@@ -98,7 +98,7 @@ func (run *batchRun) findKeyColumns(snapshot *state.Snapshot) error {
 	if err := run.session.user.CheckPrivileges(account.Select, account.NewScope(name.Database, name.Table)); err != nil {
 		return err
 	}
-	schema, err := ddl.FindSchema(snapshot.Catalog(), name)
+	schema, err := run.findSourceSchema(snapshot, name)
 	if err != nil {
 		return err
 	}
@@ -113,6 +113,25 @@ func (run *batchRun) findKeyColumns(snapshot *state.Snapshot) error {
 		run.keyColumns = append(run.keyColumns, column)
 	}
 	return nil
+}
+
+// findSourceSchema returns the table as it was at the height of the source's AS OF, if it has one.
+func (run *batchRun) findSourceSchema(snapshot *state.Snapshot, name ddl.Name) (*table.Schema, error) {
+	query, err := run.parseStatement("SELECT * FROM %s", run.batch.Source.Text)
+	if err != nil {
+		return nil, err
+	} else if !query.parsed.ReadsHistory || snapshot.Catalog().FindView(name.Database, name.Table) != nil {
+		return ddl.FindSchema(snapshot.Catalog(), name)
+	}
+	execution := run.session.acquireExecution()
+	defer execution.release()
+	execution.template.Parameters = append(execution.template.Parameters, run.getParameters(run.batch.Source)...)
+	execution.beginAttempt(run.session.Context(), txn.BeginReadOnly(snapshot), true)
+	planned, err := execution.getPlan(query, query.parsed.Tree)
+	if err != nil {
+		return nil, err
+	}
+	return planned.query.Query().Tables[0].Schema, nil
 }
 
 // hasTransitions reports whether a local time of zone, which may be nil, can be ambiguous.

@@ -40,9 +40,6 @@ func (session *Session) commitTransaction() error {
 	if transaction == nil || !transaction.HasWrites() {
 		return nil
 	}
-	if err := session.verifyNamedLocks(transaction); err != nil {
-		return err
-	}
 	transaction.SetIdempotencyHeight(session.idempotency.height)
 	transaction.SetRequestRecord(session.encryptRequest())
 	if !session.publishesConditions {
@@ -50,7 +47,7 @@ func (session *Session) commitTransaction() error {
 			return err
 		}
 	}
-	request, err := transaction.NewCommitRequest()
+	request, err := session.buildCommitRequest(transaction)
 	if err != nil {
 		return err
 	}

@@ -321,10 +321,14 @@ func TestLedgerTablesShowTheNodeState(t *testing.T) {
 		reporter := config.Engine.Node.(*sqltest.Node)
 		reporter.Alarms = []alarmstore.Alarm{{ID: "fork", EvidenceFile: evidenceFile, RaisedAt: time.Unix(1e9, 0)}}
 		reporter.ContendedKeys = []engine.ContendedKey{{Table: schema.ID, Key: schema.AppendPrimaryKey(nil, []table.Value{table.NewInt(2)}), AbortCount: 7}}
-		for first := proof.Height(1); first < 3000; first += 3 {
+		for first := proof.Height(1); first < 3030; first += 3 {
 			reporter.Countersignatures = append(reporter.Countersignatures, proof.Countersignature{Statement: proof.Statement{FirstHeight: first, LastHeight: first + 2}})
 		}
 	}), "")
+	// The last intervals stay above the height that the statements read.
+	for origin.Store().Height() < 3000 {
+		network.Replay.AppendBatch()
+	}
 	for text, expected := range map[string]string{
 		"SELECT evidence FROM ledger.alarms WHERE NOT acknowledged":                                       `{"type":"evidence"}`,
 		"SELECT CONCAT(table_name, row_key, abort_count) FROM ledger.contended_keys":                      "trade.stock(2)7",

@@ -28,16 +28,14 @@ type idempotencyState struct {
 // setIdempotencyKey sets the key of the next transaction that writes. An empty key removes it.
 func (session *Session) setIdempotencyKey(key string) error {
 	session.idempotency = idempotencyState{}
-	// The statements of a repetition have not run, so they cannot commit under another key.
-	if earlier := session.request.earlier; earlier != nil && earlier.key != key {
-		earlier.hasMismatch = true
-	}
 	session.request.isFenced = false
 	if len(key) > proof.MaxIdempotencyKeyBytes {
 		return sqlerror.NewError(sqlerror.CodeWrongValueForVariable, "The idempotency key has %d bytes; the limit is %d", len(key), proof.MaxIdempotencyKeyBytes)
 	}
 	if key == "" {
 		return nil
+	} else if err := session.request.checkKey(key); err != nil {
+		return err
 	}
 	_, err := session.beginRead()
 	session.idempotency = idempotencyState{key: key, height: session.repliedHeight, nextHeight: session.engine.node.Store().Height()}

@@ -1,11 +1,14 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
+	"github.com/vinterhall/vinterdb/internal/format/txbody"
+	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
 	"github.com/vinterhall/vinterdb/internal/sql/namedlock"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
@@ -58,19 +61,42 @@ func (engine *Engine) runLockTransaction(ctx context.Context, user string, run f
 	return clienterror.NewAbort(engine.node.Store(), result.Outcome, result.Position, catalog.PartyRecords, body)
 }
 
-// verifyNamedLocks makes a transaction commit only while the session holds its locks.
-func (session *Session) verifyNamedLocks(transaction *txn.Transaction) error {
-	if session.locks.holder == nil {
-		return nil
-	}
-	if transaction.Height() < session.locks.height {
-		if err := transaction.Refresh(); err != nil {
-			return err
-		} else if transaction.Height() < session.locks.height {
-			return sqlerror.NewError(sqlerror.CodeConflict, "Rows that the transaction read before GET_LOCK have changed; try restarting transaction")
+// buildCommitRequest returns a request that commits only while the session holds its named locks.
+func (session *Session) buildCommitRequest(transaction *txn.Transaction) (txn.CommitRequest, error) {
+	holder, isBeforeLock := session.locks.holder, transaction.Height() < session.locks.height
+	if holder != nil && !isBeforeLock {
+		if err := holder.Verify(transaction); err != nil {
+			return txn.CommitRequest{}, err
 		}
 	}
-	return session.locks.holder.Verify(transaction)
+	request, err := transaction.NewCommitRequest()
+	if err == nil && isBeforeLock {
+		request.Body, err = session.addLockReads(request.Body)
+	}
+	return request, err
+}
+
+// addLockReads moves a body to a snapshot that has the session's locks, and adds their reads.
+func (session *Session) addLockReads(encoded []byte) ([]byte, error) {
+	store := session.engine.node.Store()
+	lockReader := txn.Begin(store, txn.Options{Rules: session.transaction.Rules()})
+	defer lockReader.Close()
+	if err := session.locks.holder.Verify(lockReader); err != nil {
+		return nil, err
+	}
+	encodedReads, encodeErr := lockReader.EncodeBody()
+	lockReads, readsErr := txbody.Decode(encodedReads)
+	body, bodyErr := txbody.Decode(encoded)
+	if err := cmp.Or(encodeErr, readsErr, bodyErr); err != nil {
+		return nil, err
+	}
+	if canAdvance, err := replay.CanAdvanceSnapshot(session.Context(), store, &body, lockReader.Snapshot()); err != nil {
+		return nil, err
+	} else if !canAdvance {
+		return nil, sqlerror.NewError(sqlerror.CodeConflict, "Rows that the transaction read before GET_LOCK have changed; try restarting transaction")
+	}
+	body.SnapshotHeight, body.Tables = lockReads.SnapshotHeight, append(body.Tables, lockReads.Tables...)
+	return body.AppendEncoding(nil), nil
 }
 
 func (session *Session) releaseNamedLocks() {

@@ -18,6 +18,7 @@ func (session *Session) findNamedStatement(name string) (*preparedStatement, err
 }
 
 func (session *Session) prepareNamedStatement(tree *ast.Prepare) error {
+	delete(session.namedStatements, strings.ToLower(tree.Name))
 	text := tree.Expr
 	if name, isVariable := strings.CutPrefix(text, "@"); isVariable {
 		text = session.userVariables[foldVariableName(name)].value.Text()

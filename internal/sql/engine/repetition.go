@@ -79,7 +79,7 @@ func (session *Session) beginRepetition(earlier *earlierCommit) error {
 	case request.earlier == nil && len(request.statements) > 0:
 		return earlier.newOverlapError()
 	}
-	session.request.earlier = earlier
+	session.request.key, session.request.earlier = earlier.key, earlier
 	return nil
 }
 

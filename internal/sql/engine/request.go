@@ -15,7 +15,8 @@ const MaxRequestStatements = 100_000
 
 // requestState describes the write statements of a transaction, which are the request that its idempotency key identifies.
 type requestState struct {
-	// statements are those that ran under a key, and hasUnrecordedStatement says that another one ran without.
+	// statements are those that ran under key, and hasUnrecordedStatement says that another one ran before it was set.
+	key                    string
 	statements             []requestrecord.Statement
 	hasUnrecordedStatement bool
 	// running is an autocommit statement, which commits before it is added to statements.
@@ -27,6 +28,14 @@ type requestState struct {
 	earlier *earlierCommit
 }
 
+// checkKey refuses to continue a transaction under another key than that of its write statements, or under none.
+func (request *requestState) checkKey(key string) error {
+	if request.key == "" || request.key == key {
+		return nil
+	}
+	return sqlerror.NewError(sqlerror.CodeTransactionInProgress, "The transaction has written under the idempotency key %q, which cannot change before COMMIT or ROLLBACK", request.key)
+}
+
 // errKeyCommitted ends an attempt whose idempotency key has committed since it began. It does not reach the client.
 var errKeyCommitted = errors.New("the idempotency key has committed")
 
@@ -34,7 +43,9 @@ var errKeyCommitted = errors.New("the idempotency key has committed")
 func (execution *execution) executeRequest(cached *statement, file []byte, run func() (dml.Result, error)) (dml.Result, error) {
 	session := execution.session
 	key, request := session.idempotency.key, &session.request
-	if key == "" && request.earlier == nil {
+	if err := request.checkKey(key); err != nil {
+		return dml.Result{}, err
+	} else if key == "" {
 		result, err := run()
 		request.hasUnrecordedStatement = session.isInTransaction()
 		return result, err
@@ -64,7 +75,7 @@ func (execution *execution) executeRequest(cached *statement, file []byte, run f
 		}
 	}
 	if session.isInTransaction() {
-		request.statements = append(request.statements, execution.describeStatement(fingerprint, cause))
+		request.key, request.statements = key, append(request.statements, execution.describeStatement(fingerprint, cause))
 	}
 	return result, cause
 }
@@ -106,6 +117,9 @@ func (session *Session) encryptRequest() []byte {
 func (session *Session) commitRequest() error {
 	session.statement.hasCommit = true
 	key := session.idempotency.key
+	if err := session.request.checkKey(key); err != nil {
+		return err
+	}
 	earlier, err := session.findEarlierCommit(key)
 	if earlier == nil && err == nil {
 		cause := session.commitWithRetries()

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/variable"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -23,15 +25,48 @@ func (execution *execution) executeSet(cached *statement, tree *ast.Set) (err er
 			return err
 		})
 	}
+	if err == nil && len(tree.Exprs) > 1 {
+		err = execution.validateAssignments(tree, computed)
+	}
+	if err == nil {
+		err = execution.assignValues(execution.session, tree, computed)
+	}
+	if err != nil && slices.ContainsFunc(tree.Exprs, isKeyAssignment) {
+		execution.session.idempotency = idempotencyState{} // The previous key belongs to another request.
+	}
+	return err
+}
+
+func isKeyAssignment(assignment *ast.SetVarExpr) bool {
+	return assignment.Scope != ast.SetScope_User && assignment.Name.Name.EqualString(variable.IdempotencyKey)
+}
+
+// validateAssignments runs the assignments on a copy of the session without its transaction, so that an invalid one prevents all.
+func (execution *execution) validateAssignments(tree *ast.Set, computed []table.Value) error {
+	session := execution.session
+	trial := &Session{engine: session.engine, conn: new(wire.Conn), userName: session.userName, user: session.user}
+	trial.process.ctx, trial.settings, trial.request.key = session.Context(), session.settings, session.request.key
+	trial.values, trial.userVariables, trial.userVariableSize = maps.Clone(session.values), map[string]userVariable{}, session.userVariableSize
+	trial.isExplicit = session.isInTransaction()
+	for _, assignment := range tree.Exprs {
+		name := foldVariableName(assignment.Name.Name.String())
+		if previous, exists := session.userVariables[name]; exists {
+			trial.userVariables[name] = previous
+		}
+	}
+	return execution.assignValues(trial, tree, computed)
+}
+
+func (execution *execution) assignValues(session *Session, tree *ast.Set, computed []table.Value) (err error) {
 	for index, position := 0, 0; index < len(tree.Exprs) && err == nil; index++ {
 		switch assignment := tree.Exprs[index]; {
 		case !needsEvaluation(assignment):
-			err = execution.assignPlainValue(assignment)
+			err = execution.assignPlainValue(session, assignment)
 			continue
 		case assignment.Scope == ast.SetScope_User:
-			err = execution.session.SetUserVariable(assignment.Name.Name.String(), computed[position], &execution.resultColumns[position].Value.Type)
+			err = session.SetUserVariable(assignment.Name.Name.String(), computed[position], &execution.resultColumns[position].Value.Type)
 		default:
-			err = execution.session.assignSystemVariable(assignment, computed[position])
+			err = session.assignSystemVariable(assignment, computed[position])
 		}
 		position++
 	}
@@ -59,7 +94,7 @@ func (planner *planner) bindSet(tree *ast.Set) (*plan.Query, error) {
 	return planner.newBinder(nil).BindInsertedQuery(nil, query)
 }
 
-func (execution *execution) assignPlainValue(assignment *ast.SetVarExpr) (err error) {
+func (execution *execution) assignPlainValue(session *Session, assignment *ast.SetVarExpr) (err error) {
 	var literal scalar.Parameter
 	switch source := assignment.Expr.(type) {
 	case *ast.Default:
@@ -79,7 +114,7 @@ func (execution *execution) assignPlainValue(assignment *ast.SetVarExpr) (err er
 	if err != nil {
 		return err
 	}
-	return execution.session.assignSystemVariable(assignment, literal.Value)
+	return session.assignSystemVariable(assignment, literal.Value)
 }
 
 func (session *Session) assignSystemVariable(assignment *ast.SetVarExpr, value table.Value) error {

@@ -16,6 +16,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -48,6 +49,8 @@ type Node interface {
 type Session interface {
 	// Snapshot returns the state that the statement reads.
 	Snapshot() *state.Snapshot
+	// Transaction returns the statement's transaction, which records its reads.
+	Transaction() *txn.Transaction
 	Node() Node
 	// ListAccounts returns the accounts of the party that the user may see, in order of name.
 	ListAccounts() []*account.Account

@@ -40,7 +40,7 @@ func NewTableFunction(session Session, function string, name ddl.Name) (*plan.Vi
 		return nil, sqlerror.NewError(sqlerror.CodeUnknownTable, "Table '%s.%s' doesn't exist", name.Database, name.Table)
 	}
 	scan := func(ctx *scalar.Context, request plan.VirtualRequest, emit func([]table.Value) error) error {
-		reader := &versionReader{source: newSource(ctx, emit), timeline: timeline, output: last.Schema}
+		reader := &versionReader{source: newSource(ctx, emit), name: name, timeline: timeline, output: last.Schema}
 		reader.origins.Ledger = reader.Ledger()
 		if strings.EqualFold(function, historyName) {
 			return reader.readHistory(&request)

@@ -156,8 +156,9 @@ func (source source) readTransactionsByHeight(value int64) (page, error) {
 func (source source) readCountersignatures(height int64) (page, error) {
 	const pageSize = 256
 	signatures, err := source.ReadCountersignatures(source.ctx.Cancel, proof.Height(height), pageSize)
+	signatures = slices.DeleteFunc(signatures, func(signed proof.Countersignature) bool { return signed.LastHeight > source.snapshot.Height() })
 	if err != nil || len(signatures) == 0 {
-		return getFuturePage(min(int64(source.GetCountersignedHeight(source.Party())), height-1)), err
+		return getFuturePage(min(int64(source.GetCountersignedHeight(source.Party())), int64(source.snapshot.Height()), height-1)), err
 	}
 	found := page{first: min(int64(signatures[0].FirstHeight), height), last: max(int64(signatures[len(signatures)-1].LastHeight), height)}
 	for _, signed := range signatures {
@@ -170,7 +171,7 @@ func (source source) readCountersignatures(height int64) (page, error) {
 
 func (source source) listParties() (rows []record) {
 	for _, party := range source.Ledger().Membership().At(source.snapshot.Height() + 1).Parties {
-		rows = append(rows, record{party.Name, int64(source.GetCountersignedHeight(party.ID)), int64(party.ID)})
+		rows = append(rows, record{party.Name, int64(min(source.GetCountersignedHeight(party.ID), source.snapshot.Height())), int64(party.ID)})
 	}
 	return rows
 }
@@ -206,6 +207,7 @@ func (source source) listContendedKeys() (rows []record) {
 }
 
 func (source source) listPolicies() (rows []record) {
+	source.session.Transaction().ReadCatalog()
 	objects, height := source.snapshot.Catalog(), source.snapshot.Height()
 	for _, database := range objects.ListDatabases() {
 		for _, stored := range objects.ListTables(database.Name) {

@@ -3,14 +3,17 @@ package ledgerdb
 import (
 	"cmp"
 	"encoding/json"
+	"slices"
 	"strings"
 
 	"github.com/vinterhall/vinterdb/internal/base/rowjson"
 	"github.com/vinterhall/vinterdb/internal/party/changelist"
+	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar/jsondoc"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
+	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/history"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -43,6 +46,7 @@ func listVisibleColumns(schema *table.Schema) (columns []*table.Column) {
 // versionReader turns a change list into the rows of a table function.
 type versionReader struct {
 	source
+	name     ddl.Name
 	timeline *history.Timeline
 	output   *table.Schema
 	origins  changelist.OriginReader
@@ -55,7 +59,26 @@ func (reader *versionReader) readHistory(request *plan.VirtualRequest) error {
 	if err != nil {
 		return err
 	}
+	if err := reader.recordRead(keyValues); err != nil {
+		return err
+	}
 	return reader.emitChanges(changelist.NewRowSource(reader.Store(), keys), 1, reader.snapshot.Height(), request)
+}
+
+// recordRead makes the transaction conflict with any later change of the row with keyValues, or of any row if they are nil.
+func (reader *versionReader) recordRead(keyValues []table.Value) error {
+	transaction, schema := reader.session.Transaction(), reader.snapshot.Catalog().FindSchema(reader.name.Database, reader.name.Table)
+	if schema == nil {
+		transaction.ReadCatalog() // Another table can take the name.
+		if schema = reader.snapshot.Catalog().GetSchema(reader.output.ID); schema == nil {
+			return nil
+		}
+	}
+	bounds := state.Range{Index: table.PrimaryIndex}
+	if key, err := reader.encodeKey(schema, keyValues); err == nil {
+		bounds.Lower, bounds.Upper = key, append(slices.Clone(key), 0)
+	}
+	return transaction.RecordRange(schema, bounds, table.AllColumns)
 }
 
 func (reader *versionReader) encodeKey(schema *table.Schema, values []table.Value) (key []byte, err error) {
@@ -78,6 +101,11 @@ func (reader *versionReader) readChanges(request *plan.VirtualRequest) (err erro
 	for index, argument := range request.Arguments[1:] {
 		heights[index], err = ConvertNumber[proof.Height]("height", argument)
 		if err != nil {
+			return err
+		}
+	}
+	if hasLastHeight := len(request.Arguments) > len(heights); !hasLastHeight || heights[1] > reader.snapshot.Height() {
+		if err := reader.recordRead(nil); err != nil {
 			return err
 		}
 	}

@@ -35,6 +35,9 @@ const (
 var (
 	entriesFormat  = durable.Format{Name: "transaction hash entries", Version: 1}
 	manifestFormat = durable.Format{Name: "transaction hash manifest", Version: 1}
+	// The coverage file has the height up to which the index includes all parties. A release that indexes
+	// only its own party does not advance it.
+	coverageFormat = durable.Format{Name: "transaction hash coverage", Version: 1}
 )
 
 type entry struct {
@@ -63,11 +66,11 @@ func readEntries(array *durable.Array, first, count uint64) ([]entry, error) {
 
 // Index is not safe for concurrent use. After a crash it reopens at the Height of its last Sync.
 type Index struct {
-	fileSystem   vfs.FS
-	manifestPath string
-	runLength    uint64
-	runs, tail   *durable.Array
-	height       proof.Height
+	fileSystem                 vfs.FS
+	manifestPath, coveragePath string
+	runLength                  uint64
+	runs, tail                 *durable.Array
+	height                     proof.Height
 	// discardedCount is the number of entries in deleted runs.
 	discardedCount uint64
 }
@@ -78,6 +81,7 @@ func Open(fileSystem vfs.FS, directory string, runLength uint64) (*Index, error)
 		return nil, err
 	}
 	index := &Index{fileSystem: fileSystem, manifestPath: fileSystem.PathJoin(directory, "manifest"), runLength: runLength}
+	index.coveragePath = fileSystem.PathJoin(directory, "coverage")
 	var runEntryCount, tailEntryCount uint64
 	manifest, err := manifestFormat.ReadFile(fileSystem, index.manifestPath)
 	if err == nil {
@@ -92,6 +96,14 @@ func Open(fileSystem vfs.FS, directory string, runLength uint64) (*Index, error)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
+	if coveredHeight, err := index.readCoveredHeight(); err != nil {
+		return nil, err
+	} else if coveredHeight < index.height {
+		if err := durable.RemoveDirectory(fileSystem, directory); err != nil {
+			return nil, err
+		}
+		return Open(fileSystem, directory, runLength)
+	}
 	index.runs, err = durable.OpenArray(fileSystem, fileSystem.PathJoin(directory, "runs"), entriesFormat, entrySize)
 	if err != nil {
 		return nil, err
@@ -104,6 +116,16 @@ func Open(fileSystem vfs.FS, directory string, runLength uint64) (*Index, error)
 		return nil, errors.Join(err, index.Close())
 	}
 	return index, nil
+}
+
+func (index *Index) readCoveredHeight() (proof.Height, error) {
+	coverage, err := coverageFormat.ReadFile(index.fileSystem, index.coveragePath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	}
+	reader := canon.NewReader(coverage)
+	height := proof.Height(reader.ReadUvarint())
+	return height, cmp.Or(err, reader.Finish())
 }
 
 // Close releases the files without syncing them.
@@ -140,8 +162,8 @@ func (index *Index) DiscardBefore(position proof.Position) error {
 	return index.runs.DiscardBefore(index.discardedCount)
 }
 
-// AddBatch adds the transactions of party in batch, which is at Height+1.
-func (index *Index) AddBatch(batch *proof.Batch, party proof.PartyID) error {
+// AddBatch adds the transactions of batch, which is at Height+1.
+func (index *Index) AddBatch(batch *proof.Batch) error {
 	var buffer [entrySize]byte
 	position := batch.Header.FirstPosition
 	for submissionIndex := range batch.Submissions {
@@ -149,9 +171,6 @@ func (index *Index) AddBatch(batch *proof.Batch, party proof.PartyID) error {
 		for offset := range submission.Transactions {
 			added := entry{binary.BigEndian.Uint64(submission.TransactionHashes[offset][:]), position}
 			position++
-			if submission.Transactions[offset].Party != party {
-				continue
-			}
 			if err := index.tail.Append(added.appendEncoding(buffer[:0])); err != nil {
 				return err
 			}
@@ -229,7 +248,7 @@ func sortEntries(entries []entry, pacer *pacing.Pacer) []entry {
 
 // Sync makes the index durable up to Height.
 func (index *Index) Sync() error {
-	if err := errors.Join(index.runs.Sync(), index.tail.Sync()); err != nil {
+	if err := errors.Join(index.runs.Sync(), index.tail.Sync(), coverageFormat.WriteFile(index.fileSystem, index.coveragePath, canon.AppendUvarint(nil, index.height))); err != nil {
 		return err
 	}
 	var manifest []byte

@@ -32,7 +32,7 @@ func newBatch(height proof.Height) *proof.Batch {
 	return &proof.Batch{Header: proof.Header{Height: height, FirstPosition: first}, Submissions: []proof.Submission{submission}}
 }
 
-func TestIndexFindsOwnTransactionsAfterPowerLossAtAnyHeight(t *testing.T) {
+func TestIndexFindsAllTransactionsAfterPowerLossAtAnyHeight(t *testing.T) {
 	for crashHeight := range proof.Height(batchCount) {
 		fileSystem := vfs.NewCrashableMem()
 		var index *hashindex.Index
@@ -41,7 +41,7 @@ func TestIndexFindsOwnTransactionsAfterPowerLossAtAnyHeight(t *testing.T) {
 			index, err = hashindex.Open(fileSystem, "index", 16)
 			require.NoError(t, err)
 			for index.Height() < lastHeight {
-				require.NoError(t, index.AddBatch(newBatch(index.Height()+1), 1))
+				require.NoError(t, index.AddBatch(newBatch(index.Height()+1)))
 				if index.Height()%6 == 0 {
 					require.NoError(t, index.Sync())
 				}
@@ -49,13 +49,9 @@ func TestIndexFindsOwnTransactionsAfterPowerLossAtAnyHeight(t *testing.T) {
 			fileSystem = fileSystem.CrashClone(vfs.CrashCloneCfg{})
 		}
 		for position := proof.Position(1); position <= batchSize*batchCount; position++ {
-			var expected []proof.Position
-			if position%2 == 0 {
-				expected = []proof.Position{position}
-			}
 			actual, err := index.FindCandidates(hashPosition(position))
 			require.NoError(t, err)
-			require.Equal(t, expected, actual, "crashHeight=%d", crashHeight)
+			require.Equal(t, []proof.Position{position}, actual, "crashHeight=%d", crashHeight)
 		}
 		require.NoError(t, index.Close())
 	}
@@ -67,7 +63,7 @@ func TestDiscardKeepsEveryLaterPosition(t *testing.T) {
 		index, err := hashindex.Open(fileSystem, "index", 16)
 		require.NoError(t, err)
 		index.AllowDiscards()
-		require.NoError(t, index.AddBatch(newBatch(height), 1))
+		require.NoError(t, index.AddBatch(newBatch(height)))
 		firstKept := newBatch(height/2 + 1).Header.FirstPosition
 		require.NoError(t, index.DiscardBefore(firstKept))
 		for position := proof.Position(2); position <= proof.Position(height)*batchSize; position += 2 {
@@ -81,5 +77,20 @@ func TestDiscardKeepsEveryLaterPosition(t *testing.T) {
 		}
 		require.NoError(t, index.Sync())
 		require.NoError(t, index.Close())
+	}
+}
+
+func TestIndexOfOnePartyIsRebuilt(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	for _, expectedHeight := range []proof.Height{0, 1, 0} {
+		index, err := hashindex.Open(fileSystem, "index", 4)
+		require.NoError(t, err)
+		require.Equal(t, expectedHeight, index.Height())
+		require.NoError(t, index.AddBatch(newBatch(expectedHeight+1)))
+		require.NoError(t, index.Sync())
+		require.NoError(t, index.Close())
+		if expectedHeight == 1 {
+			require.NoError(t, fileSystem.Remove("index/coverage"))
+		}
 	}
 }

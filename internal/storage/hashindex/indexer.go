@@ -35,7 +35,7 @@ type IndexerConfig struct {
 	History readthrough.Source
 }
 
-// Indexer keeps an Index of one party's transactions current with a ledger. It is safe for concurrent use.
+// Indexer keeps an Index current with a ledger. It is safe for concurrent use.
 type Indexer struct {
 	config IndexerConfig
 	mutex  sync.Mutex
@@ -94,7 +94,7 @@ func (indexer *Indexer) addBatches(lastHeight proof.Height) error {
 		if batch == nil {
 			break
 		}
-		if err := index.AddBatch(batch, indexer.config.Party); err != nil {
+		if err := index.AddBatch(batch); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,21 @@
+package engine_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
+)
+
+func TestBatchAsOfUsesThePrimaryKeyOfThatHeight(t *testing.T) {
+	node := sqltest.NewNetwork(t, nil).StartNode(1, nil)
+	db := node.OpenDB("")
+	sqltest.ExecuteAll(t, db, "CREATE TABLE shipments (id INT PRIMARY KEY, code CHAR(1))", "CREATE TABLE copies (id INT, code CHAR(1))",
+		"INSERT INTO shipments VALUES (1, NULL), (2, 'a'), (3, 'a'), (4, 'b')")
+	height := node.Store().Height()
+	sqltest.ExecuteAll(t, db, "DELETE FROM shipments WHERE id IN (1, 3)", "ALTER TABLE shipments DROP PRIMARY KEY, MODIFY code CHAR(1) NOT NULL, ADD PRIMARY KEY (code)",
+		fmt.Sprintf("BATCH LIMIT 2 INSERT INTO copies SELECT * FROM shipments AS OF %d", height))
+	require.Equal(t, "1,2,3,4", sqltest.QueryText(t, db, "SELECT id FROM copies ORDER BY id"))
+}
