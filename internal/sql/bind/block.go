@@ -126,6 +126,16 @@ func (block *Block) BindExpression(source ast.Expr) (*scalar.Expr, error) {
 	return block.binder.scalar.Bind(source)
 }
 
+// IsVisibleColumn reports whether a table defines name at the position that BindExpression has reached, which
+// may be in a subquery. It is for a scalar.Resolver.
+func (block *Block) IsVisibleColumn(name *ast.ColName) bool {
+	if block.binder.current == nil {
+		return false
+	}
+	_, err := block.binder.current.resolveColumn(name)
+	return !sqlerror.HasCode(err, sqlerror.CodeUnknownColumn)
+}
+
 // AddColumn returns a reference to a new slot, which the caller fills before it evaluates the block's expressions.
 func (block *Block) AddColumn(columnType scalar.Type) *scalar.Expr {
 	return block.binder.allocateColumn(block, columnType)

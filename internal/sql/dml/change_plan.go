@@ -2,7 +2,6 @@ package dml
 
 import (
 	"slices"
-	"strings"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -106,16 +105,14 @@ func (planner *Planner) planDelete(tree *ast.Delete) (Plan, error) {
 		sources = nil
 	}
 	for _, name := range tree.Targets {
-		index := slices.IndexFunc(block.Tables, func(source *plan.Table) bool {
-			return strings.EqualFold(source.Alias, name.Name.String()) && (name.DbQualifier.IsEmpty() || strings.EqualFold(source.Schema.Database, name.DbQualifier.String()))
-		})
-		if index < 0 {
-			return nil, sqlerror.NewError(sqlerror.CodeUnknownDeleteTarget, "Unknown table '%s' in MULTI DELETE", name.Name.String())
+		source, err := planner.findDeleteTarget(name, tree.TableExprs, block)
+		if err != nil {
+			return nil, err
 		}
-		sources = append(sources, block.Tables[index])
+		sources = append(sources, source)
 	}
 	if len(sources) == 0 {
-		return nil, sqlerror.NewError(sqlerror.CodeNotUpdatable, "The target of the DELETE is not a stored table")
+		return nil, errUnstoredDeleteTarget
 	}
 	for _, source := range sources {
 		deleted, err := planner.addTarget(change, source, account.Delete)

@@ -111,14 +111,24 @@ type columnResolver struct {
 	schema *table.Schema
 	// proposed has the slots of the row that an upsert proposes, or is nil.
 	proposed *plan.Table
+	// proposedAlias is the name that VALUES (...) AS gives that row, or empty.
+	proposedAlias string
 	// sourceColumns has a slot for each of sourceNames.
 	sourceNames   []*ast.ColName
 	sourceColumns []*scalar.Expr
 }
 
+// isProposedColumn is false for a name that a table of a subquery defines under the same alias.
+func (resolver *columnResolver) isProposedColumn(name *ast.ColName) bool {
+	return resolver.proposedAlias != "" && isSameName(name.Qualifier.Name.String(), resolver.proposedAlias) && !resolver.block.IsVisibleColumn(name)
+}
+
 func (resolver *columnResolver) resolveExpression(source ast.Expr) (*scalar.Expr, error) {
 	if name, isName := source.(*ast.ColName); isName && slices.Contains(resolver.sourceNames, name) {
 		return resolver.sourceColumns[slices.Index(resolver.sourceNames, name)], nil
+	}
+	if name, isName := source.(*ast.ColName); isName && resolver.isProposedColumn(name) {
+		source = &ast.ValuesFuncExpr{Name: name}
 	}
 	if call, isCall := source.(*ast.ValuesFuncExpr); isCall && resolver.proposed != nil {
 		ordinal, err := findOrdinal(resolver.schema, call.Name.Name.String())

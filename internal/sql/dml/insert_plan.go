@@ -208,6 +208,9 @@ func (insert *insertPlan) bindDuplicateUpdate(binder *insertBinder, tree *ast.In
 		return nil, err
 	}
 	resolver.block, resolver.proposed = block, proposed.Tables[0]
+	if rows, isValues := tree.Rows.(*ast.AliasedValues); isValues {
+		resolver.proposedAlias = rows.As.String()
+	}
 	update := &duplicateUpdate{target: target{Table: block.Tables[0], isOnlyTable: true}, proposed: resolver.proposed, sourceSlots: plan.ListSlots(binder.sourceColumns)}
 	for _, clause := range tree.OnDup {
 		_, ordinal, err := block.FindColumn(clause.Name)

@@ -6,7 +6,6 @@ package dml
 
 import (
 	"slices"
-	"strings"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -15,7 +14,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/bind"
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/execute"
-	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
@@ -57,15 +55,14 @@ func (planner *Planner) PlanStatement(tree ast.Statement) (Plan, error) {
 	return nil, sqlerror.NewNotSupportedError("the statement %.40q", ast.String(tree))
 }
 
-// PrepareTree refuses unsupported clauses, and replaces the alias of an upsert's proposed row by VALUES().
-// It ignores statements of other kinds.
+// PrepareTree refuses unsupported clauses. It ignores statements of other kinds.
 func PrepareTree(tree ast.Statement) (err error) {
 	var returning ast.SelectExprs
 	switch tree := tree.(type) {
 	case *ast.Explain:
 		return PrepareTree(tree.Statement)
 	case *ast.Insert:
-		returning, err = tree.Returning, replaceProposedAlias(tree)
+		returning, err = tree.Returning, checkProposedAlias(tree)
 	case *ast.Update:
 		returning = tree.Returning
 	case *ast.Delete:
@@ -77,19 +74,22 @@ func PrepareTree(tree ast.Statement) (err error) {
 	return err
 }
 
-func replaceProposedAlias(tree *ast.Insert) error {
+func checkProposedAlias(tree *ast.Insert) error {
 	rows, isValues := tree.Rows.(*ast.AliasedValues)
 	if !isValues || rows.As.IsEmpty() {
 		return nil
 	} else if len(rows.Columns) > 0 {
 		return sqlerror.NewNotSupportedError("column aliases after VALUES (...) AS")
+	} else if isSameName(rows.As.String(), tree.Table.Name.String()) {
+		return newDuplicateAliasError(rows.As)
 	}
-	return parse.Walk(&tree.OnDup, parse.Visitor{Leave: func(node ast.SQLNode) ast.SQLNode {
-		if column, isColumn := node.(*ast.ColName); isColumn && strings.EqualFold(column.Qualifier.Name.String(), rows.As.String()) {
-			return &ast.ValuesFuncExpr{Name: &ast.ColName{Name: column.Name}}
-		}
-		return node
-	}})
+	return nil
+}
+
+func isSameName(left, right string) bool { return table.FoldName(left) == table.FoldName(right) }
+
+func newDuplicateAliasError(alias ast.TableIdent) error {
+	return sqlerror.NewError(sqlerror.CodeDuplicateAlias, "Not unique table/alias: '%s'", alias.String())
 }
 
 // resolveTarget returns the schema of a table that the statement writes.

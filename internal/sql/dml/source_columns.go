@@ -47,5 +47,5 @@ func selectSourceColumns(tree *ast.Insert, schema *table.Schema, source ast.Sele
 
 func isTargetColumn(name *ast.ColName, target *table.Schema) bool {
 	return target.FindOrdinal(name.Name.String()) >= 0 &&
-		(name.Qualifier.IsEmpty() || table.FoldName(name.Qualifier.Name.String()) == table.FoldName(target.Name))
+		(name.Qualifier.IsEmpty() || isSameName(name.Qualifier.Name.String(), target.Name))
 }

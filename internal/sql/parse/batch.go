@@ -134,5 +134,5 @@ func (batch *Batch) splitText(cursor *cursor) (isSupported bool) {
 		batch.Condition = scanner.readFragment(tailStart)
 	}
 	batch.Tail = scanner.readFragment()
-	return batch.Source.Text != "" && len(cursor.lexer.markers) == 0
+	return batch.Source.Text != "" && !cursor.lexer.hasConditionalComment
 }

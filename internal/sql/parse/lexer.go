@@ -37,11 +37,10 @@ type lexer struct {
 	text       string
 	offset     int
 	ansiQuotes bool
-	// markers are the delimiters of executable comments, and whole comments that
-	// are meant for other server versions.
-	markers             []token
-	isInsideExecutable  bool
-	hasUnterminatedText bool
+	// hasConditionalComment is set by any /*! comment, whatever its version.
+	hasConditionalComment bool
+	isInsideExecutable    bool
+	hasUnterminatedText   bool
 }
 
 // IsWordCharacter reports whether character can be part of a keyword, an unquoted identifier or a number.
@@ -73,7 +72,7 @@ func (lexer *lexer) readToken() token {
 			lexer.skipComment(rest)
 		case lexer.isInsideExecutable && strings.HasPrefix(rest, "*/"):
 			lexer.isInsideExecutable = false
-			lexer.markers = append(lexer.markers, lexer.takeToken(tokenSymbol, len("*/")))
+			lexer.offset += len("*/")
 		default:
 			return lexer.takeToken(tokenSymbol, 1)
 		}
@@ -119,7 +118,7 @@ func (lexer *lexer) skipComment(rest string) {
 	if version, _ := strconv.Atoi(digits); version <= MySQLVersion || version == ExtensionVersion {
 		lexer.isInsideExecutable, size = true, len("/*!")+len(digits)
 	}
-	lexer.markers = append(lexer.markers, lexer.takeToken(tokenSymbol, size))
+	lexer.offset, lexer.hasConditionalComment = lexer.offset+size, true
 }
 
 // cursor is a position in a statement's tokens, for recursive-descent parsing.
@@ -164,9 +163,13 @@ func (cursor *cursor) expect(phrase string) {
 	}
 }
 
-// failSyntax reports an offset instead of the text, which may be a password.
+// newExpectationError reports an offset instead of the text of actual, which may be a password.
+func newExpectationError(actual token, expected string) error {
+	return sqlerror.NewError(sqlerror.CodeSyntax, "Syntax error at position %d: expected %s", actual.offset+1, expected)
+}
+
 func (cursor *cursor) failSyntax(expected string) {
-	cursor.fail(sqlerror.NewError(sqlerror.CodeSyntax, "Syntax error at position %d: expected %s", cursor.current.offset+1, expected))
+	cursor.fail(newExpectationError(cursor.current, expected))
 }
 
 func (cursor *cursor) fail(err error) {

@@ -43,7 +43,7 @@ type Options = ast.ParserOptions
 
 // Statement is one parsed statement. Either Tree or Command is set.
 type Statement struct {
-	// Text is the statement without its semicolon, with executable comments expanded.
+	// Text is the statement without its semicolon and comments. The content of executable comments remains.
 	Text           string
 	Tree           ast.Statement
 	Command        Command
@@ -143,14 +143,11 @@ type edit struct {
 	replacement string
 }
 
-// wildcardEscaper doubles the backslash of \_ and \% in a string token. MySQL keeps that backslash in the value,
-// and the library's tokenizer removes it.
-var wildcardEscaper = strings.NewReplacer(`\\`, `\\`, `\_`, `\\_`, `\%`, `\\%`)
-
 // scanText sets Text and ParameterCount from the first statement of text.
 func (statement *Statement) scanText(ctx context.Context, text string, options Options) (remainder string, err error) {
 	lexer := lexer{text: text, ansiQuotes: options.AnsiQuotes}
 	path := make([]pathSize, 1, 8)
+	editor := tokenizerEditor{text: text}
 	var edits []edit
 	var beforePrevious, previous token
 	first := lexer.readToken()
@@ -158,6 +155,9 @@ func (statement *Statement) scanText(ctx context.Context, text string, options O
 		top := &path[len(path)-1]
 		top.own++
 		edits = appendQueryEdits(edits, beforePrevious, previous, current)
+		if err := editor.visitToken(beforePrevious, previous, current); err != nil {
+			return "", err
+		}
 		isAdjacent := previous.getEnd() == current.offset
 		switch {
 		case current.offset > maxUninterruptedLength && ctx.Err() != nil:
@@ -178,8 +178,6 @@ func (statement *Statement) scanText(ctx context.Context, text string, options O
 			path[len(path)-1].deepestChild = max(path[len(path)-1].deepestChild, top.getTotal())
 		case current.text == ",":
 			*top = pathSize{deepestSibling: top.getTotal()}
-		case current.kind == tokenString && (strings.Contains(current.text, `\_`) || strings.Contains(current.text, `\%`)):
-			edits = append(edits, edit{current.offset, current.getEnd(), wildcardEscaper.Replace(current.text)})
 		case current.text == "?":
 			statement.ParameterCount++
 		case current.text == "\x00":
@@ -196,15 +194,10 @@ func (statement *Statement) scanText(ctx context.Context, text string, options O
 			statement.DiscardsResult, edits = true, append(edits, edit{current.offset, current.getEnd(), "SELECT"})
 		}
 	}
-	for _, marker := range lexer.markers {
-		if marker.offset > first.offset && marker.offset < previous.offset {
-			edits = append(edits, edit{marker.offset, marker.getEnd(), " "})
-		}
-	}
 	if lexer.hasUnterminatedText {
 		return "", sqlerror.NewError(sqlerror.CodeSyntax, "Syntax error: a string, identifier or comment is not terminated")
 	}
-	statement.Text = applyEdits(text, first.offset, max(first.offset, previous.getEnd()), edits)
+	statement.Text = applyEdits(text, first.offset, max(first.offset, previous.getEnd()), append(edits, editor.edits...))
 	end := lexer.offset
 	for next := lexer.readToken(); next.kind != tokenEnd; next = lexer.readToken() {
 		if next.text != ";" {

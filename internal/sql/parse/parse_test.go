@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
@@ -15,9 +16,9 @@ func TestParseFirstFindsTheEndOfAStatement(t *testing.T) {
 	for text, expected := range map[string][2]string{
 		"SELECT 1":                                  {"SELECT 1", ""},
 		" SELECT ';', `;`, 'a\\';' ;; -- ;":         {"SELECT ';', `;`, 'a\\';'", ""},
-		"SELECT /* ; */ 1 # ;\n; SELECT 2":          {"SELECT /* ; */ 1", " SELECT 2"},
+		"SELECT /* ; */ 1 # ;\n; SELECT 2":          {"SELECT 1", " SELECT 2"},
 		"/*!40101 SET @a = 1 */;/*M!1 x */SELECT 2": {"SET @a = 1", "/*M!1 x */SELECT 2"},
-		"SELECT 1 /*!90000 + 2 */ /*! + 3 */ + 4":   {"SELECT 1     + 3   + 4", ""},
+		"SELECT 1 /*!90000 + 2 */ /*! + 3 */ + 4":   {"SELECT 1 + 3 + 4", ""},
 	} {
 		statement, remainder, err := ParseFirst(t.Context(), text, Options{})
 		require.NoError(t, err, text)
@@ -46,6 +47,20 @@ func TestLimitsApplyExactly(t *testing.T) {
 		_, err = Parse(build(limit+1), Options{})
 		require.ErrorContains(t, err, fmt.Sprint("more than ", limit))
 	}
+}
+
+// The library's tokenizer reads each of these texts as tokens, although they are in a comment or in quotes.
+func TestCommentsAndQuotesHideNoTokensFromTheLimits(t *testing.T) {
+	nested := strings.Repeat("(", MaxParenthesisDepth+1) + "2" + strings.Repeat(")", MaxParenthesisDepth+1)
+	for _, form := range []string{"SELECT 1 /*M! + # */ + 1", "SELECT 1 //*\n + # -- */ 1", "SELECT @@a' + # + @@b'", "SELECT @`a+#+@@b`"} {
+		statement, err := Parse(strings.Replace(form, "#", nested, 1), Options{})
+		if err == nil {
+			assert.NotContains(t, ast.String(statement.Tree), nested, form)
+		}
+	}
+	// After an invalid digit, the tokenizer would recurse once for each NOT.
+	_, err := Parse("SELECT x'z NOT NOT NOT'", Options{})
+	require.ErrorContains(t, err, "expected digits")
 }
 
 func TestSyntaxErrorOfAnAccountStatementOmitsThePassword(t *testing.T) {
