@@ -20,6 +20,19 @@ Whole verifier process, percent of one core, one run of 15 s on a loaded 8-core 
 | 3 | 0.8 | 4.9 |
 | 40 | 0.7 | 6.2 |
 
+## Nodes with different memberships
+
+Gossip needs keys that both sides know, and a fork can separate exactly those. The options were to let the TLS certificate carry a chain of
+key changes and admit its key to every service, to install the longer chain as the membership, or to add one service that any key may reach.
+The first gives rows to a key that a party approved and never recorded. The second lets retired administration keys forge a membership. The third
+was built: the comparison carries only documents that authenticate themselves.
+
+The first plan only pulled from members' addresses, so that no foreign key could deliver anything. That misses a party admitted on one branch, and
+a node whose peers have all moved, so the listener also accepts documents from a key that its own administration keys approve.
+
+The branch that replaced a log node cannot stop its writes on the other branch's checkpoint: a retired key and one current key, a minority, signed it.
+It raises `retired_key_fork`, and the other branch raises `fork` and stops.
+
 ## Time until every party node has the alarm
 
 From `go test ./test/tamper -v` on the same VM, with load averages of 15 to 43. Ranges cover one to four runs.

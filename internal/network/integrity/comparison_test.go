@@ -2,6 +2,7 @@ package integrity
 
 import (
 	"context"
+	"crypto/sha256"
 	"log/slog"
 	"net"
 	"slices"
@@ -168,4 +169,13 @@ func TestKeyOfNoChainGetsNoReply(t *testing.T) {
 		require.Error(t, err)
 		return nil
 	}))
+}
+
+func TestComparisonOffersRecoveriesToAKeyOfAnotherBranch(t *testing.T) {
+	surviving := startComparer(t, "party1-verifier", newComparedLedger(t, "own", 5, removeParty), nil)
+	abandoned := startComparer(t, "rotated", newComparedLedger(t, "foreign", 2, rotateVerifierKey), nil)
+	surviving.detector.addNotice(noticeRecovery, []byte("[]"))
+	require.NoError(t, abandoned.compareWithPeer(t.Context(), surviving.runtime.Self))
+	require.Equal(t, map[proof.Hash]bool{sha256.Sum256(surviving.listNotices()[0]): false}, abandoned.noticeResults,
+		"the detector got the empty recovery, refused it, and got no evidence")
 }
