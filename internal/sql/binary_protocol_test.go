@@ -1,6 +1,7 @@
 package sql_test
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,4 +22,13 @@ func TestDoubleParameterWithoutAFraction(t *testing.T) {
 	require.Equal(t, "| 7 |\n", formatRows(db.Query("SELECT id FROM LEDGER_CHANGES('items', ?, ?)", 0.0, height)))
 	const update = "EXPLAIN UPDATE items SET stock = stock - ?, price = ? * price WHERE id = ? AND stock >= ?"
 	require.Equal(t, formatRows(db.Query(update, 1, 2, 7, 1)), formatRows(db.Query(update, 1.0, 2.0, 7.0, 1.0)))
+}
+
+func TestBinaryResultHasEveryBitOfAFloat(t *testing.T) {
+	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
+	for _, expected := range []float32{12345.75, 1234567, -16777215, math.MaxFloat32} {
+		var actual float32
+		require.NoError(t, db.QueryRow("SELECT CAST(? AS FLOAT)", expected).Scan(&actual))
+		require.Equal(t, math.Float32bits(expected), math.Float32bits(actual), expected)
+	}
 }

@@ -25,7 +25,7 @@ func (block *Block) bindAnyValue(source ast.Expr) (*scalar.Expr, error) {
 	if arguments[0].HasGuardDigits() {
 		call.GuardScale = arguments[0].GetOperandScale()
 	}
-	return scalar.NewCall(call), nil
+	return scalar.ConvertMembersToText(scalar.NewCall(call)), nil
 }
 
 // checkFullGroupBy enforces ONLY_FULL_GROUP_BY: each column must have one value in a group.

@@ -72,7 +72,11 @@ func (block *Block) bindScalarSubquery(source *ast.Subquery) (*scalar.Expr, erro
 		return nil, err
 	}
 	subquery := &plan.Subquery{Kind: plan.SubqueryScalar, Input: bound.node, Columns: bound.listValues()}
-	return scalar.NewRow(subquery.NewExpressions()...), nil
+	values := subquery.NewExpressions()
+	for index, value := range values {
+		values[index] = scalar.ConvertMembersToText(value)
+	}
+	return scalar.NewRow(values...), nil
 }
 
 func (block *Block) bindQuantifiedComparison(source *ast.ComparisonExpr) (*scalar.Expr, error) {

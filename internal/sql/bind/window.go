@@ -72,7 +72,7 @@ func (block *Block) bindWindowCall(expression ast.Expr) (*scalar.Expr, error) {
 	if call.Aggregate != nil {
 		column = call.Aggregate.NewResultColumn(call.Slot)
 	}
-	return column, checkListLength(len(window.Calls))
+	return scalar.ConvertMembersToText(column), checkListLength(len(window.Calls))
 }
 
 func (block *Block) bindWindowFunction(source *ast.FuncExpr) (call plan.WindowCall, resultType scalar.Type, err error) {

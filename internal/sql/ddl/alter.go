@@ -71,20 +71,7 @@ func (editor *tableEditor) applyClauses(current *table.Schema, clauses []*ast.DD
 	if err := editor.checkTimestampConversions(current); err != nil {
 		return err
 	}
-	if err := editor.computeFills(current); err != nil {
-		return err
-	}
 	return editor.recompileChecks(current)
-}
-
-// computeFills sets the value of existing rows in each column that current lacks, from the column's final definition.
-func (editor *tableEditor) computeFills(current *table.Schema) (err error) {
-	for ordinal := 0; ordinal < len(editor.schema.Columns) && err == nil; ordinal++ {
-		if column := &editor.schema.Columns[ordinal]; current.GetColumn(column.ID) == nil {
-			column.Fill, err = editor.computeFill(column)
-		}
-	}
-	return err
 }
 
 // applyClause accepts clauses that only tune MySQL's storage, such as ALGORITHM,
@@ -135,17 +122,25 @@ func (editor *tableEditor) modifyColumn(clause *ast.DDL) error {
 	if err := editor.renameColumn(clause.Column, modified.Name); err != nil {
 		return err
 	}
-	changeType(column, modified.Type)
+	if err := editor.changeType(column, modified.Type); err != nil {
+		return err
+	}
 	modified.ID, modified.Fill = column.ID, column.Fill
 	*column = modified
 	return editor.moveColumn(modified.Name, clause.ColumnOrder)
 }
 
-func changeType(column *table.Column, target table.Type) {
-	if !column.Type.CanWidenTo(&target) {
+func (editor *tableEditor) changeType(column *table.Column, target table.Type) (err error) {
+	keepsValues := column.Type.CanWidenTo(&target)
+	column.Type = target
+	switch isAdded := editor.Catalog.GetSchema(editor.schema.ID).GetColumn(column.ID) == nil; {
+	case keepsValues:
+	case isAdded:
+		column.Fill, err = editor.computeFill(column)
+	default:
 		column.Fill = table.Value{} // The table is rewritten, after which every row stores the column.
 	}
-	column.Type = target
+	return err
 }
 
 func isSameName(left, right string) bool { return table.FoldName(left) == table.FoldName(right) }
@@ -265,7 +260,9 @@ func (editor *tableEditor) convertCollations() error {
 	for ordinal := range editor.schema.Columns {
 		if converted := editor.schema.Columns[ordinal].Type; converted.IsCharacterString() || converted.Members != nil {
 			converted.Collation = collation
-			changeType(&editor.schema.Columns[ordinal], converted)
+			if err := editor.changeType(&editor.schema.Columns[ordinal], converted); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

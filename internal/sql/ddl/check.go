@@ -17,7 +17,7 @@ func (editor *tableEditor) addCheck(name string, condition ast.Expr) (err error)
 	if err != nil {
 		return err
 	}
-	if err := compileCheck(editor.schema, &check, condition, editor.TimeZone); err != nil {
+	if err := editor.compileCheck(&check, condition, editor.TimeZone); err != nil {
 		return err
 	}
 	editor.schema.Checks = append(editor.schema.Checks, check)
@@ -25,11 +25,12 @@ func (editor *tableEditor) addCheck(name string, condition ast.Expr) (err error)
 }
 
 // compileCheck sets the text and the expression of check. zone is that of the literals in condition.
-func compileCheck(schema *table.Schema, check *table.Check, condition ast.Expr, zone *time.Location) error {
-	if _, err := normalizeComparedTimestamps(condition, schema, zone); err != nil {
+func (editor *tableEditor) compileCheck(check *table.Check, condition ast.Expr, zone *time.Location) error {
+	if _, err := editor.normalizeComparedTimestamps(condition, zone); err != nil {
 		return err
 	}
-	encoded, err := lower.Check(schema, condition)
+	formatTree(condition) // The literals must be those of the stored text.
+	encoded, err := lower.Check(editor.Cancel, editor.schema, condition)
 	if err != nil {
 		return sqlerror.NewNotSupportedError("the CHECK constraint '%s', which every party must evaluate identically: %v", check.Name, err)
 	}
@@ -71,7 +72,7 @@ func (editor *tableEditor) recompileChecks(current *table.Schema) error {
 			}
 		})
 		if err == nil && isAffected {
-			err = compileCheck(schema, &schema.Checks[index], condition, time.UTC)
+			err = editor.compileCheck(&schema.Checks[index], condition, time.UTC)
 		}
 		if err != nil {
 			return err

@@ -44,7 +44,7 @@ func formatDefault(value ast.Expr) string {
 	if _, isNull := value.(*ast.NullVal); value == nil || isNull {
 		return ""
 	}
-	return ast.String(value)
+	return formatTree(value)
 }
 
 func (planner *planner) convertColumn(definition *ast.ColumnDefinition, tableCollation table.Collation) (table.Column, error) {
@@ -95,7 +95,7 @@ func (planner *planner) setDefault(column *table.Column, value ast.Expr) error {
 	}
 	// A literal is in the zone of this session. MySQL evaluates an expression in parentheses in that of each INSERT.
 	if _, isExpression := value.(*ast.ParenExpr); !isExpression && column.Type.ValueKind() >= table.KindDatetime {
-		column.Default = formatDefault(normalizeTemporalConstant(value, column.Type.Kind, planner.TimeZone))
+		column.Default = formatDefault(planner.normalizeTemporalConstant(value, column.Type.Kind, planner.TimeZone))
 	}
 	return nil
 }

@@ -1,8 +1,11 @@
 package ddl
 
 import (
+	"encoding/hex"
 	"fmt"
 	"strings"
+	"time"
+	"unicode/utf8"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -14,12 +17,12 @@ import (
 )
 
 // FormatCreateTable returns the statement that SHOW CREATE TABLE shows.
-// nextAutoIncrement is omitted if it is at most 1.
-func FormatCreateTable(schema *table.Schema, objects *catalog.Catalog, membership *proof.Membership, nextAutoIncrement uint64) string {
+// nextAutoIncrement is omitted if it is at most 1. zone is that of the defaults of TIMESTAMP columns.
+func FormatCreateTable(schema *table.Schema, objects *catalog.Catalog, membership *proof.Membership, nextAutoIncrement uint64, zone *time.Location) string {
 	var lines []string
 	for _, column := range schema.Columns {
 		if !column.Hidden {
-			lines = append(lines, formatColumn(column, schema.Collation))
+			lines = append(lines, formatColumn(column, schema.Collation, formatDefaultValue(&column, zone)))
 		}
 	}
 	for _, index := range schema.ListIndexes() {
@@ -51,10 +54,21 @@ func FormatExpression(text string) string {
 	if err != nil {
 		return parse.QuoteString(text)
 	}
-	return ast.String(parsed)
+	return formatTree(parsed)
 }
 
-func formatColumn(column table.Column, tableCollation table.Collation) string {
+// formatTree prints an expression as valid UTF-8. It changes each string literal with other bytes to a hexadecimal one.
+func formatTree(tree ast.Expr) string {
+	_ = parse.Walk(&tree, parse.Visitor{Enter: func(node ast.SQLNode) error { // Enter returns no error.
+		if literal, isLiteral := node.(*ast.SQLVal); isLiteral && literal.Type == ast.StrVal && !utf8.Valid(literal.Val) {
+			*literal = *ast.NewHexVal(hex.AppendEncode(nil, literal.Val))
+		}
+		return nil
+	}})
+	return ast.String(tree)
+}
+
+func formatColumn(column table.Column, tableCollation table.Collation, defaultText string) string {
 	text := parse.QuoteIdentifier(column.Name) + " " + column.Type.String()
 	if collation := column.Type.Collation; collation != tableCollation && (column.Type.IsCharacterString() || column.Type.Members != nil) {
 		text += fmt.Sprintf(" CHARACTER SET %s COLLATE %s", scalar.GetCharacterSet(collation), collation)
@@ -65,7 +79,7 @@ func formatColumn(column table.Column, tableCollation table.Collation) string {
 		text += " NULL"
 	}
 	if column.Default != "" {
-		text += " DEFAULT " + FormatDefault(column.Default)
+		text += " DEFAULT " + defaultText
 	} else if column.Nullable {
 		text += " DEFAULT NULL"
 	}

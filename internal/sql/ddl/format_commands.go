@@ -180,7 +180,7 @@ func listColumnClauses(current, target *table.Schema) (clauses []string) {
 		if column.Hidden {
 			continue
 		}
-		definition, existing := formatColumn(column, current.Collation), current.GetColumn(column.ID)
+		definition, existing := formatColumn(column, current.Collation, FormatDefault(column.Default)), current.GetColumn(column.ID)
 		if len(unplaced) > 0 && unplaced[0] != column.ID {
 			definition += position
 		}
@@ -190,7 +190,7 @@ func listColumnClauses(current, target *table.Schema) (clauses []string) {
 			clauses = append(clauses, "ADD COLUMN "+definition+" /* existing rows get "+fill+" */")
 		case existing == nil:
 			clauses = append(clauses, "ADD COLUMN "+definition)
-		case definition != formatColumn(*existing, current.Collation):
+		case definition != formatColumn(*existing, current.Collation, FormatDefault(existing.Default)):
 			clauses = append(clauses, "CHANGE COLUMN "+parse.QuoteIdentifier(existing.Name)+" "+definition)
 		}
 		unplaced = slices.DeleteFunc(unplaced, func(id table.ColumnID) bool { return id == column.ID })

@@ -6,6 +6,7 @@
 package ddl
 
 import (
+	"context"
 	"time"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -22,6 +23,8 @@ import (
 
 // Environment is what a schema statement depends on.
 type Environment struct {
+	// Cancel ends the evaluation of constants.
+	Cancel     context.Context
 	Catalog    *catalog.Catalog
 	Membership *proof.Membership
 	Party      proof.PartyID

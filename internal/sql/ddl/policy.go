@@ -30,7 +30,7 @@ func (editor *tableEditor) applyPolicy(definition *parse.Policy) (err error) {
 			"The policy of table '%s' protects other parties' rows and has no ALTER BY OWNER, so dropping, rewriting or loosening it needs a quorum", schema.Name))
 	}
 	for kind := range table.WriteKindCount {
-		if err := updatePolicyCheck(schema, kind, editor.TimeZone); err != nil {
+		if err := editor.updatePolicyCheck(kind, editor.TimeZone); err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"time"
@@ -15,7 +16,7 @@ import (
 
 // compilePolicyCheck sets the expression of a finalized schema's check from its SQL, if it has any. The
 // condition becomes a CHECK constraint over table.Schema.GetPolicyInputs.
-func compilePolicyCheck(schema *table.Schema, kind table.WriteKind) error {
+func compilePolicyCheck(ctx context.Context, schema *table.Schema, kind table.WriteKind) error {
 	check := &schema.Policy.Checks[kind]
 	if check.SQL == "" {
 		return nil
@@ -41,7 +42,7 @@ func compilePolicyCheck(schema *table.Schema, kind table.WriteKind) error {
 	if err != nil {
 		return err
 	}
-	encoded, err := lower.Check(schema.GetPolicyInputs(), condition)
+	encoded, err := lower.Check(ctx, schema.GetPolicyInputs(), condition)
 	if err != nil {
 		return sqlerror.NewNotSupportedError("this %v CHECK, which every party must evaluate identically: %v", kind, err)
 	}
@@ -50,7 +51,8 @@ func compilePolicyCheck(schema *table.Schema, kind table.WriteKind) error {
 }
 
 // updatePolicyCheck is compilePolicyCheck for a text whose literals are in zone. It stores them with their offset.
-func updatePolicyCheck(schema *table.Schema, kind table.WriteKind, zone *time.Location) error {
+func (editor *tableEditor) updatePolicyCheck(kind table.WriteKind, zone *time.Location) error {
+	schema := editor.schema
 	check := &schema.Policy.Checks[kind]
 	if check.SQL == "" {
 		return nil
@@ -59,12 +61,12 @@ func updatePolicyCheck(schema *table.Schema, kind table.WriteKind, zone *time.Lo
 	if err != nil {
 		return err
 	}
-	if isChanged, err := normalizeComparedTimestamps(condition, schema, zone); err != nil {
+	if isChanged, err := editor.normalizeComparedTimestamps(condition, zone); err != nil {
 		return err
 	} else if isChanged {
 		check.SQL = ast.String(condition)
 	}
-	return compilePolicyCheck(schema, kind)
+	return compilePolicyCheck(editor.Cancel, schema, kind)
 }
 
 // inputPrefixes lists the rows that each kind of write has.
@@ -134,7 +136,7 @@ func (editor *tableEditor) updatePolicyChecks() error {
 			if column == nil {
 				return sqlerror.NewError(sqlerror.CodeColumnInUse, "Cannot drop column '%s': the policy's %v CHECK needs it", previous.Name, kind)
 			}
-			if err := updatePolicyCheck(schema, kind, time.UTC); err != nil {
+			if err := editor.updatePolicyCheck(kind, time.UTC); err != nil {
 				return err
 			}
 		}

@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"bytes"
+	"context"
 
 	"github.com/vinterhall/vinterdb/internal/format/expr"
 	"github.com/vinterhall/vinterdb/internal/sql/lower"
@@ -10,14 +11,14 @@ import (
 
 // DiagnoseStoredCheck returns why the text of a CHECK constraint may not say what replay enforces, or "". Replay has
 // no SQL compiler, so it evaluates whatever an earlier release or a dishonest owner stored with the text.
-func DiagnoseStoredCheck(schema *table.Schema, check *table.Check) string {
+func DiagnoseStoredCheck(ctx context.Context, schema *table.Schema, check *table.Check) string {
 	if check.NotEnforced {
 		return "the constraint is not enforced"
 	}
 	var encoded []byte
 	condition, err := parseStoredCheck(check)
 	if err == nil {
-		encoded, err = lower.Check(schema, condition)
+		encoded, err = lower.Check(ctx, schema, condition)
 	}
 	return describeCheckProblem(bytes.Equal(normalizeComparedIntegers(schema, encoded), normalizeComparedIntegers(schema, check.Expression)), err)
 }
@@ -43,10 +44,10 @@ func normalizeComparedIntegers(schema *table.Schema, encoded []byte) []byte {
 }
 
 // DiagnosePolicyCheck is DiagnoseStoredCheck for the check of a policy.
-func DiagnosePolicyCheck(schema *table.Schema, kind table.WriteKind) string {
+func DiagnosePolicyCheck(ctx context.Context, schema *table.Schema, kind table.WriteKind) string {
 	recompiled := *schema
 	recompiled.Policy.Checks[kind].Expression = ""
-	err := compilePolicyCheck(&recompiled, kind)
+	err := compilePolicyCheck(ctx, &recompiled, kind)
 	return describeCheckProblem(recompiled.Policy.Checks[kind] == schema.Policy.Checks[kind], err)
 }
 

@@ -32,7 +32,7 @@ func TestInexactStoredChecksAreDiagnosed(t *testing.T) {
 		"y < 2024":               {y, 2024, "^$"},
 	} {
 		stored := expr.NewOperation(expr.OpLess, test.left, newInteger(test.right))
-		require.Regexp(t, test.expected, DiagnoseStoredCheck(schema, &table.Check{SQL: text, Expression: stored.AppendEncoding(nil, nil)}), text)
+		require.Regexp(t, test.expected, DiagnoseStoredCheck(t.Context(), schema, &table.Check{SQL: text, Expression: stored.AppendEncoding(nil, nil)}), text)
 	}
 }
 
@@ -40,5 +40,5 @@ func TestUnenforcedCheckIsDiagnosed(t *testing.T) {
 	schema, err := ParseColumnsAndKeys("CREATE TABLE t (a INT PRIMARY KEY) COLLATE utf8mb4_bin")
 	require.NoError(t, err)
 	stored := expr.NewOperation(expr.OpLess, expr.NewColumn(schema, 0), expr.NewConstant(table.NewInt(1)))
-	require.Contains(t, DiagnoseStoredCheck(schema, &table.Check{SQL: "a < 1", Expression: stored.AppendEncoding(nil, nil), NotEnforced: true}), "not enforced")
+	require.Contains(t, DiagnoseStoredCheck(t.Context(), schema, &table.Check{SQL: "a < 1", Expression: stored.AppendEncoding(nil, nil), NotEnforced: true}), "not enforced")
 }

@@ -73,7 +73,7 @@ func (editor *tableEditor) copyDefinition(sourceName ast.TableName) error {
 	}
 	editor.schema, editor.CopiedSchema = source.Clone(), source
 	editor.schema.ID, editor.schema.Version, editor.schema.ForeignKeys, editor.schema.Policy = 0, 0, nil, table.Policy{}
-	return nil
+	return editor.recompileChecks(&table.Schema{}) // The source's compiled forms may differ from their text.
 }
 
 func (editor *tableEditor) applyDefinition(definition *ast.TableSpec) (err error) {
@@ -174,6 +174,9 @@ func (editor *tableEditor) addColumn(definition *ast.ColumnDefinition, order *as
 		return sqlerror.NewError(sqlerror.CodeTooManyColumns, "A table can have at most %d columns", table.MaxColumns)
 	}
 	column, err := editor.defineColumn(definition)
+	if isExistingTable := editor.schema.ID != 0; err == nil && isExistingTable {
+		column.Fill, err = editor.computeFill(&column)
+	}
 	if err = cmp.Or(err, editor.checkColumnName(column.Name, 0)); err != nil {
 		return err
 	}

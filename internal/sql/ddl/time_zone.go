@@ -16,7 +16,7 @@ import (
 
 // normalizeTemporalConstant evaluates a constant as a value of target in zone, and returns a literal that has that
 // value in every zone. It returns source itself if that is not a valid constant or does not depend on the zone.
-func normalizeTemporalConstant(source ast.Expr, target table.TypeKind, zone *time.Location) ast.Expr {
+func (planner *planner) normalizeTemporalConstant(source ast.Expr, target table.TypeKind, zone *time.Location) ast.Expr {
 	constant, err := new(scalar.Binder).Bind(source)
 	if err != nil {
 		return source
@@ -26,7 +26,7 @@ func normalizeTemporalConstant(source ast.Expr, target table.TypeKind, zone *tim
 		targetType.Scale = temporal.MaxFractionDigits
 	}
 	converted := scalar.Convert(constant, scalar.Type{Type: targetType})
-	if !converted.IsImmutable() || !converted.DependsOnTimeZone() {
+	if !converted.IsImmutable() || !converted.DependsOnTimeZone(planner.Cancel) {
 		return source
 	}
 	ctx := &scalar.Context{Statement: &scalar.Statement{Zone: zone, IsStrict: true}}
@@ -42,8 +42,9 @@ func normalizeTemporalConstant(source ast.Expr, target table.TypeKind, zone *tim
 }
 
 // normalizeComparedTimestamps applies normalizeTemporalConstant to each operand of condition that is compared with a
-// TIMESTAMP column of schema. Replay has no time zone.
-func normalizeComparedTimestamps(condition ast.Expr, schema *table.Schema, zone *time.Location) (isChanged bool, _ error) {
+// TIMESTAMP column. Replay has no time zone.
+func (editor *tableEditor) normalizeComparedTimestamps(condition ast.Expr, zone *time.Location) (isChanged bool, _ error) {
+	schema := editor.schema
 	isTimestampColumn := func(operand *ast.Expr) bool {
 		name, isName := (*operand).(*ast.ColName)
 		if !isName {
@@ -55,7 +56,7 @@ func normalizeComparedTimestamps(condition ast.Expr, schema *table.Schema, zone 
 	err := parse.Walk(&condition, parse.Visitor{Enter: func(node ast.SQLNode) error {
 		if operands := listComparedOperands(node); slices.ContainsFunc(operands, isTimestampColumn) {
 			for _, operand := range operands {
-				if literal, isLiteral := normalizeTemporalConstant(*operand, table.TypeTimestamp, zone).(*ast.SQLVal); isLiteral && *operand != literal {
+				if literal, isLiteral := editor.normalizeTemporalConstant(*operand, table.TypeTimestamp, zone).(*ast.SQLVal); isLiteral && *operand != literal {
 					*operand, isChanged = literal, true
 				}
 			}

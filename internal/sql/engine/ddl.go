@@ -108,6 +108,7 @@ func (session *Session) setNextAutoIncrement(planned *ddl.Plan) error {
 func (execution *execution) planDDL(statement *parse.Statement) (*ddl.Plan, error) {
 	session := execution.session
 	planned, err := ddl.PlanStatement(ddl.Environment{
+		Cancel:  execution.scalar.Cancel,
 		Catalog: session.transaction.Catalog(), Membership: session.engine.getMembership(), Party: session.engine.node.Party(),
 		User: session.user, Database: session.database, SQLMode: session.readVariable(variable.SQLMode).Text(), TimeZone: session.timeZone,
 		DefersForeignKeys: session.postponesForeignKeys, DefaultDatabasePolicy: session.readVariable(variable.DefaultDatabasePolicy).Text(),

@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"slices"
+	"strconv"
 	"strings"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -98,6 +99,9 @@ func (execution *execution) writeRow(row []table.Value) error {
 			conn.AppendInt(value.Int())
 		case kind == table.KindUint && valueType.IsInteger():
 			conn.AppendUint(value.Uint())
+		case kind == table.KindFloat32 && conn.UsesBinaryRows(): // Only the text protocol rounds a FLOAT to six digits.
+			execution.scratch = strconv.AppendFloat(execution.scratch[:0], value.Float64(), 'g', -1, 32)
+			conn.AppendText(execution.scratch)
 		default:
 			execution.scratch = valueType.AppendText(&execution.ctx, execution.scratch[:0], value)
 			conn.AppendText(execution.scratch)

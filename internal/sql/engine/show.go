@@ -113,7 +113,7 @@ func (execution *execution) describeDefinition(tree *ast.Show) (columnNames, row
 		readErr := session.transaction.ReadSchema(schema)
 		err = cmp.Or(err, readErr)
 	}
-	text := ddl.FormatCreateTable(schema, objects, session.engine.getMembership(), nextAutoIncrement)
+	text := ddl.FormatCreateTable(schema, objects, session.engine.getMembership(), nextAutoIncrement, session.timeZone)
 	return []string{"Table", "Create Table"}, []string{schema.Name, text}, err
 }
 

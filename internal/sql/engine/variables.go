@@ -178,7 +178,7 @@ func (session *Session) applyVariable(name string, value table.Value) (_ table.V
 	case variable.CharacterSetConnection:
 		err = session.applyCollation(text, "")
 	case variable.CharacterSetClient, variable.CharacterSetResults:
-		_, err = ddl.ResolveCollation(text, "", 0)
+		err = session.applyCharacterSet(name, text)
 	}
 	return value, err
 }
@@ -190,6 +190,19 @@ func (session *Session) setAutocommit(isOn bool) error {
 		}
 	}
 	session.isAutocommit = isOn
+	return nil
+}
+
+// applyCharacterSet selects the character set of the client's statements or of its results, as variableName says.
+func (session *Session) applyCharacterSet(variableName, characterSet string) error {
+	if _, err := ddl.ResolveCollation(characterSet, "", 0); err != nil {
+		return err
+	}
+	if variableName == variable.CharacterSetClient {
+		session.conn.RequiresASCIIInput = false
+	} else {
+		session.conn.RequiresASCIIResults = false
+	}
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -35,7 +36,7 @@ func addColumns(scan *listing, described *relation) {
 	names := described.getNames().with(record{"PRIVILEGES": newText(strings.Join(privileges, ",")), "GENERATION_EXPRESSION": newText("")})
 	for index := range columns {
 		column := &columns[index]
-		defaultValue, isComputed := describeDefault(column)
+		defaultValue, isComputed := describeDefault(column, scan.ctx.Zone)
 		scan.add(names.with(describeType(&column.Type)).with(record{
 			"COLUMN_NAME": newText(column.Name), "ORDINAL_POSITION": newNumber(index + 1), "COLUMN_DEFAULT": defaultValue,
 			"IS_NULLABLE": chooseText(column.Nullable, "YES", "NO"), "COLUMN_KEY": newText(described.describeKey(column.ID)),
@@ -98,27 +99,24 @@ func (described *relation) describeKey(id table.ColumnID) (key string) {
 }
 
 // describeDefault returns the value of a literal as the column stores it, or the text of an expression.
-func describeDefault(column *table.Column) (description table.Value, isComputed bool) {
+func describeDefault(column *table.Column, zone *time.Location) (description table.Value, isComputed bool) {
 	source, err := parse.ParseExpression(column.Default)
 	if column.Default == "" || err != nil {
 		return table.Value{}, false
 	} else if parenthesized, isParenthesized := source.(*ast.ParenExpr); isParenthesized {
-		return newText(ast.String(parenthesized.Expr)), true
+		return newText(ddl.FormatExpression(ast.String(parenthesized.Expr))), true
 	}
-	literal, err := new(scalar.Binder).Bind(source)
-	if err != nil || literal.Op != scalar.OpConstant {
+	switch value, text, isLiteral := ddl.EvaluateLiteralDefault(column, zone); {
+	case !isLiteral:
 		return newText(ddl.FormatDefault(column.Default)), true
-	}
-	ctx := &scalar.Context{Statement: new(scalar.Statement)}
-	switch value, err := scalar.EvaluateAssignment(ctx, column, literal); {
-	case err != nil || value.IsNull():
+	case value.IsNull():
 		return table.Value{}, false
 	case column.Type.Kind == table.TypeBit:
 		return newText(fmt.Sprintf("b'%b'", value.Uint())), false
 	case column.Type.IsBinaryString() && value.Text() != "":
 		return newText(fmt.Sprintf("0x%X", value.Text())), false
 	default:
-		return newText(column.Type.FormatValue(value)), false
+		return newText(text), false
 	}
 }
 

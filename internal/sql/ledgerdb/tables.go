@@ -223,14 +223,14 @@ func (source source) listSuspectChecks() (rows []record) {
 	for _, database := range objects.ListDatabases() {
 		for _, stored := range objects.ListTables(database.Name) {
 			for kind := range table.WriteKindCount {
-				if problem := ddl.DiagnosePolicyCheck(stored.Schema, kind); problem != "" {
+				if problem := ddl.DiagnosePolicyCheck(source.ctx.Cancel, stored.Schema, kind); problem != "" {
 					rows = append(rows, record{
 						stored.Schema.QualifiedName(), kind.String() + " CHECK", source.getPartyName(stored.Schema.Owner, height), stored.Schema.Policy.Checks[kind].SQL, problem,
 					})
 				}
 			}
 			for _, check := range stored.Schema.Checks {
-				if problem := ddl.DiagnoseStoredCheck(stored.Schema, &check); problem != "" {
+				if problem := ddl.DiagnoseStoredCheck(source.ctx.Cancel, stored.Schema, &check); problem != "" {
 					rows = append(rows, record{stored.Schema.QualifiedName(), check.Name, source.getPartyName(stored.Schema.Owner, height), check.SQL, problem})
 				}
 			}

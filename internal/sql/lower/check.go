@@ -1,6 +1,8 @@
 package lower
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 
@@ -15,7 +17,7 @@ import (
 var ErrUnknownColumn = errors.New("unknown column")
 
 // Check encodes the condition of a constraint on the rows of a table. schema need not be finalized.
-func Check(schema *table.Schema, source ast.Expr) ([]byte, error) {
+func Check(ctx context.Context, schema *table.Schema, source ast.Expr) ([]byte, error) {
 	binder := scalar.Binder{Resolver: scalar.ResolverFunc(func(source ast.Expr) (*scalar.Expr, error) { return resolveColumn(schema, source) })}
 	condition, err := binder.Bind(source)
 	if errors.Is(err, ErrUnknownColumn) {
@@ -28,15 +30,7 @@ func Check(schema *table.Schema, source ast.Expr) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, input := range lowering.Inputs {
-		if !input.Source.IsImmutable() {
-			return nil, fmt.Errorf("%w: it depends on more than the row", ErrUnsupported)
-		} else if input.Source.DependsOnTimeZone() {
-			return nil, fmt.Errorf("%w: a constant depends on the session's time_zone; compare a TIMESTAMP with a literal that has an offset, "+
-				"such as '2030-01-01 00:00:00+00:00', and other types with a literal that has none", ErrUnsupported)
-		}
-	}
-	constants, err := lowering.Inputs.AppendValues(&scalar.Context{Statement: &scalar.Statement{IsStrict: true}}, nil)
+	constants, err := lowering.Inputs.evaluateConstants(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnsupported, err)
 	}
@@ -45,6 +39,29 @@ func Check(schema *table.Schema, source ast.Expr) ([]byte, error) {
 		return nil, fmt.Errorf("%w: %d bytes exceed the limit of %d", ErrUnsupported, len(encoded), expr.MaxEncodedLength)
 	}
 	return encoded, nil
+}
+
+// evaluateConstants returns the values of the inputs of a constraint. Another party may have written it, so the
+// evaluation ends with ctx, and as soon as the values exceed the size of an encoded expression.
+func (inputs Inputs) evaluateConstants(ctx context.Context) (constants []table.Value, _ error) {
+	evaluation, byteCount := &scalar.Context{Statement: &scalar.Statement{Cancel: ctx, IsStrict: true}}, 0
+	for _, input := range inputs {
+		if !input.Source.IsImmutable() {
+			return nil, errors.New("it depends on more than the row")
+		}
+		value, err := input.evaluate(evaluation)
+		constants, byteCount = append(constants, value), byteCount+len(value.Text())
+		switch err = cmp.Or(err, ctx.Err()); {
+		case err != nil:
+			return nil, err
+		case byteCount > expr.MaxEncodedLength:
+			return nil, fmt.Errorf("its constants exceed the limit of %d bytes", expr.MaxEncodedLength)
+		case input.Source.DependsOnTimeZone(ctx):
+			return nil, errors.New("a constant depends on the session's time_zone; compare a TIMESTAMP with a literal that has an offset, " +
+				"such as '2030-01-01 00:00:00+00:00', and other types with a literal that has none")
+		}
+	}
+	return constants, nil
 }
 
 // resolveColumn numbers the columns by their ordinals.

@@ -1,6 +1,7 @@
 package lower
 
 import (
+	"context"
 	"strings"
 	"testing"
 
@@ -40,7 +41,7 @@ func newSampleRow(t *testing.T) (*table.Schema, []table.Value) {
 func compileCheck(t *testing.T, schema *table.Schema, text string) ([]byte, error) {
 	condition, err := parse.ParseExpression(text)
 	require.NoError(t, err, text)
-	return Check(schema, condition)
+	return Check(t.Context(), schema, condition)
 }
 
 func TestCheckEvaluatesLikeMySQL(t *testing.T) {
@@ -80,4 +81,16 @@ func TestCheckRefusesInexactExpressions(t *testing.T) {
 	}
 	_, err := compileCheck(t, schema, "asks.id > 0")
 	require.ErrorIs(t, err, ErrUnknownColumn)
+}
+
+func TestCheckBoundsTheEvaluationOfItsConstants(t *testing.T) {
+	schema, _ := newSampleRow(t)
+	_, err := compileCheck(t, schema, "name = REPEAT('x', 1000000) OR id = 1 / 0")
+	require.ErrorContains(t, err, "constants exceed the limit")
+	condition, err := parse.ParseExpression("id > 0")
+	require.NoError(t, err)
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err = Check(canceled, schema, condition)
+	require.ErrorIs(t, err, context.Canceled)
 }

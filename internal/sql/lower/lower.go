@@ -53,6 +53,8 @@ func (lowering *Lowering) LowerAssignment(column *table.Column, value *scalar.Ex
 		case isExact(target) && isExact(source), isString(target) && isString(source), isSameTemporal(source, target):
 		case isString(target) && len(source.Members) > 0:
 			value = scalar.Convert(value, scalar.TextType)
+		case len(target.Members) > 0 && isString(source) && value.Op == scalar.OpConvert && value.Args[0].Type.Equal(target):
+			value = value.Args[0] // The text of a member converts back to that member.
 		case !source.Equal(target):
 			return lowering.refuse("a conversion from %s to %s", source, target)
 		}

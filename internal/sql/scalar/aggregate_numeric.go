@@ -80,9 +80,7 @@ func finishAverage(_ *Context, aggregate *Aggregate, state *Accumulator) table.V
 // newExtremumAggregate keeps the value whose order relative to the others is direction.
 func newExtremumAggregate(direction int) *aggregateFunction {
 	deriveType := func(aggregate *Aggregate) Type {
-		if aggregate.Args[0].Type.hasMembers() { // MySQL compares their text, not their numbers.
-			aggregate.Args[0] = toString(aggregate.Args[0])
-		}
+		aggregate.Args[0] = ConvertMembersToText(aggregate.Args[0])
 		argument := &aggregate.Args[0].Type
 		aggregate.guardScale = aggregate.Args[0].guardScale
 		return Type{Type: argument.Type, Coercibility: argument.Coercibility, Nullable: true}

@@ -1,6 +1,7 @@
 package scalar
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -14,9 +15,9 @@ func (node *Expr) IsRowIndependent() bool { return node.stability <= PerStatemen
 func (node *Expr) IsImmutable() bool { return node.stability == Immutable }
 
 // DependsOnTimeZone reports whether an immutable expression has different values in UTC and at the limits of time_zone.
-func (node *Expr) DependsOnTimeZone() bool {
+func (node *Expr) DependsOnTimeZone(ctx context.Context) bool {
 	evaluateAtOffset := func(offset time.Duration) table.Value {
-		return node.EvaluateOperand(&Context{Statement: &Statement{Zone: time.FixedZone("", int(offset.Seconds()))}})
+		return node.EvaluateOperand(&Context{Statement: &Statement{Cancel: ctx, Zone: time.FixedZone("", int(offset.Seconds()))}})
 	}
 	universal := evaluateAtOffset(0)
 	return evaluateAtOffset(14*time.Hour) != universal || evaluateAtOffset(time.Minute-14*time.Hour) != universal

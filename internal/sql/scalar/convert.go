@@ -116,6 +116,15 @@ func toString(operand *Expr) *Expr {
 	return newConversion(operand, operand.Type.getCollation().newStringType(operand.Type.CountCharacters()))
 }
 
+// ConvertMembersToText returns an ENUM or SET as its text, and any other operand unchanged. In MySQL, the result of a
+// subquery, an aggregate or a window function has no member number.
+func ConvertMembersToText(operand *Expr) *Expr {
+	if operand.Type.hasMembers() {
+		return toString(operand)
+	}
+	return operand
+}
+
 // AppendText appends a value that is not NULL in the form of the text protocol.
 func (valueType *Type) AppendText(ctx *Context, buffer []byte, value table.Value) []byte {
 	switch valueType.Kind {

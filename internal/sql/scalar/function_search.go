@@ -3,6 +3,7 @@ package scalar
 import (
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -23,18 +24,21 @@ var searchFunctions = map[string]*function{
 	}},
 }
 
+// computeLocate compares the needle with each substring of as many bytes, as MySQL does. So a does not match å.
 func computeLocate(ctx *Context, node *Expr, args []table.Value) table.Value {
 	needle, text, position, isBinary := args[0].Text(), args[1].Text(), getOptionalInt(args, 2, 1), node.isBinary()
-	length := countCharacters(needle, isBinary)
-	start, lastPosition := findOffset(text, position-1, isBinary), countCharacters(text, isBinary)-length+1
-	end := start + findOffset(text[start:], length, isBinary)
-	for ; position >= 1 && position <= lastPosition; position++ {
-		if node.comparator.Collation.Compare(text[start:end], needle) == 0 {
+	if position < 1 || position > countCharacters(text, isBinary)+1 {
+		return table.NewInt(0)
+	}
+	for start := findOffset(text, position-1, isBinary); start+len(needle) <= len(text); position++ {
+		end := start + len(needle)
+		endsAtCharacter := isBinary || end == len(text) || utf8.RuneStart(text[end])
+		if needle == "" || endsAtCharacter && node.comparator.Collation.Compare(text[start:end], needle) == 0 {
 			return table.NewInt(position)
 		} else if !ctx.countStep() || len(needle) > largeValueSize && ctx.CheckCanceled() {
 			break
 		}
-		start, end = start+findOffset(text[start:], 1, isBinary), end+findOffset(text[end:], 1, isBinary)
+		start += findOffset(text[start:], 1, isBinary)
 	}
 	return table.NewInt(0)
 }

@@ -132,7 +132,12 @@ func (conn *Conn) runCommand(session Session) error {
 	}
 	conn.stalls.beginWait(waitNone)
 	reader := payloadReader{remaining: payload}
-	switch command := reader.readFixed(1); command {
+	command := reader.readFixed(1)
+	hasText := command == commandQuery || command == commandPrepare || command == commandInitDatabase
+	if err := checkASCII(reader.remaining, hasText && conn.RequiresASCIIInput); err != nil {
+		return err
+	}
+	switch command {
 	case commandQuery:
 		return session.Query(string(reader.remaining))
 	case commandExecute:
@@ -149,6 +154,7 @@ func (conn *Conn) runCommand(session Session) error {
 		return conn.acknowledge(session.UseDatabase(string(reader.remaining)))
 	case commandResetConnection:
 		conn.clearStatements()
+		conn.resetCharacterSets(conn.login)
 		return conn.acknowledge(session.Reset())
 	case commandChangeUser:
 		return conn.acknowledge(conn.changeUser(&reader))

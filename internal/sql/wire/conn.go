@@ -34,6 +34,9 @@ type Conn struct {
 	Status Status
 	// WarningCount is sent together with Status.
 	WarningCount uint16
+	// RequiresASCIIInput and RequiresASCIIResults are set if the handshake names a character set such as latin1, which
+	// the server does not convert. The session clears them when the client selects a supported one.
+	RequiresASCIIInput, RequiresASCIIResults bool
 
 	socket        dispatch.Socket // below TLS
 	stream        net.Conn        // socket, or the TLS connection over it

@@ -121,6 +121,7 @@ func (conn *Conn) runHandshake(options *Options) (Session, error) {
 	if err := checkClientCollation(login.CollationID); err != nil {
 		return nil, err
 	}
+	conn.resetCharacterSets(login)
 	if len(login.response) == 0 || (login.plugin != nativePasswordPlugin && login.plugin != cachingSHA2Plugin) {
 		if err := conn.repeatChallenge(login); err != nil {
 			return nil, err
@@ -148,20 +149,6 @@ func (conn *Conn) confirmAuthentication(login *Login) {
 	}
 }
 
-// unsafeCharacterSets maps collation IDs to the character sets in which a backslash can be the second byte
-// of a character. A client leaves that byte unescaped, and the parser, which reads UTF-8, would take it for an escape.
-var unsafeCharacterSets = map[uint16]string{
-	1: "big5", 84: "big5", 13: "sjis", 88: "sjis", 95: "cp932", 96: "cp932", 28: "gbk", 87: "gbk", 248: "gb18030", 249: "gb18030", 250: "gb18030",
-}
-
-func checkClientCollation(id uint16) error {
-	const noPadOffset = 1024 // MariaDB numbers a NO PAD collation this far above its PAD SPACE form.
-	if name, isUnsafe := unsafeCharacterSets[id&^noPadOffset]; isUnsafe {
-		return sqlerror.NewNotSupportedError("the client character set '%s'; connect with utf8mb4", name)
-	}
-	return nil
-}
-
 // newChallenge returns no NUL, because clients treat the challenge as a C string.
 func newChallenge() []byte { return []byte(rand.Text()[:challengeSize]) }
 
@@ -179,6 +166,7 @@ func (conn *Conn) changeUser(reader *payloadReader) error {
 	if err := checkClientCollation(login.CollationID); err != nil {
 		return err
 	}
+	conn.resetCharacterSets(login)
 	if err := conn.repeatChallenge(login); err != nil {
 		return err
 	}

@@ -159,6 +159,9 @@ func (conn *Conn) AppendUint(value uint64) {
 	conn.AppendText(strconv.AppendUint(text[:0], value, 10))
 }
 
+// UsesBinaryRows reports whether the running command returns its rows in the binary protocol.
+func (conn *Conn) UsesBinaryRows() bool { return conn.result.isBinary }
+
 func (conn *Conn) expectsBinaryInteger() bool {
 	return conn.result.isBinary && conn.result.columns[conn.result.columnIndex].Type.getIntegerSize() > 0
 }
@@ -185,13 +188,14 @@ func (conn *Conn) appendBinaryInteger(column *Column, bits uint64, isNegative bo
 // AppendString appends the value of a string, DECIMAL, BIT or JSON column, whose
 // text and binary forms are the same.
 func (conn *Conn) AppendString(value string) {
-	conn.advanceColumn()
+	checkResultText(conn, conn.advanceColumn(), value)
 	conn.output = appendLengthPrefixed(conn.output, value)
 }
 
 // AppendText appends a value of any type, given in the form of the text protocol.
 func (conn *Conn) AppendText(text []byte) {
 	column := conn.advanceColumn()
+	checkResultText(conn, column, text)
 	if !conn.result.isBinary {
 		conn.output = appendLengthPrefixed(conn.output, text)
 	} else if err := conn.appendBinaryValue(column, text); err != nil {

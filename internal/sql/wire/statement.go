@@ -105,6 +105,11 @@ func (conn *Conn) executeStatement(reader *payloadReader) error {
 		return err
 	}
 	defer clear(conn.parameters)
+	for _, parameter := range conn.parameters {
+		if err := checkASCII(parameter.Bytes, conn.RequiresASCIIInput && parameter.Kind == ParameterString); err != nil {
+			return err
+		}
+	}
 	conn.result.isBinary = true
 	return statement.Execute(conn.parameters)
 }
