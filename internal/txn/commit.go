@@ -44,6 +44,7 @@ type CommitResult struct {
 var (
 	ErrStale      = errors.New("the replica is stale and refuses writes")
 	ErrOverloaded = errors.New("the replica is overloaded")
+	ErrStopping   = fmt.Errorf("%w: the node is stopping", ErrStale)
 )
 
 // UnknownOutcomeError reports a transaction that was submitted and may or may not be in the ledger.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
+	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 	"github.com/vinterhall/vinterdb/internal/tool/governance"
 )
 
@@ -20,6 +21,9 @@ func TestRestoreAfterRotatingKeyAndPartySecret(t *testing.T) {
 	urlFlag, operatorFlag := "--url=http://"+config.HTTP.Listen, "--token="+c.readFile(config.HTTP.TokenFile)
 	c.execute(firstReplica, "CREATE USER clerk IDENTIFIED BY 'clerk-password'")
 	c.execute(firstReplica, "GRANT SELECT ON trade.* TO clerk")
+	c.execute(firstReplica, "CREATE TABLE payments (id INT PRIMARY KEY)")
+	request := []string{"SET idempotency_key = 'payment'", "INSERT INTO payments VALUES (LAST_INSERT_ID(7))"}
+	sqltest.ExecuteAll(t, c.openDB(firstReplica), request...)
 	c.requireRefusal("reads all tables", "token", "create", "nightly", "--scope=backup", "--table=trade.events", urlFlag, operatorFlag)
 	backupFlag := "--token=" + strings.TrimSpace(c.run("token", "create", "nightly", "--scope=backup", urlFlag, operatorFlag))
 	c.requireRefusal("lacks scope", "token", "list", urlFlag, backupFlag)
@@ -47,6 +51,8 @@ func TestRestoreAfterRotatingKeyAndPartySecret(t *testing.T) {
 	c.writeFile(config.KeyFile, currentKey)
 	c.startNodes(firstReplica)
 	require.Equal(t, "0\n", c.run("sql", "--dsn", "clerk:clerk-password@tcp("+config.SQL.Listen+")/trade", "-e", "SELECT COUNT(*) FROM events"))
+	// Only the request record has the value of LAST_INSERT_ID(), so this repetition needs the previous secret's key.
+	sqltest.ExecuteAll(t, c.openDB(firstReplica), request...)
 }
 
 func TestGeneratedConfigurationServesTLS(t *testing.T) {

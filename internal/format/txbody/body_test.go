@@ -138,3 +138,15 @@ func TestAffectedRowsFollowMySQL(t *testing.T) {
 		})
 	}
 }
+
+func TestRequestRecordNeedsFormatVersion3(t *testing.T) {
+	encoded := (&Body{RequestRecord: []byte{7}}).AppendEncoding(nil)
+	require.Equal(t, "0300000000000107", hex.EncodeToString(encoded))
+	actual, err := Decode(encoded)
+	require.NoError(t, err)
+	require.Equal(t, []byte{7}, actual.RequestRecord)
+	_, err = (&Decoder{Rules: format.NewRules(2)}).Decode(encoded)
+	require.ErrorIs(t, err, canon.ErrMalformed)
+	_, err = Decode([]byte{3, 0, 0, 0, 0, 0, 0})
+	require.ErrorContains(t, err, "expected 1 for this content")
+}

@@ -29,7 +29,7 @@ func (r *replica) Commit(ctx context.Context, request txn.CommitRequest) (txn.Co
 	r.activeCommitCount.Add(1)
 	defer r.activeCommitCount.Add(-1)
 	if r.isDraining.Load() {
-		return txn.CommitResult{}, fmt.Errorf("%w: the node is stopping", txn.ErrStale)
+		return txn.CommitResult{}, txn.ErrStopping
 	}
 	start := time.Now()
 	release, err := r.pacer.admitBody(ctx, request.Body, request.RowBytes, r.Store().Snapshot().Catalog())

@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -110,4 +111,21 @@ func TestReservationForARewrittenTableIsAConflict(t *testing.T) {
 	require.NotContains(t, err.Error(), "position")
 	origin.ExecuteStatements(insertItem, "ROLLBACK")
 	require.Equal(t, "1", origin.QueryText(countItems), "the conflict must end the transaction")
+}
+
+func TestPlannedStopAnswersABatchWithItsProgress(t *testing.T) {
+	network := replicatest.NewNetwork(t, 1, 2)
+	origin, sibling := network.StartReplica("party1-replica1", vfs.NewMem()), network.StartReplica("party1-replica2", vfs.NewMem())
+	origin.ExecuteStatements(createItems, insertItem+strings.Repeat(", (1)", 2000))
+	result := make(chan error, 1)
+	go func() {
+		_, err := origin.Conn.Exec("BATCH LIMIT 1 UPDATE items SET quantity = 2 + SLEEP(0.05)")
+		result <- err
+	}()
+	clustertest.WaitUntil(t, func() error {
+		_, err := sibling.Conn.QueryText("SELECT id FROM items WHERE quantity = 2 LIMIT 1")
+		return err
+	})
+	origin.Stop()
+	require.ErrorContains(t, <-result, "up to and including primary key")
 }

@@ -77,8 +77,8 @@ func (r *replica) serveSQL(ctx context.Context) error {
 		MaxConnections: config.MaxConnections, Logger: r.runtime.Logger,
 		IsOverloaded: func() bool { return r.siblings.IsStarved() && r.siblings.HasAttachedSibling() && !r.isCaughtUp() },
 		Engine: engine.Config{
-			PlannedStatements: plannedStatements,
-			Node:              r, AdminUser: config.AdminUser, AdminPassword: password, PartySecret: r.runtime.PartySecret,
+			PlannedStatements: plannedStatements, ActiveCommitCount: &r.activeCommitCount,
+			Node: r, AdminUser: config.AdminUser, AdminPassword: password, PartySecret: r.runtime.PartySecret,
 			QueryMemoryLimit: int64(config.QueryMemoryMiB) << 20, MemoryPoolBytes: memorybudget.Detect().ChooseSQLPoolBytes(r.runtime.Config.Storage.CacheMiB),
 		},
 	})

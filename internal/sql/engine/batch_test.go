@@ -2,11 +2,14 @@ package engine_test
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
+	"github.com/vinterhall/vinterdb/internal/txn"
 )
 
 func TestBatchAsOfUsesThePrimaryKeyOfThatHeight(t *testing.T) {
@@ -18,4 +21,22 @@ func TestBatchAsOfUsesThePrimaryKeyOfThatHeight(t *testing.T) {
 	sqltest.ExecuteAll(t, db, "DELETE FROM shipments WHERE id IN (1, 3)", "ALTER TABLE shipments DROP PRIMARY KEY, MODIFY code CHAR(1) NOT NULL, ADD PRIMARY KEY (code)",
 		fmt.Sprintf("BATCH LIMIT 2 INSERT INTO copies SELECT * FROM shipments AS OF %d", height))
 	require.Equal(t, "1,2,3,4", sqltest.QueryText(t, db, "SELECT id FROM copies ORDER BY id"))
+}
+
+func TestBatchWithCommittedRowsGivesNoRetryableError(t *testing.T) {
+	for _, failure := range []struct {
+		commitNumber int64
+		cause        error
+	}{{2, txn.ErrSchemaChanged}, {2, txn.ErrStopping}, {1, &txn.UnknownOutcomeError{}}} {
+		_, origin, db := startNode(t, nil)
+		var commitCount atomic.Int64
+		origin.BeforeCommit.Store(new(func() error {
+			if commitCount.Add(1) >= failure.commitNumber {
+				return failure.cause
+			}
+			return nil
+		}))
+		actual := requireCode(t, db, sqlerror.CodeUnknownOutcome, "BATCH LIMIT 1 UPDATE stock SET quantity = quantity + 1")
+		require.Contains(t, actual.Message, fmt.Sprintf("after %d committed transactions", failure.commitNumber-1))
+	}
 }

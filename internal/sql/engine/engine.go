@@ -7,6 +7,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
@@ -84,6 +85,8 @@ type Config struct {
 	DisablesOptimizer bool
 	// PlannedStatements, unless nil, counts the executions that found no cached plan.
 	PlannedStatements interface{ Inc() }
+	// ActiveCommitCount, unless nil, is raised while a statement commits a series of transactions, so that a planned stop waits for its reply.
+	ActiveCommitCount *atomic.Int64
 }
 
 // GetMemoryPoolBytes returns MemoryPoolBytes or its default.
@@ -108,6 +111,7 @@ type Engine struct {
 	exportHeight      proof.Height
 	disablesOptimizer bool
 	plannedStatements interface{ Inc() }
+	activeCommitCount *atomic.Int64
 
 	mutex    sync.RWMutex // protects sessions
 	sessions map[uint32]*Session
@@ -125,6 +129,7 @@ func New(config Config, logger *slog.Logger) (*Engine, error) {
 	}
 	engine.locks = engine.newLockStore(config.PartySecret)
 	engine.requestCipher = requestrecord.NewCipher(config.Node.Party(), config.PartySecret)
+	engine.activeCommitCount = cmp.Or(config.ActiveCommitCount, new(atomic.Int64))
 	poolBytes := config.GetMemoryPoolBytes()
 	engine.transactionMemory.Limit, engine.statementMemory.Limit = poolBytes, cmp.Or(memoryPoolFactor*config.QueryMemoryLimit, poolBytes)
 	engine.queryMemoryLimit = cmp.Or(config.QueryMemoryLimit, min(DefaultQueryMemoryLimit, poolBytes))

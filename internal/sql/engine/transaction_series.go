@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/template"
+	"github.com/vinterhall/vinterdb/internal/txn"
 )
 
 const (
@@ -50,8 +52,8 @@ func (series *transactionSeries) executeWithRetries(cached *statement, arguments
 			return dml.Result{}, err
 		}
 		result, err := series.executeAttempt(cached, arguments)
-		if err == nil {
-			return result, nil
+		if err == nil || errors.Is(err, txn.ErrStopping) {
+			return result, err
 		}
 		if code := clienterror.Build(err).Code; code != sqlerror.CodeOverloaded && code != sqlerror.CodeWriteRefused || time.Now().After(deadline) {
 			return dml.Result{}, err
@@ -82,15 +84,26 @@ func (series *transactionSeries) executeAttempt(cached *statement, arguments tem
 // finish returns the total, or cause with the number of committed rows. progress says which ones they are.
 func (series *transactionSeries) finish(cause error, progress string) (dml.Result, error) {
 	session, result := series.session, series.result
-	if cause != nil && series.transactionCount > 0 {
-		failure := clienterror.Build(cause)
-		cause = sqlerror.NewError(failure.Code, "The statement stopped after %d committed transactions with %d affected rows, %s: %s",
-			series.transactionCount, result.AffectedRows, progress, failure.Message)
-	}
 	if cause != nil {
-		return dml.Result{}, cause
+		return dml.Result{}, series.describeFailure(cause, progress)
 	}
 	session.statement.hasCommit, session.statement.commit, session.last = true, series.lastCommit, series.last
 	result.LastInsertID, result.Info = result.GeneratedID, fmt.Sprintf("Transactions: %d", series.transactionCount)
 	return result, nil
+}
+
+// describeFailure keeps the client from taking the outcome of one transaction for that of the statement.
+func (series *transactionSeries) describeFailure(cause error, progress string) error {
+	failure := clienterror.Build(cause)
+	code := failure.Code
+	switch {
+	case series.transactionCount == 0 && code != sqlerror.CodeUnknownOutcome:
+		return cause
+	case series.transactionCount == 0:
+		progress = "and did not run beyond its first transaction"
+	case code == sqlerror.CodeConflict || code == sqlerror.CodeWriteRefused || code == sqlerror.CodeOverloaded:
+		code = sqlerror.CodeUnknownOutcome // Clients run a statement again after the other codes.
+	}
+	return sqlerror.NewError(code, "The statement stopped after %d committed transactions with %d affected rows, %s: %s",
+		series.transactionCount, series.result.AffectedRows, progress, failure.Message)
 }

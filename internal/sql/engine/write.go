@@ -8,13 +8,16 @@ import (
 
 // dispatchWrite runs a client's write statement in one transaction or in several.
 func (execution *execution) dispatchWrite(cached *statement) (dml.Result, error) {
-	switch {
-	case cached.parsed.Batch != nil:
-		return execution.executeBatch(cached)
-	case execution.isOversizedDumpInsert():
-		return execution.executeDumpInsert(cached)
+	if cached.parsed.Batch == nil && !execution.isOversizedDumpInsert() {
+		return execution.executeWrite(cached)
 	}
-	return execution.executeWrite(cached)
+	activeCommitCount := execution.session.engine.activeCommitCount
+	activeCommitCount.Add(1)
+	defer activeCommitCount.Add(-1)
+	if cached.parsed.Batch != nil {
+		return execution.executeBatch(cached)
+	}
+	return execution.executeDumpInsert(cached)
 }
 
 // beginWrite returns the state for an attempt at a write statement.

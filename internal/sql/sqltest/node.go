@@ -31,6 +31,8 @@ type Node struct {
 	BeforeLock atomic.Pointer[func() error]
 	// LacksCheckpoint makes ConfirmCommit and AppendReceipt fail, as on a node that is catching up.
 	LacksCheckpoint atomic.Bool
+	// ConfirmedHeight is the argument of the last ConfirmCommit.
+	ConfirmedHeight atomic.Uint64
 
 	// These are the contents of the ledger's tables. Set them before the first connection.
 	Countersignatures []proof.Countersignature
@@ -82,6 +84,7 @@ func (simulated *Node) ConfirmCommit(_ context.Context, height proof.Height) err
 	if simulated.LacksCheckpoint.Load() {
 		return fmt.Errorf("no checkpoint for height=%d", height)
 	}
+	simulated.ConfirmedHeight.Store(uint64(height))
 	return nil
 }
 
@@ -106,7 +109,7 @@ func (simulated *Node) LookUpOutcome(_ context.Context, key string) (string, err
 
 // WaitForHeight implements engine.Node. It also advances schema changes, as a replica would.
 func (simulated *Node) WaitForHeight(ctx context.Context, height proof.Height) error {
-	if simulated.Store().Snapshot().Catalog().HasJobs() {
+	if simulated.Store().Snapshot().Catalog().HasJobs() && !simulated.IsStale.Load() {
 		simulated.network.Replay.RunJobStep()
 	}
 	return simulated.Store().WaitForHeight(ctx, height)
