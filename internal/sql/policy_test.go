@@ -129,3 +129,17 @@ func TestBoundOwnerNeedsAQuorumForReferentialActions(t *testing.T) {
 		{2, "DELETE FROM contracts", sqlerror.CodeRowIsReferenced},
 	})
 }
+
+func TestDumpedTableKeepsInheritedRestrictionsInAnotherDatabase(t *testing.T) {
+	connections := connectParties(t)
+	sqltest.ExecuteAll(t, connections[1], "CREATE DATABASE bank POLICY (SELECT BY ALL, INSERT BY ('party2'))", "CREATE TABLE bank.balances (id INT PRIMARY KEY, amount INT)")
+	var definition string
+	require.NoError(t, connections[1].QueryRow("SHOW CREATE TABLE bank.balances").Scan(new(string), &definition))
+	connections.runStatements(t, []partyStatement{
+		{3, definition, succeeds},
+		{1, "INSERT INTO balances VALUES (1, 10)", isDenied},
+		{2, "INSERT INTO balances VALUES (1, 10)", succeeds},
+		{2, "UPDATE balances SET amount = 999", isDenied},
+		{3, "UPDATE balances SET amount = 11", succeeds},
+	})
+}

@@ -97,7 +97,9 @@ func testLongDump(t *testing.T, source *database) {
 	require.Greater(t, maxStatementRowCount, 4*source.network.Genesis.Limits.MaxTransactionWrites)
 
 	restored := createDatabase(t, source.network, "test_long_dump_copy")
-	restored.runMariaDBTool(dump, "mariadb")
 	expected := fmt.Sprintf("%d\t%[1]d\t%d", rowCount, rowCount*(rowCount-1)/2)
-	require.Equal(t, expected, strings.TrimSpace(restored.runMariaDBTool(summaryQuery, "mariadb", "--skip-column-names")))
+	for _, script := range []string{dump, "TRUNCATE numbers;\n" + source.runMariaDBTool("", "mariadb-dump", "--no-create-info")} {
+		restored.runMariaDBTool(script, "mariadb")
+		require.Equal(t, expected, strings.TrimSpace(restored.runMariaDBTool(summaryQuery, "mariadb", "--skip-column-names")))
+	}
 }

@@ -26,21 +26,34 @@ func FormatPolicy(schema *table.Schema, membership *proof.Membership) string {
 	return newPolicyFormatter(membership).FormatRules(schema, table.Policy{})
 }
 
-// formatDeclaredPolicy returns the rules that give a table its policy under the defaults of its database.
+// formatDeclaredPolicy returns the rules that give a table its policy under the defaults of its database, and
+// its restrictions under any other defaults.
 func formatDeclaredPolicy(schema *table.Schema, objects *catalog.Catalog, membership *proof.Membership) string {
-	return newPolicyFormatter(membership).FormatRules(schema, objects.GetDatabasePolicy(schema.Database).GetTableDefaults(schema.Owner))
+	database := objects.GetDatabasePolicy(schema.Database)
+	defaults := database.GetTableDefaults(schema.Owner)
+	var rules []string
+	for kind := range table.WriteKindCount {
+		if permission := schema.Policy.GetPermission(kind); permission.Restricted && permission.Equal(defaults.GetWriters(kind)) {
+			rules = append(rules, fmt.Sprintf("%v BY %s", kind, formatRule(database.Writes[kind], membership)))
+		}
+	}
+	if differences := newPolicyFormatter(membership).FormatRules(schema, defaults); differences != "" {
+		rules = append(rules, differences)
+	}
+	return strings.Join(rules, ", ")
+}
+
+func formatRule(rule policy.Rule, membership *proof.Membership) string {
+	if rule.IsOwnerOnly {
+		return "OWNER"
+	}
+	return newPolicyFormatter(membership).FormatPermission(rule.Permission)
 }
 
 func formatDatabasePolicy(rules policy.Database, membership *proof.Membership) string {
-	formatRule := func(rule policy.Rule) string {
-		if rule.IsOwnerOnly {
-			return "OWNER"
-		}
-		return newPolicyFormatter(membership).FormatPermission(rule.Permission)
-	}
-	text := "SELECT BY ALL, CREATE BY " + formatRule(rules.Create)
+	text := "SELECT BY ALL, CREATE BY " + formatRule(rules.Create, membership)
 	for kind := range table.WriteKindCount {
-		text += fmt.Sprintf(", %v BY %s", kind, formatRule(rules.Writes[kind]))
+		text += fmt.Sprintf(", %v BY %s", kind, formatRule(rules.Writes[kind], membership))
 	}
 	return text
 }
