@@ -1,6 +1,7 @@
 package replay_test
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -47,7 +48,60 @@ func TestUnvalidatedForeignKeyExemptsOnlyTheOwner(t *testing.T) {
 	require.Equal(t, proof.OutcomeCommitted, finishAlter(t, ledger, startAlter(t, ledger, "items", validateKey)).Code)
 	items = findSchema(ledger, "items")
 	requireAbort(t, proof.OutcomeForeignKeyParentMissing, "parent", ledger.Commit(1, ledger.NewBody(items, insertItem(items, 3, 8, ""))))
+	require.Equal(t, parents.ID, ledger.CreateTable(1, newChildOfAbsentParent(t, "late")).ForeignKeys[0].ParentTable)
 	requireReproducible(t, ledger, 1)
+}
+
+func TestValidatedKeysHoldUnderArbitraryChangesOfUnvalidatedOnes(t *testing.T) {
+	t.Parallel()
+	for seed := range *seedCount {
+		requireReproducible(t, buildUnvalidatedKeyLedger(t, proof.FormatVersion, seed), seed)
+	}
+}
+
+// buildUnvalidatedKeyLedger applies generated writes and changes of foreign keys, and checks the state after each.
+func buildUnvalidatedKeyLedger(t *testing.T, formatVersion uint32, seed uint64) *replaytest.Ledger {
+	ledger, random := newVersionedJobLedger(t, formatVersion, 10), rand.New(rand.NewPCG(seed, 4))
+	keyStates := map[[2]bool]bool{}
+	for range 600 {
+		generator := bodyGenerator{random, ledger.Store.Snapshot()}
+		name, party := generator.generateTableName(), chooseOne[proof.PartyID](generator, 1, 1, 1, 1, 1, 2)
+		switch schema, id, parentID := findSchema(ledger, name), random.Int64N(10), random.Int64N(4); {
+		case schema == nil:
+			ledger.RunCommands(1, txbody.CreateTable{Schema: newChildOfAbsentParent(t, name)})
+		case random.IntN(3) == 0:
+			ledger.RunCommands(party, generator.generateKeyCommand(t, schema))
+			for _, key := range schema.ForeignKeys {
+				keyStates[[2]bool{key.IsUnvalidated, key.AbsentParent != nil}] = true
+			}
+		default:
+			write := chooseOne(generator, insertItem(schema, id, parentID, ""), insertItem(schema, parentID, parentID, ""), updateItem(schema, id, parentID, ""), deleteItem(schema, id))
+			ledger.Commit(party, ledger.NewBody(schema, write))
+		}
+		ledger.Now = ledger.Now.Add(chooseOne(generator, 0, replay.MaxStepInterval))
+		requireConsistent(t, ledger.Store.Snapshot())
+	}
+	require.Len(t, keyStates, 3)
+	return ledger
+}
+
+func (generator bodyGenerator) generateTableName() string {
+	return chooseOne(generator, "items", "parents", "others")
+}
+
+func (generator bodyGenerator) generateKeyCommand(t *testing.T, schema *table.Schema) txbody.Command {
+	detachment := newAlter(t, schema, func(target *table.Schema) {
+		child := newChildOfAbsentParent(t, schema.Name)
+		target.Indexes, target.ForeignKeys = child.Indexes, child.ForeignKeys
+	})
+	toggle := newAlter(t, schema, func(target *table.Schema) {
+		for position, key := range target.ForeignKeys {
+			target.ForeignKeys[position].IsUnvalidated = !key.IsUnvalidated || key.AbsentParent != nil
+		}
+	})
+	rewrite := newAlter(t, schema, func(target *table.Schema) { target.Columns[2].Type.Length-- })
+	return chooseOne[txbody.Command](generator, detachment, toggle, toggle, toggle, rewrite, txbody.DropTable{Table: schema.ID}, txbody.TruncateTable{Table: schema.ID},
+		txbody.RenameTable{Table: schema.ID, Database: "trade", Name: generator.generateTableName()})
 }
 
 func TestNamingAnAbsentParentDoesNotBypassItsConsent(t *testing.T) {

@@ -27,8 +27,13 @@ func TestFormatVersionsAreFrozen(t *testing.T) {
 		"9e0c780b81b9ef1a97db70d31ae41f4964a757cf25d7d58680c59a93dd08e82f",
 		"5afbd82f6b7873dc156ca85b0f1fd37a89a65106aec1f809c359e5007d134c17",
 		"fee450a03ffb545c9d396328a656539415ec7dd7c747c955fe585e2319358400",
+	}, 3: {
+		"6aa486a1be3c891a478bccf50649a9dba3660af3be2fce513f4d9ab7b1ed6b3b",
+		"716b108047d2f6befebd86dcfde985bf1d72e1f726b126dca30f9b7682852f62",
+		"b03a3d228fa5b02d61851f18c999e3b8f0794915a6aed2951edf70df459b49df",
 	}} {
 		arbitraryRoot := buildArbitraryLedger(t, version, 1, 200).AppendBatch().ResultRoot.String()
 		require.Equal(t, expected, []string{computeModelRoot(version, false), arbitraryRoot, computeModelRoot(version, true)}, "version=%d", version)
 	}
+	require.Equal(t, "9b65d076d932c7edaa864f8401a2e040a9c4234cc37a8eec4d428fd137afc966", buildUnvalidatedKeyLedger(t, 3, 1).AppendBatch().ResultRoot.String())
 }

@@ -93,6 +93,10 @@ func requireConsistent(t testing.TB, snapshot *state.Snapshot) {
 			requireValidIndexes(t, snapshot, checked.Schema, rows)
 			for _, key := range checked.Schema.ForeignKeys {
 				parent := snapshot.Catalog().GetSchema(key.ParentTable)
+				require.Equal(t, key.AbsentParent != nil, parent == nil, "height %d", snapshot.Height())
+				if key.IsUnvalidated {
+					continue
+				}
 				parentKeys := listKeys(parent, key.ParentColumns, scanRows(t, snapshot, parent, table.PrimaryIndex))
 				require.Subset(t, parentKeys, listKeys(checked.Schema, key.Columns, rows), "height %d", snapshot.Height())
 			}

@@ -6,11 +6,12 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// linkChildren makes parent, which has just received its name, the parent of the foreign keys that name it. They stay unvalidated.
+// linkChildren gives parents to the foreign keys that have only a name, in named and in the tables that refer to
+// its name. The keys stay unvalidated.
 //
 // It skips a child with a running job. It also skips a child of another owner, unless the transaction has changed that
 // table, because one party could otherwise make another's CREATE TABLE exceed its work limit.
-func (run *commandRun) linkChildren(parent *table.Schema) error {
+func (run *commandRun) linkChildren(named *table.Schema) error {
 	if !run.rules.HasUnvalidatedForeignKeys() {
 		return nil
 	}
@@ -19,25 +20,29 @@ func (run *commandRun) linkChildren(parent *table.Schema) error {
 		return err
 	}
 	for _, child := range listChildren(references) {
-		isAuthorized := child.Owner == parent.Owner || slices.Contains(run.changedTables, child.ID)
-		if !isAuthorized || run.catalog.GetJob(child.ID) != nil || !run.allowsReference(parent, child.Owner) {
+		isAuthorized := child.Owner == named.Owner || slices.Contains(run.changedTables, child.ID)
+		if !isAuthorized || run.catalog.GetJob(child.ID) != nil {
 			continue
 		}
-		if err := run.linkChild(child, parent); err != nil {
+		if err := run.linkChild(child, named.ID); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (run *commandRun) linkChild(child, parent *table.Schema) error {
+func (run *commandRun) linkChild(child *table.Schema, namedID table.ID) error {
 	var linked *table.Schema
 	for position, key := range child.ForeignKeys {
 		if err := run.chargeWork(workPerCatalogObject); err != nil {
 			return err
 		}
 		name := key.AbsentParent
-		if name == nil || run.catalog.FindSchema(name.Database, name.Table) != parent {
+		if name == nil {
+			continue
+		}
+		parent := run.catalog.FindSchema(name.Database, name.Table)
+		if parent == nil || parent.ID != namedID && child.ID != namedID || !run.allowsReference(parent, child.Owner) {
 			continue
 		}
 		if err := run.chargeWork(workPerCatalogObject * len(name.Columns) * len(parent.Columns)); err != nil {
@@ -76,5 +81,5 @@ func (run *commandRun) installNamedSchema(schema *table.Schema, predecessor tabl
 	if err := run.installSchema(schema, predecessor); err != nil {
 		return err
 	}
-	return run.linkChildren(run.catalog.GetSchema(schema.ID))
+	return run.linkChildren(schema)
 }

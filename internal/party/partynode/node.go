@@ -209,6 +209,9 @@ func (partyNode *Node) GetStatus() httpapi.Status {
 	height := partyNode.State.Height()
 	status := httpapi.Status{Height: height, Epoch: partyNode.Ledger.Membership().Latest().Epoch}
 	status.PrunedHeight = max(partyNode.Ledger.PrunedHeight(), partyNode.State.BaseHeight())
+	if job := partyNode.State.Snapshot().Catalog().FindVersionDependentJob(partyNode.Ledger.Membership().Latest().Rules()); job != nil {
+		status.BlockingJob = job.Position
+	}
 	switch receivedHeight, rootErr := partyNode.Subscriber.ReceivedHeight(), partyNode.CheckRoots(); {
 	case partyNode.ForkDetector.IsForked():
 		status.Detail = "the log is forked"

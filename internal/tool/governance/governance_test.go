@@ -49,6 +49,7 @@ func TestGenesisIsReproducibleAndCheckable(t *testing.T) {
 	}
 	for setting, expectedError := range map[string]string{
 		"tables=1": "unknown limit", "max_tables": "INTEGER", "max_tables=0": "outside", "max_batch_bytes=100000000": "max_batch_bytes",
+		"schema_step_rows=32768": "maximum of 16384",
 	} {
 		_, err := BuildGenesis("test", descriptors, nil, []string{setting})
 		require.ErrorContains(t, err, expectedError)
