@@ -35,3 +35,9 @@ that had been missed. With index entries of many lengths and a longer job it cat
   `ssa` would be equal but have different entries.
 - **A number does not convert to an ENUM.** We expected ALTER TABLE to use the index, as an assignment does. MySQL 8.4 uses the name. Either choice
   would surprise someone silently, so the origin refuses it.
+
+## Version 3
+
+It collects the corrections that change outcomes; `docs/internals/replay.md` lists them. Each one's test also asserts the result of version 2 where that is cheap,
+and `test/upgrade` replays a ledger that the release of version 2 recorded. A job stores no format version, so the one conversion that differs between versions
+[blocks an activation](bugs/job-across-activation-restores-deleted-rows.md) instead of being pinned.
