@@ -62,6 +62,15 @@ func TestLoadData(t *testing.T) {
 	}
 }
 
+func TestLoadDataDistinguishesAQuotedColumnFromAVariable(t *testing.T) {
+	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
+	_, err := db.Exec("CREATE TABLE t (id INT PRIMARY KEY, `@type` VARCHAR(9))")
+	require.NoError(t, err)
+	_, err = db.Exec(registerLocalFile(t, "1\tOrder\n") + "INTO TABLE t (@type, `@type`) SET id = @type")
+	require.NoError(t, err)
+	require.Equal(t, "1 Order", sqltest.QueryText(t, db, "SELECT * FROM t"))
+}
+
 func TestLoadDataIsRetriedAfterConflict(t *testing.T) {
 	node := sqltest.NewNetwork(t, nil).StartNode(1, nil)
 	db := node.OpenDB("")

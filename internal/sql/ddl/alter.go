@@ -10,6 +10,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
+	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -156,14 +157,14 @@ func (editor *tableEditor) renameColumn(from ast.ColIdent, to string) error {
 	for index := range editor.schema.Checks {
 		err := visitCheckColumns(&editor.schema.Checks[index], func(reference *ast.ColName) {
 			if isSameName(reference.Name.String(), column.Name) {
-				reference.Name = ast.NewColIdent(to)
+				parse.RenameColumn(reference, to)
 			}
 		})
 		if err != nil {
 			return err
 		}
 	}
-	err = visitPolicyColumns(editor.schema, column.Name, func(_ table.WriteKind, reference *ast.ColName) { reference.Name = ast.NewColIdent(to) })
+	err = visitPolicyColumns(editor.schema, column.Name, func(_ table.WriteKind, reference *ast.ColName) { parse.RenameColumn(reference, to) })
 	column.Name = to
 	return err
 }

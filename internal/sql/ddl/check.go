@@ -37,7 +37,7 @@ func (editor *tableEditor) compileCheck(check *table.Check, condition ast.Expr, 
 	if err := removeQualifiers(condition); err != nil {
 		return err
 	}
-	check.Expression, check.SQL = encoded, ast.String(condition)
+	check.Expression, check.SQL = encoded, parse.FormatNode(condition)
 	return nil
 }
 
@@ -98,6 +98,6 @@ func visitCheckColumns(check *table.Check, visit func(*ast.ColName)) error {
 		return err
 	}
 	err = visitColumns(condition, visit)
-	check.SQL = ast.String(condition)
+	check.SQL = parse.FormatNode(condition)
 	return err
 }

@@ -64,7 +64,7 @@ func (editor *tableEditor) updatePolicyCheck(kind table.WriteKind, zone *time.Lo
 	if isChanged, err := editor.normalizeComparedTimestamps(condition, zone); err != nil {
 		return err
 	} else if isChanged {
-		check.SQL = ast.String(condition)
+		check.SQL = parse.FormatNode(condition)
 	}
 	return compilePolicyCheck(editor.Cancel, schema, kind)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/delimited"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/sql/bind"
+	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -127,10 +128,10 @@ func (planner *Planner) PlanLoad(tree *ast.Load) (*Loader, error) {
 	} else {
 		target.Ignore = tree.IgnoreOrReplace
 	}
-	for _, name := range tree.Columns {
-		variable, isVariable := strings.CutPrefix(name.String(), "@")
+	for _, column := range tree.Columns {
+		variable, isVariable := parse.GetLoadTarget(column)
 		if !isVariable || variable == "" {
-			variable, target.Columns = "", append(target.Columns, name)
+			variable, target.Columns = "", append(target.Columns, ast.NewColIdent(variable))
 		}
 		loader.variables = append(loader.variables, variable)
 	}

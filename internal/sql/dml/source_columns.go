@@ -2,7 +2,6 @@ package dml
 
 import (
 	"slices"
-	"strings"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -18,7 +17,7 @@ func listUpsertColumns(tree *ast.Insert) (names []*ast.ColName) {
 			case *ast.ValuesFuncExpr, *ast.Subquery:
 				return parse.ErrSkipChildren
 			case *ast.ColName:
-				if !strings.HasPrefix(node.String(), "@") {
+				if _, isVariable := parse.GetVariableName(node); !isVariable {
 					names = append(names, node)
 				}
 			}

@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"io"
-	"strings"
 	"sync"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
+	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -36,7 +36,7 @@ func (execution *execution) executeLoadData(cached *statement, tree *ast.Load) (
 func (execution *execution) loadFile(tree *ast.Load, readFile func() ([]byte, error)) (result dml.Result, err error) {
 	session := execution.session
 	for _, column := range tree.Columns {
-		if name, isVariable := strings.CutPrefix(column.String(), "@"); isVariable {
+		if name, isVariable := parse.GetLoadTarget(column); isVariable {
 			if err := session.SetUserVariable(name, table.Value{}, &dml.FieldType); err != nil {
 				return result, err
 			}

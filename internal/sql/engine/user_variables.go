@@ -5,6 +5,7 @@ import (
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/variable"
@@ -53,7 +54,7 @@ func (session *Session) SetUserVariable(name string, value table.Value, valueTyp
 
 // bindVariable returns nil unless name is a user or system variable.
 func (planner *planner) bindVariable(source *ast.ColName) (*scalar.Expr, error) {
-	name, isVariable := strings.CutPrefix(source.String(), "@")
+	name, isVariable := parse.GetVariableName(source)
 	if !isVariable {
 		return nil, nil
 	} else if name, isSystemVariable := strings.CutPrefix(name, "@"); isSystemVariable {
@@ -75,6 +76,7 @@ func bindSystemVariable(scopedName string) (*scalar.Expr, error) {
 		return nil, err
 	}
 	valueType := scalar.Parameter{Value: definition.Default}.GetType().WithNullable(true)
+	valueType.Coercibility = scalar.CoercibilitySystem
 	return scalar.NewCall(scalar.Call{Name: "@@" + scopedName, Type: valueType, Evaluate: func(ctx *scalar.Context, _ *scalar.Expr) table.Value {
 		return getExecution(ctx).session.getVariable(definition, isGlobal)
 	}}), nil

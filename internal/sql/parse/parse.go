@@ -110,7 +110,10 @@ func ParseFirst(ctx context.Context, text string, options Options) (statement *S
 	if err := cmp.Or(statement.findConversion(), statement.refuseInvisible(options)); err != nil {
 		return nil, "", err
 	}
-	return statement, remainder, statement.validateTree(ctx)
+	if err := statement.validateTree(ctx); err != nil {
+		return statement, remainder, err
+	}
+	return statement, remainder, statement.markQuotedNames(options)
 }
 
 // ParseExpression parses a stored expression, such as a column's default.

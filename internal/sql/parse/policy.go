@@ -160,5 +160,5 @@ func parseCondition(cursor *cursor) string {
 	if parenthesized, isParenthesized := condition.(*ast.ParenExpr); isParenthesized {
 		condition = parenthesized.Expr
 	}
-	return ast.String(condition)
+	return FormatNode(condition)
 }
