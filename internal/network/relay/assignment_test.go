@@ -70,7 +70,7 @@ func TestPartyMovesFromALaggingFollowerToAnotherFollower(t *testing.T) {
 
 func TestStreamLagsIfItStallsOrStaysLate(t *testing.T) {
 	subscriber, batches := newOfflineSubscriber(t)
-	require.NoError(t, subscriber.ingestGroup(batches[:3], encodeCommit(t, subscriber, batches[:3], 3)))
+	require.NoError(t, subscriber.ingestGroup(batches[:3], encodeCommit(t, subscriber, batches[:3], 3), false))
 	arrivalTime, found := subscriber.FindArrivalTime(3)
 	require.True(t, found)
 	isLagging := func(previous streamCheck) bool {
@@ -84,7 +84,7 @@ func TestStreamLagsIfItStallsOrStaysLate(t *testing.T) {
 	require.True(t, subscriber.isCurrent(2, arrivalTime.Add(maxFollowerDelay)))
 	require.False(t, subscriber.isCurrent(2, arrivalTime.Add(2*maxFollowerDelay)))
 
-	require.NoError(t, subscriber.ingestGroup(batches[:5], encodeCommit(t, subscriber, batches, 5)))
+	require.NoError(t, subscriber.ingestGroup(batches[:5], encodeCommit(t, subscriber, batches, 5), false))
 	require.False(t, isLagging(streamCheck{lateStart, 7, 3, maxLateCheckCount - 1}), "catching up")
 }
 

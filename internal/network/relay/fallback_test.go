@@ -37,3 +37,18 @@ func TestNodeCatchesUpAfterAllItsPeersWereReplaced(t *testing.T) {
 	newLogNode.startHeartbeats()
 	waitUntil(t, "the node follows the new log node", func() bool { return late.isCurrentWith(newLogNode) })
 }
+
+func TestFallbackSourceCannotServeABranchOfRetiredLogKeys(t *testing.T) {
+	network := newTestNetwork(t)
+	verifier, late := network.startServer("party1-verifier"), network.startServer("party1-replica1")
+	ledgertest.CommitBatch(t, verifier.store, nil, []byte("forged"))
+	replacement := &proof.LogNodeReplacement{Removed: 1, Added: prooftest.NewNode(99, "log2", proof.RoleLog, 0)}
+	change, err := prooftest.ApproveAction(late.endpoint.Membership(), proof.ConfigAction{ReplaceLogNode: replacement})
+	require.NoError(t, err)
+	membership, err := late.endpoint.Membership().Apply(change)
+	require.NoError(t, err)
+	late.endpoint.SetMembership(membership)
+
+	late.followFallbackSource(t.Context(), verifier.self)
+	require.Zero(t, late.store.Height())
+}

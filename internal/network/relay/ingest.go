@@ -46,7 +46,7 @@ func (pending *pendingBatches) takeGroup(commit []byte) (group []*proof.Batch) {
 }
 
 // ingestGroup verifies a group against its commit frame and appends the batches that are new.
-func (subscriber *Subscriber) ingestGroup(batches []*proof.Batch, commit []byte) error {
+func (subscriber *Subscriber) ingestGroup(batches []*proof.Batch, commit []byte, isFallback bool) error {
 	start, reader := time.Now(), canon.NewReader(commit)
 	lastHeight, checkpoint, coverHashes := proof.Height(reader.ReadUvarint()), proof.ReadCheckpoint(&reader), proof.ReadHashes(&reader)
 	if err := reader.Err(); err != nil {
@@ -81,6 +81,10 @@ func (subscriber *Subscriber) ingestGroup(batches []*proof.Batch, commit []byte)
 	}
 	if err := checkpoint.Verify(history.At(checkpoint.Height)); err != nil {
 		return err
+	}
+	// Otherwise any verifier could serve a branch that log keys signed which this node knows to be retired.
+	if quorumHash := endpoint.Membership().GetQuorumHash(); isFallback && !history.Latest().HasQuorumHash(quorumHash) {
+		return fmt.Errorf("the checkpoint at height=%d does not follow the quorum's change with hash=%s", checkpoint.Height, quorumHash)
 	}
 	subscriber.receivedHeight.Store(uint64(max(subscriber.ReceivedHeight(), checkpoint.Height)))
 	group := &arrival{height + 1, lastHeight, time.Now()}

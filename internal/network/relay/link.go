@@ -162,7 +162,7 @@ func (link *link) receiveFrames(conn *transport.Conn) error {
 		case frameBatch, frameCompressedBatch:
 			err = link.receiveBatch(&pending, &buffers, kind, payload)
 		case frameCommit:
-			err = link.subscriber.ingestGroup(pending.takeGroup(payload), bytes.Clone(payload))
+			err = link.subscriber.ingestGroup(pending.takeGroup(payload), bytes.Clone(payload), link.isFallback)
 		case frameStatus:
 			if err = link.handleStatus(bytes.Clone(payload), pollSentAt); err == nil {
 				pollSentAt, err = link.sendPoll(conn)

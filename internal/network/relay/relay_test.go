@@ -187,20 +187,20 @@ func TestEveryEditOfAGroupIsRefused(t *testing.T) {
 	for index := range commit {
 		edited := slices.Clone(commit)
 		edited[index] ^= 1
-		require.Error(t, subscriber.ingestGroup(batches[:3], edited), "index=%d", index)
+		require.Error(t, subscriber.ingestGroup(batches[:3], edited, false), "index=%d", index)
 	}
 	forged := *batches[2]
 	forged.Header.Timestamp++
 	for _, group := range [][]*proof.Batch{batches[:2], {batches[0], batches[2], batches[1]}, {batches[0], batches[1], &forged}} {
-		require.Error(t, subscriber.ingestGroup(group, commit))
+		require.Error(t, subscriber.ingestGroup(group, commit, false))
 	}
 	require.Zero(t, subscriber.ReceivedHeight())
 
-	require.NoError(t, subscriber.ingestGroup(batches[:3], commit))
+	require.NoError(t, subscriber.ingestGroup(batches[:3], commit, false))
 	require.EqualValues(t, 7, subscriber.ReceivedHeight())
 	require.EqualValues(t, 7, subscriber.config.Store.NewestCheckpoint().Height)
 	require.Nil(t, subscriber.config.Store.Checkpoint())
-	require.NoError(t, subscriber.ingestGroup(batches, encodeCommit(t, subscriber, batches, 7)), "groups may overlap")
+	require.NoError(t, subscriber.ingestGroup(batches, encodeCommit(t, subscriber, batches, 7), false), "groups may overlap")
 	require.EqualValues(t, 7, subscriber.config.Store.CheckpointHeight())
 }
 
@@ -209,7 +209,7 @@ func TestBackdatedBatchYieldsEvidence(t *testing.T) {
 	var evidence *proof.Evidence
 	subscriber.config.OnEvidence = func(reported *proof.Evidence) { evidence = reported }
 	batches[2].Header.Timestamp = 0
-	require.ErrorIs(t, subscriber.ingestGroup(batches[:5], encodeCommit(t, subscriber, batches, 5)), proof.ErrInvalid)
+	require.ErrorIs(t, subscriber.ingestGroup(batches[:5], encodeCommit(t, subscriber, batches, 5), false), proof.ErrInvalid)
 	require.EqualValues(t, 2, subscriber.config.Store.Height())
 	finding, err := evidence.Verify(subscriber.config.Store.Membership().NewTrust())
 	require.NoError(t, err)
@@ -229,7 +229,7 @@ func FuzzDecodeFrames(f *testing.F) {
 		if decoded, err := decodeLogPrefix(payload); err == nil {
 			require.Equal(t, payload, decoded.encode())
 		}
-		require.Error(t, subscriber.ingestGroup(batches[:3], payload), "no checkpoint covers the edited batch")
+		require.Error(t, subscriber.ingestGroup(batches[:3], payload, false), "no checkpoint covers the edited batch")
 	})
 }
 
