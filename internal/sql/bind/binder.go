@@ -48,21 +48,25 @@ type Options struct {
 	Database string
 	// Scalar binds expressions. New replaces its Resolver, and passes the previous one the nodes that do not belong to a query.
 	Scalar *scalar.Binder
+	// ViewCatalog and ViewResolver replace Catalog and the resolver of Scalar inside a view.
+	ViewCatalog  Catalog
+	ViewResolver scalar.Resolver
+	// ReserveView charges one expansion of a view to the statement.
+	ReserveView func(*catalog.View) error
 	// RequiresFullGroupBy is the SQL mode ONLY_FULL_GROUP_BY.
 	RequiresFullGroupBy bool
 	// ConvertColumnType returns the type of a column of JSON_TABLE.
-	ConvertColumnType func(*ast.ColumnType) (table.Type, error)
+	ConvertColumnType func(definition *ast.ColumnType, defaultCollation table.Collation) (table.Type, error)
 	// DefaultLimit is nil, or the row count for a query of BindQuery that has no LIMIT.
 	DefaultLimit *scalar.Expr
 }
 
 // Binder binds one statement. It is unusable after an error.
 type Binder struct {
-	ctx             context.Context
-	options         Options
-	scalar          *scalar.Binder
-	sessionResolver scalar.Resolver
-	query           plan.Query
+	ctx     context.Context
+	options Options
+	scalar  *scalar.Binder
+	query   plan.Query
 	// current is the block whose expression is being bound, or nil.
 	current *Block
 	// slotOwners has for each slot the block that can aggregate it, or nil.
@@ -70,8 +74,12 @@ type Binder struct {
 	queryDepth         int
 	viewExpansionCount int
 	copiedNodeCount    int
-	// starScopes is nil except in BindStars.
-	starScopes StarScopes
+	viewExpansionSize  int
+	viewNodeCount      int
+	viewContext
+	nesting
+	// itemDepths has, for each element of a select list that contains a subquery, what a reference to it adds to the nesting depth.
+	itemDepths map[*scalar.Expr]int
 	// insertedNames are the sourceNames of the query of BindInsertedQuery.
 	insertedNames namespace
 }
@@ -110,7 +118,8 @@ func (bound result) listValues() []*scalar.Expr {
 
 // New returns a binder that stops with the error of ctx once that is done.
 func New(ctx context.Context, options Options) *Binder {
-	binder := &Binder{ctx: ctx, options: options, scalar: options.Scalar, sessionResolver: options.Scalar.Resolver}
+	binder := &Binder{ctx: ctx, options: options, scalar: options.Scalar, itemDepths: map[*scalar.Expr]int{}}
+	binder.viewContext = viewContext{catalog: options.Catalog, sessionResolver: options.Scalar.Resolver}
 	binder.scalar.Resolver = scalar.ResolverFunc(binder.resolveExpression)
 	return binder
 }
@@ -189,7 +198,10 @@ func (binder *Binder) bindQuery(enclosing scope, tree ast.SQLNode) (result, erro
 	}
 	binder.queryDepth++
 	defer func() { binder.queryDepth-- }()
-	switch {
+	defer binder.enterQuery(tree)()
+	switch err := binder.checkDepth(0); {
+	case err != nil:
+		return result{}, err
 	case binder.ctx.Err() != nil:
 		return result{}, binder.ctx.Err()
 	case binder.queryDepth > MaxQueryDepth:

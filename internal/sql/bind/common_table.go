@@ -22,6 +22,8 @@ type commonTable struct {
 	isBeingBound bool
 	bound        *plan.CommonTable
 	columns      []plan.Column
+	// addedDepth is what a reference adds to the nesting depth of its query.
+	addedDepth int
 	recursionState
 }
 
@@ -56,13 +58,16 @@ func (enclosing scope) findCommonTable(name ast.TableName) *commonTable {
 	return nil
 }
 
-func (from *fromBinder) bindCommonTable(common *commonTable, alias string) (relation, error) {
+func (from *fromBinder) bindCommonTable(common *commonTable, alias string) (_ relation, err error) {
 	if common.isBeingBound {
 		return from.bindRecursiveReference(common, alias)
 	} else if common.bound == nil {
-		if err := common.bindDefinition(from.binder); err != nil {
-			return relation{}, err
-		}
+		common.addedDepth, err = from.binder.measureDepth(func() error { return common.bindDefinition(from.binder) })
+	} else {
+		err = from.binder.checkDepth(common.addedDepth)
+	}
+	if err != nil {
+		return relation{}, err
 	}
 	common.bound.ReferenceCount++
 	reference := result{columns: from.copyColumns(common.columns)}
@@ -87,6 +92,7 @@ func (common *commonTable) bindDefinition(binder *Binder) (err error) {
 	common.isBeingBound = true
 	var bound result
 	if operation, isSetOperation := common.source.(*ast.SetOp); isSetOperation && common.isRecursive {
+		defer binder.enterQuery(operation)()
 		binder.queryDepth++
 		bound, err = binder.bindSetOperation(inner, operation, common)
 		binder.queryDepth--

@@ -78,13 +78,16 @@ func (from *fromBinder) joinTable(lateral namespace, left relation, source *ast.
 		outer, inner = inner, outer
 	}
 	sharedNames := source.Condition.Using
-	if strings.HasPrefix(source.Join, "natural") {
+	isNatural := strings.HasPrefix(source.Join, "natural")
+	if isNatural {
 		sharedNames = listSharedNames(outer.columns, inner.columns)
 	}
 	conditions, err := equateColumns(outer.namespace, inner.namespace, sharedNames)
 	if source.Condition.On != nil {
 		from.visible = left.concatenate(right.namespace)
 		conditions, err = from.bindConditions(clauseOn, source.Condition.On)
+	} else if err == nil && (isNatural || len(sharedNames) > 0) {
+		err = from.binder.recorder.recordSharedNames(source, left.namespace, right.namespace, sharedNames)
 	}
 	if isOuter {
 		inner.namespace, from.IsInnerJoin = inner.makeNullable(), false

@@ -1,6 +1,7 @@
 package bind
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -99,7 +100,7 @@ func newAmbiguousColumnError(name *ast.ColName, current clause) error {
 
 // resolveExpression is the scalar.Resolver of a statement.
 func (binder *Binder) resolveExpression(source ast.Expr) (*scalar.Expr, error) {
-	if err := binder.ctx.Err(); err != nil {
+	if err := cmp.Or(binder.ctx.Err(), binder.countViewNode()); err != nil {
 		return nil, err
 	}
 	if binder.sessionResolver != nil {
@@ -139,7 +140,7 @@ func (binder *Binder) resolveExpression(source ast.Expr) (*scalar.Expr, error) {
 func (block *Block) resolveColumn(name *ast.ColName) (*scalar.Expr, error) {
 	for searched := block; searched != nil; searched = searched.scope.outer {
 		isOuterReference := searched != block
-		value, err := searched.findName(name, isOuterReference)
+		value, err := searched.findName(name, block)
 		if err != nil {
 			return nil, err
 		} else if value == nil {
@@ -156,16 +157,21 @@ func (block *Block) resolveColumn(name *ast.ColName) (*scalar.Expr, error) {
 
 // findName returns nil if the name has no meaning in this block. HAVING sees only the select list and GROUP BY.
 // Elsewhere a table's column hides an alias of the select list.
-func (block *Block) findName(name *ast.ColName, isOuterReference bool) (*scalar.Expr, error) {
+// The name occurs in origin.
+func (block *Block) findName(name *ast.ColName, origin *Block) (*scalar.Expr, error) {
+	isOuterReference := origin != block
 	if block.clause == clauseHaving && !isOuterReference && block.aggregateDepth == 0 {
 		return block.findHavingName(name)
 	}
-	if column, err := block.visible.findColumn(name, block.clause); err != nil {
-		return nil, err
-	} else if column != nil {
-		return column.Value, nil
+	seesAliases := block.clause == clauseGroup || block.clause.followsGrouping() && (block.clause != clauseSelect || isOuterReference)
+	if !block.binder.hasQualifiedColumns || !name.Qualifier.IsEmpty() {
+		if column, err := block.visible.findColumn(name, block.clause); err != nil {
+			return nil, err
+		} else if column != nil {
+			return column.Value, block.binder.recorder.recordColumn(name, column, origin, block)
+		}
 	}
-	if block.clause == clauseGroup || block.clause.followsGrouping() && (block.clause != clauseSelect || isOuterReference) {
+	if seesAliases {
 		return block.findItem(name)
 	}
 	return nil, nil
@@ -248,6 +254,9 @@ func (block *Block) referToItem(item *selectItem) (*scalar.Expr, error) {
 		return nil, sqlerror.NewError(sqlerror.CodeWrongGroupKey, "Can't group on '%s'", item.Name)
 	case hasWindowCall && (block.clause == clauseHaving || block.aggregateDepth > 0 || block.isInWindowCall):
 		return nil, sqlerror.NewError(sqlerror.CodeInvalidWindowAliasUse, "You cannot use the alias '%s' of an expression containing a window function in this context", item.Name)
+	}
+	if addedDepth := block.binder.itemDepths[item.Value]; addedDepth > 0 {
+		return item.Value, block.binder.checkDepth(addedDepth)
 	}
 	return item.Value, nil
 }

@@ -90,10 +90,7 @@ func (block *Block) bindSelectList(sources ast.SelectExprs) (err error) {
 	for _, source := range sources {
 		switch source := source.(type) {
 		case *ast.StarExpr:
-			if block.binder.starScopes != nil {
-				block.binder.starScopes[source] = block.visible
-			}
-			err = block.addAllColumns(source.TableName)
+			err = cmp.Or(block.addAllColumns(source.TableName), block.binder.recorder.recordStar(source, block.visible))
 		case *ast.AliasedExpr:
 			err = block.addItem(source)
 		default:
@@ -118,9 +115,15 @@ func (block *Block) addAllColumns(qualifier ast.TableName) error {
 }
 
 func (block *Block) addItem(source *ast.AliasedExpr) error {
-	value, err := block.BindExpression(source.Expr)
+	var value *scalar.Expr
+	addedDepth, err := block.binder.measureDepth(func() (err error) {
+		value, err = block.BindExpression(source.Expr)
+		return err
+	})
 	if err != nil {
 		return err
+	} else if addedDepth > 0 {
+		block.binder.itemDepths[value] = block.binder.innermostDepth + addedDepth
 	}
 	var item selectItem
 	if name, isColumn := stripParentheses(source.Expr).(*ast.ColName); isColumn {
@@ -185,6 +188,9 @@ func (block *Block) bindKey(source ast.Expr) (*scalar.Expr, error) {
 	if name, isColumn := stripParentheses(source).(*ast.ColName); isColumn {
 		if column, _ := block.visible.findColumn(name, block.clause); column == nil || block.clause == clauseOrder {
 			value, err = block.findItem(name)
+		}
+		if block.clause == clauseGroup {
+			block.binder.recorder.recordGroupKey(name, value, block.items)
 		}
 	}
 	if value != nil || err != nil {

@@ -58,6 +58,7 @@ func (block *Block) bindSubqueryExpression(source ast.Expr) (*scalar.Expr, error
 		if err != nil {
 			return nil, err
 		}
+		block.binder.recorder.keepExistenceStar(source.Subquery.Select)
 		return (&plan.Subquery{Kind: plan.SubqueryExists, Input: bound.node}).NewExpressions()[0], nil
 	case *ast.ComparisonExpr:
 		return block.bindQuantifiedComparison(source)

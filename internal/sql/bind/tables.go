@@ -111,9 +111,14 @@ func (from *fromBinder) bindNamedTable(source *ast.AliasedTableExpr, name ast.Ta
 	if source.AsOf != nil {
 		if asOf, err = from.binder.bindConstant(source.AsOf.Time); err != nil {
 			return relation{}, err
+		} else if err := from.binder.checkEvaluatedConstant(asOf); err != nil {
+			return relation{}, err
 		}
 	}
-	found, err := from.binder.options.Catalog.FindRelation(database, name.Name.String(), asOf)
+	if name.DbQualifier.IsEmpty() {
+		from.binder.recorder.recordTable(source, database, name.Name.String())
+	}
+	found, err := from.binder.catalog.FindRelation(database, name.Name.String(), asOf)
 	switch {
 	case err != nil:
 		return relation{}, err
@@ -170,10 +175,13 @@ func listIgnoredIndexes(schema *table.Schema, hints *ast.IndexHints) (ignored []
 
 func (from *fromBinder) bindTableFunction(source *ast.TableFuncExpr) (relation, error) {
 	arguments, err := from.bindArguments(source.Exprs)
+	if err == nil && len(arguments) > 0 {
+		err = cmp.Or(from.binder.checkEvaluatedConstant(arguments[0]), from.binder.recorder.recordTableFunction(source, from.scope.database))
+	}
 	if err != nil {
 		return relation{}, err
 	}
-	virtual, err := from.binder.options.Catalog.FindTableFunction(from.scope.database, source.Name, arguments)
+	virtual, err := from.binder.catalog.FindTableFunction(from.scope.database, source.Name, arguments)
 	if err != nil {
 		return relation{}, err
 	}

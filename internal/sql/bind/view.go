@@ -2,6 +2,7 @@ package bind
 
 import (
 	"slices"
+	"strings"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 const (
@@ -16,7 +18,79 @@ const (
 	MaxViewDepth = 16
 	// MaxViewExpansionCount limits the views that a statement expands, repetitions included.
 	MaxViewExpansionCount = 256
+	// MaxViewExpansionSize limits the total length of those views' definitions, in bytes.
+	MaxViewExpansionSize = 1 << 20
+	// maxViewNodeCount limits their expressions. Only the repeated use of a named window can reach it.
+	maxViewNodeCount = MaxViewExpansionSize / 2
+	// maxViewConstantLength limits the values in the expressions of a view that are evaluated while it is bound.
+	maxViewConstantLength = 1024
+
+	// collationSeparator precedes the creator's collation in the SQLMode of a view whose names ResolveViewNames has fixed.
+	collationSeparator = ",COLLATION="
 )
+
+// FormatViewSettings returns the SQLMode to store with a view whose names ResolveViewNames has fixed.
+func FormatViewSettings(sqlMode string, collation table.Collation) string {
+	return sqlMode + collationSeparator + collation.String()
+}
+
+// GetViewCollation returns the collation of a view's literals.
+func GetViewCollation(view *catalog.View) table.Collation {
+	_, name, _ := strings.Cut(view.SQLMode, collationSeparator)
+	if collation, exists := table.LookUpCollation(name); exists {
+		return collation
+	}
+	return scalar.DefaultCollation
+}
+
+// viewContext is the state of a Binder that differs inside a view.
+type viewContext struct {
+	catalog         Catalog
+	sessionResolver scalar.Resolver
+	isInView        bool
+	// hasQualifiedColumns says that an unqualified name is never a column of a table.
+	hasQualifiedColumns bool
+	// recorder is nil except in the query of ResolveViewNames.
+	recorder *nameRecorder
+}
+
+// enterView restricts the access to the session and sets the collation of literals, until the returned function is called.
+func (binder *Binder) enterView(collation table.Collation, recorder *nameRecorder) (leaveView func()) {
+	previous, previousCollation := binder.viewContext, binder.scalar.Collation
+	binder.viewContext = viewContext{catalog: binder.options.ViewCatalog, sessionResolver: binder.options.ViewResolver, isInView: true, recorder: recorder}
+	binder.scalar.Collation = collation
+	return func() { binder.viewContext, binder.scalar.Collation = previous, previousCollation }
+}
+
+// chargeView applies the limits on size and memory to one more expansion of view.
+func (binder *Binder) chargeView(view *catalog.View) error {
+	binder.viewExpansionSize += len(view.Definition)
+	if binder.viewExpansionSize > MaxViewExpansionSize {
+		return sqlerror.NewError(sqlerror.CodeRecursiveView, "The views of the statement expand to more than %d bytes", MaxViewExpansionSize)
+	}
+	return binder.options.ReserveView(view)
+}
+
+func (binder *Binder) countViewNode() error {
+	if binder.isInView {
+		binder.viewNodeCount++
+	}
+	if binder.viewNodeCount > maxViewNodeCount {
+		return sqlerror.NewError(sqlerror.CodeRecursiveView, "The views of the statement expand to more than %d operators", maxViewNodeCount)
+	}
+	return nil
+}
+
+// checkEvaluatedConstant checks an expression that the Catalog evaluates. In a view it must be cheap, because information_schema binds every view.
+func (binder *Binder) checkEvaluatedConstant(constant *scalar.Expr) (err error) {
+	constant.Walk(func(node *scalar.Expr) bool {
+		if binder.isInView && node.Type.CountCharacters() > maxViewConstantLength {
+			err = sqlerror.NewNotSupportedError("values of more than %d characters in the AS OF or the table name of a view", maxViewConstantLength)
+		}
+		return err == nil
+	})
+	return err
+}
 
 func (from *fromBinder) bindView(view *catalog.View, asOf *scalar.Expr, alias string) (relation, error) {
 	binder := from.binder
@@ -26,40 +100,35 @@ func (from *fromBinder) bindView(view *catalog.View, asOf *scalar.Expr, alias st
 		return relation{}, sqlerror.NewError(sqlerror.CodeRecursiveView, "View '%s.%s' is recursive, is nested more than %d deep or expands to more than %d views",
 			view.Database, view.Name, MaxViewDepth, MaxViewExpansionCount)
 	}
-	specification, err := ParseView(view)
+	if err := binder.chargeView(view); err != nil {
+		return relation{}, err
+	}
+	statement, err := ParseView(view)
 	if err != nil {
 		return relation{}, err
 	}
 	if !slices.Contains(binder.query.Views, view) {
 		binder.query.Views = append(binder.query.Views, view)
 	}
+	defer binder.enterView(GetViewCollation(view), nil)()
+	binder.hasQualifiedColumns = strings.Contains(view.SQLMode, collationSeparator)
+	specification := GetViewSpecification(statement)
 	bound, err := binder.bindTableQuery(inner, specification.ViewExpr, specification.Columns)
 	if err != nil {
 		return relation{}, err
 	}
+	for index, column := range bound.columns {
+		// The view's literals take precedence over the reader's, which may have another collation.
+		if columnType := column.Value.Type; columnType.IsCharacterString() && columnType.Coercibility == scalar.CoercibilityLiteral {
+			columnType.Coercibility = scalar.CoercibilitySystem
+			bound.columns[index].Value = scalar.NewColumn(column.Value.Index, columnType)
+		}
+	}
 	return from.addComputedTable(bound, view.Database, alias), nil
 }
 
-// StarScopes has the columns that are visible to each * of a query. It omits the common table expressions that nothing refers to.
-type StarScopes map[*ast.StarExpr]namespace
-
-// BindStars binds the query of a new view, in which each * must be expanded.
-func (binder *Binder) BindStars(tree ast.SelectStatement) (StarScopes, error) {
-	binder.starScopes = StarScopes{}
-	_, err := binder.BindQuery(tree)
-	return binder.starScopes, err
-}
-
-// ListColumnNames returns the columns of qualifier.*, or of * if qualifier is empty, in the select list that contains star.
-func (scopes StarScopes) ListColumnNames(star *ast.StarExpr, qualifier ast.TableName) (names []string) {
-	for _, column := range scopes[star].listColumns(qualifier) {
-		names = append(names, column.Name)
-	}
-	return names
-}
-
-// ParseView returns the query and column names of a view. Any party can store any text as a view's definition.
-func ParseView(view *catalog.View) (*ast.ViewSpec, error) {
+// ParseView returns the CREATE VIEW statement of a view. Any party can store any text as a view's definition.
+func ParseView(view *catalog.View) (*parse.Statement, error) {
 	statement, err := parse.Parse(view.Definition, parse.NewOptions(view.SQLMode))
 	if err != nil {
 		return nil, err
@@ -69,5 +138,10 @@ func ParseView(view *catalog.View) (*ast.ViewSpec, error) {
 		!isSameName(tree.ViewSpec.ViewName.Name.String(), view.Name) {
 		return nil, sqlerror.NewError(sqlerror.CodeWrongObjectType, "View '%s.%s' must be a query without placeholders and INTO", view.Database, view.Name)
 	}
-	return tree.ViewSpec, nil
+	return statement, nil
+}
+
+// GetViewSpecification returns the query and the column names of a CREATE VIEW statement.
+func GetViewSpecification(statement *parse.Statement) *ast.ViewSpec {
+	return statement.Tree.(*ast.DDL).ViewSpec
 }

@@ -15,6 +15,9 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
+// privateFunctions block a session or return its private data.
+var privateFunctions = strings.Fields("sleep wait_for_height last_insert_id found_rows row_count last_receipt ledger_receipt ledger_outcome")
+
 // ParseDefault parses the DEFAULT or ON UPDATE expression of a column. Another
 // party may have written it, and it runs in the session that inserts a row, so it
 // must not read that session's data or block it.
@@ -32,7 +35,7 @@ func ParseDefault(text string) (ast.Expr, error) {
 				return sqlerror.NewNotSupportedError("placeholders in the default %s", text)
 			}
 		case *ast.FuncExpr:
-			if name := node.Name.Lowered(); slices.Contains([]string{"sleep", "wait_for_height", "last_insert_id", "ledger_outcome"}, name) || strings.Contains(name, "_lock") {
+			if name := node.Name.Lowered(); slices.Contains(privateFunctions, name) || strings.Contains(name, "_lock") {
 				return sqlerror.NewNotSupportedError("%s() in a default", strings.ToUpper(name))
 			}
 		}

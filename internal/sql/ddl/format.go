@@ -54,7 +54,12 @@ func FormatExpression(text string) string {
 	if err != nil {
 		return parse.QuoteString(text)
 	}
-	return formatTree(parsed)
+	// The library's formatter does not quote every name and string.
+	formatted := parse.NormalizeText(formatTree(parsed), parse.Options{})
+	if _, err := parse.ParseExpression(formatted + " AS formatted"); err != nil {
+		return parse.QuoteString(text)
+	}
+	return formatted
 }
 
 // formatTree prints an expression as valid UTF-8. It changes each string literal with other bytes to a hexadecimal one.

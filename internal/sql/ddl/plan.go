@@ -14,7 +14,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
-	"github.com/vinterhall/vinterdb/internal/sql/bind"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof"
@@ -37,8 +36,10 @@ type Environment struct {
 	DefaultDatabasePolicy string
 	// DefersForeignKeys is set while foreign_key_checks is 0.
 	DefersForeignKeys bool
-	// BindStars binds a query in Database.
-	BindStars func(ast.SelectStatement) (bind.StarScopes, error)
+	// ConnectionCollation is that of the session's literals.
+	ConnectionCollation table.Collation
+	// ResolveViewNames binds the query of a new view in Database.
+	ResolveViewNames func(query ast.SelectStatement, viewDatabase string) (parse.Replacements, error)
 	// CheckView binds a view as a later use of it will.
 	CheckView func(*catalog.View) error
 	// EvaluateDefault returns the column's default, converted to its type.

@@ -8,6 +8,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
+	"github.com/vinterhall/vinterdb/internal/sql/bind"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
@@ -30,33 +31,24 @@ func (planner *planner) createView(tree *ast.DDL) error {
 	if strings.EqualFold(tree.ViewSpec.Security, "definer") {
 		planner.Notes = append(planner.Notes, sqlerror.NewNotSupportedError("SQL SECURITY DEFINER; the view uses the privileges of the user who queries it"))
 	}
-	definition := "CREATE ALGORITHM=UNDEFINED SQL SECURITY INVOKER VIEW " + parse.QuoteIdentifier(name.Table)
-	if len(tree.ViewSpec.Columns) > 0 {
-		definition += " " + formatNames(listNames(tree.ViewSpec.Columns))
-	}
-	text := planner.statement.Text
-	query := text[tree.SubStatementPositionStart:min(tree.SubStatementPositionEnd, len(text))]
-	if _, isParenthesized := tree.ViewSpec.ViewExpr.(*ast.ParenSelect); isParenthesized {
-		query = ast.String(tree.ViewSpec.ViewExpr)
-	}
-	if query, err = planner.resolveViewQuery(query, name.Database); err != nil {
+	// The statement's own tree may be shared.
+	copied, err := parse.Parse(planner.statement.Text, parse.NewOptions(planner.SQLMode))
+	if err != nil {
 		return err
 	}
-	view := catalog.View{Database: name.Database, Name: name.Table, Definition: definition + " AS " + strings.TrimSpace(query), SQLMode: planner.SQLMode}
+	query, err := rewriteViewQuery(copied, planner.SQLMode, func(query ast.SelectStatement) (parse.Replacements, error) {
+		return planner.ResolveViewNames(query, name.Database)
+	})
+	if err != nil {
+		return err
+	}
+	view := catalog.View{
+		Database: name.Database, Name: name.Table, Definition: formatViewHeader(name.Table, tree.ViewSpec.Columns) + query,
+		SQLMode: bind.FormatViewSettings(planner.SQLMode, planner.ConnectionCollation),
+	}
 	planner.Table = name
 	planner.addCommand(txbody.PutView{Database: view.Database, Name: view.Name, Definition: view.Definition, SQLMode: view.SQLMode, AllowsReplace: tree.OrReplace})
 	return planner.CheckView(&view)
-}
-
-// GetViewQuery returns the text of a view's query, or "" if its definition is invalid. Any party can store any text.
-func GetViewQuery(view *catalog.View) string {
-	statement, err := parse.Parse(view.Definition, parse.NewOptions(view.SQLMode))
-	if err != nil {
-		return ""
-	} else if tree, isDDL := statement.Tree.(*ast.DDL); isDDL && tree.ViewSpec != nil {
-		return parse.RestoreQuerySyntax(strings.TrimSpace(statement.Text[min(tree.SubStatementPositionStart, len(statement.Text)):]))
-	}
-	return ""
 }
 
 func (planner *planner) dropViews(tree *ast.DDL) error {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
-	"github.com/vinterhall/vinterdb/internal/sql/bind"
 	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
@@ -112,7 +111,7 @@ func (execution *execution) planDDL(statement *parse.Statement) (*ddl.Plan, erro
 		Catalog: session.transaction.Catalog(), Membership: session.engine.getMembership(), Party: session.engine.node.Party(),
 		User: session.user, Database: session.database, SQLMode: session.readVariable(variable.SQLMode).Text(), TimeZone: session.timeZone,
 		DefersForeignKeys: session.postponesForeignKeys, DefaultDatabasePolicy: session.readVariable(variable.DefaultDatabasePolicy).Text(),
-		BindStars: execution.bindStars, CheckView: execution.checkView, EvaluateDefault: execution.evaluateDefault,
+		ConnectionCollation: session.collation, ResolveViewNames: execution.resolveViewNames, CheckView: execution.checkView, EvaluateDefault: execution.evaluateDefault,
 	}, statement)
 	readErr := planned.RecordReads(session.transaction)
 	if err := cmp.Or(err, readErr); err != nil {
@@ -130,8 +129,8 @@ func (execution *execution) evaluateDefaultAt(column *table.Column, now time.Tim
 	return execution.evaluateDefault(column)
 }
 
-func (execution *execution) bindStars(tree ast.SelectStatement) (bind.StarScopes, error) {
-	return execution.newPlanner(execution.session.database).newBinder(nil).BindStars(tree)
+func (execution *execution) resolveViewNames(tree ast.SelectStatement, viewDatabase string) (parse.Replacements, error) {
+	return execution.newPlanner(execution.session.database).newBinder(nil).ResolveViewNames(tree, viewDatabase)
 }
 
 func (execution *execution) checkView(view *catalog.View) error {

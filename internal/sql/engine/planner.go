@@ -13,6 +13,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/execute"
 	"github.com/vinterhall/vinterdb/internal/sql/optimize"
+	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/variable"
@@ -28,6 +29,8 @@ type statementPlan struct {
 	write   dml.Plan
 	// privileges are checked before each execution.
 	privileges []tablePrivilege
+	// viewSize is the total length of the definitions of the expanded views.
+	viewSize int
 
 	// The remaining fields are what planning assumed. catalog is weak, so that unused plans do not keep old catalogs in memory.
 	catalog       weak.Pointer[catalog.Catalog]
@@ -95,7 +98,7 @@ func (execution *execution) getPlan(cached *statement, tree ast.Statement) (*sta
 		return nil, err
 	}
 	if !planner.dependsOnData {
-		cached.addPlan(planner.statementPlan)
+		execution.session.engine.statements.addPlan(cached, planner.statementPlan)
 	}
 	execution.isPlanned = true
 	return planner.statementPlan, nil
@@ -159,12 +162,7 @@ func (planner *planner) bindSelect(tree ast.SelectStatement) (_ *plan.Query, err
 // newBindOptions offers syntax to resolver, which may be nil, before the session.
 func (planner *planner) newBindOptions(resolver scalar.ResolverFunc) bind.Options {
 	binder := &scalar.Binder{Signature: planner.signature, Collation: planner.settings.collation}
-	binder.Resolver = scalar.ResolverFunc(func(source ast.Expr) (*scalar.Expr, error) {
-		if resolver != nil {
-			if node, err := resolver(source); node != nil || err != nil {
-				return node, err
-			}
-		}
+	resolveSession := func(source ast.Expr) (*scalar.Expr, error) {
 		switch source := source.(type) {
 		case *ast.ColName:
 			return planner.bindVariable(source)
@@ -172,13 +170,26 @@ func (planner *planner) newBindOptions(resolver scalar.ResolverFunc) bind.Option
 			return planner.bindSessionFunction(binder, source)
 		}
 		return nil, nil
+	}
+	binder.Resolver = scalar.ResolverFunc(func(source ast.Expr) (*scalar.Expr, error) {
+		if resolver != nil {
+			if node, err := resolver(source); node != nil || err != nil {
+				return node, err
+			}
+		}
+		return resolveSession(source)
 	})
 	return bind.Options{
 		Catalog: planner, Database: planner.database, Scalar: binder, RequiresFullGroupBy: planner.settings.requiresFullGroupBy,
-		ConvertColumnType: func(definition *ast.ColumnType) (table.Type, error) {
-			return ddl.ConvertType(definition, planner.settings.collation)
-		},
+		ViewCatalog: viewAccess{planner}, ViewResolver: restrictToViews(resolveSession), ReserveView: planner.reserveView,
+		ConvertColumnType: ddl.ConvertType,
 	}
+}
+
+// reserveView charges the syntax tree and the plan of one expansion of view.
+func (planner *planner) reserveView(view *catalog.View) error {
+	planner.viewSize += len(view.Definition)
+	return planner.execution.reserveMemory(bytesPerToken * parse.CountTokens(view.Definition, parse.NewOptions(view.SQLMode)))
 }
 
 func (planner *planner) newBinder(resolver scalar.ResolverFunc) *bind.Binder {

@@ -49,14 +49,18 @@ func (planner *planner) FindRelation(database, name string, asOf *scalar.Expr) (
 	transaction := planner.execution.environment.Transaction
 	if err := planner.requirePrivileges(account.Select, database, name); err != nil {
 		return bind.Relation{}, err
-	} else if view := transaction.Catalog().FindView(database, name); view != nil {
-		return bind.Relation{View: view}, nil
+	}
+	view := transaction.Catalog().FindView(database, name)
+	if view != nil && asOf != nil {
+		planner.dependsOnData = true // At some heights, the name may be that of a table.
 	}
 	snapshot, err := planner.execution.evaluateAsOf(asOf)
 	if err != nil {
 		return bind.Relation{}, err
 	} else if schema := snapshot.Catalog().FindSchema(database, name); schema != nil {
 		return bind.Relation{Schema: schema, Snapshot: snapshot}, nil
+	} else if view != nil {
+		return bind.Relation{View: view}, nil
 	}
 	if asOf == nil {
 		transaction.ReadCatalog()
@@ -128,6 +132,7 @@ func (execution *execution) ReadCatalog() (*state.Snapshot, error) {
 }
 
 func (execution *execution) DescribeView(database, name string) (columns []table.Column, _ error) {
+	defer func(usedBytes int64) { execution.usedBytes = usedBytes }(execution.usedBytes) // The plan is discarded.
 	query, err := execution.newPlanner(database).bindAllColumns(name)
 	if err != nil {
 		return nil, err

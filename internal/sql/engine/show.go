@@ -14,7 +14,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/introspect"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
-	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 )
@@ -91,13 +90,16 @@ func (execution *execution) describeDefinition(tree *ast.Show) (columnNames, row
 	snapshot := cmp.Or(execution.shownSnapshot, execution.Snapshot())
 	objects := snapshot.Catalog()
 	if view := objects.FindView(name.Database, name.Table); view != nil {
-		_, err = bind.ParseView(view)
+		if err := session.checkTablePrivilege(account.ShowView, name.Database, name.Table); err != nil {
+			return nil, nil, err
+		}
+		header, query, err := ddl.FormatView(view)
 		if snapshot == session.transaction.Snapshot() {
 			readErr := session.transaction.ReadView(view)
 			err = cmp.Or(err, readErr)
 		}
 		return []string{"View", "Create View", "character_set_client", "collation_connection"},
-			[]string{view.Name, parse.RestoreQuerySyntax(view.Definition), "utf8mb4", scalar.DefaultCollation.String()}, err
+			[]string{view.Name, header + query, "utf8mb4", bind.GetViewCollation(view).String()}, err
 	}
 	schema, err := ddl.FindSchema(objects, name)
 	if err != nil {

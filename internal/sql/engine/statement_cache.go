@@ -15,12 +15,14 @@ import (
 )
 
 const (
-	// maxCacheSize limits the total length of the cached statements, each counted with statementOverhead.
+	// maxCacheSize limits the total length of the cached statements, each counted with statementOverhead and the views of its plans.
 	// A syntax tree and its plan take up to about 200 times the length.
 	maxCacheSize      = 1 << 20
 	statementOverhead = 128
 	// maxPlansPerStatement limits the plans for different parameter types, settings and catalogs.
 	maxPlansPerStatement = 8
+	// bytesPerToken estimates the memory of a syntax tree and its plan.
+	bytesPerToken = 256
 )
 
 // statementKey determines a syntax tree and the tables that it names.
@@ -31,7 +33,6 @@ type statementKey struct {
 
 // estimatePlanSize returns the bytes of the syntax tree and the plan, or 0 for a statement that the cache accounts for.
 func (key statementKey) estimatePlanSize() int {
-	const bytesPerToken = 256
 	if len(key.text) <= template.MaxLength {
 		return 0
 	}
@@ -47,6 +48,9 @@ type statement struct {
 	err    error
 	// plans has the newest first.
 	plans atomic.Pointer[[]*statementPlan]
+	// isCached and viewSize, the sum over plans, are guarded by the cache's mutex.
+	isCached bool
+	viewSize int
 }
 
 // newStatement takes the results of the parser.
@@ -67,16 +71,26 @@ func (statement *statement) listPlans() []*statementPlan {
 	return nil
 }
 
-// addPlan may lose a plan that is added at the same time, which then only has to be built again.
-func (statement *statement) addPlan(added *statementPlan) {
-	maxCount := min(1+template.MaxLength/(len(statement.parsed.Text)+1), maxPlansPerStatement)
-	plans := []*statementPlan{added}
-	for _, existing := range statement.listPlans() {
+// addPlan keeps a plan with its statement, unless its views are too large.
+func (cache *statementCache) addPlan(planned *statement, added *statementPlan) {
+	if added.viewSize > template.MaxLength {
+		return
+	}
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	maxCount := min(1+template.MaxLength/(len(planned.parsed.Text)+added.viewSize+1), maxPlansPerStatement)
+	plans, viewSize := []*statementPlan{added}, added.viewSize
+	for _, existing := range planned.listPlans() {
 		if len(plans) < maxCount && existing.catalog.Value() != nil {
-			plans = append(plans, existing)
+			plans, viewSize = append(plans, existing), viewSize+existing.viewSize
 		}
 	}
-	statement.plans.Store(&plans)
+	planned.plans.Store(&plans)
+	if planned.isCached {
+		cache.size += viewSize - planned.viewSize
+		planned.viewSize = viewSize
+		cache.evictStatements()
+	}
 }
 
 // isWorthCaching is false for schema statements, which are rarely repeated, and account statements, which can hold passwords.
@@ -132,13 +146,18 @@ func (cache *statementCache) storeStatement(key statementKey, stored *statement)
 		return
 	}
 	cache.size += len(key.text) + statementOverhead
-	// Random eviction keeps a hit free of writes to shared memory.
-	for victim := range cache.statements {
+	cache.evictStatements()
+	cache.statements[key], stored.isCached = stored, true
+}
+
+// evictStatements requires the mutex. Random eviction keeps a hit free of writes to shared memory.
+func (cache *statementCache) evictStatements() {
+	for key, victim := range cache.statements {
 		if cache.size <= maxCacheSize {
 			break
 		}
-		delete(cache.statements, victim)
-		cache.size -= len(victim.text) + statementOverhead
+		delete(cache.statements, key)
+		victim.isCached = false
+		cache.size -= len(key.text) + statementOverhead + victim.viewSize
 	}
-	cache.statements[key] = stored
 }

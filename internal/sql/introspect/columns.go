@@ -12,6 +12,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -26,7 +27,10 @@ func (described *relation) listColumns(session Session) ([]table.Column, error) 
 }
 
 func addColumns(scan *listing, described *relation) {
-	columns, _ := described.listColumns(scan.session) // A view that cannot be read has no columns.
+	columns, err := described.listColumns(scan.session)
+	if err != nil { // Another party's view must not fail the listing.
+		scan.ctx.AddWarning(sqlerror.CodeInvalidView, fmt.Sprintf("View '%s.%s' cannot be read, so its columns are not listed: %.500v", described.database, described.name, err))
+	}
 	var privileges []string
 	for _, privilege := range []account.Privileges{account.Select, account.Insert, account.Update, account.References} {
 		if scan.session.User().CheckPrivileges(privilege, account.NewScope(described.database, described.name)) == nil {

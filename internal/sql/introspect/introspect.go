@@ -95,29 +95,44 @@ type definition struct {
 	list    func(*listing)
 }
 
-// tables is not modified after initialization.
-var tables = map[string]*plan.VirtualTable{}
+// publicTableNames are the tables that describe the catalog or the release, and no session or account.
+var publicTableNames = strings.Fields(`SCHEMATA TABLES VIEWS COLUMNS STATISTICS TABLE_CONSTRAINTS CHECK_CONSTRAINTS REFERENTIAL_CONSTRAINTS
+	KEY_COLUMN_USAGE CHARACTER_SETS COLLATIONS COLLATION_CHARACTER_SET_APPLICABILITY ENGINES KEYWORDS`)
+
+// tables and publicTables are not modified after initialization.
+var tables, publicTables = map[string]*plan.VirtualTable{}, map[string]*plan.VirtualTable{}
 
 func init() {
 	for name, defined := range definitions {
-		created := &plan.VirtualTable{Database: Database, Name: name}
-		for field := range strings.FieldsSeq(defined.columns) {
-			columnName, typeName, _ := strings.Cut(field, ":")
-			created.Columns = append(created.Columns, table.Column{Name: columnName, Type: columnTypes[typeName], Nullable: true})
+		tables[name] = defined.newTable(name)
+		if defined.list == nil || slices.Contains(publicTableNames, name) {
+			defined.columns = strings.Replace(defined.columns, " PRIVILEGES ", " ", 1)
+			publicTables[name] = defined.newTable(name)
 		}
-		created.Scan = func(ctx *scalar.Context, request plan.VirtualRequest, emit func([]table.Value) error) error {
-			scan := listing{session: ctx.Session.(Session), ctx: ctx, columns: created.Columns, request: request, emit: emit}
-			if defined.list != nil {
-				defined.list(&scan)
-			}
-			return scan.err
-		}
-		tables[name] = created
 	}
+}
+
+func (defined definition) newTable(name string) *plan.VirtualTable {
+	created := &plan.VirtualTable{Database: Database, Name: name}
+	for field := range strings.FieldsSeq(defined.columns) {
+		columnName, typeName, _ := strings.Cut(field, ":")
+		created.Columns = append(created.Columns, table.Column{Name: columnName, Type: columnTypes[typeName], Nullable: true})
+	}
+	created.Scan = func(ctx *scalar.Context, request plan.VirtualRequest, emit func([]table.Value) error) error {
+		scan := listing{session: ctx.Session.(Session), ctx: ctx, columns: created.Columns, request: request, emit: emit}
+		if defined.list != nil {
+			defined.list(&scan)
+		}
+		return scan.err
+	}
+	return created
 }
 
 // FindTable returns nil if information_schema has no such table.
 func FindTable(name string) *plan.VirtualTable { return tables[strings.ToUpper(name)] }
+
+// FindPublicTable is FindTable without the tables and columns that describe sessions or accounts.
+func FindPublicTable(name string) *plan.VirtualTable { return publicTables[strings.ToUpper(name)] }
 
 // listing is one scan of a table.
 type listing struct {

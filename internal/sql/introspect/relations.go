@@ -7,6 +7,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
+	"github.com/vinterhall/vinterdb/internal/sql/bind"
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
@@ -127,8 +128,12 @@ func addView(scan *listing, described *relation) {
 	if described.view == nil {
 		return
 	}
+	var query string
+	if scan.isColumnRead("VIEW_DEFINITION") && scan.session.User().CheckPrivileges(account.ShowView, account.NewScope(described.database, described.name)) == nil {
+		_, query, _ = ddl.FormatView(described.view) // An invalid definition is listed as empty.
+	}
 	scan.add(described.getNames().with(record{
-		"VIEW_DEFINITION": newText(ddl.GetViewQuery(described.view)), "CHECK_OPTION": newText("NONE"), "IS_UPDATABLE": newText("NO"), "DEFINER": newText("@"),
-		"SECURITY_TYPE": newText("INVOKER"), "CHARACTER_SET_CLIENT": newText("utf8mb4"), "COLLATION_CONNECTION": newText(scalar.DefaultCollation.String()),
+		"VIEW_DEFINITION": newText(query), "CHECK_OPTION": newText("NONE"), "IS_UPDATABLE": newText("NO"), "DEFINER": newText("@"),
+		"SECURITY_TYPE": newText("INVOKER"), "CHARACTER_SET_CLIENT": newText("utf8mb4"), "COLLATION_CONNECTION": newText(bind.GetViewCollation(described.view).String()),
 	}))
 }

@@ -76,7 +76,7 @@ func RestoreQuerySyntax(text string) string {
 	for cursor := newCursor(text, Options{}); !cursor.isAtEnd(); {
 		switch start := cursor.current.offset; {
 		case cursor.accept("INTERVAL"):
-			if number, isMarked := strings.CutPrefix(cursor.current.text, "'"+offsetMarker); isMarked {
+			if number, isMarked := strings.CutPrefix(cursor.current.text, "'"+offsetMarker); isMarked && number != "'" && isNumberPart(strings.TrimSuffix(number, "'")) {
 				cursor.advance()
 				edits = append(edits, edit{start, cursor.current.getEnd(), strings.TrimSuffix(number, "'")})
 			}

@@ -20,7 +20,7 @@ const (
 	CoercibilityExplicit Coercibility = iota - 2 // a COLLATE clause
 	coercibilityNone                             // a concatenation of strings of different collations
 	CoercibilityColumn
-	CoercibilitySystem // USER() or VERSION()
+	CoercibilitySystem // USER(), VERSION() or a literal that a view returns
 	CoercibilityLiteral
 	coercibilityNumber
 	coercibilityNull
@@ -107,6 +107,8 @@ func (derived derivedCollation) merge(other derivedCollation) (derivedCollation,
 		return derived, nil
 	case other.collation.IsByteOrder():
 		return other, nil
+	case derived.coercibility == CoercibilitySystem: // Views of different creators must be comparable.
+		return derivedCollation{max(derived.collation, other.collation), derived.coercibility}, nil
 	}
 	return derivedCollation{table.CollationBin, coercibilityNone}, nil
 }

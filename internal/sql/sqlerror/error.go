@@ -86,7 +86,9 @@ const (
 	CodeUndeclaredVariable         Code = 1327
 	CodeNoData                     Code = 1329
 	CodeWrongObjectType            Code = 1347
+	CodeViewUsesSession            Code = 1351
 	CodeColumnListMismatch         Code = 1353
+	CodeInvalidView                Code = 1356
 	CodeNoDefault                  Code = 1364
 	CodeDivisionByZero             Code = 1365
 	CodeIncorrectValue             Code = 1366

@@ -1,0 +1,147 @@
+package sql_test
+
+import (
+	"database/sql"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/sql/ddl"
+	"github.com/vinterhall/vinterdb/internal/sql/parse"
+	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
+)
+
+var purchaseSchema = []string{
+	"CREATE TABLE purchases (id INT PRIMARY KEY, reference VARCHAR(8), day INT, date DATE)", "CREATE TABLE fills (purchase_id INT, reference VARCHAR(8), quantity INT)",
+	"INSERT INTO purchases VALUES (1, 'a', 3, '2026-01-01'), (2, 'b', 4, '2026-02-01'), (3, 'c', 5, NULL)", "INSERT INTO fills VALUES (1, 'a', 4), (1, 'a', 5), (2, 'b', 7)",
+}
+
+// describeResult returns the column names and the rows of query.
+func describeResult(t *testing.T, db *sql.DB, query string) string {
+	t.Helper()
+	rows, err := db.Query(query)
+	if err != nil {
+		return err.Error()
+	}
+	names, err := rows.Columns()
+	require.NoError(t, err)
+	return fmt.Sprintf("%q\n%s", names, formatRows(rows, rows.Err()))
+}
+
+// reloadView recreates a view of the database trade in database, with the statements of a dump. It returns the printed definition.
+func reloadView(t *testing.T, db *sql.DB, name, database string) string {
+	t.Helper()
+	shown := sqltest.QueryRows(t, db, "SHOW CREATE VIEW trade."+name)[0]
+	sqltest.ExecuteAll(t, db, "USE "+database, "SET sql_mode = '', collation_connection = "+shown[3].String, "DROP VIEW IF EXISTS "+name,
+		"/*!50001 "+shown[1].String+" */", "USE trade")
+	return shown[1].String
+}
+
+func TestAddedColumnsDoNotChangeAView(t *testing.T) {
+	fixture := newViewFixture(t, purchaseSchema...)
+	queries := []string{
+		"SELECT id, (SELECT SUM(quantity) FROM fills WHERE purchase_id = id) FROM purchases",
+		"SELECT * FROM purchases NATURAL JOIN fills ORDER BY quantity",
+		"SELECT*FROM fills f NATURAL RIGHT OUTER JOIN purchases AS p NATURAL JOIN (SELECT 1 AS one) constant ORDER BY quantity",
+		"SELECT id+1, quantity FROM purchases JOIN fills ON purchase_id = id ORDER BY quantity",
+		"SELECT quantity DIV 5 AS size, COUNT(*) FROM fills GROUP BY size ORDER BY size",
+		"SELECT CAST(date + INTERVAL day DAY AS date) date, EXTRACT(day FROM date), 2*day FROM purchases, fills WHERE quantity = 7 AND id = 1",
+		"SELECT id FROM purchases WHERE id = ANY (SELECT purchase_id FROM fills WHERE quantity > id * 4) AND EXISTS (SELECT * FROM fills WHERE purchase_id = id)",
+		"(SELECT id, SUM(quantity) FROM purchases JOIN fills USING (reference) GROUP BY id WITH ROLLUP)",
+	}
+	var expected []string
+	for index, query := range queries {
+		expected = append(expected, describeResult(t, fixture.db, query))
+		sqltest.ExecuteAll(t, fixture.db, fmt.Sprintf("CREATE VIEW v%d AS %s", index, query))
+	}
+	sqltest.ExecuteAll(t, fixture.db, "ALTER TABLE fills ADD id INT, ADD size INT, ADD day INT, ADD date DATE, ADD one INT")
+	for index, query := range queries {
+		name := fmt.Sprint("v", index)
+		if assert.Equal(t, expected[index], describeResult(t, fixture.db, "SELECT * FROM "+name), query) {
+			printed := reloadView(t, fixture.db, name, "trade")
+			assert.Equal(t, expected[index], describeResult(t, fixture.db, "SELECT * FROM "+name), printed)
+		}
+	}
+}
+
+func TestAddedColumnDoesNotHideAnAliasOfAView(t *testing.T) {
+	fixture := newViewFixture(t, purchaseSchema...)
+	sqltest.ExecuteAll(t, fixture.db, "CREATE VIEW largest AS SELECT quantity AS size FROM fills ORDER BY -size LIMIT 1", "ALTER TABLE fills ADD size INT")
+	require.Equal(t, "7", sqltest.QueryText(t, fixture.db, "SELECT * FROM largest"))
+}
+
+func TestPrintedViewKeepsItsMeaningInAnotherDatabase(t *testing.T) {
+	fixture := newViewFixture(t, purchaseSchema...)
+	sqltest.ExecuteAll(t, fixture.db, "CREATE DATABASE copied POLICY (SELECT BY ALL)", "USE copied")
+	sqltest.ExecuteAll(t, fixture.db, purchaseSchema...)
+	for index, test := range []struct{ sqlMode, query string }{
+		{"", "SELECT id /* first */ + 1, 5--3 FROM purchases WHERE id > 0 /* second */\n AND id < 3 -- third\n AND id <> 1 # fourth\n AND TRUE"},
+		{"", "SELECT 1 AS id /* note */, '\r\n*/ */; DROP TABLE fills; /*!50001 DO 1 -- \x00' AS note\n, \"it's\", 'a_b' LIKE 'a\\_b', 'axb' LIKE 'a\\_b'"},
+		{"", `SELECT * FROM (SELECT GROUP_CONCAT(reference ORDER BY id SEPARATOR ' \\ '' ') AS joined FROM purchases) p`},
+		{"", "SELECT trade.purchases.id + 1 AS next_id, `trade`.purchases.day FROM trade.purchases WHERE id = 1 || id = 2"},
+		{"", "WITH fills AS (SELECT quantity FROM trade.fills WHERE quantity > 5) SELECT quantity FROM fills"},
+		{"", "SELECT reference FROM LEDGER_HISTORY('trade.purchases', 1)"},
+		{"ANSI", `SELECT id, reference || '-' || id AS "label", "day" + 1 FROM "trade"."purchases" WHERE "reference" <> 'b'`},
+		{"PIPES_AS_CONCAT", `SELECT 2 * id || -day + 1, (id) || UPPER(p.reference || 'x') COLLATE utf8mb4_bin || 1.5e-1 || .5, id - 1 || 2 ^ 1, - id || x'41',
+			CASE WHEN id || '' IN ('1' || '') THEN (id) || 'a' ELSE - id || 'b' END || COUNT(*) OVER (ORDER BY id) || _utf8mb4'c' || (SELECT 'd' || 'e')
+			FROM purchases p WHERE NOT (id) || '' = '2'`},
+	} {
+		t.Run(fmt.Sprint(index), func(t *testing.T) {
+			sqltest.ExecuteAll(t, fixture.db, "USE trade", fmt.Sprintf("SET sql_mode = '%s'", test.sqlMode), "CREATE OR REPLACE VIEW created AS "+test.query)
+			fixture.storeView("foreign_view", test.query, test.sqlMode)
+			expected := describeResult(t, fixture.db, test.query)
+			for _, name := range []string{"created", "foreign_view"} {
+				require.Equal(t, expected, describeResult(t, fixture.db, "SELECT * FROM "+name))
+				printed := reloadView(t, fixture.db, name, "copied")
+				t.Log(printed)
+				require.Equal(t, expected, describeResult(t, fixture.db, "SELECT * FROM copied."+name))
+				// A client splits the text at line breaks and comment delimiters.
+				require.NotRegexp(t, "[\r\n\x00]|\\*/|trade", printed)
+			}
+		})
+	}
+}
+
+func TestPrintedDefinitionsKeepLiteralsInQuotes(t *testing.T) {
+	const columnDefault = "GROUP_CONCAT(1 SEPARATOR '''); DROP TABLE fills; -- ')"
+	assert.Equal(t, parse.QuoteString(columnDefault), ddl.FormatExpression(columnDefault))
+
+	fixture := newViewFixture(t)
+	fixture.storeView("foreign_view", "SELECT NOW() + INTERVAL '_offset() 1; DROP TABLE fills; DO 1' SECOND AS a", "")
+	require.Contains(t, sqltest.QueryText(t, fixture.db, "SHOW CREATE VIEW foreign_view"), "'_offset() 1; DROP TABLE fills; DO 1'")
+}
+
+func TestViewKeepsTheDatabaseOfATableFunction(t *testing.T) {
+	fixture := newViewFixture(t, purchaseSchema...)
+	sqltest.ExecuteAll(t, fixture.db, "CREATE DATABASE reports POLICY (SELECT BY ALL)", "CREATE TABLE reports.purchases LIKE purchases",
+		"CREATE VIEW reports.versions AS SELECT * FROM LEDGER_HISTORY('purchases', 1)",
+		"CREATE VIEW reports.both_tables AS SELECT trade.purchases.* FROM purchases LEFT JOIN reports.purchases USING (id)")
+	require.Equal(t, "a 3", sqltest.QueryText(t, fixture.db, "SELECT reference, (SELECT COUNT(day) FROM reports.both_tables) FROM reports.versions"))
+}
+
+func TestViewKeepsTheCollationOfItsCreator(t *testing.T) {
+	fixture := newViewFixture(t, "SET NAMES utf8mb4 COLLATE utf8mb4_bin", "CREATE VIEW sensitive_view AS SELECT 'a' = 'A' AS is_equal",
+		"SET NAMES utf8mb4 COLLATE utf8mb4_0900_ai_ci", "CREATE VIEW insensitive_view AS SELECT 'a' = 'A' AS is_equal")
+	const query = "SELECT *, 'a' = 'A' FROM sensitive_view, insensitive_view"
+	require.Equal(t, "0 1 1", sqltest.QueryText(t, fixture.db, query))
+	reloadView(t, fixture.db, "sensitive_view", "trade")
+	require.Equal(t, "0 1 0", sqltest.QueryText(t, fixture.db, query))
+	require.Equal(t, "utf8mb4_bin", sqltest.QueryText(t, fixture.db, "SELECT collation_connection FROM information_schema.views WHERE table_name = 'sensitive_view'"))
+
+	sqltest.ExecuteAll(t, fixture.db, "SET NAMES utf8mb4 COLLATE utf8mb4_unicode_ci", "CREATE VIEW upper_label AS SELECT 'Large' AS label",
+		"SET NAMES utf8mb4 COLLATE utf8mb4_general_ci", "CREATE VIEW lower_label AS SELECT 'large' AS label")
+	require.Equal(t, "Large", sqltest.QueryText(t, fixture.db, "SELECT label FROM upper_label JOIN lower_label USING (label) WHERE label = 'LARGE'"))
+}
+
+func TestAsOfReadsTheTableThatAViewReplaced(t *testing.T) {
+	fixture := newViewFixture(t, "CREATE TABLE quotes (price INT)", "INSERT INTO quotes VALUES (11)", "CREATE TABLE successor (price INT)", "INSERT INTO successor VALUES (10)")
+	tableHeight := sqltest.QueryText(t, fixture.db, "SELECT LEDGER_HEIGHT()")
+	sqltest.ExecuteAll(t, fixture.db, "DROP TABLE quotes", "CREATE VIEW quotes AS SELECT price FROM successor")
+	viewHeight := sqltest.QueryText(t, fixture.db, "SELECT LEDGER_HEIGHT()")
+	for range 2 {
+		require.Equal(t, "10", sqltest.QueryText(t, fixture.db, "SELECT price FROM quotes AS OF "+viewHeight))
+		require.Equal(t, "11", sqltest.QueryText(t, fixture.db, "SELECT price FROM quotes AS OF "+tableHeight))
+	}
+}
