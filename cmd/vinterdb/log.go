@@ -26,14 +26,16 @@ func newLogResumeCommand() *cobra.Command {
 		Use:   "resume --config FILE --without NAME",
 		Short: "End a restarted log node's wait for one that is gone for good",
 		Long: "End a restarted log node's wait for one that is gone for good. Run it for each node that waits.\n" +
-			"The named nodes must never run again with their data. If a waiting node was restored from an old\n" +
-			"copy, saved transactions can be lost, which the verifiers then report as a fork.",
+			"The named nodes must never run again with their data. The node refuses unless it reaches a quorum\n" +
+			"of the parties, and the remaining log nodes have every batch that a reachable node has.",
 		Args: cobra.NoArgs,
 	}
-	without := command.Flags().StringSlice("without", nil, "name of a log node that is gone for good")
+	var request ordering.ResumeRequest
+	command.Flags().StringSliceVar(&request.Without, "without", nil, "name of a log node that is gone for good")
+	command.Flags().BoolVar(&request.AllowDataLoss, "allow-data-loss", false, "skip the comparison with the parties; an old disk then forks the log")
 	cobra.CheckErr(command.MarkFlagRequired("without"))
 	return setConfiguredAction(command, "configuration file of the waiting log node", func(config nodeconfig.Config, _ []string) error {
-		return ordering.RequestResume(command.Context(), config, *without)
+		return ordering.RequestResume(command.Context(), config, request)
 	})
 }
 

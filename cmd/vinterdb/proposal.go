@@ -40,26 +40,26 @@ func (report changeReport) String() string {
 }
 
 func newProposalCreateCommand(usage, summary string, checkArguments cobra.PositionalArgs, buildAction governance.ActionBuilder) *cobra.Command {
-	return setCreateAction(&cobra.Command{Use: usage, Short: summary, Args: checkArguments}, buildAction, func(nodeconfig.Config, *governance.Proposal) error { return nil })
-}
-
-// setCreateAction makes command build a proposal, pass it to completeProposal, write it and print its summary.
-func setCreateAction(command *cobra.Command, buildAction governance.ActionBuilder, completeProposal func(nodeconfig.Config, *governance.Proposal) error) *cobra.Command {
-	command.Use += " --config FILE --output FILE"
-	output, printReport := addRequiredFlag(command, "output", "proposal file to create"), addReportFlag(command)
-	return setConfiguredAction(command, runningNodeUsage, func(config nodeconfig.Config, arguments []string) error {
+	command := &cobra.Command{Use: usage, Short: summary, Args: checkArguments}
+	return setCreateAction(command, func(config nodeconfig.Config, arguments []string) (*governance.Proposal, error) {
 		view, err := governance.FetchMembershipState(command.Context(), config)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		action, err := buildAction(view, arguments)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		proposal, err := governance.NewProposal(view, action)
-		if err == nil {
-			err = completeProposal(config, proposal)
-		}
+		return governance.NewProposal(view, action)
+	})
+}
+
+// setCreateAction makes command write the result of createProposal and print its summary.
+func setCreateAction(command *cobra.Command, createProposal func(config nodeconfig.Config, arguments []string) (*governance.Proposal, error)) *cobra.Command {
+	command.Use += " --config FILE --output FILE"
+	output, printReport := addRequiredFlag(command, "output", "proposal file to create"), addReportFlag(command)
+	return setConfiguredAction(command, runningNodeUsage, func(config nodeconfig.Config, arguments []string) error {
+		proposal, err := createProposal(config, arguments)
 		if err != nil {
 			return err
 		}
@@ -80,8 +80,9 @@ func addRecoveryFlags(command *cobra.Command) *governance.RecoveryOptions {
 func newRecoverForkCommand() *cobra.Command {
 	command := &cobra.Command{Use: "recover-fork DESCRIPTOR...", Short: "Continue the branch of the --config node with new log nodes", Args: cobra.MinimumNArgs(1)}
 	options := addRecoveryFlags(command)
-	return setCreateAction(command, governance.BuildForkRecovery, func(config nodeconfig.Config, proposal *governance.Proposal) error {
-		return proposal.AuthorizeRecovery(command.Context(), config, *options)
+	command.Flags().BoolVar(&options.AllowDataLoss, "allow-data-loss", false, "continue this node's branch although another node has a longer one")
+	return setCreateAction(command, func(config nodeconfig.Config, descriptorPaths []string) (*governance.Proposal, error) {
+		return governance.CreateRecovery(command.Context(), config, descriptorPaths, *options)
 	})
 }
 

@@ -12,4 +12,6 @@ type MembershipResponse struct {
 	Changes []*proof.ConfigChange `json:"changes"`
 	// LastChangeHeight is the height of the last of Changes, or 0.
 	LastChangeHeight proof.Height `json:"last_change_height"`
+	// PublicKey is the key that the node has loaded, which its key file may no longer hold.
+	PublicKey proof.PublicKey `json:"public_key,omitzero"`
 }

@@ -121,7 +121,20 @@ func (detector *ForkDetector) loadForkedEpoch() error {
 // isSettled reports whether finding accuses a log that a recovery has replaced. It requires detector.mutex.
 func (detector *ForkDetector) isSettled(finding *proof.Finding, membership *proof.Membership) bool {
 	return finding.AccusedParty == "" && slices.ContainsFunc(finding.Checkpoints, func(checkpoint proof.Checkpoint) bool {
-		return checkpoint.Epoch < membership.Epoch || detector.recovery != nil && checkpoint.Verify(membership) != nil &&
-			slices.ContainsFunc(detector.recovery.superseded, func(superseded *proof.Membership) bool { return checkpoint.Verify(superseded) == nil })
+		return detector.isFromReplacedLog(&checkpoint, membership)
 	})
+}
+
+// IsLogReplaced reports whether the ledger holds a recovery that replaced the log of an authentic checkpoint.
+func (detector *ForkDetector) IsLogReplaced(checkpoint *proof.Checkpoint) bool {
+	detector.mutex.Lock()
+	defer detector.mutex.Unlock()
+	recorded := detector.store.Membership().Latest()
+	return checkpoint.Epoch < recorded.Epoch || detector.recovery != nil && detector.recovery.isAppliedIn(recorded) && detector.isFromReplacedLog(checkpoint, recorded)
+}
+
+// isFromReplacedLog requires detector.mutex.
+func (detector *ForkDetector) isFromReplacedLog(checkpoint *proof.Checkpoint, membership *proof.Membership) bool {
+	return checkpoint.Epoch < membership.Epoch || detector.recovery != nil && checkpoint.Verify(membership) != nil &&
+		slices.ContainsFunc(detector.recovery.superseded, func(superseded *proof.Membership) bool { return checkpoint.Verify(superseded) == nil })
 }

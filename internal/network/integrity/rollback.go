@@ -11,6 +11,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/network/relay"
+	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -38,7 +39,20 @@ func (detector *ForkDetector) resumeRecovery(ctx context.Context, discardAbove f
 	if err := detector.clearForkedEpoch(); err != nil {
 		return err
 	}
-	commonHeight, err := detector.findCommonHeight(ctx, recovery.change.Action.RecoverFork)
+	for {
+		err := detector.abandonBranch(ctx, recovery.change.Action.RecoverFork, discardAbove)
+		if !errors.Is(err, archive.ErrUnavailable) {
+			return err
+		}
+		detector.runtime.Logger.Warn("waiting for the archive, which has batches of the abandoned branch", "error", err)
+		if err := notify.Sleep(ctx, time.Second); err != nil {
+			return err
+		}
+	}
+}
+
+func (detector *ForkDetector) abandonBranch(ctx context.Context, recovery *proof.ForkRecovery, discardAbove func(proof.Height) error) error {
+	commonHeight, err := detector.findCommonHeight(ctx, recovery)
 	if err != nil || commonHeight == detector.store.Height() {
 		return err
 	}

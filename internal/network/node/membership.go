@@ -11,7 +11,7 @@ import (
 // ServeMembership registers the HTTP endpoint that lists the configuration changes in store.
 func (runtime *Runtime) ServeMembership(store *ledger.Store) {
 	runtime.HandleHTTP("GET "+httpapi.MembershipPath, httpapi.ScopeStatus, http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
-		state := httpapi.MembershipResponse{Changes: []*proof.ConfigChange{}}
+		state := httpapi.MembershipResponse{Changes: []*proof.ConfigChange{}, PublicKey: runtime.Self.PublicKey}
 		if checkpoint := store.Checkpoint(); checkpoint != nil {
 			state.Head = checkpoint.LogHead
 		}

@@ -1,6 +1,7 @@
 package nodeconfig
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/json"
@@ -123,11 +124,24 @@ func LoadIdentity(config Config) (identity Identity, err error) {
 	return identity, nil
 }
 
-// loadInitialMembership uses the first that exists of the membership file, its copy in the key file, and genesis.
+// loadInitialMembership uses the newer of the membership file and its copy in the key file.
 func loadInitialMembership(genesis *proof.Genesis, config Config) (*proof.Membership, error) {
-	if _, err := os.Stat(config.GetMembershipPath()); !errors.Is(err, os.ErrNotExist) || config.MembershipFile != "" {
-		return LoadMembership(genesis, config.GetMembershipPath())
+	if _, err := os.Stat(config.GetMembershipPath()); errors.Is(err, os.ErrNotExist) && config.MembershipFile == "" {
+		return loadEmbeddedMembership(genesis, config)
 	}
+	fromFile, err := LoadMembership(genesis, config.GetMembershipPath())
+	if err != nil {
+		return nil, err
+	}
+	embedded, err := loadEmbeddedMembership(genesis, config)
+	if err != nil || cmp.Or(cmp.Compare(embedded.Epoch, fromFile.Epoch), cmp.Compare(embedded.Sequence, fromFile.Sequence)) > 0 {
+		return embedded, err
+	}
+	return fromFile, nil
+}
+
+// loadEmbeddedMembership returns the membership in the key file, or else that of genesis.
+func loadEmbeddedMembership(genesis *proof.Genesis, config Config) (*proof.Membership, error) {
 	content, err := secretfile.Read(config.KeyFile)
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
@@ -131,9 +132,24 @@ func (s *stream) sendGroup(checkpoint *proof.Checkpoint) (isOnBranch bool, _ err
 	}
 	s.committedHeight, s.checkpoint = height, checkpoint
 	commit := proof.AppendHashes(checkpoint.Append(canon.AppendUvarint(make([]byte, 0, 512), height)), hashes)
-	err = s.conn.Send(frameCommit, ledger.AppendChanges(commit, s.store.Membership(), height, checkpoint.Height))
+	history := s.store.Membership()
+	err = s.conn.Send(frameCommit, ledger.AppendChanges(commit, history, height, findLastLogKeyChange(history, height, checkpoint.Height)))
 	s.trace.Observe(committrace.Send, time.Since(start))
 	return true, err
+}
+
+// findLastLogKeyChange returns the height of the last change that a checkpoint at checkpointHeight depends on, and at
+// least afterHeight. An outdated subscriber may be unable to decode the later ones, and would then never reach the activation.
+func findLastLogKeyChange(history *proof.MembershipHistory, afterHeight, checkpointHeight proof.Height) proof.Height {
+	for _, applied := range slices.Backward(history.Changes()) {
+		if applied.Height <= afterHeight {
+			break
+		}
+		if action := &applied.Change.Action; applied.Height < checkpointHeight && (action.ReplaceLogNode != nil || action.RecoverFork != nil) {
+			return applied.Height
+		}
+	}
+	return afterHeight
 }
 
 func (s *stream) sendEarlyBatches() error {

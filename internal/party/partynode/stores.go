@@ -103,7 +103,9 @@ func (partyNode *Node) openState() (err error) {
 // discardAbove removes what the closed stores have derived from the batches that a fork recovery abandons.
 func (partyNode *Node) discardAbove(ctx context.Context, height proof.Height) error {
 	err := statesync.RollBackState(ctx, partyNode.getStateOptions(), height)
-	if errors.Is(err, statesync.ErrRollbackPruned) {
+	if errors.Is(err, statesync.ErrRollbackPruned) && partyNode.isRebuilding.Load() {
+		err = partyNode.runtime.RemoveDataPath(StateDirectoryName)
+	} else if errors.Is(err, statesync.ErrRollbackPruned) {
 		err = partyNode.startRebuild(err)
 	}
 	err = errors.Join(err, partyNode.runtime.RemoveDataPath(hashIndexDirectoryName), partyNode.runtime.RemoveDataPath(joiningStateDirectoryName))

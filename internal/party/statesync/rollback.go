@@ -9,11 +9,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/storage/archive"
+	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-// ErrRollbackPruned means that a store no longer has the height to which it should be rolled back.
+// ErrRollbackPruned means that a store cannot be rolled back without data that it has pruned or archived, and cannot reach.
 var ErrRollbackPruned = errors.New("the state of that height is pruned")
 
 // RollBackState removes the heights above height from a closed store, for recovery from a fork. It
@@ -33,6 +35,12 @@ func RollBackState(ctx context.Context, options state.Options, height proof.Heig
 	destination, err := openCopy(ctx, source, copyOptions, height)
 	if err == nil {
 		err = errors.Join(copyHeights(ctx, source, destination, height), destination.Close())
+	}
+	if errors.Is(err, readthrough.ErrUnavailable) || errors.Is(err, archive.ErrUnavailable) {
+		err = fmt.Errorf("%w: %w", ErrRollbackPruned, err)
+	}
+	if errors.Is(err, ErrRollbackPruned) {
+		err = errors.Join(err, durable.RemoveDirectory(options.FS, copyOptions.Directory))
 	}
 	if err := errors.Join(err, source.Close()); err != nil {
 		return fmt.Errorf("roll back state to height=%d: %w", height, err)
@@ -56,7 +64,12 @@ func openCopy(ctx context.Context, source *state.Store, options state.Options, h
 	if windowBase < source.BaseHeight() {
 		return nil, ErrRollbackPruned
 	}
-	return state.Join(ctx, options, state.JoinOptions{RootHeight: height, ResultRoot: root, Peers: []state.Peer{localPeer{source}}})
+	joined, err := state.Join(ctx, options, state.JoinOptions{RootHeight: height, ResultRoot: root, Peers: []state.Peer{localPeer{source}}})
+	if err != nil && ctx.Err() == nil {
+		// Join does not wrap the errors of its peers, such as a failed read of pruned history.
+		return nil, fmt.Errorf("%w: %w", ErrRollbackPruned, err)
+	}
+	return joined, err
 }
 
 func copyHeights(ctx context.Context, source, destination *state.Store, lastHeight proof.Height) error {

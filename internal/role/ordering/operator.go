@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/integrity"
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
+	"github.com/vinterhall/vinterdb/internal/network/relay"
 	"github.com/vinterhall/vinterdb/internal/role/ordering/consensus"
 )
 
@@ -20,6 +22,8 @@ const ResumePath = "/v1/log/resume"
 // ResumeRequest ends a restarted log node's wait for the named ones, which are gone for good.
 type ResumeRequest struct {
 	Without []string `json:"without"`
+	// AllowDataLoss skips the comparison with the parties' ledgers.
+	AllowDataLoss bool `json:"allow_data_loss,omitempty"`
 }
 
 // registerOperatorInterface installs the status source, the metrics and ResumePath.
@@ -61,6 +65,8 @@ func (service *logNode) buildStatus() httpapi.Status {
 		status.Detail = "no leader" + service.describeAwaitedVoters()
 	case checkpoint == nil || checkpoint.Term != core.Term:
 		status.Detail = "waiting for a checkpoint of the current term"
+	case core.IsCatchingUp:
+		status.Detail = "catching up with the leader"
 	}
 	if _, isMember := service.runtime.Endpoint.Membership().FindNode(service.runtime.Self.ID); !isMember {
 		status.Detail = "replaced by another log node; stop this one once its successor is ready"
@@ -72,6 +78,9 @@ func (service *logNode) buildStatus() httpapi.Status {
 func (service *logNode) describeAwaitedVoters() string {
 	var names []string
 	service.update(func(core *consensus.Node) { names = core.ListAwaitedVoters() })
+	if awaitedNames := service.agreement.awaitedNames.Load(); awaitedNames != nil {
+		names = *awaitedNames
+	}
 	if len(names) == 0 {
 		return ""
 	}
@@ -86,12 +95,38 @@ func (service *logNode) handleResume(content []byte) (any, error) {
 	if len(request.Without) == 0 {
 		return nil, errors.New(`"without" must name at least one log node`)
 	}
+	history := service.store.Membership()
+	var survey relay.Survey
+	if !request.AllowDataLoss {
+		survey = relay.SurveyCheckpoints(context.Background(), service.runtime.Endpoint, history.Latest(), history.At(service.store.CheckpointHeight()))
+	}
 	err := errors.New("the log node is stopping")
-	service.update(func(core *consensus.Node) { err = core.ExcludeVoters(request.Without) })
+	service.update(func(core *consensus.Node) {
+		if err = nil; !request.AllowDataLoss {
+			err = checkSavedBatchesRemain(survey, core.FindNewestEntry(request.Without), history.Latest().Quorum())
+		}
+		if err == nil {
+			err = core.ExcludeVoters(request.Without)
+		}
+	})
 	return request, err
 }
 
-// RequestResume sends a ResumeRequest to the running log node that config describes.
-func RequestResume(ctx context.Context, config nodeconfig.Config, without []string) error {
-	return apiclient.CallOwnNode(ctx, config, http.MethodPost, ResumePath, ResumeRequest{without}, nil)
+// checkSavedBatchesRemain returns an error unless a log that ends with newest has every batch that the surveyed nodes have.
+func checkSavedBatchesRemain(survey relay.Survey, newest consensus.EntryID, quorum int) error {
+	if saved := survey.Highest; saved.Height > newest.Height || saved.Term > newest.Term {
+		return fmt.Errorf("%s has saved batches up to height=%d in term=%d, but the log nodes that have answered end at height=%d in term=%d. "+
+			"Start the other log nodes, or have the parties rebuild the log with `vinterdb proposal create recover-fork`",
+			survey.Holder.Name, saved.Height, saved.Term, newest.Height, newest.Term)
+	}
+	if survey.PartyCount < quorum {
+		return fmt.Errorf("%d parties confirmed that this log has all their batches, expected at least %d. Retry when their nodes run, "+
+			"or pass --allow-data-loss if no waiting log node has an old disk", survey.PartyCount, quorum)
+	}
+	return nil
+}
+
+// RequestResume sends request to the running log node that config describes.
+func RequestResume(ctx context.Context, config nodeconfig.Config, request ResumeRequest) error {
+	return apiclient.CallOwnNode(ctx, config, http.MethodPost, ResumePath, request, nil)
 }

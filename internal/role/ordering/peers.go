@@ -180,7 +180,9 @@ func (service *logNode) servePeer(_ context.Context, conn *transport.Conn) error
 			service.update(func(core *consensus.Node) { core.HandleDecodeError(err) })
 			return err
 		}
-		service.update(func(core *consensus.Node) { core.HandleMessage(peer.ID, message) })
+		if service.agreement.isFinal() {
+			service.update(func(core *consensus.Node) { core.HandleMessage(peer.ID, message) })
+		}
 		if kind == consensus.KindClock {
 			if err := conn.Send(kind); err != nil {
 				return err

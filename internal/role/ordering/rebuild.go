@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/proof"
@@ -67,12 +68,15 @@ func RebuildDataDirectory(ctx context.Context, config, source nodeconfig.Config,
 	if err != nil {
 		return err
 	}
-	return errors.Join(Rebuild(ctx, destination.Store, sourceLedger.Store, change, reportProgress), destination.Close())
+	if err = Rebuild(ctx, destination.Store, sourceLedger.Store, change, reportProgress); err == nil {
+		err = node.MarkNewDirectory(vfs.Default, config.DataDirectory)
+	}
+	return errors.Join(err, destination.Close())
 }
 
 // Rebuild makes destination the log of a new epoch: the surviving branch from source, and then the
-// batch that carries change, an approved fork recovery. That batch depends on nothing else, so every
-// new log node builds the same one. destination must be empty or hold a prefix of the surviving branch,
+// batch that carries change, an approved fork recovery. The new log nodes agree on its approvals
+// when they start. destination must be empty or hold a prefix of the surviving branch,
 // such as an interrupted Rebuild leaves. reportProgress receives each copied height.
 func Rebuild(ctx context.Context, destination, source *ledger.Store, change *proof.ConfigChange, reportProgress func(proof.Height)) error {
 	recovery := change.Action.RecoverFork
@@ -86,7 +90,7 @@ func Rebuild(ctx context.Context, destination, source *ledger.Store, change *pro
 	if _, err := source.Membership().At(recovery.SurvivingHeight + 1).Apply(change); err != nil {
 		return err
 	}
-	if last := destination.LastHeader(); last.ConfigChangeHash == change.Hash() {
+	if last := destination.LastHeader(); destination.Membership().Latest().HasQuorumHash(change.ProposalHash()) {
 		return nil
 	} else if last.Height > 0 {
 		if expected, err := source.ReadHeader(min(last.Height, recovery.SurvivingHeight)); err != nil || expected != last {
@@ -96,12 +100,7 @@ func Rebuild(ctx context.Context, destination, source *ledger.Store, change *pro
 	if err := CopyBatches(ctx, destination, source, recovery.SurvivingHeight, reportProgress); err != nil {
 		return err
 	}
-	previous := destination.LastHeader()
-	batch := proof.NewBatch(destination.Membership().Latest(), &previous, previous.Term+1, previous.Timestamp, nil, change)
-	if err := destination.AppendCommitted([]*proof.Batch{batch}, nil); err != nil {
-		return err
-	}
-	return destination.Sync()
+	return writeRecoveryBatch(destination, change)
 }
 
 // CopyBatches extends destination, a prefix of source, up to lastHeight. It sets no checkpoint.

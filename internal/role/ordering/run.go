@@ -3,6 +3,7 @@
 package ordering
 
 import (
+	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
@@ -34,6 +35,7 @@ type logNode struct {
 	relay     *relay.Server
 	marks     *markStore
 	startTime time.Time
+	agreement recoveryAgreement
 
 	mutex sync.Mutex
 	// The next four fields are guarded by mutex.
@@ -74,6 +76,9 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	if err = service.serve(ctx); errors.Is(err, consensus.ErrInconsistent) {
 		return errors.Join(fmt.Errorf("%w; if a restart fails again, move data_dir aside and start with an empty one", err), marks.discard())
 	}
+	if adopted := service.agreement.adopted; adopted != nil {
+		return cmp.Or(writeRecoveryBatch(store, adopted), err)
+	}
 	return err
 }
 
@@ -93,6 +98,7 @@ func (service *logNode) serve(ctx context.Context) error {
 	if err := service.startCore(prefetcher); err != nil {
 		return err
 	}
+	service.prepareAgreement()
 	service.registerOperatorInterface()
 	service.runtime.Endpoint.Handle(peerService, service.servePeer)
 	service.runtime.Endpoint.ServeTunnels()
@@ -101,6 +107,7 @@ func (service *logNode) serve(ctx context.Context) error {
 	service.runtime.Endpoint.Handle(logclient.Service, NewClientServer(slotSequencer{service, leases}).Serve)
 
 	group.Go(func() error { return service.runTimer(workContext) })
+	group.Go(func() error { return service.runAgreement(workContext) })
 	group.Go(func() error { return service.runSyncs(workContext) })
 	group.Go(func() error { return prefetcher.run(workContext) })
 	group.Go(func() error {

@@ -113,7 +113,7 @@ func TestRebootedMajorityWaitsForOperator(t *testing.T) {
 	party := network.connectParty("party1-replica1")
 	party.commit()
 	config, _ := network.loadConfig("log1")
-	require.ErrorContains(t, RequestResume(t.Context(), config, []string{"log3"}), "not waiting")
+	require.ErrorContains(t, RequestResume(t.Context(), config, ResumeRequest{[]string{"log3"}, true}), "not waiting")
 	for _, name := range network.logNames {
 		require.NoError(t, network.stopNode(name))
 		network.discardMark(name)
@@ -122,11 +122,11 @@ func TestRebootedMajorityWaitsForOperator(t *testing.T) {
 	for _, name := range []string{"log1", "log2"} {
 		network.waitForStatus(name, func(status httpapi.Status) bool { return strings.HasSuffix(status.Detail, "no answer from log3") })
 	}
-	require.ErrorContains(t, RequestResume(t.Context(), config, []string{"log9"}), "log9")
-	require.ErrorContains(t, RequestResume(t.Context(), config, []string{"log2", "log3"}), "a majority is 2")
+	require.ErrorContains(t, RequestResume(t.Context(), config, ResumeRequest{[]string{"log9"}, true}), "log9")
+	require.ErrorContains(t, RequestResume(t.Context(), config, ResumeRequest{[]string{"log2", "log3"}, true}), "a majority is 2")
 	for _, name := range []string{"log1", "log2"} {
 		config, _ := network.loadConfig(name)
-		require.NoError(t, RequestResume(t.Context(), config, []string{"log3"}))
+		require.NoError(t, RequestResume(t.Context(), config, ResumeRequest{[]string{"log3"}, true}))
 	}
 	party.commit()
 }

@@ -61,7 +61,11 @@ func (checker *receiptChecker) checkReceipt(receipt *proof.Receipt) (ReceiptChec
 		return ReceiptCheck{}, err
 	}
 	checkpoint := checker.ledger.Checkpoint()
-	if checkpoint == nil || receipt.Checkpoint.Height > checkpoint.Height {
+	isLogReplaced := checker.forkDetector.IsLogReplaced(&receipt.Checkpoint.Checkpoint)
+	if isLogReplaced && receipt.Height > checker.ledger.Height() {
+		return ReceiptCheck{Verdict: VerdictAbandoned}, nil
+	}
+	if !isLogReplaced && (checkpoint == nil || receipt.Checkpoint.Height > checkpoint.Height) {
 		isKept := checker.witness.addObservedHead(observedHeadKey{transactionHash: receipt.TransactionHash}, &receipt.Checkpoint, receipt)
 		if checkpoint == nil || receipt.Height > checkpoint.Height {
 			if !isKept {
@@ -75,7 +79,7 @@ func (checker *receiptChecker) checkReceipt(receipt *proof.Receipt) (ReceiptChec
 		return ReceiptCheck{}, err
 	}
 	if branch := receipt.DeriveBranch(); branch.Root != root {
-		if receipt.Checkpoint.Epoch < checkpoint.Epoch {
+		if isLogReplaced {
 			return ReceiptCheck{Verdict: VerdictAbandoned}, nil
 		}
 		return checker.reportMisbehavior(checker.proveLostTransaction(receipt, branch))

@@ -6,7 +6,6 @@ package verifier
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,7 +24,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
-	"github.com/vinterhall/vinterdb/proof/canon"
 )
 
 const (
@@ -50,11 +48,12 @@ type environment struct {
 
 type verifier struct {
 	*environment
-	source    *partynode.Node
-	signer    *countersigner
-	collector *quorumCollector
-	witness   *witness
-	clocks    *clockMonitor
+	source            *partynode.Node
+	signer            *countersigner
+	collector         *quorumCollector
+	witness           *witness
+	clocks            *clockMonitor
+	earlierStatements *statementHistory
 }
 
 // Run runs a verifier until ctx ends or I/O fails. It is a node.RoleFunc.
@@ -101,14 +100,19 @@ func verifySource(ctx context.Context, runtime *node.Runtime, source *partynode.
 
 	submitter := &submitter{runtime, make(chan proof.Hash, 4)}
 	shared := &environment{runtime, source.Ledger, source.State, source.ForkDetector, signatures, submitter}
-	collector := &quorumCollector{environment: shared, onQuorum: keyIndex.SetQuorumStatement, peers: map[proof.NodeID]*peerRecord{}}
+	earlierStatements := new(statementHistory)
+	onQuorum := func(statement proof.QuorumStatement) {
+		keyIndex.SetQuorumStatement(statement)
+		earlierStatements.addStatement(statement)
+	}
+	collector := &quorumCollector{environment: shared, onQuorum: onQuorum, peers: map[proof.NodeID]*peerRecord{}}
 	witness := &witness{environment: shared, observedHeads: map[observedHeadKey]observedHead{}}
 	clocks := &clockMonitor{environment: shared, peerClocks: map[proof.PartyID]clockReading{}}
 	signer := &countersigner{environment: shared, keyIndex: keyIndex, keys: keys, onPublish: collector.acceptOwnProgress, fetchSubstitutes: source.FetchSubstitutes}
 	receipts := &receiptChecker{shared, source.Ledger.Membership().NewTrust(), collector, witness}
 	witness.recheckReceipt = receipts.recheckReceipt
 	source.Comparer.SetCheckpointAheadHandler(witness.acceptCheckpointAhead)
-	verifier := &verifier{shared, source, signer, collector, witness, clocks}
+	verifier := &verifier{shared, source, signer, collector, witness, clocks, earlierStatements}
 	if err := errors.Join(signer.publishSignatures(), verifier.loadStatement()); err != nil {
 		return err
 	}
@@ -129,7 +133,7 @@ func verifySource(ctx context.Context, runtime *node.Runtime, source *partynode.
 	for _, run := range []func(context.Context) error{signer.run, (&gossip{shared, collector, witness, clocks}).run, submitter.run, verifier.runChecks, webConsole.Run} {
 		group.Go(func() error { return run(ctx) })
 	}
-	return errors.Join(group.Wait(), verifier.saveStatement())
+	return errors.Join(group.Wait(), verifier.saveStatement(), earlierStatements.saveStatements(runtime))
 }
 
 // discardAbove removes what a stopped verifier has derived from the batches above height, which a fork
@@ -188,21 +192,22 @@ func (verifier *verifier) saveStatement() error {
 	return statementFormat.WriteFile(verifier.runtime.FS, verifier.runtime.GetDataPath(statementFileName), statement.Append(nil))
 }
 
-// loadStatement ignores a missing, damaged or abandoned statement, because gossip forms a new one.
+// loadStatement selects the newest stored statement that no fork recovery has abandoned.
 func (verifier *verifier) loadStatement() error {
-	content, err := statementFormat.ReadFile(verifier.runtime.FS, verifier.runtime.GetDataPath(statementFileName))
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, durable.ErrCorrupt) {
-		return nil
+	earlier, earlierErr := readStatements(verifier.runtime, statementHistoryFileName)
+	newest, newestErr := readStatements(verifier.runtime, statementFileName)
+	for _, statement := range append(earlier, newest...) {
+		own, found, err := verifier.signatures.findCovering(statement.LastHeight)
+		if err != nil {
+			return err
+		}
+		if found && own.Statement == statement.Statement {
+			verifier.collector.statement = &statement
+			verifier.earlierStatements.addStatement(statement)
+		}
 	}
-	if err != nil {
-		return err
+	if statement := verifier.collector.statement; statement != nil {
+		verifier.collector.onQuorum(*statement)
 	}
-	reader := canon.NewReader(content)
-	statement := proof.ReadQuorumStatement(&reader)
-	own, found, err := verifier.signatures.findCovering(statement.LastHeight)
-	if found && reader.Finish() == nil && own.Statement == statement.Statement {
-		verifier.collector.statement = &statement
-		verifier.collector.onQuorum(statement)
-	}
-	return err
+	return errors.Join(earlierErr, newestErr)
 }

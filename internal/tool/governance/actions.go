@@ -17,7 +17,7 @@ func BuildAdmission(state *MembershipState, arguments []string) (proof.ConfigAct
 	if err != nil {
 		return proof.ConfigAction{}, err
 	}
-	party := descriptors[0].buildParty(state.Membership.NextPartyID(), state.Membership.ListUnusedNodeIDs(len(descriptors[0].Nodes)))
+	party := descriptors[0].buildParty(state.Membership.NextPartyID(), listProposalNodeIDs(state.Membership, len(descriptors[0].Nodes)))
 	return proof.ConfigAction{AdmitParty: &party}, nil
 }
 
@@ -72,6 +72,13 @@ func BuildForkRecovery(state *MembershipState, arguments []string) (proof.Config
 	return proof.ConfigAction{RecoverFork: recovery}, errors.Join(err, checkLogNodeCount(len(arguments)))
 }
 
+// listProposalNodeIDs returns count unused IDs for the nodes of a proposal. They leave room for the IDs that parties
+// take with `key add` while the proposal awaits its approvals.
+func listProposalNodeIDs(membership *proof.Membership, count int) []proof.NodeID {
+	const skippedIDCount = 1000
+	return membership.ListUnusedNodeIDs(skippedIDCount + count)[skippedIDCount:]
+}
+
 func findPartyID(membership *proof.Membership, name string) (proof.PartyID, error) {
 	party, found := membership.FindPartyByName(name)
 	if !found {
@@ -86,7 +93,7 @@ func loadLogNodes(membership *proof.Membership, paths []string) (logNodes []proo
 	if err != nil {
 		return nil, err
 	}
-	for index, id := range membership.ListUnusedNodeIDs(len(descriptors)) {
+	for index, id := range listProposalNodeIDs(membership, len(descriptors)) {
 		if !descriptors[index].isLogNode() {
 			return nil, fmt.Errorf("%s describes a party, expected a log node", paths[index])
 		}

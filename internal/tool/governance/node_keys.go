@@ -137,8 +137,31 @@ func (admin PartyAdmin) AddNode(ctx context.Context, added NodeDescriptor) (proo
 // key is on disk before the ledger names it, so a repeated call completes an interrupted rotation.
 func (admin PartyAdmin) RotateKey(ctx context.Context) (proof.PublicKey, error) {
 	config := admin.Config
+	nextKey, err := admin.replaceKeyFile(ctx)
+	if err != nil {
+		return proof.PublicKey{}, err
+	}
+	if err := apiclient.CallOwnNode(ctx, config, http.MethodPost, "/v1/restart", nil, nil); err != nil {
+		return proof.PublicKey{}, fmt.Errorf("the key is rotated, but the node must be restarted by hand: %w", err)
+	}
+	publicKey := proof.GetPublicKey(nextKey)
+	err = retryUntilTimeout(ctx, func(error) bool { return true }, func() error { return checkRotationComplete(ctx, config, publicKey) })
+	if err != nil {
+		return proof.PublicKey{}, fmt.Errorf("the key is rotated, but the node has not resumed after its restart: %w", err)
+	}
+	return publicKey, nil
+}
+
+// replaceKeyFile records a new key and returns it, unless the node has yet to load the key of an interrupted rotation.
+func (admin PartyAdmin) replaceKeyFile(ctx context.Context) (ed25519.PrivateKey, error) {
+	config := admin.Config
 	nextKey, err := secretfile.LoadKey(config.KeyFile + nextKeySuffix)
 	if errors.Is(err, fs.ErrNotExist) {
+		storedKey, keyErr := secretfile.LoadKey(config.KeyFile)
+		state, stateErr := FetchMembershipState(ctx, config)
+		if err := errors.Join(keyErr, stateErr); err != nil || state.PublicKey != (proof.PublicKey{}) && state.PublicKey != proof.GetPublicKey(storedKey) {
+			return storedKey, err
+		}
 		nextKey, err = secretfile.GenerateKey(config.KeyFile + nextKeySuffix)
 	}
 	if err == nil {
@@ -153,18 +176,7 @@ func (admin PartyAdmin) RotateKey(ctx context.Context) (proof.PublicKey, error) 
 	if err == nil {
 		err = promoteNextKey(config.KeyFile)
 	}
-	if err != nil {
-		return proof.PublicKey{}, err
-	}
-	if err := apiclient.CallOwnNode(ctx, config, http.MethodPost, "/v1/restart", nil, nil); err != nil {
-		return proof.PublicKey{}, fmt.Errorf("the key is rotated, but the node must be restarted by hand: %w", err)
-	}
-	publicKey := proof.GetPublicKey(nextKey)
-	err = retryUntilTimeout(ctx, func(error) bool { return true }, func() error { return checkRotationComplete(ctx, config, publicKey) })
-	if err != nil {
-		return proof.PublicKey{}, fmt.Errorf("the key is rotated, but the node has not resumed after its restart: %w", err)
-	}
-	return publicKey, nil
+	return nextKey, err
 }
 
 // checkRotationComplete succeeds once the node's ledger names publicKey and, on a replica node, SQL is served.

@@ -11,39 +11,81 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/network/apiclient"
 	"github.com/vinterhall/vinterdb/internal/network/integrity"
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
+	"github.com/vinterhall/vinterdb/internal/network/relay"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
 // DefaultRecoveryLifetime is the default of RecoveryOptions.Lifetime.
 const DefaultRecoveryLifetime = 72 * time.Hour
 
-// RecoveryOptions holds the operator's input to the authorization of a fork recovery.
+// RecoveryOptions holds the operator's input to a fork recovery.
 type RecoveryOptions struct {
 	// Lifetime is the time within which the proposal must be approved and submitted.
 	Lifetime time.Duration
 	// SupersededPaths names membership files or approved proposals of the branches to abandon.
 	SupersededPaths []string
+	// AllowDataLoss lets CreateRecovery continue a ledger that is not the longest.
+	AllowDataLoss bool
 }
 
-// AuthorizeRecovery gives a new fork recovery its unsigned authorization. That also supersedes a recovery
-// that the running node of config has accepted, but whose log has not reached it.
-func (proposal *Proposal) AuthorizeRecovery(ctx context.Context, config nodeconfig.Config, options RecoveryOptions) error {
+// CreateRecovery proposes to continue the ledger of the running node of config. The proposal also supersedes
+// a recovery that the node has accepted, but whose log has not reached it.
+func CreateRecovery(ctx context.Context, config nodeconfig.Config, descriptorPaths []string, options RecoveryOptions) (*Proposal, error) {
 	identity, err := nodeconfig.LoadIdentity(config)
+	if err != nil {
+		return nil, err
+	}
+	state, err := FetchMembershipState(ctx, config)
+	if err == nil && !options.AllowDataLoss {
+		identity.InitialMembership = state.Membership
+		state, err = fetchLongestState(ctx, config, identity)
+	}
 	var pending *integrity.Recovery
 	if err == nil && identity.Self.Role != proof.RoleLog {
 		err = apiclient.CallOwnNode(ctx, config, http.MethodGet, integrity.RecoveryPath, nil, &pending)
 	}
 	if err != nil {
-		return err
+		return nil, err
+	}
+	action, err := BuildForkRecovery(state, descriptorPaths)
+	if err != nil {
+		return nil, err
+	}
+	proposal, err := NewProposal(state, action)
+	if err != nil {
+		return nil, err
 	}
 	var superseded []proof.KeyChanges
 	if pending != nil {
 		superseded = append(listSupersededChains(pending.Authorization), pending.Chain)
 	}
-	return proposal.setAuthorization(superseded, options)
+	return proposal, proposal.setAuthorization(superseded, options)
+}
+
+// fetchLongestState is FetchMembershipState, but returns an error if a reachable node has a longer ledger.
+func fetchLongestState(ctx context.Context, config nodeconfig.Config, identity nodeconfig.Identity) (*MembershipState, error) {
+	endpoint, err := identity.NewEndpoint(config, nil)
+	if err != nil {
+		return nil, err
+	}
+	survey := relay.SurveyCheckpoints(ctx, endpoint, endpoint.Membership())
+	// While the log runs, a current node can trail the others for this long.
+	waitContext, cancel := context.WithTimeout(ctx, relay.MaxStaleness)
+	defer cancel()
+	for {
+		state, err := FetchMembershipState(ctx, config)
+		if err != nil || state.Head.Height >= survey.Highest.Height {
+			return state, err
+		}
+		if notify.Sleep(waitContext, retryInterval) != nil {
+			return nil, fmt.Errorf("%s has saved batches up to height=%d, but this node only up to height=%d. Create the proposal on that node, "+
+				"or pass --allow-data-loss to abandon them", survey.Holder.Name, survey.Highest.Height, state.Head.Height)
+		}
+	}
 }
 
 // RenewRecovery replaces the authorization of a fork recovery with an unsigned one, which supersedes at least the same branches.

@@ -13,6 +13,9 @@ import (
 // which it does not support.
 const formatStopDelay = 2 * time.Second
 
+// maxFollowerLag is how long a follower may take to reach an announced checkpoint and still count as caught up.
+const maxFollowerLag = 2 * time.Second
+
 // checkpointState is every node's part in checkpoints. The leader's part is in leadership.
 type checkpointState struct {
 	// lastSignature is this node's newest one. It belongs to signedTerm.
@@ -23,7 +26,9 @@ type checkpointState struct {
 	pending *proof.Checkpoint
 	// announcedHeight is that of the last checkpoint received. Batches up to it need no signature.
 	announcedHeight proof.Height
-	stopDeadline    time.Duration
+	// pendingSince is when pending arrived. The log counts as caught up until caughtUpUntil.
+	pendingSince, caughtUpUntil time.Duration
+	stopDeadline                time.Duration
 }
 
 // uncheckpointedBatch collects the signatures for one batch.
@@ -162,7 +167,7 @@ func (node *Node) offerCheckpoint(received *proof.Checkpoint) {
 	if received != nil {
 		state.announcedHeight = received.Height
 		if state.pending == nil || received.Height <= lastHeight {
-			state.pending = received
+			state.pending, state.pendingSince = received, node.now
 		}
 	}
 	checkpoint := state.pending
@@ -170,7 +175,11 @@ func (node *Node) offerCheckpoint(received *proof.Checkpoint) {
 		return
 	}
 	state.pending = nil
-	if checkpoint.Height <= node.log.CheckpointHeight() || !node.containsEntry(EntryID{checkpoint.Term, checkpoint.Height}) {
+	isKnown := checkpoint.Height <= node.log.CheckpointHeight()
+	if !isKnown && !node.containsEntry(EntryID{checkpoint.Term, checkpoint.Height}) {
+		return
+	}
+	if state.caughtUpUntil = state.pendingSince + maxFollowerLag; isKnown {
 		return
 	}
 	if err := checkpoint.Verify(node.log.Membership().At(checkpoint.Height)); err != nil {

@@ -167,6 +167,8 @@ type Status struct {
 	// AcceptsRequests is set on a leader that is not handing over.
 	AcceptsRequests bool
 	IsRecovering    bool
+	// IsCatchingUp is set on a follower that has not recently reached a checkpoint of its leader.
+	IsCatchingUp bool
 }
 
 // Status returns the current status.
@@ -174,6 +176,7 @@ func (node *Node) Status() Status {
 	return Status{
 		Term: node.hardState.Term, Leader: node.election.leader,
 		AcceptsRequests: node.acceptsRequests(), IsRecovering: node.raft == nil,
+		IsCatchingUp: node.leadership == nil && node.now >= node.checkpoints.caughtUpUntil,
 	}
 }
 

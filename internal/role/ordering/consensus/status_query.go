@@ -103,8 +103,8 @@ func (node *Node) getCheckpointEntry() EntryID {
 	return EntryID{}
 }
 
-// listQueriedVoters returns the nodes whose reports make a status query complete.
-func (node *Node) listQueriedVoters() []proof.Node {
+// ListQueriedVoters returns the nodes whose reports make a status query complete.
+func (node *Node) ListQueriedVoters() []proof.Node {
 	return slices.DeleteFunc(mergeNodes(node.voters.listAll(), node.listReportedVoters()), func(voter proof.Node) bool {
 		return voter.ID == node.config.Self || containsNode(node.statusQuery.excluded, voter.ID)
 	})
@@ -112,7 +112,7 @@ func (node *Node) listQueriedVoters() []proof.Node {
 
 // ListAwaitedVoters returns the names of the voters that have not answered the current query round.
 func (node *Node) ListAwaitedVoters() (names []string) {
-	for _, voter := range node.listQueriedVoters() {
+	for _, voter := range node.ListQueriedVoters() {
 		if answer := node.statusQuery.reports[voter.ID]; answer == nil || answer.query.round != node.statusQuery.round {
 			names = append(names, voter.Name)
 		}
@@ -125,7 +125,7 @@ func (node *Node) summarizeReports() (term uint64, newest EntryID, isComplete bo
 	if len(node.ListAwaitedVoters()) > 0 {
 		return 0, EntryID{}, false
 	}
-	for _, voter := range node.listQueriedVoters() {
+	for _, voter := range node.ListQueriedVoters() {
 		answer := node.statusQuery.reports[voter.ID]
 		term = max(term, answer.term)
 		if newest.isOlderThan(answer.last) {
@@ -143,6 +143,17 @@ func (node *Node) refreshVoteFloor() {
 			node.setVoteFloor(newest)
 		}
 	}
+}
+
+// FindNewestEntry returns the end of the newest log of this node and of the voters that have answered, except the named ones.
+func (node *Node) FindNewestEntry(excludedNames []string) EntryID {
+	newest := node.getLastEntry()
+	for _, voter := range node.ListQueriedVoters() {
+		if answer := node.statusQuery.reports[voter.ID]; answer != nil && !slices.Contains(excludedNames, voter.Name) && newest.isOlderThan(answer.last) {
+			newest = answer.last
+		}
+	}
+	return newest
 }
 
 // ExcludeVoters ends the wait for the named voters, which must never run again with their data.

@@ -10,7 +10,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
+	"github.com/vinterhall/vinterdb/internal/network/relay"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 )
@@ -53,8 +55,7 @@ func NewHandler(replica Replica) http.Handler {
 				return
 			}
 		}
-		isStale := replica.BeginRead(ctx)
-		feed, err := Open(replica.Ledger(), replica.Store(), query["table"], cmp.Or(query.Get("cursor"), CursorStart))
+		feed, isStale, err := openAtReplica(ctx, replica, query["table"], cmp.Or(query.Get("cursor"), CursorStart))
 		if errors.Is(err, ErrInvalidRequest) && !isStale {
 			httpapi.WriteError(response, http.StatusBadRequest, err)
 		} else if err != nil {
@@ -63,6 +64,24 @@ func NewHandler(replica Replica) http.Handler {
 			panic(http.ErrAbortHandler)
 		}
 	})
+}
+
+// openAtReplica is Open, but tells a cursor that this node has yet to reach from one of a longer, abandoned branch.
+func openAtReplica(ctx context.Context, replica Replica, names []string, cursorText string) (feed *Feed, isStale bool, err error) {
+	isStale = replica.BeginRead(ctx)
+	feed, err = Open(replica.Ledger(), replica.Store(), names, cursorText)
+	if !errors.Is(err, ErrBehind) || isStale || replica.Ledger().Membership().Latest().Epoch == 1 {
+		return feed, isStale, err
+	}
+	// A node that is not stale after this delay has every batch that was saved before the request.
+	if err := notify.Sleep(ctx, relay.MaxStaleness); err != nil {
+		return nil, true, err
+	}
+	isStale = replica.BeginRead(ctx)
+	if feed, err = Open(replica.Ledger(), replica.Store(), names, cursorText); errors.Is(err, ErrBehind) && !isStale {
+		err = fmt.Errorf("%w: cursor=%q is beyond the end of the ledger, so it belongs to another network or an abandoned branch", ErrInvalidRequest, cursorText)
+	}
+	return feed, isStale, err
 }
 
 func streamEvents(ctx context.Context, response http.ResponseWriter, replica Replica, feed *Feed, isFollowing bool) error {

@@ -1,0 +1,73 @@
+package relay
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/network/transport"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+const surveyTimeout = maxPollDuration + 3*time.Second
+
+// Survey is what the reachable nodes have of the log.
+type Survey struct {
+	// Highest is the highest authentic checkpoint, or the zero value, and Holder a node that has it.
+	Highest proof.LogHead
+	Holder  proof.Node
+	// PartyCount is the number of parties of which a node answered with an authentic checkpoint.
+	PartyCount int
+}
+
+// SurveyCheckpoints asks every node of the endpoint's membership for its checkpoint. A checkpoint is authentic if the
+// log keys of one of memberships signed it, so no party can overstate its height.
+func SurveyCheckpoints(ctx context.Context, endpoint *transport.Endpoint, memberships ...*proof.Membership) (survey Survey) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	var polls sync.WaitGroup
+	parties := map[proof.PartyID]bool{}
+	for peer := range endpoint.Membership().Nodes() {
+		polls.Go(func() {
+			checkpoint, err := fetchCheckpoint(ctx, endpoint, peer)
+			if err != nil || checkpoint == nil || !slices.ContainsFunc(memberships, func(membership *proof.Membership) bool { return checkpoint.Verify(membership) == nil }) {
+				return
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			if peer.Role != proof.RoleLog {
+				parties[peer.Party] = true
+			}
+			if checkpoint.Height > survey.Highest.Height {
+				survey.Highest, survey.Holder = checkpoint.LogHead, peer
+			}
+		})
+	}
+	polls.Wait()
+	survey.PartyCount = len(parties)
+	return survey
+}
+
+func fetchCheckpoint(ctx context.Context, endpoint *transport.Endpoint, peer proof.Node) (*proof.Checkpoint, error) {
+	var reply status
+	err := endpoint.Call(ctx, peer, ServiceName, func(_ context.Context, conn *transport.Conn) error {
+		// No server has pruned this height, or compares its root.
+		if err := conn.Send(framePoll, logPrefix{height: math.MaxUint64}.encode()); err != nil {
+			return err
+		}
+		kind, payload, err := conn.Receive(surveyTimeout)
+		if err != nil {
+			return err
+		}
+		if kind != frameStatus {
+			return fmt.Errorf("relay frame kind=%d, expected %d", kind, frameStatus)
+		}
+		reply, err = decodeStatus(payload)
+		return err
+	})
+	return reply.checkpoint, err
+}

@@ -1,0 +1,13 @@
+# Replacing a log node ended a proven fork without a recovery
+
+- **Status:** fixed
+- **Severity:** wrong answer
+- **Found by:** an independent model-run test of backup, upgrade, membership and recovery (report operations/09).
+- **Symptom:** After `replace-log` on a forked log, one party read without the stale label and reused a saved primary key.
+- **Cause:** The stored evidence was verified against the newest log keys, so retiring one signer voided it.
+- **Fix:** A node stores the epoch as forked once it is caught up, or once it sees a replacement whose ledger time follows the proof. Only a recovery
+  ends that state.
+- **Cost:** A node that had resumed in this way stops again after the upgrade. A log that backdates the replacement can still release a node that was
+  never caught up while it held the evidence.
+- **Test:** `TestOnlyARecoveryEndsAProvenFork` in `internal/network/integrity/forked_state_test.go`. The original reproduction passes in a copy whose
+  set-up passes `--allow-data-loss`.

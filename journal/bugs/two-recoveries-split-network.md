@@ -1,0 +1,12 @@
+# Two recoveries of one epoch split the network without an alarm
+
+- **Status:** fixed
+- **Severity:** lost data
+- **Found by:** an independent model-run test of earlier tests' open leads (report leads/05).
+- **Symptom:** One party followed a recovery that the others never received, and they made another. Both sides acknowledged writes.
+- **Cause:** Each side took the other's recovery for its own, because the epoch numbers were equal.
+- **Fix:** Both sides raise `conflicting_recovery`. `proposal renew --supersede` moves one side to the other, whose receipts then get the verdict
+  `abandoned`.
+- **Cost:** Writes continue on both sides until the parties decide. Stopping them would let the holder of any unused approval halt the network.
+- **Test:** `TestRenewedRecoveryEndsASplitIntoTwoEpochs` in `test/membership/recovery_test.go`, and `TestSecondRecoveryOfAnEpochMustSupersedeTheFirst`
+  in `internal/network/integrity/recovery_test.go`. The original reproduction passes.
