@@ -55,6 +55,7 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | Proofs | [receipts](receipts.md) | Authenticating outcomes, and key changes |
 | | [key-index](key-index.md) | Proofs of absence and their cost |
 | | [gossip](gossip.md) | Verifier gossip and detection times |
+| | [recovery-authority](recovery-authority.md) | Who may make a node abandon history, and for how long |
 | | [second-verifier](second-verifier.md) | Testing the format documents with a JavaScript verifier |
 | | [console](console.md) | The console, dispute bundles and SQL on exports |
 | SQL | [sql-library](sql-library.md) | Defects and join planning of go-mysql-server, since removed |
