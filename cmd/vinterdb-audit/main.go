@@ -73,7 +73,7 @@ func (session *session) setOnlineAction(command *cobra.Command, action func(*aud
 	command.Flags().StringVar(&options.URL, "url", "", "HTTP address of any verifier")
 	command.Flags().StringVar(&options.Token, "token", "", "bearer token (default $VINTERDB_TOKEN)")
 	command.Flags().StringVar(&options.CAFile, "ca-file", "", "PEM `file` with the authority of the verifier's TLS certificate")
-	stallTimeout := command.Flags().Duration("timeout", auditor.DefaultStallTimeout, "fail if the verifier sends no data for this long")
+	stallTimeout := command.Flags().Duration("timeout", apiclient.DefaultStallTimeout, "fail if the verifier sends no data for this long")
 	requireFlags(command, "url")
 	session.setAction(command, func([]string) (*offline.Report, error) {
 		options.Token = cmp.Or(options.Token, os.Getenv("VINTERDB_TOKEN"))

@@ -66,7 +66,7 @@ func TestBackupRestoresANodeAndDetectsEdits(t *testing.T) {
 	restoreArguments := []string{"restore", "--config", restored.Command[len(restored.Command)-1], directory}
 	require.Contains(t, clustertest.RunCommand(t, "vinterdb", restoreArguments...).Stderr, "another process")
 	network.KillNodes(restored.Name)
-	require.Contains(t, clustertest.RunCommand(t, "vinterdb", restoreArguments...).Stderr, "already holds a ledger")
+	require.Contains(t, clustertest.RunCommand(t, "vinterdb", restoreArguments...).Stderr, "is not empty")
 	require.NoError(t, os.RemoveAll(restored.DataDirectory))
 	runSuccessfully(t, restoreArguments...)
 	executeStatements(t, db, "INSERT INTO items VALUES (2, 'later')")

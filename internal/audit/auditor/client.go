@@ -20,12 +20,6 @@ import (
 	"github.com/vinterhall/vinterdb/proof/offline"
 )
 
-// DefaultStallTimeout is the initial value of Client.StallTimeout.
-const DefaultStallTimeout = 2 * time.Minute
-
-// ErrStalled is wrapped by the error of a request that exceeded Client.StallTimeout.
-var ErrStalled = errors.New("the verifier is stalled")
-
 // IsVerificationFailure is offline.IsVerificationFailure, and also covers the snapshot of a replay.
 func IsVerificationFailure(err error) bool {
 	return offline.IsVerificationFailure(err) || errors.Is(err, state.ErrUnauthentic)
@@ -34,7 +28,7 @@ func IsVerificationFailure(err error) bool {
 // Client requests proofs from a verifier that it does not trust. Each method verifies the response and
 // checks that it answers the query.
 type Client struct {
-	// StallTimeout limits each wait for the next bytes of a response, not its total duration.
+	// StallTimeout is apiclient.Client.StallTimeout.
 	StallTimeout time.Duration
 
 	trust *proof.Trust
@@ -47,18 +41,13 @@ func NewClient(trust *proof.Trust, options apiclient.Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{DefaultStallTimeout, trust, api}, nil
+	return &Client{api.StallTimeout, trust, api}, nil
 }
 
 // responseBody turns an error trailer into a read error.
-type responseBody struct {
-	response *http.Response
-	// startStallTimer cancels the request after the stall timeout, unless the timer is stopped.
-	startStallTimer func() *time.Timer
-}
+type responseBody struct{ response *http.Response }
 
 func (body responseBody) Read(buffer []byte) (int, error) {
-	defer body.startStallTimer().Stop()
 	count, err := body.response.Body.Read(buffer)
 	if message := body.response.Trailer.Get(audit.ErrorTrailer); errors.Is(err, io.EOF) && message != "" {
 		err = &apiclient.StatusError{StatusCode: http.StatusInternalServerError, Message: strings.Trim(message, `"`)}
@@ -75,24 +64,16 @@ func (client *Client) sendQuery(ctx context.Context, path string, query audit.Qu
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer func() {
-		cancel(nil)
-		if err != nil && errors.Is(context.Cause(ctx), ErrStalled) {
-			err = fmt.Errorf("%w: it sent no data for timeout=%s", ErrStalled, client.StallTimeout)
-		}
-	}()
-	startStallTimer := func() *time.Timer { return time.AfterFunc(client.StallTimeout, func() { cancel(ErrStalled) }) }
-	timer := startStallTimer()
-	response, err := client.api.SendRequest(ctx, http.MethodPost, path, encoded)
-	timer.Stop()
+	api := *client.api
+	api.StallTimeout = client.StallTimeout
+	response, err := api.SendRequest(ctx, http.MethodPost, path, encoded)
 	if refusal, isRefusal := errors.AsType[*apiclient.StatusError](err); isRefusal && refusal.StatusCode == http.StatusNotFound {
 		return fmt.Errorf("that node does not serve proofs; use the HTTP address of a running verifier: %w", err)
 	} else if err != nil {
 		return err
 	}
 	defer response.Body.Close()
-	return consume(responseBody{response, startStallTimer})
+	return consume(responseBody{response})
 }
 
 func (client *Client) fetchJSON(ctx context.Context, path string, query audit.Query) (content []byte, err error) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/audit"
 	"github.com/vinterhall/vinterdb/internal/audit/auditor"
+	"github.com/vinterhall/vinterdb/internal/network/apiclient"
 )
 
 func TestStalledResponseTimesOutWithoutOutput(t *testing.T) {
@@ -32,7 +33,7 @@ func TestStalledResponseTimesOutWithoutOutput(t *testing.T) {
 		client, outputDirectory := newClient(t, dispute.Trust, server.URL), t.TempDir()
 		client.StallTimeout = 200 * time.Millisecond
 		_, err := client.DownloadExport(t.Context(), query, auditor.ExportOptions{OutputDirectory: outputDirectory})
-		require.ErrorIs(t, err, auditor.ErrStalled)
+		require.ErrorIs(t, err, apiclient.ErrStalled)
 		require.False(t, auditor.IsVerificationFailure(err))
 		files, err := os.ReadDir(outputDirectory)
 		require.NoError(t, err)

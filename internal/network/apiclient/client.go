@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
@@ -33,6 +34,9 @@ type Options struct {
 
 // Client is safe for concurrent use. It follows no redirect and keeps no idle connection.
 type Client struct {
+	// StallTimeout limits each wait for the next bytes of a response, not its total duration.
+	StallTimeout time.Duration
+
 	options Options
 	http    http.Client
 }
@@ -64,7 +68,7 @@ func New(options Options) (*Client, error) {
 			return nil, err
 		}
 	}
-	return &Client{options, http.Client{
+	return &Client{DefaultStallTimeout, options, http.Client{
 		Transport:     transport,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}, nil
@@ -100,7 +104,7 @@ func (client *Client) SendRequest(ctx context.Context, method, path string, body
 		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+client.options.Token)
-	response, err := client.http.Do(request)
+	response, err := client.sendWithStallTimeout(request)
 	if err != nil {
 		return nil, err
 	}

@@ -8,12 +8,13 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"path/filepath"
 	"strings"
 
 	"github.com/BurntSushi/toml"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
 )
 
@@ -183,5 +184,5 @@ func Write(path string, config Config) error {
 	if err := encoder.Encode(config); err != nil {
 		return err
 	}
-	return os.WriteFile(path, content.Bytes(), 0o644)
+	return durable.WriteFile(vfs.Default, path, content.Bytes())
 }

@@ -57,3 +57,15 @@ func TestExampleConfigIsValid(t *testing.T) {
 	_, err := nodeconfig.Load("../../../deploy/replica.toml")
 	require.NoError(t, err)
 }
+
+// A power loss would leave a file that is rewritten in place empty.
+func TestWriteReplacesTheFileAtomically(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "node.toml")
+	writeAndStat := func() os.FileInfo {
+		require.NoError(t, nodeconfig.Write(path, nodeconfig.Config{}))
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		return info
+	}
+	require.False(t, os.SameFile(writeAndStat(), writeAndStat()))
+}

@@ -13,6 +13,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -58,11 +60,56 @@ func (copier Copier) CreateBackup(ctx context.Context, client *apiclient.Client,
 		return Summary{}, err
 	}
 	stateName := previous.findStateName(directory)
-	summary, err := copier.copyStores(ctx, manifest, openRemoteStreams(client), directory, stateName)
+	if _, err := copier.copyStores(ctx, manifest, openRemoteStreams(client), directory, stateName); err != nil {
+		return Summary{}, err
+	}
+	manifest.keepLaterHeights(previous)
+	summary, err := copier.scrubStores(ctx, manifest, directory, stateName)
+	if err != nil {
+		return Summary{}, fmt.Errorf("read back the backup in %s: %w", directory, err)
+	}
+	return summary, writeManifest(directory, stateName, manifest)
+}
+
+// scrubStores reads everything that a restore needs, because an earlier run may have copied it long ago.
+func (copier Copier) scrubStores(ctx context.Context, manifest Manifest, directory, stateName string) (_ Summary, err error) {
+	if err := verifyManifest(copier.Genesis, manifest); err != nil {
+		return Summary{}, err
+	}
+	copied, err := copier.openStores(directory, stateName)
 	if err != nil {
 		return Summary{}, err
 	}
-	return summary, writeManifest(directory, stateName, manifest)
+	defer func() { err = errors.Join(err, copied.close()) }()
+	checkpoint := &manifest.Checkpoint.Checkpoint
+	for height := proof.Height(1); height <= checkpoint.Height; height++ {
+		copier.ReportProgress("checking the ledger: height %d of %d", height, checkpoint.Height)
+		if _, err := copied.ledger.VerifyBatch(height, checkpoint); err != nil || ctx.Err() != nil {
+			return Summary{}, errors.Join(err, ctx.Err())
+		}
+	}
+	copier.ReportProgress("checking the state")
+	if err := copied.state.Scrub(state.ScrubHooks{
+		Throttle: func(func() error) error { return ctx.Err() }, Repair: func(damage *state.DamageError) error { return damage },
+	}); err != nil {
+		return Summary{}, err
+	}
+	return copied.createSummary(manifest)
+}
+
+// createSummary describes what manifest authenticates. An interrupted copy can leave the stores with more.
+func (source stores) createSummary(manifest Manifest) (Summary, error) {
+	header, err := source.ledger.ReadHeader(manifest.Checkpoint.Height)
+	summary := Summary{NetworkID: manifest.NetworkID, LedgerHeight: header.Height, Time: header.Timestamp.String()}
+	if err != nil || manifest.Statement == nil {
+		return summary, err
+	}
+	summary.StateHeight = manifest.Statement.LastHeight
+	actual, err := source.state.ResultRootAt(summary.StateHeight)
+	if expected := manifest.Statement.ResultRoot; err == nil && actual != expected {
+		err = proof.NewInvalidError("result root at height=%d: expected %s, actual %s", summary.StateHeight, expected, actual)
+	}
+	return summary, err
 }
 
 // VerifyBackup restores the backup into a temporary directory, which it then deletes.
@@ -75,7 +122,7 @@ func (copier Copier) VerifyBackup(ctx context.Context, directory string) (Summar
 	return summary, errors.Join(err, os.RemoveAll(scratchDirectory))
 }
 
-// RestoreBackup fills the data directory of a stopped node that has no ledger. The copy becomes visible to
+// RestoreBackup fills the empty data directory of a stopped node. The copy becomes visible to
 // the node only once it is verified. A verifier gets the ledger only, because it may sign only what it has
 // replayed itself.
 func (copier Copier) RestoreBackup(ctx context.Context, directory, dataDirectory string, role proof.Role) (summary Summary, err error) {
@@ -97,12 +144,10 @@ func (copier Copier) RestoreBackup(ctx context.Context, directory, dataDirectory
 		defer lock.Close()
 	}
 	storeNames := []string{partynode.LedgerDirectoryName, partynode.StateDirectoryName}
-	for _, name := range storeNames {
-		if _, err := os.Stat(filepath.Join(dataDirectory, name)); err == nil {
-			return Summary{}, fmt.Errorf("data_dir=%s already holds a %s; move the directory aside first", dataDirectory, name)
-		}
+	if err := checkEmptyDirectory(dataDirectory); err != nil {
+		return Summary{}, err
 	}
-	stagingDirectory := filepath.Join(dataDirectory, "restore")
+	stagingDirectory := filepath.Join(dataDirectory, stagingDirectoryName)
 	if err := os.RemoveAll(stagingDirectory); err != nil {
 		return Summary{}, err
 	}
@@ -123,6 +168,19 @@ func (copier Copier) RestoreBackup(ctx context.Context, directory, dataDirectory
 		}
 	}
 	return summary, durable.SyncDirectory(vfs.Default, dataDirectory)
+}
+
+const stagingDirectoryName = "restore"
+
+// checkEmptyDirectory also refuses indexes and markers, which would describe another ledger than the restored one.
+func checkEmptyDirectory(dataDirectory string) error {
+	names, err := vfs.Default.List(dataDirectory)
+	names = slices.DeleteFunc(names, func(name string) bool { return name == "LOCK" || name == "lost+found" || name == stagingDirectoryName })
+	if len(names) > 0 {
+		slices.Sort(names)
+		return fmt.Errorf("data_dir=%s is not empty: it holds %s; move all of that aside first", dataDirectory, strings.Join(names, ", "))
+	}
+	return err
 }
 
 func (copier Copier) openStores(directory, stateName string) (opened stores, err error) {
@@ -192,7 +250,7 @@ func (copier Copier) copyStores(ctx context.Context, manifest Manifest, openStre
 	if err != nil {
 		return Summary{}, fmt.Errorf("copy to %s: %w", directory, err)
 	}
-	return Summary{manifest.NetworkID, destination.ledger.Height(), destination.state.Height(), destination.ledger.LastHeader().Timestamp.String()}, nil
+	return destination.createSummary(manifest)
 }
 
 type readerFunc func([]byte) (int, error)

@@ -1,17 +1,22 @@
 package backup_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/base/secretfile"
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/network/apiclient"
@@ -104,7 +109,7 @@ func TestRestoreDependsOnTheRoleAndOverwritesNothing(t *testing.T) {
 	require.Equal(t, f.summary.LedgerHeight, summary.LedgerHeight)
 	require.Zero(t, summary.StateHeight)
 	_, err = f.RestoreBackup(t.Context(), f.directory, dataDirectory, proof.RoleReplica)
-	require.ErrorContains(t, err, "already holds a ledger")
+	require.ErrorContains(t, err, "it holds default-retention, ledger, state")
 }
 
 func TestEditedRowWithValidChecksumIsNotRestored(t *testing.T) {
@@ -142,4 +147,64 @@ func TestForeignOrEditedManifestIsRefused(t *testing.T) {
 		_, err = f.VerifyBackup(t.Context(), f.directory)
 		require.ErrorIs(t, err, test.expected, name)
 	}
+}
+
+func TestDamagedBackupIsNotExtended(t *testing.T) {
+	for _, pattern := range []string{fmt.Sprintf("history/logs/table-%d.records", catalog.FirstUserTableID), "ledger/*0*"} {
+		t.Run(pattern, func(t *testing.T) {
+			f := newFixture(t)
+			paths, err := filepath.Glob(filepath.Join(f.directory, pattern))
+			require.NoError(t, err)
+			f.source.ExecuteStatements("CREATE TABLE others (id INT PRIMARY KEY)")
+			_, err = f.CreateBackup(t.Context(), f.client, f.directory)
+			require.NoError(t, err)
+			statetest.EditFile(t, vfs.Default, paths[0], func(content []byte) []byte { return bytes.Replace(content, []byte("cost=100"), []byte("cost=999"), 1) })
+			_, err = f.CreateBackup(t.Context(), f.client, f.directory)
+			require.ErrorIs(t, err, durable.ErrCorrupt)
+		})
+	}
+}
+
+// startMockNode returns the client of a node that answers every request with handler.
+func startMockNode(t *testing.T, handler http.HandlerFunc) *apiclient.Client {
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	client, err := apiclient.New(apiclient.Options{URL: server.URL})
+	require.NoError(t, err)
+	return client
+}
+
+func TestExtensionFromALaggingNodeKeepsTheBackup(t *testing.T) {
+	f := newFixture(t)
+	var lagging backup.Manifest
+	require.NoError(t, f.client.CallJSON(t.Context(), http.MethodGet, "/v1/backup", nil, &lagging))
+	lagging.Statement = nil
+	f.insertCountersignedRow()
+	expected, err := f.CreateBackup(t.Context(), f.client, f.directory)
+	require.NoError(t, err)
+	client := startMockNode(t, func(response http.ResponseWriter, _ *http.Request) {
+		httpapi.WriteJSON(response, http.StatusOK, lagging)
+	})
+	reported, err := f.CreateBackup(t.Context(), client, f.directory)
+	require.NoError(t, err)
+	verified, err := f.VerifyBackup(t.Context(), f.directory)
+	require.NoError(t, err)
+	require.Equal(t, []backup.Summary{expected, expected}, []backup.Summary{reported, verified})
+}
+
+func TestBackupFailsIfItsNodeStalls(t *testing.T) {
+	client := startMockNode(t, func(response http.ResponseWriter, request *http.Request) {
+		response.(http.Flusher).Flush()
+		<-request.Context().Done()
+	})
+	client.StallTimeout = 50 * time.Millisecond
+	_, err := backup.Copier{}.CreateBackup(t.Context(), client, t.TempDir())
+	require.ErrorIs(t, err, apiclient.ErrStalled)
+}
+
+func TestRestoreRefusesADirectoryWithDerivedData(t *testing.T) {
+	f, dataDirectory := newFixture(t), t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(dataDirectory, "transaction-hashes"), 0o700))
+	_, err := f.RestoreBackup(t.Context(), f.directory, dataDirectory, proof.RoleReplica)
+	require.ErrorContains(t, err, "transaction-hashes")
 }

@@ -39,6 +39,16 @@ type Manifest struct {
 	Statement  *proof.StatementProof `json:"statement,omitempty"`
 }
 
+// keepLaterHeights keeps a node that lags behind the backup from shortening it. previous is zero for a new backup.
+func (manifest *Manifest) keepLaterHeights(previous Manifest) {
+	if previous.Checkpoint.Height > manifest.Checkpoint.Height {
+		manifest.Checkpoint = previous.Checkpoint
+	}
+	if previous.Statement != nil && (manifest.Statement == nil || previous.Statement.LastHeight > manifest.Statement.LastHeight) {
+		manifest.Statement = previous.Statement
+	}
+}
+
 func checkManifestVersion(version uint32) error {
 	if version < initialVersion || version > historyVersion {
 		return fmt.Errorf("%w: the backup has version=%d, this release supports up to %d; upgrade VinterDB",

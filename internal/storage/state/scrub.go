@@ -48,6 +48,9 @@ func (store *Store) Scrub(hooks ScrubHooks) error {
 	if err := pass.runStep(scrubPhaseResults, 0, scrubResults); err != nil {
 		return err
 	}
+	if store.options.ImportsWithoutSecondaryIndexes {
+		return store.removeScrubCursor() // An export reads no index.
+	}
 	for _, manifest := range manifests.tables {
 		if err := pass.runStep(scrubPhaseIndexes, manifest.id, pass.scrubIndexes); err != nil {
 			return err

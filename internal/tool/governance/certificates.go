@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -9,6 +10,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"fmt"
 	"net"
 	"path/filepath"
 	"time"
@@ -65,18 +67,34 @@ func newCertificateTemplate(commonName string, lifetime time.Duration) *x509.Cer
 
 // writeCertificate self-signs if issuer is nil.
 func writeCertificate(files nodeconfig.TLSConfig, template *x509.Certificate, issuer *tls.Certificate) error {
-	key, err := loadOrCreateTLSKey(files)
-	if err != nil {
-		return err
+	var publicKey crypto.PublicKey
+	if isKeyElsewhere := checkAbsent(files.KeyFile) == nil && checkAbsent(files.CertificateFile) != nil; isKeyElsewhere {
+		existing, err := readCertificate(files.CertificateFile)
+		if err != nil {
+			return err
+		}
+		publicKey = existing.PublicKey
+	} else {
+		key, err := loadOrCreateTLSKey(files)
+		if err != nil {
+			return err
+		}
+		publicKey, issuer = key.Public(), cmp.Or(issuer, &tls.Certificate{Leaf: template, PrivateKey: key})
 	}
-	if issuer == nil {
-		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
-	}
-	encoded, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
+	encoded, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, publicKey, issuer.PrivateKey)
 	if err != nil {
 		return err
 	}
 	return durable.WriteFile(vfs.Default, files.CertificateFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}))
+}
+
+func readCertificate(path string) (*x509.Certificate, error) {
+	content, err := durable.ReadFile(vfs.Default, path)
+	block, _ := pem.Decode(content)
+	if block == nil {
+		return nil, cmp.Or(err, fmt.Errorf("%s contains no PEM certificate", path))
+	}
+	return x509.ParseCertificate(block.Bytes)
 }
 
 // loadOrCreateTLSKey generates an ECDSA key, because browsers accept no Ed25519 certificate.
