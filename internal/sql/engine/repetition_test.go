@@ -9,6 +9,7 @@ import (
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
@@ -97,6 +98,7 @@ func TestFailureIsFinalOnlyAfterItsFence(t *testing.T) {
 
 func TestFileIsPartOfTheRequest(t *testing.T) {
 	_, client := connectOrderClient(t, proof.FormatVersion)
+	client.requireResult("affected 0", "SET ledger_commit_result = 'receipt'") // LOAD DATA must still end with an OK packet.
 	defer mysql.DeregisterReaderHandler("payments")
 	for _, attempt := range []struct{ content, expected string }{{"1\n2\n", "affected 2"}, {"1\n2\n", "affected 2"}, {"3\n4\n", "error 1440"}} {
 		mysql.RegisterReaderHandler("payments", func() io.Reader { return strings.NewReader(attempt.content) })
@@ -116,4 +118,17 @@ func TestRepetitionAppliesTheAutoIncrementOption(t *testing.T) {
 		require.Equal(t, "affected 0", client.runRequest(name, text))
 		client.requireResult("affected 1, id 500", "INSERT INTO "+name+" () VALUES ()")
 	}
+}
+
+func TestReceiptOfASchemaStatementCoversItsAutoIncrementOption(t *testing.T) {
+	_, client := connectOrderClient(t, proof.FormatVersion)
+	client.LosesOutcomes.Store(true)
+	require.Equal(t, "error 1180", client.connectClient("").runRequest("migration", "ALTER TABLE orders ADD fee INT, AUTO_INCREMENT = 500"))
+	client.LosesOutcomes.Store(false)
+	require.Contains(t, client.runStatement("SELECT LEDGER_OUTCOME('migration')"), `"committed"`)
+	var violation error
+	if actual := client.runStatement("INSERT INTO orders () VALUES ()"); actual != "affected 1, id 500" {
+		violation = fmt.Errorf("the next INSERT gave %q, expected id 500", actual)
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/repetition-drops-auto-increment-option.md", violation)
 }
