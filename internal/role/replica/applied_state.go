@@ -35,6 +35,8 @@ type appliedState struct {
 	isRegistered bool
 	// partyRecordVersionCount detects a batch that may have changed a mark.
 	partyRecordVersionCount uint64
+	// finishedJobCount detects a batch that ended a schema job.
+	finishedJobCount uint64
 }
 
 // loadAppliedState publishes the applied state that is on disk.
@@ -60,10 +62,14 @@ func (r *replica) observeBatch(batch *proof.Batch, result *replay.Result) error 
 	if err != nil {
 		return err
 	}
-	if err := r.publishAppliedState(*r.applied.Load(), &batch.Header, isRegistered); err != nil {
+	previous := r.applied.Load()
+	if err := r.publishAppliedState(*previous, &batch.Header, isRegistered); err != nil {
 		return err
 	}
 	r.siblings.ObserveApplied(batch)
+	if r.applied.Load().finishedJobCount != previous.finishedJobCount {
+		r.siblings.AcknowledgeToAll() // The job's statement waits for this height.
+	}
 	r.observeConflicts(batch, result.Outcomes)
 	if len(ordered) > 0 {
 		r.answerCommits(batch, ordered)
@@ -99,6 +105,7 @@ func (r *replica) answerCommits(batch *proof.Batch, commits []*pendingCommit) {
 func (r *replica) publishAppliedState(next appliedState, header *proof.Header, isRegistered bool) error {
 	next.height, next.timestamp, next.appliedTime, next.isRegistered = header.Height, header.Timestamp, time.Now(), isRegistered
 	snapshot := r.Store().Snapshot()
+	next.finishedJobCount = snapshot.VersionCount(catalog.JobResultsID)
 	membership, versionCount := r.Ledger().Membership().At(header.Height+1), snapshot.VersionCount(catalog.PartyRecordsID)
 	if membership != next.membership || versionCount != next.partyRecordVersionCount {
 		next.membership, next.partyRecordVersionCount = membership, versionCount

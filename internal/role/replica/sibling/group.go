@@ -122,6 +122,15 @@ func (group *Group) ObserveApplied(batch *proof.Batch) {
 	}
 }
 
+// AcknowledgeToAll sends the applied height to every sibling.
+func (group *Group) AcknowledgeToAll() {
+	group.mutex.Lock()
+	defer group.mutex.Unlock()
+	for _, sibling := range group.links {
+		sendSignal(sibling.acknowledgementDue)
+	}
+}
+
 // Hold calls release, which must not block, once this node's commitCount commits at the just applied height may be answered.
 func (group *Group) Hold(height proof.Height, commitCount int, release func()) {
 	group.mutex.Lock()
@@ -146,7 +155,7 @@ func (group *Group) releaseDue() {
 	}
 }
 
-// WaitForRelease is Hold for any applied height. Siblings acknowledge only to a batch's origins, so
+// WaitForRelease is Hold for any applied height. Siblings usually acknowledge only to a batch's origins, so
 // it can take MaxCommitDelay, but only once for all heights that are applied when it starts.
 func (group *Group) WaitForRelease(ctx context.Context, height proof.Height) error {
 	group.mutex.Lock()
