@@ -11,6 +11,8 @@ These were reasoned and then tested with faults; no alternative was timed.
 | A paused node never closes its sockets | A read timeout, which also ends long queries | One probe connection per node; a failed probe closes the node's sockets |
 | Reads stay on a stale node | The driver's `rejectReadOnly`, which reacts only to refused writes | The pool replaces a connection when a healthier node exists |
 | Code ignores a statement's error after the server has rolled back, so later statements autocommit | Documenting it | The transaction keeps the error and fails all later statements |
+| The function fails under the caller's key while an earlier call is in flight | A lookup before the first attempt only | `LEDGER_OUTCOME` before the error is returned |
+| The driver ends a `LOAD DATA` file normally after a read error | Autocommit, which commits the part that was read | An explicit transaction, which is not retried with a reader |
 
 Every write gets an idempotency key, which costs a round trip and a permanent row. Without one, a lost reply cannot be resolved,
 because the client has not yet learned the transaction's hash.

@@ -15,7 +15,8 @@ key still works. Marking the key as used would have been simpler, but then the r
 
 **Hash to position.** Keeping only recent hashes would answer "not committed" for an old committed transaction, which is a
 wrong answer. An LSM entry per transaction was estimated at 5-6 µs. Lookups are rare, so the index is sorted runs of 2^20
-entries that are never merged, for the node's own party only: 20 bytes per transaction and one binary search per run.
+entries that are never merged, at 20 bytes per transaction and one binary search per run. It first held only the node's own party, which made
+`not_committed` wrong for every other party's hash. A hash does not show its party, so the index has to hold all of them.
 
 ## When a key starts and ends
 
@@ -30,3 +31,25 @@ which then looks like a legitimate retry. We considered three remedies:
 | `not_committed` bans the key forever | Rejected: an application's own key, such as an order number, could never be retried |
 | Refuse `SET` and the write in one request | Rejected: it costs those clients a round trip |
 | Date the request to the connection's previous reply | Chosen. It is conservative: one spurious 1213 on a connection that was idle during the fence |
+
+## Answering a repetition
+
+**First guess: run it again and take the results from the first attempt's writes.** Writes do not determine results: a cascade adds
+rows, `INSERT IGNORE` and savepoints remove some, and `LAST_INSERT_ID(expression)` leaves no trace. Worse, nothing showed that the statement
+was a repetition at all, so a key left on a pooled connection swallowed an unrelated write.
+
+| Option | Result |
+|---|---|
+| Clear a committed key at an empty `COMMIT` | Rejected: a client that commits an empty transaction before its write would apply the write twice |
+| A plain hash of the statements in the body | Rejected: other parties could test guesses at a withheld limit |
+| The results in the state, under the key | Rejected: permanent rows on every node for data that is almost never read |
+| An encrypted record in the body | Chosen. It costs about 50 bytes per keyed transaction and format version 3, and is pruned with the batch |
+
+A repetition does not run its writes. It may skip recorded statements, because a handler that checks before each write omits those
+whose rows it finds. An application that computes other literals the second time gets error 1440 with the committed position; guessing that it
+meant the same request is what lost writes.
+
+A retry that failed at its origin used to leave the first attempt free to commit. It now commits a fence before it answers. Inside a
+transaction, the fence precedes the statement's error, because clients ignore errors of `ROLLBACK`; the transaction then dates itself after
+its own fence, unless another fence came first. Generated keys are exempt: the Go client uses one for every write and knows when an earlier
+attempt exists, and a fence would publish the time of each failed bid.

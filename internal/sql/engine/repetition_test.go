@@ -132,3 +132,11 @@ func TestReceiptOfASchemaStatementCoversItsAutoIncrementOption(t *testing.T) {
 	}
 	bugtest.ExpectFailure(t, "journal/bugs/repetition-drops-auto-increment-option.md", violation)
 }
+
+func TestSessionMaintenanceDoesNotUseTheKey(t *testing.T) {
+	_, client := connectOrderClient(t, proof.FormatVersion)
+	client.requireResult("affected 0", "SET foreign_key_checks = 0")
+	client.requireResult("affected 0", "ALTER TABLE payments ADD FOREIGN KEY (id) REFERENCES orders (id)")
+	require.Equal(t, "affected 0; not_committed; affected 1; 1",
+		client.runRequest("payment", "SET foreign_key_checks = 1", "SELECT LEDGER_OUTCOME('payment')", "INSERT INTO payments VALUES (1)", "SELECT id FROM payments"))
+}
