@@ -11,6 +11,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/replay"
+	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -174,7 +175,7 @@ func (r *replica) formatOutcome(ctx context.Context, position proof.Position) (s
 	}
 	if result, hadJob, err := catalog.ReadJobResult(snapshot.GetData, position); err != nil || hadJob && result.Code != proof.OutcomeCommitted {
 		return outcomeNotCommitted, err
-	} else if hadJob && r.ConfirmCommit(ctx, snapshot.Height()) != nil {
+	} else if hadJob && r.ConfirmCommit(ctx, ledgerdb.FindJobEndHeight(snapshot, position)) != nil {
 		return outcomePending, ctx.Err()
 	}
 	receipt, err := r.AppendReceipt(nil, position)

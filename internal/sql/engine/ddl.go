@@ -14,6 +14,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/execute"
+	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
@@ -169,7 +170,7 @@ func (session *Session) waitForJob(commit Commit) error {
 			result, hadJob, err := catalog.ReadJobResult(snapshot.GetData, position)
 			if err == nil && hadJob && result.Code == proof.OutcomeCommitted {
 				// The party's other nodes must have the job's last step too.
-				err = node.ConfirmCommit(session.Context(), snapshot.Height())
+				err = node.ConfirmCommit(session.Context(), ledgerdb.FindJobEndHeight(snapshot, position))
 			}
 			if err != nil {
 				return newUnfinishedJobError(commit, err)

@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/vinterhall/vinterdb/internal/format/catalog"
+	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/internal/txn/keytext"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // ReadOutcome returns the height and outcome of an applied transaction.
@@ -38,4 +41,14 @@ func DescribeAbort(outcome proof.Outcome, key keytext.Key) string {
 		text += fmt.Sprintf(", winning position %d", outcome.WinningPosition)
 	}
 	return text
+}
+
+// FindJobEndHeight returns the height at which the job of the transaction at position ended. If snapshot
+// does not show that, it returns the snapshot's height.
+func FindJobEndHeight(snapshot *state.Snapshot, position proof.Position) proof.Height {
+	key := catalog.JobResults.AppendPrimaryKey(nil, []table.Value{table.NewUint(uint64(position))})
+	if row, isFound, err := snapshot.Get(catalog.JobResultsID, key); isFound && err == nil {
+		return row.Height
+	}
+	return snapshot.Height()
 }
