@@ -59,7 +59,7 @@ func (partyNode *Node) openDerivedStores(ctx context.Context) error {
 		return err
 	}
 	partyNode.Hashes, err = hashindex.OpenIndexer(hashindex.IndexerConfig{
-		FS: runtime.FS, Directory: runtime.GetDataPath(hashIndexDirectoryName), Ledger: partyNode.Ledger, Party: runtime.Self.Party,
+		FS: runtime.FS, Directory: runtime.GetDataPath(hashIndexDirectoryName), Ledger: partyNode.Ledger,
 		IsPrunable: partyNode.prunesHistory(), History: partyNode.history.GetSource(verifierclient.HistoryTransactionHashes),
 	})
 	if err != nil {

@@ -28,7 +28,6 @@ type IndexerConfig struct {
 	FS        vfs.FS
 	Directory string
 	Ledger    *ledger.Store
-	Party     proof.PartyID
 	// IsPrunable allows Prune.
 	IsPrunable bool
 	// History reaches Indexer.ServeHistory of the same party, on a ledger that is not pruned.
