@@ -30,7 +30,7 @@ var errContradiction = errors.New("the stored countersignature contradicts the l
 type countersigner struct {
 	*environment
 	keyIndex *keyindex.Index
-	// keys holds the current key and, after a rotation, the previous one.
+	// keys holds the current key and the retired ones.
 	keys []ed25519.PrivateKey
 	// onPublish is called after new signatures have become durable.
 	onPublish func() error
