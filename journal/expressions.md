@@ -13,9 +13,12 @@ Replay needs operators that never change, and queries need about 200 functions t
 | Types of parameters | Bind with the first execution's values, and record the assumptions in a `Signature`. Other kinds of values get another plan | Deciding types per row, which makes result metadata inexact |
 | Errors | The first one stays in the context, and operators return only a value | `(value, error)` from every node |
 | An operand that is compared several times | Copied up to 8 nodes, otherwise evaluated once | Limiting the copies. The limit missed nested row comparisons: 339 bytes of SQL took 1.5 GiB |
+| A time in a stored check or default | A literal with an offset, so that the text has one meaning in every session and release | A zone in the schema, which needs a format version and puts the zone database into replay |
 | JSON | Operations on normalized text, where a part is a substring | A tree, which takes tens of times the text's memory |
 
-A seeded property test assigns 20,000 random expressions, and requires equal results from both evaluators for all that `lower` accepts.
+Two seeded property tests generate 20,000 expressions each over columns of every type, as assignments and as checks. For all that `lower` accepts, replay must
+give the origin's result, or one of the errors after which a statement runs without deferral. `-expression-count` sets the number.
+The first version had nine columns and one row, and so missed that replay [compared JSON as text](bugs/replay-compares-json-as-text.md).
 
 ## What MySQL does
 

@@ -208,7 +208,9 @@ func (from *fromBinder) addVirtualTable(virtual *plan.VirtualTable, arguments []
 	bound := result{node: scan}
 	for ordinal := range virtual.Columns {
 		column := &virtual.Columns[ordinal]
-		bound.columns = append(bound.columns, plan.Column{Name: column.Name, Value: scalar.NewColumn(scan.FirstSlot+ordinal, scalar.NewColumnType(column))})
+		columnType := scalar.NewColumnType(column)
+		columnType.IsIdentifier = virtual.HasIdentifiers && columnType.Kind == table.TypeVarChar
+		bound.columns = append(bound.columns, plan.Column{Name: column.Name, Value: scalar.NewColumn(scan.FirstSlot+ordinal, columnType)})
 	}
 	return from.addComputedTable(bound, virtual.Database, alias)
 }

@@ -70,7 +70,7 @@ func formatTree(tree ast.Expr) string {
 		}
 		return nil
 	}})
-	return ast.String(tree)
+	return parse.FormatNode(tree)
 }
 
 func formatColumn(column table.Column, tableCollation table.Collation, defaultText string) string {

@@ -113,7 +113,7 @@ func init() {
 }
 
 func (defined definition) newTable(name string) *plan.VirtualTable {
-	created := &plan.VirtualTable{Database: Database, Name: name}
+	created := &plan.VirtualTable{Database: Database, Name: name, HasIdentifiers: true}
 	for field := range strings.FieldsSeq(defined.columns) {
 		columnName, typeName, _ := strings.Cut(field, ":")
 		created.Columns = append(created.Columns, table.Column{Name: columnName, Type: columnTypes[typeName], Nullable: true})

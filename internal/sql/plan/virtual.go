@@ -15,6 +15,8 @@ type VirtualTable struct {
 	// except in a table function.
 	IndexedColumnCount int
 	IsAscendingOnly    bool
+	// HasIdentifiers sets scalar.Type.IsIdentifier for the VARCHAR columns.
+	HasIdentifiers bool
 	// Scan calls emit with each row, which emit does not retain. It may produce more rows than request selects.
 	Scan func(ctx *scalar.Context, request VirtualRequest, emit func(row []table.Value) error) error
 }

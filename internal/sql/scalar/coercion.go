@@ -74,7 +74,7 @@ func newComparisonNode(node Expr, domain family) (*Expr, error) {
 		if err != nil {
 			return nil, err
 		}
-		node.comparator.Collation = collation
+		node.comparator.Collation, node.comparator.comparesIdentifiers = collation, areIdentifiers(node.Args)
 	}
 	subject := findSubject(node.Args)
 	// A constant first operand of IN or BETWEEN is also compared with other constants, which the subject's type
@@ -101,6 +101,17 @@ func newComparisonNode(node Expr, domain family) (*Expr, error) {
 	})
 	node.Type.Nullable = node.Op != OpNullSafeEqual && hasNullable(node.Args)
 	return newNode(node), nil
+}
+
+// areIdentifiers reports whether a comparison has identifiers, and otherwise only constants without a COLLATE clause.
+func areIdentifiers(operands []*Expr) (hasIdentifier bool) {
+	for _, operand := range operands {
+		if !operand.Type.IsIdentifier && (!operand.IsRowIndependent() || operand.Type.Coercibility == CoercibilityExplicit) {
+			return false
+		}
+		hasIdentifier = hasIdentifier || operand.Type.IsIdentifier
+	}
+	return hasIdentifier
 }
 
 // findSubject returns the type of all operands that depend on the row, or NullType if they have none in common.

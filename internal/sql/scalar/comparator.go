@@ -16,6 +16,8 @@ type Comparator struct {
 	// domain is familyExact or a single other family.
 	domain    family
 	Collation table.Collation
+	// comparesIdentifiers is Type.IsIdentifier for the operands.
+	comparesIdentifiers bool
 }
 
 // Comparator returns the comparator of a node from OpEqual to OpLike, or of GREATEST or LEAST.
@@ -33,6 +35,8 @@ func (comparator Comparator) Compare(left, right table.Value) int {
 	case kind == right.Kind() && left.Scale() == right.Scale() && len(left.Text())|len(right.Text()) == 0 && comparator.domain != familyFloat &&
 		(kind == table.KindInt || kind == table.KindDecimal || kind == table.KindDatetime):
 		return cmp.Compare(left.Int(), right.Int())
+	case comparator.comparesIdentifiers:
+		return compareIdentifiers(left, right, comparator.Collation)
 	case comparator.domain&(familyFloat|familyJSON) == 0 || left.IsNull() || right.IsNull():
 		return table.Compare(left, right, comparator.Collation)
 	case comparator.domain == familyFloat:
@@ -56,8 +60,12 @@ func (comparator Comparator) AppendKey(buffer []byte, value table.Value) []byte 
 			buffer = append(buffer, fractionTag, value.Scale())
 		}
 	}
-	keyType := table.Type{Collation: comparator.Collation}
-	return keyType.AppendKeyValue(buffer, value)
+	keyType := Type{Type: table.Type{Collation: comparator.Collation}, IsIdentifier: comparator.comparesIdentifiers}
+	return keyType.AppendKey(buffer, value)
+}
+
+func compareIdentifiers(left, right table.Value, collation table.Collation) int {
+	return cmp.Or(table.Compare(left, right, collation), cmp.Compare(table.FoldName(left.Text()), table.FoldName(right.Text())))
 }
 
 func trimFractionZeros(decimal table.Value) table.Value {
@@ -83,6 +91,8 @@ func (comparator Comparator) CanUseIndex(column *table.Type) bool {
 func (valueType *Type) Compare(left, right table.Value) int {
 	if valueType.Kind == table.TypeJSON {
 		return Comparator{domain: familyJSON}.Compare(left, right)
+	} else if valueType.IsIdentifier {
+		return compareIdentifiers(left, right, valueType.Collation)
 	}
 	return table.Compare(left, right, valueType.Collation)
 }
@@ -92,7 +102,11 @@ func (valueType *Type) AppendKey(buffer []byte, value table.Value) []byte {
 	if valueType.Kind == table.TypeJSON && !value.IsNull() {
 		return jsondoc.Normalize(value.Text()).AppendKey(buffer)
 	}
-	return valueType.AppendKeyValue(buffer, value)
+	buffer = valueType.AppendKeyValue(buffer, value)
+	if valueType.IsIdentifier {
+		buffer = new(table.Type).AppendKeyValue(buffer, table.NewString(table.FoldName(value.Text())))
+	}
+	return buffer
 }
 
 // FindKeyBounds converts the operand that a column is compared with to values for table.Type.AppendKeyValue.

@@ -156,7 +156,7 @@ func (call *boundCall) newNode(definition *function, resultType Type) *Expr {
 	resultType.Nullable = !definition.isNeverNull && (!definition.isTotal || hasNullable(call.args))
 	return newNode(Expr{
 		Op: OpCall, Name: call.name, Type: resultType, Args: call.args, Data: definition, ownStability: definition.stability,
-		comparator: Comparator{familyString, call.collation.collation}, compute: evaluateFunction,
+		comparator: Comparator{domain: familyString, Collation: call.collation.collation}, compute: evaluateFunction,
 	})
 }
 

@@ -27,6 +27,9 @@ func evaluateLike(ctx *Context, node *Expr) table.Value {
 	if len(text.Text())*len(pattern.Text()) <= maxUncountedSteps {
 		takeStep = nil
 	}
+	if node.comparator.comparesIdentifiers && !expr.MatchPattern(table.FoldName(text.Text()), table.FoldName(pattern.Text()), table.CollationBin, takeStep) {
+		return table.NewBool(false)
+	}
 	return table.NewBool(expr.MatchPattern(text.Text(), pattern.Text(), node.comparator.Collation, takeStep))
 }
 

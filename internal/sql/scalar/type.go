@@ -16,6 +16,9 @@ type Type struct {
 	table.Type
 	Nullable     bool
 	Coercibility Coercibility
+	// IsIdentifier marks text that names objects. Two such values are equal only if table.FoldName makes them equal,
+	// because no collation ignores case and distinguishes accents.
+	IsIdentifier bool
 	// isBoolean marks a truth value, which is true or false in JSON.
 	isBoolean bool
 	// isHexadecimal marks a literal such as 0x10, a binary string that is an integer in a numeric context.

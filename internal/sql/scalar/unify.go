@@ -44,7 +44,9 @@ func unifyPair(left, right *Type) (Type, error) {
 		return JSONType, nil
 	}
 	collation, err := left.getCollation().merge(right.getCollation())
-	return collation.newStringType(max(left.CountCharacters(), right.CountCharacters())), err
+	unified := collation.newStringType(max(left.CountCharacters(), right.CountCharacters()))
+	unified.IsIdentifier = left.IsIdentifier && right.IsIdentifier
+	return unified, err
 }
 
 func fitsFloat(numberType *Type) bool {

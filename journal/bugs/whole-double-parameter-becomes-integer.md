@@ -1,0 +1,11 @@
+# A DOUBLE parameter without a fraction computed as an integer
+
+- **Status:** fixed
+- **Severity:** wrong answer
+- **Found by:** an independent model-run test of clients (report clients/07).
+- **Symptom:** `10 / ?` with 300000.0 was 0.0000, and an unsigned 3 minus 5.0 overflowed.
+- **Cause:** Such a parameter became an integer for the sake of JavaScript drivers, which send every number as a DOUBLE.
+- **Fix:** It is a DOUBLE in expressions. It remains an integer where that gives the same result or an integer is required: in a comparison with
+  integers, in LIMIT and in AS OF.
+- **Cost:** As in MySQL, arithmetic with a number from such a driver keeps about 15 digits.
+- **Test:** `TestDoubleParameterWithoutAFraction` in `internal/sql/binary_protocol_test.go`. The original reproduction passes.
