@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/cpucache"
+	"github.com/vinterhall/vinterdb/internal/base/descriptors"
 	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/sql/dispatch"
 	"github.com/vinterhall/vinterdb/internal/sql/engine"
@@ -61,6 +62,10 @@ func NewServer(config Config) (*Server, error) {
 		return nil, errors.New("the SQL server requires TLS but has no certificate")
 	}
 	config.MaxConnections, config.Logger = cmp.Or(config.MaxConnections, DefaultMaxConnections), cmp.Or(config.Logger, slog.Default())
+	if limit := descriptors.ShareSQL.LimitCount(config.MaxConnections); limit < config.MaxConnections {
+		config.Logger.Warn("the limit on open files is below twice sql.max_connections", "effective_max_connections", limit)
+		config.MaxConnections = limit
+	}
 	statementEngine, err := engine.New(config.Engine, config.Logger)
 	if err != nil {
 		return nil, err

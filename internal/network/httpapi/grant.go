@@ -3,9 +3,12 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
+
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // Scope is a permission that an HTTP endpoint requires of a bearer token.
@@ -42,9 +45,10 @@ func (grant Grant) HasScope(scope Scope) bool {
 
 // AllowsTable reports whether the grant covers a table. Handlers that return rows must check it;
 // handlers that return whole batches or snapshots require an empty Tables.
-func (grant Grant) AllowsTable(database, table string) bool {
+func (grant Grant) AllowsTable(database, name string) bool {
 	return len(grant.Tables) == 0 || slices.ContainsFunc(grant.Tables, func(pattern string) bool {
-		return strings.EqualFold(pattern, database+"."+table) || strings.EqualFold(pattern, database+".*")
+		folded := table.FoldName(pattern)
+		return folded == table.FoldName(database+"."+name) || folded == table.FoldName(database+".*")
 	})
 }
 
@@ -68,4 +72,17 @@ func GetBearerToken(request *http.Request) string {
 		return ""
 	}
 	return token
+}
+
+// ErrInvalidToken is the final refusal of a bearer token.
+var ErrInvalidToken = errors.New("bearer token is missing, unknown, expired or revoked")
+
+// WriteAuthenticationError sends status 401 for ErrInvalidToken, and otherwise 503, which clients retry.
+func WriteAuthenticationError(response http.ResponseWriter, err error) {
+	if !errors.Is(err, ErrInvalidToken) {
+		WriteError(response, http.StatusServiceUnavailable, err)
+		return
+	}
+	response.Header().Set("WWW-Authenticate", "Bearer")
+	WriteError(response, http.StatusUnauthorized, err)
 }

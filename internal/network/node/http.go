@@ -1,8 +1,6 @@
 package node
 
 import (
-	"crypto/sha256"
-	"crypto/subtle"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,43 +12,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 )
-
-// SetTokenAuthenticator installs the lookup for tokens other than the operator's.
-func (runtime *Runtime) SetTokenAuthenticator(authenticate func(token string) (httpapi.Grant, bool)) {
-	runtime.tokenAuthenticator.Store(&authenticate)
-}
-
-// Authenticate returns the grant of a bearer token.
-func (runtime *Runtime) Authenticate(token string) (httpapi.Grant, bool) {
-	tokenHash := sha256.Sum256([]byte(token))
-	if subtle.ConstantTimeCompare(tokenHash[:], runtime.operatorTokenHash[:]) == 1 {
-		return httpapi.Grant{Name: "operator", Scopes: []httpapi.Scope{httpapi.ScopeAdmin}}, true
-	}
-	if authenticate := runtime.tokenAuthenticator.Load(); authenticate != nil {
-		return (*authenticate)(token)
-	}
-	return httpapi.Grant{}, false
-}
-
-// HandleHTTP registers handler for an http.ServeMux pattern, behind a bearer token with scope.
-func (runtime *Runtime) HandleHTTP(pattern string, scope httpapi.Scope, handler http.Handler) {
-	if scope == httpapi.ScopePublic {
-		runtime.mux.Handle(pattern, handler)
-		return
-	}
-	runtime.mux.HandleFunc(pattern, func(response http.ResponseWriter, request *http.Request) {
-		grant, isValid := runtime.Authenticate(httpapi.GetBearerToken(request))
-		switch {
-		case !isValid:
-			response.Header().Set("WWW-Authenticate", "Bearer")
-			httpapi.WriteError(response, http.StatusUnauthorized, errors.New("bearer token is missing, unknown, expired or revoked"))
-		case !grant.HasScope(scope):
-			httpapi.WriteError(response, http.StatusForbidden, fmt.Errorf("token %q lacks scope %q", grant.Name, scope))
-		default:
-			handler.ServeHTTP(response, request.WithContext(httpapi.WithGrant(request.Context(), grant)))
-		}
-	})
-}
 
 func (runtime *Runtime) registerCommonEndpoints() {
 	handle := func(pattern string, scope httpapi.Scope, handler http.HandlerFunc) {

@@ -62,7 +62,7 @@ type Runtime struct {
 
 	mux                *http.ServeMux
 	operatorTokenHash  [sha256.Size]byte
-	tokenAuthenticator atomic.Pointer[func(string) (httpapi.Grant, bool)]
+	tokenAuthenticator atomic.Pointer[func(string) (httpapi.Grant, error)]
 	statusSource       atomic.Pointer[func() httpapi.Status]
 }
 
@@ -219,13 +219,7 @@ func (runtime *Runtime) serve(ctx context.Context, runRole RoleFunc) error {
 	if runtime.ClientTLS != nil {
 		httpListener = tls.NewListener(httpListener, runtime.ClientTLS)
 	}
-	httpServer := &http.Server{
-		Handler:           runtime.mux,
-		ReadHeaderTimeout: 10 * time.Second,
-		IdleTimeout:       2 * time.Minute,
-		MaxHeaderBytes:    64 << 10,
-		ErrorLog:          slog.NewLogLogger(runtime.Logger.Handler(), slog.LevelWarn),
-	}
+	httpServer := runtime.newHTTPServer()
 	serverContext, stopServers := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServers()
 	context.AfterFunc(serverContext, func() { httpServer.Close() })

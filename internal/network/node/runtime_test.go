@@ -49,8 +49,11 @@ func writeLogNodeFiles(t *testing.T) (configPath, httpAddress string) {
 func TestEndpointsRequireTheirScope(t *testing.T) {
 	configPath, httpAddress := writeLogNodeFiles(t)
 	err := node.Run(t.Context(), configPath, io.Discard, proof.RoleLog, func(ctx context.Context, runtime *node.Runtime) error {
-		runtime.SetTokenAuthenticator(func(token string) (httpapi.Grant, bool) {
-			return httpapi.Grant{Scopes: []httpapi.Scope{httpapi.ScopeStatus}}, token == "status-token"
+		runtime.SetTokenAuthenticator(func(token string) (httpapi.Grant, error) {
+			if token != "status-token" {
+				return httpapi.Grant{}, httpapi.ErrInvalidToken
+			}
+			return httpapi.Grant{Scopes: []httpapi.Scope{httpapi.ScopeStatus}}, nil
 		})
 		for _, testCase := range []struct {
 			path, token string

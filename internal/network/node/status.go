@@ -6,7 +6,7 @@ import (
 )
 
 // SetStatusSource installs the role's status function, which must be safe for concurrent use. Until
-// then the node reports itself as starting.
+// then the node reports itself as starting, so the role calls it after it has registered its HTTP handlers.
 func (runtime *Runtime) SetStatusSource(source func() httpapi.Status) {
 	runtime.statusSource.Store(&source)
 }

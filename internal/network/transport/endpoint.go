@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/base/descriptors"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
 )
@@ -182,7 +183,7 @@ func (endpoint *Endpoint) Serve(ctx context.Context, listener net.Listener) erro
 	defer context.AfterFunc(ctx, closeListener)()
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
-	pendingHandshakes := make(chan struct{}, maxPendingHandshakes)
+	pendingHandshakes := make(chan struct{}, descriptors.SharePeerHandshakes.LimitCount(maxPendingHandshakes))
 	for {
 		socket, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {

@@ -56,8 +56,9 @@ type Node struct {
 	// Hashes finds the party's transactions by hash.
 	Hashes *hashindex.Indexer
 
-	history *verifierclient.HistoryClient
-	roots   *rootChecker // nil on a verifier
+	history   *verifierclient.HistoryClient
+	tokenGate tokenGate
+	roots     *rootChecker // nil on a verifier
 	// isRebuilding is set while a damaged state awaits its replacement.
 	isRebuilding    atomic.Bool
 	runtime         *node.Runtime
@@ -84,6 +85,9 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Node, e
 	}
 	store := partyNode.Ledger
 	partyNode.Tokens, err = token.NewDirectory(runtime, partyNode.State)
+	if partyNode.tokenGate.partyNode = partyNode; err == nil {
+		err = partyNode.tokenGate.loadHeight()
+	}
 	if err == nil && runtime.Self.Role == proof.RoleReplica {
 		partyNode.Verifier = verifierclient.New(verifierclient.Config{Runtime: runtime, Ledger: store, ForkDetector: partyNode.ForkDetector})
 		partyNode.roots = &rootChecker{partyNode: partyNode}
@@ -92,11 +96,11 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Node, e
 	if err != nil {
 		return nil, errors.Join(err, partyNode.Close(ctx))
 	}
-	runtime.SetTokenAuthenticator(partyNode.Tokens.Authenticate)
 	partyNode.Subscriber = relay.NewSubscriber(relay.SubscriberConfig{
 		Endpoint: runtime.Endpoint, Store: store, Server: server, Self: runtime.Self, Logger: runtime.Logger, Trace: runtime.CommitTrace,
 		OnEvidence: partyNode.ForkDetector.ReportEvidence, IsOverloaded: partyNode.isOverloaded, OnEarlyBatch: partyNode.prepareEarly,
 	})
+	runtime.SetTokenAuthenticator(partyNode.tokenGate.authenticateToken)
 	runtime.ServeMembership(store)
 	partyNode.Comparer = integrity.NewComparer(partyNode.ForkDetector)
 	statesync.Serve(runtime.Endpoint, partyNode.State)
@@ -133,6 +137,7 @@ func (partyNode *Node) Run(ctx context.Context, onApplied func(*proof.Batch, *re
 		return integrity.MaintainLedger(ctx, partyNode.runtime, partyNode.Ledger, partyNode.getMaxSealedBatchHeight)
 	})
 	group.Go(func() error { return partyNode.Hashes.Run(ctx) })
+	group.Go(func() error { return partyNode.tokenGate.saveHeightWhenOpen(ctx) })
 	if partyNode.runtime.Retention != nodeconfig.RetainAll {
 		group.Go(func() error { return partyNode.prunePeriodically(ctx) })
 	}
@@ -178,11 +183,12 @@ func (partyNode *Node) recordStateError(err error) error {
 // for a peer until ctx ends.
 func (partyNode *Node) Close(ctx context.Context) error {
 	partyNode.history.Close()
+	gateErr := partyNode.tokenGate.closeGate()
 	err := partyNode.State.Close()
 	if cause := partyNode.corruption.Load(); cause != nil {
 		err = partyNode.recoverState(ctx, *cause)
 	}
-	err = errors.Join(err, partyNode.Hashes.Close(), partyNode.Ledger.Close())
+	err = errors.Join(err, gateErr, partyNode.Hashes.Close(), partyNode.Ledger.Close())
 	if err == nil && partyNode.joinsLate.Load() {
 		return partyNode.discardCopiedHistory()
 	}
@@ -225,6 +231,7 @@ func (partyNode *Node) GetStatus() httpapi.Status {
 		status.Detail = "catching up: copying the state from a peer"
 	case partyNode.Subscriber.IsFresh(height):
 		status.Ready = true
+		partyNode.tokenGate.isOpen.Store(true) // A node that has reported itself as ready accepts tokens.
 	case receivedHeight > height:
 		status.Detail = fmt.Sprintf("catching up: %d batches behind", receivedHeight-height)
 	default:

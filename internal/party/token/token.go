@@ -6,6 +6,7 @@
 package token
 
 import (
+	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hmac"
@@ -112,14 +113,14 @@ func (directory *Directory) decryptRecord(recordName string, record []byte) (des
 }
 
 // Authenticate returns the grant of a token that exists and has not expired.
-func (directory *Directory) Authenticate(token string) (httpapi.Grant, bool) {
+func (directory *Directory) Authenticate(token string) (httpapi.Grant, error) {
 	recordName := directory.getRecordName(token)
 	record, err := catalog.ReadPartyRecord(directory.store.Snapshot().GetData, directory.runtime.Self.Party, recordName)
 	description, isValid := directory.decryptRecord(recordName, record)
 	if err != nil || !isValid || !directory.runtime.Now().Before(description.ExpiresAt) {
-		return httpapi.Grant{}, false
+		return httpapi.Grant{}, cmp.Or(err, httpapi.ErrInvalidToken)
 	}
-	return description.Grant, true
+	return description.Grant, nil
 }
 
 // readTokens returns the party's tokens by record name, expired ones included.

@@ -29,9 +29,9 @@ type ResumeRequest struct {
 // registerOperatorInterface installs the status source, the metrics and ResumePath.
 func (service *logNode) registerOperatorInterface() {
 	runtime := service.runtime
-	runtime.SetStatusSource(service.buildStatus)
 	runtime.ServeMembership(service.store)
 	runtime.HandleHTTP("POST "+ResumePath, httpapi.ScopeAdmin, integrity.NewDocumentHandler(service.handleResume))
+	runtime.SetStatusSource(service.buildStatus)
 
 	service.syncDuration = runtime.RegisterLatencyHistogram("log_sync_seconds", "Duration of a sync of the ledger.")
 	runtime.RegisterCounter("log_overload_rejections_total", "Submissions rejected because their party's queue was full.", func() (count uint64) {

@@ -97,11 +97,11 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	runtime.RegisterCounter("refused_commits_total", "Commits refused because this node was stale or overloaded.", r.refusedCount.Load)
 	runtime.RegisterCounter("unknown_outcomes_total", "Commits that ended without a known outcome.", r.unknownOutcomeCount.Load)
 	r.registerContentionCounters()
-	runtime.SetStatusSource(r.getStatus)
 	runtime.HandleHTTP("GET "+changefeed.Path, httpapi.ScopeFeed, changefeed.NewHandler(r))
 	r.partyNode.Tokens.Mount(r)
 	r.mountAccountCopy()
 	backup.Mount(runtime, r.Ledger(), r.Store(), r.verifier.GetQuorumStatement)
+	runtime.SetStatusSource(r.getStatus)
 	return r.run(ctx)
 }
 

@@ -8,7 +8,6 @@ import (
 	"context"
 	"embed"
 	"encoding/json"
-	"errors"
 	"io"
 	"net/http"
 
@@ -111,9 +110,9 @@ type session struct {
 // serveSession authenticates the request itself, because it accepts a token with any scope.
 func (console *Console) serveSession(response http.ResponseWriter, request *http.Request) {
 	runtime := console.runtime
-	grant, isValid := runtime.Authenticate(httpapi.GetBearerToken(request))
-	if !isValid {
-		httpapi.WriteError(response, http.StatusUnauthorized, errors.New("the token is missing, unknown, expired or revoked"))
+	grant, err := runtime.Authenticate(httpapi.GetBearerToken(request))
+	if err != nil {
+		httpapi.WriteAuthenticationError(response, err)
 		return
 	}
 	httpapi.WriteJSON(response, http.StatusOK, session{grant, runtime.Self.Name, runtime.Genesis.Name, runtime.Endpoint.Membership().NetworkID})
