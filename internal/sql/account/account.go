@@ -5,22 +5,22 @@ package account
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// Scope is everything (the zero value), a database or a table, in lower case.
+// Scope is everything (the zero value), a database or a table, with names that table.FoldName has folded.
 type Scope struct {
 	Database string
 	Table    string
 }
 
-// NewScope returns the scope of a table, or of a database if table is empty.
-func NewScope(database, table string) Scope {
-	return Scope{Database: strings.ToLower(database), Table: strings.ToLower(table)}
+// NewScope returns the scope of a table, or of a database if name is empty.
+func NewScope(database, name string) Scope {
+	return Scope{Database: table.FoldName(database), Table: table.FoldName(name)}
 }
 
 func (scope Scope) contains(other Scope) bool {
@@ -58,6 +58,8 @@ type Account struct {
 	Verifier wire.PasswordVerifier
 	IsLocked bool
 	Grants   []Grant
+	// Generation differs between successive accounts of one name. It is local to a process, and not stored.
+	Generation uint64
 }
 
 // NewAdministrator returns an account with every privilege.

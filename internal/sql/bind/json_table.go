@@ -111,8 +111,9 @@ func (rows *jsonRowSource) emitRows(ctx *scalar.Context, parent jsondoc.Document
 	var number uint64
 	for document := range rows.path.Find(parent) {
 		number++
-		for index := range rows.columns {
-			row[rows.columns[index].ordinal] = rows.columns[index].computeValue(ctx, document, number)
+		for index := 0; index < len(rows.columns) && ctx.Err() == nil; index++ {
+			column := &rows.columns[index]
+			row[column.ordinal] = ctx.RetainValue(column, column.computeValue(ctx, document, number))
 		}
 		isEmitted := false
 		for index := 0; index < len(rows.nested) && err == nil; index++ {

@@ -92,7 +92,9 @@ func (value *columnValue) evaluate(ctx *scalar.Context, placeholders []scalar.Pa
 	literal := value.literal
 	switch {
 	case value.expression != nil:
-		return scalar.EvaluateAssignment(ctx, value.column, value.expression)
+		assigned, err := scalar.EvaluateAssignment(ctx, value.column, value.expression)
+		assigned = ctx.RetainValue(value.column, assigned)
+		return assigned, cmp.Or(err, ctx.Err())
 	case value.placeholder > len(placeholders):
 		return table.Value{}, sqlerror.NewError(sqlerror.CodeSyntax, "Placeholder %d has no value", value.placeholder)
 	case value.placeholder > 0:

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
@@ -15,7 +16,9 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -26,12 +29,16 @@ type accountStore struct {
 	cipher        *account.Cipher
 	key           []byte
 	cached        atomic.Pointer[cachedDirectory]
+	// mutex serializes the replacements of cached.
+	mutex sync.Mutex
 }
 
 // cachedDirectory is valid while catalog.PartyRecords has versionCount versions.
 type cachedDirectory struct {
 	directory    account.Directory
 	versionCount uint64
+	// height is that of the snapshot that was read.
+	height proof.Height
 }
 
 // recordValueOrdinal is that of the value column of catalog.PartyRecords.
@@ -76,20 +83,53 @@ func (store *accountStore) findAccount(name string) (*account.Account, error) {
 }
 
 func (store *accountStore) readDirectory() (account.Directory, error) {
-	snapshot, cached := store.node.Store().Snapshot(), store.cached.Load()
-	if versionCount := snapshot.VersionCount(catalog.PartyRecordsID); cached == nil || cached.versionCount != versionCount {
-		row, err := snapshot.GetData(catalog.PartyRecordsID, store.key)
-		if err != nil {
-			return nil, err
-		}
-		cached = &cachedDirectory{versionCount: versionCount}
-		cached.directory, err = store.decodeRow(row)
-		if err != nil {
-			return nil, err
-		}
-		store.cached.Store(cached)
+	if cached := store.cached.Load(); cached != nil && cached.versionCount == store.node.Store().Snapshot().VersionCount(catalog.PartyRecordsID) {
+		return cached.directory, nil
 	}
-	return cached.directory, nil
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	snapshot, previous := store.node.Store().Snapshot(), cmp.Or(store.cached.Load(), &cachedDirectory{})
+	directory, recordHeight, err := store.readRecord(snapshot)
+	if err != nil {
+		return nil, err
+	}
+	continued := store.findContinuedAccounts(previous, directory, recordHeight)
+	for name, current := range directory {
+		current.Generation = cmp.Or(continued[name], &account.Account{Generation: uint64(recordHeight)}).Generation
+	}
+	store.cached.Store(&cachedDirectory{directory, snapshot.VersionCount(catalog.PartyRecordsID), snapshot.Height()})
+	return directory, nil
+}
+
+// readRecord returns the accounts in snapshot, and the height of their last change.
+func (store *accountStore) readRecord(snapshot *state.Snapshot) (account.Directory, proof.Height, error) {
+	row, _, err := snapshot.Get(catalog.PartyRecordsID, store.key)
+	if err != nil {
+		return nil, 0, err
+	}
+	directory, err := store.decodeRow(row.Data)
+	return directory, row.Height, err
+}
+
+// findContinuedAccounts returns the accounts of previous that every version of the record has, up to current at recordHeight.
+// Changes of the record conflict, so a height has at most one version.
+func (store *accountStore) findContinuedAccounts(previous *cachedDirectory, current account.Directory, recordHeight proof.Height) account.Directory {
+	continued := maps.Clone(previous.directory)
+	for len(continued) > 0 && recordHeight > previous.height+1 {
+		var earlier account.Directory
+		snapshot, err := store.node.Store().SnapshotAt(recordHeight - 1)
+		if err == nil {
+			earlier, recordHeight, err = store.readRecord(snapshot)
+		}
+		if err != nil { // Without the history, only the clients that know the current password stay connected.
+			maps.DeleteFunc(continued, func(name string, old *account.Account) bool {
+				return current[name] == nil || current[name].Verifier != old.Verifier
+			})
+			break
+		}
+		maps.DeleteFunc(continued, func(name string, _ *account.Account) bool { return earlier[name] == nil })
+	}
+	return continued
 }
 
 // ListAccounts returns only the user's own account unless the user may manage accounts.
@@ -152,7 +192,7 @@ func (execution *execution) executeCommand(cached *statement) error {
 	case *parse.ShowGrants:
 		return session.showGrants(cmp.Or(command.User, session.userName))
 	}
-	session.process.startStatement("(account statement)") // The text may hold a password.
+	session.process.startStatement("(account statement)", session.parserOptions) // The text may hold a password.
 	accounts := session.engine.accounts
 	if err := execution.executeStandaloneRequest(cached, func() error {
 		_, err := session.runAutocommit(true, func(transaction *txn.Transaction) error {

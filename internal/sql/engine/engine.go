@@ -29,6 +29,8 @@ const (
 	MaxPacketSize = variable.MaxPacketSize
 	// maxResultRowSize limits the output buffer of a connection.
 	maxResultRowSize = 2 * MaxPacketSize
+	// variablePoolDivisor derives the limit of Engine.variableMemory from Config.MemoryPoolBytes.
+	variablePoolDivisor = 4
 	// DefaultQueryMemoryLimit is the default of Config.QueryMemoryLimit.
 	DefaultQueryMemoryLimit = 512 << 20
 	// memoryPoolFactor is how many statements can be at a configured limit together.
@@ -106,6 +108,8 @@ type Engine struct {
 	requestCipher requestrecord.Cipher
 	// statementMemory bounds the buffers of all statements, and transactionMemory the rows of all transactions.
 	statementMemory, transactionMemory memorybudget.Pool
+	// variableMemory bounds the user variables and named statements of all sessions.
+	variableMemory memorybudget.Pool
 	// These are the fields of Config with the same names.
 	queryMemoryLimit  int64
 	exportHeight      proof.Height
@@ -131,6 +135,7 @@ func New(config Config, logger *slog.Logger) (*Engine, error) {
 	engine.requestCipher = requestrecord.NewCipher(config.Node.Party(), config.PartySecret)
 	engine.activeCommitCount = cmp.Or(config.ActiveCommitCount, new(atomic.Int64))
 	poolBytes := config.GetMemoryPoolBytes()
+	engine.variableMemory.Limit = poolBytes / variablePoolDivisor
 	engine.transactionMemory.Limit, engine.statementMemory.Limit = poolBytes, cmp.Or(memoryPoolFactor*config.QueryMemoryLimit, poolBytes)
 	engine.queryMemoryLimit = cmp.Or(config.QueryMemoryLimit, min(DefaultQueryMemoryLimit, poolBytes))
 	return engine, nil

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"cmp"
-	"strings"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -87,7 +86,7 @@ func (execution *execution) executeControl(statement *parse.Statement) (err erro
 		return session.prepareNamedStatement(tree)
 	case *ast.Deallocate:
 		_, err = session.findNamedStatement(tree.Name)
-		delete(session.namedStatements, strings.ToLower(tree.Name))
+		session.dropNamedStatement(tree.Name)
 	default:
 		return sqlerror.NewNotSupportedError("the statement %.40q", statement.Text)
 	}

@@ -17,17 +17,24 @@ func (session *Session) findNamedStatement(name string) (*preparedStatement, err
 	return nil, sqlerror.NewError(sqlerror.CodeUnknownStatement, "Unknown prepared statement handler (%s)", name)
 }
 
+func (session *Session) dropNamedStatement(name string) {
+	name = strings.ToLower(name)
+	if prepared := session.namedStatements[name]; prepared != nil {
+		session.namedStatementSize -= len(name) + len(prepared.key.text)
+		delete(session.namedStatements, name)
+	}
+}
+
 func (session *Session) prepareNamedStatement(tree *ast.Prepare) error {
-	delete(session.namedStatements, strings.ToLower(tree.Name))
+	session.dropNamedStatement(tree.Name)
 	text := tree.Expr
 	if name, isVariable := strings.CutPrefix(text, "@"); isVariable {
 		text = session.userVariables[foldVariableName(name)].value.Text()
 	}
-	size := len(text)
-	for _, other := range session.namedStatements {
-		size += len(other.key.text)
-	}
+	size := session.namedStatementSize + len(strings.ToLower(tree.Name)) + len(text)
 	if err := wire.CheckPreparedLimits(len(session.namedStatements)+1, size); err != nil {
+		return err
+	} else if err := session.reserveVariableMemory(session.userVariableSize + size); err != nil {
 		return err
 	}
 	prepared, err := session.prepareStatement(text)
@@ -37,7 +44,7 @@ func (session *Session) prepareNamedStatement(tree *ast.Prepare) error {
 	if session.namedStatements == nil {
 		session.namedStatements = map[string]*preparedStatement{}
 	}
-	session.namedStatements[strings.ToLower(tree.Name)] = prepared
+	session.namedStatements[strings.ToLower(tree.Name)], session.namedStatementSize = prepared, size
 	return nil
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/variable"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -142,6 +143,13 @@ func (planner *planner) planStatement(tree ast.Statement) (err error) {
 		return err
 	}
 	planner.columns = describeColumns(query.Columns)
+	headerSize := 0
+	for _, column := range query.Columns {
+		headerSize += len(column.Table) + len(column.Name)
+	}
+	if headerSize > MaxPacketSize {
+		return sqlerror.NewError(sqlerror.CodeResultTooLarge, "The names of the result's columns and their tables have %d bytes; the limit is %d", headerSize, MaxPacketSize)
+	}
 	planner.query, err = planner.buildProgram(query)
 	return err
 }

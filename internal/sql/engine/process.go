@@ -14,6 +14,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/sql/account"
 	"github.com/vinterhall/vinterdb/internal/sql/introspect"
+	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
@@ -30,6 +31,7 @@ type process struct {
 	isRunning  bool
 	isClosed   bool
 	text       string
+	options    parse.Options
 	database   string
 	startTime  time.Time
 }
@@ -39,10 +41,10 @@ func (process *process) renewContext() {
 	process.isCanceled.Store(false)
 }
 
-func (process *process) startStatement(text string) {
+func (process *process) startStatement(text string, options parse.Options) {
 	process.mutex.Lock()
 	defer process.mutex.Unlock()
-	process.isRunning, process.text, process.startTime = true, text, time.Now()
+	process.isRunning, process.text, process.options, process.startTime = true, text, options, time.Now()
 }
 
 func (process *process) finishStatement() {
@@ -96,18 +98,19 @@ func (engine *Engine) CloseSessions() {
 func (engine *Engine) CloseAbandonedSessions(minimumAge time.Duration) {
 	now := time.Now()
 	for _, session := range engine.listSessions() {
-		described := session.describeProcess()
+		described, _ := session.describeProcess()
 		if session.conn.IsStalled(now) || described.Statement != "" && now.Sub(described.StartTime) >= minimumAge && session.conn.IsDisconnected() {
 			session.interrupt(true)
 		}
 	}
 }
 
-func (session *Session) describeProcess() introspect.Process {
+// describeProcess returns the rest of the running packet as the statement, and its grammar.
+func (session *Session) describeProcess() (introspect.Process, parse.Options) {
 	process := &session.process
 	process.mutex.Lock()
 	defer process.mutex.Unlock()
-	return introspect.Process{ID: session.id, User: session.userName, Database: process.database, Statement: process.text, StartTime: process.startTime}
+	return introspect.Process{ID: session.id, User: session.userName, Database: process.database, Statement: process.text, StartTime: process.startTime}, process.options
 }
 
 func (execution *execution) killSession(tree *ast.Kill) error {
@@ -135,8 +138,8 @@ func (execution *execution) ListProcesses() (processes []introspect.Process) {
 	seesAll := viewer.user.CheckPrivileges(account.Process, account.Scope{}) == nil
 	for _, session := range viewer.engine.listSessions() {
 		if seesAll || session.userName == viewer.userName {
-			described := session.describeProcess()
-			described.Host = session.conn.RemoteAddr().String()
+			described, options := session.describeProcess()
+			described.Host, described.Statement = session.conn.RemoteAddr().String(), parse.RedactFirstStatement(described.Statement, options)
 			processes = append(processes, described)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 
+	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
 	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
@@ -37,6 +38,8 @@ type Session struct {
 	initialSettings map[string]string
 	// repliedHeight is the node's height at the last reply that the client had to wait for.
 	repliedHeight proof.Height
+	// variableMemory covers userVariableSize and namedStatementSize. It shrinks only between statements.
+	variableMemory *memorybudget.Reservation
 }
 
 // sessionState is the part of a session that Reset clears.
@@ -53,8 +56,9 @@ type sessionState struct {
 	// previousWarnings are those of the previous statement, for SHOW WARNINGS.
 	warnings, previousWarnings []warning
 	statementResults
-	last            lastTransaction
-	namedStatements map[string]*preparedStatement
+	last               lastTransaction
+	namedStatements    map[string]*preparedStatement
+	namedStatementSize int
 	// unvalidatedTables are those of recordUnvalidatedTables.
 	unvalidatedTables []ddl.Name
 	// holdsWriteLocks lasts from LOCK TABLES ... WRITE to UNLOCK TABLES or BEGIN.
@@ -87,6 +91,7 @@ func (engine *Engine) OpenSession(conn *wire.Conn, id uint32, login *wire.Login)
 	party, _ := engine.getMembership().FindParty(engine.node.Party())
 	session := &Session{engine: engine, conn: conn, id: id, userName: user.Name, user: user, partyName: party.Name, initialSettings: chooseInitialSettings(login)}
 	session.repliedHeight = engine.node.Store().Height()
+	session.variableMemory = &memorybudget.Reservation{Pool: &engine.variableMemory}
 	session.process.renewContext()
 	if err = session.resetSettings(); err == nil && login.Database != "" {
 		err = session.UseDatabase(login.Database)
@@ -105,6 +110,7 @@ func (engine *Engine) OpenSession(conn *wire.Conn, id uint32, login *wire.Login)
 func (session *Session) Reset() error {
 	session.Rollback()
 	session.releaseNamedLocks()
+	session.variableMemory.Release()
 	session.sessionState = sessionState{}
 	return session.resetSettings()
 }
@@ -113,6 +119,7 @@ func (session *Session) Reset() error {
 func (session *Session) Close() {
 	session.Rollback()
 	session.releaseNamedLocks()
+	session.variableMemory.Release()
 	session.engine.mutex.Lock()
 	defer session.engine.mutex.Unlock()
 	delete(session.engine.sessions, session.id)
@@ -122,13 +129,14 @@ func (session *Session) Close() {
 func (session *Session) startStatement(text string) {
 	session.statement = statementState{}
 	session.previousWarnings, session.warnings = session.warnings, nil
-	session.process.startStatement(text)
+	session.process.startStatement(text, session.parserOptions)
 }
 
 // finishStatement ends a statement whose result is err, and returns the error for the client.
 func (session *Session) finishStatement(err error) error {
 	session.updateIdempotencyKey(session.process.text, err)
 	session.process.finishStatement()
+	session.variableMemory.ShrinkTo(int64(session.userVariableSize + session.namedStatementSize))
 	if err == nil {
 		return nil
 	}

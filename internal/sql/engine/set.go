@@ -47,6 +47,7 @@ func (execution *execution) validateAssignments(tree *ast.Set, computed []table.
 	trial := &Session{engine: session.engine, conn: new(wire.Conn), userName: session.userName, user: session.user}
 	trial.process.ctx, trial.settings, trial.request.key = session.Context(), session.settings, session.request.key
 	trial.values, trial.userVariables, trial.userVariableSize = maps.Clone(session.values), map[string]userVariable{}, session.userVariableSize
+	trial.variableMemory, trial.namedStatementSize = session.variableMemory, session.namedStatementSize
 	trial.isExplicit = session.isInTransaction()
 	for _, assignment := range tree.Exprs {
 		name := foldVariableName(assignment.Name.Name.String())

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"strings"
 	"time"
 	"weak"
 
@@ -21,13 +22,16 @@ var errInvalidTemplate = errors.New("the template has no plan")
 
 // Query implements wire.Session.
 func (session *Session) Query(text string) error {
-	for {
+	for allocatedSize := len(text); ; {
 		session.startStatement(text)
 		remainder, err := session.executeFirstStatement(text)
 		if err = session.finishStatement(err); err != nil || remainder == "" {
 			return err
 		}
-		text = remainder
+		// The cache may keep the last statement, which must not keep a large packet in memory.
+		if text = remainder; len(text) < allocatedSize/2 {
+			text, allocatedSize = strings.Clone(text), len(text)
+		}
 	}
 }
 

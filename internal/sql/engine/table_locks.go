@@ -5,6 +5,8 @@ import (
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/vinterhall/vinterdb/internal/sql/account"
+	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/execute"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
@@ -13,6 +15,9 @@ import (
 // the same consistent view without blocking anyone. A WRITE lock cannot exclude other
 // parties, so checkWriteLock refuses the statements that could depend on it.
 func (session *Session) lockTables(tree *ast.LockTables) error {
+	if err := session.checkLockPrivileges(tree); err != nil {
+		return err
+	}
 	if !slices.ContainsFunc(tree.Tables, func(locked *ast.TableAndLockType) bool {
 		return locked.Lock != ast.LockRead && locked.Lock != ast.LockReadLocal
 	}) {
@@ -26,6 +31,22 @@ func (session *Session) lockTables(tree *ast.LockTables) error {
 	session.holdsWriteLocks = err == nil
 	session.addWarning("Warning", sqlerror.NewNotSupportedError("LOCK TABLES ... WRITE; other sessions can still read and write"))
 	return err
+}
+
+func (session *Session) checkLockPrivileges(tree *ast.LockTables) error {
+	if _, err := session.beginRead(); err != nil {
+		return err
+	}
+	for _, locked := range tree.Tables {
+		name, err := ddl.QualifyName(locked.Table.(*ast.AliasedTableExpr).Expr.(ast.TableName), session.database)
+		if err == nil {
+			err = session.checkTablePrivilege(account.LockTables|account.Select, name.Database, name.Table)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // unlockTables commits the open transaction if a table was locked, as MySQL does.

@@ -60,7 +60,7 @@ func (session *Session) beginRead() (isStale bool, err error) {
 	user, err := session.engine.accounts.findAccount(session.userName)
 	if err != nil {
 		return isStale, err
-	} else if user == nil || user.IsLocked {
+	} else if user == nil || user.IsLocked || user.Generation != session.user.Generation {
 		return isStale, sqlerror.NewError(sqlerror.CodeAccessDenied, "Access denied for user '%s': the account was dropped or locked", session.userName)
 	}
 	session.user = user

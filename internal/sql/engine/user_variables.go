@@ -45,10 +45,21 @@ func (session *Session) SetUserVariable(name string, value table.Value, valueTyp
 	}
 	if size > maxUserVariableSize {
 		return sqlerror.NewError(sqlerror.CodeQueryMemoryExceeded, "The user variables of a session can hold at most %d bytes", maxUserVariableSize)
+	} else if err := session.reserveVariableMemory(size + session.namedStatementSize); err != nil {
+		return err
 	} else if session.userVariables == nil {
 		session.userVariables = map[string]userVariable{}
 	}
 	session.userVariables[name], session.userVariableSize = stored, size
+	return nil
+}
+
+// reserveVariableMemory takes the total size of the session's user variables and named statements.
+func (session *Session) reserveVariableMemory(size int) error {
+	if !session.variableMemory.GrowTo(int64(size)) {
+		return sqlerror.NewError(sqlerror.CodeQueryMemoryExceeded,
+			"The user variables and named prepared statements of all sessions need more than the node's limit of %d bytes", session.variableMemory.Pool.Limit)
+	}
 	return nil
 }
 

@@ -103,7 +103,7 @@ func (groups *groupTable) consumeRow() error {
 
 func (groups *groupTable) evaluateKey(index int) {
 	key := groups.node.Keys[index]
-	value := key.Evaluate(&groups.ctx)
+	value := key.EvaluateRetained(&groups.ctx)
 	groups.ctx.Row[groups.node.KeySlots[index]], groups.key = value, key.Type.AppendKey(groups.key, value)
 }
 

@@ -173,7 +173,7 @@ func (executor *executor) areTrue(conditions []*scalar.Expr) bool {
 // appendKey appends bytes that are equal exactly if all values are, where NULL equals NULL.
 func (executor *executor) appendKey(key []byte, values []*scalar.Expr) []byte {
 	for _, value := range values {
-		key = value.Type.AppendKey(key, value.Evaluate(&executor.ctx))
+		key = value.Type.AppendKey(key, value.EvaluateRetained(&executor.ctx))
 	}
 	return key
 }

@@ -124,7 +124,7 @@ func (executor *executor) appendHashKey(buffer []byte, keys []plan.HashKey, isPr
 		if isProbe {
 			operand = key.Probe
 		}
-		value := operand.Evaluate(&executor.ctx)
+		value := operand.EvaluateRetained(&executor.ctx)
 		if value.IsNull() && key.Equality.Op != scalar.OpNullSafeEqual {
 			return buffer, true
 		}

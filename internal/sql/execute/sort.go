@@ -52,7 +52,7 @@ func (executor *executor) sortKeys(entries []sortEntry, keys *keyList) []sortEnt
 func (executor *executor) appendSortKey(buffer []byte, keys []plan.SortKey) []byte {
 	for _, key := range keys {
 		start := len(buffer)
-		buffer = key.Value.Type.AppendKey(buffer, key.Value.Evaluate(&executor.ctx))
+		buffer = key.Value.Type.AppendKey(buffer, key.Value.EvaluateRetained(&executor.ctx))
 		for index := start; key.IsDescending && index < len(buffer); index++ {
 			buffer[index] = ^buffer[index]
 		}

@@ -47,7 +47,7 @@ func (builder *spanBuilder) reset() {
 func (builder *spanBuilder) evaluateList(list *plan.ValueList) {
 	builder.values = slices.Grow(builder.values, len(list.Values))
 	for _, value := range list.Values {
-		builder.values = append(builder.values, value.Evaluate(builder.ctx))
+		builder.values = append(builder.values, value.EvaluateRetained(builder.ctx))
 	}
 }
 

@@ -40,7 +40,7 @@ func (executor *executor) buildProject(node *plan.Project, emit func() error) fu
 	}
 	return executor.build(node.Input, func() error {
 		for index, slot := range live.Slots {
-			executor.ctx.Row[slot] = live.Values[index].Evaluate(&executor.ctx)
+			executor.ctx.Row[slot] = live.Values[index].EvaluateRetained(&executor.ctx)
 		}
 		if err := executor.ctx.Err(); err != nil {
 			return err

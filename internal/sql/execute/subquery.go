@@ -26,7 +26,7 @@ func (executor *executor) EvaluateSubquery(reference plan.SubqueryReference, arg
 		executor.subqueries[reference.Subquery] = operator
 	}
 	for index, slot := range reference.OperandSlots {
-		ctx.Row[slot] = arguments[index].Evaluate(ctx)
+		ctx.Row[slot] = arguments[index].EvaluateRetained(ctx)
 	}
 	if operator.isVolatile {
 		operator.cache.invalidate()

@@ -55,7 +55,7 @@ func (executor *executor) evaluateRequest(node *plan.VirtualScan) (request plan.
 		request.Equalities[ordinal] = evaluateBound(ordinal, equality)
 	}
 	for _, argument := range node.Arguments {
-		request.Arguments = append(request.Arguments, argument.Evaluate(&executor.ctx))
+		request.Arguments = append(request.Arguments, argument.EvaluateRetained(&executor.ctx))
 	}
 	return request, isSatisfiable
 }

@@ -72,7 +72,7 @@ func (window *windowOperator) loadRow(position int) {
 
 func (window *windowOperator) evaluateAt(position int, expression *scalar.Expr) table.Value {
 	window.loadRow(position)
-	return expression.Evaluate(&window.ctx)
+	return expression.EvaluateRetained(&window.ctx)
 }
 
 // findSpan returns the rows from start on whose sort keys begin with prefix. It has at least the first one.

@@ -1,6 +1,7 @@
 package lower
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 
@@ -26,7 +27,8 @@ type Inputs []Input
 func (inputs Inputs) AppendValues(ctx *scalar.Context, values []table.Value) ([]table.Value, error) {
 	for index := range inputs {
 		value, err := inputs[index].evaluate(ctx)
-		if err != nil {
+		value = ctx.RetainValue(&inputs[index], value)
+		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
 		}
 		values = append(values, value)

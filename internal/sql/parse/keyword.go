@@ -9,6 +9,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 	"github.com/dolthub/vitess/go/vt/vterrors"
 
+	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
@@ -30,6 +31,15 @@ const (
 	maxQuotedWords  = 16
 	maxRepairedSize = 64 << 10
 )
+
+// parseTreeOrAbandon is parseTree, but does not wait for a long statement once ctx has ended. After an error, statement is unusable.
+func (statement *Statement) parseTreeOrAbandon(ctx context.Context, options Options) error {
+	if len(statement.Text) <= maxUninterruptedLength || ctx.Done() == nil {
+		return statement.parseTree(options)
+	}
+	parseErr, err := notify.ComputeOrAbandon(ctx, func() error { return statement.parseTree(options) })
+	return cmp.Or(err, parseErr)
+}
 
 // parseTree sets Tree. After a syntax error it edits Text and tries again: it removes redundant parentheses around
 // queries, rewrites SUBSTRING, frame offsets or nested joins, or quotes the one of

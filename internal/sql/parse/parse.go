@@ -104,7 +104,7 @@ func ParseFirst(ctx context.Context, text string, options Options) (statement *S
 	if err := statement.parseExtensions(cursor); err != nil {
 		return nil, "", err
 	}
-	if err := statement.parseTree(options); err != nil {
+	if err := statement.parseTreeOrAbandon(ctx, options); err != nil {
 		return nil, "", err
 	}
 	if err := cmp.Or(statement.findConversion(), statement.refuseInvisible(options)); err != nil {

@@ -56,6 +56,7 @@ type Context struct {
 	cache     nodeCache
 	stepCount uint
 	keyBuffer []byte
+	retained  retainedValues
 }
 
 // Reset starts an execution. It keeps Row and Executor.
@@ -63,6 +64,7 @@ func (ctx *Context) Reset(statement *Statement, parameters []Parameter) {
 	ctx.Statement, ctx.Parameters, ctx.err = statement, parameters, nil
 	ctx.popOperands(0)
 	ctx.cache.clear()
+	ctx.retained = retainedValues{}
 }
 
 // Err returns the first error since Reset.

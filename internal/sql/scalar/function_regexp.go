@@ -7,6 +7,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -24,10 +25,12 @@ var regexpFunctions = map[string]*function{
 	"regexp_replace": {signature: "string string text [integer] [integer] [text]", deriveType: returnsString(MaxResultSize), compute: computeRegexpReplace},
 }
 
-// A search takes at most one step for each byte of the text and instruction of the pattern. One for several matches cannot be canceled.
+// A search takes at most one step for each byte of the text and instruction of the pattern.
 const (
 	maxRegexpLength    = 16 << 10
 	maxRegexpStepCount = 1 << 27
+	// minLongSearchStepCount is the size from which a search can be canceled.
+	minLongSearchStepCount = 1 << 22
 	// regexpInstructionSize estimates the memory of a compiled pattern and its matcher.
 	regexpInstructionSize = 128
 )
@@ -40,8 +43,7 @@ type compiledRegexp struct {
 
 // isLongSearch reports whether cancellation is worth losing the faster matchers, which need a string.
 func (compiled *compiledRegexp) isLongSearch(text string) bool {
-	const minStepCount = 1 << 22
-	return compiled.instructionCount*len(text) >= minStepCount
+	return compiled.instructionCount*len(text) >= minLongSearchStepCount
 }
 
 // cancelableReader reads text until ctx has an error.
@@ -150,7 +152,12 @@ func (ctx *Context) findRegexpMatches(node *Expr, args []table.Value, positionIn
 	}
 	start := findOffset(text, position-1, node.isBinary())
 	var matches [][]int
-	if count > 1 || !compiled.isLongSearch(text) {
+	if count > 1 && ctx.Cancel != nil && int64(compiled.instructionCount*len(text))*min(count, int64(len(text))) >= minLongSearchStepCount {
+		var err error
+		searched := strings.Clone(text[start:]) // An abandoned search outlives the buffers of its statement.
+		matches, err = notify.ComputeOrAbandon(ctx.Cancel, func() [][]int { return compiled.FindAllStringSubmatchIndex(searched, int(count)) })
+		ctx.Fail(err)
+	} else if count > 1 || !compiled.isLongSearch(text) {
 		matches = compiled.FindAllStringSubmatchIndex(text[start:], int(count))
 	} else if offsets := compiled.FindReaderSubmatchIndex(&cancelableReader{ctx, text[start:]}); offsets != nil {
 		matches = append(matches, offsets)
