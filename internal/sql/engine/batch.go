@@ -10,6 +10,7 @@ import (
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
@@ -121,7 +122,9 @@ func (run *batchRun) findSourceSchema(snapshot *state.Snapshot, name ddl.Name) (
 	if err != nil {
 		return nil, err
 	} else if !query.parsed.ReadsHistory || snapshot.Catalog().FindView(name.Database, name.Table) != nil {
-		return ddl.FindSchema(snapshot.Catalog(), name)
+		schema, err := ddl.FindSchema(snapshot.Catalog(), name)
+		run.checkCatalog = func(objects *catalog.Catalog) error { return checkSamePrimaryKey(schema, objects) }
+		return schema, err
 	}
 	execution := run.session.acquireExecution()
 	defer execution.release()
@@ -132,6 +135,17 @@ func (run *batchRun) findSourceSchema(snapshot *state.Snapshot, name ddl.Name) (
 		return nil, err
 	}
 	return planned.query.Query().Tables[0].Schema, nil
+}
+
+// checkSamePrimaryKey fails unless the names of source and of its key columns still denote them in objects.
+func checkSamePrimaryKey(source *table.Schema, objects *catalog.Catalog) error {
+	current := objects.FindSchema(source.Database, source.Name)
+	if current == nil || current.ID != source.ID || !slices.EqualFunc(source.PrimaryKey, current.PrimaryKey, func(sourceID, currentID table.ColumnID) bool {
+		return sourceID == currentID && source.GetColumn(sourceID).Name == current.GetColumn(currentID).Name
+	}) {
+		return fmt.Errorf("%w: table %s or its primary key was replaced", txn.ErrSchemaChanged, source.QualifiedName())
+	}
+	return nil
 }
 
 // hasTransitions reports whether a local time of zone, which may be nil, can be ambiguous.

@@ -40,3 +40,22 @@ func TestBatchWithCommittedRowsGivesNoRetryableError(t *testing.T) {
 		require.Contains(t, actual.Message, fmt.Sprintf("after %d committed transactions", failure.commitNumber-1))
 	}
 }
+
+func TestBatchStopsWhenItsKeyNamesAnotherColumn(t *testing.T) {
+	for _, change := range []string{
+		"ALTER TABLE stock RENAME COLUMN id TO old_id, RENAME COLUMN quantity TO id",
+		"RENAME TABLE stock TO old_stock, new_stock TO stock",
+	} {
+		network, origin, db := startNode(t, nil)
+		migrator := network.StartNode(1, nil).OpenDB("")
+		sqltest.ExecuteAll(t, migrator, "CREATE TABLE new_stock LIKE stock")
+		var commitCount atomic.Int64
+		origin.BeforeCommit.Store(new(func() (err error) {
+			if commitCount.Add(1) == 2 {
+				_, err = migrator.Exec(change)
+			}
+			return err
+		}))
+		require.Contains(t, requireCode(t, db, sqlerror.CodeUnknownOutcome, "BATCH LIMIT 1 UPDATE stock SET note = 'counted'").Message, "primary key (1)")
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
+	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
@@ -25,6 +26,8 @@ type transactionSeries struct {
 	session          *Session
 	transactionCount int
 	result           dml.Result
+	// checkCatalog, unless nil, runs in each attempt at a transaction.
+	checkCatalog func(*catalog.Catalog) error
 	// lastCommit and last describe the last transaction that had writes.
 	lastCommit Commit
 	last       lastTransaction
@@ -78,7 +81,7 @@ func (series *transactionSeries) executeAttempt(cached *statement, arguments tem
 		}
 		execution.release()
 	}()
-	return execution.executeWrite(cached)
+	return execution.executeCheckedWrite(cached, series.checkCatalog)
 }
 
 // finish returns the total, or cause with the number of committed rows. progress says which ones they are.

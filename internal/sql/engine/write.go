@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -47,7 +48,19 @@ func (execution *execution) runWrite(planned *statementPlan) error {
 }
 
 func (execution *execution) executeWrite(cached *statement) (dml.Result, error) {
-	commit, err := execution.runPlanned(cached, cached.parsed.Tree, true, execution.runWrite)
+	return execution.executeCheckedWrite(cached, nil)
+}
+
+// executeCheckedWrite fails an attempt whose catalog does not pass checkCatalog, which may be nil.
+func (execution *execution) executeCheckedWrite(cached *statement, checkCatalog func(*catalog.Catalog) error) (dml.Result, error) {
+	commit, err := execution.runPlanned(cached, cached.parsed.Tree, true, func(planned *statementPlan) error {
+		if checkCatalog != nil {
+			if err := checkCatalog(execution.environment.Transaction.Catalog()); err != nil {
+				return err
+			}
+		}
+		return execution.runWrite(planned)
+	})
 	execution.completeRecord(cached, err)
 	return completeResult(execution.write.Result, execution.assignedID, commit), err
 }
