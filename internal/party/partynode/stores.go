@@ -61,6 +61,7 @@ func (partyNode *Node) openDerivedStores(ctx context.Context) error {
 	partyNode.Hashes, err = hashindex.OpenIndexer(hashindex.IndexerConfig{
 		FS: runtime.FS, Directory: runtime.GetDataPath(hashIndexDirectoryName), Ledger: partyNode.Ledger,
 		IsPrunable: partyNode.prunesHistory(), History: partyNode.history.GetSource(verifierclient.HistoryTransactionHashes),
+		OnDamage: partyNode.raiseStateAlarm,
 	})
 	if err != nil {
 		return errors.Join(err, partyNode.State.Close())

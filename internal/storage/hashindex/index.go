@@ -73,6 +73,10 @@ type Index struct {
 	height                     proof.Height
 	// discardedCount is the number of entries in deleted runs.
 	discardedCount uint64
+	// beforeSync, if set, makes the added batches durable.
+	beforeSync func() error
+	// failure keeps a partly written run out of the manifest.
+	failure error
 }
 
 // Open opens or creates the index in directory. runLength applies to a new index only.
@@ -162,8 +166,15 @@ func (index *Index) DiscardBefore(position proof.Position) error {
 	return index.runs.DiscardBefore(index.discardedCount)
 }
 
-// AddBatch adds the transactions of batch, which is at Height+1.
+// AddBatch adds the transactions of batch, which is at Height+1. After an error the index must be reopened.
 func (index *Index) AddBatch(batch *proof.Batch) error {
+	if index.failure == nil {
+		index.failure = index.addTransactions(batch)
+	}
+	return index.failure
+}
+
+func (index *Index) addTransactions(batch *proof.Batch) error {
 	var buffer [entrySize]byte
 	position := batch.Header.FirstPosition
 	for submissionIndex := range batch.Submissions {
@@ -248,6 +259,12 @@ func sortEntries(entries []entry, pacer *pacing.Pacer) []entry {
 
 // Sync makes the index durable up to Height.
 func (index *Index) Sync() error {
+	if index.failure == nil && index.beforeSync != nil {
+		index.failure = index.beforeSync()
+	}
+	if index.failure != nil {
+		return index.failure
+	}
 	if err := errors.Join(index.runs.Sync(), index.tail.Sync(), coverageFormat.WriteFile(index.fileSystem, index.coveragePath, canon.AppendUvarint(nil, index.height))); err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
@@ -32,6 +33,8 @@ type IndexerConfig struct {
 	IsPrunable bool
 	// History reaches Indexer.ServeHistory of the same party, on a ledger that is not pruned.
 	History readthrough.Source
+	// OnDamage is called before a damaged index is rebuilt from the ledger.
+	OnDamage func(error)
 }
 
 // Indexer keeps an Index current with a ledger. It is safe for concurrent use.
@@ -43,14 +46,47 @@ type Indexer struct {
 
 // OpenIndexer opens or creates the index.
 func OpenIndexer(config IndexerConfig) (*Indexer, error) {
-	index, err := Open(config.FS, config.Directory, DefaultRunLength)
+	indexer := &Indexer{config: config}
+	err := indexer.rebuildIfDamaged(indexer.openIndex())
+	// A recovery may replace the batches that the ledger has lost.
+	if err == nil && indexer.index.Height() > config.Ledger.Height() {
+		err = indexer.resetIndex()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open the index of transaction hashes: %w", err)
 	}
-	if config.IsPrunable {
+	return indexer, nil
+}
+
+func (indexer *Indexer) openIndex() error {
+	index, err := Open(indexer.config.FS, indexer.config.Directory, DefaultRunLength)
+	if err != nil {
+		return err
+	}
+	if indexer.config.IsPrunable {
 		index.AllowDiscards()
 	}
-	return &Indexer{config: config, index: index}, nil
+	index.beforeSync, indexer.index = indexer.config.Ledger.Sync, index
+	return nil
+}
+
+func (indexer *Indexer) resetIndex() error {
+	if index := indexer.index; index != nil {
+		index.failure = errors.Join(errors.New("the index is being replaced"), index.Close())
+	}
+	if err := durable.RemoveDirectory(indexer.config.FS, indexer.config.Directory); err != nil {
+		return err
+	}
+	return indexer.openIndex()
+}
+
+// rebuildIfDamaged starts an empty index if err reports damage, and otherwise returns err. It requires the mutex.
+func (indexer *Indexer) rebuildIfDamaged(err error) error {
+	if !errors.Is(err, durable.ErrCorrupt) && !errors.Is(err, durable.ErrUnsupportedVersion) {
+		return err
+	}
+	indexer.config.OnDamage(fmt.Errorf("the index of transaction hashes: %w", err))
+	return indexer.resetIndex()
 }
 
 // Close syncs the index and releases its files.
@@ -94,7 +130,7 @@ func (indexer *Indexer) addBatches(lastHeight proof.Height) error {
 			break
 		}
 		if err := index.AddBatch(batch); err != nil {
-			return err
+			return indexer.rebuildIfDamaged(err)
 		}
 	}
 	return nil
@@ -108,7 +144,14 @@ func (indexer *Indexer) FindCandidates(hash proof.Hash, height proof.Height) (po
 	if err := indexer.addBatches(height); err != nil {
 		return nil, false, err
 	}
-	positions, err = indexer.index.FindCandidates(hash)
+	if positions, err = indexer.index.FindCandidates(hash); err != nil {
+		if err = indexer.rebuildIfDamaged(err); err == nil {
+			err = indexer.addBatches(height)
+		}
+		if err == nil {
+			positions, err = indexer.index.FindCandidates(hash)
+		}
+	}
 	return positions, indexer.index.Height() >= height, err
 }
 
@@ -157,5 +200,5 @@ func (indexer *Indexer) Prune() error {
 	}
 	indexer.mutex.Lock()
 	defer indexer.mutex.Unlock()
-	return indexer.index.DiscardBefore(header.NextPosition())
+	return indexer.rebuildIfDamaged(indexer.index.DiscardBefore(header.NextPosition()))
 }
