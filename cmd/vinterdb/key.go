@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -135,7 +136,11 @@ func newKeyCertifyCommand() *cobra.Command {
 	}
 	directory := addRequiredFlag(command, "directory", "directory of NODE.tls.crt and NODE.tls.key, and of ca.crt and ca.key, which are created if absent")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		return governance.IssueCertificate(*directory, arguments[0], arguments[1:])
+		paths, err := governance.IssueCertificate(*directory, arguments[0], arguments[1:])
+		if err == nil {
+			_, err = fmt.Fprintf(command.OutOrStdout(), "Copy %s to the node, and restart it.\n", strings.Join(paths, " and "))
+		}
+		return err
 	}
 	return command
 }

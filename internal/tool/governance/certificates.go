@@ -34,19 +34,19 @@ func getTLSFiles(directory, nodeName string) nodeconfig.TLSConfig {
 }
 
 // IssueCertificate creates or renews a node's certificate for SQL and HTTP clients in directory. It signs with
-// that directory's certificate authority, which it creates if there is none.
-func IssueCertificate(directory, nodeName string, hosts []string) error {
+// that directory's certificate authority, which it creates if there is none. It returns the files that the node needs.
+func IssueCertificate(directory, nodeName string, hosts []string) (writtenPaths []string, _ error) {
 	authorityFiles := nodeconfig.TLSConfig{CertificateFile: filepath.Join(directory, "ca.crt"), KeyFile: filepath.Join(directory, "ca.key")}
 	if checkAbsent(authorityFiles.CertificateFile) == nil {
 		template := newCertificateTemplate("VinterDB authority "+rand.Text(), authorityLifetime)
 		template.IsCA, template.MaxPathLenZero, template.KeyUsage = true, true, x509.KeyUsageCertSign
 		if err := writeCertificate(authorityFiles, template, nil); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	authority, err := tls.LoadX509KeyPair(authorityFiles.CertificateFile, authorityFiles.KeyFile)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	template := newCertificateTemplate(nodeName, certificateLifetime)
 	template.KeyUsage, template.ExtKeyUsage = x509.KeyUsageDigitalSignature, []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
@@ -57,7 +57,12 @@ func IssueCertificate(directory, nodeName string, hosts []string) error {
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	return writeCertificate(getTLSFiles(directory, nodeName), template, &authority)
+	files := getTLSFiles(directory, nodeName)
+	writtenPaths = []string{files.CertificateFile}
+	if checkAbsent(files.CertificateFile) == nil && checkAbsent(files.KeyFile) == nil {
+		writtenPaths = append(writtenPaths, files.KeyFile)
+	}
+	return writtenPaths, writeCertificate(files, template, &authority)
 }
 
 func newCertificateTemplate(commonName string, lifetime time.Duration) *x509.Certificate {

@@ -13,9 +13,13 @@ import (
 
 func TestRenewedCertificateMatchesAKeyOnAnotherMachine(t *testing.T) {
 	directory, keyPath := t.TempDir(), filepath.Join(t.TempDir(), "node.tls.key")
-	require.NoError(t, governance.IssueCertificate(directory, "node", []string{"old.example"}))
+	paths, err := governance.IssueCertificate(directory, "node", []string{"old.example"})
+	require.NoError(t, err)
+	require.Contains(t, paths, filepath.Join(directory, "node.tls.key"))
 	require.NoError(t, os.Rename(filepath.Join(directory, "node.tls.key"), keyPath))
-	require.NoError(t, governance.IssueCertificate(directory, "node", []string{"new.example"}))
+	paths, err = governance.IssueCertificate(directory, "node", []string{"new.example"})
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
 	renewed, err := tls.LoadX509KeyPair(filepath.Join(directory, "node.tls.crt"), keyPath)
 	require.NoError(t, err)
 	require.Equal(t, []string{"new.example"}, renewed.Leaf.DNSNames)

@@ -91,7 +91,7 @@ func initOrganization(directory string, descriptor Descriptor, deployment Deploy
 			return err
 		}
 		if host, _, _ := net.SplitHostPort(described.Address); deployment.UsesTLS {
-			if err := IssueCertificate(directory, described.Name, []string{host}); err != nil {
+			if _, err := IssueCertificate(directory, described.Name, []string{host}); err != nil {
 				return err
 			}
 		}
