@@ -49,3 +49,6 @@ type PartyStatus struct {
 	Party               string       `json:"party"`
 	CountersignedHeight proof.Height `json:"countersigned_height"`
 }
+
+// DetailForked is the Status.Detail of a party node that knows of a proven fork.
+const DetailForked = "the log is forked"

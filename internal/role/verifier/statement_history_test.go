@@ -23,7 +23,7 @@ func TestEarlierQuorumStatementReplacesAnAbandonedOne(t *testing.T) {
 	keptHeight, lastHeight := commitWithQuorum(), commitWithQuorum()
 	second.Stop()
 	first.Stop()
-	require.NoError(t, durable.MakeDirectory(disk, first.Runtime.GetDataPath(integrity.BranchDirectoryName)))
+	require.NoError(t, durable.MakeDirectory(disk, first.GetDataPath(integrity.BranchDirectoryName)))
 	require.NoError(t, discardAbove(first.Runtime, keptHeight+1))
 	status := network.WaitForStatus(network.startVerifier(1, disk), func(status httpapi.Status) bool { return status.CountersignedHeight == lastHeight })
 	require.Equal(t, keptHeight, status.QuorumHeight)

@@ -129,6 +129,11 @@ func (proposal *Proposal) Submit(ctx context.Context, config nodeconfig.Config) 
 	if recovery := proposal.Change.Action.RecoverFork; recovery != nil {
 		return recovery.SurvivingHeight + 1, proposal.submitRecovery(ctx, config)
 	}
+	if proposal.Change.Action.ReplaceLogNode != nil {
+		if err := checkLogNotForked(ctx, config); err != nil {
+			return 0, err
+		}
+	}
 	nodeKey, err := secretfile.LoadKey(config.KeyFile)
 	if err != nil {
 		return 0, err

@@ -13,6 +13,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/network/apiclient"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/integrity"
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/network/relay"
@@ -188,4 +189,14 @@ func (proposal *Proposal) submitRecovery(ctx context.Context, config nodeconfig.
 		ConfigChange: proposal.Change, EarlierChanges: integrity.SelectQuorumChanges(proposal.History), Authorization: proposal.Authorization,
 	}
 	return apiclient.CallOwnNode(ctx, config, http.MethodPost, integrity.RecoveryPath, request, nil)
+}
+
+// checkLogNotForked guards the replacement of a log node. A node that got the evidence only after the replacement
+// would take it for the work of retired keys, and accept writes.
+func checkLogNotForked(ctx context.Context, config nodeconfig.Config) error {
+	var status httpapi.Status
+	if err := apiclient.CallOwnNode(ctx, config, http.MethodGet, "/v1/status", nil, &status); err != nil || status.Detail != httpapi.DetailForked {
+		return err
+	}
+	return errors.New("the log is forked, so replacing one node does not repair it; use `vinterdb proposal create recover-fork`")
 }
