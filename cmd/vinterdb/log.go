@@ -1,9 +1,6 @@
 package main
 
 import (
-	"path/filepath"
-	"strings"
-
 	"github.com/spf13/cobra"
 
 	"github.com/vinterhall/vinterdb/internal/base/cli"
@@ -46,18 +43,13 @@ func newLogRebuildCommand() *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 	}
 	dataDirectory := addRequiredFlag(command, "from", "data directory of a stopped node that holds the surviving branch")
-	archiveLocation := command.Flags().String("from-archive", "", "that node's storage.archive_url or storage.archive_dir, if it has one")
+	archiveLocations := command.Flags().StringArray("from-archive", nil, "that node's storage.archive_url or storage.archive_dir; repeat it if the node has both")
 	return setConfiguredAction(command, "configuration file of the new log node", func(config nodeconfig.Config, paths []string) error {
 		proposal, err := governance.LoadProposal(config.GenesisFile, paths...)
 		if err != nil {
 			return err
 		}
-		source := nodeconfig.Config{DataDirectory: *dataDirectory}
-		if strings.Contains(*archiveLocation, "://") {
-			source.Storage.ArchiveURL = *archiveLocation
-		} else if *archiveLocation != "" {
-			source.Storage.ArchiveDirectory, err = filepath.Abs(*archiveLocation)
-		}
+		source, err := ordering.NewSourceConfig(*dataDirectory, *archiveLocations)
 		if err != nil {
 			return err
 		}

@@ -158,8 +158,10 @@ func TestBatchesAndNodeChangesDoNotVoidARecovery(t *testing.T) {
 	recovery := authorizeRecovery(approveRecovery(t, detector, 100), time.Hour, nil, "party1", "party2")
 	party := detector.store.Membership().Latest().Parties[0]
 	detector.runtime.Self = party.Nodes[1]
-	revocation := proof.ConfigAction{SetPartyNodes: &proof.PartyNodes{Party: party.ID, Nodes: party.Nodes[1:]}}
-	commitAction(t, detector, revocation)
+	buildRevocation := func() proof.ConfigAction {
+		return proof.ConfigAction{SetPartyNodes: &proof.PartyNodes{Party: party.ID, Nodes: party.Nodes[1:]}}
+	}
+	commitAction(t, detector, buildRevocation())
 	commitChangeAt(t, detector, nil, proof.NewTimestamp(time.Now().Add(1000*time.Hour)))
 	require.NoError(t, submitRecovery(t, detector, recovery))
 	detector = restartDetector(t, detector)
@@ -167,7 +169,8 @@ func TestBatchesAndNodeChangesDoNotVoidARecovery(t *testing.T) {
 	require.Equal(t, []alarmstore.Kind{alarmstore.KindAbandonedKeyChange}, listAlarmKinds(detector))
 
 	commitChangeAt(t, detector, getRecoveryChange(recovery), 0)
-	commitAction(t, detector, revocation)
+	party = detector.store.Membership().Latest().Parties[1]
+	commitAction(t, detector, buildRevocation())
 	_, isAccepted := detector.runtime.Endpoint.Membership().FindNode(party.Nodes[0].ID)
 	require.False(t, isAccepted, "the endpoint must apply the first change of the new epoch")
 }

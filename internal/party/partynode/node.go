@@ -220,7 +220,7 @@ func (partyNode *Node) GetStatus() httpapi.Status {
 	}
 	switch receivedHeight, rootErr := partyNode.Subscriber.ReceivedHeight(), partyNode.CheckRoots(); {
 	case partyNode.ForkDetector.IsForked():
-		status.Detail = "the log is forked"
+		status.Detail = httpapi.DetailForked
 	case partyNode.corruption.Load() != nil:
 		status.Detail = "waiting for a peer to repair the damaged state"
 	case rootErr != nil:

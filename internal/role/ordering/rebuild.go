@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -46,6 +48,26 @@ func (offline *OfflineLedger) Close() error {
 	return errors.Join(offline.Store.Close(), offline.lock.Close())
 }
 
+// NewSourceConfig describes the storage of a stopped node. archiveLocations holds its archive_url, its archive_dir, or both.
+func NewSourceConfig(dataDirectory string, archiveLocations []string) (nodeconfig.Config, error) {
+	source := nodeconfig.Config{DataDirectory: dataDirectory}
+	for _, location := range archiveLocations {
+		setting := &source.Storage.ArchiveURL
+		if !strings.Contains(location, "://") && location != "" {
+			path, err := filepath.Abs(location)
+			if err != nil {
+				return source, err
+			}
+			setting, location = &source.Storage.ArchiveDirectory, path
+		}
+		if *setting != "" {
+			return source, fmt.Errorf("--from-archive takes at most one URL and one directory, actual %q", archiveLocations)
+		}
+		*setting = location
+	}
+	return source, nil
+}
+
 // RebuildDataDirectory fills the ledger of the log node that config describes for the epoch that change starts.
 // source names the directories of a stopped node, or of a copy, that holds the surviving branch.
 func RebuildDataDirectory(ctx context.Context, config, source nodeconfig.Config, change *proof.ConfigChange, reportProgress func(proof.Height)) (err error) {
@@ -83,9 +105,10 @@ func Rebuild(ctx context.Context, destination, source *ledger.Store, change *pro
 	if recovery == nil {
 		return errors.New("the proposal is not a fork recovery")
 	}
-	if root, err := source.RootAt(recovery.SurvivingHeight); err != nil || root != recovery.SurvivingRoot {
-		return errors.Join(fmt.Errorf("the source ledger does not hold the surviving branch: expected root=%s at height=%d",
-			recovery.SurvivingRoot, recovery.SurvivingHeight), err)
+	if root, err := source.RootAt(recovery.SurvivingHeight); err != nil && !errors.Is(err, ledger.ErrNotFound) {
+		return err
+	} else if root != recovery.SurvivingRoot {
+		return fmt.Errorf("the source ledger does not hold the surviving branch: expected root=%s at height=%d", recovery.SurvivingRoot, recovery.SurvivingHeight)
 	}
 	if _, err := source.Membership().At(recovery.SurvivingHeight + 1).Apply(change); err != nil {
 		return err
@@ -93,8 +116,12 @@ func Rebuild(ctx context.Context, destination, source *ledger.Store, change *pro
 	if last := destination.LastHeader(); destination.Membership().Latest().HasQuorumHash(change.ProposalHash()) {
 		return nil
 	} else if last.Height > 0 {
-		if expected, err := source.ReadHeader(min(last.Height, recovery.SurvivingHeight)); err != nil || expected != last {
-			return errors.Join(errors.New("the log node's data_dir holds batches that are not on the surviving branch; move it aside"), err)
+		expected, err := source.ReadHeader(min(last.Height, recovery.SurvivingHeight))
+		if err != nil {
+			return err
+		}
+		if expected != last {
+			return errors.New("the log node's data_dir holds batches that are not on the surviving branch; move it aside")
 		}
 	}
 	if err := CopyBatches(ctx, destination, source, recovery.SurvivingHeight, reportProgress); err != nil {

@@ -35,4 +35,15 @@ func TestRebuildResumesAndRefusesOtherBranch(t *testing.T) {
 		require.EqualValues(t, 6, destination.SyncedHeight())
 		require.EqualValues(t, 2, destination.Membership().Latest().Epoch)
 	}
+	ledgertest.CommitBatch(t, destination, nil)
+	require.NoError(t, Rebuild(t.Context(), destination, surviving, change, ignoreProgress))
+	require.EqualValues(t, 7, destination.Height(), "a repetition keeps the batches of the new epoch")
+}
+
+func TestRebuildSourceCanHaveBothKindsOfArchive(t *testing.T) {
+	source, err := NewSourceConfig("/data", []string{"/old", "file:///new"})
+	require.NoError(t, err)
+	require.Equal(t, []string{"/old", "file:///new"}, []string{source.Storage.ArchiveDirectory, source.Storage.ArchiveURL})
+	_, err = NewSourceConfig("/data", []string{"/old", "/other"})
+	require.ErrorContains(t, err, "at most one")
 }

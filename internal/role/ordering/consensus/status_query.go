@@ -163,7 +163,7 @@ func (node *Node) ExcludeVoters(names []string) error {
 		return errors.New("this log node is not waiting for another one")
 	}
 	voters := mergeNodes(node.voters.listAll(), node.listReportedVoters())
-	var excluded []proof.Node
+	excluded := node.statusQuery.excluded
 	for _, name := range names {
 		index := slices.IndexFunc(voters, func(voter proof.Node) bool { return voter.Name == name && voter.ID != node.config.Self })
 		if index < 0 {
