@@ -116,6 +116,9 @@ func bindExtremum(call *boundCall) (*Expr, error) {
 	node.comparator = Comparator{domain: resultType.getFamily(), Collation: resultType.Collation}
 	if call.name == "greatest" {
 		node.Index = 1
+		if resultType.isIn(familyString) {
+			slices.Reverse(node.Args) // Among equal strings, MySQL's GREATEST returns the last and LEAST the first.
+		}
 	}
 	return newChoiceNode(node, operands), nil
 }
