@@ -110,7 +110,7 @@ func (insert *insertPlan) writeRows(execution *Execution) error {
 // visitRows calls write for each row, and derives the statement's result from the effects.
 func (insert *insertPlan) visitRows(execution *Execution, write func(index int, values []table.Value) (txbody.Effect, error)) error {
 	result, ordinal := &execution.Result, insert.autoIncrementOrdinal
-	// As in MySQL, a row that is not inserted passes its generated value on, so that drivers can count from the first.
+	// As in MySQL, a generated value that is not stored goes to the next row, so that drivers can count from the first.
 	idIndex := 0
 	for index, values := range execution.rows {
 		if ordinal >= 0 {
@@ -128,6 +128,8 @@ func (insert *insertPlan) visitRows(execution *Execution, write func(index int, 
 			result.AffectedRows += txbody.Upsert.CountAffectedRows(effect, execution.Session.CountsFoundRows())
 			if effect == txbody.EffectInserted {
 				execution.insertedCount++
+			}
+			if effect == txbody.EffectInserted || effect == txbody.EffectChanged && ordinal >= 0 && execution.lastRow[ordinal] == values[ordinal] {
 				idIndex++
 			}
 			// MySQL reports the first generated value that was inserted, or else that of the last row written.

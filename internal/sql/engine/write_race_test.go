@@ -99,3 +99,9 @@ func TestGeneratedIDExceedsAnUpdatedOne(t *testing.T) {
 		assert.Equal(t, "affected 1, id 2001", client.runStatement("INSERT INTO products (sku) VALUES ('oak')"), statement)
 	}
 }
+
+func TestGeneratedIDThatAnUpdateStoredIsNotPassedOn(t *testing.T) {
+	client := startServer(t, sqltest.NewNetwork(t, nil), true).connectClient("", productSchema...)
+	client.runStatement("INSERT INTO products (sku) VALUES ('ash'), ('elm'), ('oak') ON DUPLICATE KEY UPDATE id = VALUES(id), sku = VALUES(sku)")
+	client.requireResult("2,ash | 3,elm | 4,oak", "SELECT id, sku FROM products ORDER BY id")
+}
