@@ -98,7 +98,7 @@ func testLongDump(t *testing.T, source *database) {
 
 	restored := createDatabase(t, source.network, "test_long_dump_copy")
 	expected := fmt.Sprintf("%d\t%[1]d\t%d", rowCount, rowCount*(rowCount-1)/2)
-	for _, script := range []string{dump, "TRUNCATE numbers;\n" + source.runMariaDBTool("", "mariadb-dump", "--no-create-info")} {
+	for _, script := range []string{dump, "TRUNCATE numbers; TRUNCATE digits;\n" + source.runMariaDBTool("", "mariadb-dump", "--no-create-info")} {
 		restored.runMariaDBTool(script, "mariadb")
 		require.Equal(t, expected, strings.TrimSpace(restored.runMariaDBTool(summaryQuery, "mariadb", "--skip-column-names")))
 	}

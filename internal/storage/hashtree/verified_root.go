@@ -12,9 +12,10 @@ var ErrInconsistent = errors.New("the stored tree nodes do not lead to the trust
 
 // ReadVerifiedRoot returns the root over the first size leaves, if that tree is a prefix of the one with trustedRoot.
 func ReadVerifiedRoot(reader merkle.NodeReader, size, trustedSize uint64, trustedRoot merkle.Hash) (merkle.Hash, error) {
-	if size == 0 {
+	switch size {
+	case 0:
 		return merkle.EmptyRoot(), nil
-	} else if size == trustedSize {
+	case trustedSize:
 		return trustedRoot, nil
 	}
 	frontier, err := merkle.LoadFrontier(reader, size)
