@@ -12,6 +12,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/proof/display"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 func init() { registerCommand(newUserCommand) }
@@ -81,8 +82,9 @@ func newPasswordAction(verb string) userAction {
 
 func newPrivilegeAction(format string) userAction {
 	return func(conn *sqlclient.Conn, arguments []string) ([]string, error) {
-		privileges, names := arguments[1], strings.SplitN(arguments[2], ".", 2)
-		if !privilegesPattern.MatchString(privileges) || len(names) != 2 {
+		database, tableName := table.SplitQualifiedName(arguments[2], "")
+		privileges, names := arguments[1], []string{database, tableName}
+		if !privilegesPattern.MatchString(privileges) || database == "" {
 			return nil, fmt.Errorf("privileges=%q and object=%q, expected for example select,insert and trade.prices", privileges, arguments[2])
 		}
 		for index, name := range names {

@@ -30,6 +30,9 @@ type builder struct {
 	// newest is the state at the statement's last height.
 	newest provenState
 
+	// keyChangePositions maps encoded key changes to the claim.SubmissionProof.KeyChangesOf that refers to them.
+	keyChangePositions map[string]proof.Position
+
 	bitmapPool     *bitmapPool
 	bitmaps        map[table.ID]*pooledBitmap
 	remainingBytes int
@@ -57,7 +60,7 @@ func buildDocumentOnce[T any](ctx context.Context, prover *Prover, query *Query,
 	}
 	builder := &builder{
 		ctx: ctx, Source: &prover.source, anchor: acquired, query: query, remainingBytes: prover.source.MaxDocumentBytes,
-		bitmapPool: prover.bitmapPool, bitmaps: map[table.ID]*pooledBitmap{},
+		bitmapPool: prover.bitmapPool, bitmaps: map[table.ID]*pooledBitmap{}, keyChangePositions: map[string]proof.Position{},
 	}
 	defer builder.close()
 	builder.snapshot, err = builder.State.SnapshotAt(height)

@@ -44,8 +44,11 @@ func (prover *Prover) BuildBundle(ctx context.Context, trust *proof.Trust, query
 		return nil, err
 	}
 	content, err := offline.RenderBundle(trust, rows, changes)
-	if len(content) > offline.MaxDocumentBytes {
-		return nil, fmt.Errorf("%w: the bundle exceeds %d bytes", ErrInvalidQuery, offline.MaxDocumentBytes)
+	if errors.Is(err, offline.ErrReportTooLarge) && lastHeight == rows.Height && len(changes) > 0 {
+		content, err = offline.RenderBundle(trust, rows, nil)
+	}
+	if errors.Is(err, offline.ErrReportTooLarge) {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidQuery, err)
 	}
 	return content, err
 }

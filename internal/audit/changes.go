@@ -60,7 +60,13 @@ func (builder *changesBuilder) loadTimeline(name history.Name, fromHeight proof.
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidQuery, err)
 	}
-	return nil
+	// EncodeKeys accepts every key that a stored document can have. encodeBound is stricter.
+	for _, span := range builder.timeline.ListTables() {
+		if err == nil && builder.keys[span.Schema.ID] != nil {
+			_, err = encodeBound(span.Schema, span.Schema.GetIndex(table.PrimaryIndex), builder.query.Key)
+		}
+	}
+	return err
 }
 
 // proveChanges adds the optional members last, as far as the remaining bytes allow.

@@ -35,14 +35,17 @@ func (prover *Prover) WriteExport(ctx context.Context, query Query, output io.Wr
 			Subject: subject, ExportedState: exported.StateProof, Table: builder.proveTable(exported, exporter.id),
 		}
 	})
-	if err == nil {
-		err = json.NewEncoder(output).Encode(document)
-	}
 	if err != nil {
 		return err
 	}
-	exporter.writer = claim.StreamWriter{Output: output, VersionTree: exporter.store.VersionTree(exporter.id)}
-	return exporter.writeStream()
+	verified, err := document.Verify(prover.trust)
+	if err != nil {
+		return newSelfCheckError(err)
+	}
+	if err := json.NewEncoder(output).Encode(document); err != nil {
+		return err
+	}
+	return exporter.writeCheckedStream(verified, output)
 }
 
 type exporter struct {

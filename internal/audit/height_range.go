@@ -16,6 +16,10 @@ func buildRangeDocument[T any](ctx context.Context, prover *Prover, query *Query
 		return nil, err
 	}
 	return buildDocument(ctx, prover, query, func(builder *builder) *T {
+		if height := builder.snapshot.Height(); query.FromTime != nil && fromHeight > height {
+			builder.recordError(fmt.Errorf("%w: the range has no batch, because it ends at height=%d, which is before from_time=%s; start at that height to prove it",
+				ErrInvalidQuery, height, *query.FromTime))
+		}
 		if builder.recordError(validateHeightRange(fromHeight, builder.snapshot.Height())) {
 			return nil
 		}

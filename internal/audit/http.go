@@ -60,11 +60,11 @@ func (prover *Prover) Mount(router Router) {
 	const jsonType, streamType = "application/json", "application/octet-stream"
 	for path, target := range map[string]endpoint{
 		PathStatement:      {prover.documentSlots, jsonType, authorizeAnyToken, encodeResult(prover.ProveStatement)},
-		PathRows:           {prover.documentSlots, jsonType, AuthorizeTable, encodeResult(prover.ProveRows)},
-		PathChanges:        {prover.documentSlots, jsonType, AuthorizeTable, encodeResult(prover.ProveChanges)},
+		PathRows:           {prover.documentSlots, jsonType, AuthorizeTable, encodeResult(addSelfCheck(prover, prover.ProveRows))},
+		PathChanges:        {prover.documentSlots, jsonType, AuthorizeTable, encodeResult(addSelfCheck(prover, prover.ProveChanges))},
 		PathExport:         {prover.streamSlots, streamType, AuthorizeTable, prover.WriteExport},
-		PathTables:         {prover.documentSlots, jsonType, authorizeAnyToken, encodeResult(prover.ProveTables)},
-		PathTransactions:   {prover.documentSlots, jsonType, authorizeAllTables, encodeResult(prover.ProveTransactions)},
+		PathTables:         {prover.documentSlots, jsonType, authorizeAnyToken, encodeResult(addSelfCheck(prover, prover.ProveTables))},
+		PathTransactions:   {prover.documentSlots, jsonType, authorizeAllTables, encodeResult(addSelfCheck(prover, prover.ProveTransactions))},
 		PathReplayPlan:     {prover.documentSlots, jsonType, authorizeAllTables, encodeResult(prover.planReplay)},
 		PathReplaySnapshot: {prover.streamSlots, streamType, authorizeAllTables, prover.writeSnapshot},
 		PathReplayBatches:  {prover.streamSlots, streamType, authorizeAllTables, prover.writeBatches},

@@ -48,14 +48,11 @@ func (builder *builder) proveBatch(batch *proof.Batch, positions []proof.Positio
 		if current == nil || current.Index != uint32(submissionIndex) {
 			batchProof.Submissions = append(batchProof.Submissions, claim.SubmissionProof{
 				Index: uint32(submissionIndex), SubmissionSummary: submission.Summarize(),
-				Path:       submissionsTree.AppendPath(nil, uint64(submissionIndex)),
-				KeyChanges: builder.Ledger.Membership().ProveNodeKey(batch.Header.Height, submission.Node),
+				Path: submissionsTree.AppendPath(nil, uint64(submissionIndex)),
 			})
 			current, currentTree = &batchProof.Submissions[len(batchProof.Submissions)-1], merkle.NewTree(submission.TransactionHashes)
 			builder.chargeBytes(fixedBytes, len(current.Path))
-			for _, change := range current.KeyChanges {
-				builder.chargeBytes(len(change.Append(nil)), 0)
-			}
+			builder.setKeyChanges(current, builder.Ledger.Membership().ProveNodeKey(batch.Header.Height, submission.Node), position)
 		}
 		transaction := claim.TransactionProof{
 			Position: position, Index: uint32(transactionIndex), TransactionSummary: submission.Transactions[transactionIndex].Summarize(),
@@ -68,4 +65,20 @@ func (builder *builder) proveBatch(batch *proof.Batch, positions []proof.Positio
 		current.Transactions = append(current.Transactions, transaction)
 	}
 	return batchProof
+}
+
+// setKeyChanges stores changes in submission, whose first proven transaction is at position, or a reference to an equal list.
+func (builder *builder) setKeyChanges(submission *claim.SubmissionProof, changes proof.KeyChanges, position proof.Position) {
+	var encoded []byte
+	for _, change := range changes {
+		encoded = change.Append(encoded)
+	}
+	if submission.KeyChangesOf = builder.keyChangePositions[string(encoded)]; submission.KeyChangesOf != 0 || len(changes) == 0 {
+		return
+	}
+	submission.KeyChanges = changes
+	builder.chargeBytes(len(encoded), len(changes))
+	if builder.Ledger.Membership().Latest().Rules().SharesKeyChanges() {
+		builder.keyChangePositions[string(encoded)] = position
+	}
 }

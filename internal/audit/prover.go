@@ -45,6 +45,7 @@ type Source struct {
 // Prover answers queries. It is safe for concurrent use.
 type Prover struct {
 	source        Source
+	trust         *proof.Trust
 	batchRequests *rate.Limiter
 	bitmapPool    *bitmapPool
 
@@ -60,7 +61,7 @@ func NewProver(source Source) *Prover {
 	source.WaitTimeout = cmp.Or(source.WaitTimeout, 5*time.Second)
 	source.MaxDocumentBytes = cmp.Or(source.MaxDocumentBytes, DefaultMaxDocumentBytes)
 	prover := &Prover{
-		source: source, bitmapPool: &bitmapPool{store: source.State},
+		source: source, trust: source.Ledger.Membership().NewTrust(), bitmapPool: &bitmapPool{store: source.State},
 		batchRequests: rate.NewLimiter(rate.Every(batchRequestInterval), 1),
 		documentSlots: make(chan struct{}, maxConcurrentDocuments), streamSlots: make(chan struct{}, maxConcurrentStreams),
 	}

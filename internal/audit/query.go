@@ -3,7 +3,7 @@ package audit
 import (
 	"errors"
 	"fmt"
-	"strings"
+	"strconv"
 
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/proof"
@@ -25,7 +25,7 @@ var (
 
 // Query is an auditor's question. Key values are in printable text form, or offline.NullText.
 type Query struct {
-	// Table is "DATABASE.TABLE", split at the first dot.
+	// Table is "DATABASE.TABLE", as table.SplitQualifiedName reads it.
 	Table string `json:"table,omitempty"`
 	// Index names a secondary index. Empty means the primary key.
 	Index string `json:"index,omitempty"`
@@ -53,7 +53,7 @@ type Query struct {
 
 // ParseTableName returns the two parts of Table.
 func (query *Query) ParseTableName() (name history.Name, err error) {
-	name.Database, name.Table, _ = strings.Cut(query.Table, ".")
+	name.Database, name.Table = table.SplitQualifiedName(query.Table, "")
 	if name.Database == "" || name.Table == "" {
 		return name, fmt.Errorf("%w: table=%q must have the form DATABASE.TABLE", ErrInvalidQuery, query.Table)
 	}
@@ -110,5 +110,20 @@ func ParseKeyValue(column *table.Column, text string) (table.Value, error) {
 	if text == offline.NullText && (column.Nullable || !column.Type.HoldsText()) {
 		return table.Value{}, nil
 	}
-	return column.Type.ParsePrintableText(text)
+	value, err := column.Type.ParsePrintableText(text)
+	switch {
+	case err != nil:
+	case column.Type.HasAmbiguousText(value):
+		err = errors.New("it denotes both the empty set and the empty member; select a wider range")
+	case value.Kind() == table.KindFloat32 && isRoundedFloat(text, column.Type.FormatValue(value), value):
+		err = fmt.Errorf("%w: it would be rounded to %s", table.ErrInvalidValue, column.Type.FormatValue(value))
+	}
+	return value, err
+}
+
+// isRoundedFloat reports whether text is neither the number that value prints as nor the number that it holds.
+func isRoundedFloat(text, printedText string, value table.Value) bool {
+	requested, _ := strconv.ParseFloat(text, 64)
+	printed, _ := strconv.ParseFloat(printedText, 64)
+	return requested != printed && requested != value.Float64()
 }

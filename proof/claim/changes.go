@@ -47,6 +47,8 @@ type Change struct {
 	history.Origin
 	// AreCopiesOmitted says that the copies which HasCopies announces are not in the document.
 	AreCopiesOmitted bool
+	// MayMoveRow says that this rewrite may have moved a row from the document's key to another one, or the reverse.
+	MayMoveRow bool
 }
 
 // VerifiedChanges is what an authentic ChangesDocument establishes.
@@ -62,6 +64,11 @@ type VerifiedChanges struct {
 
 // Verify checks every member of the document.
 func (document *ChangesDocument) Verify(trust *proof.Trust) (*VerifiedChanges, error) {
+	return document.VerifyForBundle(trust, false)
+}
+
+// VerifyForBundle is Verify with a choice of history.Scope.IsForBundleV2.
+func (document *ChangesDocument) VerifyForBundle(trust *proof.Trust, isForBundleV2 bool) (*VerifiedChanges, error) {
 	anchor, err := document.verifyAnchor(trust, TypeChanges, 2)
 	if err == nil {
 		err = document.verifyStart(anchor)
@@ -73,7 +80,7 @@ func (document *ChangesDocument) Verify(trust *proof.Trust) (*VerifiedChanges, e
 	if err != nil {
 		return nil, err
 	}
-	timeline, err := document.verifyTimeline(anchor, batches)
+	timeline, err := document.verifyTimeline(anchor, batches, isForBundleV2)
 	if err != nil {
 		return nil, err
 	}
@@ -90,10 +97,10 @@ func (document *ChangesDocument) Verify(trust *proof.Trust) (*VerifiedChanges, e
 	if creation := timeline.FindCreation(); creation != nil {
 		verified.Creator = batches.transactions[creation.Start.Position].Origin
 	}
-	return verified, verified.collectChanges(source, batches)
+	return verified, verified.collectChanges(source, batches, len(document.Key) > 0)
 }
 
-func (document *ChangesDocument) verifyTimeline(anchor *VerifiedAnchor, batches *provenBatches) (*history.Timeline, error) {
+func (document *ChangesDocument) verifyTimeline(anchor *VerifiedAnchor, batches *provenBatches, isForBundleV2 bool) (*history.Timeline, error) {
 	definitions, err := anchor.verifyDefinitions(document.Definitions)
 	if err != nil {
 		return nil, err
@@ -101,7 +108,7 @@ func (document *ChangesDocument) verifyTimeline(anchor *VerifiedAnchor, batches 
 	named := slices.DeleteFunc(slices.Clone(definitions), func(definition *history.Definition) bool {
 		return history.GetName(definition.Schema).Fold() != document.Fold()
 	})
-	scope := history.Scope{FirstHeight: document.FromHeight, LastHeight: document.Height, FollowsRenames: true}
+	scope := history.Scope{FirstHeight: document.FromHeight, LastHeight: document.Height, FollowsRenames: true, IsForBundleV2: isForBundleV2}
 	timeline, err := history.NewTimeline(newProvenCatalog(definitions, batches), named, scope)
 	switch {
 	case err != nil:
@@ -154,12 +161,14 @@ func (document *ChangesDocument) verifyTables(timeline *history.Timeline) (sourc
 	return source, nil
 }
 
-func (verified *VerifiedChanges) collectChanges(source provenSource, batches *provenBatches) error {
+func (verified *VerifiedChanges) collectChanges(source provenSource, batches *provenBatches, hasKey bool) error {
 	for listed, err := range verified.Timeline.ReadChanges(source, 1, verified.Header.Height) {
 		if err != nil {
 			return err
 		}
 		change := Change{Change: listed, Origin: batches.getOrigin(&listed)}
+		change.MayMoveRow = hasKey && change.CanChangeKeys() &&
+			(!change.ConvertsKeysByText() || source[change.OldSchema.ID].hasRowAt(change.Moment) != source[change.Schema.ID].hasRowAt(change.Moment))
 		switch {
 		case change.Operation == history.OperationCopy && !source[change.Schema.ID].hasStartRows:
 			continue

@@ -101,6 +101,16 @@ func (log *provenLog) appendVersions(selected []history.RowVersion, id table.ID,
 	return selected
 }
 
+// hasRowAt reports whether the log of one key has a row once the versions at moment are written.
+func (log *provenLog) hasRowAt(moment history.Moment) (hasRow bool) {
+	for _, index := range slices.Sorted(maps.Keys(log.byIndex)) {
+		if version := log.byIndex[index]; history.GetMoment(&version).Compare(moment) <= 0 {
+			hasRow = !version.IsTombstone
+		}
+	}
+	return hasRow
+}
+
 func (source provenSource) VisitRows(id table.ID, height proof.Height, visit func(key, row []byte) error) error {
 	if !source[id].hasStartRows {
 		return nil

@@ -20,8 +20,10 @@ type BatchProof struct {
 type SubmissionProof struct {
 	Index uint32 `json:"index"`
 	proof.SubmissionSummary
-	Path         []proof.Hash       `json:"path,omitempty"`
-	KeyChanges   proof.KeyChanges   `json:"key_changes,omitempty"`
+	Path       []proof.Hash     `json:"path,omitempty"`
+	KeyChanges proof.KeyChanges `json:"key_changes,omitempty"`
+	// KeyChangesOf replaces KeyChanges with those of the earlier submission whose Transactions start at this position.
+	KeyChangesOf proof.Position     `json:"key_changes_of,omitempty"`
 	Transactions []TransactionProof `json:"transactions"`
 }
 
@@ -50,6 +52,7 @@ type provenBatches struct {
 func verifyBatches(trust *proof.Trust, statement *proof.Statement, batches []BatchProof) (*provenBatches, error) {
 	proven := &provenBatches{map[proof.Height]proof.Timestamp{}, map[proof.Position]VerifiedTransaction{}}
 	var positions []proof.Position
+	earlierKeyChanges := map[proof.Position]proof.KeyChanges{}
 	for index, batch := range batches {
 		if err := batch.Verify(statement.LastHeight, statement.LogRoot); err != nil {
 			return nil, err
@@ -59,7 +62,11 @@ func verifyBatches(trust *proof.Trust, statement *proof.Statement, batches []Bat
 		}
 		proven.timestamps[batch.Header.Height] = batch.Header.Timestamp
 		for _, submission := range batch.Submissions {
-			if err := submission.verify(trust, &batch.Header, proven.transactions); err != nil {
+			err := submission.resolveKeyChanges(earlierKeyChanges)
+			if err == nil {
+				err = submission.verify(trust, &batch.Header, proven.transactions)
+			}
+			if err != nil {
 				return nil, fmt.Errorf("submission of node=%d at height=%d: %w", submission.Node, batch.Header.Height, err)
 			}
 			for _, transaction := range submission.Transactions {
@@ -124,6 +131,19 @@ func (proven *provenBatches) getOrigin(change *history.Change) (origin history.O
 	}
 	origin.Timestamp = proven.timestamps[change.Height]
 	return origin
+}
+
+// resolveKeyChanges sets KeyChanges from earlier if the submission refers to it, and otherwise adds them to it.
+func (submission *SubmissionProof) resolveKeyChanges(earlier map[proof.Position]proof.KeyChanges) error {
+	switch position := submission.KeyChangesOf; {
+	case position != 0 && (len(submission.KeyChanges) > 0 || earlier[position] == nil):
+		return proof.NewInvalidError(`key_changes_of=%d must refer to an earlier member "key_changes", and excludes that member`, position)
+	case position != 0:
+		submission.KeyChanges = earlier[position]
+	case len(submission.KeyChanges) > 0 && len(submission.Transactions) > 0:
+		earlier[submission.Transactions[0].Position] = submission.KeyChanges
+	}
+	return nil
 }
 
 func (submission *SubmissionProof) verify(trust *proof.Trust, header *proof.Header, transactions map[proof.Position]VerifiedTransaction) error {

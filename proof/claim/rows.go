@@ -44,10 +44,14 @@ func (keyRange KeyRange) Resolve(schema *table.Schema, height proof.Height) (sel
 }
 
 // validateBound rejects a value that its column cannot hold, such as a DATE with a time of day, because its
-// text form can equal that of a stored value. Distinct strings always have distinct text.
+// text form can equal that of a stored value. The same holds for a string that the index would truncate.
 func validateBound(schema *table.Schema, index *table.Index, values []table.Value) error {
 	for position, value := range values {
-		if column := schema.GetColumn(index.Columns[position]); value.Kind() != table.KindString && column.Type.ValidateValue(value) != nil {
+		column := schema.GetColumn(index.Columns[position])
+		if !bytes.Equal(schema.AppendIndexKeyValue(nil, index, position, value), column.Type.AppendKeyValue(nil, value)) {
+			return fmt.Errorf("its value exceeds the prefix length of column %q", column.Name)
+		}
+		if value.Kind() != table.KindString && column.Type.ValidateValue(value) != nil {
 			return fmt.Errorf("column %q cannot hold its value", column.Name)
 		}
 	}

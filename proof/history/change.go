@@ -43,6 +43,8 @@ type Change struct {
 
 	// Key is nil for an operation on a table. Row is nil after a deletion, and OldRow before an insertion or copy.
 	Key, Row, OldRow []byte
+	// PrecedesInsert marks the deletion of a key's old spelling. It shares its row version with the insertion of the new one.
+	PrecedesInsert bool
 
 	// OldSchema is the schema before an operation on a table, if the list includes it.
 	OldSchema *table.Schema
@@ -51,6 +53,8 @@ type Change struct {
 	DiscardsRows, HasCopies bool
 	// IsRewrite tells a rewriting ALTER TABLE from a TRUNCATE.
 	IsRewrite bool
+	// LeavesList says that the table's rows continue under another name, which the list does not follow.
+	LeavesList bool
 }
 
 // Origin says when a change took effect and, if it has an author, which transaction made it. Party's node

@@ -41,8 +41,8 @@ func GetName(schema *table.Schema) Name { return Name{schema.Database, schema.Na
 // Fold returns the form in which names compare.
 func (name Name) Fold() Name { return Name{table.FoldName(name.Database), table.FoldName(name.Table)} }
 
-// String returns "database.table".
-func (name Name) String() string { return name.Database + "." + name.Table }
+// String returns the result of table.FormatQualifiedName.
+func (name Name) String() string { return table.FormatQualifiedName(name.Database, name.Table) }
 
 // CatalogTableID is the ID of the system table that has one row per user table.
 const CatalogTableID table.ID = 1

@@ -19,6 +19,8 @@ type selection struct {
 	hasName bool
 	// isContinued says that another selected definition derives from this one.
 	isContinued bool
+	// releasesName says that this definition lacks the name and derives from one that has it.
+	releasesName bool
 }
 
 func (builder *eventBuilder) selectDefinition(definition *Definition) *selection {
@@ -42,7 +44,9 @@ func (builder *eventBuilder) buildEvents() error {
 		if err != nil {
 			return err
 		}
-		if event.Operation != "" {
+		if current.releasesName && !builder.IsForBundleV2 {
+			builder.events = append(builder.events, event)
+		} else if event.Operation != "" {
 			starts = append(starts, event)
 		}
 	}
@@ -129,7 +133,7 @@ func (builder *eventBuilder) linkParent(event *Change, current *selection, paren
 	linked := builder.selectDefinition(parent)
 	linked.isContinued = true
 	if linked.hasName && !current.hasName {
-		event.Table = parent.Schema.QualifiedName()
+		event.Table, current.releasesName = parent.Schema.QualifiedName(), true
 	}
 	return linked.hasName
 }
@@ -137,7 +141,7 @@ func (builder *eventBuilder) linkParent(event *Change, current *selection, paren
 func (builder *eventBuilder) buildEndEvent(definition *Definition) (event Change, err error) {
 	event = Change{
 		Moment: definition.End, Operation: OperationRenameTable, Table: definition.Schema.QualifiedName(),
-		Schema: definition.NextSchema, OldSchema: definition.Schema, DiscardsRows: true,
+		Schema: definition.NextSchema, OldSchema: definition.Schema, DiscardsRows: true, LeavesList: definition.NextSchema != nil,
 	}
 	if definition.NextSchema != nil {
 		return event, nil
@@ -145,7 +149,7 @@ func (builder *eventBuilder) buildEndEvent(definition *Definition) (event Change
 	event.Operation = OperationDropTable
 	event.IsRewrite, err = builder.catalog.IsJobStep(definition.End)
 	if event.IsRewrite {
-		event.Operation = OperationReplaceTable // The ALTER TABLE also had a RENAME clause.
+		event.Operation, event.LeavesList = OperationReplaceTable, true // The ALTER TABLE also had a RENAME clause.
 	}
 	return event, err
 }

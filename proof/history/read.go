@@ -140,13 +140,35 @@ func (reader changeReader) emitVersion(definitions []activeDefinition, version *
 	moment := GetMoment(&version.Version)
 	for _, definition := range definitions {
 		if definition.containsMoment(moment) {
-			return reader.emitChange(Change{
+			return reader.emitWrite(Change{
 				Moment: moment, Operation: ClassifyWrite(version.OldRow, version.Row), Table: definition.qualifiedName, Schema: definition.Schema,
 				Key: version.Key, Row: version.Row, OldRow: version.OldRow,
 			})
 		}
 	}
 	return nil
+}
+
+// emitWrite emits an update that changes the spelling of the primary key as a delete and an insert, because
+// readers of the list match keys by their text.
+func (reader changeReader) emitWrite(write Change) error {
+	isRespelled, err := write.changesKeySpelling()
+	if err != nil {
+		return err
+	}
+	if !isRespelled || reader.IsForBundleV2 {
+		return reader.emitChange(write)
+	}
+	first, second := write, write
+	first.Operation, first.Row, first.PrecedesInsert = OperationDelete, nil, true
+	second.Operation, second.OldRow = OperationInsert, nil
+	if reader.source.IsBackward() {
+		first, second = second, first
+	}
+	if err := reader.emitChange(first); err != nil {
+		return err
+	}
+	return reader.emitChange(second)
 }
 
 func (reader changeReader) emitEvent(event Change) error {

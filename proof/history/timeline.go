@@ -23,6 +23,9 @@ type Scope struct {
 	FirstHeight, LastHeight proof.Height
 	// FollowsRenames adds the earlier changes of each table that took the name within the heights.
 	FollowsRenames bool
+	// IsForBundleV2 reproduces the list that a dispute bundle of version 2 renders: the renames of one transaction
+	// can be out of order, and a new spelling of a primary key is an update.
+	IsForBundleV2 bool
 }
 
 // Timeline says which tables had a name within a Scope, and under which schemas. It is immutable.

@@ -2,7 +2,6 @@ package offline
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"fmt"
 
@@ -18,7 +17,20 @@ const (
 	bundleDocumentSuffix = `</script>`
 )
 
-const noLaterChangesNote = "This bundle makes no claim about later changes."
+// bundleVersion is the version of new bundles. Version 2 has the same members, and differs by bundleRules.
+const bundleVersion = 3
+
+const (
+	noLaterChangesNote = "This bundle makes no claim about later changes."
+	matchingReportNote = "The readable report in this file matches its proofs."
+)
+
+// bundleRules select how a bundle's report is derived from its proofs.
+type bundleRules struct {
+	// isVersion2 omits the later changes under other table names, and the gaps that renames and key changes leave.
+	isVersion2 bool
+	budget     *reportBudget
+}
 
 // bundleDocument holds the proofs of a dispute bundle. The bundle is an HTML file whose every other
 // byte is a function of this document, so verification renders it again and compares.
@@ -32,10 +44,17 @@ type bundleDocument struct {
 
 // RenderBundle verifies rows and their changes, which may be empty, and returns their dispute bundle.
 func RenderBundle(trust *proof.Trust, rows *claim.RowsDocument, changes []claim.ChangesDocument) ([]byte, error) {
-	document := bundleDocument{proof.Envelope{Type: TypeBundle, Version: 2, NetworkID: trust.NetworkID()}, *rows, changes}
-	_, rendered, renderErr := document.verifyAndRender(trust)
-	encoded, encodeErr := json.Marshal(document) // It escapes "<".
-	if err := cmp.Or(renderErr, encodeErr); err != nil {
+	document := bundleDocument{proof.Envelope{Type: TypeBundle, Version: bundleVersion, NetworkID: trust.NetworkID()}, *rows, changes}
+	report, err := document.buildReport(trust, bundleRules{budget: new(reportBudget(maxReportBytes))})
+	if err != nil {
+		return nil, err
+	}
+	rendered := renderReport(report, maxReportBytes)
+	if len(rendered) > maxReportBytes {
+		return nil, ErrReportTooLarge
+	}
+	encoded, err := json.Marshal(document) // It escapes "<".
+	if err != nil {
 		return nil, err
 	}
 	return appendDocument(rendered, encoded), nil
@@ -45,22 +64,25 @@ func appendDocument(rendered, encoded []byte) []byte {
 	return fmt.Appendf(rendered, "%s%s%s\n", bundleDocumentPrefix, encoded, bundleDocumentSuffix)
 }
 
-func (document *bundleDocument) verifyAndRender(trust *proof.Trust) (*Report, []byte, error) {
-	if err := trust.VerifyVersionedEnvelope(document.Envelope, TypeBundle, 2); err != nil {
-		return nil, nil, err
+func (document *bundleDocument) buildReport(trust *proof.Trust, rules bundleRules) (*Report, error) {
+	if err := trust.VerifyVersionedEnvelope(document.Envelope, TypeBundle, bundleVersion); err != nil {
+		return nil, err
 	}
 	rows, err := document.Rows.Verify(trust)
 	if err == nil {
 		err = checkHistoryCount(rows, len(document.Changes))
 	}
+	for index := 0; err == nil && index < len(rows.Rows); index++ {
+		err = rules.budget.chargeRow(rows.Schema, rows.Rows[index].Row)
+	}
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	report := describeVerifiedRows(trust, TypeBundle, rows)
 	report.Narrative = &Narrative{State: describeStateInWords(rows)}
 	if len(document.Changes) > 0 {
-		if err := document.addHistories(trust, report, rows); err != nil {
-			return nil, nil, err
+		if err := document.addHistories(trust, report, rows, rules); err != nil {
+			return nil, err
 		}
 	} else if len(rows.Rows) > 0 {
 		report.Narrative.Coverage = []string{"This bundle does not show who wrote the rows. A bundle of fewer rows can."}
@@ -69,9 +91,7 @@ func (document *bundleDocument) verifyAndRender(trust *proof.Trust) (*Report, []
 		report.AddSentence(noLaterChangesNote)
 		report.Narrative.Coverage = append(report.Narrative.Coverage, noLaterChangesNote)
 	}
-	rendered := renderReport(report)
-	report.AddSentence("The readable report in this file matches its proofs.")
-	return report, rendered, nil
+	return report, nil
 }
 
 func checkHistoryCount(rows *claim.VerifiedRows, historyCount int) error {
@@ -101,6 +121,10 @@ func verifyBundle(trust *proof.Trust, content []byte) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(rendered) > MaxDocumentBytes {
+		return nil, proof.NewInvalidError("the report of the proofs exceeds %d bytes", MaxDocumentBytes)
+	}
+	report.addAmbiguousBounds()
 	if expected := appendDocument(rendered, encoded); !bytes.Equal(expected, content) {
 		offset := 0
 		for offset < min(len(expected), len(content)) && expected[offset] == content[offset] {
@@ -119,5 +143,14 @@ func renderEmbeddedDocument(trust *proof.Trust, encoded, content []byte) (*Repor
 	if err != nil {
 		return nil, nil, err
 	}
-	return document.verifyAndRender(trust)
+	if document.Version == 2 {
+		return document.verifyAndRenderV2(trust)
+	}
+	report, err := document.buildReport(trust, bundleRules{})
+	if err != nil {
+		return nil, nil, err
+	}
+	rendered := renderReport(report, MaxDocumentBytes)
+	report.AddSentence(matchingReportNote)
+	return report, rendered, nil
 }

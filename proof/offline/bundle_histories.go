@@ -9,6 +9,7 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/claim"
 	"github.com/vinterhall/vinterdb/proof/history"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // rowHistories holds the concatenated changes of a bundle's rows, split at the height of the rows.
@@ -20,12 +21,16 @@ type rowHistories struct {
 	lacksInsertion bool
 }
 
-func (document *bundleDocument) verifyHistories(trust *proof.Trust, rows *claim.VerifiedRows) (*rowHistories, error) {
+func (document *bundleDocument) verifyHistories(trust *proof.Trust, rows *claim.VerifiedRows, rules bundleRules) (*rowHistories, error) {
 	histories, lastHeight := &rowHistories{parties: proof.PartyNames{}}, max(document.Changes[0].Height, rows.Header.Height)
 	isRowsDefinition := func(definition *history.Definition) bool { return definition.Index == document.Rows.Schema.Index }
 	for index, row := range rows.Rows {
 		current := &document.Changes[index]
-		verified, err := current.Verify(trust)
+		verified, err := current.VerifyForBundle(trust, rules.isVersion2)
+		for offset := 0; err == nil && offset < len(verified.Changes); offset++ {
+			change := &verified.Changes[offset]
+			err = cmp.Or(rules.budget.chargeRow(change.Schema, change.Row), rules.budget.chargeRow(change.Schema, change.OldRow))
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -49,13 +54,37 @@ func (histories *rowHistories) addHistory(rows *claim.VerifiedRows, verified cla
 	}
 	verified.UnprovenVacancies = slices.DeleteFunc(verified.UnprovenVacancies, func(vacancy history.Vacancy) bool { return vacancy.End.Height <= height })
 	histories.lacksInsertion = histories.lacksInsertion || !hasInsertion
-	histories.later = append(histories.later, selectChangesOfName(verified.Changes, document.Name)...)
 	histories.gaps, histories.notes = appendDistinct(histories.gaps, listGaps(&verified)), appendDistinct(histories.notes, listNotes(&verified, document))
 	maps.Copy(histories.parties, verified.PartyNames)
+	if verified.Timeline.IsForBundleV2 {
+		histories.later = append(histories.later, selectChangesOfName(verified.Changes, document.Name)...)
+		return
+	}
+	histories.gaps = appendDistinct(histories.gaps, listKeyGaps(&verified, document.Key))
+	histories.addLaterChanges(verified.Changes, document.Name, rows.Schema.ID)
 }
 
-func (document *bundleDocument) addHistories(trust *proof.Trust, report *Report, rows *claim.VerifiedRows) error {
-	histories, err := document.verifyHistories(trust, rows)
+// addLaterChanges adds the changes under name, and those of the table rowsID and its replacements under any name.
+func (histories *rowHistories) addLaterChanges(changes []claim.Change, name history.Name, rowsID table.ID) {
+	followedIDs := map[table.ID]bool{rowsID: true}
+	isFollowed := func(schema *table.Schema) bool { return schema != nil && followedIDs[schema.ID] }
+	for _, change := range changes {
+		if table.FoldName(change.Table) != name.Fold().String() && !isFollowed(change.Schema) && !isFollowed(change.OldSchema) {
+			continue
+		}
+		histories.later = append(histories.later, change)
+		if change.Schema != nil && isFollowed(change.OldSchema) {
+			followedIDs[change.Schema.ID] = true
+		}
+		if change.LeavesList && isFollowed(change.OldSchema) {
+			histories.gaps = appendDistinct(histories.gaps, []string{fmt.Sprintf(
+				"INCOMPLETE: the table got another name at height %d, and its changes under that name are not listed. Request them too.", change.Height)})
+		}
+	}
+}
+
+func (document *bundleDocument) addHistories(trust *proof.Trust, report *Report, rows *claim.VerifiedRows, rules bundleRules) error {
+	histories, err := document.verifyHistories(trust, rows, rules)
 	if err != nil {
 		return err
 	}

@@ -57,8 +57,8 @@ var quotedTextPattern = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
 
 type bundleRenderer struct{ htmlWriter }
 
-func renderReport(report *Report) []byte {
-	renderer := bundleRenderer{htmlWriter{keepsSequences: true, isEscaped: func(character rune) bool {
+func renderReport(report *Report, maxBytes int) []byte {
+	renderer := bundleRenderer{htmlWriter{keepsSequences: true, maxBytes: maxBytes, isEscaped: func(character rune) bool {
 		return character != '\n' && character != '\t' && display.IsInvisible(character)
 	}}}
 	renderer.WriteString(bundleHeader)

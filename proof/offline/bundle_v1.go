@@ -36,7 +36,7 @@ func verifyAndRenderV1(trust *proof.Trust, encoded, content []byte) (*Report, []
 	if report.IsIncomplete {
 		report.AddSentence("The readable report in this file is unedited, and its rows are proven. Disregard its later changes, which can be wrong.")
 	} else {
-		report.AddSentence("The readable report in this file matches its proofs.")
+		report.AddSentence(matchingReportNote)
 	}
 	expected, err := renderReportV1(document.NetworkID, rows, histories, content)
 	return report, expected, err
@@ -68,5 +68,6 @@ func (document *bundleDocumentV1) addLaterChanges(trust *proof.Trust, report *Re
 	}
 	report.mergeHistories(last)
 	report.addGapV1(histories[0])
+	report.Summary = append(report.Summary, report.listImposedKeyWarnings()...)
 	return histories, nil
 }

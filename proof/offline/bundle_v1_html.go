@@ -70,7 +70,7 @@ type renderedChangeV1 struct {
 }
 
 func renderReportV1(networkID proof.Hash, rows *claim.VerifiedRows, histories []*claim.VerifiedChangesV1, actual []byte) ([]byte, error) {
-	renderer := rendererV1{htmlWriter: htmlWriter{isEscaped: isEscapedInV1}, rows: rows, histories: histories}
+	renderer := rendererV1{htmlWriter: htmlWriter{isEscaped: isEscapedInV1, maxBytes: MaxDocumentBytes}, rows: rows, histories: histories}
 	renderer.actualSummary, _, _ = bytes.Cut(bytes.TrimPrefix(actual, []byte(bundleHeaderV1)), []byte("<h2>"))
 	changes, columns, err := renderer.listChanges()
 	if err != nil {

@@ -43,7 +43,7 @@ func describeChanges(trust *proof.Trust, document *claim.ChangesDocument) (*Repo
 	if err := report.setChanges(verified.Changes, verified.PartyNames); err != nil {
 		return nil, err
 	}
-	gaps := listGaps(verified)
+	gaps := append(listGaps(verified), listKeyGaps(verified, document.Key)...)
 	report.Question.Key, report.IsIncomplete = document.Key, len(gaps) > 0
 	otherCount := len(verified.Changes) - len(selectChangesOfName(verified.Changes, document.Name))
 	report.AddSentence("At height %d (%s), table %s had received %s%s from height %d on.", report.Height, report.Time, document.Quote(),
@@ -95,12 +95,31 @@ func listGaps(verified *claim.VerifiedChanges) (sentences []string) {
 	return sentences
 }
 
+// listKeyGaps returns a sentence for each way in which the list of key may lack changes of its row.
+func listKeyGaps(verified *claim.VerifiedChanges, key []string) (sentences []string) {
+	if len(key) == 0 {
+		return nil
+	}
+	for _, change := range verified.Changes {
+		if change.MayMoveRow {
+			sentences = append(sentences, fmt.Sprintf(
+				"INCOMPLETE: the list does not follow a row to another key across height %d. Request the changes of the whole table.", change.Height))
+		}
+	}
+	for _, span := range verified.Timeline.ListTables() {
+		if encoded, err := history.EncodeKey(span.Schema, key); err == nil {
+			sentences = appendDistinct(sentences, listAmbiguousBounds(span.Schema, claim.KeyRange{From: encoded}))
+		}
+	}
+	return sentences
+}
+
 // listNotes returns a sentence for each change after which rows continue outside the list.
 func listNotes(verified *claim.VerifiedChanges, document *claim.ChangesDocument) (sentences []string) {
 	for _, change := range selectChangesOfName(verified.Changes, document.Name) {
 		switch {
 		case change.OldSchema == nil || change.Schema == nil:
-		case history.GetName(change.Schema).Fold() != document.Fold():
+		case history.GetName(change.Schema).Fold() != document.Fold() && (change.LeavesList || verified.Timeline.IsForBundleV2):
 			sentences = append(sentences, fmt.Sprintf("At height %d the table became %s. Its later changes are under that name.", change.Height, history.GetName(change.Schema).Quote()))
 		case len(document.Key) > 0 && !history.HaveEqualKeyEncoding(change.OldSchema, change.Schema):
 			sentences = append(sentences, fmt.Sprintf("The primary key changed at height %d, so a row may have another key before and after it.", change.Height))
@@ -119,6 +138,7 @@ func (report *Report) describeFirstDefinition(verified *claim.VerifiedChanges) {
 		report.AddSentence("Before height %d the table had ID %d, the owner %s and the policy (%s).",
 			report.FromHeight, first.Schema.ID, parties.GetName(first.Schema.Owner), history.DescribePolicy(first.Schema, parties))
 	case verified.Timeline.FindCreation() != nil:
+		report.creator = newOrigin(first.Start, verified.Creator)
 		report.AddSentence("The table was created by %s at height %d (%s), with ID %d and the policy (%s).",
 			verified.Creator.Party, first.Start.Height, verified.Creator.Timestamp, first.Schema.ID, history.DescribePolicy(first.Schema, parties))
 	}

@@ -33,6 +33,7 @@ func describeChangesV1(trust *proof.Trust, document *claim.ChangesDocumentV1) (*
 	report.AddSentence("At height %d (%s), %s %s had received %s%s from height %d on.", report.Height, report.Time, subject, report.Question.Name.Quote(),
 		report.formatChangeCount(len(report.Changes)), describeRange(rowSelection{verified.Schema, report.Question.Range, nil}), report.FromHeight)
 	report.addGapV1(verified)
+	report.addAmbiguousBounds()
 	report.addAnchorSigners(verified.VerifiedAnchor)
 	return report, nil
 }

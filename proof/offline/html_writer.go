@@ -17,6 +17,8 @@ type htmlWriter struct {
 	isEscaped func(rune) bool
 	// keepsSequences shows CRLF as one line break, and leaves the joiners and selectors within emoji unescaped.
 	keepsSequences bool
+	// maxBytes is the length above which texts are omitted. The caller must not use a longer result.
+	maxBytes int
 }
 
 // writeElements writes one element per text, with markup escaped.
@@ -31,6 +33,8 @@ func (writer *htmlWriter) writeElements(tag string, texts ...string) {
 func (writer *htmlWriter) writeText(text string) {
 	for offset, character := range text {
 		switch {
+		case writer.Len() > writer.maxBytes:
+			return
 		case writer.keepsSequences && strings.HasPrefix(text[offset:], "\r\n"):
 		case writer.keepsSequences && continuesEmoji(text[:offset], character):
 			writer.WriteRune(character)

@@ -16,6 +16,7 @@ func (report *Report) listImposedKeyWarnings() (warnings []string) {
 			firstPositions[origin.Party] = origin.Position
 		}
 	}
+	addOrigin(report.creator)
 	for _, change := range slices.Concat(report.EarlierChanges, report.Changes) {
 		addOrigin(change.Origin)
 	}

@@ -58,6 +58,34 @@ func TestVersion1DocumentsAreDescribedByWhatTheyProve(t *testing.T) {
 	}
 }
 
+// The bundle has the rendering of version 2, which omits an update between two swaps of table names.
+func TestVersion2BundleIsDescribedByWhatItProves(t *testing.T) {
+	_, trust, err := offline.LoadTrust("testdata/v2-bundle-genesis.json", "")
+	require.NoError(t, err)
+	report, err := offline.VerifyPath(t.Context(), trust, "testdata/v2-bundle-two-swaps.html", nil)
+	require.NoError(t, err)
+	require.True(t, report.IsIncomplete)
+	require.Contains(t, strings.Join(report.Narrative.Later, " "), "changed c2 from 100 to 1")
+	require.NotContains(t, strings.Join(report.Summary, " "), "matches its proofs")
+}
+
+func TestVersion1BundleWarnsOfImposedKey(t *testing.T) {
+	_, trust, err := offline.LoadTrust("testdata/v1-bundle-imposed-key-genesis.json", "")
+	require.NoError(t, err)
+	_, content := readStoredDocument(t, "v1-bundle-imposed-key.html")
+	require.Contains(t, describeDocument(t, trust, content), "WARNING: a quorum replaced the administration key of party party3")
+}
+
+func TestDistinctValuesHaveDistinctCells(t *testing.T) {
+	report := offline.Report{Columns: []string{"c"}, Rows: []offline.Values{{"c": nil}}}
+	for _, text := range []string{"NULL", `"NULL"`, "\n", `\n`, "a", "a "} {
+		report.Rows = append(report.Rows, offline.Values{"c": &text})
+	}
+	var output strings.Builder
+	require.NoError(t, report.WriteText(&output))
+	require.Equal(t, []string{"", "c", "NULL", `"NULL"`, `"\"NULL\""`, `"\n"`, `"\\n"`, "a", `"a "`, ""}, strings.Split(output.String(), "\n"))
+}
+
 func TestVersion1BundleVerifiesWithTheQuotingOfAnyToolchain(t *testing.T) {
 	trust, content := readStoredDocument(t, "v1-bundle-unicode-key.html")
 	require.Contains(t, string(content), `\u20c1\u00ad`)

@@ -53,6 +53,9 @@ type Report struct {
 	Transactions []Transaction `json:"transactions,omitzero"`
 
 	Question Question `json:"-"`
+
+	// creator is the origin of the table's creation, if Summary names it.
+	creator Origin
 }
 
 // Question holds the remaining parts of what a document answers, for comparison with a request.

@@ -96,12 +96,20 @@ func (report *Report) listCells(values Values) []string {
 	cells := make([]string, len(report.Columns))
 	for index, name := range report.Columns {
 		if text, exists := values[name]; text != nil {
-			cells[index] = *text
+			cells[index] = quoteAmbiguousCell(*text)
 		} else if exists {
 			cells[index] = "NULL"
 		}
 	}
 	return cells
+}
+
+// quoteAmbiguousCell quotes a value that would otherwise look like NULL, an absent column or another value.
+func quoteAmbiguousCell(text string) string {
+	if text == "" || text == "NULL" || text[0] == '"' || text != strings.Trim(text, " ") || strings.Contains(text, `\`) || strings.ContainsFunc(text, display.IsInvisible) {
+		return display.Quote(text)
+	}
+	return text
 }
 
 func (listed Table) listCells() []string {

@@ -29,7 +29,30 @@ func describeRows(trust *proof.Trust, document *claim.RowsDocument) (*Report, er
 	if err != nil {
 		return nil, err
 	}
-	return describeVerifiedRows(trust, claim.TypeRows, verified), nil
+	report := describeVerifiedRows(trust, claim.TypeRows, verified)
+	report.addAmbiguousBounds()
+	return report, nil
+}
+
+// listAmbiguousBounds returns a sentence for each value of a verified keyRange whose text also denotes another value.
+func listAmbiguousBounds(schema *table.Schema, keyRange claim.KeyRange) (sentences []string) {
+	index := schema.GetIndex(keyRange.Index)
+	for _, bound := range [][]byte{keyRange.From, keyRange.To} {
+		values, _, _ := schema.DecodeKey(index, bound)
+		for position, value := range values {
+			if column := schema.GetColumn(index.Columns[position]); column.Type.HasAmbiguousText(value) {
+				sentences = append(sentences, fmt.Sprintf(`INCOMPLETE: two values of column %s have the text "". The claim concerns only the one with the number %d.`,
+					display.QuoteName(column.Name), value.Uint()))
+			}
+		}
+	}
+	return sentences
+}
+
+func (report *Report) addAmbiguousBounds() {
+	if gaps := listAmbiguousBounds(report.Question.Schema, report.Question.Range); len(gaps) > 0 {
+		report.Summary, report.IsIncomplete = appendDistinct(report.Summary, gaps), true
+	}
 }
 
 func describeVerifiedRows(trust *proof.Trust, documentType proof.DocumentType, verified *claim.VerifiedRows) *Report {

@@ -3,6 +3,7 @@ package table
 import (
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -38,4 +39,10 @@ func (columnType *Type) isRounded(text string, parsed Value) bool {
 		exact = duration
 	}
 	return Compare(exact, parsed, CollationBinary) != 0
+}
+
+// HasAmbiguousText reports whether another value of the type has the same text form as value. That is so for the
+// empty SET, and for the SET of only a member whose name is empty.
+func (columnType *Type) HasAmbiguousText(value Value) bool {
+	return columnType.Kind == TypeSet && slices.Contains(columnType.Members, "") && columnType.FormatValue(value) == ""
 }

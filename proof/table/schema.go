@@ -177,7 +177,9 @@ func (schema *Schema) raiseLastIDs() {
 }
 
 // QualifiedName returns "database.table".
-func (schema *Schema) QualifiedName() string { return schema.Database + "." + schema.Name }
+func (schema *Schema) QualifiedName() string {
+	return FormatQualifiedName(schema.Database, schema.Name)
+}
 
 // GetOrdinal returns the index in Columns of the column with the given ID, or -1.
 func (schema *Schema) GetOrdinal(id ColumnID) int {

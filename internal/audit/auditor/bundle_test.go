@@ -1,12 +1,15 @@
 package auditor_test
 
 import (
+	"runtime"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/audit"
+	"github.com/vinterhall/vinterdb/internal/audit/audittest"
+	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
 	"github.com/vinterhall/vinterdb/proof/claim"
 	"github.com/vinterhall/vinterdb/proof/offline"
@@ -126,4 +129,41 @@ func TestBundleBoundsEarlierChangesAndKeepsTextSequences(t *testing.T) {
 	require.Len(t, report.EarlierChanges, 21)
 	require.Contains(t, report.Narrative.Coverage[0], "has older changes")
 	require.Contains(t, content, "a\nb<i>[U+000D]</i>c<i>[U+200D]</i>"+emoji)
+}
+
+func TestBundleFollowsItsRowsThroughRenames(t *testing.T) {
+	dispute := newFixture(t)
+	query := dispute.recordTwoSwaps()
+	content, report := dispute.buildBundle(query, true)
+	require.Contains(t, listChanges(report), "7 party2 update")
+	require.Contains(t, content, "changed c2 from 100 to 1")
+	require.False(t, report.IsIncomplete)
+
+	dispute.RequireCommitted(dispute.RunCommands(1, newRename(report.Question.Schema, "hidden")))
+	dispute.Countersign()
+	content, report = dispute.buildBundle(query, true)
+	require.True(t, report.IsIncomplete)
+	require.NotContains(t, content, "received exactly")
+}
+
+func TestBundleWithRepeatedFillValueIsRefusedBeforeRendering(t *testing.T) {
+	dispute := newDispute(t)
+	schema := dispute.GetOffersSchema()
+	var writes []txbody.Write
+	for id := range int64(2000) {
+		writes = append(writes, replaytest.NewInsert(schema, audittest.NewOffer(1000+id, 1, 100)...))
+	}
+	dispute.CommitWrites(1, schema, writes...)
+	const fillBytes = 60_000
+	dispute.AlterOffers(func(schema *table.Schema) {
+		textType := table.Type{Kind: table.TypeText, Length: table.MediumBlobLength, Collation: table.CollationBin}
+		schema.AddColumn(table.Column{Name: "terms", Type: textType, Fill: table.NewString(strings.Repeat("x", fillBytes))})
+	})
+	dispute.Countersign()
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err := dispute.prover.BuildBundle(t.Context(), dispute.Trust, audit.Query{Table: offers}, false)
+	runtime.ReadMemStats(&after)
+	require.ErrorIs(t, err, audit.ErrInvalidQuery)
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(fillBytes*len(writes)))
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/claim"
 	"github.com/vinterhall/vinterdb/proof/keyrun"
+	"github.com/vinterhall/vinterdb/proof/prooftest"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -186,4 +187,160 @@ func TestBoundOutsideColumnTypeProvesNoAbsence(t *testing.T) {
 		_, err := document.Verify(dispute.Trust)
 		requireRejected(t, err, `column "c1" cannot hold its value`)
 	}
+}
+
+func TestBoundLongerThanIndexPrefixIsRejected(t *testing.T) {
+	dispute := newFixture(t)
+	schema := &table.Schema{Database: "trade", Name: "sellers", PrimaryKey: []table.ColumnID{1}}
+	nameType := table.Type{Kind: table.TypeVarChar, Length: 40, Collation: table.Collation0900AICI}
+	schema.AddColumn(table.Column{Name: "id", Type: table.Type{Kind: table.TypeInt}})
+	schema.AddIndex(table.Index{Name: "by_name", Columns: []table.ColumnID{schema.AddColumn(table.Column{Name: "name", Type: nameType})}, PrefixLengths: []uint16{4}})
+	schema = dispute.CreateTable(1, schema)
+	dispute.CommitWrites(1, schema, replaytest.NewInsert(schema, table.NewInt(1), table.NewString("acme")), replaytest.NewInsert(schema, table.NewInt(2), table.NewString("Große")))
+	dispute.Countersign()
+	document := dispute.proveRows(audit.Query{Table: "trade.sellers", Index: "by_name", From: []string{"acme"}, To: []string{"Große"}})
+	require.Len(t, dispute.verifyDocument(document).Rows, 2)
+
+	document.Range.From, document.Rows = nameType.AppendKeyValue(nil, table.NewString("acmee")), document.Rows[1:]
+	_, err := document.Verify(dispute.Trust)
+	requireRejected(t, err, "exceeds the prefix length")
+}
+
+func TestKeyTextThatDenotesAnotherValueIsRefused(t *testing.T) {
+	dispute := newFixture(t)
+	setType := table.Type{Kind: table.TypeSet, Members: []string{"", "a"}, Collation: table.CollationBin}
+	flags := dispute.createTable("flags", setType)
+	dispute.createTable("weights", table.Type{Kind: table.TypeFloat})
+	dispute.CommitWrites(1, flags, replaytest.NewInsert(flags, table.NewUint(1)))
+	dispute.Countersign()
+
+	absence := dispute.proveRows(audit.Query{Table: "trade.flags", Key: []string{"a"}})
+	changes := dispute.proveChanges(audit.Query{Table: "trade.flags", Key: []string{"a"}, FromHeight: 1})
+	require.False(t, dispute.verifyDocument(absence).IsIncomplete || dispute.verifyDocument(changes).IsIncomplete)
+	emptySet := setType.AppendKeyValue(nil, table.NewUint(0))
+	absence.Range, changes.Key = claim.KeyRange{From: emptySet, To: emptySet}, []string{""}
+	require.True(t, dispute.verifyDocument(absence).IsIncomplete)
+	require.True(t, dispute.verifyDocument(changes).IsIncomplete)
+
+	dispute.proveRows(audit.Query{Table: "trade.weights", From: []string{"0.1"}, To: []string{"16777216"}})
+	for name, key := range map[string]string{"trade.flags": "", "trade.weights": "16777217"} {
+		_, err := dispute.prover.ProveRows(t.Context(), audit.Query{Table: name, Key: []string{key}})
+		require.ErrorIs(t, err, audit.ErrInvalidQuery, name)
+		_, err = dispute.prover.ProveChanges(t.Context(), audit.Query{Table: name, Key: []string{key}, FromHeight: 1})
+		require.ErrorIs(t, err, audit.ErrInvalidQuery, name)
+	}
+}
+
+func newRename(schema *table.Schema, name string) txbody.RenameTable {
+	return txbody.RenameTable{Table: schema.ID, Database: "trade", Name: name}
+}
+
+// recordTwoSwaps gives a new fixture this history, and returns a query for the row of prices at height 5.
+//
+//	height 4  prices gets the row ("ab", 100), and at height 5 staging gets ("ab", 200)
+//	height 6  the tables swap their names
+//	height 7  party2 changes 100 to 1
+//	height 8  the tables swap their names again
+//	height 9  party3 changes the key to "AB"
+func (fixture *fixture) recordTwoSwaps() audit.Query {
+	types := []table.Type{{Kind: table.TypeVarChar, Length: 8, Collation: table.Collation0900AICI}, {Kind: table.TypeInt}}
+	prices, staging, key := fixture.createTable("prices", types...), fixture.createTable("staging", types...), table.NewString("ab")
+	fixture.CommitWrites(1, prices, replaytest.NewInsert(prices, key, table.NewInt(100)))
+	fixture.CommitWrites(1, staging, replaytest.NewInsert(staging, key, table.NewInt(200)))
+	fixture.RequireCommitted(fixture.RunCommands(1, newRename(prices, "swapped"), newRename(staging, "prices"), newRename(prices, "staging")))
+	prices = fixture.Store.Snapshot().Catalog().GetSchema(prices.ID)
+	fixture.CommitWrites(2, prices, replaytest.NewUpdate(prices, key, table.NewInt(1)))
+	fixture.RequireCommitted(fixture.RunCommands(1, newRename(staging, "swapped"), newRename(prices, "prices"), newRename(staging, "staging")))
+	prices = fixture.Store.Snapshot().Catalog().GetSchema(prices.ID)
+	fixture.CommitWrites(3, prices, replaytest.NewDelete(prices, key), replaytest.NewInsert(prices, table.NewString("AB"), table.NewInt(1)))
+	fixture.Countersign()
+	return audit.Query{Table: "trade.prices", Key: []string{"ab"}, Height: 5}
+}
+
+func TestReleaseOfNamePrecedesItsReuse(t *testing.T) {
+	dispute := newFixture(t)
+	report := dispute.verifyDocument(dispute.proveChanges(audit.Query{Table: dispute.recordTwoSwaps().Table, FromHeight: 6, Height: 8}))
+	require.Equal(t, []string{
+		"6 party1 rename_table", "6 party1 rename_table", "6  copy", "7 party2 update", "8 party1 rename_table", "8 party1 rename_table", "8  copy",
+	}, listChanges(report))
+}
+
+func TestNewSpellingOfKeyIsDeleteAndInsert(t *testing.T) {
+	dispute := newFixture(t)
+	report := dispute.verifyDocument(dispute.proveChanges(audit.Query{Table: dispute.recordTwoSwaps().Table, FromHeight: 9}))
+	require.Equal(t, []string{"9 party3 delete", "9 party3 insert"}, listChanges(report))
+	require.Equal(t, []string{"ab", "AB"}, []string{*report.Changes[0].Values["c1"], *report.Changes[1].Values["c1"]})
+}
+
+func TestListOfKeyIsIncompleteAcrossChangeOfKeyColumns(t *testing.T) {
+	dispute := newDispute(t)
+	schema := dispute.AlterOffers(func(schema *table.Schema) { schema.PrimaryKey = []table.ColumnID{1, 2} })
+	dispute.CommitWrites(3, schema, replaytest.NewUpdate(schema, audittest.NewOffer(2, 4711, 1)...))
+	dispute.AlterOffers(func(schema *table.Schema) { schema.PrimaryKey = []table.ColumnID{1} })
+	dispute.Countersign()
+	report := dispute.verifyDocument(dispute.proveChanges(audit.Query{Table: offers, Key: []string{"2"}, FromHeight: 1}))
+	require.True(t, report.IsIncomplete)
+	require.Contains(t, report.Summary[0], "at least")
+	_, report = dispute.buildBundle(newKeyQuery(2, 5), true)
+	require.True(t, report.IsIncomplete)
+	require.False(t, dispute.verifyDocument(dispute.proveChanges(audit.Query{Table: offers, FromHeight: 1})).IsIncomplete)
+}
+
+func TestListOfKeyIsIncompleteIfConversionChangesItsText(t *testing.T) {
+	dispute := newFixture(t)
+	schema := dispute.createTable("offers", table.Type{Kind: table.TypeVarChar, Length: 8, Collation: table.CollationBin})
+	dispute.CommitWrites(2, schema, replaytest.NewInsert(schema, table.NewString("007")), replaytest.NewInsert(schema, table.NewString("8")))
+	dispute.AlterOffers(func(schema *table.Schema) { schema.Columns[0].Type = table.Type{Kind: table.TypeInt} })
+	dispute.Countersign()
+	for key, isIncomplete := range map[string]bool{"7": true, "007": false, "8": false, "9": false} {
+		report := dispute.verifyDocument(dispute.proveChanges(audit.Query{Table: offers, Key: []string{key}, FromHeight: 1}))
+		require.Equal(t, isIncomplete, report.IsIncomplete, key)
+	}
+}
+
+func TestTimeRangeWithoutBatchIsExplained(t *testing.T) {
+	dispute := newDispute(t)
+	_, err := dispute.prover.ProveChanges(t.Context(), audit.Query{Table: offers, FromTime: new(dispute.GetTimestamp(6) + 1), Time: new(dispute.GetTimestamp(6) + 2)})
+	require.ErrorIs(t, err, audit.ErrInvalidQuery)
+	require.ErrorContains(t, err, "the range has no batch")
+}
+
+// readmitParty3 removes party 3, and admits party 4 under its name.
+func (fixture *fixture) readmitParty3() {
+	party := prooftest.NewParty(4, 20, 1)
+	party.Name = "party3"
+	fixture.ApplyAction(proof.ConfigAction{RemoveParty: new(proof.PartyID(3))})
+	fixture.ApplyAction(proof.ConfigAction{AdmitParty: &party})
+}
+
+func TestCreationUnderImposedKeyHasWarning(t *testing.T) {
+	dispute := newFixture(t)
+	dispute.readmitParty3()
+	schema := &table.Schema{Database: "acme.example", Name: "prices", PrimaryKey: []table.ColumnID{1}}
+	schema.AddColumn(table.Column{Name: "id", Type: table.Type{Kind: table.TypeInt}})
+	dispute.RequireCommitted(dispute.RunCommands(4, txbody.CreateDatabase{Name: schema.Database}))
+	dispute.CreateTable(4, schema)
+	dispute.Countersign()
+	answer, err := dispute.client.FetchChanges(t.Context(), audit.Query{Table: "`acme.example`.prices", FromHeight: 1})
+	require.NoError(t, err)
+	require.Equal(t, "`acme.example`.prices", answer.Report.Table)
+	require.Regexp(t, "created by party3.*WARNING: a quorum replaced the administration key of party party3", strings.Join(answer.Report.Summary, " "))
+}
+
+func TestListHoldsEqualKeyChangesOnce(t *testing.T) {
+	dispute := newDispute(t)
+	dispute.readmitParty3()
+	schema := dispute.GetOffersSchema()
+	for price := range int64(10) {
+		dispute.CommitWrites(4, schema, replaytest.NewUpdate(schema, audittest.NewOffer(2, 4711, price)...))
+	}
+	document := dispute.proveChanges(audit.Query{Table: offers, FromHeight: dispute.Countersign().FirstHeight})
+	require.Equal(t, 1, strings.Count(string(encodeJSON(t, document.Batches)), "admit_party"))
+	changes := dispute.verifyDocument(document).Changes
+	require.Len(t, changes, 10)
+	require.True(t, changes[9].HasImposedKey)
+
+	document.Batches[9].Submissions[0].KeyChangesOf++
+	_, err := document.Verify(dispute.Trust)
+	requireRejected(t, err, "key_changes_of")
 }

@@ -60,7 +60,7 @@ A countersignature confirms the ledger, not consent to a row or transaction.
 
 id  ask   price  note
 4   4711  10.00  NULL
-5   1     1.00   \x1b[2J\nforged
+5   1     1.00   "\x1b[2J\nforged"
 `, text.String())
 }
 
@@ -249,4 +249,23 @@ func TestScopedTokenSeesOnlyItsTables(t *testing.T) {
 func TestClientRequiresTLSOffLoopback(t *testing.T) {
 	_, err := auditor.NewClient(nil, apiclient.Options{URL: "http://verifier.invalid:7401"})
 	require.ErrorContains(t, err, "must use https")
+}
+
+func TestVerifierWithDamagedStateServesNoProof(t *testing.T) {
+	dispute, damaged := newDispute(t), newDispute(t)
+	for price, current := range []*fixture{dispute, damaged} {
+		schema := current.GetOffersSchema()
+		current.CommitWrites(1, schema, replaytest.NewUpdate(schema, audittest.NewOffer(2, 4711, int64(price))...))
+		current.Countersign()
+	}
+	dispute.Source.State = damaged.Store
+	client := connectFixture(t, dispute.Verifier).client
+	_, rowsErr := client.FetchRows(t.Context(), newKeyQuery(2, 0))
+	_, changesErr := client.FetchChanges(t.Context(), audit.Query{Table: offers, FromHeight: 1})
+	_, tablesErr := client.FetchTables(t.Context(), audit.Query{})
+	_, transactionsErr := client.FetchTransactions(t.Context(), audit.Query{FromHeight: 1})
+	_, exportErr := client.DownloadExport(t.Context(), audit.Query{Table: offers}, auditor.ExportOptions{OutputDirectory: t.TempDir()})
+	for _, err := range []error{rowsErr, changesErr, tablesErr, transactionsErr, exportErr} {
+		requireStatus(t, err, http.StatusInternalServerError, "does not match the countersigned roots")
+	}
 }

@@ -238,6 +238,9 @@ func (index *Index) selectManifest(minimumIntervals uint64) (manifest, bool) {
 	index.mutex.Lock()
 	defer index.mutex.Unlock()
 	selected := manifest{index.recent[0], map[int]*run{}}
+	if index.anchor.layout != nil && index.quorum.LastHeight < selected.height {
+		selected.layout = index.anchor.layout // The quorum lags by more than maxRecentLayouts.
+	}
 	if selected.height > index.signedHeight || selected.intervalCount < index.persisted.intervalCount+minimumIntervals {
 		return manifest{}, false
 	}

@@ -26,9 +26,10 @@ const lastTestHeight = 200
 
 // fixture is a ledger in which each height is one interval and each height from 3 inserts one row.
 type fixture struct {
-	t     *testing.T
-	store *state.Store
-	roots [lastTestHeight + 1]proof.Hash // By height, from an index with default options.
+	t      *testing.T
+	store  *state.Store
+	ledger *replaytest.Ledger
+	roots  [lastTestHeight + 1]proof.Hash // By height, from an index with default options.
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -40,7 +41,7 @@ func newFixture(t *testing.T) *fixture {
 	for height := int64(3); height <= lastTestHeight; height++ {
 		ledger.CommitWrites(1, schema, replaytest.NewInsert(schema, table.NewInt(height*7919%1009)))
 	}
-	created := &fixture{t: t, store: ledger.Store}
+	created := &fixture{ledger: ledger, t: t, store: ledger.Store}
 	index, err := Open(Options{FS: vfs.NewMem(), Directory: "index", Store: ledger.Store})
 	require.NoError(t, err)
 	for height := proof.Height(1); height <= lastTestHeight; height++ {
@@ -167,6 +168,23 @@ func TestRestartKeepsUnsignedIntervalsAndQuorumProvable(t *testing.T) {
 	require.NoError(t, index.Close())
 	index = fixture.openIndex(fileSystem)
 	require.Equal(t, proof.Height(100), index.Height())
+	fixture.requireRecovery(index)
+}
+
+func TestRestartKeepsQuorumProvableBeyondRecentLayouts(t *testing.T) {
+	fixture, fileSystem := newFixture(t), vfs.NewMem()
+	index := fixture.openIndex(fileSystem)
+	require.NoError(t, fixture.advanceIndex(index, lastTestHeight, 90))
+	for range maxRecentLayouts {
+		height := fixture.ledger.AppendBatch().Height
+		_, err := index.Advance(t.Context(), height, format.Rules{})
+		require.NoError(t, err)
+		index.SetSignedHeight(height)
+	}
+	require.NoError(t, index.Close())
+	index = fixture.openIndex(fileSystem)
+	fixture.reachQuorum(index, 90)
+	fixture.requireAnchor(index, 90)
 	fixture.requireRecovery(index)
 }
 

@@ -47,8 +47,8 @@ func (grant Grant) HasScope(scope Scope) bool {
 // handlers that return whole batches or snapshots require an empty Tables.
 func (grant Grant) AllowsTable(database, name string) bool {
 	return len(grant.Tables) == 0 || slices.ContainsFunc(grant.Tables, func(pattern string) bool {
-		folded := table.FoldName(pattern)
-		return folded == table.FoldName(database+"."+name) || folded == table.FoldName(database+".*")
+		allowedDatabase, allowedName := table.SplitQualifiedName(table.FoldName(pattern), "")
+		return allowedDatabase == table.FoldName(database) && (allowedName == table.FoldName(name) || allowedName == "*" && strings.HasSuffix(pattern, "*"))
 	})
 }
 

@@ -13,3 +13,10 @@ func TestGrantFoldsNamesAsTheCatalogDoes(t *testing.T) {
 	require.True(t, grant.AllowsTable("Trade", "łÓDź"))
 	require.False(t, grant.AllowsTable("trade", "Łódź"))
 }
+
+func TestGrantTellsDotInDatabaseFromDotInTable(t *testing.T) {
+	for pattern, expected := range map[string][2]bool{"`a.b`.c": {true, false}, "`a.b`.*": {true, false}, "a.b.c": {false, true}, "a.*": {false, true}, "a.`*`": {}} {
+		grant := httpapi.Grant{Tables: []string{pattern}}
+		require.Equal(t, expected, [2]bool{grant.AllowsTable("a.b", "c"), grant.AllowsTable("a", "b.c")}, pattern)
+	}
+}

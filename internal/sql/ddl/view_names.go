@@ -52,7 +52,7 @@ func (finder *qualifierFinder) enterNode(node ast.SQLNode) error {
 		}
 	case *ast.TableFuncExpr:
 		if literal := bind.FindTableArgument(node); literal != nil {
-			if qualifier, name, _ := strings.Cut(string(literal.Val), "."); table.FoldName(qualifier) == finder.database && name != "" && !strings.Contains(name, ".") {
+			if qualifier, name := table.SplitQualifiedName(string(literal.Val), ""); table.FoldName(qualifier) == finder.database && name != "" && !strings.ContainsAny(name, ".`") {
 				finder.replacements[literal] = parse.QuoteString(name)
 			}
 		}

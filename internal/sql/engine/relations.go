@@ -95,10 +95,8 @@ func (planner *planner) FindTableFunction(database, name string, arguments []*sc
 	if err != nil || text.IsNull() && planner.execution.isDescribing {
 		return nil, cmp.Or(err, errNeedsParameters)
 	}
-	tableName := ddl.Name{Database: database, Table: text.Text()}
-	if qualifier, suffix, isQualified := strings.Cut(text.Text(), "."); isQualified {
-		tableName = ddl.Name{Database: qualifier, Table: suffix}
-	}
+	var tableName ddl.Name
+	tableName.Database, tableName.Table = table.SplitQualifiedName(text.Text(), database)
 	if err := planner.requirePrivileges(account.Select, tableName.Database, tableName.Table); err != nil {
 		return nil, err
 	}

@@ -62,6 +62,9 @@ func (reader *versionReader) readHistory(request *plan.VirtualRequest) error {
 	if err := reader.recordRead(keyValues); err != nil {
 		return err
 	}
+	if len(reader.timeline.ListKeyChanges()) > 0 {
+		reader.ctx.Warn(sqlerror.CodeUnknown, "A replace_table operation changed the primary key, so this history can lack changes under another key; use LEDGER_CHANGES")
+	}
 	return reader.emitChanges(changelist.NewRowSource(reader.Store(), keys), 1, reader.snapshot.Height(), request)
 }
 

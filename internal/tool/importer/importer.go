@@ -142,10 +142,8 @@ func readTarget(ctx context.Context, db *client.Client, tableName string) (*targ
 	if err := db.QueryRow(ctx, "SELECT DATABASE(), @@time_zone").Scan(&defaultDatabase, &offset); err != nil {
 		return nil, err
 	}
-	name := ddl.Name{Database: defaultDatabase.String, Table: tableName}
-	if database, suffix, isQualified := strings.Cut(tableName, "."); isQualified {
-		name = ddl.Name{Database: database, Table: suffix}
-	} else if !defaultDatabase.Valid {
+	var name ddl.Name
+	if name.Database, name.Table = table.SplitQualifiedName(tableName, defaultDatabase.String); name.Database == "" {
 		return nil, fmt.Errorf("the DSN names no database, so --table %q must have the form DATABASE.TABLE", tableName)
 	}
 	rows, err := db.Query(ctx, "SHOW CREATE TABLE "+name.String())

@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/history"
 )
 
 // Cursors that name no event.
@@ -26,16 +27,38 @@ var ErrBehind = errors.New("this node is behind the cursor")
 type cursor struct {
 	completedHeight proof.Height
 	eventCount      uint64
+	// lacksInsert says that the last counted event is the delete of a key's old spelling. The following insert has the
+	// same eventCount, because earlier releases sent one update for both.
+	lacksInsert bool
+}
+
+// partialCursorVersion encodes cursor.lacksInsert.
+const partialCursorVersion = 3
+
+func (c *cursor) advancePast(change *history.Change) {
+	if !c.lacksInsert {
+		c.eventCount++
+	}
+	c.lacksInsert = change.PrecedesInsert
+}
+
+// includesEvent reports whether c is at or after the cursor of an event of the same height.
+func (c *cursor) includesEvent(event cursor) bool {
+	return event.completedHeight == c.completedHeight &&
+		(event.eventCount < c.eventCount || event.eventCount == c.eventCount && (event.lacksInsert || !c.lacksInsert))
 }
 
 // getNewestHeight returns the last height that the consumer has seen any part of.
-func (c cursor) getNewestHeight() proof.Height {
+func (c *cursor) getNewestHeight() proof.Height {
 	return c.completedHeight + proof.Height(min(c.eventCount, 1))
 }
 
 // selectCursorVersion returns 2 within a height that has an operation on a table, where version 1 counted
-// other events. Any other cursor means the same to every release.
+// other events. Any other cursor without lacksInsert means the same to every release.
 func (feed *Feed) selectCursorVersion(c cursor) uint64 {
+	if c.lacksInsert {
+		return partialCursorVersion
+	}
 	if c.eventCount > 0 && feed.timeline.HasTableOperation(c.getNewestHeight()) {
 		return 2
 	}
@@ -72,9 +95,10 @@ func (feed *Feed) parseCursor(text string) (parsed cursor, err error) {
 		return cursor{completedHeight: feed.timeline.LastHeight}, nil
 	}
 	var version uint64
-	if _, err := fmt.Sscanf(text, "%d-%d-%d-", &version, &parsed.completedHeight, &parsed.eventCount); err != nil || version < 1 || version > 2 {
+	if _, err := fmt.Sscanf(text, "%d-%d-%d-", &version, &parsed.completedHeight, &parsed.eventCount); err != nil || version < 1 || version > partialCursorVersion {
 		return parsed, fmt.Errorf("%w: cursor=%q, expected %q, %q or an event's cursor", ErrInvalidRequest, text, CursorStart, CursorNow)
 	}
+	parsed.lacksInsert = version == partialCursorVersion && parsed.eventCount > 0
 	if height := max(parsed.completedHeight, parsed.getNewestHeight()); height > feed.timeline.LastHeight {
 		return parsed, fmt.Errorf("%w: it needs height=%d", ErrBehind, height)
 	}

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/rowjson"
@@ -47,7 +46,7 @@ func Open(ledgerStore *ledger.Store, stateStore *state.Store, tables []string, c
 	feed = &Feed{ledger: ledgerStore, state: stateStore, origins: changelist.OriginReader{Ledger: ledgerStore}}
 	var names []history.Name
 	for _, name := range tables {
-		names, feed.names = append(names, parseName(name)), append(feed.names, table.FoldName(name))
+		names, feed.names = append(names, parseName(name)), append(feed.names, parseName(name).Fold().String())
 	}
 	slices.Sort(feed.names)
 	feed.names, feed.scanner = slices.Compact(feed.names), changelist.NewScanner(ledgerStore, stateStore, names...)
@@ -65,7 +64,7 @@ func Open(ledgerStore *ledger.Store, stateStore *state.Store, tables []string, c
 }
 
 func parseName(text string) history.Name {
-	database, tableName, _ := strings.Cut(text, ".")
+	database, tableName := table.SplitQualifiedName(text, "")
 	return history.Name{Database: database, Table: tableName}
 }
 
@@ -116,8 +115,8 @@ func (feed *Feed) generateEvents(emit func(*Event) error, deadline time.Time) (c
 			}
 			generated = cursor{completedHeight: change.Height - 1}
 		}
-		generated.eventCount++
-		if generated.completedHeight == feed.delivered.completedHeight && generated.eventCount <= feed.delivered.eventCount {
+		generated.advancePast(&change)
+		if feed.delivered.includesEvent(generated) {
 			continue
 		}
 		if err := feed.buildEvent(&change, generated); err != nil {

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
@@ -50,7 +49,7 @@ func NewHandler(replica Replica) http.Handler {
 		}
 		ctx, query := request.Context(), request.URL.Query()
 		for _, name := range query["table"] {
-			if database, tableName, _ := strings.Cut(name, "."); !httpapi.GetGrant(ctx).AllowsTable(database, tableName) {
+			if parsed := parseName(name); !httpapi.GetGrant(ctx).AllowsTable(parsed.Database, parsed.Table) {
 				httpapi.WriteError(response, http.StatusForbidden, fmt.Errorf("the token does not cover table=%q", name))
 				return
 			}

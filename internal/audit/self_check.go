@@ -1,0 +1,57 @@
+package audit
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/claim"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// A path from a damaged tree would look like a forgery to the auditor, so a verifier checks what it serves.
+
+type verifiable[Verified any] interface {
+	Verify(*proof.Trust) (Verified, error)
+}
+
+func newSelfCheckError(cause error) error {
+	if cause == nil {
+		return nil
+	}
+	return fmt.Errorf("this verifier's stored data does not match the countersigned roots; use another verifier: %w", cause)
+}
+
+// addSelfCheck returns prove with a verification of its result.
+func addSelfCheck[Verified any, Document verifiable[Verified]](prover *Prover, prove func(context.Context, Query) (Document, error)) func(context.Context, Query) (Document, error) {
+	return func(ctx context.Context, query Query) (Document, error) {
+		document, err := prove(ctx, query)
+		if err != nil {
+			return document, err
+		}
+		_, err = document.Verify(prover.trust)
+		return document, newSelfCheckError(err)
+	}
+}
+
+// writeCheckedStream verifies the version stream of export while it copies it to output.
+func (exporter *exporter) writeCheckedStream(export *claim.VerifiedExport, output io.Writer) error {
+	reader, writer := io.Pipe()
+	checkResult := make(chan error)
+	go func() {
+		err := newSelfCheckError(export.VerifyStream(reader, func([]table.Value) error { return nil }))
+		reader.CloseWithError(err)
+		checkResult <- err
+	}()
+	buffered := bufio.NewWriterSize(io.MultiWriter(writer, output), writeChunkBytes)
+	exporter.writer = claim.StreamWriter{Output: buffered, VersionTree: exporter.store.VersionTree(exporter.id)}
+	err := exporter.writeStream()
+	if err == nil {
+		err = buffered.Flush()
+	}
+	writer.CloseWithError(err)
+	return cmp.Or(err, <-checkResult)
+}
