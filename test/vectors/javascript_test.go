@@ -103,6 +103,9 @@ func TestUsageErrorsAreNotFailedChecks(t *testing.T) {
 	genesisPath, receiptPath := getVectorPath(t, "genesis"), getVectorPath(t, "valid/receipt-committed")
 	for expectedMessage, paths := range map[string][]string{
 		"usage":                        {genesisPath},
+		"bundle is not supported":      {genesisPath, filepath.Join(filepath.Dir(genesisPath), "v2", "bundle.html")},
+		"expected 'statement'":         {genesisPath, receiptPath, "--trusted-statement", receiptPath},
+		"ENOENT":                       {genesisPath, receiptPath, "--trusted-statement", ""},
 		"no such file":                 {genesisPath, getVectorPath(t, "absent")},
 		"genesis: unknown member":      {receiptPath, genesisPath},
 		"key_index":                    {genesisPath, getVectorPath(t, "valid/range-absent")},
@@ -112,6 +115,21 @@ func TestUsageErrorsAreNotFailedChecks(t *testing.T) {
 		result := runJavaScriptVerifier(t, paths...)
 		require.Equal(t, cli.ExitError, result.ExitCode, result.Stderr)
 		require.Contains(t, result.Stderr, expectedMessage)
+	}
+}
+
+// The statement follows a fork recovery and the replacement of every key.
+func TestTrustedStatementRejectsRetiredKeys(t *testing.T) {
+	genesisPath, statementPath := getVectorPath(t, "v2/genesis"), getVectorPath(t, "v2/valid/statement")
+	for name, expectedExitCode := range map[string]int{
+		"row-live": cli.ExitCheckFailed, "receipt-committed": cli.ExitCheckFailed, "receipt-countersigned": cli.ExitCheckFailed,
+		"row-key-changes": cli.ExitSuccess, "receipt-key-changes": cli.ExitSuccess,
+	} {
+		arguments := []string{genesisPath, getVectorPath(t, "v2/valid/"+name), "--trusted-statement", statementPath}
+		result := runJavaScriptVerifier(t, arguments...)
+		require.Equal(t, expectedExitCode, result.ExitCode, "%s: %s", name, result.Stderr)
+		require.Equal(t, expectedExitCode == cli.ExitCheckFailed, strings.Contains(result.Stderr, "membership of the trusted statement"), result.Stderr)
+		require.Equal(t, expectedExitCode, clustertest.RunCommand(t, "vinterdb-audit", append([]string{"verify", "--genesis"}, arguments...)...).ExitCode, name)
 	}
 }
 

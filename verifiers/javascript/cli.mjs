@@ -9,19 +9,26 @@ function replaceBigInt(_name, value) {
 }
 
 /** Verifies one document and returns the exit code. */
-function runCommand(paths) {
-  if (paths.length !== 2) {
-    console.error('usage: node cli.mjs GENESIS_FILE DOCUMENT_FILE');
+function runCommand(commandArguments) {
+  const [genesisPath, documentPath, flag, statementPath] = commandArguments;
+  if (commandArguments.length !== (flag === '--trusted-statement' ? 4 : 2)) {
+    console.error('usage: node cli.mjs GENESIS_FILE DOCUMENT_FILE [--trusted-statement FILE]');
     return 2;
   }
-  let verifier;
+  let currentPath = genesisPath;
+  let isTrustLoaded = false;
   try {
-    verifier = new Verifier(readFileSync(paths[0]));
-    console.log(JSON.stringify(verifier.verifyDocument(readFileSync(paths[1])), replaceBigInt, 2));
+    const verifier = new Verifier(readFileSync(genesisPath));
+    if (flag) {
+      currentPath = statementPath;
+      verifier.pinStatement(readFileSync(statementPath));
+    }
+    [currentPath, isTrustLoaded] = [documentPath, true];
+    console.log(JSON.stringify(verifier.verifyDocument(readFileSync(documentPath)), replaceBigInt, 2));
     return 0;
   } catch (error) {
-    console.error(`${verifier ? paths[1] : paths[0]}: ${error.message}`);
-    return verifier && error instanceof VerificationError ? 1 : 2;
+    console.error(`${currentPath}: ${error.message}`);
+    return isTrustLoaded && error instanceof VerificationError ? 1 : 2;
   }
 }
 

@@ -22,6 +22,7 @@ export function parseStrictJson(bytes) {
     text = decoder.decode(bytes);
     JSON.parse(text); // Validates the grammar, so the tokenizer can skip commas and colons.
   } catch (error) {
+    if (text?.startsWith('<')) throw new UnsupportedError('an HTML dispute bundle is not supported; use vinterdb-verify');
     throw new VerificationError(`invalid JSON: ${error.message}`);
   }
   const tokens = text.matchAll(TOKEN);

@@ -1,28 +1,30 @@
 // Checks of the objects that receipts and row proofs share.
 import { check, checkEqual } from './errors.mjs';
-import { Membership } from './membership.mjs';
 import { computeInclusionRoot, hashLeaf } from './merkle.mjs';
 import { CheckpointPayload, Header, ResultLeaf, StatementPayload } from './structures.mjs';
 
 /** Verifies that a majority of the log nodes signed `checkpoint`, and returns the size and root of its log tree. */
-export function verifyCheckpoint(genesis, checkpoint) {
-  const membership = new Membership(genesis, checkpoint.key_changes);
-  checkEqual('checkpoint epoch', membership.epoch, checkpoint.epoch);
-  const message = membership.encodeMessage('checkpoint', checkpoint.epoch, CheckpointPayload.encode(checkpoint));
-  membership.verifyNodeSignatures('log', message, checkpoint.signatures, membership.majority);
+export function verifyCheckpoint(trust, checkpoint) {
+  trust.verifySigners(checkpoint.key_changes, (membership) => {
+    checkEqual('checkpoint epoch', membership.epoch, checkpoint.epoch);
+    const message = membership.encodeMessage('checkpoint', checkpoint.epoch, CheckpointPayload.encode(checkpoint));
+    membership.verifyNodeSignatures('log', message, checkpoint.signatures, membership.majority);
+  });
   return { size: checkpoint.height, root: checkpoint.root };
 }
 
 /** Verifies that a quorum of parties signed `statement`, and returns the size and root of its log tree. */
-export function verifyStatement(genesis, statement) {
-  const membership = new Membership(genesis, statement.key_changes);
-  const { first_height: firstHeight, last_height: lastHeight } = statement;
-  checkEqual('statement epoch', membership.epoch, statement.epoch);
-  check(1n <= firstHeight && firstHeight <= lastHeight, `invalid statement interval [${firstHeight}, ${lastHeight}]`);
-  const message = membership.encodeMessage('statement', statement.epoch, StatementPayload.encode(statement));
-  const signers = membership.verifyNodeSignatures('verifier', message, statement.signatures, membership.quorum);
-  checkEqual('count of distinct signing parties', signers.length, new Set(signers.map(({ party }) => party)).size);
-  return { size: lastHeight, root: statement.log_root };
+export function verifyStatement(trust, statement) {
+  trust.verifySigners(statement.key_changes, (membership) => {
+    const { first_height: firstHeight, last_height: lastHeight } = statement;
+    checkEqual('statement epoch', membership.epoch, statement.epoch);
+    check(1n <= firstHeight && firstHeight <= lastHeight, `invalid statement interval [${firstHeight}, ${lastHeight}]`);
+    const message = membership.encodeMessage('statement', statement.epoch, StatementPayload.encode(statement));
+    const signers = membership.verifyNodeSignatures('verifier', message, statement.signatures, membership.quorum);
+    checkEqual('count of distinct signing parties', signers.length, new Set(signers.map(({ party }) => party)).size);
+  });
+  trust.checkStatement(statement);
+  return { size: statement.last_height, root: statement.log_root };
 }
 
 /** Verifies that `header` is in `logTree`, and returns the header hash. */

@@ -28,15 +28,27 @@ export class Membership {
   constructor(genesis, keyChanges = []) {
     this.networkId = computeHash(Domain.genesis, Genesis.encode(genesis));
     this.#previousHash = this.networkId;
+    this.hash = this.networkId;
     this.#limits = genesis.limits;
     genesis.parties.forEach((party) => this.#admitParty(party));
     this.#replaceNodes(0n, genesis.log_nodes);
     this.#checkBounds();
+    keyChanges.forEach((change) => this.#applyChange(change));
+  }
+
+  /** Applies those of `keyChanges` whose sequence this membership has not reached. */
+  applyNewerChanges(keyChanges = []) {
     for (const change of keyChanges) {
-      this.#acceptProposal(change);
-      this.#applyAction(change.action);
-      this.#checkBounds();
+      const nodeChange = change.action.set_party_nodes;
+      const sequence = nodeChange ? this.#parties.get(nodeChange.party)?.sequence : this.#sequence;
+      if (sequence !== undefined && change.sequence > sequence) this.#applyChange(change);
     }
+  }
+
+  #applyChange(change) {
+    this.#acceptProposal(change);
+    this.#applyAction(change.action);
+    this.#checkBounds();
   }
 
   get quorum() {
@@ -69,6 +81,7 @@ export class Membership {
   #acceptProposal(change) {
     checkEqual('epoch of a key change', this.epoch, change.epoch);
     const proposalHash = computeHash(Domain.proposal, Proposal.encode(change));
+    this.hash = computeHash(Domain.membership, decodeHex(this.hash), decodeHex(proposalHash));
     const approverIds = change.approvals.map(({ party }) => party);
     const nodeChange = change.action.set_party_nodes;
     if (nodeChange) {

@@ -1,7 +1,6 @@
 import { decodeHex, uvarint } from './encoding.mjs';
 import { check, checkEqual, checkExactlyOne } from './errors.mjs';
 import { verifyCheckpoint, verifyHeader, verifyResult, verifyStatement } from './ledger.mjs';
-import { Membership } from './membership.mjs';
 import { computeInclusionRoot, hashLeaf } from './merkle.mjs';
 import { AbortFields, Receipt, ResultLeaf } from './structures.mjs';
 import { formatLedgerTime } from './values.mjs';
@@ -23,10 +22,10 @@ function hashOutcome({ outcome, affected_rows: affectedRows, abort }) {
 }
 
 /** Verifies a document of type `receipt` and returns what it proves. */
-export function verifyReceipt(genesis, receipt) {
+export function verifyReceipt(trust, receipt) {
   Receipt.validate(receipt, '$');
   const { header, height, position, attestation, countersigned } = receipt;
-  const headerHash = verifyHeader(verifyCheckpoint(genesis, receipt.checkpoint), header, receipt.log_path);
+  const headerHash = verifyHeader(verifyCheckpoint(trust, receipt.checkpoint), header, receipt.log_path);
   checkEqual('height', header.height, height);
 
   const computeBatchRoot = (leafHash, path) =>
@@ -45,12 +44,13 @@ export function verifyReceipt(genesis, receipt) {
   };
   checkExactlyOne(receipt, 'attestation', 'countersigned');
   if (countersigned) {
-    verifyHeader(verifyStatement(genesis, countersigned.statement), header, countersigned.log_path);
+    verifyHeader(verifyStatement(trust, countersigned.statement), header, countersigned.log_path);
     verifyResult(countersigned.statement, result, countersigned.result_path);
     return { ...report, countersigned_height: countersigned.statement.last_height };
   }
-  const membership = new Membership(genesis, attestation.key_changes);
-  const message = membership.encodeMessage('result', header.epoch, decodeHex(headerHash), ResultLeaf.encode(result));
-  membership.verifyNodeSignatures('replica', message, [attestation], 1);
+  trust.verifySigners(attestation.key_changes, (membership) => {
+    const message = membership.encodeMessage('result', header.epoch, decodeHex(headerHash), ResultLeaf.encode(result));
+    membership.verifyNodeSignatures('replica', message, [attestation], 1);
+  });
   return report;
 }

@@ -92,12 +92,12 @@ function verifyTime(logTree, header, { timestamp, next_batch: nextBatch }) {
 }
 
 /** Verifies a document of type `rows` that proves one row or its deletion, and returns what it proves. */
-export function verifyRowProof(genesis, document) {
+export function verifyRowProof(trust, document) {
   if ('key_index' in document) throw new UnsupportedError('proofs with key_index (absence, ranges) are not supported');
   RowsDocument.validate(document, '$');
   const { height, statement, batch, time, state, range, rows = [] } = document;
 
-  const logTree = verifyStatement(genesis, statement);
+  const logTree = verifyStatement(trust, statement);
   verifyHeader(logTree, batch.header, batch.log_path);
   checkEqual('height', batch.header.height, height);
   if (time) verifyTime(logTree, batch.header, time);
@@ -122,10 +122,16 @@ export function verifyRowProof(genesis, document) {
     time: formatLedgerTime(batch.header.timestamp),
     ...(time && { requested_time: formatLedgerTime(time.timestamp) }),
     countersigned_height: statement.last_height,
-    table: `${schema.database}.${schema.name}`,
+    table: formatQualifiedName(schema),
     encoded_key: version.key,
     columns: schema.columns.map(({ name }) => name),
     rows: version.row ? [formatRow(schema.columns, version.row)] : [],
     row_count: version.row ? 1 : 0,
   };
+}
+
+/** Returns DATABASE.TABLE, with backquotes around a part that would otherwise be ambiguous. */
+function formatQualifiedName({ database, name }) {
+  const quoteIfMatching = (text, pattern) => (pattern.test(text) ? `\`${text.replaceAll('`', '``')}\`` : text);
+  return `${quoteIfMatching(database, /^`|\./)}.${quoteIfMatching(name, /^`/)}`;
 }

@@ -82,6 +82,8 @@ const documentFields = { type: string, version: uvarint, network_id: hash };
 const StatementProof = defineStructure({ ...StatementPayload.fields, ...signedFields });
 const HeaderProof = defineStructure({ header: Header, log_path: path });
 
+export const StatementDocument = defineStructure({ ...documentFields, statement: StatementProof });
+
 export const Receipt = defineStructure({
   ...documentFields,
   transaction_hash: hash, position: uvarint, height: uvarint, outcome: string, affected_rows: uvarint,
