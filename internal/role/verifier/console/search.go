@@ -28,6 +28,12 @@ type search struct {
 
 // newSearch applies the bounds of query to the request's "column", or else to the index of query.
 func newSearch(schema *table.Schema, query audit.Query, request apiRequest) (search, error) {
+	var err error
+	if columns := request.Values["by"]; len(columns) > 0 && !request.Has("column") {
+		if query.Index, err = findIndexName(schema, query.Index, columns); err != nil {
+			return search{}, err
+		}
+	}
 	ordinals, err := listSearchOrdinals(schema, query.Index, request)
 	if err != nil {
 		return search{}, err
@@ -45,6 +51,24 @@ func newSearch(schema *table.Schema, query audit.Query, request apiRequest) (sea
 		result.keyRange, err = result.query.EncodeRange(schema)
 	}
 	return result, cmp.Or(err, fromErr, toErr)
+}
+
+// findIndexName returns an index that starts with columns. The page chose preferredName at another height, where
+// that index may have had other columns.
+func findIndexName(schema *table.Schema, preferredName string, columns []string) (string, error) {
+	var names []string
+	for _, index := range schema.ListIndexes() {
+		if described := describeIndex(schema, index); slices.Equal(described.Columns[:min(len(columns), len(described.Columns))], columns) {
+			names = append(names, described.Name)
+		}
+	}
+	switch {
+	case len(names) == 0:
+		return "", fmt.Errorf("%w: at that height, no index starts with the columns %q", audit.ErrNotFound, columns)
+	case slices.Contains(names, preferredName):
+		return preferredName, nil
+	}
+	return names[0], nil
 }
 
 func listSearchOrdinals(schema *table.Schema, indexName string, request apiRequest) ([]int, error) {

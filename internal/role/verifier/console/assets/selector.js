@@ -1,5 +1,5 @@
 // The controls that select a table, a ledger state and a key range. Their URL parameters are those of
-// the API: table, height or time, and either text, or an index or column with one from and to per searched column.
+// the API: table, height or time, and either text, or an index or column with one by, from and to per searched column.
 import { fetchJSON } from "./api.js";
 import { createElement, createField, createGroup, createIntegerInput, createSelect, readInteger, setChildren } from "./dom.js";
 import { areEqualNames, findRemoval } from "./removals.js";
@@ -59,6 +59,23 @@ function listSearchTargets(table, allowsScan) {
   return [...indexed, ...unindexed.map((name) => ({ id: `${name}:scan`, parameter: ["column", name], columns: [name] }))];
 }
 
+/** Returns the ID of the target that parameters select. If no target has their columns, it adds one, so that the values never move to other columns. */
+function selectTarget(targets, parameters, columnCount) {
+  const columns = parameters.getAll(parameters.has("column") ? "column" : "by");
+  const id = `${parameters.get("index") ?? ""}:${columnCount}`;
+  if (columns.length === 0) {
+    return id;
+  }
+  const matches = targets.filter((target) => JSON.stringify(target.columns) === JSON.stringify(columns));
+  if (matches.length === 0) {
+    targets.push({ id: "absent", parameter: ["index", ""], columns });
+  }
+  return (matches.find((target) => target.id === id) ?? matches[0] ?? targets.at(-1)).id;
+}
+
+/** Returns the value of a text input. Unless it was edited, that includes the line breaks which the input removed from its default. */
+const readExactValue = (input) => input.value === input.defaultValue.replace(/[\r\n]/g, "") ? input.defaultValue : input.value;
+
 function createRangeControls(table, parameters, allowsScan) {
   let [from, to] = [parameters.getAll("from"), parameters.getAll("to")];
   const isMatch = JSON.stringify(from) === JSON.stringify(to);
@@ -66,12 +83,12 @@ function createRangeControls(table, parameters, allowsScan) {
   const modes = [["all", "All rows"], allowsScan && ["text", "Containing a text"], ["match", "Matching a value"], ["range", "In a range"]];
   const modeSelect = createSelect("rows", modes.filter(Boolean), initialMode, updateFields);
   const targets = listSearchTargets(table, allowsScan);
-  const targetSelect = createSelect("index", targets.map(({ id, columns }) => [id, columns.join(" and ")]),
-    parameters.has("column") ? `${parameters.get("column")}:scan` : `${parameters.get("index") ?? ""}:${Math.max(from.length, to.length)}`, updateFields);
+  const targetId = selectTarget(targets, parameters, Math.max(from.length, to.length));
+  const targetSelect = createSelect("index", targets.map(({ id, columns }) => [id, columns.join(" and ")]), targetId, updateFields);
   const getTarget = () => targets[targetSelect.selectedIndex] ?? { columns: [] };
   const textInput = createElement("input", { name: "text", required: true, value: parameters.get("text") ?? "" });
   const [targetField, fields] = [createField("Search by", targetSelect), createGroup("toolbar")];
-  const readBound = (name) => [...fields.querySelectorAll(`[name=equal], [name=${name}]`)].map((input) => input.value);
+  const readBound = (name) => [...fields.querySelectorAll(`[name=equal], [name=${name}]`)].map(readExactValue);
 
   function updateFields() {
     if (readBound("from").length > 0) {
@@ -90,7 +107,7 @@ function createRangeControls(table, parameters, allowsScan) {
       return [["text", textInput.value]];
     }
     const bounds = ["from", "to"].flatMap((name) => readBound(name).filter(Boolean).map((value) => [name, value]));
-    return bounds.length > 0 ? [getTarget().parameter, ...bounds] : [];
+    return bounds.length > 0 ? [getTarget().parameter, ...getTarget().columns.map((name) => ["by", name]), ...bounds] : [];
   }
   function listTruncatedColumns() {
     const { columns, prefixLengths = [] } = getTarget();

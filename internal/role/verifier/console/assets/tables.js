@@ -20,12 +20,13 @@ export async function renderTables(parameters) {
     createStaleNotice(list.stale),
     createCard("", form),
     createRemovalNotice(list.removal, list.height),
-    await renderRows(list, selector.tableSelect.value, parameters).catch((error) => createNotice("error", error.message)),
+    await renderRows(list, selector, parameters).catch((error) => createNotice("error", error.message)),
     createRemovalList(list.removals),
   ];
 }
 
-async function renderRows(list, table, parameters) {
+async function renderRows(list, selector, parameters) {
+  const table = selector.tableSelect.value;
   if (list.error) {
     throw list.error;
   }
@@ -33,7 +34,9 @@ async function renderRows(list, table, parameters) {
     return createNotice("info", "At this height there is no table that your token covers.");
   }
   const selectParameters = (...names) => [...parameters].filter(([name]) => names.includes(name));
-  const [search, order] = [selectParameters("index", "column", "text", "from", "to"), selectParameters("sort", "descending")];
+  // The selector has resolved the searched columns against the indexes of this height.
+  const search = (parameters.has("by") ? selector.listParameters() : [...parameters]).filter(([name]) => ["index", "column", "by", "text", "from", "to"].includes(name));
+  const order = selectParameters("sort", "descending");
   // The route has one "page" per page after the first: the number of earlier matches, and the API's start parameter.
   const pages = selectParameters("page");
   const [offsetText, start] = pages.at(-1)?.[1].split("-") ?? ["0", ""];
