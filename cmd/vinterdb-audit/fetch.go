@@ -1,12 +1,17 @@
 package main
 
 import (
+	"flag"
 	"os"
+	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/vinterhall/vinterdb/internal/audit"
 	"github.com/vinterhall/vinterdb/internal/audit/auditor"
+	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/tool/verifycommand"
 	"github.com/vinterhall/vinterdb/proof/offline"
 )
 
@@ -21,8 +26,19 @@ func (session *session) setFetchAction(command *cobra.Command, fetch func(*audit
 		if !command.Flags().Changed("output") {
 			return answer.Report, nil
 		}
-		return answer.Report, os.WriteFile(*outputPath, answer.Document, 0o666)
+		return answer.Report, saveDocument(*outputPath, answer.Document)
 	})
+}
+
+// saveDocument durably replaces the file that path resolves to. It writes directly to a device or pipe.
+func saveDocument(path string, document []byte) error {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return os.WriteFile(path, document, 0o666)
+	}
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
+	return durable.WriteFile(vfs.Default, path, document)
 }
 
 func (session *session) newProveCommand() *cobra.Command {
@@ -57,8 +73,16 @@ func (session *session) newChangesCommand() *cobra.Command {
 	addTableFlag(command, &query)
 	addRangeFlags(command, &query)
 	command.Flags().StringArrayVar(&query.Key, "key", nil, "`value` of the next primary key column (default all rows)")
+	var requirements verifycommand.Requirements
+	var flags flag.FlagSet
+	requirements.AddCompletenessFlag(&flags)
+	command.Flags().AddGoFlagSet(&flags)
 	session.setFetchAction(command, func(client *auditor.Client) (*auditor.Answer, error) {
-		return client.FetchChanges(command.Context(), query)
+		answer, err := client.FetchChanges(command.Context(), query)
+		if err != nil {
+			return nil, err
+		}
+		return answer, requirements.CheckReport(answer.Report)
 	})
 	requireFlags(command, "output")
 	return command

@@ -18,7 +18,13 @@ func TestExitCodesAndOutput(t *testing.T) {
 		expectedCode int
 		expectedText string
 	}{
-		{genesis + "valid/receipt-committed.json --expect committed", 0, "Its outcome is committed"},
+		{genesis + "valid/receipt-countersigned.json --expect committed", 0, "Its outcome is committed"},
+		{genesis + "valid/receipt-committed.json --expect committed", 1, "only one replica node attests"},
+		{genesis + "valid/receipt-aborted.json --expect aborted", 1, "only one replica node attests"},
+		{genesis + "valid/receipt-committed.json --expect committed --allow-attested", 0, "Its outcome is committed"},
+		{genesis + "../offline/testdata/v1-changes-moved-name.json", 1, "which table had that name"},
+		{genesis + "../offline/testdata/v1-changes-moved-name.json --require-complete=false", 0, "at least"},
+		{genesis + "valid/row-live.json --trusted-statement=", 2, "expected the path of a file"},
 		{genesis + "--json valid/row-live.json", 0, `"row_count": 1`},
 		{genesis + "../offline/testdata/v1-bundle.html", 0, "matches its proofs"},
 		{"v2/bundle.html --genesis=v2/genesis.json", 0, "matches its proofs"},

@@ -8,6 +8,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/audit/auditor"
 	"github.com/vinterhall/vinterdb/internal/base/cli"
 	"github.com/vinterhall/vinterdb/internal/tool/exportdb"
+	"github.com/vinterhall/vinterdb/internal/tool/verifycommand"
 	"github.com/vinterhall/vinterdb/proof/offline"
 )
 
@@ -18,7 +19,8 @@ func addExportFlags(command *cobra.Command) {
 	flags, runCommand := command.Flags(), command.RunE
 	flags.StringArrayVar(&options.Directories, "export", nil, "verify the export in `directory` and query it offline, read-only; repeat for more tables")
 	genesisPath := flags.String("genesis", "", "genesis `file` against which --export is verified")
-	statementPath := flags.String("trusted-statement", "", "statement `file` to pin when verifying --export")
+	statementPath := new(string)
+	flags.Func("trusted-statement", "statement `file` to pin when verifying --export", verifycommand.NewPathSetter(statementPath))
 	command.MarkFlagsRequiredTogether("export", "genesis")
 	for _, name := range []string{"dsn", "data-dir", "node"} {
 		command.MarkFlagsMutuallyExclusive("export", name)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -29,6 +30,12 @@ func newTokenCommand() *cobra.Command {
 	scopes := create.Flags().StringSlice("scope", []string{string(httpapi.ScopeAudit)}, fmt.Sprintf("one or more of %s", token.IssuableScopes))
 	tables := create.Flags().StringSlice("table", nil, "DATABASE.TABLE or DATABASE.* that the token may read (default all)")
 	lifetime := create.Flags().Duration("expires-in", 30*24*time.Hour, "time until the token expires")
+	create.PreRunE = func(*cobra.Command, []string) error {
+		if create.Flags().Changed("table") && len(*tables) == 0 {
+			return errors.New("--table is empty; omit it for a token that reads all tables")
+		}
+		return nil
+	}
 	setTokenAction(create, http.MethodPost, func(arguments []string) (string, any) {
 		description := token.Description{Grant: httpapi.Grant{Name: arguments[0], Tables: *tables}, ExpiresAt: time.Now().Add(*lifetime).UTC()}
 		for _, scope := range *scopes {

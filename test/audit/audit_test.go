@@ -169,7 +169,7 @@ func TestExitCodesSeparateFailedChecksFromUsageErrors(t *testing.T) {
 		return network.runOffline(append([]string{"verify", receiptPath}, arguments...)...)
 	}
 	network.parseReport(network.runOnline("statement", "--output", statementPath))
-	require.Equal(t, receipt.Position, network.parseReport(verifyReceipt("--expect", "committed", "--trusted-statement", statementPath)).Position)
+	require.Equal(t, receipt.Position, network.parseReport(verifyReceipt("--expect", "committed", "--allow-attested", "--trusted-statement", statementPath)).Position)
 	requireFailure(t, verifyReceipt("--expect", "aborted"), cli.ExitCheckFailed, "actual committed")
 	requireFailure(t, verifyReceipt("--expect", "saved"), cli.ExitError, "committed or aborted")
 	requireFailure(t, verifyReceipt("--trusted-statement", receiptPath), cli.ExitError, "trusted statement")
@@ -178,7 +178,14 @@ func TestExitCodesSeparateFailedChecksFromUsageErrors(t *testing.T) {
 	requireFailure(t, network.runOffline("verify", statementPath, "--expect", "committed"), cli.ExitCheckFailed, "expected a receipt")
 	requireFailure(t, network.runOffline("verify", receiptPath+".missing"), cli.ExitError, "no such file")
 
-	outputPath := filepath.Join(t.TempDir(), "proof.json")
+	outputPath, replica := filepath.Join(t.TempDir(), "proof.json"), network.GetNode("party2-replica1")
+	createToken := func(name string) clustertest.CommandResult {
+		return clustertest.RunCommand(t, "vinterdb", "token", "create", "auditor", "--table", name, "--url", replica.HTTPURL, "--token", replica.Token)
+	}
+	requireFailure(t, createToken(""), cli.ExitError, "--table is empty")
+	requireFailure(t, verifyReceipt("--trusted-statement", ""), cli.ExitError, "expected the path of a file")
+	requireFailure(t, clustertest.RunCommand(t, "vinterdb", "sql", "--genesis", network.GenesisFile, "--export", t.TempDir(), "--trusted-statement", ""),
+		cli.ExitError, "expected the path of a file")
 	for expectedMessage, arguments := range map[string][]string{
 		"status 401":            {"--token", "wrong"},
 		"does not exist":        {"--table", "trade.unknown"},
@@ -190,6 +197,35 @@ func TestExitCodesSeparateFailedChecksFromUsageErrors(t *testing.T) {
 		requireFailure(t, result, cli.ExitError, expectedMessage)
 		require.NoFileExists(t, outputPath)
 	}
+}
+
+// A receipt that kept its first statement could never satisfy a trusted statement after a key rotation.
+func TestRequestedReceiptHasNewestStatement(t *testing.T) {
+	network := startNetwork(t)
+	database, first := network.OpenDB("party1-replica1"), network.executeSQL("party1", "DELETE FROM offers")
+	waitForStatement := func(height proof.Height) {
+		clustertest.WaitUntil(t, func() error {
+			var actual proof.Height
+			err := database.QueryRow("SELECT JSON_EXTRACT(LEDGER_RECEIPT(?), '$.countersigned.statement.last_height')", first.Position).Scan(&actual)
+			if err == nil && actual < height {
+				return fmt.Errorf("expected a statement from height=%d on, actual %d", height, actual)
+			}
+			return err
+		})
+	}
+	waitForStatement(first.Height)
+	waitForStatement(network.executeSQL("party1", "DELETE FROM prices").Height)
+}
+
+func TestIncompleteListNeedsExplicitFlag(t *testing.T) {
+	network := startNetwork(t)
+	network.executeSQL("party1", "ALTER TABLE offers DROP PRIMARY KEY, ADD PRIMARY KEY (id, ask)")
+	path, height := filepath.Join(t.TempDir(), "changes.json"), network.executeSQL("party1", "UPDATE offers SET price = 1").Height
+	arguments := []string{"--table", "trade.offers", "--key", "1", "--from-height", "1", "--to-height", fmt.Sprint(height), "--output", path}
+	requireFailure(t, network.runOnline("changes", arguments...), cli.ExitCheckFailed, "does not follow a row to another key")
+	require.NoFileExists(t, path)
+	require.True(t, network.parseReport(network.runOnline("changes", append(arguments, "--require-complete=false")...)).IsIncomplete)
+	requireFailure(t, network.runOffline("verify", path), cli.ExitCheckFailed, "is incomplete")
 }
 
 func TestRequireCountersignedRejectsAttestedReceipt(t *testing.T) {

@@ -51,7 +51,7 @@ func (d *devProcess) runScript(t *testing.T, nodeName, script string) string {
 func (d *devProcess) verifyOffline(t *testing.T, receipt string) clustertest.CommandResult {
 	path := filepath.Join(t.TempDir(), "receipt.json")
 	require.NoError(t, os.WriteFile(path, []byte(receipt), 0o600))
-	return clustertest.RunCommand(t, "vinterdb-audit", "--genesis", d.GenesisFile, "verify", path, "--expect", "committed")
+	return clustertest.RunCommand(t, "vinterdb-audit", "--genesis", d.GenesisFile, "verify", path, "--expect", "committed", "--allow-attested")
 }
 
 func TestTradeIsSharedCountersignedDurableAndProvable(t *testing.T) {

@@ -106,7 +106,7 @@ func TestAdmitAndRemoveParty(t *testing.T) {
 	c.requireHealthy(removalHeight)
 	stopLoad("mill-replica1", "yard-replica1")
 	for _, receipt := range receipts {
-		c.runAudit("verify", receipt, "--expect", "committed")
+		c.runAudit("verify", receipt, "--expect", "committed", "--allow-attested")
 	}
 	require.Contains(t, c.run("proposal", "history", "--config", c.getConfigPath("log1")), "2. Remove party port")
 }
@@ -154,8 +154,8 @@ func TestReplaceLogNodes(t *testing.T) {
 				})
 			}
 			c.requireHealthy(0)
-			c.runAudit("verify", oldReceipt, "--expect", "committed")
-			c.runAudit("verify", c.execute(firstReplica, "INSERT INTO events (id) VALUES (-2)"), "--expect", "committed")
+			c.runAudit("verify", oldReceipt, "--expect", "committed", "--allow-attested")
+			c.runAudit("verify", c.execute(firstReplica, "INSERT INTO events (id) VALUES (-2)"), "--expect", "committed", "--allow-attested")
 		})
 	}
 }
@@ -248,8 +248,8 @@ func TestRebuildLogFromPartyLedger(t *testing.T) {
 	height := c.submitProposal("mill-verifier", copies)
 	c.startNodes(firstReplica)
 	c.requireHealthy(height)
-	c.runAudit("verify", oldReceipt, "--expect", "committed")
-	c.runAudit("verify", c.execute("mill-replica1", "INSERT INTO events (id) SELECT id + 1 FROM events"), "--expect", "committed")
+	c.runAudit("verify", oldReceipt, "--expect", "committed", "--allow-attested")
+	c.runAudit("verify", c.execute("mill-replica1", "INSERT INTO events (id) SELECT id + 1 FROM events"), "--expect", "committed", "--allow-attested")
 
 	c.stopNodes(syscall.SIGKILL, newNames[0])
 	require.NoError(t, os.RemoveAll(c.loadConfig(newNames[0]).DataDirectory))

@@ -42,7 +42,7 @@ func TestAdmittedPartyGetsHistoryThatOthersHavePrunedOrSealed(t *testing.T) {
 	copies := c.collectApprovals(firstReplica, []string{"farm"}, "admit", descriptor)
 	admissionHeight := c.submitProposal(firstReplica, copies)
 	c.joinNetwork(descriptor, copies)
-	c.runAudit("verify", c.execute("yard-replica1", "INSERT INTO events (id) VALUES (-2)"), "--expect", "committed")
+	c.runAudit("verify", c.execute("yard-replica1", "INSERT INTO events (id) VALUES (-2)"), "--expect", "committed", "--allow-attested")
 	c.requireHealthy(admissionHeight)
 	require.Contains(t, c.readFile(c.getPath("yard", "yard-replica1.log")), "joining the ledger")
 	var note string

@@ -16,8 +16,9 @@ const receiptCacheSize = 32
 type receiptCache [receiptCacheSize]atomic.Pointer[batchReceipts]
 
 type batchReceipts struct {
-	header          proof.Header
-	isCountersigned bool
+	header proof.Header
+	// statementHeight is the last height of the statement that authenticates the outcomes, or 0.
+	statementHeight proof.Height
 	getBuilder      func() (*proof.ReceiptBuilder, error)
 }
 
@@ -41,12 +42,17 @@ func (r *replica) loadReceiptBuilder(header *proof.Header) (*proof.ReceiptBuilde
 	if statement != nil && (statement.LastHeight < header.Height || statement.LastHeight > r.Store().Height()) {
 		statement = nil
 	}
+	// A newer statement replaces the cached one, whose signers may have retired their keys.
+	var statementHeight proof.Height
+	if statement != nil {
+		statementHeight = statement.LastHeight
+	}
 	slot := &r.receipts[header.Height%receiptCacheSize]
 	cached := slot.Load()
-	for cached == nil || cached.header.Height != header.Height || (statement != nil && !cached.isCountersigned) {
+	for cached == nil || cached.header.Height != header.Height || cached.statementHeight < statementHeight {
 		header, statement := *header, statement
 		slot.CompareAndSwap(cached, &batchReceipts{
-			header: header, isCountersigned: statement != nil,
+			header: header, statementHeight: statementHeight,
 			getBuilder: sync.OnceValues(func() (*proof.ReceiptBuilder, error) { return r.newReceiptBuilder(header.Height, statement) }),
 		})
 		cached = slot.Load()

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"flag"
 	"io"
+	"slices"
+	"strings"
 
 	"github.com/vinterhall/vinterdb/internal/base/cli/output"
 	"github.com/vinterhall/vinterdb/proof"
@@ -26,8 +28,19 @@ type Options struct {
 // AddFlags defines the flags that set options.
 func (options *Options) AddFlags(flags *flag.FlagSet) {
 	flags.StringVar(&options.genesisPath, "genesis", "", "genesis `file` of the network (required)")
-	flags.StringVar(&options.trustedStatementPath, "trusted-statement", "", "statement `file`; rejects signatures by keys that it shows as retired")
+	flags.Func("trusted-statement", "statement `file`; rejects signatures by keys that it shows as retired", NewPathSetter(&options.trustedStatementPath))
 	flags.BoolVar(&options.isJSON, "json", false, "print the result as JSON")
+}
+
+// NewPathSetter returns a flag function that refuses an empty value, so that an unset shell variable cannot disable a check.
+func NewPathSetter(path *string) func(string) error {
+	return func(text string) error {
+		if text == "" {
+			return errors.New("expected the path of a file")
+		}
+		*path = text
+		return nil
+	}
 }
 
 // LoadTrust reads the trust anchors.
@@ -48,13 +61,13 @@ func (options *Options) WriteReport(writer io.Writer, report *offline.Report) er
 
 // Requirements are conditions on a document in addition to its authenticity.
 type Requirements struct {
-	expectedOutcome                  proof.Status
-	requiresQuorum, requiresComplete bool
+	expectedOutcome                                  proof.Status
+	requiresQuorum, requiresComplete, allowsAttested bool
 }
 
 // AddFlags defines the flags that set requirements.
 func (requirements *Requirements) AddFlags(flags *flag.FlagSet) {
-	flags.Func("expect", "fail unless PATH is a receipt with this `outcome`: committed or aborted", func(text string) error {
+	flags.Func("expect", "fail unless PATH is a countersigned receipt with this `outcome`: committed or aborted", func(text string) error {
 		outcome := proof.Status(text)
 		if outcome != proof.StatusCommitted && outcome != proof.StatusAborted {
 			return errors.New("expected committed or aborted")
@@ -63,23 +76,39 @@ func (requirements *Requirements) AddFlags(flags *flag.FlagSet) {
 		return nil
 	})
 	flags.BoolVar(&requirements.requiresQuorum, "require-countersigned", false, "fail unless a quorum of parties countersigned the claim")
-	flags.BoolVar(&requirements.requiresComplete, "require-complete", false, "fail if the report marks a change list as incomplete")
+	flags.BoolVar(&requirements.allowsAttested, "allow-attested", false, "let --expect accept an outcome that only one replica node attests")
+	requirements.AddCompletenessFlag(flags)
+}
+
+// AddCompletenessFlag defines the only flag of AddFlags that applies to a requested change list.
+func (requirements *Requirements) AddCompletenessFlag(flags *flag.FlagSet) {
+	flags.BoolVar(&requirements.requiresComplete, "require-complete", true, "fail if the report is marked as incomplete")
 }
 
 // VerifyPath is offline.VerifyPath, and also fails if the document does not meet requirements.
 func (requirements *Requirements) VerifyPath(ctx context.Context, trust *proof.Trust, path string, progress offline.ProgressFunc) (*offline.Report, error) {
 	report, err := offline.VerifyPath(ctx, trust, path, progress)
-	switch expected := requirements.expectedOutcome; {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case expected != "" && report.Type != proof.TypeReceipt:
-		return nil, proof.NewInvalidError("expected a receipt, actual type=%q", report.Type)
-	case expected != "" && report.Outcome != expected:
-		return nil, proof.NewInvalidError("the receipt is authentic, but expected outcome %s, actual %s", expected, report.Outcome)
-	case requirements.requiresQuorum && report.CountersignedHeight == 0:
-		return nil, proof.NewInvalidError("the %s is authentic, but not countersigned", report.Type)
-	case requirements.requiresComplete && report.IsIncomplete:
-		return nil, proof.NewInvalidError("the document is authentic, but its change list is incomplete")
 	}
-	return report, nil
+	return report, requirements.CheckReport(report)
+}
+
+// CheckReport returns a verification failure unless the report of an authentic document meets requirements.
+func (requirements *Requirements) CheckReport(report *offline.Report) error {
+	switch expected := requirements.expectedOutcome; {
+	case expected != "" && report.Type != proof.TypeReceipt:
+		return proof.NewInvalidError("expected a receipt, actual type=%q", report.Type)
+	case expected != "" && report.Outcome != expected:
+		return proof.NewInvalidError("the receipt is authentic, but expected outcome %s, actual %s", expected, report.Outcome)
+	case requirements.requiresQuorum && report.CountersignedHeight == 0:
+		return proof.NewInvalidError("the %s is authentic, but not countersigned", report.Type)
+	case expected != "" && report.CountersignedHeight == 0 && !requirements.allowsAttested:
+		return proof.NewInvalidError("only one replica node attests the outcome %s; get a countersigned receipt from LEDGER_RECEIPT(%d), or trust that node with --allow-attested",
+			report.Outcome, report.Position)
+	case requirements.requiresComplete && report.IsIncomplete:
+		gaps := slices.DeleteFunc(slices.Clone(report.Summary), func(sentence string) bool { return !strings.HasPrefix(sentence, "INCOMPLETE") })
+		return proof.NewInvalidError("the document is incomplete, which --require-complete=false accepts. %s", strings.Join(gaps, " "))
+	}
+	return nil
 }
