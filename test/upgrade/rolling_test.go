@@ -210,7 +210,7 @@ func runRollingUpgrade(t *testing.T, commit, setupScript string, useNewVersion f
 
 	addProofs(newAudit)
 	for _, path := range documents {
-		runProgram(t, newAudit, genesisFlag, "verify", path)
+		runProgram(t, newAudit, genesisFlag, "verify", path, formatCompletenessFlag(path))
 	}
 	runProgram(t, newAudit, append([]string{"replay", "--from-height=1", fmt.Sprint("--to-height=", height)}, verifierFlags...)...)
 }

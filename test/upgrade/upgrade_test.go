@@ -136,12 +136,20 @@ func runOnEachRelease(t *testing.T, test func(*testing.T, *fixture)) {
 	}
 }
 
+// formatCompletenessFlag exempts only a change list of version 1, which cannot prove the table's creation in its range.
+func formatCompletenessFlag(path string) string {
+	var envelope proof.Envelope
+	content, err := os.ReadFile(path)
+	isExempt := err == nil && json.Unmarshal(content, &envelope) == nil && envelope.Type == "changes" && envelope.Version == 1
+	return fmt.Sprint("--require-complete=", !isExempt)
+}
+
 func TestReceiptsAndProofsVerifyOffline(t *testing.T) {
 	runOnEachRelease(t, func(t *testing.T, f *fixture) {
 		paths := f.listPaths("documents/*")
 		require.GreaterOrEqual(t, len(paths), 8)
 		for _, path := range paths {
-			f.runCommand("vinterdb-audit", "verify", path)
+			f.runCommand("vinterdb-audit", "verify", path, formatCompletenessFlag(path))
 		}
 		// The demonstration has its own network, whose log forks. The oldest archives lack it.
 		demoPaths, err := filepath.Glob(f.getPath("demo/*.json"))
