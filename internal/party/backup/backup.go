@@ -76,7 +76,7 @@ func (copier Copier) scrubStores(ctx context.Context, manifest Manifest, directo
 	if err := verifyManifest(copier.Genesis, manifest); err != nil {
 		return Summary{}, err
 	}
-	copied, err := copier.openStores(directory, stateName)
+	copied, err := copier.openStores(vfs.Default, directory, stateName)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -136,13 +136,16 @@ func (copier Copier) RestoreBackup(ctx context.Context, directory, dataDirectory
 	if role == proof.RoleVerifier {
 		manifest.Statement = nil
 	}
-	for _, locked := range []string{directory, dataDirectory} {
-		lock, err := node.LockDirectory(vfs.Default, locked)
-		if err != nil {
-			return Summary{}, err
-		}
-		defer lock.Close()
+	unlockSource, err := lockForReading(directory)
+	if err != nil {
+		return Summary{}, err
 	}
+	defer unlockSource()
+	lock, err := node.LockDirectory(vfs.Default, dataDirectory)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer lock.Close()
 	storeNames := []string{partynode.LedgerDirectoryName, partynode.StateDirectoryName}
 	if err := checkEmptyDirectory(dataDirectory); err != nil {
 		return Summary{}, err
@@ -151,11 +154,12 @@ func (copier Copier) RestoreBackup(ctx context.Context, directory, dataDirectory
 	if err := os.RemoveAll(stagingDirectory); err != nil {
 		return Summary{}, err
 	}
-	source, err := copier.openStores(directory, manifest.findStateName(directory))
+	defer func() { err = errors.Join(err, os.RemoveAll(stagingDirectory)) }()
+	source, err := copier.openWithoutWriting(directory, manifest.findStateName(directory), filepath.Join(stagingDirectory, "source"))
 	if err != nil {
 		return Summary{}, err
 	}
-	defer func() { err = errors.Join(err, source.close(), os.RemoveAll(stagingDirectory)) }()
+	defer func() { err = errors.Join(err, source.close()) }()
 	if summary, err = copier.copyStores(ctx, manifest, source.openStream, stagingDirectory, partynode.StateDirectoryName); err != nil {
 		return Summary{}, err
 	}
@@ -175,7 +179,9 @@ const stagingDirectoryName = "restore"
 // checkEmptyDirectory also refuses indexes and markers, which would describe another ledger than the restored one.
 func checkEmptyDirectory(dataDirectory string) error {
 	names, err := vfs.Default.List(dataDirectory)
-	names = slices.DeleteFunc(names, func(name string) bool { return name == "LOCK" || name == "lost+found" || name == stagingDirectoryName })
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return name == lockFileName || name == "lost+found" || name == stagingDirectoryName
+	})
 	if len(names) > 0 {
 		slices.Sort(names)
 		return fmt.Errorf("data_dir=%s is not empty: it holds %s; move all of that aside first", dataDirectory, strings.Join(names, ", "))
@@ -183,14 +189,14 @@ func checkEmptyDirectory(dataDirectory string) error {
 	return err
 }
 
-func (copier Copier) openStores(directory, stateName string) (opened stores, err error) {
-	opened.ledger, err = ledger.Open(ledger.Options{FS: vfs.Default, Directory: filepath.Join(directory, partynode.LedgerDirectoryName), Genesis: copier.Genesis})
+func (copier Copier) openStores(fileSystem vfs.FS, directory, stateName string) (opened stores, err error) {
+	opened.ledger, err = ledger.Open(ledger.Options{FS: fileSystem, Directory: filepath.Join(directory, partynode.LedgerDirectoryName), Genesis: copier.Genesis})
 	if err != nil {
 		return stores{}, err
 	}
 	ledgerStore := opened.ledger
 	opened.state, err = state.Open(state.Options{
-		Directory: filepath.Join(directory, stateName), ImportsWithoutSecondaryIndexes: stateName == historyDirectoryName,
+		FS: fileSystem, Directory: filepath.Join(directory, stateName), ImportsWithoutSecondaryIndexes: stateName == historyDirectoryName,
 		BeforeSync: func(proof.Height) error { return ledgerStore.Sync() },
 	})
 	if err != nil {
@@ -207,7 +213,7 @@ func (copier Copier) copyStores(ctx context.Context, manifest Manifest, openStre
 	if err := verifyManifest(copier.Genesis, manifest); err != nil {
 		return Summary{}, err
 	}
-	destination, err := copier.openStores(directory, stateName)
+	destination, err := copier.openStores(vfs.Default, directory, stateName)
 	if err != nil {
 		return Summary{}, err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -207,4 +208,21 @@ func TestRestoreRefusesADirectoryWithDerivedData(t *testing.T) {
 	require.NoError(t, os.Mkdir(filepath.Join(dataDirectory, "transaction-hashes"), 0o700))
 	_, err := f.RestoreBackup(t.Context(), f.directory, dataDirectory, proof.RoleReplica)
 	require.ErrorContains(t, err, "transaction-hashes")
+}
+
+func TestRestoreDoesNotWriteToTheBackup(t *testing.T) {
+	f := newFixture(t)
+	listModificationTimes := func() map[string]time.Time {
+		times := map[string]time.Time{}
+		require.NoError(t, filepath.Walk(f.directory, func(path string, info fs.FileInfo, err error) error {
+			if err == nil {
+				times[path] = info.ModTime()
+			}
+			return err
+		}))
+		return times
+	}
+	expected := listModificationTimes()
+	require.Equal(t, 1, f.countRestoredRows())
+	require.Equal(t, expected, listModificationTimes())
 }
