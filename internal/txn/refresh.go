@@ -1,10 +1,12 @@
 package txn
 
 import (
+	"errors"
 	"math"
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
+	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -72,6 +74,9 @@ func (transaction *Transaction) refreshSnapshot(maxCost int) error {
 	for _, accessed := range transaction.tables {
 		if isValid, err := check.validateTable(accessed); err != nil || !isValid {
 			transaction.hasFailedRefresh = true
+			if errors.Is(err, readthrough.ErrUnavailable) {
+				return nil // The transaction stays on its snapshot, and replay decides.
+			}
 			return err
 		}
 	}

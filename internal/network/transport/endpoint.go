@@ -255,7 +255,15 @@ func (endpoint *Endpoint) findHandler(request []byte, isOpen bool) (Handler, err
 	if handler := endpoint.handlers[serviceKey{service, isOpen}]; handler != nil {
 		return handler, nil
 	}
-	return nil, fmt.Errorf("service %.64q is not available", service)
+	return nil, newUnknownServiceError(service)
+}
+
+// ErrUnknownService is wrapped by the error of a dial whose peer has no handler for the service.
+var ErrUnknownService = errors.New("not available")
+
+// newUnknownServiceError has the same text in every release, because the dialer recognizes the refusal by it.
+func newUnknownServiceError(service string) error {
+	return fmt.Errorf("service %.64q is %w", service, ErrUnknownService)
 }
 
 // Dial connects to a service of peer. ctx bounds the handshake only; the caller closes the Conn.
@@ -310,6 +318,9 @@ func (endpoint *Endpoint) requestService(ctx context.Context, socket net.Conn, p
 			return err
 		}
 		_, refusal, err := conn.Receive(handshakeTimeout)
+		if unknown := newUnknownServiceError(service); string(refusal) == unknown.Error() {
+			return refusalError{fmt.Errorf("refused: %w", unknown)}
+		}
 		if len(refusal) > 0 {
 			return refusalError{fmt.Errorf("refused: %.256q", refusal)}
 		}

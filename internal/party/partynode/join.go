@@ -24,6 +24,15 @@ const (
 	joinRetryDelay            = time.Second
 )
 
+// fetchJoinPoint fails if the node could not read the history that a join omits.
+func (partyNode *Node) fetchJoinPoint(ctx context.Context) (*ledger.JoinPoint, error) {
+	point, err := verifierclient.FetchJoinPoint(ctx, partyNode.runtime)
+	if err == nil && point.Statement.LastHeight >= transferLedgerGap && partyNode.history.IsUnsupported(ctx) {
+		return nil, errors.New("the release of the party's verifier does not serve pruned history")
+	}
+	return point, err
+}
+
 // openLedger starts an empty ledger at a join point, if the network is old enough and a verifier offers one.
 func (partyNode *Node) openLedger(ctx context.Context) (*ledger.Store, error) {
 	options := partyNode.getLedgerOptions()
@@ -31,7 +40,7 @@ func (partyNode *Node) openLedger(ctx context.Context) (*ledger.Store, error) {
 	if err != nil || store.Height() > 0 || !partyNode.prunesHistory() {
 		return store, err
 	}
-	point, err := verifierclient.FetchJoinPoint(ctx, partyNode.runtime)
+	point, err := partyNode.fetchJoinPoint(ctx)
 	if err != nil || point.Statement.LastHeight < transferLedgerGap {
 		return store, nil //nolint:nilerr // Without a join point the node copies the ledger, until joinIfFarBehind gets one.
 	}
@@ -54,7 +63,7 @@ func (partyNode *Node) joinIfFarBehind(ctx context.Context) error {
 		if err := notify.Sleep(ctx, joinRetryDelay); err != nil || partyNode.Subscriber.IsFresh(partyNode.State.Height()) {
 			return err
 		}
-		point, err := verifierclient.FetchJoinPoint(ctx, partyNode.runtime)
+		point, err := partyNode.fetchJoinPoint(ctx)
 		if err != nil {
 			continue
 		}

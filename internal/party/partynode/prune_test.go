@@ -10,12 +10,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
+	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/internal/party/partynode/partynodetest"
+	"github.com/vinterhall/vinterdb/internal/party/verifierclient"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
 	"github.com/vinterhall/vinterdb/internal/role/verifier"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger/ledgertest"
@@ -147,4 +150,38 @@ func TestRemovedPartyReadsPrunedHistoryFromItsVerifier(t *testing.T) {
 		_, err := running.Ledger.RootAt(1)
 		return err
 	})
+}
+
+func TestEmptyNodeCopiesAllHistoryIfItsVerifierServesNone(t *testing.T) {
+	network := newLongTestNetwork(t)
+	ownVerifier := network.StartNode("party1-verifier", proof.RoleVerifier, vfs.NewMem(), partynodetest.WaitForCancellation)
+	ownVerifier.Endpoint.Handle(verifierclient.StatementService, func(context.Context, *transport.Conn) error { return nil })
+	network.startVerifier(2)
+	network.WaitForStatus(network.startVerifier(3), func(status httpapi.Status) bool { return status.QuorumHeight == network.Log.Height() })
+	replica := network.startPruningReplica(vfs.NewMem())
+	network.requireExpectedState(replica)
+	require.Zero(t, replica.current.Load().GetStatus().PrunedHeight)
+}
+
+func TestConcurrentHistoryReadsWaitForAConnection(t *testing.T) {
+	network := newTestNetwork(t)
+	ownVerifier := network.StartNode("party1-verifier", proof.RoleVerifier, vfs.NewMem(), partynodetest.WaitForCancellation)
+	ownVerifier.Endpoint.Handle(verifierclient.HistoryService, verifierclient.NewHistoryHandler(map[verifierclient.HistoryStore]readthrough.Source{
+		verifierclient.HistoryState: func(request []byte) ([]byte, error) {
+			time.Sleep(500 * time.Millisecond) // The latency of an archive.
+			return request, nil
+		},
+	}))
+	replica := network.startReplica(vfs.NewMem())
+	network.requireExpectedState(replica)
+	client := verifierclient.NewHistoryClient(replica.Current.Load())
+	defer client.Close()
+	var reads errgroup.Group
+	for range 300 {
+		reads.Go(func() error {
+			_, err := client.GetSource(verifierclient.HistoryState)([]byte("request"))
+			return err
+		})
+	}
+	require.NoError(t, reads.Wait())
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -19,7 +20,7 @@ import (
 )
 
 // A connection carries one request. The response is any number of data frames and an end frame,
-// whose payload is empty or an error message.
+// whose payload is empty or an error message. An empty data frame is a keep-alive.
 const serviceName = "statesync"
 
 const (
@@ -35,6 +36,8 @@ const (
 const (
 	receiveTimeout   = 5 * time.Second
 	repairRetryDelay = time.Second
+	// maxGracePeriod bounds the time by which another party's node can delay one request.
+	maxGracePeriod = 10 * time.Minute
 	// maxRequestsPerPeer bounds the memory and CPU that one node can occupy at another.
 	// A request counts until its connection has closed, which is after the next may have begun.
 	maxRequestsPerPeer = state.MaxJoinRequests + 4
@@ -70,7 +73,10 @@ func (server *server) handleConnection(ctx context.Context, conn *transport.Conn
 	if err != nil {
 		return err
 	}
-	if err := server.writeResponse(ctx, frameWriter{conn}, kind, request); err != nil {
+	stopKeepAlives := conn.StartKeepAlives(frameData)
+	err = server.writeResponse(ctx, frameWriter{conn}, kind, request)
+	stopKeepAlives()
+	if err != nil {
 		return conn.Send(frameEnd, []byte(err.Error()))
 	}
 	return conn.Send(frameEnd)
@@ -131,10 +137,11 @@ func (writer frameWriter) Write(data []byte) (length int, err error) {
 }
 
 // frameReader reads a response. The peer must deliver streamBufferBytes per timeout of
-// waiting, so it cannot stall a transfer with tiny frames.
+// waiting, so it cannot stall a transfer with tiny frames. Any excess is deducted from gracePeriod.
 type frameReader struct {
 	conn          *transport.Conn
 	timeout       time.Duration
+	gracePeriod   time.Duration
 	frame, unread []byte
 	receivedBytes int
 	waitDuration  time.Duration
@@ -142,9 +149,9 @@ type frameReader struct {
 
 func (reader *frameReader) Read(destination []byte) (int, error) {
 	for len(reader.unread) == 0 {
-		if reader.receivedBytes >= streamBufferBytes {
-			reader.receivedBytes, reader.waitDuration = 0, 0
-		} else if reader.waitDuration >= reader.timeout {
+		if excess := max(0, reader.waitDuration-reader.timeout); reader.receivedBytes >= streamBufferBytes {
+			reader.receivedBytes, reader.waitDuration, reader.gracePeriod = 0, 0, max(0, reader.gracePeriod-excess)
+		} else if excess > reader.gracePeriod {
 			return 0, fmt.Errorf("peer sent only %d bytes in %s", reader.receivedBytes, reader.waitDuration)
 		}
 		start := time.Now()
@@ -173,6 +180,9 @@ type Client struct {
 	// Party is the node's own.
 	Party  proof.PartyID
 	Logger *slog.Logger
+
+	// gracePeriod is that of frameReader, for a peer of another party.
+	gracePeriod time.Duration
 }
 
 func (client Client) callPeer(ctx context.Context, peer proof.Node, kind byte, request []byte, readResponse func(io.Reader) error) error {
@@ -180,7 +190,10 @@ func (client Client) callPeer(ctx context.Context, peer proof.Node, kind byte, r
 		if err := conn.Send(kind, request); err != nil {
 			return err
 		}
-		response := &frameReader{conn: conn, timeout: receiveTimeout}
+		response := &frameReader{conn: conn, timeout: receiveTimeout, gracePeriod: client.gracePeriod}
+		if peer.Party == client.Party { // It may be reading a slow archive, and gains nothing from a delay.
+			response.gracePeriod = math.MaxInt64
+		}
 		if kind == framePlanRequest {
 			response.timeout = planTimeout
 		}
@@ -235,6 +248,7 @@ func (client Client) RepairDamage(ctx context.Context, store *state.Store, damag
 // RepairWhenPossible repeats RepairDamage until a peer is reachable and has caught up, or none can help.
 func (client Client) RepairWhenPossible(ctx context.Context, store *state.Store, damage *state.DamageError) error {
 	for {
+		start := time.Now()
 		err := client.RepairDamage(ctx, store, damage)
 		if err == nil {
 			client.Logger.Info("repaired damaged versions", "table", damage.Table, "version", damage.Index)
@@ -244,6 +258,7 @@ func (client Client) RepairWhenPossible(ctx context.Context, store *state.Store,
 			return err
 		}
 		client.Logger.Warn("repair failed, retrying", "table", damage.Table, "version", damage.Index, "error", err)
+		client.gracePeriod = min(2*time.Since(start), maxGracePeriod)
 		if err := notify.Sleep(ctx, repairRetryDelay); err != nil {
 			return err
 		}

@@ -4,10 +4,13 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -87,4 +90,43 @@ func TestScrubberRepairsAnEditedRowFromAnHonestPeer(t *testing.T) {
 	statetest.EditFile(t, disk, "state/logs/results.records", statetest.FlipMiddleBit)
 	require.ErrorIs(t, running.Wait(), state.ErrCorrupt)
 	require.Empty(t, reports)
+}
+
+func TestRepairWaitsForAPeerWithSlowStorage(t *testing.T) {
+	t.Parallel()
+	for name, party := range map[string]proof.PartyID{"own party": 1, "other party": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sourceDisk, disk, path := vfs.NewMem(), vfs.NewMem(), statetest.GetLogPath(catalog.FirstUserTableID, "records")
+			for _, fileSystem := range []vfs.FS{sourceDisk, disk} {
+				store, _ := generateHistory(t, fileSystem, 1, 100)
+				require.NoError(t, store.Close())
+			}
+			statetest.EditFile(t, disk, path, statetest.FlipMiddleBit)
+			store := statetest.Open(t, disk)
+			var damage *state.DamageError
+			require.ErrorAs(t, store.Scrub(state.ScrubHooks{
+				Throttle: func(func() error) error { return nil }, Repair: func(damage *state.DamageError) error { return damage },
+			}), &damage)
+
+			var isNextReadSlow atomic.Bool
+			client := connectPeers(t, statetest.OpenWithOptions(t, state.Options{
+				Directory: statetest.Directory, CacheBytes: 1 << 10, FS: errorfs.Wrap(sourceDisk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+					if operation.Kind == errorfs.OpFileReadAt && strings.Contains(operation.Path, "table-") && isNextReadSlow.Swap(false) {
+						time.Sleep(receiveTimeout + 2*time.Second)
+					}
+					return nil
+				})),
+			}))
+			peers, attemptCount := client.ListPeers(), 0
+			client.Party, client.ListPeers = party, func() []proof.Node {
+				attemptCount++
+				require.LessOrEqual(t, attemptCount, int(party), "only another party's peer needs a second attempt")
+				isNextReadSlow.Store(true)
+				return peers
+			}
+			require.NoError(t, client.RepairWhenPossible(t.Context(), store, damage))
+			require.True(t, store.IsRepaired(damage))
+		})
+	}
 }

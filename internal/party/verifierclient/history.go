@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
+	"github.com/vinterhall/vinterdb/proof"
 )
 
 // HistoryService answers the reads of pruned history, one at a time per connection. The kind of a request's frame is
@@ -33,8 +36,9 @@ const (
 )
 
 const (
-	maxIdleConnections = 8
-	idleTimeout        = time.Minute
+	// maxHistoryConnections is half of what an endpoint accepts from one peer, for all services together.
+	maxHistoryConnections = 64
+	idleTimeout           = time.Minute
 )
 
 // HistoryClient reaches the party's verifier. It is safe for concurrent use.
@@ -43,6 +47,9 @@ type HistoryClient struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	idle    chan historyConnection
+	// callSlots has one element per running call.
+	callSlots       chan struct{}
+	lastDialFailure atomic.Pointer[error]
 }
 
 type historyConnection struct {
@@ -54,7 +61,10 @@ type historyConnection struct {
 // NewHistoryClient returns a client that connects on demand.
 func NewHistoryClient(runtime *node.Runtime) *HistoryClient {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &HistoryClient{runtime, ctx, cancel, make(chan historyConnection, maxIdleConnections)}
+	return &HistoryClient{
+		runtime: runtime, ctx: ctx, cancel: cancel,
+		idle: make(chan historyConnection, maxHistoryConnections), callSlots: make(chan struct{}, maxHistoryConnections),
+	}
 }
 
 // Close ends all calls.
@@ -71,7 +81,40 @@ func (client *HistoryClient) GetSource(store HistoryStore) readthrough.Source {
 	}
 }
 
+// acquireSlot fails if a dial fails while it waits, so that the timeouts of queued calls do not add up.
+func (client *HistoryClient) acquireSlot() error {
+	select {
+	case client.callSlots <- struct{}{}:
+		return nil
+	default:
+	}
+	earlierFailure := client.lastDialFailure.Load()
+	client.callSlots <- struct{}{}
+	if failure := client.lastDialFailure.Load(); failure != earlierFailure {
+		<-client.callSlots
+		return *failure
+	}
+	return nil
+}
+
+// IsUnsupported reports whether the party's verifier is running, in a release without HistoryService.
+func (client *HistoryClient) IsUnsupported(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, ReceiveTimeout)
+	defer cancel()
+	return slices.ContainsFunc(listOwnVerifiers(client.runtime), func(verifier proof.Node) bool {
+		probeService := func(service string) error {
+			return client.runtime.Endpoint.Call(ctx, verifier, service, func(context.Context, *transport.Conn) error { return nil })
+		}
+		// A verifier that is still starting has neither service.
+		return probeService(StatementService) == nil && errors.Is(probeService(HistoryService), transport.ErrUnknownService)
+	})
+}
+
 func (client *HistoryClient) callVerifier(store HistoryStore, request []byte) (kind byte, reply []byte, err error) {
+	if err := client.acquireSlot(); err != nil {
+		return 0, nil, err
+	}
+	defer func() { <-client.callSlots }()
 	select {
 	case conn := <-client.idle:
 		// The verifier may have closed it, so a failure does not count.
@@ -87,6 +130,7 @@ func (client *HistoryClient) callVerifier(store HistoryStore, request []byte) (k
 			return client.exchangeFrames(historyConnection{conn, context.AfterFunc(client.ctx, func() { conn.Close() })}, store, request)
 		}
 	}
+	client.lastDialFailure.Store(new(err))
 	return 0, nil, err
 }
 
