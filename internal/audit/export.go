@@ -94,19 +94,20 @@ func (exporter *exporter) writeFromBitmap(leafCount uint64) error {
 // writeFromScan rebuilds leavesPerScan leaves from the newest version of each key and writes them.
 func (exporter *exporter) writeFromScan(firstLeaf uint64) error {
 	leaves := map[uint64]*proof.BitmapLeaf{}
-	versions := exporter.snapshot.ScanVersions(exporter.id, state.Range{})
-	for exporter.ctx.Err() == nil && versions.Next() {
-		index := versions.Version().Index
+	err := exporter.snapshot.RebuildLiveBits(exporter.ctx, exporter.id, func(index proof.VersionIndex, isLive bool) {
 		if leafIndex := uint64(index / proof.BitmapLeafBits); leafIndex >= firstLeaf && leafIndex < firstLeaf+leavesPerScan {
 			if leaves[leafIndex] == nil {
 				leaves[leafIndex] = new(proof.BitmapLeaf)
 			}
-			leaves[leafIndex].Set(index)
+			if isLive {
+				leaves[leafIndex].Set(index)
+			} else {
+				leaves[leafIndex].Clear(index)
+			}
 		}
-	}
-	versions.Close()
-	if versions.Err() != nil {
-		return versions.Err()
+	})
+	if err != nil {
+		return err
 	}
 	for _, leafIndex := range slices.Sorted(maps.Keys(leaves)) {
 		if err := exporter.writeLeaf(leafIndex, leaves[leafIndex]); err != nil {

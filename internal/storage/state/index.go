@@ -36,6 +36,9 @@ const (
 	spaceBaseBitmap
 	// spaceResultHash maps the first index of each sealed group of results to the hash of its records.
 	spaceResultHash
+	// spaceJoinedSharing maps a table ID to the first index of the versions that came with a join plan, if any of them
+	// shares a value.
+	spaceJoinedSharing
 )
 
 func getIndexID(space lsm.Space) table.IndexID {

@@ -34,6 +34,9 @@ type Iterator struct {
 	versionCount       uint64
 	includesTombstones bool
 	scratch, keyBuffer []byte
+	// rewindCount counts the entries with a later version until pastKeys is set.
+	rewindCount uint64
+	pastKeys    *pastKeyFilter
 }
 
 // newIterator scans the table as of height, at which it has counts.versionCount versions.
@@ -108,7 +111,7 @@ func (iterator *Iterator) advance(needsRow bool) (found bool) {
 func (iterator *Iterator) resolveEntry() (found bool, err error) {
 	entry, reader := iterator.entry, &iterator.reader
 	isUnchanged := entry.Version < iterator.versionCount
-	if isUnchanged && entry.IsDead && !iterator.includesTombstones {
+	if isUnchanged && entry.IsDead && !iterator.includesTombstones || !isUnchanged && iterator.isLaterKey() {
 		return false, nil
 	}
 	if isUnchanged && iterator.index != nil {

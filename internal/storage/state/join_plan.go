@@ -183,6 +183,7 @@ func (importer *planImporter) importTable(summary *proof.TableSummary) error {
 func (importer *planImporter) importLastVersions(joined *joinedTable, summary *proof.TableSummary, liveBits *bitmapBuilder) error {
 	log := recordlog.Create(importer.store.getVersionLogOptions(joined.id), joined.prefix)
 	var liveIndexes []uint64
+	hasSharedValue := false
 	for unflushedBytes := 0; log.RecordCount() < summary.VersionCount; {
 		err := importer.readRecord(func(record *canon.Reader) error {
 			isLive, payload := record.ReadBool(), record.ReadRaw(record.Remaining())
@@ -194,7 +195,12 @@ func (importer *planImporter) importLastVersions(joined *joinedTable, summary *p
 				importer.isTombstone[string(version.Key)] = true
 			}
 			unflushedBytes += len(payload)
-			return errors.Join(err, log.Append(payload))
+			if err != nil {
+				return err
+			}
+			sharesValue, err := appendJoinedVersion(log, payload, &version)
+			hasSharedValue = hasSharedValue || sharesValue
+			return err
 		})
 		if err == nil && unflushedBytes >= joinLogFlushBytes {
 			joined.extent, unflushedBytes = log.CopyExtent(), 0
@@ -210,6 +216,13 @@ func (importer *planImporter) importLastVersions(joined *joinedTable, summary *p
 	}
 	if actual := log.ComputeRoot(); actual != summary.VersionRoot {
 		return fmt.Errorf("%w: expected version root %s, actual %s", ErrUnauthentic, summary.VersionRoot, actual)
+	}
+	if hasSharedValue {
+		if err := importer.store.lsm.Commit(0, func(writer *lsm.Writer) {
+			writer.Set(newSpace(spaceJoinedSharing, 0, 0), canon.AppendUint64(nil, joined.id), canon.AppendUvarint(nil, joined.prefix.End()))
+		}); err != nil {
+			return err
+		}
 	}
 	if joined.isDropped {
 		return nil

@@ -249,9 +249,13 @@ func (target *tableStore) buildGroupRecords(firstIndex uint64, payloads [][]byte
 			return nil, err
 		}
 		version := reader.version.Version
+		values, err := target.listOmittedValues(&version)
+		if err != nil {
+			return nil, err
+		}
 		var previousRow []byte
 		switch previous := uint64(version.Previous); {
-		case len(target.store.listSharedValues(&version)) == 0:
+		case len(values) == 0:
 		case previous >= firstIndex:
 			previousRow = rows[previous-firstIndex]
 		default:
@@ -260,7 +264,7 @@ func (target *tableStore) buildGroupRecords(firstIndex uint64, payloads [][]byte
 			}
 			previousRow = reader.version.Row
 		}
-		record, isConsistent := target.store.buildRecord(payload, &version, previousRow)
+		record, isConsistent := shareValues(payload, &version, values, previousRow)
 		if !isConsistent && uint64(version.Previous) < firstIndex {
 			cause := fmt.Errorf("%w: the row lacks a value that version=%d shares", ErrCorrupt, firstIndex+uint64(ordinal))
 			return nil, &DamageError{Table: target.id, Index: version.Previous, Cause: cause, isInSegment: reader.cursor.IsInSegment()}

@@ -3,6 +3,7 @@ package state_test
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -20,6 +21,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
 	"github.com/vinterhall/vinterdb/internal/storage/state/statetest"
+	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -219,4 +221,54 @@ func TestKeyOfAnExpiredBucketIsNotPrefetchedFromTheArchive(t *testing.T) {
 	require.NoError(t, err)
 	defer writer.Abort(state.ErrClosed)
 	require.NoError(t, writer.AdoptRows(prefetcher))
+}
+
+// commitShuffledRows writes the rows with the IDs [first, first+rowCount) in a random order.
+func commitShuffledRows(t *testing.T, store *state.Store, schema *table.Schema, first, rowCount int) {
+	var writes []state.Write
+	for _, offset := range rand.New(rand.NewPCG(1, uint64(store.Height()))).Perm(rowCount) {
+		writes = append(writes, statetest.NewWrite(schema, first+offset, offset, make([]byte, 400)))
+	}
+	commitBeforeWindow(t, []*state.Store{store}, schema, writes)
+}
+
+func TestScanOfASealedHeightReadsNoVersionOfMostLaterKeys(t *testing.T) {
+	t.Parallel()
+	const rowCount, laterRowCount = 100, 20_000
+	store := openSealingStore(t, vfs.NewMem())
+	schema := createTable(t, store.Store)
+	commitShuffledRows(t, store.Store, schema, laterRowCount/2, rowCount)
+	past, indexIDs := store.Snapshot(), []table.IndexID{table.PrimaryIndex, schema.Indexes[0].ID}
+	for range 2 {
+		commitShuffledRows(t, store.Store, schema, 0, laterRowCount)
+	}
+	store.sealAll()
+	for _, indexID := range indexIDs {
+		initialReadCount, actualCount := store.CountLogReads(), 0
+		rows := past.Scan(schema.ID, state.Range{Index: indexID})
+		for ; rows.Next(); actualCount++ {
+			require.LessOrEqual(t, rows.Row().Height, past.Height())
+		}
+		rows.Close()
+		require.NoError(t, rows.Err())
+		require.Equal(t, rowCount, actualCount)
+		require.Less(t, store.CountLogReads()-initialReadCount, uint64(laterRowCount/10))
+	}
+}
+
+func TestLiveBitsOfASealedHeightAreReadSequentially(t *testing.T) {
+	t.Parallel()
+	const rowCount = 6000
+	store := openSealingStore(t, vfs.NewMem())
+	schema := createTable(t, store.Store)
+	var snapshots []*state.Snapshot
+	for range 4 {
+		commitShuffledRows(t, store.Store, schema, 0, rowCount)
+		snapshots = append(snapshots, store.Snapshot())
+	}
+	store.sealAll()
+	initialReadCount, actual := store.CountLogReads(), make([]bool, 2*rowCount)
+	require.NoError(t, snapshots[1].RebuildLiveBits(t.Context(), schema.ID, func(index proof.VersionIndex, isLive bool) { actual[index] = isLive }))
+	require.Equal(t, append(make([]bool, rowCount), slices.Repeat([]bool{true}, rowCount)...), actual)
+	require.Less(t, store.CountLogReads()-initialReadCount, uint64(rowCount/2))
 }

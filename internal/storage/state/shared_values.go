@@ -5,6 +5,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -20,9 +21,55 @@ func (store *Store) listSharedValues(version *proof.Version) []table.LargeValue 
 // buildRecord returns the record for payload, which encodes version and ends with its row. previousRow is the row of the
 // previous version. If that lacks a value that version did not write, isConsistent is false and nothing is shared.
 func (store *Store) buildRecord(payload []byte, version *proof.Version, previousRow []byte) (_ recordlog.Record, isConsistent bool) {
+	return shareValues(payload, version, store.listSharedValues(version), previousRow)
+}
+
+// listJoinedValues replaces listSharedValues for a version of a join plan, whose log starts at firstIndex.
+func listJoinedValues(version *proof.Version, firstIndex uint64) []table.LargeValue {
+	if !version.HasPrevious || uint64(version.Previous) < firstIndex {
+		return nil
+	}
+	return table.ListSharedValues(version.Row, version.Columns)
+}
+
+// listOmittedValues returns the values that the stored record of version omits, whether a Writer or a join appended it.
+func (target *tableStore) listOmittedValues(version *proof.Version) ([]table.LargeValue, error) {
+	store := target.store
+	if version.Height >= store.format.sharingHeight {
+		return store.listSharedValues(version), nil
+	}
+	value, found, err := store.lsm.AppendValue(nil, newSpace(spaceJoinedSharing, 0, 0), canon.AppendUint64(nil, target.id))
+	if !found {
+		return nil, err
+	}
+	firstIndex, err := decodeIndexValue(value)
+	return listJoinedValues(version, firstIndex), err
+}
+
+// appendJoinedVersion appends an unverified version of a join plan.
+func appendJoinedVersion(log *recordlog.Log, payload []byte, version *proof.Version) (sharesValue bool, _ error) {
+	values := listJoinedValues(version, log.GetPrefix().End())
+	if len(values) == 0 || uint64(version.Previous) >= log.RecordCount() {
+		return false, log.Append(payload)
+	}
+	cursor := log.NewCursor()
+	previousPayload, err := cursor.ReadRecord(uint64(version.Previous))
+	if err != nil {
+		return false, err
+	}
+	previous, err := proof.DecodeVersion(previousPayload[1:])
+	if err != nil {
+		return false, err
+	}
+	record, isConsistent := shareValues(payload, version, values, previous.Row)
+	return isConsistent, log.AppendRecord(record)
+}
+
+// shareValues is buildRecord for the given values of version.
+func shareValues(payload []byte, version *proof.Version, values []table.LargeValue, previousRow []byte) (_ recordlog.Record, isConsistent bool) {
 	var spans []recordlog.SharedSpan
 	rowStart := len(payload) - len(version.Row)
-	for _, value := range store.listSharedValues(version) {
+	for _, value := range values {
 		source := findLargeValue(previousRow, value.Column)
 		if !bytes.Equal(previousRow[source.Start:source.End], version.Row[value.Start:value.End]) {
 			return recordlog.Record{Payload: payload}, false

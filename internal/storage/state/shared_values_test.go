@@ -183,3 +183,29 @@ func TestSharedValuesOutliveTheirFirstVersion(t *testing.T) {
 		requireEqualVersions(t, complete.Store, store)
 	}
 }
+
+func TestJoinStoresAnUnchangedLargeValueOnceAndRepairsIt(t *testing.T) {
+	t.Parallel()
+	for _, updateCount := range []int{500, recordlog.PrefixAlignment + 500} {
+		complete, disk := newCompleteStore(t, 0), vfs.NewMem()
+		schema, peer := createTable(t, complete.Store), statetest.Peer{Store: complete.Store}
+		commitBeforeWindow(t, []*state.Store{complete.Store}, schema, listUpdates(schema, attachment, updateCount))
+		require.NoError(t, complete.joinStore(disk, peer).Close())
+		paths, totalBytes := listLogFiles(t, disk, "64.records")
+		require.Less(t, totalBytes, int64(10*len(attachment)))
+
+		statetest.EditFile(t, disk, paths[0], statetest.FlipMiddleBit)
+		store, repairCount := complete.openPruned(disk), 0
+		require.NoError(t, scrubStore(store, func(damage *state.DamageError) error {
+			repairCount++
+			return store.Repair(damage, peer)
+		}))
+		require.Equal(t, 1, repairCount)
+		requireEqualVersions(t, complete.Store, store)
+
+		commitBeforeWindow(t, []*state.Store{complete.Store, store}, schema, listUpdates(schema, attachment, recordlog.PrefixAlignment)[1:])
+		statetest.PruneAll(t, store)
+		require.NoError(t, scrubStore(store, nil))
+		requireEqualVersions(t, complete.Store, store)
+	}
+}

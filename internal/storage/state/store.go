@@ -95,6 +95,7 @@ type Store struct {
 	hints      hintCache
 	results    *recordlog.Log
 	catalogs   catalogCache
+	pastKeys   pastKeyCache
 	damage     chan *DamageError
 
 	snapshot atomic.Pointer[Snapshot]

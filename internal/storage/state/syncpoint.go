@@ -199,6 +199,15 @@ func (store *Store) canPauseDiskWork() bool {
 }
 
 func (store *Store) runSyncPoint() error {
+	snapshot := store.Snapshot()
+	if err := store.syncChanges(); err != nil {
+		return err
+	}
+	store.unloadDroppedTables(snapshot)
+	return nil
+}
+
+func (store *Store) syncChanges() error {
 	store.syncMutex.Lock()
 	defer store.syncMutex.Unlock()
 	store.dropIdleBuffers()

@@ -109,6 +109,17 @@ func (file *File) loadTail() (*tail, error) {
 	return loaded, nil
 }
 
+// HasTail reports whether UnloadTail would free memory.
+func (file *File) HasTail() bool { return file.tail.Load() != nil }
+
+// UnloadTail frees the last blocks of a file that is flushed and never grows again. It may overlap reads.
+func (file *File) UnloadTail() {
+	file.tailMutex.Lock()
+	defer file.tailMutex.Unlock()
+	file.tail.Store(nil)
+	file.spareBlocks = nil
+}
+
 // Append copies data to the end of the file, in memory.
 func (file *File) Append(data []byte) error {
 	current, err := file.getTail()

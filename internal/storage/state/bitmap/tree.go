@@ -219,6 +219,17 @@ func (tree *Tree) getLoadedBottom(index uint64) *tile {
 // IsLoaded reports whether IsSet(index) would find its tile in memory.
 func (tree *Tree) IsLoaded(index uint64) bool { return tree.getLoadedBottom(index) != nil }
 
+// HasTiles reports whether UnloadTiles would free memory.
+func (tree *Tree) HasTiles() bool { return tree.top.children[0].Load() != nil }
+
+// UnloadTiles frees the tiles of a tree that is durable and never changes again. It may overlap IsSet.
+func (tree *Tree) UnloadTiles() {
+	tree.loadMutex.Lock()
+	defer tree.loadMutex.Unlock()
+	tree.top.children[0].Store(nil)
+	tree.bottomParents.Store(new([]atomic.Pointer[tileChildren]))
+}
+
 // IsSet returns the bit at index.
 func (tree *Tree) IsSet(index uint64) (_ bool, err error) {
 	bottom := tree.getLoadedBottom(index)

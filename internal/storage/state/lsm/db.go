@@ -9,6 +9,7 @@ package lsm
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -74,12 +75,24 @@ func Open(options Options) (*DB, error) {
 	db.pebbleOptions = db.buildPebbleOptions()
 	err := db.callUnlessHalted(func() (err error) {
 		db.pebble, err = pebble.Open(options.Directory, db.pebbleOptions)
-		return err
+		return db.classifyOpenError(err)
 	})
 	if err != nil {
-		return nil, fmt.Errorf("open %s: %w", options.Directory, classifyError(err))
+		return nil, fmt.Errorf("open %s: %w", options.Directory, err)
 	}
 	return db, nil
+}
+
+// classifyOpenError reports every failure as corruption, except those of a system call or of the lock. Pebble does not mark
+// a missing or truncated file, or a manifest or options file that it cannot parse.
+func (db *DB) classifyOpenError(err error) error {
+	if errno, isSystemError := errors.AsType[syscall.Errno](err); err == nil || isSystemError && !errors.Is(errno, fs.ErrNotExist) {
+		return err
+	}
+	if lock, lockErr := pebble.LockDirectory(db.options.Directory, db.options.FS); lockErr != nil || lock.Close() != nil {
+		return err
+	}
+	return fmt.Errorf("%w: %w", appendfile.ErrCorrupt, err)
 }
 
 func (db *DB) buildPebbleOptions() *pebble.Options {

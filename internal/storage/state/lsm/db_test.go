@@ -7,12 +7,17 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/storage/state/appendfile"
 )
 
 func openDB(t testing.TB, fileSystem vfs.FS, directory string, filterBytes int64) *DB {
@@ -158,4 +163,42 @@ func TestCommitAsksWhetherToPause(t *testing.T) {
 		}
 	}))
 	require.Positive(t, callCount)
+}
+
+func TestOpenDistinguishesDamageFromFailedIO(t *testing.T) {
+	tryOpen := func(disk vfs.FS) (*DB, error) {
+		return Open(Options{Directory: "index", FS: disk, CacheBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler), OnFailure: func(error) {}})
+	}
+	// An empty content removes the file.
+	for _, damage := range []struct{ namePart, content string }{{".sst", ""}, {".sst", "short"}, {"MANIFEST-", ""}, {"OPTIONS-", "[Options]\n  comparer=other\n"}} {
+		disk := vfs.NewMem()
+		db, err := tryOpen(disk)
+		require.NoError(t, err)
+		require.NoError(t, db.Commit(1, func(writer *Writer) { writer.Set(Space{1}, []byte("key"), nil) }))
+		require.NoError(t, db.Close())
+		names, err := disk.List("index")
+		require.NoError(t, err)
+		slices.Sort(names)
+		path := "index/" + names[slices.IndexFunc(names, func(name string) bool { return strings.Contains(name, damage.namePart) })]
+		require.NoError(t, disk.Remove(path))
+		if damage.content != "" {
+			require.NoError(t, durable.WriteFile(disk, path, []byte(damage.content)))
+		}
+		_, err = tryOpen(disk)
+		require.ErrorIs(t, err, appendfile.ErrCorrupt, "%+v", damage)
+	}
+
+	locked := vfs.NewMem()
+	openDB(t, locked, "index", 0)
+	full := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	for _, disk := range []vfs.FS{locked, full} {
+		_, err := tryOpen(disk)
+		require.Error(t, err)
+		require.NotErrorIs(t, err, appendfile.ErrCorrupt)
+	}
 }

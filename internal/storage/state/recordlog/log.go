@@ -201,6 +201,18 @@ func (log *Log) Flush(extent *Extent) error {
 		log.tree.Flush(computeTreeBytes(extent.RecordCount())))
 }
 
+// HasTails reports whether UnloadTails would free memory.
+func (log *Log) HasTails() bool {
+	return log.records.HasTail() || log.offsets.HasTail() || log.tree.HasTail()
+}
+
+// UnloadTails frees the last blocks of a log that is flushed and never grows again. It may overlap reads.
+func (log *Log) UnloadTails() {
+	log.records.UnloadTail()
+	log.offsets.UnloadTail()
+	log.tree.UnloadTail()
+}
+
 // ReadNode implements merkle.NodeReader. The caller must check that the node is complete. Of the nodes within
 // the prefix it has only those that the later records need, and returns ErrPruned for the others.
 func (log *Log) ReadNode(level uint8, index uint64) (merkle.Hash, error) {
