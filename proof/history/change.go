@@ -45,6 +45,8 @@ type Change struct {
 	Key, Row, OldRow []byte
 	// PrecedesInsert marks the deletion of a key's old spelling. It shares its row version with the insertion of the new one.
 	PrecedesInsert bool
+	// HasEarlierVersion says that the table had a version of Key before, which for an insertion is a deleted row.
+	HasEarlierVersion bool
 
 	// OldSchema is the schema before an operation on a table, if the list includes it.
 	OldSchema *table.Schema

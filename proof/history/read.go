@@ -142,7 +142,7 @@ func (reader changeReader) emitVersion(definitions []activeDefinition, version *
 		if definition.containsMoment(moment) {
 			return reader.emitWrite(Change{
 				Moment: moment, Operation: ClassifyWrite(version.OldRow, version.Row), Table: definition.qualifiedName, Schema: definition.Schema,
-				Key: version.Key, Row: version.Row, OldRow: version.OldRow,
+				Key: version.Key, Row: version.Row, OldRow: version.OldRow, HasEarlierVersion: version.HasPrevious,
 			})
 		}
 	}

@@ -27,7 +27,8 @@ const (
 
 // bundleRules select how a bundle's report is derived from its proofs.
 type bundleRules struct {
-	// isVersion2 omits the later changes under other table names, and the gaps that renames and key changes leave.
+	// isVersion2 omits the later changes under other table names, the gaps that renames and key changes leave, the
+	// values that a rewrite changed, the notes on reused keys and votes, and the fractions of the changes' times.
 	isVersion2 bool
 	budget     *reportBudget
 }

@@ -19,6 +19,8 @@ type rowHistories struct {
 	parties        proof.PartyNames
 	// lacksInsertion says that the history of some row starts after its insertion.
 	lacksInsertion bool
+	// hasReusedKey says that the history of some row has an insertion, but lacks earlier versions of its key.
+	hasReusedKey bool
 }
 
 func (document *bundleDocument) verifyHistories(trust *proof.Trust, rows *claim.VerifiedRows, rules bundleRules) (*rowHistories, error) {
@@ -38,13 +40,13 @@ func (document *bundleDocument) verifyHistories(trust *proof.Trust, rows *claim.
 			!slices.ContainsFunc(verified.Timeline.Definitions, isRowsDefinition) || !slices.Equal(current.Key, history.FormatKeyValues(rows.Schema, row.Values)) {
 			return nil, newHistoryMismatchError(index, row.Height, lastHeight)
 		}
-		histories.addHistory(rows, *verified, current)
+		histories.addHistory(rows, row.Row, *verified, current)
 	}
 	return histories, nil
 }
 
-func (histories *rowHistories) addHistory(rows *claim.VerifiedRows, verified claim.VerifiedChanges, document *claim.ChangesDocument) {
-	height, hasInsertion := rows.Header.Height, false
+func (histories *rowHistories) addHistory(rows *claim.VerifiedRows, row []byte, verified claim.VerifiedChanges, document *claim.ChangesDocument) {
+	height, hasInsertion, firstIndex := rows.Header.Height, false, len(histories.earlier)
 	for ; len(verified.Changes) > 0 && verified.Changes[0].Height <= height; verified.Changes = verified.Changes[1:] {
 		// Another table may have had the name and the key before.
 		if change := verified.Changes[0]; change.Schema != nil && change.Schema.ID == rows.Schema.ID {
@@ -61,7 +63,27 @@ func (histories *rowHistories) addHistory(rows *claim.VerifiedRows, verified cla
 		return
 	}
 	histories.gaps = appendDistinct(histories.gaps, listKeyGaps(&verified, document.Key))
+	added := histories.earlier[firstIndex:]
+	if hasInsertion && added[slices.IndexFunc(added, func(change claim.Change) bool { return change.IsRowChange() })].HasEarlierVersion {
+		histories.hasReusedKey = true
+	}
+	linkCopies(verified.Changes, map[table.ID][]byte{rows.Schema.ID: row})
 	histories.addLaterChanges(verified.Changes, document.Name, rows.Schema.ID)
+}
+
+// linkCopies sets OldRow and OldSchema of each copy that a rewrite made. changes are those of one key, and
+// rowsByTable holds its rows before them.
+func linkCopies(changes []claim.Change, rowsByTable map[table.ID][]byte) {
+	for index := range changes {
+		change := &changes[index]
+		if change.Operation == history.OperationCopy && changes[index-1].IsRewrite && changes[index-1].OldSchema != nil {
+			change.OldSchema = changes[index-1].OldSchema
+			change.OldRow = rowsByTable[change.OldSchema.ID]
+		}
+		if change.IsRowChange() {
+			rowsByTable[change.Schema.ID] = change.Row
+		}
+	}
 }
 
 // addLaterChanges adds the changes under name, and those of the table rowsID and its replacements under any name.
@@ -106,7 +128,16 @@ func (document *bundleDocument) addHistories(trust *proof.Trust, report *Report,
 			"From %s until %s, these rows and their table's definition received %s. Rows that matched only later are not covered.",
 			formatStateTime(rows), formatTime(last.Timestamp, stateTimeLayout), report.formatChangeCount(len(report.Changes))))
 	}
-	narrative.Earlier, narrative.Later = describeInSentences(report.EarlierChanges), describeInSentences(report.Changes)
+	if histories.hasReusedKey {
+		narrative.Coverage = append(narrative.Coverage, "A created row has the key of an earlier row, whose changes this report omits.")
+	}
+	timeLayout := stateTimeLayout
+	if rules.isVersion2 {
+		timeLayout = changeTimeLayoutV2
+	} else if slices.ContainsFunc(slices.Concat(report.EarlierChanges, report.Changes), func(change Change) bool { return change.TableChange != nil }) {
+		narrative.Coverage = append(narrative.Coverage, "If a change of the table needed a vote, the report names only the member that cast the last vote.")
+	}
+	narrative.Earlier, narrative.Later = describeInSentences(report.EarlierChanges, timeLayout), describeInSentences(report.Changes, timeLayout)
 	narrative.Warnings = slices.Concat(histories.gaps, histories.notes, report.listImposedKeyWarnings())
 	report.Summary = append(report.Summary, narrative.Warnings...)
 	return nil

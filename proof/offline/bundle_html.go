@@ -157,7 +157,7 @@ func (renderer *bundleRenderer) writeChange(change *Change) {
 	switch {
 	case change.TableChange != nil:
 		renderer.writeList(change.Details)
-	case change.Operation == history.OperationUpdate:
+	case change.Operation != history.OperationDelete && change.OldValues != nil:
 		renderer.writeColumnTable(listColumnNames(change.schema), []string{"Before", "After"}, change.OldValues, change.Values)
 	case change.Operation == history.OperationDelete:
 		renderer.writeColumnTable(listColumnNames(change.schema), []string{"Deleted value"}, change.OldValues)

@@ -148,7 +148,7 @@ func (report *Report) setChanges(changes []claim.Change, parties proof.PartyName
 	report.Changes = make([]Change, 0, len(changes))
 	for _, change := range changes {
 		values, newErr := formatRow(change.Schema, change.Row)
-		oldValues, oldErr := formatRow(change.Schema, change.OldRow)
+		oldValues, oldErr := formatOldRow(&change.Change)
 		if err := cmp.Or(newErr, oldErr); err != nil {
 			return err
 		}
@@ -172,6 +172,21 @@ func (report *Report) addChange(change Change) {
 		report.addColumns(listColumnNames(change.schema))
 	}
 	report.Changes = append(report.Changes, change)
+}
+
+// formatOldRow returns the values before a change, under the names that their columns have after it.
+func formatOldRow(change *history.Change) (Values, error) {
+	values, err := formatRow(cmp.Or(change.OldSchema, change.Schema), change.OldRow)
+	if values == nil || change.OldSchema == nil {
+		return values, err
+	}
+	renamed := Values{}
+	for _, column := range change.Schema.Columns {
+		if oldColumn := change.OldSchema.GetColumn(column.ID); oldColumn != nil {
+			renamed[column.Name] = values[oldColumn.Name]
+		}
+	}
+	return renamed, err
 }
 
 // formatRow returns nil for a nil row.

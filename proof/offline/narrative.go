@@ -23,9 +23,8 @@ type Narrative struct {
 }
 
 const (
-	// A change is dated to the second. The time of a state is exact, because a change can share its second.
-	changeTimeLayout = "2 January 2006 at 15:04:05 UTC"
-	stateTimeLayout  = "2 January 2006 at 15:04:05.999999 UTC"
+	changeTimeLayoutV2 = "2 January 2006 at 15:04:05 UTC"
+	stateTimeLayout    = "2 January 2006 at 15:04:05.999999 UTC"
 	// maxInlineValueBytes is the size of the longest value that a sentence quotes.
 	maxInlineValueBytes = 100
 )
@@ -38,13 +37,13 @@ func (narrative *Narrative) listSentences() []string {
 	return slices.Concat(narrative.Warnings, narrative.Earlier, []string{narrative.State}, narrative.Later, narrative.Coverage)
 }
 
-func describeInSentences(changes []Change) (sentences []string) {
+func describeInSentences(changes []Change, timeLayout string) (sentences []string) {
 	for _, change := range changes {
 		subject := fmt.Sprintf("%s (user %s)", change.Party, display.Quote(change.User))
 		if change.Operation == history.OperationCopy {
 			subject = "the new table"
 		}
-		sentences = append(sentences, fmt.Sprintf("On %s, %s %s.", formatTime(change.timestamp, changeTimeLayout), subject, change.describeAction()))
+		sentences = append(sentences, fmt.Sprintf("On %s, %s %s.", formatTime(change.timestamp, timeLayout), subject, change.describeAction()))
 	}
 	return sentences
 }
@@ -64,7 +63,7 @@ func (change *Change) describeAction() string {
 		} else {
 			valuePhrases = append(valuePhrases, name+" "+abbreviateValue(value))
 		}
-		if !areEqualValues(oldValue, value) {
+		if _, existed := change.OldValues[column.Name]; existed && !areEqualValues(oldValue, value) {
 			differences = append(differences, fmt.Sprintf("%s from %s to %s", name, abbreviateValue(oldValue), abbreviateValue(value)))
 		}
 	}
@@ -73,6 +72,8 @@ func (change *Change) describeAction() string {
 	switch {
 	case change.Operation == history.OperationInsert:
 		return "created " + rowWithValues
+	case change.Operation == history.OperationCopy && len(differences) > 0:
+		return "started with " + rowWithValues + ". The rewrite changed " + strings.Join(differences, " and ")
 	case change.Operation == history.OperationCopy:
 		return "started with " + rowWithValues
 	case change.Operation == history.OperationDelete:

@@ -94,7 +94,7 @@ func TestBundleOpensWithAuthorsAndValues(t *testing.T) {
 	dispute := newDispute(t)
 	content, _ := dispute.buildBundle(disputedOffers, true)
 	opening, _, _ := strings.Cut(content[strings.Index(content, "<h1>"):], "Each change in full")
-	require.Regexp(t, `(?s)On 1 January 2027 at 00:00:00 UTC, party\d [^\n]* created the row with id 2: [^\n]*price 18.50.*had exactly 3 rows where \w+ is 4711\.`+
+	require.Regexp(t, `(?s)On 1 January 2027 at 00:00:00\.003 UTC, party\d [^\n]* created the row with id 2: [^\n]*price 18.50.*had exactly 3 rows where \w+ is 4711\.`+
 		`.*party2 [^\n]* changed price from 18.50 to 30.00 in the row with id 2.*party3 [^\n]* deleted the row with id 3`, opening)
 	require.NotRegexp(t, "height|quorum|countersign|ledger", opening)
 
@@ -166,4 +166,19 @@ func TestBundleWithRepeatedFillValueIsRefusedBeforeRendering(t *testing.T) {
 	runtime.ReadMemStats(&after)
 	require.ErrorIs(t, err, audit.ErrInvalidQuery)
 	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(fillBytes*len(writes)))
+}
+
+func TestBundleShowsReusedKeyAndValueThatRewriteChanged(t *testing.T) {
+	dispute := newDispute(t)
+	schema := dispute.GetOffersSchema()
+	dispute.CommitWrites(3, schema, replaytest.NewInsert(schema, audittest.NewOffer(3, 4711, 1577)...))
+	height := dispute.Store.Height()
+	dispute.AlterOffers(func(schema *table.Schema) { schema.Columns[2].Type.Scale = 0 })
+	dispute.Countersign()
+	content, _ := dispute.buildBundle(newKeyQuery(3, height), true)
+	for _, expected := range []string{"The rewrite changed price from 15.77 to 16.", "<td>15.77</td>\n<td>16</td>", "has the key of an earlier row", "cast the last vote"} {
+		require.Contains(t, content, expected)
+	}
+	content, _ = dispute.buildBundle(newKeyQuery(2, height), false)
+	require.NotContains(t, content, "has the key of an earlier row")
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/audit"
 	"github.com/vinterhall/vinterdb/internal/audit/audittest"
+	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
@@ -343,4 +344,16 @@ func TestListHoldsEqualKeyChangesOnce(t *testing.T) {
 	document.Batches[9].Submissions[0].KeyChangesOf++
 	_, err := document.Verify(dispute.Trust)
 	requireRejected(t, err, "key_changes_of")
+}
+
+func TestChangesOfOneHeightAreProvableAboveTheSizeLimit(t *testing.T) {
+	dispute := newDispute(t)
+	dispute.Source.MaxDocumentBytes = 6 << 10
+	limited := connectFixture(t, dispute.Verifier)
+	limited.proveChanges(audit.Query{Table: offers, FromHeight: 4, Height: 4})
+	_, err := limited.client.FetchChanges(t.Context(), audit.Query{Table: offers, FromHeight: 3, Height: 3})
+	if err != nil {
+		requireStatus(t, err, http.StatusBadRequest, "the proof would exceed")
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/changes-of-one-height-are-unprovable.md", err)
 }

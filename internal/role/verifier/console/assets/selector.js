@@ -88,14 +88,16 @@ function createRangeControls(table, parameters, allowsScan) {
   const getTarget = () => targets[targetSelect.selectedIndex] ?? { columns: [] };
   const textInput = createElement("input", { name: "text", required: true, value: parameters.get("text") ?? "" });
   const [targetField, fields] = [createField("Search by", targetSelect), createGroup("toolbar")];
-  const readBound = (name) => [...fields.querySelectorAll(`[name=equal], [name=${name}]`)].map(readExactValue);
+  // An empty "equal" is the empty string, and an empty limit is no limit.
+  const readBound = (name) => [...fields.querySelectorAll(`[name=equal], [name=${name}]`)]
+    .filter((input) => input.name === "equal" || readExactValue(input) !== "").map(readExactValue);
 
   function updateFields() {
-    if (readBound("from").length > 0) {
+    if (fields.querySelector("[name=equal], [name=from]")) {
       [from, to] = [readBound("from"), readBound("to")];
     }
     const createInput = (label, name, value) =>
-      createField(label, createElement("input", { name, value, size: 12, required: name === "equal", placeholder: name !== "equal" && "no limit" }));
+      createField(label, createElement("input", { name, value, size: 12, placeholder: name !== "equal" && "no limit" }));
     const createInputs = (column, index, columns) => modeSelect.value === "range" && index === columns.length - 1
       ? [createInput(`${column} at least`, "from", from[index]), createInput(`${column} at most`, "to", to[index])]
       : createInput(`${column} is`, "equal", from[index]);
@@ -106,7 +108,7 @@ function createRangeControls(table, parameters, allowsScan) {
     if (modeSelect.value === "text") {
       return [["text", textInput.value]];
     }
-    const bounds = ["from", "to"].flatMap((name) => readBound(name).filter(Boolean).map((value) => [name, value]));
+    const bounds = ["from", "to"].flatMap((name) => readBound(name).map((value) => [name, value]));
     return bounds.length > 0 ? [getTarget().parameter, ...getTarget().columns.map((name) => ["by", name]), ...bounds] : [];
   }
   function listTruncatedColumns() {
