@@ -24,6 +24,10 @@ later Go release.
 Embedding authentic proofs is not enough. A true proof of "no change" for another key, table or starting height would
 hide a change, so verification ties each history to its row.
 
+A defect in a released rendering cannot be corrected in place, because stored files would then look edited. Accepting the
+old version unchanged would let a forger choose it. So the checker compares an old file with its own rendering, prints what
+the proofs establish under the newest rules, and fails by default if the old text omits a change or a gap.
+
 ### A report for clerks
 
 Version 1 opened with heights and a quorum, and did not say who wrote the disputed row, because its histories began after

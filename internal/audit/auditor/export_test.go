@@ -194,3 +194,32 @@ func FuzzOnlyOneVersionStreamVerifies(f *testing.F) {
 		require.Equal(t, bytes.Equal(expected, stream), err == nil)
 	})
 }
+
+func TestKeylessExportAndChangesRebuildTheLaterTable(t *testing.T) {
+	fixture := newFixture(t)
+	schema := &table.Schema{Database: "trade", Name: "offers"}
+	schema.AddColumn(table.Column{Name: "price", Type: table.Type{Kind: table.TypeInt}})
+	schema.AddHiddenPrimaryKey()
+	schema = fixture.CreateTable(1, schema)
+	newKey := func(letter string) table.Value { return table.NewString(strings.Repeat(letter, table.HiddenKeyLength)) }
+	readPrices := func() []string {
+		content, err := os.ReadFile(filepath.Join(fixture.exportOffers(fixture.Countersign().LastHeight, true), offline.RawCSVFileName))
+		require.NoError(t, err)
+		return strings.Fields(string(content))
+	}
+	for _, letter := range []string{"a", "b", "c"} {
+		fixture.CommitWrites(1, schema, replaytest.NewInsert(schema, table.NewInt(10), newKey(letter)))
+	}
+	prices := readPrices()
+	query := audit.Query{Table: offers, FromHeight: fixture.Store.Height() + 1}
+	fixture.CommitWrites(1, schema, replaytest.NewUpdate(schema, table.NewInt(11), newKey("a")), replaytest.NewDelete(schema, newKey("b")))
+	expected := readPrices()
+	for _, change := range fixture.verifyDocument(fixture.proveChanges(query)).Changes {
+		index := slices.Index(prices, *change.OldValues["price"])
+		prices = slices.Delete(prices, index, index+1)
+		if price := change.Values["price"]; price != nil {
+			prices = append(prices, *price)
+		}
+	}
+	require.ElementsMatch(t, expected, prices)
+}

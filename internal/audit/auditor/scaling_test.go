@@ -14,6 +14,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/audit"
 	"github.com/vinterhall/vinterdb/internal/audit/auditor"
 	"github.com/vinterhall/vinterdb/internal/audit/audittest"
+	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
 	"github.com/vinterhall/vinterdb/proof"
@@ -119,4 +120,20 @@ func BenchmarkProofScaling(b *testing.B) {
 	require.NoError(b, err)
 	require.EqualValues(b, grown.rowCount, *report.RowCount)
 	fmt.Printf("export of %d rows, verified and stored: %s\n", grown.rowCount, time.Since(start).Round(time.Millisecond))
+}
+
+func TestRowProofDoesNotGrowWithAdmissions(t *testing.T) {
+	dispute := newDispute(t)
+	initialBytes := len(dispute.encodeProof(newKeyQuery(2, 5)))
+	for id := proof.PartyID(4); id < 16; id++ {
+		dispute.ApplyAction(proof.ConfigAction{AdmitParty: new(prooftest.NewParty(id, 10*proof.NodeID(id), 1))})
+		dispute.ApplyAction(proof.ConfigAction{RemoveParty: new(id - 1)})
+	}
+	dispute.AppendBatch()
+	dispute.Countersign()
+	var violation error
+	if actualBytes := len(dispute.encodeProof(newKeyQuery(2, 5))); actualBytes > 2*initialBytes {
+		violation = fmt.Errorf("with an equal number of parties, the proof grew from %d to %d bytes", initialBytes, actualBytes)
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/proofs-grow-with-admissions.md", violation)
 }
