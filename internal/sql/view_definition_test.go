@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
@@ -70,6 +71,30 @@ func TestAddedColumnDoesNotHideAnAliasOfAView(t *testing.T) {
 	fixture := newViewFixture(t, purchaseSchema...)
 	sqltest.ExecuteAll(t, fixture.db, "CREATE VIEW largest AS SELECT quantity AS size FROM fills ORDER BY -size LIMIT 1", "ALTER TABLE fills ADD size INT")
 	require.Equal(t, "7", sqltest.QueryText(t, fixture.db, "SELECT * FROM largest"))
+	reloadView(t, fixture.db, "largest", "trade")
+	bugtest.ExpectFailure(t, "journal/bugs/view-changes-after-add-column.md", compareResult(t, fixture.db, "SELECT * FROM largest", "7"))
+}
+
+func TestAddedColumnDoesNotChangeAViewOfAnEarlierRelease(t *testing.T) {
+	fixture := newViewFixture(t, purchaseSchema...)
+	fixture.storeView("joined", "SELECT COUNT(*) FROM purchases NATURAL JOIN fills", "")
+	sqltest.ExecuteAll(t, fixture.db, "ALTER TABLE fills ADD id INT")
+	bugtest.ExpectFailure(t, "journal/bugs/view-changes-after-add-column.md", compareResult(t, fixture.db, "SELECT * FROM joined", "3"))
+}
+
+func TestCopiedViewReadsATableWithTheNameOfItsCommonTable(t *testing.T) {
+	fixture := newViewFixture(t, purchaseSchema...)
+	sqltest.ExecuteAll(t, fixture.db, "CREATE DATABASE copied POLICY (SELECT BY ALL)", "CREATE TABLE copied.fills LIKE fills",
+		"CREATE VIEW counted AS WITH fills AS (SELECT 1) SELECT COUNT(*) FROM trade.fills")
+	reloadView(t, fixture.db, "counted", "copied")
+	bugtest.ExpectFailure(t, "journal/bugs/copied-view-reads-source-database.md", compareResult(t, fixture.db, "SELECT * FROM copied.counted", "0"))
+}
+
+func compareResult(t *testing.T, db *sql.DB, query, expected string) error {
+	if actual := sqltest.QueryText(t, db, query); actual != expected {
+		return fmt.Errorf("%s: expected %s, actual %s", query, expected, actual)
+	}
+	return nil
 }
 
 func TestPrintedViewKeepsItsMeaningInAnotherDatabase(t *testing.T) {
@@ -119,6 +144,11 @@ func TestViewKeepsTheDatabaseOfATableFunction(t *testing.T) {
 		"CREATE VIEW reports.versions AS SELECT * FROM LEDGER_HISTORY('purchases', 1)",
 		"CREATE VIEW reports.both_tables AS SELECT trade.purchases.* FROM purchases LEFT JOIN reports.purchases USING (id)")
 	require.Equal(t, "a 3", sqltest.QueryText(t, fixture.db, "SELECT reference, (SELECT COUNT(day) FROM reports.both_tables) FROM reports.versions"))
+
+	sqltest.ExecuteAll(t, fixture.db, "CREATE DATABASE `acme.com` POLICY (SELECT BY ALL)", "USE `acme.com`")
+	sqltest.ExecuteAll(t, fixture.db, purchaseSchema...)
+	sqltest.ExecuteAll(t, fixture.db, "CREATE OR REPLACE VIEW reports.versions AS SELECT reference FROM LEDGER_HISTORY('purchases', 2)")
+	require.Equal(t, "b", sqltest.QueryText(t, fixture.db, "SELECT * FROM reports.versions"))
 }
 
 func TestViewKeepsTheCollationOfItsCreator(t *testing.T) {

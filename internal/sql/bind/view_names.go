@@ -12,6 +12,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // nameRecorder collects the text that makes each name of a new view independent of the session's database and of
@@ -137,8 +138,7 @@ func (recorder *nameRecorder) recordTableFunction(call *ast.TableFuncExpr, defau
 	literal := FindTableArgument(call)
 	if literal == nil {
 		return sqlerror.NewNotSupportedError("a computed table name in %s of a view outside the default database", strings.ToUpper(call.Name))
-	} else if !slices.Contains(literal.Val, '.') {
-		recorder.replacements[literal] = parse.QuoteString(defaultDatabase + "." + string(literal.Val))
 	}
+	recorder.replacements[literal] = parse.QuoteString(table.FormatQualifiedName(table.SplitQualifiedName(string(literal.Val), defaultDatabase)))
 	return nil
 }
