@@ -33,7 +33,10 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, nodeCount int) *fixture {
-	network := sqltest.NewNetwork(t, nil)
+	return newFixtureOnNetwork(t, sqltest.NewNetwork(t, nil), nodeCount)
+}
+
+func newFixtureOnNetwork(t *testing.T, network *sqltest.Network, nodeCount int) *fixture {
 	network.Replay.Now = proof.NewTimestamp(time.Now())
 	f := &fixture{t: t, config: Config{MaxConnections: 1}, other: network.StartNode(2, nil)}
 	f.otherDB = f.other.OpenDB("")

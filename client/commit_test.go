@@ -14,6 +14,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof/prooftest"
 )
 
 func TestRepeatedExecHasTheFirstResult(t *testing.T) {
@@ -29,6 +30,20 @@ func TestRepeatedExecHasTheFirstResult(t *testing.T) {
 	require.Equal(t, Result{Receipt: first.Receipt, LastInsertID: 2, WasCommittedEarlier: true}, repeated)
 	_, err = f.ExecWithKey(ctx, "order", insert, 6)
 	require.EqualValues(t, keyReusedNumber, sqlclient.GetErrorNumber(err), err)
+}
+
+func TestLostReplyWithoutARequestRecordGivesTheIDOrAnError(t *testing.T) {
+	genesis := prooftest.NewGenesis(3, 1, 3)
+	prooftest.SetFormatVersion(genesis, 2)
+	f := newFixtureOnNetwork(t, sqltest.NewNetworkFromGenesis(t, genesis), 1)
+	f.servers[0].LosesOutcomes.Store(true)
+	result, err := f.Exec(t.Context(), "INSERT INTO counters (n) VALUES (MICROSECOND(NOW(6)))")
+	require.NoError(t, err)
+	require.EqualValues(t, 2, result.LastInsertID)
+
+	_, err = f.Exec(t.Context(), "UPDATE counters SET n = LAST_INSERT_ID(n + 1) WHERE id = 1")
+	require.ErrorAs(t, err, new(*UnknownOutcomeError))
+	f.requireCounter(1)
 }
 
 func TestPendingVoteIsAnErrorAfterALostReplyAndInARepetition(t *testing.T) {

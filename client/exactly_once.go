@@ -100,10 +100,8 @@ func (write *keyedWrite) repeatStatement(ctx context.Context) error {
 		write.result.LastInsertID = repeated.LastInsertID
 		return markUnknownRetryable(err)
 	})
-	switch number := sqlclient.GetErrorNumber(err); {
-	case number == keyReusedNumber && !write.isCallerKey:
-		return nil // The commit is this call's, but has no request record.
-	case err == nil, number == keyReusedNumber && write.result.WasCommittedEarlier, number == votePendingNumber:
+	// Error 1440 for this call's own commit means that it has no request record, so its result is unknown.
+	if number := sqlclient.GetErrorNumber(err); err == nil || number == keyReusedNumber && write.result.WasCommittedEarlier || number == votePendingNumber {
 		return err
 	}
 	return &UnknownOutcomeError{Key: write.key, Err: err}

@@ -1,22 +1,21 @@
 package sql_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 )
 
-func TestAddingAutoIncrementReplacesAZeroID(t *testing.T) {
+func TestAddingAutoIncrementRefusesAZeroID(t *testing.T) {
 	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("multiStatements=true")
-	_, err := db.Exec("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (0), (5); ALTER TABLE t MODIFY id INT AUTO_INCREMENT")
-	require.NoError(t, err)
-	var violation error
-	if actual := sqltest.QueryText(t, db, "SELECT id FROM t ORDER BY id"); actual != "1,5" {
-		violation = fmt.Errorf("expected the IDs 1,5, actual %s", actual)
+	const modify = "ALTER TABLE t MODIFY id INT AUTO_INCREMENT"
+	for _, columnType := range []string{"INT", "VARCHAR(9)"} {
+		_, err := db.Exec("CREATE TABLE t (id " + columnType + " PRIMARY KEY); INSERT INTO t VALUES (0), (5); " + modify)
+		require.Regexp(t, "1235.*NO_AUTO_VALUE_ON_ZERO", err)
+		sqltest.ExecuteAll(t, db, "UPDATE t SET id = 1 WHERE id = '0'", modify, "DROP TABLE t")
 	}
-	bugtest.ExpectFailure(t, "journal/bugs/modify-auto-increment-keeps-zero.md", violation)
+	sqltest.ExecuteAll(t, db, "CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (0), (5); SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO'; "+modify)
+	require.Equal(t, "0,5", sqltest.QueryText(t, db, "SELECT id FROM t ORDER BY id"))
 }

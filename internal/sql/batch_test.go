@@ -131,3 +131,9 @@ func TestSplitInsertChecksAllRowsBeforeItCommitsAny(t *testing.T) {
 	sqltest.ExecuteAll(t, dump, "SET unique_checks = 1", "LOCK TABLES items WRITE", "INSERT"+rows, "REPLACE"+rows, "INSERT IGNORE"+rows, "UNLOCK TABLES")
 	require.Equal(t, "27", sqltest.QueryText(t, dump, "SELECT COUNT(*) FROM items"))
 }
+
+func TestSplitInsertAllocatesEachIDOnce(t *testing.T) {
+	dump := newNetworkWithSmallTransactions(t).StartNode(1, nil).OpenDB("unique_checks=0")
+	sqltest.ExecuteAll(t, dump, "CREATE TABLE items (id TINYINT AUTO_INCREMENT PRIMARY KEY, code INT)", "INSERT INTO items VALUES "+formatTuples("(0, %d)", 70))
+	require.Equal(t, "70", sqltest.QueryText(t, dump, "SELECT COUNT(*) FROM items WHERE id = code"))
+}

@@ -123,7 +123,7 @@ func (run *batchRun) findSourceSchema(snapshot *state.Snapshot, name ddl.Name) (
 		return nil, err
 	} else if !query.parsed.ReadsHistory || snapshot.Catalog().FindView(name.Database, name.Table) != nil {
 		schema, err := ddl.FindSchema(snapshot.Catalog(), name)
-		run.checkCatalog = func(objects *catalog.Catalog) error { return checkSamePrimaryKey(schema, objects) }
+		run.prepareAttempt = func(objects *catalog.Catalog) error { return checkSamePrimaryKey(schema, objects) }
 		return schema, err
 	}
 	execution := run.session.acquireExecution()
@@ -138,12 +138,15 @@ func (run *batchRun) findSourceSchema(snapshot *state.Snapshot, name ddl.Name) (
 }
 
 // checkSamePrimaryKey fails unless the names of source and of its key columns still denote them in objects.
+// A rewrite assigns a new table ID, so another ID is accepted once that of source no longer exists.
 func checkSamePrimaryKey(source *table.Schema, objects *catalog.Catalog) error {
 	current := objects.FindSchema(source.Database, source.Name)
-	if current == nil || current.ID != source.ID || !slices.EqualFunc(source.PrimaryKey, current.PrimaryKey, func(sourceID, currentID table.ColumnID) bool {
-		return sourceID == currentID && source.GetColumn(sourceID).Name == current.GetColumn(currentID).Name
+	isSameTable := current != nil && (current.ID == source.ID || objects.GetSchema(source.ID) == nil)
+	if !isSameTable || !slices.EqualFunc(source.PrimaryKey, current.PrimaryKey, func(sourceID, currentID table.ColumnID) bool {
+		sourceColumn, currentColumn := source.GetColumn(sourceID), current.GetColumn(currentID)
+		return sourceID == currentID && sourceColumn.Name == currentColumn.Name && sourceColumn.Type.CanWidenTo(&currentColumn.Type)
 	}) {
-		return fmt.Errorf("%w: table %s or its primary key was replaced", txn.ErrSchemaChanged, source.QualifiedName())
+		return sqlerror.NewError(sqlerror.CodeConflict, "Table %s or its primary key was replaced", source.QualifiedName())
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -45,6 +46,7 @@ func TestBatchStopsWhenItsKeyNamesAnotherColumn(t *testing.T) {
 	for _, change := range []string{
 		"ALTER TABLE stock RENAME COLUMN id TO old_id, RENAME COLUMN quantity TO id",
 		"RENAME TABLE stock TO old_stock, new_stock TO stock",
+		"ALTER TABLE stock MODIFY id VARCHAR(9)",
 	} {
 		network, origin, db := startNode(t, nil)
 		migrator := network.StartNode(1, nil).OpenDB("")
@@ -58,4 +60,15 @@ func TestBatchStopsWhenItsKeyNamesAnotherColumn(t *testing.T) {
 		}))
 		require.Contains(t, requireCode(t, db, sqlerror.CodeUnknownOutcome, "BATCH LIMIT 1 UPDATE stock SET note = 'counted'").Message, "primary key (1)")
 	}
+}
+
+func TestBatchContinuesAfterARewriteThatKeepsItsKey(t *testing.T) {
+	network, origin, db := startNode(t, nil)
+	migrator := network.StartNode(1, nil).OpenDB("")
+	origin.BeforeCommit.Store(new(sync.OnceValue(func() error {
+		_, err := migrator.Exec("ALTER TABLE stock MODIFY quantity DECIMAL(12, 2)")
+		return err
+	})))
+	sqltest.ExecuteAll(t, db, "BATCH LIMIT 1 UPDATE stock SET note = 'counted'")
+	require.Equal(t, "counted", sqltest.QueryText(t, db, "SELECT DISTINCT note FROM stock"))
 }

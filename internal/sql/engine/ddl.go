@@ -9,6 +9,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
+	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
 	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
@@ -38,6 +39,9 @@ func (session *Session) executeDDL(statement *parse.Statement) error {
 		execution.beginAttempt(session.Context(), transaction, true)
 		planned, err = execution.planDDL(statement)
 		for _, command := range planned.Commands {
+			if alteration, isAlteration := command.(txbody.AlterTable); err == nil && isAlteration && !session.keepsZeroAutoIncrement {
+				err = session.Writer().CheckNewAutoIncrement(session.Context(), alteration.Schema)
+			}
 			if err == nil {
 				err = transaction.AddCommand(command)
 			}
@@ -105,15 +109,21 @@ func (session *Session) setNextAutoIncrement(planned *ddl.Plan) error {
 	return err
 }
 
-func (execution *execution) planDDL(statement *parse.Statement) (*ddl.Plan, error) {
+// planCommands plans statement on the catalog of the session's transaction.
+func (execution *execution) planCommands(statement *parse.Statement, membership *proof.Membership) (*ddl.Plan, error) {
 	session := execution.session
-	planned, err := ddl.PlanStatement(ddl.Environment{
+	return ddl.PlanStatement(ddl.Environment{
 		Cancel:  execution.scalar.Cancel,
-		Catalog: session.transaction.Catalog(), Membership: session.engine.getMembership(), Party: session.engine.node.Party(),
+		Catalog: session.transaction.Catalog(), Membership: membership, Party: session.engine.node.Party(),
 		User: session.user, Database: session.database, SQLMode: session.readVariable(variable.SQLMode).Text(), TimeZone: session.timeZone,
 		DefersForeignKeys: session.postponesForeignKeys, DefaultDatabasePolicy: session.readVariable(variable.DefaultDatabasePolicy).Text(),
 		ConnectionCollation: session.collation, ResolveViewNames: execution.resolveViewNames, CheckView: execution.checkView, EvaluateDefault: execution.evaluateDefault,
 	}, statement)
+}
+
+func (execution *execution) planDDL(statement *parse.Statement) (*ddl.Plan, error) {
+	session := execution.session
+	planned, err := execution.planCommands(statement, session.engine.getMembership())
 	readErr := planned.RecordReads(session.transaction)
 	if err := cmp.Or(err, readErr); err != nil {
 		return planned, err

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/template"
@@ -28,10 +29,17 @@ func (execution *execution) executeDumpInsert(cached *statement) (dml.Result, er
 	limit := session.engine.getMembership().Limits.MaxTransactionWrites
 	chunkRowCount := min(dumpRowCount, max(limit/4, 1)) // A row of a REPLACE takes several writes.
 	chunks, series := splitRows(&execution.template, chunkRowCount), transactionSeries{session: session}
-	if err := series.checkChunks(cached, chunks); err != nil {
+	generatedIDs, err := series.checkChunks(cached, chunks)
+	if err != nil {
 		return dml.Result{}, err
 	}
 	for index, chunk := range chunks {
+		series.prepareAttempt = func(*catalog.Catalog) error {
+			if current := session.recording.current; current.generatedIDs == nil {
+				current.generatedIDs = generatedIDs[index]
+			}
+			return nil
+		}
 		if err := series.commitStatement(cached, chunk); err != nil {
 			return series.finish(err, fmt.Sprintf("up to and including row %d", index*chunkRowCount))
 		}
@@ -53,7 +61,8 @@ func splitRows(scanned *template.Template, chunkRowCount int) (chunks []template
 }
 
 // checkChunks runs all chunks in one transaction and rolls it back. Afterwards only a concurrent write or a fault can fail one.
-func (series *transactionSeries) checkChunks(cached *statement, chunks []template.Template) error {
+// It returns the AUTO_INCREMENT values that it allocated for each chunk.
+func (series *transactionSeries) checkChunks(cached *statement, chunks []template.Template) (generatedIDs [][]generatedRange, _ error) {
 	session := series.session
 	results, warnings, accessMode := session.statementResults, slices.Clone(session.warnings), session.accessMode
 	defer func() {
@@ -64,13 +73,14 @@ func (series *transactionSeries) checkChunks(cached *statement, chunks []templat
 	var chunkStart txn.Savepoint
 	for _, chunk := range chunks {
 		if _, err := series.executeWithRetries(cached, chunk); err != nil {
-			return err
+			return nil, err
 		}
 		if err := session.Writer().CheckPostponedForeignKeys(chunkStart); err != nil {
-			return err
+			return nil, err
 		}
+		generatedIDs = append(generatedIDs, session.recording.current.generatedIDs)
 		chunkStart = session.transaction.Savepoint()
 		session.transaction.RenewWriteLimits(session.engine.getMembership().Limits)
 	}
-	return nil
+	return generatedIDs, nil
 }

@@ -54,6 +54,7 @@ func (execution *execution) executeStatement(cached *statement) error {
 	if err != nil {
 		return err
 	}
+	session.resumeValidation()
 	return session.writeResult(result)
 }
 

@@ -1,8 +1,10 @@
 package engine
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
@@ -110,8 +112,37 @@ func (session *Session) commitFence(key string) error {
 	}
 	stored := catalog.NewIdempotencyKey(node.Party(), []byte(key), true)
 	record, err := stored.ReadRecord(previous.GetData)
-	if err == nil && record.FenceHeight <= session.idempotency.height {
-		session.idempotency.nextHeight = result.Height
+	if err != nil || record.FenceHeight > session.idempotency.height {
+		return err
+	}
+	// So does another fence in the same batch.
+	fenceCount, err := session.countFences(result.Height, key)
+	if err == nil && fenceCount == 1 {
+		session.idempotency.height, session.idempotency.nextHeight = result.Height, result.Height
 	}
 	return err
+}
+
+// countFences returns the number of the party's fences of key in the batch at height.
+func (session *Session) countFences(height proof.Height, key string) (fenceCount int, _ error) {
+	node := session.engine.node
+	batch, err := node.Ledger().ReadBatch(height)
+	if err != nil {
+		return 0, err
+	}
+	for _, submission := range batch.Submissions {
+		submitter, _ := node.Ledger().Membership().At(height).FindNode(submission.Node)
+		for _, transaction := range submission.Transactions {
+			if submitter.Party != node.Party() || !bytes.Contains(transaction.Body, []byte(key)) {
+				continue
+			}
+			if body, err := txbody.Decode(transaction.Body); err == nil && slices.ContainsFunc(body.Commands, func(command txbody.Command) bool {
+				fence, isFence := command.(txbody.FenceIdempotencyKey)
+				return isFence && string(fence.Key) == key
+			}) {
+				fenceCount++
+			}
+		}
+	}
+	return fenceCount, nil
 }

@@ -33,17 +33,22 @@ func (execution *execution) executeLoadData(cached *statement, tree *ast.Load) (
 	return result, err
 }
 
-func (execution *execution) loadFile(tree *ast.Load, readFile func() ([]byte, error)) (result dml.Result, err error) {
+// planLoad first declares the variables that receive fields, because their types are part of the plan.
+func (execution *execution) planLoad(tree *ast.Load) (*dml.Loader, error) {
 	session := execution.session
 	for _, column := range tree.Columns {
 		if name, isVariable := parse.GetLoadTarget(column); isVariable {
 			if err := session.SetUserVariable(name, table.Value{}, &dml.FieldType); err != nil {
-				return result, err
+				return nil, err
 			}
 		}
 	}
+	return execution.newPlanner(session.database).newWritePlanner().PlanLoad(tree)
+}
+
+func (execution *execution) loadFile(tree *ast.Load, readFile func() ([]byte, error)) (result dml.Result, err error) {
 	_, err = execution.runInTransaction(true, func() error {
-		loader, err := execution.newPlanner(session.database).newWritePlanner().PlanLoad(tree)
+		loader, err := execution.planLoad(tree)
 		if err != nil {
 			return err
 		}

@@ -1,12 +1,16 @@
 package engine_test
 
 import (
+	"context"
+	"encoding/binary"
 	"fmt"
 	"io"
+	"net"
 	"strings"
 	"testing"
 
 	"github.com/go-sql-driver/mysql"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/base/bugtest"
@@ -48,11 +52,18 @@ func TestRepetitionHasTheFirstResultsInEveryFormatVersion(t *testing.T) {
 			{"DELETE FROM payments ORDER BY id LIMIT 1"},
 			{"CREATE USER clerk IDENTIFIED BY 'password of the clerk'"},
 			{"CREATE INDEX by_amount ON orders (amount)"},
+			{"GRANT SELECT ON orders TO clerk"},
+			{"ALTER TABLE orders ADD checked DATETIME(6) DEFAULT NOW(6)"},
+			{"CREATE TABLE parts (id INT PRIMARY KEY, code INT UNIQUE)"},
+			{"CREATE VIEW names AS SELECT name FROM orders"},
+			{"RENAME TABLE parts TO pieces"},
+			{"TRUNCATE pieces"},
+			{"DROP TABLE pieces"},
 		} {
 			key := fmt.Sprint(statements)
 			expected := client.runRequest(key, statements...)
 			height := client.Store().Height()
-			require.NotContains(t, expected, "error")
+			require.NotContains(t, expected, "error", key)
 			require.Equal(t, expected, client.runRequest(key, statements...), "version=%d: %s", version, key)
 			require.Equal(t, height, client.Store().Height())
 		}
@@ -72,6 +83,132 @@ func TestCommitWithoutARecordRefusesWhatItsBodyDoesNotShow(t *testing.T) {
 	} {
 		require.NotContains(t, client.runRequest(first, first), "error")
 		require.Equal(t, "error 1440", client.runRequest(first, second), second)
+	}
+}
+
+func TestRepetitionSucceedsAfterItsTableIsReplaced(t *testing.T) {
+	const swap = "RENAME TABLE orders TO swapping, drafts TO orders, swapping TO drafts"
+	for version := uint32(1); version <= proof.FormatVersion; version++ {
+		_, client := connectOrderClient(t, version)
+		client.requireResult("affected 0", "CREATE TABLE drafts LIKE orders")
+		for _, request := range []string{"INSERT INTO orders (amount) VALUES (7)", "TRUNCATE orders", swap} {
+			for _, change := range []string{swap, "TRUNCATE orders", "DROP TABLE orders"} {
+				expected := client.runRequest(request+change, request)
+				client.requireResult("affected 0", change)
+				assert.Equal(t, expected, client.runRequest(request+change, request), "version=%d: %s; %s", version, request, change)
+				client.requireResult("affected 0", "CREATE TABLE IF NOT EXISTS orders LIKE drafts")
+			}
+		}
+	}
+}
+
+func registerFile(t *testing.T, name, content string) {
+	mysql.RegisterReaderHandler(name, func() io.Reader { return strings.NewReader(content) })
+	t.Cleanup(func() { mysql.DeregisterReaderHandler(name) })
+}
+
+func TestCommitWithoutARecordRepeatsSkippedFailedAndVolatileInserts(t *testing.T) {
+	_, client := connectOrderClient(t, 2)
+	registerFile(t, "names", "elm\nfir\n")
+	registerFile(t, "amounts", "8\n9\n")
+	client.requireResult("affected 1", "INSERT INTO payments VALUES (1)")
+	for index, statements := range [][]string{
+		{"INSERT IGNORE INTO payments VALUES (1)"},
+		{"BEGIN", "INSERT IGNORE INTO payments VALUES (1)", "INSERT INTO orders () VALUES ()", "COMMIT"},
+		{"INSERT INTO orders (name) VALUES (UNIX_TIMESTAMP(NOW(6)))"},
+		{"BEGIN", "INSERT INTO orders (name) VALUES ('yew')", "INSERT INTO orders (name) VALUES (UUID())", "COMMIT"},
+		{"LOAD DATA LOCAL INFILE 'Reader::names' INTO TABLE orders (name)"},
+		{"BEGIN", "LOAD DATA LOCAL INFILE 'Reader::amounts' INTO TABLE orders (@amount) SET amount = @amount + 1", "COMMIT"},
+		{"INSERT INTO orders (amount) SELECT amount FROM orders"},
+		{"BEGIN", "INSERT INTO payments VALUES (1)", "INSERT INTO orders (name) VALUES ('oak')", "INSERT INTO orders (name) VALUES ('lime')", "COMMIT"},
+		{"BEGIN", "SAVEPOINT s", "INSERT INTO payments VALUES (3), (4)", "ROLLBACK TO s", "INSERT INTO payments VALUES (2)", "COMMIT"},
+	} {
+		expected := client.runRequest(fmt.Sprint(index), statements...)
+		assert.Equal(t, expected, client.runRequest(fmt.Sprint(index), statements...), statements)
+	}
+}
+
+func TestCommitWithoutARecordRefusesAnotherDefinitionOrFile(t *testing.T) {
+	_, client := connectOrderClient(t, 2)
+	registerFile(t, "first", "1\n2\n")
+	registerFile(t, "second", "1\n3\n")
+	for _, pair := range [][2]string{
+		{"LOAD DATA LOCAL INFILE 'Reader::first' INTO TABLE payments", "LOAD DATA LOCAL INFILE 'Reader::second' INTO TABLE payments"},
+		{"INSERT INTO orders (name, amount) VALUES (UNIX_TIMESTAMP(), 1)", "INSERT INTO orders (name, amount) VALUES (UNIX_TIMESTAMP(), 2)"},
+		{"TRUNCATE payments", "DROP TABLE orders"},
+		{"ALTER TABLE orders ADD fee INT", "ALTER TABLE orders ADD tax INT"},
+		{"DROP TABLE payments", "CREATE TABLE invoices (id INT)"},
+		{"CREATE USER clerk IDENTIFIED BY 'password of the clerk'", "DROP USER clerk"},
+		{"GRANT SELECT ON orders TO clerk", "GRANT INSERT ON orders TO clerk"},
+	} {
+		client := client.connectClient("")
+		require.NotContains(t, client.runRequest(pair[0], pair[0]), "error")
+		assert.Equal(t, "error 1440", client.runRequest(pair[0], pair[1]), pair[1])
+	}
+	require.NotContains(t, client.runRequest("order", "INSERT INTO orders (name) VALUES ('elm')"), "error")
+	require.Regexp(t, "error 1440$", client.runRequest("order", "BEGIN", "SAVEPOINT s", "INSERT INTO orders (name) VALUES ('fir')", "COMMIT"))
+}
+
+func TestSessionValuesArePartOfTheRequest(t *testing.T) {
+	_, client := connectOrderClient(t, proof.FormatVersion)
+	registerFile(t, "amounts", "1\n2\n")
+	for _, test := range []struct{ first, second, statement string }{
+		{"SET @fee = 1", "SET @fee = 2", "LOAD DATA LOCAL INFILE 'Reader::amounts' INTO TABLE orders (@amount) SET amount = @amount + @fee"},
+		{"SET @app.fee = 1", "SET @app.fee = 2", "INSERT INTO orders (amount) VALUES (@app.fee)"},
+		{"DO LAST_INSERT_ID(1)", "DO LAST_INSERT_ID(2)", "INSERT INTO payments VALUES (LAST_INSERT_ID())"},
+		{"DO LAST_INSERT_ID(3)", "DO LAST_INSERT_ID(4)", "INSERT INTO payments VALUES (@@session.identity)"},
+		{"SET time_zone = '+00:00'", "SET time_zone = '+01:00'", "INSERT INTO orders (created) VALUES (FROM_UNIXTIME(1))"},
+		{"SET sql_mode = ''", "SET sql_mode = 'PIPES_AS_CONCAT'", "INSERT INTO orders (amount) VALUES (1 || 2)"},
+		{"SET sql_mode = ''", "SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO'", "INSERT INTO orders (id) VALUES (0)"},
+	} {
+		client := client.connectClient("")
+		expected := client.runRequest(test.statement, test.first, test.statement)
+		require.NotContains(t, expected, "error", test.statement)
+		assert.Equal(t, expected, client.runRequest(test.statement, test.first, test.statement), test.statement)
+		assert.Equal(t, "affected 0; error 1440", client.runRequest(test.statement, test.second, test.statement), test.statement)
+	}
+}
+
+func TestPipelinedTransactionCommitsAfterAFailedStatement(t *testing.T) {
+	_, client := connectOrderClient(t, proof.FormatVersion)
+	config, err := mysql.ParseDSN(client.FormatDSN(sqltest.AdminUser, sqltest.AdminPassword))
+	require.NoError(t, err)
+	var socket net.Conn
+	config.DialFunc = func(ctx context.Context, network, address string) (_ net.Conn, err error) {
+		socket, err = new(net.Dialer).DialContext(ctx, network, address)
+		return socket, err
+	}
+	connector, err := mysql.NewConnector(config)
+	require.NoError(t, err)
+	conn, err := connector.Connect(t.Context())
+	require.NoError(t, err)
+	defer func() { require.NoError(t, conn.Close()) }()
+
+	const queryCommand = 3
+	statements := []string{"SET idempotency_key = 'order'", "BEGIN", "INSERT INTO orders (id) VALUES (1)", "INSERT INTO payments VALUES (7)", "COMMIT"}
+	var packets []byte
+	for _, text := range statements {
+		packets = append(append(binary.LittleEndian.AppendUint32(packets, uint32(len(text)+1)), queryCommand), text...)
+	}
+	_, err = socket.Write(packets)
+	require.NoError(t, err)
+	for range statements {
+		var header uint32
+		require.NoError(t, binary.Read(socket, binary.LittleEndian, &header))
+		_, err = io.CopyN(io.Discard, socket, int64(header&0xffffff))
+		require.NoError(t, err)
+	}
+	client.requireResult("7", "SELECT id FROM payments")
+}
+
+func TestForeignKeysAreValidatedAfterTheTransactionThatEnablesChecks(t *testing.T) {
+	for parentID, expected := range map[int]string{1: "YES", 2: "NO"} {
+		_, client := connectOrderClient(t, proof.FormatVersion)
+		loader := client.connectClient("", "ALTER TABLE payments ADD FOREIGN KEY (id) REFERENCES orders (id)", "INSERT INTO payments VALUES (1)",
+			"SET autocommit = 0, foreign_key_checks = 0", "TRUNCATE orders", fmt.Sprintf("INSERT INTO orders (id) VALUES (%d)", parentID), "SET foreign_key_checks = 1", "COMMIT")
+		require.Equal(t, expected == "YES", loader.runStatement("SELECT @@warning_count") == "0")
+		client.requireResult(expected, "SELECT enforced FROM information_schema.table_constraints WHERE constraint_type = 'FOREIGN KEY'")
+		client.requireResult(fmt.Sprint(parentID), "SELECT id FROM orders")
 	}
 }
 

@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
@@ -22,10 +23,14 @@ type requestState struct {
 	// running is an autocommit statement, which commits before it is added to statements.
 	running            *execution
 	runningFingerprint requestrecord.Fingerprint
+	// file is that of the last statement, if it is a LOAD DATA.
+	file []byte
 	// isFenced says that no earlier attempt can commit any more.
 	isFenced bool
 	// earlier is nil unless the transaction is a repetition, which writes nothing.
 	earlier *earlierCommit
+	// unmatchedIndexes are those of statements whose writes the body of earlier lacks. ROLLBACK TO must undo them.
+	unmatchedIndexes []int
 }
 
 // checkKey refuses to continue a transaction under another key than that of its write statements, or under none.
@@ -52,6 +57,7 @@ func (execution *execution) executeRequest(cached *statement, file []byte, run f
 	} else if len(request.statements) == MaxRequestStatements {
 		return dml.Result{}, sqlerror.NewError(sqlerror.CodeTransactionTooLarge, "A transaction with an idempotency key can run %d write statements", MaxRequestStatements)
 	}
+	request.file = file
 	fingerprint := execution.computeFingerprint(cached, file)
 	earlier, err := session.findEarlierCommit(key)
 	if err != nil {
@@ -132,6 +138,9 @@ func (session *Session) commitRequest() error {
 	}
 	if err != nil {
 		return err
+	}
+	if slices.ContainsFunc(session.request.unmatchedIndexes, func(index int) bool { return !session.request.statements[index].IsUndone }) {
+		return earlier.reportMismatch()
 	}
 	return session.repeatCommit(earlier)
 }

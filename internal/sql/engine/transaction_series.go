@@ -26,8 +26,8 @@ type transactionSeries struct {
 	session          *Session
 	transactionCount int
 	result           dml.Result
-	// checkCatalog, unless nil, runs in each attempt at a transaction.
-	checkCatalog func(*catalog.Catalog) error
+	// prepareAttempt, unless nil, runs in each attempt at a transaction, before its writes.
+	prepareAttempt func(*catalog.Catalog) error
 	// lastCommit and last describe the last transaction that had writes.
 	lastCommit Commit
 	last       lastTransaction
@@ -81,7 +81,7 @@ func (series *transactionSeries) executeAttempt(cached *statement, arguments tem
 		}
 		execution.release()
 	}()
-	return execution.executeCheckedWrite(cached, series.checkCatalog)
+	return execution.executeCheckedWrite(cached, series.prepareAttempt)
 }
 
 // finish returns the total, or cause with the number of committed rows. progress says which ones they are.

@@ -3,17 +3,19 @@ package engine
 import (
 	"bytes"
 	"cmp"
+	"crypto/rand"
+	"errors"
 	"slices"
-	"strings"
+	"time"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/requestrecord"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -21,66 +23,41 @@ import (
 type bodyComparison struct {
 	*execution
 	earlier *earlierCommit
-	// committed is the state at the height of earlier.
-	committed    *state.Snapshot
-	isAutocommit bool
+	// original is the snapshot of earlier, and committed the state at its height.
+	original, committed *state.Snapshot
+	isAutocommit        bool
 }
 
 // deriveResult runs the statement, discards its writes, and returns the result that the body of earlier shows for it.
 func (execution *execution) deriveResult(cached *statement, earlier *earlierCommit) (derived requestrecord.Statement, _ error) {
-	committed, err := execution.session.engine.node.Store().SnapshotAt(earlier.Height)
+	session, store := execution.session, execution.session.engine.node.Store()
+	original, originalErr := store.SnapshotAt(earlier.body.SnapshotHeight)
+	committed, committedErr := store.SnapshotAt(earlier.Height)
+	err := cmp.Or(originalErr, committedErr)
 	if err != nil {
 		return derived, err
 	}
-	comparison := bodyComparison{execution, earlier, committed, execution.session.commitsAlone(cached)}
+	comparison := bodyComparison{execution, earlier, original, committed, session.commitsAlone(cached)}
 	var isMatch bool
-	switch tree := cached.parsed.Tree.(type) {
-	case *ast.Insert, *ast.Update, *ast.Delete:
+	switch cached.parsed.Tree.(type) {
+	case *ast.Insert, *ast.Update, *ast.Delete, *ast.Load:
 		derived.Result, isMatch, err = comparison.compareWrite(cached)
-	case *ast.Load:
-		schema := committed.Catalog().FindSchema(cmp.Or(tree.Table.DbQualifier.String(), cached.database), tree.Table.Name.String())
-		isMatch = schema != nil && len(listWrites(&earlier.body, schema.ID)) > 0
+		if comparison.isAutocommit {
+			derived.Result.AffectedRows = earlier.AffectedRows
+		}
 	case nil:
-		return derived, earlier.requireMatch(len(listWrites(&earlier.body, catalog.PartyRecordsID)) > 0)
+		isMatch, err = comparison.compareAccounts(cached.parsed.Command)
 	default:
-		return derived, earlier.requireMatch(matchesCommands(tree, earlier.body.Commands))
+		isMatch, err = comparison.compareCommands(cached.parsed)
 	}
-	if err != nil {
+	if isMatch || err != nil {
 		return derived, err
-	} else if comparison.isAutocommit {
-		derived.Result.AffectedRows = earlier.AffectedRows
+	} else if len(session.savepoints) == 0 || execution.hasAssignedID {
+		return derived, earlier.reportMismatch()
 	}
-	return derived, earlier.requireMatch(isMatch)
-}
-
-func (earlier *earlierCommit) requireMatch(isMatch bool) error {
-	if isMatch {
-		return nil
-	}
-	return earlier.reportMismatch()
-}
-
-// matchesCommands is false if the commands cannot come from the schema statement.
-func matchesCommands(statement ast.Statement, commands []txbody.Command) bool {
-	if len(commands) != 1 {
-		return len(commands) > 0
-	}
-	var schema *table.Schema
-	switch command := commands[0].(type) {
-	case txbody.CreateTable:
-		schema = command.Schema
-	case txbody.AlterTable:
-		schema = command.Schema
-	default:
-		return true
-	}
-	switch tree := statement.(type) {
-	case *ast.DDL:
-		return strings.EqualFold(tree.Table.Name.String(), schema.Name)
-	case *ast.AlterTable:
-		return strings.EqualFold(tree.Table.Name.String(), schema.Name)
-	}
-	return false
+	session.request.unmatchedIndexes = append(session.request.unmatchedIndexes, len(session.request.statements))
+	session.request.statements = append(session.request.statements, requestrecord.Statement{})
+	return derived, nil
 }
 
 func listWrites(body *txbody.Body, id table.ID) []txbody.Write {
@@ -92,39 +69,112 @@ func listWrites(body *txbody.Body, id table.ID) []txbody.Write {
 	return nil
 }
 
-func (comparison bodyComparison) compareWrite(cached *statement) (result dml.Result, isMatch bool, _ error) {
-	session, transaction := comparison.session, comparison.session.transaction
-	comparison.beginAttempt(session.Context(), transaction, true)
-	planned, err := comparison.getTemplatePlan(cached, cached.parsed.Tree)
-	if isAttemptError(err) {
-		return result, false, err
-	} else if planned == nil {
-		return result, false, nil
-	}
-	committedSchema := comparison.findWrittenTable(planned)
-	if committedSchema == nil {
-		return result, false, nil
-	}
-	defer transaction.RollbackTo(transaction.Savepoint())
-	// The statement can fail in any way on the rows of its first attempt.
-	if err := comparison.runWrite(planned); isAttemptError(err) {
-		return result, false, err
-	} else if err == nil {
-		result.AffectedRows = comparison.write.Result.AffectedRows
-	}
-	if comparison.hasAssignedID {
-		return result, false, nil // The body does not have the value of LAST_INSERT_ID(expression).
-	} else if insert, isInsert := cached.parsed.Tree.(*ast.Insert); isInsert {
-		return comparison.compareInsert(insert, planned, committedSchema)
-	}
-	isMatch, err = comparison.compareKeys()
-	return result, isMatch, err
+// trialRun describes a run of a write statement whose writes were discarded.
+type trialRun struct {
+	result dml.Result
+	// failure is the statement's own error. The rows of the first attempt can cause any.
+	failure    error
+	privileges []tablePrivilege
+	rows       []proposedRow
+	// hasCommittedKey is the result of compareKeys.
+	hasCommittedKey bool
 }
 
-// findWrittenTable returns a target of planned that the body writes, as it was then, or nil.
-func (comparison bodyComparison) findWrittenTable(planned *statementPlan) *table.Schema {
-	for _, privilege := range planned.privileges {
-		schema := comparison.committed.Catalog().FindSchema(privilege.scope.Database, privilege.scope.Table)
+// runTrial runs the statement with clockOffset added to its time and, unless that is 0, with new random values.
+func (comparison bodyComparison) runTrial(cached *statement, clockOffset time.Duration) (trial trialRun, err error) {
+	session, transaction := comparison.session, comparison.session.transaction
+	comparison.beginAttempt(session.Context(), transaction, true)
+	if clockOffset != 0 {
+		comparison.scalar.Now, comparison.scalar.Random = comparison.scalar.Now.Add(clockOffset), rand.Reader
+	}
+	defer transaction.RollbackTo(transaction.Savepoint())
+	write := comparison.beginWrite()
+	collectRows := func() {
+		for values, isGenerated := range write.ListProposedRows() {
+			trial.rows = append(trial.rows, proposedRow{slices.Clone(values), isGenerated})
+			for ordinal, value := range values {
+				trial.rows[len(trial.rows)-1].values[ordinal] = value.Clone()
+			}
+		}
+	}
+	if load, isLoad := cached.parsed.Tree.(*ast.Load); isLoad {
+		// IGNORE continues after the duplicates of the first attempt's rows.
+		tolerant := *load
+		tolerant.IgnoreOrReplace = cmp.Or(load.IgnoreOrReplace, ast.IgnoreStr)
+		var loader *dml.Loader
+		if loader, trial.failure = comparison.planLoad(&tolerant); trial.failure == nil {
+			scope := account.NewScope(cmp.Or(load.Table.DbQualifier.String(), session.database), load.Table.Name.String())
+			trial.privileges, write.BeforeInsert = []tablePrivilege{{scope: scope, required: account.Insert}}, collectRows
+			trial.failure = loader.LoadFile(write, func() ([]byte, error) { return session.request.file, nil })
+		}
+	} else if planned, err := comparison.getTemplatePlan(cached, cached.parsed.Tree); err != nil {
+		trial.failure = err
+	} else {
+		trial.privileges, trial.failure = planned.privileges, comparison.runWrite(planned)
+		collectRows()
+	}
+	if isAttemptError(trial.failure) {
+		return trial, trial.failure
+	} else if trial.failure == nil {
+		trial.result = write.Result
+	}
+	trial.hasCommittedKey, err = comparison.compareKeys()
+	return trial, err
+}
+
+// compareWrite returns the result of a trial run unless isMatch.
+func (comparison bodyComparison) compareWrite(cached *statement) (result dml.Result, isMatch bool, _ error) {
+	session := comparison.session
+	// A statement of a longer transaction may depend on earlier ones, so it runs on the current rows.
+	if current := session.transaction; comparison.isAutocommit {
+		session.transaction = current.BeginTrial(comparison.original)
+		defer func() {
+			session.transaction.Close()
+			session.transaction = current
+		}()
+	}
+	session.recording.AutoIncrementAllocator = &trialAllocator{comparison: comparison}
+	defer func() { session.recording.AutoIncrementAllocator = session.engine.node }()
+	trial, err := comparison.runTrial(cached, 0)
+	if err != nil || comparison.hasAssignedID { // The body does not have the value of LAST_INSERT_ID(expression).
+		return result, false, err
+	}
+	committedSchema := comparison.findWrittenTable(trial.privileges)
+	if trial.failure != nil && !comparison.isAutocommit {
+		if isOlder, err := comparison.isDuplicateOfOlderRow(trial.failure); isOlder || err != nil || committedSchema == nil && trial.privileges != nil {
+			return result, false, cmp.Or(err, trial.failure)
+		}
+	}
+	if committedSchema == nil {
+		hasWrites := slices.ContainsFunc(comparison.earlier.body.Tables, func(access txbody.TableAccess) bool { return len(access.Writes) > 0 })
+		isEmptyCommit := !hasWrites && len(comparison.earlier.body.Commands) == 0
+		changesNothing := trial.failure == nil && trial.result.AffectedRows == 0 && (len(trial.rows) == 0 || !insertsEveryRow(cached.parsed.Tree))
+		return trial.result, changesNothing && (isEmptyCommit || !comparison.isAutocommit), nil
+	}
+	switch cached.parsed.Tree.(type) {
+	case *ast.Insert, *ast.Load:
+		if result, isMatch, err = comparison.compareInsert(cached, trial, committedSchema); isMatch {
+			return result, true, nil
+		}
+		return trial.result, false, err
+	}
+	return trial.result, trial.hasCommittedKey, nil
+}
+
+// isDuplicateOfOlderRow reports whether failure names a row that the first attempt also found and did not change.
+func (comparison bodyComparison) isDuplicateOfOlderRow(failure error) (bool, error) {
+	duplicate, isDuplicate := errors.AsType[*txn.DuplicateKeyError](failure)
+	if !isDuplicate {
+		return false, nil
+	}
+	row, isFound, err := comparison.committed.Get(duplicate.Schema.ID, duplicate.PrimaryKey)
+	return isFound && row.Height < comparison.earlier.Height && bytes.Equal(row.Data, duplicate.ExistingRow), err
+}
+
+// findWrittenTable returns a target in privileges that the body writes, as it was then, or nil.
+func (comparison bodyComparison) findWrittenTable(privileges []tablePrivilege) *table.Schema {
+	for _, privilege := range privileges {
+		schema := comparison.original.Catalog().FindSchema(privilege.scope.Database, privilege.scope.Table)
 		if privilege.required != account.Select && schema != nil && len(listWrites(&comparison.earlier.body, schema.ID)) > 0 {
 			return schema
 		}
@@ -147,103 +197,4 @@ func (comparison bodyComparison) compareKeys() (bool, error) {
 		return true, nil
 	}
 	return slices.ContainsFunc(committedWrites, func(write txbody.Write) bool { return !write.Kind.HasKey() || bytes.Equal(write.Key, writes[0].Key) }), nil
-}
-
-// compareInsert finds each proposed row among those of the body by its content, because a row's index shifts
-// with every duplicate and undone statement before it.
-func (comparison bodyComparison) compareInsert(insert *ast.Insert, planned *statementPlan, committedSchema *table.Schema) (result dml.Result, isMatch bool, _ error) {
-	schema := comparison.session.transaction.Catalog().FindSchema(committedSchema.Database, committedSchema.Name)
-	isPlain := insert.Ignore == "" && len(insert.OnDup) == 0
-	isReproducible := len(comparison.session.recording.current.randomBytes) == 0 &&
-		!slices.ContainsFunc(planned.privileges, func(privilege tablePrivilege) bool { return privilege.required&account.Select != 0 })
-	// The rows of a transaction's only statement are also identified by their order, if it skips none.
-	ignoresContent := isPlain && !isReproducible && comparison.isAutocommit
-	inserted, err := comparison.loadInsertedRows(committedSchema, schema, ignoresContent)
-	if err != nil {
-		return result, false, err
-	}
-	for values, isGenerated := range comparison.write.ListProposedRows() {
-		id, isFound := inserted.takeRow(schema, values, isGenerated)
-		if !isFound && isPlain && (isGenerated || isReproducible) && insert.Action == ast.InsertStr {
-			return result, false, nil
-		} else if !isFound {
-			continue
-		}
-		result.AffectedRows++
-		if result.GeneratedID == 0 {
-			result.LastInsertID = id
-		}
-		if isGenerated {
-			result.GeneratedID = result.LastInsertID
-		}
-	}
-	return result, true, nil
-}
-
-// committedRows holds, for each table, the inserted rows of a commit that no statement of its repetition has taken.
-type committedRows map[table.ID]*insertedRows
-
-type insertedRows struct {
-	// columnNames are the columns that a repetition computes equally: neither generated keys nor times.
-	columnNames []string
-	// idsByContent has the AUTO_INCREMENT value, or 0, of each row.
-	idsByContent map[string][]uint64
-}
-
-func (comparison bodyComparison) loadInsertedRows(committedSchema, schema *table.Schema, ignoresContent bool) (*insertedRows, error) {
-	earlier := comparison.earlier
-	if inserted := earlier.rows[committedSchema.ID]; inserted != nil {
-		return inserted, nil
-	}
-	inserted := &insertedRows{idsByContent: map[string][]uint64{}}
-	for index := range committedSchema.Columns {
-		column := &committedSchema.Columns[index]
-		isTemporal := column.Type.ValueKind() == table.KindDatetime || column.Type.Kind == table.TypeTime
-		if !ignoresContent && !column.AutoIncrement && !column.Hidden && !isTemporal && schema.FindOrdinal(column.Name) >= 0 {
-			inserted.columnNames = append(inserted.columnNames, column.Name)
-		}
-	}
-	values := make([]table.Value, len(committedSchema.Columns))
-	for _, write := range listWrites(&earlier.body, committedSchema.ID) {
-		if write.Kind.HasKey() {
-			continue
-		} else if err := committedSchema.DecodeRow(values, write.Row); err != nil {
-			return nil, err
-		}
-		// A deferred write may have updated another row instead, or none.
-		if data, err := comparison.committed.GetData(committedSchema.ID, committedSchema.AppendPrimaryKey(nil, values)); err != nil {
-			return nil, err
-		} else if data != nil || !write.Kind.IsDeferred() {
-			content, id := inserted.splitRow(committedSchema, values)
-			inserted.idsByContent[content] = append(inserted.idsByContent[content], id)
-		}
-	}
-	if earlier.rows == nil {
-		earlier.rows = committedRows{}
-	}
-	earlier.rows[committedSchema.ID] = inserted
-	return inserted, nil
-}
-
-func (inserted *insertedRows) splitRow(schema *table.Schema, values []table.Value) (content string, id uint64) {
-	var encoded []byte
-	for _, name := range inserted.columnNames {
-		encoded = values[schema.FindOrdinal(name)].AppendEncoding(encoded)
-	}
-	if ordinal := dml.FindAutoIncrement(schema); ordinal >= 0 {
-		id = values[ordinal].Uint()
-	}
-	return string(encoded), id
-}
-
-// takeRow removes the first row that equals values, and returns its AUTO_INCREMENT value.
-func (inserted *insertedRows) takeRow(schema *table.Schema, values []table.Value, isGenerated bool) (id uint64, isFound bool) {
-	content, proposedID := inserted.splitRow(schema, values)
-	ids := inserted.idsByContent[content]
-	index := slices.IndexFunc(ids, func(id uint64) bool { return isGenerated || id == proposedID })
-	if index < 0 {
-		return 0, false
-	}
-	inserted.idsByContent[content] = ids[index+1:]
-	return ids[index], true
 }

@@ -51,10 +51,26 @@ func (session *Session) validateForeignKeys(tree *ast.Set) error {
 	if session.isExplicit || session.hasWriteStatement {
 		for _, name := range session.unvalidatedTables {
 			session.addWarning("Warning", sqlerror.NewError(sqlerror.CodeTransactionInProgress,
-				"The foreign keys of table %s are not validated: set foreign_key_checks = 1 again after the transaction", name))
+				"The foreign keys of table %s are not validated until the transaction ends", name))
 		}
 		return nil
 	}
+	return session.runValidationJobs()
+}
+
+// resumeValidation validates the keys that SET foreign_key_checks = 1 skipped, once the transaction has ended.
+// A failure is a warning, because an error would tell the client that its transaction did not commit.
+func (session *Session) resumeValidation() {
+	if len(session.unvalidatedTables) == 0 || session.postponesForeignKeys || session.transaction != nil {
+		return
+	}
+	session.pruneUnvalidatedTables()
+	if err := session.runValidationJobs(); err != nil {
+		session.addWarning("Warning", clienterror.Build(err))
+	}
+}
+
+func (session *Session) runValidationJobs() error {
 	var code sqlerror.Code
 	var failures []string
 	for _, name := range session.unvalidatedTables {

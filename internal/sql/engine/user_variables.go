@@ -79,10 +79,15 @@ func (planner *planner) bindVariable(source *ast.ColName) (*scalar.Expr, error) 
 	}}), nil
 }
 
-// bindSystemVariable takes a name in lower case, which may start with its scope.
-func bindSystemVariable(scopedName string) (*scalar.Expr, error) {
+// lookUpScopedVariable takes a name in lower case, which may start with its scope.
+func lookUpScopedVariable(scopedName string) (_ *variable.Definition, isGlobal bool, _ error) {
 	name, isGlobal := strings.CutPrefix(strings.TrimPrefix(strings.TrimPrefix(scopedName, "session."), "local."), "global.")
 	definition, err := variable.LookUp(foldVariableName(name))
+	return definition, isGlobal, err
+}
+
+func bindSystemVariable(scopedName string) (*scalar.Expr, error) {
+	definition, isGlobal, err := lookUpScopedVariable(scopedName)
 	if err != nil {
 		return nil, err
 	}
