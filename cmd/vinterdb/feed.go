@@ -1,8 +1,6 @@
 package main
 
 import (
-	"context"
-	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -34,10 +32,7 @@ func newFeedCommand() *cobra.Command {
 		}
 		consumer.Tables = tables
 		consumer.ReportFailure = func(err error) { fmt.Fprintln(command.ErrOrStderr(), "reconnecting:", err) }
-		if err := changefeed.PrintChanges(command.Context(), consumer, command.OutOrStdout(), *cursorPath); !errors.Is(err, context.Canceled) {
-			return err
-		}
-		return nil
+		return changefeed.PrintChanges(command.Context(), consumer, command.OutOrStdout(), *cursorPath)
 	}
 	return command
 }

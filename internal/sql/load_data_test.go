@@ -45,6 +45,7 @@ func TestLoadData(t *testing.T) {
 		{clauses: intoCSV + "(name)", content: strings.Repeat("a\n", 60), expectedError: "vinterdb import"},
 		{clauses: intoCSV + "(name)", content: strings.Repeat("a\n", engine.MaxPacketSize), expectedError: "The file exceeds .*vinterdb import"},
 		{clauses: "INTO TABLE t CHARACTER SET latin1", expectedError: `1235.*latin1`},
+		{clauses: intoCSV + "IGNORE 1 LINES (name)", content: "\"name\na\nb\"\nc\n", expectedError: "continues after the last ignored line"},
 		{clauses: "INTO TABLE missing", expectedError: `1146`},
 	} {
 		_, err := db.Exec("DROP TABLE IF EXISTS t; CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, name VARCHAR(9), day DATE); INSERT INTO t (name) VALUES ('old')")

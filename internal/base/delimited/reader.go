@@ -40,7 +40,7 @@ type Format struct {
 type Field struct {
 	Text     string
 	IsQuoted bool
-	// IsNull is set for NullText.
+	// IsNull is set if the field consists of Format.Escape and N.
 	IsNull bool
 }
 
@@ -71,6 +71,8 @@ type Reader struct {
 	isSpecial      [256]bool
 	fields         []Field
 	line, nextLine int
+	// rawRecord is the input that the last record spans.
+	rawRecord string
 }
 
 // NewReader returns a Reader of input.
@@ -99,8 +101,8 @@ func (r *Reader) ReadRecord() ([]Field, error) {
 		if isFinal && problem != "" {
 			return nil, &SyntaxError{Line: r.line, Column: len(r.fields), Problem: problem}
 		} else if isFinal {
-			r.nextLine += countLines(r.pending[:size])
-			r.pending = remaining
+			r.rawRecord, r.pending = r.pending[:size], remaining
+			r.nextLine += countLines(r.rawRecord)
 			return r.fields, nil
 		}
 		if err := r.readBlock(); err != nil {
@@ -108,6 +110,37 @@ func (r *Reader) ReadRecord() ([]Field, error) {
 		}
 	}
 	return nil, io.EOF
+}
+
+// SkipLines discards lineCount lines, or all input if it has fewer. As in MySQL, a terminator inside
+// quotes ends a line too. It is a *SyntaxError if the last line ends inside quotes.
+func (r *Reader) SkipLines(lineCount int) error {
+	for lineCount > 0 {
+		if _, err := r.ReadRecord(); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if lineCount -= r.countRecordLines(); lineCount < 0 {
+			return &SyntaxError{Line: r.line, Column: 1, Problem: "a quoted value continues after the last ignored line; remove the quote, or ignore all of its lines"}
+		}
+	}
+	return nil
+}
+
+// countRecordLines returns the number of parts into which unescaped terminators divide rawRecord.
+func (r *Reader) countRecordLines() int {
+	lineCount, escape := 1, r.format.Escape
+	for index := 0; index < len(r.rawRecord); {
+		size := r.measureTerminator(r.rawRecord[index:])
+		if escape != 0 && escape != r.format.Quote && r.rawRecord[index] == escape {
+			size = 2
+		} else if size > 0 && index+size < len(r.rawRecord) {
+			lineCount++
+		}
+		index += max(size, 1)
+	}
+	return lineCount
 }
 
 func countLines(record string) int {
@@ -209,12 +242,12 @@ scan:
 	if decoded != nil {
 		field.Text = string(decoded) + field.Text
 	}
-	switch raw := text[:end]; {
+	if r.format.TrimsSpaces && !field.IsQuoted {
+		field.Text = strings.TrimRight(field.Text, " ")
+	}
+	field.IsNull = escape != 0 && field.Text == "N" && text[0] == escape
+	switch {
 	case !field.IsQuoted:
-		if r.format.TrimsSpaces {
-			field.Text, raw = strings.TrimRight(field.Text, " "), strings.TrimRight(raw, " ")
-		}
-		field.IsNull = escape == 0 && raw == NullText || escape != 0 && len(raw) == 2 && raw[0] == escape && raw[1] == 'N'
 		return field, text[end:], ""
 	case end == len(text):
 		return field, "", "the closing quote is missing"

@@ -50,10 +50,11 @@ func TestReadRecord(t *testing.T) {
 		input, expected string
 	}{
 		{csvFormat, "a,b\r\n\rc,\nd", "1:[a/b] 2:[] 3:[c/] 4:[d] "},
-		{csvFormat, "\"a,\r\n\"\"b\"\"\",\"\"\n12\" pipe, \\N,\\N,\"\\N\"\n", "1:[{a,\r\n\"b\"}/{}] 3:[12\" pipe/ \\N/<null>/{\\N}] "},
+		{csvFormat, "\"a,\r\n\"\"b\"\"\",\"\"\n12\" pipe, \\N,\\N,\"\\N\"\n", "1:[{a,\r\n\"b\"}/{}] 3:[12\" pipe/ \\N/\\N/{\\N}] "},
 		{csvFormat, "a\nb,\"c\nd", "1:[a] line 2, column 2: the closing quote is missing"},
 		{csvFormat, `"a"b`, "line 1, column 1: text follows the closing quote; a quote inside a quoted value must be doubled"},
-		{paddedFormat, ` a b ; " c;" ; \N `, "1:[a b/{ c;}/<null>] "},
+		{paddedFormat, ` a b ; " c;" ; \N `, `1:[a b/{ c;}/\N] `},
+		{longFormat, `'\N'||'N'||'\\N'||\N`, `1:[<null>/{N}/{\N}/<null>] `},
 		{mysqlFormat, "a\\\tb\\n\\0\\\\N\t\\N\t\"c\r\nx\\", "1:[a\tb\n\x00\\N/<null>/\"c\r] 2:[x\\] "},
 		{longFormat, "a|b||'c\\'||'|||\nd", "1:[a|b/{c'||}] 2:[d] "},
 		{Format{Separator: ",", Quote: '"', Escape: '"'}, `"a""b",c"n`, `1:[{a"b}/c"n] `},

@@ -64,13 +64,17 @@ func (loader *Loader) LoadFile(execution *Execution, readFile func() ([]byte, er
 		input = delimited.DecodeText(input)
 	}
 	recordCount, record := 0, make([]scalar.Parameter, len(loader.variables))
-	for reader := delimited.NewReader(input, loader.format); ; ignoredCount-- {
+	reader := delimited.NewReader(input, loader.format)
+	if err := reader.SkipLines(ignoredCount); err != nil {
+		return newMalformedFileError(err)
+	}
+	for {
 		fields, err := reader.ReadRecord()
 		if errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
-			return sqlerror.NewError(sqlerror.CodeIncorrectValue, "Malformed file at %v", err)
-		} else if ignoredCount > 0 || len(record) > 1 && len(fields) == 1 && fields[0].Text == "" {
+			return newMalformedFileError(err)
+		} else if len(record) > 1 && len(fields) == 1 && fields[0].Text == "" {
 			continue
 		}
 		recordCount++
@@ -83,6 +87,10 @@ func (loader *Loader) LoadFile(execution *Execution, readFile func() ([]byte, er
 	result.Info = fmt.Sprintf("Records: %d  Deleted: %d  Skipped: %d  Warnings: %d",
 		recordCount, int(result.AffectedRows)-execution.insertedCount, recordCount-execution.insertedCount, execution.Session.CountWarnings())
 	return nil
+}
+
+func newMalformedFileError(cause error) error {
+	return sqlerror.NewError(sqlerror.CodeIncorrectValue, "Malformed file at %v", cause)
 }
 
 func getClauseText(clause *ast.SQLVal, defaultText string) string {

@@ -46,6 +46,8 @@ type Node struct {
 	party   proof.PartyID
 	// lockedKeys is protected by network.mutex.
 	lockedKeys [][]byte
+	// ReportsReceiptHeight adds the height to each receipt, as a real node does.
+	ReportsReceiptHeight atomic.Bool
 }
 
 // Store implements engine.Node.
@@ -93,7 +95,10 @@ func (simulated *Node) AppendReceipt(buffer []byte, position proof.Position) ([]
 	if simulated.LacksCheckpoint.Load() {
 		return buffer, fmt.Errorf("no checkpoint for position=%d", position)
 	}
-	_, outcome, err := ledgerdb.ReadOutcome(simulated, position)
+	height, outcome, err := ledgerdb.ReadOutcome(simulated, position)
+	if simulated.ReportsReceiptHeight.Load() {
+		return fmt.Appendf(buffer, `{"position":%d,"height":%d,"outcome":%q}`, position, height, outcome.Status()), err
+	}
 	return fmt.Appendf(buffer, `{"position":%d,"outcome":%q}`, position, outcome.Status()), err
 }
 

@@ -3,9 +3,8 @@ package importer
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
-	"fmt"
+	"io"
 	"slices"
 	"strings"
 
@@ -15,76 +14,96 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// A chunk ends at the first of these limits. They and the text of the statements determine the
-// idempotency keys: after a change, an interrupted import could not be resumed.
+// A chunk ends at the first of these limits. They and the keyVersion determine the idempotency
+// keys: after a change, an interrupted import could not be resumed.
 const (
 	defaultChunkRows = 8192
 	chunkBytes       = 2 << 20
 )
 
-// chunk holds the consecutive rows of one transaction.
+// chunk holds consecutive rows, which commit in one transaction if the server's limits allow it.
 type chunk struct {
 	// tuples holds "(...)," for each row. Row i is tuples[offsets[i]:offsets[i+1]], from lines[i].
 	tuples  []byte
 	offsets []int
 	lines   []int
-	// digest covers the table, the columns and all rows up to the chunk's last, but not their
+	// digest covers the table's name and all rows up to the chunk's last, but not their
 	// spelling in the file. Correcting a later row therefore keeps the digests before it.
 	digest []byte
 	// generatesIDs says that a row needs an AUTO_INCREMENT value.
 	generatesIDs bool
-	// conditions has an SQL condition that matches each of the first sampleRowCount rows.
-	conditions []string
+	// samples holds the first sampleRowCount rows.
+	samples [][]table.Value
 }
 
-// formatInsert returns the statement for the rows [start, end) of rows.
-func (s *source) formatInsert(rows *chunk, start, end int) string {
-	var names, assignments []string
+// formatInserts returns the statements for the rows [start, end) of rows.
+func (s *source) formatInserts(rows *chunk, start, end int) (statements []string) {
+	var names []string
 	for _, ordinal := range s.columns {
-		name := parse.QuoteIdentifier(s.schema.Columns[ordinal].Name)
-		names = append(names, name)
-		if !s.schema.IsPrimaryKeyColumn(s.schema.Columns[ordinal].ID) {
+		names = append(names, parse.QuoteIdentifier(s.schema.Columns[ordinal].Name))
+	}
+	// The rows before boundary overwrite the primary key of a row that they match by another key.
+	boundary, _ := slices.BinarySearch(rows.lines, s.lastKeyAssignmentLine+1)
+	for start < end {
+		statementEnd, suffix := end, ""
+		if start < boundary {
+			statementEnd = min(end, boundary)
+		}
+		if s.options.UpdatesExisting {
+			suffix = " ON DUPLICATE KEY UPDATE " + s.formatAssignments(names, start < boundary)
+		}
+		tuples := rows.tuples[rows.offsets[start] : rows.offsets[statementEnd]-len(",")]
+		statements = append(statements, "INSERT INTO "+s.name.String()+" ("+strings.Join(names, ",")+") VALUES "+string(tuples)+suffix)
+		start = statementEnd
+	}
+	return statements
+}
+
+// formatAssignments takes the quoted names of s.columns.
+func (s *source) formatAssignments(names []string, includesPrimaryKey bool) string {
+	var assignments []string
+	for index, name := range names {
+		if includesPrimaryKey || !s.schema.IsPrimaryKeyColumn(s.schema.Columns[s.columns[index]].ID) {
 			assignments = append(assignments, name+"=VALUES("+name+")")
 		}
 	}
-	suffix := ""
-	if s.options.UpdatesExisting {
-		suffix = " ON DUPLICATE KEY UPDATE " + cmp.Or(strings.Join(assignments, ","), names[0]+"="+names[0])
-	}
-	return "INSERT INTO " + s.name.String() + " (" + strings.Join(names, ",") + ") VALUES " + string(rows.tuples[rows.offsets[start]:rows.offsets[end]-len(",")]) + suffix
+	return cmp.Or(strings.Join(assignments, ","), names[0]+"="+names[0])
 }
 
 // scanChunks passes the ownership of each chunk to visit.
-func (s *source) scanChunks(ctx context.Context, visit func(*chunk) error) error {
-	digest := sha256.New()
-	fmt.Fprintln(digest, strings.ToLower(s.name.String()))
-	for _, ordinal := range s.columns {
-		fmt.Fprintln(digest, parse.QuoteIdentifier(s.schema.Columns[ordinal].Name))
-	}
+func (s *source) scanChunks(ctx context.Context, version keyVersion, visit func(*chunk) error) error {
+	digest := s.newDigest(version)
+	// hashed is the current chunk's input to digest.
+	var hashed []byte
 	row, current := make([]table.Value, len(s.schema.Columns)), &chunk{offsets: []int{0}}
 	finishChunk := func() error {
 		finished := current
-		digest.Write(finished.tuples)
-		finished.digest = digest.Sum(nil)
+		digest.Write(hashed)
+		finished.digest, hashed = digest.Sum(nil), hashed[:0]
 		current = &chunk{tuples: slices.Grow([]byte(nil), len(finished.tuples)*9/8), offsets: []int{0}}
 		return visit(finished)
 	}
 	autoIncrement := dml.FindAutoIncrement(s.schema)
 	err := s.scanRecords(ctx, func(line int, fields []delimited.Field) error {
 		if problems := s.convertRecord(row, line, fields); len(problems) > 0 {
-			return newContentError("the file changed during the import: %w", errors.Join(problems...))
+			return newContentError("%w", errors.Join(problems...))
 		}
-		separator := byte('(')
+		separator, tupleStart := byte('('), len(current.tuples)
 		for _, ordinal := range s.columns {
 			current.tuples, separator = appendLiteral(append(current.tuples, separator), &s.schema.Columns[ordinal], row[ordinal]), ','
 		}
 		current.tuples = append(current.tuples, "),"...)
+		if version == statementKeys {
+			hashed = append(hashed, current.tuples[tupleStart:]...)
+		} else {
+			hashed = s.appendCanonicalRow(hashed, row)
+		}
 		current.offsets, current.lines = append(current.offsets, len(current.tuples)), append(current.lines, line)
 		current.generatesIDs = current.generatesIDs || autoIncrement >= 0 && row[autoIncrement].IsNull()
-		if len(current.conditions) < sampleRowCount {
-			current.conditions = append(current.conditions, s.formatCondition(row))
+		if len(current.samples) < sampleRowCount {
+			current.samples = append(current.samples, slices.Clone(row))
 		}
-		if len(current.lines) < cmp.Or(s.options.chunkRows, defaultChunkRows) && len(current.tuples) < chunkBytes {
+		if len(current.lines) < cmp.Or(s.options.chunkRows, defaultChunkRows) && len(hashed) < chunkBytes {
 			return nil
 		}
 		return finishChunk()
@@ -93,4 +112,16 @@ func (s *source) scanChunks(ctx context.Context, visit func(*chunk) error) error
 		return err
 	}
 	return finishChunk()
+}
+
+// readFirstChunk requires a file with at least one row.
+func (s *source) readFirstChunk(ctx context.Context, version keyVersion) (first *chunk, err error) {
+	err = s.scanChunks(ctx, version, func(rows *chunk) error {
+		first = rows
+		return io.EOF
+	})
+	if first != nil {
+		return first, nil
+	}
+	return nil, err
 }

@@ -17,6 +17,8 @@ var (
 	datePattern = regexp.MustCompile(`^(\d{1,4}|[A-Z]{3,9})[-/. ]+(\d{1,2}|[A-Z]{3,9})[-/., ]+(\d{1,4})(?:(?:T|,? +)(.+))?$`)
 	// clockPattern matches hours, minutes, seconds, their fraction, AM or PM, and a zone.
 	clockPattern = regexp.MustCompile(`^(\d{1,3}):(\d\d)(?::(\d\d)(?:[.,](\d{1,6}?)0*)?)? ?([AP]M)? ?(Z|UTC|[-+]\d\d(?::?\d\d)?)?$`)
+	// timeRangePattern matches a negative offset after a time that has neither seconds nor the T of ISO 8601.
+	timeRangePattern = regexp.MustCompile(` \d+:\d\d ?(?:[AP]M)? ?-\d\d(?::\d\d)?$`)
 
 	errInvalidDate = errors.New("is not a valid date; expected a form such as 2027-01-31, 31/01/2027 or 31 Jan 2027")
 	errInvalidTime = errors.New("has no valid time; expected a form such as 17:30, 17:30:05.123456 or 5:30 PM")
@@ -74,6 +76,9 @@ func (notation *Notation) parseDatetime(text string, timeZone *time.Location) (t
 	if err != nil || timeOfDay >= 24*time.Hour {
 		return table.Value{}, errInvalidTime
 	}
+	if timeRangePattern.MatchString(text) || zone != "" && !isUTCOffset(zone) {
+		return table.Value{}, errors.New("may be a range of times; expected one time, with seconds if an offset from -12:00 to +14:00 follows")
+	}
 	date = date.Add(timeOfDay)
 	if zone != "" && timeZone != nil {
 		zoned, err := time.ParseInLocation("-0700", zone, time.UTC)
@@ -85,6 +90,11 @@ func (notation *Notation) parseDatetime(text string, timeZone *time.Location) (t
 		date = date.Add(time.Duration(targetOffset-sourceOffset) * time.Second)
 	}
 	return table.NewDatetime(date.UnixMicro()), nil
+}
+
+// isUTCOffset reports whether zone, in the form +hhmm, is within the range of the world's time zones.
+func isUTCOffset(zone string) bool {
+	return zone[1:] <= "1200" || zone[0] == '+' && zone[1:] <= "1400"
 }
 
 func (notation *Notation) parseDate(first, second, third string, separator byte) (date time.Time, err error) {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -74,6 +76,7 @@ func TestInvalidFilesNameTheCause(t *testing.T) {
 		pricesHeader + "a,1,,1/31/2027,\nb,1,,03.04.2027,\n": "line 3, column 4.*--date-order",
 		pricesHeader + "a,1,,03.04.2027,\nb,1,,1/31/2027,\n": "line 2, column 4.*--date-order",
 		pricesHeader + "a,1,,,\"big\nb,1,,,\nc,1,,,4\"\n":    "joins lines 2 to 4.*--multiline",
+		"code;quantity;unit_price\na;1.;1,250\n":             "line 2, column 3.*--decimal-mark",
 		pricesFile + "a,1":                                   "line 4: expected 5 fields, actual 2",
 		pricesFile + "a,,x,,\nb,1,,,\"\n":                    "(?s)line 4, column 2.*NOT NULL.*line 4, column 3.*not a number.*line 5, column 5: the closing quote",
 		pricesFile + "bj\xf6rk,1,,,\n":                       "line 4, column 1.*not UTF-8",
@@ -106,6 +109,22 @@ func TestPlausibleReadingsAreImported(t *testing.T) {
 	}
 }
 
+func TestAmbiguousSeparatorIsRefused(t *testing.T) {
+	f, columns := newFixture(t, "product TEXT, price DECIMAL(6,2)"), []string{"product", "price"}
+	for _, content := range []string{"birch;41,50\n", "birch\t41,50\n"} {
+		_, err := f.importFile(content, Options{Columns: columns})
+		require.ErrorContains(t, err, "pass --separator")
+	}
+	f.requireImport("birch;41,50\n", Options{Columns: columns, Separator: ";"}, 1, 0)
+	require.Equal(t, "birch 41.50", f.queryText("SELECT * FROM t"))
+}
+
+func TestEmptyEnumMemberIsStored(t *testing.T) {
+	f := newFixture(t, "n INT, inspection ENUM('','passed'), status ENUM('','open') NOT NULL DEFAULT 'open'")
+	f.requireImport("n,inspection,status\n1,\"\",\"\"\n2,,\n", Options{}, 2, 0)
+	require.Equal(t, "[] [],- [open]", f.queryText("SELECT CONCAT('[', inspection, ']'), CONCAT('[', status, ']') FROM t ORDER BY n"))
+}
+
 func TestNotationAppliesAcrossBatches(t *testing.T) {
 	f := newFixture(t, "day DATE, amount DECIMAL(4,3)")
 	ambiguousRows := strings.Repeat("1/2/2027;1,500\n", batchBytes/20)
@@ -115,6 +134,26 @@ func TestNotationAppliesAcrossBatches(t *testing.T) {
 	require.ErrorContains(t, err, `line 2, column 2 ("amount"): "1,500" is out of range`)
 	_, err = f.importFile("day;amount\n"+strings.Repeat("x;1\n", batchCount*batchBytes), Options{})
 	require.ErrorContains(t, err, "stopped checking after line 21")
+}
+
+func TestFileChangedAfterValidationIsRefused(t *testing.T) {
+	schema, err := ddl.ParseColumnsAndKeys("CREATE TABLE t (n INT) COLLATE utf8mb4_0900_ai_ci")
+	require.NoError(t, err)
+	content, path := "n\n"+strings.Repeat("4150\n", 60_000), filepath.Join(t.TempDir(), "rows.csv")
+	for _, changed := range []string{content[:len(content)-3], content[:len(content)-2] + "1\n"} {
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		file, err := os.Open(path)
+		require.NoError(t, err)
+		t.Cleanup(func() { file.Close() })
+		rows, err := openSource(io.NewSectionReader(file, 0, int64(len(content))), &target{schema: schema}, Options{Progress: cli.NewProgress(io.Discard)}, &Report{})
+		require.NoError(t, err)
+		require.NoError(t, rows.validateRows(t.Context()))
+		require.NoError(t, os.WriteFile(path, []byte(changed), 0o600))
+		require.ErrorContains(t, rows.scanRecords(t.Context(), func(_ int, fields []delimited.Field) error {
+			require.Equal(t, "4150", fields[0].Text)
+			return nil
+		}), "the file changed during the import")
+	}
 }
 
 func parseColumn(t testing.TB, definition string) *table.Column {
@@ -138,11 +177,13 @@ func TestValues(t *testing.T) {
 			"1'234'567": "1234567", "1.234.567": "1234567", "+7": "7", "1e3": "1000", "1.23456789012E+11": "123456789012",
 			"7.31235E+12": "!lost digits", "1.5": "!more decimals", "12,34,56": "!not a number", "9223372036854775808": "!out of range",
 			"5 kg": "!not a number", "#N/A": "!not a number", "-": "!not a number", "()": "!not a number",
+			"120,-": "!ends with a dash", "1.200,-": "!ends with a dash", "1'200.−": "!ends with a dash", "120-": "-120", "2.": "2",
 		},
 		"DECIMAL(7,3)":           {"0,125": "0.125", "1234,567": "1234.567", ".5": "0.500", "1.5" + strings.Repeat("0", 90): "1.500", "0.0005": "!more decimals", "5%": "!not a number"},
 		"DOUBLE":                 {"1,5E-300": "1.5e-300", "NaN": "!not a number"},
 		"BOOLEAN":                {"TRUE": "1", " no ": "0", "1": "1", "maybe": "!not a number"},
 		"ENUM('a','b''s')":       {" B'S ": "'b''s'", "c": "!enum('a'"},
+		"ENUM('','a') NOT NULL":  {"": "''"},
 		"VARBINARY(2)":           {"0x00Ff": "X'00ff'", "00ff": "!0x", "0x000000": "!too long"},
 		"JSON":                   {`{"a": "\\"}`: `'{"a": "\\\\"}'`, "{": "!JSON"},
 		"VARCHAR(9) NOT NULL":    {"": "''", " 007": "' 007'", "NULL": "'NULL'", "');--": "''');--'"},
@@ -155,6 +196,8 @@ func TestValues(t *testing.T) {
 		"DATETIME(3)": {
 			"1/31/2027 5:30 PM": "'2027-01-31 17:30:00.000'", "2027-01-08T23:30:00.120000000Z": "'2027-01-09 00:30:00.120'",
 			"2027-01-08 12:00:00-05": "'2027-01-08 18:00:00.000'", "2027-01-08 12:00:00.0001": "!more precise", "2027-01-08 24:00": "!no valid time",
+			"31.01.2027 14:00-18:00": "!range of times", "2027-01-31 8:00-10:00": "!range of times", "2027-01-31 14:00:00-18:00": "!range of times",
+			"2027-01-31T08:00-10:00": "'2027-01-31 19:00:00.000'", "2027-01-31 14:00+14:00": "'2027-01-31 01:00:00.000'",
 		},
 	} {
 		for text, expected := range cases {

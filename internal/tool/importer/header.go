@@ -115,6 +115,8 @@ func findHeader(file *io.SectionReader, schema *table.Schema, options Options) (
 			}
 			if score := candidate.matchNames(findColumn); score > bestScore && len(fields) == len(candidate.names) {
 				best, bestScore = candidate, score
+			} else if score > 0 && len(options.Columns) > 1 && len(fields) == len(options.Columns) {
+				return best, newContentError("line %d has the %d fields of --columns with either separator %q or %q; pass --separator", reader.Line(), len(fields), best.format.Separator, separator)
 			}
 			if options.Columns != nil {
 				break

@@ -3,6 +3,7 @@ package importer
 import (
 	"context"
 	"database/sql"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/base/cli"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 	"github.com/vinterhall/vinterdb/internal/txn"
@@ -27,6 +29,7 @@ type fixture struct {
 
 func newFixture(t *testing.T, columns string) *fixture {
 	node := sqltest.NewNetwork(t, nil).StartNode(1, nil)
+	node.ReportsReceiptHeight.Store(true)
 	f := &fixture{t: t, ctx: t.Context(), node: node, db: node.OpenDB("")}
 	f.execute("CREATE TABLE t (" + columns + ")")
 	return f
@@ -155,9 +158,33 @@ func TestUpdateIsNeverSkipped(t *testing.T) {
 	}
 }
 
+func TestUpdateStoresEveryLine(t *testing.T) {
+	f, options := newFixture(t, "id INT AUTO_INCREMENT PRIMARY KEY, code VARCHAR(9) UNIQUE, price INT"), Options{UpdatesExisting: true}
+	f.execute("INSERT INTO t VALUES (1, 'ash', 5)")
+	f.requireImport("id,code,price\n2,ash,20\n1,birch,10\n", options, 2, 0)
+	require.Equal(t, "1 birch 10,2 ash 20", f.queryText("SELECT * FROM t ORDER BY id"))
+	f.requireImport("id,code,price\n7,birch,11\n,ash,21\n", options, 2, 0)
+	require.Equal(t, "2 ash 21,7 birch 11", f.queryText("SELECT * FROM t ORDER BY id"))
+	_, err := f.importFile("id,code,price\n,ash,22\n2,oak,30\n", options)
+	require.ErrorContains(t, err, "line 2 has no primary key, so line 3 could overwrite the same row")
+}
+
+func TestDryRunChecksUpdatePolicy(t *testing.T) {
+	f := newFixture(t, "id INT PRIMARY KEY, price INT) POLICY (UPDATE CHECK (NEW.price <= OLD.price)")
+	f.execute("INSERT INTO t VALUES (1, 5), (2, 5)")
+	_, err := f.importFile("id,price\n1,4\n2,9\n", Options{UpdatesExisting: true, IsDryRun: true})
+	var violation error
+	if err == nil {
+		violation = errors.New("the dry run accepted a raised price")
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/dry-run-misses-policy-check.md", violation)
+}
+
 func TestServerAcceptsEveryType(t *testing.T) {
 	f := newFixture(t, "`a``b` BIGINT UNSIGNED, b DOUBLE, c FLOAT, d BIT(9), e YEAR, f SET('x','y'), g JSON, h TIMESTAMP, i TIME, j BINARY(2), k TEXT, l INT NOT NULL DEFAULT 5")
-	f.requireImport("a`b;b;c;d;e;f;g;h;i;j;k;l\n18446744073709551615;1e-300;0.1;65;2027;y,x;[1];2027-01-08T12:00:00+01:00;8:30;0x4142;\\'?\x00;\n", Options{}, 1, 0)
+	content := "a`b;b;c;d;e;f;g;h;i;j;k;l\n18446744073709551615;1e-300;0.1;65;2027;y,x;[1];2027-01-08T12:00:00+01:00;8:30;0x4142;\\'?\x00;\n"
+	f.requireImport(content, Options{}, 1, 0)
+	f.requireImport(content, Options{}, 0, 1)
 	require.Equal(t, "18446744073709551615 1e-300 0.1 65 2027 x,y [1] 2027-01-08 11:00:00 08:30:00 4142 \\'?\x00 5",
 		f.queryText("SELECT `a``b`, b, c, d + 0, e, f, g, h, i, HEX(j), k, l FROM t"))
 }

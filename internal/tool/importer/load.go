@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -13,25 +12,34 @@ import (
 	"github.com/vinterhall/vinterdb/client"
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
+	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/display"
 )
 
 // maxOpenChunks lets one chunk commit while the following ones execute.
 const maxOpenChunks = 4
 
+// The numbers of server errors.
+const accessDeniedNumber, transactionLimitNumber, statementLimitNumber = 1142, 1197, 3170
+
 // errRollBack ends a transaction that only tests rows.
 var errRollBack = errors.New("roll back")
 
 // loader commits chunks in file order, so the imported rows are always a prefix of the file.
-// Only the chunk whose predecessor has finished accesses report, lastLine and uncheckedRowCount.
+// Only the chunk whose predecessor has finished accesses report, lastLine, uncheckedRowCount and submittedKey.
 type loader struct {
 	*source
-	db     *client.Client
-	report *Report
-	// repetition distinguishes the keys of deliberate repetitions of an import.
-	repetition        string
+	db                *client.Client
+	report            *Report
+	keys              keySeries
 	lastLine          int
 	uncheckedRowCount int
+	// submittedKey is the idempotency key of the newest transaction that reached its COMMIT.
+	submittedKey string
+
+	// The remaining fields belong to checkResumption. resumedHeight is that of the last chunk that it found committed.
+	needsOverlapCheck, lacksSelectPrivilege bool
+	resumedHeight                           proof.Height
 }
 
 // chunkProgress has channels that are closed when a chunk's INSERT has run and when it has committed.
@@ -49,19 +57,22 @@ func waitUntilClosed(ctx context.Context, channel <-chan struct{}) error {
 	return ctx.Err()
 }
 
-func loadRows(ctx context.Context, db *client.Client, rows *source, report *Report) error {
-	l := &loader{source: rows, db: db, report: report}
+func loadRows(ctx context.Context, db *client.Client, rows *source, report *Report) (err error) {
+	if rows.rowCount == 0 {
+		return nil
+	}
+	l := &loader{source: rows, db: db, report: report, needsOverlapCheck: rows.hasKeylessRow && !rows.options.Restarts}
+	if l.keys, err = l.chooseKeys(ctx); err != nil {
+		return l.describeFailure(err)
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxOpenChunks)
 	last := newChunkProgress()
 	close(last.executed)
 	close(last.finished)
-	scanErr := l.scanChunks(ctx, func(next *chunk) (err error) {
-		if l.repetition == "" {
-			l.repetition, err = l.chooseRepetition(ctx, next)
-			if err != nil {
-				return err
-			}
+	scanErr := l.scanChunks(ctx, l.keys.version, func(next *chunk) error {
+		if err := l.checkResumption(ctx, next); err != nil {
+			return err
 		}
 		previous, own := last, newChunkProgress()
 		last = own
@@ -73,6 +84,9 @@ func loadRows(ctx context.Context, db *client.Client, rows *source, report *Repo
 	}
 	if report.ResumedRowCount > 0 {
 		report.addNote("%d rows were skipped because an earlier run imported them; --restart imports them again", report.ResumedRowCount)
+	}
+	if l.lacksSelectPrivilege {
+		report.addNote("Without the SELECT privilege, the table was not checked for rows from another version of the file")
 	}
 	if l.uncheckedRowCount > 0 {
 		report.addNote("%d rows were not checked against the table's constraints, because they need AUTO_INCREMENT values or may refer to earlier rows", l.uncheckedRowCount)
@@ -86,36 +100,65 @@ func (l *loader) describeFailure(err error) error {
 		return err
 	case committedCount > 0:
 		return fmt.Errorf("%w\nAt least the %d rows up to line %d are imported. Leave them in the file unchanged, and repeat the command (without --restart) to continue", err, committedCount, l.lastLine)
-	case errors.As(err, new(*client.UnknownOutcomeError)), errors.Is(err, context.Canceled):
-		return fmt.Errorf("%w\nRepeat the command (without --restart) to continue", err)
+	case l.submittedKey == "" || !errors.As(err, new(*client.UnknownOutcomeError)) && !errors.Is(err, context.Canceled):
+		return fmt.Errorf("%w\nNothing was imported", err)
+	case l.options.Restarts:
+		return fmt.Errorf("%w\nThe first rows may be imported. If SELECT LEDGER_OUTCOME('%s') returns not_committed, repeat the same command. If it returns a receipt, omit --restart", err, l.submittedKey)
 	}
-	return fmt.Errorf("%w\nNothing was imported", err)
+	return fmt.Errorf("%w\nRepeat the command to continue", err)
 }
 
+// loadChunk uses one transaction, or several if that exceeds a limit of the server.
 func (l *loader) loadChunk(ctx context.Context, rows *chunk, previous, own chunkProgress) (err error) {
-	var result client.Result
-	if l.options.IsDryRun {
-		result, err = l.testChunk(ctx, rows, previous)
-	} else {
-		result, err = l.commitChunk(ctx, rows, previous, own)
+	markExecuted := sync.OnceFunc(func() { close(own.executed) })
+	defer markExecuted()
+	for start, maxCount := 0, len(rows.lines); start < len(rows.lines); {
+		part := rowRange{chunk: rows, start: start, end: min(start+maxCount, len(rows.lines))}
+		var result client.Result
+		if l.options.IsDryRun {
+			result, err = l.testRows(ctx, part, previous)
+		} else {
+			result, err = l.commitRows(ctx, part, previous, markExecuted)
+		}
+		if l.needsSplit(part, err) {
+			maxCount = (part.end - start + 1) / 2
+			continue
+		} else if err != nil {
+			return err
+		}
+		l.recordResult(part, result)
+		start = part.end
 	}
-	if err != nil {
-		return err
-	}
+	close(own.finished)
+	return nil
+}
+
+// rowRange is the rows [start, end) of a chunk.
+type rowRange struct {
+	*chunk
+	start, end int
+}
+
+// needsSplit reports whether err names a limit that fewer rows may meet. Only an update is split,
+// because a resumed run could not tell where an earlier transaction ended.
+func (l *loader) needsSplit(rows rowRange, err error) bool {
+	number := sqlclient.GetErrorNumber(err)
+	return l.options.UpdatesExisting && rows.end-rows.start > 1 && (number == transactionLimitNumber || number == statementLimitNumber)
+}
+
+func (l *loader) recordResult(rows rowRange, result client.Result) {
 	report := l.report
-	l.lastLine = rows.lines[len(rows.lines)-1]
+	l.lastLine = rows.lines[rows.end-1]
 	if result.WasCommittedEarlier {
-		report.ResumedRowCount += len(rows.lines)
+		report.ResumedRowCount += rows.end - rows.start
 	} else {
-		report.RowCount += len(rows.lines)
+		report.RowCount += rows.end - rows.start
 	}
-	if result.Receipt != nil {
+	if result.Receipt != nil && !l.options.IsDryRun {
 		report.Position, report.Height = result.Receipt.Position, result.Receipt.Height
 	}
 	finishedCount := report.RowCount + report.ResumedRowCount
-	l.options.Progress.Printf("Processed %d of %d rows (%d%%)", finishedCount, l.rowCount, 100*finishedCount/max(l.rowCount, 1))
-	close(own.finished)
-	return nil
+	l.options.Progress.Printf("Processed %d of %d rows (%d%%)", finishedCount, l.rowCount, 100*finishedCount/l.rowCount)
 }
 
 func (l *loader) waitUntilExecutable(ctx context.Context, previous chunkProgress) error {
@@ -128,26 +171,38 @@ func (l *loader) waitUntilExecutable(ctx context.Context, previous chunkProgress
 	return nil
 }
 
-func (l *loader) commitChunk(ctx context.Context, rows *chunk, previous, own chunkProgress) (client.Result, error) {
-	key, statement := formatKey(l.repetition, rows), l.formatInsert(rows, 0, len(rows.lines))
-	markExecuted := sync.OnceFunc(func() { close(own.executed) })
-	defer markExecuted()
+func (l *loader) insertRows(ctx context.Context, transaction *client.Transaction, rows rowRange) error {
+	for _, statement := range l.formatInserts(rows.chunk, rows.start, rows.end) {
+		if _, err := transaction.Exec(ctx, statement); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *loader) commitRows(ctx context.Context, rows rowRange, previous chunkProgress, markExecuted func()) (client.Result, error) {
+	key := l.keys.formatKey(rows.chunk, rows.start)
 	result, err := l.db.RunTransactionWithKey(ctx, key, func(transaction *client.Transaction) error {
 		if err := l.waitUntilExecutable(ctx, previous); err != nil {
 			return err
-		} else if _, err := transaction.Exec(ctx, statement); err != nil {
+		} else if err := l.insertRows(ctx, transaction, rows); err != nil {
+			return err
+		} else if rows.end == len(rows.lines) {
+			markExecuted()
+		}
+		if err := waitUntilClosed(ctx, previous.finished); err != nil {
 			return err
 		}
-		markExecuted()
-		return waitUntilClosed(ctx, previous.finished)
+		l.submittedKey = key
+		return nil
 	})
 	if err == nil && !result.WasCommittedEarlier {
 		return result, nil
 	} else if waitErr := waitUntilClosed(ctx, previous.finished); waitErr != nil {
 		return result, cmp.Or(err, waitErr)
 	}
-	if isRejection(err) {
-		err = cmp.Or(l.findRejectedRow(ctx, rows), newContentError("lines %d to %d: %w", rows.lines[0], slices.Max(rows.lines), err))
+	if isRejection(err) && !l.needsSplit(rows, err) {
+		err = cmp.Or(l.findRejectedRow(ctx, rows), newContentError("lines %d to %d: %w", rows.lines[rows.start], rows.lines[rows.end-1], err))
 	}
 	return result, err
 }
@@ -156,37 +211,37 @@ func isRejection(err error) bool {
 	return sqlclient.GetErrorNumber(err) != 0 && sqlclient.ClassifyError(err) == sqlclient.Permanent
 }
 
-// testChunk is commitChunk for a dry run.
-func (l *loader) testChunk(ctx context.Context, rows *chunk, previous chunkProgress) (client.Result, error) {
-	receipt, err := l.db.FindReceipt(ctx, formatKey(l.repetition, rows))
+// testRows is commitRows for a dry run.
+func (l *loader) testRows(ctx context.Context, rows rowRange, previous chunkProgress) (client.Result, error) {
+	receipt, err := l.db.FindReceipt(ctx, l.keys.formatKey(rows.chunk, rows.start))
 	waitErr := waitUntilClosed(ctx, previous.finished)
 	err = cmp.Or(err, waitErr)
 	switch {
 	case err != nil || receipt != nil:
 	case rows.generatesIDs || l.referencesItself && l.report.RowCount > 0:
 		// A rollback does not return AUTO_INCREMENT values, and it removes the parents of later rows.
-		l.uncheckedRowCount += len(rows.lines)
+		l.uncheckedRowCount += rows.end - rows.start
 	default:
 		err = l.findRejectedRow(ctx, rows)
 	}
-	return client.Result{WasCommittedEarlier: receipt != nil}, err
+	return client.Result{Receipt: receipt, WasCommittedEarlier: receipt != nil}, err
 }
 
 // findRejectedRow inserts rows in a transaction that it rolls back, and halves each statement that
 // the server rejects. It returns the error of the first rejected row, or nil.
-func (l *loader) findRejectedRow(ctx context.Context, rows *chunk) error {
+func (l *loader) findRejectedRow(ctx context.Context, rows rowRange) error {
 	_, err := l.db.RunTransaction(ctx, func(transaction *client.Transaction) error {
 		if l.options.IsDryRun {
 			if _, err := transaction.Exec(ctx, "SET ledger_reserve_auto_increment = 0"); err != nil {
 				return err
 			}
 		}
-		for start, count := 0, len(rows.lines); start < len(rows.lines); {
-			count = min(count, len(rows.lines)-start)
-			switch _, err := transaction.Exec(ctx, l.formatInsert(rows, start, start+count)); {
+		for start, count := rows.start, rows.end-rows.start; start < rows.end; {
+			count = min(count, rows.end-start)
+			switch err := l.insertRows(ctx, transaction, rowRange{chunk: rows.chunk, start: start, end: start + count}); {
 			case err == nil:
 				start += count
-			case !isRejection(err):
+			case !isRejection(err) || l.needsSplit(rows, err):
 				return err
 			case count == 1:
 				return newContentError("line %d: %s", rows.lines[start], display.EscapeText(err.Error()))

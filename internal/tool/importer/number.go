@@ -42,6 +42,9 @@ func normalizeNumber(text, decimalMark string) (normalized string, isValid bool)
 		}
 		text, exponent = text[:index], "e"+text[index+1:]
 	}
+	if digitCount := countLeadingDigits(text); text[digitCount:] == "." || text[digitCount:] == "," {
+		text = text[:digitCount] // An ordinal such as "1." is valid with either mark, so it does not determine the file's.
+	}
 	whole, fraction, _ := strings.Cut(text, decimalMark)
 	whole, isValid = removeThousandsSeparators(whole)
 	if !isValid || !isDigits(fraction) || len(whole)+len(fraction) == 0 {
@@ -79,6 +82,9 @@ func (notation *Notation) parseNumber(columnType *table.Type, text string) (tabl
 	}
 	if strings.ContainsFunc(text, func(character rune) bool { return character > '~' }) {
 		text = typographicReplacer.Replace(text)
+	}
+	if strings.HasSuffix(text, ",-") || strings.HasSuffix(text, ".-") {
+		return table.Value{}, errors.New("ends with a dash that may mean zero decimals or a minus sign; replace the dash with 00, or put the sign first")
 	}
 	number, isValid, isAmbiguous := resolveReading(&notation.DecimalMark, ".", ",", func(mark string) (string, bool) { return normalizeNumber(text, mark) })
 	switch {

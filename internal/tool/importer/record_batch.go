@@ -3,6 +3,7 @@ package importer
 import (
 	"fmt"
 	"hash/maphash"
+	"slices"
 	"sync"
 
 	"github.com/vinterhall/vinterdb/internal/base/delimited"
@@ -32,6 +33,8 @@ type record struct {
 	fields   []delimited.Field
 	problems []error
 	keys     []uniqueKey
+	// assignsPrimaryKey says that an update must overwrite the primary key, because another key may select the row.
+	assignsPrimaryKey bool
 }
 
 type uniqueKey struct {
@@ -57,6 +60,7 @@ func (batch *recordBatch) addRecord(line int, fields []delimited.Field) (isFull 
 func (batch *recordBatch) convertRecords() {
 	batch.notation, batch.keys = batch.initialNotation, batch.keys[:0]
 	row := make([]table.Value, len(batch.schema.Columns))
+	updatesBySecondaryKey := batch.options.UpdatesExisting && slices.ContainsFunc(batch.schema.Indexes, func(index table.Index) bool { return index.Unique })
 	var encoded []byte
 	for recordIndex := range batch.records {
 		current, keyCount := &batch.records[recordIndex], len(batch.keys)
@@ -71,6 +75,9 @@ func (batch *recordBatch) convertRecords() {
 			}
 		}
 		current.keys = batch.keys[keyCount:]
+		current.assignsPrimaryKey = updatesBySecondaryKey && !slices.ContainsFunc(batch.columns, func(ordinal int) bool {
+			return row[ordinal].IsNull() && batch.schema.IsPrimaryKeyColumn(batch.schema.Columns[ordinal].ID)
+		})
 		if len(current.keys) == 0 && batch.options.UpdatesExisting {
 			current.problems = []error{fmt.Errorf("line %d has an empty key, so each run of --update would insert it again", current.line)}
 		}

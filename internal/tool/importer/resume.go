@@ -1,92 +1,130 @@
 package importer
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
-	"fmt"
-	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/vinterhall/vinterdb/client"
-	"github.com/vinterhall/vinterdb/internal/sql/parse"
-	"github.com/vinterhall/vinterdb/proof"
-	"github.com/vinterhall/vinterdb/proof/table"
+	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 )
 
-// sampleRowCount is the number of rows by which an earlier import is recognized in the table.
-const sampleRowCount = 16
-
-func formatKey(repetition string, rows *chunk) string {
-	return fmt.Sprintf("import/v1/%s/%x", repetition, rows.digest)
-}
-
-// chooseRepetition continues the newest import that began with the same chunk, unless the user
+// chooseKeys continues the newest import that began with the same chunk, unless the user
 // asks for another one or its rows are gone.
-func (l *loader) chooseRepetition(ctx context.Context, first *chunk) (string, error) {
+func (l *loader) chooseKeys(ctx context.Context) (keySeries, error) {
 	if l.options.UpdatesExisting {
 		// Repeating an update is harmless, and skipping one is not: the rows may have changed since.
-		return rand.Text(), nil
+		return keySeries{valueKeys, rand.Text()}, nil
 	}
-	var newest *client.Receipt
-	for repetition := 0; ; repetition++ {
-		receipt, err := l.db.FindReceipt(ctx, formatKey(strconv.Itoa(repetition), first))
-		if receipt != nil {
-			newest = receipt
+	for _, version := range []keyVersion{valueKeys, statementKeys} {
+		first, err := l.readFirstChunk(ctx, version)
+		if err != nil {
+			return keySeries{}, err
+		}
+		importCount, newest, err := l.findImports(ctx, version, first)
+		if err != nil {
+			return keySeries{}, err
+		} else if importCount == 0 {
 			continue
-		} else if err != nil || newest == nil || l.options.Restarts {
-			return strconv.Itoa(repetition), err
 		}
-		canResume, err := l.canResume(ctx, first, newest)
-		if canResume {
-			repetition--
+		if !l.options.Restarts {
+			if canResume, err := l.canResume(ctx, first, newest); canResume || err != nil {
+				return keySeries{version, strconv.Itoa(importCount - 1)}, err
+			}
 		}
-		return strconv.Itoa(repetition), err
+		if version == valueKeys {
+			return keySeries{valueKeys, strconv.Itoa(importCount)}, nil
+		}
+	}
+	return keySeries{valueKeys, "0"}, nil
+}
+
+// findImports returns the number of imports that began with first, and the first receipt of the newest one.
+func (l *loader) findImports(ctx context.Context, version keyVersion, first *chunk) (importCount int, newest *client.Receipt, _ error) {
+	for ; ; importCount++ {
+		receipt, err := l.db.FindReceipt(ctx, keySeries{version, strconv.Itoa(importCount)}.formatKey(first, 0))
+		if receipt == nil {
+			return importCount, newest, err
+		}
+		newest = receipt
 	}
 }
 
 // canResume looks for rows of the earlier import, because its keys outlive DELETE and DROP TABLE.
 func (l *loader) canResume(ctx context.Context, first *chunk, earlier *client.Receipt) (bool, error) {
-	for _, condition := range first.conditions {
-		if exists, err := l.hasRow(ctx, earlier.Height, condition); exists || err != nil {
-			return exists, err
-		}
-	}
-	// Starting over is safe if the table is empty or would reject a duplicate.
-	if exists, err := l.hasRow(ctx, earlier.Height, "TRUE"); !exists || len(l.uniqueIndexes) > 0 {
+	counts, err := l.countSamples(ctx, first, earlier.Height, "")
+	if err != nil {
 		return false, err
 	}
-	return false, newContentError("the first rows of this file were imported at position %d and have since been changed or removed; pass --restart to import all rows again", earlier.Position)
+	var canResume, canStartOver bool
+	switch matchCount := countPositive(counts); matchCount {
+	case len(counts):
+		canResume = true
+	case 0:
+		canStartOver, err = l.canStartOver(ctx, first, earlier)
+	default: // In a table that was emptied, a few new rows can equal those of the file.
+		canResume, err = l.hasRows(ctx, earlier.Height, "TRUE", uint64(len(first.lines)))
+	}
+	if canResume || canStartOver || err != nil {
+		return canResume, err
+	}
+	return false, newContentError("the first rows of this file were imported at position %d and have since been changed or removed; "+
+		"pass --restart to import all rows again, or --update to overwrite the rows with the same keys", earlier.Position)
 }
 
-func (l *loader) hasRow(ctx context.Context, minHeight proof.Height, condition string) (bool, error) {
-	rows, err := l.db.QueryAfter(ctx, minHeight, "SELECT 1 FROM "+l.name.String()+" WHERE "+condition+" LIMIT 1")
-	if err != nil {
-		return false, fmt.Errorf("look for the rows of an earlier import: %w", err)
+// canStartOver reports whether the table is empty, or lacks the samples' keys and would reject any duplicate.
+func (l *loader) canStartOver(ctx context.Context, first *chunk, earlier *client.Receipt) (bool, error) {
+	condition := "TRUE"
+	if !l.hasKeylessRow {
+		condition = l.formatKeyCondition(first.samples)
 	}
-	defer rows.Close()
-	if rows.IsStale {
-		return false, fmt.Errorf("the node is stale at height %d; use another node", rows.Height)
-	}
-	return rows.Next(), rows.Err()
+	exists, err := l.hasRows(ctx, earlier.Height, condition, 1)
+	return !exists, err
 }
 
-// formatCondition matches row by a unique key, or else by all values that compare exactly.
-func (s *source) formatCondition(row []table.Value) string {
-	ordinals := s.columns
-	if position := slices.IndexFunc(s.uniqueIndexes, func(index *table.Index) bool { return hasKey(row, index) }); position >= 0 {
-		ordinals = s.uniqueIndexes[position].Ordinals()
+// checkResumption takes the chunks in file order, and applies checkOverlap to the first one that has not committed.
+func (l *loader) checkResumption(ctx context.Context, next *chunk) error {
+	if !l.needsOverlapCheck {
+		return nil
 	}
-	var comparisons []string
-	for _, ordinal := range ordinals {
-		if column, value := &s.schema.Columns[ordinal], row[ordinal]; !value.IsNull() && !value.IsFloat() && column.Type.Kind != table.TypeJSON {
-			comparisons = append(comparisons, parse.QuoteIdentifier(column.Name)+" = "+string(appendLiteral(nil, column, value)))
+	key := l.keys.formatKey(next, 0)
+	receipt, err := l.db.FindReceipt(ctx, key)
+	if receipt == nil && err == nil {
+		overlapErr := l.checkOverlap(ctx, next)
+		// A concurrent run of the same file may have committed the rows meanwhile.
+		if receipt, err = l.db.FindReceipt(ctx, key); receipt == nil && err == nil {
+			l.needsOverlapCheck = false
+			return overlapErr
 		}
 	}
-	return cmp.Or(strings.Join(comparisons, " AND "), "TRUE")
+	if err == nil {
+		l.resumedHeight = receipt.Height
+	}
+	return err
 }
 
-func hasKey(row []table.Value, index *table.Index) bool {
-	return !slices.ContainsFunc(index.Ordinals(), func(ordinal int) bool { return row[ordinal].IsNull() })
+// checkOverlap fails if the first row of next, or half of its samples, entered the table after resumedHeight.
+// An import of another version of the file has other idempotency keys, so only its rows reveal it.
+func (l *loader) checkOverlap(ctx context.Context, next *chunk) error {
+	counts, err := l.countSamples(ctx, next, l.resumedHeight, "")
+	if sqlclient.GetErrorNumber(err) == accessDeniedNumber {
+		l.lacksSelectPrivilege = true
+		return nil
+	} else if err != nil || countPositive(counts) == 0 {
+		return err
+	}
+	if l.resumedHeight > 0 {
+		earlierCounts, err := l.countSamples(ctx, next, l.resumedHeight, " AS OF "+strconv.FormatUint(uint64(l.resumedHeight), 10))
+		if err != nil {
+			return err
+		}
+		for index, earlierCount := range earlierCounts {
+			counts[index] -= earlierCount
+		}
+	}
+	if counts[0] <= 0 && 2*countPositive(counts) < len(counts) {
+		return nil
+	}
+	return newContentError("the table already has %d of the %d rows on lines %d to %d, possibly from another version of this file, and no unique key would reject duplicates; "+
+		"remove the imported rows from the file, or pass --restart to import all rows", countPositive(counts), len(counts), next.lines[0], next.lines[len(counts)-1])
 }

@@ -23,11 +23,17 @@ type source struct {
 	columns []int
 	// uniqueIndexes are those whose columns the file supplies.
 	uniqueIndexes []*table.Index
-	// rowCount is set by validateRows.
+
+	// The remaining fields are set by validateRows.
 	rowCount int
+	// hasKeylessRow says that no unique index would reject a second copy of some row.
+	hasKeylessRow bool
+	// lastKeyAssignmentLine is the last line with record.assignsPrimaryKey, or 0. All earlier rows have it too.
+	lastKeyAssignmentLine int
 }
 
 func openSource(file *io.SectionReader, destination *target, options Options, report *Report) (_ *source, err error) {
+	file = io.NewSectionReader(newVerifiedFile(file), 0, file.Size())
 	s := &source{target: destination, options: options, file: file, notation: options.Notation}
 	s.header, err = findHeader(file, s.schema, options)
 	if err != nil {
@@ -122,6 +128,7 @@ func (s *source) convertRecord(row []table.Value, line int, fields []delimited.F
 	for index, field := range fields {
 		var problem error
 		if ordinal := s.header.ordinals[index]; ordinal >= 0 {
+			field.IsNull = !field.IsQuoted && field.Text == delimited.NullText
 			field.IsQuoted = field.IsQuoted && !ignoresQuotes
 			row[ordinal], problem = s.convertField(&s.schema.Columns[ordinal], field)
 		} else if ordinal == ordinalUnknown && hasContent(field) {

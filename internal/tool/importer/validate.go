@@ -22,7 +22,8 @@ const (
 	maxReportedProblems = 20
 	batchCount          = 8
 	// maxTrackedKeys bounds the memory of the search for duplicates within the file, to about
-	// 40 MB. The server finds the remaining ones during the import.
+	// 40 MB. The server finds the remaining ones during the import. It would merge
+	// them in an update, which therefore tracks all keys.
 	maxTrackedKeys = 1 << 20
 )
 
@@ -43,6 +44,8 @@ type validation struct {
 	seed      maphash.Seed
 	lastLine  int
 	lastLabel string
+	// emptyKeyLine is the newest line without record.assignsPrimaryKey that no problem names yet, or 0.
+	emptyKeyLine int
 }
 
 // validateRows sets notation and rowCount, and returns the first problems in the file.
@@ -147,11 +150,26 @@ func (pass *validation) mergeRecord(checked *record) {
 			pass.problems = append(pass.problems, problem)
 		}
 	}
+	if len(checked.problems) == 0 {
+		pass.mergeKeys(checked)
+	}
+}
+
+func (pass *validation) mergeKeys(checked *record) {
+	pass.hasKeylessRow = pass.hasKeylessRow || len(checked.keys) == 0
+	if !checked.assignsPrimaryKey {
+		pass.emptyKeyLine = checked.line
+	} else {
+		if pass.emptyKeyLine > 0 {
+			pass.problems = append(pass.problems, fmt.Errorf("line %d has no primary key, so line %d could overwrite the same row; move the rows without one to the end of the file", pass.emptyKeyLine, checked.line))
+		}
+		pass.emptyKeyLine, pass.lastKeyAssignmentLine = 0, checked.line
+	}
 	for _, key := range checked.keys {
 		if firstLine, isDuplicate := pass.keyLines[key.hash]; isDuplicate {
 			columns := ddl.ListColumnNames(pass.schema, key.index.Columns)
 			pass.problems = append(pass.problems, fmt.Errorf("line %d has the same %q as line %d, which must be unique", checked.line, columns, firstLine))
-		} else if len(pass.keyLines) < maxTrackedKeys {
+		} else if len(pass.keyLines) < maxTrackedKeys || pass.options.UpdatesExisting {
 			pass.keyLines[key.hash] = checked.line
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -27,7 +28,7 @@ func (s *source) convertField(column *table.Column, field delimited.Field) (tabl
 		text = strings.TrimSpace(text)
 		field.IsNull = field.IsNull || text == "NULL" && columnType.Members == nil
 	}
-	canBeEmpty := columnType.IsCharacterString() || columnType.Kind == table.TypeSet
+	canBeEmpty := columnType.IsCharacterString() || columnType.Kind == table.TypeSet || text == "" && slices.Contains(columnType.Members, "")
 	switch hasFallback := column.Nullable || hasDefault(column); {
 	case text != "" && !field.IsNull, text == "" && canBeEmpty && (field.IsQuoted || !hasFallback):
 	case hasFallback:

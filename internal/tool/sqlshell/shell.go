@@ -79,10 +79,8 @@ func (s *Shell) RunScript(ctx context.Context, input io.Reader) error {
 // exits or the connection is lost.
 func (s *Shell) RunInteractive(ctx context.Context, input *os.File) error {
 	fmt.Fprintln(s.messages, `End each statement with ";". Type "exit" or press Ctrl-D to leave.`)
-	terminal := term.NewTerminal(struct {
-		io.Reader
-		io.Writer
-	}{input, s.messages}, "")
+	terminal := newTerminal(input, s.messages)
+	var filter lineFilter
 	var splitter sqlclient.Splitter
 	for ctx.Err() == nil {
 		terminal.SetPrompt("vinterdb> ")
@@ -94,6 +92,11 @@ func (s *Shell) RunInteractive(ctx context.Context, input *os.File) error {
 			return nil
 		} else if err != nil {
 			return err
+		}
+		if err := filter.checkLine(line); err != nil {
+			splitter = sqlclient.Splitter{}
+			fmt.Fprintln(s.messages, err)
+			continue
 		}
 		if err := s.runStatements(splitter.AddLine(line + "\n")); err != nil {
 			if sqlclient.ClassifyError(err) == sqlclient.ConnectionLost {

@@ -47,18 +47,16 @@ func (consumer *Consumer) Run(ctx context.Context) error {
 	}
 }
 
-func (consumer *Consumer) readStream(ctx context.Context, client *apiclient.Client) (isRetryable bool, err error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	silence := time.AfterFunc(silenceTimeout, func() { cancel(errors.New("the node sent nothing for " + silenceTimeout.String())) })
-	defer silence.Stop()
+func (consumer *Consumer) readStream(ctx context.Context, node *apiclient.Client) (isRetryable bool, err error) {
+	client := *node
+	client.StallTimeout = silenceTimeout
 	stream, err := client.OpenStream(ctx, http.MethodGet, Path+"?"+url.Values{"table": consumer.Tables, "cursor": {consumer.Cursor}}.Encode(), nil)
 	if err != nil {
 		refusal, isRefusal := errors.AsType[*apiclient.StatusError](err)
 		return !isRefusal || refusal.StatusCode >= http.StatusInternalServerError, err
 	}
 	defer stream.Close()
-	for lines := bufio.NewReaderSize(stream, 64<<10); ; silence.Reset(silenceTimeout) {
+	for lines := bufio.NewReaderSize(stream, 64<<10); ; {
 		var event Event
 		line, err := lines.ReadBytes('\n')
 		if err == nil {
@@ -67,7 +65,6 @@ func (consumer *Consumer) readStream(ctx context.Context, client *apiclient.Clie
 		if err != nil {
 			return true, err
 		}
-		silence.Stop()
 		if err := consumer.HandleEvent(event.Operation, line); err != nil {
 			return false, err
 		}

@@ -19,7 +19,8 @@ const cursorSaveInterval = time.Second
 
 // PrintChanges runs consumer and writes each change to output as a JSON line. If cursorPath is not empty,
 // it resumes from that file and saves the cursor after the output that it covers: every second, and on
-// return. So only a crash repeats changes, and none is ever skipped.
+// return. So only a crash repeats changes, and none is ever skipped. Canceling ctx is an error unless
+// consumer.IsFollowing.
 func PrintChanges(ctx context.Context, consumer Consumer, output io.Writer, cursorPath string) error {
 	if saved, err := os.ReadFile(cursorPath); err == nil {
 		consumer.Cursor = strings.TrimSpace(string(saved))
@@ -31,11 +32,25 @@ func PrintChanges(ctx context.Context, consumer Consumer, output io.Writer, curs
 		saveTime = time.Now()
 		if err := buffered.Flush(); err != nil || cursorPath == "" {
 			return err
+		} else if err := syncOutput(output); err != nil {
+			return err
 		}
 		return durable.WriteFile(vfs.Default, cursorPath, []byte(consumer.Cursor+"\n"))
 	}
-	hasEvents := false
+	hasEvents, needsStartCursor := false, consumer.Cursor == CursorNow && cursorPath != ""
 	consumer.HandleEvent = func(operation Operation, line []byte) error {
+		if needsStartCursor {
+			// The first progress event defines "now". It is saved before any output, so a restart cannot redefine it.
+			if operation != OperationProgress {
+				return nil
+			}
+			progress, err := decodeEventHeader(line)
+			if err != nil {
+				return err
+			}
+			consumer.Cursor, needsStartCursor = progress.Cursor, false
+			return saveCursor()
+		}
 		hasEvents = true
 		if time.Since(saveTime) > cursorSaveInterval {
 			if err := saveCursor(); err != nil {
@@ -45,12 +60,38 @@ func PrintChanges(ctx context.Context, consumer Consumer, output io.Writer, curs
 		if operation == OperationProgress {
 			return buffered.Flush()
 		}
+		if len(line) > buffered.Available() { // Each write to output ends at a line end, in case the process is killed.
+			if err := buffered.Flush(); err != nil {
+				return err
+			}
+		}
 		_, err := buffered.Write(line)
 		return err
 	}
 	err := consumer.Run(ctx)
+	if errors.Is(err, context.Canceled) {
+		err = nil
+		if !consumer.IsFollowing {
+			err = errors.New("interrupted before the end of the feed")
+		}
+	}
 	if !hasEvents {
 		return err
 	}
 	return cmp.Or(saveCursor(), err)
+}
+
+// syncOutput makes output durable if it is a regular file.
+func syncOutput(output io.Writer) error {
+	file, isFile := output.(interface {
+		Stat() (os.FileInfo, error)
+		Sync() error
+	})
+	if !isFile {
+		return nil
+	}
+	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
+		return err
+	}
+	return file.Sync()
 }

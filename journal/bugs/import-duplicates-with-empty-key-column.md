@@ -1,0 +1,10 @@
+# An empty key column let an import start over
+
+- **Status:** fixed
+- **Severity:** lost data
+- **Found by:** an independent model-run test of connectors (report clients/05).
+- **Symptom:** Updated rows were inserted again.
+- **Cause:** A key in the header was assumed to reject duplicates.
+- **Fix:** Every row must have a key.
+- **Cost:** None known.
+- **Test:** `TestEmptyKeyColumnDoesNotPermitStartingOver` in `internal/tool/importer/resume_test.go`. The original reproduction passes.

@@ -1,0 +1,10 @@
+# An import into a truncated table stored nothing
+
+- **Status:** fixed
+- **Severity:** lost data
+- **Found by:** an independent model-run test of connectors (report clients/22).
+- **Symptom:** All rows were reported as imported earlier.
+- **Cause:** One equal key counted as the earlier import.
+- **Fix:** All values are compared, and a partial match needs a table as large as the first chunk.
+- **Cost:** Some repetitions need a flag.
+- **Test:** `TestNewRowInTruncatedTableIsNoEarlierImport` in `internal/tool/importer/resume_test.go`. The original reproduction passes.
