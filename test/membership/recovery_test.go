@@ -82,6 +82,45 @@ func (c *consortium) waitForAlarm(name string, kind alarmstore.Kind) {
 	})
 }
 
+func (c *consortium) waitForPendingRecovery(name string) {
+	clustertest.WaitUntil(c.t, func() error {
+		var pending *integrity.Recovery
+		if err := apiclient.CallOwnNode(c.t.Context(), c.loadConfig(name), http.MethodGet, integrity.RecoveryPath, nil, &pending); err != nil || pending != nil {
+			return err
+		}
+		return errors.New("the recovery has not arrived")
+	})
+}
+
+func TestSecondRecoveryKeepsTheSurvivingBatchesOfTheFirst(t *testing.T) {
+	t.Parallel()
+	parties := []string{"farm", "mill"}
+	c := foundConsortium(t, parties, []string{"log1"})
+	c.insertEvent(firstReplica, 1, "mill-verifier")
+	c.stopNodes(syscall.SIGTERM, "mill-verifier", "mill-replica1", "farm-replica2")
+	surviving := c.insertEvent(firstReplica, 2, "farm-verifier")
+	first := c.collectApprovals("farm-verifier", parties, c.listRecoveryArguments("lost1")...)
+	abandoned := c.insertEvent(firstReplica, 3, "farm-verifier")
+	c.stopNodes(syscall.SIGKILL, "log1", firstReplica)
+	c.submitProposal("farm-verifier", first)
+	c.stopNodes(syscall.SIGTERM, "farm-verifier")
+	c.startStaleNodes("farm-verifier")
+	c.startStaleNodes("mill-verifier")
+	c.waitForPendingRecovery("mill-verifier")
+	// The explicit restart keeps the automatic one from interrupting the next command.
+	c.stopNodes(syscall.SIGTERM, "mill-verifier")
+	c.startStaleNodes("mill-verifier")
+
+	arguments := c.listRecoveryArguments("second1")
+	c.requireRefusal("the pending recovery keeps", slices.Concat([]string{"proposal", "create"}, arguments,
+		[]string{"--config", c.getConfigPath("mill-verifier"), "--output", c.getPath("mill", "refused")})...)
+	c.recoverLog("second1", "farm-verifier", c.collectApprovals("farm-verifier", parties, arguments...))
+	c.waitForEpoch(2, "farm-verifier", "mill-verifier")
+	c.waitForStatus("mill-verifier", func(status httpapi.Status) bool { return status.QuorumHeight >= surviving.Height })
+	require.Equal(t, verifier.VerdictCountersigned, c.getVerdict("mill-verifier", surviving))
+	require.Equal(t, verifier.VerdictAbandoned, c.getVerdict("farm-verifier", abandoned))
+}
+
 func TestSecondRecoveryFormsALogFromDifferentApprovals(t *testing.T) {
 	t.Parallel()
 	parties, logNames := []string{"farm", "mill", "yard"}, []string{"second1", "second2", "second3"}
@@ -91,13 +130,7 @@ func TestSecondRecoveryFormsALogFromDifferentApprovals(t *testing.T) {
 	c.submitProposal("farm-verifier", c.collectApprovals("farm-verifier", parties, append(c.listRecoveryArguments("lost1"), "--allow-data-loss")...))
 	c.stopNodes(syscall.SIGTERM, "farm-verifier")
 	c.startStaleNodes("farm-verifier")
-	clustertest.WaitUntil(t, func() error {
-		var pending *integrity.Recovery
-		if err := apiclient.CallOwnNode(t.Context(), c.loadConfig("mill-replica1"), http.MethodGet, integrity.RecoveryPath, nil, &pending); err != nil || pending != nil {
-			return err
-		}
-		return errors.New("the first recovery has not arrived")
-	})
+	c.waitForPendingRecovery("mill-replica1")
 
 	copies := c.collectApprovals("farm-verifier", parties, append(c.listRecoveryArguments(logNames...), "--allow-data-loss")...)
 	c.stopNodes(syscall.SIGTERM, "farm-verifier")

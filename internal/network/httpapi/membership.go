@@ -7,7 +7,7 @@ const MembershipPath = "/v1/membership"
 
 // MembershipResponse is the body of GET /v1/membership: a node's checkpoint and the changes under it.
 type MembershipResponse struct {
-	// Head is zero if the node has no checkpoint.
+	// Head is that of the checkpoint. Without one, it is that of the committed batches, with Term 0.
 	Head    proof.LogHead         `json:"head"`
 	Changes []*proof.ConfigChange `json:"changes"`
 	// LastChangeHeight is the height of the last of Changes, or 0.

@@ -175,6 +175,19 @@ func verifyRecovery(trust *proof.Trust, recovery Recovery) (*verifiedRecovery, e
 	return verified, nil
 }
 
+// ResolveMembership verifies the recovery, and returns the membership that Chain results in and the surviving height.
+func (recovery *Recovery) ResolveMembership(genesis *proof.Genesis) (*proof.Membership, proof.Height, error) {
+	trust, err := proof.NewTrust(genesis)
+	if err != nil {
+		return nil, 0, err
+	}
+	verified, err := verifyRecovery(trust, *recovery)
+	if err != nil {
+		return nil, 0, err
+	}
+	return verified.membership, verified.change.Action.RecoverFork.SurvivingHeight, nil
+}
+
 func (recovery *verifiedRecovery) getHash() proof.Hash { return recovery.membership.GetQuorumHash() }
 
 func (recovery *verifiedRecovery) isAppliedIn(membership *proof.Membership) bool {

@@ -28,6 +28,8 @@ func newTestForkDetector(t testing.TB, body string, batchCount int) *ForkDetecto
 	alarms, err := alarmstore.Open(vfs.NewMem(), "/alarms", logger, time.Now)
 	require.NoError(t, err)
 	runtime := &node.Runtime{Endpoint: endpoint, Alarms: alarms, Logger: logger, FS: vfs.NewMem(), Now: time.Now}
+	runtime.Self, _ = store.Membership().Latest().FindNodeByName("party1-verifier")
+	runtime.PartyName = "party1"
 	return &ForkDetector{runtime: runtime, store: store, trust: store.Membership().NewTrust()}
 }
 

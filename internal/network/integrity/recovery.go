@@ -75,8 +75,11 @@ func (detector *ForkDetector) acceptRecovery(recovery *verifiedRecovery) error {
 			return nil
 		}
 		return detector.storeRecovery(recovery, false)
-	case stored != nil && stored.supersedesMembership(recovery.membership):
-		return fmt.Errorf("the recovery %s has superseded this one", stored.getHash())
+	case stored != nil && stored.supersedesMembership(recovery.membership) &&
+		// Of two recoveries that supersede each other, the one with the later authorization continues.
+		(!recovery.supersedesMembership(stored.membership) || recovery.Authorization.IssuedAt <= stored.Authorization.IssuedAt):
+		return fmt.Errorf("the recovery %s, issued at %s, has superseded this one. To reverse that, approve the result of a later "+
+			"`vinterdb proposal renew --supersede`", stored.getHash(), stored.Authorization.IssuedAt)
 	case !recovery.isAppliedIn(newest) || recorded.Epoch >= recovery.membership.Epoch:
 		if err := detector.checkAuthority(recovery, recorded, newest); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package integrity
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"testing"
@@ -17,7 +18,9 @@ import (
 // restartDetector returns the detector of the node's next start.
 func restartDetector(t *testing.T, stopped *ForkDetector) *ForkDetector {
 	stopped.runtime.Endpoint.ResetMembership(stopped.store.Membership().At(1))
-	detector, err := loadForkDetector(t.Context(), stopped.runtime, stopped.store, func(proof.Height) error { return nil })
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second) // It ends only a wait for a peer, and these tests have none.
+	defer cancel()
+	detector, err := loadForkDetector(ctx, stopped.runtime, stopped.store, func(proof.Height) error { return nil })
 	require.NoError(t, err)
 	return detector
 }
@@ -209,4 +212,52 @@ func TestRecoveryFileOfVersion1IsCompleted(t *testing.T) {
 	detector = restartDetector(t, detector)
 	require.EqualValues(t, 3, detector.store.Height())
 	require.EqualValues(t, 100, detector.runtime.Endpoint.Membership().LogNodes[0].ID)
+}
+
+func TestLaterAuthorizationReturnsToASupersededRecovery(t *testing.T) {
+	detector := newTestForkDetector(t, "one", 3)
+	first, second := approveRecovery(t, detector, 100), approveRecovery(t, detector, 101)
+	earlier := authorizeRecovery(first, time.Hour, second.Chain, "party1", "party2")
+	second = authorizeRecovery(second, time.Hour, first.Chain, "party1", "party2")
+	require.NoError(t, submitRecovery(t, detector, second))
+	detector = restartDetector(t, detector)
+	commitChangeAt(t, detector, getRecoveryChange(second), 0)
+	require.ErrorContains(t, submitRecovery(t, detector, earlier), "has superseded")
+	require.ErrorContains(t, submitRecovery(t, detector, authorizeRecovery(first, time.Hour, nil, "party1", "party2")), "has superseded")
+
+	require.NoError(t, submitRecovery(t, detector, authorizeRecovery(first, time.Hour, second.Chain, "party1", "party2")))
+	detector = restartDetector(t, detector)
+	require.EqualValues(t, 3, detector.store.Height())
+	require.EqualValues(t, 100, detector.runtime.Endpoint.Membership().LogNodes[0].ID)
+	require.ErrorContains(t, submitRecovery(t, detector, second), "has superseded")
+}
+
+func TestRemovedPartyKeepsItsLedgerAfterARecovery(t *testing.T) {
+	removed, member := newTestForkDetector(t, "one", 3), newTestForkDetector(t, "one", 3)
+	reversal := approveRecovery(t, member, 101)
+	for _, detector := range []*ForkDetector{removed, member} {
+		commitAction(t, detector, proof.ConfigAction{RemoveParty: new(proof.PartyID(1))})
+	}
+	commitChangeAt(t, member, nil, 0)
+	recovery := approveRecovery(t, member, 100)
+	require.NoError(t, submitRecovery(t, removed, recovery))
+	removed = restartDetector(t, removed)
+	require.EqualValues(t, 4, removed.store.Height())
+	require.Empty(t, listAlarmKinds(removed))
+
+	require.NoError(t, submitRecovery(t, removed, authorizeRecovery(reversal, time.Hour, recovery.Chain, "party2", "party3")))
+	require.EqualValues(t, 3, restartDetector(t, removed).store.Height(), "a recovery that supersedes the removal must apply")
+}
+
+func TestPartyAdmittedOnTheAbandonedBranchKeepsItsLedgerAndLeavesItsLog(t *testing.T) {
+	admitted, party := newTestForkDetector(t, "other", 3), prooftest.NewParty(4, 40, 1)
+	commitAction(t, admitted, proof.ConfigAction{AdmitParty: &party})
+	admitted.runtime.Self, admitted.runtime.PartyName = party.Nodes[0], party.Name
+	recovery := approveRecovery(t, newTestForkDetector(t, "one", 5), 100)
+	require.NoError(t, submitRecovery(t, admitted, authorizeRecovery(recovery, time.Hour, getQuorumChain(admitted), "party1", "party2", "party3")))
+	admitted = restartDetector(t, admitted)
+	require.EqualValues(t, 4, admitted.store.Height())
+	require.EqualValues(t, 100, admitted.runtime.Endpoint.Membership().LogNodes[0].ID)
+	require.Equal(t, party.Nodes, admitted.runtime.Endpoint.ListPartyNodes(party.ID))
+	require.Equal(t, []alarmstore.Kind{alarmstore.KindConflictingRecovery}, listAlarmKinds(admitted))
 }

@@ -19,7 +19,7 @@ import (
 var ErrForkPruned = errors.New("the fork is older than the retained batches")
 
 // resumeRecovery makes the ledger a prefix of the surviving branch, unless it is already in the new
-// epoch. Every step can be repeated after a crash.
+// epoch or that branch lacks this node's party. Every step can be repeated after a crash.
 func (detector *ForkDetector) resumeRecovery(ctx context.Context, discardAbove func(proof.Height) error) error {
 	recovery, endpoint := detector.recovery, detector.runtime.Endpoint
 	if !detector.isRecoveryPending() {
@@ -34,7 +34,16 @@ func (detector *ForkDetector) resumeRecovery(ctx context.Context, discardAbove f
 		// changes must not count, or the endpoint would ignore as many changes of the new epoch.
 		provisional := *detector.deriveRecoveredMembership(recovery)
 		provisional.Sequence = 0
+		if !detector.isPartyIn(&provisional) {
+			// The ledger stays as it is, and its membership must not replace this one.
+			provisional.Sequence = detector.store.Membership().Latest().Sequence + 1
+			endpoint.SetExtraPeers(endpoint.ListPartyNodes(detector.runtime.Self.Party))
+		}
 		endpoint.ResetMembership(&provisional)
+	}
+	if !detector.isPartyIn(endpoint.Membership()) {
+		// No member serves the surviving branch to this node, so it keeps its ledger and becomes stale.
+		return detector.reportAbandonedLedger(recovery)
 	}
 	if err := detector.clearForkedEpoch(); err != nil {
 		return err
@@ -49,6 +58,28 @@ func (detector *ForkDetector) resumeRecovery(ctx context.Context, discardAbove f
 			return err
 		}
 	}
+}
+
+// isPartyIn also compares the name, because two branches can give one ID to different parties.
+func (detector *ForkDetector) isPartyIn(membership *proof.Membership) bool {
+	party, found := membership.FindParty(detector.runtime.Self.Party)
+	return found && party.Name == detector.runtime.PartyName
+}
+
+// reportAbandonedLedger raises an alarm if the ledger is known not to be a prefix of the surviving branch.
+func (detector *ForkDetector) reportAbandonedLedger(recovery *verifiedRecovery) error {
+	store, surviving := detector.store, recovery.change.Action.RecoverFork
+	if store.Height() < surviving.SurvivingHeight && recovery.continuesMembership(store.Membership().Latest()) {
+		return nil
+	}
+	if root, err := store.RootAt(store.Height()); err != nil || root == surviving.SurvivingRoot {
+		return err
+	}
+	return detector.runtime.Alarms.Raise(alarmstore.Alarm{
+		Kind: alarmstore.KindConflictingRecovery, Subject: "recovery " + recovery.getHash().String(), Height: surviving.SurvivingHeight,
+		Message: fmt.Sprintf("The recovery %s abandoned batches of this node's ledger, and party %s is not a member of the surviving branch. "+
+			"The node keeps its ledger and stays stale.", recovery.getHash(), detector.runtime.PartyName),
+	}, nil)
 }
 
 func (detector *ForkDetector) abandonBranch(ctx context.Context, recovery *proof.ForkRecovery, discardAbove func(proof.Height) error) error {

@@ -14,6 +14,14 @@ func (runtime *Runtime) ServeMembership(store *ledger.Store) {
 		state := httpapi.MembershipResponse{Changes: []*proof.ConfigChange{}, PublicKey: runtime.Self.PublicKey}
 		if checkpoint := store.Checkpoint(); checkpoint != nil {
 			state.Head = checkpoint.LogHead
+		} else if height := store.CommittedHeight(); height > 0 {
+			// Store.Rewind removes the checkpoint with the abandoned batches. The remaining batches are still committed.
+			root, err := store.RootAt(height)
+			if err != nil {
+				httpapi.WriteError(response, http.StatusInternalServerError, err)
+				return
+			}
+			state.Head = proof.LogHead{Epoch: store.Membership().At(height).Epoch, Height: height, Root: root}
 		}
 		for _, applied := range store.Membership().TruncateAfter(state.Head.Height).Changes() {
 			state.Changes, state.LastChangeHeight = append(state.Changes, applied.Change), applied.Height

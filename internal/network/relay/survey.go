@@ -19,7 +19,7 @@ type Survey struct {
 	// Highest is the highest authentic checkpoint, or the zero value, and Holder a node that has it.
 	Highest proof.LogHead
 	Holder  proof.Node
-	// PartyCount is the number of parties of which a node answered with an authentic checkpoint.
+	// PartyCount is the number of parties of which a node answered with its known key and an authentic checkpoint.
 	PartyCount int
 }
 
@@ -33,13 +33,13 @@ func SurveyCheckpoints(ctx context.Context, endpoint *transport.Endpoint, member
 	parties := map[proof.PartyID]bool{}
 	for peer := range endpoint.Membership().Nodes() {
 		polls.Go(func() {
-			checkpoint, err := fetchCheckpoint(ctx, endpoint, peer)
+			checkpoint, hasExpectedKey, err := fetchCheckpoint(ctx, endpoint, peer)
 			if err != nil || checkpoint == nil || !slices.ContainsFunc(memberships, func(membership *proof.Membership) bool { return checkpoint.Verify(membership) == nil }) {
 				return
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			if peer.Role != proof.RoleLog {
+			if peer.Role != proof.RoleLog && hasExpectedKey {
 				parties[peer.Party] = true
 			}
 			if checkpoint.Height > survey.Highest.Height {
@@ -52,9 +52,15 @@ func SurveyCheckpoints(ctx context.Context, endpoint *transport.Endpoint, member
 	return survey
 }
 
-func fetchCheckpoint(ctx context.Context, endpoint *transport.Endpoint, peer proof.Node) (*proof.Checkpoint, error) {
+func fetchCheckpoint(ctx context.Context, endpoint *transport.Endpoint, peer proof.Node) (_ *proof.Checkpoint, hasExpectedKey bool, _ error) {
+	// A party can have rotated its keys in the batches that the caller lacks. A log node keeps its key, and may need a tunnel.
+	call := endpoint.CallAnyKey
+	if peer.Role == proof.RoleLog {
+		call = endpoint.Call
+	}
 	var reply status
-	err := endpoint.Call(ctx, peer, ServiceName, func(_ context.Context, conn *transport.Conn) error {
+	err := call(ctx, peer, ServiceName, func(_ context.Context, conn *transport.Conn) error {
+		hasExpectedKey = conn.Peer().PublicKey == peer.PublicKey
 		// No server has pruned this height, or compares its root.
 		if err := conn.Send(framePoll, logPrefix{height: math.MaxUint64}.encode()); err != nil {
 			return err
@@ -69,5 +75,5 @@ func fetchCheckpoint(ctx context.Context, endpoint *transport.Endpoint, peer pro
 		reply, err = decodeStatus(payload)
 		return err
 	})
-	return reply.checkpoint, err
+	return reply.checkpoint, hasExpectedKey, err
 }

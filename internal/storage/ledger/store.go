@@ -218,6 +218,9 @@ func (store *Store) NewestCheckpoint() *proof.Checkpoint {
 	return cmp.Or(head.upcoming, head.checkpoint)
 }
 
+// CommittedHeight returns the highest height known to be under some checkpoint. Unlike CheckpointHeight, it survives Rewind.
+func (store *Store) CommittedHeight() proof.Height { return store.published.Load().committedHeight }
+
 // CheckpointHeight returns the height of Checkpoint, or 0.
 func (store *Store) CheckpointHeight() proof.Height {
 	if checkpoint := store.Checkpoint(); checkpoint != nil {

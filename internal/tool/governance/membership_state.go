@@ -35,6 +35,24 @@ func FetchMembershipState(ctx context.Context, config nodeconfig.Config) (*Membe
 	return state, err
 }
 
+// proveNodeKey returns the changes that lead from the genesis file to the key of the node with the given ID.
+func (state *MembershipState) proveNodeKey(id proof.NodeID) (proof.KeyChanges, error) {
+	history, err := proof.NewMembershipHistory(state.genesis)
+	// The proof depends only on the order of the changes, so any valid heights serve.
+	height := proof.Height(0)
+	for index := 0; index < len(state.Changes) && err == nil; index++ {
+		if recovery := state.Changes[index].Action.RecoverFork; recovery != nil {
+			height = recovery.SurvivingHeight
+		}
+		height++
+		history, err = history.Apply(height, state.Changes[index])
+	}
+	if err != nil {
+		return nil, err
+	}
+	return history.ProveNodeKey(height+1, id), nil
+}
+
 // History describes every change since genesis. Its JSON form is a membership file.
 type History struct {
 	nodeconfig.MembershipFile

@@ -41,13 +41,12 @@ func CreateRecovery(ctx context.Context, config nodeconfig.Config, descriptorPat
 		return nil, err
 	}
 	state, err := FetchMembershipState(ctx, config)
-	if err == nil && !options.AllowDataLoss {
-		identity.InitialMembership = state.Membership
-		state, err = fetchLongestState(ctx, config, identity)
-	}
 	var pending *integrity.Recovery
 	if err == nil && identity.Self.Role != proof.RoleLog {
 		err = apiclient.CallOwnNode(ctx, config, http.MethodGet, integrity.RecoveryPath, nil, &pending)
+	}
+	if err == nil && !options.AllowDataLoss {
+		state, err = fetchLongestState(ctx, config, identity, state, pending)
 	}
 	if err != nil {
 		return nil, err
@@ -67,22 +66,39 @@ func CreateRecovery(ctx context.Context, config nodeconfig.Config, descriptorPat
 	return proposal, proposal.setAuthorization(superseded, options)
 }
 
-// fetchLongestState is FetchMembershipState, but returns an error if a reachable node has a longer ledger.
-func fetchLongestState(ctx context.Context, config nodeconfig.Config, identity nodeconfig.Identity) (*MembershipState, error) {
+// fetchLongestState fetches a newer state than initial. It returns an error if a reachable node has a longer ledger,
+// or if the pending recovery, which may be nil, keeps one.
+func fetchLongestState(ctx context.Context, config nodeconfig.Config, identity nodeconfig.Identity, initial *MembershipState, pending *integrity.Recovery) (*MembershipState, error) {
+	identity.InitialMembership = initial.Membership
 	endpoint, err := identity.NewEndpoint(config, nil)
 	if err != nil {
 		return nil, err
 	}
-	survey := relay.SurveyCheckpoints(ctx, endpoint, endpoint.Membership())
+	keyProof, err := initial.proveNodeKey(identity.Self.ID)
+	if err != nil {
+		return nil, err
+	}
+	signing, survivingHeight := initial.Membership, proof.Height(0)
+	if pending != nil {
+		// The recovery has already abandoned the old log's later batches, so only the new log's checkpoints count.
+		if signing, survivingHeight, err = pending.ResolveMembership(initial.genesis); err != nil {
+			return nil, err
+		}
+	}
+	survey := integrity.SurveyBranches(ctx, endpoint, keyProof, signing)
 	// While the log runs, a current node can trail the others for this long.
 	waitContext, cancel := context.WithTimeout(ctx, relay.MaxStaleness)
 	defer cancel()
 	for {
 		state, err := FetchMembershipState(ctx, config)
-		if err != nil || state.Head.Height >= survey.Highest.Height {
+		if err != nil || state.Head.Height >= max(survey.Highest.Height, survivingHeight) {
 			return state, err
 		}
 		if notify.Sleep(waitContext, retryInterval) != nil {
+			if survivingHeight > survey.Highest.Height {
+				return nil, fmt.Errorf("the pending recovery keeps the batches up to height=%d, but this node has them only up to height=%d. "+
+					"Create the proposal on a node that has them, or pass --allow-data-loss to abandon them", survivingHeight, state.Head.Height)
+			}
 			return nil, fmt.Errorf("%s has saved batches up to height=%d, but this node only up to height=%d. Create the proposal on that node, "+
 				"or pass --allow-data-loss to abandon them", survey.Holder.Name, survey.Highest.Height, state.Head.Height)
 		}

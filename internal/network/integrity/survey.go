@@ -1,0 +1,62 @@
+package integrity
+
+import (
+	"context"
+	"sync"
+
+	"github.com/vinterhall/vinterdb/internal/network/relay"
+	"github.com/vinterhall/vinterdb/internal/network/transport"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
+)
+
+// SurveyBranches is relay.SurveyCheckpoints that also finds the highest checkpoint of nodes that lack the endpoint's
+// key, which keyProof proves. A checkpoint counts if the log nodes of signing, or successors that its quorum approved, signed it.
+func SurveyBranches(ctx context.Context, endpoint *transport.Endpoint, keyProof proof.KeyChanges, signing *proof.Membership) relay.Survey {
+	comparisonContext, cancel := context.WithTimeout(ctx, 2*roundTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	var polls sync.WaitGroup
+	heads := map[proof.Node]proof.LogHead{}
+	for peer := range endpoint.Membership().Nodes() {
+		polls.Go(func() {
+			checkpoint, err := fetchCheckpointProof(comparisonContext, endpoint, peer, keyProof)
+			if err != nil || checkpoint == nil {
+				return
+			}
+			if extended, err := signing.Extend(checkpoint.KeyChanges); checkpoint.Verify(signing) == nil || err == nil && checkpoint.Verify(extended) == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				heads[peer] = checkpoint.LogHead
+			}
+		})
+	}
+	// Nodes of a release without comparisons answer only this survey.
+	survey := relay.SurveyCheckpoints(ctx, endpoint, signing)
+	polls.Wait()
+	for peer, head := range heads {
+		if head.Height > survey.Highest.Height {
+			survey.Highest, survey.Holder = head, peer
+		}
+	}
+	return survey
+}
+
+// fetchCheckpointProof runs the first two rounds of a comparison as a node without a ledger. The result is unverified.
+func fetchCheckpointProof(ctx context.Context, endpoint *transport.Endpoint, peer proof.Node, keyProof proof.KeyChanges) (*proof.CheckpointProof, error) {
+	session := &comparison{Comparer: &Comparer{}}
+	err := endpoint.CallOpen(ctx, peer, comparisonService, func(_ context.Context, conn *transport.Conn) (err error) {
+		session.conn = conn
+		var reply []byte
+		for _, request := range [][]byte{appendKeyChanges(nil, keyProof), session.encodeHead()} {
+			if err = conn.Send(comparisonFrame, request); err != nil {
+				return err
+			}
+			if _, reply, err = conn.Receive(roundTimeout); err != nil {
+				return err
+			}
+		}
+		return session.acceptHead(new(canon.NewReader(reply)))
+	})
+	return session.peerCheckpoint, err
+}
