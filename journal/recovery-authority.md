@@ -14,6 +14,9 @@ Each administration key signs the string `vinterdb/1/recovery-authorization`, a 
 canonical encoding. The list holds the proposal hash of the recovery and of the last change of each superseded chain. The document carries those chains
 whole: a node of the surviving branch could not otherwise verify their signatures, and a dishonest peer could hand it a copy without them.
 
+Two recoveries can supersede each other, because repeating the procedure supersedes a pending recovery automatically. The later issue time then
+decides. Both quorums signed that time, and every node compares the same two values.
+
 ## Rejected
 
 | Option | Reason |
