@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -129,6 +130,11 @@ func BeginReadOnly(snapshot *state.Snapshot) *Transaction {
 
 // Snapshot returns the committed state that the transaction reads. Reading it directly records nothing.
 func (transaction *Transaction) Snapshot() *state.Snapshot { return transaction.snapshot }
+
+// SetContext applies state.Snapshot.WithContext to the snapshot, until that is refreshed.
+func (transaction *Transaction) SetContext(ctx context.Context) {
+	transaction.snapshot = transaction.snapshot.WithContext(ctx)
+}
 
 // Height returns the height of the snapshot. Only Refresh, LockRow and EncodeBody change it.
 func (transaction *Transaction) Height() proof.Height { return transaction.snapshot.Height() }

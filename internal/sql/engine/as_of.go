@@ -1,12 +1,14 @@
 package engine
 
 import (
+	"context"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar/temporal"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
+	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -31,7 +33,8 @@ func (execution *execution) resolveHeight(value table.Value) (proof.Height, erro
 		return 0, sqlerror.NewError(sqlerror.CodeWrongArguments, "AS OF needs a height or a time, not %v", value)
 	}
 	microseconds := temporal.ToUTC(local.Int(), execution.scalar.Zone)
-	height, err := execution.Node().Ledger().FindHeightByTime(proof.Timestamp(microseconds))
+	ledger := execution.Node().Ledger()
+	height, err := readthrough.RunCancelable(execution.scalar.Cancel, func() (proof.Height, error) { return ledger.FindHeightByTime(proof.Timestamp(microseconds)) })
 	if height >= newest && time.Until(time.UnixMicro(microseconds)) > maxClientClockSkew {
 		return 0, sqlerror.NewError(sqlerror.CodeWrongArguments, "AS OF %v is in the future", value)
 	}
@@ -49,7 +52,19 @@ func (execution *execution) findSnapshot(value table.Value) (*state.Snapshot, er
 	if err != nil {
 		return nil, err
 	}
-	return execution.Node().Store().SnapshotAt(height)
+	ctx, store := execution.scalar.Cancel, execution.Node().Store()
+	snapshot, err := readthrough.RunCancelable(ctx, func() (*state.Snapshot, error) { return store.SnapshotAt(height) })
+	if err != nil {
+		return nil, err
+	}
+	return snapshot.WithContext(ctx), nil
+}
+
+// setPrunedReadContext lets ctx end the reads of an open transaction that pruning has overtaken.
+func (session *Session) setPrunedReadContext(ctx context.Context) {
+	if transaction := session.transaction; transaction != nil && transaction.Height() < session.engine.node.Store().BaseHeight() {
+		transaction.SetContext(ctx)
+	}
 }
 
 // evaluateAsOf returns the statement's own snapshot if asOf is nil.

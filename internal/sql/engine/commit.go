@@ -1,7 +1,11 @@
 package engine
 
 import (
+	"errors"
+
 	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
+	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -42,14 +46,15 @@ func (session *Session) commitTransaction() error {
 	}
 	transaction.SetIdempotencyHeight(session.idempotency.height)
 	transaction.SetRequestRecord(session.encryptRequest())
+	session.setPrunedReadContext(session.Context())
 	if !session.publishesConditions {
 		if err := transaction.WidenRanges(); err != nil {
-			return err
+			return convertPrunedSnapshotError(err)
 		}
 	}
 	request, err := session.buildCommitRequest(transaction)
 	if err != nil {
-		return err
+		return convertPrunedSnapshotError(err)
 	}
 	request.User, request.IdempotencyKey, request.NeedsReceipt = session.userName, session.idempotency.key, session.returnsReceipts
 	request.IsRetry, request.Expiry = session.recording.isRetrying, session.expiry
@@ -75,6 +80,14 @@ func (session *Session) commitTransaction() error {
 	default:
 		return session.explainAbort(result, request.Body)
 	}
+}
+
+// convertPrunedSnapshotError reports a commit that lacks pruned history as a conflict, because a retry needs none.
+func convertPrunedSnapshotError(err error) error {
+	if errors.Is(err, readthrough.ErrUnavailable) {
+		return sqlerror.NewError(sqlerror.CodeConflict, "The transaction's snapshot is older than this node's history; try restarting transaction")
+	}
+	return err
 }
 
 func (session *Session) explainAbort(result txn.CommitResult, body []byte) *clienterror.Abort {

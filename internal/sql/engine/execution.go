@@ -71,6 +71,7 @@ func getExecution(ctx *scalar.Context) *execution { return ctx.Session.(*executi
 
 // release keeps the buffers of an execution, unless they are large, and drops its references.
 func (execution *execution) release() {
+	execution.session.setPrunedReadContext(context.Background())
 	const maxRetainedParameters, maxRetainedBytes = 1 << 16, 64 << 10
 	execution.memory.Release()
 	if cap(execution.template.Parameters)+cap(execution.template.RepeatedParameters) > maxRetainedParameters || cap(execution.scratch) > maxRetainedBytes {
@@ -94,6 +95,7 @@ func (execution *execution) beginAttempt(ctx context.Context, transaction *txn.T
 	execution.usedBytes, execution.assignedID, execution.hasAssignedID = execution.planBytes, 0, false
 	execution.checksum, execution.hasSideEffects, environment.ClaimedKeys = 0, false, nil
 	session.recording.rewindInputs(statement)
+	session.setPrunedReadContext(ctx)
 }
 
 func (execution *execution) addWarning(code sqlerror.Code, message string) {

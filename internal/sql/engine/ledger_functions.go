@@ -2,11 +2,13 @@ package engine
 
 import (
 	"encoding/json"
+	"strings"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
 	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
+	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -33,7 +35,8 @@ func computeReceipt(execution *execution, arguments []table.Value) (table.Value,
 	if err := execution.session.checkReceiptAccess(position); err != nil {
 		return table.Value{}, err
 	}
-	return execution.session.readReceipt(position)
+	session := execution.session
+	return readthrough.RunCancelable(execution.scalar.Cancel, func() (table.Value, error) { return session.readReceipt(position) })
 }
 
 // checkReceiptAccess keeps the row key in an aborted transaction's receipt from a user who
@@ -43,7 +46,10 @@ func (session *Session) checkReceiptAccess(position proof.Position) error {
 		return nil
 	}
 	node := session.engine.node
-	_, outcome, err := ledgerdb.ReadOutcome(node, position)
+	outcome, err := readthrough.RunCancelable(session.Context(), func() (proof.Outcome, error) {
+		_, outcome, err := ledgerdb.ReadOutcome(node, position)
+		return outcome, err
+	})
 	if err != nil || len(outcome.Key) == 0 {
 		return err
 	}
@@ -61,12 +67,13 @@ func computeDigest(execution *execution, arguments []table.Value) (table.Value, 
 	if err != nil || height > store.Height() {
 		return table.Value{}, err
 	}
-	digest, err := store.ReadDigest(height)
+	digest, err := readthrough.RunCancelable(execution.scalar.Cancel, func() (proof.Hash, error) { return store.ReadDigest(height) })
 	return table.NewString(digest.String()), err
 }
 
 func computeOutcome(execution *execution, arguments []table.Value) (table.Value, error) {
-	outcome, err := execution.session.engine.node.LookUpOutcome(execution.scalar.Cancel, arguments[0].Text())
+	ctx, node, keyOrHash := execution.scalar.Cancel, execution.session.engine.node, strings.Clone(arguments[0].Text())
+	outcome, err := readthrough.RunCancelable(ctx, func() (string, error) { return node.LookUpOutcome(ctx, keyOrHash) })
 	if err != nil {
 		return table.Value{}, err
 	}

@@ -86,7 +86,9 @@ func ListTables() []*plan.VirtualTable { return virtualTables }
 // source gives one scan access to the ledger up to its statement's snapshot.
 type source struct {
 	Node
-	ctx        *scalar.Context
+	ctx *scalar.Context
+	// cancel is ctx.Cancel, for a pageReader that outlives the statement.
+	cancel     context.Context
 	session    Session
 	snapshot   *state.Snapshot
 	emitValues func([]table.Value) error
@@ -94,7 +96,7 @@ type source struct {
 
 func newSource(ctx *scalar.Context, emit func([]table.Value) error) source {
 	session := ctx.Session.(Session)
-	return source{Node: session.Node(), ctx: ctx, session: session, snapshot: session.Snapshot(), emitValues: emit}
+	return source{Node: session.Node(), ctx: ctx, cancel: ctx.Cancel, session: session, snapshot: session.Snapshot(), emitValues: emit}
 }
 
 // record is a row whose cells are nil, a bool, an int64, a string, a proof.Timestamp or a table.Value.

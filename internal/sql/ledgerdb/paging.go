@@ -8,6 +8,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
+	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/history"
 )
@@ -43,7 +44,11 @@ func (reader *versionReader) emitChanges(versions history.Source, firstHeight, l
 }
 
 func (pager changePager) visitInSourceOrder(firstHeight, lastHeight proof.Height, visit func(*history.Change) error) error {
-	for change, err := range pager.timeline.ReadChanges(pager.versions, firstHeight, lastHeight) {
+	changes := pager.timeline.ReadChanges(pager.versions, firstHeight, lastHeight)
+	if pager.Store().BaseHeight() > 0 { // The old row of a recent change can be pruned too.
+		changes = readthrough.IterateCancelable(pager.cancel, changes)
+	}
+	for change, err := range changes {
 		if err == nil {
 			err = visit(&change)
 		}

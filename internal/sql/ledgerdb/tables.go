@@ -155,7 +155,7 @@ func (source source) readTransactionsByHeight(value int64) (page, error) {
 // readCountersignatures serves both height columns, because intervals are contiguous.
 func (source source) readCountersignatures(height int64) (page, error) {
 	const pageSize = 256
-	signatures, err := source.ReadCountersignatures(source.ctx.Cancel, proof.Height(height), pageSize)
+	signatures, err := source.ReadCountersignatures(source.cancel, proof.Height(height), pageSize)
 	signatures = slices.DeleteFunc(signatures, func(signed proof.Countersignature) bool { return signed.LastHeight > source.snapshot.Height() })
 	if err != nil || len(signatures) == 0 {
 		return getFuturePage(min(int64(source.GetCountersignedHeight(source.Party())), int64(source.snapshot.Height()), height-1)), err

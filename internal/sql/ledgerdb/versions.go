@@ -13,6 +13,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar/jsondoc"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
+	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/history"
@@ -115,8 +116,16 @@ func (reader *versionReader) readChanges(request *plan.VirtualRequest) (err erro
 	return reader.emitChanges(changelist.NewTableSource(reader.Store()), heights[0], heights[1], request)
 }
 
+func (reader *versionReader) readOrigin(change history.Change) (history.Origin, error) {
+	read := func() (history.Origin, error) { return reader.origins.ReadOrigin(&change) }
+	if change.IsRowChange() && change.Height > reader.Ledger().PrunedHeight() {
+		return read()
+	}
+	return readthrough.RunCancelable(reader.cancel, read)
+}
+
 func (reader *versionReader) emitChange(change *history.Change) error {
-	origin, err := reader.origins.ReadOrigin(change)
+	origin, err := reader.readOrigin(*change)
 	if err != nil {
 		return err
 	}

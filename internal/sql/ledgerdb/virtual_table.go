@@ -8,6 +8,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -83,7 +84,7 @@ func (virtual *virtualTable) scanInterval(source source, ordinal int, remaining 
 		if isReverse {
 			next = remaining.last
 		}
-		current, err := virtual.indexes[ordinal](source, next)
+		current, err := readthrough.RunCancelable(source.cancel, func() (page, error) { return virtual.indexes[ordinal](source, next) })
 		if err = cmp.Or(err, source.ctx.Cancel.Err()); err != nil {
 			return err
 		}

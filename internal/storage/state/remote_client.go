@@ -1,6 +1,8 @@
 package state
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"slices"
 
@@ -117,9 +119,10 @@ func readRemoteScan(request *canon.Reader) remoteScan {
 	return scan
 }
 
-func (scan *remoteScan) fetchPage(store *Store) error {
+func (scan *remoteScan) fetchPage(store *Store, request []byte) error {
 	const growthFactor, maxRowLimit = 8, 1 << 15
-	err := store.options.History.Call(scan.encodeRequest(store.base.Load()), func(reply *canon.Reader) {
+	scan.page = nil
+	err := store.options.History.Call(request, func(reply *canon.Reader) {
 		for reply.Remaining() > 1 {
 			var row remoteRow
 			row.entry.Key, row.entry.Version, row.payload = reply.ReadBytes(), reply.ReadUvarint(), reply.ReadBytes()
@@ -142,9 +145,15 @@ func (scan *remoteScan) fetchPage(store *Store) error {
 // readRow reads the next row into reader and returns its index entry, or nil at the end.
 func (scan *remoteScan) readRow(reader *versionReader) (*overlay.Item, error) {
 	if len(scan.page) == 0 && scan.hasMore {
-		if err := scan.fetchPage(reader.table.store); err != nil {
+		store, advanced := reader.table.store, *scan
+		request := scan.encodeRequest(store.base.Load())
+		fetched, err := readthrough.RunCancelable(cmp.Or(reader.ctx, context.Background()), func() (*remoteScan, error) {
+			return &advanced, advanced.fetchPage(store, request)
+		})
+		if err != nil {
 			return nil, err
 		}
+		*scan = *fetched
 	}
 	if len(scan.page) == 0 {
 		return nil, nil

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync"
@@ -49,6 +50,15 @@ type Snapshot struct {
 	superseded chan struct{}
 	// resultRoot never came from the stored tree nodes. It is set together with superseded.
 	resultRoot proof.Hash
+	// ctx is nil except in a result of WithContext.
+	ctx context.Context
+}
+
+// WithContext returns a copy whose reads stop waiting for pruned rows when ctx ends.
+func (snapshot *Snapshot) WithContext(ctx context.Context) *Snapshot {
+	bound := *snapshot
+	bound.ctx = ctx
+	return &bound
 }
 
 // Snapshot returns the newest applied height, at the cost of one atomic load.
@@ -164,6 +174,7 @@ func (snapshot *Snapshot) findVersion(id table.ID, key []byte, height proof.Heig
 		return Version{}, false, nil
 	}
 	reader := counts.table.newVersionReader()
+	reader.ctx = snapshot.ctx
 	var found bool
 	var err error
 	if !counts.isPruned() {
@@ -194,14 +205,20 @@ func (snapshot *Snapshot) Scan(id table.ID, bounds Range) *Iterator {
 	if index := findSoughtUniqueIndex(schema, bounds); index != nil && snapshot.ExcludesUniqueKey(id, index, bounds.Lower) {
 		return &Iterator{}
 	}
-	return newIterator(snapshot.getCounts(id), snapshot.height, schema, bounds, false)
+	return snapshot.openIterator(id, schema, bounds, false)
 }
 
 // ScanVersions visits the newest version of each primary key in a range, tombstones included. Over a
 // whole table, these are the versions whose live bit is set. bounds.Index is ignored.
 func (snapshot *Snapshot) ScanVersions(id table.ID, bounds Range) *Iterator {
 	bounds.Index = table.PrimaryIndex
-	return newIterator(snapshot.getCounts(id), snapshot.height, nil, bounds, true)
+	return snapshot.openIterator(id, nil, bounds, true)
+}
+
+func (snapshot *Snapshot) openIterator(id table.ID, schema *table.Schema, bounds Range, includesTombstones bool) *Iterator {
+	iterator := newIterator(snapshot.getCounts(id), snapshot.height, schema, bounds, includesTombstones)
+	iterator.reader.ctx = snapshot.ctx
+	return iterator
 }
 
 func (snapshot *Snapshot) loadCatalog() (*catalog.Catalog, error) {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"hash/maphash"
@@ -120,6 +121,8 @@ func (target *tableStore) updateSummary() {
 type versionReader struct {
 	table  *tableStore
 	cursor recordlog.Cursor
+	// ctx, unless nil, ends the wait for a page of a remoteScan.
+	ctx context.Context
 	// version is the result of the last successful read.
 	version Version
 }
