@@ -36,6 +36,10 @@ type Feed struct {
 	// event is the newest one. The next event reuses its buffers, and its Time at the same height.
 	event Event
 	rows  rowjson.Formatter
+
+	// sendHeartbeat, unless nil, receives a progress event every heartbeatInterval while delivered events are skipped.
+	sendHeartbeat     func(*Event) error
+	heartbeatInterval time.Duration
 }
 
 // Open subscribes to tables, each named DATABASE.TABLE, from a cursor.
@@ -43,7 +47,7 @@ func Open(ledgerStore *ledger.Store, stateStore *state.Store, tables []string, c
 	if len(tables) == 0 || len(tables) > maxTables {
 		return nil, fmt.Errorf("%w: %d tables, expected 1 to %d", ErrInvalidRequest, len(tables), maxTables)
 	}
-	feed = &Feed{ledger: ledgerStore, state: stateStore, origins: changelist.OriginReader{Ledger: ledgerStore}}
+	feed = &Feed{ledger: ledgerStore, state: stateStore, origins: changelist.OriginReader{Ledger: ledgerStore}, heartbeatInterval: progressInterval}
 	var names []history.Name
 	for _, name := range tables {
 		names, feed.names = append(names, parseName(name)), append(feed.names, parseName(name).Fold().String())
@@ -96,15 +100,27 @@ func (feed *Feed) ReadAvailable(emit func(*Event) error) (progress Event, err er
 		return progress, err
 	}
 	feed.delivered = cursor{completedHeight: completedHeight}
-	progress = Event{Operation: OperationProgress, Height: completedHeight, More: completedHeight < feed.timeline.LastHeight}
-	progress.Cursor, err = feed.formatCursor(feed.delivered)
-	return progress, err
+	return feed.buildProgressEvent()
+}
+
+func (feed *Feed) buildProgressEvent() (Event, error) {
+	height := feed.delivered.completedHeight
+	cursorText, err := feed.formatCursor(feed.delivered)
+	return Event{Cursor: cursorText, Operation: OperationProgress, Height: height, More: height < feed.timeline.LastHeight}, err
+}
+
+func (feed *Feed) reportDeliveredCursor() error {
+	progress, err := feed.buildProgressEvent()
+	if err != nil {
+		return err
+	}
+	return feed.sendHeartbeat(&progress)
 }
 
 // generateEvents stops at the end of the first height that it completes after deadline.
 func (feed *Feed) generateEvents(emit func(*Event) error, deadline time.Time) (completedHeight proof.Height, err error) {
 	// After a resumption within a height, generated starts at the beginning of that height.
-	generated := cursor{completedHeight: feed.delivered.completedHeight}
+	generated, heartbeatTime := cursor{completedHeight: feed.delivered.completedHeight}, time.Now()
 	for change, err := range feed.timeline.ReadChanges(changelist.NewTableSource(feed.state), feed.timeline.FirstHeight, feed.timeline.LastHeight) {
 		if err != nil {
 			return 0, err
@@ -117,6 +133,12 @@ func (feed *Feed) generateEvents(emit func(*Event) error, deadline time.Time) (c
 		}
 		generated.advancePast(&change)
 		if feed.delivered.includesEvent(generated) {
+			if feed.sendHeartbeat != nil && time.Since(heartbeatTime) >= feed.heartbeatInterval {
+				if err := feed.reportDeliveredCursor(); err != nil {
+					return 0, err
+				}
+				heartbeatTime = time.Now()
+			}
 			continue
 		}
 		if err := feed.buildEvent(&change, generated); err != nil {

@@ -99,6 +99,10 @@ func streamEvents(ctx context.Context, response http.ResponseWriter, replica Rep
 		_, err := buffered.Write(line)
 		return err
 	}
+	sendProgress := func(progress *Event) error {
+		return errors.Join(writeEvent(progress), buffered.Flush(), controller.Flush(), ctx.Err())
+	}
+	feed.sendHeartbeat = sendProgress
 	for {
 		isStale := replica.BeginRead(ctx)
 		progress, err := feed.ReadAvailable(writeEvent)
@@ -106,7 +110,7 @@ func streamEvents(ctx context.Context, response http.ResponseWriter, replica Rep
 			return err
 		}
 		progress.Stale = isStale
-		if err := errors.Join(writeEvent(&progress), buffered.Flush(), controller.Flush(), ctx.Err()); err != nil || !isFollowing && !progress.More {
+		if err := sendProgress(&progress); err != nil || !isFollowing && !progress.More {
 			return err
 		}
 		time.Sleep(flushInterval)
