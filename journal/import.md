@@ -15,6 +15,19 @@ Idempotency keys outlive their rows. The first version (151dca9) started over on
 after recreating a table and loading two files, the second was reported as already imported. The importer now looks for the
 file's first rows in the table. `--update` uses random keys, because importing price lists A, B and A again must end with A.
 
+### Key versions
+
+A key is `import/vVERSION/REPETITION/DIGEST`. `REPETITION` counts the earlier imports that began with the same chunk, and is random for `--update`,
+which also appends `/FIRST_ROW` to the later parts of a split chunk. `DIGEST` is a SHA-256 of the table's name and all rows up to the chunk's last.
+
+| Version | Hashed form of the rows |
+|---|---|
+| 1 | Column names and SQL literals, in table order. Widening, renaming or moving a column changed the keys, so a resumed import duplicated rows |
+| 2 | Values in file order, without column names: decimals without trailing zeros, times in microseconds, floats in their shortest text |
+
+A chunk's limit of 2 MiB counts the hashed bytes, so version 2 also keeps its boundaries across those schema changes. The importer looks for
+version 2 keys first, and uses version 1 only to continue an import that began with it.
+
 ## Reading files
 
 Counting separators is misled by titles and decimal commas. The table's columns are known, so the importer takes the separator

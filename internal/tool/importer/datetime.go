@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/sql/scalar/temporal"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -38,13 +39,14 @@ func (notation *Notation) parseTemporal(columnType *table.Type, text string, tim
 		if value, zone, err = parseClock(normalizeTemporal(text)); zone != "" {
 			err = errInvalidTime
 		}
-	case columnType.Kind == table.TypeDate:
-		value, err = notation.parseDatetime(normalizeTemporal(text), nil)
 	default:
-		value, err = notation.parseDatetime(normalizeTemporal(text), timeZone)
+		value, err = notation.parseDatetime(columnType, normalizeTemporal(text), timeZone)
 	}
 	if err != nil {
 		return value, err
+	}
+	if columnType.Kind == table.TypeTimestamp && temporal.ToLocal(temporal.ToUTC(value.Int(), timeZone), timeZone) != value.Int() {
+		return value, fmt.Errorf("does not exist in time_zone=%s", timeZone)
 	}
 	converted, err := columnType.Convert(value)
 	if err == nil && converted.Int() != value.Int() {
@@ -55,8 +57,8 @@ func (notation *Notation) parseTemporal(columnType *table.Type, text string, tim
 
 func normalizeTemporal(text string) string { return strings.ToUpper(typographicReplacer.Replace(text)) }
 
-// parseDatetime ignores a zone in text if timeZone is nil.
-func (notation *Notation) parseDatetime(text string, timeZone *time.Location) (table.Value, error) {
+// parseDatetime ignores a zone in text if columnType is DATE.
+func (notation *Notation) parseDatetime(columnType *table.Type, text string, timeZone *time.Location) (table.Value, error) {
 	if len(text) == len("20060102") && isDigits(text) && (strings.HasPrefix(text, "19") || strings.HasPrefix(text, "20")) {
 		text = text[:4] + "-" + text[4:6] + "-" + text[6:]
 	}
@@ -80,14 +82,19 @@ func (notation *Notation) parseDatetime(text string, timeZone *time.Location) (t
 		return table.Value{}, errors.New("may be a range of times; expected one time, with seconds if an offset from -12:00 to +14:00 follows")
 	}
 	date = date.Add(timeOfDay)
-	if zone != "" && timeZone != nil {
+	if zone != "" && columnType.Kind != table.TypeDate {
 		zoned, err := time.ParseInLocation("-0700", zone, time.UTC)
 		if err != nil {
 			return table.Value{}, errInvalidTime
 		}
 		_, sourceOffset := zoned.Zone()
-		_, targetOffset := date.In(timeZone).Zone()
-		date = date.Add(time.Duration(targetOffset-sourceOffset) * time.Second)
+		instant := date.Add(-time.Duration(sourceOffset) * time.Second).UnixMicro()
+		localTime := temporal.ToLocal(instant, timeZone)
+		// The server would store the first occurrence of localTime.
+		if columnType.Kind == table.TypeTimestamp && temporal.ToUTC(localTime, timeZone) != instant {
+			return table.Value{}, fmt.Errorf("is a local time that occurs twice in time_zone=%s; remove time_zone from the DSN", timeZone)
+		}
+		return table.NewDatetime(localTime), nil
 	}
 	return table.NewDatetime(date.UnixMicro()), nil
 }

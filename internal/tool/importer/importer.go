@@ -20,6 +20,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/cli"
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -138,8 +139,8 @@ type target struct {
 
 func readTarget(ctx context.Context, db *client.Client, tableName string) (*target, error) {
 	var defaultDatabase sql.NullString
-	var offset, definition string
-	if err := db.QueryRow(ctx, "SELECT DATABASE(), @@time_zone").Scan(&defaultDatabase, &offset); err != nil {
+	var zoneName, definition string
+	if err := db.QueryRow(ctx, "SELECT DATABASE(), @@time_zone").Scan(&defaultDatabase, &zoneName); err != nil {
 		return nil, err
 	}
 	var name ddl.Name
@@ -155,13 +156,13 @@ func readTarget(ctx context.Context, db *client.Client, tableName string) (*targ
 		return nil, fmt.Errorf("%s is a view, expected a table", name)
 	}
 	rows.Next() // Scan reports a failure.
-	zoned, zoneErr := time.ParseInLocation("-07:00", offset, time.UTC)
+	timeZone, zoneErr := scalar.LoadTimeZone(zoneName)
 	if err := errors.Join(zoneErr, rows.Scan(&name.Table, &definition)); err != nil {
 		return nil, err
 	}
 	schema, err := ddl.ParseColumnsAndKeys(definition)
 	referencesItself := strings.Contains(definition, "REFERENCES "+parse.QuoteIdentifier(name.Table))
-	return &target{name: name, schema: schema, timeZone: zoned.Location(), referencesItself: referencesItself}, err
+	return &target{name: name, schema: schema, timeZone: timeZone, referencesItself: referencesItself}, err
 }
 
 func newContentError(format string, arguments ...any) error {

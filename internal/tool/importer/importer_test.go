@@ -25,6 +25,8 @@ type fixture struct {
 	ctx  context.Context
 	node *sqltest.Node
 	db   *sql.DB
+	// dsnSuffix holds the parameters of the importer's DSN, with the leading "?".
+	dsnSuffix string
 }
 
 func newFixture(t *testing.T, columns string) *fixture {
@@ -44,7 +46,7 @@ func (f *fixture) queryText(query string) string { return sqltest.QueryText(f.t,
 
 func (f *fixture) importFile(content string, options Options) (*Report, error) {
 	options.Table, options.Progress, options.chunkRows = "t", cli.NewProgress(io.Discard), 10
-	return Run(f.ctx, f.node.FormatDSN(sqltest.AdminUser, sqltest.AdminPassword), io.NewSectionReader(strings.NewReader(content), 0, int64(len(content))), options)
+	return Run(f.ctx, f.node.FormatDSN(sqltest.AdminUser, sqltest.AdminPassword)+f.dsnSuffix, io.NewSectionReader(strings.NewReader(content), 0, int64(len(content))), options)
 }
 
 func (f *fixture) requireImport(content string, options Options, expectedCount, expectedResumedCount int) *Report {

@@ -79,6 +79,33 @@ func TestChangedFileDoesNotDuplicateRows(t *testing.T) {
 	f.requireImport(formatSequence(40), Options{Restarts: true}, 40, 0)
 }
 
+func TestOverlapOutsideSampleDoesNotDuplicateRows(t *testing.T) {
+	var prependedRows strings.Builder
+	for index := range sampleRowCount {
+		fmt.Fprintf(&prependedRows, "%d,0\n", 100+index)
+	}
+	for name, testCase := range map[string]struct{ update, content string }{
+		"prepended rows": {content: strings.Replace(formatSequence(25), "\n", "\n"+prependedRows.String(), 1)},
+		"updated rows":   {update: "UPDATE t SET previous = 0 WHERE n > 20", content: formatSequence(40)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, "n INT, previous INT")
+			f.requireImport(formatSequence(25), Options{}, 25, 0)
+			if testCase.update != "" {
+				f.execute(testCase.update)
+			}
+			if _, err := f.importFile(testCase.content, Options{}); err != nil {
+				require.ErrorContains(t, err, "another version of this file")
+			}
+			var violation error
+			if duplicateCount := f.queryText("SELECT COUNT(*) - COUNT(DISTINCT n) FROM t"); duplicateCount != "0" {
+				violation = fmt.Errorf("the import duplicated %s rows", duplicateCount)
+			}
+			bugtest.ExpectFailure(t, "journal/bugs/import-duplicates-changed-file.md", violation)
+		})
+	}
+}
+
 func TestResumeWithIdenticalRows(t *testing.T) {
 	f, content := newFixture(t, "n INT"), "n\n"+strings.Repeat("1\n", 35)+"37\n"
 	f.interruptSequence(content)
