@@ -177,7 +177,8 @@ func (client *Client) GetQuorumStatement() *proof.QuorumStatement {
 }
 
 // ReadCountersignatures returns up to limit of this party's countersignatures in ascending order,
-// starting with the interval that contains from, or the first one after it.
+// starting with the interval that contains from, or the first one after it. It fails if only a verifier that was
+// added after from could answer, because such a verifier lacks the party's earlier countersignatures.
 func (client *Client) ReadCountersignatures(ctx context.Context, from proof.Height, limit int) ([]proof.Countersignature, error) {
 	var signatures []proof.Countersignature
 	readPages := func(_ context.Context, conn *transport.Conn) error {
@@ -208,9 +209,25 @@ func (client *Client) ReadCountersignatures(ctx context.Context, from proof.Heig
 	}
 	err := fmt.Errorf("party %s has no verifier", client.config.Runtime.PartyName)
 	for _, verifier := range listOwnVerifiers(client.config.Runtime) {
+		if height := findLastHeightWithoutVerifier(client.config.Ledger.Membership(), verifier); height >= max(from, 1) {
+			err = fmt.Errorf("%s has no countersignatures up to height=%d, at which it was added, and no earlier verifier is reachable; select last_height > %[2]d", verifier.Name, height)
+			continue
+		}
 		if err = client.config.Runtime.Endpoint.Call(ctx, verifier, SignatureService, readPages); err == nil {
 			return signatures, nil
 		}
 	}
 	return nil, fmt.Errorf("read countersignatures from the party's verifier: %w", err)
+}
+
+// findLastHeightWithoutVerifier returns the last height that only other verifiers of the same party could sign, or 0.
+func findLastHeightWithoutVerifier(history *proof.MembershipHistory, verifier proof.Node) proof.Height {
+	isOfSameParty := func(peer proof.Node) bool { return peer.Party == verifier.Party }
+	for _, change := range slices.Backward(history.Changes()) {
+		membership := history.At(change.Height)
+		if _, isMember := membership.FindNode(verifier.ID); !isMember && slices.ContainsFunc(membership.ListNodes(proof.RoleVerifier), isOfSameParty) {
+			return change.Height
+		}
+	}
+	return 0
 }

@@ -125,6 +125,33 @@ func TestKeyRotationDuringAnOutageSkipsNoInterval(t *testing.T) {
 	network.requireContiguousSignatures(network.startVerifier(1, vfs.NewMem()))
 }
 
+func TestAddedVerifierDoesNotAnswerForEarlierHeights(t *testing.T) {
+	const name = "party1-verifier2"
+	network := newTestNetwork(t, 1)
+	network.CommitBatches(12)
+	membership := network.Log.Membership().Latest()
+	nodes := slices.Clone(membership.Parties[0].Nodes)
+	nodes[1].ID, nodes[1].Name, nodes[1].PublicKey = membership.ListUnusedNodeIDs(1)[0], name, proof.GetPublicKey(prooftest.DeriveKey(name))
+	change, err := prooftest.ApproveAction(membership, proof.ConfigAction{SetPartyNodes: &proof.PartyNodes{Party: 1, Nodes: nodes}})
+	require.NoError(t, err)
+	changeHeight := ledgertest.CommitBatch(t, network.Log, change).Header.Height
+	lastHeight := network.CommitBatches(12)
+	network.WriteJSON("membership", nodeconfig.NewMembershipFile([]*proof.ConfigChange{change}))
+	network.WriteKey(name, name)
+	added := network.StartNode(name, proof.RoleVerifier, vfs.NewMem(), Run)
+	network.WaitForStatus(added, func(status httpapi.Status) bool { return status.CountersignedHeight == lastHeight })
+
+	network.replica.Endpoint.SetMembership(network.Log.Membership().Latest())
+	client := verifierclient.New(verifierclient.Config{Runtime: network.replica.Runtime, Ledger: network.Log})
+	signatures, err := client.ReadCountersignatures(t.Context(), changeHeight+1, 1)
+	require.NoError(t, err)
+	require.Equal(t, changeHeight+1, signatures[0].FirstHeight)
+	for _, from := range []proof.Height{0, 1, changeHeight} {
+		_, err = client.ReadCountersignatures(t.Context(), from, 1)
+		require.ErrorContains(t, err, "has no countersignatures up to height=", "from=%d", from)
+	}
+}
+
 func sendGossip(t *testing.T, sender, receiver partynodetest.Node, message gossipMessage) {
 	clustertest.WaitUntil(t, func() error {
 		return sender.Endpoint.Call(t.Context(), receiver.Self, gossipService, func(_ context.Context, conn *transport.Conn) error {
