@@ -210,7 +210,7 @@ func (client *Client) ReadCountersignatures(ctx context.Context, from proof.Heig
 	err := fmt.Errorf("party %s has no verifier", client.config.Runtime.PartyName)
 	for _, verifier := range listOwnVerifiers(client.config.Runtime) {
 		if height := findLastHeightWithoutVerifier(client.config.Ledger.Membership(), verifier); height >= max(from, 1) {
-			err = fmt.Errorf("%s has no countersignatures up to height=%d, at which it was added, and no earlier verifier is reachable; select last_height > %[2]d", verifier.Name, height)
+			err = fmt.Errorf("%s has no countersignatures up to height=%d, at which it was added, and no earlier verifier is reachable; select last_height >= %d", verifier.Name, height, height+1)
 			continue
 		}
 		if err = client.config.Runtime.Endpoint.Call(ctx, verifier, SignatureService, readPages); err == nil {
