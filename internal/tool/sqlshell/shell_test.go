@@ -1,0 +1,42 @@
+package sqlshell
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/base/bugtest"
+	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
+)
+
+// runScriptOnPrices runs script on a new server whose table prices has the IDs 1 to 3.
+func runScriptOnPrices(t *testing.T, script string) (output, messages string) {
+	node := sqltest.NewNetwork(t, nil).StartNode(1, nil)
+	sqltest.ExecuteAll(t, node.OpenDB(""), "CREATE TABLE prices (id INT PRIMARY KEY)", "INSERT INTO prices VALUES (1), (2), (3)")
+	var outputBuffer, messageBuffer strings.Builder
+	shell, err := Open(t.Context(), node.FormatDSN(sqltest.AdminUser, sqltest.AdminPassword), FormatTSV, &outputBuffer, &messageBuffer)
+	require.NoError(t, err)
+	defer shell.Close()
+	require.NoError(t, shell.RunScript(t.Context(), strings.NewReader(script)))
+	return outputBuffer.String(), messageBuffer.String()
+}
+
+func TestShellPreservesFoundRowsAndRowCount(t *testing.T) {
+	output, _ := runScriptOnPrices(t, "SELECT SQL_CALC_FOUND_ROWS id FROM prices ORDER BY id LIMIT 1; SELECT FOUND_ROWS(); DELETE FROM prices WHERE id > 1; SELECT ROW_COUNT()")
+	require.Regexp(t, `^1\n\d+\n2\n$`, output)
+	var violation error
+	if output != "1\n3\n2\n" {
+		violation = errors.New("FOUND_ROWS() is not 3")
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/sql-shell-resets-found-rows.md", violation)
+}
+
+func TestShellPrintsWarningOfWrite(t *testing.T) {
+	var violation error
+	if _, messages := runScriptOnPrices(t, "INSERT IGNORE INTO prices VALUES (1)"); !strings.Contains(messages, "1062") {
+		violation = errors.New("the shell did not print warning 1062")
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/sql-shell-resets-found-rows.md", violation)
+}
