@@ -16,11 +16,12 @@ import (
 	"github.com/vinterhall/vinterdb/proof/prooftest"
 )
 
-// issuePrivateReceipt returns a receipt from a branch, ten transactions long, that no running node has seen.
+// issuePrivateReceipt returns a receipt from a branch, ten transactions long, that no running node has seen. It needs proxies.
 func (n *network) issuePrivateReceipt() (receipt *proof.Receipt) {
 	const colludingNode = "party3-replica1"
 	n.StopNodes("party3-verifier")
 	n.verifiers, n.replicas = n.verifiers[:2], n.replicas[:2]
+	n.Network.Partition([]string{colludingNode}, n.listPartyNodes()) // It would show its checkpoints to their verifiers.
 	original := n.log.GetMainBranch()
 	branch, err := original.RollBack(original.Store().Height())
 	require.NoError(n.t, err)
@@ -34,7 +35,7 @@ func (n *network) issuePrivateReceipt() (receipt *proof.Receipt) {
 }
 
 func TestReceiptFromABranchShownToOneClientNamesTheTransaction(t *testing.T) {
-	n := startNetwork(t, cluster.Options{})
+	n := startNetwork(t, cluster.Options{UseProxies: true})
 	lost := n.issuePrivateReceipt()
 	var honest *proof.Receipt
 	for id := 0; honest == nil || honest.Height <= lost.Checkpoint.Height || honest.Position < lost.Position; id++ {
@@ -53,7 +54,7 @@ func TestReceiptFromABranchShownToOneClientNamesTheTransaction(t *testing.T) {
 }
 
 func TestReceiptAboveAnIdleLogIsProvenByAProbe(t *testing.T) {
-	n := startNetwork(t, cluster.Options{})
+	n := startNetwork(t, cluster.Options{UseProxies: true})
 	require.Equal(t, verifier.VerdictPending, n.checkReceipt("party1-verifier", n.issuePrivateReceipt()).Verdict)
 	alarm := n.waitForAlarms(n.listPartyNodes(), alarmstore.KindRollback)[0]
 	require.Equal(t, proof.EvidenceRollback, n.auditFile(alarm.EvidenceFile).Kind)
