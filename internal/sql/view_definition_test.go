@@ -51,6 +51,13 @@ func TestAddedColumnsDoNotChangeAView(t *testing.T) {
 		"SELECT CAST(date + INTERVAL day DAY AS date) date, EXTRACT(day FROM date), 2*day FROM purchases, fills WHERE quantity = 7 AND id = 1",
 		"SELECT id FROM purchases WHERE id = ANY (SELECT purchase_id FROM fills WHERE quantity > id * 4) AND EXISTS (SELECT * FROM fills WHERE purchase_id = id)",
 		"(SELECT id, SUM(quantity) FROM purchases JOIN fills USING (reference) GROUP BY id WITH ROLLUP)",
+		"TABLE fills",
+		"TABLE fills ORDER BY quantity DESC LIMIT 2",
+		"TABLE fills UNION ALL TABLE fills",
+		"SELECT * FROM (TABLE fills) derived",
+		"SELECT id FROM purchases WHERE (id, reference, 7) IN (TABLE fills) AND EXISTS (TABLE fills)",
+		"SELECT id FROM purchases WHERE EXISTS (SELECT * FROM fills JOIN purchases p USING (reference) WHERE p.id = purchases.id ORDER BY reference)",
+		"SELECT id FROM purchases WHERE EXISTS (SELECT * FROM fills NATURAL JOIN purchases p ORDER BY reference LIMIT 1)",
 	}
 	var expected []string
 	for index, query := range queries {

@@ -78,9 +78,11 @@ func (recorder *nameRecorder) recordStar(star *ast.StarExpr, visible namespace) 
 	return nil
 }
 
-// keepExistenceStar leaves EXISTS (SELECT * ...) as it is, so that it depends on no column.
+// keepExistenceStar leaves EXISTS (SELECT * ...) as it is, so that it depends on no column. The star is still expanded
+// if GROUP BY, HAVING or ORDER BY can refer to its columns.
 func (recorder *nameRecorder) keepExistenceStar(query ast.SelectStatement) {
-	if tree, isSelect := query.(*ast.Select); recorder != nil && isSelect && len(tree.SelectExprs) == 1 && len(tree.GroupBy) == 0 && tree.Having == nil {
+	if tree, isSelect := query.(*ast.Select); recorder != nil && isSelect && len(tree.SelectExprs) == 1 &&
+		len(tree.GroupBy) == 0 && tree.Having == nil && len(tree.OrderBy) == 0 {
 		delete(recorder.replacements, tree.SelectExprs[0])
 	}
 }

@@ -32,9 +32,14 @@ type span struct {
 	labelFormat string
 	// removal is the edit that removes NATURAL, or empty.
 	removal edit
+	// isTableKeyword says that the span is the keyword of a TABLE query, whose star has no token.
+	isTableKeyword bool
 }
 
 func (replaced span) appendEdits(edits []edit, text, replacement string) []edit {
+	if replaced.isTableKeyword {
+		replacement = "SELECT " + replacement + " FROM"
+	}
 	if !strings.ContainsRune(" (", rune(text[max(replaced.start-1, 0)])) {
 		replacement = " " + replacement
 	}
@@ -168,6 +173,8 @@ func (list tokenList) listSpans(isReplacedName map[string]bool) (spans []span) {
 			spans = append(spans, span{start: end, end: end, labelFormat: "USING (%s)", removal: edit{current.offset, max(next.offset, current.getEnd()), ""}})
 		case list.isKeyword(index, "using") && next.text == "(":
 			spans = append(spans, span{start: current.offset, end: list.tokens[list.skipGroup(index+1)-1].getEnd(), labelFormat: "USING (%s)"})
+		case list.isKeyword(index, "table"):
+			spans = append(spans, span{start: current.offset, end: current.getEnd(), labelFormat: "%s.*", isTableKeyword: true})
 		case current.text == "*" && next.matchesAny(",", "from"):
 			spans = append(spans, span{start: nameStart, end: current.getEnd(), labelFormat: "%s.*"})
 		case current.kind == tokenSymbol || next.matchesAny(".", "(") || !isReplacedName[strings.ToLower(unquote(current))]:
