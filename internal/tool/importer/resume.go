@@ -56,20 +56,17 @@ func (l *loader) canResume(ctx context.Context, first *chunk, earlier *client.Re
 	if err != nil {
 		return false, err
 	}
-	var canResume, canStartOver bool
-	switch matchCount := countPositive(counts); matchCount {
-	case len(counts):
-		canResume = true
-	case 0:
-		canStartOver, err = l.canStartOver(ctx, first, earlier)
-	default: // In a table that was emptied, a few new rows can equal those of the file.
-		canResume, err = l.hasRows(ctx, earlier.Height, "TRUE", uint64(len(first.lines)))
+	if l.hasAllSamples(first.samples, counts) {
+		return true, nil
 	}
-	if canResume || canStartOver || err != nil {
-		return canResume, err
+	// A partial match is refused: rows from another file or column mapping can equal some samples.
+	if countPositive(counts) == 0 {
+		if canStartOver, err := l.canStartOver(ctx, first, earlier); canStartOver || err != nil {
+			return false, err
+		}
 	}
-	return false, newContentError("the first rows of this file were imported at position %d and have since been changed or removed; "+
-		"pass --restart to import all rows again, or --update to overwrite the rows with the same keys", earlier.Position)
+	return false, newContentError("the first rows of this file were imported at position %d, but into other columns, or some have since been changed or removed; "+
+		"pass --restart to import all rows again, pass --update to overwrite the rows with the same keys, or remove the imported rows from the file", earlier.Position)
 }
 
 // canStartOver reports whether the table is empty, or lacks the samples' keys and would reject any duplicate.
@@ -78,7 +75,7 @@ func (l *loader) canStartOver(ctx context.Context, first *chunk, earlier *client
 	if !l.hasKeylessRow {
 		condition = l.formatKeyCondition(first.samples)
 	}
-	exists, err := l.hasRows(ctx, earlier.Height, condition, 1)
+	exists, err := l.hasRows(ctx, earlier.Height, condition)
 	return !exists, err
 }
 

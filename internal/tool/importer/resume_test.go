@@ -143,3 +143,77 @@ func TestUpdateAboveServerLimitIsSplit(t *testing.T) {
 	_, err := f.importFile(formatSequence(12), Options{})
 	bugtest.ExpectFailure(t, "journal/bugs/import-update-fails-on-wide-rows.md", err)
 }
+
+func TestOtherColumnMappingIsNotSkipped(t *testing.T) {
+	const rows = "1,1\n1,2\n1,3\n"
+	f := newFixture(t, "origin INT, destination INT")
+	f.requireImport("origin,destination\n"+rows, Options{}, 3, 0)
+	_, err := f.importFile("destination,origin\n"+rows, Options{})
+	require.ErrorContains(t, err, "into other columns")
+	f.requireImport("destination,origin\n"+rows, Options{Restarts: true}, 3, 0)
+	require.Equal(t, "2", f.queryText("SELECT COUNT(*) FROM t WHERE origin > destination"))
+}
+
+func TestRefilledTableIsNoEarlierImport(t *testing.T) {
+	for name, content := range map[string]string{"distinct rows": "n\n1\n2\n3\n", "identical rows": "n\n1\n1\n1\n"} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, "n INT")
+			f.requireImport(content, Options{}, 3, 0)
+			f.execute("TRUNCATE t")
+			f.execute("INSERT INTO t VALUES (1), (7), (8), (9)")
+			_, err := f.importFile(content, Options{})
+			require.ErrorContains(t, err, "changed or removed")
+			f.requireImport(content, Options{Restarts: true}, 3, 0)
+		})
+	}
+}
+
+func TestRowsMissingOutsideSampleAreNotSkipped(t *testing.T) {
+	f := newFixture(t, "n INT, previous INT")
+	f.requireImport(formatSequence(25), Options{}, 25, 0)
+	f.execute(fmt.Sprintf("DELETE FROM t WHERE n > %d", sampleRowCount))
+	var violation error
+	if _, err := f.importFile(formatSequence(25), Options{}); err != nil {
+		require.ErrorContains(t, err, "changed or removed")
+	} else if rowCount := f.queryText("SELECT COUNT(*) FROM t"); rowCount != "25" {
+		violation = fmt.Errorf("the import succeeded with %s rows in the table, expected 25", rowCount)
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/import-skips-rows-outside-sample.md", violation)
+}
+
+func TestResumeAfterFloatWidening(t *testing.T) {
+	f, content := newFixture(t, "n INT, latitude FLOAT"), "n,latitude\n"+strings.Repeat("1,59.3293235\n", 35)+"37,0\n"
+	f.interruptSequence(content)
+	f.execute("ALTER TABLE t MODIFY latitude DOUBLE")
+	_, violation := f.importFile(content, Options{})
+	if rowCount := f.queryText("SELECT COUNT(*) FROM t"); violation == nil && rowCount != "36" {
+		violation = fmt.Errorf("the table has %s rows, expected 36", rowCount)
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/import-duplicates-after-float-widening.md", violation)
+}
+
+func TestVersion1ImporterSkipsCommittedRows(t *testing.T) {
+	f := newFixture(t, "n INT")
+	f.requireImport("n\n1\n2\n", Options{}, 2, 0)
+	// An importer that has only version 1 keys sends this key and statement.
+	digest := sha256.Sum256([]byte("`" + f.queryText("SELECT DATABASE()") + "`.`t`\n`n`\n(1),(2),"))
+	f.db.SetMaxOpenConns(1)
+	f.execute(fmt.Sprintf("SET idempotency_key = 'import/v1/0/%x'", digest))
+	f.execute("INSERT INTO t VALUES (1),(2)")
+	var violation error
+	if rowCount := f.queryText("SELECT COUNT(*) FROM t"); rowCount != "2" {
+		violation = fmt.Errorf("the table has %s rows, expected 2", rowCount)
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/previous-importer-duplicates-rows.md", violation)
+}
+
+func TestResumeWithRepeatedRowAfterRename(t *testing.T) {
+	f, content := newFixture(t, "n INT, previous INT"), formatSequence(38)+"2,1\n"
+	f.interruptSequence(content)
+	f.execute("ALTER TABLE t RENAME COLUMN previous TO previous_")
+	_, err := f.importFile(content, Options{})
+	if err != nil {
+		require.ErrorContains(t, err, "Unknown column")
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/import-cannot-resume-after-rename.md", err)
+}

@@ -40,9 +40,22 @@ func countPositive(numbers []int) (count int) {
 	return count
 }
 
-// hasRows reports whether at least minCount rows of the table satisfy condition. minCount must be positive.
-func (l *loader) hasRows(ctx context.Context, minHeight proof.Height, condition string, minCount uint64) (bool, error) {
-	return l.queryRow(ctx, minHeight, fmt.Sprintf("SELECT 1 FROM %s WHERE %s LIMIT 1 OFFSET %d", l.name, condition, minCount-1), new(int))
+// hasAllSamples reports whether counts, the result of countSamples, has a row for each occurrence of each sample.
+func (s *source) hasAllSamples(samples [][]table.Value, counts []int) bool {
+	expectedCounts := map[string]int{}
+	for index, sample := range samples {
+		condition := s.formatCondition(sample, s.columns)
+		expectedCounts[condition]++
+		if counts[index] < expectedCounts[condition] {
+			return false
+		}
+	}
+	return true
+}
+
+// hasRows reports whether a row of the table satisfies condition.
+func (l *loader) hasRows(ctx context.Context, minHeight proof.Height, condition string) (bool, error) {
+	return l.queryRow(ctx, minHeight, fmt.Sprintf("SELECT 1 FROM %s WHERE %s LIMIT 1", l.name, condition), new(int))
 }
 
 func (l *loader) queryRow(ctx context.Context, minHeight proof.Height, query string, destinations ...any) (exists bool, _ error) {
