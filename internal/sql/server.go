@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"runtime/debug"
 	"sync"
@@ -26,6 +27,8 @@ import (
 const (
 	// DefaultMaxConnections is the default of Config.MaxConnections.
 	DefaultMaxConnections = 10_000
+	// maxFirstConnectionID leaves a billion IDs for clients that store them as signed 32-bit integers.
+	maxFirstConnectionID = 1 << 30
 	// inputPoolDivisor derives the limit on the packets, files and prepared statements of all connections from Engine.MemoryPoolBytes.
 	inputPoolDivisor = 4
 	// disconnectCheckInterval is how often connections are checked for a client that is gone or has exceeded a timeout.
@@ -85,7 +88,8 @@ func (server *Server) Serve(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	goroutines.Go(func() { server.superviseSessions(ctx) })
-	for id := uint32(1); ; id++ {
+	// IS_USED_LOCK and KILL carry an ID to the party's other nodes and across restarts, so each process uses its own range.
+	for id := 1 + rand.Uint32N(maxFirstConnectionID); ; id++ {
 		switch socket, err := server.config.Listener.Accept(); {
 		case err == nil:
 			goroutines.Go(func() { server.serveConnection(ctx, dispatcher, socket, id) })

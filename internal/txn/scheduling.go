@@ -94,11 +94,16 @@ func (transaction *Transaction) LockRows(ctx context.Context, request LockReques
 	return locked, transaction.Refresh()
 }
 
+// SetScheduler lets a read-only transaction call LockRows.
+func (transaction *Transaction) SetScheduler(scheduler Scheduler) {
+	transaction.options.Scheduler = scheduler
+}
+
 // NeedsRestart reports whether the statement that has just run read contended rows too early.
 // If its result has not left the node, the caller discards it, calls RestartStatement and runs the statement again.
 func (transaction *Transaction) NeedsRestart() bool {
 	// A transaction that cannot leave its snapshot gains nothing from a wait.
-	if transaction.options.Scheduler == nil || transaction.statement.wasPinned {
+	if transaction.options.Scheduler == nil || transaction.IsReadOnly() || transaction.statement.wasPinned {
 		return false
 	}
 	reads := transaction.log.statementRows

@@ -49,6 +49,11 @@ func TestContendedRows(t *testing.T) {
 			return nil
 		})
 		require.EqualValues(t, 3572, sqlclient.GetErrorNumber(executeAll(conns[nodeCount], "BEGIN", query)))
+		require.EqualValues(t, 3572, sqlclient.GetErrorNumber(executeAll(conns[nodeCount], "SET @id = ("+query+")")))
+		require.EqualValues(t, 3572, sqlclient.GetErrorNumber(executeAll(conns[nodeCount], "ROLLBACK", query)), "in autocommit mode")
+		freeID, err := conns[nodeCount].QueryText("SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED")
+		require.NoError(t, err)
+		require.Equal(t, "2", freeID)
 	})
 
 	t.Run("SKIP LOCKED", func(t *testing.T) {

@@ -3,6 +3,7 @@ package lease
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,9 @@ const leaderPollInterval = 250 * time.Millisecond
 
 // ErrDisconnected means that the client has no connection to the leader. The caller proceeds without a lease.
 var ErrDisconnected = errors.New("no connection to the lease server")
+
+// ErrTooManyLeases means that the server refused free leases because of its limit per node.
+var ErrTooManyLeases = fmt.Errorf("the transactions of one node can lock at most %d rows", maxLeasesPerNode)
 
 // Client acquires leases for one replica node. It is safe for concurrent use.
 type Client struct {
@@ -64,10 +68,12 @@ func (client *Client) runUntilLeaderChanges(ctx context.Context, ticks <-chan ti
 	if hasLeader {
 		connector.Go(func() { client.endpoint.Maintain(ctx, leader, serviceName, client.serveConnection) })
 	}
-	for {
+	for heartbeats := time.Tick(heartbeatInterval); ; {
 		select {
 		case <-ctx.Done():
 			return
+		case <-heartbeats:
+			client.sendIfConnected(&message{kind: kindHeartbeat})
 		case <-ticks:
 		}
 		if current, found := client.getLeader(); found != hasLeader || current.ID != leader.ID {
@@ -110,10 +116,14 @@ func (client *Client) GetLastSlot() *Slot { return client.lastSlot.Load() }
 
 // ReportExposure tells the server how long this node's readers of contended columns need until their commit.
 func (client *Client) ReportExposure(exposure time.Duration) {
+	client.sendIfConnected(&message{kind: kindExposure, duration: exposure})
+}
+
+func (client *Client) sendIfConnected(m *message) {
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
 	if client.link != nil {
-		client.link.send(&message{kind: kindExposure, duration: exposure})
+		client.link.send(m)
 	}
 }
 
@@ -123,6 +133,7 @@ func (client *Client) Acquire(ctx context.Context, ids []ID) (*Lease, error) {
 }
 
 // TryAcquire takes the first count of ids that are free and whose holders have written nothing above height.
+// The error is ErrTooManyLeases or one of Acquire.
 func (client *Client) TryAcquire(ctx context.Context, ids []ID, count int, height proof.Height) (*Lease, error) {
 	return client.waitForGrant(ctx, &message{kind: kindTryAcquire, ids: ids, count: uint64(count), height: height})
 }
@@ -137,8 +148,10 @@ func (client *Client) waitForGrant(ctx context.Context, request *message) (*Leas
 	case grant := <-granted:
 		if grant == nil {
 			return nil, ErrDisconnected
+		} else if grant.count == grantRefused {
+			return nil, ErrTooManyLeases
 		}
-		lease.IDs, lease.WriteHeight, lease.HasWaited = grant.ids, grant.height, grant.count != 0
+		lease.IDs, lease.WriteHeight, lease.HasWaited = grant.ids, grant.height, grant.count == grantAfterWait
 		return lease, nil
 	case <-ctx.Done():
 	}

@@ -21,8 +21,10 @@ const (
 	serviceName = "lease/2"
 	// HoldTimeout is how long a holder that is slow, dead or deadlocked can keep a waiter from a lease.
 	HoldTimeout = 500 * time.Millisecond
-	// ClaimTimeout is how long one party can keep a lease from the requests that do not wait.
-	ClaimTimeout = 30 * time.Second
+	// ClaimTimeout is how long one party can keep a lease from the requests that do not wait, and how long
+	// a silent node can keep it from those of its own party.
+	ClaimTimeout      = 30 * time.Second
+	heartbeatInterval = ClaimTimeout / 6
 	// MaxRequestSize is the most IDs in one request.
 	MaxRequestSize = 256
 	// maxLeasesPerNode bounds the leases that one node holds or waits for.
@@ -45,12 +47,22 @@ const (
 	// kindRelease ends a request. Its height is that of the holder's write, or 0.
 	kindRelease
 	// kindGrant answers a request with the ids that it holds. Its height is that of the earlier holders' newest
-	// write, and count is 1 if the request had to wait for another node.
+	// write.
 	kindGrant
 	// kindSlot says that a write slot ended at height, and that the next follows after duration.
 	kindSlot
 	// kindExposure reports the duration from a read of a contended column to the commit, at the sender.
 	kindExposure
+	// kindHeartbeat shows that the sender is running.
+	kindHeartbeat
+)
+
+// The values of count in a kindGrant, besides 0.
+const (
+	// grantAfterWait means that the request had to wait for another node.
+	grantAfterWait = 1
+	// grantRefused means that a kindTryAcquire would exceed maxLeasesPerNode.
+	grantRefused = 2
 )
 
 type message struct {

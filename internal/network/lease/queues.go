@@ -24,8 +24,9 @@ type session struct {
 	// leaseCount is the total length of the requests' ids.
 	leaseCount int
 	// exposure is the last one reported, at exposureTime.
-	exposure     time.Duration
-	exposureTime time.Time
+	exposure        time.Duration
+	exposureTime    time.Time
+	lastMessageTime time.Time
 }
 
 // request takes its leases one after another. All requests do so in ascending order, so they form no cycle.
@@ -85,6 +86,7 @@ func (q *queues) closeSession(closed *session, now time.Time) {
 
 func (q *queues) handleMessage(sender *session, m *message, now time.Time) {
 	existing := sender.requests[m.requestID]
+	sender.lastMessageTime = now
 	switch {
 	case m.kind == kindExposure:
 		sender.exposure, sender.exposureTime = min(max(m.duration, 0), MaxSlotPeriod), now
@@ -98,7 +100,7 @@ func (q *queues) handleMessage(sender *session, m *message, now time.Time) {
 	}
 }
 
-// addRequest grants nothing to a node that is past its limit, which then proceeds as if there were no leases.
+// addRequest grants nothing to a node that is past its limit. After a kindAcquire, the node then proceeds without leases.
 func (q *queues) addRequest(sender *session, m *message, now time.Time) {
 	added := &request{id: m.requestID, session: sender}
 	for _, id := range m.ids {
@@ -113,7 +115,11 @@ func (q *queues) addRequest(sender *session, m *message, now time.Time) {
 	slices.Sort(added.ids)
 	added.ids = slices.Compact(added.ids)
 	if len(added.ids) == 0 || sender.leaseCount+len(added.ids) > maxLeasesPerNode {
-		sender.send(&message{kind: kindGrant, requestID: added.id})
+		grant := &message{kind: kindGrant, requestID: added.id}
+		if m.kind == kindTryAcquire && len(added.ids) > 0 {
+			grant.count = grantRefused
+		}
+		sender.send(grant)
 		return
 	}
 	sender.requests[added.id] = added
@@ -127,7 +133,8 @@ func (q *queues) makeAvailable(id ID, party proof.PartyID, height proof.Height, 
 	if queue == nil {
 		return true
 	}
-	if queue.holder != nil && queue.lastParty != party && now.Sub(queue.lastPartyStart) > ClaimTimeout {
+	isPartyOverdue := queue.lastParty != party && now.Sub(queue.lastPartyStart) > ClaimTimeout
+	if queue.holder != nil && (isPartyOverdue || now.Sub(queue.holder.session.lastMessageTime) > ClaimTimeout) {
 		q.passLease(queue, now)
 	}
 	return queue.holder == nil && queue.writeHeight <= height
@@ -149,7 +156,7 @@ func (q *queues) advanceRequest(pending *request, now time.Time) {
 	}
 	grant := &message{kind: kindGrant, requestID: pending.id, ids: pending.ids, height: pending.writeHeight}
 	if pending.hasWaited {
-		grant.count = 1
+		grant.count = grantAfterWait
 	}
 	pending.session.send(grant)
 }

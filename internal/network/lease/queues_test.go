@@ -136,6 +136,32 @@ func TestTryAcquireSkipsHeldAndRewrittenRows(t *testing.T) {
 	require.Equal(t, []ID{9}, tryAcquire(22, 5))
 }
 
+func TestTryAcquirePastTheLimitDiffersFromLockedRows(t *testing.T) {
+	fixture := newQueueFixture()
+	for id := range ID(maxLeasesPerNode) {
+		fixture.handleMessage(fixture.nodes[1], &message{kind: kindTryAcquire, requestID: 100 + uint64(id), ids: []ID{100 + id}, count: 1}, fixture.now)
+	}
+	fixture.grants = nil
+	fixture.sendMessage(message{kind: kindTryAcquire, requestID: 10, ids: []ID{100}, count: 1})
+	fixture.sendMessage(message{kind: kindTryAcquire, requestID: 11, ids: []ID{7}, count: 1})
+	require.Equal(t, []*message{{kind: kindGrant, requestID: 10}, {kind: kindGrant, requestID: 11, count: 2}}, fixture.grants)
+}
+
+func TestClaimOfSilentNodeExpiresForItsParty(t *testing.T) {
+	fixture := newQueueFixture()
+	sibling := fixture.openSession(1, func(*message) {})
+	claim := message{kind: kindTryAcquire, requestID: 10, ids: []ID{7}, count: 1}
+	fixture.handleMessage(sibling, &claim, fixture.now)
+	fixture.advanceTime(ClaimTimeout)
+	fixture.handleMessage(sibling, &message{kind: kindExposure}, fixture.now)
+	fixture.advanceTime(ClaimTimeout)
+	fixture.sendMessage(claim)
+	require.Empty(t, fixture.grants[0].ids)
+	fixture.advanceTime(1)
+	fixture.sendMessage(claim)
+	require.Equal(t, []ID{7}, fixture.grants[1].ids)
+}
+
 func TestSlotPeriodFollowsExposuresWithinBounds(t *testing.T) {
 	fixture := newQueueFixture()
 	require.Equal(t, defaultSlotPeriod, fixture.computeSlotPeriod(fixture.now))

@@ -3,6 +3,7 @@ package contention
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/network/lease"
@@ -24,6 +25,7 @@ func (ticket *Ticket) claimRows(ctx context.Context, progress txn.Progress, requ
 	for chunk := range slices.Chunk(candidates, lease.MaxRequestSize) {
 		granted, err := ticket.leaseRows(ctx, progress, chunk, request.Count-len(claimed))
 		if err != nil {
+			ticket.releaseFrom(lockCount, leaseCount)
 			return nil, err
 		}
 		for _, row := range granted {
@@ -60,6 +62,8 @@ func (ticket *Ticket) leaseRows(ctx context.Context, progress txn.Progress, rows
 	granted, err := ticket.scheduler.config.Leader.TryAcquire(ctx, ids, count, progress.Height)
 	if errors.Is(err, lease.ErrDisconnected) {
 		return rows, nil
+	} else if errors.Is(err, lease.ErrTooManyLeases) {
+		return nil, fmt.Errorf("%w: %w", txn.ErrOverloaded, err)
 	} else if err != nil {
 		return nil, err
 	}

@@ -37,6 +37,8 @@ type execution struct {
 	hasSideEffects bool
 	// isDescribing is set while a statement is planned without its parameters.
 	isDescribing bool
+	// isListingLockedRows and hasSkippedSideEffect are the state of skipSideEffect.
+	isListingLockedRows, hasSkippedSideEffect bool
 	// shownSnapshot is nil, or the state that SHOW describes without a read of the whole catalog.
 	shownSnapshot *state.Snapshot
 	// assignedID is the argument of LAST_INSERT_ID(expression), or 0.

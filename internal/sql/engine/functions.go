@@ -123,6 +123,9 @@ func (function sessionFunction) evaluateCall(ctx *scalar.Context, node *scalar.E
 			return table.Value{}
 		}
 	}
+	if function.stability == scalar.Volatile && getExecution(ctx).skipSideEffect() {
+		return table.Value{}
+	}
 	result, err := function.compute(getExecution(ctx), arguments)
 	if err != nil {
 		return ctx.Fail(err)

@@ -137,6 +137,9 @@ func (planner *planner) planStatement(tree ast.Statement) (err error) {
 		query, err = planner.bindSet(tree)
 	default:
 		planner.write, err = planner.newWritePlanner().PlanStatement(tree)
+		if err == nil && slices.ContainsFunc(planner.programs, (*execute.Program).HasLockOption) {
+			return sqlerror.NewNotSupportedError("SKIP LOCKED or NOWAIT in a statement that writes; lock the rows with a SELECT in the same transaction")
+		}
 		return err
 	}
 	if err != nil {

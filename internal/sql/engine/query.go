@@ -9,6 +9,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
+	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -59,14 +60,31 @@ func (execution *execution) executeQuery(cached *statement, tree ast.SelectState
 }
 
 func (execution *execution) lockSelectedRows(cached *statement, planned *statementPlan) error {
-	if !cached.parsed.LocksRows || execution.environment.Transaction.IsReadOnly() {
+	switch transaction, hasLockOption := execution.environment.Transaction, planned.query.HasLockOption(); {
+	case hasLockOption && !cached.parsed.LocksRows: // A view must not exempt its reader's scan from validation.
+		return sqlerror.NewNotSupportedError("SKIP LOCKED or NOWAIT in a view that is read without FOR UPDATE")
+	case hasLockOption && transaction.IsReadOnly():
+		transaction.SetScheduler(execution.session.engine.node.Scheduler())
+	case !cached.parsed.LocksRows || transaction.IsReadOnly():
 		return nil
 	}
 	// Locking can advance the snapshot, which must still have the definitions that the plan expands.
 	if err := planned.readViews(execution.environment.Transaction); err != nil {
 		return err
 	}
-	return planned.query.LockRows(&execution.environment)
+	execution.isListingLockedRows, execution.hasSkippedSideEffect = true, false
+	defer func() { execution.isListingLockedRows = false }()
+	err := planned.query.LockRows(&execution.environment)
+	if execution.hasSkippedSideEffect && plan.IsVolatile(planned.query.Query().Root) {
+		return sqlerror.NewNotSupportedError("FOR UPDATE on rows that are selected or ordered by a function with a side effect")
+	}
+	return err
+}
+
+// skipSideEffect reports whether the query runs only to find the rows to lock. It then runs again for its result and effects.
+func (execution *execution) skipSideEffect() bool {
+	execution.hasSkippedSideEffect = execution.isListingLockedRows
+	return execution.isListingLockedRows
 }
 
 // sendRows writes a result set without its end.

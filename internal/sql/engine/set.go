@@ -21,6 +21,9 @@ func (execution *execution) executeSet(cached *statement, tree *ast.Set) (err er
 	var computed []table.Value
 	if slices.ContainsFunc(tree.Exprs, needsEvaluation) {
 		_, err = execution.runPlanned(cached, tree, false, func(planned *statementPlan) (err error) {
+			if err := execution.lockSelectedRows(cached, planned); err != nil {
+				return err
+			}
 			computed, err = execution.readSingleRow(planned)
 			return err
 		})

@@ -115,7 +115,8 @@ func (execution *execution) describeDefinition(tree *ast.Show) (columnNames, row
 		readErr := session.transaction.ReadSchema(schema)
 		err = cmp.Or(err, readErr)
 	}
-	text := ddl.FormatCreateTable(schema, objects, session.engine.getMembership(), nextAutoIncrement, session.timeZone)
+	membership := session.engine.node.Ledger().Membership().At(snapshot.Height() + 1)
+	text := ddl.FormatCreateTable(schema, objects, membership, nextAutoIncrement, session.timeZone)
 	return []string{"Table", "Create Table"}, []string{schema.Name, text}, err
 }
 

@@ -42,6 +42,11 @@ func findLockedLookup(query *plan.Query) (lookup *plan.Scan) {
 	return lookup
 }
 
+// HasLockOption reports whether SKIP LOCKED or NOWAIT applies to a table. Either takes effect only through LockRows.
+func (program *Program) HasLockOption() bool {
+	return program.query.LockMode != txn.LockOrWait && slices.ContainsFunc(program.query.Tables, func(source *plan.Table) bool { return source.IsLocked })
+}
+
 // LockRows locks the rows that FOR UPDATE applies to, for a following Run in environment. Locking them first
 // lets the transaction move to the snapshot that the previous holder left.
 func (program *Program) LockRows(environment *Environment) (err error) {

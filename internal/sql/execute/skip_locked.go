@@ -92,7 +92,7 @@ func (program *Program) listCandidates(environment Environment, extraCount int) 
 	return request, err
 }
 
-// isClaimingRows is false unless the statement has called Program.LockRows. SKIP LOCKED in a view or a write is an ordinary read.
+// isClaimingRows is false unless the statement has called Program.LockRows.
 func (scan *scanOperator) isClaimingRows() bool {
 	return scan.node.Table == scan.program.skippingTable && (scan.shared.extraRowCount > 0 || scan.shared.ClaimedKeys != nil)
 }

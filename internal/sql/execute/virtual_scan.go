@@ -56,6 +56,7 @@ func (executor *executor) evaluateRequest(node *plan.VirtualScan) (request plan.
 	}
 	for _, argument := range node.Arguments {
 		request.Arguments = append(request.Arguments, argument.EvaluateRetained(&executor.ctx))
+		request.ArgumentTypes = append(request.ArgumentTypes, &argument.Type)
 	}
 	return request, isSatisfiable
 }

@@ -51,11 +51,16 @@ type versionReader struct {
 	timeline *history.Timeline
 	output   *table.Schema
 	origins  changelist.OriginReader
+	// keyTypes are the types of the key arguments of LEDGER_HISTORY.
+	keyTypes []*scalar.Type
+	// lineage caches sharesColumnIDs.
+	lineage map[table.ID]bool
 }
 
 // readHistory emits the changes of one key, by default newest first.
 func (reader *versionReader) readHistory(request *plan.VirtualRequest) error {
 	keyValues := request.Arguments[1:]
+	reader.keyTypes = request.ArgumentTypes[1:]
 	keys, err := reader.timeline.EncodeKeysWith(func(schema *table.Schema) ([]byte, error) { return reader.encodeKey(schema, keyValues) })
 	if err != nil {
 		return err
@@ -90,7 +95,7 @@ func (reader *versionReader) encodeKey(schema *table.Schema, values []table.Valu
 		return nil, sqlerror.NewError(sqlerror.CodeWrongArguments, "The primary key of table '%s' has %d columns, not %d", schema.Name, len(schema.PrimaryKey), len(values))
 	}
 	for position, id := range schema.PrimaryKey {
-		value, err := scalar.Assign(reader.ctx, schema.GetColumn(id), values[position], new(scalar.Parameter{Value: values[position]}.GetType()))
+		value, err := scalar.Assign(reader.ctx, schema.GetColumn(id), values[position], reader.keyTypes[position])
 		if err != nil {
 			return nil, err
 		}
@@ -160,7 +165,7 @@ func (reader *versionReader) appendColumns(row record, schema *table.Schema, dat
 	err := schema.DecodeRow(values, data)
 	for _, column := range listVisibleColumns(reader.output) {
 		var value table.Value
-		if storedOrdinal := findStoredOrdinal(schema, reader.output, column); storedOrdinal >= 0 {
+		if storedOrdinal := reader.findStoredOrdinal(schema, column); storedOrdinal >= 0 {
 			value = reader.convertValue(values[storedOrdinal], &schema.Columns[storedOrdinal].Type, column)
 		}
 		row = append(row, value)
@@ -170,24 +175,44 @@ func (reader *versionReader) appendColumns(row record, schema *table.Schema, dat
 
 // findStoredOrdinal returns the ordinal in stored of the value that column of output shows, or -1. A value
 // appears under the name that it was written with. Only if output lacks that name does it follow a rename.
-func findStoredOrdinal(stored, output *table.Schema, column *table.Column) int {
+func (reader *versionReader) findStoredOrdinal(stored *table.Schema, column *table.Column) int {
 	sameID := stored.GetColumn(column.ID)
 	if sameID != nil && sameID.Name == column.Name {
 		return stored.GetOrdinal(column.ID)
 	}
 	ordinal := stored.FindOrdinal(column.Name)
-	if ordinal < 0 && stored.ID == output.ID && sameID != nil && output.FindOrdinal(sameID.Name) < 0 {
+	if ordinal < 0 && sameID != nil && reader.sharesColumnIDs(stored.ID) && reader.output.FindOrdinal(sameID.Name) < 0 {
 		return stored.GetOrdinal(column.ID)
 	}
 	return ordinal
 }
 
+// sharesColumnIDs reports whether the output's table is the table id, or replaced it by rewrites and truncations.
+func (reader *versionReader) sharesColumnIDs(id table.ID) bool {
+	if reader.lineage == nil {
+		reader.lineage = map[table.ID]bool{reader.output.ID: true}
+		for _, definition := range slices.Backward(reader.timeline.Definitions) {
+			if reader.lineage[definition.Schema.ID] {
+				reader.lineage[definition.Predecessor] = true
+			}
+		}
+	}
+	return reader.lineage[id]
+}
+
+// convertValue returns NULL with a warning unless the type of column holds value exactly.
 func (reader *versionReader) convertValue(value table.Value, storedType *table.Type, column *table.Column) table.Value {
 	if value.IsNull() || storedType.CanWidenTo(&column.Type) {
 		return value
 	}
-	converted, err := column.Type.Parse(storedType.FormatValue(value))
-	if err != nil {
+	storedText := storedType.FormatValue(value)
+	converted, err := column.Type.Parse(storedText)
+	isExact := err == nil
+	if isExact && column.Type.FormatValue(converted) != storedText { // Parse rounds.
+		restored, err := storedType.Parse(column.Type.FormatValue(converted))
+		isExact = err == nil && storedType.FormatValue(restored) == storedText
+	}
+	if !isExact {
 		reader.ctx.Warn(sqlerror.CodeDataTruncated, "A past value of column '%s' does not fit its present type; see ledger_new_row", column.Name)
 		return table.Value{}
 	}

@@ -24,7 +24,8 @@ type VirtualTable struct {
 // VirtualRequest selects rows of a VirtualTable.
 type VirtualRequest struct {
 	// Arguments are those of a table function.
-	Arguments []table.Value
+	Arguments     []table.Value
+	ArgumentTypes []*scalar.Type
 	// Ordinal is the indexed column by which the rows must be ordered if IsOrdered. Lower and Upper are its
 	// inclusive bounds, or NULL for none.
 	Ordinal              int
