@@ -64,3 +64,15 @@ func TestSearchSelectsTheSameRowsAsSQL(t *testing.T) {
 	page.clickLabel("Download bundle")
 	page.waitForText("only the first 5 characters of name", "confirms the ledger, not consent to a row")
 }
+
+func TestSearchFollowsCollationAndMemberText(t *testing.T) {
+	network := startNetwork(t)
+	network.executeSQL("party1", "CREATE TABLE lots (id INT PRIMARY KEY, name TEXT, size ENUM('small', 'medium', 'large'), weight JSON, KEY (size))",
+		"INSERT INTO lots VALUES (1, 'Öberg', 'small', '10'), (2, 'Berg', 'large', '9'), (3, NULL, NULL, NULL)")
+	for query, expected := range map[string]string{"text=oberg": "1", "index=size&from=small": "1", "column=size&to=medium": "2"} {
+		require.Equal(t, expected, network.listRowIDs("table=trade.lots&"+query), query)
+	}
+	for _, query := range []string{"sort=weight", "column=weight&from=10.0"} {
+		network.requireStatus(http.StatusBadRequest, network.GetNode(verifierName).Token, "rows?table=trade.lots&"+query)
+	}
+}

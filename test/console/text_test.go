@@ -25,7 +25,7 @@ func TestPagesShowStoredText(t *testing.T) {
 	page.waitForText("Key\n" + contendedKey + "\n")
 	page.openRoute("transactions")
 	page.clickLabel(contendedKey)
-	page.waitForText("trade.offers "+contendedKey, "å net 30 days", "å net 90 days", "unchanged bytes", "[U+202E]0091")
+	page.waitForText("trade.offers "+contendedKey, "å net 30 days", "å net 90 days", "unchanged start", "[U+202E]0091")
 	require.NotContains(t, page.getText(), "\u202e")
 	page.requireNoMarkup()
 	page.saveScreenshot("long-text")

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 )
 
 func TestTimelinePagesReachVersionsBeforeTruncate(t *testing.T) {
@@ -47,4 +49,27 @@ func TestTimelineShowsSchemaChangesWithTheirAuthors(t *testing.T) {
 	page.clickLabel(fmt.Sprint("transaction ", dropped.Position))
 	page.waitForText(dropped.TransactionHash.String(), "Table altered", "unit_price")
 	page.requireNoMarkup()
+}
+
+func TestPagesReportFailedJobAndOmittedChanges(t *testing.T) {
+	network := startNetwork(t)
+	network.executeSQL("party1", "CREATE TABLE offers (id INT PRIMARY KEY, revision INT NOT NULL, price INT, terms TEXT)",
+		"INSERT INTO offers VALUES (1, 1, 5, REPEAT('a', 4000)), (2, 1, 5, '')", "UPDATE offers SET terms = CONCAT('\u00a0', REPEAT('a', 3997), 'b')")
+	network.causeConflict("offers", "1")
+	page := network.openConsole()
+	page.openRoute("tables")
+	page.clickLabel("Timeline")
+	page.waitForText("[U+00A0]", "the omitted ends differ")
+
+	_, err := network.Dial("party1-replica1", sqlclient.Options{}).Exec("ALTER TABLE offers ADD UNIQUE KEY (revision)")
+	require.EqualValues(t, 1062, sqlclient.GetErrorNumber(err))
+	rewritten := network.executeSQL("party1", "ALTER TABLE offers DROP PRIMARY KEY, ADD PRIMARY KEY (id, revision)")
+	network.executeSQL("party1", "UPDATE offers SET price = 6")
+	page.openRoute(fmt.Sprint("transaction?position=", rewritten.Position-1))
+	page.waitForText("Schema change failed: duplicate key")
+	page.openRoute("transactions")
+	page.waitForText("Last winning transaction")
+	page.openRoute("tables")
+	page.clickLabel("Timeline")
+	page.waitForText("Versions may be missing")
 }

@@ -3,6 +3,7 @@ package console
 import (
 	"fmt"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -54,10 +55,10 @@ func excerptCell(cell *string, offset int) *string {
 	end := min(len(*cell), offset+maxCellBytes)
 	excerpt := strings.ToValidUTF8((*cell)[offset:end], "")
 	if offset > 0 {
-		excerpt = fmt.Sprintf("(%d unchanged bytes) …%s", offset, excerpt)
+		excerpt = fmt.Sprintf("(unchanged start) …%s", excerpt)
 	}
 	if end < len(*cell) {
-		excerpt = fmt.Sprintf("%s… (%d bytes in total)", excerpt, len(*cell))
+		excerpt = fmt.Sprintf("%s… (%d more characters)", excerpt, utf8.RuneCountInString(strings.ToValidUTF8((*cell)[end:], "?")))
 	}
 	return &excerpt
 }
@@ -82,5 +83,10 @@ func compareCells(column string, oldCell, newCell *string) cellChange {
 			offset = max(0, offset-differenceContextBytes)
 		}
 	}
-	return cellChange{column, excerptCell(oldCell, offset), excerptCell(newCell, offset), isChanged}
+	change := cellChange{column, excerptCell(oldCell, offset), excerptCell(newCell, offset), isChanged}
+	getOmittedEnd := func(text string) string { return text[min(len(text), offset+maxCellBytes):] }
+	if oldCell != nil && newCell != nil && getOmittedEnd(*oldCell) != getOmittedEnd(*newCell) {
+		change.New = new(*change.New + " (the omitted ends differ)")
+	}
+	return change
 }

@@ -37,7 +37,8 @@ type networkDescription struct {
 
 type partyDescription struct {
 	httpapi.PartyStatus
-	LagSeconds float64 `json:"lag_seconds"`
+	// LagSeconds is nil if the oldest batch without the party's signature cannot be read.
+	LagSeconds *float64 `json:"lag_seconds"`
 }
 
 // throughputPoint covers the transactions that were ordered after the previous point's Time, up to its own.
@@ -63,7 +64,11 @@ func (console *Console) describeNetwork(ctx context.Context, request apiRequest)
 		Parties: []partyDescription{}, Nodes: sample.nodes, Latency: sample.latency,
 	}
 	for _, party := range status.Parties {
-		lagSeconds := max(0, console.source.GetCountersignatureLag(party.CountersignedHeight)-sampleAge.Seconds())
+		var lagSeconds *float64
+		unsignedHeight := max(party.CountersignedHeight, console.source.Ledger.PrunedHeight()) + 1
+		if _, err := console.source.Ledger.ReadHeader(unsignedHeight); err == nil || unsignedHeight > status.Height {
+			lagSeconds = new(max(0, console.source.GetCountersignatureLag(party.CountersignedHeight)-sampleAge.Seconds()))
+		}
 		description.Parties = append(description.Parties, partyDescription{party, lagSeconds})
 	}
 	description.Throughput, err = console.measureThroughput(description.Time, time.Duration(windowSeconds)*time.Second)

@@ -71,6 +71,9 @@ func (selected selection) configureSort(collector *pageCollector, request apiReq
 	if err != nil {
 		return err
 	}
+	if err := checkComparable(&selected.Schema.Columns[ordinal]); err != nil {
+		return err
+	}
 	collation, isDescending := selected.Schema.Columns[ordinal].Type.Collation, request.Has("descending")
 	collector.compareRows = func(left, right scannedRow) int {
 		if isDescending {

@@ -47,6 +47,7 @@ func newSearch(schema *table.Schema, query audit.Query, request apiRequest) (sea
 	var fromErr, toErr error
 	result.from, fromErr = result.parseBound(result.query.From)
 	result.to, toErr = result.parseBound(result.query.To)
+	result.removeMemberRange()
 	if !request.Has("column") {
 		result.keyRange, err = result.query.EncodeRange(schema)
 	}
@@ -108,7 +109,7 @@ func (search *search) adjustUpperBound() {
 	}
 	column := &search.schema.Columns[search.ordinals[position]]
 	formatValue := func(value table.Value) string { return string(column.Type.AppendPrintableText(nil, value)) }
-	if column.Nullable && slices.Equal(query.From, query.To[:position]) {
+	if column.Nullable && !hasMembers(&column.Type) && slices.Equal(query.From, query.To[:position]) {
 		query.From = append(slices.Clip(query.From), formatValue(column.Type.GetMinimum()))
 	}
 	if midnight, err := time.Parse(time.DateOnly, query.To[position]); err == nil && column.Type.ValueKind() == table.KindDatetime {
@@ -116,9 +117,43 @@ func (search *search) adjustUpperBound() {
 	}
 }
 
+// removeMemberRange removes a range of an ENUM or SET from the query. An index orders members by number, and SQL compares their text.
+func (search *search) removeMemberRange() {
+	query := &search.query
+	last := max(len(query.From), len(query.To)) - 1
+	if !slices.Equal(query.From, query.To) && hasMembers(&search.schema.Columns[search.ordinals[last]].Type) {
+		query.From, query.To = query.From[:min(last, len(query.From))], query.To[:min(last, len(query.To))]
+	}
+}
+
+func hasMembers(columnType *table.Type) bool {
+	return columnType.Kind == table.TypeEnum || columnType.Kind == table.TypeSet
+}
+
+func checkComparable(column *table.Column) error {
+	if column.Type.Kind == table.TypeJSON {
+		return fmt.Errorf("%w: the JSON column %q cannot be compared or sorted; search for a text instead", audit.ErrInvalidQuery, column.Name)
+	}
+	return nil
+}
+
+// containsText compares character by character, as LIKE does.
+func containsText(text, substring string, collation table.Collation) bool {
+	characters, length := []rune(text), len([]rune(substring))
+	for start := 0; start+length <= len(characters); start++ {
+		if collation.Compare(string(characters[start:start+length]), substring) == 0 {
+			return true
+		}
+	}
+	return false
+}
+
 func (search *search) parseBound(bound []string) (values []table.Value, _ error) {
 	for position, text := range bound {
 		column := &search.schema.Columns[search.ordinals[position]]
+		if err := checkComparable(column); err != nil {
+			return nil, err
+		}
 		value, err := audit.ParseKeyValue(column, text)
 		if err != nil {
 			return nil, fmt.Errorf("%w: value %q for column %q of type %s: %w", audit.ErrInvalidQuery, text, column.Name, column.Type, err)
@@ -129,8 +164,17 @@ func (search *search) parseBound(bound []string) (values []table.Value, _ error)
 }
 
 func (search *search) matchesRow(values []table.Value) bool {
+	if last := len(search.to) - 1; last >= len(search.from) && !search.to[last].IsNull() && values[search.ordinals[last]].IsNull() {
+		return false // "At most" excludes NULL.
+	}
 	if search.compareWithBound(values, search.from) < 0 || search.compareWithBound(values, search.to) > 0 {
 		return false
+	}
+	for ordinal, value := range values {
+		column := &search.schema.Columns[ordinal]
+		if search.lowercaseText != "" && !column.Hidden && column.Type.IsCharacterString() && containsText(value.Text(), search.lowercaseText, column.Type.Collation) {
+			return true
+		}
 	}
 	return search.lowercaseText == "" || slices.ContainsFunc(formatValues(search.schema, values), func(cell *string) bool {
 		return cell != nil && strings.Contains(strings.ToLower(*cell), search.lowercaseText)
@@ -140,7 +184,11 @@ func (search *search) matchesRow(values []table.Value) bool {
 func (search *search) compareWithBound(values, bound []table.Value) int {
 	for position, limit := range bound {
 		ordinal := search.ordinals[position]
-		if order := table.Compare(values[ordinal], limit, search.schema.Columns[ordinal].Type.Collation); order != 0 {
+		value := values[ordinal]
+		if columnType := &search.schema.Columns[ordinal].Type; hasMembers(columnType) && !value.IsNull() && !limit.IsNull() {
+			value, limit = table.NewString(columnType.FormatValue(value)), table.NewString(columnType.FormatValue(limit))
+		}
+		if order := table.Compare(value, limit, search.schema.Columns[ordinal].Type.Collation); order != 0 {
 			return order
 		}
 	}

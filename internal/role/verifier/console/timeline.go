@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/audit"
 	"github.com/vinterhall/vinterdb/internal/party/changelist"
@@ -18,6 +19,8 @@ type timeline struct {
 	Stale    bool            `json:"stale"`
 	Height   proof.Height    `json:"height"`
 	Versions []timelineEntry `json:"versions"`
+	// MayOmitVersions says that the primary key changed, or that the grant hides a change.
+	MayOmitVersions bool `json:"may_omit_versions"`
 	// Next is the "start" parameter of the next page, if there is one.
 	Next string `json:"next,omitempty"`
 }
@@ -55,6 +58,8 @@ func (console *Console) readTimeline(ctx context.Context, request apiRequest) (*
 		return nil, fmt.Errorf("%w: key=%x: %w", audit.ErrInvalidQuery, encodedKey, err)
 	}
 	page := &timeline{KeyText: key.String(), Stale: source.GetStatus().Stale, Height: newest.Height(), Versions: []timelineEntry{}}
+	page.MayOmitVersions = len(changeList.ListKeyChanges()) > 0 ||
+		slices.ContainsFunc(changeList.Definitions, func(definition *history.Definition) bool { return !request.allowsTable(definition.Schema) })
 	origins, previous := changelist.OriginReader{Ledger: source.Ledger}, history.Never
 	for change, err := range changeList.ReadChanges(changelist.NewRowSource(source.State, keys), 1, start.Height) {
 		switch err := cmp.Or(err, ctx.Err()); {

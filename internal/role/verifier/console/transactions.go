@@ -8,9 +8,11 @@ import (
 	"strings"
 
 	"github.com/vinterhall/vinterdb/internal/audit"
+	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/party/changelist"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
 	"github.com/vinterhall/vinterdb/internal/txn/keytext"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/history"
@@ -33,6 +35,8 @@ type transactionSummary struct {
 type transactionDescription struct {
 	transactionSummary
 	Abort *abortDescription `json:"abort,omitempty"`
+	// JobOutcome is that of the schema job which the transaction started, if the job has failed.
+	JobOutcome *proof.OutcomeCode `json:"job_outcome,omitempty"`
 	// Changes lists the first pageSize changes to tables that the grant covers.
 	Changes        []changeDescription `json:"changes"`
 	HasMoreChanges bool                `json:"has_more_changes"`
@@ -140,6 +144,12 @@ func (console *Console) addChanges(description *transactionDescription, request 
 	if err != nil {
 		return err
 	}
+	job, hasEnded, err := catalog.ReadJobResult(console.source.State.Snapshot().GetData, description.Position)
+	if err != nil {
+		return err
+	} else if hasEnded && job.Code != proof.OutcomeCommitted {
+		description.JobOutcome = &job.Code
+	}
 	description.Changes = console.describeUnlistedChanges(request, snapshot, changeList, description.Position)
 	for change, err := range changeList.ReadChanges(changelist.NewTableSource(console.source.State), description.Height, description.Height) {
 		switch {
@@ -195,15 +205,36 @@ func (console *Console) describeActivity(_ context.Context, request apiRequest) 
 	snapshot := console.source.State.Snapshot()
 	result = activity{[]transactionSummary{}, []contendedKey{}, console.source.GetStatus().Stale}
 	for _, key := range console.conflicts.ListKeys() {
-		if schema := snapshot.Catalog().GetSchema(key.Table); request.allowsTable(schema) && len(result.ContendedKeys) < activityListLength {
+		if len(result.ContendedKeys) == activityListLength {
+			break
+		}
+		keySnapshot, err := console.findConflictSnapshot(snapshot, key.Table, key.LastPosition)
+		if err != nil {
+			return result, err
+		}
+		if schema := keySnapshot.Catalog().GetSchema(key.Table); request.allowsTable(schema) {
 			result.ContendedKeys = append(result.ContendedKeys,
-				contendedKey{schema.QualifiedName(), key.Key, console.newKeyFinder(snapshot).FindPrimaryKey(schema, key.Key).String(), key.AbortCount, key.LastPosition})
+				contendedKey{schema.QualifiedName(), key.Key, console.newKeyFinder(keySnapshot).FindPrimaryKey(schema, key.Key).String(), key.AbortCount, key.LastPosition})
 		}
 	}
 	if request.allowsAllTables() && snapshot.Height() > 0 {
 		result.Recent, err = console.listRecentTransactions(snapshot.Height())
 	}
 	return result, err
+}
+
+// findConflictSnapshot returns newest, or the state after the winning transaction if the table was since replaced or dropped.
+func (console *Console) findConflictSnapshot(newest *state.Snapshot, id table.ID, winner proof.Position) (*state.Snapshot, error) {
+	if newest.Catalog().GetSchema(id) != nil || winner == 0 {
+		return newest, nil
+	}
+	height, err := console.source.Ledger.FindHeightByPosition(winner)
+	if errors.Is(err, recordlog.ErrPruned) {
+		return newest, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return console.source.State.SnapshotAt(height)
 }
 
 // listRecentTransactions returns the last transactions up to height, newest first.

@@ -1,7 +1,7 @@
 // Element builders. A string child always becomes a text node, never markup.
 
 /** Matches control, zero-width and bidirectional formatting characters, which could hide or reorder text. */
-const invisiblePattern = /([\0-\x08\x0b\x0c\x0e-\x1f\x7f-\x9f\u061c\u200b\u200e\u200f\u2028-\u202e\u2060-\u2069\ufeff])/;
+const invisiblePattern = /([\0-\x08\x0b\x0c\x0e-\x1f\x7f-\xa0\xad\u061c\u200b\u200c\u200e\u200f\u2028-\u202e\u2060-\u2069\ufeff])/;
 
 /** Returns the parts of text, with an element that shows the code point of each invisible character. */
 function revealInvisibleCharacters(text) {

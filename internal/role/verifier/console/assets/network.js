@@ -60,21 +60,26 @@ export async function renderNetwork(parameters, signal) {
   return [createTitle("Network", "The whole network as this verifier sees it, updated every 2 seconds.", windowSelect), alarms, body];
 }
 
-const isHealthy = (node) => node.reachable && node.ready && !node.stale && !node.alarm_kinds;
+const isServing = (node) => node.reachable && node.ready && !node.stale;
+const isHealthy = (node) => isServing(node) && !node.alarm_kinds;
 
 const maxListedNodeCount = 6;
 
 /** Returns the level and text of what the unhealthy nodes mean for users. */
 function describeImpact({ nodes, parties, quorum }) {
-  const hasHealthyNode = (party, role) => nodes.some((node) => node.party === party && node.role === role && isHealthy(node));
+  const hasHealthyNode = (party, role) => nodes.some((node) => node.party === party && node.role === role && isServing(node));
   const signerCount = parties.filter(({ party }) => hasHealthyNode(party, "verifier")).length;
   const blockedParties = parties.map(({ party }) => party).filter((party) => !hasHealthyNode(party, "replica"));
-  const writeImpact = blockedParties.length > 0 ? `Writes may have stopped for ${blockedParties.join(", ")}.` : "All parties can write.";
-  if (!nodes.some((node) => node.role === "log" && node.leader && isHealthy(node))) {
+  const writeImpact = blockedParties.length > 0 ? `Writes may have stopped for ${blockedParties.join(", ")}.`
+    : nodes.some((node) => node.alarm_kinds) ? "A node with an alarm may refuse writes." : "All parties can write.";
+  if (!nodes.some((node) => node.role === "log" && node.leader && isServing(node))) {
     return ["error", "Writes have stopped, or this verifier is cut off: it reaches no leader of the ordering service."];
   }
   if (signerCount < quorum) {
     return ["error", `New changes cannot be proved: ${quorum} parties must countersign, and only ${signerCount} can. ${writeImpact}`];
+  }
+  if (parties.some((party) => party.lag_seconds === null)) {
+    return ["error", `${writeImpact} This verifier cannot read older batches, so their proofs fail.`];
   }
   return ["warning", `${writeImpact} Proofs are available.`];
 }
@@ -83,7 +88,7 @@ function createHealthNotice(network) {
   const { nodes, alarms } = network;
   const unhealthyNames = nodes.filter((node) => !isHealthy(node)).map((node) => node.name);
   if (alarms.some((alarm) => !alarm.acknowledged) || nodes.some((node) => node.alarm_kinds)) {
-    return createNotice("error", "An integrity alarm is active. Tell your operator, and keep the evidence.");
+    return createNotice("error", "An integrity alarm is active. Tell your operator, and keep the evidence. ", describeImpact(network)[1]);
   }
   if (unhealthyNames.length > 0) {
     const [level, impact] = describeImpact(network);
@@ -152,8 +157,8 @@ function createParties({ parties, nodes }) {
       " A party's lag is the age of the oldest batch that it has not signed."),
     createTable(["Party", "Countersigned", "Lag", "Nodes and their heights"], [
       ...parties.map((party) => [
-        createElement("b", {}, party.party), formatNumber(party.countersigned_height),
-        party.countersigned_height > 0 ? createLag(party.lag_seconds) : createBadge("warning", "no signature"), listBadges(party.party),
+        createElement("b", {}, party.party), party.countersigned_height > 0 ? formatNumber(party.countersigned_height) : "unknown",
+        party.countersigned_height > 0 && party.lag_seconds !== null ? createLag(party.lag_seconds) : createBadge("warning", "unknown"), listBadges(party.party),
       ]),
       ["Ordering service", "–", "–", listBadges("")],
     ], "stacked"));

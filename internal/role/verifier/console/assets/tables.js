@@ -77,6 +77,7 @@ export async function renderTimeline(parameters) {
   return [
     createTitle(`${parameters.get("table")} ${timeline.key_text}`, `Who changed this row or its table, newest first, up to height ${formatNumber(timeline.height)}.`),
     createStaleNotice(timeline.stale),
+    timeline.may_omit_versions && createNotice("warning", "Versions may be missing: the table had another primary key, or a name that your token does not cover."),
     timeline.versions.length === 0 ? createNotice("info", "There are no changes to show.") : createGroup("stack timeline", timeline.versions.map(createVersion)),
     timeline.next && createGroup("toolbar", createLink("Earlier changes", "row", { ...Object.fromEntries(parameters), start: timeline.next }, "button")),
   ];

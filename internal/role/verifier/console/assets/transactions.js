@@ -72,7 +72,8 @@ export async function renderTransaction(parameters) {
     createTitle(`Transaction ${position}`, "Its receipt proves the position and outcome to anyone who has the genesis file.",
       createForm(() => downloadFile(`receipt-${position}.json`, "api/receipt", { position }), createSubmitButton("Download receipt"))),
     createCard("", createDefinitions([
-      ["Outcome", createOutcomeBadge(outcome)], ["Party", formatParty(transaction.party)], ["User", transaction.user],
+      ["Outcome", transaction.job_outcome ? createBadge("error", `Schema change failed: ${transaction.job_outcome.replaceAll("_", " ")}`) : createOutcomeBadge(outcome)],
+      ["Party", formatParty(transaction.party)], ["User", transaction.user],
       ["Time", formatTimestamp(transaction.time)], ["Height", formatNumber(height)], ["Hash", createElement("code", {}, transaction.hash)],
     ])),
     abort && createCard("Why it aborted",
@@ -83,7 +84,7 @@ export async function renderTransaction(parameters) {
         ["Detail", abort.detail],
         ["Winning transaction", abort.winning_position && createTransactionLink(abort.winning_position)],
       ])),
-    changes.map((change) => createCard(
+    !transaction.job_outcome && changes.map((change) => createCard(
       [createOperationBadge(change), change.details ? change.table : createLink(`${change.table} ${change.key_text}`, "row", { table: change.table, key: change.key, height })],
       createChangeContent(change))),
     transaction.has_more_changes && createNotice("info", `Only the first ${changes.length} changed rows are shown.`),
