@@ -1,12 +1,14 @@
 package sql_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"unicode/utf8"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 )
 
@@ -28,6 +30,19 @@ func TestLatin1ConnectionCarriesOnlyASCIIText(t *testing.T) {
 	require.Contains(t, runQuery(textQuery), "Error 1235")
 	require.Empty(t, runQuery("SET NAMES utf8mb4"))
 	require.Equal(t, "| ö | ö |\n", runQuery(textQuery+", 'ö'"))
+}
+
+func TestLatin1ConnectionReceivesLatin1(t *testing.T) {
+	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("collation=latin1_swedish_ci")
+	db.SetMaxOpenConns(1)
+	for _, setup := range []string{"DO 1", "SET character_set_results = @@character_set_results"} {
+		sqltest.ExecuteAll(t, db, setup)
+		var violation error
+		if actual := formatRows(db.Query("SELECT CONVERT(x'c3b6' USING utf8mb4)")); actual != "| \xf6 |\n" {
+			violation = fmt.Errorf("after %s: expected the byte 0xf6, actual %q", setup, actual)
+		}
+		bugtest.ExpectFailure(t, "journal/bugs/mariadb-without-locale-is-refused.md", violation)
+	}
 }
 
 func TestSchemaWithBinaryLiteralsIsDescribedInUTF8(t *testing.T) {

@@ -7,5 +7,5 @@
 - **Cause:** Such a parameter became an integer for the sake of JavaScript drivers, which send every number as a DOUBLE.
 - **Fix:** It is a DOUBLE in expressions. It remains an integer where that gives the same result or an integer is required: in a comparison with
   integers, in LIMIT and in AS OF.
-- **Cost:** As in MySQL, arithmetic with a number from such a driver keeps about 15 digits.
+- **Cost:** As in MySQL, arithmetic with a DOUBLE parameter keeps about 15 digits. [mysql2 sends integers as such](mysql2-execute-rounds-bigint.md).
 - **Test:** `TestDoubleParameterWithoutAFraction` in `internal/sql/binary_protocol_test.go`. The original reproduction passes.

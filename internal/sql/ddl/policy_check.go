@@ -42,7 +42,7 @@ func compilePolicyCheck(ctx context.Context, schema *table.Schema, kind table.Wr
 	if err != nil {
 		return err
 	}
-	encoded, err := lower.Check(ctx, schema.GetPolicyInputs(), condition)
+	encoded, err := lower.EncodePolicyCheck(ctx, schema, condition)
 	if err != nil {
 		return sqlerror.NewNotSupportedError("this %v CHECK, which every party must evaluate identically: %v", kind, err)
 	}

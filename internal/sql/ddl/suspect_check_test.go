@@ -36,6 +36,16 @@ func TestInexactStoredChecksAreDiagnosed(t *testing.T) {
 	}
 }
 
+func TestStoredComparisonOfGreatestIsNotSuspect(t *testing.T) {
+	schema, err := ParseColumnsAndKeys("CREATE TABLE t (a VARCHAR(9) PRIMARY KEY, b VARCHAR(9)) COLLATE utf8mb4_bin")
+	require.NoError(t, err)
+	greatest := expr.NewOperation(expr.OpGreatest, expr.NewColumn(schema, 0), expr.NewColumn(schema, 1))
+	greatest.Collation = schema.Columns[0].Type.Collation
+	stored := expr.NewOperation(expr.OpNotEqual, greatest, expr.NewConstant(table.NewString("")))
+	stored.Collation = greatest.Collation
+	require.Empty(t, DiagnoseStoredCheck(t.Context(), schema, &table.Check{SQL: "GREATEST(a, b) <> ''", Expression: stored.AppendEncoding(nil, nil)}))
+}
+
 func TestUnenforcedCheckIsDiagnosed(t *testing.T) {
 	schema, err := ParseColumnsAndKeys("CREATE TABLE t (a INT PRIMARY KEY) COLLATE utf8mb4_bin")
 	require.NoError(t, err)

@@ -25,6 +25,8 @@ type Lowering struct {
 
 	// isCheck allows a division by zero to be NULL instead of an error.
 	isCheck bool
+	// isPolicy allows an equality of JSON columns, which compares their stored text.
+	isPolicy bool
 	// shared holds the operands of the innermost scalar.OpLet.
 	shared []*scalar.Expr
 	// remainingNodeCount bounds the translation, which repeats shared operands.

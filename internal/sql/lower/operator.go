@@ -10,7 +10,7 @@ import (
 
 func (lowering *Lowering) lowerComparison(node *scalar.Expr) expr.Node {
 	collation, lowerOperand := node.Comparator().Collation, lowering.lowerValue
-	if node.Comparator().ComparesJSON() {
+	if node.Comparator().ComparesJSON() && (!lowering.isPolicy || !isJSONColumnEquality(node)) {
 		return lowering.refuse("a comparison of JSON values") // Replay would compare their text.
 	} else if node.Comparator().IsApproximate() {
 		lowerOperand = lowering.chooseApproximateLowering(node.Args)
@@ -20,6 +20,14 @@ func (lowering *Lowering) lowerComparison(node *scalar.Expr) expr.Node {
 	}
 	lowered := lowerEach(node.Op.GetComparisonOperator(), node.Args, lowerOperand)
 	lowered.Collation = collation
+	for index, operand := range node.Args {
+		// The binder reverses these operands to choose among equal strings, which this comparison cannot distinguish.
+		// Stored constraints have them in the order of the text.
+		if operand.Op == scalar.OpCall && operand.Name == "greatest" && isString(&operand.Type.Type) &&
+			lowered.Operands[index].Operator == expr.OpGreatest && lowered.Operands[index].Collation == collation {
+			slices.Reverse(lowered.Operands[index].Operands)
+		}
+	}
 	if node.Op != scalar.OpBetween {
 		return lowered
 	}
@@ -27,6 +35,15 @@ func (lowering *Lowering) lowerComparison(node *scalar.Expr) expr.Node {
 	return expr.NewOperation(expr.OpAnd,
 		expr.Node{Operator: expr.OpGreaterOrEqual, Collation: collation, Operands: []expr.Node{value, low}},
 		expr.Node{Operator: expr.OpLessOrEqual, Collation: collation, Operands: []expr.Node{value, high}})
+}
+
+// isJSONColumnEquality reports whether node is =, <> or <=> of two JSON columns.
+func isJSONColumnEquality(node *scalar.Expr) bool {
+	isJSONColumn := func(operand *scalar.Expr) bool {
+		return operand.Op == scalar.OpColumn && operand.Type.Kind == table.TypeJSON
+	}
+	testsEquality := node.Op == scalar.OpEqual || node.Op == scalar.OpNotEqual || node.Op == scalar.OpNullSafeEqual
+	return testsEquality && isJSONColumn(node.Args[0]) && isJSONColumn(node.Args[1])
 }
 
 func isMemberNumber(operand *scalar.Expr) bool { return operand.Name == scalar.NameMemberNumber }

@@ -81,7 +81,9 @@ func newComparisonNode(node Expr, domain family) (*Expr, error) {
 	// may not distinguish: all non-members of an ENUM have the number 0.
 	isBinary, isSubjectFirst := node.Op <= OpNullSafeEqual, !node.Args[0].IsRowIndependent()
 	testsEquality := node.Op == OpEqual || node.Op == OpNotEqual || node.Op == OpNullSafeEqual || node.Op == OpIn && isSubjectFirst
-	comparesYears := subject.Kind == table.TypeYear && domain&familyNumber != 0 && (isBinary || node.Op == OpBetween && isSubjectFirst)
+	// MySQL does not convert two-digit years in an IN list that has an integer.
+	comparesYears := subject.Kind == table.TypeYear && domain&familyNumber != 0 &&
+		(isBinary || isSubjectFirst && (node.Op == OpBetween || node.Op == OpIn && collectFamilies(node.Args[1:])&familyInteger == 0))
 	comparesMembers := domain == familyString && testsEquality && subject.Kind == table.TypeEnum && subject.Collation == node.comparator.Collation
 	if comparesMembers {
 		node.comparator = Comparator{domain: familyExact}

@@ -72,11 +72,21 @@ func (conn *Conn) prepareStatement(session Session, text string) error {
 	conn.endPacket()
 	placeholders := make([]Column, parameterCount)
 	for index := range placeholders {
-		placeholders[index] = Column{Name: "?", Type: TypeVarString, CollationID: CollationBinary}
+		placeholders[index] = describePlaceholder(conn.login)
 	}
 	conn.writeColumns(placeholders, Label{})
 	conn.writeColumns(columns, Label{})
 	return nil
+}
+
+// describePlaceholder returns the definition of every placeholder, whose type is unknown until execution. mysql2 sends
+// an integer as a DOUBLE unless the definition has an integer type, and ignores that type for other values.
+func describePlaceholder(login *Login) Column {
+	placeholder := Column{Name: "?", Type: TypeVarString, CollationID: CollationBinary}
+	if login.ClientName == "Node-MySQL-2" {
+		placeholder.Type = TypeBigInt
+	}
+	return placeholder
 }
 
 func (conn *Conn) findStatement(reader *payloadReader) (*preparedStatement, error) {
