@@ -1,0 +1,10 @@
+# Removing a party changed the policies shown for past heights
+
+- **Status:** fixed
+- **Severity:** wrong answer
+- **Found by:** an independent model-run test of operations (report operations/16).
+- **Symptom:** `SHOW CREATE TABLE ... AS OF` showed `INSERT BY NONE` instead of the removed party.
+- **Cause:** The names came from the newest membership.
+- **Fix:** They come from the membership of that height.
+- **Cost:** None known.
+- **Test:** The original reproduction passes. It has no Go test yet.
