@@ -6,5 +6,5 @@
 - **Symptom:** `RELEASE_LOCK` left the lock held.
 - **Cause:** Listing the rows to lock ran the query's side effects.
 - **Fix:** The listing runs none.
-- **Cost:** A locking query whose row selection needs a side effect gets error 1235. So does one with such a function in its select list and `ORDER BY ... LIMIT`, which is stricter than necessary.
+- **Cost:** A locking query whose row selection needs a side effect is refused.
 - **Test:** The cases in `internal/sql/testdata/contention.txt`. The original reproduction passes.

@@ -75,10 +75,19 @@ func (execution *execution) lockSelectedRows(cached *statement, planned *stateme
 	execution.isListingLockedRows, execution.hasSkippedSideEffect = true, false
 	defer func() { execution.isListingLockedRows = false }()
 	err := planned.query.LockRows(&execution.environment)
-	if execution.hasSkippedSideEffect && plan.IsVolatile(planned.query.Query().Root) {
+	if execution.hasSkippedSideEffect && plan.IsVolatile(findRowSelection(planned.query.Query().Root)) {
 		return sqlerror.NewNotSupportedError("FOR UPDATE on rows that are selected or ordered by a function with a side effect")
 	}
 	return err
+}
+
+// findRowSelection returns the operators below the select list, which decide the rows and their order.
+func findRowSelection(node plan.Node) plan.Node {
+	switch node.(type) {
+	case *plan.Limit, *plan.Project:
+		return findRowSelection(node.GetParts().Inputs[0])
+	}
+	return node
 }
 
 // skipSideEffect reports whether the query runs only to find the rows to lock. It then runs again for its result and effects.
