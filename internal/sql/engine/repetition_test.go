@@ -149,6 +149,58 @@ func TestCommitWithoutARecordRefusesAnotherDefinitionOrFile(t *testing.T) {
 	require.Regexp(t, "error 1440$", client.runRequest("order", "BEGIN", "SAVEPOINT s", "INSERT INTO orders (name) VALUES ('fir')", "COMMIT"))
 }
 
+func TestCommitWithoutARecordRefusesAnotherInsertedRow(t *testing.T) {
+	for _, test := range []struct{ name, keyType, template string }{
+		{"date", "DATE", "INSERT INTO entries VALUES ('2025-03-%d', 5)"},
+		{"datetime", "DATETIME", "INSERT INTO entries VALUES ('2025-03-%d 08:30:00', 5)"},
+		{"replace", "INT", "REPLACE INTO entries VALUES (%d, 5)"},
+		{"ignore", "INT", "INSERT IGNORE INTO entries VALUES (%d, 5)"},
+		{"upsert", "INT", "INSERT INTO entries VALUES (%d, 5) ON DUPLICATE KEY UPDATE amount = amount + 5"},
+		{"uuid", "CHAR(36)", "INSERT INTO entries VALUES (UUID(), %d)"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			checkRefusal := func(formatVersion uint32) error {
+				_, client := connectOrderClient(t, formatVersion)
+				client.requireResult("affected 0", "CREATE TABLE entries (id "+test.keyType+" PRIMARY KEY, amount INT)")
+				require.Equal(t, "affected 1", client.runRequest("entry", fmt.Sprintf(test.template, 11)))
+				actual := client.runRequest("entry", fmt.Sprintf(test.template, 12))
+				client.requireResult("1", "SELECT COUNT(*) FROM entries")
+				if actual != "error 1440" {
+					return fmt.Errorf("the request for another row returned %q, expected error 1440", actual)
+				}
+				return nil
+			}
+			require.NoError(t, checkRefusal(proof.FormatVersion))
+			bugtest.ExpectFailure(t, "journal/bugs/version-2-confirms-other-inserted-row.md", checkRefusal(2))
+		})
+	}
+}
+
+func TestCommitWithoutARecordRepeatsAnInsertWhoseSourceChanged(t *testing.T) {
+	for name, statements := range map[string][]string{
+		"updated row":   {"BEGIN", "INSERT INTO notes (content) SELECT amount FROM orders WHERE id = 1", "UPDATE orders SET amount = 9 WHERE id = 1", "COMMIT"},
+		"connection ID": {"INSERT INTO notes (content) VALUES (CONNECTION_ID())"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			checkRepetition := func(formatVersion uint32) error {
+				_, client := connectOrderClient(t, formatVersion)
+				client.requireResult("affected 0", "CREATE TABLE notes (id INT AUTO_INCREMENT PRIMARY KEY, content VARCHAR(40))")
+				expected := client.runRequest("note", statements...)
+				require.NotContains(t, expected, "error")
+				actual := client.connectClient("").runRequest("note", statements...)
+				client.requireResult("1", "SELECT COUNT(*) FROM notes")
+				if actual != expected {
+					require.Contains(t, actual, "error 1440")
+					return fmt.Errorf("the repetition returned %q, expected %q", actual, expected)
+				}
+				return nil
+			}
+			require.NoError(t, checkRepetition(proof.FormatVersion))
+			bugtest.ExpectFailure(t, "journal/bugs/version-2-refuses-copy-then-update.md", checkRepetition(2))
+		})
+	}
+}
+
 func TestSessionValuesArePartOfTheRequest(t *testing.T) {
 	_, client := connectOrderClient(t, proof.FormatVersion)
 	registerFile(t, "amounts", "1\n2\n")
