@@ -1,6 +1,6 @@
 # `GET_LOCK` had two holders while the party secret was replaced
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Severity:** wrong answer
 - **Found by:** an independent model-run test of operations (report operations/02).
 - **Symptom:** During the documented rolling restart, connections on a restarted and on a waiting node both got one lock and committed.

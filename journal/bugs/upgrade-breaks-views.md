@@ -1,6 +1,6 @@
 # The upgrade from f674e1a made working views fail without an upgrade step
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Severity:** other promise
 - **Found by:** an independent model-run test of operations (report operations/07).
 - **Symptom:** Views failed with errors 1267, 1060 and 1406, which the changelog did not name.

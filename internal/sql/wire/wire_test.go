@@ -219,7 +219,7 @@ func FuzzCommand(f *testing.F) {
 			return // These may exchange further packets with a client.
 		}
 		packet := append(appendFixed(nil, uint64(len(payload)), headerSize), payload...)
-		conn := &Conn{requestBuffers: &requestBuffers{reader: bufio.NewReader(bytes.NewReader(packet))}, maxPacketSize: 1000}
+		conn := &Conn{requestBuffers: &requestBuffers{reader: bufio.NewReader(bytes.NewReader(packet))}, maxPacketSize: 1000, login: &Login{}}
 		session := echoSession{conn: conn, parameterCount: 2}
 		conn.statements.addStatement(preparedStatement{Statement: session, parameterCount: uint16(session.ParameterCount())})
 		if err := conn.runCommand(session); err != nil {
