@@ -173,10 +173,13 @@ func (r *replica) formatOutcome(ctx context.Context, position proof.Position) (s
 	if snapshot.Catalog().FindJob(position) != nil {
 		return outcomePending, nil
 	}
-	if result, hadJob, err := catalog.ReadJobResult(snapshot.GetData, position); err != nil || hadJob && result.Code != proof.OutcomeCommitted {
-		return outcomeNotCommitted, err
-	} else if hadJob && r.ConfirmCommit(ctx, ledgerdb.FindJobEndHeight(snapshot, position)) != nil {
+	switch result, hadJob, err := catalog.ReadJobResult(snapshot.GetData, position); {
+	case err != nil:
+		return "", err
+	case hadJob && r.ConfirmCommit(ctx, ledgerdb.FindJobEndHeight(snapshot, position)) != nil:
 		return outcomePending, ctx.Err()
+	case hadJob && result.Code != proof.OutcomeCommitted:
+		return outcomeNotCommitted, nil
 	}
 	receipt, err := r.AppendReceipt(nil, position)
 	return string(receipt), err

@@ -178,8 +178,8 @@ func (session *Session) waitForJob(commit Commit) error {
 		job := snapshot.Catalog().FindJob(position)
 		if job == nil {
 			result, hadJob, err := catalog.ReadJobResult(snapshot.GetData, position)
-			if err == nil && hadJob && result.Code == proof.OutcomeCommitted {
-				// The party's other nodes must have the job's last step too.
+			if err == nil && hadJob {
+				// The party's other nodes must have the job's result too, even a failure.
 				err = node.ConfirmCommit(session.Context(), ledgerdb.FindJobEndHeight(snapshot, position))
 			}
 			if err != nil {

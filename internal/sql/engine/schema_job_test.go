@@ -16,6 +16,11 @@ func TestSchemaStatementConfirmsTheLastStepOfItsJob(t *testing.T) {
 	_, origin, db := startNode(t, nil)
 	sqltest.ExecuteAll(t, db, addStockIndex)
 	require.EqualValues(t, origin.Store().Height(), origin.ConfirmedHeight.Load())
+
+	sqltest.ExecuteAll(t, db, "CREATE TABLE totals (id INT PRIMARY KEY, total INT)", "INSERT INTO totals VALUES (1, 0), (2, 0)")
+	_, err := db.Exec("ALTER TABLE totals ADD UNIQUE (total)")
+	require.ErrorContains(t, err, "Duplicate")
+	require.EqualValues(t, origin.Store().Height(), origin.ConfirmedHeight.Load(), "failed job")
 }
 
 func TestSchemaStatementThatStopsWaitingHasAnUnknownOutcome(t *testing.T) {

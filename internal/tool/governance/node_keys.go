@@ -159,7 +159,7 @@ func (admin PartyAdmin) replaceKeyFile(ctx context.Context) (ed25519.PrivateKey,
 	if errors.Is(err, fs.ErrNotExist) {
 		storedKey, keyErr := secretfile.LoadKey(config.KeyFile)
 		state, stateErr := FetchMembershipState(ctx, config)
-		if err := errors.Join(keyErr, stateErr); err != nil || state.PublicKey != (proof.PublicKey{}) && state.PublicKey != proof.GetPublicKey(storedKey) {
+		if err := errors.Join(keyErr, stateErr); err != nil || state.usesOtherKey(proof.GetPublicKey(storedKey)) {
 			return storedKey, err
 		}
 		nextKey, err = secretfile.GenerateKey(config.KeyFile + nextKeySuffix)
@@ -179,12 +179,21 @@ func (admin PartyAdmin) replaceKeyFile(ctx context.Context) (ed25519.PrivateKey,
 	return nextKey, err
 }
 
-// checkRotationComplete succeeds once the node's ledger names publicKey and, on a replica node, SQL is served.
-// A verifier need not be ready, because its replay may be far behind.
+// usesOtherKey reports whether the node runs with a key other than publicKey. Nodes of earlier releases
+// do not report their key.
+func (state *MembershipState) usesOtherKey(publicKey proof.PublicKey) bool {
+	return state.PublicKey != proof.PublicKey{} && state.PublicKey != publicKey
+}
+
+// checkRotationComplete succeeds once the node has restarted with publicKey, its ledger names that key and,
+// on a replica node, SQL is served. A verifier need not be ready, because its replay may be far behind.
 func checkRotationComplete(ctx context.Context, config nodeconfig.Config, publicKey proof.PublicKey) error {
 	state, err := FetchMembershipState(ctx, config)
 	if err != nil {
 		return err
+	}
+	if state.usesOtherKey(publicKey) {
+		return fmt.Errorf("it still runs with key=%s", state.PublicKey)
 	}
 	self, found := state.Membership.FindNodeByKey(publicKey)
 	if !found {
