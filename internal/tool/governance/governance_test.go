@@ -118,8 +118,13 @@ func TestRotationResumesAfterEachFileStep(t *testing.T) {
 		config, err := nodeconfig.Load("farm/farm-replica1.toml")
 		require.NoError(t, err)
 		responses := map[string]any{"/v1/restart": "", "/v1/status": httpapi.Status{Ready: true}}
+		responsesBeforeRestart := make(chan httpapi.MembershipResponse, 2)
 		server := httptest.NewUnstartedServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-			httpapi.WriteJSON(response, http.StatusOK, responses[request.URL.Path])
+			body := responses[request.URL.Path]
+			if request.URL.Path == httpapi.MembershipPath && len(responsesBeforeRestart) > 0 {
+				body = <-responsesBeforeRestart
+			}
+			httpapi.WriteJSON(response, http.StatusOK, body)
 		}))
 		t.Cleanup(server.Close)
 		config.HTTP.Listen = server.Listener.Addr().String()
@@ -137,7 +142,11 @@ func TestRotationResumesAfterEachFileStep(t *testing.T) {
 		})
 		require.NoError(t, err)
 		require.NoError(t, proposal.Install(config))
-		responses[httpapi.MembershipPath] = httpapi.MembershipResponse{Changes: []*proof.ConfigChange{&proposal.Change}}
+		changes := []*proof.ConfigChange{&proposal.Change}
+		responses[httpapi.MembershipPath] = httpapi.MembershipResponse{Changes: changes, PublicKey: expected}
+		for range cap(responsesBeforeRestart) {
+			responsesBeforeRestart <- httpapi.MembershipResponse{Changes: changes, PublicKey: old.Self.PublicKey}
+		}
 		server.Start()
 		if hasMovedOldKey {
 			require.NoError(t, os.Rename(config.KeyFile, config.KeyFile+previousKeySuffix))
@@ -145,6 +154,7 @@ func TestRotationResumesAfterEachFileStep(t *testing.T) {
 
 		_, err = admin.RotateKey(t.Context())
 		require.NoError(t, err)
+		require.Empty(t, responsesBeforeRestart, "RotateKey returned before the node had restarted")
 		rotated, err := nodeconfig.LoadIdentity(config)
 		require.NoError(t, err)
 		require.Equal(t, expected, rotated.Self.PublicKey)
