@@ -9,6 +9,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -228,4 +229,47 @@ func TestRecoveryFromAShorterLedgerAbandonsReceiptsCursorsAndKeys(t *testing.T) 
 	c.runAsAdmin("mill-replica1", "key", "rotate")
 	require.Less(t, c.insertEvent("mill-replica1", 1).Height, abandoned.Height)
 	c.requireRefusal("abandoned branch", feedArguments...)
+}
+
+func TestPartyFollowsASupersedingRecoveryAfterItsExpiry(t *testing.T) {
+	t.Parallel()
+	const lifetime = 20 * time.Second
+	approvers, late := []string{"farm", "mill"}, []string{"yard-verifier", "yard-replica1"}
+	c := foundConsortium(t, []string{"farm", "mill", "yard"}, []string{"log1"})
+	c.runAsAdmin("farm-verifier", "key", "rotate")
+	c.insertEvent(firstReplica, 1, "farm-verifier")
+	copies := c.collectApprovals("farm-verifier", approvers, c.listRecoveryArguments("new1")...)
+	c.insertEvent(firstReplica, 2, "farm-verifier")
+	proposal, err := governance.LoadProposal(c.getGenesisPath(), copies...)
+	require.NoError(t, err)
+	err = apiclient.CallOwnNode(t.Context(), c.loadConfig("farm-verifier"), http.MethodPost, integrity.RecoveryPath, proposal.Change, nil)
+	require.ErrorContains(t, err, "authorization is missing or has expired")
+
+	c.submitProposal(firstReplica, c.collectApprovals(firstReplica, approvers, "set-limits", "max_party_node_changes=999"))
+	c.insertEvent("yard-replica1", 3, "yard-verifier")
+	historyPath := c.writeFile(c.getPath("yard", "history.json"), c.run("proposal", "history", "--json", "--config", c.getConfigPath("yard-verifier")))
+	c.stopNodes(syscall.SIGTERM, append(late, "log1", "farm-verifier")...)
+	c.rebuildLog("new1", "farm-verifier", copies)
+	c.startNodes("new1")
+	c.startStaleNodes("farm-verifier")
+	renewedPath := c.getPath("farm", "renewed.json")
+	c.run(append([]string{"proposal", "renew", "--genesis", c.getGenesisPath(), "--output", renewedPath, "--supersede", historyPath, "--valid-for", lifetime.String()}, copies...)...)
+	expiry := time.After(lifetime)
+	for _, party := range approvers {
+		c.run("proposal", "approve", renewedPath, "--genesis", c.getGenesisPath(), "--admin-key", c.getPath(party, governance.AdminKeyFileName))
+	}
+	c.submitProposal("farm-verifier", []string{renewedPath})
+	c.waitForEpoch(2, firstReplica)
+	resumed := c.insertEvent(firstReplica, 4)
+	c.waitForStatus("farm-verifier", func(status httpapi.Status) bool { return status.Epoch == 2 && status.QuorumHeight >= resumed.Height })
+
+	<-expiry
+	c.startProcesses(late...)
+	c.waitForEpoch(2, late...)
+	var ids string
+	require.NoError(t, c.openDB("yard-replica1").QueryRow("SELECT GROUP_CONCAT(id ORDER BY id) FROM events").Scan(&ids))
+	require.Equal(t, "1,4", ids)
+	for _, name := range late {
+		require.Empty(t, c.waitForStatus(name, func(httpapi.Status) bool { return true }).Alarms)
+	}
 }

@@ -24,7 +24,7 @@ import (
 
 // startRecoveredLog starts a log node with a new key and address on the ledger of the stopped node
 // sourceName, and returns the recovery that the first two parties approved.
-func (n *network) startRecoveredLog(sourceName string) *proof.ConfigChange {
+func (n *network) startRecoveredLog(sourceName string) *integrity.RecoveryRequest {
 	t, directory := n.t, n.t.TempDir()
 	sourceConfig, err := nodeconfig.Load(n.GetNode(sourceName).ConfigFile)
 	require.NoError(t, err)
@@ -44,10 +44,13 @@ func (n *network) startRecoveredLog(sourceName string) *proof.ConfigChange {
 		LogNodes: []proof.Node{{ID: 100, Name: "new-log", Role: proof.RoleLog, PublicKey: proof.GetPublicKey(logKey), Address: config.PeerListen}},
 	}})
 	require.NoError(t, err)
+	now := proof.NewTimestamp(time.Now())
+	authorization := &integrity.Authorization{IssuedAt: now, ExpiresAt: now.Add(time.Hour)}
 	for _, party := range membership.Parties[:2] {
 		adminKey, err := secretfile.LoadKey(n.GetKeyFile(party.Name))
 		require.NoError(t, err)
 		change.Approve(membership.NetworkID, party.ID, adminKey)
+		authorization.AddSignature(change, adminKey)
 	}
 
 	config.MembershipFile = n.writeDocument(nodeconfig.NewMembershipFile([]*proof.ConfigChange{change}))
@@ -59,7 +62,7 @@ func (n *network) startRecoveredLog(sourceName string) *proof.ConfigChange {
 	require.NoError(t, nodeconfig.Write(configFile, config))
 	require.NoError(t, n.StartNode("log1", n.GetNode("log1").Command[0], "log", "--config", configFile))
 	t.Cleanup(func() { n.KillNodes("log1") })
-	return change
+	return &integrity.RecoveryRequest{ConfigChange: *change, Authorization: authorization}
 }
 
 func TestQuorumRecoversFromAFork(t *testing.T) {

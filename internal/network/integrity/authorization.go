@@ -21,8 +21,14 @@ type Recovery struct {
 	Chain proof.KeyChanges `json:"chain"`
 	// Authorization is nil if the parties approved only the change.
 	Authorization *Authorization `json:"authorization,omitempty"`
-	// Statement is a quorum statement of the recovered ledger, or nil. A recovery that has one never expires.
-	Statement *proof.StatementProof `json:"statement,omitempty"`
+	// Statement is a quorum statement of the recovered ledger, or nil. It shows a late node that the recovery took effect.
+	Statement *DatedStatement `json:"statement,omitempty"`
+}
+
+// DatedStatement is a quorum statement with its last batch's header, whose timestamp precedes the signatures.
+type DatedStatement struct {
+	proof.StatementProof
+	LastHeader proof.HeaderProof `json:"last_header"`
 }
 
 // Authorization holds the conditions of a recovery that its ConfigChange cannot express. It is not in the ledger.
@@ -164,7 +170,10 @@ func verifyRecovery(trust *proof.Trust, recovery Recovery) (*verifiedRecovery, e
 		verified.superseded = memberships[1:]
 	}
 	if statement := recovery.Statement; statement != nil {
-		signing, err := trust.VerifyStatement(statement)
+		signing, err := trust.VerifyStatement(&statement.StatementProof)
+		if err == nil {
+			err = statement.LastHeader.Verify(statement.LastHeight, statement.LogRoot)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -186,6 +195,28 @@ func (recovery *Recovery) ResolveMembership(genesis *proof.Genesis) (*proof.Memb
 		return nil, 0, err
 	}
 	return verified.membership, verified.change.Action.RecoverFork.SurvivingHeight, nil
+}
+
+// getStatementTime returns 0 if the recovery has no statement.
+func (recovery *Recovery) getStatementTime() proof.Timestamp {
+	if recovery.Statement == nil {
+		return 0
+	}
+	return recovery.Statement.LastHeader.Header.Timestamp
+}
+
+// isConfirmed reports whether a quorum has countersigned the recovered ledger since the authorization, if any, was issued.
+func (recovery *Recovery) isConfirmed() bool {
+	return recovery.Statement != nil && (recovery.Authorization == nil || recovery.getStatementTime() >= recovery.Authorization.IssuedAt)
+}
+
+// mergeStatement takes a verified statement, which may be nil, if it is the first or the first to confirm the recovery.
+func (recovery *Recovery) mergeStatement(statement *DatedStatement) (isChanged bool) {
+	candidate := Recovery{Authorization: recovery.Authorization, Statement: statement}
+	if isChanged = statement != nil && recovery.Statement == nil || candidate.isConfirmed() && !recovery.isConfirmed(); isChanged {
+		recovery.Statement = statement
+	}
+	return isChanged
 }
 
 func (recovery *verifiedRecovery) getHash() proof.Hash { return recovery.membership.GetQuorumHash() }

@@ -266,7 +266,7 @@ func (session *comparison) acceptNotices(reader *canon.Reader) error {
 		if !session.detector.allowNotice(noticeSource{session.peer.Party, true}, notice) {
 			return fmt.Errorf("the notices of party=%d exceed %d bytes per second", session.peer.Party, noticeBytesPerSecond)
 		}
-		err := session.detector.acceptNotice(notice[0], notice[1:])
+		err := session.detector.acceptNotice(session.peer.Party, notice[0], notice[1:])
 		if isFirst := session.recordNoticeResult(sha256.Sum256(notice), err == nil); isFirst && err != nil {
 			session.runtime.Logger.Warn("refused a notice", "peer", session.peer.Name, "error", err)
 		}

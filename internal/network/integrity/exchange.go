@@ -103,7 +103,7 @@ func (detector *ForkDetector) AcceptReport(peer proof.Node, report Report) (isAh
 		if !detector.allowNotice(noticeSource{party: peer.Party}, notice) {
 			continue
 		}
-		if err := detector.acceptNotice(notice[0], notice[1:]); err != nil {
+		if err := detector.acceptNotice(peer.Party, notice[0], notice[1:]); err != nil {
 			detector.runtime.Logger.Warn("refused a notice", "peer", peer.Name, "error", err)
 		}
 	}
@@ -140,7 +140,7 @@ func (detector *ForkDetector) CheckCheckpoint(checkpoint *proof.Checkpoint) (isA
 	return checkpoint.Height > 0 && errors.Is(err, ledger.ErrNotFound), errors.Is(err, proof.ErrInvalid)
 }
 
-func (detector *ForkDetector) acceptNotice(kind byte, content []byte) error {
+func (detector *ForkDetector) acceptNotice(sender proof.PartyID, kind byte, content []byte) error {
 	switch kind {
 	case noticeEvidence:
 		evidence, err := proof.ParseDocument[proof.Evidence](content)
@@ -149,7 +149,7 @@ func (detector *ForkDetector) acceptNotice(kind byte, content []byte) error {
 		}
 		return err
 	case noticeRecovery, noticeAuthorizedRecovery:
-		return detector.acceptRecoveryNotice(kind, content)
+		return detector.acceptRecoveryNotice(sender, kind, content)
 	}
 	return fmt.Errorf("unknown notice kind=%d", kind)
 }

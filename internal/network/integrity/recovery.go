@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
@@ -15,9 +16,6 @@ import (
 const (
 	recoveryFileName = "fork-recovery"
 	restartDelay     = 200 * time.Millisecond
-	// maxUnauthorizedSpan bounds the ledger time that a recovery discards without an unexpired Authorization. It lets
-	// a node that was down, or whose peers pass on only the chain, follow before a quorum can countersign the new epoch.
-	maxUnauthorizedSpan = time.Hour
 )
 
 var errRecoveryConflict = errors.New("the recovery lacks authority over this node's ledger")
@@ -29,8 +27,8 @@ var (
 )
 
 // acceptRecoveryNotice raises an alarm for a recovery that this node must refuse: the peer has followed it, so
-// the network is split.
-func (detector *ForkDetector) acceptRecoveryNotice(kind byte, content []byte) error {
+// the network is split. Each party has one alarm, because retired keys can approve any number of recoveries.
+func (detector *ForkDetector) acceptRecoveryNotice(sender proof.PartyID, kind byte, content []byte) error {
 	recovery, err := detector.parseRecovery(kind, content)
 	if err != nil {
 		return err
@@ -38,9 +36,14 @@ func (detector *ForkDetector) acceptRecoveryNotice(kind byte, content []byte) er
 	if err = detector.acceptRecovery(recovery); !errors.Is(err, errRecoveryConflict) {
 		return err
 	}
+	subject := "an unidentified party"
+	if party, found := detector.runtime.Endpoint.Membership().FindParty(sender); found {
+		subject = "party " + party.Name
+	}
 	return errors.Join(err, detector.runtime.Alarms.Raise(alarmstore.Alarm{
-		Kind: alarmstore.KindConflictingRecovery, Subject: "recovery " + recovery.getHash().String(), Height: recovery.change.Action.RecoverFork.SurvivingHeight,
-		Message: fmt.Sprintf("A peer follows the recovery %s into epoch %d, but %v.", recovery.getHash(), recovery.membership.Epoch, err),
+		Kind: alarmstore.KindConflictingRecovery, Subject: subject, Height: detector.store.Height(),
+		Message: fmt.Sprintf("A node of %s follows the recovery %s from height %d into epoch %d, but %v.",
+			subject, recovery.getHash(), recovery.change.Action.RecoverFork.SurvivingHeight, recovery.membership.Epoch, err),
 	}, nil))
 }
 
@@ -88,7 +91,8 @@ func (detector *ForkDetector) acceptRecovery(recovery *verifiedRecovery) error {
 	return detector.storeRecovery(recovery, true)
 }
 
-// checkAuthority returns errRecoveryConflict unless recovery may replace this node's memberships and batches.
+// checkAuthority returns errRecoveryConflict unless recovery may replace this node's memberships and batches. It
+// requires recoveryMutex.
 func (detector *ForkDetector) checkAuthority(recovery *verifiedRecovery, memberships ...*proof.Membership) error {
 	for _, membership := range memberships {
 		if !recovery.continuesMembership(membership) && !recovery.supersedesMembership(membership) {
@@ -96,54 +100,79 @@ func (detector *ForkDetector) checkAuthority(recovery *verifiedRecovery, members
 				"`vinterdb proposal renew --supersede`", errRecoveryConflict, membership.GetQuorumHash())
 		}
 	}
-	now, firstHeight := proof.NewTimestamp(detector.runtime.Now()), recovery.change.Action.RecoverFork.SurvivingHeight+1
-	if recovery.Statement != nil || recovery.Authorization != nil && now <= recovery.Authorization.ExpiresAt || firstHeight > detector.store.Height() {
+	if detector.isUnexpired(recovery.Authorization) {
 		return nil
 	}
-	first, err := detector.store.ReadHeader(firstHeight)
-	if err != nil {
-		return err
+	if slices.ContainsFunc(memberships, recovery.supersedesMembership) {
+		// Both branches can have statements. Only the later one shows where the quorum went.
+		if stored := detector.recovery; recovery.isConfirmed() && (stored == nil || recovery.getStatementTime() > stored.getStatementTime()) {
+			return nil
+		}
+	} else if recovery.Statement != nil || recovery.change.Action.RecoverFork.SurvivingHeight >= detector.store.Height() {
+		return nil
 	}
-	if min(now, detector.store.LastHeader().Timestamp) > first.Timestamp.Add(maxUnauthorizedSpan) {
-		return fmt.Errorf("%w: its approvals have expired, and it would discard the batches since %s. To discard them, approve the result of "+
-			"`vinterdb proposal renew`", errRecoveryConflict, first.Timestamp)
-	}
-	return nil
+	return fmt.Errorf("%w: its authorization is missing or has expired, and it would abandon batches or proposals. To abandon them, "+
+		"approve the result of `vinterdb proposal renew`", errRecoveryConflict)
 }
 
-// updateRecovery adds a first statement or a later authorization to the stored recovery. It requires recoveryMutex.
+func (detector *ForkDetector) isUnexpired(authorization *Authorization) bool {
+	return authorization != nil && proof.NewTimestamp(detector.runtime.Now()) <= authorization.ExpiresAt
+}
+
+// updateRecovery adds a later authorization, or a statement that it still needs, to the stored recovery. It requires recoveryMutex.
 func (detector *ForkDetector) updateRecovery(received *verifiedRecovery, newest *proof.Membership) (err error) {
 	stored, updated := detector.recovery, *detector.recovery
-	if stored.Statement == nil {
-		updated.Statement = received.Statement
-	}
 	if renewed := received.Authorization; renewed != nil && (stored.Authorization == nil || renewed.IssuedAt > stored.Authorization.IssuedAt) {
 		// Retired keys could otherwise replace the authorization without end.
-		if err = renewed.checkQuorums(newest); err == nil {
+		err = renewed.checkQuorums(newest)
+		if err == nil && !detector.isUnexpired(renewed) && !received.isConfirmed() {
+			err = fmt.Errorf("the authorization expired at %s; approve the result of `vinterdb proposal renew`", renewed.ExpiresAt)
+		}
+		if err == nil {
 			updated.Authorization, updated.superseded = renewed, received.superseded
 		}
 	}
-	if updated.Statement == stored.Statement && updated.Authorization == stored.Authorization {
+	if !updated.mergeStatement(received.Statement) && updated.Authorization == stored.Authorization {
 		return err
 	}
 	return errors.Join(err, detector.storeRecovery(&updated, false))
 }
 
 // RecordQuorumStatement attaches a verified statement of this node's ledger to the recovery that started its epoch,
-// unless that has one. Nodes then accept the recovery however late they return.
+// unless an earlier one confirms that. Nodes then accept the recovery however late they return.
 func (detector *ForkDetector) RecordQuorumStatement(statement *proof.QuorumStatement) error {
 	detector.recoveryMutex.Lock()
 	defer detector.recoveryMutex.Unlock()
 	stored, history := detector.recovery, detector.store.Membership()
-	if statement == nil || stored == nil || stored.Statement != nil {
+	if statement == nil || stored == nil || stored.isConfirmed() {
 		return nil
 	}
 	if signing := history.At(statement.LastHeight); signing.Hash != statement.MembershipHash || !stored.isAppliedIn(signing) {
 		return nil
 	}
+	lastHeader, err := detector.proveLastHeader(statement.Statement)
+	if err != nil {
+		// The ledger is behind the statement or awaits a repair, so a later call succeeds.
+		detector.runtime.Logger.Debug("prove the last header of a statement", "height", statement.LastHeight, "error", err)
+		return nil
+	}
 	updated := *stored
-	updated.Statement = new(history.ProveMembership(*statement))
+	if !updated.mergeStatement(&DatedStatement{history.ProveMembership(*statement), lastHeader}) {
+		return nil
+	}
 	return detector.storeRecovery(&updated, false)
+}
+
+func (detector *ForkDetector) proveLastHeader(statement proof.Statement) (proof.HeaderProof, error) {
+	header, err := detector.store.ReadHeader(statement.LastHeight)
+	if err != nil {
+		return proof.HeaderProof{}, err
+	}
+	proven, err := proof.ProveHeader(detector.store.Tree(), header, statement.LastHeight)
+	if err != nil {
+		return proof.HeaderProof{}, err
+	}
+	return proven, proven.Verify(statement.LastHeight, statement.LogRoot)
 }
 
 // isRecoveryPending reports whether the ledger has yet to reach the stored recovery. It requires recoveryMutex.
@@ -181,6 +210,14 @@ func (detector *ForkDetector) publishRecovery(recovery *verifiedRecovery, requir
 	}
 	detector.mutex.Lock()
 	defer detector.mutex.Unlock()
+	// A node that returns late would refuse an earlier version of the notice, and raise an alarm.
+	// Reporters read the slice without the mutex, so it is replaced.
+	detector.notices = slices.Clone(detector.notices)
+	for index, notice := range detector.notices {
+		if notice[0] == noticeAuthorizedRecovery && len(content) < maxDocumentBytes {
+			detector.notices[index] = slices.Concat(notice[:1], content)
+		}
+	}
 	detector.addNotice(noticeAuthorizedRecovery, content)
 	if detector.recovery == nil || detector.recovery.getHash() != recovery.getHash() {
 		detector.addNotice(noticeRecovery, chain)

@@ -138,7 +138,6 @@ func TestRecordedProposalVoidsAnApprovedRecovery(t *testing.T) {
 
 func TestRecoveryExpiresUnlessAQuorumCountersignedItsEpoch(t *testing.T) {
 	recovered, late := newTestForkDetector(t, "one", 3), newTestForkDetector(t, "one", 4)
-	commitChangeAt(t, late, nil, late.store.LastHeader().Timestamp.Add(maxUnauthorizedSpan+time.Second))
 	expired := authorizeRecovery(approveRecovery(t, recovered, 100), -time.Second, nil, "party1", "party2")
 	require.ErrorContains(t, submitRecovery(t, late, expired), "expired")
 	require.ErrorContains(t, submitRecovery(t, late, Recovery{Chain: expired.Chain}), "expired")
@@ -148,11 +147,9 @@ func TestRecoveryExpiresUnlessAQuorumCountersignedItsEpoch(t *testing.T) {
 	commitChangeAt(t, recovered, getRecoveryChange(expired), 0)
 	commitChangeAt(t, recovered, nil, 0)
 	for _, height := range []proof.Height{4, 5} {
-		membership := recovered.store.Membership().At(height)
-		statement := prooftest.SignStatement(membership, proof.Statement{Epoch: membership.Epoch, FirstHeight: height, LastHeight: height, MembershipHash: membership.Hash})
-		require.NoError(t, recovered.RecordQuorumStatement(&statement))
+		countersignHeight(t, recovered, height)
 		sendNotices(restartDetector(t, recovered), late)
-		require.Equal(t, membership.Epoch == 2, late.isRestartRequired)
+		require.Equal(t, recovered.store.Membership().At(height).Epoch == 2, late.isRestartRequired)
 	}
 }
 
@@ -260,4 +257,106 @@ func TestPartyAdmittedOnTheAbandonedBranchKeepsItsLedgerAndLeavesItsLog(t *testi
 	require.EqualValues(t, 100, admitted.runtime.Endpoint.Membership().LogNodes[0].ID)
 	require.Equal(t, party.Nodes, admitted.runtime.Endpoint.ListPartyNodes(party.ID))
 	require.Equal(t, []alarmstore.Kind{alarmstore.KindConflictingRecovery}, listAlarmKinds(admitted))
+}
+
+// followRecovery returns the detector after its ledger has recorded recovery.
+func followRecovery(t *testing.T, detector *ForkDetector, recovery Recovery) *ForkDetector {
+	require.NoError(t, submitRecovery(t, detector, recovery))
+	detector = restartDetector(t, detector)
+	commitChangeAt(t, detector, getRecoveryChange(recovery), 0)
+	return detector
+}
+
+// countersignNewBatch commits a batch with the present time, and records a quorum statement for it.
+func countersignNewBatch(t *testing.T, detector *ForkDetector) {
+	commitChangeAt(t, detector, nil, proof.NewTimestamp(time.Now()))
+	countersignHeight(t, detector, detector.store.Height())
+}
+
+func countersignHeight(t *testing.T, detector *ForkDetector, height proof.Height) {
+	membership := detector.store.Membership().At(height)
+	root, err := detector.store.RootAt(height)
+	require.NoError(t, err)
+	statement := prooftest.SignStatement(membership, proof.Statement{
+		Epoch: membership.Epoch, FirstHeight: height, LastHeight: height, LogRoot: root, MembershipHash: membership.Hash,
+	})
+	require.NoError(t, detector.RecordQuorumStatement(&statement))
+}
+
+func advanceClocks(offset time.Duration, detectors ...*ForkDetector) {
+	for _, detector := range detectors {
+		detector.runtime.Now = func() time.Time { return time.Now().Add(offset) }
+	}
+}
+
+func TestExpiredAuthorizationDoesNotDiscardACountersignedBranch(t *testing.T) {
+	for name, isCountersignedAfterIssue := range map[string]bool{"statement before the authorization": false, "statement after the authorization": true} {
+		t.Run(name, func(t *testing.T) {
+			minority, majority := newTestForkDetector(t, "one", 3), newTestForkDetector(t, "one", 3)
+			first, second := approveRecovery(t, minority, 100), approveRecovery(t, minority, 101)
+			minority = followRecovery(t, minority, first)
+			countersignNewBatch(t, minority)
+			second = authorizeRecovery(second, time.Hour, first.Chain, "party1", "party2")
+			unused := authorizeRecovery(first, time.Hour, second.Chain, "party1", "party2")
+			require.NoError(t, submitRecovery(t, minority, unused))
+			if isCountersignedAfterIssue {
+				countersignNewBatch(t, minority)
+			}
+			majority = followRecovery(t, majority, second)
+			countersignNewBatch(t, majority)
+
+			advanceClocks(2*time.Hour, majority)
+			sendNotices(minority, majority)
+			require.EqualValues(t, 5, restartDetector(t, majority).store.Height())
+			require.Equal(t, []alarmstore.Kind{alarmstore.KindConflictingRecovery}, listAlarmKinds(majority))
+		})
+	}
+}
+
+func TestLateNodeFollowsAnExpiredAuthorizationOnlyIfItTookEffect(t *testing.T) {
+	late, majority := newTestForkDetector(t, "one", 3), newTestForkDetector(t, "one", 3)
+	first, second := approveRecovery(t, late, 100), approveRecovery(t, late, 101)
+	late, majority = followRecovery(t, late, first), followRecovery(t, majority, second)
+	replica := followRecovery(t, newTestForkDetector(t, "one", 3), second)
+	countersignNewBatch(t, late)
+	countersignNewBatch(t, majority)
+	sendNotices(majority, replica)
+	require.ErrorContains(t, submitRecovery(t, majority, authorizeRecovery(second, -time.Second, first.Chain, "party1", "party2")), "expired")
+	require.NoError(t, submitRecovery(t, majority, authorizeRecovery(second, time.Hour, first.Chain, "party1", "party2")))
+
+	advanceClocks(2*time.Hour, late, majority, replica)
+	sendNotices(majority, late)
+	require.False(t, late.isRestartRequired)
+
+	countersignNewBatch(t, majority)
+	sendNotices(majority, replica)
+	require.Empty(t, listAlarmKinds(replica))
+	sendNotices(restartDetector(t, replica), late)
+	require.EqualValues(t, 3, restartDetector(t, late).store.Height())
+}
+
+func TestLateNodeFollowsACountersignedRecoveryWithoutAnAlarm(t *testing.T) {
+	late, recovered := newTestForkDetector(t, "one", 4), newTestForkDetector(t, "one", 3)
+	commitChangeAt(t, late, nil, late.store.LastHeader().Timestamp.Add(2*time.Hour))
+	recovered = followRecovery(t, recovered, authorizeRecovery(approveRecovery(t, recovered, 100), time.Hour, nil, "party1", "party2"))
+	countersignNewBatch(t, recovered)
+	advanceClocks(2*time.Hour, late)
+	sendNotices(recovered, late)
+	require.True(t, late.isRestartRequired)
+	require.Empty(t, listAlarmKinds(late))
+}
+
+func TestPartyRaisesOneAlarmWithManyRecoveries(t *testing.T) {
+	detector, founder := newTestForkDetector(t, "one", 3), newTestForkDetector(t, "one", 3)
+	commitAction(t, detector, buildLogReplacement())
+	for index := range proof.NodeID(6) {
+		content, err := json.Marshal(approveRecovery(t, founder, 100+index))
+		require.NoError(t, err)
+		detector.AcceptReport(proof.Node{Party: proof.PartyID(2 + index/5)}, Report{notices: [][]byte{append([]byte{noticeAuthorizedRecovery}, content...)}})
+	}
+	var subjects []string
+	for _, alarm := range detector.runtime.Alarms.List() {
+		subjects = append(subjects, alarm.Subject)
+	}
+	require.Equal(t, []string{"party party2", "party party3"}, subjects)
 }
