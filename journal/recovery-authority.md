@@ -17,6 +17,9 @@ whole: a node of the surviving branch could not otherwise verify their signature
 Two recoveries can supersede each other, because repeating the procedure supersedes a pending recovery automatically. The later issue time then
 decides. Both quorums signed that time, and every node compares the same two values.
 
+An approved authorization may never be used. So a superseding one outlives its expiry only with a quorum statement of a batch that is later than
+its issue time. An earlier statement shows only that the branch was once followed.
+
 ## Rejected
 
 | Option | Reason |
@@ -25,6 +28,7 @@ decides. Both quorums signed that time, and every node compares the same two val
 | Void a recovery by any later batch | The forked log, or any party, could veto it |
 | Stop writes on a competing recovery | Whoever holds an unused approval could halt everyone |
 | Let the countersigned one of two recoveries win | Both can be countersigned, one after the other |
-| Require the authorization always | Nodes of the previous release store and pass on only the chain. A bare change is limited to one hour of batches instead |
+| Require an unexpired authorization always | A party can be down for longer. It follows a quorum statement instead, or a bare change if it has no batch above the surviving height |
+| Let a bare change discard a limited span of batches | Anyone can strip an expired authorization, which leaves a bare change |
 | Supersede the branches that peers report, automatically | A founder could report a forged branch on which it alone is the quorum, and so gain a veto |
 | Store "forked" whenever evidence matches the node's keys | Retired keys could stop a node for good while it catches up. It is stored only once the keys are known to have been current |

@@ -1,10 +1,17 @@
-# An expired `--supersede` authorization can discard a countersigned branch
+# An expired authorization could discard countersigned batches
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** lost data
 - **Found by:** an independent model-run test of the latest fixes, on a build with a clock offset.
-- **Symptom:** A party on a superseded recovery posted an approved but expired authorization to its own verifier, and the others rolled back.
-- **Cause:** `checkAuthority` skips the expiry for any recovery with a quorum statement, even one older than the authorization.
-- **Fix:** Not attempted, for lack of time. Check the expiry of an authorization that is later than the statement.
-- **Cost:** None.
-- **Test:** None yet.
+- **Symptom:** A party on a superseded recovery posted an approved but expired `--supersede` authorization to its own verifier, and the others
+  rolled back. Any expired recovery, posted with or without its authorization, could also discard up to an hour of batches.
+- **Cause:** `checkAuthority` skipped the expiry for any recovery with a quorum statement, even one older than the authorization, and allowed
+  an hour of batches for nodes that pass on no authorization.
+- **Fix:** The statement carries its last batch's header. An expired authorization supersedes a branch only if that batch is later than both its
+  issue time and the statement of the node's own recovery. A node stores no expired authorization without such a statement. The hour is gone.
+- **Cost:** A recovery that an earlier release created needs `proposal renew` to discard batches. A party that returns after the expiry follows
+  only once a later batch is countersigned. The order rests on the log's timestamps: a log whose postdated batch a quorum countersigned,
+  despite `clock_skew`, makes an old statement appear later.
+- **Test:** `TestExpiredAuthorizationDoesNotDiscardACountersignedBranch`, `TestLateNodeFollowsAnExpiredAuthorizationOnlyIfItTookEffect` and
+  `TestRecoveryExpiresUnlessAQuorumCountersignedItsEpoch` in `internal/network/integrity/recovery_test.go`;
+  `TestPartyFollowsASupersedingRecoveryAfterItsExpiry` in `test/membership/recovery_test.go`.

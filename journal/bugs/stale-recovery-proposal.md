@@ -8,7 +8,6 @@
 - **Cause:** The node left out the recorded changes that competed with the recovery, and an approval had no expiry.
 - **Fix:** Any recorded proposal voids the recovery. Its authorization expires after 72 hours by default, unless a quorum has countersigned the new
   epoch.
-- **Cost:** A slow approval needs `proposal renew`. A party that bypasses `proposal submit` can still apply an expired recovery to a ledger whose
-  later batches span at most one hour; nodes of the previous release pass on no authorization.
+- **Cost:** A slow approval needs `proposal renew`.
 - **Test:** `TestRecordedProposalVoidsAnApprovedRecovery` and `TestRecoveryExpiresUnlessAQuorumCountersignedItsEpoch` in
   `internal/network/integrity/recovery_test.go`. The original reproduction passes.
