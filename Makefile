@@ -9,7 +9,7 @@ DIST_NAME = vinterdb-$(shell go env GOOS)-$(shell go env GOARCH)
 .PHONY: build dev demo dist test test-race lint clean
 
 build:
-	go build $(GO_FLAGS) -ldflags '$(LINK_FLAGS)' -o bin/ ./cmd/vinterdb ./cmd/vinterdb-audit ./cmd/vinterdb-verify
+	go build $(GO_FLAGS) -ldflags '$(LINK_FLAGS)' -o bin/ ./cmd/vinterdb ./cmd/vinterdb-audit ./cmd/vinterdb-demo ./cmd/vinterdb-verify
 
 dev: build
 	exec bin/vinterdb dev $(DEV_FLAGS)
@@ -19,7 +19,7 @@ demo: build
 
 dist:
 	rm -rf dist/$(DIST_NAME)
-	CGO_ENABLED=0 go build $(GO_FLAGS) -ldflags '-s -w $(LINK_FLAGS)' -o dist/$(DIST_NAME)/bin/ ./cmd/vinterdb ./cmd/vinterdb-audit ./cmd/vinterdb-verify
+	CGO_ENABLED=0 go build $(GO_FLAGS) -ldflags '-s -w $(LINK_FLAGS)' -o dist/$(DIST_NAME)/bin/ ./cmd/vinterdb ./cmd/vinterdb-audit ./cmd/vinterdb-demo ./cmd/vinterdb-verify
 	cp -R README.md CHANGELOG.md docs journal deploy examples verifiers dist/$(DIST_NAME)/
 	tar -C dist -czf dist/$(DIST_NAME).tar.gz $(DIST_NAME)
 

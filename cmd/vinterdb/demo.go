@@ -2,30 +2,26 @@ package main
 
 import (
 	"os"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
-	"github.com/vinterhall/vinterdb/internal/dev/demo"
+	"github.com/vinterhall/vinterdb/internal/base/cli"
 )
 
 func init() { registerCommand(newDemoCommand) }
 
 func newDemoCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "demo",
-		Short: "Show a trade, a dispute settled by proofs, and a forked log, on a temporary network",
-		Args:  cobra.NoArgs,
+	return &cobra.Command{
+		Use:                "demo [--output DIR] [--base-port PORT]",
+		Short:              "Show a trade, a dispute settled by proofs, and a forked log, on a temporary network",
+		DisableFlagParsing: true,
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			path, err := cli.FindSiblingExecutable("vinterdb-demo")
+			if err != nil {
+				return err
+			}
+			return syscall.Exec(path, append([]string{path}, arguments...), os.Environ())
+		},
 	}
-	var options demo.Options
-	command.Flags().StringVar(&options.OutputDirectory, "output", "", "missing or empty `directory` in which to keep the proofs and evidence")
-	command.Flags().IntVar(&options.BasePort, "base-port", 0, "first loopback port (default a free range)")
-	command.RunE = func(*cobra.Command, []string) (err error) {
-		options.Binary, err = os.Executable()
-		if err != nil {
-			return err
-		}
-		options.Output = command.OutOrStdout()
-		return demo.Run(command.Context(), options)
-	}
-	return command
 }

@@ -1,10 +1,10 @@
-# The `vinterdb` executable contains the dishonest ordering service
+# The `vinterdb` executable contained the dishonest ordering service
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** other promise
 - **Found by:** the project's own review (known issue K38).
-- **Symptom:** The executable that runs production nodes includes code that signs forks.
-- **Cause:** `vinterdb demo` forks the log of its temporary network in its own process. No node role imports that code, and no flag points it at another network.
-- **Fix:** Not attempted, for lack of time. The next step is a separate executable that `vinterdb demo` starts, which also changes the release archive and the tests' builds.
-- **Cost:** None known.
-- **Test:** `TestNodeExecutableExcludesTheDishonestLog` in `test/demo/dependencies_test.go` requires that no role imports it, and is expected to fail for the executable.
+- **Symptom:** The executable that runs production nodes included code that signs forks.
+- **Cause:** `vinterdb demo` forked the log of its temporary network in its own process.
+- **Fix:** The demo is the executable `vinterdb-demo`, which `vinterdb demo` executes from its own directory.
+- **Cost:** `make build` and the release archive have a fourth executable. `vinterdb demo` fails without it.
+- **Test:** `TestNodeExecutableExcludesTheDishonestLog` and `TestDemoSettlesDisputeAndProvesFork` in `test/demo`.

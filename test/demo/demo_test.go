@@ -16,6 +16,7 @@ import (
 
 func TestDemoSettlesDisputeAndProvesFork(t *testing.T) {
 	const portCount = 60
+	clustertest.BuildBinary(t, "cmd/vinterdb-demo")
 	basePort, outputDirectory, temporaryDirectory := clustertest.ReservePorts(t, portCount), t.TempDir(), t.TempDir()
 	arguments := []string{"demo", "--base-port", strconv.Itoa(basePort), "--output", outputDirectory}
 	command := clustertest.NewCommand(t, "vinterdb", arguments...)
