@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -272,4 +273,72 @@ func TestPartyFollowsASupersedingRecoveryAfterItsExpiry(t *testing.T) {
 	for _, name := range late {
 		require.Empty(t, c.waitForStatus(name, func(httpapi.Status) bool { return true }).Alarms)
 	}
+}
+
+func TestPartiesReturnAfterARecoveryAbandonedTwoRotationsAndAnAdmission(t *testing.T) {
+	t.Parallel()
+	founders, rotated, admitted := []string{"farm", "mill"}, []string{"mill-replica1", "mill-verifier"}, []string{"yard-replica1", "yard-verifier"}
+	c := foundConsortium(t, founders, []string{"log1"})
+	c.insertEvent(firstReplica, 1, "farm-verifier")
+	original := c.collectApprovals("farm-verifier", founders, c.listRecoveryArguments("new1")...)
+	descriptor := c.initParty("yard", 1)
+	admitParty := func() {
+		copies := c.collectApprovals(firstReplica, founders, "admit", descriptor)
+		c.submitProposal(firstReplica, copies)
+		c.joinNetwork(descriptor, copies)
+	}
+	admitParty()
+	for _, name := range slices.Concat(rotated, rotated) {
+		c.runAsAdmin(name, "key", "rotate")
+	}
+	historyPath := c.writeFile(c.getPath("yard", "history.json"), c.run("proposal", "history", "--json", "--config", c.getConfigPath("yard-verifier")))
+	recoveryPath := c.getPath("farm", "renewed.json")
+	c.run(append([]string{"proposal", "renew", "--genesis", c.getGenesisPath(), "--output", recoveryPath, "--supersede", historyPath}, original...)...)
+	for _, party := range founders {
+		c.run("proposal", "approve", recoveryPath, "--genesis", c.getGenesisPath(), "--admin-key", c.getPath(party, governance.AdminKeyFileName))
+	}
+	c.stopNodes(syscall.SIGTERM, append(rotated, "log1")...)
+	c.recoverLog("new1", "farm-verifier", []string{recoveryPath})
+	for _, name := range rotated {
+		c.run("proposal", "install", recoveryPath, "--config", c.getConfigPath(name))
+	}
+	c.startProcesses(rotated...)
+	c.waitForEpoch(2, append(rotated, firstReplica)...)
+
+	c.waitForAlarm("yard-verifier", alarmstore.KindConflictingRecovery)
+	c.stopNodes(syscall.SIGTERM, admitted...)
+	for _, name := range admitted {
+		require.NoError(t, os.RemoveAll(c.loadConfig(name).DataDirectory))
+	}
+	admitParty()
+	resumed := c.insertEvent("yard-replica1", 2, rotated...)
+	c.waitForStatus("farm-verifier", func(status httpapi.Status) bool {
+		return len(status.Parties) == 3 && min(status.Parties[1].CountersignedHeight, status.Parties[2].CountersignedHeight) >= resumed.Height
+	})
+
+	c.runAsAdmin("mill-replica1", "key", "rotate")
+	expectedKey := c.loadIdentity("mill-replica1").Self.PublicKey
+	c.run("proposal", "install", recoveryPath, "--config", c.getConfigPath("mill-replica1"))
+	require.Equal(t, expectedKey, c.loadIdentity("mill-replica1").Self.PublicKey, "a rotation after the recovery must remain")
+}
+
+func TestLogNodeResumesAfterItMissedKeyRotations(t *testing.T) {
+	t.Parallel()
+	c := foundConsortium(t, []string{"farm", "mill"}, []string{"log1", "log2", "log3"})
+	c.stopNodes(syscall.SIGTERM, "log1")
+	c.runAsAdmin("mill-replica1", "key", "rotate")
+	c.runAsAdmin("mill-verifier", "key", "rotate")
+	saved := c.insertEvent("mill-replica1", 1)
+	c.stopNodes(syscall.SIGKILL, "log2", "log3")
+	for _, name := range []string{"log1", "log2"} {
+		// A reboot deletes the high-water mark.
+		identity := c.loadIdentity(name)
+		require.NoError(t, os.RemoveAll(fmt.Sprintf("/dev/shm/vinterdb-%d/%s-%d.mark", os.Getuid(), identity.InitialMembership.NetworkID, identity.Self.ID)))
+		c.startProcesses(name)
+	}
+	for _, name := range []string{"log1", "log2"} {
+		c.waitForStatus(name, func(status httpapi.Status) bool { return strings.HasSuffix(status.Detail, "no answer from log3") })
+		c.run("log", "resume", "--without", "log3", "--config", c.getConfigPath(name))
+	}
+	c.requireHealthy(saved.Height)
 }

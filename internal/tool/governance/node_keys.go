@@ -242,17 +242,46 @@ func (admin PartyAdmin) registerNextKey(ctx context.Context, nextKey ed25519.Pri
 	return proposal.Install(config)
 }
 
-// completeNextKeyFile adds the membership to the next key file and, for a verifier, all its earlier keys.
+// completeNextKeyFile adds the membership and all earlier keys of the node to the next key file.
 func completeNextKeyFile(config nodeconfig.Config) error {
-	identity, err := loadNextIdentity(config)
-	var retiredKeys []ed25519.PrivateKey
-	if err == nil && identity.Self.Role == proof.RoleVerifier {
-		retiredKeys, err = nodeconfig.LoadKeyHistory(config.KeyFile)
+	if _, err := loadNextIdentity(config); err != nil {
+		return err
 	}
+	retiredKeys, err := nodeconfig.LoadKeyHistory(config.KeyFile)
 	if err != nil {
 		return err
 	}
 	return nodeconfig.EmbedMembership(config.KeyFile+nextKeySuffix, config.GetMembershipPath(), retiredKeys...)
+}
+
+// undoAbandonedRotations makes the node's key in recovered, the membership of its membership file, the current one again.
+// It does nothing if the key file's rotation followed the recovery. The key file keeps every other key.
+func undoAbandonedRotations(config nodeconfig.Config, recovered *proof.Membership) error {
+	if identity, err := nodeconfig.LoadIdentity(config); err == nil && identity.InitialMembership.HasQuorumHash(recovered.GetQuorumHash()) {
+		return nil
+	}
+	keys, err := nodeconfig.LoadKeyHistory(config.KeyFile)
+	index := slices.IndexFunc(keys, func(key ed25519.PrivateKey) bool {
+		_, found := recovered.FindNodeByKey(proof.GetPublicKey(key))
+		return found
+	})
+	if err != nil || index < 0 {
+		return err
+	}
+	restoredPath := config.KeyFile + ".restored"
+	if err := os.Remove(restoredPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := secretfile.WriteKey(restoredPath, keys[index]); err != nil {
+		return err
+	}
+	if err := nodeconfig.EmbedMembership(restoredPath, config.GetMembershipPath(), slices.Delete(keys, index, index+1)...); err != nil {
+		return err
+	}
+	if err := os.Rename(restoredPath, config.KeyFile); err != nil {
+		return err
+	}
+	return durable.SyncDirectory(vfs.Default, filepath.Dir(config.KeyFile))
 }
 
 func loadNextIdentity(config nodeconfig.Config) (nodeconfig.Identity, error) {

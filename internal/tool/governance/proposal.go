@@ -169,10 +169,15 @@ func (proposal *Proposal) sendToLog(ctx context.Context, config nodeconfig.Confi
 }
 
 // Install writes the membership after an approved proposal to where the node that config describes
-// reads it. A node that the proposal adds needs this to start.
+// reads it. A node that the proposal adds needs this to start, and so does one whose key rotations a recovery abandoned.
 func (proposal *Proposal) Install(config nodeconfig.Config) error {
-	if _, err := proposal.membership.Apply(&proposal.Change); err != nil {
+	membership, err := proposal.membership.Apply(&proposal.Change)
+	if err != nil {
 		return err
 	}
-	return ReplaceDocument(config.GetMembershipPath(), nodeconfig.NewMembershipFile(append(slices.Clip(proposal.History), &proposal.Change)))
+	err = ReplaceDocument(config.GetMembershipPath(), nodeconfig.NewMembershipFile(append(slices.Clip(proposal.History), &proposal.Change)))
+	if err != nil || proposal.Change.Action.RecoverFork == nil {
+		return err
+	}
+	return undoAbandonedRotations(config, membership)
 }
