@@ -27,16 +27,20 @@ func (network *network) listRowIDs(query string) string {
 func TestSearchSelectsTheSameRowsAsSQL(t *testing.T) {
 	network := startNetwork(t)
 	network.executeSQL("party1", `CREATE TABLE parts (id INT PRIMARY KEY, name VARCHAR(20), kind INT, n INT, created_at DATETIME(3),
-		KEY (name(5)), KEY (n), KEY (created_at), KEY (kind, n))`,
+		KEY (name(5)), KEY (n), KEY (created_at), KEY (kind, n), KEY daily (created_at, n))`,
 		`INSERT INTO parts VALUES (1, 'birch log', 1, NULL, '2027-01-05 23:59:59.999'), (2, 'birch plywood', 1, -2147483648, '2027-01-06'),
 		(3, 'Birch veneer', 1, 6, '2027-01-06 23:59:59.999'), (4, NULL, 1, 7, '2027-01-07'), (5, 'oak', 2, 8, NULL)`)
 	conn := network.Dial("party1-replica1", sqlclient.Options{})
 	for query, condition := range map[string]string{
-		"index=name&from=birch+veneer&to=birch+veneer":   "name = 'birch veneer'",
-		"index=name&from=birch+m":                        "name >= 'birch m'",
-		"index=name&to=birch+q":                          "name <= 'birch q'",
-		"index=n&to=6":                                   "n <= 6",
-		"column=n&to=6":                                  "n <= 6",
+		"index=name&from=birch+veneer&to=birch+veneer":          "name = 'birch veneer'",
+		"index=name&from=birch+m":                               "name >= 'birch m'",
+		"index=name&to=birch+q":                                 "name <= 'birch q'",
+		"index=daily&from=2027-01-06&to=2027-01-06&from=6&to=6": "DATE(created_at) = '2027-01-06' AND n = 6",
+		"index=daily&from=2027-01-06&to=2027-01-06&from=0":      "DATE(created_at) = '2027-01-06' AND n >= 0",
+		"index=daily&from=2027-01-06&to=2027-01-06&to=6":        "DATE(created_at) = '2027-01-06' AND n <= 6",
+		"index=daily&from=2027-01-06&to=2027-01-06&to=5":        "DATE(created_at) = '2027-01-06' AND n <= 5",
+		"index=n&to=6":  "n <= 6",
+		"column=n&to=6": "n <= 6",
 		"column=name&from=BIRCH+LOG&to=BIRCH+LOG":        "name = 'BIRCH LOG'",
 		"index=n&from=%5CN&to=%5CN":                      "n IS NULL",
 		"index=kind&from=1&to=1&to=6":                    "kind = 1 AND n <= 6",

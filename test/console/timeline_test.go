@@ -73,3 +73,15 @@ func TestPagesReportFailedJobAndOmittedChanges(t *testing.T) {
 	page.clickLabel("Timeline")
 	page.waitForText("Versions may be missing")
 }
+
+func TestTimelineMarksValuesThatRewriteConverted(t *testing.T) {
+	network := startNetwork(t)
+	network.executeSQL("party1", "CREATE TABLE invoices (id INT PRIMARY KEY, note TEXT, amount DECIMAL(18,2))", "INSERT INTO invoices VALUES (1, 'first', 10)",
+		"DELETE FROM invoices", "INSERT INTO invoices VALUES (1, 'second', 14655.77)", "ALTER TABLE invoices CHANGE amount total DECIMAL(18,0) AFTER id")
+	page := network.openConsole()
+	page.openRoute("tables")
+	page.clickLabel("Timeline")
+	page.waitForText("Copied", "only the last voter is named", "Deleted", "10.00")
+	require.Equal(t, []string{"14655.77 14656"},
+		evaluateScript[[]string](page, `[...document.querySelectorAll("ins")].map((value) => value.previousSibling.textContent + " " + value.textContent)`))
+}

@@ -90,7 +90,7 @@ func WriteStatusTable(output io.Writer, results []StatusResult) error {
 			figures = fmt.Sprintf("%d\t-\t-\t-\t%d", result.Height, len(result.Alarms))
 		} else if result.IsReachable {
 			figures = fmt.Sprintf("%d\t%d\t%d\t%.1f s\t%d",
-				result.Height, result.CountersignedHeight, result.QuorumHeight, result.CountersignatureLagSeconds, len(result.Alarms))
+				result.Height, result.CountersignedHeight, result.QuorumHeight, result.GetLagSeconds(), len(result.Alarms))
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\n", display.EscapeText(result.Name), figures, display.EscapeText(result.describeState()))
 		for _, alarm := range result.Alarms {

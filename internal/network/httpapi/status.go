@@ -3,6 +3,7 @@ package httpapi
 import (
 	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/proof"
+	"math"
 )
 
 // Status is the body of GET /v1/status. A role's status source fills the fields from Height on; the
@@ -37,11 +38,20 @@ type Status struct {
 
 	// CountersignedHeight is the newest height that this party's verifier has countersigned.
 	CountersignedHeight proof.Height `json:"countersigned_height"`
-	// CountersignatureLagSeconds is the age of the oldest batch above CountersignedHeight, or 0.
-	CountersignatureLagSeconds float64 `json:"countersignature_lag_seconds"`
+	// CountersignatureLagSeconds is the age of the oldest batch above CountersignedHeight, or 0. It is nil if
+	// that batch cannot be read, and on a log node.
+	CountersignatureLagSeconds *float64 `json:"countersignature_lag_seconds"`
 	// QuorumHeight is the newest height that a quorum of parties has countersigned.
 	QuorumHeight proof.Height  `json:"quorum_height"`
 	Parties      []PartyStatus `json:"parties,omitempty"`
+}
+
+// GetLagSeconds returns +Inf for a party node whose lag is unknown, so that it exceeds every alert threshold.
+func (status Status) GetLagSeconds() float64 {
+	if status.CountersignatureLagSeconds != nil {
+		return *status.CountersignatureLagSeconds
+	}
+	return math.Inf(1)
 }
 
 // PartyStatus is the progress of one party's verifier, as far as this node knows.

@@ -77,8 +77,8 @@ func (runtime *Runtime) registerCommonMetrics() {
 		func(status httpapi.Status) float64 { return float64(status.CountersignedHeight) })
 	registerStatusGauge("quorum_height", "Newest height countersigned by a quorum of parties.",
 		func(status httpapi.Status) float64 { return float64(status.QuorumHeight) })
-	registerStatusGauge("countersignature_lag_seconds", "Age of the oldest batch that this party has not countersigned.",
-		func(status httpapi.Status) float64 { return status.CountersignatureLagSeconds })
+	registerStatusGauge("countersignature_lag_seconds", "Age of the oldest batch that this party has not countersigned, or +Inf if it cannot be read.",
+		httpapi.Status.GetLagSeconds)
 }
 
 func getResourceUsage() (usage syscall.Rusage) {

@@ -241,11 +241,16 @@ func (partyNode *Node) GetStatus() httpapi.Status {
 	return status
 }
 
-// GetCountersignatureLag returns the age in seconds of the oldest batch above countersignedHeight, or 0.
-func (partyNode *Node) GetCountersignatureLag(countersignedHeight proof.Height) float64 {
-	header, err := partyNode.Ledger.ReadHeader(max(countersignedHeight, partyNode.Ledger.PrunedHeight()) + 1)
-	if err != nil {
-		return 0
+// GetCountersignatureLag returns the age in seconds of the oldest batch above countersignedHeight. It returns 0
+// if there is no such batch, and nil if the batch cannot be read.
+func (partyNode *Node) GetCountersignatureLag(countersignedHeight proof.Height) *float64 {
+	appliedHeight, unsignedHeight := partyNode.State.Height(), max(countersignedHeight, partyNode.Ledger.PrunedHeight())+1
+	header, err := partyNode.Ledger.ReadHeader(unsignedHeight)
+	switch {
+	case err == nil:
+		return new(max(0, partyNode.runtime.Now().Sub(header.Timestamp.Time()).Seconds()))
+	case unsignedHeight > appliedHeight:
+		return new(0.0)
 	}
-	return max(0, partyNode.runtime.Now().Sub(header.Timestamp.Time()).Seconds())
+	return nil
 }

@@ -34,7 +34,7 @@ var virtualTables = []*plan.VirtualTable{
 		{Name: "log_root", Type: NameType}, {Name: "result_root", Type: NameType},
 	}}),
 	defineTable(virtualTable{name: "parties", listRows: source.listParties, columns: []table.Column{
-		{Name: "party", Type: NameType}, {Name: "countersigned_height", Type: numberType}, {Name: "party_id", Type: numberType},
+		{Name: "party", Type: NameType}, {Name: "countersigned_height", Type: numberType, Nullable: true}, {Name: "party_id", Type: numberType},
 	}}),
 	defineTable(virtualTable{name: "policies", listRows: source.listPolicies, columns: []table.Column{
 		{Name: "table_name", Type: NameType}, {Name: "owner", Type: NameType, Nullable: true}, {Name: "policy", Type: TextType},
@@ -171,7 +171,11 @@ func (source source) readCountersignatures(height int64) (page, error) {
 
 func (source source) listParties() (rows []record) {
 	for _, party := range source.Ledger().Membership().At(source.snapshot.Height() + 1).Parties {
-		rows = append(rows, record{party.Name, int64(min(source.GetCountersignedHeight(party.ID), source.snapshot.Height())), int64(party.ID)})
+		var countersignedHeight any // NULL while this node knows no countersignature of the party.
+		if height := source.GetCountersignedHeight(party.ID); height > 0 {
+			countersignedHeight = int64(min(height, source.snapshot.Height()))
+		}
+		rows = append(rows, record{party.Name, countersignedHeight, int64(party.ID)})
 	}
 	return rows
 }

@@ -64,10 +64,9 @@ func (console *Console) describeNetwork(ctx context.Context, request apiRequest)
 		Parties: []partyDescription{}, Nodes: sample.nodes, Latency: sample.latency,
 	}
 	for _, party := range status.Parties {
-		var lagSeconds *float64
-		unsignedHeight := max(party.CountersignedHeight, console.source.Ledger.PrunedHeight()) + 1
-		if _, err := console.source.Ledger.ReadHeader(unsignedHeight); err == nil || unsignedHeight > status.Height {
-			lagSeconds = new(max(0, console.source.GetCountersignatureLag(party.CountersignedHeight)-sampleAge.Seconds()))
+		lagSeconds := console.source.GetCountersignatureLag(party.CountersignedHeight)
+		if lagSeconds != nil {
+			*lagSeconds = max(0, *lagSeconds-sampleAge.Seconds())
 		}
 		description.Parties = append(description.Parties, partyDescription{party, lagSeconds})
 	}

@@ -22,6 +22,8 @@ type search struct {
 	// from and to are inclusive bounds on the leading columns of ordinals.
 	ordinals []int
 	from, to []table.Value
+	// dayPositions are the positions before the last at which both bounds have one date without a time.
+	dayPositions []int
 	// lowercaseText, unless empty, must occur in a visible column.
 	lowercaseText string
 }
@@ -48,6 +50,7 @@ func newSearch(schema *table.Schema, query audit.Query, request apiRequest) (sea
 	result.from, fromErr = result.parseBound(result.query.From)
 	result.to, toErr = result.parseBound(result.query.To)
 	result.removeMemberRange()
+	result.expandLeadingDates()
 	if !request.Has("column") {
 		result.keyRange, err = result.query.EncodeRange(schema)
 	}
@@ -108,12 +111,36 @@ func (search *search) adjustUpperBound() {
 		return
 	}
 	column := &search.schema.Columns[search.ordinals[position]]
-	formatValue := func(value table.Value) string { return string(column.Type.AppendPrintableText(nil, value)) }
 	if column.Nullable && !hasMembers(&column.Type) && slices.Equal(query.From, query.To[:position]) {
-		query.From = append(slices.Clip(query.From), formatValue(column.Type.GetMinimum()))
+		query.From = append(slices.Clip(query.From), string(column.Type.AppendPrintableText(nil, column.Type.GetMinimum())))
 	}
-	if midnight, err := time.Parse(time.DateOnly, query.To[position]); err == nil && column.Type.ValueKind() == table.KindDatetime {
-		query.To = append(slices.Clone(query.To[:position]), formatValue(column.Type.GetEndOfDay(table.NewDatetime(midnight.UnixMicro()))))
+	if endOfDay, isDate := formatEndOfDay(&column.Type, query.To[position]); isDate {
+		query.To = append(slices.Clone(query.To[:position]), endOfDay)
+	}
+}
+
+// formatEndOfDay returns the last value of columnType on the day that text names, if text is a date without a time.
+func formatEndOfDay(columnType *table.Type, text string) (endOfDay string, isDate bool) {
+	midnight, err := time.Parse(time.DateOnly, text)
+	if err != nil || columnType.ValueKind() != table.KindDatetime {
+		return "", false
+	}
+	return string(columnType.AppendPrintableText(nil, columnType.GetEndOfDay(table.NewDatetime(midnight.UnixMicro())))), true
+}
+
+// expandLeadingDates makes a date before the last bounded column match its whole day. The index does not order a day's
+// rows by the later columns, so the query ends at the first such date and matchesRow checks the rest.
+func (search *search) expandLeadingDates() {
+	from, to := search.query.From, search.query.To
+	for position := 0; position < min(len(from), len(to), max(len(search.from), len(search.to))-1) && from[position] == to[position]; position++ {
+		endOfDay, isDate := formatEndOfDay(&search.schema.Columns[search.ordinals[position]].Type, to[position])
+		if !isDate || endOfDay == to[position] {
+			continue
+		}
+		if len(search.dayPositions) == 0 {
+			search.query.From, search.query.To = from[:position+1], append(slices.Clone(to[:position]), endOfDay)
+		}
+		search.dayPositions = append(search.dayPositions, position)
 	}
 }
 
@@ -185,6 +212,10 @@ func (search *search) compareWithBound(values, bound []table.Value) int {
 	for position, limit := range bound {
 		ordinal := search.ordinals[position]
 		value := values[ordinal]
+		if columnType := &search.schema.Columns[ordinal].Type; slices.Contains(search.dayPositions, position) &&
+			table.Compare(value, limit, columnType.Collation) >= 0 && table.Compare(value, columnType.GetEndOfDay(limit), columnType.Collation) <= 0 {
+			continue
+		}
 		if columnType := &search.schema.Columns[ordinal].Type; hasMembers(columnType) && !value.IsNull() && !limit.IsNull() {
 			value, limit = table.NewString(columnType.FormatValue(value)), table.NewString(columnType.FormatValue(limit))
 		}

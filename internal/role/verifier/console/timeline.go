@@ -11,6 +11,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/txn/keytext"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/history"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // timeline is one page of the changes to a row and to its table's definition, newest first.
@@ -61,7 +62,8 @@ func (console *Console) readTimeline(ctx context.Context, request apiRequest) (*
 	page.MayOmitVersions = len(changeList.ListKeyChanges()) > 0 ||
 		slices.ContainsFunc(changeList.Definitions, func(definition *history.Definition) bool { return !request.allowsTable(definition.Schema) })
 	origins, previous := changelist.OriginReader{Ledger: source.Ledger}, history.Never
-	for change, err := range changeList.ReadChanges(changelist.NewRowSource(source.State, keys), 1, start.Height) {
+	rowSource := changelist.NewRowSource(source.State, keys)
+	for change, err := range changeList.ReadChanges(rowSource, 1, start.Height) {
 		switch err := cmp.Or(err, ctx.Err()); {
 		case err != nil:
 			return nil, err
@@ -72,6 +74,9 @@ func (console *Console) readTimeline(ctx context.Context, request apiRequest) (*
 			return page, nil
 		}
 		described, changeErr := console.describeChange(&change)
+		if changeErr == nil && change.Operation == history.OperationCopy {
+			changeErr = compareCopiedCells(described.Cells, &change, findReplacedSchema(request, changeList, &change), rowSource)
+		}
 		origin, originErr := origins.ReadOrigin(&change)
 		if err := cmp.Or(changeErr, originErr); err != nil {
 			return nil, err
@@ -80,6 +85,56 @@ func (console *Console) readTimeline(ctx context.Context, request apiRequest) (*
 		previous = change.Moment
 	}
 	return page, nil
+}
+
+// findReplacedSchema returns the last schema of the table from which a row was copied, or nil if the grant does not cover it.
+func findReplacedSchema(request apiRequest, changeList *history.Timeline, copied *history.Change) *table.Schema {
+	var replacedID table.ID
+	for _, definition := range changeList.Definitions {
+		if definition.Schema.ID == copied.Schema.ID {
+			replacedID = cmp.Or(replacedID, definition.Predecessor)
+		}
+	}
+	var last *history.Definition
+	for _, definition := range changeList.Definitions {
+		if definition.Schema.ID == replacedID && (last == nil || definition.Start.Compare(last.Start) > 0) {
+			last = definition
+		}
+	}
+	if last == nil || !request.allowsTable(last.Schema) {
+		return nil
+	}
+	return last.Schema
+}
+
+// compareCopiedCells sets the old values of cells to those in the table of oldSchema, and marks only those that the
+// rewrite converted. oldSchema may be nil.
+func compareCopiedCells(cells []cellChange, copied *history.Change, oldSchema *table.Schema, rowSource history.Source) error {
+	for index := range cells {
+		cells[index].IsChanged = false
+	}
+	if oldSchema == nil {
+		return nil
+	}
+	// After a change of the key's columns, the same key values can identify another row of the old table.
+	if !slices.Equal(oldSchema.PrimaryKey, copied.Schema.PrimaryKey) {
+		return nil
+	}
+	return rowSource.VisitRows(oldSchema.ID, copied.Height, func(_, oldRow []byte) error {
+		oldCells, oldErr := formatCells(oldSchema, oldRow)
+		newCells, newErr := formatCells(copied.Schema, copied.Row)
+		if err := cmp.Or(oldErr, newErr); err != nil {
+			return err
+		}
+		oldNames, newNames := listColumns(oldSchema), listColumns(copied.Schema)
+		for _, column := range copied.Schema.Columns {
+			if ordinal := oldSchema.GetOrdinal(column.ID); ordinal >= 0 && !column.Hidden && !oldSchema.Columns[ordinal].Hidden {
+				index := slices.Index(newNames, column.Name)
+				cells[index] = compareCells(column.Name, oldCells[slices.Index(oldNames, oldSchema.Columns[ordinal].Name)], newCells[index])
+			}
+		}
+		return nil
+	})
 }
 
 func (request apiRequest) parseStartMoment() (history.Moment, error) {

@@ -17,7 +17,7 @@ export function createChangeContent({ operation, cells, details }) {
     if (operation === "delete") {
       return createElement("del", {}, createValue(cell.old));
     }
-    if (operation === "update" && cell.is_changed) {
+    if (["update", "copy"].includes(operation) && cell.is_changed) {
       return [createElement("del", {}, createValue(cell.old)), createElement("ins", {}, createValue(cell.new))];
     }
     return createValue(cell.new);

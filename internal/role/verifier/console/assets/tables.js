@@ -89,5 +89,6 @@ function createVersion(version) {
     createGroup("title",
       createElement("p", {}, createOperationBadge(version), party && ["by ", createElement("b", {}, party), ", user ", createElement("bdi", {}, user)]),
       createHint(`${formatTimestamp(time)} · height ${formatNumber(height)} · `, createLink(`transaction ${position}`, "transaction", { position }))),
-    createChangeContent(version));
+    createChangeContent(version),
+    version.details && createHint("If a quorum of parties voted for this change, only the last voter is named."));
 }
