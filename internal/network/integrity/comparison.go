@@ -121,19 +121,12 @@ func (session *comparison) acceptKeyProof(reader *canon.Reader) error {
 	if _, found := foreign.FindNodeByKey(publicKey); !found {
 		return fmt.Errorf("%w: its key changes do not lead to key=%s", transport.ErrUnknownPeer, publicKey)
 	}
-	if peer, found := findApprovedNode(session.runtime.Endpoint.Membership(), changes, publicKey); found {
-		session.peer, session.isPeerApproved = peer, true
+	if extended, err := session.runtime.Endpoint.Membership().Extend(changes); err == nil {
+		if peer, found := extended.FindNodeByKey(publicKey); found {
+			session.peer, session.isPeerApproved = peer, true
+		}
 	}
 	return nil
-}
-
-// findApprovedNode returns the node that has publicKey after changes, if the administration keys of membership approved those.
-func findApprovedNode(membership *proof.Membership, changes proof.KeyChanges, publicKey proof.PublicKey) (proof.Node, bool) {
-	extended, err := membership.Extend(changes)
-	if err != nil {
-		return proof.Node{}, false
-	}
-	return extended.FindNodeByKey(publicKey)
 }
 
 // encodeHead returns the checkpoint, a log node's last heartbeat with its age, and the hashes of the known notices.

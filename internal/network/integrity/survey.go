@@ -2,9 +2,6 @@ package integrity
 
 import (
 	"context"
-	"errors"
-	"maps"
-	"slices"
 	"sync"
 
 	"github.com/vinterhall/vinterdb/internal/network/relay"
@@ -13,34 +10,30 @@ import (
 	"github.com/vinterhall/vinterdb/proof/canon"
 )
 
-// SurveyBranches is relay.SurveyCheckpoints that also covers nodes that lack the endpoint's key, which keyProof proves, and
-// nodes whose key changes the endpoint lacks. A checkpoint counts if the log nodes of one of memberships, or successors
-// that its quorum approved, signed it.
-func SurveyBranches(ctx context.Context, endpoint *transport.Endpoint, keyProof proof.KeyChanges, memberships ...*proof.Membership) relay.Survey {
+// SurveyBranches is relay.SurveyCheckpoints that also finds the highest checkpoint of nodes that lack the endpoint's
+// key, which keyProof proves. A checkpoint counts if the log nodes of signing, or successors that its quorum approved, signed it.
+func SurveyBranches(ctx context.Context, endpoint *transport.Endpoint, keyProof proof.KeyChanges, signing *proof.Membership) relay.Survey {
 	comparisonContext, cancel := context.WithTimeout(ctx, 2*roundTimeout)
 	defer cancel()
 	var mutex sync.Mutex
 	var polls sync.WaitGroup
-	heads, parties := map[proof.Node]proof.LogHead{}, map[proof.PartyID]bool{}
+	heads := map[proof.Node]proof.LogHead{}
 	for peer := range endpoint.Membership().Nodes() {
 		polls.Go(func() {
-			reply, err := fetchSurveyReply(comparisonContext, endpoint, peer, keyProof)
-			if err != nil || reply.checkpoint == nil || !slices.ContainsFunc(memberships, reply.isSignedUnder) {
+			checkpoint, err := fetchCheckpointProof(comparisonContext, endpoint, peer, keyProof)
+			if err != nil || checkpoint == nil {
 				return
 			}
-			sender, isAuthorized := findApprovedNode(endpoint.Membership(), reply.keyProof, reply.publicKey)
-			mutex.Lock()
-			defer mutex.Unlock()
-			heads[peer] = reply.checkpoint.LogHead
-			if isAuthorized && sender.Role != proof.RoleLog {
-				parties[sender.Party] = true
+			if extended, err := signing.Extend(checkpoint.KeyChanges); checkpoint.Verify(signing) == nil || err == nil && checkpoint.Verify(extended) == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				heads[peer] = checkpoint.LogHead
 			}
 		})
 	}
 	// Nodes of a release without comparisons answer only this survey.
-	survey := relay.SurveyCheckpoints(ctx, endpoint, memberships...)
+	survey := relay.SurveyCheckpoints(ctx, endpoint, signing)
 	polls.Wait()
-	maps.Copy(survey.Parties, parties)
 	for peer, head := range heads {
 		if head.Height > survey.Highest.Height {
 			survey.Highest, survey.Holder = head, peer
@@ -49,38 +42,21 @@ func SurveyBranches(ctx context.Context, endpoint *transport.Endpoint, keyProof 
 	return survey
 }
 
-// surveyReply is a peer's answer. The connection authenticates only publicKey.
-type surveyReply struct {
-	publicKey proof.PublicKey
-	keyProof  proof.KeyChanges
-	// checkpoint is nil if the peer has none.
-	checkpoint *proof.CheckpointProof
-}
-
-func (reply surveyReply) isSignedUnder(membership *proof.Membership) bool {
-	extended, err := membership.Extend(reply.checkpoint.KeyChanges)
-	return reply.checkpoint.Verify(membership) == nil || err == nil && reply.checkpoint.Verify(extended) == nil
-}
-
-// fetchSurveyReply runs the first two rounds of a comparison as a node without a ledger.
-func fetchSurveyReply(ctx context.Context, endpoint *transport.Endpoint, peer proof.Node, keyProof proof.KeyChanges) (reply surveyReply, err error) {
+// fetchCheckpointProof runs the first two rounds of a comparison as a node without a ledger. The result is unverified.
+func fetchCheckpointProof(ctx context.Context, endpoint *transport.Endpoint, peer proof.Node, keyProof proof.KeyChanges) (*proof.CheckpointProof, error) {
 	session := &comparison{Comparer: &Comparer{}}
-	err = endpoint.CallOpen(ctx, peer, comparisonService, func(_ context.Context, conn *transport.Conn) error {
+	err := endpoint.CallOpen(ctx, peer, comparisonService, func(_ context.Context, conn *transport.Conn) (err error) {
 		session.conn = conn
-		var readers []*canon.Reader
+		var reply []byte
 		for _, request := range [][]byte{appendKeyChanges(nil, keyProof), session.encodeHead()} {
-			if err := conn.Send(comparisonFrame, request); err != nil {
+			if err = conn.Send(comparisonFrame, request); err != nil {
 				return err
 			}
-			_, payload, err := conn.Receive(roundTimeout)
-			if err != nil {
+			if _, reply, err = conn.Receive(roundTimeout); err != nil {
 				return err
 			}
-			readers = append(readers, new(canon.NewReader(slices.Clone(payload))))
 		}
-		reply.publicKey, reply.keyProof = conn.Peer().PublicKey, readKeyChanges(readers[0])
-		return errors.Join(readers[0].Finish(), session.acceptHead(readers[1]))
+		return session.acceptHead(new(canon.NewReader(reply)))
 	})
-	reply.checkpoint = session.peerCheckpoint
-	return reply, err
+	return session.peerCheckpoint, err
 }

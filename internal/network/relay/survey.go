@@ -19,8 +19,8 @@ type Survey struct {
 	// Highest is the highest authentic checkpoint, or the zero value, and Holder a node that has it.
 	Highest proof.LogHead
 	Holder  proof.Node
-	// Parties holds those of which a node answered with an authorized key and an authentic checkpoint.
-	Parties map[proof.PartyID]bool
+	// PartyCount is the number of parties of which a node answered with its known key and an authentic checkpoint.
+	PartyCount int
 }
 
 // SurveyCheckpoints asks every node of the endpoint's membership for its checkpoint. A checkpoint is authentic if the
@@ -30,7 +30,7 @@ func SurveyCheckpoints(ctx context.Context, endpoint *transport.Endpoint, member
 	defer cancel()
 	var mutex sync.Mutex
 	var polls sync.WaitGroup
-	survey.Parties = map[proof.PartyID]bool{}
+	parties := map[proof.PartyID]bool{}
 	for peer := range endpoint.Membership().Nodes() {
 		polls.Go(func() {
 			checkpoint, hasExpectedKey, err := fetchCheckpoint(ctx, endpoint, peer)
@@ -40,7 +40,7 @@ func SurveyCheckpoints(ctx context.Context, endpoint *transport.Endpoint, member
 			mutex.Lock()
 			defer mutex.Unlock()
 			if peer.Role != proof.RoleLog && hasExpectedKey {
-				survey.Parties[peer.Party] = true
+				parties[peer.Party] = true
 			}
 			if checkpoint.Height > survey.Highest.Height {
 				survey.Highest, survey.Holder = checkpoint.LogHead, peer
@@ -48,6 +48,7 @@ func SurveyCheckpoints(ctx context.Context, endpoint *transport.Endpoint, member
 		})
 	}
 	polls.Wait()
+	survey.PartyCount = len(parties)
 	return survey
 }
 

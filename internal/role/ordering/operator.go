@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
 	"net/http"
 	"strings"
 
@@ -99,8 +98,7 @@ func (service *logNode) handleResume(content []byte) (any, error) {
 	history := service.store.Membership()
 	var survey relay.Survey
 	if !request.AllowDataLoss {
-		keyProof := history.ProveNodeKey(math.MaxUint64, service.runtime.Self.ID)
-		survey = integrity.SurveyBranches(context.Background(), service.runtime.Endpoint, keyProof, history.Latest(), history.At(service.store.CheckpointHeight()))
+		survey = relay.SurveyCheckpoints(context.Background(), service.runtime.Endpoint, history.Latest(), history.At(service.store.CheckpointHeight()))
 	}
 	err := errors.New("the log node is stopping")
 	service.update(func(core *consensus.Node) {
@@ -121,9 +119,9 @@ func checkSavedBatchesRemain(survey relay.Survey, newest consensus.EntryID, quor
 			"Start the other log nodes, or have the parties rebuild the log with `vinterdb proposal create recover-fork`",
 			survey.Holder.Name, saved.Height, saved.Term, newest.Height, newest.Term)
 	}
-	if len(survey.Parties) < quorum {
+	if survey.PartyCount < quorum {
 		return fmt.Errorf("%d parties confirmed that this log has all their batches, expected at least %d. Retry when their nodes run, "+
-			"or pass --allow-data-loss if no waiting log node has an old disk", len(survey.Parties), quorum)
+			"or pass --allow-data-loss if no waiting log node has an old disk", survey.PartyCount, quorum)
 	}
 	return nil
 }
