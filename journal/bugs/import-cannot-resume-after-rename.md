@@ -1,10 +1,10 @@
 # An import that repeats a row cannot resume after RENAME COLUMN
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** other promise
 - **Found by:** an independent model-run test of the fixes to storage and tools (report checkstore/05).
 - **Symptom:** It stops with "Unknown column" and writes nothing.
 - **Cause:** The overlap check reads the table `AS OF` an earlier height with the present column names.
-- **Fix:** Not attempted, for lack of time. The query needs the names at that height; ignoring the error would report legitimate repeated rows as an overlap.
+- **Fix:** The check reads `LEDGER_CHANGES`, which follows renamed columns.
 - **Cost:** None known.
-- **Test:** `TestResumeWithRepeatedRowAfterRename` in `internal/tool/importer/resume_test.go` is expected to fail.
+- **Test:** `TestResumeWithRepeatedRowAfterRename` in `internal/tool/importer/resume_test.go`.

@@ -5,6 +5,6 @@
 - **Found by:** an independent model-run test of connectors (report clients/04).
 - **Symptom:** Committed rows were sent again.
 - **Cause:** Keys hashed column names and typed literals.
-- **Fix:** Version 2 keys hash canonical values. An import with version 1 keys continues with them.
-- **Cost:** The first chunk is read up to twice more; not measured.
+- **Fix:** Keys are derived under the definition that the table had when the import began.
+- **Cost:** One scan of the table's history; not measured.
 - **Test:** `TestResumeAfterSchemaChange` in `internal/tool/importer/resume_test.go`. The original reproduction passes.

@@ -5,6 +5,6 @@
 - **Found by:** an independent model-run test of connectors (report clients/22).
 - **Symptom:** All rows were reported as imported earlier.
 - **Cause:** One equal key counted as the earlier import.
-- **Fix:** All values are compared, and a partial match is refused.
+- **Fix:** Resuming requires that the table's history shows no removal of an imported row.
 - **Cost:** Some repetitions need a flag.
 - **Test:** `TestNewRowInTruncatedTableIsNoEarlierImport` in `internal/tool/importer/resume_test.go`. The original reproduction passes.

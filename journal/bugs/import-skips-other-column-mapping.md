@@ -5,6 +5,6 @@
 - **Found by:** an independent model-run test of the fixes to storage and tools (report checkstore/01).
 - **Symptom:** It exited 0 and reported every row as imported earlier.
 - **Cause:** Version 2 keys do not identify columns, and one matching sample was enough to resume.
-- **Fix:** Resuming needs every sample. A partial match is refused.
-- **Cost:** The second import can need `--restart`.
-- **Test:** `TestOtherColumnMappingIsNotSkipped` in `internal/tool/importer/resume_test.go`. The original reproduction passes, with a refusal.
+- **Fix:** Keys include the column names.
+- **Cost:** None known.
+- **Test:** `TestOtherColumnMappingIsNotSkipped` in `internal/tool/importer/resume_test.go`.

@@ -3,8 +3,6 @@ package importer
 import (
 	"cmp"
 	"context"
-	"errors"
-	"io"
 	"slices"
 	"strings"
 
@@ -14,7 +12,7 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// A chunk ends at the first of these limits. They and the keyVersion determine the idempotency
+// A chunk ends at the first of these limits. They determine the idempotency
 // keys: after a change, an interrupted import could not be resumed.
 const (
 	defaultChunkRows = 8192
@@ -32,8 +30,6 @@ type chunk struct {
 	digest []byte
 	// generatesIDs says that a row needs an AUTO_INCREMENT value.
 	generatesIDs bool
-	// samples holds the first sampleRowCount rows.
-	samples [][]table.Value
 }
 
 // formatInserts returns the statements for the rows [start, end) of rows.
@@ -70,12 +66,20 @@ func (s *source) formatAssignments(names []string, includesPrimaryKey bool) stri
 	return cmp.Or(strings.Join(assignments, ","), names[0]+"="+names[0])
 }
 
-// scanChunks passes the ownership of each chunk to visit.
-func (s *source) scanChunks(ctx context.Context, version keyVersion, visit func(*chunk) error) error {
-	digest := s.newDigest(version)
+func (s *source) appendTuple(buffer []byte, row []table.Value) []byte {
+	separator := byte('(')
+	for _, ordinal := range s.columns {
+		buffer, separator = appendLiteral(append(buffer, separator), &s.schema.Columns[ordinal], row[ordinal]), ','
+	}
+	return append(buffer, "),"...)
+}
+
+// scanChunks passes the ownership of each chunk to visit. The tuples of keySource determine the digests and boundaries.
+func (s *source) scanChunks(ctx context.Context, keySource *source, visit func(*chunk) error) error {
+	digest := keySource.newDigest()
 	// hashed is the current chunk's input to digest.
 	var hashed []byte
-	row, current := make([]table.Value, len(s.schema.Columns)), &chunk{offsets: []int{0}}
+	keyRow, current := make([]table.Value, len(keySource.schema.Columns)), &chunk{offsets: []int{0}}
 	finishChunk := func() error {
 		finished := current
 		digest.Write(hashed)
@@ -84,25 +88,16 @@ func (s *source) scanChunks(ctx context.Context, version keyVersion, visit func(
 		return visit(finished)
 	}
 	autoIncrement := dml.FindAutoIncrement(s.schema)
-	err := s.scanRecords(ctx, func(line int, fields []delimited.Field) error {
-		if problems := s.convertRecord(row, line, fields); len(problems) > 0 {
-			return newContentError("%w", errors.Join(problems...))
-		}
-		separator, tupleStart := byte('('), len(current.tuples)
-		for _, ordinal := range s.columns {
-			current.tuples, separator = appendLiteral(append(current.tuples, separator), &s.schema.Columns[ordinal], row[ordinal]), ','
-		}
-		current.tuples = append(current.tuples, "),"...)
-		if version == statementKeys {
-			hashed = append(hashed, current.tuples[tupleStart:]...)
+	err := s.scanRows(ctx, func(line int, fields []delimited.Field, row []table.Value) error {
+		tupleStart := len(current.tuples)
+		current.tuples = s.appendTuple(current.tuples, row)
+		if keySource != s && len(keySource.convertRecord(keyRow, line, fields)) == 0 {
+			hashed = keySource.appendTuple(hashed, keyRow)
 		} else {
-			hashed = s.appendCanonicalRow(hashed, row)
+			hashed = append(hashed, current.tuples[tupleStart:]...)
 		}
 		current.offsets, current.lines = append(current.offsets, len(current.tuples)), append(current.lines, line)
 		current.generatesIDs = current.generatesIDs || autoIncrement >= 0 && row[autoIncrement].IsNull()
-		if len(current.samples) < sampleRowCount {
-			current.samples = append(current.samples, slices.Clone(row))
-		}
 		if len(current.lines) < cmp.Or(s.options.chunkRows, defaultChunkRows) && len(hashed) < chunkBytes {
 			return nil
 		}
@@ -112,16 +107,4 @@ func (s *source) scanChunks(ctx context.Context, version keyVersion, visit func(
 		return err
 	}
 	return finishChunk()
-}
-
-// readFirstChunk requires a file with at least one row.
-func (s *source) readFirstChunk(ctx context.Context, version keyVersion) (first *chunk, err error) {
-	err = s.scanChunks(ctx, version, func(rows *chunk) error {
-		first = rows
-		return io.EOF
-	})
-	if first != nil {
-		return first, nil
-	}
-	return nil, err
 }

@@ -18,8 +18,9 @@ var (
 	datePattern = regexp.MustCompile(`^(\d{1,4}|[A-Z]{3,9})[-/. ]+(\d{1,2}|[A-Z]{3,9})[-/., ]+(\d{1,4})(?:(?:T|,? +)(.+))?$`)
 	// clockPattern matches hours, minutes, seconds, their fraction, AM or PM, and a zone.
 	clockPattern = regexp.MustCompile(`^(\d{1,3}):(\d\d)(?::(\d\d)(?:[.,](\d{1,6}?)0*)?)? ?([AP]M)? ?(Z|UTC|[-+]\d\d(?::?\d\d)?)?$`)
-	// timeRangePattern matches a negative offset after a time that has neither seconds nor the T of ISO 8601.
-	timeRangePattern = regexp.MustCompile(` \d+:\d\d ?(?:[AP]M)? ?-\d\d(?::\d\d)?$`)
+	// timeRangePattern matches a negative offset directly after a time that has neither seconds nor the T of ISO 8601.
+	// A range has a space on both sides of its dash or on neither.
+	timeRangePattern = regexp.MustCompile(` \d+:\d\d(?: ?[AP]M)?-\d\d(?::\d\d)?$`)
 
 	errInvalidDate = errors.New("is not a valid date; expected a form such as 2027-01-31, 31/01/2027 or 31 Jan 2027")
 	errInvalidTime = errors.New("has no valid time; expected a form such as 17:30, 17:30:05.123456 or 5:30 PM")

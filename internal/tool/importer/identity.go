@@ -1,10 +1,10 @@
 package importer
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"hash"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -12,72 +12,53 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// keyVersion selects the input of a chunk's digest.
-type keyVersion int
-
-const (
-	// statementKeys hash column names and SQL literals, which depend on the schema. They only continue an import that began with them.
-	statementKeys keyVersion = 1
-	// valueKeys hash the results of appendCanonicalRow.
-	valueKeys keyVersion = 2
-)
+// keyPrefix starts every idempotency key. Releases resume each other's imports, so the derivation of keys must not change.
+const keyPrefix = "import/v1/"
 
 // keySeries generates the idempotency keys of one import.
 type keySeries struct {
-	version keyVersion
+	// source reads the file under the table's definition at the start of the import. Its column names and literals are hashed.
+	source *source
 	// repetition distinguishes deliberate repetitions of an import.
 	repetition string
 }
 
-// formatKey returns the key of the transaction that begins with row start of rows.
-func (series keySeries) formatKey(rows *chunk, start int) string {
-	key := fmt.Sprintf("import/v%d/%s/%x", series.version, series.repetition, rows.digest)
-	if start > 0 {
-		key += "/" + strconv.Itoa(start)
+// formatKey returns the key of the transaction that inserts rows. For a part of a chunk, it does not depend on rows.end.
+func (series keySeries) formatKey(rows rowRange) string {
+	key := fmt.Sprintf("%s%s/%x", keyPrefix, series.repetition, rows.digest)
+	if rows.isPartial() {
+		key += "/" + strconv.Itoa(rows.start)
 	}
 	return key
 }
 
-func (s *source) newDigest(version keyVersion) hash.Hash {
+func (s *source) newDigest() hash.Hash {
 	digest := sha256.New()
 	fmt.Fprintln(digest, strings.ToLower(s.name.String()))
-	if version == statementKeys {
-		for _, ordinal := range s.columns {
-			fmt.Fprintln(digest, parse.QuoteIdentifier(s.schema.Columns[ordinal].Name))
-		}
+	for _, ordinal := range s.columns {
+		fmt.Fprintln(digest, parse.QuoteIdentifier(s.schema.Columns[ordinal].Name))
 	}
 	return digest
 }
 
-// appendCanonicalRow encodes row independently of the names, order, widths and precisions of the table's columns.
-func (s *source) appendCanonicalRow(buffer []byte, row []table.Value) []byte {
-	for _, ordinal := range s.header.ordinals {
-		if ordinal >= 0 {
-			buffer = append(appendCanonicalValue(buffer, &s.schema.Columns[ordinal], row[ordinal]), ',')
+// bindEarlierSchema returns a copy of s for the schema before one ALTER TABLE, or nil if that statement added one of s.columns.
+func (s *source) bindEarlierSchema(earlier *table.Schema) *source {
+	bound, destination := *s, *s.target
+	destination.schema = earlier
+	bound.target, bound.header.ordinals, bound.columns, bound.uniqueIndexes = &destination, slices.Clone(s.header.ordinals), nil, nil
+	for index, ordinal := range s.header.ordinals {
+		if ordinal < 0 {
+			continue
 		}
+		earlierOrdinal := earlier.FindOrdinal(s.schema.Columns[ordinal].Name)
+		if earlierOrdinal < 0 && len(earlier.Columns) == len(s.schema.Columns) && s.schema.FindOrdinal(earlier.Columns[ordinal].Name) < 0 {
+			earlierOrdinal = ordinal
+		}
+		if earlierOrdinal < 0 {
+			return nil
+		}
+		bound.header.ordinals[index], bound.columns = earlierOrdinal, append(bound.columns, earlierOrdinal)
 	}
-	return append(buffer, '\n')
-}
-
-func appendCanonicalValue(buffer []byte, column *table.Column, value table.Value) []byte {
-	switch {
-	case value.IsNull():
-		return buffer
-	case value.Kind() == table.KindDatetime || value.Kind() == table.KindTime:
-		return strconv.AppendInt(append(buffer, 'T'), value.Int(), 10)
-	case column.Type.Kind == table.TypeDecimal && column.Type.Scale > 0:
-		return bytes.TrimSuffix(bytes.TrimRight(column.Type.AppendText(buffer, value), "0"), []byte("."))
-	case value.IsFloat():
-		return appendFloat(buffer, &column.Type, value)
-	}
-	return appendLiteral(buffer, column, value)
-}
-
-// appendFloat appends the shortest text that identifies value in columnType.
-func appendFloat(buffer []byte, columnType *table.Type, value table.Value) []byte {
-	bitSize := 64
-	if columnType.Kind == table.TypeFloat {
-		bitSize = 32
-	}
-	return strconv.AppendFloat(buffer, value.Float64(), 'f', -1, bitSize)
+	slices.Sort(bound.columns)
+	return &bound
 }

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -45,7 +46,7 @@ func (f *fixture) execute(statement string) {
 func (f *fixture) queryText(query string) string { return sqltest.QueryText(f.t, f.db, query) }
 
 func (f *fixture) importFile(content string, options Options) (*Report, error) {
-	options.Table, options.Progress, options.chunkRows = "t", cli.NewProgress(io.Discard), 10
+	options.Table, options.Progress, options.chunkRows = "t", cli.NewProgress(io.Discard), cmp.Or(options.chunkRows, 10)
 	return Run(f.ctx, f.node.FormatDSN(sqltest.AdminUser, sqltest.AdminPassword)+f.dsnSuffix, io.NewSectionReader(strings.NewReader(content), 0, int64(len(content))), options)
 }
 
@@ -187,6 +188,8 @@ func TestServerAcceptsEveryType(t *testing.T) {
 	content := "a`b;b;c;d;e;f;g;h;i;j;k;l\n18446744073709551615;1e-300;0.1;65;2027;y,x;[1];2027-01-08T12:00:00+01:00;8:30;0x4142;\\'?\x00;\n"
 	f.requireImport(content, Options{}, 1, 0)
 	f.requireImport(content, Options{}, 0, 1)
+	_, err := f.importFile(content+"1;;;;;;;;;;;\n", Options{})
+	require.ErrorContains(t, err, "another version of this file")
 	require.Equal(t, "18446744073709551615 1e-300 0.1 65 2027 x,y [1] 2027-01-08 11:00:00 08:30:00 4142 \\'?\x00 5",
 		f.queryText("SELECT `a``b`, b, c, d + 0, e, f, g, h, i, HEX(j), k, l FROM t"))
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -12,7 +13,6 @@ import (
 	"github.com/vinterhall/vinterdb/client"
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
-	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/display"
 )
 
@@ -20,7 +20,7 @@ import (
 const maxOpenChunks = 4
 
 // The numbers of server errors.
-const accessDeniedNumber, transactionLimitNumber, statementLimitNumber = 1142, 1197, 3170
+const accessDeniedNumber, unknownTableNumber, transactionLimitNumber, statementLimitNumber = 1142, 1146, 1197, 3170
 
 // errRollBack ends a transaction that only tests rows.
 var errRollBack = errors.New("roll back")
@@ -36,10 +36,8 @@ type loader struct {
 	uncheckedRowCount int
 	// submittedKey is the idempotency key of the newest transaction that reached its COMMIT.
 	submittedKey string
-
-	// The remaining fields belong to checkResumption. resumedHeight is that of the last chunk that it found committed.
-	needsOverlapCheck, lacksSelectPrivilege bool
-	resumedHeight                           proof.Height
+	// lacksSelectPrivilege says that checkOverlap was needed but could not run.
+	lacksSelectPrivilege bool
 }
 
 // chunkProgress has channels that are closed when a chunk's INSERT has run and when it has committed.
@@ -57,26 +55,32 @@ func waitUntilClosed(ctx context.Context, channel <-chan struct{}) error {
 	return ctx.Err()
 }
 
-func loadRows(ctx context.Context, db *client.Client, rows *source, report *Report) (err error) {
+func loadRows(ctx context.Context, db *client.Client, rows *source, report *Report) error {
 	if rows.rowCount == 0 {
 		return nil
 	}
-	l := &loader{source: rows, db: db, report: report, needsOverlapCheck: rows.hasKeylessRow && !rows.options.Restarts}
-	if l.keys, err = l.chooseKeys(ctx); err != nil {
+	l := &loader{source: rows, db: db, report: report}
+	state, err := l.chooseImport(ctx)
+	if err != nil {
 		return l.describeFailure(err)
+	}
+	l.keys, l.lastLine, report.ResumedRowCount = state.keys, state.lastLine, state.rowCount
+	if len(state.receipts) > 0 && !l.options.IsDryRun {
+		report.Position, report.Height = state.receipts[len(state.receipts)-1].Position, state.getLastHeight()
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxOpenChunks)
 	last := newChunkProgress()
 	close(last.executed)
 	close(last.finished)
-	scanErr := l.scanChunks(ctx, l.keys.version, func(next *chunk) error {
-		if err := l.checkResumption(ctx, next); err != nil {
-			return err
+	scanErr := l.scanChunks(ctx, l.keys.source, func(next *chunk) error {
+		start, _ := slices.BinarySearch(next.lines, state.lastLine+1)
+		if start == len(next.lines) {
+			return nil
 		}
 		previous, own := last, newChunkProgress()
 		last = own
-		group.Go(func() error { return l.loadChunk(ctx, next, previous, own) })
+		group.Go(func() error { return l.loadChunk(ctx, next, start, previous, own) })
 		return nil
 	})
 	if err := cmp.Or(group.Wait(), scanErr); err != nil {
@@ -108,11 +112,11 @@ func (l *loader) describeFailure(err error) error {
 	return fmt.Errorf("%w\nRepeat the command to continue", err)
 }
 
-// loadChunk uses one transaction, or several if that exceeds a limit of the server.
-func (l *loader) loadChunk(ctx context.Context, rows *chunk, previous, own chunkProgress) (err error) {
+// loadChunk commits the rows from index start on. It uses one transaction, or several if that exceeds a limit of the server.
+func (l *loader) loadChunk(ctx context.Context, rows *chunk, start int, previous, own chunkProgress) (err error) {
 	markExecuted := sync.OnceFunc(func() { close(own.executed) })
 	defer markExecuted()
-	for start, maxCount := 0, len(rows.lines); start < len(rows.lines); {
+	for maxCount := len(rows.lines); start < len(rows.lines); {
 		part := rowRange{chunk: rows, start: start, end: min(start+maxCount, len(rows.lines))}
 		var result client.Result
 		if l.options.IsDryRun {
@@ -120,11 +124,16 @@ func (l *loader) loadChunk(ctx context.Context, rows *chunk, previous, own chunk
 		} else {
 			result, err = l.commitRows(ctx, part, previous, markExecuted)
 		}
-		if l.needsSplit(part, err) {
+		if needsSplit(part, err) {
 			maxCount = (part.end - start + 1) / 2
 			continue
 		} else if err != nil {
 			return err
+		}
+		if result.WasCommittedEarlier { // A concurrent run may have split the chunk elsewhere.
+			if part.end, err = l.findTransactionEnd(ctx, part, result.Receipt); err != nil {
+				return err
+			}
 		}
 		l.recordResult(part, result)
 		start = part.end
@@ -139,11 +148,12 @@ type rowRange struct {
 	start, end int
 }
 
-// needsSplit reports whether err names a limit that fewer rows may meet. Only an update is split,
-// because a resumed run could not tell where an earlier transaction ended.
-func (l *loader) needsSplit(rows rowRange, err error) bool {
+func (rows rowRange) isPartial() bool { return rows.end-rows.start < len(rows.lines) }
+
+// needsSplit reports whether err names a limit that fewer rows may meet.
+func needsSplit(rows rowRange, err error) bool {
 	number := sqlclient.GetErrorNumber(err)
-	return l.options.UpdatesExisting && rows.end-rows.start > 1 && (number == transactionLimitNumber || number == statementLimitNumber)
+	return rows.end-rows.start > 1 && (number == transactionLimitNumber || number == statementLimitNumber)
 }
 
 func (l *loader) recordResult(rows rowRange, result client.Result) {
@@ -181,7 +191,7 @@ func (l *loader) insertRows(ctx context.Context, transaction *client.Transaction
 }
 
 func (l *loader) commitRows(ctx context.Context, rows rowRange, previous chunkProgress, markExecuted func()) (client.Result, error) {
-	key := l.keys.formatKey(rows.chunk, rows.start)
+	key := l.keys.formatKey(rows)
 	result, err := l.db.RunTransactionWithKey(ctx, key, func(transaction *client.Transaction) error {
 		if err := l.waitUntilExecutable(ctx, previous); err != nil {
 			return err
@@ -201,7 +211,7 @@ func (l *loader) commitRows(ctx context.Context, rows rowRange, previous chunkPr
 	} else if waitErr := waitUntilClosed(ctx, previous.finished); waitErr != nil {
 		return result, cmp.Or(err, waitErr)
 	}
-	if isRejection(err) && !l.needsSplit(rows, err) {
+	if isRejection(err) && !needsSplit(rows, err) {
 		err = cmp.Or(l.findRejectedRow(ctx, rows), newContentError("lines %d to %d: %w", rows.lines[rows.start], rows.lines[rows.end-1], err))
 	}
 	return result, err
@@ -213,7 +223,7 @@ func isRejection(err error) bool {
 
 // testRows is commitRows for a dry run.
 func (l *loader) testRows(ctx context.Context, rows rowRange, previous chunkProgress) (client.Result, error) {
-	receipt, err := l.db.FindReceipt(ctx, l.keys.formatKey(rows.chunk, rows.start))
+	receipt, err := l.db.FindReceipt(ctx, l.keys.formatKey(rows))
 	waitErr := waitUntilClosed(ctx, previous.finished)
 	err = cmp.Or(err, waitErr)
 	switch {
@@ -241,7 +251,7 @@ func (l *loader) findRejectedRow(ctx context.Context, rows rowRange) error {
 			switch err := l.insertRows(ctx, transaction, rowRange{chunk: rows.chunk, start: start, end: start + count}); {
 			case err == nil:
 				start += count
-			case !isRejection(err) || l.needsSplit(rows, err):
+			case !isRejection(err) || needsSplit(rows, err):
 				return err
 			case count == 1:
 				return newContentError("line %d: %s", rows.lines[start], display.EscapeText(err.Error()))

@@ -52,19 +52,18 @@ func TestEmptyKeyColumnDoesNotPermitStartingOver(t *testing.T) {
 	f, content := newFixture(t, "id INT AUTO_INCREMENT PRIMARY KEY, status TEXT"), "id,status\n,open\n,open\n"
 	f.requireImport(content, Options{}, 2, 0)
 	f.execute("UPDATE t SET status = 'paid'")
-	_, err := f.importFile(content, Options{})
-	require.ErrorContains(t, err, "changed or removed")
+	f.requireImport(content, Options{}, 0, 2)
 	require.Equal(t, "2", f.queryText("SELECT COUNT(*) FROM t"))
 }
 
 func TestNewRowInTruncatedTableIsNoEarlierImport(t *testing.T) {
 	f, content := newFixture(t, "n INT PRIMARY KEY, previous INT"), formatSequence(25)
 	f.requireImport(content, Options{}, 25, 0)
-	for _, row := range []string{"(1, 99)", "(2, 1)"} {
+	for row, expected := range map[string]string{"(1, 99)": "changed or removed", "(2, 1)": "Duplicate entry '2'"} {
 		f.execute("TRUNCATE t")
 		f.execute("INSERT INTO t VALUES " + row)
 		_, err := f.importFile(content, Options{})
-		require.ErrorContains(t, err, "changed or removed", row)
+		require.ErrorContains(t, err, expected, row)
 	}
 }
 
@@ -81,7 +80,7 @@ func TestChangedFileDoesNotDuplicateRows(t *testing.T) {
 
 func TestOverlapOutsideSampleDoesNotDuplicateRows(t *testing.T) {
 	var prependedRows strings.Builder
-	for index := range sampleRowCount {
+	for index := range 16 {
 		fmt.Fprintf(&prependedRows, "%d,0\n", 100+index)
 	}
 	for name, testCase := range map[string]struct{ update, content string }{
@@ -94,16 +93,21 @@ func TestOverlapOutsideSampleDoesNotDuplicateRows(t *testing.T) {
 			if testCase.update != "" {
 				f.execute(testCase.update)
 			}
-			if _, err := f.importFile(testCase.content, Options{}); err != nil {
-				require.ErrorContains(t, err, "another version of this file")
-			}
-			var violation error
-			if duplicateCount := f.queryText("SELECT COUNT(*) - COUNT(DISTINCT n) FROM t"); duplicateCount != "0" {
-				violation = fmt.Errorf("the import duplicated %s rows", duplicateCount)
-			}
-			bugtest.ExpectFailure(t, "journal/bugs/import-duplicates-changed-file.md", violation)
+			_, err := f.importFile(testCase.content, Options{})
+			require.ErrorContains(t, err, "another version of this file")
+			require.Equal(t, "25 25 25", f.queryText(summaryQuery))
 		})
 	}
+}
+
+func TestSmallOverlapDoesNotDuplicateRows(t *testing.T) {
+	f := newFixture(t, "n INT")
+	f.requireImport("n\n1\n2\n3\n4\n", Options{}, 4, 0)
+	var violation error
+	if report, err := f.importFile("n\n3\n4\n5\n6\n", Options{}); err == nil {
+		violation = fmt.Errorf("the import stored %d rows, of which 2 are duplicates", report.RowCount)
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/import-duplicates-changed-file.md", violation)
 }
 
 func TestResumeWithIdenticalRows(t *testing.T) {
@@ -131,7 +135,7 @@ func TestInterruptedRestartNamesItsKey(t *testing.T) {
 		return txn.ErrOverloaded
 	}))
 	_, err := f.importFile(content, Options{Restarts: true})
-	require.Regexp(t, `LEDGER_OUTCOME\('import/v2/1/\w+'\) returns not_committed, repeat the same command`, err)
+	require.Regexp(t, `LEDGER_OUTCOME\('import/v1/1/\w+'\) returns not_committed, repeat the same command`, err)
 }
 
 func TestUpdateAboveServerLimitIsSplit(t *testing.T) {
@@ -140,17 +144,25 @@ func TestUpdateAboveServerLimitIsSplit(t *testing.T) {
 	f.requireImport(formatSequence(12), Options{UpdatesExisting: true}, 12, 0)
 	require.Equal(t, "12 12 12", f.queryText(summaryQuery))
 	f.execute("TRUNCATE t")
-	_, err := f.importFile(formatSequence(12), Options{})
-	bugtest.ExpectFailure(t, "journal/bugs/import-update-fails-on-wide-rows.md", err)
+	f.requireImport(formatSequence(12), Options{}, 12, 0)
+}
+
+func TestResumeInsideSplitChunk(t *testing.T) {
+	f, content := newFixture(t, "n INT, previous INT, padding MEDIUMTEXT DEFAULT (REPEAT('x', 900000))"), formatSequence(12)
+	f.execute("ALTER TABLE t ADD CONSTRAINT allowed CHECK (n <> 12)")
+	_, err := f.importFile(content, Options{chunkRows: 12})
+	require.ErrorContains(t, err, "At least the 6 rows")
+	f.execute("ALTER TABLE t DROP CHECK allowed")
+	f.requireImport(content, Options{chunkRows: 12}, 6, 6)
+	f.requireImport(content, Options{chunkRows: 12}, 0, 12)
+	require.Equal(t, "12 12 12", f.queryText(summaryQuery))
 }
 
 func TestOtherColumnMappingIsNotSkipped(t *testing.T) {
 	const rows = "1,1\n1,2\n1,3\n"
 	f := newFixture(t, "origin INT, destination INT")
 	f.requireImport("origin,destination\n"+rows, Options{}, 3, 0)
-	_, err := f.importFile("destination,origin\n"+rows, Options{})
-	require.ErrorContains(t, err, "into other columns")
-	f.requireImport("destination,origin\n"+rows, Options{Restarts: true}, 3, 0)
+	f.requireImport("destination,origin\n"+rows, Options{}, 3, 0)
 	require.Equal(t, "2", f.queryText("SELECT COUNT(*) FROM t WHERE origin > destination"))
 }
 
@@ -171,25 +183,50 @@ func TestRefilledTableIsNoEarlierImport(t *testing.T) {
 func TestRowsMissingOutsideSampleAreNotSkipped(t *testing.T) {
 	f := newFixture(t, "n INT, previous INT")
 	f.requireImport(formatSequence(25), Options{}, 25, 0)
-	f.execute(fmt.Sprintf("DELETE FROM t WHERE n > %d", sampleRowCount))
-	var violation error
-	if _, err := f.importFile(formatSequence(25), Options{}); err != nil {
-		require.ErrorContains(t, err, "changed or removed")
-	} else if rowCount := f.queryText("SELECT COUNT(*) FROM t"); rowCount != "25" {
-		violation = fmt.Errorf("the import succeeded with %s rows in the table, expected 25", rowCount)
+	f.execute("UPDATE t SET previous = 0")
+	f.execute("INSERT INTO t VALUES (99, 0)")
+	f.execute("DELETE FROM t WHERE n = 99")
+	f.requireImport(formatSequence(25), Options{}, 0, 25)
+	f.execute("DELETE FROM t WHERE n = 25")
+	_, err := f.importFile(formatSequence(25), Options{})
+	require.ErrorContains(t, err, "changed or removed")
+}
+
+func TestRowsLostInSchemaChangeAreNotSkipped(t *testing.T) {
+	for _, script := range []string{
+		"ALTER TABLE t DROP previous; ALTER TABLE t ADD previous INT",
+		"ALTER TABLE t DROP previous, ADD previous INT",
+		"ALTER TABLE t ADD note INT DEFAULT 1; DELETE FROM t WHERE n = 25",
+		"CREATE TABLE other LIKE t; INSERT INTO other VALUES (1, NULL); RENAME TABLE t TO archived, other TO t",
+	} {
+		t.Run(script, func(t *testing.T) {
+			f := newFixture(t, "n INT, previous INT")
+			f.requireImport(formatSequence(25), Options{}, 25, 0)
+			for statement := range strings.SplitSeq(script, "; ") {
+				f.execute(statement)
+			}
+			_, err := f.importFile(formatSequence(25), Options{})
+			require.ErrorContains(t, err, "changed or removed")
+		})
 	}
-	bugtest.ExpectFailure(t, "journal/bugs/import-skips-rows-outside-sample.md", violation)
+}
+
+func TestEqualRowsOfOtherOriginAreImported(t *testing.T) {
+	f := newFixture(t, "n INT")
+	f.execute("INSERT INTO t VALUES (2)")
+	f.requireImport("n\n1\n2\n3\n", Options{}, 3, 0)
+	f.requireImport("n\n3\n4\n5\n", Options{}, 3, 0)
+	f.execute("DELETE FROM t WHERE n > 2")
+	f.requireImport("n\n3\n4\n5\n6\n", Options{}, 4, 0)
 }
 
 func TestResumeAfterFloatWidening(t *testing.T) {
 	f, content := newFixture(t, "n INT, latitude FLOAT"), "n,latitude\n"+strings.Repeat("1,59.3293235\n", 35)+"37,0\n"
 	f.interruptSequence(content)
 	f.execute("ALTER TABLE t MODIFY latitude DOUBLE")
-	_, violation := f.importFile(content, Options{})
-	if rowCount := f.queryText("SELECT COUNT(*) FROM t"); violation == nil && rowCount != "36" {
-		violation = fmt.Errorf("the table has %s rows, expected 36", rowCount)
-	}
-	bugtest.ExpectFailure(t, "journal/bugs/import-duplicates-after-float-widening.md", violation)
+	f.requireImport(content, Options{}, 6, 30)
+	f.requireImport(content, Options{}, 0, 36)
+	require.Equal(t, "36", f.queryText("SELECT COUNT(*) FROM t"))
 }
 
 func TestVersion1ImporterSkipsCommittedRows(t *testing.T) {
@@ -198,22 +235,15 @@ func TestVersion1ImporterSkipsCommittedRows(t *testing.T) {
 	// An importer that has only version 1 keys sends this key and statement.
 	digest := sha256.Sum256([]byte("`" + f.queryText("SELECT DATABASE()") + "`.`t`\n`n`\n(1),(2),"))
 	f.db.SetMaxOpenConns(1)
+	f.execute("SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO'")
 	f.execute(fmt.Sprintf("SET idempotency_key = 'import/v1/0/%x'", digest))
-	f.execute("INSERT INTO t VALUES (1),(2)")
-	var violation error
-	if rowCount := f.queryText("SELECT COUNT(*) FROM t"); rowCount != "2" {
-		violation = fmt.Errorf("the table has %s rows, expected 2", rowCount)
-	}
-	bugtest.ExpectFailure(t, "journal/bugs/previous-importer-duplicates-rows.md", violation)
+	f.execute("INSERT INTO `" + f.queryText("SELECT DATABASE()") + "`.`t` (`n`) VALUES (1),(2)")
+	require.Equal(t, "2", f.queryText("SELECT COUNT(*) FROM t"))
 }
 
 func TestResumeWithRepeatedRowAfterRename(t *testing.T) {
 	f, content := newFixture(t, "n INT, previous INT"), formatSequence(38)+"2,1\n"
 	f.interruptSequence(content)
 	f.execute("ALTER TABLE t RENAME COLUMN previous TO previous_")
-	_, err := f.importFile(content, Options{})
-	if err != nil {
-		require.ErrorContains(t, err, "Unknown column")
-	}
-	bugtest.ExpectFailure(t, "journal/bugs/import-cannot-resume-after-rename.md", err)
+	f.requireImport(content, Options{}, 9, 30)
 }

@@ -26,6 +26,8 @@ type source struct {
 
 	// The remaining fields are set by validateRows.
 	rowCount int
+	// firstRow is indexed by ordinal.
+	firstRow []table.Value
 	// hasKeylessRow says that no unique index would reject a second copy of some row.
 	hasKeylessRow bool
 	// lastKeyAssignmentLine is the last line with record.assignsPrimaryKey, or 0. All earlier rows have it too.
@@ -70,6 +72,17 @@ func (s *source) scanRecords(ctx context.Context, visit func(line int, fields []
 		}
 	}
 	return ctx.Err()
+}
+
+// scanRows is scanRecords for a validated file. row is indexed by ordinal, and valid until visit returns.
+func (s *source) scanRows(ctx context.Context, visit func(line int, fields []delimited.Field, row []table.Value) error) error {
+	row := make([]table.Value, len(s.schema.Columns))
+	return s.scanRecords(ctx, func(line int, fields []delimited.Field) error {
+		if problems := s.convertRecord(row, line, fields); len(problems) > 0 {
+			return newContentError("%w", errors.Join(problems...))
+		}
+		return visit(line, fields, row)
+	})
 }
 
 // fieldError reports a value that its column cannot take. index counts fields from 0.
