@@ -67,8 +67,6 @@ type Execution struct {
 	RepeatedParameters []scalar.Parameter
 	// PublishesConditions is the variable ledger_publish_conditions.
 	PublishesConditions bool
-	// BeforeInsert, unless nil, runs whenever ListProposedRows has new rows: for LOAD DATA, once for each record.
-	BeforeInsert func()
 	// HasWithheldThreshold is set if the statement read a row only to keep a threshold out of the ledger.
 	HasWithheldThreshold bool
 	Result               Result
@@ -99,7 +97,7 @@ func (execution *Execution) Reset() {
 		*execution = Execution{}
 	}
 	execution.ctx.Reset(nil, nil)
-	execution.HasWithheldThreshold, execution.BeforeInsert = false, nil
+	execution.HasWithheldThreshold = false
 	execution.ctx.Row, execution.inputs = clearSlice(execution.ctx.Row), clearSlice(execution.inputs)
 	execution.Environment, execution.Session, execution.Writer, execution.RepeatedParameters = execute.Environment{}, nil, Writer{}, nil
 	execution.ids, execution.lastRow = execution.ids[:0], nil

@@ -87,9 +87,6 @@ func (insert *insertPlan) writeRows(execution *Execution) error {
 	if err := insert.assignIDs(execution); err != nil {
 		return err
 	}
-	if execution.BeforeInsert != nil {
-		execution.BeforeInsert()
-	}
 	for index := 0; index < len(insert.deferMethods) && insert.operation != nil; index++ {
 		if isFinished, err := execution.tryDeferral(func() error { return insert.deferRows(execution, insert.deferMethods[index], nil) }); isFinished {
 			return err

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"slices"
+	"time"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -20,9 +21,10 @@ type earlierCommit struct {
 	Commit
 	key  string
 	body txbody.Body
-	// record is nil if the body has none that the node can decrypt. rows then replaces it.
+	time time.Time
+	// record is nil if the body has none that the node can decrypt. writes then replaces it, from the first row-writing statement on.
 	record *requestrecord.Record
-	rows   committedRows
+	writes *committedWrites
 	// matchedIndexes has the index in record of each of requestState.statements.
 	matchedIndexes []int
 	// hasMismatch says that the session's transaction is another request.
@@ -48,7 +50,7 @@ func (session *Session) findEarlierCommit(key string) (*earlierCommit, error) {
 	if err != nil {
 		return nil, err
 	}
-	earlier := &earlierCommit{key: key, Commit: Commit{
+	earlier := &earlierCommit{key: key, time: batch.Header.Timestamp.Time(), Commit: Commit{
 		TransactionHash: batch.TransactionHashes[position-batch.Header.FirstPosition], Position: position, Height: height, AffectedRows: outcome.AffectedRows,
 	}}
 	submissionIndex, transactionIndex, _ := batch.LocateTransaction(position)
@@ -168,6 +170,8 @@ func (session *Session) matchStatement(fingerprint requestrecord.Fingerprint) (r
 func (session *Session) repeatCommit(earlier *earlierCommit) error {
 	if err := session.beginRepetition(earlier); err != nil {
 		return err
+	} else if earlier.isRefutedByBody(&session.request) {
+		return earlier.reportMismatch()
 	}
 	for index, matchedIndex := range earlier.matchedIndexes {
 		if recorded := &earlier.record.Statements[matchedIndex]; recorded.ErrorCode == 0 && recorded.IsUndone != session.request.statements[index].IsUndone {

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/assert"
@@ -49,6 +51,7 @@ func TestRepetitionHasTheFirstResultsInEveryFormatVersion(t *testing.T) {
 			{"INSERT INTO payments VALUES (1)"},
 			{"INSERT INTO payments SELECT MAX(id) + 1 FROM payments"},
 			{"UPDATE orders SET amount = amount + 1 WHERE id = 1"},
+			{"UPDATE orders SET amount = LAST_INSERT_ID(amount + 1) WHERE id = 1"},
 			{"DELETE FROM payments ORDER BY id LIMIT 1"},
 			{"CREATE USER clerk IDENTIFIED BY 'password of the clerk'"},
 			{"CREATE INDEX by_amount ON orders (amount)"},
@@ -72,7 +75,7 @@ func TestRepetitionHasTheFirstResultsInEveryFormatVersion(t *testing.T) {
 
 func TestCommitWithoutARecordRefusesWhatItsBodyDoesNotShow(t *testing.T) {
 	_, client := connectOrderClient(t, 2)
-	const nextAmount = "UPDATE orders SET amount = LAST_INSERT_ID(amount + 1) WHERE id = 1"
+	const nextAmount = "UPDATE orders SET amount = LAST_INSERT_ID(FLOOR(RAND() * 2000000000)) WHERE id = 1"
 	for first, second := range map[string]string{
 		"INSERT INTO payments VALUES (1)":           "INSERT INTO payments VALUES (2)",
 		"INSERT INTO payments VALUES (3)":           "DELETE FROM orders",
@@ -159,46 +162,104 @@ func TestCommitWithoutARecordRefusesAnotherInsertedRow(t *testing.T) {
 		{"uuid", "CHAR(36)", "INSERT INTO entries VALUES (UUID(), %d)"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			checkRefusal := func(formatVersion uint32) error {
-				_, client := connectOrderClient(t, formatVersion)
+			for version := uint32(1); version <= proof.FormatVersion; version++ {
+				_, client := connectOrderClient(t, version)
 				client.requireResult("affected 0", "CREATE TABLE entries (id "+test.keyType+" PRIMARY KEY, amount INT)")
-				require.Equal(t, "affected 1", client.runRequest("entry", fmt.Sprintf(test.template, 11)))
-				actual := client.runRequest("entry", fmt.Sprintf(test.template, 12))
-				client.requireResult("1", "SELECT COUNT(*) FROM entries")
-				if actual != "error 1440" {
-					return fmt.Errorf("the request for another row returned %q, expected error 1440", actual)
+				for range 2 {
+					require.Equal(t, "affected 1", client.runRequest("entry", fmt.Sprintf(test.template, 11)), "version=%d", version)
+					require.Equal(t, "error 1440", client.runRequest("entry", fmt.Sprintf(test.template, 12)), "version=%d", version)
 				}
-				return nil
+				client.requireResult("1", "SELECT COUNT(*) FROM entries")
 			}
-			require.NoError(t, checkRefusal(proof.FormatVersion))
-			bugtest.ExpectFailure(t, "journal/bugs/version-2-confirms-other-inserted-row.md", checkRefusal(2))
 		})
 	}
 }
 
-func TestCommitWithoutARecordRepeatsAnInsertWhoseSourceChanged(t *testing.T) {
-	for name, statements := range map[string][]string{
-		"updated row":   {"BEGIN", "INSERT INTO notes (content) SELECT amount FROM orders WHERE id = 1", "UPDATE orders SET amount = 9 WHERE id = 1", "COMMIT"},
-		"connection ID": {"INSERT INTO notes (content) VALUES (CONNECTION_ID())"},
+// connectStockClient returns a client of a network whose commits have no request record.
+func connectStockClient(t *testing.T) *client {
+	network, client := connectOrderClient(t, 2)
+	network.Replay.Now = proof.NewTimestamp(time.Now())
+	return client.connectClient("",
+		"CREATE TABLE notes (id INT AUTO_INCREMENT PRIMARY KEY, content VARCHAR(40), order_id INT, FOREIGN KEY (order_id) REFERENCES orders (id) ON DELETE CASCADE)",
+		"CREATE TABLE events (content VARCHAR(40))",
+		"CREATE TABLE stock (id INT PRIMARY KEY, quantity INT, changed DATETIME(6) DEFAULT NOW(6) ON UPDATE NOW(6))",
+		"INSERT INTO stock SELECT id, 10, NOW() - INTERVAL 1 HOUR FROM orders UNION SELECT 3, 10, '2020-01-01'")
+}
+
+func TestCommitWithoutARecordRefusesAnotherChange(t *testing.T) {
+	for _, pair := range [][2]string{
+		{"INSERT INTO payments VALUES (1)", "DELETE FROM payments WHERE id = 1"},
+		{"UPDATE stock SET quantity = 5 WHERE id = 1", "DELETE FROM stock WHERE id = 1"},
+		{"UPDATE stock SET quantity = 5 WHERE id = 1", "UPDATE stock SET quantity = 10 WHERE id = 1"},
+		{"UPDATE stock SET quantity = quantity - 1 WHERE id = 1", "UPDATE stock SET quantity = quantity - 2 WHERE id = 1"},
+		{"UPDATE stock SET quantity = 5 WHERE id IN (1, 2)", "UPDATE stock SET quantity = 5 WHERE id IN (1, 3)"},
+		{"UPDATE stock SET quantity = 5 WHERE id = 1 AND changed < NOW()", "UPDATE stock SET quantity = 6 WHERE id = 1 AND changed < NOW()"},
+		{"DELETE FROM stock WHERE id = 1", "DELETE FROM stock WHERE changed < NOW()"},
+		{"DELETE FROM stock WHERE id = 1 AND changed < NOW()", "DELETE FROM stock WHERE id = 2 AND changed < NOW()"},
+		{"INSERT INTO events VALUES ('a')", "INSERT INTO events VALUES ('b')"},
+		{"INSERT INTO events VALUES ('a')", "INSERT INTO events VALUES ('a'), ('a')"},
+		{"INSERT INTO events VALUES (UUID()), ('a')", "INSERT INTO events VALUES (UUID()), ('b')"},
+		{"INSERT INTO notes (content) SELECT name FROM orders WHERE id = 1", "INSERT INTO notes (content) SELECT name FROM orders WHERE id = 2"},
+		{"INSERT INTO stock (id) VALUES (1) ON DUPLICATE KEY UPDATE quantity = 1", "INSERT INTO stock (id) VALUES (1) ON DUPLICATE KEY UPDATE quantity = 2"},
 	} {
-		t.Run(name, func(t *testing.T) {
-			checkRepetition := func(formatVersion uint32) error {
-				_, client := connectOrderClient(t, formatVersion)
-				client.requireResult("affected 0", "CREATE TABLE notes (id INT AUTO_INCREMENT PRIMARY KEY, content VARCHAR(40))")
-				expected := client.runRequest("note", statements...)
-				require.NotContains(t, expected, "error")
-				actual := client.connectClient("").runRequest("note", statements...)
-				client.requireResult("1", "SELECT COUNT(*) FROM notes")
-				if actual != expected {
-					require.Contains(t, actual, "error 1440")
-					return fmt.Errorf("the repetition returned %q, expected %q", actual, expected)
-				}
-				return nil
-			}
-			require.NoError(t, checkRepetition(proof.FormatVersion))
-			bugtest.ExpectFailure(t, "journal/bugs/version-2-refuses-copy-then-update.md", checkRepetition(2))
+		t.Run(pair[1], func(t *testing.T) {
+			client := connectStockClient(t)
+			expected := client.runRequest("change", pair[0])
+			require.NotContains(t, expected, "error")
+			assert.Equal(t, "error 1440", client.runRequest("change", pair[1]))
+			assert.Regexp(t, "error 1440$", client.runRequest("change", "BEGIN", pair[1], "COMMIT"))
+			assert.Equal(t, expected, client.runRequest("change", pair[0]))
 		})
 	}
+}
+
+func TestCommitWithoutARecordRepeatsDependentAndVariableWrites(t *testing.T) {
+	for name, statements := range map[string][]string{
+		"updated source": {"INSERT INTO notes (content) SELECT amount FROM orders WHERE id = 1", "UPDATE orders SET amount = 9 WHERE id = 1"},
+		"moved rows":     {"INSERT INTO payments SELECT id FROM stock", "DELETE FROM stock", "UPDATE payments SET id = id + 1 ORDER BY id DESC"},
+		"lookup":         {"INSERT INTO stock (id, quantity) SELECT 7, amount FROM orders WHERE id = 1"},
+		"connection ID":  {"INSERT INTO notes (content) VALUES (CONNECTION_ID()), (LEDGER_HEIGHT()), (MD5(LAST_RECEIPT()))"},
+		"random bits":    {"INSERT INTO events SELECT FLOOR(RAND() * 2) FROM stock"},
+		"random row":     {"DELETE FROM stock ORDER BY RAND() LIMIT 1"},
+		"expired rows":   {"DELETE FROM stock WHERE changed < NOW()"},
+		"explicit ID":    {"INSERT INTO notes (id) VALUES (NULL), (50), (NULL)"},
+		"equal row":      {"REPLACE INTO stock VALUES (3, 10, '2020-01-01')"},
+		"unique key":     {"REPLACE INTO orders (name) VALUES ('oak')"},
+		"generated parent": {
+			"INSERT INTO orders (name) VALUES (UUID())", "INSERT INTO notes (order_id, content) SELECT id, name FROM orders WHERE id = LAST_INSERT_ID()",
+			"INSERT INTO events SELECT content FROM notes", "DELETE FROM orders",
+		},
+		"one row": {
+			"UPDATE stock SET quantity = quantity + 1 WHERE id = 4", "INSERT INTO stock (id, quantity) VALUES (4, 1)", "INSERT INTO stock (id) VALUES (4)",
+			"UPDATE stock SET quantity = quantity + 1 WHERE id = 4", "UPDATE stock SET quantity = 0 WHERE id = 4 AND quantity = 2", "DELETE FROM stock WHERE id = 4",
+		},
+		"undone parent": {
+			"SAVEPOINT s", "INSERT INTO orders (id) VALUES (9)", "UPDATE orders SET amount = 1 WHERE id > 1", "INSERT INTO payments VALUES (1)", "ROLLBACK TO s",
+			"INSERT INTO payments VALUES (1)", "UPDATE orders SET amount = 1 WHERE id > 1",
+		},
+	} {
+		requests := [][]string{slices.Concat([]string{"BEGIN"}, statements, []string{"COMMIT"})}
+		if len(statements) == 1 {
+			requests = append(requests, statements)
+		}
+		for _, request := range requests {
+			t.Run(name, func(t *testing.T) {
+				client := connectStockClient(t)
+				expected := client.runRequest("request", request...)
+				require.NotContains(t, strings.ReplaceAll(expected, "error 1062;", ""), "error")
+				assert.Equal(t, expected, client.connectClient("").runRequest("request", request...))
+				assert.Equal(t, expected, client.connectClient("", "DELETE FROM orders", "DELETE FROM stock").runRequest("request", request...))
+			})
+		}
+	}
+}
+
+func TestCommitWithoutARecordAllowsAnOmittedInsert(t *testing.T) {
+	client := connectStockClient(t)
+	const query, update, insert = "SELECT COUNT(*) FROM orders WHERE id = 9", "UPDATE orders SET amount = amount + 1 WHERE id = 9", "INSERT INTO notes (order_id) VALUES (9)"
+	require.Equal(t, "affected 0; 0; affected 1, id 9; affected 1, id 1; affected 1; affected 0",
+		client.runRequest("order", "BEGIN", query, "INSERT INTO orders (id) VALUES (9)", insert, update, "COMMIT"))
+	require.Equal(t, "affected 0; 1; affected 1, id 1; affected 1; affected 0", client.runRequest("order", "BEGIN", query, insert, update, "COMMIT"))
 }
 
 func TestSessionValuesArePartOfTheRequest(t *testing.T) {

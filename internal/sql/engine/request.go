@@ -3,7 +3,6 @@ package engine
 import (
 	"cmp"
 	"errors"
-	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
@@ -29,8 +28,6 @@ type requestState struct {
 	isFenced bool
 	// earlier is nil unless the transaction is a repetition, which writes nothing.
 	earlier *earlierCommit
-	// unmatchedIndexes are those of statements whose writes the body of earlier lacks. ROLLBACK TO must undo them.
-	unmatchedIndexes []int
 }
 
 // checkKey refuses to continue a transaction under another key than that of its write statements, or under none.
@@ -138,9 +135,6 @@ func (session *Session) commitRequest() error {
 	}
 	if err != nil {
 		return err
-	}
-	if slices.ContainsFunc(session.request.unmatchedIndexes, func(index int) bool { return !session.request.statements[index].IsUndone }) {
-		return earlier.reportMismatch()
 	}
 	return session.repeatCommit(earlier)
 }

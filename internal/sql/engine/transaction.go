@@ -215,6 +215,9 @@ func (session *Session) getAccessMode() string {
 func (session *Session) Rollback() {
 	session.closeTransaction()
 	session.releaseRecording()
+	if earlier := session.request.earlier; earlier != nil && earlier.writes != nil {
+		earlier.writes.trial.Close()
+	}
 	if session.hasWriteStatement {
 		session.idempotency = idempotencyState{}
 	}

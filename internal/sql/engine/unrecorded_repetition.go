@@ -1,25 +1,26 @@
 package engine
 
 import (
-	"bytes"
 	"cmp"
-	"crypto/rand"
-	"errors"
 	"slices"
-	"time"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
-	"github.com/vinterhall/vinterdb/internal/sql/account"
-	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/requestrecord"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
+// maxOmittedInserts bounds, for each table, the rows that matchAfterOmittedInserts adds for one statement.
+const maxOmittedInserts = 256
+
 // bodyComparison compares a statement with the writes of a commit that has no request record.
+//
+// A transaction behaves as if all of it had run on the snapshot of its body. So the same request, run on that snapshot,
+// changes the same rows in the same way, except for what depends on inputs that vary between attempts. Trial runs with
+// different inputs find those parts, and the body must have all others.
 type bodyComparison struct {
 	*execution
 	earlier *earlierCommit
@@ -28,36 +29,175 @@ type bodyComparison struct {
 	isAutocommit        bool
 }
 
-// deriveResult runs the statement, discards its writes, and returns the result that the body of earlier shows for it.
-func (execution *execution) deriveResult(cached *statement, earlier *earlierCommit) (derived requestrecord.Statement, _ error) {
+// deriveResult returns the result that the statement had in earlier. It writes nothing.
+func (execution *execution) deriveResult(cached *statement, earlier *earlierCommit) (requestrecord.Statement, error) {
 	session, store := execution.session, execution.session.engine.node.Store()
 	original, originalErr := store.SnapshotAt(earlier.body.SnapshotHeight)
 	committed, committedErr := store.SnapshotAt(earlier.Height)
 	err := cmp.Or(originalErr, committedErr)
 	if err != nil {
-		return derived, err
+		return requestrecord.Statement{}, err
 	}
 	comparison := bodyComparison{execution, earlier, original, committed, session.commitsAlone(cached)}
 	var isMatch bool
 	switch cached.parsed.Tree.(type) {
 	case *ast.Insert, *ast.Update, *ast.Delete, *ast.Load:
-		derived.Result, isMatch, err = comparison.compareWrite(cached)
-		if comparison.isAutocommit {
-			derived.Result.AffectedRows = earlier.AffectedRows
-		}
+		return comparison.deriveWriteResult(cached)
 	case nil:
 		isMatch, err = comparison.compareAccounts(cached.parsed.Command)
 	default:
 		isMatch, err = comparison.compareCommands(cached.parsed)
 	}
-	if isMatch || err != nil {
+	if !isMatch && err == nil {
+		err = earlier.reportMismatch()
+	}
+	return requestrecord.Statement{}, err
+}
+
+func (comparison bodyComparison) loadWrites() error {
+	session, earlier := comparison.session, comparison.earlier
+	if earlier.writes != nil {
+		earlier.writes.discardUndoneStatements(&session.request)
+		return nil
+	}
+	membership := session.engine.node.Ledger().Membership().At(earlier.body.SnapshotHeight + 1)
+	writes := &committedWrites{trial: txn.BeginTrial(session.engine.node.Store(), comparison.original.WithContext(session.Context()), txn.Options{
+		Limits: &membership.Limits, Rules: membership.Rules(), MemoryPool: &session.engine.transactionMemory,
+		CountsMatchedRows: earlier.body.CountsMatchedRows, IsAutocommit: comparison.isAutocommit,
+	})}
+	if err := writes.loadBody(&earlier.body); err != nil {
+		writes.trial.Close()
+		return err
+	}
+	earlier.writes = writes
+	return nil
+}
+
+// statementMatch is the first trial run of a statement, with the committed version of each of its changes.
+type statementMatch struct {
+	*trialRun
+	versions []rowVersion
+	level    matchLevel
+}
+
+func (comparison bodyComparison) deriveWriteResult(cached *statement) (derived requestrecord.Statement, _ error) {
+	if err := comparison.loadWrites(); err != nil {
 		return derived, err
-	} else if len(session.savepoints) == 0 || execution.hasAssignedID {
+	}
+	session, earlier, writes := comparison.session, comparison.earlier, comparison.earlier.writes
+	current := session.transaction
+	session.transaction = writes.trial
+	defer func() { session.transaction = current }()
+	match, err := comparison.matchStatement(cached)
+	if err == nil && !comparison.isAutocommit && (match.level == matchRefuted || match.failure != nil || match.level == matchVacuous && current.HasAccessedTables()) {
+		var other statementMatch
+		if other, err = comparison.matchAfterOmittedInserts(cached); other.level == matchShown {
+			match = other
+		}
+	}
+	if err != nil {
+		return derived, err
+	} else if match.level == matchRefuted && (len(session.savepoints) == 0 || match.failure != nil) {
 		return derived, earlier.reportMismatch()
 	}
-	session.request.unmatchedIndexes = append(session.request.unmatchedIndexes, len(session.request.statements))
+	writes.statements = append(writes.statements, comparedStatement{len(session.request.statements), writes.createSavepoint(), match.level})
 	session.request.statements = append(session.request.statements, requestrecord.Statement{})
-	return derived, nil
+	err = writes.applyVersions(match.versions)
+	// The first attempt may have undone a statement whose writes the body lacks. COMMIT checks that this one does too.
+	for index := 0; match.level == matchRefuted && index < len(match.changes) && err == nil; index++ {
+		change := &match.changes[index]
+		err = writes.trial.SetTrialRow(change.Schema, change.Key, change.NewRow)
+	}
+	if comparison.isAutocommit && (match.hasVariableRows || hasWrite(&earlier.body, txbody.WriteKind.IsDeferred)) {
+		match.Result.ApplyCommittedCount(earlier.AffectedRows)
+		match.Result.AffectedRows = earlier.AffectedRows
+	}
+	return match.Statement, cmp.Or(err, match.failure)
+}
+
+// matchStatement adds trial runs until their differences explain all differences between the first run and the body.
+func (comparison bodyComparison) matchStatement(cached *statement) (match statementMatch, err error) {
+	if match.trialRun, err = comparison.runTrial(cached, 0); err != nil {
+		return match, err
+	} else if match.failure != nil {
+		// The first attempt met the same rows, and its transaction continued after the error.
+		if match.isPlanned && !comparison.isAutocommit {
+			match.level = matchVacuous
+		}
+		return match, nil
+	}
+	trialCount := len(trialClockOffsets)
+	if match.usesRandomValues {
+		trialCount = randomTrialCount
+	}
+	for trialNumber := 1; ; trialNumber++ {
+		if isMatch, err := comparison.findVersions(&match); isMatch && err == nil {
+			return match, nil
+		} else if err != nil || trialNumber == trialCount {
+			return statementMatch{trialRun: match.trialRun}, err
+		}
+		other, err := comparison.runTrial(cached, trialNumber)
+		if err == nil && other.failure == nil {
+			err = match.markDifferences(other)
+		}
+		if err != nil {
+			return statementMatch{}, err
+		}
+	}
+}
+
+// findVersions sets match.versions and match.level, and reports whether they determine the statement's result.
+func (comparison bodyComparison) findVersions(match *statementMatch) (isMatch bool, err error) {
+	writes := comparison.earlier.writes
+	match.versions, match.level, err = writes.matchChanges(match.trialRun)
+	if match.level == matchRefuted || match.hasVariableAssignedID {
+		return false, err
+	}
+	if comparison.isAutocommit && (!match.hasVariableRows || match.level == matchVacuous) {
+		if isCovered, err := writes.isCoveredBy(match.versions); !isCovered || err != nil {
+			return false, err
+		}
+	}
+	return match.adoptGeneratedID(match.versions)
+}
+
+// matchAfterOmittedInserts is matchStatement for a client that omitted inserts because its queries found their rows.
+func (comparison bodyComparison) matchAfterOmittedInserts(cached *statement) (statementMatch, error) {
+	writes := comparison.earlier.writes
+	var name ast.TableName
+	switch tree := cached.parsed.Tree.(type) {
+	case *ast.Insert:
+		name = tree.Table
+	case *ast.Load:
+		name = tree.Table
+	}
+	target := writes.trial.Catalog().FindSchema(cmp.Or(name.DbQualifier.String(), cached.database), name.Name.String())
+	defer writes.rollBackTo(writes.createSavepoint())
+	for id := range writes.rowsByTable {
+		if target != nil && target.ID == id {
+			continue
+		} else if err := writes.applyVersions(writes.listUnmatchedInserts(id, maxOmittedInserts)); err != nil {
+			return statementMatch{}, err
+		}
+	}
+	return comparison.matchStatement(cached)
+}
+
+// isRefutedByBody reports whether request kept a statement that the body lacks, or has none of the body's writes.
+func (earlier *earlierCommit) isRefutedByBody(request *requestState) bool {
+	writes := earlier.writes
+	if writes == nil {
+		return false
+	}
+	writes.discardUndoneStatements(request)
+	hasEffect := len(earlier.body.Commands) > 0 || earlier.AffectedRows > 0 || hasWrite(&earlier.body, func(kind txbody.WriteKind) bool { return !kind.IsDeferred() })
+	return writes.hasStatement(matchRefuted) || hasEffect && !writes.hasStatement(matchShown)
+}
+
+func hasWrite(body *txbody.Body, isSelected func(txbody.WriteKind) bool) bool {
+	return slices.ContainsFunc(body.Tables, func(access txbody.TableAccess) bool {
+		return slices.ContainsFunc(access.Writes, func(write txbody.Write) bool { return isSelected(write.Kind) })
+	})
 }
 
 func listWrites(body *txbody.Body, id table.ID) []txbody.Write {
@@ -67,134 +207,4 @@ func listWrites(body *txbody.Body, id table.ID) []txbody.Write {
 		}
 	}
 	return nil
-}
-
-// trialRun describes a run of a write statement whose writes were discarded.
-type trialRun struct {
-	result dml.Result
-	// failure is the statement's own error. The rows of the first attempt can cause any.
-	failure    error
-	privileges []tablePrivilege
-	rows       []proposedRow
-	// hasCommittedKey is the result of compareKeys.
-	hasCommittedKey bool
-}
-
-// runTrial runs the statement with clockOffset added to its time and, unless that is 0, with new random values.
-func (comparison bodyComparison) runTrial(cached *statement, clockOffset time.Duration) (trial trialRun, err error) {
-	session, transaction := comparison.session, comparison.session.transaction
-	comparison.beginAttempt(session.Context(), transaction, true)
-	if clockOffset != 0 {
-		comparison.scalar.Now, comparison.scalar.Random = comparison.scalar.Now.Add(clockOffset), rand.Reader
-	}
-	defer transaction.RollbackTo(transaction.Savepoint())
-	write := comparison.beginWrite()
-	collectRows := func() {
-		for values, isGenerated := range write.ListProposedRows() {
-			trial.rows = append(trial.rows, proposedRow{slices.Clone(values), isGenerated})
-			for ordinal, value := range values {
-				trial.rows[len(trial.rows)-1].values[ordinal] = value.Clone()
-			}
-		}
-	}
-	if load, isLoad := cached.parsed.Tree.(*ast.Load); isLoad {
-		// IGNORE continues after the duplicates of the first attempt's rows.
-		tolerant := *load
-		tolerant.IgnoreOrReplace = cmp.Or(load.IgnoreOrReplace, ast.IgnoreStr)
-		var loader *dml.Loader
-		if loader, trial.failure = comparison.planLoad(&tolerant); trial.failure == nil {
-			scope := account.NewScope(cmp.Or(load.Table.DbQualifier.String(), session.database), load.Table.Name.String())
-			trial.privileges, write.BeforeInsert = []tablePrivilege{{scope: scope, required: account.Insert}}, collectRows
-			trial.failure = loader.LoadFile(write, func() ([]byte, error) { return session.request.file, nil })
-		}
-	} else if planned, err := comparison.getTemplatePlan(cached, cached.parsed.Tree); err != nil {
-		trial.failure = err
-	} else {
-		trial.privileges, trial.failure = planned.privileges, comparison.runWrite(planned)
-		collectRows()
-	}
-	if isAttemptError(trial.failure) {
-		return trial, trial.failure
-	} else if trial.failure == nil {
-		trial.result = write.Result
-	}
-	trial.hasCommittedKey, err = comparison.compareKeys()
-	return trial, err
-}
-
-// compareWrite returns the result of a trial run unless isMatch.
-func (comparison bodyComparison) compareWrite(cached *statement) (result dml.Result, isMatch bool, _ error) {
-	session := comparison.session
-	// A statement of a longer transaction may depend on earlier ones, so it runs on the current rows.
-	if current := session.transaction; comparison.isAutocommit {
-		session.transaction = current.BeginTrial(comparison.original)
-		defer func() {
-			session.transaction.Close()
-			session.transaction = current
-		}()
-	}
-	session.recording.AutoIncrementAllocator = &trialAllocator{comparison: comparison}
-	defer func() { session.recording.AutoIncrementAllocator = session.engine.node }()
-	trial, err := comparison.runTrial(cached, 0)
-	if err != nil || comparison.hasAssignedID { // The body does not have the value of LAST_INSERT_ID(expression).
-		return result, false, err
-	}
-	committedSchema := comparison.findWrittenTable(trial.privileges)
-	if trial.failure != nil && !comparison.isAutocommit {
-		if isOlder, err := comparison.isDuplicateOfOlderRow(trial.failure); isOlder || err != nil || committedSchema == nil && trial.privileges != nil {
-			return result, false, cmp.Or(err, trial.failure)
-		}
-	}
-	if committedSchema == nil {
-		hasWrites := slices.ContainsFunc(comparison.earlier.body.Tables, func(access txbody.TableAccess) bool { return len(access.Writes) > 0 })
-		isEmptyCommit := !hasWrites && len(comparison.earlier.body.Commands) == 0
-		changesNothing := trial.failure == nil && trial.result.AffectedRows == 0 && (len(trial.rows) == 0 || !insertsEveryRow(cached.parsed.Tree))
-		return trial.result, changesNothing && (isEmptyCommit || !comparison.isAutocommit), nil
-	}
-	switch cached.parsed.Tree.(type) {
-	case *ast.Insert, *ast.Load:
-		if result, isMatch, err = comparison.compareInsert(cached, trial, committedSchema); isMatch {
-			return result, true, nil
-		}
-		return trial.result, false, err
-	}
-	return trial.result, trial.hasCommittedKey, nil
-}
-
-// isDuplicateOfOlderRow reports whether failure names a row that the first attempt also found and did not change.
-func (comparison bodyComparison) isDuplicateOfOlderRow(failure error) (bool, error) {
-	duplicate, isDuplicate := errors.AsType[*txn.DuplicateKeyError](failure)
-	if !isDuplicate {
-		return false, nil
-	}
-	row, isFound, err := comparison.committed.Get(duplicate.Schema.ID, duplicate.PrimaryKey)
-	return isFound && row.Height < comparison.earlier.Height && bytes.Equal(row.Data, duplicate.ExistingRow), err
-}
-
-// findWrittenTable returns a target in privileges that the body writes, as it was then, or nil.
-func (comparison bodyComparison) findWrittenTable(privileges []tablePrivilege) *table.Schema {
-	for _, privilege := range privileges {
-		schema := comparison.original.Catalog().FindSchema(privilege.scope.Database, privilege.scope.Table)
-		if privilege.required != account.Select && schema != nil && len(listWrites(&comparison.earlier.body, schema.ID)) > 0 {
-			return schema
-		}
-	}
-	return nil
-}
-
-// compareKeys is false if the statement names its rows by their primary keys, and the body writes none of them.
-func (comparison bodyComparison) compareKeys() (bool, error) {
-	encoded, err := comparison.session.transaction.EncodeBody()
-	if err != nil {
-		return false, err
-	}
-	body, err := txbody.Decode(encoded)
-	if err != nil || len(body.Tables) != 1 || len(body.Tables[0].Ranges) > 0 {
-		return true, err
-	}
-	writes, committedWrites := body.Tables[0].Writes, listWrites(&comparison.earlier.body, body.Tables[0].ID)
-	if len(writes) != 1 || len(body.Tables[0].Reads) > 1 || len(committedWrites) == 0 {
-		return true, nil
-	}
-	return slices.ContainsFunc(committedWrites, func(write txbody.Write) bool { return !write.Kind.HasKey() || bytes.Equal(write.Key, writes[0].Key) }), nil
 }
