@@ -41,9 +41,13 @@ func TestLostReplyWithoutARequestRecordGivesTheIDOrAnError(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 2, result.LastInsertID)
 
-	_, err = f.Exec(t.Context(), "UPDATE counters SET n = LAST_INSERT_ID(n + 1) WHERE id = 1")
-	require.ErrorAs(t, err, new(*UnknownOutcomeError))
+	result, err = f.Exec(t.Context(), "UPDATE counters SET n = LAST_INSERT_ID(n + 1) WHERE id = 1")
+	require.NoError(t, err)
+	require.EqualValues(t, 1, result.LastInsertID)
 	f.requireCounter(1)
+
+	_, err = f.Exec(t.Context(), "UPDATE counters SET n = LAST_INSERT_ID(FLOOR(RAND() * 2000000000)) WHERE id = 1")
+	require.ErrorAs(t, err, new(*UnknownOutcomeError))
 }
 
 func TestPendingVoteIsAnErrorAfterALostReplyAndInARepetition(t *testing.T) {
