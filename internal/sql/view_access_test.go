@@ -11,6 +11,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
+	"github.com/vinterhall/vinterdb/proof"
 )
 
 // viewFixture has one session of party1.
@@ -29,8 +30,12 @@ func newViewFixture(t *testing.T, statements ...string) viewFixture {
 
 // storeView commits a view of party2 with the query as it is, as an earlier release or a dishonest node does.
 func (fixture viewFixture) storeView(name, query, sqlMode string) {
+	fixture.storeOwnedView(2, name, query, sqlMode)
+}
+
+func (fixture viewFixture) storeOwnedView(owner proof.PartyID, name, query, sqlMode string) {
 	command := txbody.PutView{Database: "trade", Name: name, Definition: "CREATE VIEW " + name + " AS " + query, SQLMode: sqlMode, AllowsReplace: true}
-	fixture.network.Replay.RequireCommitted(fixture.network.Replay.RunCommands(2, command))
+	fixture.network.Replay.RequireCommitted(fixture.network.Replay.RunCommands(owner, command))
 }
 
 func assertStatementError(t *testing.T, db *sql.DB, statement, expected string) {

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
@@ -58,50 +57,69 @@ func TestAddedColumnsDoNotChangeAView(t *testing.T) {
 		"SELECT id FROM purchases WHERE (id, reference, 7) IN (TABLE fills) AND EXISTS (TABLE fills)",
 		"SELECT id FROM purchases WHERE EXISTS (SELECT * FROM fills JOIN purchases p USING (reference) WHERE p.id = purchases.id ORDER BY reference)",
 		"SELECT id FROM purchases WHERE EXISTS (SELECT * FROM fills NATURAL JOIN purchases p ORDER BY reference LIMIT 1)",
+		"SELECT quantity AS size FROM fills ORDER BY -size LIMIT 1",
+		"SELECT id + 3 AS size, (SELECT COUNT(*) FROM fills WHERE quantity > size) FROM purchases",
+		"SELECT id, (SELECT SUM(quantity) FROM fills purchases WHERE purchases.purchase_id = id) FROM purchases",
+		"SELECT id FROM purchases fills WHERE EXISTS (SELECT fills.* FROM fills WHERE purchase_id = fills.id)",
+		"SELECT (SELECT p.quantity FROM fills p WHERE purchase_id = p.id GROUP BY p.quantity HAVING p.quantity > 4 ORDER BY p.quantity LIMIT 1) FROM purchases p",
 	}
 	var expected []string
 	for index, query := range queries {
 		expected = append(expected, describeResult(t, fixture.db, query))
-		sqltest.ExecuteAll(t, fixture.db, fmt.Sprintf("CREATE VIEW v%d AS %s", index, query))
+		sqltest.ExecuteAll(t, fixture.db, fmt.Sprintf("CREATE VIEW created%d AS %s", index, query))
+		fixture.storeOwnedView(1, fmt.Sprint("unresolved", index), query, "")
 	}
 	sqltest.ExecuteAll(t, fixture.db, "ALTER TABLE fills ADD id INT, ADD size INT, ADD day INT, ADD date DATE, ADD one INT")
 	for index, query := range queries {
-		name := fmt.Sprint("v", index)
-		if assert.Equal(t, expected[index], describeResult(t, fixture.db, "SELECT * FROM "+name), query) {
-			printed := reloadView(t, fixture.db, name, "trade")
-			assert.Equal(t, expected[index], describeResult(t, fixture.db, "SELECT * FROM "+name), printed)
+		for _, name := range []string{fmt.Sprint("created", index), fmt.Sprint("unresolved", index)} {
+			require.Equal(t, expected[index], describeResult(t, fixture.db, "SELECT * FROM "+name), "%s: %s", name, query)
+			for range 2 {
+				printed := reloadView(t, fixture.db, name, "trade")
+				require.Equal(t, expected[index], describeResult(t, fixture.db, "SELECT * FROM "+name), printed)
+			}
 		}
 	}
 }
 
-func TestAddedColumnDoesNotHideAnAliasOfAView(t *testing.T) {
+func TestViewOfAnEarlierReleaseSeesTheColumnNamesOfItsCreation(t *testing.T) {
 	fixture := newViewFixture(t, purchaseSchema...)
-	sqltest.ExecuteAll(t, fixture.db, "CREATE VIEW largest AS SELECT quantity AS size FROM fills ORDER BY -size LIMIT 1", "ALTER TABLE fills ADD size INT")
-	require.Equal(t, "7", sqltest.QueryText(t, fixture.db, "SELECT * FROM largest"))
-	reloadView(t, fixture.db, "largest", "trade")
-	bugtest.ExpectFailure(t, "journal/bugs/view-changes-after-add-column.md", compareResult(t, fixture.db, "SELECT * FROM largest", "7"))
-}
-
-func TestAddedColumnDoesNotChangeAViewOfAnEarlierRelease(t *testing.T) {
-	fixture := newViewFixture(t, purchaseSchema...)
-	fixture.storeView("joined", "SELECT COUNT(*) FROM purchases NATURAL JOIN fills", "")
-	sqltest.ExecuteAll(t, fixture.db, "ALTER TABLE fills ADD id INT")
-	bugtest.ExpectFailure(t, "journal/bugs/view-changes-after-add-column.md", compareResult(t, fixture.db, "SELECT * FROM joined", "3"))
-}
-
-func TestCopiedViewReadsATableWithTheNameOfItsCommonTable(t *testing.T) {
-	fixture := newViewFixture(t, purchaseSchema...)
-	sqltest.ExecuteAll(t, fixture.db, "CREATE DATABASE copied POLICY (SELECT BY ALL)", "CREATE TABLE copied.fills LIKE fills",
-		"CREATE VIEW counted AS WITH fills AS (SELECT 1) SELECT COUNT(*) FROM trade.fills")
-	reloadView(t, fixture.db, "counted", "copied")
-	bugtest.ExpectFailure(t, "journal/bugs/copied-view-reads-source-database.md", compareResult(t, fixture.db, "SELECT * FROM copied.counted", "0"))
-}
-
-func compareResult(t *testing.T, db *sql.DB, query, expected string) error {
-	if actual := sqltest.QueryText(t, db, query); actual != expected {
-		return fmt.Errorf("%s: expected %s, actual %s", query, expected, actual)
+	sqltest.ExecuteAll(t, fixture.db, "ALTER TABLE fills ADD fee INT DEFAULT 2")
+	fixture.storeView("joined", "SELECT SUM(fee) FROM purchases NATURAL JOIN fills", "")
+	fixture.storeView("versions", "SELECT COUNT(*) FROM LEDGER_HISTORY('purchases', 1) h NATURAL JOIN fills", "")
+	for _, statements := range [][]string{
+		{"ALTER TABLE fills ADD id INT", "ALTER TABLE purchases ADD fee INT"},
+		{"ALTER TABLE fills RENAME COLUMN quantity TO day"},
+		{"ALTER TABLE fills MODIFY fee DECIMAL(5,0)"},
+		{
+			"DROP TABLE fills", "CREATE TABLE fills (id INT)", "ALTER TABLE fills ADD reference VARCHAR(8), ADD fee INT",
+			"INSERT INTO fills VALUES (8, 'a', 1), (9, 'a', 5)",
+		},
+	} {
+		sqltest.ExecuteAll(t, fixture.db, statements...)
+		require.Equal(t, "6 2", sqltest.QueryText(t, fixture.db, "SELECT * FROM joined, versions"), statements)
 	}
-	return nil
+}
+
+func TestCopiedViewDistinguishesTablesOfOneName(t *testing.T) {
+	fixture := newViewFixture(t, purchaseSchema...)
+	sqltest.ExecuteAll(t, fixture.db, "CREATE DATABASE copied POLICY (SELECT BY ALL)", "CREATE TABLE copied.fills LIKE fills", "INSERT INTO copied.fills VALUES (1, 'a', 20)",
+		"CREATE DATABASE other POLICY (SELECT BY ALL)", "CREATE TABLE other.fills LIKE fills", "INSERT INTO other.fills VALUES (1, 'a', 1)")
+	for _, query := range []string{
+		"WITH fills AS (SELECT 1) SELECT quantity + 1 FROM trade.fills",
+		"WITH fills (one) AS (SELECT 1), table_1 AS (SELECT 0 AS zero) SELECT quantity + fills.one + zero FROM trade.fills, fills, table_1",
+		"WITH RECURSIVE fills AS (SELECT quantity FROM trade.fills UNION SELECT 21 FROM fills f) SELECT MIN(fills.quantity) + 1 FROM fills",
+		"WITH fills AS (SELECT 2 AS two) SELECT (WITH fills AS (SELECT two - 1 AS one FROM fills) SELECT MAX(quantity + one) FROM fills, trade.fills t) AS total",
+		"SELECT trade.fills.quantity + other.fills.quantity FROM fills JOIN other.fills USING (reference) ORDER BY trade.fills.quantity",
+		"SELECT (SELECT MAX(quantity + other.fills.quantity) FROM fills) FROM other.fills",
+		"SELECT (SELECT quantity + trade.fills.quantity FROM other.fills) FROM fills",
+	} {
+		sqltest.ExecuteAll(t, fixture.db, "CREATE OR REPLACE VIEW created AS "+query)
+		fixture.storeView("unresolved", query, "")
+		for _, name := range []string{"created", "unresolved"} {
+			printed := reloadView(t, fixture.db, name, "copied")
+			require.Equal(t, "21", sqltest.QueryText(t, fixture.db, "SELECT * FROM copied."+name), printed)
+		}
+	}
 }
 
 func TestPrintedViewKeepsItsMeaningInAnotherDatabase(t *testing.T) {

@@ -53,6 +53,8 @@ type Options struct {
 	ViewResolver scalar.Resolver
 	// ReserveView charges one expansion of a view to the statement.
 	ReserveView func(*catalog.View) error
+	// ListAddedColumns returns the names that a table of snapshot, or of the statement if that is nil, has gained since view was stored.
+	ListAddedColumns func(view *catalog.View, snapshot *state.Snapshot, database, name string) ([]string, error)
 	// RequiresFullGroupBy is the SQL mode ONLY_FULL_GROUP_BY.
 	RequiresFullGroupBy bool
 	// ConvertColumnType returns the type of a column of JSON_TABLE.

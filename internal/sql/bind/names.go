@@ -13,10 +13,18 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
+// aliasQualifier marks a name as an alias of a select list. A printed view has it where a column that was added later
+// would hide the alias.
+const aliasQualifier = "<select list>"
+
 // namedTable is a table of a FROM clause. database is empty for a derived table.
 type namedTable struct {
 	database, alias string
 	columns         []plan.Column
+	// source is nil unless the FROM clause has a table name for it.
+	source *ast.AliasedTableExpr
+	// hiddenNames are those of the columns that hideAddedColumns removed.
+	hiddenNames []string
 }
 
 func (named *namedTable) matchesQualifier(qualifier ast.TableName) bool {
@@ -79,6 +87,12 @@ func (names namespace) findColumn(name *ast.ColName, current clause) (found *pla
 		found = &candidates[index]
 	}
 	return found, nil
+}
+
+func (names namespace) hasHiddenColumn(name *ast.ColName) bool {
+	return name.Qualifier.IsEmpty() && slices.ContainsFunc(names.tables, func(named namedTable) bool {
+		return slices.ContainsFunc(named.hiddenNames, func(hidden string) bool { return isSameName(hidden, name.Name.String()) })
+	})
 }
 
 func isSameName(left, right string) bool {
@@ -164,12 +178,19 @@ func (block *Block) findName(name *ast.ColName, origin *Block) (*scalar.Expr, er
 		return block.findHavingName(name)
 	}
 	seesAliases := block.clause == clauseGroup || block.clause.followsGrouping() && (block.clause != clauseSelect || isOuterReference)
-	if !block.binder.hasQualifiedColumns || !name.Qualifier.IsEmpty() {
-		if column, err := block.visible.findColumn(name, block.clause); err != nil {
-			return nil, err
-		} else if column != nil {
-			return column.Value, block.binder.recorder.recordColumn(name, column, origin, block)
-		}
+	recorder := block.binder.recorder
+	switch column, err := block.visible.findColumn(name, block.clause); {
+	case block.binder.isInView && name.Qualifier.Name.String() == aliasQualifier:
+		recorder.recordText(name, quoteName(name.Name.String()))
+		name = &ast.ColName{Name: name.Name}
+	case column == nil && err == nil && !block.visible.hasHiddenColumn(name):
+	case column == nil && err == nil, block.binder.hasQualifiedColumns && name.Qualifier.IsEmpty():
+		// If the name turns out to be an outer column, recordColumn replaces this text.
+		recorder.recordText(name, quoteName(aliasQualifier, name.Name.String()))
+	case err != nil:
+		return nil, err
+	default:
+		return column.Value, recorder.recordColumn(name, column, origin, block)
 	}
 	if seesAliases {
 		return block.findItem(name)
@@ -188,7 +209,7 @@ func (block *Block) findHavingName(name *ast.ColName) (*scalar.Expr, error) {
 		grouped = column
 	}
 	if grouped != nil {
-		return grouped, nil
+		return grouped, block.binder.recorder.recordQualifiedName(name, grouped, block)
 	}
 	return block.findItem(name)
 }
@@ -217,6 +238,8 @@ func (block *Block) findItem(name *ast.ColName) (*scalar.Expr, error) {
 		})
 	}
 	if found == nil {
+		return nil, err
+	} else if err := block.binder.recorder.recordQualifiedName(name, found.Value, block); err != nil {
 		return nil, err
 	}
 	return block.referToItem(found)

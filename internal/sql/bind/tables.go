@@ -24,7 +24,11 @@ func (from *fromBinder) bindAliasedTable(source *ast.AliasedTableExpr) (relation
 	case *ast.ValuesStatement:
 		return from.bindDerivedTable(operand, source.As.String(), operand.Columns)
 	default:
-		return from.bindNamedTable(source, operand.(ast.TableName))
+		bound, err := from.bindNamedTable(source, operand.(ast.TableName))
+		if err == nil {
+			bound.tables[0].source = source
+		}
+		return bound, err
 	}
 }
 
@@ -134,8 +138,10 @@ func (from *fromBinder) bindNamedTable(source *ast.AliasedTableExpr, name ast.Ta
 	if stored.IsLocked {
 		from.recordLockMode()
 	}
-	stored.IgnoredIndexes, err = listIgnoredIndexes(found.Schema, source.Hints)
-	return from.addStoredTable(stored), err
+	if stored.IgnoredIndexes, err = listIgnoredIndexes(found.Schema, source.Hints); err != nil {
+		return relation{}, err
+	}
+	return from.binder.hideAddedColumns(from.addStoredTable(stored), found.Snapshot, database, name.Name.String())
 }
 
 func (from *fromBinder) addStoredTable(stored *plan.Table) relation {
@@ -185,7 +191,12 @@ func (from *fromBinder) bindTableFunction(source *ast.TableFuncExpr) (relation, 
 	if err != nil {
 		return relation{}, err
 	}
-	return from.addVirtualTable(virtual, arguments, cmp.Or(source.Alias.String(), source.Name)), nil
+	bound := from.addVirtualTable(virtual, arguments, cmp.Or(source.Alias.String(), source.Name))
+	if literal := FindTableArgument(source); literal != nil {
+		database, name := table.SplitQualifiedName(string(literal.Val), from.scope.database)
+		return from.binder.hideAddedColumns(bound, nil, database, name)
+	}
+	return bound, nil
 }
 
 func (block *Block) bindArguments(sources ast.SelectExprs) (arguments []*scalar.Expr, _ error) {

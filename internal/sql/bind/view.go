@@ -8,8 +8,10 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
+	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
+	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -50,16 +52,38 @@ type viewContext struct {
 	isInView        bool
 	// hasQualifiedColumns says that an unqualified name is never a column of a table.
 	hasQualifiedColumns bool
-	// recorder is nil except in the query of ResolveViewNames.
+	// unresolvedView is the view being bound if it was stored without ResolveViewNames, as earlier releases did.
+	unresolvedView *catalog.View
+	// recorder is nil except in the query of recordNames.
 	recorder *nameRecorder
 }
 
 // enterView restricts the access to the session and sets the collation of literals, until the returned function is called.
-func (binder *Binder) enterView(collation table.Collation, recorder *nameRecorder) (leaveView func()) {
+func (binder *Binder) enterView(collation table.Collation) (leaveView func()) {
 	previous, previousCollation := binder.viewContext, binder.scalar.Collation
-	binder.viewContext = viewContext{catalog: binder.options.ViewCatalog, sessionResolver: binder.options.ViewResolver, isInView: true, recorder: recorder}
+	binder.viewContext = viewContext{catalog: binder.options.ViewCatalog, sessionResolver: binder.options.ViewResolver, isInView: true}
 	binder.scalar.Collation = collation
 	return func() { binder.viewContext, binder.scalar.Collation = previous, previousCollation }
+}
+
+func (binder *Binder) enterStoredView(view *catalog.View) (leaveView func()) {
+	leaveView = binder.enterView(GetViewCollation(view))
+	if binder.hasQualifiedColumns = strings.Contains(view.SQLMode, collationSeparator); !binder.hasQualifiedColumns {
+		binder.unresolvedView = view
+	}
+	return leaveView
+}
+
+// hideAddedColumns takes the relation of one table, and removes the columns that are newer than unresolvedView.
+// snapshot has the table, and is nil for that of the statement.
+func (binder *Binder) hideAddedColumns(bound relation, snapshot *state.Snapshot, database, name string) (relation, error) {
+	if binder.unresolvedView == nil {
+		return bound, nil
+	}
+	addedNames, err := binder.options.ListAddedColumns(binder.unresolvedView, snapshot, database, name)
+	bound.columns = slices.DeleteFunc(bound.columns, func(column plan.Column) bool { return slices.Contains(addedNames, column.Name) })
+	bound.tables[0].columns, bound.tables[0].hiddenNames = bound.columns, addedNames
+	return bound, err
 }
 
 // chargeView applies the limits on size and memory to one more expansion of view.
@@ -110,8 +134,7 @@ func (from *fromBinder) bindView(view *catalog.View, asOf *scalar.Expr, alias st
 	if !slices.Contains(binder.query.Views, view) {
 		binder.query.Views = append(binder.query.Views, view)
 	}
-	defer binder.enterView(GetViewCollation(view), nil)()
-	binder.hasQualifiedColumns = strings.Contains(view.SQLMode, collationSeparator)
+	defer binder.enterStoredView(view)()
 	specification := GetViewSpecification(statement)
 	bound, err := binder.bindTableQuery(inner, specification.ViewExpr, specification.Columns)
 	if err != nil {

@@ -22,18 +22,39 @@ type qualifierFinder struct {
 	// isOtherTable has the names that stand for anything but the table of that name in database.
 	isOtherTable map[string]bool
 	columns      []*ast.ColName
+	// shadowing lists the common table expressions that would capture a table name once it is unqualified.
+	shadowing  []*ast.CommonTableExpr
+	references map[*ast.CommonTableExpr][]*ast.AliasedTableExpr
 }
 
 // removeOwnDatabase returns the replacements that make a copy of the view in another database read that database's tables.
 func removeOwnDatabase(query ast.SelectStatement, database string) parse.Replacements {
-	finder := &qualifierFinder{database: table.FoldName(database), replacements: parse.Replacements{}, isOtherTable: map[string]bool{}}
+	finder := &qualifierFinder{
+		database: table.FoldName(database), replacements: parse.Replacements{}, isOtherTable: map[string]bool{},
+		references: map[*ast.CommonTableExpr][]*ast.AliasedTableExpr{},
+	}
 	_ = parse.Walk(&query, parse.Visitor{Enter: finder.enterNode, Leave: finder.leaveNode}) // enterNode returns no error.
 	for _, column := range finder.columns {
 		if tableName := column.Qualifier.Name.String(); !finder.isOtherTable[table.FoldName(tableName)] {
 			finder.replacements[column] = parse.QuoteIdentifier(tableName) + "." + parse.QuoteIdentifier(column.Name.String())
 		}
 	}
+	generateAlias := parse.NewAliasGenerator(query)
+	for _, common := range finder.shadowing {
+		finder.renameCommonTable(common, parse.QuoteIdentifier(generateAlias()))
+	}
 	return finder.replacements
+}
+
+// renameCommonTable keeps the previous name as the alias of each reference that has none.
+func (finder *qualifierFinder) renameCommonTable(common *ast.CommonTableExpr, quotedName string) {
+	finder.replacements[parse.TableAlias{AliasedTableExpr: common.AliasedTableExpr}] = quotedName
+	for _, reference := range finder.references[common] {
+		finder.replacements[reference] = quotedName
+		if reference.As.IsEmpty() {
+			finder.replacements[reference] += " AS " + parse.QuoteIdentifier(common.As.String())
+		}
+	}
 }
 
 func (finder *qualifierFinder) enterNode(node ast.SQLNode) error {
@@ -75,15 +96,24 @@ func (finder *qualifierFinder) visitTable(reference *ast.AliasedTableExpr) {
 	name, _ := reference.Expr.(ast.TableName)
 	switch folded := table.FoldName(name.Name.String()); {
 	case name.DbQualifier.IsEmpty():
+		if visible := finder.listCommonTables(folded); len(visible) > 0 {
+			innermost := visible[len(visible)-1]
+			finder.references[innermost] = append(finder.references[innermost], reference)
+		}
 	case table.FoldName(name.DbQualifier.String()) != finder.database:
 		finder.isOtherTable[folded] = true
-	case !finder.isCommonTable(folded):
+	default:
+		for _, common := range finder.listCommonTables(folded) {
+			if !slices.Contains(finder.shadowing, common) {
+				finder.shadowing = append(finder.shadowing, common)
+			}
+		}
 		finder.replacements[reference] = parse.QuoteIdentifier(name.Name.String())
 	}
 }
 
-// isCommonTable reports whether a common table expression with the folded name is visible at the current node.
-func (finder *qualifierFinder) isCommonTable(name string) bool {
+// listCommonTables returns the common table expressions with the folded name that are in scope at the current node, outermost first.
+func (finder *qualifierFinder) listCommonTables(name string) (visible []*ast.CommonTableExpr) {
 	for _, with := range finder.scopes {
 		if with == nil {
 			continue
@@ -91,11 +121,12 @@ func (finder *qualifierFinder) isCommonTable(name string) bool {
 		for _, common := range with.Ctes {
 			isEnclosing := slices.Contains(finder.definitions, common)
 			if (with.Recursive || !isEnclosing) && table.FoldName(common.As.String()) == name {
-				return true
-			} else if isEnclosing {
+				visible = append(visible, common)
+			}
+			if isEnclosing {
 				break
 			}
 		}
 	}
-	return false
+	return visible
 }

@@ -1,6 +1,8 @@
 package ddl
 
 import (
+	"errors"
+
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
@@ -9,17 +11,31 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
+// NameResolver returns the replacements for the names in the query of a view.
+type NameResolver func(ast.SelectStatement) (parse.Replacements, error)
+
 // FormatView returns the two parts of a view's CREATE VIEW statement, which has the same meaning in every SQL mode.
 // Any party can store any text, so only normalized tokens reach another party's dump.
-func FormatView(view *catalog.View) (header, query string, _ error) {
+func FormatView(view *catalog.View, resolveNames NameResolver) (header, query string, _ error) {
 	statement, err := bind.ParseView(view)
 	if err != nil {
 		return "", "", err
 	}
-	query, err = rewriteViewQuery(statement, view.SQLMode, func(tree ast.SelectStatement) (parse.Replacements, error) {
+	header, sqlMode := formatViewHeader(view.Name, bind.GetViewSpecification(statement).Columns), view.SQLMode
+	// A view that gives an SQL error, as it does without one of its tables, is printed with the names that it has.
+	if query, err = rewriteViewQuery(statement, sqlMode, resolveNames); err == nil {
+		statement, err = parseViewQuery(query, parse.Options{})
+		sqlMode = ""
+	} else if _, isSQLError := errors.AsType[*sqlerror.Error](err); isSQLError {
+		err = nil
+	}
+	if err != nil {
+		return "", "", err
+	}
+	query, err = rewriteViewQuery(statement, sqlMode, func(tree ast.SelectStatement) (parse.Replacements, error) {
 		return removeOwnDatabase(tree, view.Database), nil
 	})
-	return formatViewHeader(view.Name, bind.GetViewSpecification(statement).Columns), parse.RestoreQuerySyntax(query), err
+	return header, parse.RestoreQuerySyntax(query), err
 }
 
 func formatViewHeader(name string, columns ast.Columns) string {
@@ -36,7 +52,7 @@ func parseViewQuery(query string, options parse.Options) (*parse.Statement, erro
 
 // rewriteViewQuery returns the query of a CREATE VIEW statement in normalized form, with the replacements that listReplacements
 // returns for its tree. No other goroutine may use original.
-func rewriteViewQuery(original *parse.Statement, sqlMode string, listReplacements func(ast.SelectStatement) (parse.Replacements, error)) (string, error) {
+func rewriteViewQuery(original *parse.Statement, sqlMode string, listReplacements NameResolver) (string, error) {
 	options := parse.NewOptions(sqlMode)
 	normalized, err := parseViewQuery(parse.NormalizeText(original.ExtractViewQuery(options), options), parse.Options{})
 	if err != nil || !normalized.HasSameStructure(original) {

@@ -193,7 +193,7 @@ func (planner *planner) newBindOptions(resolver scalar.ResolverFunc) bind.Option
 	return bind.Options{
 		Catalog: planner, Database: planner.database, Scalar: binder, RequiresFullGroupBy: planner.settings.requiresFullGroupBy,
 		ViewCatalog: viewAccess{planner}, ViewResolver: restrictToViews(resolveSession), ReserveView: planner.reserveView,
-		ConvertColumnType: ddl.ConvertType,
+		ConvertColumnType: ddl.ConvertType, ListAddedColumns: planner.execution.listAddedColumns,
 	}
 }
 

@@ -93,7 +93,7 @@ func (execution *execution) describeDefinition(tree *ast.Show) (columnNames, row
 		if err := session.checkTablePrivilege(account.ShowView, name.Database, name.Table); err != nil {
 			return nil, nil, err
 		}
-		header, query, err := ddl.FormatView(view)
+		header, query, err := execution.FormatView(view)
 		if snapshot == session.transaction.Snapshot() {
 			readErr := session.transaction.ReadView(view)
 			err = cmp.Or(err, readErr)

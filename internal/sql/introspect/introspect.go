@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
@@ -28,6 +29,8 @@ type Session interface {
 	Transaction() *txn.Transaction
 	// DescribeView returns the columns of a view.
 	DescribeView(database, name string) ([]table.Column, error)
+	// FormatView returns the two parts of a view's CREATE VIEW statement.
+	FormatView(view *catalog.View) (header, query string, err error)
 	// ListLedgerTables returns the tables of the database ledger, or none if there is no ledger.
 	ListLedgerTables() []*plan.VirtualTable
 	// ListProcesses returns the connections that the user may see.

@@ -8,7 +8,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
 	"github.com/vinterhall/vinterdb/internal/sql/bind"
-	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
@@ -130,7 +129,7 @@ func addView(scan *listing, described *relation) {
 	}
 	var query string
 	if scan.isColumnRead("VIEW_DEFINITION") && scan.session.User().CheckPrivileges(account.ShowView, account.NewScope(described.database, described.name)) == nil {
-		_, query, _ = ddl.FormatView(described.view) // An invalid definition is listed as empty.
+		_, query, _ = scan.session.FormatView(described.view) // An invalid definition is listed as empty.
 	}
 	scan.add(described.getNames().with(record{
 		"VIEW_DEFINITION": newText(query), "CHECK_OPTION": newText("NONE"), "IS_UPDATABLE": newText("NO"), "DEFINER": newText("@"),

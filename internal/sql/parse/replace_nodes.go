@@ -22,8 +22,11 @@ const (
 )
 
 // Replacements maps nodes to their new text. A node is a column, a star, a string literal, an *ast.AliasedTableExpr,
-// whose table name is replaced, or a natural join or a join with USING, whose condition is replaced.
+// whose table name is replaced, a TableAlias, or a natural join or a join with USING, whose condition is replaced.
 type Replacements map[ast.SQLNode]string
+
+// TableAlias stands for the alias of a table, or for the name of a common table expression.
+type TableAlias struct{ *ast.AliasedTableExpr }
 
 // span is a part of the text that may be a node of Replacements.
 type span struct {
@@ -54,6 +57,9 @@ func (statement *Statement) listNodes() (nodes []ast.SQLNode) {
 	_ = Walk(&statement.Tree, Visitor{ // Enter returns no error.
 		Enter: func(node ast.SQLNode) error {
 			nodes = append(nodes, node)
+			if source, isTable := node.(*ast.AliasedTableExpr); isTable {
+				nodes = append(nodes, TableAlias{source})
+			}
 			return nil
 		},
 		Leave: func(node ast.SQLNode) ast.SQLNode {
@@ -85,6 +91,8 @@ func getNodeName(node ast.SQLNode) (name string, isReplaceable bool) {
 	case *ast.AliasedTableExpr:
 		tableName, _ := node.Expr.(ast.TableName)
 		return tableName.Name.String(), true
+	case TableAlias:
+		return node.As.String(), true
 	case *ast.JoinTableExpr:
 		if len(node.Condition.Using) > 0 {
 			name = node.Condition.Using[0].String()
@@ -177,7 +185,8 @@ func (list tokenList) listSpans(isReplacedName map[string]bool) (spans []span) {
 			spans = append(spans, span{start: current.offset, end: current.getEnd(), labelFormat: "%s.*", isTableKeyword: true})
 		case current.text == "*" && next.matchesAny(",", "from"):
 			spans = append(spans, span{start: nameStart, end: current.getEnd(), labelFormat: "%s.*"})
-		case current.kind == tokenSymbol || next.matchesAny(".", "(") || !isReplacedName[strings.ToLower(unquote(current))]:
+		case current.kind == tokenSymbol || next.text == "." || !isReplacedName[strings.ToLower(unquote(current))]:
+		case next.text == "(" && !list.isCommonTableBody(list.skipGroup(index+1)): // A function.
 		case len(spans) > 0 && spans[len(spans)-1].start <= nameStart && nameStart < spans[len(spans)-1].end: // A name in USING.
 		case current.kind == tokenString:
 			spans = append(spans, span{start: current.offset, end: current.getEnd(), labelFormat: "'%s'"})
@@ -186,6 +195,10 @@ func (list tokenList) listSpans(isReplacedName map[string]bool) (spans []span) {
 		}
 	}
 	return spans
+}
+
+func (list tokenList) isCommonTableBody(index int) bool {
+	return list.isKeyword(index, "as") && list.getToken(index+1).text == "("
 }
 
 // tableTerminators are the tokens that can follow a table with its alias and hints.
