@@ -1,18 +1,16 @@
 package sql_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"unicode/utf8"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 )
 
-func TestLatin1ConnectionCarriesOnlyASCIIText(t *testing.T) {
+func TestLatin1ConnectionRefusesTextThatItCannotCarry(t *testing.T) {
 	ctx := t.Context()
 	conn, err := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("collation=latin1_swedish_ci").Conn(ctx)
 	require.NoError(t, err)
@@ -20,28 +18,31 @@ func TestLatin1ConnectionCarriesOnlyASCIIText(t *testing.T) {
 	runQuery := func(text string, arguments ...any) string {
 		return formatRows(conn.QueryContext(ctx, text, arguments...))
 	}
-	const textQuery = "SELECT CONVERT(x'c3b6' USING utf8mb4)"
+	const textQuery = "SELECT CONVERT(x'c582' USING utf8mb4)"
 	require.Equal(t, "| a | \xff |\n", runQuery("SELECT 'a', x'ff'"))
 	require.Contains(t, runQuery(textQuery), "Error 1235")
-	require.Contains(t, runQuery(`SELECT CAST('"\\u00f6"' AS JSON)`), "Error 1235")
+	require.Contains(t, runQuery(`SELECT CAST('"\\u0142"' AS JSON)`), "Error 1235")
 	require.Contains(t, runQuery("SELECT 1 WHERE 'a' = '\xf6'"), "Error 1235")
 	require.Contains(t, runQuery("SELECT 1 WHERE 'a' = ?", "\xf6"), "Error 1235")
 	require.Contains(t, runQuery("SET NAMES latin1"), "Error 1235")
 	require.Contains(t, runQuery(textQuery), "Error 1235")
 	require.Empty(t, runQuery("SET NAMES utf8mb4"))
-	require.Equal(t, "| ö | ö |\n", runQuery(textQuery+", 'ö'"))
+	require.Equal(t, "| ł | ö |\n", runQuery(textQuery+", 'ö'"))
 }
 
 func TestLatin1ConnectionReceivesLatin1(t *testing.T) {
 	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("collation=latin1_swedish_ci")
 	db.SetMaxOpenConns(1)
-	for _, setup := range []string{"DO 1", "SET character_set_results = @@character_set_results"} {
-		sqltest.ExecuteAll(t, db, setup)
-		var violation error
-		if actual := formatRows(db.Query("SELECT CONVERT(x'c3b6' USING utf8mb4)")); actual != "| \xf6 |\n" {
-			violation = fmt.Errorf("after %s: expected the byte 0xf6, actual %q", setup, actual)
-		}
-		bugtest.ExpectFailure(t, "journal/bugs/mariadb-without-locale-is-refused.md", violation)
+	for _, setup := range [][]string{
+		nil,
+		{"SET character_set_results = @@character_set_results"},
+		{"SET @saved = @@character_set_client", "SET NAMES utf8mb4", "SET character_set_client = @saved, character_set_results = @saved"},
+	} {
+		sqltest.ExecuteAll(t, db, setup...)
+		require.Equal(t, "latin1 latin1", sqltest.QueryText(t, db, "SELECT @@character_set_client, @@character_set_results"))
+		const query, expected = "SELECT CONVERT(x'c3b6e282acc281' USING utf8mb4), x'c3b6'", "| \xf6\x80\x81 | \xc3\xb6 |\n"
+		require.Equal(t, expected, formatRows(db.Query(query)))
+		require.Equal(t, expected, formatRows(db.Query(query+" WHERE ?", 1)))
 	}
 }
 

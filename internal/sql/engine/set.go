@@ -128,10 +128,12 @@ func (session *Session) assignSystemVariable(assignment *ast.SetVarExpr, value t
 	switch name, text := strings.ToLower(assignment.Name.Name.String()), value.Text(); name {
 	case "names", "charset":
 		value = table.NewString(cmp.Or(text, "utf8mb4"))
-		connectionErr := session.setVariable(variable.CharacterSetConnection, value)
+		if err := session.setVariable(variable.CharacterSetConnection, value); err != nil {
+			return err
+		}
 		clientErr := session.setVariable(variable.CharacterSetClient, value)
 		resultsErr := session.setVariable(variable.CharacterSetResults, value)
-		return cmp.Or(connectionErr, clientErr, resultsErr)
+		return cmp.Or(clientErr, resultsErr)
 	case ast.TransactionStr:
 		if text != ast.TxReadOnly && text != ast.TxReadWrite {
 			return nil // Every isolation level runs as SERIALIZABLE.

@@ -39,12 +39,18 @@ func chooseInitialSettings(login *wire.Login) map[string]string {
 	if name, isSupported := clientCollations[login.CollationID]; isSupported {
 		initial[variable.CollationConnection] = name
 	}
+	if encoding := login.GetEncoding(); encoding != wire.EncodingUTF8 {
+		initial[variable.CharacterSetClient], initial[variable.CharacterSetResults] = encodingNames[encoding], encodingNames[encoding]
+	}
 	// These drivers build UPDATE statements from a column's database, and ignore its catalog.
 	if strings.Contains(login.ClientName, "Connector/J") {
 		initial[variable.Label] = variable.LabelForms[wire.LabelCatalog]
 	}
 	return initial
 }
+
+// encodingNames has the values of character_set_client and character_set_results that a handshake selects.
+var encodingNames = []string{wire.EncodingUTF8: "utf8mb4", wire.EncodingLatin1: "latin1", wire.EncodingOther: "unsupported"}
 
 // clientCollations maps the protocol's numbers to the supported collations other than the default and binary.
 var clientCollations = map[uint16]string{
@@ -56,6 +62,7 @@ var clientCollations = map[uint16]string{
 var initializedVariables = []string{
 	variable.Autocommit, variable.Label, variable.TimeZone, variable.GroupConcatMaxLength, variable.MaxRecursionDepth,
 	variable.WaitTimeout, variable.NetReadTimeout, variable.NetWriteTimeout, variable.ReserveAutoIncrement,
+	variable.CharacterSetClient, variable.CharacterSetResults,
 }
 
 func (session *Session) resetSettings() error {
@@ -195,13 +202,16 @@ func (session *Session) setAutocommit(isOn bool) error {
 
 // applyCharacterSet selects the character set of the client's statements or of its results, as variableName says.
 func (session *Session) applyCharacterSet(variableName, characterSet string) error {
-	if _, err := ddl.ResolveCollation(characterSet, "", 0); err != nil {
+	encoding := wire.EncodingUTF8
+	if index := slices.Index(encodingNames, strings.ToLower(characterSet)); index >= 0 {
+		encoding = wire.Encoding(index)
+	} else if _, err := ddl.ResolveCollation(characterSet, "", 0); err != nil {
 		return err
 	}
 	if variableName == variable.CharacterSetClient {
-		session.conn.RequiresASCIIInput = false
+		session.conn.InputEncoding = encoding
 	} else {
-		session.conn.RequiresASCIIResults = false
+		session.conn.ResultEncoding = encoding
 	}
 	return nil
 }

@@ -1,7 +1,10 @@
 package wire
 
 import (
+	"slices"
 	"unicode/utf8"
+
+	"golang.org/x/text/encoding/charmap"
 
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
@@ -33,26 +36,80 @@ func needsConversion(collationID uint16) bool {
 	}
 }
 
-// resetCharacterSets applies the character set of the handshake.
-func (conn *Conn) resetCharacterSets(login *Login) {
-	conn.RequiresASCIIInput = needsConversion(login.CollationID)
-	conn.RequiresASCIIResults = conn.RequiresASCIIInput
+// Encoding says how a connection carries text.
+type Encoding uint8
+
+// The encodings. Input in any but EncodingUTF8 must be ASCII: a quoted literal can hold text or the bytes of a BLOB, and
+// a conversion would corrupt the latter.
+const (
+	EncodingUTF8 Encoding = iota
+	EncodingLatin1
+	// EncodingOther is a character set that the server does not convert.
+	EncodingOther
+)
+
+// collationLatin1 is the ID of latin1_swedish_ci.
+const collationLatin1 = 8
+
+// GetEncoding returns the encoding of the handshake's character set.
+func (login *Login) GetEncoding() Encoding {
+	switch {
+	case slices.Contains([]uint16{5, collationLatin1, 15, 31, 47, 48, 49, 94}, login.CollationID&^noPadOffset):
+		return EncodingLatin1
+	case needsConversion(login.CollationID):
+		return EncodingOther
+	}
+	return EncodingUTF8
 }
+
+// encodeText converts UTF-8 text. Each character that the encoding lacks becomes '?' and makes isExact false.
+func (encoding Encoding) encodeText(text string) (_ string, isExact bool) {
+	if encoding == EncodingUTF8 {
+		return text, true
+	}
+	encoded, isExact := make([]byte, 0, len(text)), true
+	for _, character := range text {
+		code, exists := byte(character), character < utf8.RuneSelf
+		if !exists && encoding == EncodingLatin1 {
+			code, exists = encodeLatin1(character)
+		}
+		if !exists {
+			code, isExact = '?', false
+		}
+		encoded = append(encoded, code)
+	}
+	return string(encoded), isExact
+}
+
+// encodeLatin1 implements MySQL's latin1, which is Windows-1252 with control characters for its five unassigned codes.
+func encodeLatin1(character rune) (code byte, exists bool) {
+	if character <= 0xff && charmap.Windows1252.DecodeByte(byte(character)) == utf8.RuneError {
+		return byte(character), true
+	}
+	return charmap.Windows1252.EncodeRune(character)
+}
+
+const characterSetRemedy = "run SET NAMES utf8mb4, or connect with --default-character-set=utf8mb4 or the driver's charset option"
 
 // checkASCII refuses text with other characters if isRequired is set.
 func checkASCII[T string | []byte](text T, isRequired bool) error {
 	for index := 0; isRequired && index < len(text); index++ {
 		if text[index] >= utf8.RuneSelf {
-			return sqlerror.NewNotSupportedError("non-ASCII text in this connection's character set; " +
-				"run SET NAMES utf8mb4, or connect with --default-character-set=utf8mb4 or the driver's charset option")
+			return sqlerror.NewNotSupportedError("non-ASCII input in this connection's character set; " + characterSetRemedy)
 		}
 	}
 	return nil
 }
 
-// checkResultText fails the current row if the client would decode a value of column wrongly.
-func checkResultText[T string | []byte](conn *Conn, column *Column, text T) {
-	if err := checkASCII(text, conn.RequiresASCIIResults && (column.CollationID != CollationBinary || column.Type == TypeJSON)); err != nil {
-		conn.result.valueErr = err
+func (conn *Conn) needsResultConversion(column *Column) bool {
+	return conn.ResultEncoding != EncodingUTF8 && (column.CollationID != CollationBinary || column.Type == TypeJSON)
+}
+
+// appendConvertedText fails the current row if ResultEncoding lacks a character of text.
+func (conn *Conn) appendConvertedText(text string) {
+	encoded, isExact := conn.ResultEncoding.encodeText(text)
+	if !isExact {
+		conn.result.valueErr = sqlerror.NewNotSupportedError("a character of this result in the connection's character set; " + characterSetRemedy)
 	}
+	conn.output = appendLengthPrefixed(conn.output, encoded)
 }

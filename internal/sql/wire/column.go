@@ -1,5 +1,7 @@
 package wire
 
+import "unicode/utf8"
+
 // ColumnType is the protocol's type code of a column or parameter.
 type ColumnType uint8
 
@@ -111,14 +113,19 @@ func (conn *Conn) writeColumns(columns []Column, label Label) {
 		conn.beginPacket()
 		output := conn.output
 		for position, name := range [...]string{"def", column.Database, column.Table, column.OriginalTable, column.Name, column.OriginalName} {
+			name, _ = conn.ResultEncoding.encodeText(name)
 			var suffix []byte
 			if label.Field == LabelField(position+1) {
 				suffix = label.Suffix
 			}
 			output = append(append(appendLength(output, uint64(len(name)+len(suffix))), name...), suffix...)
 		}
-		output = appendFixed(append(output, fixedFieldsSize), uint64(column.CollationID), 2)
-		output = appendFixed(output, uint64(column.MaxLength), 4)
+		collationID, maxLength := column.CollationID, column.MaxLength
+		if conn.ResultEncoding == EncodingLatin1 && collationID != CollationBinary {
+			collationID, maxLength = collationLatin1, maxLength/utf8.UTFMax
+		}
+		output = appendFixed(append(output, fixedFieldsSize), uint64(collationID), 2)
+		output = appendFixed(output, uint64(maxLength), 4)
 		output = appendFixed(append(output, byte(column.Type)), uint64(column.Flags), 2)
 		conn.output = append(output, column.Scale, 0, 0)
 		conn.endPacket()

@@ -134,7 +134,7 @@ func (conn *Conn) runCommand(session Session) error {
 	reader := payloadReader{remaining: payload}
 	command := reader.readFixed(1)
 	hasText := command == commandQuery || command == commandPrepare || command == commandInitDatabase
-	if err := checkASCII(reader.remaining, hasText && conn.RequiresASCIIInput); err != nil {
+	if err := checkASCII(reader.remaining, hasText && conn.InputEncoding != EncodingUTF8); err != nil {
 		return err
 	}
 	switch command {
@@ -154,7 +154,6 @@ func (conn *Conn) runCommand(session Session) error {
 		return conn.acknowledge(session.UseDatabase(string(reader.remaining)))
 	case commandResetConnection:
 		conn.clearStatements()
-		conn.resetCharacterSets(conn.login)
 		return conn.acknowledge(session.Reset())
 	case commandChangeUser:
 		return conn.acknowledge(conn.changeUser(&reader))

@@ -34,9 +34,8 @@ type Conn struct {
 	Status Status
 	// WarningCount is sent together with Status.
 	WarningCount uint16
-	// RequiresASCIIInput and RequiresASCIIResults are set if the handshake names a character set such as latin1, which
-	// the server does not convert. The session clears them when the client selects a supported one.
-	RequiresASCIIInput, RequiresASCIIResults bool
+	// InputEncoding and ResultEncoding are those of the client's statements and of its results. The session sets them.
+	InputEncoding, ResultEncoding Encoding
 
 	socket        dispatch.Socket // below TLS
 	stream        net.Conn        // socket, or the TLS connection over it

@@ -22,6 +22,7 @@ func (conn *Conn) writeError(err error) {
 	if conn.hasCapability(clientProtocol41) {
 		conn.output = append(append(conn.output, '#'), clientError.Code.SQLState()...)
 	}
-	conn.output = append(conn.output, clientError.Message[:min(len(clientError.Message), maxMessageSize)]...)
+	message, _ := conn.ResultEncoding.encodeText(clientError.Message[:min(len(clientError.Message), maxMessageSize)])
+	conn.output = append(conn.output, message...)
 	conn.endPacket()
 }

@@ -121,7 +121,6 @@ func (conn *Conn) runHandshake(options *Options) (Session, error) {
 	if err := checkClientCollation(login.CollationID); err != nil {
 		return nil, err
 	}
-	conn.resetCharacterSets(login)
 	if len(login.response) == 0 || (login.plugin != nativePasswordPlugin && login.plugin != cachingSHA2Plugin) {
 		if err := conn.repeatChallenge(login); err != nil {
 			return nil, err
@@ -166,7 +165,6 @@ func (conn *Conn) changeUser(reader *payloadReader) error {
 	if err := checkClientCollation(login.CollationID); err != nil {
 		return err
 	}
-	conn.resetCharacterSets(login)
 	if err := conn.repeatChallenge(login); err != nil {
 		return err
 	}

@@ -188,15 +188,19 @@ func (conn *Conn) appendBinaryInteger(column *Column, bits uint64, isNegative bo
 // AppendString appends the value of a string, DECIMAL, BIT or JSON column, whose
 // text and binary forms are the same.
 func (conn *Conn) AppendString(value string) {
-	checkResultText(conn, conn.advanceColumn(), value)
-	conn.output = appendLengthPrefixed(conn.output, value)
+	if conn.needsResultConversion(conn.advanceColumn()) {
+		conn.appendConvertedText(value)
+	} else {
+		conn.output = appendLengthPrefixed(conn.output, value)
+	}
 }
 
 // AppendText appends a value of any type, given in the form of the text protocol.
 func (conn *Conn) AppendText(text []byte) {
 	column := conn.advanceColumn()
-	checkResultText(conn, column, text)
-	if !conn.result.isBinary {
+	if conn.needsResultConversion(column) {
+		conn.appendConvertedText(string(text))
+	} else if !conn.result.isBinary {
 		conn.output = appendLengthPrefixed(conn.output, text)
 	} else if err := conn.appendBinaryValue(column, text); err != nil {
 		conn.result.valueErr = fmt.Errorf("encode result column %q: %w", column.Name, err)
