@@ -8,4 +8,4 @@
 - **Fix:** On such a connection, non-ASCII text in a statement, a parameter or a result value fails with error 1235 until SET NAMES. Refusing the
   handshake would lock out clients that connect with latin1 and select utf8mb4 afterwards. Column names and error messages are sent as UTF-8.
 - **Cost:** A client that declares latin1 but uses UTF-8 must declare utf8mb4.
-- **Test:** `TestLatin1ConnectionCarriesOnlyASCIIText` in `internal/sql/character_set_test.go`. The original reproduction passes through the refusal.
+- **Test:** `TestLatin1ConnectionRefusesTextThatItCannotCarry` in `internal/sql/character_set_test.go`. The original reproduction passes through the refusal.
