@@ -20,7 +20,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/template"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/internal/txn"
-	"github.com/vinterhall/vinterdb/proof/display"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -242,7 +241,21 @@ func (run *batchRun) commitKeys() (err error) {
 func (run *batchRun) describeProgress() string {
 	texts := make([]string, len(run.lastKey))
 	for position, parameter := range run.lastKey {
-		texts[position] = display.QuoteValue(&run.keyColumns[position].Type, parameter.Value)
+		texts[position] = formatKeyLiteral(&run.keyColumns[position].Type, parameter)
 	}
 	return "up to and including primary key (" + strings.Join(texts, ", ") + ")"
+}
+
+// formatKeyLiteral returns an SQL literal with which a key column compares in the order of its key.
+func formatKeyLiteral(columnType *table.Type, parameter scalar.Parameter) string {
+	switch value := parameter.Value; {
+	case parameter.Form == scalar.FormBinary:
+		return fmt.Sprintf("X'%X'", value.Bytes())
+	case value.Kind() == table.KindString:
+		return parse.QuoteString(value.Text())
+	case value.IsExactNumber() || value.IsFloat(): // An ENUM is ordered by its members' numbers.
+		return value.String()
+	default:
+		return parse.QuoteString(string(columnType.AppendPrintableText(nil, value)))
+	}
 }

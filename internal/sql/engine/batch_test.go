@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"fmt"
+	"regexp"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -71,4 +72,28 @@ func TestBatchContinuesAfterARewriteThatKeepsItsKey(t *testing.T) {
 	})))
 	sqltest.ExecuteAll(t, db, "BATCH LIMIT 1 UPDATE stock SET note = 'counted'")
 	require.Equal(t, "counted", sqltest.QueryText(t, db, "SELECT DISTINCT note FROM stock"))
+}
+
+func TestBatchContinuesAboveTheKeyInItsError(t *testing.T) {
+	for keyType, keys := range map[string][2]string{
+		"VARCHAR(20) COLLATE utf8mb4_bin": {"'bolt\u00a0M2'", "'bolt\u00a0M3'"},
+		"VARCHAR(20)":                     {`'it''s \\ 1'`, `'it''s \\ 2'`},
+		"VARBINARY(4)":                    {"X'FF00'", "X'FF01'"},
+		"ENUM('small', 'large')":          {"'small'", "'large'"},
+		"DECIMAL(5,2)":                    {"1.25", "1.26"},
+		"FLOAT":                           {"0.1", "0.2"},
+		"DATETIME":                        {"'2027-01-01 10:00:00'", "'2027-01-01 11:00:00'"},
+		"TIMESTAMP":                       {"'2027-01-01 10:00:00'", "'2027-01-01 11:00:00'"},
+	} {
+		t.Run(keyType, func(t *testing.T) {
+			_, _, db := startNode(t, nil)
+			sqltest.ExecuteAll(t, db, "CREATE TABLE parts (id "+keyType+" PRIMARY KEY, quantity INT CHECK (quantity < 3))",
+				"INSERT INTO parts VALUES ("+keys[0]+", 1), ("+keys[1]+", 2)")
+			_, err := db.Exec("BATCH LIMIT 1 UPDATE parts SET quantity = quantity + 1")
+			require.Error(t, err)
+			match := regexp.MustCompile(`including primary key \((.*?)\)`).FindStringSubmatch(err.Error())
+			require.NotNil(t, match, err)
+			require.Equal(t, 1, queryValue[int](t, db, "SELECT COUNT(*) FROM parts WHERE id > "+match[1]), err)
+		})
+	}
 }

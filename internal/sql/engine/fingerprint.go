@@ -37,8 +37,10 @@ func (execution *execution) computeFingerprint(cached *statement, file []byte) r
 	for _, parameters := range [...][]scalar.Parameter{arguments.Parameters, arguments.RepeatedParameters} {
 		for _, parameter := range parameters {
 			addValue(parameter.Value)
+			digest.Write(append(buffer[:0], byte(parameter.Form)))
 		}
 	}
+	digest.Write(canon.AppendCount(buffer[:0], arguments.RepeatedRowCount))
 	addValue(table.NewBytes(file))
 	addValue(session.identifyTimeZone())
 	for _, isSet := range [...]bool{session.parserOptions.AnsiQuotes, session.parserOptions.PipesAsConcat, session.keepsZeroAutoIncrement} {
