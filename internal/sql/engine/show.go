@@ -55,9 +55,10 @@ func (execution *execution) executeShow(tree *ast.Show) error {
 	return nil
 }
 
-// showWarnings keeps the warnings for the next SHOW WARNINGS.
+// showWarnings keeps the warnings for the next SHOW WARNINGS. As in MySQL, it keeps FOUND_ROWS() but not ROW_COUNT().
 func (session *Session) showWarnings(tree *ast.Show, showsOnlyErrors bool) error {
-	defer func() { session.warnings = session.previousWarnings }()
+	foundRowCount := session.foundRowCount
+	defer func() { session.warnings, session.foundRowCount = session.previousWarnings, foundRowCount }()
 	var rows [][]string
 	for _, warning := range session.previousWarnings {
 		if !showsOnlyErrors || warning.level == "Error" {

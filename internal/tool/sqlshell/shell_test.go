@@ -25,12 +25,7 @@ func runScriptOnPrices(t *testing.T, script string) (output, messages string) {
 
 func TestShellPreservesFoundRowsAndRowCount(t *testing.T) {
 	output, _ := runScriptOnPrices(t, "SELECT SQL_CALC_FOUND_ROWS id FROM prices ORDER BY id LIMIT 1; SELECT FOUND_ROWS(); DELETE FROM prices WHERE id > 1; SELECT ROW_COUNT()")
-	require.Regexp(t, `^1\n\d+\n2\n$`, output)
-	var violation error
-	if output != "1\n3\n2\n" {
-		violation = errors.New("FOUND_ROWS() is not 3")
-	}
-	bugtest.ExpectFailure(t, "journal/bugs/sql-shell-resets-found-rows.md", violation)
+	require.Equal(t, "1\n3\n2\n", output)
 }
 
 func TestShellPrintsWarningOfWrite(t *testing.T) {
