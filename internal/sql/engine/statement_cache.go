@@ -11,7 +11,6 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
-	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/template"
 )
 
@@ -56,9 +55,6 @@ type statement struct {
 
 // newStatement takes the results of the parser.
 func newStatement(database string, parsed *parse.Statement, err error) *statement {
-	if err == nil && parsed.HasVariableHint {
-		err = sqlerror.NewNotSupportedError("the hint SET_VAR for a variable that affects results; use SET")
-	}
 	if err == nil {
 		err = dml.PrepareTree(parsed.Tree)
 	}

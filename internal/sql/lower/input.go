@@ -68,13 +68,9 @@ func exceedsFloatDigits(operand *scalar.Expr, scale uint8) bool {
 // maxScale fraction digits, and at most maxFloatDigits digits when it is extended to minScale.
 func (lowering *Lowering) addFloatInput(node *scalar.Expr, minScale, maxScale uint8) expr.Node {
 	return lowering.addInput(Input{Source: scalar.Convert(node, scalar.DoubleType), adapt: func(number table.Value) (table.Value, bool) {
-		return convertShortFloat(number, minScale, maxScale)
+		decimal, err := table.ParseDecimal(strconv.FormatFloat(number.Float64(), 'f', -1, 64))
+		return decimal, err == nil && decimal.Scale() <= maxScale && decimal.Rescale(max(decimal.Scale(), minScale)).FitsPrecision(maxFloatDigits)
 	}})
-}
-
-func convertShortFloat(number table.Value, minScale, maxScale uint8) (_ table.Value, isValid bool) {
-	decimal, err := table.ParseDecimal(strconv.FormatFloat(number.Float64(), 'f', -1, 64))
-	return decimal, err == nil && decimal.Scale() <= maxScale && decimal.Rescale(max(decimal.Scale(), minScale)).FitsPrecision(maxFloatDigits)
 }
 
 // limitToFloatDigits makes replay fail with an overflow if a number with scale fraction digits has more than maxFloatDigits digits.

@@ -1,7 +1,6 @@
 package parse
 
 import (
-	"regexp"
 	"strconv"
 	"strings"
 
@@ -42,7 +41,6 @@ type lexer struct {
 	hasConditionalComment bool
 	isInsideExecutable    bool
 	hasUnterminatedText   bool
-	hasVariableHint       bool
 }
 
 // IsWordCharacter reports whether character can be part of a keyword, an unquoted identifier or a number.
@@ -104,16 +102,6 @@ func (lexer *lexer) readQuoted(kind tokenKind) token {
 	return lexer.takeToken(kind, len(rest))
 }
 
-// variableHintPattern matches a SET_VAR hint for a variable that changes the results or writes of a statement.
-var variableHintPattern = regexp.MustCompile(`(?i)\bSET_VAR\s*\(\W*(auto_increment_increment|auto_increment_offset|cte_max_recursion_depth|` +
-	`div_precision_increment|foreign_key_checks|group_concat_max_len|sql_auto_is_null|sql_mode|sql_safe_updates|sql_select_limit|time_zone|timestamp|` +
-	`idempotency_key|ledger_\w+)\b`)
-
-// IsVariableHint reports whether the body of a comment sets Statement.HasVariableHint.
-func IsVariableHint(body string) bool {
-	return strings.HasPrefix(body, "+") && variableHintPattern.MatchString(body)
-}
-
 func (lexer *lexer) skipComment(rest string) {
 	body, _, isTerminated := strings.Cut(rest[len("/*"):], "*/")
 	if !isTerminated {
@@ -123,14 +111,10 @@ func (lexer *lexer) skipComment(rest string) {
 	size := len("/*") + len(body) + len("*/")
 	code, isConditional := strings.CutPrefix(body, "!")
 	if !isConditional {
-		lexer.hasVariableHint = lexer.hasVariableHint || IsVariableHint(body)
 		lexer.offset += size
 		return
 	}
 	digits := code[:len(code)-len(strings.TrimLeft(code, "0123456789"))]
-	if len(digits) < len("50001") {
-		digits = "" // A shorter number is code, not a version.
-	}
 	if version, _ := strconv.Atoi(digits); version <= MySQLVersion || version == ExtensionVersion {
 		lexer.isInsideExecutable, size = true, len("/*!")+len(digits)
 	}

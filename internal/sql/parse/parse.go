@@ -64,8 +64,6 @@ type Statement struct {
 	LocksRows bool
 	// ReadsHistory is set if a table has AS OF.
 	ReadsHistory bool
-	// HasVariableHint is set by a SET_VAR hint that should change the effect of the statement. Text omits it.
-	HasVariableHint bool
 
 	// conversionNumber is the position of Conversion among the clauses, starting at 1, or 0.
 	conversionNumber int
@@ -202,7 +200,6 @@ func (statement *Statement) scanText(ctx context.Context, text string, options O
 	if lexer.hasUnterminatedText {
 		return "", sqlerror.NewError(sqlerror.CodeSyntax, "Syntax error: a string, identifier or comment is not terminated")
 	}
-	statement.HasVariableHint = lexer.hasVariableHint
 	statement.Text = applyEdits(text, first.offset, max(first.offset, previous.getEnd()), append(edits, editor.edits...))
 	end := lexer.offset
 	for next := lexer.readToken(); next.kind != tokenEnd; next = lexer.readToken() {

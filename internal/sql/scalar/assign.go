@@ -144,7 +144,7 @@ func (ctx *Context) convertToCode(target *table.Type, value table.Value, source 
 		return null, err
 	}
 	code, err := UnsignedType.Convert(number)
-	if err != nil || !isText && getFloat(value) < 0 {
+	if err != nil {
 		return null, table.ErrOutOfRange
 	}
 	// The number 0 and the text '0000' are the year 0000, but '0' and '00' are 2000.
