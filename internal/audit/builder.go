@@ -26,7 +26,8 @@ type builder struct {
 	anchor
 	query *Query
 	// snapshot is at the query's height.
-	snapshot *state.Snapshot
+	snapshot   *state.Snapshot
+	disclosure *disclosureChecker
 	// newest is the state at the statement's last height.
 	newest provenState
 
@@ -67,6 +68,7 @@ func buildDocumentOnce[T any](ctx context.Context, prover *Prover, query *Query,
 	if err != nil {
 		return nil, err
 	}
+	builder.disclosure = &disclosureChecker{query.Grant, builder.State, builder.snapshot, map[table.ID]tableCoverage{}}
 	builder.newest = builder.proveState(builder.statement.LastHeight)
 	if builder.err != nil {
 		return nil, builder.err
@@ -222,7 +224,7 @@ func (builder *builder) readVersion(id table.ID, index proof.VersionIndex) state
 
 func (builder *builder) proveVersion(id table.ID, version state.Version) claim.VersionProof {
 	path, err := merkle.ProveInclusion(builder.State.VersionTree(id), uint64(version.Index), builder.newest.getVersionCount(id))
-	builder.recordError(err)
+	builder.recordError(cmp.Or(err, builder.disclosure.checkVersion(id, version, 0)))
 	builder.chargeBytes(len(version.Encoded), len(path))
 	return claim.VersionProof{Index: version.Index, Encoded: version.Encoded, Path: path}
 }

@@ -34,13 +34,13 @@ func (prover *Prover) BuildBundle(ctx context.Context, trust *proof.Trust, query
 		lastHeight = max(lastHeight, newest.Statement.LastHeight)
 	}
 	changes, err := prover.proveHistories(ctx, trust, query, rows, lastHeight, maxEarlierVersionCount)
-	if errors.Is(err, ErrInvalidQuery) { // The proofs may fit without the earlier versions.
+	if isRefusal(err) { // The proofs may fit, and be within the grant, without the earlier versions.
 		changes, err = prover.proveHistories(ctx, trust, query, rows, lastHeight, 0)
 	}
 	switch {
 	case err != nil && lastHeight > rows.Height:
 		return nil, fmt.Errorf("later changes cannot be included: %w", err)
-	case err != nil && !errors.Is(err, ErrInvalidQuery): // Above a limit, the report says that it omits the authors.
+	case err != nil && !isRefusal(err): // Otherwise the report says that it omits the authors.
 		return nil, err
 	}
 	content, err := offline.RenderBundle(trust, rows, changes)
@@ -51,6 +51,11 @@ func (prover *Prover) BuildBundle(ctx context.Context, trust *proof.Trust, query
 		return nil, fmt.Errorf("%w: %w", ErrInvalidQuery, err)
 	}
 	return content, err
+}
+
+// isRefusal reports whether a query exceeded a limit or its grant.
+func isRefusal(err error) bool {
+	return errors.Is(err, ErrInvalidQuery) || errors.Is(err, ErrForbidden)
 }
 
 func (prover *Prover) proveHistories(

@@ -51,7 +51,7 @@ func (builder *changesBuilder) proveAllRows(span history.TableSpan) (changes cla
 	var previousIndexes []proof.VersionIndex
 	end := endState.getVersionCount(id)
 	for version, err := range builder.State.ReadVersions(id, proof.VersionIndex(begin), proof.VersionIndex(end)) {
-		if builder.recordError(err) {
+		if builder.recordError(err) || builder.recordError(builder.disclosure.checkVersion(id, version, 0)) {
 			return changes
 		}
 		builder.chargeBytes(len(version.Encoded), 0)
@@ -76,8 +76,8 @@ func (builder *builder) proveVersionSet(id table.ID, indexes []proof.VersionInde
 	writer := claim.StreamWriter{Output: &stream, VersionTree: builder.State.VersionTree(id)}
 	slices.Sort(indexes)
 	for _, index := range indexes {
-		previousLength := stream.Len()
-		if builder.recordError(writer.WriteVersion(index, builder.readVersion(id, index).Encoded)) {
+		previousLength, version := stream.Len(), builder.readVersion(id, index)
+		if builder.err != nil || builder.recordError(builder.disclosure.checkVersion(id, version, 0)) || builder.recordError(writer.WriteVersion(index, version.Encoded)) {
 			return nil
 		}
 		builder.chargeBytes(stream.Len()-previousLength, 0)
@@ -111,7 +111,7 @@ func (builder *changesBuilder) addLiveVersions(changes *claim.TableChanges, span
 		return
 	}
 	writer := claim.StreamWriter{Output: &stream, VersionTree: builder.State.VersionTree(id)}
-	err = (&exporter{ctx: builder.ctx, store: builder.State, snapshot: snapshot, id: id, writer: writer}).writeStream()
+	err = (&exporter{ctx: builder.ctx, store: builder.State, snapshot: snapshot, disclosure: builder.disclosure, id: id, writer: writer}).writeStream()
 	if !errors.Is(err, errBufferFull) {
 		builder.recordError(err)
 		builder.chargeBytes(len(stream.content), 0)

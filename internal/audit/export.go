@@ -29,7 +29,7 @@ func (prover *Prover) WriteExport(ctx context.Context, query Query, output io.Wr
 		if schema == nil {
 			return nil
 		}
-		exporter.snapshot, exporter.id = builder.snapshot, schema.ID
+		exporter.snapshot, exporter.disclosure, exporter.id = builder.snapshot, builder.disclosure, schema.ID
 		exported := builder.proveState(builder.snapshot.Height())
 		return &claim.ExportDocument{
 			Subject: subject, ExportedState: exported.StateProof, Table: builder.proveTable(exported, exporter.id),
@@ -49,11 +49,12 @@ func (prover *Prover) WriteExport(ctx context.Context, query Query, output io.Wr
 }
 
 type exporter struct {
-	ctx      context.Context
-	store    *state.Store
-	snapshot *state.Snapshot
-	id       table.ID
-	writer   claim.StreamWriter
+	ctx        context.Context
+	store      *state.Store
+	snapshot   *state.Snapshot
+	id         table.ID
+	writer     claim.StreamWriter
+	disclosure *disclosureChecker
 }
 
 func (exporter *exporter) writeStream() (err error) {
@@ -129,6 +130,9 @@ func (exporter *exporter) writeLeaf(leafIndex uint64, leaf *proof.BitmapLeaf) er
 			end++
 		}
 		for version, err := range exporter.store.ReadVersions(exporter.id, begin, end) {
+			if err == nil {
+				err = exporter.disclosure.checkVersion(exporter.id, version, exporter.snapshot.Height())
+			}
 			if err == nil {
 				err = exporter.writer.WriteVersion(version.Index, version.Encoded)
 			}

@@ -47,7 +47,7 @@ type Query struct {
 	StatementHeight  proof.Height `json:"statement_height,omitempty"`
 	CheckpointHeight proof.Height `json:"checkpoint_height,omitempty"`
 
-	// Grant limits which other tables' definitions the proof may reveal. The zero value allows all.
+	// Grant limits which definitions and values from under other table names the proof may reveal. The zero value allows all.
 	Grant httpapi.Grant `json:"-"`
 }
 

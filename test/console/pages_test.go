@@ -151,7 +151,7 @@ func TestNetworkPageShowsLoadOutagesAndAlarms(t *testing.T) {
 	branch, err := service.GetMainBranch().Drop(created.Position)
 	require.NoError(t, err)
 	service.Show(branch)
-	page.waitForText("An integrity alarm is active")
+	page.waitForText("An integrity alarm is active", "Writes may have stopped for party1")
 	network.requireVerified(page.downloadFile("Download evidence", "evidence-*.json"), "authentic evidence of misbehavior (fork)")
 	page.saveScreenshot("alarm")
 

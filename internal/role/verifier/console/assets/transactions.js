@@ -88,6 +88,6 @@ export async function renderTransaction(parameters) {
       [createOperationBadge(change), change.details ? change.table : createLink(`${change.table} ${change.key_text}`, "row", { table: change.table, key: change.key, height })],
       createChangeContent(change))),
     transaction.has_more_changes && createNotice("info", `Only the first ${changes.length} changed rows are shown.`),
-    !abort && changes.length === 0 && createNotice("info", "No changed rows to show. Transactions also define tables, users and tokens."),
+    !abort && changes.length === 0 && createNotice("info", "No changed rows to show. Transactions also cast votes, and define databases, views, users and tokens."),
   ];
 }
