@@ -17,15 +17,20 @@ func BeginTrial(store *state.Store, snapshot *state.Snapshot, options Options) *
 type RowChange struct {
 	Schema              *table.Schema
 	Key, OldRow, NewRow []byte
+	// TransientRow is nil unless the writes inserted the row and deleted it again.
+	TransientRow []byte
 }
 
 // ListChanges returns the net effect of the writes after savepoint, in the order of each row's first write.
 func (transaction *Transaction) ListChanges(savepoint Savepoint) (changes []RowChange) {
 	for _, write := range transaction.writes[savepoint.writeCount:] {
 		if write.previous == nil || write.previous.sequence < savepoint.writeCount {
-			change := RowChange{write.table.schema, write.row.key, write.row.base, write.row.getData()}
+			change := RowChange{Schema: write.table.schema, Key: write.row.key, OldRow: write.row.base, NewRow: write.row.getData()}
 			if write.previous != nil {
 				change.OldRow = write.previous.data
+			}
+			if change.OldRow == nil && change.NewRow == nil {
+				change.TransientRow = write.data
 			}
 			changes = append(changes, change)
 		}

@@ -21,7 +21,8 @@ type earlierCommit struct {
 	Commit
 	key  string
 	body txbody.Body
-	time time.Time
+	// signedTime is the origin's clock when it submitted the commit.
+	signedTime time.Time
 	// record is nil if the body has none that the node can decrypt. writes then replaces it, from the first row-writing statement on.
 	record *requestrecord.Record
 	writes *committedWrites
@@ -29,6 +30,9 @@ type earlierCommit struct {
 	matchedIndexes []int
 	// hasMismatch says that the session's transaction is another request.
 	hasMismatch bool
+	// isAmbiguous says that the transaction has a statement whose rows or result vary between attempts, and that there
+	// is no record. A mismatch then does not show that it is another request.
+	isAmbiguous bool
 }
 
 // findEarlierCommit returns nil unless key has committed or the open transaction is a repetition.
@@ -50,10 +54,11 @@ func (session *Session) findEarlierCommit(key string) (*earlierCommit, error) {
 	if err != nil {
 		return nil, err
 	}
-	earlier := &earlierCommit{key: key, time: batch.Header.Timestamp.Time(), Commit: Commit{
+	earlier := &earlierCommit{key: key, Commit: Commit{
 		TransactionHash: batch.TransactionHashes[position-batch.Header.FirstPosition], Position: position, Height: height, AffectedRows: outcome.AffectedRows,
 	}}
 	submissionIndex, transactionIndex, _ := batch.LocateTransaction(position)
+	earlier.signedTime = batch.Submissions[submissionIndex].SignedTime.Time()
 	if earlier.body, err = txbody.Decode(batch.Submissions[submissionIndex].Transactions[transactionIndex].Body); err != nil {
 		return nil, err
 	}
@@ -65,6 +70,10 @@ func (session *Session) findEarlierCommit(key string) (*earlierCommit, error) {
 
 func (earlier *earlierCommit) reportMismatch() error {
 	earlier.hasMismatch = true
+	if earlier.isAmbiguous {
+		return sqlerror.NewError(sqlerror.CodeUnknownOutcome, "The idempotency key already committed at position %d, and nothing was written again. That transaction has no request record, "+
+			"and the rows or results of this request vary between attempts, so they cannot be compared. If the key belongs to this request, LEDGER_OUTCOME returns its receipt", earlier.Position)
+	}
 	relation := "was another request"
 	if earlier.record == nil {
 		relation = "has no record that shows it to be this request"

@@ -82,10 +82,13 @@ func TestCommitWithoutARecordRefusesWhatItsBodyDoesNotShow(t *testing.T) {
 		"INSERT INTO orders (name) VALUES ('elm')":  "INSERT INTO orders (name) VALUES ('fir')",
 		"UPDATE orders SET amount = 5 WHERE id = 1": "UPDATE orders SET amount = 5 WHERE id = 2",
 		"CREATE TABLE invoices (id INT)":            "CREATE TABLE receipts (id INT)",
-		nextAmount:                                  nextAmount,
 	} {
 		require.NotContains(t, client.runRequest(first, first), "error")
 		require.Equal(t, "error 1440", client.runRequest(first, second), second)
+	}
+	for _, text := range []string{nextAmount, "UPDATE orders SET amount = LAST_INSERT_ID(CONNECTION_ID()) WHERE id = 1"} {
+		require.NotContains(t, client.connectClient("").runRequest(text, text), "error")
+		require.Equal(t, "error 1180", client.connectClient("").runRequest(text, text), text)
 	}
 }
 
@@ -177,9 +180,14 @@ func TestCommitWithoutARecordRefusesAnotherInsertedRow(t *testing.T) {
 
 // connectStockClient returns a client of a network whose commits have no request record.
 func connectStockClient(t *testing.T) *client {
+	_, client := connectStockNetwork(t)
+	return client
+}
+
+func connectStockNetwork(t *testing.T) (*sqltest.Network, *client) {
 	network, client := connectOrderClient(t, 2)
 	network.Replay.Now = proof.NewTimestamp(time.Now())
-	return client.connectClient("",
+	return network, client.connectClient("",
 		"CREATE TABLE notes (id INT AUTO_INCREMENT PRIMARY KEY, content VARCHAR(40), order_id INT, FOREIGN KEY (order_id) REFERENCES orders (id) ON DELETE CASCADE)",
 		"CREATE TABLE events (content VARCHAR(40))",
 		"CREATE TABLE stock (id INT PRIMARY KEY, quantity INT, changed DATETIME(6) DEFAULT NOW(6) ON UPDATE NOW(6))",

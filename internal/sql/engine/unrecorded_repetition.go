@@ -1,8 +1,10 @@
 package engine
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -19,8 +21,8 @@ const maxOmittedInserts = 256
 // bodyComparison compares a statement with the writes of a commit that has no request record.
 //
 // A transaction behaves as if all of it had run on the snapshot of its body. So the same request, run on that snapshot,
-// changes the same rows in the same way, except for what depends on inputs that vary between attempts. Trial runs with
-// different inputs find those parts, and the body must have all others.
+// changes the same rows in the same way, except for what depends on inputs that vary between attempts. A statement
+// matches if the body has every change of one trial run. Further runs with other inputs find the values that may differ.
 type bodyComparison struct {
 	*execution
 	earlier *earlierCommit
@@ -61,7 +63,11 @@ func (comparison bodyComparison) loadWrites() error {
 		return nil
 	}
 	membership := session.engine.node.Ledger().Membership().At(earlier.body.SnapshotHeight + 1)
-	writes := &committedWrites{trial: txn.BeginTrial(session.engine.node.Store(), comparison.original.WithContext(session.Context()), txn.Options{
+	clocks, err := earlier.listClocks(session.engine.node)
+	if err != nil {
+		return err
+	}
+	writes := &committedWrites{clocks: clocks, trial: txn.BeginTrial(session.engine.node.Store(), comparison.original.WithContext(session.Context()), txn.Options{
 		Limits: &membership.Limits, Rules: membership.Rules(), MemoryPool: &session.engine.transactionMemory,
 		CountsMatchedRows: earlier.body.CountsMatchedRows, IsAutocommit: comparison.isAutocommit,
 	})}
@@ -73,11 +79,18 @@ func (comparison bodyComparison) loadWrites() error {
 	return nil
 }
 
-// statementMatch is the first trial run of a statement, with the committed version of each of its changes.
+// statementMatch is a trial run of a statement, with the committed version of each of its changes.
 type statementMatch struct {
 	*trialRun
 	versions []rowVersion
 	level    matchLevel
+}
+
+// hasUnchangedVersion reports whether the run changes a row that the commit assigned the values it already had.
+func (match statementMatch) hasUnchangedVersion() bool {
+	return slices.ContainsFunc(match.versions, func(version rowVersion) bool {
+		return version.row != nil && bytes.Equal(version.row.versions[version.index-1], version.row.versions[version.index])
+	})
 }
 
 func (comparison bodyComparison) deriveWriteResult(cached *statement) (derived requestrecord.Statement, _ error) {
@@ -105,40 +118,72 @@ func (comparison bodyComparison) deriveWriteResult(cached *statement) (derived r
 	err = writes.applyVersions(match.versions)
 	// The first attempt may have undone a statement whose writes the body lacks. COMMIT checks that this one does too.
 	for index := 0; match.level == matchRefuted && index < len(match.changes) && err == nil; index++ {
-		change := &match.changes[index]
-		err = writes.trial.SetTrialRow(change.Schema, change.Key, change.NewRow)
+		if change := &match.changes[index]; change.TransientRow == nil {
+			err = writes.trial.SetTrialRow(change.Schema, change.Key, change.NewRow)
+		}
 	}
-	if comparison.isAutocommit && (match.hasVariableRows || hasWrite(&earlier.body, txbody.WriteKind.IsDeferred)) {
+	if comparison.isAutocommit && hasWrite(&earlier.body, txbody.WriteKind.IsDeferred) {
 		match.Result.ApplyCommittedCount(earlier.AffectedRows)
 		match.Result.AffectedRows = earlier.AffectedRows
 	}
 	return match.Statement, cmp.Or(err, match.failure)
 }
 
-// matchStatement adds trial runs until their differences explain all differences between the first run and the body.
-func (comparison bodyComparison) matchStatement(cached *statement) (match statementMatch, err error) {
-	if match.trialRun, err = comparison.runTrial(cached, 0); err != nil {
-		return match, err
-	} else if match.failure != nil {
-		// The first attempt met the same rows, and its transaction continued after the error.
-		if match.isPlanned && !comparison.isAutocommit {
-			match.level = matchVacuous
+// matchStatement returns the trial run that explains the most rows of the body.
+func (comparison bodyComparison) matchStatement(cached *statement) (statementMatch, error) {
+	writes := comparison.earlier.writes
+	first, err := comparison.runTrial(cached, writes.clocks[0], 0)
+	if err != nil {
+		return statementMatch{}, err
+	}
+	firstMatch, err := comparison.matchRun(cached, first)
+	if err != nil {
+		return firstMatch, err
+	} else if firstMatch.level != matchRefuted && !firstMatch.hasUnchangedVersion() {
+		if isCovered, err := writes.isCoveredBy(firstMatch.versions); isCovered || err != nil {
+			return firstMatch, err
 		}
+	}
+	candidates, err := comparison.listCandidateRuns(cached, first)
+	fallback := firstMatch
+	for _, run := range candidates {
+		match := firstMatch
+		if run != first {
+			match, err = comparison.matchRun(cached, run)
+		}
+		if err != nil || match.level != matchRefuted && !match.hasUnchangedVersion() {
+			return match, err
+		} else if fallback.level == matchRefuted && match.level != matchRefuted {
+			fallback = match
+		}
+	}
+	return fallback, err
+}
+
+// matchRun adds trial runs until their differences from run explain all differences between run and the body.
+func (comparison bodyComparison) matchRun(cached *statement, run *trialRun) (statementMatch, error) {
+	match, writes := statementMatch{trialRun: run}, comparison.earlier.writes
+	if run.failure != nil && !comparison.isAutocommit {
+		match.level = matchVacuous // The first attempt met the same rows and tables, and continued after the error.
+	}
+	if run.failure != nil || !writes.containsSelection(run.selection) {
 		return match, nil
 	}
-	trialCount := len(trialClockOffsets)
-	if match.usesRandomValues {
+	// A clock that differs by a microsecond is the likeliest to select the same rows.
+	clocks := append([]time.Time{run.clock.Add(-clockOffset), run.clock.Add(clockOffset), run.clock.Add(-time.Microsecond), run.clock.Add(time.Microsecond)}, writes.clocks...)
+	trialCount := len(clocks)
+	if run.usesRandomValues {
 		trialCount = randomTrialCount
 	}
-	for trialNumber := 1; ; trialNumber++ {
+	for trialIndex := 0; ; trialIndex++ {
 		if isMatch, err := comparison.findVersions(&match); isMatch && err == nil {
 			return match, nil
-		} else if err != nil || trialNumber == trialCount {
-			return statementMatch{trialRun: match.trialRun}, err
+		} else if err != nil || trialIndex == trialCount {
+			return statementMatch{trialRun: run}, err
 		}
-		other, err := comparison.runTrial(cached, trialNumber)
+		other, err := comparison.runTrial(cached, clocks[trialIndex%len(clocks)], trialIndex+1)
 		if err == nil && other.failure == nil {
-			err = match.markDifferences(other)
+			err = run.markDifferences(other)
 		}
 		if err != nil {
 			return statementMatch{}, err
@@ -150,10 +195,13 @@ func (comparison bodyComparison) matchStatement(cached *statement) (match statem
 func (comparison bodyComparison) findVersions(match *statementMatch) (isMatch bool, err error) {
 	writes := comparison.earlier.writes
 	match.versions, match.level, err = writes.matchChanges(match.trialRun)
-	if match.level == matchRefuted || match.hasVariableAssignedID {
+	if match.level == matchRefuted {
 		return false, err
+	} else if match.hasVariableAssignedID {
+		comparison.earlier.isAmbiguous = true
+		return false, nil
 	}
-	if comparison.isAutocommit && (!match.hasVariableRows || match.level == matchVacuous) {
+	if comparison.isAutocommit {
 		if isCovered, err := writes.isCoveredBy(match.versions); !isCovered || err != nil {
 			return false, err
 		}
@@ -184,6 +232,7 @@ func (comparison bodyComparison) matchAfterOmittedInserts(cached *statement) (st
 }
 
 // isRefutedByBody reports whether request kept a statement that the body lacks, or has none of the body's writes.
+// An ambiguous request must have all of them, because its trial runs may have changed fewer rows than its first attempt.
 func (earlier *earlierCommit) isRefutedByBody(request *requestState) bool {
 	writes := earlier.writes
 	if writes == nil {
@@ -191,7 +240,7 @@ func (earlier *earlierCommit) isRefutedByBody(request *requestState) bool {
 	}
 	writes.discardUndoneStatements(request)
 	hasEffect := len(earlier.body.Commands) > 0 || earlier.AffectedRows > 0 || hasWrite(&earlier.body, func(kind txbody.WriteKind) bool { return !kind.IsDeferred() })
-	return writes.hasStatement(matchRefuted) || hasEffect && !writes.hasStatement(matchShown)
+	return writes.hasStatement(matchRefuted) || hasEffect && !writes.hasStatement(matchShown) || earlier.isAmbiguous && writes.hasUnmatchedChange()
 }
 
 func hasWrite(body *txbody.Body, isSelected func(txbody.WriteKind) bool) bool {

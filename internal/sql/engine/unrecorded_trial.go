@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -14,80 +15,83 @@ import (
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/requestrecord"
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 const (
-	// smallClockOffset changes every fractional digit and the second, and largeClockOffset also the minute, hour and day.
-	smallClockOffset = 1_111_111 * time.Microsecond
-	largeClockOffset = 25*time.Hour + time.Minute + smallClockOffset
+	// clockOffset changes every fractional digit and the second.
+	clockOffset = 1_111_111 * time.Microsecond
 	// randomTrialCount makes it unlikely that a random value with few outcomes is equal in all trial runs.
 	randomTrialCount = 32
 )
 
-// trialClockOffsets are added to the time of the commit in successive trial runs. They enclose the first attempt's clock.
-var trialClockOffsets = [...]time.Duration{0, -smallClockOffset, -largeClockOffset, largeClockOffset}
-
 // trialRun describes a run of a write statement whose writes were discarded.
 type trialRun struct {
 	requestrecord.Statement
-	changes []trialChange
+	clock     time.Time
+	changes   []trialChange
+	selection rowSelection
 	// failure is the statement's own error.
-	failure          error
-	isPlanned        bool
-	usesRandomValues bool
+	failure                    error
+	usesRandomValues, usesRand bool
 	// generatingTable is the table of Result.GeneratedID.
 	generatingTable table.ID
-	// hasVariableRows and hasVariableAssignedID say that another run changed other rows, or assigned another ID.
-	hasVariableRows, hasVariableAssignedID bool
+	// hasVariableAssignedID says that another run assigned another ID.
+	hasVariableAssignedID bool
 }
 
-// trialChange is a change of the first trial run, with the parts that differed in later ones.
+// trialChange is a change of a trial run, with the parts that differed in other runs. A transient row counts as inserted.
 type trialChange struct {
 	txn.RowChange
-	isOptional, hasVariableKey bool
-	variableOrdinals           []int
+	hasVariableKey   bool
+	variableOrdinals []int
 }
 
-// runTrial runs the statement with a clock, random values, generated IDs and connection properties that depend on trialNumber.
-func (comparison bodyComparison) runTrial(cached *statement, trialNumber int) (*trialRun, error) {
+// runTrial runs the statement at clock, with new random values, and with generated IDs and connection properties that depend on trialNumber.
+func (comparison bodyComparison) runTrial(cached *statement, clock time.Time, trialNumber int) (*trialRun, error) {
 	session, writes := comparison.session, comparison.earlier.writes
 	allocator, random, savepoint, results := &trialAllocator{writes: writes, offset: uint64(trialNumber)}, new(trialRandom), writes.trial.Savepoint(), session.statementResults
 	session.recording.current.generatedIDs = nil // They would replace those of allocator.
 	comparison.beginAttempt(session.Context(), writes.trial, true)
-	comparison.scalar.Now = comparison.earlier.time.Add(trialClockOffsets[trialNumber%len(trialClockOffsets)])
+	comparison.scalar.Now = clock
 	comparison.scalar.Random, comparison.trialNumber, session.recording.AutoIncrementAllocator = random, trialNumber, allocator
 	defer func() {
 		writes.trial.RollbackTo(savepoint)
 		comparison.trialNumber, session.recording.AutoIncrementAllocator, session.statementResults = 0, session.engine.node, results
 	}()
-	run := new(trialRun)
-	run.isPlanned, run.failure = comparison.planAndRun(cached)
+	run := &trialRun{clock: clock, failure: comparison.planAndRun(cached)}
 	if isAttemptError(run.failure) {
 		return nil, run.failure
 	}
 	run.Statement = comparison.describeStatement(requestrecord.Fingerprint{}, run.failure)
-	run.usesRandomValues, run.generatingTable = random.isUsed.Load(), allocator.table
-	for _, change := range writes.trial.ListChanges(savepoint) {
-		run.changes = append(run.changes, trialChange{RowChange: change})
+	run.usesRandomValues, run.usesRand, run.generatingTable = random.isUsed.Load(), random.isUsedByRand.Load(), allocator.table
+	if run.failure == nil {
+		for _, change := range writes.trial.ListChanges(savepoint) {
+			if change.TransientRow != nil {
+				change.NewRow = change.TransientRow
+			}
+			run.changes = append(run.changes, trialChange{RowChange: change})
+		}
 	}
+	run.selection = newRowSelection(run)
 	return run, nil
 }
 
-func (comparison bodyComparison) planAndRun(cached *statement) (isPlanned bool, _ error) {
+func (comparison bodyComparison) planAndRun(cached *statement) error {
 	if load, isLoad := cached.parsed.Tree.(*ast.Load); isLoad {
 		loader, err := comparison.planLoad(load)
 		if err != nil {
-			return false, err
+			return err
 		}
-		return true, loader.LoadFile(comparison.beginWrite(), func() ([]byte, error) { return comparison.session.request.file, nil })
+		return loader.LoadFile(comparison.beginWrite(), func() ([]byte, error) { return comparison.session.request.file, nil })
 	}
 	planned, err := comparison.getTemplatePlan(cached, cached.parsed.Tree)
 	if err != nil {
-		return false, err
+		return err
 	}
-	return true, comparison.runWrite(planned)
+	return comparison.runWrite(planned)
 }
 
 // markDifferences records what differs in other, a run of the same statement with other inputs.
@@ -101,24 +105,15 @@ func (run *trialRun) markDifferences(other *trialRun) error {
 		}
 		otherChanges[newRowKey(change.RowChange)] = change.RowChange
 	}
-	insertCount := 0
-	for _, change := range run.changes {
-		if change.isInsert() {
-			insertCount++
-		}
-	}
-	hasEqualInsertCount := insertCount == len(otherInserts)
-	run.hasVariableRows = run.hasVariableRows || len(run.changes) != len(other.changes)
+	hasEqualInsertCounts := maps.Equal(run.selection.insertCounts, other.selection.insertCounts)
 	run.hasVariableAssignedID = run.hasVariableAssignedID || run.AssignedID != other.AssignedID
 	for index := range run.changes {
 		change := &run.changes[index]
 		counterpart, isFound := otherChanges[newRowKey(change.RowChange)]
-		if change.isInsert() && hasEqualInsertCount {
+		if change.isInsert() && hasEqualInsertCounts {
 			counterpart, otherInserts = otherInserts[0], otherInserts[1:]
 			change.hasVariableKey = change.hasVariableKey || !bytes.Equal(change.Key, counterpart.Key)
-		} else if !isFound || (change.NewRow == nil) != (counterpart.NewRow == nil) ||
-			bytes.Equal(counterpart.OldRow, counterpart.NewRow) && !bytes.Equal(change.OldRow, change.NewRow) {
-			change.isOptional, run.hasVariableRows = true, true
+		} else if change.isInsert() || change.isUnchanged() || !isFound || counterpart.NewRow == nil || bytes.Equal(counterpart.OldRow, counterpart.NewRow) {
 			continue
 		}
 		if change.NewRow != nil && change.Schema == counterpart.Schema {
@@ -133,6 +128,8 @@ func (run *trialRun) markDifferences(other *trialRun) error {
 }
 
 func (change *trialChange) isInsert() bool { return change.OldRow == nil && change.NewRow != nil }
+
+func (change *trialChange) isUnchanged() bool { return bytes.Equal(change.OldRow, change.NewRow) }
 
 // listDifferences returns the ordinals, other than variableOrdinals, at which row differs from NewRow. Neither may be nil.
 func (change *trialChange) listDifferences(row []byte) (ordinals []int, _ error) {
@@ -161,8 +158,8 @@ func (change *trialChange) allowsRow(row []byte) (bool, error) {
 // versions is the result of matchChanges.
 func (run *trialRun) adoptGeneratedID(versions []rowVersion) (isFound bool, _ error) {
 	result := &run.Result
-	for index, version := range versions {
-		change := &run.changes[index]
+	for index := range run.changes {
+		change, version := &run.changes[index], versions[index]
 		if result.GeneratedID == 0 || version.row == nil || change.NewRow == nil || change.Schema.ID != run.generatingTable {
 			continue
 		}
@@ -188,10 +185,13 @@ func decodeAutoIncrement(schema *table.Schema, row []byte) (uint64, error) {
 }
 
 // trialRandom is safe for concurrent use by the workers of a scan.
-type trialRandom struct{ isUsed atomic.Bool }
+type trialRandom struct{ isUsed, isUsedByRand atomic.Bool }
 
 func (random *trialRandom) Read(buffer []byte) (int, error) {
 	random.isUsed.Store(true)
+	if len(buffer) == scalar.RandSize {
+		random.isUsedByRand.Store(true)
+	}
 	return rand.Read(buffer)
 }
 

@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
@@ -14,7 +15,9 @@ import (
 // Rows are compared instead of operations, because releases and sessions differ in which operations they defer.
 type committedWrites struct {
 	// trial has the commit's snapshot and the matched versions: the state in which the first attempt ran the next statement.
-	trial     *txn.Transaction
+	trial *txn.Transaction
+	// clocks is the result of listClocks.
+	clocks    []time.Time
 	rowsByKey map[rowKey]*committedRow
 	// rowsByTable is in the order of each row's first write.
 	rowsByTable map[table.ID][]*committedRow
@@ -155,6 +158,7 @@ func (writes *committedWrites) listUnmatchedInserts(id table.ID, maxCount int) (
 }
 
 // matchChanges returns the committed version for each change of run, which is the zero value if the change needs none.
+// The deletions of transient rows follow.
 func (writes *committedWrites) matchChanges(run *trialRun) (versions []rowVersion, level matchLevel, err error) {
 	versions, level = make([]rowVersion, len(run.changes)), matchVacuous
 	// A statement's inserts are in the body in their order, so each search continues the previous one.
@@ -163,7 +167,7 @@ func (writes *committedWrites) matchChanges(run *trialRun) (versions []rowVersio
 		change, version := &run.changes[index], &versions[index]
 		id, row := change.Schema.ID, writes.rowsByKey[newRowKey(change.RowChange)]
 		switch candidates := writes.rowsByTable[id]; {
-		case bytes.Equal(change.OldRow, change.NewRow) && len(change.variableOrdinals) == 0:
+		case change.isUnchanged():
 			// Applying the equal version could skip those of later statements.
 			if row != nil && slices.ContainsFunc(row.versions[row.currentIndex+1:], func(later []byte) bool { return bytes.Equal(later, change.NewRow) }) {
 				level = matchShown
@@ -177,13 +181,13 @@ func (writes *committedWrites) matchChanges(run *trialRun) (versions []rowVersio
 			}
 		case row != nil:
 			*version, err = row.findVersion(change)
-		case change.isOptional && run.usesRandomValues && len(candidates) > 0:
-			level = matchShown // The first attempt drew another row.
 		}
-		if version.row != nil {
-			level = matchShown
-		} else if err != nil || !change.isOptional && !bytes.Equal(change.OldRow, change.NewRow) {
+		if version.row == nil {
 			return nil, matchRefuted, err
+		}
+		level = matchShown
+		if next := version.index + 1; change.TransientRow != nil && next < len(version.row.versions) && version.row.versions[next] == nil {
+			versions = append(versions, rowVersion{version.row, next})
 		}
 	}
 	return versions, level, nil
@@ -215,10 +219,14 @@ func (writes *committedWrites) applyVersions(versions []rowVersion) (err error) 
 func (writes *committedWrites) isCoveredBy(versions []rowVersion) (bool, error) {
 	defer writes.rollBackTo(writes.createSavepoint())
 	err := writes.applyVersions(versions)
+	return !writes.hasUnmatchedChange(), err
+}
+
+func (writes *committedWrites) hasUnmatchedChange() bool {
 	for _, row := range writes.rowsByKey {
 		if row.hasUnmatchedChange() {
-			return false, err
+			return true
 		}
 	}
-	return true, err
+	return false
 }

@@ -55,6 +55,9 @@ var randomFunctions = map[string]*function{
 
 const maxRandomSize = 1024
 
+// RandSize is the number of bytes that each call of RAND() reads from Statement.Random.
+const RandSize = 8
+
 func (ctx *Context) readRandom(size int) []byte {
 	content := make([]byte, size)
 	_, err := io.ReadFull(cmp.Or(ctx.Random, rand.Reader), content)
@@ -68,7 +71,7 @@ type seededRandom struct{ first, second uint64 }
 // computeRandom continues the sequence of a constant seed, and starts a new one for any other seed.
 func computeRandom(ctx *Context, node *Expr, args []table.Value) table.Value {
 	if len(args) == 0 {
-		return table.NewFloat64(float64(binary.BigEndian.Uint64(ctx.readRandom(8))>>11) / (1 << 53))
+		return table.NewFloat64(float64(binary.BigEndian.Uint64(ctx.readRandom(RandSize))>>11) / (1 << 53))
 	}
 	const modulus = 1<<30 - 1
 	entry, seed := ctx.cache.getEntry(node), uint32(args[0].Uint())
