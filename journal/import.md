@@ -11,22 +11,26 @@ The goal: any file that a spreadsheet saves, each row exactly once across interr
 | Keys from a running hash of the rows, chunks committed in any order | Chunks after a rejected one may have committed. Removing the bad line shifts their boundaries and imports them again |
 | The same keys, chunks committed in order (chosen) | About 13% slower, see below |
 
-Idempotency keys outlive their rows. The first version (151dca9) started over only if the table was empty. That was wrong:
-after recreating a table and loading two files, the second was reported as already imported. The importer now looks for the
-file's first rows in the table. `--update` uses random keys, because importing price lists A, B and A again must end with A.
+`--update` uses random keys, because importing price lists A, B and A again must end with A.
 
-### Key versions
+Idempotency keys outlive their rows, and an edited file has other keys. Four ways to decide what a repetition means were built:
 
-A key is `import/vVERSION/REPETITION/DIGEST`. `REPETITION` counts the earlier imports that began with the same chunk, and is random for `--update`,
-which also appends `/FIRST_ROW` to the later parts of a split chunk. `DIGEST` is a SHA-256 of the table's name and all rows up to the chunk's last.
-
-| Version | Hashed form of the rows |
+| Rule | Result |
 |---|---|
-| 1 | Column names and SQL literals, in table order. Widening, renaming or moving a column changed the keys, so a resumed import duplicated rows |
-| 2 | Values in file order, without column names: decimals without trailing zeros, times in microseconds, floats in their shortest text |
+| Start over only if the table is empty (151dca9) | After recreating a table and loading two files, the second was reported as already imported |
+| Look for 16 sample rows | Missed deletions and overlaps outside the sample |
+| Follow each imported row through the history, and refuse a file that mostly repeats a transaction (82bf1339) | Each kind of `ALTER TABLE` needed a case. Updated rows counted as stored, and smaller overlaps were duplicated |
+| Skip a row only if a receipt covers it and the table holds its values. Refuse any equal row that no receipt explains (current) | More refusals, which `--skip-comparison` overrides |
 
-A chunk's limit of 2 MiB counts the hashed bytes, so version 2 also keeps its boundaries across those schema changes. The importer looks for
-version 2 keys first, and uses version 1 only to continue an import that began with it.
+### Keys
+
+A key is `import/v1/REPETITION/DIGEST`. `REPETITION` counts the earlier imports that began with the same chunk, and is random for `--update`.
+`DIGEST` is a SHA-256 of the table's name, the column names and the SQL literals of all rows up to the transaction's last. A transaction that
+ends inside a split chunk appends `/part`.
+
+Widening, renaming or moving a column changes the keys, so the importer also derives them under the table's earlier definitions. That search may guess,
+because only a receipt counts as a result, and a miss ends in the refusal of equal rows. A key version without names and types was tried and removed: the previous
+release could not find those keys, and two column mappings had the same ones.
 
 ## Reading files
 

@@ -37,6 +37,7 @@ func newImportCommand() *cobra.Command {
 	flags.BoolVar(&options.AllowsMultiline, "multiline", false, "accept a quoted value whose lines look like rows")
 	flags.BoolVar(&options.UpdatesExisting, "update", false, "update rows whose key exists, instead of failing")
 	flags.BoolVar(&options.Restarts, "restart", false, "import all rows, even if an earlier run imported them")
+	flags.BoolVar(&options.SkipsComparison, "skip-comparison", false, "skip only the rows that an earlier run of this file committed, without comparing the file with the table's rows")
 	flags.BoolVar(&options.IsDryRun, "dry-run", false, "check the values and the table's constraints, and import nothing")
 
 	command.RunE = func(_ *cobra.Command, arguments []string) error {

@@ -6,5 +6,5 @@
 - **Symptom:** Committed rows without a key are inserted again, with exit code 0. With short values such as 0.1, the import is refused.
 - **Cause:** Keys and samples use the value after rounding to the column's type.
 - **Fix:** Keys are derived under the definition that the table had when the import began, which `SHOW CREATE TABLE ... AS OF` supplies.
-- **Cost:** One scan of the table's history, and one key lookup per schema change; not measured.
+- **Cost:** A bisection of the heights for earlier definitions, and key lookups for each; not measured.
 - **Test:** `TestResumeAfterFloatWidening` in `internal/tool/importer/resume_test.go`.

@@ -6,5 +6,5 @@
 - **Symptom:** Committed rows were sent again.
 - **Cause:** Keys hashed column names and typed literals.
 - **Fix:** Keys are derived under the definition that the table had when the import began.
-- **Cost:** One scan of the table's history; not measured.
+- **Cost:** A bisection of the heights for earlier definitions, and key lookups for each; not measured.
 - **Test:** `TestResumeAfterSchemaChange` in `internal/tool/importer/resume_test.go`. The original reproduction passes.

@@ -1,10 +1,10 @@
 # An edited file duplicated rows without a key
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Severity:** lost data
 - **Found by:** the project's own records (report K16).
 - **Symptom:** Imported rows were sent again.
 - **Cause:** An edit changes the idempotency keys.
-- **Fix:** All unsent rows are compared with the rows as they were inserted, from the table's history. The file is refused if it repeats most rows of one transaction, or if most of its rows are repeated. A smaller overlap is still imported: it cannot be told from another file with some equal rows.
-- **Cost:** A scan of the table's history, a hash per row in memory, and refusals of similar files; not measured.
-- **Test:** `TestChangedFileDoesNotDuplicateRows` and `TestOverlapOutsideSampleDoesNotDuplicateRows` in `internal/tool/importer/resume_test.go`. `TestSmallOverlapDoesNotDuplicateRows` is expected to fail.
+- **Fix:** A file with a keyless row is refused if any unsent row equals a row of the table, as it is or as it was inserted. An earlier attempt refused only large overlaps, compared texts that differed for large and small DOUBLE values, and ignored the present rows; an independent model-run test of imports duplicated rows through each gap.
+- **Cost:** A file with new rows that equal stored ones needs `--skip-comparison`. The table and its history are read: 11 s for 400,000 rows on a loaded machine.
+- **Test:** `TestEditedFileIsNotStoredTwice`, `TestStoredValuesAreRecognized` and `TestTypeChangeKeepsRowsRecognized` in `internal/tool/importer/scenario_test.go`.

@@ -5,6 +5,6 @@
 - **Found by:** an independent model-run test of the fixes to storage and tools (report checkstore/03).
 - **Symptom:** It exited 0 with 29 of 30 rows absent.
 - **Cause:** One matching sample was enough to resume if the table was as large as the first chunk.
-- **Fix:** Resuming requires that the table's history shows no removal of an imported row.
+- **Fix:** Resuming requires that the table holds the values of every imported row.
 - **Cost:** Some repetitions need a flag.
 - **Test:** `TestRefilledTableIsNoEarlierImport` in `internal/tool/importer/resume_test.go`. The original reproduction passes, with a refusal.

@@ -5,6 +5,6 @@
 - **Found by:** an independent model-run test of connectors (report clients/22).
 - **Symptom:** All rows were reported as imported earlier.
 - **Cause:** One equal key counted as the earlier import.
-- **Fix:** Resuming requires that the table's history shows no removal of an imported row.
+- **Fix:** Resuming requires that the table holds the values of every imported row. If it was truncated and the rows have unique keys, the import starts over.
 - **Cost:** Some repetitions need a flag.
 - **Test:** `TestNewRowInTruncatedTableIsNoEarlierImport` in `internal/tool/importer/resume_test.go`. The original reproduction passes.

@@ -5,6 +5,6 @@
 - **Found by:** an independent model-run test of connectors (report clients/10).
 - **Symptom:** Error 1197.
 - **Cause:** Chunks had a fixed size.
-- **Fix:** A chunk is halved until it fits. A part's key names its first row, and the table's history tells a resumed run where it ended.
+- **Fix:** A chunk is halved until it fits. A part's key covers the rows up to its last one.
 - **Cost:** A split chunk is not atomic.
 - **Test:** `TestUpdateAboveServerLimitIsSplit` and `TestResumeInsideSplitChunk` in `internal/tool/importer/resume_test.go`.

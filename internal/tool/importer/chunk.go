@@ -3,6 +3,7 @@ package importer
 import (
 	"cmp"
 	"context"
+	"hash"
 	"slices"
 	"strings"
 
@@ -28,8 +29,24 @@ type chunk struct {
 	// digest covers the table's name and all rows up to the chunk's last, but not their
 	// spelling in the file. Correcting a later row therefore keeps the digests before it.
 	digest []byte
+	// initialDigest is the state of the hash before the chunk. Rows [0, i) add hashed[:hashedOffsets[i]] to it.
+	initialDigest hash.Cloner
+	hashed        []byte
+	hashedOffsets []int
 	// generatesIDs says that a row needs an AUTO_INCREMENT value.
 	generatesIDs bool
+}
+
+// computePrefixDigest returns the digest that the chunk would have if it ended before row end.
+func (rows *chunk) computePrefixDigest(end int) []byte {
+	digest := cloneDigest(rows.initialDigest)
+	digest.Write(rows.hashed[:rows.hashedOffsets[end]])
+	return digest.Sum(nil)
+}
+
+func cloneDigest(digest hash.Cloner) hash.Cloner {
+	clone, _ := digest.Clone() // SHA-256 supports it.
+	return clone
 }
 
 // formatInserts returns the statements for the rows [start, end) of rows.
@@ -77,14 +94,14 @@ func (s *source) appendTuple(buffer []byte, row []table.Value) []byte {
 // scanChunks passes the ownership of each chunk to visit. The tuples of keySource determine the digests and boundaries.
 func (s *source) scanChunks(ctx context.Context, keySource *source, visit func(*chunk) error) error {
 	digest := keySource.newDigest()
-	// hashed is the current chunk's input to digest.
-	var hashed []byte
-	keyRow, current := make([]table.Value, len(keySource.schema.Columns)), &chunk{offsets: []int{0}}
+	startChunk := func(byteCount int) *chunk {
+		return &chunk{tuples: make([]byte, 0, byteCount), offsets: []int{0}, initialDigest: cloneDigest(digest), hashed: make([]byte, 0, byteCount), hashedOffsets: []int{0}}
+	}
+	keyRow, current := make([]table.Value, len(keySource.schema.Columns)), startChunk(0)
 	finishChunk := func() error {
 		finished := current
-		digest.Write(hashed)
-		finished.digest, hashed = digest.Sum(nil), hashed[:0]
-		current = &chunk{tuples: slices.Grow([]byte(nil), len(finished.tuples)*9/8), offsets: []int{0}}
+		digest.Write(finished.hashed)
+		finished.digest, current = digest.Sum(nil), startChunk(len(finished.tuples)*9/8)
 		return visit(finished)
 	}
 	autoIncrement := dml.FindAutoIncrement(s.schema)
@@ -92,13 +109,14 @@ func (s *source) scanChunks(ctx context.Context, keySource *source, visit func(*
 		tupleStart := len(current.tuples)
 		current.tuples = s.appendTuple(current.tuples, row)
 		if keySource != s && len(keySource.convertRecord(keyRow, line, fields)) == 0 {
-			hashed = keySource.appendTuple(hashed, keyRow)
+			current.hashed = keySource.appendTuple(current.hashed, keyRow)
 		} else {
-			hashed = append(hashed, current.tuples[tupleStart:]...)
+			current.hashed = append(current.hashed, current.tuples[tupleStart:]...)
 		}
+		current.hashedOffsets = append(current.hashedOffsets, len(current.hashed))
 		current.offsets, current.lines = append(current.offsets, len(current.tuples)), append(current.lines, line)
 		current.generatesIDs = current.generatesIDs || autoIncrement >= 0 && row[autoIncrement].IsNull()
-		if len(current.lines) < cmp.Or(s.options.chunkRows, defaultChunkRows) && len(hashed) < chunkBytes {
+		if len(current.lines) < cmp.Or(s.options.chunkRows, defaultChunkRows) && len(current.hashed) < chunkBytes {
 			return nil
 		}
 		return finishChunk()

@@ -48,8 +48,8 @@ func foldName(name string) string {
 	}, norm.NFKC.String(name))
 }
 
-// newColumnFinder returns the function that gives the ordinal for a name in a header.
-func newColumnFinder(schema *table.Schema, mapping map[string]string) (func(string) int, error) {
+// newColumnFinder returns the function that gives the ordinal for a name in a header. It disregards a mapping to a column that schema lacks.
+func newColumnFinder(schema *table.Schema, mapping map[string]string) func(string) int {
 	folded, mapped := map[string]int{}, map[string]int{}
 	for ordinal, column := range schema.Columns {
 		if _, isAmbiguous := folded[foldName(column.Name)]; isAmbiguous {
@@ -59,13 +59,11 @@ func newColumnFinder(schema *table.Schema, mapping map[string]string) (func(stri
 		}
 	}
 	for name, columnName := range mapping {
-		ordinal := schema.FindOrdinal(columnName)
-		if columnName == "" {
-			ordinal = ordinalIgnored
-		} else if ordinal < 0 {
-			return nil, fmt.Errorf("--map %q: the table has no column %q", name+"="+columnName, columnName)
+		if ordinal := schema.FindOrdinal(columnName); columnName == "" {
+			mapped[foldName(name)] = ordinalIgnored
+		} else if ordinal >= 0 {
+			mapped[foldName(name)] = ordinal
 		}
-		mapped[foldName(name)] = ordinal
 	}
 	return func(name string) int {
 		if ordinal, isMapped := mapped[foldName(name)]; isMapped {
@@ -76,16 +74,18 @@ func newColumnFinder(schema *table.Schema, mapping map[string]string) (func(stri
 			return ordinal
 		}
 		return ordinalUnknown
-	}, nil
+	}
 }
 
 // findHeader returns the separator and the line that name the most columns of the table. Counting
 // separators instead would be misled by titles, decimal commas and text.
 func findHeader(file *io.SectionReader, schema *table.Schema, options Options) (best header, err error) {
-	findColumn, err := newColumnFinder(schema, options.Mapping)
-	if err != nil {
-		return best, err
+	for name, columnName := range options.Mapping {
+		if columnName != "" && schema.FindOrdinal(columnName) < 0 {
+			return best, fmt.Errorf("--map %q: the table has no column %q", name+"="+columnName, columnName)
+		}
 	}
+	findColumn := newColumnFinder(schema, options.Mapping)
 	separators := []string{",", ";", "\t", "|"}
 	if options.Separator != "" {
 		separators = []string{options.Separator}
@@ -142,6 +142,11 @@ func (h *header) matchNames(findColumn func(string) int) (columnCount int) {
 		h.ordinals = append(h.ordinals, ordinal)
 	}
 	return columnCount
+}
+
+// listColumns returns the ordinals that the file supplies, in the table's order.
+func (h *header) listColumns() []int {
+	return slices.DeleteFunc(slices.Sorted(slices.Values(h.ordinals)), func(ordinal int) bool { return ordinal < 0 })
 }
 
 func describeMissingHeader(firstText string, syntaxErr error, schema *table.Schema, options Options) error {

@@ -4,18 +4,17 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"hash"
-	"slices"
-	"strconv"
+	"math/bits"
 	"strings"
 
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
-	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // keyPrefix starts every idempotency key. Releases resume each other's imports, so the derivation of keys must not change.
 const keyPrefix = "import/v1/"
 
-// keySeries generates the idempotency keys of one import.
+// keySeries generates the idempotency keys of one import. A key covers the table's name, the column names and all rows
+// up to the last one of its transaction, so its receipt proves that this prefix of the file has committed.
 type keySeries struct {
 	// source reads the file under the table's definition at the start of the import. Its column names and literals are hashed.
 	source *source
@@ -23,17 +22,21 @@ type keySeries struct {
 	repetition string
 }
 
-// formatKey returns the key of the transaction that inserts rows. For a part of a chunk, it does not depend on rows.end.
+// formatKey returns the key of the transaction that inserts rows.
 func (series keySeries) formatKey(rows rowRange) string {
-	key := fmt.Sprintf("%s%s/%x", keyPrefix, series.repetition, rows.digest)
-	if rows.isPartial() {
-		key += "/" + strconv.Itoa(rows.start)
+	if rows.end < len(rows.lines) {
+		return series.formatPartKey(rows)
 	}
-	return key
+	return fmt.Sprintf("%s%s/%x", keyPrefix, series.repetition, rows.digest)
 }
 
-func (s *source) newDigest() hash.Hash {
-	digest := sha256.New()
+// formatPartKey returns the key that rows have if their chunk continues after them.
+func (series keySeries) formatPartKey(rows rowRange) string {
+	return fmt.Sprintf("%s%s/%x/part", keyPrefix, series.repetition, rows.computePrefixDigest(rows.end))
+}
+
+func (s *source) newDigest() hash.Cloner {
+	digest := sha256.New().(hash.Cloner)
 	fmt.Fprintln(digest, strings.ToLower(s.name.String()))
 	for _, ordinal := range s.columns {
 		fmt.Fprintln(digest, parse.QuoteIdentifier(s.schema.Columns[ordinal].Name))
@@ -41,24 +44,11 @@ func (s *source) newDigest() hash.Hash {
 	return digest
 }
 
-// bindEarlierSchema returns a copy of s for the schema before one ALTER TABLE, or nil if that statement added one of s.columns.
-func (s *source) bindEarlierSchema(earlier *table.Schema) *source {
-	bound, destination := *s, *s.target
-	destination.schema = earlier
-	bound.target, bound.header.ordinals, bound.columns, bound.uniqueIndexes = &destination, slices.Clone(s.header.ordinals), nil, nil
-	for index, ordinal := range s.header.ordinals {
-		if ordinal < 0 {
-			continue
-		}
-		earlierOrdinal := earlier.FindOrdinal(s.schema.Columns[ordinal].Name)
-		if earlierOrdinal < 0 && len(earlier.Columns) == len(s.schema.Columns) && s.schema.FindOrdinal(earlier.Columns[ordinal].Name) < 0 {
-			earlierOrdinal = ordinal
-		}
-		if earlierOrdinal < 0 {
-			return nil
-		}
-		bound.header.ordinals[index], bound.columns = earlierOrdinal, append(bound.columns, earlierOrdinal)
+// getMaxPartSize returns the first size to try for the transaction that begins at index start of rows. Further attempts
+// halve it. Sizes are powers of two that divide start, so the parts depend neither on later rows nor on where a run began.
+func getMaxPartSize(rows *chunk, start int) int {
+	if start == 0 {
+		return 1 << bits.Len(uint(len(rows.lines)-1))
 	}
-	slices.Sort(bound.columns)
-	return &bound
+	return start & -start
 }

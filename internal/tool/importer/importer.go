@@ -44,8 +44,10 @@ type Options struct {
 	UpdatesExisting bool
 	// Restarts imports rows even if an earlier run committed them.
 	Restarts bool
-	IsDryRun bool
-	Progress *cli.Progress
+	// SkipsComparison relies on the idempotency keys alone, without comparing the file with the table's rows.
+	SkipsComparison bool
+	IsDryRun        bool
+	Progress        *cli.Progress
 
 	// chunkRows replaces defaultChunkRows.
 	chunkRows int
@@ -123,6 +125,7 @@ func openClient(ctx context.Context, dsn string, retryTimeout time.Duration) (*c
 	} else if config.Params == nil {
 		config.Params = map[string]string{}
 	}
+	config.ParseTime = false // Stored values are compared as text.
 	// An ID of 0 in the file must stay 0. The server is strict in every mode.
 	config.Params["sql_mode"] = "'NO_AUTO_VALUE_ON_ZERO'"
 	return client.Open(ctx, client.Config{DSNs: []string{config.FormatDSN()}, RetryTimeout: retryTimeout})

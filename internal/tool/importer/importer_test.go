@@ -28,12 +28,14 @@ type fixture struct {
 	db   *sql.DB
 	// dsnSuffix holds the parameters of the importer's DSN, with the leading "?".
 	dsnSuffix string
+	// user and password are the importer's.
+	user, password string
 }
 
 func newFixture(t *testing.T, columns string) *fixture {
 	node := sqltest.NewNetwork(t, nil).StartNode(1, nil)
 	node.ReportsReceiptHeight.Store(true)
-	f := &fixture{t: t, ctx: t.Context(), node: node, db: node.OpenDB("")}
+	f := &fixture{t: t, ctx: t.Context(), node: node, db: node.OpenDB(""), user: sqltest.AdminUser, password: sqltest.AdminPassword}
 	f.execute("CREATE TABLE t (" + columns + ")")
 	return f
 }
@@ -47,7 +49,7 @@ func (f *fixture) queryText(query string) string { return sqltest.QueryText(f.t,
 
 func (f *fixture) importFile(content string, options Options) (*Report, error) {
 	options.Table, options.Progress, options.chunkRows = "t", cli.NewProgress(io.Discard), cmp.Or(options.chunkRows, 10)
-	return Run(f.ctx, f.node.FormatDSN(sqltest.AdminUser, sqltest.AdminPassword)+f.dsnSuffix, io.NewSectionReader(strings.NewReader(content), 0, int64(len(content))), options)
+	return Run(f.ctx, f.node.FormatDSN(f.user, f.password)+f.dsnSuffix, io.NewSectionReader(strings.NewReader(content), 0, int64(len(content))), options)
 }
 
 func (f *fixture) requireImport(content string, options Options, expectedCount, expectedResumedCount int) *Report {
@@ -111,8 +113,7 @@ func TestRemovedRowsAreNotSkipped(t *testing.T) {
 	f.requireImport("n\n100", Options{}, 1, 0)
 	_, err := f.importFile(content, Options{})
 	require.ErrorContains(t, err, "changed or removed")
-	f.execute("CREATE UNIQUE INDEX by_n ON t (n)")
-	f.requireImport(content, Options{}, 25, 0)
+	f.requireImport(content, Options{Restarts: true}, 25, 0)
 	f.requireImport(content, Options{}, 0, 25)
 
 	f.node.IsStale.Store(true)

@@ -20,7 +20,7 @@ import (
 const maxOpenChunks = 4
 
 // The numbers of server errors.
-const accessDeniedNumber, unknownTableNumber, transactionLimitNumber, statementLimitNumber = 1142, 1146, 1197, 3170
+const unknownDatabaseNumber, accessDeniedNumber, unknownTableNumber, transactionLimitNumber, statementLimitNumber = 1049, 1142, 1146, 1197, 3170
 
 // errRollBack ends a transaction that only tests rows.
 var errRollBack = errors.New("roll back")
@@ -36,8 +36,6 @@ type loader struct {
 	uncheckedRowCount int
 	// submittedKey is the idempotency key of the newest transaction that reached its COMMIT.
 	submittedKey string
-	// lacksSelectPrivilege says that checkOverlap was needed but could not run.
-	lacksSelectPrivilege bool
 }
 
 // chunkProgress has channels that are closed when a chunk's INSERT has run and when it has committed.
@@ -65,8 +63,8 @@ func loadRows(ctx context.Context, db *client.Client, rows *source, report *Repo
 		return l.describeFailure(err)
 	}
 	l.keys, l.lastLine, report.ResumedRowCount = state.keys, state.lastLine, state.rowCount
-	if len(state.receipts) > 0 && !l.options.IsDryRun {
-		report.Position, report.Height = state.receipts[len(state.receipts)-1].Position, state.getLastHeight()
+	if !l.options.IsDryRun {
+		report.Position, report.Height = state.last.Position, state.last.Height
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxOpenChunks)
@@ -88,9 +86,6 @@ func loadRows(ctx context.Context, db *client.Client, rows *source, report *Repo
 	}
 	if report.ResumedRowCount > 0 {
 		report.addNote("%d rows were skipped because an earlier run imported them; --restart imports them again", report.ResumedRowCount)
-	}
-	if l.lacksSelectPrivilege {
-		report.addNote("Without the SELECT privilege, the table was not checked for rows from another version of the file")
 	}
 	if l.uncheckedRowCount > 0 {
 		report.addNote("%d rows were not checked against the table's constraints, because they need AUTO_INCREMENT values or may refer to earlier rows", l.uncheckedRowCount)
@@ -116,8 +111,8 @@ func (l *loader) describeFailure(err error) error {
 func (l *loader) loadChunk(ctx context.Context, rows *chunk, start int, previous, own chunkProgress) (err error) {
 	markExecuted := sync.OnceFunc(func() { close(own.executed) })
 	defer markExecuted()
-	for maxCount := len(rows.lines); start < len(rows.lines); {
-		part := rowRange{chunk: rows, start: start, end: min(start+maxCount, len(rows.lines))}
+	for size := getMaxPartSize(rows, start); start < len(rows.lines); {
+		part := rowRange{chunk: rows, start: start, end: min(start+size, len(rows.lines))}
 		var result client.Result
 		if l.options.IsDryRun {
 			result, err = l.testRows(ctx, part, previous)
@@ -125,18 +120,15 @@ func (l *loader) loadChunk(ctx context.Context, rows *chunk, start int, previous
 			result, err = l.commitRows(ctx, part, previous, markExecuted)
 		}
 		if needsSplit(part, err) {
-			maxCount = (part.end - start + 1) / 2
+			for size >= part.end-start {
+				size /= 2
+			}
 			continue
 		} else if err != nil {
 			return err
 		}
-		if result.WasCommittedEarlier { // A concurrent run may have split the chunk elsewhere.
-			if part.end, err = l.findTransactionEnd(ctx, part, result.Receipt); err != nil {
-				return err
-			}
-		}
 		l.recordResult(part, result)
-		start = part.end
+		start, size = part.end, getMaxPartSize(rows, part.end)
 	}
 	close(own.finished)
 	return nil
@@ -147,8 +139,6 @@ type rowRange struct {
 	*chunk
 	start, end int
 }
-
-func (rows rowRange) isPartial() bool { return rows.end-rows.start < len(rows.lines) }
 
 // needsSplit reports whether err names a limit that fewer rows may meet.
 func needsSplit(rows rowRange, err error) bool {

@@ -18,13 +18,18 @@ import (
 // importState is an import's keys and the prefix of the file that has committed under them.
 type importState struct {
 	keys keySeries
-	// receipts are in file order, which is also the order of their positions.
-	receipts []*client.Receipt
+	// first and last are the outermost receipts that were found. They are zero if nothing has committed.
+	first, last client.Receipt
 	// rowCount and lastLine describe the committed rows.
 	rowCount, lastLine int
 }
 
-// chooseImport returns the earlier import that this run continues, or a new one.
+// chooseImport returns the earlier import that this run continues, or a new one. It follows two rules:
+//
+//   - A row is skipped only if a receipt covers it and the table holds its values.
+//   - A row without a unique key is sent only if the table has no equal row that the receipts do not account for.
+//
+// Where a rule is violated or cannot be checked, it fails.
 func (l *loader) chooseImport(ctx context.Context) (importState, error) {
 	if l.options.UpdatesExisting {
 		// Repeating an update is harmless, and skipping one is not: the rows may have changed since.
@@ -39,94 +44,71 @@ func (l *loader) chooseImport(ctx context.Context) (importState, error) {
 	fresh := importState{keys: keySeries{l.source, strconv.Itoa(importCount)}}
 	if err != nil || l.options.Restarts {
 		return fresh, err
-	}
-	mayHaveRows, err := l.hasRows(ctx, earlier.getLastHeight(), l.formatFirstRowCondition())
-	if importCount == 0 && sqlclient.GetErrorNumber(err) == accessDeniedNumber {
-		l.lacksSelectPrivilege = l.hasKeylessRow
-		return fresh, nil
-	} else if err != nil || !mayHaveRows && (importCount == 0 || l.hasKeylessRow) {
+	} else if isNew, err := l.isCertainlyNew(ctx, earlier); isNew || err != nil {
 		return fresh, err
 	}
-	earlier, hasSameColumns, err := l.findNewestImport(ctx, earlier)
+	bindings, err := l.listBindings(ctx, startHeight)
 	if err != nil {
 		return fresh, err
-	} else if len(earlier.receipts) == 0 {
-		return fresh, l.checkOverlap(ctx, fresh, startHeight)
 	}
-	storedCount, err := l.countStoredRows(ctx, earlier)
-	switch {
-	case err != nil:
-		return fresh, err
-	case storedCount == earlier.rowCount && hasSameColumns:
-		return earlier, l.checkOverlap(ctx, earlier, startHeight)
-	case storedCount == 0 && !mayHaveRows: // A unique key would reject any duplicate.
+	for _, binding := range bindings[1:] {
+		_, candidate, err := l.findImports(ctx, binding)
+		if err != nil {
+			return fresh, err
+		} else if candidate.first.Position > earlier.first.Position || candidate.first.Position == earlier.first.Position && candidate.rowCount > earlier.rowCount {
+			earlier = candidate
+		}
+	}
+	if earlier.rowCount == 0 {
+		earlier = fresh
+	}
+	if earlier.rowCount == 0 && !l.hasKeylessRow {
 		return fresh, nil
+	} else if l.options.SkipsComparison {
+		l.report.addNote("The file was not compared with the table's rows")
+		return earlier, nil
 	}
-	return fresh, newContentError("the rows up to line %d were imported from position %d on, but some may since have been changed or removed; "+
-		"pass --restart to import all rows again, pass --update to overwrite the rows with the same keys, or remove the imported rows from the file", earlier.lastLine, earlier.receipts[0].Position)
+	startsOver, err := l.compareWithTable(ctx, earlier, bindings, max(startHeight, earlier.last.Height))
+	if sqlclient.GetErrorNumber(err) == accessDeniedNumber {
+		return fresh, describeDeniedComparison(earlier, err)
+	} else if startsOver {
+		return fresh, err
+	}
+	return earlier, err
 }
 
-// getFirstHeight returns 0 if nothing has committed.
-func (state importState) getFirstHeight() proof.Height {
-	if len(state.receipts) == 0 {
-		return 0
+// isCertainlyNew reports whether the table is empty, or lacks the first key of a file that has no receipts and no row without a key.
+func (l *loader) isCertainlyNew(ctx context.Context, earlier importState) (bool, error) {
+	var rowCount int
+	query := "SELECT TABLE_ROWS FROM information_schema.TABLES WHERE TABLE_SCHEMA = " + parse.QuoteString(l.name.Database) + " AND TABLE_NAME = " + parse.QuoteString(l.name.Table)
+	tableCount := 0 // The comparison of names may match several tables.
+	err := l.scanQuery(ctx, earlier.last.Height, query, []any{&rowCount}, func() { tableCount++ })
+	if isEmpty := tableCount == 1 && rowCount == 0; isEmpty || err != nil || l.hasKeylessRow || earlier.rowCount > 0 {
+		return isEmpty, err
 	}
-	return state.receipts[0].Height
+	hasFirstKey := false
+	err = l.scanQuery(ctx, 0, "SELECT 1 FROM "+l.name.String()+" WHERE "+l.formatFirstKeyCondition(), []any{new(int)}, func() { hasFirstKey = true })
+	if sqlclient.GetErrorNumber(err) == accessDeniedNumber {
+		return false, nil
+	}
+	return !hasFirstKey, err
 }
 
-// getLastHeight returns 0 if nothing has committed.
-func (state importState) getLastHeight() proof.Height {
-	if len(state.receipts) == 0 {
-		return 0
-	}
-	return state.receipts[len(state.receipts)-1].Height
-}
-
-// findNewestImport returns newest, or a later import of the file that began under an earlier definition of the table.
-// hasSameColumns is false if a column of the file was added after that import began.
-func (l *loader) findNewestImport(ctx context.Context, newest importState) (_ importState, hasSameColumns bool, _ error) {
-	alterations, err := l.listAlterations(ctx, newest.getFirstHeight())
-	if err != nil {
-		return newest, false, err
-	}
-	keySource := l.source
-	for _, altered := range slices.Backward(alterations) {
-		if len(newest.receipts) > 0 && altered.position < newest.receipts[0].Position {
-			break
-		}
-		schema, err := l.readSchemaAt(ctx, altered.height-1)
-		if err != nil {
-			return newest, false, err
-		} else if schema == nil || altered.replacesColumn() {
-			return newest, false, nil
-		} else if keySource = keySource.bindEarlierSchema(schema); keySource == nil {
-			return newest, false, nil
-		}
-		_, candidate, err := l.findImports(ctx, keySource)
-		if err != nil {
-			return newest, false, err
-		} else if candidate.getFirstHeight() > newest.getFirstHeight() {
-			newest = candidate
-		}
-	}
-	return newest, true, nil
-}
-
-// findImports returns the number of imports that began with the first chunk of keySource, and the newest one.
+// findImports returns the number of imports that began with the first rows of keySource, and the newest one.
 func (l *loader) findImports(ctx context.Context, keySource *source) (importCount int, newest importState, _ error) {
 	err := l.scanChunks(ctx, keySource, func(rows *chunk) error {
 		for newest.rowCount == 0 {
 			keys := keySeries{keySource, strconv.Itoa(importCount)}
 			if receipt, _, err := l.findTransaction(ctx, keys, rows, 0); err != nil {
 				return err
-			} else if receipt == nil {
+			} else if receipt != nil {
+				newest.keys, newest.first = keys, *receipt
+				importCount++
+			} else if importCount == 0 {
+				return io.EOF
+			} else {
 				break
 			}
-			newest.keys = keys
-			importCount++
-		}
-		if importCount == 0 {
-			return io.EOF
 		}
 		for start := 0; start < len(rows.lines); {
 			receipt, end, err := l.findTransaction(ctx, newest.keys, rows, start)
@@ -135,7 +117,7 @@ func (l *loader) findImports(ctx context.Context, keySource *source) (importCoun
 			} else if receipt == nil {
 				return io.EOF
 			}
-			newest.receipts, newest.rowCount, newest.lastLine = append(newest.receipts, receipt), newest.rowCount+end-start, rows.lines[end-1]
+			newest.last, newest.rowCount, newest.lastLine = *receipt, newest.rowCount+end-start, rows.lines[end-1]
 			start = end
 		}
 		return nil
@@ -146,25 +128,21 @@ func (l *loader) findImports(ctx context.Context, keySource *source) (importCoun
 	return importCount, newest, err
 }
 
-// findTransaction returns the receipt of the transaction that began with row start of rows, or nil, and the index after its rows.
+// findTransaction returns a receipt that covers the rows [start, end) of rows, or nil if row start has not committed.
 func (l *loader) findTransaction(ctx context.Context, keys keySeries, rows *chunk, start int) (_ *client.Receipt, end int, _ error) {
 	part := rowRange{rows, start, len(rows.lines)}
 	receipt, err := l.db.FindReceipt(ctx, keys.formatKey(part))
-	if receipt == nil && err == nil && start == 0 { // The chunk may have been split.
-		part.end = 1
-		receipt, err = l.db.FindReceipt(ctx, keys.formatKey(part))
+	for size := getMaxPartSize(rows, start); size > 0 && receipt == nil && err == nil; size /= 2 {
+		// A part can end with the chunk if the rows after it were removed from the file.
+		if part.end = start + size; part.end <= len(rows.lines) {
+			receipt, err = l.db.FindReceipt(ctx, keys.formatPartKey(part))
+		}
 	}
-	if receipt != nil && err == nil {
-		end, err = l.findTransactionEnd(ctx, part, receipt)
-	}
-	return receipt, end, err
+	return receipt, part.end, err
 }
 
-// formatFirstRowCondition matches a unique key of the file's first row, or every row if the file has one without a key.
-func (s *source) formatFirstRowCondition() string {
-	if s.hasKeylessRow {
-		return "TRUE"
-	}
+// formatFirstKeyCondition matches a unique key of the file's first row, which must have one.
+func (s *source) formatFirstKeyCondition() string {
 	var comparisons []string
 	index := s.uniqueIndexes[slices.IndexFunc(s.uniqueIndexes, func(index *table.Index) bool { return hasKey(s.firstRow, index) })]
 	for _, ordinal := range index.Ordinals() {

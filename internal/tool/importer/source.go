@@ -43,7 +43,7 @@ func openSource(file *io.SectionReader, destination *target, options Options, re
 	} else if err := s.header.checkColumns(s.schema, report); err != nil {
 		return nil, err
 	}
-	s.columns = slices.DeleteFunc(slices.Sorted(slices.Values(s.header.ordinals)), func(ordinal int) bool { return ordinal < 0 })
+	s.columns = s.header.listColumns()
 	for _, index := range s.schema.ListIndexes() {
 		if index.Unique && !slices.ContainsFunc(index.Ordinals(), func(ordinal int) bool { return !slices.Contains(s.columns, ordinal) }) {
 			s.uniqueIndexes = append(s.uniqueIndexes, index)

@@ -1,0 +1,125 @@
+package importer
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
+	"github.com/vinterhall/vinterdb/internal/sql/ddl"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// A binding is a copy of the source whose fields are assigned to the columns of an earlier definition of the table.
+// Bindings are candidates only. A wrong one has keys that never committed, and a missing one leaves the file to checkOverlap.
+
+// listBindings returns l.source, followed by its distinct bindings for the definitions up to lastHeight.
+func (l *loader) listBindings(ctx context.Context, lastHeight proof.Height) ([]*source, error) {
+	schemas, err := l.listSchemas(ctx, definition{}, definition{lastHeight + 1, l.schema})
+	bindings := []*source{l.source}
+	for _, schema := range schemas {
+		for _, ordinals := range [][]int{l.assignByColumnName(schema), l.assignByHeader(schema)} {
+			bound := l.bindSchema(schema, ordinals)
+			if len(bound.columns) > 0 && !slices.ContainsFunc(bindings, bound.hasEqualLiterals) {
+				bindings = append(bindings, bound)
+			}
+		}
+	}
+	return bindings, err
+}
+
+// definition has a nil schema if no table had the name at height.
+type definition struct {
+	height proof.Height
+	schema *table.Schema
+}
+
+// listSchemas finds the schemas between two heights by bisection, which needs no SELECT privilege. It can miss one that was reverted.
+func (l *loader) listSchemas(ctx context.Context, low, high definition) ([]*table.Schema, error) {
+	if high.height-low.height <= 1 || hasEqualColumns(low.schema, high.schema) {
+		return nil, nil
+	}
+	middle := definition{height: low.height + (high.height-low.height)/2}
+	var text string
+	err := l.scanQuery(ctx, middle.height, fmt.Sprintf("SHOW CREATE TABLE %s AS OF %d", l.name, middle.height), []any{new(string), &text}, func() {})
+	if number := sqlclient.GetErrorNumber(err); number == unknownTableNumber || number == unknownDatabaseNumber {
+		err = nil
+	} else if err == nil {
+		middle.schema, err = ddl.ParseColumnsAndKeys(text)
+	}
+	if err != nil {
+		return nil, err
+	}
+	schemas, err := l.listSchemas(ctx, middle, high)
+	if err != nil {
+		return nil, err
+	} else if middle.schema != nil {
+		schemas = append(schemas, middle.schema)
+	}
+	older, err := l.listSchemas(ctx, low, middle)
+	return append(schemas, older...), err
+}
+
+func hasEqualColumns(left, right *table.Schema) bool {
+	if left == nil || right == nil {
+		return left == right
+	}
+	return slices.EqualFunc(left.Columns, right.Columns, isEqualColumn)
+}
+
+// isEqualColumn compares the properties that determine a field's literal.
+func isEqualColumn(left, right table.Column) bool {
+	return left.Name == right.Name && left.Type.Equal(&right.Type) && left.Nullable == right.Nullable &&
+		left.AutoIncrement == right.AutoIncrement && hasDefault(&left) == hasDefault(&right)
+}
+
+// assignByColumnName returns each field's ordinal in earlier. Names that only one of the schemas has are paired in order, as renames.
+func (s *source) assignByColumnName(earlier *table.Schema) []int {
+	var formerOrdinals []int
+	for ordinal, column := range earlier.Columns {
+		if !column.Hidden && s.schema.FindOrdinal(column.Name) < 0 {
+			formerOrdinals = append(formerOrdinals, ordinal)
+		}
+	}
+	ordinals := slices.Clone(s.header.ordinals)
+	for ordinal, column := range s.schema.Columns {
+		earlierOrdinal := earlier.FindOrdinal(column.Name)
+		if earlierOrdinal < 0 && !column.Hidden && len(formerOrdinals) > 0 {
+			earlierOrdinal, formerOrdinals = formerOrdinals[0], formerOrdinals[1:]
+		}
+		if index := slices.Index(s.header.ordinals, ordinal); index >= 0 {
+			ordinals[index] = max(earlierOrdinal, ordinalIgnored)
+		}
+	}
+	return ordinals
+}
+
+// assignByHeader returns each field's ordinal in earlier, as the header and the mappings that are valid for earlier determine it.
+func (s *source) assignByHeader(earlier *table.Schema) (ordinals []int) {
+	findColumn := newColumnFinder(earlier, s.options.Mapping)
+	for _, name := range s.header.names {
+		ordinal := findColumn(name)
+		if ordinal < 0 || slices.Contains(ordinals, ordinal) {
+			ordinal = ordinalIgnored
+		}
+		ordinals = append(ordinals, ordinal)
+	}
+	return ordinals
+}
+
+func (s *source) bindSchema(earlier *table.Schema, ordinals []int) *source {
+	bound, destination := *s, *s.target
+	destination.schema = earlier
+	bound.target, bound.header.ordinals, bound.uniqueIndexes = &destination, ordinals, nil
+	bound.columns = bound.header.listColumns()
+	return &bound
+}
+
+// hasEqualLiterals reports whether both sources send the same fields, in the same order, to equal columns.
+func (s *source) hasEqualLiterals(other *source) bool {
+	return slices.EqualFunc(s.columns, other.columns, func(ordinal, otherOrdinal int) bool {
+		return isEqualColumn(s.schema.Columns[ordinal], other.schema.Columns[otherOrdinal]) &&
+			slices.Index(s.header.ordinals, ordinal) == slices.Index(other.header.ordinals, otherOrdinal)
+	})
+}

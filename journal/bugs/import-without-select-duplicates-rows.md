@@ -1,0 +1,10 @@
+# An account without SELECT duplicated rows when it resumed after a schema change
+
+- **Status:** fixed
+- **Severity:** lost data
+- **Found by:** an independent model-run test of imports.
+- **Symptom:** Committed rows without a key were sent again, with only a note.
+- **Cause:** Error 1142 in the search for an earlier import started a new one.
+- **Fix:** The command stops if it cannot compare a keyless file with a table that has rows. Earlier definitions come from `SHOW CREATE TABLE ... AS OF`, which needs no SELECT, so `--skip-comparison` resumes correctly.
+- **Cost:** Such an account needs that flag for a keyless import into a table with rows, and for every repetition.
+- **Test:** `TestImportWithoutSelectPrivilege` in `internal/tool/importer/scenario_test.go`.
