@@ -18,17 +18,35 @@ func TestPolicyKeepsAJSONColumnImmutable(t *testing.T) {
 	}
 }
 
+func TestCheckWithADoubleBoundAgreesWithAQuery(t *testing.T) {
+	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
+	for _, condition := range []string{
+		"amount < 1e12", "amount <> 1e12", "amount < 1e14", "amount <= 1e14", "1e14 < amount", "amount BETWEEN 1e14 AND 1e14", "amount NOT IN (1e12, 1e14)",
+		"-amount >= -1e14", "-amount <> -1e12", "amount + 0 < 1e14", "1e14 < amount + 0", "amount + 0 BETWEEN 1e14 AND 1e14",
+	} {
+		sqltest.ExecuteAll(t, db, "DROP TABLE IF EXISTS prices", "CREATE TABLE prices (amount DECIMAL(19,4), CHECK ("+condition+"))")
+		for _, amount := range []string{
+			"999999999999.9999", "1000000000000.0000", "99999999999999.9921", "99999999999999.9922", "100000000000000.0078", "100000000000000.0079",
+		} {
+			expected := sqltest.QueryText(t, db, "SELECT IF("+condition+", 'affected 1', 'Error 3819') FROM (SELECT CAST("+amount+" AS DECIMAL(19,4)) AS amount) price")
+			require.Contains(t, formatResult(db.Exec("INSERT INTO prices VALUES ("+amount+")")), expected, "%s for %s", condition, amount)
+		}
+	}
+}
+
 func TestValidChecksAreAccepted(t *testing.T) {
 	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
 	db.SetMaxOpenConns(1)
-	for _, test := range []struct{ setup, statement string }{
-		{"CREATE TABLE prices (id INT PRIMARY KEY, amount DECIMAL(19,4))", "ALTER TABLE prices ADD CHECK (amount < 1e12)"},
-		{"CREATE TABLE events (id INT PRIMARY KEY, created TIMESTAMP NULL, CHECK (created >= '2020-01-01'))", "ALTER TABLE events MODIFY created DATETIME"},
-		{"SET time_zone = '-05:00'", "CREATE TABLE offers (id INT PRIMARY KEY, expires TIMESTAMP NULL, CHECK (expires <= '9999-12-31 23:59:59'))"},
+	for _, test := range []struct{ zone, condition, change string }{
+		{"+00:00", "created >= '2020-01-01'", "ALTER TABLE events MODIFY created DATETIME"},
+		{"+00:00", "created >= '2020-01-01 02:00:00+02:00'", "ALTER TABLE events MODIFY created DATETIME(3)"},
+		{"-05:00", "created BETWEEN '2020-01-01' AND '9999-12-31 23:59:59'", "ALTER TABLE events MODIFY created TIMESTAMP(3) NULL"},
+		{"+05:00", "(created) >= ('2020-01-01')", "DO 1"},
 	} {
-		sqltest.ExecuteAll(t, db, test.setup)
-		_, err := db.Exec(test.statement)
-		bugtest.ExpectFailure(t, "journal/bugs/valid-checks-are-refused.md", err)
+		sqltest.ExecuteAll(t, db, "SET time_zone = '"+test.zone+"'", "DROP TABLE IF EXISTS events",
+			"CREATE TABLE events (created TIMESTAMP NULL, CHECK ("+test.condition+"))", test.change, "INSERT INTO events VALUES ('2020-01-01 00:00:00')")
+		assertStatementError(t, db, "INSERT INTO events VALUES ('2019-12-31 23:59:59')", "Error 3819")
+		require.Equal(t, "0", sqltest.QueryText(t, db, "SELECT COUNT(*) FROM ledger.suspect_checks"))
 	}
 }
 

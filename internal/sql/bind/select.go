@@ -126,7 +126,7 @@ func (block *Block) addItem(source *ast.AliasedExpr) error {
 		block.binder.itemDepths[value] = block.binder.innermostDepth + addedDepth
 	}
 	var item selectItem
-	if name, isColumn := stripParentheses(source.Expr).(*ast.ColName); isColumn {
+	if name, isColumn := parse.StripParentheses(source.Expr).(*ast.ColName); isColumn {
 		if column, _ := block.visible.findColumn(name, clauseSelect); column != nil {
 			item = *column
 		}
@@ -141,7 +141,7 @@ func NameColumn(source *ast.AliasedExpr) string {
 	if !source.As.IsEmpty() {
 		return source.As.String()
 	}
-	switch operand := stripParentheses(source.Expr).(type) {
+	switch operand := parse.StripParentheses(source.Expr).(type) {
 	case *ast.ColName:
 		return operand.Name.String()
 	case *ast.NullVal:
@@ -158,19 +158,9 @@ func NameColumn(source *ast.AliasedExpr) string {
 	return parse.RestoreQuerySyntax(text)
 }
 
-func stripParentheses(source ast.Expr) ast.Expr {
-	for {
-		parenthesized, isParenthesized := source.(*ast.ParenExpr)
-		if !isParenthesized {
-			return source
-		}
-		source = parenthesized.Expr
-	}
-}
-
 // findItemByPosition returns nil unless source is an unsigned integer literal.
 func (block *Block) findItemByPosition(source ast.Expr) (*scalar.Expr, error) {
-	literal, isLiteral := stripParentheses(source).(*ast.SQLVal)
+	literal, isLiteral := parse.StripParentheses(source).(*ast.SQLVal)
 	if !isLiteral || literal.Type != ast.IntVal || literal.Val[0] == '-' {
 		return nil, nil
 	}
@@ -185,7 +175,7 @@ func (block *Block) findItemByPosition(source ast.Expr) (*scalar.Expr, error) {
 // ORDER BY, and in GROUP BY only if the column is ambiguous.
 func (block *Block) bindKey(source ast.Expr) (*scalar.Expr, error) {
 	value, err := block.findItemByPosition(source)
-	if name, isColumn := stripParentheses(source).(*ast.ColName); isColumn {
+	if name, isColumn := parse.StripParentheses(source).(*ast.ColName); isColumn {
 		if column, _ := block.visible.findColumn(name, block.clause); column == nil || block.clause == clauseOrder {
 			value, err = block.findItem(name)
 		}

@@ -30,7 +30,7 @@ func splitQuantifiedComparison(source *ast.ComparisonExpr) (operator string, isA
 	}
 	candidates := source.Right
 	if tuple, isTuple := candidates.(ast.ValTuple); isTuple && len(tuple) == 1 {
-		candidates = stripParentheses(tuple[0]) // IN ((query)) is IN (query).
+		candidates = parse.StripParentheses(tuple[0]) // IN ((query)) is IN (query).
 	}
 	query, _ = candidates.(*ast.Subquery)
 	if source.Operator == ast.InStr {
@@ -74,8 +74,11 @@ func (block *Block) bindScalarSubquery(source *ast.Subquery) (*scalar.Expr, erro
 	}
 	subquery := &plan.Subquery{Kind: plan.SubqueryScalar, Input: bound.node, Columns: bound.listValues()}
 	values := subquery.NewExpressions()
-	for index, value := range values {
-		values[index] = scalar.ConvertMembersToText(value)
+	// MySQL replaces a query that has only a select list by its expression, so an ENUM or SET keeps its number.
+	if tree, isSelect := source.Select.(*ast.Select); !isSelect || len(values) > 1 || len(tree.From) > 0 || tree.Where != nil || tree.Having != nil {
+		for index, value := range values {
+			values[index] = scalar.ConvertMembersToText(value)
+		}
 	}
 	return scalar.NewRow(values...), nil
 }

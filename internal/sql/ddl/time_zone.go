@@ -1,7 +1,6 @@
 package ddl
 
 import (
-	"slices"
 	"strings"
 	"time"
 
@@ -34,6 +33,10 @@ func (planner *planner) normalizeTemporalConstant(source ast.Expr, target table.
 	if ctx.Err() != nil || value.IsNull() {
 		return source
 	}
+	if target == table.TypeTimestamp {
+		// The offset can move a bound out of the range of dates. No TIMESTAMP is near either end.
+		value = table.NewDatetime(min(max(value.Int(), temporal.MinDatetime), temporal.MaxDatetime))
+	}
 	text := strings.TrimSuffix(targetType.FormatValue(value), ".000000")
 	if target == table.TypeTimestamp {
 		text += "+00:00"
@@ -41,22 +44,33 @@ func (planner *planner) normalizeTemporalConstant(source ast.Expr, target table.
 	return ast.NewStrVal([]byte(text))
 }
 
-// normalizeComparedTimestamps applies normalizeTemporalConstant to each operand of condition that is compared with a
-// TIMESTAMP column. Replay has no time zone.
-func (editor *tableEditor) normalizeComparedTimestamps(condition ast.Expr, zone *time.Location) (isChanged bool, _ error) {
-	schema := editor.schema
-	isTimestampColumn := func(operand *ast.Expr) bool {
-		name, isName := (*operand).(*ast.ColName)
-		if !isName {
-			return false
+// findTimestampTarget returns the type for the constants that are compared with operands: TIMESTAMP if one is such a column,
+// or DATETIME if the statement changes such a column to another type.
+func (editor *tableEditor) findTimestampTarget(operands []*ast.Expr) (target table.TypeKind, isFound bool) {
+	schema, current := editor.schema, editor.Catalog.GetSchema(editor.schema.ID)
+	for _, operand := range operands {
+		name, isName := parse.StripParentheses(*operand).(*ast.ColName)
+		if !isName || schema.FindOrdinal(name.Name.String()) < 0 {
+			continue
 		}
-		ordinal := schema.FindOrdinal(name.Name.String())
-		return ordinal >= 0 && schema.Columns[ordinal].Type.Kind == table.TypeTimestamp
+		if column := &schema.Columns[schema.FindOrdinal(name.Name.String())]; column.Type.Kind == table.TypeTimestamp {
+			return table.TypeTimestamp, true
+		} else if current != nil {
+			previous := current.GetColumn(column.ID)
+			isFound = isFound || previous != nil && previous.Type.Kind == table.TypeTimestamp
+		}
 	}
+	return table.TypeDatetime, isFound
+}
+
+// normalizeComparedTimestamps applies normalizeTemporalConstant to each operand of condition that is compared with a
+// present or former TIMESTAMP column. Replay has no time zone.
+func (editor *tableEditor) normalizeComparedTimestamps(condition ast.Expr, zone *time.Location) (isChanged bool, _ error) {
 	err := parse.Walk(&condition, parse.Visitor{Enter: func(node ast.SQLNode) error {
-		if operands := listComparedOperands(node); slices.ContainsFunc(operands, isTimestampColumn) {
+		operands := listComparedOperands(node)
+		if target, isFound := editor.findTimestampTarget(operands); isFound {
 			for _, operand := range operands {
-				if literal, isLiteral := editor.normalizeTemporalConstant(*operand, table.TypeTimestamp, zone).(*ast.SQLVal); isLiteral && *operand != literal {
+				if literal, isLiteral := editor.normalizeTemporalConstant(*operand, target, zone).(*ast.SQLVal); isLiteral && *operand != literal {
 					*operand, isChanged = literal, true
 				}
 			}

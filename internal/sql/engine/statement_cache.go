@@ -11,6 +11,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/template"
 )
 
@@ -55,6 +56,9 @@ type statement struct {
 
 // newStatement takes the results of the parser.
 func newStatement(database string, parsed *parse.Statement, err error) *statement {
+	if err == nil && parsed.HasVariableHint {
+		err = sqlerror.NewNotSupportedError("the hint SET_VAR for a variable that affects results; use SET")
+	}
 	if err == nil {
 		err = dml.PrepareTree(parsed.Tree)
 	}

@@ -55,8 +55,7 @@ func (lowering *Lowering) addInput(input Input) expr.Node {
 	return expr.Node{Operator: expr.OpParameter, Slot: len(lowering.Inputs) - 1}
 }
 
-// maxFloatDigits is the number of decimal digits that every DOUBLE keeps.
-const maxFloatDigits = 15
+const maxFloatDigits = scalar.MaxDoubleDigits
 
 // exceedsFloatDigits reports whether a value of an exact operand, written with scale fraction digits, can have more
 // than maxFloatDigits digits.
@@ -68,9 +67,13 @@ func exceedsFloatDigits(operand *scalar.Expr, scale uint8) bool {
 // maxScale fraction digits, and at most maxFloatDigits digits when it is extended to minScale.
 func (lowering *Lowering) addFloatInput(node *scalar.Expr, minScale, maxScale uint8) expr.Node {
 	return lowering.addInput(Input{Source: scalar.Convert(node, scalar.DoubleType), adapt: func(number table.Value) (table.Value, bool) {
-		decimal, err := table.ParseDecimal(strconv.FormatFloat(number.Float64(), 'f', -1, 64))
-		return decimal, err == nil && decimal.Scale() <= maxScale && decimal.Rescale(max(decimal.Scale(), minScale)).FitsPrecision(maxFloatDigits)
+		return convertShortFloat(number, minScale, maxScale)
 	}})
+}
+
+func convertShortFloat(number table.Value, minScale, maxScale uint8) (_ table.Value, isValid bool) {
+	decimal, err := table.ParseDecimal(strconv.FormatFloat(number.Float64(), 'f', -1, 64))
+	return decimal, err == nil && decimal.Scale() <= maxScale && decimal.Rescale(max(decimal.Scale(), minScale)).FitsPrecision(maxFloatDigits)
 }
 
 // limitToFloatDigits makes replay fail with an overflow if a number with scale fraction digits has more than maxFloatDigits digits.

@@ -13,7 +13,7 @@ func (lowering *Lowering) lowerComparison(node *scalar.Expr) expr.Node {
 	if node.Comparator().ComparesJSON() && (!lowering.isPolicy || !isJSONColumnEquality(node)) {
 		return lowering.refuse("a comparison of JSON values") // Replay would compare their text.
 	} else if node.Comparator().IsApproximate() {
-		lowerOperand = lowering.chooseApproximateLowering(node.Args)
+		lowerOperand = lowering.chooseApproximateLowering(node)
 	} else if index := slices.IndexFunc(node.Args, isMemberNumber); index >= 0 {
 		// Names stay valid if ALTER TABLE renumbers the members.
 		collation, lowerOperand = node.Args[index].Type.Collation, lowering.lowerMemberName
@@ -56,14 +56,15 @@ func (lowering *Lowering) lowerMemberName(operand *scalar.Expr) expr.Node {
 }
 
 // chooseApproximateLowering makes the operands of a comparison all floats or all exact, as replay requires.
-func (lowering *Lowering) chooseApproximateLowering(operands []*scalar.Expr) func(*scalar.Expr) expr.Node {
+func (lowering *Lowering) chooseApproximateLowering(comparison *scalar.Expr) func(*scalar.Expr) expr.Node {
 	// wideScale is the scale of an operand that can differ from a constant and still convert to the same DOUBLE.
 	readsFloat, rowOperandCount, wideScale := false, 0, uint8(0)
-	for _, operand := range operands {
+	var rowOperand *scalar.Expr
+	for _, operand := range comparison.Args {
 		if operand.IsRowIndependent() {
 			continue
 		}
-		rowOperandCount++
+		rowOperand, rowOperandCount = operand, rowOperandCount+1
 		if scale := operand.GetOperandScale(); exceedsFloatDigits(operand, scale) {
 			wideScale = max(wideScale, scale)
 		}
@@ -79,6 +80,9 @@ func (lowering *Lowering) chooseApproximateLowering(operands []*scalar.Expr) fun
 		case readsFloat:
 			return lowering.lowerValue(scalar.Convert(operand, scalar.DoubleType))
 		case operand.IsRowIndependent():
+			if rowOperandCount == 1 && isExact(&rowOperand.Type.Type) {
+				return lowering.addFloatBound(operand, wideScale, rowOperand.GetOperandScale(), chooseBoundDirection(comparison, operand))
+			}
 			return lowering.addFloatInput(operand, wideScale, maxFloatDigits)
 		case rowOperandCount == 1 && isExactOrCode(&operand.Type.Type):
 			return lowering.lowerValue(operand)

@@ -100,10 +100,7 @@ func (found restrictions) canUseIndex(comparison, column *scalar.Expr) bool {
 
 // isApproximate reports whether different values of column can equal the same operand of comparison.
 func isApproximate(comparison, column *scalar.Expr) bool {
-	const exactDoubleDigitCount = 15
-	kind := column.Type.Kind
-	return comparison.Comparator().IsApproximate() &&
-		(kind == table.TypeBigInt || kind == table.TypeBit || kind == table.TypeDecimal && column.Type.Precision > exactDoubleDigitCount)
+	return comparison.Comparator().IsApproximate() && (column.Type.Kind == table.TypeBit || column.Type.ExceedsDoubleDigits())
 }
 
 // addComparison handles `column operator values`.

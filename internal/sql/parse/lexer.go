@@ -115,6 +115,9 @@ func (lexer *lexer) skipComment(rest string) {
 		return
 	}
 	digits := code[:len(code)-len(strings.TrimLeft(code, "0123456789"))]
+	if len(digits) < len("50001") {
+		digits = "" // A shorter number is code, not a version.
+	}
 	if version, _ := strconv.Atoi(digits); version <= MySQLVersion || version == ExtensionVersion {
 		lexer.isInsideExecutable, size = true, len("/*!")+len(digits)
 	}

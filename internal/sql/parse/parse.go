@@ -64,6 +64,8 @@ type Statement struct {
 	LocksRows bool
 	// ReadsHistory is set if a table has AS OF.
 	ReadsHistory bool
+	// HasVariableHint is set by a SET_VAR hint that should change the effect of the statement. Text omits it.
+	HasVariableHint bool
 
 	// conversionNumber is the position of Conversion among the clauses, starting at 1, or 0.
 	conversionNumber int
@@ -160,6 +162,9 @@ func (statement *Statement) scanText(ctx context.Context, text string, options O
 		edits = appendQueryEdits(edits, beforePrevious, previous, current)
 		if err := editor.visitToken(beforePrevious, previous, current); err != nil {
 			return "", err
+		}
+		if precedesVariableHint(text, previous, current) && !first.matchesAny("create", "alter") { // MySQL ignores it in a view.
+			statement.HasVariableHint = true
 		}
 		isAdjacent := previous.getEnd() == current.offset
 		switch {

@@ -79,3 +79,14 @@ func (visitor Visitor) walkReference(value reflect.Value) error {
 	}
 	return nil
 }
+
+// StripParentheses returns the expression inside all enclosing parentheses.
+func StripParentheses(source ast.Expr) ast.Expr {
+	for {
+		parenthesized, isParenthesized := source.(*ast.ParenExpr)
+		if !isParenthesized {
+			return source
+		}
+		source = parenthesized.Expr
+	}
+}

@@ -115,10 +115,15 @@ func (ctx *Context) readCompleteFloat(target *table.Type, value table.Value, sou
 
 // convertToCode converts to the types that are stored as an unsigned number.
 func (ctx *Context) convertToCode(target *table.Type, value table.Value, source *Type) (table.Value, error) {
+	const maxYear = 2155
 	hasMembers := len(target.Members) > 0
 	isText := !source.isIn(familyNumber) && (hasMembers || !source.hasMembers())
 	switch {
-	case value.IsFloat() && target.Kind != table.TypeYear:
+	case !hasMembers && (value.Kind() == table.KindDecimal || value.IsFloat() && target.Kind == table.TypeYear) && getFloat(value) < 0:
+		return null, table.ErrOutOfRange // MySQL checks the sign of these numbers before it removes their fraction.
+	case value.IsFloat() && target.Kind == table.TypeYear && value.Float64() > maxYear:
+		return null, table.ErrOutOfRange
+	case value.IsFloat():
 		value = table.NewFloat64(math.Trunc(value.Float64()))
 	case value.Kind() == table.KindDecimal && hasMembers:
 		value = expr.DivideTruncated(value, table.NewInt(1), 0)

@@ -2,6 +2,7 @@ package scalar
 
 import (
 	"cmp"
+	"math"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -134,8 +135,16 @@ func newDecimalCast(operand *Expr, precision, scale int) (*Expr, error) {
 
 func castToYear(ctx *Context, node *Expr, value table.Value) table.Value {
 	source := &node.Args[0].Type
-	year, err := ctx.convertToCode(&node.Type.Type, value, source)
-	if err != nil || node.Type.ValidateValue(year) != nil {
+	rounded := value // Unlike an assignment, a cast removes the fraction before it checks the sign.
+	if value.Kind() == table.KindFloat64 {
+		rounded = table.NewFloat64(math.RoundToEven(value.Float64()))
+	} else if value.Kind() == table.KindFloat32 {
+		rounded = table.NewFloat64(math.Trunc(value.Float64()))
+	} else if value.Kind() == table.KindDecimal {
+		rounded = value.Rescale(0)
+	}
+	year, err := ctx.convertToCode(&node.Type.Type, rounded, source)
+	if err != nil || node.Type.ValidateValue(year) != nil || strings.HasPrefix(value.Text(), "-") && source.isIn(familyString) {
 		ctx.warnTruncated("YEAR", source.FormatText(ctx, value))
 		return null
 	}

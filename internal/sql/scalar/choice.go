@@ -72,7 +72,8 @@ func newSimpleCase(value *Expr, candidates, results []*Expr) (*Expr, error) {
 				}
 				return operand
 			})
-			if conditions[index], err = NewComparison(OpEqual, pair[0], pair[1]); err != nil {
+			// Unlike =, CASE does not make a DOUBLE constant exact.
+			if conditions[index], err = compareValues(OpEqual, unwrapWholeDoubles(pair)); err != nil {
 				return nil, err
 			}
 		}

@@ -36,7 +36,7 @@ func TestKeysAgreeWithComparisons(t *testing.T) {
 				continue
 			}
 			for _, operand := range numbers {
-				comparison, err := NewComparison(OpEqual, NewColumn(0, NewColumnType(column)), operand)
+				comparison, err := NewComparison(OpEqual, NewColumn(0, NewColumnType(column)), NewColumn(1, operand.Type))
 				require.NoError(t, err)
 				comparator, value := comparison.Comparator(), operand.Value
 				order, description := comparator.Compare(stored, value), []any{"%v in %v and %v", stored, columnType, value}

@@ -13,7 +13,11 @@ func NewComparison(op Op, left, right *Expr) (*Expr, error) {
 	if left.Op == OpRow || right.Op == OpRow {
 		return newRowComparison(op, left, right)
 	}
-	operands := unwrapComparedDoubles(left, right)
+	return compareValues(op, convertComparedDoubles(left, right))
+}
+
+// compareValues is NewComparison for two operands that are not rows, without convertComparedDoubles.
+func compareValues(op Op, operands []*Expr) (*Expr, error) {
 	return newComparisonNode(Expr{Op: op, Type: BooleanType, Args: operands, compute: evaluateComparison}, chooseDomain(operands[0], operands[1]))
 }
 
@@ -112,7 +116,7 @@ func NewIn(value *Expr, candidates ...*Expr) (*Expr, error) {
 	if len(candidates) == 1 {
 		return NewComparison(OpEqual, value, candidates[0])
 	}
-	operands := unwrapComparedDoubles(append([]*Expr{value}, candidates...)...)
+	operands := convertComparedDoubles(append([]*Expr{value}, candidates...)...)
 	if !slices.ContainsFunc(operands, func(operand *Expr) bool { return operand.Op == OpRow }) && len(candidates) > 0 {
 		if domain, isCommon := findCommonDomain(operands); isCommon {
 			node := Expr{Op: OpIn, Type: BooleanType, Args: operands, compute: evaluateIn}
@@ -196,7 +200,7 @@ func evaluateSortedIn(ctx *Context, node *Expr) table.Value {
 }
 
 func newBetween(operands []*Expr) (*Expr, error) {
-	operands = convertJSONOperands(unwrapComparedDoubles(operands...)...)
+	operands = convertJSONOperands(convertComparedDoubles(operands...)...)
 	domain, isCommon := findCommonDomain(operands)
 	if !isCommon {
 		domain = familyFloat

@@ -57,15 +57,6 @@ func (node *Expr) UnwrapWholeDouble() *Expr {
 	return node
 }
 
-// unwrapComparedDoubles applies UnwrapWholeDouble to the operands of a comparison if all are integers then. The result
-// of the comparison is the same, and a key lookup stays exact.
-func unwrapComparedDoubles(operands ...*Expr) []*Expr {
-	if unwrapped := mapOperands(operands, (*Expr).UnwrapWholeDouble); collectFamilies(unwrapped) == familyInteger {
-		return unwrapped
-	}
-	return operands
-}
-
 // parameterClass determines the type of a parameter.
 type parameterClass struct {
 	kind  table.Kind
