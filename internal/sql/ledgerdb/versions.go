@@ -3,6 +3,7 @@ package ledgerdb
 import (
 	"cmp"
 	"encoding/json"
+	"math/big"
 	"slices"
 	"strings"
 
@@ -207,16 +208,30 @@ func (reader *versionReader) convertValue(value table.Value, storedType *table.T
 	}
 	storedText := storedType.FormatValue(value)
 	converted, err := column.Type.Parse(storedText)
-	isExact := err == nil
-	if isExact && column.Type.FormatValue(converted) != storedText { // Parse rounds.
-		restored, err := storedType.Parse(column.Type.FormatValue(converted))
-		isExact = err == nil && storedType.FormatValue(restored) == storedText
-	}
-	if !isExact {
+	if err != nil || !isExactConversion(storedType, storedText, &column.Type, column.Type.FormatValue(converted)) {
 		reader.ctx.Warn(sqlerror.CodeDataTruncated, "A past value of column '%s' does not fit its present type; see ledger_new_row", column.Name)
 		return table.Value{}
 	}
 	return converted
+}
+
+// isExactConversion reports whether target.Parse, which rounds, kept the value of storedText when it gave convertedText.
+func isExactConversion(storedType *table.Type, storedText string, target *table.Type, convertedText string) bool {
+	isString := func(valueType *table.Type) bool { return valueType.IsCharacterString() || valueType.IsBinaryString() }
+	switch {
+	case convertedText == storedText:
+		return true
+	case isString(target) || !isString(storedType) && storedType.Members == nil:
+		restored, err := storedType.Parse(convertedText)
+		return err == nil && storedType.FormatValue(restored) == storedText
+	case target.Kind == table.TypeFloat || target.Kind == table.TypeDouble:
+		stored, isStoredValid := new(big.Rat).SetString(storedText)
+		converted, isConvertedValid := new(big.Rat).SetString(convertedText)
+		return isStoredValid && isConvertedValid && stored.Cmp(converted) == 0
+	}
+	// A text has several spellings of one value, such as '1.5' and '1.50', so converting back would change it.
+	_, err := target.ParsePrintableText(storedText)
+	return err == nil
 }
 
 // formatJSON returns a row as a JSON object, without a hidden key, or nil for no row.
