@@ -45,6 +45,7 @@ type statementPlan struct {
 type planSettings struct {
 	collation                           table.Collation
 	requiresFullGroupBy, hasSelectLimit bool
+	hasZoneTransitions                  bool
 }
 
 type tablePrivilege struct {
@@ -172,7 +173,7 @@ func (planner *planner) bindSelect(tree ast.SelectStatement) (_ *plan.Query, err
 
 // newBindOptions offers syntax to resolver, which may be nil, before the session.
 func (planner *planner) newBindOptions(resolver scalar.ResolverFunc) bind.Options {
-	binder := &scalar.Binder{Signature: planner.signature, Collation: planner.settings.collation}
+	binder := &scalar.Binder{Signature: planner.signature, Collation: planner.settings.collation, HasZoneTransitions: planner.settings.hasZoneTransitions}
 	resolveSession := func(source ast.Expr) (*scalar.Expr, error) {
 		switch source := source.(type) {
 		case *ast.ColName:

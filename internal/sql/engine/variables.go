@@ -179,6 +179,7 @@ func (session *Session) applyVariable(name string, value table.Value) (_ table.V
 	case variable.TimeZone:
 		zone, err := scalar.LoadTimeZone(text)
 		session.timeZone = cmp.Or(zone, session.timeZone)
+		session.hasZoneTransitions = hasTransitions(session.timeZone)
 		return value, err
 	case variable.CollationConnection:
 		err = session.applyCollation("", text)

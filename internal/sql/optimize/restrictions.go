@@ -53,19 +53,17 @@ func (found restrictions) collect(conditions []*scalar.Expr) restrictions {
 	return found
 }
 
-var mirroredOperators = map[scalar.Op]scalar.Op{
-	scalar.OpEqual: scalar.OpEqual, scalar.OpNullSafeEqual: scalar.OpNullSafeEqual,
-	scalar.OpLess: scalar.OpGreater, scalar.OpGreater: scalar.OpLess,
-	scalar.OpLessOrEqual: scalar.OpGreaterOrEqual, scalar.OpGreaterOrEqual: scalar.OpLessOrEqual,
+// isRangeOperator reports whether a binary comparison with op selects one range of values.
+func isRangeOperator(op scalar.Op) bool {
+	return op >= scalar.OpEqual && op <= scalar.OpNullSafeEqual && op != scalar.OpNotEqual
 }
 
 func (found restrictions) addCondition(condition *scalar.Expr) {
 	arguments := condition.Args
-	mirrored, isComparison := mirroredOperators[condition.Op]
 	switch {
-	case isComparison:
+	case isRangeOperator(condition.Op):
 		found.addComparison(condition, condition.Op, arguments[0], arguments[1:])
-		found.addComparison(condition, mirrored, arguments[1], arguments[:1])
+		found.addComparison(condition, condition.Op.Mirror(), arguments[1], arguments[:1])
 	case condition.Op == scalar.OpIn || condition.Op == scalar.OpBetween || condition.Op == scalar.OpLike:
 		found.addComparison(condition, condition.Op, arguments[0], arguments[1:])
 	case condition.Op == scalar.OpIsNull && found.isColumn(arguments[0]):

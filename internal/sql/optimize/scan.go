@@ -162,7 +162,7 @@ func (chooser *accessChooser) newAccess(found restrictions, index *table.Index, 
 // them, and one with the best index for each.
 func (chooser *accessChooser) listUnions(disjunction *scalar.Expr) []access {
 	inherited, _ := partitionConditions(chooser.needed.conditions, func(condition *scalar.Expr) bool {
-		_, isComparison := mirroredOperators[condition.Op]
+		isComparison := isRangeOperator(condition.Op)
 		return isComparison && hasAtMostNodes(condition, maxInheritedCount)
 	})
 	inherited = inherited[:min(len(inherited), maxInheritedCount)]

@@ -30,6 +30,8 @@ type Binder struct {
 	Signature *Signature
 	// Collation is that of string literals. The default is DefaultCollation.
 	Collation table.Collation
+	// HasZoneTransitions says that a local time can occur twice in the time zone of the executions.
+	HasZoneTransitions bool
 }
 
 func (binder *Binder) getCollation() derivedCollation {
@@ -90,7 +92,7 @@ func (binder *Binder) BindRow(source ast.Expr) (*Expr, error) {
 		if err != nil {
 			return nil, err
 		}
-		return negateIf(source.Operator == ast.NotBetweenStr)(newBetween(operands))
+		return negateIf(source.Operator == ast.NotBetweenStr)(binder.expandLocalComparisons(newBetween(operands)))
 	case *ast.IsExpr:
 		return negateIf(strings.HasPrefix(source.Operator, "is not "))(binder.bindIs(source))
 	case *ast.BinaryExpr:
@@ -145,7 +147,7 @@ func (binder *Binder) bindComparison(source *ast.ComparisonExpr) (*Expr, error) 
 		if err != nil {
 			return nil, err
 		}
-		return NewIn(operands[0], operands[1:]...)
+		return binder.expandLocalComparisons(NewIn(operands[0], operands[1:]...))
 	case ast.LikeStr:
 		return binder.bindLike(source)
 	case ast.RegexpStr:
@@ -155,7 +157,7 @@ func (binder *Binder) bindComparison(source *ast.ComparisonExpr) (*Expr, error) 
 	if err != nil {
 		return nil, err
 	}
-	return NewComparison(comparisonOps[source.Operator], operands[0], operands[1])
+	return binder.expandLocalComparisons(NewComparison(comparisonOps[source.Operator], operands[0], operands[1]))
 }
 
 func (binder *Binder) bindLike(source *ast.ComparisonExpr) (*Expr, error) {
@@ -254,7 +256,7 @@ func (binder *Binder) bindCase(source *ast.CaseExpr) (*Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newSimpleCase(value, conditions, results)
+	return binder.newSimpleCase(value, conditions, results)
 }
 
 func newUnsupportedError(source ast.Expr) error {

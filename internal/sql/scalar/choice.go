@@ -62,7 +62,7 @@ func NewCase(conditions, results []*Expr) (*Expr, error) {
 }
 
 // newSimpleCase returns the result of the first candidate that equals value. results has one more element, for ELSE.
-func newSimpleCase(value *Expr, candidates, results []*Expr) (*Expr, error) {
+func (binder *Binder) newSimpleCase(value *Expr, candidates, results []*Expr) (*Expr, error) {
 	return shareOperands([]*Expr{value}, func(shared []*Expr) (_ *Expr, err error) {
 		conditions := make([]*Expr, len(candidates))
 		for index, candidate := range candidates {
@@ -73,7 +73,7 @@ func newSimpleCase(value *Expr, candidates, results []*Expr) (*Expr, error) {
 				return operand
 			})
 			// Unlike =, CASE does not make a DOUBLE constant exact.
-			if conditions[index], err = compareValues(OpEqual, unwrapWholeDoubles(pair)); err != nil {
+			if conditions[index], err = binder.expandLocalComparisons(compareValues(OpEqual, unwrapWholeDoubles(pair))); err != nil {
 				return nil, err
 			}
 		}
@@ -93,7 +93,7 @@ func evaluateCase(ctx *Context, node *Expr) table.Value {
 
 func bindNullIf(call *boundCall) (*Expr, error) {
 	return shareOperands(call.args[:1], func(shared []*Expr) (*Expr, error) {
-		isEqual, err := NewComparison(OpEqual, shared[0], call.args[1])
+		isEqual, err := call.binder.expandLocalComparisons(NewComparison(OpEqual, shared[0], call.args[1]))
 		if err != nil {
 			return nil, err
 		}

@@ -195,6 +195,8 @@ func toComparedYear(operand *Expr) *Expr {
 // zeroDatetime stands for 0000-00-00 in a comparison. It precedes every date in every zone.
 const zeroDatetime = temporal.MinDatetime - 2*temporal.Day
 
+const nameComparedDatetime = "compared_datetime"
+
 // toComparedDatetime makes invalid text an error if rejectsInvalid is set, and otherwise a warning.
 func toComparedDatetime(operand *Expr, subject *Type, rejectsInvalid bool) *Expr {
 	target := preciseDatetimeType
@@ -207,7 +209,7 @@ func toComparedDatetime(operand *Expr, subject *Type, rejectsInvalid bool) *Expr
 	case operand.Type.isIn(familyTemporal):
 		return newConversion(operand, target)
 	}
-	return newUnaryCall("compared_datetime", target, operand, func(ctx *Context, node *Expr, value table.Value) table.Value {
+	return newUnaryCall(nameComparedDatetime, target, operand, func(ctx *Context, node *Expr, value table.Value) table.Value {
 		source := &node.Args[0].Type
 		converted, isComplete := ctx.tryConvertToTemporal(value, source, &node.Type.Type)
 		if isComplete {

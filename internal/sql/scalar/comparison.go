@@ -1,6 +1,7 @@
 package scalar
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/format/expr"
@@ -40,6 +41,11 @@ var comparisonOperators = [...]expr.Operator{
 
 // GetComparisonOperator returns the operator of replay for OpLike or one of OpEqual to OpIn.
 func (op Op) GetComparisonOperator() expr.Operator { return comparisonOperators[op] }
+
+var mirroredOperators = map[Op]Op{OpLess: OpGreater, OpGreater: OpLess, OpLessOrEqual: OpGreaterOrEqual, OpGreaterOrEqual: OpLessOrEqual}
+
+// Mirror returns the operator that gives the result of op, one of OpEqual to OpNullSafeEqual, for swapped operands.
+func (op Op) Mirror() Op { return cmp.Or(mirroredOperators[op], op) }
 
 // appendElementPairs appends the corresponding values of two rows of the same shape, alternately.
 func appendElementPairs(pairs []*Expr, left, right *Expr) (_ []*Expr, err error) {

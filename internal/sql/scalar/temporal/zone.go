@@ -102,3 +102,20 @@ func ToUTC(local int64, zone *time.Location) int64 {
 	transition, _ := time.UnixMicro(withEarlierOffset).In(zone).ZoneBounds()
 	return transition.UnixMicro()
 }
+
+// FindRepetition reports whether the local time of the UTC datetime first occurs again in zone. If so, it returns in UTC
+// the transition that sets the clock back, and that second occurrence.
+func FindRepetition(first int64, zone *time.Location) (transition, second int64, isRepeated bool) {
+	local, after := ToLocal(first, zone), first+Day
+	second = local - (ToLocal(after, zone) - after)
+	if second <= first || ToLocal(second, zone) != local {
+		return 0, 0, false
+	}
+	start, _ := time.UnixMicro(second).In(zone).ZoneBounds()
+	return start.UnixMicro(), second, true
+}
+
+// IsNearTransition reports whether the offset of zone changes within a day of a UTC datetime.
+func IsNearTransition(utc int64, zone *time.Location) bool {
+	return ToLocal(utc+Day, zone)-ToLocal(utc-Day, zone) != 2*Day
+}
