@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
+	"github.com/vinterhall/vinterdb/internal/storage/archive"
 )
 
 // The HTTP paths. Each takes a POST with a JSON Query.
@@ -223,7 +224,7 @@ func GetStatusCode(err error) int {
 		return http.StatusForbidden
 	case errors.Is(err, ErrNotFound):
 		return http.StatusUnprocessableEntity // 404 means that the node is no verifier.
-	case errors.Is(err, ErrUnavailable):
+	case errors.Is(err, ErrUnavailable), errors.Is(err, archive.ErrUnavailable):
 		return http.StatusServiceUnavailable
 	}
 	return http.StatusInternalServerError

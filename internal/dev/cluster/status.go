@@ -89,8 +89,8 @@ func WriteStatusTable(output io.Writer, results []StatusResult) error {
 		if result.IsReachable && result.Role == proof.RoleLog {
 			figures = fmt.Sprintf("%d\t-\t-\t-\t%d", result.Height, len(result.Alarms))
 		} else if result.IsReachable {
-			figures = fmt.Sprintf("%d\t%d\t%d\t%.1f s\t%d",
-				result.Height, result.CountersignedHeight, result.QuorumHeight, result.GetLagSeconds(), len(result.Alarms))
+			figures = fmt.Sprintf("%d\t%s\t%s\t%s\t%d", result.Height, formatKnownHeight(result.CountersignedHeight),
+				formatKnownHeight(result.QuorumHeight), formatLag(result.CountersignatureLagSeconds), len(result.Alarms))
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\n", display.EscapeText(result.Name), figures, display.EscapeText(result.describeState()))
 		for _, alarm := range result.Alarms {
@@ -106,6 +106,22 @@ func WriteStatusTable(output io.Writer, results []StatusResult) error {
 		fmt.Fprintf(table, "\nWARNING: %s\n", display.EscapeText(results[index].Warning))
 	}
 	return table.Flush()
+}
+
+const unknownText = "unknown"
+
+func formatKnownHeight(height proof.Height) string {
+	if height == 0 {
+		return unknownText
+	}
+	return fmt.Sprint(height)
+}
+
+func formatLag(seconds *float64) string {
+	if seconds == nil {
+		return unknownText
+	}
+	return fmt.Sprintf("%.1f s", *seconds)
 }
 
 func (r StatusResult) describeState() string {

@@ -36,12 +36,13 @@ type Status struct {
 	// Leader is set on log nodes only.
 	Leader *bool `json:"leader,omitempty"`
 
-	// CountersignedHeight is the newest height that this party's verifier has countersigned.
-	CountersignedHeight proof.Height `json:"countersigned_height"`
+	// CountersignedHeight is the newest height that this party's verifier has countersigned. It is 0, and absent
+	// in JSON, if the node knows of none.
+	CountersignedHeight proof.Height `json:"countersigned_height,omitzero"`
 	// CountersignatureLagSeconds is the age of the oldest batch above CountersignedHeight, or 0. It is nil if
-	// that batch cannot be read, and on a log node.
+	// that batch is unknown or cannot be read, and on a log node.
 	CountersignatureLagSeconds *float64 `json:"countersignature_lag_seconds"`
-	// QuorumHeight is the newest height that a quorum of parties has countersigned.
+	// QuorumHeight is the newest height for which this node holds the countersignatures of a quorum, or 0.
 	QuorumHeight proof.Height  `json:"quorum_height"`
 	Parties      []PartyStatus `json:"parties,omitempty"`
 }
@@ -56,8 +57,9 @@ func (status Status) GetLagSeconds() float64 {
 
 // PartyStatus is the progress of one party's verifier, as far as this node knows.
 type PartyStatus struct {
-	Party               string       `json:"party"`
-	CountersignedHeight proof.Height `json:"countersigned_height"`
+	Party string `json:"party"`
+	// CountersignedHeight is as in Status.
+	CountersignedHeight proof.Height `json:"countersigned_height,omitzero"`
 }
 
 // DetailForked is the Status.Detail of a party node that knows of a proven fork.

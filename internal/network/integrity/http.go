@@ -2,12 +2,14 @@ package integrity
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
+	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -70,7 +72,7 @@ func (detector *ForkDetector) servePendingRecovery(response http.ResponseWriter,
 }
 
 // NewDocumentHandler returns a handler that passes the request body, up to 16 MiB, to process and
-// replies with its result as JSON, or with status 400 and its error.
+// replies with its result as JSON, or with its error and status 400, or 503 during an outage of the archive.
 func NewDocumentHandler(process func(content []byte) (any, error)) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		var result any
@@ -78,11 +80,14 @@ func NewDocumentHandler(process func(content []byte) (any, error)) http.Handler 
 		if err == nil {
 			result, err = process(content)
 		}
-		if err != nil {
+		switch {
+		case errors.Is(err, archive.ErrUnavailable):
+			httpapi.WriteError(response, http.StatusServiceUnavailable, err)
+		case err != nil:
 			httpapi.WriteError(response, http.StatusBadRequest, err)
-			return
+		default:
+			httpapi.WriteJSON(response, http.StatusOK, result)
 		}
-		httpapi.WriteJSON(response, http.StatusOK, result)
 	})
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"math"
 	goruntime "runtime"
 	"syscall"
 
@@ -73,11 +74,15 @@ func (runtime *Runtime) registerCommonMetrics() {
 		registerStatusGauge("leader", "1 on the log leader.", func(status httpapi.Status) float64 { return convertBool(*status.Leader) })
 		return
 	}
-	registerStatusGauge("countersigned_height", "Newest height countersigned by this party.",
-		func(status httpapi.Status) float64 { return float64(status.CountersignedHeight) })
-	registerStatusGauge("quorum_height", "Newest height countersigned by a quorum of parties.",
+	registerStatusGauge("countersigned_height", "Newest height countersigned by this party, or NaN if this node knows of none.", func(status httpapi.Status) float64 {
+		if status.CountersignedHeight == 0 {
+			return math.NaN()
+		}
+		return float64(status.CountersignedHeight)
+	})
+	registerStatusGauge("quorum_height", "Newest height for which this node holds the countersignatures of a quorum.",
 		func(status httpapi.Status) float64 { return float64(status.QuorumHeight) })
-	registerStatusGauge("countersignature_lag_seconds", "Age of the oldest batch that this party has not countersigned, or +Inf if it cannot be read.",
+	registerStatusGauge("countersignature_lag_seconds", "Age of the oldest batch that this party has not countersigned, or +Inf if that is unknown.",
 		httpapi.Status.GetLagSeconds)
 }
 

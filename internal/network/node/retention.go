@@ -14,16 +14,16 @@ import (
 
 const (
 	defaultRetention = nodeconfig.Retention(24 * time.Hour)
-	// defaultRetentionFileName is an empty file in a data directory to which the default applies. A directory from
+	// DefaultRetentionFileName is an empty file in a data directory to which the default applies. A directory from
 	// an earlier release stays as it is until its operator sets a retention.
-	defaultRetentionFileName = "default-retention"
+	DefaultRetentionFileName = "default-retention"
 	// LedgerDirectoryName is the subdirectory of every node's ledger.
 	LedgerDirectoryName = "ledger"
 )
 
 // MarkNewDirectory makes the default retention apply to a data directory.
 func MarkNewDirectory(fileSystem vfs.FS, dataDirectory string) error {
-	return durable.WriteFile(fileSystem, fileSystem.PathJoin(dataDirectory, defaultRetentionFileName), nil)
+	return durable.WriteFile(fileSystem, fileSystem.PathJoin(dataDirectory, DefaultRetentionFileName), nil)
 }
 
 // selectRetention must precede the creation of the ledger.
@@ -34,7 +34,7 @@ func (runtime *Runtime) selectRetention() (nodeconfig.Retention, error) {
 		}
 	}
 	storage := &runtime.Config.Storage
-	_, err := runtime.FS.Stat(runtime.GetDataPath(defaultRetentionFileName))
+	_, err := runtime.FS.Stat(runtime.GetDataPath(DefaultRetentionFileName))
 	switch {
 	case storage.HistoryRetention != 0:
 		return storage.HistoryRetention, nil

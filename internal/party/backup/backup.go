@@ -150,7 +150,7 @@ func (copier Copier) RestoreBackup(ctx context.Context, directory, dataDirectory
 	if err := checkEmptyDirectory(dataDirectory); err != nil {
 		return Summary{}, err
 	}
-	stagingDirectory := filepath.Join(dataDirectory, stagingDirectoryName)
+	stagingDirectory := filepath.Join(dataDirectory, partynode.RestoreDirectoryName)
 	if err := os.RemoveAll(stagingDirectory); err != nil {
 		return Summary{}, err
 	}
@@ -170,17 +170,20 @@ func (copier Copier) RestoreBackup(ctx context.Context, directory, dataDirectory
 		if err := os.Rename(filepath.Join(stagingDirectory, name), filepath.Join(dataDirectory, name)); err != nil {
 			return Summary{}, err
 		}
+		// A node starts from the ledger alone, but not from the state alone.
+		if err := durable.SyncDirectory(vfs.Default, dataDirectory); err != nil {
+			return Summary{}, err
+		}
 	}
-	return summary, durable.SyncDirectory(vfs.Default, dataDirectory)
+	return summary, nil
 }
 
-const stagingDirectoryName = "restore"
-
 // checkEmptyDirectory also refuses indexes and markers, which would describe another ledger than the restored one.
+// It accepts what an interrupted restore leaves.
 func checkEmptyDirectory(dataDirectory string) error {
 	names, err := vfs.Default.List(dataDirectory)
 	names = slices.DeleteFunc(names, func(name string) bool {
-		return name == lockFileName || name == "lost+found" || name == stagingDirectoryName
+		return name == lockFileName || name == "lost+found" || name == partynode.RestoreDirectoryName || name == node.DefaultRetentionFileName
 	})
 	if len(names) > 0 {
 		slices.Sort(names)

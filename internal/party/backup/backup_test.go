@@ -22,6 +22,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/network/apiclient"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
+	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/party/backup"
 	"github.com/vinterhall/vinterdb/internal/party/partynode"
 	"github.com/vinterhall/vinterdb/internal/role/replica/replicatest"
@@ -110,7 +111,49 @@ func TestRestoreDependsOnTheRoleAndOverwritesNothing(t *testing.T) {
 	require.Equal(t, f.summary.LedgerHeight, summary.LedgerHeight)
 	require.Zero(t, summary.StateHeight)
 	_, err = f.RestoreBackup(t.Context(), f.directory, dataDirectory, proof.RoleReplica)
-	require.ErrorContains(t, err, "it holds default-retention, ledger, state")
+	require.ErrorContains(t, err, "it holds ledger, state")
+}
+
+func TestRestoreKeepsBackupInsideTheDataDirectory(t *testing.T) {
+	f, dataDirectory := newFixture(t), t.TempDir()
+	directory := filepath.Join(dataDirectory, "restore")
+	require.NoError(t, os.CopyFS(directory, os.DirFS(f.directory)))
+	_, restoreErr := f.RestoreBackup(t.Context(), directory, dataDirectory, proof.RoleReplica)
+	_, err := f.VerifyBackup(t.Context(), directory)
+	require.NoError(t, err)
+	require.ErrorContains(t, restoreErr, "it holds restore")
+}
+
+func TestKilledRestoreLeavesUsableDataDirectory(t *testing.T) {
+	f, dataDirectory, killedDirectory := newFixture(t), t.TempDir(), t.TempDir()
+	copier := backup.Copier{Genesis: f.Genesis, ReportProgress: func(string, ...any) {
+		names, err := vfs.Default.List(dataDirectory)
+		require.NoError(t, err)
+		for _, name := range names {
+			if info, err := os.Stat(filepath.Join(dataDirectory, name)); err == nil && info.IsDir() {
+				require.NoError(t, os.MkdirAll(filepath.Join(killedDirectory, name, partynode.LedgerDirectoryName), 0o700))
+			}
+		}
+	}}
+	_, err := copier.RestoreBackup(t.Context(), f.directory, dataDirectory, proof.RoleReplica)
+	require.NoError(t, err)
+	leftovers, err := vfs.Default.List(killedDirectory)
+	require.NoError(t, err)
+	require.Len(t, leftovers, 1)
+
+	t.Run("a node deletes the partial copy", func(t *testing.T) {
+		disk, path := vfs.NewMem(), f.source.GetDataPath(leftovers[0])
+		require.NoError(t, disk.MkdirAll(path, 0o700))
+		f.source.Stop()
+		f.network.StartReplica("party1-replica1", disk).ExecuteStatements("SELECT * FROM items")
+		_, err := disk.Stat(path)
+		require.ErrorIs(t, err, os.ErrNotExist)
+	})
+	t.Run("the restore can be repeated", func(t *testing.T) {
+		require.NoError(t, node.MarkNewDirectory(vfs.Default, killedDirectory))
+		_, err := f.RestoreBackup(t.Context(), f.directory, killedDirectory, proof.RoleReplica)
+		require.NoError(t, err)
+	})
 }
 
 func TestEditedRowWithValidChecksumIsNotRestored(t *testing.T) {

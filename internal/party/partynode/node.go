@@ -30,6 +30,8 @@ import (
 const (
 	LedgerDirectoryName = node.LedgerDirectoryName
 	StateDirectoryName  = "state"
+	// RestoreDirectoryName holds the partial copy of a restore. It is deleted without a check, so no operator must choose that name.
+	RestoreDirectoryName = ".vinterdb-partial-restore"
 )
 
 // Options holds a role's hooks.
@@ -242,9 +244,12 @@ func (partyNode *Node) GetStatus() httpapi.Status {
 }
 
 // GetCountersignatureLag returns the age in seconds of the oldest batch above countersignedHeight. It returns 0
-// if there is no such batch, and nil if the batch cannot be read.
+// if there is no such batch, and nil if the batch is pruned or cannot be read.
 func (partyNode *Node) GetCountersignatureLag(countersignedHeight proof.Height) *float64 {
-	appliedHeight, unsignedHeight := partyNode.State.Height(), max(countersignedHeight, partyNode.Ledger.PrunedHeight())+1
+	appliedHeight, unsignedHeight := partyNode.State.Height(), countersignedHeight+1
+	if unsignedHeight <= partyNode.Ledger.PrunedHeight() { // The status must not wait for the verifier.
+		return nil
+	}
 	header, err := partyNode.Ledger.ReadHeader(unsignedHeight)
 	switch {
 	case err == nil:

@@ -111,6 +111,8 @@ func TestQuorumReplacesTheOwnVerifierOnlyUnderDiskPressure(t *testing.T) {
 	require.Eventually(t, func() bool { return running.Ledger.PrunedHeight() > 1 }, clustertest.Timeout, 10*time.Millisecond)
 	_, err := running.Ledger.RootAt(1)
 	require.ErrorIs(t, err, readthrough.ErrUnavailable)
+	require.Nil(t, running.GetCountersignatureLag(1), "the age of a pruned batch is unknown")
+	require.NotNil(t, running.GetCountersignatureLag(network.Log.Height()))
 
 	network.startVerifier(1)
 	var actual proof.Hash

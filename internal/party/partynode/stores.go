@@ -23,6 +23,9 @@ const hashIndexDirectoryName = "transaction-hashes"
 // openStores sets Ledger, ForkDetector, State and Hashes. The ledger is served first, because a fork recovery at another node may need it.
 func (partyNode *Node) openStores(ctx context.Context) (_ *relay.Server, err error) {
 	runtime := partyNode.runtime
+	if err := runtime.RemoveDataPath(RestoreDirectoryName); err != nil {
+		return nil, err
+	}
 	_, err = runtime.FS.Stat(runtime.GetDataPath(damagedStateDirectoryName))
 	partyNode.isRebuilding.Store(err == nil)
 	partyNode.Ledger, err = partyNode.openLedger(ctx)

@@ -167,7 +167,9 @@ func (r *replica) getStatus() httpapi.Status {
 		}
 	}
 	status.CountersignedHeight = r.GetCountersignedHeight(r.Party())
-	status.CountersignatureLagSeconds = r.partyNode.GetCountersignatureLag(status.CountersignedHeight)
+	if status.CountersignedHeight > 0 {
+		status.CountersignatureLagSeconds = r.partyNode.GetCountersignatureLag(status.CountersignedHeight)
+	}
 	if statement := r.verifier.GetQuorumStatement(); statement != nil {
 		status.QuorumHeight = statement.LastHeight
 	}

@@ -31,20 +31,23 @@ type networkDescription struct {
 	Nodes      []nodeSample       `json:"nodes"`
 	Throughput []throughputPoint  `json:"throughput"`
 	Latency    []latencyPoint     `json:"latency"`
-	// CurrentPerSecond is the throughput in the currentRateWindow before Time.
-	CurrentPerSecond float64 `json:"current_per_second"`
+	// CurrentPerSecond is the throughput in the currentRateWindow before Time, as in throughputPoint.
+	CurrentPerSecond *float64 `json:"current_per_second"`
+	// HasUnreadableBatch says that a lag or a throughput is missing because its batch cannot be read.
+	HasUnreadableBatch bool `json:"has_unreadable_batch"`
 }
 
 type partyDescription struct {
 	httpapi.PartyStatus
-	// LagSeconds is nil if the oldest batch without the party's signature cannot be read.
+	// LagSeconds is nil if the oldest batch without the party's signature is unknown or cannot be read.
 	LagSeconds *float64 `json:"lag_seconds"`
 }
 
 // throughputPoint covers the transactions that were ordered after the previous point's Time, up to its own.
 type throughputPoint struct {
-	Time      proof.Timestamp `json:"time"`
-	PerSecond float64         `json:"per_second"`
+	Time proof.Timestamp `json:"time"`
+	// PerSecond is nil if a batch cannot be read.
+	PerSecond *float64 `json:"per_second,omitempty"`
 }
 
 func (console *Console) describeNetwork(ctx context.Context, request apiRequest) (*networkDescription, error) {
@@ -64,31 +67,39 @@ func (console *Console) describeNetwork(ctx context.Context, request apiRequest)
 		Parties: []partyDescription{}, Nodes: sample.nodes, Latency: sample.latency,
 	}
 	for _, party := range status.Parties {
-		lagSeconds := console.source.GetCountersignatureLag(party.CountersignedHeight)
+		var lagSeconds *float64
+		if party.CountersignedHeight > 0 {
+			lagSeconds = console.source.GetCountersignatureLag(party.CountersignedHeight)
+			description.HasUnreadableBatch = description.HasUnreadableBatch || lagSeconds == nil
+		}
 		if lagSeconds != nil {
 			*lagSeconds = max(0, *lagSeconds-sampleAge.Seconds())
 		}
 		description.Parties = append(description.Parties, partyDescription{party, lagSeconds})
 	}
-	description.Throughput, err = console.measureThroughput(description.Time, time.Duration(windowSeconds)*time.Second)
-	startCount, startErr := console.countTransactionsUntil(description.Time.Add(-currentRateWindow))
-	endCount, endErr := console.countTransactionsUntil(description.Time)
-	description.CurrentPerSecond = float64(endCount-startCount) / currentRateWindow.Seconds()
-	return description, cmp.Or(err, startErr, endErr)
+	window, plotEnd := time.Duration(windowSeconds)*time.Second, proof.NewTimestamp(description.Time.Time().Truncate(time.Second))
+	description.Throughput = console.measureThroughput(plotEnd, window/throughputPointCount, throughputPointCount)
+	description.CurrentPerSecond = console.measureThroughput(description.Time, currentRateWindow, 1)[0].PerSecond
+	description.HasUnreadableBatch = description.HasUnreadableBatch || description.Throughput[0].PerSecond == nil
+	return description, nil
 }
 
-// measureThroughput reads only batch headers, so its cost does not depend on window.
-func (console *Console) measureThroughput(end proof.Timestamp, window time.Duration) (points []throughputPoint, err error) {
-	step := window / throughputPointCount
-	timestamp := proof.NewTimestamp(end.Time().Truncate(time.Second)).Add(-window)
-	previousCount, err := console.countTransactionsUntil(timestamp)
-	for len(points) < throughputPointCount && err == nil {
-		var count uint64
-		timestamp = timestamp.Add(step)
-		count, err = console.countTransactionsUntil(timestamp)
-		points, previousCount = append(points, throughputPoint{timestamp, float64(count-previousCount) / step.Seconds()}), count
+// measureThroughput returns pointCount points up to end, oldest first. It reads only batch headers, so its cost does not
+// depend on step. It reads none before an unreadable one, because each read can wait for the archive's timeout.
+func (console *Console) measureThroughput(end proof.Timestamp, step time.Duration, pointCount int) []throughputPoint {
+	points := make([]throughputPoint, pointCount)
+	endCount, err := console.countTransactionsUntil(end)
+	for index := pointCount - 1; index >= 0; index-- {
+		points[index].Time, end = end, end.Add(-step)
+		var startCount uint64
+		if err == nil {
+			startCount, err = console.countTransactionsUntil(end)
+		}
+		if err == nil {
+			points[index].PerSecond, endCount = new(float64(endCount-startCount)/step.Seconds()), startCount
+		}
 	}
-	return points, err
+	return points
 }
 
 func (console *Console) countTransactionsUntil(timestamp proof.Timestamp) (uint64, error) {

@@ -46,7 +46,7 @@ export function createChart({ label, points, fields, legend, start, end, formatV
 
   function createHoverArea(point, index) {
     const x = computeX(visiblePoints[index - 1]?.time ?? start);
-    const values = fields.map((field, fieldIndex) => `${legend[fieldIndex]}: ${point[field] === undefined ? "none" : formatValue(point[field])}`);
+    const values = fields.map((field, fieldIndex) => `${legend[fieldIndex]}: ${point[field] === undefined ? "no data" : formatValue(point[field])}`);
     return createShape("rect", { x, y: top, width: computeX(point.time) - x, height: bottom - top },
       createShape("title", {}, [formatTick(point.time), ...values].join("\n")));
   }

@@ -64,9 +64,10 @@ const isServing = (node) => node.reachable && node.ready && !node.stale;
 const isHealthy = (node) => isServing(node) && !node.alarm_kinds;
 
 const maxListedNodeCount = 6;
+const unreadableBatchText = "This verifier cannot read older batches, so their proofs fail.";
 
 /** Returns the level and text of what the unhealthy nodes mean for users. */
-function describeImpact({ nodes, parties, quorum }) {
+function describeImpact({ nodes, parties, quorum, has_unreadable_batch }) {
   const hasHealthyNode = (party, role) => nodes.some((node) => node.party === party && node.role === role && isServing(node));
   const signerCount = parties.filter(({ party }) => hasHealthyNode(party, "verifier")).length;
   const blockedParties = parties.map(({ party }) => party).filter((party) => !hasHealthyNode(party, "replica"));
@@ -78,8 +79,8 @@ function describeImpact({ nodes, parties, quorum }) {
   if (signerCount < quorum) {
     return ["error", `New changes cannot be proved: ${quorum} parties must countersign, and only ${signerCount} can. ${writeImpact}`];
   }
-  if (parties.some((party) => party.lag_seconds === null)) {
-    return ["error", `${writeImpact} This verifier cannot read older batches, so their proofs fail.`];
+  if (has_unreadable_batch) {
+    return ["error", `${writeImpact} ${unreadableBatchText}`];
   }
   return ["warning", `${writeImpact} Proofs are available.`];
 }
@@ -96,6 +97,9 @@ function createHealthNotice(network) {
     return createNotice(level, createElement("b", {}, impact), ` Stale or unreachable: ${unhealthyNames.slice(0, maxListedNodeCount).join(", ")}`,
       omittedCount > 0 && ` and ${formatCount(omittedCount, "other node")}`, ". No reachable node reports an integrity alarm.");
   }
+  if (network.has_unreadable_batch) {
+    return createNotice("error", createElement("b", {}, unreadableBatchText), " All nodes are up to date. No integrity alarm is active.");
+  }
   return createNotice("success", `All ${nodes.length} nodes are up to date. No integrity alarm is active.`);
 }
 
@@ -110,12 +114,13 @@ function createAlarm(alarm) {
 
 function createMetrics(network) {
   const createMetric = (label, value, explanation) => createCard(label, createElement("strong", {}, value), createHint(explanation));
+  const formatRate = (rate) => Number.isFinite(rate) ? formatNumber(rate) : "unknown";
   const meanThroughput = network.throughput.reduce((sum, point) => sum + point.per_second, 0) / network.throughput.length;
   const { median, p99 } = network.latency.at(-1) ?? {};
   return createGroup("metrics",
     createMetric("Ledger height", formatNumber(network.height), "batches of transactions so far"),
     createMetric("Countersigned height", formatNumber(network.quorum_height), `confirmed by at least ${network.quorum} of ${network.parties.length} parties`),
-    createMetric("Transactions per second", formatNumber(network.current_per_second), `in the last 5 s; ${formatNumber(meanThroughput)} over the period`),
+    createMetric("Transactions per second", formatRate(network.current_per_second), `in the last 5 s; ${formatRate(meanThroughput)} over the period`),
     createMetric("Commit latency", median ? formatDuration(median) : "–", median ? `current median; 99th percentile ${formatDuration(p99)}` : "no commit in the last sample"));
 }
 
@@ -127,7 +132,8 @@ function createCharts(network, windowSeconds) {
     createChart({ ...range, ...options, legend }));
   return createGroup("columns",
     createPlot(["transactions per second"], {
-      label: "Throughput", points: network.throughput, fields: ["per_second"], formatValue: formatNumber, emptyText: "No transactions in this period",
+      label: "Throughput", points: network.throughput, fields: ["per_second"], formatValue: formatNumber,
+      emptyText: network.has_unreadable_batch ? "No transactions in the readable batches" : "No transactions in this period",
     }),
     createPlot(["median", "99th percentile"], {
       label: "Commit latency", points: network.latency, fields: ["median", "p99"], formatValue: formatDuration,
@@ -158,7 +164,7 @@ function createParties({ parties, nodes }) {
     createTable(["Party", "Countersigned", "Lag", "Nodes and their heights"], [
       ...parties.map((party) => [
         createElement("b", {}, party.party), party.countersigned_height > 0 ? formatNumber(party.countersigned_height) : "unknown",
-        party.countersigned_height > 0 && party.lag_seconds !== null ? createLag(party.lag_seconds) : createBadge("warning", "unknown"), listBadges(party.party),
+        party.lag_seconds !== null ? createLag(party.lag_seconds) : createBadge("warning", "unknown"), listBadges(party.party),
       ]),
       ["Ordering service", "–", "–", listBadges("")],
     ], "stacked"));
