@@ -122,7 +122,14 @@ func (run *batchRun) findSourceSchema(snapshot *state.Snapshot, name ddl.Name) (
 		return nil, err
 	} else if !query.parsed.ReadsHistory || snapshot.Catalog().FindView(name.Database, name.Table) != nil {
 		schema, err := ddl.FindSchema(snapshot.Catalog(), name)
-		run.prepareAttempt = func(objects *catalog.Catalog) error { return checkSamePrimaryKey(schema, objects) }
+		previous := schema
+		run.prepareAttempt = func(objects *catalog.Catalog) error {
+			err := checkSamePrimaryKey(previous, objects)
+			if err == nil {
+				previous = objects.FindSchema(previous.Database, previous.Name)
+			}
+			return err
+		}
 		return schema, err
 	}
 	execution := run.session.acquireExecution()
@@ -137,10 +144,10 @@ func (run *batchRun) findSourceSchema(snapshot *state.Snapshot, name ddl.Name) (
 }
 
 // checkSamePrimaryKey fails unless the names of source and of its key columns still denote them in objects.
-// A rewrite assigns a new table ID, so another ID is accepted once that of source no longer exists.
+// A rewrite assigns a new table ID, so the direct successor of source is accepted too.
 func checkSamePrimaryKey(source *table.Schema, objects *catalog.Catalog) error {
 	current := objects.FindSchema(source.Database, source.Name)
-	isSameTable := current != nil && (current.ID == source.ID || objects.GetSchema(source.ID) == nil)
+	isSameTable := current != nil && (current.ID == source.ID || objects.GetTable(current.ID).Predecessor == source.ID)
 	if !isSameTable || !slices.EqualFunc(source.PrimaryKey, current.PrimaryKey, func(sourceID, currentID table.ColumnID) bool {
 		sourceColumn, currentColumn := source.GetColumn(sourceID), current.GetColumn(currentID)
 		return sourceID == currentID && sourceColumn.Name == currentColumn.Name && sourceColumn.Type.CanWidenTo(&currentColumn.Type)

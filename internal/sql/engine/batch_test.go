@@ -1,8 +1,10 @@
 package engine_test
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -48,6 +50,8 @@ func TestBatchStopsWhenItsKeyNamesAnotherColumn(t *testing.T) {
 		"ALTER TABLE stock RENAME COLUMN id TO old_id, RENAME COLUMN quantity TO id",
 		"RENAME TABLE stock TO old_stock, new_stock TO stock",
 		"ALTER TABLE stock MODIFY id VARCHAR(9)",
+		"DROP TABLE stock; CREATE TABLE stock LIKE new_stock",
+		"RENAME TABLE stock TO old_stock, new_stock TO stock; DROP TABLE old_stock",
 	} {
 		network, origin, db := startNode(t, nil)
 		migrator := network.StartNode(1, nil).OpenDB("")
@@ -55,7 +59,10 @@ func TestBatchStopsWhenItsKeyNamesAnotherColumn(t *testing.T) {
 		var commitCount atomic.Int64
 		origin.BeforeCommit.Store(new(func() (err error) {
 			if commitCount.Add(1) == 2 {
-				_, err = migrator.Exec(change)
+				for statement := range strings.SplitSeq(change, "; ") {
+					_, statementErr := migrator.Exec(statement)
+					err = errors.Join(err, statementErr)
+				}
 			}
 			return err
 		}))
