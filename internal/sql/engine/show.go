@@ -15,6 +15,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/introspect"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
+	"github.com/vinterhall/vinterdb/internal/sql/variable"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 )
 
@@ -56,9 +57,13 @@ func (execution *execution) executeShow(tree *ast.Show) error {
 }
 
 // showWarnings keeps the warnings for the next SHOW WARNINGS. As in MySQL, it keeps FOUND_ROWS() but not ROW_COUNT().
+// A client whose driver hides the warning count asks after every statement, and sets variable.KeepRowCount.
 func (session *Session) showWarnings(tree *ast.Show, showsOnlyErrors bool) error {
 	foundRowCount := session.foundRowCount
 	defer func() { session.warnings, session.foundRowCount = session.previousWarnings, foundRowCount }()
+	if affectedRowCount := session.affectedRowCount; session.getFlag(variable.KeepRowCount) {
+		defer func() { session.affectedRowCount = affectedRowCount }()
+	}
 	var rows [][]string
 	for _, warning := range session.previousWarnings {
 		if !showsOnlyErrors || warning.level == "Error" {

@@ -25,6 +25,7 @@ const (
 	GroupConcatMaxLength   = "group_concat_max_len"
 	IdempotencyKey         = "idempotency_key"
 	Identity               = "identity"
+	KeepRowCount           = "ledger_warnings_keep_row_count"
 	Label                  = "ledger_label"
 	LastInsertID           = "last_insert_id"
 	MaxExecutionTime       = "max_execution_time"
@@ -51,7 +52,7 @@ const defaultCharacterSet, defaultCollation = "utf8mb4", "utf8mb4_0900_ai_ci"
 var definitions = map[access][]Definition{
 	accessWritable: {
 		newText(CommitResult, "ok", "ok", "receipt"), newText(Label, "database", LabelForms...), newText(IdempotencyKey, ""),
-		newFlag(PublishConditions, false), newFlag(ReserveAutoIncrement, true), newText(DefaultDatabasePolicy, ""),
+		newFlag(PublishConditions, false), newFlag(ReserveAutoIncrement, true), newFlag(KeepRowCount, false), newText(DefaultDatabasePolicy, ""),
 		newFlag(Autocommit, true), newFlag(TransactionReadOnly, false), newFlag(ForeignKeyChecks, true), newFlag(UniqueChecks, true),
 		newText(TransactionIsolation, "SERIALIZABLE", "READ-UNCOMMITTED", "READ-COMMITTED", "REPEATABLE-READ", "SERIALIZABLE"),
 		newText(CharacterSetClient, defaultCharacterSet), newText(CharacterSetConnection, defaultCharacterSet),

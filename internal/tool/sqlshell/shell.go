@@ -31,6 +31,8 @@ type Shell struct {
 	format           Format
 	output, messages io.Writer
 	writesReturnRows bool
+	// keepsRowCount says that SHOW WARNINGS leaves ROW_COUNT() unchanged.
+	keepsRowCount bool
 }
 
 // Open connects to dsn. When ctx ends, the statement in progress fails.
@@ -42,7 +44,13 @@ func Open(ctx context.Context, dsn string, format Format, output, messages io.Wr
 	if err != nil {
 		return nil, err
 	}
-	return &Shell{conn: conn, format: format, output: output, messages: messages}, nil
+	// Earlier releases reject the variable.
+	_, err = conn.Exec("SET ledger_warnings_keep_row_count = 1")
+	if err != nil && sqlclient.GetErrorNumber(err) == 0 {
+		conn.Close()
+		return nil, err
+	}
+	return &Shell{conn: conn, format: format, output: output, messages: messages, keepsRowCount: err == nil}, nil
 }
 
 // Close closes the connection, which rolls back an open transaction.
@@ -146,6 +154,7 @@ func (s *Shell) runStatement(statement string) error {
 		affectedRows, err := s.conn.Exec(statement)
 		if err == nil {
 			s.printSummary("OK, " + formatRowCount(affectedRows) + " affected")
+			s.printWarningsOfWrite()
 		}
 		return err
 	}
@@ -158,15 +167,31 @@ func (s *Shell) runStatement(statement string) error {
 			s.writesReturnRows = strings.EqualFold(match[1], "receipt")
 		}
 		s.printSummary("OK")
-		return rows.Close()
+		if err = rows.Close(); err == nil {
+			s.printWarningsOfWrite()
+		}
+		return err
 	}
 	rowCount, err := writeRows(s.output, s.format, rows)
 	if err := errors.Join(err, rows.Close()); err != nil {
 		return err
 	}
 	s.printSummary(formatRowCount(rowCount))
-	// The driver hides the warning count, and a stale read is reported as a warning.
-	_, err = s.conn.Query("SHOW WARNINGS", func(row *sqlclient.Row) {
+	return s.printWarnings() // A stale read is reported as a warning.
+}
+
+// printWarningsOfWrite follows a statement without a result set. That has taken effect, so a failure here is not its error.
+func (s *Shell) printWarningsOfWrite() {
+	if !s.keepsRowCount {
+		return
+	} else if err := s.printWarnings(); err != nil {
+		fmt.Fprintln(s.messages, "The statement succeeded, but its warnings are unknown:", display.EscapeText(err.Error()))
+	}
+}
+
+// printWarnings always asks the server, because the driver hides the warning count.
+func (s *Shell) printWarnings() error {
+	_, err := s.conn.Query("SHOW WARNINGS", func(row *sqlclient.Row) {
 		if row.Text(0) != "Error" {
 			fmt.Fprintln(s.messages, display.EscapeText(fmt.Sprintf("%s %s: %s", row.Text(0), row.Text(1), row.Text(2))))
 		}

@@ -1,13 +1,11 @@
 package sqlshell
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 )
 
@@ -29,9 +27,7 @@ func TestShellPreservesFoundRowsAndRowCount(t *testing.T) {
 }
 
 func TestShellPrintsWarningOfWrite(t *testing.T) {
-	var violation error
-	if _, messages := runScriptOnPrices(t, "INSERT IGNORE INTO prices VALUES (1)"); !strings.Contains(messages, "1062") {
-		violation = errors.New("the shell did not print warning 1062")
-	}
-	bugtest.ExpectFailure(t, "journal/bugs/sql-shell-resets-found-rows.md", violation)
+	output, messages := runScriptOnPrices(t, "INSERT IGNORE INTO prices VALUES (1), (4), (5); SELECT ROW_COUNT(); DROP TABLE IF EXISTS absent; BEGIN; DELETE FROM prices; COMMIT")
+	require.Equal(t, "2\n", output)
+	require.Regexp(t, `^Warning 1062: .*\nNote 1051: .*\n$`, messages)
 }
