@@ -103,6 +103,9 @@ func (transaction *Transaction) deferWrite(write *bufferedWrite, operation *Oper
 
 func (transaction *Transaction) bufferDeferredWrite(write *bufferedWrite, operation *Operation) (txbody.Effect, error) {
 	data, effect, err := transaction.predictWrite(write)
+	if err == nil && transaction.violatesPolicyCheck(write.table.schema, write.data, data, effect) {
+		err = ErrNotDeferrable // The origin reads the row, and fails the statement instead of the commit.
+	}
 	if err != nil {
 		transaction.recordRead(write.table, write.row, write.previous, operation.inputColumns)
 		return 0, err

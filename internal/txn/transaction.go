@@ -31,6 +31,8 @@ type Options struct {
 	// IsAutocommit says that the transaction is one statement whose result is reported only after the
 	// commit. Its deferred operations then carry no assertion, and must not be followed by reads.
 	IsAutocommit bool
+	// PartyName is CURRENT_PARTY() in policy checks. If it is empty, only replay checks deferred writes.
+	PartyName string
 }
 
 // MaxRowMemoryBytes limits the rows that a transaction holds. The limit on its body does not bound them,

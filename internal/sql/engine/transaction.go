@@ -163,7 +163,7 @@ func (session *Session) beginTransaction(isWrite, isAutocommit bool) *txn.Transa
 	membership := node.Ledger().Membership().At(node.Store().Height() + 1)
 	return txn.Begin(node.Store(), txn.Options{
 		Limits: &membership.Limits, Rules: membership.Rules(), Scheduler: node.Scheduler(), MemoryPool: &session.engine.transactionMemory,
-		CountsMatchedRows: session.CountsFoundRows(), IsAutocommit: isAutocommit,
+		CountsMatchedRows: session.CountsFoundRows(), IsAutocommit: isAutocommit, PartyName: session.partyName,
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"database/sql"
-	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/base/cli"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 	"github.com/vinterhall/vinterdb/internal/txn"
@@ -174,14 +172,22 @@ func TestUpdateStoresEveryLine(t *testing.T) {
 }
 
 func TestDryRunChecksUpdatePolicy(t *testing.T) {
-	f := newFixture(t, "id INT PRIMARY KEY, price INT) POLICY (UPDATE CHECK (NEW.price <= OLD.price)")
-	f.execute("INSERT INTO t VALUES (1, 5), (2, 5)")
-	_, err := f.importFile("id,price\n1,4\n2,9\n", Options{UpdatesExisting: true, IsDryRun: true})
-	var violation error
-	if err == nil {
-		violation = errors.New("the dry run accepted a raised price")
+	for _, key := range []string{"id INT PRIMARY KEY", "id INT UNIQUE", "serial INT AUTO_INCREMENT PRIMARY KEY, id INT UNIQUE"} {
+		f := newFixture(t, key+", price INT) POLICY (UPDATE CHECK (NEW.price <= OLD.price), INSERT CHECK (price > 0 AND CURRENT_PARTY() = 'party1')")
+		f.execute("INSERT INTO t (id, price) VALUES (1, 5), (2, 5)")
+		header, prefix := "id,price\n", [2]string{}
+		if strings.HasPrefix(key, "serial") {
+			header, prefix = "serial,"+header, [2]string{"1,", "2,"}
+		}
+		for _, isDryRun := range []bool{true, false} {
+			options := Options{UpdatesExisting: true, IsDryRun: isDryRun}
+			for row, expected := range map[string]string{"2,9": "line 3: .*UPDATE CHECK", "3,0": "line 3: .*INSERT CHECK"} {
+				_, err := f.importFile(header+prefix[0]+"1,4\n"+prefix[1]+row, options)
+				require.Regexp(t, expected, err, key)
+			}
+			f.requireImport(header+prefix[0]+"1,4\n"+prefix[1]+"2,5", options, 2, 0)
+		}
 	}
-	bugtest.ExpectFailure(t, "journal/bugs/dry-run-misses-policy-check.md", violation)
 }
 
 func TestServerAcceptsEveryType(t *testing.T) {
