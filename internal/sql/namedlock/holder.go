@@ -165,8 +165,11 @@ func (holder *Holder) Release(ctx context.Context, name string) (isReleased bool
 	if lock := holder.locks[id]; err != nil || lock == nil && !slices.Contains(holder.unconfirmed, id) {
 		return false, err
 	} else if lock != nil && lock.count > 1 {
-		lock.count--
-		return true, nil
+		held, err := holder.changeHeldLocks(ctx, []lockID{id}, func(*txn.Transaction, lockID) error { return nil })
+		if len(held) > 0 || err != nil {
+			lock.count-- // Even after an error, so that the caller's last release ends the lock.
+			return err == nil, err
+		}
 	}
 	count, err := holder.releaseLocks(ctx, []lockID{id})
 	return count > 0, err

@@ -2,6 +2,7 @@ package namedlock_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/namedlock"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
@@ -80,6 +82,24 @@ func TestFormerHolderCannotCommit(t *testing.T) {
 	require.NoError(t, commitWrite(t, store, second, func() {}))
 }
 
+func TestReleaseReportsALostLockThatWasAcquiredTwice(t *testing.T) {
+	store, elapsed := newStore(sqltest.NewNetwork(t, nil).StartNode(1, nil), time.Hour)
+	first, second := newHolder(t, store), newHolder(t, store)
+	releaseLock := func() bool {
+		isReleased, err := first.Release(t.Context(), "migration")
+		require.NoError(t, err)
+		return isReleased
+	}
+	for range 3 {
+		require.True(t, tryAcquire(t, first))
+	}
+	require.True(t, releaseLock())
+	elapsed.Add(int64(2 * time.Hour))
+	require.True(t, tryAcquire(t, second))
+	require.False(t, releaseLock())
+	require.NoError(t, commitWrite(t, store, first, func() {}))
+}
+
 func TestRenewalKeepsTheLockAndAbortsNoTransaction(t *testing.T) {
 	node := sqltest.NewNetwork(t, nil).StartNode(1, nil)
 	store, elapsed := newStore(node, 50*time.Millisecond)
@@ -106,4 +126,20 @@ func TestLockStaysExclusiveWhileTheSecretIsReplaced(t *testing.T) {
 	require.True(t, tryAcquire(t, second))
 	require.ErrorContains(t, commitWrite(t, oldStore, first, func() {}), "another connection took it")
 	require.False(t, tryAcquire(t, newHolder(t, oldStore)))
+}
+
+func TestLockOfTheSecondReleaseExcludesANodeWithAnotherSecret(t *testing.T) {
+	oldStore, _ := newStore(sqltest.NewNetwork(t, nil).StartNode(1, nil), time.Hour)
+	newStore := *oldStore
+	newStore.Secret = []byte("new")
+	require.True(t, tryAcquire(t, newHolder(t, oldStore)))
+	// Release f416a5f writes the same records, except for this one.
+	require.NoError(t, oldStore.RunTransaction(t.Context(), "", func(transaction *txn.Transaction) error {
+		return transaction.Delete(catalog.PartyRecords, catalog.EncodePartyRecord(oldStore.Party, "sql_lock_secret", nil).Key)
+	}))
+	var violation error
+	if tryAcquire(t, newHolder(t, &newStore)) {
+		violation = errors.New("the lock has two holders")
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/named-lock-secret-rotation.md", violation)
 }
