@@ -14,7 +14,7 @@ const maxJobsPerParty = 16
 
 // alterTable installs target, which it takes over, at once if the existing rows need no attention, and
 // otherwise starts a job.
-func (run *commandRun) alterTable(target *table.Schema) error {
+func (run *commandRun) alterTable(target *table.Schema, nextAutoIncrement uint64) error {
 	altered, err := run.authorizeIdleTable(target.ID, run.classifyAlteration(target.ID, target))
 	if err != nil {
 		return err
@@ -37,6 +37,9 @@ func (run *commandRun) alterTable(target *table.Schema) error {
 	}
 	isRewrite := needsRewrite(current, target)
 	if !isRewrite && !needsScan(current, target) {
+		if err := run.raiseCounter(run.party.ID, target, nextAutoIncrement); err != nil {
+			return err
+		}
 		return run.installSchema(target, altered.Predecessor)
 	}
 	if err := run.checkJobQuota(); err != nil {
@@ -53,6 +56,9 @@ func (run *commandRun) alterTable(target *table.Schema) error {
 		redirectForeignKeys(target, current.ID, target.ID)
 	} else {
 		err = run.reserveIndexIDs(altered, target)
+	}
+	if err == nil && nextAutoIncrement != 0 {
+		err = run.stageSystemRow(catalog.EncodePendingCounterRow(current.ID, nextAutoIncrement))
 	}
 	if err != nil {
 		return err

@@ -16,49 +16,78 @@ func (run *commandRun) reserveAutoIncrement(command txbody.ReserveAutoIncrement)
 	if err != nil {
 		return err
 	}
-	if schema := reserved.Schema; !schema.Policy.Insert.Allows(run.party.ID) && !run.controlsTable(schema) {
-		return newAbort(proof.OutcomePermissionDenied, "insert").withTable(command.Table)
-	}
-	next, err := catalog.ReadCounter(run.getData, command.Table)
-	if err != nil {
-		return err
-	}
-	first := max(next, min(command.Minimum, catalog.MaxAutoIncrement+1))
-	if command.Count > catalog.MaxAutoIncrement+1-first {
-		return newAbort(proof.OutcomeOutOfRange, DetailAutoIncrement).withTable(command.Table)
-	}
-	if err := run.chargeAutoIncrementShare(reserved.Schema, next, first+command.Count); err != nil {
-		return err
-	}
-	run.affectedRows = first
-	return run.stageSystemRow(catalog.EncodeCounterRow(command.Table, first+command.Count))
+	run.affectedRows, err = run.advanceCounter(run.party.ID, reserved.Schema, command.Count, command.Minimum)
+	return err
 }
 
-// controlsTable reports whether the party may make any change to the table alone.
-func (run *commandRun) controlsTable(schema *table.Schema) bool {
-	return schema.Owner == run.party.ID && !schema.Policy.QuorumControlled && !schema.Policy.BindsOwner
+// advanceCounter takes count values of the table, none below minimum, for party.
+func (executor *executor) advanceCounter(party proof.PartyID, schema *table.Schema, count, minimum uint64) (first uint64, _ error) {
+	if !schema.Policy.Insert.Allows(party) && !controlsTable(party, schema) {
+		return 0, newAbort(proof.OutcomePermissionDenied, "insert").withTable(schema.ID)
+	}
+	next, err := catalog.ReadCounter(executor.getData, schema.ID)
+	if err != nil {
+		return 0, err
+	}
+	first = max(next, min(minimum, catalog.MaxAutoIncrement+1))
+	if count > catalog.MaxAutoIncrement+1-first {
+		return 0, newAbort(proof.OutcomeOutOfRange, DetailAutoIncrement).withTable(schema.ID)
+	}
+	if err := executor.chargeAutoIncrementShare(party, schema, next, first+count); err != nil {
+		return 0, err
+	}
+	return first, executor.stageSystemRow(catalog.EncodeCounterRow(schema.ID, first+count))
+}
+
+// raiseCounter applies txbody.AlterTable.NextAutoIncrement, which may be 0. A value that the counter has passed needs no permission.
+func (executor *executor) raiseCounter(party proof.PartyID, schema *table.Schema, minimum uint64) error {
+	if minimum == 0 {
+		return nil
+	}
+	next, err := catalog.ReadCounter(executor.getData, schema.ID)
+	if err == nil && next < minimum {
+		_, err = executor.advanceCounter(party, schema, 0, minimum)
+	}
+	return err
+}
+
+// takePendingCounter returns and deletes the NextAutoIncrement of the command that started job.
+func (executor *executor) takePendingCounter(job *catalog.Job) (uint64, error) {
+	if !executor.rules.HasAtomicAutoIncrement() {
+		return 0, nil
+	}
+	next, err := catalog.ReadPendingCounter(executor.getData, job.Table)
+	if next == 0 || err != nil {
+		return 0, err
+	}
+	return next, executor.stageSystemRow(catalog.EncodePendingCounterRow(job.Table, 0))
+}
+
+// controlsTable reports whether party may make any change to the table alone.
+func controlsTable(party proof.PartyID, schema *table.Schema) bool {
+	return schema.Owner == party && !schema.Policy.QuorumControlled && !schema.Policy.BindsOwner
 }
 
 // chargeAutoIncrementShare aborts if the values [first, end) would overdraw the party's share.
-func (run *commandRun) chargeAutoIncrementShare(schema *table.Schema, first, end uint64) error {
+func (executor *executor) chargeAutoIncrementShare(party proof.PartyID, schema *table.Schema, first, end uint64) error {
 	values := policy.GetAutoIncrementRange(schema)
 	first = max(first, values.CommonLimit+1)
-	if !run.rules.GuaranteesShares() || end <= first || run.controlsTable(schema) {
+	if !executor.rules.GuaranteesShares() || end <= first || controlsTable(party, schema) {
 		return nil
 	}
-	usedCount, err := catalog.ReadAutoIncrementUsage(run.getData, schema.ID, run.party.ID)
+	usedCount, err := catalog.ReadAutoIncrementUsage(executor.getData, schema.ID, party)
 	if err != nil {
 		return err
 	}
 	var inserterCount uint64
-	for _, party := range run.membership.Parties {
-		if schema.Policy.Insert.Allows(party.ID) {
+	for _, member := range executor.membership.Parties {
+		if schema.Policy.Insert.Allows(member.ID) {
 			inserterCount++
 		}
 	}
 	usedCount += end - first
-	if usedCount > (values.Maximum-values.CommonLimit)/inserterCount {
+	if usedCount > (values.Maximum-values.CommonLimit)/max(inserterCount, 1) {
 		return newAbort(proof.OutcomeOutOfRange, DetailAutoIncrement).withTable(schema.ID)
 	}
-	return run.stageSystemRow(catalog.EncodeAutoIncrementUsageRow(schema.ID, run.party.ID, usedCount))
+	return executor.stageSystemRow(catalog.EncodeAutoIncrementUsageRow(schema.ID, party, usedCount))
 }

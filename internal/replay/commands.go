@@ -48,9 +48,9 @@ func (run *commandRun) stageCommand(command txbody.Command) error {
 	case txbody.DropDatabase:
 		return run.dropDatabase(command.Name)
 	case txbody.CreateTable:
-		return run.createTable(command.Schema.Clone())
+		return run.createTable(command.Schema.Clone(), command.NextAutoIncrement)
 	case txbody.AlterTable:
-		return run.alterTable(command.Schema.Clone())
+		return run.alterTable(command.Schema.Clone(), command.NextAutoIncrement)
 	case txbody.RenameTable:
 		return run.renameTable(command)
 	case txbody.TruncateTable:

@@ -29,11 +29,11 @@ func TestFormatVersionsAreFrozen(t *testing.T) {
 		"fee450a03ffb545c9d396328a656539415ec7dd7c747c955fe585e2319358400",
 	}, 3: {
 		"6aa486a1be3c891a478bccf50649a9dba3660af3be2fce513f4d9ab7b1ed6b3b",
-		"716b108047d2f6befebd86dcfde985bf1d72e1f726b126dca30f9b7682852f62",
+		"61111bae0e9a5e007cc1817cd0c1801f2e537fae5819468c03219cea5b7e27fd",
 		"b03a3d228fa5b02d61851f18c999e3b8f0794915a6aed2951edf70df459b49df",
 	}} {
 		arbitraryRoot := buildArbitraryLedger(t, version, 1, 200).AppendBatch().ResultRoot.String()
 		require.Equal(t, expected, []string{computeModelRoot(version, false), arbitraryRoot, computeModelRoot(version, true)}, "version=%d", version)
 	}
-	require.Equal(t, "9b65d076d932c7edaa864f8401a2e040a9c4234cc37a8eec4d428fd137afc966", buildUnvalidatedKeyLedger(t, 3, 1).AppendBatch().ResultRoot.String())
+	require.Equal(t, "30b8afa46ba5eaa7c03c9c5eff15191a1ab1d60965b1ebb26b98dfac890be35f", buildUnvalidatedKeyLedger(t, 3, 1).AppendBatch().ResultRoot.String())
 }

@@ -154,12 +154,19 @@ func (executor *executor) completeJob(job *catalog.Job) error {
 	if err := executor.validateTarget(current.Schema, job.Target); err != nil {
 		return err
 	}
+	nextAutoIncrement, err := executor.takePendingCounter(job)
+	if err != nil {
+		return err
+	}
 	if err := executor.endJob(job, proof.Outcome{Code: proof.OutcomeCommitted}); err != nil {
 		return err
 	}
 	target := job.Target.Clone()
 	target.Version = current.Schema.Version
 	if !job.IsRewrite() {
+		if err := executor.raiseCounter(job.Party, target, nextAutoIncrement); err != nil {
+			return err
+		}
 		return executor.installSchema(target, current.Predecessor)
 	}
 	nextValue, err := catalog.ReadCounter(executor.getData, job.Table)
@@ -167,6 +174,9 @@ func (executor *executor) completeJob(job *catalog.Job) error {
 		return err
 	}
 	if err := executor.stageSystemRows(current.EncodeDeletion(), catalog.EncodeCounterRow(target.ID, nextValue)); err != nil {
+		return err
+	}
+	if err := executor.raiseCounter(job.Party, target, nextAutoIncrement); err != nil {
 		return err
 	}
 	for _, child := range listChildren(executor.catalog.ListReferences(job.Table)) {
@@ -207,6 +217,9 @@ func (executor *executor) redirectJobs(oldParent, newParent *table.Schema) error
 }
 
 func (executor *executor) endJob(job *catalog.Job, outcome proof.Outcome) error {
+	if _, err := executor.takePendingCounter(job); err != nil {
+		return err
+	}
 	result := catalog.JobResult{Position: job.Position, Code: outcome.Code, Key: outcome.Key, Detail: outcome.Detail, RowCount: job.RowCount}
 	return executor.stageSystemRows(job.EncodeDeletion(), result.EncodeRow())
 }

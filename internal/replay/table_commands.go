@@ -77,7 +77,7 @@ func (run *commandRun) validateDefinition(current, target *table.Schema) error {
 	return nil
 }
 
-func (run *commandRun) createTable(schema *table.Schema) (err error) {
+func (run *commandRun) createTable(schema *table.Schema, nextAutoIncrement uint64) (err error) {
 	if err := run.authorizeCreation(schema.Database, run.party.ID); err != nil {
 		return err
 	}
@@ -92,6 +92,11 @@ func (run *commandRun) createTable(schema *table.Schema) (err error) {
 	redirectForeignKeys(schema, 0, schema.ID)
 	if err := run.validateDefinition(nil, schema); err != nil {
 		return err
+	}
+	if nextAutoIncrement != 0 {
+		if err := run.stageSystemRow(catalog.EncodeCounterRow(schema.ID, nextAutoIncrement)); err != nil {
+			return err
+		}
 	}
 	run.changedTables = append(run.changedTables, schema.ID)
 	return run.installNamedSchema(schema, 0)

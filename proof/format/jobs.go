@@ -8,3 +8,6 @@ const MaxStepRows = 16384
 
 // CapsStepRows reports whether a step of a schema job visits at most MaxStepRows keys.
 func (rules Rules) CapsStepRows() bool { return rules.Version() >= 3 }
+
+// HasAtomicAutoIncrement reports whether a command that creates or alters a table can also raise its AUTO_INCREMENT counter.
+func (rules Rules) HasAtomicAutoIncrement() bool { return rules.Version() >= 3 }

@@ -39,6 +39,23 @@ func ReadCounter(get Getter, id table.ID) (uint64, error) {
 	return max(values[1].Uint(), 1), err
 }
 
+// pendingCounterBase plus a table's ID is the key in Counters of the value that the table's job applies when it completes.
+const pendingCounterBase = 1 << 62
+
+// EncodePendingCounterRow returns a row of Counters, or its deletion if next is 0.
+func EncodePendingCounterRow(id table.ID, next uint64) Row {
+	if next == 0 {
+		return encodeDeletion(Counters, newNumber(pendingCounterBase+id))
+	}
+	return EncodeCounterRow(pendingCounterBase+id, next)
+}
+
+// ReadPendingCounter returns the value of EncodePendingCounterRow, or 0.
+func ReadPendingCounter(get Getter, id table.ID) (uint64, error) {
+	values, _, err := readRow(get, Counters, newNumber(pendingCounterBase+id))
+	return values[1].Uint(), err
+}
+
 // EncodeVoteRow returns a row of Votes.
 func EncodeVoteRow(id table.ID, party proof.PartyID, proposal proof.Hash) Row {
 	return encodeRow(Votes, newNumber(id), newNumber(party), table.NewBytes(proposal[:]))

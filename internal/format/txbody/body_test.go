@@ -41,7 +41,7 @@ func newCompleteBody(t testing.TB) Body {
 		}},
 		Commands: []Command{
 			CreateDatabase{"a", table.CollationBin}, AlterDatabase{"b", table.CollationGeneralCI}, DropDatabase{"c"},
-			CreateTable{newTestSchema(t)}, AlterTable{newTestSchema(t)}, RenameTable{1, "d", "e"}, TruncateTable{2}, DropTable{3}, CancelJob{4},
+			CreateTable{Schema: newTestSchema(t)}, AlterTable{Schema: newTestSchema(t)}, RenameTable{1, "d", "e"}, TruncateTable{2}, DropTable{3}, CancelJob{4},
 			PutView{"f", "g", "h", "i", true}, DropView{"j", "k"}, ReserveAutoIncrement{5, 6, 7}, FenceIdempotencyKey{key},
 		},
 	}
@@ -86,10 +86,10 @@ func TestNewerFormatIsRefusedByName(t *testing.T) {
 func TestShortSchemasCannotDecodeToLargeOnes(t *testing.T) {
 	schema := newTestSchema(t)
 	schema.LastColumnID = table.MaxColumnID
-	body := Body{Commands: []Command{AlterTable{schema}}}
+	body := Body{Commands: []Command{AlterTable{Schema: schema}}}
 	_, err := Decode(body.AppendEncoding(nil))
 	require.NoError(t, err)
-	body.Commands = append(body.Commands, CreateTable{schema})
+	body.Commands = append(body.Commands, CreateTable{Schema: schema})
 	_, err = Decode(body.AppendEncoding(nil))
 	require.ErrorContains(t, err, "highest column IDs")
 }

@@ -24,12 +24,20 @@ type DropDatabase struct{ Name string }
 
 // CreateTable adds a table. Replay assigns ID, Version and Owner. A foreign key refers to the new table
 // itself with ParentTable 0. Schema must be finalized.
-type CreateTable struct{ Schema *table.Schema }
+type CreateTable struct {
+	Schema *table.Schema
+	// NextAutoIncrement, unless 0, is the table's first AUTO_INCREMENT value. It needs format version 3.
+	NextAutoIncrement uint64
+}
 
 // AlterTable replaces a schema. Schema is a modified, finalized Clone of the current one, with ID and
 // Version unchanged. If existing rows must be indexed, validated or converted, the command starts a
 // catalog.Job, and the old schema stays in force until that completes.
-type AlterTable struct{ Schema *table.Schema }
+type AlterTable struct {
+	Schema *table.Schema
+	// NextAutoIncrement, unless 0, raises the table's counter when Schema takes effect. It needs format version 3.
+	NextAutoIncrement uint64
+}
 
 // RenameTable moves a table to another name. It keeps its ID.
 type RenameTable struct {

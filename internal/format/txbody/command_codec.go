@@ -21,6 +21,8 @@ const (
 	tagReserveAutoIncrement
 	tagFenceIdempotencyKey
 	tagSetDatabasePolicy
+	tagCreateTableWithCounter
+	tagAlterTableWithCounter
 )
 
 // AppendCommands appends a list of commands as it appears at the end of a body.
@@ -52,11 +54,27 @@ func (command DropDatabase) appendEncoding(buffer []byte) []byte {
 }
 
 func (command CreateTable) appendEncoding(buffer []byte) []byte {
-	return canon.AppendBytes(append(buffer, tagCreateTable), command.Schema.AppendEncoding(nil))
+	return appendDefinition(buffer, tagCreateTable, tagCreateTableWithCounter, command.Schema, command.NextAutoIncrement)
 }
 
 func (command AlterTable) appendEncoding(buffer []byte) []byte {
-	return canon.AppendBytes(append(buffer, tagAlterTable), command.Schema.AppendEncoding(nil))
+	return appendDefinition(buffer, tagAlterTable, tagAlterTableWithCounter, command.Schema, command.NextAutoIncrement)
+}
+
+func appendDefinition(buffer []byte, tag, tagWithCounter byte, schema *table.Schema, nextAutoIncrement uint64) []byte {
+	if nextAutoIncrement == 0 {
+		return canon.AppendBytes(append(buffer, tag), schema.AppendEncoding(nil))
+	}
+	return canon.AppendUvarint(canon.AppendBytes(append(buffer, tagWithCounter), schema.AppendEncoding(nil)), nextAutoIncrement)
+}
+
+func readNextAutoIncrement(reader *canon.Reader) uint64 {
+	const limit = 1 << 53
+	next := reader.ReadUvarint()
+	if next == 0 || next >= limit {
+		reader.Failf("next AUTO_INCREMENT value=%d, expected 1 to %d", next, limit-1)
+	}
+	return next
 }
 
 func (command RenameTable) appendEncoding(buffer []byte) []byte {
@@ -119,6 +137,10 @@ func readCommand(reader *canon.Reader, remainingColumnIDs *int) Command {
 		return CreateTable{Schema: readSchema(reader, remainingColumnIDs)}
 	case tagAlterTable:
 		return AlterTable{Schema: readSchema(reader, remainingColumnIDs)}
+	case tagCreateTableWithCounter:
+		return CreateTable{Schema: readSchema(reader, remainingColumnIDs), NextAutoIncrement: readNextAutoIncrement(reader)}
+	case tagAlterTableWithCounter:
+		return AlterTable{Schema: readSchema(reader, remainingColumnIDs), NextAutoIncrement: readNextAutoIncrement(reader)}
 	case tagRenameTable:
 		return RenameTable{Table: table.ID(reader.ReadUvarint()), Database: reader.ReadString(), Name: reader.ReadString()}
 	case tagTruncateTable:

@@ -36,12 +36,21 @@ func getCommandVersion(command Command) uint32 {
 		return command.Collation.GetFormatVersion()
 	case AlterDatabase:
 		return command.Collation.GetFormatVersion()
-	case CreateTable, AlterTable:
-		return getCommandSchema(command).GetFormatVersion()
+	case CreateTable:
+		return getDefinitionVersion(command.Schema, command.NextAutoIncrement)
+	case AlterTable:
+		return getDefinitionVersion(command.Schema, command.NextAutoIncrement)
 	case DropDatabase, RenameTable, TruncateTable, DropTable, CancelJob, PutView, DropView, ReserveAutoIncrement, FenceIdempotencyKey:
 		return 1
 	}
 	return 2
+}
+
+func getDefinitionVersion(schema *table.Schema, nextAutoIncrement uint64) uint32 {
+	if nextAutoIncrement != 0 {
+		return max(schema.GetFormatVersion(), 3)
+	}
+	return schema.GetFormatVersion()
 }
 
 // getCommandSchema returns the schema that command carries, or nil.

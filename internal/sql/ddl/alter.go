@@ -49,7 +49,7 @@ func (planner *planner) alterTable(tree *ast.AlterTable) error {
 		}
 	}
 	if !bytes.Equal(editor.schema.AppendEncoding(nil), current.AppendEncoding(nil)) {
-		planner.addCommand(txbody.AlterTable{Schema: editor.schema})
+		planner.addCommand(txbody.AlterTable{Schema: editor.schema, NextAutoIncrement: editor.getAtomicAutoIncrement()})
 	} else if planner.NextAutoIncrement == 0 && len(planner.Notes) == 0 {
 		planner.Notes = append(planner.Notes, sqlerror.NewError(sqlerror.CodeUnknown, "The statement does not change table '%s'", name.Table))
 	}

@@ -1,9 +1,12 @@
 package ddl
 
 import (
+	"slices"
 	"strings"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // PlanAutoIncrement returns a plan with only the Table and NextAutoIncrement of a schema statement. It needs
@@ -37,4 +40,14 @@ func PlanAutoIncrement(statement ast.Statement, defaultDatabase string) (_ *Plan
 		return nil, err
 	}
 	return &editor.Plan, editor.setNextAutoIncrement(text)
+}
+
+// getAtomicAutoIncrement returns the NextAutoIncrement of the command for the edited schema. The origin applies
+// the option after the commit if this is 0.
+func (editor *tableEditor) getAtomicAutoIncrement() uint64 {
+	hasCounter := slices.ContainsFunc(editor.schema.Columns, func(column table.Column) bool { return column.AutoIncrement })
+	if !hasCounter || editor.NextAutoIncrement == 1 || !editor.Membership.Rules().HasAtomicAutoIncrement() {
+		return 0
+	}
+	return editor.NextAutoIncrement
 }

@@ -67,7 +67,11 @@ func (formatter commandFormatter) formatCommand(command txbody.Command) (verb, o
 		return "RENAME TABLE ", from + " TO " + to.String()
 	case txbody.AlterTable:
 		if current := formatter.objects.GetSchema(command.Schema.ID); current != nil {
-			return "ALTER TABLE ", formatter.formatTableName(current.ID) + " " + strings.Join(formatter.listAlterClauses(current, command.Schema), ", ")
+			clauses := formatter.listAlterClauses(current, command.Schema)
+			if command.NextAutoIncrement != 0 {
+				clauses = append(clauses, fmt.Sprint("AUTO_INCREMENT = ", command.NextAutoIncrement))
+			}
+			return "ALTER TABLE ", formatter.formatTableName(current.ID) + " " + strings.Join(clauses, ", ")
 		}
 	}
 	return "", unknownCommandText

@@ -57,7 +57,7 @@ func (planner *planner) createTable(tree *ast.DDL) error {
 		return err
 	}
 	editor.schema.Database, editor.schema.Name, editor.schema.Owner = name.Database, name.Table, planner.Party
-	planner.addCommand(txbody.CreateTable{Schema: editor.schema})
+	planner.addCommand(txbody.CreateTable{Schema: editor.schema, NextAutoIncrement: editor.getAtomicAutoIncrement()})
 	return editor.finishSchema()
 }
 

@@ -50,7 +50,9 @@ func (matcher VoteMatcher) AdoptFills(plan *Plan) error {
 			return err
 		}
 		if proposed != nil && matcher.matchesAt(target, proposed, voteTime) {
-			plan.Commands[0] = txbody.AlterTable{Schema: proposed}
+			alteration := plan.Commands[0].(txbody.AlterTable)
+			alteration.Schema = proposed
+			plan.Commands[0] = alteration
 			return nil
 		}
 	}

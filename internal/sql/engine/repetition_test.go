@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
@@ -365,7 +364,7 @@ func TestFileIsPartOfTheRequest(t *testing.T) {
 }
 
 func TestRepetitionAppliesTheAutoIncrementOption(t *testing.T) {
-	_, client := connectOrderClient(t, proof.FormatVersion)
+	_, client := connectOrderClient(t, 2)
 	for name, text := range map[string]string{
 		"orders":   "ALTER TABLE orders ADD INDEX (amount), AUTO_INCREMENT = 500",
 		"invoices": "CREATE TABLE invoices (id INT AUTO_INCREMENT PRIMARY KEY) AUTO_INCREMENT = 500",
@@ -384,11 +383,31 @@ func TestReceiptOfASchemaStatementCoversItsAutoIncrementOption(t *testing.T) {
 	require.Equal(t, "error 1180", client.connectClient("").runRequest("migration", "ALTER TABLE orders ADD fee INT, AUTO_INCREMENT = 500"))
 	client.LosesOutcomes.Store(false)
 	require.Contains(t, client.runStatement("SELECT LEDGER_OUTCOME('migration')"), `"committed"`)
-	var violation error
-	if actual := client.runStatement("INSERT INTO orders () VALUES ()"); actual != "affected 1, id 500" {
-		violation = fmt.Errorf("the next INSERT gave %q, expected id 500", actual)
+	client.requireResult("affected 1, id 500", "INSERT INTO orders () VALUES ()")
+}
+
+func TestAutoIncrementOptionTakesEffectWithItsSchemaChange(t *testing.T) {
+	for text, expectedID := range map[string]int{
+		"CREATE TABLE drafts (id INT AUTO_INCREMENT PRIMARY KEY) AUTO_INCREMENT = 500": 500,
+		"ALTER TABLE orders ADD INDEX (amount), AUTO_INCREMENT = 500":                  500,
+		"ALTER TABLE orders MODIFY amount VARCHAR(9), AUTO_INCREMENT = 500":            500,
+		"ALTER TABLE orders ADD UNIQUE (amount), AUTO_INCREMENT = 500":                 3,
+	} {
+		network, client := connectOrderClient(t, proof.FormatVersion)
+		client.LosesOutcomes.Store(true)
+		require.Equal(t, "error 1180", client.connectClient("").runStatement(text))
+		client.LosesOutcomes.Store(false)
+		for client.Store().Snapshot().Catalog().HasJobs() {
+			network.Replay.RunJobStep()
+		}
+		name := "orders"
+		if strings.Contains(text, "drafts") {
+			name = "drafts"
+		}
+		// A later job must not apply the value of one that failed.
+		client.requireResult("affected 0", "ALTER TABLE "+name+" ADD CHECK (id > 0)")
+		client.requireResult(fmt.Sprint("affected 1, id ", expectedID), "INSERT INTO "+name+" () VALUES ()")
 	}
-	bugtest.ExpectFailure(t, "journal/bugs/repetition-drops-auto-increment-option.md", violation)
 }
 
 func TestSessionMaintenanceDoesNotUseTheKey(t *testing.T) {

@@ -124,7 +124,9 @@ func (simulated *Node) WaitForHeight(ctx context.Context, height proof.Height) e
 func (network *Network) advanceCounter(id table.ID, count, minimum uint64) uint64 {
 	network.mutex.Lock()
 	defer network.mutex.Unlock()
-	first := max(network.nextAutoIncrement[id], minimum)
+	ledgerCounter, err := catalog.ReadCounter(network.Replay.Store.Snapshot().GetData, id)
+	assert.NoError(network.t, err)
+	first := max(network.nextAutoIncrement[id], minimum, ledgerCounter)
 	network.nextAutoIncrement[id] = first + count
 	return first
 }

@@ -1,0 +1,43 @@
+package replay_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/format/catalog"
+	"github.com/vinterhall/vinterdb/internal/format/txbody"
+	"github.com/vinterhall/vinterdb/internal/replay"
+	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+func TestAlterationRaisesTheCounterWithinThePartysRights(t *testing.T) {
+	t.Parallel()
+	ledger := replaytest.New(t, replaytest.Options{})
+	schema := newItemSchema("items")
+	schema.Columns[0].AutoIncrement, schema.Policy.BindsOwner = true, true
+	schema = ledger.CreateTable(1, schema)
+	raiseCounter := func(next uint64) proof.Outcome {
+		command := newAlter(t, findSchema(ledger, "items"), func(target *table.Schema) { target.Comment += "a" })
+		command.NextAutoIncrement = next
+		return ledger.RunCommands(1, command)
+	}
+	ledger.RequireCommitted(raiseCounter(500))
+	ledger.RequireCommitted(raiseCounter(20))
+	requireAbort(t, proof.OutcomeOutOfRange, replay.DetailAutoIncrement, raiseCounter(catalog.MaxAutoIncrement))
+	requireAbort(t, proof.OutcomeMalformed, "body encoding", raiseCounter(catalog.MaxAutoIncrement+1))
+	actual, err := catalog.ReadCounter(ledger.Store.Snapshot().GetData, schema.ID)
+	require.NoError(t, err)
+	require.Equal(t, uint64(500), actual)
+	require.Equal(t, "aa", findSchema(ledger, "items").Comment)
+}
+
+func TestCommandWithACounterNeedsFormatVersion3(t *testing.T) {
+	t.Parallel()
+	ledger := replaytest.New(t, replaytest.Options{FormatVersion: 2})
+	schema := newItemSchema("items")
+	require.NoError(t, schema.Finalize())
+	requireAbort(t, proof.OutcomeMalformed, "body encoding", ledger.RunCommands(1, txbody.CreateTable{Schema: schema, NextAutoIncrement: 500}))
+}
