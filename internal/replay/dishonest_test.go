@@ -148,7 +148,7 @@ func TestWorkBudgetBoundsWriteAmplification(t *testing.T) {
 }
 
 func TestDeletedChildKeysCountAsWork(t *testing.T) {
-	ledger := replaytest.New(t, replaytest.Options{EditLimits: func(limits *proof.Limits) { limits.MaxTransactionWorkBytes = 200_000 }})
+	ledger := replaytest.New(t, replaytest.Options{FormatVersion: 2, EditLimits: func(limits *proof.Limits) { limits.MaxTransactionWorkBytes = 200_000 }})
 	parents, children := ledger.CreateTable(1, newItemSchema("parents")), newItemSchema("children")
 	children.PrimaryKey = []table.ColumnID{1, labelColumn}
 	addForeignKey(children, "parent", 1, parents.ID, 1)

@@ -36,7 +36,7 @@ func resolveForeignKey(child, parent *table.Schema, key *table.ForeignKey) (chil
 
 // findIndexPrefix returns an index that starts with the whole values of columns. If mustBeUnique,
 // the index must be unique and have no other columns. A part of the primary key is the last choice, because
-// scanning it visits deleted keys too.
+// before format version 3, scanning it visits deleted keys too.
 func findIndexPrefix(schema *table.Schema, columns []table.ColumnID, mustBeUnique bool) indexPrefix {
 	count := len(columns)
 	matches := func(index *table.Index) bool {

@@ -16,7 +16,7 @@ const (
 	bytesPerGap           = 64
 )
 
-// indexGaps caches ranges of secondary indexes that have no entries but were slow to scan. The store skips
+// indexGaps caches ranges of indexes that have no entries but were slow to scan. The store skips
 // removed entries until it compacts them, which differs between nodes and so cannot be metered. With the cache,
 // a party pays for that time once, by removing the entries. It affects no result.
 type indexGaps struct {
@@ -80,16 +80,23 @@ func (gaps *indexGaps) addGap(added indexGap) {
 
 // excludeEntries splits the gaps at the entries that change adds.
 func (gaps *indexGaps) excludeEntries(change *rowChange, list *entryList) {
+	if gaps.tree == nil {
+		return
+	} else if change.oldRow == nil {
+		gaps.excludeKey(change.schema.ID, table.PrimaryIndex, change.key)
+	}
 	for _, entry := range list.entries[change.firstEntry:change.endEntry] {
-		if !entry.isMoved || gaps.tree == nil {
-			continue
+		if entry.isMoved {
+			gaps.excludeKey(change.schema.ID, entry.index, list.getKey(entry))
 		}
-		key := list.getKey(entry)
-		if gap, isFound := gaps.findGap(change.schema.ID, entry.index, key); isFound && bytes.Compare(gap.lower, key) <= 0 {
-			gaps.tree.Delete(gap)
-			gaps.addGap(indexGap{gap.table, gap.index, gap.lower, key})
-			gaps.addGap(indexGap{gap.table, gap.index, computeSuccessor(key), gap.upper})
-		}
+	}
+}
+
+func (gaps *indexGaps) excludeKey(id table.ID, index table.IndexID, key []byte) {
+	if gap, isFound := gaps.findGap(id, index, key); isFound && bytes.Compare(gap.lower, key) <= 0 {
+		gaps.tree.Delete(gap)
+		gaps.addGap(indexGap{id, index, gap.lower, key})
+		gaps.addGap(indexGap{id, index, computeSuccessor(key), gap.upper})
 	}
 }
 

@@ -15,8 +15,9 @@ func (executor *executor) visitPrefixRows(prefix indexPrefix, value []byte, visi
 	}
 	executor.boundBuffer = table.AppendPrefixEnd(append(executor.boundBuffer[:0], value...))
 	cursor := prefixCursor{writer: executor.writer, schema: prefix.schema, unread: state.Range{Index: prefix.index.ID, Lower: value, Upper: executor.boundBuffer}}
+	cursor.includesTombstones = prefix.index.ID == table.PrimaryIndex && !executor.rules.SkipsDeletedChildren()
 	// A job adds entries to its target without staging them.
-	if prefix.index.ID != table.PrimaryIndex && prefix.schema == executor.committedCatalog.GetSchema(prefix.schema.ID) {
+	if !cursor.includesTombstones && prefix.schema == executor.committedCatalog.GetSchema(prefix.schema.ID) {
 		cursor.gaps = &executor.gaps
 	}
 	if executor.cannotScan {
@@ -55,6 +56,8 @@ type prefixCursor struct {
 	writer *state.Writer
 	schema *table.Schema
 	gaps   *indexGaps
+	// includesTombstones makes a scan of the primary index return deleted keys, which then count as work.
+	includesTombstones bool
 	// iterator, unless nil, covers the entries before unread. lastKey is its current entry.
 	iterator *state.Iterator
 	unread   state.Range
@@ -62,7 +65,7 @@ type prefixCursor struct {
 }
 
 func (cursor *prefixCursor) isUniqueKey(prefix indexPrefix) bool {
-	return cursor.gaps != nil && prefix.index.Unique && prefix.columnCount == len(prefix.index.Columns)
+	return cursor.gaps != nil && prefix.index.ID != table.PrimaryIndex && prefix.index.Unique && prefix.columnCount == len(prefix.index.Columns)
 }
 
 // excludesUniqueKey is true if the cursor's range is one key of a unique index, and is empty without a scan.
@@ -122,8 +125,7 @@ func (cursor *prefixCursor) openIterator() (skippedCount int) {
 		}
 	}
 	switch {
-	case bounds.Index == table.PrimaryIndex:
-		// The primary index keeps deleted keys forever, so skipping them must count as work.
+	case cursor.includesTombstones:
 		cursor.iterator = cursor.writer.ScanVersions(id, bounds)
 	case bytes.Compare(bounds.Lower, bounds.Upper) < 0:
 		cursor.iterator = cursor.writer.Scan(id, cursor.schema, bounds)

@@ -12,3 +12,6 @@ func (rules Rules) ChargesParentsOnce() bool { return rules.Version() >= 3 }
 // FindsWinnersByColumn reports whether a failed assertion or a duplicate primary key names the write that caused it.
 // Otherwise it names the row's last writer.
 func (rules Rules) FindsWinnersByColumn() bool { return rules.Version() >= 3 }
+
+// SkipsDeletedChildren reports whether a foreign key on a part of the child's primary key is checked without work for deleted keys.
+func (rules Rules) SkipsDeletedChildren() bool { return rules.Version() >= 3 }
