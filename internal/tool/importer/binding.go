@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -14,9 +15,16 @@ import (
 // A binding is a copy of the source whose fields are assigned to the columns of an earlier definition of the table.
 // Bindings are candidates only. A wrong one has keys that never committed, and a missing one leaves the file to checkOverlap.
 
-// listBindings returns l.source, followed by its distinct bindings for the definitions up to lastHeight.
-func (l *loader) listBindings(ctx context.Context, lastHeight proof.Height) ([]*source, error) {
-	schemas, err := l.listSchemas(ctx, definition{}, definition{lastHeight + 1, l.schema})
+// listBindings returns l.source, followed by its distinct bindings for the definitions in a range of heights.
+func (l *loader) listBindings(ctx context.Context, firstHeight, lastHeight proof.Height) ([]*source, error) {
+	first, err := l.readDefinition(ctx, firstHeight)
+	if err != nil {
+		return nil, err
+	}
+	schemas, err := l.listSchemas(ctx, first, definition{lastHeight + 1, l.schema})
+	if first.schema != nil {
+		schemas = append(schemas, first.schema)
+	}
 	bindings := []*source{l.source}
 	for _, schema := range schemas {
 		for _, ordinals := range [][]int{l.assignByColumnName(schema), l.assignByHeader(schema)} {
@@ -35,19 +43,26 @@ type definition struct {
 	schema *table.Schema
 }
 
+func (l *loader) readDefinition(ctx context.Context, height proof.Height) (definition, error) {
+	if height == 0 {
+		return definition{}, nil
+	}
+	_, text, err := readCreateStatement(ctx, l.db, l.name, height)
+	if number := sqlclient.GetErrorNumber(err); number == unknownTableNumber || number == unknownDatabaseNumber || errors.Is(err, errIsView) {
+		return definition{height: height}, nil
+	} else if err != nil {
+		return definition{}, fmt.Errorf("read the table's definition at height %d: %w", height, err)
+	}
+	schema, err := ddl.ParseColumnsAndKeys(text)
+	return definition{height, schema}, err
+}
+
 // listSchemas finds the schemas between two heights by bisection, which needs no SELECT privilege. It can miss one that was reverted.
 func (l *loader) listSchemas(ctx context.Context, low, high definition) ([]*table.Schema, error) {
-	if high.height-low.height <= 1 || hasEqualColumns(low.schema, high.schema) {
+	if high.height <= low.height+1 || hasEqualColumns(low.schema, high.schema) {
 		return nil, nil
 	}
-	middle := definition{height: low.height + (high.height-low.height)/2}
-	var text string
-	err := l.scanQuery(ctx, middle.height, fmt.Sprintf("SHOW CREATE TABLE %s AS OF %d", l.name, middle.height), []any{new(string), &text}, func() {})
-	if number := sqlclient.GetErrorNumber(err); number == unknownTableNumber || number == unknownDatabaseNumber {
-		err = nil
-	} else if err == nil {
-		middle.schema, err = ddl.ParseColumnsAndKeys(text)
-	}
+	middle, err := l.readDefinition(ctx, low.height+(high.height-low.height)/2)
 	if err != nil {
 		return nil, err
 	}

@@ -142,7 +142,7 @@ type target struct {
 
 func readTarget(ctx context.Context, db *client.Client, tableName string) (*target, error) {
 	var defaultDatabase sql.NullString
-	var zoneName, definition string
+	var zoneName string
 	if err := db.QueryRow(ctx, "SELECT DATABASE(), @@time_zone").Scan(&defaultDatabase, &zoneName); err != nil {
 		return nil, err
 	}
@@ -150,22 +150,35 @@ func readTarget(ctx context.Context, db *client.Client, tableName string) (*targ
 	if name.Database, name.Table = table.SplitQualifiedName(tableName, defaultDatabase.String); name.Database == "" {
 		return nil, fmt.Errorf("the DSN names no database, so --table %q must have the form DATABASE.TABLE", tableName)
 	}
-	rows, err := db.Query(ctx, "SHOW CREATE TABLE "+name.String())
-	if err != nil {
-		return nil, err
-	}
-	defer rows.Close()
-	if rows.Columns()[0] == "View" {
-		return nil, fmt.Errorf("%s is a view, expected a table", name)
-	}
-	rows.Next() // Scan reports a failure.
+	name, definition, err := readCreateStatement(ctx, db, name, 0)
 	timeZone, zoneErr := scalar.LoadTimeZone(zoneName)
-	if err := errors.Join(zoneErr, rows.Scan(&name.Table, &definition)); err != nil {
+	if err := errors.Join(zoneErr, err); err != nil {
 		return nil, err
 	}
 	schema, err := ddl.ParseColumnsAndKeys(definition)
 	referencesItself := strings.Contains(definition, "REFERENCES "+parse.QuoteIdentifier(name.Table))
 	return &target{name: name, schema: schema, timeZone: timeZone, referencesItself: referencesItself}, err
+}
+
+var errIsView = errors.New("is a view, expected a table")
+
+// readCreateStatement returns the table's name in its stored spelling, and its definition at height or, if that is 0, at present.
+func readCreateStatement(ctx context.Context, db *client.Client, name ddl.Name, height proof.Height) (_ ddl.Name, definition string, _ error) {
+	query := "SHOW CREATE TABLE " + name.String()
+	if height > 0 {
+		query += fmt.Sprintf(" AS OF %d", height)
+	}
+	rows, err := db.QueryAfter(ctx, height, query)
+	if err != nil {
+		return name, "", err
+	}
+	defer rows.Close()
+	if rows.Columns()[0] == "View" {
+		return name, "", fmt.Errorf("%s %w", name, errIsView)
+	}
+	rows.Next() // Scan reports a failure.
+	err = rows.Scan(&name.Table, &definition)
+	return name, definition, err
 }
 
 func newContentError(format string, arguments ...any) error {

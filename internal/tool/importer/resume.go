@@ -47,7 +47,8 @@ func (l *loader) chooseImport(ctx context.Context) (importState, error) {
 	} else if isNew, err := l.isCertainlyNew(ctx, earlier); isNew || err != nil {
 		return fresh, err
 	}
-	bindings, err := l.listBindings(ctx, startHeight)
+	// An import under an older definition than that of earlier is not the newest one. Those heights may be pruned.
+	bindings, err := l.listBindings(ctx, max(earlier.first.Height, 1)-1, startHeight)
 	if err != nil {
 		return fresh, err
 	}

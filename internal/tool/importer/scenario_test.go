@@ -216,6 +216,10 @@ func TestValidResumeIsAccepted(t *testing.T) {
 	scenarios["mapping to a renamed column"] = scenario{"n INT, x INT, v INT", []step{
 		interruptImport(content), executeScript("ALTER TABLE t DROP x, RENAME COLUMN v TO w"), expectImport(content, Options{Mapping: map[string]string{"v": "w"}}, 15, 30),
 	}}
+	scenarios["name of a former view"] = scenario{"n INT", []step{
+		executeScript("DROP TABLE t; CREATE VIEW t AS SELECT 1 AS n; CREATE TABLE u (n INT)" + strings.Repeat("; INSERT INTO u VALUES (1)", 9)),
+		executeScript("DROP VIEW t; CREATE TABLE t (n INT, v INT); INSERT INTO t VALUES (99, 1)"), expectImport(content, Options{}, 45, 0),
+	}}
 	scenarios["restart"] = scenario{"n INT, v INT, x INT DEFAULT 0", []step{
 		expectImport(content, Options{}, 45, 0), executeScript("UPDATE t SET x = 1; ALTER TABLE t ADD CONSTRAINT allowed CHECK (n <> 37 OR x = 1)"),
 		expectRejection(content, Options{Restarts: true}, 30), executeScript("ALTER TABLE t DROP CHECK allowed"), expectImport(content, Options{}, 15, 30),
