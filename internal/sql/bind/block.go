@@ -1,6 +1,8 @@
 package bind
 
 import (
+	"slices"
+
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
@@ -134,6 +136,16 @@ func (block *Block) IsVisibleColumn(name *ast.ColName) bool {
 	}
 	_, err := block.binder.current.resolveColumn(name)
 	return !sqlerror.HasCode(err, sqlerror.CodeUnknownColumn)
+}
+
+// IsOwnColumn reports whether name, in the expression that is being bound, is a column of Tables and not of a subquery.
+func (block *Block) IsOwnColumn(name *ast.ColName) bool {
+	current := block.binder.current
+	if current == nil || current.clause == clauseGroup || current.clause == clauseHaving || current.clause == clauseOrder {
+		return false // In these clauses it can be an alias.
+	}
+	value, err := current.resolveColumn(name)
+	return err == nil && value.Op == scalar.OpColumn && slices.ContainsFunc(block.Tables, func(own *plan.Table) bool { return own.HasColumnSlot(value.Index) })
 }
 
 // AddColumn returns a reference to a new slot, which the caller fills before it evaluates the block's expressions.

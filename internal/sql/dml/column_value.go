@@ -8,6 +8,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/sql/bind"
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
+	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
@@ -115,6 +116,8 @@ type columnResolver struct {
 	proposed *plan.Table
 	// proposedAlias is the name that VALUES (...) AS gives that row, or empty.
 	proposedAlias string
+	// aliasedOrdinals are the columns that an unqualified name can also find in that row.
+	aliasedOrdinals []int
 	// sourceColumns has a slot for each of sourceNames.
 	sourceNames   []*ast.ColName
 	sourceColumns []*scalar.Expr
@@ -125,7 +128,19 @@ func (resolver *columnResolver) isProposedColumn(name *ast.ColName) bool {
 	return resolver.proposedAlias != "" && isSameName(name.Qualifier.Name.String(), resolver.proposedAlias) && !resolver.block.IsVisibleColumn(name)
 }
 
+// isAmbiguousColumn reports whether name is a column of both the table and the aliased row.
+func (resolver *columnResolver) isAmbiguousColumn(name *ast.ColName) bool {
+	if len(resolver.aliasedOrdinals) == 0 || !name.Qualifier.IsEmpty() {
+		return false
+	}
+	_, isVariable := parse.GetVariableName(name)
+	return !isVariable && slices.Contains(resolver.aliasedOrdinals, resolver.schema.FindOrdinal(name.Name.String())) && resolver.block.IsOwnColumn(name)
+}
+
 func (resolver *columnResolver) resolveExpression(source ast.Expr) (*scalar.Expr, error) {
+	if name, isName := source.(*ast.ColName); isName && resolver.isAmbiguousColumn(name) {
+		return nil, sqlerror.NewError(sqlerror.CodeAmbiguousColumn, "Column '%s' in field list is ambiguous", name.Name.String())
+	}
 	if name, isName := source.(*ast.ColName); isName && slices.Contains(resolver.sourceNames, name) {
 		return resolver.sourceColumns[slices.Index(resolver.sourceNames, name)], nil
 	}

@@ -210,6 +210,9 @@ func (insert *insertPlan) bindDuplicateUpdate(binder *insertBinder, tree *ast.In
 	resolver.block, resolver.proposed = block, proposed.Tables[0]
 	if rows, isValues := tree.Rows.(*ast.AliasedValues); isValues {
 		resolver.proposedAlias = rows.As.String()
+		if resolver.proposedAlias != "" {
+			resolver.aliasedOrdinals = insert.listed
+		}
 	}
 	update := &duplicateUpdate{target: target{Table: block.Tables[0], isOnlyTable: true}, proposed: resolver.proposed, sourceSlots: plan.ListSlots(binder.sourceColumns)}
 	for _, clause := range tree.OnDup {
