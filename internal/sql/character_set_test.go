@@ -46,6 +46,15 @@ func TestLatin1ConnectionReceivesLatin1(t *testing.T) {
 	}
 }
 
+func TestASCIIConnectionReceivesNoUTF8(t *testing.T) {
+	node := sqltest.NewNetwork(t, nil).StartNode(1, nil)
+	for _, options := range []string{"collation=ascii_general_ci", "charset=ascii"} {
+		db := node.OpenDB(options)
+		require.Equal(t, "| ascii | \xff |\n", formatRows(db.Query("SELECT @@character_set_results, _binary'\xff'")), options)
+		require.Contains(t, formatRows(db.Query("SELECT CONVERT(x'c3a5' USING utf8mb4)")), "Error 1235", options)
+	}
+}
+
 func TestSchemaWithBinaryLiteralsIsDescribedInUTF8(t *testing.T) {
 	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
 	_, err := db.Exec("CREATE TABLE files (id INT PRIMARY KEY, content BLOB DEFAULT (_binary'\xff'), CHECK (content <> _binary'\xfe'))")

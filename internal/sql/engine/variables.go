@@ -50,7 +50,7 @@ func chooseInitialSettings(login *wire.Login) map[string]string {
 }
 
 // encodingNames has the values of character_set_client and character_set_results that a handshake selects.
-var encodingNames = []string{wire.EncodingUTF8: "utf8mb4", wire.EncodingLatin1: "latin1", wire.EncodingOther: "unsupported"}
+var encodingNames = []string{wire.EncodingUTF8: "utf8mb4", wire.EncodingLatin1: "latin1", wire.EncodingASCII: "ascii", wire.EncodingOther: "unsupported"}
 
 // clientCollations maps the protocol's numbers to the supported collations other than the default and binary.
 var clientCollations = map[uint16]string{

@@ -25,11 +25,11 @@ func checkClientCollation(id uint16) error {
 	return nil
 }
 
-// needsConversion reports whether a collation belongs to a character set other than utf8mb4, utf8mb3, ascii and binary.
+// needsConversion reports whether a collation belongs to a character set other than utf8mb4, utf8mb3 and binary.
 // ID 0 selects the server's default, and all of MySQL's IDs from 255 on are of utf8mb4.
 func needsConversion(collationID uint16) bool {
 	switch id := collationID &^ noPadOffset; id {
-	case 0, 11, 33, 45, 46, CollationBinary, 65, 76, 83:
+	case 0, 33, 45, 46, CollationBinary, 76, 83:
 		return false
 	default:
 		return id < 192 || id > 247 && id < 255
@@ -39,14 +39,20 @@ func needsConversion(collationID uint16) bool {
 // Encoding says how a connection carries text.
 type Encoding uint8
 
-// The encodings. Input in any but EncodingUTF8 must be ASCII: a quoted literal can hold text or the bytes of a BLOB, and
-// a conversion would corrupt the latter.
+// The encodings.
 const (
 	EncodingUTF8 Encoding = iota
 	EncodingLatin1
+	EncodingASCII
 	// EncodingOther is a character set that the server does not convert.
 	EncodingOther
 )
+
+// requiresASCIIInput reports whether other bytes can be text that needs a conversion. A quoted literal can also hold
+// the bytes of a BLOB, which a conversion would corrupt.
+func (encoding Encoding) requiresASCIIInput() bool {
+	return encoding == EncodingLatin1 || encoding == EncodingOther
+}
 
 // collationLatin1 is the ID of latin1_swedish_ci.
 const collationLatin1 = 8
@@ -56,6 +62,8 @@ func (login *Login) GetEncoding() Encoding {
 	switch {
 	case slices.Contains([]uint16{5, collationLatin1, 15, 31, 47, 48, 49, 94}, login.CollationID&^noPadOffset):
 		return EncodingLatin1
+	case slices.Contains([]uint16{11, 65}, login.CollationID&^noPadOffset):
+		return EncodingASCII
 	case needsConversion(login.CollationID):
 		return EncodingOther
 	}

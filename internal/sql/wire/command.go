@@ -134,7 +134,7 @@ func (conn *Conn) runCommand(session Session) error {
 	reader := payloadReader{remaining: payload}
 	command := reader.readFixed(1)
 	hasText := command == commandQuery || command == commandPrepare || command == commandInitDatabase
-	if err := checkASCII(reader.remaining, hasText && conn.InputEncoding != EncodingUTF8); err != nil {
+	if err := checkASCII(reader.remaining, hasText && conn.InputEncoding.requiresASCIIInput()); err != nil {
 		return err
 	}
 	switch command {

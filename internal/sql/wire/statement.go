@@ -116,7 +116,7 @@ func (conn *Conn) executeStatement(reader *payloadReader) error {
 	}
 	defer clear(conn.parameters)
 	for _, parameter := range conn.parameters {
-		if err := checkASCII(parameter.Bytes, conn.InputEncoding != EncodingUTF8 && parameter.Kind == ParameterString); err != nil {
+		if err := checkASCII(parameter.Bytes, conn.InputEncoding.requiresASCIIInput() && parameter.Kind == ParameterString); err != nil {
 			return err
 		}
 	}
