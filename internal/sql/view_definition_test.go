@@ -200,3 +200,29 @@ func TestAsOfReadsTheTableThatAViewReplaced(t *testing.T) {
 		require.Equal(t, "11", sqltest.QueryText(t, fixture.db, "SELECT price FROM quotes AS OF "+tableHeight))
 	}
 }
+
+func TestViewOfAnEarlierReleaseKeepsItsRelaxedRules(t *testing.T) {
+	fixture := newViewFixture(t,
+		"CREATE TABLE products (id INT PRIMARY KEY, sku VARCHAR(20)) COLLATE utf8mb4_general_ci", "INSERT INTO products VALUES (1, 'birch'), (2, 's')",
+		"CREATE TABLE stock (id INT PRIMARY KEY, code VARCHAR(20) UNIQUE, quantity INT) COLLATE utf8mb4_unicode_ci", "INSERT INTO stock VALUES (1, 'BIRCH', 40), (2, 'ß', 2)")
+	// The expected results are those of the second release. Only utf8mb4_general_ci makes s equal to ß.
+	for _, test := range []struct{ query, expected, creationError string }{
+		{"SELECT quantity FROM products JOIN stock ON sku = code", "42", "Error 1267"},
+		{"SELECT quantity FROM products JOIN stock ON code = sku", "40", "Error 1267"},
+		{"SELECT quantity FROM products JOIN stock ON LOWER(sku) LIKE code", "42", "Error 1267"},
+		{"SELECT quantity FROM stock WHERE code IN (SELECT sku FROM products)", "40", "Error 1267"},
+		{"SELECT * FROM products JOIN stock ON products.id = stock.id", "42", "Error 1060"},
+		{"SELECT quantity FROM (SELECT products.id, stock.id, quantity FROM products JOIN stock ON products.id = stock.id) joined", "42", "Error 1060"},
+		{"WITH RECURSIVE steps (quantity, path) AS (SELECT 39, 'a' UNION ALL SELECT quantity + 1, CONCAT(path, '/b') FROM steps WHERE quantity < 40) " +
+			"SELECT quantity FROM steps WHERE path = 'a/b'", "40", ""},
+	} {
+		fixture.storeView("earlier", test.query, "")
+		require.Equal(t, test.expected, sqltest.QueryText(t, fixture.db, "SELECT SUM(quantity) FROM earlier"), test.query)
+		if test.creationError != "" {
+			assertStatementError(t, fixture.db, "CREATE VIEW later AS "+test.query, test.creationError)
+		}
+	}
+	fixture.storeView("earlier", "SELECT * FROM products JOIN stock ON sku = code", "")
+	assertStatementError(t, fixture.db, "SELECT id FROM earlier", "Error 1052")
+	assertStatementError(t, fixture.db, "SELECT 1 FROM earlier WHERE sku = code", "Error 1267")
+}

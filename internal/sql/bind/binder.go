@@ -184,7 +184,7 @@ func (binder *Binder) bindTableQuery(enclosing scope, tree ast.SQLNode, columnNa
 	} else if !bound.isMergeable {
 		bound = binder.replaceGuardedColumns(bound, func(column *scalar.Expr) *scalar.Expr { return column })
 	}
-	return bound, renameColumns(bound.columns, columnNames)
+	return bound, binder.renameColumns(bound.columns, columnNames)
 }
 
 func (binder *Binder) finishQuery(bound result) *plan.Query {

@@ -104,5 +104,5 @@ func (common *commonTable) bindDefinition(binder *Binder) (err error) {
 	}
 	common.isBeingBound, common.columns = false, bound.columns
 	common.bound = &plan.CommonTable{Name: common.name, Input: storeIfVolatile(bound.node), Slots: plan.ListSlots(bound.listValues()), OuterColumns: plan.ListOuterColumns(bound.node)}
-	return renameColumns(common.columns, common.columnNames)
+	return binder.renameColumns(common.columns, common.columnNames)
 }

@@ -58,7 +58,7 @@ func (from *fromBinder) bindJSONTable(source *ast.JSONTableExpr) (relation, erro
 	if err := checkListLength(len(bound.columns)); err != nil {
 		return bound, err
 	}
-	return bound, renameColumns(bound.columns, nil)
+	return bound, from.binder.renameColumns(bound.columns, nil)
 }
 
 func parseJSONArgument(text string) (jsondoc.Document, error) {

@@ -100,11 +100,11 @@ func (common *commonTable) beginRecursion(binder *Binder) error {
 		return err
 	}
 	for index := range anchor.columns {
-		anchor.columns[index].Value = makeNullable(anchor.columns[index].Value)
+		anchor.columns[index].Value = binder.widenViewAnchor(makeNullable(anchor.columns[index].Value))
 	}
 	common.columns = anchor.columns
 	common.recursion = &plan.Recursion{Anchor: anchor.node, Columns: anchor.listValues(), IterationSlot: binder.allocateSlots(nil, 1)}
-	return renameColumns(common.columns, common.columnNames)
+	return binder.renameColumns(common.columns, common.columnNames)
 }
 
 // completeRecursion takes all bound operands.

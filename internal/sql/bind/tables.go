@@ -43,8 +43,9 @@ func (from *fromBinder) bindDerivedTable(query ast.SQLNode, alias string, column
 	return from.addComputedTable(bound, "", alias), nil
 }
 
-// renameColumns applies a column list, which may be empty, and requires distinct names.
-func renameColumns(columns []plan.Column, names ast.Columns) error {
+// renameColumns applies a column list, which may be empty. It requires distinct names, except in a view of an
+// earlier release. There only a reference to a repeated name fails.
+func (binder *Binder) renameColumns(columns []plan.Column, names ast.Columns) error {
 	if len(names) > 0 && len(names) != len(columns) {
 		return sqlerror.NewError(sqlerror.CodeColumnListMismatch, "A view, derived table or common table expression has %d columns, but its column list has %d names", len(columns), len(names))
 	}
@@ -54,7 +55,7 @@ func renameColumns(columns []plan.Column, names ast.Columns) error {
 	isUsed := make(map[string]bool, len(columns))
 	for _, column := range columns {
 		folded := table.FoldName(column.Name)
-		if isUsed[folded] {
+		if isUsed[folded] && binder.unresolvedView == nil {
 			return sqlerror.NewError(sqlerror.CodeDuplicateColumn, "Duplicate column name '%s'", column.Name)
 		}
 		isUsed[folded] = true
@@ -80,6 +81,7 @@ func storeIfVolatile(node plan.Node) plan.Node {
 func (block *Block) addTable(bound result, database, alias string) relation {
 	for index, column := range bound.columns {
 		bound.columns[index].Table, block.binder.slotOwners[column.Value.Index] = alias, block
+		bound.columns[index].Value = block.binder.markViewColumn(column.Value)
 	}
 	return relation{bound.node, namespace{tables: []namedTable{{database: database, alias: alias, columns: bound.columns}}, columns: bound.columns}}
 }

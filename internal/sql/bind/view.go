@@ -3,6 +3,7 @@ package bind
 import (
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -86,6 +87,26 @@ func (binder *Binder) hideAddedColumns(bound relation, snapshot *state.Snapshot,
 	return bound, err
 }
 
+// markViewColumn returns a column of a table with AcceptsMixedCollations set if it is in unresolvedView, and cleared otherwise.
+func (binder *Binder) markViewColumn(column *scalar.Expr) *scalar.Expr {
+	if isAccepted := binder.unresolvedView != nil; column.Type.AcceptsMixedCollations != isAccepted && column.Type.Collation != 0 {
+		columnType := column.Type
+		columnType.AcceptsMixedCollations = isAccepted
+		return scalar.NewColumn(column.Index, columnType)
+	}
+	return column
+}
+
+// widenViewAnchor lets the text of a recursive table's column grow in unresolvedView. The second release did not limit its length.
+func (binder *Binder) widenViewAnchor(column *scalar.Expr) *scalar.Expr {
+	if binder.unresolvedView == nil || !column.Type.IsCharacterString() {
+		return column
+	}
+	widened := column.Type
+	widened.Type = scalar.NewStringType(max(widened.CountCharacters(), table.BlobLength/utf8.UTFMax), widened.Collation).Type
+	return scalar.NewColumn(column.Index, widened)
+}
+
 // chargeView applies the limits on size and memory to one more expansion of view.
 func (binder *Binder) chargeView(view *catalog.View) error {
 	binder.viewExpansionSize += len(view.Definition)
@@ -134,9 +155,9 @@ func (from *fromBinder) bindView(view *catalog.View, asOf *scalar.Expr, alias st
 	if !slices.Contains(binder.query.Views, view) {
 		binder.query.Views = append(binder.query.Views, view)
 	}
-	defer binder.enterStoredView(view)()
-	specification := GetViewSpecification(statement)
+	leaveView, specification := binder.enterStoredView(view), GetViewSpecification(statement)
 	bound, err := binder.bindTableQuery(inner, specification.ViewExpr, specification.Columns)
+	leaveView()
 	if err != nil {
 		return relation{}, err
 	}

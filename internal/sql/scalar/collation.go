@@ -128,10 +128,27 @@ func mergeCollations(operands []*Expr) (merged derivedCollation, err error) {
 func chooseComparisonCollation(operands []*Expr) (table.Collation, error) {
 	merged, err := mergeCollations(operands)
 	if err == nil && merged.coercibility == coercibilityNone {
+		if column := findFirstTextColumn(operands); column != nil && column.AcceptsMixedCollations {
+			return column.Collation, nil
+		}
 		first, last := operands[0].Type.getCollation(), operands[len(operands)-1].Type.getCollation()
 		err = sqlerror.NewError(codeCollationMismatch, "Illegal mix of collations %s and %s in a comparison", first.collation, last.collation)
 	}
 	return merged.collation, err
+}
+
+// findFirstTextColumn returns the type of the leftmost column or subquery that gives operands their collation, or nil.
+func findFirstTextColumn(operands []*Expr) *Type {
+	for _, operand := range operands {
+		if !operand.Type.isIn(familyString) || operand.Type.Coercibility > CoercibilityColumn {
+			continue
+		} else if operand.Type.Coercibility == CoercibilityColumn && (operand.Type.AcceptsMixedCollations || operand.Op == OpColumn) {
+			return &operand.Type
+		} else if column := findFirstTextColumn(operand.Args); column != nil {
+			return column
+		}
+	}
+	return nil
 }
 
 // deriveCollation returns the collation of a string that is computed from operands.

@@ -19,6 +19,9 @@ type Type struct {
 	// IsIdentifier marks text that names objects. Two such values are equal only if table.FoldName makes them equal,
 	// because no collation ignores case and distinguishes accents.
 	IsIdentifier bool
+	// AcceptsMixedCollations marks a column in a view of an earlier release. A comparison with it in which no
+	// collation takes precedence uses that of the first operand, as that release did.
+	AcceptsMixedCollations bool
 	// isBoolean marks a truth value, which is true or false in JSON.
 	isBoolean bool
 	// isHexadecimal marks a literal such as 0x10, a binary string that is an integer in a numeric context.
