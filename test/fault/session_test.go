@@ -120,7 +120,7 @@ func (s *session) checkExit(member cluster.Node, state *os.ProcessState) {
 }
 
 // startClients starts two clients that stay on each replica node, and two per party that move between its nodes.
-func (s *session) startClients(seed uint64, itemClientCount int) {
+func (s *session) startClients(seed uint64, tested scenario) {
 	var ctx context.Context
 	ctx, s.cancelClients = context.WithCancel(s.t.Context())
 	s.t.Cleanup(func() {
@@ -146,8 +146,11 @@ func (s *session) startClients(seed uint64, itemClientCount int) {
 	s.startPriceClients(ctx, seed<<8)
 	s.startLockClients(ctx, seed<<16)
 	s.clients.Go(func() { s.followFeed(ctx) })
-	if itemClientCount > 0 {
-		s.startItemClients(ctx, seed+1, itemClientCount)
+	if tested.itemClientCount > 0 {
+		s.startItemClients(ctx, seed+1, tested.itemClientCount)
+	}
+	if tested.usesConstraints {
+		s.startConstraintClients(ctx, seed<<24)
 	}
 }
 

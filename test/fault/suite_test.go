@@ -44,6 +44,7 @@ type scenario struct {
 	// historyRetention applies to every replica node but one.
 	historyRetention nodeconfig.Retention
 	startsAtVersion1 bool
+	usesConstraints  bool
 }
 
 func TestGuaranteesHoldUnderFaults(t *testing.T) {
@@ -87,16 +88,22 @@ func runScenario(t *testing.T, tested scenario) {
 			if tested.itemClientCount > 0 {
 				setupStatements = append(setupStatements, formatPaddingInsert())
 			}
+			if tested.usesConstraints {
+				setupStatements = append(setupStatements, constrainedTableDefinitions...)
+			}
 			s := newSession(t, prepareNetwork(t, tested, index), setupStatements, totals)
 			if tested.startsAtVersion1 {
 				s.activationArguments = s.network.ApproveProposal("party1-replica1", "activate-format", fmt.Sprint(proof.FormatVersion))
 			}
 			injector := newInjector(s, random, tested.extraKinds)
-			s.startClients(random.Uint64(), tested.itemClientCount)
+			s.startClients(random.Uint64(), tested)
 			injector.injectFaults(min(*faultsPerNetwork, tested.faultCount-index**faultsPerNetwork))
 			s.waitForActivation()
 			s.stopClients()
 			s.readFinalState()
+			if tested.usesConstraints {
+				s.readFinalConstrainedRows()
+			}
 			s.logEvent("checking %d transactions, with at most %d receipts in one second", len(s.history.Transactions), computePeakReceiptRate(&s.history))
 			totals.addHistory(&s.history)
 			for _, violation := range history.Check(&s.history) {

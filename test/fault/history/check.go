@@ -64,6 +64,7 @@ func Check(history *History) []Violation {
 	c.checkAccounts()
 	c.checkItems()
 	c.checkTables()
+	c.checkConstraints()
 	c.checkPrices(false)
 	c.checkPrices(true)
 	c.checkFreshness()

@@ -71,6 +71,9 @@ type Transaction struct {
 	ItemStatements []ItemStatement `json:",omitempty"`
 	TableStatement *TableStatement `json:",omitempty"`
 	Price          *PriceAccess    `json:",omitempty"`
+
+	ConstrainedStatement *ConstrainedStatement `json:",omitempty"`
+
 	// ReservationCount is the number of reservation rows that the transaction read.
 	ReservationCount   int  `json:",omitempty"`
 	ChangesReservation bool `json:",omitempty"`

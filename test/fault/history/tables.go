@@ -1,10 +1,5 @@
 package history
 
-import (
-	"math"
-	"slices"
-)
-
 // The racing tables are numbered. Those below StableTableCount exist at the start, and the others do not.
 const (
 	StableTableCount = 2
@@ -69,36 +64,22 @@ func (tables *racingTables) executeStatement(statement *TableStatement, transact
 
 // checkTables executes the successful statements serially in ledger order, where each must succeed too.
 func (c *checker) checkTables() {
-	type tableStep struct {
-		serialPoint
-		transaction *Transaction
-	}
-	var steps []tableStep
-	for _, transaction := range c.Transactions {
-		switch statement, receipt := transaction.TableStatement, transaction.Receipt; {
-		case statement == nil:
-		case transaction.Outcome == Unknown:
-			c.reportUnsettled(transaction)
-			return
-		case transaction.Outcome != Committed:
-		case statement.Action == ReadTable:
-			steps = append(steps, tableStep{serialPoint{statement.Height, math.MaxUint64}, transaction})
-		case receipt == nil:
-			c.reportViolation(Saved, "%v has no receipt", transaction)
-		default:
-			steps = append(steps, tableStep{serialPoint{receipt.Height, receipt.Position}, transaction})
-			if statement.RepeatedPosition != 0 && statement.RepeatedPosition != receipt.Position {
-				c.reportViolation(AppliedOnce, "the repetition of %v reported position=%d", transaction, statement.RepeatedPosition)
-			}
+	steps := c.listSerialSteps(func(transaction *Transaction) (read *Label, isIncluded bool) {
+		statement := transaction.TableStatement
+		if statement != nil && statement.Action == ReadTable {
+			read = &statement.Label
 		}
-	}
-	slices.SortFunc(steps, func(a, b tableStep) int { return a.compareWith(b.serialPoint) })
+		return read, statement != nil
+	})
 	var tables racingTables
 	for index := range StableTableCount {
 		tables[index] = &ItemResult{}
 	}
 	for _, step := range steps {
 		statement := step.transaction.TableStatement
+		if statement.RepeatedPosition != 0 && statement.RepeatedPosition != step.position {
+			c.reportViolation(AppliedOnce, "the repetition of %v reported position=%d", step.transaction, statement.RepeatedPosition)
+		}
 		if content := tables[statement.Table]; !tables.executeStatement(statement, step.transaction.ID) {
 			c.reportViolation(LedgerOrder, "%v: %+v is impossible at height=%d, where the table is %+v", step.transaction, *statement, step.height, content)
 		}
