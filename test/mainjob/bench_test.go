@@ -145,3 +145,12 @@ func TestConstraintCheckFindsRemovedConstraints(t *testing.T) {
 	}
 	runBenchmark(t, &network.Manifest, options) // The constraints must not prevent dropping the tables.
 }
+
+func TestBenchToleratesAShipmentThatHasNotReachedAnotherParty(t *testing.T) {
+	t.Parallel()
+	network := clustertest.Start(t, cluster.Options{Topology: cluster.Topology{PartyCount: 2, ReplicaCount: 1, LogNodeCount: 1}, UseProxies: true})
+	network.Network.SetRoundTrip(cluster.ListNames(network.ListPartyNodes("party2")), []string{"log1"}, 200*time.Millisecond)
+	options := newBenchOptions()
+	options.UseConstraints, options.ConnectionCount = true, 200
+	runBenchmark(t, &network.Manifest, options)
+}

@@ -16,6 +16,8 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
+const missingParentNumber = 1452
+
 // referenceClause gives a large table the number of the document that a row records.
 const referenceClause = ", reference VARCHAR(32) NOT NULL, UNIQUE KEY by_reference (reference)"
 
@@ -95,7 +97,7 @@ func (b *Benchmark) checkConstraints(ctx context.Context, dsns []string) (checks
 }
 
 func (b *Benchmark) checkViolationsAreRefused(conn *sqlclient.Conn) error {
-	const duplicateKey, missingParent, policyViolation = 1062, 1452, 1142
+	const duplicateKey, policyViolation = 1062, 1142
 	party := ""
 	if b.target.isVinterDB {
 		var err error
@@ -107,8 +109,8 @@ func (b *Benchmark) checkViolationsAreRefused(conn *sqlclient.Conn) error {
 		return []driver.Value{id, int64(1), party, buyerID, int64(1), "1.00", "2027-01-01", "violation", "", statusOpen}
 	}
 	violations := map[uint16][]driver.Value{
-		duplicateKey:  slices.Concat(buildAsk(-1, party, 1), buildAsk(-2, party, 1)),
-		missingParent: buildAsk(-1, party, -1),
+		duplicateKey:        slices.Concat(buildAsk(-1, party, 1), buildAsk(-2, party, 1)),
+		missingParentNumber: buildAsk(-1, party, -1),
 	}
 	if b.target.isVinterDB {
 		violations[policyViolation] = buildAsk(-1, "not "+party, 1)

@@ -139,8 +139,7 @@ func (c *client) attemptWrite(w write) error {
 	}
 	switch w.kind {
 	case addShipmentEvent:
-		c.values = c.appendShipmentEvent(c.values[:0], w.rowID)
-		return c.commit(c.describeInsert(shipmentEvents), c.tables[shipmentEvents].insertOne, c.values...)
+		return c.addShipmentEvent(w.rowID)
 	case orderInOneStatement:
 		return c.orderInOneStatement(w.rowID)
 	case orderWithoutPrice:
@@ -182,6 +181,24 @@ func (c *client) attemptWrite(w write) error {
 		return c.readAndAddStock(w.rowID, "")
 	}
 	return c.readAndAddStock(w.rowID, " FOR UPDATE")
+}
+
+// addShipmentEvent accepts a missing shipment only if another party inserted it: a party reads its own commits at once.
+func (c *client) addShipmentEvent(shipmentID int64) error {
+	c.values = c.appendShipmentEvent(c.values[:0], shipmentID)
+	err := c.commit(c.describeInsert(shipmentEvents), c.tables[shipmentEvents].insertOne, c.values...)
+	if sqlclient.GetErrorNumber(err) == missingParentNumber && c.isInsertedByAnotherParty(shipmentID) {
+		return errNothingToDo
+	}
+	return err
+}
+
+func (c *client) isInsertedByAnotherParty(rowID int64) bool {
+	if rowID>>runNumberShift != c.benchmark.runNumber {
+		return false
+	}
+	target, nodeIndex := c.benchmark.target, rowID%(1<<runNumberShift)>>nodeIndexShift
+	return target.findPartyIndex(target.listDSNs()[nodeIndex]) != c.partyIndex
 }
 
 func (c *client) describeInsert(table tableID) effect {
