@@ -230,3 +230,12 @@ func TestInvalidConfig(t *testing.T) {
 		require.ErrorIs(t, err, ErrMixedParties)
 	}
 }
+
+func TestArgumentThatResemblesALabelIsAccepted(t *testing.T) {
+	f := newFixture(t, 1)
+	var address string
+	row := f.QueryRow(t.Context(), "SELECT LOWER(?) FROM counters", "Bob@163.com")
+	require.NoError(t, row.Scan(&address))
+	require.Equal(t, "bob@163.com", address)
+	require.Equal(t, Label{Height: f.servers[0].Store().Height()}, row.Label)
+}

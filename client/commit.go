@@ -15,7 +15,7 @@ import (
 )
 
 // The numbers of server errors.
-const interruptedNumber, keyReusedNumber, votePendingNumber = 1317, 1440, 1644
+const keyReusedNumber, votePendingNumber = 1440, 1644
 
 // Receipt proves that a transaction is saved in the ledger.
 type Receipt struct {
@@ -46,15 +46,15 @@ type Result struct {
 	WasCommittedEarlier bool
 }
 
-// ErrNotCommitted is the final answer of ResolveOutcome for a transaction that is not in the ledger.
+// ErrNotCommitted is the final answer of ResolveKey and ResolveOutcome for a transaction that is not in the ledger.
 var ErrNotCommitted = errors.New("the transaction did not commit")
 
-// ErrKeyExpired is the answer of ResolveOutcome for a generated key that is over a day old. The transaction may have committed,
+// ErrKeyExpired is the answer of ResolveKey for a generated key that is over a day old. The transaction may have committed,
 // but it cannot commit any more.
 var ErrKeyExpired = errors.New("the idempotency key has expired")
 
 // UnknownOutcomeError reports a write that may have committed, and about which no node gave a final
-// answer in time. Pass Key to ResolveOutcome later, or repeat the write with it.
+// answer in time. Pass Key to ResolveKey later, or repeat the write with it.
 type UnknownOutcomeError struct {
 	Key string
 	Err error
@@ -78,16 +78,16 @@ func (c *Client) ExecWithKey(ctx context.Context, key, query string, arguments .
 	if loadDataPattern.MatchString(query) {
 		// In autocommit mode the server would commit before the driver reports a read error.
 		hasUsedReader := false
-		return c.RunTransactionWithKey(ctx, key, func(transaction *Transaction) error {
+		return c.commitOnce(ctx, key, repeatEarlierCall, newTransactionAttempt(ctx, func(transaction *Transaction) error {
 			if hasUsedReader {
 				return errors.New("LOAD DATA did not commit, and is not retried because its reader may be partly consumed")
 			}
 			hasUsedReader = strings.Contains(query, "Reader::") || len(arguments) > 0
 			_, err := transaction.Exec(ctx, query, arguments...)
 			return err
-		})
+		}))
 	}
-	return c.commitOnce(ctx, key, true, func(conn session) (Result, error) { return conn.sendCommit(ctx, query, arguments...) })
+	return c.commitOnce(ctx, key, repeatAlways, func(conn session) (Result, error) { return conn.sendCommit(ctx, query, arguments...) })
 }
 
 // FindReceipt returns the receipt of the transaction that committed with key, or nil if a current node has
@@ -116,10 +116,27 @@ func markUnknownRetryable(err error) error {
 
 // ResolveOutcome waits for the final outcome of the transaction with an idempotency key or a
 // hexadecimal hash. After ErrNotCommitted, no earlier attempt can commit. For a hash, the receipt
-// may be that of an aborted transaction.
-func (c *Client) ResolveOutcome(ctx context.Context, keyOrHash string) (receipt *Receipt, err error) {
-	err = c.runWithRetries(ctx, c.writePool, func(conn session) error {
-		defer conn.Close()
+// may be that of an aborted transaction. An uncommitted key that equals a transaction's hash counts as that hash.
+func (c *Client) ResolveOutcome(ctx context.Context, keyOrHash string) (*Receipt, error) {
+	return c.lookUpOutcome(ctx, keyOrHash, "")
+}
+
+// ResolveKey is ResolveOutcome for an idempotency key, even one that equals a transaction's hash.
+func (c *Client) ResolveKey(ctx context.Context, key string) (*Receipt, error) {
+	var hash proof.Hash
+	if hash.UnmarshalText([]byte(strings.ToLower(key))) != nil {
+		return c.ResolveOutcome(ctx, key)
+	}
+	receipt, err := c.lookUpOutcome(ctx, key, key)
+	if err == nil && receipt.TransactionHash == hash {
+		return nil, fmt.Errorf("the node takes key=%s for a transaction's hash, as releases before format version 3 do", key)
+	}
+	return receipt, err
+}
+
+// lookUpOutcome sets sessionKey, because LEDGER_OUTCOME does not take the session's idempotency key for a hash.
+func (c *Client) lookUpOutcome(ctx context.Context, keyOrHash, sessionKey string) (receipt *Receipt, err error) {
+	err = c.runWithKey(ctx, sessionKey, func(conn session) error {
 		var answer []byte
 		err := conn.QueryRowContext(ctx, "SELECT LEDGER_OUTCOME(?)", keyOrHash).Scan(&answer)
 		switch {
@@ -167,7 +184,7 @@ func (s session) sendCommit(ctx context.Context, query string, arguments ...any)
 	if err != nil {
 		return Result{}, &UnknownOutcomeError{Err: err}
 	}
-	label, columns, _ := splitLabel(names) // A reply without a label has no columns.
+	label, columns, _ := splitLabel(query, names) // A reply without a label has no columns.
 	if !slices.Equal(columns, []string{"affected_rows", "last_insert_id", "receipt"}) {
 		rows.Close()
 		s.discardConnection() // The statement may have begun a transaction, or changed the session.

@@ -131,3 +131,35 @@ func TestConsumedReaderIsNotLoadedAgain(t *testing.T) {
 	_, err := f.Exec(t.Context(), "LOAD DATA LOCAL INFILE 'Reader::stream' INTO TABLE counters")
 	require.ErrorContains(t, err, "did not commit")
 }
+
+func TestLoadDataUnderACommittedKeyIsComparedWithTheFirstFile(t *testing.T) {
+	const load = "LOAD DATA LOCAL INFILE 'Reader::keyed' INTO TABLE counters"
+	f, content := newFixture(t, 1), "2\t7\n"
+	mysql.RegisterReaderHandler("keyed", func() io.Reader { return strings.NewReader(content) })
+	defer mysql.DeregisterReaderHandler("keyed")
+	f.servers[0].LosesOutcomes.Store(true)
+	first, err := f.ExecWithKey(t.Context(), "delivery", load)
+	require.NoError(t, err)
+
+	repeated, err := f.ExecWithKey(t.Context(), "delivery", load)
+	require.NoError(t, err)
+	require.Equal(t, Result{Receipt: first.Receipt, WasCommittedEarlier: true}, repeated)
+	content = "3\t8\n"
+	_, err = f.ExecWithKey(t.Context(), "delivery", load)
+	require.EqualValues(t, keyReusedNumber, sqlclient.GetErrorNumber(err), err)
+}
+
+func TestRefusedConnectionDecidesNoOutcome(t *testing.T) {
+	f, ctx := newFixture(t, 1), t.Context()
+	admin := f.servers[0].OpenDB("")
+	sqltest.ExecuteAll(t, admin, "CREATE USER clerk IDENTIFIED BY 'a long password'", "GRANT ALL ON *.* TO clerk")
+	clerk, err := Open(ctx, Config{DSNs: []string{f.servers[0].FormatDSN("clerk", "a long password")}})
+	require.NoError(t, err)
+	defer clerk.Close()
+	_, err = f.ExecWithKey(ctx, "payment", increment)
+	require.NoError(t, err)
+
+	sqltest.ExecuteAll(t, admin, "ALTER USER clerk ACCOUNT LOCK")
+	_, err = clerk.ExecWithKey(ctx, "payment", increment)
+	require.ErrorAs(t, err, new(*UnknownOutcomeError))
+}

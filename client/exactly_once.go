@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
-	"github.com/vinterhall/vinterdb/proof"
 )
 
 // keyedWrite is one call that commits at most once under key.
@@ -22,9 +21,20 @@ type keyedWrite struct {
 	isReceiptOnly bool
 }
 
-// commitOnce calls attempt until it has a final outcome. isStatement says that attempt runs no code of
-// the application, so that it can be repeated to get the results of a commit whose reply is missing.
-func (c *Client) commitOnce(ctx context.Context, key string, isStatement bool, attempt func(session) (Result, error)) (_ Result, err error) {
+// repetitionRule says when a committed request is sent again, so that the server compares it and reports its result.
+type repetitionRule int
+
+const (
+	// repeatNever is for an attempt that runs code of the application.
+	repeatNever repetitionRule = iota
+	// repeatEarlierCall is for an attempt whose input may be readable only once.
+	repeatEarlierCall
+	// repeatAlways also covers this call's own commit, if its reply is missing.
+	repeatAlways
+)
+
+// commitOnce calls attempt until it has a final outcome.
+func (c *Client) commitOnce(ctx context.Context, key string, rule repetitionRule, attempt func(session) (Result, error)) (_ Result, err error) {
 	write := keyedWrite{Client: c, key: key, isCallerKey: key != "", attempt: attempt}
 	if !write.isCallerKey {
 		if write.key, err = c.generateKey(ctx); err != nil {
@@ -33,10 +43,9 @@ func (c *Client) commitOnce(ctx context.Context, key string, isStatement bool, a
 	}
 	err = c.runWithKey(ctx, write.key, func(conn session) error { return write.runAttempt(ctx, conn) })
 	if write.isCallerKey && write.result.Receipt == nil {
-		// The server fences the key of a failed statement, unless it is a generated one.
-		err = write.settleEarlierCalls(ctx, err, isStatement && !proof.IsGeneratedKey([]byte(key)))
+		err = write.settleEarlierCalls(ctx, err)
 	}
-	if err == nil && isStatement && write.isReceiptOnly {
+	if err == nil && write.isReceiptOnly && (rule == repeatAlways || rule == repeatEarlierCall && write.result.WasCommittedEarlier) {
 		err = write.repeatStatement(ctx)
 	}
 	if err != nil {
@@ -61,8 +70,8 @@ func (write *keyedWrite) runAttempt(ctx context.Context, conn session) (err erro
 	if !isUnknown || unknown.Key != "" { // An error with a key comes from another call, made by the application.
 		return err
 	}
-	conn.Close() // ResolveOutcome may need the pool's last connection.
-	receipt, err := write.ResolveOutcome(ctx, write.key)
+	conn.Close() // ResolveKey may need the pool's last connection.
+	receipt, err := write.ResolveKey(ctx, write.key)
 	if errors.Is(err, ErrNotCommitted) {
 		return retryableError{fmt.Errorf("%w after: %s", err, unknown.Err.Error())}
 	} else if err != nil {
@@ -73,17 +82,15 @@ func (write *keyedWrite) runAttempt(ctx context.Context, conn session) (err erro
 }
 
 // settleEarlierCalls follows attempts that committed nothing, and ended with cause or nil. It returns cause
-// only if no earlier call with the key can commit. isFenced says that a final reply of the server ensures that.
-func (write *keyedWrite) settleEarlierCalls(ctx context.Context, cause error, isFenced bool) error {
+// only if no earlier call with the key can commit.
+func (write *keyedWrite) settleEarlierCalls(ctx context.Context, cause error) error {
 	switch unknown, isUnknown := errors.AsType[*UnknownOutcomeError](cause); {
 	case isUnknown && unknown.Key == write.key:
 		return cause
 	case errors.As(cause, new(exhaustedError)) || cause != nil && ctx.Err() != nil:
 		return &UnknownOutcomeError{Key: write.key, Err: cause}
-	case isFenced && sqlclient.GetErrorNumber(cause) != interruptedNumber:
-		return cause
 	}
-	receipt, err := write.ResolveOutcome(ctx, write.key)
+	receipt, err := write.ResolveKey(ctx, write.key)
 	if errors.Is(err, ErrNotCommitted) {
 		return cause
 	} else if err != nil {

@@ -137,7 +137,7 @@ func (s session) queryWithLabel(ctx context.Context, query string, arguments []a
 	}
 	names, err := result.rows.Columns()
 	if err == nil {
-		result.Label, result.columns, err = splitLabel(names)
+		result.Label, result.columns, err = splitLabel(query, names)
 	}
 	if err != nil {
 		result.Close()
@@ -149,11 +149,12 @@ func (s session) queryWithLabel(ctx context.Context, query string, arguments []a
 var labelPattern = regexp.MustCompile(`@(\d+)(:stale)?\.`)
 
 // splitLabel parses names of the form table@height[:stale].column. A table or column name can
-// itself resemble a label, so only a name with a single match is trusted.
-func splitLabel(names []string) (Label, []string, error) {
+// itself resemble a label. A table name is part of query, so if nothing there resembles one, the first match is the label.
+// Otherwise only a name with a single match is trusted.
+func splitLabel(query string, names []string) (Label, []string, error) {
 	for _, candidate := range names {
 		matches := labelPattern.FindAllStringSubmatch(candidate, 2)
-		if len(matches) != 1 {
+		if len(matches) == 0 || len(matches) > 1 && labelPattern.MatchString(query) {
 			continue
 		}
 		columns := make([]string, len(names))

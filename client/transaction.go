@@ -38,7 +38,12 @@ func (c *Client) RunTransaction(ctx context.Context, run func(*Transaction) erro
 //
 // An error other than *UnknownOutcomeError also means that no earlier call with the key can commit.
 func (c *Client) RunTransactionWithKey(ctx context.Context, key string, run func(*Transaction) error) (Result, error) {
-	return c.commitOnce(ctx, key, false, func(conn session) (Result, error) {
+	return c.commitOnce(ctx, key, repeatNever, newTransactionAttempt(ctx, run))
+}
+
+// newTransactionAttempt returns a function that calls run in a transaction and commits it.
+func newTransactionAttempt(ctx context.Context, run func(*Transaction) error) func(session) (Result, error) {
+	return func(conn session) (Result, error) {
 		if err := conn.runStatements(ctx, run); err != nil {
 			return Result{}, err
 		}
@@ -47,7 +52,7 @@ func (c *Client) RunTransactionWithKey(ctx context.Context, key string, run func
 			conn.rollBack(ctx) // The driver does not send COMMIT if ctx has already ended.
 		}
 		return result, err
-	})
+	}
 }
 
 // runStatements leaves a transaction open only if it returns nil.

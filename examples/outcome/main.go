@@ -34,7 +34,7 @@ func main() {
 	if err != nil {
 		// An application that stored the key before it crashed does the same after its restart.
 		log.Printf("no receipt: %v", err)
-		result.Receipt, err = db.ResolveOutcome(ctx, key)
+		result.Receipt, err = db.ResolveKey(ctx, key)
 	}
 	if errors.Is(err, client.ErrNotCommitted) {
 		log.Print("the first attempt can no longer commit; repeating it")

@@ -39,7 +39,7 @@ func ClassifyError(err error) ErrorClass {
 		return Conflict
 	case 1290, 1047: // ER_OPTION_PREVENTS_STATEMENT, Galera's "node not ready"
 		return Unavailable
-	case 1637: // ER_TOO_MANY_CONCURRENT_TRXS
+	case 1637, 1040: // ER_TOO_MANY_CONCURRENT_TRXS, ER_CON_COUNT_ERROR
 		return Overloaded
 	case 1180: // ER_ERROR_DURING_COMMIT
 		return UnknownOutcome

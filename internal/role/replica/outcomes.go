@@ -120,15 +120,15 @@ func (r *replica) isExecutedAt(hash proof.Hash, position proof.Position, applied
 //
 // For a key it commits a fence, after which no earlier attempt with that key can commit. Text that could
 // be a hash is treated as both: the fence is later than any batch that the transaction's origin had
-// applied, so the transaction has expired transactionLifetime after it.
-func (r *replica) LookUpOutcome(ctx context.Context, keyOrHash string) (string, error) {
+// applied, so the transaction has expired transactionLifetime after it. With isKey, the text is only a key.
+func (r *replica) LookUpOutcome(ctx context.Context, keyOrHash string, isKey bool) (string, error) {
 	key := []byte(keyOrHash)
 	if len(key) == 0 || len(key) > proof.MaxIdempotencyKeyBytes {
 		return outcomeNotCommitted, nil
 	}
 	position, isFinal, err := catalog.LookUpIdempotencyKey(r.Store().Snapshot().GetData, r.Party(), key)
 	var hash proof.Hash
-	isHash := hash.UnmarshalText([]byte(strings.ToLower(keyOrHash))) == nil
+	isHash := !isKey && hash.UnmarshalText([]byte(strings.ToLower(keyOrHash))) == nil
 	if err == nil && !isFinal && isHash {
 		position, isFinal, err = r.outcomes.findTransaction(hash)
 	}

@@ -57,8 +57,8 @@ type Node interface {
 	ConfirmCommit(ctx context.Context, height proof.Height) error
 	// AppendReceipt appends the JSON receipt of an applied transaction.
 	AppendReceipt(buffer []byte, position proof.Position) ([]byte, error)
-	// LookUpOutcome returns a receipt, "pending" or "not_committed".
-	LookUpOutcome(ctx context.Context, keyOrHash string) (string, error)
+	// LookUpOutcome returns a receipt, "pending" or "not_committed". With isKey, keyOrHash is not tried as a hash.
+	LookUpOutcome(ctx context.Context, keyOrHash string, isKey bool) (string, error)
 	// WaitForHeight returns nil once the node has applied height, or the error of ctx.
 	WaitForHeight(ctx context.Context, height proof.Height) error
 	// PeekAutoIncrement returns the value that the node would probably allocate next.

@@ -73,7 +73,8 @@ func computeDigest(execution *execution, arguments []table.Value) (table.Value, 
 
 func computeOutcome(execution *execution, arguments []table.Value) (table.Value, error) {
 	ctx, node, keyOrHash := execution.scalar.Cancel, execution.session.engine.node, strings.Clone(arguments[0].Text())
-	outcome, err := readthrough.RunCancelable(ctx, func() (string, error) { return node.LookUpOutcome(ctx, keyOrHash) })
+	isKey := keyOrHash == execution.session.idempotency.key
+	outcome, err := readthrough.RunCancelable(ctx, func() (string, error) { return node.LookUpOutcome(ctx, keyOrHash, isKey) })
 	if err != nil {
 		return table.Value{}, err
 	}

@@ -103,7 +103,7 @@ func (simulated *Node) AppendReceipt(buffer []byte, position proof.Position) ([]
 }
 
 // LookUpOutcome implements engine.Node for idempotency keys.
-func (simulated *Node) LookUpOutcome(_ context.Context, key string) (string, error) {
+func (simulated *Node) LookUpOutcome(_ context.Context, key string, _ bool) (string, error) {
 	position, isCommitted, err := catalog.LookUpIdempotencyKey(simulated.Store().Snapshot().GetData, simulated.party, []byte(key))
 	if !isCommitted {
 		return "not_committed", err

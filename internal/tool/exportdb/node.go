@@ -48,7 +48,7 @@ func (readOnlyNode) AppendReceipt(buffer []byte, _ proof.Position) ([]byte, erro
 	return buffer, engine.ErrNoLedger
 }
 
-func (readOnlyNode) LookUpOutcome(context.Context, string) (string, error) {
+func (readOnlyNode) LookUpOutcome(context.Context, string, bool) (string, error) {
 	return "", engine.ErrNoLedger
 }
 
