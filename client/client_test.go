@@ -239,3 +239,12 @@ func TestArgumentThatResemblesALabelIsAccepted(t *testing.T) {
 	require.Equal(t, "bob@163.com", address)
 	require.Equal(t, Label{Height: f.servers[0].Store().Height()}, row.Label)
 }
+
+func TestRefusedQueryLeavesNoTransactionOnItsConnection(t *testing.T) {
+	f, ctx := newFixture(t, 1), t.Context()
+	require.Error(t, f.QueryRow(ctx, "START TRANSACTION READ ONLY").Scan())
+	f.requireCounter(0)
+	_, err := f.Exec(ctx, increment)
+	require.NoError(t, err)
+	f.requireCounter(1)
+}

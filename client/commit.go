@@ -17,6 +17,8 @@ import (
 // The numbers of server errors.
 const keyReusedNumber, votePendingNumber = 1440, 1644
 
+const repetitionNotePrefix = "The idempotency key already committed"
+
 // Receipt proves that a transaction is saved in the ledger.
 type Receipt struct {
 	TransactionHash proof.Hash     `json:"transaction_hash"`
@@ -43,6 +45,7 @@ type Result struct {
 	// LastInsertID is the AUTO_INCREMENT value of Client.Exec. Transaction.Exec reports it before the commit.
 	LastInsertID uint64
 	// WasCommittedEarlier says that another call committed the idempotency key, and this one wrote nothing.
+	// If calls with one key overlap, it can be false in one that lost its connection: that call cannot tell whose attempt committed.
 	WasCommittedEarlier bool
 }
 
@@ -104,6 +107,23 @@ func (c *Client) FindReceipt(ctx context.Context, key string) (receipt *Receipt,
 func (s session) findReceipt(ctx context.Context) (*Receipt, error) {
 	result, err := s.sendCommit(ctx, "COMMIT")
 	return result.Receipt, markUnknownRetryable(err)
+}
+
+// hasRepetitionNote reports whether the server answered the connection's last commit with that of another attempt.
+// It returns false if the connection fails, because the commit's receipt stays valid.
+func (s session) hasRepetitionNote(ctx context.Context) bool {
+	rows, err := s.QueryContext(ctx, "SHOW WARNINGS") //nolint:rowserrcheck // An error has the same result as no note.
+	if err != nil {
+		return false
+	}
+	defer rows.Close()
+	for rows.Next() {
+		var level, message string
+		if rows.Scan(&level, new(int), &message) == nil && level == "Note" && strings.HasPrefix(message, repetitionNotePrefix) {
+			return true
+		}
+	}
+	return false
 }
 
 // markUnknownRetryable takes the error of a statement that cannot have written anything.

@@ -46,6 +46,7 @@ func TestLostReplyWithoutARequestRecordGivesTheIDOrAnError(t *testing.T) {
 	require.EqualValues(t, 1, result.LastInsertID)
 	f.requireCounter(1)
 
+	f.retryTimeout = time.Second // No repetition can reproduce the value.
 	_, err = f.Exec(t.Context(), "UPDATE counters SET n = LAST_INSERT_ID(FLOOR(RAND() * 2000000000)) WHERE id = 1")
 	require.ErrorAs(t, err, new(*UnknownOutcomeError))
 }
@@ -162,4 +163,22 @@ func TestRefusedConnectionDecidesNoOutcome(t *testing.T) {
 	sqltest.ExecuteAll(t, admin, "ALTER USER clerk ACCOUNT LOCK")
 	_, err = clerk.ExecWithKey(ctx, "payment", increment)
 	require.ErrorAs(t, err, new(*UnknownOutcomeError))
+}
+
+func TestOverlappingCallReportsThatAnotherCommittedItsKey(t *testing.T) {
+	f, ctx := newFixture(t, 1), t.Context()
+	other, err := Open(ctx, f.config)
+	require.NoError(t, err)
+	defer other.Close()
+	var first Result
+	second, err := f.RunTransactionWithKey(ctx, "order", func(transaction *Transaction) (err error) {
+		if first, err = other.RunTransactionWithKey(ctx, "order", f.runIncrement); err != nil {
+			return err
+		}
+		return f.runIncrement(transaction)
+	})
+	require.NoError(t, err)
+	require.False(t, first.WasCommittedEarlier)
+	require.Equal(t, Result{Receipt: first.Receipt, WasCommittedEarlier: true}, second)
+	f.requireCounter(1)
 }

@@ -66,6 +66,9 @@ func (write *keyedWrite) runAttempt(ctx context.Context, conn session) (err erro
 		}
 	}
 	write.result, err = write.attempt(conn)
+	if write.isCallerKey && write.result.Receipt != nil {
+		write.result.WasCommittedEarlier = conn.hasRepetitionNote(ctx)
+	}
 	unknown, isUnknown := errors.AsType[*UnknownOutcomeError](err)
 	if !isUnknown || unknown.Key != "" { // An error with a key comes from another call, made by the application.
 		return err

@@ -141,6 +141,9 @@ func (s session) queryWithLabel(ctx context.Context, query string, arguments []a
 	}
 	if err != nil {
 		result.Close()
+		if len(names) == 0 {
+			s.discardConnection() // The statement may have begun a transaction, or changed the session.
+		}
 		return nil, err
 	}
 	return result, nil

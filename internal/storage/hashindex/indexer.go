@@ -22,6 +22,8 @@ const (
 	syncInterval   = 10 * time.Second
 	// batchesPerStep bounds the batches that are added under one hold of the mutex.
 	batchesPerStep = 1024
+	// allPartiesScope ends a request for pruned candidates. A release that indexes only its own party refuses such a request.
+	allPartiesScope = 1
 )
 
 // IndexerConfig configures OpenIndexer.
@@ -162,7 +164,8 @@ func (indexer *Indexer) FetchPrunedCandidates(hash proof.Hash) (positions []proo
 	if height == 0 || err != nil {
 		return nil, err
 	}
-	err = indexer.config.History.Call(append(readthrough.Header{Height: height, Root: root}.NewRequest(), hash[:]...), func(reply *canon.Reader) {
+	request := append(append(readthrough.Header{Height: height, Root: root}.NewRequest(), hash[:]...), allPartiesScope)
+	err = indexer.config.History.Call(request, func(reply *canon.Reader) {
 		for reply.Remaining() > 0 {
 			positions = append(positions, proof.Position(reply.ReadUvarint()))
 		}
@@ -175,6 +178,9 @@ func (indexer *Indexer) ServeHistory(encodedRequest []byte) (reply []byte, _ err
 	request := canon.NewReader(encodedRequest)
 	header, err := readthrough.ReadHeader(&request, indexer.config.Ledger.RootAt)
 	hash := proof.ReadHash(&request)
+	if request.Remaining() > 0 && request.ReadUvarint() != allPartiesScope {
+		return nil, errors.New("the request for a transaction hash has an unknown scope")
+	}
 	if err := errors.Join(err, request.Finish()); err != nil {
 		return nil, err
 	}

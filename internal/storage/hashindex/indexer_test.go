@@ -2,6 +2,7 @@ package hashindex_test
 
 import (
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 
@@ -11,8 +12,11 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/storage/hashindex"
+	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger/ledgertest"
+	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
 	"github.com/vinterhall/vinterdb/proof/prooftest"
 )
 
@@ -73,4 +77,39 @@ func TestFailedRunIsNeverSynced(t *testing.T) {
 		err = index.AddBatch(newBatch(index.Height() + 1))
 	}
 	require.ErrorIs(t, index.Sync(), errorfs.ErrInjected)
+}
+
+// A verifier of format version 2 indexes only its own party, and refuses bytes after the hash.
+func TestPrunedCandidatesComeOnlyFromAnIndexOfAllParties(t *testing.T) {
+	genesis := prooftest.NewGenesis(1, 1, 1)
+	complete := ledgertest.OpenStore(t, genesis)
+	pruned, err := ledger.Open(ledger.Options{
+		FS: vfs.NewMem(), Directory: "/ledger", Genesis: genesis, SegmentBytes: 16 << 10, IsPrunable: true, History: complete.ServeHistory,
+	})
+	require.NoError(t, err)
+	defer pruned.Close()
+	var batches []*proof.Batch
+	for index := range 300 {
+		body := fmt.Appendf(nil, "%0200d", index)
+		batches = append(batches, ledgertest.CommitBatch(t, complete, nil, body))
+		ledgertest.CommitBatch(t, pruned, nil, body)
+	}
+	require.NoError(t, errors.Join(pruned.SyncRepairs(), pruned.Prune(pruned.Height())))
+	require.NotZero(t, pruned.PrunedHeight())
+	openIndexer := func(store *ledger.Store, history readthrough.Source) *hashindex.Indexer {
+		indexer, err := hashindex.OpenIndexer(hashindex.IndexerConfig{FS: vfs.NewMem(), Directory: "hashes", Ledger: store, History: history})
+		require.NoError(t, err)
+		return indexer
+	}
+	positions, err := openIndexer(pruned, openIndexer(complete, nil).ServeHistory).FetchPrunedCandidates(batches[0].TransactionHashes[0])
+	require.NoError(t, err)
+	require.Equal(t, []proof.Position{batches[0].Header.FirstPosition}, positions)
+
+	_, err = openIndexer(pruned, func(encodedRequest []byte) ([]byte, error) {
+		request := canon.NewReader(encodedRequest)
+		_, err := readthrough.ReadHeader(&request, complete.RootAt)
+		proof.ReadHash(&request)
+		return nil, errors.Join(err, request.Finish())
+	}).FetchPrunedCandidates(batches[0].TransactionHashes[0])
+	require.ErrorIs(t, err, readthrough.ErrUnavailable)
 }
