@@ -42,6 +42,11 @@ func LoadKey(path string) (ed25519.PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
+	return ParseKey(path, content)
+}
+
+// ParseKey returns the key in content, which was read from path.
+func ParseKey(path string, content []byte) (ed25519.PrivateKey, error) {
 	block, _ := pem.Decode(content)
 	if block == nil || block.Type != privateKeyBlockType {
 		return nil, fmt.Errorf("key file %s: no PEM block of type %q", path, privateKeyBlockType)

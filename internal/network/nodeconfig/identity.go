@@ -105,13 +105,18 @@ func LoadIdentity(config Config) (identity Identity, err error) {
 		return Identity{}, err
 	}
 	identity.Genesis.SignatureVerifier = new(signature.Verifier)
-	identity.InitialMembership, err = loadInitialMembership(identity.Genesis, config)
+	// A rotation replaces the key file first, so reading in the opposite order never pairs a retired key with the new membership.
+	identity.InitialMembership, err = loadOptionalMembership(identity.Genesis, config)
 	if err != nil {
 		return Identity{}, err
 	}
-	identity.PrivateKey, err = secretfile.LoadKey(config.KeyFile)
+	var embedded *proof.Membership
+	identity.PrivateKey, embedded, err = loadKeyFile(identity.Genesis, config.KeyFile)
 	if err != nil {
 		return Identity{}, err
+	}
+	if fromFile := identity.InitialMembership; cmp.Or(cmp.Compare(embedded.Epoch, fromFile.Epoch), cmp.Compare(embedded.Sequence, fromFile.Sequence)) > 0 {
+		identity.InitialMembership = embedded
 	}
 	publicKey := proof.PublicKey(identity.PrivateKey.Public().(ed25519.PublicKey))
 	self, found := identity.InitialMembership.FindNodeByKey(publicKey)
@@ -124,33 +129,31 @@ func LoadIdentity(config Config) (identity Identity, err error) {
 	return identity, nil
 }
 
-// loadInitialMembership uses the newer of the membership file and its copy in the key file.
-func loadInitialMembership(genesis *proof.Genesis, config Config) (*proof.Membership, error) {
-	if _, err := os.Stat(config.GetMembershipPath()); errors.Is(err, os.ErrNotExist) && config.MembershipFile == "" {
-		return loadEmbeddedMembership(genesis, config)
+// loadOptionalMembership returns the membership of genesis if the default membership file does not exist.
+func loadOptionalMembership(genesis *proof.Genesis, config Config) (*proof.Membership, error) {
+	membership, err := LoadMembership(genesis, config.GetMembershipPath())
+	if errors.Is(err, os.ErrNotExist) && config.MembershipFile == "" {
+		return proof.NewMembership(genesis)
 	}
-	fromFile, err := LoadMembership(genesis, config.GetMembershipPath())
-	if err != nil {
-		return nil, err
-	}
-	embedded, err := loadEmbeddedMembership(genesis, config)
-	if err != nil || cmp.Or(cmp.Compare(embedded.Epoch, fromFile.Epoch), cmp.Compare(embedded.Sequence, fromFile.Sequence)) > 0 {
-		return embedded, err
-	}
-	return fromFile, nil
+	return membership, err
 }
 
-// loadEmbeddedMembership returns the membership in the key file, or else that of genesis.
-func loadEmbeddedMembership(genesis *proof.Genesis, config Config) (*proof.Membership, error) {
-	content, err := secretfile.Read(config.KeyFile)
+// loadKeyFile returns the key at path and the membership that the file embeds, or else that of genesis.
+func loadKeyFile(genesis *proof.Genesis, path string) (key ed25519.PrivateKey, membership *proof.Membership, _ error) {
+	content, err := secretfile.Read(path)
+	if err == nil {
+		key, err = secretfile.ParseKey(path, content)
+	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	_, remainder := pem.Decode(content)
 	if block, _ := pem.Decode(remainder); block != nil && block.Type == membershipBlockType {
-		return parseMembership(genesis, config.KeyFile, block.Bytes)
+		membership, err = parseMembership(genesis, path, block.Bytes)
+	} else {
+		membership, err = proof.NewMembership(genesis)
 	}
-	return proof.NewMembership(genesis)
+	return key, membership, err
 }
 
 // EmbedMembership atomically stores a copy of a membership file, and retiredKeys, after the key at keyPath, so that

@@ -24,7 +24,7 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-// Suffixes of a key file's path during and after a rotation.
+// Suffixes of the key and membership files' paths during and after a rotation.
 const (
 	nextKeySuffix     = ".next"
 	previousKeySuffix = nodeconfig.PreviousKeySuffix
@@ -174,7 +174,7 @@ func (admin PartyAdmin) replaceKeyFile(ctx context.Context) (ed25519.PrivateKey,
 		err = completeNextKeyFile(config)
 	}
 	if err == nil {
-		err = promoteNextKey(config.KeyFile)
+		err = promoteNextFiles(config)
 	}
 	return nextKey, err
 }
@@ -209,10 +209,10 @@ func checkRotationComplete(ctx context.Context, config nodeconfig.Config, public
 	return fmt.Errorf("node %s is not ready: %s", self.Name, status.Detail)
 }
 
-// registerNextKey puts nextKey in the ledger and then in the node's membership file, unless it is there.
+// registerNextKey puts nextKey in the ledger and then in the next membership file, unless it is there.
 func (admin PartyAdmin) registerNextKey(ctx context.Context, nextKey ed25519.PrivateKey) error {
 	config, nextPublicKey := admin.Config, proof.GetPublicKey(nextKey)
-	if _, err := loadNextIdentity(config); err == nil {
+	if _, err := findNextMembership(config); err == nil {
 		return nil
 	}
 	identity, err := nodeconfig.LoadIdentity(config)
@@ -224,7 +224,7 @@ func (admin PartyAdmin) registerNextKey(ctx context.Context, nextKey ed25519.Pri
 		return err
 	}
 	if _, isOrdered := state.Membership.FindNodeByKey(nextPublicKey); isOrdered {
-		return ReplaceDocument(config.GetMembershipPath(), nodeconfig.NewMembershipFile(state.Changes))
+		return ReplaceDocument(config.GetMembershipPath()+nextKeySuffix, nodeconfig.NewMembershipFile(state.Changes))
 	}
 	proposal, err := admin.proposeNodes(state, func(party *proof.Party) error {
 		index, err := findNodeIndex(party, identity.Self.Name)
@@ -239,19 +239,21 @@ func (admin PartyAdmin) registerNextKey(ctx context.Context, nextKey ed25519.Pri
 	if _, err := proposal.sendToLog(ctx, config, identity.PrivateKey, nextKey); err != nil {
 		return err
 	}
+	config.MembershipFile = config.GetMembershipPath() + nextKeySuffix
 	return proposal.Install(config)
 }
 
 // completeNextKeyFile adds the membership and all earlier keys of the node to the next key file.
 func completeNextKeyFile(config nodeconfig.Config) error {
-	if _, err := loadNextIdentity(config); err != nil {
+	membershipPath, err := findNextMembership(config)
+	if err != nil {
 		return err
 	}
 	retiredKeys, err := nodeconfig.LoadKeyHistory(config.KeyFile)
 	if err != nil {
 		return err
 	}
-	return nodeconfig.EmbedMembership(config.KeyFile+nextKeySuffix, config.GetMembershipPath(), retiredKeys...)
+	return nodeconfig.EmbedMembership(config.KeyFile+nextKeySuffix, membershipPath, retiredKeys...)
 }
 
 // undoAbandonedRotations makes the node's key in recovered, the membership of its membership file, the current one again.
@@ -284,18 +286,46 @@ func undoAbandonedRotations(config nodeconfig.Config, recovered *proof.Membershi
 	return durable.SyncDirectory(vfs.Default, filepath.Dir(config.KeyFile))
 }
 
-func loadNextIdentity(config nodeconfig.Config) (nodeconfig.Identity, error) {
-	config.KeyFile, config.MembershipFile = config.KeyFile+nextKeySuffix, config.GetMembershipPath()
-	return nodeconfig.LoadIdentity(config)
+// findNextMembership returns the path of the membership file that names the next key. An interrupted rotation of
+// an earlier release has left that key in the current file.
+func findNextMembership(config nodeconfig.Config) (path string, err error) {
+	currentPath := config.GetMembershipPath()
+	config.KeyFile += nextKeySuffix
+	for _, config.MembershipFile = range []string{currentPath + nextKeySuffix, currentPath} {
+		if _, err = nodeconfig.LoadIdentity(config); err == nil {
+			break
+		}
+	}
+	return config.MembershipFile, err
 }
 
-// promoteNextKey moves the key at path to its previous name and the next key to path.
-func promoteNextKey(path string) error {
-	if err := os.Rename(path, path+previousKeySuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+// promoteNextFiles replaces the key file, which embeds its membership, before the membership file, which lacks
+// the previous key. The node can thus start at any moment.
+func promoteNextFiles(config nodeconfig.Config) error {
+	keyPath, membershipPath := config.KeyFile, config.GetMembershipPath()
+	if err := linkPreviousKey(keyPath); err != nil {
 		return err
 	}
-	if err := os.Rename(path+nextKeySuffix, path); err != nil {
+	if err := os.Rename(keyPath+nextKeySuffix, keyPath); err != nil {
 		return err
 	}
-	return durable.SyncDirectory(vfs.Default, filepath.Dir(path))
+	if err := durable.SyncDirectory(vfs.Default, filepath.Dir(keyPath)); err != nil {
+		return err
+	}
+	if err := os.Rename(membershipPath+nextKeySuffix, membershipPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return durable.SyncDirectory(vfs.Default, filepath.Dir(membershipPath))
+}
+
+// linkPreviousKey does nothing if an interrupted rotation of an earlier release has already renamed the key file.
+func linkPreviousKey(keyPath string) error {
+	if _, err := os.Stat(keyPath); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := os.Remove(keyPath + previousKeySuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	// A rename would leave a moment without a key file.
+	return os.Link(keyPath, keyPath+previousKeySuffix)
 }
