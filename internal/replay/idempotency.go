@@ -19,6 +19,9 @@ func (run *commandRun) fenceIdempotencyKey(key []byte) error {
 	return run.stageIdempotencyRecord(&fenced, catalog.IdempotencyRecord{FenceHeight: run.header.Height})
 }
 
+// DetailFenced is the detail of an OutcomeExpired for an attempt that precedes a fence of its key.
+const DetailFenced = "fenced"
+
 // DetailExpiredKey is the detail of an OutcomeExpired for an idempotency key outside its days of validity.
 const DetailExpiredKey = "idempotency key"
 

@@ -80,7 +80,7 @@ func (executor *executor) checkEnvelope(transaction *proof.Transaction, body *pr
 		case record.Position != 0:
 			return newAbort(proof.OutcomeDuplicateRequest, "").withWinner(record.Position)
 		case body.IdempotencyHeight < record.FenceHeight:
-			return newAbort(proof.OutcomeExpired, "fenced")
+			return newAbort(proof.OutcomeExpired, DetailFenced)
 		}
 	}
 	if executor.header.Timestamp > transaction.Expiry {

@@ -66,6 +66,7 @@ type Transaction struct {
 	memory            memorybudget.Reservation
 	idempotencyHeight proof.Height
 	requestRecord     []byte
+	reservedBytes     int
 	// isPinned is set once the snapshot can no longer be refreshed.
 	isPinned bool
 	// hasFailedRefresh stops further attempts before the commit.

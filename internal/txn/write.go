@@ -231,7 +231,7 @@ func (transaction *Transaction) finishWrite(write *bufferedWrite, values []table
 	if len(transaction.writes) >= limits.MaxTransactionWrites {
 		return fmt.Errorf("%w: more than %d writes", ErrTransactionTooLarge, limits.MaxTransactionWrites)
 	}
-	if transaction.writeBytes+size > limits.MaxTransactionBytes {
+	if size+transaction.reservedBytes > transaction.GetFreeBytes() {
 		return fmt.Errorf("%w: more than %d bytes", ErrTransactionTooLarge, limits.MaxTransactionBytes)
 	}
 	accessed := write.table
@@ -249,6 +249,14 @@ func (transaction *Transaction) finishWrite(write *bufferedWrite, values []table
 	transaction.writeBytes += size
 	transaction.rowBytes += len(write.data)
 	return nil
+}
+
+// ReserveBytes keeps later writes from using size bytes of the body. It replaces the previous reservation.
+func (transaction *Transaction) ReserveBytes(size int) { transaction.reservedBytes = size }
+
+// GetFreeBytes returns the bytes of the body that the writes leave, including the reserved ones.
+func (transaction *Transaction) GetFreeBytes() int {
+	return transaction.options.Limits.MaxTransactionBytes - transaction.writeBytes
 }
 
 func (write *bufferedWrite) estimateSize() int {

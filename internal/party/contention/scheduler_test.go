@@ -2,6 +2,7 @@ package contention
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/network/lease"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
@@ -253,6 +255,20 @@ func TestClaimsSkipOrRefuseLockedRows(t *testing.T) {
 		require.ErrorIs(t, err, txn.ErrLocked)
 		_, _, err = f.lockRows(txn.LockRequest{Rows: f.listRows(stockColumn, 4), Mode: txn.LockOrFail})
 		require.NoError(t, err)
+	})
+}
+
+func TestClaimRefusesARowThatAnotherNodeHasLocked(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		rows := f.listRows(stockColumn, 1)
+		_, _, err := f.lockRows(txn.LockRequest{Rows: rows})
+		require.NoError(t, err)
+		// Another node's claim asks only the leader, which refuses the rows whose leases it has granted.
+		var violation error
+		if len(f.leader.requests) == 0 {
+			violation = errors.New("FOR UPDATE of a row without contention took no lease")
+		}
+		bugtest.ExpectFailure(t, "journal/bugs/skip-locked-ignored.md", violation)
 	})
 }
 

@@ -65,7 +65,7 @@ func (execution *execution) executeBatch(cached *statement) (dml.Result, error) 
 	if err == nil && len(run.keys) > 0 {
 		err = run.commitKeys()
 	}
-	return run.finish(err, run.describeProgress())
+	return run.finish(err, run.describeProgress(run.lastKey), run.describeProgress(run.keys))
 }
 
 func (run *batchRun) validate() error {
@@ -245,9 +245,13 @@ func (run *batchRun) commitKeys() (err error) {
 	return err
 }
 
-func (run *batchRun) describeProgress() string {
-	texts := make([]string, len(run.lastKey))
-	for position, parameter := range run.lastKey {
+// describeProgress names the last of keys, or returns "" if there is none.
+func (run *batchRun) describeProgress(keys []scalar.Parameter) string {
+	if len(keys) == 0 {
+		return ""
+	}
+	texts := make([]string, len(run.keyColumns))
+	for position, parameter := range keys[len(keys)-len(texts):] {
 		texts[position] = formatKeyLiteral(&run.keyColumns[position].Type, parameter)
 	}
 	return "up to and including primary key (" + strings.Join(texts, ", ") + ")"

@@ -45,6 +45,18 @@ func TestBatchWithCommittedRowsGivesNoRetryableError(t *testing.T) {
 	}
 }
 
+func TestBatchNamesTheLastKeyOfATransactionWithAnUnknownOutcome(t *testing.T) {
+	_, origin, db := startNode(t, nil)
+	sqltest.ExecuteAll(t, db, "CREATE TABLE parts (id INT PRIMARY KEY, quantity INT)", "INSERT INTO parts VALUES (10, 0), (20, 0), (30, 0), (40, 0), (50, 0)")
+	var commitCount atomic.Int64
+	origin.BeforeCommit.Store(new(func() error {
+		origin.LosesOutcomes.Store(commitCount.Add(1) == 2)
+		return nil
+	}))
+	actual := requireCode(t, db, sqlerror.CodeUnknownOutcome, "BATCH LIMIT 2 UPDATE parts SET quantity = quantity + 1")
+	require.Regexp(t, `primary key \(20\)\. If the following transaction committed, .* primary key \(40\)`, actual.Message)
+}
+
 func TestBatchStopsWhenItsKeyNamesAnotherColumn(t *testing.T) {
 	for _, change := range []string{
 		"ALTER TABLE stock RENAME COLUMN id TO old_id, RENAME COLUMN quantity TO id",

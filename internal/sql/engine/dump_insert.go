@@ -41,12 +41,13 @@ func (execution *execution) executeDumpInsert(cached *statement) (dml.Result, er
 			return nil
 		}
 		if err := series.commitStatement(cached, chunk); err != nil {
-			return series.finish(err, fmt.Sprintf("up to and including row %d", index*chunkRowCount))
+			const progress = "up to and including row %d"
+			return series.finish(err, fmt.Sprintf(progress, index*chunkRowCount), fmt.Sprintf(progress, index*chunkRowCount+chunk.RepeatedRowCount+1))
 		}
 	}
 	session.addWarning("Note", sqlerror.NewError(sqlerror.CodeUnknown, "The %d rows exceed max_transaction_writes=%d, so they were committed in %d transactions",
 		execution.template.RepeatedRowCount+1, limit, series.transactionCount))
-	return series.finish(nil, "")
+	return series.finish(nil, "", "")
 }
 
 // splitRows returns the arguments of an INSERT for each chunkRowCount rows of scanned.

@@ -4,10 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"math/rand/v2"
 	"slices"
+	"time"
 
+	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
+	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
@@ -30,7 +34,7 @@ type idempotencyState struct {
 // setIdempotencyKey sets the key of the next transaction that writes. An empty key removes it.
 func (session *Session) setIdempotencyKey(key string) error {
 	session.idempotency = idempotencyState{}
-	session.request.isFenced = false
+	session.request.fenceTime = time.Time{}
 	if len(key) > proof.MaxIdempotencyKeyBytes {
 		return sqlerror.NewError(sqlerror.CodeWrongValueForVariable, "The idempotency key has %d bytes; the limit is %d", len(key), proof.MaxIdempotencyKeyBytes)
 	}
@@ -77,7 +81,7 @@ func isAttemptError(err error) bool {
 func (session *Session) settleKey(key string, cause error) (*earlierCommit, error) {
 	// The Go client settles its generated keys itself, so its failed writes leave no trace in the ledger.
 	earlier, err := session.findEarlierCommit(key)
-	if earlier != nil || err != nil || session.request.isFenced || session.isExport() || proof.IsGeneratedKey([]byte(key)) {
+	if earlier != nil || err != nil || !session.request.fenceTime.IsZero() || session.isExport() || proof.IsGeneratedKey([]byte(key)) {
 		return earlier, err
 	}
 	if err := session.commitFence(key); err != nil {
@@ -104,7 +108,7 @@ func (session *Session) commitFence(key string) error {
 	if err != nil || !session.isInTransaction() {
 		return clienterror.ConvertInternalFailure(session.Context(), "the fence of the key", err)
 	}
-	session.request.isFenced = true
+	session.request.fenceTime = time.Now()
 	// An earlier fence against the open transaction stays in force.
 	previous, err := node.Store().SnapshotAt(result.Height - 1)
 	if err != nil {
@@ -121,6 +125,17 @@ func (session *Session) commitFence(key string) error {
 		session.idempotency.height, session.idempotency.nextHeight = result.Height, result.Height
 	}
 	return err
+}
+
+// delayFencedAttempt takes the error of COMMIT. If the transaction has fenced its key and lost to another fence, its retry
+// would fence the winner in turn. So it waits for as long as it ran, plus a random time in case both have lost.
+func (session *Session) delayFencedAttempt(err error) {
+	const maxRunDuration = 5 * time.Second
+	abort, isAbort := errors.AsType[*clienterror.Abort](err)
+	if fenceTime := session.request.fenceTime; isAbort && abort.Outcome.Detail == replay.DetailFenced && !fenceTime.IsZero() {
+		runDuration := min(time.Since(fenceTime), maxRunDuration)
+		_ = notify.Sleep(session.Context(), runDuration+rand.N(2*runDuration+1)) // A canceled statement still reports err.
+	}
 }
 
 // countFences returns the number of the party's fences of key in the batch at height.

@@ -30,8 +30,8 @@ type earlierCommit struct {
 	matchedIndexes []int
 	// hasMismatch says that the session's transaction is another request.
 	hasMismatch bool
-	// isAmbiguous says that the transaction has a statement whose rows or result vary between attempts, and that there
-	// is no record. A mismatch then does not show that it is another request.
+	// isAmbiguous says that the transaction has a statement whose rows, result or privileges vary between attempts, and that
+	// there is no record. A mismatch then does not show that it is another request.
 	isAmbiguous bool
 }
 
@@ -72,7 +72,7 @@ func (earlier *earlierCommit) reportMismatch() error {
 	earlier.hasMismatch = true
 	if earlier.isAmbiguous {
 		return sqlerror.NewError(sqlerror.CodeUnknownOutcome, "The idempotency key already committed at position %d, and nothing was written again. That transaction has no request record, "+
-			"and the rows or results of this request vary between attempts, so they cannot be compared. If the key belongs to this request, LEDGER_OUTCOME returns its receipt", earlier.Position)
+			"and its writes do not show whether it was this request. If the key belongs to this request, LEDGER_OUTCOME returns its receipt", earlier.Position)
 	}
 	relation := "was another request"
 	if earlier.record == nil {
@@ -122,6 +122,12 @@ func (execution *execution) repeatStatement(cached *statement, fingerprint reque
 	var recorded requestrecord.Statement
 	results := session.statementResults
 	err = session.runAttempt(true, isAutocommit, func(transaction *txn.Transaction) (err error) {
+		// The account of the first attempt gets its answer even if it has lost a privilege since.
+		if earlier.record != nil && earlier.record.User != session.userName {
+			if err := execution.checkRepetitionPrivileges(cached); err != nil {
+				return err
+			}
+		}
 		if err := session.beginRepetition(earlier); err != nil {
 			return err
 		} else if transaction.Height() < earlier.Height {

@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"errors"
+	"time"
 
 	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
@@ -19,13 +20,15 @@ type requestState struct {
 	key                    string
 	statements             []requestrecord.Statement
 	hasUnrecordedStatement bool
+	// statementBytes is the encoded size of statements.
+	statementBytes int
 	// running is an autocommit statement, which commits before it is added to statements.
 	running            *execution
 	runningFingerprint requestrecord.Fingerprint
 	// file is that of the last statement, if it is a LOAD DATA.
 	file []byte
-	// isFenced says that no earlier attempt can commit any more.
-	isFenced bool
+	// fenceTime, unless zero, is the time since which no earlier attempt can commit.
+	fenceTime time.Time
 	// earlier is nil unless the transaction is a repetition, which writes nothing.
 	earlier *earlierCommit
 }
@@ -62,6 +65,9 @@ func (execution *execution) executeRequest(cached *statement, file []byte, run f
 	} else if earlier != nil {
 		return execution.repeatStatement(cached, fingerprint, earlier)
 	}
+	if session.transaction != nil && !session.isReadOnly() && session.transaction.GetFreeBytes() < session.computeRecordSize() {
+		return dml.Result{}, sqlerror.NewError(sqlerror.CodeTransactionTooLarge, "The transaction has no room to record another write statement under its idempotency key")
+	}
 	if session.commitsAlone(cached) {
 		request.running, request.runningFingerprint = execution, fingerprint
 	}
@@ -79,6 +85,7 @@ func (execution *execution) executeRequest(cached *statement, file []byte, run f
 	}
 	if session.isInTransaction() {
 		request.key, request.statements = key, append(request.statements, execution.describeStatement(fingerprint, cause))
+		request.statementBytes += request.statements[len(request.statements)-1].ComputeEncodedSize()
 	}
 	return result, cause
 }
@@ -103,13 +110,32 @@ func (execution *execution) describeStatement(fingerprint requestrecord.Fingerpr
 	return described
 }
 
+// computeRecordSize bounds the result of encryptRequest after one more statement. The session must have a transaction.
+func (session *Session) computeRecordSize() int {
+	const headerAndStatementBytes = 512
+	if session.idempotency.key == "" || !session.transaction.Rules().HasRequestRecords() {
+		return 0
+	}
+	return session.request.statementBytes + headerAndStatementBytes
+}
+
+// reserveRecord keeps a statement's writes from using the bytes of the request record, and those for failed statements after it.
+func (session *Session) reserveRecord() {
+	const failedStatementBytes = 2 << 10
+	size := session.computeRecordSize()
+	if size > 0 {
+		size += failedStatementBytes
+	}
+	session.transaction.ReserveBytes(size)
+}
+
 // encryptRequest returns txbody.Body.RequestRecord for the session's transaction.
 func (session *Session) encryptRequest() []byte {
 	key, request := session.idempotency.key, &session.request
 	if key == "" || !session.transaction.Rules().HasRequestRecords() {
 		return nil
 	}
-	record := requestrecord.Record{Statements: request.statements}
+	record := requestrecord.Record{User: session.userName, Statements: request.statements}
 	if request.running != nil {
 		record.IsAutocommit, record.Statements = true, []requestrecord.Statement{request.running.describeStatement(request.runningFingerprint, nil)}
 	}
@@ -126,6 +152,7 @@ func (session *Session) commitRequest() error {
 	earlier, err := session.findEarlierCommit(key)
 	if earlier == nil && err == nil {
 		cause := session.commitWithRetries()
+		session.delayFencedAttempt(cause)
 		if key == "" || !session.hasWriteStatement || isAttemptError(cause) || session.statement.commit.Position != 0 {
 			return cause
 		}

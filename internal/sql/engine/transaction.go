@@ -140,6 +140,7 @@ func (session *Session) runAttempt(isWrite, isAutocommit bool, run func(*txn.Tra
 	session.statement = statementState{hasSnapshot: true, height: transaction.Height(), isStale: session.hasStaleSnapshot}
 	if !transaction.IsReadOnly() {
 		transaction.BeginStatement()
+		session.reserveRecord()
 		session.beginRecord(isAutocommit)
 	}
 	mark := transaction.Savepoint()

@@ -85,10 +85,11 @@ func (series *transactionSeries) executeAttempt(cached *statement, arguments tem
 }
 
 // finish returns the total, or cause with the number of committed rows. progress says which ones they are.
-func (series *transactionSeries) finish(cause error, progress string) (dml.Result, error) {
+// nextProgress, unless empty, is the progress if the failed transaction has committed after all.
+func (series *transactionSeries) finish(cause error, progress, nextProgress string) (dml.Result, error) {
 	session, result := series.session, series.result
 	if cause != nil {
-		return dml.Result{}, series.describeFailure(cause, progress)
+		return dml.Result{}, series.describeFailure(cause, progress, nextProgress)
 	}
 	session.statement.hasCommit, session.statement.commit, session.last = true, series.lastCommit, series.last
 	result.LastInsertID, result.Info = result.GeneratedID, fmt.Sprintf("Transactions: %d", series.transactionCount)
@@ -96,7 +97,7 @@ func (series *transactionSeries) finish(cause error, progress string) (dml.Resul
 }
 
 // describeFailure keeps the client from taking the outcome of one transaction for that of the statement.
-func (series *transactionSeries) describeFailure(cause error, progress string) error {
+func (series *transactionSeries) describeFailure(cause error, progress, nextProgress string) error {
 	failure := clienterror.Build(cause)
 	code := failure.Code
 	switch {
@@ -106,6 +107,9 @@ func (series *transactionSeries) describeFailure(cause error, progress string) e
 		progress = "and did not run beyond its first transaction"
 	case code == sqlerror.CodeConflict || code == sqlerror.CodeWriteRefused || code == sqlerror.CodeOverloaded:
 		code = sqlerror.CodeUnknownOutcome // Clients run a statement again after the other codes.
+	}
+	if failure.Code == sqlerror.CodeUnknownOutcome && nextProgress != "" {
+		progress += ". If the following transaction committed, the statement ran " + nextProgress
 	}
 	return sqlerror.NewError(code, "The statement stopped after %d committed transactions with %d affected rows, %s: %s",
 		series.transactionCount, series.result.AffectedRows, progress, failure.Message)

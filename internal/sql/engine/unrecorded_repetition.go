@@ -163,6 +163,7 @@ func (comparison bodyComparison) matchStatement(cached *statement) (statementMat
 // matchRun adds trial runs until their differences from run explain all differences between run and the body.
 func (comparison bodyComparison) matchRun(cached *statement, run *trialRun) (statementMatch, error) {
 	match, writes := statementMatch{trialRun: run}, comparison.earlier.writes
+	comparison.earlier.isAmbiguous = comparison.earlier.isAmbiguous || isPrivilegeError(run.failure)
 	if run.failure != nil && !comparison.isAutocommit {
 		match.level = matchVacuous // The first attempt met the same rows and tables, and continued after the error.
 	}

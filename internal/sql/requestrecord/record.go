@@ -15,7 +15,9 @@ type Fingerprint [8]byte
 type Record struct {
 	// IsAutocommit says that the count of a deferred statement is the one in the transaction's outcome.
 	IsAutocommit bool
-	Statements   []Statement
+	// User is the name of the account that ran the transaction.
+	User       string
+	Statements []Statement
 }
 
 // Statement is a write statement and its reply.
@@ -32,19 +34,27 @@ type Statement struct {
 }
 
 func (record *Record) appendEncoding(buffer []byte) []byte {
-	buffer = canon.AppendCount(canon.AppendBool(buffer, record.IsAutocommit), len(record.Statements))
+	buffer = canon.AppendCount(canon.AppendString(canon.AppendBool(buffer, record.IsAutocommit), record.User), len(record.Statements))
 	for index := range record.Statements {
-		statement := &record.Statements[index]
-		buffer = canon.AppendUvarint(append(buffer, statement.Fingerprint[:]...), statement.ErrorCode)
-		buffer = canon.AppendBool(canon.AppendBool(buffer, statement.IsUndone), statement.HasAssignedID)
-		buffer = statement.Result.AppendEncoding(canon.AppendUvarint(buffer, statement.AssignedID))
+		buffer = record.Statements[index].appendEncoding(buffer)
 	}
 	return buffer
 }
 
+func (statement *Statement) appendEncoding(buffer []byte) []byte {
+	buffer = canon.AppendUvarint(append(buffer, statement.Fingerprint[:]...), statement.ErrorCode)
+	buffer = canon.AppendBool(canon.AppendBool(buffer, statement.IsUndone), statement.HasAssignedID)
+	return statement.Result.AppendEncoding(canon.AppendUvarint(buffer, statement.AssignedID))
+}
+
+// ComputeEncodedSize returns the bytes that the statement adds to a record.
+func (statement *Statement) ComputeEncodedSize() int {
+	return len(statement.appendEncoding(make([]byte, 0, 64)))
+}
+
 func decodeRecord(encoded []byte) (*Record, error) {
 	reader := canon.NewReader(encoded)
-	record := &Record{IsAutocommit: reader.ReadBool()}
+	record := &Record{IsAutocommit: reader.ReadBool(), User: reader.ReadString()}
 	record.Statements = make([]Statement, reader.ReadCount(len(Fingerprint{})))
 	for index := range record.Statements {
 		statement := &record.Statements[index]

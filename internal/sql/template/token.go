@@ -22,6 +22,26 @@ func isOneOf(word string, keywords ...string) bool {
 	return false
 }
 
+// trimBlanks removes leading white space and complete comments, except for those that MySQL executes.
+func trimBlanks(text string) string {
+	for {
+		if text == "" || text[0] > ' ' && text[0] != '/' && text[0] != '#' && text[0] != '-' {
+			return text
+		}
+		text = strings.TrimLeft(text, whitespace)
+		suffix, isComment := "", false
+		if strings.HasPrefix(text, "/*") && !strings.HasPrefix(text, "/*!") {
+			_, suffix, isComment = strings.Cut(text[len("/*"):], "*/")
+		} else if strings.HasPrefix(text, "#") || strings.HasPrefix(text, "-- ") {
+			_, suffix, isComment = strings.Cut(text, "\n")
+		}
+		if !isComment {
+			return text
+		}
+		text = suffix
+	}
+}
+
 func (template *Template) scanToken() bool {
 	switch first := template.input[0]; {
 	case first == ' ' || first == '\t' || first == '\r' || first == '\n':
@@ -37,8 +57,13 @@ func (template *Template) scanToken() bool {
 		template.skipInput(len(line))
 	case len(template.Text) == 0:
 		return false
-	case isDigit(first), first == '-' && len(template.input) > 1 && isDigit(template.input[1]) && template.isAtCellStart():
-		return template.scanNumber()
+	case isDigit(first):
+		return template.scanNumber(0)
+	case first == '-' && template.isAtCellStart():
+		if digits := trimBlanks(template.input[1:]); digits != "" && isDigit(digits[0]) {
+			return template.scanNumber(len(template.input) - len(digits))
+		}
+		return template.scanSymbol(first)
 	case first == '\'' || first == '"' || first == '`':
 		return template.scanQuoted()
 	default:
@@ -102,7 +127,9 @@ func (template *Template) addLiteral(literal scalar.Parameter, length int) {
 		return
 	}
 	suffix := template.input[length:]
-	if !template.isAtCellStart() || suffix == "" || suffix[0] != ',' && suffix[0] != ')' {
+	if next := trimBlanks(suffix); template.isAtCellStart() && next != "" && (next[0] == ',' || next[0] == ')') {
+		suffix = next
+	} else {
 		template.hasNestedParameter = true
 	}
 	template.Text, template.input, template.previousWord = append(template.Text, '?'), suffix, ""
@@ -164,8 +191,9 @@ func (template *Template) scanQuoted() bool {
 	return length > 0
 }
 
-func (template *Template) scanNumber() bool {
-	length := template.measureWord(1)
+// scanNumber consumes a number whose digits begin at start. If that is not 0, a minus sign precedes them.
+func (template *Template) scanNumber(start int) bool {
+	length := template.measureWord(start)
 	if digits, isHexadecimal := strings.CutPrefix(template.input[:length], "0x"); isHexadecimal {
 		if digits == "" {
 			return false
@@ -178,7 +206,11 @@ func (template *Template) scanNumber() bool {
 	if suffix := template.input[length:]; template.input[length-1]|0x20 == 'e' && suffix != "" && (suffix[0] == '+' || suffix[0] == '-') {
 		length = template.measureWord(length + 1)
 	}
-	number, isValid := scalar.ParseNumericLiteral(template.input[:length])
+	text := template.input[:length]
+	if start > 1 {
+		text = "-" + text[start:]
+	}
+	number, isValid := scalar.ParseNumericLiteral(text)
 	template.addLiteral(number, length)
 	return isValid
 }
