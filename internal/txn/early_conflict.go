@@ -15,7 +15,7 @@ const maxCheckedSuccessors = 4
 // Deferred operations are not checked: a later write can make a failed condition true again.
 func (transaction *Transaction) FindAppliedConflict() (proof.Outcome, bool) {
 	check := refresher{transaction: transaction, snapshot: transaction.store.Snapshot(), remainingCost: maxRefreshCost}
-	if transaction.readCount == 0 || check.snapshot == transaction.snapshot {
+	if transaction.readCount == 0 || check.snapshot.Height() == transaction.Height() {
 		return proof.Outcome{}, false
 	}
 	for _, accessed := range transaction.tables {

@@ -86,7 +86,7 @@ func (transaction *Transaction) refreshSnapshot(maxCost int) error {
 			write.data, change.table.indexes = change.results[index], nil
 		}
 	}
-	transaction.snapshot = check.snapshot
+	transaction.snapshot = check.snapshot.WithContext(transaction.snapshot.GetContext())
 	return nil
 }
 

@@ -134,7 +134,7 @@ func BeginReadOnly(snapshot *state.Snapshot) *Transaction {
 // Snapshot returns the committed state that the transaction reads. Reading it directly records nothing.
 func (transaction *Transaction) Snapshot() *state.Snapshot { return transaction.snapshot }
 
-// SetContext applies state.Snapshot.WithContext to the snapshot, until that is refreshed.
+// SetContext applies state.Snapshot.WithContext to the snapshot, also after a refresh.
 func (transaction *Transaction) SetContext(ctx context.Context) {
 	transaction.snapshot = transaction.snapshot.WithContext(ctx)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -55,9 +56,37 @@ func TestStatementsOnPrunedHistoryWithoutTheVerifier(t *testing.T) {
 	}
 
 	writer, committer, reader := openConnection(t), openConnection(t), openConnection(t)
-	executeStatements(t, writer, "CREATE TABLE totals (id INT PRIMARY KEY)", "CREATE TABLE items (id INT AUTO_INCREMENT PRIMARY KEY, price INT, note TEXT)",
+	const keyedInsert = "INSERT INTO totals VALUES (2)"
+	executeStatements(t, writer, "CREATE TABLE totals (id INT PRIMARY KEY)", "SET idempotency_key = 'old'", keyedInsert, "SELECT GET_LOCK('gate', 0)",
+		"CREATE TABLE items (id INT AUTO_INCREMENT PRIMARY KEY, price INT, note TEXT)",
 		"INSERT INTO items (price, note) VALUES (0, '')"+strings.Repeat(", (0, REPEAT('n', 200))", 5000))
 	height := pruning.Current.Load().GetStatus().Height
+	// The result of startStatement ends statement with KILL QUERY, and returns its error.
+	startStatement := func(conn *sqlclient.Conn, statement string) (killStatement func() error) {
+		id, err := conn.QueryText("SELECT CONNECTION_ID()")
+		require.NoError(t, err)
+		result := make(chan error, 1)
+		go func() {
+			_, err := conn.Exec(statement)
+			result <- err
+		}()
+		return func() error {
+			clustertest.WaitUntil(t, func() error {
+				if executeStatements(t, writer, "KILL QUERY "+id); len(result) == 0 {
+					return fmt.Errorf("%q is still running", statement)
+				}
+				return nil
+			})
+			return <-result
+		}
+	}
+	killOvertaken := startStatement(openConnection(t), "SELECT (SELECT note FROM items WHERE id = 499 + locked) FROM (SELECT GET_LOCK('gate', 600) AS locked) AS gate")
+	clustertest.WaitUntil(t, func() error {
+		if count, err := writer.QueryText("SELECT COUNT(*) FROM information_schema.processlist WHERE info LIKE 'SELECT (%'"); count != "1" {
+			return fmt.Errorf("running statement count=%q, err=%w", count, err)
+		}
+		return nil
+	})
 	executeStatements(t, committer, "BEGIN", "SELECT note FROM items WHERE id BETWEEN 10 AND 20", "INSERT INTO totals VALUES (1)")
 	executeStatements(t, reader, "START TRANSACTION READ ONLY", "SELECT MAX(price) FROM items")
 	executeStatements(t, writer, "UPDATE items SET price = price + 1", "UPDATE items SET price = price + 1")
@@ -75,6 +104,9 @@ func TestStatementsOnPrunedHistoryWithoutTheVerifier(t *testing.T) {
 		if _, err := writer.Exec(fmt.Sprintf("SELECT * FROM items AS OF %d WHERE id = 1", height)); err == nil {
 			return errors.New("the versions are not pruned")
 		}
+		if _, err := writer.Exec("SELECT * FROM ledger.transactions WHERE position = 1"); err == nil {
+			return errors.New("the first segment of the ledger is not pruned")
+		}
 		return nil
 	})
 
@@ -85,7 +117,9 @@ func TestStatementsOnPrunedHistoryWithoutTheVerifier(t *testing.T) {
 		}
 	})
 
+	var requestCount atomic.Int64
 	waitForever := func([]byte) ([]byte, error) {
+		requestCount.Add(1)
 		<-t.Context().Done()
 		return nil, t.Context().Err()
 	}
@@ -93,6 +127,23 @@ func TestStatementsOnPrunedHistoryWithoutTheVerifier(t *testing.T) {
 		verifierclient.HistoryService, verifierclient.NewHistoryHandler(map[verifierclient.HistoryStore]readthrough.Source{
 			verifierclient.HistoryLedger: waitForever, verifierclient.HistoryState: waitForever, verifierclient.HistoryTransactionHashes: waitForever,
 		}))
+	require.Eventually(t, func() bool { return requestCount.Load() > 0 }, clustertest.Timeout, 10*time.Millisecond, "the request of a pruning pass")
+	requireKill := func(name string, start func() (killStatement func() error)) {
+		previousCount := requestCount.Load()
+		killStatement := start()
+		require.Eventually(t, func() bool { return requestCount.Load() > previousCount }, clustertest.Timeout, 10*time.Millisecond, name)
+		err := killStatement()
+		require.EqualValues(t, 1317, sqlclient.GetErrorNumber(err), "%s: %v", name, err)
+	}
+	requireKill("repeated key", func() func() error {
+		conn := openConnection(t)
+		executeStatements(t, conn, "SET idempotency_key = 'old'")
+		return startStatement(conn, keyedInsert)
+	})
+	requireKill("overtaken statement", func() func() error {
+		executeStatements(t, writer, "SELECT RELEASE_LOCK('gate')")
+		return killOvertaken
+	})
 	requireTimeout := func(t *testing.T, conn *sqlclient.Conn, query string) {
 		executeStatements(t, conn, "SET max_execution_time = 200")
 		_, err := conn.Exec(query)
@@ -106,6 +157,7 @@ func TestStatementsOnPrunedHistoryWithoutTheVerifier(t *testing.T) {
 		fmt.Sprintf("SELECT * FROM items AS OF %d", height),
 		fmt.Sprintf("SELECT * FROM items AS OF %d WHERE id = 500", height),
 		"SELECT * FROM LEDGER_HISTORY('items', 500)",
+		"SELECT * FROM LEDGER_CHANGES('items', 1) WHERE ledger_position = 2",
 		fmt.Sprintf("SELECT COUNT(*) FROM LEDGER_CHANGES('items', 1, %d)", height),
 	} {
 		t.Run(query, func(t *testing.T) {

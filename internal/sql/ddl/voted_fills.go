@@ -3,6 +3,7 @@ package ddl
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
+	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -20,6 +22,8 @@ const maxVoteClockOffset = time.Minute
 // VoteMatcher lets the parties agree on an ALTER TABLE that adds a column whose default reads the clock. The value for
 // existing rows is part of the proposal, so each voter's own value would make a proposal of its own.
 type VoteMatcher struct {
+	// Cancel ends the wait for the pruned history of a vote.
+	Cancel   context.Context
 	Ledger   *ledger.Store
 	Store    *state.Store
 	Snapshot *state.Snapshot
@@ -45,13 +49,13 @@ func (matcher VoteMatcher) AdoptFills(plan *Plan) error {
 		if !bytes.HasPrefix(first.key, catalog.EncodeTableKey(target.ID)) {
 			continue
 		}
-		proposed, voteTime, err := matcher.readProposal(first)
+		proposed, err := readthrough.RunCancelable(matcher.Cancel, func() (proposedSchema, error) { return matcher.readProposal(first) })
 		if err != nil {
 			return err
 		}
-		if proposed != nil && matcher.matchesAt(target, proposed, voteTime) {
+		if proposed.schema != nil && matcher.matchesAt(target, proposed.schema, proposed.voteTime) {
 			alteration := plan.Commands[0].(txbody.AlterTable)
-			alteration.Schema = proposed
+			alteration.Schema = proposed.schema
 			plan.Commands[0] = alteration
 			return nil
 		}
@@ -79,8 +83,13 @@ func (matcher VoteMatcher) listFilledColumns(target *table.Schema) (columns []*t
 	return columns
 }
 
-// readProposal returns the schema that vote proposes, or nil, and the ledger time at which its party first cast that vote.
-func (matcher VoteMatcher) readProposal(vote PendingVote) (*table.Schema, time.Time, error) {
+// proposedSchema has the schema that a vote proposes, or nil, and the ledger time at which its party first cast that vote.
+type proposedSchema struct {
+	schema   *table.Schema
+	voteTime time.Time
+}
+
+func (matcher VoteMatcher) readProposal(vote PendingVote) (proposedSchema, error) {
 	const maxRepetitionCount = 1000
 	version, _, err := matcher.Snapshot.GetVersion(catalog.VotesID, vote.key)
 	row := version.Row
@@ -92,10 +101,10 @@ func (matcher VoteMatcher) readProposal(vote PendingVote) (*table.Schema, time.T
 		vote.Position, vote.Height = version.Position, version.Height
 	}
 	if err != nil {
-		return nil, time.Time{}, err
+		return proposedSchema{}, err
 	}
 	body, timestamp, err := readVoteBody(matcher.Ledger, vote)
-	return getAlteredSchema(body.Commands), timestamp.Time(), err
+	return proposedSchema{getAlteredSchema(body.Commands), timestamp.Time()}, err
 }
 
 // matchesAt reports whether the statement that yields target could have yielded proposed at voteTime.

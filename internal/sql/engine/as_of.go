@@ -52,7 +52,11 @@ func (execution *execution) findSnapshot(value table.Value) (*state.Snapshot, er
 	if err != nil {
 		return nil, err
 	}
-	ctx, store := execution.scalar.Cancel, execution.Node().Store()
+	return loadSnapshot(execution.scalar.Cancel, execution.Node().Store(), height)
+}
+
+// loadSnapshot returns the state at height. It and the reads of its result stop waiting for pruned history when ctx ends.
+func loadSnapshot(ctx context.Context, store *state.Store, height proof.Height) (*state.Snapshot, error) {
 	snapshot, err := readthrough.RunCancelable(ctx, func() (*state.Snapshot, error) { return store.SnapshotAt(height) })
 	if err != nil {
 		return nil, err
@@ -60,10 +64,10 @@ func (execution *execution) findSnapshot(value table.Value) (*state.Snapshot, er
 	return snapshot.WithContext(ctx), nil
 }
 
-// setPrunedReadContext lets ctx end the reads of an open transaction that pruning has overtaken.
+// setPrunedReadContext lets ctx end the reads of an open transaction, which pruning can overtake at any time.
 func (session *Session) setPrunedReadContext(ctx context.Context) {
-	if transaction := session.transaction; transaction != nil && transaction.Height() < session.engine.node.Store().BaseHeight() {
-		transaction.SetContext(ctx)
+	if session.transaction != nil {
+		session.transaction.SetContext(ctx)
 	}
 }
 

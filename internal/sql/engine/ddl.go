@@ -129,7 +129,9 @@ func (execution *execution) planDDL(statement *parse.Statement) (*ddl.Plan, erro
 		return planned, err
 	}
 	node := session.engine.node
-	matcher := ddl.VoteMatcher{Ledger: node.Ledger(), Store: node.Store(), Snapshot: session.transaction.Snapshot(), EvaluateDefault: execution.evaluateDefaultAt}
+	matcher := ddl.VoteMatcher{
+		Cancel: execution.scalar.Cancel, Ledger: node.Ledger(), Store: node.Store(), Snapshot: session.transaction.Snapshot(), EvaluateDefault: execution.evaluateDefaultAt,
+	}
 	return planned, matcher.AdoptFills(planned)
 }
 

@@ -99,7 +99,7 @@ func (execution *execution) beginAttempt(ctx context.Context, transaction *txn.T
 	execution.usedBytes, execution.assignedID, execution.hasAssignedID = execution.planBytes, 0, false
 	execution.checksum, execution.hasSideEffects, environment.ClaimedKeys = 0, false, nil
 	session.recording.rewindInputs(statement)
-	session.setPrunedReadContext(ctx)
+	transaction.SetContext(ctx)
 }
 
 func (execution *execution) addWarning(code sqlerror.Code, message string) {

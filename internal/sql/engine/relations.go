@@ -101,7 +101,7 @@ func (planner *planner) FindTableFunction(database, name string, arguments []*sc
 		return nil, err
 	}
 	planner.dependsOnData = true
-	return ledgerdb.NewTableFunction(planner.execution, name, tableName)
+	return ledgerdb.NewTableFunction(planner.execution.scalar.Cancel, planner.execution, name, tableName)
 }
 
 func (planner *planner) bindAllColumns(name string) (*plan.Query, error) {

@@ -13,7 +13,9 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
 	"github.com/vinterhall/vinterdb/internal/sql/requestrecord"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
+	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
 	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof"
 )
 
 // earlierCommit is the transaction that committed under an idempotency key, and the progress of its repetition.
@@ -46,6 +48,19 @@ func (session *Session) findEarlierCommit(key string) (*earlierCommit, error) {
 	if !isCommitted || err != nil {
 		return nil, err
 	}
+	earlier, err := readthrough.RunCancelable(session.Context(), func() (*earlierCommit, error) { return readEarlierCommit(node, position) })
+	if err != nil {
+		return nil, err
+	}
+	earlier.key = key
+	if earlier.record, err = session.engine.requestCipher.Decrypt(snapshot.GetData, key, earlier.body.RequestRecord); err != nil {
+		return nil, err
+	}
+	return earlier, nil
+}
+
+// readEarlierCommit sets the fields that come from the ledger.
+func readEarlierCommit(node Node, position proof.Position) (*earlierCommit, error) {
 	height, outcome, err := ledgerdb.ReadOutcome(node, position)
 	if err != nil {
 		return nil, err
@@ -54,15 +69,12 @@ func (session *Session) findEarlierCommit(key string) (*earlierCommit, error) {
 	if err != nil {
 		return nil, err
 	}
-	earlier := &earlierCommit{key: key, Commit: Commit{
+	earlier := &earlierCommit{Commit: Commit{
 		TransactionHash: batch.TransactionHashes[position-batch.Header.FirstPosition], Position: position, Height: height, AffectedRows: outcome.AffectedRows,
 	}}
 	submissionIndex, transactionIndex, _ := batch.LocateTransaction(position)
 	earlier.signedTime = batch.Submissions[submissionIndex].SignedTime.Time()
 	if earlier.body, err = txbody.Decode(batch.Submissions[submissionIndex].Transactions[transactionIndex].Body); err != nil {
-		return nil, err
-	}
-	if earlier.record, err = session.engine.requestCipher.Decrypt(snapshot.GetData, key, earlier.body.RequestRecord); err != nil {
 		return nil, err
 	}
 	return earlier, nil

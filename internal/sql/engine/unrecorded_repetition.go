@@ -34,8 +34,8 @@ type bodyComparison struct {
 // deriveResult returns the result that the statement had in earlier. It writes nothing.
 func (execution *execution) deriveResult(cached *statement, earlier *earlierCommit) (requestrecord.Statement, error) {
 	session, store := execution.session, execution.session.engine.node.Store()
-	original, originalErr := store.SnapshotAt(earlier.body.SnapshotHeight)
-	committed, committedErr := store.SnapshotAt(earlier.Height)
+	original, originalErr := loadSnapshot(session.Context(), store, earlier.body.SnapshotHeight)
+	committed, committedErr := loadSnapshot(session.Context(), store, earlier.Height)
 	err := cmp.Or(originalErr, committedErr)
 	if err != nil {
 		return requestrecord.Statement{}, err
@@ -67,7 +67,7 @@ func (comparison bodyComparison) loadWrites() error {
 	if err != nil {
 		return err
 	}
-	writes := &committedWrites{clocks: clocks, trial: txn.BeginTrial(session.engine.node.Store(), comparison.original.WithContext(session.Context()), txn.Options{
+	writes := &committedWrites{clocks: clocks, trial: txn.BeginTrial(session.engine.node.Store(), comparison.original, txn.Options{
 		Limits: &membership.Limits, Rules: membership.Rules(), MemoryPool: &session.engine.transactionMemory,
 		CountsMatchedRows: earlier.body.CountsMatchedRows, IsAutocommit: comparison.isAutocommit,
 	})}

@@ -99,7 +99,7 @@ func (pager changePager) findHeight(position proof.Position) (proof.Height, erro
 	if position == 1 { // This needs no history.
 		return 1, nil
 	}
-	height, err := pager.Ledger().FindHeightByPosition(position)
+	height, err := readthrough.RunCancelable(pager.cancel, func() (proof.Height, error) { return pager.Ledger().FindHeightByPosition(position) })
 	if errors.Is(err, ledger.ErrNotFound) {
 		return math.MaxInt64, nil
 	}

@@ -1,6 +1,7 @@
 package ledgerdb
 
 import (
+	"context"
 	"strings"
 
 	"github.com/vinterhall/vinterdb/internal/party/changelist"
@@ -8,6 +9,8 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
+	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
+	"github.com/vinterhall/vinterdb/proof/history"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -30,8 +33,11 @@ func CheckTableFunction(name string, argumentCount int) error {
 
 // NewTableFunction returns a call of LEDGER_HISTORY or LEDGER_CHANGES on the table with the given name.
 // It is valid only for the session's snapshot.
-func NewTableFunction(session Session, function string, name ddl.Name) (*plan.VirtualTable, error) {
-	timeline, err := changelist.LoadTimeline(session.Node().Ledger(), session.Node().Store(), session.Snapshot(), name.Database, name.Table)
+func NewTableFunction(cancel context.Context, session Session, function string, name ddl.Name) (*plan.VirtualTable, error) {
+	node, snapshot, database, tableName := session.Node(), session.Snapshot(), strings.Clone(name.Database), strings.Clone(name.Table)
+	timeline, err := readthrough.RunCancelable(cancel, func() (*history.Timeline, error) {
+		return changelist.LoadTimeline(node.Ledger(), node.Store(), snapshot, database, tableName)
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
+	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
 	"github.com/vinterhall/vinterdb/internal/txn/keytext"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -254,7 +255,9 @@ func (source source) listSchemaChanges() (rows []record) {
 }
 
 func (source source) readVotes() (rows []record, err error) {
-	votes, err := ddl.ListPendingVotes(source.Ledger(), source.Store(), source.snapshot)
+	votes, err := readthrough.RunCancelable(source.cancel, func() ([]ddl.PendingVote, error) {
+		return ddl.ListPendingVotes(source.Ledger(), source.Store(), source.snapshot)
+	})
 	for _, vote := range votes {
 		rows = append(rows, record{vote.Statement, vote.Party, int64(vote.Position), int64(vote.MissingCount)})
 	}

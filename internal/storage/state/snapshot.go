@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -54,11 +55,19 @@ type Snapshot struct {
 	ctx context.Context
 }
 
-// WithContext returns a copy whose reads stop waiting for pruned rows when ctx ends.
+// WithContext returns the same state, whose reads stop waiting for pruned rows when ctx ends.
 func (snapshot *Snapshot) WithContext(ctx context.Context) *Snapshot {
+	if ctx == snapshot.GetContext() {
+		return snapshot
+	}
 	bound := *snapshot
 	bound.ctx = ctx
 	return &bound
+}
+
+// GetContext returns the argument of WithContext, or the background context.
+func (snapshot *Snapshot) GetContext() context.Context {
+	return cmp.Or(snapshot.ctx, context.Background())
 }
 
 // Snapshot returns the newest applied height, at the cost of one atomic load.

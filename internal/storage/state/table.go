@@ -7,6 +7,7 @@ import (
 	"hash/maphash"
 	"sync/atomic"
 
+	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
 	"github.com/vinterhall/vinterdb/internal/storage/state/appendfile"
 	"github.com/vinterhall/vinterdb/internal/storage/state/bitmap"
 	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
@@ -121,7 +122,7 @@ func (target *tableStore) updateSummary() {
 type versionReader struct {
 	table  *tableStore
 	cursor recordlog.Cursor
-	// ctx, unless nil, ends the wait for a page of a remoteScan.
+	// ctx, unless nil, ends the wait for pruned versions.
 	ctx context.Context
 	// version is the result of the last successful read.
 	version Version
@@ -150,7 +151,11 @@ func (reader *versionReader) recoverFromReadError(index uint64, err error) (payl
 	case reader.cursor.IsCacheOnly:
 		return nil, appendfile.ErrNotCached
 	}
-	return reader.table.store.fetchRecord(reader.table.getLogID(), index)
+	target := reader.table
+	if reader.ctx == nil {
+		return target.store.fetchRecord(target.getLogID(), index)
+	}
+	return readthrough.RunCancelable(reader.ctx, func() ([]byte, error) { return target.store.fetchRecord(target.getLogID(), index) })
 }
 
 func (reader *versionReader) decodeVersion(index uint64, payload []byte) error {
