@@ -51,9 +51,6 @@ func (body responseBody) Read(buffer []byte) (int, error) {
 	count, err := body.response.Body.Read(buffer)
 	if message := body.response.Trailer.Get(audit.ErrorTrailer); errors.Is(err, io.EOF) && message != "" {
 		err = &apiclient.StatusError{StatusCode: http.StatusInternalServerError, Message: strings.Trim(message, `"`)}
-	} else if errors.Is(err, io.ErrUnexpectedEOF) {
-		// Not wrapped: a decoder would report it as a truncated proof.
-		err = errors.New("the verifier closed the connection during its response")
 	}
 	return count, err
 }

@@ -15,6 +15,9 @@ const DefaultStallTimeout = 2 * time.Minute
 // ErrStalled is wrapped by the error of a request that exceeded Client.StallTimeout.
 var ErrStalled = errors.New("the node is stalled")
 
+// errConnectionClosed replaces io.ErrUnexpectedEOF, which a decoder would report as truncated data.
+var errConnectionClosed = errors.New("the node closed the connection during its response")
+
 // timedBody cancels its request when one wait exceeds timeout.
 type timedBody struct {
 	io.ReadCloser
@@ -36,6 +39,9 @@ func (body *timedBody) Read(buffer []byte) (count int, err error) {
 		count, err = body.ReadCloser.Read(buffer)
 		return err
 	})
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		return count, errConnectionClosed
+	}
 	return count, err
 }
 

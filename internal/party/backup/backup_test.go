@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"io/fs"
 	"net/http"
 	"net/http/httptest"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
@@ -100,6 +102,32 @@ func TestInterruptedExtensionKeepsTheBackupValidAndResumes(t *testing.T) {
 	verified, err := f.VerifyBackup(t.Context(), f.directory)
 	require.NoError(t, err)
 	require.Equal(t, extended, verified)
+}
+
+func TestClosedConnectionIsNotReportedAsCorruption(t *testing.T) {
+	f := newFixture(t)
+	for _, streamName := range []string{"ledger", "state"} {
+		proxy := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			stream, err := f.client.OpenStream(request.Context(), http.MethodGet, request.URL.Path, nil)
+			if !assert.NoError(t, err) {
+				return
+			}
+			defer stream.Close()
+			content, err := io.ReadAll(stream)
+			assert.NoError(t, err)
+			response.Header().Set("Content-Length", fmt.Sprint(len(content)))
+			if strings.Contains(request.URL.Path, streamName) {
+				content = content[:len(content)-1]
+			}
+			_, _ = response.Write(content)
+		}))
+		defer proxy.Close()
+		client, err := apiclient.New(apiclient.Options{URL: proxy.URL, Token: "unused"})
+		require.NoError(t, err)
+		_, err = f.CreateBackup(t.Context(), client, t.TempDir())
+		require.NotErrorIs(t, err, durable.ErrCorrupt, streamName)
+		require.ErrorContains(t, err, "closed the connection", streamName)
+	}
 }
 
 func TestRestoreDependsOnTheRoleAndOverwritesNothing(t *testing.T) {

@@ -66,7 +66,7 @@ func (directory *Directory) Mount(replica Replica) {
 		recordName := directory.getRecordName(issued.Token)
 		record, err := directory.encryptRecord(recordName, issued.Description)
 		if err == nil {
-			err = replica.WritePartyRecord(request.Context(), recordName, record)
+			err = directory.writeRecord(request.Context(), replica, recordName, record)
 		}
 		return issued, http.StatusServiceUnavailable, err
 	})
@@ -76,7 +76,7 @@ func (directory *Directory) Mount(replica Replica) {
 			return nil, http.StatusNotFound, fmt.Errorf("no token has name=%q", request.PathValue("name"))
 		}
 		for _, recordName := range recordNames {
-			if err := replica.WritePartyRecord(request.Context(), recordName, nil); err != nil {
+			if err := directory.writeRecord(request.Context(), replica, recordName, nil); err != nil {
 				return nil, http.StatusServiceUnavailable, err
 			}
 		}

@@ -24,6 +24,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -67,9 +68,10 @@ func (description Description) validate(now time.Time) error {
 
 // Directory reads one party's tokens from the replayed state. It is safe for concurrent use.
 type Directory struct {
-	runtime *node.Runtime
-	store   *state.Store
-	cipher  cipher.AEAD
+	runtime   *node.Runtime
+	store     *state.Store
+	cipher    cipher.AEAD
+	announced announcedChanges
 }
 
 // NewDirectory returns the directory of the runtime's party.
@@ -77,7 +79,8 @@ func NewDirectory(runtime *node.Runtime, store *state.Store) (*Directory, error)
 	if runtime.PartySecret == nil {
 		return nil, errors.New("party_secret_file is required on replica nodes and verifiers")
 	}
-	directory := &Directory{runtime: runtime, store: store}
+	directory := &Directory{runtime: runtime, store: store, announced: announcedChanges{heights: map[string]proof.Height{}}}
+	runtime.Endpoint.Handle(announcementService, directory.serveAnnouncement)
 	block, err := aes.NewCipher(directory.deriveSecret("vinterdb token encryption"))
 	if err == nil {
 		directory.cipher, err = cipher.NewGCMWithRandomNonce(block)
@@ -115,7 +118,12 @@ func (directory *Directory) decryptRecord(recordName string, record []byte) (des
 // Authenticate returns the grant of a token that exists and has not expired.
 func (directory *Directory) Authenticate(token string) (httpapi.Grant, error) {
 	recordName := directory.getRecordName(token)
-	record, err := catalog.ReadPartyRecord(directory.store.Snapshot().GetData, directory.runtime.Self.Party, recordName)
+	announcedHeight := directory.announced.getHeight(recordName) // A later read could miss a change that snapshot lacks.
+	snapshot := directory.store.Snapshot()
+	if snapshot.Height() < announcedHeight {
+		return httpapi.Grant{}, errChangeNotApplied
+	}
+	record, err := catalog.ReadPartyRecord(snapshot.GetData, directory.runtime.Self.Party, recordName)
 	description, isValid := directory.decryptRecord(recordName, record)
 	if err != nil || !isValid || !directory.runtime.Now().Before(description.ExpiresAt) {
 		return httpapi.Grant{}, cmp.Or(err, httpapi.ErrInvalidToken)

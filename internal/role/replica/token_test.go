@@ -3,10 +3,13 @@ package replica_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,8 +18,11 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/secretfile"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
+	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/party/partynode"
 	"github.com/vinterhall/vinterdb/internal/party/token"
+	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/role/replica"
 	"github.com/vinterhall/vinterdb/internal/role/replica/replicatest"
 	"github.com/vinterhall/vinterdb/proof"
@@ -86,6 +92,67 @@ func TestRevocationEndsAnOpenFeed(t *testing.T) {
 		require.NotContains(t, string(event), "after revocation")
 	}
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+}
+
+func TestLaggingVerifierDoesNotAnswerFromTheOldRecordOfAToken(t *testing.T) {
+	network := replicatest.NewNetwork(t, 1, 1)
+	var isPaused atomic.Bool
+	paused, resumed := make(chan struct{}), make(chan struct{})
+	lagging := network.StartNode("party1-verifier", proof.RoleVerifier, vfs.NewMem(), func(ctx context.Context, runtime *node.Runtime) error {
+		opened, err := partynode.Open(ctx, runtime, partynode.Options{})
+		if err != nil {
+			return err
+		}
+		runtime.SetStatusSource(opened.GetStatus)
+		err = opened.Run(ctx, func(*proof.Batch, *replay.Result) error {
+			if isPaused.CompareAndSwap(true, false) {
+				close(paused)
+				select {
+				case <-resumed:
+				case <-ctx.Done():
+				}
+			}
+			return nil
+		})
+		return errors.Join(err, opened.Close(ctx))
+	})
+	started := network.StartReplica("party1-replica1", vfs.NewMem())
+	client := newTokenClient(t, started)
+	requireStatus := func(expected int, bearerToken string) {
+		t.Helper()
+		response := httptest.NewRecorder()
+		if _, err := lagging.Current.Load().Authenticate(bearerToken); err != nil {
+			httpapi.WriteAuthenticationError(response, err)
+		}
+		require.Equal(t, expected, response.Code)
+	}
+	revokedToken, unchangedToken := client.issueToken("revoked"), client.issueToken("unchanged")
+	waitForVerifier := func() {
+		height := started.Current.Load().GetStatus().Height
+		network.WaitForStatus(lagging, func(status httpapi.Status) bool { return status.Ready && status.Height >= height })
+	}
+	waitForVerifier()
+	isPaused.Store(true)
+	started.ExecuteStatements("CREATE TABLE notes (amount INT)")
+	<-paused
+	// Replay may publish a few batches ahead of the hook.
+	clustertest.WaitUntil(t, func() error {
+		started.ExecuteStatements("INSERT INTO notes VALUES (1)")
+		if lag := started.Current.Load().GetStatus().Height - lagging.Current.Load().GetStatus().Height; lag < 20 {
+			return fmt.Errorf("lag=%d batches", lag)
+		}
+		return nil
+	})
+
+	client.revokeToken("revoked")
+	newToken := client.issueToken("new")
+	requireStatus(http.StatusServiceUnavailable, revokedToken)
+	requireStatus(http.StatusServiceUnavailable, newToken)
+	requireStatus(http.StatusOK, unchangedToken)
+	close(resumed)
+	waitForVerifier()
+	requireStatus(http.StatusUnauthorized, revokedToken)
+	requireStatus(http.StatusOK, newToken)
 }
 
 func TestRestoredNodeAcceptsNoTokenUntilItHasCaughtUp(t *testing.T) {
