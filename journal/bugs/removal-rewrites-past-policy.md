@@ -7,4 +7,4 @@
 - **Cause:** The names came from the newest membership.
 - **Fix:** They come from the membership of that height.
 - **Cost:** None known.
-- **Test:** The original reproduction passes. It has no Go test yet.
+- **Test:** `TestPastPolicyNamesARemovedParty` in `internal/sql/engine/past_policy_test.go`.

@@ -26,6 +26,9 @@ const codeSuccess, codeResultTooLarge, codeTransactionTooLarge, codeOverloaded, 
 // largeSort sorts 900 keys of 1 MB.
 const largeSort = "SELECT id FROM wide WHERE id < 900 ORDER BY CONCAT(id, REPEAT('a', 1000000))"
 
+// insertLargeDocuments writes 7.8 MB of rows that no other connection writes.
+var insertLargeDocuments = "INSERT INTO documents VALUES " + formatList("(10 * CONNECTION_ID() + %[1]d, CONCAT(%[1]d, REPEAT('a', 780000)))", ",", 10)
+
 // memoryLoad runs one benchmark's statements. Its connections stay open until that ends.
 type memoryLoad struct {
 	*replica
@@ -77,7 +80,7 @@ func BenchmarkMemory(b *testing.B) {
 
 func (load memoryLoad) fillCaches() {
 	sqltest.ExecuteAll(load.b, load.db, "CREATE TABLE wide (id INT PRIMARY KEY, amount INT, token VARBINARY(900), KEY (amount, id, token))",
-		"CREATE TABLE triples (a INT, b INT, c INT, PRIMARY KEY (a, b, c))", "CREATE TABLE documents (id INT PRIMARY KEY, body MEDIUMTEXT)")
+		"CREATE TABLE triples (a INT, b INT, c INT, PRIMARY KEY (a, b, c))", "CREATE TABLE documents (id BIGINT PRIMARY KEY, body MEDIUMTEXT)")
 	for firstID := 0; firstID < *rowCount; firstID += 1000 {
 		sqltest.ExecuteAll(load.b, load.db, fmt.Sprintf(
 			"INSERT INTO wide WITH RECURSIVE s (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM s WHERE n < 999) SELECT %d + n, 10, RANDOM_BYTES(900) FROM s", firstID))
@@ -149,11 +152,10 @@ func (load memoryLoad) sendPartialFiles() {
 
 // openTransactions leaves up to 400 transactions open, each with 7.8 MB of rows.
 func (load memoryLoad) openTransactions() {
-	insert := "INSERT INTO documents VALUES " + formatList("(10 * CONNECTION_ID() + %[1]d, CONCAT(%[1]d, REPEAT('a', 780000)))", ",", 10)
 	for range 400 {
 		db, _ := load.openConnection()
 		sqltest.ExecuteAll(load.b, db, "BEGIN")
-		_, err := db.Exec(insert)
+		_, err := db.Exec(insertLargeDocuments)
 		load.assertCode(err, codeSuccess, codeOverloaded)
 	}
 }
