@@ -17,7 +17,7 @@ type ScrubHooks struct {
 	// follows an interruption, also in another process, resumes at this step.
 	Throttle func(saveCursor func() error) error
 	// Repair is called for damaged versions, which are not served from then on. If it returns nil,
-	// they are checked again.
+	// they are checked again. Damage that outlasts several repairs ends the scrub with ErrCorrupt.
 	Repair func(*DamageError) error
 }
 
@@ -25,6 +25,23 @@ type scrubPass struct {
 	store  *Store
 	hooks  ScrubHooks
 	cursor scrubCursor
+	// lastDamage is the location of the last repair, and repairCount the number of consecutive repairs there.
+	lastDamage  DamageError
+	repairCount int
+}
+
+// repairDamage demands a rebuild once repairs make no progress. That happens if a file is missing or truncated: the check
+// of a group reads ahead, so it fails also after the repair of that group.
+func (pass *scrubPass) repairDamage(damage *DamageError) error {
+	const maxRepairCount = 3
+	if location := (DamageError{Table: damage.Table, Index: damage.Index, isInSegment: damage.isInSegment}); location != pass.lastDamage {
+		pass.lastDamage, pass.repairCount = location, 0
+	}
+	if pass.repairCount == maxRepairCount {
+		return fmt.Errorf("%w: %d repairs had no effect: %s", ErrCorrupt, maxRepairCount, damage.Error())
+	}
+	pass.repairCount++
+	return pass.hooks.Repair(damage)
 }
 
 // Scrub checks everything up to the last sync point, while the store stays in use. It rehashes every
@@ -36,7 +53,7 @@ func (store *Store) Scrub(hooks ScrubHooks) error {
 		return err
 	}
 	store.files.ReopenFiles()
-	pass := &scrubPass{store, hooks, store.loadScrubCursor()}
+	pass := &scrubPass{store: store, hooks: hooks, cursor: store.loadScrubCursor()}
 	var summaries []proof.TableSummary
 	for _, manifest := range manifests.tables {
 		if err := pass.runStep(scrubPhaseVersions, manifest.id, func() error { return pass.scrubVersions(manifest.extent) }); err != nil {
@@ -87,7 +104,7 @@ func (pass *scrubPass) scrubVersions(extent recordlog.Extent) error {
 			return nil // The last versions of a dropped table have lost their shared values.
 		}
 		if damage := target.convertDamage(err); damage != nil {
-			err = pass.hooks.Repair(damage)
+			err = pass.repairDamage(damage)
 		}
 		if err == nil {
 			err = pass.throttleLog(scrubber)
@@ -104,7 +121,7 @@ func (pass *scrubPass) scrubSegments(target *tableStore) error {
 		segment := &prefix.Segments[prefix.FindSegment(pass.cursor.entryCount)]
 		err := target.log.ScrubSegment(segment, func() error { return pass.hooks.Throttle(pass.saveCursor) })
 		if damage := target.convertDamage(err); damage != nil {
-			err = pass.hooks.Repair(damage)
+			err = pass.repairDamage(damage)
 		} else {
 			pass.cursor.entryCount = segment.End()
 		}
@@ -126,7 +143,7 @@ func (pass *scrubPass) scrubResults(extent recordlog.Extent, finalDigest proof.H
 		var err error
 		isDone, err = scrubber.CheckNextGroup()
 		if damage := store.convertResultDamage(err); damage != nil {
-			err = pass.hooks.Repair(damage)
+			err = pass.repairDamage(damage)
 		}
 		if err != nil {
 			return err
@@ -139,7 +156,7 @@ func (pass *scrubPass) scrubResults(extent recordlog.Extent, finalDigest proof.H
 		for height = max(height, store.BaseHeight()); height < groupEnd; height++ {
 			err := comparer.compareHeight(store, height+1)
 			if damage, isDamage := errors.AsType[*DamageError](err); isDamage { // The archive changed after the group's check.
-				err = pass.hooks.Repair(damage)
+				err = pass.repairDamage(damage)
 			}
 			if err != nil && height >= store.BaseHeight() {
 				return err

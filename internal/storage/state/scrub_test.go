@@ -140,6 +140,23 @@ func TestScrubDetectsDamageThatNeedsARebuild(t *testing.T) {
 	}
 }
 
+func TestScrubEndsIfARepairHasNoEffect(t *testing.T) {
+	peer := newIntactPeer(t)
+	for _, extension := range []string{"records", "tree"} {
+		disk := peer.copyDisk()
+		store, repairCount := statetest.Open(t, disk), 0
+		peer.model.RequireStore(store) // This loads the last blocks, which a lost earlier chunk would leave intact.
+		statetest.EditFile(t, disk, statetest.GetLogPath(testTableID, extension), func(content []byte) []byte { return content[:len(content)/2] })
+		err := scrubStore(store, func(damage *state.DamageError) error {
+			repairCount++
+			require.Less(t, repairCount, 1000, "%s: %v", extension, damage)
+			return store.Repair(damage, statetest.Peer{Store: peer.store})
+		})
+		require.ErrorIs(t, err, state.ErrCorrupt, extension)
+		require.NotErrorAs(t, err, new(*state.DamageError), "the node must rebuild its state")
+	}
+}
+
 func TestScrubFindsNothingInAStoreUnderLoad(t *testing.T) {
 	peer := newIntactPeer(t)
 	var scrubs errgroup.Group
