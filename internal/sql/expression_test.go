@@ -61,3 +61,17 @@ func TestCommentsKeepTheMeaningOfAStatement(t *testing.T) {
 	}
 	assertStatementError(t, db, "SELECT /*+ NO_BKA() set_var(time_zone = '+05:00') */ 1", "Error 1235")
 }
+
+func TestHintLimitsTheTimeOfOneQuery(t *testing.T) {
+	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
+	db.SetMaxOpenConns(1)
+	sqltest.ExecuteAll(t, db, "CREATE TABLE lots (id INT PRIMARY KEY)", "INSERT INTO lots VALUES (1)")
+	for _, hint := range []string{"MAX_EXECUTION_TIME(1)", "NO_BKA() SET_VAR(max_execution_time = 1)"} {
+		query := "SELECT /*+ " + hint + " */ COUNT(*) FROM lots WHERE SLEEP(5) = "
+		assert.Contains(t, formatRows(db.Query(query+"0")), "Error 3024")
+		assert.Contains(t, formatRows(db.Query(query+"?", 0)), "Error 3024")
+		assert.Equal(t, "1", sqltest.QueryText(t, db, "SELECT (SELECT /*+ "+hint+" */ COUNT(*) FROM lots WHERE SLEEP(0.05) = 0)"))
+	}
+	sqltest.ExecuteAll(t, db, "SET max_execution_time = 1")
+	assert.Equal(t, "1", sqltest.QueryText(t, db, "SELECT /*+ MAX_EXECUTION_TIME(600000) */ COUNT(*) FROM lots WHERE SLEEP(0.05) = 0"))
+}

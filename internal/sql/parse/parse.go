@@ -9,6 +9,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -66,6 +67,8 @@ type Statement struct {
 	ReadsHistory bool
 	// HasVariableHint is set by a SET_VAR hint that should change the effect of the statement. Text omits it.
 	HasVariableHint bool
+	// Timeout, unless 0, is from a hint such as MAX_EXECUTION_TIME. It replaces the session's max_execution_time.
+	Timeout time.Duration
 
 	// conversionNumber is the position of Conversion among the clauses, starting at 1, or 0.
 	conversionNumber int
@@ -163,8 +166,8 @@ func (statement *Statement) scanText(ctx context.Context, text string, options O
 		if err := editor.visitToken(beforePrevious, previous, current); err != nil {
 			return "", err
 		}
-		if precedesVariableHint(text, previous, current) && !first.matchesAny("create", "alter") { // MySQL ignores it in a view.
-			statement.HasVariableHint = true
+		if !first.matchesAny("create", "alter") { // MySQL ignores the hints of a view.
+			statement.readHint(text, previous, current, len(path) == 1 || previous == first && first.text == "(")
 		}
 		isAdjacent := previous.getEnd() == current.offset
 		switch {
