@@ -2,6 +2,7 @@ package sql_test
 
 import (
 	"database/sql"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -142,4 +143,17 @@ func TestDumpedTableKeepsInheritedRestrictionsInAnotherDatabase(t *testing.T) {
 		{2, "UPDATE balances SET amount = 999", isDenied},
 		{3, "UPDATE balances SET amount = 11", succeeds},
 	})
+}
+
+func TestPrintedPolicyStillBindsTheOwner(t *testing.T) {
+	network := sqltest.NewNetwork(t, nil)
+	db := network.StartNode(1, nil).OpenDB("")
+	sqltest.ExecuteAll(t, db, "CREATE TABLE events (id INT PRIMARY KEY) POLICY (INSERT BY ALL, APPEND ONLY)", "ALTER TABLE events SET POLICY (INSERT BY OWNER, APPEND ONLY)")
+	var name, definition string
+	require.NoError(t, db.QueryRow("SHOW CREATE TABLE events").Scan(&name, &definition))
+	sqltest.ExecuteAll(t, db, strings.Replace(definition, "`events`", "`reloaded`", 1), "INSERT INTO reloaded VALUES (1)")
+	assertStatementError(t, db, "DROP TABLE events", "Error 1644")
+	assertStatementError(t, db, "DROP TABLE reloaded", "Error 1644")
+	assertStatementError(t, db, "CREATE TABLE unrestricted (id INT) POLICY (BINDS OWNER)", "Error 1235")
+	assertStatementError(t, db, "CREATE TABLE contradictory (id INT) POLICY (APPEND ONLY, BINDS OWNER, ALTER BY OWNER)", "Error 1064")
 }

@@ -40,6 +40,9 @@ func formatDeclaredPolicy(schema *table.Schema, objects *catalog.Catalog, member
 	if differences := newPolicyFormatter(membership).FormatRules(schema, defaults); differences != "" {
 		rules = append(rules, differences)
 	}
+	if schema.Policy.BindsOwner && schema.RestrictsOwner() && !schema.ProtectsOtherParties() {
+		rules = append(rules, "BINDS OWNER")
+	}
 	return strings.Join(rules, ", ")
 }
 

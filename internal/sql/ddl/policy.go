@@ -23,7 +23,10 @@ func (editor *tableEditor) applyPolicy(definition *parse.Policy) (err error) {
 		return err
 	}
 	// A table keeps the rows of other parties when they lose the right to write.
-	isProtective := schema.ProtectsOtherParties() || wasOwnerBound && schema.RestrictsOwner()
+	isProtective := schema.ProtectsOtherParties() || (wasOwnerBound || definition.BindsOwner) && schema.RestrictsOwner()
+	if definition.BindsOwner && (!isProtective || !editor.Membership.Rules().CanBindOwners()) {
+		return sqlerror.NewNotSupportedError("BINDS OWNER in format version 1, or in a policy that does not restrict the owner")
+	}
 	schema.Policy.BindsOwner = isProtective && !definition.IsAlteredByOwner && !definition.IsAlteredByQuorum && editor.Membership.Rules().CanBindOwners()
 	if schema.Policy.BindsOwner && !wasOwnerBound {
 		editor.Notes = append(editor.Notes, sqlerror.NewError(sqlerror.CodeUnknown,

@@ -25,6 +25,8 @@ type Policy struct {
 	// OwnerColumn names the column that holds the party that may write the row.
 	OwnerColumn                         string
 	IsAlteredByOwner, IsAlteredByQuorum bool
+	// BindsOwner (BINDS OWNER) keeps the protection of the rows that other parties wrote under an earlier policy.
+	BindsOwner bool
 }
 
 // PartyRule says which parties may perform one kind of operation.
@@ -40,7 +42,7 @@ type PartyRule struct {
 var (
 	writeRules    = []string{"INSERT BY", "UPDATE BY", "DELETE BY"}
 	checkRules    = []string{"INSERT CHECK", "UPDATE CHECK", "DELETE CHECK"}
-	tableRules    = slices.Concat(writeRules, checkRules, []string{"APPEND ONLY", "OWNER COLUMN", "REFERENCES BY", "ALTER BY"})
+	tableRules    = slices.Concat(writeRules, checkRules, []string{"APPEND ONLY", "OWNER COLUMN", "REFERENCES BY", "ALTER BY", "BINDS OWNER"})
 	databaseRules = slices.Concat([]string{"SELECT BY", "CREATE BY"}, writeRules)
 )
 
@@ -75,8 +77,11 @@ func parsePolicy(cursor *cursor, allowedRules []string) *Policy {
 			break
 		}
 		setRules := []string{allowedRules[index]}
-		if setRules[0] == "APPEND ONLY" {
+		switch setRules[0] {
+		case "APPEND ONLY":
 			setRules = writeRules[table.WriteUpdate:]
+		case "BINDS OWNER":
+			setRules = []string{"ALTER BY"}
 		}
 		for _, rule := range setRules {
 			if isSet[rule] {
@@ -110,6 +115,8 @@ func (policy *Policy) parseRule(cursor *cursor, rule string) {
 		if !policy.IsPublic {
 			cursor.fail(sqlerror.NewNotSupportedError("private databases: all parties and the log's operator can read every database"))
 		}
+	case "BINDS OWNER":
+		policy.BindsOwner = true
 	case "ALTER BY":
 		policy.IsAlteredByQuorum = cursor.accept("QUORUM")
 		policy.IsAlteredByOwner = !policy.IsAlteredByQuorum && cursor.accept("OWNER")
