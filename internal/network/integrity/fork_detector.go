@@ -44,6 +44,8 @@ type ForkDetector struct {
 	// notices holds the recovery and each unsettled finding's evidence, encoded for peers. It only grows.
 	notices           [][]byte
 	isRestartRequired bool
+	refusals          map[proof.PartyID]*refusal
+	refusalAdded      notify.Signal
 
 	noticeLimiters sync.Map // of noticeSource to *rate.Limiter
 }

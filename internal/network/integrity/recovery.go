@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
-	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -26,25 +25,15 @@ var (
 	recoveryFormat      = durable.Format{Name: recoveryChainFormat.Name, Version: 2}
 )
 
-// acceptRecoveryNotice raises an alarm for a recovery that this node must refuse: the peer has followed it, so
-// the network is split. Each party has one alarm, because retired keys can approve any number of recoveries.
 func (detector *ForkDetector) acceptRecoveryNotice(sender proof.PartyID, kind byte, content []byte) error {
 	recovery, err := detector.parseRecovery(kind, content)
 	if err != nil {
 		return err
 	}
-	if err = detector.acceptRecovery(recovery); !errors.Is(err, errRecoveryConflict) {
-		return err
+	if err = detector.acceptRecovery(recovery); errors.Is(err, errRecoveryConflict) {
+		detector.recordRefusal(sender, recovery)
 	}
-	subject := "an unidentified party"
-	if party, found := detector.runtime.Endpoint.Membership().FindParty(sender); found {
-		subject = "party " + party.Name
-	}
-	return errors.Join(err, detector.runtime.Alarms.Raise(alarmstore.Alarm{
-		Kind: alarmstore.KindConflictingRecovery, Subject: subject, Height: detector.store.Height(),
-		Message: fmt.Sprintf("A node of %s follows the recovery %s from height %d into epoch %d, but %v.",
-			subject, recovery.getHash(), recovery.change.Action.RecoverFork.SurvivingHeight, recovery.membership.Epoch, err),
-	}, nil))
+	return err
 }
 
 func (detector *ForkDetector) parseRecovery(kind byte, content []byte) (*verifiedRecovery, error) {

@@ -91,7 +91,11 @@ func sendNotices(sender, receiver *ForkDetector) {
 	for reporter := sender.NewReporter(); reporter.HasChanges(); {
 		receiver.AcceptReport(proof.Node{}, Report{notices: reporter.BuildReport().notices})
 	}
+	expireRefusals(receiver)
 }
+
+// expireRefusals raises the alarms that follow if no peer completes the refused recoveries.
+func expireRefusals(detector *ForkDetector) { detector.retryRefusals(nil, time.Now().Add(time.Second)) }
 
 func listAlarmKinds(detector *ForkDetector) (kinds []alarmstore.Kind) {
 	for _, alarm := range detector.runtime.Alarms.List() {
@@ -354,6 +358,7 @@ func TestPartyRaisesOneAlarmWithManyRecoveries(t *testing.T) {
 		require.NoError(t, err)
 		detector.AcceptReport(proof.Node{Party: proof.PartyID(2 + index/5)}, Report{notices: [][]byte{append([]byte{noticeAuthorizedRecovery}, content...)}})
 	}
+	expireRefusals(detector)
 	var subjects []string
 	for _, alarm := range detector.runtime.Alarms.List() {
 		subjects = append(subjects, alarm.Subject)

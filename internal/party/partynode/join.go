@@ -10,6 +10,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/base/notify"
+	"github.com/vinterhall/vinterdb/internal/network/integrity"
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/party/statesync"
 	"github.com/vinterhall/vinterdb/internal/party/verifierclient"
@@ -31,6 +32,16 @@ func (partyNode *Node) fetchJoinPoint(ctx context.Context) (*ledger.JoinPoint, e
 		return nil, errors.New("the release of the party's verifier does not serve pruned history")
 	}
 	return point, err
+}
+
+// fetchDatedStatement uses a join point, because verifiers of earlier releases serve no other statement with its key changes.
+func (partyNode *Node) fetchDatedStatement(ctx context.Context) (*integrity.DatedStatement, error) {
+	point, err := verifierclient.FetchJoinPointOfLaterEpoch(ctx, partyNode.runtime)
+	if err != nil {
+		return nil, err
+	}
+	statement, lastHeader := point.ProveStatement()
+	return &integrity.DatedStatement{StatementProof: statement, LastHeader: lastHeader}, nil
 }
 
 // openLedger starts an empty ledger at a join point, if the network is old enough and a verifier offers one.

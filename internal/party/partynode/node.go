@@ -134,6 +134,7 @@ func (partyNode *Node) Run(ctx context.Context, onApplied func(*proof.Batch, *re
 		return partyNode.ForkDetector.Run(ctx, func() bool { return partyNode.Subscriber.IsFresh(partyNode.Ledger.Height()) })
 	})
 	group.Go(func() error { return partyNode.Comparer.Run(ctx) })
+	group.Go(func() error { return partyNode.Comparer.ResolveRefusals(ctx, partyNode.fetchDatedStatement) })
 	group.Go(func() error { return partyNode.watchAdminKey(ctx) })
 	group.Go(func() error {
 		return integrity.MaintainLedger(ctx, partyNode.runtime, partyNode.Ledger, partyNode.getMaxSealedBatchHeight)

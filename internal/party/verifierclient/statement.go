@@ -53,13 +53,22 @@ func fetchNewestStatement(
 
 // FetchJoinPoint asks every verifier once, and returns the newest verified join point of the node's epoch or a later one.
 func FetchJoinPoint(ctx context.Context, runtime *node.Runtime) (*ledger.JoinPoint, error) {
+	return fetchJoinPoint(ctx, runtime, runtime.Endpoint.Membership().Epoch)
+}
+
+// FetchJoinPointOfLaterEpoch is FetchJoinPoint without the node's own epoch, in which an abandoned branch can be the longest.
+func FetchJoinPointOfLaterEpoch(ctx context.Context, runtime *node.Runtime) (*ledger.JoinPoint, error) {
+	return fetchJoinPoint(ctx, runtime, runtime.Endpoint.Membership().Epoch+1)
+}
+
+func fetchJoinPoint(ctx context.Context, runtime *node.Runtime, minEpoch proof.Epoch) (*ledger.JoinPoint, error) {
 	return fetchNewest(ctx, runtime, JoinPointService, func(_ context.Context, payload []byte) (*ledger.JoinPoint, proof.Height, error) {
 		point, err := ledger.VerifyJoinPoint(runtime.Genesis, payload)
 		if err != nil {
 			return nil, 0, err
 		}
-		if epoch := runtime.Endpoint.Membership().Epoch; point.Statement.Epoch < epoch {
-			return nil, 0, fmt.Errorf("the join point has epoch=%d, expected at least %d", point.Statement.Epoch, epoch)
+		if point.Statement.Epoch < minEpoch {
+			return nil, 0, fmt.Errorf("the join point has epoch=%d, expected at least %d", point.Statement.Epoch, minEpoch)
 		}
 		return point, point.Statement.LastHeight, nil
 	})

@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/proof"
@@ -16,6 +17,8 @@ type JoinPoint struct {
 	Statement proof.QuorumStatement
 	history   *proof.MembershipHistory
 	base      base
+	// lastHeader is proven against Statement.
+	lastHeader proof.HeaderProof
 }
 
 // EncodeJoinPoint returns the join point at the end of a statement about this ledger.
@@ -61,7 +64,8 @@ func VerifyJoinPoint(genesis *proof.Genesis, encoded []byte) (*JoinPoint, error)
 		}
 	}
 	header, headerErr := proof.DecodeHeader(reader.ReadBytes())
-	frontier, err := merkle.NewFrontier(uint64(height)-1, proof.ReadHashes(&reader))
+	cover := proof.ReadHashes(&reader)
+	frontier, err := merkle.NewFrontier(uint64(height)-1, cover)
 	if err := errors.Join(headerErr, err, reader.Finish()); err != nil {
 		return nil, err
 	}
@@ -70,7 +74,15 @@ func VerifyJoinPoint(genesis *proof.Genesis, encoded []byte) (*JoinPoint, error)
 		return nil, proof.NewInvalidError("the header and membership at height=%d do not match the statement with log root %s", height, root)
 	}
 	point.base = base{header, frontier}
+	// The path of a tree's last leaf is the cover of the earlier leaves, from right to left.
+	point.lastHeader = proof.HeaderProof{Header: header, LogPath: slices.Clone(cover)}
+	slices.Reverse(point.lastHeader.LogPath)
 	return point, nil
+}
+
+// ProveStatement returns the statement with every change before it, and the proof of its last header.
+func (point *JoinPoint) ProveStatement() (proof.StatementProof, proof.HeaderProof) {
+	return point.history.ProveMembership(point.Statement), point.lastHeader
 }
 
 // CreateLedger atomically replaces the closed ledger in options.Directory with one whose batches are all pruned.
