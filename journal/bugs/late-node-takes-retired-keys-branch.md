@@ -1,13 +1,16 @@
-# A node that missed a log replacement can take a branch that the retired keys signed
+# A node that missed a log replacement took a branch that the retired keys signed
 
-- **Status:** open
+- **Status:** partly fixed
 - **Severity:** wrong answer
-- **Found by:** the project's own review. It is reproduced in a unit test only.
-- **Symptom:** A dishonest verifier that also holds a majority of retired log keys serves a forged branch to a node that was down during their
-  replacement. The node appends it. That source gives no heartbeats, so the node stays stale.
-- **Cause:** Those keys are current in the node's ledger. It asks its own party first, and then the other verifiers in random order.
-- **Fix:** Not attempted. No complete fix exists: a node that reaches no honest peer cannot tell this branch from a ledger without the
-  replacement. A current membership file prevents it. The next thing to try is to ask all reachable peers for their quorum changes first, and to
-  prefer the sources with the longest chain that the node's administration keys approve.
-- **Cost:** None.
-- **Test:** The expected failure `TestLateNodePrefersTheBranchThatRetiredItsLogKeys` in `internal/network/relay/fallback_test.go`.
+- **Found by:** the project's own review.
+- **Symptom:** A party was down while all log nodes were replaced. The retired ones then ran from old disks, and the party committed on their branch with only
+  `retired_key_fork`. A verifier with the retired keys could serve such a branch too, even to a node with a current membership file.
+- **Cause:** Those keys are current in the node's ledger, and the first source won. The check against the membership file asked only that the branch contain the
+  replacement, which a forged branch can do in its last batch.
+- **Fix:** After its start and after an outage of 5 s, a node first asks its peers for their checkpoints. One that approved successors signed restricts it to their branch.
+  Preferring the longest chain of changes was rejected: a forger can copy the changes, and a party could stall nodes with an approved but unrecorded one.
+  A node still takes the branch if no informed peer of this release answers within 1 s. That has no fix: the node then receives exactly what it would in a network that
+  never replaced its log and whose other parties are down, where it must commit. A current membership file prevents it.
+- **Cost:** One connection per verifier and sibling at each start and after each outage, and a delay of 1 s if one of them hangs.
+- **Test:** `TestLateNodeIgnoresARetiredLogThatRunsFromAnOldDisk` in `test/membership/retired_log_test.go`; `TestLateNodePrefersTheBranchThatRetiredItsLogKeys` and the expected failure
+  `TestLateNodeRefusesRetiredLogKeysWithoutAnHonestPeer` in `internal/network/relay/successor_test.go`; `TestFallbackSourceCannotServeABranchOfRetiredLogKeys` in `fallback_test.go` beside it.

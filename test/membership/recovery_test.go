@@ -331,9 +331,7 @@ func TestLogNodeResumesAfterItMissedKeyRotations(t *testing.T) {
 	saved := c.insertEvent("mill-replica1", 1)
 	c.stopNodes(syscall.SIGKILL, "log2", "log3")
 	for _, name := range []string{"log1", "log2"} {
-		// A reboot deletes the high-water mark.
-		identity := c.loadIdentity(name)
-		require.NoError(t, os.RemoveAll(fmt.Sprintf("/dev/shm/vinterdb-%d/%s-%d.mark", os.Getuid(), identity.InitialMembership.NetworkID, identity.Self.ID)))
+		c.removeHighWaterMark(name)
 		c.startProcesses(name)
 	}
 	for _, name := range []string{"log1", "log2"} {

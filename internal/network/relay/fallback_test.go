@@ -1,13 +1,11 @@
 package relay
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger/ledgertest"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/prooftest"
@@ -41,37 +39,21 @@ func TestNodeCatchesUpAfterAllItsPeersWereReplaced(t *testing.T) {
 }
 
 func TestFallbackSourceCannotServeABranchOfRetiredLogKeys(t *testing.T) {
-	network := newTestNetwork(t)
-	verifier, late := network.startServer("party1-verifier"), network.startServer("party1-replica1")
-	ledgertest.CommitBatch(t, verifier.store, nil, []byte("forged"))
-	replacement := &proof.LogNodeReplacement{Removed: 1, Added: prooftest.NewNode(99, "log2", proof.RoleLog, 0)}
-	change, err := prooftest.ApproveAction(late.endpoint.Membership(), proof.ConfigAction{ReplaceLogNode: replacement})
-	require.NoError(t, err)
-	membership, err := late.endpoint.Membership().Apply(change)
-	require.NoError(t, err)
-	late.endpoint.SetMembership(membership)
+	for name, carriesReplacement := range map[string]bool{"without the replacement": false, "with the replacement in the last batch": true} {
+		t.Run(name, func(t *testing.T) {
+			network := newTestNetwork(t)
+			verifier, late := network.startServer("party1-verifier"), network.startServer("party1-replica1")
+			change := approveLogReplacement(t, late.endpoint.Membership())
+			ledgertest.CommitBatch(t, verifier.store, nil, []byte("forged"))
+			if carriesReplacement {
+				ledgertest.CommitBatch(t, verifier.store, change)
+			}
+			membership, err := late.endpoint.Membership().Apply(change)
+			require.NoError(t, err)
+			late.endpoint.SetMembership(membership)
 
-	late.followFallbackSource(t.Context(), verifier.self)
-	require.Zero(t, late.store.Height())
-}
-
-func TestLateNodePrefersTheBranchThatRetiredItsLogKeys(t *testing.T) {
-	network := newTestNetwork(t)
-	for _, name := range []string{"log1", "party1-replica3"} {
-		require.NoError(t, network.listeners[name].Close())
+			late.followFallbackSource(t.Context(), verifier.self)
+			require.Zero(t, late.store.Height())
+		})
 	}
-	forger, honest, late := network.startServer("party1-replica2"), network.startServer("party1-verifier"), network.startServer("party1-replica1")
-	ledgertest.CommitBatch(t, forger.store, nil, []byte("forged"))
-	replacement := &proof.LogNodeReplacement{Removed: 1, Added: prooftest.NewNode(99, "log2", proof.RoleLog, 0)}
-	change, err := prooftest.ApproveAction(late.endpoint.Membership(), proof.ConfigAction{ReplaceLogNode: replacement})
-	require.NoError(t, err)
-	ledgertest.CommitBatch(t, honest.store, change)
-
-	late.startSubscriber()
-	waitUntil(t, "a batch arrives", func() bool { return late.store.Height() > 0 })
-	var violation error
-	if late.store.LastHeader() != honest.store.LastHeader() {
-		violation = errors.New("the node took the forged branch although a reachable peer has the replacement")
-	}
-	bugtest.ExpectFailure(t, "journal/bugs/late-node-takes-retired-keys-branch.md", violation)
 }

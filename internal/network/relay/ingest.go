@@ -82,9 +82,13 @@ func (subscriber *Subscriber) ingestGroup(batches []*proof.Batch, commit []byte,
 	if err := checkpoint.Verify(history.At(checkpoint.Height)); err != nil {
 		return err
 	}
-	// Otherwise any verifier could serve a branch that log keys signed which this node knows to be retired.
-	if quorumHash := endpoint.Membership().GetQuorumHash(); isFallback && !history.Latest().HasQuorumHash(quorumHash) {
-		return fmt.Errorf("the checkpoint at height=%d does not follow the quorum's change with hash=%s", checkpoint.Height, quorumHash)
+	// Otherwise a source could serve a branch that log keys signed which this node knows to be retired.
+	expected := subscriber.getSuccessor()
+	if expected == nil && isFallback {
+		expected = endpoint.Membership()
+	}
+	if err := checkLogKeys(&checkpoint, history, expected); err != nil {
+		return err
 	}
 	subscriber.receivedHeight.Store(uint64(max(subscriber.ReceivedHeight(), checkpoint.Height)))
 	group := &arrival{height + 1, lastHeight, time.Now()}

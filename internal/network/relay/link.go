@@ -95,7 +95,7 @@ func (link *link) runConnection(ctx context.Context, conn *transport.Conn) error
 	group, ctx := errgroup.WithContext(ctx)
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	group.Go(func() error { return link.sendSubscriptions(ctx, conn) })
-	group.Go(func() error { return link.receiveFrames(conn) })
+	group.Go(func() error { return link.receiveFrames(ctx, conn) })
 	err := group.Wait()
 	if errors.Is(err, proof.ErrInvalid) || errors.Is(err, canon.ErrMalformed) {
 		link.subscriber.config.Logger.Warn("refused data from a ledger source", "source", link.peer.Name, "error", err)
@@ -147,7 +147,7 @@ func keepBuffer(buffer *[]byte, used []byte) {
 	}
 }
 
-func (link *link) receiveFrames(conn *transport.Conn) error {
+func (link *link) receiveFrames(ctx context.Context, conn *transport.Conn) error {
 	var buffers frameBuffers
 	var pending pendingBatches
 	pollSentAt, err := link.sendPoll(conn)
@@ -162,9 +162,11 @@ func (link *link) receiveFrames(conn *transport.Conn) error {
 		case frameBatch, frameCompressedBatch:
 			err = link.receiveBatch(&pending, &buffers, kind, payload)
 		case frameCommit:
-			err = link.subscriber.ingestGroup(pending.takeGroup(payload), bytes.Clone(payload), link.isFallback)
+			if err = link.subscriber.recordContact(ctx); err == nil {
+				err = link.subscriber.ingestGroup(pending.takeGroup(payload), bytes.Clone(payload), link.isFallback)
+			}
 		case frameStatus:
-			if err = link.handleStatus(bytes.Clone(payload), pollSentAt); err == nil {
+			if err = link.handleStatus(ctx, bytes.Clone(payload), pollSentAt); err == nil {
 				pollSentAt, err = link.sendPoll(conn)
 			}
 		case frameBranch:
@@ -188,7 +190,7 @@ func (link *link) receiveBatch(pending *pendingBatches, buffers *frameBuffers, k
 	return pending.addBatch(batch)
 }
 
-func (link *link) handleStatus(payload []byte, pollSentAt time.Time) error {
+func (link *link) handleStatus(ctx context.Context, payload []byte, pollSentAt time.Time) error {
 	reply, err := decodeStatus(payload)
 	if err != nil {
 		return err
@@ -210,7 +212,13 @@ func (link *link) handleStatus(payload []byte, pollSentAt time.Time) error {
 
 	confirmedAt := reply.computeConfirmedTime(pollSentAt, now)
 	if reply.heartbeat != nil {
-		subscriber.freshness.addConfirmation(Confirmation{*reply.heartbeat, confirmedAt})
+		if err := subscriber.recordContact(ctx); err != nil {
+			return err
+		}
+		// The ledger is behind a successor's checkpoint, whatever a log with the earlier keys claims.
+		if subscriber.getSuccessor() == nil {
+			subscriber.freshness.addConfirmation(Confirmation{*reply.heartbeat, confirmedAt})
+		}
 	}
 	link.updateState(func(state *linkState) {
 		state.checkpointHeight = reply.checkpoint.Height

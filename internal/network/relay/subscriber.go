@@ -42,6 +42,9 @@ type SubscriberConfig struct {
 	IsOverloaded func() bool
 	// OnEarlyBatch, if not nil, receives batches that no checkpoint may ever cover. It must not block, and is called concurrently.
 	OnEarlyBatch func(*proof.Batch)
+	// FetchCheckpointProof returns the unverified checkpoint of a party node, or nil. If it is nil itself, the subscriber
+	// does not look for successors of its log keys. It is called concurrently.
+	FetchCheckpointProof func(context.Context, proof.Node) (*proof.CheckpointProof, error)
 }
 
 // Subscriber keeps a party node's ledger current. It appends only batches that it has verified to be
@@ -54,6 +57,7 @@ type Subscriber struct {
 	sourceName     atomic.Pointer[string]
 	// linkChanges wakes the source selection.
 	linkChanges chan struct{}
+	survey      successorSurvey
 
 	// ingestMutex serializes the appends of all streams.
 	ingestMutex sync.Mutex
@@ -70,6 +74,7 @@ type arrival struct {
 // NewSubscriber returns a subscriber, which is stale until Run has received a heartbeat.
 func NewSubscriber(config SubscriberConfig) *Subscriber {
 	subscriber := &Subscriber{config: config, linkChanges: make(chan struct{}, 1)}
+	subscriber.survey.results = make(chan struct{}, 1)
 	subscriber.freshness = freshnessTracker{store: config.Store, onMatch: subscriber.forwardConfirmation}
 	return subscriber
 }
@@ -81,6 +86,7 @@ func (subscriber *Subscriber) Run(ctx context.Context) error {
 	group.Go(func() error { return subscriber.syncPeriodically(ctx) })
 	group.Go(func() error { return subscriber.maintainSources(ctx) })
 	group.Go(func() error { return subscriber.followFallbackSources(ctx) })
+	group.Go(func() error { return subscriber.followSuccessors(ctx) })
 	return group.Wait()
 }
 

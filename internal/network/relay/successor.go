@@ -1,0 +1,141 @@
+package relay
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// Log keys that were retired during a node's outage are still current in its ledger, so their holders could serve it
+// another branch. After its start and after each outage, the node therefore asks its peers for their checkpoints before
+// it uses a heartbeat or a batch. If successors of its log keys signed one, it accepts only their branch.
+//
+// A list of changes would not do as the proof, because a forged branch can carry the genuine changes.
+const (
+	// minOutageDuration is the time without a heartbeat or a commit frame that counts as an outage.
+	minOutageDuration      = 5 * time.Second
+	successorSurveyTimeout = time.Second
+)
+
+// successor is a membership whose log nodes signed the checkpoint of holder.
+type successor struct {
+	membership *proof.Membership
+	holder     proof.Node
+	// changeCount orders successors by the length of their quorum chains.
+	changeCount uint64
+}
+
+type successorSurvey struct {
+	// contactAt is the arrival of the last heartbeat or commit frame, or nil.
+	contactAt atomic.Pointer[time.Time]
+	// mutex makes all links wait for one survey.
+	mutex sync.Mutex
+	// pending holds the successors whose holders are yet to be followed, newest first. It may be nil.
+	pending atomic.Pointer[[]successor]
+	// results wakes followSuccessors.
+	results chan struct{}
+}
+
+func (survey *successorSurvey) hasRecentContact() bool {
+	contactAt := survey.contactAt.Load()
+	return contactAt != nil && time.Since(*contactAt) < minOutageDuration
+}
+
+// recordContact precedes the use of a heartbeat or a commit frame. After an outage it waits for a survey.
+func (subscriber *Subscriber) recordContact(ctx context.Context) error {
+	survey := &subscriber.survey
+	if !survey.hasRecentContact() && subscriber.config.FetchCheckpointProof != nil {
+		survey.mutex.Lock()
+		defer survey.mutex.Unlock()
+		if !survey.hasRecentContact() {
+			successors := subscriber.findSuccessors(ctx)
+			if err := ctx.Err(); err != nil {
+				return err // The next link repeats the survey, so a source cannot skip it by disconnecting.
+			}
+			if len(successors) > 0 {
+				survey.pending.Store(&successors)
+				select {
+				case survey.results <- struct{}{}:
+				default:
+				}
+			}
+		}
+	}
+	survey.contactAt.Store(new(time.Now()))
+	return nil
+}
+
+// findSuccessors returns one successor for each peer whose checkpoint needs log keys that the endpoint's membership
+// lacks and its quorum approved, newest first. An approved change that no new key has used is not enough.
+func (subscriber *Subscriber) findSuccessors(ctx context.Context) []successor {
+	ctx, cancel := context.WithTimeout(ctx, successorSurveyTimeout)
+	defer cancel()
+	known := subscriber.config.Endpoint.Membership()
+	peers := listFallbackSources(known, subscriber.config.Self)
+	successors := make([]successor, len(peers))
+	var polls sync.WaitGroup
+	for index, peer := range peers {
+		polls.Go(func() {
+			checkpoint, err := subscriber.config.FetchCheckpointProof(ctx, peer)
+			if err != nil || checkpoint == nil || checkpoint.Epoch != known.Epoch || checkpoint.Verify(known) == nil {
+				return
+			}
+			quorumChanges := slices.DeleteFunc(checkpoint.KeyChanges, func(change proof.ConfigChange) bool { return change.Action.SetPartyNodes != nil })
+			if extended, err := known.Extend(quorumChanges); err == nil && checkpoint.Verify(extended) == nil {
+				successors[index] = successor{extended, peer, extended.Sequence - known.Sequence}
+			}
+		})
+	}
+	polls.Wait()
+	successors = slices.DeleteFunc(successors, func(candidate successor) bool { return candidate.membership == nil })
+	slices.SortStableFunc(successors, func(left, right successor) int { return cmp.Compare(right.changeCount, left.changeCount) })
+	return successors
+}
+
+// getSuccessor returns the membership that the ledger must reach next, or nil.
+func (subscriber *Subscriber) getSuccessor() *proof.Membership {
+	pending := subscriber.survey.pending.Load()
+	if pending == nil || len(*pending) == 0 {
+		return nil
+	}
+	if first := (*pending)[0].membership; !subscriber.config.Endpoint.Membership().HasQuorumHash(first.GetQuorumHash()) {
+		return first
+	}
+	return nil
+}
+
+// followSuccessors takes batches from each holder in turn. It drops a successor whose holder does not deliver its
+// branch, so that a false claim only delays the node.
+func (subscriber *Subscriber) followSuccessors(ctx context.Context) error {
+	survey := &subscriber.survey
+	for ctx.Err() == nil {
+		pending := survey.pending.Load()
+		if pending == nil || len(*pending) == 0 {
+			select {
+			case <-survey.results:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		if subscriber.getSuccessor() != nil {
+			subscriber.followFallbackSource(ctx, (*pending)[0].holder)
+		}
+		survey.pending.CompareAndSwap(pending, new((*pending)[1:]))
+	}
+	return ctx.Err()
+}
+
+// checkLogKeys returns an error unless the log nodes of expected, or later ones, signed checkpoint. The checkpoint
+// must be valid in history. expected may be nil.
+func checkLogKeys(checkpoint *proof.Checkpoint, history *proof.MembershipHistory, expected *proof.Membership) error {
+	if expected == nil || history.At(checkpoint.Height).HasQuorumHash(expected.GetQuorumHash()) || checkpoint.Verify(expected) == nil {
+		return nil
+	}
+	return fmt.Errorf("the checkpoint at height=%d has log keys from before the quorum's change with hash=%s", checkpoint.Height, expected.GetQuorumHash())
+}
