@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -63,7 +64,9 @@ func (detector *ForkDetector) listRefusals() map[proof.PartyID]*refusal {
 // retryRefusals offers each refused recovery again, with statement if that is of its ledger; statement may be nil.
 // It raises an alarm for those that were first refused before alarmTime and are still refused.
 func (detector *ForkDetector) retryRefusals(statement *DatedStatement, alarmTime time.Time) {
-	for sender, refused := range detector.listRefusals() {
+	refusals := detector.listRefusals()
+	for _, sender := range slices.Sorted(maps.Keys(refusals)) {
+		refused := refusals[sender]
 		recovery := refused.recovery
 		if statement != nil {
 			if completed, err := verifyRecovery(detector.trust, Recovery{recovery.Chain, recovery.Authorization, statement}); err == nil {
