@@ -160,7 +160,7 @@ func newProposalInstallCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return proposal.Install(config)
+		return proposal.Install(command.Context(), config)
 	})
 }
 

@@ -340,3 +340,15 @@ func TestLogNodeResumesAfterItMissedKeyRotations(t *testing.T) {
 	}
 	c.requireHealthy(saved.Height)
 }
+
+func TestInstallOfAnUnusedRecoveryKeepsTheCurrentKey(t *testing.T) {
+	t.Parallel()
+	parties := []string{"farm", "mill"}
+	c := foundConsortium(t, parties, []string{"log1"})
+	c.insertEvent(firstReplica, 1, "farm-verifier")
+	unused := c.collectApprovals("farm-verifier", parties, c.listRecoveryArguments("new1")...)
+	c.runAsAdmin("mill-replica1", "key", "rotate")
+	c.stopNodes(syscall.SIGTERM, "mill-replica1")
+	c.requireRefusal("retired key", append([]string{"proposal", "install", "--config", c.getConfigPath("mill-replica1")}, unused...)...)
+	c.startNodes("mill-replica1")
+}

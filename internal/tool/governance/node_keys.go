@@ -240,7 +240,7 @@ func (admin PartyAdmin) registerNextKey(ctx context.Context, nextKey ed25519.Pri
 		return err
 	}
 	config.MembershipFile = config.GetMembershipPath() + nextKeySuffix
-	return proposal.Install(config)
+	return proposal.Install(ctx, config)
 }
 
 // completeNextKeyFile adds the membership and all earlier keys of the node to the next key file.
@@ -254,36 +254,6 @@ func completeNextKeyFile(config nodeconfig.Config) error {
 		return err
 	}
 	return nodeconfig.EmbedMembership(config.KeyFile+nextKeySuffix, membershipPath, retiredKeys...)
-}
-
-// undoAbandonedRotations makes the node's key in recovered, the membership of its membership file, the current one again.
-// It does nothing if the key file's rotation followed the recovery. The key file keeps every other key.
-func undoAbandonedRotations(config nodeconfig.Config, recovered *proof.Membership) error {
-	if identity, err := nodeconfig.LoadIdentity(config); err == nil && identity.InitialMembership.HasQuorumHash(recovered.GetQuorumHash()) {
-		return nil
-	}
-	keys, err := nodeconfig.LoadKeyHistory(config.KeyFile)
-	index := slices.IndexFunc(keys, func(key ed25519.PrivateKey) bool {
-		_, found := recovered.FindNodeByKey(proof.GetPublicKey(key))
-		return found
-	})
-	if err != nil || index < 0 {
-		return err
-	}
-	restoredPath := config.KeyFile + ".restored"
-	if err := os.Remove(restoredPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := secretfile.WriteKey(restoredPath, keys[index]); err != nil {
-		return err
-	}
-	if err := nodeconfig.EmbedMembership(restoredPath, config.GetMembershipPath(), slices.Delete(keys, index, index+1)...); err != nil {
-		return err
-	}
-	if err := os.Rename(restoredPath, config.KeyFile); err != nil {
-		return err
-	}
-	return durable.SyncDirectory(vfs.Default, filepath.Dir(config.KeyFile))
 }
 
 // findNextMembership returns the path of the membership file that names the next key. An interrupted rotation of

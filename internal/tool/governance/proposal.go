@@ -170,13 +170,19 @@ func (proposal *Proposal) sendToLog(ctx context.Context, config nodeconfig.Confi
 
 // Install writes the membership after an approved proposal to where the node that config describes
 // reads it. A node that the proposal adds needs this to start, and so does one whose key rotations a recovery abandoned.
-func (proposal *Proposal) Install(config nodeconfig.Config) error {
+func (proposal *Proposal) Install(ctx context.Context, config nodeconfig.Config) error {
 	membership, err := proposal.membership.Apply(&proposal.Change)
 	if err != nil {
 		return err
 	}
+	isRecovery := proposal.Change.Action.RecoverFork != nil
+	if isRecovery {
+		if err := proposal.checkKeyRestoration(ctx, config, membership); err != nil {
+			return err
+		}
+	}
 	err = ReplaceDocument(config.GetMembershipPath(), nodeconfig.NewMembershipFile(append(slices.Clip(proposal.History), &proposal.Change)))
-	if err != nil || proposal.Change.Action.RecoverFork == nil {
+	if err != nil || !isRecovery {
 		return err
 	}
 	return undoAbandonedRotations(config, membership)
