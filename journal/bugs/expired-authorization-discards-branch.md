@@ -10,8 +10,7 @@
 - **Fix:** The statement carries its last batch's header. An expired authorization supersedes a branch only if that batch is later than both its
   issue time and the statement of the node's own recovery. A node stores no expired authorization without such a statement. The hour is gone.
 - **Cost:** A recovery that an earlier release created needs `proposal renew` to discard batches. A party that returns after the expiry follows
-  only once a later batch is countersigned. The order rests on the log's timestamps: a log whose postdated batch a quorum countersigned,
-  despite `clock_skew`, makes an old statement appear later.
+  only once a later batch is countersigned. [Retired keys and postdated batches](forged-statement-revives-recovery.md) needed another fix.
 - **Test:** `TestExpiredAuthorizationDoesNotDiscardACountersignedBranch`, `TestLateNodeFollowsAnExpiredAuthorizationOnlyIfItTookEffect` and
   `TestRecoveryExpiresUnlessAQuorumCountersignedItsEpoch` in `internal/network/integrity/recovery_test.go`;
   `TestPartyFollowsASupersedingRecoveryAfterItsExpiry` in `test/membership/recovery_test.go`.

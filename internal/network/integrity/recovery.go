@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/proof"
@@ -26,7 +29,7 @@ var (
 )
 
 func (detector *ForkDetector) acceptRecoveryNotice(sender proof.PartyID, kind byte, content []byte) error {
-	recovery, err := detector.parseRecovery(kind, content)
+	recovery, err := parseRecovery(detector.trust, kind, content)
 	if err != nil {
 		return err
 	}
@@ -36,7 +39,7 @@ func (detector *ForkDetector) acceptRecoveryNotice(sender proof.PartyID, kind by
 	return err
 }
 
-func (detector *ForkDetector) parseRecovery(kind byte, content []byte) (*verifiedRecovery, error) {
+func parseRecovery(trust *proof.Trust, kind byte, content []byte) (*verifiedRecovery, error) {
 	var recovery Recovery
 	var target any = &recovery
 	if kind == noticeRecovery {
@@ -45,7 +48,7 @@ func (detector *ForkDetector) parseRecovery(kind byte, content []byte) (*verifie
 	if err := json.Unmarshal(content, target); err != nil {
 		return nil, err
 	}
-	return verifyRecovery(detector.trust, recovery)
+	return verifyRecovery(trust, recovery)
 }
 
 func (detector *ForkDetector) acceptRecovery(recovery *verifiedRecovery) error {
@@ -92,12 +95,16 @@ func (detector *ForkDetector) checkAuthority(recovery *verifiedRecovery, members
 	if detector.isUnexpired(recovery.Authorization) {
 		return nil
 	}
+	isCountersigned := recovery.Statement != nil && detector.hasCurrentQuorum(&recovery.Statement.StatementProof)
 	if slices.ContainsFunc(memberships, recovery.supersedesMembership) {
-		// Both branches can have statements. Only the later one shows where the quorum went.
-		if stored := detector.recovery; recovery.isConfirmed() && (stored == nil || recovery.getStatementTime() > stored.getStatementTime()) {
+		// Both branches can have statements. Only the later one shows where the quorum went. The other branch's log
+		// can postdate its own, so that never abandons a batch which the authorization could not have abandoned in time.
+		stored := detector.recovery
+		if isCountersigned && recovery.isConfirmed() && (stored == nil || recovery.getStatementTime() > stored.getStatementTime()) &&
+			detector.store.LastHeader().Timestamp <= recovery.Authorization.ExpiresAt {
 			return nil
 		}
-	} else if recovery.Statement != nil || recovery.change.Action.RecoverFork.SurvivingHeight >= detector.store.Height() {
+	} else if isCountersigned || recovery.change.Action.RecoverFork.SurvivingHeight >= detector.store.Height() {
 		return nil
 	}
 	return fmt.Errorf("%w: its authorization is missing or has expired, and it would abandon batches or proposals. To abandon them, "+
@@ -216,20 +223,31 @@ func (detector *ForkDetector) publishRecovery(recovery *verifiedRecovery, requir
 }
 
 func (detector *ForkDetector) loadRecovery() error {
-	path, kind := detector.runtime.GetDataPath(recoveryFileName), noticeRecovery
-	content, err := recoveryChainFormat.ReadFile(detector.runtime.FS, path)
-	if errors.Is(err, durable.ErrUnsupportedVersion) {
-		kind = noticeAuthorizedRecovery
-		content, err = recoveryFormat.ReadFile(detector.runtime.FS, path)
-	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	recovery, err := detector.parseRecovery(kind, content)
-	if err != nil {
+	recovery, err := readRecoveryFile(detector.runtime.FS, detector.runtime.GetDataPath(recoveryFileName), detector.trust)
+	if err != nil || recovery == nil {
 		return err
 	}
 	return detector.publishRecovery(recovery, false)
+}
+
+// readRecoveryFile returns nil if the file does not exist.
+func readRecoveryFile(fileSystem vfs.FS, path string, trust *proof.Trust) (*verifiedRecovery, error) {
+	kind := noticeRecovery
+	content, err := recoveryChainFormat.ReadFile(fileSystem, path)
+	if errors.Is(err, durable.ErrUnsupportedVersion) {
+		kind = noticeAuthorizedRecovery
+		content, err = recoveryFormat.ReadFile(fileSystem, path)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return parseRecovery(trust, kind, content)
+}
+
+// HasAcceptedRecovery reports whether the node with dataDirectory follows the recovery that has proposalHash.
+func HasAcceptedRecovery(dataDirectory string, trust *proof.Trust, proposalHash proof.Hash) (bool, error) {
+	stored, err := readRecoveryFile(vfs.Default, filepath.Join(dataDirectory, recoveryFileName), trust)
+	return stored != nil && stored.membership.HasQuorumHash(proposalHash), err
 }

@@ -38,7 +38,7 @@ func FetchStatementOfAnyLog(ctx context.Context, runtime *node.Runtime, store *l
 func fetchNewestStatement(
 	ctx context.Context, runtime *node.Runtime, store *ledger.Store, verify func(*ledger.Store, *proof.QuorumStatement) error,
 ) (*proof.QuorumStatement, error) {
-	return fetchNewest(ctx, runtime, StatementService, func(ctx context.Context, payload []byte) (*proof.QuorumStatement, proof.Height, error) {
+	return fetchNewest(ctx, runtime, runtime.Endpoint.Call, StatementService, func(ctx context.Context, payload []byte) (*proof.QuorumStatement, proof.Height, error) {
 		reader := canon.NewReader(payload)
 		statement := proof.ReadQuorumStatement(&reader)
 		if err := reader.Finish(); err != nil {
@@ -53,16 +53,20 @@ func fetchNewestStatement(
 
 // FetchJoinPoint asks every verifier once, and returns the newest verified join point of the node's epoch or a later one.
 func FetchJoinPoint(ctx context.Context, runtime *node.Runtime) (*ledger.JoinPoint, error) {
-	return fetchJoinPoint(ctx, runtime, runtime.Endpoint.Membership().Epoch)
+	return fetchJoinPoint(ctx, runtime, runtime.Endpoint.Call, runtime.Endpoint.Membership().Epoch)
 }
 
 // FetchJoinPointOfLaterEpoch is FetchJoinPoint without the node's own epoch, in which an abandoned branch can be the longest.
+// Any key may answer, because the verifiers can have other keys in that epoch.
 func FetchJoinPointOfLaterEpoch(ctx context.Context, runtime *node.Runtime) (*ledger.JoinPoint, error) {
-	return fetchJoinPoint(ctx, runtime, runtime.Endpoint.Membership().Epoch+1)
+	return fetchJoinPoint(ctx, runtime, runtime.Endpoint.CallAnyKey, runtime.Endpoint.Membership().Epoch+1)
 }
 
-func fetchJoinPoint(ctx context.Context, runtime *node.Runtime, minEpoch proof.Epoch) (*ledger.JoinPoint, error) {
-	return fetchNewest(ctx, runtime, JoinPointService, func(_ context.Context, payload []byte) (*ledger.JoinPoint, proof.Height, error) {
+// peerCaller is transport.Endpoint.Call or CallAnyKey.
+type peerCaller func(context.Context, proof.Node, string, transport.Handler) error
+
+func fetchJoinPoint(ctx context.Context, runtime *node.Runtime, call peerCaller, minEpoch proof.Epoch) (*ledger.JoinPoint, error) {
+	return fetchNewest(ctx, runtime, call, JoinPointService, func(_ context.Context, payload []byte) (*ledger.JoinPoint, proof.Height, error) {
 		point, err := ledger.VerifyJoinPoint(runtime.Genesis, payload)
 		if err != nil {
 			return nil, 0, err
@@ -76,7 +80,7 @@ func fetchJoinPoint(ctx context.Context, runtime *node.Runtime, minEpoch proof.E
 
 // fetchNewest returns the verified reply with the greatest height among those of the other verifiers.
 func fetchNewest[Reply any](
-	ctx context.Context, runtime *node.Runtime, service string, verifyReply func(context.Context, []byte) (*Reply, proof.Height, error),
+	ctx context.Context, runtime *node.Runtime, call peerCaller, service string, verifyReply func(context.Context, []byte) (*Reply, proof.Height, error),
 ) (newest *Reply, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, ReceiveTimeout)
 	defer cancel()
@@ -88,7 +92,7 @@ func fetchNewest[Reply any](
 		calls.Go(func() {
 			var reply *Reply
 			var height proof.Height
-			err := runtime.Endpoint.Call(ctx, peer, service, func(ctx context.Context, conn *transport.Conn) error {
+			err := call(ctx, peer, service, func(ctx context.Context, conn *transport.Conn) error {
 				_, payload, err := conn.Receive(ReceiveTimeout)
 				if err == nil {
 					reply, height, err = verifyReply(ctx, payload)
