@@ -5,11 +5,13 @@
 - **Found by:** an independent model-run test of backup, upgrade, membership and recovery (report operations/11).
 - **Symptom:** The submission failed with "id=8 is or was in use".
 - **Cause:** The proposal and the added node both took the lowest unused ID.
-- **Fix:** Proposals skip the 1,000 lowest unused IDs, which ends accidental collisions. A party can still void an admission or `replace-log` on
+- **Fix:** Proposals skip the 1,000 lowest unused IDs, which ends accidental collisions. A party can still void an admission, `replace-log` or `set-admin-key` on
   purpose, by adding a node with one of its IDs, names or keys; it cannot void its own removal. Uniqueness is a rule of replay, and
   no change to it was implemented. A reserved range would protect only the IDs. If the quorum's change displaced a colliding node, a proposer could
   remove others' nodes: it would copy their rotated keys and omit those rotations from the history that approvers see. What remains is a format
-  version with IDs and names per party and a signature by each added key, which ends `key add --public-key` and free node names.
+  version with IDs and names per party and a signature by each added key, which ends `key add --public-key` and free node names. Tolerating
+  duplicates fails too, because a node and its peers identify it by its key alone. The colliding change is in the ledger under the party's signature, and no party can void its
+  removal or a `set-limits` that lowers `max_party_node_changes`. After either, a proposal with new keys and names succeeds.
 - **Cost:** Node IDs have gaps.
 - **Test:** `TestAddedNodeDoesNotTakeTheIDOfAPendingProposal`, and the expected failure `TestPartyCannotVoidAnAdmissionByTakingANodeName`, in
   `internal/tool/governance/actions_test.go`. The original reproduction passes.
