@@ -78,7 +78,7 @@ func (builder *builder) setKeyChanges(submission *claim.SubmissionProof, changes
 	}
 	submission.KeyChanges = changes
 	builder.chargeBytes(len(encoded), len(changes))
-	if builder.Ledger.Membership().Latest().Rules().SharesKeyChanges() {
+	if builder.Ledger.Membership().At(builder.snapshot.Height()).Rules().SharesKeyChanges() {
 		builder.keyChangePositions[string(encoded)] = position
 	}
 }
