@@ -98,7 +98,7 @@ func (builder *builder) chargeBytes(contentBytes, hashCount int) {
 	const objectOverheadBytes, quotedHashBytes = 32, 2*merkle.HashSize + 3
 	builder.remainingBytes -= objectOverheadBytes + 2*contentBytes + hashCount*quotedHashBytes
 	if builder.remainingBytes < 0 {
-		builder.recordError(fmt.Errorf("%w: the proof would exceed %d bytes; request fewer keys or heights, or export the table",
+		builder.recordError(fmt.Errorf("%w: the proof would exceed %d bytes; request fewer keys or heights, request changes in parts, or export the table",
 			ErrInvalidQuery, builder.MaxDocumentBytes))
 	}
 }

@@ -24,6 +24,13 @@ func (prover *Prover) ProveChanges(ctx context.Context, query Query) (*claim.Cha
 	if query.Index != "" || len(query.From)+len(query.To) > 0 {
 		return nil, fmt.Errorf("%w: changes take no key, or all values of the primary key", ErrInvalidQuery)
 	}
+	if err := query.Part.Validate(); err != nil {
+		return nil, fmt.Errorf("%w: %v", ErrInvalidQuery, err) //nolint:errorlint // proof.ErrInvalid would mean a failed verification.
+	}
+	// With the newest height as their end, two parts could divide different lists.
+	if !query.Part.IsWhole() && (len(query.Key) > 0 || query.Height == 0 && query.Time == nil) {
+		return nil, fmt.Errorf("%w: part=%s excludes a key, and needs a last height or time", ErrInvalidQuery, query.Part)
+	}
 	return buildRangeDocument(ctx, prover, &query, func(builder *builder, start claim.RangeStart) *claim.ChangesDocument {
 		changes := changesBuilder{builder: builder, moments: map[history.Moment]bool{}}
 		if builder.recordError(changes.loadTimeline(name, start.FromHeight)) {
@@ -71,7 +78,7 @@ func (builder *changesBuilder) loadTimeline(name history.Name, fromHeight proof.
 
 // proveChanges adds the optional members last, as far as the remaining bytes allow.
 func (builder *changesBuilder) proveChanges(start claim.RangeStart) *claim.ChangesDocument {
-	document := &claim.ChangesDocument{Name: history.GetName(builder.timeline.GetLastDefinition().Schema), RangeStart: start, Key: builder.query.Key}
+	document := &claim.ChangesDocument{Name: history.GetName(builder.timeline.GetLastDefinition().Schema), RangeStart: start, Key: builder.query.Key, Part: builder.query.Part}
 	document.Anchor, document.Definitions = builder.proveDefinitions(claim.TypeChanges, builder.timeline.ListRequiredDefinitions())
 	for _, moment := range builder.timeline.ListDefinitionMoments() {
 		builder.moments[moment] = true
@@ -91,7 +98,7 @@ func (builder *changesBuilder) proveChanges(start claim.RangeStart) *claim.Chang
 		}
 	}
 	for index, span := range spans {
-		if builder.keys == nil && span.HasCopies {
+		if builder.keys == nil && span.HasCopies && document.Part.IsWhole() {
 			builder.addLiveVersions(&document.Tables[index], span)
 		}
 	}

@@ -49,7 +49,11 @@ func (builder *changesBuilder) proveAllRows(span history.TableSpan) (changes cla
 		changes.StartState, changes.Range.Start, begin = &startState.StateProof, new(builder.proveTable(startState, id)), startState.getVersionCount(id)
 	}
 	var previousIndexes []proof.VersionIndex
-	end := endState.getVersionCount(id)
+	versionCount, previousTreeSize := endState.getVersionCount(id), begin
+	if !builder.query.Part.IsWhole() {
+		previousTreeSize = versionCount
+	}
+	begin, end := builder.query.Part.SelectIndexes(begin, versionCount)
 	for version, err := range builder.State.ReadVersions(id, proof.VersionIndex(begin), proof.VersionIndex(end)) {
 		if builder.recordError(err) || builder.recordError(builder.disclosure.checkVersion(id, version, 0)) {
 			return changes
@@ -61,9 +65,9 @@ func (builder *changesBuilder) proveAllRows(span history.TableSpan) (changes cla
 			previousIndexes = append(previousIndexes, version.Previous)
 		}
 	}
-	path, err := merkle.ProveRange(builder.State.VersionTree(id), begin, end, end)
+	path, err := merkle.ProveRange(builder.State.VersionTree(id), begin, end, versionCount)
 	builder.recordError(err)
-	changes.Range.Path, changes.PreviousVersions = path, builder.proveVersionSet(id, previousIndexes, begin)
+	changes.Range.Path, changes.PreviousVersions = path, builder.proveVersionSet(id, previousIndexes, previousTreeSize)
 	return changes
 }
 

@@ -41,6 +41,8 @@ type Query struct {
 	FromHeight proof.Height `json:"from_height,omitempty"`
 	// FromTime instead selects the first height with at least that timestamp. A replay does not take it.
 	FromTime *proof.Timestamp `json:"from_time,omitempty"`
+	// Part restricts a query for the changes of all rows, which must then have Height or Time.
+	Part claim.Part `json:"part,omitzero"`
 	// Party restricts a query for transactions to those of one party.
 	Party string `json:"party,omitempty"`
 	// StatementHeight and CheckpointHeight tie the streams of a replay to the roots in its ReplayPlan.

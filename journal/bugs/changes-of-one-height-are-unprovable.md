@@ -1,10 +1,12 @@
-# The changes of one height can exceed the size limit of a proof
+# The changes of one height could exceed the size limit of a proof
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** other promise
 - **Found by:** an independent model-run test of auditing (report audit/12).
-- **Symptom:** After one update of 20,000 rows of 1 KB, `changes` is refused for any range with that height. Requests by key, and exports before and after it, still work.
-- **Cause:** A list holds whole old and new rows, and its smallest unit is a height.
-- **Fix:** Not attempted, for lack of time. Next: a document that covers a range of version indexes within a height, or a streamed list like an export.
-- **Cost:** None.
-- **Test:** `TestChangesOfOneHeightAreProvableAboveTheSizeLimit` in `internal/audit/auditor/changes_test.go`. It is marked as expected to fail.
+- **Symptom:** After one update of 20,000 rows of 1 KB, `changes` was refused for any range with that height.
+- **Cause:** A list holds whole old and new rows, and its smallest unit was a height.
+- **Fix:** A document can be one of any number of equal parts of each table's versions. The checker derives a part's indexes from the countersigned version counts,
+  so all parts together omit nothing. Raising the limit was rejected: a small transaction can rewrite many large rows, and both sides hold a document in memory.
+- **Cost:** Such a height takes several requests and files, and the auditor must check that none is missing. Earlier checkers refuse a part.
+- **Test:** `TestChangesOfOneHeightAreProvableAboveTheSizeLimit` and the other tests in `internal/audit/auditor/parts_test.go`. The original reproduction asks for one
+  document and is still refused; a copy that asks for parts gets every change.

@@ -20,6 +20,8 @@ type ChangesDocument struct {
 	RangeStart
 	// Key holds the values of the primary key in printable text form. It is empty for all rows.
 	Key []string `json:"key,omitempty"`
+	// Part excludes Key.
+	Part Part `json:"part,omitzero"`
 	// Definitions are the catalog rows of the name's history.Timeline, in ascending order of index.
 	Definitions []RowProof `json:"definitions"`
 	// Vacancies prove that no other table had the name. A missing one weakens the claim.
@@ -36,7 +38,7 @@ type TableChanges struct {
 	LogProof
 	// PreviousVersions and LiveVersions are version streams of the table at StartState, and exclude each other.
 	// The first holds the versions that those of Range replace. The second holds all live versions, which the
-	// copies of the table's rows need.
+	// copies of the table's rows need. A Part has only the first, and of the table at EndState.
 	PreviousVersions proof.Bytes `json:"previous_versions,omitempty"`
 	LiveVersions     proof.Bytes `json:"live_versions,omitempty"`
 }
@@ -137,6 +139,12 @@ func checkSuccessors(timeline *history.Timeline, name history.Name, definitions 
 }
 
 func (document *ChangesDocument) verifyTables(timeline *history.Timeline) (source provenSource, err error) {
+	if err := document.Part.Validate(); err != nil {
+		return nil, err
+	}
+	if !document.Part.IsWhole() && len(document.Key) > 0 {
+		return nil, proof.NewInvalidError(`the members "part" and "key" exclude each other`)
+	}
 	var keys history.Keys
 	spans := timeline.ListTables()
 	if len(document.Key) > 0 {
@@ -153,7 +161,7 @@ func (document *ChangesDocument) verifyTables(timeline *history.Timeline) (sourc
 		source[definition.Schema.ID] = provenTable{new(provenLog), true} // That of a table which cannot have the key.
 	}
 	for index, span := range spans {
-		source[span.Schema.ID], err = document.Tables[index].verify(&document.Anchor, span, keys[span.Schema.ID])
+		source[span.Schema.ID], err = document.Tables[index].verify(&document.Anchor, span, keys[span.Schema.ID], document.Part)
 		if err != nil {
 			return nil, err
 		}

@@ -20,8 +20,8 @@ type provenTable struct {
 	hasStartRows bool
 }
 
-func (changes *TableChanges) verify(anchor *Anchor, span history.TableSpan, key []byte) (proven provenTable, err error) {
-	scope := logScope{anchor, changes.StateRange, span.FirstHeight, span.LastHeight, key}
+func (changes *TableChanges) verify(anchor *Anchor, span history.TableSpan, key []byte, part Part) (proven provenTable, err error) {
+	scope := logScope{anchor, changes.StateRange, span.FirstHeight, span.LastHeight, key, part}
 	if err := scope.verifyStates(); err != nil {
 		return proven, err
 	}
@@ -29,16 +29,16 @@ func (changes *TableChanges) verify(anchor *Anchor, span history.TableSpan, key 
 	if err != nil {
 		return proven, err
 	}
-	if err := changes.verifyEarlierVersions(log, span); err != nil {
+	if err := changes.verifyEarlierVersions(log, span.HasCopies && part.IsWhole()); err != nil {
 		return proven, fmt.Errorf("versions of table=%d before height=%d: %w", span.Schema.ID, span.FirstHeight, err)
 	}
-	return provenTable{log, log.start.VersionCount == 0 || len(changes.LiveVersions) > 0}, nil
+	return provenTable{log, part.IsWhole() && (log.start.VersionCount == 0 || len(changes.LiveVersions) > 0)}, nil
 }
 
-func (changes *TableChanges) verifyEarlierVersions(log *provenLog, span history.TableSpan) error {
+func (changes *TableChanges) verifyEarlierVersions(log *provenLog, canListCopies bool) error {
 	stream, isComplete := changes.PreviousVersions, len(changes.LiveVersions) > 0
 	if isComplete {
-		if len(stream) > 0 || !span.HasCopies {
+		if len(stream) > 0 || !canListCopies {
 			return proof.NewInvalidError(`the member "live_versions" is only for copies, and excludes "previous_versions"`)
 		}
 		stream = changes.LiveVersions

@@ -60,7 +60,7 @@ func (document *ChangesDocumentV1) Verify(trust *proof.Trust) (*VerifiedChangesV
 	if err != nil {
 		return nil, err
 	}
-	scope := logScope{&document.Anchor, document.StateRange, document.FromHeight, document.Height, document.Key}
+	scope := logScope{&document.Anchor, document.StateRange, document.FromHeight, document.Height, document.Key, Part{}}
 	if err := cmp.Or(RangeStart{FromHeight: document.FromHeight}.verifyStart(subject.VerifiedAnchor), scope.verifyStates()); err != nil {
 		return nil, err
 	}

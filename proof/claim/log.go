@@ -26,7 +26,7 @@ type StateRange struct {
 	EndState   *StateProof `json:"end_state,omitempty"`
 }
 
-// VersionRange holds all versions between the version counts in a StateRange.
+// VersionRange holds all versions between the version counts in a StateRange, or a Part of them.
 type VersionRange struct {
 	Start    *TableProof   `json:"start,omitempty"`
 	End      TableProof    `json:"end"`
@@ -50,7 +50,8 @@ type logScope struct {
 	StateRange
 	firstHeight, lastHeight proof.Height
 	// key is empty for all rows.
-	key []byte
+	key  []byte
+	part Part
 }
 
 // provenLog is the content of an authentic LogProof.
@@ -59,7 +60,7 @@ type provenLog struct {
 	versions []proof.Version
 	// byIndex holds versions, and the proven ones before the scope.
 	byIndex map[proof.VersionIndex]proof.Version
-	// start is the table before the scope. It is set only for a VersionRange.
+	// start is the table before the scope or, for a Part, at its end. It is set only for a VersionRange.
 	start proof.TableSummary
 }
 
@@ -108,10 +109,14 @@ func (scope logScope) verifyRange(proven *provenLog, versionRange *VersionRange,
 	if err != nil {
 		return err
 	}
-	if expected := end.VersionCount - proven.start.VersionCount; uint64(len(versionRange.Versions)) != expected {
+	beginIndex, endIndex := scope.part.SelectIndexes(proven.start.VersionCount, end.VersionCount)
+	if expected := endIndex - beginIndex; uint64(len(versionRange.Versions)) != expected {
 		return proof.NewInvalidError("expected %d versions, actual %d", expected, len(versionRange.Versions))
 	}
-	firstIndex := proof.VersionIndex(proven.start.VersionCount)
+	if !scope.part.IsWhole() {
+		proven.start = end
+	}
+	firstIndex := proof.VersionIndex(beginIndex)
 	proven.versions, err = verifyAdjacentVersions(end, firstIndex, versionRange.Versions, versionRange.Path)
 	for offset, version := range proven.versions {
 		proven.byIndex[firstIndex+proof.VersionIndex(offset)] = version

@@ -67,6 +67,7 @@ type Question struct {
 	Range  claim.KeyRange
 	// Key is the primary key of a change list.
 	Key   []string
+	Part  claim.Part
 	Party string
 }
 

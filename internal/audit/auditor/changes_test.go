@@ -13,7 +13,6 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/audit"
 	"github.com/vinterhall/vinterdb/internal/audit/audittest"
-	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
@@ -346,14 +345,19 @@ func TestListHoldsEqualKeyChangesOnce(t *testing.T) {
 	requireRejected(t, err, "key_changes_of")
 }
 
-func TestChangesOfOneHeightAreProvableAboveTheSizeLimit(t *testing.T) {
-	dispute := newDispute(t)
-	dispute.Source.MaxDocumentBytes = 6 << 10
-	limited := connectFixture(t, dispute.Verifier)
-	limited.proveChanges(audit.Query{Table: offers, FromHeight: 4, Height: 4})
-	_, err := limited.client.FetchChanges(t.Context(), audit.Query{Table: offers, FromHeight: 3, Height: 3})
-	if err != nil {
-		requireStatus(t, err, http.StatusBadRequest, "the proof would exceed")
+func TestListOfVersion2HeightsRepeatsKeyChangesAfterTheActivation(t *testing.T) {
+	genesis := prooftest.NewGenesis(3, 1, 3)
+	prooftest.SetFormatVersion(genesis, 2)
+	dispute := connectFixture(t, audittest.New(t, audittest.Options{Genesis: genesis}))
+	dispute.RecordDispute()
+	dispute.readmitParty3()
+	schema := dispute.GetOffersSchema()
+	for price := range int64(2) {
+		dispute.CommitWrites(4, schema, replaytest.NewUpdate(schema, audittest.NewOffer(2, 4711, price)...))
 	}
-	bugtest.ExpectFailure(t, "journal/bugs/changes-of-one-height-are-unprovable.md", err)
+	height := dispute.Countersign().LastHeight
+	dispute.ApplyAction(proof.ConfigAction{ActivateFormat: new(uint32(3))})
+	dispute.Countersign()
+	document := dispute.proveChanges(audit.Query{Table: offers, FromHeight: 1, Height: height})
+	require.NotContains(t, string(encodeJSON(t, document)), "key_changes_of", "the second release's checker rejects that member")
 }
