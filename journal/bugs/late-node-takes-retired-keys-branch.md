@@ -7,10 +7,11 @@
   `retired_key_fork`. A verifier with the retired keys could serve such a branch too, even to a node with a current membership file.
 - **Cause:** Those keys are current in the node's ledger, and the first source won. The check against the membership file asked only that the branch contain the
   replacement, which a forged branch can do in its last batch.
-- **Fix:** After its start and after an outage of 5 s, a node first asks its peers for their checkpoints. One that approved successors signed restricts it to their branch.
-  Preferring the longest chain of changes was rejected: a forger can copy the changes, and a party could stall nodes with an approved but unrecorded one.
+- **Fix:** After its start and after an outage of 5 s, a node first asks its peers for a replacement that is included under a checkpoint of the new keys. That restricts it to their branch.
+  Preferring the longest chain of changes was rejected, because a forger can copy the changes. So was a checkpoint of the new keys alone: the log node of an approved but
+  unrecorded proposal can sign a genuine one, and could then have stalled every restarting node.
   A node still takes the branch if no informed peer of this release answers within 1 s. That has no fix: the node then receives exactly what it would in a network that
   never replaced its log and whose other parties are down, where it must commit. A current membership file prevents it.
-- **Cost:** One connection per verifier and sibling at each start and after each outage, and a delay of 1 s if one of them hangs.
+- **Cost:** A new peer service. One connection per verifier and sibling at each start and after each outage, and a delay of 1 s if one of them hangs.
 - **Test:** `TestLateNodeIgnoresARetiredLogThatRunsFromAnOldDisk` in `test/membership/retired_log_test.go`; `TestLateNodePrefersTheBranchThatRetiredItsLogKeys` and the expected failure
   `TestLateNodeRefusesRetiredLogKeysWithoutAnHonestPeer` in `internal/network/relay/successor_test.go`; `TestFallbackSourceCannotServeABranchOfRetiredLogKeys` in `fallback_test.go` beside it.

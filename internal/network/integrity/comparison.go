@@ -100,12 +100,8 @@ func readKeyChanges(reader *canon.Reader) (changes proof.KeyChanges) {
 	return changes
 }
 
-func (comparer *Comparer) proveOwnKey() proof.KeyChanges {
-	return comparer.store.Membership().ProveNodeKey(math.MaxUint64, comparer.runtime.Self.ID)
-}
-
 func (session *comparison) encodeKeyProof() []byte {
-	return appendKeyChanges(nil, session.proveOwnKey())
+	return appendKeyChanges(nil, session.store.Membership().ProveNodeKey(math.MaxUint64, session.runtime.Self.ID))
 }
 
 // acceptKeyProof ends the session unless the peer's key belongs to a node on some chain from the genesis file.

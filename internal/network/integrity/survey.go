@@ -42,11 +42,6 @@ func SurveyBranches(ctx context.Context, endpoint *transport.Endpoint, keyProof 
 	return survey
 }
 
-// FetchCheckpointProof returns the unverified checkpoint of peer, or nil if it has none.
-func (comparer *Comparer) FetchCheckpointProof(ctx context.Context, peer proof.Node) (*proof.CheckpointProof, error) {
-	return fetchCheckpointProof(ctx, comparer.runtime.Endpoint, peer, comparer.proveOwnKey())
-}
-
 // fetchCheckpointProof runs the first two rounds of a comparison as a node without a ledger. The result is unverified.
 func fetchCheckpointProof(ctx context.Context, endpoint *transport.Endpoint, peer proof.Node, keyProof proof.KeyChanges) (*proof.CheckpointProof, error) {
 	session := &comparison{Comparer: &Comparer{}}

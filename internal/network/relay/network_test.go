@@ -30,8 +30,6 @@ type testNetwork struct {
 	genesis   *proof.Genesis
 	listeners map[string]net.Listener
 	addresses map[string]string
-	// stores maps the name of each started node to its *ledger.Store.
-	stores sync.Map
 }
 
 func newTestNetwork(t *testing.T) *testNetwork {
@@ -40,7 +38,7 @@ func newTestNetwork(t *testing.T) *testNetwork {
 
 func newTestNetworkWithGenesis(t *testing.T, genesis *proof.Genesis) *testNetwork {
 	t.Parallel()
-	network := &testNetwork{t: t, genesis: genesis, listeners: map[string]net.Listener{}, addresses: map[string]string{}}
+	network := &testNetwork{t, genesis, map[string]net.Listener{}, map[string]string{}}
 	for _, name := range []string{"log1", "log2", "log3", "party1-replica1", "party1-replica2", "party1-replica3", "party1-verifier"} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
@@ -79,22 +77,8 @@ func (network *testNetwork) startServer(name string) *testNode {
 	network.t.Cleanup(node.stop)
 	node.Subscriber = NewSubscriber(SubscriberConfig{
 		Endpoint: node.endpoint, Store: node.store, Server: node.server, Self: node.self, Logger: slog.New(slog.DiscardHandler), OnEvidence: node.evidence.Store,
-		FetchCheckpointProof: network.fetchCheckpointProof,
 	})
-	network.stores.Store(name, node.store)
 	return node
-}
-
-func (network *testNetwork) fetchCheckpointProof(_ context.Context, peer proof.Node) (*proof.CheckpointProof, error) {
-	stored, found := network.stores.Load(peer.Name)
-	if !found {
-		return nil, net.ErrClosed
-	}
-	store := stored.(*ledger.Store)
-	if checkpoint := store.Checkpoint(); checkpoint != nil {
-		return new(store.Membership().ProveCheckpoint(*checkpoint)), nil
-	}
-	return nil, nil
 }
 
 func (node *testNode) stop() {

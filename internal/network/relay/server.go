@@ -48,6 +48,7 @@ func NewServer(config ServerConfig) *Server {
 	if config.Endpoint != nil {
 		config.Endpoint.Handle(ServiceName, server.ServeConnection)
 		config.Endpoint.Handle(fetchServiceName, server.serveFetches)
+		config.Endpoint.Handle(successorServiceName, server.serveSuccessor)
 	}
 	return server
 }

@@ -42,9 +42,6 @@ type SubscriberConfig struct {
 	IsOverloaded func() bool
 	// OnEarlyBatch, if not nil, receives batches that no checkpoint may ever cover. It must not block, and is called concurrently.
 	OnEarlyBatch func(*proof.Batch)
-	// FetchCheckpointProof returns the unverified checkpoint of a party node, or nil. If it is nil itself, the subscriber
-	// does not look for successors of its log keys. It is called concurrently.
-	FetchCheckpointProof func(context.Context, proof.Node) (*proof.CheckpointProof, error)
 }
 
 // Subscriber keeps a party node's ledger current. It appends only batches that it has verified to be

@@ -13,23 +13,13 @@ import (
 )
 
 // Log keys that were retired during a node's outage are still current in its ledger, so their holders could serve it
-// another branch. After its start and after each outage, the node therefore asks its peers for their checkpoints before
-// it uses a heartbeat or a batch. If successors of its log keys signed one, it accepts only their branch.
-//
-// A list of changes would not do as the proof, because a forged branch can carry the genuine changes.
+// another branch. After its start and after each outage, the node therefore asks its peers for successors of its log
+// keys before it uses a heartbeat or a batch. If a peer proves one, the node accepts only that branch.
 const (
 	// minOutageDuration is the time without a heartbeat or a commit frame that counts as an outage.
 	minOutageDuration      = 5 * time.Second
 	successorSurveyTimeout = time.Second
 )
-
-// successor is a membership whose log nodes signed the checkpoint of holder.
-type successor struct {
-	membership *proof.Membership
-	holder     proof.Node
-	// changeCount orders successors by the length of their quorum chains.
-	changeCount uint64
-}
 
 type successorSurvey struct {
 	// contactAt is the arrival of the last heartbeat or commit frame, or nil.
@@ -50,7 +40,7 @@ func (survey *successorSurvey) hasRecentContact() bool {
 // recordContact precedes the use of a heartbeat or a commit frame. After an outage it waits for a survey.
 func (subscriber *Subscriber) recordContact(ctx context.Context) error {
 	survey := &subscriber.survey
-	if !survey.hasRecentContact() && subscriber.config.FetchCheckpointProof != nil {
+	if !survey.hasRecentContact() {
 		survey.mutex.Lock()
 		defer survey.mutex.Unlock()
 		if !survey.hasRecentContact() {
@@ -71,8 +61,7 @@ func (subscriber *Subscriber) recordContact(ctx context.Context) error {
 	return nil
 }
 
-// findSuccessors returns one successor for each peer whose checkpoint needs log keys that the endpoint's membership
-// lacks and its quorum approved, newest first. An approved change that no new key has used is not enough.
+// findSuccessors returns one successor for each peer that proves one, newest first.
 func (subscriber *Subscriber) findSuccessors(ctx context.Context) []successor {
 	ctx, cancel := context.WithTimeout(ctx, successorSurveyTimeout)
 	defer cancel()
@@ -82,19 +71,19 @@ func (subscriber *Subscriber) findSuccessors(ctx context.Context) []successor {
 	var polls sync.WaitGroup
 	for index, peer := range peers {
 		polls.Go(func() {
-			checkpoint, err := subscriber.config.FetchCheckpointProof(ctx, peer)
-			if err != nil || checkpoint == nil || checkpoint.Epoch != known.Epoch || checkpoint.Verify(known) == nil {
-				return
-			}
-			quorumChanges := slices.DeleteFunc(checkpoint.KeyChanges, func(change proof.ConfigChange) bool { return change.Action.SetPartyNodes != nil })
-			if extended, err := known.Extend(quorumChanges); err == nil && checkpoint.Verify(extended) == nil {
-				successors[index] = successor{extended, peer, extended.Sequence - known.Sequence}
+			found, err := fetchSuccessor(ctx, subscriber.config.Endpoint, peer, known)
+			if err != nil {
+				subscriber.config.Logger.Debug("ask for successors of the log keys", "peer", peer.Name, "error", err)
+			} else if found != nil {
+				successors[index] = *found
 			}
 		})
 	}
 	polls.Wait()
 	successors = slices.DeleteFunc(successors, func(candidate successor) bool { return candidate.membership == nil })
-	slices.SortStableFunc(successors, func(left, right successor) int { return cmp.Compare(right.changeCount, left.changeCount) })
+	slices.SortStableFunc(successors, func(left, right successor) int {
+		return cmp.Compare(right.membership.Sequence, left.membership.Sequence)
+	})
 	return successors
 }
 
@@ -104,8 +93,8 @@ func (subscriber *Subscriber) getSuccessor() *proof.Membership {
 	if pending == nil || len(*pending) == 0 {
 		return nil
 	}
-	if first := (*pending)[0].membership; !subscriber.config.Endpoint.Membership().HasQuorumHash(first.GetQuorumHash()) {
-		return first
+	if first := (*pending)[0]; subscriber.config.Store.Height() < first.changeHeight {
+		return first.membership
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -8,9 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/base/bugtest"
+	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger/ledgertest"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
 	"github.com/vinterhall/vinterdb/proof/prooftest"
 )
 
@@ -50,7 +53,7 @@ func TestLateNodePrefersTheBranchThatRetiredItsLogKeys(t *testing.T) {
 				ledgertest.CommitBatch(t, forger.store, approveLogReplacement(t, late.endpoint.Membership()))
 			}
 			if test.relaysGenuine {
-				network.stores.Store(test.forgerName, honest.store)
+				forger.endpoint.Handle(successorServiceName, honest.server.serveSuccessor)
 			}
 			commitLogReplacement(t, honest.store)
 			forger.startHeartbeats()
@@ -77,10 +80,23 @@ func TestUndeliveredSuccessorOnlyDelaysTheNode(t *testing.T) {
 	logNode, claimant, late := network.startServer("log1"), network.startServer("party1-verifier"), network.startServer("party1-replica1")
 	ledgertest.CommitBatch(t, logNode.store, nil, []byte("genuine"))
 	commitLogReplacement(t, claimant.store)
-	claimant.stop()
+	claimant.endpoint.Handle(ServiceName, func(context.Context, *transport.Conn) error { return nil })
 	logNode.startHeartbeats()
 	late.startSubscriber()
 	waitUntil(t, "the node follows its log", func() bool { return late.isCurrentWith(logNode) })
+}
+
+func TestSignatureOfAnUnrecordedLogNodeProvesNoSuccessor(t *testing.T) {
+	store := ledgertest.OpenStore(t, prooftest.NewGenesis(1, 3, 1))
+	known := store.Membership().Latest()
+	change := approveLogReplacement(t, known)
+	approved, err := known.Apply(change)
+	require.NoError(t, err)
+	ledgertest.CommitBatch(t, store, nil, []byte("genuine"))
+	checkpoint, header := prooftest.SignCheckpoint(approved, store.Checkpoint().LogHead), store.LastHeader()
+	claim := proof.AppendHashes(canon.AppendBytes(change.Append(canon.AppendCount(checkpoint.Append(nil), 1)), header.Append(nil)), nil)
+	_, err = verifySuccessor(claim, known)
+	require.ErrorContains(t, err, "does not have the last change")
 }
 
 func TestLateNodeRefusesRetiredLogKeysWithoutAnHonestPeer(t *testing.T) {

@@ -98,14 +98,13 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Node, e
 	if err != nil {
 		return nil, errors.Join(err, partyNode.Close(ctx))
 	}
-	partyNode.Comparer = integrity.NewComparer(partyNode.ForkDetector)
 	partyNode.Subscriber = relay.NewSubscriber(relay.SubscriberConfig{
 		Endpoint: runtime.Endpoint, Store: store, Server: server, Self: runtime.Self, Logger: runtime.Logger, Trace: runtime.CommitTrace,
 		OnEvidence: partyNode.ForkDetector.ReportEvidence, IsOverloaded: partyNode.isOverloaded, OnEarlyBatch: partyNode.prepareEarly,
-		FetchCheckpointProof: partyNode.Comparer.FetchCheckpointProof,
 	})
 	runtime.SetTokenAuthenticator(partyNode.tokenGate.authenticateToken)
 	runtime.ServeMembership(store)
+	partyNode.Comparer = integrity.NewComparer(partyNode.ForkDetector)
 	statesync.Serve(runtime.Endpoint, partyNode.State)
 	runtime.Metrics.MustRegister(usageCollector{store, partyNode.State})
 	runtime.RegisterCounter("committed_transactions_total", "Replayed transactions of all parties that committed.", partyNode.committedCount.Load)
