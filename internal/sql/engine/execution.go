@@ -135,6 +135,9 @@ func (execution *execution) evaluateConstant(expression *scalar.Expr) (table.Val
 // runInTransaction is Session.RunStatement for code that uses the execution.
 func (execution *execution) runInTransaction(isWrite bool, run func() error) (Commit, error) {
 	session := execution.session
+	// As in MySQL, autocommit = 0 starts a transaction only at a statement that uses a table.
+	session.isProvisional = !isWrite && !session.isAutocommit && !session.isInTransaction() && session.recording == nil
+	defer session.endProvisionalTransaction()
 	return session.runStatement(isWrite, func(transaction *txn.Transaction) error {
 		ctx := session.Context()
 		if !isWrite && session.queryTimeout > 0 {

@@ -94,6 +94,9 @@ func (planner *planner) bindSessionFunction(binder *scalar.Binder, call *ast.Fun
 	} else if !exists || !isPlain {
 		return nil, refuseSessionFunction(name)
 	}
+	if name == "ledger_height" {
+		planner.recordSnapshotUse()
+	}
 	bound := scalar.Call{Name: name, Type: function.resultType, Stability: function.stability, Evaluate: function.evaluateCall}
 	for _, source := range sources {
 		argument, err := binder.Bind(source)

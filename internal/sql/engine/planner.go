@@ -30,6 +30,8 @@ type statementPlan struct {
 	write   dml.Plan
 	// privileges are checked before each execution.
 	privileges []tablePrivilege
+	// usesSnapshot says that the statement names a table or view, or returns the snapshot's height.
+	usesSnapshot bool
 	// viewSize is the total length of the definitions of the expanded views.
 	viewSize int
 
@@ -88,6 +90,9 @@ func (execution *execution) getPlan(cached *statement, tree ast.Statement) (*sta
 			continue
 		}
 		execution.isPlanned = true
+		if planned.usesSnapshot {
+			execution.session.keepTransaction()
+		}
 		for _, privilege := range planned.privileges {
 			if err := privilege.checkUser(execution.session.user); err != nil {
 				return nil, err
@@ -226,7 +231,13 @@ func (planner *planner) buildProgram(query *plan.Query) (*execute.Program, error
 	return program, nil
 }
 
+func (planner *planner) recordSnapshotUse() {
+	planner.usesSnapshot = true
+	planner.session.keepTransaction()
+}
+
 func (planner *planner) requirePrivileges(required account.Privileges, database, name string) error {
+	planner.recordSnapshotUse()
 	scope := account.NewScope(database, name)
 	if index := slices.IndexFunc(planner.privileges, func(existing tablePrivilege) bool { return existing.scope == scope }); index >= 0 {
 		planner.privileges[index].required |= required

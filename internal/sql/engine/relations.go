@@ -122,6 +122,7 @@ func (execution *execution) Transaction() *txn.Transaction { return execution.en
 func (execution *execution) User() *account.Account { return execution.session.user }
 
 func (execution *execution) ReadCatalog() (*state.Snapshot, error) {
+	execution.session.keepTransaction()
 	if execution.shownSnapshot != nil {
 		return execution.shownSnapshot, nil
 	}

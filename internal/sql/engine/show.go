@@ -26,6 +26,9 @@ func (execution *execution) executeShow(tree *ast.Show) error {
 	}
 	var names, row []string
 	if _, err := execution.runInTransaction(false, func() (err error) {
+		if kind != "variables" && kind != "status" && kind != "processlist" {
+			session.keepTransaction()
+		}
 		if err := execution.selectShownSnapshot(tree); err != nil {
 			return err
 		}

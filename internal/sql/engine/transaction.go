@@ -26,6 +26,8 @@ type transactionState struct {
 	transaction *txn.Transaction
 	// isExplicit is set by BEGIN, and holdsReadLocks by LOCK TABLES ... READ.
 	isExplicit, holdsReadLocks bool
+	// isProvisional is set while transaction serves a statement that has used no table, and would end with it.
+	isProvisional bool
 	// accessMode is ast.TxReadOnly or ast.TxReadWrite, or "" for the session's default.
 	accessMode string
 	// hasStaleSnapshot says that the node was stale when the snapshot was last the newest.
@@ -44,7 +46,19 @@ type transactionState struct {
 
 // isInTransaction reports whether a transaction stays open between statements.
 func (session *Session) isInTransaction() bool {
-	return session.isExplicit || !session.isAutocommit && session.transaction != nil
+	return session.isExplicit || !session.isAutocommit && session.transaction != nil && !session.isProvisional
+}
+
+// keepTransaction makes the running statement the first of a transaction, if autocommit is off.
+func (session *Session) keepTransaction() { session.isProvisional = false }
+
+// endProvisionalTransaction keeps the access mode and the idempotency key for the next transaction.
+func (session *Session) endProvisionalTransaction() {
+	if session.isProvisional {
+		session.isProvisional = false
+		session.closeTransaction()
+		session.releaseRecording()
+	}
 }
 
 func (session *Session) isReadOnly() bool {
