@@ -36,7 +36,7 @@ func (run *commandRun) alterTable(target *table.Schema, nextAutoIncrement uint64
 		return err
 	}
 	isRewrite := needsRewrite(current, target)
-	if !isRewrite && !needsScan(current, target) {
+	if !isRewrite && !needsScan(current, target) && !run.canExceedRowLimit(current, target) {
 		if err := run.raiseCounter(run.party.ID, target, nextAutoIncrement); err != nil {
 			return err
 		}

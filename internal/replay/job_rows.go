@@ -154,6 +154,10 @@ func (executor *executor) migrateRow(plan *jobPlan, change *rowChange) (err erro
 		if err != nil {
 			return err
 		}
+	} else if executor.canExceedRowLimit(plan.current, target) {
+		if err := executor.checkGrownRow(change); err != nil {
+			return err
+		}
 	}
 	if err := executor.checkNotNull(change, plan.newNotNullOrdinals); err != nil {
 		return err

@@ -61,3 +61,11 @@ func TestPrintedTableAcceptsItsOwnRows(t *testing.T) {
 	_, err := db.Exec("INSERT INTO contracts VALUES (1, 1)")
 	bugtest.ExpectFailure(t, "journal/bugs/reload-empties-table-with-policy.md", err)
 }
+
+func TestUpsertThatUpdatesIgnoresInsertCheck(t *testing.T) {
+	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
+	sqltest.ExecuteAll(t, db, "CREATE TABLE contracts (id INT PRIMARY KEY, stage INT, digest CHAR(32)) POLICY (INSERT CHECK (stage = 0))",
+		"INSERT INTO contracts VALUES (1, 0, '')")
+	_, err := db.Exec("INSERT INTO contracts VALUES (1, 1, '') ON DUPLICATE KEY UPDATE stage = 1, digest = MD5(digest)")
+	bugtest.ExpectFailure(t, "journal/bugs/upsert-applies-insert-check-to-update.md", err)
+}

@@ -11,3 +11,6 @@ func (rules Rules) CapsStepRows() bool { return rules.Version() >= 3 }
 
 // HasAtomicAutoIncrement reports whether a command that creates or alters a table can also raise its AUTO_INCREMENT counter.
 func (rules Rules) HasAtomicAutoIncrement() bool { return rules.Version() >= 3 }
+
+// LimitsGrownRows reports whether max_row_bytes applies to the stored rows of a table that gains a column.
+func (rules Rules) LimitsGrownRows() bool { return rules.Version() >= 3 }

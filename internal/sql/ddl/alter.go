@@ -48,6 +48,9 @@ func (planner *planner) alterTable(tree *ast.AlterTable) error {
 			return err
 		}
 	}
+	if err := editor.checkDefinition(current); err != nil {
+		return err
+	}
 	if !bytes.Equal(editor.schema.AppendEncoding(nil), current.AppendEncoding(nil)) {
 		planner.addCommand(txbody.AlterTable{Schema: editor.schema, NextAutoIncrement: editor.getAtomicAutoIncrement()})
 	} else if planner.NextAutoIncrement == 0 && len(planner.Notes) == 0 {

@@ -87,20 +87,33 @@ func (planner *planner) setDefault(column *table.Column, value ast.Expr) error {
 	if value == nil {
 		return nil
 	}
-	evaluated, err := planner.EvaluateDefault(column)
-	if err = cmp.Or(err, column.ValidateValue(evaluated)); err == nil && column.AutoIncrement {
-		err = errors.New("the column is AUTO_INCREMENT")
-	}
-	if sqlerror.HasCode(err, sqlerror.CodeNotSupported) {
+	if err := planner.validateDefault(column); sqlerror.HasCode(err, sqlerror.CodeNotSupported) {
 		return err
-	} else if err != nil {
-		return sqlerror.NewError(sqlerror.CodeInvalidDefault, "Invalid default value for '%s': %v", column.Name, err)
+	} else if err != nil && (!planner.LoadsDump || !hasTextDefault(column)) { // checkDefinition judges the latter.
+		return newInvalidDefaultError(column, err)
 	}
 	// A literal is in the zone of this session. MySQL evaluates an expression in parentheses in that of each INSERT.
 	if _, isExpression := value.(*ast.ParenExpr); !isExpression && column.Type.ValueKind() >= table.KindDatetime {
 		column.Default = formatDefault(planner.normalizeTemporalConstant(value, column.Type.Kind, planner.TimeZone))
 	}
 	return nil
+}
+
+func (planner *planner) validateDefault(column *table.Column) error {
+	evaluated, err := planner.EvaluateDefault(column)
+	if err = cmp.Or(err, column.ValidateValue(evaluated)); err == nil && column.AutoIncrement {
+		return errors.New("the column is AUTO_INCREMENT")
+	}
+	return err
+}
+
+func newInvalidDefaultError(column *table.Column, cause error) *sqlerror.Error {
+	return sqlerror.NewError(sqlerror.CodeInvalidDefault, "Invalid default value for '%s': %v", column.Name, cause)
+}
+
+// hasTextDefault reports whether the validity of the column's default depends on a character set or collation.
+func hasTextDefault(column *table.Column) bool {
+	return column.Default != "" && (column.Type.IsCharacterString() || column.Type.Members != nil)
 }
 
 var perRowFunctions = regexp.MustCompile(`(?i)\b(uuid|uuid_short|rand|random_bytes)\(`)

@@ -124,11 +124,6 @@ func (editor *tableEditor) addForeignKey(name string, clause *ast.ForeignKeyDefi
 
 // completeForeignKey sets the parent side of a new key.
 func (editor *tableEditor) completeForeignKey(key *table.ForeignKey, definition foreignKeyDefinition) error {
-	for _, id := range key.Columns {
-		if column := editor.schema.GetColumn(id); !column.Nullable && (key.OnDelete == table.ActionSetNull || key.OnUpdate == table.ActionSetNull) {
-			return sqlerror.NewError(sqlerror.CodeIncompatibleForeignKey, "Column '%s' cannot be NOT NULL: the foreign key '%s' has SET NULL", column.Name, key.Name)
-		}
-	}
 	if editor.DefersForeignKeys && !editor.isOwnName(definition.parent) && !editor.isNameTaken(definition.parent) {
 		definition.storeParentName(key)
 		return editor.requireUnvalidatedKeys("a foreign key to an absent table")
@@ -143,7 +138,7 @@ func (editor *tableEditor) isOwnName(name Name) bool {
 
 // linkForeignKey gives key the IDs of an existing parent.
 func (editor *tableEditor) linkForeignKey(key *table.ForeignKey, parentName Name, parentColumns []string) (err error) {
-	schema, parent, columns := editor.schema, editor.schema, key.Columns
+	parent := editor.schema
 	if !editor.isOwnName(parentName) {
 		if parent, err = FindSchema(editor.Catalog, parentName); err != nil {
 			return err
@@ -154,15 +149,8 @@ func (editor *tableEditor) linkForeignKey(key *table.ForeignKey, parentName Name
 	if err != nil {
 		return err
 	}
-	if len(key.ParentColumns) != len(columns) || FindUniqueIndexOn(parent, key.ParentColumns) == nil {
+	if len(key.ParentColumns) != len(key.Columns) || FindUniqueIndexOn(parent, key.ParentColumns) == nil {
 		return sqlerror.NewError(sqlerror.CodeMissingReferencedIndex, "The foreign key '%s' must refer to a whole primary key or unique index of table '%s'", key.Name, parent.Name)
-	}
-	for position, id := range columns {
-		column, referenced := schema.GetColumn(id), parent.GetColumn(key.ParentColumns[position])
-		if !column.Type.CanWidenTo(&referenced.Type) && !referenced.Type.CanWidenTo(&column.Type) {
-			return sqlerror.NewError(sqlerror.CodeIncompatibleForeignKey, "The columns '%s' (%v, %v) and '%s' (%v, %v) of the foreign key '%s' are incompatible",
-				column.Name, column.Type, column.Type.Collation, referenced.Name, referenced.Type, referenced.Type.Collation, key.Name)
-		}
 	}
 	return nil
 }

@@ -71,15 +71,12 @@ func (editor *tableEditor) appendIndexField(index *table.Index, field *ast.Index
 		return sqlerror.NewError(sqlerror.CodeUnknownKeyColumn, "Key column '%s' doesn't exist in table", field.Column.String())
 	}
 	var prefixLength uint64
-	isBlob := column.Type.Kind == table.TypeText || column.Type.Kind == table.TypeBlob
 	if field.Length != nil {
 		if prefixLength, err = strconv.ParseUint(string(field.Length.Val), 10, 16); err != nil || prefixLength == 0 || prefixLength > table.MaxKeyLength {
 			return sqlerror.NewError(sqlerror.CodeKeyTooLong, "The prefix length of column '%s' must be between 1 and %d", column.Name, table.MaxKeyLength)
 		}
-	} else if isBlob {
-		return sqlerror.NewError(sqlerror.CodeBlobKeyWithoutLength, "BLOB/TEXT column '%s' used in key specification without a key length", column.Name)
 	}
-	if prefixLength == uint64(column.Type.Length) && !isBlob {
+	if prefixLength == uint64(column.Type.Length) && !isBlob(column) {
 		prefixLength = 0
 	}
 	if strings.EqualFold(field.Order, ast.DescScr) {

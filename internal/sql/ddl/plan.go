@@ -36,6 +36,8 @@ type Environment struct {
 	DefaultDatabasePolicy string
 	// DefersForeignKeys is set while foreign_key_checks is 0.
 	DefersForeignKeys bool
+	// LoadsDump is set while both unique_checks and foreign_key_checks are 0, as the header of a dump leaves them.
+	LoadsDump bool
 	// ConnectionCollation is that of the session's literals.
 	ConnectionCollation table.Collation
 	// ResolveViewNames binds the query of a new view in Database.

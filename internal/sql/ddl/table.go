@@ -58,7 +58,10 @@ func (planner *planner) createTable(tree *ast.DDL) error {
 	}
 	editor.schema.Database, editor.schema.Name, editor.schema.Owner = name.Database, name.Table, planner.Party
 	planner.addCommand(txbody.CreateTable{Schema: editor.schema, NextAutoIncrement: editor.getAtomicAutoIncrement()})
-	return editor.finishSchema()
+	if err := editor.finishSchema(); err != nil {
+		return err
+	}
+	return editor.checkDefinition(nil)
 }
 
 // copyDefinition implements CREATE TABLE ... LIKE, which copies neither foreign keys nor the policy.

@@ -109,6 +109,10 @@ func (session *Session) setNextAutoIncrement(planned *ddl.Plan) error {
 	return err
 }
 
+func (session *Session) isLoadingDump() bool {
+	return session.postponesForeignKeys && !session.getFlag(variable.UniqueChecks)
+}
+
 // planCommands plans statement on the catalog of the session's transaction.
 func (execution *execution) planCommands(statement *parse.Statement, membership *proof.Membership) (*ddl.Plan, error) {
 	session := execution.session
@@ -117,7 +121,7 @@ func (execution *execution) planCommands(statement *parse.Statement, membership 
 		Catalog: session.transaction.Catalog(), Membership: membership, Party: session.engine.node.Party(),
 		User: session.user, Database: session.database, SQLMode: session.readVariable(variable.SQLMode).Text(), TimeZone: session.timeZone,
 		DefersForeignKeys: session.postponesForeignKeys, DefaultDatabasePolicy: session.readVariable(variable.DefaultDatabasePolicy).Text(),
-		ConnectionCollation: session.collation, ResolveViewNames: execution.resolveViewNames, CheckView: execution.checkView, EvaluateDefault: execution.evaluateDefault,
+		LoadsDump: session.isLoadingDump(), ConnectionCollation: session.collation, ResolveViewNames: execution.resolveViewNames, CheckView: execution.checkView, EvaluateDefault: execution.evaluateDefault,
 	}, statement)
 }
 
