@@ -3,6 +3,8 @@ package client
 import (
 	"errors"
 	"io"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -181,4 +183,29 @@ func TestOverlappingCallReportsThatAnotherCommittedItsKey(t *testing.T) {
 	require.False(t, first.WasCommittedEarlier)
 	require.Equal(t, Result{Receipt: first.Receipt, WasCommittedEarlier: true}, second)
 	f.requireCounter(1)
+}
+
+func TestRepeatedLoadDataSucceedsAfterItsFileWasRemoved(t *testing.T) {
+	f, path := newFixture(t, 1), filepath.Join(t.TempDir(), "counters.tsv")
+	require.NoError(t, os.WriteFile(path, []byte("2\t7\n"), 0o600))
+	mysql.RegisterLocalFile(path)
+	defer mysql.DeregisterLocalFile(path)
+	first, err := f.ExecWithKey(t.Context(), "delivery", "LOAD DATA LOCAL INFILE ? INTO TABLE counters", path)
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(path))
+	repeated, err := f.ExecWithKey(t.Context(), "delivery", "LOAD DATA LOCAL INFILE ? INTO TABLE counters", path)
+	require.NoError(t, err)
+	require.Equal(t, Result{Receipt: first.Receipt, WasCommittedEarlier: true}, repeated)
+}
+
+func TestFailedLoadDataEndsItsTransactionWithItsOwnError(t *testing.T) {
+	f, ctx := newFixture(t, 1), t.Context()
+	f.retryTimeout = time.Second
+	mysql.RegisterReaderHandler("invalid", func() io.Reader { return strings.NewReader("2\tseven\n") })
+	defer mysql.DeregisterReaderHandler("invalid")
+	_, err := f.RunTransaction(ctx, func(transaction *Transaction) error {
+		_, _ = transaction.Exec(ctx, "LOAD DATA LOCAL INFILE 'Reader::invalid' INTO TABLE counters")
+		return f.runIncrement(transaction)
+	})
+	require.EqualValues(t, 1366, sqlclient.GetErrorNumber(err), err)
 }

@@ -120,8 +120,10 @@ func (t *Transaction) Exec(ctx context.Context, query string, arguments ...any) 
 	}
 	result, err := t.session.ExecContext(ctx, query, arguments...)
 	t.recordFailure(t.session.markRetryable(err))
-	if isFileError(err) && loadDataPattern.MatchString(query) {
-		t.failure = err // The driver ends a file normally after a read error, so the server may have loaded a part of it.
+	// After a read error the driver ends the file normally, so the server may have loaded a part of it.
+	// After an error of the server it closes the connection.
+	if (isFileError(err) || t.failure == nil && err != nil) && loadDataPattern.MatchString(query) {
+		t.failure = err
 	}
 	return result, err
 }

@@ -17,8 +17,8 @@ import (
 	"github.com/vinterhall/vinterdb/proof/prooftest"
 )
 
-// startClient returns a client, its events, and the server side of its connection to each log node.
-func startClient(t *testing.T) (*Client, <-chan Event, []*transport.Conn) {
+// startLogNodes runs handle for each connection to one of three log nodes, and returns a replica node's endpoint.
+func startLogNodes(t *testing.T, handle func(ctx context.Context, index int, conn *transport.Conn) error) *transport.Endpoint {
 	genesis := prooftest.NewGenesis(1, 1, 3)
 	var listeners []net.Listener
 	for index := range genesis.LogNodes {
@@ -33,24 +33,31 @@ func startClient(t *testing.T) (*Client, <-chan Event, []*transport.Conn) {
 		require.NoError(t, err)
 		return endpoint
 	}
-	var goroutines, connected sync.WaitGroup
+	var goroutines sync.WaitGroup
 	t.Cleanup(goroutines.Wait)
-	connections := make([]*transport.Conn, len(listeners))
-	connected.Add(len(listeners))
 	for index, listener := range listeners {
-		var once sync.Once
 		server := newEndpoint(genesis.LogNodes[index].Name)
-		server.Handle(Service, func(ctx context.Context, conn *transport.Conn) error {
-			once.Do(func() {
-				connections[index] = conn
-				connected.Done()
-			})
-			<-ctx.Done()
-			return nil
-		})
+		server.Handle(Service, func(ctx context.Context, conn *transport.Conn) error { return handle(ctx, index, conn) })
 		goroutines.Go(func() { _ = server.Serve(t.Context(), listener) })
 	}
-	events, endpoint := make(chan Event, 16), newEndpoint("party1-replica1")
+	return newEndpoint("party1-replica1")
+}
+
+// startClient returns a client, its events, and the server side of its connection to each log node.
+func startClient(t *testing.T) (*Client, <-chan Event, []*transport.Conn) {
+	var goroutines, connected sync.WaitGroup
+	t.Cleanup(goroutines.Wait)
+	connections, firstConnections := make([]*transport.Conn, 3), make([]sync.Once, 3)
+	connected.Add(len(connections))
+	endpoint := startLogNodes(t, func(ctx context.Context, index int, conn *transport.Conn) error {
+		firstConnections[index].Do(func() {
+			connections[index] = conn
+			connected.Done()
+		})
+		<-ctx.Done()
+		return nil
+	})
+	events := make(chan Event, 16)
 	client := New(Config{endpoint, endpoint.Membership, slog.New(slog.DiscardHandler), func(event Event) { events <- event }, time.Now})
 	goroutines.Go(func() { _ = client.Run(t.Context()) })
 	connected.Wait()

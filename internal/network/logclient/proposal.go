@@ -1,6 +1,7 @@
 package logclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,17 +85,29 @@ func exchangeProposal(conn *transport.Conn, change *proof.ConfigChange) (proof.H
 	if err := conn.Send(KindProposal, change.Append(canon.AppendUvarint(nil, uint64(0)))); err != nil {
 		return 0, err
 	}
+	reply, err := receiveFrame(conn, KindReply, decodeReply)
+	if err != nil || reply.Code != CodeInvalid {
+		return reply.Height, cmp.Or(err, reply.Err())
+	}
+	// A follower of another release can refuse what the leader orders.
+	if err := conn.Send(KindPing, nil); err != nil {
+		return 0, err
+	}
+	if status, err := receiveFrame(conn, KindStatus, decodeStatus); err != nil || !status.IsLeader {
+		return 0, cmp.Or(err, fmt.Errorf("a log node that is not the leader refuses the change: %.512q", reply.Detail))
+	}
+	return 0, reply.Err()
+}
+
+// receiveFrame skips frames of other kinds.
+func receiveFrame[T any](conn *transport.Conn, expectedKind byte, decode func([]byte) (T, error)) (frame T, _ error) {
 	for {
 		kind, payload, err := conn.Receive(IdleTimeout)
 		if err != nil {
-			return 0, err
+			return frame, err
 		}
-		if kind == KindReply {
-			reply, err := decodeReply(payload)
-			if err != nil {
-				return 0, err
-			}
-			return reply.Height, reply.Err()
+		if kind == expectedKind {
+			return decode(payload)
 		}
 	}
 }

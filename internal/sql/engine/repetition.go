@@ -38,10 +38,19 @@ type earlierCommit struct {
 }
 
 // findEarlierCommit returns nil unless key has committed or the open transaction is a repetition.
+// An internal error becomes an unknown outcome, because a client takes any final error to mean that key has not committed.
 func (session *Session) findEarlierCommit(key string) (*earlierCommit, error) {
 	if key == "" || session.request.earlier != nil {
 		return session.request.earlier, nil
 	}
+	earlier, err := session.loadEarlierCommit(key)
+	if err != nil && clienterror.Build(err).Code == sqlerror.CodeUnknown {
+		err = sqlerror.NewError(sqlerror.CodeUnknownOutcome, "The idempotency key may have committed, but this node cannot read that transaction; retry on another node: %v", err)
+	}
+	return earlier, err
+}
+
+func (session *Session) loadEarlierCommit(key string) (*earlierCommit, error) {
 	node := session.engine.node
 	snapshot := node.Store().Snapshot()
 	position, isCommitted, err := catalog.LookUpIdempotencyKey(snapshot.GetData, node.Party(), []byte(key))

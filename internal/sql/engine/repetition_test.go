@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
+	"github.com/vinterhall/vinterdb/internal/storage/ledger/ledgertest"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/prooftest"
@@ -416,4 +417,14 @@ func TestSessionMaintenanceDoesNotUseTheKey(t *testing.T) {
 	client.requireResult("affected 0", "ALTER TABLE payments ADD FOREIGN KEY (id) REFERENCES orders (id)")
 	require.Equal(t, "affected 0; not_committed; affected 1; 1",
 		client.runRequest("payment", "SET foreign_key_checks = 1", "SELECT LEDGER_OUTCOME('payment')", "INSERT INTO payments VALUES (1)", "SELECT id FROM payments"))
+}
+
+func TestRepetitionThatCannotReadTheFirstCommitHasAnUnknownOutcome(t *testing.T) {
+	const insert = "INSERT INTO orders () VALUES ()"
+	_, client := connectOrderClient(t, proof.FormatVersion)
+	first := client.runRequest("order", insert)
+	client.ReplacedLedger.Store(ledgertest.OpenStore(t, prooftest.NewGenesis(1, 1, 1)))
+	require.Equal(t, "error 1180", client.connectClient("").runRequest("order", insert))
+	client.ReplacedLedger.Store(nil)
+	require.Equal(t, first, client.runRequest("order", insert))
 }

@@ -1,6 +1,7 @@
 package sqltest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -31,6 +32,8 @@ type Node struct {
 	BeforeLock atomic.Pointer[func() error]
 	// LacksCheckpoint makes ConfirmCommit and AppendReceipt fail, as on a node that is catching up.
 	LacksCheckpoint atomic.Bool
+	// ReplacedLedger, if set, is returned by Ledger, so that reads of the network's batches fail.
+	ReplacedLedger atomic.Pointer[ledger.Store]
 	// ConfirmedHeight is the argument of the last ConfirmCommit.
 	ConfirmedHeight atomic.Uint64
 
@@ -54,7 +57,9 @@ type Node struct {
 func (simulated *Node) Store() *state.Store { return simulated.network.Replay.Store }
 
 // Ledger implements engine.Node.
-func (simulated *Node) Ledger() *ledger.Store { return simulated.network.ledger }
+func (simulated *Node) Ledger() *ledger.Store {
+	return cmp.Or(simulated.ReplacedLedger.Load(), simulated.network.ledger)
+}
 
 // Party implements engine.Node.
 func (simulated *Node) Party() proof.PartyID { return simulated.party }
