@@ -9,6 +9,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/history"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -27,14 +28,41 @@ func (l *loader) listBindings(ctx context.Context, firstHeight, lastHeight proof
 	}
 	bindings := []*source{l.source}
 	for _, schema := range schemas {
-		for _, ordinals := range [][]int{l.assignByColumnName(schema), l.assignByHeader(schema)} {
-			bound := l.bindSchema(schema, ordinals)
-			if len(bound.columns) > 0 && !slices.ContainsFunc(bindings, bound.hasEqualLiterals) {
-				bindings = append(bindings, bound)
-			}
-		}
+		bindings = l.appendBindings(bindings, schema)
 	}
 	return bindings, err
+}
+
+// appendRevertedBindings adds the bindings that listBindings has missed in a range of heights. It reads the table's change list.
+func (l *loader) appendRevertedBindings(ctx context.Context, bindings []*source, firstHeight, lastHeight proof.Height) ([]*source, error) {
+	var heights []proof.Height
+	err := l.scanChanges(ctx, firstHeight, lastHeight, false, func(current *change) {
+		if current.operation == history.OperationAlterTable || current.operation == history.OperationReplaceTable {
+			heights = append(heights, current.height-1, current.height)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, height := range slices.Compact(heights) {
+		if earlier, err := l.readDefinition(ctx, height); err != nil {
+			return nil, err
+		} else if earlier.schema != nil {
+			bindings = l.appendBindings(bindings, earlier.schema)
+		}
+	}
+	return bindings, nil
+}
+
+// appendBindings adds the bindings for schema that are not yet in bindings.
+func (s *source) appendBindings(bindings []*source, schema *table.Schema) []*source {
+	for _, ordinals := range [][]int{s.assignByColumnName(schema), s.assignByHeader(schema)} {
+		bound := s.bindSchema(schema, ordinals)
+		if len(bound.columns) > 0 && !slices.ContainsFunc(bindings, bound.hasEqualLiterals) {
+			bindings = append(bindings, bound)
+		}
+	}
+	return bindings
 }
 
 // definition has a nil schema if no table had the name at height.
@@ -83,10 +111,10 @@ func hasEqualColumns(left, right *table.Schema) bool {
 	return slices.EqualFunc(left.Columns, right.Columns, isEqualColumn)
 }
 
-// isEqualColumn compares the properties that determine a field's literal.
+// isEqualColumn compares the properties that determine a field's literal and its stored value.
 func isEqualColumn(left, right table.Column) bool {
 	return left.Name == right.Name && left.Type.Equal(&right.Type) && left.Nullable == right.Nullable &&
-		left.AutoIncrement == right.AutoIncrement && hasDefault(&left) == hasDefault(&right)
+		left.AutoIncrement == right.AutoIncrement && left.Default == right.Default
 }
 
 // assignByColumnName returns each field's ordinal in earlier. Names that only one of the schemas has are paired in order, as renames.

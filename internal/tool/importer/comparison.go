@@ -23,27 +23,29 @@ func (l *loader) compareWithTable(ctx context.Context, state importState, bindin
 			return false, err
 		}
 	}
-	committed, pending := new(rowIndex), new(rowIndex)
-	err = l.indexRows(ctx, bindings, func(line int) *rowIndex {
-		if line <= state.lastLine {
-			return committed
-		} else if checksOverlap {
-			return pending
+	if checksOverlap {
+		// A row that was stored with a temporary default must be found too.
+		if bindings, err = l.appendRevertedBindings(ctx, bindings, state.first.Height, height); err != nil {
+			return false, err
 		}
-		return nil
+	}
+	committed, pending, err := l.indexRows(ctx, bindings, state.lastLine, checksOverlap)
+	if err != nil {
+		return false, err
+	}
+	var unpaired []rowHashes
+	err = l.scanTable(ctx, height, func(texts rowTexts) {
+		if stored := committed.hashRow(texts); committed.findGroup(stored) < 0 {
+			pending.matchRow(stored)
+		} else if !committed.matchRow(stored) {
+			unpaired = append(unpaired, stored)
+		}
 	})
 	if err != nil {
 		return false, err
 	}
-	committed.sortEntries()
-	pending.sortEntries()
-	err = l.scanTable(ctx, height, func(texts rowTexts) {
-		if !committed.matchRow(texts) {
-			pending.matchRow(texts)
-		}
-	})
-	if err != nil {
-		return false, err
+	for _, row := range committed.completeMatching(unpaired) {
+		pending.matchRow(row)
 	}
 	absentLines := committed.listLines(false)
 	if len(absentLines) > 0 && !l.hasKeylessRow {

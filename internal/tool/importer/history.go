@@ -56,6 +56,7 @@ func (l *loader) scanTable(ctx context.Context, height proof.Height, visit func(
 
 // change is an entry of the table's change list.
 type change struct {
+	height         proof.Height
 	position       proof.Position
 	operation      history.Operation
 	oldRow, newRow sql.NullString
@@ -63,7 +64,7 @@ type change struct {
 }
 
 // scanChanges passes the table's changes in a range of heights to visit, oldest first. It reports the replacement of the
-// table by an empty one as OperationDropTable. Unless readsRows is set, a change has only its position and operation.
+// table by an empty one as OperationDropTable. Unless readsRows is set, a change has only its height, position and operation.
 func (l *loader) scanChanges(ctx context.Context, firstHeight, lastHeight proof.Height, readsRows bool, visit func(*change)) error {
 	// The table's columns get aliases, because their names can equal those of the other columns of LEDGER_CHANGES.
 	formatAlias := func(ordinal int) string { return fmt.Sprintf("column_%d", ordinal) }
@@ -75,7 +76,7 @@ func (l *loader) scanChanges(ctx context.Context, firstHeight, lastHeight proof.
 	}
 	aliases = append(aliases, "old_row", "new_row", "ledger_table", "details")
 	var current change
-	expressions, destinations := []string{"ledger_position", "operation"}, []any{&current.position, &current.operation}
+	expressions, destinations := []string{"height", "ledger_position", "operation"}, []any{&current.height, &current.position, &current.operation}
 	if readsRows {
 		columnExpressions, columnDestinations, texts := l.selectColumns(formatAlias)
 		expressions = append(append(expressions, "old_row", "new_row"), columnExpressions...)
@@ -89,7 +90,7 @@ func (l *loader) scanChanges(ctx context.Context, firstHeight, lastHeight proof.
 			visit(truncation)
 		}
 		if truncation = nil; current.operation == history.OperationReplaceTable {
-			truncation = &change{position: current.position, operation: history.OperationDropTable}
+			truncation = &change{height: current.height, position: current.position, operation: history.OperationDropTable}
 		}
 		l.normalizeTexts(current.texts)
 		visit(&current)

@@ -2,121 +2,82 @@ package importer
 
 import (
 	"cmp"
-	"context"
-	"database/sql"
 	"hash/maphash"
+	"math"
 	"slices"
-	"strings"
-
-	"github.com/vinterhall/vinterdb/internal/base/delimited"
-	"github.com/vinterhall/vinterdb/internal/sql/scalar/jsondoc"
-	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// rowTexts holds a result of formatComparable, or NULL, for each of source.columns.
-type rowTexts []sql.NullString
-
-// formatComparable returns the same text for a value from the file and for that value after the server has stored it.
-func formatComparable(columnType *table.Type, value table.Value) string {
-	if columnType.Kind == table.TypeJSON {
-		document, _ := jsondoc.Parse(value.Text())
-		return string(document)
-	} else if value.IsFloat() && value.Float64() == 0 { // The sign of zero is not stored.
-		return "0"
-	}
-	return columnType.FormatValue(value)
-}
-
-// normalizeTexts converts the server's texts in place, and returns them.
-func (s *source) normalizeTexts(texts rowTexts) rowTexts {
-	for index, text := range texts {
-		columnType := &s.schema.Columns[s.columns[index]].Type
-		if value, err := columnType.Parse(text.String); err == nil && text.Valid {
-			texts[index].String = formatComparable(columnType, value)
-		}
-	}
-	return texts
-}
+// minCachedGroupCount is the size from which equal rows of the table share one result of listGroups.
+const minCachedGroupCount = 8
 
 // rowIndex finds rows of the file by their values. It pairs each with at most one row of the table.
+//
+// A cell whose value the server generates matches any value. The columns that can have such cells are the levels of a trie of
+// hashes, below the hash of all other columns. A lookup therefore visits only prefixes that some line has and that match so far.
 type rowIndex struct {
-	hash maphash.Hash
-	// entries has one or more hashes for each line.
-	entries []indexEntry
-	// masks has a byte for each column, which is 1 if a row takes the default, so that any value matches.
-	masks []string
-	// lines is in ascending order, and isMatched has the same indexes.
-	lines     []int
-	isMatched []bool
+	seed                           maphash.Seed
+	fixedColumns, generatedColumns []int
+	// prefixes holds the inner nodes of the trie.
+	prefixes map[uint64]struct{}
+	// entries holds the leaves, one or more for each line. A group is a run of entries with one hash.
+	entries      []indexEntry
+	cachedGroups map[uint64]*groupList
+	// lines is in ascending order. partners has the same indexes, and holds the paired row of the table, or nil.
+	lines    []int
+	partners []rowHashes
+}
+
+// rowHashes is the root of a row's path in the trie, followed by a hash for each of rowIndex.generatedColumns.
+type rowHashes []uint64
+
+// generatedHash stands for a generated cell in rowHashes.
+const generatedHash = 0
+
+// groupList holds the groups that match a row of the table, each as the index of its first entry.
+type groupList struct {
+	all []int
+	// open is a suffix of all. The groups before it have no unmatched line.
+	open []int
 }
 
 type indexEntry struct {
 	hash uint64
 	// row is an index of rowIndex.lines.
 	row int
-	// matchedCount, in the first entry with a hash, is the number of entries from there on that are known to be matched.
+	// matchedCount, in the first entry of a group, is the number of entries from there on that are known to be matched.
 	matchedCount int
 }
 
-// indexRows adds each row to the index that chooseIndex returns for its line, unless that is nil. A row is indexed with
-// the values that each binding would have stored, because a change of type keeps the old type's rounding and padding.
-func (s *source) indexRows(ctx context.Context, bindings []*source, chooseIndex func(line int) *rowIndex) error {
-	texts, mask := make(rowTexts, len(s.columns)), make([]byte, len(s.columns))
-	fieldIndexes := make([]int, len(s.columns))
-	for index, ordinal := range s.columns {
-		fieldIndexes[index] = slices.Index(s.header.ordinals, ordinal)
+// newRowIndex takes a flag for each of source.columns. Indexes with equal arguments accept each other's rowHashes.
+func newRowIndex(seed maphash.Seed, canBeGenerated []bool) *rowIndex {
+	rows := &rowIndex{seed: seed, prefixes: map[uint64]struct{}{}, cachedGroups: map[uint64]*groupList{}}
+	for index, isGenerated := range canBeGenerated {
+		if isGenerated {
+			rows.generatedColumns = append(rows.generatedColumns, index)
+		} else {
+			rows.fixedColumns = append(rows.fixedColumns, index)
+		}
 	}
-	var boundRow []table.Value
-	return s.scanRows(ctx, func(line int, fields []delimited.Field, row []table.Value) error {
-		rows := chooseIndex(line)
-		if rows == nil {
-			return nil
-		}
-		rows.lines, rows.isMatched = append(rows.lines, line), append(rows.isMatched, false)
-		for _, binding := range bindings {
-			boundRow = slices.Grow(boundRow[:0], len(binding.schema.Columns))[:len(binding.schema.Columns)]
-			if binding != s && len(binding.convertRecord(boundRow, line, fields)) > 0 {
-				continue
-			}
-			for index, ordinal := range s.columns {
-				column := &s.schema.Columns[ordinal]
-				texts[index], mask[index] = describeValue(column, column, row[ordinal])
-				if boundOrdinal := binding.header.ordinals[fieldIndexes[index]]; binding != s && boundOrdinal >= 0 && !boundRow[boundOrdinal].IsNull() {
-					texts[index], mask[index] = describeValue(column, &binding.schema.Columns[boundOrdinal], boundRow[boundOrdinal])
-				}
-			}
-			rows.addEntry(texts, mask)
-		}
-		return nil
-	})
+	return rows
 }
 
-// describeValue returns the text and the mask in column of a value that was written to original.
-func describeValue(column, original *table.Column, value table.Value) (_ sql.NullString, mask byte) {
-	if value.IsNull() && (!column.Nullable || column.AutoIncrement) {
-		return sql.NullString{}, 1
-	} else if value.IsNull() {
-		return sql.NullString{}, 0
-	} else if column.Type.Equal(&original.Type) {
-		return sql.NullString{String: formatComparable(&column.Type, value), Valid: true}, 0
-	}
-	text := original.Type.FormatValue(value)
-	converted, err := column.Type.Parse(text)
-	if value.IsFloat() && column.Type.Kind == table.TypeDouble { // The shortest text of a FLOAT denotes another DOUBLE.
-		converted = table.NewFloat64(value.Float64())
-	}
-	if err == nil {
-		text = formatComparable(&column.Type, converted)
-	}
-	return sql.NullString{String: text, Valid: true}, 0
+func (rows *rowIndex) addLine(line int) {
+	rows.lines, rows.partners = append(rows.lines, line), append(rows.partners, nil)
 }
 
-// addEntry adds a hash for the last line.
-func (rows *rowIndex) addEntry(texts rowTexts, mask []byte) {
-	if !slices.Contains(rows.masks, string(mask)) {
-		rows.masks = append(rows.masks, string(mask))
+// addEntry adds a leaf for the last line.
+func (rows *rowIndex) addEntry(texts rowTexts, isGenerated []bool) {
+	hashes := rows.hashRow(texts)
+	entry := indexEntry{hash: hashes[0], row: len(rows.lines) - 1}
+	for level, index := range rows.generatedColumns {
+		if level > 0 {
+			rows.prefixes[entry.hash] = struct{}{}
+		}
+		if isGenerated[index] {
+			hashes[level+1] = generatedHash
+		}
+		entry.hash = rows.combineHashes(entry.hash, hashes[level+1])
 	}
-	entry := indexEntry{hash: rows.hashRow(texts, string(mask)), row: len(rows.lines) - 1}
 	for index := len(rows.entries) - 1; index >= 0 && rows.entries[index].row == entry.row; index-- {
 		if rows.entries[index] == entry {
 			return
@@ -130,39 +91,102 @@ func (rows *rowIndex) sortEntries() {
 	slices.SortFunc(rows.entries, func(left, right indexEntry) int {
 		return cmp.Or(cmp.Compare(left.hash, right.hash), cmp.Compare(left.row, right.row))
 	})
-	// A row of the table is paired with the line that leaves the fewest values open.
-	slices.SortStableFunc(rows.masks, func(left, right string) int { return strings.Count(left, "\x01") - strings.Count(right, "\x01") })
 }
 
-// findEntries returns the entries from the first one that matches texts under mask, or nil.
-func (rows *rowIndex) findEntries(texts rowTexts, mask string) []indexEntry {
-	index, isFound := slices.BinarySearchFunc(rows.entries, rows.hashRow(texts, mask), func(entry indexEntry, hash uint64) int { return cmp.Compare(entry.hash, hash) })
-	if !isFound {
-		return nil
+func (rows *rowIndex) combineHashes(left, right uint64) uint64 {
+	return maphash.Comparable(rows.seed, [2]uint64{left, right})
+}
+
+func (rows *rowIndex) hashRow(texts rowTexts) rowHashes {
+	hashes := make(rowHashes, 1, 1+len(rows.generatedColumns))
+	for _, index := range rows.fixedColumns {
+		hashes[0] = rows.combineHashes(hashes[0], maphash.Comparable(rows.seed, texts[index]))
 	}
-	return rows.entries[index:]
+	for _, index := range rows.generatedColumns {
+		hashes = append(hashes, maphash.Comparable(rows.seed, texts[index]))
+	}
+	return hashes
 }
 
-// findLine returns the first line that matches texts, or 0.
-func (rows *rowIndex) findLine(texts rowTexts) int {
-	for _, mask := range rows.masks {
-		if entries := rows.findEntries(texts, mask); entries != nil {
-			return rows.lines[entries[0].row]
+// appendGroups appends the groups below node that match cells, until there are maxCount. A value from the file precedes a generated one.
+func (rows *rowIndex) appendGroups(groups []int, node uint64, cells []uint64, maxCount int) []int {
+	if len(cells) == 0 {
+		if group, isFound := slices.BinarySearchFunc(rows.entries, node, func(entry indexEntry, hash uint64) int { return cmp.Compare(entry.hash, hash) }); isFound {
+			return append(groups, group)
 		}
+		return groups
+	}
+	for _, cell := range [...]uint64{cells[0], generatedHash} {
+		child := rows.combineHashes(node, cell)
+		if _, exists := rows.prefixes[child]; len(groups) < maxCount && (exists || len(cells) == 1) {
+			groups = rows.appendGroups(groups, child, cells[1:], maxCount)
+		}
+	}
+	return groups
+}
+
+// findGroup returns the first group that matches a row of the table, or -1.
+func (rows *rowIndex) findGroup(stored rowHashes) int {
+	if groups := rows.appendGroups(nil, stored[0], stored[1:], 1); groups != nil {
+		return groups[0]
+	}
+	return -1
+}
+
+// listGroups returns all groups that match a row of the table.
+func (rows *rowIndex) listGroups(stored rowHashes) *groupList {
+	var key uint64
+	for _, hash := range stored {
+		key = rows.combineHashes(key, hash)
+	}
+	groups := rows.cachedGroups[key]
+	if groups == nil {
+		all := rows.appendGroups(nil, stored[0], stored[1:], math.MaxInt)
+		if groups = (&groupList{all: all, open: all}); len(all) >= minCachedGroupCount {
+			rows.cachedGroups[key] = groups
+		}
+	}
+	return groups
+}
+
+// findLine returns a line that matches texts, or 0.
+func (rows *rowIndex) findLine(texts rowTexts) int {
+	if group := rows.findGroup(rows.hashRow(texts)); group >= 0 {
+		return rows.lines[rows.entries[group].row]
 	}
 	return 0
 }
 
+// advanceCursor returns the row of the entry at offset *cursor in group and increments *cursor. It returns -1 at the group's end.
+func (rows *rowIndex) advanceCursor(group int, cursor *int) int {
+	index := group + *cursor
+	if index == len(rows.entries) || rows.entries[index].hash != rows.entries[group].hash {
+		return -1
+	}
+	*cursor++
+	return rows.entries[index].row
+}
+
 // matchRow pairs a row of the table with an unmatched line, and reports whether there was one.
-func (rows *rowIndex) matchRow(texts rowTexts) bool {
-	for _, mask := range rows.masks {
-		entries := rows.findEntries(texts, mask)
-		for entries != nil && entries[0].matchedCount < len(entries) && entries[entries[0].matchedCount].hash == entries[0].hash {
-			row := entries[entries[0].matchedCount].row
-			if entries[0].matchedCount++; !rows.isMatched[row] {
-				rows.isMatched[row] = true
-				return true
-			}
+func (rows *rowIndex) matchRow(stored rowHashes) bool {
+	// The first group is nearly always that of the row's own line, so the others need not be listed.
+	if group := rows.findGroup(stored); group < 0 || rows.matchInGroup(stored, group) {
+		return group >= 0
+	}
+	for groups := rows.listGroups(stored); len(groups.open) > 0; groups.open = groups.open[1:] {
+		if rows.matchInGroup(stored, groups.open[0]) {
+			return true
+		}
+	}
+	return false
+}
+
+func (rows *rowIndex) matchInGroup(stored rowHashes, group int) bool {
+	cursor := &rows.entries[group].matchedCount
+	for row := rows.advanceCursor(group, cursor); row >= 0; row = rows.advanceCursor(group, cursor) {
+		if rows.partners[row] == nil {
+			rows.partners[row] = stored
+			return true
 		}
 	}
 	return false
@@ -170,20 +194,9 @@ func (rows *rowIndex) matchRow(texts rowTexts) bool {
 
 func (rows *rowIndex) listLines(isMatched bool) (lines []int) {
 	for row, line := range rows.lines {
-		if rows.isMatched[row] == isMatched {
+		if (rows.partners[row] != nil) == isMatched {
 			lines = append(lines, line)
 		}
 	}
 	return lines
-}
-
-func (rows *rowIndex) hashRow(texts rowTexts, mask string) uint64 {
-	rows.hash.Reset()
-	maphash.WriteComparable(&rows.hash, mask)
-	for index, text := range texts {
-		if mask[index] == 0 {
-			maphash.WriteComparable(&rows.hash, text)
-		}
-	}
-	return rows.hash.Sum64()
 }
