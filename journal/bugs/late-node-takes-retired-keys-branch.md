@@ -10,8 +10,12 @@
 - **Fix:** After its start and after an outage of 5 s, a node first asks its peers for a replacement that is included under a checkpoint of the new keys. That restricts it to their branch.
   Preferring the longest chain of changes was rejected, because a forger can copy the changes. So was a checkpoint of the new keys alone: the log node of an approved but
   unrecorded proposal can sign a genuine one, and could then have stalled every restarting node.
-  A node still takes the branch if no informed peer of this release answers within 1 s. That has no fix: the node then receives exactly what it would in a network that
+  At first the restriction ended when the peer delivered no batches. An independent model-run test of operations lost a write that way, with a sibling that had pruned them.
+  It now lasts until the node has the replacement, restarts or follows a recovery. Only keys that could also sign the node a branch can forge the proof.
+  Still open: a sibling that has pruned the replacement's own header proves nothing while its verifier is down. It would have to retain that header and its path.
+  A node also takes the branch if no informed peer of this release answers within 1 s. That has no fix: the node then receives exactly what it would in a network that
   never replaced its log and whose other parties are down, where it must commit. A current membership file prevents it.
 - **Cost:** A new peer service. One connection per verifier and sibling at each start and after each outage, and a delay of 1 s if one of them hangs.
-- **Test:** `TestLateNodeIgnoresARetiredLogThatRunsFromAnOldDisk` in `test/membership/retired_log_test.go`; `TestLateNodePrefersTheBranchThatRetiredItsLogKeys` and the expected failure
+- **Test:** `TestLateNodeIgnoresARetiredLogThatRunsFromAnOldDisk` in `test/membership/retired_log_test.go`; `TestLateNodePrefersTheBranchThatRetiredItsLogKeys`,
+  `TestUndeliveredSuccessorStillExcludesRetiredLogKeys` and the expected failures `TestPrunedSiblingProvesTheSuccessorWithoutItsVerifier` and
   `TestLateNodeRefusesRetiredLogKeysWithoutAnHonestPeer` in `internal/network/relay/successor_test.go`; `TestFallbackSourceCannotServeABranchOfRetiredLogKeys` in `fallback_test.go` beside it.

@@ -26,6 +26,9 @@ type successorSurvey struct {
 	contactAt atomic.Pointer[time.Time]
 	// mutex makes all links wait for one survey.
 	mutex sync.Mutex
+	// newest is the proven successor with the highest changeHeight, or nil. It applies even if no holder delivers its
+	// branch. That lets no peer halt the node, except with keys that could also sign it a branch and then stop.
+	newest atomic.Pointer[successor]
 	// pending holds the successors whose holders are yet to be followed, newest first. It may be nil.
 	pending atomic.Pointer[[]successor]
 	// results wakes followSuccessors.
@@ -49,6 +52,9 @@ func (subscriber *Subscriber) recordContact(ctx context.Context) error {
 				return err // The next link repeats the survey, so a source cannot skip it by disconnecting.
 			}
 			if len(successors) > 0 {
+				if subscriber.getSuccessor() == nil || successors[0].changeHeight > survey.newest.Load().changeHeight {
+					survey.newest.Store(&successors[0])
+				}
 				survey.pending.Store(&successors)
 				select {
 				case survey.results <- struct{}{}:
@@ -87,20 +93,17 @@ func (subscriber *Subscriber) findSuccessors(ctx context.Context) []successor {
 	return successors
 }
 
-// getSuccessor returns the membership that the ledger must reach next, or nil.
+// getSuccessor returns the membership that the ledger must reach next, or nil. A recovery into a later epoch voids
+// the successor, because it may abandon the replacement.
 func (subscriber *Subscriber) getSuccessor() *proof.Membership {
-	pending := subscriber.survey.pending.Load()
-	if pending == nil || len(*pending) == 0 {
+	newest, config := subscriber.survey.newest.Load(), &subscriber.config
+	if newest == nil || config.Store.Height() >= newest.changeHeight || config.Endpoint.Membership().Epoch > newest.membership.Epoch {
 		return nil
 	}
-	if first := (*pending)[0]; subscriber.config.Store.Height() < first.changeHeight {
-		return first.membership
-	}
-	return nil
+	return newest.membership
 }
 
-// followSuccessors takes batches from each holder in turn. It drops a successor whose holder does not deliver its
-// branch, so that a false claim only delays the node.
+// followSuccessors takes batches from each holder in turn, once. If none delivers, followFallbackSources retries all peers.
 func (subscriber *Subscriber) followSuccessors(ctx context.Context) error {
 	survey := &subscriber.survey
 	for ctx.Err() == nil {

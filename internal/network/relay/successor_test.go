@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/base/bugtest"
@@ -75,15 +76,52 @@ func TestNodeSurveysAgainAfterAnOutage(t *testing.T) {
 	require.NotNil(t, late.getSuccessor())
 }
 
-func TestUndeliveredSuccessorOnlyDelaysTheNode(t *testing.T) {
-	network := newTestNetwork(t)
-	logNode, claimant, late := network.startServer("log1"), network.startServer("party1-verifier"), network.startServer("party1-replica1")
-	ledgertest.CommitBatch(t, logNode.store, nil, []byte("genuine"))
-	commitLogReplacement(t, claimant.store)
-	claimant.endpoint.Handle(ServiceName, func(context.Context, *transport.Conn) error { return nil })
-	logNode.startHeartbeats()
+// startWithUndeliveredSuccessor returns after late has failed to get batches from the only holder of a successor.
+func startWithUndeliveredSuccessor(t *testing.T, network *testNetwork) (holder, late *testNode) {
+	for _, name := range []string{"party1-replica3", "party1-verifier"} {
+		require.NoError(t, network.listeners[name].Close())
+	}
+	holder, late = network.startServer("party1-replica2"), network.startServer("party1-replica1")
+	commitLogReplacement(t, holder.store)
+	holder.endpoint.Handle(ServiceName, func(context.Context, *transport.Conn) error { return nil })
 	late.startSubscriber()
-	waitUntil(t, "the node follows its log", func() bool { return late.isCurrentWith(logNode) })
+	waitUntil(t, "the connection to the holder ends", func() bool {
+		pending := late.survey.pending.Load()
+		return pending != nil && len(*pending) == 0
+	})
+	return holder, late
+}
+
+func startRetiredLog(t *testing.T, network *testNetwork) *testNode {
+	retired := network.startServer("log1")
+	ledgertest.CommitBatch(t, retired.store, nil, []byte("forged"))
+	retired.startHeartbeats()
+	return retired
+}
+
+func TestUndeliveredSuccessorStillExcludesRetiredLogKeys(t *testing.T) {
+	network := newTestNetwork(t)
+	retired := startRetiredLog(t, network)
+	holder, late := startWithUndeliveredSuccessor(t, network)
+	late.followFallbackSource(t.Context(), retired.self)
+	require.Zero(t, late.store.Height())
+	require.Zero(t, late.GetNewestConfirmation())
+
+	holder.endpoint.Handle(ServiceName, holder.server.ServeConnection)
+	waitUntil(t, "the holder's batches arrive", func() bool { return late.store.CheckpointHeight() == holder.store.Height() })
+	require.Equal(t, holder.store.LastHeader(), late.store.LastHeader())
+	require.Nil(t, late.getSuccessor())
+}
+
+func TestLaterEpochEndsAnUndeliveredSuccessor(t *testing.T) {
+	network := newTestNetwork(t)
+	startRetiredLog(t, network)
+	_, late := startWithUndeliveredSuccessor(t, network)
+	require.NotNil(t, late.getSuccessor())
+	recovered := *late.endpoint.Membership()
+	recovered.Epoch++
+	late.endpoint.SetMembership(&recovered)
+	require.Nil(t, late.getSuccessor())
 }
 
 func TestSignatureOfAnUnrecordedLogNodeProvesNoSuccessor(t *testing.T) {
@@ -113,4 +151,25 @@ func TestLateNodeRefusesRetiredLogKeysWithoutAnHonestPeer(t *testing.T) {
 		}
 	}
 	bugtest.ExpectFailure(t, "journal/bugs/late-node-takes-retired-keys-branch.md", violation)
+}
+
+func TestPrunedSiblingProvesTheSuccessorWithoutItsVerifier(t *testing.T) {
+	store, err := ledger.Open(ledger.Options{
+		FS: vfs.NewMem(), Directory: "/ledger", Genesis: prooftest.NewGenesis(1, 3, 1), SegmentBytes: 16 << 10, CacheBytes: 1, IsPrunable: true,
+		History: func([]byte) ([]byte, error) { return nil, errors.New("connection refused") },
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, store.Close()) })
+	server, quorumHash := &Server{store: store}, store.Membership().Latest().GetQuorumHash()
+	commitLogReplacement(t, store)
+	for range 300 {
+		ledgertest.CommitBatch(t, store, nil, []byte("genuine"))
+	}
+	_, err = server.encodeSuccessor(quorumHash)
+	require.NoError(t, errors.Join(err, store.SyncRepairs()))
+	require.NoError(t, store.Prune(200))
+	require.EqualValues(t, 199, store.PrunedHeight())
+
+	_, err = server.encodeSuccessor(quorumHash)
+	bugtest.ExpectFailure(t, "journal/bugs/late-node-takes-retired-keys-branch.md", err)
 }
