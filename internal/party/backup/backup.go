@@ -147,10 +147,13 @@ func (copier Copier) RestoreBackup(ctx context.Context, directory, dataDirectory
 	}
 	defer lock.Close()
 	storeNames := []string{partynode.LedgerDirectoryName, partynode.StateDirectoryName}
+	stagingDirectory := filepath.Join(dataDirectory, partynode.RestoreDirectoryName)
+	if err := revertLedgerRename(stagingDirectory, dataDirectory); err != nil {
+		return Summary{}, err
+	}
 	if err := checkEmptyDirectory(dataDirectory); err != nil {
 		return Summary{}, err
 	}
-	stagingDirectory := filepath.Join(dataDirectory, partynode.RestoreDirectoryName)
 	if err := os.RemoveAll(stagingDirectory); err != nil {
 		return Summary{}, err
 	}
@@ -176,6 +179,23 @@ func (copier Copier) RestoreBackup(ctx context.Context, directory, dataDirectory
 		}
 	}
 	return summary, nil
+}
+
+// revertLedgerRename moves the ledger back to stagingDirectory if a restore was killed between its two renames.
+// No node has used that ledger, because a node first deletes stagingDirectory.
+func revertLedgerRename(stagingDirectory, dataDirectory string) error {
+	hasOnlyStore := func(directory, presentName, absentName string) bool {
+		names, err := vfs.Default.List(directory)
+		return err == nil && slices.Contains(names, presentName) && !slices.Contains(names, absentName)
+	}
+	const ledgerName, stateName = partynode.LedgerDirectoryName, partynode.StateDirectoryName
+	if !hasOnlyStore(stagingDirectory, stateName, ledgerName) || !hasOnlyStore(dataDirectory, ledgerName, stateName) {
+		return nil
+	}
+	if err := os.Rename(filepath.Join(dataDirectory, ledgerName), filepath.Join(stagingDirectory, ledgerName)); err != nil {
+		return err
+	}
+	return durable.SyncDirectory(vfs.Default, dataDirectory)
 }
 
 // checkEmptyDirectory also refuses indexes and markers, which would describe another ledger than the restored one.

@@ -184,6 +184,25 @@ func TestKilledRestoreLeavesUsableDataDirectory(t *testing.T) {
 	})
 }
 
+func TestRestoreKilledBetweenRenamesCanBeRepeated(t *testing.T) {
+	f, dataDirectory := newFixture(t), t.TempDir()
+	restoreBackup := func() error {
+		_, err := f.RestoreBackup(t.Context(), f.directory, dataDirectory, proof.RoleReplica)
+		return err
+	}
+	require.NoError(t, restoreBackup())
+	stagingDirectory := filepath.Join(dataDirectory, partynode.RestoreDirectoryName)
+	stagedLedger := filepath.Join(stagingDirectory, partynode.LedgerDirectoryName)
+	require.NoError(t, os.MkdirAll(stagedLedger, 0o700))
+	require.NoError(t, os.Rename(filepath.Join(dataDirectory, partynode.StateDirectoryName), filepath.Join(stagingDirectory, partynode.StateDirectoryName)))
+	require.ErrorContains(t, restoreBackup(), "it holds ledger", "a ledger beside a staged ledger is not the restore's own")
+
+	require.NoError(t, os.Remove(stagedLedger))
+	require.NoError(t, restoreBackup())
+	require.NoDirExists(t, stagingDirectory)
+	require.ErrorContains(t, restoreBackup(), "it holds ledger, state")
+}
+
 func TestEditedRowWithValidChecksumIsNotRestored(t *testing.T) {
 	f, dataDirectory := newFixture(t), t.TempDir()
 	path := filepath.Join(f.directory, "history", "logs", fmt.Sprintf("table-%d.records", catalog.FirstUserTableID))
