@@ -7,11 +7,13 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/role/verifier/console"
@@ -83,4 +85,25 @@ func TestProofsRevealNoValueLostUnderFormerName(t *testing.T) {
 		require.NotContains(t, string(bundle), secret, name)
 		require.NotContains(t, string(bundle), hex.EncodeToString([]byte(secret)), name)
 	}
+}
+
+func TestProofsRevealNoKeyLostUnderFormerName(t *testing.T) {
+	const secret = "confidential"
+	network := startNetwork(t)
+	last := network.executeSQL("party1", "CREATE TABLE payroll (id VARCHAR(20) PRIMARY KEY, note VARCHAR(20), KEY by_note (note)) COLLATE utf8mb4_bin",
+		"INSERT INTO payroll VALUES ('a', 'public'), ('"+secret+"', 'public'), ('d', '"+secret+"')", "DELETE FROM payroll WHERE id <> 'a'", "RENAME TABLE payroll TO incoming")
+	limited := network.issueToken("limited", time.Hour, httpapi.ScopeAudit, "trade.incoming")
+	network.WaitForStatus(verifierName, func(status httpapi.Status) bool { return status.QuorumHeight > last.Height })
+
+	var violation error
+	for _, selection := range [][]string{{"--from=0", "--to=zz"}, {"--key=b"}, {"--index=by_note", "--from=0", "--to=zz"}} {
+		result, output := network.runAudit(limited, append([]string{"prove", "--table=trade.incoming"}, selection...)...)
+		if result.ExitCode != 0 {
+			require.Contains(t, result.Stderr, "trade.payroll", selection)
+		}
+		if strings.Contains(output, hex.EncodeToString([]byte(secret))) {
+			violation = fmt.Errorf("the proof for %q has a key of a row that was deleted under the former name", selection)
+		}
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/proof-reveals-keys-of-former-name.md", violation)
 }
