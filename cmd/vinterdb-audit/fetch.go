@@ -1,12 +1,9 @@
 package main
 
 import (
-	"errors"
 	"flag"
 	"os"
 	"path/filepath"
-	"strconv"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -15,7 +12,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/audit/auditor"
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/tool/verifycommand"
-	"github.com/vinterhall/vinterdb/proof/claim"
 	"github.com/vinterhall/vinterdb/proof/offline"
 )
 
@@ -79,13 +75,10 @@ func (session *session) newChangesCommand() *cobra.Command {
 	command.Flags().StringArrayVar(&query.Key, "key", nil, "`value` of the next primary key column (default all rows)")
 	var requirements verifycommand.Requirements
 	var flags flag.FlagSet
-	flags.Func("part", "`NUMBER/COUNT`: one of COUNT equal shares of a list that is too large for one file", func(text string) (err error) {
-		query.Part, err = parsePart(text)
-		return err
-	})
-	requirements.AddCompletenessFlag(&flags)
+	requirements.AddCompletenessFlags(&flags)
 	command.Flags().AddGoFlagSet(&flags)
 	session.setFetchAction(command, func(client *auditor.Client) (*auditor.Answer, error) {
+		query.Part = requirements.GetPart()
 		answer, err := client.FetchChanges(command.Context(), query)
 		if err != nil {
 			return nil, err
@@ -94,17 +87,6 @@ func (session *session) newChangesCommand() *cobra.Command {
 	})
 	requireFlags(command, "output")
 	return command
-}
-
-func parsePart(text string) (claim.Part, error) {
-	numberText, countText, _ := strings.Cut(text, "/")
-	number, numberErr := strconv.ParseUint(numberText, 10, 32)
-	count, countErr := strconv.ParseUint(countText, 10, 32)
-	part := claim.Part{Number: uint32(number), Count: uint32(count)}
-	if numberErr != nil || countErr != nil || part.IsWhole() || part.Validate() != nil {
-		return claim.Part{}, errors.New("expected NUMBER/COUNT, with a COUNT of at least 2 and a NUMBER from 1 to COUNT")
-	}
-	return part, nil
 }
 
 func (session *session) newTablesCommand() *cobra.Command {

@@ -45,9 +45,10 @@ func describeChanges(trust *proof.Trust, document *claim.ChangesDocument) (*Repo
 	}
 	gaps := append(listGaps(verified), listKeyGaps(verified, document.Key)...)
 	if part := document.Part; !part.IsWhole() {
+		report.Part, report.IsCompletePart = part, len(gaps) == 0
 		gaps = append(gaps, fmt.Sprintf("INCOMPLETE: this is part %d of %d of the changes to rows. The other parts of the same heights have the rest.", part.Number, part.Count))
 	}
-	report.Question.Key, report.Question.Part, report.IsIncomplete = document.Key, document.Part, len(gaps) > 0
+	report.Question.Key, report.IsIncomplete = document.Key, len(gaps) > 0
 	otherCount := len(verified.Changes) - len(selectChangesOfName(verified.Changes, document.Name))
 	report.AddSentence("At height %d (%s), table %s had received %s%s from height %d on.", report.Height, report.Time, document.Quote(),
 		report.formatChangeCount(len(verified.Changes)-otherCount), describeKey(document.Key), report.FromHeight)

@@ -46,6 +46,9 @@ type Report struct {
 	EarlierChanges []Change `json:"earlier_changes,omitempty"`
 	// IsIncomplete says that Changes may lack entries or values. Summary says which.
 	IsIncomplete bool `json:"incomplete,omitempty"`
+	// Part is set for one part of a change list, which is always incomplete. IsCompletePart says that it has no other gap.
+	Part           claim.Part `json:"part,omitzero"`
+	IsCompletePart bool       `json:"-"`
 	// RowCount is set for proofs of rows and for exports.
 	RowCount *uint64 `json:"row_count,omitempty"`
 
@@ -67,7 +70,6 @@ type Question struct {
 	Range  claim.KeyRange
 	// Key is the primary key of a change list.
 	Key   []string
-	Part  claim.Part
 	Party string
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/claim"
 	"github.com/vinterhall/vinterdb/proof/history"
 	"github.com/vinterhall/vinterdb/proof/offline"
 )
@@ -226,6 +227,34 @@ func TestIncompleteListNeedsExplicitFlag(t *testing.T) {
 	require.NoFileExists(t, path)
 	require.True(t, network.parseReport(network.runOnline("changes", append(arguments, "--require-complete=false")...)).IsIncomplete)
 	requireFailure(t, network.runOffline("verify", path), cli.ExitCheckFailed, "is incomplete")
+}
+
+func TestPartFlagAcceptsNoOtherGap(t *testing.T) {
+	network := startNetwork(t)
+	const creation = "CREATE TABLE lots (id INT PRIMARY KEY)"
+	for _, statement := range []string{creation, "INSERT INTO lots VALUES (1), (2)", "DROP TABLE lots"} {
+		network.executeSQL("party1", statement)
+	}
+	firstHeight := network.executeSQL("party1", creation).Height
+	lastHeight := network.executeSQL("party1", "INSERT INTO lots VALUES (3), (4)").Height
+	path := filepath.Join(t.TempDir(), "part.json")
+	report := network.parseReport(network.runOnline("changes", "--table", "trade.lots", "--from-height", fmt.Sprint(firstHeight),
+		"--to-height", fmt.Sprint(lastHeight), "--part", "1/2", "--output", path))
+	require.Equal(t, "1/2", report.Part.String())
+	require.Zero(t, network.runOffline("verify", path, "--part", "1/2").ExitCode)
+	requireFailure(t, network.runOffline("verify", path), cli.ExitCheckFailed, "--part 1/2 accepts")
+	requireFailure(t, network.runOffline("verify", path, "--part", "2/2", "--require-complete=false"), cli.ExitCheckFailed, "not part 2/2")
+
+	// The edited document claims the heights of the dropped table, but omits that table.
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	var document claim.ChangesDocument
+	require.NoError(t, json.Unmarshal(content, &document))
+	document.FromHeight, document.Definitions, document.Vacancies = 1, document.Definitions[len(document.Definitions)-1:], nil
+	content, err = json.Marshal(document)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	requireFailure(t, network.runOffline("verify", path, "--part", "1/2"), cli.ExitCheckFailed, "whether another table had that name")
 }
 
 func TestRequireCountersignedRejectsAttestedReceipt(t *testing.T) {

@@ -26,8 +26,8 @@ func (client *Client) checkAnswer(query *audit.Query, report *offline.Report) er
 		return newMismatchError("from_time", query.FromTime, question.FromTime)
 	case !matchesTime(query.Time, question.Time):
 		return newMismatchError("time", query.Time, question.Time)
-	case query.Part != question.Part:
-		return newMismatchError("part", query.Part, question.Part)
+	case query.Part != report.Part:
+		return newMismatchError("part", query.Part, report.Part)
 	case query.Party != question.Party:
 		return newMismatchError("party", query.Party, question.Party)
 	}

@@ -8,10 +8,12 @@ import (
 	"flag"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/vinterhall/vinterdb/internal/base/cli/output"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/claim"
 	"github.com/vinterhall/vinterdb/proof/offline"
 )
 
@@ -63,6 +65,7 @@ func (options *Options) WriteReport(writer io.Writer, report *offline.Report) er
 type Requirements struct {
 	expectedOutcome                                  proof.Status
 	requiresQuorum, requiresComplete, allowsAttested bool
+	expectedPart                                     claim.Part
 }
 
 // AddFlags defines the flags that set requirements.
@@ -77,12 +80,30 @@ func (requirements *Requirements) AddFlags(flags *flag.FlagSet) {
 	})
 	flags.BoolVar(&requirements.requiresQuorum, "require-countersigned", false, "fail unless a quorum of parties countersigned the claim")
 	flags.BoolVar(&requirements.allowsAttested, "allow-attested", false, "let --expect accept an outcome that only one replica node attests")
-	requirements.AddCompletenessFlag(flags)
+	requirements.AddCompletenessFlags(flags)
 }
 
-// AddCompletenessFlag defines the only flag of AddFlags that applies to a requested change list.
-func (requirements *Requirements) AddCompletenessFlag(flags *flag.FlagSet) {
+// AddCompletenessFlags defines the flags of AddFlags that apply to a requested change list.
+func (requirements *Requirements) AddCompletenessFlags(flags *flag.FlagSet) {
 	flags.BoolVar(&requirements.requiresComplete, "require-complete", true, "fail if the report is marked as incomplete")
+	flags.Func("part", "`NUMBER/COUNT`: expect this one of COUNT equal shares of a change list that is too large for one file", func(text string) (err error) {
+		requirements.expectedPart, err = parsePart(text)
+		return err
+	})
+}
+
+// GetPart returns the value of the flag --part.
+func (requirements *Requirements) GetPart() claim.Part { return requirements.expectedPart }
+
+func parsePart(text string) (claim.Part, error) {
+	numberText, countText, _ := strings.Cut(text, "/")
+	number, numberErr := strconv.ParseUint(numberText, 10, 32)
+	count, countErr := strconv.ParseUint(countText, 10, 32)
+	part := claim.Part{Number: uint32(number), Count: uint32(count)}
+	if numberErr != nil || countErr != nil || part.IsWhole() || part.Validate() != nil {
+		return claim.Part{}, errors.New("expected NUMBER/COUNT, with a COUNT of at least 2 and a NUMBER from 1 to COUNT")
+	}
+	return part, nil
 }
 
 // VerifyPath is offline.VerifyPath, and also fails if the document does not meet requirements.
@@ -106,6 +127,12 @@ func (requirements *Requirements) CheckReport(report *offline.Report) error {
 	case expected != "" && report.CountersignedHeight == 0 && !requirements.allowsAttested:
 		return proof.NewInvalidError("only one replica node attests the outcome %s; get a countersigned receipt from LEDGER_RECEIPT(%d), or trust that node with --allow-attested",
 			report.Outcome, report.Position)
+	case !requirements.expectedPart.IsWhole() && report.Part != requirements.expectedPart:
+		return proof.NewInvalidError("the %s document is authentic, but not part %s of a change list", report.Type, requirements.expectedPart)
+	case report.IsCompletePart && report.Part == requirements.expectedPart:
+		return nil
+	case requirements.requiresComplete && report.IsCompletePart:
+		return proof.NewInvalidError("the document is only one part of a change list, which --part %s accepts", report.Part)
 	case requirements.requiresComplete && report.IsIncomplete:
 		gaps := slices.DeleteFunc(slices.Clone(report.Summary), func(sentence string) bool { return !strings.HasPrefix(sentence, "INCOMPLETE") })
 		return proof.NewInvalidError("the document is incomplete, which --require-complete=false accepts. %s", strings.Join(gaps, " "))
