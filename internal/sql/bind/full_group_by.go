@@ -125,6 +125,10 @@ func listDependencies(node plan.Node, parts plan.Parts) (dependencies []dependen
 		}
 	case *plan.Filter:
 		for _, condition := range node.Conditions {
+			// As in MySQL, a local time counts as one value although it can occur twice.
+			if condition.IsLocalTimeEquality() && condition.Args[0].Op == scalar.OpColumn {
+				addDependency([]int{condition.Args[0].Index}, condition.Args[1])
+			}
 			for index, operand := range condition.Args {
 				if condition.Op == scalar.OpEqual && operand.Op == scalar.OpColumn {
 					addDependency([]int{operand.Index}, condition.Args[1-index])

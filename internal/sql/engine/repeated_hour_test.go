@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 )
 
@@ -57,4 +58,16 @@ func TestSkippedTimeLiesBetweenTwoTimestamps(t *testing.T) {
 		query := "SELECT COALESCE(SUM(id), 0) FROM arrivals WHERE arrived_at " + operator + " '2026-03-29 02:30:00'"
 		assert.Equal(t, expected, sqltest.QueryText(t, db, query), query)
 	}
+}
+
+func TestLocalTimeEqualityDeterminesAGroupedColumn(t *testing.T) {
+	_, _, db := startNode(t, nil)
+	db.SetMaxOpenConns(1)
+	sqltest.ExecuteAll(t, db, "SET time_zone = 'Europe/Stockholm', sql_mode = 'ONLY_FULL_GROUP_BY,STRICT_TRANS_TABLES'",
+		"CREATE TABLE prices (item INT, valid_from TIMESTAMP, price INT, PRIMARY KEY (item, valid_from))", "INSERT INTO prices VALUES (1, '2025-01-01 01:00:00', 5)")
+	for _, condition := range []string{"valid_from = '2025-01-01 01:00:00'", "'2025-01-01 01:00:00' = valid_from AND price > 0"} {
+		assert.Equal(t, "5", sqltest.QueryText(t, db, "SELECT price FROM prices WHERE "+condition+" GROUP BY item"), condition)
+		assert.Equal(t, "2026", sqltest.QueryText(t, db, "SELECT YEAR(valid_from) + COUNT(*) FROM prices WHERE "+condition), condition)
+	}
+	requireCode(t, db, sqlerror.CodeNotInGroupBy, "SELECT price FROM prices WHERE valid_from IN ('2025-01-01 01:00:00', '2025-01-02 01:00:00') GROUP BY item")
 }

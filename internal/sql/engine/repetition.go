@@ -144,8 +144,9 @@ func (execution *execution) repeatStatement(cached *statement, fingerprint reque
 	results := session.statementResults
 	err = session.runAttempt(true, isAutocommit, func(transaction *txn.Transaction) (err error) {
 		// The account of the first attempt gets its answer even if it has lost a privilege since.
-		if earlier.record != nil && earlier.record.User != session.userName {
-			if err := execution.checkRepetitionPrivileges(cached); err != nil {
+		isAuthorized := earlier.record == nil || earlier.record.User == session.userName
+		if !isAuthorized {
+			if isAuthorized, err = execution.checkRepetitionPrivileges(cached, earlier); err != nil {
 				return err
 			}
 		}
@@ -158,6 +159,10 @@ func (execution *execution) repeatStatement(cached *statement, fingerprint reque
 			recorded, err = execution.deriveResult(cached, earlier)
 		} else {
 			recorded, err = session.matchStatement(fingerprint)
+		}
+		if err == nil && !isAuthorized {
+			return sqlerror.NewError(sqlerror.CodeUnknownOutcome, "The idempotency key already committed at position %d under another account, and nothing was written again. "+
+				"The schema has changed, so this account's privileges for the statement cannot be checked; repeat it under the first account", earlier.Position)
 		}
 		return err
 	})
@@ -188,6 +193,10 @@ func (session *Session) matchStatement(fingerprint requestrecord.Fingerprint) (r
 	request, earlier, start := &session.request, session.request.earlier, 0
 	if count := len(earlier.matchedIndexes); count > 0 {
 		start = earlier.matchedIndexes[count-1] + 1
+		if request.statements[count-1].RefusedCount < earlier.record.Statements[start-1].RefusedCount {
+			request.countRefusal()
+			return requestrecord.Statement{}, earlier.newRecordedError(sqlerror.CodeTransactionTooLarge)
+		}
 	}
 	offset := slices.IndexFunc(earlier.record.Statements[start:], func(other requestrecord.Statement) bool { return other.Fingerprint == fingerprint })
 	if offset < 0 {
@@ -196,10 +205,13 @@ func (session *Session) matchStatement(fingerprint requestrecord.Fingerprint) (r
 	earlier.matchedIndexes, request.statements = append(earlier.matchedIndexes, start+offset), append(request.statements, requestrecord.Statement{})
 	recorded := earlier.record.Statements[start+offset]
 	if recorded.ErrorCode != 0 {
-		return recorded, sqlerror.NewError(recorded.ErrorCode,
-			"The statement had this error in the transaction that committed under the idempotency key at position %d", earlier.Position)
+		return recorded, earlier.newRecordedError(recorded.ErrorCode)
 	}
 	return recorded, nil
+}
+
+func (earlier *earlierCommit) newRecordedError(code sqlerror.Code) error {
+	return sqlerror.NewError(code, "The statement had this error in the transaction that committed under the idempotency key at position %d", earlier.Position)
 }
 
 // repeatCommit gives the statement that ends a transaction the result of earlier.

@@ -41,6 +41,17 @@ func (request *requestState) checkKey(key string) error {
 	return sqlerror.NewError(sqlerror.CodeTransactionInProgress, "The transaction has written under the idempotency key %q, which cannot change before COMMIT or ROLLBACK", request.key)
 }
 
+// countRefusal counts a write statement that fails with error 1197 and is not added to statements.
+func (request *requestState) countRefusal() {
+	if len(request.statements) == 0 {
+		return
+	}
+	last := &request.statements[len(request.statements)-1]
+	previousSize := last.ComputeEncodedSize()
+	last.RefusedCount++
+	request.statementBytes += last.ComputeEncodedSize() - previousSize
+}
+
 // errKeyCommitted ends an attempt whose idempotency key has committed since it began. It does not reach the client.
 var errKeyCommitted = errors.New("the idempotency key has committed")
 
@@ -55,6 +66,7 @@ func (execution *execution) executeRequest(cached *statement, file []byte, run f
 		request.hasUnrecordedStatement = session.isInTransaction()
 		return result, err
 	} else if len(request.statements) == MaxRequestStatements {
+		request.countRefusal()
 		return dml.Result{}, sqlerror.NewError(sqlerror.CodeTransactionTooLarge, "A transaction with an idempotency key can run %d write statements", MaxRequestStatements)
 	}
 	request.file = file
@@ -66,6 +78,7 @@ func (execution *execution) executeRequest(cached *statement, file []byte, run f
 		return execution.repeatStatement(cached, fingerprint, earlier)
 	}
 	if session.transaction != nil && !session.isReadOnly() && session.transaction.GetFreeBytes() < session.computeRecordSize() {
+		request.countRefusal()
 		return dml.Result{}, sqlerror.NewError(sqlerror.CodeTransactionTooLarge, "The transaction has no room to record another write statement under its idempotency key")
 	}
 	if session.commitsAlone(cached) {

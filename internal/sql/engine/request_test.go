@@ -3,6 +3,7 @@ package engine_test
 import (
 	databasesql "database/sql"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -95,4 +96,39 @@ func TestFencedAttemptWaitsForTheOneThatFencedIt(t *testing.T) {
 	first.requireResult("error 1213", "COMMIT")
 	require.GreaterOrEqual(t, time.Since(start), workDuration)
 	second.requireResult("affected 0", "COMMIT")
+}
+
+func TestRepetitionHasTheRefusalsOfAFullRecord(t *testing.T) {
+	genesis := prooftest.NewGenesis(3, 1, 3)
+	genesis.Limits.MaxTransactionBytes, genesis.Limits.MaxRowBytes = 64<<10, 1<<10
+	client := startServer(t, sqltest.NewNetworkFromGenesis(t, genesis), true).connectClient("", "CREATE TABLE notes (id INT PRIMARY KEY, content TEXT)")
+	var inserts []string
+	for id := range 400 {
+		inserts = append(inserts, fmt.Sprintf("INSERT INTO notes VALUES (%d, REPEAT('a', 900))", id))
+	}
+	// The last INSERT is refused, and succeeds after the rollback. The record then fills again.
+	statements := slices.Concat([]string{"BEGIN", "SAVEPOINT initial"}, inserts, []string{"ROLLBACK TO initial", inserts[len(inserts)-1]}, inserts[:len(inserts)-1])
+	expected := client.runRequest("notes", append(statements, "COMMIT")...)
+	require.Contains(t, expected, "error 1197; affected 0; affected 1")
+	require.True(t, strings.HasSuffix(expected, "error 1197; affected 0"), expected)
+	require.Equal(t, expected, client.runRequest("notes", append(statements, "COMMIT")...))
+
+	actual := client.runRequest("notes", append(statements, "DELETE FROM notes", "COMMIT")...)
+	require.True(t, strings.HasSuffix(actual, "error 1197; error 1440; error 1440"), actual)
+}
+
+func TestRepetitionByAnotherAccountNeedsItsPrivilegesAfterASchemaChange(t *testing.T) {
+	const update = "UPDATE orders SET amount = LAST_INSERT_ID(id + 41) WHERE name = 'oak'"
+	statements := []string{"BEGIN", "DELETE FROM orders WHERE missing_column = 1", update, "COMMIT"}
+	for _, change := range []string{"RENAME TABLE orders TO old_orders", "DROP TABLE orders", "ALTER TABLE orders RENAME COLUMN amount TO total"} {
+		_, admin := connectOrderClient(t, proof.FormatVersion)
+		clerk, guest := admin.connectUser("clerk", "SELECT, UPDATE, DELETE"), admin.connectUser("guest", "UPDATE")
+		expected := admin.runRequest("transaction", statements...)
+		require.Equal(t, "affected 0; error 1054; affected 1, id 42; affected 0", expected)
+		expectedUpdate := admin.runRequest("update", update)
+		admin.requireResult("affected 0", change)
+		assert.Equal(t, "error 1142", guest.runRequest("update", update), change)
+		assert.Equal(t, expectedUpdate, clerk.runRequest("update", update), change)
+		assert.Equal(t, expected, clerk.runRequest("transaction", statements...), change)
+	}
 }

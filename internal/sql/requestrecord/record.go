@@ -31,6 +31,8 @@ type Statement struct {
 	HasAssignedID bool
 	AssignedID    uint64
 	Result        dml.Result
+	// RefusedCount is the number of write statements directly after this one that failed because the record had no room for them.
+	RefusedCount uint64
 }
 
 func (record *Record) appendEncoding(buffer []byte) []byte {
@@ -44,7 +46,7 @@ func (record *Record) appendEncoding(buffer []byte) []byte {
 func (statement *Statement) appendEncoding(buffer []byte) []byte {
 	buffer = canon.AppendUvarint(append(buffer, statement.Fingerprint[:]...), statement.ErrorCode)
 	buffer = canon.AppendBool(canon.AppendBool(buffer, statement.IsUndone), statement.HasAssignedID)
-	return statement.Result.AppendEncoding(canon.AppendUvarint(buffer, statement.AssignedID))
+	return canon.AppendUvarint(statement.Result.AppendEncoding(canon.AppendUvarint(buffer, statement.AssignedID)), statement.RefusedCount)
 }
 
 // ComputeEncodedSize returns the bytes that the statement adds to a record.
@@ -60,7 +62,7 @@ func decodeRecord(encoded []byte) (*Record, error) {
 		statement := &record.Statements[index]
 		reader.ReadInto(statement.Fingerprint[:])
 		statement.ErrorCode, statement.IsUndone, statement.HasAssignedID = sqlerror.Code(reader.ReadUvarint32()), reader.ReadBool(), reader.ReadBool()
-		statement.AssignedID, statement.Result = reader.ReadUvarint(), dml.ReadResult(&reader)
+		statement.AssignedID, statement.Result, statement.RefusedCount = reader.ReadUvarint(), dml.ReadResult(&reader), reader.ReadUvarint()
 	}
 	return record, reader.Finish()
 }

@@ -94,6 +94,11 @@ func compareByLocalTime(op Op, timestamp, other *Expr) *Expr {
 	return NewAnd(compare(op, last), NewOr(compare(OpGreaterOrEqual, transition), compare(op, first)))
 }
 
+// IsLocalTimeEquality reports whether node is the expansion of an equality between node.Args[0] and a constant local time.
+func (node *Expr) IsLocalTimeEquality() bool {
+	return node.Op == OpIn && len(node.Args) == 3 && node.Args[1].Name == nameFirstOccurrence && node.Args[2].Name == nameLastOccurrence
+}
+
 // isLocalTimeConstant reports whether operand is a result of toComparedDatetime that converts a local time to a TIMESTAMP.
 // NOW() is an instant.
 func isLocalTimeConstant(operand *Expr) bool {
