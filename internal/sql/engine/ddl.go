@@ -81,7 +81,40 @@ func (session *Session) finishRepeatedDDL(statement *parse.Statement) error {
 			return err
 		}
 	}
+	commit := session.statement.commit
+	if isSame, err := session.namesCommittedTable(planned.Table, commit); err != nil {
+		return newUnappliedCounterError(commit, planned.NextAutoIncrement, err)
+	} else if !isSame {
+		session.addWarning("Warning", sqlerror.NewError(sqlerror.CodeUnknown, "AUTO_INCREMENT = %d was not applied again: table '%s' was dropped, renamed or replaced after position %d",
+			planned.NextAutoIncrement, planned.Table.Table, commit.Position))
+		return nil
+	}
 	return session.setNextAutoIncrement(planned)
+}
+
+// namesCommittedTable reports whether name has the same table ID as when the schema change of commit took effect.
+func (session *Session) namesCommittedTable(name ddl.Name, commit Commit) (bool, error) {
+	store, height := session.engine.node.Store(), commit.Height
+	snapshot := store.Snapshot()
+	if _, hadJob, err := catalog.ReadJobResult(snapshot.GetData, commit.Position); err != nil {
+		return false, err
+	} else if hadJob {
+		height = ledgerdb.FindJobEndHeight(snapshot, commit.Position)
+	}
+	current := snapshot.Catalog().FindTable(name.Database, name.Table)
+	if current == nil || current.SchemaHeight <= height {
+		return current != nil, nil
+	}
+	earlier, err := store.SnapshotAt(height)
+	if err != nil {
+		return false, err
+	}
+	committed := earlier.Catalog().FindSchema(name.Database, name.Table)
+	return committed != nil && committed.ID == current.Schema.ID, nil
+}
+
+func newUnappliedCounterError(commit Commit, requested uint64, cause error) error {
+	return sqlerror.NewError(sqlerror.CodeUnknownOutcome, "The schema change committed at position %d, but AUTO_INCREMENT = %d may not be applied: %v", commit.Position, requested, cause)
 }
 
 // setNextAutoIncrement applies the table option AUTO_INCREMENT, and warns unless its value is the next one.
@@ -97,7 +130,7 @@ func (session *Session) setNextAutoIncrement(planned *ddl.Plan) error {
 	}
 	if requested > 1 {
 		if err := node.ObserveAutoIncrement(session.Context(), schema.ID, requested-1); err != nil && session.statement.commit.Position != 0 {
-			return sqlerror.NewError(sqlerror.CodeUnknownOutcome, "The schema change committed at position %d, but AUTO_INCREMENT = %d may not be applied: %v", session.statement.commit.Position, requested, err)
+			return newUnappliedCounterError(session.statement.commit, requested, err)
 		} else if err != nil {
 			return err
 		}

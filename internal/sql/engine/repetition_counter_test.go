@@ -1,0 +1,41 @@
+package engine_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+func TestRepetitionKeepsTheCounterOfALaterTable(t *testing.T) {
+	for _, version := range []uint32{2, proof.FormatVersion} {
+		_, client := connectOrderClient(t, version)
+		for name, text := range map[string]string{
+			"orders":   "ALTER TABLE orders ADD INDEX (amount), AUTO_INCREMENT = 500",
+			"invoices": "CREATE TABLE invoices (id INT AUTO_INCREMENT PRIMARY KEY) AUTO_INCREMENT = 500",
+		} {
+			require.Equal(t, "affected 0", client.runRequest(name, text))
+			for _, replacement := range [][]string{{"TRUNCATE " + name}, {"DROP TABLE " + name, "CREATE TABLE " + name + " (id INT AUTO_INCREMENT PRIMARY KEY)"}} {
+				client.connectClient("", replacement...)
+				require.Equal(t, "affected 0", client.runRequest(name, text))
+				client.requireResult("affected 1, id 1", "INSERT INTO "+name+" () VALUES ()")
+			}
+		}
+	}
+}
+
+func TestRepetitionRaisesTheCounterAfterARewriteOrALaterAlteration(t *testing.T) {
+	for text, laterStatements := range map[string][]string{
+		"ALTER TABLE orders MODIFY amount VARCHAR(9), AUTO_INCREMENT = 500": nil,
+		"ALTER TABLE orders ADD fee INT, AUTO_INCREMENT = 500":              {"ALTER TABLE orders ADD tax INT"},
+	} {
+		_, client := connectOrderClient(t, 2)
+		client.LosesOutcomes.Store(true)
+		require.Equal(t, "error 1180", client.connectClient("").runRequest("migration", text))
+		client.LosesOutcomes.Store(false)
+		client.connectClient("", laterStatements...)
+		require.Equal(t, "affected 0", client.runRequest("migration", text))
+		client.requireResult("affected 1, id 500", "INSERT INTO orders () VALUES ()")
+	}
+}
