@@ -15,10 +15,13 @@ const maxJobsPerParty = 16
 // alterTable installs target, which it takes over, at once if the existing rows need no attention, and
 // otherwise starts a job.
 func (run *commandRun) alterTable(target *table.Schema, nextAutoIncrement uint64) error {
-	altered, err := run.authorizeIdleTable(target.ID, run.classifyAlteration(target.ID, target))
+	alterationImpact := run.classifyAlteration(target.ID, target)
+	altered, err := run.authorizeIdleTable(target.ID, alterationImpact)
 	if err != nil {
 		return err
 	}
+	// A quorum may validate the foreign keys of any table, which gives it no right to the counter.
+	raise := catalog.CounterRaise{Minimum: nextAutoIncrement, HasQuorum: run.proposal.needsQuorum && alterationImpact != impactValidation}
 	current := altered.Schema
 	if !isDerivedFrom(target, current) {
 		return newAbort(proof.OutcomeSchemaChanged, "").withTable(current.ID)
@@ -37,7 +40,7 @@ func (run *commandRun) alterTable(target *table.Schema, nextAutoIncrement uint64
 	}
 	isRewrite := needsRewrite(current, target)
 	if !isRewrite && !needsScan(current, target) && !run.canExceedRowLimit(current, target) {
-		if err := run.raiseCounter(run.party.ID, target, nextAutoIncrement); err != nil {
+		if err := run.raiseCounter(run.party.ID, target, raise); err != nil {
 			return err
 		}
 		return run.installSchema(target, altered.Predecessor)
@@ -58,7 +61,7 @@ func (run *commandRun) alterTable(target *table.Schema, nextAutoIncrement uint64
 		err = run.reserveIndexIDs(altered, target)
 	}
 	if err == nil && nextAutoIncrement != 0 {
-		err = run.stageSystemRow(catalog.EncodePendingCounterRow(current.ID, nextAutoIncrement))
+		err = run.stageSystemRow(catalog.EncodePendingCounterRow(current.ID, raise))
 	}
 	if err != nil {
 		return err

@@ -39,28 +39,32 @@ func (executor *executor) advanceCounter(party proof.PartyID, schema *table.Sche
 	return first, executor.stageSystemRow(catalog.EncodeCounterRow(schema.ID, first+count))
 }
 
-// raiseCounter applies txbody.AlterTable.NextAutoIncrement, which may be 0. A value that the counter has passed needs no permission.
-func (executor *executor) raiseCounter(party proof.PartyID, schema *table.Schema, minimum uint64) error {
-	if minimum == 0 {
+// raiseCounter applies txbody.AlterTable.NextAutoIncrement. It needs the permission and share of party,
+// unless the counter has passed the value or a quorum authorizes it.
+func (executor *executor) raiseCounter(party proof.PartyID, schema *table.Schema, raise catalog.CounterRaise) error {
+	if raise.Minimum == 0 {
 		return nil
 	}
 	next, err := catalog.ReadCounter(executor.getData, schema.ID)
-	if err == nil && next < minimum {
-		_, err = executor.advanceCounter(party, schema, 0, minimum)
+	if err != nil || next >= raise.Minimum {
+		return err
+	} else if raise.HasQuorum {
+		return executor.stageSystemRow(catalog.EncodeCounterRow(schema.ID, raise.Minimum))
 	}
+	_, err = executor.advanceCounter(party, schema, 0, raise.Minimum)
 	return err
 }
 
 // takePendingCounter returns and deletes the NextAutoIncrement of the command that started job.
-func (executor *executor) takePendingCounter(job *catalog.Job) (uint64, error) {
+func (executor *executor) takePendingCounter(job *catalog.Job) (catalog.CounterRaise, error) {
 	if !executor.rules.HasAtomicAutoIncrement() {
-		return 0, nil
+		return catalog.CounterRaise{}, nil
 	}
-	next, err := catalog.ReadPendingCounter(executor.getData, job.Table)
-	if next == 0 || err != nil {
-		return 0, err
+	raise, err := catalog.ReadPendingCounter(executor.getData, job.Table)
+	if raise.Minimum == 0 || err != nil {
+		return raise, err
 	}
-	return next, executor.stageSystemRow(catalog.EncodePendingCounterRow(job.Table, 0))
+	return raise, executor.stageSystemRow(catalog.EncodePendingCounterRow(job.Table, catalog.CounterRaise{}))
 }
 
 // controlsTable reports whether party may make any change to the table alone.

@@ -41,3 +41,28 @@ func TestCommandWithACounterNeedsFormatVersion3(t *testing.T) {
 	require.NoError(t, schema.Finalize())
 	requireAbort(t, proof.OutcomeMalformed, "body encoding", ledger.RunCommands(1, txbody.CreateTable{Schema: schema, NextAutoIncrement: 500}))
 }
+
+func TestQuorumRaisesTheCounterWithoutTheVotersRights(t *testing.T) {
+	t.Parallel()
+	const expected = catalog.MaxAutoIncrement - 1 // Exceeds every party's share.
+	for name, edit := range map[string]func(*table.Schema){
+		"no job":  func(target *table.Schema) { target.Comment = "a" },
+		"scan":    func(target *table.Schema) { target.Columns[1].Nullable = false },
+		"rewrite": func(target *table.Schema) { target.Columns[2].Type = bigIntType },
+	} {
+		ledger := replaytest.New(t, replaytest.Options{})
+		schema := newItemSchema("items")
+		schema.Columns[0].AutoIncrement, schema.Policy.QuorumControlled = true, true
+		schema.Policy.Insert.Restricted, schema.Policy.Insert.Parties = true, []proof.PartyID{1}
+		command := newAlter(t, ledger.CreateTable(1, schema), edit)
+		command.NextAutoIncrement = expected
+		requireMissingVotes(t, ledger, 1, 2, command)
+		requireMissingVotes(t, ledger, 0, 3, command)
+		for ledger.Store.Snapshot().Catalog().HasJobs() {
+			ledger.RunJobStep()
+		}
+		actual, err := catalog.ReadCounter(ledger.Store.Snapshot().GetData, findSchema(ledger, "items").ID)
+		require.NoError(t, err)
+		require.Equal(t, uint64(expected), actual, name)
+	}
+}

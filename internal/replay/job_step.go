@@ -154,7 +154,7 @@ func (executor *executor) completeJob(job *catalog.Job) error {
 	if err := executor.validateTarget(current.Schema, job.Target); err != nil {
 		return err
 	}
-	nextAutoIncrement, err := executor.takePendingCounter(job)
+	raise, err := executor.takePendingCounter(job)
 	if err != nil {
 		return err
 	}
@@ -164,7 +164,7 @@ func (executor *executor) completeJob(job *catalog.Job) error {
 	target := job.Target.Clone()
 	target.Version = current.Schema.Version
 	if !job.IsRewrite() {
-		if err := executor.raiseCounter(job.Party, target, nextAutoIncrement); err != nil {
+		if err := executor.raiseCounter(job.Party, target, raise); err != nil {
 			return err
 		}
 		return executor.installSchema(target, current.Predecessor)
@@ -176,7 +176,7 @@ func (executor *executor) completeJob(job *catalog.Job) error {
 	if err := executor.stageSystemRows(current.EncodeDeletion(), catalog.EncodeCounterRow(target.ID, nextValue)); err != nil {
 		return err
 	}
-	if err := executor.raiseCounter(job.Party, target, nextAutoIncrement); err != nil {
+	if err := executor.raiseCounter(job.Party, target, raise); err != nil {
 		return err
 	}
 	for _, child := range listChildren(executor.catalog.ListReferences(job.Table)) {

@@ -42,18 +42,32 @@ func ReadCounter(get Getter, id table.ID) (uint64, error) {
 // pendingCounterBase plus a table's ID is the key in Counters of the value that the table's job applies when it completes.
 const pendingCounterBase = 1 << 62
 
-// EncodePendingCounterRow returns a row of Counters, or its deletion if next is 0.
-func EncodePendingCounterRow(id table.ID, next uint64) Row {
-	if next == 0 {
-		return encodeDeletion(Counters, newNumber(pendingCounterBase+id))
-	}
-	return EncodeCounterRow(pendingCounterBase+id, next)
+// quorumFlag is added to the stored value of a CounterRaise with HasQuorum.
+const quorumFlag = 1 << 62
+
+// CounterRaise is the option AUTO_INCREMENT of a command that alters a table.
+type CounterRaise struct {
+	// Minimum is 0 if the command has no such option.
+	Minimum uint64
+	// HasQuorum is set if the command applies only with a quorum's votes.
+	HasQuorum bool
 }
 
-// ReadPendingCounter returns the value of EncodePendingCounterRow, or 0.
-func ReadPendingCounter(get Getter, id table.ID) (uint64, error) {
+// EncodePendingCounterRow returns a row of Counters, or its deletion if raise.Minimum is 0.
+func EncodePendingCounterRow(id table.ID, raise CounterRaise) Row {
+	value := raise.Minimum
+	if value == 0 {
+		return encodeDeletion(Counters, newNumber(pendingCounterBase+id))
+	} else if raise.HasQuorum {
+		value |= quorumFlag
+	}
+	return EncodeCounterRow(pendingCounterBase+id, value)
+}
+
+// ReadPendingCounter returns the value of EncodePendingCounterRow, or the zero value.
+func ReadPendingCounter(get Getter, id table.ID) (CounterRaise, error) {
 	values, _, err := readRow(get, Counters, newNumber(pendingCounterBase+id))
-	return values[1].Uint(), err
+	return CounterRaise{Minimum: values[1].Uint() &^ quorumFlag, HasQuorum: values[1].Uint()&quorumFlag != 0}, err
 }
 
 // EncodeVoteRow returns a row of Votes.
