@@ -1,12 +1,14 @@
 package schema_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
@@ -48,4 +50,42 @@ func TestNoPartyUsesUpAnothersAutoIncrementValues(t *testing.T) {
 	executeAll(concurrent, "INSERT INTO narrow VALUES (63)", "INSERT INTO narrow VALUES (65), (127)")
 	require.Equal(t, "66", executeAll(owner, "INSERT INTO narrow VALUES (NULL)"))
 	require.Equal(t, "64", executeAll(concurrent, "INSERT INTO narrow VALUES (NULL)"))
+}
+
+func TestEarlierVotersNodeAppliesTheAutoIncrementOption(t *testing.T) {
+	t.Parallel()
+	network := clustertest.Start(t, cluster.Options{Topology: clustertest.SmallTopology})
+	first, last := network.Dial("party1-replica1", sqlclient.Options{}), network.Dial("party2-replica1", sqlclient.Options{})
+	// execute runs statement on conn and waits until both nodes have applied it.
+	execute := func(conn *sqlclient.Conn, statement string) {
+		t.Helper()
+		_, err := conn.Exec(statement)
+		require.NoError(t, err, statement)
+		height, err := conn.QueryText("SELECT LEDGER_HEIGHT()")
+		require.NoError(t, err)
+		for _, waiter := range []*sqlclient.Conn{first, last} {
+			_, err := waiter.QueryText("SELECT WAIT_FOR_HEIGHT(" + height + ", 60)")
+			require.NoError(t, err)
+		}
+	}
+	generateID := func() string {
+		execute(first, "INSERT INTO events VALUES ()")
+		id, err := first.QueryText("SELECT LAST_INSERT_ID()")
+		require.NoError(t, err)
+		return id
+	}
+	execute(first, "CREATE TABLE events (id INT AUTO_INCREMENT PRIMARY KEY) POLICY (ALTER BY QUORUM)")
+	require.Equal(t, "1", generateID())
+	const alteration = "ALTER TABLE events ADD fee INT, AUTO_INCREMENT = 7000"
+	_, err := first.Exec(alteration)
+	require.EqualValues(t, 1644, sqlclient.GetErrorNumber(err), err)
+	execute(last, alteration)
+	var violation error
+	if id := generateID(); id != "7000" {
+		violation = fmt.Errorf("generated id=%s, expected 7000", id)
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/cached-block-ignores-auto-increment-option.md", violation)
+
+	execute(first, "ALTER TABLE events AUTO_INCREMENT = 7000")
+	require.Equal(t, "7000", generateID(), "the journal's workaround")
 }
