@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
@@ -225,4 +226,31 @@ func TestViewOfAnEarlierReleaseKeepsItsRelaxedRules(t *testing.T) {
 	fixture.storeView("earlier", "SELECT * FROM products JOIN stock ON sku = code", "")
 	assertStatementError(t, fixture.db, "SELECT id FROM earlier", "Error 1052")
 	assertStatementError(t, fixture.db, "SELECT 1 FROM earlier WHERE sku = code", "Error 1267")
+}
+
+func TestComparingFunctionsAndUsingRefuseTwoCollations(t *testing.T) {
+	fixture := newViewFixture(t,
+		"CREATE TABLE products (id INT PRIMARY KEY, sku VARCHAR(20)) COLLATE utf8mb4_general_ci", "INSERT INTO products VALUES (1, 'a')",
+		"CREATE TABLE stock (quantity INT PRIMARY KEY, sku VARCHAR(20)) COLLATE utf8mb4_unicode_ci", "INSERT INTO stock VALUES (40, 'A')")
+	for _, condition := range []string{"STRCMP(products.sku, stock.sku) = 0", "FIND_IN_SET(products.sku, stock.sku)", "products.sku REGEXP stock.sku"} {
+		query := "SELECT quantity FROM products JOIN stock ON " + condition
+		assertStatementError(t, fixture.db, query, "Error 1267")
+		fixture.storeView("earlier", query, "")
+		require.Equal(t, "40", sqltest.QueryText(t, fixture.db, "SELECT quantity FROM earlier"), query)
+	}
+	fixture.storeView("earlier", "SELECT quantity FROM products JOIN stock USING (sku)", "")
+	assertStatementError(t, fixture.db, "SELECT quantity FROM earlier", "Error 1267")
+}
+
+func TestViewOfAnEarlierReleaseAggregatesAndJoinsTwoCollations(t *testing.T) {
+	fixture := newViewFixture(t, "CREATE TABLE products (sku VARCHAR(20) PRIMARY KEY) COLLATE utf8mb4_general_ci",
+		"CREATE TABLE stock (sku VARCHAR(20) PRIMARY KEY) COLLATE utf8mb4_unicode_ci")
+	for _, query := range []string{
+		"SELECT COUNT(*) AS total FROM products JOIN stock USING (sku)",
+		"SELECT COUNT(*) AS total FROM products, stock HAVING MAX(products.sku) = MAX(stock.sku)",
+	} {
+		fixture.storeView("earlier", query, "")
+		_, err := fixture.db.Exec("SELECT total FROM earlier")
+		bugtest.ExpectFailure(t, "journal/bugs/upgrade-breaks-views.md", err)
+	}
 }

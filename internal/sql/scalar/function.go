@@ -23,6 +23,8 @@ type function struct {
 	bind    func(*boundCall) (*Expr, error)
 	// acceptsNull passes NULL arguments to compute. Otherwise they make the result NULL.
 	acceptsNull bool
+	// comparesStrings refuses string arguments among which no collation takes precedence.
+	comparesStrings bool
 	// isTotal says that only a NULL argument gives NULL, and isNeverNull that nothing does.
 	isTotal, isNeverNull bool
 	stability            Stability
@@ -142,6 +144,9 @@ func (binder *Binder) newFunctionCall(name string, definition *function, sources
 		}
 	}
 	collation, err := binder.deriveCollation(collated)
+	if err == nil && definition.comparesStrings && collation.coercibility == coercibilityNone {
+		collation.collation, err = chooseComparisonCollation(collated)
+	}
 	if err != nil {
 		return nil, err
 	}

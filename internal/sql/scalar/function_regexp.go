@@ -13,16 +13,16 @@ import (
 )
 
 var regexpFunctions = map[string]*function{
-	"regexp_like": {signature: "string string [text]", isTotal: true, deriveType: returns(BooleanType), compute: func(ctx *Context, node *Expr, args []table.Value) table.Value {
+	"regexp_like": {signature: "string string [text]", comparesStrings: true, isTotal: true, deriveType: returns(BooleanType), compute: func(ctx *Context, node *Expr, args []table.Value) table.Value {
 		compiled := ctx.compileRegexp(node, args, 2)
 		if compiled != nil && compiled.isLongSearch(args[0].Text()) {
 			return table.NewBool(compiled.MatchReader(&cancelableReader{ctx, args[0].Text()}))
 		}
 		return table.NewBool(compiled != nil && compiled.MatchString(args[0].Text()))
 	}},
-	"regexp_substr":  {signature: "string string [integer] [integer] [text]", deriveType: returnsFirstLength, compute: computeRegexpSubstring},
-	"regexp_instr":   {signature: "string string [integer] [integer] [integer] [text]", isTotal: true, deriveType: returns(IntegerType), compute: computeRegexpPosition},
-	"regexp_replace": {signature: "string string text [integer] [integer] [text]", deriveType: returnsString(MaxResultSize), compute: computeRegexpReplace},
+	"regexp_substr":  {signature: "string string [integer] [integer] [text]", comparesStrings: true, deriveType: returnsFirstLength, compute: computeRegexpSubstring},
+	"regexp_instr":   {signature: "string string [integer] [integer] [integer] [text]", comparesStrings: true, isTotal: true, deriveType: returns(IntegerType), compute: computeRegexpPosition},
+	"regexp_replace": {signature: "string string text [integer] [integer] [text]", comparesStrings: true, deriveType: returnsString(MaxResultSize), compute: computeRegexpReplace},
 }
 
 // A search takes at most one step for each byte of the text and instruction of the pattern.

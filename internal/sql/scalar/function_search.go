@@ -13,10 +13,10 @@ var searchFunctions = map[string]*function{
 	"instr": {signature: "any any", bind: func(call *boundCall) (*Expr, error) {
 		return call.binder.newFunctionCall("locate", functions["locate"], call.args[1], call.args[0])
 	}},
-	"strcmp": {signature: "string string", isTotal: true, deriveType: returns(newIntegerType(1, false)), compute: func(_ *Context, node *Expr, args []table.Value) table.Value {
+	"strcmp": {signature: "string string", comparesStrings: true, isTotal: true, deriveType: returns(newIntegerType(1, false)), compute: func(_ *Context, node *Expr, args []table.Value) table.Value {
 		return table.NewInt(int64(node.comparator.Compare(args[0], args[1])))
 	}},
-	"find_in_set":     {signature: "string string", isTotal: true, deriveType: returns(IntegerType), compute: computeFindInSet},
+	"find_in_set":     {signature: "string string", comparesStrings: true, isTotal: true, deriveType: returns(IntegerType), compute: computeFindInSet},
 	"substring_index": {signature: "string text integer", deriveType: returnsFirstLength, compute: computeSubstringIndex},
 	"replace": {signature: "string text text", compute: computeReplace, deriveType: func(call *boundCall) Type {
 		growth := min(max(call.args[2].Type.CountCharacters(), 1), MaxResultSize)
