@@ -185,7 +185,7 @@ func TestOverlappingCallReportsThatAnotherCommittedItsKey(t *testing.T) {
 	f.requireCounter(1)
 }
 
-func TestRepeatedLoadDataSucceedsAfterItsFileWasRemoved(t *testing.T) {
+func TestLoadDataWithoutItsFileIsNotConfirmedByItsKey(t *testing.T) {
 	f, path := newFixture(t, 1), filepath.Join(t.TempDir(), "counters.tsv")
 	require.NoError(t, os.WriteFile(path, []byte("2\t7\n"), 0o600))
 	mysql.RegisterLocalFile(path)
@@ -193,9 +193,12 @@ func TestRepeatedLoadDataSucceedsAfterItsFileWasRemoved(t *testing.T) {
 	first, err := f.ExecWithKey(t.Context(), "delivery", "LOAD DATA LOCAL INFILE ? INTO TABLE counters", path)
 	require.NoError(t, err)
 	require.NoError(t, os.Remove(path))
-	repeated, err := f.ExecWithKey(t.Context(), "delivery", "LOAD DATA LOCAL INFILE ? INTO TABLE counters", path)
+	_, err = f.ExecWithKey(t.Context(), "delivery", "LOAD DATA LOCAL INFILE ? INTO TABLE counters", path)
+	require.ErrorAs(t, err, new(*UnknownOutcomeError))
+	require.ErrorIs(t, err, os.ErrNotExist)
+	receipt, err := f.ResolveKey(t.Context(), "delivery")
 	require.NoError(t, err)
-	require.Equal(t, Result{Receipt: first.Receipt, WasCommittedEarlier: true}, repeated)
+	require.Equal(t, first.Receipt.Position, receipt.Position)
 }
 
 func TestFailedLoadDataEndsItsTransactionWithItsOwnError(t *testing.T) {

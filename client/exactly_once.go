@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 )
@@ -114,9 +113,6 @@ func (write *keyedWrite) repeatStatement(ctx context.Context) error {
 	// Error 1440 for this call's own commit means that it has no request record, so its result is unknown.
 	if number := sqlclient.GetErrorNumber(err); err == nil || number == keyReusedNumber && write.result.WasCommittedEarlier || number == votePendingNumber {
 		return err
-	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil // The application has removed the file of its committed LOAD DATA.
 	}
 	return &UnknownOutcomeError{Key: write.key, Err: err}
 }

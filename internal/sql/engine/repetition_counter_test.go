@@ -1,10 +1,12 @@
 package engine_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -38,4 +40,16 @@ func TestRepetitionRaisesTheCounterAfterARewriteOrALaterAlteration(t *testing.T)
 		require.Equal(t, "affected 0", client.runRequest("migration", text))
 		client.requireResult("affected 1, id 500", "INSERT INTO orders () VALUES ()")
 	}
+}
+
+func TestAlterationOfOnlyTheCounterCommitsItsKey(t *testing.T) {
+	_, client := connectOrderClient(t, proof.FormatVersion)
+	require.Equal(t, "affected 0", client.runRequest("migration", "ALTER TABLE orders AUTO_INCREMENT = 500"))
+	outcome, err := client.LookUpOutcome(t.Context(), "migration", true)
+	require.NoError(t, err)
+	var violation error
+	if outcome == "not_committed" {
+		violation = errors.New("the key of a successful statement is not_committed")
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/counter-alteration-commits-no-key.md", violation)
 }

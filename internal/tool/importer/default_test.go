@@ -29,7 +29,6 @@ func TestEmptyCellIsComparedAsConstantDefault(t *testing.T) {
 		{"BINARY(3) NOT NULL DEFAULT 0xff", "'b'"}, {"ENUM('a','b') NOT NULL DEFAULT 'B'", "'a'"}, {"SET('x','y') NOT NULL DEFAULT 'y,x'", "'x'"},
 		{`JSON NOT NULL DEFAULT ('{"b":1.0, "a":[]}')`, "'1'"}, {"DATE NOT NULL DEFAULT '2027-1-2'", "'2000-01-01'"}, {"TIME(2) NOT NULL DEFAULT '8:30'", "'1:00'"},
 		{"DATETIME(3) NOT NULL DEFAULT '2027-07-01 10:00:00.5'", "'2000-01-01'"}, {"TIMESTAMP NOT NULL DEFAULT '2027-07-01 10:00:00'", "'2000-01-01'"},
-		{"TIMESTAMP NOT NULL DEFAULT ('2027-07-01 10:00:00')", "'2000-01-01'"},
 	} {
 		content := formatRows("n,v", "", 5)
 		scenarios[column[0]] = scenario{"n INT, v " + column[0], []step{
@@ -162,4 +161,12 @@ func TestMatchingDoesNotListEveryPattern(t *testing.T) {
 		require.True(t, rows.matchRow(stored))
 	}
 	require.Empty(t, rows.cachedGroups)
+}
+
+func TestTimestampExpressionDefaultIsRecognizedInAnotherTimeZone(t *testing.T) {
+	content := formatRows("n,v", "", 5)
+	runScenarios(t, map[string]scenario{"repetition and append": {"n INT, v TIMESTAMP NOT NULL DEFAULT ('2027-07-01 10:00:00')", []step{
+		expectImport(content, Options{}, 5, 0), func(f *fixture) { f.dsnSuffix = "?time_zone=%27Europe%2FStockholm%27" },
+		expectImport(content, Options{}, 0, 5), expectRefusal(formatRows("n,v", "", 6), "already holds 5 rows"),
+	}}})
 }

@@ -68,9 +68,10 @@ func (s *source) bindFields(binding *source) (fields []boundField) {
 }
 
 // evaluateConstantDefault returns NULL unless the default of column is a literal, with or without parentheses.
+// A TIMESTAMP in parentheses is not constant, because each inserting session evaluates it in its own time zone.
 func evaluateConstantDefault(column table.Column) table.Value {
 	expression, _ := parse.ParseExpression(column.Default)
-	if parenthesized, isParenthesized := expression.(*ast.ParenExpr); isParenthesized && isLiteral(parenthesized.Expr) {
+	if parenthesized, isParenthesized := expression.(*ast.ParenExpr); isParenthesized && isLiteral(parenthesized.Expr) && column.Type.Kind != table.TypeTimestamp {
 		column.Default = column.Default[1 : len(column.Default)-1]
 	}
 	// The definition, the file's values and the table's texts all have a TIMESTAMP in the session's zone, so it is not converted.
