@@ -25,7 +25,7 @@ func (builder *changesBuilder) proveKey(span history.TableSpan, key []byte) clai
 	if !isFound {
 		selection, _, err := claim.KeyRange{From: key, To: key}.Resolve(span.Schema, span.LastHeight)
 		builder.recordError(err)
-		return claim.LogProof{Absence: builder.proveKeyRange(selection)}
+		return claim.LogProof{Absence: builder.proveKeyRange(span.Schema, selection)}
 	}
 	chain := &claim.RowHistory{Table: builder.proveTable(builder.newest, id), Newest: builder.proveRow(id, version)}
 	for version.Height >= span.FirstHeight && builder.err == nil {

@@ -1,7 +1,9 @@
 package audit
 
 import (
+	"bytes"
 	"cmp"
+	"context"
 	"fmt"
 	"iter"
 
@@ -10,8 +12,12 @@ import (
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/history"
+	"github.com/vinterhall/vinterdb/proof/keyrun"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
+
+// maxCheckedSuccessors bounds the search for a later version that restores a key or an index entry.
+const maxCheckedSuccessors = 64
 
 // disclosureChecker refuses the values that a table lost before it first had a name that grant covers. A version's hash
 // covers its whole row, so a proof cannot redact them. Later names restrict nothing, because a rename could otherwise
@@ -25,10 +31,11 @@ type disclosureChecker struct {
 
 // tableCoverage says from when a grant covers a table.
 type tableCoverage struct {
-	// isInherited says that the grant covered a table that this one replaced.
-	isInherited bool
-	// first is the oldest definition with a covered name, or nil.
-	first *history.Definition
+	// isComplete says that the grant covers the table's first name, or covered a table that this one replaced.
+	isComplete bool
+	// first is the oldest definition with a covered name, or nil. firstSnapshot is at the height of its start.
+	first         *history.Definition
+	firstSnapshot *state.Snapshot
 	// formerName is the name before first, or the last name if first is nil.
 	formerName history.Name
 }
@@ -36,7 +43,43 @@ type tableCoverage struct {
 // checkVersion returns ErrForbidden if version has such a value. liveHeight is a height at which version is known to be
 // the newest of its key, or 0.
 func (checker *disclosureChecker) checkVersion(id table.ID, version state.Version, liveHeight proof.Height) error {
-	if len(checker.grant.Tables) == 0 || id == catalog.TablesID || version.IsTombstone {
+	return checker.checkTable(id, func(coverage tableCoverage) (bool, error) {
+		return checker.hasValueLostBefore(coverage, version, liveHeight)
+	})
+}
+
+// checkRangeProof returns ErrForbidden if an entry of rangeProof has such a value. Blocks are hashed as a whole, so that
+// includes the entries outside the requested range.
+func (checker *disclosureChecker) checkRangeProof(ctx context.Context, schema *table.Schema, index *table.Index, rangeProof *keyrun.RangeProof) error {
+	return checker.checkTable(schema.ID, func(coverage tableCoverage) (bool, error) {
+		var blocks []proof.Bytes
+		for _, runProof := range rangeProof.RunProofs {
+			blocks = append(blocks, runProof.Blocks...)
+		}
+		if coverage.first == nil {
+			return len(blocks) > 0, nil
+		}
+		var entries keyrun.BlockReader
+		for _, block := range blocks {
+			for entries.Reset(block); entries.Next(); {
+				if entries.Height > coverage.first.Start.Height {
+					continue
+				}
+				if isLost, err := checker.isEntryLostBefore(coverage, schema, index, entries.Key); isLost || err != nil {
+					return isLost, err
+				}
+			}
+			if err := cmp.Or(entries.Err(), ctx.Err()); err != nil {
+				return false, err
+			}
+		}
+		return false, nil
+	})
+}
+
+// checkTable calls hasLostValue if the table had a name outside the grant before its first covered one.
+func (checker *disclosureChecker) checkTable(id table.ID, hasLostValue func(tableCoverage) (bool, error)) error {
+	if len(checker.grant.Tables) == 0 || id == catalog.TablesID {
 		return nil
 	}
 	coverage, isLoaded := checker.coverages[id]
@@ -47,10 +90,10 @@ func (checker *disclosureChecker) checkVersion(id table.ID, version state.Versio
 		}
 		checker.coverages[id] = coverage
 	}
-	if coverage.isInherited {
+	if coverage.isComplete {
 		return nil
 	}
-	isHidden, err := checker.hasValueLostBefore(coverage.first, version, liveHeight)
+	isHidden, err := hasLostValue(coverage)
 	if err == nil && isHidden {
 		err = fmt.Errorf("%w: the proof would reveal values that were dropped, overwritten or deleted while the table had the name %q, which token %q does not cover; "+
 			"use a token that covers that name too", ErrForbidden, coverage.formerName, checker.grant.Name)
@@ -58,13 +101,45 @@ func (checker *disclosureChecker) checkVersion(id table.ID, version state.Versio
 	return err
 }
 
-// hasValueLostBefore reports whether version was superseded, or a column of it dropped, before definition began.
-func (checker *disclosureChecker) hasValueLostBefore(definition *history.Definition, version state.Version, liveHeight proof.Height) (bool, error) {
+// isEntryLostBefore reports whether the row of an entry of index lacked that entry when coverage began, and in its next
+// maxCheckedSuccessors versions.
+func (checker *disclosureChecker) isEntryLostBefore(coverage tableCoverage, schema *table.Schema, index *table.Index, entry []byte) (isLost bool, err error) {
+	key := entry
+	if index.ID != table.PrimaryIndex {
+		if _, key, err = table.SplitKey(entry, len(index.Columns)); err != nil {
+			return false, err
+		}
+	}
+	version, isFound, err := coverage.firstSnapshot.GetVersion(schema.ID, key)
+	for err == nil && isFound && version.HasPrevious && history.GetMoment(&version.Version).Compare(coverage.first.Start) > 0 {
+		version, err = checker.store.ReadVersion(schema.ID, version.Previous)
+	}
+	for successorCount := 0; err == nil && isFound && successorCount <= maxCheckedSuccessors; successorCount++ {
+		if !version.IsTombstone {
+			if index.ID == table.PrimaryIndex {
+				return false, nil
+			}
+			if actual, err := schema.AppendIndexEntry(nil, index, key, version.Row); err != nil || bytes.Equal(actual, entry) {
+				return false, err
+			}
+		}
+		version, isFound, err = checker.store.FindSuccessor(schema.ID, version)
+	}
+	return true, err
+}
+
+// hasValueLostBefore reports whether version was superseded, or a column of it dropped, before coverage began.
+// The only value of a tombstone is its key, which is lost unless it was inserted again.
+func (checker *disclosureChecker) hasValueLostBefore(coverage tableCoverage, version state.Version, liveHeight proof.Height) (bool, error) {
+	definition := coverage.first
 	if definition == nil {
 		return true, nil
 	}
 	if history.GetMoment(&version.Version).Compare(definition.Start) > 0 {
 		return false, nil
+	}
+	if version.IsTombstone {
+		return checker.isEntryLostBefore(coverage, definition.Schema, definition.Schema.GetIndex(table.PrimaryIndex), version.Key)
 	}
 	retained, err := definition.Schema.AppendMergedRow(nil, version.Row, nil)
 	if hasDroppedField := len(retained) < len(version.Row); err != nil || hasDroppedField || liveHeight >= definition.Start.Height {
@@ -74,7 +149,7 @@ func (checker *disclosureChecker) hasValueLostBefore(definition *history.Definit
 	return isFound && history.GetMoment(&successor.Version).Compare(definition.Start) <= 0, err
 }
 
-func (checker *disclosureChecker) loadCoverage(id table.ID) (coverage tableCoverage, _ error) {
+func (checker *disclosureChecker) loadCoverage(id table.ID) (coverage tableCoverage, err error) {
 	for definition, err := range checker.readLineage(id) {
 		if err != nil {
 			return coverage, err
@@ -83,12 +158,19 @@ func (checker *disclosureChecker) loadCoverage(id table.ID) (coverage tableCover
 		case !checker.grant.AllowsTable(name.Database, name.Table):
 			coverage.formerName = cmp.Or(coverage.formerName, name)
 		case definition.Schema.ID != id:
-			return tableCoverage{isInherited: true}, nil
+			return tableCoverage{isComplete: true}, nil
 		default:
 			coverage = tableCoverage{first: definition}
 		}
 	}
-	return coverage, nil
+	if coverage.first == nil {
+		return coverage, nil
+	}
+	if coverage.formerName == (history.Name{}) {
+		return tableCoverage{isComplete: true}, nil
+	}
+	coverage.firstSnapshot, err = checker.store.SnapshotAt(coverage.first.Start.Height)
+	return coverage, err
 }
 
 // readLineage yields the definitions of a table and then of those that it replaced, from the newest. It stops after an error.

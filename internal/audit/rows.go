@@ -9,6 +9,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/audit/keyindex"
 	"github.com/vinterhall/vinterdb/proof/claim"
 	"github.com/vinterhall/vinterdb/proof/keyrun"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 var errNoKeyIndexAnchor = fmt.Errorf("%w: this verifier's key index has no countersigned state", ErrUnavailable)
@@ -42,7 +43,7 @@ func (builder *builder) proveRows() *claim.RowsDocument {
 			return document
 		}
 	}
-	document.KeyIndex = builder.proveKeyRange(selection)
+	document.KeyIndex = builder.proveKeyRange(schema, selection)
 	if builder.err != nil {
 		return nil
 	}
@@ -54,7 +55,7 @@ func (builder *builder) proveRows() *claim.RowsDocument {
 	return document
 }
 
-func (builder *builder) proveKeyRange(selection keyrun.Range) *keyrun.RangeProof {
+func (builder *builder) proveKeyRange(schema *table.Schema, selection keyrun.Range) *keyrun.RangeProof {
 	if builder.keyIndex == nil {
 		builder.recordError(fmt.Errorf("%w at height=%d; it has reached height=%d", errNoKeyIndexAnchor, selection.Height, builder.KeyIndex.Height()))
 		return nil
@@ -65,6 +66,8 @@ func (builder *builder) proveKeyRange(selection keyrun.Range) *keyrun.RangeProof
 		err = fmt.Errorf("%w: %w; request fewer keys, or export the table", ErrInvalidQuery, err)
 	} else if errors.Is(err, keyindex.ErrNotCovered) {
 		err = fmt.Errorf("%w: %w", ErrUnavailable, err)
+	} else if err == nil {
+		err = builder.disclosure.checkRangeProof(builder.ctx, schema, schema.GetIndex(selection.Index), rangeProof)
 	}
 	builder.recordError(err)
 	return rangeProof

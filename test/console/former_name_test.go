@@ -7,13 +7,12 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/role/verifier/console"
@@ -89,21 +88,58 @@ func TestProofsRevealNoValueLostUnderFormerName(t *testing.T) {
 
 func TestProofsRevealNoKeyLostUnderFormerName(t *testing.T) {
 	const secret = "confidential"
+	commands := map[string][]string{
+		"row":            {"prove", "--key=a"},
+		"key":            {"prove", "--key=" + secret},
+		"absence":        {"prove", "--key=b"},
+		"range":          {"prove", "--from=0", "--to=zz"},
+		"index":          {"prove", "--index=by_note", "--from=0", "--to=zz"},
+		"index neighbor": {"prove", "--index=by_note", "--key=public"},
+		"export":         {"export"},
+		"absent changes": {"changes", "--from-height=1", "--key=b", "--require-complete=false"},
+	}
+	const insertKey, deleteKey = "INSERT INTO payroll VALUES ('" + secret + "', 'public')", "DELETE FROM payroll WHERE id <> 'a'"
+	const setNote, resetNote = "UPDATE payroll SET note = '" + secret + "'", "UPDATE payroll SET note = 'public'"
+	cases := map[string]struct{ statements, refusedCommands []string }{
+		"deleted": {
+			[]string{insertKey, "INSERT INTO payroll VALUES ('d', '" + secret + "')", deleteKey, "RENAME TABLE payroll TO deleted"},
+			[]string{"key", "absence", "range", "index", "index neighbor", "export", "absent changes"},
+		},
+		"overwritten": {[]string{setNote, resetNote, "RENAME TABLE payroll TO overwritten"}, []string{"index", "index neighbor"}},
+		"truncated":   {[]string{insertKey, "TRUNCATE TABLE payroll", "RENAME TABLE payroll TO truncated"}, []string{"absent changes"}},
+		"restored": {statements: []string{
+			insertKey, deleteKey, setNote, resetNote, "RENAME TABLE payroll TO restored",
+			"UPDATE restored SET note = '" + secret + "'", "INSERT INTO restored VALUES ('" + secret + "', 'public')", "DELETE FROM restored",
+		}},
+		"deleted_later":   {statements: []string{insertKey, "RENAME TABLE payroll TO deleted_later", "UPDATE deleted_later SET note = 'other'", "DELETE FROM deleted_later"}},
+		"truncated_later": {statements: []string{insertKey, "RENAME TABLE payroll TO truncated_later", "TRUNCATE TABLE truncated_later"}},
+	}
 	network := startNetwork(t)
-	last := network.executeSQL("party1", "CREATE TABLE payroll (id VARCHAR(20) PRIMARY KEY, note VARCHAR(20), KEY by_note (note)) COLLATE utf8mb4_bin",
-		"INSERT INTO payroll VALUES ('a', 'public'), ('"+secret+"', 'public'), ('d', '"+secret+"')", "DELETE FROM payroll WHERE id <> 'a'", "RENAME TABLE payroll TO incoming")
-	limited := network.issueToken("limited", time.Hour, httpapi.ScopeAudit, "trade.incoming")
+	var newNames []string
+	for name, testCase := range cases {
+		network.executeSQL("party1", "CREATE TABLE payroll (id VARCHAR(20) PRIMARY KEY, note VARCHAR(20), KEY by_note (note)) COLLATE utf8mb4_bin",
+			"INSERT INTO payroll VALUES ('a', 'public')")
+		network.executeSQL("party1", testCase.statements...)
+		newNames = append(newNames, "trade."+name)
+	}
+	last := network.executeSQL("party1", "CREATE TABLE marker (id INT PRIMARY KEY)")
+	limited := network.issueToken("limited", time.Hour, httpapi.ScopeAudit, newNames...)
+	extended := network.issueToken("extended", time.Hour, httpapi.ScopeAudit, append(newNames, "trade.payroll")...)
 	network.WaitForStatus(verifierName, func(status httpapi.Status) bool { return status.QuorumHeight > last.Height })
 
-	var violation error
-	for _, selection := range [][]string{{"--from=0", "--to=zz"}, {"--key=b"}, {"--index=by_note", "--from=0", "--to=zz"}} {
-		result, output := network.runAudit(limited, append([]string{"prove", "--table=trade.incoming"}, selection...)...)
-		if result.ExitCode != 0 {
-			require.Contains(t, result.Stderr, "trade.payroll", selection)
-		}
-		if strings.Contains(output, hex.EncodeToString([]byte(secret))) {
-			violation = fmt.Errorf("the proof for %q has a key of a row that was deleted under the former name", selection)
+	for name, testCase := range cases {
+		for commandName, command := range commands {
+			arguments := append([]string{"--table=trade." + name}, command...)
+			result, output := network.runAudit(limited, arguments...)
+			if slices.Contains(testCase.refusedCommands, commandName) {
+				require.Contains(t, result.Stderr, "trade.payroll", arguments)
+				result, _ = network.runAudit(extended, arguments...)
+			}
+			require.Zero(t, result.ExitCode, "%q: %s", arguments, result.Stderr)
+			if len(testCase.refusedCommands) > 0 && (commandName != "key" || name == "deleted") { // A proof of absence repeats the requested key.
+				require.NotContains(t, output, secret, arguments)
+				require.NotContains(t, output, hex.EncodeToString([]byte(secret)), arguments)
+			}
 		}
 	}
-	bugtest.ExpectFailure(t, "journal/bugs/proof-reveals-keys-of-former-name.md", violation)
 }
