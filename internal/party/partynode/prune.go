@@ -94,23 +94,40 @@ func (partyNode *Node) pruneHistory(ctx context.Context) (isDone bool, err error
 	return isDone, errors.Join(err, partyNode.pruneBatches(height))
 }
 
-// pruneUnderDiskPressure shortens the retention and does not wait for the party's verifier. Each signer of a quorum
-// statement has synced the ledger up to it, from which that verifier can derive all that is deleted here.
+// pruneUnderDiskPressure shortens the retention and needs either a quorum or the party's verifier, so that neither can fill
+// the disk. Each signer of a quorum statement has synced the ledger up to it, from which that verifier can derive all that is deleted here.
 func (partyNode *Node) pruneUnderDiskPressure(ctx context.Context) (isDone bool, err error) {
-	height, err := partyNode.findExpiredHeight(min(partyNode.runtime.Retention, diskPressureRetention))
-	height = min(height, partyNode.roots.getConfirmedHeight())
-	if err != nil || height == 0 || partyNode.IsDisputed() {
+	expiredHeight, err := partyNode.findExpiredHeight(min(partyNode.runtime.Retention, diskPressureRetention))
+	if err != nil || expiredHeight == 0 || partyNode.IsDisputed() {
 		return true, err
+	}
+	height, quorumErr := partyNode.findCountersignedHeight(ctx, expiredHeight)
+	if height < expiredHeight {
+		var durableHeight proof.Height
+		if durableHeight, err = partyNode.State.FetchDurableHeight(expiredHeight); err == nil {
+			height = max(height, durableHeight)
+		}
+	}
+	if height == 0 {
+		return true, errors.Join(quorumErr, err)
+	}
+	isDone, err = partyNode.State.PruneWithoutSource(ctx, height)
+	return isDone, errors.Join(err, partyNode.pruneBatches(height))
+}
+
+// findCountersignedHeight returns the highest height up to maxHeight that a quorum has signed with this node's roots, or 0 with an error.
+func (partyNode *Node) findCountersignedHeight(ctx context.Context, maxHeight proof.Height) (_ proof.Height, err error) {
+	height := min(maxHeight, partyNode.roots.getConfirmedHeight())
+	if height == 0 {
+		return 0, nil
 	}
 	statement := partyNode.Verifier.GetQuorumStatement()
 	if statement == nil || statement.LastHeight < height {
 		if statement, err = verifierclient.FetchQuorumStatement(ctx, partyNode.runtime, partyNode.Ledger); err != nil {
-			return true, err
+			return 0, err
 		}
 	}
-	height = min(height, statement.LastHeight)
-	isDone, err = partyNode.State.PruneWithoutSource(ctx, height)
-	return isDone, errors.Join(err, partyNode.pruneBatches(height))
+	return min(height, statement.LastHeight), nil
 }
 
 func (partyNode *Node) pruneBatches(height proof.Height) error {

@@ -125,6 +125,34 @@ func TestQuorumReplacesTheOwnVerifierOnlyUnderDiskPressure(t *testing.T) {
 	require.Equal(t, expected, actual)
 }
 
+func TestOwnVerifierReplacesTheQuorumOnlyUnderDiskPressure(t *testing.T) {
+	network, disk := newLongTestNetwork(t), &usageFS{FS: vfs.NewMem()}
+	disk.freePercent.Store(11)
+	network.WaitForStatus(network.startVerifier(1), func(status httpapi.Status) bool { return status.Height == network.Log.Height() })
+	replica := network.startPruningReplica(disk)
+	network.requireExpectedState(replica)
+	running := replica.current.Load()
+	require.NoError(t, running.State.Sync())
+	disk.waitForPruningPass(t)
+	require.Zero(t, running.Ledger.PrunedHeight(), "without disk pressure")
+
+	disk.freePercent.Store(9)
+	require.Eventually(t, func() bool { return running.Ledger.PrunedHeight() > 1 }, clustertest.Timeout, 10*time.Millisecond)
+	expected, err := network.Log.RootAt(1)
+	require.NoError(t, err)
+	actual, err := running.Ledger.RootAt(1)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+
+	network.startVerifier(2)
+	require.Eventually(t, func() bool {
+		statement := running.Verifier.GetQuorumStatement()
+		return statement != nil && statement.LastHeight == network.Log.Height()
+	}, clustertest.Timeout, 10*time.Millisecond)
+	disk.waitForPruningPass(t)
+	require.False(t, running.IsDisputed())
+}
+
 func TestRemovedPartyReadsPrunedHistoryFromItsVerifier(t *testing.T) {
 	network, verifierDisk := newLongTestNetwork(t), vfs.NewMem()
 	startOwnVerifier := func() partynodetest.Node {
