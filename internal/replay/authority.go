@@ -100,11 +100,10 @@ func (run *commandRun) authorizeTable(id table.ID, commandImpact impact) (*catal
 
 // authorizeCreation aborts unless a table or view of owner may enter a database.
 func (run *commandRun) authorizeCreation(databaseName string, owner proof.PartyID) error {
-	database := run.catalog.FindDatabase(databaseName)
-	if database == nil || run.catalog.GetDatabasePolicy(databaseName).Create.Resolve(database.Owner).Allows(owner) {
+	if run.catalog.AllowsCreation(databaseName, owner) {
 		return nil
 	}
-	return newAbort(proof.OutcomePermissionDenied, "create in "+database.Name)
+	return newAbort(proof.OutcomePermissionDenied, "create in "+run.catalog.FindDatabase(databaseName).Name)
 }
 
 // authorizeMove is authorizeCreation for an existing table, which may stay in its database.
@@ -113,12 +112,4 @@ func (run *commandRun) authorizeMove(current *table.Schema, databaseName string)
 		return nil
 	}
 	return run.authorizeCreation(databaseName, current.Owner)
-}
-
-// allowsReference reports whether a table of childOwner may get a foreign key to parent.
-func (run *commandRun) allowsReference(parent *table.Schema, childOwner proof.PartyID) bool {
-	if run.rules.RequiresParentConsent() {
-		return parent.GetReferrers().Allows(childOwner)
-	}
-	return parent.Owner == childOwner || parent.Policy.Insert.Allows(childOwner)
 }

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
+	"github.com/vinterhall/vinterdb/internal/format/policy"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -70,7 +71,7 @@ func (run *commandRun) validateDefinition(current, target *table.Schema) error {
 		if parent == nil || parent == target || current != nil && hasForeignKey(current, key) {
 			continue
 		}
-		if !run.allowsReference(parent, target.Owner) {
+		if !policy.AllowsReference(run.rules, parent, target.Owner) {
 			return newAbort(proof.OutcomePermissionDenied, "references").withTable(parent.ID)
 		}
 	}

@@ -3,6 +3,7 @@ package replay
 import (
 	"slices"
 
+	"github.com/vinterhall/vinterdb/internal/format/policy"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -42,7 +43,7 @@ func (run *commandRun) linkChild(child *table.Schema, namedID table.ID) error {
 			continue
 		}
 		parent := run.catalog.FindSchema(name.Database, name.Table)
-		if parent == nil || parent.ID != namedID && child.ID != namedID || !run.allowsReference(parent, child.Owner) {
+		if parent == nil || parent.ID != namedID && child.ID != namedID || !policy.AllowsReference(run.rules, parent, child.Owner) {
 			continue
 		}
 		if err := run.chargeWork(workPerCatalogObject * len(name.Columns) * len(parent.Columns)); err != nil {

@@ -50,18 +50,6 @@ func TestValidChecksAreAccepted(t *testing.T) {
 	}
 }
 
-func TestPrintedTableAcceptsItsOwnRows(t *testing.T) {
-	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
-	db.SetMaxOpenConns(1)
-	sqltest.ExecuteAll(t, db, "CREATE TABLE contracts (id INT PRIMARY KEY, stage INT) POLICY (INSERT CHECK (stage = 0))",
-		"INSERT INTO contracts VALUES (1, 0)", "UPDATE contracts SET stage = 1")
-	var name, definition string
-	require.NoError(t, db.QueryRow("SHOW CREATE TABLE contracts").Scan(&name, &definition))
-	sqltest.ExecuteAll(t, db, "CREATE DATABASE copied POLICY (SELECT BY ALL)", "USE copied", definition)
-	_, err := db.Exec("INSERT INTO contracts VALUES (1, 1)")
-	bugtest.ExpectFailure(t, "journal/bugs/reload-empties-table-with-policy.md", err)
-}
-
 func TestUpsertThatUpdatesIgnoresInsertCheck(t *testing.T) {
 	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
 	sqltest.ExecuteAll(t, db, "CREATE TABLE contracts (id INT PRIMARY KEY, stage INT, digest CHAR(32)) POLICY (INSERT CHECK (stage = 0))",

@@ -11,6 +11,12 @@ func (catalog *Catalog) GetDatabasePolicy(name string) policy.Database {
 	return catalog.databasePolicies[table.FoldName(name)]
 }
 
+// AllowsCreation reports whether no database policy keeps a table or view of owner out of databaseName.
+func (catalog *Catalog) AllowsCreation(databaseName string, owner table.PartyID) bool {
+	database := catalog.FindDatabase(databaseName)
+	return database == nil || catalog.GetDatabasePolicy(databaseName).Create.Resolve(database.Owner).Allows(owner)
+}
+
 // EncodeDatabasePolicyRow returns a row of DatabasePolicies, or its deletion if rules is unrestricted.
 func EncodeDatabasePolicyRow(name string, rules policy.Database) Row {
 	if rules.IsUnrestricted() {

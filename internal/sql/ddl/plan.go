@@ -44,6 +44,8 @@ type Environment struct {
 	ResolveViewNames func(query ast.SelectStatement, viewDatabase string) (parse.Replacements, error)
 	// CheckView binds a view as a later use of it will.
 	CheckView func(*catalog.View) error
+	// CheckReinsertion fails unless the session may insert the rows of current into recreated. LoadsDump requires it.
+	CheckReinsertion func(current, recreated *table.Schema) error
 	// EvaluateDefault returns the column's default, converted to its type.
 	EvaluateDefault func(column *table.Column) (table.Value, error)
 }
@@ -65,6 +67,8 @@ type planner struct {
 	Environment
 	Plan
 	statement *parse.Statement
+	// isRecreation plans a CREATE TABLE as if the table of that name had been dropped.
+	isRecreation bool
 }
 
 // PlanStatement plans an *ast.DDL, *ast.AlterTable or *ast.DBDDL statement.

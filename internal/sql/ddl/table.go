@@ -43,7 +43,7 @@ func (planner *planner) createTable(tree *ast.DDL) error {
 	}
 	editor := &tableEditor{planner: planner}
 	switch {
-	case planner.isNameTaken(name):
+	case planner.isNameTaken(name) && !planner.isRecreation:
 		return planner.tolerateIf(tree.IfNotExists, newExistsError(name))
 	case tree.OptSelect != nil:
 		return sqlerror.NewNotSupportedError("CREATE TABLE ... SELECT; use CREATE TABLE and then INSERT ... SELECT")

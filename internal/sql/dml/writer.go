@@ -67,12 +67,14 @@ func (writer Writer) checkOwner(schema *table.Schema, values []table.Value) erro
 	return nil
 }
 
+// checkInsertedValues applies the policy's owner column and INSERT CHECK to a new row.
+func (writer Writer) checkInsertedValues(schema *table.Schema, values []table.Value) error {
+	return cmp.Or(writer.checkOwner(schema, values), writer.checkCondition(schema, table.WriteInsert, nil, values, table.AllColumns))
+}
+
 // insertRow adds a row whose values are valid for their columns.
 func (writer Writer) insertRow(schema *table.Schema, values []table.Value) error {
-	if err := cmp.Or(writer.checkPermission(schema, txbody.Insert), writer.checkOwner(schema, values)); err != nil {
-		return err
-	}
-	if err := writer.checkCondition(schema, table.WriteInsert, nil, values, table.AllColumns); err != nil {
+	if err := cmp.Or(writer.checkPermission(schema, txbody.Insert), writer.checkInsertedValues(schema, values)); err != nil {
 		return err
 	}
 	if err := writer.Transaction.Insert(schema, values); err != nil {

@@ -155,6 +155,9 @@ func (execution *execution) planCommands(statement *parse.Statement, membership 
 		User: session.user, Database: session.database, SQLMode: session.readVariable(variable.SQLMode).Text(), TimeZone: session.timeZone,
 		DefersForeignKeys: session.postponesForeignKeys, DefaultDatabasePolicy: session.readVariable(variable.DefaultDatabasePolicy).Text(),
 		LoadsDump: session.isLoadingDump(), ConnectionCollation: session.collation, ResolveViewNames: execution.resolveViewNames, CheckView: execution.checkView, EvaluateDefault: execution.evaluateDefault,
+		CheckReinsertion: func(current, recreated *table.Schema) error {
+			return session.Writer().CheckReinsertion(session.Context(), session.user, current, recreated)
+		},
 	}, statement)
 }
 

@@ -1,0 +1,35 @@
+package dml
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/vinterhall/vinterdb/internal/format/txbody"
+	"github.com/vinterhall/vinterdb/internal/sql/account"
+	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// CheckReinsertion fails unless user and the party may insert every row of current into recreated, which has the same
+// owner column and checks. The scan records no read, so writes cannot abort the schema change.
+func (writer Writer) CheckReinsertion(ctx context.Context, user *account.Account, current, recreated *table.Schema) error {
+	rows := writer.Transaction.Snapshot().Scan(current.ID, state.Range{Index: table.PrimaryIndex})
+	defer rows.Close()
+	if !rows.Next() {
+		return rows.Err()
+	}
+	err := cmp.Or(user.CheckPrivileges(account.Insert, account.NewScope(current.Database, current.Name)), writer.checkPermission(recreated, txbody.Insert))
+	if err != nil || current.Policy.OwnerColumn == 0 && current.Policy.Checks[table.WriteInsert].Expression == "" {
+		return err
+	}
+	values := make([]table.Value, len(current.Columns))
+	for hasRow := true; hasRow; hasRow = rows.Next() {
+		if err := cmp.Or(ctx.Err(), current.DecodeRow(values, rows.Row().Data)); err != nil {
+			return err
+		}
+		if err := writer.checkInsertedValues(current, values); err != nil {
+			return err
+		}
+	}
+	return rows.Err()
+}

@@ -1,0 +1,60 @@
+package sql_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
+)
+
+func TestDumpKeepsATableWhoseRowsItCannotInsert(t *testing.T) {
+	for rules, write := range map[string]string{
+		"INSERT BY ALL, INSERT CHECK (stage = 0)": "UPDATE deals.contracts SET stage = 1 WHERE id = 2",
+		"INSERT BY ALL, OWNER COLUMN party":       "INSERT INTO deals.contracts VALUES (3, 'party2', 0)",
+		"INSERT BY ('party2')":                    "DO 1",
+	} {
+		t.Run(rules, func(t *testing.T) {
+			connections := connectParties(t)
+			owner := connections[1]
+			owner.SetMaxOpenConns(1)
+			sqltest.ExecuteAll(t, owner, "CREATE DATABASE deals POLICY (SELECT BY ALL)", "USE deals",
+				"CREATE TABLE contracts (id INT PRIMARY KEY, party VARCHAR(9) NOT NULL, stage INT)", "INSERT INTO contracts VALUES (1, 'party1', 0), (2, 'party1', 0)",
+				"ALTER TABLE contracts SET POLICY (ALTER BY OWNER, UPDATE BY ALL, "+rules+")", dumpSettings)
+			sqltest.ExecuteAll(t, connections[2], write)
+			expected := sqltest.QueryText(t, connections[2], "SELECT * FROM deals.contracts")
+			for _, drop := range []string{"DROP TABLE IF EXISTS contracts", "DROP DATABASE IF EXISTS deals"} {
+				assertStatementError(t, owner, drop, "Error 1142 (42000): Table 'contracts' was not dropped")
+				require.Equal(t, expected, sqltest.QueryText(t, owner, "SELECT * FROM contracts"))
+			}
+			sqltest.ExecuteAll(t, owner, "SET unique_checks = 1", "DROP TABLE contracts")
+		})
+	}
+}
+
+func TestDumpKeepsATableThatItCannotCreate(t *testing.T) {
+	connections := connectParties(t)
+	connections[2].SetMaxOpenConns(1)
+	connections.runStatements(t, []partyStatement{
+		{1, "CREATE DATABASE deals POLICY (SELECT BY ALL, CREATE BY ALL)", succeeds},
+		{1, "CREATE TABLE deals.parents (id INT PRIMARY KEY) POLICY (REFERENCES BY ALL)", succeeds},
+		{2, "CREATE TABLE deals.children (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES parents (id))", succeeds},
+		{2, "CREATE TABLE deals.notes (id INT PRIMARY KEY)", succeeds},
+		{2, dumpSettings, succeeds},
+		{1, "ALTER TABLE deals.parents SET POLICY (REFERENCES BY OWNER)", succeeds},
+		{2, "DROP TABLE deals.children", isDenied},
+		{1, "ALTER DATABASE deals SET POLICY (CREATE BY OWNER)", succeeds},
+		{2, "DROP TABLE deals.notes", isDenied},
+	})
+}
+
+func TestDumpReplacesATableWhosePolicyAllowsItsRows(t *testing.T) {
+	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
+	db.SetMaxOpenConns(1)
+	sqltest.ExecuteAll(t, db, dumpSettings)
+	for range 2 {
+		sqltest.ExecuteAll(t, db, "DROP TABLE IF EXISTS contracts, closed", "CREATE TABLE closed (id INT) POLICY (INSERT BY NONE)",
+			"CREATE TABLE contracts (party VARCHAR(9) NOT NULL, stage INT) POLICY (OWNER COLUMN party, INSERT CHECK (stage = 0), ALTER BY OWNER)",
+			"INSERT INTO contracts VALUES ('party1', 0)")
+	}
+}
