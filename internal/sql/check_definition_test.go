@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 )
 
@@ -52,8 +51,41 @@ func TestValidChecksAreAccepted(t *testing.T) {
 
 func TestUpsertThatUpdatesIgnoresInsertCheck(t *testing.T) {
 	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
-	sqltest.ExecuteAll(t, db, "CREATE TABLE contracts (id INT PRIMARY KEY, stage INT, digest CHAR(32)) POLICY (INSERT CHECK (stage = 0))",
-		"INSERT INTO contracts VALUES (1, 0, '')")
-	_, err := db.Exec("INSERT INTO contracts VALUES (1, 1, '') ON DUPLICATE KEY UPDATE stage = 1, digest = MD5(digest)")
-	bugtest.ExpectFailure(t, "journal/bugs/upsert-applies-insert-check-to-update.md", err)
+	db.SetMaxOpenConns(1)
+	// MD5, and IGNORE of several rows with AUTO_INCREMENT, prevent deferral.
+	const update = " ON DUPLICATE KEY UPDATE stage = VALUES(stage), digest = MD5(digest)"
+	for _, start := range []string{"DO 1", "BEGIN"} {
+		sqltest.ExecuteAll(t, db, "DROP TABLE IF EXISTS contracts",
+			"CREATE TABLE contracts (id INT PRIMARY KEY AUTO_INCREMENT, code INT UNIQUE, stage INT, digest CHAR(32)) POLICY (INSERT CHECK (stage = 0), UPDATE CHECK (NEW.stage < 9), ALTER BY OWNER)",
+			"INSERT INTO contracts VALUES (1, 1, 0, '')", start)
+		for _, test := range []struct{ statement, expected string }{
+			{"INSERT INTO contracts VALUES (1, 5, 1, '')" + update, "affected 2"},
+			{"INSERT INTO contracts VALUES (5, 1, 2, '')" + update, "affected 2"},
+			{"INSERT INTO contracts VALUES (5, 1, 3, '') ON DUPLICATE KEY UPDATE stage = 3", "affected 2"},
+			{"INSERT IGNORE INTO contracts VALUES (1, 1, 4, ''), (2, 2, 0, '')", "affected 1"},
+			{"INSERT INTO contracts VALUES (1, 1, 9, '')" + update, "Error 1142"},
+			{"INSERT INTO contracts VALUES (5, 5, 1, '')" + update, "Error 1142"},
+			{"INSERT IGNORE INTO contracts VALUES (3, 3, 0, ''), (5, 5, 1, '')", "Error 1142"},
+			{"REPLACE INTO contracts VALUES (1, 1, 1, '')", "Error 1142"},
+		} {
+			require.Contains(t, formatResult(db.Exec(test.statement)), test.expected, "%s after %s", test.statement, start)
+		}
+		sqltest.ExecuteAll(t, db, "COMMIT")
+		require.Equal(t, "1:3,2:0", sqltest.QueryText(t, db, "SELECT GROUP_CONCAT(id, ':', stage ORDER BY id) FROM contracts"))
+	}
+}
+
+func TestDeniedUpsertConflictsWithAnInsertOfItsKey(t *testing.T) {
+	for _, row := range []string{"(1, 2, 0)", "(2, 1, 0)"} {
+		connections := connectParties(t)
+		connections[1].SetMaxOpenConns(1)
+		connections.runStatements(t, []partyStatement{
+			{1, "CREATE TABLE contracts (id INT PRIMARY KEY, code INT UNIQUE, stage INT) POLICY (INSERT CHECK (stage = 0))", succeeds},
+			{1, "BEGIN", succeeds},
+			{1, "INSERT INTO contracts VALUES (1, 1, 1) ON DUPLICATE KEY UPDATE stage = LENGTH(MD5(stage))", isDenied},
+			{2, "INSERT INTO contracts VALUES " + row, succeeds},
+			{1, "INSERT INTO contracts VALUES (9, 9, 0)", succeeds},
+		})
+		assertStatementError(t, connections[1], "COMMIT", "Error 1213")
+	}
 }

@@ -1,10 +1,10 @@
-# An upsert that is not deferred applies `INSERT CHECK` although it updates
+# An upsert that was not deferred applied `INSERT CHECK` although it updated
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** other promise
 - **Found by:** an independent model-run test of clients and connectors.
-- **Symptom:** `INSERT ... ON DUPLICATE KEY UPDATE` of an existing row fails with 1142 if the proposed row violates `INSERT CHECK`. A deferred upsert of the same row succeeds.
-- **Cause:** `Writer.insertOrFindDuplicate` finds the duplicate by attempting the insert, which evaluates the policy first.
-- **Fix:** Not attempted. It should look up the unique keys before it reports the violation.
-- **Cost:** Such a row needs an `UPDATE`.
-- **Test:** `TestUpsertThatUpdatesIgnoresInsertCheck` in `internal/sql/check_definition_test.go` is an expected failure.
+- **Symptom:** `INSERT ... ON DUPLICATE KEY UPDATE` or `INSERT IGNORE` of an existing row failed with 1142 if the proposed row violated `INSERT CHECK`. A deferred upsert of the same row succeeded.
+- **Cause:** These statements find the duplicate by attempting the insert, which evaluated the policy first.
+- **Fix:** `Writer.insertRow` applies `INSERT CHECK` and `OWNER COLUMN` after the unique keys, and a denial records their absence as a read. `REPLACE` always inserts, so it still fails.
+- **Cost:** A row that violates both a constraint and the policy gets the constraint's error instead of 1142.
+- **Test:** `TestUpsertThatUpdatesIgnoresInsertCheck` and `TestDeniedUpsertConflictsWithAnInsertOfItsKey` in `internal/sql/check_definition_test.go`.

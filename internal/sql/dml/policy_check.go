@@ -7,8 +7,8 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// checkCondition evaluates the policy's check for a write that has not been made yet, so that a violation
-// fails its statement and stays out of the ledger. key is nil for an insert, and values for a delete.
+// checkCondition evaluates the policy's check for a write, so that a violation fails its statement and stays out of
+// the ledger. The row at key must still be the old one. key is nil for an insert, and values for a delete.
 func (writer Writer) checkCondition(schema *table.Schema, kind table.WriteKind, key []byte, values []table.Value, assigned table.ColumnSet) error {
 	check, err := policy.DecodeCheck(schema, kind, writer.Transaction.Rules())
 	if check == nil {

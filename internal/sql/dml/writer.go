@@ -74,11 +74,16 @@ func (writer Writer) checkInsertedValues(schema *table.Schema, values []table.Va
 
 // insertRow adds a row whose values are valid for their columns.
 func (writer Writer) insertRow(schema *table.Schema, values []table.Value) error {
-	if err := cmp.Or(writer.checkPermission(schema, txbody.Insert), writer.checkInsertedValues(schema, values)); err != nil {
+	if err := writer.checkPermission(schema, txbody.Insert); err != nil {
 		return err
 	}
 	if err := writer.Transaction.Insert(schema, values); err != nil {
 		return rowError{cause: err, values: slices.Clone(values)}
+	}
+	// A duplicate key takes precedence, because an upsert or INSERT IGNORE then inserts no row. A denial thus depends on the keys' absence.
+	if err := writer.checkInsertedValues(schema, values); err != nil {
+		writer.Transaction.ReadInsertedKeys()
+		return err
 	}
 	return writer.checkParents(schema, values, table.AllColumns)
 }

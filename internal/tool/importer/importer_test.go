@@ -175,14 +175,14 @@ func TestDryRunChecksUpdatePolicy(t *testing.T) {
 	for _, key := range []string{"id INT PRIMARY KEY", "id INT UNIQUE", "serial INT AUTO_INCREMENT PRIMARY KEY, id INT UNIQUE"} {
 		f := newFixture(t, key+", price INT) POLICY (UPDATE CHECK (NEW.price <= OLD.price), INSERT CHECK (price > 0 AND CURRENT_PARTY() = 'party1')")
 		f.execute("INSERT INTO t (id, price) VALUES (1, 5), (2, 5)")
-		header, prefix := "id,price\n", [2]string{}
+		header, prefix := "id,price\n", [3]string{}
 		if strings.HasPrefix(key, "serial") {
-			header, prefix = "serial,"+header, [2]string{"1,", "2,"}
+			header, prefix = "serial,"+header, [3]string{"1,", "2,", "3,"}
 		}
 		for _, isDryRun := range []bool{true, false} {
 			options := Options{UpdatesExisting: true, IsDryRun: isDryRun}
-			for row, expected := range map[string]string{"2,9": "line 3: .*UPDATE CHECK", "3,0": "line 3: .*INSERT CHECK"} {
-				_, err := f.importFile(header+prefix[0]+"1,4\n"+prefix[1]+row, options)
+			for row, expected := range map[string]string{prefix[1] + "2,9": "line 3: .*UPDATE CHECK", prefix[2] + "3,0": "line 3: .*INSERT CHECK"} {
+				_, err := f.importFile(header+prefix[0]+"1,4\n"+row, options)
 				require.Regexp(t, expected, err, key)
 			}
 			f.requireImport(header+prefix[0]+"1,4\n"+prefix[1]+"2,5", options, 2, 0)
