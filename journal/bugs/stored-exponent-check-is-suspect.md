@@ -1,10 +1,10 @@
-# A stored check with an exponent literal becomes suspect at the upgrade
+# A stored check with an exponent literal became suspect at the upgrade
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** other promise
 - **Found by:** an independent model-run check of the SQL fixes.
-- **Symptom:** `CHECK (x BETWEEN y AND 1e6)` of f416a5f appears in `ledger.suspect_checks`, so a bound owner needs a quorum to widen `x`. Of 314 generated checks, 92 were affected, and 11 can no longer be created.
-- **Cause:** DOUBLE constants compile differently since they are compared exactly, and the diagnosis compares encodings.
-- **Fix:** Not attempted. The exact comparison stays, because the earlier one admitted violating rows. The diagnosis should compare the constants' values instead of their encodings.
-- **Cost:** Such a check must be declared again with a plain number.
-- **Test:** `TestStoredCheckWithAnExponentIsNotSuspect` in `test/upgrade/suspect_check_test.go` is expected to fail.
+- **Symptom:** `CHECK (x BETWEEN y AND 1e6)` of f416a5f appeared in `ledger.suspect_checks`, and a bound owner needed a quorum to widen `x`. No release had this bug.
+- **Cause:** DOUBLE constants compile differently since they are compared exactly, and both the diagnosis and replay compare encodings.
+- **Fix:** The diagnosis compares constants by value, treats `IN` as its equalities, and accepts a stored form that lacks the limit of 15 digits. `ALTER TABLE` keeps a bound table's stored form while it matches its text.
+- **Cost:** Of 179 generated checks of f416a5f, three remain suspect. Two give other results now: `year < 1.5e0`, and a product with 8 fraction digits below `1e9`. `x BETWEEN y AND 1e6` on DECIMAL(30,10) is refused, because a query compares it as DOUBLE; it needs a plain number. Beyond 15 digits, a kept form computes exactly where a query rounds.
+- **Test:** `TestStoredCheckWithAnExponentIsNotSuspect` in `test/upgrade/suspect_check_test.go` and `TestStoredBoundIsComparedByValue` in `internal/sql/ddl/suspect_check_test.go`.

@@ -41,6 +41,7 @@ func (planner *planner) alterTable(tree *ast.AlterTable) error {
 	if err := editor.finishSchema(); err != nil {
 		return err
 	}
+	editor.keepEquivalentChecks(current)
 	if slices.ContainsFunc(tree.Statements, func(clause *ast.DDL) bool {
 		return clause.IndexSpec != nil && strings.EqualFold(clause.IndexSpec.Action, "enable")
 	}) {

@@ -14,16 +14,11 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// compilePolicyCheck sets the expression of a finalized schema's check from its SQL, if it has any. The
-// condition becomes a CHECK constraint over table.Schema.GetPolicyInputs.
-func compilePolicyCheck(ctx context.Context, schema *table.Schema, kind table.WriteKind) error {
-	check := &schema.Policy.Checks[kind]
-	if check.SQL == "" {
-		return nil
-	}
-	condition, err := parse.ParseExpression(check.SQL)
+// parsePolicyCheck returns the SQL of a finalized schema's check as a condition over table.Schema.GetPolicyInputs.
+func parsePolicyCheck(schema *table.Schema, kind table.WriteKind) (ast.Expr, error) {
+	condition, err := parse.ParseExpression(schema.Policy.Checks[kind].SQL)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	err = parse.Walk(&condition, parse.Visitor{
 		Enter: func(node ast.SQLNode) error {
@@ -39,6 +34,12 @@ func compilePolicyCheck(ctx context.Context, schema *table.Schema, kind table.Wr
 			return node
 		},
 	})
+	return condition, err
+}
+
+// compilePolicyCheck sets the expression of a finalized schema's check from its SQL.
+func compilePolicyCheck(ctx context.Context, schema *table.Schema, kind table.WriteKind) error {
+	condition, err := parsePolicyCheck(schema, kind)
 	if err != nil {
 		return err
 	}
@@ -46,7 +47,7 @@ func compilePolicyCheck(ctx context.Context, schema *table.Schema, kind table.Wr
 	if err != nil {
 		return sqlerror.NewNotSupportedError("this %v CHECK, which every party must evaluate identically: %v", kind, err)
 	}
-	check.Expression = string(encoded)
+	schema.Policy.Checks[kind].Expression = string(encoded)
 	return nil
 }
 

@@ -1,10 +1,8 @@
 package ddl
 
 import (
-	"bytes"
 	"context"
 
-	"github.com/vinterhall/vinterdb/internal/format/expr"
 	"github.com/vinterhall/vinterdb/internal/sql/lower"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -15,40 +13,24 @@ func DiagnoseStoredCheck(ctx context.Context, schema *table.Schema, check *table
 	if check.NotEnforced {
 		return "the constraint is not enforced"
 	}
-	var encoded []byte
 	condition, err := parseStoredCheck(check)
-	if err == nil {
-		encoded, err = lower.Check(ctx, schema, condition)
-	}
-	return describeCheckProblem(bytes.Equal(normalizeComparedIntegers(schema, encoded), normalizeComparedIntegers(schema, check.Expression)), err)
-}
-
-// normalizeComparedIntegers encodes each constant operand of a comparison as a signed integer if it fits one, which
-// does not change the result. Releases differ in the kind of a constant that is compared with a YEAR.
-func normalizeComparedIntegers(schema *table.Schema, encoded []byte) []byte {
-	root, err := expr.Decode(encoded, schema)
 	if err != nil {
-		return encoded
+		return describeCheckProblem(false, err)
 	}
-	root.Walk(func(node *expr.Node) {
-		if node.Operator < expr.OpEqual || node.Operator > expr.OpIn {
-			return
-		}
-		for index := range node.Operands {
-			if value := &node.Operands[index].Value; value.Kind() == table.KindUint && value.Int() >= 0 {
-				*value = table.NewInt(value.Int())
-			}
-		}
-	})
-	return root.AppendEncoding(nil, nil)
+	return describeCheckProblem(lower.MatchesCheck(ctx, schema, condition, check.Expression))
 }
 
 // DiagnosePolicyCheck is DiagnoseStoredCheck for the check of a policy.
 func DiagnosePolicyCheck(ctx context.Context, schema *table.Schema, kind table.WriteKind) string {
-	recompiled := *schema
-	recompiled.Policy.Checks[kind].Expression = ""
-	err := compilePolicyCheck(ctx, &recompiled, kind)
-	return describeCheckProblem(recompiled.Policy.Checks[kind] == schema.Policy.Checks[kind], err)
+	check := schema.Policy.Checks[kind]
+	if check.SQL == "" {
+		return describeCheckProblem(check.Expression == "", nil)
+	}
+	condition, err := parsePolicyCheck(schema, kind)
+	if err != nil {
+		return describeCheckProblem(false, err)
+	}
+	return describeCheckProblem(lower.MatchesPolicyCheck(ctx, schema, condition, []byte(check.Expression)))
 }
 
 func describeCheckProblem(isEqual bool, compileErr error) string {
@@ -59,4 +41,25 @@ func describeCheckProblem(isEqual bool, compileErr error) string {
 		return "the enforced condition is not what this release compiles from the text"
 	}
 	return ""
+}
+
+// keepEquivalentChecks restores each expression of current that still matches its unchanged text in the finalized
+// schema, if the policy binds the owner. Replay compares encodings, so another one would need a quorum.
+func (editor *tableEditor) keepEquivalentChecks(current *table.Schema) {
+	if !current.Policy.BindsOwner {
+		return
+	}
+	schema := editor.schema
+	for _, stored := range current.Checks {
+		if index := editor.findCheck(stored.Name); index >= 0 && schema.Checks[index].SQL == stored.SQL && DiagnoseStoredCheck(editor.Cancel, schema, &stored) == "" {
+			schema.Checks[index].Expression = stored.Expression
+		}
+	}
+	withStoredChecks := *schema
+	withStoredChecks.Policy.Checks = current.Policy.Checks
+	for kind := range table.WriteKindCount {
+		if stored := current.Policy.Checks[kind]; schema.Policy.Checks[kind].SQL == stored.SQL && DiagnosePolicyCheck(editor.Cancel, &withStoredChecks, kind) == "" {
+			schema.Policy.Checks[kind] = stored
+		}
+	}
 }

@@ -52,3 +52,19 @@ func TestUnenforcedCheckIsDiagnosed(t *testing.T) {
 	stored := expr.NewOperation(expr.OpLess, expr.NewColumn(schema, 0), expr.NewConstant(table.NewInt(1)))
 	require.Contains(t, DiagnoseStoredCheck(t.Context(), schema, &table.Check{SQL: "a < 1", Expression: stored.AppendEncoding(nil, nil), NotEnforced: true}), "not enforced")
 }
+
+func TestStoredBoundIsComparedByValue(t *testing.T) {
+	schema, err := ParseColumnsAndKeys("CREATE TABLE t (a DECIMAL(19,4) PRIMARY KEY) COLLATE utf8mb4_bin")
+	require.NoError(t, err)
+	for _, test := range []struct{ text, bound, expected string }{
+		{"-a < 100", "100.00", "^$"},
+		{"-a < 100", "100.01", "not what"},
+		{"-a < 1e14", "100000000000000", "not what"}, // A query rounds 99999999999999.9999 to the bound.
+		{"CAST(-a AS DECIMAL(15,2)) < 100", "100", "not what"},
+	} {
+		bound, err := table.ParseDecimal(test.bound)
+		require.NoError(t, err)
+		stored := expr.NewOperation(expr.OpLess, expr.NewOperation(expr.OpNegate, expr.NewColumn(schema, 0)), expr.NewConstant(bound))
+		require.Regexp(t, test.expected, DiagnoseStoredCheck(t.Context(), schema, &table.Check{SQL: test.text, Expression: stored.AppendEncoding(nil, nil)}), test)
+	}
+}

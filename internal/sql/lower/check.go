@@ -18,15 +18,15 @@ var ErrUnknownColumn = errors.New("unknown column")
 
 // Check encodes the condition of a constraint on the rows of a table. schema need not be finalized.
 func Check(ctx context.Context, schema *table.Schema, source ast.Expr) ([]byte, error) {
-	return encodeCheck(ctx, schema, source, false)
+	return encodeCheck(ctx, schema, source, Lowering{})
 }
 
 // EncodePolicyCheck is Check for the condition of a policy, whose columns are the policy inputs of schema.
 func EncodePolicyCheck(ctx context.Context, schema *table.Schema, source ast.Expr) ([]byte, error) {
-	return encodeCheck(ctx, schema.GetPolicyInputs(), source, true)
+	return encodeCheck(ctx, schema.GetPolicyInputs(), source, Lowering{isPolicy: true})
 }
 
-func encodeCheck(ctx context.Context, schema *table.Schema, source ast.Expr, isPolicy bool) ([]byte, error) {
+func encodeCheck(ctx context.Context, schema *table.Schema, source ast.Expr, lowering Lowering) ([]byte, error) {
 	binder := scalar.Binder{Resolver: scalar.ResolverFunc(func(source ast.Expr) (*scalar.Expr, error) { return resolveColumn(schema, source) })}
 	condition, err := binder.Bind(source)
 	if errors.Is(err, ErrUnknownColumn) {
@@ -34,7 +34,8 @@ func encodeCheck(ctx context.Context, schema *table.Schema, source ast.Expr, isP
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnsupported, err)
 	}
-	lowering := Lowering{isCheck: true, isPolicy: isPolicy, ResolveColumn: func(ordinal int) (expr.Node, bool) { return expr.NewColumn(schema, ordinal), true }}
+	lowering.isCheck = true
+	lowering.ResolveColumn = func(ordinal int) (expr.Node, bool) { return expr.NewColumn(schema, ordinal), true }
 	node, err := lowering.LowerCondition(condition)
 	if err != nil {
 		return nil, err

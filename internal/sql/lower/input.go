@@ -80,6 +80,8 @@ func convertShortFloat(number table.Value, minScale, maxScale uint8) (_ table.Va
 func (lowering *Lowering) limitToFloatDigits(number expr.Node, scale uint8) expr.Node {
 	if scale > maxFloatDigits {
 		return lowering.refuse("floating-point arithmetic on %d fraction digits", scale)
+	} else if lowering.omitsDigitLimits {
+		return number
 	}
 	return newDecimalCast(number, maxFloatDigits, scale)
 }

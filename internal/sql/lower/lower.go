@@ -27,6 +27,8 @@ type Lowering struct {
 	isCheck bool
 	// isPolicy allows an equality of JSON columns, which compares their stored text.
 	isPolicy bool
+	// omitsDigitLimits computes exactly beyond maxFloatDigits instead of failing, as the checks of earlier releases do.
+	omitsDigitLimits bool
 	// shared holds the operands of the innermost scalar.OpLet.
 	shared []*scalar.Expr
 	// remainingNodeCount bounds the translation, which repeats shared operands.
