@@ -45,6 +45,8 @@ type LockRequest struct {
 	Count int
 	// Selection is nil, or is equal on all nodes for the queries that compete for the first rows of the same range.
 	Selection []byte
+	// IsContinuation says that the statement has made an earlier request.
+	IsContinuation bool
 }
 
 // Progress describes the running statement of a transaction.

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -27,6 +28,14 @@ type session struct {
 	exposure        time.Duration
 	exposureTime    time.Time
 	lastMessageTime time.Time
+
+	pollProgress
+	// lockTimes holds when each of the node's locked rows was reported.
+	lockTimes map[ID]time.Time
+	// pendingClaimIDs are the request IDs of the node's elements of polls.claims, unless they were canceled.
+	pendingClaimIDs map[uint64]struct{}
+	// refusals is shared by the sessions of party.
+	refusals *partyRefusals
 }
 
 // request takes its leases one after another. All requests do so in ascending order, so they form no cycle.
@@ -62,23 +71,36 @@ type queues struct {
 	awaitingOrder map[proof.Hash][]*request
 	// throttleEnds holds the end of each party's last throttling.
 	throttleEnds map[proof.PartyID]time.Time
+	// lockHolders holds the sessions that have each row in their lockTimes.
+	lockHolders map[ID][]*session
+	refusals    map[proof.PartyID]*partyRefusals
+	polls       polls
 }
 
 func newQueues() *queues {
 	return &queues{
 		sessions: map[*session]struct{}{}, leases: map[ID]*leaseQueue{},
 		awaitingOrder: map[proof.Hash][]*request{}, throttleEnds: map[proof.PartyID]time.Time{},
+		lockHolders: map[ID][]*session{}, refusals: map[proof.PartyID]*partyRefusals{},
 	}
 }
 
 func (q *queues) openSession(party proof.PartyID, send func(*message)) *session {
-	opened := &session{party: party, send: send, requests: map[uint64]*request{}}
+	if q.refusals[party] == nil {
+		q.refusals[party] = &partyRefusals{rows: map[ID]refusal{}}
+	}
+	opened := &session{
+		party: party, send: send, requests: map[uint64]*request{},
+		lockTimes: map[ID]time.Time{}, pendingClaimIDs: map[uint64]struct{}{}, refusals: q.refusals[party],
+	}
 	q.sessions[opened] = struct{}{}
 	return opened
 }
 
 func (q *queues) closeSession(closed *session, now time.Time) {
 	delete(q.sessions, closed)
+	clear(closed.pendingClaimIDs)
+	q.removeReportedLocks(closed, slices.Collect(maps.Keys(closed.lockTimes)))
 	for _, ended := range closed.requests {
 		q.releaseRequest(ended, 0, now)
 	}
@@ -86,10 +108,23 @@ func (q *queues) closeSession(closed *session, now time.Time) {
 
 func (q *queues) handleMessage(sender *session, m *message, now time.Time) {
 	existing := sender.requests[m.requestID]
+	_, isPending := sender.pendingClaimIDs[m.requestID]
 	sender.lastMessageTime = now
 	switch {
 	case m.kind == kindExposure:
 		sender.exposure, sender.exposureTime = min(max(m.duration, 0), MaxSlotPeriod), now
+	case m.kind == kindRowsUnlocked:
+		q.removeReportedLocks(sender, m.ids)
+	case m.kind == kindRowsLocked:
+		q.addReportedLocks(sender, m.ids, now)
+	case m.kind == kindReportEnd:
+		sender.recordAnswer(m.count)
+	case isPending:
+		if m.kind == kindRelease {
+			delete(sender.pendingClaimIDs, m.requestID)
+		}
+	case existing == nil && m.kind == kindTryAcquire && m.duration != 0:
+		q.polls.addClaim(sender, m, now)
 	case existing == nil && (m.kind == kindAcquire || m.kind == kindTryAcquire):
 		q.addRequest(sender, m, now)
 	case existing != nil && m.kind == kindRelease:
@@ -106,7 +141,7 @@ func (q *queues) addRequest(sender *session, m *message, now time.Time) {
 	for _, id := range m.ids {
 		isSelected := m.kind == kindAcquire
 		if !isSelected && uint64(len(added.ids)) < m.count {
-			isSelected = q.makeAvailable(id, sender.party, m.height, now)
+			isSelected = q.makeAvailable(id, sender, m.height, now)
 		}
 		if isSelected {
 			added.ids = append(added.ids, id)
@@ -125,19 +160,6 @@ func (q *queues) addRequest(sender *session, m *message, now time.Time) {
 	sender.requests[added.id] = added
 	sender.leaseCount += len(added.ids)
 	q.advanceRequest(added, now)
-}
-
-// makeAvailable reports whether party can have a lease at once, for a row as it was at height. It enforces ClaimTimeout.
-func (q *queues) makeAvailable(id ID, party proof.PartyID, height proof.Height, now time.Time) bool {
-	queue := q.leases[id]
-	if queue == nil {
-		return true
-	}
-	isPartyOverdue := queue.lastParty != party && now.Sub(queue.lastPartyStart) > ClaimTimeout
-	if queue.holder != nil && (isPartyOverdue || now.Sub(queue.holder.session.lastMessageTime) > ClaimTimeout) {
-		q.passLease(queue, now)
-	}
-	return queue.holder == nil && queue.writeHeight <= height
 }
 
 // advanceRequest grants free leases until the request has to wait or is complete.
@@ -253,8 +275,8 @@ func removeElement[T comparable](elements []T, removed T) []T {
 	return slices.DeleteFunc(elements, func(element T) bool { return element == removed })
 }
 
-// removeFromGroup removes one request from groups[key], and deletes an empty group.
-func removeFromGroup[K comparable](groups map[K][]*request, key K, removed *request) {
+// removeFromGroup removes one element from groups[key], and deletes an empty group.
+func removeFromGroup[K, V comparable](groups map[K][]V, key K, removed V) {
 	groups[key] = removeElement(groups[key], removed)
 	if len(groups[key]) == 0 {
 		delete(groups, key)

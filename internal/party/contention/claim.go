@@ -22,8 +22,11 @@ func (ticket *Ticket) claimRows(ctx context.Context, progress txn.Progress, requ
 		}
 		request.Count = len(candidates)
 	}
+	// One poll finds every lock that is older than the statement.
+	needsPoll := !request.IsContinuation
 	for chunk := range slices.Chunk(candidates, lease.MaxRequestSize) {
-		granted, err := ticket.leaseRows(ctx, progress, chunk, request.Count-len(claimed))
+		granted, err := ticket.leaseRows(ctx, progress, chunk, request.Count-len(claimed), needsPoll)
+		needsPoll = false
 		if err != nil {
 			ticket.releaseFrom(lockCount, leaseCount)
 			return nil, err
@@ -49,7 +52,7 @@ func (ticket *Ticket) claimRows(ctx context.Context, progress txn.Progress, requ
 }
 
 // leaseRows returns those of rows whose lease it got, or already had.
-func (ticket *Ticket) leaseRows(ctx context.Context, progress txn.Progress, rows []txn.RowAccess, count int) ([]txn.RowAccess, error) {
+func (ticket *Ticket) leaseRows(ctx context.Context, progress txn.Progress, rows []txn.RowAccess, count int, needsPoll bool) ([]txn.RowAccess, error) {
 	var ids []lease.ID
 	for index, row := range rows {
 		if id := newRowID(row.Schema.ID, row.Key); !ticket.hasClaimed(id) {
@@ -59,7 +62,7 @@ func (ticket *Ticket) leaseRows(ctx context.Context, progress txn.Progress, rows
 		}
 	}
 	ticket.scheduler.Counters.LeaseRequests.Add(1)
-	granted, err := ticket.scheduler.config.Leader.TryAcquire(ctx, ids, count, progress.Height)
+	granted, err := ticket.scheduler.config.Leader.TryAcquire(ctx, ids, count, progress.Height, needsPoll)
 	if errors.Is(err, lease.ErrDisconnected) {
 		return rows, nil
 	} else if errors.Is(err, lease.ErrTooManyLeases) {

@@ -71,7 +71,7 @@ func (ticket *Ticket) recordWrites(writes []txn.RowWrite) {
 
 // hasLocked accepts a nil ticket.
 func (ticket *Ticket) hasLocked(id rowID) bool {
-	return ticket != nil && slices.ContainsFunc(ticket.locks, func(lock *rowLock) bool { return lock.row == id })
+	return ticket != nil && slices.ContainsFunc(ticket.locks, func(lock *rowLock) bool { return lock.row == id && lock.hasColumns() })
 }
 
 // AnnounceHash lets the leader pass the transaction's leases on as soon as it is in a batch. Call it before the submission.

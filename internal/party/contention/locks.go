@@ -19,6 +19,7 @@ var errQueueFull = errors.New("the lock's queue is full")
 // lockTable queues this node's transactions by row and columns, in arrival order. Only the first of a queue asks
 // the leader for a lease, so contention within one node needs no message. It is safe for concurrent use.
 type lockTable struct {
+	leader Leader
 	mutex  sync.Mutex
 	queues map[rowID]*lockQueue
 }
@@ -42,6 +43,8 @@ type rowLock struct {
 	// isLeased says that the owner has also asked the leader for the row.
 	isLeased bool
 }
+
+func (lock *rowLock) hasColumns() bool { return lock.columns != 0 }
 
 func (lock *rowLock) excludes(owner *Ticket, columns table.ColumnSet) bool {
 	return lock.owner != owner && lock.columns.Intersects(columns)
@@ -85,12 +88,22 @@ func waitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Dur
 	}
 }
 
+// excludeClaims returns a lock without columns, which makes no transaction wait but counts for isLocked.
+func (locks *lockTable) excludeClaims(id rowID, owner *Ticket) *rowLock {
+	locks.mutex.Lock()
+	defer locks.mutex.Unlock()
+	lock := &rowLock{row: id, owner: owner}
+	locks.appendLock(lock)
+	return lock
+}
+
 // appendLock requires the mutex.
 func (locks *lockTable) appendLock(lock *rowLock) *lockQueue {
 	queue := locks.queues[lock.row]
 	if queue == nil {
 		queue = &lockQueue{}
 		locks.queues[lock.row] = queue
+		locks.leader.SetLocked(lease.ID(lock.row), true)
 	}
 	queue.locks = append(queue.locks, lock)
 	return queue
@@ -160,6 +173,7 @@ func (locks *lockTable) releaseLocks(held []*rowLock) {
 		queue.locks = slices.DeleteFunc(queue.locks, func(other *rowLock) bool { return other == lock })
 		if len(queue.locks) == 0 {
 			delete(locks.queues, lock.row)
+			locks.leader.SetLocked(lease.ID(lock.row), false)
 		} else {
 			queue.wakeWaiters(lock)
 		}

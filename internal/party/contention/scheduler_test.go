@@ -2,7 +2,7 @@ package contention
 
 import (
 	"context"
-	"errors"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/network/lease"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
@@ -26,6 +25,12 @@ var priceColumn, stockColumn = table.NewColumnSet(2), table.NewColumnSet(3)
 type fakeLeader struct {
 	requests [][]lease.ID
 	slot     atomic.Pointer[lease.Slot]
+	// lockStates holds the last argument of SetLocked for each lease.ID.
+	lockStates sync.Map
+}
+
+func (leader *fakeLeader) SetLocked(id lease.ID, isLocked bool) {
+	leader.lockStates.Store(id, isLocked)
 }
 
 func (leader *fakeLeader) Acquire(_ context.Context, ids []lease.ID) (*lease.Lease, error) {
@@ -33,7 +38,7 @@ func (leader *fakeLeader) Acquire(_ context.Context, ids []lease.ID) (*lease.Lea
 	return &lease.Lease{IDs: ids}, nil
 }
 
-func (leader *fakeLeader) TryAcquire(ctx context.Context, ids []lease.ID, count int, _ proof.Height) (*lease.Lease, error) {
+func (leader *fakeLeader) TryAcquire(ctx context.Context, ids []lease.ID, count int, _ proof.Height, _ bool) (*lease.Lease, error) {
 	return leader.Acquire(ctx, ids[:min(count, len(ids))])
 }
 
@@ -193,6 +198,8 @@ func TestLocalQueueNeedsNoLeaderAndRefusesTheExcess(t *testing.T) {
 		require.EqualValues(t, arrivalCount, commitCount.Load()+refusalCount.Load())
 		require.Zero(t, slowCount.Load())
 		require.Empty(t, f.leader.requests)
+		f.locks.mutex.Lock()
+		defer f.locks.mutex.Unlock()
 		require.Empty(t, f.locks.queues)
 	})
 }
@@ -258,17 +265,32 @@ func TestClaimsSkipOrRefuseLockedRows(t *testing.T) {
 	})
 }
 
-func TestClaimRefusesARowThatAnotherNodeHasLocked(t *testing.T) {
+func TestLockWithoutALeaseIsReportedToTheLeader(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		rows := f.listRows(stockColumn, 1)
-		_, _, err := f.lockRows(txn.LockRequest{Rows: rows})
+		id := lease.ID(newRowID(f.schema.ID, rows[0].Key))
+		ticket, _, err := f.lockRows(txn.LockRequest{Rows: rows})
 		require.NoError(t, err)
-		// Another node's claim asks only the leader, which refuses the rows whose leases it has granted.
-		var violation error
-		if len(f.leader.requests) == 0 {
-			violation = errors.New("FOR UPDATE of a row without contention took no lease")
+		isLocked, _ := f.leader.lockStates.Load(id)
+		require.Equal(t, true, isLocked)
+		ticket.Release()
+		isLocked, _ = f.leader.lockStates.Load(id)
+		require.Equal(t, false, isLocked)
+		require.Empty(t, f.leader.requests)
+	})
+}
+
+func TestLockThatMakesNoTransactionWaitStillRefusesClaims(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.history.getEntry(f.schema.ID, stockColumn, 1, true).recordTransaction(true, false)
+		rows, start := f.listRows(stockColumn, 1), time.Now()
+		for range 2 {
+			_, _, err := f.lockRows(txn.LockRequest{Rows: rows})
+			require.NoError(t, err)
 		}
-		bugtest.ExpectFailure(t, "journal/bugs/skip-locked-ignored.md", violation)
+		require.Zero(t, time.Since(start))
+		_, _, err := f.lockRows(txn.LockRequest{Rows: rows, Mode: txn.LockOrFail})
+		require.ErrorIs(t, err, txn.ErrLocked)
 	})
 }
 

@@ -51,9 +51,9 @@ type trackedRead struct {
 	id      rowID
 	history *historyEntry
 	// pendingCommit is nil, or is closed when this node's commit that writes Columns has ended.
-	pendingCommit                      chan struct{}
-	needsLock, needsWindow, isModified bool
-	requiredLeaseCredit                int
+	pendingCommit                                 chan struct{}
+	isLocking, needsLock, needsWindow, isModified bool
+	requiredLeaseCredit                           int
 	// isSelection says that id is that of a txn.LockRequest.Selection. Its lease covers the rows with isInSelection.
 	isSelection, isInSelection bool
 }
@@ -79,7 +79,7 @@ func (ticket *Ticket) planReads(progress txn.Progress, reads []txn.RowAccess, is
 	ticket.plannedIndex = len(ticket.reads)
 	for _, access := range reads {
 		access.Columns = normalizeColumns(access.Schema, access.Columns)
-		read := trackedRead{RowAccess: access, id: newRowID(access.Schema.ID, access.Key)}
+		read := trackedRead{RowAccess: access, id: newRowID(access.Schema.ID, access.Key), isLocking: isLocking}
 		hot := scheduler.hot.getRow(read.id)
 		read.pendingCommit = scheduler.pending.findNewest(read.id, read.Columns)
 		isContended := read.pendingCommit != nil || hot.lostColumns.Intersects(read.Columns)
@@ -109,7 +109,10 @@ func (ticket *Ticket) chooseWaits(read *trackedRead, hot *hotRow, isLocking bool
 	isModified := hot.modifiedColumns.Intersects(read.Columns)
 	read.needsLock = isLocking && score >= 0 || isModified && (score > 0 || score == 0 && !isObserved)
 	// A round trip under a lock also delays that lock's waiters, so it takes more than one conflict to justify it.
-	read.requiredLeaseCredit = 1 + min(len(ticket.locks), 1)*leaseCreditPerEvent
+	read.requiredLeaseCredit = 1
+	if slices.ContainsFunc(ticket.locks, (*rowLock).hasColumns) {
+		read.requiredLeaseCredit += leaseCreditPerEvent
+	}
 	if hot.hasSlotWriters && hot.lostColumns.Intersects(read.Columns) || isObserved && !read.needsLock {
 		ticket.hasExposedRead = true
 		read.needsWindow = ticket.windowTime.IsZero() && ticket.scheduler.slots.usesSlots(read.Schema.ID)
@@ -197,6 +200,9 @@ func (ticket *Ticket) acquireLocks(ctx context.Context, reads []trackedRead) (pr
 	var leasedReads []trackedRead
 	for index, read := range reads {
 		if !read.needsLock {
+			if read.isLocking {
+				ticket.locks = append(ticket.locks, scheduler.locks.excludeClaims(read.id, ticket))
+			}
 			continue
 		}
 		lock := &rowLock{row: read.id, columns: read.Columns, owner: ticket}

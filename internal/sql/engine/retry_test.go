@@ -69,3 +69,17 @@ func TestViewThatIsReplacedDuringALockWaitAbortsItsReader(t *testing.T) {
 	sqltest.ExecuteAll(t, db, "DELETE FROM stock WHERE id = 2")
 	requireCode(t, db, sqlerror.CodeConflict, "COMMIT")
 }
+
+func TestSkipLockedReplacesARowThatLeftTheResultDuringItsWait(t *testing.T) {
+	_, origin, db := startNode(t, nil)
+	concurrent := openSession(origin, "")
+	sqltest.ExecuteAll(t, db, "CREATE TABLE jobs (id INT PRIMARY KEY, is_done BOOL)", "INSERT INTO jobs VALUES (1, 0), (2, 0), (3, 0), (4, 0), (5, 0)")
+	origin.BeforeLock.Store(new(func() error {
+		_, err := concurrent.Exec("UPDATE jobs SET is_done = is_done + 1 WHERE id = 1")
+		return err
+	}))
+	for limit, expected := range map[string]int{"1": 2, "1 OFFSET 2": 4} {
+		sqltest.ExecuteAll(t, db, "ROLLBACK", "UPDATE jobs SET is_done = 0", "BEGIN")
+		require.Equal(t, expected, queryValue[int](t, db, "SELECT id FROM jobs WHERE NOT is_done ORDER BY id LIMIT "+limit+" FOR UPDATE SKIP LOCKED"))
+	}
+}

@@ -70,6 +70,7 @@ func (program *Program) LockRows(environment *Environment) (err error) {
 		if _, err := transaction.LockRows(environment.Statement.Cancel, request); err != nil || transaction.Height() == height {
 			return err
 		}
+		request.IsContinuation = true
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package execute
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
@@ -15,6 +16,9 @@ const (
 	minExtraCandidates = 64
 	maxExtraCandidates = 16384
 )
+
+// errClaimedRowsListed ends a scan early.
+var errClaimedRowsListed = errors.New("the query has listed the claimed rows")
 
 // findSkippingTable returns the table that SKIP LOCKED applies to, or nil.
 func findSkippingTable(query *plan.Query) *plan.Table {
@@ -49,29 +53,48 @@ func (program *Program) claimRows(environment Environment) (map[string]bool, err
 	if !program.supportsSkipping() {
 		return nil, sqlerror.NewNotSupportedError("SKIP LOCKED in a subquery, or with a join, grouping, DISTINCT or a window function")
 	}
-	for extraCount := minExtraCandidates; ; extraCount *= 16 {
-		request, err := program.listCandidates(environment, extraCount)
+	transaction, keys := environment.Transaction, map[string]bool{}
+	extraCount, claimedCount := minExtraCandidates, 0
+	for attempt := range maxLockAttempts {
+		request, err := program.listCandidates(environment, extraCount, nil)
 		if err != nil {
 			return nil, err
 		}
-		locked, err := environment.Transaction.LockRows(environment.Statement.Cancel, request)
+		hasAllCandidates := len(request.Rows)-extraCount < request.Count || extraCount == maxExtraCandidates
+		request.Rows = slices.DeleteFunc(request.Rows, func(row txn.RowAccess) bool { return keys[string(row.Key)] })
+		request.Count, request.IsContinuation = max(request.Count-claimedCount, 0), attempt > 0
+		height := transaction.Height()
+		locked, err := transaction.LockRows(environment.Statement.Cancel, request)
 		if err != nil {
 			return nil, err
 		}
-		if len(locked) >= request.Count || len(request.Rows)-extraCount < request.Count || extraCount == maxExtraCandidates {
-			keys := make(map[string]bool, len(locked))
-			for _, row := range locked {
-				keys[string(row.Key)] = true
+		for _, row := range locked {
+			keys[string(row.Key)] = true
+		}
+		claimedCount += len(locked)
+		expectedCount := claimedCount
+		// A write during the wait can have removed a claimed row from the result.
+		if claimedCount > 0 && transaction.Height() != height {
+			remaining, err := program.listCandidates(environment, extraCount, keys)
+			if err != nil {
+				return nil, err
 			}
-			return keys, nil
+			claimedCount = len(remaining.Rows)
+		}
+		if len(locked) < request.Count && !hasAllCandidates {
+			extraCount *= 16
+		} else if claimedCount >= expectedCount {
+			break
 		}
 	}
+	return keys, nil
 }
 
-// listCandidates runs the query with extraCount added to its LIMIT.
-func (program *Program) listCandidates(environment Environment, extraCount int) (txn.LockRequest, error) {
+// listCandidates runs the query with extraCount added to its LIMIT. Unless claimedKeys is nil, it lists only those rows.
+func (program *Program) listCandidates(environment Environment, extraCount int, claimedKeys map[string]bool) (txn.LockRequest, error) {
 	const candidateSize = 64
 	request, source := txn.LockRequest{Mode: txn.LockOrSkip, Count: noRowLimit}, program.skippingTable
+	environment.ClaimedKeys = claimedKeys
 	pooled := program.acquireInstance(environment)
 	plan.Walk(program.query.Root, func(node plan.Node, _ plan.Parts) {
 		if limit, isLimit := node.(*plan.Limit); isLimit {
@@ -82,6 +105,9 @@ func (program *Program) listCandidates(environment Environment, extraCount int) 
 	pooled.emit = func([]table.Value) error {
 		key := bytes.Clone(pooled.ctx.Row[source.KeySlot].Bytes())
 		request.Rows = append(request.Rows, txn.RowAccess{Schema: source.Schema, Key: key, Columns: table.AllColumns})
+		if claimedKeys != nil && len(request.Rows) == min(len(claimedKeys), request.Count) {
+			return errClaimedRowsListed
+		}
 		return pooled.statementAccount.charge(candidateSize + len(key))
 	}
 	err := pooled.openTables()
@@ -89,6 +115,9 @@ func (program *Program) listCandidates(environment Environment, extraCount int) 
 		err = pooled.runRoot()
 	}
 	program.releaseInstance(pooled)
+	if errors.Is(err, errClaimedRowsListed) {
+		err = nil
+	}
 	return request, err
 }
 
@@ -101,7 +130,7 @@ func (scan *scanOperator) isClaimingRows() bool {
 // pass over are being changed by their holders. So this records the read of each row that remains.
 func (scan *scanOperator) admitClaimedRow(key []byte) (bool, error) {
 	if isListingCandidates := scan.shared.extraRowCount > 0; isListingCandidates {
-		return true, nil
+		return scan.shared.ClaimedKeys == nil || scan.shared.ClaimedKeys[string(key)], nil
 	}
 	if !scan.shared.ClaimedKeys[string(key)] {
 		return false, nil
