@@ -238,19 +238,36 @@ func TestComparingFunctionsAndUsingRefuseTwoCollations(t *testing.T) {
 		fixture.storeView("earlier", query, "")
 		require.Equal(t, "40", sqltest.QueryText(t, fixture.db, "SELECT quantity FROM earlier"), query)
 	}
-	fixture.storeView("earlier", "SELECT quantity FROM products JOIN stock USING (sku)", "")
-	assertStatementError(t, fixture.db, "SELECT quantity FROM earlier", "Error 1267")
+	assertStatementError(t, fixture.db, "SELECT quantity FROM products JOIN stock USING (sku)", "Error 1267")
 }
 
 func TestViewOfAnEarlierReleaseAggregatesAndJoinsTwoCollations(t *testing.T) {
-	fixture := newViewFixture(t, "CREATE TABLE products (sku VARCHAR(20) PRIMARY KEY) COLLATE utf8mb4_general_ci",
-		"CREATE TABLE stock (sku VARCHAR(20) PRIMARY KEY) COLLATE utf8mb4_unicode_ci")
-	for _, query := range []string{
-		"SELECT COUNT(*) AS total FROM products JOIN stock USING (sku)",
-		"SELECT COUNT(*) AS total FROM products, stock HAVING MAX(products.sku) = MAX(stock.sku)",
+	fixture := newViewFixture(t, "CREATE TABLE products (sku VARCHAR(20) PRIMARY KEY) COLLATE utf8mb4_general_ci", "INSERT INTO products VALUES ('s')",
+		"CREATE TABLE stock (sku VARCHAR(20) PRIMARY KEY) COLLATE utf8mb4_unicode_ci", "INSERT INTO stock VALUES ('ß')")
+	// Only utf8mb4_general_ci makes s equal to ß.
+	for clauses, expected := range map[string]string{
+		"COUNT(*) AS total FROM products JOIN stock USING (sku)":                         "1",
+		"COUNT(*) AS total FROM stock JOIN products USING (sku)":                         "0",
+		"COUNT(stock.sku) AS total FROM stock RIGHT JOIN products USING (sku)":           "1",
+		"MAX(products.sku) = MAX(stock.sku) AS total FROM products, stock":               "1",
+		"MAX(stock.sku) = MAX(products.sku) AS total FROM products, stock":               "0",
+		"MAX(products.sku) OVER () = stock.sku AS total FROM products, stock":            "1",
+		"(SELECT MIN(LOWER(sku)) FROM products) = (SELECT MAX(sku) FROM stock) AS total": "1",
+		"GROUP_CONCAT(products.sku) = MAX(stock.sku) AS total FROM products, stock":      "1",
 	} {
-		fixture.storeView("earlier", query, "")
-		_, err := fixture.db.Exec("SELECT total FROM earlier")
-		bugtest.ExpectFailure(t, "journal/bugs/upgrade-breaks-views.md", err)
+		fixture.storeView("earlier", "SELECT "+clauses, "")
+		require.Equal(t, expected, sqltest.QueryText(t, fixture.db, "SELECT total FROM earlier"), clauses)
+		assertStatementError(t, fixture.db, "SELECT "+clauses, "Error 1267")
 	}
+}
+
+func TestViewOfTheSecondReleaseUnitesTwoCollations(t *testing.T) {
+	fixture := newViewFixture(t, "CREATE TABLE products (sku VARCHAR(20) PRIMARY KEY) COLLATE utf8mb4_general_ci", "INSERT INTO products VALUES ('a')",
+		"CREATE TABLE stock (sku VARCHAR(20) PRIMARY KEY) COLLATE utf8mb4_unicode_ci", "INSERT INTO stock VALUES ('A')")
+	fixture.storeView("earlier", "SELECT sku FROM products UNION SELECT sku FROM stock", "")
+	var violation error
+	if rowCount := sqltest.QueryText(t, fixture.db, "SELECT COUNT(*) FROM earlier"); rowCount != "1" {
+		violation = fmt.Errorf("the view has %s rows, expected 1", rowCount)
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/upgrade-breaks-views.md", violation)
 }

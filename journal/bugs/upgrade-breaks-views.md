@@ -5,6 +5,6 @@
 - **Found by:** an independent model-run test of operations (report operations/07).
 - **Symptom:** Views failed with errors 1267, 1060 and 1406, which the changelog did not name.
 - **Cause:** MySQL's rules on collations, duplicate names and recursive column lengths also applied to stored text.
-- **Fix:** A view of an earlier release keeps the rules of f674e1a, as measured on that release: a comparison of two collations uses the first operand's, only a reference to a repeated column name fails, and the text of a recursive table can grow to 16,383 characters. New views follow MySQL. A first attempt only added a changelog entry and a warning. Applied to `USING`, the rule returned other rows than f674e1a, whose rule there is unknown, so `USING` over two collations still gives 1267. So does a comparison of two aggregates.
-- **Cost:** A dump of such a view needs `COLLATE`, aliases or a `CAST` to load and run. `UNION` of two collations still compares bytes, as in f416a5f, where f674e1a used the first one.
-- **Test:** `TestViewOfAnEarlierReleaseKeepsItsRelaxedRules` in `internal/sql/view_definition_test.go`. The original reproduction returns the rows of all four views. `TestViewOfAnEarlierReleaseAggregatesAndJoinsTwoCollations` in the same file is expected to fail.
+- **Fix:** A view of an earlier release keeps the rules of f674e1a, as measured on that release: a comparison of two collations uses the first operand's, only a reference to a repeated column name fails, and the text of a recursive table can grow to 16,383 characters. New views follow MySQL. A first attempt only added a changelog entry and a warning. The rule covers aggregates and `USING`. There the hash join of f674e1a applied it only to its first row, and then missed even identical text; that is not reproduced.
+- **Cost:** A dump of such a view needs `COLLATE`, aliases or a `CAST` to load and run. Set operations on two collations compare bytes, as in f416a5f, where f674e1a used the first one. Both releases stored views in the same form, so either rule changes the results of one. A comparison with a derived column that mixes two collations gives 1267. An attempt to use one operand's collation there returned other rows than f674e1a, whose choice depends on the function and on the columns' lengths.
+- **Test:** `TestViewOfAnEarlierReleaseKeepsItsRelaxedRules` in `internal/sql/view_definition_test.go`. The original reproduction returns the rows of all four views. `TestViewOfAnEarlierReleaseAggregatesAndJoinsTwoCollations` covers aggregates and `USING`. `TestViewOfTheSecondReleaseUnitesTwoCollations` is expected to fail.

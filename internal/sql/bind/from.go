@@ -136,13 +136,7 @@ func equateColumns(left, right namespace, names ast.Columns) (conditions []*scal
 			} else if column == nil {
 				return nil, newUnknownColumnError(name, clauseFrom)
 			}
-			operand := column.Value
-			// The second release did not compare two collations by the first operand's here, so its views get error 1267.
-			if operand.Type.AcceptsMixedCollations {
-				operand = new(*operand)
-				operand.Type.AcceptsMixedCollations = false
-			}
-			operands = append(operands, operand)
+			operands = append(operands, column.Value)
 		}
 		condition, err := scalar.NewComparison(scalar.OpEqual, operands[0], operands[1])
 		if err != nil {

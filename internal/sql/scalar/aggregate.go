@@ -103,11 +103,18 @@ func (binder *Binder) BindAggregate(source ast.Expr) (*Aggregate, error) {
 			aggregate.Args = append(aggregate.Args, convertArgument(operand, words[index]))
 		}
 	}
-	aggregate.Type = aggregate.definition.deriveType(aggregate)
+	aggregate.setType(aggregate.definition.deriveType(aggregate))
 	if aggregate.definition.signature == "integer" && aggregate.Args[0].Op == OpConvert && isBitString(aggregate.Args[0].Args[0]) {
 		return nil, newBitStringError()
 	}
 	return aggregate, nil
+}
+
+// setType sets Type to resultType with the AcceptsMixedCollations of Args.
+func (aggregate *Aggregate) setType(resultType Type) {
+	column := findFirstTextColumn(aggregate.Args)
+	resultType.AcceptsMixedCollations = resultType.Collation != 0 && column != nil && column.AcceptsMixedCollations
+	aggregate.Type = resultType
 }
 
 func isStar(argument ast.SelectExpr) bool {

@@ -34,7 +34,8 @@ func (binder *Binder) bindGroupConcat(source *ast.GroupConcatExpr) (*Aggregate, 
 	if err != nil {
 		return nil, err
 	}
-	aggregate.Type, aggregate.Args = collation.newStringType(MaxResultSize).WithNullable(true), slices.Clone(values)
+	aggregate.Args = slices.Clone(values)
+	aggregate.setType(collation.newStringType(MaxResultSize).WithNullable(true))
 	for _, order := range source.OrderBy {
 		key, err := binder.bindGroupConcatKey(order.Expr, values)
 		if err != nil {
