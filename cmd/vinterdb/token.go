@@ -54,7 +54,7 @@ func newTokenCommand() *cobra.Command {
 
 	revoke := &cobra.Command{Use: "revoke NAME", Short: "Revoke a token", Args: cobra.ExactArgs(1)}
 	setTokenAction(revoke, http.MethodDelete, func(arguments []string) (string, any) { return token.Path + "/" + url.PathEscape(arguments[0]), nil },
-		func(output io.Writer, revoked token.Description) { fmt.Fprintln(output, "Revoked", revoked.Name) })
+		func(output io.Writer, revoked token.Revoked) { fmt.Fprintln(output, "Revoked", revoked.Name) })
 
 	command.AddCommand(create, list, revoke)
 	return command
@@ -74,6 +74,11 @@ func setTokenAction[Result any](
 		path, body := buildRequest(arguments)
 		if err := clients[0].CallJSON(command.Context(), method, path, body, &result); err != nil {
 			return err
+		}
+		if revoked, isRevocation := any(result).(token.Revoked); isRevocation {
+			for _, nodeName := range revoked.UnconfirmedNodes {
+				fmt.Fprintf(command.ErrOrStderr(), "Warning: node %s did not confirm the revocation, and can accept the token until it has caught up.\n", nodeName)
+			}
 		}
 		if *useJSON {
 			return cli.WriteJSON(command.OutOrStdout(), result)

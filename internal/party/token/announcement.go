@@ -47,10 +47,10 @@ func (changes *announcedChanges) getHeight(recordName string) proof.Height {
 	return changes.heights[recordName]
 }
 
-// writeRecord commits a token's record. On return, no reachable node of the party answers from the earlier record.
-func (directory *Directory) writeRecord(ctx context.Context, replica Replica, recordName string, record []byte) error {
+// writeRecord commits a token's record. On return, only the unconfirmedNodes of the party can answer from the earlier record.
+func (directory *Directory) writeRecord(ctx context.Context, replica Replica, recordName string, record []byte) (unconfirmedNodes []string, _ error) {
 	if err := replica.WritePartyRecord(ctx, recordName, record); err != nil {
-		return err
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, announcementTimeout)
 	defer cancel()
@@ -63,6 +63,7 @@ func (directory *Directory) writeRecord(ctx context.Context, replica Replica, re
 		return err
 	}
 	var calls sync.WaitGroup
+	var resultMutex sync.Mutex
 	for _, peer := range runtime.Endpoint.ListPartyNodes(runtime.Self.Party) {
 		if peer.ID == runtime.Self.ID {
 			continue
@@ -70,11 +71,14 @@ func (directory *Directory) writeRecord(ctx context.Context, replica Replica, re
 		calls.Go(func() {
 			if err := runtime.Endpoint.Call(ctx, peer, announcementService, sendAnnouncement); err != nil {
 				runtime.Logger.Warn("a node did not confirm the change of a token, which takes effect there once it has caught up", "peer", peer.Name, "error", err)
+				resultMutex.Lock()
+				defer resultMutex.Unlock()
+				unconfirmedNodes = append(unconfirmedNodes, peer.Name)
 			}
 		})
 	}
 	calls.Wait()
-	return nil
+	return unconfirmedNodes, nil
 }
 
 func (directory *Directory) serveAnnouncement(ctx context.Context, conn *transport.Conn) error {

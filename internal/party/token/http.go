@@ -24,6 +24,13 @@ type Issued struct {
 	Token string `json:"token"`
 }
 
+// Revoked is a token whose revocation has committed.
+type Revoked struct {
+	Description
+	// UnconfirmedNodes can accept the token until they have replayed the revocation.
+	UnconfirmedNodes []string `json:"unconfirmed_nodes,omitempty"`
+}
+
 // Replica is the node through which tokens change.
 type Replica interface {
 	BeginRead(ctx context.Context) (isStale bool)
@@ -66,7 +73,7 @@ func (directory *Directory) Mount(replica Replica) {
 		recordName := directory.getRecordName(issued.Token)
 		record, err := directory.encryptRecord(recordName, issued.Description)
 		if err == nil {
-			err = directory.writeRecord(request.Context(), replica, recordName, record)
+			_, err = directory.writeRecord(request.Context(), replica, recordName, record)
 		}
 		return issued, http.StatusServiceUnavailable, err
 	})
@@ -75,12 +82,16 @@ func (directory *Directory) Mount(replica Replica) {
 		if len(recordNames) == 0 {
 			return nil, http.StatusNotFound, fmt.Errorf("no token has name=%q", request.PathValue("name"))
 		}
+		var unconfirmedNodes []string
 		for _, recordName := range recordNames {
-			if err := directory.writeRecord(request.Context(), replica, recordName, nil); err != nil {
+			nodeNames, err := directory.writeRecord(request.Context(), replica, recordName, nil)
+			if err != nil {
 				return nil, http.StatusServiceUnavailable, err
 			}
+			unconfirmedNodes = append(unconfirmedNodes, nodeNames...)
 		}
-		return tokens[recordNames[0]], 0, nil
+		slices.Sort(unconfirmedNodes)
+		return Revoked{tokens[recordNames[0]], slices.Compact(unconfirmedNodes)}, 0, nil
 	})
 }
 
