@@ -14,7 +14,15 @@ import (
 func (membership *Membership) Propose(action ConfigAction) (*ConfigChange, error) {
 	change := &ConfigChange{Epoch: membership.Epoch, Action: action}
 	change.Sequence, change.PreviousHash = membership.getNextLink(&action)
-	if _, err := membership.Preview(change); err != nil {
+	next, err := membership.Preview(change)
+	if err != nil {
+		return nil, err
+	}
+	// A proposal survives a node that takes its administration key later, but must not start with a node's key.
+	sharedKeys := slices.DeleteFunc(membership.listShareableKeys(), func(key PublicKey) bool {
+		return !slices.ContainsFunc(membership.Parties, func(party Party) bool { return party.AdminKey == key })
+	})
+	if err := next.checkUniqueness(sharedKeys); err != nil {
 		return nil, err
 	}
 	return change, nil
@@ -63,12 +71,22 @@ func (membership *Membership) Apply(change *ConfigChange) (*Membership, error) {
 func (membership *Membership) Preview(change *ConfigChange) (*Membership, error) {
 	next, err := membership.deriveNext(change, false)
 	if err == nil {
-		err = cmp.Or(next.checkUniqueness(), next.checkAddedKeys(membership.listSmallOrderKeys()))
+		err = cmp.Or(next.checkUniqueness(membership.listShareableKeys()), next.checkAddedKeys(membership.listSmallOrderKeys()))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("configuration change sequence=%d: %w", change.Sequence, err)
 	}
 	return next, nil
+}
+
+// listShareableKeys returns the node keys that may also be administration keys after the next change.
+func (membership *Membership) listShareableKeys() (keys []PublicKey) {
+	if membership.Rules().AllowsNodeKeyAsAdminKey() {
+		for node := range membership.Nodes() {
+			keys = append(keys, node.PublicKey)
+		}
+	}
+	return keys
 }
 
 // HasApplied reports whether this membership is at or past the sequence number of change.

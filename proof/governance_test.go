@@ -3,6 +3,7 @@ package proof_test
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -82,6 +83,49 @@ func TestPartyCannotBlockItsRemovalByRotatingKeys(t *testing.T) {
 	log.appendBatch(removal)
 	_, found := log.history.Latest().FindParty(3)
 	require.False(t, found)
+}
+
+func TestPartyCannotVoidAnAdminKeyReplacementByGivingTheKeyToANode(t *testing.T) {
+	newKey := proof.GetPublicKey(prooftest.DeriveKey("replacement"))
+	action := proof.ConfigAction{SetAdminKey: &proof.PartyAdminKey{Party: 3, AdminKey: newKey}}
+	assignKey := func(membership *proof.Membership, partyID proof.PartyID, key proof.PublicKey) (*proof.Membership, error) {
+		party, _ := membership.FindParty(partyID)
+		nodes := slices.Clone(party.Nodes)
+		nodes[0].PublicKey = key
+		change, err := prooftest.ApproveAction(membership, proof.ConfigAction{SetPartyNodes: &proof.PartyNodes{Party: partyID, Nodes: nodes}})
+		if err != nil {
+			return nil, err
+		}
+		return membership.Apply(change)
+	}
+	for _, version := range []uint32{2, 3} {
+		// Party 3 stands for the holder of the compromised key.
+		for _, collidingParty := range []proof.PartyID{2, 3} {
+			genesis := prooftest.NewGenesis(3, 1, 1)
+			genesis.Version, genesis.Limits = version, genesis.Limits.ConvertToVersion(version)
+			membership, err := proof.NewMembership(genesis)
+			require.NoError(t, err)
+			replacement, err := prooftest.ApproveAction(membership, action)
+			require.NoError(t, err)
+			membership, err = assignKey(membership, collidingParty, newKey)
+			require.NoError(t, err)
+			_, err = membership.Propose(action)
+			require.ErrorContains(t, err, "have the same key", "a new proposal with a node's key is a mistake")
+
+			membership, err = membership.Apply(replacement)
+			if version == 2 {
+				require.ErrorContains(t, err, "have the same key")
+				continue
+			}
+			require.NoError(t, err)
+			_, err = assignKey(membership, 1, proof.GetPublicKey(prooftest.DeriveKey("unrelated")))
+			require.NoError(t, err, "the duplicate must not block later changes")
+			for _, usedKey := range []proof.PublicKey{newKey, membership.Parties[1].AdminKey} {
+				_, err = assignKey(membership, 1, usedKey)
+				require.ErrorContains(t, err, "have the same key")
+			}
+		}
+	}
 }
 
 func TestPartyCannotTakeOverOtherIdentities(t *testing.T) {

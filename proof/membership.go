@@ -59,7 +59,7 @@ func NewMembership(genesis *Genesis) (*Membership, error) {
 	if err := membership.buildIndex(); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
-	if err := cmp.Or(membership.checkUniqueness(), membership.checkAddedKeys(nil)); err != nil {
+	if err := cmp.Or(membership.checkUniqueness(nil), membership.checkAddedKeys(nil)); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
 	return membership, nil
@@ -115,7 +115,8 @@ func (membership *Membership) isNodeIDUsed(id NodeID) bool {
 }
 
 // checkUniqueness rejects a key that appears twice, and two parties or two nodes of the same name.
-func (membership *Membership) checkUniqueness() error {
+// A key of shareableKeys may belong to both one party and one node.
+func (membership *Membership) checkUniqueness(shareableKeys []PublicKey) error {
 	keyOwners := map[PublicKey]string{}
 	owners := map[string]bool{}
 	register := func(kind, name string, key PublicKey) error {
@@ -133,6 +134,9 @@ func (membership *Membership) checkUniqueness() error {
 		if err := register("party", party.Name, party.AdminKey); err != nil {
 			return err
 		}
+	}
+	for _, key := range shareableKeys {
+		delete(keyOwners, key)
 	}
 	for node := range membership.Nodes() {
 		if err := register("node", node.Name, node.PublicKey); err != nil {
