@@ -68,3 +68,12 @@ func TestSchemaWithBinaryLiteralsIsDescribedInUTF8(t *testing.T) {
 	require.Equal(t, "affected 1\n", formatResult(db.Exec("INSERT INTO copies (id) VALUES (1)")))
 	require.Equal(t, "| FF | 0 |\n", formatRows(db.Query("SELECT HEX(content), (SELECT COUNT(*) FROM ledger.suspect_checks) FROM copies")))
 }
+
+func TestBinaryResultCharacterSetNeedsNoQuotes(t *testing.T) {
+	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
+	db.SetMaxOpenConns(1)
+	for _, scope := range []string{"", "SESSION ", "@@", "@@session."} {
+		sqltest.ExecuteAll(t, db, "SET NAMES utf8mb4", "SET "+scope+"character_set_results = BINARY, @text = BINARY 'a'")
+		require.Equal(t, "binary", sqltest.QueryText(t, db, "SELECT @@character_set_results"))
+	}
+}

@@ -35,3 +35,11 @@ func TestServerDoesNotStartWithoutAPassword(t *testing.T) {
 	_, err := sqlserver.NewServer(sqlserver.Config{Engine: engine.Config{AdminUser: "admin"}})
 	require.ErrorContains(t, err, "password")
 }
+
+func TestFlushPrivilegesCommits(t *testing.T) {
+	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
+	db.SetMaxOpenConns(1)
+	sqltest.ExecuteAll(t, db, "CREATE TABLE items (id INT PRIMARY KEY)",
+		"BEGIN", "INSERT INTO items VALUES (1)", "FLUSH PRIVILEGES", "ROLLBACK", "BEGIN", "INSERT INTO items VALUES (2)", "/* comment */", "ROLLBACK")
+	require.Equal(t, "1", sqltest.QueryText(t, db, "SELECT id FROM items"))
+}

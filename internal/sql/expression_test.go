@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 )
@@ -74,4 +75,12 @@ func TestHintLimitsTheTimeOfOneQuery(t *testing.T) {
 	}
 	sqltest.ExecuteAll(t, db, "SET max_execution_time = 1")
 	assert.Equal(t, "1", sqltest.QueryText(t, db, "SELECT /*+ MAX_EXECUTION_TIME(600000) */ COUNT(*) FROM lots WHERE SLEEP(0.05) = 0"))
+}
+
+func TestNegativeIntegerIsStoredAsItsBits(t *testing.T) {
+	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
+	sqltest.ExecuteAll(t, db, "CREATE TABLE masks (id INT PRIMARY KEY, wide BIT(64), narrow BIT(63))",
+		"INSERT INTO masks VALUES (1, -1, 0), (2, 0, 0)", "UPDATE masks SET wide = -id WHERE id = 2")
+	require.Equal(t, "FFFFFFFFFFFFFFFF,FFFFFFFFFFFFFFFE", sqltest.QueryText(t, db, "SELECT GROUP_CONCAT(HEX(wide) ORDER BY id) FROM masks"))
+	assertStatementError(t, db, "UPDATE masks SET narrow = -1", "Error 1406")
 }

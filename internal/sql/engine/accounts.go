@@ -189,6 +189,11 @@ func (execution *execution) executeCommand(cached *statement) error {
 	switch command := command.(type) {
 	case *parse.NoOperation:
 		return session.writeResult(dml.Result{})
+	case *parse.FlushPrivileges:
+		if err := session.commitImplicitly(); err != nil {
+			return err
+		}
+		return session.writeResult(dml.Result{})
 	case *parse.ShowGrants:
 		return session.showGrants(cmp.Or(command.User, session.userName))
 	}

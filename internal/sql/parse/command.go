@@ -11,9 +11,11 @@ import (
 type Command interface{ isCommand() }
 
 type (
-	// NoOperation is a statement that is only a comment, or a request that always
-	// holds already, such as FLUSH PRIVILEGES.
+	// NoOperation is a statement that is only a comment.
 	NoOperation struct{}
+
+	// FlushPrivileges is FLUSH PRIVILEGES, whose only effect is its implicit commit.
+	FlushPrivileges struct{}
 
 	// DefineUsers is CREATE USER, ALTER USER or SET PASSWORD.
 	DefineUsers struct {
@@ -59,18 +61,21 @@ type UserDefinition struct {
 	HasPassword bool
 }
 
-func (*NoOperation) isCommand()  {}
-func (*DefineUsers) isCommand()  {}
-func (*DropUsers) isCommand()    {}
-func (*RenameUser) isCommand()   {}
-func (*ChangeGrants) isCommand() {}
-func (*ShowGrants) isCommand()   {}
+func (*NoOperation) isCommand()     {}
+func (*FlushPrivileges) isCommand() {}
+func (*DefineUsers) isCommand()     {}
+func (*DropUsers) isCommand()       {}
+func (*RenameUser) isCommand()      {}
+func (*ChangeGrants) isCommand()    {}
+func (*ShowGrants) isCommand()      {}
 
 // parseCommand returns nil, without moving cursor, if the statement is no Command.
 func parseCommand(cursor *cursor) Command {
 	switch {
-	case cursor.isAtEnd(), cursor.accept("FLUSH PRIVILEGES"):
+	case cursor.isAtEnd():
 		return &NoOperation{}
+	case cursor.accept("FLUSH PRIVILEGES"):
+		return &FlushPrivileges{}
 	case cursor.accept("CREATE USER"):
 		return parseDefineUsers(cursor, &DefineUsers{IsCreate: true, IsConditional: cursor.accept("IF NOT EXISTS")})
 	case cursor.accept("ALTER USER"):

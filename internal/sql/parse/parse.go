@@ -199,6 +199,9 @@ func (statement *Statement) scanText(ctx context.Context, text string, options O
 		case beforePrevious.matches("names") && first.matches("set") && current.matches("collate"):
 			// The grammar discards the collation of SET NAMES.
 			edits = append(edits, edit{current.offset, current.getEnd(), ", collation_connection ="})
+		case first.matches("set") && beforePrevious.matches("character_set_results") && previous.text == "=" && current.matches("binary"):
+			// The grammar knows BINARY only as an operator here.
+			edits = append(edits, edit{current.offset, current.getEnd(), "'binary'"})
 		case previous.matches("for") && current.matches("share"):
 			edits = append(edits, edit{previous.offset, previous.getEnd(), "LOCK IN"}, edit{current.getEnd(), current.getEnd(), " MODE"})
 		case current == first && first.matches("do"):

@@ -123,6 +123,8 @@ func (ctx *Context) convertToCode(target *table.Type, value table.Value, source 
 		return null, table.ErrOutOfRange // MySQL checks the sign of these numbers before it removes their fraction.
 	case value.IsFloat() && target.Kind == table.TypeYear && value.Float64() > maxYear:
 		return null, table.ErrOutOfRange
+	case value.Kind() == table.KindInt && target.Kind == table.TypeBit:
+		return table.NewUint(value.Uint()), nil // A negative integer has 64 bits, as in MySQL.
 	case value.IsFloat():
 		value = table.NewFloat64(math.Trunc(value.Float64()))
 	case value.Kind() == table.KindDecimal && hasMembers:
