@@ -49,27 +49,23 @@ func cloneDigest(digest hash.Cloner) hash.Cloner {
 	return clone
 }
 
-// formatInserts returns the statements for the rows [start, end) of rows.
-func (s *source) formatInserts(rows *chunk, start, end int) (statements []string) {
+// formatInsert returns a statement for the rows [start, end) of rows, where start < end <= maxEnd.
+func (s *source) formatInsert(rows *chunk, start, maxEnd int) (statement string, end int) {
 	var names []string
 	for _, ordinal := range s.columns {
 		names = append(names, parse.QuoteIdentifier(s.schema.Columns[ordinal].Name))
 	}
 	// The rows before boundary overwrite the primary key of a row that they match by another key.
 	boundary, _ := slices.BinarySearch(rows.lines, s.lastKeyAssignmentLine+1)
-	for start < end {
-		statementEnd, suffix := end, ""
-		if start < boundary {
-			statementEnd = min(end, boundary)
-		}
-		if s.options.UpdatesExisting {
-			suffix = " ON DUPLICATE KEY UPDATE " + s.formatAssignments(names, start < boundary)
-		}
-		tuples := rows.tuples[rows.offsets[start] : rows.offsets[statementEnd]-len(",")]
-		statements = append(statements, "INSERT INTO "+s.name.String()+" ("+strings.Join(names, ",")+") VALUES "+string(tuples)+suffix)
-		start = statementEnd
+	end, suffix := maxEnd, ""
+	if start < boundary {
+		end = min(end, boundary)
 	}
-	return statements
+	if s.options.UpdatesExisting {
+		suffix = " ON DUPLICATE KEY UPDATE " + s.formatAssignments(names, start < boundary)
+	}
+	tuples := rows.tuples[rows.offsets[start] : rows.offsets[end]-len(",")]
+	return "INSERT INTO " + s.name.String() + " (" + strings.Join(names, ",") + ") VALUES " + string(tuples) + suffix, end
 }
 
 // formatAssignments takes the quoted names of s.columns.

@@ -31,11 +31,14 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, columns string) *fixture {
-	node := sqltest.NewNetwork(t, nil).StartNode(1, nil)
-	node.ReportsReceiptHeight.Store(true)
-	f := &fixture{t: t, ctx: t.Context(), node: node, db: node.OpenDB(""), user: sqltest.AdminUser, password: sqltest.AdminPassword}
+	f := newNodeFixture(t, sqltest.NewNetwork(t, nil).StartNode(1, nil))
 	f.execute("CREATE TABLE t (" + columns + ")")
 	return f
+}
+
+func newNodeFixture(t *testing.T, node *sqltest.Node) *fixture {
+	node.ReportsReceiptHeight.Store(true)
+	return &fixture{t: t, ctx: t.Context(), node: node, db: node.OpenDB(""), user: sqltest.AdminUser, password: sqltest.AdminPassword}
 }
 
 func (f *fixture) execute(statement string) {

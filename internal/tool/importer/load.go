@@ -140,10 +140,10 @@ type rowRange struct {
 	start, end int
 }
 
-// needsSplit reports whether err names a limit that fewer rows may meet.
+// needsSplit reports whether err names a limit that a transaction with fewer rows may meet. The keys of a part and of its
+// chunk do not exclude each other, so the limit must be one that every run of the import exceeds, on any node.
 func needsSplit(rows rowRange, err error) bool {
-	number := sqlclient.GetErrorNumber(err)
-	return rows.end-rows.start > 1 && (number == transactionLimitNumber || number == statementLimitNumber)
+	return rows.end-rows.start > 1 && sqlclient.GetErrorNumber(err) == transactionLimitNumber
 }
 
 func (l *loader) recordResult(rows rowRange, result client.Result) {
@@ -171,9 +171,16 @@ func (l *loader) waitUntilExecutable(ctx context.Context, previous chunkProgress
 	return nil
 }
 
+// insertRows halves a statement that exceeds the node's memory limit.
 func (l *loader) insertRows(ctx context.Context, transaction *client.Transaction, rows rowRange) error {
-	for _, statement := range l.formatInserts(rows.chunk, rows.start, rows.end) {
-		if _, err := transaction.Exec(ctx, statement); err != nil {
+	for start, maxRowCount := rows.start, rows.end-rows.start; start < rows.end; {
+		statement, end := l.formatInsert(rows.chunk, start, min(start+maxRowCount, rows.end))
+		switch _, err := transaction.Exec(ctx, statement); {
+		case err == nil:
+			start = end
+		case sqlclient.GetErrorNumber(err) == statementLimitNumber && end-start > 1:
+			maxRowCount = (end - start) / 2
+		default:
 			return err
 		}
 	}
