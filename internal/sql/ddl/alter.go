@@ -65,11 +65,12 @@ func (editor *tableEditor) applyClauses(current *table.Schema, clauses []*ast.DD
 	if err := editor.changeDefaultCollation(clauses); err != nil {
 		return err
 	}
-	for _, clause := range clauses {
-		if err := editor.applyClause(clause); err != nil {
+	for index, clause := range clauses {
+		if err := editor.applyClause(clause, clauses[index+1:]); err != nil {
 			return err
 		}
 	}
+	editor.transferKeys(current)
 	if err := editor.convertCollations(); err != nil {
 		return err
 	}
@@ -81,7 +82,7 @@ func (editor *tableEditor) applyClauses(current *table.Schema, clauses []*ast.DD
 
 // applyClause accepts clauses that only tune MySQL's storage, such as ALGORITHM,
 // and which the parser leaves empty.
-func (editor *tableEditor) applyClause(clause *ast.DDL) error {
+func (editor *tableEditor) applyClause(clause *ast.DDL, laterClauses []*ast.DDL) error {
 	switch action := strings.ToLower(clause.ColumnAction); {
 	case action == ast.AddStr:
 		editor.addConstraints(clause.TableSpec.Constraints...)
@@ -92,7 +93,7 @@ func (editor *tableEditor) applyClause(clause *ast.DDL) error {
 	case action == ast.RenameStr:
 		return editor.renameColumn(clause.Column, clause.ToColumn.String())
 	case action == ast.DropStr:
-		return editor.dropColumn(clause.Column)
+		return editor.dropColumn(clause.Column, addsColumn(laterClauses, clause.Column))
 	case clause.ConstraintAction == ast.AddStr:
 		editor.addConstraints(clause.TableSpec.Constraints...)
 	case clause.ConstraintAction == ast.DropStr:
@@ -177,41 +178,24 @@ func newCannotDropError(name string) *sqlerror.Error {
 	return sqlerror.NewError(sqlerror.CodeDropUnknownColumnOrKey, "Can't DROP '%s'; check that it exists", name)
 }
 
-// dropColumn also removes the column from indexes, and drops the indexes and CHECK
-// constraints that have no other column. It never narrows a unique key, which
-// would silently make a stricter constraint.
-func (editor *tableEditor) dropColumn(name ast.ColIdent) error {
+// dropColumn also drops the CHECK constraints that have no other column. keepsKeys leaves the keys to transferKeys.
+func (editor *tableEditor) dropColumn(name ast.ColIdent, keepsKeys bool) error {
 	schema := editor.schema
 	column, err := editor.findColumn(name)
 	if err != nil {
 		return newCannotDropError(name.String())
 	}
 	id := column.ID
-	newInUseError := func(user string) error {
-		return sqlerror.NewError(sqlerror.CodeColumnInUse, "Cannot drop column '%s': '%s' needs it", name.String(), user)
-	}
 	for _, key := range schema.ForeignKeys {
 		if slices.Contains(key.Columns, id) {
-			return newInUseError(key.Name)
+			return newColumnInUseError(name.String(), key.Name)
 		}
 	}
-	if slices.Equal(schema.PrimaryKey, []table.ColumnID{id}) {
-		schema.PrimaryKey = nil
-	} else if slices.Contains(schema.PrimaryKey, id) {
-		return newInUseError("PRIMARY")
-	}
-	for position := range schema.Indexes {
-		index := &schema.Indexes[position]
-		if offset := slices.Index(index.Columns, id); offset >= 0 && index.Unique && len(index.Columns) > 1 {
-			return newInUseError(index.Name)
-		} else if offset >= 0 {
-			index.Columns = slices.Delete(index.Columns, offset, offset+1)
-			if index.PrefixLengths != nil {
-				index.PrefixLengths = slices.Delete(index.PrefixLengths, offset, offset+1)
-			}
+	if !keepsKeys {
+		if err := editor.removeFromKeys(column); err != nil {
+			return err
 		}
 	}
-	schema.Indexes = slices.DeleteFunc(schema.Indexes, func(index table.Index) bool { return len(index.Columns) == 0 })
 	schema.Checks = slices.DeleteFunc(schema.Checks, func(check table.Check) bool {
 		var usesColumn, usesOthers bool
 		visitErr := visitCheckColumns(&check, func(reference *ast.ColName) {
@@ -220,7 +204,7 @@ func (editor *tableEditor) dropColumn(name ast.ColIdent) error {
 		})
 		err = cmp.Or(err, visitErr)
 		if usesColumn && usesOthers {
-			err = newInUseError(check.Name)
+			err = newColumnInUseError(name.String(), check.Name)
 		}
 		return usesColumn
 	})
