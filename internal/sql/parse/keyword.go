@@ -42,7 +42,7 @@ func (statement *Statement) parseTreeOrAbandon(ctx context.Context, options Opti
 }
 
 // parseTree sets Tree. After a syntax error it edits Text and tries again: it removes redundant parentheses around
-// queries, rewrites SUBSTRING, frame offsets or nested joins, or quotes the one of
+// queries, rewrites SUBSTRING, frame offsets, nested joins, EXISTS or index types, or quotes the one of
 // nonReservedWords at or just after which the parser has stopped.
 func (statement *Statement) parseTree(options Options) error {
 	var firstErr error
@@ -56,7 +56,8 @@ func (statement *Statement) parseTree(options Options) error {
 		firstErr = cmp.Or(firstErr, err)
 		isEdited := len(statement.Text) <= maxRepairedSize && (statement.removeQueryParentheses(options) ||
 			statement.replaceSubstringKeywords(options) || statement.markFractionalOffsets(options) ||
-			statement.parenthesizeNestedJoins(options) || statement.quoteWordBefore(syntaxError.Position-1, options))
+			statement.parenthesizeNestedJoins(options) || statement.quoteWordBefore(syntaxError.Position-1, options) ||
+			statement.parenthesizeExists(options) || statement.removeLeadingIndexTypes(options))
 		if !isEdited {
 			break
 		}

@@ -84,6 +84,39 @@ func (statement *Statement) parenthesizeNestedJoins(options Options) (isEdited b
 	return statement.editText(edits)
 }
 
+// parenthesizeExists encloses each EXISTS (query) in parentheses, without which the grammar refuses it as an operand.
+func (statement *Statement) parenthesizeExists(options Options) (isEdited bool) {
+	var edits []edit
+	// precedingTokens has the two tokens before each open parenthesis.
+	var precedingTokens [][2]token
+	var beforePrevious, previous token
+	for cursor := newCursor(statement.Text, options); !cursor.isAtEnd(); {
+		current, last := cursor.advance(), len(precedingTokens)-1
+		if current.text == "(" {
+			precedingTokens = append(precedingTokens, [2]token{beforePrevious, previous})
+		} else if current.text == ")" && last >= 0 {
+			beforeKeyword, keyword := precedingTokens[last][0], precedingTokens[last][1]
+			if keyword.matches("exists") && (beforeKeyword.text != "(" || cursor.current.text != ")") {
+				edits = append(edits, edit{keyword.offset, keyword.offset, "("}, edit{current.getEnd(), current.getEnd(), ")"})
+			}
+			precedingTokens = precedingTokens[:last]
+		}
+		beforePrevious, previous = previous, current
+	}
+	return statement.editText(edits)
+}
+
+// removeLeadingIndexTypes removes USING BTREE and USING HASH before the columns of an index. InnoDB ignores them too.
+func (statement *Statement) removeLeadingIndexTypes(options Options) (isEdited bool) {
+	var edits []edit
+	for cursor := newCursor(statement.Text, options); !cursor.isAtEnd(); {
+		if keyword := cursor.advance(); keyword.matches("using") && (cursor.accept("BTREE") || cursor.accept("HASH")) && cursor.current.text == "(" {
+			edits = append(edits, edit{keyword.offset, cursor.current.offset, " "})
+		}
+	}
+	return statement.editText(edits)
+}
+
 func (statement *Statement) editText(edits []edit) (isEdited bool) {
 	statement.Text = applyEdits(statement.Text, 0, len(statement.Text), edits)
 	return len(edits) > 0
