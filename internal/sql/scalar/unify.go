@@ -72,9 +72,6 @@ func unifyIntegers(left, right *Type) Type {
 		}
 		unified.Kind = max(unified.Kind, kind)
 	}
-	if left.Kind == unified.Kind && right.Kind == unified.Kind && left.Length == right.Length {
-		unified.Length = left.Length // Drivers map TINYINT(1) to their boolean type.
-	}
 	return unified
 }
 
