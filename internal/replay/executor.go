@@ -166,10 +166,10 @@ func (executor *executor) addChangesToWindow() {
 	changes := executor.changes.rows
 	for i := range changes {
 		change := &changes[i]
+		executor.gaps.excludeEntries(change, &executor.entries)
 		if change.table == nil || change.oldRow == nil && change.newRow == nil {
 			continue
 		}
-		executor.gaps.excludeEntries(change, &executor.entries)
 		executor.window.addChange(change, &executor.entries, executor.header.Height, executor.position)
 		if len(changes) > minRowsPerWorker && (i == 0 || changes[i-1].table != change.table) {
 			executor.window.reserveRepetitions(change, changes[i+1:])

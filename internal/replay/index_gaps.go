@@ -80,7 +80,7 @@ func (gaps *indexGaps) addGap(added indexGap) {
 
 // excludeEntries splits the gaps at the entries that change adds.
 func (gaps *indexGaps) excludeEntries(change *rowChange, list *entryList) {
-	if gaps.tree == nil {
+	if gaps.tree == nil || change.oldRow == nil && change.newRow == nil {
 		return
 	} else if change.oldRow == nil {
 		gaps.excludeKey(change.schema.ID, table.PrimaryIndex, change.key)

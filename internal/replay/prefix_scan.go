@@ -16,8 +16,7 @@ func (executor *executor) visitPrefixRows(prefix indexPrefix, value []byte, visi
 	executor.boundBuffer = table.AppendPrefixEnd(append(executor.boundBuffer[:0], value...))
 	cursor := prefixCursor{writer: executor.writer, schema: prefix.schema, unread: state.Range{Index: prefix.index.ID, Lower: value, Upper: executor.boundBuffer}}
 	cursor.includesTombstones = prefix.index.ID == table.PrimaryIndex && !executor.rules.SkipsDeletedChildren()
-	// A job adds entries to its target without staging them.
-	if !cursor.includesTombstones && prefix.schema == executor.committedCatalog.GetSchema(prefix.schema.ID) {
+	if !cursor.includesTombstones && executor.canCacheGaps(prefix) {
 		cursor.gaps = &executor.gaps
 	}
 	if executor.cannotScan {
@@ -49,6 +48,13 @@ func (executor *executor) visitPrefixRows(prefix indexPrefix, value []byte, visi
 			return nil
 		}
 	}
+}
+
+// canCacheGaps is false for the secondary indexes that a job may fill, because it adds entries without staging them.
+func (executor *executor) canCacheGaps(prefix indexPrefix) bool {
+	committed := executor.committedCatalog.GetSchema(prefix.schema.ID)
+	return prefix.schema == committed || prefix.index.ID == table.PrimaryIndex ||
+		!prefix.index.Unique && committed != nil && committed.GetIndex(prefix.index.ID) != nil
 }
 
 // prefixCursor scans an index range and skips its known gaps. gaps is nil if the index has none.

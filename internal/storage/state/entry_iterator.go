@@ -29,6 +29,8 @@ type entryIterator struct {
 	hasHead   [sourceCount]bool
 	isUsed    [sourceCount]bool // The head was returned or overridden, so the source must advance.
 	isReverse bool
+	// isLazy is as in Range. isPaused means that sourceLive has no head yet, but no entry up to item either.
+	isLazy, isPaused bool
 	// coversIndex is false if a source was omitted because it has no entries in the range.
 	coversIndex bool
 
@@ -38,13 +40,15 @@ type entryIterator struct {
 
 // open starts a scan that includes at least every entry that was live at or after height.
 func (entries *entryIterator) open(store *Store, space lsm.Space, bounds Range, height proof.Height) {
-	entries.isReverse = bounds.IsReverse
+	entries.isReverse, entries.isLazy = bounds.IsReverse, bounds.isLazy
 	for {
 		layers := store.layers.Load()
 		previous, needsLSM := layers.chooseSources(store, space, bounds, height)
 		entries.trees = [sourceLive]*overlay.Tree{layers.active.getTree(space), previous}
 		entries.seekOverlays(bounds.Lower, bounds.Upper)
-		if needsLSM {
+		if needsLSM && bounds.isLazy {
+			entries.stored[sourceLive], entries.err = store.lsm.ScanWithoutProbe(space, bounds.Lower, bounds.Upper)
+		} else if needsLSM {
 			entries.stored[sourceLive], entries.err = store.lsm.ScanRange(space, bounds.Lower, bounds.Upper, bounds.IsReverse)
 		}
 		entries.coversIndex = entries.stored[sourceLive] != nil
@@ -99,7 +103,7 @@ func (layers *indexLayers) chooseSources(store *Store, space lsm.Space, bounds R
 func (entries *entryIterator) next() bool {
 	entries.item = nil
 	for source := range sourceCount {
-		if entries.isUsed[source] && entries.err == nil {
+		if (entries.isUsed[source] || source == sourceLive && entries.isPaused) && entries.err == nil {
 			entries.hasHead[source], entries.err = entries.advanceSource(source)
 			entries.isUsed[source] = false
 		}
@@ -135,7 +139,12 @@ func (entries *entryIterator) advanceSource(source int) (hasHead bool, err error
 	if stored == nil {
 		return false, nil
 	}
-	if !stored.Next() {
+	if entries.isLazy && source == sourceLive && entries.item != nil { // item is the first head of the overlays.
+		hasHead, entries.isPaused = stored.NextUpTo(entries.item.Key)
+	} else if hasHead = stored.Next(); source == sourceLive {
+		entries.isPaused = false
+	}
+	if !hasHead {
 		return false, stored.Err()
 	}
 	value, err := stored.Value()

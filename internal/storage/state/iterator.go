@@ -16,6 +16,8 @@ type Range struct {
 	Index        table.IndexID
 	Lower, Upper []byte
 	IsReverse    bool
+	// isLazy keeps a forward scan from passing removed entries beyond the entry that it returns.
+	isLazy bool
 }
 
 // Iterator visits rows in index order. It is not safe for concurrent use and must be closed.

@@ -51,6 +51,9 @@ func (group *lookahead) readEntry(entries *entryIterator, log *recordlog.Log, ne
 }
 
 func (group *lookahead) readGroup(entries *entryIterator) {
+	if entries.isLazy {
+		group.nextLength = 1
+	}
 	keyBytes := group.keyBytes[:0]
 	for group.itemCount = 0; group.itemCount < group.nextLength && entries.next(); group.itemCount++ {
 		item, start := &group.items[group.itemCount], len(keyBytes)

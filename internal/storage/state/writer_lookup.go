@@ -268,7 +268,10 @@ func (writer *Writer) GetData(id table.ID, key []byte) ([]byte, error) {
 
 // Scan visits rows with this batch's writes. schema is needed for a secondary index. The iterator
 // must be closed before the next Put to the same table. Scan waits for the commit of the previous batch.
+//
+// In a forward scan, Next passes only the removed entries before the row that it returns, so the caller can tell which range was slow.
 func (writer *Writer) Scan(id table.ID, schema *table.Schema, bounds Range) *Iterator {
+	bounds.isLazy = !bounds.IsReverse
 	return writer.openIterator(id, schema, bounds, false)
 }
 

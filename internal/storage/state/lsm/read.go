@@ -71,6 +71,8 @@ type Iterator struct {
 	// the bounds of the whole space, because setting others would repeat the seek, and upper ends the range.
 	isProbed bool
 	upper    []byte
+	// limit is the buffer of NextUpTo.
+	limit []byte
 }
 
 func (db *DB) acquireIterator(cache *spaceCache) (*Iterator, error) {
@@ -132,6 +134,20 @@ func (iterator *Iterator) Next() bool {
 		return iterator.pebble.Last()
 	}
 	return iterator.pebble.First()
+}
+
+// NextUpTo is Next for an iterator of ScanWithoutProbe, but passes no tombstone beyond lastKey. If isPaused, no
+// unread key is at or below lastKey, and the next call resumes the search. A key that it finds may exceed lastKey.
+func (iterator *Iterator) NextUpTo(lastKey []byte) (found, isPaused bool) {
+	iterator.limit = append(appendFullKey(iterator.limit[:0], iterator.cache.space, lastKey), 0)
+	var validity pebble.IterValidityState
+	if iterator.isStarted {
+		validity = iterator.pebble.NextWithLimit(iterator.limit)
+	} else {
+		validity = iterator.pebble.SeekGEWithLimit(iterator.cache.space[:], iterator.limit) // Pebble raises the key to the lower bound.
+	}
+	iterator.isStarted = true
+	return validity == pebble.IterValid, validity == pebble.IterAtLimit
 }
 
 func (iterator *Iterator) isBelowUpper() bool {
@@ -227,6 +243,18 @@ func (db *DB) ScanRange(space Space, lower, upper []byte, isReverse bool) (*Iter
 		cache.gaps.refundProbe()
 	}
 	return iterator, nil
+}
+
+// ScanWithoutProbe is a forward ScanRange that reads nothing before the iterator moves, and nothing beyond upper.
+func (db *DB) ScanWithoutProbe(space Space, lower, upper []byte) (*Iterator, error) {
+	if upper != nil && bytes.Compare(lower, upper) >= 0 || db.IsKnownEmpty(space, lower, upper) {
+		return nil, nil
+	}
+	iterator, err := db.acquireIterator(db.getSpaceCache(space))
+	if err == nil {
+		iterator.SetRange(lower, upper, false)
+	}
+	return iterator, err
 }
 
 // IsKnownEmpty reports whether a gap covers [lower, upper). It never seeks.
