@@ -105,8 +105,8 @@ func (f *fixture) requireRecordedResults(replicaName string) {
 	require.Equal(f.t, f.readFile("expected.tsv"), f.runSQL(f.GetNode(replicaName).DSN, queries), "node=%s", replicaName)
 }
 
-func (f *fixture) verifyBackup() (summary backup.Summary) {
-	require.NoError(f.t, json.Unmarshal([]byte(f.runCommand("vinterdb", "backup", "verify", "--json", f.getPath("backup"))), &summary))
+func (f *fixture) verifyBackup(directory string) (summary backup.Summary) {
+	require.NoError(f.t, json.Unmarshal([]byte(f.runCommand("vinterdb", "backup", "verify", "--json", directory)), &summary))
 	return summary
 }
 
@@ -121,6 +121,20 @@ func (f *fixture) commitAndCountersign() (height proof.Height) {
 		require.Empty(f.t, status.Alarms, "node=%s", member.Name)
 	}
 	return height
+}
+
+// requireAuditAndBackup replays the ledger up to height, proves rows at recordedHeight, and extends a copy of the release's backup.
+func (f *fixture) requireAuditAndBackup(recordedHeight, height proof.Height) {
+	for name, token := range map[string]string{"party1-verifier": f.readFile("auditor.token"), "party2-verifier": f.GetNode("party2-replica1").Token} {
+		urlFlag, tokenFlag := "--url="+f.GetNode(name).HTTPURL, "--token="+token
+		f.runCommand("vinterdb-audit", "replay", urlFlag, tokenFlag, "--from-height=1", fmt.Sprint("--to-height=", height))
+		f.runCommand("vinterdb-audit", "prove", urlFlag, tokenFlag, "--table=trade.offers", "--index=by_product", "--key=oats",
+			fmt.Sprint("--height=", recordedHeight), "--output="+filepath.Join(f.t.TempDir(), "proof.json"))
+	}
+	backupDirectory := filepath.Join(f.t.TempDir(), "backup")
+	require.NoError(f.t, os.CopyFS(backupDirectory, os.DirFS(f.getPath("backup"))))
+	f.runCommand("vinterdb", "backup", "--data-dir", f.DataDirectory, backupDirectory)
+	require.GreaterOrEqual(f.t, f.verifyBackup(backupDirectory).StateHeight, height)
 }
 
 func runOnEachRelease(t *testing.T, test func(*testing.T, *fixture)) {
@@ -165,7 +179,7 @@ func TestReceiptsAndProofsVerifyOffline(t *testing.T) {
 // One test covers both, because two running copies of a network would share the log nodes' high-water marks.
 func TestDataDirectoriesAndBackupKeepTheirContent(t *testing.T) {
 	runOnEachRelease(t, func(t *testing.T, f *fixture) {
-		recordedHeight := f.verifyBackup().StateHeight
+		recordedHeight := f.verifyBackup(f.getPath("backup")).StateHeight
 		require.Positive(t, recordedHeight)
 		f.StartAll()
 		for _, replica := range f.ListNodes(proof.RoleReplica) {
@@ -184,17 +198,10 @@ func TestDataDirectoriesAndBackupKeepTheirContent(t *testing.T) {
 		f.StartNodes(restored.Name)
 		f.requireRecordedResults(restored.Name)
 
-		f.commitAndCountersign()
+		f.requireAuditAndBackup(recordedHeight, f.commitAndCountersign())
 		waitForActivation(t, f.Cluster)
 		height := f.commitAndCountersign()
 		require.EqualValues(t, proof.FormatVersion, f.WaitForStatus(restored.Name, func(status httpapi.Status) bool { return status.Height >= height }).FormatVersion)
-		for name, token := range map[string]string{"party1-verifier": f.readFile("auditor.token"), "party2-verifier": restored.Token} {
-			urlFlag, tokenFlag := "--url="+f.GetNode(name).HTTPURL, "--token="+token
-			f.runCommand("vinterdb-audit", "replay", urlFlag, tokenFlag, "--from-height=1", fmt.Sprint("--to-height=", height))
-			f.runCommand("vinterdb-audit", "prove", urlFlag, tokenFlag, "--table=trade.offers", "--index=by_product", "--key=oats",
-				fmt.Sprint("--height=", recordedHeight), "--output="+f.getPath(name+".json"))
-		}
-		f.runCommand("vinterdb", "backup", "--data-dir", f.DataDirectory, f.getPath("backup"))
-		require.GreaterOrEqual(t, f.verifyBackup().StateHeight, height)
+		f.requireAuditAndBackup(recordedHeight, height)
 	})
 }
