@@ -21,10 +21,8 @@ type target struct {
 	// readColumns are read from each row. They include the assigned ones, because whether those change
 	// decides both the write and the affected-row count.
 	readColumns table.ColumnSet
-	// isOnlyTable is false in a join.
+	// isOnlyTable is false in a join, whose assignments all see the old rows. Otherwise each sees the results of those before it.
 	isOnlyTable bool
-	// isSequential makes each assignment see the results of the target's earlier ones instead of the old row.
-	isSequential bool
 }
 
 func (target *target) addAssignment(resolver *columnResolver, ordinal int, source ast.Expr) error {
@@ -53,7 +51,7 @@ func (target *target) finishAssignments(block *bind.Block) error {
 	}
 	if !target.Schema.HasExactColumnSets() {
 		target.readColumns = table.AllColumns
-	} else if target.isSequential {
+	} else if target.isOnlyTable {
 		target.readColumns |= collectColumns(target.Table, listExpressions(target.assignments)...)
 	}
 	return nil
@@ -88,7 +86,7 @@ func (target *target) computeUpdate(ctx *scalar.Context, writer Writer, key []by
 	}
 	update := rowUpdate{schema: target.Schema, key: key, values: slices.Clone(before)}
 	visible := update.values
-	if target.isSequential {
+	if target.isOnlyTable {
 		visible = getSlots(ctx, target.Table)
 		copy(visible, before)
 	}

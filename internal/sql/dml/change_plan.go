@@ -1,7 +1,6 @@
 package dml
 
 import (
-	"cmp"
 	"slices"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -13,7 +12,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
-	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // changePlan is an UPDATE or a DELETE.
@@ -85,33 +83,12 @@ func (planner *Planner) planUpdate(tree *ast.Update) (Plan, error) {
 		}
 	}
 	for _, updated := range change.targets {
-		updated.isOnlyTable, updated.isSequential = isSingle, isSingle || isUpdatedSequentially(updated.Table, tree.TableExprs, block.Tables)
+		updated.isOnlyTable = isSingle
 		if err := updated.finishAssignments(block); err != nil {
 			return nil, err
 		}
 	}
 	return change, planner.finishChange(change, block)
-}
-
-// isUpdatedSequentially reports whether updated starts from and occurs only once in tables. MySQL updates that
-// table while it reads it, if it joins in the written order, and computes the values of the others from their old rows.
-func isUpdatedSequentially(updated *plan.Table, from ast.TableExprs, tables []*plan.Table) bool {
-	return updated == tables[0] && table.FoldName(getFirstAlias(from[0])) == table.FoldName(updated.Alias) &&
-		!slices.ContainsFunc(tables[1:], func(other *plan.Table) bool { return other.Schema.ID == updated.Schema.ID })
-}
-
-// getFirstAlias returns the alias, or else the name, of the leftmost table of source.
-func getFirstAlias(source ast.TableExpr) string {
-	switch source := source.(type) {
-	case *ast.JoinTableExpr:
-		return getFirstAlias(source.LeftExpr)
-	case *ast.ParenTableExpr:
-		return getFirstAlias(source.Exprs[0])
-	case *ast.AliasedTableExpr:
-		name, _ := source.Expr.(ast.TableName)
-		return cmp.Or(source.As.String(), name.Name.String())
-	}
-	return ""
 }
 
 func (planner *Planner) planDelete(tree *ast.Delete) (Plan, error) {

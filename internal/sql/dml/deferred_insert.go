@@ -23,8 +23,7 @@ type deferFunc func(execution *Execution, values []table.Value, operation *txn.O
 // planDeferredInsert takes the unoptimized query of INSERT ... SELECT, or nil.
 func (planner *Planner) planDeferredInsert(insert *insertPlan, source *plan.Query) {
 	// The origin must know which row a merge changes if the client gets its ID, or if it can belong to another party.
-	allowsMerge := insert.autoIncrementOrdinal < 0 && insert.schema.Policy.OwnerColumn == 0 && !insert.schema.HasHiddenPrimaryKey() &&
-		slices.IsSortedFunc(listUniqueKeys(insert.schema), newKeyOrder(insert.schema)) // Otherwise replay could choose another duplicate.
+	allowsMerge := insert.autoIncrementOrdinal < 0 && insert.schema.Policy.OwnerColumn == 0 && !insert.schema.HasHiddenPrimaryKey()
 	switch {
 	case !planner.AllowsDeferral || insert.onDuplicate != nil && (insert.ignoresViolations || len(insert.onDuplicate.sourceSlots) > 0):
 	case insert.onDuplicate != nil && insert.hasOnlyPrimaryKey():

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
@@ -190,15 +189,13 @@ func (writer Writer) insertOrFindDuplicate(schema *table.Schema, values []table.
 		return nil, err
 	}
 	// A concurrent insert of an earlier key would become the first duplicate, so their absence is a read.
-	for _, index := range slices.SortedStableFunc(slices.Values(listUniqueKeys(schema)), newKeyOrder(schema)) {
+	for _, index := range schema.ListIndexes() {
 		if index.ID == duplicate.Index.ID {
 			break
-		}
-		keys, err := writer.findRows(schema, index, selectValues(schema, values, index.Columns), 1)
-		if err != nil {
+		} else if !index.Unique {
+			continue
+		} else if _, err := writer.findRows(schema, index, selectValues(schema, values, index.Columns), 1); err != nil {
 			return nil, err
-		} else if len(keys) > 0 {
-			return keys[0], nil
 		}
 	}
 	return duplicate.PrimaryKey, nil

@@ -214,7 +214,7 @@ func (insert *insertPlan) bindDuplicateUpdate(binder *insertBinder, tree *ast.In
 			resolver.aliasedOrdinals = insert.listed
 		}
 	}
-	update := &duplicateUpdate{target: target{Table: block.Tables[0], isOnlyTable: true, isSequential: true}, proposed: resolver.proposed, sourceSlots: plan.ListSlots(binder.sourceColumns)}
+	update := &duplicateUpdate{target: target{Table: block.Tables[0], isOnlyTable: true}, proposed: resolver.proposed, sourceSlots: plan.ListSlots(binder.sourceColumns)}
 	for _, clause := range tree.OnDup {
 		_, ordinal, err := block.FindColumn(clause.Name)
 		if err != nil {
