@@ -24,8 +24,16 @@ var activationFaultKinds = []faultKind{
 
 // With three replica nodes and version 2, a reply no longer waits for the slowest sibling.
 func TestGuaranteesHoldDuringAnActivation(t *testing.T) {
+	runActivationScenario(t, proof.FormatVersion)
+}
+
+func TestGuaranteesHoldDuringTheActivationOfVersion2(t *testing.T) {
+	runActivationScenario(t, 2)
+}
+
+func runActivationScenario(t *testing.T, version uint32) {
 	runScenario(t, scenario{
-		faultCount: *activationFaultCount, extraKinds: activationFaultKinds, conflictWindowWrites: 1000, startsAtVersion1: true,
+		faultCount: *activationFaultCount, extraKinds: activationFaultKinds, conflictWindowWrites: 1000, activatedVersion: version,
 		topologies: []cluster.Topology{{PartyCount: 1, ReplicaCount: 3, LogNodeCount: 3}, {PartyCount: 2, ReplicaCount: 3, LogNodeCount: 3}},
 	})
 }
@@ -54,8 +62,8 @@ func (r *round) killDuringActivation() any {
 	return r.terminateNodes(syscall.SIGKILL, targets)
 }
 
-func (s *session) waitForActivation() {
+func (s *session) waitForActivation(version uint32) {
 	for _, member := range s.network.Nodes {
-		s.network.WaitForStatus(member.Name, func(status httpapi.Status) bool { return status.FormatVersion == proof.FormatVersion })
+		s.network.WaitForStatus(member.Name, func(status httpapi.Status) bool { return status.FormatVersion == version })
 	}
 }

@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -43,7 +44,8 @@ type scenario struct {
 	cacheMiB             int
 	// historyRetention applies to every replica node but one.
 	historyRetention nodeconfig.Retention
-	startsAtVersion1 bool
+	// If activatedVersion is not 0, the network starts at format version 1 and activates it.
+	activatedVersion uint32
 	usesConstraints  bool
 }
 
@@ -92,13 +94,13 @@ func runScenario(t *testing.T, tested scenario) {
 				setupStatements = append(setupStatements, constrainedTableDefinitions...)
 			}
 			s := newSession(t, prepareNetwork(t, tested, index), setupStatements, totals)
-			if tested.startsAtVersion1 {
-				s.activationArguments = s.network.ApproveProposal("party1-replica1", "activate-format", fmt.Sprint(proof.FormatVersion))
+			if tested.activatedVersion != 0 {
+				s.activationArguments = s.network.ApproveProposal("party1-replica1", "activate-format", fmt.Sprint(tested.activatedVersion))
 			}
 			injector := newInjector(s, random, tested.extraKinds)
 			s.startClients(random.Uint64(), tested)
 			injector.injectFaults(min(*faultsPerNetwork, tested.faultCount-index**faultsPerNetwork))
-			s.waitForActivation()
+			s.waitForActivation(cmp.Or(tested.activatedVersion, proof.FormatVersion))
 			s.stopClients()
 			s.readFinalState()
 			if tested.usesConstraints {
@@ -136,7 +138,7 @@ func prepareNetwork(t *testing.T, tested scenario, index int) cluster.Options {
 		// With the default limit, so little data would never need a second backfill step.
 		EditGenesis: func(genesis *proof.Genesis) {
 			genesis.Limits.ConflictWindowWrites, genesis.Limits.SchemaStepRows = tested.conflictWindowWrites, 4
-			if tested.startsAtVersion1 {
+			if tested.activatedVersion != 0 {
 				genesis.Version, genesis.Limits = 1, genesis.Limits.ConvertToVersion(1)
 			}
 		},
