@@ -1,10 +1,13 @@
 package sql_test
 
 import (
+	"database/sql"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 )
 
@@ -57,4 +60,51 @@ func TestDumpReplacesATableWhosePolicyAllowsItsRows(t *testing.T) {
 			"CREATE TABLE contracts (party VARCHAR(9) NOT NULL, stage INT) POLICY (OWNER COLUMN party, INSERT CHECK (stage = 0), ALTER BY OWNER)",
 			"INSERT INTO contracts VALUES ('party1', 0)")
 	}
+}
+
+func TestDumpKeepsObjectsThatItsRestoredPoliciesExclude(t *testing.T) {
+	for restriction, drops := range map[string][]string{
+		"ALTER DATABASE deals SET POLICY (CREATE BY NONE)":    {"DROP DATABASE deals", "DROP VIEW totals"},
+		"ALTER TABLE parents SET POLICY (REFERENCES BY NONE)": {"DROP TABLE parents", "DROP TABLE children", "DROP DATABASE deals"},
+	} {
+		db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
+		db.SetMaxOpenConns(1)
+		sqltest.ExecuteAll(t, db, "CREATE DATABASE deals POLICY (SELECT BY ALL)", "USE deals", "CREATE TABLE parents (id INT PRIMARY KEY)",
+			"CREATE TABLE children (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES parents (id))", "CREATE VIEW totals AS SELECT 1", restriction, dumpSettings)
+		for _, drop := range drops {
+			assertStatementError(t, db, drop, "Error 1142")
+		}
+	}
+}
+
+func TestDumpChecksPrivilegesAtItsDrop(t *testing.T) {
+	node := sqltest.NewNetwork(t, nil).StartNode(1, nil)
+	admin := node.OpenDB("")
+	sqltest.ExecuteAll(t, admin, "CREATE TABLE parents (id INT PRIMARY KEY)", "CREATE VIEW totals AS SELECT 1",
+		"CREATE TABLE children (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES parents (id))",
+		"CREATE USER loader IDENTIFIED BY 'test-password-1'", "GRANT DROP, CREATE, ALTER, INSERT ON *.* TO loader")
+	loader, err := sql.Open("mysql", node.FormatDSN("loader", "test-password-1"))
+	require.NoError(t, err)
+	defer loader.Close()
+	loader.SetMaxOpenConns(1)
+	assertStatementError(t, loader, "LOCK TABLES parents WRITE", "Error 1142")
+	sqltest.ExecuteAll(t, loader, dumpSettings, "DROP TABLE parents")
+	for _, statement := range []string{"DROP TABLE children", "DROP VIEW totals", "LOCK TABLES children READ"} {
+		assertStatementError(t, loader, statement, "Error 1142")
+	}
+	sqltest.ExecuteAll(t, loader, "CREATE TABLE parents (id INT PRIMARY KEY)", "LOCK TABLES parents WRITE", "ALTER TABLE parents DISABLE KEYS",
+		"INSERT INTO parents VALUES (1)", "ALTER TABLE parents ENABLE KEYS", "UNLOCK TABLES", "SET foreign_key_checks = 1")
+}
+
+func TestDumpWithAForbiddenRowKeepsThePresentRows(t *testing.T) {
+	const creation = "CREATE TABLE contracts (id INT PRIMARY KEY, stage INT) POLICY (INSERT CHECK (stage = 0), ALTER BY OWNER)"
+	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
+	db.SetMaxOpenConns(1)
+	sqltest.ExecuteAll(t, db, creation, "INSERT INTO contracts VALUES (1, 0)", dumpSettings, "DROP TABLE contracts", creation)
+	assertStatementError(t, db, "INSERT INTO contracts VALUES (1, 0), (2, 1)", "Error 1142")
+	var violation error
+	if rowCount := sqltest.QueryText(t, db, "SELECT COUNT(*) FROM contracts"); rowCount != "1" {
+		violation = fmt.Errorf("the table has %s rows, expected 1", rowCount)
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/reload-empties-table-with-policy.md", violation)
 }

@@ -26,7 +26,7 @@ func (transaction *Transaction) checkConstraints(write *bufferedWrite, values []
 			return err
 		}
 	}
-	if err := transaction.evaluateChecks(schema, values); err != nil {
+	if err := transaction.EvaluateChecks(schema, values); err != nil {
 		return err
 	}
 	for position := range schema.Indexes {
@@ -79,7 +79,8 @@ func checkKeyLength(schema *table.Schema, index *table.Index, key []byte) error 
 	return nil
 }
 
-func (transaction *Transaction) evaluateChecks(schema *table.Schema, values []table.Value) error {
+// EvaluateChecks applies the enforced CHECK constraints of schema to values.
+func (transaction *Transaction) EvaluateChecks(schema *table.Schema, values []table.Value) error {
 	transaction.evaluator.Row, transaction.evaluator.Proposed = values, nil
 	for position := range schema.Checks {
 		check := &schema.Checks[position]

@@ -208,7 +208,7 @@ func (check *refresher) reapplyWrites(change rowChange) bool {
 		}
 		if schema := change.table.schema; result != nil && len(schema.Checks) > 0 {
 			values, _, _ := check.transaction.getScratchRows(schema)
-			if schema.DecodeRow(values, result) != nil || check.transaction.evaluateChecks(schema, values) != nil {
+			if schema.DecodeRow(values, result) != nil || check.transaction.EvaluateChecks(schema, values) != nil {
 				return false
 			}
 		}

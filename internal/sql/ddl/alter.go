@@ -27,7 +27,7 @@ func (planner *planner) alterTable(tree *ast.AlterTable) error {
 		}
 	}
 	name, err := planner.authorizeName(tree.Table, required)
-	if err != nil {
+	if err != nil && !planner.allowsKeySwitch(tree) {
 		return err
 	}
 	current, err := FindSchema(planner.Catalog, name)
@@ -58,6 +58,14 @@ func (planner *planner) alterTable(tree *ast.AlterTable) error {
 		planner.Notes = append(planner.Notes, sqlerror.NewError(sqlerror.CodeUnknown, "The statement does not change table '%s'", name.Table))
 	}
 	return nil
+}
+
+// allowsKeySwitch reports whether tree is only DISABLE KEYS or ENABLE KEYS, and the user may create its table.
+// A dump runs those after it has dropped the table, so they must not fail for a privilege.
+func (planner *planner) allowsKeySwitch(tree *ast.AlterTable) bool {
+	_, err := planner.authorizeName(tree.Table, account.Create)
+	return err == nil && len(tree.Statements) == 1 && tree.Statements[0].IndexSpec != nil && planner.statement.Policy == nil &&
+		slices.Contains([]string{"disable", "enable"}, strings.ToLower(tree.Statements[0].IndexSpec.Action))
 }
 
 // applyClauses applies a new default collation before the other clauses and CONVERT TO after them, as MySQL does.

@@ -53,10 +53,8 @@ func (planner *planner) changeDatabase(tree *ast.DBDDL) error {
 	case existing == nil:
 		return planner.tolerateIf(tree.IfExists, sqlerror.NewError(sqlerror.CodeDropUnknownDatabase, "Can't drop database '%s'; database doesn't exist", name))
 	default:
-		for _, dropped := range planner.Catalog.ListTables(existing.Name) {
-			if err := planner.checkReload(dropped.Schema, true); err != nil {
-				return err
-			}
+		if err := planner.checkDatabaseReload(existing.Name); err != nil {
+			return err
 		}
 		planner.addCommand(txbody.DropDatabase{Name: existing.Name})
 	}

@@ -35,7 +35,7 @@ func (planner *planner) dropTables(tree *ast.DDL) error {
 		return err
 	}
 	for _, id := range dropped {
-		if err := planner.checkReload(planner.Catalog.GetSchema(id), false); err != nil {
+		if err := planner.checkReload(planner.Catalog.GetSchema(id)); err != nil {
 			return err
 		}
 		planner.addCommand(txbody.DropTable{Table: id})

@@ -58,6 +58,9 @@ func (planner *planner) dropViews(tree *ast.DDL) error {
 			return err
 		}
 		if view := planner.Catalog.FindView(name.Database, name.Table); view != nil {
+			if err := planner.checkViewReload(view); err != nil {
+				return err
+			}
 			planner.addCommand(txbody.DropView{Database: view.Database, Name: view.Name})
 		} else if err := planner.tolerateIf(tree.IfExists, newUnknownTableError(name)); err != nil {
 			return err

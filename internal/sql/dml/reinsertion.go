@@ -11,7 +11,7 @@ import (
 )
 
 // CheckReinsertion fails unless user and the party may insert every row of current into recreated, which has the same
-// owner column and checks. The scan records no read, so writes cannot abort the schema change.
+// visible columns. The scan records no read, so writes cannot abort the schema change.
 func (writer Writer) CheckReinsertion(ctx context.Context, user *account.Account, current, recreated *table.Schema) error {
 	rows := writer.Transaction.Snapshot().Scan(current.ID, state.Range{Index: table.PrimaryIndex})
 	defer rows.Close()
@@ -19,15 +19,24 @@ func (writer Writer) CheckReinsertion(ctx context.Context, user *account.Account
 		return rows.Err()
 	}
 	err := cmp.Or(user.CheckPrivileges(account.Insert, account.NewScope(current.Database, current.Name)), writer.checkPermission(recreated, txbody.Insert))
-	if err != nil || current.Policy.OwnerColumn == 0 && current.Policy.Checks[table.WriteInsert].Expression == "" {
+	if err != nil || recreated.Policy.OwnerColumn == 0 && recreated.Policy.Checks[table.WriteInsert].Expression == "" && len(recreated.Checks) == 0 {
 		return err
 	}
-	values := make([]table.Value, len(current.Columns))
+	values, inserted := make([]table.Value, len(current.Columns)), make([]table.Value, len(recreated.Columns))
+	sourceOrdinals := make([]int, len(recreated.Columns))
+	for ordinal := range recreated.Columns {
+		sourceOrdinals[ordinal] = current.FindOrdinal(recreated.Columns[ordinal].Name)
+	}
 	for hasRow := true; hasRow; hasRow = rows.Next() {
 		if err := cmp.Or(ctx.Err(), current.DecodeRow(values, rows.Row().Data)); err != nil {
 			return err
 		}
-		if err := writer.checkInsertedValues(current, values); err != nil {
+		for ordinal, sourceOrdinal := range sourceOrdinals {
+			if sourceOrdinal >= 0 {
+				inserted[ordinal] = values[sourceOrdinal]
+			}
+		}
+		if err := cmp.Or(writer.checkInsertedValues(recreated, inserted), writer.Transaction.EvaluateChecks(recreated, inserted)); err != nil {
 			return err
 		}
 	}

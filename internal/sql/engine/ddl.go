@@ -3,12 +3,14 @@ package engine
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
+	"github.com/vinterhall/vinterdb/internal/format/expr"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
 	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
@@ -156,7 +158,11 @@ func (execution *execution) planCommands(statement *parse.Statement, membership 
 		DefersForeignKeys: session.postponesForeignKeys, DefaultDatabasePolicy: session.readVariable(variable.DefaultDatabasePolicy).Text(),
 		LoadsDump: session.isLoadingDump(), ConnectionCollation: session.collation, ResolveViewNames: execution.resolveViewNames, CheckView: execution.checkView, EvaluateDefault: execution.evaluateDefault,
 		CheckReinsertion: func(current, recreated *table.Schema) error {
-			return session.Writer().CheckReinsertion(session.Context(), session.user, current, recreated)
+			err := session.Writer().CheckReinsertion(session.Context(), session.user, current, recreated)
+			if dml.DescribeViolation(err) != nil || errors.Is(err, expr.ErrOverflow) {
+				return clienterror.Build(err)
+			}
+			return err
 		},
 	}, statement)
 }

@@ -18,9 +18,7 @@ func (session *Session) lockTables(tree *ast.LockTables) error {
 	if err := session.checkLockPrivileges(tree); err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(tree.Tables, func(locked *ast.TableAndLockType) bool {
-		return locked.Lock != ast.LockRead && locked.Lock != ast.LockReadLocal
-	}) {
+	if !slices.ContainsFunc(tree.Tables, isWriteLock) {
 		if err := session.Begin(); err != nil {
 			return err
 		}
@@ -33,13 +31,19 @@ func (session *Session) lockTables(tree *ast.LockTables) error {
 	return err
 }
 
+func isWriteLock(locked *ast.TableAndLockType) bool {
+	return locked.Lock != ast.LockRead && locked.Lock != ast.LockReadLocal
+}
+
 func (session *Session) checkLockPrivileges(tree *ast.LockTables) error {
 	if _, err := session.beginRead(); err != nil {
 		return err
 	}
 	for _, locked := range tree.Tables {
 		name, err := ddl.QualifyName(locked.Table.(*ast.AliasedTableExpr).Expr.(ast.TableName), session.database)
-		if err == nil {
+		// A dump locks a table after it has dropped and created it, so that lock must not fail for a privilege.
+		isReload := session.isLoadingDump() && isWriteLock(locked)
+		if err == nil && (!isReload || session.checkTablePrivilege(account.Create, name.Database, name.Table) != nil) {
 			err = session.checkTablePrivilege(account.LockTables|account.Select, name.Database, name.Table)
 		}
 		if err != nil {
