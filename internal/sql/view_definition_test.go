@@ -246,19 +246,22 @@ func TestViewOfAnEarlierReleaseAggregatesAndJoinsTwoCollations(t *testing.T) {
 		"CREATE TABLE stock (sku VARCHAR(20) PRIMARY KEY) COLLATE utf8mb4_unicode_ci", "INSERT INTO stock VALUES ('ß')")
 	// Only utf8mb4_general_ci makes s equal to ß.
 	for clauses, expected := range map[string]string{
-		"COUNT(*) AS total FROM products JOIN stock USING (sku)":                         "1",
-		"COUNT(*) AS total FROM stock JOIN products USING (sku)":                         "0",
-		"COUNT(stock.sku) AS total FROM stock RIGHT JOIN products USING (sku)":           "1",
-		"MAX(products.sku) = MAX(stock.sku) AS total FROM products, stock":               "1",
-		"MAX(stock.sku) = MAX(products.sku) AS total FROM products, stock":               "0",
-		"MAX(products.sku) OVER () = stock.sku AS total FROM products, stock":            "1",
-		"(SELECT MIN(LOWER(sku)) FROM products) = (SELECT MAX(sku) FROM stock) AS total": "1",
-		"GROUP_CONCAT(products.sku) = MAX(stock.sku) AS total FROM products, stock":      "1",
+		"COUNT(*) AS total FROM products JOIN stock USING (sku)":                    "1",
+		"COUNT(*) AS total FROM stock JOIN products USING (sku)":                    "0",
+		"COUNT(stock.sku) AS total FROM stock RIGHT JOIN products USING (sku)":      "1",
+		"MAX(products.sku) = MAX(stock.sku) AS total FROM products, stock":          "1",
+		"MAX(stock.sku) = MAX(products.sku) AS total FROM products, stock":          "0",
+		"MAX(products.sku) OVER () = stock.sku AS total FROM products, stock":       "1",
+		"(SELECT MIN(LOWER(sku)) FROM products) = sku AS total FROM stock":          "0",
+		"(SELECT MAX(sku) FROM stock) = sku AS total FROM products":                 "1",
+		"GROUP_CONCAT(products.sku) = MAX(stock.sku) AS total FROM products, stock": "1",
 	} {
 		fixture.storeView("earlier", "SELECT "+clauses, "")
 		require.Equal(t, expected, sqltest.QueryText(t, fixture.db, "SELECT total FROM earlier"), clauses)
 		assertStatementError(t, fixture.db, "SELECT "+clauses, "Error 1267")
 	}
+	fixture.storeView("earlier", "SELECT (SELECT MIN(LOWER(sku)) FROM products) = (SELECT MAX(sku) FROM stock) AS total", "")
+	assertStatementError(t, fixture.db, "SELECT total FROM earlier", "Error 1267")
 }
 
 func TestViewOfTheSecondReleaseUnitesTwoCollations(t *testing.T) {

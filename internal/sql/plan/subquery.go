@@ -48,7 +48,7 @@ type SubqueryEvaluator interface {
 
 // NewExpressions returns an expression for each column of a SubqueryScalar, and otherwise one.
 func (subquery *Subquery) NewExpressions(operands ...*scalar.Expr) (expressions []*scalar.Expr) {
-	call := scalar.Call{Name: "subquery", Args: slices.Concat(operands, ListOuterColumns(subquery.Input)), Stability: scalar.PerRow, Evaluate: evaluateSubquery}
+	call := scalar.Call{Name: scalar.NameSubquery, Args: slices.Concat(operands, ListOuterColumns(subquery.Input)), Stability: scalar.PerRow, Evaluate: evaluateSubquery}
 	if IsVolatile(subquery.Input) {
 		call.Stability = scalar.Volatile
 	}
@@ -57,7 +57,7 @@ func (subquery *Subquery) NewExpressions(operands ...*scalar.Expr) (expressions 
 		return []*scalar.Expr{scalar.NewCall(call)}
 	}
 	for index, column := range subquery.Columns {
-		call.Type, call.GuardScale, call.Data = column.Type.WithNullable(true).WithoutBoolean(), 0, SubqueryReference{subquery, index}
+		call.Type, call.GuardScale, call.Data = column.Type.WithNullable(true).WithoutBoolean().WithoutDisplayWidth(), 0, SubqueryReference{subquery, index}
 		if column.HasGuardDigits() {
 			call.GuardScale = column.GetOperandScale()
 		}

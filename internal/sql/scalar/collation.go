@@ -137,10 +137,14 @@ func chooseComparisonCollation(operands []*Expr) (table.Collation, error) {
 	return merged.collation, err
 }
 
-// findFirstTextColumn returns the type of the leftmost column or subquery that gives operands their collation, or nil.
+// NameSubquery is the name of the OpCall that evaluates a subquery.
+const NameSubquery = "subquery"
+
+// findFirstTextColumn returns the type of the leftmost column that gives operands their collation, or nil.
+// It skips subqueries, whose collation the second release ignored.
 func findFirstTextColumn(operands []*Expr) *Type {
 	for _, operand := range operands {
-		if !operand.Type.isIn(familyString) || operand.Type.Coercibility > CoercibilityColumn {
+		if !operand.Type.isIn(familyString) || operand.Type.Coercibility > CoercibilityColumn || operand.Op == OpCall && operand.Name == NameSubquery {
 			continue
 		} else if operand.Type.Coercibility == CoercibilityColumn && (operand.Type.AcceptsMixedCollations || operand.Op == OpColumn) {
 			return &operand.Type

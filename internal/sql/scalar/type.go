@@ -84,6 +84,14 @@ func (valueType Type) WithNullable(isNullable bool) Type {
 	return valueType
 }
 
+// WithoutDisplayWidth turns TINYINT(1), which drivers map to their boolean type, into TINYINT.
+func (valueType Type) WithoutDisplayWidth() Type {
+	if valueType.Kind == table.TypeTinyInt {
+		valueType.Length = 0
+	}
+	return valueType
+}
+
 // WithoutBoolean returns the type of a value that has passed through a subquery, a derived table or a window function.
 // In JSON, a truth value is then 1 or 0.
 func (valueType Type) WithoutBoolean() Type {
