@@ -89,3 +89,24 @@ func TestDeniedUpsertConflictsWithAnInsertOfItsKey(t *testing.T) {
 		assertStatementError(t, connections[1], "COMMIT", "Error 1213")
 	}
 }
+
+func TestBoundOwnerWidensTheOperandsOfAFloatSum(t *testing.T) {
+	owner := connectParties(t)[1]
+	sqltest.ExecuteAll(t, owner, "CREATE TABLE ranges (low INT, high INT, CHECK (low < high + 1e3)) POLICY (INSERT BY ALL, APPEND ONLY)",
+		"ALTER TABLE ranges MODIFY low BIGINT", "ALTER TABLE ranges MODIFY high BIGINT", "INSERT INTO ranges VALUES (5000000999, 5000000000)")
+	assertStatementError(t, owner, "INSERT INTO ranges VALUES (5000001000, 5000000000)", "Error 3819")
+	assertStatementError(t, owner, "INSERT INTO ranges VALUES (4611686018427388903, 4611686018427387904)", "Error 1690")
+	require.Equal(t, "0", sqltest.QueryText(t, owner, "SELECT COUNT(*) FROM ledger.suspect_checks"))
+}
+
+func TestUnchangedRowDoesNotFailUpdateCheckAtCommit(t *testing.T) {
+	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
+	db.SetMaxOpenConns(1)
+	sqltest.ExecuteAll(t, db, "CREATE TABLE bids (id INT PRIMARY KEY, price INT) POLICY (UPDATE CHECK (NEW.price > OLD.price))", "INSERT INTO bids VALUES (1, 5), (2, 0)")
+	for _, update := range []string{
+		"UPDATE bids SET price = 5 WHERE id = 1", "UPDATE bids SET price = GREATEST(price, 0)", "INSERT INTO bids VALUES (1, 0) ON DUPLICATE KEY UPDATE price = price",
+	} {
+		sqltest.ExecuteAll(t, db, "BEGIN", update, "UPDATE bids SET price = price + 1 WHERE id = 2", "COMMIT")
+	}
+	require.Equal(t, "5,3", sqltest.QueryText(t, db, "SELECT GROUP_CONCAT(price ORDER BY id) FROM bids"))
+}

@@ -11,7 +11,7 @@ import (
 // A row is nil if it is absent. It records no read, because replay evaluates the check again.
 func (transaction *Transaction) violatesPolicyCheck(schema *table.Schema, oldRow, newRow []byte, effect txbody.Effect) bool {
 	// In autocommit the client gets replay's answer, which the snapshot must not anticipate.
-	if transaction.options.IsAutocommit || transaction.options.PartyName == "" || effect != txbody.EffectInserted && effect != txbody.EffectChanged {
+	if transaction.options.IsAutocommit || transaction.options.PartyName == "" || effect == txbody.EffectNotMatched {
 		return false
 	}
 	kind := table.WriteUpdate

@@ -34,7 +34,7 @@ func encodeCheck(ctx context.Context, schema *table.Schema, source ast.Expr, low
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnsupported, err)
 	}
-	lowering.isCheck = true
+	lowering.isCheck, lowering.checkCondition = true, condition
 	lowering.ResolveColumn = func(ordinal int) (expr.Node, bool) { return expr.NewColumn(schema, ordinal), true }
 	node, err := lowering.LowerCondition(condition)
 	if err != nil {

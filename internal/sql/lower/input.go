@@ -80,8 +80,6 @@ func convertShortFloat(number table.Value, minScale, maxScale uint8) (_ table.Va
 func (lowering *Lowering) limitToFloatDigits(number expr.Node, scale uint8) expr.Node {
 	if scale > maxFloatDigits {
 		return lowering.refuse("floating-point arithmetic on %d fraction digits", scale)
-	} else if lowering.omitsDigitLimits {
-		return number
 	}
 	return newDecimalCast(number, maxFloatDigits, scale)
 }
@@ -101,15 +99,15 @@ func (lowering *Lowering) lowerAsExact(node *scalar.Expr, scale uint8) expr.Node
 	case node.Op == scalar.OpConvert && node.Type.Kind == table.TypeDouble:
 		return lowering.lowerAsExact(node.Args[0], scale)
 	case node.Op == scalar.OpAdd || node.Op == scalar.OpSubtract:
-		sum := expr.NewOperation(node.Op.GetExactOperator(), lowering.lowerAsExact(node.Args[0], scale), lowering.lowerAsExact(node.Args[1], scale))
-		return lowering.limitToFloatDigits(sum, scale)
+		sum := expr.NewOperation(node.Op.GetExactOperator(), lowering.lowerOperandAsExact(node, node.Args[0], scale), lowering.lowerOperandAsExact(node, node.Args[1], scale))
+		return lowering.limitResult(node, sum, scale)
 	case node.Op == scalar.OpMultiply:
 		number, integer := node.Args[0], node.Args[1]
 		if number.UnwrapWholeDouble() != number {
 			number, integer = integer, number
 		}
-		product := expr.NewOperation(expr.OpMultiply, lowering.lowerAsExact(number, scale), lowering.lowerAsExact(integer, 0))
-		return lowering.limitToFloatDigits(product, scale)
+		product := expr.NewOperation(expr.OpMultiply, lowering.lowerOperandAsExact(node, number, scale), lowering.lowerOperandAsExact(node, integer, 0))
+		return lowering.limitResult(node, product, scale)
 	}
 	return lowering.refuse("floating-point arithmetic")
 }

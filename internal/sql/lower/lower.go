@@ -27,8 +27,10 @@ type Lowering struct {
 	isCheck bool
 	// isPolicy allows an equality of JSON columns, which compares their stored text.
 	isPolicy bool
-	// omitsDigitLimits computes exactly beyond maxFloatDigits instead of failing, as the checks of earlier releases do.
-	omitsDigitLimits bool
+	// omitsRedundantLimits applies limitToFloatDigits only where the exact result could otherwise differ from a query's.
+	omitsRedundantLimits bool
+	// checkCondition is the whole condition of a check.
+	checkCondition *scalar.Expr
 	// shared holds the operands of the innermost scalar.OpLet.
 	shared []*scalar.Expr
 	// remainingNodeCount bounds the translation, which repeats shared operands.
@@ -54,6 +56,8 @@ func (lowering *Lowering) LowerAssignment(column *table.Column, value *scalar.Ex
 			// Subtracting 1 from a negative number keeps the column from rounding it to 0.
 			number := lowering.lowerValue(value)
 			return expr.NewOperation(expr.OpSubtract, number, expr.NewOperation(expr.OpLess, number, expr.NewConstant(table.NewInt(0))))
+		case target.Kind == table.TypeDate && source.Scale > 0:
+			return lowering.refuse("rounding %s to a second for a date", source)
 		case isExact(target) && isExact(source), isString(target) && isString(source), isSameTemporal(source, target):
 		case isString(target) && len(source.Members) > 0:
 			value = scalar.Convert(value, scalar.TextType)

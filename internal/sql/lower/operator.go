@@ -87,7 +87,7 @@ func (lowering *Lowering) chooseApproximateLowering(comparison *scalar.Expr) fun
 		case rowOperandCount == 1 && isExactOrCode(&operand.Type.Type):
 			return lowering.lowerValue(operand)
 		}
-		return lowering.lowerAsExact(operand, operand.GetOperandScale()) // A DOUBLE has scale 0: only integers add up without an error.
+		return lowering.lowerOperandAsExact(comparison, operand, operand.GetOperandScale()) // A DOUBLE has scale 0: only integers add up without an error.
 	}
 }
 

@@ -3,6 +3,7 @@ package lower
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -10,8 +11,8 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// MatchesCheck reports whether stored has the same result as Check(source) for every row on which that has no overflow.
-// It fails if Check does.
+// MatchesCheck reports whether stored has the same result as Check(source) for every row on which that has no overflow,
+// and admits no other row that a query reports as violating. It fails if Check does.
 func MatchesCheck(ctx context.Context, schema *table.Schema, source ast.Expr, stored []byte) (bool, error) {
 	return matchesEncoding(ctx, schema, source, stored, Lowering{})
 }
@@ -22,22 +23,45 @@ func MatchesPolicyCheck(ctx context.Context, schema *table.Schema, source ast.Ex
 }
 
 func matchesEncoding(ctx context.Context, schema *table.Schema, source ast.Expr, stored []byte, lowering Lowering) (bool, error) {
-	stored = normalizeComparisons(schema, stored)
-	for _, lowering.omitsDigitLimits = range []bool{false, true} {
-		encoded, err := encodeCheck(ctx, schema, source, lowering)
-		if err != nil || bytes.Equal(normalizeComparisons(schema, encoded), stored) {
-			return err == nil, err
-		}
+	compiled, err := encodeCheck(ctx, schema, source, lowering)
+	if err != nil || bytes.Equal(compiled, stored) {
+		return err == nil, err
 	}
-	return false, nil
+	// Earlier releases compiled no digit limit, and this one none for an operand that was widened later.
+	lowering.omitsRedundantLimits = true
+	minimal, err := encodeCheck(ctx, schema, source, lowering)
+	if err != nil {
+		return false, err
+	}
+	compiledRoot, storedRoot, minimalRoot := normalizeComparisons(schema, compiled), normalizeComparisons(schema, stored), normalizeComparisons(schema, minimal)
+	return omitsOnlyLimits(storedRoot, compiledRoot) && omitsOnlyLimits(minimalRoot, storedRoot), nil
+}
+
+// omitsOnlyLimits reports whether reduced is complete without some of its casts to maxFloatDigits. It is false if either is nil.
+func omitsOnlyLimits(reduced, complete *expr.Node) bool {
+	switch {
+	case reduced == nil || complete == nil:
+		return false
+	case isDigitLimit(complete) && !isDigitLimit(reduced):
+		return omitsOnlyLimits(reduced, &complete.Operands[0])
+	case len(reduced.Operands) == 0:
+		return bytes.Equal(reduced.AppendEncoding(nil, nil), complete.AppendEncoding(nil, nil))
+	}
+	return reduced.Operator == complete.Operator && reduced.Collation == complete.Collation &&
+		slices.EqualFunc(reduced.Operands, complete.Operands, func(left, right expr.Node) bool { return omitsOnlyLimits(&left, &right) })
+}
+
+func isDigitLimit(node *expr.Node) bool {
+	return node.Operator == expr.OpCastDecimal && node.Operands[1].Value == table.NewInt(maxFloatDigits)
 }
 
 // normalizeComparisons applies mergeEqualities, and encodes each exact constant operand of a comparison as a decimal without
 // trailing zeros. Neither changes the result. The compiled form depends on the release and on the width of the other operands.
-func normalizeComparisons(schema *table.Schema, encoded []byte) []byte {
+// It returns nil for an invalid encoding.
+func normalizeComparisons(schema *table.Schema, encoded []byte) *expr.Node {
 	root, err := expr.Decode(encoded, schema)
 	if err != nil {
-		return encoded
+		return nil
 	}
 	root.Walk(func(node *expr.Node) {
 		mergeEqualities(node)
@@ -50,7 +74,7 @@ func normalizeComparisons(schema *table.Schema, encoded []byte) []byte {
 			}
 		}
 	})
-	return root.AppendEncoding(nil, nil)
+	return root
 }
 
 // mergeEqualities replaces an OR of equalities that have the same left operand and collation with IN.
