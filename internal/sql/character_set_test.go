@@ -77,3 +77,29 @@ func TestBinaryResultCharacterSetNeedsNoQuotes(t *testing.T) {
 		require.Equal(t, "binary", sqltest.QueryText(t, db, "SELECT @@character_set_results"))
 	}
 }
+
+func TestBinaryIsACharacterSetOnlyAsAWholeValue(t *testing.T) {
+	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
+	db.SetMaxOpenConns(1)
+	sqltest.ExecuteAll(t, db, "SET @character_set_results = BINARY 'a'")
+	require.Equal(t, "a", sqltest.QueryText(t, db, "SELECT @character_set_results"))
+	sqltest.ExecuteAll(t, db, "SET character_set_results = BINARY 'utf8mb4', character_set_client := binary, character_set_connection = binary;")
+	require.Equal(t, "utf8mb4 binary binary", sqltest.QueryText(t, db, "SELECT @@character_set_results, @@character_set_client, @@character_set_connection"))
+}
+
+func TestBinaryResultCharacterSetDescribesTextAsBinary(t *testing.T) {
+	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
+	db.SetMaxOpenConns(1)
+	for _, test := range []struct{ characterSet, expected string }{{"binary", "VARBINARY"}, {"NULL", "VARCHAR"}} {
+		t.Run(test.characterSet, func(t *testing.T) {
+			sqltest.ExecuteAll(t, db, "SET character_set_results = "+test.characterSet)
+			rows, err := db.Query("SELECT 'a'")
+			require.NoError(t, err)
+			defer rows.Close()
+			columns, err := rows.ColumnTypes()
+			require.NoError(t, err)
+			require.Equal(t, test.expected, columns[0].DatabaseTypeName())
+			require.NoError(t, rows.Err())
+		})
+	}
+}

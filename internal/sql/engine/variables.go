@@ -212,7 +212,7 @@ func (session *Session) applyCharacterSet(variableName, characterSet string) err
 	if variableName == variable.CharacterSetClient {
 		session.conn.InputEncoding = encoding
 	} else {
-		session.conn.ResultEncoding = encoding
+		session.conn.ResultEncoding, session.conn.HasBinaryResults = encoding, strings.EqualFold(characterSet, "binary")
 	}
 	return nil
 }

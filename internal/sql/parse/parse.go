@@ -199,8 +199,9 @@ func (statement *Statement) scanText(ctx context.Context, text string, options O
 		case beforePrevious.matches("names") && first.matches("set") && current.matches("collate"):
 			// The grammar discards the collation of SET NAMES.
 			edits = append(edits, edit{current.offset, current.getEnd(), ", collation_connection ="})
-		case first.matches("set") && beforePrevious.matches("character_set_results") && previous.text == "=" && current.matches("binary"):
-			// The grammar knows BINARY only as an operator here.
+		case first.matches("set") && previous.text == "=" && current.matches("binary") && isAtAssignmentEnd(lexer) &&
+			beforePrevious.matchesAny(":", "character_set_client", "character_set_connection", "character_set_results", "collation_connection"):
+			// The grammar knows BINARY only as an operator, and not as the name of a character set.
 			edits = append(edits, edit{current.offset, current.getEnd(), "'binary'"})
 		case previous.matches("for") && current.matches("share"):
 			edits = append(edits, edit{previous.offset, previous.getEnd(), "LOCK IN"}, edit{current.getEnd(), current.getEnd(), " MODE"})
@@ -220,6 +221,12 @@ func (statement *Statement) scanText(ctx context.Context, text string, options O
 		end = lexer.offset
 	}
 	return "", nil
+}
+
+// isAtAssignmentEnd takes a copy of the lexer, so it consumes no token.
+func isAtAssignmentEnd(lookahead lexer) bool {
+	next := lookahead.readToken()
+	return next.kind == tokenEnd || next.matchesAny(",", ";")
 }
 
 func applyEdits(text string, start, end int, edits []edit) string {

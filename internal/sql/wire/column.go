@@ -121,7 +121,9 @@ func (conn *Conn) writeColumns(columns []Column, label Label) {
 			output = append(append(appendLength(output, uint64(len(name)+len(suffix))), name...), suffix...)
 		}
 		collationID, maxLength := column.CollationID, column.MaxLength
-		if conn.ResultEncoding == EncodingLatin1 && collationID != CollationBinary {
+		if conn.HasBinaryResults {
+			collationID = CollationBinary
+		} else if conn.ResultEncoding == EncodingLatin1 && collationID != CollationBinary {
 			collationID, maxLength = collationLatin1, maxLength/utf8.UTFMax
 		}
 		output = appendFixed(append(output, fixedFieldsSize), uint64(collationID), 2)

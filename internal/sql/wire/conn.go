@@ -36,6 +36,8 @@ type Conn struct {
 	WarningCount uint16
 	// InputEncoding and ResultEncoding are those of the client's statements and of its results. The session sets them.
 	InputEncoding, ResultEncoding Encoding
+	// HasBinaryResults describes every result column as binary. The session sets it.
+	HasBinaryResults bool
 
 	socket        dispatch.Socket // below TLS
 	stream        net.Conn        // socket, or the TLS connection over it
