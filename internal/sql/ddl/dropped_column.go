@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -58,7 +59,28 @@ func (editor *tableEditor) transferKeys(current *table.Schema) {
 		return isChanged
 	})
 	for _, index := range transferred {
+		editor.addRequiredPrefixes(current, &index)
 		schema.AddIndex(index)
+	}
+}
+
+// addRequiredPrefixes indexes each added BLOB or TEXT column by the length of the dropped column of its name.
+func (editor *tableEditor) addRequiredPrefixes(current *table.Schema, index *table.Index) {
+	// For a dropped number, MySQL takes its storage size, which makes nearly all text a duplicate.
+	const defaultPrefixLength = 255
+	for _, column := range editor.schema.Columns {
+		position := slices.Index(index.Columns, column.ID)
+		if position < 0 || !isBlob(&column) || current.GetColumn(column.ID) != nil {
+			continue
+		}
+		length := uint16(defaultPrefixLength)
+		if dropped := current.GetColumn(current.GetIndex(index.ID).Columns[position]); dropped.Type.ValueKind() == table.KindString && !isBlob(dropped) {
+			length = uint16(min(dropped.Type.Length, table.MaxKeyLength))
+		}
+		if index.PrefixLengths == nil {
+			index.PrefixLengths = make([]uint16, len(index.Columns))
+		}
+		index.PrefixLengths[position] = cmp.Or(index.PrefixLengths[position], length)
 	}
 }
 
