@@ -14,3 +14,6 @@ func (rules Rules) HasAtomicAutoIncrement() bool { return rules.Version() >= 3 }
 
 // LimitsGrownRows reports whether max_row_bytes applies to the stored rows of a table that gains a column.
 func (rules Rules) LimitsGrownRows() bool { return rules.Version() >= 3 }
+
+// RoundsConvertedDates reports whether a column's conversion to DATE rounds to a second before it drops the time.
+func (rules Rules) RoundsConvertedDates() bool { return rules.Version() >= 3 }

@@ -19,6 +19,12 @@ func ConvertValue(rules format.Rules, value table.Value, from, to *table.Type) (
 	switch {
 	case value.IsNull(), from.CanWidenTo(to):
 		return value, nil
+	case to.Kind == table.TypeDate && rules.RoundsConvertedDates():
+		rounded, err := ConvertValue(rules, value, from, &table.Type{Kind: table.TypeDatetime})
+		if err != nil {
+			return table.Value{}, err
+		}
+		return to.Convert(rounded)
 	case value.IsExactNumber() && isExactType(to), value.Kind() == to.ValueKind() && len(to.Members) == 0:
 		return to.Convert(value)
 	case rules.ConvertsNumbersByValue() && differsFromText(from, to):

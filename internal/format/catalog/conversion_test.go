@@ -42,3 +42,12 @@ func TestConvertValue(t *testing.T) {
 	}
 	require.ErrorIs(t, CheckConversions(format.NewRules(2), newSchema(integer), newSchema(enum)), ErrAmbiguousConversion)
 }
+
+func TestConversionToDateRoundsFromVersion3(t *testing.T) {
+	text, date := table.Type{Kind: table.TypeVarBinary, Length: 30}, table.Type{Kind: table.TypeDate}
+	for version, expected := range map[uint32]string{1: "2020-01-01", 2: "2020-01-01", 3: "2020-01-02"} {
+		actual, err := ConvertValue(format.NewRules(version), table.NewString("2020-01-01 23:59:59.5"), &text, &date)
+		require.NoError(t, err)
+		require.Equal(t, expected, date.FormatValue(actual), "version=%d", version)
+	}
+}

@@ -53,6 +53,9 @@ func (ctx *Context) convertForAssignment(target *table.Type, value table.Value, 
 	case table.TypeFloat, table.TypeDouble:
 		return ctx.readCompleteFloat(target, value, source)
 	case table.TypeDate, table.TypeDatetime, table.TypeTimestamp, table.TypeTime:
+		if target.Kind == table.TypeDate {
+			target = &table.Type{Kind: table.TypeDatetime} // MySQL rounds to a second before it drops the time.
+		}
 		converted, isComplete := ctx.tryConvertToTemporal(value, source, target)
 		if !isComplete || target.Kind == table.TypeTimestamp && ctx.isSkippedTime(value, source, target.Scale) {
 			return null, table.ErrInvalidValue
