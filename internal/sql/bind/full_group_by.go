@@ -19,7 +19,7 @@ func (block *Block) bindAnyValue(source ast.Expr) (*scalar.Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	call := scalar.Call{Name: anyValueName, Type: arguments[0].Type.WithoutBoolean(), Args: arguments, Evaluate: func(ctx *scalar.Context, node *scalar.Expr) table.Value {
+	call := scalar.Call{Name: anyValueName, Type: arguments[0].Type.WithoutBoolean().WithoutDisplayWidth(), Args: arguments, Evaluate: func(ctx *scalar.Context, node *scalar.Expr) table.Value {
 		return node.Args[0].EvaluateOperand(ctx)
 	}}
 	if arguments[0].HasGuardDigits() {

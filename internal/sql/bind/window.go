@@ -72,6 +72,7 @@ func (block *Block) bindWindowCall(expression ast.Expr) (*scalar.Expr, error) {
 	if call.Aggregate != nil {
 		column = call.Aggregate.NewResultColumn(call.Slot)
 	}
+	column.Type = column.Type.WithoutDisplayWidth()
 	return scalar.ConvertMembersToText(column), checkListLength(len(window.Calls))
 }
 
