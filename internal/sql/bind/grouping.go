@@ -18,6 +18,8 @@ type grouping struct {
 	groupKeys []*scalar.Expr
 	isRollup  bool
 	having    []*scalar.Expr
+	// dropsDisplayWidths is set in an outermost query without GROUP BY, whose aggregates MySQL widens in every plan.
+	dropsDisplayWidths bool
 
 	aggregates []*scalar.Aggregate
 	callSlots  []int
@@ -79,7 +81,11 @@ func (block *Block) bindAggregate(source ast.Expr) (*scalar.Expr, error) {
 		owner.aggregates, owner.callSlots = append(owner.aggregates, call), append(owner.callSlots, block.binder.allocateSlots(owner, 1))
 		owner.aggregateSlots.Add(owner.callSlots[index])
 	}
-	return call.NewResultColumn(owner.callSlots[index]), checkListLength(len(owner.aggregates))
+	column := call.NewResultColumn(owner.callSlots[index])
+	if owner.dropsDisplayWidths {
+		column.Type = column.Type.WithoutDisplayWidth()
+	}
+	return column, checkListLength(len(owner.aggregates))
 }
 
 // findAggregatingBlock returns the outermost block that allows an aggregate function and can see all columns

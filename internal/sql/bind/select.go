@@ -26,6 +26,7 @@ func (binder *Binder) bindSelect(enclosing scope, tree *ast.Select) (result, err
 	block := binder.newBlock(enclosing)
 	groupBy, isRollup := parse.SplitRollup(tree.GroupBy)
 	block.isSelect, block.isRollup, block.namedWindows = true, isRollup, tree.Window
+	block.dropsDisplayWidths = binder.queryDepth == 1 && len(groupBy) == 0
 	if err := block.bindSource(tree.With, tree.From, tree.Where, tree.Lock); err != nil {
 		return result{}, err
 	} else if err := block.bindSelectList(tree.SelectExprs); err != nil {

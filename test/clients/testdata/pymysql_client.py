@@ -46,5 +46,12 @@ check.assertEqual((("first",), (None,)), fetch_rows(second, "SELECT name FROM it
 
 with check.assertRaises(pymysql.IntegrityError):
     fetch_rows(second, "INSERT INTO items (id) VALUES (1)")
+
+fetch_rows(first, "CREATE TABLE flags (id INT PRIMARY KEY, flag BOOLEAN)")
+for query, expected_width in (("SELECT MAX(flag) FROM flags", 4), ("SELECT MAX(flag) FROM flags GROUP BY id + 1", 1),
+                              ("SELECT * FROM (SELECT MAX(flag) FROM flags) maxima", 1)):
+    with first.cursor() as width_cursor:
+        width_cursor.execute(query)
+        check.assertEqual(expected_width, width_cursor.description[0][3], query)
 first.ping(reconnect=False)
 print(fetch_rows(first, "SELECT LAST_RECEIPT()")[0][0])
