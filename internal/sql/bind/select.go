@@ -23,6 +23,9 @@ func (binder *Binder) bindSelect(enclosing scope, tree *ast.Select) (result, err
 	if len(tree.QueryOpts.DistinctOn) > 0 {
 		return result{}, sqlerror.NewNotSupportedError("DISTINCT ON")
 	}
+	if enclosing.isLocked && tree.Limit != nil {
+		binder.query.LocksLimitedTable = true
+	}
 	block := binder.newBlock(enclosing)
 	groupBy, isRollup := parse.SplitRollup(tree.GroupBy)
 	block.isSelect, block.isRollup, block.namedWindows = true, isRollup, tree.Window

@@ -92,9 +92,10 @@ func (from *fromBinder) isLocked(alias string) bool {
 		(len(lock.Tables) == 0 || slices.ContainsFunc(lock.Tables, func(name ast.TableName) bool { return isSameName(name.Name.String(), alias) }))
 }
 
+// recordLockMode ignores the option in a view's definition, as MySQL does. SKIP LOCKED would exempt the reader's scan from validation.
 func (from *fromBinder) recordLockMode() {
 	switch {
-	case from.lock == nil:
+	case from.lock == nil || from.binder.isInView:
 	case strings.HasSuffix(from.lock.Type, " skip locked"):
 		from.binder.query.LockMode = txn.LockOrSkip
 	case strings.HasSuffix(from.lock.Type, " nowait"):

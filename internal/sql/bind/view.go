@@ -140,6 +140,9 @@ func (binder *Binder) checkEvaluatedConstant(constant *scalar.Expr) (err error) 
 func (from *fromBinder) bindView(view *catalog.View, asOf *scalar.Expr, alias string) (relation, error) {
 	binder := from.binder
 	inner := scope{database: view.Database, asOf: asOf, viewDepth: from.scope.viewDepth + 1, isLocked: from.isLocked(alias)}
+	if inner.isLocked {
+		from.recordLockMode()
+	}
 	binder.viewExpansionCount++
 	if inner.viewDepth > MaxViewDepth || binder.viewExpansionCount > MaxViewExpansionCount {
 		return relation{}, sqlerror.NewError(sqlerror.CodeRecursiveView, "View '%s.%s' is recursive, is nested more than %d deep or expands to more than %d views",

@@ -66,8 +66,6 @@ func (execution *execution) executeQuery(cached *statement, tree ast.SelectState
 
 func (execution *execution) lockSelectedRows(cached *statement, planned *statementPlan) error {
 	switch transaction, hasLockOption := execution.environment.Transaction, planned.query.HasLockOption(); {
-	case hasLockOption && !cached.parsed.LocksRows: // A view must not exempt its reader's scan from validation.
-		return sqlerror.NewNotSupportedError("SKIP LOCKED or NOWAIT in a view that is read without FOR UPDATE")
 	case hasLockOption && transaction.IsReadOnly():
 		transaction.SetScheduler(execution.session.engine.node.Scheduler())
 	case !cached.parsed.LocksRows || transaction.IsReadOnly():

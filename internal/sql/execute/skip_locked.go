@@ -31,7 +31,7 @@ func findSkippingTable(query *plan.Query) *plan.Table {
 // supportsSkipping reports whether each row of the result is one row of the only locked table.
 func (program *Program) supportsSkipping() bool {
 	isSupported := !slices.ContainsFunc(program.query.Tables, func(source *plan.Table) bool { return source.IsLocked && source != program.skippingTable })
-	allowsLimit := true
+	allowsLimit := !program.query.LocksLimitedTable
 	plan.Walk(program.query.Root, func(node plan.Node, _ plan.Parts) {
 		switch node := node.(type) {
 		case *plan.Project:

@@ -26,6 +26,8 @@ type Query struct {
 	UsesRowCounts bool
 	// LockMode applies to the tables with IsLocked.
 	LockMode txn.LockMode
+	// LocksLimitedTable says that FOR UPDATE applies to a view or derived table that has a LIMIT.
+	LocksLimitedTable bool
 }
 
 // Column is a column of a result, or of a table in a FROM clause.
