@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 )
 
@@ -28,6 +29,16 @@ func TestLatin1ConnectionRefusesTextThatItCannotCarry(t *testing.T) {
 	require.Contains(t, runQuery(textQuery), "Error 1235")
 	require.Empty(t, runQuery("SET NAMES utf8mb4"))
 	require.Equal(t, "| ł | ö |\n", runQuery(textQuery+", 'ö'"))
+}
+
+func TestLatin1ConnectionSendsLatin1(t *testing.T) {
+	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("collation=latin1_swedish_ci")
+	sqltest.ExecuteAll(t, db, "CREATE TABLE names (id INT PRIMARY KEY, name VARCHAR(10), content BLOB)")
+	_, violation := db.Exec("INSERT INTO names VALUES (1, '\xf6', '\xf6')")
+	if violation == nil {
+		require.Equal(t, "C3B6 F6", sqltest.QueryText(t, db, "SELECT HEX(name), HEX(content) FROM names"))
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/latin1-input-is-refused.md", violation)
 }
 
 func TestLatin1ConnectionReceivesLatin1(t *testing.T) {
