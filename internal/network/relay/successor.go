@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -19,6 +21,8 @@ const (
 	// minOutageDuration is the time without a heartbeat or a commit frame that counts as an outage.
 	minOutageDuration      = 5 * time.Second
 	successorSurveyTimeout = time.Second
+	// logSuccessorSurveyTimeout can be longer, because a log node's other work does not wait for its survey.
+	logSuccessorSurveyTimeout = 5 * time.Second
 )
 
 type successorSurvey struct {
@@ -67,19 +71,36 @@ func (subscriber *Subscriber) recordContact(ctx context.Context) error {
 	return nil
 }
 
-// findSuccessors returns one successor for each peer that proves one, newest first.
 func (subscriber *Subscriber) findSuccessors(ctx context.Context) []successor {
 	ctx, cancel := context.WithTimeout(ctx, successorSurveyTimeout)
 	defer cancel()
-	known := subscriber.config.Endpoint.Membership()
-	peers := listFallbackSources(known, subscriber.config.Self)
+	config := &subscriber.config
+	known := config.Endpoint.Membership()
+	return fetchSuccessors(ctx, config.Endpoint, listFallbackSources(known, config.Self), known, config.Logger)
+}
+
+// FindNewestSuccessor asks the log nodes and the verifiers for replacements of log nodes that the membership of endpoint lacks.
+// It returns the membership after the newest proven one, or nil. The result omits the parties' changes of their own nodes.
+func FindNewestSuccessor(ctx context.Context, endpoint *transport.Endpoint, logger *slog.Logger) *proof.Membership {
+	ctx, cancel := context.WithTimeout(ctx, logSuccessorSurveyTimeout)
+	defer cancel()
+	known := endpoint.Membership()
+	successors := fetchSuccessors(ctx, endpoint, slices.Concat(known.LogNodes, known.ListNodes(proof.RoleVerifier)), known, logger)
+	if len(successors) == 0 {
+		return nil
+	}
+	return successors[0].membership
+}
+
+// fetchSuccessors returns one successor of known for each of peers that proves one, newest first.
+func fetchSuccessors(ctx context.Context, endpoint *transport.Endpoint, peers []proof.Node, known *proof.Membership, logger *slog.Logger) []successor {
 	successors := make([]successor, len(peers))
 	var polls sync.WaitGroup
 	for index, peer := range peers {
 		polls.Go(func() {
-			found, err := fetchSuccessor(ctx, subscriber.config.Endpoint, peer, known)
+			found, err := fetchSuccessor(ctx, endpoint, peer, known)
 			if err != nil {
-				subscriber.config.Logger.Debug("ask for successors of the log keys", "peer", peer.Name, "error", err)
+				logger.Debug("ask for successors of the log keys", "peer", peer.Name, "error", err)
 			} else if found != nil {
 				successors[index] = *found
 			}

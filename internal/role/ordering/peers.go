@@ -11,9 +11,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/network/logclient"
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
+	"github.com/vinterhall/vinterdb/internal/network/relay"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/internal/role/ordering/consensus"
 	"github.com/vinterhall/vinterdb/proof"
@@ -28,6 +30,8 @@ const (
 	peerQueueLength = 1024
 	// minLargeAppendBytes is the size from which an append can take longer than the interval between heartbeats.
 	minLargeAppendBytes = 256 << 10
+
+	successorSurveyInterval = 3 * time.Second
 )
 
 // peerLinks holds the outbound connections to the other log nodes.
@@ -66,6 +70,21 @@ func findPredecessors(runtime *node.Runtime) ([]proof.Node, error) {
 		}
 	}
 	return nil, nil
+}
+
+// runSuccessorSurveys finds the current log nodes while this one has no leader. An old log may name only retired ones.
+func (service *logNode) runSuccessorSurveys(ctx context.Context) error {
+	for {
+		if err := notify.Sleep(ctx, successorSurveyInterval); err != nil {
+			return err
+		}
+		if service.status.Load().Leader != 0 {
+			continue
+		}
+		if successor := relay.FindNewestSuccessor(ctx, service.runtime.Endpoint, service.runtime.Logger); successor != nil {
+			service.update(func(core *consensus.Node) { core.SetSuccessor(successor) })
+		}
+	}
 }
 
 func (service *logNode) SetPeers(peers []proof.Node) {

@@ -108,6 +108,7 @@ func (service *logNode) serve(ctx context.Context) error {
 
 	group.Go(func() error { return service.runTimer(workContext) })
 	group.Go(func() error { return service.runAgreement(workContext) })
+	group.Go(func() error { return service.runSuccessorSurveys(workContext) })
 	group.Go(func() error { return service.runSyncs(workContext) })
 	group.Go(func() error { return prefetcher.run(workContext) })
 	group.Go(func() error {

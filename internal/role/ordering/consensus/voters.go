@@ -22,6 +22,8 @@ type voterState struct {
 	outgoing []proof.Node
 	// peers are the other nodes with which this one exchanges messages.
 	peers []proof.Node
+	// successor is the argument of SetSuccessor, or nil.
+	successor *proof.Membership
 }
 
 func (voters *voterState) isJoint() bool { return len(voters.outgoing) > 0 }
@@ -86,11 +88,24 @@ func buildJointChange(outgoing, incoming []proof.Node) *raftpb.ConfChangeV2 {
 	return change
 }
 
+// SetSuccessor makes the log nodes of membership peers until the log has the replacement that leads to it.
+// The caller must have verified that the quorum approved that replacement.
+func (node *Node) SetSuccessor(membership *proof.Membership) {
+	node.handleInput(func() {
+		node.voters.successor = membership
+		node.updatePeers()
+	})
+}
+
 // updatePeers combines the voters with those that a newer log than this node's may have.
 func (node *Node) updatePeers() {
 	peers := mergeNodes(node.voters.listAll(), node.listReportedVoters())
 	if configured := node.config.Membership; configured.Sequence > node.getMembership().Sequence {
 		peers = mergeNodes(mergeNodes(configured.LogNodes, node.config.Predecessors), peers)
+	}
+	if successor, current := node.voters.successor, node.getMembership(); successor != nil &&
+		successor.Epoch >= current.Epoch && !current.HasQuorumHash(successor.GetQuorumHash()) {
+		peers = mergeNodes(peers, successor.LogNodes)
 	}
 	peers = slices.DeleteFunc(peers, func(peer proof.Node) bool { return peer.ID == node.config.Self })
 	if !slices.Equal(peers, node.voters.peers) {
