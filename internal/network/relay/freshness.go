@@ -60,6 +60,10 @@ func (tracker *freshnessTracker) matchPending() {
 		if confirmation.Height > height {
 			return false
 		}
+		// A former leader repeats its last heartbeat. Fetching that root from the verifier would block ingestGroup.
+		if confirmation.Height < tracker.store.PrunedHeight() {
+			return true
+		}
 		if root, err := tracker.store.RootAt(confirmation.Height); err == nil && root == confirmation.Root {
 			tracker.publishMatch(confirmation)
 		}
