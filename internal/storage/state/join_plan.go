@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/storage/state/bitmap"
@@ -15,6 +17,12 @@ import (
 	"github.com/vinterhall/vinterdb/proof/canon"
 	"github.com/vinterhall/vinterdb/proof/merkle"
 	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// These limits bound the memory of the bitmaps that a join has built but not committed.
+const (
+	bitsPerCommit    = 1 << 28
+	bitmapsPerCommit = 256
 )
 
 // joinPlan is what remains of a verified plan once its bitmaps are in the LSM and its records in the logs.
@@ -60,10 +68,15 @@ type planImporter struct {
 	// isTombstone has the keys of the live tombstones among the table definitions, which precede every user table.
 	isTombstone map[string]bool
 	highestID   table.ID
+	// A plan can have thousands of small dropped tables, so they share commits and their logs are flushed in parallel.
+	pendingBitmaps  []*bitmapBuilder
+	pendingBitCount uint64
+	logFlushes      errgroup.Group
 }
 
 func (store *Store) importJoinPlan(stream io.Reader, trusted basePoint) (*joinPlan, error) {
 	importer := &planImporter{store: store, stream: bufio.NewReaderSize(stream, planBufferBytes), isTombstone: map[string]bool{}}
+	importer.logFlushes.SetLimit(MaxJoinRequests)
 	var summaries []proof.TableSummary
 	err := importer.readRecord(func(header *canon.Reader) (err error) {
 		summaries, err = importer.importHeader(header, trusted)
@@ -77,7 +90,19 @@ func (store *Store) importJoinPlan(stream io.Reader, trusted basePoint) (*joinPl
 	if err == nil {
 		err = importer.importDroppedRowCounts()
 	}
-	return &importer.plan, err
+	if err == nil {
+		err = importer.commitPendingBitmaps()
+	}
+	return &importer.plan, errors.Join(err, importer.logFlushes.Wait())
+}
+
+func (importer *planImporter) commitPendingBitmaps() error {
+	builders := importer.pendingBitmaps
+	if len(builders) == 0 {
+		return nil
+	}
+	importer.pendingBitmaps, importer.pendingBitCount = nil, 0
+	return importer.store.commitBitmaps(builders...)
 }
 
 // importDroppedRowCounts keeps the store's result records equal to those of its peers, whose repairs it serves.
@@ -177,7 +202,12 @@ func (importer *planImporter) importTable(summary *proof.TableSummary) error {
 	if actual := liveBits.tree.ComputeRoot(); actual != summary.BitmapRoot {
 		return fmt.Errorf("%w: expected bitmap root %s, actual %s", ErrUnauthentic, summary.BitmapRoot, actual)
 	}
-	return liveBits.commitChanges()
+	importer.pendingBitmaps = append(importer.pendingBitmaps, liveBits)
+	importer.pendingBitCount += summary.VersionCount
+	if len(importer.pendingBitmaps) < bitmapsPerCommit && importer.pendingBitCount < bitsPerCommit {
+		return nil
+	}
+	return importer.commitPendingBitmaps()
 }
 
 func (importer *planImporter) importLastVersions(joined *joinedTable, summary *proof.TableSummary, liveBits *bitmapBuilder) error {
@@ -211,12 +241,10 @@ func (importer *planImporter) importLastVersions(joined *joinedTable, summary *p
 		}
 	}
 	joined.extent = log.CopyExtent()
-	if err := log.Flush(&joined.extent); err != nil {
-		return err
-	}
 	if actual := log.ComputeRoot(); actual != summary.VersionRoot {
 		return fmt.Errorf("%w: expected version root %s, actual %s", ErrUnauthentic, summary.VersionRoot, actual)
 	}
+	importer.logFlushes.Go(func() error { return log.Flush(&joined.extent) })
 	if hasSharedValue {
 		if err := importer.store.lsm.Commit(0, func(writer *lsm.Writer) {
 			writer.Set(newSpace(spaceJoinedSharing, 0, 0), canon.AppendUint64(nil, joined.id), canon.AppendUvarint(nil, joined.prefix.End()))
@@ -246,7 +274,6 @@ func newBitmapBuilder(store *Store, id table.ID) *bitmapBuilder {
 
 // extendTo appends the bits up to end, of which those at setIndexes are set.
 func (builder *bitmapBuilder) extendTo(end uint64, setIndexes []uint64) (err error) {
-	const bitsPerCommit = 1 << 28
 	for tree := builder.tree; tree.Size() < end && err == nil; {
 		leafEnd := min(end, (tree.Size()/proof.BitmapLeafBits+1)*proof.BitmapLeafBits)
 		err = tree.SetBit(leafEnd-1, false)
@@ -254,22 +281,31 @@ func (builder *bitmapBuilder) extendTo(end uint64, setIndexes []uint64) (err err
 			err = tree.SetBit(setIndexes[0], true)
 		}
 		if err == nil && tree.Size()-builder.committedSize >= bitsPerCommit {
-			err = builder.commitChanges()
+			err = builder.store.commitBitmaps(builder)
 		}
 	}
 	return err
 }
 
-func (builder *bitmapBuilder) commitChanges() error {
-	changes, changeSet := builder.tree.CollectChanges(), builder.pool.EndChangeSet()
+// commitBitmaps requires builders in ascending order of their table IDs.
+func (store *Store) commitBitmaps(builders ...*bitmapBuilder) error {
+	changes := make([][]bitmap.Change, len(builders))
+	for index, builder := range builders {
+		changes[index] = builder.tree.CollectChanges()
+	}
 	// Separate files overlap no others, so they need no compaction.
 	for _, kind := range []spaceKind{spaceBitmap, spaceBaseBitmap} {
-		space := newSpace(kind, builder.id, 0)
-		if err := builder.store.lsm.Commit(0, func(writer *lsm.Writer) { writeBitmapChanges(writer, space, changes) }); err != nil {
+		if err := store.lsm.Commit(0, func(writer *lsm.Writer) {
+			for index, builder := range builders {
+				writeBitmapChanges(writer, newSpace(kind, builder.id, 0), changes[index])
+			}
+		}); err != nil {
 			return err
 		}
 	}
-	builder.pool.MarkDurable(changeSet)
-	builder.committedSize = builder.tree.Size()
+	for _, builder := range builders {
+		builder.pool.MarkDurable(builder.pool.EndChangeSet())
+		builder.committedSize = builder.tree.Size()
+	}
 	return nil
 }

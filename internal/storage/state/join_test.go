@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
@@ -15,6 +16,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
 	"github.com/vinterhall/vinterdb/internal/storage/state/statetest"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 func (complete *completeStore) tryJoin(disk vfs.FS, peers ...state.Peer) (*state.Store, error) {
@@ -171,4 +173,29 @@ func TestJoinedStorePrunesALogThatStartsAtABlockBoundary(t *testing.T) {
 	schema := createTable(t, complete.Store)
 	commitBeforeWindow(t, []*state.Store{complete.Store}, schema, listInserts(schema, 16*recordlog.PrefixAlignment+1))
 	statetest.PruneAll(t, complete.joinStore(vfs.NewMem(), statetest.Peer{Store: complete.Store}))
+}
+
+func TestJoinCommitsTheBitmapsOfSmallTablesTogether(t *testing.T) {
+	t.Parallel()
+	// The log and the index of a table take 11 syncs. Committing its bitmaps alone would take 6 more.
+	const tableCount, maxSyncsPerTable = 300, 12
+	countSyncs := func(droppedCount table.ID) int64 {
+		complete := newCompleteStore(t, 0)
+		for offset := range droppedCount {
+			entry := &catalog.Table{Schema: statetest.NewSchema(t, testTableID+offset)}
+			commitWithWindow(t, complete.Store, entry.Schema, listInserts(entry.Schema, 3), entry.EncodeRow())
+			commitBeforeWindow(t, []*state.Store{complete.Store}, entry.Schema, nil, entry.EncodeDeletion())
+		}
+		var syncCount atomic.Int64
+		joined := complete.joinStore(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
+				syncCount.Add(1)
+			}
+			return nil
+		})), statetest.Peer{Store: complete.Store})
+		joinSyncCount := syncCount.Load()
+		require.NoError(t, scrubStore(joined, nil))
+		return joinSyncCount
+	}
+	require.LessOrEqual(t, countSyncs(1+tableCount)-countSyncs(1), int64(tableCount*maxSyncsPerTable))
 }
