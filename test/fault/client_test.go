@@ -121,7 +121,7 @@ func (c *client) runTransaction(replica cluster.Node, body func(*attempt) error)
 	}
 	result := *record
 	if record.Outcome == history.Unknown && a.lookupKey != "" {
-		c.setLookupPending(record, errPending)
+		c.setLookupPending(record, a.lookupKey, errPending)
 		c.lookups.Go(func() { c.settleOutcome(record, a.lookupKey, a.repeatableWrite) })
 	} else {
 		c.recordTransaction(record)
@@ -193,7 +193,7 @@ func (s *session) settleOutcome(record *history.Transaction, lookupKey, repeatab
 			err = s.lookUpOutcome(conn, record, lookupKey)
 		}
 		if err != nil && !s.reportClientError(replica.Name, record, err) {
-			s.setLookupPending(record, fmt.Errorf("%s: %w", replica.Name, err))
+			s.setLookupPending(record, lookupKey, fmt.Errorf("%s: %w", replica.Name, err))
 			c.closeConnection(replica.Name)
 			continue
 		}

@@ -138,7 +138,8 @@ func (r *round) runRound(kinds []faultKind) (injectedCount int) {
 		r.statistics.addDuration("time until every unaffected node commits: "+roundName, duration)
 		for _, replica := range healthyReplicas {
 			if isLong {
-				r.waitForLookups(replica.Party)
+				maxEnd := r.getElapsed()
+				r.waitForLookups(replica.Party, maxEnd, r.listLookupsThatNeedVerifier(replica))
 			}
 		}
 	}

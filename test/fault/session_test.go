@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -56,15 +57,20 @@ type session struct {
 	history history.History
 	// lastCommitStarts holds, by node, the start of the newest write that it acknowledged.
 	lastCommitStarts map[string]time.Duration
-	// pendingLookups holds the last answer about each transaction whose outcome is still unknown.
-	pendingLookups map[*history.Transaction]error
+	// pendingLookups holds each transaction whose outcome is still unknown.
+	pendingLookups map[*history.Transaction]pendingLookup
+}
+
+type pendingLookup struct {
+	key        string
+	lastAnswer error
 }
 
 func newSession(t *testing.T, options cluster.Options, setupStatements []string, totals *statistics) *session {
 	s := &session{
 		t: t, statistics: totals, replicas: map[string][]cluster.Node{}, startTime: time.Now(), feedCursor: "start",
 		history:          history.History{VerifierCount: options.PartyCount, SignatureSamples: map[string][]history.Countersignature{}},
-		lastCommitStarts: map[string]time.Duration{}, pendingLookups: map[*history.Transaction]error{},
+		lastCommitStarts: map[string]time.Duration{}, pendingLookups: map[*history.Transaction]pendingLookup{},
 	}
 	options.OnUnexpectedExit = s.checkExit
 	network := clustertest.Start(t, options)
@@ -181,7 +187,7 @@ func (s *session) stopClients() {
 	s.cancelClients()
 	s.clients.Wait()
 	for party := range s.replicas {
-		s.waitForLookups(party)
+		s.waitForLookups(party, s.getElapsed(), nil)
 	}
 	s.lookups.Wait()
 }
@@ -196,10 +202,10 @@ func (s *session) recordTransaction(transaction *history.Transaction) {
 	}
 }
 
-func (s *session) setLookupPending(transaction *history.Transaction, lastAnswer error) {
+func (s *session) setLookupPending(transaction *history.Transaction, lookupKey string, lastAnswer error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.pendingLookups[transaction] = lastAnswer
+	s.pendingLookups[transaction] = pendingLookup{lookupKey, lastAnswer}
 }
 
 // waitForCommits waits until each of replicas has acknowledged a write that started after this call.
@@ -230,16 +236,15 @@ func (s *session) findLastError(nodeName string) string {
 	return "none"
 }
 
-// waitForLookups waits until the party's transactions that ended before this call have a final outcome.
-func (s *session) waitForLookups(party string) {
+// waitForLookups waits until the party's transactions that ended before maxEnd, except skipped, have a final outcome.
+func (s *session) waitForLookups(party string, maxEnd time.Duration, skipped []*history.Transaction) {
 	s.t.Helper()
-	start := s.getElapsed()
 	clustertest.WaitUntil(s.t, func() error {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		for transaction, lastAnswer := range s.pendingLookups {
-			if transaction.Party == party && transaction.End < start {
-				return fmt.Errorf("the outcome of T%d, sent to %s at %v, is not settled: %w", transaction.ID, transaction.Node, transaction.Start, lastAnswer)
+		for transaction, lookup := range s.pendingLookups {
+			if transaction.Party == party && transaction.End < maxEnd && !slices.Contains(skipped, transaction) {
+				return fmt.Errorf("the outcome of T%d, sent to %s at %v, is not settled: %w", transaction.ID, transaction.Node, transaction.Start, lookup.lastAnswer)
 			}
 		}
 		return nil
