@@ -130,7 +130,9 @@ func (copier Copier) RestoreBackup(ctx context.Context, directory, dataDirectory
 		return Summary{}, errors.New("a log node is not restored from a backup: with an empty data_dir it copies the ledger from the other log nodes")
 	}
 	manifest, err := readManifest(directory)
-	if err != nil {
+	if _, historyErr := os.Stat(filepath.Join(directory, historyDirectoryName)); errors.Is(err, os.ErrNotExist) && historyErr == nil {
+		return Summary{}, fmt.Errorf("%w: the backup is unfinished or has lost its manifest: %w", durable.ErrCorrupt, err)
+	} else if err != nil {
 		return Summary{}, err
 	}
 	if role == proof.RoleVerifier {
@@ -163,6 +165,9 @@ func (copier Copier) RestoreBackup(ctx context.Context, directory, dataDirectory
 		return Summary{}, err
 	}
 	defer func() { err = errors.Join(err, source.close()) }()
+	if err := source.checkHeights(manifest); err != nil {
+		return Summary{}, err
+	}
 	if summary, err = copier.copyStores(ctx, manifest, source.openStream, stagingDirectory, partynode.StateDirectoryName); err != nil {
 		return Summary{}, err
 	}
@@ -179,6 +184,17 @@ func (copier Copier) RestoreBackup(ctx context.Context, directory, dataDirectory
 		}
 	}
 	return summary, nil
+}
+
+// checkHeights detects lost files, without which a store opens as an empty or older one.
+func (source stores) checkHeights(manifest Manifest) error {
+	if actual, expected := source.ledger.Height(), manifest.Checkpoint.Height; actual < expected {
+		return fmt.Errorf("%w: the backup's ledger ends at height=%d, expected at least %d", durable.ErrCorrupt, actual, expected)
+	}
+	if actual, statement := source.state.Height(), manifest.Statement; statement != nil && actual < statement.LastHeight {
+		return fmt.Errorf("%w: the backup's state ends at height=%d, expected at least %d", durable.ErrCorrupt, actual, statement.LastHeight)
+	}
+	return nil
 }
 
 // revertLedgerRename moves the ledger back to stagingDirectory if a restore was killed between its two renames.

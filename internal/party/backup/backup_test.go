@@ -316,3 +316,17 @@ func TestRestoreDoesNotWriteToTheBackup(t *testing.T) {
 	require.Equal(t, 1, f.countRestoredRows())
 	require.Equal(t, expected, listModificationTimes())
 }
+
+func TestMissingPartOfABackupIsReportedAsCorruption(t *testing.T) {
+	f := newFixture(t)
+	for _, path := range []string{"backup.json", "history", "history/index", "ledger", "ledger/index"} {
+		directory := t.TempDir()
+		require.NoError(t, os.CopyFS(directory, os.DirFS(f.directory)))
+		require.NoError(t, os.RemoveAll(filepath.Join(directory, path)))
+		_, err := f.VerifyBackup(t.Context(), directory)
+		assert.ErrorIs(t, err, durable.ErrCorrupt, path)
+	}
+	_, err := f.VerifyBackup(t.Context(), t.TempDir())
+	require.ErrorIs(t, err, fs.ErrNotExist)
+	require.NotErrorIs(t, err, durable.ErrCorrupt)
+}

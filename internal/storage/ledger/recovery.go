@@ -69,6 +69,9 @@ func (store *Store) restoreSyncPoint(point syncPoint) (err error) {
 		return err
 	}
 	store.index.SkipTo(discarded.Size())
+	if count := store.index.Count(); count < uint64(point.height) {
+		return fmt.Errorf("%w: the index has %d entries, but was synced up to height=%d", durable.ErrCorrupt, count, point.height)
+	}
 	store.tree, err = hashtree.Open(hashtree.Options{
 		FS: fileSystem, Path: store.getPath(treeFileName), Size: uint64(point.height), Pruned: discarded, ReadPrunedNode: store.readDiscardedNode,
 	})
