@@ -168,8 +168,8 @@ func (transaction *Transaction) startWrite(kind txbody.WriteKind, schema *table.
 	if transaction.rowBytes > MaxRowMemoryBytes {
 		return nil, fmt.Errorf("%w: the old and new versions of its rows exceed %d bytes", ErrTransactionTooLarge, MaxRowMemoryBytes)
 	}
-	if !transaction.reserveMemory() {
-		return nil, fmt.Errorf("%w: the open transactions hold more than %d bytes of rows", ErrOverloaded, transaction.memory.Pool.Limit)
+	if err := transaction.reserveWriteMemory(0); err != nil {
+		return nil, err
 	}
 	accessed, row, err := transaction.loadRow(schema, key)
 	if err != nil {
@@ -182,6 +182,13 @@ func (transaction *Transaction) startWrite(kind txbody.WriteKind, schema *table.
 		write.dependencies = write.previous.dependencies
 	}
 	return write, nil
+}
+
+func (transaction *Transaction) reserveWriteMemory(addedBytes int) error {
+	if transaction.reserveMemory(addedBytes) {
+		return nil
+	}
+	return fmt.Errorf("%w: the open transactions hold more than %d bytes of rows", ErrOverloaded, transaction.memory.Pool.Limit)
 }
 
 func (transaction *Transaction) startExistingRowWrite(kind txbody.WriteKind, schema *table.Schema, key []byte) (*bufferedWrite, error) {
@@ -211,9 +218,11 @@ func (transaction *Transaction) startRowWrite(kind txbody.WriteKind, schema *tab
 
 const initialScratchBytes = 256
 
-// cloneScratch returns a copy of content, which was appended to scratchBytes, and keeps the grown buffer.
+// cloneScratch returns a copy of content, which was appended to scratchBytes, and keeps the grown buffer unless it is large.
 func (transaction *Transaction) cloneScratch(content []byte) []byte {
-	transaction.scratchBytes = content
+	if cap(content) <= maxPooledBodyBytes {
+		transaction.scratchBytes = content
+	}
 	return bytes.Clone(content)
 }
 
@@ -233,6 +242,9 @@ func (transaction *Transaction) finishWrite(write *bufferedWrite, values []table
 	}
 	if size+transaction.reservedBytes > transaction.GetFreeBytes() {
 		return fmt.Errorf("%w: more than %d bytes", ErrTransactionTooLarge, limits.MaxTransactionBytes)
+	}
+	if err := transaction.reserveWriteMemory(len(write.data)); err != nil {
+		return err
 	}
 	accessed := write.table
 	if write.row.getData() != nil && hasUniqueIndexOn(accessed.schema, assigned) {
@@ -302,6 +314,20 @@ func (transaction *Transaction) RollbackTo(savepoint Savepoint) {
 		}
 		transaction.recordRead(write.table, write.row, write.previous, write.inputColumns)
 		transaction.recordLookups(write.lookups)
+	}
+	transaction.releaseUnbufferedRows()
+}
+
+// releaseUnbufferedRows keeps the arena from retaining the rows of undone and failed writes, which no reservation covers.
+func (transaction *Transaction) releaseUnbufferedRows() {
+	if transaction.workspace == nil {
+		return
+	}
+	for index := range transaction.bufferedWrites.usedCount {
+		write := &transaction.bufferedWrites.values[index]
+		if write.sequence >= len(transaction.writes) || transaction.writes[write.sequence] != write {
+			write.Row, write.data = nil, nil
+		}
 	}
 }
 

@@ -17,8 +17,18 @@ const heapGrowthPercent = 200
 // Budget is the number of bytes of memory that the process can use, or 0 if that is unknown.
 type Budget uint64
 
-// Detect returns the smaller of the physical memory and the limit of the process's control group.
+// Detect returns the memory of the machine or container. A GOMEMLIMIT below that memory's heap limit reduces the
+// budget in proportion, so that the caches and pools fit.
 func Detect() Budget {
+	budget := detectMachine()
+	if limit := debug.SetMemoryLimit(-1); limit != math.MaxInt64 && (budget == 0 || limit < budget.getHeapLimit()) {
+		return Budget(limit) / 3 * 4
+	}
+	return budget
+}
+
+// detectMachine returns the smaller of the physical memory and the limit of the process's control group.
+func detectMachine() Budget {
 	physicalBytes, _ := memlimit.FromSystem() // 0 after an error.
 	if groupBytes, err := memlimit.FromCgroup(); err == nil && groupBytes < physicalBytes {
 		return Budget(groupBytes)
@@ -42,10 +52,12 @@ const MaxSQLPoolBytes = 2 << 30
 // ChooseSQLPoolBytes returns the limit for all statements, which is also that for all open transactions: a quarter of
 // what caches of cacheMiB leave of the heap's limit. The rest covers client input, replay and garbage.
 func (budget Budget) ChooseSQLPoolBytes(cacheMiB int) int64 {
-	const minBytes = 256 << 20 // One transaction of the maximum size.
+	const maxTransactionBytes = 256 << 20
 	if budget == 0 {
 		return MaxSQLPoolBytes
 	}
+	// Large caches leave room for one transaction, unless the pools would then exceed the limit with the default caches.
+	minBytes := min(maxTransactionBytes, budget.getHeapLimit()/4)
 	return min(max((budget.getHeapLimit()-int64(cacheMiB)<<20)/4, minBytes), MaxSQLPoolBytes)
 }
 

@@ -23,8 +23,18 @@ func TestLimitHeapKeepsAnExistingLimit(t *testing.T) {
 }
 
 func TestSQLPoolFollowsMemoryAndCaches(t *testing.T) {
-	for budget, expected := range map[Budget]int64{0: 2 << 30, 1 << 30: 256 << 20, 4 << 30: 512 << 20, 16 << 30: 2 << 30, 128 << 30: 2 << 30} {
+	for budget, expected := range map[Budget]int64{0: 2 << 30, 1 << 30: 192 << 20, 2 << 30: 256 << 20, 4 << 30: 512 << 20, 16 << 30: 2 << 30, 128 << 30: 2 << 30} {
 		require.Equal(t, expected, budget.ChooseSQLPoolBytes(budget.ChooseCacheMiB()), "budget=%d", budget)
 	}
 	require.Equal(t, int64(1<<30), Budget(16<<30).ChooseSQLPoolBytes(8192))
+	require.Equal(t, int64(256<<20), Budget(4<<30).ChooseSQLPoolBytes(3072))
+}
+
+func TestDetectFollowsOnlyALowerHeapLimit(t *testing.T) {
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(math.MaxInt64))
+	machine := Detect()
+	for limit, expected := range map[int64]Budget{96 << 20: 128 << 20, machine.getHeapLimit(): machine, 1 << 60: machine} {
+		debug.SetMemoryLimit(limit)
+		require.Equal(t, expected, Detect(), "limit=%d", limit)
+	}
 }
