@@ -12,10 +12,11 @@
   unrecorded proposal can sign a genuine one, and could then have stalled every restarting node.
   At first the restriction ended when the peer delivered no batches. An independent model-run test of operations lost a write that way, with a sibling that had pruned them.
   It now lasts until the node has the replacement, restarts or follows a recovery. Only keys that could also sign the node a branch can forge the proof.
-  Still open: a sibling that has pruned the replacement's own header proves nothing while its verifier is down. It would have to retain that header and its path.
-  A node also takes the branch if no informed peer of this release answers within 1 s. That has no fix: the node then receives exactly what it would in a network that
+  A sibling that had pruned the replacement's own header then still proved nothing without its verifier. A ledger now retains that header and its path when it prunes or joins.
+  If an earlier release pruned it, the next pruning pass fetches it from the verifier.
+  Still open: a node takes the branch if no informed peer of this release answers within 1 s. That has no fix: the node then receives exactly what it would in a network that
   never replaced its log and whose other parties are down, where it must commit. A current membership file prevents it.
-- **Cost:** A new peer service. One connection per verifier and sibling at each start and after each outage, and a delay of 1 s if one of them hangs.
+- **Cost:** A new peer service. One connection per verifier and sibling at each start and after each outage, and a delay of 1 s if one of them hangs. One more small file in a pruned ledger.
 - **Test:** `TestLateNodeIgnoresARetiredLogThatRunsFromAnOldDisk` in `test/membership/retired_log_test.go`; `TestLateNodePrefersTheBranchThatRetiredItsLogKeys`,
-  `TestUndeliveredSuccessorStillExcludesRetiredLogKeys` and the expected failures `TestPrunedSiblingProvesTheSuccessorWithoutItsVerifier` and
-  `TestLateNodeRefusesRetiredLogKeysWithoutAnHonestPeer` in `internal/network/relay/successor_test.go`; `TestFallbackSourceCannotServeABranchOfRetiredLogKeys` in `fallback_test.go` beside it.
+  `TestUndeliveredSuccessorStillExcludesRetiredLogKeys`, `TestPrunedSiblingProvesTheSuccessorWithoutItsVerifier` and the expected failure
+  `TestLateNodeRefusesRetiredLogKeysWithoutAnHonestPeer` in `internal/network/relay/successor_test.go`; `TestFallbackSourceCannotServeABranchOfRetiredLogKeys` in `fallback_test.go` beside it; `TestPrunedLedgerProvesItsLogReplacementWithoutItsSource` and two more in `internal/storage/ledger/replacement_test.go`.

@@ -66,10 +66,8 @@ func (server *Server) encodeSuccessor(quorumHash proof.Hash) ([]byte, error) {
 	for _, applied := range missing {
 		buffer = applied.Change.Append(buffer)
 	}
-	changeHeight := missing[len(missing)-1].Height
-	header, headerErr := server.store.ReadHeader(changeHeight)
-	path, err := server.store.ProveInclusion(changeHeight, checkpoint.Height)
-	return proof.AppendHashes(canon.AppendBytes(buffer, header.Append(nil)), path), errors.Join(headerErr, err)
+	proven, err := server.store.ProveLogReplacement(missing[len(missing)-1].Height, checkpoint.Height)
+	return proof.AppendHashes(canon.AppendBytes(buffer, proven.Header.Append(nil)), proven.LogPath), err
 }
 
 // fetchSuccessor returns the successor of known that peer proves, or nil if it has none.

@@ -170,6 +170,19 @@ func TestPrunedSiblingProvesTheSuccessorWithoutItsVerifier(t *testing.T) {
 	require.NoError(t, store.Prune(200))
 	require.EqualValues(t, 199, store.PrunedHeight())
 
-	_, err = server.encodeSuccessor(quorumHash)
-	bugtest.ExpectFailure(t, "journal/bugs/late-node-takes-retired-keys-branch.md", err)
+	encoded, err := server.encodeSuccessor(quorumHash)
+	require.NoError(t, err)
+	_, err = verifySuccessor(encoded, store.Membership().At(1))
+	require.NoError(t, err)
+}
+
+func TestUnrecordedSuccessorOfASingleLogNodeHaltsNoNode(t *testing.T) {
+	network := newTestNetwork(t)
+	forger, restarted := network.startServer("party1-verifier"), network.startServer("party1-replica1")
+	commitLogReplacement(t, forger.store) // The proof has only the signature of the approved key.
+	var violation error
+	if found, _ := fetchSuccessor(t.Context(), restarted.endpoint, forger.self, restarted.endpoint.Membership()); found != nil {
+		violation = errors.New("the node accepted a successor that the current log node never recorded")
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/unrecorded-successor-of-single-log-node.md", violation)
 }

@@ -19,6 +19,8 @@ type JoinPoint struct {
 	base      base
 	// lastHeader is proven against Statement.
 	lastHeader proof.HeaderProof
+	// replacement is nil unless history replaces a log node.
+	replacement *replacementProof
 }
 
 // EncodeJoinPoint returns the join point at the end of a statement about this ledger.
@@ -55,9 +57,13 @@ func VerifyJoinPoint(genesis *proof.Genesis, encoded []byte) (*JoinPoint, error)
 	var lastChangeHash proof.Hash
 	for _, applied := range point.history.Changes() {
 		header, headerErr := proof.DecodeHeader(reader.ReadBytes())
-		err := merkle.VerifyInclusion(header.Hash(), uint64(applied.Height)-1, uint64(height), proof.ReadHashes(&reader), root)
+		path := proof.ReadHashes(&reader)
+		err := merkle.VerifyInclusion(header.Hash(), uint64(applied.Height)-1, uint64(height), path, root)
 		if headerErr != nil || err != nil || header.ConfigChangeHash != applied.Change.Hash() {
 			return nil, proof.NewInvalidError("the batch at height=%d does not have the claimed configuration change", applied.Height)
+		}
+		if applied.Change.Action.ReplaceLogNode != nil {
+			point.replacement = &replacementProof{proof.HeaderProof{Header: header, LogPath: path}, height}
 		}
 		if applied.Height == height {
 			lastChangeHash = header.ConfigChangeHash
@@ -94,6 +100,9 @@ func (point *JoinPoint) CreateLedger(options Options) error {
 		err = errors.Join(
 			baseFormat.WriteFile(fileSystem, fileSystem.PathJoin(staging, baseFileName), point.base.encode()),
 			prunableSyncPointFormat.WriteFile(fileSystem, fileSystem.PathJoin(staging, syncPointFileName), encodedPoint))
+	}
+	if err == nil && point.replacement != nil {
+		err = replacementFormat.WriteFile(fileSystem, fileSystem.PathJoin(staging, replacementFileName), point.replacement.encode())
 	}
 	if err != nil {
 		return fmt.Errorf("create ledger %s: %w", staging, err)

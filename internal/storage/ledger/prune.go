@@ -60,6 +60,9 @@ func (store *Store) Prune(maxHeight proof.Height) error {
 	if !store.options.IsPrunable {
 		return errors.New("prune ledger: Options.IsPrunable is false")
 	}
+	if err := store.retainLogReplacement(store.PrunedHeight()); err != nil {
+		return err
+	}
 	point, err := store.readSyncPoint()
 	if err != nil {
 		return err
@@ -116,7 +119,7 @@ func (store *Store) moveBase(height proof.Height) error {
 	}
 	header, headerErr := store.ReadHeader(height)
 	frontier, err := merkle.LoadFrontier(store.tree, uint64(height))
-	if err := errors.Join(headerErr, err); err != nil {
+	if err := errors.Join(headerErr, err, store.retainLogReplacement(height)); err != nil {
 		return err
 	}
 	pruned := &base{header, frontier}
