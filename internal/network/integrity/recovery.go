@@ -54,6 +54,11 @@ func parseRecovery(trust *proof.Trust, kind byte, content []byte) (*verifiedReco
 func (detector *ForkDetector) acceptRecovery(recovery *verifiedRecovery) error {
 	detector.recoveryMutex.Lock()
 	defer detector.recoveryMutex.Unlock()
+	// A stored statement is final, so one of retired keys would displace the one that late nodes need.
+	if recovery.Statement != nil && !detector.hasCurrentQuorum(&recovery.Statement.StatementProof) {
+		recovery = new(*recovery)
+		recovery.Statement = nil
+	}
 	stored, isPending := detector.recovery, detector.isRecoveryPending()
 	// The endpoint's membership can be ahead of the ledger's, because it starts from the node's membership file.
 	recorded, newest := detector.store.Membership().Latest(), detector.runtime.Endpoint.Membership()
@@ -95,7 +100,7 @@ func (detector *ForkDetector) checkAuthority(recovery *verifiedRecovery, members
 	if detector.isUnexpired(recovery.Authorization) {
 		return nil
 	}
-	isCountersigned := recovery.Statement != nil && detector.hasCurrentQuorum(&recovery.Statement.StatementProof)
+	isCountersigned := recovery.Statement != nil
 	if slices.ContainsFunc(memberships, recovery.supersedesMembership) {
 		// Both branches can have statements. Only the later one shows where the quorum went. The other branch's log
 		// can postdate its own, so that never abandons a batch which the authorization could not have abandoned in time.

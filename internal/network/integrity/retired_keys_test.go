@@ -88,3 +88,18 @@ func TestPostdatedStatementDoesNotReviveAnExpiredAuthorization(t *testing.T) {
 	sendNotices(minority, majority)
 	require.False(t, majority.isRestartRequired)
 }
+
+func TestStatementOfRetiredKeysDoesNotDisplaceARecoverysConfirmation(t *testing.T) {
+	forger, honest, late := newTestForkDetector(t, "one", 3), newTestForkDetector(t, "one", 3), newTestForkDetector(t, "one", 4)
+	recovery := authorizeRecovery(approveRecovery(t, honest, 100), time.Hour, nil, "party1", "party2")
+	forger, honest = followRecovery(t, forger, recovery), followRecovery(t, honest, recovery)
+	commitVerifierKey(t, honest, "second")
+	commitVerifierKey(t, late, "second")
+	countersignNewBatch(t, forger)
+	sendNotices(forger, honest)
+	countersignNewBatch(t, honest)
+
+	advanceClocks(2*time.Hour, late)
+	sendNotices(honest, late)
+	require.True(t, late.isRestartRequired)
+}
