@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
@@ -83,10 +84,7 @@ func (socket tunnelSocket) Write(buffer []byte) (int, error) {
 func (socket tunnelSocket) Close() error { return socket.outer.Close() }
 
 // tunnelState exists for a log node from a failed dial until the next direct one succeeds.
-type tunnelState struct {
-	nextAttemptTime   time.Time
-	intermediaryIndex int
-}
+type tunnelState struct{ nextAttemptTime time.Time }
 
 // dialLogNode returns the first connection that completes, directly or through a tunnel. Its error is that of the direct dial.
 func (endpoint *Endpoint) dialLogNode(ctx context.Context, target proof.Node, service string) (*Conn, error) {
@@ -133,7 +131,8 @@ func (endpoint *Endpoint) dialLogNode(ctx context.Context, target proof.Node, se
 	return direct, err
 }
 
-// tryTunnel returns nil if no attempt is due or the attempt fails. The next one then uses another intermediary.
+// tryTunnel returns nil if no attempt is due or the attempt fails. It dials through all intermediaries at once, because
+// each one behind a silent link takes a whole timeout.
 func (endpoint *Endpoint) tryTunnel(ctx context.Context, target proof.Node, service string) *Conn {
 	stored, _ := endpoint.tunnelStates.Load(target.ID)
 	state, _ := stored.(tunnelState)
@@ -141,12 +140,27 @@ func (endpoint *Endpoint) tryTunnel(ctx context.Context, target proof.Node, serv
 	if len(intermediaries) == 0 || time.Now().Before(state.nextAttemptTime) {
 		return nil
 	}
-	conn, err := endpoint.dialThrough(ctx, intermediaries[state.intermediaryIndex%len(intermediaries)], target, service)
-	if err != nil {
-		endpoint.logger.Debug("connect through a tunnel", "peer", target.Name, "error", err)
-		endpoint.tunnelStates.Store(target.ID, tunnelState{time.Now().Add(tunnelRetryDelay), state.intermediaryIndex + 1})
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var first atomic.Pointer[Conn]
+	var dials sync.WaitGroup
+	for _, intermediary := range intermediaries {
+		dials.Go(func() {
+			switch conn, err := endpoint.dialThrough(ctx, intermediary, target, service); {
+			case err != nil:
+				endpoint.logger.Debug("connect through a tunnel", "peer", target.Name, "intermediary", intermediary.Name, "error", err)
+			case first.CompareAndSwap(nil, conn):
+				cancel()
+			default:
+				conn.Close()
+			}
+		})
 	}
-	return conn
+	dials.Wait()
+	if first.Load() == nil {
+		endpoint.tunnelStates.Store(target.ID, tunnelState{time.Now().Add(tunnelRetryDelay)})
+	}
+	return first.Load()
 }
 
 func (endpoint *Endpoint) dialThrough(ctx context.Context, intermediary, target proof.Node, service string) (*Conn, error) {
