@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/vinterhall/vinterdb/internal/network/apiclient"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
@@ -14,6 +15,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/network/relay"
 	"github.com/vinterhall/vinterdb/internal/role/ordering/consensus"
+	"github.com/vinterhall/vinterdb/proof"
 )
 
 // ResumePath is the HTTP endpoint that takes a ResumeRequest.
@@ -42,7 +44,7 @@ func (service *logNode) registerOperatorInterface() {
 		return float64(service.status.Load().Term)
 	})
 	runtime.RegisterGauge("log_leader_id", "Node ID of the log leader, or 0 if none is known.", func() float64 {
-		return float64(service.status.Load().Leader)
+		return float64(service.getLeaderID())
 	})
 	runtime.RegisterGauge("log_position", "Number of transactions in this node's log.", func() float64 {
 		header := service.store.LastHeader()
@@ -50,13 +52,29 @@ func (service *logNode) registerOperatorInterface() {
 	})
 }
 
+// isBlocked reports whether one update has run for so long that the published status is outdated.
+func (service *logNode) isBlocked() bool {
+	start := time.Duration(service.updateStart.Load())
+	return start != 0 && service.ReadMonotonicClock()-start > relay.MaxStaleness
+}
+
+// getLeaderID returns 0 if no leader is known.
+func (service *logNode) getLeaderID() proof.NodeID {
+	if service.isBlocked() {
+		return 0
+	}
+	return service.status.Load().Leader
+}
+
 func (service *logNode) buildStatus() httpapi.Status {
 	core, checkpoint := service.status.Load(), service.store.Checkpoint()
 	status := httpapi.Status{
 		Height: service.store.CheckpointHeight(), Epoch: service.store.Membership().Latest().Epoch,
-		Leader: new(core.Leader == service.runtime.Self.ID),
+		Leader: new(service.getLeaderID() == service.runtime.Self.ID),
 	}
 	switch {
+	case service.isBlocked():
+		status.Detail = fmt.Sprintf("blocked for over %s, probably by its disk", relay.MaxStaleness)
 	case status.Epoch < service.runtime.InitialMembership.Epoch:
 		status.Detail = "the log precedes a fork recovery; if no other log node serves the new epoch, run `vinterdb log rebuild`"
 	case core.IsRecovering:

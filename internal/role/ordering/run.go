@@ -51,6 +51,8 @@ type logNode struct {
 
 	status        atomic.Pointer[consensus.Status]
 	statusChanges notify.Signal
+	// updateStart is the monotonic time at which the running update began, or 0.
+	updateStart atomic.Int64
 
 	syncDuration prometheus.Histogram
 }
@@ -168,6 +170,8 @@ func (service *logNode) update(input func(*consensus.Node)) {
 	if service.core == nil {
 		return
 	}
+	service.updateStart.Store(int64(service.ReadMonotonicClock()))
+	defer service.updateStart.Store(0)
 	input(service.core)
 	if deadline, err := service.core.Advance(); err != nil {
 		select {
