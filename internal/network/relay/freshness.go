@@ -33,6 +33,8 @@ type freshnessTracker struct {
 	onMatch func(Confirmation)
 	changes notify.Signal
 
+	checkpoints checkpointObservations
+
 	// matched is immutable and ascends in both height and time.
 	matched atomic.Pointer[[]Confirmation]
 
@@ -41,14 +43,19 @@ type freshnessTracker struct {
 	pending []Confirmation // above the ledger's height
 }
 
-func (tracker *freshnessTracker) addConfirmation(confirmation Confirmation) {
+// addConfirmation returns false if a checkpoint refutes confirmation. It then only updates newest.
+func (tracker *freshnessTracker) addConfirmation(confirmation Confirmation) (isAccepted bool) {
+	isAccepted = !tracker.checkpoints.isRefuted(confirmation)
 	tracker.mutex.Lock()
 	if confirmation.ConfirmedAt.After(tracker.newest.ConfirmedAt) {
 		tracker.newest = confirmation
 	}
-	tracker.pending = append(tracker.pending[max(0, len(tracker.pending)-maxConfirmations):], confirmation)
+	if isAccepted {
+		tracker.pending = append(tracker.pending[max(0, len(tracker.pending)-maxConfirmations):], confirmation)
+	}
 	tracker.mutex.Unlock()
 	tracker.matchPending()
+	return isAccepted
 }
 
 // matchPending compares the pending confirmations that the ledger has reached with its roots.

@@ -196,8 +196,8 @@ func (link *link) handleStatus(ctx context.Context, payload []byte, pollSentAt t
 		return err
 	}
 	subscriber, now := link.subscriber, time.Now()
-	epoch := subscriber.config.Endpoint.Membership().Epoch
-	if reply.checkpoint == nil || reply.checkpoint.Epoch < epoch {
+	membership := subscriber.config.Endpoint.Membership()
+	if reply.checkpoint == nil || reply.checkpoint.Epoch < membership.Epoch {
 		return nil
 	}
 	// Any other error means that the checkpoint proves nothing at the ledger's current height.
@@ -206,6 +206,7 @@ func (link *link) handleStatus(ctx context.Context, payload []byte, pollSentAt t
 		subscriber.config.Endpoint.ReportKeyMismatch(link.peer)
 	}
 	subscriber.reportEvidence(evidence)
+	subscriber.freshness.checkpoints.recordCheckpoints(membership, subscriber.config.Store.CheckpointHeight(), reply.checkpoint)
 	if link.isFallback {
 		reply.heartbeat = nil
 	}
@@ -216,8 +217,8 @@ func (link *link) handleStatus(ctx context.Context, payload []byte, pollSentAt t
 			return err
 		}
 		// The ledger is behind a successor's checkpoint, whatever a log with the earlier keys claims.
-		if subscriber.getSuccessor() == nil {
-			subscriber.freshness.addConfirmation(Confirmation{*reply.heartbeat, confirmedAt})
+		if subscriber.getSuccessor() == nil && !subscriber.freshness.addConfirmation(Confirmation{*reply.heartbeat, confirmedAt}) {
+			reply.heartbeat = nil // The source becomes unhealthy, so the node selects another.
 		}
 	}
 	link.updateState(func(state *linkState) {

@@ -1,0 +1,70 @@
+package relay
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/base/bugtest"
+	"github.com/vinterhall/vinterdb/internal/base/notify"
+	"github.com/vinterhall/vinterdb/internal/storage/ledger/ledgertest"
+	"github.com/vinterhall/vinterdb/proof/prooftest"
+)
+
+// startWithLyingSource returns a node that follows log2, whose heartbeats claim a high term and stay at height 1.
+func startWithLyingSource(t *testing.T) (leader, replica *testNode) {
+	network := newTestNetworkWithGenesis(t, prooftest.NewGenesis(1, 1, 3))
+	require.NoError(t, network.listeners["party1-verifier"].Close())
+	leader, lying := network.startServer("log1"), network.startServer("log2")
+	require.NoError(t, lying.store.Append(ledgertest.CommitBatch(t, leader.store, nil, []byte("first"))))
+	require.NoError(t, lying.store.SetCheckpoint(leader.store.Checkpoint()))
+	lying.running.Go(func() {
+		for notify.Sleep(lying.ctx, 50*time.Millisecond) == nil {
+			lying.server.PublishHeartbeat(Heartbeat{Term: 9, ConfirmedAt: time.Now(), Height: 1})
+		}
+	})
+	replica = network.startServer("party1-replica1").startSubscriber()
+	waitUntil(t, "the node is fresh", func() bool { return replica.isCurrentWith(lying) })
+	leader.startHeartbeats()
+	return leader, replica
+}
+
+func TestHeartbeatBelowAKnownCheckpointMakesNoNodeFresh(t *testing.T) {
+	leader, replica := startWithLyingSource(t)
+	ledgertest.CommitBatch(t, leader.store, nil, []byte("second"))
+	waitUntil(t, "a replay at height 1 is stale", func() bool { return !replica.IsFresh(1) })
+	waitUntil(t, "the node follows the leader", func() bool { return replica.SourceName() == "log1" && replica.isCurrentWith(leader) })
+}
+
+func TestOnlyACheckpointOfCurrentLogKeysRefutesAHeartbeat(t *testing.T) {
+	store := ledgertest.OpenStore(t, prooftest.NewGenesis(1, 3, 1))
+	commitLogReplacement(t, store)
+	retired, current, head := store.Membership().At(1), store.Membership().Latest(), store.Checkpoint().LogHead
+	confirmation := Confirmation{head, time.Now().Add(time.Hour)}
+	head.Height += 1000
+	checkpoint := prooftest.SignCheckpoint(retired, head)
+
+	var observations checkpointObservations
+	observations.recordCheckpoints(retired, 0, &checkpoint)
+	require.True(t, observations.isRefuted(confirmation))
+	require.False(t, observations.isRefuted(Confirmation{confirmation.LogHead, time.Now().Add(-time.Hour)}))
+	observations.recordCheckpoints(current, confirmation.Height, &checkpoint)
+	require.False(t, observations.isRefuted(confirmation))
+}
+
+func TestNodeThatReachesOnlyALyingSourceBecomesStale(t *testing.T) {
+	leader, replica := startWithLyingSource(t)
+	leader.isOutboundBlocked.Store(true)
+	ledgertest.CommitBatch(t, leader.store, nil, []byte("second"))
+	savedAt := time.Now()
+	var violation error
+	for violation == nil && time.Since(savedAt) < 30*time.Second {
+		time.Sleep(5 * time.Millisecond)
+		if time.Since(savedAt) > MaxStaleness && replica.IsFresh(1) {
+			violation = errors.New("the node is fresh without a batch that was saved more than MaxStaleness ago")
+		}
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/false-heartbeat-hides-staleness.md", violation)
+}
