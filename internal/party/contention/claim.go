@@ -14,66 +14,108 @@ import (
 // claimRows implements NOWAIT and SKIP LOCKED. They lock whole rows, and always ask the leader, with one message for
 // lease.MaxRequestSize rows. Without a leader they exclude only this node's transactions.
 func (ticket *Ticket) claimRows(ctx context.Context, progress txn.Progress, request txn.LockRequest) (claimed []txn.RowAccess, _ error) {
-	locks, lockCount, leaseCount := &ticket.scheduler.locks, len(ticket.locks), len(ticket.leases)
-	candidates := slices.DeleteFunc(slices.Clone(request.Rows), func(row txn.RowAccess) bool { return locks.isLocked(newRowID(row.Schema.ID, row.Key), ticket) })
+	lockCount, leaseCount := len(ticket.locks), len(ticket.leases)
+	candidates := ticket.removeLockedRows(slices.Clone(request.Rows))
+	requiredCount := 0
 	if request.Mode == txn.LockOrFail {
-		if len(candidates) < len(request.Rows) {
-			return nil, txn.ErrLocked
-		}
-		request.Count = len(candidates)
+		request.Count, requiredCount = len(request.Rows), len(request.Rows)
 	}
 	// One poll finds every lock that is older than the statement.
-	needsPoll := !request.IsContinuation
-	for chunk := range slices.Chunk(candidates, lease.MaxRequestSize) {
-		granted, err := ticket.leaseRows(ctx, progress, chunk, request.Count-len(claimed), needsPoll)
-		needsPoll = false
+	ticket.hasPolled = ticket.hasPolled && request.IsContinuation
+	for len(candidates) > 0 && len(claimed) < request.Count && len(claimed)+len(candidates) >= requiredCount {
+		missingCount := request.Count - len(claimed)
+		chunk := ticket.selectChunk(candidates, missingCount)
+		chunkLockCount, chunkLeaseCount := len(ticket.locks), len(ticket.leases)
+		granted, err := ticket.leaseRows(ctx, progress, chunk, missingCount)
 		if err != nil {
 			ticket.releaseFrom(lockCount, leaseCount)
 			return nil, err
 		}
-		for _, row := range granted {
-			lock := &rowLock{row: newRowID(row.Schema.ID, row.Key), columns: table.AllColumns, owner: ticket}
-			if len(claimed) < request.Count {
-				isAcquired := locks.tryLock(lock)
-				if isAcquired {
-					ticket.locks, claimed = append(ticket.locks, lock), append(claimed, row)
-				}
-			}
+		if lockedID, isAcquired := ticket.tryLockRows(granted); !isAcquired {
+			// Another transaction of this node locked the row during the request. A lease can be released only as a whole.
+			ticket.releaseFrom(chunkLockCount, chunkLeaseCount)
+			candidates = slices.DeleteFunc(ticket.removeLockedRows(candidates), func(row txn.RowAccess) bool { return newRowID(row.Schema.ID, row.Key) == lockedID })
+			continue
 		}
-		if len(claimed) == request.Count {
-			return claimed, nil
-		}
+		claimed, candidates = append(claimed, granted...), candidates[len(chunk):]
 	}
-	if request.Mode == txn.LockOrSkip {
-		return claimed, nil
+	if len(claimed) < requiredCount {
+		ticket.releaseFrom(lockCount, leaseCount)
+		return nil, txn.ErrLocked
 	}
-	ticket.releaseFrom(lockCount, leaseCount)
-	return nil, txn.ErrLocked
+	return claimed, nil
 }
 
-// leaseRows returns those of rows whose lease it got, or already had.
-func (ticket *Ticket) leaseRows(ctx context.Context, progress txn.Progress, rows []txn.RowAccess, count int, needsPoll bool) ([]txn.RowAccess, error) {
+func (ticket *Ticket) removeLockedRows(rows []txn.RowAccess) []txn.RowAccess {
+	return slices.DeleteFunc(rows, func(row txn.RowAccess) bool {
+		return ticket.scheduler.locks.isLocked(newRowID(row.Schema.ID, row.Key), ticket)
+	})
+}
+
+func (ticket *Ticket) ownsRow(row txn.RowAccess) bool {
+	return ticket.scheduler.locks.isOwnedBy(newRowID(row.Schema.ID, row.Key), ticket)
+}
+
+// selectChunk returns the candidates for one request of count rows. It ends before the first owned row beyond
+// count, because the grant decides whether that row is in the result.
+func (ticket *Ticket) selectChunk(candidates []txn.RowAccess, count int) []txn.RowAccess {
+	chunk := candidates[:min(len(candidates), lease.MaxRequestSize)]
+	if index := slices.IndexFunc(chunk[min(count, len(chunk)):], ticket.ownsRow); index >= 0 {
+		return chunk[:count+index]
+	}
+	return chunk
+}
+
+// leaseRows returns at most count of rows: those that the transaction owns, and those whose lease it got.
+func (ticket *Ticket) leaseRows(ctx context.Context, progress txn.Progress, rows []txn.RowAccess, count int) ([]txn.RowAccess, error) {
 	var ids []lease.ID
-	for index, row := range rows {
-		if id := newRowID(row.Schema.ID, row.Key); !ticket.hasClaimed(id) {
-			ids = append(ids, lease.ID(id))
-		} else if index < count {
+	for _, row := range rows {
+		if ticket.ownsRow(row) {
 			count--
+		} else {
+			ids = append(ids, lease.ID(newRowID(row.Schema.ID, row.Key)))
 		}
 	}
+	grantedIDs, err := ticket.tryAcquireLeases(ctx, progress, ids, count)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(slices.Clone(rows), func(row txn.RowAccess) bool {
+		return !slices.Contains(grantedIDs, lease.ID(newRowID(row.Schema.ID, row.Key))) && !ticket.ownsRow(row)
+	}), nil
+}
+
+// tryAcquireLeases returns the first count of ids that are free. Without a leader, all are.
+func (ticket *Ticket) tryAcquireLeases(ctx context.Context, progress txn.Progress, ids []lease.ID, count int) ([]lease.ID, error) {
+	count = min(count, len(ids))
+	if count == 0 {
+		return nil, nil
+	}
 	ticket.scheduler.Counters.LeaseRequests.Add(1)
-	granted, err := ticket.scheduler.config.Leader.TryAcquire(ctx, ids, count, progress.Height, needsPoll)
+	granted, err := ticket.scheduler.config.Leader.TryAcquire(ctx, ids, count, progress.Height, !ticket.hasPolled)
 	if errors.Is(err, lease.ErrDisconnected) {
-		return rows, nil
+		return ids[:count], nil
 	} else if errors.Is(err, lease.ErrTooManyLeases) {
 		return nil, fmt.Errorf("%w: %w", txn.ErrOverloaded, err)
 	} else if err != nil {
 		return nil, err
 	}
-	ticket.leases = append(ticket.leases, granted)
-	return slices.DeleteFunc(rows, func(row txn.RowAccess) bool { return !ticket.hasClaimed(newRowID(row.Schema.ID, row.Key)) }), nil
+	ticket.leases, ticket.hasPolled = append(ticket.leases, granted), true
+	return granted.IDs, nil
+}
+
+// tryLockRows stops at the first row that another transaction has locked, and returns its ID.
+func (ticket *Ticket) tryLockRows(rows []txn.RowAccess) (lockedID rowID, isAcquired bool) {
+	for _, row := range rows {
+		lock := &rowLock{row: newRowID(row.Schema.ID, row.Key), columns: table.AllColumns, owner: ticket, isExplicit: true}
+		if !ticket.scheduler.locks.tryLock(lock) {
+			return lock.row, false
+		}
+		ticket.locks = append(ticket.locks, lock)
+	}
+	return 0, true
 }
 
 func (ticket *Ticket) hasClaimed(id rowID) bool {
-	return slices.ContainsFunc(ticket.leases, func(held *lease.Lease) bool { return slices.Contains(held.IDs, lease.ID(id)) })
+	return slices.ContainsFunc(ticket.locks, func(lock *rowLock) bool { return lock.row == id && lock.columns == table.AllColumns })
 }

@@ -42,6 +42,8 @@ type rowLock struct {
 	released chan struct{}
 	// isLeased says that the owner has also asked the leader for the row.
 	isLeased bool
+	// isExplicit is false for the lock of a plain read, which the client has not asked for.
+	isExplicit bool
 }
 
 func (lock *rowLock) hasColumns() bool { return lock.columns != 0 }
@@ -92,7 +94,7 @@ func waitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Dur
 func (locks *lockTable) excludeClaims(id rowID, owner *Ticket) *rowLock {
 	locks.mutex.Lock()
 	defer locks.mutex.Unlock()
-	lock := &rowLock{row: id, owner: owner}
+	lock := &rowLock{row: id, owner: owner, isExplicit: true}
 	locks.appendLock(lock)
 	return lock
 }
@@ -119,15 +121,27 @@ func (queue *lockQueue) findLastBlocker(lock *rowLock, now time.Time) (blocker *
 	return blocker, count
 }
 
-// isLocked reports whether another transaction than owner holds or waits for any lock of the row, expired or not.
+// isLocked reports whether another transaction than owner holds or waits for any lock of the row, expired or not,
+// and owner has no explicit lock of it.
 func (locks *lockTable) isLocked(id rowID, owner *Ticket) bool {
 	locks.mutex.Lock()
 	defer locks.mutex.Unlock()
-	return locks.queues[id].hasOtherOwner(owner)
+	return locks.queues[id].refusesClaim(owner)
 }
 
-func (queue *lockQueue) hasOtherOwner(owner *Ticket) bool {
-	return queue != nil && slices.ContainsFunc(queue.locks, func(lock *rowLock) bool { return lock.owner != owner })
+// isOwnedBy reports whether owner has an explicit lock of the row.
+func (locks *lockTable) isOwnedBy(id rowID, owner *Ticket) bool {
+	locks.mutex.Lock()
+	defer locks.mutex.Unlock()
+	return locks.queues[id].hasExplicitLock(owner)
+}
+
+func (queue *lockQueue) hasExplicitLock(owner *Ticket) bool {
+	return queue != nil && slices.ContainsFunc(queue.locks, func(lock *rowLock) bool { return lock.owner == owner && lock.isExplicit })
+}
+
+func (queue *lockQueue) refusesClaim(owner *Ticket) bool {
+	return queue != nil && !queue.hasExplicitLock(owner) && slices.ContainsFunc(queue.locks, func(lock *rowLock) bool { return lock.owner != owner })
 }
 
 // hasWaiters reports whether another transaction needs the columns of one of held.
@@ -143,7 +157,7 @@ func (locks *lockTable) hasWaiters(held []*rowLock) bool {
 func (locks *lockTable) tryLock(lock *rowLock) bool {
 	locks.mutex.Lock()
 	defer locks.mutex.Unlock()
-	if locks.queues[lock.row].hasOtherOwner(lock.owner) {
+	if locks.queues[lock.row].refusesClaim(lock.owner) {
 		return false
 	}
 	locks.appendLock(lock)

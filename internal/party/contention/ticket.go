@@ -32,6 +32,8 @@ type Ticket struct {
 	locks        []*rowLock
 	leases       []*lease.Lease
 	lockingStart statementStart
+	// hasPolled says that the leader has polled the nodes for the last statement with NOWAIT or SKIP LOCKED.
+	hasPolled bool
 	// hasExposedRead says that the transaction has read a contended column whose writers no lock excludes.
 	hasExposedRead bool
 	// windowTime is when the transaction first read a column that is written in slots, or zero.
@@ -205,7 +207,7 @@ func (ticket *Ticket) acquireLocks(ctx context.Context, reads []trackedRead) (pr
 			}
 			continue
 		}
-		lock := &rowLock{row: read.id, columns: read.Columns, owner: ticket}
+		lock := &rowLock{row: read.id, columns: read.Columns, owner: ticket, isExplicit: read.isLocking}
 		ticket.locks = append(ticket.locks, lock)
 		hasWaited, err := scheduler.locks.acquireLock(ctx, lock, deadline)
 		if err != nil {
