@@ -12,7 +12,12 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-const leaderPollInterval = 250 * time.Millisecond
+const (
+	leaderPollInterval = 250 * time.Millisecond
+	// leaderLossTimeout is how long the client keeps its connection while it knows no leader. A node that resumes from a
+	// pause briefly knows none, and the server forgets its locks when the connection ends.
+	leaderLossTimeout = 2 * time.Second
+)
 
 // ErrDisconnected means that the client has no connection to the leader. The caller proceeds without a lease.
 var ErrDisconnected = errors.New("no connection to the lease server")
@@ -69,6 +74,7 @@ func (client *Client) runUntilLeaderChanges(ctx context.Context, ticks <-chan ti
 	if hasLeader {
 		connector.Go(func() { client.endpoint.Maintain(ctx, leader, serviceName, client.serveConnection) })
 	}
+	var lossTime time.Time
 	for heartbeats := time.Tick(heartbeatInterval); ; {
 		select {
 		case <-ctx.Done():
@@ -78,7 +84,12 @@ func (client *Client) runUntilLeaderChanges(ctx context.Context, ticks <-chan ti
 		case <-ticks:
 			client.reportChangedLocks()
 		}
-		if current, found := client.getLeader(); found != hasLeader || current.ID != leader.ID {
+		switch current, found := client.getLeader(); {
+		case found == hasLeader && current.ID == leader.ID:
+			lossTime = time.Time{}
+		case !found && lossTime.IsZero():
+			lossTime = time.Now()
+		case found || time.Since(lossTime) > leaderLossTimeout:
 			return
 		}
 	}
