@@ -120,6 +120,7 @@ func TestPartyThatLocksARowAtEachPollLosesItAfterClaimTimeout(t *testing.T) {
 		} else {
 			holder.setLocked(7, true)
 		}
+		claimant.answerPoll()
 		holder.answerPoll()
 		require.Equal(t, attempt == ClaimTimeout/retryInterval, len(claimant.grant.ids) == 1, "attempt=%d", attempt)
 		holder.sendMessage(&message{kind: kindRelease, requestID: 1})
@@ -143,4 +144,53 @@ func TestReportedLocksAreBounded(t *testing.T) {
 	holder.setLocked(0, false)
 	holder.answerPoll()
 	require.Len(t, fixture.lockHolders[maxReportedLocks], 1)
+}
+
+// runPolls advances the time by duration, and calls answerPoll for each poll that the node receives.
+func (node *reportingNode) runPolls(duration time.Duration, answerPoll func()) {
+	const step = 10 * time.Millisecond
+	for range duration / step {
+		node.fixture.advanceTime(step)
+		node.fixture.advanceClaims(node.fixture.now)
+		if node.pollNumber > node.session.answeredNumber {
+			answerPoll()
+		}
+	}
+}
+
+func TestShortLocksDoNotAddUpToClaimTimeout(t *testing.T) {
+	const retryInterval = 7 * time.Second
+	for _, locksAtEachPoll := range []bool{false, true} {
+		fixture := newQueueFixture()
+		holder, claimant := fixture.addReportingNode(1), fixture.addReportingNode(2)
+		answerWithLock := func() {
+			holder.setLocked(7, true)
+			holder.answerPoll()
+			holder.setLocked(7, false)
+			holder.sendReport(holder.sendMessage, 0)
+		}
+		answerOtherPoll := holder.answerPoll
+		if locksAtEachPoll {
+			answerOtherPoll = answerWithLock
+		}
+		for elapsed := time.Duration(0); elapsed < ClaimTimeout+retryInterval; elapsed += retryInterval {
+			claimant.startClaim(7)
+			answerWithLock()
+			require.Equal(t, locksAtEachPoll && elapsed > ClaimTimeout, len(claimant.grant.ids) == 1, "locksAtEachPoll=%t elapsed=%s", locksAtEachPoll, elapsed)
+			holder.runPolls(retryInterval, answerOtherPoll)
+		}
+		require.Zero(t, fixture.advanceClaims(fixture.now), "the server still polls")
+	}
+}
+
+func TestNewLeaseRefusesAClaimAfterEarlierLeasesOfItsParty(t *testing.T) {
+	fixture := newQueueFixture()
+	for range 2 * ClaimTimeout / time.Second {
+		fixture.releaseLeases(10)
+		fixture.advanceTime(time.Second)
+		fixture.acquireLeases(10, 7)
+	}
+	claimant := fixture.addReportingNode(2)
+	claimant.startClaim(7)
+	require.Empty(t, claimant.grant.ids)
 }

@@ -12,6 +12,7 @@ const (
 )
 
 // pendingClaim is a kindTryAcquire that waits for the answers to a poll that was sent after its arrival.
+// A probe has no message and no sender.
 type pendingClaim struct {
 	*message
 	sender     *session
@@ -24,6 +25,10 @@ type polls struct {
 	lastNumber uint64
 	lastTime   time.Time
 	claims     []pendingClaim // in order of arrival
+	// probeTime is that of the next probe, or zero.
+	probeTime time.Time
+	// probeCount is the number of probes in claims.
+	probeCount int
 }
 
 // pollProgress is the state of one node's polls.
@@ -47,16 +52,24 @@ func (p *polls) addClaim(sender *session, m *message, now time.Time) {
 // advanceClaims sends a poll if one is due, and answers the claims that no longer wait. It returns when it
 // must be called again unless a message arrives first, or zero.
 func (q *queues) advanceClaims(now time.Time) (wakeTime time.Time) {
+	if !q.polls.probeTime.IsZero() && !now.Before(q.polls.probeTime) {
+		q.polls.probeTime, q.polls.probeCount = time.Time{}, q.polls.probeCount+1
+		q.polls.claims = append(q.polls.claims, pendingClaim{pollNumber: q.polls.lastNumber + 1, deadline: now.Add(PollTimeout)})
+	}
 	for len(q.polls.claims) > 0 && q.finishWait(q.polls.claims[0], now) {
 		claim := q.polls.claims[0]
 		q.polls.claims[0], q.polls.claims = pendingClaim{}, q.polls.claims[1:]
-		if _, isPending := claim.sender.pendingClaimIDs[claim.requestID]; isPending {
+		if claim.sender == nil {
+			q.polls.probeCount--
+			q.removeEndedRefusals(now)
+			q.scheduleProbe(now)
+		} else if _, isPending := claim.sender.pendingClaimIDs[claim.requestID]; isPending {
 			delete(claim.sender.pendingClaimIDs, claim.requestID)
 			q.addRequest(claim.sender, claim.message, now)
 		}
 	}
 	if len(q.polls.claims) == 0 {
-		return time.Time{}
+		return q.polls.probeTime
 	}
 	wakeTime = q.polls.claims[0].deadline
 	if q.polls.claims[len(q.polls.claims)-1].pollNumber <= q.polls.lastNumber {

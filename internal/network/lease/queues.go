@@ -35,7 +35,7 @@ type session struct {
 	// pendingClaimIDs are the request IDs of the node's elements of polls.claims, unless they were canceled.
 	pendingClaimIDs map[uint64]struct{}
 	// refusals is shared by the sessions of party.
-	refusals *partyRefusals
+	refusals partyRefusals
 }
 
 // request takes its leases one after another. All requests do so in ascending order, so they form no cycle.
@@ -58,9 +58,8 @@ type leaseQueue struct {
 	writeHeight proof.Height
 	// changeTime is that of the last grant or release.
 	changeTime time.Time
-	// lastParty has got every grant since lastPartyStart.
-	lastParty      proof.PartyID
-	lastPartyStart time.Time
+	// lastParty got the last grant.
+	lastParty proof.PartyID
 }
 
 // queues is the server's state. It does no I/O and is not safe for concurrent use.
@@ -73,7 +72,7 @@ type queues struct {
 	throttleEnds map[proof.PartyID]time.Time
 	// lockHolders holds the sessions that have each row in their lockTimes.
 	lockHolders map[ID][]*session
-	refusals    map[proof.PartyID]*partyRefusals
+	refusals    map[proof.PartyID]partyRefusals
 	polls       polls
 }
 
@@ -81,13 +80,13 @@ func newQueues() *queues {
 	return &queues{
 		sessions: map[*session]struct{}{}, leases: map[ID]*leaseQueue{},
 		awaitingOrder: map[proof.Hash][]*request{}, throttleEnds: map[proof.PartyID]time.Time{},
-		lockHolders: map[ID][]*session{}, refusals: map[proof.PartyID]*partyRefusals{},
+		lockHolders: map[ID][]*session{}, refusals: map[proof.PartyID]partyRefusals{},
 	}
 }
 
 func (q *queues) openSession(party proof.PartyID, send func(*message)) *session {
 	if q.refusals[party] == nil {
-		q.refusals[party] = &partyRefusals{rows: map[ID]refusal{}}
+		q.refusals[party] = partyRefusals{}
 	}
 	opened := &session{
 		party: party, send: send, requests: map[uint64]*request{},
@@ -100,7 +99,7 @@ func (q *queues) openSession(party proof.PartyID, send func(*message)) *session 
 func (q *queues) closeSession(closed *session, now time.Time) {
 	delete(q.sessions, closed)
 	clear(closed.pendingClaimIDs)
-	q.removeReportedLocks(closed, slices.Collect(maps.Keys(closed.lockTimes)))
+	q.removeReportedLocks(closed, slices.Collect(maps.Keys(closed.lockTimes)), now)
 	for _, ended := range closed.requests {
 		q.releaseRequest(ended, 0, now)
 	}
@@ -114,7 +113,7 @@ func (q *queues) handleMessage(sender *session, m *message, now time.Time) {
 	case m.kind == kindExposure:
 		sender.exposure, sender.exposureTime = min(max(m.duration, 0), MaxSlotPeriod), now
 	case m.kind == kindRowsUnlocked:
-		q.removeReportedLocks(sender, m.ids)
+		q.removeReportedLocks(sender, m.ids, now)
 	case m.kind == kindRowsLocked:
 		q.addReportedLocks(sender, m.ids, now)
 	case m.kind == kindReportEnd:
@@ -146,6 +145,9 @@ func (q *queues) addRequest(sender *session, m *message, now time.Time) {
 		if isSelected {
 			added.ids = append(added.ids, id)
 		}
+	}
+	if m.kind == kindTryAcquire {
+		q.scheduleProbe(now)
 	}
 	slices.Sort(added.ids)
 	added.ids = slices.Compact(added.ids)
@@ -194,6 +196,7 @@ func (q *queues) releaseRequest(ended *request, writeHeight proof.Height, now ti
 	}
 	for _, id := range ended.ids[:ended.grantedCount] {
 		if queue := q.leases[id]; queue != nil && queue.holder == ended {
+			q.recordRelease(id, ended.session.party, now)
 			queue.writeHeight = max(queue.writeHeight, writeHeight)
 			q.passLease(queue, now)
 			if queue.holder == nil && len(q.leases) > maxQueueCount {
@@ -263,10 +266,7 @@ func (queue *leaseQueue) removeWaiter(waiter *request) {
 }
 
 func (queue *leaseQueue) grantLease(waiter *request, now time.Time) {
-	queue.holder, queue.changeTime = waiter, now
-	if queue.lastParty != waiter.session.party {
-		queue.lastParty, queue.lastPartyStart = waiter.session.party, now
-	}
+	queue.holder, queue.changeTime, queue.lastParty = waiter, now, waiter.session.party
 	waiter.grantedCount++
 	waiter.writeHeight = max(waiter.writeHeight, queue.writeHeight)
 }
