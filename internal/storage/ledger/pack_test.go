@@ -56,7 +56,10 @@ func TestSealedBatchesLeaveFewBytesOnTheLocalDisk(t *testing.T) {
 	var sizes []int64
 	for height := proof.Height(2000); height <= complete.Height(); height += 200 {
 		store := complete.openSealing(disk)
-		complete.copyBatches(store.Store, height)
+		// Chunks of the index and the tree end at a flush. One flush per batch keeps them independent of the background sync points.
+		for store.Height() < height {
+			complete.copyBatches(store.Store, store.Height()+1)
+		}
 		store.sealBelow(height - 50)
 		complete.requireEqualReads(store.Store)
 		require.NoError(t, store.Close())
