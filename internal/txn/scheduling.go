@@ -12,6 +12,9 @@ import (
 // maxScheduledWrites is the most writes that are reported to the Scheduler. A larger transaction reports none.
 const maxScheduledWrites = 256
 
+// MaxClaimExclusions is the number of locks from which Ticket.ExcludeClaims adds none. It keeps one transaction from filling its node's report to the leader.
+const MaxClaimExclusions = 4096
+
 // ErrLocked is returned under LockOrFail for a row that another transaction has locked.
 var ErrLocked = errors.New("a row is locked by another transaction and NOWAIT is set")
 
@@ -64,6 +67,8 @@ type Scheduler interface{ NewTicket() Ticket }
 type Ticket interface {
 	// LockRows returns the rows that it locked, once this node has applied their previous holders' commits.
 	LockRows(ctx context.Context, progress Progress, request LockRequest) ([]RowAccess, error)
+	// ExcludeClaims locks a row against other transactions' NOWAIT and SKIP LOCKED. It neither waits nor makes a transaction wait.
+	ExcludeClaims(row RowAccess, isShared bool)
 	// PlanReads reports whether reads would probably conflict, unless they are repeated after WaitForReads. It does not retain the slice.
 	PlanReads(progress Progress, reads []RowAccess) bool
 	WaitForReads(ctx context.Context) error
@@ -94,6 +99,25 @@ func (transaction *Transaction) LockRows(ctx context.Context, request LockReques
 		return nil, err
 	}
 	return locked, transaction.Refresh()
+}
+
+// ExcludeClaims calls Ticket.ExcludeClaims for each of rows.
+func (transaction *Transaction) ExcludeClaims(rows []RowAccess, isShared bool) {
+	if transaction.options.Scheduler == nil {
+		return
+	}
+	for _, row := range rows {
+		transaction.getTicket().ExcludeClaims(row, isShared)
+	}
+}
+
+// ExcludeClaimsOfWrites calls ExcludeClaims for the rows that were updated or deleted since savepoint.
+func (transaction *Transaction) ExcludeClaimsOfWrites(savepoint Savepoint) {
+	for _, write := range transaction.writes[min(savepoint.writeCount, len(transaction.writes)):] {
+		if write.row.base != nil {
+			transaction.ExcludeClaims([]RowAccess{{Schema: write.table.schema, Key: write.row.key}}, false)
+		}
+	}
 }
 
 // SetScheduler lets a read-only transaction call LockRows.

@@ -1,11 +1,15 @@
 package replica_test
 
 import (
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
@@ -39,4 +43,48 @@ func TestClaimRefusesARowThatAnotherNodeHasLocked(t *testing.T) {
 		}
 		return err
 	})
+}
+
+func TestClaimRefusesRowsOfWritesSharedLocksAndLargeSelections(t *testing.T) {
+	const claim = "SELECT id FROM jobs WHERE id = %d FOR UPDATE NOWAIT"
+	network := clustertest.Start(t, cluster.Options{Topology: cluster.Topology{PartyCount: 1, ReplicaCount: 1, LogNodeCount: 1}})
+	holder, claimant := network.Dial("party1-replica1", sqlclient.Options{}), network.Dial("party1-replica1", sqlclient.Options{})
+	var values, lookups []string
+	for id := 5000; id > 0; id-- {
+		values = append(values, fmt.Sprintf("(%d, %d)", id, id))
+		lookups = append(lookups, fmt.Sprintf("SELECT * FROM jobs WHERE id = %d FOR UPDATE", id))
+	}
+	require.NoError(t, executeAll(holder, "CREATE TABLE jobs (id INT PRIMARY KEY, priority INT)", "INSERT INTO jobs VALUES "+strings.Join(values, ","),
+		"CREATE VIEW job_ids AS SELECT id FROM jobs"))
+	assertLocked := func(connection *sqlclient.Conn, description string) {
+		assert.EqualValues(t, 3572, sqlclient.GetErrorNumber(executeAll(connection, fmt.Sprintf(claim, 1))), description)
+	}
+	for _, statements := range [][]string{
+		{"SELECT * FROM jobs WHERE id <= 1100 ORDER BY priority LIMIT 1 FOR UPDATE"},
+		lookups[len(lookups)-1100:],
+		{"UPDATE jobs SET priority = 0 WHERE id = 1"},
+		{"UPDATE jobs SET priority = priority + 1 WHERE priority = 1"},
+		{"DELETE FROM jobs WHERE id = 1"},
+		{"REPLACE INTO jobs VALUES (1, 0)"},
+		{"INSERT INTO jobs VALUES (1, 0) ON DUPLICATE KEY UPDATE priority = 0"},
+		{"SELECT * FROM jobs WHERE id = 1 FOR SHARE"},
+		{"SELECT COUNT(*) FROM job_ids WHERE id < 100 LOCK IN SHARE MODE"},
+	} {
+		require.NoError(t, executeAll(holder, append([]string{"BEGIN"}, statements...)...))
+		assertLocked(claimant, statements[0])
+		require.NoError(t, executeAll(claimant, fmt.Sprintf(claim, 2000)), statements[0])
+		require.NoError(t, executeAll(holder, fmt.Sprintf(claim, 1), "ROLLBACK"), statements[0])
+		require.NoError(t, executeAll(claimant, "BEGIN", fmt.Sprintf(claim, 1), "ROLLBACK"), statements[0])
+	}
+	for _, connection := range []*sqlclient.Conn{holder, claimant} {
+		require.NoError(t, executeAll(connection, "BEGIN", "SELECT * FROM jobs WHERE id = 1 FOR SHARE"))
+	}
+	assertLocked(holder, "two shared locks")
+
+	require.NoError(t, executeAll(holder, "SELECT COUNT(*) FROM jobs FOR UPDATE"))
+	var violation error
+	if executeAll(claimant, fmt.Sprintf(claim, 5000)) == nil {
+		violation = errors.New("NOWAIT returned row 5000 of another transaction's FOR UPDATE")
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/claims-ignore-rows-beyond-lock-limit.md", violation)
 }

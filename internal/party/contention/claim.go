@@ -46,6 +46,19 @@ func (ticket *Ticket) claimRows(ctx context.Context, progress txn.Progress, requ
 	return claimed, nil
 }
 
+// ExcludeClaims implements txn.Ticket.
+func (ticket *Ticket) ExcludeClaims(row txn.RowAccess, isShared bool) {
+	if len(ticket.locks) < txn.MaxClaimExclusions {
+		ticket.excludeClaimsByID(newRowID(row.Schema.ID, row.Key), isShared)
+	}
+}
+
+func (ticket *Ticket) excludeClaimsByID(id rowID, isShared bool) {
+	if lock := ticket.scheduler.locks.excludeClaims(id, ticket, !isShared); lock != nil {
+		ticket.locks = append(ticket.locks, lock)
+	}
+}
+
 func (ticket *Ticket) removeLockedRows(rows []txn.RowAccess) []txn.RowAccess {
 	return slices.DeleteFunc(rows, func(row txn.RowAccess) bool {
 		return ticket.scheduler.locks.isLocked(newRowID(row.Schema.ID, row.Key), ticket)

@@ -42,7 +42,7 @@ type rowLock struct {
 	released chan struct{}
 	// isLeased says that the owner has also asked the leader for the row.
 	isLeased bool
-	// isExplicit is false for the lock of a plain read, which the client has not asked for.
+	// isExplicit is false for the lock of a plain read, which the client has not asked for, and for a shared lock.
 	isExplicit bool
 }
 
@@ -91,10 +91,15 @@ func waitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Dur
 }
 
 // excludeClaims returns a lock without columns, which makes no transaction wait but counts for isLocked.
-func (locks *lockTable) excludeClaims(id rowID, owner *Ticket) *rowLock {
+// It returns nil if owner has a sufficient lock.
+func (locks *lockTable) excludeClaims(id rowID, owner *Ticket, isExplicit bool) *rowLock {
 	locks.mutex.Lock()
 	defer locks.mutex.Unlock()
-	lock := &rowLock{row: id, owner: owner, isExplicit: true}
+	isSufficient := func(lock *rowLock) bool { return lock.owner == owner && (lock.isExplicit || !isExplicit) }
+	if queue := locks.queues[id]; queue != nil && slices.ContainsFunc(queue.locks, isSufficient) {
+		return nil
+	}
+	lock := &rowLock{row: id, owner: owner, isExplicit: isExplicit}
 	locks.appendLock(lock)
 	return lock
 }

@@ -19,7 +19,7 @@ const (
 	WaitTimeout = 10 * time.Second
 	// handoverTimeout bounds the wait for an earlier write. Without that write the transaction may abort, which is always safe.
 	handoverTimeout = 500 * time.Millisecond
-	// maxTrackedReads bounds the contended or locked rows of one transaction. Further ones rely on validation alone.
+	// maxTrackedReads bounds the contended or locked rows of one transaction. Further ones cause no wait.
 	maxTrackedReads = 1024
 )
 
@@ -143,7 +143,13 @@ func (ticket *Ticket) LockRows(ctx context.Context, progress txn.Progress, reque
 	for index := range reads {
 		reads[index].isInSelection = ticket.lockingStart.locksSelection
 	}
-	return request.Rows, ticket.WaitForReads(ctx)
+	err := ticket.WaitForReads(ctx)
+	if err == nil && len(reads) < len(request.Rows) {
+		for _, row := range request.Rows {
+			ticket.ExcludeClaims(row, false)
+		}
+	}
+	return request.Rows, err
 }
 
 // lockSelection locks request.Selection as if it were a row. The head of a queue is another row after each
@@ -203,7 +209,7 @@ func (ticket *Ticket) acquireLocks(ctx context.Context, reads []trackedRead) (pr
 	for index, read := range reads {
 		if !read.needsLock {
 			if read.isLocking {
-				ticket.locks = append(ticket.locks, scheduler.locks.excludeClaims(read.id, ticket))
+				ticket.excludeClaimsByID(read.id, false)
 			}
 			continue
 		}

@@ -98,6 +98,8 @@ type scope struct {
 	viewDepth int
 	// isLocked says that FOR UPDATE applies to the enclosing view or derived table.
 	isLocked bool
+	// isShareLocked says the same of FOR SHARE.
+	isShareLocked bool
 }
 
 // result is a bound query. Each column refers to a slot that node writes.

@@ -34,7 +34,7 @@ func (from *fromBinder) bindAliasedTable(source *ast.AliasedTableExpr) (relation
 
 func (from *fromBinder) bindDerivedTable(query ast.SQLNode, alias string, columnNames ast.Columns) (relation, error) {
 	inner := from.getInnerScope()
-	inner.isLocked = from.isLocked(alias)
+	inner.isLocked, inner.isShareLocked = from.isLocked(alias), from.isShareLocked()
 	from.recordLockMode()
 	bound, err := from.binder.bindTableQuery(inner, query, columnNames)
 	if err != nil {
@@ -92,6 +92,10 @@ func (from *fromBinder) isLocked(alias string) bool {
 		(len(lock.Tables) == 0 || slices.ContainsFunc(lock.Tables, func(name ast.TableName) bool { return isSameName(name.Name.String(), alias) }))
 }
 
+func (from *fromBinder) isShareLocked() bool {
+	return from.scope.isShareLocked || from.lock != nil && from.lock.Type == ast.ShareModeStr
+}
+
 // recordLockMode ignores the option in a view's definition, as MySQL does. SKIP LOCKED would exempt the reader's scan from validation.
 func (from *fromBinder) recordLockMode() {
 	switch {
@@ -135,7 +139,7 @@ func (from *fromBinder) bindNamedTable(source *ast.AliasedTableExpr, name ast.Ta
 		return from.bindView(found.View, asOf, alias)
 	}
 	stored := &plan.Table{
-		Schema: found.Schema, Alias: alias, AsOf: asOf, IsLocked: asOf == nil && from.isLocked(alias),
+		Schema: found.Schema, Alias: alias, AsOf: asOf, IsLocked: asOf == nil && from.isLocked(alias), IsShareLocked: asOf == nil && from.isShareLocked(),
 		SizeClass: plan.ClassifySize(found.Snapshot.RowCount(found.Schema.ID)),
 	}
 	if stored.IsLocked {

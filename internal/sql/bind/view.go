@@ -139,7 +139,7 @@ func (binder *Binder) checkEvaluatedConstant(constant *scalar.Expr) (err error) 
 
 func (from *fromBinder) bindView(view *catalog.View, asOf *scalar.Expr, alias string) (relation, error) {
 	binder := from.binder
-	inner := scope{database: view.Database, asOf: asOf, viewDepth: from.scope.viewDepth + 1, isLocked: from.isLocked(alias)}
+	inner := scope{database: view.Database, asOf: asOf, viewDepth: from.scope.viewDepth + 1, isLocked: from.isLocked(alias), isShareLocked: from.isShareLocked()}
 	if inner.isLocked {
 		from.recordLockMode()
 	}

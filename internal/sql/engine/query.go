@@ -65,6 +65,16 @@ func (execution *execution) executeQuery(cached *statement, tree ast.SelectState
 }
 
 func (execution *execution) lockSelectedRows(cached *statement, planned *statementPlan) error {
+	execution.isListingLockedRows, execution.hasSkippedSideEffect = true, false
+	defer func() { execution.isListingLockedRows = false }()
+	err := execution.lockRowsForUpdate(cached, planned)
+	if err == nil {
+		planned.query.LockSharedRows(&execution.environment)
+	}
+	return err
+}
+
+func (execution *execution) lockRowsForUpdate(cached *statement, planned *statementPlan) error {
 	switch transaction, hasLockOption := execution.environment.Transaction, planned.query.HasLockOption(); {
 	case hasLockOption && transaction.IsReadOnly():
 		transaction.SetScheduler(execution.session.engine.node.Scheduler())
@@ -75,8 +85,6 @@ func (execution *execution) lockSelectedRows(cached *statement, planned *stateme
 	if err := planned.readViews(execution.environment.Transaction); err != nil {
 		return err
 	}
-	execution.isListingLockedRows, execution.hasSkippedSideEffect = true, false
-	defer func() { execution.isListingLockedRows = false }()
 	err := planned.query.LockRows(&execution.environment)
 	if execution.hasSkippedSideEffect && plan.IsVolatile(findRowSelection(planned.query.Query().Root)) {
 		return sqlerror.NewNotSupportedError("FOR UPDATE on rows that are selected or ordered by a function with a side effect")

@@ -160,6 +160,9 @@ func (session *Session) runAttempt(isWrite, isAutocommit bool, run func(*txn.Tra
 	mark := transaction.Savepoint()
 	err = run(transaction)
 	if err == nil {
+		if !isAutocommit {
+			transaction.ExcludeClaimsOfWrites(mark)
+		}
 		return nil
 	}
 	transaction.RollbackTo(mark)

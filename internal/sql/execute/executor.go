@@ -33,6 +33,8 @@ type sharedState struct {
 	skippedRowCount uint64
 	// visitLockedRow is nil, or receives each row that a scan of a locked table produces.
 	visitLockedRow LockVisitor
+	// visitsSharedLocks selects the tables with FOR SHARE for visitLockedRow, instead of those with FOR UPDATE.
+	visitsSharedLocks bool
 	// extraRowCount is added to every LIMIT.
 	extraRowCount int
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // MaxLockedRows is the most rows that a query locks. A query that selects
-// more locks none, and relies on validation at commit like any other read.
+// more makes no transaction wait, and only excludes NOWAIT and SKIP LOCKED.
 const MaxLockedRows = 64
 
 // maxLockAttempts bounds the waits of one query.
@@ -57,10 +57,13 @@ func (program *Program) LockRows(environment *Environment) (err error) {
 	transaction, request := environment.Transaction, txn.LockRequest{Mode: program.query.LockMode}
 	// After a wait the query may select other rows, such as the next one of a queue.
 	for range maxLockAttempts {
-		// Locks are advisory, so an error of the query itself is left for Run to report.
-		rows, err := program.findLockedRows(*environment)
-		if errors.Is(err, errTooManyLockedRows) && request.Mode == txn.LockOrFail {
-			return sqlerror.NewNotSupportedError("NOWAIT on more than %d rows", MaxLockedRows)
+		rows := program.findLockedRows(*environment, false)
+		if len(rows) > MaxLockedRows {
+			if request.Mode == txn.LockOrFail {
+				return sqlerror.NewNotSupportedError("NOWAIT on more than %d rows", MaxLockedRows)
+			}
+			transaction.ExcludeClaims(rows, false)
+			return nil
 		}
 		if slices.EqualFunc(rows, request.Rows, func(left, right txn.RowAccess) bool { return bytes.Equal(left.Key, right.Key) }) {
 			break
@@ -73,6 +76,13 @@ func (program *Program) LockRows(environment *Environment) (err error) {
 		request.IsContinuation = true
 	}
 	return nil
+}
+
+// LockSharedRows excludes NOWAIT and SKIP LOCKED from the rows that FOR SHARE applies to.
+func (program *Program) LockSharedRows(environment *Environment) {
+	if !environment.Transaction.IsReadOnly() && slices.ContainsFunc(program.query.Tables, func(source *plan.Table) bool { return source.IsShareLocked }) {
+		environment.Transaction.ExcludeClaims(program.findLockedRows(*environment, true), true)
+	}
 }
 
 // encodeSelection returns txn.LockRequest.Selection. Queries that differ only in their conditions' form get the same
@@ -88,29 +98,30 @@ func (program *Program) encodeSelection(parameters []scalar.Parameter) []byte {
 	return selection
 }
 
-// findLockedRows records no read.
-func (program *Program) findLockedRows(environment Environment) (rows []txn.RowAccess, _ error) {
+// findLockedRows returns at most txn.MaxClaimExclusions rows, and records no read.
+// Locks are advisory, so an error of the query itself is left for Run to report.
+func (program *Program) findLockedRows(environment Environment, isShared bool) (rows []txn.RowAccess) {
 	environment.Transaction = txn.BeginReadOnly(environment.Transaction.Snapshot())
 	pooled := program.acquireInstance(environment)
-	pooled.statement.AddWarning = nil
+	pooled.statement.AddWarning, pooled.shared.visitsSharedLocks = nil, isShared
 	pooled.emit = func([]table.Value) error { return nil }
 	pooled.shared.visitLockedRow = func(schema *table.Schema, key []byte, columns table.ColumnSet) error {
-		if len(rows) == MaxLockedRows {
+		if len(rows) == txn.MaxClaimExclusions {
 			return errTooManyLockedRows
 		}
 		rows = append(rows, txn.RowAccess{Schema: schema, Key: bytes.Clone(key), Columns: columns})
 		return nil
 	}
 	err := pooled.openTables()
-	if scan := program.lockedLookup; scan != nil {
+	if scan := program.lockedLookup; scan != nil && !isShared {
 		schema := scan.Table.Schema
 		err = VisitKeys(&pooled.ctx, schema, &scan.Paths[0], func(key []byte) error { return pooled.shared.visitLockedRow(schema, key, program.lockedColumns) })
 	} else if err == nil {
 		err = pooled.runRoot()
 	}
 	program.releaseInstance(pooled)
-	if err != nil {
-		return nil, err
+	if err != nil && !errors.Is(err, errTooManyLockedRows) {
+		return nil
 	}
-	return rows, nil
+	return rows
 }

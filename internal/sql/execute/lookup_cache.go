@@ -23,7 +23,7 @@ const (
 // allowsLookupCache reports whether scan reads the rows of whole key values, in primary key order.
 func allowsLookupCache(scan *plan.Scan) bool {
 	path := &scan.Paths[0]
-	return len(scan.Paths) == 1 && !scan.IsReverse && !scan.Table.IsLocked && len(path.Prefix) > 0 && !path.HasRange() &&
+	return len(scan.Paths) == 1 && !scan.IsReverse && !scan.Table.HasLock() && len(path.Prefix) > 0 && !path.HasRange() &&
 		(path.Index.ID == table.PrimaryIndex || len(path.Prefix) >= len(path.Index.Columns))
 }
 

@@ -231,7 +231,7 @@ func (scan *scanOperator) filterRow(key []byte) error {
 			return err
 		}
 	}
-	if source.IsLocked && scan.shared.visitLockedRow != nil {
+	if scan.shared.visitLockedRow != nil && source.HasLock() && source.IsLocked != scan.shared.visitsSharedLocks {
 		if err := scan.shared.visitLockedRow(scan.schema, key, scan.filter.columns); err != nil {
 			return err
 		}

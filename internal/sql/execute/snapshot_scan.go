@@ -25,7 +25,7 @@ func isCoveredByIndex(node *plan.Scan, columns table.ColumnSet) bool {
 			return false
 		}
 	}
-	return node.HasOneIndex() && !node.Table.IsLocked
+	return node.HasOneIndex() && !node.Table.HasLock()
 }
 
 // scanSnapshot is scanRange for a read-only reader.

@@ -114,7 +114,7 @@ func findClusterKey(aggregate *plan.Aggregate) *scalar.Expr {
 
 func findCountedTable(aggregate *plan.Aggregate) *plan.Table {
 	scan, isScan := aggregate.Input.(*plan.Scan)
-	if !isScan || !scan.Paths[0].IsFullScan() || len(scan.Conditions) > 0 || scan.Table.IsLocked || len(aggregate.GetParts().Expressions) > 0 {
+	if !isScan || !scan.Paths[0].IsFullScan() || len(scan.Conditions) > 0 || scan.Table.HasLock() || len(aggregate.GetParts().Expressions) > 0 {
 		return nil
 	}
 	return scan.Table

@@ -93,8 +93,7 @@ func refusePartitions(partitions ast.Partitions) error {
 	return nil
 }
 
-// validateLock accepts shared locks without further action, because every read
-// is validated at commit.
+// validateLock refuses the options of a shared lock, which never waits.
 func (statement *Statement) validateLock(lock *ast.Lock) error {
 	switch {
 	case lock == nil:

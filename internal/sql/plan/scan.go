@@ -20,6 +20,8 @@ type Table struct {
 	SizeClass int
 	// IsLocked is set by FOR UPDATE.
 	IsLocked bool
+	// IsShareLocked is set by FOR SHARE.
+	IsShareLocked bool
 	// IgnoredIndexes are excluded by an index hint.
 	IgnoredIndexes []table.IndexID
 }
@@ -174,3 +176,6 @@ type Bound struct {
 	Value       *scalar.Expr
 	IsInclusive bool
 }
+
+// HasLock reports whether FOR UPDATE or FOR SHARE applies.
+func (source *Table) HasLock() bool { return source.IsLocked || source.IsShareLocked }

@@ -198,6 +198,8 @@ func (issued *ticket) PlanReads(progress txn.Progress, _ []txn.RowAccess) bool {
 
 func (*ticket) WaitForReads(context.Context) error { return nil }
 
+func (*ticket) ExcludeClaims(txn.RowAccess, bool) {}
+
 func (*ticket) Release() {}
 
 // TakeLockedKeys returns the keys that were passed to LockRows since the last call.
