@@ -46,6 +46,9 @@ func (executor *executor) raiseCounter(party proof.PartyID, schema *table.Schema
 		return nil
 	}
 	next, err := catalog.ReadCounter(executor.getData, schema.ID)
+	if err == nil {
+		err = executor.raiseCounterMinimum(party, schema, raise, next)
+	}
 	if err != nil || next >= raise.Minimum {
 		return err
 	} else if raise.HasQuorum {
@@ -53,6 +56,20 @@ func (executor *executor) raiseCounter(party proof.PartyID, schema *table.Schema
 	}
 	_, err = executor.advanceCounter(party, schema, 0, raise.Minimum)
 	return err
+}
+
+// raiseCounterMinimum makes all nodes discard their reserved values below raise.Minimum. next is the table's counter.
+// Only a quorum or a party that controls the table may discard values that can be charged to a share.
+func (executor *executor) raiseCounterMinimum(party proof.PartyID, schema *table.Schema, raise catalog.CounterRaise, next uint64) error {
+	previous, err := catalog.ReadCounterMinimum(executor.getData, schema.ID)
+	if err != nil || previous >= raise.Minimum {
+		return err
+	}
+	discardsShares := min(raise.Minimum, next) > max(previous, policy.GetAutoIncrementRange(schema).CommonLimit+1)
+	if discardsShares && !raise.HasQuorum && !controlsTable(party, schema) {
+		return newAbort(proof.OutcomeOutOfRange, DetailAutoIncrement).withTable(schema.ID)
+	}
+	return executor.stageSystemRow(catalog.EncodeCounterMinimumRow(schema.ID, raise.Minimum))
 }
 
 // takePendingCounter returns and deletes the NextAutoIncrement of the command that started job.

@@ -34,6 +34,21 @@ func TestAlterationRaisesTheCounterWithinThePartysRights(t *testing.T) {
 	require.Equal(t, "aa", findSchema(ledger, "items").Comment)
 }
 
+func TestBoundOwnerCannotDiscardBlocksFromOtherPartiesShares(t *testing.T) {
+	t.Parallel()
+	const firstSharedValue = catalog.MaxAutoIncrement/2 + 1
+	ledger := replaytest.New(t, replaytest.Options{})
+	schema := newItemSchema("items")
+	schema.Columns[0].Type, schema.Columns[0].AutoIncrement, schema.Policy.BindsOwner = bigIntType, true, true
+	schema = ledger.CreateTable(1, schema)
+	ledger.RequireCommitted(ledger.RunCommands(2, txbody.ReserveAutoIncrement{Table: schema.ID, Count: 1000, Minimum: firstSharedValue}))
+	command := newAlter(t, schema, func(*table.Schema) {})
+	command.NextAutoIncrement = firstSharedValue + 1000
+	requireAbort(t, proof.OutcomeOutOfRange, replay.DetailAutoIncrement, ledger.RunCommands(1, command))
+	command.NextAutoIncrement = firstSharedValue
+	ledger.RequireCommitted(ledger.RunCommands(1, command))
+}
+
 func TestCommandWithACounterNeedsFormatVersion3(t *testing.T) {
 	t.Parallel()
 	ledger := replaytest.New(t, replaytest.Options{FormatVersion: 2})

@@ -1,14 +1,13 @@
 package schema_test
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
@@ -43,7 +42,7 @@ func TestNoPartyUsesUpAnothersAutoIncrementValues(t *testing.T) {
 	clustertest.RunSuccessfully(t, "vinterdb", "import", path, "--dsn", network.GetNode("party2-replica1").DSN, "--table=events", "--dry-run")
 	executeAll(concurrent, "BEGIN", "INSERT INTO events VALUES (2147483647, 0)", "ROLLBACK", "INSERT INTO events VALUES (2147483647, 0)")
 	_, err := concurrent.Exec("ALTER TABLE events AUTO_INCREMENT = 2147483647")
-	require.EqualValues(t, 1264, sqlclient.GetErrorNumber(err), err)
+	require.EqualValues(t, 1644, sqlclient.GetErrorNumber(err), err)
 	require.Equal(t, "1", executeAll(owner, "INSERT INTO events VALUES (NULL, 0)"))
 
 	// The other party can skip the common half of the values, and no more.
@@ -80,12 +79,25 @@ func TestEarlierVotersNodeAppliesTheAutoIncrementOption(t *testing.T) {
 	_, err := first.Exec(alteration)
 	require.EqualValues(t, 1644, sqlclient.GetErrorNumber(err), err)
 	execute(last, alteration)
-	var violation error
-	if id := generateID(); id != "7000" {
-		violation = fmt.Errorf("generated id=%s, expected 7000", id)
-	}
-	bugtest.ExpectFailure(t, "journal/bugs/cached-block-ignores-auto-increment-option.md", violation)
+	require.Equal(t, "7000", generateID())
 
-	execute(first, "ALTER TABLE events AUTO_INCREMENT = 7000")
-	require.Equal(t, "7000", generateID(), "the journal's workaround")
+	// The option alone is a vote too. The first value is inside the node's block.
+	for _, expected := range []string{"7010", "90000"} {
+		_, err = first.Exec("ALTER TABLE events AUTO_INCREMENT = " + expected)
+		require.EqualValues(t, 1644, sqlclient.GetErrorNumber(err), err)
+		execute(last, "ALTER TABLE events AUTO_INCREMENT = "+expected)
+		require.Equal(t, expected, generateID())
+	}
+
+	// A node that runs no schema statement discards its block, with and without a job.
+	execute(last, "CREATE TABLE orders (id INT AUTO_INCREMENT PRIMARY KEY, amount INT)")
+	execute(first, "INSERT INTO orders () VALUES ()")
+	for index, clause := range []string{"", "ADD INDEX (amount), "} {
+		expected := strconv.Itoa(5000 * (index + 1))
+		execute(last, "ALTER TABLE orders "+clause+"AUTO_INCREMENT = "+expected)
+		execute(first, "INSERT INTO orders () VALUES ()")
+		actual, err := first.QueryText("SELECT LAST_INSERT_ID()")
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
 }

@@ -39,6 +39,21 @@ func ReadCounter(get Getter, id table.ID) (uint64, error) {
 	return max(values[1].Uint(), 1), err
 }
 
+// counterMinimumBase plus a table's ID is the key in Counters of the value of ReadCounterMinimum.
+const counterMinimumBase = 1 << 61
+
+// EncodeCounterMinimumRow returns a row of Counters.
+func EncodeCounterMinimumRow(id table.ID, minimum uint64) Row {
+	return EncodeCounterRow(counterMinimumBase+id, minimum)
+}
+
+// ReadCounterMinimum returns the largest option AUTO_INCREMENT of the table's alterations, or 0. No node generates
+// a lower value, even from a block that it has reserved. It changes only together with the table's schema version.
+func ReadCounterMinimum(get Getter, id table.ID) (uint64, error) {
+	values, _, err := readRow(get, Counters, newNumber(counterMinimumBase+id))
+	return values[1].Uint(), err
+}
+
 // pendingCounterBase plus a table's ID is the key in Counters of the value that the table's job applies when it completes.
 const pendingCounterBase = 1 << 62
 

@@ -21,6 +21,18 @@ func (counters ledgerCounters) ReadCounter(tableID table.ID) (uint64, error) {
 	return catalog.ReadCounter(counters.replica.Store().Snapshot().GetData, tableID)
 }
 
+func (counters ledgerCounters) ReadMinimum(tableID table.ID) (uint64, error) {
+	return catalog.ReadCounterMinimum(counters.replica.Store().Snapshot().GetData, tableID)
+}
+
+func (counters ledgerCounters) GetSchemaVersion(tableID table.ID) uint64 {
+	schema := counters.replica.Store().Snapshot().Catalog().GetSchema(tableID)
+	if schema == nil {
+		return 0
+	}
+	return uint64(schema.Version)
+}
+
 func (counters ledgerCounters) GetRange(tableID table.ID) policy.AutoIncrementRange {
 	schema := counters.replica.Store().Snapshot().Catalog().GetSchema(tableID)
 	if schema == nil {

@@ -52,8 +52,8 @@ func (planner *planner) alterTable(tree *ast.AlterTable) error {
 	if err := editor.checkDefinition(current); err != nil {
 		return err
 	}
-	if !bytes.Equal(editor.schema.AppendEncoding(nil), current.AppendEncoding(nil)) {
-		planner.addCommand(txbody.AlterTable{Schema: editor.schema, NextAutoIncrement: editor.getAtomicAutoIncrement()})
+	if next := editor.getAtomicAutoIncrement(); next != 0 || !bytes.Equal(editor.schema.AppendEncoding(nil), current.AppendEncoding(nil)) {
+		planner.addCommand(txbody.AlterTable{Schema: editor.schema, NextAutoIncrement: next})
 	} else if planner.NextAutoIncrement == 0 && len(planner.Notes) == 0 {
 		planner.Notes = append(planner.Notes, sqlerror.NewError(sqlerror.CodeUnknown, "The statement does not change table '%s'", name.Table))
 	}

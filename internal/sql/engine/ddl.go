@@ -73,7 +73,7 @@ func checkVotes(commit Commit) error {
 }
 
 // finishRepeatedDDL does what follows the commit of a schema statement, because the first attempt may have ended before that.
-func (session *Session) finishRepeatedDDL(statement *parse.Statement) error {
+func (session *Session) finishRepeatedDDL(statement *parse.Statement, committedCommands []txbody.Command) error {
 	planned, err := ddl.PlanAutoIncrement(statement.Tree, session.database)
 	if err := cmp.Or(checkVotes(session.statement.commit), err); err != nil || planned.NextAutoIncrement == 0 {
 		return err
@@ -91,6 +91,7 @@ func (session *Session) finishRepeatedDDL(statement *parse.Statement) error {
 			planned.NextAutoIncrement, planned.Table.Table, commit.Position))
 		return nil
 	}
+	planned.Commands = committedCommands
 	return session.setNextAutoIncrement(planned)
 }
 
@@ -119,7 +120,14 @@ func newUnappliedCounterError(commit Commit, requested uint64, cause error) erro
 	return sqlerror.NewError(sqlerror.CodeUnknownOutcome, "The schema change committed at position %d, but AUTO_INCREMENT = %d may not be applied: %v", commit.Position, requested, cause)
 }
 
-// setNextAutoIncrement applies the table option AUTO_INCREMENT, and warns unless its value is the next one.
+func hasAutoIncrementOption(command txbody.Command) bool {
+	creation, _ := command.(txbody.CreateTable)
+	alteration, _ := command.(txbody.AlterTable)
+	return creation.NextAutoIncrement != 0 || alteration.NextAutoIncrement != 0
+}
+
+// setNextAutoIncrement applies the table option AUTO_INCREMENT if no command has, as before format version 3.
+// It warns unless its value is the next one.
 func (session *Session) setNextAutoIncrement(planned *ddl.Plan) error {
 	node, requested := session.engine.node, planned.NextAutoIncrement
 	schema := node.Store().Snapshot().Catalog().FindSchema(planned.Table.Database, planned.Table.Table)
@@ -130,7 +138,7 @@ func (session *Session) setNextAutoIncrement(planned *ddl.Plan) error {
 		session.addWarning("Warning", sqlerror.NewError(sqlerror.CodeUnknown, "AUTO_INCREMENT = %d was not applied: table '%s' has no AUTO_INCREMENT column", requested, schema.Name))
 		return nil
 	}
-	if requested > 1 {
+	if requested > 1 && !slices.ContainsFunc(planned.Commands, hasAutoIncrementOption) {
 		if err := node.ObserveAutoIncrement(session.Context(), schema.ID, requested-1); err != nil && session.statement.commit.Position != 0 {
 			return newUnappliedCounterError(session.statement.commit, requested, err)
 		} else if err != nil {

@@ -86,7 +86,7 @@ func (execution *execution) release() {
 		execution.write.Reset()
 	}
 	execution.session, execution.environment.Transaction, execution.shownSnapshot, execution.resultColumns = nil, nil, nil, nil
-	execution.isPlanned, execution.isDescribing = false, false
+	execution.isPlanned, execution.isDescribing, execution.hasAssignedID, execution.assignedID = false, false, false, 0
 	executionPool.Put(execution)
 }
 
@@ -119,10 +119,13 @@ func (execution *execution) reserveMemory(size int) error {
 	return nil
 }
 
-// reservePlan charges memory that all attempts at the statement share.
-func (execution *execution) reservePlan(size int) error {
+// reservePlan charges memory that all attempts at the statement text share.
+func (execution *execution) reservePlan(text string, size int) error {
 	execution.planBytes = int64(size)
-	return execution.reserveMemory(size)
+	if err := execution.reserveMemory(size); err != nil {
+		return execution.session.settleRefusal(text, err)
+	}
+	return nil
 }
 
 // evaluateConstant evaluates an expression that reads no row.

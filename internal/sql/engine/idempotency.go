@@ -95,6 +95,19 @@ func (session *Session) settleKey(key string, cause error) (*earlierCommit, erro
 	return session.findEarlierCommit(key)
 }
 
+// settleRefusal returns the error for the statement text, which this node refuses with cause before executeRequest.
+// Another attempt may not have had that error.
+func (session *Session) settleRefusal(text string, cause error) error {
+	if session.idempotency.key == "" || !parse.IsWriteStatement(text) {
+		return cause
+	}
+	earlier, err := session.settleKey(session.idempotency.key, cause)
+	if earlier != nil {
+		return earlier.newUncomparedError(cause)
+	}
+	return cmp.Or(err, cause)
+}
+
 var errNothingToWrite = errors.New("there was nothing to change")
 
 // commitFence prevents the commit of all attempts under key, except for the session's open transaction.

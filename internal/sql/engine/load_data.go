@@ -24,7 +24,9 @@ func (execution *execution) executeLoadData(cached *statement, tree *ast.Load) (
 	readFile := sync.OnceValues(func() ([]byte, error) { return session.readLocalFile(tree.Infile) })
 	var file []byte
 	if session.idempotency.key != "" && bool(tree.Local) {
-		if file, err = readFile(); err != nil {
+		if file, err = readFile(); sqlerror.HasCode(err, sqlerror.CodeLocalFileDisabled) {
+			return result, session.settleRefusal(cached.parsed.Text, err)
+		} else if err != nil {
 			return result, err
 		}
 	}

@@ -103,6 +103,11 @@ func (earlier *earlierCommit) reportMismatch() error {
 		"The idempotency key already committed at position %d, and that transaction %s; nothing was written", earlier.Position, relation)
 }
 
+func (earlier *earlierCommit) newUncomparedError(cause error) error {
+	return sqlerror.NewError(sqlerror.CodeUnknownOutcome, "The idempotency key already committed at position %d, and LEDGER_OUTCOME returns its receipt. "+
+		"This node cannot compare the statement with that transaction: %s", earlier.Position, clienterror.Build(cause).Message)
+}
+
 // beginRepetition fails if the client has already received results of its own for the transaction's writes.
 func (session *Session) beginRepetition(earlier *earlierCommit) error {
 	switch request := &session.request; {
@@ -142,9 +147,9 @@ func (execution *execution) repeatStatement(cached *statement, fingerprint reque
 	}()
 	var recorded requestrecord.Statement
 	results := session.statementResults
+	// The account of the first attempt gets its answer even if it has lost a privilege since.
+	isAuthorized := earlier.record == nil || earlier.record.User == session.userName
 	err = session.runAttempt(true, isAutocommit, func(transaction *txn.Transaction) (err error) {
-		// The account of the first attempt gets its answer even if it has lost a privilege since.
-		isAuthorized := earlier.record == nil || earlier.record.User == session.userName
 		if !isAuthorized {
 			if isAuthorized, err = execution.checkRepetitionPrivileges(cached, earlier); err != nil {
 				return err
@@ -167,6 +172,12 @@ func (execution *execution) repeatStatement(cached *statement, fingerprint reque
 		return err
 	})
 	session.statementResults, session.warnings = results, nil
+	if recorded.HasAssignedID && isAuthorized {
+		session.lastInsertID = recorded.AssignedID
+	}
+	if recorded.ErrorCode == 0 && sqlerror.HasCode(err, sqlerror.CodeQueryMemoryExceeded) {
+		err = earlier.newUncomparedError(err)
+	}
 	if isAutocommit {
 		session.last = lastTransaction{}
 	}
@@ -174,13 +185,10 @@ func (execution *execution) repeatStatement(cached *statement, fingerprint reque
 		err = session.repeatCommit(earlier)
 	}
 	if err == nil && len(earlier.body.Commands) > 0 {
-		err = session.finishRepeatedDDL(cached.parsed)
+		err = session.finishRepeatedDDL(cached.parsed, earlier.body.Commands)
 	}
 	if err != nil {
 		return dml.Result{}, err
-	}
-	if recorded.HasAssignedID {
-		session.lastInsertID = recorded.AssignedID
 	}
 	if earlier.record != nil && earlier.record.IsAutocommit {
 		return completeResult(recorded.Result, recorded.AssignedID, earlier.Commit), nil
@@ -231,6 +239,10 @@ func (session *Session) repeatCommit(earlier *earlierCommit) error {
 		return newMissingReceiptError(earlier.Position, err)
 	}
 	if err := session.waitForJob(earlier.Commit); err != nil {
+		// No retry under the key can change the job's result.
+		if failure := clienterror.Build(err); failure.Code == sqlerror.CodeOverloaded {
+			return sqlerror.NewError(sqlerror.CodeTransactionTooLarge, "The schema change under this idempotency key has failed: %v; run it again under a new key", err)
+		}
 		return err
 	}
 	session.statement.hasCommit, session.statement.commit = true, earlier.Commit

@@ -1,12 +1,10 @@
 package engine_test
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -47,9 +45,42 @@ func TestAlterationOfOnlyTheCounterCommitsItsKey(t *testing.T) {
 	require.Equal(t, "affected 0", client.runRequest("migration", "ALTER TABLE orders AUTO_INCREMENT = 500"))
 	outcome, err := client.LookUpOutcome(t.Context(), "migration", true)
 	require.NoError(t, err)
-	var violation error
-	if outcome == "not_committed" {
-		violation = errors.New("the key of a successful statement is not_committed")
+	require.Contains(t, outcome, `"committed"`)
+	client.requireResult("affected 1, id 500", "INSERT INTO orders () VALUES ()")
+	client.requireResult("affected 0", "TRUNCATE orders")
+	require.Equal(t, "affected 0", client.runRequest("migration", "ALTER TABLE orders AUTO_INCREMENT = 500"))
+	client.requireResult("affected 1, id 1", "INSERT INTO orders () VALUES ()")
+}
+
+func TestRepetitionInFormatVersion3HasTheAutoIncrementOptionApplied(t *testing.T) {
+	for _, firstVersion := range []uint32{2, 3} {
+		for text, name := range map[string]string{
+			"ALTER TABLE orders AUTO_INCREMENT = 500":                                        "orders",
+			"ALTER TABLE orders ADD INDEX (amount), AUTO_INCREMENT = 500":                    "orders",
+			"ALTER TABLE orders MODIFY amount VARCHAR(9), AUTO_INCREMENT = 500":              "orders",
+			"CREATE TABLE invoices (id INT AUTO_INCREMENT PRIMARY KEY) AUTO_INCREMENT = 500": "invoices",
+		} {
+			network, client := connectOrderClient(t, firstVersion)
+			client.LosesOutcomes.Store(true)
+			require.Contains(t, client.connectClient("").runRequest(name, text), "error", text)
+			client.LosesOutcomes.Store(false)
+			if firstVersion == 2 {
+				network.Replay.ActivateFormat(3)
+			}
+			require.Equal(t, "affected 0", client.runRequest(name, text), text)
+			client.requireResult("affected 1, id 500", "INSERT INTO "+name+" () VALUES ()")
+		}
 	}
-	bugtest.ExpectFailure(t, "journal/bugs/counter-alteration-commits-no-key.md", violation)
+}
+
+func TestVoteWithoutTheAutoIncrementOptionIsRepeatedAfterActivation(t *testing.T) {
+	const alteration = "ALTER TABLE events ADD fee INT, AUTO_INCREMENT = 500"
+	network, first := connectOrderClient(t, 2)
+	second := (&server{t: t, Node: network.StartNode(2, nil)}).connectClient("")
+	first.requireResult("affected 0", "CREATE TABLE events (id INT AUTO_INCREMENT PRIMARY KEY) POLICY (ALTER BY QUORUM)")
+	first.requireResult("error 1644", alteration)
+	network.Replay.ActivateFormat(3)
+	second.requireResult("error 1644", alteration)
+	first.requireResult("affected 0", alteration)
+	second.requireResult("affected 1, id 500", "INSERT INTO events (fee) VALUES (1)")
 }

@@ -114,11 +114,11 @@ func (execution *execution) executeStandaloneRequest(cached *statement, run func
 
 // describeStatement returns the record of the current attempt, whose result is err.
 func (execution *execution) describeStatement(fingerprint requestrecord.Fingerprint, err error) requestrecord.Statement {
-	described := requestrecord.Statement{Fingerprint: fingerprint}
+	described := requestrecord.Statement{Fingerprint: fingerprint, HasAssignedID: execution.hasAssignedID, AssignedID: execution.assignedID}
 	if err != nil {
 		described.ErrorCode = clienterror.Build(err).Code
 	} else if execution.write.Session != nil {
-		described.Result, described.HasAssignedID, described.AssignedID = execution.write.Result, execution.hasAssignedID, execution.assignedID
+		described.Result = execution.write.Result
 	}
 	return described
 }

@@ -41,7 +41,7 @@ func (session *Session) executeFirstStatement(text string) (remainder string, er
 	if scanned := &execution.template; scanned.Scan(text, session.parserOptions) && (scanned.Remainder == "" || session.conn.AllowsMultiStatements()) {
 		cached := cache.loadStatement(session.Context(), session.newStatementKey(table.NewBytes(scanned.Text).Text()))
 		if cached.err == nil && cached.parsed.ParameterCount == len(scanned.Parameters) {
-			if err := execution.reservePlan(scanned.MeasureRepeatedRows()); err != nil {
+			if err := execution.reservePlan(text, scanned.MeasureRepeatedRows()); err != nil {
 				return "", err
 			}
 			session.announceRemainder(scanned.Remainder)
@@ -52,7 +52,7 @@ func (session *Session) executeFirstStatement(text string) (remainder string, er
 	}
 	execution.template.Reset()
 	key := session.newStatementKey(text)
-	if err := execution.reservePlan(key.estimatePlanSize()); err != nil {
+	if err := execution.reservePlan(text, key.estimatePlanSize()); err != nil {
 		return "", err
 	}
 	cached := cache.findStatement(key)
@@ -107,6 +107,12 @@ func (session *Session) Prepare(text string) (wire.Statement, error) {
 	return prepared, session.finishStatement(err)
 }
 
+// RefusePrepare implements wire.Session.
+func (session *Session) RefusePrepare(text string, cause error) error {
+	session.startStatement(text)
+	return session.finishStatement(session.settleRefusal(text, cause))
+}
+
 func (session *Session) prepareStatement(text string) (prepared *preparedStatement, err error) {
 	prepared = &preparedStatement{session: session, key: session.newStatementKey(text)}
 	prepared.planSize = prepared.key.estimatePlanSize()
@@ -142,7 +148,7 @@ func (execution *execution) describeQuery(cached *statement) ([]wire.Column, err
 }
 
 func (prepared *preparedStatement) loadStatement(execution *execution) *statement {
-	if err := execution.reservePlan(prepared.planSize); err != nil {
+	if err := execution.reservePlan(prepared.key.text, prepared.planSize); err != nil {
 		return &statement{err: err}
 	}
 	cached := prepared.cached.Value()

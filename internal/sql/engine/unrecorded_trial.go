@@ -16,6 +16,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/requestrecord"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -62,7 +63,7 @@ func (comparison bodyComparison) runTrial(cached *statement, clock time.Time, tr
 		comparison.trialNumber, session.recording.AutoIncrementAllocator, session.statementResults = 0, session.engine.node, results
 	}()
 	run := &trialRun{clock: clock, failure: comparison.planAndRun(cached)}
-	if isAttemptError(run.failure) {
+	if isAttemptError(run.failure) || sqlerror.HasCode(run.failure, sqlerror.CodeQueryMemoryExceeded) {
 		return nil, run.failure
 	}
 	run.Statement = comparison.describeStatement(requestrecord.Fingerprint{}, run.failure)

@@ -47,7 +47,7 @@ func CheckPreparedLimits(count, size int) error {
 
 func (conn *Conn) prepareStatement(session Session, text string) error {
 	if err := CheckPreparedLimits(conn.statements.countStatements()+1, conn.preparedSize+len(text)); err != nil {
-		return err
+		return session.RefusePrepare(text, err)
 	}
 	statement, err := session.Prepare(text)
 	if err != nil {

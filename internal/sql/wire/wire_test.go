@@ -42,6 +42,8 @@ func (session echoSession) Prepare(text string) (Statement, error) {
 	return echoSession{conn: session.conn, parameterCount: strings.Count(text, "?")}, nil
 }
 
+func (echoSession) RefusePrepare(_ string, cause error) error { return cause }
+
 func (session echoSession) Query(text string) error {
 	conn := session.conn
 	if strings.HasPrefix(text, "Reader::") {

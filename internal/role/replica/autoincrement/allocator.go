@@ -26,6 +26,10 @@ const (
 type Counters interface {
 	// ReadCounter returns the lowest value that no node has reserved, as of the applied height.
 	ReadCounter(tableID table.ID) (uint64, error)
+	// ReadMinimum returns the value below which no node may allocate. It changes only together with GetSchemaVersion.
+	ReadMinimum(tableID table.ID) (uint64, error)
+	// GetSchemaVersion returns the version of the table's schema.
+	GetSchemaVersion(tableID table.ID) uint64
 	// GetRange returns the values that the table can generate.
 	GetRange(tableID table.ID) policy.AutoIncrementRange
 	// CountVersions returns the table's version count, which changes with every write.
@@ -52,6 +56,8 @@ type block struct {
 	reservationTime time.Time
 	// checkedVersionCount is the version count at which no row had a value in [next, end).
 	checkedVersionCount uint64
+	// checkedSchemaVersion is the schema version at which no value in [next, end) was below the table's minimum.
+	checkedSchemaVersion uint64
 }
 
 // NewAllocator returns an Allocator that holds no blocks.
@@ -91,6 +97,9 @@ func (allocator *Allocator) AllocateAutoIncrement(ctx context.Context, tableID t
 	}
 	defer current.unlock()
 	for {
+		if err := allocator.skipToMinimum(tableID, current); err != nil {
+			return 0, err
+		}
 		if err := allocator.skipUsedValues(tableID, current, count); err != nil {
 			return 0, err
 		}
@@ -141,10 +150,23 @@ func (allocator *Allocator) PeekAutoIncrement(tableID table.ID) (uint64, error) 
 		return 0, err
 	}
 	defer current.unlock()
-	if current.next < current.end {
-		return current.next, nil
+	if err := allocator.skipToMinimum(tableID, current); err != nil || current.next < current.end {
+		return current.next, err
 	}
 	return allocator.counters.ReadCounter(tableID)
+}
+
+// skipToMinimum discards the values below the table's minimum. Later reservations begin at or above it.
+func (allocator *Allocator) skipToMinimum(tableID table.ID, current *block) error {
+	schemaVersion := allocator.counters.GetSchemaVersion(tableID)
+	if schemaVersion == current.checkedSchemaVersion {
+		return nil
+	}
+	minimum, err := allocator.counters.ReadMinimum(tableID)
+	if err == nil {
+		current.next, current.checkedSchemaVersion = max(current.next, min(minimum, current.end)), schemaVersion
+	}
+	return err
 }
 
 // skipUsedValues moves past explicit values in this node's block, so that the next count values are unused.

@@ -25,6 +25,10 @@ func newFakeTable() *fakeTable {
 
 func (fake *fakeTable) ReadCounter(table.ID) (uint64, error) { return fake.counter, nil }
 
+func (*fakeTable) ReadMinimum(table.ID) (uint64, error) { return 0, nil }
+
+func (*fakeTable) GetSchemaVersion(table.ID) uint64 { return 1 }
+
 func (fake *fakeTable) GetRange(table.ID) policy.AutoIncrementRange {
 	return policy.AutoIncrementRange{CommonLimit: fake.maximum / 2, Maximum: fake.maximum}
 }
