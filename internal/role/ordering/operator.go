@@ -85,6 +85,8 @@ func (service *logNode) buildStatus() httpapi.Status {
 		status.Detail = "waiting for a checkpoint of the current term"
 	case core.IsCatchingUp:
 		status.Detail = "catching up with the leader"
+	case core.IsJoining:
+		status.Detail = "the replacement is not complete; keep the replaced log node running"
 	}
 	if _, isMember := service.runtime.Endpoint.Membership().FindNode(service.runtime.Self.ID); !isMember {
 		status.Detail = "replaced by another log node; stop this one once its successor is ready"

@@ -169,6 +169,8 @@ type Status struct {
 	IsRecovering    bool
 	// IsCatchingUp is set on a follower that has not recently reached a checkpoint of its leader.
 	IsCatchingUp bool
+	// IsJoining is set on an added node until the batch that ends the joint configuration has a checkpoint.
+	IsJoining bool
 }
 
 // Status returns the current status.
@@ -177,6 +179,7 @@ func (node *Node) Status() Status {
 		Term: node.hardState.Term, Leader: node.election.leader,
 		AcceptsRequests: node.acceptsRequests(), IsRecovering: node.raft == nil,
 		IsCatchingUp: node.leadership == nil && node.now >= node.checkpoints.caughtUpUntil,
+		IsJoining:    node.isJoining(),
 	}
 }
 

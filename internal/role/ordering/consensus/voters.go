@@ -24,9 +24,15 @@ type voterState struct {
 	peers []proof.Node
 	// successor is the argument of SetSuccessor, or nil.
 	successor *proof.Membership
+	// joinHeight is that of the batch that ended the joint configuration which added this node, or 0.
+	joinHeight proof.Height
 }
 
 func (voters *voterState) isJoint() bool { return len(voters.outgoing) > 0 }
+
+func (voters *voterState) isAdding(id proof.NodeID) bool {
+	return voters.isJoint() && !containsNode(voters.outgoing, id)
+}
 
 func (voters *voterState) listAll() []proof.Node { return mergeNodes(voters.incoming, voters.outgoing) }
 
@@ -37,8 +43,19 @@ func (node *Node) updateVoters() {
 	if node.raft != nil && (!slices.Equal(incoming, voters.incoming) || !slices.Equal(outgoing, voters.outgoing)) {
 		node.reconfigureRaft(incoming, outgoing)
 	}
+	if height := node.getLastEntry().Height; voters.isAdding(node.config.Self) || height < voters.joinHeight {
+		voters.joinHeight = height
+	}
 	voters.incoming, voters.outgoing = incoming, outgoing
 	node.updatePeers()
+}
+
+// isJoining reports whether an election can still need the vote of the node that this one replaces.
+func (node *Node) isJoining() bool {
+	if node.voters.isJoint() {
+		return node.voters.isAdding(node.config.Self)
+	}
+	return !containsNode(node.voters.incoming, node.config.Self) || node.log.CheckpointHeight() < node.voters.joinHeight
 }
 
 func (node *Node) findOutgoingVoters() []proof.Node {
