@@ -200,12 +200,7 @@ func (link *link) handleStatus(ctx context.Context, payload []byte, pollSentAt t
 	if reply.checkpoint == nil || reply.checkpoint.Epoch < membership.Epoch {
 		return nil
 	}
-	// Any other error means that the checkpoint proves nothing at the ledger's current height.
-	evidence, err := subscriber.config.Store.CompareCheckpoint(reply.checkpoint)
-	if errors.Is(err, proof.ErrInvalid) {
-		subscriber.config.Endpoint.ReportKeyMismatch(link.peer)
-	}
-	subscriber.reportEvidence(evidence)
+	subscriber.checkForFork(peerCheckpoint{link.peer, reply.checkpoint})
 	subscriber.freshness.checkpoints.recordCheckpoints(membership, subscriber.config.Store.CheckpointHeight(), reply.checkpoint)
 	if link.isFallback {
 		reply.heartbeat = nil

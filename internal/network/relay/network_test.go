@@ -65,7 +65,11 @@ type testNode struct {
 }
 
 func (network *testNetwork) startServer(name string) *testNode {
-	node := &testNode{Listener: network.listeners[name], store: ledgertest.OpenStore(network.t, network.genesis)}
+	return network.startServerWithStore(name, ledgertest.OpenStore(network.t, network.genesis))
+}
+
+func (network *testNetwork) startServerWithStore(name string, store *ledger.Store) *testNode {
+	node := &testNode{Listener: network.listeners[name], store: store}
 	membership := node.store.Membership().Latest()
 	node.self, _ = membership.FindNodeByName(name)
 	var err error

@@ -55,6 +55,8 @@ type Subscriber struct {
 	// linkChanges wakes the source selection.
 	linkChanges chan struct{}
 	survey      successorSurvey
+	// prunedCheckpoints is the queue of comparePrunedCheckpoints.
+	prunedCheckpoints chan peerCheckpoint
 
 	// ingestMutex serializes the appends of all streams.
 	ingestMutex sync.Mutex
@@ -70,7 +72,7 @@ type arrival struct {
 
 // NewSubscriber returns a subscriber, which is stale until Run has received a heartbeat.
 func NewSubscriber(config SubscriberConfig) *Subscriber {
-	subscriber := &Subscriber{config: config, linkChanges: make(chan struct{}, 1)}
+	subscriber := &Subscriber{config: config, linkChanges: make(chan struct{}, 1), prunedCheckpoints: make(chan peerCheckpoint, 1)}
 	subscriber.survey.results = make(chan struct{}, 1)
 	subscriber.freshness = freshnessTracker{store: config.Store, onMatch: subscriber.forwardConfirmation}
 	return subscriber
@@ -84,6 +86,7 @@ func (subscriber *Subscriber) Run(ctx context.Context) error {
 	group.Go(func() error { return subscriber.maintainSources(ctx) })
 	group.Go(func() error { return subscriber.followFallbackSources(ctx) })
 	group.Go(func() error { return subscriber.followSuccessors(ctx) })
+	group.Go(func() error { return subscriber.comparePrunedCheckpoints(ctx) })
 	return group.Wait()
 }
 
