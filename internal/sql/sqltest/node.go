@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
+	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/sql/engine"
 	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
@@ -26,6 +27,8 @@ type Node struct {
 	IsStale atomic.Bool
 	// BeforeCommit, if set, runs before each transaction is ordered. Commit returns its error.
 	BeforeCommit atomic.Pointer[func() error]
+	// BeforeKeyedCommit is BeforeCommit for commits with an idempotency key, which excludes fences.
+	BeforeKeyedCommit atomic.Pointer[func() error]
 	// LosesOutcomes makes Commit report an unknown outcome after it has ordered the transaction.
 	LosesOutcomes atomic.Bool
 	// BeforeLock, if set, runs in place of the wait for each lock request.
@@ -51,6 +54,8 @@ type Node struct {
 	lockedKeys [][]byte
 	// ReportsReceiptHeight adds the height to each receipt, as a real node does.
 	ReportsReceiptHeight atomic.Bool
+	// FencesLookedUpKeys makes LookUpOutcome fence an uncommitted key, as a real node does.
+	FencesLookedUpKeys atomic.Bool
 }
 
 // Store implements engine.Node.
@@ -73,6 +78,11 @@ func (simulated *Node) Commit(_ context.Context, request txn.CommitRequest) (txn
 		return txn.CommitResult{}, txn.ErrStale
 	}
 	if hook := simulated.BeforeCommit.Load(); hook != nil {
+		if err := (*hook)(); err != nil {
+			return txn.CommitResult{}, err
+		}
+	}
+	if hook := simulated.BeforeKeyedCommit.Load(); hook != nil && request.IdempotencyKey != "" {
 		if err := (*hook)(); err != nil {
 			return txn.CommitResult{}, err
 		}
@@ -107,10 +117,14 @@ func (simulated *Node) AppendReceipt(buffer []byte, position proof.Position) ([]
 	return fmt.Appendf(buffer, `{"position":%d,"outcome":%q}`, position, outcome.Status()), err
 }
 
-// LookUpOutcome implements engine.Node for idempotency keys.
+// LookUpOutcome implements engine.Node for idempotency keys. Its fence bypasses the faults of Commit.
 func (simulated *Node) LookUpOutcome(_ context.Context, key string, _ bool) (string, error) {
 	position, isCommitted, err := catalog.LookUpIdempotencyKey(simulated.Store().Snapshot().GetData, simulated.party, []byte(key))
-	if !isCommitted {
+	if !isCommitted && err == nil && simulated.FencesLookedUpKeys.Load() {
+		fence := &txbody.Body{Commands: []txbody.Command{txbody.FenceIdempotencyKey{Key: []byte(key)}}}
+		position = proof.Position(simulated.network.Replay.Commit(simulated.party, fence).AffectedRows)
+	}
+	if position == 0 {
 		return "not_committed", err
 	}
 	receipt, err := simulated.AppendReceipt(nil, position)

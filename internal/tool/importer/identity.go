@@ -35,6 +35,25 @@ func (series keySeries) formatPartKey(rows rowRange) string {
 	return fmt.Sprintf("%s%s/%x/part", keyPrefix, series.repetition, rows.computePrefixDigest(rows.end))
 }
 
+// keyedRange is the rows of a transaction and its idempotency key.
+type keyedRange struct {
+	rowRange
+	key string
+}
+
+// listCandidates returns the transactions that a run may use for the rows from index start on, longest first.
+func (series keySeries) listCandidates(rows *chunk, start int) []keyedRange {
+	part := rowRange{rows, start, len(rows.lines)}
+	candidates := []keyedRange{{part, series.formatKey(part)}}
+	for size := getMaxPartSize(rows, start); size > 0; size /= 2 {
+		// A part can end with the chunk if the rows after it were removed from the file.
+		if part.end = start + size; part.end <= len(rows.lines) {
+			candidates = append(candidates, keyedRange{part, series.formatPartKey(part)})
+		}
+	}
+	return candidates
+}
+
 func (s *source) newDigest() hash.Cloner {
 	digest := sha256.New().(hash.Cloner)
 	fmt.Fprintln(digest, strings.ToLower(s.name.String()))

@@ -38,6 +38,7 @@ func newFixture(t *testing.T, columns string) *fixture {
 
 func newNodeFixture(t *testing.T, node *sqltest.Node) *fixture {
 	node.ReportsReceiptHeight.Store(true)
+	node.FencesLookedUpKeys.Store(true)
 	return &fixture{t: t, ctx: t.Context(), node: node, db: node.OpenDB(""), user: sqltest.AdminUser, password: sqltest.AdminPassword}
 }
 

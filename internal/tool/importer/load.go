@@ -22,7 +22,7 @@ const maxOpenChunks = 4
 // The numbers of server errors.
 const unknownDatabaseNumber, accessDeniedNumber, unknownTableNumber, transactionLimitNumber, statementLimitNumber = 1049, 1142, 1146, 1197, 3170
 
-// errRollBack ends a transaction that only tests rows.
+// errRollBack ends a transaction that only tests rows, or whose first row another run has committed.
 var errRollBack = errors.New("roll back")
 
 // loader commits chunks in file order, so the imported rows are always a prefix of the file.
@@ -117,7 +117,7 @@ func (l *loader) loadChunk(ctx context.Context, rows *chunk, start int, previous
 		if l.options.IsDryRun {
 			result, err = l.testRows(ctx, part, previous)
 		} else {
-			result, err = l.commitRows(ctx, part, previous, markExecuted)
+			result, part.end, err = l.commitRows(ctx, part, previous, markExecuted)
 		}
 		if needsSplit(part, err) {
 			for size >= part.end-start {
@@ -140,8 +140,7 @@ type rowRange struct {
 	start, end int
 }
 
-// needsSplit reports whether err names a limit that a transaction with fewer rows may meet. The keys of a part and of its
-// chunk do not exclude each other, so the limit must be one that every run of the import exceeds, on any node.
+// needsSplit reports whether err names a limit that a transaction with fewer rows may meet.
 func needsSplit(rows rowRange, err error) bool {
 	return rows.end-rows.start > 1 && sqlclient.GetErrorNumber(err) == transactionLimitNumber
 }
@@ -187,8 +186,40 @@ func (l *loader) insertRows(ctx context.Context, transaction *client.Transaction
 	return nil
 }
 
-func (l *loader) commitRows(ctx context.Context, rows rowRange, previous chunkProgress, markExecuted func()) (client.Result, error) {
+// fenceOtherCandidates fences the keys of the transactions with which a run that splits the chunk differently would insert
+// row rows.start. If one has committed, it returns that receipt and the end of its rows.
+//
+// Every attempt calls it between its last INSERT and its COMMIT. A fence aborts the attempts that set their key before it,
+// so the later of two attempts' fences either aborts the other attempt or returns its receipt.
+func (l *loader) fenceOtherCandidates(ctx context.Context, rows keyedRange) (_ *client.Receipt, end int, _ error) {
+	if !l.hasKeylessRow || l.options.UpdatesExisting { // Unique keys reject a second copy, and updates share no idempotency keys.
+		return nil, 0, nil
+	}
+	candidates := slices.DeleteFunc(l.keys.listCandidates(rows.chunk, rows.start), func(candidate keyedRange) bool { return candidate.key == rows.key })
+	receipts := make([]*client.Receipt, len(candidates))
+	var group errgroup.Group
+	for index, candidate := range candidates {
+		group.Go(func() (err error) {
+			if receipts[index], err = l.db.ResolveKey(ctx, candidate.key); errors.Is(err, client.ErrNotCommitted) {
+				return nil
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	for index, receipt := range receipts {
+		if receipt != nil {
+			return receipt, candidates[index].end, nil
+		}
+	}
+	return nil, 0, err
+}
+
+// commitRows returns the result for the rows [rows.start, end). end differs from rows.end if another run committed them.
+func (l *loader) commitRows(ctx context.Context, rows rowRange, previous chunkProgress, markExecuted func()) (_ client.Result, end int, _ error) {
 	key := l.keys.formatKey(rows)
+	var otherReceipt *client.Receipt
+	var otherEnd int
 	result, err := l.db.RunTransactionWithKey(ctx, key, func(transaction *client.Transaction) error {
 		if err := l.waitUntilExecutable(ctx, previous); err != nil {
 			return err
@@ -197,21 +228,29 @@ func (l *loader) commitRows(ctx context.Context, rows rowRange, previous chunkPr
 		} else if rows.end == len(rows.lines) {
 			markExecuted()
 		}
-		if err := waitUntilClosed(ctx, previous.finished); err != nil {
+		var err error
+		if otherReceipt, otherEnd, err = l.fenceOtherCandidates(ctx, keyedRange{rows, key}); err != nil {
+			return err
+		} else if otherReceipt != nil {
+			return errRollBack
+		} else if err := waitUntilClosed(ctx, previous.finished); err != nil {
 			return err
 		}
 		l.submittedKey = key
 		return nil
 	})
+	if errors.Is(err, errRollBack) {
+		result, rows.end, err = client.Result{Receipt: otherReceipt, WasCommittedEarlier: true}, otherEnd, nil
+	}
 	if err == nil && !result.WasCommittedEarlier {
-		return result, nil
+		return result, rows.end, nil
 	} else if waitErr := waitUntilClosed(ctx, previous.finished); waitErr != nil {
-		return result, cmp.Or(err, waitErr)
+		return result, rows.end, cmp.Or(err, waitErr)
 	}
 	if isRejection(err) && !needsSplit(rows, err) {
 		err = cmp.Or(l.findRejectedRow(ctx, rows), newContentError("lines %d to %d: %w", rows.lines[rows.start], rows.lines[rows.end-1], err))
 	}
-	return result, err
+	return result, rows.end, err
 }
 
 func isRejection(err error) bool {

@@ -131,15 +131,12 @@ func (l *loader) findImports(ctx context.Context, keySource *source) (importCoun
 
 // findTransaction returns a receipt that covers the rows [start, end) of rows, or nil if row start has not committed.
 func (l *loader) findTransaction(ctx context.Context, keys keySeries, rows *chunk, start int) (_ *client.Receipt, end int, _ error) {
-	part := rowRange{rows, start, len(rows.lines)}
-	receipt, err := l.db.FindReceipt(ctx, keys.formatKey(part))
-	for size := getMaxPartSize(rows, start); size > 0 && receipt == nil && err == nil; size /= 2 {
-		// A part can end with the chunk if the rows after it were removed from the file.
-		if part.end = start + size; part.end <= len(rows.lines) {
-			receipt, err = l.db.FindReceipt(ctx, keys.formatPartKey(part))
+	for _, candidate := range keys.listCandidates(rows, start) {
+		if receipt, err := l.db.FindReceipt(ctx, candidate.key); receipt != nil || err != nil {
+			return receipt, candidate.end, err
 		}
 	}
-	return receipt, part.end, err
+	return nil, start, nil
 }
 
 // formatFirstKeyCondition matches a unique key of the file's first row, which must have one.

@@ -1,0 +1,63 @@
+package importer
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/sql"
+	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
+	"github.com/vinterhall/vinterdb/internal/txn"
+)
+
+func TestOverlappingRunsWithDifferentSplitsImportEachRowOnce(t *testing.T) {
+	// These pools admit transactions of 2, 4 and all 12 rows.
+	poolSizes := []int64{350_000, 650_000, 8 << 20}
+	for _, firstPoolBytes := range poolSizes {
+		for _, secondPoolBytes := range poolSizes {
+			t.Run(fmt.Sprint(firstPoolBytes, secondPoolBytes), func(t *testing.T) { checkOverlappingRuns(t, firstPoolBytes, secondPoolBytes) })
+		}
+	}
+}
+
+// checkOverlappingRuns lets a second run commit one transaction while the first run's COMMIT is in flight.
+func checkOverlappingRuns(t *testing.T, firstPoolBytes, secondPoolBytes int64) {
+	network := sqltest.NewNetwork(t, nil)
+	startNode := func(poolBytes int64) *fixture {
+		return newNodeFixture(t, network.StartNode(1, func(config *sql.Config) {
+			config.Engine.MemoryPoolBytes, config.Engine.QueryMemoryLimit = poolBytes, 64<<20
+		}))
+	}
+	first, second := startNode(firstPoolBytes), startNode(secondPoolBytes)
+	first.execute("CREATE TABLE t (n INT, previous INT, padding MEDIUMTEXT DEFAULT (REPEAT('x', 100000)))")
+	content, options := formatSequence(12), Options{chunkRows: 12}
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	second.ctx = ctx
+	var firstCommitCount, secondCommitCount atomic.Int32
+	second.node.BeforeKeyedCommit.Store(new(func() error {
+		if secondCommitCount.Add(1) == 1 {
+			return nil
+		}
+		interrupt()
+		return txn.ErrOverloaded
+	}))
+	first.node.BeforeKeyedCommit.Store(new(func() error {
+		if firstCommitCount.Add(1) == 1 {
+			if _, err := second.importFile(content, options); err != nil {
+				assert.ErrorIs(t, err, context.Canceled)
+			}
+		}
+		return nil
+	}))
+	report, err := first.importFile(content, options)
+	require.NoError(t, err)
+	require.Equal(t, "12 12 12", first.queryText(summaryQuery))
+	require.Positive(t, report.ResumedRowCount)
+	require.Equal(t, 12, report.RowCount+report.ResumedRowCount)
+	first.requireImport(content, options, 0, 12)
+}
