@@ -86,7 +86,7 @@ func (transaction *Transaction) recordBaseRead(accessed *tableState, row *rowSta
 		transaction.countRead(len(row.key))
 		isReserved := false
 		if transaction.rowBytes <= MaxRowMemoryBytes/2 {
-			isReserved = transaction.reserveMemory(0)
+			isReserved = transaction.memory.GrowTo(transaction.estimateMemory())
 		}
 		if !isReserved {
 			transaction.coalesceReads(accessed)

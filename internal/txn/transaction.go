@@ -246,10 +246,10 @@ func (transaction *Transaction) buildBody() txbody.Body {
 	return body
 }
 
-// reserveMemory reports whether the pool covers the rows, reads and writes that the transaction holds, and addedBytes.
-func (transaction *Transaction) reserveMemory(addedBytes int) bool {
+// estimateMemory returns the bytes of the rows, reads and writes that the transaction holds.
+func (transaction *Transaction) estimateMemory() int64 {
 	const readOverhead, writeOverhead = 128, 384
-	return transaction.memory.GrowTo(int64(addedBytes + transaction.rowBytes + readOverhead*transaction.readCount + writeOverhead*len(transaction.writes)))
+	return int64(transaction.rowBytes + readOverhead*transaction.readCount + writeOverhead*len(transaction.writes))
 }
 
 // operationOverhead estimates the bytes that a read or write takes in a body besides its keys, row and expressions.

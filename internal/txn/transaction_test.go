@@ -166,20 +166,20 @@ func TestShortUpdatesOfLongRowsHitTheMemoryLimit(t *testing.T) {
 
 func TestTransactionsShareAMemoryPool(t *testing.T) {
 	database, options := newSeededDatabase(t), Options{MemoryPool: &memorybudget.Pool{Limit: 1 << 20}}
-	insertUntilRefused := func(transaction *Transaction) int {
+	insertUntilRefused := func(transaction *Transaction, expected error) int {
 		for rowCount := 0; ; rowCount++ {
 			if err := transaction.Insert(database.schema, command(strings.Fields(fmt.Sprintf("insert %d 0 0 0 %[1]d", 100+rowCount))).getRow()); err != nil {
-				require.ErrorIs(t, err, ErrOverloaded)
+				require.ErrorIs(t, err, expected)
 				return rowCount
 			}
 		}
 	}
 	first, second := Begin(database.Store, options), Begin(database.Store, options)
-	firstCount, secondCount := insertUntilRefused(first), insertUntilRefused(second)
+	firstCount, secondCount := insertUntilRefused(first, ErrTransactionTooLarge), insertUntilRefused(second, ErrOverloaded)
 	require.Greater(t, secondCount, 100, "a small transaction needs no share of the pool")
 	require.Less(t, secondCount, firstCount/10)
 	first.Close()
-	require.Equal(t, firstCount, insertUntilRefused(Begin(database.Store, options)))
+	require.Equal(t, firstCount, insertUntilRefused(Begin(database.Store, options), ErrTransactionTooLarge))
 }
 
 func TestReadOnlyTransactionKeepsItsSnapshot(t *testing.T) {

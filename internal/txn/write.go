@@ -185,8 +185,11 @@ func (transaction *Transaction) startWrite(kind txbody.WriteKind, schema *table.
 }
 
 func (transaction *Transaction) reserveWriteMemory(addedBytes int) error {
-	if transaction.reserveMemory(addedBytes) {
+	size := transaction.estimateMemory() + int64(addedBytes)
+	if transaction.memory.GrowTo(size) {
 		return nil
+	} else if limit := transaction.memory.Pool.Limit; size > limit { // No retry can succeed.
+		return fmt.Errorf("%w: the old and new versions of its rows exceed the node's SQL pool of %d bytes", ErrTransactionTooLarge, limit)
 	}
 	return fmt.Errorf("%w: the open transactions hold more than %d bytes of rows", ErrOverloaded, transaction.memory.Pool.Limit)
 }
