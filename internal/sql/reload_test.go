@@ -108,3 +108,11 @@ func TestDumpWithAForbiddenRowKeepsThePresentRows(t *testing.T) {
 	}
 	bugtest.ExpectFailure(t, "journal/bugs/reload-empties-table-with-policy.md", violation)
 }
+
+func TestDumpDropsADatabaseWhileNoneIsSelected(t *testing.T) {
+	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
+	db.SetMaxOpenConns(1)
+	sqltest.ExecuteAll(t, db, "CREATE DATABASE selected POLICY (SELECT BY ALL)", "USE selected", "DROP DATABASE selected",
+		"CREATE DATABASE shop POLICY (SELECT BY ALL)", "CREATE TABLE shop.items (id INT PRIMARY KEY)", dumpSettings, "DROP DATABASE shop")
+	assertStatementError(t, db, "USE shop", "Error 1049")
+}

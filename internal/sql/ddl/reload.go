@@ -75,7 +75,7 @@ func planRecreation(environment Environment, current *table.Schema) (*table.Sche
 	if err != nil {
 		return nil, err
 	}
-	environment.TimeZone = time.UTC
+	environment.Database, environment.TimeZone = current.Database, time.UTC
 	creation := &planner{Environment: environment, statement: statement, isRecreation: true}
 	if err := creation.createTable(statement.Tree.(*ast.DDL)); err != nil {
 		return nil, err
