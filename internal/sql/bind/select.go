@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
+	"strings"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -23,7 +24,8 @@ func (binder *Binder) bindSelect(enclosing scope, tree *ast.Select) (result, err
 	if len(tree.QueryOpts.DistinctOn) > 0 {
 		return result{}, sqlerror.NewNotSupportedError("DISTINCT ON")
 	}
-	if enclosing.isLocked && tree.Limit != nil {
+	skipsBeforeLimit := !binder.isInView && tree.Lock != nil && strings.HasSuffix(tree.Lock.Type, " skip locked")
+	if enclosing.isLocked && tree.Limit != nil && !skipsBeforeLimit {
 		binder.query.LocksLimitedTable = true
 	}
 	block := binder.newBlock(enclosing)

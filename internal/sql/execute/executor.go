@@ -35,8 +35,9 @@ type sharedState struct {
 	visitLockedRow LockVisitor
 	// visitsSharedLocks selects the tables with FOR SHARE for visitLockedRow, instead of those with FOR UPDATE.
 	visitsSharedLocks bool
-	// extraRowCount is added to every LIMIT.
-	extraRowCount int
+	// extraRowCount is added to the LIMIT of candidateNodes, the operators outside subqueries that list the candidates of SKIP LOCKED.
+	extraRowCount  int
+	candidateNodes []plan.Node
 }
 
 func (shared *sharedState) reset() {
@@ -44,7 +45,7 @@ func (shared *sharedState) reset() {
 		cache.reset()
 	}
 	shared.Environment, shared.pastReaders, shared.skippedRowCount, shared.visitLockedRow = Environment{}, nil, 0, nil
-	shared.memory, shared.extraRowCount = memoryPool{}, 0
+	shared.memory, shared.extraRowCount, shared.candidateNodes = memoryPool{}, 0, nil
 }
 
 // executor builds and runs the operators of one goroutine.

@@ -97,8 +97,9 @@ func (program *Program) listCandidates(environment Environment, extraCount int, 
 	environment.ClaimedKeys = claimedKeys
 	pooled := program.acquireInstance(environment)
 	plan.Walk(program.query.Root, func(node plan.Node, _ plan.Parts) {
+		pooled.shared.candidateNodes = append(pooled.shared.candidateNodes, node)
 		if limit, isLimit := node.(*plan.Limit); isLimit {
-			_, request.Count = pooled.evaluateRowRange(limit.RowRange)
+			_, request.Count = pooled.evaluateRowRange(limit, limit.RowRange)
 		}
 	})
 	pooled.shared.extraRowCount = extraCount

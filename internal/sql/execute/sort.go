@@ -165,7 +165,7 @@ func (executor *executor) buildSort(node *plan.Sort, emit func() error) func() e
 	runInput := sorted.buildInput(node)
 	return func() error {
 		defer sorted.reset()
-		_, sorted.keptCount = executor.evaluateRowRange(node.TopRows)
+		_, sorted.keptCount = executor.evaluateRowRange(node, node.TopRows)
 		err := runInput()
 		if err == nil {
 			err = sorted.sortRows()

@@ -90,8 +90,8 @@ func (executor *executor) buildUnion(node *plan.Union, emit func() error) func()
 // noRowLimit exceeds any number of rows, and keeps arithmetic on LIMIT from overflowing.
 const noRowLimit = math.MaxInt / 8
 
-// evaluateRowRange returns the indexes [start, end) of the rows in rows. An error is in executor.ctx.
-func (executor *executor) evaluateRowRange(rows plan.RowRange) (start, end int) {
+// evaluateRowRange returns the indexes [start, end) of rows, the range of node. An error is in executor.ctx.
+func (executor *executor) evaluateRowRange(node plan.Node, rows plan.RowRange) (start, end int) {
 	if rows.Offset != nil {
 		start = executor.evaluateCount(rows.Offset, 0, "LIMIT")
 	}
@@ -99,8 +99,8 @@ func (executor *executor) evaluateRowRange(rows plan.RowRange) (start, end int) 
 		return start, noRowLimit
 	}
 	end = start + executor.evaluateCount(rows.Count, 0, "LIMIT")
-	if extraRowCount := executor.shared.extraRowCount; extraRowCount > 0 {
-		return 0, end + extraRowCount // OFFSET counts only the rows that SKIP LOCKED claims.
+	if shared := executor.shared; shared.extraRowCount > 0 && slices.Contains(shared.candidateNodes, node) {
+		return 0, end + shared.extraRowCount // OFFSET counts only the rows that SKIP LOCKED claims.
 	}
 	return start, end
 }
@@ -135,7 +135,7 @@ func (executor *executor) buildLimit(node *plan.Limit, emit func() error) func()
 		return stop
 	})
 	return func() error {
-		start, end = executor.evaluateRowRange(node.RowRange)
+		start, end = executor.evaluateRowRange(node, node.RowRange)
 		if err := executor.ctx.Err(); err != nil || start == end && !node.CountsAllRows {
 			return err
 		}
