@@ -9,5 +9,6 @@
   Still open: a node that gets no newer checkpoint from any source believes the heartbeat, as does any node until that checkpoint arrives. Three designs were rejected.
   The leader's signature only authenticates the false claim. A majority's signatures fail against one lying leader, which commits with one half of its followers and confirms the old height with the other.
   Confirmation by every sibling would work, but a node could then not commit while one is down. To the node, that case and the lie are the same messages, so no protocol keeps both guarantees.
+  That excludes only a complete fix. The first design would stop a lying sibling, and the second a lying log node without followers; neither was implemented.
 - **Cost:** At most one more checkpoint verification per heartbeat. No protocol change.
 - **Test:** `TestHeartbeatBelowAKnownCheckpointMakesNoNodeFresh`, `TestOnlyACheckpointOfCurrentLogKeysRefutesAHeartbeat` and the expected failure `TestNodeThatReachesOnlyALyingSourceBecomesStale` in `internal/network/relay/refutation_test.go`.
