@@ -352,3 +352,15 @@ func TestInstallOfAnUnusedRecoveryKeepsTheCurrentKey(t *testing.T) {
 	c.requireRefusal("retired key", append([]string{"proposal", "install", "--config", c.getConfigPath("mill-replica1")}, unused...)...)
 	c.startNodes("mill-replica1")
 }
+
+func TestInstallOfAnUnusedRecoveryKeepsTheCurrentLog(t *testing.T) {
+	t.Parallel()
+	parties := []string{"farm", "mill"}
+	c := foundConsortium(t, parties, []string{"log1"})
+	c.insertEvent(firstReplica, 1, "farm-verifier")
+	unused := c.collectApprovals("farm-verifier", parties, c.listRecoveryArguments("new1")...)
+	c.stopNodes(syscall.SIGTERM, "mill-replica1")
+	c.requireRefusal("follows the recovery", append([]string{"proposal", "install", "--config", c.getConfigPath("mill-replica1")}, unused...)...)
+	c.startNodes("mill-replica1")
+	c.insertEvent("mill-replica1", 2)
+}

@@ -84,6 +84,11 @@ func (detector *ForkDetector) acceptRecovery(recovery *verifiedRecovery) error {
 		if err := detector.checkAuthority(recovery, recorded, newest); err != nil {
 			return err
 		}
+	case recovery.Statement == nil:
+		// The membership file shows that the recovery was approved. Only a statement shows that it took effect.
+		if err := detector.checkAuthority(recovery, recorded); err != nil {
+			return err
+		}
 	}
 	return detector.storeRecovery(recovery, true)
 }

@@ -365,3 +365,29 @@ func TestPartyRaisesOneAlarmWithManyRecoveries(t *testing.T) {
 	}
 	require.Equal(t, []string{"party party2", "party party3"}, subjects)
 }
+
+func TestMembershipFileDoesNotAuthorizeAnUnusedRecovery(t *testing.T) {
+	for name, lifetime := range map[string]time.Duration{"withdrawn": time.Hour, "expired": -time.Second} {
+		t.Run(name, func(t *testing.T) {
+			detector, empty := newTestForkDetector(t, "one", 3), newTestForkDetector(t, "one", 0)
+			recovery := authorizeRecovery(approveRecovery(t, detector, 100), lifetime, nil, "party1", "party2")
+			installed, err := detector.store.Membership().Latest().Apply(getRecoveryChange(recovery))
+			require.NoError(t, err)
+			if lifetime > 0 {
+				commitAction(t, detector, buildLogReplacement())
+			}
+			commitChangeAt(t, detector, nil, 0)
+			detector.runtime.Endpoint.ResetMembership(installed)
+			require.ErrorIs(t, submitRecovery(t, detector, recovery), errRecoveryConflict)
+			require.False(t, detector.isRestartRequired)
+
+			empty.runtime.Endpoint.ResetMembership(installed)
+			require.NoError(t, submitRecovery(t, empty, recovery))
+
+			recovered := followRecovery(t, newTestForkDetector(t, "one", 3), recovery)
+			countersignNewBatch(t, recovered)
+			sendNotices(recovered, detector)
+			require.True(t, detector.isRestartRequired, "an installed recovery that a quorum countersigned must apply")
+		})
+	}
+}

@@ -38,12 +38,21 @@ func findSurvivingKey(config nodeconfig.Config, recovered *proof.Membership) (ke
 	}), err
 }
 
-// checkKeyRestoration returns an error if installing the recovery would restore a retired key, although neither the
-// node nor a reachable party follows that recovery. No command could make the present key current again.
-func (proposal *Proposal) checkKeyRestoration(ctx context.Context, config nodeconfig.Config, recovered *proof.Membership) error {
+// checkRecoveryEffect returns an error if installing the recovery would restore a retired key, or disconnect a party node
+// that has data from its log, although neither the node nor a reachable party follows that recovery. No command undoes either.
+func (proposal *Proposal) checkRecoveryEffect(ctx context.Context, config nodeconfig.Config, recovered *proof.Membership) error {
 	keys, index, err := findSurvivingKey(config, recovered)
-	if err != nil || index <= 0 {
+	if err != nil || index < 0 {
 		return err
+	}
+	consequence := fmt.Sprintf("restore the retired key=%s", proof.GetPublicKey(keys[index]))
+	if index == 0 {
+		self, _ := recovered.FindNodeByKey(proof.GetPublicKey(keys[index]))
+		entries, err := os.ReadDir(config.DataDirectory)
+		if self.Role == proof.RoleLog || errors.Is(err, fs.ErrNotExist) || err == nil && len(entries) == 0 {
+			return nil
+		}
+		consequence = "replace the log nodes of node=" + self.Name
 	}
 	trust, err := proof.NewTrust(proposal.genesis)
 	if err != nil {
@@ -61,8 +70,8 @@ func (proposal *Proposal) checkKeyRestoration(ctx context.Context, config nodeco
 	defer cancel()
 	for relay.SurveyCheckpoints(ctx, endpoint, recovered).PartyCount == 0 {
 		if notify.Sleep(ctx, time.Second) != nil {
-			return fmt.Errorf("this would restore the retired key=%s, but neither this node nor a reachable party follows the recovery. "+
-				"If it was submitted, let the node run until it has received the recovery, and repeat the command", proof.GetPublicKey(keys[index]))
+			return fmt.Errorf("this would %s, but neither this node nor a reachable party follows the recovery. "+
+				"If it was submitted, let the node run until it has received the recovery, and repeat the command", consequence)
 		}
 	}
 	return nil

@@ -177,7 +177,7 @@ func (proposal *Proposal) Install(ctx context.Context, config nodeconfig.Config)
 	}
 	isRecovery := proposal.Change.Action.RecoverFork != nil
 	if isRecovery {
-		if err := proposal.checkKeyRestoration(ctx, config, membership); err != nil {
+		if err := proposal.checkRecoveryEffect(ctx, config, membership); err != nil {
 			return err
 		}
 	}
