@@ -1,6 +1,7 @@
 package sql_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"unicode/utf8"
@@ -113,4 +114,14 @@ func TestBinaryResultCharacterSetDescribesTextAsBinary(t *testing.T) {
 			require.NoError(t, rows.Err())
 		})
 	}
+}
+
+func TestBinaryConnectionComparesLiteralsAsBytes(t *testing.T) {
+	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
+	db.SetMaxOpenConns(1)
+	var violation error
+	if _, err := db.Exec("SET NAMES binary"); err == nil && sqltest.QueryText(t, db, "SELECT 'a' = 'A'") != "0" {
+		violation = errors.New("'a' equals 'A' after SET NAMES binary")
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/binary-connection-collation-is-ignored.md", violation)
 }

@@ -116,3 +116,20 @@ func TestDumpDropsADatabaseWhileNoneIsSelected(t *testing.T) {
 		"CREATE DATABASE shop POLICY (SELECT BY ALL)", "CREATE TABLE shop.items (id INT PRIMARY KEY)", dumpSettings, "DROP DATABASE shop")
 	assertStatementError(t, db, "USE shop", "Error 1049")
 }
+
+func TestDumpKeepsAViewWhoseTablesItCannotSelect(t *testing.T) {
+	const creation = "CREATE VIEW totals AS SELECT COUNT(*) AS total FROM parents"
+	node := sqltest.NewNetwork(t, nil).StartNode(1, nil)
+	sqltest.ExecuteAll(t, node.OpenDB(""), "CREATE TABLE parents (id INT PRIMARY KEY)", creation,
+		"CREATE USER loader IDENTIFIED BY 'test-password-1'", "GRANT DROP, CREATE, CREATE VIEW ON *.* TO loader")
+	loader, err := sql.Open("mysql", node.FormatDSN("loader", "test-password-1"))
+	require.NoError(t, err)
+	defer loader.Close()
+	loader.SetMaxOpenConns(1)
+	sqltest.ExecuteAll(t, loader, dumpSettings)
+	var violation error
+	if _, err := loader.Exec("DROP VIEW totals"); err == nil {
+		_, violation = loader.Exec(creation)
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/reload-empties-table-with-policy.md", violation)
+}

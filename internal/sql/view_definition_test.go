@@ -274,3 +274,14 @@ func TestViewOfTheSecondReleaseUnitesTwoCollations(t *testing.T) {
 	}
 	bugtest.ExpectFailure(t, "journal/bugs/upgrade-breaks-views.md", violation)
 }
+
+func TestViewOfTheSecondReleaseComparesBytesWithARowSubquery(t *testing.T) {
+	fixture := newViewFixture(t, "CREATE TABLE codes (id INT PRIMARY KEY, a VARCHAR(9) COLLATE utf8mb4_0900_ai_ci, b VARCHAR(9) COLLATE utf8mb4_general_ci)",
+		"INSERT INTO codes VALUES (1, 'a', 'A'), (2, 'a', 'a')")
+	fixture.storeView("earlier", "SELECT id FROM codes WHERE (a, id) = (SELECT b, id FROM codes other WHERE other.id = codes.id)", "")
+	var violation error
+	if rowCount := sqltest.QueryText(t, fixture.db, "SELECT COUNT(*) FROM earlier"); rowCount != "1" {
+		violation = fmt.Errorf("the view has %s rows, expected 1", rowCount)
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/earlier-view-compares-row-subquery-differently.md", violation)
+}
