@@ -120,7 +120,7 @@ func (ticket *Ticket) tryAcquireLeases(ctx context.Context, progress txn.Progres
 // tryLockRows stops at the first row that another transaction has locked, and returns its ID.
 func (ticket *Ticket) tryLockRows(rows []txn.RowAccess) (lockedID rowID, isAcquired bool) {
 	for _, row := range rows {
-		lock := &rowLock{row: newRowID(row.Schema.ID, row.Key), columns: table.AllColumns, owner: ticket, isExplicit: true}
+		lock := &rowLock{row: newRowID(row.Schema.ID, row.Key), columns: table.AllColumns, owner: ticket, isExplicit: true, isClaimed: true}
 		if !ticket.scheduler.locks.tryLock(lock) {
 			return lock.row, false
 		}

@@ -2,12 +2,14 @@ package contention
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/network/lease"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
@@ -50,7 +52,9 @@ func TestClaimAcceptsTheTransactionsOwnLock(t *testing.T) {
 			holder, _, err := f.lockRows(txn.LockRequest{Rows: rows, Mode: firstMode})
 			require.NoError(t, err)
 			defer holder.Release()
-			f.config.Leader = &refusingLeader{fakeLeader: &f.leader, remoteLocks: rows}
+			if firstMode == txn.LockOrFail {
+				f.config.Leader = &refusingLeader{fakeLeader: &f.leader, remoteLocks: rows}
+			}
 			go func() { _, _, _ = f.lockRows(txn.LockRequest{Rows: rows}) }()
 			synctest.Wait()
 			for index, mode := range []txn.LockMode{txn.LockOrFail, txn.LockOrSkip} {
@@ -59,6 +63,48 @@ func TestClaimAcceptsTheTransactionsOwnLock(t *testing.T) {
 				require.Equal(t, rows, actual)
 			}
 		})
+	}
+}
+
+func TestClaimAcceptsItsOwnLockBeforeARemoteLock(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		rows := f.listRows(stockColumn, 1)
+		holder, _, err := f.lockRows(txn.LockRequest{Rows: rows})
+		require.NoError(t, err)
+		f.config.Leader = &refusingLeader{fakeLeader: &f.leader, remoteLocks: rows}
+		_, err = holder.LockRows(t.Context(), txn.Progress{StatementNumber: 2}, txn.LockRequest{Rows: rows, Mode: txn.LockOrFail})
+		bugtest.ExpectFailure(t, "journal/bugs/claim-refuses-own-lock-across-nodes.md", err)
+	})
+}
+
+func TestLaterLockDoesNotSatisfyAClaim(t *testing.T) {
+	for _, isRemote := range []bool{false, true} {
+		for _, statement := range []string{"UPDATE", "FOR SHARE", "FOR UPDATE"} {
+			t.Run(fmt.Sprintf("%s, isRemote=%t", statement, isRemote), func(t *testing.T) {
+				runWithFixture(t, func(t *testing.T, f *fixture) {
+					rows := f.listRows(stockColumn, 1, 2, 3)
+					claimant, _, err := f.lockRows(txn.LockRequest{Rows: rows[2:]})
+					require.NoError(t, err)
+					if isRemote {
+						f.config.Leader = &refusingLeader{fakeLeader: &f.leader, remoteLocks: rows[:1]}
+					} else {
+						_, _, err = f.lockRows(txn.LockRequest{Rows: rows[:1], Mode: txn.LockOrFail})
+						require.NoError(t, err)
+					}
+					if statement == "FOR UPDATE" {
+						_, err = claimant.LockRows(t.Context(), txn.Progress{StatementNumber: 2}, txn.LockRequest{Rows: rows[:1]})
+						require.NoError(t, err)
+					} else {
+						claimant.ExcludeClaims(rows[0], statement == "FOR SHARE")
+					}
+					actual, err := claimant.LockRows(t.Context(), txn.Progress{StatementNumber: 3}, txn.LockRequest{Rows: rows, Mode: txn.LockOrSkip, Count: 1})
+					require.NoError(t, err)
+					require.Equal(t, rows[1:2], actual)
+					_, err = claimant.LockRows(t.Context(), txn.Progress{StatementNumber: 4}, txn.LockRequest{Rows: rows[:1], Mode: txn.LockOrFail})
+					require.ErrorIs(t, err, txn.ErrLocked)
+				})
+			})
+		}
 	}
 }
 

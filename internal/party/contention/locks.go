@@ -44,6 +44,8 @@ type rowLock struct {
 	isLeased bool
 	// isExplicit is false for the lock of a plain read, which the client has not asked for, and for a shared lock.
 	isExplicit bool
+	// isClaimed says that NOWAIT or SKIP LOCKED granted the row. Any other lock can follow another transaction's claim.
+	isClaimed bool
 }
 
 func (lock *rowLock) hasColumns() bool { return lock.columns != 0 }
@@ -127,26 +129,27 @@ func (queue *lockQueue) findLastBlocker(lock *rowLock, now time.Time) (blocker *
 }
 
 // isLocked reports whether another transaction than owner holds or waits for any lock of the row, expired or not,
-// and owner has no explicit lock of it.
+// that does not follow an explicit lock of owner.
 func (locks *lockTable) isLocked(id rowID, owner *Ticket) bool {
 	locks.mutex.Lock()
 	defer locks.mutex.Unlock()
 	return locks.queues[id].refusesClaim(owner)
 }
 
-// isOwnedBy reports whether owner has an explicit lock of the row.
+// isOwnedBy reports whether owner has claimed the row.
 func (locks *lockTable) isOwnedBy(id rowID, owner *Ticket) bool {
 	locks.mutex.Lock()
 	defer locks.mutex.Unlock()
-	return locks.queues[id].hasExplicitLock(owner)
-}
-
-func (queue *lockQueue) hasExplicitLock(owner *Ticket) bool {
-	return queue != nil && slices.ContainsFunc(queue.locks, func(lock *rowLock) bool { return lock.owner == owner && lock.isExplicit })
+	queue := locks.queues[id]
+	return queue != nil && slices.ContainsFunc(queue.locks, func(lock *rowLock) bool { return lock.owner == owner && lock.isClaimed })
 }
 
 func (queue *lockQueue) refusesClaim(owner *Ticket) bool {
-	return queue != nil && !queue.hasExplicitLock(owner) && slices.ContainsFunc(queue.locks, func(lock *rowLock) bool { return lock.owner != owner })
+	if queue == nil {
+		return false
+	}
+	index := slices.IndexFunc(queue.locks, func(lock *rowLock) bool { return lock.owner != owner || lock.isExplicit })
+	return index >= 0 && queue.locks[index].owner != owner
 }
 
 // hasWaiters reports whether another transaction needs the columns of one of held.
