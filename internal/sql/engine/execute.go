@@ -70,6 +70,7 @@ func (execution *execution) executeControl(statement *parse.Statement) (err erro
 	case *ast.Commit:
 		err = session.Commit()
 	case *ast.Rollback:
+		session.hasWriteStatement = session.hasWriteStatement || session.idempotency.hasFailedPrepare
 		session.Rollback()
 	case *ast.Savepoint:
 		return session.addSavepoint(cmp.Or(savepointName, tree.Identifier))

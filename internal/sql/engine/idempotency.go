@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
@@ -29,6 +30,9 @@ type idempotencyState struct {
 	// nextHeight replaces height once the client has to wait for a reply. Until then the write may have been
 	// sent together with the SET, any time after the connection's previous reply.
 	nextHeight proof.Height
+	// hasFailedPrepare says that a write statement could not be prepared under key. The next write is either
+	// the driver's fallback to the text protocol or, on a pooled connection, an unrelated request.
+	hasFailedPrepare bool
 }
 
 // setIdempotencyKey sets the key of the next transaction that writes. An empty key removes it.
@@ -52,9 +56,13 @@ func (session *Session) setIdempotencyKey(key string) error {
 func (session *Session) updateIdempotencyKey(text string, err error) {
 	// A write that is rejected before it runs ends its key too, or the key would pass to an unrelated write.
 	if err != nil && parse.IsWriteStatement(text) {
-		if session.isInTransaction() {
+		switch {
+		// Without a placeholder, the text protocol has the same syntax error.
+		case session.statement.isPrepare && (strings.Contains(text, "?") || clienterror.Build(err).Code != sqlerror.CodeSyntax):
+			session.idempotency.hasFailedPrepare = true
+		case session.isInTransaction():
 			session.hasWriteStatement = true
-		} else {
+		default:
 			session.idempotency = idempotencyState{}
 		}
 	}
@@ -110,7 +118,7 @@ func (session *Session) settleRefusal(text string, cause error) error {
 
 var errNothingToWrite = errors.New("there was nothing to change")
 
-// commitFence prevents the commit of all attempts under key, except for the session's open transaction.
+// commitFence prevents the commit of all attempts under key, except for the session's own while it has the key.
 func (session *Session) commitFence(key string) error {
 	node := session.engine.node
 	body := txbody.Body{SnapshotHeight: node.Store().Height(), Commands: []txbody.Command{txbody.FenceIdempotencyKey{Key: []byte(key)}}}
@@ -118,11 +126,13 @@ func (session *Session) commitFence(key string) error {
 	if err == nil && !result.Outcome.IsCommitted() {
 		err = clienterror.NewAbort(node.Store(), result.Outcome, result.Position, nil, nil)
 	}
-	if err != nil || !session.isInTransaction() {
+	if err != nil || session.idempotency.key == "" {
 		return clienterror.ConvertInternalFailure(session.Context(), "the fence of the key", err)
 	}
-	session.request.fenceTime = time.Now()
-	// An earlier fence against the open transaction stays in force.
+	if session.isInTransaction() {
+		session.request.fenceTime = time.Now()
+	}
+	// An earlier fence against the session's attempt stays in force.
 	previous, err := node.Store().SnapshotAt(result.Height - 1)
 	if err != nil {
 		return err

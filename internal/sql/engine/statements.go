@@ -103,6 +103,7 @@ type preparedStatement struct {
 // Prepare implements wire.Session.
 func (session *Session) Prepare(text string) (wire.Statement, error) {
 	session.startStatement(text)
+	session.statement.isPrepare = true
 	prepared, err := session.prepareStatement(text)
 	return prepared, session.finishStatement(err)
 }
@@ -110,6 +111,7 @@ func (session *Session) Prepare(text string) (wire.Statement, error) {
 // RefusePrepare implements wire.Session.
 func (session *Session) RefusePrepare(text string, cause error) error {
 	session.startStatement(text)
+	session.statement.isPrepare = true
 	return session.finishStatement(session.settleRefusal(text, cause))
 }
 
