@@ -1,0 +1,56 @@
+package txn
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/base/bugtest"
+	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// A transaction of fittingRowCount rows needs a share of a pool of smallPoolBytes. One of oversizedRowCount rows exceeds it.
+const smallPoolBytes, fittingRowCount, oversizedRowCount = 1 << 20, 500, 10_000
+
+func insertRowSequence(transaction *Transaction, schema *table.Schema, rowCount int64) error {
+	for index := range rowCount {
+		key, zero := table.NewInt(100+index), table.NewInt(0)
+		if err := transaction.Insert(schema, []table.Value{key, zero, zero, zero, key}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func TestOversizedTransactionIsTooLargeWhileAnotherHoldsMemory(t *testing.T) {
+	database, options := newSeededDatabase(t), Options{MemoryPool: &memorybudget.Pool{Limit: smallPoolBytes}}
+	other, oversized := Begin(database.Store, options), Begin(database.Store, options)
+	defer other.Close()
+	defer oversized.Close()
+	require.NoError(t, insertRowSequence(other, database.schema, fittingRowCount))
+	violation := insertRowSequence(oversized, database.schema, oversizedRowCount)
+	if errors.Is(violation, ErrTransactionTooLarge) {
+		violation = nil
+	} else {
+		require.ErrorIs(t, violation, ErrOverloaded)
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/oversized-transaction-in-shared-pool.md", violation)
+}
+
+func TestUndoneStatementReleasesPoolMemory(t *testing.T) {
+	database, options := newSeededDatabase(t), Options{MemoryPool: &memorybudget.Pool{Limit: smallPoolBytes}}
+	undone, other := Begin(database.Store, options), Begin(database.Store, options)
+	defer undone.Close()
+	defer other.Close()
+	savepoint := undone.Savepoint()
+	require.ErrorIs(t, insertRowSequence(undone, database.schema, oversizedRowCount), ErrTransactionTooLarge)
+	undone.RollbackTo(savepoint)
+	require.Less(t, undone.estimateMemory(), int64(smallPoolBytes*3/4), "the retained reads must leave room for fittingRowCount rows")
+	violation := insertRowSequence(other, database.schema, fittingRowCount)
+	if violation != nil {
+		require.ErrorIs(t, violation, ErrOverloaded)
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/undone-statement-keeps-pool-memory.md", violation)
+}
