@@ -67,14 +67,21 @@ func TestClaimAcceptsTheTransactionsOwnLock(t *testing.T) {
 }
 
 func TestClaimAcceptsItsOwnLockBeforeARemoteLock(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		rows := f.listRows(stockColumn, 1)
-		holder, _, err := f.lockRows(txn.LockRequest{Rows: rows})
-		require.NoError(t, err)
-		f.config.Leader = &refusingLeader{fakeLeader: &f.leader, remoteLocks: rows}
-		_, err = holder.LockRows(t.Context(), txn.Progress{StatementNumber: 2}, txn.LockRequest{Rows: rows, Mode: txn.LockOrFail})
-		bugtest.ExpectFailure(t, "journal/bugs/claim-refuses-own-lock-across-nodes.md", err)
-	})
+	for _, mode := range []txn.LockMode{txn.LockOrFail, txn.LockOrSkip} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			rows := f.listRows(stockColumn, 1)
+			holder, _, err := f.lockRows(txn.LockRequest{Rows: rows})
+			require.NoError(t, err)
+			f.config.Leader = &refusingLeader{fakeLeader: &f.leader, remoteLocks: rows}
+			actual, violation := holder.LockRows(t.Context(), txn.Progress{StatementNumber: 2}, txn.LockRequest{Rows: rows, Mode: mode, Count: 1})
+			if violation == nil && len(actual) == 0 {
+				violation = fmt.Errorf("mode=%d returned no row", mode)
+			} else if violation == nil {
+				require.Equal(t, rows, actual)
+			}
+			bugtest.ExpectFailure(t, "journal/bugs/claim-refuses-own-lock-across-nodes.md", violation)
+		})
+	}
 }
 
 func TestLaterLockDoesNotSatisfyAClaim(t *testing.T) {

@@ -1,11 +1,13 @@
 package engine_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -68,6 +70,33 @@ func TestRollbackClearsTheKeyOfAFailedPrepare(t *testing.T) {
 	client.requireResult("affected 0", "ROLLBACK")
 	client.requireResult("affected 1", incrementText)
 	client.requireResult("2", selectAmount)
+}
+
+func TestFailedPrepareOfSeveralStatementsKeepsTheKey(t *testing.T) {
+	_, client := connectOrderClient(t, proof.FormatVersion)
+	for range 2 {
+		client.runRequest("payment")
+		_, err := client.conn.PrepareContext(t.Context(), incrementText+"; "+selectAmount)
+		require.Error(t, err)
+		client.requireResult("affected 1", incrementText)
+	}
+	var violation error
+	if amount := client.runStatement(selectAmount); amount != "1" {
+		violation = fmt.Errorf("amount=%s, expected 1", amount)
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/failed-prepare-clears-key.md", violation)
+}
+
+func TestUnrelatedWriteDoesNotCommitTheKeyOfAFailedPrepare(t *testing.T) {
+	_, client := connectOrderClient(t, proof.FormatVersion)
+	client.runRequest("payment")
+	client.requireResult("error 1064", invalidIncrement, "2000-01-01")
+	client.runStatement("UPDATE orders SET amount = 7 WHERE id = 1")
+	var violation error
+	if result := client.runRequest("payment", incrementText); result != "affected 1" {
+		violation = fmt.Errorf("the request's retry returned %q", result)
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/failed-prepare-clears-key.md", violation)
 }
 
 func TestRefusedPrepareDoesNotFenceItsOwnSession(t *testing.T) {
