@@ -59,12 +59,15 @@ func TestPartyMovesFromALaggingFollowerToAnotherFollower(t *testing.T) {
 			require.NoError(t, follower.store.AppendCommitted([]*proof.Batch{batch}, leader.store.Checkpoint()))
 		}
 	}
-	commitBatch(lagging, current)
+	// The node starts with the first batch. A slow delivery of it would count as a lag of whichever follower connected first.
+	node := network.startServer("party1-replica1")
+	commitBatch(lagging, current, node)
 	leader.startHeartbeats()
-	node := network.startServer("party1-replica1").startSubscriber()
+	node.startSubscriber()
 	waitUntil(t, "the source is log1", func() bool { return node.SourceName() == lagging.self.Name && node.isCurrentWith(leader) })
 	commitBatch(current)
-	waitUntil(t, "the node has the batch", func() bool { return node.isCurrentWith(leader) })
+	// The second stream can deliver the batch before the source changes.
+	waitUntil(t, "the node has the batch and has left log1", func() bool { return node.isCurrentWith(leader) && node.SourceName() != lagging.self.Name })
 	require.Equal(t, current.self.Name, node.SourceName())
 }
 
