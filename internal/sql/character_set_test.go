@@ -125,3 +125,9 @@ func TestBinaryConnectionComparesLiteralsAsBytes(t *testing.T) {
 	}
 	bugtest.ExpectFailure(t, "journal/bugs/binary-connection-collation-is-ignored.md", violation)
 }
+
+func TestBinaryIsNoValueOfAUserVariable(t *testing.T) {
+	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
+	assertStatementError(t, db, "SET @a := binary", "Error 1064")
+	assertStatementError(t, db, "SET @character_set_results = binary", "Error 1064")
+}

@@ -127,9 +127,28 @@ func TestDumpKeepsAViewWhoseTablesItCannotSelect(t *testing.T) {
 	defer loader.Close()
 	loader.SetMaxOpenConns(1)
 	sqltest.ExecuteAll(t, loader, dumpSettings)
+	assertStatementError(t, loader, "DROP VIEW totals", "Error 1142")
+	admin := node.OpenDB("")
+	admin.SetMaxOpenConns(1)
+	require.Equal(t, "0", sqltest.QueryText(t, admin, "SELECT total FROM totals"))
+	sqltest.ExecuteAll(t, admin, dumpSettings, "DROP TABLE parents", "DROP VIEW totals") // An absent table does not prevent the drop.
+}
+
+func TestReplacingDumpWithoutDeleteKeepsThePresentRows(t *testing.T) {
+	const creation = "CREATE TABLE items (id INT PRIMARY KEY)"
+	node := sqltest.NewNetwork(t, nil).StartNode(1, nil)
+	admin := node.OpenDB("")
+	sqltest.ExecuteAll(t, admin, creation, "INSERT INTO items VALUES (1)",
+		"CREATE USER loader IDENTIFIED BY 'test-password-1'", "GRANT DROP, CREATE, INSERT ON *.* TO loader")
+	loader, err := sql.Open("mysql", node.FormatDSN("loader", "test-password-1"))
+	require.NoError(t, err)
+	defer loader.Close()
+	loader.SetMaxOpenConns(1)
+	sqltest.ExecuteAll(t, loader, dumpSettings, "DROP TABLE items", creation)
+	assertStatementError(t, loader, "REPLACE INTO items VALUES (1)", "Error 1142")
 	var violation error
-	if _, err := loader.Exec("DROP VIEW totals"); err == nil {
-		_, violation = loader.Exec(creation)
+	if rowCount := sqltest.QueryText(t, admin, "SELECT COUNT(*) FROM items"); rowCount != "1" {
+		violation = fmt.Errorf("the table has %s rows, expected 1", rowCount)
 	}
 	bugtest.ExpectFailure(t, "journal/bugs/reload-empties-table-with-policy.md", violation)
 }

@@ -260,6 +260,8 @@ func TestViewOfAnEarlierReleaseAggregatesAndJoinsTwoCollations(t *testing.T) {
 		require.Equal(t, expected, sqltest.QueryText(t, fixture.db, "SELECT total FROM earlier"), clauses)
 		assertStatementError(t, fixture.db, "SELECT "+clauses, "Error 1267")
 	}
+	fixture.storeView("earlier", "SELECT (sku, 1) = (SELECT sku, 1 FROM stock) AS total FROM products", "")
+	require.Equal(t, "0", sqltest.QueryText(t, fixture.db, "SELECT total FROM earlier"), "a row subquery compares bytes")
 	fixture.storeView("earlier", "SELECT (SELECT MIN(LOWER(sku)) FROM products) = (SELECT MAX(sku) FROM stock) AS total", "")
 	assertStatementError(t, fixture.db, "SELECT total FROM earlier", "Error 1267")
 }
@@ -279,9 +281,5 @@ func TestViewOfTheSecondReleaseComparesBytesWithARowSubquery(t *testing.T) {
 	fixture := newViewFixture(t, "CREATE TABLE codes (id INT PRIMARY KEY, a VARCHAR(9) COLLATE utf8mb4_0900_ai_ci, b VARCHAR(9) COLLATE utf8mb4_general_ci)",
 		"INSERT INTO codes VALUES (1, 'a', 'A'), (2, 'a', 'a')")
 	fixture.storeView("earlier", "SELECT id FROM codes WHERE (a, id) = (SELECT b, id FROM codes other WHERE other.id = codes.id)", "")
-	var violation error
-	if rowCount := sqltest.QueryText(t, fixture.db, "SELECT COUNT(*) FROM earlier"); rowCount != "1" {
-		violation = fmt.Errorf("the view has %s rows, expected 1", rowCount)
-	}
-	bugtest.ExpectFailure(t, "journal/bugs/earlier-view-compares-row-subquery-differently.md", violation)
+	require.Equal(t, "| 2 |\n", formatRows(fixture.db.Query("SELECT id FROM earlier")))
 }

@@ -199,10 +199,9 @@ func (statement *Statement) scanText(ctx context.Context, text string, options O
 		case beforePrevious.matches("names") && first.matches("set") && current.matches("collate"):
 			// The grammar discards the collation of SET NAMES.
 			edits = append(edits, edit{current.offset, current.getEnd(), ", collation_connection ="})
-		case first.matches("set") && previous.text == "=" && current.matches("binary") && isAtAssignmentEnd(lexer) &&
-			beforePrevious.matchesAny(":", "character_set_client", "character_set_connection", "character_set_results", "collation_connection"):
-			// The grammar knows BINARY only as an operator, and not as the name of a character set.
-			edits = append(edits, edit{current.offset, current.getEnd(), "'binary'"})
+		case first.matches("set") && (previous.text != "@" || beforePrevious.text == "@") &&
+			current.matchesAny("character_set_client", "character_set_connection", "character_set_results", "collation_connection"):
+			edits = quoteAssignedBinary(edits, lexer)
 		case previous.matches("for") && current.matches("share"):
 			edits = append(edits, edit{previous.offset, previous.getEnd(), "LOCK IN"}, edit{current.getEnd(), current.getEnd(), " MODE"})
 		case current == first && first.matches("do"):
@@ -223,10 +222,18 @@ func (statement *Statement) scanText(ctx context.Context, text string, options O
 	return "", nil
 }
 
-// isAtAssignmentEnd takes a copy of the lexer, so it consumes no token.
-func isAtAssignmentEnd(lookahead lexer) bool {
-	next := lookahead.readToken()
-	return next.kind == tokenEnd || next.matchesAny(",", ";")
+// quoteAssignedBinary quotes BINARY if it is the whole value of an assignment, because the grammar knows it only as an operator.
+// lookahead is a copy of the lexer after the variable's name.
+func quoteAssignedBinary(edits []edit, lookahead lexer) []edit {
+	operator := lookahead.readToken()
+	if operator.text == ":" {
+		operator = lookahead.readToken()
+	}
+	value, next := lookahead.readToken(), lookahead.readToken()
+	if operator.text == "=" && value.matches("binary") && (next.kind == tokenEnd || next.matchesAny(",", ";")) {
+		return append(edits, edit{value.offset, value.getEnd(), "'binary'"})
+	}
+	return edits
 }
 
 func applyEdits(text string, start, end int, edits []edit) string {

@@ -56,6 +56,9 @@ func (subquery *Subquery) NewExpressions(operands ...*scalar.Expr) (expressions 
 		call.Type, call.Data = scalar.BooleanType.WithNullable(subquery.Test != nil && subquery.Test.Type.Nullable), SubqueryReference{Subquery: subquery}
 		return []*scalar.Expr{scalar.NewCall(call)}
 	}
+	if len(subquery.Columns) > 1 {
+		call.Name = scalar.NameRowSubquery
+	}
 	for index, column := range subquery.Columns {
 		call.Type, call.GuardScale, call.Data = column.Type.WithNullable(true).WithoutBoolean().WithoutDisplayWidth(), 0, SubqueryReference{subquery, index}
 		if column.HasGuardDigits() {

@@ -129,6 +129,9 @@ func chooseComparisonCollation(operands []*Expr) (table.Collation, error) {
 	merged, err := mergeCollations(operands)
 	if err == nil && merged.coercibility == coercibilityNone {
 		if column := findFirstTextColumn(operands); column != nil && column.AcceptsMixedCollations {
+			if slices.ContainsFunc(operands, isRowSubquery) {
+				return table.CollationBinary, nil // As in the second release.
+			}
 			return column.Collation, nil
 		}
 		first, last := operands[0].Type.getCollation(), operands[len(operands)-1].Type.getCollation()
@@ -140,11 +143,18 @@ func chooseComparisonCollation(operands []*Expr) (table.Collation, error) {
 // NameSubquery is the name of the OpCall that evaluates a subquery.
 const NameSubquery = "subquery"
 
+// NameRowSubquery replaces NameSubquery for each value of a subquery that returns a row.
+const NameRowSubquery = "row subquery"
+
+func isRowSubquery(operand *Expr) bool {
+	return operand.Op == OpCall && operand.Name == NameRowSubquery
+}
+
 // findFirstTextColumn returns the type of the leftmost column that gives operands their collation, or nil.
 // It skips subqueries, whose collation the second release ignored.
 func findFirstTextColumn(operands []*Expr) *Type {
 	for _, operand := range operands {
-		if !operand.Type.isIn(familyString) || operand.Type.Coercibility > CoercibilityColumn || operand.Op == OpCall && operand.Name == NameSubquery {
+		if !operand.Type.isIn(familyString) || operand.Type.Coercibility > CoercibilityColumn || operand.Op == OpCall && operand.Name == NameSubquery || isRowSubquery(operand) {
 			continue
 		} else if operand.Type.Coercibility == CoercibilityColumn && (operand.Type.AcceptsMixedCollations || operand.Op == OpColumn) {
 			return &operand.Type
