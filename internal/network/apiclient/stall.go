@@ -15,8 +15,8 @@ const DefaultStallTimeout = 2 * time.Minute
 // ErrStalled is wrapped by the error of a request that exceeded Client.StallTimeout.
 var ErrStalled = errors.New("the node is stalled")
 
-// errConnectionClosed replaces io.ErrUnexpectedEOF, which a decoder would report as truncated data.
-var errConnectionClosed = errors.New("the node closed the connection during its response")
+// ErrConnectionClosed replaces io.ErrUnexpectedEOF, which a decoder would report as truncated data.
+var ErrConnectionClosed = errors.New("the node closed the connection during its response")
 
 // timedBody cancels its request when one wait exceeds timeout.
 type timedBody struct {
@@ -40,7 +40,7 @@ func (body *timedBody) Read(buffer []byte) (count int, err error) {
 		return err
 	})
 	if errors.Is(err, io.ErrUnexpectedEOF) {
-		return count, errConnectionClosed
+		return count, ErrConnectionClosed
 	}
 	return count, err
 }

@@ -81,20 +81,24 @@ func (copier Copier) scrubStores(ctx context.Context, manifest Manifest, directo
 		return Summary{}, err
 	}
 	defer func() { err = errors.Join(err, copied.close()) }()
+	if err := copier.scrubOpenStores(ctx, manifest, copied); err != nil {
+		return Summary{}, err
+	}
+	return copied.createSummary(manifest)
+}
+
+func (copier Copier) scrubOpenStores(ctx context.Context, manifest Manifest, copied stores) error {
 	checkpoint := &manifest.Checkpoint.Checkpoint
 	for height := proof.Height(1); height <= checkpoint.Height; height++ {
 		copier.ReportProgress("checking the ledger: height %d of %d", height, checkpoint.Height)
 		if _, err := copied.ledger.VerifyBatch(height, checkpoint); err != nil || ctx.Err() != nil {
-			return Summary{}, errors.Join(err, ctx.Err())
+			return errors.Join(err, ctx.Err())
 		}
 	}
 	copier.ReportProgress("checking the state")
-	if err := copied.state.Scrub(state.ScrubHooks{
+	return copied.state.Scrub(state.ScrubHooks{
 		Throttle: func(func() error) error { return ctx.Err() }, Repair: func(damage *state.DamageError) error { return damage },
-	}); err != nil {
-		return Summary{}, err
-	}
-	return copied.createSummary(manifest)
+	})
 }
 
 // createSummary describes what manifest authenticates. An interrupted copy can leave the stores with more.
@@ -112,20 +116,34 @@ func (source stores) createSummary(manifest Manifest) (Summary, error) {
 	return summary, err
 }
 
-// VerifyBackup restores the backup into a temporary directory, which it then deletes.
+// VerifyBackup restores the backup into a temporary directory, which it then deletes. It also runs the scrub of
+// CreateBackup, because a restore recomputes most tree nodes instead of reading them.
 func (copier Copier) VerifyBackup(ctx context.Context, directory string) (Summary, error) {
 	scratchDirectory, err := os.MkdirTemp("", "vinterdb-backup-")
 	if err != nil {
 		return Summary{}, err
 	}
-	summary, err := copier.RestoreBackup(ctx, directory, scratchDirectory, proof.RoleReplica)
+	summary, err := copier.restoreStores(ctx, directory, scratchDirectory, proof.RoleReplica, func(manifest Manifest, source stores) error {
+		err := copier.scrubOpenStores(ctx, manifest, source)
+		if errors.Is(err, durable.ErrCorrupt) {
+			return fmt.Errorf("the backup in %s can be restored, but it is damaged and cannot be extended; back up to a new directory: %w", directory, err)
+		}
+		return err
+	})
 	return summary, errors.Join(err, os.RemoveAll(scratchDirectory))
 }
 
 // RestoreBackup fills the empty data directory of a stopped node. The copy becomes visible to
 // the node only once it is verified. A verifier gets the ledger only, because it may sign only what it has
 // replayed itself.
-func (copier Copier) RestoreBackup(ctx context.Context, directory, dataDirectory string, role proof.Role) (summary Summary, err error) {
+func (copier Copier) RestoreBackup(ctx context.Context, directory, dataDirectory string, role proof.Role) (Summary, error) {
+	return copier.restoreStores(ctx, directory, dataDirectory, role, func(Manifest, stores) error { return nil })
+}
+
+// restoreStores implements RestoreBackup. It calls checkSource after the copy, while the backup is still locked.
+func (copier Copier) restoreStores(
+	ctx context.Context, directory, dataDirectory string, role proof.Role, checkSource func(Manifest, stores) error,
+) (summary Summary, err error) {
 	if role == proof.RoleLog {
 		return Summary{}, errors.New("a log node is not restored from a backup: with an empty data_dir it copies the ledger from the other log nodes")
 	}
@@ -169,6 +187,9 @@ func (copier Copier) RestoreBackup(ctx context.Context, directory, dataDirectory
 		return Summary{}, err
 	}
 	if summary, err = copier.copyStores(ctx, manifest, source.openStream, stagingDirectory, partynode.StateDirectoryName); err != nil {
+		return Summary{}, err
+	}
+	if err := checkSource(manifest, source); err != nil {
 		return Summary{}, err
 	}
 	if err := node.MarkNewDirectory(vfs.Default, dataDirectory); err != nil {
@@ -257,7 +278,7 @@ func (copier Copier) copyStores(ctx context.Context, manifest Manifest, openStre
 		return Summary{}, err
 	}
 	defer func() { err = errors.Join(err, destination.close()) }()
-	readStream := func(name streamName, getHeight func() proof.Height, last proof.Height, consume func(io.Reader) error) error {
+	requestStream := func(name streamName, getHeight func() proof.Height, last proof.Height, consume func(io.Reader) error) error {
 		if getHeight() >= last {
 			return nil
 		}
@@ -273,6 +294,15 @@ func (copier Copier) copyStores(ctx context.Context, manifest Manifest, openStre
 			}
 			return stream.Read(buffer)
 		}), 1<<16))
+	}
+	// A node closes the connection at a height that it cannot read, and names the cause if a request starts there.
+	readStream := func(name streamName, getHeight func() proof.Height, last proof.Height, consume func(io.Reader) error) error {
+		for {
+			startHeight := getHeight()
+			if err := requestStream(name, getHeight, last, consume); !errors.Is(err, apiclient.ErrConnectionClosed) || getHeight() == startHeight {
+				return err
+			}
+		}
 	}
 
 	checkpoint := &manifest.Checkpoint.Checkpoint

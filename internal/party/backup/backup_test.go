@@ -330,3 +330,47 @@ func TestMissingPartOfABackupIsReportedAsCorruption(t *testing.T) {
 	require.ErrorIs(t, err, fs.ErrNotExist)
 	require.NotErrorIs(t, err, durable.ErrCorrupt)
 }
+
+func TestVerifyRefusesABackupThatCannotBeExtended(t *testing.T) {
+	f := newFixture(t)
+	const rowCount = 70 // A state stores no tree node for fewer than 32 records.
+	for range rowCount - 2 {
+		f.source.ExecuteStatements("INSERT INTO items (note) VALUES ('')")
+	}
+	f.insertCountersignedRow()
+	expected, err := f.CreateBackup(t.Context(), f.client, f.directory)
+	require.NoError(t, err)
+	actual, err := f.VerifyBackup(t.Context(), f.directory)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+
+	intact := os.DirFS(f.directory)
+	tableTree, resultTree := fmt.Sprintf("history/logs/table-%d.tree", catalog.FirstUserTableID), "history/logs/results.tree"
+	for _, damage := range []struct {
+		path      string
+		isMissing bool
+	}{{tableTree, true}, {tableTree, false}, {resultTree, true}, {resultTree, false}} {
+		f.directory = t.TempDir()
+		require.NoError(t, os.CopyFS(f.directory, intact))
+		if path := filepath.Join(f.directory, damage.path); damage.isMissing {
+			require.NoError(t, os.Remove(path))
+		} else {
+			statetest.EditFile(t, vfs.Default, path, statetest.FlipMiddleBit)
+		}
+		_, err = f.VerifyBackup(t.Context(), f.directory)
+		assert.ErrorIs(t, err, durable.ErrCorrupt, damage)
+		assert.ErrorContains(t, err, "can be restored", damage)
+		_, err = f.CreateBackup(t.Context(), f.client, f.directory)
+		assert.ErrorIs(t, err, durable.ErrCorrupt, damage)
+		assert.Equal(t, rowCount, f.countRestoredRows(), damage)
+	}
+}
+
+func TestRefusedStreamNamesTheCause(t *testing.T) {
+	f := newFixture(t)
+	for _, streamName := range []string{"ledger", "state"} {
+		_, err := f.client.OpenStream(t.Context(), http.MethodGet, "/v1/backup/"+streamName+"/9000-9000", nil)
+		require.ErrorAs(t, err, new(*apiclient.StatusError))
+		require.ErrorContains(t, err, "9000")
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
@@ -103,15 +104,43 @@ func Mount(runtime *node.Runtime, ledgerStore *ledger.Store, stateStore *state.S
 		httpapi.WriteJSON(response, http.StatusOK, manifest)
 	}))
 	for _, name := range []streamName{ledgerStream, stateStream} {
-		pattern := fmt.Sprintf("GET %s/%s/{heights}", httpPath, name)
-		runtime.HandleHTTP(pattern, httpapi.ScopeBackup, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-			var first, last proof.Height
-			if _, err := fmt.Sscanf(request.PathValue("heights"), "%d-%d", &first, &last); err != nil || first < 1 || first > last {
-				httpapi.WriteError(response, http.StatusBadRequest, fmt.Errorf("heights=%q, expected FIRST-LAST", request.PathValue("heights")))
-			} else if err := (stores{ledgerStore, stateStore}).writeStream(request.Context(), response, name, first, last); err != nil {
-				runtime.Logger.Warn("a backup stream ended early", "stream", name, "error", err)
-				panic(http.ErrAbortHandler)
-			}
-		}))
+		runtime.HandleHTTP(formatStreamPattern(name), httpapi.ScopeBackup, stores{ledgerStore, stateStore}.newStreamHandler(name, runtime.Logger))
 	}
+}
+
+func formatStreamPattern(name streamName) string {
+	return fmt.Sprintf("GET %s/%s/{heights}", httpPath, name)
+}
+
+// newStreamHandler reports a failure with an HTTP status if it precedes the first byte. After a later one it sends the
+// buffered heights and closes the connection, so that the client's next request starts at the failing height.
+func (source stores) newStreamHandler(name streamName, logger *slog.Logger) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		var first, last proof.Height
+		if _, err := fmt.Sscanf(request.PathValue("heights"), "%d-%d", &first, &last); err != nil || first < 1 || first > last {
+			httpapi.WriteError(response, http.StatusBadRequest, fmt.Errorf("heights=%q, expected FIRST-LAST", request.PathValue("heights")))
+			return
+		}
+		output := &trackingWriter{Writer: response}
+		err := source.writeStream(request.Context(), output, name, first, last)
+		if err == nil {
+			return
+		}
+		logger.Warn("a backup stream ended early", "stream", name, "error", err)
+		if output.hasWritten {
+			_ = http.NewResponseController(response).Flush() // The connection is closed in either case.
+			panic(http.ErrAbortHandler)
+		}
+		httpapi.WriteError(response, http.StatusServiceUnavailable, fmt.Errorf("the node cannot read its %s from height=%d: %w", name, first, err))
+	}
+}
+
+type trackingWriter struct {
+	io.Writer
+	hasWritten bool
+}
+
+func (writer *trackingWriter) Write(content []byte) (int, error) {
+	writer.hasWritten = true
+	return writer.Writer.Write(content)
 }
