@@ -1,10 +1,10 @@
 # A failed prepare cleared the idempotency key, so every retry wrote again
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Severity:** wrong answer
 - **Found by:** an independent model-run test of the transaction fixes.
 - **Symptom:** MariaDB Connector/J sends a statement as text if it cannot prepare it. Three attempts under one key subtracted an amount three times.
 - **Cause:** A failed `COM_STMT_PREPARE` counted as a failed write, which clears the key.
-- **Fix:** The key stays until the next write or `ROLLBACK`. On a pooled connection that write can be [unrelated](pooled-key-drops-write.md), so only a request record can confirm it as a repetition. An independent model-run check found two open cases, and no fix was attempted. A syntax error without a placeholder still clears the key, although a text with several statements then runs. And an unrelated write can now commit an unused key, so `LEDGER_OUTCOME` returns its receipt for the failed request; f416a5f cleared that key. Next: keep the key only for a statement that matches the text of the failed prepare.
-- **Cost:** Without a record, a repetition after a failed prepare gets error 1180. An application that abandons the request must roll back or clear the key, as after a failed read.
-- **Test:** `internal/sql/engine/idempotency_prepare_test.go`, with an expected failure for each open case.
+- **Fix:** The key stays, but commits only with the transaction in which the prepare failed, or after a text that is the failed one with literals for its placeholders, also as a rewritten batch. Any other commit gets error 1568. Dropping the key instead would be unsafe: a JDBC application that never sees the error may run another of its statements first. The rule also covers `PREPARE` and errors 1390 and 1637. A first fix kept the key for any next write, except after a syntax error without a placeholder. An independent model-run check found that a text with several statements then still lost the key, and that an [unrelated write](pooled-key-drops-write.md) committed it.
+- **Cost:** Without a record, a repetition after a failed prepare gets error 1180. Unless an application that abandons the request rolls back or clears the key, the connection's next write is refused. Only the first 512 tokens of the first 16 failed texts under a key are compared.
+- **Test:** `internal/sql/engine/idempotency_prepare_test.go` and `internal/sql/parse/text_pattern_test.go`.

@@ -43,6 +43,8 @@ func (session *Session) commitTransaction() error {
 	transaction := session.transaction
 	if transaction == nil || !transaction.HasWrites() {
 		return nil
+	} else if err := session.checkKeyOwnership(); err != nil {
+		return err
 	}
 	transaction.SetIdempotencyHeight(session.idempotency.height)
 	transaction.SetRequestRecord(session.encryptRequest())

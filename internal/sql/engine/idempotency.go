@@ -6,7 +6,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
@@ -29,10 +28,8 @@ type idempotencyState struct {
 	height proof.Height
 	// nextHeight replaces height once the client has to wait for a reply. Until then the write may have been
 	// sent together with the SET, any time after the connection's previous reply.
-	nextHeight proof.Height
-	// hasFailedPrepare says that a write statement could not be prepared under key. The next write is either
-	// the driver's fallback to the text protocol or, on a pooled connection, an unrelated request.
-	hasFailedPrepare bool
+	nextHeight     proof.Height
+	failedPrepares failedPrepares
 }
 
 // setIdempotencyKey sets the key of the next transaction that writes. An empty key removes it.
@@ -54,20 +51,24 @@ func (session *Session) setIdempotencyKey(key string) error {
 
 // updateIdempotencyKey runs at the end of every statement. text is the statement, and err its result.
 func (session *Session) updateIdempotencyKey(text string, err error) {
-	// A write that is rejected before it runs ends its key too, or the key would pass to an unrelated write.
-	if err != nil && parse.IsWriteStatement(text) {
-		switch {
-		// Without a placeholder, the text protocol has the same syntax error.
-		case session.statement.isPrepare && (strings.Contains(text, "?") || clienterror.Build(err).Code != sqlerror.CodeSyntax):
-			session.idempotency.hasFailedPrepare = true
-		case session.isInTransaction():
-			session.hasWriteStatement = true
-		default:
-			session.idempotency = idempotencyState{}
-		}
+	if err != nil && session.statement.isPrepare {
+		session.recordFailedPrepare(text)
+	} else if err != nil {
+		session.recordFailedStatement(text)
 	}
 	if (err != nil || session.conn.Status&wire.StatusMoreResults == 0) && !session.conn.HasBufferedInput() {
 		session.repliedHeight, session.idempotency.height = session.engine.node.Store().Height(), session.idempotency.nextHeight
+	}
+}
+
+// recordFailedStatement makes a write that is rejected before it runs end its key too, or the key would pass to an unrelated write.
+func (session *Session) recordFailedStatement(text string) {
+	switch {
+	case !parse.IsWriteStatement(text):
+	case session.isInTransaction():
+		session.hasWriteStatement = true
+	default:
+		session.idempotency = idempotencyState{}
 	}
 }
 
@@ -106,7 +107,7 @@ func (session *Session) settleKey(key string, cause error) (*earlierCommit, erro
 // settleRefusal returns the error for the statement text, which this node refuses with cause before executeRequest.
 // Another attempt may not have had that error.
 func (session *Session) settleRefusal(text string, cause error) error {
-	if session.idempotency.key == "" || !parse.IsWriteStatement(text) {
+	if session.idempotency.key == "" || isAttemptError(cause) || !parse.IsWriteStatement(text) {
 		return cause
 	}
 	earlier, err := session.settleKey(session.idempotency.key, cause)

@@ -1,13 +1,12 @@
 package engine_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -73,30 +72,61 @@ func TestRollbackClearsTheKeyOfAFailedPrepare(t *testing.T) {
 }
 
 func TestFailedPrepareOfSeveralStatementsKeepsTheKey(t *testing.T) {
-	_, client := connectOrderClient(t, proof.FormatVersion)
+	_, observer := connectOrderClient(t, proof.FormatVersion)
+	client := observer.connectClient("multiStatements=true")
 	for range 2 {
 		client.runRequest("payment")
 		_, err := client.conn.PrepareContext(t.Context(), incrementText+"; "+selectAmount)
 		require.Error(t, err)
-		client.requireResult("affected 1", incrementText)
+		require.NotContains(t, client.runStatement(incrementText+"; "+selectAmount), "error")
 	}
-	var violation error
-	if amount := client.runStatement(selectAmount); amount != "1" {
-		violation = fmt.Errorf("amount=%s, expected 1", amount)
-	}
-	bugtest.ExpectFailure(t, "journal/bugs/failed-prepare-clears-key.md", violation)
+	client.requireResult("1", selectAmount)
 }
 
+const unrelatedUpdate = "UPDATE orders SET amount = 7 WHERE id = 1"
+
 func TestUnrelatedWriteDoesNotCommitTheKeyOfAFailedPrepare(t *testing.T) {
-	_, client := connectOrderClient(t, proof.FormatVersion)
-	client.runRequest("payment")
-	client.requireResult("error 1064", invalidIncrement, "2000-01-01")
-	client.runStatement("UPDATE orders SET amount = 7 WHERE id = 1")
-	var violation error
-	if result := client.runRequest("payment", incrementText); result != "affected 1" {
-		violation = fmt.Errorf("the request's retry returned %q", result)
+	for _, text := range []string{
+		invalidIncrement, "UPDATE orders SET amount = 7 WHERE", selectAmount + "; " + incrementText,
+		"DELETE FROM payments WHERE id IN (?" + strings.Repeat(",?", 1<<16) + ")",
+	} {
+		_, client := connectOrderClient(t, proof.FormatVersion)
+		for _, testCase := range []struct{ setup, commit string }{{"", unrelatedUpdate}, {"BEGIN", "COMMIT"}, {"", "DROP TABLE payments"}} {
+			client.runRequest("payment")
+			_, err := client.conn.PrepareContext(t.Context(), text)
+			require.Error(t, err)
+			if testCase.setup != "" {
+				client.requireResult("affected 0", testCase.setup)
+				client.requireResult("affected 1", unrelatedUpdate)
+			}
+			client.requireResult("error 1568", testCase.commit)
+			client.requireResult("0,", "SELECT amount, @@idempotency_key FROM orders WHERE id = 1")
+		}
+		client.requireResult("affected 1", unrelatedUpdate)
+		require.Equal(t, "affected 1", client.runRequest("payment", incrementText))
+		client.requireResult("8", selectAmount)
 	}
-	bugtest.ExpectFailure(t, "journal/bugs/failed-prepare-clears-key.md", violation)
+}
+
+func TestOtherWritesOfARequestKeepTheKeyOfItsFailedPrepare(t *testing.T) {
+	for mode, lastStatement := range map[string]string{"BEGIN": "DO 1", "SET autocommit = 0": incrementText} {
+		_, client := connectOrderClient(t, proof.FormatVersion)
+		for range 2 {
+			client.runRequest("payment", mode)
+			client.requireResult("error 1064", invalidIncrement, "2000-01-01")
+			client.requireResult("affected 1", "UPDATE orders SET amount = amount + 1 WHERE id = 2")
+			require.NotContains(t, client.runStatement(lastStatement), "error")
+			client.requireResult("affected 0", "COMMIT")
+		}
+		client.requireResult("1", "SELECT amount FROM orders WHERE id = 2")
+	}
+}
+
+func TestUnrelatedWriteDoesNotCommitTheKeyOfAFailedNamedStatement(t *testing.T) {
+	_, client := connectOrderClient(t, proof.FormatVersion)
+	assert.Equal(t, "error 1064; error 1568", client.runRequest("prepare", "PREPARE deletion FROM 'DELETE FROM ?'", unrelatedUpdate))
+	assert.Equal(t, "affected 0; error 1210; 0", client.runRequest("execute",
+		"PREPARE deletion FROM 'DELETE FROM payments WHERE id = ?'", "EXECUTE deletion", "SELECT LENGTH(@@idempotency_key)"))
 }
 
 func TestRefusedPrepareDoesNotFenceItsOwnSession(t *testing.T) {
@@ -104,9 +134,11 @@ func TestRefusedPrepareDoesNotFenceItsOwnSession(t *testing.T) {
 		network, first := connectOrderClient(t, version)
 		require.NotContains(t, first.runRequest("payment", "BEGIN", oversizedInsert), "error")
 		limited := connectLimitedSibling(t, network)
-		limited.requireResult("affected 0", "SET @text = ?", "DELETE FROM payments WHERE id IN (1"+strings.Repeat(", 1", 30_000)+")")
+		// The padding makes the statement too long for the cache, so its plan counts toward the memory limit.
+		fallback := incrementText + " AND id IN (1" + strings.Repeat(", 1", 300) + ")"
+		limited.requireResult("affected 0", "SET @text = ?", fallback+strings.Repeat(" ", 90_000))
 		require.Equal(t, "error 3170", limited.runRequest("payment", "PREPARE deletion FROM @text"))
 		first.requireResult("error 1213", "COMMIT")
-		limited.requireResult("affected 1", incrementText)
+		limited.requireResult("affected 1", fallback)
 	}
 }

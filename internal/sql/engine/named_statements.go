@@ -25,12 +25,17 @@ func (session *Session) dropNamedStatement(name string) {
 	}
 }
 
-func (session *Session) prepareNamedStatement(tree *ast.Prepare) error {
+func (session *Session) prepareNamedStatement(tree *ast.Prepare) (err error) {
 	session.dropNamedStatement(tree.Name)
 	text := tree.Expr
 	if name, isVariable := strings.CutPrefix(text, "@"); isVariable {
 		text = session.userVariables[foldVariableName(name)].value.Text()
 	}
+	defer func() {
+		if err != nil {
+			session.recordFailedPrepare(text)
+		}
+	}()
 	size := session.namedStatementSize + len(strings.ToLower(tree.Name)) + len(text)
 	if err := wire.CheckPreparedLimits(len(session.namedStatements)+1, size); err != nil {
 		return err
@@ -48,12 +53,17 @@ func (session *Session) prepareNamedStatement(tree *ast.Prepare) error {
 	return nil
 }
 
-func (execution *execution) executeNamedStatement(tree *ast.Execute) error {
+func (execution *execution) executeNamedStatement(tree *ast.Execute) (err error) {
 	session := execution.session
 	prepared, err := session.findNamedStatement(tree.Name)
 	if err != nil {
 		return err
 	}
+	defer func() {
+		if err != nil {
+			session.recordFailedStatement(prepared.key.text)
+		}
+	}()
 	for _, name := range tree.VarList {
 		stored := session.userVariables[foldVariableName(strings.TrimPrefix(name, "@"))]
 		parameter := scalar.Parameter{Value: stored.value}

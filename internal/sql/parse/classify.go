@@ -11,16 +11,49 @@ var writeKeywords = []string{"INSERT", "REPLACE", "UPDATE", "DELETE", "LOAD", "B
 
 // IsWriteStatement reports whether the first keyword of text is that of a write. The rest of text may be invalid.
 func IsWriteStatement(text string) bool {
-	return slices.ContainsFunc(writeKeywords, newCursor(text, Options{}).current.matches)
+	return newCursor(text, Options{}).findWriteKeyword()
+}
+
+// HasWriteStatement is IsWriteStatement for any of the statements in text.
+func HasWriteStatement(text string, options Options) bool {
+	for cursor := newCursor(text, options); !cursor.isAtEnd(); cursor.advance() {
+		if cursor.findWriteKeyword() {
+			return true
+		}
+		cursor.skipToStatementEnd()
+	}
+	return false
+}
+
+func (cursor *cursor) findWriteKeyword() bool {
+	return slices.ContainsFunc(writeKeywords, cursor.current.matches)
+}
+
+func (cursor *cursor) isAtStatementEnd() bool { return cursor.isAtEnd() || cursor.current.text == ";" }
+
+func (cursor *cursor) skipToStatementEnd() {
+	for !cursor.isAtStatementEnd() {
+		cursor.advance()
+	}
+}
+
+// skipPastClosingParenthesis starts after the opening one.
+func (cursor *cursor) skipPastClosingParenthesis() {
+	for depth := 1; depth > 0 && !cursor.isAtStatementEnd(); {
+		switch cursor.advance().text {
+		case "(":
+			depth++
+		case ")":
+			depth--
+		}
+	}
 }
 
 // RedactFirstStatement returns the first statement of text, which may be invalid, or a placeholder if that can contain a password.
 func RedactFirstStatement(text string, options Options) string {
 	cursor := newCursor(text, options)
 	canDefineAccount := cursor.current.matchesAny("create", "alter", "grant", "set", "prepare")
-	for !cursor.isAtEnd() && cursor.current.text != ";" {
-		cursor.advance()
-	}
+	cursor.skipToStatementEnd()
 	if text = text[:cursor.current.offset]; canDefineAccount && passwordClause.MatchString(text) {
 		return "(account statement)"
 	}

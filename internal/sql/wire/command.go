@@ -40,7 +40,7 @@ type Session interface {
 	Query(text string) error
 	// Prepare parses a statement with placeholders.
 	Prepare(text string) (Statement, error)
-	// RefusePrepare replaces Prepare if the connection exceeds the limit that cause names. It returns the error for the client.
+	// RefusePrepare replaces or follows Prepare if the statement or the connection exceeds the limit that cause names. It returns the error for the client.
 	RefusePrepare(text string, cause error) error
 	// Reset restores the state that the session had after authentication, except
 	// for the default database.

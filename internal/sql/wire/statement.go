@@ -55,11 +55,11 @@ func (conn *Conn) prepareStatement(session Session, text string) error {
 	}
 	columns, parameterCount := statement.Columns(), statement.ParameterCount()
 	if max(parameterCount, len(columns)) > math.MaxUint16 {
-		return sqlerror.NewError(sqlerror.CodeTooManyPlaceholders, "Prepared statement has %d placeholders and %d columns; the limit of each is %d",
-			parameterCount, len(columns), math.MaxUint16)
+		return session.RefusePrepare(text, sqlerror.NewError(sqlerror.CodeTooManyPlaceholders, "Prepared statement has %d placeholders and %d columns; the limit of each is %d",
+			parameterCount, len(columns), math.MaxUint16))
 	}
 	if !conn.resizeStatementMemory(len(text)) {
-		return conn.newInputMemoryError()
+		return session.RefusePrepare(text, conn.newInputMemoryError())
 	}
 	id := conn.statements.addStatement(preparedStatement{Statement: statement, parameterCount: uint16(parameterCount), textSize: len(text)})
 	conn.preparedSize += len(text)
