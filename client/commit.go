@@ -103,7 +103,7 @@ func (c *Client) FindReceipt(ctx context.Context, key string) (receipt *Receipt,
 	return receipt, err
 }
 
-// findReceipt commits an empty transaction, which is not submitted and keeps the key, but reports an earlier use of it.
+// findReceipt commits an empty transaction, which is not submitted, but reports an earlier use of the key.
 func (s session) findReceipt(ctx context.Context) (*Receipt, error) {
 	result, err := s.sendCommit(ctx, "COMMIT")
 	return result.Receipt, markUnknownRetryable(err)
@@ -179,11 +179,16 @@ func (c *Client) lookUpOutcome(ctx context.Context, keyOrHash, sessionKey string
 func (c *Client) runWithKey(ctx context.Context, key string, attempt func(session) error) error {
 	return c.runWithRetries(ctx, c.writePool, func(conn session) error {
 		defer conn.Close()
-		if _, err := conn.ExecContext(ctx, "SET idempotency_key = ?", key); err != nil {
-			return conn.markRetryable(err)
+		if err := conn.setKey(ctx, key); err != nil {
+			return err
 		}
 		return attempt(conn)
 	})
+}
+
+func (s session) setKey(ctx context.Context, key string) error {
+	_, err := s.ExecContext(ctx, "SET idempotency_key = ?", key)
+	return s.markRetryable(err)
 }
 
 // sendCommit runs COMMIT or an autocommit write. The receipt is part of that statement's reply, so

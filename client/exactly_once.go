@@ -64,6 +64,10 @@ func (write *keyedWrite) runAttempt(ctx context.Context, conn session) (err erro
 			write.result, write.isReceiptOnly = Result{Receipt: receipt, WasCommittedEarlier: true}, true
 			return nil
 		}
+		// A node of the second release removes the key at the COMMIT of findReceipt.
+		if err := conn.setKey(ctx, write.key); err != nil {
+			return err
+		}
 	}
 	write.result, err = write.attempt(conn)
 	if write.isCallerKey && write.result.Receipt != nil {

@@ -34,10 +34,13 @@ func (l *loader) listBindings(ctx context.Context, firstHeight, lastHeight proof
 }
 
 // appendRevertedBindings adds the bindings that listBindings has missed in a range of heights. It reads the table's change list.
-func (l *loader) appendRevertedBindings(ctx context.Context, bindings []*source, firstHeight, lastHeight proof.Height) ([]*source, error) {
+// Unless hasSchemaEntries is set, any insert may have had another definition.
+func (l *loader) appendRevertedBindings(ctx context.Context, bindings []*source, firstHeight, lastHeight proof.Height, hasSchemaEntries bool) ([]*source, error) {
 	var heights []proof.Height
 	err := l.scanChanges(ctx, firstHeight, lastHeight, false, func(current *change) {
-		if current.operation == history.OperationAlterTable || current.operation == history.OperationReplaceTable {
+		isCandidate := current.operation == history.OperationAlterTable || current.operation == history.OperationReplaceTable ||
+			current.operation == history.OperationInsert && !hasSchemaEntries
+		if isCandidate && (len(heights) == 0 || heights[len(heights)-1] != current.height) {
 			heights = append(heights, current.height-1, current.height)
 		}
 	})

@@ -16,7 +16,13 @@ import (
 // the rows of state were discarded with the table's content, and that unique keys would reject any copy of them.
 func (l *loader) compareWithTable(ctx context.Context, state importState, bindings []*source, height proof.Height) (startsOver bool, err error) {
 	checksOverlap := l.hasKeylessRow && state.rowCount < l.rowCount
-	if checksOverlap && state.rowCount > 0 {
+	var hasSchemaEntries bool
+	if checksOverlap {
+		if hasSchemaEntries, err = l.hasSchemaEntries(ctx, height); err != nil {
+			return false, err
+		}
+	}
+	if checksOverlap && state.rowCount > 0 && hasSchemaEntries {
 		// An import's first run has accepted the older rows. Only rows that arrived later can come from another version of the file.
 		checksOverlap, err = l.hasLaterOperation(ctx, state, height, history.OperationInsert, history.OperationRenameTable)
 		if err != nil {
@@ -25,7 +31,7 @@ func (l *loader) compareWithTable(ctx context.Context, state importState, bindin
 	}
 	if checksOverlap {
 		// A row that was stored with a temporary default must be found too.
-		if bindings, err = l.appendRevertedBindings(ctx, bindings, state.first.Height, height); err != nil {
+		if bindings, err = l.appendRevertedBindings(ctx, bindings, state.first.Height, height, hasSchemaEntries); err != nil {
 			return false, err
 		}
 	}

@@ -63,6 +63,22 @@ type change struct {
 	texts          rowTexts
 }
 
+func (l *loader) formatChangesQuery(firstHeight, lastHeight proof.Height) string {
+	return fmt.Sprintf("SELECT * FROM LEDGER_CHANGES(%s, %d, %d)", parse.QuoteString(l.name.Database+"."+l.name.Table), firstHeight, lastHeight)
+}
+
+// hasSchemaEntries reports whether the node's change list includes schema statements. That of the second release
+// has only row versions, and lacks the columns ledger_table and ledger_details.
+func (l *loader) hasSchemaEntries(ctx context.Context, height proof.Height) (bool, error) {
+	rows, err := l.db.QueryAfter(ctx, height, l.formatChangesQuery(height, height)+" LIMIT 0")
+	if err != nil {
+		return false, fmt.Errorf("read the columns of the table's change list: %w", err)
+	}
+	defer rows.Close()
+	columns := rows.Columns()
+	return columns[len(columns)-1] != "ledger_new_row", nil
+}
+
 // scanChanges passes the table's changes in a range of heights to visit, oldest first. It reports the replacement of the
 // table by an empty one as OperationDropTable. Unless readsRows is set, a change has only its height, position and operation.
 func (l *loader) scanChanges(ctx context.Context, firstHeight, lastHeight proof.Height, readsRows bool, visit func(*change)) error {
@@ -74,7 +90,12 @@ func (l *loader) scanChanges(ctx context.Context, firstHeight, lastHeight proof.
 			aliases = append(aliases, formatAlias(ordinal))
 		}
 	}
-	aliases = append(aliases, "old_row", "new_row", "ledger_table", "details")
+	aliases = append(aliases, "old_row", "new_row")
+	if hasSchemaEntries, err := l.hasSchemaEntries(ctx, lastHeight); err != nil {
+		return err
+	} else if hasSchemaEntries {
+		aliases = append(aliases, "ledger_table", "details")
+	}
 	var current change
 	expressions, destinations := []string{"height", "ledger_position", "operation"}, []any{&current.height, &current.position, &current.operation}
 	if readsRows {
@@ -82,8 +103,7 @@ func (l *loader) scanChanges(ctx context.Context, firstHeight, lastHeight proof.
 		expressions = append(append(expressions, "old_row", "new_row"), columnExpressions...)
 		destinations, current.texts = append(append(destinations, &current.oldRow, &current.newRow), columnDestinations...), texts
 	}
-	query := fmt.Sprintf("SELECT %s FROM (SELECT * FROM LEDGER_CHANGES(%s, %d, %d)) AS changes (%s)",
-		strings.Join(expressions, ", "), parse.QuoteString(l.name.Database+"."+l.name.Table), firstHeight, lastHeight, strings.Join(aliases, ", "))
+	query := fmt.Sprintf("SELECT %s FROM (%s) AS changes (%s)", strings.Join(expressions, ", "), l.formatChangesQuery(firstHeight, lastHeight), strings.Join(aliases, ", "))
 	var truncation *change
 	err := l.scanQuery(ctx, lastHeight, query, destinations, func() {
 		if truncation != nil && current.operation != history.OperationCopy {

@@ -90,7 +90,7 @@ func Run(ctx context.Context, dsn string, file *io.SectionReader, options Option
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	db, err := openClient(ctx, dsn, options.retryTimeout)
+	db, err := openClient(ctx, dsn, options)
 	if err != nil {
 		return nil, err
 	}
@@ -118,17 +118,20 @@ func Run(ctx context.Context, dsn string, file *io.SectionReader, options Option
 	return report, nil
 }
 
-func openClient(ctx context.Context, dsn string, retryTimeout time.Duration) (*client.Client, error) {
+func openClient(ctx context.Context, dsn string, options Options) (*client.Client, error) {
 	config, err := mysql.ParseDSN(dsn)
 	if err != nil {
 		return nil, err
 	} else if config.Params == nil {
 		config.Params = map[string]string{}
 	}
+	if config.DBName == "" { // LEDGER_CHANGES of the second release needs a default database.
+		config.DBName, _ = table.SplitQualifiedName(options.Table, "")
+	}
 	config.ParseTime = false // Stored values are compared as text.
 	// An ID of 0 in the file must stay 0. The server is strict in every mode.
 	config.Params["sql_mode"] = "'NO_AUTO_VALUE_ON_ZERO'"
-	return client.Open(ctx, client.Config{DSNs: []string{config.FormatDSN()}, RetryTimeout: retryTimeout})
+	return client.Open(ctx, client.Config{DSNs: []string{config.FormatDSN()}, RetryTimeout: options.retryTimeout})
 }
 
 // target is the table that receives the rows.

@@ -26,6 +26,8 @@ type fixture struct {
 	db   *sql.DB
 	// dsnSuffix holds the parameters of the importer's DSN, with the leading "?".
 	dsnSuffix string
+	// proxyDSN, unless empty, replaces the node's DSN for the importer.
+	proxyDSN string
 	// user and password are the importer's.
 	user, password string
 }
@@ -51,7 +53,7 @@ func (f *fixture) queryText(query string) string { return sqltest.QueryText(f.t,
 
 func (f *fixture) importFile(content string, options Options) (*Report, error) {
 	options.Table, options.Progress, options.chunkRows = "t", cli.NewProgress(io.Discard), cmp.Or(options.chunkRows, 10)
-	return Run(f.ctx, f.node.FormatDSN(f.user, f.password)+f.dsnSuffix, io.NewSectionReader(strings.NewReader(content), 0, int64(len(content))), options)
+	return Run(f.ctx, cmp.Or(f.proxyDSN, f.node.FormatDSN(f.user, f.password))+f.dsnSuffix, io.NewSectionReader(strings.NewReader(content), 0, int64(len(content))), options)
 }
 
 func (f *fixture) requireImport(content string, options Options, expectedCount, expectedResumedCount int) *Report {
