@@ -19,6 +19,8 @@ import (
 // execution is the state of one running statement. It is pooled, so an idle connection holds none of it.
 type execution struct {
 	session *Session
+	// text starts with the statement as the client wrote it. reservePlan sets it.
+	text string
 	// For a statement without a template, template holds only the parameters.
 	template template.Template
 	scalar   scalar.Statement
@@ -82,6 +84,7 @@ func (execution *execution) release() {
 		return
 	}
 	execution.template.Reset()
+	execution.text = ""
 	if execution.write.Session != nil {
 		execution.write.Reset()
 	}
@@ -121,7 +124,7 @@ func (execution *execution) reserveMemory(size int) error {
 
 // reservePlan charges memory that all attempts at the statement text share.
 func (execution *execution) reservePlan(text string, size int) error {
-	execution.planBytes = int64(size)
+	execution.text, execution.planBytes = text, int64(size)
 	if err := execution.reserveMemory(size); err != nil {
 		return execution.session.settleRefusal(text, err)
 	}

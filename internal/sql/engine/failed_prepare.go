@@ -17,6 +17,8 @@ const maxFailedPrepareCount = 16
 type failedPrepares struct {
 	patterns    []parse.TextPattern
 	hasFallback bool
+	// refusalCode, unless 0, is an error that another attempt may not have. That attempt can then send other statements.
+	refusalCode sqlerror.Code
 }
 
 func (failed *failedPrepares) isEmpty() bool { return len(failed.patterns) == 0 }

@@ -63,6 +63,20 @@ func (execution *execution) computeFingerprint(cached *statement, file []byte) r
 	return requestrecord.Fingerprint(digest.Sum(buffer[:0]))
 }
 
+// computeRefusalFingerprint identifies the first statement of text, which was refused before it ran and may not have been parsed.
+func (session *Session) computeRefusalFingerprint(text string) requestrecord.Fingerprint {
+	digest, buffer := sha256.New(), []byte("refused statement")
+	digest.Write(buffer)
+	for token := range parse.SplitTokens(text, session.parserOptions) {
+		if token == ";" {
+			break
+		}
+		buffer = canon.AppendString(buffer[:0], token)
+		digest.Write(buffer)
+	}
+	return requestrecord.Fingerprint(digest.Sum(buffer[:0]))
+}
+
 // identifyTimeZone returns the offset of a fixed zone, which has several names, and the name of any other.
 func (session *Session) identifyTimeZone() table.Value {
 	zone := cmp.Or(session.timeZone, time.UTC)

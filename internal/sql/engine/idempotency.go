@@ -13,7 +13,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
-	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/txn"
@@ -61,17 +60,6 @@ func (session *Session) updateIdempotencyKey(text string, err error) {
 	}
 }
 
-// recordFailedStatement makes a write that is rejected before it runs end its key too, or the key would pass to an unrelated write.
-func (session *Session) recordFailedStatement(text string) {
-	switch {
-	case !parse.IsWriteStatement(text):
-	case session.isInTransaction():
-		session.hasWriteStatement = true
-	default:
-		session.idempotency = idempotencyState{}
-	}
-}
-
 // isAttemptError reports whether err describes only this attempt, and says nothing about the outcome of the request.
 func isAttemptError(err error) bool {
 	if err == nil {
@@ -102,19 +90,6 @@ func (session *Session) settleKey(key string, cause error) (*earlierCommit, erro
 			cmp.Or(clienterror.Translate(cause), errNothingToWrite), failure.Message)
 	}
 	return session.findEarlierCommit(key)
-}
-
-// settleRefusal returns the error for the statement text, which this node refuses with cause before executeRequest.
-// Another attempt may not have had that error.
-func (session *Session) settleRefusal(text string, cause error) error {
-	if session.idempotency.key == "" || isAttemptError(cause) || !parse.IsWriteStatement(text) {
-		return cause
-	}
-	earlier, err := session.settleKey(session.idempotency.key, cause)
-	if earlier != nil {
-		return earlier.newUncomparedError(cause)
-	}
-	return cmp.Or(err, cause)
 }
 
 var errNothingToWrite = errors.New("there was nothing to change")

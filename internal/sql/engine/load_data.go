@@ -25,7 +25,7 @@ func (execution *execution) executeLoadData(cached *statement, tree *ast.Load) (
 	var file []byte
 	if session.idempotency.key != "" && bool(tree.Local) {
 		if file, err = readFile(); sqlerror.HasCode(err, sqlerror.CodeLocalFileDisabled) {
-			return result, session.settleRefusal(cached.parsed.Text, err)
+			return result, session.settleRefusal(execution.text, err)
 		} else if err != nil {
 			return result, err
 		}

@@ -27,6 +27,7 @@ func (session *Session) dropNamedStatement(name string) {
 
 func (session *Session) prepareNamedStatement(tree *ast.Prepare) (err error) {
 	session.dropNamedStatement(tree.Name)
+	session.statement.isPrepare = true
 	text := tree.Expr
 	if name, isVariable := strings.CutPrefix(text, "@"); isVariable {
 		text = session.userVariables[foldVariableName(name)].value.Text()

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -95,6 +96,9 @@ func (earlier *earlierCommit) reportMismatch() error {
 		return sqlerror.NewError(sqlerror.CodeUnknownOutcome, "The idempotency key already committed at position %d, and nothing was written again. That transaction has no request record, "+
 			"and its writes do not show whether it was this request. If the key belongs to this request, LEDGER_OUTCOME returns its receipt", earlier.Position)
 	}
+	if earlier.record != nil && earlier.record.HasRefusedPrepare() {
+		return earlier.newUncomparedError(sqlerror.NewError(sqlerror.CodeUnknownOutcome, "its record lacks a statement that could not be prepared"))
+	}
 	relation := "was another request"
 	if earlier.record == nil {
 		relation = "has no record that shows it to be this request"
@@ -166,7 +170,7 @@ func (execution *execution) repeatStatement(cached *statement, fingerprint reque
 		if earlier.record == nil {
 			recorded, err = execution.deriveResult(cached, earlier)
 		} else {
-			recorded, err = session.matchStatement(fingerprint)
+			recorded, err = session.matchStatement(fingerprint, execution.text)
 		}
 		if err == nil && !isAuthorized {
 			return sqlerror.NewError(sqlerror.CodeUnknownOutcome, "The idempotency key already committed at position %d under another account, and nothing was written again. "+
@@ -200,7 +204,7 @@ func (execution *execution) repeatStatement(cached *statement, fingerprint reque
 }
 
 // matchStatement may skip recorded statements, which a client omits if it finds their rows.
-func (session *Session) matchStatement(fingerprint requestrecord.Fingerprint) (requestrecord.Statement, error) {
+func (session *Session) matchStatement(fingerprint requestrecord.Fingerprint, text string) (requestrecord.Statement, error) {
 	request, earlier, start := &session.request, session.request.earlier, 0
 	if count := len(earlier.matchedIndexes); count > 0 {
 		start = earlier.matchedIndexes[count-1] + 1
@@ -209,7 +213,10 @@ func (session *Session) matchStatement(fingerprint requestrecord.Fingerprint) (r
 			return requestrecord.Statement{}, earlier.newRecordedError(sqlerror.CodeTransactionTooLarge)
 		}
 	}
-	offset := slices.IndexFunc(earlier.record.Statements[start:], func(other requestrecord.Statement) bool { return other.Fingerprint == fingerprint })
+	getRefusalFingerprint := sync.OnceValue(func() requestrecord.Fingerprint { return session.computeRefusalFingerprint(text) })
+	offset := slices.IndexFunc(earlier.record.Statements[start:], func(other requestrecord.Statement) bool {
+		return other.Fingerprint == fingerprint || other.ErrorCode != 0 && other.Fingerprint == getRefusalFingerprint()
+	})
 	if offset < 0 {
 		return requestrecord.Statement{}, earlier.reportMismatch()
 	}

@@ -65,9 +65,8 @@ func (execution *execution) executeRequest(cached *statement, file []byte, run f
 		result, err := run()
 		request.hasUnrecordedStatement = session.isInTransaction()
 		return result, err
-	} else if len(request.statements) == MaxRequestStatements {
-		request.countRefusal()
-		return dml.Result{}, sqlerror.NewError(sqlerror.CodeTransactionTooLarge, "A transaction with an idempotency key can run %d write statements", MaxRequestStatements)
+	} else if err := request.checkStatementCount(); err != nil {
+		return dml.Result{}, err
 	}
 	request.file = file
 	fingerprint := execution.computeFingerprint(cached, file)
@@ -77,9 +76,8 @@ func (execution *execution) executeRequest(cached *statement, file []byte, run f
 	} else if earlier != nil {
 		return execution.repeatStatement(cached, fingerprint, earlier)
 	}
-	if session.transaction != nil && !session.isReadOnly() && session.transaction.GetFreeBytes() < session.computeRecordSize() {
-		request.countRefusal()
-		return dml.Result{}, sqlerror.NewError(sqlerror.CodeTransactionTooLarge, "The transaction has no room to record another write statement under its idempotency key")
+	if err := session.checkRecordSpace(); err != nil {
+		return dml.Result{}, err
 	}
 	if session.commitsAlone(cached) {
 		request.running, request.runningFingerprint = execution, fingerprint
@@ -97,10 +95,32 @@ func (execution *execution) executeRequest(cached *statement, file []byte, run f
 		}
 	}
 	if session.isInTransaction() {
-		request.key, request.statements = key, append(request.statements, execution.describeStatement(fingerprint, cause))
-		request.statementBytes += request.statements[len(request.statements)-1].ComputeEncodedSize()
+		session.addRequestStatement(execution.describeStatement(fingerprint, cause))
 	}
 	return result, cause
+}
+
+func (request *requestState) checkStatementCount() error {
+	if len(request.statements) < MaxRequestStatements {
+		return nil
+	}
+	request.countRefusal()
+	return sqlerror.NewError(sqlerror.CodeTransactionTooLarge, "A transaction with an idempotency key can run %d write statements", MaxRequestStatements)
+}
+
+// checkRecordSpace counts a refusal and fails unless the request record can take another statement.
+func (session *Session) checkRecordSpace() error {
+	if session.transaction == nil || session.isReadOnly() || session.transaction.GetFreeBytes() >= session.computeRecordSize() {
+		return session.request.checkStatementCount()
+	}
+	session.request.countRefusal()
+	return sqlerror.NewError(sqlerror.CodeTransactionTooLarge, "The transaction has no room to record another write statement under its idempotency key")
+}
+
+func (session *Session) addRequestStatement(added requestrecord.Statement) {
+	request := &session.request
+	request.key, request.statements = session.idempotency.key, append(request.statements, added)
+	request.statementBytes += added.ComputeEncodedSize()
 }
 
 // executeStandaloneRequest is executeRequest for a statement that cannot be part of a transaction.
@@ -151,6 +171,9 @@ func (session *Session) encryptRequest() []byte {
 	record := requestrecord.Record{User: session.userName, Statements: request.statements}
 	if request.running != nil {
 		record.IsAutocommit, record.Statements = true, []requestrecord.Statement{request.running.describeStatement(request.runningFingerprint, nil)}
+	}
+	if code := session.idempotency.failedPrepares.refusalCode; code != 0 {
+		record.AddRefusedPrepare(code)
 	}
 	return session.engine.requestCipher.Encrypt(key, &record)
 }

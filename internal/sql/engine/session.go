@@ -80,7 +80,7 @@ type statementState struct {
 	// commit is set if the statement ended a transaction that may have written.
 	commit    Commit
 	hasCommit bool
-	// isPrepare is set for COM_STMT_PREPARE, which does not run the statement.
+	// isPrepare is set for COM_STMT_PREPARE and PREPARE, which do not run the statement.
 	isPrepare bool
 }
 

@@ -8,6 +8,7 @@ import (
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/sql/requestrecord"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
@@ -107,6 +108,9 @@ func (comparison bodyComparison) deriveWriteResult(cached *statement) (derived r
 		if other, err = comparison.matchAfterOmittedInserts(cached); other.level == matchShown {
 			match = other
 		}
+	}
+	if err == nil && match.level == matchRefuted && !comparison.isAutocommit && comparison.usedBytes > memorybudget.UncountedBytes {
+		earlier.isAmbiguous = true // The first attempt may have continued after error 3170.
 	}
 	if err != nil {
 		return derived, err

@@ -7,17 +7,25 @@ import (
 
 var passwordClause = regexp.MustCompile(`(?i)\bidentified\b|\bset\s+password\b`)
 
-var writeKeywords = []string{"INSERT", "REPLACE", "UPDATE", "DELETE", "LOAD", "BATCH", "CREATE", "ALTER", "DROP", "RENAME", "TRUNCATE"}
+var (
+	rowWriteKeywords = []string{"INSERT", "REPLACE", "UPDATE", "DELETE", "LOAD"}
+	writeKeywords    = slices.Concat(rowWriteKeywords, []string{"BATCH", "CREATE", "ALTER", "DROP", "RENAME", "TRUNCATE"})
+)
 
-// IsWriteStatement reports whether the first keyword of text is that of a write. The rest of text may be invalid.
+// IsWriteStatement reports whether the main keyword of text is that of a write. The rest of text may be invalid.
 func IsWriteStatement(text string) bool {
-	return newCursor(text, Options{}).findWriteKeyword()
+	return newCursor(text, Options{}).findMainKeyword().matchesAny(writeKeywords...)
+}
+
+// IsRowWriteStatement is IsWriteStatement for the writes that can be part of a transaction.
+func IsRowWriteStatement(text string) bool {
+	return newCursor(text, Options{}).findMainKeyword().matchesAny(rowWriteKeywords...)
 }
 
 // HasWriteStatement is IsWriteStatement for any of the statements in text.
 func HasWriteStatement(text string, options Options) bool {
 	for cursor := newCursor(text, options); !cursor.isAtEnd(); cursor.advance() {
-		if cursor.findWriteKeyword() {
+		if cursor.findMainKeyword().matchesAny(writeKeywords...) {
 			return true
 		}
 		cursor.skipToStatementEnd()
@@ -25,8 +33,20 @@ func HasWriteStatement(text string, options Options) bool {
 	return false
 }
 
-func (cursor *cursor) findWriteKeyword() bool {
-	return slices.ContainsFunc(writeKeywords, cursor.current.matches)
+// findMainKeyword advances to the first token of a statement after its WITH clause.
+func (cursor *cursor) findMainKeyword() token {
+	if !cursor.current.matches("WITH") {
+		return cursor.current
+	}
+	for !cursor.isAtStatementEnd() {
+		if cursor.advance().text != "(" {
+			continue
+		}
+		if cursor.skipPastClosingParenthesis(); !cursor.current.matchesAny("AS", ",") {
+			break
+		}
+	}
+	return cursor.current
 }
 
 func (cursor *cursor) isAtStatementEnd() bool { return cursor.isAtEnd() || cursor.current.text == ";" }

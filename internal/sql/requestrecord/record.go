@@ -3,6 +3,8 @@
 package requestrecord
 
 import (
+	"slices"
+
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/canon"
@@ -33,6 +35,18 @@ type Statement struct {
 	Result        dml.Result
 	// RefusedCount is the number of write statements directly after this one that failed because the record had no room for them.
 	RefusedCount uint64
+}
+
+// AddRefusedPrepare ends the record with a write statement that the node refused to prepare.
+// Its parameters are unknown, so its fingerprint is zero.
+func (record *Record) AddRefusedPrepare(code sqlerror.Code) {
+	record.Statements = append(slices.Clip(record.Statements), Statement{ErrorCode: code})
+}
+
+// HasRefusedPrepare reports whether the record has the statement of AddRefusedPrepare.
+func (record *Record) HasRefusedPrepare() bool {
+	count := len(record.Statements)
+	return count > 0 && record.Statements[count-1].Fingerprint == Fingerprint{}
 }
 
 func (record *Record) appendEncoding(buffer []byte) []byte {
