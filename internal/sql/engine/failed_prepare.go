@@ -17,17 +17,18 @@ const maxFailedPrepareCount = 16
 type failedPrepares struct {
 	patterns    []parse.TextPattern
 	hasFallback bool
-	// refusalCode, unless 0, is an error that another attempt may not have. That attempt can then send other statements.
-	refusalCode sqlerror.Code
 }
 
 func (failed *failedPrepares) isEmpty() bool { return len(failed.patterns) == 0 }
 
 func (session *Session) recordFailedPrepare(text string) {
-	failed := &session.idempotency.failedPrepares
-	if session.idempotency.key == "" || !parse.HasWriteStatement(text, session.parserOptions) {
-		return
+	if session.idempotency.key != "" && parse.HasWriteStatement(text, session.parserOptions) {
+		session.addFailedPrepare(text)
 	}
+}
+
+func (session *Session) addFailedPrepare(text string) {
+	failed := &session.idempotency.failedPrepares
 	if len(failed.patterns) < maxFailedPrepareCount {
 		failed.patterns = append(failed.patterns, parse.NewTextPattern(text, session.parserOptions))
 	}
@@ -47,6 +48,6 @@ func (session *Session) checkKeyOwnership() error {
 	if failed := &session.idempotency.failedPrepares; failed.isEmpty() || failed.hasFallback || session.hasFailedPrepare {
 		return nil
 	}
-	return sqlerror.NewError(sqlerror.CodeTransactionInProgress, "The idempotency key %.100q was set for another statement, which could not be prepared. "+
+	return sqlerror.NewError(sqlerror.CodeTransactionInProgress, "The idempotency key %.100q was set for another statement, which could not be received or prepared. "+
 		"Nothing was written, and the key is cleared. Run the transaction again; if it needs a key, set that after preparing", session.idempotency.key)
 }

@@ -29,6 +29,8 @@ type idempotencyState struct {
 	// sent together with the SET, any time after the connection's previous reply.
 	nextHeight     proof.Height
 	failedPrepares failedPrepares
+	// omittedErrorCode, unless 0, is the error of a write statement that the request record omits, and that may succeed in another attempt.
+	omittedErrorCode sqlerror.Code
 }
 
 // setIdempotencyKey sets the key of the next transaction that writes. An empty key removes it.

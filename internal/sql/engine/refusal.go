@@ -6,7 +6,26 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/requestrecord"
+	"github.com/vinterhall/vinterdb/internal/sql/wire"
 )
+
+// RefuseCommand implements wire.Session.
+func (session *Session) RefuseCommand(command wire.RefusedCommand, cause error) error {
+	session.startStatement(command.Text)
+	session.statement.isPrepare = command.IsPrepare
+	// finishStatement handles a text that starts with a write. One that may have a write elsewhere counts as a failed prepare.
+	switch {
+	case session.idempotency.key == "" || parse.IsWriteStatement(command.Text):
+	case command.IsTruncated && (session.conn.AllowsMultiStatements() || !parse.IsSelectStatement(command.Text)):
+		session.addFailedPrepare(command.Text)
+	default:
+		session.recordFailedPrepare(command.Text)
+	}
+	if session.idempotency.key != "" && isAttemptError(cause) && !parse.IsSelectStatement(command.Text) {
+		session.idempotency.omittedErrorCode = clienterror.Build(cause).Code
+	}
+	return session.finishStatement(cause)
+}
 
 // settleRefusal returns the error for the statement text, which this node refuses with cause before executeRequest.
 // Another attempt may not have that error, so a transaction that continues records it.
@@ -28,7 +47,7 @@ func (session *Session) settleRefusal(text string, cause error) error {
 		}
 	}
 	if session.statement.isPrepare {
-		session.idempotency.failedPrepares.refusalCode = code
+		session.idempotency.omittedErrorCode = code
 	}
 	return cmp.Or(err, cause)
 }

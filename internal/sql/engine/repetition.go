@@ -96,8 +96,8 @@ func (earlier *earlierCommit) reportMismatch() error {
 		return sqlerror.NewError(sqlerror.CodeUnknownOutcome, "The idempotency key already committed at position %d, and nothing was written again. That transaction has no request record, "+
 			"and its writes do not show whether it was this request. If the key belongs to this request, LEDGER_OUTCOME returns its receipt", earlier.Position)
 	}
-	if earlier.record != nil && earlier.record.HasRefusedPrepare() {
-		return earlier.newUncomparedError(sqlerror.NewError(sqlerror.CodeUnknownOutcome, "its record lacks a statement that could not be prepared"))
+	if earlier.record != nil && earlier.record.IsIncomplete() {
+		return earlier.newUncomparedError(sqlerror.NewError(sqlerror.CodeUnknownOutcome, "its record omits a statement that a node refused"))
 	}
 	relation := "was another request"
 	if earlier.record == nil {

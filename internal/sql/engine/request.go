@@ -84,6 +84,9 @@ func (execution *execution) executeRequest(cached *statement, file []byte, run f
 	}
 	result, cause := run()
 	request.running = nil
+	if isAttemptError(cause) && session.isInTransaction() && !errors.Is(cause, errInvalidTemplate) {
+		session.idempotency.omittedErrorCode = clienterror.Build(cause).Code
+	}
 	if isAttemptError(cause) || session.statement.commit.Position != 0 {
 		return result, cause
 	}
@@ -172,8 +175,8 @@ func (session *Session) encryptRequest() []byte {
 	if request.running != nil {
 		record.IsAutocommit, record.Statements = true, []requestrecord.Statement{request.running.describeStatement(request.runningFingerprint, nil)}
 	}
-	if code := session.idempotency.failedPrepares.refusalCode; code != 0 {
-		record.AddRefusedPrepare(code)
+	if code := session.idempotency.omittedErrorCode; code != 0 {
+		record.MarkIncomplete(code)
 	}
 	return session.engine.requestCipher.Encrypt(key, &record)
 }

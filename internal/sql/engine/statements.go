@@ -162,6 +162,8 @@ func (prepared *preparedStatement) loadStatement(execution *execution) *statemen
 	return cached
 }
 
+func (prepared *preparedStatement) GetText() string { return prepared.key.text }
+
 func (prepared *preparedStatement) ParameterCount() int { return prepared.parameterCount }
 
 func (prepared *preparedStatement) Columns() []wire.Column { return prepared.columns }

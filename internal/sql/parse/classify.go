@@ -22,6 +22,11 @@ func IsRowWriteStatement(text string) bool {
 	return newCursor(text, Options{}).findMainKeyword().matchesAny(rowWriteKeywords...)
 }
 
+// IsSelectStatement reports whether the main keyword of text is SELECT.
+func IsSelectStatement(text string) bool {
+	return newCursor(text, Options{}).findMainKeyword().matches("SELECT")
+}
+
 // HasWriteStatement is IsWriteStatement for any of the statements in text.
 func HasWriteStatement(text string, options Options) bool {
 	for cursor := newCursor(text, options); !cursor.isAtEnd(); cursor.advance() {

@@ -37,14 +37,13 @@ type Statement struct {
 	RefusedCount uint64
 }
 
-// AddRefusedPrepare ends the record with a write statement that the node refused to prepare.
-// Its parameters are unknown, so its fingerprint is zero.
-func (record *Record) AddRefusedPrepare(code sqlerror.Code) {
+// MarkIncomplete ends the record with a zero fingerprint, which stands for omitted statements. The last one failed with code.
+func (record *Record) MarkIncomplete(code sqlerror.Code) {
 	record.Statements = append(slices.Clip(record.Statements), Statement{ErrorCode: code})
 }
 
-// HasRefusedPrepare reports whether the record has the statement of AddRefusedPrepare.
-func (record *Record) HasRefusedPrepare() bool {
+// IsIncomplete reports whether MarkIncomplete was called.
+func (record *Record) IsIncomplete() bool {
 	count := len(record.Statements)
 	return count > 0 && record.Statements[count-1].Fingerprint == Fingerprint{}
 }

@@ -42,11 +42,21 @@ type Session interface {
 	Prepare(text string) (Statement, error)
 	// RefusePrepare replaces or follows Prepare if the statement or the connection exceeds the limit that cause names. It returns the error for the client.
 	RefusePrepare(text string, cause error) error
+	// RefuseCommand replaces Query, Prepare or Statement.Execute if the command's input has the error cause. It returns the error for the client.
+	RefuseCommand(command RefusedCommand, cause error) error
 	// Reset restores the state that the session had after authentication, except
 	// for the default database.
 	Reset() error
 	// Close releases the session when the connection ends.
 	Close()
+}
+
+// RefusedCommand describes the statement of a command that does not run.
+type RefusedCommand struct {
+	Text string
+	// IsTruncated says that Text is only a prefix, which may be empty.
+	IsTruncated bool
+	IsPrepare   bool
 }
 
 // Serve runs the handshake and then executes commands until the client
@@ -130,14 +140,14 @@ func (conn *Conn) runCommand(session Session) error {
 		// The command has no response, and the statement must not run with a part of its parameter.
 		return conn.failStream(err)
 	} else if err != nil {
-		return err
+		return conn.refuseCommand(payload, true, err)
 	}
 	conn.stalls.beginWait(waitNone)
 	reader := payloadReader{remaining: payload}
 	command := reader.readFixed(1)
 	hasText := command == commandQuery || command == commandPrepare || command == commandInitDatabase
 	if err := checkASCII(reader.remaining, hasText && conn.InputEncoding.requiresASCIIInput()); err != nil {
-		return err
+		return conn.refuseCommand(payload, false, err)
 	}
 	switch command {
 	case commandQuery:
@@ -177,6 +187,19 @@ func (conn *Conn) runCommand(session Session) error {
 		return sqlerror.NewError(sqlerror.CodeUnknownCommand, "Protocol command 0x%02x is not supported", command)
 	}
 	return nil
+}
+
+// refuseCommand returns the error for payload, and informs the session if that is a statement.
+func (conn *Conn) refuseCommand(payload []byte, isTruncated bool, cause error) error {
+	reader := payloadReader{remaining: payload}
+	switch command := reader.readFixed(1); command {
+	case commandQuery, commandPrepare:
+		return conn.session.RefuseCommand(RefusedCommand{Text: string(reader.remaining), IsTruncated: isTruncated, IsPrepare: command == commandPrepare}, cause)
+	case commandExecute:
+		statement, _ := conn.findStatement(&reader) // cause takes precedence.
+		return conn.refuseExecution(statement, cause)
+	}
+	return cause
 }
 
 func (conn *Conn) closeSession() {

@@ -94,8 +94,11 @@ func (conn *Conn) CountsFoundRows() bool { return conn.hasCapability(clientFound
 
 func (conn *Conn) hasCapability(flag capability) bool { return conn.capabilities&flag != 0 }
 
+// skippedPrefixSize is the number of bytes that readPacket returns of a packet that it refuses.
+const skippedPrefixSize = 1 << 10
+
 // readPacket returns the next payload, which is valid until the next call. A
-// packet that exceeds maxPacketSize or the input memory is skipped, and yields its first byte and *sqlerror.Error.
+// packet that exceeds maxPacketSize or the input memory is skipped, and yields its prefix and *sqlerror.Error.
 func (conn *Conn) readPacket() ([]byte, error) {
 	conn.input = conn.input[:0]
 	packetSize, isSkipped := 0, false
@@ -116,7 +119,7 @@ func (conn *Conn) readPacket() ([]byte, error) {
 		}
 		start, storedSize := len(conn.input), frameSize
 		if isSkipped {
-			storedSize = min(frameSize, 1)
+			storedSize = min(frameSize, max(skippedPrefixSize-start, 0))
 		}
 		_, _ = conn.reader.Discard(headerSize) // Peek has buffered it.
 		conn.input = slices.Grow(conn.input, storedSize)[:start+storedSize]
@@ -127,10 +130,10 @@ func (conn *Conn) readPacket() ([]byte, error) {
 			return nil, conn.failStream(err)
 		}
 	}
-	if packetSize > conn.maxPacketSize {
-		return conn.input[:1], conn.newPacketSizeError(packetSize)
+	if prefix := conn.input[:min(len(conn.input), skippedPrefixSize)]; packetSize > conn.maxPacketSize {
+		return prefix, conn.newPacketSizeError(packetSize)
 	} else if isSkipped {
-		return conn.input[:1], conn.newInputMemoryError()
+		return prefix, conn.newInputMemoryError()
 	}
 	return conn.input, nil
 }

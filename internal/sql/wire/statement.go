@@ -15,6 +15,8 @@ const (
 
 // Statement is a prepared statement.
 type Statement interface {
+	// GetText returns the argument of Session.Prepare.
+	GetText() string
 	// ParameterCount returns the number of placeholders.
 	ParameterCount() int
 	// Columns returns the expected result columns, or nil if there is no result set.
@@ -101,27 +103,35 @@ func (conn *Conn) findStatement(reader *payloadReader) (*preparedStatement, erro
 func (conn *Conn) executeStatement(reader *payloadReader) error {
 	statement, err := conn.findStatement(reader)
 	if err != nil {
-		return err
+		return conn.refuseExecution(statement, err)
 	}
 	defer conn.clearLongData(statement)
 	// A server may decline to open the cursor that the flags request; the client
 	// then reads the complete result set.
 	reader.readBytes(5) // cursor flags and iteration count
 	if statement.longDataErr != nil {
-		return statement.longDataErr
+		return conn.refuseExecution(statement, statement.longDataErr)
 	}
 	conn.parameters, err = statement.decodeParameters(reader, conn.parameters[:0])
 	if err != nil {
-		return err
+		return conn.refuseExecution(statement, err)
 	}
 	defer clear(conn.parameters)
 	for _, parameter := range conn.parameters {
 		if err := checkASCII(parameter.Bytes, conn.InputEncoding.requiresASCIIInput() && parameter.Kind == ParameterString); err != nil {
-			return err
+			return conn.refuseExecution(statement, err)
 		}
 	}
 	conn.result.isBinary = true
 	return statement.Execute(conn.parameters)
+}
+
+// refuseExecution takes a nil statement for an unknown ID.
+func (conn *Conn) refuseExecution(statement *preparedStatement, cause error) error {
+	if statement == nil {
+		return conn.session.RefuseCommand(RefusedCommand{IsTruncated: true}, cause)
+	}
+	return conn.session.RefuseCommand(RefusedCommand{Text: statement.GetText()}, cause)
 }
 
 func (conn *Conn) storeLongData(reader *payloadReader) {

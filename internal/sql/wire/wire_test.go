@@ -44,6 +44,10 @@ func (session echoSession) Prepare(text string) (Statement, error) {
 
 func (echoSession) RefusePrepare(_ string, cause error) error { return cause }
 
+func (echoSession) RefuseCommand(_ RefusedCommand, cause error) error { return cause }
+
+func (echoSession) GetText() string { return "" }
+
 func (session echoSession) Query(text string) error {
 	conn := session.conn
 	if strings.HasPrefix(text, "Reader::") {
