@@ -5,11 +5,20 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stretchr/testify/assert"
+
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
 	"github.com/vinterhall/vinterdb/test/fault/history"
 )
+
+// refusedLookup is a lookup by hash that a node refused for lack of history, with its pruned height after the refusal.
+type refusedLookup struct {
+	transaction  *history.Transaction
+	nodeName     string
+	prunedHeight uint64
+}
 
 // listLookupsThatNeedVerifier returns the pending lookups by hash that replica refuses because it has pruned history
 // and its party's verifier is impaired. They can settle only after the fault.
@@ -24,9 +33,12 @@ func (r *round) listLookupsThatNeedVerifier(replica cluster.Node) (refused []*hi
 			probes.Go(func() {
 				if r.needsPrunedHistory(replica, lookup.key) {
 					r.statistics.addCount("lookups by hash that needed an impaired verifier", 1)
+					metrics, err := replica.GetMetrics(r.t.Context())
+					assert.NoError(r.t, err, replica.Name)
 					r.mutex.Lock()
 					defer r.mutex.Unlock()
 					refused = append(refused, transaction)
+					r.refusedLookups = append(r.refusedLookups, refusedLookup{transaction, replica.Name, uint64(metrics["vinterdb_pruned_height"])})
 				}
 			})
 		}
@@ -45,4 +57,14 @@ func (s *session) needsPrunedHistory(replica cluster.Node, hash string) bool {
 		answer, err = conn.QueryText("SELECT LEDGER_OUTCOME(?)", hash)
 	}
 	return err != nil && strings.Contains(err.Error(), readthrough.ErrUnavailable.Error())
+}
+
+// checkRefusedLookups fails if a node refused a lookup although it retained the transaction, or all history.
+func (s *session) checkRefusedLookups() {
+	for _, lookup := range s.refusedLookups {
+		assert.Positive(s.t, lookup.prunedHeight, "%s refused the lookup of %v with its whole history", lookup.nodeName, lookup.transaction)
+		if receipt := lookup.transaction.Receipt; receipt != nil {
+			assert.LessOrEqual(s.t, receipt.Height, lookup.prunedHeight, "%s refused the lookup of the retained %v", lookup.nodeName, lookup.transaction)
+		}
+	}
 }

@@ -59,6 +59,7 @@ type session struct {
 	lastCommitStarts map[string]time.Duration
 	// pendingLookups holds each transaction whose outcome is still unknown.
 	pendingLookups map[*history.Transaction]pendingLookup
+	refusedLookups []refusedLookup
 }
 
 type pendingLookup struct {
@@ -190,6 +191,7 @@ func (s *session) stopClients() {
 		s.waitForLookups(party, s.getElapsed(), nil)
 	}
 	s.lookups.Wait()
+	s.checkRefusedLookups()
 }
 
 func (s *session) recordTransaction(transaction *history.Transaction) {
