@@ -1,7 +1,6 @@
 package sql_test
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"unicode/utf8"
@@ -116,18 +115,17 @@ func TestBinaryResultCharacterSetDescribesTextAsBinary(t *testing.T) {
 	}
 }
 
-func TestBinaryConnectionComparesLiteralsAsBytes(t *testing.T) {
-	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
-	db.SetMaxOpenConns(1)
-	var violation error
-	if _, err := db.Exec("SET NAMES binary"); err == nil && sqltest.QueryText(t, db, "SELECT 'a' = 'A'") != "0" {
-		violation = errors.New("'a' equals 'A' after SET NAMES binary")
-	}
-	bugtest.ExpectFailure(t, "journal/bugs/binary-connection-collation-is-ignored.md", violation)
-}
-
 func TestBinaryIsNoValueOfAUserVariable(t *testing.T) {
 	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
 	assertStatementError(t, db, "SET @a := binary", "Error 1064")
 	assertStatementError(t, db, "SET @character_set_results = binary", "Error 1064")
+}
+
+func TestBinaryConnectionComparesLiteralsAsBytes(t *testing.T) {
+	node := sqltest.NewNetwork(t, nil).StartNode(1, nil)
+	for _, options := range []string{"charset=binary", "collation=binary", "collation_connection=binary", "character_set_connection=binary"} {
+		db := node.OpenDB(options)
+		require.Equal(t, "0 2 1", sqltest.QueryText(t, db, "SELECT 'a' = 'A', CHAR_LENGTH('é'), _utf8mb4'a' = _utf8mb4'A'"), options)
+		require.Equal(t, "| 0 |\n", formatRows(db.Query("SELECT ? = ?", "a", "A")), options)
+	}
 }

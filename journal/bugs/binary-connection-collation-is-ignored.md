@@ -1,10 +1,10 @@
 # A binary connection collation is accepted and ignored
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** wrong answer
 - **Found by:** an independent model-run check of the SQL fixes.
 - **Symptom:** After `SET NAMES binary`, `collation_connection = binary` or `character_set_connection = binary`, `'a' = 'A'` is 1. MySQL gives 0. Release f416a5f has this too.
-- **Cause:** Literals keep a case-insensitive collation. The code path was not traced.
-- **Fix:** Not attempted. Literals should be binary strings there, or the setting should be refused.
-- **Cost:** None.
-- **Test:** `TestBinaryConnectionComparesLiteralsAsBytes` in `internal/sql/character_set_test.go` is expected to fail.
+- **Cause:** `CollationBinary` is 0, which the binder took for an unset collation. The handshake ignored that collation too.
+- **Fix:** The binder's collation is a pointer, and literals and parameters are binary strings on such a connection and in its views. Defaults, `UUID()` and `CURRENT_PARTY()` remain text, and decimal strings remain exact. A binary JSON path or key gives 3144 there, as in MySQL: with only the binder changed, `JSON_SET(d, '$.a', 'x')` stored base64.
+- **Cost:** JSON functions on such a connection need `_utf8mb4` before their literals. `N'...'` remains an ordinary literal, where MySQL makes it text.
+- **Test:** `TestBinaryConnectionComparesLiteralsAsBytes` in `internal/sql/character_set_test.go`, and `internal/sql/testdata/binary_connection.txt`.

@@ -128,6 +128,12 @@ func (block *Block) BindExpression(source ast.Expr) (*scalar.Expr, error) {
 	return block.binder.scalar.Bind(source)
 }
 
+// BindDefault is BindExpression for the default of a column.
+func (block *Block) BindDefault(source ast.Expr) (*scalar.Expr, error) {
+	defer block.binder.enterBlock(block)()
+	return block.binder.scalar.BindDefault(source)
+}
+
 // IsVisibleColumn reports whether a table defines name at the position that BindExpression has reached, which
 // may be in a subquery. It is for a scalar.Resolver.
 func (block *Block) IsVisibleColumn(name *ast.ColName) bool {

@@ -99,7 +99,7 @@ func (binder *Binder) bindJSONColumn(definition *ast.JSONTableColDef, ordinal in
 		return column, nil
 	}
 	var errs [4]error
-	column.Type, errs[0] = binder.options.ConvertColumnType(&definition.Type, binder.scalar.Collation)
+	column.Type, errs[0] = binder.options.ConvertColumnType(&definition.Type, binder.scalar.GetLiteralCollation())
 	column.path, errs[1] = scalar.ParseJSONPath(options.Path)
 	column.onEmpty.value, errs[2] = binder.bindConstant(options.ValOnEmpty)
 	column.onError.value, errs[3] = binder.bindConstant(options.ValOnError)

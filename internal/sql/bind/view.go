@@ -60,7 +60,7 @@ type viewContext struct {
 }
 
 // enterView restricts the access to the session and sets the collation of literals, until the returned function is called.
-func (binder *Binder) enterView(collation table.Collation) (leaveView func()) {
+func (binder *Binder) enterView(collation *table.Collation) (leaveView func()) {
 	previous, previousCollation := binder.viewContext, binder.scalar.Collation
 	binder.viewContext = viewContext{catalog: binder.options.ViewCatalog, sessionResolver: binder.options.ViewResolver, isInView: true}
 	binder.scalar.Collation = collation
@@ -68,7 +68,7 @@ func (binder *Binder) enterView(collation table.Collation) (leaveView func()) {
 }
 
 func (binder *Binder) enterStoredView(view *catalog.View) (leaveView func()) {
-	leaveView = binder.enterView(GetViewCollation(view))
+	leaveView = binder.enterView(new(GetViewCollation(view)))
 	if binder.hasQualifiedColumns = strings.Contains(view.SQLMode, collationSeparator); !binder.hasQualifiedColumns {
 		binder.unresolvedView = view
 	}

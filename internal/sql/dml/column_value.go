@@ -81,7 +81,7 @@ func bindStoredExpression(block *bind.Block, text string) (*scalar.Expr, error) 
 	if err != nil {
 		return nil, err
 	}
-	return block.BindExpression(source)
+	return block.BindDefault(source)
 }
 
 func newNoDefaultError(column *table.Column) error {

@@ -217,7 +217,7 @@ func (execution *execution) evaluateDefault(column *table.Column) (table.Value, 
 	if err != nil {
 		return table.Value{}, err
 	}
-	expression, err := execution.newPlanner("").newBindOptions(nil).Scalar.Bind(source)
+	expression, err := execution.newPlanner("").newBindOptions(nil).Scalar.BindDefault(source)
 	if err != nil {
 		return table.Value{}, err
 	}

@@ -178,7 +178,7 @@ func (planner *planner) bindSelect(tree ast.SelectStatement) (_ *plan.Query, err
 
 // newBindOptions offers syntax to resolver, which may be nil, before the session.
 func (planner *planner) newBindOptions(resolver scalar.ResolverFunc) bind.Options {
-	binder := &scalar.Binder{Signature: planner.signature, Collation: planner.settings.collation, HasZoneTransitions: planner.settings.hasZoneTransitions}
+	binder := &scalar.Binder{Signature: planner.signature, Collation: new(planner.settings.collation), HasZoneTransitions: planner.settings.hasZoneTransitions}
 	resolveSession := func(source ast.Expr) (*scalar.Expr, error) {
 		switch source := source.(type) {
 		case *ast.ColName:

@@ -52,9 +52,9 @@ func chooseInitialSettings(login *wire.Login) map[string]string {
 // encodingNames has the values of character_set_client and character_set_results that a handshake selects.
 var encodingNames = []string{wire.EncodingUTF8: "utf8mb4", wire.EncodingLatin1: "latin1", wire.EncodingASCII: "ascii", wire.EncodingOther: "unsupported"}
 
-// clientCollations maps the protocol's numbers to the supported collations other than the default and binary.
+// clientCollations maps the protocol's numbers to the supported collations other than the default.
 var clientCollations = map[uint16]string{
-	11: "ascii_general_ci", 33: "utf8mb3_general_ci", 45: "utf8mb4_general_ci", 46: "utf8mb4_bin", 65: "ascii_bin",
+	11: "ascii_general_ci", 33: "utf8mb3_general_ci", 45: "utf8mb4_general_ci", 46: "utf8mb4_bin", 63: "binary", 65: "ascii_bin",
 	83: "utf8mb3_bin", 192: "utf8mb3_unicode_ci", 224: "utf8mb4_unicode_ci", 309: "utf8mb4_0900_bin",
 }
 

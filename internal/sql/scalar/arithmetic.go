@@ -175,7 +175,8 @@ func (binder *Binder) convertDecimalStrings(operands []*Expr) []*Expr {
 	}
 	return mapOperands(operands, func(operand *Expr) *Expr {
 		const notDecimal = -1
-		if !operand.Type.IsCharacterString() {
+		isBinaryLiteral := isBitString(operand) && binder.hasBinaryLiterals()
+		if !operand.Type.IsCharacterString() && !isBinaryLiteral {
 			return operand
 		}
 		scale := binder.measureConstant(operand, notDecimal, func(text table.Value) int {

@@ -1,7 +1,6 @@
 package scalar
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -28,14 +27,35 @@ func (resolve ResolverFunc) Resolve(node ast.Expr) (*Expr, error) { return resol
 type Binder struct {
 	Resolver  Resolver
 	Signature *Signature
-	// Collation is that of string literals. The default is DefaultCollation.
-	Collation table.Collation
+	// Collation is that of string literals. If it is nil, they have DefaultCollation.
+	Collation *table.Collation
 	// HasZoneTransitions says that a local time can occur twice in the time zone of the executions.
 	HasZoneTransitions bool
 }
 
+// GetLiteralCollation returns the collation of string literals.
+func (binder *Binder) GetLiteralCollation() table.Collation {
+	if binder.Collation == nil {
+		return DefaultCollation
+	}
+	return *binder.Collation
+}
+
 func (binder *Binder) getCollation() derivedCollation {
-	return derivedCollation{cmp.Or(binder.Collation, DefaultCollation), CoercibilityLiteral}
+	return derivedCollation{binder.GetLiteralCollation(), CoercibilityLiteral}
+}
+
+func (binder *Binder) hasBinaryLiterals() bool {
+	return binder.GetLiteralCollation() == table.CollationBinary
+}
+
+// BindDefault binds the default of a column. Its literals remain text on a binary connection.
+func (binder *Binder) BindDefault(source ast.Expr) (*Expr, error) {
+	if binder.hasBinaryLiterals() {
+		defer func(previous *table.Collation) { binder.Collation = previous }(binder.Collation)
+		binder.Collation = nil
+	}
+	return binder.Bind(source)
 }
 
 // Bind binds a single value.

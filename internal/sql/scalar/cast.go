@@ -102,7 +102,7 @@ func (binder *Binder) bindCast(source ast.Expr, target *ast.ConvertType) (*Expr,
 	case "nchar":
 		return newStringCast(operand, table.CollationUTF8MB3GeneralCI, length), nil
 	default:
-		collation := binder.getCollation().collation
+		collation := binder.GetLiteralCollation()
 		if target.Charset != "" {
 			collation, err = LookUpCharacterSet(target.Charset)
 		}

@@ -141,6 +141,9 @@ func (binder *Binder) newFunctionCall(name string, definition *function, sources
 		call.args = append(call.args, convertArgument(sources[index], word))
 		if word == "string" {
 			collated = append(collated, sources[index])
+		} else if word == "text" && binder.hasBinaryLiterals() && strings.HasPrefix(name, "json_") && sources[index].Type.IsBinaryString() {
+			// MySQL refuses such a path or key. Otherwise JSON_SET(document, '$.a', 'text') would store base64.
+			return nil, newBinaryJSONError()
 		}
 	}
 	collation, err := binder.deriveCollation(collated)
@@ -219,6 +222,16 @@ func returns(resultType Type) func(*boundCall) Type {
 
 func returnsString(length int) func(*boundCall) Type {
 	return func(call *boundCall) Type { return call.collation.newStringType(length) }
+}
+
+// returnsText is returnsString for a function without arguments, whose result remains text on a binary connection.
+func returnsText(length int) func(*boundCall) Type {
+	return func(call *boundCall) Type {
+		if call.binder.hasBinaryLiterals() {
+			return derivedCollation{DefaultCollation, CoercibilitySystem}.newStringType(length)
+		}
+		return call.collation.newStringType(length)
+	}
 }
 
 func returnsFirstLength(call *boundCall) Type {

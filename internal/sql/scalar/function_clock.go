@@ -22,7 +22,7 @@ var clockFunctions = map[string]*function{
 	"unix_timestamp":       {signature: "[any]", stability: PerStatement, isTotal: true, deriveType: deriveUnixTimeType, compute: computeUnixTime},
 	"from_unixtime":        {signature: "any [any]", bind: bindFromUnixTime},
 	"convert_tz":           {signature: "datetime text text", deriveType: returnsFractional(table.TypeDatetime, 0), compute: computeZoneConversion},
-	NameCurrentParty: {stability: PerStatement, isTotal: true, deriveType: returnsString(64), compute: func(ctx *Context, _ *Expr, _ []table.Value) table.Value {
+	NameCurrentParty: {stability: PerStatement, isTotal: true, deriveType: returnsText(64), compute: func(ctx *Context, _ *Expr, _ []table.Value) table.Value {
 		return table.NewString(ctx.Party)
 	}},
 }

@@ -53,6 +53,10 @@ func canHoldDocument(source *Type) bool {
 	return source.Kind == table.TypeJSON || source.isIn(familyString) && !source.IsBinaryString()
 }
 
+func newBinaryJSONError() error {
+	return sqlerror.NewError(codeBinaryJSONText, "Cannot create a JSON value from a string with CHARACTER SET 'binary'")
+}
+
 // toDocument parses JSON text. Its values are normalized.
 func toDocument(operand *Expr) *Expr {
 	if operand.Type.Kind == table.TypeJSON {
@@ -61,7 +65,7 @@ func toDocument(operand *Expr) *Expr {
 	return newUnaryCall("json_document", JSONType, operand, func(ctx *Context, node *Expr, value table.Value) table.Value {
 		source := &node.Args[0].Type
 		if source.IsBinaryString() {
-			return ctx.Fail(sqlerror.NewError(codeBinaryJSONText, "Cannot create a JSON value from a string with CHARACTER SET 'binary'"))
+			return ctx.Fail(newBinaryJSONError())
 		} else if !canHoldDocument(source) {
 			return ctx.Fail(sqlerror.NewError(codeWrongJSONArgumentType, "Invalid data type %s for JSON data; a JSON string or JSON type is required", source.Type))
 		}

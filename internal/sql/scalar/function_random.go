@@ -27,7 +27,7 @@ var randomFunctions = map[string]*function{
 		}
 		return table.NewBytes(ctx.readRandom(int(args[0].Int())))
 	}},
-	"uuid": {stability: Volatile, deriveType: returnsString(uuidTextLength), compute: func(ctx *Context, _ *Expr, _ []table.Value) table.Value {
+	"uuid": {stability: Volatile, deriveType: returnsText(uuidTextLength), compute: func(ctx *Context, _ *Expr, _ []table.Value) table.Value {
 		uuid := ctx.readRandom(uuidSize)
 		uuid[6], uuid[8] = uuid[6]&0x0f|0x40, uuid[8]&0x3f|0x80 // version 4 of RFC 9562
 		return formatUUID(uuid)

@@ -19,7 +19,7 @@ func NewLiteral(value table.Value) *Expr {
 }
 
 func newLiteral(literal Parameter, collation table.Collation) *Expr {
-	literalType, value := literal.GetType(), literal.Value
+	literalType, value := literal.getCollatedType(collation), literal.Value
 	switch {
 	case value.IsExactNumber():
 		literalType.Precision = uint8(min(len(strings.TrimPrefix(value.String(), "-"))-int(min(value.Scale(), 1)), table.MaxDecimalPrecision))
@@ -109,7 +109,7 @@ func (binder *Binder) bindLiteral(literal *ast.SQLVal) (*Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newLiteral(parsed, binder.getCollation().collation), nil
+	return newLiteral(parsed, binder.GetLiteralCollation()), nil
 }
 
 func (binder *Binder) bindParameter(index int) (*Expr, error) {
@@ -119,10 +119,7 @@ func (binder *Binder) bindParameter(index int) (*Expr, error) {
 	}
 	parameter := signature.parameters[index]
 	signature.classes = append(signature.classes, assumedClass{index, parameter.getClass()})
-	parameterType := parameter.GetType()
-	if parameterType.IsCharacterString() {
-		parameterType.Collation = binder.getCollation().collation
-	}
+	parameterType := parameter.getCollatedType(binder.GetLiteralCollation())
 	node := newNode(Expr{Op: OpParameter, Type: parameterType, Index: index, ownStability: PerStatement, compute: evaluateParameter})
 	if parameter.Form == FormWholeDouble {
 		node = toDouble(node)

@@ -73,7 +73,9 @@ func (parameter *Parameter) getClass() parameterClass {
 }
 
 // GetType returns a type that does not depend on the size of the value. Text has the default collation.
-func (parameter Parameter) GetType() Type {
+func (parameter Parameter) GetType() Type { return parameter.getCollatedType(DefaultCollation) }
+
+func (parameter Parameter) getCollatedType(textCollation table.Collation) Type {
 	switch class := parameter.getClass(); class.kind {
 	case table.KindNull:
 		return NullType
@@ -95,7 +97,7 @@ func (parameter Parameter) GetType() Type {
 		}
 		return newTemporalType(table.TypeDatetime, class.scale)
 	}
-	collation := derivedCollation{DefaultCollation, CoercibilityLiteral}
+	collation := derivedCollation{textCollation, CoercibilityLiteral}
 	if parameter.Form != FormPlain {
 		collation.collation = table.CollationBinary
 	}
