@@ -74,13 +74,24 @@ func (block *Block) bindScalarSubquery(source *ast.Subquery) (*scalar.Expr, erro
 	}
 	subquery := &plan.Subquery{Kind: plan.SubqueryScalar, Input: bound.node, Columns: bound.listValues()}
 	values := subquery.NewExpressions()
-	// MySQL replaces a query that has only a select list by its expression, so an ENUM or SET keeps its number.
+	// MySQL replaces a query that has only a select list by its expression, so an ENUM or SET keeps its number, and a boolean its type.
 	if tree, isSelect := source.Select.(*ast.Select); !isSelect || len(values) > 1 || len(tree.From) > 0 || tree.Where != nil || tree.Having != nil {
 		for index, value := range values {
 			values[index] = scalar.ConvertMembersToText(value)
 		}
+	} else {
+		values[0].Type = bound.getSelectedType().WithNullable(true)
 	}
 	return scalar.NewRow(values...), nil
+}
+
+// getSelectedType returns the type that the first column has in the select list, before its projection.
+func (bound result) getSelectedType() scalar.Type {
+	column := bound.columns[0].Value
+	if project, isProjected := bound.node.(*plan.Project); isProjected && !column.HasGuardDigits() && project.Slots[0] == column.Index {
+		return project.Values[0].Type
+	}
+	return column.Type
 }
 
 func (block *Block) bindQuantifiedComparison(source *ast.ComparisonExpr) (*scalar.Expr, error) {
