@@ -101,6 +101,7 @@ func ParseFirst(ctx context.Context, text string, options Options) (statement *S
 	if remainder, err = statement.scanText(ctx, text, options); err != nil {
 		return nil, "", err
 	}
+	statement.separateTableOptions(options)
 	cursor := newCursor(statement.Text, options)
 	statement.Command = parseCommand(cursor)
 	if statement.Command != nil {

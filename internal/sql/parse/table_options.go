@@ -1,0 +1,59 @@
+package parse
+
+import "strings"
+
+// tableOptions have a value of one token.
+var tableOptions = strings.Fields(`auto_increment autoextend_size avg_row_length charset checksum collate comment compression delay_key_write
+	engine key_block_size max_rows min_rows pack_keys row_format stats_auto_recalc stats_persistent stats_sample_pages`)
+
+// separateTableOptions inserts commas between the options of ALTER TABLE, and replaces CHARSET. The grammar accepts
+// spaces and that abbreviation only in CREATE TABLE.
+func (statement *Statement) separateTableOptions(options Options) {
+	cursor := newCursor(statement.Text, options)
+	if !cursor.accept("ALTER TABLE") {
+		return
+	}
+	if cursor.advance(); cursor.accept(".") {
+		cursor.advance()
+	}
+	edits := appendOptionEdits(nil, *cursor)
+	for depth := 0; !cursor.isAtEnd(); {
+		switch symbol := cursor.advance().text; {
+		case symbol == "(":
+			depth++
+		case symbol == ")":
+			depth--
+		case symbol == "," && depth == 0:
+			edits = appendOptionEdits(edits, *cursor)
+		}
+	}
+	statement.editText(edits)
+}
+
+// appendOptionEdits appends the edits for the consecutive options at lookahead, which is at the start of a clause.
+func appendOptionEdits(edits []edit, lookahead cursor) []edit {
+	for clauseStart := lookahead.current.offset; ; {
+		start := lookahead.current.offset
+		lookahead.accept("DEFAULT")
+		name := lookahead.advance()
+		if !name.matchesAny(tableOptions...) && (!name.matches("character") || !lookahead.accept("SET")) {
+			return edits
+		}
+		if start > clauseStart {
+			edits = append(edits, edit{start, start, ", "})
+		}
+		if name.matches("charset") {
+			edits = append(edits, edit{name.offset, name.getEnd(), "CHARACTER SET"})
+		}
+		skipOptionValue(&lookahead)
+		if name.matchesAny("charset", "character") && lookahead.accept("COLLATE") {
+			skipOptionValue(&lookahead)
+		}
+	}
+}
+
+func skipOptionValue(cursor *cursor) {
+	if cursor.accept("="); cursor.current.kind != tokenSymbol {
+		cursor.advance()
+	}
+}
