@@ -60,7 +60,7 @@ func (session *Session) executeDDL(statement *parse.Statement) error {
 		return err
 	}
 	session.recordUnvalidatedTables(planned)
-	return session.setNextAutoIncrement(planned)
+	return session.setNextAutoIncrement(planned, "AUTO_INCREMENT = %d was not applied: the next value is %d, because lower ones are used or reserved")
 }
 
 // checkVotes takes the commit of a schema statement, whose count is that of the missing votes.
@@ -92,7 +92,7 @@ func (session *Session) finishRepeatedDDL(statement *parse.Statement, committedC
 		return nil
 	}
 	planned.Commands = committedCommands
-	return session.setNextAutoIncrement(planned)
+	return session.setNextAutoIncrement(planned, "The statement with AUTO_INCREMENT = %d has already committed, and the next value is now %d")
 }
 
 // namesCommittedTable reports whether name has the same table ID as when the schema change of commit took effect.
@@ -127,8 +127,8 @@ func hasAutoIncrementOption(command txbody.Command) bool {
 }
 
 // setNextAutoIncrement applies the table option AUTO_INCREMENT if no command has, as before format version 3.
-// It warns unless its value is the next one.
-func (session *Session) setNextAutoIncrement(planned *ddl.Plan) error {
+// It warns unless its value is the next one. warningFormat takes both values.
+func (session *Session) setNextAutoIncrement(planned *ddl.Plan, warningFormat string) error {
 	node, requested := session.engine.node, planned.NextAutoIncrement
 	schema := node.Store().Snapshot().Catalog().FindSchema(planned.Table.Database, planned.Table.Table)
 	if schema == nil || requested == 0 {
@@ -147,7 +147,7 @@ func (session *Session) setNextAutoIncrement(planned *ddl.Plan) error {
 	}
 	next, err := node.PeekAutoIncrement(schema.ID)
 	if err == nil && next > requested {
-		session.addWarning("Warning", sqlerror.NewError(sqlerror.CodeUnknown, "AUTO_INCREMENT = %d was not applied: the next value is %d, because lower ones are used or reserved", requested, next))
+		session.addWarning("Warning", sqlerror.NewError(sqlerror.CodeUnknown, warningFormat, requested, next))
 	}
 	return err
 }
