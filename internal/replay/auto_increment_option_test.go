@@ -1,10 +1,12 @@
 package replay_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/replay"
@@ -47,6 +49,27 @@ func TestBoundOwnerCannotDiscardBlocksFromOtherPartiesShares(t *testing.T) {
 	requireAbort(t, proof.OutcomeOutOfRange, replay.DetailAutoIncrement, ledger.RunCommands(1, command))
 	command.NextAutoIncrement = firstSharedValue
 	ledger.RequireCommitted(ledger.RunCommands(1, command))
+}
+
+func TestBoundOwnerRaisesACounterThatStartedInTheUpperHalf(t *testing.T) {
+	t.Parallel()
+	const firstValue = catalog.MaxAutoIncrement/2 + 1000
+	ledger := replaytest.New(t, replaytest.Options{})
+	schema := newItemSchema("items")
+	schema.Columns[0].Type, schema.Columns[0].AutoIncrement, schema.Policy.BindsOwner = bigIntType, true, true
+	require.NoError(t, schema.Finalize())
+	ledger.CreateTable(1, newItemSchema("others")) // Creates the database.
+	ledger.RequireCommitted(ledger.RunCommands(1, txbody.CreateTable{Schema: schema, NextAutoIncrement: firstValue}))
+	command := newAlter(t, findSchema(ledger, "items"), func(*table.Schema) {})
+	command.NextAutoIncrement = firstValue + 1
+	ledger.RunCommands(1, command)
+	actual, err := catalog.ReadCounter(ledger.Store.Snapshot().GetData, command.Schema.ID)
+	require.NoError(t, err)
+	var violation error
+	if actual != command.NextAutoIncrement {
+		violation = fmt.Errorf("the counter is %d, expected %d", actual, command.NextAutoIncrement)
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/bound-owner-cannot-raise-unused-counter.md", violation)
 }
 
 func TestCommandWithACounterNeedsFormatVersion3(t *testing.T) {
