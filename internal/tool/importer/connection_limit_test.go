@@ -6,24 +6,38 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/sql"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 )
 
+// minConnectionCount admits the importer's probe, one connection for reads and one for writes.
+const minConnectionCount = 3
+
+func startLimitedNode(t *testing.T, columns string) *fixture {
+	network := sqltest.NewNetwork(t, nil)
+	unlimited := newNodeFixture(t, network.StartNode(1, nil))
+	unlimited.execute("CREATE TABLE t (" + columns + ")")
+	limited := newNodeFixture(t, network.StartNode(1, func(config *sql.Config) { config.MaxConnections = minConnectionCount }))
+	limited.db = unlimited.db
+	return limited
+}
+
 // The file has one chunk, so the result does not depend on the order in which chunks connect.
 func TestFencesNeedNoAdditionalConnection(t *testing.T) {
-	startLimitedNode := func(columns string) *fixture {
-		network := sqltest.NewNetwork(t, nil)
-		newNodeFixture(t, network.StartNode(1, nil)).execute("CREATE TABLE t (" + columns + ")")
-		return newNodeFixture(t, network.StartNode(1, func(config *sql.Config) { config.MaxConnections = 3 }))
-	}
 	content := formatSequence(10)
 	// A table with a primary key needs no fences.
-	startLimitedNode("n INT PRIMARY KEY, previous INT").requireImport(content, Options{}, 10, 0)
-	_, violation := startLimitedNode("n INT, previous INT").importFile(content, Options{retryTimeout: time.Second})
-	if violation != nil {
-		require.ErrorContains(t, violation, "Too many connections")
-	}
-	bugtest.ExpectFailure(t, "journal/bugs/import-fences-need-another-connection.md", violation)
+	startLimitedNode(t, "n INT PRIMARY KEY, previous INT").requireImport(content, Options{}, 10, 0)
+	startLimitedNode(t, "n INT, previous INT").requireImport(content, Options{retryTimeout: time.Second}, 10, 0)
+}
+
+func TestLaterChunkDoesNotTakeTheLastConnection(t *testing.T) {
+	f := startLimitedNode(t, "n INT PRIMARY KEY, previous INT")
+	f.requireImport(formatSequence(100), Options{}, 100, 0)
+	require.Equal(t, "100 100 100", f.queryText(summaryQuery))
+}
+
+func TestFencesOnTheTransactionsConnectionExcludeAnotherSplit(t *testing.T) {
+	const smallPoolBytes, largePoolBytes = 350_000, 8 << 20
+	checkOverlappingRuns(t, largePoolBytes, smallPoolBytes, minConnectionCount)
+	checkOverlappingRuns(t, smallPoolBytes, largePoolBytes, minConnectionCount)
 }

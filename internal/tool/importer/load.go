@@ -38,11 +38,11 @@ type loader struct {
 	submittedKey string
 }
 
-// chunkProgress has channels that are closed when a chunk's INSERT has run and when it has committed.
-type chunkProgress struct{ executed, finished chan struct{} }
+// chunkProgress has channels that are closed when a chunk has a connection, when its INSERT has run and when it has committed.
+type chunkProgress struct{ connected, executed, finished chan struct{} }
 
 func newChunkProgress() chunkProgress {
-	return chunkProgress{executed: make(chan struct{}), finished: make(chan struct{})}
+	return chunkProgress{connected: make(chan struct{}), executed: make(chan struct{}), finished: make(chan struct{})}
 }
 
 func waitUntilClosed(ctx context.Context, channel <-chan struct{}) error {
@@ -69,6 +69,7 @@ func loadRows(ctx context.Context, db *client.Client, rows *source, report *Repo
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxOpenChunks)
 	last := newChunkProgress()
+	close(last.connected)
 	close(last.executed)
 	close(last.finished)
 	scanErr := l.scanChunks(ctx, l.keys.source, func(next *chunk) error {
@@ -109,7 +110,12 @@ func (l *loader) describeFailure(err error) error {
 
 // loadChunk commits the rows from index start on. It uses one transaction, or several if that exceeds a limit of the server.
 func (l *loader) loadChunk(ctx context.Context, rows *chunk, start int, previous, own chunkProgress) (err error) {
-	markExecuted := sync.OnceFunc(func() { close(own.executed) })
+	// A chunk keeps its connection until the previous one has committed, so it must not take the node's last one first.
+	if err := waitUntilClosed(ctx, previous.connected); err != nil {
+		return err
+	}
+	markConnected, markExecuted := sync.OnceFunc(func() { close(own.connected) }), sync.OnceFunc(func() { close(own.executed) })
+	defer markConnected()
 	defer markExecuted()
 	for size := getMaxPartSize(rows, start); start < len(rows.lines); {
 		part := rowRange{chunk: rows, start: start, end: min(start+size, len(rows.lines))}
@@ -117,7 +123,7 @@ func (l *loader) loadChunk(ctx context.Context, rows *chunk, start int, previous
 		if l.options.IsDryRun {
 			result, err = l.testRows(ctx, part, previous)
 		} else {
-			result, part.end, err = l.commitRows(ctx, part, previous, markExecuted)
+			result, part.end, err = l.commitRows(ctx, part, previous, markConnected, markExecuted)
 		}
 		if needsSplit(part, err) {
 			for size >= part.end-start {
@@ -186,41 +192,13 @@ func (l *loader) insertRows(ctx context.Context, transaction *client.Transaction
 	return nil
 }
 
-// fenceOtherCandidates fences the keys of the transactions with which a run that splits the chunk differently would insert
-// row rows.start. If one has committed, it returns that receipt and the end of its rows.
-//
-// Every attempt calls it between its last INSERT and its COMMIT. A fence aborts the attempts that set their key before it,
-// so the later of two attempts' fences either aborts the other attempt or returns its receipt.
-func (l *loader) fenceOtherCandidates(ctx context.Context, rows keyedRange) (_ *client.Receipt, end int, _ error) {
-	if !l.hasKeylessRow || l.options.UpdatesExisting { // Unique keys reject a second copy, and updates share no idempotency keys.
-		return nil, 0, nil
-	}
-	candidates := slices.DeleteFunc(l.keys.listCandidates(rows.chunk, rows.start), func(candidate keyedRange) bool { return candidate.key == rows.key })
-	receipts := make([]*client.Receipt, len(candidates))
-	var group errgroup.Group
-	for index, candidate := range candidates {
-		group.Go(func() (err error) {
-			if receipts[index], err = l.db.ResolveKey(ctx, candidate.key); errors.Is(err, client.ErrNotCommitted) {
-				return nil
-			}
-			return err
-		})
-	}
-	err := group.Wait()
-	for index, receipt := range receipts {
-		if receipt != nil {
-			return receipt, candidates[index].end, nil
-		}
-	}
-	return nil, 0, err
-}
-
 // commitRows returns the result for the rows [rows.start, end). end differs from rows.end if another run committed them.
-func (l *loader) commitRows(ctx context.Context, rows rowRange, previous chunkProgress, markExecuted func()) (_ client.Result, end int, _ error) {
+func (l *loader) commitRows(ctx context.Context, rows rowRange, previous chunkProgress, markConnected, markExecuted func()) (_ client.Result, end int, _ error) {
 	key := l.keys.formatKey(rows)
 	var otherReceipt *client.Receipt
 	var otherEnd int
 	result, err := l.db.RunTransactionWithKey(ctx, key, func(transaction *client.Transaction) error {
+		markConnected()
 		if err := l.waitUntilExecutable(ctx, previous); err != nil {
 			return err
 		} else if err := l.insertRows(ctx, transaction, rows); err != nil {
@@ -229,7 +207,7 @@ func (l *loader) commitRows(ctx context.Context, rows rowRange, previous chunkPr
 			markExecuted()
 		}
 		var err error
-		if otherReceipt, otherEnd, err = l.fenceOtherCandidates(ctx, keyedRange{rows, key}); err != nil {
+		if otherReceipt, otherEnd, err = l.fenceOtherCandidates(ctx, transaction, keyedRange{rows, key}); err != nil {
 			return err
 		} else if otherReceipt != nil {
 			return errRollBack
