@@ -247,3 +247,15 @@ func BenchmarkValidateRows(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*rowCount), "ns/row")
 }
+
+func TestErrorNamesNonASCIIDigits(t *testing.T) {
+	f := newFixture(t, "price DECIMAL(9,2), day DATE, note VARCHAR(2)")
+	for _, row := range []string{"１２．５０,2027-01-31,a", "12.50,２０２７-01-31,a"} {
+		_, err := f.importFile("price,day,note\n"+row, Options{})
+		require.ErrorContains(t, err, "has full-width or other non-ASCII digits")
+	}
+	_, err := f.importFile("note\n１２３", Options{})
+	require.ErrorContains(t, err, "is too long")
+	f.requireImport("note\n１２", Options{}, 1, 0)
+	require.Equal(t, "１２", f.queryText("SELECT note FROM t"))
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
@@ -41,6 +42,8 @@ func (s *source) convertField(column *table.Column, field delimited.Field) (tabl
 	case err == nil:
 	case !utf8.ValidString(text):
 		err = errors.New(notUTF8)
+	case isNumberOrTime(columnType) && strings.ContainsFunc(text, isNonASCIIDigit):
+		err = errors.New("has full-width or other non-ASCII digits; replace them with 0 to 9")
 	case errors.Is(err, table.ErrTooLong):
 		err = fmt.Errorf("is too long for %v", columnType)
 	case errors.Is(err, table.ErrOutOfRange):
@@ -49,6 +52,14 @@ func (s *source) convertField(column *table.Column, field delimited.Field) (tabl
 		err = fmt.Errorf("is not a value of %.200q", columnType)
 	}
 	return value, err
+}
+
+func isNumberOrTime(columnType *table.Type) bool {
+	return !columnType.IsCharacterString() && !columnType.IsBinaryString() && columnType.Members == nil && columnType.Kind != table.TypeJSON
+}
+
+func isNonASCIIDigit(character rune) bool {
+	return character > unicode.MaxASCII && unicode.IsDigit(character)
 }
 
 func (s *source) parseValue(columnType *table.Type, text string) (table.Value, error) {
