@@ -102,7 +102,7 @@ func (transaction *Transaction) deferWrite(write *bufferedWrite, operation *Oper
 }
 
 func (transaction *Transaction) bufferDeferredWrite(write *bufferedWrite, operation *Operation) (txbody.Effect, error) {
-	data, effect, err := transaction.predictWrite(write)
+	data, effect, err := transaction.predictWrite(write, operation.lookups)
 	if err == nil && transaction.violatesPolicyCheck(write.table.schema, write.data, data, effect) {
 		err = ErrNotDeferrable // The origin reads the row, and fails the statement instead of the commit.
 	}
@@ -164,11 +164,11 @@ func encodeAssignments(assignments []Assignment, encodeExpression func(*expr.Nod
 	return encoded
 }
 
-// predictWrite returns the row and the effect that a new deferred write has on the snapshot.
-func (transaction *Transaction) predictWrite(write *bufferedWrite) ([]byte, txbody.Effect, error) {
+// predictWrite returns the row and the effect that a new deferred write has on the snapshot. lookups only select the rows to lock.
+func (transaction *Transaction) predictWrite(write *bufferedWrite, lookups []Lookup) ([]byte, txbody.Effect, error) {
 	resolved := write.Write
 	if write.Source != nil {
-		if isMatched, err := transaction.evaluateSource(write, &resolved); err != nil || !isMatched {
+		if isMatched, err := transaction.evaluateSource(write, &resolved, lookups); err != nil || !isMatched {
 			return write.data, txbody.EffectNotMatched, err
 		}
 	}

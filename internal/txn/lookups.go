@@ -23,6 +23,8 @@ type Lookup struct {
 	Columns []table.ColumnID
 	// IsRequired gives the write txbody.EffectNotMatched if there is no row. Otherwise the values are NULL.
 	IsRequired bool
+	// IsLocked and IsShareLocked are set by FOR UPDATE and FOR SHARE. They apply to the row that the snapshot has.
+	IsLocked, IsShareLocked bool
 }
 
 // WithLookups returns a copy whose expressions may use the columns of lookups. initializers compute columns
@@ -75,7 +77,7 @@ func (transaction *Transaction) checkLookups(write *txbody.Write, operation *Ope
 }
 
 // evaluateSource runs the lookups of write on the snapshot, and sets the final Row of resolved.
-func (transaction *Transaction) evaluateSource(write *bufferedWrite, resolved *txbody.Write) (isMatched bool, err error) {
+func (transaction *Transaction) evaluateSource(write *bufferedWrite, resolved *txbody.Write, lookups []Lookup) (isMatched bool, err error) {
 	// Refresh does not repeat lookups.
 	transaction.isPinned = true
 	schema, row := write.table.schema, write.Row
@@ -89,7 +91,7 @@ func (transaction *Transaction) evaluateSource(write *bufferedWrite, resolved *t
 	if err := schema.DecodeRow(values, row); err != nil {
 		return false, err
 	}
-	isMatched, err = write.Source.Evaluate(&transaction.evaluator, snapshotFinder{transaction, write}, schema, values)
+	isMatched, err = write.Source.Evaluate(&transaction.evaluator, snapshotFinder{transaction, write, lookups}, schema, values)
 	if isMatched && !write.Kind.HasKey() {
 		resolved.Row = schema.AppendRow(nil, values)
 	}
@@ -119,6 +121,16 @@ func (transaction *Transaction) recordLookups(last *lookupRead) {
 type snapshotFinder struct {
 	transaction *Transaction
 	write       *bufferedWrite
+	lookups     []Lookup
+}
+
+// lockFoundRow calls ExcludeClaims for the row at primaryKey if a lookup in index has a locking clause.
+func (finder snapshotFinder) lockFoundRow(schema *table.Schema, index table.IndexID, primaryKey []byte) {
+	for _, lookup := range finder.lookups {
+		if (lookup.IsLocked || lookup.IsShareLocked) && lookup.Schema.ID == schema.ID && lookup.Index == index && finder.transaction.CanExcludeClaims() {
+			finder.transaction.ExcludeClaims([]RowAccess{{Schema: schema, Key: primaryKey}}, !lookup.IsLocked)
+		}
+	}
 }
 
 func (finder snapshotFinder) GetSchema(id table.ID) (*table.Schema, error) {
@@ -133,6 +145,9 @@ func (finder snapshotFinder) FindRow(schema *table.Schema, index *table.Index, k
 			return nil, err
 		}
 		write.lookups = &lookupRead{table: accessed, row: row, columns: columns, previous: write.lookups}
+		if row.base != nil {
+			finder.lockFoundRow(schema, index.ID, row.key)
+		}
 		return row.base, nil
 	}
 	accessed, err := transaction.getTable(schema)
@@ -142,7 +157,9 @@ func (finder snapshotFinder) FindRow(schema *table.Schema, index *table.Index, k
 	iterator := transaction.openIterator(accessed, schema, index.ID, key, table.AppendPrefixEnd(key), false)
 	defer iterator.Close()
 	iterator.read.Columns = columns
-	iterator.Next()
+	if iterator.Next() {
+		finder.lockFoundRow(schema, index.ID, iterator.Key())
+	}
 	write.lookups = &lookupRead{table: accessed, scan: new(iterator.read), previous: write.lookups}
 	return iterator.Row(), iterator.Err()
 }

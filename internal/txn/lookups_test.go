@@ -20,7 +20,7 @@ const notDeferrable = "not-deferrable"
 func (session *session) deferLookupCommand(command command) (txbody.Effect, error) {
 	transaction, schema := session.transaction, session.schema
 	newLookup := func(indexLetter string, key expr.Node, ordinal int) []Lookup {
-		return []Lookup{{schema, table.IndexID(strings.Index("kau", indexLetter)), []expr.Node{key}, []table.ColumnID{schema.Columns[ordinal].ID}, true}}
+		return []Lookup{{schema, table.IndexID(strings.Index("kau", indexLetter)), []expr.Node{key}, []table.ColumnID{schema.Columns[ordinal].ID}, true, false, false}}
 	}
 	newAssignment := func(ordinal int, value expr.Node) []Assignment {
 		return []Assignment{{Column: &schema.Columns[ordinal], Expression: value}}

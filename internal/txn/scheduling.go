@@ -67,8 +67,13 @@ type Scheduler interface{ NewTicket() Ticket }
 type Ticket interface {
 	// LockRows returns the rows that it locked, once this node has applied their previous holders' commits.
 	LockRows(ctx context.Context, progress Progress, request LockRequest) ([]RowAccess, error)
-	// ExcludeClaims locks a row against other transactions' NOWAIT and SKIP LOCKED. It neither waits nor makes a transaction wait.
+	// ExcludeClaims locks a row against other transactions' NOWAIT and SKIP LOCKED. It neither waits nor makes a transaction wait,
+	// and does not retain row.Key.
 	ExcludeClaims(row RowAccess, isShared bool)
+	// ExcludeClaimsOfWrite is ExcludeClaims for a written row. The first of these are exempt from MaxClaimExclusions.
+	ExcludeClaimsOfWrite(row RowAccess)
+	// CanExcludeClaims reports whether the ticket has fewer than MaxClaimExclusions locks.
+	CanExcludeClaims() bool
 	// PlanReads reports whether reads would probably conflict, unless they are repeated after WaitForReads. It does not retain the slice.
 	PlanReads(progress Progress, reads []RowAccess) bool
 	WaitForReads(ctx context.Context) error
@@ -101,6 +106,11 @@ func (transaction *Transaction) LockRows(ctx context.Context, request LockReques
 	return locked, transaction.Refresh()
 }
 
+// CanExcludeClaims reports whether further rows that are read should be passed to ExcludeClaims. An autocommit write locks none.
+func (transaction *Transaction) CanExcludeClaims() bool {
+	return transaction.options.Scheduler != nil && !transaction.options.IsAutocommit && (transaction.ticket == nil || transaction.ticket.CanExcludeClaims())
+}
+
 // ExcludeClaims calls Ticket.ExcludeClaims for each of rows.
 func (transaction *Transaction) ExcludeClaims(rows []RowAccess, isShared bool) {
 	if transaction.options.Scheduler == nil {
@@ -111,16 +121,16 @@ func (transaction *Transaction) ExcludeClaims(rows []RowAccess, isShared bool) {
 	}
 }
 
-// ExcludeClaimsOfWrites calls ExcludeClaims for the rows that were updated or deleted since savepoint.
+// ExcludeClaimsOfWrites calls Ticket.ExcludeClaimsOfWrite for the rows that were updated or deleted since savepoint.
 func (transaction *Transaction) ExcludeClaimsOfWrites(savepoint Savepoint) {
 	for _, write := range transaction.writes[min(savepoint.writeCount, len(transaction.writes)):] {
-		if write.row.base != nil {
-			transaction.ExcludeClaims([]RowAccess{{Schema: write.table.schema, Key: write.row.key}}, false)
+		if write.row.base != nil && transaction.options.Scheduler != nil {
+			transaction.getTicket().ExcludeClaimsOfWrite(RowAccess{Schema: write.table.schema, Key: write.row.key})
 		}
 	}
 }
 
-// SetScheduler lets a read-only transaction call LockRows.
+// SetScheduler lets a read-only transaction lock rows.
 func (transaction *Transaction) SetScheduler(scheduler Scheduler) {
 	transaction.options.Scheduler = scheduler
 }

@@ -52,7 +52,7 @@ func (transaction *Transaction) AddTrialWrite(schema *table.Schema, added txbody
 		return err
 	}
 	write.Write = added
-	write.data, _, err = transaction.predictWrite(write)
+	write.data, _, err = transaction.predictWrite(write, nil)
 	transaction.evaluator.LookupValues = nil
 	if err != nil {
 		return err

@@ -3,8 +3,8 @@
 - **Status:** open
 - **Severity:** wrong answer
 - **Found by:** a model's review of the fix for [ignored locks](claims-ignore-writes-and-large-selections.md).
-- **Symptom:** After `FOR UPDATE` of 5,000 rows, another transaction's `NOWAIT` returns the last. Uncommitted inserts, and `FOR SHARE` in a `READ ONLY` transaction, take no lock either. Validation at commit is unaffected. While the transactions of one node together lock more than 16,384 rows, in any tables, its report to the leader is full, and other nodes also ignore its further locks.
+- **Symptom:** After `FOR UPDATE` of 5,000 rows, another transaction's `NOWAIT` returns the last. It omits an uncommitted insert, where MySQL gives error 3572. Validation at commit is unaffected. While the transactions of one node together lock more than 16,384 rows, in any tables, its report to the leader is full, and other nodes ignore the excess.
 - **Cause:** Locks are hashes of single keys, and a node reports at most 16,384 to the log leader.
-- **Fix:** Locks now cover 4,096 rows instead of 64. With a higher limit, one transaction would fill the report and hide the others' locks. A complete fix needs range locks in the lease protocol.
+- **Fix:** Locks now cover 4,096 rows instead of 64, and [large selections no longer hide small ones](bulk-locks-hide-other-locks.md). Two attempts were discarded. With both limits at 1,048,576, locking 200,000 rows raised the slowest unrelated `NOWAIT` from 19 to 82 ms in one run, and the locks' memory is outside every budget. Locking inserted keys refused only lookups by primary key, not ranges, and after 5,000 inserts most of a later update of 1,000 rows was no longer locked. A complete fix needs range locks in the lease protocol.
 - **Cost:** None.
 - **Test:** `TestClaimRefusesRowsOfWritesSharedLocksAndLargeSelections` in `test/replica/remote_locks_test.go` ends with the expected failure.

@@ -88,3 +88,24 @@ func TestClaimRefusesRowsOfWritesSharedLocksAndLargeSelections(t *testing.T) {
 	}
 	bugtest.ExpectFailure(t, "journal/bugs/claims-ignore-rows-beyond-lock-limit.md", violation)
 }
+
+func TestBulkLocksDoNotHideASingleLockFromOtherNodes(t *testing.T) {
+	network := clustertest.Start(t, cluster.Options{Topology: cluster.Topology{PartyCount: 1, ReplicaCount: 2, LogNodeCount: 1}})
+	holder, claimant := network.Dial("party1-replica1", sqlclient.Options{}), network.Dial("party1-replica2", sqlclient.Options{})
+	createJobs(t, holder)
+	waitUntilLocked := func(id int) {
+		clustertest.WaitUntil(t, func() error {
+			if err := executeAll(claimant, fmt.Sprintf("SELECT id FROM jobs WHERE id = %d FOR UPDATE NOWAIT", id)); sqlclient.GetErrorNumber(err) != 3572 {
+				return fmt.Errorf("id=%d: expected error 3572, actual: %w", id, err)
+			}
+			return nil
+		})
+	}
+	for firstID := 1; firstID < lastJobID; firstID += 5000 {
+		reader := network.Dial("party1-replica1", sqlclient.Options{})
+		require.NoError(t, executeAll(reader, "BEGIN", fmt.Sprintf("SELECT COUNT(*) FROM jobs WHERE id >= %d FOR SHARE", firstID)))
+		waitUntilLocked(firstID)
+	}
+	require.NoError(t, executeAll(holder, "BEGIN", fmt.Sprintf("SELECT id FROM jobs WHERE id = %d FOR UPDATE", lastJobID)))
+	waitUntilLocked(lastJobID)
+}

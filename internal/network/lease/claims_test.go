@@ -146,6 +146,30 @@ func TestReportedLocksAreBounded(t *testing.T) {
 	require.Len(t, fixture.lockHolders[maxReportedLocks], 1)
 }
 
+func TestFullReportOmitsBulkLocksFirst(t *testing.T) {
+	fixture := newQueueFixture()
+	holder := fixture.addReportingNode(1)
+	for id := range ID(maxReportedLocks) {
+		holder.addBulkLock(id)
+	}
+	holder.answerPoll()
+	for id := ID(1); id <= maxReportedLocks; id++ {
+		holder.setLocked(id, true)
+	}
+	holder.answerPoll()
+	require.Len(t, fixture.lockHolders, maxReportedLocks)
+	require.Empty(t, fixture.lockHolders[0])
+
+	holder.setLocked(1, false)
+	holder.answerPoll()
+	require.Len(t, fixture.lockHolders[0], 1)
+	for id := range ID(maxReportedLocks + 1) {
+		holder.setLocked(id, false)
+	}
+	holder.answerPoll()
+	require.Empty(t, fixture.lockHolders)
+}
+
 // runPolls advances the time by duration, and calls answerPoll for each poll that the node receives.
 func (node *reportingNode) runPolls(duration time.Duration, answerPoll func()) {
 	const step = 10 * time.Millisecond

@@ -130,11 +130,19 @@ func (client *Client) setLink(serverLink *link) {
 	}
 }
 
-// SetLocked records that a row has got its first lock on this node, or lost its last. It sends no message.
+// SetLocked records that a row has got a lock on this node, or lost its last. It sends no message.
 func (client *Client) SetLocked(id ID, isLocked bool) {
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
 	client.locks.setLocked(id, isLocked)
+}
+
+// AddBulkLock is SetLocked for the first lock of a row, if that is one of many of a transaction.
+// A full report omits such rows first, unless SetLocked has been called for them since.
+func (client *Client) AddBulkLock(id ID) {
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	client.locks.addBulkLock(id)
 }
 
 // reportChangedLocks reports without a poll, so that the server knows all but the newest locks if this node misses one.

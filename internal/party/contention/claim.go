@@ -11,6 +11,10 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
+// priorityLockCount is the number of a transaction's first locks, and of its first writes, that are not bulk locks.
+// Those writes are locked even after a large read has reached txn.MaxClaimExclusions.
+const priorityLockCount = 256
+
 // claimRows implements NOWAIT and SKIP LOCKED. They lock whole rows, and always ask the leader, with one message for
 // lease.MaxRequestSize rows. Without a leader they exclude only this node's transactions.
 func (ticket *Ticket) claimRows(ctx context.Context, progress txn.Progress, request txn.LockRequest) (claimed []txn.RowAccess, _ error) {
@@ -48,13 +52,24 @@ func (ticket *Ticket) claimRows(ctx context.Context, progress txn.Progress, requ
 
 // ExcludeClaims implements txn.Ticket.
 func (ticket *Ticket) ExcludeClaims(row txn.RowAccess, isShared bool) {
-	if len(ticket.locks) < txn.MaxClaimExclusions {
-		ticket.excludeClaimsByID(newRowID(row.Schema.ID, row.Key), isShared)
+	if ticket.CanExcludeClaims() {
+		ticket.excludeClaimsByID(newRowID(row.Schema.ID, row.Key), isShared, len(ticket.locks) >= priorityLockCount)
 	}
 }
 
-func (ticket *Ticket) excludeClaimsByID(id rowID, isShared bool) {
-	if lock := ticket.scheduler.locks.excludeClaims(id, ticket, !isShared); lock != nil {
+// ExcludeClaimsOfWrite implements txn.Ticket.
+func (ticket *Ticket) ExcludeClaimsOfWrite(row txn.RowAccess) {
+	ticket.writeCount++
+	if isBulk := ticket.writeCount > priorityLockCount; !isBulk || ticket.CanExcludeClaims() {
+		ticket.excludeClaimsByID(newRowID(row.Schema.ID, row.Key), false, isBulk)
+	}
+}
+
+// CanExcludeClaims implements txn.Ticket.
+func (ticket *Ticket) CanExcludeClaims() bool { return len(ticket.locks) < txn.MaxClaimExclusions }
+
+func (ticket *Ticket) excludeClaimsByID(id rowID, isShared, isBulk bool) {
+	if lock := ticket.scheduler.locks.excludeClaims(id, ticket, !isShared, isBulk); lock != nil {
 		ticket.locks = append(ticket.locks, lock)
 	}
 }

@@ -46,6 +46,8 @@ type rowLock struct {
 	isExplicit bool
 	// isClaimed says that NOWAIT or SKIP LOCKED granted the row. Any other lock can follow another transaction's claim.
 	isClaimed bool
+	// isBulk selects Leader.AddBulkLock.
+	isBulk bool
 }
 
 func (lock *rowLock) hasColumns() bool { return lock.columns != 0 }
@@ -94,14 +96,16 @@ func waitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Dur
 
 // excludeClaims returns a lock without columns, which makes no transaction wait but counts for isLocked.
 // It returns nil if owner has a sufficient lock.
-func (locks *lockTable) excludeClaims(id rowID, owner *Ticket, isExplicit bool) *rowLock {
+func (locks *lockTable) excludeClaims(id rowID, owner *Ticket, isExplicit, isBulk bool) *rowLock {
 	locks.mutex.Lock()
 	defer locks.mutex.Unlock()
-	isSufficient := func(lock *rowLock) bool { return lock.owner == owner && (lock.isExplicit || !isExplicit) }
+	isSufficient := func(lock *rowLock) bool {
+		return lock.owner == owner && (lock.isExplicit || !isExplicit) && (isBulk || !lock.isBulk)
+	}
 	if queue := locks.queues[id]; queue != nil && slices.ContainsFunc(queue.locks, isSufficient) {
 		return nil
 	}
-	lock := &rowLock{row: id, owner: owner, isExplicit: isExplicit}
+	lock := &rowLock{row: id, owner: owner, isExplicit: isExplicit, isBulk: isBulk}
 	locks.appendLock(lock)
 	return lock
 }
@@ -112,6 +116,10 @@ func (locks *lockTable) appendLock(lock *rowLock) *lockQueue {
 	if queue == nil {
 		queue = &lockQueue{}
 		locks.queues[lock.row] = queue
+	}
+	if lock.isBulk && len(queue.locks) == 0 {
+		locks.leader.AddBulkLock(lease.ID(lock.row))
+	} else if !lock.isBulk && !slices.ContainsFunc(queue.locks, func(earlier *rowLock) bool { return !earlier.isBulk }) {
 		locks.leader.SetLocked(lease.ID(lock.row), true)
 	}
 	queue.locks = append(queue.locks, lock)

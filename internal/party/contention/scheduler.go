@@ -19,6 +19,7 @@ type Leader interface {
 	Acquire(ctx context.Context, ids []lease.ID) (*lease.Lease, error)
 	TryAcquire(ctx context.Context, ids []lease.ID, count int, height proof.Height, needsPoll bool) (*lease.Lease, error)
 	SetLocked(id lease.ID, isLocked bool)
+	AddBulkLock(id lease.ID)
 	GetLastSlot() *lease.Slot
 	ReportExposure(exposure time.Duration)
 }

@@ -33,6 +33,8 @@ func (leader *fakeLeader) SetLocked(id lease.ID, isLocked bool) {
 	leader.lockStates.Store(id, isLocked)
 }
 
+func (leader *fakeLeader) AddBulkLock(id lease.ID) { leader.SetLocked(id, true) }
+
 func (leader *fakeLeader) Acquire(_ context.Context, ids []lease.ID) (*lease.Lease, error) {
 	leader.requests = append(leader.requests, ids)
 	return &lease.Lease{IDs: ids}, nil

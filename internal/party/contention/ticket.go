@@ -32,6 +32,8 @@ type Ticket struct {
 	locks        []*rowLock
 	leases       []*lease.Lease
 	lockingStart statementStart
+	// writeCount is the number of calls of ExcludeClaimsOfWrite.
+	writeCount int
 	// hasPolled says that the leader has polled the nodes for the last statement with NOWAIT or SKIP LOCKED.
 	hasPolled bool
 	// hasExposedRead says that the transaction has read a contended column whose writers no lock excludes.
@@ -209,7 +211,7 @@ func (ticket *Ticket) acquireLocks(ctx context.Context, reads []trackedRead) (pr
 	for index, read := range reads {
 		if !read.needsLock {
 			if read.isLocking {
-				ticket.excludeClaimsByID(read.id, false)
+				ticket.excludeClaimsByID(read.id, false, false)
 			}
 			continue
 		}

@@ -60,7 +60,7 @@ func (binder *Binder) newBlock(enclosing scope) *Block {
 // getInnerScope returns the scope of the block's subqueries and derived tables.
 func (block *Block) getInnerScope() scope {
 	inner := block.scope
-	inner.outer, inner.isLocked = block, false
+	inner.outer, inner.isLocked, inner.isShareLocked = block, false, false
 	return inner
 }
 

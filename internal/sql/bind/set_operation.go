@@ -45,6 +45,9 @@ func (binder *Binder) bindSetOperation(enclosing scope, tree *ast.SetOp, recursi
 	enclosing.isLocked = enclosing.isLocked || tree.Lock != nil && strings.HasPrefix(tree.Lock.Type, ast.ForUpdateStr)
 	operands := listSetOperands(tree)
 	for index := range operands {
+		if index == len(operands)-1 && binder.isSharedLock(tree.Lock) {
+			enclosing.isShareLocked = true
+		}
 		if recursive != nil {
 			err = recursive.bindOperand(binder, enclosing, operands, index)
 		} else {

@@ -93,7 +93,12 @@ func (from *fromBinder) isLocked(alias string) bool {
 }
 
 func (from *fromBinder) isShareLocked() bool {
-	return from.scope.isShareLocked || from.lock != nil && from.lock.Type == ast.ShareModeStr
+	return from.scope.isShareLocked || from.binder.isSharedLock(from.lock)
+}
+
+// isSharedLock accepts a nil lock. It ignores the clause in a view's definition, as MySQL does.
+func (binder *Binder) isSharedLock(lock *ast.Lock) bool {
+	return lock != nil && lock.Type == ast.ShareModeStr && !binder.isInView
 }
 
 // recordLockMode ignores the option in a view's definition, as MySQL does. SKIP LOCKED would exempt the reader's scan from validation.

@@ -132,7 +132,10 @@ func (planner *operationPlanner) lowerLookups(expressions []*scalar.Expr) (looku
 	}
 	readSlots := plan.CollectReadSlots(expressions...)
 	for _, found := range planner.lookups {
-		lowered := txn.Lookup{Schema: found.Schema, Index: found.index.ID, Key: planner.lowerKey(found), IsRequired: found.isRequired}
+		lowered := txn.Lookup{
+			Schema: found.Schema, Index: found.index.ID, Key: planner.lowerKey(found), IsRequired: found.isRequired,
+			IsLocked: found.IsLocked, IsShareLocked: found.IsShareLocked,
+		}
 		for ordinal := range found.Schema.Columns {
 			if slot := found.FirstSlot + ordinal; readSlots.Contains(slot) {
 				lowered.Columns, planner.lookupSlots = append(lowered.Columns, found.Schema.Columns[ordinal].ID), append(planner.lookupSlots, slot)

@@ -65,22 +65,17 @@ func (execution *execution) executeQuery(cached *statement, tree ast.SelectState
 }
 
 func (execution *execution) lockSelectedRows(cached *statement, planned *statementPlan) error {
-	execution.isListingLockedRows, execution.hasSkippedSideEffect = true, false
-	defer func() { execution.isListingLockedRows = false }()
-	err := execution.lockRowsForUpdate(cached, planned)
-	if err == nil {
-		planned.query.LockSharedRows(&execution.environment)
+	session, transaction, hasLockOption := execution.session, execution.environment.Transaction, planned.query.HasLockOption()
+	if transaction.IsReadOnly() && (hasLockOption || session.isInTransaction()) {
+		transaction.SetScheduler(session.engine.node.Scheduler())
 	}
-	return err
-}
-
-func (execution *execution) lockRowsForUpdate(cached *statement, planned *statementPlan) error {
-	switch transaction, hasLockOption := execution.environment.Transaction, planned.query.HasLockOption(); {
-	case hasLockOption && transaction.IsReadOnly():
-		transaction.SetScheduler(execution.session.engine.node.Scheduler())
-	case !cached.parsed.LocksRows || transaction.IsReadOnly():
+	// A read-only transaction cannot leave its snapshot, so it never waits for a lock.
+	execution.environment.LocksInScans = cached.parsed.LocksRows && transaction.IsReadOnly() && !hasLockOption
+	if !cached.parsed.LocksRows || execution.environment.LocksInScans {
 		return nil
 	}
+	execution.isListingLockedRows, execution.hasSkippedSideEffect = true, false
+	defer func() { execution.isListingLockedRows = false }()
 	// Locking can advance the snapshot, which must still have the definitions that the plan expands.
 	if err := planned.readViews(execution.environment.Transaction); err != nil {
 		return err

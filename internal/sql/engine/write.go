@@ -29,7 +29,7 @@ func (execution *execution) beginWrite() *dml.Execution {
 	}
 	write.Environment, write.Session, write.Writer = execution.environment, session, session.Writer()
 	write.RepeatedRowCount, write.RepeatedParameters = execution.template.RepeatedRowCount, execution.template.RepeatedParameters
-	write.PublishesConditions = session.publishesConditions
+	write.PublishesConditions, write.LocksInScans = session.publishesConditions, true
 	return write
 }
 

@@ -33,8 +33,6 @@ type sharedState struct {
 	skippedRowCount uint64
 	// visitLockedRow is nil, or receives each row that a scan of a locked table produces.
 	visitLockedRow LockVisitor
-	// visitsSharedLocks selects the tables with FOR SHARE for visitLockedRow, instead of those with FOR UPDATE.
-	visitsSharedLocks bool
 	// extraRowCount is added to the LIMIT of candidateNodes, the operators outside subqueries that list the candidates of SKIP LOCKED.
 	extraRowCount  int
 	candidateNodes []plan.Node

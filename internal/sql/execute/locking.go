@@ -57,7 +57,7 @@ func (program *Program) LockRows(environment *Environment) (err error) {
 	transaction, request := environment.Transaction, txn.LockRequest{Mode: program.query.LockMode}
 	// After a wait the query may select other rows, such as the next one of a queue.
 	for range maxLockAttempts {
-		rows := program.findLockedRows(*environment, false)
+		rows := program.findLockedRows(*environment)
 		if len(rows) > MaxLockedRows {
 			if request.Mode == txn.LockOrFail {
 				return sqlerror.NewNotSupportedError("NOWAIT on more than %d rows", MaxLockedRows)
@@ -78,11 +78,11 @@ func (program *Program) LockRows(environment *Environment) (err error) {
 	return nil
 }
 
-// LockSharedRows excludes NOWAIT and SKIP LOCKED from the rows that FOR SHARE applies to.
-func (program *Program) LockSharedRows(environment *Environment) {
-	if !environment.Transaction.IsReadOnly() && slices.ContainsFunc(program.query.Tables, func(source *plan.Table) bool { return source.IsShareLocked }) {
-		environment.Transaction.ExcludeClaims(program.findLockedRows(*environment, true), true)
-	}
+// locksScannedRows reports whether a scan of source excludes NOWAIT and SKIP LOCKED from each row that it produces.
+// Such a scan stays on the statement's goroutine.
+func (executor *executor) locksScannedRows(source *plan.Table) bool {
+	needsLock := source.IsLocked && executor.shared.LocksInScans || source.IsShareLocked && !source.IsLocked
+	return needsLock && executor.worker == nil && executor.shared.extraRowCount == 0 && executor.transaction.CanExcludeClaims()
 }
 
 // encodeSelection returns txn.LockRequest.Selection. Queries that differ only in their conditions' form get the same
@@ -100,10 +100,10 @@ func (program *Program) encodeSelection(parameters []scalar.Parameter) []byte {
 
 // findLockedRows returns at most txn.MaxClaimExclusions rows, and records no read.
 // Locks are advisory, so an error of the query itself is left for Run to report.
-func (program *Program) findLockedRows(environment Environment, isShared bool) (rows []txn.RowAccess) {
+func (program *Program) findLockedRows(environment Environment) (rows []txn.RowAccess) {
 	environment.Transaction = txn.BeginReadOnly(environment.Transaction.Snapshot())
 	pooled := program.acquireInstance(environment)
-	pooled.statement.AddWarning, pooled.shared.visitsSharedLocks = nil, isShared
+	pooled.statement.AddWarning = nil
 	pooled.emit = func([]table.Value) error { return nil }
 	pooled.shared.visitLockedRow = func(schema *table.Schema, key []byte, columns table.ColumnSet) error {
 		if len(rows) == txn.MaxClaimExclusions {
@@ -113,7 +113,7 @@ func (program *Program) findLockedRows(environment Environment, isShared bool) (
 		return nil
 	}
 	err := pooled.openTables()
-	if scan := program.lockedLookup; scan != nil && !isShared {
+	if scan := program.lockedLookup; scan != nil {
 		schema := scan.Table.Schema
 		err = VisitKeys(&pooled.ctx, schema, &scan.Paths[0], func(key []byte) error { return pooled.shared.visitLockedRow(schema, key, program.lockedColumns) })
 	} else if err == nil {

@@ -101,7 +101,7 @@ func (pipeline *parallelPipeline) isSafeFor(scan *scanOperator) bool {
 		case *plan.VirtualScan, *plan.IterationScan:
 			isSafe = false
 		case *plan.Scan:
-			isSafe = isSafe && (node == scan.node || node.Table.AsOf != nil || scan.transaction.IsReadOnly())
+			isSafe = isSafe && (node == scan.node || node.Table.AsOf != nil || scan.transaction.IsReadOnly()) && !scan.locksScannedRows(node.Table)
 		}
 	})
 	return isSafe

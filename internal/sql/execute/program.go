@@ -30,6 +30,8 @@ type Environment struct {
 	MaxRecursionDepth int
 	// IsSerial keeps a query whose rows are consumed slowly from holding the shared scan workers.
 	IsSerial bool
+	// LocksInScans replaces Program.LockRows: scans lock the rows of FOR UPDATE without waiting, as they always do for FOR SHARE.
+	LocksInScans bool
 	// ClaimedKeys is set by Program.LockRows to the primary keys of the rows that SKIP LOCKED returns.
 	ClaimedKeys map[string]bool
 }

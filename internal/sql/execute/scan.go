@@ -231,7 +231,10 @@ func (scan *scanOperator) filterRow(key []byte) error {
 			return err
 		}
 	}
-	if scan.shared.visitLockedRow != nil && source.HasLock() && source.IsLocked != scan.shared.visitsSharedLocks {
+	if source.HasLock() && scan.locksScannedRows(source) {
+		scan.transaction.ExcludeClaims([]txn.RowAccess{{Schema: scan.schema, Key: key}}, !source.IsLocked)
+	}
+	if scan.shared.visitLockedRow != nil && source.IsLocked {
 		if err := scan.shared.visitLockedRow(scan.schema, key, scan.filter.columns); err != nil {
 			return err
 		}

@@ -214,6 +214,10 @@ func (*ticket) WaitForReads(context.Context) error { return nil }
 
 func (*ticket) ExcludeClaims(txn.RowAccess, bool) {}
 
+func (*ticket) ExcludeClaimsOfWrite(txn.RowAccess) {}
+
+func (*ticket) CanExcludeClaims() bool { return true }
+
 func (*ticket) Release() {}
 
 // TakeLockedKeys returns the keys that were passed to LockRows since the last call.
