@@ -30,7 +30,16 @@ func TestOversizedTransactionIsTooLargeWhileAnotherHoldsMemory(t *testing.T) {
 	defer other.Close()
 	defer oversized.Close()
 	require.NoError(t, insertRowSequence(other, database.schema, fittingRowCount))
-	violation := insertRowSequence(oversized, database.schema, oversizedRowCount)
+	require.ErrorIs(t, insertRowSequence(oversized, database.schema, oversizedRowCount), ErrTransactionTooLarge)
+}
+
+func TestOversizedTransactionIsTooLargeWhileOthersHoldALargeShare(t *testing.T) {
+	database, options := newSeededDatabase(t), Options{MemoryPool: &memorybudget.Pool{Limit: smallPoolBytes}}
+	others := memorybudget.Reservation{Pool: options.MemoryPool}
+	require.True(t, others.GrowTo(smallPoolBytes/3))
+	transaction := Begin(database.Store, options)
+	defer transaction.Close()
+	violation := insertRowSequence(transaction, database.schema, oversizedRowCount)
 	if errors.Is(violation, ErrTransactionTooLarge) {
 		violation = nil
 	} else {
@@ -48,9 +57,19 @@ func TestUndoneStatementReleasesPoolMemory(t *testing.T) {
 	require.ErrorIs(t, insertRowSequence(undone, database.schema, oversizedRowCount), ErrTransactionTooLarge)
 	undone.RollbackTo(savepoint)
 	require.Less(t, undone.estimateMemory(), int64(smallPoolBytes*3/4), "the retained reads must leave room for fittingRowCount rows")
-	violation := insertRowSequence(other, database.schema, fittingRowCount)
-	if violation != nil {
-		require.ErrorIs(t, violation, ErrOverloaded)
+	require.NoError(t, insertRowSequence(other, database.schema, fittingRowCount))
+}
+
+// requireExactRowBytes checks the count to which RollbackTo shrinks the reservation.
+func requireExactRowBytes(t *testing.T, transaction *Transaction) {
+	expected := 0
+	for _, accessed := range transaction.tables {
+		for _, row := range accessed.rows {
+			expected += len(row.key) + len(row.base)
+		}
 	}
-	bugtest.ExpectFailure(t, "journal/bugs/undone-statement-keeps-pool-memory.md", violation)
+	for _, write := range transaction.writes {
+		expected += len(write.data)
+	}
+	require.Equal(t, expected, transaction.rowBytes)
 }

@@ -143,8 +143,14 @@ func (transaction *Transaction) coalesceReads(accessed *tableState) {
 		transaction.readBytes -= len(read.Lower) + len(read.Upper) + operationOverhead
 		accessed.absorbRange(read)
 	}
+	accessed.isFullyRead, accessed.ranges = true, nil
+	transaction.dropUnwrittenRows(accessed)
+}
+
+// dropUnwrittenRows merges the row reads of a fully read table into fullyReadColumns, and keeps only its written rows.
+func (transaction *Transaction) dropUnwrittenRows(accessed *tableState) {
 	rows := accessed.rows
-	accessed.isFullyRead, accessed.ranges, accessed.rows, accessed.rowsByKey = true, nil, nil, nil
+	accessed.rows, accessed.rowsByKey = nil, nil
 	for _, row := range rows {
 		if row.isRead {
 			transaction.readBytes -= len(row.key) + operationOverhead

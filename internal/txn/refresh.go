@@ -81,8 +81,10 @@ func (transaction *Transaction) refreshSnapshot(maxCost int) error {
 		}
 	}
 	for _, change := range check.changes {
+		transaction.rowBytes += len(change.base.Data) - len(change.row.base)
 		change.row.base, change.row.baseIndex = change.base.Data, change.base.Index
 		for index, write := range change.writes {
+			transaction.rowBytes += len(change.results[index]) - len(write.data)
 			write.data, change.table.indexes = change.results[index], nil
 		}
 	}

@@ -210,6 +210,7 @@ func runRandomHistory(t *testing.T, seed uint64, outcomeCounts map[string]int) {
 			current.commands, current.results = append(current.commands, text), append(current.results, current.runCommand(text))
 		default:
 			rows := rowsByHeight[database.Store.Height()]
+			requireExactRowBytes(t, current.transaction)
 			outcome := current.runCommand("commit")
 			outcomeCounts[outcome]++
 			switch outcome {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/txn/keytext"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -184,14 +185,23 @@ func (transaction *Transaction) startWrite(kind txbody.WriteKind, schema *table.
 	return write, nil
 }
 
+// poolShareDivisor derives the size of a large share of Options.MemoryPool from its limit.
+const poolShareDivisor = 4
+
 func (transaction *Transaction) reserveWriteMemory(addedBytes int) error {
 	size := transaction.estimateMemory() + int64(addedBytes)
 	if transaction.memory.GrowTo(size) {
 		return nil
-	} else if limit := transaction.memory.Pool.Limit; size > limit { // No retry can succeed.
+	}
+	limit := transaction.memory.Pool.Limit
+	if size > limit { // No retry can succeed.
 		return fmt.Errorf("%w: the old and new versions of its rows exceed the node's SQL pool of %d bytes", ErrTransactionTooLarge, limit)
 	}
-	return fmt.Errorf("%w: the open transactions hold more than %d bytes of rows", ErrOverloaded, transaction.memory.Pool.Limit)
+	// Only growing to the limit shows whether the transaction fits, so small shares of others do not stop it.
+	if excessBytes := limit / poolShareDivisor; size > limit-excessBytes && transaction.memory.GrowBeyondLimit(size, excessBytes) {
+		return nil
+	}
+	return fmt.Errorf("%w: the open transactions hold more than %d bytes of rows", ErrOverloaded, limit)
 }
 
 func (transaction *Transaction) startExistingRowWrite(kind txbody.WriteKind, schema *table.Schema, key []byte) (*bufferedWrite, error) {
@@ -310,8 +320,12 @@ func (transaction *Transaction) RollbackTo(savepoint Savepoint) {
 	for _, write := range transaction.writes[min(savepoint.writeCount, len(transaction.writes)):] {
 		transaction.recordUniqueChecks(write.table)
 	}
+	undoneBaseBytes := 0
 	for len(transaction.writes) > savepoint.writeCount {
 		write := transaction.removeLastWrite()
+		if write.previous == nil {
+			undoneBaseBytes += len(write.row.base)
+		}
 		if len(write.table.schema.Checks) > 0 {
 			write.inputColumns = table.AllColumns
 		}
@@ -319,6 +333,27 @@ func (transaction *Transaction) RollbackTo(savepoint Savepoint) {
 		transaction.recordLookups(write.lookups)
 	}
 	transaction.releaseUnbufferedRows()
+	if undoneBaseBytes > memorybudget.UncountedBytes {
+		transaction.releaseBaseRows()
+	}
+	transaction.memory.ShrinkTo(max(transaction.estimateMemory(), 0))
+}
+
+// releaseBaseRows drops the committed rows that no write needs, if no read needs them either or they take a large share of the pool.
+func (transaction *Transaction) releaseBaseRows() {
+	for _, accessed := range transaction.tables {
+		unwrittenBytes := int64(0)
+		for _, row := range accessed.rows {
+			if row.lastWrite == nil {
+				unwrittenBytes += int64(len(row.base))
+			}
+		}
+		if pool := transaction.memory.Pool; accessed.isFullyRead {
+			transaction.dropUnwrittenRows(accessed)
+		} else if pool != nil && unwrittenBytes > pool.Limit/poolShareDivisor {
+			transaction.coalesceReads(accessed)
+		}
+	}
 }
 
 // releaseUnbufferedRows keeps the arena from retaining the rows of undone and failed writes, which no reservation covers.

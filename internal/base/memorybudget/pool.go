@@ -20,16 +20,19 @@ type Reservation struct {
 }
 
 // GrowTo makes the reservation cover size bytes. If the pool has too few, it returns false and changes nothing.
-func (reservation *Reservation) GrowTo(size int64) bool {
+func (reservation *Reservation) GrowTo(size int64) bool { return reservation.GrowBeyondLimit(size, 0) }
+
+// GrowBeyondLimit is GrowTo, except that the pool may exceed its limit by excessBytes.
+func (reservation *Reservation) GrowBeyondLimit(size, excessBytes int64) bool {
 	shortage := size - reservation.takenBytes
 	if shortage <= UncountedBytes || reservation.Pool == nil {
 		return true
 	}
-	return reservation.takeBytes(shortage)
+	return reservation.takeBytes(shortage, excessBytes)
 }
 
-func (reservation *Reservation) takeBytes(byteCount int64) bool {
-	if reservation.Pool.usedBytes.Add(byteCount) > reservation.Pool.Limit {
+func (reservation *Reservation) takeBytes(byteCount, excessBytes int64) bool {
+	if reservation.Pool.usedBytes.Add(byteCount)-excessBytes > reservation.Pool.Limit {
 		reservation.Pool.usedBytes.Add(-byteCount)
 		return false
 	}
