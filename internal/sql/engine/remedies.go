@@ -12,7 +12,7 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-const batchRemedy = "use smaller transactions: BATCH LIMIT 5000 before UPDATE, DELETE or INSERT ... SELECT does that for one statement"
+const batchRemedy = "use smaller transactions: BATCH LIMIT 5000 before UPDATE, DELETE or INSERT ... SELECT does that for one statement, with a lower number for large rows"
 
 // explainLimit returns what to append to the message of err if that reports a limit, and otherwise "".
 func (engine *Engine) explainLimit(err error) string {
