@@ -33,18 +33,23 @@ func (r *round) listLookupsThatNeedVerifier(replica cluster.Node) (refused []*hi
 			probes.Go(func() {
 				if r.needsPrunedHistory(replica, lookup.key) {
 					r.statistics.addCount("lookups by hash that needed an impaired verifier", 1)
-					metrics, err := replica.GetMetrics(r.t.Context())
-					assert.NoError(r.t, err, replica.Name)
 					r.mutex.Lock()
 					defer r.mutex.Unlock()
 					refused = append(refused, transaction)
-					r.refusedLookups = append(r.refusedLookups, refusedLookup{transaction, replica.Name, uint64(metrics["vinterdb_pruned_height"])})
 				}
 			})
 		}
 	}
 	r.mutex.Unlock()
 	probes.Wait()
+	for _, transaction := range refused {
+		var metrics map[string]float64
+		clustertest.WaitUntil(r.t, func() (err error) {
+			metrics, err = replica.GetMetrics(r.t.Context())
+			return err
+		})
+		r.refusedLookups = append(r.refusedLookups, refusedLookup{transaction, replica.Name, uint64(metrics["vinterdb_pruned_height"])})
+	}
 	return refused
 }
 
