@@ -54,6 +54,7 @@ func parseRecovery(trust *proof.Trust, kind byte, content []byte) (*verifiedReco
 func (detector *ForkDetector) acceptRecovery(recovery *verifiedRecovery) error {
 	detector.recoveryMutex.Lock()
 	defer detector.recoveryMutex.Unlock()
+	receivedStatement := recovery.Statement
 	// A stored statement is final, so one of retired keys would displace the one that late nodes need.
 	if recovery.Statement != nil && !detector.hasCurrentQuorum(&recovery.Statement.StatementProof) {
 		recovery = new(*recovery)
@@ -84,7 +85,7 @@ func (detector *ForkDetector) acceptRecovery(recovery *verifiedRecovery) error {
 		if err := detector.checkAuthority(recovery, recorded, newest); err != nil {
 			return err
 		}
-	case recovery.Statement == nil:
+	case recovery.Statement == nil && !detector.isSignedUnderMembershipFile(receivedStatement):
 		// The membership file shows that the recovery was approved. Only a statement shows that it took effect.
 		if err := detector.checkAuthority(recovery, recorded); err != nil {
 			return err

@@ -33,8 +33,8 @@ type refusal struct {
 	isReported bool
 }
 
-// StatementFetcher returns a recent quorum statement from other nodes.
-type StatementFetcher func(context.Context) (*DatedStatement, error)
+// StatementFetcher returns a recent quorum statement of a later epoch than epoch from other nodes.
+type StatementFetcher func(ctx context.Context, epoch proof.Epoch) (*DatedStatement, error)
 
 func (detector *ForkDetector) recordRefusal(sender proof.PartyID, recovery *verifiedRecovery) {
 	detector.mutex.Lock()
@@ -142,9 +142,20 @@ func (comparer *Comparer) queryPartyNodes(ctx context.Context, fetchStatement St
 			comparisons.Go(func() { _ = comparer.compareWithPeer(ctx, peer) }) // The next retry asks again.
 		}
 	}
-	statement, err := fetchStatement(ctx)
+	statement, err := fetchStatement(ctx, comparer.detector.getAcceptedEpoch())
 	if err != nil {
 		comparer.runtime.Logger.Debug("fetch a statement for a refused recovery", "error", err)
 	}
 	return statement
+}
+
+// getAcceptedEpoch returns the epoch of the pending recovery, or else of the ledger. The endpoint's epoch can be that
+// of a refused recovery, which the membership file contains.
+func (detector *ForkDetector) getAcceptedEpoch() proof.Epoch {
+	detector.recoveryMutex.Lock()
+	defer detector.recoveryMutex.Unlock()
+	if detector.isRecoveryPending() {
+		return detector.recovery.membership.Epoch
+	}
+	return detector.store.Membership().Latest().Epoch
 }

@@ -22,6 +22,18 @@ func (detector *ForkDetector) hasCurrentQuorum(statement *proof.StatementProof) 
 	return signerCount >= signing.Quorum()
 }
 
+// isSignedUnderMembershipFile reports whether the changes before a verified statement, which may be nil, are a prefix of
+// the node's membership file. A file that ends there would make its keys current, so later rotations need not void it.
+func (detector *ForkDetector) isSignedUnderMembershipFile(statement *DatedStatement) bool {
+	changes := detector.runtime.InitialChanges
+	if statement == nil || len(statement.KeyChanges) > len(changes) {
+		return false
+	}
+	return slices.EqualFunc(statement.KeyChanges, changes[:len(statement.KeyChanges)], func(actual proof.ConfigChange, expected *proof.ConfigChange) bool {
+		return actual.ProposalHash() == expected.ProposalHash()
+	})
+}
+
 // isKeyRetired reports whether this node has retired the key of signer, or the administration key that approved it.
 // changes lead to signing, which has signer.
 func (detector *ForkDetector) isKeyRetired(signer proof.Node, signing *proof.Membership, changes proof.KeyChanges) bool {

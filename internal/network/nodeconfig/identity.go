@@ -39,20 +39,18 @@ func NewMembershipFile(changes []*proof.ConfigChange) MembershipFile {
 	return file
 }
 
-// LoadMembership returns the membership after the changes in the MembershipFile at path, or the one
-// of genesis if path is empty.
-func LoadMembership(genesis *proof.Genesis, path string) (*proof.Membership, error) {
-	if path == "" {
-		return proof.NewMembership(genesis)
-	}
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	return parseMembership(genesis, path, content)
+// verifiedChanges holds the changes of a MembershipFile and the membership after them.
+type verifiedChanges struct {
+	changes    []*proof.ConfigChange
+	membership *proof.Membership
 }
 
-func parseMembership(genesis *proof.Genesis, path string, content []byte) (*proof.Membership, error) {
+func verifyChanges(genesis *proof.Genesis, changes []*proof.ConfigChange) (*verifiedChanges, error) {
+	membership, err := ApplyChanges(genesis, changes)
+	return &verifiedChanges{changes, membership}, err
+}
+
+func parseMembership(genesis *proof.Genesis, path string, content []byte) (*verifiedChanges, error) {
 	var file MembershipFile
 	if err := json.Unmarshal(content, &file); err != nil {
 		return nil, fmt.Errorf("membership file %s: %w", path, err)
@@ -63,11 +61,11 @@ func parseMembership(genesis *proof.Genesis, path string, content []byte) (*proo
 	if err := proof.CheckVersion("membership file "+path, file.Version); err != nil {
 		return nil, err
 	}
-	membership, err := ApplyChanges(genesis, file.Changes)
+	verified, err := verifyChanges(genesis, file.Changes)
 	if err != nil {
 		return nil, fmt.Errorf("membership file %s: %w", path, err)
 	}
-	return membership, nil
+	return verified, nil
 }
 
 // ApplyChanges verifies changes, which are in ledger order, and returns the membership after them.
@@ -92,8 +90,10 @@ type Identity struct {
 	Genesis *proof.Genesis
 	// InitialMembership results from the genesis and membership files. The ledger may hold a newer one.
 	InitialMembership *proof.Membership
-	PrivateKey        ed25519.PrivateKey
-	Self              proof.Node
+	// InitialChanges lead from Genesis to InitialMembership.
+	InitialChanges []*proof.ConfigChange
+	PrivateKey     ed25519.PrivateKey
+	Self           proof.Node
 	// PartyName is empty for a log node.
 	PartyName string
 }
@@ -106,18 +106,19 @@ func LoadIdentity(config Config) (identity Identity, err error) {
 	}
 	identity.Genesis.SignatureVerifier = new(signature.Verifier)
 	// A rotation replaces the key file first, so reading in the opposite order never pairs a retired key with the new membership.
-	identity.InitialMembership, err = loadOptionalMembership(identity.Genesis, config)
+	initial, err := loadOptionalMembership(identity.Genesis, config)
 	if err != nil {
 		return Identity{}, err
 	}
-	var embedded *proof.Membership
+	var embedded *verifiedChanges
 	identity.PrivateKey, embedded, err = loadKeyFile(identity.Genesis, config.KeyFile)
 	if err != nil {
 		return Identity{}, err
 	}
-	if fromFile := identity.InitialMembership; cmp.Or(cmp.Compare(embedded.Epoch, fromFile.Epoch), cmp.Compare(embedded.Sequence, fromFile.Sequence)) > 0 {
-		identity.InitialMembership = embedded
+	if cmp.Or(cmp.Compare(embedded.membership.Epoch, initial.membership.Epoch), cmp.Compare(embedded.membership.Sequence, initial.membership.Sequence)) > 0 {
+		initial = embedded
 	}
+	identity.InitialMembership, identity.InitialChanges = initial.membership, initial.changes
 	publicKey := proof.PublicKey(identity.PrivateKey.Public().(ed25519.PublicKey))
 	self, found := identity.InitialMembership.FindNodeByKey(publicKey)
 	if !found {
@@ -130,16 +131,19 @@ func LoadIdentity(config Config) (identity Identity, err error) {
 }
 
 // loadOptionalMembership returns the membership of genesis if the default membership file does not exist.
-func loadOptionalMembership(genesis *proof.Genesis, config Config) (*proof.Membership, error) {
-	membership, err := LoadMembership(genesis, config.GetMembershipPath())
+func loadOptionalMembership(genesis *proof.Genesis, config Config) (*verifiedChanges, error) {
+	path := config.GetMembershipPath()
+	content, err := os.ReadFile(path)
 	if errors.Is(err, os.ErrNotExist) && config.MembershipFile == "" {
-		return proof.NewMembership(genesis)
+		return verifyChanges(genesis, nil)
+	} else if err != nil {
+		return nil, err
 	}
-	return membership, err
+	return parseMembership(genesis, path, content)
 }
 
 // loadKeyFile returns the key at path and the membership that the file embeds, or else that of genesis.
-func loadKeyFile(genesis *proof.Genesis, path string) (key ed25519.PrivateKey, membership *proof.Membership, _ error) {
+func loadKeyFile(genesis *proof.Genesis, path string) (key ed25519.PrivateKey, embedded *verifiedChanges, _ error) {
 	content, err := secretfile.Read(path)
 	if err == nil {
 		key, err = secretfile.ParseKey(path, content)
@@ -149,11 +153,11 @@ func loadKeyFile(genesis *proof.Genesis, path string) (key ed25519.PrivateKey, m
 	}
 	_, remainder := pem.Decode(content)
 	if block, _ := pem.Decode(remainder); block != nil && block.Type == membershipBlockType {
-		membership, err = parseMembership(genesis, path, block.Bytes)
+		embedded, err = parseMembership(genesis, path, block.Bytes)
 	} else {
-		membership, err = proof.NewMembership(genesis)
+		embedded, err = verifyChanges(genesis, nil)
 	}
-	return key, membership, err
+	return key, embedded, err
 }
 
 // EmbedMembership atomically stores a copy of a membership file, and retiredKeys, after the key at keyPath, so that

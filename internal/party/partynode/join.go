@@ -15,6 +15,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/party/statesync"
 	"github.com/vinterhall/vinterdb/internal/party/verifierclient"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
+	"github.com/vinterhall/vinterdb/proof"
 )
 
 // A pruning node without data joins in two steps: its ledger starts after a recent countersigned height, and then it
@@ -35,8 +36,8 @@ func (partyNode *Node) fetchJoinPoint(ctx context.Context) (*ledger.JoinPoint, e
 }
 
 // fetchDatedStatement uses a join point, because verifiers of earlier releases serve no other statement with its key changes.
-func (partyNode *Node) fetchDatedStatement(ctx context.Context) (*integrity.DatedStatement, error) {
-	point, err := verifierclient.FetchJoinPointOfLaterEpoch(ctx, partyNode.runtime)
+func (partyNode *Node) fetchDatedStatement(ctx context.Context, epoch proof.Epoch) (*integrity.DatedStatement, error) {
+	point, err := verifierclient.FetchJoinPointOfLaterEpoch(ctx, partyNode.runtime, epoch)
 	if err != nil {
 		return nil, err
 	}

@@ -56,10 +56,10 @@ func FetchJoinPoint(ctx context.Context, runtime *node.Runtime) (*ledger.JoinPoi
 	return fetchJoinPoint(ctx, runtime, runtime.Endpoint.Call, runtime.Endpoint.Membership().Epoch)
 }
 
-// FetchJoinPointOfLaterEpoch is FetchJoinPoint without the node's own epoch, in which an abandoned branch can be the longest.
-// Any key may answer, because the verifiers can have other keys in that epoch.
-func FetchJoinPointOfLaterEpoch(ctx context.Context, runtime *node.Runtime) (*ledger.JoinPoint, error) {
-	return fetchJoinPoint(ctx, runtime, runtime.Endpoint.CallAnyKey, runtime.Endpoint.Membership().Epoch+1)
+// FetchJoinPointOfLaterEpoch returns the newest verified join point after epoch, in which an abandoned branch can be the longest.
+// Any key may answer, because the verifiers can have other keys in a later epoch.
+func FetchJoinPointOfLaterEpoch(ctx context.Context, runtime *node.Runtime, epoch proof.Epoch) (*ledger.JoinPoint, error) {
+	return fetchJoinPoint(ctx, runtime, runtime.Endpoint.CallAnyKey, epoch+1)
 }
 
 // peerCaller is transport.Endpoint.Call or CallAnyKey.
