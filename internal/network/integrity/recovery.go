@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -261,4 +262,21 @@ func readRecoveryFile(fileSystem vfs.FS, path string, trust *proof.Trust) (*veri
 func HasAcceptedRecovery(dataDirectory string, trust *proof.Trust, proposalHash proof.Hash) (bool, error) {
 	stored, err := readRecoveryFile(vfs.Default, filepath.Join(dataDirectory, recoveryFileName), trust)
 	return stored != nil && stored.membership.HasQuorumHash(proposalHash), err
+}
+
+// LoadFollowedMembership returns the membership that selects the branch of an empty ledger: that of the stored
+// recovery, if the node's membership file lacks it, and otherwise the file's.
+func LoadFollowedMembership(runtime *node.Runtime) (*proof.Membership, error) {
+	trust, err := proof.NewTrust(runtime.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	stored, err := readRecoveryFile(runtime.FS, runtime.GetDataPath(recoveryFileName), trust)
+	if err != nil {
+		return nil, err
+	}
+	if stored != nil && !stored.isAppliedIn(runtime.InitialMembership) {
+		return stored.membership, nil
+	}
+	return runtime.InitialMembership, nil
 }

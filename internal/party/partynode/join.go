@@ -28,7 +28,11 @@ const (
 
 // fetchJoinPoint fails if the node could not read the history that a join omits.
 func (partyNode *Node) fetchJoinPoint(ctx context.Context) (*ledger.JoinPoint, error) {
-	point, err := verifierclient.FetchJoinPoint(ctx, partyNode.runtime)
+	followed, err := integrity.LoadFollowedMembership(partyNode.runtime)
+	if err != nil {
+		return nil, err
+	}
+	point, err := verifierclient.FetchJoinPoint(ctx, partyNode.runtime, followed)
 	if err == nil && point.Statement.LastHeight >= transferLedgerGap && partyNode.history.IsUnsupported(ctx) {
 		return nil, errors.New("the release of the party's verifier does not serve pruned history")
 	}

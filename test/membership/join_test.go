@@ -1,0 +1,64 @@
+package membership_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
+)
+
+func TestEmptyReplicaDoesNotJoinTheLongerBranchOfACompetingRecovery(t *testing.T) {
+	t.Parallel()
+	const minJoinHeight = 1_000
+	farm, others := []string{"farm-verifier", firstReplica, "farm-replica2"}, []string{"mill-verifier", "mill-replica1", "yard-verifier", "yard-replica1"}
+	c := foundConsortium(t, []string{"farm", "mill", "yard"}, []string{"log1"})
+	c.insertEvent(firstReplica, 0, "farm-verifier", "mill-verifier")
+	longer := c.collectApprovals("mill-verifier", []string{"mill", "yard"}, append(c.listRecoveryArguments("longer1"), "--allow-data-loss")...)
+	shorter := c.collectApprovals("farm-verifier", []string{"farm", "mill"}, append(c.listRecoveryArguments("shorter1"), "--allow-data-loss")...)
+	c.stopNodes(syscall.SIGTERM, append(farm, "log1")...)
+	c.recoverLog("longer1", "mill-verifier", longer)
+	c.waitForEpoch(2, others...)
+	db := c.openDB("mill-replica1")
+	for id := range minJoinHeight {
+		_, err := db.Exec(fmt.Sprintf("INSERT INTO events (id) VALUES (%d)", id+2))
+		require.NoError(t, err)
+	}
+	c.waitForStatus("mill-verifier", func(status httpapi.Status) bool { return status.QuorumHeight >= minJoinHeight })
+	c.stopNodes(syscall.SIGTERM, others...)
+	c.startStaleNodes(farm...)
+	c.recoverLog("shorter1", "farm-verifier", shorter)
+	c.waitForEpoch(2, farm...)
+	c.startNodes(others...)
+	c.waitForStatus("mill-verifier", func(status httpapi.Status) bool { return status.QuorumHeight >= minJoinHeight })
+
+	// A node keeps its stored recovery when it discards a ledger that is pruned above the fork.
+	for index, name := range farm[1:] {
+		c.stopNodes(syscall.SIGTERM, name)
+		config := c.loadConfig(name)
+		recoveryPath := filepath.Join(config.DataDirectory, "fork-recovery")
+		storedRecovery, err := os.ReadFile(recoveryPath)
+		require.NoError(t, err)
+		require.NoError(t, os.RemoveAll(config.DataDirectory))
+		if name == firstReplica {
+			c.writeFile(config.GetMembershipPath(), c.run("proposal", "history", "--json", "--config", c.getConfigPath("farm-verifier")))
+		} else {
+			require.NoError(t, os.Mkdir(config.DataDirectory, 0o700))
+			c.writeFile(recoveryPath, string(storedRecovery))
+		}
+		c.startProcesses(name)
+		status := c.waitForStatus(name, func(status httpapi.Status) bool { return status.Height > 0 })
+		if assert.Zero(t, status.PrunedHeight, "%s joined the competing branch", name) {
+			c.waitForEpoch(2, name)
+			// The explicit restart keeps the automatic one from interrupting the insert.
+			c.stopNodes(syscall.SIGTERM, name)
+			c.startNodes(name)
+			c.insertEvent(name, index+2) // The competing branch already has this ID.
+		}
+	}
+}
