@@ -62,3 +62,21 @@ func TestEmptyReplicaDoesNotJoinTheLongerBranchOfACompetingRecovery(t *testing.T
 		}
 	}
 }
+
+func TestInstallOnAnEmptyNodeRequiresASubmittedRecovery(t *testing.T) {
+	t.Parallel()
+	parties := []string{"farm", "mill"}
+	c := foundConsortium(t, parties, []string{"log1"})
+	c.insertEvent(firstReplica, 1, "farm-verifier")
+	copies := c.collectApprovals("farm-verifier", parties, c.listRecoveryArguments("new1")...)
+	c.stopNodes(syscall.SIGTERM, "mill-replica1")
+	require.NoError(t, os.RemoveAll(c.loadConfig("mill-replica1").DataDirectory))
+	arguments := append([]string{"proposal", "install", "--config", c.getConfigPath("mill-replica1")}, copies...)
+	c.requireRefusal("follows the recovery", arguments...)
+
+	c.recoverLog("new1", "farm-verifier", copies)
+	c.waitForEpoch(2, "farm-verifier")
+	c.run(arguments...)
+	c.startProcesses("mill-replica1")
+	c.waitForEpoch(2, "mill-replica1")
+}

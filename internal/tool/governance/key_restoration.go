@@ -39,7 +39,7 @@ func findSurvivingKey(config nodeconfig.Config, recovered *proof.Membership) (ke
 }
 
 // checkRecoveryEffect returns an error if installing the recovery would restore a retired key, or disconnect a party node
-// that has data from its log, although neither the node nor a reachable party follows that recovery. No command undoes either.
+// from its log, although neither the node nor a reachable party follows that recovery. No command undoes either.
 func (proposal *Proposal) checkRecoveryEffect(ctx context.Context, config nodeconfig.Config, recovered *proof.Membership) error {
 	keys, index, err := findSurvivingKey(config, recovered)
 	if err != nil || index < 0 {
@@ -48,8 +48,7 @@ func (proposal *Proposal) checkRecoveryEffect(ctx context.Context, config nodeco
 	consequence := fmt.Sprintf("restore the retired key=%s", proof.GetPublicKey(keys[index]))
 	if index == 0 {
 		self, _ := recovered.FindNodeByKey(proof.GetPublicKey(keys[index]))
-		entries, err := os.ReadDir(config.DataDirectory)
-		if self.Role == proof.RoleLog || errors.Is(err, fs.ErrNotExist) || err == nil && len(entries) == 0 {
+		if self.Role == proof.RoleLog {
 			return nil
 		}
 		consequence = "replace the log nodes of node=" + self.Name
