@@ -173,8 +173,5 @@ func (gossip *gossip) receiveMessage(conn *transport.Conn, timeout time.Duration
 	}
 	gossip.clocks.recordPeerClock(conn.Peer().Party, message.clock)
 	gossip.witness.acceptReport(conn.Peer(), message.report)
-	if err := gossip.collector.acceptSignatures(conn.Peer(), message.offer.signatures, message.offer.requestedHeights); err != nil {
-		gossip.runtime.Logger.Error("count countersignatures", "peer", conn.Peer().Name, "error", err)
-	}
-	return nil
+	return gossip.collector.acceptSignatures(conn.Peer(), message.offer.signatures, message.offer.requestedHeights)
 }

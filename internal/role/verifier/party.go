@@ -115,8 +115,7 @@ func (server *partyServer) serveSignatures(_ context.Context, conn *transport.Co
 		}
 		signatures, err := server.signatures.readFrom(height, int(limit))
 		if err != nil {
-			server.runtime.Logger.Error("read countersignatures", "height", height, "error", err)
-			return err
+			return err // runChecks reports it, unless the verifier has stopped and closed the file.
 		}
 		reply := canon.AppendCount(nil, len(signatures))
 		for _, signature := range signatures {
