@@ -129,7 +129,7 @@ func (session *Session) endAutocommit(err error) {
 	accessMode, isFinal := session.accessMode, !errors.Is(err, errInvalidTemplate)
 	session.hasWriteStatement = isFinal
 	session.Rollback()
-	if !isFinal {
+	if !isFinal || errors.Is(err, txn.ErrReadOnly) {
 		session.accessMode = accessMode
 	}
 }

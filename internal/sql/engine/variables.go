@@ -150,6 +150,9 @@ func (session *Session) applyVariable(name string, value table.Value) (_ table.V
 		err = session.setAutocommit(isOn)
 	case variable.TransactionReadOnly:
 		session.isReadOnlyByDefault = isOn
+		if !session.isInTransaction() {
+			session.accessMode = ""
+		}
 	case variable.TransactionIsolation:
 		value = session.readVariable(name)
 	case variable.SelectLimit:
