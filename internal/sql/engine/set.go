@@ -133,7 +133,10 @@ func (session *Session) assignSystemVariable(assignment *ast.SetVarExpr, value t
 		}
 		clientErr := session.setVariable(variable.CharacterSetClient, value)
 		resultsErr := session.setVariable(variable.CharacterSetResults, value)
-		return cmp.Or(clientErr, resultsErr)
+		if err := cmp.Or(clientErr, resultsErr); err != nil || name == "names" {
+			return err
+		}
+		return session.setVariable(variable.CollationConnection, session.readVariable(variable.CollationDatabase))
 	case ast.TransactionStr:
 		if text != ast.TxReadOnly && text != ast.TxReadWrite {
 			return nil // Every isolation level runs as SERIALIZABLE.

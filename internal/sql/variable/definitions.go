@@ -19,6 +19,7 @@ const (
 	CharacterSetConnection = "character_set_connection"
 	CharacterSetResults    = "character_set_results"
 	CollationConnection    = "collation_connection"
+	CollationDatabase      = "collation_database"
 	CommitResult           = "ledger_commit_result"
 	DefaultDatabasePolicy  = "default_database_policy"
 	ForeignKeyChecks       = "foreign_key_checks"
@@ -77,7 +78,7 @@ var definitions = map[access][]Definition{
 		newNumber("auto_increment_increment", 1), newNumber("auto_increment_offset", 1), newNumber("default_week_format", 0),
 		newNumber("div_precision_increment", 4), newNumber("max_error_count", 1024), newNumber("max_join_size", math.MaxUint64),
 		newText("character_set_database", defaultCharacterSet), newText("character_set_filesystem", "binary"),
-		newText("character_set_server", defaultCharacterSet), newText("collation_database", defaultCollation),
+		newText("character_set_server", defaultCharacterSet), newText(CollationDatabase, defaultCollation),
 		newText("collation_server", defaultCollation), newText("default_collation_for_utf8mb4", defaultCollation),
 		newText("default_tmp_storage_engine", "InnoDB"), newText("lc_messages", "en_US"), newText("lc_time_names", "en_US"),
 	},
