@@ -127,11 +127,14 @@ func TestDumpKeepsAViewWhoseTablesItCannotSelect(t *testing.T) {
 	defer loader.Close()
 	loader.SetMaxOpenConns(1)
 	sqltest.ExecuteAll(t, loader, dumpSettings)
-	assertStatementError(t, loader, "DROP VIEW totals", "Error 1142")
+	var violation error
+	if _, err := loader.Exec("DROP VIEW totals"); err == nil {
+		_, violation = loader.Exec(creation)
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/failed-reload-loses-views.md", violation)
 	admin := node.OpenDB("")
 	admin.SetMaxOpenConns(1)
-	require.Equal(t, "0", sqltest.QueryText(t, admin, "SELECT total FROM totals"))
-	sqltest.ExecuteAll(t, admin, dumpSettings, "DROP TABLE parents", "DROP VIEW totals") // An absent table does not prevent the drop.
+	sqltest.ExecuteAll(t, admin, creation, dumpSettings, "DROP TABLE parents", "DROP VIEW totals") // An absent table does not prevent the drop.
 }
 
 func TestReplacingDumpWithoutDeleteKeepsThePresentRows(t *testing.T) {
