@@ -282,4 +282,9 @@ func TestViewOfTheSecondReleaseComparesBytesWithARowSubquery(t *testing.T) {
 		"INSERT INTO codes VALUES (1, 'a', 'A'), (2, 'a', 'a')")
 	fixture.storeView("earlier", "SELECT id FROM codes WHERE (a, id) = (SELECT b, id FROM codes other WHERE other.id = codes.id)", "")
 	require.Equal(t, "| 2 |\n", formatRows(fixture.db.Query("SELECT id FROM earlier")))
+	const subquery = "(SELECT b, id FROM codes other WHERE other.id = codes.id)"
+	for _, condition := range []string{"(a, id) <= " + subquery, subquery + " IN ((a, id), ('x', 1))"} {
+		fixture.storeView("earlier", "SELECT id FROM codes WHERE "+condition, "")
+		require.Equal(t, "| 2 |\n", formatRows(fixture.db.Query("SELECT id FROM earlier")), condition)
+	}
 }

@@ -66,7 +66,7 @@ func shareOperands(operands []*Expr, build func([]*Expr) (*Expr, error)) (*Expr,
 		}
 		shared = append(shared, operand)
 		return newNode(Expr{
-			Op: OpShared, Type: operand.Type, Index: len(shared) - 1, guardScale: operand.guardScale, ownStability: PerRow,
+			Op: OpShared, Name: getSubqueryName(operand), Type: operand.Type, Index: len(shared) - 1, guardScale: operand.guardScale, ownStability: PerRow,
 			compute: func(ctx *Context, node *Expr) table.Value { return ctx.shared[node.Index] },
 		})
 	})

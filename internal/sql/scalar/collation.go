@@ -146,15 +146,21 @@ const NameSubquery = "subquery"
 // NameRowSubquery replaces NameSubquery for each value of a subquery that returns a row.
 const NameRowSubquery = "row subquery"
 
-func isRowSubquery(operand *Expr) bool {
-	return operand.Op == OpCall && operand.Name == NameRowSubquery
+// getSubqueryName returns NameSubquery or NameRowSubquery if operand is a subquery or an OpShared for one, and otherwise "".
+func getSubqueryName(operand *Expr) string {
+	if (operand.Op == OpCall || operand.Op == OpShared) && (operand.Name == NameSubquery || operand.Name == NameRowSubquery) {
+		return operand.Name
+	}
+	return ""
 }
+
+func isRowSubquery(operand *Expr) bool { return getSubqueryName(operand) == NameRowSubquery }
 
 // findFirstTextColumn returns the type of the leftmost column that gives operands their collation, or nil.
 // It skips subqueries, whose collation the second release ignored.
 func findFirstTextColumn(operands []*Expr) *Type {
 	for _, operand := range operands {
-		if !operand.Type.isIn(familyString) || operand.Type.Coercibility > CoercibilityColumn || operand.Op == OpCall && operand.Name == NameSubquery || isRowSubquery(operand) {
+		if !operand.Type.isIn(familyString) || operand.Type.Coercibility > CoercibilityColumn || getSubqueryName(operand) != "" {
 			continue
 		} else if operand.Type.Coercibility == CoercibilityColumn && (operand.Type.AcceptsMixedCollations || operand.Op == OpColumn) {
 			return &operand.Type
