@@ -110,6 +110,8 @@ type result struct {
 	isMergeable bool
 	// sourceNames are those of the FROM clause of a SELECT without grouping.
 	sourceNames namespace
+	// onlyItem is the unprojected value of a SELECT that has one column, and no aggregate or window.
+	onlyItem *scalar.Expr
 }
 
 func (bound result) listValues() []*scalar.Expr {

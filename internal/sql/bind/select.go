@@ -50,11 +50,16 @@ func (binder *Binder) bindSelect(enclosing scope, tree *ast.Select) (result, err
 			return result{}, err
 		}
 	}
+	var onlyItem *scalar.Expr
+	if len(block.items) == 1 && len(block.aggregates) == 0 && len(block.windows) == 0 {
+		onlyItem = block.items[0].Value
+	}
 	grouped, err := block.addGrouping(block.node)
 	if err != nil {
 		return result{}, err
 	}
 	bound := block.addOutput(block.addWindows(grouped), tree.QueryOpts.Distinct)
+	bound.onlyItem = onlyItem
 	bound.isMergeable = grouped == block.node && len(block.windows) == 0 && !tree.QueryOpts.Distinct && tree.Limit == nil && len(tree.From) > 0
 	if !block.isGrouped() {
 		bound.sourceNames = block.visible

@@ -79,19 +79,14 @@ func (block *Block) bindScalarSubquery(source *ast.Subquery) (*scalar.Expr, erro
 		for index, value := range values {
 			values[index] = scalar.ConvertMembersToText(value)
 		}
-	} else {
-		values[0].Type = bound.getSelectedType().WithNullable(true)
+	} else if selected := bound.onlyItem; selected != nil && !selected.HasGuardDigits() {
+		isString := selected.Type.IsCharacterString() || selected.Type.IsBinaryString()
+		if isString && selected.IsRowIndependent() && tree.Limit == nil && len(tree.GroupBy)+len(tree.OrderBy) == 0 {
+			return selected, nil // Only a row-independent string compares exactly with a number.
+		}
+		values[0].Type = selected.Type.WithNullable(true)
 	}
 	return scalar.NewRow(values...), nil
-}
-
-// getSelectedType returns the type that the first column has in the select list, before its projection.
-func (bound result) getSelectedType() scalar.Type {
-	column := bound.columns[0].Value
-	if project, isProjected := bound.node.(*plan.Project); isProjected && !column.HasGuardDigits() && project.Slots[0] == column.Index {
-		return project.Values[0].Type
-	}
-	return column.Type
 }
 
 func (block *Block) bindQuantifiedComparison(source *ast.ComparisonExpr) (*scalar.Expr, error) {
