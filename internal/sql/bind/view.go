@@ -164,9 +164,10 @@ func (from *fromBinder) bindView(view *catalog.View, asOf *scalar.Expr, alias st
 	if err != nil {
 		return relation{}, err
 	}
+	hasTextLiterals := binder.scalar.GetLiteralCollation() != table.CollationBinary
 	for index, column := range bound.columns {
-		// The view's literals take precedence over the reader's, which may have another collation.
-		if columnType := column.Value.Type; columnType.IsCharacterString() && columnType.Coercibility == scalar.CoercibilityLiteral {
+		// The view's literals take precedence over the reader's text literals, which may have another collation.
+		if columnType := column.Value.Type; hasTextLiterals && columnType.IsCharacterString() && columnType.Coercibility == scalar.CoercibilityLiteral {
 			columnType.Coercibility = scalar.CoercibilitySystem
 			bound.columns[index].Value = scalar.NewColumn(column.Value.Index, columnType)
 		}

@@ -141,7 +141,7 @@ func (binder *Binder) newFunctionCall(name string, definition *function, sources
 		call.args = append(call.args, convertArgument(sources[index], word))
 		if word == "string" {
 			collated = append(collated, sources[index])
-		} else if word == "text" && binder.hasBinaryLiterals() && strings.HasPrefix(name, "json_") && sources[index].Type.IsBinaryString() {
+		} else if word == "text" && binder.hasBinaryLiterals() && isJSONTextArgument(name, index) && sources[index].Type.IsBinaryString() {
 			// MySQL refuses such a path or key. Otherwise JSON_SET(document, '$.a', 'text') would store base64.
 			return nil, newBinaryJSONError()
 		}
@@ -224,7 +224,7 @@ func returnsString(length int) func(*boundCall) Type {
 	return func(call *boundCall) Type { return call.collation.newStringType(length) }
 }
 
-// returnsText is returnsString for a function without arguments, whose result remains text on a binary connection.
+// returnsText is returnsString for a function without string arguments, whose result remains text on a binary connection.
 func returnsText(length int) func(*boundCall) Type {
 	return func(call *boundCall) Type {
 		if call.binder.hasBinaryLiterals() {

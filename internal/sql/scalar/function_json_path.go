@@ -148,8 +148,21 @@ func bindJSONSearch(call *boundCall) (_ *Expr, err error) {
 	return call.newNode(jsonSearch, JSONType), err
 }
 
+// The indexes of the argument 'one' or 'all', and of the escape character of JSON_SEARCH.
+const modeIndex, escapeIndex = 1, 3
+
+// isJSONTextArgument reports whether the text argument at index of the function name is a JSON path, key or string.
+func isJSONTextArgument(name string, index int) bool {
+	switch name {
+	case "json_search":
+		return index > escapeIndex
+	case "json_contains_path":
+		return index > modeIndex
+	}
+	return strings.HasPrefix(name, "json_")
+}
+
 func computeJSONSearch(ctx *Context, node *Expr, args []table.Value) table.Value {
-	const escapeIndex = 3
 	var roots []jsondoc.Path
 	for index, argument := range args {
 		if argument.IsNull() && index != escapeIndex {

@@ -61,7 +61,7 @@ func computeFindInSet(ctx *Context, node *Expr, args []table.Value) table.Value 
 	return table.NewInt(0)
 }
 
-func computeSubstringIndex(_ *Context, _ *Expr, args []table.Value) table.Value {
+func computeSubstringIndex(_ *Context, node *Expr, args []table.Value) table.Value {
 	text, delimiter, count := args[0].Text(), args[1].Text(), getSaturatedInt(args[2])
 	if delimiter == "" || count == 0 {
 		return table.NewString("")
@@ -69,6 +69,12 @@ func computeSubstringIndex(_ *Context, _ *Expr, args []table.Value) table.Value 
 	totalCount, skippedCount := int64(strings.Count(text, delimiter)), count
 	if max(count, -count) > totalCount {
 		return args[0]
+	} else if count < 0 && node.Type.IsBinaryString() { // MySQL searches backward only in bytes. Delimiters can overlap.
+		start := len(text)
+		for range -count {
+			start = strings.LastIndex(text[:start], delimiter)
+		}
+		return table.NewString(text[start+len(delimiter):])
 	} else if count < 0 {
 		skippedCount = totalCount + count + 1
 	}

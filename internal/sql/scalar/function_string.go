@@ -43,7 +43,11 @@ var stringFunctions = map[string]*function{
 		return call.binder.newFunctionCall("repeat", functions["repeat"], space, call.args[0])
 	}},
 	"quote": {signature: "string", acceptsNull: true, compute: computeQuote, deriveType: func(call *boundCall) Type {
-		return call.collation.newStringType(2*call.args[0].Type.CountCharacters() + len("NULL"))
+		length := 2*call.args[0].Type.CountCharacters() + len("NULL")
+		if call.sources[0].Type.getCollation().coercibility == coercibilityNumber {
+			return returnsText(length)(call)
+		}
+		return call.collation.newStringType(length)
 	}},
 	"charset":   newTypeProperty(func(derived derivedCollation) table.Value { return table.NewString(GetCharacterSet(derived.collation)) }),
 	"collation": newTypeProperty(func(derived derivedCollation) table.Value { return table.NewString(derived.collation.String()) }),
