@@ -1,0 +1,38 @@
+package sql_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/vinterhall/vinterdb/internal/base/bugtest"
+	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
+)
+
+func TestRareExpressionsMatchMySQL(t *testing.T) {
+	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
+	db.SetMaxOpenConns(1)
+	sqltest.ExecuteAll(t, db, "CREATE TABLE items (id BIGINT PRIMARY KEY)", "INSERT INTO items VALUES (9007199254740992), (9007199254740993)",
+		"CREATE VIEW labels AS SELECT MAX('Open') AS label FROM items", "SET NAMES binary")
+	for _, query := range []string{
+		"SELECT COUNT(*) FROM items WHERE id IN (SELECT _utf8mb4'9007199254740993')",
+		"SELECT label = 'OPEN' FROM labels",
+	} {
+		var violation error
+		if actual := sqltest.QueryText(t, db, query); actual != "1" {
+			violation = fmt.Errorf("%s returned %s, expected 1", query, actual)
+		}
+		bugtest.ExpectFailure(t, "journal/bugs/rare-forms-differ-from-mysql.md", violation)
+	}
+}
+
+func TestRareSpellingsOfMySQLAreAccepted(t *testing.T) {
+	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
+	sqltest.ExecuteAll(t, db, "CREATE TABLE items (id INT PRIMARY KEY)")
+	for _, statement := range []string{
+		"ALTER TABLE items", "ALTER TABLE items ENGINE 'InnoDB'", "ALTER TABLE items PACK_KEYS=DEFAULT",
+		"ALTER TABLE items CONVERT TO CHARSET utf8mb4", "SET NAMES binary COLLATE binary",
+	} {
+		_, err := db.Exec(statement)
+		bugtest.ExpectFailure(t, "journal/bugs/rare-forms-differ-from-mysql.md", err)
+	}
+}
