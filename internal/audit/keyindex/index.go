@@ -123,7 +123,8 @@ func (index *Index) Height() proof.Height {
 
 // Advance adds the interval from Height()+1 to lastHeight, which the store must have applied, and
 // returns its KeyIndexRoot. It blocks only if a merge that takes effect now is unfinished. After an
-// error other than archive.ErrUnavailable, only Reset and Close are useful. rules are those of the interval's batches.
+// error other than archive.ErrUnavailable or state.ErrCorrupt, only Reset and Close are useful.
+// rules are those of the interval's batches.
 func (index *Index) Advance(ctx context.Context, lastHeight proof.Height, rules format.Rules) (proof.Hash, error) {
 	current, err := index.getCurrent()
 	if lastHeight <= current.height {
@@ -137,7 +138,8 @@ func (index *Index) Advance(ctx context.Context, lastHeight proof.Height, rules 
 		next, err = index.buildLayout(ctx, current, lastHeight, rules)
 	}
 	if err != nil {
-		if !errors.Is(err, archive.ErrUnavailable) {
+		// Every read of the store precedes the first change to the index.
+		if !errors.Is(err, archive.ErrUnavailable) && !errors.Is(err, state.ErrCorrupt) {
 			index.recordFailure(err)
 		}
 		return proof.Hash{}, fmt.Errorf("advance key index to height=%d: %w", lastHeight, err)

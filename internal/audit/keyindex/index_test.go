@@ -2,6 +2,7 @@ package keyindex
 
 import (
 	"errors"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -264,4 +265,23 @@ func TestAnchorsSurviveConcurrentMerges(t *testing.T) {
 	isFinished.Store(true)
 	require.NoError(t, errors.Join(err, group.Wait(), index.Close(), verifyAllKeys(held)))
 	held.Release()
+}
+
+func TestAdvanceContinuesAfterTheRepairOfAVersion(t *testing.T) {
+	fixture, isDamaged := newFixture(t), false
+	readVersions := func(id table.ID, begin, end proof.VersionIndex) iter.Seq2[state.Version, error] {
+		if isDamaged {
+			return func(yield func(state.Version, error) bool) { yield(state.Version{}, state.ErrCorrupt) }
+		}
+		return fixture.store.ReadVersions(id, begin, end)
+	}
+	index, err := Open(Options{FS: vfs.NewMem(), Directory: "index", Store: fixture.store, InlineRunBytes: 100, ReadVersions: readVersions})
+	require.NoError(t, err)
+	for height := proof.Height(3); height < lastTestHeight; height++ {
+		require.NoError(t, fixture.advanceIndex(index, height, height))
+		isDamaged = true
+		require.ErrorIs(t, fixture.advanceIndex(index, height+1, height), state.ErrCorrupt)
+		isDamaged = false
+	}
+	fixture.requireRecovery(index)
 }
