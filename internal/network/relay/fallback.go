@@ -14,6 +14,7 @@ import (
 // A node that was down may know none of the current log nodes, and none of its peers' current keys. Only the
 // batches that it lacks can tell it. So while it gets no heartbeats, it asks the other party nodes in turn for
 // batches, which it verifies as any others. It takes no heartbeats from them, because those are unsigned.
+// It also asks them while its sources send heartbeats but no batches, as during an outage of the log's archive.
 const (
 	fallbackCheckInterval = 500 * time.Millisecond
 	// fallbackStatusTimeout covers a handshake and maxPollDuration.
@@ -33,24 +34,40 @@ func (subscriber *Subscriber) hasHeartbeats() bool {
 	return time.Since(subscriber.GetNewestConfirmation().ConfirmedAt) <= MaxStaleness
 }
 
+// isBehindKnownLog reports whether the newest heartbeat is above the ledger, and under a checkpoint of the log keys that
+// this node knows. Without such a checkpoint those keys may be retired, and a fallback source could serve their branch.
+func (subscriber *Subscriber) isBehindKnownLog() bool {
+	height := subscriber.GetNewestConfirmation().Height
+	return subscriber.config.Store.Height() < height && height <= subscriber.freshness.checkpoints.getNewestHeight()
+}
+
 func (subscriber *Subscriber) followFallbackSources(ctx context.Context) error {
-	for {
+	config := subscriber.config
+	for wasStalled := false; ; {
+		height, wasBehind := config.Store.Height(), subscriber.isBehindKnownLog()
 		if err := notify.Sleep(ctx, MaxStaleness); err != nil {
 			return err
 		}
-		if subscriber.hasHeartbeats() {
-			continue
+		isStalled := wasBehind && config.Store.Height() == height
+		if isStalled && !wasStalled {
+			config.Logger.Warn("no source delivers the next batch; asking the other party nodes", "height", height+1)
 		}
-		for _, peer := range listFallbackSources(subscriber.config.Endpoint.Membership(), subscriber.config.Self) {
-			if ctx.Err() == nil && !subscriber.hasHeartbeats() {
-				subscriber.followFallbackSource(ctx, peer)
+		wasStalled = isStalled
+		for _, peer := range listFallbackSources(config.Endpoint.Membership(), config.Self) {
+			if ctx.Err() == nil && subscriber.needsFallback(isStalled) {
+				subscriber.followFallbackSource(ctx, peer, isStalled)
 			}
 		}
 	}
 }
 
-// followFallbackSource takes batches from peer until heartbeats resume or the ledger stops growing.
-func (subscriber *Subscriber) followFallbackSource(ctx context.Context, peer proof.Node) {
+// needsFallback is true until heartbeats resume and, if isStalled, the ledger has reached a recent one.
+func (subscriber *Subscriber) needsFallback(isStalled bool) bool {
+	return !subscriber.hasHeartbeats() || isStalled && !subscriber.IsFresh(subscriber.config.Store.Height())
+}
+
+// followFallbackSource takes batches from peer while needsFallback holds and the ledger grows.
+func (subscriber *Subscriber) followFallbackSource(ctx context.Context, peer proof.Node, isStalled bool) {
 	config := subscriber.config
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -62,7 +79,7 @@ func (subscriber *Subscriber) followFallbackSource(ctx context.Context, peer pro
 		err := config.Endpoint.CallAnyKey(ctx, peer, ServiceName, link.runConnection)
 		config.Logger.Debug("connection to a fallback source ended", "peer", peer.Name, "error", err)
 	})
-	for height, grownAt := config.Store.Height(), time.Now(); notify.Sleep(ctx, fallbackCheckInterval) == nil && !subscriber.hasHeartbeats(); {
+	for height, grownAt := config.Store.Height(), time.Now(); notify.Sleep(ctx, fallbackCheckInterval) == nil && subscriber.needsFallback(isStalled); {
 		if current := config.Store.Height(); current > height {
 			height, grownAt = current, time.Now()
 		}

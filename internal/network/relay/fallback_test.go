@@ -1,11 +1,14 @@
 package relay
 
 import (
+	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger/ledgertest"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/prooftest"
@@ -52,8 +55,59 @@ func TestFallbackSourceCannotServeABranchOfRetiredLogKeys(t *testing.T) {
 			require.NoError(t, err)
 			late.endpoint.SetMembership(membership)
 
-			late.followFallbackSource(t.Context(), verifier.self)
+			late.followFallbackSource(t.Context(), verifier.self, false)
 			require.Zero(t, late.store.Height())
 		})
 	}
+}
+
+// serveOnlyHeartbeats makes the node ignore subscriptions, as one does whose reads wait for its archive.
+func (node *testNode) serveOnlyHeartbeats() (stopHeartbeats context.CancelFunc) {
+	node.endpoint.Handle(ServiceName, func(ctx context.Context, conn *transport.Conn) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		polls := make(chan logPrefix, 1)
+		node.running.Go(func() { _ = node.server.answerPolls(ctx, conn, polls) })
+		return receiveRequests(ctx, conn, polls, make(chan *logPrefix, 1000))
+	})
+	return node.startHeartbeats()
+}
+
+func TestNodeCatchesUpFromAVerifierIfTheLogSendsOnlyHeartbeats(t *testing.T) {
+	network := newTestNetwork(t)
+	for _, name := range []string{"party1-replica2", "party1-replica3"} {
+		require.NoError(t, network.listeners[name].Close())
+	}
+	verifier := network.startServer("party1-verifier")
+	ledgertest.CommitBatch(t, verifier.store, nil, []byte("sealed"))
+	verifier.startHeartbeats()
+	logNode := network.startServerWithStore("log1", verifier.store)
+	stopHeartbeats := logNode.serveOnlyHeartbeats()
+
+	late := network.startServer("party1-replica1").startSubscriber()
+	waitUntil(t, "the batches arrive from the verifier", func() bool { return late.isCurrentWith(logNode) })
+	stopHeartbeats()
+	waitUntil(t, "the verifier's heartbeats do not count", func() bool { return !late.IsFresh(late.store.Height()) })
+}
+
+func TestHeartbeatsOfAReplacedLogMajorityStartNoFallback(t *testing.T) {
+	network := newTestNetworkWithGenesis(t, prooftest.NewGenesis(1, 1, 3))
+	verifier, logNode := network.startServer("party1-verifier"), network.startServer("log1")
+	for range 5 {
+		ledgertest.CommitBatch(t, verifier.store, nil, []byte("forged"))
+	}
+	for id, name := range map[proof.NodeID]string{2: "log4", 3: "log5"} {
+		replacement := &proof.LogNodeReplacement{Removed: id, Added: prooftest.NewNode(100+id, name, proof.RoleLog, 0)}
+		change, err := prooftest.ApproveAction(logNode.store.Membership().Latest(), proof.ConfigAction{ReplaceLogNode: replacement})
+		require.NoError(t, err)
+		ledgertest.CommitBatch(t, logNode.store, change)
+	}
+	ledgertest.CommitBatch(t, logNode.store, nil)
+	logNode.serveOnlyHeartbeats()
+
+	late := network.startServer("party1-replica1")
+	late.running.Go(func() { _ = late.maintainSources(late.ctx) })
+	waitUntil(t, "a heartbeat arrives", late.hasHeartbeats)
+	late.running.Go(func() { _ = late.followFallbackSources(late.ctx) })
+	require.Never(t, func() bool { return late.store.Height() > 0 }, 2*MaxStaleness, 10*time.Millisecond)
 }

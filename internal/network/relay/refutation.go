@@ -48,6 +48,16 @@ func (observations *checkpointObservations) recordCheckpoints(membership *proof.
 	observations.entries = entries
 }
 
+// getNewestHeight returns the height of the highest recorded checkpoint, or 0.
+func (observations *checkpointObservations) getNewestHeight() proof.Height {
+	observations.mutex.Lock()
+	defer observations.mutex.Unlock()
+	if len(observations.entries) == 0 {
+		return 0
+	}
+	return observations.entries[len(observations.entries)-1].height
+}
+
 // isRefuted reports whether a higher checkpoint was known before the time that confirmation claims.
 func (observations *checkpointObservations) isRefuted(confirmation Confirmation) bool {
 	observations.mutex.Lock()

@@ -137,7 +137,7 @@ func (subscriber *Subscriber) followSuccessors(ctx context.Context) error {
 			continue
 		}
 		if subscriber.getSuccessor() != nil {
-			subscriber.followFallbackSource(ctx, (*pending)[0].holder)
+			subscriber.followFallbackSource(ctx, (*pending)[0].holder, false)
 		}
 		survey.pending.CompareAndSwap(pending, new((*pending)[1:]))
 	}

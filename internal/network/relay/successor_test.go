@@ -103,7 +103,7 @@ func TestUndeliveredSuccessorStillExcludesRetiredLogKeys(t *testing.T) {
 	network := newTestNetwork(t)
 	retired := startRetiredLog(t, network)
 	holder, late := startWithUndeliveredSuccessor(t, network)
-	late.followFallbackSource(t.Context(), retired.self)
+	late.followFallbackSource(t.Context(), retired.self, false)
 	require.Zero(t, late.store.Height())
 	require.Zero(t, late.GetNewestConfirmation())
 

@@ -36,12 +36,7 @@ func TestCommitsContinueWhileALaggingNodeWaitsForS3(t *testing.T) {
 			if isDiskLost {
 				require.NoError(t, os.RemoveAll(network.getNode("log3").DataDirectory))
 			}
-			clustertest.WaitUntil(t, func() error {
-				submission := party.signSubmission(1, 64<<10)
-				err := party.client.Submit(submission.Sequence, submission.Encoded)
-				party.commit()
-				return errors.Join(err, network.checkFirstSegmentUploaded("log1"), network.checkFirstSegmentUploaded("log2"))
-			})
+			network.commitUntilUploaded(t, party)
 
 			resumeRequests := server.SuspendRequests(t)
 			for _, name := range []string{"log1", "log2"} { // This empties their caches.
@@ -57,6 +52,38 @@ func TestCommitsContinueWhileALaggingNodeWaitsForS3(t *testing.T) {
 			network.waitForStatus("log3", func(status httpapi.Status) bool { return status.Ready && status.Height >= height })
 		})
 	}
+}
+
+func TestLaggingNodeCatchesUpWithoutTheLeadersArchive(t *testing.T) {
+	t.Parallel()
+	directory, network := t.TempDir(), openNetwork(t, 3)
+	network.editConfig = func(name string, config *nodeconfig.Config) {
+		config.Storage.HistoryRetention = nodeconfig.Retention(time.Second)
+		config.Storage.ArchiveURL = "file://" + filepath.Join(directory, name)
+	}
+	network.startNodes(vfs.Default, network.logNames...)
+	network.waitUntilReady(network.logNames...)
+	party := network.connectParty("party1-replica1")
+	party.commit()
+	require.NoError(t, network.stopNode("log3"))
+	network.commitUntilUploaded(t, party)
+	require.NoError(t, errors.Join(network.stopNode("log1"), network.stopNode("log2"))) // This empties their caches.
+	network.startNodes(vfs.Default, "log1", "log2")
+	height := party.commit()
+
+	require.NoError(t, os.Rename(filepath.Join(directory, party.waitForLeader().Name), filepath.Join(directory, "unmounted")))
+	network.startNodes(vfs.Default, "log3")
+	network.waitForStatus("log3", func(status httpapi.Status) bool { return status.Ready && status.Height >= height })
+}
+
+// commitUntilUploaded returns once the first segments of log1 and log2 are only in their archives.
+func (network *testNetwork) commitUntilUploaded(t *testing.T, party *testParty) {
+	clustertest.WaitUntil(t, func() error {
+		submission := party.signSubmission(1, 64<<10)
+		err := party.client.Submit(submission.Sequence, submission.Encoded)
+		party.commit()
+		return errors.Join(err, network.checkFirstSegmentUploaded("log1"), network.checkFirstSegmentUploaded("log2"))
+	})
 }
 
 func (network *testNetwork) checkFirstSegmentUploaded(name string) error {

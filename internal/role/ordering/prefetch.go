@@ -2,12 +2,15 @@ package ordering
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/base/recent"
 	"github.com/vinterhall/vinterdb/internal/role/ordering/consensus"
+	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -17,6 +20,8 @@ const (
 	// refillBytes is the amount that is read between two requests to prefetch more.
 	refillBytes         = 1 << 20
 	prefetchIdleTimeout = time.Minute
+	// substituteRetryDelay limits the rate of connections while no peer has a batch either.
+	substituteRetryDelay = time.Second
 )
 
 // sealedLedger is the part of *ledger.Store that a batchPrefetcher uses.
@@ -34,10 +39,12 @@ type batchPrefetcher struct {
 	requests chan proof.Height
 	// consumedBytes counts the cached bytes that were read since the last request.
 	consumedBytes atomic.Int64
+	// fetchSubstitutes is integrity.FetchSubstitutes for store.
+	fetchSubstitutes func(context.Context, proof.Height) error
 }
 
-func newBatchPrefetcher(store sealedLedger) *batchPrefetcher {
-	return &batchPrefetcher{store: store, requests: make(chan proof.Height, 1)}
+func newBatchPrefetcher(store sealedLedger, fetchSubstitutes func(context.Context, proof.Height) error) *batchPrefetcher {
+	return &batchPrefetcher{store: store, requests: make(chan proof.Height, 1), fetchSubstitutes: fetchSubstitutes}
 }
 
 func (prefetcher *batchPrefetcher) ReadEncodedBatch(height proof.Height) ([]byte, error) {
@@ -82,17 +89,17 @@ func (prefetcher *batchPrefetcher) run(ctx context.Context) error {
 		case <-time.After(prefetchIdleTimeout):
 			prefetcher.batches.Clear()
 		case height := <-prefetcher.requests:
-			prefetcher.loadBatches(height)
+			prefetcher.loadBatches(ctx, height)
 		}
 	}
 }
 
 // loadBatches stops at an unreadable batch. The ledger reports damage to its scrub, and an outage has its own metric.
-func (prefetcher *batchPrefetcher) loadBatches(height proof.Height) {
+func (prefetcher *batchPrefetcher) loadBatches(ctx context.Context, height proof.Height) {
 	for byteCount := 0; byteCount < prefetchBytes; height++ {
 		encoded, found := prefetcher.batches.Get(height)
 		if !found {
-			batch, err := prefetcher.store.ReadBatch(height)
+			batch, err := prefetcher.readBatch(ctx, height)
 			if err != nil {
 				return
 			}
@@ -100,5 +107,19 @@ func (prefetcher *batchPrefetcher) loadBatches(height proof.Height) {
 			prefetcher.batches.Put(height, encoded)
 		}
 		byteCount += len(encoded)
+	}
+}
+
+// readBatch asks peers during an outage of the archive. One read can need the headers of several sealed batches.
+func (prefetcher *batchPrefetcher) readBatch(ctx context.Context, height proof.Height) (*proof.Batch, error) {
+	for {
+		batch, err := prefetcher.store.ReadBatch(height)
+		unavailable, isUnavailable := errors.AsType[*ledger.UnavailableError](err)
+		if !isUnavailable {
+			return batch, err
+		}
+		if err := prefetcher.fetchSubstitutes(ctx, unavailable.Height); err != nil {
+			return nil, errors.Join(err, notify.Sleep(ctx, substituteRetryDelay))
+		}
 	}
 }

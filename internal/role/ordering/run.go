@@ -96,7 +96,9 @@ func (service *logNode) serve(ctx context.Context) error {
 		service.mutex.Unlock()
 		service.links.group.Wait()
 	}()
-	prefetcher := newBatchPrefetcher(service.store)
+	prefetcher := newBatchPrefetcher(service.store, func(ctx context.Context, height proof.Height) error {
+		return integrity.FetchSubstitutes(ctx, service.runtime, service.store, height)
+	})
 	if err := service.startCore(prefetcher); err != nil {
 		return err
 	}
