@@ -2,6 +2,7 @@ package integrity
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -22,7 +24,8 @@ const (
 	branchFileSuffix    = ".branch"
 )
 
-// A branch file is a header record that holds a Branch as JSON, and then one record per batch.
+// A branch file is a header record that holds a Branch as JSON, and then one record per batch. The record of
+// a damaged batch is empty.
 var branchFormat = durable.Format{Name: "vinterdb abandoned branch", Version: 1}
 
 // Branch describes batches that a fork recovery removed from this node's ledger.
@@ -68,19 +71,32 @@ func (detector *ForkDetector) saveBranch(firstHeight proof.Height) error {
 	if err := durable.MakeDirectory(detector.runtime.FS, detector.runtime.GetDataPath(BranchDirectoryName)); err != nil {
 		return err
 	}
-	return durable.StreamFile(detector.runtime.FS, detector.getBranchPath(branch.ID), func(writer io.Writer) error {
+	var damagedHeights []proof.Height
+	err = durable.StreamFile(detector.runtime.FS, detector.getBranchPath(branch.ID), func(writer io.Writer) error {
 		record := branchFormat.AppendRecord(nil, description)
 		for height := firstHeight; ; height++ {
 			if _, err := writer.Write(record); err != nil || height > branch.LastHeight {
 				return err
 			}
 			encoded, err := detector.store.ReadEncodedBatch(height)
-			if err != nil {
+			if errors.Is(err, durable.ErrCorrupt) { // Peers serve no abandoned batches, so a repair could wait forever.
+				damagedHeights = append(damagedHeights, height)
+			} else if err != nil {
 				return err
 			}
 			record = durable.AppendRecord(record[:0], encoded)
 		}
 	})
+	if err != nil || len(damagedHeights) == 0 {
+		return err
+	}
+	name := detector.runtime.Self.Name
+	return detector.runtime.Alarms.Raise(alarmstore.Alarm{
+		Kind: alarmstore.KindCorruptLedger, Subject: name + " branch " + branch.ID, Height: branch.LastHeight,
+		Message: fmt.Sprintf("The abandoned branch %s on %s lacks %d damaged batches between heights %d and %d. "+
+			"List their transactions on another node that was on that branch.",
+			branch.ID, name, len(damagedHeights), damagedHeights[0], slices.Max(damagedHeights)),
+	}, nil)
 }
 
 // ListBranches returns the branches that this node has abandoned. The result is never nil.
@@ -130,12 +146,18 @@ func (detector *ForkDetector) readBranch(id string, use func(branch Branch, batc
 }
 
 // visitBranchTransactions calls visit for each transaction of a branch, in order and in bounded memory.
+// It skips damaged batches, and then returns an error that names the first.
 func (detector *ForkDetector) visitBranchTransactions(id string, visit func(BranchTransaction) error) error {
 	return detector.readBranch(id, func(branch Branch, batchRecords io.Reader) error {
 		membership := detector.store.Membership().At(branch.FirstHeight)
+		var damageErr error
 		for height := branch.FirstHeight; height <= branch.LastHeight; height++ {
 			var batch *proof.Batch
 			encoded, err := durable.ReadRecord(batchRecords, transport.MaxPayloadSize)
+			if err == nil && len(encoded) == 0 {
+				damageErr = cmp.Or(damageErr, fmt.Errorf("branch %s at height=%d: %w", id, height, durable.ErrCorrupt))
+				continue
+			}
 			if err == nil {
 				batch, err = proof.DecodeBatch(encoded)
 			}
@@ -146,7 +168,7 @@ func (detector *ForkDetector) visitBranchTransactions(id string, visit func(Bran
 				return fmt.Errorf("branch %s at height=%d: %w", id, height, err)
 			}
 		}
-		return nil
+		return damageErr
 	})
 }
 

@@ -106,6 +106,7 @@ func (detector *ForkDetector) serveBranches(response http.ResponseWriter, reques
 		encoder := json.NewEncoder(response)
 		if err := detector.visitBranchTransactions(id, func(transaction BranchTransaction) error { return encoder.Encode(transaction) }); err != nil {
 			detector.runtime.Logger.Warn("list the transactions of a branch", "error", err)
+			_ = http.NewResponseController(response).Flush()
 			panic(http.ErrAbortHandler) // The client must not take a partial list for a complete one.
 		}
 	}

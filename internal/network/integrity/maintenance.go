@@ -143,10 +143,7 @@ func (scrubber *scrubber) scrubBatch(ctx context.Context, height proof.Height) (
 	if !errors.Is(err, durable.ErrCorrupt) {
 		return encodedSize, err
 	}
-	// The alarm has the current height, so that new damage raises it again after an acknowledgement.
-	alarm := alarmstore.Alarm{Kind: alarmstore.KindCorruptLedger, Subject: runtime.Self.Name, Height: checkpoint.Height, Message: fmt.Sprintf(
-		"The ledger stored on %s was edited or damaged. The node withholds the batch and fetches it again from a peer. Cause: %v", runtime.Self.Name, err)}
-	if err := runtime.Alarms.Raise(alarm, nil); err != nil {
+	if err := raiseLedgerAlarm(runtime, checkpoint.Height, err); err != nil {
 		return 0, err
 	}
 	firstHeight := height
@@ -182,6 +179,12 @@ func (scrubber *scrubber) scrubBatch(ctx context.Context, height proof.Height) (
 			return 0, err
 		}
 	}
+}
+
+// raiseLedgerAlarm takes the current height, so that new damage raises the alarm again after an acknowledgement.
+func raiseLedgerAlarm(runtime *node.Runtime, currentHeight proof.Height, cause error) error {
+	return runtime.Alarms.Raise(alarmstore.Alarm{Kind: alarmstore.KindCorruptLedger, Subject: runtime.Self.Name, Height: currentHeight, Message: fmt.Sprintf(
+		"The ledger stored on %s was edited or damaged. The node withholds the batch and fetches it again from a peer. Cause: %v", runtime.Self.Name, cause)}, nil)
 }
 
 // FetchSubstitutes passes the batch at height and some later sealed ones from a peer to ledger.Store.AddSubstitute.

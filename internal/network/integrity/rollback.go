@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/network/relay"
@@ -97,6 +98,9 @@ func (detector *ForkDetector) abandonBranch(ctx context.Context, recovery *proof
 	if commonHeight < detector.store.PrunedHeight() {
 		return cmp.Or(discardAbove(0), ErrForkPruned)
 	}
+	if err := detector.repairCommonBatch(ctx, recovery, commonHeight); err != nil {
+		return err
+	}
 	if err := discardAbove(commonHeight); err != nil {
 		return err
 	}
@@ -166,14 +170,54 @@ func (detector *ForkDetector) findCommonHeight(ctx context.Context, recovery *pr
 		}
 		return nil
 	}
-	head := proof.LogHead{Height: recovery.SurvivingHeight, Root: recovery.SurvivingRoot}
-	for lower < upper {
-		if err := fetchFromAnyPeer(ctx, detector.runtime, head, bisectHeights); err != nil {
-			detector.runtime.Logger.Warn("waiting for a node that has the surviving branch", "error", err)
-			if err := notify.Sleep(ctx, time.Second); err != nil {
-				return 0, err
-			}
+	if lower < upper {
+		if err := detector.fetchFromSurvivingBranch(ctx, recovery, bisectHeights); err != nil {
+			return 0, err
 		}
 	}
 	return lower, nil
+}
+
+// fetchFromSurvivingBranch repeats use until it succeeds with some peer or ctx ends.
+func (detector *ForkDetector) fetchFromSurvivingBranch(ctx context.Context, recovery *proof.ForkRecovery, use func(relay.Fetcher) error) error {
+	head := proof.LogHead{Height: recovery.SurvivingHeight, Root: recovery.SurvivingRoot}
+	for {
+		err := fetchFromAnyPeer(ctx, detector.runtime, head, use)
+		if err == nil {
+			return nil
+		}
+		detector.runtime.Logger.Warn("waiting for a node that has the surviving branch", "error", err)
+		if err := notify.Sleep(ctx, time.Second); err != nil {
+			return err
+		}
+	}
+}
+
+// repairCommonBatch replaces the batch at height if its header is damaged, because Rewind needs that header. The scrub
+// cannot do so: peers no longer prove batches under this node's checkpoint.
+func (detector *ForkDetector) repairCommonBatch(ctx context.Context, recovery *proof.ForkRecovery, height proof.Height) error {
+	store, checkpoint := detector.store, detector.store.Checkpoint()
+	if height == 0 {
+		return nil
+	}
+	_, cause := store.ReadHeader(height)
+	if !errors.Is(cause, durable.ErrCorrupt) || store.CheckpointHeight() < height {
+		return cause
+	}
+	hashes, err := store.ProveBatch(height, checkpoint.Height)
+	if err := errors.Join(err, raiseLedgerAlarm(detector.runtime, checkpoint.Height, cause)); err != nil {
+		return err
+	}
+	var batch *proof.Batch
+	err = detector.fetchFromSurvivingBranch(ctx, recovery, func(fetcher relay.Fetcher) (err error) {
+		batch, _, err = fetcher.FetchBatch(height)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := store.RepairBatch(batch, checkpoint, hashes); err != nil {
+		return err
+	}
+	return store.SyncRepairs()
 }

@@ -107,9 +107,15 @@ func (partyNode *Node) openState() (err error) {
 // discardAbove removes what the closed stores have derived from the batches that a fork recovery abandons.
 func (partyNode *Node) discardAbove(ctx context.Context, height proof.Height) error {
 	err := statesync.RollBackState(ctx, partyNode.getStateOptions(), height)
-	if errors.Is(err, statesync.ErrRollbackPruned) && partyNode.isRebuilding.Load() {
+	// A repair in place is impossible: peers that have rolled back cannot prove versions under the abandoned roots.
+	isDamaged := errors.Is(err, state.ErrCorrupt)
+	if isDamaged {
+		partyNode.raiseStateAlarm(err)
+	}
+	needsRebuild := isDamaged || errors.Is(err, statesync.ErrRollbackPruned)
+	if needsRebuild && partyNode.isRebuilding.Load() {
 		err = partyNode.runtime.RemoveDataPath(StateDirectoryName)
-	} else if errors.Is(err, statesync.ErrRollbackPruned) {
+	} else if needsRebuild {
 		err = partyNode.startRebuild(err)
 	}
 	err = errors.Join(err, partyNode.runtime.RemoveDataPath(hashIndexDirectoryName), partyNode.runtime.RemoveDataPath(joiningStateDirectoryName))

@@ -20,7 +20,8 @@ var ErrRollbackPruned = errors.New("the state of that height is pruned")
 
 // RollBackState removes the heights above height from a closed store, for recovery from a fork. It
 // copies the earlier heights to a new directory, so it needs as much free space as the state takes.
-// After a crash it resumes; at worst the store is then empty.
+// After a crash it resumes; at worst the store is then empty. After ErrRollbackPruned or state.ErrCorrupt, the
+// store is unchanged and must be rebuilt.
 func RollBackState(ctx context.Context, options state.Options, height proof.Height) error {
 	options.FS, options.BeforeSync = cmp.Or(options.FS, vfs.Default), nil
 	source, err := state.Open(options)
@@ -39,7 +40,10 @@ func RollBackState(ctx context.Context, options state.Options, height proof.Heig
 	if errors.Is(err, readthrough.ErrUnavailable) || errors.Is(err, archive.ErrUnavailable) {
 		err = fmt.Errorf("%w: %w", ErrRollbackPruned, err)
 	}
-	if errors.Is(err, ErrRollbackPruned) {
+	if errors.Is(err, state.ErrUnauthentic) || errors.Is(err, durable.ErrCorrupt) && !errors.Is(err, state.ErrCorrupt) {
+		err = fmt.Errorf("%w: %w", state.ErrCorrupt, err)
+	}
+	if errors.Is(err, ErrRollbackPruned) || errors.Is(err, state.ErrCorrupt) {
 		err = errors.Join(err, durable.RemoveDirectory(options.FS, copyOptions.Directory))
 	}
 	if err := errors.Join(err, source.Close()); err != nil {

@@ -77,3 +77,31 @@ func TestRollbackWithoutTheVerifierAsksForARebuild(t *testing.T) {
 	require.ErrorContains(t, err, readthrough.ErrUnavailable.Error())
 	require.ErrorIs(t, err, ErrRollbackPruned)
 }
+
+func TestRollbackOfDamagedVersionsReportsCorruption(t *testing.T) {
+	for name, edit := range map[string]func([]byte) []byte{
+		"wrong checksum":     statetest.FlipMiddleBit,
+		"corrected checksum": statetest.ReplaceInRecords("original", "replaced"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			options := state.Options{Directory: statetest.Directory, FS: vfs.NewMem()}
+			store, schema := statetest.Open(t, options.FS), statetest.NewSchema(t, catalog.FirstUserTableID)
+			for id := range 10 {
+				writer, err := store.Begin()
+				require.NoError(t, err)
+				if id == 0 {
+					statetest.PutSystemRows(t, writer, (&catalog.Table{Schema: schema}).EncodeRow())
+				}
+				_, putErr := writer.Put(schema.ID, schema, statetest.NewWrite(schema, id, id, []byte("original")))
+				_, commitErr := writer.Commit(nil)
+				require.NoError(t, errors.Join(putErr, commitErr))
+			}
+			require.NoError(t, store.Close())
+			statetest.EditFile(t, options.FS, options.Directory+"/logs/table-64.records", edit)
+
+			require.ErrorIs(t, RollBackState(t.Context(), options, 9), state.ErrCorrupt)
+			_, err := options.FS.Stat(options.Directory + ".rollback-9")
+			require.Error(t, err, "the partial copy must be removed")
+		})
+	}
+}

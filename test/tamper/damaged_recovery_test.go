@@ -1,0 +1,43 @@
+package tamper
+
+import (
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/dev/cluster"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
+)
+
+func TestDamagedNodesRecoverFromAFork(t *testing.T) {
+	n, damagedNames := startNetwork(t, cluster.Options{}), []string{"party3-verifier", "party3-replica1"}
+	n.waitForQuorum(n.insertPrice("party1-replica1", 1).Height)
+	n.StopNodes("party1-replica1")
+	n.waitForQuorum(n.commitStatement("party3-replica1", "INSERT INTO prices VALUES (2, 'abandoned')").Height)
+	n.StopNodes(damagedNames...)
+	require.NoError(t, n.log.Close())
+	statusCode, body := n.postDocument("party1-verifier", "/v1/fork-recovery", n.startRecoveredLog("party1-replica1"))
+	require.Equal(t, http.StatusOK, statusCode, string(body))
+	n.waitForSecondEpoch("party1-verifier", "party2-verifier")
+	n.StopNodes("party1-verifier") // A quorum now needs the damaged verifier.
+
+	getPath := func(name, fileName string) string { return filepath.Join(n.GetNode(name).DataDirectory, fileName) }
+	for _, name := range damagedNames {
+		editStoredPrices(t, getPath(name, "state"))
+		// A stored recovery makes the rollback precede the first scrub.
+		require.NoError(t, vfs.Copy(vfs.Default, getPath("party1-verifier", "fork-recovery"), getPath(name, "fork-recovery")))
+		require.NoError(t, n.StartNode(name))
+	}
+	n.waitForSecondEpoch(damagedNames...)
+	n.waitForAlarms(damagedNames, alarmstore.KindCorruptState)
+	resumed := n.insertPrice("party2-replica1", 3)
+	n.waitForQuorum(resumed.Height)
+	require.Equal(t, "1,3", n.queryString("party3-replica1", "SELECT GROUP_CONCAT(id ORDER BY id) FROM prices"))
+	require.Equal(t, "agreed price 4711", n.queryString("party3-replica1", "SELECT note FROM prices WHERE id = 1"))
+	require.Equal(t, resumed.StateDigest.String(), n.queryString("party3-replica1", fmt.Sprintf("SELECT LEDGER_DIGEST(%d)", resumed.Height)))
+	n.requireOnlyAlarms(alarmstore.KindCorruptState, alarmstore.KindFork, alarmstore.KindRollback, alarmstore.KindRetiredKeyFork)
+}
