@@ -8,6 +8,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
 )
 
 const (
@@ -95,8 +96,12 @@ func (scrubber Scrubber) repairReportedDamage(ctx context.Context, duration time
 			if scrubber.Store.IsRepaired(damage) {
 				continue // It was repaired after the report.
 			}
-			if err := scrubber.repairDamage(ctx, damage); err != nil {
-				return err
+			// A lost archive object holds many groups, and a read reports only one.
+			for damage != nil && ctx.Err() == nil {
+				if err := scrubber.repairDamage(ctx, damage); err != nil {
+					return err
+				}
+				damage = scrubber.Store.FindSealedDamage(damage.Table, (damage.Index/recordlog.GroupLength+1)*recordlog.GroupLength)
 			}
 		}
 	}

@@ -56,6 +56,22 @@ func (store *Store) IsRepaired(damage *DamageError) bool {
 	return err == nil
 }
 
+// FindSealedDamage returns nil unless the record at index is sealed and its sealed copy is damaged.
+func (store *Store) FindSealedDamage(id table.ID, index proof.VersionIndex) *DamageError {
+	store.pruneMutex.Lock()
+	defer store.pruneMutex.Unlock()
+	if _, isSealed := store.FindSealedGroup(id, index); !isSealed {
+		return nil
+	}
+	if id == ResultLog {
+		_, err := store.results.FindRecordEnd(uint64(index))
+		return store.convertResultDamage(err)
+	}
+	target := store.Snapshot().getCounts(id).table
+	_, err := target.log.FindRecordEnd(uint64(index))
+	return target.convertDamage(err)
+}
+
 // reportDamage returns err if damage is nil.
 func (store *Store) reportDamage(damage *DamageError, err error) error {
 	if damage == nil {
