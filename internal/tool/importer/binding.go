@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/vinterhall/vinterdb/client"
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/proof"
@@ -78,7 +79,11 @@ func (l *loader) readDefinition(ctx context.Context, height proof.Height) (defin
 	if height == 0 {
 		return definition{}, nil
 	}
-	_, text, err := readCreateStatement(ctx, l.db, l.name, height)
+	var text string
+	rows, err := l.db.QueryAfter(ctx, height, fmt.Sprintf("SHOW CREATE TABLE %s AS OF %d", l.name, height))
+	if err == nil {
+		_, text, err = scanCreateStatement(rows, l.name)
+	}
 	if number := sqlclient.GetErrorNumber(err); number == unknownTableNumber || number == unknownDatabaseNumber || errors.Is(err, errIsView) {
 		return definition{height: height}, nil
 	} else if err != nil {
@@ -86,6 +91,21 @@ func (l *loader) readDefinition(ctx context.Context, height proof.Height) (defin
 	}
 	schema, err := ddl.ParseColumnsAndKeys(text)
 	return definition{height, schema}, err
+}
+
+// checkDefinition fails if the file's columns differ from those that determined the keys. It follows the INSERT of an import's
+// first transaction, which any later schema change aborts. A run that starts under another definition has other keys, so it must
+// either find that transaction's receipt, or be the only one that commits.
+func (l *loader) checkDefinition(ctx context.Context, transaction *client.Transaction) error {
+	_, text, err := readCreateStatement(ctx, transaction, l.name)
+	if err != nil {
+		return err
+	}
+	schema, err := ddl.ParseColumnsAndKeys(text)
+	if err != nil || l.hasEqualLiterals(l.bindSchema(schema, l.assignByColumnName(schema))) {
+		return err
+	}
+	return fmt.Errorf("the columns of %s changed after the import started; repeat the command", l.name)
 }
 
 // listSchemas finds the schemas between two heights by bisection, which needs no SELECT privilege. It can miss one that was reverted.

@@ -35,6 +35,8 @@ type chunk struct {
 	hashedOffsets []int
 	// generatesIDs says that a row needs an AUTO_INCREMENT value.
 	generatesIDs bool
+	// isFirst says that the chunk begins with the file's first row.
+	isFirst bool
 }
 
 // computePrefixDigest returns the digest that the chunk would have if it ended before row end.
@@ -94,6 +96,7 @@ func (s *source) scanChunks(ctx context.Context, keySource *source, visit func(*
 		return &chunk{tuples: make([]byte, 0, byteCount), offsets: []int{0}, initialDigest: cloneDigest(digest), hashed: make([]byte, 0, byteCount), hashedOffsets: []int{0}}
 	}
 	keyRow, current := make([]table.Value, len(keySource.schema.Columns)), startChunk(0)
+	current.isFirst = true
 	finishChunk := func() error {
 		finished := current
 		digest.Write(finished.hashed)

@@ -153,7 +153,11 @@ func readTarget(ctx context.Context, db *client.Client, tableName string) (*targ
 	if name.Database, name.Table = table.SplitQualifiedName(tableName, defaultDatabase.String); name.Database == "" {
 		return nil, fmt.Errorf("the DSN names no database, so --table %q must have the form DATABASE.TABLE", tableName)
 	}
-	name, definition, err := readCreateStatement(ctx, db, name, 0)
+	var definition string
+	_, err := db.RunTransaction(ctx, func(transaction *client.Transaction) (err error) {
+		name, definition, err = readCreateStatement(ctx, transaction, name)
+		return err
+	})
 	timeZone, zoneErr := scalar.LoadTimeZone(zoneName)
 	if err := errors.Join(zoneErr, err); err != nil {
 		return nil, err
@@ -165,16 +169,18 @@ func readTarget(ctx context.Context, db *client.Client, tableName string) (*targ
 
 var errIsView = errors.New("is a view, expected a table")
 
-// readCreateStatement returns the table's name in its stored spelling, and its definition at height or, if that is 0, at present.
-func readCreateStatement(ctx context.Context, db *client.Client, name ddl.Name, height proof.Height) (_ ddl.Name, definition string, _ error) {
-	query := "SHOW CREATE TABLE " + name.String()
-	if height > 0 {
-		query += fmt.Sprintf(" AS OF %d", height)
-	}
-	rows, err := db.QueryAfter(ctx, height, query)
+// readCreateStatement returns the table's name in its stored spelling, and its present definition.
+// It takes a transaction because that is repeated until the node is current.
+func readCreateStatement(ctx context.Context, transaction *client.Transaction, name ddl.Name) (_ ddl.Name, definition string, _ error) {
+	rows, err := transaction.Query(ctx, "SHOW CREATE TABLE "+name.String())
 	if err != nil {
 		return name, "", err
 	}
+	return scanCreateStatement(rows, name)
+}
+
+// scanCreateStatement reads and closes the result of SHOW CREATE TABLE for name.
+func scanCreateStatement(rows *client.Rows, name ddl.Name) (_ ddl.Name, definition string, err error) {
 	defer rows.Close()
 	if rows.Columns()[0] == "View" {
 		return name, "", fmt.Errorf("%s %w", name, errIsView)

@@ -206,6 +206,11 @@ func (l *loader) commitRows(ctx context.Context, rows rowRange, previous chunkPr
 		} else if rows.end == len(rows.lines) {
 			markExecuted()
 		}
+		if rows.isFirst && rows.start == 0 {
+			if err := l.checkDefinition(ctx, transaction); err != nil {
+				return err
+			}
+		}
 		var err error
 		if otherReceipt, otherEnd, err = l.fenceOtherCandidates(ctx, transaction, keyedRange{rows, key}); err != nil {
 			return err

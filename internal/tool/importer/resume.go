@@ -37,7 +37,10 @@ func (l *loader) chooseImport(ctx context.Context) (importState, error) {
 	}
 	// A concurrent run of the same file commits either above startHeight or before its keys are looked up.
 	var startHeight proof.Height
-	if err := l.db.QueryRow(ctx, "SELECT LEDGER_HEIGHT()").Scan(&startHeight); err != nil {
+	_, err := l.db.RunTransaction(ctx, func(transaction *client.Transaction) error { // Unlike l.db.QueryRow, it waits until the node is current.
+		return transaction.QueryRow(ctx, "SELECT LEDGER_HEIGHT()").Scan(&startHeight)
+	})
+	if err != nil {
 		return importState{}, err
 	}
 	importCount, earlier, err := l.findImports(ctx, l.source)

@@ -1,0 +1,83 @@
+package importer
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/base/cli"
+)
+
+// hookedFile calls beforeRead before each read.
+type hookedFile struct {
+	io.ReaderAt
+	beforeRead func()
+}
+
+func (file hookedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	file.beforeRead()
+	return file.ReaderAt.ReadAt(buffer, offset)
+}
+
+// The importer reads the file after the definition, so the node is stale only for the definition.
+func TestStaleDefinitionIsNotUsed(t *testing.T) {
+	f, content := newFixture(t, "n INT, previous INT"), strings.NewReader(formatSequence(5))
+	f.node.IsStale.Store(true)
+	file := io.NewSectionReader(hookedFile{content, func() { f.node.IsStale.Store(false) }}, 0, content.Size())
+	_, err := Run(f.ctx, f.node.FormatDSN(f.user, f.password), file, Options{Table: "t", Progress: cli.NewProgress(io.Discard), retryTimeout: time.Millisecond})
+	require.ErrorContains(t, err, "stale")
+	require.Equal(t, "0", f.queryText("SELECT COUNT(*) FROM t"))
+}
+
+// The first run's COMMIT is in flight during the schema change and the second run.
+func TestOverlappingRunsWithDifferentDefinitionsImportEachRowOnce(t *testing.T) {
+	for _, change := range []string{"MODIFY previous DECIMAL(14,4)", "MODIFY previous DECIMAL(10,2) FIRST", "RENAME COLUMN previous TO PREVIOUS"} {
+		t.Run(change, func(t *testing.T) {
+			f, content := newFixture(t, "n INT, previous DECIMAL(10,2)"), formatSequence(25)
+			f.node.BeforeKeyedCommit.Store(new(func() error {
+				f.node.BeforeKeyedCommit.Store(nil)
+				_, err := f.db.Exec("ALTER TABLE t " + change)
+				assert.NoError(t, err)
+				_, err = f.importFile(content, Options{})
+				assert.NoError(t, err)
+				return nil
+			}))
+			_, err := f.importFile(content, Options{})
+			require.Equal(t, "25 25 25", f.queryText(summaryQuery))
+			require.ErrorContains(t, err, "changed after the import started")
+			f.requireImport(content, Options{}, 0, 25)
+		})
+	}
+}
+
+func TestImportContinuesAfterHarmlessSchemaChange(t *testing.T) {
+	for change, commitNumber := range map[string]int32{"ADD note INT FIRST": 1, "MODIFY previous DECIMAL(14,4)": 2} {
+		t.Run(change, func(t *testing.T) {
+			f := newFixture(t, "n INT, previous DECIMAL(10,2)")
+			var commitCount atomic.Int32
+			f.node.BeforeKeyedCommit.Store(new(func() (err error) {
+				if commitCount.Add(1) == commitNumber {
+					_, err = f.db.Exec("ALTER TABLE t " + change)
+				}
+				return err
+			}))
+			f.requireImport(formatSequence(25), Options{}, 25, 0)
+		})
+	}
+}
+
+func TestSchemaChangesOfOtherTablesDoNotAbortImport(t *testing.T) {
+	f := newFixture(t, "n INT, previous INT")
+	var commitCount atomic.Int32
+	f.node.BeforeKeyedCommit.Store(new(func() error {
+		_, err := f.db.Exec(fmt.Sprintf("CREATE TABLE other%d (n INT)", commitCount.Add(1)))
+		return err
+	}))
+	f.requireImport(formatSequence(5), Options{retryTimeout: time.Second}, 5, 0)
+}
