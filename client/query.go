@@ -3,11 +3,13 @@ package client
 import (
 	"context"
 	"database/sql"
+	"errors"
 	"fmt"
 	"regexp"
 	"strconv"
 	"strings"
 
+	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -76,6 +78,11 @@ func (r Row) Scan(destinations ...any) error {
 		return r.err
 	}
 	defer r.rows.Close()
+	for index, destination := range destinations {
+		if _, isRawBytes := destination.(*sql.RawBytes); isRawBytes {
+			return fmt.Errorf("destination %d is a *sql.RawBytes, which would alias the buffer of a released connection; use *[]byte", index)
+		}
+	}
 	if r.rows.Next() {
 		return r.rows.Scan(destinations...)
 	} else if err := r.rows.Err(); err != nil {
@@ -84,7 +91,7 @@ func (r Row) Scan(destinations ...any) error {
 	return sql.ErrNoRows
 }
 
-// Query runs a read-only statement. Its result is stale only if no node is current.
+// Query runs a read-only statement. Its result or error is stale only if no node is current.
 func (c *Client) Query(ctx context.Context, query string, arguments ...any) (*Rows, error) {
 	return c.QueryAfter(ctx, 0, query, arguments...)
 }
@@ -103,7 +110,10 @@ func (c *Client) QueryAfter(ctx context.Context, height proof.Height, query stri
 			result, err = conn.queryWithLabel(ctx, query, arguments)
 		}
 		if err != nil {
-			conn.Close()
+			defer conn.Close()
+			if staleErr := conn.rejectStaleFailure(ctx, err); staleErr != nil && c.monitor.HasCurrentNode() {
+				return staleErr
+			}
 			return err
 		}
 		result.conn = conn.Conn
@@ -147,6 +157,26 @@ func (s session) queryWithLabel(ctx context.Context, query string, arguments []a
 		return nil, err
 	}
 	return result, nil
+}
+
+// rejectStaleFailure returns a retryable error if queryErr, the result of the connection's last query, is a stale node's
+// final answer. An error packet has no label, and the node may have caught up since, so it reads the query's warnings.
+func (s session) rejectStaleFailure(ctx context.Context, queryErr error) error {
+	const staleReadNumber = 1642
+	if sqlclient.GetErrorNumber(queryErr) == 0 || errors.As(queryErr, new(retryableError)) {
+		return nil
+	}
+	var label Label
+	if warnings, err := s.queryWithLabel(ctx, "SHOW WARNINGS", nil); err == nil {
+		label = warnings.Label // Earlier releases raise no warning for a failed query.
+		for warnings.Next() {
+			var number int
+			if warnings.Scan(new(string), &number, new(string)) == nil && number == staleReadNumber {
+				label.IsStale = true
+			}
+		}
+	}
+	return s.rejectStaleReply(label)
 }
 
 var labelPattern = regexp.MustCompile(`@(\d+)(:stale)?\.`)

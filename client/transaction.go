@@ -137,6 +137,8 @@ func (t *Transaction) Query(ctx context.Context, query string, arguments ...any)
 	if err == nil && t.lastRows.IsStale {
 		t.lastRows.Close()
 		t.lastRows, err = nil, t.session.rejectStaleReply(t.lastRows.Label)
+	} else if staleErr := t.session.rejectStaleFailure(ctx, err); staleErr != nil {
+		err = staleErr
 	}
 	t.recordFailure(err)
 	return t.lastRows, err

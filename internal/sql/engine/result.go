@@ -2,6 +2,7 @@ package engine
 
 import (
 	"math"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -51,8 +52,9 @@ func (session *Session) beginResultSet(columns []wire.Column) {
 	session.conn.BeginResultSet(columns, wire.Label{Field: session.labelField, Suffix: suffix})
 }
 
+// warnIfStale raises one warning, also for a statement that fails after its result set has begun.
 func (session *Session) warnIfStale() {
-	if session.statement.isStale {
+	if session.statement.isStale && !slices.ContainsFunc(session.warnings, func(raised warning) bool { return raised.cause.Code == sqlerror.CodeStaleRead }) {
 		session.addWarning("Warning", sqlerror.NewError(sqlerror.CodeStaleRead, "Stale read at ledger height %d: this node may lack newer transactions", session.getHeight()))
 	}
 }

@@ -151,6 +151,7 @@ func (session *Session) finishStatement(err error) error {
 		session.forbidRetry()
 	}
 	session.addWarning("Error", clientError)
+	session.warnIfStale()
 	session.affectedRowCount = -1
 	session.updateStatus()
 	return clientError
