@@ -77,7 +77,14 @@ func (gate *tokenGate) authenticateToken(token string) (httpapi.Grant, error) {
 	if gate.isClosed || !gate.tryOpen() {
 		return httpapi.Grant{}, errTokensNotCurrent
 	}
-	return gate.partyNode.Tokens.Authenticate(token)
+	partyNode := gate.partyNode
+	// The clients of a replica node move to a sibling unless the refusal is final. A verifier's console needs the final one to sign out.
+	isStaleReplica := partyNode.runtime.Self.Role == proof.RoleReplica && !partyNode.Subscriber.IsFresh(partyNode.State.Height())
+	grant, err := partyNode.Tokens.Authenticate(token)
+	if isStaleReplica && errors.Is(err, httpapi.ErrInvalidToken) {
+		err = errors.New("the bearer token is invalid, or this stale node has not received it")
+	}
+	return grant, err
 }
 
 // saveHeightWhenOpen covers a run that ends without closeGate.

@@ -188,3 +188,26 @@ func TestRestoredNodeAcceptsNoTokenUntilItHasCaughtUp(t *testing.T) {
 	requireStatus(http.StatusUnauthorized, revokedToken, http.StatusServiceUnavailable)
 	requireStatus(http.StatusOK, validToken, 0)
 }
+
+func TestStaleNodeDoesNotRejectTokenThatItHasMissed(t *testing.T) {
+	const name = "party1-replica2"
+	network, disk := replicatest.NewNetwork(t, 1, 2), vfs.NewMem()
+	sibling, started := network.StartReplica("party1-replica1", vfs.NewMem()), network.StartReplica(name, disk)
+	client := newTokenClient(t, started)
+	knownToken := client.issueToken("known")
+	started.Stop()
+	missedToken := newTokenClient(t, sibling).issueToken("missed")
+	sibling.Stop()
+	network.LogNode.Stop()
+	getStatus := func(bearerToken string, skippedStatus int) int {
+		status, _ := client.sendRequest(http.MethodGet, "/v1/status", bearerToken, "", skippedStatus)
+		return status
+	}
+
+	network.StartNode(name, proof.RoleReplica, disk, replica.Run)
+	require.Equal(t, http.StatusOK, getStatus(knownToken, http.StatusServiceUnavailable))
+	require.Equal(t, http.StatusServiceUnavailable, getStatus(missedToken, 0))
+	network.StartLogNode()
+	require.Equal(t, http.StatusOK, getStatus(missedToken, http.StatusServiceUnavailable))
+	require.Equal(t, http.StatusUnauthorized, getStatus("unknown", http.StatusServiceUnavailable))
+}
