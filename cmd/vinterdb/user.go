@@ -46,6 +46,10 @@ func newUserCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			// A stale read is reported as a warning. The action has succeeded, so its lines are printed even if this query fails.
+			_, _ = conn.Query("SHOW WARNINGS", func(row *sqlclient.Row) {
+				fmt.Fprintln(subcommand.ErrOrStderr(), display.EscapeText(row.Text(0)+": "+row.Text(2)))
+			})
 			if *useJSON {
 				return cli.WriteJSON(subcommand.OutOrStdout(), append([]string{}, lines...))
 			}
