@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/base/cli"
 )
 
@@ -80,4 +81,36 @@ func TestSchemaChangesOfOtherTablesDoNotAbortImport(t *testing.T) {
 		return err
 	}))
 	f.requireImport(formatSequence(5), Options{retryTimeout: time.Second}, 5, 0)
+}
+
+// importUnderTemporaryDefinition imports 25 rows between the widening of a column and its reversal.
+func importUnderTemporaryDefinition(t *testing.T) *fixture {
+	f := newFixture(t, "n INT, previous DECIMAL(10,2)")
+	for range 20 { // The bisection for the CREATE TABLE does not reach the later heights.
+		f.execute("INSERT INTO t VALUES (0, 0)")
+	}
+	f.execute("ALTER TABLE t MODIFY previous DECIMAL(14,4)")
+	f.requireImport(formatSequence(25), Options{chunkRows: 25}, 25, 0)
+	f.execute("ALTER TABLE t MODIFY previous DECIMAL(10,2)")
+	return f
+}
+
+func TestSkippedComparisonFindsImportUnderRevertedDefinition(t *testing.T) {
+	f, options := importUnderTemporaryDefinition(t), Options{SkipsComparison: true, chunkRows: 25}
+	f.requireImport(formatSequence(25), options, 0, 25)
+	f.requireImport(formatSequence(30), options, 5, 25)
+	f.requireImport(formatSequence(30), options, 0, 30)
+}
+
+func TestImportWithoutSelectMissesRevertedDefinition(t *testing.T) {
+	f := importUnderTemporaryDefinition(t)
+	f.user, f.password = "clerk", "long-enough-password"
+	f.execute("CREATE USER clerk IDENTIFIED BY '" + f.password + "'")
+	f.execute("GRANT INSERT ON t TO clerk")
+	report, err := f.importFile(formatSequence(25), Options{SkipsComparison: true, chunkRows: 25})
+	require.NoError(t, err)
+	if report.RowCount > 0 {
+		err = fmt.Errorf("%d rows were imported again", report.RowCount)
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/import-misses-reverted-definition.md", err)
 }

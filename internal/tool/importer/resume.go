@@ -55,15 +55,13 @@ func (l *loader) chooseImport(ctx context.Context) (importState, error) {
 	if err != nil {
 		return fresh, err
 	}
-	for _, binding := range bindings[1:] {
-		_, candidate, err := l.findImports(ctx, binding)
-		if err != nil {
-			return fresh, err
-		} else if candidate.first.Position > earlier.first.Position || candidate.first.Position == earlier.first.Position && candidate.rowCount > earlier.rowCount {
-			earlier = candidate
-		}
+	earlier, err = l.findNewestImport(ctx, earlier, bindings[1:])
+	if err == nil && earlier.rowCount == 0 && l.hasKeylessRow && l.options.SkipsComparison { // Only the keys can prevent duplicates.
+		earlier, err = l.findRevertedImport(ctx, bindings, startHeight)
 	}
-	if earlier.rowCount == 0 {
+	if err != nil {
+		return fresh, err
+	} else if earlier.rowCount == 0 {
 		earlier = fresh
 	}
 	if earlier.rowCount == 0 && !l.hasKeylessRow {
@@ -79,6 +77,34 @@ func (l *loader) chooseImport(ctx context.Context) (importState, error) {
 		return fresh, err
 	}
 	return earlier, err
+}
+
+// findNewestImport returns the newest among newest and the imports under bindings.
+func (l *loader) findNewestImport(ctx context.Context, newest importState, bindings []*source) (importState, error) {
+	for _, binding := range bindings {
+		_, candidate, err := l.findImports(ctx, binding)
+		if err != nil {
+			return newest, err
+		} else if candidate.first.Position > newest.first.Position || candidate.first.Position == newest.first.Position && candidate.rowCount > newest.rowCount {
+			newest = candidate
+		}
+	}
+	return newest, nil
+}
+
+// findRevertedImport returns the newest import under a definition up to height that bindings lacks. It finds none without the SELECT privilege.
+func (l *loader) findRevertedImport(ctx context.Context, bindings []*source, height proof.Height) (importState, error) {
+	var allBindings []*source
+	hasSchemaEntries, err := l.hasSchemaEntries(ctx, height)
+	if err == nil {
+		allBindings, err = l.appendRevertedBindings(ctx, bindings, 0, height, hasSchemaEntries)
+	}
+	if sqlclient.GetErrorNumber(err) == accessDeniedNumber {
+		return importState{}, nil
+	} else if err != nil {
+		return importState{}, err
+	}
+	return l.findNewestImport(ctx, importState{}, allBindings[len(bindings):])
 }
 
 // isCertainlyNew reports whether the table is empty, or lacks the first key of a file that has no receipts and no row without a key.

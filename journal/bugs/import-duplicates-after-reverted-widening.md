@@ -1,0 +1,10 @@
+# `--skip-comparison` imported a file twice after a widening was reverted
+
+- **Status:** fixed
+- **Severity:** wrong data
+- **Found by:** an independent model-run test of connectors.
+- **Symptom:** A keyless file was imported while a DECIMAL column was wider. After the column was changed back, a repetition with `--skip-comparison` stored every row again.
+- **Cause:** The bisection for earlier definitions misses a reverted one. Only the comparison read the change list for those.
+- **Fix:** If `--skip-comparison` finds no earlier import of a keyless file, it also looks up the keys of the definitions in the change list. [Two cases remain](import-misses-reverted-definition.md).
+- **Cost:** Such an import into a table with rows reads the table's whole change list.
+- **Test:** `TestSkippedComparisonFindsImportUnderRevertedDefinition` in `internal/tool/importer/definition_test.go`. The original reproduction passes.
