@@ -61,7 +61,7 @@ func (q *queues) advanceClaims(now time.Time) (wakeTime time.Time) {
 		q.polls.claims[0], q.polls.claims = pendingClaim{}, q.polls.claims[1:]
 		if claim.sender == nil {
 			q.polls.probeCount--
-			q.removeEndedRefusals(claim.deadline.Add(-PollTimeout), now)
+			q.removeEndedRefusals(now)
 			q.scheduleProbe(now)
 		} else if _, isPending := claim.sender.pendingClaimIDs[claim.requestID]; isPending {
 			delete(claim.sender.pendingClaimIDs, claim.requestID)

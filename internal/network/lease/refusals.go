@@ -9,7 +9,11 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-const maxProbeInterval = 2 * time.Second
+const (
+	// minRefusalLifetime keeps a holder from restarting ClaimTimeout by releasing a row between two frequent claims.
+	minRefusalLifetime = 2 * time.Second
+	maxProbeInterval   = 2 * time.Second
+)
 
 // refusal records that the claims of one party have failed on a row because of holder, from firstTime to lastTime.
 type refusal struct {
@@ -58,11 +62,11 @@ func (q *queues) recordRelease(id ID, holder proof.PartyID, now time.Time) {
 	}
 }
 
-// removeEndedRefusals requires the answers to the probe that started at probeTime. It forgets the rows that have been free since then.
-func (q *queues) removeEndedRefusals(probeTime, now time.Time) {
+// removeEndedRefusals requires the answers to a probe.
+func (q *queues) removeEndedRefusals(now time.Time) {
 	for party, refusals := range q.refusals {
 		maps.DeleteFunc(refusals, func(id ID, recorded refusal) bool {
-			return recorded.lastTime.Before(probeTime) && !slices.Contains(q.listHolders(id, party, nil, now), recorded.holder)
+			return now.Sub(recorded.lastTime) > minRefusalLifetime && !slices.Contains(q.listHolders(id, party, nil, now), recorded.holder)
 		})
 	}
 }
