@@ -91,7 +91,7 @@ func (transaction *Transaction) evaluateSource(write *bufferedWrite, resolved *t
 	if err := schema.DecodeRow(values, row); err != nil {
 		return false, err
 	}
-	isMatched, err = write.Source.Evaluate(&transaction.evaluator, snapshotFinder{transaction, write, lookups}, schema, values)
+	isMatched, err = write.Source.Evaluate(&transaction.evaluator, &snapshotFinder{transaction: transaction, write: write, remaining: lookups}, schema, values)
 	if isMatched && !write.Kind.HasKey() {
 		resolved.Row = schema.AppendRow(nil, values)
 	}
@@ -121,23 +121,27 @@ func (transaction *Transaction) recordLookups(last *lookupRead) {
 type snapshotFinder struct {
 	transaction *Transaction
 	write       *bufferedWrite
-	lookups     []Lookup
+	// current is the running lookup, and remaining are the later ones. Both are nil for a trial write.
+	current   *Lookup
+	remaining []Lookup
 }
 
-// lockFoundRow calls ExcludeClaims for the row at primaryKey if a lookup in index has a locking clause.
-func (finder snapshotFinder) lockFoundRow(schema *table.Schema, index table.IndexID, primaryKey []byte) {
-	for _, lookup := range finder.lookups {
-		if (lookup.IsLocked || lookup.IsShareLocked) && lookup.Schema.ID == schema.ID && lookup.Index == index && finder.transaction.CanExcludeClaims() {
-			finder.transaction.ExcludeClaims([]RowAccess{{Schema: schema, Key: primaryKey}}, !lookup.IsLocked)
-		}
+// lockFoundRow locks the row at primaryKey if the current lookup has a locking clause.
+func (finder *snapshotFinder) lockFoundRow(schema *table.Schema, primaryKey []byte) {
+	if lookup := finder.current; lookup != nil && (lookup.IsLocked || lookup.IsShareLocked) {
+		finder.transaction.ExcludeClaimsOfSource(RowAccess{Schema: schema, Key: primaryKey}, !lookup.IsLocked)
 	}
 }
 
-func (finder snapshotFinder) GetSchema(id table.ID) (*table.Schema, error) {
+// GetSchema starts the next lookup. Unlike FindRow, it is also called for a key that cannot match.
+func (finder *snapshotFinder) GetSchema(id table.ID) (*table.Schema, error) {
+	if len(finder.remaining) > 0 {
+		finder.current, finder.remaining = &finder.remaining[0], finder.remaining[1:]
+	}
 	return finder.transaction.Catalog().GetSchema(id), nil
 }
 
-func (finder snapshotFinder) FindRow(schema *table.Schema, index *table.Index, key []byte, columns table.ColumnSet) ([]byte, error) {
+func (finder *snapshotFinder) FindRow(schema *table.Schema, index *table.Index, key []byte, columns table.ColumnSet) ([]byte, error) {
 	transaction, write := finder.transaction, finder.write
 	if index.ID == table.PrimaryIndex {
 		accessed, row, err := transaction.loadRow(schema, key)
@@ -146,7 +150,7 @@ func (finder snapshotFinder) FindRow(schema *table.Schema, index *table.Index, k
 		}
 		write.lookups = &lookupRead{table: accessed, row: row, columns: columns, previous: write.lookups}
 		if row.base != nil {
-			finder.lockFoundRow(schema, index.ID, row.key)
+			finder.lockFoundRow(schema, row.key)
 		}
 		return row.base, nil
 	}
@@ -158,7 +162,7 @@ func (finder snapshotFinder) FindRow(schema *table.Schema, index *table.Index, k
 	defer iterator.Close()
 	iterator.read.Columns = columns
 	if iterator.Next() {
-		finder.lockFoundRow(schema, index.ID, iterator.Key())
+		finder.lockFoundRow(schema, iterator.Key())
 	}
 	write.lookups = &lookupRead{table: accessed, scan: new(iterator.read), previous: write.lookups}
 	return iterator.Row(), iterator.Err()

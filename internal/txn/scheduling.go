@@ -72,8 +72,10 @@ type Ticket interface {
 	ExcludeClaims(row RowAccess, isShared bool)
 	// ExcludeClaimsOfWrite is ExcludeClaims for a written row. The first of these are exempt from MaxClaimExclusions.
 	ExcludeClaimsOfWrite(row RowAccess)
-	// CanExcludeClaims reports whether the ticket has fewer than MaxClaimExclusions locks.
-	CanExcludeClaims() bool
+	// ExcludeClaimsOfSource is ExcludeClaims for a row that a write statement reads. MaxClaimExclusions applies to these separately.
+	ExcludeClaimsOfSource(row RowAccess, isShared bool)
+	// CanExcludeClaims reports whether the ticket has fewer than MaxClaimExclusions locks: of source rows if isSource, or else of other rows.
+	CanExcludeClaims(isSource bool) bool
 	// PlanReads reports whether reads would probably conflict, unless they are repeated after WaitForReads. It does not retain the slice.
 	PlanReads(progress Progress, reads []RowAccess) bool
 	WaitForReads(ctx context.Context) error
@@ -107,8 +109,15 @@ func (transaction *Transaction) LockRows(ctx context.Context, request LockReques
 }
 
 // CanExcludeClaims reports whether further rows that are read should be passed to ExcludeClaims. An autocommit write locks none.
-func (transaction *Transaction) CanExcludeClaims() bool {
-	return transaction.options.Scheduler != nil && !transaction.options.IsAutocommit && (transaction.ticket == nil || transaction.ticket.CanExcludeClaims())
+func (transaction *Transaction) CanExcludeClaims(isSource bool) bool {
+	return transaction.options.Scheduler != nil && !transaction.options.IsAutocommit && (transaction.ticket == nil || transaction.ticket.CanExcludeClaims(isSource))
+}
+
+// ExcludeClaimsOfSource calls Ticket.ExcludeClaimsOfSource if CanExcludeClaims allows it.
+func (transaction *Transaction) ExcludeClaimsOfSource(row RowAccess, isShared bool) {
+	if transaction.CanExcludeClaims(true) {
+		transaction.getTicket().ExcludeClaimsOfSource(row, isShared)
+	}
 }
 
 // ExcludeClaims calls Ticket.ExcludeClaims for each of rows.

@@ -106,3 +106,33 @@ func TestSharedLockAppliesToItsQueryBlock(t *testing.T) {
 	fixture.assertLockedRows([]int{2}, "BEGIN", "SELECT id FROM urgent_jobs WHERE id = 2 FOR SHARE")
 	fixture.assertLockedRows([]int{2}, "BEGIN", "SELECT id FROM jobs WHERE id = 1 UNION SELECT id FROM jobs WHERE id = 2 FOR SHARE")
 }
+
+func TestRepeatedVisitsOfARowCountAsOneLock(t *testing.T) {
+	const join = "SELECT SUM(locked.priority) FROM jobs LEFT JOIN jobs AS locked ON locked.id = 1 + jobs.id DIV 15000 FOR UPDATE OF locked"
+	fixture := newLockFixture(t)
+	fixture.assertLockedRows([]int{1, 2}, "BEGIN", join)
+	fixture.assertLockedRows([]int{1, 2}, "BEGIN", join+" NOWAIT")
+}
+
+func TestSourceRowsOfAWriteHaveASeparateLockLimit(t *testing.T) {
+	fixture := newLockFixture(t)
+	for _, statement := range []string{"DELETE FROM jobs WHERE id > %d", "SELECT id FROM jobs WHERE id > %d FOR UPDATE", "SELECT id FROM jobs WHERE id > %d FOR SHARE"} {
+		fixture.assertLockedRows([]int{1, 2, lastJobID}, "BEGIN", "INSERT INTO copies SELECT 2, SUM(priority) FROM jobs WHERE id <= 5000 FOR SHARE",
+			fmt.Sprintf(statement, lastJobID-1000))
+	}
+}
+
+func TestWriteStatementLocksNoSourceRowsWithoutALockingClause(t *testing.T) {
+	fixture := newLockFixture(t)
+	require.NoError(t, executeAll(fixture.holder, "CREATE VIEW locked_jobs AS SELECT * FROM jobs FOR UPDATE",
+		"CREATE VIEW first_jobs AS SELECT * FROM jobs WHERE id = 1 UNION SELECT * FROM jobs WHERE id = 2 FOR UPDATE"))
+	for _, view := range []string{"locked_jobs", "first_jobs"} {
+		fixture.assertLockedRows(nil, "BEGIN", "INSERT INTO copies SELECT 2, SUM(priority) FROM "+view)
+	}
+	const update = "UPDATE copies SET priority = (SELECT priority FROM jobs WHERE %s) + (SELECT priority FROM jobs WHERE %s) WHERE id = 1"
+	for _, conditions := range [][2]string{
+		{"id = 1 FOR UPDATE", "id = 2"}, {"code = -2", "code = -1 FOR SHARE"}, {"id = NULLIF(copies.priority, 0)", "id = 1 FOR UPDATE"},
+	} {
+		fixture.assertLockedRows([]int{1}, "BEGIN", fmt.Sprintf(update, conditions[0], conditions[1]))
+	}
+}

@@ -36,6 +36,7 @@ type Lookup struct {
 
 // RowFinder reads the state before a transaction.
 type RowFinder interface {
+	// GetSchema is called once at the start of each lookup, in their order.
 	GetSchema(id table.ID) (*table.Schema, error)
 	// FindRow returns the row that has key in a unique index, or nil. The caller uses only its columns.
 	FindRow(schema *table.Schema, index *table.Index, key []byte, columns table.ColumnSet) ([]byte, error)

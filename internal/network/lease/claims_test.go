@@ -218,3 +218,18 @@ func TestNewLeaseRefusesAClaimAfterEarlierLeasesOfItsParty(t *testing.T) {
 	claimant.startClaim(7)
 	require.Empty(t, claimant.grant.ids)
 }
+
+func TestFullReportReplacesARowThatHasOnlyBulkLocksLeft(t *testing.T) {
+	fixture := newQueueFixture()
+	holder := fixture.addReportingNode(1)
+	for id := range ID(maxReportedLocks) {
+		holder.setLocked(id, true)
+	}
+	holder.answerPoll()
+	holder.addBulkLock(0)
+	require.False(t, holder.hasChanges())
+	holder.setLocked(maxReportedLocks, true)
+	holder.answerPoll()
+	require.Len(t, fixture.lockHolders[maxReportedLocks], 1)
+	require.Empty(t, fixture.lockHolders[0])
+}

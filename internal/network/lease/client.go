@@ -137,7 +137,7 @@ func (client *Client) SetLocked(id ID, isLocked bool) {
 	client.locks.setLocked(id, isLocked)
 }
 
-// AddBulkLock is SetLocked for the first lock of a row, if that is one of many of a transaction.
+// AddBulkLock is SetLocked for a row whose locks are each one of many of a transaction.
 // A full report omits such rows first, unless SetLocked has been called for them since.
 func (client *Client) AddBulkLock(id ID) {
 	client.mutex.Lock()

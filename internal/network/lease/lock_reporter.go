@@ -23,19 +23,26 @@ func newLockReporter() *lockReporter {
 }
 
 func (reporter *lockReporter) setLocked(id ID, isLocked bool) {
-	wasReported := reporter.ordinary.removeRow(id) || reporter.bulk.removeRow(id)
-	switch {
-	case isLocked && wasReported:
-		reporter.ordinary.reported[id] = struct{}{}
-	case isLocked:
-		reporter.ordinary.unreported[id] = struct{}{}
-	case wasReported:
+	if wasReported := reporter.removeRow(id); isLocked {
+		reporter.ordinary.addRow(id, wasReported)
+	} else if wasReported {
 		reporter.unlocked = append(reporter.unlocked, id)
 	}
 }
 
-// addBulkLock requires a row that is not locked.
-func (reporter *lockReporter) addBulkLock(id ID) { reporter.bulk.unreported[id] = struct{}{} }
+func (reporter *lockReporter) addBulkLock(id ID) { reporter.bulk.addRow(id, reporter.removeRow(id)) }
+
+func (reporter *lockReporter) removeRow(id ID) (wasReported bool) {
+	return reporter.ordinary.removeRow(id) || reporter.bulk.removeRow(id)
+}
+
+func (set lockSet) addRow(id ID, isReported bool) {
+	if isReported {
+		set.reported[id] = struct{}{}
+	} else {
+		set.unreported[id] = struct{}{}
+	}
+}
 
 func (set lockSet) removeRow(id ID) (wasReported bool) {
 	_, wasReported = set.reported[id]

@@ -52,26 +52,44 @@ func (ticket *Ticket) claimRows(ctx context.Context, progress txn.Progress, requ
 
 // ExcludeClaims implements txn.Ticket.
 func (ticket *Ticket) ExcludeClaims(row txn.RowAccess, isShared bool) {
-	if ticket.CanExcludeClaims() {
-		ticket.excludeClaimsByID(newRowID(row.Schema.ID, row.Key), isShared, len(ticket.locks) >= priorityLockCount)
+	if ticket.CanExcludeClaims(false) {
+		ticket.excludeClaimsByID(newRowID(row.Schema.ID, row.Key), isShared, ticket.countLocks(false) >= priorityLockCount)
 	}
 }
 
 // ExcludeClaimsOfWrite implements txn.Ticket.
 func (ticket *Ticket) ExcludeClaimsOfWrite(row txn.RowAccess) {
-	ticket.writeCount++
-	if isBulk := ticket.writeCount > priorityLockCount; !isBulk || ticket.CanExcludeClaims() {
-		ticket.excludeClaimsByID(newRowID(row.Schema.ID, row.Key), false, isBulk)
+	isBulk := ticket.writeLockCount >= priorityLockCount
+	if (!isBulk || ticket.CanExcludeClaims(false)) && ticket.excludeClaimsByID(newRowID(row.Schema.ID, row.Key), false, isBulk) {
+		ticket.writeLockCount++
+	}
+}
+
+// ExcludeClaimsOfSource implements txn.Ticket.
+func (ticket *Ticket) ExcludeClaimsOfSource(row txn.RowAccess, isShared bool) {
+	if ticket.CanExcludeClaims(true) && ticket.excludeClaimsByID(newRowID(row.Schema.ID, row.Key), isShared, len(ticket.locks) >= priorityLockCount) {
+		ticket.sourceLockCount++
 	}
 }
 
 // CanExcludeClaims implements txn.Ticket.
-func (ticket *Ticket) CanExcludeClaims() bool { return len(ticket.locks) < txn.MaxClaimExclusions }
+func (ticket *Ticket) CanExcludeClaims(isSource bool) bool {
+	return ticket.countLocks(isSource) < txn.MaxClaimExclusions
+}
 
-func (ticket *Ticket) excludeClaimsByID(id rowID, isShared, isBulk bool) {
-	if lock := ticket.scheduler.locks.excludeClaims(id, ticket, !isShared, isBulk); lock != nil {
+func (ticket *Ticket) countLocks(isSource bool) int {
+	if isSource {
+		return ticket.sourceLockCount
+	}
+	return len(ticket.locks) - ticket.sourceLockCount
+}
+
+func (ticket *Ticket) excludeClaimsByID(id rowID, isShared, isBulk bool) (isAdded bool) {
+	lock := ticket.scheduler.locks.excludeClaims(id, ticket, !isShared, isBulk)
+	if lock != nil {
 		ticket.locks = append(ticket.locks, lock)
 	}
+	return lock != nil
 }
 
 func (ticket *Ticket) removeLockedRows(rows []txn.RowAccess) []txn.RowAccess {

@@ -158,3 +158,39 @@ func TestClaimReplacesARowThatWasLockedDuringItsRequest(t *testing.T) {
 		require.ElementsMatch(t, listLeaseIDs(actual), listHeldLeases(ticket))
 	})
 }
+
+// bulkTrackingLeader records whether the last call for each row was AddBulkLock.
+type bulkTrackingLeader struct {
+	*fakeLeader
+	isBulk map[lease.ID]bool
+}
+
+func (leader bulkTrackingLeader) SetLocked(id lease.ID, _ bool) { leader.isBulk[id] = false }
+
+func (leader bulkTrackingLeader) AddBulkLock(id lease.ID) { leader.isBulk[id] = true }
+
+func TestRowLosesItsPrecedenceWithItsLastOrdinaryLock(t *testing.T) {
+	leader := bulkTrackingLeader{isBulk: map[lease.ID]bool{}}
+	locks := lockTable{leader: leader, queues: map[rowID]*lockQueue{}}
+	locks.excludeClaims(7, &Ticket{}, false, true)
+	for _, ordinary := range []*rowLock{locks.excludeClaims(7, &Ticket{}, true, false), locks.excludeClaims(7, &Ticket{}, true, false)} {
+		require.False(t, leader.isBulk[7])
+		locks.releaseLocks([]*rowLock{ordinary})
+	}
+	require.True(t, leader.isBulk[7])
+}
+
+func TestRepeatedWritesOfARowCountAsOneLock(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		writer, written := f.NewTicket(), f.listRows(stockColumn, -1, -2)
+		for id := range int64(txn.MaxClaimExclusions) {
+			writer.ExcludeClaims(f.listRows(stockColumn, id)[0], true)
+		}
+		for range priorityLockCount {
+			writer.ExcludeClaimsOfWrite(written[0])
+		}
+		writer.ExcludeClaimsOfWrite(written[1])
+		_, _, err := f.lockRows(txn.LockRequest{Rows: written[1:], Mode: txn.LockOrFail})
+		require.ErrorIs(t, err, txn.ErrLocked)
+	})
+}

@@ -119,11 +119,15 @@ func (locks *lockTable) appendLock(lock *rowLock) *lockQueue {
 	}
 	if lock.isBulk && len(queue.locks) == 0 {
 		locks.leader.AddBulkLock(lease.ID(lock.row))
-	} else if !lock.isBulk && !slices.ContainsFunc(queue.locks, func(earlier *rowLock) bool { return !earlier.isBulk }) {
+	} else if !lock.isBulk && queue.hasOnlyBulkLocks() {
 		locks.leader.SetLocked(lease.ID(lock.row), true)
 	}
 	queue.locks = append(queue.locks, lock)
 	return queue
+}
+
+func (queue *lockQueue) hasOnlyBulkLocks() bool {
+	return !slices.ContainsFunc(queue.locks, func(lock *rowLock) bool { return !lock.isBulk })
 }
 
 // findLastBlocker returns the last of the earlier locks that lock has to wait for, and their number.
@@ -204,8 +208,11 @@ func (locks *lockTable) releaseLocks(held []*rowLock) {
 		if len(queue.locks) == 0 {
 			delete(locks.queues, lock.row)
 			locks.leader.SetLocked(lease.ID(lock.row), false)
-		} else {
-			queue.wakeWaiters(lock)
+			continue
+		}
+		queue.wakeWaiters(lock)
+		if !lock.isBulk && queue.hasOnlyBulkLocks() {
+			locks.leader.AddBulkLock(lease.ID(lock.row))
 		}
 	}
 }

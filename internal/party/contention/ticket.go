@@ -32,8 +32,8 @@ type Ticket struct {
 	locks        []*rowLock
 	leases       []*lease.Lease
 	lockingStart statementStart
-	// writeCount is the number of calls of ExcludeClaimsOfWrite.
-	writeCount int
+	// writeLockCount and sourceLockCount count the locks of ExcludeClaimsOfWrite and ExcludeClaimsOfSource, which last until Release.
+	writeLockCount, sourceLockCount int
 	// hasPolled says that the leader has polled the nodes for the last statement with NOWAIT or SKIP LOCKED.
 	hasPolled bool
 	// hasExposedRead says that the transaction has read a contended column whose writers no lock excludes.

@@ -42,7 +42,7 @@ func (binder *Binder) bindSetOperation(enclosing scope, tree *ast.SetOp, recursi
 	if enclosing, err = enclosing.addCommonTables(tree.With); err != nil {
 		return result{}, err
 	}
-	enclosing.isLocked = enclosing.isLocked || tree.Lock != nil && strings.HasPrefix(tree.Lock.Type, ast.ForUpdateStr)
+	enclosing.isLocked = enclosing.isLocked || binder.isExclusiveLock(tree.Lock)
 	operands := listSetOperands(tree)
 	for index := range operands {
 		if index == len(operands)-1 && binder.isSharedLock(tree.Lock) {

@@ -88,7 +88,7 @@ func (block *Block) addTable(bound result, database, alias string) relation {
 
 func (from *fromBinder) isLocked(alias string) bool {
 	lock := from.lock
-	return from.scope.isLocked || lock != nil && strings.HasPrefix(lock.Type, ast.ForUpdateStr) &&
+	return from.scope.isLocked || from.binder.isExclusiveLock(lock) &&
 		(len(lock.Tables) == 0 || slices.ContainsFunc(lock.Tables, func(name ast.TableName) bool { return isSameName(name.Name.String(), alias) }))
 }
 
@@ -96,7 +96,12 @@ func (from *fromBinder) isShareLocked() bool {
 	return from.scope.isShareLocked || from.binder.isSharedLock(from.lock)
 }
 
-// isSharedLock accepts a nil lock. It ignores the clause in a view's definition, as MySQL does.
+// isExclusiveLock accepts a nil lock. It ignores FOR UPDATE in a view's definition, as MySQL does.
+func (binder *Binder) isExclusiveLock(lock *ast.Lock) bool {
+	return lock != nil && strings.HasPrefix(lock.Type, ast.ForUpdateStr) && !binder.isInView
+}
+
+// isSharedLock is isExclusiveLock for FOR SHARE.
 func (binder *Binder) isSharedLock(lock *ast.Lock) bool {
 	return lock != nil && lock.Type == ast.ShareModeStr && !binder.isInView
 }

@@ -82,7 +82,21 @@ func (program *Program) LockRows(environment *Environment) (err error) {
 // Such a scan stays on the statement's goroutine.
 func (executor *executor) locksScannedRows(source *plan.Table) bool {
 	needsLock := source.IsLocked && executor.shared.LocksInScans || source.IsShareLocked && !source.IsLocked
-	return needsLock && executor.worker == nil && executor.shared.extraRowCount == 0 && executor.transaction.CanExcludeClaims()
+	return needsLock && executor.worker == nil && executor.shared.extraRowCount == 0 && executor.transaction.CanExcludeClaims(executor.isWriteSource())
+}
+
+// isWriteSource reports whether the scans belong to a write statement.
+func (executor *executor) isWriteSource() bool {
+	return executor.shared.LocksInScans && !executor.transaction.IsReadOnly()
+}
+
+// lockScannedRow requires locksScannedRows.
+func (executor *executor) lockScannedRow(row txn.RowAccess, isShared bool) {
+	if executor.isWriteSource() {
+		executor.transaction.ExcludeClaimsOfSource(row, isShared)
+	} else {
+		executor.transaction.ExcludeClaims([]txn.RowAccess{row}, isShared)
+	}
 }
 
 // encodeSelection returns txn.LockRequest.Selection. Queries that differ only in their conditions' form get the same
@@ -98,17 +112,27 @@ func (program *Program) encodeSelection(parameters []scalar.Parameter) []byte {
 	return selection
 }
 
-// findLockedRows returns at most txn.MaxClaimExclusions rows, and records no read.
+// findLockedRows returns at most txn.MaxClaimExclusions distinct rows, and records no read.
 // Locks are advisory, so an error of the query itself is left for Run to report.
 func (program *Program) findLockedRows(environment Environment) (rows []txn.RowAccess) {
 	environment.Transaction = txn.BeginReadOnly(environment.Transaction.Snapshot())
 	pooled := program.acquireInstance(environment)
 	pooled.statement.AddWarning = nil
 	pooled.emit = func([]table.Value) error { return nil }
+	type rowKey struct {
+		tableID table.ID
+		key     string
+	}
+	rowIndexes := map[rowKey]int{}
 	pooled.shared.visitLockedRow = func(schema *table.Schema, key []byte, columns table.ColumnSet) error {
+		if index, isVisited := rowIndexes[rowKey{schema.ID, string(key)}]; isVisited {
+			rows[index].Columns |= columns
+			return nil
+		}
 		if len(rows) == txn.MaxClaimExclusions {
 			return errTooManyLockedRows
 		}
+		rowIndexes[rowKey{schema.ID, string(key)}] = len(rows)
 		rows = append(rows, txn.RowAccess{Schema: schema, Key: bytes.Clone(key), Columns: columns})
 		return nil
 	}

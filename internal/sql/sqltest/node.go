@@ -216,7 +216,9 @@ func (*ticket) ExcludeClaims(txn.RowAccess, bool) {}
 
 func (*ticket) ExcludeClaimsOfWrite(txn.RowAccess) {}
 
-func (*ticket) CanExcludeClaims() bool { return true }
+func (*ticket) ExcludeClaimsOfSource(txn.RowAccess, bool) {}
+
+func (*ticket) CanExcludeClaims(bool) bool { return true }
 
 func (*ticket) Release() {}
 
