@@ -70,7 +70,7 @@ func (execution *execution) executeControl(statement *parse.Statement) (err erro
 	case *ast.Commit:
 		err = session.Commit()
 	case *ast.Rollback:
-		session.hasWriteStatement = session.hasWriteStatement || !session.idempotency.failedPrepares.isEmpty()
+		session.hasWriteStatement = session.hasWriteStatement || session.idempotency.suspension.isActive
 		session.Rollback()
 	case *ast.Savepoint:
 		return session.addSavepoint(cmp.Or(savepointName, tree.Identifier))

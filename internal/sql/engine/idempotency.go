@@ -13,6 +13,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
+	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/txn"
@@ -27,8 +28,8 @@ type idempotencyState struct {
 	height proof.Height
 	// nextHeight replaces height once the client has to wait for a reply. Until then the write may have been
 	// sent together with the SET, any time after the connection's previous reply.
-	nextHeight     proof.Height
-	failedPrepares failedPrepares
+	nextHeight proof.Height
+	suspension keySuspension
 	// omittedErrorCode, unless 0, is the error of a write statement that the request record omits, and that may succeed in another attempt.
 	omittedErrorCode sqlerror.Code
 }
@@ -52,10 +53,10 @@ func (session *Session) setIdempotencyKey(key string) error {
 
 // updateIdempotencyKey runs at the end of every statement. text is the statement, and err its result.
 func (session *Session) updateIdempotencyKey(text string, err error) {
-	if err != nil && session.statement.isPrepare {
-		session.recordFailedPrepare(text)
-	} else if err != nil {
-		session.recordFailedStatement(text)
+	if err != nil && session.idempotency.key != "" {
+		session.recordFailure(text, err)
+	} else if err != nil && session.isInTransaction() && parse.IsWriteStatement(text) {
+		session.hasWriteStatement = true // A key that is set later ends with this transaction.
 	}
 	if (err != nil || session.conn.Status&wire.StatusMoreResults == 0) && !session.conn.HasBufferedInput() {
 		session.repliedHeight, session.idempotency.height = session.engine.node.Store().Height(), session.idempotency.nextHeight

@@ -24,10 +24,12 @@ func (execution *execution) executeLoadData(cached *statement, tree *ast.Load) (
 	readFile := sync.OnceValues(func() ([]byte, error) { return session.readLocalFile(tree.Infile) })
 	var file []byte
 	if session.idempotency.key != "" && bool(tree.Local) {
-		if file, err = readFile(); sqlerror.HasCode(err, sqlerror.CodeLocalFileDisabled) {
-			return result, session.settleRefusal(execution.text, err)
-		} else if err != nil {
-			return result, err
+		if file, err = readFile(); err != nil {
+			switch clienterror.Build(err).Code {
+			case sqlerror.CodeLocalFileDisabled, sqlerror.CodeTransactionTooLarge:
+				return result, session.settleRefusal(execution.text, err)
+			}
+			return result, err // After an overload or a lost connection, a fence could abort the client's retry.
 		}
 	}
 	result, err = execution.executeRequest(cached, file, func() (dml.Result, error) { return execution.loadFile(tree, readFile) })

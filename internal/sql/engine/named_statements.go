@@ -25,18 +25,14 @@ func (session *Session) dropNamedStatement(name string) {
 	}
 }
 
-func (session *Session) prepareNamedStatement(tree *ast.Prepare) (err error) {
+func (session *Session) prepareNamedStatement(tree *ast.Prepare) error {
 	session.dropNamedStatement(tree.Name)
 	session.statement.isPrepare = true
 	text := tree.Expr
 	if name, isVariable := strings.CutPrefix(text, "@"); isVariable {
 		text = session.userVariables[foldVariableName(name)].value.Text()
 	}
-	defer func() {
-		if err != nil {
-			session.recordFailedPrepare(text)
-		}
-	}()
+	session.statement.namedText = text
 	size := session.namedStatementSize + len(strings.ToLower(tree.Name)) + len(text)
 	if err := wire.CheckPreparedLimits(len(session.namedStatements)+1, size); err != nil {
 		return err
@@ -54,17 +50,13 @@ func (session *Session) prepareNamedStatement(tree *ast.Prepare) (err error) {
 	return nil
 }
 
-func (execution *execution) executeNamedStatement(tree *ast.Execute) (err error) {
+func (execution *execution) executeNamedStatement(tree *ast.Execute) error {
 	session := execution.session
 	prepared, err := session.findNamedStatement(tree.Name)
 	if err != nil {
 		return err
 	}
-	defer func() {
-		if err != nil {
-			session.recordFailedStatement(prepared.key.text)
-		}
-	}()
+	defer func() { session.statement.namedText = prepared.key.text }() // Each attempt resets session.statement.
 	for _, name := range tree.VarList {
 		stored := session.userVariables[foldVariableName(strings.TrimPrefix(name, "@"))]
 		parameter := scalar.Parameter{Value: stored.value}

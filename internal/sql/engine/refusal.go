@@ -2,28 +2,19 @@ package engine
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/requestrecord"
+	"github.com/vinterhall/vinterdb/internal/sql/variable"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 )
 
 // RefuseCommand implements wire.Session.
 func (session *Session) RefuseCommand(command wire.RefusedCommand, cause error) error {
 	session.startStatement(command.Text)
-	session.statement.isPrepare = command.IsPrepare
-	// finishStatement handles a text that starts with a write. One that may have a write elsewhere counts as a failed prepare.
-	switch {
-	case session.idempotency.key == "" || parse.IsWriteStatement(command.Text):
-	case command.IsTruncated && (session.conn.AllowsMultiStatements() || !parse.IsSelectStatement(command.Text)):
-		session.addFailedPrepare(command.Text)
-	default:
-		session.recordFailedPrepare(command.Text)
-	}
-	if session.idempotency.key != "" && isAttemptError(cause) && !parse.IsSelectStatement(command.Text) {
-		session.idempotency.omittedErrorCode = clienterror.Build(cause).Code
-	}
+	session.statement.isPrepare, session.statement.isTruncated = command.IsPrepare, command.IsTruncated
 	return session.finishStatement(cause)
 }
 
@@ -33,17 +24,21 @@ func (session *Session) settleRefusal(text string, cause error) error {
 	if session.idempotency.key == "" || isAttemptError(cause) || !parse.IsWriteStatement(text) {
 		return cause
 	}
-	if !session.statement.isPrepare {
-		session.beginFailedWrite(text)
-	}
+	isRecorded := !session.statement.isPrepare && parse.IsRowWriteStatement(text) && session.joinTransaction()
 	earlier, err := session.settleKey(session.idempotency.key, cause)
 	code := clienterror.Build(cause).Code
+	refused := requestrecord.Statement{Fingerprint: session.computeRefusalFingerprint(text), ErrorCode: code}
+	isSameRefusal := func(other requestrecord.Statement) bool {
+		return other.Fingerprint == refused.Fingerprint && other.ErrorCode == code
+	}
 	switch {
+	case earlier != nil && isRecorded && earlier.record != nil && earlier.record.User == session.userName && slices.ContainsFunc(earlier.record.Statements, isSameRefusal):
+		return cause
 	case earlier != nil:
 		err = earlier.newUncomparedError(cause)
-	case err == nil && !session.statement.isPrepare && session.isInTransaction() && parse.IsRowWriteStatement(text):
+	case err == nil && isRecorded:
 		if err = session.checkRecordSpace(); err == nil {
-			session.addRequestStatement(requestrecord.Statement{Fingerprint: session.computeRefusalFingerprint(text), ErrorCode: code})
+			session.addRequestStatement(refused)
 		}
 	}
 	if session.statement.isPrepare {
@@ -52,22 +47,39 @@ func (session *Session) settleRefusal(text string, cause error) error {
 	return cmp.Or(err, cause)
 }
 
-// beginFailedWrite starts a transaction for the rejected statement text if it would have started one by running.
-// The client may continue that transaction, whose writes need the idempotency key.
-func (session *Session) beginFailedWrite(text string) {
-	if session.idempotency.key != "" && !session.isAutocommit && !session.isInTransaction() && parse.IsRowWriteStatement(text) {
+// joinTransaction reports whether a failed statement is part of a transaction, and starts that if autocommit is off.
+// The client may continue the transaction, whose writes need the idempotency key.
+func (session *Session) joinTransaction() bool {
+	if !session.isAutocommit && !session.isInTransaction() {
 		session.isExplicit = true
 	}
+	return session.isInTransaction()
 }
 
-// recordFailedStatement makes a write that is rejected before it runs end its key too, or the key would pass to an unrelated write.
-func (session *Session) recordFailedStatement(text string) {
-	session.beginFailedWrite(text)
+// recordFailure updates the idempotency key after any error. The first statement of text failed with cause, and the others do not run.
+// The key is unaffected only if text provably neither writes nor assigns a key.
+func (session *Session) recordFailure(text string, cause error) {
+	statement, options := &session.statement, session.parserOptions
+	first, remainder := parse.CutStatement(text, options)
+	if statement.namedText != "" {
+		first, text = statement.namedText, statement.namedText+"\n"+remainder
+	}
+	assignsKey := parse.AssignsVariable(text, variable.IdempotencyKey, options)
+	hasUnknownSuffix := statement.isTruncated && (session.conn.AllowsMultiStatements() || !parse.IsSelectStatement(text))
 	switch {
-	case !parse.IsWriteStatement(text):
-	case session.isInTransaction():
-		session.hasWriteStatement = true
-	default:
+	case !assignsKey && !hasUnknownSuffix && !parse.MayWrite(text, options):
+		return
+	case statement.isPrepare:
+		session.suspendKey(text, assignsKey)
+	case parse.IsRowWriteStatement(first) && session.joinTransaction(), parse.IsWriteStatement(first) && session.isInTransaction():
+		session.hasWriteStatement = true // The key ends with the transaction.
+	case parse.IsWriteStatement(first), parse.AssignsVariable(first, variable.IdempotencyKey, options):
 		session.idempotency = idempotencyState{}
+		return
+	default:
+		session.suspendKey(text, assignsKey)
+	}
+	if isAttemptError(cause) {
+		session.idempotency.omittedErrorCode = clienterror.Build(cause).Code
 	}
 }

@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 
@@ -66,4 +67,66 @@ func TestRepetitionOfATransactionThatContinuedAfterATransientError(t *testing.T)
 		first.requireResult("affected 0", "COMMIT")
 		assert.Equal(t, "affected 0; affected 1; error 1180", unlimited.connectClient("").runRequest(expected, "BEGIN", incrementText, text))
 	}
+}
+
+// unclassifiedTexts fail on a latin1 connection. Each may write, but does not start with the keyword of a write.
+var unclassifiedTexts = []string{
+	"BEGIN; " + incrementText + "; COMMIT", "SET @name = 'o'brien'; DELETE FROM orders", "EXECUTE missing", "GRANT SELECT ON",
+	"WITH one AS (SELECT 1 " + incrementText, `PREPARE deletion FROM 'DELETE FROM orders WHERE name = "ö"'`,
+	"PREPARE deletion FROM 'DELETE FROM'", "UPDAT orders SET amount = 1",
+}
+
+func TestFailedTextThatMayWriteSuspendsTheKey(t *testing.T) {
+	_, observer := connectOrderClient(t, proof.FormatVersion)
+	client := observer.connectClient("collation=latin1_swedish_ci")
+	for index, text := range unclassifiedTexts {
+		key := strconv.Itoa(index)
+		assert.Regexp(t, `^(error \d+; ){2}error 1568$`, client.runRequest(key, text, text, incrementText), "text=%q", text)
+		assert.Regexp(t, `^error \d+; affected 0; affected 1$`, client.runRequest(key, text, "ROLLBACK", incrementText), "text=%q", text)
+		assert.Equal(t, "not_committed", client.runStatement("SELECT LEFT(LEDGER_OUTCOME(?), 20)", key), "text=%q", text)
+	}
+}
+
+func TestTransactionWithoutAutocommitOwnsTheKeyOfItsFailedFirstText(t *testing.T) {
+	_, observer := connectOrderClient(t, proof.FormatVersion)
+	for index, text := range unclassifiedTexts {
+		client, key := observer.connectClient("collation=latin1_swedish_ci", "SET autocommit = 0"), strconv.Itoa(index)
+		for range 2 {
+			assert.Regexp(t, `^error \d+; affected 1; affected 0$`, client.runRequest(key, text, incrementText, "COMMIT"), "text=%q", text)
+		}
+		assert.Regexp(t, `error 1568$`, client.runRequest("abandoned", text, "SET autocommit = 1", incrementText), "text=%q", text)
+	}
+	observer.requireResult(strconv.Itoa(len(unclassifiedTexts)), selectAmount)
+}
+
+func TestFailedFallbackLeavesTheKeySuspended(t *testing.T) {
+	const text = selectAmount + "; " + incrementText
+	_, client := connectOrderClient(t, proof.FormatVersion)
+	client.runRequest("payment")
+	_, err := client.conn.PrepareContext(t.Context(), text)
+	require.Error(t, err)
+	client.requireResult("error 1064", text)
+	client.requireResult("error 1568", unrelatedUpdate)
+}
+
+func TestRefusedKeyAssignmentEndsTheEarlierKey(t *testing.T) {
+	_, observer := connectOrderClient(t, proof.FormatVersion)
+	client := observer.connectClient("collation=latin1_swedish_ci")
+	for _, text := range []string{"SET idempotency_key = 'ö'", "SET SESSION idempotency_key = 'o'brien'", "SET @a = IF(1, 2, 3), @@local.`Idempotency_Key` := 'ö'"} {
+		assert.Regexp(t, `^error \d+; 0$`, client.runRequest("earlier", text, "SELECT LENGTH(@@idempotency_key)"), "text=%q", text)
+	}
+	assert.Equal(t, "affected 0; error 1064; affected 1; error 1568",
+		client.runRequest("earlier", "BEGIN", "DO 1; SET idempotency_key = 'next'", incrementText, "COMMIT"))
+}
+
+func TestFailedTextThatCannotWriteKeepsTheKey(t *testing.T) {
+	_, observer := connectOrderClient(t, proof.FormatVersion)
+	client := observer.connectClient("multiStatements=true", "PREPARE selection FROM 'SELECT ?'")
+	for _, text := range []string{
+		"EXECUTE selection", "PREPARE invalid FROM 'SELECT FROM';", "(SELECT * FROM missing); SHOW TABLES;", "SELECT 'o'brien'", "USE missing",
+		"SET @idempotency_key = IF(1, @@idempotency_key, missing)", "ROLLBACK TO missing",
+	} {
+		assert.Regexp(t, `^error \d+; affected 0; payment$`, client.runRequest("payment", text, "ROLLBACK", "SELECT @@idempotency_key"), "text=%q", text)
+	}
+	assert.Equal(t, "error 1210; error 1568", client.runRequest("payment", "EXECUTE selection; "+incrementText, unrelatedUpdate))
 }

@@ -163,7 +163,7 @@ func (execution *execution) repeatStatement(cached *statement, fingerprint reque
 			return err
 		} else if transaction.Height() < earlier.Height {
 			return earlier.newOverlapError() // Later queries would miss the rows that this statement reports.
-		} else if earlier.record == nil && !session.idempotency.failedPrepares.isEmpty() {
+		} else if earlier.record == nil && session.idempotency.suspension.isActive {
 			earlier.isAmbiguous = true // A trial run would confirm an unrelated write with the same changes.
 			return earlier.reportMismatch()
 		}

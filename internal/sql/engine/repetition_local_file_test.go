@@ -13,6 +13,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/sql"
+	"github.com/vinterhall/vinterdb/internal/sql/engine"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -33,11 +35,15 @@ func (conn *noLocalFilesConn) Write(packet []byte) (int, error) {
 }
 
 func (server *server) connectClientWithoutLocalFiles() *client {
+	return server.connectWrappedClient(func(socket net.Conn) net.Conn { return &noLocalFilesConn{Conn: socket} })
+}
+
+func (server *server) connectWrappedClient(wrapSocket func(net.Conn) net.Conn) *client {
 	config, err := mysql.ParseDSN(server.FormatDSN(sqltest.AdminUser, sqltest.AdminPassword))
 	require.NoError(server.t, err)
 	config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
 		socket, err := new(net.Dialer).DialContext(ctx, network, address)
-		return &noLocalFilesConn{Conn: socket}, err
+		return wrapSocket(socket), err
 	}
 	connector, err := mysql.NewConnector(config)
 	require.NoError(server.t, err)
@@ -65,4 +71,57 @@ func TestRefusedLocalFileSettlesTheKey(t *testing.T) {
 		first.connectClientWithoutLocalFiles().runRequest("continued", "BEGIN", load, incrementText, "COMMIT"))
 	assert.Equal(t, "affected 0; error 3948", first.connectClient("").runRequest("continued", "BEGIN", load))
 	first.requireResult("6", "SELECT SUM(amount) FROM orders")
+}
+
+// uploadingConn answers file requests in place of the driver, which closes its connection if a file is refused.
+type uploadingConn struct {
+	net.Conn
+	mebibyteCount int
+}
+
+func (conn *uploadingConn) Read(buffer []byte) (int, error) {
+	const sequenceOffset, markerOffset, markerLocalFile = 3, 4, 0xfb
+	size, err := io.ReadAtLeast(conn.Conn, buffer, markerOffset+1)
+	if err != nil || buffer[markerOffset] != markerLocalFile {
+		return size, err
+	}
+	var packets []byte
+	for index := range conn.mebibyteCount {
+		packets = append(append(packets, 0, 0, 0x10, byte(index+2)), make([]byte, 1<<20)...)
+	}
+	if _, err := conn.Write(append(packets, 0, 0, 0, byte(conn.mebibyteCount+2))); err != nil {
+		return 0, err
+	}
+	size, err = io.ReadAtLeast(conn.Conn, buffer, markerOffset+1)
+	buffer[sequenceOffset] = 1
+	return size, err
+}
+
+func (server *server) connectUploadingClient(mebibyteCount int) *client {
+	return server.connectWrappedClient(func(socket net.Conn) net.Conn { return &uploadingConn{Conn: socket, mebibyteCount: mebibyteCount} })
+}
+
+const uploadedLoad = "LOAD DATA LOCAL INFILE 'uploaded' INTO TABLE orders (amount)"
+
+func TestOversizedLocalFileSettlesTheKey(t *testing.T) {
+	_, first := connectOrderClient(t, proof.FormatVersion)
+	const mebibyteCount = engine.MaxPacketSize>>20 + 1
+	require.Equal(t, "affected 1", first.runRequest("committed", incrementText))
+	assert.Equal(t, "error 1180", first.connectUploadingClient(mebibyteCount).runRequest("committed", uploadedLoad))
+
+	uploader := first.connectUploadingClient(mebibyteCount)
+	require.Equal(t, "affected 0; affected 1", first.runRequest("open", "BEGIN", incrementText))
+	assert.Equal(t, "error 1197", uploader.runRequest("open", uploadedLoad))
+	assert.Equal(t, "error 1213", first.runStatement("COMMIT"))
+
+	for range 2 {
+		assert.Equal(t, "affected 0; error 1197; affected 1; affected 0", uploader.runRequest("continued", "BEGIN", uploadedLoad, incrementText, "COMMIT"))
+	}
+}
+
+func TestRepetitionOfATransactionThatContinuedAfterASkippedLocalFile(t *testing.T) {
+	network, unlimited := connectOrderClient(t, proof.FormatVersion)
+	limited := &server{t: t, Node: network.StartNode(1, func(config *sql.Config) { config.Engine.MemoryPoolBytes = 1 << 20 })}
+	require.Equal(t, "affected 0; error 1637; affected 1; affected 0", limited.connectUploadingClient(1).runRequest("payment", "BEGIN", uploadedLoad, incrementText, "COMMIT"))
+	assert.Equal(t, "affected 0; error 1180", unlimited.connectUploadingClient(1).runRequest("payment", "BEGIN", uploadedLoad))
 }

@@ -84,9 +84,6 @@ func (execution *execution) executeRequest(cached *statement, file []byte, run f
 	}
 	result, cause := run()
 	request.running = nil
-	if isAttemptError(cause) && session.isInTransaction() && !errors.Is(cause, errInvalidTemplate) {
-		session.idempotency.omittedErrorCode = clienterror.Build(cause).Code
-	}
 	if isAttemptError(cause) || session.statement.commit.Position != 0 {
 		return result, cause
 	}

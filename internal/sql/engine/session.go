@@ -82,6 +82,10 @@ type statementState struct {
 	hasCommit bool
 	// isPrepare is set for COM_STMT_PREPARE and PREPARE, which do not run the statement.
 	isPrepare bool
+	// isTruncated says that only a prefix of the text was received.
+	isTruncated bool
+	// namedText is the text of the named statement of a PREPARE or EXECUTE that has ended.
+	namedText string
 }
 
 // OpenSession authenticates a client.

@@ -34,14 +34,7 @@ func (execution *execution) executeSet(cached *statement, tree *ast.Set) (err er
 	if err == nil {
 		err = execution.assignValues(execution.session, tree, computed)
 	}
-	if err != nil && slices.ContainsFunc(tree.Exprs, isKeyAssignment) {
-		execution.session.idempotency = idempotencyState{} // The previous key belongs to another request.
-	}
 	return err
-}
-
-func isKeyAssignment(assignment *ast.SetVarExpr) bool {
-	return assignment.Scope != ast.SetScope_User && assignment.Name.Name.EqualString(variable.IdempotencyKey)
 }
 
 // validateAssignments runs the assignments on a copy of the session without its transaction, so that an invalid one prevents all.

@@ -22,7 +22,7 @@ var errInvalidTemplate = errors.New("the template has no plan")
 
 // Query implements wire.Session.
 func (session *Session) Query(text string) error {
-	session.idempotency.failedPrepares.detectFallback(text, session.parserOptions)
+	session.idempotency.suspension.detectFallback(text, session.parserOptions)
 	for allocatedSize := len(text); ; {
 		session.startStatement(text)
 		remainder, err := session.executeFirstStatement(text)

@@ -35,8 +35,8 @@ type transactionState struct {
 	savepoints       []savepoint
 	// hasWriteStatement says that a write statement has run, whatever its result.
 	hasWriteStatement bool
-	// hasFailedPrepare says that one of idempotencyState.failedPrepares occurred in this transaction, which therefore owns the key.
-	hasFailedPrepare bool
+	// ownsSuspendedKey says that the failure that suspended the idempotency key occurred in this transaction.
+	ownsSuspendedKey bool
 	// hasWithheldThreshold says that a write read a row only to keep a threshold out of the ledger.
 	hasWithheldThreshold bool
 	request              requestState

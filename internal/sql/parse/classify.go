@@ -3,6 +3,7 @@ package parse
 import (
 	"regexp"
 	"slices"
+	"strings"
 )
 
 var passwordClause = regexp.MustCompile(`(?i)\bidentified\b|\bset\s+password\b`)
@@ -10,6 +11,11 @@ var passwordClause = regexp.MustCompile(`(?i)\bidentified\b|\bset\s+password\b`)
 var (
 	rowWriteKeywords = []string{"INSERT", "REPLACE", "UPDATE", "DELETE", "LOAD"}
 	writeKeywords    = slices.Concat(rowWriteKeywords, []string{"BATCH", "CREATE", "ALTER", "DROP", "RENAME", "TRUNCATE"})
+	// nonWriteKeywords start the statements that read, or that act only on a session.
+	nonWriteKeywords = []string{
+		"SELECT", "TABLE", "VALUES", "DO", "SHOW", "EXPLAIN", "DESCRIBE", "DESC", "SET", "USE", "KILL", "DEALLOCATE", "FLUSH", "ANALYZE",
+		"BEGIN", "START", "COMMIT", "ROLLBACK", "SAVEPOINT", "RELEASE", "LOCK", "UNLOCK",
+	}
 )
 
 // IsWriteStatement reports whether the main keyword of text is that of a write. The rest of text may be invalid.
@@ -27,15 +33,48 @@ func IsSelectStatement(text string) bool {
 	return newCursor(text, Options{}).findMainKeyword().matches("SELECT")
 }
 
-// HasWriteStatement is IsWriteStatement for any of the statements in text.
-func HasWriteStatement(text string, options Options) bool {
-	for cursor := newCursor(text, options); !cursor.isAtEnd(); cursor.advance() {
-		if cursor.findMainKeyword().matchesAny(writeKeywords...) {
+// MayWrite is false only if the keyword of every statement in text, which may be invalid, shows that it is no write.
+func MayWrite(text string, options Options) bool {
+	cursor := newCursor(text, options)
+	for ; !cursor.isAtEnd(); cursor.advance() {
+		if cursor.current.matchesAny("(", ";") {
+			continue
+		}
+		if cursor.accept("SET PASSWORD") || !cursor.findMainKeyword().matchesAny(nonWriteKeywords...) && cursor.current.text != "(" {
 			return true
 		}
 		cursor.skipToStatementEnd()
 	}
+	return cursor.lexer.hasUnterminatedText && strings.Contains(text, ";") // An unbalanced quote can hide statements.
+}
+
+// AssignsVariable reports whether a SET statement in text, which may be invalid, has the system variable name as a target.
+func AssignsVariable(text, name string, options Options) bool {
+	for cursor := newCursor(text, options); !cursor.isAtEnd(); cursor.advance() {
+		for hasTarget := cursor.accept("SET"); hasTarget; hasTarget = cursor.accept(",") {
+			cursor.accept("@ @")
+			if cursor.accept("SESSION") || cursor.accept("LOCAL") || cursor.accept("GLOBAL") || cursor.accept("PERSIST") {
+				cursor.accept(".")
+			}
+			if strings.EqualFold(strings.Trim(cursor.current.text, "`\"'"), name) {
+				return true
+			}
+			for !cursor.isAtStatementEnd() && cursor.current.text != "," {
+				if cursor.advance().text == "(" {
+					cursor.skipPastClosingParenthesis()
+				}
+			}
+		}
+		cursor.skipToStatementEnd()
+	}
 	return false
+}
+
+// CutStatement splits text, which may be invalid, before the semicolon of its first statement.
+func CutStatement(text string, options Options) (first, remainder string) {
+	cursor := newCursor(text, options)
+	cursor.skipToStatementEnd()
+	return text[:cursor.current.offset], text[cursor.current.offset:]
 }
 
 // findMainKeyword advances to the first token of a statement after its WITH clause.
@@ -76,10 +115,8 @@ func (cursor *cursor) skipPastClosingParenthesis() {
 
 // RedactFirstStatement returns the first statement of text, which may be invalid, or a placeholder if that can contain a password.
 func RedactFirstStatement(text string, options Options) string {
-	cursor := newCursor(text, options)
-	canDefineAccount := cursor.current.matchesAny("create", "alter", "grant", "set", "prepare")
-	cursor.skipToStatementEnd()
-	if text = text[:cursor.current.offset]; canDefineAccount && passwordClause.MatchString(text) {
+	canDefineAccount := newCursor(text, options).current.matchesAny("create", "alter", "grant", "set", "prepare")
+	if text, _ = CutStatement(text, options); canDefineAccount && passwordClause.MatchString(text) {
 		return "(account statement)"
 	}
 	return text
