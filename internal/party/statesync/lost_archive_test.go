@@ -27,8 +27,8 @@ func applySealableHistory(t *testing.T, store *state.Store) *state.Store {
 	return store
 }
 
-func openStoreWithLostObjects(t *testing.T) *state.Store {
-	disk := vfs.NewMem()
+// openStoreWithLostObjects moves the archive to /lost on disk.
+func openStoreWithLostObjects(t *testing.T, disk vfs.FS) *state.Store {
 	openStore := func() *state.Store {
 		options := statetest.NewPrunedOptions(disk, nil)
 		var err error
@@ -38,7 +38,7 @@ func openStoreWithLostObjects(t *testing.T) *state.Store {
 	}
 	store := applySealableHistory(t, openStore())
 	_, err := store.Seal(t.Context(), store.Height())
-	require.NoError(t, errors.Join(err, store.Close(), disk.RemoveAll("/archive")))
+	require.NoError(t, errors.Join(err, store.Close(), disk.Rename("/archive", "/lost")))
 	return openStore()
 }
 
@@ -54,7 +54,7 @@ func readAllVersions(store *state.Store) error {
 
 func TestOneFailedReadRepairsAllOfALostObject(t *testing.T) {
 	t.Parallel()
-	store := openStoreWithLostObjects(t)
+	store := openStoreWithLostObjects(t, vfs.NewMem())
 	scrubber := Scrubber{Store: store, Client: connectPeers(t, applySealableHistory(t, statetest.Open(t, vfs.NewMem()))), OnDamage: func(*state.DamageError) {}}
 	require.ErrorIs(t, readAllVersions(store), state.ErrCorrupt)
 	for len(store.Damage()) > 0 {
@@ -63,13 +63,30 @@ func TestOneFailedReadRepairsAllOfALostObject(t *testing.T) {
 	require.NoError(t, readAllVersions(store))
 }
 
-func TestLostObjectThatNoPeerHasNeedsARebuild(t *testing.T) {
+func TestRepairEndsWhenALostObjectReturns(t *testing.T) {
 	t.Parallel()
-	store, client := openStoreWithLostObjects(t), connectPeers(t, openStoreWithLostObjects(t))
+	disk := vfs.NewMem()
+	store, client := openStoreWithLostObjects(t, disk), connectPeers(t)
 	var damage *state.DamageError
 	require.ErrorAs(t, readAllVersions(store), &damage)
-	require.ErrorIs(t, client.RepairDamage(t.Context(), store, damage), state.ErrCorrupt, "the only peer is a replica node")
+	attemptCount := 0
+	client.ListPeers = func() []proof.Node {
+		attemptCount++
+		require.LessOrEqual(t, attemptCount, 2)
+		if attemptCount == 2 {
+			require.NoError(t, errors.Join(disk.RemoveAll("/archive"), disk.Rename("/lost", "/archive")))
+		}
+		return nil
+	}
+	require.NoError(t, client.RepairWhenPossible(t.Context(), store, damage))
+	require.NoError(t, readAllVersions(store))
+}
 
+func TestLostObjectThatNoPeerHasNeedsARebuild(t *testing.T) {
+	t.Parallel()
+	store, client := openStoreWithLostObjects(t, vfs.NewMem()), connectPeers(t, openStoreWithLostObjects(t, vfs.NewMem()))
+	var damage *state.DamageError
+	require.ErrorAs(t, readAllVersions(store), &damage)
 	client.ListPeers()[0].Role = proof.RoleVerifier
 	err := client.RepairDamage(t.Context(), store, damage)
 	require.ErrorContains(t, err, "peer refused the request")

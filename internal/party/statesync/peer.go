@@ -242,20 +242,17 @@ func (client Client) RepairDamage(ctx context.Context, store *state.Store, damag
 	if err != nil && ctx.Err() == nil && isContradicted {
 		return fmt.Errorf("%w: the version root of table=%d differs from that of another node of the party: %w", state.ErrCorrupt, damage.Table, err)
 	}
-	// Replica nodes prune what their verifier seals, so only another verifier could supply it later.
-	if err != nil && ctx.Err() == nil && store.FindSealedDamage(damage.Table, damage.Index) != nil && !client.hasVerifierPeer() {
-		return fmt.Errorf("%w: no other verifier exists to supply the sealed record: %w", state.ErrCorrupt, err)
-	}
 	return err
 }
 
-func (client Client) hasVerifierPeer() bool {
-	return slices.ContainsFunc(client.ListPeers(), func(peer proof.Node) bool { return peer.Role == proof.RoleVerifier })
-}
-
 // RepairWhenPossible repeats RepairDamage until a peer is reachable and has caught up, or none can help.
+// It also ends when a missing or altered archive object has been restored.
 func (client Client) RepairWhenPossible(ctx context.Context, store *state.Store, damage *state.DamageError) error {
+	isInArchive := store.FindSealedDamage(damage.Table, damage.Index) != nil
 	for {
+		if isInArchive && store.IsRepaired(damage) {
+			return nil
+		}
 		start := time.Now()
 		err := client.RepairDamage(ctx, store, damage)
 		if err == nil {

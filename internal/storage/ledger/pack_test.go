@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"errors"
 	"math"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -122,6 +123,30 @@ func TestDamageToPackedHeightsIsRepaired(t *testing.T) {
 			require.NoError(t, store.Close())
 		}
 	}
+}
+
+func TestBatchIsServedAgainAfterItsObjectReturns(t *testing.T) {
+	complete := newCompleteLedger(t, 600)
+	disk := complete.createSealedLedger()
+	names, err := disk.List("/remote")
+	require.NoError(t, err)
+	objectPath := disk.PathJoin("/remote", slices.Min(names))
+	require.NoError(t, disk.Rename(objectPath, "/moved"))
+	store, height := complete.openSealing(disk), proof.Height(0)
+	for err == nil {
+		height++
+		_, err = store.VerifyBatch(height, store.Checkpoint())
+	}
+	require.ErrorIs(t, err, durable.ErrCorrupt)
+
+	require.NoError(t, disk.Rename("/moved", objectPath))
+	_, err = store.VerifyBatch(height, store.Checkpoint())
+	require.NoError(t, err)
+	expected, err := complete.ReadEncodedBatch(height)
+	require.NoError(t, err)
+	encoded, err := store.ReadEncodedBatch(height)
+	require.NoError(t, err)
+	require.Equal(t, expected, encoded)
 }
 
 func TestSubstitutesReplaceAnUnavailableArchive(t *testing.T) {

@@ -14,13 +14,16 @@ func (store *Store) DamageReports() <-chan proof.Height { return store.damageRep
 
 // VerifyBatch rehashes the stored batch at height, bypassing the cache, and checks it, its index
 // entry and its path in the tree against checkpoint. It returns the batch's encoded size. Damage is
-// reported as durable.ErrCorrupt, and the stored batch is then withheld until RepairBatch. A pruned batch has size 0.
+// reported as durable.ErrCorrupt, and the stored batch is then withheld until RepairBatch or a successful
+// VerifyBatch, because a missing archive object can return. A pruned batch has size 0.
 func (store *Store) VerifyBatch(height proof.Height, checkpoint *proof.Checkpoint) (encodedSize int, err error) {
 	encodedSize, err = readOrFetch(store, height,
 		func(height proof.Height) (int, error) { return store.verifyLocalBatch(height, checkpoint) },
 		func(proof.Height) (int, error) { return 0, nil })
 	if errors.Is(err, durable.ErrCorrupt) {
 		store.damagedHeight.Store(uint64(height))
+	} else if err == nil {
+		store.damagedHeight.CompareAndSwap(uint64(height), 0)
 	}
 	return encodedSize, err
 }

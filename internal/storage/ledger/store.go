@@ -97,7 +97,7 @@ type Store struct {
 	published     atomic.Pointer[head]
 	syncedHeight  atomic.Uint64
 	deferredStart atomic.Uint64 // the location of the first published record that is not written, or 0
-	damagedHeight atomic.Uint64 // the height that last failed VerifyBatch, until it is repaired
+	damagedHeight atomic.Uint64 // the height that last failed VerifyBatch, until it is repaired or passes
 	damageReports chan proof.Height
 	changes       notify.Signal
 
