@@ -137,3 +137,41 @@ func TestSplitInsertAllocatesEachIDOnce(t *testing.T) {
 	sqltest.ExecuteAll(t, dump, "CREATE TABLE items (id TINYINT AUTO_INCREMENT PRIMARY KEY, code INT)", "INSERT INTO items VALUES "+formatTuples("(0, %d)", 70))
 	require.Equal(t, "70", sqltest.QueryText(t, dump, "SELECT COUNT(*) FROM items WHERE id = code"))
 }
+
+func TestBatchRefusesFunctionsThatItWouldEvaluateDifferently(t *testing.T) {
+	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
+	sqltest.ExecuteAll(t, db, "CREATE TABLE items (id INT PRIMARY KEY, draw TEXT)", "INSERT INTO items (id) VALUES "+formatTuples("(%d)", 6),
+		"CREATE VIEW sampled AS SELECT id FROM items WHERE RAND() < 0.5", "CREATE VIEW seeded AS SELECT RAND(7) AS draw",
+		"CREATE TABLE draws (id INT PRIMARY KEY, draw DOUBLE DEFAULT (RAND(7)))")
+	for _, statement := range []string{
+		"UPDATE items SET draw = 1 WHERE RAND() < 0.5",
+		"DELETE FROM items WHERE id > 1 AND UUID() < '8'",
+		"DELETE FROM items WHERE id = ASCII(RANDOM_BYTES(1))",
+		"DELETE FROM items WHERE id IN (SELECT id FROM sampled)",
+		"DELETE FROM items WHERE id IN (WITH chosen AS (SELECT id FROM items ORDER BY RAND() LIMIT 2) SELECT id FROM chosen JOIN chosen other USING (id))",
+		"DELETE FROM items WHERE LAST_INSERT_ID(LAST_INSERT_ID() + 1) % 2",
+		"DELETE FROM items WHERE RELEASE_LOCK(id)",
+		"UPDATE items SET draw = RAND(7)",
+		"UPDATE items SET draw = (SELECT draw FROM seeded)",
+		"UPDATE items SET draw = LAST_RECEIPT()",
+		"INSERT INTO draws (id) SELECT id FROM items",
+		"INSERT INTO draws SELECT id, 0 FROM items ON DUPLICATE KEY UPDATE draw = RAND(7)",
+		"REPLACE INTO draws SELECT id, 0 FROM items WHERE id < LEDGER_HEIGHT()",
+	} {
+		t.Run(statement, func(t *testing.T) {
+			for range 2 { // The second execution uses the cached plan.
+				assertStatementError(t, db, "BATCH LIMIT 2 "+statement, "Error 1235")
+			}
+		})
+	}
+	require.Equal(t, "6 0", sqltest.QueryText(t, db, "SELECT COUNT(*), COUNT(draw) FROM items"))
+	sqltest.ExecuteAll(t, db, "BATCH LIMIT 2 UPDATE items SET draw = CONCAT(RAND(), UUID()) WHERE NOW() > '2020-01-01'")
+	require.Equal(t, "6", sqltest.QueryText(t, db, "SELECT COUNT(DISTINCT draw) FROM items"))
+}
+
+func TestLaterTransactionOfABatchAdvisesALowerLimit(t *testing.T) {
+	db := newNetworkWithSmallTransactions(t).StartNode(1, nil).OpenDB("unique_checks=0")
+	sqltest.ExecuteAll(t, db, "CREATE TABLE items (id INT PRIMARY KEY)", "INSERT INTO items VALUES "+formatTuples("(%d)", 20))
+	_, err := db.Exec("BATCH LIMIT 10 UPDATE items SET id = IF(id < 10, id, -id)") // A changed key takes two writes.
+	require.Regexp(t, `1197.* 1 committed transactions .* primary key \(10\): .*a lower number`, err)
+}

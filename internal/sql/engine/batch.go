@@ -15,6 +15,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
+	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/template"
@@ -22,6 +23,9 @@ import (
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
+
+// unbatchableCalls restart their sequence, or have another value, in each transaction.
+var unbatchableCalls = map[functionKey]string{{"rand", 1}: "RAND(seed)", {"last_receipt", 0}: "LAST_RECEIPT()", {"ledger_height", 0}: "LEDGER_HEIGHT()"}
 
 // batchRun runs a BATCH LIMIT statement. One query streams the primary keys of the matching rows from a
 // fixed snapshot, and the statement runs once for each group of keys. Its transactions therefore read only
@@ -58,8 +62,11 @@ func (execution *execution) executeBatch(cached *statement) (dml.Result, error) 
 	}
 	// Planning the statement as written reports its errors even if no row matches.
 	execution.beginAttempt(session.Context(), txn.BeginReadOnly(snapshot), true)
-	if _, err := execution.getPlan(cached, cached.parsed.Tree); err != nil {
+	if planned, err := execution.getPlan(cached, cached.parsed.Tree); err != nil {
 		return dml.Result{}, err
+	} else if planned.unbatchableCall != "" {
+		return dml.Result{}, sqlerror.NewNotSupportedError("BATCH LIMIT with %s, which each transaction would evaluate separately; "+
+			"use a user variable or a hash of the primary key", planned.unbatchableCall)
 	}
 	err = run.visitKeys(snapshot)
 	if err == nil && len(run.keys) > 0 {
@@ -196,6 +203,10 @@ func (run *batchRun) visitKeys(snapshot *state.Snapshot) error {
 	if err != nil {
 		return err
 	}
+	if hasVolatileExpression(planned.query.Query().Root) {
+		return sqlerror.NewNotSupportedError("BATCH LIMIT with a random value, lock, wait or side effect in WHERE, which is evaluated twice for each row; " +
+			"select a sample with a condition such as CRC32(id) %% 10 = 0")
+	}
 	execution.ctx.Reset(&execution.scalar, nil)
 	columns := planned.query.Query().Columns
 	environment := execution.environment
@@ -210,6 +221,14 @@ func (run *batchRun) visitKeys(snapshot *state.Snapshot) error {
 		return run.commitKeys()
 	})
 	return err
+}
+
+// hasVolatileExpression differs from plan.IsVolatile in that it includes common tables.
+func hasVolatileExpression(root plan.Node) (isVolatile bool) {
+	plan.WalkAll(root, func(_ plan.Node, parts plan.Parts) {
+		isVolatile = isVolatile || slices.ContainsFunc(parts.Expressions, (*scalar.Expr).IsVolatile)
+	})
+	return isVolatile
 }
 
 // newKeyParameter returns an argument that equals a value of a key column.

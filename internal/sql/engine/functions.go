@@ -88,7 +88,11 @@ func (planner *planner) bindSessionFunction(binder *scalar.Binder, call *ast.Fun
 	sources, isPlain := scalar.ListArguments(call.Exprs)
 	isPlain = isPlain && call.Qualifier.IsEmpty() && !call.Distinct && call.Over == nil
 	name := strings.ToLower(call.Name.String())
-	function, exists := sessionFunctions[functionKey{name, len(sources)}]
+	key := functionKey{name, len(sources)}
+	if description, isUnbatchable := unbatchableCalls[key]; isUnbatchable {
+		planner.unbatchableCall = description
+	}
+	function, exists := sessionFunctions[key]
 	if planner.session.isExport() && (function.needsLedger || name == "current_party") {
 		return nil, ErrNoLedger
 	} else if !exists || !isPlain {

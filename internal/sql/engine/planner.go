@@ -34,6 +34,8 @@ type statementPlan struct {
 	usesSnapshot bool
 	// viewSize is the total length of the definitions of the expanded views.
 	viewSize int
+	// unbatchableCall, unless empty, names a call whose results would change if BATCH LIMIT split the statement.
+	unbatchableCall string
 
 	// The remaining fields are what planning assumed. catalog is weak, so that unused plans do not keep old catalogs in memory.
 	catalog       weak.Pointer[catalog.Catalog]

@@ -111,6 +111,6 @@ func (series *transactionSeries) describeFailure(cause error, progress, nextProg
 	if failure.Code == sqlerror.CodeUnknownOutcome && nextProgress != "" {
 		progress += ". If the following transaction committed, the statement ran " + nextProgress
 	}
-	return sqlerror.NewError(code, "The statement stopped after %d committed transactions with %d affected rows, %s: %s",
-		series.transactionCount, series.result.AffectedRows, progress, failure.Message)
+	return sqlerror.NewError(code, "The statement stopped after %d committed transactions with %d affected rows, %s: %s%s",
+		series.transactionCount, series.result.AffectedRows, progress, failure.Message, series.session.engine.explainLimit(cause))
 }
