@@ -127,14 +127,14 @@ func TestDumpKeepsAViewWhoseTablesItCannotSelect(t *testing.T) {
 	defer loader.Close()
 	loader.SetMaxOpenConns(1)
 	sqltest.ExecuteAll(t, loader, dumpSettings)
-	var violation error
-	if _, err := loader.Exec("DROP VIEW totals"); err == nil {
-		_, violation = loader.Exec(creation)
-	}
-	bugtest.ExpectFailure(t, "journal/bugs/failed-reload-loses-views.md", violation)
+	assertStatementError(t, loader, "DROP VIEW totals", "Error 1142")
 	admin := node.OpenDB("")
 	admin.SetMaxOpenConns(1)
-	sqltest.ExecuteAll(t, admin, creation, dumpSettings, "DROP TABLE parents", "DROP VIEW totals") // An absent table does not prevent the drop.
+	sqltest.ExecuteAll(t, admin, "CREATE DATABASE reports POLICY (SELECT BY ALL)", "CREATE VIEW reports.ids AS SELECT id FROM trade.parents",
+		"REVOKE DROP, CREATE, CREATE VIEW ON *.* FROM loader", "GRANT ALL ON reports.* TO loader")
+	assertStatementError(t, loader, "DROP VIEW reports.ids", "Error 1044 (42000): View 'ids' was not dropped")
+	require.Equal(t, "0", sqltest.QueryText(t, admin, "SELECT total FROM totals"))
+	sqltest.ExecuteAll(t, admin, dumpSettings, "DROP TABLE parents", "DROP VIEW totals") // An absent table does not prevent the drop.
 }
 
 func TestReplacingDumpWithoutDeleteKeepsThePresentRows(t *testing.T) {
@@ -154,4 +154,38 @@ func TestReplacingDumpWithoutDeleteKeepsThePresentRows(t *testing.T) {
 		violation = fmt.Errorf("the table has %s rows, expected 1", rowCount)
 	}
 	bugtest.ExpectFailure(t, "journal/bugs/reload-empties-table-with-policy.md", violation)
+}
+
+func TestPlaceholderViewOfADumpCannotBeRead(t *testing.T) {
+	const expectedError = "Error 1356 (HY000): View 'trade.totals' is a placeholder"
+	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("multiStatements=true")
+	sqltest.ExecuteAll(t, db, "CREATE TABLE items (id INT PRIMARY KEY)", "INSERT INTO items VALUES (5)")
+	for _, placeholder := range []string{
+		"/*!50001 CREATE VIEW `totals` AS SELECT\n NULL AS `total`,\n  NULL AS `a``b` */",                   // mariadb-dump
+		"DO 1;\n/*!50001 CREATE VIEW `totals` AS SELECT \r\n 1 AS `total`,\r\n 1 AS `a``b`*/;\r\nDO 1 + 1;", // mysqldump
+	} {
+		sqltest.ExecuteAll(t, db, placeholder, "CREATE VIEW doubled AS SELECT 2 * total AS total FROM totals")
+		for _, statement := range []string{
+			"SELECT * FROM totals", "SELECT COUNT(*) FROM doubled", "SET @total = (SELECT total FROM totals)", "INSERT INTO items SELECT 6 FROM totals",
+			"INSERT INTO items VALUES ((SELECT 7 FROM totals))", "UPDATE items SET id = (SELECT 8 FROM totals) WHERE id = 5",
+			"DELETE FROM items WHERE NOT EXISTS (SELECT 1 FROM totals WHERE total = id)",
+		} {
+			assertStatementError(t, db, statement, expectedError)
+		}
+		var printed string
+		require.NoError(t, db.QueryRow("SHOW CREATE VIEW totals").Scan(new(string), &printed, new(string), new(string)))
+		sqltest.ExecuteAll(t, db, "SHOW FIELDS FROM totals", "DROP VIEW totals", printed)
+		assertStatementError(t, db, "SELECT * FROM totals", expectedError) // A dump of a placeholder restores a placeholder.
+
+		for _, definition := range []string{
+			"CREATE VIEW `totals` AS SELECT\n 1 AS `total`",
+			"/*!50001 CREATE ALGORITHM=UNDEFINED SQL SECURITY INVOKER VIEW `totals` AS SELECT 1 AS `total` */",
+			"/*!50001 CREATE VIEW `totals` AS select 1 AS `total` */",
+			"/*!50001 CREATE VIEW `totals` AS SELECT\n 1 AS `total` */ FROM items",
+		} {
+			sqltest.ExecuteAll(t, db, "DROP VIEW totals", definition)
+			require.Equal(t, "2", sqltest.QueryText(t, db, "SELECT total FROM doubled"), definition)
+		}
+		sqltest.ExecuteAll(t, db, "DROP VIEW totals, doubled")
+	}
 }

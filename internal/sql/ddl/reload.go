@@ -38,7 +38,16 @@ func (planner *planner) checkViewReload(view *catalog.View) error {
 		return nil
 	}
 	privilegeErr := planner.User.CheckPrivileges(account.CreateView, account.NewScope(view.Database, view.Name))
-	return explainRefusedDrop("View", view.Name, cmp.Or(privilegeErr, planner.checkCreationRule(view.Database)))
+	return explainRefusedDrop("View", view.Name, cmp.Or(privilegeErr, planner.checkCreationRule(view.Database), planner.authorizeViewQuery(view)))
+}
+
+// authorizeViewQuery returns only a denial of access, because the dump may yet restore a table that view uses.
+func (planner *planner) authorizeViewQuery(view *catalog.View) error {
+	cause, isRefusal := errors.AsType[*sqlerror.Error](planner.CheckView(view))
+	if isRefusal && (cause.Code == sqlerror.CodeTableAccessDenied || cause.Code == sqlerror.CodeDatabaseAccessDenied) {
+		return cause
+	}
+	return nil
 }
 
 // checkDatabaseReload is checkReload for a database and its objects.

@@ -223,6 +223,11 @@ func (planner *planner) newWritePlanner() *dml.Planner {
 }
 
 func (planner *planner) buildProgram(query *plan.Query) (*execute.Program, error) {
+	for _, view := range query.Views {
+		if parse.IsPlaceholderView(view.Definition) {
+			return nil, sqlerror.NewError(sqlerror.CodeInvalidView, "View '%s.%s' is a placeholder from a dump whose load has not finished; if that load failed, load the dump again", view.Database, view.Name)
+		}
+	}
 	if !planner.session.engine.disablesOptimizer {
 		if err := optimize.Optimize(planner.execution.scalar.Cancel, query); err != nil {
 			return nil, err

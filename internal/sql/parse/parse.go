@@ -213,6 +213,7 @@ func (statement *Statement) scanText(ctx context.Context, text string, options O
 		return "", sqlerror.NewError(sqlerror.CodeSyntax, "Syntax error: a string, identifier or comment is not terminated")
 	}
 	statement.Text = applyEdits(text, first.offset, max(first.offset, previous.getEnd()), append(edits, editor.edits...))
+	statement.markPlaceholderView(text[:first.offset])
 	end := lexer.offset
 	for next := lexer.readToken(); next.kind != tokenEnd; next = lexer.readToken() {
 		if next.text != ";" {
